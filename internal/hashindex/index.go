@@ -1,0 +1,95 @@
+// Package hashindex assigns dense indexes to keys in insertion order.
+//
+// Compared with a built-in map, an Index keeps the insertion order, needs 5 to
+// 11 bytes per key on top of the key itself, and answers most misses from one
+// 4-byte slot. With pointer-free keys the garbage collector never scans it.
+package hashindex
+
+import (
+	"hash/maphash"
+	"math/bits"
+	"slices"
+)
+
+const minSlotCount = 8
+
+// seed is random per process, so that senders cannot choose colliding keys. It
+// affects only the slot layout, which no result depends on.
+var seed = maphash.MakeSeed()
+
+// Index is an insertion-ordered set of fewer than 2^31 keys. The zero value is
+// empty. Concurrent reads are safe while nothing writes.
+type Index[K comparable] struct {
+	keys []K
+	// slots is a linear-probing table whose length is a power of two and whose
+	// load is at most 3/4. A slot is 0 if empty. Otherwise its low
+	// log2(len(slots)) bits hold a key's index plus one, and its other bits hold
+	// a tag from the key's hash.
+	slots []uint32
+}
+
+// Build returns an Index that takes ownership of keys, which should be distinct.
+func Build[K comparable](keys []K) Index[K] {
+	index := Index[K]{keys: keys}
+	index.rebuildSlots()
+	return index
+}
+
+// Keys returns the keys in insertion order. The caller must not modify them.
+func (x *Index[K]) Keys() []K { return x.keys }
+
+// Len returns the number of keys.
+func (x *Index[K]) Len() int { return len(x.keys) }
+
+// Find returns the index of key.
+func (x *Index[K]) Find(key K) (index int, found bool) {
+	if len(x.keys) == 0 {
+		return 0, false
+	}
+	position, tag := x.probeSlots(key)
+	if slot := x.slots[position]; slot != 0 {
+		return int(slot^tag) - 1, true
+	}
+	return 0, false
+}
+
+// Insert returns the index of key, appending it first if it is new.
+func (x *Index[K]) Insert(key K) (index int, inserted bool) {
+	if len(x.keys) >= len(x.slots)/4*3 {
+		x.rebuildSlots()
+		x.keys = slices.Grow(x.keys, len(x.slots)/4*3-len(x.keys))
+	}
+	position, tag := x.probeSlots(key)
+	if slot := x.slots[position]; slot != 0 {
+		return int(slot^tag) - 1, false
+	}
+	x.keys = append(x.keys, key)
+	x.slots[position] = tag | uint32(len(x.keys))
+	return len(x.keys) - 1, true
+}
+
+// TrimCapacity releases the memory reserved for further keys.
+func (x *Index[K]) TrimCapacity() { x.keys = slices.Clone(x.keys) }
+
+// probeSlots returns the position of key's slot, or of the empty slot where it belongs.
+func (x *Index[K]) probeSlots(key K) (position, tag uint32) {
+	hash := maphash.Comparable(seed, key)
+	mask := uint32(len(x.slots) - 1)
+	position, tag = uint32(hash>>32)&mask, uint32(hash)&^mask
+	for {
+		slot := x.slots[position]
+		if slot == 0 || (slot&^mask == tag && x.keys[slot&mask-1] == key) {
+			return position, tag
+		}
+		position = (position + 1) & mask
+	}
+}
+
+// rebuildSlots allocates the smallest table with room for one more key.
+func (x *Index[K]) rebuildSlots() {
+	x.slots = make([]uint32, max(minSlotCount, 1<<bits.Len(uint(len(x.keys)*4/3))))
+	for index, key := range x.keys {
+		position, tag := x.probeSlots(key)
+		x.slots[position] = tag | uint32(index+1)
+	}
+}

@@ -1,0 +1,86 @@
+package statetree
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+)
+
+// maxFieldSize bounds a key or value in a snapshot, and so what a decoder
+// allocates before it has read the bytes.
+const maxFieldSize = 1 << 20
+
+// WriteSnapshot writes the entry count as a big-endian uint64, then each key and
+// encoded value in key order, prefixed with its length as a big-endian uint32.
+// The enclosing file carries the format version. writer should be buffered.
+func (t Tree[V]) WriteSnapshot(writer io.Writer) error {
+	buffer := binary.BigEndian.AppendUint64(nil, uint64(t.entryCount))
+	if _, err := writer.Write(buffer); err != nil {
+		return fmt.Errorf("write tree entry count: %w", err)
+	}
+	for key, value := range t.All() {
+		buffer = appendField(appendField(buffer[:0], key), value.Encode())
+		if _, err := writer.Write(buffer); err != nil {
+			return fmt.Errorf("write tree key %x: %w", key, err)
+		}
+	}
+	return nil
+}
+
+// ReadSnapshot consumes exactly the bytes that WriteSnapshot wrote. decode
+// builds each value and may keep its arguments. The caller authenticates the
+// result by comparing its root with a trusted one.
+func ReadSnapshot[V Value](reader io.Reader, decode func(key, encoded []byte) (V, error)) (Tree[V], error) {
+	var entryCount uint64
+	if err := binary.Read(reader, binary.BigEndian, &entryCount); err != nil {
+		return Tree[V]{}, fmt.Errorf("read tree entry count: %w", err)
+	}
+	editor := Tree[V]{}.Edit()
+	var previousKey []byte
+	for index := range entryCount {
+		decoded, err := readEntry(reader, previousKey, decode)
+		if err != nil {
+			return Tree[V]{}, fmt.Errorf("read tree entry %d: %w", index, err)
+		}
+		editor.Set(decoded.key, decoded.value)
+		previousKey = decoded.key
+	}
+	return editor.Commit(), nil
+}
+
+// DecodeBytes is the decode argument of ReadSnapshot for a Tree[Bytes].
+func DecodeBytes(_, encoded []byte) (Bytes, error) { return encoded, nil }
+
+func readEntry[V Value](reader io.Reader, previousKey []byte, decode func(key, encoded []byte) (V, error)) (entry[V], error) {
+	key, err := readField(reader)
+	if err != nil {
+		return entry[V]{}, err
+	}
+	if previousKey != nil && (bytes.Compare(key, previousKey) < 0 || bytes.HasPrefix(key, previousKey)) {
+		return entry[V]{}, fmt.Errorf("key %x after %x is not ascending and prefix-free", key, previousKey)
+	}
+	encoded, err := readField(reader)
+	if err != nil {
+		return entry[V]{}, err
+	}
+	value, err := decode(key, encoded)
+	return entry[V]{key: key, value: value}, err
+}
+
+func appendField(buffer, field []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(buffer, uint32(len(field))), field...)
+}
+
+func readField(reader io.Reader) ([]byte, error) {
+	var size uint32
+	if err := binary.Read(reader, binary.BigEndian, &size); err != nil {
+		return nil, err
+	}
+	if size == 0 || size > maxFieldSize {
+		return nil, fmt.Errorf("field size %d is outside 1..%d", size, maxFieldSize)
+	}
+	field := make([]byte, size)
+	_, err := io.ReadFull(reader, field)
+	return field, err
+}
