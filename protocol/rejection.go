@@ -1,0 +1,61 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Code classifies a Rejection. The values are stable and appear in the API.
+type Code string
+
+// Codes of rejected transactions.
+const (
+	CodeMalformed         Code = "malformed"
+	CodeInvalidField      Code = "invalid_field"
+	CodeInvalidSignature  Code = "invalid_signature"
+	CodeWrongLedger       Code = "wrong_ledger"
+	CodeUnknownDenom      Code = "unknown_denom"
+	CodeFeeTooLow         Code = "fee_too_low"
+	CodeInsufficientFunds Code = "insufficient_funds"
+	CodeExpired           Code = "expired"
+	CodeValidityTooLong   Code = "validity_too_long"
+	CodeTimeoutPassed     Code = "timeout_passed"
+	CodeUnknownChannel    Code = "unknown_channel"
+	CodeChannelClosed     Code = "channel_closed"
+	CodeUnauthorized      Code = "unauthorized"
+	CodeClientFrozen      Code = "client_frozen"
+	CodeDuplicate         Code = "duplicate"
+)
+
+// Rejection is the error for invalid input. It names the field and, where there is one, its value.
+type Rejection struct {
+	Code   Code
+	Field  string
+	Value  string
+	Reason string
+}
+
+// Rejectf returns a *Rejection of the given field and value.
+func Rejectf(code Code, field string, value any, format string, arguments ...any) error {
+	return &Rejection{Code: code, Field: field, Value: fmt.Sprint(value), Reason: fmt.Sprintf(format, arguments...)}
+}
+
+// Error quotes and truncates the value, so the text is safe to print in a terminal or a log.
+func (r *Rejection) Error() string {
+	switch {
+	case r.Field == "":
+		return r.Reason
+	case r.Value == "":
+		return r.Field + ": " + r.Reason
+	default:
+		return fmt.Sprintf("%s %.160q: %s", r.Field, r.Value, r.Reason)
+	}
+}
+
+// GetRejectionCode returns the code of the Rejection that err wraps, or "" if there is none.
+func GetRejectionCode(err error) Code {
+	if rejection, ok := errors.AsType[*Rejection](err); ok {
+		return rejection.Code
+	}
+	return ""
+}
