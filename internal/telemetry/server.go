@@ -1,0 +1,51 @@
+package telemetry
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
+)
+
+// Limits of the metrics listener.
+const (
+	maxConnections = 64
+	maxHeaderSize  = 16 << 10
+	readTimeout    = 10 * time.Second
+	idleTimeout    = 2 * time.Minute
+)
+
+// ServeMetrics serves /metrics, /healthz, /readyz and /debug/pprof on listener until ctx ends.
+// checkReady returns nil when the process can do its job, and otherwise the reason that it cannot.
+func ServeMetrics(ctx context.Context, listener net.Listener, gatherer prometheus.Gatherer, checkReady func() error) error {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{}))
+	mux.Handle("GET /healthz", newCheckHandler(func() error { return nil }))
+	mux.Handle("GET /readyz", newCheckHandler(checkReady))
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSize}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(netutil.LimitListener(listener, maxConnections)); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func newCheckHandler(check func() error) http.HandlerFunc {
+	return func(response http.ResponseWriter, _ *http.Request) {
+		if err := check(); err != nil {
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = io.WriteString(response, "ok\n")
+	}
+}
