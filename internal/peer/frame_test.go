@@ -1,0 +1,31 @@
+package peer
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func FuzzReadFrame(f *testing.F) {
+	for kind := kindKeepalive; kind <= kindError+1; kind++ {
+		var encoded bytes.Buffer
+		require.NoError(f, writeFrame(&encoded, frame{kind, TypeTipQuery, 7, bytes.Repeat([]byte{1}, int(kind))}))
+		f.Add(encoded.Bytes())
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		decoded, err := readFrame(bytes.NewReader(encoded))
+		if err != nil {
+			return
+		}
+		var reencoded bytes.Buffer
+		require.NoError(t, writeFrame(&reencoded, decoded))
+		require.Equal(t, encoded[:reencoded.Len()], reencoded.Bytes())
+	})
+}
+
+func TestOversizedFrameIsRefusedFromItsHeader(t *testing.T) {
+	header := [frameHeaderBytes]byte{0: byte(kindMessage), 1: byte(TypeBundle), 10: 0x7f}
+	_, err := readFrame(bytes.NewReader(header[:]))
+	require.ErrorIs(t, err, ErrTooLarge)
+}
