@@ -1,0 +1,29 @@
+// Package caller carries the network identity of an API client in a request context. The server
+// sets it from the socket and never from a request header, so a client cannot choose it.
+package caller
+
+import (
+	"context"
+	"net/netip"
+)
+
+// Identity identifies the connection on which a request arrived.
+type Identity struct {
+	// Address is the remote IPv4 address, or the /64 prefix of the remote IPv6 address.
+	Address netip.Addr
+	// ConnectionID is unique within the server. An older connection has a lower ID.
+	ConnectionID uint64
+}
+
+type contextKey struct{}
+
+// NewContext returns a copy of ctx that carries identity.
+func NewContext(ctx context.Context, identity Identity) context.Context {
+	return context.WithValue(ctx, contextKey{}, identity)
+}
+
+// FromContext returns the identity in ctx, or the zero Identity if there is none.
+func FromContext(ctx context.Context) Identity {
+	identity, _ := ctx.Value(contextKey{}).(Identity)
+	return identity
+}
