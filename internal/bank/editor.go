@@ -1,0 +1,102 @@
+package bank
+
+import (
+	"slices"
+
+	"github.com/proofrelay/proofrelay/internal/hashindex"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// change is a block's effect on one balance.
+type change struct {
+	amount   protocol.Amount // the new balance if absolute, otherwise the sum of the credits
+	absolute bool
+	written  bool // false if the balance was only read
+}
+
+type shard struct {
+	keys    hashindex.Index[Key]
+	changes []change // by index in keys
+}
+
+// Editor is the overlay of one block. Every operation sees all earlier ones, as
+// if it wrote to the trie directly. It is not safe for concurrent use, and
+// dropping it leaves no trace in the State it came from.
+type Editor struct {
+	base   State
+	totals []Totals
+	shards [shardCount]shard
+}
+
+// Edit returns an Editor whose contents start as those of s.
+func (s State) Edit() *Editor { return &Editor{base: s, totals: slices.Clone(s.totals)} }
+
+// Prefetch reads the balances under keys in parallel, so that a later Debit or
+// GetBalance does not walk the trie. Keys may repeat. It changes no result.
+func (e *Editor) Prefetch(keys []Key) {
+	runOnShardRanges(len(keys), func(firstShard, endShard int) {
+		for index := range keys {
+			if shard := int(keys[index].Address[0]); shard >= firstShard && shard < endShard {
+				e.loadChange(keys[index])
+			}
+		}
+	})
+}
+
+// GetBalance returns the amount under key.
+func (e *Editor) GetBalance(key Key) protocol.Amount { return e.loadChange(key).amount }
+
+// Debit subtracts amount from the balance under key. If the balance is smaller,
+// it changes nothing and returns false.
+func (e *Editor) Debit(key Key, amount protocol.Amount) bool {
+	change := e.loadChange(key)
+	remaining, sufficient := change.amount.Sub(amount)
+	if sufficient {
+		change.amount, change.written = remaining, true
+	}
+	return sufficient
+}
+
+// Credit adds amount to the balance under key, without reading the trie.
+func (e *Editor) Credit(key Key, amount protocol.Amount) {
+	change := e.findChange(key)
+	change.amount, change.written = addAmounts(change.amount, amount), true
+}
+
+// Totals returns the totals of denom, for the caller to read and modify.
+func (e *Editor) Totals(denom DenomIndex) *Totals { return &e.totals[denom] }
+
+// Commit merges the changes into the trie and returns the resulting State. The
+// Editor stays usable, and later writes do not affect the returned State.
+func (e *Editor) Commit() State {
+	root := new(merger).mergeSubtree(e.base.root, e.sortUpdates(), 0)
+	return State{root: root, totals: slices.Clone(e.totals)}
+}
+
+// findChange returns a pointer that is valid until the next call for the same shard.
+func (e *Editor) findChange(key Key) *change {
+	shard := &e.shards[key.Address[0]]
+	index, inserted := shard.keys.Insert(key)
+	if inserted {
+		shard.changes = append(slices.Grow(shard.changes, cap(shard.keys.Keys())-index), change{})
+	}
+	return &shard.changes[index]
+}
+
+// loadChange returns the change under key, made absolute.
+func (e *Editor) loadChange(key Key) *change {
+	change := e.findChange(key)
+	if !change.absolute {
+		change.amount, change.absolute = addAmounts(change.amount, e.base.GetBalance(key)), true
+	}
+	return change
+}
+
+// addAmounts panics on overflow, which means that the caller broke the supply invariant.
+func addAmounts(a, b protocol.Amount) protocol.Amount {
+	sum, ok := a.Add(b)
+	if !ok {
+		panic("bank: balance " + a.String() + " plus " + b.String() + " overflows 256 bits")
+	}
+	return sum
+}

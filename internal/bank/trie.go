@@ -1,0 +1,83 @@
+package bank
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/proofrelay/proofrelay/internal/bank/bucket"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// node is an immutable subtree: a leaf with records, or an inner node with two children.
+type node struct {
+	children     [2]*node
+	records      bucket.Bucket
+	accountCount int
+	hash         protocol.Hash
+}
+
+var emptyLeaf = &node{hash: bucket.Bucket(nil).Hash()}
+
+func (n *node) isLeaf() bool { return n.children[0] == nil }
+
+// findRecord requires that n is the root. It returns nil for an unknown address.
+func (n *node) findRecord(address *protocol.Address) bucket.Record {
+	for depth := 0; !n.isLeaf(); depth++ {
+		n = n.children[bucket.SelectSide(address, depth)]
+	}
+	_, record, _ := n.records.SplitAt(address)
+	return record
+}
+
+// iterateBuckets iterates over the non-empty leaves in address order.
+func (n *node) iterateBuckets() iter.Seq[bucket.Bucket] {
+	return func(yield func(bucket.Bucket) bool) { n.visitBuckets(yield) }
+}
+
+func (n *node) visitBuckets(visit func(bucket.Bucket) bool) bool {
+	if n.isLeaf() {
+		return n.accountCount == 0 || visit(n.records)
+	}
+	return n.children[0].visitBuckets(visit) && n.children[1].visitBuckets(visit)
+}
+
+// newLeaf takes ownership of records.
+func newLeaf(records bucket.Bucket, accountCount int) *node {
+	if accountCount == 0 {
+		return emptyLeaf
+	}
+	return &node{records: records, accountCount: accountCount, hash: records.Hash()}
+}
+
+// joinSubtrees returns the parent of two siblings, which is a leaf if their accounts fit in one.
+func joinSubtrees(left, right *node) *node {
+	accountCount := left.accountCount + right.accountCount
+	if accountCount <= bucket.MaxAccounts {
+		return newLeaf(slices.Concat(left.records, right.records), accountCount)
+	}
+	return &node{
+		children:     [2]*node{left, right},
+		accountCount: accountCount,
+		hash:         bucket.HashChildren(&left.hash, &right.hash),
+	}
+}
+
+// buildSubtree returns the subtree at depth for a copy of records, which holds
+// accountCount addresses that agree on their first depth bits.
+func buildSubtree(records bucket.Bucket, accountCount, depth int) *node {
+	if accountCount <= bucket.MaxAccounts {
+		return newLeaf(slices.Clone(records), accountCount)
+	}
+	leftSize, leftCount := 0, 0
+	for record := range records.Records() {
+		if bucket.SelectSide(record.Address(), depth) == 1 {
+			break
+		}
+		leftSize += len(record)
+		leftCount++
+	}
+	return joinSubtrees(
+		buildSubtree(records[:leftSize], leftCount, depth+1),
+		buildSubtree(records[leftSize:], accountCount-leftCount, depth+1),
+	)
+}

@@ -1,0 +1,51 @@
+package lightclient
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/proofrelay/proofrelay/internal/bank/bucket"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// ErrInvalidBalanceProof is wrapped by every error of VerifyBalances.
+var ErrInvalidBalanceProof = errors.New("invalid balance proof")
+
+// Balance is an account's amount of the denom at DenomIndex in the ledger's genesis.
+type Balance = bucket.Balance
+
+// VerifyBalances returns every nonzero balance of address, in denom order, under
+// balancesRoot, which must come from a verified header. An empty result proves
+// that the account holds nothing.
+//
+// proof is one byte with the leaf's depth, then one sibling hash per level from
+// the root down, then the leaf's bucket. The address selects the side at each
+// level, so a proof for another position in the trie fails.
+func VerifyBalances(balancesRoot protocol.Hash, address protocol.Address, proof []byte) ([]Balance, error) {
+	const hashSize = len(balancesRoot)
+	if len(proof) == 0 {
+		return nil, fmt.Errorf("%w: proof is empty", ErrInvalidBalanceProof)
+	}
+	depth, body := int(proof[0]), proof[1:]
+	if bucketSize := len(body) - depth*hashSize; depth > bucket.MaxDepth || bucketSize < 0 || bucketSize > bucket.MaxSize {
+		return nil, fmt.Errorf("%w: depth %d does not fit a proof of %d bytes", ErrInvalidBalanceProof, depth, len(proof))
+	}
+	leaf := bucket.Bucket(body[depth*hashSize:])
+	if err := leaf.Validate(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidBalanceProof, err)
+	}
+	hash := leaf.Hash()
+	for level := depth - 1; level >= 0; level-- {
+		sibling := (*protocol.Hash)(body[level*hashSize:])
+		if bucket.SelectSide(&address, level) == 0 {
+			hash = bucket.HashChildren(&hash, sibling)
+		} else {
+			hash = bucket.HashChildren(sibling, &hash)
+		}
+	}
+	if hash != balancesRoot {
+		return nil, fmt.Errorf("%w: computed root %x, expected %x", ErrInvalidBalanceProof, hash[:], balancesRoot[:])
+	}
+	_, record, _ := leaf.SplitAt(&address)
+	return record.AppendBalances(nil), nil
+}
