@@ -106,7 +106,11 @@ func (n *Network) GetLedger(ledgerID string) (*LedgerConfig, error) {
 			return &n.Ledgers[index], nil
 		}
 	}
-	return nil, protocol.Rejectf(protocol.CodeWrongLedger, "ledger", ledgerID, "expected %q or %q", n.Ledgers[0].ID, n.Ledgers[1].ID)
+	return nil, rejectLedgerID(ledgerID, n.Ledgers[0].ID, n.Ledgers[1].ID)
+}
+
+func rejectLedgerID(ledgerID, firstID, secondID string) error {
+	return protocol.Rejectf(protocol.CodeWrongLedger, "ledger", ledgerID, "expected %q or %q", firstID, secondID)
 }
 
 // ListDenomNames returns the names of c.Denoms.

@@ -1,0 +1,116 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// trustStore holds the validator sets that follow from the pinned one by verified changes.
+type trustStore struct {
+	ledgerID string
+
+	mutex sync.RWMutex
+	sets  map[protocol.Hash]trustedSet
+	// currentHash names the newest known set, which signs the heights above changeHeight.
+	currentHash  protocol.Hash
+	changeHeight uint64
+}
+
+type trustedSet struct {
+	validators protocol.ValidatorSet
+	// lastHeight is the last height that the set may sign.
+	lastHeight uint64
+}
+
+func newTrustStore(ledgerID string, pinned protocol.ValidatorSet) *trustStore {
+	hash := lightclient.HashValidators(pinned)
+	return &trustStore{ledgerID: ledgerID, currentHash: hash, sets: map[protocol.Hash]trustedSet{hash: {pinned, math.MaxUint64}}}
+}
+
+// findSigners returns the trusted set that may sign header, or nil, and the height of the newest
+// known change.
+func (s *trustStore) findSigners(header *lightclient.Header) (signers protocol.ValidatorSet, changeHeight uint64) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if set := s.sets[header.ValidatorsHash()]; header.Height() <= set.lastHeight {
+		signers = set.validators
+	}
+	return signers, s.changeHeight
+}
+
+// applyChange advances to the next set if header ends the current one. It ignores other changes,
+// which are older than the pinned set or already applied.
+func (s *trustStore) applyChange(header *lightclient.Header) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if header.Height() <= s.changeHeight || header.ValidatorsHash() != s.currentHash || !header.ChangesValidators() {
+		return nil
+	}
+	current := s.sets[s.currentHash].validators
+	if err := header.Verify(s.ledgerID, current); err != nil {
+		return err
+	}
+	s.sets[s.currentHash] = trustedSet{current, header.Height()}
+	s.currentHash, s.changeHeight = header.NextValidatorsHash(), header.Height()
+	s.sets[s.currentHash] = trustedSet{header.NextValidators, math.MaxUint64}
+	return nil
+}
+
+// VerifyHeader decodes and verifies a header of this ledger. If its validator set is not yet known,
+// the set changes that lead to it are downloaded from endpoint, which supplied the header.
+func (l *Ledger) VerifyHeader(ctx context.Context, endpoint *Endpoint, encoded []byte) (*lightclient.Header, error) {
+	header, err := lightclient.DecodeHeader(encoded)
+	if err != nil {
+		return nil, err
+	}
+	signers, afterHeight := l.trust.findSigners(header)
+	for signers == nil {
+		lastHeight, err := l.downloadSetChanges(ctx, endpoint, afterHeight)
+		if err != nil {
+			return nil, err
+		}
+		if lastHeight <= afterHeight {
+			return nil, fmt.Errorf("%w: validators_hash %s at height %d of ledger %s does not follow from the validators in the network file",
+				lightclient.ErrUntrustedValidators, header.ValidatorsHash(), header.Height(), l.ID())
+		}
+		afterHeight = lastHeight
+		signers, _ = l.trust.findSigners(header)
+	}
+	if err := header.Verify(l.ID(), signers); err != nil {
+		return nil, err
+	}
+	return header, nil
+}
+
+// downloadSetChanges applies one page of set changes and returns the height of the last one.
+func (l *Ledger) downloadSetChanges(ctx context.Context, endpoint *Endpoint, afterHeight uint64) (lastHeight uint64, err error) {
+	page, err := endpoint.Service.ListValidatorSetChanges(ctx, connect.NewRequest(&proofrelayv1.ListValidatorSetChangesRequest{AfterHeight: afterHeight}))
+	if err != nil {
+		return 0, err
+	}
+	for _, encoded := range page.Msg.GetHeaders() {
+		change, err := lightclient.DecodeHeader(encoded)
+		if err == nil {
+			err = l.trust.applyChange(change)
+		}
+		if err != nil {
+			return 0, err
+		}
+		lastHeight = change.Height()
+	}
+	return lastHeight, nil
+}
+
+// GetValidators returns the set that signed header, which this Ledger must have verified.
+func (l *Ledger) GetValidators(header *lightclient.Header) protocol.ValidatorSet {
+	signers, _ := l.trust.findSigners(header)
+	return signers
+}
