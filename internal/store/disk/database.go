@@ -1,0 +1,218 @@
+package disk
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Table is the first byte of a database key. The values are part of the stored format.
+type Table byte
+
+// The tables of the database. docs/storage.md describes their keys and values.
+const (
+	TableFormatVersion      Table = 'V'
+	TableBlock              Table = 'b'
+	TableValidatorSetChange Table = 'c'
+	TableBodyLocation       Table = 'd'
+	TableEventDirectory     Table = 'e'
+	TableHistoryRange       Table = 'h'
+	TableArchivedSegment    Table = 's'
+)
+
+const (
+	blockCacheBytes = 16 << 20
+	memTableBytes   = 4 << 20
+)
+
+// EncodeKey returns the key in t for the given integers. Keys sort in the order of the integers.
+func (t Table) EncodeKey(integers ...uint64) []byte {
+	return AppendIntegers([]byte{byte(t)}, integers...)
+}
+
+// EncodeUpperBound returns the lowest key above all keys of t.
+func (t Table) EncodeUpperBound() []byte { return []byte{byte(t) + 1} }
+
+// AppendIntegers appends each integer to buffer as 8 big-endian bytes.
+func AppendIntegers(buffer []byte, integers ...uint64) []byte {
+	for _, integer := range integers {
+		buffer = binary.BigEndian.AppendUint64(buffer, integer)
+	}
+	return buffer
+}
+
+// DecodeIntegers decodes the integers that AppendIntegers wrote at the start of data.
+func DecodeIntegers(data []byte, integers ...*uint64) error {
+	if len(data) < 8*len(integers) {
+		return fmt.Errorf("%w: %d bytes cannot hold %d integers", ErrCorrupt, len(data), len(integers))
+	}
+	for index, integer := range integers {
+		*integer = binary.BigEndian.Uint64(data[8*index:])
+	}
+	return nil
+}
+
+func (d *Disk) openDatabase() (err error) {
+	defer d.recoverDatabasePanic(&err)
+	d.database, err = pebble.Open(d.resolvePath("database"), &pebble.Options{
+		FS:                          d.fs,
+		FormatMajorVersion:          pebble.FormatWALSyncChunks,
+		CacheSize:                   blockCacheBytes,
+		MemTableSize:                memTableBytes,
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       1000,
+		MaxManifestFileSize:         1 << 20,
+		MaxOpenFiles:                256,
+		Logger:                      databaseLogger{d},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+					_ = d.RecordFailure(err)
+				}
+			},
+		},
+	})
+	if err == nil && d.Err() != nil {
+		return d.Close()
+	}
+	return err
+}
+
+// recoverDatabasePanic converts a panic into the sticky error. Pebble panics when it cannot rotate
+// its write-ahead log, which a full disk causes.
+func (d *Disk) recoverDatabasePanic(err *error) {
+	if value := recover(); value != nil {
+		cause, ok := value.(error)
+		if !ok {
+			cause = fmt.Errorf("database panic: %v", value)
+		}
+		d.databasePanicked = true
+		*err = d.RecordFailure(cause)
+	}
+}
+
+// Close closes the database and returns Err.
+func (d *Disk) Close() error {
+	d.commitMutex.Lock()
+	defer d.commitMutex.Unlock()
+	if d.databasePanicked {
+		return d.Err() // Pebble still holds its commit lock, so its Close would block forever.
+	}
+	return d.RecordFailure(d.database.Close())
+}
+
+// Batch is a set of database changes that Commit applies atomically. Its methods cannot fail,
+// because Pebble returns errors only for indexed batches.
+type Batch struct{ batch *pebble.Batch }
+
+// NewBatch returns an empty Batch.
+func (d *Disk) NewBatch() Batch { return Batch{d.database.NewBatch()} }
+
+// Set stores value under key.
+func (b Batch) Set(key, value []byte) { _ = b.batch.Set(key, value, nil) }
+
+// Delete removes key.
+func (b Batch) Delete(key []byte) { _ = b.batch.Delete(key, nil) }
+
+// DeleteRange removes the keys in [start, end).
+func (b Batch) DeleteRange(start, end []byte) { _ = b.batch.DeleteRange(start, end, nil) }
+
+// Commit applies batch, and makes it and all earlier batches durable.
+func (d *Disk) Commit(batch Batch) error { return d.applyBatch(batch, pebble.Sync) }
+
+// CommitUnsynced applies batch. It becomes durable with the next Commit at the latest.
+func (d *Disk) CommitUnsynced(batch Batch) error { return d.applyBatch(batch, pebble.NoSync) }
+
+func (d *Disk) applyBatch(batch Batch, options *pebble.WriteOptions) (err error) {
+	d.commitMutex.Lock()
+	defer d.commitMutex.Unlock()
+	if err := d.Err(); err != nil {
+		return err
+	}
+	defer d.recoverDatabasePanic(&err)
+	// A failed sync reaches databaseLogger.Fatalf and not the return value. RecordFailure covers both.
+	if err := d.RecordFailure(batch.batch.Commit(options)); err != nil {
+		return err
+	}
+	return batch.batch.Close()
+}
+
+// Get returns a copy of the value under key, or ErrNotFound.
+func (d *Disk) Get(key []byte) ([]byte, error) {
+	value, closer, err := d.database.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, ErrNotFound
+	}
+	if err != nil {
+		return nil, d.RecordFailure(err)
+	}
+	value = bytes.Clone(value)
+	return value, closer.Close()
+}
+
+// Scan calls visit for each key in [start, end) in ascending order, until visit returns false or an
+// error. The slices are valid only during the call.
+func (d *Disk) Scan(start, end []byte, visit func(key, value []byte) (bool, error)) error {
+	return d.useIterator(start, end, func(iterator *pebble.Iterator) error {
+		for valid := iterator.First(); valid; valid = iterator.Next() {
+			value, err := iterator.ValueAndErr()
+			if err != nil {
+				return d.RecordFailure(err)
+			}
+			if more, err := visit(iterator.Key(), value); err != nil || !more {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// GetKeyRange returns the lowest and highest integer key of table, or zeros if it is empty.
+func (d *Disk) GetKeyRange(table Table) (first, last uint64, err error) {
+	err = d.useIterator(table.EncodeKey(), table.EncodeUpperBound(), func(iterator *pebble.Iterator) error {
+		if !iterator.First() {
+			return nil
+		}
+		if err := DecodeIntegers(iterator.Key()[1:], &first); err != nil || !iterator.Last() {
+			return err
+		}
+		return DecodeIntegers(iterator.Key()[1:], &last)
+	})
+	return first, last, err
+}
+
+func (d *Disk) useIterator(start, end []byte, use func(*pebble.Iterator) error) error {
+	iterator, err := d.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return d.RecordFailure(err)
+	}
+	err = use(iterator)
+	if closeErr := iterator.Close(); closeErr != nil {
+		return d.RecordFailure(closeErr)
+	}
+	return err
+}
+
+// databaseLogger routes Pebble's messages to the structured log, and its fatal errors to the sticky error.
+type databaseLogger struct{ disk *Disk }
+
+func (l databaseLogger) Infof(format string, arguments ...any) {
+	l.disk.logger.Debug("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l databaseLogger) Errorf(format string, arguments ...any) {
+	l.disk.logger.Error("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l databaseLogger) Fatalf(format string, arguments ...any) {
+	cause := fmt.Errorf(format, arguments...)
+	for _, argument := range arguments {
+		if err, ok := argument.(error); ok {
+			cause = fmt.Errorf("database: %w", err)
+		}
+	}
+	_ = l.disk.RecordFailure(cause)
+}
