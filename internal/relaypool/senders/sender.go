@@ -1,0 +1,170 @@
+// Package senders ranks the connections that feed a relay pool, and shares verification time,
+// upload memory and upload bandwidth among them.
+//
+// Invariants:
+//   - A penalty applies to one connection, never to its address, so an honest relayer behind the
+//     same address keeps its priority.
+//   - Reconnecting yields at most PriorityNew, and each priority of an address has its own share of
+//     the verification slots, so new connections cannot starve an established one.
+//   - All state is bounded.
+package senders
+
+import (
+	"hash/maphash"
+	"net/netip"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const (
+	maxSenders = 4096
+	// maxRequestedKeys is the size of each of a sender's two generations of requested keys.
+	maxRequestedKeys = 2048
+	// withholdingThreshold is how long a sender may leave all requests unanswered and stay responsive.
+	withholdingThreshold = time.Second
+)
+
+// Priority is a sender's class in the verification queue and the upload budget.
+type Priority uint8
+
+// Priorities, in ascending order.
+const (
+	// PriorityLow is for a penalized sender, and for an upload that nobody asked for.
+	PriorityLow Priority = iota
+	// PriorityNew is for a sender that has not yet delivered a requested message.
+	PriorityNew
+	// PriorityEstablished is for a sender that has.
+	PriorityEstablished
+)
+
+// ID identifies one connection.
+type ID struct {
+	Address      netip.Addr
+	ConnectionID uint64
+}
+
+// Sender is the record of one connection. It is safe for concurrent use.
+type Sender struct {
+	id   ID
+	seed maphash.Seed
+
+	mutex          sync.Mutex
+	isEstablished  bool
+	penalizedUntil time.Time
+	// unansweredSince is the time of the first request after the sender's last requested upload.
+	unansweredSince time.Time
+	// requested holds fingerprints of the keys that the sender was asked for and has not uploaded.
+	// When generation 0 is full, it replaces generation 1.
+	requested [2]map[uint32]struct{}
+}
+
+// NewSender returns the record of a connection without history.
+func NewSender(id ID) *Sender {
+	return &Sender{id: id, seed: maphash.MakeSeed()}
+}
+
+// GetPriority returns the priority of an upload that starts now.
+func (s *Sender) GetPriority() Priority {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case time.Now().Before(s.penalizedUntil) || len(s.requested[0])+len(s.requested[1]) == 0:
+		return PriorityLow
+	case s.isEstablished:
+		return PriorityEstablished
+	default:
+		return PriorityNew
+	}
+}
+
+// IsResponsive reports whether other senders should wait for this one's upload: it is not
+// penalized, and it is not withholding what it was asked for.
+func (s *Sender) IsResponsive() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isWithholding := !s.unansweredSince.IsZero() && time.Since(s.unansweredSince) > withholdingThreshold
+	return !isWithholding && !time.Now().Before(s.penalizedUntil)
+}
+
+// RecordRequest records that the sender was asked to upload key.
+func (s *Sender) RecordRequest(key protocol.RelayKey) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.requested[0] == nil || len(s.requested[0]) >= maxRequestedKeys {
+		s.requested = [2]map[uint32]struct{}{{}, s.requested[0]}
+	}
+	s.requested[0][s.computeFingerprint(key)] = struct{}{}
+	if s.unansweredSince.IsZero() {
+		s.unansweredSince = time.Now()
+	}
+}
+
+// ConsumeRequest reports whether the sender was asked for key. One request covers one upload.
+func (s *Sender) ConsumeRequest(key protocol.RelayKey) (wasRequested bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	fingerprint := s.computeFingerprint(key)
+	for _, generation := range s.requested {
+		if _, found := generation[fingerprint]; found {
+			delete(generation, fingerprint)
+			s.unansweredSince, wasRequested = time.Time{}, true
+		}
+	}
+	return wasRequested
+}
+
+// RecordDelivery records that the pool accepted a requested message from the sender.
+func (s *Sender) RecordDelivery() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isEstablished = true
+}
+
+// Penalize gives the sender PriorityLow for at least duration, and PriorityNew after that.
+func (s *Sender) Penalize(duration time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isEstablished = false
+	if until := time.Now().Add(duration); until.After(s.penalizedUntil) {
+		s.penalizedUntil = until
+	}
+}
+
+func (s *Sender) computeFingerprint(key protocol.RelayKey) uint32 {
+	return uint32(maphash.Comparable(s.seed, key))
+}
+
+// Registry holds the records of the most recently active connections.
+type Registry struct {
+	senders *lru.Cache[ID, *Sender]
+}
+
+// NewRegistry returns an empty registry.
+func NewRegistry() *Registry {
+	return &Registry{senders: newCache[ID, *Sender]()}
+}
+
+// GetSender returns the record of id, which it creates if necessary.
+func (r *Registry) GetSender(id ID) *Sender {
+	return getOrCreate(r.senders, id, func() *Sender { return NewSender(id) })
+}
+
+func newCache[K comparable, V any]() *lru.Cache[K, V] {
+	cache, _ := lru.New[K, V](maxSenders) // fails only for a size below 1
+	return cache
+}
+
+func getOrCreate[K comparable, V any](cache *lru.Cache[K, V], key K, create func() V) V {
+	if value, found := cache.Get(key); found {
+		return value
+	}
+	value := create()
+	if previous, found, _ := cache.PeekOrAdd(key, value); found {
+		return previous
+	}
+	return value
+}

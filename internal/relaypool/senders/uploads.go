@@ -1,0 +1,158 @@
+package senders
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
+)
+
+const (
+	// uploadOverhead is what an upload costs, in memory and in bandwidth, before its first byte.
+	uploadOverhead = 32 << 10
+	// lowPriorityBytesPerSecond is shared by all PriorityLow uploads of one address.
+	lowPriorityBytesPerSecond = 4 << 20
+	// lowPriorityBurst exceeds the largest request.
+	lowPriorityBurst = 16 << 20
+	// maxThrottleDelay is how long a PriorityLow upload waits for bandwidth. A refusal takes as
+	// long, so that a sender that retries at once does not spin.
+	maxThrottleDelay = time.Second
+	// slowUploadAge is the age at which an unfinished upload yields to any requested one.
+	slowUploadAge = 500 * time.Millisecond
+)
+
+// Errors of an UploadBudget. Both are retryable.
+var (
+	ErrThrottled       = errors.New("the bandwidth for unrequested uploads from this address is exhausted; call OfferRelay first, on the same connection")
+	ErrMemoryExhausted = errors.New("the memory for relay uploads is exhausted")
+)
+
+// UploadBudget bounds the memory of all uploads in progress and the bandwidth of PriorityLow ones.
+// It charges bytes as they arrive, so a slow upload holds no more than it has sent.
+type UploadBudget struct {
+	limiters *lru.Cache[netip.Addr, *rate.Limiter]
+
+	mutex     sync.Mutex
+	freeBytes int
+	receiving map[*Upload]struct{}
+}
+
+// Upload is one request's share of an UploadBudget.
+type Upload struct {
+	Sender *Sender
+	// Priority is the sender's priority when the upload started.
+	Priority Priority
+
+	budget    *UploadBudget
+	startTime time.Time
+	abort     func()
+	// size and isReleased are guarded by budget.mutex.
+	size       int
+	isReleased bool
+}
+
+// NewUploadBudget returns a budget of maxBytes.
+func NewUploadBudget(maxBytes int) *UploadBudget {
+	return &UploadBudget{limiters: newCache[netip.Addr, *rate.Limiter](), freeBytes: maxBytes, receiving: make(map[*Upload]struct{})}
+}
+
+// StartUpload admits a request before its body is read. The budget calls abort, which must not
+// block, when it gives the upload's memory to another. The caller must close the result.
+func (b *UploadBudget) StartUpload(ctx context.Context, sender *Sender, abort func()) (*Upload, error) {
+	priority := sender.GetPriority()
+	if priority == PriorityLow {
+		if err := b.waitForBandwidth(ctx, sender); err != nil {
+			return nil, err
+		}
+	}
+	upload := &Upload{Sender: sender, Priority: priority, budget: b, startTime: time.Now(), abort: abort}
+	if err := upload.ChargeBytes(uploadOverhead); err != nil {
+		return nil, err
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.receiving[upload] = struct{}{}
+	return upload, nil
+}
+
+func (b *UploadBudget) waitForBandwidth(ctx context.Context, sender *Sender) error {
+	ctx, cancel := context.WithTimeout(ctx, maxThrottleDelay)
+	defer cancel()
+	if b.getLimiter(sender).WaitN(ctx, uploadOverhead) != nil {
+		<-ctx.Done()
+		return ErrThrottled
+	}
+	return nil
+}
+
+func (b *UploadBudget) getLimiter(sender *Sender) *rate.Limiter {
+	return getOrCreate(b.limiters, sender.id.Address, func() *rate.Limiter {
+		return rate.NewLimiter(lowPriorityBytesPerSecond, lowPriorityBurst)
+	})
+}
+
+// ChargeBytes accounts for byteCount received bytes. If the budget is full, it aborts unfinished
+// uploads that have a lower priority or are slow, and fails if there are none.
+func (u *Upload) ChargeBytes(byteCount int) error {
+	budget := u.budget
+	budget.mutex.Lock()
+	defer budget.mutex.Unlock()
+	if u.isReleased {
+		return ErrMemoryExhausted
+	}
+	for budget.freeBytes < byteCount {
+		victim := budget.findVictim(u)
+		if victim == nil {
+			return ErrMemoryExhausted
+		}
+		victim.releaseMemory()
+		victim.abort()
+	}
+	budget.freeBytes -= byteCount
+	u.size += byteCount
+	return nil
+}
+
+// findVictim returns the largest of the lowest-priority uploads that yield to requester, or nil.
+func (b *UploadBudget) findVictim(requester *Upload) (victim *Upload) {
+	now := time.Now()
+	for other := range b.receiving {
+		isSlow := now.Sub(other.startTime) > slowUploadAge && requester.Priority != PriorityLow
+		if other == requester || (other.Priority >= requester.Priority && !isSlow) {
+			continue
+		}
+		if victim == nil || other.Priority < victim.Priority || (other.Priority == victim.Priority && other.size > victim.size) {
+			victim = other
+		}
+	}
+	return victim
+}
+
+// FinishReceiving records that the whole body has arrived. The upload can no longer be aborted.
+func (u *Upload) FinishReceiving() {
+	u.budget.mutex.Lock()
+	defer u.budget.mutex.Unlock()
+	delete(u.budget.receiving, u)
+}
+
+// Close releases the upload's memory. The bytes of a PriorityLow upload delay the next ones.
+func (u *Upload) Close() {
+	u.budget.mutex.Lock()
+	defer u.budget.mutex.Unlock()
+	u.releaseMemory()
+	if u.Priority == PriorityLow {
+		u.budget.getLimiter(u.Sender).ReserveN(time.Now(), min(u.size-uploadOverhead, lowPriorityBurst))
+	}
+}
+
+func (u *Upload) releaseMemory() {
+	if !u.isReleased {
+		u.isReleased = true
+		u.budget.freeBytes += u.size
+		delete(u.budget.receiving, u)
+	}
+}
