@@ -85,7 +85,10 @@ func (r *Reader) ReadBatchID() BatchID {
 // batch indexes start at 0.
 type BatchHeader struct {
 	BatchID
-	Ordered       bool
+	Ordered bool
+	// SourceHeight is the height of the block that created the batch. The destination delivers the
+	// oldest batches first.
+	SourceHeight  uint64
 	FirstSequence uint64
 	// PacketCount is 1 to MaxBatchPackets.
 	PacketCount int
@@ -103,6 +106,7 @@ func (h *BatchHeader) ComputeCommitment(route Route) Hash {
 func AppendBatchHeader(buffer []byte, header *BatchHeader) []byte {
 	buffer = AppendBatchID(buffer, header.BatchID)
 	buffer = AppendBool(buffer, header.Ordered)
+	buffer = AppendUvarint(buffer, header.SourceHeight)
 	buffer = AppendUvarint(buffer, header.FirstSequence)
 	buffer = AppendUvarint(buffer, uint64(header.PacketCount))
 	return append(buffer, header.PacketsRoot[:]...)
@@ -110,7 +114,12 @@ func AppendBatchHeader(buffer []byte, header *BatchHeader) []byte {
 
 // ReadBatchHeader reads the encoding of AppendBatchHeader.
 func (r *Reader) ReadBatchHeader() BatchHeader {
-	header := BatchHeader{BatchID: r.ReadBatchID(), Ordered: r.ReadBool("ordered"), FirstSequence: r.ReadUvarint("first_sequence")}
+	header := BatchHeader{
+		BatchID:       r.ReadBatchID(),
+		Ordered:       r.ReadBool("ordered"),
+		SourceHeight:  r.ReadUvarint("source_height"),
+		FirstSequence: r.ReadUvarint("first_sequence"),
+	}
 	packetCount := r.ReadUvarint("packet_count")
 	switch {
 	case packetCount == 0 || packetCount > MaxBatchPackets:

@@ -52,6 +52,12 @@ func (s SignedTransaction) SignedBytes() []byte { return s[:len(s)-SignatureSize
 // Signature returns the signer's signature.
 func (s SignedTransaction) Signature() Signature { return Signature(s[len(s)-SignatureSize:]) }
 
+// Signer returns the key that must have produced Signature.
+func (s SignedTransaction) Signer() PublicKey {
+	ledgerIDLength := int(s[len(transactionDomain)])
+	return PublicKey(s[len(transactionDomain)+1+ledgerIDLength:])
+}
+
 // ID returns the transaction ID, which does not depend on the signature.
 func (s SignedTransaction) ID() Hash { return HashBytes(s.SignedBytes()) }
 

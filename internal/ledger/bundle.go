@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// Bundle is a prepared, non-empty list of user transactions. It must not be modified.
+type Bundle struct {
+	Body      []byte
+	Reference protocol.BodyReference
+	// Transactions alias Body.
+	Transactions []Transaction
+}
+
+// PrepareBundle parses the body of a bundle, which the result aliases. It fails if any transaction
+// fails PrepareTransaction.
+func (p *Parameters) PrepareBundle(body []byte) (*Bundle, error) {
+	encodedTransactions, err := protocol.SplitBundle(body)
+	if err != nil {
+		return nil, err
+	}
+	transactions := make([]Transaction, len(encodedTransactions))
+	for index, encoded := range encodedTransactions {
+		if transactions[index], err = p.PrepareTransaction(encoded); err != nil {
+			return nil, fmt.Errorf("transaction %d of the bundle: %w", index, err)
+		}
+	}
+	return &Bundle{Body: body, Reference: protocol.NewBodyReference(body), Transactions: transactions}, nil
+}
+
+// NewBundle encodes prepared transactions as a bundle, and takes ownership of the slice. The result
+// does not alias their original bytes. It fails if there is none, or if they exceed a bundle's limits.
+func NewBundle(transactions []Transaction) (*Bundle, error) {
+	encodedTransactions := make([]protocol.SignedTransaction, len(transactions))
+	for index := range transactions {
+		encodedTransactions[index] = transactions[index].Encoded
+	}
+	body := protocol.EncodeBundle(encodedTransactions)
+	encodedTransactions, err := protocol.SplitBundle(body)
+	if err != nil {
+		return nil, err
+	}
+	for index, encoded := range encodedTransactions {
+		transactions[index].Encoded = encoded
+	}
+	return &Bundle{Body: body, Reference: protocol.NewBodyReference(body), Transactions: transactions}, nil
+}
+
+// BuildItem returns the bundle as a block item, with its body inline or named by digest.
+func (b *Bundle) BuildItem(inlineBody bool) protocol.BlockItem {
+	item := protocol.BlockItem{Kind: protocol.ItemBundle, Reference: b.Reference}
+	if inlineBody {
+		item.Body = b.Body
+	}
+	return item
+}

@@ -1,0 +1,99 @@
+package ledger
+
+import (
+	"github.com/proofrelay/proofrelay/internal/channel"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// CheckTransaction returns the *protocol.Rejection for which the next block would skip transaction
+// if it held nothing else. An executed transaction that has not expired gets protocol.CodeDuplicate.
+func (s *State) CheckTransaction(transaction *Transaction) error {
+	if err := s.CheckTransactionRules(transaction); err != nil {
+		return err
+	}
+	return s.parameters.CheckFunds(transaction, s.balances.GetBalance(transaction.DebitKey()))
+}
+
+// CheckTransactionRules is CheckTransaction without the check of the sender's balance, for a caller
+// that subtracts the costs of pooled transactions and then calls Parameters.CheckFunds.
+func (s *State) CheckTransactionRules(transaction *Transaction) error {
+	if err := s.parameters.checkValidity(transaction, s.height+1); err != nil {
+		return err
+	}
+	if s.HasExecuted(transaction.ID, transaction.ValidUntilHeight) {
+		return rejectDuplicate(transaction)
+	}
+	switch transaction.Kind {
+	case protocol.OperationTransfer:
+		outgoing, found := s.channels.GetChannel(transaction.channelID)
+		if !found {
+			return rejectUnknownChannel(transaction)
+		}
+		return s.checkTransfer(transaction, &outgoing)
+	case protocol.OperationGovernance:
+		return s.checkGovernance(transaction.operation.(*protocol.Governance))
+	default:
+		return nil
+	}
+}
+
+// CheckFunds returns a *protocol.Rejection if transaction costs more than available.
+func (p *Parameters) CheckFunds(transaction *Transaction, available protocol.Amount) error {
+	if available.Cmp(transaction.Cost) >= 0 {
+		return nil
+	}
+	field, value := "amount", transaction.getAmount()
+	if transaction.Kind == protocol.OperationOpenChannel {
+		field, value = "fee", transaction.Cost
+	}
+	return protocol.Rejectf(protocol.CodeInsufficientFunds, field, value, "insufficient funds: needs %s %s including the fee, but the sender has %s available",
+		transaction.Cost, p.Denoms[transaction.Denom].Name, available)
+}
+
+// getAmount returns Cost without the fee.
+func (t *Transaction) getAmount() protocol.Amount {
+	amount := t.Cost
+	for _, share := range []protocol.Amount{t.proposerShare, t.packet.Fee.Amount, t.packet.Fee.Amount} {
+		subtractFrom(&amount, share)
+	}
+	return amount
+}
+
+func (p *Parameters) checkValidity(transaction *Transaction, blockHeight uint64) error {
+	validUntilHeight := transaction.ValidUntilHeight
+	if validUntilHeight < blockHeight {
+		return protocol.Rejectf(protocol.CodeExpired, "valid_until_height", validUntilHeight, "is below block height %d", blockHeight)
+	}
+	if validUntilHeight-blockHeight > p.MaxValidityBlocks {
+		return protocol.Rejectf(protocol.CodeValidityTooLong, "valid_until_height", validUntilHeight,
+			"is more than %d blocks above block height %d", p.MaxValidityBlocks, blockHeight)
+	}
+	return nil
+}
+
+func (m *metadata) checkTransfer(transaction *Transaction, outgoing *channel.Channel) error {
+	if m.client.IsFrozen() {
+		return protocol.Rejectf(protocol.CodeClientFrozen, "channel_id", transaction.channelID,
+			"the light client of ledger %s is frozen; transfers resume after its recovery", m.parameters.CounterpartyID)
+	}
+	if timeoutHeight := transaction.packet.TimeoutHeight; timeoutHeight <= m.client.LatestHeight() {
+		return protocol.Rejectf(protocol.CodeTimeoutPassed, "timeout_height", timeoutHeight,
+			"has passed: ledger %s has reached height %d", m.parameters.CounterpartyID, m.client.LatestHeight())
+	}
+	return outgoing.CheckSender(transaction.Sender)
+}
+
+func (m *metadata) checkGovernance(governance *protocol.Governance) error {
+	if governance.Sequence != m.governanceSequence {
+		return protocol.Rejectf(protocol.CodeInvalidField, "sequence", governance.Sequence, "expected governance sequence %d", m.governanceSequence)
+	}
+	return governance.VerifyApprovals(m.parameters.LedgerID, m.validators)
+}
+
+func rejectDuplicate(transaction *Transaction) error {
+	return &protocol.Rejection{Code: protocol.CodeDuplicate, Field: "id", Value: transaction.ID.String(), Reason: "is already executed"}
+}
+
+func rejectUnknownChannel(transaction *Transaction) error {
+	return protocol.Rejectf(protocol.CodeUnknownChannel, "channel_id", transaction.channelID, "no such channel")
+}

@@ -1,0 +1,133 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/proofrelay/proofrelay/internal/bank"
+	"github.com/proofrelay/proofrelay/internal/channel"
+	"github.com/proofrelay/proofrelay/internal/parallel"
+	"github.com/proofrelay/proofrelay/internal/replayset"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// Execute runs block at the height after that of s. An error means that the block is invalid. The
+// caller compares Result.Trailer with the block's trailer.
+func (s *State) Execute(block *Block) (*Result, error) {
+	if err := s.checkLanes(block); err != nil {
+		return nil, fmt.Errorf("block %d: %w", s.height+1, err)
+	}
+	execution := s.startExecution(block.Proposer)
+	for _, relay := range block.Relays {
+		if err := execution.applyRelay(relay); err != nil {
+			return nil, fmt.Errorf("block %d: %w", execution.height, describeRelayError(relay.Key(), err))
+		}
+	}
+	execution.prefetchBalances(block.Bundles)
+	var skipped []SkippedTransaction
+	for _, bundle := range block.Bundles {
+		skipped = appendSkipped(skipped, bundle, execution.applyBundle(bundle))
+	}
+	return execution.finishBlock(skipped), nil
+}
+
+// execution is the mutable state of one block in progress.
+type execution struct {
+	metadata  // height is that of the block
+	base      *State
+	proposer  protocol.Address
+	balances  *bank.Editor
+	replayIDs *replayset.Editor
+	channels  *channel.Editor
+
+	relayEvents    []protocol.Event
+	includedEvents []*protocol.TransactionsIncluded
+	sends          []protocol.ExecutedSend
+	proposerFees   []protocol.Amount // by denom index; paid at the end of the block
+	counts         Counts
+}
+
+func (s *State) startExecution(proposer protocol.Address) *execution {
+	started := &execution{
+		metadata:     s.metadata,
+		base:         s,
+		proposer:     proposer,
+		balances:     s.balances.Edit(),
+		replayIDs:    s.replayIDs.Edit(),
+		channels:     s.channels.Edit(),
+		proposerFees: make([]protocol.Amount, len(s.parameters.Denoms)),
+	}
+	started.height++
+	return started
+}
+
+// finishBlock hashes the block's changes. The balances, the replay IDs, and the batches with the
+// events are independent of each other, and are hashed concurrently.
+func (e *execution) finishBlock(skipped []SkippedTransaction) *Result {
+	for denom, fee := range e.proposerFees {
+		e.payFee(e.proposer, bank.DenomIndex(denom), fee)
+	}
+	e.client = e.client.PruneHeights()
+	state := &State{metadata: e.metadata}
+
+	var commits sync.WaitGroup
+	commits.Go(func() { state.balances = e.balances.Commit() })
+	commits.Go(func() { state.replayIDs = e.replayIDs.Commit(e.height) })
+	events := e.encodeEvents(e.channels.SealBatches(e.parameters.Outbound(), e.height))
+	commits.Wait()
+
+	state.channels = e.channels.Commit(state.computeHostDigest())
+	events = append(events, protocol.EncodeEvent(&protocol.BlockSummary{
+		Proposer:             e.proposer,
+		ClientHeight:         e.client.LatestHeight(),
+		ClientFrozen:         e.client.IsFrozen(),
+		ClientValidatorsHash: e.client.ValidatorsHash(),
+		GovernanceSequence:   e.governanceSequence,
+		Supplies:             state.ListSupplies(),
+	}))
+	return &Result{
+		State: state,
+		Trailer: protocol.Trailer{
+			ProtocolRoot: state.ProtocolRoot(),
+			BalancesRoot: state.BalancesRoot(),
+			EventsRoot:   protocol.ComputeEventsRoot(events),
+		},
+		Events:           events,
+		ValidatorUpdates: diffValidators(e.base.validators, e.validators),
+		Skipped:          skipped,
+		Counts:           e.counts,
+	}
+}
+
+// encodeEvents returns all events but the summary: those of the relay messages in block order,
+// then the included transactions, the sends and the new batches.
+func (e *execution) encodeEvents(batches []*channel.Batch) []protocol.EncodedEvent {
+	events := e.relayEvents
+	for _, event := range e.includedEvents {
+		events = append(events, event)
+	}
+	for sends := range slices.Chunk(e.sends, protocol.MaxEventEntries) {
+		events = append(events, &protocol.SendsExecuted{Sends: sends})
+	}
+	for _, batch := range batches {
+		events = append(events, &protocol.BatchSent{Batch: batch.BatchHeader, Packets: batch.Body})
+	}
+	encoded := make([]protocol.EncodedEvent, len(events), len(events)+1)
+	parallel.ForEach(len(events), func(index int) { encoded[index] = protocol.EncodeEvent(events[index]) })
+	return encoded
+}
+
+func diffValidators(previous, next protocol.ValidatorSet) (updates []protocol.Validator) {
+	for _, validator := range next {
+		if previous.GetPower(validator.PublicKey) != validator.Power {
+			updates = append(updates, validator)
+		}
+	}
+	for _, validator := range previous {
+		if next.GetPower(validator.PublicKey) == 0 {
+			updates = append(updates, protocol.Validator{PublicKey: validator.PublicKey})
+		}
+	}
+	return updates
+}

@@ -1,0 +1,105 @@
+package ledger
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/proofrelay/proofrelay/internal/bank"
+	"github.com/proofrelay/proofrelay/internal/channel"
+	"github.com/proofrelay/proofrelay/internal/replayset"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const (
+	// SnapshotVersion is the version of the snapshot format.
+	SnapshotVersion = 1
+
+	snapshotBufferSize = 1 << 18
+	maxMetadataSize    = 64 << 10
+)
+
+var snapshotMagic = [4]byte{'P', 'R', 'S', 'S'}
+
+// snapshotHeader starts a snapshot, in big-endian order. The metadata, the balances, the replay IDs
+// and the channel state follow.
+type snapshotHeader struct {
+	Magic        [4]byte
+	Version      uint32
+	ProtocolRoot protocol.Hash
+	BalancesRoot protocol.Hash
+	MetadataSize uint32
+}
+
+// WriteSnapshot streams all of s to writer, through a buffer. Equal states give equal bytes.
+func (s *State) WriteSnapshot(writer io.Writer) error {
+	// A bufio.Writer keeps its first error, which Flush returns.
+	buffered := bufio.NewWriterSize(writer, snapshotBufferSize)
+	encodedMetadata := s.encode()
+	_ = binary.Write(buffered, binary.BigEndian, snapshotHeader{
+		Magic:        snapshotMagic,
+		Version:      SnapshotVersion,
+		ProtocolRoot: s.ProtocolRoot(),
+		BalancesRoot: s.BalancesRoot(),
+		MetadataSize: uint32(len(encodedMetadata)),
+	})
+	_, _ = buffered.Write(encodedMetadata)
+	for _, writeSection := range []func(io.Writer) error{s.balances.WriteSnapshot, s.replayIDs.WriteSnapshot, s.channels.WriteSnapshot} {
+		if err := writeSection(buffered); err != nil {
+			return err
+		}
+	}
+	return buffered.Flush()
+}
+
+// ReadSnapshot reads a snapshot up to the end of reader, and recomputes both roots from its
+// contents. It detects corruption by itself. A snapshot from an untrusted source must also pass
+// VerifyTrailer, with the trailer of a verified header, before any other use.
+func ReadSnapshot(parameters *Parameters, reader io.Reader) (*State, error) {
+	state, err := readSnapshot(parameters, bufio.NewReaderSize(reader, snapshotBufferSize))
+	if err != nil {
+		return nil, fmt.Errorf("read snapshot: %w", err)
+	}
+	return state, nil
+}
+
+func readSnapshot(parameters *Parameters, reader *bufio.Reader) (*State, error) {
+	header, encodedMetadata, err := readSnapshotHeader(reader)
+	if err != nil {
+		return nil, err
+	}
+	state := new(State)
+	if state.metadata, err = decodeMetadata(parameters, encodedMetadata); err != nil {
+		return nil, err
+	}
+	if state.balances, err = bank.ReadSnapshot(reader, len(parameters.Denoms)); err != nil {
+		return nil, err
+	}
+	if state.replayIDs, err = replayset.ReadSnapshot(reader); err != nil {
+		return nil, err
+	}
+	if state.channels, err = channel.ReadSnapshot(reader, state.computeHostDigest()); err != nil {
+		return nil, err
+	}
+	if _, err := reader.ReadByte(); !errors.Is(err, io.EOF) {
+		return nil, errors.Join(errors.New("expected the end of the snapshot after the channel state"), err)
+	}
+	return state, state.VerifyTrailer(protocol.Trailer{ProtocolRoot: header.ProtocolRoot, BalancesRoot: header.BalancesRoot})
+}
+
+func readSnapshotHeader(reader io.Reader) (header snapshotHeader, encodedMetadata []byte, err error) {
+	if err := binary.Read(reader, binary.BigEndian, &header); err != nil {
+		return header, nil, err
+	}
+	if header.Magic != snapshotMagic || header.Version != SnapshotVersion {
+		return header, nil, fmt.Errorf("format is %q version %d, expected %q version %d", header.Magic, header.Version, snapshotMagic, SnapshotVersion)
+	}
+	if header.MetadataSize > maxMetadataSize {
+		return header, nil, fmt.Errorf("metadata size %d exceeds the limit of %d", header.MetadataSize, maxMetadataSize)
+	}
+	encodedMetadata = make([]byte, header.MetadataSize)
+	_, err = io.ReadFull(reader, encodedMetadata)
+	return header, encodedMetadata, err
+}
