@@ -1,0 +1,150 @@
+package devnet
+
+import (
+	"fmt"
+	"regexp"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/config"
+	"github.com/proofrelay/proofrelay/internal/genesis"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// Defaults of NewOptions.
+const (
+	DefaultValidatorCount = 7
+	DefaultRelayerCount   = 2
+	DefaultBasePort       = 7100
+	DefaultMinimumFee     = 3
+)
+
+const (
+	// HonestGroup is the key of Options.Relayers for unmodified relayers.
+	HonestGroup = "honest"
+	// DemoBalance is each demo account's initial balance of each native denom.
+	DemoBalance = 1_000_000_000_000_000
+	// ClientName is Link.From for the devnet's own network.toml.
+	ClientName = "client"
+
+	loopbackHost      = "127.0.0.1"
+	portsPerValidator = 4
+	maxPort           = 65535
+)
+
+// pathElementPattern matches the names from Options that become file names.
+var pathElementPattern = regexp.MustCompile(`^[a-z][a-z0-9_-]*$`)
+
+// Options describes a devnet to Create.
+type Options struct {
+	// Directory must be empty or absent.
+	Directory string
+	// BasePort is the first of CountPorts consecutive TCP ports.
+	BasePort int
+	Ledgers  [2]LedgerOptions
+	// Relayers maps a group name to its process count. Every group starts with the command of an
+	// unmodified relayer.
+	Relayers map[string]int
+	// RelayerHosts are assigned to the relayers round-robin. Empty means this machine.
+	RelayerHosts []string
+	// MinimumFee applies to every denom.
+	MinimumFee protocol.Amount
+	// DemoAccounts names the accounts to generate and fund on both ledgers.
+	DemoAccounts []string
+	// GenesisTime is slot 0 of both ledgers. Zero means the time at which the genesis is written.
+	GenesisTime time.Time
+
+	// RewriteLink, if set, returns the address that Link.From dials instead of Link.Address.
+	RewriteLink func(link Link) (string, error)
+	// EditConfig, if set, modifies a validator's configuration before it is written.
+	EditConfig func(process *Process, validator *config.Validator)
+}
+
+// LedgerOptions describes one ledger of a devnet.
+type LedgerOptions struct {
+	ID             string
+	BlockInterval  time.Duration
+	Denoms         []string
+	ValidatorCount int
+	// Accounts are funded in addition to the demo accounts. Create may reorder the slice.
+	Accounts []genesis.Account
+	// Hosts are assigned to the validators round-robin, which then listen on every interface.
+	// Empty means this machine's loopback interface.
+	Hosts []string
+}
+
+// Listener names one of a validator's listeners.
+type Listener string
+
+// Listeners that other processes dial.
+const (
+	ListenerAPI       Listener = "api"
+	ListenerConsensus Listener = "consensus"
+	ListenerPeer      Listener = "peer"
+)
+
+// Link is one process's route to one listener of a validator.
+type Link struct {
+	// From is a Process.Name or ClientName, and To is a validator's Process.Name.
+	From, To string
+	Listener Listener
+	// Address is the listener's HOST:PORT.
+	Address string
+}
+
+// NewOptions returns the default devnet: Kestrel with 2 s blocks, Osprey with 12 s blocks, and the
+// demo accounts alice and bob.
+func NewOptions(directory string) Options {
+	return Options{
+		Directory: directory,
+		BasePort:  DefaultBasePort,
+		Ledgers: [2]LedgerOptions{
+			{ID: "kestrel", BlockInterval: 2 * time.Second, Denoms: []string{"ukes", "uusd", "uwbtc"}, ValidatorCount: DefaultValidatorCount},
+			{ID: "osprey", BlockInterval: 12 * time.Second, Denoms: []string{"uosp"}, ValidatorCount: DefaultValidatorCount},
+		},
+		Relayers:     map[string]int{HonestGroup: DefaultRelayerCount},
+		MinimumFee:   protocol.NewAmount(DefaultMinimumFee),
+		DemoAccounts: []string{"alice", "bob"},
+	}
+}
+
+// SetValidatorCount sets the number of validators of both ledgers.
+func (o *Options) SetValidatorCount(count int) {
+	o.Ledgers[0].ValidatorCount, o.Ledgers[1].ValidatorCount = count, count
+}
+
+// CountPorts returns how many ports the devnet uses: four per validator and one per relayer.
+func (o *Options) CountPorts() int {
+	count := portsPerValidator * (o.Ledgers[0].ValidatorCount + o.Ledgers[1].ValidatorCount)
+	for _, relayerCount := range o.Relayers {
+		count += relayerCount
+	}
+	return count
+}
+
+func (o *Options) validate() error {
+	for _, ledger := range o.Ledgers {
+		if err := protocol.ValidateLedgerID(ledger.ID); err != nil {
+			return err
+		}
+		if ledger.ValidatorCount < 1 || ledger.ValidatorCount > protocol.MaxValidators {
+			return fmt.Errorf("validator count of ledger %s is %d, expected 1 to %d", ledger.ID, ledger.ValidatorCount, protocol.MaxValidators)
+		}
+	}
+	for group, count := range o.Relayers {
+		if !pathElementPattern.MatchString(group) {
+			return fmt.Errorf("relayer group %q does not match %s", group, pathElementPattern)
+		}
+		if count < 0 || count > maxPort {
+			return fmt.Errorf("count of %s relayers is %d, expected 0 to %d", group, count, maxPort)
+		}
+	}
+	for _, name := range o.DemoAccounts {
+		if !pathElementPattern.MatchString(name) {
+			return fmt.Errorf("demo account name %q does not match %s", name, pathElementPattern)
+		}
+	}
+	if maxBasePort := maxPort - o.CountPorts() + 1; o.BasePort < 1 || o.BasePort > maxBasePort {
+		return fmt.Errorf("base port is %d, expected 1 to %d for %d ports", o.BasePort, maxBasePort, o.CountPorts())
+	}
+	return nil
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package devnet
+
+import "syscall"
+
+// newProcessAttributes ignores its argument, because only Linux has a parent-death signal.
+func newProcessAttributes(bool) *syscall.SysProcAttr { return &syscall.SysProcAttr{Setsid: true} }

@@ -1,0 +1,97 @@
+package devnet
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
+	"github.com/proofrelay/proofrelay/client"
+)
+
+const (
+	statusTimeout     = 2 * time.Second
+	readyPollInterval = 100 * time.Millisecond
+)
+
+// ProcessStatus is the state of one process.
+type ProcessStatus struct {
+	Name string `json:"name"`
+	Role Role   `json:"role"`
+	// PID is 0 unless the process runs on this machine.
+	PID        int    `json:"pid,omitempty"`
+	APIAddress string `json:"api_address,omitempty"`
+	// Running is true if the process runs on this machine or answers at APIAddress.
+	Running bool `json:"running"`
+	// Ready and Height are a validator's own claim that it has caught up, and its finalized height.
+	Ready  bool   `json:"ready,omitempty"`
+	Height uint64 `json:"height,omitempty"`
+}
+
+// GetStatus returns the state of each of Processes.
+func (d *Devnet) GetStatus(ctx context.Context) ([]ProcessStatus, error) {
+	httpClient, err := client.NewHTTPClient(new(client.Network))
+	if err != nil {
+		return nil, err
+	}
+	defer httpClient.CloseIdleConnections()
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	statuses := make([]ProcessStatus, len(d.Processes))
+	var group sync.WaitGroup
+	for index, process := range d.Processes {
+		group.Go(func() { statuses[index] = process.getStatus(ctx, httpClient) })
+	}
+	group.Wait()
+	return statuses, nil
+}
+
+func (p *Process) getStatus(ctx context.Context, httpClient *http.Client) ProcessStatus {
+	status := ProcessStatus{Name: p.Name, Role: p.Role, PID: p.PID(), APIAddress: p.APIAddress}
+	status.Running = status.PID != 0
+	if p.Role != RoleValidator || (p.Host == "" && !status.Running) {
+		return status
+	}
+	service := proofrelayv1connect.NewLedgerServiceClient(httpClient, "http://"+p.APIAddress)
+	response, err := service.GetStatus(ctx, connect.NewRequest(new(proofrelayv1.GetStatusRequest)))
+	// A different key means that the port belongs to a validator of another devnet.
+	if err == nil && response.Msg.GetPublicKey() == p.PublicKey.String() {
+		status.Running, status.Ready, status.Height = true, response.Msg.GetReady(), response.Msg.GetHeight()
+	}
+	return status
+}
+
+// WaitUntilReady returns once every validator of both ledgers has caught up and finalized a block.
+// It fails, with the end of the log, as soon as a validator on this machine has exited.
+func (d *Devnet) WaitUntilReady(ctx context.Context) error {
+	for {
+		pendingNames, err := d.listPendingValidators(ctx)
+		if err != nil || len(pendingNames) == 0 {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("validators %v are not ready: %w", pendingNames, context.Cause(ctx))
+		case <-time.After(readyPollInterval):
+		}
+	}
+}
+
+func (d *Devnet) listPendingValidators(ctx context.Context) (names []string, err error) {
+	statuses, err := d.GetStatus(ctx)
+	for index, status := range statuses {
+		switch process := d.Processes[index]; {
+		case process.Role != RoleValidator:
+		case process.Host == "" && !status.Running:
+			return nil, fmt.Errorf("%s has exited; %s ends with:\n%s", process.Name, process.LogPath(), process.ReadLogTail())
+		case !status.Ready || status.Height == 0:
+			names = append(names, process.Name)
+		}
+	}
+	return names, err
+}
