@@ -1,0 +1,42 @@
+package hashindex_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/hashindex"
+)
+
+func TestIndexesAreStableAcrossGrowth(t *testing.T) {
+	const keyCount = 20_000
+	var index hashindex.Index[int]
+	for expected := range keyCount {
+		_, found := index.Find(-expected)
+		require.False(t, found)
+		actual, inserted := index.Insert(-expected)
+		require.True(t, inserted)
+		require.Equal(t, expected, actual)
+	}
+	index.TrimCapacity()
+	for expected, key := range index.Keys() {
+		actual, inserted := index.Insert(key)
+		require.False(t, inserted)
+		require.Equal(t, expected, actual)
+		require.Equal(t, -expected, key)
+	}
+	require.Equal(t, keyCount, index.Len())
+}
+
+func TestBuildFindsExactlyItsKeysAtEverySize(t *testing.T) {
+	var keys []int
+	for keyCount := range 200 {
+		index := hashindex.Build(keys)
+		for key := range keyCount + 10 {
+			position, found := index.Find(key)
+			require.Equal(t, key < keyCount, found)
+			require.True(t, !found || position == key)
+		}
+		keys = append(keys, keyCount)
+	}
+}
