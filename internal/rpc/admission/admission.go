@@ -1,0 +1,148 @@
+// Package admission bounds the connections, request rate and memory of an HTTP API.
+//
+// Honest and hostile clients can share an address, so no limit is first come, first served:
+//
+//   - At the connection limit, a new connection evicts the least recently useful one.
+//   - Every connection has a request rate that other connections cannot use up.
+//   - Memory is charged for bytes that have arrived, never for an announced length, and a full
+//     budget aborts the slowest transfers before it refuses a new one.
+package admission
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+)
+
+// retryDelay is the delay that a refusal suggests.
+const retryDelay = 100 * time.Millisecond
+
+// Limits are the limits of a Controller. Each rate allows a burst of two seconds' worth.
+type Limits struct {
+	MaxConnections int
+	// ConnectionRequestRate is the number of requests per second that any connection may make.
+	ConnectionRequestRate int
+	// AddressRequestRate is an additional rate that the connections of one address share.
+	AddressRequestRate int
+	// ProgressTimeout is the time allowed for each 64 KiB of a request or response body.
+	ProgressTimeout time.Duration
+	// MinEvictionAge is how long a transfer is safe from eviction by requests of the same address.
+	MinEvictionAge time.Duration
+}
+
+// DefaultLimits are the limits that docs/api.md states.
+var DefaultLimits = Limits{
+	MaxConnections:        4096,
+	ConnectionRequestRate: 500,
+	AddressRequestRate:    10_000,
+	ProgressTimeout:       5 * time.Second,
+	MinEvictionAge:        time.Second,
+}
+
+// Controller enforces Limits on one http.Server.
+type Controller struct {
+	limits      Limits
+	connections connectionTable
+	errorWriter *connect.ErrorWriter
+	refusals    *prometheus.CounterVec
+}
+
+// NewController returns a Controller. registerer may be nil.
+func NewController(limits Limits, registerer prometheus.Registerer) *Controller {
+	c := &Controller{limits: limits, connections: newConnectionTable(), errorWriter: connect.NewErrorWriter()}
+	c.refusals = promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
+		Name: "proofrelay_api_limit_hits_total",
+		Help: "Connections and requests that an API limit refused or aborted.",
+	}, []string{"limit"})
+	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "proofrelay_api_connections",
+		Help: "Open API connections.",
+	}, func() float64 { return float64(c.connections.countConnections()) })
+	return c
+}
+
+// NewServer returns a server for HTTP/1.1 and HTTP/2, with and without TLS, whose connections c
+// tracks. Every route of handler must come from WrapHandler.
+func (c *Controller) NewServer(handler http.Handler) *http.Server {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &http.Server{
+		Handler:        handler,
+		Protocols:      &protocols,
+		ConnContext:    c.registerConnection,
+		ConnState:      c.connections.handleStateChange,
+		MaxHeaderBytes: 8 << 10,
+		// The two timeouts apply until a handler starts to read or write; ProgressTimeout then replaces them.
+		ReadTimeout:  2 * c.limits.ProgressTimeout,
+		WriteTimeout: time.Minute,
+		IdleTimeout:  2 * time.Minute,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          256,
+			MaxReadFrameSize:              progressBytes,
+			MaxReceiveBufferPerConnection: 1 << 20,
+			MaxReceiveBufferPerStream:     1 << 20,
+			WriteByteTimeout:              2 * c.limits.ProgressTimeout,
+		},
+	}
+}
+
+// Class is a group of routes that share a memory budget, which other classes cannot use up.
+type Class struct {
+	MemoryBytes int64
+	// HandlerLimitsUploads exempts request bodies from the budget, for a handler that has its own.
+	HandlerLimitsUploads bool
+}
+
+// WrapHandler applies the rate limits, the progress timeout and a new memory budget to next.
+func (c *Controller) WrapHandler(class Class, next http.Handler) http.Handler {
+	budget := newMemoryBudget(class.MemoryBytes, c.limits.MinEvictionAge, c.refusals)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		connection := getConnection(request.Context())
+		exchange := newExchange(writer, request.Body, c, class)
+		exchange.lease = budget.newLease(connection.group.address, exchange.abortTransfer)
+		defer exchange.lease.release()
+		err := c.checkRequestRate(connection)
+		if err == nil {
+			err = exchange.lease.reserveBytes(requestOverheadBytes)
+		}
+		if err != nil {
+			_ = c.errorWriter.Write(writer, request, err)
+			return
+		}
+		request = request.WithContext(newExchangeContext(request.Context(), exchange))
+		request.Body = exchange
+		next.ServeHTTP(exchange, request)
+		if !exchange.failed.Load() {
+			connection.recordUse()
+		}
+	})
+}
+
+func (c *Controller) checkRequestRate(connection *connection) error {
+	if connection.limiter.Allow() || connection.group.limiter.Allow() {
+		return nil
+	}
+	c.refusals.WithLabelValues("request_rate").Inc()
+	return NewRetryError(fmt.Errorf("request rate exceeds %d/s per connection plus %d/s per address",
+		c.limits.ConnectionRequestRate, c.limits.AddressRequestRate), retryDelay)
+}
+
+var errMemoryExhausted = errors.New("the memory for concurrent requests is exhausted")
+
+// NewRetryError returns a resource_exhausted error with a RetryDelay detail.
+func NewRetryError(cause error, delay time.Duration) *connect.Error {
+	refusal := connect.NewError(connect.CodeResourceExhausted, cause)
+	if detail, err := connect.NewErrorDetail(&proofrelayv1.RetryDelay{DelayMs: uint32(delay.Milliseconds())}); err == nil {
+		refusal.AddDetail(detail)
+	}
+	return refusal
+}
