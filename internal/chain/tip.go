@@ -1,0 +1,106 @@
+// Package chain publishes a validator's finalized heights to the rest of the process.
+//
+// The validator is the only writer, and publishes a height only after its synced write to the block
+// log. Published heights increase and published values are immutable, so readers need no lock.
+package chain
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/ledger"
+)
+
+// RecentBlockCount is the number of published blocks that a Tip retains. It is small because each
+// one keeps its version of the state in memory.
+const RecentBlockCount = 3
+
+// Block is a finalized, durable height and the state after it.
+type Block struct {
+	Height uint64
+	Time   time.Time
+	// SignedHeader is the encoded light client header. It is empty for the genesis state (height 0).
+	SignedHeader []byte
+	State        *ledger.State
+}
+
+// Tip holds the most recently published blocks. It is safe for concurrent use.
+type Tip struct {
+	ready atomic.Bool
+
+	mutex   sync.RWMutex
+	recent  [RecentBlockCount]*Block // newest first
+	changed chan struct{}
+}
+
+// NewTip returns a Tip that has no block and is not ready.
+func NewTip() *Tip {
+	return &Tip{changed: make(chan struct{})}
+}
+
+// Publish makes block the latest one and wakes all waiters. It ignores a block whose height is not
+// above the latest.
+func (t *Tip) Publish(block *Block) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if latest := t.recent[0]; latest != nil && block.Height <= latest.Height {
+		return
+	}
+	copy(t.recent[1:], t.recent[:])
+	t.recent[0] = block
+	close(t.changed)
+	t.changed = make(chan struct{})
+}
+
+// Latest returns the latest block, or nil before the first Publish.
+func (t *Tip) Latest() *Block {
+	block, _ := t.WatchLatest()
+	return block
+}
+
+// WatchLatest returns the latest block (nil before the first Publish) and a channel that the next
+// Publish closes.
+func (t *Tip) WatchLatest() (*Block, <-chan struct{}) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.recent[0], t.changed
+}
+
+// FindBlock returns the block at height, or nil if it is not among the recent ones.
+func (t *Tip) FindBlock(height uint64) *Block {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for _, block := range t.recent {
+		if block != nil && block.Height == height {
+			return block
+		}
+	}
+	return nil
+}
+
+// WaitForHeight blocks until a height of at least height is published, and returns the latest block.
+func (t *Tip) WaitForHeight(ctx context.Context, height uint64) (*Block, error) {
+	for {
+		block, changed := t.WatchLatest()
+		if block != nil && block.Height >= height {
+			return block, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// SetReady records whether the validator has caught up with its ledger and may answer queries.
+func (t *Tip) SetReady(ready bool) {
+	t.ready.Store(ready)
+}
+
+// IsReady reports whether the validator may answer queries. If so, Latest is not nil.
+func (t *Tip) IsReady() bool {
+	return t.ready.Load() && t.Latest() != nil
+}
