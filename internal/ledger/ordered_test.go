@@ -1,0 +1,73 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/channel"
+	"github.com/proofrelay/proofrelay/internal/ledgertest"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func TestOrderedBatchWaitsForPredecessor(t *testing.T) {
+	f := newFixture(t)
+	channelID := f.openOrderedChannel(false)
+	first, second := f.sendBatch(channelID, 1000), f.sendBatch(channelID, 1000)
+
+	requireNoEffect(t, f.Osprey, channel.ErrAwaitsPredecessor, f.fetchDelivery(second))
+	require.Equal(t, 2, f.Osprey.CommitRelays(f.fetchDelivery(first), f.fetchDelivery(second)).Counts.CreditedPackets)
+}
+
+func TestExpiredPacketStopsOrderedChannel(t *testing.T) {
+	f := newFixture(t)
+	channelID := f.openOrderedChannel(false)
+	first, second := f.sendBatch(channelID, 1000, 1, 1000), f.sendBatch(channelID, 1000)
+
+	received := f.Osprey.CommitRelays(f.fetchDelivery(first))
+	require.Equal(t, protocol.Bitmap{0b001}, ledgertest.DecodeEvents[*protocol.BatchReceived](t, received)[0].Credited)
+	requireNoEffect(t, f.Osprey, channel.ErrChannelStopped, f.fetchDelivery(second))
+
+	// The later packets are refunded long before their own timeouts, but only after the expired one.
+	requireNoEffect(t, f.Kestrel, channel.ErrNothingToSettle, f.fetchTimeout(second))
+	settled := f.Kestrel.CommitRelays(f.fetchAcknowledgement(first), f.fetchTimeout(second))
+	require.Equal(t, 3, settled.Counts.RefundedPackets)
+	require.Equal(t, protocol.SendState{NextSequence: 4, NextBatchIndex: 2, SettledBelow: 2, ClosedAt: 1}, f.getSendState(channelID))
+
+	transfer := f.Kestrel.BuildTransfer(1)
+	transfer.ChannelID = channelID
+	err := requireSkipped(t, f.Kestrel, protocol.CodeChannelClosed, f.Kestrel.SignOperation(0, transfer))
+	require.ErrorContains(t, err, "open a new channel")
+}
+
+func TestPacketsBelowClosedAtRemainDeliverable(t *testing.T) {
+	f := newFixture(t)
+	channelID := f.openOrderedChannel(false)
+	first, second := f.sendBatch(channelID, 1000, 2), f.sendBatch(channelID, 1)
+	f.Osprey.CommitEmptyBlocks(1)
+	f.Kestrel.CommitRelays(f.fetchTimeout(second))
+	require.EqualValues(t, 2, f.getSendState(channelID).ClosedAt)
+	requireNoEffect(t, f.Kestrel, channel.ErrNothingToSettle, f.fetchTimeout(first))
+
+	f.RelayUntilIdle()
+	require.EqualValues(t, transferAmount, f.Osprey.GetBalance(receiverAddress, voucherDenom))
+	require.EqualValues(t, 1, f.getSendState(channelID).ClosedAt, "a later refund of an earlier sequence lowers closed_at")
+}
+
+func TestOnlyOpenerSendsOnUnsharedOrderedChannel(t *testing.T) {
+	f := newFixture(t)
+	transfer := f.Kestrel.BuildTransfer(1)
+	transfer.ChannelID = f.openOrderedChannel(false)
+	require.ErrorContains(t, requireSkipped(t, f.Kestrel, protocol.CodeUnauthorized, f.Kestrel.SignOperation(2, transfer)), "opener")
+
+	transfer.ChannelID = f.openOrderedChannel(true)
+	require.Equal(t, 1, f.Kestrel.CommitTransactions(f.Kestrel.SignOperation(2, transfer)).Counts.SentPackets)
+}
+
+func TestRefundDoesNotCloseUnorderedChannel(t *testing.T) {
+	f := newFixture(t)
+	id := f.sendBatch(0, 1)
+	f.Osprey.CommitEmptyBlocks(1)
+	f.Kestrel.CommitRelays(f.fetchTimeout(id))
+	require.Equal(t, protocol.NeverClosed, f.getSendState(0).ClosedAt)
+}
