@@ -864,7 +864,7 @@ func (x *SubmitResult) GetRejection() *Rejection {
 type GetTransactionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The transaction's valid_until_height, if known. It bounds the search and enables non_inclusion.
+	// The transaction's valid_until_height, if known. It enables non_inclusion.
 	ValidUntilHeight uint64 `protobuf:"varint,2,opt,name=valid_until_height,json=validUntilHeight,proto3" json:"valid_until_height,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -1,0 +1,142 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/rpc/admission"
+	"github.com/proofrelay/proofrelay/internal/store/history"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const (
+	maxBlocksPerPage    = 256
+	maxBatchEventBlocks = 64
+	maxEventKinds       = 32
+	// eventPageBytes ends a page after the block that passes it.
+	eventPageBytes = 8 << 20
+	// eventOverheadBytes bounds the encoding of an event apart from its body.
+	eventOverheadBytes = protocol.HashSize + 8
+)
+
+// loadBlockEvents returns the proof of all events at height, with the bodies that isSelected selects.
+func (s *ledgerService) loadBlockEvents(ctx context.Context, height uint64, isSelected func(eventIndex int, kind protocol.EventKind) bool) (*proofrelayv1.BlockEvents, error) {
+	infos, err := s.Store.ListEvents(height)
+	if err != nil {
+		return nil, err
+	}
+	header, err := s.getSignedHeader(height)
+	if err != nil {
+		return nil, err
+	}
+	block := &proofrelayv1.BlockEvents{Height: height, Header: header, Events: make([]*proofrelayv1.Event, len(infos))}
+	byteCount := int64(len(header) + eventOverheadBytes*len(infos))
+	var selectedIndexes []int
+	for index := range infos {
+		info := &infos[index]
+		block.Events[index] = &proofrelayv1.Event{Kind: uint32(info.Kind)}
+		if isSelected(index, info.Kind) {
+			selectedIndexes, byteCount = append(selectedIndexes, index), byteCount+int64(info.BodySize)
+		} else {
+			block.Events[index].BodyHash = info.BodyHash[:]
+		}
+	}
+	if err := admission.ReserveResponseBytes(ctx, byteCount); err != nil {
+		return nil, err
+	}
+	bodies, err := s.Store.ReadEventBodies(height, selectedIndexes)
+	if err != nil {
+		return nil, err
+	}
+	for index, body := range bodies {
+		block.Events[selectedIndexes[index]].Body = body
+	}
+	return block, nil
+}
+
+func (s *ledgerService) GetBlockEvents(ctx context.Context, request *connect.Request[proofrelayv1.GetBlockEventsRequest]) (*connect.Response[proofrelayv1.GetBlockEventsResponse], error) {
+	firstHeight, kinds := request.Msg.GetFirstHeight(), request.Msg.GetKinds()
+	maxBlocks := cmp.Or(request.Msg.GetMaxBlocks(), maxBlocksPerPage)
+	err := cmp.Or(
+		checkHeightIsSet("first_height", firstHeight),
+		checkLimit("max_blocks", maxBlocks, maxBlocksPerPage),
+		checkLimit("kinds", len(kinds), maxEventKinds))
+	if err != nil {
+		return nil, err
+	}
+	latest, err := s.waitForHeight(ctx, firstHeight, request.Msg.GetWaitMs())
+	if err != nil {
+		return nil, err
+	}
+	isSelected := func(_ int, kind protocol.EventKind) bool { return slices.Contains(kinds, uint32(kind)) }
+	response, byteCount := &proofrelayv1.GetBlockEventsResponse{}, 0
+	for height := firstHeight; height <= latest.Height && len(response.Blocks) < int(maxBlocks) && byteCount < eventPageBytes; height++ {
+		block, err := s.loadBlockEvents(ctx, height, isSelected)
+		if err != nil && len(response.Blocks) > 0 {
+			break // A short page is valid, and the next request reports the error if it persists.
+		}
+		if err != nil {
+			return nil, err
+		}
+		response.Blocks, byteCount = append(response.Blocks, block), byteCount+proto.Size(block)
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s *ledgerService) GetBatchEvents(ctx context.Context, request *connect.Request[proofrelayv1.GetBatchEventsRequest]) (*connect.Response[proofrelayv1.GetBatchEventsResponse], error) {
+	query, kind := request.Msg, protocol.EventBatchSettled
+	if query.GetIncoming() {
+		kind = protocol.EventBatchReceived
+	}
+	if err := checkLimit("packet_index", query.GetPacketIndex(), protocol.MaxBatchPackets-1); err != nil {
+		return nil, err
+	}
+	latestHeight := s.Tip.Latest().Height
+	positions, searched, err := s.Store.FindBatchEvents(kind, protocol.BatchID{ChannelID: query.GetChannelId(), BatchIndex: query.GetBatchIndex()})
+	if err == nil && kind == protocol.EventBatchSettled && query.PacketIndex != nil {
+		positions, err = s.selectPacketSettlement(positions, int(query.GetPacketIndex()))
+	}
+	if err != nil {
+		return nil, err
+	}
+	response := &proofrelayv1.GetBatchEventsResponse{FirstHeight: searched.First, LastHeight: min(searched.Last, latestHeight)}
+	for index, position := range positions {
+		if position.Height > response.LastHeight || len(response.Blocks) == maxBatchEventBlocks {
+			break
+		}
+		if index > 0 && positions[index-1].Height == position.Height {
+			continue
+		}
+		block, err := s.loadBlockEvents(ctx, position.Height, func(eventIndex int, _ protocol.EventKind) bool {
+			return slices.Contains(positions, history.EventPosition{Height: position.Height, EventIndex: eventIndex})
+		})
+		if err != nil {
+			return nil, err
+		}
+		response.Blocks = append(response.Blocks, block)
+	}
+	return connect.NewResponse(response), nil
+}
+
+// selectPacketSettlement returns the one of a batch's BatchSettled events that settled the packet, if any.
+func (s *ledgerService) selectPacketSettlement(positions []history.EventPosition, packetIndex int) ([]history.EventPosition, error) {
+	for index, position := range positions {
+		bodies, err := s.Store.ReadEventBodies(position.Height, []int{position.EventIndex})
+		if err != nil {
+			return nil, err
+		}
+		event, err := protocol.DecodeEvent(protocol.EventBatchSettled, bodies[0])
+		if err != nil {
+			return nil, err
+		}
+		if settled := event.(*protocol.BatchSettled); settled.Acknowledged.IsSet(packetIndex) || settled.Refunded.IsSet(packetIndex) {
+			return positions[index : index+1], nil
+		}
+	}
+	return nil, nil
+}
