@@ -1,0 +1,169 @@
+package consensus
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/store"
+	"github.com/cometbft/cometbft/types"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/proofrelay/proofrelay/internal/validator/cometdb"
+)
+
+// ChainOptions holds the parameters of OpenChain.
+type ChainOptions struct {
+	Directory         string
+	LedgerID          string
+	GenesisTime       time.Time
+	GenesisHash       []byte
+	GenesisValidators []*types.Validator
+	// OnFailure receives I/O errors, after which the process must stop.
+	OnFailure  func(error)
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Chain holds CometBFT's blocks and state. Its read-only methods are safe for concurrent use.
+type Chain struct {
+	options      ChainOptions
+	genesisState sm.State
+	database     *cometdb.Database
+	states       sm.Store
+	blocks       atomic.Pointer[store.BlockStore]
+	wal          writeAheadLog
+	votes        voteIndex
+	conflicts    *conflictCounter
+}
+
+// stateStore omits the synced write of ABCI responses, which only CometBFT's handshake reads.
+type stateStore struct{ sm.Store }
+
+func (stateStore) SaveFinalizeBlockResponse(int64, *abci.ResponseFinalizeBlock) error { return nil }
+
+// LoadValidators skips the reconstruction of proposer priorities, whose cost grows with the height.
+// The block executor, its only caller, does not read them.
+func (s stateStore) LoadValidators(height int64) (*types.ValidatorSet, error) {
+	if fast, ok := s.Store.(interface {
+		LoadValidatorsFast(int64) (*types.ValidatorSet, error)
+	}); ok {
+		return fast.LoadValidatorsFast(height)
+	}
+	return s.Store.LoadValidators(height)
+}
+
+// OpenChain opens the stores in options.Directory, or creates them at genesis.
+func OpenChain(options ChainOptions) (*Chain, error) {
+	database, err := cometdb.Open(filepath.Join(options.Directory, "blocks"), options.Logger, options.OnFailure)
+	if err != nil {
+		return nil, err
+	}
+	chain := &Chain{
+		options:   options,
+		database:  database,
+		states:    stateStore{sm.NewStore(database, sm.StoreOptions{DiscardABCIResponses: true})},
+		wal:       writeAheadLog{filepath.Join(options.Directory, "wal")},
+		conflicts: newConflictCounter(options.Logger, options.Registerer),
+	}
+	if err := chain.loadStores(); err != nil {
+		return nil, errors.Join(fmt.Errorf("load consensus state in %s: %w", options.Directory, err), database.Close())
+	}
+	return chain, nil
+}
+
+func (c *Chain) loadStores() (err error) {
+	defer recoverError(&err)
+	c.blocks.Store(store.NewBlockStore(c.database))
+	if c.genesisState, err = c.buildGenesisState(); err != nil {
+		return err
+	}
+	state, err := c.LoadState()
+	if err == nil && state.IsEmpty() {
+		state, err = c.genesisState, c.states.Save(c.genesisState)
+	}
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(state.AppHash, c.computeAppHash(state.NextValidators)) {
+		return fmt.Errorf("the data was not created from the genesis with hash %x", c.options.GenesisHash)
+	}
+	if commit := c.blocks.Load().LoadSeenCommit(int64(c.LatestHeight())); commit != nil {
+		c.votes.addCommit(commit)
+	}
+	return c.indexLoggedVotes(state)
+}
+
+func (c *Chain) buildGenesisState() (sm.State, error) {
+	parameters := types.DefaultConsensusParams()
+	parameters.Block.MaxBytes = types.MaxBlockSizeBytes
+	// Blocks carry no CometBFT evidence, so no old header has to be kept to verify it.
+	parameters.Evidence = types.EvidenceParams{MaxAgeNumBlocks: 1, MaxAgeDuration: time.Nanosecond}
+	document := &types.GenesisDoc{GenesisTime: c.options.GenesisTime.UTC(), ChainID: c.options.LedgerID, ConsensusParams: parameters}
+	for _, member := range c.options.GenesisValidators {
+		document.Validators = append(document.Validators, types.GenesisValidator{PubKey: member.PubKey, Power: member.VotingPower})
+	}
+	state, err := sm.MakeGenesisState(document)
+	if err == nil {
+		state.AppHash = c.computeAppHash(state.NextValidators)
+	}
+	return state, err
+}
+
+// Close closes the stores.
+func (c *Chain) Close() error { return c.database.Close() }
+
+// LoadState returns CometBFT's state after the latest applied block.
+func (c *Chain) LoadState() (sm.State, error) { return c.states.Load() }
+
+// LatestHeight returns the height of the latest stored block, which may not be applied yet.
+func (c *Chain) LatestHeight() uint64 { return uint64(c.blocks.Load().Height()) }
+
+// EarliestHeight returns the height of the oldest stored block, or 0 if there is none.
+func (c *Chain) EarliestHeight() uint64 { return uint64(c.blocks.Load().Base()) }
+
+// ApplyPendingBlock applies the latest stored block if a crash or an error has left it unapplied.
+func (c *Chain) ApplyPendingBlock(ctx context.Context, application Application) (err error) {
+	defer recoverError(&err)
+	state, err := c.LoadState()
+	blocks, height := c.blocks.Load(), state.LastBlockHeight+1
+	if err != nil || blocks.Height() < height {
+		return err
+	}
+	_, err = c.newExecutor(ctx, application).ApplyVerifiedBlock(state, blocks.LoadBlockMeta(height).BlockID, blocks.LoadBlock(height))
+	return err
+}
+
+// ApplyBlock verifies, stores and applies the block that follows the latest applied one. It
+// returns an error that wraps ErrInvalidBlock if verification fails.
+func (c *Chain) ApplyBlock(ctx context.Context, application Application, fetched *CommittedBlock) (err error) {
+	defer recoverError(&err)
+	state, err := c.LoadState()
+	if err != nil {
+		return err
+	}
+	executor := c.newExecutor(ctx, application)
+	if err := fetched.verifyCommit(state, executor.ValidateBlock); err != nil {
+		return err
+	}
+	if blocks := c.blocks.Load(); blocks.Height() < fetched.block.Height {
+		blocks.SaveBlock(fetched.block, fetched.parts, fetched.commit)
+	}
+	_, err = executor.ApplyVerifiedBlock(state, fetched.commit.BlockID, fetched.block)
+	return err
+}
+
+// recoverError converts a panic to an error. CometBFT reports I/O errors and some decoding errors
+// by panicking.
+func recoverError(result *error) {
+	if value := recover(); value != nil {
+		*result = fmt.Errorf("cometbft: %v", value)
+	}
+}

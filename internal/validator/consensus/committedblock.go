@@ -1,0 +1,156 @@
+package consensus
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	dbm "github.com/cometbft/cometbft-db"
+	cmtconsensus "github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/libs/protoio"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/store"
+	"github.com/cometbft/cometbft/types"
+)
+
+// MaxCommittedBlockBytes limits the encoding of a CommittedBlock.
+const MaxCommittedBlockBytes = types.MaxBlockSizeBytes + 1<<20
+
+// ErrInvalidBlock reports a fetched block that fails verification.
+var ErrInvalidBlock = errors.New("invalid block")
+
+// CommittedBlock is a block as peers exchange it: with its commit, and with the validator sets of
+// its height and the next. It is untrusted until a Chain has verified it.
+type CommittedBlock struct {
+	validators     *types.ValidatorSet
+	nextValidators *types.ValidatorSet
+	commit         *types.Commit
+	block          *types.Block
+	parts          *types.PartSet
+}
+
+// EncodeCommittedBlock returns the stored block at height as length-delimited protobuf messages.
+func (c *Chain) EncodeCommittedBlock(height uint64) (_ []byte, err error) {
+	defer recoverError(&err)
+	sets, err := c.database.Get(getValidatorSetsKey(int64(height)))
+	if err != nil {
+		return nil, err
+	}
+	blocks := c.blocks.Load()
+	commit, block := blocks.LoadSeenCommit(int64(height)), blocks.LoadBlockProto(int64(height))
+	if sets == nil || commit == nil || block == nil {
+		return nil, fmt.Errorf("no block is stored at height %d", height)
+	}
+	encoded := bytes.NewBuffer(sets)
+	writer := protoio.NewDelimitedWriter(encoded)
+	if _, err := writer.WriteMsg(commit.ToProto()); err != nil {
+		return nil, err
+	}
+	_, err = writer.WriteMsg(block)
+	return encoded.Bytes(), err
+}
+
+// DecodeCommittedBlock parses the result of Chain.EncodeCommittedBlock.
+func DecodeCommittedBlock(encoded []byte) (_ *CommittedBlock, err error) {
+	defer recoverError(&err)
+	var (
+		decoded CommittedBlock
+		commit  cmtproto.Commit
+		block   cmtproto.Block
+	)
+	reader := protoio.NewDelimitedReader(bytes.NewReader(encoded), len(encoded))
+	if decoded.validators, err = readValidatorSet(reader); err != nil {
+		return nil, fmt.Errorf("decode validators: %w", err)
+	}
+	if decoded.nextValidators, err = readValidatorSet(reader); err != nil {
+		return nil, fmt.Errorf("decode next validators: %w", err)
+	}
+	if _, err = reader.ReadMsg(&commit); err == nil {
+		decoded.commit, err = types.CommitFromProto(&commit)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decode commit: %w", err)
+	}
+	if _, err = reader.ReadMsg(&block); err == nil {
+		decoded.block, err = types.BlockFromProto(&block)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decode block: %w", err)
+	}
+	decoded.parts, err = decoded.block.MakePartSet(types.BlockPartSizeBytes)
+	return &decoded, err
+}
+
+// verifyCommit checks every signature of the commit against state.Validators.
+func (b *CommittedBlock) verifyCommit(state sm.State, validateBlock func(sm.State, *types.Block) error) error {
+	candidate, err := cmtconsensus.NewIngestCandidate(b.block, b.parts, b.commit, nil, validateBlock)
+	if err == nil {
+		err = candidate.Verify(state)
+	}
+	if err != nil {
+		return fmt.Errorf("%w at height %d: %w", ErrInvalidBlock, b.block.Height, err)
+	}
+	return nil
+}
+
+// VerifyAnchor verifies a block without its predecessors, given the hash of the validator set that
+// the caller trusts at its height.
+func (c *Chain) VerifyAnchor(anchor *CommittedBlock, trustedValidatorsHash []byte) (Decision, error) {
+	state := c.genesisState
+	state.Validators = anchor.validators
+	err := anchor.verifyCommit(state, func(_ sm.State, block *types.Block) error {
+		switch {
+		case !bytes.Equal(anchor.validators.Hash(), trustedValidatorsHash) || !bytes.Equal(block.ValidatorsHash, trustedValidatorsHash):
+			return fmt.Errorf("validators do not have the trusted hash %X", trustedValidatorsHash)
+		case !bytes.Equal(anchor.nextValidators.Hash(), block.NextValidatorsHash):
+			return fmt.Errorf("next validators do not have the hash %X", block.NextValidatorsHash)
+		case !bytes.Equal(c.computeAppHash(anchor.nextValidators), block.AppHash):
+			return fmt.Errorf("proposer priorities do not match the app hash %X", block.AppHash)
+		case !anchor.validators.HasAddress(block.ProposerAddress):
+			return fmt.Errorf("proposer address %X is not in the validator set", block.ProposerAddress)
+		}
+		return nil
+	})
+	if err != nil {
+		return Decision{}, err
+	}
+	block := anchor.block
+	_, proposer := anchor.validators.GetByAddress(block.ProposerAddress)
+	return Decision{
+		Proposal:       Proposal{Height: uint64(block.Height), Time: block.Time, Proposer: proposer.PubKey.Bytes(), Items: block.Txs.ToSliceOfBytes()},
+		SignedHeader:   types.SignedHeader{Header: &block.Header, Commit: anchor.commit},
+		NextValidators: anchor.nextValidators,
+	}, nil
+}
+
+// ResetToAnchor atomically replaces the stores with the state after anchor, which must have passed
+// VerifyAnchor. members is the application's Outcome.Validators at that height.
+func (c *Chain) ResetToAnchor(anchor *CommittedBlock, members []*types.Validator) (err error) {
+	defer recoverError(&err)
+	scheduled, _, err := advanceValidatorSet(anchor.nextValidators, members)
+	if err != nil {
+		return err
+	}
+	height, state := anchor.block.Height, c.genesisState
+	state.LastBlockHeight, state.LastBlockID, state.LastBlockTime = height, anchor.commit.BlockID, anchor.block.Time
+	state.LastValidators, state.Validators, state.NextValidators = anchor.validators, anchor.nextValidators, scheduled
+	state.LastHeightValidatorsChanged, state.LastHeightConsensusParamsChanged = height+2, height+1
+	state.LastResultsHash = sm.TxResultsHash(newEmptyResults(len(anchor.block.Txs)))
+	state.AppHash = c.computeAppHash(scheduled)
+
+	staging := dbm.NewMemDB()
+	store.NewBlockStore(staging).SaveBlock(anchor.block, anchor.parts, anchor.commit)
+	if err := sm.NewStore(staging, sm.StoreOptions{}).Bootstrap(state); err != nil {
+		return err
+	}
+	if err := saveValidatorSets(staging, height, anchor.validators, anchor.nextValidators); err != nil {
+		return err
+	}
+	if err := c.database.ReplaceContents(staging); err != nil {
+		return err
+	}
+	c.blocks.Store(store.NewBlockStore(c.database))
+	c.votes.addCommit(anchor.commit)
+	return nil
+}

@@ -1,0 +1,169 @@
+package consensus
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	cmtconfig "github.com/cometbft/cometbft/config"
+	cmtconsensus "github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/mempool"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/proofrelay/proofrelay/internal/validator/cadence"
+	"github.com/proofrelay/proofrelay/internal/validator/signer"
+)
+
+// connectGracePeriod is the time after the start during which no proposer counts as absent.
+const connectGracePeriod = time.Second
+
+// EngineOptions holds the parameters of Chain.RunEngine.
+type EngineOptions struct {
+	Application Application
+	Signer      *signer.Signer
+	Network     NetworkOptions
+	Schedule    cadence.Schedule
+	Clock       *cadence.Clock
+	// IsResponsive reports whether a peer has answered recently. It reveals a paused or
+	// partitioned peer whose connection is still open.
+	IsResponsive func(ed25519.PublicKey) bool
+	// OnDecision receives the time from each height's slot to its decision.
+	OnDecision func(sinceSlot time.Duration)
+}
+
+// engine is one run of CometBFT's state machine. As an Application, it adds pacing and error
+// handling to the configured one.
+type engine struct {
+	options   EngineOptions
+	chain     *Chain
+	stop      context.CancelCauseFunc
+	startedAt time.Time
+	pacer     pacer
+	machine   *cmtconsensus.State
+	network   *network
+}
+
+// RunEngine takes part in consensus until ctx ends or the application fails, and returns the cause.
+// The chain must have no pending block. The engine may be run again afterwards.
+func (c *Chain) RunEngine(ctx context.Context, options EngineOptions) (err error) {
+	defer recoverError(&err)
+	state, err := c.LoadState()
+	if err != nil {
+		return err
+	}
+	if err := c.wal.restartAfter(state.LastBlockHeight); err != nil {
+		return fmt.Errorf("rewrite consensus log: %w", err)
+	}
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	e := &engine{options: options, chain: c, stop: stop, startedAt: time.Now()}
+	e.buildStateMachine(ctx, state)
+	return e.runStateMachine(ctx)
+}
+
+func (e *engine) buildStateMachine(ctx context.Context, state sm.State) {
+	config := cmtconfig.DefaultConsensusConfig()
+	config.SetWalFile(e.chain.wal.path)
+	// A live proposer executes the whole block before it proposes.
+	config.TimeoutPropose, config.TimeoutProposeDelta = 3*time.Second, 500*time.Millisecond
+	config.TimeoutPrevote, config.TimeoutPrevoteDelta = time.Second, 500*time.Millisecond
+	config.TimeoutPrecommit, config.TimeoutPrecommitDelta = 200*time.Millisecond, 100*time.Millisecond
+	config.PeerGossipSleepDuration = gossipInterval
+
+	e.pacer.schedule, e.pacer.clock, e.pacer.isPresent = e.options.Schedule, e.options.Clock, e.isPresent
+	e.pacer.beginHeight(state.Validators)
+	e.machine = cmtconsensus.NewState(config, state, e.chain.newExecutor(ctx, e), e.chain.blocks.Load(), &mempool.NopMempool{}, e.chain.conflicts)
+	e.machine.SetLogger(cometLogger{e.chain.options.Logger})
+	e.machine.SetPrivValidator(e.options.Signer)
+	e.machine.SetTimeoutTicker(newTimeoutTicker(e.pacer.getRemainingTime))
+}
+
+func (e *engine) runStateMachine(ctx context.Context) (err error) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	events := types.NewEventBus()
+	if err := events.Start(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, events.Stop()) }()
+	reactor := cmtconsensus.NewReactor(e.machine, false)
+	reactor.SetLogger(cometLogger{e.chain.options.Logger})
+	reactor.SetEventBus(events)
+	e.network = newNetwork(e.options.Network, e.chain, reactor)
+	if err := e.subscribeToEvents(events, &group); err != nil {
+		return err
+	}
+	if err := e.resendLatestVote(); err != nil {
+		return err
+	}
+	if err := e.network.start(); err != nil {
+		return err
+	}
+	group.Go(func() {
+		e.machine.Wait()
+		e.stop(errors.New("consensus state machine failed; the log has the cause"))
+	})
+	e.network.maintainConnections(ctx)
+	return errors.Join(context.Cause(ctx), e.network.stop())
+}
+
+// resendLatestVote queues the signer's latest vote. A crash may have kept it out of the log, and
+// the signer would refuse a different vote for that step.
+func (e *engine) resendLatestVote() error {
+	latest := e.options.Signer.LatestVote()
+	if latest == nil || latest.Height != e.machine.GetLastHeight()+1 {
+		return nil
+	}
+	vote, err := types.VoteFromProto(latest)
+	if err == nil {
+		_, err = e.machine.AddVote(vote, "")
+	}
+	return err
+}
+
+func (e *engine) isPresent(publicKey ed25519.PublicKey, height int64) bool {
+	if publicKey.Equal(e.options.Network.PrivateKey.Public()) || time.Since(e.startedAt) < connectGracePeriod {
+		return true
+	}
+	// A peer that is one height behind is about to finalize that height.
+	peerState := e.network.findPeerState(publicKey)
+	return peerState != nil && peerState.GetHeight() >= height-1 && e.options.IsResponsive(publicKey)
+}
+
+func (e *engine) BuildProposal(ctx context.Context, proposal Proposal, maxBytes int) ([][]byte, error) {
+	items, err := e.options.Application.BuildProposal(ctx, proposal, maxBytes)
+	return items, e.stopOnError(err)
+}
+
+func (e *engine) CheckProposal(ctx context.Context, proposal Proposal) (bool, error) {
+	isValid, err := e.options.Application.CheckProposal(ctx, proposal)
+	if isValid {
+		e.pacer.waitForSlot(ctx, proposal.Time)
+	}
+	return isValid, e.stopOnError(err)
+}
+
+func (e *engine) FinalizeBlock(ctx context.Context, decision Decision) (Outcome, error) {
+	if sinceSlot := e.options.Clock.Now().Sub(e.pacer.current.Load().slot); sinceSlot > 0 {
+		e.options.OnDecision(sinceSlot)
+	}
+	e.pacer.beginHeight(decision.NextValidators)
+	outcome, err := e.options.Application.FinalizeBlock(ctx, decision)
+	if err == nil {
+		// The marker of this height was the last write, so it is in the head or the newest segment.
+		err = e.chain.wal.removeSegments(1)
+	}
+	return outcome, e.stopOnError(err)
+}
+
+// stopOnError records err as the result of the run. CometBFT itself only logs it.
+func (e *engine) stopOnError(err error) error {
+	if err != nil {
+		e.stop(err)
+	}
+	return err
+}

@@ -1,0 +1,81 @@
+package consensus
+
+import (
+	"context"
+	"crypto/ed25519"
+	"sync/atomic"
+	"time"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/proofrelay/proofrelay/internal/validator/cadence"
+)
+
+const (
+	// absentProposerTimeout replaces the propose and precommit timeouts of a round whose proposer
+	// is known not to take part.
+	absentProposerTimeout = 20 * time.Millisecond
+	// earlyProposalTolerance is how long before its slot a proposal may get a prevote.
+	earlyProposalTolerance = 100 * time.Millisecond
+)
+
+// pacer decides when a height starts and how long its rounds wait.
+type pacer struct {
+	schedule cadence.Schedule
+	clock    *cadence.Clock
+	// isPresent reports whether a validator may be taking part in consensus at height.
+	isPresent func(publicKey ed25519.PublicKey, height int64) bool
+	current   atomic.Pointer[pacedHeight]
+}
+
+type pacedHeight struct {
+	slot       time.Time
+	validators *types.ValidatorSet
+}
+
+// beginHeight schedules the next height, which validators decide, for the next slot.
+func (p *pacer) beginHeight(validators *types.ValidatorSet) {
+	now := p.clock.Now()
+	// A height that was decided just before its slot has used that slot.
+	if previous := p.current.Load(); previous != nil && previous.slot.After(now) && previous.slot.Sub(now) <= earlyProposalTolerance {
+		now = previous.slot
+	}
+	p.current.Store(&pacedHeight{slot: p.schedule.FindNextSlot(now), validators: validators.Copy()})
+}
+
+// getRemainingTime is the timeoutPolicy.
+func (p *pacer) getRemainingTime(pending timeout, elapsed time.Duration) time.Duration {
+	current := p.current.Load()
+	if pending.Step == cstypes.RoundStepNewHeight {
+		// The second bound holds if the clock is set back.
+		return min(current.slot.Sub(p.clock.Now()), p.schedule.Interval+earlyProposalTolerance-elapsed)
+	}
+	// After every validator has had a turn, full timeouts apply, so that a wrong opinion about
+	// proposers cannot prevent progress.
+	if pending.Step != cstypes.RoundStepPrevoteWait && int(pending.Round) < current.validators.Size() {
+		validators := current.validators
+		if pending.Round > 0 {
+			validators = validators.CopyIncrementProposerPriority(pending.Round)
+		}
+		if !p.isPresent(validators.GetProposer().PubKey.Bytes(), pending.Height) {
+			return absentProposerTimeout - elapsed
+		}
+	}
+	return pending.Duration - elapsed
+}
+
+// waitForSlot delays the prevote for a proposal that arrives before its slot, which would
+// otherwise let a proposer shorten the interval. blockTime is the median time of the previous
+// commit; it gives the right slot even if this validator learned of that commit late.
+func (p *pacer) waitForSlot(ctx context.Context, blockTime time.Time) {
+	now := p.clock.Now()
+	delay := min(p.current.Load().slot.Sub(now), p.schedule.FindNextSlot(blockTime).Sub(now), p.schedule.Interval)
+	if delay <= earlyProposalTolerance {
+		return
+	}
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
+}

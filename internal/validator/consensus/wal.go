@@ -1,0 +1,98 @@
+package consensus
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	cmtconsensus "github.com/cometbft/cometbft/consensus"
+)
+
+// writeAheadLog maintains the files of CometBFT's log of consensus messages: the head at path, and
+// rotated segments at path.NNN. Only the messages after the latest end-of-height marker are needed;
+// they restore the round and the locked block after a crash.
+type writeAheadLog struct{ path string }
+
+// visitMessagesAfter calls visit for the messages between the marker of height and the next marker,
+// a torn record or the end of the log.
+func (w writeAheadLog) visitMessagesAfter(height int64, visit func(*cmtconsensus.TimedWALMessage) error) error {
+	log, err := cmtconsensus.NewWAL(w.path)
+	if err != nil {
+		return err
+	}
+	defer log.Group().Head.Close()
+	reader, isFound, err := log.SearchForEndHeight(height, &cmtconsensus.WALSearchOptions{IgnoreDataCorruptionErrors: true})
+	if err != nil || !isFound {
+		return err
+	}
+	defer reader.Close()
+	for decoder := cmtconsensus.NewWALDecoder(reader); ; {
+		message, err := decoder.Decode()
+		if errors.Is(err, io.EOF) || cmtconsensus.IsDataCorruptionError(err) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		// CometBFT also writes a marker of height 0 at the start of an empty head.
+		if marker, isMarker := message.Msg.(cmtconsensus.EndHeightMessage); isMarker && marker.Height > height {
+			return nil
+		}
+		if err := visit(message); err != nil {
+			return err
+		}
+	}
+}
+
+// restartAfter atomically rewrites the log as the marker of height and the messages that follow it.
+// Heights applied outside the engine write no marker, and without one CometBFT would not replay
+// the next height after a crash, and so would forget its lock.
+func (w writeAheadLog) restartAfter(height int64) error {
+	directory := filepath.Dir(w.path)
+	file, err := os.Create(filepath.Join(directory, "rewritten-wal"))
+	if err != nil {
+		return err
+	}
+	buffered := bufio.NewWriter(file)
+	encoder := cmtconsensus.NewWALEncoder(buffered)
+	marker := &cmtconsensus.TimedWALMessage{Time: time.Now(), Msg: cmtconsensus.EndHeightMessage{Height: height}}
+	err = errors.Join(encoder.Encode(marker), w.visitMessagesAfter(height, encoder.Encode), buffered.Flush(), file.Sync(), file.Close())
+	if err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), w.path); err != nil {
+		return err
+	}
+	parent, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(parent.Sync(), parent.Close()); err != nil {
+		return err
+	}
+	return w.removeSegments(0)
+}
+
+// removeSegments deletes all rotated segments except the newest keptCount, oldest first.
+func (w writeAheadLog) removeSegments(keptCount int) error {
+	directory, headName := filepath.Split(w.path)
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return err
+	}
+	segments := slices.DeleteFunc(entries, func(entry os.DirEntry) bool { return !strings.HasPrefix(entry.Name(), headName+".") })
+	// ReadDir sorts by name, so a stable sort by length gives numeric order.
+	slices.SortStableFunc(segments, func(a, b os.DirEntry) int { return cmp.Compare(len(a.Name()), len(b.Name())) })
+	for _, segment := range segments[:max(len(segments)-keptCount, 0)] {
+		if err := os.Remove(filepath.Join(directory, segment.Name())); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}

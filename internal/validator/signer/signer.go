@@ -1,0 +1,158 @@
+// Package signer signs a validator's consensus messages and decides when a returning validator may
+// sign again.
+//
+// Invariants:
+//   - Signed positions strictly increase. The only exception is the latest message, which may be
+//     requested again and then gets its original timestamp and signature.
+//   - A signature leaves the package only after its position is synced to disk.
+//   - The file alone is not trusted after a start, because it may be an old copy. The caller runs
+//     the consensus engine only after Gate has admitted the signer.
+package signer
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"fmt"
+	"math"
+
+	"github.com/cometbft/cometbft/crypto"
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+)
+
+// Step orders the messages of one round.
+type Step uint8
+
+// The steps of a round, in order.
+const (
+	StepProposal Step = iota + 1
+	StepPrevote
+	StepPrecommit
+)
+
+// Position identifies a consensus message of one key. The zero value precedes all messages.
+type Position struct {
+	Height int64
+	Round  int32
+	Step   Step
+}
+
+// GetVotePosition returns the position of vote.
+func GetVotePosition(vote *cmtproto.Vote) Position {
+	if vote.Type == cmtproto.PrevoteType {
+		return Position{vote.Height, vote.Round, StepPrevote}
+	}
+	return Position{vote.Height, vote.Round, StepPrecommit}
+}
+
+func getEndPosition(height int64) Position { return Position{height, math.MaxInt32, StepPrecommit} }
+
+// IsAfter reports whether p is strictly later than other.
+func (p Position) IsAfter(other Position) bool {
+	return cmp.Or(cmp.Compare(p.Height, other.Height), cmp.Compare(p.Round, other.Round), cmp.Compare(p.Step, other.Step)) > 0
+}
+
+// Signer is a types.PrivValidator with a durable signing state. It is not safe for concurrent use.
+type Signer struct {
+	privateKey cmted25519.PrivKey
+	file       *stateFile
+	onFailure  func(error)
+}
+
+// Open loads the signing state at path, or starts an empty one. onFailure receives write errors,
+// which the consensus engine would only log.
+func Open(path string, privateKey ed25519.PrivateKey, onFailure func(error)) (*Signer, error) {
+	file, err := openStateFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("open signing state %s: %w", path, err)
+	}
+	return &Signer{privateKey: cmted25519.PrivKey(privateKey), file: file, onFailure: onFailure}, nil
+}
+
+// Close closes the state file.
+func (s *Signer) Close() error { return s.file.handle.Close() }
+
+// Position returns the latest position that is signed or excluded from signing.
+func (s *Signer) Position() Position { return s.file.latest.position }
+
+// LatestVote returns the latest signed message if it is a vote, and nil otherwise.
+func (s *Signer) LatestVote() *cmtproto.Vote {
+	latest, vote := s.file.latest, new(cmtproto.Vote)
+	if latest.position.Step == StepProposal || len(latest.message) == 0 || vote.Unmarshal(latest.message) != nil {
+		return nil
+	}
+	return vote
+}
+
+// GetPubKey implements types.PrivValidator.
+func (s *Signer) GetPubKey() (crypto.PubKey, error) { return s.privateKey.PubKey(), nil }
+
+// SignVote implements types.PrivValidator.
+func (s *Signer) SignVote(chainID string, vote *cmtproto.Vote) error {
+	position, signed := GetVotePosition(vote), *vote
+	if previous := s.LatestVote(); previous != nil && position == s.Position() {
+		signed.Timestamp = previous.Timestamp
+	}
+	var err error
+	if signed.Signature, err = s.privateKey.Sign(types.VoteSignBytes(chainID, &signed)); err != nil {
+		return err
+	}
+	if err := s.recordMessage(position, &signed); err != nil {
+		return err
+	}
+	*vote = signed
+	return nil
+}
+
+// SignProposal implements types.PrivValidator.
+func (s *Signer) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
+	position, signed := Position{proposal.Height, proposal.Round, StepProposal}, *proposal
+	var previous cmtproto.Proposal
+	if position == s.Position() && previous.Unmarshal(s.file.latest.message) == nil {
+		signed.Timestamp = previous.Timestamp
+	}
+	var err error
+	if signed.Signature, err = s.privateKey.Sign(types.ProposalSignBytes(chainID, &signed)); err != nil {
+		return err
+	}
+	if err := s.recordMessage(position, &signed); err != nil {
+		return err
+	}
+	*proposal = signed
+	return nil
+}
+
+// recordMessage makes a signed message the durable latest one, or fails if releasing it could be a
+// double signature.
+func (s *Signer) recordMessage(position Position, message interface{ Marshal() ([]byte, error) }) error {
+	encoded, err := message.Marshal()
+	switch {
+	case err != nil:
+		return err
+	case position.IsAfter(s.Position()):
+		return s.writeRecord(record{position, encoded})
+	case bytes.Equal(encoded, s.file.latest.message):
+		return nil
+	default:
+		return fmt.Errorf("position %+v is not after the signing state %+v", position, s.Position())
+	}
+}
+
+// excludeThrough durably forbids signing at or before position.
+func (s *Signer) excludeThrough(position Position) error {
+	if !position.IsAfter(s.Position()) {
+		return nil
+	}
+	return s.writeRecord(record{position: position})
+}
+
+func (s *Signer) writeRecord(next record) error {
+	err := s.file.writeRecord(next)
+	if err != nil {
+		err = fmt.Errorf("write signing state: %w", err)
+		s.onFailure(err)
+	}
+	return err
+}
