@@ -19,8 +19,8 @@ const (
 	TypeTipQuery
 	// TypeHeaderFetch requests signed headers.
 	TypeHeaderFetch
-	// TypeSnapshotList requests the description of the available snapshots.
-	TypeSnapshotList
+	// TypeBlockChunk requests a byte range of a committed block.
+	TypeBlockChunk
 	// TypeSnapshotChunk requests a byte range of a snapshot.
 	TypeSnapshotChunk
 )
@@ -58,7 +58,7 @@ var typeSpecs = map[MessageType]typeSpec{
 	TypeRelayFetch:        {"relay_fetch", laneFetch, mebibyte, 16 * mebibyte},
 	TypeTipQuery:          {"tip_query", laneControl, 64 * kibibyte, mebibyte},
 	TypeHeaderFetch:       {"header_fetch", laneFetch, 64 * kibibyte, 16 * mebibyte},
-	TypeSnapshotList:      {"snapshot_list", laneControl, 64 * kibibyte, mebibyte},
+	TypeBlockChunk:        {"block_chunk", laneFetch, 64 * kibibyte, 16 * mebibyte},
 	TypeSnapshotChunk:     {"snapshot_chunk", laneFetch, 64 * kibibyte, 16 * mebibyte},
 }
 

@@ -11,6 +11,8 @@ import (
 	"github.com/cometbft/cometbft/proxy"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const (
@@ -24,7 +26,7 @@ const (
 type abciAdapter struct {
 	abci.BaseApplication
 	// ctx replaces the context.TODO() that CometBFT passes to every call.
-	ctx          context.Context //nolint:containedctx // See above.
+	ctx          context.Context
 	chain        *Chain
 	application  Application
 	retainHeight int64
@@ -36,33 +38,18 @@ func (c *Chain) newExecutor(ctx context.Context, application Application) *sm.Bl
 		&mempool.NopMempool{}, c.conflicts, c.blocks.Load())
 }
 
-// describeProposal also returns the state that precedes the proposal.
-func (a *abciAdapter) describeProposal(blockTime time.Time, proposerAddress []byte, items [][]byte) (Proposal, sm.State, error) {
-	state, err := a.chain.LoadState()
-	if err != nil {
-		return Proposal{}, state, err
-	}
-	_, proposer := state.Validators.GetByAddress(proposerAddress)
-	if proposer == nil {
-		return Proposal{}, state, fmt.Errorf("proposer address %X is not in the validator set", proposerAddress)
-	}
-	return Proposal{Height: uint64(state.LastBlockHeight + 1), Time: blockTime, Proposer: proposer.PubKey.Bytes(), Items: items}, state, nil
+func newProposal(height int64, blockTime time.Time, proposerAddress []byte, items [][]byte) Proposal {
+	return Proposal{Height: uint64(height), Time: blockTime, Proposer: protocol.Address(proposerAddress), Items: items}
 }
 
 func (a *abciAdapter) PrepareProposal(_ context.Context, request *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	proposal, _, err := a.describeProposal(request.Time, request.ProposerAddress, nil)
-	if err != nil {
-		return nil, err
-	}
+	proposal := newProposal(request.Height, request.Time, request.ProposerAddress, nil)
 	items, err := a.application.BuildProposal(a.ctx, proposal, int(request.MaxTxBytes))
 	return &abci.ResponsePrepareProposal{Txs: items}, err
 }
 
 func (a *abciAdapter) ProcessProposal(_ context.Context, request *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
-	proposal, _, err := a.describeProposal(request.Time, request.ProposerAddress, request.Txs)
-	if err != nil {
-		return nil, err
-	}
+	proposal := newProposal(request.Height, request.Time, request.ProposerAddress, request.Txs)
 	if isValid, err := a.application.CheckProposal(a.ctx, proposal); !isValid || err != nil {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, err
 	}
@@ -71,7 +58,7 @@ func (a *abciAdapter) ProcessProposal(_ context.Context, request *abci.RequestPr
 
 // FinalizeBlock relies on the block and its seen commit being stored before the call.
 func (a *abciAdapter) FinalizeBlock(_ context.Context, request *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	proposal, state, err := a.describeProposal(request.Time, request.ProposerAddress, request.Txs)
+	state, err := a.chain.loadState()
 	if err != nil {
 		return nil, err
 	}
@@ -85,9 +72,9 @@ func (a *abciAdapter) FinalizeBlock(_ context.Context, request *abci.RequestFina
 		return nil, err
 	}
 	outcome, err := a.application.FinalizeBlock(a.ctx, Decision{
-		Proposal:       proposal,
-		SignedHeader:   types.SignedHeader{Header: &meta.Header, Commit: commit},
-		NextValidators: state.NextValidators,
+		Proposal:       newProposal(request.Height, request.Time, request.ProposerAddress, request.Txs),
+		signedHeader:   types.SignedHeader{Header: &meta.Header, Commit: commit},
+		nextValidators: state.NextValidators,
 	})
 	if err != nil {
 		return nil, err

@@ -11,32 +11,38 @@ package consensus
 
 import (
 	"context"
-	"crypto/ed25519"
 	"time"
 
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // Proposal is the part of a block that the application executes.
 type Proposal struct {
 	Height   uint64
 	Time     time.Time
-	Proposer ed25519.PublicKey
+	Proposer protocol.Address
 	Items    [][]byte
 }
 
 // Decision is a block that more than two thirds of the voting power have committed.
 type Decision struct {
 	Proposal
-	SignedHeader types.SignedHeader
-	// NextValidators is the set of the following height.
-	NextValidators *types.ValidatorSet
+	signedHeader   types.SignedHeader
+	nextValidators *types.ValidatorSet
+}
+
+// BuildHeader returns the light client header of the block.
+func (d Decision) BuildHeader() (*lightclient.Header, error) {
+	return lightclient.NewHeader(d.signedHeader.Header, d.signedHeader.Commit, d.Items, convertValidatorSet(d.nextValidators))
 }
 
 // Outcome is the application's answer to a Decision.
 type Outcome struct {
 	// Validators is the complete set that takes effect two heights after the decision.
-	Validators []*types.Validator
+	Validators protocol.ValidatorSet
 	// RetainHeight is the lowest height whose block must be kept.
 	RetainHeight uint64
 }

@@ -17,6 +17,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/proofrelay/proofrelay/internal/validator/cometdb"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // ChainOptions holds the parameters of OpenChain.
@@ -25,7 +27,7 @@ type ChainOptions struct {
 	LedgerID          string
 	GenesisTime       time.Time
 	GenesisHash       []byte
-	GenesisValidators []*types.Validator
+	GenesisValidators protocol.ValidatorSet
 	// OnFailure receives I/O errors, after which the process must stop.
 	OnFailure  func(error)
 	Logger     *slog.Logger
@@ -85,7 +87,7 @@ func (c *Chain) loadStores() (err error) {
 	if c.genesisState, err = c.buildGenesisState(); err != nil {
 		return err
 	}
-	state, err := c.LoadState()
+	state, err := c.loadState()
 	if err == nil && state.IsEmpty() {
 		state, err = c.genesisState, c.states.Save(c.genesisState)
 	}
@@ -107,7 +109,7 @@ func (c *Chain) buildGenesisState() (sm.State, error) {
 	// Blocks carry no CometBFT evidence, so no old header has to be kept to verify it.
 	parameters.Evidence = types.EvidenceParams{MaxAgeNumBlocks: 1, MaxAgeDuration: time.Nanosecond}
 	document := &types.GenesisDoc{GenesisTime: c.options.GenesisTime.UTC(), ChainID: c.options.LedgerID, ConsensusParams: parameters}
-	for _, member := range c.options.GenesisValidators {
+	for _, member := range lightclient.BuildConsensusValidators(c.options.GenesisValidators).Validators {
 		document.Validators = append(document.Validators, types.GenesisValidator{PubKey: member.PubKey, Power: member.VotingPower})
 	}
 	state, err := sm.MakeGenesisState(document)
@@ -120,8 +122,28 @@ func (c *Chain) buildGenesisState() (sm.State, error) {
 // Close closes the stores.
 func (c *Chain) Close() error { return c.database.Close() }
 
-// LoadState returns CometBFT's state after the latest applied block.
-func (c *Chain) LoadState() (sm.State, error) { return c.states.Load() }
+func (c *Chain) loadState() (sm.State, error) { return c.states.Load() }
+
+// Progress describes the latest applied block.
+type Progress struct {
+	Height uint64
+	// The validator sets of Height (empty at genesis), Height+1 and Height+2.
+	LastValidators, Validators, NextValidators protocol.ValidatorSet
+}
+
+// LoadProgress returns the latest applied height and the validator sets around it.
+func (c *Chain) LoadProgress() (Progress, error) {
+	state, err := c.loadState()
+	if err != nil {
+		return Progress{}, err
+	}
+	return Progress{
+		Height:         uint64(state.LastBlockHeight),
+		LastValidators: convertValidatorSet(state.LastValidators),
+		Validators:     convertValidatorSet(state.Validators),
+		NextValidators: convertValidatorSet(state.NextValidators),
+	}, nil
+}
 
 // LatestHeight returns the height of the latest stored block, which may not be applied yet.
 func (c *Chain) LatestHeight() uint64 { return uint64(c.blocks.Load().Height()) }
@@ -132,7 +154,7 @@ func (c *Chain) EarliestHeight() uint64 { return uint64(c.blocks.Load().Base()) 
 // ApplyPendingBlock applies the latest stored block if a crash or an error has left it unapplied.
 func (c *Chain) ApplyPendingBlock(ctx context.Context, application Application) (err error) {
 	defer recoverError(&err)
-	state, err := c.LoadState()
+	state, err := c.loadState()
 	blocks, height := c.blocks.Load(), state.LastBlockHeight+1
 	if err != nil || blocks.Height() < height {
 		return err
@@ -145,7 +167,7 @@ func (c *Chain) ApplyPendingBlock(ctx context.Context, application Application) 
 // returns an error that wraps ErrInvalidBlock if verification fails.
 func (c *Chain) ApplyBlock(ctx context.Context, application Application, fetched *CommittedBlock) (err error) {
 	defer recoverError(&err)
-	state, err := c.LoadState()
+	state, err := c.loadState()
 	if err != nil {
 		return err
 	}

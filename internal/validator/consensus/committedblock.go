@@ -12,6 +12,8 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // MaxCommittedBlockBytes limits the encoding of a CommittedBlock.
@@ -107,8 +109,6 @@ func (c *Chain) VerifyAnchor(anchor *CommittedBlock, trustedValidatorsHash []byt
 			return fmt.Errorf("next validators do not have the hash %X", block.NextValidatorsHash)
 		case !bytes.Equal(c.computeAppHash(anchor.nextValidators), block.AppHash):
 			return fmt.Errorf("proposer priorities do not match the app hash %X", block.AppHash)
-		case !anchor.validators.HasAddress(block.ProposerAddress):
-			return fmt.Errorf("proposer address %X is not in the validator set", block.ProposerAddress)
 		}
 		return nil
 	})
@@ -116,17 +116,16 @@ func (c *Chain) VerifyAnchor(anchor *CommittedBlock, trustedValidatorsHash []byt
 		return Decision{}, err
 	}
 	block := anchor.block
-	_, proposer := anchor.validators.GetByAddress(block.ProposerAddress)
 	return Decision{
-		Proposal:       Proposal{Height: uint64(block.Height), Time: block.Time, Proposer: proposer.PubKey.Bytes(), Items: block.Txs.ToSliceOfBytes()},
-		SignedHeader:   types.SignedHeader{Header: &block.Header, Commit: anchor.commit},
-		NextValidators: anchor.nextValidators,
+		Proposal:       newProposal(block.Height, block.Time, block.ProposerAddress, block.Txs.ToSliceOfBytes()),
+		signedHeader:   types.SignedHeader{Header: &block.Header, Commit: anchor.commit},
+		nextValidators: anchor.nextValidators,
 	}, nil
 }
 
 // ResetToAnchor atomically replaces the stores with the state after anchor, which must have passed
 // VerifyAnchor. members is the application's Outcome.Validators at that height.
-func (c *Chain) ResetToAnchor(anchor *CommittedBlock, members []*types.Validator) (err error) {
+func (c *Chain) ResetToAnchor(anchor *CommittedBlock, members protocol.ValidatorSet) (err error) {
 	defer recoverError(&err)
 	scheduled, _, err := advanceValidatorSet(anchor.nextValidators, members)
 	if err != nil {

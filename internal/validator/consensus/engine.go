@@ -14,8 +14,9 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
-	"github.com/proofrelay/proofrelay/internal/validator/cadence"
+	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
 	"github.com/proofrelay/proofrelay/internal/validator/signer"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // connectGracePeriod is the time after the start during which no proposer counts as absent.
@@ -26,8 +27,8 @@ type EngineOptions struct {
 	Application Application
 	Signer      *signer.Signer
 	Network     NetworkOptions
-	Schedule    cadence.Schedule
-	Clock       *cadence.Clock
+	Schedule    protocol.Schedule
+	Clock       *ledgerclock.Clock
 	// IsResponsive reports whether a peer has answered recently. It reveals a paused or
 	// partitioned peer whose connection is still open.
 	IsResponsive func(ed25519.PublicKey) bool
@@ -51,7 +52,7 @@ type engine struct {
 // The chain must have no pending block. The engine may be run again afterwards.
 func (c *Chain) RunEngine(ctx context.Context, options EngineOptions) (err error) {
 	defer recoverError(&err)
-	state, err := c.LoadState()
+	state, err := c.loadState()
 	if err != nil {
 		return err
 	}
@@ -151,7 +152,7 @@ func (e *engine) FinalizeBlock(ctx context.Context, decision Decision) (Outcome,
 	if sinceSlot := e.options.Clock.Now().Sub(e.pacer.current.Load().slot); sinceSlot > 0 {
 		e.options.OnDecision(sinceSlot)
 	}
-	e.pacer.beginHeight(decision.NextValidators)
+	e.pacer.beginHeight(decision.nextValidators)
 	outcome, err := e.options.Application.FinalizeBlock(ctx, decision)
 	if err == nil {
 		// The marker of this height was the last write, so it is in the head or the newest segment.

@@ -149,7 +149,7 @@ func (n *network) authorizePeer(_ p2p.IPeerSet, peer p2p.Peer) error {
 	if slices.ContainsFunc(n.options.Peers, func(endpoint Endpoint) bool { return getPeerID(endpoint.PublicKey) == peer.ID() }) {
 		return nil
 	}
-	state, err := n.chain.LoadState()
+	state, err := n.chain.loadState()
 	if err != nil || state.IsEmpty() {
 		return errors.Join(errors.New("validator set is unavailable"), err)
 	}

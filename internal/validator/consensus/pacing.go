@@ -9,7 +9,8 @@ import (
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/types"
 
-	"github.com/proofrelay/proofrelay/internal/validator/cadence"
+	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const (
@@ -22,8 +23,8 @@ const (
 
 // pacer decides when a height starts and how long its rounds wait.
 type pacer struct {
-	schedule cadence.Schedule
-	clock    *cadence.Clock
+	schedule protocol.Schedule
+	clock    *ledgerclock.Clock
 	// isPresent reports whether a validator may be taking part in consensus at height.
 	isPresent func(publicKey ed25519.PublicKey, height int64) bool
 	current   atomic.Pointer[pacedHeight]
@@ -41,7 +42,7 @@ func (p *pacer) beginHeight(validators *types.ValidatorSet) {
 	if previous := p.current.Load(); previous != nil && previous.slot.After(now) && previous.slot.Sub(now) <= earlyProposalTolerance {
 		now = previous.slot
 	}
-	p.current.Store(&pacedHeight{slot: p.schedule.FindNextSlot(now), validators: validators.Copy()})
+	p.current.Store(&pacedHeight{slot: p.schedule.GetNextSlotTime(now), validators: validators.Copy()})
 }
 
 // getRemainingTime is the timeoutPolicy.
@@ -49,7 +50,7 @@ func (p *pacer) getRemainingTime(pending timeout, elapsed time.Duration) time.Du
 	current := p.current.Load()
 	if pending.Step == cstypes.RoundStepNewHeight {
 		// The second bound holds if the clock is set back.
-		return min(current.slot.Sub(p.clock.Now()), p.schedule.Interval+earlyProposalTolerance-elapsed)
+		return min(current.slot.Sub(p.clock.Now()), p.schedule.BlockInterval+earlyProposalTolerance-elapsed)
 	}
 	// After every validator has had a turn, full timeouts apply, so that a wrong opinion about
 	// proposers cannot prevent progress.
@@ -70,7 +71,7 @@ func (p *pacer) getRemainingTime(pending timeout, elapsed time.Duration) time.Du
 // commit; it gives the right slot even if this validator learned of that commit late.
 func (p *pacer) waitForSlot(ctx context.Context, blockTime time.Time) {
 	now := p.clock.Now()
-	delay := min(p.current.Load().slot.Sub(now), p.schedule.FindNextSlot(blockTime).Sub(now), p.schedule.Interval)
+	delay := min(p.current.Load().slot.Sub(now), p.schedule.GetNextSlotTime(blockTime).Sub(now), p.schedule.BlockInterval)
 	if delay <= earlyProposalTolerance {
 		return
 	}

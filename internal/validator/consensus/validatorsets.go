@@ -11,21 +11,33 @@ import (
 	"github.com/cometbft/cometbft/libs/protoio"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const appHashDomain = "proofrelay/app-hash/v1"
 
+func convertValidatorSet(set *types.ValidatorSet) protocol.ValidatorSet {
+	var converted protocol.ValidatorSet
+	for _, member := range set.Validators {
+		converted = append(converted, protocol.Validator{PublicKey: protocol.PublicKey(member.PubKey.Bytes()), Power: uint64(member.VotingPower)})
+	}
+	slices.SortFunc(converted, func(a, b protocol.Validator) int { return bytes.Compare(a.PublicKey[:], b.PublicKey[:]) })
+	return converted
+}
+
 // advanceValidatorSet returns the set that follows previous when the application asks for members,
 // with the proposer priorities that CometBFT will compute, and the changes that lead to it.
-func advanceValidatorSet(previous *types.ValidatorSet, members []*types.Validator) (*types.ValidatorSet, []*types.Validator, error) {
+func advanceValidatorSet(previous *types.ValidatorSet, members protocol.ValidatorSet) (*types.ValidatorSet, []*types.Validator, error) {
 	var changes []*types.Validator
-	for _, member := range members {
+	for _, member := range lightclient.BuildConsensusValidators(members).Validators {
 		if _, existing := previous.GetByAddress(member.Address); existing == nil || existing.VotingPower != member.VotingPower {
 			changes = append(changes, types.NewValidator(member.PubKey, member.VotingPower))
 		}
 	}
 	for _, existing := range previous.Validators {
-		if !slices.ContainsFunc(members, func(member *types.Validator) bool { return bytes.Equal(member.Address, existing.Address) }) {
+		if members.GetPower(protocol.PublicKey(existing.PubKey.Bytes())) == 0 {
 			changes = append(changes, types.NewValidator(existing.PubKey, 0))
 		}
 	}

@@ -1,4 +1,6 @@
-package cadence
+// Package ledgerclock provides the clock on which a validator measures slots. It follows the median
+// of the validators' clocks, so a validator whose own clock is wrong still proposes on time.
+package ledgerclock
 
 import (
 	"cmp"
@@ -17,11 +19,11 @@ type Clock struct {
 // Sample is one validator's clock minus the local clock.
 type Sample struct {
 	Offset      time.Duration
-	VotingPower int64
+	VotingPower uint64
 }
 
-// NewClock returns a clock that equals readLocal until the first call of ApplySamples.
-func NewClock(readLocal func() time.Time) *Clock {
+// New returns a clock that equals readLocal until the first call of ApplySamples.
+func New(readLocal func() time.Time) *Clock {
 	return &Clock{readLocal: readLocal}
 }
 
@@ -38,7 +40,7 @@ func (c *Clock) Offset() time.Duration { return time.Duration(c.offset.Load()) }
 // ApplySamples sets the correction to the median of samples, weighted by voting power. If samples
 // cover more than two thirds of the voting power, the median lies between two honest clocks.
 func (c *Clock) ApplySamples(samples []Sample) {
-	var totalPower, cumulativePower int64
+	var totalPower, cumulativePower uint64
 	for _, sample := range samples {
 		totalPower += sample.VotingPower
 	}

@@ -1,0 +1,116 @@
+package peersync
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"math"
+
+	"github.com/proofrelay/proofrelay/internal/peer"
+	"github.com/proofrelay/proofrelay/internal/store"
+	"github.com/proofrelay/proofrelay/internal/validator/consensus"
+	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// chunkBytes is the size of every chunk of a block or a snapshot except the last, which is shorter.
+const chunkBytes = 4 << 20
+
+// Server answers peers from what is on disk. It needs no ledger state, so it answers while the
+// validator is still replaying its log or catching up.
+type Server struct {
+	Chain         *consensus.Chain
+	Store         *store.Store
+	Clock         *ledgerclock.Clock
+	IsProgressing func() bool
+}
+
+// RegisterHandlers serves the protocol on mesh.
+func (s *Server) RegisterHandlers(mesh *peer.Mesh) {
+	mesh.HandleRequest(peer.TypeTipQuery, s.serveStatus)
+	mesh.HandleRequest(peer.TypeBlockChunk, s.serveBlockChunk)
+	mesh.HandleRequest(peer.TypeSnapshotChunk, s.serveSnapshotChunk)
+	mesh.HandleRequest(peer.TypeHeaderFetch, s.serveValidatorSetChange)
+}
+
+func (s *Server) serveStatus(_ context.Context, from peer.ID, _ []byte) ([]byte, error) {
+	status := Status{
+		Height:        s.Chain.LatestHeight(),
+		FirstHeight:   max(s.Chain.EarliestHeight(), s.Store.EarliestHeight()),
+		IsProgressing: s.IsProgressing(),
+		LocalTime:     s.Clock.LocalTime(),
+		RequesterVote: s.Chain.FindLatestVote(from[:]),
+	}
+	if status.FirstHeight > 1 {
+		status.FirstHeight++ // The block of a restored snapshot has no bodies.
+	}
+	if heights := s.Store.ListCheckpoints(); len(heights) > 0 {
+		if checkpoint, err := s.Store.OpenCheckpoint(heights[0]); err == nil {
+			defer checkpoint.Close()
+			status.SnapshotHeight, status.SnapshotBytes = heights[0], uint64(checkpoint.Size())
+		}
+	}
+	return encodeStatus(status)
+}
+
+func (s *Server) serveBlockChunk(_ context.Context, _ peer.ID, payload []byte) ([]byte, error) {
+	request, err := decodeChunkRequest(payload)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := s.Chain.EncodeCommittedBlock(request.height)
+	if err != nil {
+		return nil, err
+	}
+	return readChunk(io.NewSectionReader(bytes.NewReader(encoded), 0, int64(len(encoded))), request.index)
+}
+
+func (s *Server) serveSnapshotChunk(_ context.Context, _ peer.ID, payload []byte) ([]byte, error) {
+	request, err := decodeChunkRequest(payload)
+	if err != nil {
+		return nil, err
+	}
+	checkpoint, err := s.Store.OpenCheckpoint(request.height)
+	if err != nil {
+		return nil, err
+	}
+	defer checkpoint.Close()
+	return readChunk(checkpoint.SectionReader, request.index)
+}
+
+// serveValidatorSetChange returns the header of the first change at or above the requested height,
+// or nothing if there is none.
+func (s *Server) serveValidatorSetChange(_ context.Context, _ peer.ID, payload []byte) ([]byte, error) {
+	request, err := decodeChunkRequest(payload)
+	if err != nil {
+		return nil, err
+	}
+	changes, err := s.Store.ListValidatorSetChanges(request.height, 1)
+	if err != nil || len(changes) == 0 {
+		return nil, err
+	}
+	return changes[0].SignedHeader, nil
+}
+
+func readChunk(source *io.SectionReader, index uint64) ([]byte, error) {
+	offset := min(int64(index)*chunkBytes, source.Size())
+	chunk := make([]byte, min(source.Size()-offset, chunkBytes))
+	_, err := io.ReadFull(io.NewSectionReader(source, offset, chunkBytes), chunk)
+	return chunk, err
+}
+
+// chunkRequest names one chunk of the block, snapshot or header at height.
+type chunkRequest struct{ height, index uint64 }
+
+func (r chunkRequest) encode() []byte {
+	return protocol.AppendUvarint(protocol.AppendUvarint(nil, r.height), r.index)
+}
+
+func decodeChunkRequest(encoded []byte) (chunkRequest, error) {
+	reader := protocol.NewReader(encoded)
+	request := chunkRequest{height: reader.ReadUvarint("height"), index: reader.ReadUvarint("chunk_index")}
+	if request.index > math.MaxInt32 {
+		reader.Failf("chunk_index", "is %d, expected at most %d", request.index, math.MaxInt32)
+	}
+	return request, reader.Finish()
+}

@@ -1,0 +1,113 @@
+package peersync
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"iter"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/peer"
+	"github.com/proofrelay/proofrelay/internal/validator/consensus"
+)
+
+const (
+	// requestTimeout limits one chunk, and so sets the lowest rate that a source must sustain.
+	requestTimeout = 10 * time.Second
+	// prefetchCount is the number of blocks or chunks that are requested ahead of their use.
+	prefetchCount = 4
+)
+
+// Source downloads from one peer.
+type Source struct {
+	Mesh *peer.Mesh
+	Peer peer.ID
+}
+
+func (s Source) fetchChunk(ctx context.Context, messageType peer.MessageType, request chunkRequest) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	chunk, err := s.Mesh.Request(ctx, s.Peer, messageType, request.encode())
+	if err == nil && len(chunk) > chunkBytes {
+		err = fmt.Errorf("response has %d bytes, expected at most %d", len(chunk), chunkBytes)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("request %s %d of height %d: %w", messageType, request.index, request.height, err)
+	}
+	return chunk, nil
+}
+
+// FetchBlock downloads the committed block at height.
+func (s Source) FetchBlock(ctx context.Context, height uint64) (*consensus.CommittedBlock, error) {
+	var encoded []byte
+	for index := uint64(0); len(encoded) <= consensus.MaxCommittedBlockBytes; index++ {
+		chunk, err := s.fetchChunk(ctx, peer.TypeBlockChunk, chunkRequest{height, index})
+		if err != nil {
+			return nil, err
+		}
+		if encoded = append(encoded, chunk...); len(chunk) < chunkBytes {
+			return consensus.DecodeCommittedBlock(encoded)
+		}
+	}
+	return nil, fmt.Errorf("block at height %d exceeds %d bytes", height, consensus.MaxCommittedBlockBytes)
+}
+
+// FetchBlocks downloads count consecutive blocks, starting at firstHeight.
+func (s Source) FetchBlocks(ctx context.Context, firstHeight, count uint64) iter.Seq2[*consensus.CommittedBlock, error] {
+	return prefetchInOrder(ctx, count, func(ctx context.Context, index uint64) (*consensus.CommittedBlock, error) {
+		return s.FetchBlock(ctx, firstHeight+index)
+	})
+}
+
+// FetchValidatorSetChange downloads the encoded header of the first validator set change at or
+// above fromHeight. It is empty if the peer reports none.
+func (s Source) FetchValidatorSetChange(ctx context.Context, fromHeight uint64) ([]byte, error) {
+	return s.fetchChunk(ctx, peer.TypeHeaderFetch, chunkRequest{height: fromHeight})
+}
+
+// OpenSnapshot streams the snapshot at height, whose advertised size is byteCount.
+func (s Source) OpenSnapshot(ctx context.Context, height, byteCount uint64) io.ReadCloser {
+	chunks := prefetchInOrder(ctx, byteCount/chunkBytes+1, func(ctx context.Context, index uint64) ([]byte, error) {
+		return s.fetchChunk(ctx, peer.TypeSnapshotChunk, chunkRequest{height, index})
+	})
+	reader, writer := io.Pipe()
+	go func() {
+		defer writer.Close()
+		for chunk, err := range chunks {
+			if err == nil {
+				_, err = writer.Write(chunk)
+			}
+			if err != nil {
+				writer.CloseWithError(err)
+				return
+			}
+		}
+	}()
+	return reader
+}
+
+// prefetchInOrder yields fetch(0) to fetch(count-1), running up to prefetchCount calls at once.
+func prefetchInOrder[T any](ctx context.Context, count uint64, fetch func(context.Context, uint64) (T, error)) iter.Seq2[T, error] {
+	type result struct {
+		value T
+		err   error
+	}
+	return func(yield func(T, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var pending []chan result
+		for nextIndex := uint64(0); nextIndex < count || len(pending) > 0; pending = pending[1:] {
+			for ; nextIndex < count && len(pending) < prefetchCount; nextIndex++ {
+				index, finished := nextIndex, make(chan result, 1)
+				pending = append(pending, finished)
+				go func() {
+					value, err := fetch(ctx, index)
+					finished <- result{value, err}
+				}()
+			}
+			if oldest := <-pending[0]; !yield(oldest.value, oldest.err) {
+				return
+			}
+		}
+	}
+}
