@@ -54,7 +54,7 @@ type Config struct {
 }
 
 // MessageHandler receives a one-way message and owns payload. It runs on the connection's read
-// loop, so it must return quickly and must not call Request.
+// loop, so it delays the later messages of its lane and must not call Request.
 type MessageHandler func(from ID, payload []byte)
 
 // RequestHandler answers a request on its own goroutine. ctx ends with the connection. The text of
@@ -147,8 +147,8 @@ func (m *Mesh) HandleRequest(messageType MessageType, handler RequestHandler) {
 	m.requestHandlers[messageType] = handler
 }
 
-// OnConnect adds a function that is called whenever a peer connects or reconnects. Like a
-// MessageHandler, it must return quickly.
+// OnConnect adds a function that is called whenever a peer connects or reconnects. It must return
+// quickly.
 func (m *Mesh) OnConnect(handler func(ID)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -1,0 +1,69 @@
+package bodies
+
+import (
+	"runtime"
+	"sync"
+	"weak"
+
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// weakIndex maps references to prepared bodies without retaining them. An entry is deleted after
+// its body is garbage collected. The zero value is empty.
+type weakIndex[Body any] struct {
+	mutex   sync.Mutex
+	entries map[protocol.BodyReference]weakEntry[Body]
+}
+
+type weakEntry[Body any] struct {
+	body         weak.Pointer[Body]
+	verification Verification
+}
+
+// find returns the body with the given reference, or nil.
+func (w *weakIndex[Body]) find(reference protocol.BodyReference) (*Body, Verification) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	entry := w.entries[reference]
+	return entry.body.Value(), entry.verification
+}
+
+// addVerified indexes a body that needs no further verification.
+func (w *weakIndex[Body]) addVerified(reference protocol.BodyReference, body *Body) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.setEntry(reference, body, Verification{})
+}
+
+// addIfAbsent returns the indexed body if there is one. Otherwise it calls startVerification and
+// indexes body.
+func (w *weakIndex[Body]) addIfAbsent(reference protocol.BodyReference, body *Body, startVerification func() Verification) (*Body, Verification) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if existing := w.entries[reference].body.Value(); existing != nil {
+		body = existing
+	} else {
+		w.setEntry(reference, body, startVerification())
+	}
+	return body, w.entries[reference].verification
+}
+
+// setEntry requires w.mutex.
+func (w *weakIndex[Body]) setEntry(reference protocol.BodyReference, body *Body, verification Verification) {
+	if w.entries == nil {
+		w.entries = make(map[protocol.BodyReference]weakEntry[Body])
+	}
+	pointer := weak.Make(body)
+	if w.entries[reference].body != pointer {
+		runtime.AddCleanup(body, w.deleteIfCollected, reference)
+	}
+	w.entries[reference] = weakEntry[Body]{body: pointer, verification: verification}
+}
+
+func (w *weakIndex[Body]) deleteIfCollected(reference protocol.BodyReference) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.entries[reference].body.Value() == nil {
+		delete(w.entries, reference)
+	}
+}

@@ -1,0 +1,90 @@
+package mempool
+
+import (
+	"fmt"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/proofrelay/proofrelay/internal/ledger"
+)
+
+const (
+	// DefaultMaxRate is the highest rate at which 12 seconds of transfers, and a burst of one more
+	// second, fit one block. Above it, saved transfers would queue for delivery.
+	DefaultMaxRate = 115_000
+	// minBurst is the least number of transactions that an idle pool admits at once.
+	minBurst = 32_768
+	// maxSignatureBacklog bounds the wait for verification to a few hundred milliseconds.
+	maxSignatureBacklog = minBurst
+	// consensusAllowance is how long after its slot a block may be finalized before a pool that is
+	// filled at the maximum rate reaches its capacity.
+	consensusAllowance = 4 * time.Second
+	// maxOriginBundles bounds the queue of one origin.
+	maxOriginBundles = 8192
+	// bytesPerWeight makes a block's limits on count and on bytes the same weight.
+	bytesPerWeight = ledger.MaxLaneBytes / ledger.MaxBlockTransactions
+	// minRetryDelay is the least OverloadError.RetryAfter.
+	minRetryDelay = 250 * time.Millisecond
+)
+
+// OverloadError refuses a whole request before any of its transactions is parsed.
+type OverloadError struct {
+	// Limit names the exhausted resource: "capacity", "rate" or "signature_backlog".
+	Limit      string
+	RetryAfter time.Duration
+}
+
+func (e *OverloadError) Error() string {
+	return fmt.Sprintf("the transaction pool is at its %s limit; retry after %s", e.Limit, e.RetryAfter.Round(time.Millisecond))
+}
+
+// limits are in units of weight: one per transaction, and more for large transactions.
+type limits struct {
+	capacity int
+	// tokens is charged for what peers admit as well, so that it limits the whole ledger's rate.
+	tokens *rate.Limiter
+}
+
+func newLimits(maxRate int, blockInterval time.Duration) limits {
+	return limits{
+		capacity: max(minBurst, int(float64(maxRate)*(blockInterval+consensusAllowance).Seconds())),
+		tokens:   rate.NewLimiter(rate.Limit(maxRate), max(minBurst, maxRate)),
+	}
+}
+
+// getPeerCapacity exceeds capacity, because validators reach capacity at slightly different times.
+func (l limits) getPeerCapacity() int { return l.capacity + l.capacity/4 }
+
+// chargeTokens takes weight tokens. The debt is bounded, so that a flood has no lasting effect.
+func (l limits) chargeTokens(weight int) {
+	if l.tokens.Tokens() > -float64(l.tokens.Burst()) {
+		l.tokens.ReserveN(time.Now(), weight)
+	}
+}
+
+func computeWeight(transactionCount, byteCount int) int {
+	return max(transactionCount, byteCount/bytesPerWeight)
+}
+
+func (e *entry) getWeight() int { return computeWeight(len(e.transactions), e.byteCount) }
+
+// checkOverload returns the limit that forbids another request, or nil. It requires p.mutex.
+func (p *Pool) checkOverload() *OverloadError {
+	if p.weight+p.local.unverifiedWeight >= p.limits.capacity || len(p.local.entries) >= maxOriginBundles {
+		now := p.options.Now()
+		return &OverloadError{Limit: "capacity", RetryAfter: p.options.Schedule.GetNextSlotTime(now).Sub(now) + minRetryDelay}
+	}
+	if tokens := p.limits.tokens.Tokens(); tokens <= 0 {
+		refillSeconds := -tokens / float64(p.limits.tokens.Limit())
+		return &OverloadError{Limit: "rate", RetryAfter: time.Duration(refillSeconds*float64(time.Second)) + minRetryDelay}
+	}
+	backlog := 0
+	for _, source := range p.origins {
+		backlog += source.unverifiedWeight
+	}
+	if backlog >= maxSignatureBacklog {
+		return &OverloadError{Limit: "signature_backlog", RetryAfter: minRetryDelay}
+	}
+	return nil
+}

@@ -1,0 +1,58 @@
+package mempool
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/proofrelay/proofrelay/internal/telemetry"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+type metrics struct {
+	// admission times Submit, and dissemination a peer's bundle from its arrival until it is pooled.
+	admission, dissemination telemetry.Stage
+
+	submittedTransactions *prometheus.CounterVec
+	refusedTransactions   *prometheus.CounterVec
+	bundles               *prometheus.CounterVec
+}
+
+func newMetrics(registerer prometheus.Registerer, pool *Pool) *metrics {
+	factory := promauto.With(registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "proofrelay_mempool_weight",
+		Help: "Transactions in pooled bundles, large ones counted by their size.",
+	}, func() float64 {
+		pool.mutex.Lock()
+		defer pool.mutex.Unlock()
+		return float64(pool.weight)
+	})
+	return &metrics{
+		admission:     telemetry.NewStage(registerer, "admission"),
+		dissemination: telemetry.NewStage(registerer, "dissemination"),
+		submittedTransactions: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "proofrelay_mempool_transactions_total",
+			Help: `Transactions submitted to this validator, by result: "accepted" or the rejection code.`,
+		}, []string{"result"}),
+		refusedTransactions: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "proofrelay_mempool_refused_transactions_total",
+			Help: "Transactions of requests that were refused because of overload.",
+		}, []string{"limit"}),
+		bundles: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "proofrelay_mempool_bundles_total",
+			Help: "Bundles by event: sealed, resent, received, ignored, over_quota or invalid.",
+		}, []string{"event"}),
+	}
+}
+
+func (m *metrics) countResults(results []Result) {
+	acceptedCount := 0
+	for _, result := range results {
+		if result.Rejection == nil {
+			acceptedCount++
+		} else {
+			m.submittedTransactions.WithLabelValues(string(protocol.GetRejectionCode(result.Rejection))).Inc()
+		}
+	}
+	m.submittedTransactions.WithLabelValues("accepted").Add(float64(acceptedCount))
+}
