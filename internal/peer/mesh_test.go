@@ -99,9 +99,9 @@ func TestRequestErrors(t *testing.T) {
 		return make([]byte, 2<<20), nil
 	})
 	for messageType, expected := range map[peer.MessageType]string{
-		peer.TypeBodyFetch:    `"first\nsecond"`,
-		peer.TypeTipQuery:     "size limit",
-		peer.TypeSnapshotList: "no handler",
+		peer.TypeBodyFetch:  `"first\nsecond"`,
+		peer.TypeTipQuery:   "size limit",
+		peer.TypeBlockChunk: "no handler",
 	} {
 		_, err := client.Request(t.Context(), serverID, messageType, nil)
 		require.ErrorAs(t, err, new(*peer.RemoteError))
