@@ -1,0 +1,156 @@
+package relayer
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/relayer/failover"
+	"github.com/proofrelay/proofrelay/internal/relayer/observer"
+	"github.com/proofrelay/proofrelay/internal/relayer/plan"
+	"github.com/proofrelay/proofrelay/internal/relayer/transport"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const (
+	// retryGranularity rounds a validator's retry delays up, so that the tasks of one chunk are
+	// offered again together.
+	retryGranularity = 50 * time.Millisecond
+	// failureRetryDelay applies when every validator of the host has failed.
+	failureRetryDelay = 500 * time.Millisecond
+)
+
+// carrier transfers chunks of tasks to one host ledger. It is safe for concurrent use.
+type carrier struct {
+	host       *failover.Pool
+	downloader *transport.Downloader
+	metrics    *metrics
+	logger     *slog.Logger
+
+	offerLatency, uploadLatency failover.Latency
+}
+
+// transferTasks offers tasks, preferably to target, then downloads and uploads the missing ones.
+func (c *carrier) transferTasks(ctx context.Context, view observer.View, target *failover.Validator, tasks []plan.Task) outcomes {
+	results := make(outcomes, len(tasks))
+	answers, target, err := failover.Call(ctx, c.host, failover.Request[[]*proofrelayv1.OfferAnswer]{
+		Preferred: target,
+		Latency:   &c.offerLatency,
+		Send: func(ctx context.Context, validator *failover.Validator) ([]*proofrelayv1.OfferAnswer, error) {
+			return transport.Offer(ctx, validator, tasks)
+		},
+	})
+	if err != nil {
+		c.recordFailure(results, tasks, err)
+		return results
+	}
+	for _, missing := range transport.SplitTasks(c.recordAnswers(results, tasks, answers)) {
+		payload, err := c.downloader.Download(ctx, view, missing)
+		if err != nil {
+			// Only a new snapshot of the counterparty can help, and that starts the next round.
+			c.logger.Debug("download failed", "error", err)
+			break
+		}
+		uploaded, err := c.uploadPayload(ctx, target, missing, payload)
+		if err != nil {
+			c.recordFailure(results, missing, err)
+		}
+		maps.Copy(results, uploaded)
+	}
+	return results
+}
+
+func (c *carrier) recordFailure(results outcomes, tasks []plan.Task, err error) {
+	c.logger.Debug("transfer failed", "task_count", len(tasks), "error", err)
+	for _, task := range tasks {
+		results[task.Key] = outcome{retryDelay: failureRetryDelay}
+	}
+}
+
+// recordAnswers stores the outcomes that an offer decides, and returns the missing tasks.
+func (c *carrier) recordAnswers(results outcomes, tasks []plan.Task, answers []*proofrelayv1.OfferAnswer) (missing []plan.Task) {
+	for index, task := range tasks {
+		switch answer := answers[index]; answer.GetStatus() {
+		case proofrelayv1.OfferStatus_OFFER_STATUS_MISSING:
+			missing = append(missing, task)
+		case proofrelayv1.OfferStatus_OFFER_STATUS_KNOWN:
+			results[task.Key] = outcome{isPooled: true}
+		default:
+			results[task.Key] = newRetryOutcome(answer.GetRetryAfterMs())
+		}
+	}
+	c.metrics.offers.WithLabelValues(c.host.Ledger.ID()).Add(float64(len(tasks)))
+	return missing
+}
+
+func newRetryOutcome(delayMilliseconds uint32) outcome {
+	delay := time.Duration(max(delayMilliseconds, 1)) * time.Millisecond
+	return outcome{retryDelay: (delay + retryGranularity - 1).Truncate(retryGranularity)}
+}
+
+// uploadPayload uploads to target, which has reported tasks missing. If it must continue on another
+// validator, it offers tasks there first.
+func (c *carrier) uploadPayload(ctx context.Context, target *failover.Validator, tasks []plan.Task, payload transport.Payload) (outcomes, error) {
+	results, _, err := failover.Call(ctx, c.host, failover.Request[outcomes]{
+		Preferred: target,
+		Latency:   &c.uploadLatency,
+		Size:      transport.EstimateSize(tasks...),
+		Send: func(ctx context.Context, validator *failover.Validator) (outcomes, error) {
+			results, missing := make(outcomes, len(tasks)), tasks
+			if validator != target {
+				answers, err := transport.Offer(ctx, validator, tasks)
+				if err != nil {
+					return nil, err
+				}
+				missing = c.recordAnswers(results, tasks, answers)
+			}
+			return results, c.uploadMissing(ctx, validator, results, missing, payload)
+		},
+	})
+	return results, err
+}
+
+// uploadMissing uploads the part of payload that belongs to missing, and stores the outcomes.
+func (c *carrier) uploadMissing(ctx context.Context, validator *failover.Validator, results outcomes, missing []plan.Task, payload transport.Payload) error {
+	if len(missing) == 0 {
+		return nil
+	}
+	isMissing := make(map[protocol.RelayKey]bool, len(missing))
+	for _, task := range missing {
+		isMissing[task.Key] = true
+	}
+	payload.Messages = slices.DeleteFunc(slices.Clone(payload.Messages), func(message transport.Message) bool { return !isMissing[message.Key()] })
+	response, err := transport.Upload(ctx, validator, payload.BuildRequest())
+	if err != nil {
+		return err
+	}
+	for index, result := range response.GetMessageResults() {
+		c.recordResult(results, payload.Messages[index].Key(), result)
+	}
+	for _, task := range missing {
+		if task.Key.Kind == protocol.RelayHeader {
+			c.recordResult(results, task.Key, response.GetHeaderResults()[len(payload.Headers)-1])
+		}
+	}
+	return nil
+}
+
+func (c *carrier) recordResult(results outcomes, key protocol.RelayKey, result *proofrelayv1.RelayResult) {
+	var label string
+	switch result.GetStatus() {
+	case proofrelayv1.RelayStatus_RELAY_STATUS_ACCEPTED:
+		label, results[key] = "accepted", outcome{isPooled: true}
+	case proofrelayv1.RelayStatus_RELAY_STATUS_KNOWN:
+		label, results[key] = "known", outcome{isPooled: true}
+	case proofrelayv1.RelayStatus_RELAY_STATUS_RETRY_AFTER:
+		label, results[key] = "retry_after", newRetryOutcome(result.GetRetryAfterMs())
+	default:
+		label = "rejected"
+		c.logger.Debug("message rejected", "kind", key.Kind.String(), "channel_id", key.ChannelID, "index", key.Index,
+			"reason", result.GetReason(), "detail", result.GetDetail())
+	}
+	c.metrics.uploads.WithLabelValues(c.host.Ledger.ID(), key.Kind.String(), label).Inc()
+}

@@ -1,0 +1,72 @@
+package relayer
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/relayer/failover"
+	"github.com/proofrelay/proofrelay/internal/relayer/observer"
+)
+
+// dispatcher turns the observers' views into transfers to one host ledger. One goroutine owns it.
+type dispatcher struct {
+	host    *observer.Observer
+	carrier *carrier
+	queue   *taskQueue
+	view    observer.View
+	// target receives the offers of the current round.
+	target *failover.Validator
+}
+
+// run returns once ctx has ended and every transfer has stopped.
+func (d *dispatcher) run(ctx context.Context) {
+	var transfers sync.WaitGroup
+	defer transfers.Wait()
+	finishedChunks := make(chan *chunk)
+	for {
+		chunks, retryTime := d.queue.takeChunks(time.Now())
+		for _, started := range chunks {
+			view, target := d.view, d.target
+			transfers.Go(func() {
+				started.outcomes = d.carrier.transferTasks(ctx, view, target, started.tasks)
+				select {
+				case finishedChunks <- started:
+				case <-ctx.Done():
+				}
+			})
+		}
+		var retryTimer <-chan time.Time
+		if !retryTime.IsZero() {
+			retryTimer = time.After(time.Until(retryTime))
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-d.host.Changed():
+			d.updatePlan()
+		case finished := <-finishedChunks:
+			d.queue.finishChunk(finished, time.Now())
+		case <-retryTimer:
+		}
+	}
+}
+
+// updatePlan replaces the queue's tasks. Each snapshot of the counterparty starts a round with
+// another target, so a validator that falsely answers `known`, discards uploads or is cut off from
+// its peers delays a message by one round.
+func (d *dispatcher) updatePlan() {
+	view, ok := d.host.GetView()
+	if !ok {
+		return
+	}
+	if view.Host.LightClient.GetFrozen() && (d.view.Host == nil || !d.view.Host.LightClient.GetFrozen()) {
+		d.carrier.logger.Error("light client is frozen; relaying to this ledger resumes after its recovery", "validator", view.Host.Validator.URL)
+	}
+	d.queue.replaceTasks(view.ListTasks(), view.Counterparty.Height)
+	if view.Counterparty != d.view.Counterparty {
+		d.queue.startRound()
+		d.target = d.host.Pool.SelectOther(d.target)
+	}
+	d.view = view
+}

@@ -1,0 +1,155 @@
+package relayer
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"connectrpc.com/connect"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/relayer/failover"
+	"github.com/proofrelay/proofrelay/internal/relayer/observer"
+	"github.com/proofrelay/proofrelay/internal/relayer/plan"
+	"github.com/proofrelay/proofrelay/internal/relayer/transport"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const (
+	// maxScannedBlocks is how many of the host's newest blocks one check reads at most.
+	maxScannedBlocks = 32
+	// maxWatchedHeaders equals the number of heights that a light client retains.
+	maxWatchedHeaders = 256
+)
+
+// watchedHeader is a counterparty header that a validator found in a block of the host.
+type watchedHeader struct {
+	*lightclient.Header
+	isCompared bool
+}
+
+// forkDetector compares the headers that the host's light client has accepted with those that the
+// counterparty's validators serve, and submits each conflict as evidence. It verifies signatures
+// only when two block hashes differ.
+type forkDetector struct {
+	host    *observer.Observer
+	carrier *carrier
+
+	latency       failover.Latency
+	scannedHeight uint64
+	headers       []*watchedHeader
+}
+
+// run checks about once per block of the slower ledger, at a random phase so that many relayers do
+// not all ask at once.
+func (f *forkDetector) run(ctx context.Context) {
+	ledger := f.host.Pool.Ledger
+	interval := max(ledger.Schedule().BlockInterval, ledger.Counterparty().Schedule().BlockInterval)
+	interval = min(interval, ledger.Schedule().BlockInterval*maxScannedBlocks/2)
+	for failover.Sleep(ctx, interval/2+rand.N(interval)) {
+		if view, ok := f.host.GetView(); ok && !view.Host.LightClient.GetFrozen() {
+			f.scanBlocks(ctx, view.Host.Height)
+			f.compareHeaders(ctx, view.Counterparty.Height)
+		}
+	}
+}
+
+// scanBlocks collects the headers in the host's new blocks up to hostHeight.
+func (f *forkDetector) scanBlocks(ctx context.Context, hostHeight uint64) {
+	// hostHeight is unproven, so an earlier, false one may have moved scannedHeight past it.
+	height := hostHeight - min(hostHeight, maxScannedBlocks)
+	if f.scannedHeight <= hostHeight {
+		height = max(height, f.scannedHeight)
+	}
+	for ; height < hostHeight; height++ {
+		blockHeight := height + 1
+		headers, _, err := failover.Call(ctx, f.host.Pool, failover.Request[[]*watchedHeader]{
+			Latency: &f.latency,
+			Size:    transport.MaxChunkSize,
+			Send: func(ctx context.Context, validator *failover.Validator) ([]*watchedHeader, error) {
+				return listBlockHeaders(ctx, validator, blockHeight)
+			},
+		})
+		if err != nil {
+			continue // The block may be older than the retained history.
+		}
+		f.headers = append(f.headers, headers...)
+		f.headers, f.scannedHeight = f.headers[max(len(f.headers)-maxWatchedHeaders, 0):], blockHeight
+	}
+}
+
+func listBlockHeaders(ctx context.Context, validator *failover.Validator, height uint64) (headers []*watchedHeader, err error) {
+	response, err := validator.Service.GetBlock(ctx, connect.NewRequest(&proofrelayv1.GetBlockRequest{Height: height}))
+	if err != nil {
+		return nil, err
+	}
+	for _, item := range response.Msg.GetItems() {
+		if len(item) == 0 || protocol.RelayKind(item[0]) != protocol.RelayHeader {
+			continue
+		}
+		message, err := protocol.DecodeRelayMessage(item)
+		if err != nil {
+			return nil, err
+		}
+		header, err := lightclient.DecodeHeader(message.Header)
+		if err != nil {
+			return nil, err
+		}
+		headers = append(headers, &watchedHeader{Header: header})
+	}
+	return headers, nil
+}
+
+// compareHeaders checks each new header once the counterparty has reached its height. It also
+// checks one random older header, because the validator that confirmed it may be part of the fork.
+func (f *forkDetector) compareHeaders(ctx context.Context, counterpartyHeight uint64) {
+	if len(f.headers) == 0 {
+		return
+	}
+	f.headers[rand.IntN(len(f.headers))].isCompared = false
+	for _, header := range f.headers {
+		if header.isCompared || header.Height() > counterpartyHeight {
+			continue
+		}
+		conflicting, err := f.findConflict(ctx, header.Header)
+		header.isCompared = err == nil && conflicting == nil
+		if conflicting != nil {
+			f.submitEvidence(ctx, header.Header, conflicting)
+		}
+	}
+}
+
+// findConflict returns a random validator's header at the height of accepted if the two differ and
+// both are valid, and otherwise nil.
+func (f *forkDetector) findConflict(ctx context.Context, accepted *lightclient.Header) (*lightclient.Header, error) {
+	counterparty := f.host.Counterparty().Pool
+	conflicting, _, err := failover.Call(ctx, counterparty, failover.Request[*lightclient.Header]{
+		Latency: &f.latency,
+		Send: func(ctx context.Context, validator *failover.Validator) (*lightclient.Header, error) {
+			served, err := transport.DownloadHeader(ctx, validator, accepted.Height())
+			if err != nil || served.Hash() == accepted.Hash() {
+				return nil, err
+			}
+			if _, err := counterparty.Ledger.VerifyHeader(ctx, validator.Endpoint, served.Encode()); err != nil {
+				return nil, err
+			}
+			if lightclient.VerifyEvidence(counterparty.Ledger.ID(), counterparty.Ledger.GetValidators(served), accepted, served) != nil {
+				return nil, nil // The host's validator invented the accepted header.
+			}
+			return served, nil
+		},
+	})
+	return conflicting, err
+}
+
+// submitEvidence makes one attempt. The header stays uncompared, so each check repeats it until the
+// light client is frozen.
+func (f *forkDetector) submitEvidence(ctx context.Context, accepted, conflicting *lightclient.Header) {
+	f.carrier.logger.Error("counterparty finalized two blocks at one height; submitting evidence",
+		"height", accepted.Height(), "accepted_hash", accepted.Hash(), "conflicting_hash", conflicting.Hash())
+	evidence := protocol.RelayMessage{Kind: protocol.RelayEvidence, Height: accepted.Height(), Header: accepted.Encode(), ConflictingHeader: conflicting.Encode()}
+	payload := transport.Payload{Messages: []transport.Message{{RelayMessage: evidence}}}
+	if _, err := f.carrier.uploadPayload(ctx, nil, []plan.Task{{Key: evidence.Key()}}, payload); err != nil {
+		f.carrier.logger.Warn("evidence upload failed", "error", err)
+	}
+}

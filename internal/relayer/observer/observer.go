@@ -1,0 +1,202 @@
+// Package observer keeps a recent snapshot of each ledger's relay state.
+//
+// Snapshots are not proven. Instead, consecutive snapshots come from different validators and each
+// replaces the previous one entirely, its height included. A validator that hides batches, invents
+// receipts or reports a false height therefore misleads the relayer for one snapshot only.
+package observer
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/relayer/failover"
+	"github.com/proofrelay/proofrelay/internal/relayer/plan"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const (
+	// minSnapshotInterval limits the request rate if validators end their long polls early.
+	minSnapshotInterval = 20 * time.Millisecond
+	// retryInterval separates attempts in which every validator failed.
+	retryInterval   = 250 * time.Millisecond
+	maxPollDuration = 20 * time.Second
+	// windowSnapshotCount is how many consecutive snapshots must be partial before the listing
+	// window moves, so that one validator cannot move it.
+	windowSnapshotCount = 3
+)
+
+// Snapshot is one validator's account of its ledger at one height. It is immutable.
+type Snapshot struct {
+	Validator *failover.Validator
+	Height    uint64
+	// LightClient is the ledger's light client of the counterparty.
+	LightClient *proofrelayv1.LightClientState
+	Batches     plan.Listing[plan.Batch]
+	Receipts    plan.Listing[plan.Receipt]
+}
+
+// Observer follows one ledger.
+type Observer struct {
+	Pool *failover.Pool
+
+	counterparty *Observer
+	latest       atomic.Pointer[Snapshot]
+	// route is the latest state of the direction from this ledger to the counterparty.
+	route   atomic.Pointer[plan.Route]
+	failure atomic.Pointer[error]
+	changed chan struct{}
+	// publishMutex, which both observers share, keeps the routes consistent with the snapshots.
+	publishMutex *sync.Mutex
+
+	noticeLatency, listingLatency failover.Latency
+	partialSnapshotCount          int
+}
+
+// NewPair returns the observers of both ledgers.
+func NewPair(pools [2]*failover.Pool) (pair [2]*Observer) {
+	publishMutex := new(sync.Mutex)
+	for index, pool := range pools {
+		pair[index] = &Observer{Pool: pool, changed: make(chan struct{}, 1), publishMutex: publishMutex}
+	}
+	pair[0].counterparty, pair[1].counterparty = pair[1], pair[0]
+	return pair
+}
+
+// Counterparty returns the observer of the other ledger.
+func (o *Observer) Counterparty() *Observer { return o.counterparty }
+
+// Changed signals to a single receiver that GetView has a new result.
+func (o *Observer) Changed() <-chan struct{} { return o.changed }
+
+// CheckReachable returns an error unless the latest attempt to take a snapshot succeeded.
+func (o *Observer) CheckReachable() error {
+	if failure := o.failure.Load(); failure != nil {
+		return *failure
+	}
+	return fmt.Errorf("no validator of ledger %s has answered yet", o.Pool.Ledger.ID())
+}
+
+// Run takes a snapshot after every block, and on a timer, until ctx ends.
+func (o *Observer) Run(ctx context.Context) {
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	probes.Go(func() { o.Pool.RunProbes(ctx) })
+	previous := new(Snapshot)
+	for delay := time.Duration(0); failover.Sleep(ctx, delay); {
+		snapshot, err := o.takeSnapshot(ctx, previous)
+		o.failure.Store(&err)
+		if err != nil {
+			delay = retryInterval
+			continue
+		}
+		o.publishSnapshot(snapshot)
+		previous, delay = snapshot, minSnapshotInterval
+	}
+}
+
+func (o *Observer) takeSnapshot(ctx context.Context, previous *Snapshot) (*Snapshot, error) {
+	notice, notifier, err := o.waitForBlock(ctx, previous)
+	if err != nil {
+		return nil, err
+	}
+	batchesStart, receiptsStart := o.moveWindow(previous.Batches.Start), protocol.BatchID{}
+	if other := o.counterparty.latest.Load(); other != nil {
+		receiptsStart = other.Batches.Start
+	}
+	snapshot, _, err := failover.Call(ctx, o.Pool, failover.Request[*Snapshot]{
+		Preferred: notifier,
+		Latency:   &o.listingLatency,
+		Send: func(ctx context.Context, validator *failover.Validator) (*Snapshot, error) {
+			snapshot := &Snapshot{Validator: validator, Height: notice.GetHeight(), LightClient: notice.GetLightClient()}
+			group, ctx := errgroup.WithContext(ctx)
+			group.Go(func() (err error) {
+				snapshot.Batches, err = listBatches(ctx, validator, snapshot.Height, batchesStart)
+				return err
+			})
+			group.Go(func() (err error) {
+				snapshot.Receipts, err = listReceipts(ctx, validator, snapshot.Height, receiptsStart)
+				return err
+			})
+			return snapshot, group.Wait()
+		},
+	})
+	return snapshot, err
+}
+
+// waitForBlock returns the state of a validator other than the previous one, once it has a later
+// block or the poll duration has passed.
+func (o *Observer) waitForBlock(ctx context.Context, previous *Snapshot) (*proofrelayv1.WaitForBlockResponse, *failover.Validator, error) {
+	start := time.Now()
+	pollDuration := getPollDuration(o.Pool.Ledger.Schedule(), o.counterparty.Pool.Ledger.Schedule(), start)
+	return failover.Call(ctx, o.Pool, failover.Request[*proofrelayv1.WaitForBlockResponse]{
+		Preferred:    o.Pool.SelectOther(previous.Validator),
+		Latency:      &o.noticeLatency,
+		PollDuration: pollDuration,
+		Send: func(ctx context.Context, validator *failover.Validator) (*proofrelayv1.WaitForBlockResponse, error) {
+			remaining := max(pollDuration-time.Since(start), 0)
+			request := &proofrelayv1.WaitForBlockRequest{AfterHeight: previous.Height, WaitMs: uint32(remaining.Milliseconds())}
+			response, err := validator.Service.WaitForBlock(ctx, connect.NewRequest(request))
+			if err != nil {
+				return nil, err
+			}
+			return response.Msg, nil
+		},
+	})
+}
+
+// getPollDuration returns how long to rely on one validator for news of a block.
+//
+// A lost snapshot can cost a slot only within one fast interval of a slot of the slower ledger:
+// before it for messages to that ledger, and after it for messages from it. There, three validators
+// are asked per fast interval. Otherwise the next is asked only once a block is overdue.
+func getPollDuration(own, counterparty protocol.Schedule, now time.Time) time.Duration {
+	fast, slow := own, counterparty
+	if fast.BlockInterval > slow.BlockInterval {
+		fast, slow = slow, fast
+	}
+	recheckInterval := fast.BlockInterval / 3
+	criticalStart := slow.GetNextSlotTime(now.Add(-fast.BlockInterval)).Add(-fast.BlockInterval)
+	idleDuration := max(min(criticalStart.Sub(now), own.GetNextSlotTime(now).Sub(now)), 0)
+	return min(idleDuration+recheckInterval, maxPollDuration)
+}
+
+// moveWindow returns the start of the next batch listing. It stays zero unless a backlog exceeds
+// one listing. Then it cycles through the backlog, and the counterparty's receipt listing follows.
+func (o *Observer) moveWindow(start protocol.BatchID) protocol.BatchID {
+	route := o.route.Load()
+	if route == nil || route.Batches.Start != start {
+		return start
+	}
+	next := route.End()
+	if next == plan.EndOfListing {
+		next = protocol.BatchID{}
+	}
+	if o.partialSnapshotCount++; next != start && o.partialSnapshotCount < windowSnapshotCount {
+		return start
+	}
+	o.partialSnapshotCount = 0
+	return next
+}
+
+func (o *Observer) publishSnapshot(snapshot *Snapshot) {
+	o.publishMutex.Lock()
+	defer o.publishMutex.Unlock()
+	o.latest.Store(snapshot)
+	for _, side := range []*Observer{o, o.counterparty} {
+		source, destination := side.latest.Load(), side.counterparty.latest.Load()
+		if source != nil && destination != nil && source.Batches.Start == destination.Receipts.Start {
+			side.route.Store(&plan.Route{Batches: source.Batches, Receipts: destination.Receipts, DestinationHeight: destination.Height})
+		}
+		select {
+		case side.changed <- struct{}{}:
+		default:
+		}
+	}
+}

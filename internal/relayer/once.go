@@ -1,0 +1,115 @@
+package relayer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/relayer/failover"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// ErrFrozen means that Options.Once cannot finish, because a ledger's light client is frozen.
+var ErrFrozen = errors.New("light client is frozen")
+
+const completionPollInterval = 250 * time.Millisecond
+
+// condition asks one validator whether something holds. It may keep state between calls.
+type condition func(ctx context.Context, validator *failover.Validator) bool
+
+// waitForCompletion returns once every transfer that was saved before the call is settled, and the
+// receipts are pruned.
+func waitForCompletion(ctx context.Context, pools [2]*failover.Pool) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var startHeights [2]uint64
+	for index, pool := range pools {
+		tip, err := pool.Ledger.GetTip(ctx)
+		if err != nil {
+			return err
+		}
+		startHeights[index] = tip.Height()
+	}
+	for _, pool := range pools {
+		go func() {
+			waitForOneThird(ctx, pool, func() condition { return isFrozen })
+			cancel(fmt.Errorf("ledger %s: %w", pool.Ledger.ID(), ErrFrozen))
+		}()
+	}
+	for index, pool := range pools {
+		waitForOneThird(ctx, pool, func() condition { return newSettledCondition(startHeights[index]) })
+	}
+	for _, pool := range pools {
+		waitForOneThird(ctx, pool, newPrunedCondition)
+	}
+	return context.Cause(ctx)
+}
+
+// waitForOneThird polls every validator until ctx ends or more than a third of them, and so an
+// honest one, have confirmed their own instance of a condition.
+func waitForOneThird(ctx context.Context, pool *failover.Pool, newCondition func() condition) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	finished := make(chan struct{}, len(pool.Validators))
+	for _, validator := range pool.Validators {
+		go func() {
+			defer func() { finished <- struct{}{} }()
+			for holds := newCondition(); !holds(ctx, validator); {
+				if !failover.Sleep(ctx, completionPollInterval) {
+					return
+				}
+			}
+		}()
+	}
+	for range len(pool.Validators)/3 + 1 {
+		<-finished
+	}
+}
+
+func isFrozen(ctx context.Context, validator *failover.Validator) bool {
+	response, err := validator.Service.WaitForBlock(ctx, connect.NewRequest(new(proofrelayv1.WaitForBlockRequest)))
+	return err == nil && response.Msg.GetLightClient().GetFrozen()
+}
+
+// newSettledCondition holds once no batch from startHeight or earlier is left. Each call checks one
+// page, and moves to the next when that has no such batch.
+func newSettledCondition(startHeight uint64) condition {
+	request := new(proofrelayv1.ListOutgoingBatchesRequest)
+	isOld := func(batch *proofrelayv1.OutgoingBatch) bool { return batch.GetSourceHeight() <= startHeight }
+	return func(ctx context.Context, validator *failover.Validator) bool {
+		response, err := validator.Relay.ListOutgoingBatches(ctx, connect.NewRequest(request))
+		if err != nil || response.Msg.GetHeight() < startHeight || slices.ContainsFunc(response.Msg.GetBatches(), isOld) {
+			return false
+		}
+		request.Start = response.Msg.GetNext()
+		return request.Start == nil
+	}
+}
+
+// newPrunedCondition holds once, for each page, the receipts that it had when first read are gone.
+func newPrunedCondition() condition {
+	request := new(proofrelayv1.ListReceiptsRequest)
+	var awaited map[protocol.BatchID]bool
+	return func(ctx context.Context, validator *failover.Validator) bool {
+		response, err := validator.Relay.ListReceipts(ctx, connect.NewRequest(request))
+		if err != nil {
+			return false
+		}
+		remaining := make(map[protocol.BatchID]bool)
+		for _, receipt := range response.Msg.GetReceipts() {
+			if id := (protocol.BatchID{ChannelID: receipt.GetChannelId(), BatchIndex: receipt.GetBatchIndex()}); len(awaited) == 0 || awaited[id] {
+				remaining[id] = true
+			}
+		}
+		if awaited = remaining; len(awaited) > 0 {
+			return false
+		}
+		request.Start = response.Msg.GetNext()
+		return request.Start == nil
+	}
+}

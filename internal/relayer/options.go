@@ -1,0 +1,73 @@
+package relayer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/relayer/observer"
+	"github.com/proofrelay/proofrelay/internal/telemetry"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// Options configures Run.
+type Options struct {
+	Network *client.Network
+	// FeeReceivers maps each ledger ID to the address that earns the relay fees on that ledger.
+	FeeReceivers map[string]protocol.Address
+	// Once makes Run return when every transfer that was saved before its start is settled.
+	Once bool
+	// MetricsAddress, if set, is the HOST:PORT that serves metrics and health checks.
+	MetricsAddress string
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// ParseFeeReceivers parses one address of each ledger of network, in any order.
+func ParseFeeReceivers(network *client.Network, addresses []string) (map[string]protocol.Address, error) {
+	const field = "fee_receiver"
+	feeReceivers := make(map[string]protocol.Address)
+	for _, text := range addresses {
+		ledgerID, address, err := protocol.ParseAnyAddress(field, text)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := network.GetLedger(ledgerID); err != nil {
+			return nil, protocol.Rejectf(protocol.CodeWrongLedger, field, text, "ledger %q is not in the network file", ledgerID)
+		}
+		if _, isRepeated := feeReceivers[ledgerID]; isRepeated {
+			return nil, protocol.Rejectf(protocol.CodeInvalidField, field, text, "is the second address of ledger %q, expected one per ledger", ledgerID)
+		}
+		feeReceivers[ledgerID] = address
+	}
+	return feeReceivers, checkFeeReceivers(network, feeReceivers)
+}
+
+func checkFeeReceivers(network *client.Network, feeReceivers map[string]protocol.Address) error {
+	for _, ledger := range network.Ledgers {
+		if _, found := feeReceivers[ledger.ID]; !found {
+			return protocol.Rejectf(protocol.CodeInvalidField, "fee_receiver", "", "has no address of ledger %q, expected one per ledger", ledger.ID)
+		}
+	}
+	return nil
+}
+
+// ServeMetrics serves gatherer on o.MetricsAddress, if that is set, until ctx ends. The process is
+// ready while both observers reach their ledgers.
+func (o *Options) ServeMetrics(ctx context.Context, gatherer prometheus.Gatherer, observers [2]*observer.Observer) error {
+	if o.MetricsAddress == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", o.MetricsAddress)
+	if err != nil {
+		return fmt.Errorf("metrics address %q: %w", o.MetricsAddress, err)
+	}
+	return telemetry.ServeMetrics(ctx, listener, gatherer, func() error {
+		return errors.Join(observers[0].CheckReachable(), observers[1].CheckReachable())
+	})
+}

@@ -1,0 +1,98 @@
+// Package relayer carries headers, batches, settlements and prunings between the two ledgers. It has
+// no durable state, does not coordinate with other relayers, and trusts no single validator.
+//
+// Each ledger is the host of one independent pipeline:
+//
+//	observer    lists both ledgers' batches and receipts after every block, and on a timer
+//	plan        derives the messages that the host's finalized state lacks
+//	taskQueue   groups them into chunks, in lanes that do not wait for each other
+//	carrier     offers a chunk, then downloads, verifies and uploads what is reported missing
+//
+// Invariants:
+//
+//   - A task ends only when a listing shows its effect. `known` and `accepted` merely postpone its
+//     next offer to the next round, which goes to another validator.
+//   - A message is downloaded only after a validator has reported it missing, and is uploaded only
+//     after its proof and its packets have been verified.
+//   - Memory is bounded by the listing size and the lanes' concurrency, whatever the backlog.
+package relayer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/relayer/failover"
+	"github.com/proofrelay/proofrelay/internal/relayer/observer"
+	"github.com/proofrelay/proofrelay/internal/relayer/transport"
+	"github.com/proofrelay/proofrelay/internal/telemetry"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// Run relays until ctx ends, and then returns nil. With options.Once it returns nil only when the
+// transfers saved before its start are settled.
+func Run(ctx context.Context, options Options) error {
+	if err := checkFeeReceivers(options.Network, options.FeeReceivers); err != nil {
+		return err
+	}
+	networkClient, err := client.New(options.Network)
+	if err != nil {
+		return err
+	}
+	defer networkClient.Close()
+	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	registry := telemetry.NewRegistry()
+	metrics := newMetrics(registry)
+	var pools [2]*failover.Pool
+	for index, ledger := range networkClient.Ledgers() {
+		pools[index] = newPool(ledger, metrics, logger)
+	}
+	observers := observer.NewPair(pools)
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return options.ServeMetrics(ctx, registry, observers) })
+	for _, host := range observers {
+		group.Go(func() error {
+			runPipeline(ctx, host, options.FeeReceivers[host.Pool.Ledger.ID()], metrics, logger)
+			return nil
+		})
+	}
+	if options.Once {
+		group.Go(func() error {
+			defer cancel()
+			return waitForCompletion(ctx, pools)
+		})
+	}
+	return group.Wait()
+}
+
+func newPool(ledger *client.Ledger, metrics *metrics, logger *slog.Logger) *failover.Pool {
+	return failover.NewPool(ledger, func(validator *failover.Validator, reason error) {
+		metrics.suspensions.WithLabelValues(ledger.ID(), validator.URL).Inc()
+		// The validator controls part of the reason, so its length is limited.
+		logger.Warn("validator suspended", "ledger", ledger.ID(), "validator", validator.URL, "reason", fmt.Sprintf("%.400s", reason))
+	})
+}
+
+// runPipeline relays to host's ledger until ctx ends.
+func runPipeline(ctx context.Context, host *observer.Observer, feeReceiver protocol.Address, metrics *metrics, logger *slog.Logger) {
+	ledgerID := host.Pool.Ledger.ID()
+	logger = logger.With("ledger", ledgerID)
+	logger.Info("relaying", "fee_receiver", protocol.FormatAddress(ledgerID, feeReceiver), "validator_count", len(host.Pool.Validators))
+	metrics.registerGauges(host)
+	carrier := &carrier{host: host.Pool, downloader: transport.NewDownloader(host.Counterparty().Pool, feeReceiver), metrics: metrics, logger: logger}
+	dispatcher := &dispatcher{host: host, carrier: carrier, queue: newTaskQueue()}
+	detector := &forkDetector{host: host, carrier: carrier}
+	var group sync.WaitGroup
+	group.Go(func() { host.Run(ctx) })
+	group.Go(func() { dispatcher.run(ctx) })
+	group.Go(func() { detector.run(ctx) })
+	group.Wait()
+}

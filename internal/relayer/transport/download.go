@@ -1,0 +1,171 @@
+// Package transport moves relay messages over the validators' API: it downloads and verifies them
+// on one ledger, and offers and uploads them on the other.
+package transport
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/relayer/failover"
+	"github.com/proofrelay/proofrelay/internal/relayer/observer"
+	"github.com/proofrelay/proofrelay/internal/relayer/plan"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const (
+	// MaxChunkSize bounds the estimated bytes of one download and of its upload. Small chunks let
+	// downloading, verification and uploading overlap.
+	MaxChunkSize = 1 << 20
+	// envelopeSize estimates a relay message without its body.
+	envelopeSize = 2 << 10
+)
+
+// Message is a relay message with its packets, if it is a delivery.
+type Message struct {
+	protocol.RelayMessage
+	Body []byte
+}
+
+// Encode returns the message as SubmitRelay expects it.
+func (m *Message) Encode() []byte {
+	item := protocol.BlockItem{Kind: protocol.ItemKind(m.Kind), Envelope: m.RelayMessage.Encode(), Body: m.Body}
+	return item.Encode()
+}
+
+// Payload is the contents of one upload.
+type Payload struct {
+	// Headers holds the validator set changes that the host lacks, then the header of the proofs.
+	Headers  [][]byte
+	Messages []Message
+}
+
+// EstimateSize returns the approximate bytes of the messages of tasks.
+func EstimateSize(tasks ...plan.Task) (size int) {
+	for _, task := range tasks {
+		size += envelopeSize
+		if task.Key.Kind == protocol.RelayReceiveBatch {
+			size += task.Batch.BodySize
+		}
+	}
+	return size
+}
+
+// SplitTasks divides tasks, in order, into chunks of at most MaxChunkSize.
+func SplitTasks(tasks []plan.Task) (chunks [][]plan.Task) {
+	chunkSize := 0
+	for _, task := range tasks {
+		size := EstimateSize(task)
+		if len(chunks) == 0 || chunkSize+size > MaxChunkSize {
+			chunks, chunkSize = append(chunks, nil), 0
+		}
+		chunks[len(chunks)-1] = append(chunks[len(chunks)-1], task)
+		chunkSize += size
+	}
+	return chunks
+}
+
+// Downloader fetches the messages that one ledger proves. It is safe for concurrent use.
+type Downloader struct {
+	pool        *failover.Pool
+	feeReceiver protocol.Address
+	latency     failover.Latency
+	// latestHeader saves the signature checks of all downloads but the first at one height.
+	latestHeader atomic.Pointer[verifiedHeader]
+}
+
+// NewDownloader returns a downloader from pool whose messages pay feeReceiver on the other ledger.
+func NewDownloader(pool *failover.Pool, feeReceiver protocol.Address) *Downloader {
+	return &Downloader{pool: pool, feeReceiver: feeReceiver}
+}
+
+// Download returns the verified messages of one chunk of tasks, proven at the height of
+// view.Counterparty. It omits a task that the state at that height does not prove.
+func (d *Downloader) Download(ctx context.Context, view observer.View, tasks []plan.Task) (Payload, error) {
+	var keys []protocol.RelayKey
+	for _, task := range tasks {
+		if task.Key.Kind != protocol.RelayHeader {
+			keys = append(keys, task.Key)
+		}
+	}
+	payload, _, err := failover.Call(ctx, d.pool, failover.Request[Payload]{
+		Preferred: view.Counterparty.Validator,
+		Latency:   &d.latency,
+		Size:      EstimateSize(tasks...),
+		Send: func(ctx context.Context, validator *failover.Validator) (Payload, error) {
+			return d.downloadFrom(ctx, validator, view, keys)
+		},
+	})
+	return payload, err
+}
+
+func (d *Downloader) downloadFrom(ctx context.Context, validator *failover.Validator, view observer.View, keys []protocol.RelayKey) (payload Payload, err error) {
+	height, header := view.Counterparty.Height, d.latestHeader.Load()
+	request := &proofrelayv1.GetRelayMessagesRequest{Height: height, OmitHeader: header != nil && header.Height() == height}
+	for _, key := range keys {
+		request.Keys = append(request.Keys, encodeKey(key))
+	}
+	response, err := validator.Relay.GetRelayMessages(ctx, connect.NewRequest(request))
+	if err != nil {
+		return Payload{}, err
+	}
+	if !request.GetOmitHeader() {
+		if header, err = d.verifyHeader(ctx, validator, response.Msg.GetHeader(), height); err != nil {
+			return Payload{}, err
+		}
+	}
+	if payload.Headers, err = d.downloadSetChanges(ctx, validator, view.Host.LightClient, header.Header); err != nil || len(payload.Headers) == maxHeaderCount {
+		// A full page of set changes must be finalized before the proofs' header can follow.
+		return payload, err
+	}
+	payload.Headers = append(payload.Headers, header.encoded)
+	payload.Messages, err = d.verifyMessages(response.Msg.GetMessages(), keys, header.Header)
+	return payload, err
+}
+
+func (d *Downloader) verifyMessages(encodedMessages [][]byte, keys []protocol.RelayKey, header *lightclient.Header) (messages []Message, err error) {
+	if len(encodedMessages) > len(keys) {
+		return nil, fmt.Errorf("response has %d messages for %d keys", len(encodedMessages), len(keys))
+	}
+	for index, encoded := range encodedMessages {
+		if len(encoded) == 0 {
+			continue
+		}
+		key := keys[index]
+		message, err := verifyMessage(encoded, key, header, d.pool.Ledger.Route())
+		if err != nil {
+			return nil, fmt.Errorf("%s %d of channel %d: %w", key.Kind, key.Index, key.ChannelID, err)
+		}
+		message.FeeReceiver = d.feeReceiver
+		messages = append(messages, message)
+	}
+	return messages, nil
+}
+
+// verifyMessage checks that encoded is the message for key, and that the verified header proves it
+// and its packets. route leads from the header's ledger to the other.
+func verifyMessage(encoded []byte, key protocol.RelayKey, header *lightclient.Header, route protocol.Route) (message Message, err error) {
+	item, err := protocol.DecodeBlockItem(encoded)
+	if err != nil {
+		return message, err
+	}
+	if message.RelayMessage, err = protocol.DecodeRelayMessage(item.Envelope); err != nil {
+		return message, err
+	}
+	if message.Key() != key || message.Height != header.Height() {
+		return message, fmt.Errorf("message has key %+v at height %d, expected %+v at height %d", message.Key(), message.Height, key, header.Height())
+	}
+	if err := lightclient.VerifyRelayProof(header.Trailer.ProtocolRoot, route, &message.RelayMessage); err != nil || key.Kind != protocol.RelayReceiveBatch {
+		return message, err
+	}
+	message.Body = item.Body
+	root, err := protocol.ComputePacketsRoot(message.Body, message.Batch.PacketCount)
+	if err == nil && root != message.Batch.PacketsRoot {
+		err = fmt.Errorf("packets have root %s, expected packets_root %s", root, message.Batch.PacketsRoot)
+	}
+	return message, err
+}

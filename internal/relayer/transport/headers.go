@@ -1,0 +1,77 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/relayer/failover"
+	"github.com/proofrelay/proofrelay/lightclient"
+)
+
+// maxHeaderCount is the most headers that SubmitRelay accepts.
+const maxHeaderCount = 64
+
+type verifiedHeader struct {
+	*lightclient.Header
+	encoded []byte
+}
+
+func (d *Downloader) verifyHeader(ctx context.Context, validator *failover.Validator, encoded []byte, expectedHeight uint64) (*verifiedHeader, error) {
+	header, err := d.pool.Ledger.VerifyHeader(ctx, validator.Endpoint, encoded)
+	if err != nil {
+		return nil, err
+	}
+	if header.Height() != expectedHeight {
+		return nil, fmt.Errorf("header has height %d, expected %d", header.Height(), expectedHeight)
+	}
+	verified := &verifiedHeader{Header: header, encoded: encoded}
+	d.latestHeader.Store(verified)
+	return verified, nil
+}
+
+// downloadSetChanges returns the headers that lead the host's light client to the validator set of
+// target, or the first maxHeaderCount of them.
+func (d *Downloader) downloadSetChanges(ctx context.Context, validator *failover.Validator, lightClient *proofrelayv1.LightClientState, target *lightclient.Header) (changes [][]byte, err error) {
+	if target.Height() <= lightClient.GetLatestHeight() || target.ValidatorsHash().String() == lightClient.GetValidatorsHash() {
+		return nil, nil
+	}
+	request := &proofrelayv1.ListValidatorSetChangesRequest{AfterHeight: lightClient.GetLatestHeight()}
+	response, err := validator.Service.ListValidatorSetChanges(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	trustedHash := lightClient.GetValidatorsHash()
+	for _, encoded := range response.Msg.GetHeaders() {
+		change, err := lightclient.DecodeHeader(encoded)
+		if err != nil {
+			return nil, err
+		}
+		// A gap in the chain is not an error of this validator: lightClient is unproven too.
+		if len(changes) == maxHeaderCount || change.Height() >= target.Height() || change.ValidatorsHash().String() != trustedHash {
+			break
+		}
+		// Only the host can check the signatures of a set that precedes the one in network.toml.
+		if _, err := d.pool.Ledger.VerifyHeader(ctx, validator.Endpoint, encoded); err != nil && !errors.Is(err, lightclient.ErrUntrustedValidators) {
+			return nil, err
+		}
+		changes, trustedHash = append(changes, encoded), change.NextValidatorsHash().String()
+	}
+	return changes, nil
+}
+
+// DownloadHeader returns validator's header at height. It does not verify the signatures.
+func DownloadHeader(ctx context.Context, validator *failover.Validator, height uint64) (*lightclient.Header, error) {
+	response, err := validator.Service.GetHeader(ctx, connect.NewRequest(&proofrelayv1.GetHeaderRequest{Height: height}))
+	if err != nil {
+		return nil, err
+	}
+	header, err := lightclient.DecodeHeader(response.Msg.GetHeader())
+	if err == nil && header.Height() != height {
+		return nil, fmt.Errorf("header has height %d, expected %d", header.Height(), height)
+	}
+	return header, err
+}
