@@ -120,17 +120,24 @@ func deriveKey(role string, index int) protocol.PrivateKey {
 	return protocol.NewPrivateKey(protocol.HashBytes(fmt.Appendf(nil, "ledgertest/%s/%d", role, index)))
 }
 
-// RelayUntilIdle acts as an honest relayer: it commits blocks on both ledgers until no relay
-// message applies to either.
+// RelayOnce acts as an honest relayer for one block: it commits the pending relay messages of one
+// ledger. It returns false if neither has any.
+func (p *Pair) RelayOnce() bool {
+	p.Kestrel.t.Helper()
+	for _, host := range []*Ledger{p.Osprey, p.Kestrel} {
+		if relays := host.ListPendingRelays(); len(relays) > 0 {
+			host.CommitRelays(relays...)
+			return true
+		}
+	}
+	return false
+}
+
+// RelayUntilIdle repeats RelayOnce until no relay message applies to either ledger.
 func (p *Pair) RelayUntilIdle() {
 	p.Kestrel.t.Helper()
-	for isIdle := false; !isIdle; {
-		isIdle = true
-		for _, host := range []*Ledger{p.Osprey, p.Kestrel} {
-			if relays := host.ListPendingRelays(); len(relays) > 0 {
-				host.CommitRelays(relays...)
-				isIdle = false
-			}
-		}
+	const maxBlockCount = 1000
+	for blockCount := 0; p.RelayOnce(); blockCount++ {
+		require.Less(p.Kestrel.t, blockCount, maxBlockCount, "relaying does not terminate")
 	}
 }

@@ -1,0 +1,148 @@
+package ledger_test
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/ledgertest"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// One 12-second block at 30,000 transfers per second.
+const (
+	benchmarkAccountCount  = 5_000_000
+	benchmarkTransferCount = 360_000
+	benchmarkBundleSize    = 200
+	benchmarkTimeoutHeight = 3
+)
+
+// BenchmarkBlock measures each stage of one large block. "zipf" is the traffic of the scenarios;
+// "uniform" is the worst case, in which almost every transfer touches two new balances.
+func BenchmarkBlock(b *testing.B) {
+	addresses := make([]protocol.Address, benchmarkAccountCount)
+	for index := range addresses {
+		addresses[index] = buildPlaceholderKey(uint64(index)).Address()
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	b.Run("zipf", func(b *testing.B) {
+		benchmarkStages(b, addresses, rand.NewZipf(random, 1.1, 1, benchmarkAccountCount-1).Uint64)
+	})
+	b.Run("uniform", func(b *testing.B) {
+		benchmarkStages(b, addresses, func() uint64 { return random.Uint64N(benchmarkAccountCount) })
+	})
+}
+
+func benchmarkStages(b *testing.B, addresses []protocol.Address, drawAccount func() uint64) {
+	pair := ledgertest.NewPair(b, ledgertest.Options{ExtraAddresses: addresses})
+	source, destination := pair.Osprey, pair.Kestrel
+
+	transfers := buildTransferBlock(source, drawAccount)
+	measureStage(b, "prepare_bundles", func(b *testing.B) {
+		for _, bundle := range transfers.Bundles {
+			_, err := source.Parameters.PrepareBundle(bundle.Body)
+			require.NoError(b, err)
+		}
+	})
+	measureExecution(b, "send", source.State(), transfers, ledger.Counts{Transactions: benchmarkTransferCount, SentPackets: benchmarkTransferCount})
+	source.CommitBlock(transfers)
+
+	deliveries := destination.ListPendingRelays()
+	measureStage(b, "prepare_batches", func(b *testing.B) {
+		for _, relay := range deliveries {
+			_, err := destination.Parameters.PrepareRelay(relay.Envelope, relay.Body.Encoded)
+			require.NoError(b, err)
+		}
+	})
+	measureExecution(b, "deliver", destination.State(), destination.BuildRelayBlock(deliveries...), ledger.Counts{CreditedPackets: benchmarkTransferCount})
+
+	beforeDelivery := *destination
+	destination.CommitRelays(deliveries...)
+	measureExecution(b, "acknowledge", source.State(), source.BuildRelayBlock(source.ListPendingRelays()...), ledger.Counts{AcknowledgedPackets: benchmarkTransferCount})
+
+	*destination = beforeDelivery
+	destination.CommitEmptyBlocks(benchmarkTimeoutHeight)
+	measureExecution(b, "refund", source.State(), source.BuildRelayBlock(source.ListPendingRelays()...), ledger.Counts{RefundedPackets: benchmarkTransferCount})
+}
+
+// buildPlaceholderKey returns a public key with no private key. Execution verifies no signature.
+func buildPlaceholderKey(accountIndex uint64) (publicKey protocol.PublicKey) {
+	binary.BigEndian.PutUint64(publicKey[:], accountIndex)
+	return publicKey
+}
+
+func buildTransferBlock(source *ledgertest.Ledger, drawAccount func() uint64) *ledger.Block {
+	block := &ledger.Block{Proposer: ledgertest.ProposerAddress}
+	transactions := make([]protocol.SignedTransaction, benchmarkBundleSize)
+	for index := range benchmarkTransferCount {
+		receiverIndex := drawAccount()
+		if index%10 == 0 {
+			receiverIndex = benchmarkAccountCount + uint64(index)
+		}
+		transfer := source.BuildTransfer(1000)
+		transfer.Receiver, transfer.TimeoutHeight = buildPlaceholderKey(receiverIndex).Address(), benchmarkTimeoutHeight
+		transaction := source.BuildTransaction(transfer)
+		transaction.Signer = buildPlaceholderKey(drawAccount())
+		transactions[index%benchmarkBundleSize] = append(transaction.AppendSignedBytes(nil), make([]byte, protocol.SignatureSize)...)
+		if (index+1)%benchmarkBundleSize == 0 {
+			block.Bundles = append(block.Bundles, source.BuildBundle(transactions...))
+		}
+	}
+	return block
+}
+
+func measureExecution(b *testing.B, name string, state *ledger.State, block *ledger.Block, expected ledger.Counts) {
+	measureStage(b, name, func(b *testing.B) {
+		result, err := state.Execute(block)
+		require.NoError(b, err)
+		require.Equal(b, expected, result.Counts)
+	})
+}
+
+func measureStage(b *testing.B, name string, runStage func(b *testing.B)) {
+	b.Run(name, func(b *testing.B) {
+		runStage(b) // Verifies proofs and headers, as a relay pool does before a block.
+		runtime.GC()
+		b.ReportAllocs()
+		startCPUTime := getCPUTime(b)
+		for b.Loop() {
+			runStage(b)
+		}
+		transferCount := float64(b.N * benchmarkTransferCount)
+		b.ReportMetric(float64(b.Elapsed())/transferCount, "wall-ns/transfer")
+		b.ReportMetric(float64(getCPUTime(b)-startCPUTime)/transferCount, "cpu-ns/transfer")
+	})
+}
+
+func getCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkIdleChannels measures a block of one transfer next to many channels with no traffic.
+func BenchmarkIdleChannels(b *testing.B) {
+	source := ledgertest.NewPair(b, ledgertest.Options{}).Kestrel
+	measureBlock := func(b *testing.B) {
+		block := &ledger.Block{Bundles: []*ledger.Bundle{source.BuildBundle(source.SignOperation(0, source.BuildTransfer(1)))}}
+		for b.Loop() {
+			_, err := source.State().Execute(block)
+			require.NoError(b, err)
+		}
+	}
+	b.Run("0", measureBlock)
+	for range 100 {
+		transactions := make([]protocol.SignedTransaction, 1000)
+		for index := range transactions {
+			transactions[index] = source.SignOperation(0, &protocol.OpenChannel{FeeDenom: nativeDenom, Fee: protocol.NewAmount(ledgertest.MinimumFee)})
+		}
+		source.CommitTransactions(transactions...)
+	}
+	b.Run("100000", measureBlock)
+}

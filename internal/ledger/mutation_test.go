@@ -1,0 +1,63 @@
+package ledger_test
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// mutation removes or weakens one rule in the source of package channel.
+type mutation struct {
+	name            string
+	fileName        string
+	original        string
+	mutated         string
+	expectedFailure string
+}
+
+// The timeout mutations are off by two blocks, the smallest unsafe error: a proof from height h
+// already reflects the deliveries of block h, which leaves one block of margin.
+var mutations = []mutation{
+	{"no pruned_below check", "receive.go", "id.BatchIndex < state.PrunedBelow", "false && id.BatchIndex < state.PrunedBelow", "P[23] is broken"},
+	{"late receive", "receive.go", "blockHeight < timeoutHeight", "blockHeight < timeoutHeight+2", "P[23] is broken"},
+	{"early timeout", "settle.go", "proofHeight >= timeoutHeight", "proofHeight+2 >= timeoutHeight", "P[23] is broken"},
+	{"no settled check", "settle.go", "case batch.Settled.IsSet(index):", "", "P[23] is broken"},
+	{"no order check", "receive.go", "!header.Ordered || header.FirstSequence", "true || header.FirstSequence", "P[24] is broken"},
+}
+
+func TestPropertyTestCatchesMutations(t *testing.T) {
+	if testing.Short() {
+		t.Skip("compiles the package once per mutation")
+	}
+	for _, mutation := range mutations {
+		t.Run(mutation.name, func(t *testing.T) {
+			t.Parallel()
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, mutation), "-vet=off", "-count=1",
+				"-run", "^TestPromisesHoldUnderArbitraryRelaying$", ".", "-rapid.nofailfile", "-rapid.shrinktime=0").CombinedOutput()
+			require.Error(t, err, "the property test passed")
+			require.Regexp(t, mutation.expectedFailure, string(output))
+		})
+	}
+}
+
+// writeOverlay returns the path of a file for go test -overlay that applies mutation.
+func writeOverlay(t *testing.T, mutation mutation) string {
+	sourcePath, err := filepath.Abs(filepath.Join("..", "channel", mutation.fileName))
+	require.NoError(t, err)
+	source, err := os.ReadFile(sourcePath)
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(string(source), mutation.original), "occurrences of %q in %s", mutation.original, sourcePath)
+
+	directory := t.TempDir()
+	mutatedPath, overlayPath := filepath.Join(directory, mutation.fileName), filepath.Join(directory, "overlay.json")
+	require.NoError(t, os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), mutation.original, mutation.mutated, 1)), 0o600))
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: mutatedPath}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	return overlayPath
+}
