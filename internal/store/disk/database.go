@@ -56,9 +56,9 @@ func DecodeIntegers(data []byte, integers ...*uint64) error {
 }
 
 func (d *Disk) openDatabase() (err error) {
-	defer d.recoverDatabasePanic(&err)
 	d.database, err = pebble.Open(d.resolvePath("database"), &pebble.Options{
 		FS:                          d.fs,
+		WALDir:                      d.resolvePath(logDirectory),
 		FormatMajorVersion:          pebble.FormatWALSyncChunks,
 		CacheSize:                   blockCacheBytes,
 		MemTableSize:                memTableBytes,
@@ -81,28 +81,8 @@ func (d *Disk) openDatabase() (err error) {
 	return err
 }
 
-// recoverDatabasePanic converts a panic into the sticky error. Pebble panics when it cannot rotate
-// its write-ahead log, which a full disk causes.
-func (d *Disk) recoverDatabasePanic(err *error) {
-	if value := recover(); value != nil {
-		cause, ok := value.(error)
-		if !ok {
-			cause = fmt.Errorf("database panic: %v", value)
-		}
-		d.databasePanicked = true
-		*err = d.RecordFailure(cause)
-	}
-}
-
 // Close closes the database and returns Err.
-func (d *Disk) Close() error {
-	d.commitMutex.Lock()
-	defer d.commitMutex.Unlock()
-	if d.databasePanicked {
-		return d.Err() // Pebble still holds its commit lock, so its Close would block forever.
-	}
-	return d.RecordFailure(d.database.Close())
-}
+func (d *Disk) Close() error { return d.RecordFailure(d.database.Close()) }
 
 // Batch is a set of database changes that Commit applies atomically. Its methods cannot fail,
 // because Pebble returns errors only for indexed batches.
@@ -126,14 +106,11 @@ func (d *Disk) Commit(batch Batch) error { return d.applyBatch(batch, pebble.Syn
 // CommitUnsynced applies batch. It becomes durable with the next Commit at the latest.
 func (d *Disk) CommitUnsynced(batch Batch) error { return d.applyBatch(batch, pebble.NoSync) }
 
-func (d *Disk) applyBatch(batch Batch, options *pebble.WriteOptions) (err error) {
-	d.commitMutex.Lock()
-	defer d.commitMutex.Unlock()
+func (d *Disk) applyBatch(batch Batch, options *pebble.WriteOptions) error {
 	if err := d.Err(); err != nil {
 		return err
 	}
-	defer d.recoverDatabasePanic(&err)
-	// A failed sync reaches databaseLogger.Fatalf and not the return value. RecordFailure covers both.
+	// Pebble never sees a failure of its write-ahead log (see failStopFS), but RecordFailure returns it.
 	if err := d.RecordFailure(batch.batch.Commit(options)); err != nil {
 		return err
 	}

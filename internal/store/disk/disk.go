@@ -41,10 +41,7 @@ type Disk struct {
 	fs        vfs.FS
 	directory string
 	logger    *slog.Logger
-
-	commitMutex      sync.Mutex
-	database         *pebble.DB
-	databasePanicked bool
+	database  *pebble.DB
 
 	failOnce sync.Once
 	failure  error // written before failed is closed
@@ -166,41 +163,3 @@ func (d *Disk) openFile(name string) (vfs.File, int64, error) {
 	}
 	return file, info.Size(), nil
 }
-
-// failStopFS refuses to change the directory tree after the first I/O error. Pebble expects the
-// process to exit on a fatal error; without this guard its retries could delete a table that the
-// manifest on disk still references.
-type failStopFS struct {
-	vfs.FS
-	disk *Disk
-}
-
-func (f failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := f.disk.Err(); err != nil {
-		return nil, err
-	}
-	return f.FS.Create(name, category)
-}
-
-func (f failStopFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := f.disk.Err(); err != nil {
-		return nil, err
-	}
-	return f.FS.ReuseForWrite(oldName, newName, category)
-}
-
-func (f failStopFS) Rename(oldName, newName string) error {
-	if err := f.disk.Err(); err != nil {
-		return err
-	}
-	return f.FS.Rename(oldName, newName)
-}
-
-func (f failStopFS) Remove(name string) error {
-	if err := f.disk.Err(); err != nil {
-		return err
-	}
-	return f.FS.Remove(name)
-}
-
-func (f failStopFS) Unwrap() vfs.FS { return f.FS }
