@@ -1,0 +1,183 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/proofrelay/proofrelay/internal/devnet"
+)
+
+// devnetFlags holds the flags that shape a new devnet.
+type devnetFlags struct {
+	validatorCount int
+	relayerCount   int
+	basePort       int
+	blockIntervals []time.Duration
+}
+
+var devnetFlagNames = []string{"validators", "relayers", "base-port", "block-intervals"}
+
+func (f *devnetFlags) addFlags(command *cobra.Command, defaultBasePort int) {
+	ledgers, flags := devnet.NewOptions("").Ledgers, command.Flags()
+	flags.IntVar(&f.validatorCount, "validators", devnet.DefaultValidatorCount, "`COUNT` of validators per ledger")
+	flags.IntVar(&f.relayerCount, "relayers", devnet.DefaultRelayerCount, "`COUNT` of relayers")
+	flags.IntVar(&f.basePort, "base-port", defaultBasePort, "first `PORT` of a consecutive loopback range; 0 finds a free range")
+	flags.DurationSliceVar(&f.blockIntervals, "block-intervals", []time.Duration{ledgers[0].BlockInterval, ledgers[1].BlockInterval}, "block intervals as `KESTREL,OSPREY`")
+}
+
+// createDevnet writes a new devnet. A free port range stays reserved until ctx ends.
+func (f *devnetFlags) createDevnet(ctx context.Context, directory string) (*devnet.Devnet, error) {
+	options := devnet.NewOptions(directory)
+	if len(f.blockIntervals) != len(options.Ledgers) {
+		return nil, newUsageError("--block-intervals has %d values, expected %d", len(f.blockIntervals), len(options.Ledgers))
+	}
+	if f.validatorCount < 1 || f.relayerCount < 0 {
+		return nil, newUsageError("--validators is %d and --relayers is %d, expected at least 1 and 0", f.validatorCount, f.relayerCount)
+	}
+	for index, interval := range f.blockIntervals {
+		options.Ledgers[index].BlockInterval = interval
+	}
+	options.SetValidatorCount(f.validatorCount)
+	options.Relayers[devnet.HonestGroup], options.BasePort = f.relayerCount, f.basePort
+	if f.basePort == 0 {
+		basePort, releasePorts, err := devnet.ReservePorts(options.CountPorts())
+		if err != nil {
+			return nil, err
+		}
+		options.BasePort = basePort
+		context.AfterFunc(ctx, releasePorts)
+	}
+	return devnet.Create(options)
+}
+
+type devnetReport struct {
+	Network       string                 `json:"network"`
+	KeysDirectory string                 `json:"keys_directory"`
+	Processes     []devnet.ProcessStatus `json:"processes"`
+}
+
+func (r devnetReport) writeText(output io.Writer) {
+	fmt.Fprintln(output, "PROCESS\tSTATE\tPID\tHEIGHT\tAPI")
+	for _, process := range r.Processes {
+		state := "running"
+		if !process.Running {
+			state = "stopped"
+		} else if !isHealthy(process) {
+			state = "catching up"
+		}
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", process.Name, state, formatCell(process.PID), formatCell(process.Height), formatCell(process.APIAddress))
+	}
+	fmt.Fprintf(output, "\nnetwork file\t%s\nfunded keys\t%s\n", r.Network, r.KeysDirectory)
+}
+
+// formatCell shows a zero value as a dash.
+func formatCell[T comparable](value T) string {
+	var zero T
+	if value == zero {
+		return "-"
+	}
+	return fmt.Sprint(value)
+}
+
+func isHealthy(process devnet.ProcessStatus) bool {
+	return process.Running && (process.Ready || process.Role != devnet.RoleValidator)
+}
+
+type stoppedReport struct {
+	Directory string `json:"directory"`
+}
+
+func (r stoppedReport) writeText(output io.Writer) {
+	fmt.Fprintf(output, "Stopped the devnet. Its data remains in %s\n", r.Directory)
+}
+
+func (a *application) newDevnetCommand() *cobra.Command {
+	var directory string
+	var options devnetFlags
+	up := &cobra.Command{
+		Use:   "up",
+		Short: "Create or resume a devnet, and return once both ledgers finalize blocks",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return a.startDevnet(command, directory, &options) },
+	}
+	options.addFlags(up, devnet.DefaultBasePort)
+	command := newParentCommand("devnet", "Run both ledgers and their relayers on this machine", up,
+		newExistingDevnetCommand("status", "List the processes; exit code 4 if one is stopped or catching up", &directory, a.showDevnet),
+		newExistingDevnetCommand("down", "Stop every process and keep the data", &directory, a.stopDevnet),
+	)
+	command.PersistentFlags().StringVar(&directory, "dir", "devnet", "`DIRECTORY` of the devnet")
+	cobra.CheckErr(command.MarkPersistentFlagDirname("dir"))
+	return command
+}
+
+func newExistingDevnetCommand(name, summary string, directory *string, run func(context.Context, *devnet.Devnet) error) *cobra.Command {
+	return &cobra.Command{
+		Use:   name,
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			network, err := devnet.Open(*directory)
+			if err != nil {
+				return err
+			}
+			return run(command.Context(), network)
+		},
+	}
+}
+
+func (a *application) startDevnet(command *cobra.Command, directory string, options *devnetFlags) error {
+	ctx := command.Context()
+	network, err := devnet.Open(directory)
+	if errors.Is(err, devnet.ErrNotFound) {
+		network, err = options.createDevnet(ctx, directory)
+	} else {
+		for _, name := range devnetFlagNames {
+			if command.Flags().Changed(name) {
+				a.printProgress("Ignoring --%s: %s already holds a devnet", name, directory)
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if err := a.startProcesses(ctx, network); err != nil {
+		return err
+	}
+	return a.showDevnet(ctx, network)
+}
+
+func (a *application) startProcesses(ctx context.Context, network *devnet.Devnet) error {
+	a.printProgress("Starting %d validator and %d relayer processes in %s",
+		len(network.ListProcesses(devnet.RoleValidator)), len(network.ListProcesses(devnet.RoleRelayer)), network.Directory)
+	return network.Up(ctx)
+}
+
+func (a *application) showDevnet(ctx context.Context, network *devnet.Devnet) error {
+	processes, err := network.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	result := devnetReport{Network: network.NetworkPath(), KeysDirectory: filepath.Dir(network.GetAccountKeyPath("alice")), Processes: processes}
+	if err := a.printReport(result); err != nil {
+		return err
+	}
+	for _, process := range processes {
+		if !isHealthy(process) {
+			return &exitError{exitUnavailable, fmt.Errorf("%s is not ready; its log is %s", process.Name, network.FindProcess(process.Name).LogPath())}
+		}
+	}
+	return nil
+}
+
+func (a *application) stopDevnet(_ context.Context, network *devnet.Devnet) error {
+	if err := network.Down(); err != nil {
+		return err
+	}
+	return a.printReport(stoppedReport{network.Directory})
+}

@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/keyfile"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// normalizeName returns a ledger ID or a denom as it is stored: both are always lowercase.
+func normalizeName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
+
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}
+
+func (a *application) addLedgerFlag(command *cobra.Command, ledgerID *string, usage string) {
+	command.Flags().StringVar(ledgerID, "ledger", "", usage)
+	listID := func(ledger *client.LedgerConfig) []string { return []string{ledger.ID} }
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("ledger", a.completeFromNetwork(listID)))
+}
+
+// completeFromNetwork completes a word with the names that listNames finds in each ledger.
+func (a *application) completeFromNetwork(listNames func(*client.LedgerConfig) []string) cobra.CompletionFunc {
+	return func(*cobra.Command, []string, string) (names []cobra.Completion, _ cobra.ShellCompDirective) {
+		if network, err := a.loadNetwork(); err == nil {
+			for index := range network.Ledgers {
+				names = append(names, listNames(&network.Ledgers[index])...)
+			}
+		}
+		return names, cobra.ShellCompDirectiveNoFileComp
+	}
+}
+
+// newLedgerCommand returns a command without arguments that acts on the ledger named by --ledger.
+func (a *application) newLedgerCommand(name, summary string, run func(context.Context, *client.Ledger) error) *cobra.Command {
+	var ledgerID string
+	command := &cobra.Command{
+		Use:   name + " --ledger ID",
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			ledger, err := a.openLedger(ledgerID)
+			if err != nil {
+				return err
+			}
+			return run(command.Context(), ledger)
+		},
+	}
+	a.addLedgerFlag(command, &ledgerID, "`ID` of the ledger")
+	requireFlags(command, "ledger")
+	return command
+}
+
+// keyFlags selects the key that signs.
+type keyFlags struct {
+	keyPath        string
+	passphrasePath string
+}
+
+func (f *keyFlags) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&f.keyPath, "key", "", "key `FILE` that signs")
+	addPassphraseFlag(command, &f.passphrasePath)
+	requireFlags(command, "key")
+}
+
+func (f *keyFlags) loadKey() (protocol.PrivateKey, error) {
+	return keyfile.Read(f.keyPath, keyfile.NewPassphraseSource(f.passphrasePath).Get)
+}
+
+func addPassphraseFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "passphrase-file", "", "`FILE` with the key's passphrase (default $"+keyfile.PassphraseVariable+", then a prompt)")
+}
+
+// addOutputFlag adds --output, a path that must not exist yet: a typo must not overwrite a key.
+func addOutputFlag(command *cobra.Command, path *string, usage string) {
+	command.Flags().StringVarP(path, "output", "o", "", usage)
+	requireFlags(command, "output")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if _, err := os.Lstat(*path); err == nil {
+			return fmt.Errorf("--output %s already exists", *path)
+		}
+		return nil
+	}
+}

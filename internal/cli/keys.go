@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/internal/keyfile"
+	"github.com/proofrelay/proofrelay/internal/textfile"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// maxSeedInputSize bounds what `keys import` reads: 64 digits, with room for UTF-16 and whitespace.
+const maxSeedInputSize = 1024
+
+type keyReport struct {
+	PublicKey protocol.PublicKey `json:"public_key"`
+	Addresses map[string]string  `json:"addresses"` // by ledger ID
+}
+
+func (r keyReport) writeText(output io.Writer) {
+	fmt.Fprintf(output, "public key\t%s\n", r.PublicKey)
+	for _, ledgerID := range slices.Sorted(maps.Keys(r.Addresses)) {
+		fmt.Fprintf(output, "%s\t%s\n", ledgerID, r.Addresses[ledgerID])
+	}
+}
+
+type addressReport struct {
+	Address string `json:"address"`
+}
+
+func (r addressReport) writeText(output io.Writer) { fmt.Fprintln(output, r.Address) }
+
+func (a *application) newKeysCommand() *cobra.Command {
+	generateKey := func() (protocol.PrivateKey, error) { return protocol.GeneratePrivateKey(), nil }
+	return newParentCommand("keys", "Create and inspect account and validator keys",
+		a.newKeyWriteCommand("new FILE", "Generate a key", generateKey),
+		a.newKeyWriteCommand("import FILE", "Store the Ed25519 seed, 64 hexadecimal digits, from standard input", readSeedInput),
+		&cobra.Command{
+			Use:   "show FILE",
+			Short: "Print a key's public key and addresses",
+			Args:  cobra.ExactArgs(1),
+			RunE:  func(_ *cobra.Command, arguments []string) error { return a.showKey(arguments[0]) },
+		},
+		a.newKeyAddressCommand(),
+	)
+}
+
+func (a *application) newKeyWriteCommand(usage, summary string, getKey func() (protocol.PrivateKey, error)) *cobra.Command {
+	var passphrasePath string
+	var unencrypted bool
+	command := &cobra.Command{
+		Use:   usage,
+		Short: summary,
+		Args:  cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			key, err := getKey()
+			if err != nil {
+				return err
+			}
+			var passphrase string
+			if !unencrypted {
+				if passphrase, err = keyfile.NewPassphraseSource(passphrasePath).GetNew(); err != nil {
+					return err
+				}
+			}
+			if err := keyfile.Write(arguments[0], key, passphrase); err != nil {
+				return err
+			}
+			return a.showKey(arguments[0])
+		},
+	}
+	addPassphraseFlag(command, &passphrasePath)
+	command.Flags().BoolVar(&unencrypted, "unencrypted", false, "store the key without a passphrase")
+	command.MarkFlagsMutuallyExclusive("unencrypted", "passphrase-file")
+	return command
+}
+
+func (a *application) newKeyAddressCommand() *cobra.Command {
+	var ledgerID string
+	command := &cobra.Command{
+		Use:   "address FILE --ledger ID",
+		Short: "Print only a key's address on one ledger",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			ledgerID = normalizeName(ledgerID)
+			publicKey, err := keyfile.ReadPublicKey(arguments[0])
+			if err = errors.Join(err, protocol.ValidateLedgerID(ledgerID)); err != nil {
+				return err
+			}
+			return a.printReport(addressReport{protocol.FormatAddress(ledgerID, publicKey.Address())})
+		},
+	}
+	a.addLedgerFlag(command, &ledgerID, "`ID` of the ledger")
+	requireFlags(command, "ledger")
+	return command
+}
+
+func readSeedInput() (protocol.PrivateKey, error) {
+	text, err := io.ReadAll(textfile.NewReader(io.LimitReader(os.Stdin, maxSeedInputSize)))
+	if err != nil {
+		return protocol.PrivateKey{}, fmt.Errorf("read seed: %w", err)
+	}
+	return keyfile.ParseSeed(text)
+}
+
+func (a *application) showKey(path string) error {
+	publicKey, err := keyfile.ReadPublicKey(path)
+	if err != nil {
+		return err
+	}
+	ledgerIDs, err := a.listLedgerIDs()
+	if err != nil {
+		return err
+	}
+	result := keyReport{PublicKey: publicKey, Addresses: map[string]string{}}
+	for _, ledgerID := range ledgerIDs {
+		result.Addresses[ledgerID] = protocol.FormatAddress(ledgerID, publicKey.Address())
+	}
+	return a.printReport(result)
+}
+
+// listLedgerIDs returns the default IDs if there is no network file, because keys precede a genesis.
+func (a *application) listLedgerIDs() ([]string, error) {
+	network, err := a.loadNetwork()
+	if errors.Is(err, fs.ErrNotExist) {
+		defaults := devnet.NewOptions("").Ledgers
+		return []string{defaults[0].ID, defaults[1].ID}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return []string{network.Ledgers[0].ID, network.Ledgers[1].ID}, nil
+}

@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// report is a command's result. Its JSON form is that of encoding/json.
+type report interface {
+	// writeText writes lines whose tab-separated cells are then aligned in columns.
+	writeText(output io.Writer)
+}
+
+// printer writes results, progress and errors in the selected format.
+type printer struct {
+	stdout, stderr io.Writer
+	useJSON        bool
+}
+
+func (p *printer) printReport(result report) error {
+	if p.useJSON {
+		return json.NewEncoder(p.stdout).Encode(result)
+	}
+	table := tabwriter.NewWriter(p.stdout, 0, 0, 2, ' ', 0)
+	result.writeText(table)
+	return table.Flush()
+}
+
+// printProgress writes a line for a person to read, and nothing with --json.
+func (p *printer) printProgress(format string, arguments ...any) {
+	if !p.useJSON {
+		fmt.Fprintln(p.stderr, escapeUnprintable(fmt.Sprintf(format, arguments...)))
+	}
+}
+
+type errorReport struct {
+	Error    string        `json:"error"`
+	ExitCode int           `json:"exit_code"`
+	Code     protocol.Code `json:"code,omitempty"`
+	Field    string        `json:"field,omitempty"`
+	Value    string        `json:"value,omitempty"`
+}
+
+func (p *printer) printError(err error) {
+	if !p.useJSON {
+		p.printProgress("Error: %v", err)
+		return
+	}
+	result := errorReport{Error: err.Error(), ExitCode: getExitCode(err)}
+	if rejection, ok := errors.AsType[*protocol.Rejection](err); ok && result.ExitCode == exitRejected {
+		result.Code, result.Field, result.Value = rejection.Code, rejection.Field, rejection.Value
+	}
+	_ = json.NewEncoder(p.stderr).Encode(result) // a failed write to stderr cannot be reported
+}
+
+// escapeUnprintable replaces control and format characters, except newlines, with Go escapes.
+func escapeUnprintable(text string) string {
+	var escaped strings.Builder
+	for _, character := range text {
+		if character == '\n' || strconv.IsPrint(character) {
+			escaped.WriteRune(character)
+		} else {
+			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
+		}
+	}
+	return escaped.String()
+}
+
+// filesReport lists the files that a command wrote.
+type filesReport struct {
+	Files []string `json:"files"`
+}
+
+func (r filesReport) writeText(output io.Writer) {
+	for _, path := range r.Files {
+		fmt.Fprintln(output, "Wrote", path)
+	}
+}

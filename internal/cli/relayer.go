@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/proofrelay/proofrelay/internal/relayer"
+	"github.com/proofrelay/proofrelay/internal/telemetry"
+)
+
+func (a *application) newRelayerCommand() *cobra.Command {
+	var options relayer.Options
+	var feeReceivers []string
+	var logLevel slog.Level
+	command := &cobra.Command{
+		Use:   "relayer --fee-receiver ADDRESS --fee-receiver ADDRESS",
+		Short: "Carry proofs between the ledgers and earn their fees; this needs no key and no disk",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.Network, err = a.loadNetwork(); err != nil {
+				return err
+			}
+			if options.FeeReceivers, err = relayer.ParseFeeReceivers(options.Network, feeReceivers); err != nil {
+				return err
+			}
+			options.Logger = telemetry.NewLogger(a.stderr, logLevel)
+			return relayer.Run(command.Context(), options)
+		},
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&feeReceivers, "fee-receiver", nil, "`ADDRESS` that earns the fees; give one per ledger")
+	flags.BoolVar(&options.Once, "once", false, "exit when every transfer saved before the start is settled")
+	flags.StringVar(&options.MetricsAddress, "metrics-address", "", "serve metrics and health checks on `HOST:PORT`")
+	flags.TextVar(&logLevel, "log-level", new(slog.LevelInfo), "`LEVEL`: debug, info, warn or error")
+	requireFlags(command, "fee-receiver")
+	return command
+}

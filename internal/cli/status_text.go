@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/proofrelay/proofrelay/client"
+)
+
+// describeStatus says where a transaction is and what it waits for. ledger may be nil in
+// client.StateUnknown.
+func describeStatus(ledger *client.Ledger, status *client.Status) string {
+	switch status.State {
+	case client.StatePending:
+		return fmt.Sprintf("in a validator's pool, waiting for a block of %s", ledger.ID()) + describeCaveats(status)
+	case client.StateNotIncluded:
+		return "expired without being executed; signing a replacement is safe"
+	case client.StateExecuted:
+		return fmt.Sprintf("finalized at %s height %d", ledger.ID(), status.Included.Height)
+	case client.StateSaved:
+		return fmt.Sprintf("finalized at %s height %d; %s", ledger.ID(), status.Included.Height, describeDelivery(ledger.Counterparty(), status))
+	case client.StateCredited:
+		return fmt.Sprintf("the receiver has %s %s on %s; waiting for a relayer to acknowledge it",
+			status.Packet.Amount, ledger.Route().ConvertDenom(status.Packet.Denom), ledger.Counterparty().ID())
+	case client.StateAcknowledged:
+		return fmt.Sprintf("the credit was proven to %s at height %d", ledger.ID(), status.Settled.Height)
+	case client.StateRefunded:
+		return fmt.Sprintf("the funds returned to the sender at %s height %d", ledger.ID(), status.Settled.Height)
+	default:
+		return "no validator showed it, but it can be executed until it expires" + describeCaveats(status)
+	}
+}
+
+func describeDelivery(destination *client.Ledger, status *client.Status) string {
+	if status.Refundable {
+		return "it can no longer be credited, and waits for a relayer to prove the timeout"
+	}
+	timeout := fmt.Sprintf("refundable from %s height %d", destination.ID(), status.Packet.TimeoutHeight)
+	if status.DestinationHeight == 0 {
+		return "if not credited, it is " + timeout
+	}
+	if estimate := estimateTimeout(destination, status); !estimate.IsZero() {
+		timeout += ", about " + estimate.Format(time.RFC3339)
+	}
+	return "waiting for a relayer to deliver it; " + timeout
+}
+
+func describeCaveats(status *client.Status) (caveats string) {
+	if status.LastFailure != nil {
+		caveats += fmt.Sprintf("; a validator reports that a block skipped it: %v", status.LastFailure)
+	}
+	if status.HistoryIncomplete {
+		caveats += "; it may be in a block that the validators have pruned"
+	}
+	return caveats
+}
+
+// checkOutcome returns the error, and with it the exit code, for a transaction that did not succeed.
+func checkOutcome(status *client.Status) error {
+	switch {
+	case status.State == client.StateRefunded:
+		return &exitError{exitRefunded, fmt.Errorf("transfer %s was refunded", status.ID)}
+	case status.State == client.StateNotIncluded:
+		return &exitError{exitNotIncluded, fmt.Errorf("transaction %s expired and was not included", status.ID)}
+	case status.State == client.StateUnknown && status.HistoryIncomplete:
+		return &exitError{exitHistoryPruned, fmt.Errorf("transaction %s is not in the retained history, and older blocks are pruned", status.ID)}
+	case status.State == client.StateUnknown:
+		return &exitError{exitNotFound, fmt.Errorf("transaction %s was not found; only --ledger with --valid-until can prove that it never will be", status.ID)}
+	default:
+		return nil
+	}
+}

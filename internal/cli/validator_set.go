@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// setChangeReport describes the counterparty's light client once it has passed a set change.
+type setChangeReport struct {
+	LightClient lightClientReport `json:"light_client"`
+}
+
+func (r setChangeReport) writeText(output io.Writer) {
+	fmt.Fprintf(output, "%s has passed the change: its light client of %s is at height %d and trusts validators hash %s\n",
+		r.LightClient.Host, r.LightClient.Counterparty, r.LightClient.LatestHeight, r.LightClient.ValidatorsHash)
+}
+
+func (a *application) newValidatorSetCommand() *cobra.Command {
+	const action = protocol.ActionUpdateValidators
+	show := a.newLedgerCommand("show", "Show the verified validator set", func(ctx context.Context, ledger *client.Ledger) error {
+		state, err := queryGovernanceState(ctx, ledger)
+		if err != nil {
+			return err
+		}
+		return a.printReport(state)
+	})
+
+	var additions, removals []string
+	propose := a.newProposeCommand(action, "Write a proposal that edits the current set", func(_ context.Context, _ *client.Ledger, draft *proposal) (err error) {
+		draft.Validators, err = editValidatorSet(draft.Validators, additions, removals)
+		return err
+	})
+	propose.Flags().StringSliceVar(&additions, "add", nil, "`PUBLIC_KEY[:POWER]` to add, or to give a new power; POWER defaults to 1")
+	propose.Flags().StringSliceVar(&removals, "remove", nil, "`PUBLIC_KEY` to remove")
+	propose.MarkFlagsOneRequired("add", "remove")
+
+	update := a.newExecuteCommand("update", action, "Submit an approved proposal and wait until the other ledger has passed the change", a.updateValidators)
+	return newParentCommand("validator-set", "Show and change a ledger's validators", show, propose, a.newApproveCommand(action), update)
+}
+
+func editValidatorSet(current protocol.ValidatorSet, additions, removals []string) (protocol.ValidatorSet, error) {
+	var edited []protocol.Validator
+	replaced := map[protocol.PublicKey]bool{}
+	for _, text := range additions {
+		validator, err := parseValidator(text)
+		if err != nil {
+			return nil, err
+		}
+		edited, replaced[validator.PublicKey] = append(edited, validator), true
+	}
+	for _, text := range removals {
+		publicKey, err := protocol.ParsePublicKey("remove", text)
+		if err != nil {
+			return nil, err
+		}
+		if current.GetPower(publicKey) == 0 || replaced[publicKey] {
+			return nil, protocol.Rejectf(protocol.CodeInvalidField, "remove", text, "is not a current validator, or is named twice")
+		}
+		replaced[publicKey] = true
+	}
+	for _, validator := range current {
+		if !replaced[validator.PublicKey] {
+			edited = append(edited, validator)
+		}
+	}
+	next, err := protocol.NewValidatorSet(edited)
+	if err == nil && slices.Equal(next, current) {
+		err = protocol.Rejectf(protocol.CodeInvalidField, "add", strings.Join(additions, ","), "leaves the validator set unchanged")
+	}
+	return next, err
+}
+
+// parseValidator parses PUBLIC_KEY or PUBLIC_KEY:POWER.
+func parseValidator(text string) (validator protocol.Validator, err error) {
+	keyText, powerText, hasPower := strings.Cut(text, ":")
+	if !hasPower {
+		powerText = "1"
+	}
+	if validator.Power, err = strconv.ParseUint(powerText, 10, 64); err != nil {
+		return validator, protocol.Rejectf(protocol.CodeInvalidField, "power", powerText, "expected a positive integer")
+	}
+	validator.PublicKey, err = protocol.ParsePublicKey("add", keyText)
+	return validator, err
+}
+
+// updateValidators can be repeated after an interruption: it then only waits for the counterparty.
+func (a *application) updateValidators(ctx context.Context, ledger *client.Ledger, operation *protocol.Governance) error {
+	host, err := queryGovernanceState(ctx, ledger)
+	if err != nil {
+		return err
+	}
+	if host.Sequence > operation.Sequence && slices.Equal(host.Validators, operation.Validators) {
+		a.printProgress("%s already has the proposed validator set", ledger.ID())
+		proposedHash := lightclient.HashValidators(operation.Validators)
+		return a.waitForLightClient(ctx, ledger.Counterparty(), func(summary *protocol.BlockSummary) bool {
+			return summary.ClientValidatorsHash == proposedHash || summary.ClientHeight >= host.Height
+		})
+	}
+	status, err := a.submitGovernance(ctx, ledger, operation)
+	if err != nil {
+		return err
+	}
+	// The header after the executing block announces the new set, and a light client cannot skip it.
+	return a.waitForLightClient(ctx, ledger.Counterparty(), func(summary *protocol.BlockSummary) bool {
+		return summary.ClientHeight > status.Included.Height
+	})
+}
+
+func (a *application) waitForLightClient(ctx context.Context, host *client.Ledger, hasPassed func(*protocol.BlockSummary) bool) error {
+	a.printProgress("Waiting for a relayer to prove the change to %s. Keep the retired keys secret until then.", host.ID())
+	tip, err := host.WaitForBlock(ctx, 0)
+	if err != nil {
+		return err
+	}
+	for block, err := range host.FollowEvents(ctx, tip.Height(), protocol.EventBlockSummary) {
+		if err != nil {
+			return err
+		}
+		for _, event := range block.Events {
+			summary, isSummary := event.(*protocol.BlockSummary)
+			if !isSummary {
+				continue
+			}
+			if err := checkNotFrozen(host, summary); err != nil {
+				return err
+			}
+			if hasPassed(summary) {
+				return a.printReport(setChangeReport{newLightClientReport(host, summary)})
+			}
+		}
+	}
+	return ctx.Err()
+}

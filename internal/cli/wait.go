@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/proofrelay/proofrelay/client"
+)
+
+// waitTargets maps each value of --wait to the state that ends the wait. A final state ends any wait.
+var waitTargets = map[string]client.State{
+	"saved":    client.StateSaved,
+	"credited": client.StateCredited,
+	"final":    client.StateAcknowledged,
+}
+
+// waitFlags holds --wait and --wait-timeout.
+type waitFlags struct {
+	until   client.State // empty if the command does not wait
+	timeout time.Duration
+}
+
+func (f *waitFlags) addFlags(command *cobra.Command) {
+	command.Flags().Func("wait", "show progress until `STATE`: saved, credited or final", func(text string) error {
+		if f.until = waitTargets[normalizeName(text)]; f.until == "" {
+			return errors.New("expected saved, credited or final")
+		}
+		return nil
+	})
+	command.Flags().Lookup("wait").NoOptDefVal = "final"
+	completions := cobra.FixedCompletions(slices.Sorted(maps.Keys(waitTargets)), cobra.ShellCompDirectiveNoFileComp)
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("wait", completions))
+	f.addTimeoutFlag(command)
+}
+
+func (f *waitFlags) addTimeoutFlag(command *cobra.Command) {
+	command.Flags().DurationVar(&f.timeout, "wait-timeout", 0, "stop waiting after this long, with exit code 4 (default: no limit)")
+}
+
+// runWithTimeout calls wait with a context that ends after --wait-timeout.
+func (f *waitFlags) runWithTimeout(ctx context.Context, wait func(context.Context) error) error {
+	if f.timeout == 0 {
+		return wait(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, f.timeout)
+	defer cancel()
+	err := wait(ctx)
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return &exitError{exitUnavailable, fmt.Errorf("--wait-timeout %s has passed; the transaction can still complete", f.timeout)}
+	}
+	return err
+}
+
+// newWaitOptions returns options that print a line whenever a transaction of ledger changes state.
+func (p *printer) newWaitOptions(ledger *client.Ledger, until client.State) client.WaitOptions {
+	start := time.Now()
+	return client.WaitOptions{Until: until, OnProgress: func(status *client.Status) {
+		p.printProgress("%6.1fs  %-12s  %s", time.Since(start).Seconds(), status.State, describeStatus(ledger, status))
+	}}
+}
