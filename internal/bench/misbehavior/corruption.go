@@ -1,0 +1,93 @@
+package misbehavior
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/proofrelay/proofrelay/internal/relayer/observer"
+	"github.com/proofrelay/proofrelay/internal/relayer/transport"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// uploadPartialBatches drops, repeats or splices packets within and across batches.
+func (a *actor) uploadPartialBatches(ctx context.Context, view observer.View) {
+	a.uploadAltered(ctx, view, selectSample(view.Inbound.ListDeliveries()), func(messages []transport.Message) {
+		var batches [][]protocol.Packet
+		for index := range messages {
+			batches = append(batches, decodePackets(&messages[index]))
+		}
+		for index, packets := range batches {
+			replacePackets(&messages[index], rearrangePackets(packets, batches[rand.IntN(len(batches))]))
+		}
+	})
+}
+
+// rearrangePackets returns a changed copy of packets. donor is the same or another batch.
+func rearrangePackets(packets, donor []protocol.Packet) []protocol.Packet {
+	index := rand.IntN(len(packets))
+	switch choice := rand.IntN(4); {
+	case choice == 0 && len(packets) > 1: // drop
+		return slices.Concat(packets[:index], packets[index+1:])
+	case choice == 1 && index > 0: // splice within the batch
+		return slices.Concat(packets[index:], packets[:index])
+	case choice == 2 && index > 0: // splice across batches
+		return slices.Concat(packets[:index], donor[:min(len(donor), len(packets)-index)])
+	default: // repeat
+		return slices.Concat(packets[index:index+1], packets[:min(len(packets), protocol.MaxBatchPackets-1)])
+	}
+}
+
+// uploadCorruptMessages alters proofs, proven values, amounts and receivers.
+func (a *actor) uploadCorruptMessages(ctx context.Context, view observer.View) {
+	tasks := slices.Concat(view.Inbound.ListDeliveries(), view.Outbound.ListSettlements(), view.Inbound.ListPrunings())
+	a.uploadAltered(ctx, view, selectSample(tasks), func(messages []transport.Message) {
+		for index := range messages {
+			corruptMessage(&messages[index])
+		}
+	})
+}
+
+func corruptMessage(message *transport.Message) {
+	switch {
+	case rand.IntN(3) == 0 || message.Kind == protocol.RelayTimeoutBatch:
+		message.Proof = flipRandomBit(message.Proof)
+	case message.Kind == protocol.RelayAcknowledgeBatch:
+		message.Receipt = flipRandomBit(message.Receipt)
+	case message.Kind == protocol.RelayPruneReceipts:
+		message.SendState.SettledBelow++
+	default:
+		packets := decodePackets(message)
+		if packet := &packets[rand.IntN(len(packets))]; rand.IntN(2) == 0 {
+			packet.Amount, _ = packet.Amount.Add(protocol.NewAmount(1_000_000))
+		} else {
+			packet.Receiver = message.FeeReceiver
+		}
+		replacePackets(message, packets)
+	}
+}
+
+func flipRandomBit(original []byte) []byte {
+	altered := bytes.Clone(original)
+	altered[rand.IntN(len(altered))] ^= 1 << rand.IntN(8)
+	return altered
+}
+
+func decodePackets(message *transport.Message) []protocol.Packet {
+	packets, _ := protocol.DecodePackets(message.Body, message.Batch.PacketCount) // The download verified the body.
+	return packets
+}
+
+// replacePackets sets the body of a delivery. Half the time it makes the batch header match, so that
+// only the commitment proof can expose the change.
+func replacePackets(message *transport.Message, packets []protocol.Packet) {
+	message.Body = nil
+	for index := range packets {
+		message.Body = protocol.AppendPacket(message.Body, &packets[index])
+	}
+	if rand.IntN(2) == 0 {
+		message.Batch.PacketCount = len(packets)
+		message.Batch.PacketsRoot, _ = protocol.ComputePacketsRoot(message.Body, len(packets)) // The body was just encoded.
+	}
+}

@@ -1,0 +1,94 @@
+// Package misbehavior implements the faulty relayers that benchmark scenarios run against a devnet.
+// They observe and download like the real relayer, and deviate only in what they offer and upload.
+// The package is linked into proofrelay-bench only.
+package misbehavior
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/relayer"
+	"github.com/proofrelay/proofrelay/internal/relayer/failover"
+	"github.com/proofrelay/proofrelay/internal/relayer/observer"
+	"github.com/proofrelay/proofrelay/internal/telemetry"
+)
+
+// AttemptsMetric counts the requests of a behavior that reached a validator.
+const AttemptsMetric = "proofrelay_misbehavior_attempts_total"
+
+// Longest pauses between two steps of a behavior. A new snapshot ends a pause early.
+const (
+	floodInterval  = 100 * time.Millisecond
+	repeatInterval = time.Second
+)
+
+// step performs one iteration of a behavior against one host ledger.
+type step func(ctx context.Context, view observer.View)
+
+type behavior struct {
+	newStep  func(a *actor) step
+	interval time.Duration
+}
+
+var behaviors = map[string]behavior{
+	"duplicate":      {newDuplicateStep, repeatInterval},
+	"withhold":       {func(a *actor) step { return a.offerEverything }, floodInterval},
+	"slow_upload":    {func(a *actor) step { return a.holdConnections }, repeatInterval},
+	"selective":      {func(a *actor) step { return a.deliverSelectively }, repeatInterval},
+	"partial_batch":  {func(a *actor) step { return a.uploadPartialBatches }, repeatInterval},
+	"out_of_order":   {func(a *actor) step { return a.deliverInReverse }, repeatInterval},
+	"corrupt_proof":  {func(a *actor) step { return a.uploadCorruptMessages }, repeatInterval},
+	"forged_header":  {func(a *actor) step { return a.uploadForgedHeaders }, repeatInterval},
+	"stale_header":   {newStaleHeaderStep, floodInterval},
+	"late_delivery":  {func(a *actor) step { return a.deliverAtDeadline }, repeatInterval},
+	"early_timeout":  {func(a *actor) step { return a.requestEarlyRefunds }, repeatInterval},
+	"replay":         {newReplayStep, repeatInterval},
+	"pruned_timeout": {newPrunedTimeoutStep, repeatInterval},
+}
+
+// ListBehaviors returns the names that Run accepts, sorted.
+func ListBehaviors() []string { return slices.Sorted(maps.Keys(behaviors)) }
+
+// Run performs the behavior called name against both ledgers until ctx ends. It serves
+// AttemptsMetric on options.MetricsAddress.
+func Run(ctx context.Context, name string, options relayer.Options) error {
+	selected, found := behaviors[name]
+	if !found {
+		return fmt.Errorf("behavior is %q, expected one of %q", name, ListBehaviors())
+	}
+	networkClient, err := client.New(options.Network)
+	if err != nil {
+		return err
+	}
+	defer networkClient.Close()
+	registry := telemetry.NewRegistry()
+	attempts := promauto.With(registry).NewCounter(prometheus.CounterOpts{Name: AttemptsMetric, Help: "Misbehaving requests that reached a validator."})
+	observers := newObservers(networkClient)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return options.ServeMetrics(ctx, registry, observers) })
+	for _, host := range observers {
+		actor := newActor(host, options.FeeReceivers[host.Pool.Ledger.ID()], attempts.Inc)
+		group.Go(func() error {
+			actor.runSteps(ctx, selected.newStep(actor), selected.interval)
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func newObservers(networkClient *client.Client) [2]*observer.Observer {
+	var pools [2]*failover.Pool
+	for index, ledger := range networkClient.Ledgers() {
+		pools[index] = failover.NewPool(ledger, func(*failover.Validator, error) {})
+	}
+	return observer.NewPair(pools)
+}
