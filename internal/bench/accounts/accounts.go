@@ -1,0 +1,86 @@
+// Package accounts derives the keys of benchmark accounts. A key depends only on its index, so it
+// is equal on both ledgers, on every host and in every run. These keys are public: they must never
+// hold real funds.
+package accounts
+
+import (
+	"context"
+	"encoding/binary"
+	"math"
+	"runtime"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// InitialBalance is each funded account's genesis balance of each native denom.
+const InitialBalance = 1_000_000_000_000_000
+
+const (
+	seedDomain = "proofrelay-bench account"
+	// channelOpenerIndex is outside every Set, so opening channels changes no sender's balance.
+	channelOpenerIndex  = math.MaxUint64
+	derivationChunkSize = 4096
+)
+
+// Set holds the funded accounts, whose indexes are 0 to Count() - 1. Its methods also accept the
+// index of an unfunded account, and then derive the key on each call.
+type Set struct {
+	// publicKeys caches the expensive half of each key. A seed costs one hash, and is not stored.
+	publicKeys []protocol.PublicKey
+}
+
+// Derive computes the keys of count accounts on all cores.
+func Derive(ctx context.Context, count int) (*Set, error) {
+	set := &Set{publicKeys: make([]protocol.PublicKey, count)}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for firstIndex := 0; firstIndex < count; firstIndex += derivationChunkSize {
+		group.Go(func() error {
+			for index := firstIndex; index < min(firstIndex+derivationChunkSize, count) && ctx.Err() == nil; index++ {
+				set.publicKeys[index] = DeriveKey(uint64(index)).PublicKey()
+			}
+			return ctx.Err()
+		})
+	}
+	return set, group.Wait()
+}
+
+// DeriveKey returns the key of the account at index.
+func DeriveKey(index uint64) protocol.PrivateKey { return protocol.NewPrivateKey(deriveSeed(index)) }
+
+// DeriveChannelOpenerKey returns the key of the funded account that opens the harness's channels.
+func DeriveChannelOpenerKey() protocol.PrivateKey { return DeriveKey(channelOpenerIndex) }
+
+func deriveSeed(index uint64) [protocol.SeedSize]byte {
+	var input [len(seedDomain) + 8]byte
+	binary.BigEndian.PutUint64(input[copy(input[:], seedDomain):], index)
+	return protocol.HashBytes(input[:])
+}
+
+// Count returns the number of funded accounts.
+func (s *Set) Count() uint64 { return uint64(len(s.publicKeys)) }
+
+// GetAddress returns the address of the account at index.
+func (s *Set) GetAddress(index uint64) protocol.Address { return s.getPublicKey(index).Address() }
+
+func (s *Set) getPublicKey(index uint64) protocol.PublicKey {
+	if index < s.Count() {
+		return s.publicKeys[index]
+	}
+	return DeriveKey(index).PublicKey()
+}
+
+// AppendSigned appends what transaction.Sign returns for the account at index, without repeating
+// the scalar multiplication that derives its public key.
+func (s *Set) AppendSigned(buffer []byte, transaction *protocol.Transaction, index uint64) []byte {
+	transaction.Signer = s.getPublicKey(index)
+	seed := deriveSeed(index)
+	var privateKey [ed25519.PrivateKeySize]byte
+	copy(privateKey[copy(privateKey[:], seed[:]):], transaction.Signer[:])
+	start := len(buffer)
+	buffer = transaction.AppendSignedBytes(buffer)
+	return append(buffer, ed25519.Sign(privateKey[:], buffer[start:])...)
+}

@@ -1,0 +1,171 @@
+// Package follower downloads and verifies every block of both ledgers once, and hands each to
+// several consumers.
+//
+// Invariants:
+//   - Block.SeenAt is taken on arrival, so the harness's own bookkeeping adds nothing to a latency.
+//   - Consumers get blocks in causal order: a block comes after every counterparty block that its
+//     light client has verified. A batch is therefore sent, then received, then settled.
+package follower
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// queueLength bounds the blocks that wait for ordering, and for each consumer.
+const queueLength = 64
+
+var followedKinds = []protocol.EventKind{
+	protocol.EventTransactionsIncluded, protocol.EventBatchSent, protocol.EventBatchReceived, protocol.EventBatchSettled,
+	protocol.EventReceiptsPruned, protocol.EventSendsExecuted, protocol.EventBlockSummary,
+}
+
+// Block is a verified block with all its events. Consumers share it and must not modify it.
+type Block struct {
+	*client.Block
+	LedgerIndex int
+	Summary     *protocol.BlockSummary
+	// SeenAt is when this client had verified the block.
+	SeenAt time.Time
+	// CommitTime is the median time of the votes that finalized it.
+	CommitTime time.Time
+}
+
+// Consumer processes one block. Each consumer runs on its own goroutine.
+type Consumer func(ctx context.Context, block *Block) error
+
+// Tip is the latest block that has arrived from one ledger.
+type Tip struct {
+	Height uint64
+	SeenAt time.Time
+}
+
+// Follower follows both ledgers from height 1.
+type Follower struct {
+	ledgers       [2]*client.Ledger
+	tips          [2]atomic.Pointer[Tip]
+	subscriptions []*subscription
+}
+
+type subscription struct {
+	consume         Consumer
+	blocks          chan *Block
+	consumedHeights [2]atomic.Uint64
+}
+
+// New returns a follower without consumers.
+func New(ledgers [2]*client.Ledger) *Follower {
+	follower := &Follower{ledgers: ledgers}
+	for index := range follower.tips {
+		follower.tips[index].Store(&Tip{SeenAt: time.Now()})
+	}
+	return follower
+}
+
+// AddConsumer registers consume. It must be called before Run.
+func (f *Follower) AddConsumer(consume Consumer) {
+	f.subscriptions = append(f.subscriptions, &subscription{consume: consume, blocks: make(chan *Block, queueLength)})
+}
+
+// GetTip returns the latest block of a ledger, which consumers may not have processed yet.
+func (f *Follower) GetTip(ledgerIndex int) Tip { return *f.tips[ledgerIndex].Load() }
+
+// HasConsumed reports whether every consumer has processed a ledger's block at height.
+func (f *Follower) HasConsumed(ledgerIndex int, height uint64) bool {
+	for _, subscriber := range f.subscriptions {
+		if subscriber.consumedHeights[ledgerIndex].Load() < height {
+			return false
+		}
+	}
+	return true
+}
+
+// Run follows both ledgers until ctx ends or a consumer fails.
+func (f *Follower) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	arrivals := [2]chan *Block{make(chan *Block, queueLength), make(chan *Block, queueLength)}
+	for ledgerIndex := range f.ledgers {
+		group.Go(func() error { return f.downloadBlocks(ctx, ledgerIndex, arrivals[ledgerIndex]) })
+	}
+	for _, subscriber := range f.subscriptions {
+		group.Go(func() error { return subscriber.consumeBlocks(ctx) })
+	}
+	group.Go(func() error { return f.orderBlocks(ctx, arrivals) })
+	return group.Wait()
+}
+
+func (f *Follower) downloadBlocks(ctx context.Context, ledgerIndex int, arrivals chan<- *Block) error {
+	ledger := f.ledgers[ledgerIndex]
+	for verified, err := range ledger.FollowEvents(ctx, 1, followedKinds...) {
+		if err != nil {
+			return fmt.Errorf("follow ledger %s: %w", ledger.ID(), err)
+		}
+		block := &Block{Block: verified, LedgerIndex: ledgerIndex, SeenAt: time.Now(), CommitTime: verified.Header.CommitTime()}
+		if count := len(verified.Events); count > 0 {
+			block.Summary, _ = verified.Events[count-1].(*protocol.BlockSummary)
+		}
+		if block.Summary == nil {
+			return fmt.Errorf("block %d of ledger %s does not end with a summary event", block.Height(), ledger.ID())
+		}
+		f.tips[ledgerIndex].Store(&Tip{Height: block.Height(), SeenAt: block.SeenAt})
+		enqueueBlock(ctx, arrivals, block)
+	}
+	return nil
+}
+
+func enqueueBlock(ctx context.Context, queue chan<- *Block, block *Block) {
+	select {
+	case queue <- block:
+	case <-ctx.Done():
+	}
+}
+
+// orderBlocks merges the two ledgers' blocks into causal order.
+func (f *Follower) orderBlocks(ctx context.Context, arrivals [2]chan *Block) error {
+	var heads [2]*Block
+	var publishedHeights [2]uint64
+	isPublishable := func(index int) bool {
+		return heads[index] != nil && heads[index].Summary.ClientHeight <= publishedHeights[1-index]
+	}
+	for sources := arrivals; ; {
+		select {
+		case heads[0] = <-sources[0]:
+			sources[0] = nil
+		case heads[1] = <-sources[1]:
+			sources[1] = nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		for index := 0; isPublishable(0) || isPublishable(1); index = 1 - index {
+			if !isPublishable(index) {
+				continue
+			}
+			for _, subscriber := range f.subscriptions {
+				enqueueBlock(ctx, subscriber.blocks, heads[index])
+			}
+			publishedHeights[index] = heads[index].Height()
+			heads[index], sources[index] = nil, arrivals[index]
+		}
+	}
+}
+
+func (s *subscription) consumeBlocks(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case block := <-s.blocks:
+			if err := s.consume(ctx, block); err != nil {
+				return err
+			}
+			s.consumedHeights[block.LedgerIndex].Store(block.Height())
+		}
+	}
+}

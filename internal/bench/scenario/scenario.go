@@ -1,0 +1,178 @@
+// Package scenario reads benchmark scenario files. Reading is strict: an unknown key, behavior,
+// action or target is an error that names it, so a scenario that loads can be run in full.
+package scenario
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/internal/textfile"
+)
+
+const (
+	defaultDrain             Seconds = 180
+	defaultFirstTimeFraction         = 0.1
+)
+
+// Ledgers holds the IDs and native denoms of the two ledgers. Every ledger index in the harness is
+// an index of this array.
+var Ledgers = devnet.NewOptions("").Ledgers
+
+// GetLedgerIndex returns the index of ledgerID in Ledgers.
+func GetLedgerIndex(ledgerID string) (int, error) {
+	for index := range Ledgers {
+		if Ledgers[index].ID == ledgerID {
+			return index, nil
+		}
+	}
+	return 0, fmt.Errorf("unknown ledger %q, expected %q or %q", ledgerID, Ledgers[0].ID, Ledgers[1].ID)
+}
+
+// Seconds is a duration, or an offset from the start of the load.
+type Seconds float64
+
+// Duration converts s.
+func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
+
+// Scenario is the contents of a scenario file. docs/benchmarks.md describes each key.
+type Scenario struct {
+	Accounts   int              `json:"accounts"`
+	Validators map[string]int   `json:"validators"`
+	Relayers   map[string]int   `json:"relayers"`
+	Load       []Phase          `json:"load"`
+	Faults     []Fault          `json:"faults"`
+	Require    map[string]Bound `json:"require"`
+	Targets    map[string]Bound `json:"targets"`
+	Drain      Seconds          `json:"drain_s"`
+	Expect     string           `json:"expect"`
+
+	// ValidatorSettings overrides keys of every validator.toml.
+	ValidatorSettings map[string]any `json:"validator_settings"`
+	// BlockIntervals overrides the block interval of a ledger, for functional tests.
+	BlockIntervals map[string]Seconds `json:"block_interval_s"`
+	// IdleChannels is the number of channels to open on a ledger before the load starts.
+	IdleChannels map[string]int `json:"idle_channels"`
+	// DropOnOverload counts a request refused with resource_exhausted as rejected, without a retry.
+	DropOnOverload bool `json:"drop_on_overload"`
+	// Growth, if set, selects the windows of the report's growth ratios.
+	Growth *GrowthWindows `json:"growth"`
+	// FinalReplay resubmits the earliest batches after the drain, and requests their refunds.
+	FinalReplay bool `json:"final_replay"`
+	// FinalRejoin, if set, selects validators to wipe after the drain, to time their return.
+	FinalRejoin *Target `json:"final_rejoin"`
+}
+
+// Phase is one Poisson stream of transfers.
+type Phase struct {
+	Source   string  `json:"source"`
+	Rate     float64 `json:"rate"`
+	Start    Seconds `json:"start_s"`
+	Duration Seconds `json:"duration_s"`
+	// Timeout is [min, max], or empty for the product's default.
+	Timeout         []Seconds `json:"timeout_s"`
+	OrderedFraction float64   `json:"ordered_fraction"`
+
+	// Name, if set, gives the phase its own figures in the report. Phases may share a name.
+	Name string `json:"name"`
+	// Sender, if set, is the index of the account that sends every transfer.
+	Sender *uint64 `json:"sender"`
+	// FirstTimeFraction, if set, replaces the default share of first-time receivers.
+	FirstTimeFraction *float64 `json:"first_time_fraction"`
+}
+
+// GetFirstTimeFraction returns the share of transfers whose receiver has no account yet.
+func (p *Phase) GetFirstTimeFraction() float64 {
+	if p.FirstTimeFraction == nil {
+		return defaultFirstTimeFraction
+	}
+	return *p.FirstTimeFraction
+}
+
+// Action is the kind of a Fault.
+type Action string
+
+// Fault actions.
+const (
+	ActionKill      Action = "kill"
+	ActionPause     Action = "pause"
+	ActionWipe      Action = "wipe"
+	ActionRollback  Action = "rollback"
+	ActionPartition Action = "partition"
+)
+
+// Fault applies Action to the processes of Target from At until At + Duration.
+type Fault struct {
+	At       Seconds `json:"at_s"`
+	Duration Seconds `json:"duration_s"`
+	Action   Action  `json:"action"`
+	Target   Target  `json:"target"`
+	// Permanent leaves the targets of ActionKill stopped for the rest of the run.
+	Permanent bool `json:"permanent"`
+}
+
+// Bound is [min, max]. A nil element is no bound.
+type Bound []*float64
+
+// GrowthWindows selects two ranges of WindowTransfers transfers: one that starts at FromTransfer,
+// and one that ends with the last transfer.
+type GrowthWindows struct {
+	FromTransfer    uint64 `json:"from_transfer"`
+	WindowTransfers uint64 `json:"window_transfers"`
+}
+
+// Load reads and validates the scenario file at path. behaviors lists the valid keys of Relayers.
+func Load(path string, behaviors []string) (*Scenario, error) {
+	text, err := textfile.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	scenario, err := Parse(text, behaviors)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return scenario, nil
+}
+
+// Parse decodes and validates the text of a scenario file.
+func Parse(text []byte, behaviors []string) (*Scenario, error) {
+	scenario := &Scenario{Drain: defaultDrain}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	decoder.UseNumber()
+	err := decoder.Decode(scenario)
+	if syntaxErr, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return nil, fmt.Errorf("line %d: %w", 1+bytes.Count(text[:syntaxErr.Offset], []byte("\n")), err)
+	} else if err != nil {
+		return nil, fmt.Errorf("invalid scenario: %w", err)
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return nil, errors.New("unexpected text after the scenario object")
+	}
+	if err := scenario.validate(behaviors); err != nil {
+		return nil, err
+	}
+	return scenario, nil
+}
+
+// GetFaultsEnd returns the offset at which the last fault ends, or 0 without faults.
+func (s *Scenario) GetFaultsEnd() (end time.Duration) {
+	for _, fault := range s.Faults {
+		end = max(end, (fault.At + fault.Duration).Duration())
+	}
+	return end
+}
+
+// HasAction reports whether any fault has action.
+func (s *Scenario) HasAction(action Action) bool {
+	for _, fault := range s.Faults {
+		if fault.Action == action {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,142 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"github.com/proofrelay/proofrelay/internal/genesis"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// MaxSeconds bounds every offset, duration and timeout: 30 days.
+const MaxSeconds Seconds = 30 * 24 * 3600
+
+const (
+	maxAccounts     = 100_000_000
+	maxRelayers     = 2000
+	maxRate         = 10_000_000
+	maxIdleChannels = 1_000_000
+)
+
+var (
+	actions = []Action{ActionKill, ActionPause, ActionWipe, ActionRollback, ActionPartition}
+	// phaseNamePattern keeps a name usable as one element of a dotted report key.
+	phaseNamePattern = regexp.MustCompile(`^[a-z0-9_]*$`)
+)
+
+func checkRange[T ~int | ~uint64 | ~float64](key string, value, minimum, maximum T) error {
+	if value < minimum || value > maximum {
+		return fmt.Errorf("%s is %.15g, expected %.15g to %.15g", key, float64(value), float64(minimum), float64(maximum))
+	}
+	return nil
+}
+
+func checkLedgerID(key, ledgerID string) error {
+	if _, err := GetLedgerIndex(ledgerID); err != nil {
+		return fmt.Errorf("%s: %w", key, err)
+	}
+	return nil
+}
+
+func checkLedgerMap[T ~int | ~float64](key string, values map[string]T, minimum, maximum T) error {
+	var failures []error
+	for ledgerID, value := range values {
+		failures = append(failures, checkLedgerID(key, ledgerID), checkRange(key+"."+ledgerID, value, minimum, maximum))
+	}
+	return errors.Join(failures...)
+}
+
+func (s *Scenario) validate(behaviors []string) error {
+	failures := []error{
+		checkRange("accounts", s.Accounts, 1, maxAccounts),
+		checkRange("drain_s", s.Drain, 0, MaxSeconds),
+		checkLedgerMap("idle_channels", s.IdleChannels, 0, maxIdleChannels),
+		checkLedgerMap("block_interval_s", s.BlockIntervals, Seconds(genesis.MinBlockInterval.Seconds()), Seconds(genesis.MaxBlockInterval.Seconds())),
+		s.checkProcesses(behaviors),
+		checkBounds("require", s.Require),
+		checkBounds("targets", s.Targets),
+	}
+	for index := range s.Load {
+		failures = append(failures, s.checkPhase(fmt.Sprintf("load[%d].", index), &s.Load[index]))
+	}
+	for index, fault := range s.Faults {
+		failures = append(failures, s.checkFault(fmt.Sprintf("faults[%d].", index), fault))
+	}
+	if s.Growth != nil && s.Growth.WindowTransfers == 0 {
+		failures = append(failures, errors.New("growth.window_transfers is 0, expected a positive count"))
+	}
+	if s.FinalRejoin != nil {
+		failures = append(failures, checkLedgerID("final_rejoin", s.FinalRejoin.scope), s.checkTarget("final_rejoin", *s.FinalRejoin))
+	}
+	return errors.Join(failures...)
+}
+
+func (s *Scenario) checkProcesses(behaviors []string) error {
+	failures := []error{checkLedgerMap("validators", s.Validators, 1, protocol.MaxValidators)}
+	for _, ledger := range Ledgers {
+		if _, ok := s.Validators[ledger.ID]; !ok {
+			failures = append(failures, fmt.Errorf("validators.%s is missing", ledger.ID))
+		}
+	}
+	for behavior, count := range s.Relayers {
+		if !slices.Contains(behaviors, behavior) {
+			failures = append(failures, fmt.Errorf("relayers has unknown behavior %q, expected one of %q", behavior, behaviors))
+		}
+		failures = append(failures, checkRange("relayers."+behavior, count, 0, maxRelayers))
+	}
+	return errors.Join(failures...)
+}
+
+func (s *Scenario) checkPhase(prefix string, phase *Phase) error {
+	failures := []error{
+		checkLedgerID(prefix+"source", phase.Source),
+		checkRange(prefix+"rate", phase.Rate, 0, maxRate),
+		checkRange(prefix+"start_s", phase.Start, 0, MaxSeconds),
+		checkRange(prefix+"duration_s", phase.Duration, 0.001, MaxSeconds),
+		checkRange(prefix+"ordered_fraction", phase.OrderedFraction, 0, 1),
+		checkRange(prefix+"first_time_fraction", phase.GetFirstTimeFraction(), 0, 1),
+	}
+	if len(phase.Timeout) == 2 {
+		failures = append(failures,
+			checkRange(prefix+"timeout_s[0]", phase.Timeout[0], 0, MaxSeconds),
+			checkRange(prefix+"timeout_s[1]", phase.Timeout[1], phase.Timeout[0], MaxSeconds))
+	} else if phase.Timeout != nil {
+		failures = append(failures, fmt.Errorf("%stimeout_s is %v, expected [min, max]", prefix, phase.Timeout))
+	}
+	if !phaseNamePattern.MatchString(phase.Name) {
+		failures = append(failures, fmt.Errorf("%sname is %q, expected lowercase letters, digits and underscores", prefix, phase.Name))
+	}
+	if phase.Sender != nil && s.Accounts > 0 {
+		failures = append(failures, checkRange(prefix+"sender", *phase.Sender, 0, uint64(s.Accounts-1)))
+	}
+	return errors.Join(failures...)
+}
+
+func (s *Scenario) checkFault(prefix string, fault Fault) error {
+	failures := []error{
+		checkRange(prefix+"at_s", fault.At, 0, MaxSeconds),
+		checkRange(prefix+"duration_s", fault.Duration, 0, MaxSeconds),
+		s.checkTarget(prefix+"target", fault.Target),
+	}
+	if !slices.Contains(actions, fault.Action) {
+		failures = append(failures, fmt.Errorf("%saction is %q, expected one of %q", prefix, fault.Action, actions))
+	}
+	if fault.Permanent && (fault.Action != ActionKill || fault.Duration != 0) {
+		failures = append(failures, fmt.Errorf("%spermanent requires action %q without duration_s", prefix, ActionKill))
+	}
+	return errors.Join(failures...)
+}
+
+func checkBounds(section string, bounds map[string]Bound) error {
+	var failures []error
+	for key, bound := range bounds {
+		if len(bound) != 2 {
+			failures = append(failures, fmt.Errorf("%s key %q has %d elements, expected [min, max]", section, key, len(bound)))
+		} else if bound[0] != nil && bound[1] != nil && *bound[0] > *bound[1] {
+			failures = append(failures, fmt.Errorf("%s key %q has min %v above max %v", section, key, *bound[0], *bound[1]))
+		}
+	}
+	return errors.Join(failures...)
+}

@@ -1,0 +1,164 @@
+package tracker
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/bench/follower"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+type packetState uint8
+
+const (
+	// stateUntracked is a packet of another client.
+	stateUntracked packetState = iota
+	stateSaved
+	stateCredited
+	stateAcknowledged
+	stateRefunded
+)
+
+func (s packetState) String() string {
+	return [...]string{"untracked", "saved", "credited", "acknowledged", "refunded"}[s]
+}
+
+type packet struct {
+	Record
+	state packetState
+}
+
+// batch holds the tracked packets of one batch until all of them are settled.
+type batch struct {
+	// packets is indexed like the batch, and ends with the last tracked packet.
+	packets        []packet
+	unsettledCount int
+	savedAt        time.Time
+	// bodyDigest covers the packets as the source committed them.
+	bodyDigest uint64
+}
+
+func (b *batch) hasSavedPacket() bool {
+	return slices.ContainsFunc(b.packets, func(entry packet) bool { return entry.state == stateSaved })
+}
+
+func (d *direction) addPacket(included *protocol.IncludedTransaction, record Record, savedAt time.Time) {
+	tracked := d.batches[included.BatchID]
+	if tracked == nil {
+		tracked = &batch{savedAt: savedAt}
+		d.batches[included.BatchID] = tracked
+	}
+	if missingCount := included.PacketIndex + 1 - len(tracked.packets); missingCount > 0 {
+		tracked.packets = append(tracked.packets, make([]packet, missingCount)...)
+	}
+	tracked.packets[included.PacketIndex] = packet{Record: record, state: stateSaved}
+	tracked.unsettledCount++
+}
+
+func (d *direction) describeBatch(id protocol.BatchID) string {
+	return fmt.Sprintf("%s channel %d batch %d", d.getSourceID(), id.ChannelID, id.BatchIndex)
+}
+
+// applySent checks that each committed packet is the one that its sender signed.
+func (t *Tracker) applySent(source *direction, block *follower.Block, event *protocol.BatchSent) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	tracked := source.batches[event.Batch.BatchID]
+	if tracked == nil {
+		return
+	}
+	tracked.bodyDigest = DigestPacket(event.Packets)
+	err := protocol.ScanPackets(event.Packets, event.Batch.PacketCount, func(index int, _ protocol.Packet, encoded []byte) {
+		if index < len(tracked.packets) && tracked.packets[index].state != stateUntracked && tracked.packets[index].PacketDigest != DigestPacket(encoded) {
+			t.violations.Addf("P1", "%s packet %d, saved at height %d as %x, differs from the signed transfer",
+				source.describeBatch(event.Batch.BatchID), index, block.Height(), encoded)
+		}
+	})
+	if err != nil {
+		t.violations.Addf("P1", "%s, saved at height %d, is malformed: %v", source.describeBatch(event.Batch.BatchID), block.Height(), err)
+	}
+}
+
+// transition is a change of state that an event applies to the packets of a bitmap.
+type transition struct {
+	batchID  protocol.BatchID
+	packets  protocol.Bitmap
+	from, to packetState
+}
+
+// applyTransition calls visit for each tracked packet that makes change legally.
+func (t *Tracker) applyTransition(source *direction, block *follower.Block, change transition, visit func(*Record, *GroupResult)) {
+	tracked := source.batches[change.batchID]
+	for index := range tracked.packets {
+		entry := &tracked.packets[index]
+		switch {
+		case entry.state == stateUntracked || !change.packets.IsSet(index):
+		case entry.state != change.from:
+			t.violations.Addf("P2", "%s packet %d was %s at height %d, but its state was %s, expected %s",
+				source.describeBatch(change.batchID), index, change.to, block.Height(), entry.state, change.from)
+		default:
+			entry.state = change.to
+			visit(&entry.Record, t.getGroup(source.sourceIndex, &entry.Record))
+		}
+	}
+}
+
+func (t *Tracker) applyReceived(source *direction, block *follower.Block, event *protocol.BatchReceived) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	id := event.Batch.BatchID
+	tracked := source.batches[id]
+	if tracked == nil {
+		if t.isOnlySender {
+			t.violations.Addf("P2", "%s was credited at height %d, but was never sent or is already settled", source.describeBatch(id), block.Height())
+		}
+		return
+	}
+	if DigestPacket(event.Packets) != tracked.bodyDigest {
+		t.violations.Addf("P5", "%s was credited at height %d with packets that differ from the signed transfers", source.describeBatch(id), block.Height())
+	}
+	seenOffset := block.SeenAt.Sub(t.start)
+	t.applyTransition(source, block, transition{id, event.Credited, stateSaved, stateCredited}, func(record *Record, group *GroupResult) {
+		group.CreditLatency.Record(seenOffset - record.Offset)
+		t.recordRecovery(tracked, block.SeenAt)
+		if record.Voucher.Amount > 0 {
+			t.listener.HandleCredit(source.sourceIndex, record.Voucher)
+		}
+	})
+}
+
+func (t *Tracker) applySettled(source *direction, block *follower.Block, event *protocol.BatchSettled) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	id := event.Batch.BatchID
+	tracked := source.batches[id]
+	if tracked == nil {
+		if t.isOnlySender {
+			t.violations.Addf("P2", "%s was settled at height %d, but was never sent or is already settled", source.describeBatch(id), block.Height())
+		}
+		return
+	}
+	t.applyTransition(source, block, transition{id, event.Acknowledged, stateCredited, stateAcknowledged}, func(_ *Record, group *GroupResult) {
+		group.Credited++
+		tracked.unsettledCount--
+	})
+	t.applyTransition(source, block, transition{id, event.Refunded, stateSaved, stateRefunded}, func(_ *Record, group *GroupResult) {
+		group.Refunded++
+		tracked.unsettledCount--
+		t.recordRecovery(tracked, block.SeenAt)
+	})
+	if event.Batch.Ordered && event.Refunded.Count() > 0 {
+		t.listener.HandleClosedChannel(source.sourceIndex, id.ChannelID)
+	}
+	if tracked.unsettledCount == 0 {
+		delete(source.batches, id)
+	}
+}
+
+// recordRecovery notes that a packet of tracked had no outcome until outcomeTime.
+func (t *Tracker) recordRecovery(tracked *batch, outcomeTime time.Time) {
+	if tracked.savedAt.Before(t.faultsEnd) {
+		t.recovery = max(t.recovery, outcomeTime.Sub(t.faultsEnd))
+	}
+}

@@ -1,0 +1,219 @@
+// Package tracker follows each signed transfer to its outcome, using only verified blocks, and
+// checks that outcome against what was signed. It does no I/O.
+//
+//	offered -+-> saved -+-> credited -> acknowledged
+//	         |          +-> refunded
+//	         +-> rejected
+//
+// Invariants:
+//   - A transfer is rejected only once it can never be executed: no validator can hold it, or the
+//     source has passed its valid_until_height, or a permanent condition excludes it.
+//   - A transfer with a final outcome is forgotten, so memory depends only on those in flight.
+package tracker
+
+import (
+	"context"
+	"hash/maphash"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/bench/follower"
+	"github.com/proofrelay/proofrelay/internal/bench/histogram"
+	"github.com/proofrelay/proofrelay/internal/bench/scenario"
+	"github.com/proofrelay/proofrelay/internal/bench/violation"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+var digestSeed = maphash.MakeSeed()
+
+// DigestPacket returns Record.PacketDigest for an encoded packet. The hash is keyed per process, so
+// nothing outside this process can choose a collision.
+func DigestPacket(encoded []byte) uint64 { return maphash.Bytes(digestSeed, encoded) }
+
+// Record is what the tracker remembers of a transfer until its settlement. It holds no pointer.
+type Record struct {
+	PacketDigest uint64
+	// Offset is the scheduled submit time, from the start of the load.
+	Offset     time.Duration
+	PhaseIndex int
+	// Voucher is passed to Listener.HandleCredit, unless its Amount is 0.
+	Voucher VoucherCredit
+}
+
+// VoucherCredit describes the vouchers that a transfer mints for a funded account.
+type VoucherCredit struct {
+	Amount       uint64
+	AccountIndex uint32
+	DenomIndex   uint8
+}
+
+// Listener is notified of what the load generator must react to. Its methods are called with the
+// tracker locked, so they must neither block nor call the tracker.
+type Listener interface {
+	// HandleCredit reports vouchers minted on the destination of the ledger sourceIndex.
+	HandleCredit(sourceIndex int, credit VoucherCredit)
+	// HandleClosedChannel reports a refund on an ordered channel.
+	HandleClosedChannel(sourceIndex int, channelID uint64)
+	// HandleOverdue asks for another delivery of submission, to be ended by FinishDelivery.
+	HandleOverdue(submission *Submission)
+}
+
+// Counts holds the number of transfers in each state.
+type Counts struct {
+	Offered, Saved, Rejected uint64
+	// Credited counts only transfers that are also acknowledged.
+	Credited, Refunded uint64
+}
+
+// Add adds other to c.
+func (c *Counts) Add(other Counts) {
+	c.Offered += other.Offered
+	c.Saved += other.Saved
+	c.Rejected += other.Rejected
+	c.Credited += other.Credited
+	c.Refunded += other.Refunded
+}
+
+// CountUnsaved returns the number of transfers that are neither saved nor rejected yet.
+func (c Counts) CountUnsaved() uint64 { return c.Offered - c.Saved - c.Rejected }
+
+// CountPending returns the number of saved transfers that are not settled.
+func (c Counts) CountPending() uint64 { return c.Saved - c.Credited - c.Refunded }
+
+// Group identifies the transfers of one phase from one source.
+type Group struct {
+	SourceIndex, PhaseIndex int
+}
+
+// GroupResult holds the outcomes of a Group. Latencies run from the scheduled submit time.
+type GroupResult struct {
+	Counts
+	SaveLatency, CreditLatency histogram.Histogram
+}
+
+// Result is the state of all transfers.
+type Result struct {
+	Groups           map[Group]GroupResult
+	RejectedByReason map[string]uint64
+	// Recovery runs from the end of the last fault until every transfer saved before it was
+	// credited or refunded.
+	Recovery time.Duration
+}
+
+// Tracker tracks the transfers of both directions. It is safe for concurrent use.
+type Tracker struct {
+	violations *violation.Log
+	// isOnlySender makes a transfer that this tracker does not expect a violation.
+	isOnlySender bool
+
+	// mutex is held for at most one event, so a large block does not stall submissions.
+	mutex            sync.Mutex
+	listener         Listener
+	start, faultsEnd time.Time
+	directions       [2]direction
+	groups           map[Group]*GroupResult
+	rejectedByReason map[string]uint64
+	recovery         time.Duration
+}
+
+// direction holds the transfers in flight from one source ledger.
+type direction struct {
+	sourceIndex int
+	unsaved     map[protocol.Hash]*Transfer
+	// submissions holds every submission with an unsaved transfer.
+	submissions []*Submission
+	batches     map[protocol.BatchID]*batch
+}
+
+func (d *direction) getSourceID() string { return scenario.Ledgers[d.sourceIndex].ID }
+
+// New returns a tracker. isOnlySender states that no other client sends transfers.
+func New(violations *violation.Log, isOnlySender bool) *Tracker {
+	tracker := &Tracker{violations: violations, isOnlySender: isOnlySender, groups: map[Group]*GroupResult{}, rejectedByReason: map[string]uint64{}}
+	for index := range tracker.directions {
+		tracker.directions[index] = direction{sourceIndex: index, unsaved: map[protocol.Hash]*Transfer{}, batches: map[protocol.BatchID]*batch{}}
+	}
+	return tracker
+}
+
+// Start sets the time of offset 0 and the end of the last fault. It precedes the first Add.
+func (t *Tracker) Start(start, faultsEnd time.Time, listener Listener) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.start, t.faultsEnd, t.listener = start, faultsEnd, listener
+}
+
+func (t *Tracker) getGroup(sourceIndex int, record *Record) *GroupResult {
+	key := Group{SourceIndex: sourceIndex, PhaseIndex: record.PhaseIndex}
+	group := t.groups[key]
+	if group == nil {
+		group = new(GroupResult)
+		t.groups[key] = group
+	}
+	return group
+}
+
+// ConsumeBlock is a follower.Consumer.
+func (t *Tracker) ConsumeBlock(_ context.Context, block *follower.Block) error {
+	outgoing, incoming := &t.directions[block.LedgerIndex], &t.directions[1-block.LedgerIndex]
+	// Inclusions come first, because they tie transfers to the packets of this block's batches.
+	var newestAcceptance time.Time
+	for _, event := range block.Events {
+		if included, ok := event.(*protocol.TransactionsIncluded); ok {
+			t.applyInclusions(outgoing, block, included, &newestAcceptance)
+		}
+	}
+	t.sweepSubmissions(outgoing, block, newestAcceptance)
+	for _, event := range block.Events {
+		switch event := event.(type) {
+		case *protocol.BatchSent:
+			t.applySent(outgoing, block, event)
+		case *protocol.BatchReceived:
+			t.applyReceived(incoming, block, event)
+		case *protocol.BatchSettled:
+			t.applySettled(outgoing, block, event)
+		}
+	}
+	return nil
+}
+
+// GetCounts returns the counts by source ledger.
+func (t *Tracker) GetCounts() (counts [2]Counts) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for key, group := range t.groups {
+		counts[key.SourceIndex].Add(group.Counts)
+	}
+	return counts
+}
+
+// GetTotals returns the counts of both directions together.
+func (t *Tracker) GetTotals() Counts {
+	counts := t.GetCounts()
+	counts[0].Add(counts[1])
+	return counts[0]
+}
+
+// Finish ends the run at the time end. It counts every transfer that is still unsaved as rejected:
+// for the reason that validators confirmed, or else as ReasonUnresolved.
+func (t *Tracker) Finish(end time.Time) Result {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index := range t.directions {
+		for _, transfer := range t.directions[index].unsaved {
+			t.finalizeRejection(transfer, ReasonUnresolved)
+		}
+		for _, batch := range t.directions[index].batches {
+			if batch.hasSavedPacket() {
+				t.recordRecovery(batch, end)
+			}
+		}
+	}
+	result := Result{Groups: map[Group]GroupResult{}, RejectedByReason: maps.Clone(t.rejectedByReason), Recovery: t.recovery}
+	for key, group := range t.groups {
+		result.Groups[key] = GroupResult{Counts: group.Counts, SaveLatency: slices.Clone(group.SaveLatency), CreditLatency: slices.Clone(group.CreditLatency)}
+	}
+	return result
+}
