@@ -16,7 +16,6 @@
 package relaypool
 
 import (
-	"bytes"
 	"context"
 	"log/slog"
 	"runtime"
@@ -36,13 +35,18 @@ import (
 // maxRememberedKeys bounds each table of keys that hold no message.
 const maxRememberedKeys = 1 << 15
 
+// BodyCache makes a batch's body findable by digest, for blocks that name it.
+type BodyCache interface {
+	AddBatchBody(body *ledger.BatchBody)
+}
+
 // Options holds the parameters of New.
 type Options struct {
 	Tip *chain.Tip
 	// Mesh connects the pool to the other validators. A pool without one shares nothing.
 	Mesh *peer.Mesh
-	// OnBody, if set, receives the body of every admitted batch before the batch is announced.
-	OnBody func(*ledger.BatchBody)
+	// Bodies receives the body of every admitted batch before the batch is announced.
+	Bodies BodyCache
 	// Logger and Registerer are optional.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -138,21 +142,6 @@ func (p *Pool) ListCandidates(parent *ledger.State) []*ledger.Relay {
 		}
 	}
 	return candidates
-}
-
-// FindRelay returns the pooled message with exactly this envelope, or nil. It lets the executor of
-// a proposed block reuse the pool's verification.
-func (p *Pool) FindRelay(envelope []byte) *ledger.Relay {
-	message, err := protocol.DecodeRelayMessage(envelope)
-	if err != nil {
-		return nil
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if relay, _ := p.findByKey(message.Key()); relay != nil && bytes.Equal(relay.Envelope, envelope) {
-		return relay
-	}
-	return nil
 }
 
 // findByKey returns the header or message that occupies key, or nil.

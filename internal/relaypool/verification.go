@@ -238,8 +238,8 @@ func (v *verification) admitMessages() {
 	}
 	v.pool.mutex.Unlock()
 	for _, item := range verified {
-		if onBody := v.pool.options.OnBody; onBody != nil && item.outcome == nil && item.relay.Body != nil {
-			onBody(item.relay.Body)
+		if item.outcome == nil && item.relay.Body != nil {
+			v.pool.options.Bodies.AddBatchBody(item.relay.Body)
 		}
 	}
 }
