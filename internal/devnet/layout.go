@@ -79,11 +79,14 @@ func getListenAddress(process *Process, address string) string {
 	return net.JoinHostPort("0.0.0.0", port)
 }
 
-func generateKeyFile(path string) (protocol.PublicKey, error) {
+func (l *layout) writeKeyFile(name, path string) (protocol.PublicKey, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return protocol.PublicKey{}, err
 	}
 	key := protocol.GeneratePrivateKey()
+	if l.options.DeriveKey != nil {
+		key = l.options.DeriveKey(name)
+	}
 	return key.PublicKey(), keyfile.Write(path, key, "")
 }
 
@@ -92,7 +95,7 @@ func (l *layout) addValidators() error {
 		for index := range ledger.ValidatorCount {
 			host := selectHost(ledger.Hosts, index)
 			name := fmt.Sprintf("%s/%s/%d", ledger.ID, RoleValidator, index)
-			publicKey, err := generateKeyFile(l.devnet.resolvePath(name, keyFileNames[RoleValidator]))
+			publicKey, err := l.writeKeyFile(name, l.devnet.resolvePath(name, keyFileNames[RoleValidator]))
 			if err != nil {
 				return err
 			}
@@ -112,7 +115,7 @@ func (l *layout) addValidators() error {
 func (l *layout) writeGenesis() error {
 	var demoAddresses []protocol.Address
 	for _, name := range l.options.DemoAccounts {
-		publicKey, err := generateKeyFile(l.devnet.GetAccountKeyPath(name))
+		publicKey, err := l.writeKeyFile(name, l.devnet.GetAccountKeyPath(name))
 		if err != nil {
 			return err
 		}
@@ -235,7 +238,7 @@ func (l *layout) addRelayer(group string, index int, host string) (err error) {
 	name := fmt.Sprintf("%s/%s/%d", RoleRelayer, group, index)
 	process := &Process{Name: name, Role: RoleRelayer, Group: group, Index: index, Host: host, MetricsAddress: l.allocateAddress(host)}
 	l.devnet.attachProcess(process)
-	if process.PublicKey, err = generateKeyFile(process.KeyPath()); err != nil {
+	if process.PublicKey, err = l.writeKeyFile(name, process.KeyPath()); err != nil {
 		return err
 	}
 	process.Arguments = []string{

@@ -53,6 +53,9 @@ type Options struct {
 	// GenesisTime is slot 0 of both ledgers. Zero means the time at which the genesis is written.
 	GenesisTime time.Time
 
+	// DeriveKey, if set, returns the key of the process or demo account called name instead of a
+	// random one. With a fixed GenesisTime, every host can then create an identical directory.
+	DeriveKey func(name string) protocol.PrivateKey
 	// RewriteLink, if set, returns the address that Link.From dials instead of Link.Address.
 	RewriteLink func(link Link) (string, error)
 	// EditConfig, if set, modifies a validator's configuration before it is written.
