@@ -41,7 +41,7 @@ func (f failStopFS) openForWriting(directory string, open func() (vfs.File, erro
 		return file, err
 	case err != nil:
 		_ = f.disk.RecordFailure(err)
-		return vfs.NewMem().Create("discarded", vfs.WriteCategoryUnspecified)
+		return logFile{File: vfs.NewMemFile(nil), disk: f.disk}, nil
 	default:
 		return logFile{File: file, disk: f.disk}, nil
 	}
@@ -85,6 +85,15 @@ func (f logFile) Write(data []byte) (int, error) {
 
 func (f logFile) Sync() error     { return f.hideFailure(f.File.Sync) }
 func (f logFile) SyncData() error { return f.hideFailure(f.File.SyncData) }
+
+func (f logFile) Stat() (vfs.FileInfo, error) {
+	info, err := f.File.Stat()
+	if err != nil {
+		_ = f.disk.RecordFailure(err)
+		return vfs.NewMemFile(nil).Stat()
+	}
+	return info, nil
+}
 
 func (f logFile) Close() error {
 	_ = f.disk.RecordFailure(f.File.Close())
