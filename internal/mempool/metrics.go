@@ -22,11 +22,7 @@ func newMetrics(registerer prometheus.Registerer, pool *Pool) *metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "proofrelay_mempool_weight",
 		Help: "Transactions in pooled bundles, large ones counted by their size.",
-	}, func() float64 {
-		pool.mutex.Lock()
-		defer pool.mutex.Unlock()
-		return float64(pool.weight)
-	})
+	}, func() float64 { return float64(pool.Weight()) })
 	return &metrics{
 		admission:     telemetry.NewStage(registerer, "admission"),
 		dissemination: telemetry.NewStage(registerer, "dissemination"),

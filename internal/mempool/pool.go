@@ -157,6 +157,13 @@ func (p *Pool) GetStatus(id protocol.Hash) Status {
 	return Status{IsPooled: p.reservations != nil && p.reservations.holders[id] != nil, LastFailure: failure}
 }
 
+// Weight returns the number of transactions in sealed bundles, large ones counted by their size.
+func (p *Pool) Weight() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.weight
+}
+
 // The methods below require p.mutex.
 
 func (p *Pool) addEntry(source *origin, added *entry) {

@@ -1,0 +1,171 @@
+// Package audit checks promises P2 to P4 against the finalized block events of both ledgers. It
+// shares no code with the state machine, only the encodings of package protocol.
+//
+// Invariants:
+//   - Blocks are checked in causal order: a block waits until the other ledger is checked up to the
+//     height that the block's light client has verified. Every rule holds in any such order.
+//   - Memory is proportional to the unsettled batches and the channels, not to the history.
+//   - What pruned history makes undecidable is counted as unchecked, never reported as a violation.
+package audit
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// ListEventKinds returns the kinds of events that Checker.AddBlock needs.
+func ListEventKinds() []protocol.EventKind {
+	return []protocol.EventKind{protocol.EventBatchSent, protocol.EventBatchReceived, protocol.EventBatchSettled, protocol.EventBlockSummary}
+}
+
+// Start is the first block of one ledger that a Checker is given.
+type Start struct {
+	LedgerID string
+	// Height is 0 or 1 to check from genesis. A higher block only supplies the initial supplies, and
+	// checking begins after it.
+	Height uint64
+}
+
+// Checker checks blocks as they are added. It is safe for concurrent use.
+type Checker struct {
+	mutex          sync.Mutex
+	ledgers        [2]*ledgerAudit
+	violations     []Violation
+	violationCount int
+}
+
+// ledgerAudit is what the checker knows about one ledger and the packets that it sent.
+type ledgerAudit struct {
+	LedgerReport
+	checker      *Checker
+	counterparty *ledgerAudit
+	// queue holds the added blocks above LastHeight.
+	queue []queuedBlock
+
+	channels map[uint64]*channelAudit
+	batches  map[protocol.BatchID]*batchAudit
+	denoms   map[string]*denomAudit
+	// initialClientHeight bounds the source height of the batches that this ledger can have received
+	// below FirstHeight.
+	initialClientHeight uint64
+}
+
+type queuedBlock struct {
+	events  []protocol.Event
+	summary *protocol.BlockSummary
+}
+
+// NewChecker returns a checker of the two ledgers of a pair.
+func NewChecker(first, second Start) *Checker {
+	checker := new(Checker)
+	for index, start := range []Start{first, second} {
+		report := LedgerReport{LedgerID: start.LedgerID, FirstHeight: 1}
+		if start.Height > 1 {
+			report.FirstHeight, report.LastHeight = start.Height+1, start.Height-1
+		}
+		checker.ledgers[index] = &ledgerAudit{
+			LedgerReport: report,
+			checker:      checker,
+			channels:     make(map[uint64]*channelAudit),
+			batches:      make(map[protocol.BatchID]*batchAudit),
+			denoms:       make(map[string]*denomAudit),
+		}
+	}
+	checker.ledgers[0].counterparty, checker.ledgers[1].counterparty = checker.ledgers[1], checker.ledgers[0]
+	return checker
+}
+
+// AddBlock adds the next block of a ledger. events has all the block's events of ListEventKinds, in
+// order, and may have others. A block that depends on blocks not yet added is queued until they are.
+func (c *Checker) AddBlock(ledgerID string, height uint64, events []protocol.Event) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := slices.IndexFunc(c.ledgers[:], func(audited *ledgerAudit) bool { return audited.LedgerID == ledgerID })
+	if index < 0 {
+		return fmt.Errorf("ledger %q is not audited", ledgerID)
+	}
+	audited := c.ledgers[index]
+	if expected := audited.LastHeight + uint64(len(audited.queue)) + 1; height != expected {
+		return fmt.Errorf("block of ledger %s has height %d, expected %d", ledgerID, height, expected)
+	}
+	block := queuedBlock{events: events}
+	if len(events) > 0 {
+		block.summary, _ = events[len(events)-1].(*protocol.BlockSummary)
+	}
+	if block.summary == nil {
+		return fmt.Errorf("block %d of ledger %s does not end with a summary event", height, ledgerID)
+	}
+	audited.queue = append(audited.queue, block)
+	for next := c.selectLedger(); next != nil; next = c.selectLedger() {
+		next.checkNextBlock()
+	}
+	return nil
+}
+
+// BuildReport returns the result for the blocks checked so far.
+func (c *Checker) BuildReport() *Report {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return &Report{
+		Ledgers:        [2]LedgerReport{c.ledgers[0].LedgerReport, c.ledgers[1].LedgerReport},
+		HistoryPruned:  c.ledgers[0].isPruned() || c.ledgers[1].isPruned(),
+		Violations:     append([]Violation{}, c.violations...),
+		ViolationCount: c.violationCount,
+	}
+}
+
+// selectLedger returns a ledger whose next queued block can be checked, or nil.
+func (c *Checker) selectLedger() *ledgerAudit {
+	for _, audited := range c.ledgers {
+		if len(audited.queue) > 0 && audited.queue[0].summary.ClientHeight <= audited.counterparty.LastHeight {
+			return audited
+		}
+	}
+	first, second := c.ledgers[0], c.ledgers[1]
+	if len(first.queue) == 0 || len(second.queue) == 0 {
+		return nil
+	}
+	c.addViolation(Violation{PromiseOneOutcome, first.LedgerID, first.LastHeight + 1, fmt.Sprintf(
+		"its light client is at height %d, and that of %s height %d is at height %d: one accepted a header that was not finalized",
+		first.queue[0].summary.ClientHeight, second.LedgerID, second.LastHeight+1, second.queue[0].summary.ClientHeight)})
+	return first
+}
+
+func (c *Checker) addViolation(violation Violation) {
+	if c.violationCount++; c.violationCount <= MaxViolations {
+		c.violations = append(c.violations, violation)
+	}
+}
+
+func (l *ledgerAudit) isPruned() bool { return l.FirstHeight > 1 }
+
+func (l *ledgerAudit) checkNextBlock() {
+	block := l.queue[0]
+	l.queue = slices.Delete(l.queue, 0, 1)
+	l.LastHeight++
+	if l.LastHeight < l.FirstHeight {
+		l.initialClientHeight = block.summary.ClientHeight
+		l.checkSupplies(block.summary, false)
+		return
+	}
+	isRecomputable := true
+	for _, event := range block.events {
+		switch event := event.(type) {
+		case *protocol.BatchSent:
+			l.checkSent(event)
+		case *protocol.BatchReceived:
+			l.checkReceived(event)
+		case *protocol.BatchSettled:
+			isRecomputable = l.checkSettled(event) && isRecomputable
+		}
+	}
+	l.checkSupplies(block.summary, isRecomputable)
+}
+
+// reportf records a violation in the block that is being checked.
+func (l *ledgerAudit) reportf(promise Promise, format string, arguments ...any) {
+	l.checker.addViolation(Violation{promise, l.LedgerID, l.LastHeight, fmt.Sprintf(format, arguments...)})
+}
