@@ -8,34 +8,29 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// Outbox collects the packets that one block sends on one channel.
-type Outbox struct {
-	// Channel is the channel before the block's first packet.
-	Channel
-	packets []*PreparedPacket
+// outbox collects the packets that one block sends on one channel.
+type outbox struct {
+	Channel // before the block's first packet
+	batches [][]*PreparedPacket
 }
 
-// GetOutbox returns the Outbox of a channel, or nil if the channel does not exist. It copies the
-// channel's state, so the block's settlements must come first.
-func (e *Editor) GetOutbox(channelID uint64) *Outbox {
-	if outbox := e.outboxes[channelID]; outbox != nil {
-		return outbox
+// AppendPacket adds a packet to a channel whose CheckSender accepted it, and returns where it will
+// be. The block's settlements must come first.
+func (e *Editor) AppendPacket(channelID uint64, packet *PreparedPacket) (id protocol.BatchID, packetIndex int) {
+	pending := e.outboxes[channelID]
+	if pending == nil {
+		pending = new(outbox)
+		pending.Channel, _ = e.GetChannel(channelID)
+		e.outboxes[channelID] = pending
 	}
-	channel, found := e.GetChannel(channelID)
-	if !found {
-		return nil
+	last := len(pending.batches) - 1
+	if last < 0 || len(pending.batches[last]) == protocol.MaxBatchPackets {
+		// A channel that has filled one batch is likely to fill the next.
+		pending.batches = append(pending.batches, make([]*PreparedPacket, 0, min(last+1, 1)*protocol.MaxBatchPackets))
+		last++
 	}
-	outbox := &Outbox{Channel: channel}
-	e.outboxes[channelID] = outbox
-	return outbox
-}
-
-// AppendPacket adds a packet whose sender passed CheckSender, and returns where it will be.
-func (o *Outbox) AppendPacket(packet *PreparedPacket) (id protocol.BatchID, packetIndex int) {
-	offset := len(o.packets)
-	o.packets = append(o.packets, packet)
-	batchIndex := o.SendState.NextBatchIndex + uint64(offset/protocol.MaxBatchPackets)
-	return protocol.BatchID{ChannelID: o.ID, BatchIndex: batchIndex}, offset % protocol.MaxBatchPackets
+	pending.batches[last] = append(pending.batches[last], packet)
+	return protocol.BatchID{ChannelID: channelID, BatchIndex: pending.SendState.NextBatchIndex + uint64(last)}, len(pending.batches[last]) - 1
 }
 
 type unsealedBatch struct {
@@ -43,7 +38,7 @@ type unsealedBatch struct {
 	packets []*PreparedPacket
 }
 
-// SealBatches commits the packets of every Outbox as the batches of the block at height, and
+// SealBatches commits the appended packets as the batches of the block at height, and
 // returns them by channel and index.
 func (e *Editor) SealBatches(outbound protocol.Route, height uint64) []*Batch {
 	unsealed := e.drainOutboxes(height)
@@ -66,7 +61,7 @@ func (e *Editor) drainOutboxes(height uint64) (unsealed []unsealedBatch) {
 	for _, channelID := range slices.Sorted(maps.Keys(e.outboxes)) {
 		outbox := e.outboxes[channelID]
 		sendState := &outbox.SendState
-		for packets := range slices.Chunk(outbox.packets, protocol.MaxBatchPackets) {
+		for _, packets := range outbox.batches {
 			unsealed = append(unsealed, unsealedBatch{packets: packets, header: protocol.BatchHeader{
 				BatchID:       protocol.BatchID{ChannelID: channelID, BatchIndex: sendState.NextBatchIndex},
 				Ordered:       outbox.Ordered,

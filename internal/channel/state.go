@@ -100,7 +100,7 @@ type Editor struct {
 	settings *statetree.Editor[Settings]
 	batches  *statetree.Editor[*Batch]
 	counts   LiveCounts
-	outboxes map[uint64]*Outbox // by channel ID
+	outboxes map[uint64]*outbox // by channel ID
 }
 
 // NewGenesisEditor returns an Editor with only the unordered channel 0.
@@ -117,7 +117,7 @@ func (s *State) Edit() *Editor {
 		settings: s.settings.Edit(),
 		batches:  s.batches.Edit(),
 		counts:   s.counts,
-		outboxes: map[uint64]*Outbox{},
+		outboxes: map[uint64]*outbox{},
 	}
 	editor.View = View{provableEntries: editor.provable, settingsEntries: editor.settings, batchEntries: editor.batches}
 	return editor

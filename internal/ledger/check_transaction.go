@@ -17,17 +17,14 @@ func (s *State) CheckTransaction(transaction *Transaction) error {
 // CheckTransactionRules is CheckTransaction without the check of the sender's balance, for a caller
 // that subtracts the costs of pooled transactions and then calls Parameters.CheckFunds.
 func (s *State) CheckTransactionRules(transaction *Transaction) error {
-	if err := s.parameters.checkValidity(transaction, s.height+1); err != nil {
+	if err := s.checkUnexecuted(transaction); err != nil {
 		return err
-	}
-	if s.HasExecuted(transaction.ID, transaction.ValidUntilHeight) {
-		return rejectDuplicate(transaction)
 	}
 	switch transaction.Kind {
 	case protocol.OperationTransfer:
 		outgoing, found := s.channels.GetChannel(transaction.channelID)
 		if !found {
-			return rejectUnknownChannel(transaction)
+			return s.checkTransfer(transaction, nil)
 		}
 		return s.checkTransfer(transaction, &outgoing)
 	case protocol.OperationGovernance:
@@ -59,19 +56,28 @@ func (t *Transaction) getAmount() protocol.Amount {
 	return amount
 }
 
-func (p *Parameters) checkValidity(transaction *Transaction, blockHeight uint64) error {
-	validUntilHeight := transaction.ValidUntilHeight
+// checkUnexecuted requires that the next block is in the transaction's validity window, and that no
+// block up to s executed it.
+func (s *State) checkUnexecuted(transaction *Transaction) error {
+	validUntilHeight, blockHeight := transaction.ValidUntilHeight, s.height+1
 	if validUntilHeight < blockHeight {
 		return protocol.Rejectf(protocol.CodeExpired, "valid_until_height", validUntilHeight, "is below block height %d", blockHeight)
 	}
-	if validUntilHeight-blockHeight > p.MaxValidityBlocks {
+	if validUntilHeight-blockHeight > s.parameters.MaxValidityBlocks {
 		return protocol.Rejectf(protocol.CodeValidityTooLong, "valid_until_height", validUntilHeight,
-			"is more than %d blocks above block height %d", p.MaxValidityBlocks, blockHeight)
+			"is more than %d blocks above block height %d", s.parameters.MaxValidityBlocks, blockHeight)
+	}
+	if s.HasExecuted(transaction.ID, validUntilHeight) {
+		return rejectDuplicate(transaction)
 	}
 	return nil
 }
 
+// checkTransfer checks a transfer on the channel outgoing, which is nil if it does not exist.
 func (m *metadata) checkTransfer(transaction *Transaction, outgoing *channel.Channel) error {
+	if outgoing == nil {
+		return protocol.Rejectf(protocol.CodeUnknownChannel, "channel_id", transaction.channelID, "no such channel")
+	}
 	if m.client.IsFrozen() {
 		return protocol.Rejectf(protocol.CodeClientFrozen, "channel_id", transaction.channelID,
 			"the light client of ledger %s is frozen; transfers resume after its recovery", m.parameters.CounterpartyID)
@@ -92,8 +98,4 @@ func (m *metadata) checkGovernance(governance *protocol.Governance) error {
 
 func rejectDuplicate(transaction *Transaction) error {
 	return &protocol.Rejection{Code: protocol.CodeDuplicate, Field: "id", Value: transaction.ID.String(), Reason: "is already executed"}
-}
-
-func rejectUnknownChannel(transaction *Transaction) error {
-	return protocol.Rejectf(protocol.CodeUnknownChannel, "channel_id", transaction.channelID, "no such channel")
 }

@@ -24,40 +24,33 @@ func (s *State) Execute(block *Block) (*Result, error) {
 			return nil, fmt.Errorf("block %d: %w", execution.height, describeRelayError(relay.Key(), err))
 		}
 	}
-	execution.prefetchBalances(block.Bundles)
+	execution.finishRelayLanes()
 	var skipped []SkippedTransaction
-	for _, bundle := range block.Bundles {
-		skipped = appendSkipped(skipped, bundle, execution.applyBundle(bundle))
+	for _, outcome := range execution.applyBundles(block.Bundles) {
+		skipped = append(skipped, outcome.listSkipped()...)
 	}
 	return execution.finishBlock(skipped), nil
 }
 
 // execution is the mutable state of one block in progress.
 type execution struct {
-	metadata  // height is that of the block
-	base      *State
-	proposer  protocol.Address
-	balances  *bank.Editor
-	replayIDs *replayset.Editor
-	channels  *channel.Editor
+	metadata    // height is that of the block
+	afterRelays metadata
+	base        *State
+	proposer    protocol.Address
+	balances    *bank.Editor
+	channels    *channel.Editor
+	shards      [shardCount]shard
 
+	outcomes       []bundleOutcome
 	relayEvents    []protocol.Event
 	includedEvents []*protocol.TransactionsIncluded
 	sends          []protocol.ExecutedSend
-	proposerFees   []protocol.Amount // by denom index; paid at the end of the block
 	counts         Counts
 }
 
 func (s *State) startExecution(proposer protocol.Address) *execution {
-	started := &execution{
-		metadata:     s.metadata,
-		base:         s,
-		proposer:     proposer,
-		balances:     s.balances.Edit(),
-		replayIDs:    s.replayIDs.Edit(),
-		channels:     s.channels.Edit(),
-		proposerFees: make([]protocol.Amount, len(s.parameters.Denoms)),
-	}
+	started := &execution{metadata: s.metadata, base: s, proposer: proposer, balances: s.balances.Edit(), channels: s.channels.Edit()}
 	started.height++
 	return started
 }
@@ -65,15 +58,13 @@ func (s *State) startExecution(proposer protocol.Address) *execution {
 // finishBlock hashes the block's changes. The balances, the replay IDs, and the batches with the
 // events are independent of each other, and are hashed concurrently.
 func (e *execution) finishBlock(skipped []SkippedTransaction) *Result {
-	for denom, fee := range e.proposerFees {
-		e.payFee(e.proposer, bank.DenomIndex(denom), fee)
-	}
+	e.distributeCharges()
 	e.client = e.client.PruneHeights()
 	state := &State{metadata: e.metadata}
 
 	var commits sync.WaitGroup
 	commits.Go(func() { state.balances = e.balances.Commit() })
-	commits.Go(func() { state.replayIDs = e.replayIDs.Commit(e.height) })
+	commits.Go(func() { state.replayIDs = e.commitReplayIDs() })
 	events := e.encodeEvents(e.channels.SealBatches(e.parameters.Outbound(), e.height))
 	commits.Wait()
 
@@ -98,6 +89,16 @@ func (e *execution) finishBlock(skipped []SkippedTransaction) *Result {
 		Skipped:          skipped,
 		Counts:           e.counts,
 	}
+}
+
+func (e *execution) commitReplayIDs() replayset.Set {
+	editor := e.base.replayIDs.Edit()
+	for _, outcome := range e.outcomes {
+		for transaction := range outcome.iterateSuccesses {
+			editor.Add(transaction.ID, transaction.ValidUntilHeight)
+		}
+	}
+	return editor.Commit(e.height)
 }
 
 // encodeEvents returns all events but the summary: those of the relay messages in block order,

@@ -7,74 +7,137 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// failure is the reason why the transaction at index of a bundle was skipped.
-type failure struct {
-	index  int
-	reason error
+// A transaction sees the state after the block's relay messages, less the costs of its own sender's
+// earlier transactions. What other transactions create (a Send's credit, a channel, a recovered
+// client) is usable from the next block. Senders are thus independent, and bundles run in two passes:
+//
+//  1. chargeTransaction decides and debits, in parallel across senders and in order for each.
+//  2. recordTransaction assigns sequences and channel IDs, in block order.
+//
+// Governance operations cost nothing and depend on each other, so the second pass decides them.
+
+// charge is a transaction that waits for the first pass.
+type charge struct {
+	transaction *Transaction
+	failure     *error
 }
 
-func appendSkipped(skipped []SkippedTransaction, bundle *Bundle, failures []failure) []SkippedTransaction {
-	for _, failure := range failures {
-		skipped = append(skipped, SkippedTransaction{ID: bundle.Transactions[failure.index].ID, Reason: failure.reason})
+// bundleOutcome is an executed bundle.
+type bundleOutcome struct {
+	*Bundle
+	failures []error // by transaction index; nil for a success
+}
+
+func (o bundleOutcome) listSkipped() (skipped []SkippedTransaction) {
+	for index, failure := range o.failures {
+		if failure != nil {
+			skipped = append(skipped, SkippedTransaction{ID: o.Transactions[index].ID, Reason: failure})
+		}
 	}
 	return skipped
 }
 
-// prefetchBalances reads the senders' balances on all cores, so that the sequential pass does not
-// wait for the cache misses of the balance trie.
-func (e *execution) prefetchBalances(bundles []*Bundle) {
-	transactionCount := 0
-	for _, bundle := range bundles {
-		transactionCount += len(bundle.Transactions)
-	}
-	keys := make([]bank.Key, 0, min(transactionCount, MaxBlockTransactions))
-	for _, bundle := range bundles {
-		for index := range min(len(bundle.Transactions), cap(keys)-len(keys)) {
-			keys = append(keys, bundle.Transactions[index].DebitKey())
+func (o bundleOutcome) iterateSuccesses(yield func(*Transaction) bool) {
+	for index, failure := range o.failures {
+		if failure == nil && !yield(&o.Transactions[index]) {
+			return
 		}
 	}
-	e.balances.Prefetch(keys)
 }
 
-// applyBundle executes the transactions of bundle in order, and returns those that failed.
-func (e *execution) applyBundle(bundle *Bundle) (failures []failure) {
-	for index := range bundle.Transactions {
-		if err := e.applyTransaction(&bundle.Transactions[index]); err != nil {
-			failures = append(failures, failure{index: index, reason: err})
+// finishRelayLanes fixes the state that the block's transactions see.
+func (e *execution) finishRelayLanes() {
+	e.runShards()
+	e.afterRelays = e.metadata
+}
+
+// applyBundles executes bundles. Dividing a block's bundles over several calls changes no result.
+func (e *execution) applyBundles(bundles []*Bundle) []bundleOutcome {
+	outcomes := make([]bundleOutcome, len(bundles))
+	for bundleIndex, bundle := range bundles {
+		failures := make([]error, len(bundle.Transactions))
+		outcomes[bundleIndex] = bundleOutcome{Bundle: bundle, failures: failures}
+		for index := range bundle.Transactions {
+			transaction := &bundle.Transactions[index]
+			shard := e.getShard(&transaction.Sender)
+			shard.charges = append(shard.charges, charge{transaction: transaction, failure: &failures[index]})
 		}
 	}
-	return failures
+	e.runShards()
+	for _, outcome := range outcomes {
+		for index, failure := range outcome.failures {
+			if failure == nil {
+				outcome.failures[index] = e.recordTransaction(&outcome.Transactions[index])
+			}
+		}
+	}
+	e.outcomes = append(e.outcomes, outcomes...)
+	return outcomes
 }
 
-// applyTransaction executes one transaction. If it fails, nothing has changed.
-func (e *execution) applyTransaction(transaction *Transaction) error {
-	err := e.parameters.checkValidity(transaction, e.height)
-	if err != nil {
+// chargeTransaction checks a transaction and debits its cost. If it fails, nothing has changed.
+func (e *execution) chargeTransaction(shard *shard, transaction *Transaction) error {
+	if err := e.base.checkUnexecuted(transaction); err != nil || transaction.Kind == protocol.OperationGovernance {
 		return err
 	}
-	if e.replayIDs.Contains(transaction.ID, transaction.ValidUntilHeight) {
+	idPrefix := [idPrefixSize]byte(transaction.ID[:])
+	if _, found := shard.chargedIDs.Find(idPrefix); found {
 		return rejectDuplicate(transaction)
 	}
-	included := protocol.IncludedTransaction{ID: transaction.ID, Kind: transaction.Kind}
-	switch operation := transaction.operation.(type) {
-	case *protocol.Send:
-		err = e.applySend(transaction, operation)
-	case *protocol.OpenChannel:
-		included.ChannelID, err = e.applyOpenChannel(transaction, operation)
-	case *protocol.Governance:
-		err = e.applyGovernance(operation)
-	default:
-		included.BatchID, included.PacketIndex, err = e.applyTransfer(transaction)
+	isTransfer := transaction.Kind == protocol.OperationTransfer
+	if isTransfer {
+		if err := e.afterRelays.checkTransfer(transaction, e.getUsableChannel(shard, transaction.channelID)); err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return err
+	if key := transaction.DebitKey(); !e.balances.Debit(key, transaction.Cost) {
+		return e.parameters.CheckFunds(transaction, e.balances.GetBalance(key))
 	}
-	e.replayIDs.Add(transaction.ID, transaction.ValidUntilHeight)
-	e.recordIncluded(included)
+	shard.chargedIDs.Insert(idPrefix)
+	// The sums are of debited tokens, so they cannot overflow.
+	shard.proposerShares.addAmount(transaction.Denom, transaction.proposerShare)
+	if isTransfer {
+		leaving, settlementShare := transaction.Cost, transaction.packet.Fee.Amount
+		subtractFrom(&leaving, transaction.proposerShare)
+		subtractFrom(&leaving, settlementShare)
+		shard.leavingAmounts.addAmount(transaction.Denom, leaving)
+		shard.settlementShares.addAmount(transaction.Denom, settlementShare)
+	}
 	return nil
 }
 
-func (e *execution) recordIncluded(included protocol.IncludedTransaction) {
+// getUsableChannel returns a channel that an earlier block opened, or nil.
+func (e *execution) getUsableChannel(shard *shard, channelID uint64) *channel.Channel {
+	if cached := shard.channels[channelID]; cached != nil {
+		return cached
+	}
+	if _, found := e.base.channels.GetChannel(channelID); !found {
+		return nil
+	}
+	if shard.channels == nil {
+		shard.channels = map[uint64]*channel.Channel{}
+	}
+	outgoing, _ := e.channels.GetChannel(channelID)
+	shard.channels[channelID] = &outgoing
+	return &outgoing
+}
+
+// recordTransaction completes a charged transaction. Only a governance operation can fail here.
+func (e *execution) recordTransaction(transaction *Transaction) error {
+	included := protocol.IncludedTransaction{ID: transaction.ID, Kind: transaction.Kind}
+	switch operation := transaction.operation.(type) {
+	case *protocol.Send:
+		e.sends = append(e.sends, protocol.ExecutedSend{ID: transaction.ID, Sender: transaction.Sender, Payment: operation.Payment})
+	case *protocol.OpenChannel:
+		included.ChannelID = e.channels.OpenChannel(channel.Settings{Ordered: operation.Ordered, Shared: operation.Shared, Opener: transaction.Sender})
+	case *protocol.Governance:
+		if err := e.applyGovernance(operation); err != nil {
+			return err
+		}
+	default:
+		included.BatchID, included.PacketIndex = e.channels.AppendPacket(transaction.channelID, &transaction.packet)
+		e.counts.SentPackets++
+	}
 	if e.counts.Transactions%protocol.MaxEventEntries == 0 {
 		entries := make([]protocol.IncludedTransaction, 0, protocol.MaxEventEntries)
 		e.includedEvents = append(e.includedEvents, &protocol.TransactionsIncluded{Transactions: entries})
@@ -82,54 +145,7 @@ func (e *execution) recordIncluded(included protocol.IncludedTransaction) {
 	event := e.includedEvents[len(e.includedEvents)-1]
 	event.Transactions = append(event.Transactions, included)
 	e.counts.Transactions++
-}
-
-// chargeSender debits the transaction's cost. It must be the last step that can fail.
-func (e *execution) chargeSender(transaction *Transaction) error {
-	if key := transaction.DebitKey(); !e.balances.Debit(key, transaction.Cost) {
-		return e.parameters.CheckFunds(transaction, e.balances.GetBalance(key))
-	}
-	addTo(&e.proposerFees[transaction.Denom], transaction.proposerShare)
 	return nil
-}
-
-func (e *execution) applyTransfer(transaction *Transaction) (id protocol.BatchID, packetIndex int, err error) {
-	outbox := e.channels.GetOutbox(transaction.channelID)
-	if outbox == nil {
-		return id, 0, rejectUnknownChannel(transaction)
-	}
-	if err := e.checkTransfer(transaction, &outbox.Channel); err != nil {
-		return id, 0, err
-	}
-	if err := e.chargeSender(transaction); err != nil {
-		return id, 0, err
-	}
-	// The amount and the delivery share leave the ledger. The settlement share is held here.
-	leaving, settlementShare := transaction.Cost, transaction.packet.Fee.Amount
-	subtractFrom(&leaving, transaction.proposerShare)
-	subtractFrom(&leaving, settlementShare)
-	e.lockTokens(transaction.Denom, leaving)
-	addTo(&e.balances.Totals(transaction.Denom).HeldFees, settlementShare)
-
-	e.counts.SentPackets++
-	id, packetIndex = outbox.AppendPacket(&transaction.packet)
-	return id, packetIndex, nil
-}
-
-func (e *execution) applySend(transaction *Transaction, send *protocol.Send) error {
-	if err := e.chargeSender(transaction); err != nil {
-		return err
-	}
-	e.balances.Credit(bank.Key{Address: send.Receiver, Denom: transaction.Denom}, send.Amount)
-	e.sends = append(e.sends, protocol.ExecutedSend{ID: transaction.ID, Sender: transaction.Sender, Payment: send.Payment})
-	return nil
-}
-
-func (e *execution) applyOpenChannel(transaction *Transaction, open *protocol.OpenChannel) (channelID uint64, err error) {
-	if err := e.chargeSender(transaction); err != nil {
-		return 0, err
-	}
-	return e.channels.OpenChannel(channel.Settings{Ordered: open.Ordered, Shared: open.Shared, Opener: transaction.Sender}), nil
 }
 
 func (e *execution) applyGovernance(governance *protocol.Governance) error {
@@ -144,4 +160,25 @@ func (e *execution) applyGovernance(governance *protocol.Governance) error {
 		e.client = counterparty.NewClient(governance.Validators, governance.Height)
 	}
 	return nil
+}
+
+// distributeCharges moves the debited tokens to their destinations. A transfer's amount and delivery
+// share leave the ledger, and its settlement share is held.
+func (e *execution) distributeCharges() {
+	for index := range e.shards {
+		shard := &e.shards[index]
+		for _, sum := range shard.leavingAmounts {
+			e.lockTokens(sum.denom, sum.amount)
+		}
+		for _, sum := range shard.settlementShares {
+			addTo(&e.balances.Totals(sum.denom).HeldFees, sum.amount)
+		}
+		for _, sum := range shard.proposerShares {
+			e.payFee(e.proposer, sum.denom, sum.amount)
+		}
+	}
+	for index := range e.sends {
+		send := &e.sends[index]
+		e.balances.Credit(bank.Key{Address: send.Receiver, Denom: e.parameters.denomIndexes[send.Denom]}, send.Amount)
+	}
 }

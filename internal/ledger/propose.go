@@ -3,15 +3,6 @@ package ledger
 import (
 	"math"
 	"slices"
-
-	"github.com/proofrelay/proofrelay/protocol"
-)
-
-const (
-	// itemOverhead bounds the bytes of an item beyond its envelope and inline body, including the
-	// framing that consensus adds.
-	itemOverhead = 48
-	trailerBytes = 1 + 3*protocol.HashSize + itemOverhead
 )
 
 // ProposalOptions describe the consensus block that will carry a proposal.
@@ -52,12 +43,12 @@ func (s *State) Propose(candidates *Block, options ProposalOptions) *Proposal {
 		options.MaxBytes = math.MaxInt64
 	}
 	builder := &proposalBuilder{
-		execution:      s.startExecution(candidates.Proposer),
-		options:        options,
-		proposal:       &Proposal{Block: &Block{Proposer: candidates.Proposer}},
-		remainingBytes: options.MaxBytes - trailerBytes,
+		execution: s.startExecution(candidates.Proposer),
+		budget:    proposalBudget{options: options, remainingBytes: options.MaxBytes - trailerBytes},
+		proposal:  &Proposal{Block: &Block{Proposer: candidates.Proposer}},
 	}
 	builder.addRelays(slices.SortedStableFunc(slices.Values(candidates.Relays), CompareRelays))
+	builder.finishRelayLanes()
 	skipped := builder.addBundles(candidates.Bundles)
 	builder.proposal.Result = builder.finishBlock(skipped)
 	return builder.proposal
@@ -65,80 +56,48 @@ func (s *State) Propose(candidates *Block, options ProposalOptions) *Proposal {
 
 type proposalBuilder struct {
 	*execution
-	options  ProposalOptions
+	budget   proposalBudget
 	proposal *Proposal
-
-	usage          blockUsage
-	encodedBytes   [laneCount]int64
-	remainingBytes int64
-}
-
-// itemCost is what one item takes from a proposal.
-type itemCost struct {
-	itemWeight
-	encodedBytes int64
-}
-
-func newItemCost(weight itemWeight, item protocol.BlockItem) itemCost {
-	return itemCost{itemWeight: weight, encodedBytes: int64(len(item.Envelope) + len(item.Body) + itemOverhead)}
-}
-
-func (b *proposalBuilder) getRelayCost(relay *Relay) itemCost {
-	return newItemCost(b.base.weighRelay(relay), relay.BuildItem(b.options.InlineBodies))
-}
-
-func (b *proposalBuilder) getBundleCost(bundle *Bundle) itemCost {
-	return newItemCost(weighBundle(bundle), bundle.BuildItem(b.options.InlineBodies))
-}
-
-func (b *proposalBuilder) hasRoom(cost itemCost) bool {
-	laneShare := b.options.MaxBytes / 16 * laneProperties[cost.lane].sixteenths
-	return b.usage.hasRoom(cost.itemWeight) && cost.encodedBytes <= min(b.remainingBytes, laneShare-b.encodedBytes[cost.lane])
-}
-
-func (b *proposalBuilder) reserveRoom(cost itemCost) {
-	b.usage.addItem(cost.itemWeight)
-	b.encodedBytes[cost.lane] += cost.encodedBytes
-	b.remainingBytes -= cost.encodedBytes
 }
 
 // addBundles executes candidates, and returns the transactions that the block contains but skips.
-// A bundle with few failures stays as it is, because peers already hold its body. Otherwise only
-// its successful transactions are included, so that failing ones cannot fill a block for free.
+// Each round takes the bundles that would fit if all were included, so dropped ones use no room.
 func (b *proposalBuilder) addBundles(candidates []*Bundle) (skipped []SkippedTransaction) {
-	b.prefetchBalances(candidates)
-	for _, bundle := range candidates {
-		if !b.hasRoom(b.getBundleCost(bundle)) {
-			break
+	for {
+		bundleCount := b.budget.countFittingBundles(candidates)
+		if bundleCount == 0 {
+			return skipped
 		}
-		failures := b.applyBundle(bundle)
-		if 2*len(failures) <= len(bundle.Transactions) {
-			skipped = appendSkipped(skipped, bundle, failures)
-			b.includeBundle(bundle)
-			continue
+		for _, outcome := range b.applyBundles(candidates[:bundleCount]) {
+			skipped = append(skipped, b.addOutcome(outcome)...)
 		}
-		b.proposal.DroppedBundles = append(b.proposal.DroppedBundles, bundle)
-		b.proposal.DroppedTransactions = appendSkipped(b.proposal.DroppedTransactions, bundle, failures)
-		// Part of a bundle is within a bundle's limits, so this fails only if no transaction is left.
-		if repacked, err := NewBundle(removeFailures(bundle, failures)); err == nil {
-			b.proposal.RepackedBundles = append(b.proposal.RepackedBundles, repacked)
-			b.includeBundle(repacked)
-		}
+		candidates = candidates[bundleCount:]
 	}
-	return skipped
+}
+
+// addOutcome includes a bundle with few failures as it is, because peers already hold its body.
+// Otherwise it includes only the successes, so that failing transactions cannot fill a block for free.
+func (b *proposalBuilder) addOutcome(outcome bundleOutcome) (skipped []SkippedTransaction) {
+	failed := outcome.listSkipped()
+	if 2*len(failed) <= len(outcome.Transactions) {
+		b.includeBundle(outcome.Bundle)
+		return failed
+	}
+	b.proposal.DroppedBundles = append(b.proposal.DroppedBundles, outcome.Bundle)
+	b.proposal.DroppedTransactions = append(b.proposal.DroppedTransactions, failed...)
+	var successes []Transaction
+	for transaction := range outcome.iterateSuccesses {
+		successes = append(successes, *transaction)
+	}
+	// Part of a bundle is within a bundle's limits, so this fails only if successes is empty.
+	if repacked, err := NewBundle(successes); err == nil {
+		b.proposal.RepackedBundles = append(b.proposal.RepackedBundles, repacked)
+		b.includeBundle(repacked)
+	}
+	return nil
 }
 
 func (b *proposalBuilder) includeBundle(bundle *Bundle) {
-	b.reserveRoom(b.getBundleCost(bundle))
+	b.budget.reserveRoom(b.budget.getBundleCost(bundle))
 	b.proposal.Block.Bundles = append(b.proposal.Block.Bundles, bundle)
-}
-
-func removeFailures(bundle *Bundle, failures []failure) []Transaction {
-	successful := make([]Transaction, 0, len(bundle.Transactions)-len(failures))
-	start := 0
-	for _, failure := range failures {
-		successful = append(successful, bundle.Transactions[start:failure.index]...)
-		start = failure.index + 1
-	}
-	return append(successful, bundle.Transactions[start:]...)
 }

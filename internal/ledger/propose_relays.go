@@ -72,7 +72,13 @@ func (b *proposalBuilder) addMessage(relay *Relay, optionalHeaders map[uint64]*R
 	}
 }
 
-func (b *proposalBuilder) hasRoomForRelay(relay *Relay) bool { return b.hasRoom(b.getRelayCost(relay)) }
+func (b *proposalBuilder) getRelayCost(relay *Relay) itemCost {
+	return newItemCost(b.base.weighRelay(relay), relay.BuildItem(b.budget.options.InlineBodies))
+}
+
+func (b *proposalBuilder) hasRoomForRelay(relay *Relay) bool {
+	return b.budget.hasRoom(b.getRelayCost(relay))
+}
 
 // tryRelay executes relay and reports whether it applied.
 func (b *proposalBuilder) tryRelay(relay *Relay) bool {
@@ -84,6 +90,6 @@ func (b *proposalBuilder) tryRelay(relay *Relay) bool {
 }
 
 func (b *proposalBuilder) includeRelay(relay *Relay) {
-	b.reserveRoom(b.getRelayCost(relay))
+	b.budget.reserveRoom(b.getRelayCost(relay))
 	b.proposal.Block.Relays = append(b.proposal.Block.Relays, relay)
 }

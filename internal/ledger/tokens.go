@@ -56,8 +56,8 @@ func (e *execution) planRelease(sum denomSum) (totals bank.Totals, ok bool) {
 	return totals, ok
 }
 
-// releasePayouts credits all of payouts or none. It returns false if they exceed the escrow or
-// overflow a voucher supply, which only a Byzantine counterparty can cause.
+// releasePayouts queues the credits of all payouts or of none. It returns false if they exceed the
+// escrow or overflow a voucher supply, which only a Byzantine counterparty can cause.
 func (e *execution) releasePayouts(payouts []payout, feeReceiver protocol.Address) bool {
 	var released, fees denomSums
 	for index := range payouts {
@@ -77,7 +77,8 @@ func (e *execution) releasePayouts(payouts []payout, feeReceiver protocol.Addres
 		*e.balances.Totals(sum.denom), _ = e.planRelease(sum)
 	}
 	for index := range payouts {
-		e.balances.Credit(payouts[index].key, payouts[index].amount)
+		shard := e.getShard(&payouts[index].key.Address)
+		shard.credits = append(shard.credits, &payouts[index])
 	}
 	for _, fee := range fees {
 		e.payFee(feeReceiver, fee.denom, fee.amount)

@@ -19,11 +19,11 @@ type Transaction struct {
 	Denom bank.DenomIndex
 	Cost  protocol.Amount
 
-	proposerShare protocol.Amount
 	// A transfer has a channelID and a packet. The other kinds have an operation.
-	channelID uint64
-	packet    channel.PreparedPacket
-	operation protocol.Operation
+	operation     protocol.Operation
+	channelID     uint64
+	proposerShare protocol.Amount
+	packet        channel.PreparedPacket
 }
 
 // PrepareTransaction parses and validates a signed transaction. The result aliases encoded. A

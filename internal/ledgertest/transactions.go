@@ -9,12 +9,14 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
+var defaultReceiver = DeriveAccountKey(1).Address()
+
 // BuildTransfer returns a transfer of the ledger's first denom to account 1, on channel 0, with the
 // minimum fee and a timeout 1,000 blocks after the counterparty's latest height.
 func (l *Ledger) BuildTransfer(amount uint64) *protocol.Transfer {
 	return &protocol.Transfer{
 		Payment: protocol.Payment{
-			Receiver: DeriveAccountKey(1).Address(),
+			Receiver: defaultReceiver,
 			Denom:    l.Parameters.Denoms[0].Name,
 			Amount:   protocol.NewAmount(amount),
 			Fee:      protocol.NewAmount(MinimumFee),

@@ -1,0 +1,54 @@
+package ledger
+
+import (
+	"github.com/proofrelay/proofrelay/internal/channel"
+	"github.com/proofrelay/proofrelay/internal/hashindex"
+	"github.com/proofrelay/proofrelay/internal/parallel"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// Reading a balance or a replay ID is a cache miss, and a large block has millions of them. They
+// are therefore queued by address and run on all cores. Each shard covers a range of first address
+// bytes, for which bank.Editor allows concurrent use. No result depends on shardCount.
+const (
+	shardCount   = 32
+	idPrefixSize = 16
+)
+
+// shard holds the queued work and the per-block state of one range of addresses.
+type shard struct {
+	credits []*payout
+	charges []charge
+
+	// chargedIDs detects a transaction that is repeated within the block: it has the same sender.
+	chargedIDs hashindex.Index[[idPrefixSize]byte]
+	channels   map[uint64]*channel.Channel
+	// The sums of the charged transactions.
+	leavingAmounts, settlementShares, proposerShares denomSums
+}
+
+func (e *execution) getShard(address *protocol.Address) *shard {
+	return &e.shards[int(address[0])*shardCount/256]
+}
+
+// runShards runs and empties the queues of every shard: first the credits, then the charges.
+func (e *execution) runShards() {
+	var busy []*shard
+	for index := range e.shards {
+		if shard := &e.shards[index]; len(shard.credits)+len(shard.charges) > 0 {
+			busy = append(busy, shard)
+		}
+	}
+	parallel.ForEach(len(busy), func(index int) {
+		shard := busy[index]
+		for _, credit := range shard.credits {
+			e.balances.Credit(credit.key, credit.amount)
+		}
+		for _, charge := range shard.charges {
+			if err := e.chargeTransaction(shard, charge.transaction); err != nil {
+				*charge.failure = err
+			}
+		}
+		shard.credits, shard.charges = nil, nil
+	})
+}
