@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/mempool"
 	"github.com/proofrelay/proofrelay/internal/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -29,7 +30,9 @@ func newErrorInterceptor(logger *slog.Logger) connect.UnaryInterceptorFunc {
 			if code, ok := classifyError(err); ok {
 				return nil, connect.NewError(code, err)
 			}
-			logLimiter.Do(func() { logger.Error("API request failed", "procedure", request.Spec().Procedure, "error", err.Error()) })
+			logLimiter.Do(func() {
+				logger.Error("API request failed", "procedure", request.Spec().Procedure, "error", err.Error())
+			})
 			return nil, connect.NewError(connect.CodeInternal, errors.New("internal error; use another validator"))
 		}
 	}
@@ -41,7 +44,8 @@ func classifyError(err error) (code connect.Code, ok bool) {
 		return connect.CodeInvalidArgument, true
 	case errors.Is(err, store.ErrPruned):
 		return connect.CodeOutOfRange, true
-	case errors.Is(err, errHeightNotFinalized), errors.Is(err, store.ErrClosed), errors.Is(err, context.Canceled):
+	case errors.Is(err, errHeightNotFinalized), errors.Is(err, mempool.ErrNotReady),
+		errors.Is(err, store.ErrClosed), errors.Is(err, context.Canceled):
 		return connect.CodeUnavailable, true
 	case errors.Is(err, context.DeadlineExceeded):
 		return connect.CodeDeadlineExceeded, true

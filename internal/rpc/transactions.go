@@ -4,48 +4,36 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/mempool"
 	"github.com/proofrelay/proofrelay/internal/rpc/admission"
 	"github.com/proofrelay/proofrelay/internal/store/history"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// Mempool is the transaction pool behind the API.
+// Mempool is the part of *mempool.Pool that the API uses.
 type Mempool interface {
-	// Submit admits transactions in order, and returns for each nil or its *protocol.Rejection. An
-	// error refuses the whole request; it is retryable if it has a method RetryDelay() time.Duration.
-	Submit(ctx context.Context, transactions [][]byte) (rejections []error, err error)
-	// GetTransactionStatus reports whether a transaction is pooled, or why a recent block skipped it.
-	GetTransactionStatus(id protocol.Hash) (pooled bool, lastFailure error)
+	Submit(transactions [][]byte) ([]mempool.Result, error)
+	GetStatus(id protocol.Hash) mempool.Status
 	CountTransactions() int
 }
 
-type retryableError interface {
-	error
-	RetryDelay() time.Duration
-}
-
-func (s *ledgerService) SubmitTransactions(ctx context.Context, request *connect.Request[proofrelayv1.SubmitTransactionsRequest]) (*connect.Response[proofrelayv1.SubmitTransactionsResponse], error) {
-	transactions := request.Msg.GetTransactions()
-	if err := checkLimit("transactions", len(transactions), protocol.MaxBundleTransactions); err != nil {
-		return nil, err
-	}
-	rejections, err := s.Mempool.Submit(ctx, transactions)
-	if retryable, ok := errors.AsType[retryableError](err); ok {
-		return nil, admission.NewRetryError(err, retryable.RetryDelay())
+func (s *ledgerService) SubmitTransactions(_ context.Context, request *connect.Request[proofrelayv1.SubmitTransactionsRequest]) (*connect.Response[proofrelayv1.SubmitTransactionsResponse], error) {
+	results, err := s.Mempool.Submit(request.Msg.GetTransactions())
+	if overload, ok := errors.AsType[*mempool.OverloadError](err); ok {
+		return nil, admission.NewRetryError(err, overload.RetryAfter)
 	}
 	if err != nil {
 		return nil, err
 	}
-	response := &proofrelayv1.SubmitTransactionsResponse{Results: make([]*proofrelayv1.SubmitResult, len(transactions))}
-	for index, transaction := range transactions {
-		response.Results[index] = &proofrelayv1.SubmitResult{Rejection: convertRejection(rejections[index])}
-		if len(transaction) > protocol.SignatureSize {
-			response.Results[index].Id = protocol.SignedTransaction(transaction).ID().String()
+	response := &proofrelayv1.SubmitTransactionsResponse{Results: make([]*proofrelayv1.SubmitResult, len(results))}
+	for index, result := range results {
+		response.Results[index] = &proofrelayv1.SubmitResult{Rejection: convertRejection(result.Rejection)}
+		if !result.ID.IsZero() {
+			response.Results[index].Id = result.ID.String()
 		}
 	}
 	return connect.NewResponse(response), nil
@@ -57,7 +45,7 @@ func (s *ledgerService) GetTransaction(ctx context.Context, request *connect.Req
 		return nil, err
 	}
 	// The pool is read first, so that a transaction that moves to a block meanwhile is seen in one of them.
-	pooled, lastFailure := s.Mempool.GetTransactionStatus(id)
+	poolStatus := s.Mempool.GetStatus(id)
 	latest := s.Tip.Latest()
 	execution, searched, err := s.Store.FindTransaction(id)
 	if err != nil {
@@ -71,7 +59,7 @@ func (s *ledgerService) GetTransaction(ctx context.Context, request *connect.Req
 		})
 		return connect.NewResponse(response), err
 	}
-	response.Pooled, response.LastFailure = pooled, convertRejection(lastFailure)
+	response.Pooled, response.LastFailure = poolStatus.IsPooled, convertRejection(poolStatus.LastFailure)
 	window := computeValidityWindow(request.Msg.GetValidUntilHeight(), latest.State.Parameters().MaxValidityBlocks)
 	if searched.Contains(window.First) && searched.Contains(window.Last) {
 		statement := protocol.NonInclusion{LedgerID: s.LedgerID, TransactionID: id, FirstHeight: searched.First, LastHeight: searched.Last}

@@ -153,14 +153,14 @@ func TestFailedWriteDuringDatabaseRotationAndFlushStopsCleanly(t *testing.T) {
 }
 
 func TestReadErrorIsSticky(t *testing.T) {
-	injector := &errorfs.Toggle{Injector: errorfs.ErrInjected.If(errorfs.Reads)}
+	injector := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(errorfs.Op) error { return syscall.EIO })}
 	s := openStore(t, buildOptions(errorfs.Wrap(vfs.NewMem(), injector), 0))
 	finalizeBlocks(t, s, checkpointInterval)
 	injector.On()
 	_, _, err := s.FindTransaction(buildTransactionID(1, 0))
 	injector.Off()
-	require.ErrorIs(t, err, errorfs.ErrInjected)
-	require.ErrorIs(t, s.Err(), errorfs.ErrInjected)
+	require.ErrorIs(t, err, syscall.EIO)
+	require.ErrorIs(t, s.Err(), syscall.EIO)
 }
 
 func corruptFiles(t *testing.T, filesystem vfs.FS, subdirectory string) {

@@ -24,6 +24,10 @@ const (
 )
 
 const (
+	databaseDirectory = "database"
+	// logDirectory, inside databaseDirectory, holds the write-ahead log and nothing else.
+	logDirectory = "wal"
+
 	blockCacheBytes = 16 << 20
 	memTableBytes   = 4 << 20
 )
@@ -56,9 +60,9 @@ func DecodeIntegers(data []byte, integers ...*uint64) error {
 }
 
 func (d *Disk) openDatabase() (err error) {
-	d.database, err = pebble.Open(d.resolvePath("database"), &pebble.Options{
+	d.database, err = pebble.Open(d.resolvePath(databaseDirectory), &pebble.Options{
 		FS:                          d.fs,
-		WALDir:                      d.resolvePath(logDirectory),
+		WALDir:                      pebble.MakeStoreRelativePath(d.fs, logDirectory),
 		FormatMajorVersion:          pebble.FormatWALSyncChunks,
 		CacheSize:                   blockCacheBytes,
 		MemTableSize:                memTableBytes,

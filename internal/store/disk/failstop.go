@@ -4,9 +4,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// logDirectory holds the write-ahead log of the database, and nothing else.
-const logDirectory = "database-log"
-
 // failStopFS adapts Pebble, which expects the process to exit on an I/O error, to a clean stop.
 //
 // After the first error it refuses to change the directory tree. Pebble's retries could otherwise
@@ -37,7 +34,7 @@ func (f failStopFS) openForWriting(directory string, open func() (vfs.File, erro
 		file, err = open()
 	}
 	switch {
-	case directory != f.disk.resolvePath(logDirectory):
+	case directory != f.PathJoin(f.disk.directory, databaseDirectory, logDirectory):
 		return file, err
 	case err != nil:
 		_ = f.disk.RecordFailure(err)
