@@ -49,3 +49,12 @@ func (h Histogram) GetQuantile(fraction float64) time.Duration {
 	}
 	return 0
 }
+
+// GetMean returns the mean duration, or 0 if h is empty.
+func (h Histogram) GetMean() time.Duration {
+	var totalMilliseconds float64
+	for index, count := range h {
+		totalMilliseconds += float64(index) * float64(count)
+	}
+	return time.Duration(totalMilliseconds / float64(max(h.Count(), 1)) * float64(time.Millisecond))
+}

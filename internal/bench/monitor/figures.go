@@ -1,0 +1,93 @@
+package monitor
+
+import (
+	"github.com/proofrelay/proofrelay/internal/bench/misbehavior"
+	"github.com/proofrelay/proofrelay/internal/bench/report"
+	"github.com/proofrelay/proofrelay/internal/bench/scenario"
+	"github.com/proofrelay/proofrelay/internal/devnet"
+)
+
+// GetFigures returns the figures of a finished Run. relayBytes holds each ledger's finalized relay
+// bytes, and windows may be nil.
+func (m *Monitor) GetFigures(relayBytes map[string]uint64, windows *scenario.GrowthWindows) *report.ProcessFigures {
+	figures := &report.ProcessFigures{
+		Rejections: map[string]uint64{}, MisbehaviorAttempts: map[string]uint64{}, CPUPerTransfer: map[string]float64{},
+		Roles: map[string]*report.RoleFigures{}, Stages: map[string]map[string]*report.Quantiles{}, Growth: map[string]*report.Growth{},
+		Validators: map[string]*report.ProcessUsage{}, Series: buildSeries(m.samples),
+	}
+	for ledgerIndex, validators := range m.validators {
+		ledgerID := scenario.Ledgers[ledgerIndex].ID
+		for _, validator := range validators {
+			usage := validator.getUsage()
+			figures.Validators[validator.process.Name] = usage
+			addToRole(report.GetOrCreate(figures.Roles, ledgerID), usage)
+			figures.RelayIngressRatio = max(figures.RelayIngressRatio, report.Divide(float64(usage.RelayIngressBytes), float64(relayBytes[ledgerID])))
+		}
+		totals := m.samples[len(m.samples)-1].counters[ledgerIndex]
+		for _, reason := range totals.listLabels(metricRejections) {
+			figures.Rejections[reason] += uint64(totals.getValue(metricRejections, reason))
+		}
+		figures.Stages[ledgerID] = describeStages(subtractCounters(m.samples, ledgerIndex))
+		if seconds, ok := computeCPUPerTransfer(m.samples, ledgerIndex); ok {
+			figures.CPUPerTransfer[ledgerID] = report.Divide(seconds*1e6, float64(len(validators)))
+		}
+		if growth := computeGrowth(m.samples, ledgerIndex, windows); growth != nil {
+			figures.Growth[ledgerID] = growth
+		}
+	}
+	for _, relayer := range m.relayers {
+		behavior := relayer.process.Group
+		addToRole(report.GetOrCreate(figures.Roles, behavior), relayer.getUsage())
+		if totals, _ := relayer.getTotals(); behavior != devnet.HonestGroup {
+			figures.MisbehaviorAttempts[behavior] += uint64(totals.counters.getValue(misbehavior.AttemptsMetric, ""))
+		}
+	}
+	return figures
+}
+
+// CountConflictingVotes returns the conflicting votes that validators have observed. Several can
+// observe the same one, so each ledger contributes its highest count.
+func (m *Monitor) CountConflictingVotes() (total uint64) {
+	for _, validators := range m.validators {
+		var highestCount float64
+		for _, validator := range validators {
+			totals, _ := validator.getTotals()
+			highestCount = max(highestCount, totals.counters.getValue(metricConflictingVotes, ""))
+		}
+		total += uint64(highestCount)
+	}
+	return total
+}
+
+func describeStages(counters values) map[string]*report.Quantiles {
+	stages := make(map[string]*report.Quantiles)
+	for _, stage := range counters.listLabels(metricStages) {
+		if quantiles := counters.describeStage(stage); quantiles.Count > 0 {
+			stages[stage] = quantiles
+		}
+	}
+	return stages
+}
+
+func (s *processState) getUsage() *report.ProcessUsage {
+	totals, peakResidentBytes := s.getTotals()
+	return &report.ProcessUsage{
+		CPUSeconds:        report.Round(totals.counters.getValue(metricCPU, "")),
+		PeakResidentBytes: peakResidentBytes,
+		DiskBytes:         uint64(totals.gauges.getValue(metricDisk, "")),
+		IngressBytes:      uint64(totals.counters.getValue(metricNetwork, "ingress")),
+		EgressBytes:       uint64(totals.counters.getValue(metricNetwork, "egress")),
+		RelayIngressBytes: uint64(totals.counters.getValue(metricRelayIngress, "")),
+	}
+}
+
+func addToRole(role *report.RoleFigures, usage *report.ProcessUsage) {
+	role.MeanCPUSeconds = report.Divide(role.MeanCPUSeconds*float64(role.ProcessCount)+usage.CPUSeconds, float64(role.ProcessCount+1))
+	role.ProcessCount++
+	role.CPUSeconds = max(role.CPUSeconds, usage.CPUSeconds)
+	role.PeakResidentBytes = max(role.PeakResidentBytes, usage.PeakResidentBytes)
+	role.DiskBytes = max(role.DiskBytes, usage.DiskBytes)
+	role.IngressBytes = max(role.IngressBytes, usage.IngressBytes)
+	role.EgressBytes = max(role.EgressBytes, usage.EgressBytes)
+	role.RelayIngressBytes = max(role.RelayIngressBytes, usage.RelayIngressBytes)
+}

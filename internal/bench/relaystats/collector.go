@@ -1,0 +1,123 @@
+// Package relaystats computes the relay figures of a report from finalized blocks: relay bytes,
+// redundant messages, header delay and fees. It uses no counter that a validator keeps about itself.
+package relaystats
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/bench/follower"
+	"github.com/proofrelay/proofrelay/internal/bench/histogram"
+	"github.com/proofrelay/proofrelay/internal/bench/report"
+	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// Collector accumulates the figures of both ledgers. It is safe for concurrent use.
+type Collector struct {
+	mutex   sync.Mutex
+	ledgers [2]ledgerState
+	// paidPackets counts, by fee receiver, the packets delivered plus the packets settled.
+	paidPackets    map[protocol.Address]uint64
+	maxHeaderDelay int
+}
+
+type ledgerState struct {
+	ledger      *client.Ledger
+	history     blockHistory
+	sentPackets uint64
+	// receiptHeights holds this ledger's height of each receipt that is not acknowledged yet.
+	receiptHeights               map[protocol.BatchID]uint64
+	slotToCommit, commitToClient histogram.Histogram
+	// uninspected queues the blocks whose items are not downloaded yet.
+	uninspected []blockEffects
+	items       itemTotals
+}
+
+// NewCollector returns a collector for blocks from height 1 on.
+func NewCollector(ledgers [2]*client.Ledger) *Collector {
+	collector := &Collector{paidPackets: map[protocol.Address]uint64{}}
+	for index, ledger := range ledgers {
+		collector.ledgers[index] = ledgerState{ledger: ledger, receiptHeights: map[protocol.BatchID]uint64{}}
+	}
+	return collector
+}
+
+// ConsumeBlock is a follower.Consumer.
+func (c *Collector) ConsumeBlock(_ context.Context, block *follower.Block) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	host, counterparty := &c.ledgers[block.LedgerIndex], &c.ledgers[1-block.LedgerIndex]
+	slotTime := host.history.addBlock(host.ledger.Schedule(), block.CommitTime, block.Summary.ClientHeight)
+	host.slotToCommit.Record(block.CommitTime.Sub(slotTime))
+	host.commitToClient.Record(block.SeenAt.Sub(block.CommitTime))
+	host.uninspected = append(host.uninspected, blockEffects{height: block.Height(), counts: countEffects(block.Events)})
+	noteNeededHeader := func(height uint64) {
+		c.maxHeaderDelay = max(c.maxHeaderDelay, host.history.countHeaderDelay(counterparty.history, height))
+	}
+	for _, event := range block.Events {
+		switch event := event.(type) {
+		case *protocol.BatchSent:
+			host.sentPackets += uint64(event.Batch.PacketCount)
+		case *protocol.BatchReceived:
+			host.receiptHeights[event.Batch.BatchID] = block.Height()
+			c.paidPackets[event.FeeReceiver] += uint64(event.Credited.Count())
+			noteNeededHeader(event.Batch.SourceHeight)
+		case *protocol.BatchSettled:
+			c.paidPackets[event.FeeReceiver] += uint64(event.Acknowledged.Count() + event.Refunded.Count())
+			noteNeededHeader(event.ProofHeight)
+			noteNeededHeader(counterparty.receiptHeights[event.Batch.BatchID])
+			delete(counterparty.receiptHeights, event.Batch.BatchID)
+		}
+	}
+	return nil
+}
+
+// CountSentPackets returns the number of transfers that each ledger has saved, from any client.
+func (c *Collector) CountSentPackets() [2]uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return [2]uint64{c.ledgers[0].sentPackets, c.ledgers[1].sentPackets}
+}
+
+// ResetBlockTimings discards the timings of the blocks so far, which precede the load.
+func (c *Collector) ResetBlockTimings() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := range c.ledgers {
+		c.ledgers[index].slotToCommit, c.ledgers[index].commitToClient = nil, nil
+	}
+}
+
+// GetFigures returns the figures so far. Every transfer paid fee, and relayers names fee receivers.
+func (c *Collector) GetFigures(fee protocol.Amount, relayers []*devnet.Process) *report.RelayFigures {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	figures := &report.RelayFigures{
+		MaxHeaderDelayBlocks: c.maxHeaderDelay, RelayBytes: map[string]uint64{},
+		SlotToCommit: map[string]*report.Quantiles{}, CommitToClient: map[string]*report.Quantiles{},
+		Fees: summarizeFees(c.paidPackets, fee, relayers),
+	}
+	var relayBytes, sentPackets uint64
+	for index := range c.ledgers {
+		state := &c.ledgers[index]
+		figures.RelayBytes[state.ledger.ID()] = state.items.relayBytes
+		figures.RedundantRelayMessages += state.items.redundantCount
+		figures.DoubleSigns += state.items.evidenceCount
+		figures.SlotToCommit[state.ledger.ID()] = describeDurations(state.slotToCommit)
+		figures.CommitToClient[state.ledger.ID()] = describeDurations(state.commitToClient)
+		relayBytes += state.items.relayBytes
+		sentPackets += state.sentPackets
+	}
+	figures.RelayBytesPerTransfer = report.Divide(float64(relayBytes), float64(sentPackets))
+	return figures
+}
+
+func describeDurations(samples histogram.Histogram) *report.Quantiles {
+	convert := func(duration time.Duration) float64 { return report.Round(duration.Seconds() * 1000) }
+	return &report.Quantiles{
+		Count: samples.Count(), Mean: convert(samples.GetMean()), P50: convert(samples.GetQuantile(0.5)), P99: convert(samples.GetQuantile(0.99)),
+	}
+}

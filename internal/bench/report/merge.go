@@ -1,0 +1,78 @@
+package report
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Add adds other to c.
+func (c *Counts) Add(other Counts) {
+	c.Offered += other.Offered
+	c.Saved += other.Saved
+	c.Rejected += other.Rejected
+	c.Credited += other.Credited
+	c.Refunded += other.Refunded
+	c.Pending += other.Pending
+}
+
+// MergeShards combines the reports of all shards of one run, in any order. The figures about the
+// whole network come from shard 0, whose report it modifies and returns.
+func MergeShards(shards []*Report) (*Report, error) {
+	if len(shards) == 0 {
+		return nil, errors.New("no report to merge")
+	}
+	ordered := make([]*Report, len(shards))
+	for position, shard := range shards {
+		switch {
+		case shard.Shard == nil:
+			return nil, fmt.Errorf("report %d of %d is not the report of a shard", position+1, len(shards))
+		case shard.Shard.Count != len(shards):
+			return nil, fmt.Errorf("got %d reports, expected one from each of %d shards", len(shards), shard.Shard.Count)
+		case shard.Shard.Index < 0 || shard.Shard.Index >= len(shards) || ordered[shard.Shard.Index] != nil:
+			return nil, fmt.Errorf("shard index %d is repeated or out of range", shard.Shard.Index)
+		}
+		ordered[shard.Shard.Index] = shard
+	}
+	merged := ordered[0]
+	merged.Shard = nil
+	for _, shard := range ordered[1:] {
+		merged.addShard(shard)
+	}
+	return merged, nil
+}
+
+func (r *Report) addShard(shard *Report) {
+	r.Add(shard.Counts)
+	r.Errors = append(r.Errors, shard.Errors...)
+	r.Violations = append(r.Violations, shard.Violations...)
+	r.ViolationCount += shard.ViolationCount
+	r.OfferedRate = Round(r.OfferedRate + shard.OfferedRate)
+	r.SavedRate = Round(r.SavedRate + shard.SavedRate)
+	r.Recovery = max(r.Recovery, shard.Recovery)
+	r.LiveProtocolEntries = max(r.LiveProtocolEntries, shard.LiveProtocolEntries)
+	for reason, count := range shard.RejectedByReason {
+		r.RejectedByReason[reason] += count
+	}
+	for ledgerID, latency := range shard.CreditLatency {
+		GetOrCreate(r.CreditLatency, ledgerID).AddSamples(latency.Histogram)
+	}
+	for ledgerID, latency := range shard.SaveLatency {
+		GetOrCreate(r.SaveLatency, ledgerID).AddSamples(latency.Histogram)
+	}
+	for name, phase := range shard.Phases {
+		merged := GetOrCreate(r.Phases, name)
+		merged.Add(phase.Counts)
+		merged.CreditLatency.AddSamples(phase.CreditLatency.Histogram)
+	}
+	r.LoadGenerator.addShard(&shard.LoadGenerator)
+}
+
+func (g *LoadGenerator) addShard(shard *LoadGenerator) {
+	g.Lag.AddSamples(shard.Lag.Histogram)
+	g.RequestLatency.AddSamples(shard.RequestLatency.Histogram)
+	g.OverloadLatency.AddSamples(shard.OverloadLatency.Histogram)
+	g.FailedRequests += shard.FailedRequests
+	g.ResubmittedRequests += shard.ResubmittedRequests
+	g.CPUSeconds = Round(g.CPUSeconds + shard.CPUSeconds)
+	g.PeakResidentBytes = max(g.PeakResidentBytes, shard.PeakResidentBytes)
+}

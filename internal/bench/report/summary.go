@@ -1,0 +1,101 @@
+package report
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+const (
+	maxPrintedViolations = 5
+	bytesPerMegabyte     = 1_000_000
+)
+
+// formatEntries joins the formatted entries of a map, in the order of their keys.
+func formatEntries[T any](entries map[string]T, format func(value T) string) string {
+	var parts []string
+	for _, key := range slices.Sorted(maps.Keys(entries)) {
+		parts = append(parts, key+" "+format(entries[key]))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func formatNumber[T uint64 | float64](value T) string { return fmt.Sprintf("%.0f", float64(value)) }
+
+func formatQuantiles(value *Quantiles) string { return fmt.Sprintf("%.4g/%.4g", value.Mean, value.P99) }
+
+// FormatSummary returns the main figures and the verdict as a few lines, the most important last.
+func (r *Report) FormatSummary() string {
+	var lines []string
+	addLine := func(format string, arguments ...any) { lines = append(lines, fmt.Sprintf(format, arguments...)) }
+	if r.ProcessFigures != nil {
+		r.summarizeProcesses(addLine)
+	}
+	if r.RelayFigures != nil {
+		addLine("slot to commit ms (mean/p99): %s; commit to client: %s",
+			formatEntries(r.SlotToCommit, formatQuantiles), formatEntries(r.CommitToClient, formatQuantiles))
+		addLine("relay: %.1f bytes/transfer, header delay %d blocks, %d redundant messages, %d live entries, %d double signs",
+			r.RelayBytesPerTransfer, r.MaxHeaderDelayBlocks, r.RedundantRelayMessages, r.LiveProtocolEntries, r.DoubleSigns)
+	}
+	r.summarizeTransfers(addLine)
+	for _, broken := range r.Violations[:min(len(r.Violations), maxPrintedViolations)] {
+		addLine("VIOLATION of %s: %s", broken.Promise, broken.Evidence)
+	}
+	for _, miss := range r.MissedTargets {
+		addLine("MISSED TARGET: %s", miss)
+	}
+	for _, failure := range r.Failures {
+		addLine("FAILURE: %s", failure)
+	}
+	verdict := "FAIL"
+	if r.Passed {
+		verdict = "PASS"
+	}
+	addLine("%s %s (seed %d)\n", verdict, r.Scenario, r.Seed)
+	return strings.Join(lines, "\n")
+}
+
+func (r *Report) summarizeProcesses(addLine func(string, ...any)) {
+	for _, ledgerID := range slices.Sorted(maps.Keys(r.Stages)) {
+		addLine("%s stage ms (mean/p99): %s", ledgerID, formatEntries(r.Stages[ledgerID], formatQuantiles))
+	}
+	addLine("mean CPU s/peak MB/disk MB: %s", formatEntries(r.Roles, func(role *RoleFigures) string {
+		return fmt.Sprintf("%.1f/%d/%d", role.MeanCPUSeconds, role.PeakResidentBytes/bytesPerMegabyte, role.DiskBytes/bytesPerMegabyte)
+	}))
+	addLine("source validator CPU us/transfer: %s; relay ingress ratio %.2f", formatEntries(r.CPUPerTransfer, formatNumber), r.RelayIngressRatio)
+	if len(r.Growth) > 0 {
+		addLine("growth (proof p99/execution/memory/disk): %s", formatEntries(r.Growth, func(growth *Growth) string {
+			return fmt.Sprintf("%.2f/%.2f/%.2f/%.2f", growth.ProofP99, growth.ExecutionTime, growth.ResidentMemory, growth.Disk)
+		}))
+	}
+	if len(r.MisbehaviorAttempts) > 0 {
+		addLine("misbehavior attempts: %s", formatEntries(r.MisbehaviorAttempts, formatNumber))
+		addLine("mean fees per relayer: %s", formatEntries(r.Fees.ByBehavior, func(fees *BehaviorFees) string { return formatNumber(fees.Mean) }))
+	}
+}
+
+func (r *Report) summarizeTransfers(addLine func(string, ...any)) {
+	generator := &r.LoadGenerator
+	addLine("load generator: lag p99 %.3f s, request p99 %.3f s, %.0f CPU s, %d MB; requests: %d overloaded, %d failed, %d resubmitted",
+		generator.Lag.P99, generator.RequestLatency.P99, generator.CPUSeconds, generator.PeakResidentBytes/bytesPerMegabyte,
+		generator.OverloadLatency.Count, generator.FailedRequests, generator.ResubmittedRequests)
+	if r.FinalReplay != nil {
+		addLine("final replay: %d deliveries and %d refund requests, %d accepted", r.FinalReplay.Deliveries, r.FinalReplay.Refunds, r.FinalReplay.Accepted)
+	}
+	if r.Rejoin != nil {
+		addLine("rejoin with an empty disk: %.1f s", *r.Rejoin)
+	}
+	addLine("offered %d, saved %d, rejected %d, credited %d, refunded %d, pending %d; recovery %.1f s; %d balances checked",
+		r.Offered, r.Saved, r.Rejected, r.Credited, r.Refunded, r.Pending, r.Recovery, r.BalancesChecked)
+	if r.Rejected > 0 {
+		addLine("rejected: %s", formatEntries(r.RejectedByReason, formatNumber))
+	}
+	formatLatency := func(latency *Latency) string {
+		return fmt.Sprintf("p50 %.3f p99 %.3f max %.3f", latency.P50, latency.P99, latency.Max)
+	}
+	if len(r.Phases) > 0 {
+		addLine("credit latency s by phase: %s", formatEntries(r.Phases, func(phase *Phase) string { return formatLatency(&phase.CreditLatency) }))
+	}
+	addLine("credit latency s: %s", formatEntries(r.CreditLatency, formatLatency))
+}
