@@ -50,6 +50,7 @@ func (g *gossip) run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	_, tipChanged := g.pool.options.Tip.WatchLatest()
+	g.announceKeys(g.listUrgentKeys())
 	for {
 		select {
 		case <-tipChanged:
