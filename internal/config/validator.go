@@ -53,6 +53,9 @@ type Validator struct {
 	HistoryRetention tomlfile.Duration `toml:"history_retention"`
 	BlockBodies      BlockBodies       `toml:"block_bodies"`
 	LogLevel         slog.Level        `toml:"log_level"`
+	// MaxTransactionsPerSecond is the ledger-wide rate above which this validator refuses
+	// submissions. 0 selects the highest rate that blocks can hold.
+	MaxTransactionsPerSecond int `toml:"max_transactions_per_second"`
 
 	// Peers are the other validators of the ledger. An entry with this validator's key is ignored,
 	// so all operators can share one list.
@@ -120,6 +123,9 @@ func (v *Validator) Validate() error {
 	}
 	if v.HistoryRetention.Duration < 0 {
 		failures = append(failures, fmt.Errorf("history_retention is %s, expected 0 or more", v.HistoryRetention))
+	}
+	if v.MaxTransactionsPerSecond < 0 {
+		failures = append(failures, fmt.Errorf("max_transactions_per_second is %d, expected 0 or more", v.MaxTransactionsPerSecond))
 	}
 	if v.BlockBodies != BodiesInline && v.BlockBodies != BodiesCompact {
 		failures = append(failures, fmt.Errorf("block_bodies is %q, expected %q or %q", v.BlockBodies, BodiesCompact, BodiesInline))

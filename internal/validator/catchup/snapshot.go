@@ -1,0 +1,130 @@
+package catchup
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/store"
+	"github.com/proofrelay/proofrelay/internal/validator/consensus"
+	"github.com/proofrelay/proofrelay/internal/validator/peersync"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// snapshotDownload verifies a snapshot along a chain of trust: genesis, each validator set change,
+// the commit of the snapshot's block, that block's trailer, and the roots of the state.
+type snapshotDownload struct {
+	chain      *consensus.Chain
+	source     peersync.Source
+	height     uint64
+	byteCount  uint64
+	parameters *ledger.Parameters
+
+	// trusted signs the heights from trustedHeight up to the next change.
+	trusted       protocol.ValidatorSet
+	trustedHeight uint64
+	changes       []store.ValidatorSetChange
+	anchor        *consensus.CommittedBlock
+	header        *lightclient.Header
+	state         *ledger.State
+}
+
+func (s *Syncer) restoreSnapshot(ctx context.Context, answer peersync.Answer) error {
+	startedAt := time.Now()
+	download, err := s.newSnapshotDownload(answer)
+	if err != nil {
+		return err
+	}
+	for _, runStep := range []func(context.Context) error{download.fetchChanges, download.fetchAnchor, download.fetchState} {
+		if err := runStep(ctx); err != nil {
+			return fmt.Errorf("%w: snapshot at height %d: %w", errSourceFailed, download.height, err)
+		}
+	}
+	// In this order, a crash between the two writes leaves a ledger state that any snapshot at or
+	// above this height can replace.
+	if err := s.options.Chain.ResetToAnchor(download.anchor, download.state.Validators()); err != nil {
+		return err
+	}
+	if err := s.options.Replica.InstallSnapshot(download.state, download.header, download.changes); err != nil {
+		return err
+	}
+	s.options.Logger.Info("restored snapshot", "height", download.height, "bytes", download.byteCount,
+		"peer", answer.PublicKey, "seconds", time.Since(startedAt).Seconds())
+	return nil
+}
+
+// newSnapshotDownload starts from the latest validator set that the local store has verified.
+func (s *Syncer) newSnapshotDownload(answer peersync.Answer) (*snapshotDownload, error) {
+	download := &snapshotDownload{
+		chain:         s.options.Chain,
+		source:        s.getSource(answer),
+		height:        answer.SnapshotHeight,
+		byteCount:     answer.SnapshotBytes,
+		parameters:    s.options.Replica.Parameters(),
+		trusted:       s.options.Genesis.Host.Validators,
+		trustedHeight: 1,
+	}
+	known, err := s.options.Store.ListValidatorSetChanges(0, 0)
+	if err != nil || len(known) == 0 {
+		return download, err
+	}
+	latest, err := lightclient.DecodeHeader(known[len(known)-1].SignedHeader)
+	if err != nil {
+		return nil, err
+	}
+	download.followChange(latest)
+	return download, nil
+}
+
+func (d *snapshotDownload) followChange(verified *lightclient.Header) {
+	d.changes = append(d.changes, store.ValidatorSetChange{Height: verified.Height(), SignedHeader: verified.Encode()})
+	d.trusted, d.trustedHeight = verified.NextValidators, verified.Height()+1
+}
+
+func (d *snapshotDownload) fetchChanges(ctx context.Context) error {
+	for {
+		encoded, err := d.source.FetchValidatorSetChange(ctx, d.trustedHeight)
+		if err != nil || len(encoded) == 0 {
+			return err
+		}
+		header, err := lightclient.DecodeHeader(encoded)
+		if err != nil || header.Height() >= d.height {
+			return err
+		}
+		if header.Height() < d.trustedHeight || !header.ChangesValidators() {
+			return fmt.Errorf("header at height %d is not a validator set change at or above height %d", header.Height(), d.trustedHeight)
+		}
+		if err := header.Verify(d.parameters.LedgerID, d.trusted); err != nil {
+			return err
+		}
+		d.followChange(header)
+	}
+}
+
+func (d *snapshotDownload) fetchAnchor(ctx context.Context) (err error) {
+	if d.anchor, err = d.source.FetchBlock(ctx, d.height); err != nil {
+		return err
+	}
+	decision, err := d.chain.VerifyAnchor(d.anchor, d.trusted)
+	if err != nil {
+		return err
+	}
+	if decision.Height != d.height {
+		return fmt.Errorf("block has height %d, expected %d", decision.Height, d.height)
+	}
+	if d.header, err = decision.BuildHeader(); err == nil && d.header.ChangesValidators() {
+		d.followChange(d.header)
+	}
+	return err
+}
+
+func (d *snapshotDownload) fetchState(ctx context.Context) (err error) {
+	reader := d.source.OpenSnapshot(ctx, d.height, d.byteCount)
+	defer reader.Close()
+	if d.state, err = ledger.ReadSnapshot(d.parameters, reader); err != nil {
+		return err
+	}
+	return d.state.VerifyTrailer(d.header.Trailer)
+}

@@ -1,0 +1,162 @@
+// Package catchup brings a validator to its ledger's tip, by block sync or from a snapshot, and
+// decides from peers' answers when it is there.
+//
+// No claim of a peer is trusted. A height counts as proven only once the validator has verified
+// its commit and holds its state, so a peer that reports a false height can only exclude itself
+// from the quorum.
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/bodies"
+	"github.com/proofrelay/proofrelay/internal/genesis"
+	"github.com/proofrelay/proofrelay/internal/peer"
+	"github.com/proofrelay/proofrelay/internal/store"
+	"github.com/proofrelay/proofrelay/internal/validator/consensus"
+	"github.com/proofrelay/proofrelay/internal/validator/peersync"
+	"github.com/proofrelay/proofrelay/internal/validator/replica"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const (
+	// sourceTurn is how long block sync stays with one source, so that a slow one is not kept.
+	sourceTurn = 2 * time.Second
+	// A source that fails is skipped for minBackoff plus backoffFactor times the time it took.
+	minBackoff    = time.Second
+	backoffFactor = 4
+)
+
+// errSourceFailed marks an error that another source, or a later attempt, may not have.
+var errSourceFailed = errors.New("download failed")
+
+// Options holds the parameters of NewSyncer.
+type Options struct {
+	Genesis genesis.View
+	Mesh    *peer.Mesh
+	// PeerCount is the number of configured peers.
+	PeerCount int
+	Chain     *consensus.Chain
+	Store     *store.Store
+	Replica   *replica.Replica
+	Logger    *slog.Logger
+}
+
+// Syncer advances the chain while the consensus engine is stopped.
+type Syncer struct {
+	options Options
+	retryAt map[protocol.PublicKey]time.Time
+}
+
+// NewSyncer returns a Syncer.
+func NewSyncer(options Options) *Syncer {
+	return &Syncer{options: options, retryAt: make(map[protocol.PublicKey]time.Time)}
+}
+
+// AdvanceChain makes one attempt to approach the heights in answers. It logs a peer's failure, and
+// returns only errors after which the validator must stop.
+func (s *Syncer) AdvanceChain(ctx context.Context, answers peersync.Answers) error {
+	height, canApplyBlocks, err := s.applyPendingBlock(ctx)
+	if err != nil {
+		return err
+	}
+	source, useSnapshot, isFound := s.selectSource(answers, height, canApplyBlocks)
+	if !isFound {
+		return nil
+	}
+	startedAt := time.Now()
+	if useSnapshot {
+		err = s.restoreSnapshot(ctx, source)
+	} else {
+		err = s.syncBlocks(ctx, source, height)
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if errors.Is(err, errSourceFailed) || errors.Is(err, consensus.ErrInvalidBlock) || errors.Is(err, bodies.ErrUnavailable) {
+		s.retryAt[source.PublicKey] = time.Now().Add(minBackoff + backoffFactor*time.Since(startedAt))
+		s.options.Logger.Warn("catching up from a peer failed", "peer", source.PublicKey, "error", err)
+		return nil
+	}
+	return err
+}
+
+// applyPendingBlock returns the height from which to continue. canApplyBlocks is false if the
+// ledger state does not match the chain, as after a crash in the middle of restoreSnapshot.
+func (s *Syncer) applyPendingBlock(ctx context.Context) (height uint64, canApplyBlocks bool, err error) {
+	progress, err := s.options.Chain.LoadProgress()
+	if err != nil {
+		return 0, false, err
+	}
+	if stateHeight := s.options.Replica.Height(); stateHeight != progress.Height && stateHeight != progress.Height+1 {
+		return stateHeight, false, nil
+	}
+	err = s.options.Chain.ApplyPendingBlock(ctx, s.options.Replica)
+	if errors.Is(err, bodies.ErrUnavailable) {
+		s.options.Logger.Warn("committed block cannot be executed yet", "error", err)
+		return progress.Height, true, nil
+	}
+	return s.options.Chain.LatestHeight(), true, err
+}
+
+// selectSource prefers block sync, which leaves no gap in the history. It selects a snapshot if no
+// peer has the next block, the disk is empty, or the snapshot is far ahead.
+func (s *Syncer) selectSource(answers peersync.Answers, height uint64, canApplyBlocks bool) (source peersync.Answer, useSnapshot, isFound bool) {
+	maxSnapshotBytes := computeSnapshotLimit(answers, s.options.PeerCount)
+	var blockSources peersync.Answers
+	var newest peersync.Answer
+	for _, answer := range answers {
+		if time.Now().Before(s.retryAt[answer.PublicKey]) {
+			continue
+		}
+		if canApplyBlocks && answer.Height > height && answer.FirstHeight <= height+1 {
+			blockSources = append(blockSources, answer)
+		}
+		if answer.SnapshotHeight > newest.SnapshotHeight && answer.SnapshotBytes <= maxSnapshotBytes {
+			newest = answer
+		}
+	}
+	isFarAhead := newest.SnapshotHeight > height+s.options.Genesis.Schedule.CountBlocks(replica.BlockSyncWindow)
+	if newest.SnapshotHeight > height && (len(blockSources) == 0 || height == 0 || isFarAhead) {
+		return newest, true, true
+	}
+	if len(blockSources) == 0 {
+		return peersync.Answer{}, false, false
+	}
+	return blockSources[rand.N(len(blockSources))], false, true
+}
+
+// computeSnapshotLimit bounds the memory that a false snapshot can occupy before it fails
+// verification, from the size that more than a third of the configured peers report at least.
+func computeSnapshotLimit(answers peersync.Answers, peerCount int) uint64 {
+	const slackBytes = 256 << 20
+	sizes := make([]uint64, max(len(answers), peerCount, 1))
+	for index, answer := range answers {
+		sizes[index] = answer.SnapshotBytes
+	}
+	slices.Sort(sizes)
+	return 2*sizes[len(sizes)-1-peerCount/3] + slackBytes
+}
+
+func (s *Syncer) syncBlocks(ctx context.Context, answer peersync.Answer, height uint64) error {
+	startedAt := time.Now()
+	for block, err := range s.getSource(answer).FetchBlocks(ctx, height+1, answer.Height-height) {
+		if err != nil {
+			return fmt.Errorf("%w: %w", errSourceFailed, err)
+		}
+		if err := s.options.Chain.ApplyBlock(ctx, s.options.Replica, block); err != nil || time.Since(startedAt) > sourceTurn {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Syncer) getSource(answer peersync.Answer) peersync.Source {
+	return peersync.Source{Mesh: s.options.Mesh, Peer: peer.ID(answer.PublicKey)}
+}

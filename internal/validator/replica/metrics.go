@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/proofrelay/proofrelay/internal/chain"
+	"github.com/proofrelay/proofrelay/internal/genesis"
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/telemetry"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// nearTimeoutWindow is the time before its timeout from which a packet counts as near it.
+const nearTimeoutWindow = time.Minute
+
+type metrics struct {
+	proposal, resolution, execution, votes, commit telemetry.Stage
+
+	rejectedProposals prometheus.Counter
+	transactions      *prometheus.CounterVec
+	packets           *prometheus.CounterVec
+	state             *stateCollector
+}
+
+func newMetrics(options Options) *metrics {
+	factory := promauto.With(options.Registerer)
+	m := &metrics{
+		proposal:   telemetry.NewStage(options.Registerer, "proposal"),
+		resolution: telemetry.NewStage(options.Registerer, "resolution"),
+		execution:  telemetry.NewStage(options.Registerer, "execution"),
+		votes:      telemetry.NewStage(options.Registerer, "votes"),
+		commit:     telemetry.NewStage(options.Registerer, "commit"),
+		rejectedProposals: factory.NewCounter(prometheus.CounterOpts{
+			Name: "proofrelay_rejected_proposals_total", Help: "Proposals that were invalid, or whose bodies did not arrive.",
+		}),
+		transactions: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "proofrelay_finalized_transactions_total", Help: "User transactions in finalized blocks.",
+		}, []string{"outcome"}),
+		packets: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "proofrelay_finalized_packets_total", Help: "Packets that finalized blocks sent, credited or settled.",
+		}, []string{"outcome"}),
+		state: &stateCollector{tip: options.Tip, genesis: options.Genesis},
+	}
+	options.Registerer.MustRegister(m.state)
+	return m
+}
+
+func (m *metrics) recordBlock(block *ledger.Block, result *ledger.Result) {
+	m.transactions.WithLabelValues("executed").Add(float64(result.Counts.Transactions))
+	m.transactions.WithLabelValues("skipped").Add(float64(len(result.Skipped)))
+	m.packets.WithLabelValues("sent").Add(float64(result.Counts.SentPackets))
+	m.packets.WithLabelValues("credited").Add(float64(result.Counts.CreditedPackets))
+	m.packets.WithLabelValues("acknowledged").Add(float64(result.Counts.AcknowledgedPackets))
+	m.packets.WithLabelValues("refunded").Add(float64(result.Counts.RefundedPackets))
+	for _, relay := range block.Relays {
+		if header := relay.Header(); header != nil && header.Height() == result.State.Client().LatestHeight() {
+			m.state.clientHeaderTime.Store(new(header.CommitTime()))
+		}
+	}
+}
+
+// stateCollector derives gauges from the latest published state at each scrape.
+type stateCollector struct {
+	tip     *chain.Tip
+	genesis genesis.View
+	// clientHeaderTime is when the counterparty finalized the light client's latest header. It is nil
+	// until this process has executed such a header.
+	clientHeaderTime atomic.Pointer[time.Time]
+}
+
+// Describe sends nothing, because there are no gauges before the state is loaded.
+func (*stateCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c *stateCollector) Collect(output chan<- prometheus.Metric) {
+	latest := c.tip.Latest()
+	if latest == nil {
+		return
+	}
+	gauges, client := gaugeWriter(output), latest.State.Client()
+	gauges.writeGauge("ready", "1 if the validator has caught up and answers queries.", convertBool(c.tip.IsReady()), nil)
+	gauges.writeGauge("height", "Latest finalized height.", float64(latest.Height), nil)
+	gauges.writeGauge("block_age_seconds", "Time since the latest height was finalized.", time.Since(latest.Time).Seconds(), nil)
+	gauges.writeGauge("accounts", "Accounts with a nonzero balance.", float64(latest.State.AccountCount()), nil)
+	gauges.writeGauge("light_client_height", "Latest verified counterparty height.", float64(client.LatestHeight()), nil)
+	gauges.writeGauge("light_client_frozen", "1 if the light client is frozen.", convertBool(client.IsFrozen()), nil)
+	for index, supply := range latest.State.ListSupplies() {
+		if labels := (prometheus.Labels{"denom": supply.Denom}); index < len(c.genesis.Host.Denoms) {
+			gauges.writeGauge("escrowed_units", "Escrowed base units of a native denom.", supply.Escrowed.Float64(), labels)
+		} else {
+			gauges.writeGauge("voucher_supply_units", "Outstanding base units of a voucher denom.", supply.Total.Float64(), labels)
+		}
+	}
+	c.collectBacklog(gauges, latest.State)
+}
+
+func (c *stateCollector) collectBacklog(gauges gaugeWriter, state *ledger.State) {
+	var headerAge time.Duration
+	headerTime := c.clientHeaderTime.Load()
+	if headerTime != nil {
+		headerAge = max(time.Since(*headerTime), 0)
+	}
+	nearTimeoutHeight := state.Client().LatestHeight() + uint64((headerAge+nearTimeoutWindow)/c.genesis.Counterparty.BlockInterval.Duration)
+	oldestHeight := state.Height()
+	var packetCount, nearTimeoutCount float64
+	for batch := range state.Channels().Batches(protocol.BatchID{}) {
+		oldestHeight = min(oldestHeight, batch.SourceHeight)
+		for index, timeoutHeight := range batch.TimeoutHeights {
+			if !batch.Settled.IsSet(index) {
+				packetCount++
+				nearTimeoutCount += convertBool(timeoutHeight <= nearTimeoutHeight)
+			}
+		}
+	}
+	backlogAge := time.Duration(state.Height()-oldestHeight) * c.genesis.Schedule.BlockInterval
+	// Relayers carry a header only when a packet needs one, so an idle ledger has no lag.
+	headerLag := backlogAge
+	if headerTime != nil {
+		headerLag = min(headerAge, backlogAge)
+	}
+	gauges.writeGauge("backlog_packets", "Outgoing packets that are not settled.", packetCount, nil)
+	gauges.writeGauge("backlog_age_seconds", "Blocks since the oldest unsettled packet, times the block interval.", backlogAge.Seconds(), nil)
+	gauges.writeGauge("packets_near_timeout", "Unsettled packets within a minute of their timeout, or past it.", nearTimeoutCount, nil)
+	gauges.writeGauge("header_lag_seconds", "Time for which unsettled packets have waited for a newer counterparty header.", headerLag.Seconds(), nil)
+}
+
+type gaugeWriter chan<- prometheus.Metric
+
+func (w gaugeWriter) writeGauge(name, help string, value float64, labels prometheus.Labels) {
+	w <- prometheus.MustNewConstMetric(prometheus.NewDesc("proofrelay_"+name, help, nil, labels), prometheus.GaugeValue, value)
+}
+
+func convertBool(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}

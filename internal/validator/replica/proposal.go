@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofrelay/proofrelay/internal/bodies"
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/validator/consensus"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const (
+	// maxCachedExecutions bounds the memory of a height with many rounds.
+	maxCachedExecutions = 3
+	// A proposer that withholds a body loses its round after proposalFetchTimeout. Each such round
+	// extends the timeout for the next, so that a slow network still reaches a decision.
+	proposalFetchTimeout = 2 * time.Second
+)
+
+// execution is a proposal on top of the replica's state. result is nil until it is executed.
+type execution struct {
+	items      [][]byte
+	block      *ledger.Block
+	trailer    protocol.Trailer
+	result     *ledger.Result
+	acceptedAt time.Time
+}
+
+// BuildProposal implements consensus.Application.
+func (r *Replica) BuildProposal(_ context.Context, proposal consensus.Proposal, maxBytes int) ([][]byte, error) {
+	defer r.metrics.proposal.ObserveSince(time.Now())
+	candidates := &ledger.Block{
+		Proposer: proposal.Proposer,
+		Relays:   r.options.RelayPool.ListCandidates(r.state),
+		Bundles:  r.options.Mempool.ListCandidates(),
+	}
+	built := r.state.Propose(candidates, ledger.ProposalOptions{MaxBytes: int64(maxBytes), InlineBodies: r.options.InlineBodies})
+	items := built.Block.EncodeItems(built.Result.Trailer, r.options.InlineBodies)
+	r.cacheExecution(&execution{items: items, block: built.Block, trailer: built.Result.Trailer, result: built.Result})
+	if r.options.AlterProposal != nil {
+		return r.options.AlterProposal(r.state, built.Block, slices.Clone(items)), nil
+	}
+	return items, nil
+}
+
+// CheckProposal implements consensus.Application.
+func (r *Replica) CheckProposal(ctx context.Context, proposal consensus.Proposal) (bool, error) {
+	checked, rejection := r.resolveProposal(ctx, proposal)
+	if rejection == nil {
+		var bodySync errgroup.Group
+		bodySync.Go(func() error {
+			_, err := r.options.Bodies.MakeDurable(checked.block)
+			return err
+		})
+		if checked.result == nil {
+			rejection = r.executeBlock(checked)
+		}
+		if err := bodySync.Wait(); err != nil {
+			return false, err
+		}
+	}
+	if rejection != nil {
+		r.metrics.rejectedProposals.Inc()
+		r.options.Logger.Warn("rejected proposal", "height", proposal.Height, "proposer", fmt.Sprintf("%X", proposal.Proposer[:]), "reason", rejection)
+		return false, nil
+	}
+	checked.acceptedAt = time.Now()
+	return true, nil
+}
+
+func (r *Replica) resolveProposal(ctx context.Context, proposal consensus.Proposal) (*execution, error) {
+	if cached := r.findExecution(proposal); cached != nil {
+		return cached, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(1+r.fetchTimeoutCount)*proposalFetchTimeout)
+	defer cancel()
+	resolved, err := r.resolveItems(ctx, proposal, r.options.Bodies.ResolveProposal)
+	if errors.Is(err, bodies.ErrUnavailable) {
+		r.fetchTimeoutCount++
+	}
+	return resolved, err
+}
+
+type bodyResolver func(context.Context, *ledger.BlockItems, protocol.Address) (*ledger.Block, error)
+
+func (r *Replica) resolveItems(ctx context.Context, proposal consensus.Proposal, resolveBodies bodyResolver) (*execution, error) {
+	defer r.metrics.resolution.ObserveSince(time.Now())
+	items, err := ledger.DecodeItems(proposal.Items)
+	if err != nil {
+		return nil, err
+	}
+	block, err := resolveBodies(ctx, items, proposal.Proposer)
+	if err != nil {
+		return nil, err
+	}
+	return &execution{items: proposal.Items, block: block, trailer: items.Trailer}, nil
+}
+
+// executeBlock sets resolved.result and caches it. An error means that the block is invalid.
+func (r *Replica) executeBlock(resolved *execution) error {
+	defer r.metrics.execution.ObserveSince(time.Now())
+	result, err := r.state.Execute(resolved.block)
+	if err != nil {
+		return err
+	}
+	if result.Trailer != resolved.trailer {
+		return fmt.Errorf("trailer is %+v, but execution gives %+v", resolved.trailer, result.Trailer)
+	}
+	resolved.result = result
+	r.cacheExecution(resolved)
+	return nil
+}
+
+func (r *Replica) cacheExecution(executed *execution) {
+	if len(r.executions) == maxCachedExecutions {
+		r.executions = slices.Delete(r.executions, 0, 1)
+	}
+	r.executions = append(r.executions, executed)
+}
+
+// findExecution compares contents, because a block has no hash yet when its proposer executes it.
+func (r *Replica) findExecution(proposal consensus.Proposal) *execution {
+	for _, cached := range r.executions {
+		if cached.block.Proposer == proposal.Proposer && slices.EqualFunc(cached.items, proposal.Items, bytes.Equal) {
+			return cached
+		}
+	}
+	return nil
+}

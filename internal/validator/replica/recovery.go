@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/store"
+	"github.com/proofrelay/proofrelay/internal/validator/consensus"
+	"github.com/proofrelay/proofrelay/lightclient"
+)
+
+// RecoverState loads a checkpoint, or the genesis, and executes the block log after it. Every
+// state is compared with the trailer of its block.
+func (r *Replica) RecoverState(ctx context.Context) error {
+	startedAt := time.Now()
+	if err := r.loadBaseState(); err != nil {
+		return err
+	}
+	baseHeight := r.Height()
+	for r.Height() < r.options.Store.LatestHeight() && ctx.Err() == nil {
+		if err := r.replayBlock(ctx, r.Height()+1); err != nil {
+			return fmt.Errorf("replay block %d: %w", r.Height()+1, err)
+		}
+	}
+	r.options.Logger.Info("recovered ledger state", "checkpoint_height", baseHeight, "height", r.Height(), "seconds", time.Since(startedAt).Seconds())
+	return ctx.Err()
+}
+
+// loadBaseState falls back to an older checkpoint, and then to the genesis, if the log reaches it.
+func (r *Replica) loadBaseState() error {
+	var failures []error
+	for _, height := range r.options.Store.ListCheckpoints() {
+		err := r.loadCheckpoint(height)
+		if err == nil {
+			return nil
+		}
+		r.options.Logger.Error("checkpoint is unusable", "height", height, "error", err)
+		failures = append(failures, fmt.Errorf("load checkpoint %d: %w", height, err))
+	}
+	if earliestHeight := r.options.Store.EarliestHeight(); earliestHeight > 1 {
+		return errors.Join(append(failures, fmt.Errorf("no checkpoint is usable, and the block log starts at height %d", earliestHeight))...)
+	}
+	state, err := ledger.NewGenesisState(r.options.Parameters, r.options.Genesis.Host.ScanAccounts)
+	if err == nil {
+		r.publishState(&store.Block{Time: r.options.Genesis.Schedule.GenesisTime}, state)
+	}
+	return err
+}
+
+func (r *Replica) loadCheckpoint(height uint64) error {
+	logged, err := r.options.Store.GetBlock(height)
+	if err != nil {
+		return err
+	}
+	header, err := lightclient.DecodeHeader(logged.SignedHeader)
+	if err != nil {
+		return err
+	}
+	checkpoint, err := r.options.Store.OpenCheckpoint(height)
+	if err != nil {
+		return err
+	}
+	defer checkpoint.Close()
+	state, err := ledger.ReadSnapshot(r.options.Parameters, checkpoint)
+	if err == nil {
+		err = state.VerifyTrailer(header.Trailer)
+	}
+	if err == nil {
+		r.publishState(logged, state)
+	}
+	return err
+}
+
+func (r *Replica) replayBlock(ctx context.Context, height uint64) error {
+	logged, err := r.options.Store.GetBlock(height)
+	if err != nil {
+		return err
+	}
+	proposal := consensus.Proposal{Height: height, Items: logged.Items}
+	copy(proposal.Proposer[:], logged.Proposer)
+	executed, err := r.executeDecision(ctx, proposal)
+	if err != nil {
+		return err
+	}
+	return r.publishBlock(logged, executed)
+}
+
+// InstallSnapshot replaces the log and the state with a state that is verified against header.
+func (r *Replica) InstallSnapshot(state *ledger.State, header *lightclient.Header, changes []store.ValidatorSetChange) error {
+	logged := &store.Block{Height: header.Height(), Time: header.CommitTime(), SignedHeader: header.Encode()}
+	err := r.checkpoints.replaceCheckpoints(func() error { return r.options.Store.ImportSnapshot(logged, changes, state.WriteSnapshot) })
+	if err == nil {
+		r.publishState(logged, state)
+	}
+	return err
+}

@@ -1,0 +1,177 @@
+// Package replica is a validator's copy of the ledger: the consensus application that builds,
+// checks and finalizes blocks, and keeps their state recoverable.
+//
+// A block passes these steps:
+//
+//	resolve bodies -> execute, and sync bodies -> prevote -> append to the block log -> publish
+//
+// Invariants:
+//   - A validator prevotes only for a block whose bodies are on its disk and whose trailer equals
+//     the result of its own execution.
+//   - A height is published only after its synced write to the block log.
+//   - The published state equals the newest checkpoint plus the log after it.
+package replica
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/proofrelay/proofrelay/internal/bodies"
+	"github.com/proofrelay/proofrelay/internal/chain"
+	"github.com/proofrelay/proofrelay/internal/genesis"
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/store"
+	"github.com/proofrelay/proofrelay/internal/validator/consensus"
+)
+
+const (
+	// BlockSyncWindow is how far back a validator serves block sync, history retention permitting.
+	BlockSyncWindow = 10 * time.Minute
+	// finalizedFetchTimeout limits one attempt to fetch the bodies of a committed block.
+	finalizedFetchTimeout = 10 * time.Second
+)
+
+// Mempool supplies the bundles of a proposal.
+type Mempool interface {
+	ListCandidates() []*ledger.Bundle
+	RemoveFinalized(block *ledger.Block, result *ledger.Result)
+}
+
+// RelayPool supplies the relay messages of a proposal.
+type RelayPool interface {
+	ListCandidates(parent *ledger.State) []*ledger.Relay
+}
+
+// Options holds the parameters of New.
+type Options struct {
+	Genesis    genesis.View
+	Parameters *ledger.Parameters
+	Store      *store.Store
+	Tip        *chain.Tip
+	Bodies     *bodies.Cache
+	Mempool    Mempool
+	RelayPool  RelayPool
+	// Retention is the store's history retention.
+	Retention time.Duration
+	// InlineBodies makes proposals carry their bodies instead of naming them by digest.
+	InlineBodies bool
+	// AlterProposal, if set, replaces the items of each proposal.
+	AlterProposal func(parent *ledger.State, block *ledger.Block, items [][]byte) [][]byte
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
+}
+
+// Replica implements consensus.Application. Only WriteCheckpoints may run concurrently with its
+// other methods, and RecoverState must precede them.
+type Replica struct {
+	options     Options
+	metrics     *metrics
+	checkpoints *checkpointer
+
+	state *ledger.State
+	// executions holds the latest valid proposals for the next height, oldest first.
+	executions []*execution
+	// fetchTimeoutCount counts the proposals for the next height whose bodies did not arrive in time.
+	fetchTimeoutCount int
+}
+
+// New returns a replica without a state.
+func New(options Options) *Replica {
+	return &Replica{options: options, metrics: newMetrics(options), checkpoints: newCheckpointer(options)}
+}
+
+// Height returns the latest finalized height.
+func (r *Replica) Height() uint64 { return r.state.Height() }
+
+// Parameters returns the ledger's constants.
+func (r *Replica) Parameters() *ledger.Parameters { return r.options.Parameters }
+
+// FinalizeBlock implements consensus.Application. An error that wraps bodies.ErrUnavailable leaves
+// the replica unchanged, and the call may be repeated.
+func (r *Replica) FinalizeBlock(ctx context.Context, decision consensus.Decision) (consensus.Outcome, error) {
+	if decision.Height != r.Height() {
+		executed, err := r.executeDecision(ctx, decision.Proposal)
+		if err == nil {
+			err = r.commitBlock(decision, executed)
+		}
+		if err != nil {
+			return consensus.Outcome{}, fmt.Errorf("finalize block %d: %w", decision.Height, err)
+		}
+	}
+	return consensus.Outcome{Validators: r.state.Validators(), RetainHeight: r.computeRetainHeight()}, nil
+}
+
+// executeDecision returns the cached execution of a committed block, or executes it.
+func (r *Replica) executeDecision(ctx context.Context, proposal consensus.Proposal) (*execution, error) {
+	if cached := r.findExecution(proposal); cached != nil {
+		return cached, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, finalizedFetchTimeout)
+	defer cancel()
+	resolved, err := r.resolveItems(ctx, proposal, r.options.Bodies.ResolveFinalized)
+	if err != nil {
+		return nil, err
+	}
+	return resolved, r.executeBlock(resolved)
+}
+
+func (r *Replica) commitBlock(decision consensus.Decision, executed *execution) error {
+	if !executed.acceptedAt.IsZero() {
+		r.metrics.votes.ObserveSince(executed.acceptedAt)
+	}
+	defer r.metrics.commit.ObserveSince(time.Now())
+	header, err := decision.BuildHeader()
+	if err != nil {
+		return err
+	}
+	digests, err := r.options.Bodies.MakeDurable(executed.block)
+	if err != nil {
+		return err
+	}
+	logged := &store.Block{
+		Height:              decision.Height,
+		Time:                header.CommitTime(),
+		Proposer:            decision.Proposer[:],
+		Items:               executed.block.EncodeItems(executed.trailer, false),
+		BodyDigests:         digests,
+		SignedHeader:        header.Encode(),
+		ChangesValidatorSet: header.ChangesValidators(),
+	}
+	if err := r.options.Store.AppendBlock(logged); err != nil {
+		return err
+	}
+	r.options.Logger.Debug("published block", "height", decision.Height, "relays", len(executed.block.Relays), "counts", executed.result.Counts)
+	return r.publishBlock(logged, executed)
+}
+
+// publishBlock advances to a block that is durable in the log.
+func (r *Replica) publishBlock(logged *store.Block, executed *execution) error {
+	if err := r.options.Store.AppendEvents(logged.Height, executed.result.Events); err != nil {
+		return err
+	}
+	r.options.Mempool.RemoveFinalized(executed.block, executed.result)
+	r.publishState(logged, executed.result.State)
+	r.metrics.recordBlock(executed.block, executed.result)
+	r.checkpoints.recordBlock(executed.result)
+	return nil
+}
+
+func (r *Replica) publishState(logged *store.Block, state *ledger.State) {
+	r.state, r.executions, r.fetchTimeoutCount = state, nil, 0
+	r.options.Tip.Publish(&chain.Block{Height: logged.Height, Time: logged.Time, SignedHeader: logged.SignedHeader, State: state})
+}
+
+// computeRetainHeight keeps the consensus blocks that a peer needs for block sync, from its own
+// state or from any stored checkpoint. They are useless once the store has pruned their bodies.
+func (r *Replica) computeRetainHeight() uint64 {
+	checkpoints := r.options.Store.ListCheckpoints()
+	if len(checkpoints) == 0 {
+		return 0
+	}
+	windowStart := r.Height() - min(r.Height(), r.options.Genesis.Schedule.CountBlocks(BlockSyncWindow))
+	return max(r.options.Store.EarliestHeight(), min(windowStart, checkpoints[len(checkpoints)-1]))
+}

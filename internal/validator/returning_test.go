@@ -1,0 +1,147 @@
+package validator_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/validator/signer"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// pruningCluster writes a checkpoint every few blocks, and keeps about twenty blocks.
+var pruningCluster = clusterOptions{validatorCount: 4, blockInterval: 300 * time.Millisecond, retention: 6 * time.Second}
+
+// prunedBlockCount is a number of blocks after which every node of pruningCluster has pruned a height.
+const prunedBlockCount = 45
+
+func TestRestartedValidatorWaitsForTheFence(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, defaultCluster)
+	stopNodes(c.nodes[0])
+	requireBalance := c.sendPayment()
+	startNodes(c.nodes[0])
+	waitForLog(c.nodes[0], signer.VerdictFencePassed)
+	c.requireVoting(c.nodes[0], c.nodes[1])
+	requireBalance()
+}
+
+func TestWholeLedgerResumesWithoutOperator(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, pruningCluster)
+	requireBalance := c.sendPayment()
+	waitForLog(c.nodes[0], "wrote checkpoint")
+	height := c.nodes[0].getHeight()
+	stopNodes(c.nodes...)
+
+	startNodes(c.nodes[:2]...)
+	waitForLog(c.nodes[0], "recovered ledger state")
+	require.GreaterOrEqual(t, c.nodes[0].getHeight(), height)
+	require.Never(t, c.nodes[0].isReady, time.Second, pollInterval, "two of four validators are not a quorum")
+
+	startNodes(c.nodes[2:]...)
+	waitForHeight(height+5, c.nodes...)
+	requireBalance()
+}
+
+func TestWipedValidatorRejoinsByBlockSync(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, defaultCluster)
+	requireBalance := c.sendPayment()
+	stopNodes(c.nodes[0])
+	c.nodes[0].wipeData()
+	startNodes(c.nodes[0])
+	waitForLog(c.nodes[0], signer.VerdictFencePassed)
+	require.False(t, c.nodes[0].log.containsText("restored snapshot"))
+	c.requireVoting(c.nodes[0], c.nodes[1])
+	requireBalance()
+}
+
+func TestValidatorBehindPruningRestoresSnapshot(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, pruningCluster)
+	stopNodes(c.nodes[0])
+	requireBalance := c.sendPayment()
+	waitForHeight(c.nodes[1].getHeight()+prunedBlockCount, c.nodes[1:]...)
+	startNodes(c.nodes[0])
+	waitForLog(c.nodes[0], "restored snapshot")
+
+	// The restored stores must survive a restart.
+	stopNodes(c.nodes[0])
+	startNodes(c.nodes[0])
+	waitForLog(c.nodes[0], signer.VerdictFencePassed)
+	c.requireVoting(c.nodes[0], c.nodes[1])
+	requireBalance()
+}
+
+func TestWipedValidatorFollowsReplacementOfTheWholeSet(t *testing.T) {
+	t.Parallel()
+	options := pruningCluster
+	options.validatorCount, options.spareCount = 2, 4
+	c := startCluster(t, options)
+	retired, current := c.nodes[:2], c.nodes[2:]
+	update := &protocol.Governance{Action: protocol.ActionUpdateValidators, Validators: buildValidatorSet(t, current)}
+	for _, member := range buildValidatorSet(t, retired) {
+		for _, node := range retired {
+			if node.key.PublicKey() == member.PublicKey {
+				update.Approvals = append(update.Approvals, update.SignApproval(ledgerID, node.key))
+			}
+		}
+	}
+	height := c.executeOperation(update)
+	waitForHeight(height+2, current...)
+	stopNodes(retired...)
+
+	waitForHeight(height+prunedBlockCount, current...)
+	stopNodes(current[0])
+	current[0].wipeData()
+	startNodes(current[0])
+	waitForLog(current[0], "restored snapshot")
+	waitForLog(current[0], signer.VerdictFencePassed)
+	c.requireVoting(current[0], current[1])
+}
+
+func TestNeededValidatorWithOldDiskWaitsForOthers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, defaultCluster)
+	node, backup := c.nodes[0], filepath.Join(t.TempDir(), "backup")
+	stopNodes(node)
+	require.NoError(t, os.CopyFS(backup, os.DirFS(node.config.DataDirectory)))
+	startNodes(node)
+	waitForLog(node, signer.VerdictFencePassed)
+	c.requireVoting(node, c.nodes[1])
+
+	stopNodes(node)
+	node.wipeData()
+	require.NoError(t, os.CopyFS(node.config.DataDirectory, os.DirFS(backup)))
+	startNodes(node)
+	waitForLog(node, signer.VerdictUnusable)
+	height := node.getHeight()
+	require.Never(t, func() bool { return node.getHeight() > height+1 }, 2*time.Second, pollInterval)
+
+	startNodes(c.nodes[1])
+	waitForLog(c.nodes[1], signer.VerdictResumed)
+	waitForLog(node, signer.VerdictFencePassed)
+	c.requireVoting(node, c.nodes[2])
+}
+
+func TestNeededValidatorWithEmptyDiskResumesOnOverride(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, defaultCluster)
+	node := c.nodes[0]
+	stopNodes(node, c.nodes[1])
+	node.wipeData()
+	node.options.ResumeSigningHeight = 1 // An override for another height has no effect.
+	startNodes(node)
+	waitForLog(node, signer.VerdictUnusable)
+	height := node.getHeight()
+
+	stopNodes(node)
+	node.options.ResumeSigningHeight = height + 1
+	startNodes(node)
+	waitForLog(node, signer.VerdictOverridden)
+	waitForHeight(height+3, node)
+}
