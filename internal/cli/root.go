@@ -76,6 +76,7 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newDemoCommand(),
 		a.newDevnetCommand(),
 		a.newGenesisCommand(),
+		newValidatorCommand(),
 		a.newRelayerCommand(),
 	)
 	addHelpGroup(root, "Move and track tokens:",

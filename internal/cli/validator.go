@@ -1,0 +1,29 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/proofrelay/proofrelay/internal/config"
+	"github.com/proofrelay/proofrelay/internal/validator"
+)
+
+func newValidatorCommand() *cobra.Command {
+	var configPath string
+	var options validator.Options
+	command := &cobra.Command{
+		Use:   "validator --config FILE",
+		Short: "Run one validator until SIGINT or SIGTERM",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			configuration, err := config.LoadValidator(configPath)
+			if err != nil {
+				return err
+			}
+			return validator.Run(command.Context(), configuration, options)
+		},
+	}
+	command.Flags().StringVar(&configPath, "config", "validator.toml", "configuration `FILE`")
+	command.Flags().Uint64Var(&options.ResumeSigningHeight, "resume-signing-height", 0,
+		"sign at this stalled `HEIGHT` without a usable signing state, at the risk of double-signing there")
+	return command
+}
