@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/audit"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -19,12 +20,15 @@ const demoDenom = "uusd"
 
 type demoReport struct {
 	Transfers []*transactionReport `json:"transfers"`
+	Audit     *auditReport         `json:"audit"`
 }
 
 func (r demoReport) writeText(output io.Writer) {
 	for _, transfer := range r.Transfers {
 		fmt.Fprintf(output, "%s\t%s %s\t%s\n", transfer.Payment.Memo, transfer.Payment.Amount, transfer.Payment.Denom, transfer.State)
 	}
+	fmt.Fprintln(output)
+	r.Audit.writeText(output)
 }
 
 // demoAccount is a funded devnet key on one ledger.
@@ -113,7 +117,17 @@ func (d *demo) runSteps(ctx context.Context) error {
 			return err
 		}
 	}
-	return d.printReport(d.result)
+	return d.runAudit(ctx, sdk)
+}
+
+func (d *demo) runAudit(ctx context.Context, sdk *client.Client) error {
+	d.printProgress("\n%d. Audit: checking every finalized block of both ledgers", len(d.result.Transfers)+1)
+	findings, err := audit.Run(ctx, sdk)
+	if err != nil {
+		return err
+	}
+	d.result.Audit = (*auditReport)(findings)
+	return errors.Join(d.result.Audit.checkViolations(), d.printReport(d.result))
 }
 
 func (d *demo) loadAccount(name string, ledger *client.Ledger) (*demoAccount, error) {

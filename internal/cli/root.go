@@ -83,7 +83,7 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newKeysCommand(), a.newTransferCommand(), a.newSendCommand(), a.newSubmitCommand(),
 		a.newStatusCommand(), a.newBalanceCommand(), a.newDepositsCommand(), a.newChannelCommand(),
 	)
-	addHelpGroup(root, "Govern and verify:", a.newValidatorSetCommand(), a.newLightClientCommand())
+	addHelpGroup(root, "Govern and verify:", a.newValidatorSetCommand(), a.newLightClientCommand(), a.newAuditCommand())
 	return root
 }
 

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/proofrelay/proofrelay/internal/audit"
+)
+
+type auditReport audit.Report
+
+func (r *auditReport) writeText(output io.Writer) {
+	fmt.Fprintln(output, "LEDGER\tHEIGHTS\tSENT\tCREDITED\tACKNOWLEDGED\tREFUNDED\tPENDING\tUNCHECKED")
+	for _, ledger := range r.Ledgers {
+		fmt.Fprintf(output, "%s\t%d-%d\t%d\t%d\t%d\t%d\t%d\t%d\n", ledger.LedgerID, ledger.FirstHeight, ledger.LastHeight, ledger.SentPackets,
+			ledger.CreditedPackets, ledger.AcknowledgedPackets, ledger.RefundedPackets, ledger.PendingPackets, ledger.UncheckedPackets)
+	}
+	if r.HistoryPruned {
+		fmt.Fprintln(output, "Earlier blocks are pruned and were not checked.")
+	}
+	for _, violation := range r.Violations {
+		fmt.Fprintln(output, escapeUnprintable(violation.String()))
+	}
+	fmt.Fprintf(output, "Violations in these heights: %d\n", r.ViolationCount)
+}
+
+func (r *auditReport) checkViolations() error {
+	if r.ViolationCount > 0 {
+		return &exitError{exitViolation, fmt.Errorf("the audit failed with violation_count %d", r.ViolationCount)}
+	}
+	return nil
+}
+
+func (a *application) newAuditCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "audit",
+		Short: "Check both ledgers' blocks: one outcome per packet, backed vouchers, ordered delivery",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			sdk, err := a.openClient()
+			if err != nil {
+				return err
+			}
+			findings, err := audit.Run(command.Context(), sdk)
+			if findings == nil {
+				return err
+			}
+			result := (*auditReport)(findings)
+			return errors.Join(result.checkViolations(), err, a.printReport(result))
+		},
+	}
+}
