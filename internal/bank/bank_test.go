@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/proofrelay/proofrelay/internal/bank"
+	"github.com/proofrelay/proofrelay/internal/parallel"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -64,10 +65,7 @@ func (m model) requireMatch(t require.TestingT, state bank.State) {
 // state. A high drainPercent empties accounts, which makes subtrees collapse.
 func (m model) applyRandomBlock(t require.TestingT, random *rand.Rand, state bank.State, keys []bank.Key, drainPercent int) bank.State {
 	editor := state.Edit()
-	for index, key := range keys {
-		if index == len(keys)/3 {
-			editor.Prefetch(keys[:2*index])
-		}
+	for _, key := range keys {
 		amount, drain := random.Uint64N(600), random.IntN(100) < drainPercent
 		if drain {
 			amount = m[key]
@@ -124,6 +122,31 @@ func TestParallelCommitMatchesTheSequentialModel(t *testing.T) {
 		state = expected.applyRandomBlock(t, random, state, drawKeys(random, 40_000, 10_000, deriveAddress), drainPercent)
 		expected.requireMatch(t, state)
 	}
+}
+
+// groupKeys divides keys into groups that an Editor accepts concurrently.
+func groupKeys(keys []bank.Key, groupCount int) [][]bank.Key {
+	groups := make([][]bank.Key, groupCount)
+	for _, key := range keys {
+		index := int(key.Address[0]) % groupCount
+		groups[index] = append(groups[index], key)
+	}
+	return groups
+}
+
+func TestAddressesWithDifferentFirstBytesAreEditedConcurrently(t *testing.T) {
+	keys, expected := drawKeys(rand.New(rand.NewPCG(3, 4)), 5_000, 1_000, deriveAddress), model{}
+	editor, groups := expected.buildState(t).Edit(), groupKeys(keys, 256)
+	parallel.ForEach(len(groups), func(group int) {
+		for _, key := range groups[group] {
+			editor.Credit(key, protocol.NewAmount(5))
+			editor.Debit(key, protocol.NewAmount(3))
+		}
+	})
+	for _, key := range keys {
+		expected[key] += 2
+	}
+	expected.requireMatch(t, editor.Commit())
 }
 
 func TestLargestAmountIsStoredAndOverflowPanics(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/bank"
+	"github.com/proofrelay/proofrelay/internal/parallel"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -86,32 +87,32 @@ func BenchmarkBlock(b *testing.B) {
 			for index := range keys {
 				keys[index].Address = deriveAddress(int(drawIndex()))
 			}
-			for _, prefetch := range []bool{true, false} {
-				b.Run(fmt.Sprintf("%s/payments=%d/prefetch=%t", name, paymentCount, prefetch), func(b *testing.B) {
-					runBlocks(b, state, keys[:paymentCount], keys[paymentCount:], prefetch)
+			for _, groupCount := range []int{1, 256} {
+				b.Run(fmt.Sprintf("%s/payments=%d/groups=%d", name, paymentCount, groupCount), func(b *testing.B) {
+					runBlocks(b, state, groupKeys(keys[:paymentCount], groupCount), groupKeys(keys[paymentCount:], groupCount))
 				})
 			}
 		}
 	}
 }
 
-func runBlocks(b *testing.B, state bank.State, senders, receivers []bank.Key, prefetch bool) {
+func runBlocks(b *testing.B, state bank.State, senders, receivers [][]bank.Key) {
 	var commitTime time.Duration
 	for b.Loop() {
 		editor := state.Edit()
-		if prefetch {
-			editor.Prefetch(senders)
-		}
-		for index, sender := range senders {
-			if !editor.Debit(sender, protocol.NewAmount(1000)) {
-				b.Fatalf("sender %d has insufficient funds", index)
+		parallel.ForEach(len(senders), func(group int) {
+			for _, sender := range senders[group] {
+				if !editor.Debit(sender, protocol.NewAmount(1000)) {
+					b.Errorf("sender %x has insufficient funds", sender.Address)
+				}
 			}
-			editor.Credit(receivers[index], protocol.NewAmount(1000))
-		}
+			for _, receiver := range receivers[group] {
+				editor.Credit(receiver, protocol.NewAmount(1000))
+			}
+		})
 		commitStart := time.Now()
 		editor.Commit()
 		commitTime += time.Since(commitStart)
 	}
-	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(senders)), "ns/payment")
-	b.ReportMetric(float64(commitTime)/float64(b.N*len(senders)), "commit-ns/payment")
+	b.ReportMetric(float64(commitTime)/float64(b.N), "commit-ns/op")
 }

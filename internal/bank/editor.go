@@ -20,8 +20,11 @@ type shard struct {
 }
 
 // Editor is the overlay of one block. Every operation sees all earlier ones, as
-// if it wrote to the trie directly. It is not safe for concurrent use, and
-// dropping it leaves no trace in the State it came from.
+// if it wrote to the trie directly. Dropping it leaves no trace in the State it
+// came from.
+//
+// GetBalance, Debit and Credit may run concurrently for addresses with different
+// first bytes, which share no memory. No other concurrent use is safe.
 type Editor struct {
 	base   State
 	totals []Totals
@@ -30,18 +33,6 @@ type Editor struct {
 
 // Edit returns an Editor whose contents start as those of s.
 func (s State) Edit() *Editor { return &Editor{base: s, totals: slices.Clone(s.totals)} }
-
-// Prefetch reads the balances under keys in parallel, so that a later Debit or
-// GetBalance does not walk the trie. Keys may repeat. It changes no result.
-func (e *Editor) Prefetch(keys []Key) {
-	runOnShardRanges(len(keys), func(firstShard, endShard int) {
-		for index := range keys {
-			if shard := int(keys[index].Address[0]); shard >= firstShard && shard < endShard {
-				e.loadChange(keys[index])
-			}
-		}
-	})
-}
 
 // GetBalance returns the amount under key.
 func (e *Editor) GetBalance(key Key) protocol.Amount { return e.loadChange(key).amount }

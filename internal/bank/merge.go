@@ -8,6 +8,9 @@ import (
 	"github.com/proofrelay/proofrelay/internal/bank/bucket"
 )
 
+// minUpdatesPerWorker is the least work that is worth a goroutine.
+const minUpdatesPerWorker = 512
+
 // merger applies sorted updates to a subtree. Each goroutine has its own, for the buffers.
 type merger struct {
 	records  bucket.Bucket
@@ -25,7 +28,7 @@ func (m *merger) mergeSubtree(subtree *node, updates []update, depth int) *node 
 	split := sort.Search(len(updates), func(index int) bool {
 		return bucket.SelectSide(&updates[index].key.Address, depth) == 1
 	})
-	if min(split, len(updates)-split) >= minItemsPerWorker {
+	if min(split, len(updates)-split) >= minUpdatesPerWorker {
 		return m.mergeConcurrently(subtree, updates[:split], updates[split:], depth)
 	}
 	return joinSubtrees(

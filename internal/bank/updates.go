@@ -3,34 +3,15 @@ package bank
 import (
 	"cmp"
 	"encoding/binary"
-	"runtime"
 	"slices"
-	"sync"
-)
 
-const (
-	// minItemsPerWorker is the least work, in keys, that is worth a goroutine.
-	minItemsPerWorker = 512
-	// maxShardWorkers bounds the cost of Prefetch, where every worker scans all keys.
-	maxShardWorkers = 8
+	"github.com/proofrelay/proofrelay/internal/parallel"
 )
 
 // update is a change with its key.
 type update struct {
 	key Key
 	change
-}
-
-// runOnShardRanges divides the shards into disjoint ranges, as many as
-// itemCount justifies, and calls process for each of them concurrently.
-func runOnShardRanges(itemCount int, process func(firstShard, endShard int)) {
-	workerCount := min(1+itemCount/minItemsPerWorker, maxShardWorkers, runtime.GOMAXPROCS(0))
-	var workers sync.WaitGroup
-	for index := 1; index < workerCount; index++ {
-		workers.Go(func() { process(index*shardCount/workerCount, (index+1)*shardCount/workerCount) })
-	}
-	process(0, shardCount/workerCount)
-	workers.Wait()
 }
 
 // sortUpdates returns the written changes ordered by address, then denom.
@@ -40,10 +21,8 @@ func (e *Editor) sortUpdates() []update {
 		offsets[index+1] = offsets[index] + e.shards[index].countWritten()
 	}
 	updates := make([]update, offsets[shardCount])
-	runOnShardRanges(len(updates), func(firstShard, endShard int) {
-		for index := firstShard; index < endShard; index++ {
-			e.shards[index].copySorted(updates[offsets[index]:offsets[index+1]])
-		}
+	parallel.ForEach(shardCount, func(index int) {
+		e.shards[index].copySorted(updates[offsets[index]:offsets[index+1]])
 	})
 	return updates
 }

@@ -68,9 +68,6 @@ func (x *Index[K]) Insert(key K) (index int, inserted bool) {
 	return len(x.keys) - 1, true
 }
 
-// TrimCapacity releases the memory reserved for further keys.
-func (x *Index[K]) TrimCapacity() { x.keys = slices.Clone(x.keys) }
-
 // probeSlots returns the position of key's slot, or of the empty slot where it belongs.
 func (x *Index[K]) probeSlots(key K) (position, tag uint32) {
 	hash := maphash.Comparable(seed, key)

@@ -18,7 +18,6 @@ func TestIndexesAreStableAcrossGrowth(t *testing.T) {
 		require.True(t, inserted)
 		require.Equal(t, expected, actual)
 	}
-	index.TrimCapacity()
 	for expected, key := range index.Keys() {
 		actual, inserted := index.Insert(key)
 		require.False(t, inserted)

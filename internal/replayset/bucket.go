@@ -5,6 +5,7 @@ import (
 	"hash"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/proofrelay/proofrelay/internal/hashindex"
 )
@@ -37,44 +38,45 @@ func (b *bucket) containsID(id idPrefix) bool {
 	return false
 }
 
-// appendRun returns a bucket with b's IDs followed by added, of which it takes ownership.
-func (b *bucket) appendRun(added *run) *bucket {
+// appendIDs returns a bucket with the IDs of b followed by a copy of added.
+func (b *bucket) appendIDs(added []idPrefix) *bucket {
 	if b == nil {
 		b = &bucket{hasher: sha256.New().(hash.Cloner)}
 	}
-	hasher, err := b.hasher.Clone()
+	next := &bucket{idCount: b.idCount + len(added)}
+	var indexing sync.WaitGroup
+	indexing.Go(func() { next.runs = mergeRuns(b.runs, added) })
+	next.hasher = extendHasher(b.hasher, added)
+	next.digest = [32]byte(next.hasher.Sum(nil))
+	indexing.Wait()
+	return next
+}
+
+// extendHasher returns a clone of base that has also absorbed ids.
+func extendHasher(base hash.Cloner, ids []idPrefix) hash.Cloner {
+	hasher, err := base.Clone()
 	if err == nil {
-		err = writeIDs(hasher, added.Keys())
+		err = writeIDs(hasher, ids)
 	}
 	if err != nil {
 		panic("replayset: SHA-256 failed: " + err.Error())
 	}
-	return &bucket{
-		runs:    mergeRuns(b.runs, added),
-		idCount: b.idCount + added.Len(),
-		hasher:  hasher,
-		digest:  [32]byte(hasher.Sum(nil)),
-	}
+	return hasher
 }
 
 // mergeRuns appends added to a copy of runs, merging the tail to restore the length invariant.
-func mergeRuns(runs []*run, added *run) []*run {
-	keptCount, mergedLength := len(runs), added.Len()
+func mergeRuns(runs []*run, added []idPrefix) []*run {
+	keptCount, mergedLength := len(runs), len(added)
 	for keptCount > 0 && runs[keptCount-1].Len() <= 2*mergedLength {
 		keptCount--
 		mergedLength += runs[keptCount].Len()
-	}
-	kept := slices.Clone(runs[:keptCount])
-	if keptCount == len(runs) {
-		added.TrimCapacity()
-		return append(kept, added)
 	}
 	ids := make([]idPrefix, 0, mergedLength)
 	for _, run := range runs[keptCount:] {
 		ids = append(ids, run.Keys()...)
 	}
-	merged := hashindex.Build(append(ids, added.Keys()...))
-	return append(kept, &merged)
+	merged := hashindex.Build(append(ids, added...))
+	return append(slices.Clone(runs[:keptCount]), &merged)
 }
 
 func writeIDs(writer io.Writer, ids []idPrefix) error {

@@ -59,35 +59,23 @@ func (s Set) listHeights() []uint64 { return slices.Sorted(maps.Keys(s.buckets))
 // Editor records the IDs of one block on top of a Set. It is not safe for concurrent use.
 type Editor struct {
 	base  Set
-	added map[uint64]*run
+	added map[uint64][]idPrefix
 }
 
 // Edit returns an Editor whose contents start as those of s.
-func (s Set) Edit() *Editor { return &Editor{base: s, added: map[uint64]*run{}} }
+func (s Set) Edit() *Editor { return &Editor{base: s, added: map[uint64][]idPrefix{}} }
 
-// Contains reports whether the ID is in the underlying Set or was added to e.
-func (e *Editor) Contains(id [32]byte, validUntilHeight uint64) bool {
-	if added := e.added[validUntilHeight]; added != nil {
-		if _, found := added.Find(idPrefix(id[:prefixSize])); found {
-			return true
-		}
-	}
-	return e.base.Contains(id, validUntilHeight)
-}
-
-// Add records an ID for which Contains is false.
+// Add records an ID. The caller guarantees that it is neither in the Set nor added twice.
 func (e *Editor) Add(id [32]byte, validUntilHeight uint64) {
-	added := e.added[validUntilHeight]
-	if added == nil {
-		added = &run{}
-		e.added[validUntilHeight] = added
+	ids := e.added[validUntilHeight]
+	if len(ids) == cap(ids) {
+		ids = slices.Grow(ids, len(ids)) // append alone would copy a large slice about five times
 	}
-	added.Insert(idPrefix(id[:prefixSize]))
+	e.added[validUntilHeight] = append(ids, idPrefix(id[:prefixSize]))
 }
 
 // Commit returns the Set after the block at height. It drops every ID with
-// valid_until_height <= height, because no later block can include it. The
-// Editor must not be used afterwards.
+// valid_until_height <= height, because no later block can include it.
 func (e *Editor) Commit(height uint64) Set {
 	buckets := make(map[uint64]*bucket, len(e.base.buckets)+1)
 	for validUntilHeight, bucket := range e.base.buckets {
@@ -97,9 +85,8 @@ func (e *Editor) Commit(height uint64) Set {
 	}
 	for validUntilHeight, added := range e.added {
 		if validUntilHeight > height {
-			buckets[validUntilHeight] = buckets[validUntilHeight].appendRun(added)
+			buckets[validUntilHeight] = buckets[validUntilHeight].appendIDs(added)
 		}
 	}
-	e.added = nil
 	return Set{buckets: buckets}
 }

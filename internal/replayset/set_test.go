@@ -33,7 +33,6 @@ func TestEveryVersionMatchesAModelThroughExpiryAbandonmentAndRestarts(t *testing
 		for height := uint64(1); height <= blockCount; {
 			editor, model := sets[height-1].Edit(), maps.Clone(models[height-1])
 			for _, index := range rapid.SliceOfN(rapid.IntRange(0, idCount-1), 0, 80).Draw(t, "block") {
-				require.Equal(t, model[index], editor.Contains(deriveID(index), getValidUntil(index)))
 				if !model[index] && getValidUntil(index) >= height {
 					editor.Add(deriveID(index), getValidUntil(index))
 					model[index] = true
@@ -109,7 +108,7 @@ func FuzzReadSnapshot(f *testing.F) {
 	})
 }
 
-// BenchmarkBlock checks, records and commits the IDs of a block of 1.2 million transactions.
+// BenchmarkBlock records and commits the IDs of a block of 1.2 million transactions.
 func BenchmarkBlock(b *testing.B) {
 	ids := make([][32]byte, 1_200_000)
 	for index := range ids {
@@ -122,9 +121,7 @@ func BenchmarkBlock(b *testing.B) {
 	for b.Loop() {
 		editor := Set{}.Edit()
 		for _, id := range ids {
-			if !editor.Contains(id, 25) {
-				editor.Add(id, 25)
-			}
+			editor.Add(id, 25)
 		}
 		set = editor.Commit(1)
 	}

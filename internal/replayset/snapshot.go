@@ -58,18 +58,18 @@ func ReadSnapshot(reader io.Reader) (Set, error) {
 		if height <= previousHeight || header.IDCount == 0 {
 			return Set{}, fmt.Errorf("replay bucket of valid_until_height %d with %d IDs is empty or out of order", height, header.IDCount)
 		}
-		ids, err := readRun(reader, header.IDCount)
+		ids, err := readIDs(reader, header.IDCount)
 		if err != nil {
 			return Set{}, fmt.Errorf("read replay bucket of valid_until_height %d: %w", height, err)
 		}
-		buckets[height], previousHeight = buckets[height].appendRun(ids), height
+		buckets[height], previousHeight = buckets[height].appendIDs(ids), height
 	}
 	return Set{buckets: buckets}, nil
 }
 
-// readRun allocates in proportion to the bytes it has read, never to idCount.
-func readRun(reader io.Reader, idCount uint64) (*run, error) {
-	ids := &run{}
+// readIDs allocates in proportion to the bytes it has read, never to idCount.
+func readIDs(reader io.Reader, idCount uint64) ([]idPrefix, error) {
+	var ids []idPrefix
 	buffer := make([]byte, min(idCount, idsPerWrite)*prefixSize)
 	for remaining := idCount; remaining > 0; remaining -= min(remaining, idsPerWrite) {
 		chunk := buffer[:min(remaining, idsPerWrite)*prefixSize]
@@ -77,9 +77,7 @@ func readRun(reader io.Reader, idCount uint64) (*run, error) {
 			return nil, err
 		}
 		for id := range slices.Chunk(chunk, prefixSize) {
-			if _, inserted := ids.Insert(idPrefix(id)); !inserted {
-				return nil, fmt.Errorf("ID prefix %x is repeated", id)
-			}
+			ids = append(ids, idPrefix(id))
 		}
 	}
 	return ids, nil
