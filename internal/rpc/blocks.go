@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -58,6 +59,9 @@ func (s *ledgerService) GetBlock(_ context.Context, request *connect.Request[pro
 	block, err := s.Store.GetBlock(height)
 	if err != nil {
 		return nil, err
+	}
+	if len(block.Items) == 0 {
+		return nil, fmt.Errorf("height %d is %w: a snapshot supplied only its header", height, store.ErrPruned)
 	}
 	return connect.NewResponse(&proofrelayv1.GetBlockResponse{Items: block.Items, EvidenceCount: block.EvidenceCount}), nil
 }

@@ -28,7 +28,8 @@ type exchange struct {
 	lease      *lease
 	failed     atomic.Bool
 
-	readStarted bool
+	readStarted   bool
+	receivedBytes int64
 	// readErr is sticky, because a deadline set after the end of an HTTP/1.1 body would cancel the request.
 	readErr error
 	// bytesUntilProgress is what remains to be read before the read deadline is extended.
@@ -91,15 +92,24 @@ func (e *exchange) Read(buffer []byte) (int, error) {
 	}
 	count, err := e.body.Read(buffer)
 	e.bytesUntilProgress -= count
-	if count > 0 && !e.class.HandlerLimitsUploads {
-		if refusal := e.lease.reserveBytes(int64(count)); refusal != nil {
-			count, err = 0, refusal
-		}
+	if refusal := e.chargeUpload(int64(count)); refusal != nil {
+		count, err = 0, refusal
 	}
 	if err != nil {
 		e.readErr = e.finishUpload(err)
 	}
 	return count, e.readErr
+}
+
+func (e *exchange) chargeUpload(byteCount int64) error {
+	if e.receivedBytes += byteCount; e.receivedBytes > e.class.MaxRequestBytes {
+		e.controller.refusals.WithLabelValues("request_size").Inc()
+		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("request body exceeds the limit of %d bytes", e.class.MaxRequestBytes))
+	}
+	if byteCount == 0 || e.class.HandlerLimitsUploads {
+		return nil
+	}
+	return e.lease.reserveBytes(byteCount)
 }
 
 // finishUpload ends the transfer of the request body, and returns the error to report for cause.
