@@ -171,14 +171,7 @@ func (m *promiseModel) checkBalances(host *ledgertest.Ledger, block *ledgertest.
 	expected := m.balances[host.ID]
 	maps.DeleteFunc(expected, func(_ balanceKey, balance int64) bool { return balance == 0 })
 	require.Equal(m.t, expected, collectBalances(block))
-
-	sums := map[string]int64{}
-	for key, balance := range expected {
-		sums[key.denom] += balance
-	}
-	for _, supply := range block.State.ListSupplies() {
-		require.Equal(m.t, convertAmount(supply.Total), sums[supply.Denom]+convertAmount(supply.Escrowed)+convertAmount(supply.HeldFees))
-	}
+	requireSupplyInvariant(m.t, block.State)
 	require.False(m.t, block.State.Client().IsFrozen(), "P3 is broken: a proven packet exceeded the escrow")
 }
 

@@ -1,0 +1,131 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/counterparty"
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/ledgertest"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func fetchAllHeaders(host *ledgertest.Ledger) (headers []*ledger.Relay) {
+	for height := uint64(1); height <= host.Counterparty.Height(); height++ {
+		headers = append(headers, host.FetchHeader(height))
+	}
+	return headers
+}
+
+func listHeaderHeights(block *ledger.Block) (heights []uint64) {
+	for _, relay := range block.Relays {
+		if relay.Message.Kind == protocol.RelayHeader {
+			heights = append(heights, relay.Message.Height)
+		}
+	}
+	return heights
+}
+
+// buildTransferBundle returns a bundle of funded transfers followed by unfunded ones.
+func buildTransferBundle(host *ledgertest.Ledger, fundedCount, unfundedCount int) *ledger.Bundle {
+	var transactions []protocol.SignedTransaction
+	for _, amount := range slices.Concat(slices.Repeat([]uint64{1}, fundedCount), slices.Repeat([]uint64{ledgertest.InitialBalance}, unfundedCount)) {
+		transactions = append(transactions, host.SignOperation(0, host.BuildTransfer(amount)))
+	}
+	return host.BuildBundle(transactions...)
+}
+
+func TestProposalHasOnlyNeededChangingAndNewestHeaders(t *testing.T) {
+	f := newFixture(t)
+	id := f.sendBatch(0, 1000)
+	delivery := f.fetchDelivery(id)
+	changeHeight := replaceValidators(f.Kestrel, f.Kestrel.DeriveValidators(10, 4))
+	duplicate := f.fetchDelivery(id)
+	f.Kestrel.CommitEmptyBlocks(3)
+
+	candidates := &ledger.Block{Relays: append([]*ledger.Relay{delivery, duplicate}, fetchAllHeaders(f.Osprey)...)}
+	block, proposal := f.Osprey.CommitProposal(candidates, ledger.ProposalOptions{})
+	require.Equal(t, []uint64{1, changeHeight, f.Kestrel.Height()}, listHeaderHeights(proposal.Block))
+	require.Equal(t, 1, block.Counts.CreditedPackets)
+	require.Len(t, proposal.RejectedRelays, 1)
+	require.Same(t, duplicate, proposal.RejectedRelays[0].Relay)
+}
+
+func TestProposalLeavesOutMessagesWhoseHeadersDoNotFit(t *testing.T) {
+	f := newFixture(t)
+	var deliveries []*ledger.Relay
+	for range ledger.MaxBlockHeaders + 5 {
+		deliveries = append(deliveries, f.fetchDelivery(f.sendBatch(0, 1000)))
+	}
+	candidates := &ledger.Block{Relays: slices.Concat(deliveries, fetchAllHeaders(f.Osprey))}
+	for _, expectedCount := range []int{ledger.MaxBlockHeaders, 5} {
+		block, _ := f.Osprey.CommitProposal(candidates, ledger.ProposalOptions{})
+		require.Equal(t, expectedCount, block.Counts.CreditedPackets)
+	}
+}
+
+func TestProposalDeliversOldestSourceBlockFirst(t *testing.T) {
+	f := newFixture(t)
+	channelID := f.openOrderedChannel(false)
+	expectedOrder := []protocol.BatchID{f.sendBatch(channelID, 1000), f.sendBatch(0, 1000), f.sendBatch(channelID, 1000)}
+	candidates := &ledger.Block{Relays: fetchAllHeaders(f.Osprey)}
+	for _, id := range slices.Backward(expectedOrder) {
+		candidates.Relays = append(candidates.Relays, f.fetchDelivery(id))
+	}
+	block, _ := f.Osprey.CommitProposal(candidates, ledger.ProposalOptions{})
+	var order []protocol.BatchID
+	for _, event := range ledgertest.DecodeEvents[*protocol.BatchReceived](t, block) {
+		order = append(order, event.Batch.BatchID)
+	}
+	require.Equal(t, expectedOrder, order)
+}
+
+func TestProposalWithEvidenceHasNoOtherRelayMessage(t *testing.T) {
+	f := newFixture(t)
+	delivery, evidence := f.fetchDelivery(f.sendBatch(0, 1000)), buildEvidence(f.Osprey)
+	_, proposal := f.Osprey.CommitProposal(&ledger.Block{Relays: []*ledger.Relay{f.Osprey.FetchHeader(1), delivery, evidence}}, ledger.ProposalOptions{})
+	require.Equal(t, []*ledger.Relay{evidence}, proposal.Block.Relays)
+	require.ErrorIs(t, proposal.RejectedRelays[1].Reason, counterparty.ErrFrozen)
+}
+
+func TestProposalKeepsRepacksOrDropsBundlesByFailureCount(t *testing.T) {
+	host := newFixture(t).Kestrel
+	kept, repacked, dropped := buildTransferBundle(host, 2, 2), buildTransferBundle(host, 1, 2), buildTransferBundle(host, 0, 1)
+	block, proposal := host.CommitProposal(&ledger.Block{Bundles: []*ledger.Bundle{kept, repacked, dropped}}, ledger.ProposalOptions{})
+
+	require.Equal(t, []*ledger.Bundle{kept, host.BuildBundle(repacked.Transactions[0].Encoded)}, proposal.Block.Bundles)
+	require.Equal(t, proposal.Block.Bundles[1:], proposal.RepackedBundles)
+	require.Equal(t, []*ledger.Bundle{repacked, dropped}, proposal.DroppedBundles)
+	require.Len(t, proposal.DroppedTransactions, 3)
+	require.Len(t, block.Skipped, 2)
+}
+
+func TestUnfundedBundlesUseNoBlockSpace(t *testing.T) {
+	host := newFixture(t).Kestrel
+	funded := buildTransferBundle(host, 10, 0)
+	candidates := append(slices.Repeat([]*ledger.Bundle{buildTransferBundle(host, 0, 10)}, 5), funded)
+	_, proposal := host.CommitProposal(&ledger.Block{Bundles: candidates}, ledger.ProposalOptions{MaxBytes: 2500, InlineBodies: true})
+	require.Equal(t, []*ledger.Bundle{funded}, proposal.Block.Bundles)
+}
+
+func TestDeliveriesAndTransactionsShareLimitedBlock(t *testing.T) {
+	const maxBytes, candidateCount = 32 << 10, 40
+	f := newFixture(t)
+	candidates := new(ledger.Block)
+	for range candidateCount {
+		f.sendBatch(0, slices.Repeat([]uint64{1000}, 10)...)
+		candidates.Bundles = append(candidates.Bundles, buildTransferBundle(f.Osprey, 10, 0))
+	}
+	candidates.Relays = f.Osprey.BuildRelayBlock(f.Osprey.ListPendingRelays()...).Relays
+
+	block, proposal := f.Osprey.CommitProposal(candidates, ledger.ProposalOptions{MaxBytes: maxBytes, InlineBodies: true})
+	size := cmttypes.ComputeProtoSizeForTxs(cmttypes.ToTxs(proposal.Block.EncodeItems(block.Trailer, true)))
+	require.LessOrEqual(t, size, int64(maxBytes))
+	require.Greater(t, size, int64(maxBytes*3/4))
+	require.Greater(t, block.Counts.CreditedPackets, 50)
+	require.Greater(t, block.Counts.Transactions, 50)
+	require.Equal(t, candidates.Bundles[:len(proposal.Block.Bundles)], proposal.Block.Bundles)
+}

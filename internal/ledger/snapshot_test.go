@@ -1,0 +1,68 @@
+package ledger_test
+
+import (
+	"bytes"
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/ledger"
+)
+
+func encodeSnapshot(t testing.TB, state *ledger.State) []byte {
+	var buffer bytes.Buffer
+	require.NoError(t, state.WriteSnapshot(&buffer))
+	return buffer.Bytes()
+}
+
+func TestRestoredStateExecutesLaterBlocksIdentically(t *testing.T) {
+	f := newFixture(t)
+	f.Kestrel.CommitBlock(f.buildMixedBlock())
+	replaceValidators(f.Kestrel, f.Kestrel.DeriveValidators(1, 4))
+	f.RelayUntilIdle()
+	f.Kestrel.CommitRelays(buildEvidence(f.Kestrel))
+	recoverClient(f.Kestrel)
+
+	for height := range f.Kestrel.Height() {
+		original, next := f.Kestrel.GetBlock(height).State, f.Kestrel.GetBlock(height+1)
+		restored, err := ledger.ReadSnapshot(f.Kestrel.Parameters, bytes.NewReader(encodeSnapshot(t, original)))
+		require.NoError(t, err)
+		require.Equal(t, original.Channels().LiveCounts(), restored.Channels().LiveCounts())
+		require.Error(t, restored.VerifyTrailer(next.Trailer))
+
+		result, err := restored.Execute(next.Block)
+		require.NoError(t, err)
+		require.Equal(t, next.Trailer, result.Trailer)
+		require.Equal(t, encodeSnapshot(t, next.State), encodeSnapshot(t, result.State))
+	}
+}
+
+// A snapshot has no checksum other than the two roots, so this also shows that they cover all state.
+func TestChangingAnyByteOfSnapshotIsDetected(t *testing.T) {
+	f := newFixture(t)
+	snapshot := encodeSnapshot(t, f.Kestrel.CommitBlock(f.buildMixedBlock()).State)
+	readSnapshot := func(encoded []byte) error {
+		_, err := ledger.ReadSnapshot(f.Kestrel.Parameters, bytes.NewReader(encoded))
+		return err
+	}
+	for index := range snapshot {
+		corrupted := bytes.Clone(snapshot)
+		corrupted[index] ^= 1
+		require.Error(t, readSnapshot(corrupted), "byte %d is changed", index)
+		require.Error(t, readSnapshot(snapshot[:index]), "truncated to %d bytes", index)
+	}
+	require.ErrorContains(t, readSnapshot(append(snapshot, 0)), "expected the end of the snapshot")
+}
+
+func TestSnapshotOfOtherLedgerIsRefused(t *testing.T) {
+	f := newFixture(t)
+	_, err := ledger.ReadSnapshot(f.Osprey.Parameters, bytes.NewReader(encodeSnapshot(t, f.Kestrel.State())))
+	require.ErrorContains(t, err, "genesis_hash")
+}
+
+func TestWriteSnapshotReportsWriteError(t *testing.T) {
+	reader, writer := io.Pipe()
+	require.NoError(t, reader.Close())
+	require.ErrorIs(t, newFixture(t).Kestrel.State().WriteSnapshot(writer), io.ErrClosedPipe)
+}
