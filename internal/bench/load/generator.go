@@ -155,7 +155,7 @@ func (g *Generator) HandleClosedChannel(sourceIndex int, channelID uint64) {
 	g.signers[sourceIndex].orderedChannel.markClosed(channelID)
 }
 
-// Stop ends all deliveries and returns the statistics. The tracker must no longer receive blocks.
+// Stop ends all deliveries and returns the statistics. It follows Tracker.Finish.
 func (g *Generator) Stop() Statistics {
 	g.stopDeliveries()
 	g.deliveries.Wait()

@@ -105,8 +105,6 @@ type Result struct {
 // Tracker tracks the transfers of both directions. It is safe for concurrent use.
 type Tracker struct {
 	violations *violation.Log
-	// isOnlySender makes a transfer that this tracker does not expect a violation.
-	isOnlySender bool
 
 	// mutex is held for at most one event, so a large block does not stall submissions.
 	mutex            sync.Mutex
@@ -116,6 +114,8 @@ type Tracker struct {
 	groups           map[Group]*GroupResult
 	rejectedByReason map[string]uint64
 	recovery         time.Duration
+	// isOnlySender makes a transfer that this tracker does not expect a violation.
+	isOnlySender bool
 }
 
 // direction holds the transfers in flight from one source ledger.
@@ -201,6 +201,7 @@ func (t *Tracker) GetTotals() Counts {
 func (t *Tracker) Finish(end time.Time) Result {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.isOnlySender = false // An unresolved transfer may still be executed.
 	for index := range t.directions {
 		for _, transfer := range t.directions[index].unsaved {
 			t.finalizeRejection(transfer, ReasonUnresolved)

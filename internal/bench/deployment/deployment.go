@@ -1,0 +1,136 @@
+// Package deployment writes the devnet directory of a scenario: its funded accounts, validators and
+// relayers, on one machine or on several.
+package deployment
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/proofrelay/proofrelay/internal/bench/accounts"
+	"github.com/proofrelay/proofrelay/internal/bench/partition"
+	"github.com/proofrelay/proofrelay/internal/bench/scenario"
+	"github.com/proofrelay/proofrelay/internal/config"
+	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/internal/genesis"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// MisbehaveCommand is the subcommand of proofrelay-bench that runs a misbehaving relayer.
+const MisbehaveCommand = "misbehave"
+
+// Options describes a directory to Create.
+type Options struct {
+	Scenario   *scenario.Scenario
+	Accounts   *accounts.Set
+	MinimumFee protocol.Amount
+	Directory  string
+	BasePort   int
+	// Links, if set, carries every connection to a validator.
+	Links *partition.Network
+	// Cluster is nil for a devnet on this machine.
+	Cluster *Cluster
+}
+
+// Cluster places a devnet on several hosts. Equal options then give equal files on every host.
+type Cluster struct {
+	// ValidatorHosts, by ledger index, and RelayerHosts are assigned round-robin.
+	ValidatorHosts [2][]string
+	RelayerHosts   []string
+	GenesisTime    time.Time
+	// KeySeed determines the key of every validator and fee receiver.
+	KeySeed uint64
+}
+
+// CountPorts returns the number of consecutive ports that the devnet of definition uses.
+func CountPorts(definition *scenario.Scenario) int {
+	layout := buildLayout(definition)
+	return layout.CountPorts()
+}
+
+func buildLayout(definition *scenario.Scenario) devnet.Options {
+	layout := devnet.NewOptions("")
+	layout.Relayers, layout.DemoAccounts = definition.Relayers, nil
+	for index := range layout.Ledgers {
+		ledger := &layout.Ledgers[index]
+		ledger.ValidatorCount = definition.Validators[ledger.ID]
+		if interval, ok := definition.BlockIntervals[ledger.ID]; ok {
+			ledger.BlockInterval = interval.Duration().Round(time.Millisecond)
+		}
+	}
+	return layout
+}
+
+// Create writes the devnet. It starts no process.
+func Create(options Options) (*devnet.Devnet, error) {
+	layout := buildLayout(options.Scenario)
+	layout.Directory, layout.BasePort, layout.MinimumFee = options.Directory, options.BasePort, options.MinimumFee
+	fundAccounts(&layout, options.Accounts)
+	var settingsErr error
+	layout.EditConfig = func(_ *devnet.Process, validator *config.Validator) {
+		settingsErr = applySettings(options.Scenario.ValidatorSettings, validator)
+	}
+	if options.Links != nil {
+		layout.RewriteLink = func(link devnet.Link) (string, error) { return options.Links.AddLink(link.From, link.To, link.Address) }
+	}
+	if cluster := options.Cluster; cluster != nil {
+		layout.Ledgers[0].Hosts, layout.Ledgers[1].Hosts = cluster.ValidatorHosts[0], cluster.ValidatorHosts[1]
+		layout.RelayerHosts, layout.GenesisTime = cluster.RelayerHosts, cluster.GenesisTime.UTC()
+		layout.DeriveKey = func(name string) protocol.PrivateKey {
+			return protocol.NewPrivateKey(protocol.HashBytes(fmt.Appendf(nil, "proofrelay-bench process %d %s", cluster.KeySeed, name)))
+		}
+	}
+	network, err := devnet.Create(layout)
+	if err = errors.Join(settingsErr, err); err != nil {
+		return nil, err
+	}
+	for _, relayer := range network.ListProcesses(devnet.RoleRelayer) {
+		if relayer.Group != devnet.HonestGroup {
+			relayer.Arguments = append([]string{MisbehaveCommand, "--behavior", relayer.Group}, relayer.Arguments[1:]...)
+		}
+	}
+	return network, network.Save()
+}
+
+func fundAccounts(layout *devnet.Options, funded *accounts.Set) {
+	addresses := make([]protocol.Address, funded.Count(), funded.Count()+1)
+	for index := range addresses {
+		addresses[index] = funded.GetAddress(uint64(index))
+	}
+	addresses = append(addresses, accounts.DeriveChannelOpenerKey().Address())
+	for ledgerIndex := range layout.Ledgers {
+		ledger := &layout.Ledgers[ledgerIndex]
+		balances := slices.Repeat([]protocol.Amount{protocol.NewAmount(accounts.InitialBalance)}, len(ledger.Denoms))
+		ledger.Accounts = make([]genesis.Account, len(addresses))
+		for index, address := range addresses {
+			ledger.Accounts[index] = genesis.Account{Address: address, Balances: balances}
+		}
+	}
+}
+
+// CheckSettings returns an error unless settings are valid keys and values of validator.toml.
+func CheckSettings(settings map[string]any) error {
+	validator := config.NewValidator()
+	validator.LedgerID = scenario.Ledgers[0].ID
+	return applySettings(settings, validator)
+}
+
+func applySettings(settings map[string]any, validator *config.Validator) error {
+	var text bytes.Buffer
+	err := toml.NewEncoder(&text).SetMarshalJSONNumbers(true).Encode(settings)
+	if err == nil {
+		err = toml.NewDecoder(&text).DisallowUnknownFields().Decode(validator)
+	}
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		err = fmt.Errorf("unknown key %q", strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if err = errors.Join(err, validator.Validate()); err != nil {
+		return fmt.Errorf("validator_settings: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,245 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/audit"
+	"github.com/proofrelay/proofrelay/internal/bench/accounts"
+	"github.com/proofrelay/proofrelay/internal/bench/balancecheck"
+	"github.com/proofrelay/proofrelay/internal/bench/faults"
+	"github.com/proofrelay/proofrelay/internal/bench/follower"
+	"github.com/proofrelay/proofrelay/internal/bench/load"
+	"github.com/proofrelay/proofrelay/internal/bench/misbehavior"
+	"github.com/proofrelay/proofrelay/internal/bench/monitor"
+	"github.com/proofrelay/proofrelay/internal/bench/poll"
+	"github.com/proofrelay/proofrelay/internal/bench/relaystats"
+	"github.com/proofrelay/proofrelay/internal/bench/report"
+	"github.com/proofrelay/proofrelay/internal/bench/scenario"
+	"github.com/proofrelay/proofrelay/internal/bench/tracker"
+	"github.com/proofrelay/proofrelay/internal/bench/violation"
+	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const (
+	// preparationTimeout bounds the start of the validators, and then the opening of channels.
+	preparationTimeout = 5 * time.Minute
+	pollInterval       = 200 * time.Millisecond
+	progressInterval   = 10 * time.Second
+)
+
+// environment is the running network that a measurement uses.
+type environment struct {
+	networkPath string
+	accounts    *accounts.Set
+	// devnet is nil if the processes are unknown, and injector is nil unless they run on this machine.
+	devnet   *devnet.Devnet
+	injector *faults.Injector
+	// startTime is the time of offset 0. Zero starts the load as soon as possible.
+	startTime time.Time
+	// isOnlySender states that no other client sends transfers, and isObserver that only others do.
+	isOnlySender, isObserver bool
+}
+
+// measurement is one pass of load, drain and checks over a running network.
+type measurement struct {
+	environment
+	plan   *Plan
+	result *report.Report
+	fee    protocol.Amount
+	// observerClient, whose ledgers are in ledgers, reads blocks and state. loadClient submits.
+	observerClient, loadClient *client.Client
+	ledgers                    [2]*client.Ledger
+
+	violations violation.Log
+	follower   *follower.Follower
+	tracker    *tracker.Tracker
+	background sync.WaitGroup
+
+	// The components below examine the whole network, so only the first shard has them. monitor also
+	// needs devnet, and recorder the scenario's final_replay.
+	auditor    *audit.Checker
+	balances   *balancecheck.Checker
+	relayStats *relaystats.Collector
+	monitor    *monitor.Monitor
+	recorder   *misbehavior.Recorder
+}
+
+// measure returns an error if ctx ends or the load cannot start. Later failures are in the report.
+func measure(ctx context.Context, plan *Plan, running environment) (*report.Report, error) {
+	m := &measurement{environment: running, plan: plan, result: report.New()}
+	if err := m.openClients(); err != nil {
+		return nil, err
+	}
+	defer m.observerClient.Close()
+	defer m.loadClient.Close()
+	runCtx, abort := context.WithCancelCause(ctx)
+	defer m.background.Wait()
+	defer abort(nil)
+	m.startObservers(runCtx, abort)
+	if err := m.applyLoad(runCtx); err != nil {
+		return nil, err
+	}
+	if m.isFirstShard() && runCtx.Err() == nil {
+		m.runFinalChecks(runCtx)
+	}
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	m.recordError(context.Cause(runCtx))
+	m.completeReport()
+	return m.result, m.result.Judge(plan.Scenario)
+}
+
+func (m *measurement) isFirstShard() bool { return m.plan.Shard.Index == 0 }
+
+func (m *measurement) openClients() (err error) {
+	if m.observerClient, err = client.Open(m.networkPath); err != nil {
+		return err
+	}
+	m.ledgers = m.observerClient.Ledgers()
+	for index, ledger := range m.ledgers {
+		if ledger.ID() != scenario.Ledgers[index].ID {
+			return fmt.Errorf("%s: ledgers[%d].id is %q, expected %q", m.networkPath, index, ledger.ID(), scenario.Ledgers[index].ID)
+		}
+	}
+	m.fee = m.ledgers[0].Config().Denoms[0].MinimumFee
+	m.loadClient, err = client.Open(m.networkPath)
+	return err
+}
+
+// startObservers starts everything that follows the ledgers. A failure of one calls abort.
+func (m *measurement) startObservers(ctx context.Context, abort context.CancelCauseFunc) {
+	m.follower, m.tracker = follower.New(m.ledgers), tracker.New(&m.violations, m.isOnlySender)
+	m.follower.AddConsumer(m.tracker.ConsumeBlock)
+	if m.isFirstShard() {
+		m.auditor = audit.NewChecker(audit.Start{LedgerID: m.ledgers[0].ID()}, audit.Start{LedgerID: m.ledgers[1].ID()})
+		m.follower.AddConsumer(func(_ context.Context, block *follower.Block) error {
+			return m.auditor.AddBlock(m.ledgers[block.LedgerIndex].ID(), block.Height(), block.Events)
+		})
+		m.balances = balancecheck.New(balancecheck.SelectSample(m.accounts, m.plan.Workload), m.fee, &m.violations)
+		m.follower.AddConsumer(m.balances.ConsumeBlock)
+		m.relayStats = relaystats.NewCollector(m.ledgers)
+		m.follower.AddConsumer(m.relayStats.ConsumeBlock)
+		m.background.Go(func() { abort(m.relayStats.InspectBlocks(ctx)) })
+		if m.plan.Scenario.FinalReplay {
+			m.recorder = misbehavior.NewRecorder(m.observerClient)
+			m.background.Go(func() { m.recorder.Run(ctx) })
+		}
+	}
+	m.background.Go(func() { abort(m.follower.Run(ctx)) })
+}
+
+// applyLoad runs the load, the faults and the drain, and records the transfers' outcomes.
+func (m *measurement) applyLoad(ctx context.Context) error {
+	generator := load.NewGenerator(ctx, load.Options{
+		Scenario: m.plan.Scenario, Workload: m.plan.Workload, Accounts: m.accounts, Fee: m.fee,
+		Ledgers: m.loadClient.Ledgers(), Follower: m.follower, Tracker: m.tracker,
+	})
+	defer func() { m.recordGeneratorStatistics(generator.Stop()) }()
+	if err := m.prepareLedgers(ctx, generator); err != nil {
+		return fmt.Errorf("prepare the ledgers: %w", errors.Join(err, context.Cause(ctx)))
+	}
+	if err := m.selectStartTime(); err != nil {
+		return err
+	}
+	activeDuration := max(m.plan.Workload.Duration, m.plan.Scenario.GetFaultsEnd())
+	stopSampling := m.startSampling(ctx, activeDuration)
+	defer stopSampling()
+
+	// The margin lets the last transfers be offered when drain_s is 0.
+	drainCtx, cancel := context.WithDeadline(ctx, m.startTime.Add(activeDuration+max(m.plan.Scenario.Drain.Duration(), time.Second)))
+	defer cancel()
+	var faultsErr error
+	var injection sync.WaitGroup
+	injection.Go(func() { faultsErr = m.applyFaults(ctx) })
+	if err := generator.Run(drainCtx, m.startTime); err != nil {
+		m.recordError(fmt.Errorf("part of the load was not offered: %w", err))
+	}
+	injection.Wait()
+	m.recordError(faultsErr)
+	m.recordError(m.waitForDrain(drainCtx))
+	m.recordTransfers(m.tracker.Finish(time.Now()))
+	return nil
+}
+
+// prepareLedgers catches up with both ledgers and opens the scenario's channels.
+func (m *measurement) prepareLedgers(ctx context.Context, generator *load.Generator) error {
+	ctx, cancel := context.WithTimeout(ctx, preparationTimeout)
+	defer cancel()
+	group, groupCtx := errgroup.WithContext(ctx)
+	for index, ledger := range m.loadClient.Ledgers() {
+		group.Go(func() error {
+			tip, err := ledger.WaitForBlock(groupCtx, 0)
+			if err == nil {
+				err = poll.WaitUntil(groupCtx, pollInterval, func() bool { return m.follower.HasConsumed(index, tip.Height()) })
+			}
+			if err == nil && m.isFirstShard() {
+				err = load.OpenIdleChannels(groupCtx, ledger, m.plan.Scenario.IdleChannels[ledger.ID()])
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return generator.OpenOrderedChannels(ctx)
+}
+
+func (m *measurement) selectStartTime() error {
+	if m.startTime.IsZero() {
+		m.startTime = time.Now().Add(pollInterval)
+		if m.injector != nil {
+			m.startTime = m.startTime.Add(m.injector.GetLeadTime())
+		}
+	} else if delay := time.Since(m.startTime); delay > 0 {
+		return fmt.Errorf("the start time passed %s before the ledgers and channels were ready", delay.Round(time.Millisecond))
+	}
+	slog.Info("the load is scheduled", "starts_in", time.Until(m.startTime).Round(time.Millisecond), "duration", m.plan.Workload.Duration)
+	return nil
+}
+
+// applyFaults returns when the last fault has ended, whichever machine applies it.
+func (m *measurement) applyFaults(ctx context.Context) error {
+	if m.injector == nil {
+		return poll.Sleep(ctx, time.Until(m.startTime.Add(m.plan.Scenario.GetFaultsEnd())))
+	}
+	m.injector.BeforeKill = func(process *devnet.Process) { m.monitor.ScrapeProcess(ctx, process) }
+	return m.injector.Run(ctx, m.startTime)
+}
+
+// startSampling starts the progress log and the monitor.
+func (m *measurement) startSampling(ctx context.Context, expectedDuration time.Duration) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var sampling sync.WaitGroup
+	sampling.Go(func() { m.logProgress(ctx) })
+	if m.devnet != nil && m.isFirstShard() {
+		m.monitor = monitor.New(m.devnet, func() monitor.Progress {
+			counts := m.tracker.GetCounts()
+			return monitor.Progress{HasStarted: [2]bool{counts[0].Offered > 0, counts[1].Offered > 0}, Saved: m.relayStats.CountSentPackets()}
+		})
+		sampling.Go(func() { m.monitor.Run(ctx, m.startTime, expectedDuration) })
+	}
+	return func() {
+		cancel()
+		sampling.Wait()
+	}
+}
+
+func (m *measurement) logProgress(ctx context.Context) {
+	for poll.Sleep(ctx, progressInterval) == nil {
+		counts := m.tracker.GetTotals()
+		slog.Info("progress", "offset", time.Since(m.startTime).Round(time.Second),
+			"offered", counts.Offered, "unsaved", counts.CountUnsaved(), "pending", counts.CountPending(),
+			"credited", counts.Credited, "refunded", counts.Refunded, "rejected", counts.Rejected,
+			"heights", fmt.Sprintf("%d/%d", m.follower.GetTip(0).Height, m.follower.GetTip(1).Height))
+	}
+}

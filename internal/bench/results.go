@@ -1,0 +1,114 @@
+package bench
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/bench/load"
+	"github.com/proofrelay/proofrelay/internal/bench/monitor"
+	"github.com/proofrelay/proofrelay/internal/bench/report"
+	"github.com/proofrelay/proofrelay/internal/bench/tracker"
+	"github.com/proofrelay/proofrelay/internal/bench/violation"
+	"github.com/proofrelay/proofrelay/internal/devnet"
+)
+
+// recordError makes a non-nil err a failure of the run.
+func (m *measurement) recordError(err error) {
+	if err != nil {
+		m.result.Errors = append(m.result.Errors, err.Error())
+	}
+}
+
+func (m *measurement) recordTransfers(outcome tracker.Result) {
+	result := m.result
+	for key, group := range outcome.Groups {
+		counts := report.Counts{
+			Offered: group.Offered, Saved: group.Saved, Rejected: group.Rejected,
+			Credited: group.Credited, Refunded: group.Refunded, Pending: group.CountPending(),
+		}
+		result.Add(counts)
+		sourceID := m.ledgers[key.SourceIndex].ID()
+		if len(group.SaveLatency) > 0 {
+			report.GetOrCreate(result.SaveLatency, sourceID).AddSamples(group.SaveLatency)
+		}
+		if len(group.CreditLatency) > 0 {
+			report.GetOrCreate(result.CreditLatency, sourceID).AddSamples(group.CreditLatency)
+		}
+		if name := m.plan.Workload.PhaseNames[key.PhaseIndex]; name != "" {
+			phase := report.GetOrCreate(result.Phases, name)
+			phase.Add(counts)
+			phase.CreditLatency.AddSamples(group.CreditLatency)
+		}
+	}
+	result.RejectedByReason, result.Recovery = outcome.RejectedByReason, report.Round(outcome.Recovery.Seconds())
+	result.OfferedRate = report.Divide(float64(result.Offered), m.plan.Workload.Duration.Seconds())
+	result.SavedRate = report.Divide(float64(result.Saved), m.plan.Workload.Duration.Seconds())
+	if count := outcome.RejectedByReason[string(tracker.ReasonUnresolved)]; count > 0 {
+		m.recordError(fmt.Errorf("%d transfers were neither saved nor rejected when the drain ended", count))
+	}
+}
+
+func (m *measurement) recordGeneratorStatistics(statistics load.Statistics) {
+	generator := &m.result.LoadGenerator
+	generator.Lag.AddSamples(statistics.Lag)
+	generator.RequestLatency.AddSamples(statistics.RequestLatency)
+	generator.OverloadLatency.AddSamples(statistics.OverloadLatency)
+	generator.FailedRequests, generator.LastError = statistics.FailedRequests, statistics.LastError
+	generator.ResubmittedRequests = statistics.ResubmittedRequests
+	generator.PeakResidentBytes = monitor.ReadPeakResidentBytes(os.Getpid())
+	var usage syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
+		generator.CPUSeconds = report.Round(time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds())
+	}
+}
+
+// completeReport adds the inputs, and the results of everything that followed the ledgers.
+func (m *measurement) completeReport() {
+	result := m.result
+	result.Scenario, result.Seed, result.Fee = filepath.Base(m.plan.ScenarioPath), m.plan.Seed, m.fee.String()
+	if m.plan.TracePath != "" {
+		result.Trace = filepath.Base(m.plan.TracePath)
+	}
+	if m.plan.Shard.Count > 1 {
+		result.Shard = new(report.Shard(m.plan.Shard))
+	}
+	for _, ledger := range m.ledgers {
+		result.BlockIntervals[ledger.ID()] = ledger.Schedule().BlockInterval.Seconds()
+	}
+	result.Violations, result.ViolationCount = m.violations.List()
+	if m.isFirstShard() {
+		m.recordAudit()
+		m.recordNetworkFigures()
+	}
+}
+
+func (m *measurement) recordAudit() {
+	audited := m.auditor.BuildReport()
+	m.result.ViolationCount += uint64(audited.ViolationCount)
+	for _, broken := range audited.Violations {
+		evidence := fmt.Sprintf("%s block %d: %s", broken.LedgerID, broken.Height, broken.Evidence)
+		m.result.Violations = append(m.result.Violations, violation.Violation{Promise: string(broken.Promise), Evidence: evidence})
+	}
+	if !m.isObserver {
+		return
+	}
+	for _, ledger := range audited.Ledgers {
+		m.result.Add(report.Counts{
+			Offered: uint64(ledger.SentPackets), Saved: uint64(ledger.SentPackets),
+			Credited: uint64(ledger.AcknowledgedPackets), Refunded: uint64(ledger.RefundedPackets), Pending: uint64(ledger.PendingPackets),
+		})
+	}
+}
+
+func (m *measurement) recordNetworkFigures() {
+	if m.devnet == nil {
+		m.result.RelayFigures = m.relayStats.GetFigures(m.fee, nil)
+		return
+	}
+	m.result.RelayFigures = m.relayStats.GetFigures(m.fee, m.devnet.ListProcesses(devnet.RoleRelayer))
+	m.result.DoubleSigns = max(m.result.DoubleSigns, m.monitor.CountConflictingVotes())
+	m.result.ProcessFigures = m.monitor.GetFigures(m.result.RelayBytes, m.plan.Scenario.Growth)
+}
