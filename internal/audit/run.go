@@ -29,7 +29,10 @@ func Run(ctx context.Context, network *client.Client) (*Report, error) {
 		start := Start{LedgerID: ledger.ID(), Height: min(findEarliestHeight(ctx, ledger), tip.Height())}
 		next, stop := iter.Pull2(ledger.FollowEvents(ctx, start.Height, ListEventKinds()...))
 		defer stop()
-		streams[index] = &blockStream{Start: start, tipHeight: tip.Height(), next: next}
+		streams[index] = &blockStream{Start: start, tipHeight: tip.Height(), readBlock: func() (*client.Block, error) {
+			block, err, _ := next() // The sequence ends only after an error.
+			return block, err
+		}}
 	}
 	return checkStreams(streams)
 }
@@ -38,7 +41,7 @@ func Run(ctx context.Context, network *client.Client) (*Report, error) {
 type blockStream struct {
 	Start
 	tipHeight uint64
-	next      func() (*client.Block, error, bool)
+	readBlock func() (*client.Block, error)
 	// readHeight and readTime are those of the last block read.
 	readHeight uint64
 	readTime   time.Time
@@ -52,7 +55,7 @@ func checkStreams(streams [2]*blockStream) (*Report, error) {
 		if stream == nil {
 			return report, nil
 		}
-		block, err, _ := stream.next()
+		block, err := stream.readBlock()
 		if err == nil {
 			stream.readHeight, stream.readTime = block.Height(), block.Header.Time()
 			err = checker.AddBlock(stream.LedgerID, block.Height(), block.Events)

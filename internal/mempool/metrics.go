@@ -20,9 +20,9 @@ type metrics struct {
 func newMetrics(registerer prometheus.Registerer, pool *Pool) *metrics {
 	factory := promauto.With(registerer)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "proofrelay_mempool_weight",
-		Help: "Transactions in pooled bundles, large ones counted by their size.",
-	}, func() float64 { return float64(pool.Weight()) })
+		Name: "proofrelay_mempool_pooled_transactions",
+		Help: "Transactions that wait for a block.",
+	}, func() float64 { return float64(pool.CountTransactions()) })
 	return &metrics{
 		admission:     telemetry.NewStage(registerer, "admission"),
 		dissemination: telemetry.NewStage(registerer, "dissemination"),

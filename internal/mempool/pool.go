@@ -66,8 +66,8 @@ type Pool struct {
 	open *entry
 	// entries indexes the entries of all origins by digest.
 	entries map[protocol.Hash]*entry
-	// weight is the total of entries.
-	weight int
+	// weight and transactionCount are totals over entries.
+	weight, transactionCount int
 	// reservations is nil until the tip has a state.
 	reservations *reservations
 	failures     *simplelru.LRU[protocol.Hash, error]
@@ -157,11 +157,11 @@ func (p *Pool) GetStatus(id protocol.Hash) Status {
 	return Status{IsPooled: p.reservations != nil && p.reservations.holders[id] != nil, LastFailure: failure}
 }
 
-// Weight returns the number of transactions in sealed bundles, large ones counted by their size.
-func (p *Pool) Weight() int {
+// CountTransactions returns the number of pooled transactions.
+func (p *Pool) CountTransactions() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.weight
+	return p.transactionCount + len(p.open.transactions)
 }
 
 // The methods below require p.mutex.
@@ -171,6 +171,7 @@ func (p *Pool) addEntry(source *origin, added *entry) {
 	source.entries = append(source.entries, added)
 	p.entries[added.bundle.Reference.Digest] = added
 	p.weight += added.getWeight()
+	p.transactionCount += len(added.transactions)
 }
 
 func (p *Pool) removeEntries(isRemoved map[*entry]bool) {
@@ -179,6 +180,7 @@ func (p *Pool) removeEntries(isRemoved map[*entry]bool) {
 			if isRemoved[pooled] {
 				delete(p.entries, pooled.bundle.Reference.Digest)
 				p.weight -= pooled.getWeight()
+				p.transactionCount -= len(pooled.transactions)
 			}
 			return isRemoved[pooled]
 		})
