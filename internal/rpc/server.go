@@ -93,6 +93,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	if s.httpServer.Shutdown(shutdownCtx) != nil {
 		_ = s.httpServer.Close()
 	}
-	<-stopped
+	if err := <-stopped; !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
 	return nil
 }

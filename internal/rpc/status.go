@@ -19,17 +19,20 @@ const (
 	// most, so their clients still see each block in time.
 	maxLongPolls = 2048
 	overflowWait = 100 * time.Millisecond
+	// maxIndexLookups bounds the cores that a flood of history lookups can take from consensus.
+	maxIndexLookups = 2
 )
 
 // ledgerService implements proofrelay.v1.LedgerService. Its methods other than GetStatus run only
 // once the tip is ready.
 type ledgerService struct {
 	Options
-	longPolls *semaphore.Weighted
+	longPolls    *semaphore.Weighted
+	indexLookups *semaphore.Weighted
 }
 
 func newLedgerService(options Options) *ledgerService {
-	return &ledgerService{Options: options, longPolls: semaphore.NewWeighted(maxLongPolls)}
+	return &ledgerService{Options: options, longPolls: semaphore.NewWeighted(maxLongPolls), indexLookups: semaphore.NewWeighted(maxIndexLookups)}
 }
 
 func (s *ledgerService) GetStatus(context.Context, *connect.Request[proofrelayv1.GetStatusRequest]) (*connect.Response[proofrelayv1.GetStatusResponse], error) {

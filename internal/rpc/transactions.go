@@ -47,7 +47,11 @@ func (s *ledgerService) GetTransaction(ctx context.Context, request *connect.Req
 	// The pool is read first, so that a transaction that moves to a block meanwhile is seen in one of them.
 	poolStatus := s.Mempool.GetStatus(id)
 	latest := s.Tip.Latest()
+	if err := s.indexLookups.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
 	execution, searched, err := s.Store.FindTransaction(id)
+	s.indexLookups.Release(1)
 	if err != nil {
 		return nil, err
 	}

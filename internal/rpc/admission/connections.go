@@ -105,7 +105,7 @@ func (t *connectionTable) evictConnection() {
 		}
 	}
 	t.removeConnection(victim)
-	go victim.socket.Close() //nolint:errcheck // Closing a TLS connection can block, and the error is of no use.
+	go victim.socket.Close() // Closing a TLS connection can block.
 }
 
 func (t *connectionTable) removeConnection(removed *connection) {
