@@ -151,6 +151,9 @@ func (m *measurement) applyLoad(ctx context.Context) error {
 	if err := m.selectStartTime(); err != nil {
 		return err
 	}
+	if m.isFirstShard() {
+		m.relayStats.ResetBlockTimings()
+	}
 	activeDuration := max(m.plan.Workload.Duration, m.plan.Scenario.GetFaultsEnd())
 	stopSampling := m.startSampling(ctx, activeDuration)
 	defer stopSampling()

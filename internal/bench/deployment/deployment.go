@@ -24,6 +24,9 @@ import (
 // MisbehaveCommand is the subcommand of proofrelay-bench that runs a misbehaving relayer.
 const MisbehaveCommand = "misbehave"
 
+// firstSlotDelay is the time that local validators get to start before the slower ledger's first slot.
+const firstSlotDelay = 4 * time.Second
+
 // Options describes a directory to Create.
 type Options struct {
 	Scenario   *scenario.Scenario
@@ -78,6 +81,8 @@ func Create(options Options) (*devnet.Devnet, error) {
 	if options.Links != nil {
 		layout.RewriteLink = func(link devnet.Link) (string, error) { return options.Links.AddLink(link.From, link.To, link.Address) }
 	}
+	// Both ledgers share the genesis time, so moving it back shortens the start and changes no latency.
+	layout.GenesisTime = time.Now().Add(firstSlotDelay - max(layout.Ledgers[0].BlockInterval, layout.Ledgers[1].BlockInterval, firstSlotDelay)).UTC().Truncate(time.Second)
 	if cluster := options.Cluster; cluster != nil {
 		layout.Ledgers[0].Hosts, layout.Ledgers[1].Hosts = cluster.ValidatorHosts[0], cluster.ValidatorHosts[1]
 		layout.RelayerHosts, layout.GenesisTime = cluster.RelayerHosts, cluster.GenesisTime.UTC()

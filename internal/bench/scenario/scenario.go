@@ -16,7 +16,7 @@ import (
 
 const (
 	defaultDrain             Seconds = 180
-	defaultFirstTimeFraction         = 0.1
+	defaultFirstTimeFraction float64 = 0.1
 )
 
 // Ledgers holds the IDs and native denoms of the two ledgers. Every ledger index in the harness is
