@@ -60,11 +60,11 @@ func (p *printer) printError(err error) {
 	_ = json.NewEncoder(p.stderr).Encode(result) // a failed write to stderr cannot be reported
 }
 
-// escapeUnprintable replaces control and format characters, except newlines, with Go escapes.
+// escapeUnprintable replaces control and format characters, except newlines and tabs, with Go escapes.
 func escapeUnprintable(text string) string {
 	var escaped strings.Builder
 	for _, character := range text {
-		if character == '\n' || strconv.IsPrint(character) {
+		if character == '\n' || character == '\t' || strconv.IsPrint(character) {
 			escaped.WriteRune(character)
 		} else {
 			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))

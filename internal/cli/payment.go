@@ -94,6 +94,9 @@ func (a *application) runPayment(ctx context.Context, options *paymentFlags, sig
 	if err != nil {
 		return err
 	}
+	if err := options.checkZeroFee(ledger); err != nil {
+		return err
+	}
 	key, err := options.key.loadKey()
 	if err != nil {
 		return err
@@ -106,6 +109,15 @@ func (a *application) runPayment(ctx context.Context, options *paymentFlags, sig
 		return a.saveTransaction(options.signOnlyPath, ledger, signed)
 	}
 	return a.submitTransaction(ctx, ledger, signed, options.wait)
+}
+
+// checkZeroFee refuses an explicit --fee 0 that the SDK would silently raise to the minimum.
+func (f *paymentFlags) checkZeroFee(ledger *client.Ledger) error {
+	minimumFee, err := ledger.Config().GetMinimumFee(f.request.Denom)
+	if f.fee != "" && f.request.Fee.IsZero() && !minimumFee.IsZero() {
+		return protocol.Rejectf(protocol.CodeFeeTooLow, "fee", f.request.Fee, "the minimum fee of denom %s is %s", f.request.Denom, minimumFee)
+	}
+	return err
 }
 
 // openPayingLedger chooses by denom rather than by the receiver's prefix, so that an address of the

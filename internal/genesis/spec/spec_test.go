@@ -1,0 +1,106 @@
+package spec
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/proofrelay/proofrelay/internal/config"
+	"github.com/proofrelay/proofrelay/internal/genesis"
+	"github.com/proofrelay/proofrelay/internal/tomlfile"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+var (
+	testLedger  = &genesis.Ledger{ID: "kestrel", Denoms: []genesis.Denom{{Name: "ukes"}, {Name: "uusd"}}}
+	addressText = protocol.FormatAddress("kestrel", protocol.Address{1})
+)
+
+// expandAddresses replaces each @ with the test account's address.
+func expandAddresses(text string) string { return strings.ReplaceAll(text, "@", addressText) }
+
+func TestCSVAsEditorsSaveItGivesTheSameAccounts(t *testing.T) {
+	clean := expandAddresses("address,denom,amount\n@,uusd,7\n@,ukes,5\n")
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
+	require.NoError(t, err)
+	expected := []genesis.Account{{Address: protocol.Address{1}, Balances: []protocol.Amount{protocol.NewAmount(5), protocol.NewAmount(7)}}}
+	for name, text := range map[string]string{
+		"clean":                    clean,
+		"byte order mark and CRLF": "\ufeff" + strings.ReplaceAll(clean, "\n", "\r\n"),
+		"UTF-16":                   utf16,
+		"uppercase":                strings.ToUpper(clean),
+		"empty rows":               "\n,,\n" + strings.ReplaceAll(clean, "\n", "\n \n,,\n"),
+		"other columns and quotes": expandAddresses("Amount , note, Address,Denom\n7, \"a, b\", \"@\",uusd\n5,,@ ,ukes"),
+	} {
+		accounts, err := parseAccounts(strings.NewReader(text), testLedger)
+		require.NoError(t, err, name)
+		require.Equal(t, expected, accounts, name)
+	}
+}
+
+func TestInvalidCSVNamesTheLineAndTheCause(t *testing.T) {
+	const header = "address,denom,amount\n"
+	for expectedError, text := range map[string]string{
+		"file is empty":              "\n",
+		`"address" exactly once`:     "@,uusd,7\n",
+		`"amount" exactly once`:      "address,denom,amount,amount\n",
+		"line 2: row has 4 cells":    header + "@,uusd,1,000\n",
+		`line 2: amount "1e+15"`:     header + "@,uusd,1E+15\n",
+		`line 3: denom "uosp"`:       header + "\n@,uosp,7\n",
+		"already has a row":          header + "@,uusd,0\n@,uusd,7\n",
+		`address of ledger "osprey"`: header + protocol.FormatAddress("osprey", protocol.Address{1}) + ",uusd,7\n",
+	} {
+		_, err := parseAccounts(strings.NewReader(expandAddresses(text)), testLedger)
+		require.ErrorContains(t, err, expectedError)
+	}
+}
+
+func buildTestNetwork(t *testing.T) *Network {
+	csvPath := filepath.Join(t.TempDir(), "accounts.csv")
+	require.NoError(t, os.WriteFile(csvPath, []byte("address,denom,amount\n"), 0o600))
+	network := &Network{Version: FormatVersion, GenesisTime: time.Unix(1e9, 0)}
+	for _, ledgerID := range []string{"kestrel", "osprey"} {
+		ledger := Ledger{ID: ledgerID, BlockInterval: tomlfile.Duration{Duration: time.Second}, AccountsCSV: csvPath, Denoms: testLedger.Denoms}
+		for _, host := range []string{"a.example", "b.example"} {
+			ledger.Validators = append(ledger.Validators, Validator{
+				Validator: protocol.Validator{PublicKey: protocol.GeneratePrivateKey().PublicKey(), Power: 1},
+				APIURL:    "https://" + host + ":1", ConsensusAddress: host + ":2", PeerAddress: host + ":3",
+			})
+		}
+		network.Ledgers = append(network.Ledgers, ledger)
+	}
+	return network
+}
+
+func TestOutputIsReproducibleAndConfigurationsListEveryPeer(t *testing.T) {
+	network, first, second := buildTestNetwork(t), filepath.Join(t.TempDir(), "first"), filepath.Join(t.TempDir(), "second")
+	paths, err := network.WriteFiles(first)
+	require.NoError(t, err)
+	_, err = network.WriteFiles(second)
+	require.NoError(t, err)
+	for _, path := range paths {
+		expected, err := os.ReadFile(path)
+		require.NoError(t, err)
+		actual, err := os.ReadFile(filepath.Join(second, filepath.Base(path)))
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+
+	settings, err := config.LoadValidator(filepath.Join(first, "osprey-1.toml"))
+	require.NoError(t, err)
+	require.Equal(t, "b.example:1", settings.APIAddress)
+	require.NotEmpty(t, settings.TLSKeyFile)
+	require.Len(t, settings.Peers, 2)
+}
+
+func TestInvalidValidatorEntryIsNamed(t *testing.T) {
+	network := buildTestNetwork(t)
+	require.NoError(t, network.Validate())
+	network.Ledgers[1].Validators[0].APIURL = "a.example:1"
+	require.ErrorContains(t, network.Validate(), `ledgers[1].validators[0]: api_url is "a.example:1"`)
+}
