@@ -3,7 +3,6 @@ package validator_test
 import (
 	"bufio"
 	"context"
-	"io"
 	"log/slog"
 	"net/http"
 	"os"
@@ -165,7 +164,7 @@ func (c *cluster) sendPayment() (requireBalance func()) {
 	}
 }
 
-// requireVoting stops enough other nodes of a set of four that the ledger needs the vote of node.
+// requireVoting stops another member of a set of four, so that progress needs the vote of node.
 func (c *cluster) requireVoting(node, stopped *testNode) {
 	c.t.Helper()
 	stopNodes(stopped)
@@ -241,8 +240,6 @@ type logBuffer struct {
 	text         strings.Builder
 	sectionStart int
 }
-
-var _ io.Writer = (*logBuffer)(nil)
 
 func (b *logBuffer) Write(line []byte) (int, error) {
 	b.mutex.Lock()

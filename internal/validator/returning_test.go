@@ -1,8 +1,10 @@
 package validator_test
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -84,13 +86,10 @@ func TestWipedValidatorFollowsReplacementOfTheWholeSet(t *testing.T) {
 	c := startCluster(t, options)
 	retired, current := c.nodes[:2], c.nodes[2:]
 	update := &protocol.Governance{Action: protocol.ActionUpdateValidators, Validators: buildValidatorSet(t, current)}
-	for _, member := range buildValidatorSet(t, retired) {
-		for _, node := range retired {
-			if node.key.PublicKey() == member.PublicKey {
-				update.Approvals = append(update.Approvals, update.SignApproval(ledgerID, node.key))
-			}
-		}
+	for _, node := range retired {
+		update.Approvals = append(update.Approvals, update.SignApproval(ledgerID, node.key))
 	}
+	slices.SortFunc(update.Approvals, func(a, b protocol.Approval) int { return bytes.Compare(a.PublicKey[:], b.PublicKey[:]) })
 	height := c.executeOperation(update)
 	waitForHeight(height+2, current...)
 	stopNodes(retired...)

@@ -1,0 +1,106 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/genesis"
+	"github.com/proofrelay/proofrelay/internal/validator/consensus"
+	"github.com/proofrelay/proofrelay/internal/validator/peersync"
+	"github.com/proofrelay/proofrelay/internal/validator/signer"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const (
+	ledgerID       = "kestrel"
+	localHeight    = 100
+	validatorCount = 7
+)
+
+func getKey(index int) protocol.PrivateKey {
+	return protocol.NewPrivateKey([protocol.SeedSize]byte{byte(index)})
+}
+
+// buildAnswers attributes statuses to the keys from index 1 on. Index 0 is the local key.
+func buildAnswers(statuses ...peersync.Status) (answers peersync.Answers) {
+	for index, status := range statuses {
+		answers = append(answers, peersync.Answer{Status: status, PublicKey: getKey(index + 1).PublicKey()})
+	}
+	return answers
+}
+
+func buildSurvey(statuses ...peersync.Status) Survey {
+	var set protocol.ValidatorSet
+	for index := range validatorCount {
+		set = append(set, protocol.Validator{PublicKey: getKey(index).PublicKey(), Power: 1})
+	}
+	progress := consensus.Progress{Height: localHeight, LastValidators: set, Validators: set, NextValidators: set}
+	return NewSurvey(ledgerID, getKey(0).PublicKey(), progress, buildAnswers(statuses...))
+}
+
+var (
+	progressing = peersync.Status{Height: localHeight, IsProgressing: true}
+	idle        = peersync.Status{Height: localHeight}
+	farAhead    = peersync.Status{Height: 1 << 40, IsProgressing: true}
+)
+
+func TestTipNeedsAQuorumThatIncludesTheAsker(t *testing.T) {
+	require.False(t, buildSurvey(idle, idle, idle).IsAtTip())
+	require.True(t, buildSurvey(idle, idle, idle, idle).IsAtTip())
+	require.False(t, buildSurvey(idle, idle, idle, farAhead, farAhead, farAhead, idle).IsAtTip(), "the last key is not a validator")
+
+	beforeChange := buildSurvey(idle, idle, idle, idle)
+	beforeChange.NextValidators = beforeChange.Validators[4:]
+	require.False(t, beforeChange.IsAtTip())
+}
+
+func TestByzantineMinorityCannotClaimAHigherTip(t *testing.T) {
+	survey := buildSurvey(idle, idle, idle, idle, farAhead, farAhead)
+	require.True(t, survey.IsAtTip())
+	require.False(t, survey.IsBehind())
+	require.True(t, buildSurvey(farAhead, farAhead, farAhead).IsBehind())
+}
+
+func TestSignerIsNeededOnlyWithoutAProgressingQuorum(t *testing.T) {
+	require.False(t, buildSurvey(progressing, progressing, progressing, idle).BuildObservation().IsNeeded)
+	require.True(t, buildSurvey(progressing, progressing, idle, idle).BuildObservation().IsNeeded)
+}
+
+func TestOnlyVotesSignedByTheLocalKeyCount(t *testing.T) {
+	buildStatus := func(height int64, key protocol.PrivateKey, signedLedgerID string) peersync.Status {
+		address := getKey(0).Address()
+		vote := &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: height, ValidatorAddress: address[:]}
+		signature := key.Sign(types.VoteSignBytes(signedLedgerID, vote))
+		vote.Signature = signature[:]
+		return peersync.Status{Height: localHeight, RequesterVote: vote}
+	}
+	survey := buildSurvey(buildStatus(101, getKey(0), ledgerID), buildStatus(99, getKey(0), ledgerID),
+		buildStatus(500, getKey(1), ledgerID), buildStatus(600, getKey(0), "osprey"))
+	require.Equal(t, signer.Position{Height: 101, Step: signer.StepPrevote}, survey.BuildObservation().LatestVote)
+}
+
+func TestSnapshotIsUsedOnlyWhereBlockSyncIsWorse(t *testing.T) {
+	syncer := NewSyncer(Options{PeerCount: validatorCount, Genesis: genesis.View{Schedule: protocol.Schedule{BlockInterval: 2 * time.Second}}})
+	for name, test := range map[string]struct {
+		status                       peersync.Status
+		height                       uint64
+		isMismatched                 bool
+		expectSource, expectSnapshot bool
+	}{
+		"at the tip":          {status: peersync.Status{Height: 100, SnapshotHeight: 90}, height: 100},
+		"slightly behind":     {status: peersync.Status{Height: 120, FirstHeight: 101, SnapshotHeight: 110}, height: 100, expectSource: true},
+		"next block pruned":   {status: peersync.Status{Height: 120, FirstHeight: 102, SnapshotHeight: 110}, height: 100, expectSource: true, expectSnapshot: true},
+		"far behind":          {status: peersync.Status{Height: 900, SnapshotHeight: 800}, height: 100, expectSource: true, expectSnapshot: true},
+		"empty disk":          {status: peersync.Status{Height: 20, SnapshotHeight: 10}, expectSource: true, expectSnapshot: true},
+		"interrupted restore": {status: peersync.Status{Height: 120, SnapshotHeight: 110}, height: 100, isMismatched: true, expectSource: true, expectSnapshot: true},
+		"implausible size":    {status: peersync.Status{Height: 20, SnapshotHeight: 10, SnapshotBytes: 1 << 40}, expectSource: true},
+	} {
+		_, useSnapshot, isFound := syncer.selectSource(buildAnswers(test.status), test.height, !test.isMismatched)
+		require.Equal(t, test.expectSource, isFound, name)
+		require.Equal(t, test.expectSnapshot, useSnapshot, name)
+	}
+}

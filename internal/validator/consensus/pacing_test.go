@@ -1,0 +1,97 @@
+package consensus
+
+import (
+	"crypto/ed25519"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// pacingFixture drives a pacer through the ticker that CometBFT uses, on virtual time.
+type pacingFixture struct {
+	pacer
+	validators       *types.ValidatorSet
+	isProposerAbsent atomic.Bool
+	// waitForTimeout returns the time since genesis at which a timeout expires.
+	waitForTimeout func(timeout) time.Duration
+}
+
+func runPacingTest(t *testing.T, test func(*testing.T, *pacingFixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := new(pacingFixture)
+		f.schedule, f.clock = protocol.Schedule{GenesisTime: time.Now(), BlockInterval: 2 * time.Second}, ledgerclock.New(time.Now)
+		f.isPresent = func(ed25519.PublicKey, int64) bool { return !f.isProposerAbsent.Load() }
+		f.validators, _ = types.RandValidatorSet(4, 1)
+		f.beginHeight(f.validators)
+		ticker := newTimeoutTicker(f.getRemainingTime)
+		require.NoError(t, ticker.Start())
+		defer func() { require.NoError(t, ticker.Stop()) }()
+		f.waitForTimeout = func(requested timeout) time.Duration {
+			ticker.ScheduleTimeout(requested)
+			ticker.ScheduleTimeout(timeout{Height: requested.Height - 1, Round: 9}) // An earlier step is ignored.
+			require.Equal(t, requested, timeout(<-ticker.Chan()))
+			return time.Since(f.schedule.GenesisTime)
+		}
+		test(t, f)
+	})
+}
+
+func TestHeightsStartExactlyAtSlots(t *testing.T) {
+	runPacingTest(t, func(t *testing.T, f *pacingFixture) {
+		for index, step := range []struct{ expectedStart, decisionDelay time.Duration }{
+			{2 * time.Second, 30 * time.Millisecond},
+			{4 * time.Second, 1900 * time.Millisecond},
+			{6 * time.Second, 61 * time.Second}, // A stall skips slots.
+			{68 * time.Second, 30 * time.Millisecond},
+			{70 * time.Second, 0},
+		} {
+			require.Equal(t, step.expectedStart, f.waitForTimeout(timeout{Height: int64(index + 1), Step: cstypes.RoundStepNewHeight}))
+			time.Sleep(step.decisionDelay)
+			f.beginHeight(f.validators)
+		}
+	})
+}
+
+func TestDecisionJustBeforeASlotUsesThatSlot(t *testing.T) {
+	runPacingTest(t, func(t *testing.T, f *pacingFixture) {
+		time.Sleep(2*time.Second - earlyProposalTolerance/2)
+		f.beginHeight(f.validators)
+		require.Equal(t, 4*time.Second, f.waitForTimeout(timeout{Height: 2, Step: cstypes.RoundStepNewHeight}))
+	})
+}
+
+func TestEarlyProposalWaitsForItsSlot(t *testing.T) {
+	runPacingTest(t, func(t *testing.T, f *pacingFixture) {
+		f.waitForSlot(t.Context(), f.schedule.GenesisTime)
+		require.Equal(t, 2*time.Second, time.Since(f.schedule.GenesisTime))
+
+		// A validator that finalizes late does not delay a proposal that is on time.
+		previousCommitTime := time.Now()
+		time.Sleep(2100 * time.Millisecond)
+		f.beginHeight(f.validators)
+		f.waitForSlot(t.Context(), previousCommitTime)
+		require.Equal(t, 4100*time.Millisecond, time.Since(f.schedule.GenesisTime))
+	})
+}
+
+func TestOnlyAPresentProposerGetsTheFullTimeout(t *testing.T) {
+	runPacingTest(t, func(t *testing.T, f *pacingFixture) {
+		measureRound := func(round int32) time.Duration {
+			start := time.Since(f.schedule.GenesisTime)
+			return f.waitForTimeout(timeout{Duration: 3 * time.Second, Height: 1, Round: round, Step: cstypes.RoundStepPropose}) - start
+		}
+		require.Equal(t, 3*time.Second, measureRound(0))
+		time.AfterFunc(990*time.Millisecond, func() { f.isProposerAbsent.Store(true) })
+		require.Equal(t, time.Second, measureRound(1))
+		require.Equal(t, absentProposerTimeout, measureRound(2))
+		require.Equal(t, 3*time.Second, measureRound(4), "every validator has had a turn")
+	})
+}

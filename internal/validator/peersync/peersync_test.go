@@ -1,0 +1,69 @@
+package peersync
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"io"
+	"testing"
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/peer"
+	"github.com/proofrelay/proofrelay/internal/peer/peertest"
+)
+
+func TestSnapshotStreamsInOrderAtChunkBoundaries(t *testing.T) {
+	meshes := peertest.StartMeshes(t, 2)
+	contents := make([]byte, (prefetchCount+1)*chunkBytes+1)
+	_, _ = rand.Read(contents)
+	// The snapshot at height h consists of the first h bytes of contents.
+	meshes[1].HandleRequest(peer.TypeSnapshotChunk, func(_ context.Context, _ peer.ID, payload []byte) ([]byte, error) {
+		request, err := decodeChunkRequest(payload)
+		if err != nil || request.height == 0 {
+			return nil, io.ErrClosedPipe
+		}
+		return readChunk(io.NewSectionReader(bytes.NewReader(contents), 0, int64(request.height)), request.index)
+	})
+	source := Source{Mesh: meshes[0], Peer: meshes[1].LocalID()}
+	for _, byteCount := range []uint64{1, chunkBytes, uint64(len(contents))} {
+		downloaded, err := io.ReadAll(source.OpenSnapshot(t.Context(), byteCount, byteCount))
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(contents[:byteCount], downloaded), "byteCount %d", byteCount)
+	}
+	_, err := io.ReadAll(source.OpenSnapshot(t.Context(), 0, 1))
+	require.ErrorContains(t, err, "snapshot_chunk")
+}
+
+func FuzzDecodeStatus(f *testing.F) {
+	for _, vote := range []*cmtproto.Vote{nil, {Height: 7, Signature: []byte{1}}} {
+		seed := Status{Height: 7, FirstHeight: 2, SnapshotHeight: 5, SnapshotBytes: 9, IsProgressing: true, LocalTime: time.UnixMicro(3), RequesterVote: vote}
+		encoded, err := encodeStatus(seed)
+		require.NoError(f, err)
+		decoded, err := decodeStatus(encoded)
+		require.NoError(f, err)
+		require.Equal(f, seed, decoded)
+		f.Add(encoded)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if status, err := decodeStatus(encoded); err == nil {
+			_, err := encodeStatus(status)
+			require.NoError(t, err)
+		}
+	})
+}
+
+func FuzzChunkRequest(f *testing.F) {
+	f.Add(chunkRequest{height: 5}.encode())
+	f.Add(chunkRequest{height: 5, index: 1 << 62}.encode())
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if request, err := decodeChunkRequest(encoded); err == nil {
+			require.Equal(t, encoded, request.encode())
+			chunk, err := readChunk(io.NewSectionReader(bytes.NewReader([]byte{1}), 0, 1), request.index)
+			require.NoError(t, err)
+			require.Equal(t, request.index == 0, len(chunk) == 1)
+		}
+	})
+}

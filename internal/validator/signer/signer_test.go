@@ -1,0 +1,137 @@
+package signer
+
+import (
+	"crypto/ed25519"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+)
+
+const ledgerID = "kestrel"
+
+func openSigner(t *testing.T, directory string) *Signer {
+	t.Helper()
+	signer, err := Open(filepath.Join(directory, "state"), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), func(err error) { t.Error(err) })
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = signer.Close() })
+	return signer
+}
+
+func newBlockID(seed byte) cmtproto.BlockID {
+	hash := [32]byte{seed}
+	return cmtproto.BlockID{Hash: hash[:], PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: hash[:]}}
+}
+
+func newPrevote(height int64, round int32, blockSeed byte) *cmtproto.Vote {
+	return &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: height, Round: round, BlockID: newBlockID(blockSeed), Timestamp: time.Now().UTC()}
+}
+
+func TestRestartedSignerRepeatsButNeverContradictsAVote(t *testing.T) {
+	directory := t.TempDir()
+	original := newPrevote(5, 1, 1)
+	require.NoError(t, openSigner(t, directory).SignVote(ledgerID, original))
+
+	signer := openSigner(t, directory)
+	require.True(t, signer.privateKey.PubKey().VerifySignature(types.VoteSignBytes(ledgerID, original), original.Signature))
+	require.Equal(t, original, signer.LatestVote())
+	repeated := newPrevote(5, 1, 1)
+	require.NoError(t, signer.SignVote(ledgerID, repeated))
+	require.Equal(t, original, repeated)
+	for _, refused := range []*cmtproto.Vote{newPrevote(5, 1, 2), newPrevote(5, 0, 1), newPrevote(4, 9, 1)} {
+		require.Error(t, signer.SignVote(ledgerID, refused))
+		require.Nil(t, refused.Signature)
+	}
+	require.Error(t, signer.SignProposal(ledgerID, &cmtproto.Proposal{Height: 5, Round: 1, BlockID: newBlockID(1)}))
+	require.NoError(t, signer.SignVote(ledgerID, newPrevote(5, 2, 2)))
+}
+
+func TestSignerSignsOneProposalPerRound(t *testing.T) {
+	signer := openSigner(t, t.TempDir())
+	original := &cmtproto.Proposal{Height: 5, BlockID: newBlockID(1), Timestamp: time.Unix(1, 0).UTC()}
+	repeated := &cmtproto.Proposal{Height: 5, BlockID: newBlockID(1), Timestamp: time.Unix(2, 0).UTC()}
+	require.NoError(t, signer.SignProposal(ledgerID, original))
+	require.NoError(t, signer.SignProposal(ledgerID, repeated))
+	require.Equal(t, original, repeated)
+	require.Error(t, signer.SignProposal(ledgerID, &cmtproto.Proposal{Height: 5, BlockID: newBlockID(2)}))
+	require.Nil(t, signer.LatestVote())
+}
+
+func TestTornWriteLeavesThePreviousState(t *testing.T) {
+	directory := t.TempDir()
+	signer := openSigner(t, directory)
+	for height := range int64(4) {
+		require.NoError(t, signer.SignVote(ledgerID, newPrevote(height+1, 0, 1)))
+	}
+	require.NoError(t, os.Truncate(filepath.Join(directory, "state"), slotBytes+20))
+	require.Equal(t, Position{3, 0, StepPrevote}, openSigner(t, directory).Position())
+}
+
+func TestFailedWriteReleasesNoSignature(t *testing.T) {
+	signer := openSigner(t, t.TempDir())
+	var failure error
+	signer.onFailure = func(err error) { failure = err }
+	require.NoError(t, signer.Close())
+	vote := newPrevote(1, 0, 1)
+	require.Error(t, signer.SignVote(ledgerID, vote))
+	require.Nil(t, vote.Signature)
+	require.ErrorIs(t, failure, os.ErrClosed)
+}
+
+func TestGateSignsNothingThroughTipPlusTwo(t *testing.T) {
+	signer := openSigner(t, t.TempDir())
+	gate := NewGate(signer, 0)
+	for index, expected := range []Verdict{VerdictFenced, VerdictFenced, VerdictFencePassed} {
+		verdict, err := gate.EvaluateObservation(Observation{Height: 10 + int64(index)})
+		require.NoError(t, err)
+		require.Equal(t, expected, verdict)
+	}
+	require.Error(t, signer.SignVote(ledgerID, newPrevote(12, 100, 1)))
+	require.NoError(t, signer.SignVote(ledgerID, newPrevote(13, 0, 1)))
+}
+
+func TestGateResumesOnlyANeededSignerWithUsableState(t *testing.T) {
+	prevote, precommit := Position{11, 0, StepPrevote}, Position{11, 0, StepPrecommit}
+	for name, test := range map[string]struct {
+		local          Position
+		observation    Observation
+		overrideHeight int64
+		expected       Verdict
+	}{
+		"not needed":                   {prevote, Observation{LatestVote: prevote}, 11, VerdictFenced},
+		"current state":                {precommit, Observation{IsNeeded: true, LatestVote: prevote}, 0, VerdictResumed},
+		"state older than a vote":      {prevote, Observation{IsNeeded: true, LatestVote: precommit}, 0, VerdictUnusable},
+		"no state":                     {Position{}, Observation{IsNeeded: true}, 0, VerdictUnusable},
+		"no state at the first height": {Position{}, Observation{IsNeeded: true, IsFirstHeight: true}, 0, VerdictResumed},
+		"wiped at the first height":    {Position{}, Observation{IsNeeded: true, IsFirstHeight: true, LatestVote: prevote}, 0, VerdictUnusable},
+		"override of another height":   {Position{}, Observation{IsNeeded: true}, 10, VerdictUnusable},
+		"override":                     {Position{}, Observation{IsNeeded: true, LatestVote: prevote}, 11, VerdictOverridden},
+	} {
+		t.Run(name, func(t *testing.T) {
+			signer := openSigner(t, t.TempDir())
+			require.NoError(t, signer.excludeThrough(test.local))
+			test.observation.Height = 10
+			verdict, err := NewGate(signer, test.overrideHeight).EvaluateObservation(test.observation)
+			require.NoError(t, err)
+			require.Equal(t, test.expected, verdict)
+			if verdict.AllowsSigning() {
+				require.False(t, test.observation.LatestVote.IsAfter(signer.Position()), "a vote that peers hold must not be signed again")
+			}
+		})
+	}
+}
+
+func TestGateRemembersALaterVote(t *testing.T) {
+	signer := openSigner(t, t.TempDir())
+	require.NoError(t, signer.SignVote(ledgerID, newPrevote(3, 0, 1)))
+	gate := NewGate(signer, 0)
+	for _, latestVote := range []Position{{11, 0, StepPrevote}, {}} {
+		verdict, err := gate.EvaluateObservation(Observation{Height: 10, IsNeeded: true, LatestVote: latestVote})
+		require.NoError(t, err)
+		require.Equal(t, VerdictUnusable, verdict)
+	}
+}
