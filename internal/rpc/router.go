@@ -23,8 +23,7 @@ const (
 	// maxSubmitRequestBytes fits a full bundle in base64, with its JSON punctuation.
 	maxSubmitRequestBytes = protocol.MaxBundleSize*4/3 + 64<<10
 	maxQueryRequestBytes  = 4 << 10
-	// maxRelayRequestBytes is above the limits that the relay service applies itself.
-	maxRelayRequestBytes = 16 << 20
+	grpcPrefixBytes       = 5
 )
 
 // Each class has its own memory, so that relayers, queries and submissions cannot starve each other.
@@ -32,8 +31,8 @@ var (
 	submitClass      = admission.Class{MemoryBytes: 64 << 20, MaxRequestBytes: maxSubmitRequestBytes}
 	queryClass       = admission.Class{MemoryBytes: 64 << 20, MaxRequestBytes: maxQueryRequestBytes}
 	historyClass     = admission.Class{MemoryBytes: 256 << 20, MaxRequestBytes: maxQueryRequestBytes}
-	relayQueryClass  = admission.Class{MemoryBytes: 256 << 20, MaxRequestBytes: maxRelayRequestBytes}
-	relayUploadClass = admission.Class{MemoryBytes: 64 << 20, MaxRequestBytes: maxRelayRequestBytes, HandlerLimitsUploads: true}
+	relayQueryClass  = admission.Class{MemoryBytes: 256 << 20, MaxRequestBytes: 256 << 10}
+	relayUploadClass = admission.Class{MemoryBytes: 64 << 20, MaxRequestBytes: 8<<20 + grpcPrefixBytes, HandlerLimitsUploads: true}
 )
 
 var serviceNames = []string{proofrelayv1connect.LedgerServiceName, proofrelayv1connect.RelayServiceName, grpchealth.HealthV1ServiceName}

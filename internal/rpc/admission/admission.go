@@ -98,7 +98,7 @@ func (c *Controller) NewServer(handler http.Handler) *http.Server {
 // Class is a group of routes that share a memory budget, which other classes cannot use up.
 type Class struct {
 	MemoryBytes int64
-	// MaxRequestBytes ends an upload at once. Connect's own limit reads an oversized body to its end.
+	// MaxRequestBytes is the size at which a request body is refused, without reading further.
 	MaxRequestBytes int64
 	// HandlerLimitsUploads exempts request bodies from the budget, for a handler that has its own.
 	HandlerLimitsUploads bool

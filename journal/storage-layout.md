@@ -1,0 +1,67 @@
+# Storage layout
+
+## Problem
+
+At 100,000 transfers/s a source validator stores 17 MB/s of bodies, which must be durable before its
+prevote, and must later find any transfer by ID. The whole CPU budget is 60 µs per transfer, about half
+of it for the signature, and in local runs 14 to 42 validators share one disk. The first design put
+everything in Pebble. Both bodies and IDs have random keys, which is the worst case for compaction, and
+both expire in height order, which a tree sorted by those keys cannot exploit.
+
+All figures are from `internal/store/benchmark_linux_test.go`, which keeps the rejected designs as
+cases. The machine (32-core AMD EPYC) had a load average near 20 from other work, so CPU time and
+bytes are more reliable than wall time. The cases ran one after the other, not alternately.
+
+## Bodies
+
+20 blocks of 700 bodies of 48 KiB, three runs each:
+
+| Design | CPU per block | Bytes written per byte | Sync and append |
+|---|---|---|---|
+| one Pebble value per body | 384, 391, 412 ms | 3.5, 3.7, 3.7 | 2.6, 2.8, 3.3 ms |
+| append-only segments, locations in Pebble (chosen) | 49, 45, 44 ms | 1.002 | 4.9, 4.5, 4.1 ms |
+
+Segments by themselves save about 1.7 µs of CPU per transfer and 72% of the writes. They cost 1.6 ms per
+block, because the bodies and the log entry need separate `fsync` calls. The Pebble case used the store's
+small memtables and covers only 690 MB; tuning would lower its figures and a longer history would raise
+them. Pebble's value separation was not measured: it still writes each body to the log and to a blob file.
+
+Each segment gets its expiry height when it is created, and a body that is needed later is copied
+forward. That replaced a planned reference count per segment, which had a race: a collector could
+delete an old body between the prevote that relied on it and the commit.
+
+## Transaction index
+
+10.5 million transfers:
+
+| Design | CPU per transfer | Bytes written per transfer |
+|---|---|---|
+| one Pebble key per transfer, no events, no pruning (one run) | 2.86 µs | 156 |
+| sorted runs of 16-byte entries, **and** the events (chosen) | 0.64, 0.61, 0.54 µs | 129, of which about 100 are events |
+
+The Pebble case stops before its compactions have caught up, and pruning would add one tombstone per
+transfer. Runs are pruned by deleting a file.
+
+The cost is the lookup, which probes every run: 0.5 to 0.8 ms over 14 million transfers. Eight runs
+merge into one, up to three times, so a week at 2 million transfers a day is about 20 runs. A run stops
+growing near 540 million entries, so lookups slow down linearly beyond several billion retained
+transfers. A Bloom filter per run would avoid most probes, but would need memory in proportion to the
+history, so there is none. The API runs two lookups at a time instead.
+
+## What the fault tests found
+
+- **Recovering Pebble's panic does not work.** Pebble v2.1.7 panics when it cannot create its next
+  write-ahead log, as on a full disk. The first version recovered that panic. The test died with
+  `fatal error: sync: unlock of unlocked mutex`, because the panic starts with a mutex released that a
+  deferred call then releases again. The store now records errors of the log's files itself and
+  reports success to Pebble; the commit returns the recorded error.
+- **That fix broke moving the directory.** It put the log in its own directory, whose path Pebble stores
+  and checks. The test that opens a copy of the committed version 1 fixture failed. The path is now relative.
+- The first failure sweep passed at all 298 writes and missed the panic, because its blocks were too
+  small to fill a memtable. A second sweep uses large blocks.
+
+## Retention in blocks
+
+Retention by block time would prune the entire history at the first block after a stall longer than the
+retention, before any client had read the last blocks. Counting blocks keeps at least the configured
+time, because no block is proposed before its slot.
