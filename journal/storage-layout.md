@@ -27,7 +27,7 @@ small memtables and covers only 690 MB; tuning would lower its figures and a lon
 them. Pebble's value separation was not measured: it still writes each body to the log and to a blob file.
 
 Each segment gets its expiry height when it is created, and a body that is needed later is copied
-forward. That replaced a planned reference count per segment, which had a race: a collector could
+forward. That replaced a planned last-use height per segment, which had a race: a collector could
 delete an old body between the prevote that relied on it and the commit.
 
 ## Transaction index

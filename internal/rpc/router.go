@@ -42,7 +42,8 @@ func buildRouter(options Options, controller *admission.Controller) http.Handler
 	service := newLedgerService(options)
 	queryOptions := buildHandlerOptions(options.Logger, maxQueryRequestBytes)
 	ledgerPath, ledgerHandler := proofrelayv1connect.NewLedgerServiceHandler(service, queryOptions)
-	_, submitHandler := proofrelayv1connect.NewLedgerServiceHandler(service, buildHandlerOptions(options.Logger, maxSubmitRequestBytes))
+	_, submitHandler := proofrelayv1connect.NewLedgerServiceHandler(service,
+		buildHandlerOptions(options.Logger, maxSubmitRequestBytes), admission.WithElementLimit(protocol.MaxBundleTransactions))
 	reflector := grpcreflect.NewStaticReflector(serviceNames...)
 
 	queries := http.NewServeMux()

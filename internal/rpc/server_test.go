@@ -78,6 +78,8 @@ func TestRequestSizeLimits(t *testing.T) {
 		require.Len(t, callMethod(t, service.SubmitTransactions, &proofrelayv1.SubmitTransactionsRequest{Transactions: fullBundle}).GetResults(), len(fullBundle))
 		oversized := &proofrelayv1.SubmitTransactionsRequest{Transactions: [][]byte{make([]byte, maxSubmitRequestBytes)}}
 		requireFailure(t, service.SubmitTransactions, oversized, connect.CodeResourceExhausted, "exceeds the limit")
+		emptyElements := &proofrelayv1.SubmitTransactionsRequest{Transactions: make([][]byte, 100_000)}
+		requireFailure(t, service.SubmitTransactions, emptyElements, connect.CodeInvalidArgument, "limited to 4096")
 		requireFailure(t, service.GetTransaction, &proofrelayv1.GetTransactionRequest{Id: strings.Repeat("0", 5000)}, connect.CodeResourceExhausted, "4096")
 	}
 }
