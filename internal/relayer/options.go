@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -26,6 +27,22 @@ type Options struct {
 	MetricsAddress string
 	// Logger may be nil.
 	Logger *slog.Logger
+	// Transport, if set, carries the requests to validators instead of HTTP/2 connections.
+	Transport http.RoundTripper
+}
+
+// OpenClient returns a client of o.Network that uses o.Transport.
+func (o *Options) OpenClient() (*client.Client, error) {
+	networkClient, err := client.New(o.Network)
+	if err != nil || o.Transport == nil {
+		return networkClient, err
+	}
+	for _, ledger := range networkClient.Ledgers() {
+		for _, endpoint := range ledger.Endpoints() {
+			endpoint.HTTPClient.Transport = o.Transport
+		}
+	}
+	return networkClient, nil
 }
 
 // ParseFeeReceivers parses one address of each ledger of network, in any order.

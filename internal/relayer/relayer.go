@@ -40,7 +40,7 @@ func Run(ctx context.Context, options Options) error {
 	if err := checkFeeReceivers(options.Network, options.FeeReceivers); err != nil {
 		return err
 	}
-	networkClient, err := client.New(options.Network)
+	networkClient, err := options.OpenClient()
 	if err != nil {
 		return err
 	}

@@ -64,7 +64,7 @@ func Run(ctx context.Context, name string, options relayer.Options) error {
 	if !found {
 		return fmt.Errorf("behavior is %q, expected one of %q", name, ListBehaviors())
 	}
-	networkClient, err := client.New(options.Network)
+	networkClient, err := options.OpenClient()
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,131 @@
+package relayer_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/relayer"
+	"github.com/proofrelay/proofrelay/internal/relayer/failover"
+	"github.com/proofrelay/proofrelay/internal/relayer/relayertest"
+)
+
+func answerKnown(_ context.Context, response proto.Message) {
+	if offer, ok := response.(*proofrelayv1.OfferRelayResponse); ok {
+		for _, answer := range offer.Answers {
+			answer.Status = proofrelayv1.OfferStatus_OFFER_STATUS_KNOWN
+		}
+	}
+}
+
+func postponeOffers(_ context.Context, response proto.Message) {
+	if offer, ok := response.(*proofrelayv1.OfferRelayResponse); ok {
+		for _, answer := range offer.Answers {
+			answer.Status, answer.RetryAfterMs = proofrelayv1.OfferStatus_OFFER_STATUS_RETRY_AFTER, 3_600_000
+		}
+	}
+}
+
+func hideEntries(_ context.Context, response proto.Message) {
+	switch listing := response.(type) {
+	case *proofrelayv1.ListOutgoingBatchesResponse:
+		listing.Batches = nil
+	case *proofrelayv1.ListReceiptsResponse:
+		listing.Receipts = nil
+	}
+}
+
+func inventReceipts(_ context.Context, response proto.Message) {
+	if listing, ok := response.(*proofrelayv1.ListReceiptsResponse); ok {
+		listing.Receipts = nil
+		for batchIndex := range uint64(200) {
+			listing.Receipts = append(listing.Receipts, &proofrelayv1.BatchReceipt{BatchIndex: batchIndex, Credited: []byte{1}})
+		}
+	}
+}
+
+func corruptMessages(_ context.Context, response proto.Message) {
+	if download, ok := response.(*proofrelayv1.GetRelayMessagesResponse); ok {
+		for _, message := range download.Messages {
+			if len(message) > 0 {
+				message[len(message)-1] ^= 1
+			}
+		}
+	}
+}
+
+func omitMessages(_ context.Context, response proto.Message) {
+	if download, ok := response.(*proofrelayv1.GetRelayMessagesResponse); ok {
+		clear(download.Messages)
+	}
+}
+
+func alterNotices(alter func(notice *proofrelayv1.WaitForBlockResponse)) relayertest.Interceptor {
+	return func(_ context.Context, response proto.Message) {
+		if notice, ok := response.(*proofrelayv1.WaitForBlockResponse); ok {
+			alter(notice)
+		}
+	}
+}
+
+// validatorFaults maps a name to an interceptor. The nil entry stands for a partition.
+var validatorFaults = map[string]relayertest.Interceptor{
+	"paused":            func(ctx context.Context, _ proto.Message) { <-ctx.Done() },
+	"slow":              func(ctx context.Context, _ proto.Message) { failover.Sleep(ctx, 3*time.Second) },
+	"partitioned":       nil,
+	"empty responses":   func(_ context.Context, response proto.Message) { proto.Reset(response) },
+	"answers known":     answerKnown,
+	"postpones offers":  postponeOffers,
+	"hides entries":     hideEntries,
+	"invents receipts":  inventReceipts,
+	"corrupts messages": corruptMessages,
+	"omits messages":    omitMessages,
+	"future height":     alterNotices(func(notice *proofrelayv1.WaitForBlockResponse) { notice.Height += 1000 }),
+	"claims frozen":     alterNotices(func(notice *proofrelayv1.WaitForBlockResponse) { notice.LightClient.Frozen = true }),
+	"hides entries and answers known": func(ctx context.Context, response proto.Message) {
+		hideEntries(ctx, response)
+		answerKnown(ctx, response)
+	},
+}
+
+// Each period sends one transfer each way in the last block before the destination's slot, which
+// leaves the relayer 1.8 s of virtual time. It draws validators at random, so some miss that slot.
+func TestTwoFaultyValidatorsPerLedgerRarelyCostASlotAndNeverATransfer(t *testing.T) {
+	const periodCount, period = 50, 12 * time.Second
+	for name, intercept := range validatorFaults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
+				network.RunUntil(period)
+				for _, ledger := range []*relayertest.Ledger{network.Kestrel, network.Osprey} {
+					for _, validator := range ledger.Validators[:2] {
+						if validator.IsPartitioned = intercept == nil; intercept != nil {
+							validator.SetInterceptor(intercept)
+						}
+					}
+				}
+				network.StartRelayer(relayer.Run)
+				lateCount := 0
+				for sentCount := 1; sentCount <= periodCount; sentCount++ {
+					ospreySlot := time.Duration(sentCount+1) * period
+					network.RunUntil(ospreySlot - 4*time.Second)
+					network.Kestrel.SubmitTransfers(0, distantHeight)
+					network.Osprey.SubmitTransfers(0, distantHeight)
+					network.RunUntil(ospreySlot + 2*time.Second)
+					lateCount += min(sentCount-network.Kestrel.CountCredited(), 1) + min(sentCount-network.Osprey.CountCredited(), 1)
+				}
+				t.Logf("%d of %d transfers missed their slot", lateCount, 2*periodCount)
+				require.LessOrEqual(t, lateCount, periodCount/2)
+
+				network.RunUntil((periodCount + 8) * period)
+				require.Equal(t, periodCount, network.Kestrel.CountCredited())
+				require.Equal(t, periodCount, network.Osprey.CountCredited())
+				network.RequireDrained()
+			})
+		})
+	}
+}
