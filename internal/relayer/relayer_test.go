@@ -77,7 +77,7 @@ func TestExpiredPacketsAreRefunded(t *testing.T) {
 		network.StartRelayer(relayer.Run)
 
 		network.RunUntil(26 * time.Second)
-		require.Equal(t, "2", network.Kestrel.GetBlock(13).GetSupply("ukes").Escrowed.String(), "three refunds need no delivery")
+		require.Equal(t, "4", network.Kestrel.GetBlock(13).GetSupply("ukes").Escrowed.String(), "amount and delivery fee of two unexpired packets")
 		network.RunUntil(48 * time.Second)
 		require.Equal(t, 1, network.Kestrel.CountCredited())
 		network.RequireDrained()

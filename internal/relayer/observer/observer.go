@@ -106,6 +106,12 @@ func (o *Observer) takeSnapshot(ctx context.Context, previous *Snapshot) (*Snaps
 	if err != nil {
 		return nil, err
 	}
+	if notice.GetHeight() == 0 {
+		// The genesis state has no entries, and validators do not list it.
+		snapshot := &Snapshot{Validator: notifier, LightClient: notice.GetLightClient()}
+		snapshot.Batches.End, snapshot.Receipts.End = plan.EndOfListing, plan.EndOfListing
+		return snapshot, nil
+	}
 	batchesStart, receiptsStart := o.moveWindow(previous.Batches.Start), protocol.BatchID{}
 	if other := o.counterparty.latest.Load(); other != nil {
 		receiptsStart = other.Batches.Start

@@ -17,6 +17,7 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/internal/chain"
+	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/ledgertest"
 	"github.com/proofrelay/proofrelay/internal/relaypool"
 	"github.com/proofrelay/proofrelay/internal/relayrpc"
@@ -38,11 +39,15 @@ type Validator struct {
 	interceptor atomic.Pointer[Interceptor]
 }
 
+type discardedBodies struct{}
+
+func (discardedBodies) AddBatchBody(*ledger.BatchBody) {}
+
 func (l *Ledger) addValidator() *Validator {
 	validator := &Validator{url: fmt.Sprintf("http://%s-%d.invalid", l.ID, len(l.Validators)), tip: chain.NewTip()}
 	validator.tip.Publish(&chain.Block{State: l.State()})
 	validator.tip.SetReady(true)
-	validator.pool = relaypool.New(relaypool.Options{Tip: validator.tip})
+	validator.pool = relaypool.New(relaypool.Options{Tip: validator.tip, Bodies: discardedBodies{}})
 	mux := http.NewServeMux()
 	mux.Handle(relayrpc.NewHandler(relayrpc.Options{Tip: validator.tip, Pool: validator.pool}))
 	mux.Handle(proofrelayv1connect.NewLedgerServiceHandler(&ledgerService{ledger: l, tip: validator.tip}))
