@@ -47,7 +47,10 @@ type Pool struct {
 	Validators []*Validator
 
 	onSuspend func(validator *Validator, reason error)
-	mutex     sync.Mutex
+
+	mutex        sync.Mutex
+	provenHeight uint64
+	provenTime   time.Time
 }
 
 // NewPool returns the pool of ledger's validators. It calls onSuspend whenever it suspends one.
@@ -140,7 +143,8 @@ func (p *Pool) probeValidator(ctx context.Context, validator *Validator) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeInterval)
 	defer cancel()
-	if _, err := validator.Service.WaitForBlock(ctx, connect.NewRequest(new(proofrelayv1.WaitForBlockRequest))); err == nil {
+	notice, err := validator.Service.WaitForBlock(ctx, connect.NewRequest(new(proofrelayv1.WaitForBlockRequest)))
+	if err == nil && p.CheckHeight(notice.Msg.GetHeight()) == nil {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		validator.isSuspended = false

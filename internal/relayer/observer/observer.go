@@ -152,7 +152,7 @@ func (o *Observer) waitForBlock(ctx context.Context, previous *Snapshot) (*proof
 			if err != nil {
 				return nil, err
 			}
-			return response.Msg, nil
+			return response.Msg, o.Pool.CheckHeight(response.Msg.GetHeight())
 		},
 	})
 }

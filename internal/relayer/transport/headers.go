@@ -28,6 +28,7 @@ func (d *Downloader) verifyHeader(ctx context.Context, validator *failover.Valid
 	if header.Height() != expectedHeight {
 		return nil, fmt.Errorf("header has height %d, expected %d", header.Height(), expectedHeight)
 	}
+	d.pool.RecordProvenHeight(header.Height())
 	verified := &verifiedHeader{Header: header, encoded: encoded}
 	d.latestHeader.Store(verified)
 	return verified, nil
