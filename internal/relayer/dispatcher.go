@@ -14,6 +14,7 @@ type dispatcher struct {
 	host    *observer.Observer
 	carrier *carrier
 	queue   *taskQueue
+	targets *failover.Rotation
 	view    observer.View
 	// target receives the offers of the current round.
 	target *failover.Validator
@@ -66,7 +67,7 @@ func (d *dispatcher) updatePlan() {
 	d.queue.replaceTasks(view.ListTasks(), view.Counterparty.Height)
 	if view.Counterparty != d.view.Counterparty {
 		d.queue.startRound()
-		d.target = d.host.Pool.SelectOther(d.target)
+		d.target = d.targets.SelectNext()
 	}
 	d.view = view
 }

@@ -72,6 +72,9 @@ func alterNotices(alter func(notice *proofrelayv1.WaitForBlockResponse)) relayer
 	}
 }
 
+// liesOnBothLedgers misleads a relayer both as the source and as the destination of one transfer.
+const liesOnBothLedgers = "hides entries and answers known"
+
 // validatorFaults maps a name to an interceptor. The nil entry stands for a partition.
 var validatorFaults = map[string]relayertest.Interceptor{
 	"paused":            func(ctx context.Context, _ proto.Message) { <-ctx.Done() },
@@ -86,14 +89,15 @@ var validatorFaults = map[string]relayertest.Interceptor{
 	"omits messages":    omitMessages,
 	"future height":     alterNotices(func(notice *proofrelayv1.WaitForBlockResponse) { notice.Height += 1000 }),
 	"claims frozen":     alterNotices(func(notice *proofrelayv1.WaitForBlockResponse) { notice.LightClient.Frozen = true }),
-	"hides entries and answers known": func(ctx context.Context, response proto.Message) {
+	liesOnBothLedgers: func(ctx context.Context, response proto.Message) {
 		hideEntries(ctx, response)
 		answerKnown(ctx, response)
 	},
 }
 
 // Each period sends one transfer each way in the last block before the destination's slot, which
-// leaves the relayer 1.8 s of virtual time. It draws validators at random, so some miss that slot.
+// leaves the relayer 1.8 s of virtual time. That is three rounds, of which two faulty validators on
+// one side can spoil two, and those on both sides sometimes all.
 func TestTwoFaultyValidatorsPerLedgerRarelyCostASlotAndNeverATransfer(t *testing.T) {
 	const periodCount, period = 50, 12 * time.Second
 	for name, intercept := range validatorFaults {
@@ -119,7 +123,11 @@ func TestTwoFaultyValidatorsPerLedgerRarelyCostASlotAndNeverATransfer(t *testing
 					lateCount += min(sentCount-network.Kestrel.CountCredited(), 1) + min(sentCount-network.Osprey.CountCredited(), 1)
 				}
 				t.Logf("%d of %d transfers missed their slot", lateCount, 2*periodCount)
-				require.LessOrEqual(t, lateCount, periodCount/2)
+				maxLateCount := 5
+				if name == liesOnBothLedgers {
+					maxLateCount = 40
+				}
+				require.LessOrEqual(t, lateCount, maxLateCount)
 
 				network.RunUntil((periodCount + 8) * period)
 				require.Equal(t, periodCount, network.Kestrel.CountCredited())

@@ -88,7 +88,7 @@ func runPipeline(ctx context.Context, host *observer.Observer, feeReceiver proto
 	logger.Info("relaying", "fee_receiver", protocol.FormatAddress(ledgerID, feeReceiver), "validator_count", len(host.Pool.Validators))
 	metrics.registerGauges(host)
 	carrier := &carrier{host: host.Pool, downloader: transport.NewDownloader(host.Counterparty().Pool, feeReceiver), metrics: metrics, logger: logger}
-	dispatcher := &dispatcher{host: host, carrier: carrier, queue: newTaskQueue()}
+	dispatcher := &dispatcher{host: host, carrier: carrier, queue: newTaskQueue(), targets: host.Pool.NewRotation()}
 	detector := &forkDetector{host: host, carrier: carrier}
 	var group sync.WaitGroup
 	group.Go(func() { host.Run(ctx) })

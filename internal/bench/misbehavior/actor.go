@@ -60,7 +60,7 @@ func (a *actor) recordResponse(err error) {
 	}
 }
 
-func (a *actor) selectValidator() *failover.Validator { return a.host.Pool.SelectOther(nil) }
+func (a *actor) selectValidator() *failover.Validator { return a.host.Pool.NewRotation().SelectNext() }
 
 // visitValidators calls visit for all the host's validators concurrently.
 func (a *actor) visitValidators(visit func(validator *failover.Validator)) {

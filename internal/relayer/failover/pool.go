@@ -64,16 +64,30 @@ func NewPool(ledger *client.Ledger, onSuspend func(validator *Validator, reason 
 	return pool
 }
 
-// SelectOther returns a random validator. It avoids suspended ones, then previous, which may be nil.
-func (p *Pool) SelectOther(previous *Validator) *Validator {
-	active, suspended := p.shuffleValidators()
-	if len(active) == 0 {
-		active = suspended
+// Rotation cycles through a pool's validators in a random but fixed order, so that any f+1
+// consecutive selections include one that is not among f faulty ones. One goroutine owns it.
+type Rotation struct {
+	pool  *Pool
+	order []int
+	index int
+}
+
+// NewRotation returns a rotation with its own order.
+func (p *Pool) NewRotation() *Rotation {
+	return &Rotation{pool: p, order: rand.Perm(len(p.Validators))}
+}
+
+// SelectNext returns the next validator that is not suspended, or simply the next if all are.
+func (r *Rotation) SelectNext() (validator *Validator) {
+	r.pool.mutex.Lock()
+	defer r.pool.mutex.Unlock()
+	for range len(r.order) + 1 {
+		r.index = (r.index + 1) % len(r.order)
+		if validator = r.pool.Validators[r.order[r.index]]; !validator.isSuspended {
+			break
+		}
 	}
-	if active[0] == previous {
-		return active[len(active)-1]
-	}
-	return active[0]
+	return validator
 }
 
 // orderValidators returns every validator in the order in which a request tries them.

@@ -55,6 +55,7 @@ type Observer struct {
 	// publishMutex, which both observers share, keeps the routes consistent with the snapshots.
 	publishMutex *sync.Mutex
 
+	rotation                      *failover.Rotation
 	noticeLatency, listingLatency failover.Latency
 	partialSnapshotCount          int
 }
@@ -63,7 +64,7 @@ type Observer struct {
 func NewPair(pools [2]*failover.Pool) (pair [2]*Observer) {
 	publishMutex := new(sync.Mutex)
 	for index, pool := range pools {
-		pair[index] = &Observer{Pool: pool, changed: make(chan struct{}, 1), publishMutex: publishMutex}
+		pair[index] = &Observer{Pool: pool, rotation: pool.NewRotation(), changed: make(chan struct{}, 1), publishMutex: publishMutex}
 	}
 	pair[0].counterparty, pair[1].counterparty = pair[1], pair[0]
 	return pair
@@ -136,13 +137,13 @@ func (o *Observer) takeSnapshot(ctx context.Context, previous *Snapshot) (*Snaps
 	return snapshot, err
 }
 
-// waitForBlock returns the state of a validator other than the previous one, once it has a later
+// waitForBlock returns the state of the next validator, once it has a later
 // block or the poll duration has passed.
 func (o *Observer) waitForBlock(ctx context.Context, previous *Snapshot) (*proofrelayv1.WaitForBlockResponse, *failover.Validator, error) {
 	start := time.Now()
 	pollDuration := getPollDuration(o.Pool.Ledger.Schedule(), o.counterparty.Pool.Ledger.Schedule(), start)
 	return failover.Call(ctx, o.Pool, failover.Request[*proofrelayv1.WaitForBlockResponse]{
-		Preferred:    o.Pool.SelectOther(previous.Validator),
+		Preferred:    o.rotation.SelectNext(),
 		Latency:      &o.noticeLatency,
 		PollDuration: pollDuration,
 		Send: func(ctx context.Context, validator *failover.Validator) (*proofrelayv1.WaitForBlockResponse, error) {
