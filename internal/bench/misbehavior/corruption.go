@@ -27,16 +27,15 @@ func (a *actor) uploadPartialBatches(ctx context.Context, view observer.View) {
 // rearrangePackets returns a changed copy of packets. donor is the same or another batch.
 func rearrangePackets(packets, donor []protocol.Packet) []protocol.Packet {
 	index := rand.IntN(len(packets))
-	switch choice := rand.IntN(4); {
-	case choice == 0 && len(packets) > 1: // drop
-		return slices.Concat(packets[:index], packets[index+1:])
-	case choice == 1 && index > 0: // splice within the batch
-		return slices.Concat(packets[index:], packets[:index])
-	case choice == 2 && index > 0: // splice across batches
-		return slices.Concat(packets[:index], donor[:min(len(donor), len(packets)-index)])
-	default: // repeat
-		return slices.Concat(packets[index:index+1], packets[:min(len(packets), protocol.MaxBatchPackets-1)])
-	}
+	dropped := slices.Concat(packets[:index], packets[index+1:])
+	repeated := slices.Concat(packets[:index+1], packets[index:])
+	rotated := slices.Concat(packets[index:], packets[:index])
+	spliced := slices.Concat(packets[:index], donor[:min(len(donor), len(packets)-index)])
+	// At least one of dropped and repeated remains.
+	variants := slices.DeleteFunc([][]protocol.Packet{dropped, repeated, rotated, spliced}, func(variant []protocol.Packet) bool {
+		return len(variant) == 0 || len(variant) > protocol.MaxBatchPackets || slices.Equal(variant, packets)
+	})
+	return variants[rand.IntN(len(variants))]
 }
 
 // uploadCorruptMessages alters proofs, proven values, amounts and receivers.

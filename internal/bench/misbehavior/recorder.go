@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/relayer/failover"
@@ -20,7 +22,8 @@ const recordedCount = 32
 
 // Recorder keeps the first deliveries of a long run, to check at its end that they are still refused.
 type Recorder struct {
-	mutex    sync.Mutex
+	// access guards archives. It is held across requests, so waiting for it must be cancelable.
+	access   *semaphore.Weighted
 	archives [2]*archive
 }
 
@@ -36,7 +39,7 @@ type ReplayReport struct {
 
 // NewRecorder returns a recorder of both directions.
 func NewRecorder(networkClient *client.Client) *Recorder {
-	recorder := new(Recorder)
+	recorder := &Recorder{access: semaphore.NewWeighted(1)}
 	for index, host := range newObservers(networkClient) {
 		recorder.archives[index] = &archive{actor: newActor(host, protocol.GeneratePrivateKey().Address(), func() {})}
 	}
@@ -48,8 +51,10 @@ func (r *Recorder) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	for _, archive := range r.archives {
 		recordFirst := func(ctx context.Context, view observer.View) {
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
+			if r.access.Acquire(ctx, 1) != nil {
+				return
+			}
+			defer r.access.Release(1)
 			if len(archive.payloads) < recordedCount {
 				archive.recordSample(ctx, view)
 			}
@@ -62,8 +67,10 @@ func (r *Recorder) Run(ctx context.Context) {
 // Replay resubmits each recorded delivery of a finished batch, and requests its refund if its
 // receipt is pruned. Run must still be running.
 func (r *Recorder) Replay(ctx context.Context) (report ReplayReport, err error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	if err := r.access.Acquire(ctx, 1); err != nil {
+		return report, err
+	}
+	defer r.access.Release(1)
 	for index, archive := range r.archives {
 		if err := report.replayArchive(ctx, archive, r.archives[1-index].actor); err != nil {
 			return report, err

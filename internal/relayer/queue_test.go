@@ -1,0 +1,66 @@
+package relayer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/relayer/plan"
+	"github.com/proofrelay/proofrelay/internal/relayer/transport"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const sourceHeight = 100
+
+func buildTask(kind protocol.RelayKind, batchIndex, batchHeight uint64, progress int) plan.Task {
+	return plan.NewBatchTask(kind, &plan.Batch{BatchID: protocol.BatchID{BatchIndex: batchIndex}, SourceHeight: batchHeight, BodySize: 60_000}, progress)
+}
+
+func TestStalledBacklogIsBoundedAndBlocksNoOtherLane(t *testing.T) {
+	var tasks []plan.Task
+	for batchIndex := range uint64(5000) {
+		tasks = append(tasks, buildTask(protocol.RelayReceiveBatch, batchIndex, 1, 0))
+	}
+	queue := newTaskQueue()
+	queue.replaceTasks(tasks, sourceHeight)
+	chunks, _ := queue.takeChunks(time.Now())
+	require.Len(t, chunks, laneConcurrency[laneBacklog])
+	require.Equal(t, tasks[0], chunks[0].tasks[0])
+	require.LessOrEqual(t, transport.EstimateSize(chunks[0].tasks...), transport.MaxChunkSize)
+
+	recent, settlement := buildTask(protocol.RelayReceiveBatch, 5000, sourceHeight, 0), buildTask(protocol.RelayTimeoutBatch, 0, 1, 1)
+	queue.replaceTasks(append(tasks, settlement, recent), sourceHeight)
+	chunks, _ = queue.takeChunks(time.Now())
+	require.Len(t, chunks, 2)
+	require.Equal(t, []plan.Task{recent}, chunks[0].tasks)
+	require.Equal(t, []plan.Task{settlement}, chunks[1].tasks)
+}
+
+func TestTaskIsOfferedAgainAfterItsDelayANewRoundOrMoreProgress(t *testing.T) {
+	queue, now := newTaskQueue(), time.Now()
+	task := buildTask(protocol.RelayTimeoutBatch, 0, 1, 1)
+	transferTask := func(expectedLane lane, result outcome) (retryTime time.Time) {
+		t.Helper()
+		chunks, _ := queue.takeChunks(now)
+		require.Len(t, chunks, 1)
+		require.Equal(t, expectedLane, chunks[0].lane)
+		chunks[0].outcomes = outcomes{task.Key: result}
+		queue.finishChunk(chunks[0], now)
+		chunks, retryTime = queue.takeChunks(now)
+		require.Empty(t, chunks)
+		return retryTime
+	}
+	queue.replaceTasks([]plan.Task{task}, sourceHeight)
+	require.Equal(t, now.Add(time.Second), transferTask(laneSettlement, outcome{retryDelay: time.Second}))
+
+	now = now.Add(time.Second)
+	require.Zero(t, transferTask(laneSettlement, outcome{isPooled: true}))
+
+	queue.startRound()
+	transferTask(laneRecheck, outcome{isPooled: true})
+
+	task.Progress++
+	queue.replaceTasks([]plan.Task{task}, sourceHeight)
+	transferTask(laneSettlement, outcome{})
+}
