@@ -20,8 +20,8 @@ import (
 	"github.com/proofrelay/proofrelay/internal/devnet"
 )
 
-// defaultBackupAge is how long before a rollback its copy is taken: 30 s and a margin for the copy.
-const defaultBackupAge = 31 * time.Second
+// backupAge is how long before a rollback its copy is taken: 30 s and a margin for the copy.
+const backupAge = 31 * time.Second
 
 // Injector applies faults to a set of processes.
 type Injector struct {
@@ -31,12 +31,11 @@ type Injector struct {
 	faults    []scenario.Fault
 	processes []*controlledProcess
 	links     *partition.Network
-	backupAge time.Duration
 }
 
 // NewInjector returns an injector of faults into processes. links may be nil without a partition.
 func NewInjector(faults []scenario.Fault, processes []*devnet.Process, links *partition.Network) (*Injector, error) {
-	injector := &Injector{faults: faults, links: links, backupAge: defaultBackupAge}
+	injector := &Injector{faults: faults, links: links}
 	for index, fault := range faults {
 		if fault.Action == scenario.ActionPartition && links == nil {
 			return nil, fmt.Errorf("faults[%d].action is %q, which only `run` applies; on several hosts, partition the real network", index, fault.Action)
@@ -53,7 +52,7 @@ func NewInjector(faults []scenario.Fault, processes []*devnet.Process, links *pa
 func (i *Injector) GetLeadTime() (leadTime time.Duration) {
 	for _, fault := range i.faults {
 		if fault.Action == scenario.ActionRollback {
-			leadTime = max(leadTime, i.backupAge-fault.At.Duration())
+			leadTime = max(leadTime, backupAge-fault.At.Duration())
 		}
 	}
 	return leadTime
@@ -116,7 +115,7 @@ func (i *Injector) planFault(faultIndex int, process *controlledProcess) []step 
 	case fault.Action == scenario.ActionRollback:
 		backupDirectory := process.DataDirectory() + ".backup" + strconv.Itoa(faultIndex)
 		return []step{
-			{begin - i.backupAge, func() error { return process.backUpData(backupDirectory) }},
+			{begin - backupAge, func() error { return process.backUpData(backupDirectory) }},
 			kill, {begin, func() error { return process.restoreData(backupDirectory) }}, restart,
 		}
 	case fault.Action == scenario.ActionPartition:

@@ -23,7 +23,12 @@ func formatEntries[T any](entries map[string]T, format func(value T) string) str
 
 func formatNumber[T uint64 | float64](value T) string { return fmt.Sprintf("%.0f", float64(value)) }
 
-func formatQuantiles(value *Quantiles) string { return fmt.Sprintf("%.4g/%.4g", value.Mean, value.P99) }
+func formatQuantiles(value *Quantiles) string {
+	if value.P99 < 1 {
+		return fmt.Sprintf("%.3f/%.3f", value.Mean, value.P99)
+	}
+	return fmt.Sprintf("%.1f/%.1f", value.Mean, value.P99)
+}
 
 // FormatSummary returns the main figures and the verdict as a few lines, the most important last.
 func (r *Report) FormatSummary() string {
@@ -97,5 +102,7 @@ func (r *Report) summarizeTransfers(addLine func(string, ...any)) {
 	if len(r.Phases) > 0 {
 		addLine("credit latency s by phase: %s", formatEntries(r.Phases, func(phase *Phase) string { return formatLatency(&phase.CreditLatency) }))
 	}
-	addLine("credit latency s: %s", formatEntries(r.CreditLatency, formatLatency))
+	if len(r.CreditLatency) > 0 {
+		addLine("credit latency s: %s", formatEntries(r.CreditLatency, formatLatency))
+	}
 }

@@ -1,0 +1,31 @@
+// Package followertest builds blocks for the tests of follower consumers, including blocks that a
+// correct ledger would never produce.
+package followertest
+
+import (
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/bench/follower"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// NewBlock returns a block that was committed and seen at instant.
+func NewBlock(ledgerIndex int, height uint64, instant time.Time, events ...protocol.Event) *follower.Block {
+	header := &lightclient.Header{Signed: cmttypes.SignedHeader{Header: &cmttypes.Header{Height: int64(height)}}}
+	return &follower.Block{
+		Block:       &client.Block{Header: header, Events: events},
+		LedgerIndex: ledgerIndex, Summary: new(protocol.BlockSummary), SeenAt: instant, CommitTime: instant,
+	}
+}
+
+// EncodePackets returns the body of a batch.
+func EncodePackets(packets ...protocol.Packet) (body []byte) {
+	for index := range packets {
+		body = protocol.AppendPacket(body, &packets[index])
+	}
+	return body
+}

@@ -1,0 +1,85 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/bench/tracker"
+	"github.com/proofrelay/proofrelay/internal/bench/violation"
+)
+
+type answer int
+
+const (
+	answerAccepted answer = iota
+	answerRejected
+	answerOverloaded
+	answerTimeout
+)
+
+// mockValidator gives the same answer to every request of one transaction.
+type mockValidator struct {
+	proofrelayv1connect.LedgerServiceClient
+	answer       answer
+	requestCount *int
+}
+
+func (v mockValidator) SubmitTransactions(ctx context.Context, _ *connect.Request[proofrelayv1.SubmitTransactionsRequest]) (*connect.Response[proofrelayv1.SubmitTransactionsResponse], error) {
+	*v.requestCount++
+	result := new(proofrelayv1.SubmitResult)
+	switch v.answer {
+	case answerTimeout:
+		<-ctx.Done()
+		return nil, ctx.Err()
+	case answerOverloaded:
+		return nil, connect.NewError(connect.CodeResourceExhausted, errors.New("pool is full"))
+	case answerRejected:
+		result.Rejection = &proofrelayv1.Rejection{Code: "insufficient_funds"}
+	}
+	return connect.NewResponse(&proofrelayv1.SubmitTransactionsResponse{Results: []*proofrelayv1.SubmitResult{result}}), nil
+}
+
+func TestDeliveryMovesOnUntilAcceptedOrRejectedByMoreThanAThird(t *testing.T) {
+	for name, test := range map[string]struct {
+		answers          [4]answer
+		dropOnOverload   bool
+		expectedRequests [4]int
+		expectedRejected uint64
+	}{
+		"accepted":                            {expectedRequests: [4]int{1}},
+		"timeout":                             {answers: [4]answer{answerTimeout}, expectedRequests: [4]int{1, 1}},
+		"overload is retried":                 {answers: [4]answer{answerOverloaded}, expectedRequests: [4]int{1, 1}},
+		"overload is dropped":                 {answers: [4]answer{answerOverloaded}, dropOnOverload: true, expectedRequests: [4]int{1}, expectedRejected: 1},
+		"one rejection is not confirmed":      {answers: [4]answer{answerRejected}, expectedRequests: [4]int{1, 1}},
+		"two rejections are final":            {answers: [4]answer{answerRejected, answerRejected}, expectedRequests: [4]int{1, 1}, expectedRejected: 1},
+		"a timeout leaves rejections pending": {answers: [4]answer{answerTimeout, answerRejected, answerRejected}, expectedRequests: [4]int{1, 1, 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var requestCounts [4]int
+				var endpoints []*client.Endpoint
+				for index, answer := range test.answers {
+					endpoints = append(endpoints, &client.Endpoint{Service: mockValidator{answer: answer, requestCount: &requestCounts[index]}})
+				}
+				submitter := &submitter{
+					endpoints: newEndpointPool(endpoints), tracker: tracker.New(new(violation.Log), true),
+					statistics: new(statisticsRecorder), dropOnOverload: test.dropOnOverload,
+				}
+				submission := &tracker.Submission{Transfers: make([]tracker.Transfer, 1), EndpointIndex: noEndpoint}
+				submitter.tracker.Add(submission)
+
+				submitter.deliver(t.Context(), submission)
+				require.Equal(t, test.expectedRequests, requestCounts)
+				require.Equal(t, test.expectedRejected, submitter.tracker.GetTotals().Rejected)
+			})
+		})
+	}
+}
