@@ -54,6 +54,9 @@ func (n *node) catchUp(ctx context.Context, syncer *catchup.Syncer) error {
 	n.tip.SetReady(false)
 	return pollUntil(ctx, catchUpInterval, func() (bool, error) {
 		n.monitor.QueryPeers(ctx, catchUpInterval)
+		if _, err := n.surveyPeers(); err != nil {
+			return false, err
+		}
 		if err := syncer.AdvanceChain(ctx, n.monitor.ListAnswers()); err != nil {
 			return false, err
 		}
@@ -84,7 +87,8 @@ func (n *node) admitSigner(survey catchup.Survey) (bool, error) {
 	return verdict.AllowsSigning(), err
 }
 
-// surveyPeers evaluates the latest answers, and updates the clock and the keys that the mesh accepts.
+// surveyPeers evaluates the latest answers. It updates the clock and the keys that the mesh accepts,
+// and withdraws readiness if the validator is behind.
 func (n *node) surveyPeers() (catchup.Survey, error) {
 	progress, err := n.chain.LoadProgress()
 	if err != nil {
@@ -97,6 +101,9 @@ func (n *node) surveyPeers() (catchup.Survey, error) {
 	n.mesh.SetValidators(members)
 	survey := catchup.NewSurvey(n.config.LedgerID, n.key.PublicKey(), progress, n.monitor.ListAnswers())
 	survey.CorrectClock(n.clock)
+	if survey.IsBehind() {
+		n.tip.SetReady(false)
+	}
 	return survey, nil
 }
 
@@ -112,7 +119,6 @@ func (n *node) runConsensus(ctx context.Context) error {
 			n.monitor.QueryPeers(ctx, catchUpInterval)
 			survey, err := n.surveyPeers()
 			if err == nil && survey.IsBehind() {
-				n.tip.SetReady(false)
 				return false, errBehind
 			}
 			if survey.Height > height {

@@ -68,9 +68,6 @@ func (a *abciAdapter) FinalizeBlock(_ context.Context, request *abci.RequestFina
 		return nil, fmt.Errorf("block store has no header or commit at height %d", request.Height)
 	}
 	a.chain.votes.addCommit(commit)
-	if err := saveValidatorSets(a.chain.database, request.Height, state.Validators, state.NextValidators); err != nil {
-		return nil, err
-	}
 	outcome, err := a.application.FinalizeBlock(a.ctx, Decision{
 		Proposal:       newProposal(request.Height, request.Time, request.ProposerAddress, request.Txs),
 		signedHeader:   types.SignedHeader{Header: &meta.Header, Commit: commit},

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	abci "github.com/cometbft/cometbft/abci/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
@@ -46,22 +45,6 @@ type Chain struct {
 	conflicts    *conflictCounter
 }
 
-// stateStore omits the synced write of ABCI responses, which only CometBFT's handshake reads.
-type stateStore struct{ sm.Store }
-
-func (stateStore) SaveFinalizeBlockResponse(int64, *abci.ResponseFinalizeBlock) error { return nil }
-
-// LoadValidators skips the reconstruction of proposer priorities, whose cost grows with the height.
-// The block executor, its only caller, does not read them.
-func (s stateStore) LoadValidators(height int64) (*types.ValidatorSet, error) {
-	if fast, ok := s.Store.(interface {
-		LoadValidatorsFast(int64) (*types.ValidatorSet, error)
-	}); ok {
-		return fast.LoadValidatorsFast(height)
-	}
-	return s.Store.LoadValidators(height)
-}
-
 // OpenChain opens the stores in options.Directory, or creates them at genesis.
 func OpenChain(options ChainOptions) (*Chain, error) {
 	database, err := cometdb.Open(filepath.Join(options.Directory, "blocks"), options.Logger, options.OnFailure)
@@ -71,7 +54,7 @@ func OpenChain(options ChainOptions) (*Chain, error) {
 	chain := &Chain{
 		options:   options,
 		database:  database,
-		states:    stateStore{sm.NewStore(database, sm.StoreOptions{DiscardABCIResponses: true})},
+		states:    stateStore{sm.NewStore(database, sm.StoreOptions{DiscardABCIResponses: true}), database},
 		wal:       writeAheadLog{filepath.Join(options.Directory, "wal")},
 		conflicts: newConflictCounter(options.Logger, options.Registerer),
 	}

@@ -142,10 +142,12 @@ func (c *Chain) ResetToAnchor(anchor *CommittedBlock, members protocol.Validator
 
 	staging := dbm.NewMemDB()
 	store.NewBlockStore(staging).SaveBlock(anchor.block, anchor.parts, anchor.commit)
-	if err := sm.NewStore(staging, sm.StoreOptions{}).Bootstrap(state); err != nil {
-		return err
-	}
-	if err := saveValidatorSets(staging, height, anchor.validators, anchor.nextValidators); err != nil {
+	err = errors.Join(
+		sm.NewStore(staging, sm.StoreOptions{}).Bootstrap(state),
+		saveValidatorSets(staging, height, anchor.validators, anchor.nextValidators),
+		saveValidatorSets(staging, height+1, anchor.nextValidators, scheduled),
+	)
+	if err != nil {
 		return err
 	}
 	if err := c.database.ReplaceContents(staging); err != nil {

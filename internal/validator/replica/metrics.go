@@ -18,7 +18,7 @@ import (
 const nearTimeoutWindow = time.Minute
 
 type metrics struct {
-	proposal, resolution, execution, votes, commit telemetry.Stage
+	proposal, execution, votes, commit telemetry.Stage
 
 	rejectedProposals prometheus.Counter
 	transactions      *prometheus.CounterVec
@@ -29,11 +29,10 @@ type metrics struct {
 func newMetrics(options Options) *metrics {
 	factory := promauto.With(options.Registerer)
 	m := &metrics{
-		proposal:   telemetry.NewStage(options.Registerer, "proposal"),
-		resolution: telemetry.NewStage(options.Registerer, "resolution"),
-		execution:  telemetry.NewStage(options.Registerer, "execution"),
-		votes:      telemetry.NewStage(options.Registerer, "votes"),
-		commit:     telemetry.NewStage(options.Registerer, "commit"),
+		proposal:  telemetry.NewStage(options.Registerer, "proposal"),
+		execution: telemetry.NewStage(options.Registerer, "execution"),
+		votes:     telemetry.NewStage(options.Registerer, "votes"),
+		commit:    telemetry.NewStage(options.Registerer, "commit"),
 		rejectedProposals: factory.NewCounter(prometheus.CounterOpts{
 			Name: "proofrelay_rejected_proposals_total", Help: "Proposals that were invalid, or whose bodies did not arrive.",
 		}),

@@ -81,7 +81,7 @@ func (r *Replica) resolveProposal(ctx context.Context, proposal consensus.Propos
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(1+r.fetchTimeoutCount)*proposalFetchTimeout)
 	defer cancel()
-	resolved, err := r.resolveItems(ctx, proposal, r.options.Bodies.ResolveProposal)
+	resolved, err := resolveItems(ctx, proposal, r.options.Bodies.ResolveProposal)
 	if errors.Is(err, bodies.ErrUnavailable) {
 		r.fetchTimeoutCount++
 	}
@@ -90,8 +90,7 @@ func (r *Replica) resolveProposal(ctx context.Context, proposal consensus.Propos
 
 type bodyResolver func(context.Context, *ledger.BlockItems, protocol.Address) (*ledger.Block, error)
 
-func (r *Replica) resolveItems(ctx context.Context, proposal consensus.Proposal, resolveBodies bodyResolver) (*execution, error) {
-	defer r.metrics.resolution.ObserveSince(time.Now())
+func resolveItems(ctx context.Context, proposal consensus.Proposal, resolveBodies bodyResolver) (*execution, error) {
 	items, err := ledger.DecodeItems(proposal.Items)
 	if err != nil {
 		return nil, err
