@@ -3,12 +3,16 @@ package cli
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/protocol"
 )
+
+// disseminationDelay is ample time for a pooled transaction to reach the other validators.
+const disseminationDelay = time.Second
 
 type statusFlags struct {
 	wait      waitFlags
@@ -51,8 +55,11 @@ func (a *application) showTransaction(ctx context.Context, options *statusFlags)
 		return err
 	}
 	if until := options.wait.until; until != "" && ledger != nil && !status.State.HasReached(until) {
-		err = options.wait.runWithTimeout(ctx, func(ctx context.Context) (err error) {
-			status, err = ledger.Wait(ctx, options.reference, a.newWaitOptions(ledger, until))
+		err = options.wait.runWithTimeout(ctx, func(ctx context.Context) error {
+			latest, err := ledger.Wait(ctx, options.reference, a.newWaitOptions(ledger, until))
+			if latest.State != client.StateUnknown { // a wait that ends before its first answer has learned nothing
+				status = latest
+			}
 			return err
 		})
 	}
@@ -68,7 +75,7 @@ func (a *application) findTransaction(ctx context.Context, options *statusFlags)
 		return nil, nil, err
 	}
 	if options.ledgerID == "" {
-		return sdk.FindStatus(ctx, options.reference.ID)
+		return searchBothLedgers(ctx, sdk, options.reference.ID)
 	}
 	ledger, err := sdk.GetLedger(normalizeName(options.ledgerID))
 	if err != nil {
@@ -76,4 +83,19 @@ func (a *application) findTransaction(ctx context.Context, options *statusFlags)
 	}
 	status, err := ledger.GetStatus(ctx, options.reference)
 	return status, ledger, err
+}
+
+// searchBothLedgers asks again before it gives up, because a transaction that was just submitted is
+// known to one validator only.
+func searchBothLedgers(ctx context.Context, sdk *client.Client, id protocol.Hash) (*client.Status, *client.Ledger, error) {
+	status, ledger, err := sdk.FindStatus(ctx, id)
+	if err != nil || ledger != nil {
+		return status, ledger, err
+	}
+	select {
+	case <-ctx.Done():
+		return nil, nil, ctx.Err()
+	case <-time.After(disseminationDelay):
+		return sdk.FindStatus(ctx, id)
+	}
 }

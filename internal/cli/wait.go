@@ -59,8 +59,14 @@ func (f *waitFlags) runWithTimeout(ctx context.Context, wait func(context.Contex
 
 // newWaitOptions returns options that print a line whenever a transaction of ledger changes state.
 func (p *printer) newWaitOptions(ledger *client.Ledger, until client.State) client.WaitOptions {
-	start := time.Now()
+	start, wasPending := time.Now(), false
 	return client.WaitOptions{Until: until, OnProgress: func(status *client.Status) {
+		// Until every pool has the transaction, the answers alternate between unknown and pending.
+		isPending := status.State == client.StatePending
+		if status.LastFailure == nil && (status.State == client.StateUnknown || (isPending && wasPending)) {
+			return
+		}
+		wasPending = isPending
 		p.printProgress("%6.1fs  %-12s  %s", time.Since(start).Seconds(), status.State, describeStatus(ledger, status))
 	}}
 }

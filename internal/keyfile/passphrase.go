@@ -75,6 +75,10 @@ func promptPassphrase(prompts []string) (passphrase string, err error) {
 	}{os.Stdin, os.Stderr}, "")
 	for index, prompt := range prompts {
 		answer, err := terminal.ReadPassword(prompt)
+		if errors.Is(err, io.EOF) {
+			fmt.Fprintln(terminal)
+			return "", errors.New("passphrase entry was canceled")
+		}
 		if err != nil {
 			return "", fmt.Errorf("read passphrase: %w", err)
 		}
