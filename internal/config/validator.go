@@ -22,7 +22,10 @@ type BlockBodies string
 
 // Values of block_bodies.
 const (
-	// BodiesInline puts each body in the block.
+	// BodiesInline puts each body in the block, so no validator has to fetch one before it votes. It
+	// is not the default because CometBFT then sends and logs every body many times, and a block
+	// holds at most 100 MB. Use it at low rates if the peer mesh is unreliable
+	// (journal/block-dissemination.md).
 	BodiesInline BlockBodies = "inline"
 	// BodiesCompact names each body by its digest.
 	BodiesCompact BlockBodies = "compact"
@@ -81,7 +84,7 @@ func NewValidator() *Validator {
 		PeerAddress:      "127.0.0.1:7102",
 		MetricsAddress:   "127.0.0.1:7103",
 		HistoryRetention: tomlfile.Duration{Duration: 7 * 24 * time.Hour},
-		BlockBodies:      BodiesInline,
+		BlockBodies:      BodiesCompact,
 	}
 }
 
