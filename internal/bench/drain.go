@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +20,8 @@ const (
 	statusTimeout = 2 * time.Second
 	// maxValidatorLag is how many blocks a validator that has caught up may be behind the highest.
 	maxValidatorLag = 2
+	// behaviorTimeout bounds the wait for behaviors that have made no attempt when the drain is complete.
+	behaviorTimeout = 30 * time.Second
 )
 
 // waitForDrain waits until every transfer has an outcome, the protocol state is pruned and every
@@ -36,6 +40,17 @@ func (m *measurement) waitForDrain(ctx context.Context) (err error) {
 		return m.result.LiveProtocolEntries == 0 && err == nil
 	})
 	return err
+}
+
+// waitForBehaviors gives the behaviors that need a settled or pruned batch time to make an attempt,
+// which in a short run they cannot do before the drain.
+func (m *measurement) waitForBehaviors(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, behaviorTimeout)
+	defer cancel()
+	// After a timeout, the report shows which behavior has no attempt.
+	_ = poll.WaitUntil(ctx, pollInterval, func() bool {
+		return m.monitor == nil || !slices.Contains(slices.Collect(maps.Values(m.monitor.CountMisbehaviorAttempts())), 0)
+	})
 }
 
 // inspectValidators returns the live protocol entries of both ledgers at their highest heights. It

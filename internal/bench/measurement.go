@@ -170,6 +170,7 @@ func (m *measurement) applyLoad(ctx context.Context) error {
 	injection.Wait()
 	m.recordError(faultsErr)
 	m.recordError(m.waitForDrain(drainCtx))
+	m.waitForBehaviors(drainCtx)
 	m.recordTransfers(m.tracker.Finish(time.Now()))
 	return nil
 }

@@ -21,3 +21,17 @@ func TestCachedKeysSignLikeDerivedKeys(t *testing.T) {
 	}
 	require.Len(t, addresses, 4)
 }
+
+func BenchmarkSignTransfer(b *testing.B) {
+	set, err := Derive(b.Context(), 1)
+	require.NoError(b, err)
+	transaction := protocol.Transaction{LedgerID: "kestrel", Operation: new(protocol.Transfer)}
+	for index, name := range []string{"cached_public_key", "derived_public_key"} {
+		b.Run(name, func(b *testing.B) {
+			var buffer []byte
+			for b.Loop() {
+				buffer = set.AppendSigned(buffer[:0], &transaction, uint64(index))
+			}
+		})
+	}
+}

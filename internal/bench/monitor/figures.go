@@ -11,7 +11,7 @@ import (
 // bytes, and windows may be nil.
 func (m *Monitor) GetFigures(relayBytes map[string]uint64, windows *scenario.GrowthWindows) *report.ProcessFigures {
 	figures := &report.ProcessFigures{
-		Rejections: map[string]uint64{}, MisbehaviorAttempts: map[string]uint64{}, CPUPerTransfer: map[string]float64{},
+		Rejections: map[string]uint64{}, MisbehaviorAttempts: m.CountMisbehaviorAttempts(), CPUPerTransfer: map[string]float64{},
 		Roles: map[string]*report.RoleFigures{}, Stages: map[string]map[string]*report.Quantiles{}, Growth: map[string]*report.Growth{},
 		Validators: map[string]*report.ProcessUsage{}, Series: buildSeries(m.samples),
 	}
@@ -36,13 +36,22 @@ func (m *Monitor) GetFigures(relayBytes map[string]uint64, windows *scenario.Gro
 		}
 	}
 	for _, relayer := range m.relayers {
-		behavior := relayer.process.Group
-		addToRole(report.GetOrCreate(figures.Roles, behavior), relayer.getUsage())
-		if totals, _ := relayer.getTotals(); behavior != devnet.HonestGroup {
-			figures.MisbehaviorAttempts[behavior] += uint64(totals.counters.getValue(misbehavior.AttemptsMetric, ""))
-		}
+		addToRole(report.GetOrCreate(figures.Roles, relayer.process.Group), relayer.getUsage())
 	}
 	return figures
+}
+
+// CountMisbehaviorAttempts returns the attempts of each behavior as of the latest scrapes. It may be
+// called during Run.
+func (m *Monitor) CountMisbehaviorAttempts() map[string]uint64 {
+	attempts := make(map[string]uint64)
+	for _, relayer := range m.relayers {
+		if behavior := relayer.process.Group; behavior != devnet.HonestGroup {
+			totals, _ := relayer.getTotals()
+			attempts[behavior] += uint64(totals.counters.getValue(misbehavior.AttemptsMetric, ""))
+		}
+	}
+	return attempts
 }
 
 // CountConflictingVotes returns the conflicting votes that validators have observed. Several can
