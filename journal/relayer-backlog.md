@@ -1,0 +1,38 @@
+# Relaying a backlog with bounded memory
+
+## Problem
+
+One new relayer must settle 5 million packets, half of them expired, in 5 minutes and 500 MB, while
+new transfers keep landing. Their bodies are about 280 MB, and their timeout heights alone are 40 MB
+per listing, of which several are alive at once.
+
+## Design
+
+Only this design was built. It met the target by a wide margin, so no part was measured by itself.
+
+- A listed batch is reduced on arrival to a step function from destination height to the number of
+  expired packets. That one function decides whether a delivery credits anything, how much a timeout
+  refunds, and how urgent the batch is, for both channel orderings. Usually it has one or two steps.
+- Bodies exist only inside a transfer: at most 12 delivery chunks of 1 MiB per ledger. Expired batches
+  are never downloaded.
+- New batches, old batches, settlements and repeated offers have separate concurrency limits. A single
+  queue ordered by urgency would put new batches, which have the latest timeouts, last.
+- A listing stops at about 30,000 batches, and the window then cycles. It moves only after three
+  consecutive partial listings, or one validator could send the relayer to an empty window.
+
+## Result
+
+One run on a shared 32-core machine: 4+4 validators, inline bodies, 5.06 million packets in 4,900
+batches.
+
+| Step | Time after the relayer's start |
+|---|---|
+| 2,480 timeouts pooled | about 0.3 s |
+| 1,840 deliveries pooled, at 1,750 per second; the pool is full | about 1.3 s |
+| 2.53 million packets refunded, in two Kestrel blocks | 4.4 s |
+| 2.53 million packets credited, in three Osprey blocks of about 840 batches | 29.1 s |
+
+The relayer used 6.8 s of CPU and 107 MB. It is not the limit: it waited for Osprey's blocks, whose
+inline size limit decides the time. New Kestrel transfers were pooled within a block of their source
+block, but blocks take deliveries oldest first, so their p99 was 28.7 s. The other direction kept its
+p99 of 14.0 s.
