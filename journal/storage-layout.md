@@ -59,6 +59,14 @@ history, so there is none. The API runs two lookups at a time instead.
   and checks. The test that opens a copy of the committed version 1 fixture failed. The path is now relative.
 - The first failure sweep passed at all 298 writes and missed the panic, because its blocks were too
   small to fill a memtable. A second sweep uses large blocks.
+- **Starting on a full disk hung.** A real validator, restarted under a file size limit, used a full core
+  and ignored SIGTERM: `pebble.Open` retries the flush of its recovered log forever. Both sweeps had
+  enabled failures only after the open. `disk.OpenPebble` now returns at the first background error. The
+  third sweep, over recovery, then found that a failed directory sync or options file write panics in a
+  Pebble goroutine; those errors are now recorded and hidden too.
+- The power loss test caught four of five deliberately removed syncs (bodies, block, history before a
+  checkpoint, a page file's directory). It did not catch the one before a rewritten segment's source is
+  removed, whose fault needs an unsynced removal to survive the crash.
 
 ## Retention in blocks
 

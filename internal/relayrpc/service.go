@@ -16,6 +16,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/chain"
 	"github.com/proofrelay/proofrelay/internal/relaypool"
 	"github.com/proofrelay/proofrelay/internal/relaypool/senders"
+	"github.com/proofrelay/proofrelay/internal/rpc/admission"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 )
 
@@ -62,6 +63,7 @@ func NewHandler(options Options) (path string, handler http.Handler) {
 	// request use more memory than it was charged for.
 	path, handler = proofrelayv1connect.NewRelayServiceHandler(relayService,
 		connect.WithCompression("gzip", nil, nil),
+		admission.WithElementLimit(maxListLength),
 		connect.WithConditionalHandlerOptions(func(spec connect.Spec) []connect.HandlerOption {
 			if spec.Procedure == proofrelayv1connect.RelayServiceSubmitRelayProcedure {
 				return []connect.HandlerOption{connect.WithReadMaxBytes(maxRequestBytes)}

@@ -152,6 +152,26 @@ func TestFailedWriteDuringDatabaseRotationAndFlushStopsCleanly(t *testing.T) {
 	}
 }
 
+func TestFailedWriteDuringRecoveryIsReportedAndLosesNothing(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	finalizeBlocks(t, openStore(t, buildOptions(memory, 0)), 7)
+	for failureIndex := int64(1); ; failureIndex++ {
+		image := memory.CrashClone(vfs.CrashCloneCfg{})
+		injector, writeCount := newWriteFailure(failureIndex)
+		injector.On()
+		s, err := Open(buildOptions(errorfs.Wrap(image, injector), 0))
+		if err == nil {
+			err = s.Close()
+		}
+		if writeCount.Load() < failureIndex {
+			require.Greater(t, failureIndex, int64(30))
+			return
+		}
+		require.ErrorIs(t, err, syscall.ENOSPC, "failure %d", failureIndex)
+		verifyRecovery(t, image.CrashClone(vfs.CrashCloneCfg{}), confirmedState{blockHeight: 7, checkpointHeight: 5})
+	}
+}
+
 func TestReadErrorIsSticky(t *testing.T) {
 	injector := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(errorfs.Op) error { return syscall.EIO })}
 	s := openStore(t, buildOptions(errorfs.Wrap(vfs.NewMem(), injector), 0))

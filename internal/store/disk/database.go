@@ -60,7 +60,7 @@ func DecodeIntegers(data []byte, integers ...*uint64) error {
 }
 
 func (d *Disk) openDatabase() (err error) {
-	d.database, err = pebble.Open(d.resolvePath(databaseDirectory), &pebble.Options{
+	options := &pebble.Options{
 		FS:                          d.fs,
 		WALDir:                      pebble.MakeStoreRelativePath(d.fs, logDirectory),
 		FormatMajorVersion:          pebble.FormatWALSyncChunks,
@@ -71,14 +71,8 @@ func (d *Disk) openDatabase() (err error) {
 		MaxManifestFileSize:         1 << 20,
 		MaxOpenFiles:                256,
 		Logger:                      databaseLogger{d},
-		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) {
-				if !errors.Is(err, pebble.ErrCancelledCompaction) {
-					_ = d.RecordFailure(err)
-				}
-			},
-		},
-	})
+	}
+	d.database, err = OpenPebble(d.resolvePath(databaseDirectory), options, func(err error) { _ = d.RecordFailure(err) })
 	if err == nil && d.Err() != nil {
 		return d.Close()
 	}

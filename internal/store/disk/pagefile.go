@@ -39,8 +39,8 @@ func (d *Disk) WritePageFile(name string, write func(io.Writer) error) error {
 	if writeErr != nil {
 		return errors.Join(writeErr, d.RemoveFile(temporaryName))
 	}
-	if err := d.fs.Rename(d.resolvePath(temporaryName), d.resolvePath(name)); err != nil {
-		return d.RecordFailure(err)
+	if err := d.RecordFailure(d.fs.Rename(d.resolvePath(temporaryName), d.resolvePath(name))); err != nil {
+		return err
 	}
 	return d.SyncDirectory(path.Dir(name))
 }

@@ -14,9 +14,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	dbm "github.com/cometbft/cometbft-db"
+
+	"github.com/proofrelay/proofrelay/internal/store/disk"
 )
 
-const memTableBytes = 16 << 20
+const (
+	// Pebble preallocates and recycles five log files of the size of a memtable.
+	memTableBytes    = 4 << 20
+	maxManifestBytes = 1 << 20
+)
 
 // Database is a dbm.DB without iterators, which CometBFT's block and state stores do not use.
 type Database struct {
@@ -36,11 +42,11 @@ func Open(directory string, logger *slog.Logger, onFailure func(error)) (*Databa
 		onFailure(fmt.Errorf("database %s: %w", directory, err))
 	}
 	var err error
-	database.pebble, err = pebble.Open(directory, &pebble.Options{
-		MemTableSize:  memTableBytes,
-		Logger:        pebbleLogger{logger, reportFailure},
-		EventListener: &pebble.EventListener{BackgroundError: reportFailure},
-	})
+	database.pebble, err = disk.OpenPebble(directory, &pebble.Options{
+		MemTableSize:        memTableBytes,
+		Logger:              pebbleLogger{logger, reportFailure},
+		MaxManifestFileSize: maxManifestBytes,
+	}, reportFailure)
 	if err != nil {
 		return nil, fmt.Errorf("open database %s: %w", directory, err)
 	}
