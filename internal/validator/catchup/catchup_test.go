@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -83,8 +84,12 @@ func TestOnlyVotesSignedByTheLocalKeyCount(t *testing.T) {
 	require.Equal(t, signer.Position{Height: 101, Step: signer.StepPrevote}, survey.BuildObservation().LatestVote)
 }
 
+func newTestSyncer() *Syncer {
+	return NewSyncer(Options{PeerCount: validatorCount, Genesis: genesis.View{Schedule: protocol.Schedule{BlockInterval: 2 * time.Second}}})
+}
+
 func TestSnapshotIsUsedOnlyWhereBlockSyncIsWorse(t *testing.T) {
-	syncer := NewSyncer(Options{PeerCount: validatorCount, Genesis: genesis.View{Schedule: protocol.Schedule{BlockInterval: 2 * time.Second}}})
+	syncer := newTestSyncer()
 	for name, test := range map[string]struct {
 		status                       peersync.Status
 		height                       uint64
@@ -103,4 +108,20 @@ func TestSnapshotIsUsedOnlyWhereBlockSyncIsWorse(t *testing.T) {
 		require.Equal(t, test.expectSource, isFound, name)
 		require.Equal(t, test.expectSnapshot, useSnapshot, name)
 	}
+}
+
+func TestFailedSourceRanksBelowTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		syncer := newTestSyncer()
+		answers := buildAnswers(peersync.Status{Height: 9000, SnapshotHeight: 9000}, peersync.Status{Height: 20})
+		syncer.recordFailure(answers[0].PublicKey, 0)
+		_, _, isFound := syncer.selectSource(answers[:1], 0, true)
+		require.False(t, isFound)
+
+		time.Sleep(2 * minBackoff)
+		source, _, _ := syncer.selectSource(answers, 0, true)
+		require.Equal(t, answers[1], source)
+		source, _, _ = syncer.selectSource(answers, 20, true)
+		require.Equal(t, answers[0], source)
+	})
 }

@@ -11,8 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/bodies"
@@ -25,13 +23,8 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-const (
-	// sourceTurn is how long block sync stays with one source, so that a slow one is not kept.
-	sourceTurn = 2 * time.Second
-	// A source that fails is skipped for minBackoff plus backoffFactor times the time it took.
-	minBackoff    = time.Second
-	backoffFactor = 4
-)
+// sourceTurn is how long block sync stays with one source, so that a slow one is not kept.
+const sourceTurn = 2 * time.Second
 
 // errSourceFailed marks an error that another source, or a later attempt, may not have.
 var errSourceFailed = errors.New("download failed")
@@ -50,13 +43,13 @@ type Options struct {
 
 // Syncer advances the chain while the consensus engine is stopped.
 type Syncer struct {
-	options Options
-	retryAt map[protocol.PublicKey]time.Time
+	options  Options
+	failures map[protocol.PublicKey]sourceFailures
 }
 
 // NewSyncer returns a Syncer.
 func NewSyncer(options Options) *Syncer {
-	return &Syncer{options: options, retryAt: make(map[protocol.PublicKey]time.Time)}
+	return &Syncer{options: options, failures: make(map[protocol.PublicKey]sourceFailures)}
 }
 
 // AdvanceChain makes one attempt to approach the heights in answers. It logs a peer's failure, and
@@ -80,7 +73,7 @@ func (s *Syncer) AdvanceChain(ctx context.Context, answers peersync.Answers) err
 		return ctx.Err()
 	}
 	if errors.Is(err, errSourceFailed) || errors.Is(err, consensus.ErrInvalidBlock) || errors.Is(err, bodies.ErrUnavailable) {
-		s.retryAt[source.PublicKey] = time.Now().Add(minBackoff + backoffFactor*time.Since(startedAt))
+		s.recordFailure(source.PublicKey, time.Since(startedAt))
 		s.options.Logger.Warn("catching up from a peer failed", "peer", source.PublicKey, "error", err)
 		return nil
 	}
@@ -103,45 +96,6 @@ func (s *Syncer) applyPendingBlock(ctx context.Context) (height uint64, canApply
 		return progress.Height, true, nil
 	}
 	return s.options.Chain.LatestHeight(), true, err
-}
-
-// selectSource prefers block sync, which leaves no gap in the history. It selects a snapshot if no
-// peer has the next block, the disk is empty, or the snapshot is far ahead.
-func (s *Syncer) selectSource(answers peersync.Answers, height uint64, canApplyBlocks bool) (source peersync.Answer, useSnapshot, isFound bool) {
-	maxSnapshotBytes := computeSnapshotLimit(answers, s.options.PeerCount)
-	var blockSources peersync.Answers
-	var newest peersync.Answer
-	for _, answer := range answers {
-		if time.Now().Before(s.retryAt[answer.PublicKey]) {
-			continue
-		}
-		if canApplyBlocks && answer.Height > height && answer.FirstHeight <= height+1 {
-			blockSources = append(blockSources, answer)
-		}
-		if answer.SnapshotHeight > newest.SnapshotHeight && answer.SnapshotBytes <= maxSnapshotBytes {
-			newest = answer
-		}
-	}
-	isFarAhead := newest.SnapshotHeight > height+s.options.Genesis.Schedule.CountBlocks(replica.BlockSyncWindow)
-	if newest.SnapshotHeight > height && (len(blockSources) == 0 || height == 0 || isFarAhead) {
-		return newest, true, true
-	}
-	if len(blockSources) == 0 {
-		return peersync.Answer{}, false, false
-	}
-	return blockSources[rand.N(len(blockSources))], false, true
-}
-
-// computeSnapshotLimit bounds the memory that a false snapshot can occupy before it fails
-// verification, from the size that more than a third of the configured peers report at least.
-func computeSnapshotLimit(answers peersync.Answers, peerCount int) uint64 {
-	const slackBytes = 256 << 20
-	sizes := make([]uint64, max(len(answers), peerCount, 1))
-	for index, answer := range answers {
-		sizes[index] = answer.SnapshotBytes
-	}
-	slices.Sort(sizes)
-	return 2*sizes[len(sizes)-1-peerCount/3] + slackBytes
 }
 
 func (s *Syncer) syncBlocks(ctx context.Context, answer peersync.Answer, height uint64) error {

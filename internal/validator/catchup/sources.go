@@ -1,0 +1,88 @@
+package catchup
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/validator/peersync"
+	"github.com/proofrelay/proofrelay/internal/validator/replica"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const (
+	// A source that fails is skipped for minBackoff plus backoffFactor times the time it took.
+	minBackoff    = time.Second
+	backoffFactor = 4
+	// failureLifetime is how long after its backoff a source still ranks below the others.
+	failureLifetime = 5 * time.Minute
+)
+
+type sourceFailures struct {
+	count   int
+	retryAt time.Time
+}
+
+func (s *Syncer) recordFailure(source protocol.PublicKey, elapsed time.Duration) {
+	s.failures[source] = sourceFailures{s.failures[source].count + 1, time.Now().Add(minBackoff + backoffFactor*elapsed)}
+}
+
+// selectSource prefers the peers with the fewest failures, so that faulty peers cannot take turns
+// and keep the honest ones from being asked.
+func (s *Syncer) selectSource(answers peersync.Answers, height uint64, canApplyBlocks bool) (source peersync.Answer, useSnapshot, isFound bool) {
+	maps.DeleteFunc(s.failures, func(_ protocol.PublicKey, failures sourceFailures) bool {
+		return time.Since(failures.retryAt) > failureLifetime
+	})
+	maxSnapshotBytes := computeSnapshotLimit(answers, s.options.PeerCount)
+	byFailureCount := make(map[int]peersync.Answers)
+	for _, answer := range answers {
+		if answer.SnapshotBytes > maxSnapshotBytes {
+			answer.SnapshotHeight = 0
+		}
+		if failures := s.failures[answer.PublicKey]; time.Now().After(failures.retryAt) {
+			byFailureCount[failures.count] = append(byFailureCount[failures.count], answer)
+		}
+	}
+	for _, count := range slices.Sorted(maps.Keys(byFailureCount)) {
+		if source, useSnapshot, isFound = s.selectMethod(byFailureCount[count], height, canApplyBlocks); isFound {
+			break
+		}
+	}
+	return source, useSnapshot, isFound
+}
+
+// selectMethod prefers block sync, which leaves no gap in the history. It selects a snapshot if no
+// candidate has the next block, the disk is empty, or the snapshot is far ahead.
+func (s *Syncer) selectMethod(candidates peersync.Answers, height uint64, canApplyBlocks bool) (source peersync.Answer, useSnapshot, isFound bool) {
+	var blockSources peersync.Answers
+	var newest peersync.Answer
+	for _, answer := range candidates {
+		if canApplyBlocks && answer.Height > height && answer.FirstHeight <= height+1 {
+			blockSources = append(blockSources, answer)
+		}
+		if answer.SnapshotHeight > newest.SnapshotHeight {
+			newest = answer
+		}
+	}
+	isFarAhead := newest.SnapshotHeight > height+s.options.Genesis.Schedule.CountBlocks(replica.BlockSyncWindow)
+	if newest.SnapshotHeight > height && (len(blockSources) == 0 || height == 0 || isFarAhead) {
+		return newest, true, true
+	}
+	if len(blockSources) == 0 {
+		return peersync.Answer{}, false, false
+	}
+	return blockSources[rand.N(len(blockSources))], false, true
+}
+
+// computeSnapshotLimit bounds the memory that a false snapshot can occupy before it fails
+// verification, from the size that more than a third of the configured peers report at least.
+func computeSnapshotLimit(answers peersync.Answers, peerCount int) uint64 {
+	const slackBytes = 256 << 20
+	sizes := make([]uint64, max(len(answers), peerCount, 1))
+	for index, answer := range answers {
+		sizes[index] = answer.SnapshotBytes
+	}
+	slices.Sort(sizes)
+	return 2*sizes[len(sizes)-1-peerCount/3] + slackBytes
+}
