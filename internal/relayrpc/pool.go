@@ -27,7 +27,9 @@ func (s *service) OfferRelay(ctx context.Context, request *connect.Request[proof
 		}
 		offers[index] = relaypool.Offer{Key: key, Progress: offer.GetProgress()}
 	}
-	answers, err := s.pool.AnswerOffers(s.getSender(ctx), offers)
+	sender := s.getSender(ctx)
+	sender.ThrottleOffer(ctx)
+	answers, err := s.pool.AnswerOffers(sender, offers)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}

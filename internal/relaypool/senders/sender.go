@@ -10,6 +10,7 @@
 package senders
 
 import (
+	"context"
 	"hash/maphash"
 	"net/netip"
 	"sync"
@@ -26,6 +27,11 @@ const (
 	maxRequestedKeys = 2048
 	// withholdingThreshold is how long a sender may leave all requests unanswered and stay responsive.
 	withholdingThreshold = time.Second
+	// freeUnresponsiveOffers is how many offers of an unresponsive sender are answered at once. It
+	// covers an honest relayer whose downloads failed for a few rounds.
+	freeUnresponsiveOffers = 64
+	// unresponsiveOfferDelay postpones the answer to each further offer.
+	unresponsiveOfferDelay = time.Second
 )
 
 // Priority is a sender's class in the verification queue and the upload budget.
@@ -57,6 +63,8 @@ type Sender struct {
 	penalizedUntil time.Time
 	// unansweredSince is the time of the first request after the sender's last requested upload.
 	unansweredSince time.Time
+	// unresponsiveOfferCount counts the offers since the sender's last one in a responsive state.
+	unresponsiveOfferCount int
 	// requested holds fingerprints of the keys that the sender was asked for and has not uploaded.
 	// When generation 0 is full, it replaces generation 1.
 	requested [2]map[uint32]struct{}
@@ -88,6 +96,24 @@ func (s *Sender) IsResponsive() bool {
 	defer s.mutex.Unlock()
 	isWithholding := !s.unansweredSince.IsZero() && time.Since(s.unansweredSince) > withholdingThreshold
 	return !isWithholding && !time.Now().Before(s.penalizedUntil)
+}
+
+// ThrottleOffer delays a sender that keeps offering while it is unresponsive. It returns early if
+// ctx ends.
+func (s *Sender) ThrottleOffer(ctx context.Context) {
+	isResponsive := s.IsResponsive()
+	s.mutex.Lock()
+	if s.unresponsiveOfferCount++; isResponsive {
+		s.unresponsiveOfferCount = 0
+	}
+	isThrottled := s.unresponsiveOfferCount > freeUnresponsiveOffers
+	s.mutex.Unlock()
+	if isThrottled {
+		select {
+		case <-time.After(unresponsiveOfferDelay):
+		case <-ctx.Done():
+		}
+	}
 }
 
 // RecordRequest records that the sender was asked to upload key.

@@ -72,3 +72,18 @@ func TestRequestedKeysAreBounded(t *testing.T) {
 	require.LessOrEqual(t, len(sender.requested[0])+len(sender.requested[1]), 2*maxRequestedKeys)
 	require.True(t, sender.ConsumeRequest(buildKey(9*maxRequestedKeys+1)))
 }
+
+func TestPersistentWithholderIsThrottledUntilItUploads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sender := newTestSender(1, 1, PriorityNew)
+		time.Sleep(2 * withholdingThreshold)
+		start := time.Now()
+		for range freeUnresponsiveOffers + 3 {
+			sender.ThrottleOffer(t.Context())
+		}
+		require.Equal(t, 3*unresponsiveOfferDelay, time.Since(start))
+		sender.ConsumeRequest(buildKey(0))
+		sender.ThrottleOffer(t.Context())
+		require.Equal(t, 3*unresponsiveOfferDelay, time.Since(start))
+	})
+}

@@ -15,12 +15,12 @@ const (
 	// uploadOverhead is what an upload costs, in memory and in bandwidth, before its first byte.
 	uploadOverhead = 32 << 10
 	// lowPriorityBytesPerSecond is shared by all PriorityLow uploads of one address.
-	lowPriorityBytesPerSecond = 4 << 20
+	lowPriorityBytesPerSecond = 1 << 20
 	// lowPriorityBurst exceeds the largest request.
 	lowPriorityBurst = 16 << 20
 	// maxThrottleDelay is how long a PriorityLow upload waits for bandwidth. A refusal takes as
-	// long, so that a sender that retries at once does not spin.
-	maxThrottleDelay = time.Second
+	// long, because each retry refills the connection's receive buffer at the validator's cost.
+	maxThrottleDelay = 4 * time.Second
 	// slowUploadAge is the age at which an unfinished upload yields to any requested one.
 	slowUploadAge = 500 * time.Millisecond
 )

@@ -55,7 +55,7 @@ func TestUnrequestedBandwidthIsLimitedAcrossReconnects(t *testing.T) {
 				admittedBytes += 8 << 20
 			}
 		}
-		require.InEpsilon(t, 100*lowPriorityBytesPerSecond, admittedBytes, 0.1)
+		require.InEpsilon(t, lowPriorityBurst+100*lowPriorityBytesPerSecond, admittedBytes, 0.1)
 
 		start = time.Now()
 		_, err := budget.StartUpload(t.Context(), newTestSender(1, 0, PriorityNew), nil)
