@@ -19,9 +19,10 @@ type devnetFlags struct {
 	relayerCount   int
 	basePort       int
 	blockIntervals []time.Duration
+	hasExplorer    bool
 }
 
-var devnetFlagNames = []string{"validators", "relayers", "base-port", "block-intervals"}
+var devnetFlagNames = []string{"validators", "relayers", "base-port", "block-intervals", "explorer"}
 
 func (f *devnetFlags) addFlags(command *cobra.Command, defaultBasePort int) {
 	ledgers, flags := devnet.NewOptions("").Ledgers, command.Flags()
@@ -45,6 +46,7 @@ func (f *devnetFlags) createDevnet(ctx context.Context, directory string) (*devn
 	}
 	options.SetValidatorCount(f.validatorCount)
 	options.Relayers[devnet.HonestGroup], options.BasePort = f.relayerCount, f.basePort
+	options.HasExplorer = f.hasExplorer
 	if f.basePort == 0 {
 		basePort, releasePorts, err := devnet.ReservePorts(options.CountPorts())
 		if err != nil {
@@ -59,6 +61,7 @@ func (f *devnetFlags) createDevnet(ctx context.Context, directory string) (*devn
 type devnetReport struct {
 	Network       string                 `json:"network"`
 	KeysDirectory string                 `json:"keys_directory"`
+	ExplorerURL   string                 `json:"explorer_url,omitempty"`
 	Processes     []devnet.ProcessStatus `json:"processes"`
 }
 
@@ -74,6 +77,9 @@ func (r devnetReport) writeText(output io.Writer) {
 		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", process.Name, state, formatCell(process.PID), formatCell(process.Height), formatCell(process.APIAddress))
 	}
 	fmt.Fprintf(output, "\nnetwork file\t%s\nfunded keys\t%s\n", r.Network, r.KeysDirectory)
+	if r.ExplorerURL != "" {
+		fmt.Fprintf(output, "explorer\t%s\n", r.ExplorerURL)
+	}
 }
 
 // formatCell shows a zero value as a dash.
@@ -107,6 +113,7 @@ func (a *application) newDevnetCommand() *cobra.Command {
 		RunE:  func(command *cobra.Command, _ []string) error { return a.startDevnet(command, directory, &options) },
 	}
 	options.addFlags(up, devnet.DefaultBasePort)
+	up.Flags().BoolVar(&options.hasExplorer, "explorer", true, "run the explorer, on the last port of the range")
 	command := newParentCommand("devnet", "Run both ledgers and their relayers on this machine", up,
 		newExistingDevnetCommand("status", "List the processes; exit code 4 if one is stopped or catching up", &directory, a.showDevnet),
 		newExistingDevnetCommand("down", "Stop every process and keep the data", &directory, a.stopDevnet),
@@ -164,6 +171,9 @@ func (a *application) showDevnet(ctx context.Context, network *devnet.Devnet) er
 		return err
 	}
 	result := devnetReport{Network: network.NetworkPath(), KeysDirectory: filepath.Dir(network.GetAccountKeyPath("alice")), Processes: processes}
+	if explorers := network.ListProcesses(devnet.RoleExplorer); len(explorers) > 0 {
+		result.ExplorerURL = "http://" + explorers[0].APIAddress
+	}
 	if err := a.printReport(result); err != nil {
 		return err
 	}

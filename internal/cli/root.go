@@ -78,6 +78,7 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newGenesisCommand(),
 		newValidatorCommand(),
 		a.newRelayerCommand(),
+		a.newExplorerCommand(),
 	)
 	addHelpGroup(root, "Move and track tokens:",
 		a.newKeysCommand(), a.newTransferCommand(), a.newSendCommand(), a.newSubmitCommand(),

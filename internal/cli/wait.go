@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/statusreport"
 )
 
 // waitTargets maps each value of --wait to the state that ends the wait. A final state ends any wait.
@@ -67,6 +68,6 @@ func (p *printer) newWaitOptions(ledger *client.Ledger, until client.State) clie
 			return
 		}
 		wasPending = isPending
-		p.printProgress("%6.1fs  %-12s  %s", time.Since(start).Seconds(), status.State, describeStatus(ledger, status))
+		p.printProgress("%6.1fs  %-12s  %s", time.Since(start).Seconds(), status.State, statusreport.DescribeStatus(ledger, status))
 	}}
 }

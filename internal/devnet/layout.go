@@ -38,7 +38,7 @@ func Create(options Options) (*Devnet, error) {
 	}
 	l := &layout{options: options, devnet: devnet, nextPort: options.BasePort}
 	for _, step := range []func() error{
-		l.createDirectory, l.addValidators, l.writeGenesis, l.writeConfigs, l.writeClientNetwork, l.addRelayers, devnet.Save,
+		l.createDirectory, l.addValidators, l.writeGenesis, l.writeConfigs, l.writeClientNetwork, l.addRelayers, l.addExplorer, devnet.Save,
 	} {
 		if err := step(); err != nil {
 			return nil, err
@@ -248,4 +248,15 @@ func (l *layout) addRelayer(group string, index int, host string) (err error) {
 		process.Arguments = append(process.Arguments, "--fee-receiver", protocol.FormatAddress(ledger.ID, process.PublicKey.Address()))
 	}
 	return l.writeNetwork(name, l.devnet.resolvePath(name, networkFileName))
+}
+
+func (l *layout) addExplorer() error {
+	if l.options.HasExplorer {
+		address := l.allocateAddress("")
+		l.devnet.attachProcess(&Process{
+			Name: string(RoleExplorer), Role: RoleExplorer, APIAddress: address,
+			Arguments: []string{"explorer", "--network", networkFileName, "--listen", address},
+		})
+	}
+	return nil
 }

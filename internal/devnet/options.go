@@ -46,6 +46,8 @@ type Options struct {
 	Relayers map[string]int
 	// RelayerHosts are assigned to the relayers round-robin. Empty means this machine.
 	RelayerHosts []string
+	// HasExplorer adds an explorer process on this machine.
+	HasExplorer bool
 	// MinimumFee applies to every denom.
 	MinimumFee protocol.Amount
 	// DemoAccounts names the accounts to generate and fund on both ledgers.
@@ -115,11 +117,14 @@ func (o *Options) SetValidatorCount(count int) {
 	o.Ledgers[0].ValidatorCount, o.Ledgers[1].ValidatorCount = count, count
 }
 
-// CountPorts returns how many ports the devnet uses: four per validator and one per relayer.
+// CountPorts returns how many ports the devnet uses: four per validator and one per other process.
 func (o *Options) CountPorts() int {
 	count := portsPerValidator * (o.Ledgers[0].ValidatorCount + o.Ledgers[1].ValidatorCount)
 	for _, relayerCount := range o.Relayers {
 		count += relayerCount
+	}
+	if o.HasExplorer {
+		count++
 	}
 	return count
 }

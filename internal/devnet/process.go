@@ -27,6 +27,7 @@ type Role string
 const (
 	RoleValidator Role = "validator"
 	RoleRelayer   Role = "relayer"
+	RoleExplorer  Role = "explorer"
 )
 
 var keyFileNames = map[Role]string{RoleValidator: "validator.key", RoleRelayer: "fee-receiver.key"}

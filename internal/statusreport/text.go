@@ -1,4 +1,4 @@
-package cli
+package statusreport
 
 import (
 	"fmt"
@@ -7,9 +7,9 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 )
 
-// describeStatus says where a transaction is and what it waits for. ledger may be nil in
+// DescribeStatus says where a transaction is and what it waits for. ledger may be nil in
 // client.StateUnknown.
-func describeStatus(ledger *client.Ledger, status *client.Status) string {
+func DescribeStatus(ledger *client.Ledger, status *client.Status) string {
 	switch status.State {
 	case client.StatePending:
 		return fmt.Sprintf("in a validator's pool, waiting for a block of %s", ledger.ID()) + describeCaveats(status)
@@ -53,20 +53,4 @@ func describeCaveats(status *client.Status) (caveats string) {
 		caveats += "; it may be in a block that the validators have pruned"
 	}
 	return caveats
-}
-
-// checkOutcome returns the error, and with it the exit code, for a transaction that did not succeed.
-func checkOutcome(status *client.Status) error {
-	switch {
-	case status.State == client.StateRefunded:
-		return &exitError{exitRefunded, fmt.Errorf("transfer %s was refunded", status.ID)}
-	case status.State == client.StateNotIncluded:
-		return &exitError{exitNotIncluded, fmt.Errorf("transaction %s expired and was not included", status.ID)}
-	case status.State == client.StateUnknown && status.HistoryIncomplete:
-		return &exitError{exitHistoryPruned, fmt.Errorf("transaction %s is not in the retained history, and older blocks are pruned", status.ID)}
-	case status.State == client.StateUnknown:
-		return &exitError{exitNotFound, fmt.Errorf("transaction %s was not found; only --ledger with --valid-until can prove that it never will be", status.ID)}
-	default:
-		return nil
-	}
 }

@@ -1,0 +1,82 @@
+// The JSON documents of the explorer's API. Amounts are decimal strings, and times are RFC 3339.
+
+/** A Unix time in milliseconds and a value. */
+export type Point = [number, number];
+
+export type State = "unknown" | "pending" | "not_included" | "executed" | "saved" | "credited" | "acknowledged" | "refunded";
+
+export interface Coin {
+  denom: string;
+  amount: string;
+}
+
+export interface Payment extends Coin {
+  sender: string;
+  receiver: string;
+  memo: string;
+}
+
+export interface Milestone {
+  ledger: string;
+  height: number;
+  time: string;
+}
+
+export interface Timeline {
+  payments: (Payment & Milestone & { id: string; state: State })[];
+  truncated: boolean;
+  coverage: { ledger: string; first_height: number; last_height: number }[];
+}
+
+export type Charts = Record<"rate" | "latency_p50" | "latency_p99" | "header_lag" | "backlog", Point[]>;
+
+export interface Relayer {
+  address: string;
+  delivered_count: number;
+  settled_count: number;
+  unknown_fee_count: number;
+  fees: Coin[];
+}
+
+export interface Ledger {
+  id: string;
+  block_interval_s: number;
+  first_height: number;
+  height: number;
+  time: string;
+  client_height: number;
+  client_frozen: boolean;
+  outbound: Charts;
+  validators: { address: string; public_key: string; power_share: number; proposed_count: number; last_proposed_height: number }[];
+  relayers: Relayer[];
+  relayer_count: number;
+}
+
+export interface Overview {
+  time: string;
+  ledgers: Ledger[];
+  backing: { ledger: string; denom: string; escrowed: string; vouchers: string; in_flight: string; verdict: "backed" | "unbacked" | "syncing" }[];
+  latest: Timeline;
+}
+
+export interface Account extends Timeline {
+  address: string;
+  ledger: string;
+  balances: Coin[];
+  balances_height: number;
+  balances_error?: string;
+}
+
+export interface Transaction {
+  id: string;
+  ledger?: string;
+  state: State;
+  detail: string;
+  kind?: string;
+  channel_id?: number;
+  payment?: Payment;
+  packet?: { sequence: number; batch_index: number; timeout_height: number; refundable: boolean; estimated_timeout?: string };
+  included?: Milestone;
+  credited?: Milestone;
+  settled?: Milestone;
+}

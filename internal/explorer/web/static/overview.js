@@ -1,0 +1,135 @@
+// The start page: both ledgers, charts, supply, validators and relayers.
+
+import { renderChart } from "./chart.js";
+import { renderBadge, renderCard, renderCoin, renderDefinitions, renderLink, renderNote, renderPayments, renderTable } from "./components.js";
+import { createElement } from "./dom.js";
+import { formatAmount, formatDuration, formatHeights, formatNumber } from "./format.js";
+
+/** @import { Charts, Ledger, Overview, Relayer } from "../api.js" */
+/** @typedef {{ title: string, annotation: string, unit: string, primary: keyof Charts, secondary?: keyof Charts }} ChartDefinition */
+
+const MIN_CHART_DURATION_MS = 60_000;
+/** A ledger is stale once its latest block is older than two block intervals plus this margin. */
+const STALE_MARGIN_MS = 5000;
+
+/** @type {ChartDefinition[]} */
+const CHARTS = [
+  { title: "Rate", annotation: "transfers saved per second", unit: "/s", primary: "rate" },
+  { title: "Latency", annotation: "seconds from saved to credited: p99, and p50 dotted", unit: " s", primary: "latency_p99", secondary: "latency_p50" },
+  { title: "Header lag", annotation: "source blocks not yet verified by the destination; grows when idle", unit: "", primary: "header_lag" },
+  { title: "Backlog", annotation: "transfers not yet acknowledged or refunded", unit: "", primary: "backlog" },
+];
+
+/** @param {Overview} overview */
+export function renderOverview(overview) {
+  return [
+    ...overview.ledgers.map((_, ledgerIndex) => renderLedger(overview, ledgerIndex)),
+    ...CHARTS.map((definition) => renderChartCard(overview, definition)),
+    renderBacking(overview),
+    ...overview.ledgers.map(renderRelayers),
+    ...overview.ledgers.map(renderValidators),
+    renderCard({ title: "Latest payments", className: "wide" }, renderPayments(overview.latest)),
+  ];
+}
+
+/**
+ * @param {Overview} overview
+ * @param {number} ledgerIndex
+ */
+function renderLedger({ ledgers, time }, ledgerIndex) {
+  const ledger = ledgers[ledgerIndex];
+  return renderCard(
+    { title: ledger.id, annotation: renderLiveness(ledger, Date.parse(time)), className: `ledger ledger-${ledgerIndex}` },
+    renderDefinitions("figures", [
+      ["Height", formatNumber(ledger.height)],
+      ["Block interval", formatDuration(1000 * ledger.block_interval_s)],
+      ["Validators", formatNumber(ledger.validators.length)],
+      [`Verified ${ledgers[1 - ledgerIndex].id} height`, ledger.client_frozen ? renderBadge("frozen", "light client frozen") : formatNumber(ledger.client_height)],
+    ]),
+  );
+}
+
+/**
+ * @param {Ledger} ledger
+ * @param {number} serverTime
+ */
+function renderLiveness(ledger, serverTime) {
+  if (ledger.height === 0) {
+    return renderBadge("syncing", "waiting for a block");
+  }
+  const blockAge = serverTime - Date.parse(ledger.time);
+  const isStale = blockAge > 2000 * ledger.block_interval_s + STALE_MARGIN_MS;
+  return isStale ? renderBadge("stale", `latest known block is ${formatDuration(blockAge)} old`) : renderBadge("live");
+}
+
+/**
+ * @param {Overview} overview
+ * @param {ChartDefinition} definition
+ */
+function renderChartCard(overview, { title, annotation, unit, primary, secondary }) {
+  const legend = overview.ledgers.map(({ id, outbound }, index) => {
+    const latest = outbound[primary].at(-1);
+    const value = createElement("strong", {}, latest ? formatNumber(latest[1]) + unit : "no data");
+    return createElement("span", { class: `ledger-${index}` }, renderNote(`${id} → ${overview.ledgers[1 - index].id}`), " ", value);
+  });
+  const seriesList = overview.ledgers.flatMap(({ outbound }, index) => [
+    { className: `ledger-${index} secondary`, points: secondary ? outbound[secondary] : [] },
+    { className: `ledger-${index}`, points: outbound[primary] },
+  ]);
+  return renderCard({ title, annotation }, createElement("div", { class: "legend" }, ...legend), renderChart(annotation, seriesList, computeTimeRange(overview)));
+}
+
+/** @param {Overview} overview */
+function computeTimeRange({ ledgers, time }) {
+  const blockTimes = ledgers.flatMap(({ outbound }) => outbound.rate.map(([blockTime]) => blockTime));
+  const endTime = Math.max(Date.parse(time), ...blockTimes);
+  return { startTime: Math.min(endTime - MIN_CHART_DURATION_MS, ...blockTimes), endTime };
+}
+
+/** @param {Overview} overview */
+function renderBacking({ backing }) {
+  return renderCard(
+    { title: "Escrow against vouchers", annotation: "vouchers on one ledger must never exceed the escrow on the other", className: "wide" },
+    renderTable(backing, "Waiting for a block of each ledger.", [
+      { title: "Denom", renderCell: (row) => createElement("strong", {}, row.denom) },
+      { title: "Home ledger", renderCell: (row) => row.ledger },
+      { title: "State", renderCell: (row) => renderBadge(row.verdict) },
+      { title: "Escrow", isNumeric: true, renderCell: (row) => formatAmount(row.escrowed) },
+      { title: "Vouchers", isNumeric: true, renderCell: (row) => formatAmount(row.vouchers) },
+      { title: "In flight", isNumeric: true, renderCell: (row) => (row.verdict === "backed" ? formatAmount(row.in_flight) : "–") },
+    ]),
+  );
+}
+
+/** @param {Ledger} ledger */
+function renderValidators(ledger) {
+  return renderCard(
+    { title: `Validators of ${ledger.id}`, annotation: formatHeights(ledger.first_height, ledger.height) },
+    renderTable(ledger.validators, "Waiting for a block.", [
+      { title: "Address", renderCell: (validator) => renderLink(validator.address) },
+      { title: "Voting power", isNumeric: true, renderCell: (validator) => `${formatNumber(100 * validator.power_share)}%` },
+      { title: "Blocks proposed", isNumeric: true, renderCell: (validator) => formatNumber(validator.proposed_count) },
+      { title: "Last at height", isNumeric: true, renderCell: (validator) => (validator.proposed_count > 0 ? formatNumber(validator.last_proposed_height) : "–") },
+    ]),
+  );
+}
+
+/** @param {Ledger} ledger */
+function renderRelayers(ledger) {
+  const truncation = ledger.relayer_count > ledger.relayers.length ? `top ${ledger.relayers.length} of ${formatNumber(ledger.relayer_count)}, ` : "";
+  return renderCard(
+    { title: `Relayer earnings on ${ledger.id}`, annotation: truncation + formatHeights(ledger.first_height, ledger.height) },
+    renderTable(ledger.relayers, "No relayer was paid in these heights.", [
+      { title: "Fee receiver", renderCell: (relayer) => renderLink(relayer.address) },
+      { title: "Delivered", isNumeric: true, renderCell: (relayer) => formatNumber(relayer.delivered_count) },
+      { title: "Settled", isNumeric: true, renderCell: (relayer) => formatNumber(relayer.settled_count) },
+      { title: "Fees", isNumeric: true, renderCell: renderFees },
+    ]),
+  );
+}
+
+/** @param {Relayer} relayer */
+function renderFees({ fees, unknown_fee_count: unknownCount }) {
+  const caveats = unknownCount > 0 ? [renderNote(`+ ${formatNumber(unknownCount)} unindexed settlements`)] : [];
+  return createElement("div", { class: "fees" }, ...fees.map(renderCoin), ...caveats);
+}

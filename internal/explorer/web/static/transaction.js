@@ -1,0 +1,84 @@
+// The page of one transaction.
+
+import { renderBadge, renderCard, renderCoin, renderDefinitions, renderLink, renderMemo } from "./components.js";
+import { createElement } from "./dom.js";
+import { formatDuration, formatNumber, formatTime } from "./format.js";
+
+/** @import { Milestone, Transaction } from "../api.js" */
+/** @import { Content } from "./dom.js" */
+
+/** @param {Transaction} transaction */
+export function renderTransaction(transaction) {
+  const summary = renderCard(
+    { title: transaction.packet ? "Transfer" : "Transaction", annotation: renderBadge(transaction.state), className: "wide" },
+    createElement("p", { class: "identifier" }, transaction.id),
+    createElement("p", { class: "detail" }, `${transaction.detail}.`),
+  );
+  if (!transaction.included) {
+    return [summary];
+  }
+  return [
+    summary,
+    renderCard({ title: "Timeline" }, createElement("ol", { class: "timeline" }, ...renderSteps(transaction, transaction.included))),
+    renderCard({ title: "Details" }, renderDefinitions("fields", listFields(transaction))),
+  ];
+}
+
+/**
+ * @param {Transaction} transaction
+ * @param {Milestone} included
+ */
+function renderSteps({ state, packet, credited, settled }, included) {
+  /** @type {(title: string, milestone: Milestone | undefined, fallback?: string, isComplete?: boolean) => Element} */
+  const renderStep = (title, milestone, fallback = "", isComplete = Boolean(milestone)) => {
+    const description = createElement("p", { class: "note" }, milestone ? describeMilestone(milestone, included) : fallback);
+    return createElement("li", { class: isComplete ? "complete" : "" }, createElement("strong", {}, title), description);
+  };
+  if (!packet) {
+    return [renderStep("Executed", included)];
+  }
+  const saved = renderStep("Saved", included);
+  if (state === "refunded" || packet.refundable) {
+    return [saved, renderStep("Refunded", settled, "Waits for a relayer to prove the timeout.")];
+  }
+  return [
+    saved,
+    state === "saved"
+      ? renderStep("Credited", undefined, "No credit is proven yet.")
+      : renderStep("Credited", credited, "Proven, but its block is pruned or unreachable.", true),
+    renderStep("Acknowledged", settled, `Waits for a relayer to prove the credit to ${included.ledger}.`),
+  ];
+}
+
+/**
+ * @param {Milestone} milestone
+ * @param {Milestone} included
+ */
+function describeMilestone(milestone, included) {
+  const elapsed = milestone === included ? "" : ` · after ${formatDuration(Date.parse(milestone.time) - Date.parse(included.time))}`;
+  return `${milestone.ledger} height ${formatNumber(milestone.height)} · ${formatTime(milestone.time)}${elapsed}`;
+}
+
+/** @param {Transaction} transaction */
+function listFields({ kind = "", payment, packet, channel_id: channelId }) {
+  /** @type {[string, Content][]} */
+  const fields = [["Kind", kind]];
+  if (payment) {
+    fields.push(
+      ["Amount", renderCoin(payment)],
+      ["Sender", renderLink(payment.sender, payment.sender)],
+      ["Receiver", renderLink(payment.receiver, payment.receiver)],
+      ["Memo", renderMemo(payment.memo)],
+    );
+  }
+  if (channelId !== undefined) {
+    fields.push(["Channel", String(channelId)]);
+  }
+  if (packet) {
+    // JSON.parse rounds a larger height.
+    const height = Number.isSafeInteger(packet.timeout_height) ? formatNumber(packet.timeout_height) : "2⁵³ or more";
+    const estimate = packet.estimated_timeout ? `, about ${formatTime(packet.estimated_timeout)}` : "";
+    fields.push(["Sequence", `${formatNumber(packet.sequence)}, in batch ${formatNumber(packet.batch_index)}`], ["Timeout", `destination height ${height}${estimate}`]);
+  }
+  return fields;
+}

@@ -1,0 +1,111 @@
+// Package statusreport presents a client.Status as JSON and as a sentence, so that the command line
+// and the explorer say the same. Its strings are not escaped.
+package statusreport
+
+import (
+	"math"
+	"time"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// Transaction describes a transaction of any kind.
+type Transaction struct {
+	ID               protocol.Hash `json:"id"`
+	Ledger           string        `json:"ledger,omitempty"`
+	State            client.State  `json:"state"`
+	Detail           string        `json:"detail"`
+	ValidUntilHeight uint64        `json:"valid_until_height,omitempty"`
+	Kind             string        `json:"kind,omitempty"`
+	ChannelID        *uint64       `json:"channel_id,omitempty"`
+	Payment          *Payment      `json:"payment,omitempty"`
+	Packet           *Packet       `json:"packet,omitempty"`
+	Included         *Milestone    `json:"included,omitempty"`
+	Credited         *Milestone    `json:"credited,omitempty"`
+	Settled          *Milestone    `json:"settled,omitempty"`
+}
+
+// Payment describes a transfer or a send.
+type Payment struct {
+	Sender   string `json:"sender"`
+	Receiver string `json:"receiver"`
+	protocol.Coin
+	Memo string `json:"memo"`
+}
+
+// Packet describes the packet of a transfer.
+type Packet struct {
+	Sequence      uint64 `json:"sequence"`
+	BatchIndex    uint64 `json:"batch_index"`
+	TimeoutHeight uint64 `json:"timeout_height"`
+	Refundable    bool   `json:"refundable"`
+	// EstimatedTimeout is when the destination reaches TimeoutHeight if it does not stall.
+	EstimatedTimeout time.Time `json:"estimated_timeout,omitzero"`
+}
+
+// Milestone is the block in which a transaction changed state.
+type Milestone struct {
+	Ledger string    `json:"ledger"`
+	Height uint64    `json:"height"`
+	Time   time.Time `json:"time"`
+}
+
+// NewTransaction accepts a nil ledger for a transaction that neither ledger knows.
+func NewTransaction(ledger *client.Ledger, status *client.Status) *Transaction {
+	result := &Transaction{ID: status.ID, State: status.State, Detail: DescribeStatus(ledger, status)}
+	if ledger != nil {
+		result.Ledger = ledger.ID()
+	}
+	if status.Included.Height == 0 {
+		return result
+	}
+	result.Kind = status.Kind.String()
+	result.Included = newMilestone(ledger, status.Included)
+	result.Credited = newMilestone(ledger.Counterparty(), status.Credited)
+	result.Settled = newMilestone(ledger, status.Settled)
+	switch status.Kind {
+	case protocol.OperationTransfer:
+		result.ChannelID = &status.ChannelID
+		result.Payment = newPayment(ledger, ledger.Counterparty(), &status.Packet)
+		result.Packet = &Packet{
+			Sequence: status.Sequence, BatchIndex: status.BatchIndex, TimeoutHeight: status.Packet.TimeoutHeight,
+			Refundable: status.Refundable, EstimatedTimeout: estimateTimeout(ledger.Counterparty(), status),
+		}
+	case protocol.OperationSend:
+		result.Payment = newPayment(ledger, ledger, &status.Packet)
+	case protocol.OperationOpenChannel:
+		result.ChannelID = &status.ChannelID
+	}
+	return result
+}
+
+func newPayment(source, destination *client.Ledger, packet *protocol.Packet) *Payment {
+	return &Payment{
+		Sender:   protocol.FormatAddress(source.ID(), packet.Sender),
+		Receiver: protocol.FormatAddress(destination.ID(), packet.Receiver),
+		Coin:     protocol.Coin{Denom: packet.Denom, Amount: packet.Amount},
+		Memo:     packet.Memo,
+	}
+}
+
+func newMilestone(ledger *client.Ledger, milestone client.Milestone) *Milestone {
+	if milestone.Height == 0 {
+		return nil
+	}
+	return &Milestone{Ledger: ledger.ID(), Height: milestone.Height, Time: milestone.Time.UTC()}
+}
+
+// estimateTimeout returns the zero time if the timeout is irrelevant, passed, unknown or too distant
+// for a time.Duration.
+func estimateTimeout(destination *client.Ledger, status *client.Status) time.Time {
+	if status.DestinationHeight == 0 || status.Refundable {
+		return time.Time{}
+	}
+	schedule, blockCount := destination.Schedule(), status.Packet.TimeoutHeight-status.DestinationHeight
+	if blockCount > uint64(math.MaxInt64/schedule.BlockInterval) {
+		return time.Time{}
+	}
+	currentSlotTime := schedule.GetSlotTime(schedule.GetSlot(time.Now()))
+	return currentSlotTime.Add(time.Duration(blockCount) * schedule.BlockInterval).UTC()
+}
