@@ -73,3 +73,16 @@ history, so there is none. The API runs two lookups at a time instead.
 Retention by block time would prune the entire history at the first block after a stall longer than the
 retention, before any client had read the last blocks. Counting blocks keeps at least the configured
 time, because no block is proposed before its slot.
+
+## Growth on a live cluster
+
+In `scenarios/retention.json` (18 minutes, 1-minute retention) every directory of the store was flat; the
+table is in `docs/storage.md`. Two things were not:
+
+- CometBFT's database went from 70 to 88 MiB in steps of 17.6 MiB. Those were Pebble's recycled log files,
+  each preallocated to the size of the 16 MiB memtable. With 4 MiB memtables it stayed at 18 to 19 MiB in a
+  second run (4,800 blocks of 0.1 s, 100 transfers/s, 30 s retention).
+- Resident memory on Kestrel rose 8% between the first and last window (Osprey: 333, 372, 339 MiB). In the
+  second run the Go heap was flat near 30 MiB, while resident memory per minute was 121, 129, 135, 138,
+  140, 142 and 144 MiB. That fits Pebble's caches, which are outside the heap, filling up, but the run
+  ended before a plateau, so it is not confirmed.
