@@ -1,0 +1,130 @@
+package faults_test
+
+import (
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/lightclient"
+)
+
+// rejectionPatterns match the reason for which an honest validator rejects each behavior.
+var rejectionPatterns = map[string]*regexp.Regexp{
+	wrongRoot:       regexp.MustCompile("but execution gives"),
+	forgedSignature: regexp.MustCompile("invalid signature"),
+	redundantRelay:  regexp.MustCompile("already (received|verified|pruned)|not in flight|no packet can be settled"),
+	withheldBody:    regexp.MustCompile("body is unavailable"),
+}
+
+func TestByzantineProposerChangesNoOutcome(t *testing.T) {
+	n := createNetwork(t)
+	byzantine, honest := n.ListValidators(n.Kestrel.ID())[0], n.ListValidators(n.Kestrel.ID())[1]
+	setBehaviors(byzantine, wrongRoot, forgedSignature, redundantRelay, censoredBlock, withheldBody)
+	n.startValidators()
+	n.saveTransfers(distantTimeout, expiredTimeout)
+	require.NoError(t, n.relayer.Start())
+
+	isFinalized := func(proposal logRecord) bool {
+		_, err := n.Kestrel.WaitForBlock(n.ctx, proposal.Height-1)
+		require.NoError(t, err)
+		header, err := n.Kestrel.GetHeader(n.ctx, proposal.Height)
+		require.NoError(t, err)
+		return header.Signed.DataHash.String() == proposal.DataHash
+	}
+	stopLoad := n.startLoad()
+	for behavior := range rejectionPatterns {
+		n.waitUntil(behavior+" is rejected", func() bool { return n.hasRejected(honest, byzantine, behavior) })
+	}
+	n.waitUntil("a censored block is finalized", func() bool { return slices.ContainsFunc(n.listLogRecords(byzantine, censoredBlock), isFinalized) })
+	stopLoad()
+
+	n.requireSettlement()
+	n.requireConsistentHistory()
+	for behavior := range rejectionPatterns {
+		require.False(t, slices.ContainsFunc(n.listLogRecords(byzantine, behavior), isFinalized), behavior)
+	}
+}
+
+// hasRejected reports whether honest has rejected a proposal with behavior, for the expected reason.
+func (n *testNetwork) hasRejected(honest, byzantine *devnet.Process, behavior string) bool {
+	proposals := n.listLogRecords(byzantine, behavior)
+	return slices.ContainsFunc(n.listLogRecords(honest, "rejected proposal"), func(rejection logRecord) bool {
+		return rejectionPatterns[behavior].MatchString(rejection.Reason) &&
+			slices.ContainsFunc(proposals, func(proposal logRecord) bool { return proposal.Height == rejection.Height })
+	})
+}
+
+func TestFalseAPIAnswersChangeNoOutcome(t *testing.T) {
+	n := createNetwork(t)
+	behaviors := []string{droppedSubmission, falseNonInclusion, falseKnown, hiddenBatches, alteredBalance}
+	byzantine := []*devnet.Process{n.ListValidators(n.Kestrel.ID())[0], n.ListValidators(n.Osprey.ID())[0]}
+	for _, process := range byzantine {
+		setBehaviors(process, behaviors...)
+	}
+	n.startValidators()
+	n.saveTransfers(distantTimeout, expiredTimeout)
+	require.NoError(t, n.relayer.Start())
+
+	idleAccount := n.LoadAccount(t, "bob").Address()
+	stopLoad := n.startLoad()
+	for _, behavior := range behaviors {
+		n.waitUntil(behavior+" has occurred", func() bool {
+			n.requireBalance(n.Kestrel, idleAccount, getNativeDenom(n.Kestrel), devnet.DemoBalance)
+			return slices.ContainsFunc(byzantine, func(process *devnet.Process) bool { return len(n.listLogRecords(process, behavior)) > 0 })
+		})
+	}
+	stopLoad()
+
+	n.requireSettlement()
+	n.requireConsistentHistory()
+}
+
+func TestClientThatReachesOnlyAByzantineValidatorGetsNoFalseResult(t *testing.T) {
+	n := createNetwork(t, func(options *devnet.Options) { options.Ledgers[1].ValidatorCount = 1 })
+	byzantine := n.ListValidators(n.Kestrel.ID())[0]
+	setBehaviors(byzantine, falseNonInclusion, alteredBalance)
+	n.startValidators()
+	reference := n.saveShortLivedTransfer()
+	_, err := n.Kestrel.WaitForBlock(n.ctx, reference.ValidUntilHeight)
+	require.NoError(t, err)
+
+	network, err := client.LoadNetwork(n.NetworkPath())
+	require.NoError(t, err)
+	network.Ledgers[0].Endpoints = slices.Repeat([]string{"http://" + byzantine.APIAddress}, len(network.Ledgers[0].Endpoints))
+	eclipsedClient, err := client.New(network)
+	require.NoError(t, err)
+	defer eclipsedClient.Close()
+	eclipsed := eclipsedClient.Ledgers()[0]
+	_, err = eclipsed.WaitForBlock(n.ctx, reference.ValidUntilHeight)
+	require.NoError(t, err)
+
+	status, err := eclipsed.GetInclusion(n.ctx, reference)
+	require.NoError(t, err)
+	require.Equal(t, client.StateUnknown, status.State, "four statements of one key are a quarter of the voting power")
+	require.NotEmpty(t, n.listLogRecords(byzantine, falseNonInclusion))
+	_, err = eclipsed.GetBalances(n.ctx, n.sender.Address())
+	require.ErrorContains(t, err, lightclient.ErrInvalidBalanceProof.Error()+": computed root")
+
+	status, err = n.Kestrel.GetInclusion(n.ctx, reference)
+	require.NoError(t, err)
+	require.Equal(t, client.StateSaved, status.State)
+}
+
+// saveShortLivedTransfer saves a Kestrel transfer with the shortest validity that this machine meets.
+func (n *testNetwork) saveShortLivedTransfer() client.Reference {
+	request := newTransfer(n.Kestrel, distantTimeout).buildRequest()
+	for request.Validity = 2 * time.Second; ; request.Validity *= 2 {
+		signed, err := n.Kestrel.SignTransfer(n.ctx, n.sender, request)
+		require.NoError(n.t, err)
+		status, err := n.Kestrel.SubmitAndWait(n.ctx, signed, client.WaitOptions{Until: client.StateSaved})
+		require.NoError(n.t, err)
+		if status.State == client.StateSaved {
+			return mustSucceed(client.NewReference(signed))
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package faults_test
+
+import (
+	"testing"
+
+	"connectrpc.com/connect"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func TestConflictingHeadersFreezeTheClientUntilOperatorsRecoverIt(t *testing.T) {
+	n := createNetwork(t)
+	// Until the freeze the relayer sees no batch, so every transfer is still in flight then.
+	for _, ledger := range n.Client.Ledgers() {
+		for _, process := range n.ListValidators(ledger.ID()) {
+			setBehaviors(process, hiddenBatches)
+		}
+	}
+	n.startValidators()
+	n.saveTransfers(expiredTimeout)
+	n.saveTransfers(distantTimeout)
+
+	forged := n.forgeTipHeader(n.Kestrel)
+	result := n.submitRelay(n.Osprey, &proofrelayv1.SubmitRelayRequest{Headers: [][]byte{forged.Encode()}})
+	require.Equal(t, proofrelayv1.RelayStatus_RELAY_STATUS_ACCEPTED, result.GetHeaderResults()[0].GetStatus())
+	n.waitForSummary(n.Osprey, "the forged header is accepted", func(summary *protocol.BlockSummary) bool { return summary.ClientHeight == forged.Height() })
+	require.NoError(t, n.relayer.Start())
+	n.waitForSummary(n.Osprey, "the relayer's evidence freezes the client", func(summary *protocol.BlockSummary) bool { return summary.ClientFrozen })
+	_, atFreeze := n.getSummary(n.Osprey)
+	require.Equal(t, protocol.NewAmount(2*deliveryShare), atFreeze.Supplies[0].HeldFees, "both outgoing packets are unsettled")
+
+	for _, ledger := range n.Client.Ledgers() {
+		for _, process := range n.ListValidators(ledger.ID()) {
+			require.NoError(t, process.Kill())
+			setBehaviors(process)
+		}
+	}
+	n.startValidators()
+	n.saveTransfersFrom([]*client.Ledger{n.Kestrel}, distantTimeout)
+	require.Equal(t, protocol.CodeClientFrozen, protocol.GetRejectionCode(n.submitTransfer(newTransfer(n.Osprey, distantTimeout))))
+	n.requireFrozenRejection(n.Osprey, &proofrelayv1.RelayKey{Kind: proofrelayv1.RelayKind_RELAY_KIND_TIMEOUT_BATCH, Index: 0})
+	n.requireFrozenRejection(n.Osprey, &proofrelayv1.RelayKey{Kind: proofrelayv1.RelayKind_RELAY_KIND_RECEIVE_BATCH, Index: 1})
+
+	recovery := append([]string{"light-client", "recover"}, n.writeApprovedProposal("light-client", n.ListValidators(n.Osprey.ID())[:3])...)
+	require.Contains(t, n.runCommand(exitRejected, recovery[:len(recovery)-1]...), "must exceed two thirds")
+	n.waitForBlocks(n.Osprey, 3)
+	_, beforeRecovery := n.getSummary(n.Osprey)
+	require.True(t, beforeRecovery.ClientFrozen)
+	require.Equal(t, atFreeze.Supplies, beforeRecovery.Supplies, "a frozen ledger neither sends, credits nor refunds")
+
+	n.runCommand(0, recovery...)
+	n.waitForBlocks(n.Osprey, 2)
+	n.saveTransfers(distantTimeout)
+	n.requireSettlement()
+	n.requireConsistentHistory()
+}
+
+// forgeTipHeader returns a header with other roots than the tip of ledger, signed by the same validators.
+func (n *testNetwork) forgeTipHeader(ledger *client.Ledger) *lightclient.Header {
+	tip, _ := n.getSummary(ledger)
+	items := [][]byte{protocol.Trailer{ProtocolRoot: protocol.HashBytes([]byte("fork"))}.Encode()}
+	header, commit := tip.Signed.Header, tip.Signed.Commit
+	header.DataHash = cmttypes.ToTxs(items).Hash()
+	commit.BlockID.Hash = header.Hash()
+	keys := make(map[protocol.Address]protocol.PrivateKey)
+	for _, process := range n.ListValidators(ledger.ID()) {
+		keys[process.PublicKey.Address()] = devnettest.LoadKey(n.t, process.KeyPath())
+	}
+	for index, vote := range commit.Signatures {
+		if vote.BlockIDFlag == cmttypes.BlockIDFlagCommit {
+			signature := keys[protocol.Address(vote.ValidatorAddress)].Sign(commit.VoteSignBytes(ledger.ID(), int32(index)))
+			commit.Signatures[index].Signature = signature[:]
+		}
+	}
+	forged, err := lightclient.NewHeader(header, commit, items, nil)
+	require.NoError(n.t, err)
+	return forged
+}
+
+func newRelayService(ledger *client.Ledger) proofrelayv1connect.RelayServiceClient {
+	endpoint := ledger.Endpoints()[0]
+	return proofrelayv1connect.NewRelayServiceClient(endpoint.HTTPClient, endpoint.URL)
+}
+
+func (n *testNetwork) submitRelay(host *client.Ledger, request *proofrelayv1.SubmitRelayRequest) *proofrelayv1.SubmitRelayResponse {
+	n.t.Helper()
+	response, err := newRelayService(host).SubmitRelay(n.ctx, connect.NewRequest(request))
+	require.NoError(n.t, err)
+	return response.Msg
+}
+
+// requireFrozenRejection submits the correctly proven message for key to host.
+func (n *testNetwork) requireFrozenRejection(host *client.Ledger, key *proofrelayv1.RelayKey) {
+	n.t.Helper()
+	request := &proofrelayv1.GetRelayMessagesRequest{Keys: []*proofrelayv1.RelayKey{key}}
+	proven, err := newRelayService(host.Counterparty()).GetRelayMessages(n.ctx, connect.NewRequest(request))
+	require.NoError(n.t, err)
+	require.NotEmpty(n.t, proven.Msg.GetMessages()[0])
+	result := n.submitRelay(host, &proofrelayv1.SubmitRelayRequest{Headers: [][]byte{proven.Msg.GetHeader()}, Messages: proven.Msg.GetMessages()})
+	require.Equal(n.t, string(protocol.CodeClientFrozen), result.GetMessageResults()[0].GetReason())
+}

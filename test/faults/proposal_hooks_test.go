@@ -1,0 +1,115 @@
+package faults_test
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// Misbehaviors of a proposer.
+const (
+	wrongRoot       = "wrong_root"
+	forgedSignature = "forged_signature"
+	redundantRelay  = "redundant_relay"
+	withheldBody    = "withheld_body"
+	censoredBlock   = "censored_block"
+)
+
+// proposalBuilders return altered block items, or nil if block gives no occasion for the behavior.
+var proposalBuilders = map[string]func(parent *ledger.State, block *ledger.Block, items [][]byte) [][]byte{
+	wrongRoot:       alterRoot,
+	forgedSignature: forgeTransfer,
+	redundantRelay:  repeatRelay,
+	withheldBody:    withholdBody,
+	censoredBlock:   dropTransactions,
+}
+
+// byzantineHooks implements validator.Hooks. It logs each misbehavior, with its name as the message.
+type byzantineHooks struct {
+	ledgerID  string
+	key       protocol.PrivateKey
+	behaviors []string
+	logger    *slog.Logger
+	// alteredCount selects the behavior of the next altered proposal.
+	alteredCount int
+}
+
+func (h *byzantineHooks) AlterProposal(parent *ledger.State, block *ledger.Block, items [][]byte) [][]byte {
+	behavior := h.behaviors[h.alteredCount%len(h.behaviors)]
+	buildProposal := proposalBuilders[behavior]
+	if buildProposal == nil {
+		return items
+	}
+	altered := buildProposal(parent, block, items)
+	if altered == nil {
+		return items
+	}
+	h.alteredCount++
+	h.logger.Info(behavior, "height", parent.Height()+1, "data_hash", fmt.Sprintf("%X", cmttypes.ToTxs(altered).Hash()))
+	return altered
+}
+
+func mustSucceed[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// encodeBundles returns a block of only bundles, whose trailer matches its execution.
+func encodeBundles(parent *ledger.State, proposer protocol.Address, inlineBodies bool, bundles ...*ledger.Bundle) [][]byte {
+	block := &ledger.Block{Proposer: proposer, Bundles: bundles}
+	return block.EncodeItems(mustSucceed(parent.Execute(block)).Trailer, inlineBodies)
+}
+
+func prepareBundle(parent *ledger.State, transactions ...protocol.SignedTransaction) *ledger.Bundle {
+	return mustSucceed(parent.Parameters().PrepareBundle(protocol.EncodeBundle(transactions)))
+}
+
+func alterRoot(_ *ledger.State, block *ledger.Block, items [][]byte) [][]byte {
+	trailer := mustSucceed(ledger.DecodeItems(items)).Trailer
+	trailer.ProtocolRoot[0] ^= 1
+	return block.EncodeItems(trailer, true)
+}
+
+// forgeTransfer redirects a pooled transfer to the proposer, and keeps the original signature.
+func forgeTransfer(parent *ledger.State, block *ledger.Block, _ [][]byte) [][]byte {
+	if len(block.Bundles) == 0 {
+		return nil
+	}
+	original := block.Bundles[0].Transactions[0].Encoded
+	forged, signature := mustSucceed(protocol.DecodeTransaction(original)), original.Signature()
+	forged.Operation.(*protocol.Transfer).Receiver = block.Proposer
+	return encodeBundles(parent, block.Proposer, true, prepareBundle(parent, append(forged.AppendSignedBytes(nil), signature[:]...)))
+}
+
+// repeatRelay keeps the trailer, which would be right if the repeated message were ignored.
+func repeatRelay(_ *ledger.State, block *ledger.Block, items [][]byte) [][]byte {
+	if len(block.Relays) == 0 {
+		return nil
+	}
+	lastIndex := len(block.Relays) - 1
+	return slices.Insert(items, lastIndex, items[lastIndex])
+}
+
+// withholdBody returns a valid compact block that names a bundle which no validator stores.
+func withholdBody(parent *ledger.State, block *ledger.Block, _ [][]byte) [][]byte {
+	if len(block.Bundles) == 0 {
+		return nil
+	}
+	pooled := block.Bundles[0].Transactions[0].Encoded
+	return encodeBundles(parent, block.Proposer, false, prepareBundle(parent, pooled, pooled))
+}
+
+// dropTransactions returns a valid, empty block.
+func dropTransactions(parent *ledger.State, block *ledger.Block, _ [][]byte) [][]byte {
+	if len(block.Bundles) == 0 {
+		return nil
+	}
+	return encodeBundles(parent, block.Proposer, true)
+}

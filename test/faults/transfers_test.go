@@ -1,0 +1,180 @@
+package faults_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/audit"
+	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const (
+	transferAmount = 1000
+	transferFee    = devnet.DefaultMinimumFee
+	deliveryShare  = transferFee / 3
+
+	// A transfer with distantTimeout can only be credited. One with expiredTimeout can only be
+	// refunded, and can be saved only while no relayer has updated the source's light client.
+	distantTimeout = math.MaxUint32
+	expiredTimeout = 1
+)
+
+// transfer pays the first native denom of source to an account that receives nothing else.
+type transfer struct {
+	source        *client.Ledger
+	receiver      protocol.Address
+	timeoutHeight uint64
+	signed        protocol.SignedTransaction
+}
+
+func newTransfer(source *client.Ledger, timeoutHeight uint64) *transfer {
+	return &transfer{source: source, receiver: protocol.GeneratePrivateKey().Address(), timeoutHeight: timeoutHeight}
+}
+
+func getNativeDenom(ledger *client.Ledger) string { return ledger.Config().Denoms[0].Name }
+
+func (t *transfer) buildRequest() client.TransferRequest {
+	return client.TransferRequest{TimeoutHeight: t.timeoutHeight, PaymentRequest: client.PaymentRequest{
+		Receiver: protocol.FormatAddress(t.source.Counterparty().ID(), t.receiver),
+		Denom:    getNativeDenom(t.source),
+		Amount:   protocol.NewAmount(transferAmount),
+	}}
+}
+
+// submitTransfer returns once pending is saved. It waits through an outage.
+func (n *testNetwork) submitTransfer(pending *transfer) (err error) {
+	for pending.signed == nil {
+		if pending.signed, err = pending.source.SignTransfer(n.ctx, n.sender, pending.buildRequest()); errors.Is(err, client.ErrUnavailable) {
+			time.Sleep(pollInterval)
+		} else if err != nil {
+			return err
+		}
+	}
+	status, err := pending.source.SubmitAndWait(n.ctx, pending.signed, client.WaitOptions{Until: client.StateSaved})
+	if err == nil && status.Included.Height == 0 {
+		err = fmt.Errorf("transfer %s is %s, expected saved", status.ID, status.State)
+	}
+	return err
+}
+
+// saveTransfersFrom saves one transfer for each pair of a source and a timeout height.
+func (n *testNetwork) saveTransfersFrom(sources []*client.Ledger, timeoutHeights ...uint64) {
+	n.t.Helper()
+	var group errgroup.Group
+	for _, source := range sources {
+		for _, timeoutHeight := range timeoutHeights {
+			pending := newTransfer(source, timeoutHeight)
+			n.transfers = append(n.transfers, pending)
+			group.Go(func() error { return n.submitTransfer(pending) })
+		}
+	}
+	require.NoError(n.t, group.Wait())
+}
+
+// saveTransfers is saveTransfersFrom for both ledgers.
+func (n *testNetwork) saveTransfers(timeoutHeights ...uint64) {
+	n.t.Helper()
+	n.saveTransfersFrom([]*client.Ledger{n.Kestrel, n.Osprey}, timeoutHeights...)
+}
+
+// startLoad submits transfers in both directions until stopLoad, which returns once all are saved.
+// The caller must not use n.transfers in between.
+func (n *testNetwork) startLoad() (stopLoad func()) {
+	const maxPendingTransfers = 32
+	ctx, cancel := context.WithCancel(n.ctx)
+	result := make(chan error, 1)
+	go func() {
+		var group errgroup.Group
+		group.SetLimit(maxPendingTransfers)
+		for ; ctx.Err() == nil; time.Sleep(pollInterval) {
+			for _, source := range n.Client.Ledgers() {
+				pending := newTransfer(source, distantTimeout)
+				n.transfers = append(n.transfers, pending)
+				group.Go(func() error { return n.submitTransfer(pending) })
+			}
+		}
+		result <- group.Wait()
+	}()
+	return func() {
+		cancel()
+		require.NoError(n.t, <-result)
+	}
+}
+
+func (n *testNetwork) requireBalance(ledger *client.Ledger, address protocol.Address, denom string, expected uint64) {
+	n.t.Helper()
+	balances, err := ledger.GetBalances(n.ctx, address)
+	require.NoError(n.t, err)
+	require.Equal(n.t, fmt.Sprint(expected), balances.GetAmount(denom).String(), "%s of %s", denom, protocol.FormatAddress(ledger.ID(), address))
+}
+
+func (n *testNetwork) getSupply(ledger *client.Ledger, denom string) protocol.DenomSupply {
+	n.t.Helper()
+	_, summary := n.getSummary(ledger)
+	return summary.Supplies[slices.IndexFunc(summary.Supplies, func(supply protocol.DenomSupply) bool { return supply.Denom == denom })]
+}
+
+// requireSettlement waits until no packet is unsettled, and checks every outcome against verified
+// state. It needs no history.
+func (n *testNetwork) requireSettlement() {
+	n.t.Helper()
+	for _, source := range n.Client.Ledgers() {
+		n.waitUntil(source.ID()+" has settled every packet", func() bool { return n.getSupply(source, getNativeDenom(source)).HeldFees.IsZero() })
+	}
+	for _, source := range n.Client.Ledgers() {
+		// A block is at a quorum once two more are finalized, so later reads cannot precede it.
+		n.waitForBlocks(source, 2)
+		n.requireOutcomes(source)
+	}
+}
+
+func (n *testNetwork) requireOutcomes(source *client.Ledger) {
+	n.t.Helper()
+	denom := getNativeDenom(source)
+	voucherDenom := source.Route().ConvertDenom(denom)
+	var spent, escrowed uint64
+	for _, saved := range n.transfers {
+		switch {
+		case saved.source != source:
+		case saved.timeoutHeight == expiredTimeout:
+			n.requireBalance(source.Counterparty(), saved.receiver, voucherDenom, 0)
+			spent += transferFee - deliveryShare
+		default:
+			n.requireBalance(source.Counterparty(), saved.receiver, voucherDenom, transferAmount)
+			spent += transferAmount + transferFee
+			escrowed += transferAmount + deliveryShare
+		}
+	}
+	n.requireBalance(source, n.sender.Address(), denom, devnet.DemoBalance-spent)
+	require.Equal(n.t, protocol.NewAmount(escrowed), n.getSupply(source, denom).Escrowed)
+	require.Equal(n.t, protocol.NewAmount(escrowed), n.getSupply(source.Counterparty(), voucherDenom).Total)
+}
+
+// requireConsistentHistory audits every block, and checks the status that the SDK reports for each transfer.
+func (n *testNetwork) requireConsistentHistory() {
+	n.t.Helper()
+	report, err := audit.Run(n.ctx, n.Client)
+	require.NoError(n.t, err)
+	require.Empty(n.t, report.Violations)
+	require.Equal(n.t, len(n.transfers), report.Ledgers[0].SentPackets+report.Ledgers[1].SentPackets)
+	for _, saved := range n.transfers {
+		expected := client.StateAcknowledged
+		if saved.timeoutHeight == expiredTimeout {
+			expected = client.StateRefunded
+		}
+		reference, err := client.NewReference(saved.signed)
+		require.NoError(n.t, err)
+		status, err := saved.source.GetStatus(n.ctx, reference)
+		require.NoError(n.t, err)
+		require.Equal(n.t, expected, status.State)
+	}
+}
