@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/proofrelay/proofrelay/client"
-	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -101,9 +100,9 @@ func (a *application) updateValidators(ctx context.Context, ledger *client.Ledge
 	}
 	if host.Sequence > operation.Sequence && slices.Equal(host.Validators, operation.Validators) {
 		a.printProgress("%s already has the proposed validator set", ledger.ID())
-		proposedHash := lightclient.HashValidators(operation.Validators)
+		// The trusted hash shows nothing: the same set may also precede a retired one.
 		return a.waitForLightClient(ctx, ledger.Counterparty(), func(summary *protocol.BlockSummary) bool {
-			return summary.ClientValidatorsHash == proposedHash || summary.ClientHeight >= host.Height
+			return summary.ClientHeight > host.Height
 		})
 	}
 	status, err := a.submitGovernance(ctx, ledger, operation)
