@@ -12,6 +12,8 @@ type Bundle struct {
 	Reference protocol.BodyReference
 	// Transactions alias Body.
 	Transactions []Transaction
+
+	governanceCount int
 }
 
 // PrepareBundle parses the body of a bundle, which the result aliases. It fails if any transaction
@@ -27,7 +29,7 @@ func (p *Parameters) PrepareBundle(body []byte) (*Bundle, error) {
 			return nil, fmt.Errorf("transaction %d of the bundle: %w", index, err)
 		}
 	}
-	return &Bundle{Body: body, Reference: protocol.NewBodyReference(body), Transactions: transactions}, nil
+	return assembleBundle(body, transactions), nil
 }
 
 // NewBundle encodes prepared transactions as a bundle, and takes ownership of the slice. The result
@@ -45,7 +47,17 @@ func NewBundle(transactions []Transaction) (*Bundle, error) {
 	for index, encoded := range encodedTransactions {
 		transactions[index].Encoded = encoded
 	}
-	return &Bundle{Body: body, Reference: protocol.NewBodyReference(body), Transactions: transactions}, nil
+	return assembleBundle(body, transactions), nil
+}
+
+func assembleBundle(body []byte, transactions []Transaction) *Bundle {
+	bundle := &Bundle{Body: body, Reference: protocol.NewBodyReference(body), Transactions: transactions}
+	for index := range transactions {
+		if transactions[index].Kind == protocol.OperationGovernance {
+			bundle.governanceCount++
+		}
+	}
+	return bundle
 }
 
 // BuildItem returns the bundle as a block item, with its body inline or named by digest.

@@ -21,6 +21,9 @@ const (
 	// MaxBlockTransactions bounds user transactions, and separately the packets of the delivered
 	// batches and those of the settled batches.
 	MaxBlockTransactions = 1_500_000
+	// MaxBlockGovernanceOperations bounds the only transactions whose execution verifies signatures.
+	// They pay no fee, and a block can repeat them. It is the lowest limit that every bundle fits.
+	MaxBlockGovernanceOperations = protocol.MaxBundleTransactions
 	// MaxLaneBytes bounds the envelopes and bodies of each lane, inline or not.
 	MaxLaneBytes = 384 << 20
 )
@@ -80,9 +83,10 @@ func CompareRelays(left, right *Relay) int {
 
 // itemWeight is what one item counts toward the limits of its lane.
 type itemWeight struct {
-	lane       lane
-	entryCount int // transactions or packets
-	byteCount  int
+	lane            lane
+	entryCount      int // transactions or packets
+	byteCount       int
+	governanceCount int
 }
 
 func (s *State) weighRelay(relay *Relay) itemWeight {
@@ -96,16 +100,17 @@ func (s *State) weighRelay(relay *Relay) itemWeight {
 }
 
 func weighBundle(bundle *Bundle) itemWeight {
-	return itemWeight{lane: transactionLane, entryCount: len(bundle.Transactions), byteCount: len(bundle.Body)}
+	return itemWeight{lane: transactionLane, entryCount: len(bundle.Transactions), byteCount: len(bundle.Body), governanceCount: bundle.governanceCount}
 }
 
 // blockUsage is the total weight of each lane of a block.
-type blockUsage [laneCount]struct{ itemCount, entryCount, byteCount int }
+type blockUsage [laneCount]struct{ itemCount, entryCount, byteCount, governanceCount int }
 
 func (u *blockUsage) hasRoom(weight itemWeight) bool {
 	usage := &u[weight.lane]
 	return usage.itemCount < laneProperties[weight.lane].maxItems &&
 		usage.entryCount+weight.entryCount <= MaxBlockTransactions &&
+		usage.governanceCount+weight.governanceCount <= MaxBlockGovernanceOperations &&
 		usage.byteCount+weight.byteCount <= MaxLaneBytes
 }
 
@@ -114,6 +119,7 @@ func (u *blockUsage) addItem(weight itemWeight) {
 	usage.itemCount++
 	usage.entryCount += weight.entryCount
 	usage.byteCount += weight.byteCount
+	usage.governanceCount += weight.governanceCount
 }
 
 // checkLanes checks the order of block's relay messages and the limits of every lane.
@@ -131,8 +137,8 @@ func (s *State) checkLanes(block *Block) error {
 	var usage blockUsage
 	for index, weight := range weights {
 		if properties := laneProperties[weight.lane]; !usage.hasRoom(weight) {
-			return fmt.Errorf("item %d exceeds the %s lane's limits of %d items, %d transactions or packets, and %d bytes",
-				index, properties.name, properties.maxItems, MaxBlockTransactions, MaxLaneBytes)
+			return fmt.Errorf("item %d exceeds the %s lane's limits of %d items, %d transactions or packets, %d governance operations and %d bytes",
+				index, properties.name, properties.maxItems, MaxBlockTransactions, MaxBlockGovernanceOperations, MaxLaneBytes)
 		}
 		usage.addItem(weight)
 	}

@@ -27,7 +27,7 @@ type Proposal struct {
 
 	// RejectedRelays does not list candidates that were left out for lack of room or of need.
 	RejectedRelays []RejectedRelay
-	// DroppedBundles are the candidates in which most transactions failed. Block does not have them.
+	// DroppedBundles are the candidates in which too many transactions failed. Block does not have them.
 	DroppedBundles []*Bundle
 	// DroppedTransactions are the failed transactions of DroppedBundles.
 	DroppedTransactions []SkippedTransaction
@@ -77,9 +77,10 @@ func (b *proposalBuilder) addBundles(candidates []*Bundle) (skipped []SkippedTra
 
 // addOutcome includes a bundle with few failures as it is, because peers already hold its body.
 // Otherwise it includes only the successes, so that failing transactions cannot fill a block for free.
+// Governance operations have a low limit, so a bundle that holds one may have no failure.
 func (b *proposalBuilder) addOutcome(outcome bundleOutcome) (skipped []SkippedTransaction) {
 	failed := outcome.listSkipped()
-	if 2*len(failed) <= len(outcome.Transactions) {
+	if 2*len(failed) <= len(outcome.Transactions) && (len(failed) == 0 || outcome.governanceCount == 0) {
 		b.includeBundle(outcome.Bundle)
 		return failed
 	}
