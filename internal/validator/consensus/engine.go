@@ -78,7 +78,7 @@ func (e *engine) buildStateMachine(ctx context.Context, state sm.State) {
 	e.pacer.schedule, e.pacer.clock, e.pacer.isPresent = e.options.Schedule, e.options.Clock, e.isPresent
 	e.pacer.beginHeight(state.Validators)
 	e.machine = cmtconsensus.NewState(config, state, e.chain.newExecutor(ctx, e), e.chain.blocks.Load(), &mempool.NopMempool{}, e.chain.conflicts)
-	e.machine.SetLogger(cometLogger{e.chain.options.Logger})
+	e.machine.SetLogger(failureLogger{cometLogger{e.chain.options.Logger}, e.stop})
 	e.machine.SetPrivValidator(e.options.Signer)
 	e.machine.SetTimeoutTicker(newTimeoutTicker(e.pacer.getRemainingTime))
 }
@@ -94,7 +94,8 @@ func (e *engine) runStateMachine(ctx context.Context) (err error) {
 	reactor := cmtconsensus.NewReactor(e.machine, false)
 	reactor.SetLogger(cometLogger{e.chain.options.Logger})
 	reactor.SetEventBus(events)
-	e.network = newNetwork(e.options.Network, e.chain, reactor)
+	filter := newPartFilter(reactor, e.machine.GetRoundState)
+	e.network = newNetwork(e.options.Network, e.chain, filter)
 	if err := e.subscribeToEvents(events, &group); err != nil {
 		return err
 	}
@@ -108,6 +109,7 @@ func (e *engine) runStateMachine(ctx context.Context) (err error) {
 		e.machine.Wait()
 		e.stop(errors.New("consensus state machine failed; the log has the cause"))
 	})
+	group.Go(func() { filter.releaseHeldParts(ctx) })
 	e.network.maintainConnections(ctx)
 	return errors.Join(context.Cause(ctx), e.network.stop())
 }

@@ -36,6 +36,20 @@ func (l cometLogger) writeLine(level slog.Level, message string, fields []any) {
 	}
 }
 
+// failureLogger reports why the state machine has stopped. CometBFT panics if it cannot write its
+// log of messages, recovers, and passes the cause only to its logger.
+type failureLogger struct {
+	cometLogger
+	onFailure func(error)
+}
+
+func (l failureLogger) Error(message string, fields ...any) {
+	l.cometLogger.Error(message, fields...)
+	if message == "CONSENSUS FAILURE!!!" && len(fields) > 1 {
+		l.onFailure(fmt.Errorf("consensus state machine failed: %v", fields[1]))
+	}
+}
+
 // formatFields converts values to text, so that a JSON handler does not traverse live peer objects.
 func formatFields(fields []any) []any {
 	formatted := make([]any, len(fields))

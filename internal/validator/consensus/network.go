@@ -56,7 +56,7 @@ type network struct {
 	peers     *p2p.Switch
 }
 
-func newNetwork(options NetworkOptions, chain *Chain, reactor *cmtconsensus.Reactor) *network {
+func newNetwork(options NetworkOptions, chain *Chain, reactor p2p.Reactor) *network {
 	config := cmtconfig.DefaultP2PConfig()
 	config.AllowDuplicateIP = true
 	config.MaxNumInboundPeers = maxInboundConnections
