@@ -5,22 +5,25 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/ledgertest"
 	"github.com/proofrelay/proofrelay/internal/peer"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// One operation is one transaction. With -cpu 1, ns/op is its whole CPU cost.
+const unlimitedRate = 100_000_000
 
 // prepareBenchmark returns a pool and b.N transfers of Zipf-distributed senders, 256 per request.
+// With -cpu 1, ns/op is then the whole CPU cost of one transaction.
 func prepareBenchmark(b *testing.B) (*Pool, [][][]byte) {
 	b.Helper()
 	const accountCount = 100_000
-	c := newClusterOf(b, ledgertest.NewPair(b, ledgertest.Options{AccountCount: accountCount}).Kestrel, 1, 100_000_000)
+	c := newClusterOf(b, ledgertest.NewPair(b, ledgertest.Options{AccountCount: accountCount}).Kestrel, 1, unlimitedRate)
 	senders := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.05, 1, accountCount-1)
 	transfers := make([][]byte, b.N)
 	for index := range transfers {
@@ -64,4 +67,49 @@ func BenchmarkReceive(b *testing.B) {
 	}
 	deliverBundle(pool, peer.ID{1}, protocol.EncodeBundle(requests[0]))
 	require.Equal(b, b.N, pool.CountTransactions())
+}
+
+// BenchmarkReservations covers one full 12 s block without signatures: the reservation of peers'
+// bundles, and the rebuild for the quarter of them that arrives during consensus.
+func BenchmarkReservations(b *testing.B) {
+	const accountCount, bundleCount = 5_000_000, 1200
+	addresses := make([]protocol.Address, accountCount)
+	random := rand.NewChaCha8([32]byte{})
+	for index := range addresses {
+		_, _ = random.Read(addresses[index][:])
+	}
+	c := newClusterOf(b, ledgertest.NewPair(b, ledgertest.Options{ExtraAddresses: addresses}).Kestrel, 1, unlimitedRate)
+	senders := rand.NewZipf(rand.New(random), 1.05, 1, accountCount-1)
+	template := c.BuildBundle(c.SignOperation(0, c.BuildTransfer(1)))
+	bundles := make([]ledger.Bundle, bundleCount)
+	for bundleIndex := range bundles {
+		transactions := slices.Repeat(template.Transactions, targetBundleWeight)
+		for index := range transactions {
+			_, _ = random.Read(transactions[index].ID[:])
+			transactions[index].Sender = addresses[senders.Uint64()]
+		}
+		bundles[bundleIndex] = ledger.Bundle{Transactions: transactions, Reference: protocol.BodyReference{Digest: transactions[0].ID}}
+	}
+	var pool *Pool
+	var rebuildTime time.Duration
+	for b.Loop() {
+		pool = New(c.pools[0].options)
+		for index := range bundles {
+			source, _ := pool.screenBundle(peer.ID{1}, protocol.Hash{})
+			pending := pool.beginArrival(source, &bundles[index])
+			require.True(b, pool.finishArrival(pending, pending.checkTransactions()))
+		}
+		pool.RemoveFinalized(&ledger.Block{Bundles: pool.ListCandidates()[bundleCount/4:]}, &ledger.Result{})
+		startTime := time.Now()
+		pool.rebuildReservations(c.State())
+		rebuildTime += time.Since(startTime)
+	}
+	const transactionCount = bundleCount * targetBundleWeight
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*transactionCount), "ns/transaction")
+	b.ReportMetric(float64(rebuildTime.Milliseconds())/float64(b.N), "ms/rebuild")
+	heapBytes := measureHeapBytes()
+	pool.reservations = nil
+	b.ReportMetric((heapBytes-measureHeapBytes())/1e6, "retained-MB")
+	runtime.KeepAlive(pool)
+	runtime.KeepAlive(bundles)
 }

@@ -154,7 +154,7 @@ func (p *Pool) GetStatus(id protocol.Hash) Status {
 	p.lockAtTip()
 	defer p.mutex.Unlock()
 	failure, _ := p.failures.Peek(id)
-	return Status{IsPooled: p.reservations != nil && p.reservations.holders[id] != nil, LastFailure: failure}
+	return Status{IsPooled: p.reservations != nil && p.reservations.findHolder(id) != nil, LastFailure: failure}
 }
 
 // CountTransactions returns the number of pooled transactions.

@@ -54,6 +54,13 @@ type arrival struct {
 	entry    *entry
 	previous <-chan struct{}
 	done     chan struct{}
+	// isBalanceKnown describes the reservations for state.
+	state          *ledger.State
+	isBalanceKnown []bool
+}
+
+func (a *arrival) checkTransactions() []stateCheck {
+	return checkAll(a.state, a.entry.transactions, a.isBalanceKnown)
 }
 
 // receiveBundle handles a peer.TypeBundle message. Dropping a bundle is always safe: its origin sends
@@ -74,7 +81,7 @@ func (p *Pool) receiveBundle(from peer.ID, body []byte) {
 	pending := p.beginArrival(source, bundle)
 	go func() {
 		defer close(pending.done)
-		checks := checkAll(state, bundle.Transactions)
+		checks := pending.checkTransactions()
 		if err := verification.Wait(); err != nil {
 			p.banOrigin(source, err)
 			checks = nil
@@ -89,8 +96,8 @@ func (p *Pool) receiveBundle(from peer.ID, body []byte) {
 	}()
 }
 
-// screenBundle returns the sender's origin and the state to check its bundle against. The state is
-// nil if the bundle is to be ignored.
+// screenBundle returns the sender's origin and the tip's state, which is nil if the bundle is to be
+// ignored.
 func (p *Pool) screenBundle(from peer.ID, digest protocol.Hash) (*origin, *ledger.State) {
 	p.lockAtTip()
 	defer p.mutex.Unlock()
@@ -119,9 +126,11 @@ func (p *Pool) beginArrival(source *origin, bundle *ledger.Bundle) *arrival {
 		source.verified.Wait()
 	}
 	pending := &arrival{
-		entry:    &entry{transactions: bundle.Transactions, byteCount: len(bundle.Body), bundle: bundle, sender: source},
-		previous: source.lastArrival,
-		done:     make(chan struct{}),
+		entry:          &entry{transactions: bundle.Transactions, byteCount: len(bundle.Body), bundle: bundle, sender: source},
+		previous:       source.lastArrival,
+		done:           make(chan struct{}),
+		state:          p.reservations.state,
+		isBalanceKnown: p.reservations.listKnownBalances(bundle.Transactions),
 	}
 	source.lastArrival = pending.done
 	source.unverifiedWeight += pending.entry.getWeight()

@@ -1,6 +1,8 @@
 package mempool
 
 import (
+	"slices"
+
 	"github.com/proofrelay/proofrelay/internal/bank"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/parallel"
@@ -19,10 +21,32 @@ func isDuplicate(err error) bool { return protocol.GetRejectionCode(err) == prot
 // reservations records the pooled transactions that are expected to execute after state. For each
 // balance, the sum of their costs is at most its amount in state.
 type reservations struct {
-	state           *ledger.State
-	holders         map[protocol.Hash]*entry
-	debits          map[bank.Key]protocol.Amount
+	state   *ledger.State
+	holders table[shortID, *entry]
+	// available is each sender's balance in state minus its reserved costs. It also saves the search
+	// of the balance trie for all but a sender's first transaction after a block.
+	available       table[bank.Key, protocol.Amount]
 	governanceCount int
+}
+
+// shortID is the first half of a transaction ID. Matching another user's takes 2^128 hashes.
+type shortID [protocol.HashSize / 2]byte
+
+// findHolder returns the entry in which the transaction with the given ID is reserved, or nil.
+func (r *reservations) findHolder(id protocol.Hash) *entry {
+	if holder := r.holders.find(shortID(id[:])); holder != nil {
+		return *holder
+	}
+	return nil
+}
+
+// listKnownBalances returns, for each transaction, whether r.available has its sender's balance.
+func (r *reservations) listKnownBalances(transactions []ledger.Transaction) []bool {
+	isKnown := make([]bool, len(transactions))
+	for index := range transactions {
+		isKnown[index] = r.available.find(transactions[index].DebitKey()) != nil
+	}
+	return isKnown
 }
 
 // stateCheck is what one state says about one transaction. Reading it is the expensive part of a
@@ -30,21 +54,22 @@ type reservations struct {
 type stateCheck struct {
 	height    uint64
 	rejection error
-	balance   protocol.Amount
+	// balance is omitted if the reservations for height already have it.
+	balance protocol.Amount
 }
 
-func checkState(state *ledger.State, transaction *ledger.Transaction) stateCheck {
-	return stateCheck{
-		height:    state.Height(),
-		rejection: state.CheckTransactionRules(transaction),
-		balance:   state.GetBalance(transaction.Sender, transaction.Denom),
+func checkState(state *ledger.State, transaction *ledger.Transaction, isBalanceKnown bool) stateCheck {
+	check := stateCheck{height: state.Height(), rejection: state.CheckTransactionRules(transaction)}
+	if !isBalanceKnown {
+		check.balance = state.GetBalance(transaction.Sender, transaction.Denom)
 	}
+	return check
 }
 
-func checkAll(state *ledger.State, transactions []ledger.Transaction) []stateCheck {
+func checkAll(state *ledger.State, transactions []ledger.Transaction, isBalanceKnown []bool) []stateCheck {
 	checks := make([]stateCheck, len(transactions))
 	for index := range transactions {
-		checks[index] = checkState(state, &transactions[index])
+		checks[index] = checkState(state, &transactions[index], isBalanceKnown[index])
 	}
 	return checks
 }
@@ -52,18 +77,20 @@ func checkAll(state *ledger.State, transactions []ledger.Transaction) []stateChe
 // reserveTransaction records that holder contains transaction, or returns the *protocol.Rejection
 // for which it would fail after the transactions reserved so far.
 func (r *reservations) reserveTransaction(holder *entry, transaction *ledger.Transaction, check stateCheck) error {
-	if r.holders[transaction.ID] != nil {
+	if r.findHolder(transaction.ID) != nil {
 		return errAlreadyPooled
 	}
+	available := r.available.find(transaction.DebitKey())
 	if check.height != r.state.Height() {
-		check = checkState(r.state, transaction)
+		check = checkState(r.state, transaction, available != nil)
 	}
 	if check.rejection != nil {
 		return check.rejection
 	}
-	debit := r.debits[transaction.DebitKey()]
-	available, _ := check.balance.Sub(debit)
-	if err := r.state.Parameters().CheckFunds(transaction, available); err != nil {
+	if available == nil {
+		available = r.available.set(transaction.DebitKey(), check.balance)
+	}
+	if err := r.state.Parameters().CheckFunds(transaction, *available); err != nil {
 		return err
 	}
 	if transaction.Kind == protocol.OperationGovernance {
@@ -73,8 +100,8 @@ func (r *reservations) reserveTransaction(holder *entry, transaction *ledger.Tra
 		}
 		r.governanceCount++
 	}
-	r.debits[transaction.DebitKey()], _ = debit.Add(transaction.Cost)
-	r.holders[transaction.ID] = holder
+	*available, _ = available.Sub(transaction.Cost)
+	r.holders.set(shortID(transaction.ID[:]), holder)
 	return nil
 }
 
@@ -90,23 +117,14 @@ func (p *Pool) lockAtTip() {
 // rebuildReservations checks every pooled transaction against state, and evicts the bundles in
 // which none can execute or which exceed their sender's quota of failures.
 func (p *Pool) rebuildReservations(state *ledger.State) {
-	var holderCount, debitCount int
-	if p.reservations != nil {
-		holderCount, debitCount = len(p.reservations.holders), len(p.reservations.debits)
-	}
-	p.reservations = &reservations{
-		state:   state,
-		holders: make(map[protocol.Hash]*entry, holderCount),
-		debits:  make(map[bank.Key]protocol.Amount, debitCount),
-	}
+	p.reservations = &reservations{state: state}
 	var remaining []*entry
 	for _, source := range p.origins {
 		source.failedWeight = 0
 		remaining = append(remaining, source.entries...)
 	}
 	remaining = append(remaining, p.open)
-	checks := make([][]stateCheck, len(remaining))
-	parallel.ForEach(len(remaining), func(index int) { checks[index] = checkAll(state, remaining[index].transactions) })
+	checks := p.reservations.loadState(remaining)
 
 	evicted := make(map[*entry]bool)
 	for index, pooled := range remaining {
@@ -117,6 +135,28 @@ func (p *Pool) rebuildReservations(state *ledger.State) {
 		}
 	}
 	p.removeEntries(evicted)
+}
+
+// loadState reads the senders' balances of entries into the empty r, and returns the checks of each
+// entry. It uses all cores, because admission waits for it.
+func (r *reservations) loadState(entries []*entry) [][]stateCheck {
+	// The balances that entry i uses first have the indexes from bounds[i] to bounds[i+1].
+	bounds := []int{0}
+	for _, pooled := range entries {
+		for index := range pooled.transactions {
+			r.available.set(pooled.transactions[index].DebitKey(), protocol.Amount{})
+		}
+		bounds = append(bounds, len(r.available.values))
+	}
+	checks, allKnown := make([][]stateCheck, len(entries)), slices.Repeat([]bool{true}, protocol.MaxBundleTransactions)
+	parallel.ForEach(len(entries), func(entryIndex int) {
+		for index := bounds[entryIndex]; index < bounds[entryIndex+1]; index++ {
+			key := r.available.keys.Keys()[index]
+			r.available.values[index] = r.state.GetBalance(key.Address, key.Denom)
+		}
+		checks[entryIndex] = checkAll(r.state, entries[entryIndex].transactions, allKnown)
+	})
+	return checks
 }
 
 // reserveEntry reserves the transactions of holder that can execute, and returns their weight. It
@@ -139,11 +179,12 @@ func (p *Pool) reserveEntry(holder *entry, checks []stateCheck) (reservedWeight 
 func (r *reservations) releaseEntry(holder *entry) {
 	for index := range holder.transactions {
 		transaction := &holder.transactions[index]
-		if r.holders[transaction.ID] != holder {
+		if r.findHolder(transaction.ID) != holder {
 			continue
 		}
-		delete(r.holders, transaction.ID)
-		r.debits[transaction.DebitKey()], _ = r.debits[transaction.DebitKey()].Sub(transaction.Cost)
+		r.holders.set(shortID(transaction.ID[:]), nil)
+		available := r.available.find(transaction.DebitKey())
+		*available, _ = available.Add(transaction.Cost)
 		if transaction.Kind == protocol.OperationGovernance {
 			r.governanceCount--
 		}

@@ -102,7 +102,7 @@ func (s *submission) prepareTransactions(state *ledger.State, encodedTransaction
 			continue
 		}
 		s.results[index].ID = transaction.ID
-		check := checkState(state, &transaction)
+		check := checkState(state, &transaction, false)
 		if err = check.rejection; err == nil {
 			err = state.Parameters().CheckFunds(&transaction, check.balance)
 		}
@@ -162,7 +162,7 @@ func (p *Pool) addTransaction(transaction *ledger.Transaction, check stateCheck)
 		p.open.byteCount += getBundledSize(transaction.Encoded)
 	case errors.Is(err, errAlreadyPooled):
 		// The bundle's origin may have failed before it reached the other validators.
-		p.reservations.holders[transaction.ID].resendAfterBlocks = resubmittedResendBlocks
+		p.reservations.findHolder(transaction.ID).resendAfterBlocks = resubmittedResendBlocks
 	case !isDuplicate(err):
 		return err
 	}
