@@ -145,7 +145,7 @@ func (e *engine) BuildProposal(ctx context.Context, proposal Proposal, maxBytes 
 func (e *engine) CheckProposal(ctx context.Context, proposal Proposal) (bool, error) {
 	isValid, err := e.options.Application.CheckProposal(ctx, proposal)
 	if isValid {
-		e.pacer.waitForSlot(ctx, proposal.Time)
+		e.pacer.waitForSlot(ctx, proposal)
 	}
 	return isValid, e.stopOnError(err)
 }

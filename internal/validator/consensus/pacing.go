@@ -67,11 +67,13 @@ func (p *pacer) getRemainingTime(pending timeout, elapsed time.Duration) time.Du
 }
 
 // waitForSlot delays the prevote for a proposal that arrives before its slot, which would
-// otherwise let a proposer shorten the interval. blockTime is the median time of the previous
+// otherwise let a proposer shorten the interval. proposal.Time is the median time of the previous
 // commit; it gives the right slot even if this validator learned of that commit late.
-func (p *pacer) waitForSlot(ctx context.Context, blockTime time.Time) {
+func (p *pacer) waitForSlot(ctx context.Context, proposal Proposal) {
 	now := p.clock.Now()
-	delay := min(p.current.Load().slot.Sub(now), p.schedule.GetNextSlotTime(blockTime).Sub(now), p.schedule.BlockInterval)
+	// Byzantine votes can lower proposal.Time, but block h never precedes slot h.
+	slot := max(p.schedule.GetSlot(proposal.Time)+1, proposal.Height)
+	delay := min(p.current.Load().slot.Sub(now), p.schedule.GetSlotTime(slot).Sub(now), p.schedule.BlockInterval)
 	if delay <= earlyProposalTolerance {
 		return
 	}

@@ -70,15 +70,24 @@ func TestDecisionJustBeforeASlotUsesThatSlot(t *testing.T) {
 
 func TestEarlyProposalWaitsForItsSlot(t *testing.T) {
 	runPacingTest(t, func(t *testing.T, f *pacingFixture) {
-		f.waitForSlot(t.Context(), f.schedule.GenesisTime)
+		f.waitForSlot(t.Context(), Proposal{Height: 1, Time: f.schedule.GenesisTime})
 		require.Equal(t, 2*time.Second, time.Since(f.schedule.GenesisTime))
 
 		// A validator that finalizes late does not delay a proposal that is on time.
 		previousCommitTime := time.Now()
 		time.Sleep(2100 * time.Millisecond)
 		f.beginHeight(f.validators)
-		f.waitForSlot(t.Context(), previousCommitTime)
+		f.waitForSlot(t.Context(), Proposal{Height: 2, Time: previousCommitTime})
 		require.Equal(t, 4100*time.Millisecond, time.Since(f.schedule.GenesisTime))
+	})
+}
+
+func TestFalseBlockTimeCannotPutAHeightBeforeItsSlot(t *testing.T) {
+	runPacingTest(t, func(t *testing.T, f *pacingFixture) {
+		time.Sleep(2100 * time.Millisecond)
+		f.beginHeight(f.validators)
+		f.waitForSlot(t.Context(), Proposal{Height: 2, Time: f.schedule.GenesisTime.Add(time.Millisecond)})
+		require.Equal(t, 4*time.Second, time.Since(f.schedule.GenesisTime))
 	})
 }
 
