@@ -1,0 +1,62 @@
+# What one Byzantine proposer could still do
+
+## Problem
+
+The process-level tests of invalid proposals and false API answers (`test/faults`) passed on their first run. They alter a block's
+items, which is what the validity rules were written for. A review then asked what else a proposer controls, and found three ways
+to do harm with a *valid* block. None loses funds.
+
+## A non-canonical encoding
+
+A CometBFT block ID has two hashes: of the decoded header, and of the encoded bytes (the part set). Version 0.40.1 decodes a
+proposal with a protobuf decoder that skips unknown fields. In a test, an engine prevoted for a block with two bytes appended.
+Two consequences follow from the source; neither was run end to end:
+
+- Block sync decodes and encodes a block again, so its part set hash would never match the commit. Every returning validator
+  passes through block sync.
+- `finalizeCommit` panics if the validator holds another encoding of the committed block. Before that, validators locked on
+  different encodings prevote for different block IDs.
+
+| Option | Result |
+|---|---|
+| Serve the stored bytes in block sync | The first idea. It fixes only the first consequence. |
+| Prevote nil in `ProcessProposal` | A validator that prevotes nil keeps the block, and locks on it when the others prevote the same header hash. |
+| Restart the engine after the panic | The consensus log restores the wrong lock. |
+| Fork CometBFT | One comparison, but a fork to maintain. |
+| Filter block parts before the reactor | Chosen. The state machine never completes such a block. |
+
+The filter holds only a block's last part, one per peer, and reads the other parts from the state machine, so it buffers no
+block. It costs one more decoding and encoding per block (per received copy for a block of one part), and up to 2 ms of polling
+for a block of several parts. That cost was not measured by itself.
+
+## Free signature verifications in execution
+
+Transaction signatures are verified in parallel and once per distinct bundle. Governance approvals are verified in execution,
+sequentially, and a failed operation is skipped without a fee. A block that names one bundle of 4,096 operations 300 times, each
+with the proposer's own approval, was valid and took 86 s to execute on a loaded machine. Every replay would repeat that.
+
+| Option | Result |
+|---|---|
+| Skip operations after the first few | `Propose` also executes bundles that it then drops, so it would count differently from `Execute`. |
+| Limit a block to a few operations | A larger bundle from a peer would never fit, and would block the candidates behind it. |
+| Limit a block to 4,096, the size of a bundle | Chosen. The block above is refused before execution. |
+
+Failed operations could then use up that limit in honest proposals, so the proposer repacks a bundle that has a governance
+operation and any failure.
+
+## An early block
+
+A validator delays its prevote until the slot after the block's time, the median time of the previous commit. CometBFT also accepts
+an older median rule, under which a Byzantine third of a minimal commit decides that time. With an early time the block would get
+its votes at once, and heights could run ahead of slots, from which the SDK derives timeouts during an outage. The delay now also
+lasts until slot `height`.
+
+## What the process-level tests found
+
+- `validator-set update`, repeated after a change from A to B to A, compared set hashes and returned while the counterparty was
+  still on the first A. It now compares heights only. Looking up the last change would return sooner, but a validator can omit
+  such a pair of changes from its list.
+- A failed write of CometBFT's consensus log stopped the validator safely, but the exit error did not name the cause.
+
+A full disk is simulated with `RLIMIT_FSIZE` on the running process. It needs no privileges, unlike a small tmpfs, and the limit
+selects which file fails first and tears that write.
