@@ -9,18 +9,11 @@
 package client
 
 import (
-	"errors"
 	"net/http"
+	"sync"
 	"sync/atomic"
 
 	"github.com/proofrelay/proofrelay/protocol"
-)
-
-var (
-	// ErrUnavailable means that too few validators gave a usable answer. The call may be retried.
-	ErrUnavailable = errors.New("ledger is unavailable")
-	// ErrHistoryPruned means that the validators no longer retain the requested blocks.
-	ErrHistoryPruned = errors.New("height is older than the retained history")
 )
 
 // Client reaches both ledgers of a network.
@@ -38,6 +31,8 @@ type Ledger struct {
 	// preferredIndex selects the endpoint that a request tries first: the last one that answered.
 	preferredIndex atomic.Int64
 	trust          *trustStore
+	// startTrustSync calls syncTrust once, and returns a channel that is closed when it has finished.
+	startTrustSync func() <-chan struct{}
 	tipCache       tipCache
 }
 
@@ -60,6 +55,7 @@ func New(network *Network) (*Client, error) {
 		for _, url := range config.Endpoints {
 			ledger.endpoints = append(ledger.endpoints, newEndpoint(httpClient, url))
 		}
+		ledger.startTrustSync = sync.OnceValue(ledger.syncTrust)
 		ledger.rotateEndpoint()
 		client.ledgers[index] = ledger
 	}

@@ -66,7 +66,9 @@ func NewHTTPClient(network *Network) (*http.Client, error) {
 			return nil, fmt.Errorf("certificate_authority_file %q holds no PEM certificate", path)
 		}
 	}
-	return &http.Client{Transport: transport}, nil
+	// A redirect would let a validator aim requests at hosts in the caller's private network.
+	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return &http.Client{Transport: transport, CheckRedirect: refuseRedirect}, nil
 }
 
 // GetRetryDelay returns the delay that an overloaded validator asked for. ok is false if err is

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/tomlfile"
@@ -89,11 +90,18 @@ func (c *LedgerConfig) validate() error {
 	if len(c.Endpoints) == 0 || len(c.Denoms) == 0 {
 		return errors.New("endpoints and denoms must not be empty")
 	}
+	isListed := make(map[string]bool)
 	for _, endpoint := range c.Endpoints {
 		parsed, err := url.Parse(endpoint)
 		if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
 			return fmt.Errorf("endpoints has %q, expected http://HOST:PORT or https://HOST:PORT", endpoint)
 		}
+		// A repeated endpoint would count twice toward a quorum.
+		normalized := strings.ToLower(parsed.Host) + strings.TrimRight(parsed.Path, "/")
+		if isListed[normalized] {
+			return fmt.Errorf("endpoints has %q more than once", endpoint)
+		}
+		isListed[normalized] = true
 	}
 	_, err := protocol.NewValidatorSet(c.Validators)
 	return err

@@ -74,12 +74,12 @@ func (l *Ledger) SignOperation(ctx context.Context, key protocol.PrivateKey, ope
 	if err := operation.Validate(); err != nil {
 		return nil, err
 	}
-	height, err := l.getRecentHeight(ctx)
+	tip, err := l.getRecentTip(ctx)
 	if err != nil {
 		return nil, err
 	}
 	blockCount := min(l.schedule.CountBlocks(cmp.Or(validity, DefaultValidity)), protocol.GetMaxValidityBlocks(l.schedule.BlockInterval))
-	transaction := protocol.Transaction{LedgerID: l.ID(), Nonce: protocol.GenerateNonce(), ValidUntilHeight: height + blockCount, Operation: operation}
+	transaction := protocol.Transaction{LedgerID: l.ID(), Nonce: protocol.GenerateNonce(), ValidUntilHeight: tip.Height() + blockCount, Operation: operation}
 	return transaction.Sign(key), nil
 }
 
@@ -90,10 +90,11 @@ func (l *Ledger) ComputeTimeoutHeight(ctx context.Context, timeout time.Duration
 	if timeout <= 0 {
 		return 0, protocol.Rejectf(protocol.CodeInvalidField, "timeout", timeout, "must be positive")
 	}
-	height, err := l.getRecentHeight(ctx)
-	if errors.Is(err, ErrUnavailable) {
-		height = l.schedule.GetSlot(time.Now())
-	} else if err != nil {
+	tip, err := l.getRecentTip(ctx)
+	height := l.schedule.GetSlot(time.Now())
+	if err == nil {
+		height = tip.Height()
+	} else if !errors.Is(err, ErrUnavailable) {
 		return 0, err
 	}
 	return height + 1 + l.schedule.CountBlocks(timeout), nil

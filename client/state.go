@@ -89,13 +89,13 @@ func (l *Ledger) GetSummary(ctx context.Context) (*lightclient.Header, *protocol
 	if err != nil {
 		return nil, nil, err
 	}
-	blocks, err := queryAny(ctx, l, defaultTiming, l.newEventsRequest(tip.Height(), []protocol.EventKind{protocol.EventBlockSummary}))
+	page, err := queryAny(ctx, l, defaultTiming, l.newEventsRequest(tip.Height(), []protocol.EventKind{protocol.EventBlockSummary}))
 	if err != nil {
 		return nil, nil, err
 	}
-	summary, ok := findEvent(blocks[0], func(*protocol.BlockSummary) bool { return true })
-	if !ok {
+	summaries := selectEvents[*protocol.BlockSummary](page.blocks[0])
+	if len(summaries) == 0 {
 		return nil, nil, fmt.Errorf("block %d of ledger %s has no summary event", tip.Height(), l.ID())
 	}
-	return tip, summary, nil
+	return tip, summaries[0], nil
 }

@@ -3,12 +3,11 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
+	"slices"
 	"time"
 
-	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
-	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -94,11 +93,30 @@ type Status struct {
 
 // GetStatus returns the verified status of a transaction of this ledger.
 func (l *Ledger) GetStatus(ctx context.Context, reference Reference) (*Status, error) {
-	status, err := l.GetInclusion(ctx, reference)
-	if err != nil || status.State != StateSaved {
-		return status, err
+	statuses, err := l.GetStatuses(ctx, []Reference{reference})
+	if err != nil {
+		return nil, err
 	}
-	return l.refreshTransfer(ctx, *status)
+	return statuses[0], nil
+}
+
+// GetStatuses returns the status of each of references, in order. Included transactions that share
+// a batch share its few requests. Each other transaction costs one request per validator.
+func (l *Ledger) GetStatuses(ctx context.Context, references []Reference) ([]*Status, error) {
+	statuses, err := l.getInclusions(ctx, references)
+	if err != nil {
+		return nil, err
+	}
+	transfers := slices.DeleteFunc(slices.Clone(statuses), func(status *Status) bool { return status.State != StateSaved })
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentLookups)
+	for _, batch := range groupByBatch(transfers) {
+		group.Go(func() error { return l.refreshBatch(ctx, batch) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return statuses, nil
 }
 
 // FindStatus returns the status of a transaction whose ledger is not known, and that ledger. The
@@ -124,104 +142,4 @@ func (c *Client) FindStatus(ctx context.Context, id protocol.Hash) (*Status, *Le
 		return nil, nil, failures
 	}
 	return best, bestLedger, nil
-}
-
-// refreshTransfer advances the status of a saved or credited transfer. It reads the destination
-// first: a receipt is pruned only after settlement, so a credit that the first step misses for that
-// reason is seen by the second.
-func (l *Ledger) refreshTransfer(ctx context.Context, status Status) (*Status, error) {
-	if status.Credited.Height == 0 {
-		if err := l.counterparty.addCredit(ctx, &status); err != nil && !errors.Is(err, ErrUnavailable) {
-			return nil, err
-		}
-	}
-	err := l.addSettlement(ctx, &status)
-	if err == nil && status.State == StateSaved && status.Ordered && !status.Refundable {
-		status.Refundable, err = l.isChannelClosedAt(ctx, status.ChannelID, status.Sequence)
-	}
-	// A proven credit stands while the source is unreachable.
-	if err != nil && (status.State != StateCredited || !errors.Is(err, ErrUnavailable)) {
-		return nil, err
-	}
-	if status.State != StateSaved {
-		status.DestinationHeight, status.Refundable = 0, false
-	}
-	return &status, nil
-}
-
-func (l *Ledger) addCredit(ctx context.Context, status *Status) error {
-	query := &proofrelayv1.GetBatchEventsRequest{ChannelId: status.ChannelID, BatchIndex: status.BatchIndex, Incoming: true}
-	block, received, err := searchBatchEvent(ctx, l, query, func(event *protocol.BatchReceived) bool {
-		return event.Batch.BatchID == status.BatchID
-	})
-	if err != nil {
-		return err
-	}
-	if block != nil && received.Credited.IsSet(status.PacketIndex) {
-		status.State, status.Credited = StateCredited, newMilestone(block)
-		status.Credited.FeeReceiver = received.FeeReceiver
-		return nil
-	}
-	// The receipt outlives the event if history is pruned before the batch is settled.
-	receipt, err := l.GetStateEntry(ctx, protocol.BuildReceiptKey(status.BatchID))
-	if err != nil {
-		return err
-	}
-	if protocol.Bitmap(receipt.Value).IsSet(status.PacketIndex) {
-		status.State = StateCredited
-	}
-	status.DestinationHeight, status.Refundable = receipt.Height, receipt.Height >= status.Packet.TimeoutHeight
-	return nil
-}
-
-func (l *Ledger) addSettlement(ctx context.Context, status *Status) error {
-	query := &proofrelayv1.GetBatchEventsRequest{ChannelId: status.ChannelID, BatchIndex: status.BatchIndex, PacketIndex: new(uint32(status.PacketIndex))}
-	block, settled, err := searchBatchEvent(ctx, l, query, func(event *protocol.BatchSettled) bool {
-		return event.Batch.BatchID == status.BatchID && (event.Acknowledged.IsSet(status.PacketIndex) || event.Refunded.IsSet(status.PacketIndex))
-	})
-	if err != nil || block == nil {
-		return err
-	}
-	status.State, status.Settled = StateAcknowledged, newMilestone(block)
-	status.Settled.FeeReceiver = settled.FeeReceiver
-	if settled.Refunded.IsSet(status.PacketIndex) {
-		status.State = StateRefunded
-	}
-	return nil
-}
-
-func (l *Ledger) isChannelClosedAt(ctx context.Context, channelID, sequence uint64) (bool, error) {
-	entry, err := l.GetStateEntry(ctx, protocol.BuildSendStateKey(channelID))
-	if err != nil || entry.Value == nil {
-		return false, err
-	}
-	sendState, err := protocol.DecodeSendState(entry.Value)
-	return sequence >= sendState.ClosedAt, err
-}
-
-// searchBatchEvent returns the one event that query selects, with its block, or a nil block if a
-// quorum knows none. An answer whose event does not satisfy matches counts as a failure.
-func searchBatchEvent[E protocol.Event](ctx context.Context, l *Ledger, query *proofrelayv1.GetBatchEventsRequest, matches func(E) bool) (block *Block, event E, err error) {
-	send := func(ctx context.Context, endpoint *Endpoint) (*Block, error) {
-		answer, err := endpoint.Service.GetBatchEvents(ctx, connect.NewRequest(query))
-		if err != nil || len(answer.Msg.GetBlocks()) == 0 {
-			return nil, err
-		}
-		candidate, err := l.verifyBlock(ctx, endpoint, answer.Msg.GetBlocks()[0])
-		if err != nil {
-			return nil, err
-		}
-		if _, ok := findEvent(candidate, matches); !ok {
-			return nil, fmt.Errorf("events of height %d are not about batch %d of channel %d", candidate.Height(), query.GetBatchIndex(), query.GetChannelId())
-		}
-		return candidate, nil
-	}
-	err = searchProof(ctx, l, send, func(candidate *Block) bool {
-		block = candidate
-		return block != nil
-	})
-	if block != nil {
-		event, _ = findEvent(block, matches)
-	}
-	return block, event, err
 }

@@ -13,8 +13,8 @@ import (
 )
 
 // Submit passes transactions, in order, to one validator's pool. rejections has one entry per
-// transaction: nil if a validator accepted it, and otherwise a *protocol.Rejection that more than a
-// third of the validators confirmed.
+// transaction: nil if a validator accepted it, and otherwise the most common *protocol.Rejection
+// among more than a third of the validators. It waits up to 10 s per request for an overloaded ledger.
 //
 // No result of Submit is final. An accepted transaction can be lost with its validator, and one that
 // was rejected, or whose request failed, can still be executed until its valid_until_height. Submit
@@ -23,10 +23,13 @@ func (l *Ledger) Submit(ctx context.Context, transactions ...protocol.SignedTran
 	for len(transactions) > 0 {
 		chunk := takeRequestChunk(transactions)
 		transactions = transactions[len(chunk):]
-		results, err := queryAny(ctx, l, defaultTiming, newSubmitRequest(chunk))
-		if err == nil {
-			err = l.confirmRejections(ctx, chunk, results)
-		}
+		var results []error
+		err := retryOnOverload(ctx, func() (err error) {
+			if results, err = queryAny(ctx, l, defaultTiming, newSubmitRequest(chunk)); err != nil {
+				return err
+			}
+			return l.confirmRejections(ctx, chunk, results)
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -50,7 +53,7 @@ func takeRequestChunk(transactions []protocol.SignedTransaction) (chunk [][]byte
 }
 
 // confirmRejections offers the rejected transactions to a quorum, so that one validator cannot
-// censor them. It clears the result of each one that is then accepted.
+// censor them. It replaces each of their results by that of the quorum.
 func (l *Ledger) confirmRejections(ctx context.Context, transactions [][]byte, results []error) error {
 	var rejected [][]byte
 	var resultIndexes []int
@@ -62,15 +65,38 @@ func (l *Ledger) confirmRejections(ctx context.Context, transactions [][]byte, r
 	if len(rejected) == 0 {
 		return nil
 	}
-	return queryQuorum(ctx, l, newSubmitRequest(rejected), func(confirmations []error) bool {
+	answers := make([][]error, len(rejected)) // by transaction, then by validator
+	err := queryQuorum(ctx, l, newSubmitRequest(rejected), func(confirmations []error) quorumAction {
 		for index, confirmation := range confirmations {
-			if confirmation == nil && results[resultIndexes[index]] != nil {
-				results[resultIndexes[index]] = nil
-				l.rotateEndpoint()
-			}
+			answers[index] = append(answers[index], confirmation)
 		}
-		return false
+		return awaitTwoThirds
 	})
+	if err != nil {
+		return err
+	}
+	for index, resultIndex := range resultIndexes {
+		if results[resultIndex] = selectResult(answers[index]); results[resultIndex] == nil {
+			l.rotateEndpoint()
+		}
+	}
+	return nil
+}
+
+// selectResult returns nil if any validator accepted a transaction, and otherwise a rejection with
+// the most common code.
+func selectResult(answers []error) (selected error) {
+	votes, maxVotes := make(map[protocol.Code]int), 0
+	for _, answer := range answers {
+		if answer == nil {
+			return nil
+		}
+		code := protocol.GetRejectionCode(answer)
+		if votes[code]++; votes[code] > maxVotes {
+			selected, maxVotes = answer, votes[code]
+		}
+	}
+	return selected
 }
 
 func newSubmitRequest(transactions [][]byte) request[[]error] {

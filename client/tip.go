@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -51,7 +52,7 @@ func (l *Ledger) newHeaderRequest(height uint64) request[provenHeader] {
 }
 
 // WaitForBlock returns a verified header above afterHeight. It waits through stalls and outages
-// until ctx ends.
+// until ctx ends, but not if the network file does not match the ledger.
 func (l *Ledger) WaitForBlock(ctx context.Context, afterHeight uint64) (*lightclient.Header, error) {
 	notice := &proofrelayv1.WaitForBlockRequest{AfterHeight: afterHeight, WaitMs: uint32(longPollDuration.Milliseconds())}
 	send := func(ctx context.Context, endpoint *Endpoint) (provenHeader, error) {
@@ -65,8 +66,8 @@ func (l *Ledger) WaitForBlock(ctx context.Context, afterHeight uint64) (*lightcl
 		return header, err
 	}
 	for {
-		if header, err := queryAny(ctx, l, l.getLongPollTiming(), send); err == nil {
-			return header.Header, nil
+		if header, err := queryAny(ctx, l, l.getLongPollTiming(), send); !errors.Is(err, ErrUnavailable) {
+			return header.Header, err
 		}
 		if err := sleepFor(ctx, retryInterval); err != nil {
 			return nil, err
@@ -91,16 +92,16 @@ type tipCache struct {
 }
 
 type cachedTip struct {
-	height uint64
+	header *lightclient.Header
 	err    error
 	expiry time.Time
 }
 
-// getRecentHeight returns the tip's height as of at most tipCacheDuration ago.
-func (l *Ledger) getRecentHeight(ctx context.Context) (uint64, error) {
+// getRecentTip returns the tip as of at most tipCacheDuration ago.
+func (l *Ledger) getRecentTip(ctx context.Context) (*lightclient.Header, error) {
 	tip := l.tipCache.latest.Load()
 	if tip != nil && time.Now().Before(tip.expiry) {
-		return tip.height, tip.err
+		return tip.header, tip.err
 	}
 	// Concurrent callers share the query, so it must outlive the context of any one of them.
 	refreshed := l.tipCache.queries.DoChan("", func() (any, error) {
@@ -109,10 +110,10 @@ func (l *Ledger) getRecentHeight(ctx context.Context) (uint64, error) {
 	})
 	select {
 	case <-ctx.Done():
-		return 0, ctx.Err()
+		return nil, ctx.Err()
 	case <-refreshed:
 		tip = l.tipCache.latest.Load()
-		return tip.height, tip.err
+		return tip.header, tip.err
 	}
 }
 
@@ -124,5 +125,5 @@ func (l *Ledger) refreshTip(ctx context.Context) {
 		l.tipCache.latest.Store(&cachedTip{err: err, expiry: time.Now().Add(max(time.Since(start), tipCacheDuration))})
 		return
 	}
-	l.tipCache.latest.Store(&cachedTip{height: header.Height(), expiry: time.Now().Add(min(tipCacheDuration, l.schedule.BlockInterval/4))})
+	l.tipCache.latest.Store(&cachedTip{header: header, expiry: time.Now().Add(min(tipCacheDuration, l.schedule.BlockInterval/4))})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -12,6 +13,9 @@ import (
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
+
+// trustSyncTimeout bounds syncTrust, which delays the first verification.
+const trustSyncTimeout = 3 * time.Second
 
 // trustStore holds the validator sets that follow from the pinned one by verified changes.
 type trustStore struct {
@@ -22,6 +26,8 @@ type trustStore struct {
 	// currentHash names the newest known set, which signs the heights above changeHeight.
 	currentHash  protocol.Hash
 	changeHeight uint64
+	// verifiedHeight is the height of the highest verified header.
+	verifiedHeight uint64
 }
 
 type trustedSet struct {
@@ -64,6 +70,67 @@ func (s *trustStore) applyChange(header *lightclient.Header) error {
 	return nil
 }
 
+func (s *trustStore) recordVerifiedHeight(height uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.verifiedHeight = max(s.verifiedHeight, height)
+}
+
+func (s *trustStore) getVerifiedHeight() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.verifiedHeight
+}
+
+// adoptSets replaces the known sets by those of source, which must no longer be in use.
+func (s *trustStore) adoptSets(source *trustStore) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sets, s.currentHash, s.changeHeight = source.sets, source.currentHash, source.changeHeight
+}
+
+// syncTrust adopts, in the background, the verified sequence of set changes that most validators
+// serve. Otherwise a new client would trust the pinned set at any height, and one endpoint with the
+// keys of that set, however long retired, could forge blocks. If no validator answers, VerifyHeader
+// still follows the changes that a header needs.
+func (l *Ledger) syncTrust() <-chan struct{} {
+	ctx, cancel := context.WithTimeout(context.Background(), trustSyncTimeout)
+	type latestSet struct {
+		hash         protocol.Hash
+		changeHeight uint64
+	}
+	votes, maxVotes := make(map[latestSet]int), 0
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		defer cancel()
+		_ = queryQuorum(ctx, l, l.downloadTrustStore, func(candidate *trustStore) quorumAction {
+			latest := latestSet{candidate.currentHash, candidate.changeHeight}
+			if votes[latest]++; votes[latest] > maxVotes {
+				maxVotes = votes[latest]
+				l.trust.adoptSets(candidate)
+			}
+			if l.exceedsOneThird(maxVotes) {
+				return stopWaiting
+			}
+			return awaitAll
+		})
+	}()
+	return finished
+}
+
+// downloadTrustStore returns a new store with all the set changes that endpoint serves.
+func (l *Ledger) downloadTrustStore(ctx context.Context, endpoint *Endpoint) (*trustStore, error) {
+	store := newTrustStore(l.ID(), l.config.Validators)
+	for afterHeight := uint64(0); ; {
+		lastHeight, err := store.downloadChanges(ctx, endpoint, afterHeight)
+		if err != nil || lastHeight <= afterHeight {
+			return store, err
+		}
+		afterHeight = lastHeight
+	}
+}
+
 // VerifyHeader decodes and verifies a header of this ledger. If its validator set is not yet known,
 // the set changes that lead to it are downloaded from endpoint, which supplied the header.
 func (l *Ledger) VerifyHeader(ctx context.Context, endpoint *Endpoint, encoded []byte) (*lightclient.Header, error) {
@@ -71,9 +138,14 @@ func (l *Ledger) VerifyHeader(ctx context.Context, endpoint *Endpoint, encoded [
 	if err != nil {
 		return nil, err
 	}
+	select {
+	case <-l.startTrustSync():
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 	signers, afterHeight := l.trust.findSigners(header)
 	for signers == nil {
-		lastHeight, err := l.downloadSetChanges(ctx, endpoint, afterHeight)
+		lastHeight, err := l.trust.downloadChanges(ctx, endpoint, afterHeight)
 		if err != nil {
 			return nil, err
 		}
@@ -87,11 +159,12 @@ func (l *Ledger) VerifyHeader(ctx context.Context, endpoint *Endpoint, encoded [
 	if err := header.Verify(l.ID(), signers); err != nil {
 		return nil, err
 	}
+	l.trust.recordVerifiedHeight(header.Height())
 	return header, nil
 }
 
-// downloadSetChanges applies one page of set changes and returns the height of the last one.
-func (l *Ledger) downloadSetChanges(ctx context.Context, endpoint *Endpoint, afterHeight uint64) (lastHeight uint64, err error) {
+// downloadChanges applies one page of set changes and returns the height of the last one.
+func (s *trustStore) downloadChanges(ctx context.Context, endpoint *Endpoint, afterHeight uint64) (lastHeight uint64, err error) {
 	page, err := endpoint.Service.ListValidatorSetChanges(ctx, connect.NewRequest(&proofrelayv1.ListValidatorSetChangesRequest{AfterHeight: afterHeight}))
 	if err != nil {
 		return 0, err
@@ -99,7 +172,7 @@ func (l *Ledger) downloadSetChanges(ctx context.Context, endpoint *Endpoint, aft
 	for _, encoded := range page.Msg.GetHeaders() {
 		change, err := lightclient.DecodeHeader(encoded)
 		if err == nil {
-			err = l.trust.applyChange(change)
+			err = s.applyChange(change)
 		}
 		if err != nil {
 			return 0, err

@@ -75,7 +75,11 @@ func (w *waiter) run(ctx context.Context) (*Status, error) {
 
 func (w *waiter) queryStatus(ctx context.Context) (*Status, error) {
 	if w.status.Included.Height != 0 {
-		return w.ledger.refreshTransfer(ctx, *w.status)
+		status := new(*w.status)
+		if err := w.ledger.refreshBatch(ctx, batchStatuses{status}); err != nil {
+			return nil, err
+		}
+		return status, nil
 	}
 	submitErr := w.submitIfDue(ctx)
 	getStatus := w.ledger.GetStatus

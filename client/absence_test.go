@@ -1,0 +1,129 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// expireTransfer commits Kestrel blocks up to the valid_until_height of a transfer that none of them
+// includes. Its validity window starts at height 10.
+func (n *testNetwork) expireTransfer() client.Reference {
+	n.Kestrel.CommitEmptyBlocks(10)
+	reference := n.newReference(n.signTransfer(7))
+	n.Kestrel.CommitEmptyBlocks(int(n.Kestrel.Parameters.MaxValidityBlocks))
+	return reference
+}
+
+// serveStatement returns a fault that answers GetTransaction with statement, signed by key.
+func serveStatement(key protocol.PrivateKey, statement protocol.NonInclusion) fault {
+	signature := key.Sign(statement.GetSignedBytes())
+	return editResponses(func(response *proofrelayv1.GetTransactionResponse) {
+		response.Block, response.FirstHeight, response.LastHeight = nil, statement.FirstHeight, statement.LastHeight
+		response.NonInclusion = &proofrelayv1.NonInclusion{PublicKey: key.PublicKey().String(), Signature: signature[:]}
+	})
+}
+
+func TestNotIncludedOnlyOnceTheWindowIsFinalized(t *testing.T) {
+	n := startNetwork(t)
+	reference := n.newReference(n.signTransfer(7))
+	n.Kestrel.CommitEmptyBlocks(int(reference.ValidUntilHeight - 1))
+	n.publishBlocks()
+	require.Equal(t, client.StateUnknown, n.getStatus(reference).State)
+
+	n.Kestrel.CommitEmptyBlocks(1)
+	n.publishBlocks()
+	require.Equal(t, client.StateNotIncluded, n.getStatus(reference).State)
+	require.Equal(t, client.StateUnknown, n.getStatus(client.Reference{ID: reference.ID}).State)
+
+	_, err := n.osprey.sdk.GetStatus(n.ctx, reference)
+	require.Equal(t, protocol.CodeWrongLedger, protocol.GetRejectionCode(err))
+}
+
+func TestNotIncludedNeedsValidStatementsOfMoreThanAThird(t *testing.T) {
+	n := startNetwork(t)
+	reference := n.expireTransfer()
+	n.publishBlocks()
+	validators := n.kestrel.validators
+	injectFault(validators[2:], editResponses(func(response *proofrelayv1.GetTransactionResponse) { response.NonInclusion = nil }))
+
+	// Validator 0 signs a valid statement, so the one of validator 1 decides.
+	type signedStatement struct {
+		protocol.NonInclusion
+		key protocol.PrivateKey
+	}
+	getState := func(edit func(*signedStatement)) client.State {
+		statement := signedStatement{
+			protocol.NonInclusion{LedgerID: "kestrel", TransactionID: reference.ID, FirstHeight: 10, LastHeight: reference.ValidUntilHeight},
+			validators[1].key,
+		}
+		edit(&statement)
+		injectFault(validators[1:2], serveStatement(statement.key, statement.NonInclusion))
+		return n.getStatus(reference).State
+	}
+	require.Equal(t, client.StateNotIncluded, getState(func(*signedStatement) {}))
+	for name, edit := range map[string]func(*signedStatement){
+		"repeated signer":        func(s *signedStatement) { s.key = validators[0].key },
+		"signer outside the set": func(s *signedStatement) { s.key = n.osprey.validators[0].key },
+		"window starts late":     func(s *signedStatement) { s.FirstHeight++ },
+		"window ends early":      func(s *signedStatement) { s.LastHeight-- },
+		"other ledger":           func(s *signedStatement) { s.LedgerID = "osprey" },
+		"other transaction":      func(s *signedStatement) { s.TransactionID[0]++ },
+	} {
+		require.Equal(t, client.StateUnknown, getState(edit), name)
+	}
+}
+
+func TestOneLiarCannotDenyAnIncludedTransfer(t *testing.T) {
+	n := startNetwork(t)
+	reference := n.commitTransfer(7)
+	n.Kestrel.CommitEmptyBlocks(int(reference.ValidUntilHeight))
+	n.publishBlocks()
+	statement := protocol.NonInclusion{LedgerID: "kestrel", TransactionID: reference.ID, FirstHeight: 1, LastHeight: n.Kestrel.Height()}
+	injectFault(n.kestrel.validators[:1], serveStatement(n.kestrel.validators[0].key, statement))
+	injectFault(n.kestrel.validators[1:], delayResponses(50*time.Millisecond))
+
+	require.Equal(t, client.StateSaved, n.getStatus(reference).State)
+}
+
+func TestStatementsOfRetiredValidatorsDoNotCount(t *testing.T) {
+	n := startNetwork(t)
+	reference := n.expireTransfer()
+	n.replaceValidators(3)
+	n.publishBlocks()
+
+	require.Equal(t, client.StateUnknown, n.getStatus(reference).State)
+}
+
+func TestPrunedTransferIsNeverReportedAsNotIncluded(t *testing.T) {
+	n := startNetwork(t)
+	reference := n.commitTransfer(7)
+	n.Kestrel.CommitEmptyBlocks(int(reference.ValidUntilHeight))
+	pruneHistory(n.kestrel.validators[:3], 1)
+	n.publishBlocks()
+	archive := n.kestrel.validators[3:]
+
+	injectFault(archive, delayResponses(100*time.Millisecond))
+	require.Equal(t, client.StateSaved, n.getStatus(reference).State, "the slowest validator retains the block")
+
+	injectFault(archive, failWithCode(connect.CodeUnavailable))
+	status, err := n.kestrel.sdk.Wait(n.ctx, reference, client.WaitOptions{})
+	require.ErrorIs(t, err, client.ErrHistoryPruned)
+	require.Equal(t, &client.Status{ID: reference.ID, State: client.StateUnknown, HistoryIncomplete: true}, status)
+}
+
+func TestOneLiarCannotClaimThatHistoryIsPruned(t *testing.T) {
+	n := startNetwork(t)
+	reference := n.expireTransfer()
+	n.publishBlocks()
+	injectFault(n.kestrel.validators[:1], editResponses(func(response *proofrelayv1.GetTransactionResponse) { response.FirstHeight = 100 }))
+	injectFault(n.kestrel.validators[2:], failWithCode(connect.CodeResourceExhausted))
+
+	require.Equal(t, &client.Status{ID: reference.ID, State: client.StateUnknown}, n.getStatus(reference))
+}

@@ -1,0 +1,171 @@
+package client_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// collectDeposits returns the deposits to receiver from cursor to the ledger's latest block.
+func collectDeposits(ctx context.Context, ledger *testLedger, cursor client.Cursor) (deposits []client.Deposit, err error) {
+	for page, err := range ledger.sdk.FollowDeposits(ctx, receiver, cursor) {
+		if deposits = append(deposits, page.Deposits...); err != nil || page.Height == ledger.Height() {
+			return deposits, err
+		}
+	}
+	panic("FollowDeposits ended without an error")
+}
+
+// commitDeposits commits three Kestrel blocks, which also hold payments that are not deposits to
+// receiver, and returns those that are.
+func (n *testNetwork) commitDeposits() []client.Deposit {
+	credited, expired, unrelated := n.Osprey.BuildTransfer(1), n.Osprey.BuildTransfer(2), n.Osprey.BuildTransfer(3)
+	credited.Memo, expired.TimeoutHeight, unrelated.Receiver = "customer 7", 1, senderKey.Address()
+	n.Osprey.CommitTransactions(
+		n.Osprey.SignOperation(0, credited), n.Osprey.SignOperation(0, expired),
+		n.Osprey.SignOperation(1, unrelated), n.Osprey.SignOperation(0, credited))
+	n.RelayOnce()
+
+	send := &protocol.Send{Payment: n.Kestrel.BuildTransfer(4).Payment}
+	fromOther, fromReceiver, unfunded := n.Kestrel.SignOperation(0, send), n.Kestrel.SignOperation(1, send), n.Kestrel.SignOperation(99, send)
+	n.Kestrel.CommitTransactions(fromReceiver, unfunded, fromOther)
+	n.Kestrel.CommitEmptyBlocks(1)
+
+	first := client.Deposit{
+		Cursor: client.Cursor{Height: 1, Index: 1}, Kind: protocol.OperationTransfer, SourceLedgerID: "osprey",
+		Sender: senderKey.Address(), Denom: "osprey/uosp", Amount: credited.Amount, Memo: credited.Memo,
+	}
+	second := first
+	second.Cursor.Index, second.Sequence = 2, 3
+	return []client.Deposit{first, second, {
+		Cursor: client.Cursor{Height: 2, Index: 1}, Kind: protocol.OperationSend, SourceLedgerID: "kestrel",
+		Sender: senderKey.Address(), Denom: "ukes", Amount: send.Amount, TransactionID: fromOther.ID(),
+	}}
+}
+
+func TestEachCursorResumesAfterItsDeposit(t *testing.T) {
+	n := startNetwork(t)
+	expected := n.commitDeposits()
+	n.publishBlocks()
+
+	var cursor client.Cursor
+	for index, deposit := range expected {
+		deposits, err := collectDeposits(n.ctx, n.kestrel, cursor)
+		require.NoError(t, err)
+		require.Equal(t, expected[index:], deposits)
+		stored, err := deposit.Cursor.MarshalText()
+		require.NoError(t, err)
+		require.NoError(t, cursor.UnmarshalText(stored))
+	}
+	deposits, err := collectDeposits(n.ctx, n.kestrel, cursor)
+	require.NoError(t, err)
+	require.Empty(t, deposits)
+}
+
+func TestParseCursor(t *testing.T) {
+	for text, expected := range map[string]client.Cursor{"41:2": {Height: 41, Index: 2}, "41\r\n": {Height: 41}} {
+		cursor, err := client.ParseCursor(text)
+		require.NoError(t, err)
+		require.Equal(t, expected, cursor)
+	}
+	for _, text := range []string{"", "41:", "-1", "1:2:3", "18446744073709551616"} {
+		_, err := client.ParseCursor(text)
+		require.ErrorContains(t, err, "expected HEIGHT:INDEX")
+	}
+}
+
+func TestOneHonestValidatorSufficesForCompleteDeposits(t *testing.T) {
+	n := startNetwork(t)
+	expected := n.commitDeposits()
+	n.publishBlocks()
+
+	type page = proofrelayv1.GetBlockEventsResponse
+	for name, edit := range map[string]func(*page){
+		"omitted block":    func(p *page) { p.Blocks = slices.Delete(p.Blocks, 1, 2) },
+		"repeated block":   func(p *page) { p.Blocks[1] = p.Blocks[0] },
+		"renumbered block": func(p *page) { p.Blocks, p.Blocks[1].Height = p.Blocks[1:2], 1 },
+		"omitted event":    func(p *page) { p.Blocks[0].Events = p.Blocks[0].Events[1:] },
+		"repeated event":   func(p *page) { p.Blocks[0].Events = append(p.Blocks[0].Events, p.Blocks[0].Events[0]) },
+		"replayed events":  func(p *page) { p.Blocks[2].Events = p.Blocks[0].Events },
+		"omitted body":     func(p *page) { removeBody(p.Blocks[0].Events[0]) },
+		"other kind":       func(p *page) { removeBody(p.Blocks[0].Events[0]).Kind = uint32(protocol.EventBatchSent) },
+		"overflowing kind": func(p *page) { removeBody(p.Blocks[0].Events[0]).Kind += 256 },
+	} {
+		injectFault(n.kestrel.validators[:3], editResponses(edit))
+		n.openClient()
+		deposits, err := collectDeposits(n.ctx, n.kestrel, client.Cursor{})
+		require.NoError(t, err, name)
+		require.Equal(t, expected, deposits, name)
+	}
+}
+
+func removeBody(event *proofrelayv1.Event) *proofrelayv1.Event {
+	bodyHash := protocol.HashBytes(event.GetBody())
+	event.Body, event.BodyHash = nil, bodyHash[:]
+	return event
+}
+
+func TestPrunedHistoryIsAnErrorAndNeverAGap(t *testing.T) {
+	n := startNetwork(t)
+	expected := n.commitDeposits()
+	pruneHistory(n.kestrel.validators[:3], 1)
+	n.publishBlocks()
+
+	deposits, err := collectDeposits(n.ctx, n.kestrel, client.Cursor{})
+	require.NoError(t, err)
+	require.Equal(t, expected, deposits, "one validator retains every block")
+
+	injectFault(n.kestrel.validators[3:], failWithCode(connect.CodeUnavailable))
+	deposits, err = collectDeposits(n.ctx, n.kestrel, expected[0].Cursor)
+	require.ErrorIs(t, err, client.ErrHistoryPruned)
+	require.Empty(t, deposits)
+}
+
+func TestDepositsResumeAfterAnOutage(t *testing.T) {
+	n := startNetwork(t)
+	expected := n.commitDeposits()
+	n.publishBlocks()
+	injectFault(n.kestrel.validators[:1], failWithCode(connect.CodeOutOfRange))
+	injectFault(n.kestrel.validators[1:], failWithCode(connect.CodeUnavailable))
+	time.AfterFunc(300*time.Millisecond, func() { injectFault(n.kestrel.validators[3:], nil) })
+
+	deposits, err := collectDeposits(n.ctx, n.kestrel, client.Cursor{})
+	require.NoError(t, err)
+	require.Equal(t, expected, deposits)
+}
+
+func TestFollowerLeavesAValidatorThatThrottlesABacklog(t *testing.T) {
+	const blockCount = 100
+	n := startNetwork(t)
+	n.Kestrel.CommitEmptyBlocks(blockCount)
+	n.publishBlocks()
+	throttling := n.kestrel.validators[:1]
+	injectFault(throttling, editResponses(func(page *proofrelayv1.GetBlockEventsResponse) { page.Blocks = page.Blocks[:1] }))
+
+	_, err := collectDeposits(n.ctx, n.kestrel, client.Cursor{})
+	require.NoError(t, err)
+	require.Less(t, countRequests(throttling), blockCount/2)
+}
+
+func TestFollowEventsDropsKindsThatWereNotRequested(t *testing.T) {
+	n := startNetwork(t)
+	n.commitTransfer(7)
+	n.publishBlocks()
+	injectFault(n.kestrel.validators, editResponses(func(page *proofrelayv1.GetBlockEventsResponse) {
+		page.Blocks[0].Events[0].Body = n.Kestrel.GetBlock(1).Events[0].Body
+	}))
+
+	for block, err := range n.kestrel.sdk.FollowEvents(n.ctx, 1, protocol.EventBlockSummary) {
+		require.NoError(t, err)
+		require.Len(t, block.Events, 1)
+		break
+	}
+}

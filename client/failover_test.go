@@ -1,0 +1,166 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// corruptField returns a fault that flips a bit in every bytes field called name.
+func corruptField(name string) fault {
+	return func(_ context.Context, response proto.Message) error {
+		return protorange.Range(response.ProtoReflect(), func(values protopath.Values) error {
+			last := values.Index(-1)
+			field := last.Step.FieldDescriptor()
+			if value, ok := last.Value.Interface().([]byte); ok && field != nil && field.TextName() == name {
+				value[len(value)/2] ^= 1
+			}
+			return nil
+		})
+	}
+}
+
+// requireCorrectAnswers checks every kind of query after the acknowledgement of a transfer of 7.
+func requireCorrectAnswers(n *testNetwork, reference client.Reference) {
+	t, ctx := n.t, n.ctx
+	n.openClient()
+	status := n.getStatus(reference)
+	require.Equal(t, client.StateAcknowledged, status.State)
+	require.Equal(t, []uint64{1, 1, 2}, []uint64{status.Included.Height, status.Credited.Height, status.Settled.Height})
+	require.Equal(t, protocol.NewAmount(7), status.Packet.Amount)
+
+	balances, err := n.osprey.sdk.GetBalances(ctx, receiver)
+	require.NoError(t, err)
+	require.Equal(t, client.Balances{Height: n.Osprey.Height(), Coins: n.Osprey.State().GetBalances(receiver)}, balances)
+
+	entry, err := n.kestrel.sdk.GetStateEntry(ctx, protocol.BuildSendStateKey(0))
+	require.NoError(t, err)
+	sendState, err := protocol.DecodeSendState(entry.Value)
+	require.NoError(t, err)
+	require.Equal(t, protocol.SendState{NextSequence: 1, NextBatchIndex: 1, SettledBelow: 1, ClosedAt: protocol.NeverClosed}, sendState)
+
+	n.openClient()
+	header, err := n.kestrel.sdk.GetHeader(ctx, 1)
+	require.NoError(t, err)
+	require.Equal(t, n.Kestrel.GetBlock(1).Header.Encode(), header.Encode())
+
+	n.openClient()
+	tip, summary, err := n.kestrel.sdk.GetSummary(ctx)
+	require.NoError(t, err)
+	require.Equal(t, n.Kestrel.Height(), tip.Height())
+	require.Equal(t, n.Kestrel.State().ListSupplies(), summary.Supplies)
+
+	n.openClient()
+	header, err = n.kestrel.sdk.WaitForBlock(ctx, 1)
+	require.NoError(t, err)
+	require.Equal(t, tip.Hash(), header.Hash())
+
+	n.openClient()
+	for block, err := range n.kestrel.sdk.FollowEvents(ctx, 1, protocol.EventBatchSent) {
+		require.NoError(t, err)
+		require.Len(t, block.Events, 1)
+		require.Contains(t, n.Kestrel.GetBlock(1).Events, protocol.EncodeEvent(block.Events[0]))
+		break
+	}
+}
+
+func TestOneFaultyValidatorChangesNoAnswer(t *testing.T) {
+	t.Parallel()
+	for name, injected := range map[string]fault{
+		"unavailable":        failWithCode(connect.CodeUnavailable),
+		"claims pruning":     failWithCode(connect.CodeOutOfRange),
+		"blames the request": failWithCode(connect.CodeInvalidArgument),
+		"withheld response":  withholdResponses,
+		"empty response":     clearResponses,
+		"corrupt header":     corruptField("header"),
+		"corrupt proof":      corruptField("proof"),
+		"corrupt value":      corruptField("value"),
+		"corrupt body":       corruptField("body"),
+		"corrupt body_hash":  corruptField("body_hash"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t)
+			reference := n.commitTransfer(7)
+			n.RelayUntilIdle()
+			n.publishBlocks()
+			injectFault([]*testValidator{n.kestrel.validators[0], n.osprey.validators[0]}, injected)
+			requireCorrectAnswers(n, reference)
+		})
+	}
+}
+
+func TestRequestsStayWithTheValidatorThatAnswered(t *testing.T) {
+	n := startNetwork(t)
+	n.Kestrel.CommitEmptyBlocks(1)
+	n.publishBlocks()
+	failing := n.kestrel.validators[:3]
+	injectFault(failing, failWithCode(connect.CodeUnavailable))
+
+	_, err := n.kestrel.sdk.GetHeader(n.ctx, 1)
+	require.NoError(t, err)
+	requestCount := countRequests(failing)
+	_, err = n.kestrel.sdk.GetHeader(n.ctx, 1)
+	require.NoError(t, err)
+	require.Equal(t, requestCount, countRequests(failing))
+}
+
+func TestOneValidatorCannotEstablishFreshnessOrAbsence(t *testing.T) {
+	n := startNetwork(t)
+	n.Kestrel.CommitEmptyBlocks(1)
+	n.publishBlocks()
+	injectFault(n.kestrel.validators[1:], func(context.Context, proto.Message) error { return errors.New("\x1b[2J") })
+
+	_, err := n.kestrel.sdk.GetBalances(n.ctx, receiver)
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	_, err = n.kestrel.sdk.GetStatus(n.ctx, client.Reference{ID: protocol.Hash{1}})
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	require.NotContains(t, err.Error(), "\x1b")
+}
+
+func TestContextEndsAWithheldQuery(t *testing.T) {
+	n := startNetwork(t)
+	n.Kestrel.CommitEmptyBlocks(1)
+	n.publishBlocks()
+	injectFault(n.kestrel.validators, withholdResponses)
+	ctx, cancel := context.WithTimeout(n.ctx, 50*time.Millisecond)
+	defer cancel()
+
+	_, err := n.kestrel.sdk.GetTip(ctx)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	_, err = n.kestrel.sdk.WaitForBlock(ctx, 0)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+func TestRedirectsAreNotFollowed(t *testing.T) {
+	var requestCount atomic.Int64
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		requestCount.Add(1)
+		http.Redirect(writer, request, "/other", http.StatusTemporaryRedirect)
+	}))
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(server.Close)
+	n := startNetwork(t)
+	n.config.Ledgers[0].Endpoints = []string{server.URL}
+	sdk, err := client.New(n.config)
+	require.NoError(t, err)
+	defer sdk.Close()
+
+	_, err = sdk.Ledgers()[0].GetTip(n.ctx)
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	require.EqualValues(t, 1, requestCount.Load())
+}

@@ -1,0 +1,125 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+)
+
+// fault edits a validator's honest response in place, delays it, or replaces it by an error.
+type fault func(ctx context.Context, response proto.Message) error
+
+// injectFault applies injected to every later response of validators. nil makes them honest again.
+func injectFault(validators []*testValidator, injected fault) {
+	for _, v := range validators {
+		v.mutex.Lock()
+		v.fault = injected
+		v.mutex.Unlock()
+	}
+}
+
+// editResponses returns a fault that edits the responses of type R.
+func editResponses[R proto.Message](edit func(response R)) fault {
+	return func(_ context.Context, response proto.Message) error {
+		if typed, ok := response.(R); ok {
+			edit(typed)
+		}
+		return nil
+	}
+}
+
+// replaceResponses returns a fault that answers with replacement whenever a response has its type.
+func replaceResponses(replacement proto.Message) fault {
+	return editResponses(func(response proto.Message) {
+		if proto.MessageName(response) == proto.MessageName(replacement) {
+			proto.Reset(response)
+			proto.Merge(response, replacement)
+		}
+	})
+}
+
+func failWithCode(code connect.Code) fault {
+	return func(context.Context, proto.Message) error {
+		return connect.NewError(code, errors.New("injected failure"))
+	}
+}
+
+func delayResponses(delay time.Duration) fault {
+	return func(ctx context.Context, _ proto.Message) error {
+		select {
+		case <-ctx.Done():
+		case <-time.After(delay):
+		}
+		return ctx.Err()
+	}
+}
+
+var withholdResponses = delayResponses(time.Hour)
+
+func clearResponses(_ context.Context, response proto.Message) error {
+	proto.Reset(response)
+	return nil
+}
+
+func countRequests(validators []*testValidator) (requestCount int) {
+	for _, v := range validators {
+		v.mutex.Lock()
+		requestCount += v.requestCount
+		v.mutex.Unlock()
+	}
+	return requestCount
+}
+
+// tamperingTransport applies each validator's fault to its successful responses.
+type tamperingTransport struct {
+	*http.Transport
+	validators []*testValidator
+}
+
+func (t *tamperingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	v := t.validators[slices.IndexFunc(t.validators, func(v *testValidator) bool { return v.address == request.URL.Host })]
+	v.mutex.Lock()
+	v.requestCount++
+	injected := v.fault
+	v.mutex.Unlock()
+
+	response, err := t.Transport.RoundTrip(request)
+	if err != nil || injected == nil || response.StatusCode != http.StatusOK {
+		return response, err
+	}
+	message, err := decodeResponse(path.Base(request.URL.Path), response.Body)
+	if err != nil {
+		return nil, err
+	}
+	recorder := httptest.NewRecorder()
+	if failure := injected(request.Context(), message); failure != nil {
+		err = connect.NewErrorWriter().Write(recorder, request, failure)
+		return recorder.Result(), err
+	}
+	encoded, err := proto.Marshal(message)
+	recorder.Header().Set("Content-Type", response.Header.Get("Content-Type"))
+	recorder.Body = bytes.NewBuffer(encoded)
+	return recorder.Result(), err
+}
+
+func decodeResponse(method string, body io.ReadCloser) (proto.Message, error) {
+	defer body.Close()
+	messageType, err := protoregistry.GlobalTypes.FindMessageByName(protoreflect.FullName("proofrelay.v1." + method + "Response"))
+	if err != nil {
+		return nil, err
+	}
+	message := messageType.New().Interface()
+	encoded, err := io.ReadAll(body)
+	return message, errors.Join(err, proto.Unmarshal(encoded, message))
+}

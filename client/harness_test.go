@@ -1,0 +1,229 @@
+package client_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/chain"
+	"github.com/proofrelay/proofrelay/internal/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/mempool"
+	"github.com/proofrelay/proofrelay/internal/rpc"
+	"github.com/proofrelay/proofrelay/internal/store"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const testTimeout = time.Minute
+
+var (
+	senderKey = ledgertest.DeriveAccountKey(0)
+	// receiver is the receiver of ledgertest's BuildTransfer.
+	receiver = ledgertest.DeriveAccountKey(1).Address()
+)
+
+// testNetwork is a ledger pair whose validators are real API servers without consensus. A test
+// commits blocks, publishes them to some validators, and tampers with the responses of others.
+type testNetwork struct {
+	*ledgertest.Pair
+	t               testing.TB
+	ctx             context.Context
+	config          *client.Network
+	client          *client.Client
+	kestrel, osprey *testLedger
+}
+
+type testLedger struct {
+	*ledgertest.Ledger
+	sdk        *client.Ledger
+	validators []*testValidator
+}
+
+// startNetwork returns a network of four validators per ledger, and makes the test parallel.
+func startNetwork(t *testing.T) *testNetwork {
+	t.Parallel()
+	return startNetworkOfSize(t, 4)
+}
+
+func startNetworkOfSize(t testing.TB, validatorCount int) *testNetwork {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	n := &testNetwork{Pair: ledgertest.NewPair(t, ledgertest.Options{ValidatorCount: validatorCount}), t: t, ctx: ctx}
+	n.config = &client.Network{Version: client.NetworkFormatVersion, GenesisTime: n.Genesis.Time}
+	n.kestrel = n.startLedger(n.Kestrel)
+	n.osprey = n.startLedger(n.Osprey)
+	n.openClient()
+	return n
+}
+
+func (n *testNetwork) startLedger(source *ledgertest.Ledger) *testLedger {
+	started := &testLedger{Ledger: source}
+	genesis := n.Genesis.Ledgers[len(n.config.Ledgers)]
+	config := client.LedgerConfig{ID: genesis.ID, BlockInterval: genesis.BlockInterval, Validators: genesis.Validators}
+	for _, denom := range source.Parameters.Denoms {
+		config.Denoms = append(config.Denoms, client.Denom{Name: denom.Name, MinimumFee: denom.MinimumFee})
+	}
+	for _, member := range genesis.Validators {
+		validator := startValidator(n.t, source, source.GetValidatorKey(member.PublicKey))
+		started.validators = append(started.validators, validator)
+		config.Endpoints = append(config.Endpoints, "http://"+validator.address)
+	}
+	n.config.Ledgers = append(n.config.Ledgers, config)
+	return started
+}
+
+// openClient replaces the client by one that has verified nothing and asks validator 0 first.
+func (n *testNetwork) openClient() {
+	opened, err := client.New(n.config)
+	require.NoError(n.t, err)
+	n.t.Cleanup(opened.Close)
+	n.client, n.kestrel.sdk, n.osprey.sdk = opened, opened.Ledgers()[0], opened.Ledgers()[1]
+	n.kestrel.sdk.PreferEndpoint(0)
+	n.osprey.sdk.PreferEndpoint(0)
+	httpClient := n.kestrel.sdk.Endpoints()[0].HTTPClient
+	httpClient.Transport = &tamperingTransport{httpClient.Transport.(*http.Transport), n.listValidators()}
+}
+
+func (n *testNetwork) listValidators() []*testValidator {
+	return slices.Concat(n.kestrel.validators, n.osprey.validators)
+}
+
+// publishBlocks brings every validator up to its ledger's latest block.
+func (n *testNetwork) publishBlocks() { publishBlocksTo(n.listValidators()) }
+
+func publishBlocksTo(validators []*testValidator) {
+	for _, validator := range validators {
+		validator.publishBlocks()
+	}
+}
+
+// commitTransfer commits a Kestrel block with one transfer to receiver.
+func (n *testNetwork) commitTransfer(amount uint64, edits ...func(*protocol.Transfer)) client.Reference {
+	signed := n.signTransfer(amount, edits...)
+	require.Empty(n.t, n.Kestrel.CommitTransactions(signed).Skipped)
+	return n.newReference(signed)
+}
+
+func (n *testNetwork) signTransfer(amount uint64, edits ...func(*protocol.Transfer)) protocol.SignedTransaction {
+	transfer := n.Kestrel.BuildTransfer(amount)
+	for _, edit := range edits {
+		edit(transfer)
+	}
+	return n.Kestrel.SignOperation(0, transfer)
+}
+
+func setTimeoutHeight(height uint64) func(*protocol.Transfer) {
+	return func(transfer *protocol.Transfer) { transfer.TimeoutHeight = height }
+}
+
+func (n *testNetwork) newReference(signed protocol.SignedTransaction) client.Reference {
+	reference, err := client.NewReference(signed)
+	require.NoError(n.t, err)
+	return reference
+}
+
+func (n *testNetwork) getStatus(reference client.Reference) *client.Status {
+	n.t.Helper()
+	status, err := n.kestrel.sdk.GetStatus(n.ctx, reference)
+	require.NoError(n.t, err)
+	return status
+}
+
+// testValidator serves one ledger's blocks. It is also its server's mempool.
+type testValidator struct {
+	t       testing.TB
+	ledger  *ledgertest.Ledger
+	key     protocol.PrivateKey
+	address string
+	store   *store.Store
+	tip     *chain.Tip
+
+	mutex        sync.Mutex
+	pooled       []protocol.SignedTransaction
+	fault        fault
+	requestCount int
+}
+
+func startValidator(t testing.TB, source *ledgertest.Ledger, key protocol.PrivateKey) *testValidator {
+	storage, err := store.Open(store.Options{Directory: "data", FS: vfs.NewMem(), BlockInterval: time.Second})
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	v := &testValidator{t: t, ledger: source, key: key, address: listener.Addr().String(), store: storage, tip: chain.NewTip()}
+	v.tip.Publish(&chain.Block{State: source.GetBlock(0).State})
+	v.tip.SetReady(true)
+	server, err := rpc.NewServer(rpc.Options{
+		LedgerID: source.ID, PrivateKey: key, Tip: v.tip, Store: storage, Mempool: v, RelayHandler: http.NotFoundHandler(),
+	})
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan error)
+	go func() { stopped <- server.Serve(ctx, listener) }()
+	t.Cleanup(func() {
+		cancel()
+		require.NoError(t, <-stopped)
+		require.NoError(t, storage.Close())
+	})
+	return v
+}
+
+func (v *testValidator) publishBlocks() {
+	for height := v.store.LatestHeight() + 1; height <= v.ledger.Height(); height++ {
+		block := v.ledger.GetBlock(height)
+		header := block.Header.Encode()
+		require.NoError(v.t, v.store.AppendBlock(&store.Block{
+			Height: height, Items: block.Items, SignedHeader: header, ChangesValidatorSet: block.Header.ChangesValidators(),
+		}))
+		require.NoError(v.t, v.store.AppendEvents(height, block.Events))
+		v.tip.Publish(&chain.Block{Height: height, SignedHeader: header, State: block.State})
+	}
+}
+
+// pruneHistory makes the history of validators, which have no block yet, start after height.
+func pruneHistory(validators []*testValidator, height uint64) {
+	for _, v := range validators {
+		require.NoError(v.t, v.store.ImportSnapshot(&store.Block{Height: height}, nil, func(io.Writer) error { return nil }))
+	}
+}
+
+func (v *testValidator) Submit(transactions [][]byte) (results []mempool.Result, err error) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	state := v.tip.Latest().State
+	for _, encoded := range transactions {
+		transaction, err := state.Parameters().PrepareTransaction(encoded)
+		if err == nil {
+			err = state.CheckTransaction(&transaction)
+		}
+		if err == nil {
+			v.pooled = append(v.pooled, slices.Clone(encoded))
+		} else if protocol.GetRejectionCode(err) == protocol.CodeDuplicate {
+			err = nil
+		}
+		results = append(results, mempool.Result{ID: transaction.ID, Rejection: err})
+	}
+	return results, nil
+}
+
+func (v *testValidator) GetStatus(id protocol.Hash) mempool.Status {
+	return mempool.Status{IsPooled: slices.ContainsFunc(listPooled(v), func(signed protocol.SignedTransaction) bool { return signed.ID() == id })}
+}
+
+func (v *testValidator) CountTransactions() int { return len(listPooled(v)) }
+
+func listPooled(validators ...*testValidator) (pooled []protocol.SignedTransaction) {
+	for _, v := range validators {
+		v.mutex.Lock()
+		pooled = append(pooled, v.pooled...)
+		v.mutex.Unlock()
+	}
+	return pooled
+}

@@ -1,0 +1,35 @@
+package client_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/client"
+)
+
+func TestInvalidNetworkNamesTheKey(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "network.toml")
+	require.NoError(t, startNetwork(t).config.Save(path))
+	opened, err := client.Open(path)
+	require.NoError(t, err)
+	_, err = opened.GetLedger("falcon")
+	require.EqualError(t, err, `ledger "falcon": expected "kestrel" or "osprey"`)
+
+	for expectedError, edit := range map[string]func(*client.Network){
+		"version":                    func(network *client.Network) { network.Version++ },
+		"different IDs":              func(network *client.Network) { network.Ledgers[1].ID = "kestrel" },
+		"ledgers[1]: block_interval": func(network *client.Network) { network.Ledgers[1].BlockInterval.Duration = 0 },
+		"expected http://HOST:PORT":  func(network *client.Network) { network.Ledgers[0].Endpoints[0] = "127.0.0.1:7100" },
+		"more than once":             func(network *client.Network) { network.Ledgers[0].Endpoints[0] = network.Ledgers[0].Endpoints[1] + "/" },
+		"validators":                 func(network *client.Network) { network.Ledgers[0].Validators = nil },
+		"holds no PEM certificate":   func(network *client.Network) { network.CertificateAuthorityFile = path },
+	} {
+		network, err := client.LoadNetwork(path)
+		require.NoError(t, err)
+		edit(network)
+		_, err = client.New(network)
+		require.ErrorContains(t, err, expectedError)
+	}
+}
