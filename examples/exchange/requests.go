@@ -1,0 +1,84 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	bolt "go.etcd.io/bbolt"
+
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// requestQueueLength bounds how many requests share one database transaction.
+const requestQueueLength = 4096
+
+type withdrawalRequest struct {
+	// ID is the caller's idempotency key. It is also the transfer's memo.
+	ID       string          `json:"id"`
+	Receiver string          `json:"receiver"`
+	Denom    string          `json:"denom"`
+	Amount   protocol.Amount `json:"amount"`
+}
+
+// acceptRequests stores the requests in input until it or ctx ends.
+func acceptRequests(ctx context.Context, db database, input io.Reader) error {
+	queue := make(chan withdrawalRequest, requestQueueLength)
+	var decodeErr error
+	go func() {
+		defer close(queue)
+		decodeErr = decodeRequests(input, queue)
+	}()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case first, ok := <-queue:
+			if !ok {
+				return decodeErr
+			}
+			requests := []withdrawalRequest{first}
+			for range len(queue) {
+				requests = append(requests, <-queue)
+			}
+			if err := db.Update(func(tx *bolt.Tx) error { return storeNewRequests(tx, requests) }); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func decodeRequests(input io.Reader, queue chan<- withdrawalRequest) error {
+	decoder := json.NewDecoder(input)
+	decoder.DisallowUnknownFields()
+	for number := 1; ; number++ {
+		var request withdrawalRequest
+		if err := decoder.Decode(&request); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("withdrawal request %d: %w", number, err)
+		}
+		if request.ID == "" {
+			return fmt.Errorf("withdrawal request %d has no id", number)
+		}
+		queue <- request
+	}
+}
+
+func storeNewRequests(tx *bolt.Tx, requests []withdrawalRequest) error {
+	for _, request := range requests {
+		known, err := openWithdrawals.getValue(tx, request.ID)
+		if known == nil && err == nil {
+			known, err = closedWithdrawals.getValue(tx, request.ID)
+		}
+		if known == nil && err == nil {
+			err = openWithdrawals.putValue(tx, request.ID, &withdrawal{withdrawalRequest: request})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
