@@ -3,6 +3,7 @@ package explorer
 import (
 	"errors"
 	"net/http"
+	"syscall"
 	"testing"
 	"time"
 
@@ -58,29 +59,58 @@ func TestExplorerSurvivesOutagesAndAgreesWithTheLedgers(t *testing.T) {
 	assert.Equal(t, client.StateAcknowledged, fetchJSON[addressResponse](t, addressURL, http.StatusOK).Payments[0].State)
 }
 
-func TestExplorerStartsOnPrunedHistory(t *testing.T) {
-	network := devnettest.Create(t, func(options *devnet.Options) {
-		options.SetValidatorCount(1)
-		options.Ledgers[0].BlockInterval = 100 * time.Millisecond
-		options.EditConfig = func(_ *devnet.Process, validator *config.Validator) {
-			validator.HistoryRetention.Duration = 2 * time.Second
-		}
-	})
-	startValidators(t, network)
-	saveTransfer(t, network, "pruned", 0)
-	tip, err := network.Kestrel.GetTip(t.Context())
+func configureShortHistory(options *devnet.Options) {
+	options.SetValidatorCount(1)
+	options.Ledgers[0].BlockInterval = 100 * time.Millisecond
+	options.EditConfig = func(_ *devnet.Process, validator *config.Validator) {
+		validator.HistoryRetention.Duration = 2 * time.Second
+	}
+}
+
+// waitUntilNextBlocksArePruned returns a pruned height above the tip at the time of the call.
+func waitUntilNextBlocksArePruned(t *testing.T, ledger *client.Ledger) uint64 {
+	t.Helper()
+	tip, err := ledger.GetTip(t.Context())
 	require.NoError(t, err)
+	height := tip.Height() + 10
 	require.Eventually(t, func() bool {
-		_, err := network.Kestrel.GetHeader(t.Context(), tip.Height())
+		_, err := ledger.GetHeader(t.Context(), height)
 		return errors.Is(err, client.ErrHistoryPruned)
 	}, testTimeout, testPollInterval)
+	return height
+}
+
+func TestExplorerStartsOnPrunedHistory(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Create(t, configureShortHistory)
+	startValidators(t, network)
+	saveTransfer(t, network, "pruned", 0)
+	prunedHeight := waitUntilNextBlocksArePruned(t, network.Kestrel)
 
 	explorer := startExplorer(t, network)
 	explorer.waitForBacklog(t, 1)
 	account := fetchJSON[addressResponse](t, explorer.url+"/api/addresses/"+formatReceiver(t, network), http.StatusOK)
 	assert.Empty(t, account.Payments)
-	assert.Greater(t, account.Coverage[0].FirstHeight, tip.Height())
+	assert.Greater(t, account.Coverage[0].FirstHeight, prunedHeight)
 
 	require.NoError(t, network.StartHost(""))
+	explorer.waitForBacklog(t, 0)
+}
+
+func TestPausedExplorerSkipsBlocksThatWerePruned(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, configureShortHistory, func(options *devnet.Options) { options.HasExplorer = true })
+	process := network.ListProcesses(devnet.RoleExplorer)[0]
+	explorer := testExplorer{url: "http://" + process.APIAddress}
+	explorer.waitForBacklog(t, 0)
+
+	require.NoError(t, process.Signal(syscall.SIGSTOP))
+	saveTransfer(t, network, "pruned", 0)
+	prunedHeight := waitUntilNextBlocksArePruned(t, network.Kestrel)
+	require.NoError(t, process.Signal(syscall.SIGCONT))
+	explorer.waitForOverview(t, func(t *assert.CollectT, report overviewResponse) {
+		assert.Greater(t, report.Ledgers[0].FirstHeight, prunedHeight)
+		assert.Greater(t, report.Latest.Coverage[0].FirstHeight, prunedHeight)
+	})
 	explorer.waitForBacklog(t, 0)
 }

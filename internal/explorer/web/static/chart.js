@@ -22,7 +22,7 @@ const LONGEST_TIME_STEP_MS = 120_000;
  * @param {TimeRange} timeRange
  */
 export function renderChart(label, seriesList, timeRange) {
-  const valueTicks = computeValueTicks(Math.max(1, ...seriesList.flatMap(({ points }) => points.map(([, value]) => value))));
+  const valueTicks = computeValueTicks(Math.max(MAX_VALUE_INTERVALS, ...seriesList.flatMap(({ points }) => points.map(([, value]) => value))));
   const scaleTime = createScale([timeRange.startTime, timeRange.endTime], [PLOT.left, PLOT.right]);
   const scaleValue = createScale([0, Math.max(...valueTicks)], [PLOT.bottom, PLOT.top]);
   const valueAxis = valueTicks.flatMap((value) => [

@@ -7,6 +7,11 @@ import { abbreviateIdentifier, escapeControlCharacters, formatAmount, formatTime
 /** @import { Content } from "./dom.js" */
 
 /**
+ * @template Row
+ * @typedef {{ title: string, isNumeric?: boolean, renderCell: (row: Row) => Content }} Column
+ */
+
+/**
  * @param {{ title: string, annotation?: Content, className?: string }} heading
  * @param {...Content} children
  */
@@ -53,7 +58,7 @@ export function renderDefinitions(className, entries) {
  * @template Row
  * @param {Row[]} rows
  * @param {string} emptyMessage
- * @param {{ title: string, isNumeric?: boolean, renderCell: (row: Row) => Content }[]} columns
+ * @param {Column<Row>[]} columns
  */
 export function renderTable(rows, emptyMessage, columns) {
   if (rows.length === 0) {

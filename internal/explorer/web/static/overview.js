@@ -6,6 +6,7 @@ import { createElement } from "./dom.js";
 import { formatAmount, formatDuration, formatHeights, formatNumber } from "./format.js";
 
 /** @import { Charts, Ledger, Overview, Relayer } from "../api.js" */
+/** @import { Column } from "./components.js" */
 /** @typedef {{ title: string, annotation: string, unit: string, primary: keyof Charts, secondary?: keyof Charts }} ChartDefinition */
 
 const MIN_CHART_DURATION_MS = 60_000;
@@ -26,8 +27,8 @@ export function renderOverview(overview) {
     ...overview.ledgers.map((_, ledgerIndex) => renderLedger(overview, ledgerIndex)),
     ...CHARTS.map((definition) => renderChartCard(overview, definition)),
     renderBacking(overview),
-    ...overview.ledgers.map(renderRelayers),
     ...overview.ledgers.map(renderValidators),
+    ...overview.ledgers.map(renderRelayers),
     renderCard({ title: "Latest payments", className: "wide" }, renderPayments(overview.latest)),
   ];
 }
@@ -118,18 +119,30 @@ function renderValidators(ledger) {
 function renderRelayers(ledger) {
   const truncation = ledger.relayer_count > ledger.relayers.length ? `top ${ledger.relayers.length} of ${formatNumber(ledger.relayer_count)}, ` : "";
   return renderCard(
-    { title: `Relayer earnings on ${ledger.id}`, annotation: truncation + formatHeights(ledger.first_height, ledger.height) },
+    { title: `Relayer earnings on ${ledger.id}`, annotation: truncation + formatHeights(ledger.first_height, ledger.height), className: "wide" },
     renderTable(ledger.relayers, "No relayer was paid in these heights.", [
       { title: "Fee receiver", renderCell: (relayer) => renderLink(relayer.address) },
       { title: "Delivered", isNumeric: true, renderCell: (relayer) => formatNumber(relayer.delivered_count) },
       { title: "Settled", isNumeric: true, renderCell: (relayer) => formatNumber(relayer.settled_count) },
-      { title: "Fees", isNumeric: true, renderCell: renderFees },
+      ...listFeeColumns(ledger.relayers),
     ]),
   );
 }
 
-/** @param {Relayer} relayer */
-function renderFees({ fees, unknown_fee_count: unknownCount }) {
-  const caveats = unknownCount > 0 ? [renderNote(`+ ${formatNumber(unknownCount)} unindexed settlements`)] : [];
-  return createElement("div", { class: "fees" }, ...fees.map(renderCoin), ...caveats);
+/**
+ * Returns a column per denom and, if any fee is missing, one that counts those settlements.
+ * @param {Relayer[]} relayers
+ */
+function listFeeColumns(relayers) {
+  const denoms = new Set(relayers.flatMap(({ fees }) => fees.map((fee) => fee.denom)));
+  /** @type {Column<Relayer>[]} */
+  const columns = [...denoms].sort().map((denom) => ({
+    title: `Fees in ${denom}`,
+    isNumeric: true,
+    renderCell: ({ fees }) => formatAmount(fees.find((fee) => fee.denom === denom)?.amount ?? "0"),
+  }));
+  if (relayers.some((relayer) => relayer.unknown_fee_count > 0)) {
+    columns.push({ title: "Settled with unknown fee", isNumeric: true, renderCell: (relayer) => formatNumber(relayer.unknown_fee_count) });
+  }
+  return columns;
 }
