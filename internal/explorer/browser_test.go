@@ -134,7 +134,7 @@ func TestBrowserFollowsTransfersToTheirOutcome(t *testing.T) {
 
 		require.NoError(t, chromedp.Do(tab.ctx, chromedp.Click(chromedp.CSS(".brand"))))
 		tab.waitForText("[aria-label^=Escrow]", "uusd kestrel backed 1,010 1,010 0")
-		tab.waitForText("[aria-label^=Relayer] tbody", "0 2 20 uusd .* 1 0 10 kestrel/uusd$")
+		tab.waitForText("[aria-label^=Relayer] table", `Fees in uusd \S+ 0 2 20 .* Fees in kestrel/uusd \S+ 1 0 10$`)
 		tab.waitForText("[aria-label='Validators of osprey'] tbody", `^osprey1\S+ 100% [1-9]`)
 		tab.waitForValue(`document.querySelectorAll(".chart:has(path[d^=M])").length`, "4")
 		killLedger(t, network, "osprey")

@@ -1,7 +1,7 @@
 // The start page: both ledgers, charts, supply, validators and relayers.
 
 import { renderChart } from "./chart.js";
-import { renderBadge, renderCard, renderCoin, renderDefinitions, renderLink, renderNote, renderPayments, renderTable } from "./components.js";
+import { renderBadge, renderCard, renderDefinitions, renderLink, renderNote, renderPayments, renderTable } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatAmount, formatDuration, formatHeights, formatNumber } from "./format.js";
 
@@ -17,7 +17,7 @@ const STALE_MARGIN_MS = 5000;
 const CHARTS = [
   { title: "Rate", annotation: "transfers saved per second", unit: "/s", primary: "rate" },
   { title: "Latency", annotation: "seconds from saved to credited: p99, and p50 dotted", unit: " s", primary: "latency_p99", secondary: "latency_p50" },
-  { title: "Header lag", annotation: "source blocks not yet verified by the destination; grows when idle", unit: "", primary: "header_lag" },
+  { title: "Header lag", annotation: "source blocks not yet verified by the destination", unit: "", primary: "header_lag" },
   { title: "Backlog", annotation: "transfers not yet acknowledged or refunded", unit: "", primary: "backlog" },
 ];
 

@@ -1,0 +1,36 @@
+# The explorer's index and charts
+
+## Problem
+
+Validators index transactions by ID, not by address. The explorer must list an address's payments, follow 30,000
+transfers per second, and stay in bounded memory.
+
+## Address index
+
+| Option | Result |
+|---|---|
+| A map from address to decoded payments | Not built. It costs two map writes and several allocations for each transfer, and the same again at eviction. |
+| An index on disk | Not built. It would cover all history, but the explorer would gain a stored format and its own pruning. It is the next step if address timelines must span days at peak rates. |
+| Keep the encoded batches, and scan them for the address's 20 bytes | Chosen. A write is one copy, and eviction drops whole blocks, so the covered heights are exact. |
+
+256 MiB holds 3,024,896 payments without memos, 89 bytes each. A search for an absent address scans all of them in 22.1
+to 22.6 ms (`go test -bench . ./internal/explorer/activity`, three runs on a busy 32-core AMD EPYC).
+
+In a run of 30,000/s from Kestrel and 3,000/s from Osprey, the explorer used 3.6 s of CPU for 2,508,681 transfers and
+at most 474 MiB, and was at Kestrel's tip in all 20 samples. Its relayer tables added up to exactly the harness's count
+of credits. docs/explorer.md has the current figures.
+
+## Two followers with no common order
+
+Merging both ledgers' blocks in causal order would stop the whole page when one ledger is unreachable. Each follower
+therefore runs alone, and a credit can arrive before its source block. Latency and header lag are computed when a report
+is built, and early credits wait in a bounded cache. Vouchers can appear to exceed the escrow for the same reason, so the
+page says `unbacked` only if neither light client is ahead of the block that the explorer has of the other ledger.
+
+## Wrong guesses
+
+- The first design took the initial backlog from one `live_packets` answer. That field counts whole batches, so a partly
+  settled batch would have left a permanent offset. The explorer now polls it and keeps the tightest bound.
+- The page first said that header lag grows on an idle network. An idle devnet showed 0 or 1: relayers send headers
+  without traffic too.
+- The first relayer table had all fees in one cell. With four denoms it could not be read; it now has a column per denom.
