@@ -11,6 +11,9 @@ type ProposalOptions struct {
 	MaxBytes int64
 	// InlineBodies counts bodies toward MaxBytes.
 	InlineBodies bool
+	// OnPlan, if set, receives the block before its transactions are executed. The proposal has the
+	// same contents unless a bundle is dropped.
+	OnPlan func(planned *Block)
 }
 
 // RejectedRelay is a candidate that failed in execution.
@@ -48,6 +51,10 @@ func (s *State) Propose(candidates *Block, options ProposalOptions) *Proposal {
 		proposal:  &Proposal{Block: &Block{Proposer: candidates.Proposer}},
 	}
 	builder.addRelays(slices.SortedStableFunc(slices.Values(candidates.Relays), CompareRelays))
+	if options.OnPlan != nil {
+		bundleCount := builder.budget.countFittingBundles(candidates.Bundles)
+		options.OnPlan(&Block{Proposer: candidates.Proposer, Relays: builder.proposal.Block.Relays, Bundles: candidates.Bundles[:bundleCount]})
+	}
 	builder.finishRelayLanes()
 	skipped := builder.addBundles(candidates.Bundles)
 	builder.proposal.Result = builder.finishBlock(skipped)

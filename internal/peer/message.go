@@ -23,6 +23,8 @@ const (
 	TypeBlockChunk
 	// TypeSnapshotChunk requests a byte range of a snapshot.
 	TypeSnapshotChunk
+	// TypeProposalPreview is a one-way message that lists the items of the sender's next proposal.
+	TypeProposalPreview
 )
 
 // lane identifies one of the connections between two peers. Separate TCP connections keep a small
@@ -59,6 +61,7 @@ var typeSpecs = map[MessageType]typeSpec{
 	TypeTipQuery:          {"tip_query", laneControl, 64 * kibibyte, mebibyte},
 	TypeHeaderFetch:       {"header_fetch", laneFetch, 64 * kibibyte, 16 * mebibyte},
 	TypeBlockChunk:        {"block_chunk", laneFetch, 64 * kibibyte, 16 * mebibyte},
+	TypeProposalPreview:   {"proposal_preview", laneFetch, 16 * mebibyte, 0},
 	TypeSnapshotChunk:     {"snapshot_chunk", laneFetch, 64 * kibibyte, 16 * mebibyte},
 }
 

@@ -195,6 +195,7 @@ func (n *node) openLedger() error {
 	n.relays = relaypool.New(relaypool.Options{Tip: n.tip, Mesh: n.mesh, Bodies: bodyCache, Logger: n.logger, Registerer: n.registry})
 	options := replica.Options{
 		Genesis: n.genesis, Parameters: parameters, Store: n.store, Tip: n.tip, Bodies: bodyCache, Mempool: n.mempool, RelayPool: n.relays,
+		Mesh: n.mesh, IsExpectedProposer: n.chain.IsExpectedProposer,
 		Retention: n.config.HistoryRetention.Duration, InlineBodies: n.config.BlockBodies == config.BodiesInline,
 		Logger: n.logger, Registerer: n.registry,
 	}
@@ -202,7 +203,7 @@ func (n *node) openLedger() error {
 		options.AlterProposal = n.options.Hooks.AlterProposal
 	}
 	n.replica = replica.New(options)
-	n.services = append(n.services, n.mempool.Run, n.relays.Run, n.replica.WriteCheckpoints)
+	n.services = append(n.services, n.mempool.Run, n.relays.Run, n.replica.WriteCheckpoints, n.replica.ExecutePreviews)
 	return nil
 }
 

@@ -106,6 +106,17 @@ func (p *invalidProposer) WrapAPIHandler(honest http.Handler) http.Handler {
 	})
 }
 
+func (c *cluster) requireNoBlockFrom(node *testNode) {
+	c.t.Helper()
+	lastHeight := node.getHeight() + 1
+	waitForHeight(lastHeight, c.nodes...)
+	for height := uint64(1); height <= lastHeight; height++ {
+		header, err := c.ledger.GetHeader(c.t.Context(), height)
+		require.NoError(c.t, err)
+		require.NotEqual(c.t, node.key.Address(), protocol.Address(header.Signed.ProposerAddress), "height %d", height)
+	}
+}
+
 func TestInvalidProposalsAreNeverFinalized(t *testing.T) {
 	t.Parallel()
 	c := createCluster(t, defaultCluster)
@@ -116,13 +127,7 @@ func TestInvalidProposalsAreNeverFinalized(t *testing.T) {
 	require.Eventually(t, func() bool {
 		return honest.getMetric("proofrelay_rejected_proposals_total") >= invalidProposalKinds
 	}, waitTimeout, pollInterval)
-	lastHeight := honest.getHeight() + 1
-	waitForHeight(lastHeight, c.nodes...)
-	for height := uint64(1); height <= lastHeight; height++ {
-		header, err := c.ledger.GetHeader(t.Context(), height)
-		require.NoError(t, err)
-		require.NotEqual(t, c.nodes[0].key.Address(), protocol.Address(header.Signed.ProposerAddress), "height %d", height)
-	}
+	c.requireNoBlockFrom(c.nodes[0])
 	_, _ = c.ledger.Endpoints()[0].Submit(t.Context(), [][]byte{{0}})
 	require.Positive(t, proposer.requestCount.Load())
 	c.sendPayment()()

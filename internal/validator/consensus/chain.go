@@ -43,6 +43,8 @@ type Chain struct {
 	wal          writeAheadLog
 	votes        voteIndex
 	conflicts    *conflictCounter
+	// pacer is set while the engine runs.
+	pacer atomic.Pointer[pacer]
 }
 
 // OpenChain opens the stores in options.Directory, or creates them at genesis.

@@ -66,11 +66,17 @@ func (c *Chain) RunEngine(ctx context.Context, options EngineOptions) (err error
 	return e.runStateMachine(ctx)
 }
 
+// IsExpectedProposer reports whether the engine runs and expects its next proposal from publicKey.
+func (c *Chain) IsExpectedProposer(publicKey protocol.PublicKey) bool {
+	running := c.pacer.Load()
+	return running != nil && running.findExpectedProposer(int64(c.LatestHeight())+1).Equal(ed25519.PublicKey(publicKey[:]))
+}
+
 func (e *engine) buildStateMachine(ctx context.Context, state sm.State) {
 	config := cmtconfig.DefaultConsensusConfig()
 	config.SetWalFile(e.chain.wal.path)
-	// A live proposer executes the whole block before it proposes.
-	config.TimeoutPropose, config.TimeoutProposeDelta = 3*time.Second, 500*time.Millisecond
+	// A live proposer executes the whole block before it proposes, and blocks grow with the interval.
+	config.TimeoutPropose, config.TimeoutProposeDelta = max(3*time.Second, e.options.Schedule.BlockInterval/2), 500*time.Millisecond
 	config.TimeoutPrevote, config.TimeoutPrevoteDelta = time.Second, 500*time.Millisecond
 	config.TimeoutPrecommit, config.TimeoutPrecommitDelta = 200*time.Millisecond, 100*time.Millisecond
 	config.PeerGossipSleepDuration = gossipInterval
@@ -110,6 +116,8 @@ func (e *engine) runStateMachine(ctx context.Context) (err error) {
 		e.stop(errors.New("consensus state machine failed; the log has the cause"))
 	})
 	group.Go(func() { filter.releaseHeldParts(ctx) })
+	e.chain.pacer.Store(&e.pacer)
+	defer e.chain.pacer.Store(nil)
 	e.network.maintainConnections(ctx)
 	return errors.Join(context.Cause(ctx), e.network.stop())
 }

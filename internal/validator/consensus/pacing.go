@@ -33,6 +33,27 @@ type pacer struct {
 type pacedHeight struct {
 	slot       time.Time
 	validators *types.ValidatorSet
+	// round is that of the latest scheduled timeout.
+	round atomic.Int32
+}
+
+func (h *pacedHeight) getProposer(round int32) ed25519.PublicKey {
+	validators := h.validators
+	if round > 0 {
+		validators = validators.CopyIncrementProposerPriority(round)
+	}
+	return validators.GetProposer().PubKey.Bytes()
+}
+
+// findExpectedProposer returns the first present proposer from the current round on, or nil.
+func (p *pacer) findExpectedProposer(height int64) ed25519.PublicKey {
+	current := p.current.Load()
+	for skippedCount := range int32(current.validators.Size()) {
+		if proposer := current.getProposer(current.round.Load() + skippedCount); p.isPresent(proposer, height) {
+			return proposer
+		}
+	}
+	return nil
 }
 
 // beginHeight schedules the next height, which validators decide, for the next slot.
@@ -48,20 +69,16 @@ func (p *pacer) beginHeight(validators *types.ValidatorSet) {
 // getRemainingTime is the timeoutPolicy.
 func (p *pacer) getRemainingTime(pending timeout, elapsed time.Duration) time.Duration {
 	current := p.current.Load()
+	current.round.Store(pending.Round)
 	if pending.Step == cstypes.RoundStepNewHeight {
 		// The second bound holds if the clock is set back.
 		return min(current.slot.Sub(p.clock.Now()), p.schedule.BlockInterval+earlyProposalTolerance-elapsed)
 	}
 	// After every validator has had a turn, full timeouts apply, so that a wrong opinion about
 	// proposers cannot prevent progress.
-	if pending.Step != cstypes.RoundStepPrevoteWait && int(pending.Round) < current.validators.Size() {
-		validators := current.validators
-		if pending.Round > 0 {
-			validators = validators.CopyIncrementProposerPriority(pending.Round)
-		}
-		if !p.isPresent(validators.GetProposer().PubKey.Bytes(), pending.Height) {
-			return absentProposerTimeout - elapsed
-		}
+	if pending.Step != cstypes.RoundStepPrevoteWait && int(pending.Round) < current.validators.Size() &&
+		!p.isPresent(current.getProposer(pending.Round), pending.Height) {
+		return absentProposerTimeout - elapsed
 	}
 	return pending.Duration - elapsed
 }

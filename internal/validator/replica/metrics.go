@@ -21,6 +21,7 @@ type metrics struct {
 	proposal, execution, votes, commit telemetry.Stage
 
 	rejectedProposals prometheus.Counter
+	adoptedPreviews   prometheus.Counter
 	transactions      *prometheus.CounterVec
 	packets           *prometheus.CounterVec
 	state             *stateCollector
@@ -35,6 +36,9 @@ func newMetrics(options Options) *metrics {
 		commit:    telemetry.NewStage(options.Registerer, "commit"),
 		rejectedProposals: factory.NewCounter(prometheus.CounterOpts{
 			Name: "proofrelay_rejected_proposals_total", Help: "Proposals that were invalid, or whose bodies did not arrive.",
+		}),
+		adoptedPreviews: factory.NewCounter(prometheus.CounterOpts{
+			Name: "proofrelay_adopted_previews_total", Help: "Proposals that were executed ahead, from the proposer's preview.",
 		}),
 		transactions: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "proofrelay_finalized_transactions_total", Help: "User transactions in finalized blocks.",

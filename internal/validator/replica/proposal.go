@@ -41,7 +41,9 @@ func (r *Replica) BuildProposal(_ context.Context, proposal consensus.Proposal, 
 		Relays:   r.options.RelayPool.ListCandidates(r.state),
 		Bundles:  r.options.Mempool.ListCandidates(),
 	}
-	built := r.state.Propose(candidates, ledger.ProposalOptions{MaxBytes: int64(maxBytes), InlineBodies: r.options.InlineBodies})
+	built := r.state.Propose(candidates, ledger.ProposalOptions{
+		MaxBytes: int64(maxBytes), InlineBodies: r.options.InlineBodies, OnPlan: r.broadcastPreview,
+	})
 	items := built.Block.EncodeItems(built.Result.Trailer, r.options.InlineBodies)
 	r.cacheExecution(&execution{items: items, block: built.Block, trailer: built.Result.Trailer, result: built.Result})
 	if r.options.AlterProposal != nil {
@@ -54,15 +56,11 @@ func (r *Replica) BuildProposal(_ context.Context, proposal consensus.Proposal, 
 func (r *Replica) CheckProposal(ctx context.Context, proposal consensus.Proposal) (bool, error) {
 	checked, rejection := r.resolveProposal(ctx, proposal)
 	if rejection == nil {
-		var bodySync errgroup.Group
-		bodySync.Go(func() error {
-			_, err := r.options.Bodies.MakeDurable(checked.block)
-			return err
-		})
+		waitForSync := r.startBodySync(checked.block)
 		if checked.result == nil {
 			rejection = r.executeBlock(checked)
 		}
-		if err := bodySync.Wait(); err != nil {
+		if err := waitForSync(); err != nil {
 			return false, err
 		}
 	}
@@ -73,6 +71,16 @@ func (r *Replica) CheckProposal(ctx context.Context, proposal consensus.Proposal
 	}
 	checked.acceptedAt = time.Now()
 	return true, nil
+}
+
+// startBodySync makes the bodies of block durable in the background.
+func (r *Replica) startBodySync(block *ledger.Block) (waitForSync func() error) {
+	var group errgroup.Group
+	group.Go(func() error {
+		_, err := r.options.Bodies.MakeDurable(block)
+		return err
+	})
+	return group.Wait
 }
 
 func (r *Replica) resolveProposal(ctx context.Context, proposal consensus.Proposal) (*execution, error) {
@@ -104,8 +112,7 @@ func resolveItems(ctx context.Context, proposal consensus.Proposal, resolveBodie
 
 // executeBlock sets resolved.result and caches it. An error means that the block is invalid.
 func (r *Replica) executeBlock(resolved *execution) error {
-	defer r.metrics.execution.ObserveSince(time.Now())
-	result, err := r.state.Execute(resolved.block)
+	result, err := r.computeResult(r.state, resolved.block)
 	if err != nil {
 		return err
 	}
@@ -115,6 +122,11 @@ func (r *Replica) executeBlock(resolved *execution) error {
 	resolved.result = result
 	r.cacheExecution(resolved)
 	return nil
+}
+
+func (r *Replica) computeResult(parent *ledger.State, block *ledger.Block) (*ledger.Result, error) {
+	defer r.metrics.execution.ObserveSince(time.Now())
+	return parent.Execute(block)
 }
 
 func (r *Replica) cacheExecution(executed *execution) {
@@ -131,5 +143,5 @@ func (r *Replica) findExecution(proposal consensus.Proposal) *execution {
 			return cached
 		}
 	}
-	return nil
+	return r.adoptPreview(proposal)
 }

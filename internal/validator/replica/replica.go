@@ -24,8 +24,10 @@ import (
 	"github.com/proofrelay/proofrelay/internal/chain"
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/peer"
 	"github.com/proofrelay/proofrelay/internal/store"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const (
@@ -55,6 +57,9 @@ type Options struct {
 	Bodies     *bodies.Cache
 	Mempool    Mempool
 	RelayPool  RelayPool
+	Mesh       *peer.Mesh
+	// IsExpectedProposer reports whether the next proposal is due from a validator.
+	IsExpectedProposer func(protocol.PublicKey) bool
 	// Retention is the store's history retention.
 	Retention time.Duration
 	// InlineBodies makes proposals carry their bodies instead of naming them by digest.
@@ -65,12 +70,13 @@ type Options struct {
 	Registerer    prometheus.Registerer
 }
 
-// Replica implements consensus.Application. Only WriteCheckpoints may run concurrently with its
-// other methods, and RecoverState must precede them.
+// Replica implements consensus.Application. Only WriteCheckpoints and ExecutePreviews may run
+// concurrently with its other methods, and RecoverState must precede them.
 type Replica struct {
 	options     Options
 	metrics     *metrics
 	checkpoints *checkpointer
+	previews    previewSlot
 
 	state *ledger.State
 	// executions holds the latest valid proposals for the next height, oldest first.
@@ -79,9 +85,12 @@ type Replica struct {
 	fetchTimeoutCount int
 }
 
-// New returns a replica without a state.
+// New returns a replica without a state, and registers its handler of peer.TypeProposalPreview.
 func New(options Options) *Replica {
-	return &Replica{options: options, metrics: newMetrics(options), checkpoints: newCheckpointer(options)}
+	r := &Replica{options: options, metrics: newMetrics(options), checkpoints: newCheckpointer(options)}
+	r.previews.requests = make(chan *preview)
+	options.Mesh.HandleMessage(peer.TypeProposalPreview, r.receivePreview)
+	return r
 }
 
 // Height returns the latest finalized height.
@@ -162,6 +171,7 @@ func (r *Replica) publishBlock(logged *store.Block, executed *execution) error {
 
 func (r *Replica) publishState(logged *store.Block, state *ledger.State) {
 	r.state, r.executions, r.fetchTimeoutCount = state, nil, 0
+	r.previews.clearPreview()
 	r.options.Tip.Publish(&chain.Block{Height: logged.Height, Time: logged.Time, SignedHeader: logged.SignedHeader, State: state})
 }
 
