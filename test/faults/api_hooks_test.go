@@ -27,9 +27,13 @@ const (
 	hiddenBatches     = "hidden_batches"
 )
 
+// aliasPrefix may repeat in a URL's path, so that one validator can answer as several endpoints.
+const aliasPrefix = "/alias"
+
 func (h *byzantineHooks) WrapAPIHandler(honest http.Handler) http.Handler {
 	router := http.NewServeMux()
 	router.Handle("/", honest)
+	router.Handle(aliasPrefix+"/", http.StripPrefix(aliasPrefix, router))
 	mountHandler := func(behavior, procedure string, handler http.Handler) {
 		if slices.Contains(h.behaviors, behavior) {
 			router.Handle(procedure, handler)

@@ -3,6 +3,7 @@ package faults_test
 import (
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -97,7 +98,9 @@ func TestClientThatReachesOnlyAByzantineValidatorGetsNoFalseResult(t *testing.T)
 
 	network, err := client.LoadNetwork(n.NetworkPath())
 	require.NoError(t, err)
-	network.Ledgers[0].Endpoints = slices.Repeat([]string{"http://" + byzantine.APIAddress}, len(network.Ledgers[0].Endpoints))
+	for index := range network.Ledgers[0].Endpoints {
+		network.Ledgers[0].Endpoints[index] = "http://" + byzantine.APIAddress + strings.Repeat(aliasPrefix, index)
+	}
 	eclipsedClient, err := client.New(network)
 	require.NoError(t, err)
 	defer eclipsedClient.Close()
