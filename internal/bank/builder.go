@@ -21,7 +21,7 @@ const (
 // the result. It is not safe for concurrent use.
 type Builder struct {
 	denomCount   int
-	subtrees     [shardCount]*node
+	subtrees     [shardCount]node
 	workers      errgroup.Group
 	records      bucket.Bucket // the unfinished shard; empty only before the first account
 	accountCount int           // in records
@@ -83,11 +83,12 @@ func (b *Builder) finishShard() {
 func (b *Builder) Build() State {
 	b.finishShard()
 	_ = b.workers.Wait() // the workers return no error
-	return State{root: joinLevel(b.subtrees[:]), totals: make([]Totals, b.denomCount)}
+	root := joinLevel(b.subtrees[:])
+	return State{root: &root, directory: buildDirectory(&root, new(directory)), totals: make([]Totals, b.denomCount)}
 }
 
 // joinLevel returns the common ancestor of all subtrees of one level.
-func joinLevel(subtrees []*node) *node {
+func joinLevel(subtrees []node) node {
 	if len(subtrees) == 1 {
 		return subtrees[0]
 	}

@@ -61,7 +61,7 @@ func (e *Editor) Totals(denom DenomIndex) *Totals { return &e.totals[denom] }
 // Editor stays usable, and later writes do not affect the returned State.
 func (e *Editor) Commit() State {
 	root := new(merger).mergeSubtree(e.base.root, e.sortUpdates(), 0)
-	return State{root: root, totals: slices.Clone(e.totals)}
+	return State{root: &root, directory: buildDirectory(&root, e.base.directory), totals: slices.Clone(e.totals)}
 }
 
 // findChange returns a pointer that is valid until the next call for the same shard.

@@ -18,9 +18,9 @@ type merger struct {
 }
 
 // mergeSubtree returns subtree, which is at depth, with updates applied.
-func (m *merger) mergeSubtree(subtree *node, updates []update, depth int) *node {
+func (m *merger) mergeSubtree(subtree *node, updates []update, depth int) node {
 	if len(updates) == 0 {
-		return subtree
+		return *subtree
 	}
 	if subtree.isLeaf() {
 		return m.mergeLeaf(subtree, updates, depth)
@@ -32,23 +32,23 @@ func (m *merger) mergeSubtree(subtree *node, updates []update, depth int) *node 
 		return m.mergeConcurrently(subtree, updates[:split], updates[split:], depth)
 	}
 	return joinSubtrees(
-		m.mergeSubtree(subtree.children[0], updates[:split], depth+1),
-		m.mergeSubtree(subtree.children[1], updates[split:], depth+1),
+		m.mergeSubtree(&subtree.children[0], updates[:split], depth+1),
+		m.mergeSubtree(&subtree.children[1], updates[split:], depth+1),
 	)
 }
 
-func (m *merger) mergeConcurrently(parent *node, leftUpdates, rightUpdates []update, depth int) *node {
-	var left *node
+func (m *merger) mergeConcurrently(parent *node, leftUpdates, rightUpdates []update, depth int) node {
+	var left node
 	var worker sync.WaitGroup
-	worker.Go(func() { left = new(merger).mergeSubtree(parent.children[0], leftUpdates, depth+1) })
-	right := m.mergeSubtree(parent.children[1], rightUpdates, depth+1)
+	worker.Go(func() { left = new(merger).mergeSubtree(&parent.children[0], leftUpdates, depth+1) })
+	right := m.mergeSubtree(&parent.children[1], rightUpdates, depth+1)
 	worker.Wait()
 	return joinSubtrees(left, right)
 }
 
 // mergeLeaf re-encodes the updated accounts and copies the others as bytes. The
 // result is an inner node if the leaf overflows.
-func (m *merger) mergeLeaf(leaf *node, updates []update, depth int) *node {
+func (m *merger) mergeLeaf(leaf *node, updates []update, depth int) node {
 	m.records = m.records[:0]
 	remaining, accountCount := leaf.records, leaf.accountCount
 	for len(updates) > 0 {

@@ -47,8 +47,9 @@ func (t *Totals) listFields() []*protocol.Amount {
 
 // State is an immutable set of balances and totals.
 type State struct {
-	root   *node
-	totals []Totals // by denom index
+	root      *node
+	directory *directory
+	totals    []Totals // by denom index
 }
 
 // Root returns the root of the balance trie. It does not cover the totals.
@@ -59,12 +60,12 @@ func (s State) AccountCount() int { return s.root.accountCount }
 
 // GetBalance returns the amount under key.
 func (s State) GetBalance(key Key) protocol.Amount {
-	return s.root.findRecord(&key.Address).GetAmount(key.Denom)
+	return s.directory.findRecord(&key.Address).GetAmount(key.Denom)
 }
 
 // GetBalances returns the nonzero balances of address in denom order.
 func (s State) GetBalances(address protocol.Address) []Balance {
-	return s.root.findRecord(&address).AppendBalances(nil)
+	return s.directory.findRecord(&address).AppendBalances(nil)
 }
 
 // Accounts iterates over the accounts in address order. The slice of balances
@@ -108,7 +109,7 @@ func (s State) ProveBalances(address protocol.Address) []byte {
 	for ; !current.isLeaf(); depth++ {
 		side := bucket.SelectSide(&address, depth)
 		proof = append(proof, current.children[1-side].hash[:]...)
-		current = current.children[side]
+		current = &current.children[side]
 	}
 	proof[0] = byte(depth)
 	return append(proof, current.records...)

@@ -8,26 +8,18 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// node is an immutable subtree: a leaf with records, or an inner node with two children.
+// node is an immutable subtree: a leaf with records, or an inner node with two children. Siblings
+// share one allocation, so a commit finds the hash of an unchanged one without another cache miss.
 type node struct {
-	children     [2]*node
+	children     *[2]node
 	records      bucket.Bucket
 	accountCount int
 	hash         protocol.Hash
 }
 
-var emptyLeaf = &node{hash: bucket.Bucket(nil).Hash()}
+var emptyLeaf = node{hash: bucket.Bucket(nil).Hash()}
 
-func (n *node) isLeaf() bool { return n.children[0] == nil }
-
-// findRecord requires that n is the root. It returns nil for an unknown address.
-func (n *node) findRecord(address *protocol.Address) bucket.Record {
-	for depth := 0; !n.isLeaf(); depth++ {
-		n = n.children[bucket.SelectSide(address, depth)]
-	}
-	_, record, _ := n.records.SplitAt(address)
-	return record
-}
+func (n *node) isLeaf() bool { return n.children == nil }
 
 // iterateBuckets iterates over the non-empty leaves in address order.
 func (n *node) iterateBuckets() iter.Seq[bucket.Bucket] {
@@ -42,21 +34,21 @@ func (n *node) visitBuckets(visit func(bucket.Bucket) bool) bool {
 }
 
 // newLeaf takes ownership of records.
-func newLeaf(records bucket.Bucket, accountCount int) *node {
+func newLeaf(records bucket.Bucket, accountCount int) node {
 	if accountCount == 0 {
 		return emptyLeaf
 	}
-	return &node{records: records, accountCount: accountCount, hash: records.Hash()}
+	return node{records: records, accountCount: accountCount, hash: records.Hash()}
 }
 
 // joinSubtrees returns the parent of two siblings, which is a leaf if their accounts fit in one.
-func joinSubtrees(left, right *node) *node {
+func joinSubtrees(left, right node) node {
 	accountCount := left.accountCount + right.accountCount
 	if accountCount <= bucket.MaxAccounts {
 		return newLeaf(slices.Concat(left.records, right.records), accountCount)
 	}
-	return &node{
-		children:     [2]*node{left, right},
+	return node{
+		children:     &[2]node{left, right},
 		accountCount: accountCount,
 		hash:         bucket.HashChildren(&left.hash, &right.hash),
 	}
@@ -64,7 +56,7 @@ func joinSubtrees(left, right *node) *node {
 
 // buildSubtree returns the subtree at depth for a copy of records, which holds
 // accountCount addresses that agree on their first depth bits.
-func buildSubtree(records bucket.Bucket, accountCount, depth int) *node {
+func buildSubtree(records bucket.Bucket, accountCount, depth int) node {
 	if accountCount <= bucket.MaxAccounts {
 		return newLeaf(slices.Clone(records), accountCount)
 	}
