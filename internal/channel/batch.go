@@ -54,7 +54,7 @@ func newBatch(header protocol.BatchHeader, packets []*PreparedPacket) *Batch {
 		Body:           make([]byte, 0, bodySize),
 		TimeoutHeights: make([]uint64, len(packets)),
 	}
-	leafHashes := make([]protocol.Hash, len(packets))
+	leafHashes := make([]protocol.Hash, len(packets), protocol.MaxBatchPackets) // A constant capacity stays on the stack.
 	for index, packet := range packets {
 		batch.Body = append(batch.Body, packet.encoded...)
 		batch.TimeoutHeights[index] = packet.TimeoutHeight

@@ -31,7 +31,7 @@ type Index[K comparable] struct {
 // Build returns an Index that takes ownership of keys, which should be distinct.
 func Build[K comparable](keys []K) Index[K] {
 	index := Index[K]{keys: keys}
-	index.rebuildSlots()
+	index.rebuildSlots(len(keys))
 	return index
 }
 
@@ -56,7 +56,7 @@ func (x *Index[K]) Find(key K) (index int, found bool) {
 // Insert returns the index of key, appending it first if it is new.
 func (x *Index[K]) Insert(key K) (index int, inserted bool) {
 	if len(x.keys) >= len(x.slots)/4*3 {
-		x.rebuildSlots()
+		x.rebuildSlots(len(x.keys))
 		x.keys = slices.Grow(x.keys, len(x.slots)/4*3-len(x.keys))
 	}
 	position, tag := x.probeSlots(key)
@@ -66,6 +66,14 @@ func (x *Index[K]) Insert(key K) (index int, inserted bool) {
 	x.keys = append(x.keys, key)
 	x.slots[position] = tag | uint32(len(x.keys))
 	return len(x.keys) - 1, true
+}
+
+// Reserve makes room for keyCount further keys, so that inserting them does not allocate.
+func (x *Index[K]) Reserve(keyCount int) {
+	if total := len(x.keys) + keyCount; total > len(x.slots)/4*3 {
+		x.keys = slices.Grow(x.keys, keyCount)
+		x.rebuildSlots(total)
+	}
 }
 
 // probeSlots returns the position of key's slot, or of the empty slot where it belongs.
@@ -82,9 +90,9 @@ func (x *Index[K]) probeSlots(key K) (position, tag uint32) {
 	}
 }
 
-// rebuildSlots allocates the smallest table with room for one more key.
-func (x *Index[K]) rebuildSlots() {
-	x.slots = make([]uint32, max(minSlotCount, 1<<bits.Len(uint(len(x.keys)*4/3))))
+// rebuildSlots allocates the smallest table with room for more than keyCount keys.
+func (x *Index[K]) rebuildSlots(keyCount int) {
+	x.slots = make([]uint32, max(minSlotCount, 1<<bits.Len(uint(keyCount*4/3))))
 	for index, key := range x.keys {
 		position, tag := x.probeSlots(key)
 		x.slots[position] = tag | uint32(index+1)

@@ -20,8 +20,12 @@ const (
 	benchmarkAccountCount  = 5_000_000
 	benchmarkTransferCount = 360_000
 	benchmarkBundleSize    = 200
-	benchmarkTimeoutHeight = 3
+	benchmarkTimeoutBlocks = 3
 )
+
+var benchmarkRandom = rand.New(rand.NewPCG(1, 2))
+
+func drawUniformAccount() uint64 { return benchmarkRandom.Uint64N(benchmarkAccountCount) }
 
 // BenchmarkBlock measures each stage of one large block. "zipf" is the traffic of the scenarios;
 // "uniform" is the worst case, in which almost every transfer touches two new balances.
@@ -30,18 +34,23 @@ func BenchmarkBlock(b *testing.B) {
 	for index := range addresses {
 		addresses[index] = buildPlaceholderKey(uint64(index)).Address()
 	}
-	random := rand.New(rand.NewPCG(1, 2))
 	b.Run("zipf", func(b *testing.B) {
-		benchmarkStages(b, addresses, rand.NewZipf(random, 1.1, 1, benchmarkAccountCount-1).Uint64)
+		benchmarkStages(b, addresses, rand.NewZipf(benchmarkRandom, 1.1, 1, benchmarkAccountCount-1).Uint64)
 	})
 	b.Run("uniform", func(b *testing.B) {
-		benchmarkStages(b, addresses, func() uint64 { return random.Uint64N(benchmarkAccountCount) })
+		benchmarkStages(b, addresses, drawUniformAccount)
 	})
 }
 
 func benchmarkStages(b *testing.B, addresses []protocol.Address, drawAccount func() uint64) {
 	pair := ledgertest.NewPair(b, ledgertest.Options{ExtraAddresses: addresses})
 	source, destination := pair.Osprey, pair.Kestrel
+
+	// Earlier blocks scatter the trie over the heap, and leave replay IDs and older states behind.
+	for range 2 {
+		source.CommitBlock(buildTransferBlock(source, drawUniformAccount))
+		pair.RelayUntilIdle()
+	}
 
 	transfers := buildTransferBlock(source, drawAccount)
 	measureStage(b, "prepare_bundles", func(b *testing.B) {
@@ -50,6 +59,16 @@ func benchmarkStages(b *testing.B, addresses []protocol.Address, drawAccount fun
 			require.NoError(b, err)
 		}
 	})
+	measureStage(b, "admit", func(b *testing.B) {
+		for _, bundle := range transfers.Bundles {
+			for index := range bundle.Transactions {
+				if err := source.State().CheckTransaction(&bundle.Transactions[index]); err != nil {
+					b.Fatal(err)
+				}
+			}
+		}
+	})
+	measureStage(b, "collect_garbage", func(*testing.B) { runtime.GC() })
 	measureExecution(b, "send", source.State(), transfers, ledger.Counts{Transactions: benchmarkTransferCount, SentPackets: benchmarkTransferCount})
 	source.CommitBlock(transfers)
 
@@ -67,7 +86,7 @@ func benchmarkStages(b *testing.B, addresses []protocol.Address, drawAccount fun
 	measureExecution(b, "acknowledge", source.State(), source.BuildRelayBlock(source.ListPendingRelays()...), ledger.Counts{AcknowledgedPackets: benchmarkTransferCount})
 
 	*destination = beforeDelivery
-	destination.CommitEmptyBlocks(benchmarkTimeoutHeight)
+	destination.CommitEmptyBlocks(benchmarkTimeoutBlocks)
 	measureExecution(b, "refund", source.State(), source.BuildRelayBlock(source.ListPendingRelays()...), ledger.Counts{RefundedPackets: benchmarkTransferCount})
 }
 
@@ -86,7 +105,7 @@ func buildTransferBlock(source *ledgertest.Ledger, drawAccount func() uint64) *l
 			receiverIndex = benchmarkAccountCount + uint64(index)
 		}
 		transfer := source.BuildTransfer(1000)
-		transfer.Receiver, transfer.TimeoutHeight = buildPlaceholderKey(receiverIndex).Address(), benchmarkTimeoutHeight
+		transfer.Receiver, transfer.TimeoutHeight = buildPlaceholderKey(receiverIndex).Address(), source.Counterparty.Height()+benchmarkTimeoutBlocks
 		transaction := source.BuildTransaction(transfer)
 		transaction.Signer = buildPlaceholderKey(drawAccount())
 		transactions[index%benchmarkBundleSize] = append(transaction.AppendSignedBytes(nil), make([]byte, protocol.SignatureSize)...)

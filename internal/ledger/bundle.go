@@ -6,7 +6,8 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// Bundle is a prepared, non-empty list of user transactions. It must not be modified.
+// Bundle is a prepared, non-empty list of user transactions. It comes from PrepareBundle or
+// NewBundle, and must not be modified.
 type Bundle struct {
 	Body      []byte
 	Reference protocol.BodyReference
@@ -14,6 +15,9 @@ type Bundle struct {
 	Transactions []Transaction
 
 	governanceCount int
+	// These let execution queue the transactions by sender without reading them.
+	shardIndexes []uint8 // by transaction index
+	shardSizes   [shardCount]uint16
 }
 
 // PrepareBundle parses the body of a bundle, which the result aliases. It fails if any transaction
@@ -51,8 +55,11 @@ func NewBundle(transactions []Transaction) (*Bundle, error) {
 }
 
 func assembleBundle(body []byte, transactions []Transaction) *Bundle {
-	bundle := &Bundle{Body: body, Reference: protocol.NewBodyReference(body), Transactions: transactions}
+	bundle := &Bundle{Body: body, Reference: protocol.NewBodyReference(body), Transactions: transactions, shardIndexes: make([]uint8, len(transactions))}
 	for index := range transactions {
+		shardIndex := getShardIndex(&transactions[index].Sender)
+		bundle.shardIndexes[index] = shardIndex
+		bundle.shardSizes[shardIndex]++
 		if transactions[index].Kind == protocol.OperationGovernance {
 			bundle.governanceCount++
 		}

@@ -53,14 +53,14 @@ func (e *execution) finishRelayLanes() {
 
 // applyBundles executes bundles. Dividing a block's bundles over several calls changes no result.
 func (e *execution) applyBundles(bundles []*Bundle) []bundleOutcome {
+	e.reserveCharges(bundles)
 	outcomes := make([]bundleOutcome, len(bundles))
 	for bundleIndex, bundle := range bundles {
 		failures := make([]error, len(bundle.Transactions))
 		outcomes[bundleIndex] = bundleOutcome{Bundle: bundle, failures: failures}
-		for index := range bundle.Transactions {
-			transaction := &bundle.Transactions[index]
-			shard := e.getShard(&transaction.Sender)
-			shard.charges = append(shard.charges, charge{transaction: transaction, failure: &failures[index]})
+		for index, shardIndex := range bundle.shardIndexes {
+			shard := &e.shards[shardIndex]
+			shard.charges = append(shard.charges, charge{transaction: &bundle.Transactions[index], failure: &failures[index]})
 		}
 	}
 	e.runShards()
@@ -73,6 +73,19 @@ func (e *execution) applyBundles(bundles []*Bundle) []bundleOutcome {
 	}
 	e.outcomes = append(e.outcomes, outcomes...)
 	return outcomes
+}
+
+// reserveCharges sizes the queues exactly: growing them would allocate five times as much.
+func (e *execution) reserveCharges(bundles []*Bundle) {
+	var counts [shardCount]int
+	for _, bundle := range bundles {
+		for index, count := range bundle.shardSizes {
+			counts[index] += int(count)
+		}
+	}
+	for index, count := range counts {
+		e.shards[index].charges = make([]charge, 0, count)
+	}
 }
 
 // chargeTransaction checks a transaction and debits its cost. If it fails, nothing has changed.

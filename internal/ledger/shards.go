@@ -27,9 +27,7 @@ type shard struct {
 	leavingAmounts, settlementShares, proposerShares denomSums
 }
 
-func (e *execution) getShard(address *protocol.Address) *shard {
-	return &e.shards[int(address[0])*shardCount/256]
-}
+func getShardIndex(address *protocol.Address) uint8 { return address[0] / (256 / shardCount) }
 
 // runShards runs and empties the queues of every shard: first the credits, then the charges.
 func (e *execution) runShards() {
@@ -44,6 +42,7 @@ func (e *execution) runShards() {
 		for _, credit := range shard.credits {
 			e.balances.Credit(credit.key, credit.amount)
 		}
+		shard.chargedIDs.Reserve(len(shard.charges))
 		for _, charge := range shard.charges {
 			if err := e.chargeTransaction(shard, charge.transaction); err != nil {
 				*charge.failure = err

@@ -77,7 +77,7 @@ func (e *execution) releasePayouts(payouts []payout, feeReceiver protocol.Addres
 		*e.balances.Totals(sum.denom), _ = e.planRelease(sum)
 	}
 	for index := range payouts {
-		shard := e.getShard(&payouts[index].key.Address)
+		shard := &e.shards[getShardIndex(&payouts[index].key.Address)]
 		shard.credits = append(shard.credits, &payouts[index])
 	}
 	for _, fee := range fees {
