@@ -30,6 +30,7 @@ type Ledger struct {
 	endpoints    []*Endpoint
 	// preferredIndex selects the endpoint that a request tries first: the last one that answered.
 	preferredIndex atomic.Int64
+	lastSubmitSlot atomic.Uint64
 	trust          *trustStore
 	// startTrustSync calls syncTrust once, and returns a channel that is closed when it has finished.
 	startTrustSync func() <-chan struct{}

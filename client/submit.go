@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 	"unicode"
 
 	"connectrpc.com/connect"
@@ -20,6 +21,11 @@ import (
 // was rejected, or whose request failed, can still be executed until its valid_until_height. Submit
 // the same bytes again at any time, but sign a replacement only after StateNotIncluded.
 func (l *Ledger) Submit(ctx context.Context, transactions ...protocol.SignedTransaction) (rejections []error, err error) {
+	// Each slot draws a validator, so one that accepts and drops transactions cannot get every resubmission.
+	slot := l.schedule.GetSlot(time.Now())
+	if previousSlot := l.lastSubmitSlot.Swap(slot); previousSlot != 0 && previousSlot != slot {
+		l.rotateEndpoint()
+	}
 	for len(transactions) > 0 {
 		chunk := takeRequestChunk(transactions)
 		transactions = transactions[len(chunk):]

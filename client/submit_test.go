@@ -88,3 +88,18 @@ func TestSubmitRetriesWhileTheLedgerIsOverloaded(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []error{nil}, rejections)
 }
+
+func TestResubmissionsReachOtherValidators(t *testing.T) {
+	const blockInterval = time.Millisecond
+	n := startNetwork(t)
+	n.config.Ledgers[0].BlockInterval.Duration = blockInterval
+	n.openClient()
+	signed := n.signTransfer(1)
+
+	for range 30 {
+		_, err := n.kestrel.sdk.Submit(n.ctx, signed)
+		require.NoError(t, err)
+		time.Sleep(blockInterval)
+	}
+	require.NotEmpty(t, listPooled(n.kestrel.validators[1:]...))
+}
