@@ -9,6 +9,9 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"slices"
+	"sync/atomic"
+
+	"github.com/proofrelay/proofrelay/internal/parallel"
 )
 
 const minSlotCount = 8
@@ -28,11 +31,31 @@ type Index[K comparable] struct {
 	slots []uint32
 }
 
-// Build returns an Index that takes ownership of keys, which should be distinct.
+// Build returns an Index that takes ownership of keys, which must be distinct. Each
+// insertion is a cache miss, so it runs on all cores, which claim slots atomically.
 func Build[K comparable](keys []K) Index[K] {
-	index := Index[K]{keys: keys}
-	index.rebuildSlots(len(keys))
+	const keysPerTask = 1 << 14
+	index := Index[K]{keys: keys, slots: allocateSlots(len(keys))}
+	mask := uint32(len(index.slots) - 1)
+	parallel.ForEach((len(keys)+keysPerTask-1)/keysPerTask, func(task int) {
+		for keyIndex := task * keysPerTask; keyIndex < min(len(keys), (task+1)*keysPerTask); keyIndex++ {
+			position, tag := hashKey(keys[keyIndex], mask)
+			for !atomic.CompareAndSwapUint32(&index.slots[position], 0, tag|uint32(keyIndex+1)) {
+				position = (position + 1) & mask
+			}
+		}
+	})
 	return index
+}
+
+func hashKey[K comparable](key K, mask uint32) (position, tag uint32) {
+	hash := maphash.Comparable(seed, key)
+	return uint32(hash>>32) & mask, uint32(hash) &^ mask
+}
+
+// allocateSlots returns the smallest table with room for more than keyCount keys.
+func allocateSlots(keyCount int) []uint32 {
+	return make([]uint32, max(minSlotCount, 1<<bits.Len(uint(keyCount*4/3))))
 }
 
 // Keys returns the keys in insertion order. The caller must not modify them.
@@ -78,9 +101,8 @@ func (x *Index[K]) Reserve(keyCount int) {
 
 // probeSlots returns the position of key's slot, or of the empty slot where it belongs.
 func (x *Index[K]) probeSlots(key K) (position, tag uint32) {
-	hash := maphash.Comparable(seed, key)
 	mask := uint32(len(x.slots) - 1)
-	position, tag = uint32(hash>>32)&mask, uint32(hash)&^mask
+	position, tag = hashKey(key, mask)
 	for {
 		slot := x.slots[position]
 		if slot == 0 || (slot&^mask == tag && x.keys[slot&mask-1] == key) {
@@ -90,9 +112,8 @@ func (x *Index[K]) probeSlots(key K) (position, tag uint32) {
 	}
 }
 
-// rebuildSlots allocates the smallest table with room for more than keyCount keys.
 func (x *Index[K]) rebuildSlots(keyCount int) {
-	x.slots = make([]uint32, max(minSlotCount, 1<<bits.Len(uint(keyCount*4/3))))
+	x.slots = allocateSlots(keyCount)
 	for index, key := range x.keys {
 		position, tag := x.probeSlots(key)
 		x.slots[position] = tag | uint32(index+1)

@@ -39,3 +39,18 @@ func TestBuildFindsExactlyItsKeysAtEverySize(t *testing.T) {
 		keys = append(keys, keyCount)
 	}
 }
+
+func TestParallelBuildAndReserveKeepEveryKey(t *testing.T) {
+	keys := make([]int, 100_000)
+	for key := range keys {
+		keys[key] = key
+	}
+	index := hashindex.Build(keys)
+	for range 2 {
+		for key := range len(keys) + 10 {
+			position, found := index.Find(key)
+			require.True(t, found == (key < len(keys)) && (!found || position == key), "key %d", key)
+		}
+		index.Reserve(len(keys))
+	}
+}
