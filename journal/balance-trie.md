@@ -47,6 +47,8 @@ The parallel prefetch (commit `b6aeecc` has it with its benchmark) was supposed 
 such a block does not fit in the cache either, so the sequential pass still missed on every lookup. The ledger now
 divides a block's work by first address byte, and the prefetch is gone.
 
+A later directory of the first 16 levels shortens that walk; [block-execution.md](block-execution.md) has its figures.
+
 ## Costs
 
 - A block copies every leaf that it touches. A uniform block of 1.2 million payments replaces nearly the whole trie, so
