@@ -1,0 +1,90 @@
+// Package cluster runs two ledgers on loopback the way an operator would: through the proofrelay binary, its
+// documented files and its HTTP JSON API.
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os/exec"
+	"path/filepath"
+
+	"github.com/proofrelay/proofrelay/test/promisecheck/wire"
+)
+
+// Cluster owns the files and processes of one run.
+type Cluster struct {
+	// Binary and Directory are absolute paths.
+	Binary, Directory string
+	// OnUnexpectedExit is called when a process ends without Kill.
+	OnUnexpectedExit func(error)
+	// Validators is filled by CreateNetwork.
+	Validators [2][]*Validator
+	ledgerIDs  [2]string
+	processes  []*Process
+}
+
+func (c *Cluster) addProcess(name string, arguments ...string) *Process {
+	process := &Process{cluster: c, name: name, arguments: arguments}
+	c.processes = append(c.processes, process)
+	return process
+}
+
+// AddRelayer defines a relayer without starting it.
+func (c *Cluster) AddRelayer(name string, feeReceiver wire.Address) *Process {
+	return c.addProcess(name, "relayer",
+		"--fee-receiver", feeReceiver.FormatBech32(c.ledgerIDs[0]), "--fee-receiver", feeReceiver.FormatBech32(c.ledgerIDs[1]))
+}
+
+// KillProcesses ends every validator and relayer.
+func (c *Cluster) KillProcesses() {
+	for _, process := range c.processes {
+		process.Kill()
+	}
+}
+
+// RunCommand runs a client command until it exits or ctx ends. It returns the standard output in either case.
+func (c *Cluster) RunCommand(ctx context.Context, arguments ...string) ([]byte, error) {
+	var standardError bytes.Buffer
+	command := exec.CommandContext(ctx, c.Binary, arguments...)
+	c.configureCommand(command)
+	command.Stderr = &standardError
+	output, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("proofrelay %v: %w: %s", arguments, err, &standardError)
+	}
+	return output, err
+}
+
+func (c *Cluster) configureCommand(command *exec.Cmd) {
+	command.Dir = c.Directory
+	command.Env = append(command.Environ(), "PROOFRELAY_NETWORK="+c.getNetworkPath("network.toml"))
+	command.SysProcAttr = processAttributes
+}
+
+func (c *Cluster) getNetworkPath(name string) string {
+	return filepath.Join(c.Directory, "network", name)
+}
+
+// findFreeAddresses stays below the ephemeral ports, so that no outgoing connection takes the port of a
+// stopped validator.
+func findFreeAddresses(count int) ([]string, error) {
+	const firstPort, portCount = 12000, 2000
+	var addresses []string
+	offset := rand.IntN(portCount)
+	for index := range portCount {
+		address := fmt.Sprintf("127.0.0.1:%d", firstPort+(offset+index)%portCount)
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			addresses = nil // Its neighbors probably belong to another network.
+			continue
+		}
+		listener.Close()
+		if addresses = append(addresses, address); len(addresses) == count {
+			return addresses, nil
+		}
+	}
+	return nil, fmt.Errorf("no %d consecutive free ports from %d to %d", count, firstPort, firstPort+portCount-1)
+}

@@ -1,0 +1,162 @@
+// Package record defines what the checker's clients sent and got back during one run. A record holds
+// observations only. Package rules draws the conclusions.
+package record
+
+import (
+	"crypto/ed25519"
+	"encoding/gob"
+	"errors"
+	"os"
+	"time"
+
+	"github.com/proofrelay/proofrelay/test/promisecheck/wire"
+)
+
+// Record is one run on two ledgers.
+type Record struct{ Ledgers [2]*Ledger }
+
+// Genesis is the input from which a ledger was created.
+type Genesis struct {
+	ID            string
+	BlockInterval time.Duration
+	// NativeDenom is the ledger's own denom, and VoucherDenom its name for the other ledger's.
+	NativeDenom, VoucherDenom string
+	Validators                []ed25519.PublicKey
+	InitialBalances           map[wire.Address]wire.Amount
+}
+
+// Ledger is the traffic with one ledger.
+type Ledger struct {
+	Genesis
+	// FeeReceivers are the addresses that genuine relay messages named.
+	FeeReceivers []wire.Address
+	Transactions map[wire.Hash]*Transaction
+	Submissions  []Submission
+	RelayUploads []RelayUpload
+	// Blocks[i] is the first verified answer for height i+1.
+	Blocks []*wire.Block
+	// Headers has every distinct pair of a validator and a header that it served.
+	Headers  map[HeaderAnswer]bool
+	Tips     []Tip
+	Balances []BalanceAnswer
+	Lookups  []Lookup
+	// Deposits is the concatenated output of all runs of `proofrelay deposits DepositAddress`.
+	DepositAddress wire.Address
+	Deposits       []Deposit
+	// FinalStates is what `proofrelay status` printed after the drain.
+	FinalStates map[wire.Hash]string
+	Restarts    []Restart
+	Faults      []string
+	Incidents   []Incident
+}
+
+// Transaction is a transaction that a client signed.
+type Transaction struct {
+	wire.Transaction
+	Sender wire.Address
+	// ExpectedRejection is the rejection code of a transaction that no block may execute.
+	ExpectedRejection string
+}
+
+// Submission is one SubmitTransactions request. Results is empty if the request failed.
+type Submission struct {
+	Validator int
+	IDs       []wire.Hash
+	Results   []SubmitResult
+}
+
+// SubmitResult has an empty rejection code if the transaction was accepted.
+type SubmitResult struct {
+	ID        string
+	Rejection struct{ Code, Field string }
+}
+
+// RelayUpload is one relay message that the checker uploaded itself, with the validator's answer.
+type RelayUpload struct {
+	Validator      int
+	Forged         bool
+	Status, Reason string
+}
+
+// HeaderAnswer is a verified header in any answer.
+type HeaderAnswer struct {
+	Validator int
+	Height    uint64
+	Hash      wire.Hash
+}
+
+// Tip is the latest height according to an answer to a request that lasted from Start to End.
+type Tip struct {
+	Validator  int
+	Start, End time.Time
+	Height     uint64
+}
+
+// BalanceAnswer is a verified answer of GetBalances.
+type BalanceAnswer struct {
+	Validator int
+	Height    uint64
+	Address   wire.Address
+	Balances  map[string]wire.Amount
+}
+
+// Lookup is a verified answer of GetTransaction.
+type Lookup struct {
+	Validator int
+	ID        wire.Hash
+	// IncludedHeight is 0 if the validator found nothing from FirstHeight to LastHeight.
+	IncludedHeight, FirstHeight, LastHeight uint64
+	SignedNonInclusion                      bool
+}
+
+// Deposit is one line of `proofrelay deposits --json`.
+type Deposit struct {
+	Height                            uint64
+	Kind, Sender, Denom, Amount, Memo string
+}
+
+// Restart is the start of a new process of a validator, after the old one has exited.
+type Restart struct {
+	Validator int
+	Time      time.Time
+	// DiskReplaced is set after a wipe or a rollback.
+	DiskReplaced bool
+}
+
+// IncidentKind classifies an Incident.
+type IncidentKind int
+
+// The kinds of incidents.
+const (
+	InvalidAnswer IncidentKind = iota
+	UnexpectedExit
+	ProgressTimeout
+	ConflictingVotes
+	CommandFailure
+)
+
+// Incident is a failure that is evident without the rest of the record.
+type Incident struct {
+	Kind   IncidentKind
+	Detail string
+}
+
+// WriteFile stores the record. The file is a debugging aid for the same build of the checker.
+func (r *Record) WriteFile(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(gob.NewEncoder(file).Encode(r), file.Close())
+}
+
+// ReadFile loads a stored record.
+func ReadFile(path string) (*Record, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	record := &Record{}
+	return record, gob.NewDecoder(file).Decode(record)
+}

@@ -1,0 +1,148 @@
+package recorder
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/proofrelay/proofrelay/test/promisecheck/cluster"
+	"github.com/proofrelay/proofrelay/test/promisecheck/record"
+	"github.com/proofrelay/proofrelay/test/promisecheck/wire"
+)
+
+const statusSampleCount = 20
+
+func (r *run) queryFinalState(ctx context.Context) error {
+	r.Logger.Info("querying the final state")
+	for _, step := range []func(*ledger, context.Context) error{(*ledger).queryAllValidators, (*ledger).runFinalCommands, (*ledger).waitForFollowers} {
+		if err := r.forEachLedger(ctx, step); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// queryAllValidators reads every balance and every retained block from every validator.
+func (l *ledger) queryAllValidators(ctx context.Context) error {
+	var actions []func(context.Context) error
+	for _, validator := range l.validators {
+		actions = append(actions, func(ctx context.Context) error {
+			return l.waitUntil(ctx, func() error {
+				err := l.queryValidator(ctx, validator)
+				l.checkAnswer(validator, err)
+				return err
+			})
+		})
+	}
+	return runConcurrently(ctx, actions...)
+}
+
+func (l *ledger) queryValidator(ctx context.Context, validator *cluster.Validator) error {
+	for _, address := range l.addresses {
+		if err := l.queryBalances(ctx, validator, address); err != nil {
+			return err
+		}
+	}
+	for height := l.getHeight(); height > 0; height-- {
+		if _, err := l.queryBlock(ctx, validator, height); err != nil {
+			current, statusErr := l.queryStatus(ctx, validator)
+			if statusErr == nil && height < current.EarliestHeight && errors.Is(err, cluster.ErrNoAnswer) {
+				return nil
+			}
+			return err
+		}
+	}
+	return nil
+}
+
+// waitForFollowers waits until the recorded history reaches every height that an answer named.
+func (l *ledger) waitForFollowers(ctx context.Context) error {
+	var expected uint64
+	l.withLock(func() {
+		for answer := range l.Headers {
+			expected = max(expected, answer.Height)
+		}
+	})
+	return l.waitUntil(ctx, func() error {
+		if height := l.getHeight(); height < expected {
+			return fmt.Errorf("the history ends at height %d, expected %d", height, expected)
+		}
+		return nil
+	})
+}
+
+func (l *ledger) runFinalCommands(parent context.Context) error {
+	ctx, cancel := context.WithTimeout(parent, l.run.ProgressTimeout)
+	defer cancel()
+	err := l.readDeposits(ctx)
+	for _, id := range l.sampleFinishedTransactions() {
+		err = errors.Join(err, l.readStatus(ctx, id))
+	}
+	if l.index == 0 { // The audit covers both ledgers.
+		_, auditErr := l.run.cluster.RunCommand(ctx, "audit")
+		err = errors.Join(err, auditErr)
+	}
+	if err != nil {
+		l.addIncident(record.CommandFailure, err)
+	}
+	return context.Cause(parent)
+}
+
+// sampleFinishedTransactions picks executed transactions, and expired ones whether executed or not.
+func (l *ledger) sampleFinishedTransactions() (ids []wire.Hash) {
+	l.withLock(func() {
+		for range min(statusSampleCount, len(l.expiringIDs)) {
+			if inclusions := pickElement(l.Blocks).Inclusions; len(inclusions) > 0 {
+				ids = append(ids, pickElement(inclusions).ID)
+			}
+			if id := pickElement(l.expiringIDs); l.Transactions[id].ValidUntilHeight+1 < uint64(len(l.Blocks)) {
+				ids = append(ids, id)
+			}
+		}
+	})
+	return ids
+}
+
+func (l *ledger) readStatus(ctx context.Context, id wire.Hash) error {
+	// The exit code is not 0 for a refunded or expired transaction.
+	output, err := l.run.cluster.RunCommand(ctx, "status", id.String(), "--json", "--ledger", l.ID, "--valid-until", fmt.Sprint(l.getValidUntilHeight(id)))
+	var result struct{ State string }
+	if decodeErr := json.NewDecoder(bytes.NewReader(output)).Decode(&result); decodeErr != nil {
+		return errors.Join(err, decodeErr)
+	}
+	l.withLock(func() { l.FinalStates[id] = result.State })
+	return nil
+}
+
+// followDeposits runs the deposit stream and kills it at a random time.
+func (l *ledger) followDeposits(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, rand.N(8*time.Second))
+	defer cancel()
+	if err := l.readDeposits(ctx, "--follow"); ctx.Err() == nil {
+		l.addIncident(record.CommandFailure, errors.Join(errors.New("deposits --follow ended by itself"), err))
+	}
+}
+
+// readDeposits resumes the deposit stream from the cursor of its last complete line.
+func (l *ledger) readDeposits(ctx context.Context, flags ...string) error {
+	arguments := append([]string{"deposits", l.DepositAddress.FormatBech32(l.ID), "--json", "--cursor", l.depositCursor}, flags...)
+	output, err := l.run.cluster.RunCommand(ctx, arguments...)
+	for line := range bytes.Lines(output[:bytes.LastIndexByte(output, '\n')+1]) {
+		var entry struct {
+			Cursor  string
+			Deposit *record.Deposit
+		}
+		if json.Unmarshal(line, &entry) != nil || entry.Cursor == "" {
+			return errors.Join(fmt.Errorf("deposits printed %q, expected a line with a cursor", line), err)
+		}
+		l.depositCursor = entry.Cursor
+		if entry.Deposit != nil {
+			l.withLock(func() { l.Deposits = append(l.Deposits, *entry.Deposit) })
+		}
+	}
+	return err
+}

@@ -1,0 +1,144 @@
+package recorder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/proofrelay/proofrelay/test/promisecheck/cluster"
+	"github.com/proofrelay/proofrelay/test/promisecheck/record"
+	"github.com/proofrelay/proofrelay/test/promisecheck/wire"
+)
+
+// shortRetentionBlocks makes validators write checkpoints and prune within a run.
+const shortRetentionBlocks = 12
+
+var (
+	ledgerIDs    = [2]string{"kestrel", "osprey"}
+	nativeDenoms = [2]string{"uusd", largeDenom}
+)
+
+// ledger is the client side of one ledger.
+type ledger struct {
+	run          *run
+	index        int
+	counterparty *ledger
+	validators   []*cluster.Validator
+	// addresses has every account that can hold funds, and some that must not.
+	addresses []wire.Address
+	// verifiedHeaders maps the hash of an encoded header to its wire.Header.
+	verifiedHeaders sync.Map
+	depositCursor   string
+
+	// mutex guards the fields below. The record's Genesis is constant once the validators run.
+	mutex sync.Mutex
+	*record.Ledger
+	// signedIDs lists all transactions, and expiringIDs those with a validity of a few blocks.
+	signedIDs, expiringIDs []wire.Hash
+	orderedChannels        []orderedChannel
+}
+
+func newLedger(r *run, index int) *ledger {
+	return &ledger{run: r, index: index, depositCursor: "1", Ledger: &record.Ledger{
+		Genesis: record.Genesis{
+			ID: ledgerIDs[index], BlockInterval: r.BlockIntervals[index],
+			NativeDenom: nativeDenoms[index], VoucherDenom: ledgerIDs[1-index] + "/" + nativeDenoms[1-index],
+			InitialBalances: buildInitialBalances(nativeDenoms[index]),
+		},
+		DepositAddress: fundedKeys[0].Address,
+		Transactions:   map[wire.Hash]*record.Transaction{},
+		Headers:        map[record.HeaderAnswer]bool{},
+		FinalStates:    map[wire.Hash]string{},
+	}}
+}
+
+// getFaultTolerance returns the largest number of validators that is less than a third.
+func (l *ledger) getFaultTolerance() int { return (len(l.validators) - 1) / 3 }
+
+// startLedger gives a complete history to just enough validators for a final "not included".
+func (l *ledger) startLedger(ctx context.Context, feeReceivers []wire.Address) error {
+	l.validators, l.FeeReceivers = l.run.cluster.Validators[l.index], feeReceivers
+	l.addresses = append([]wire.Address{forgerAddress, unfundedKey.Address}, feeReceivers...)
+	for _, key := range slices.Concat(fundedKeys, lowBalanceKeys) {
+		l.addresses = append(l.addresses, key.Address)
+	}
+	for index, validator := range l.validators {
+		l.addresses = append(l.addresses, wire.DeriveAddress(l.Validators[index]))
+		var retention time.Duration
+		if index > len(l.validators)/3 {
+			retention = shortRetentionBlocks * l.BlockInterval
+		}
+		if err := validator.WriteConfiguration(retention); err != nil {
+			return err
+		}
+		if err := validator.Start(); err != nil {
+			return err
+		}
+	}
+	return l.waitForNewBlock(ctx)
+}
+
+func (l *ledger) withLock(action func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	action()
+}
+
+// getHeight returns the height of the latest recorded block.
+func (l *ledger) getHeight() (height uint64) {
+	l.withLock(func() { height = uint64(len(l.Blocks)) })
+	return height
+}
+
+func (l *ledger) addIncident(kind record.IncidentKind, err error) {
+	l.withLock(func() { l.Incidents = append(l.Incidents, record.Incident{Kind: kind, Detail: err.Error()}) })
+}
+
+// checkAnswer records the error of a query, unless a fault explains it. No validator of a run is Byzantine.
+func (l *ledger) checkAnswer(validator *cluster.Validator, err error) {
+	if err != nil && !errors.Is(err, cluster.ErrNoAnswer) {
+		l.addIncident(record.InvalidAnswer, fmt.Errorf("validator %d: %w", validator.Index, err))
+	}
+}
+
+// waitUntil repeats attempt until it returns nil. After ProgressTimeout it records the last error.
+func (l *ledger) waitUntil(ctx context.Context, attempt func() error) error {
+	deadline := time.Now().Add(l.run.ProgressTimeout)
+	for {
+		switch err := attempt(); {
+		case err == nil:
+			return nil
+		case !sleepFor(ctx, pollInterval):
+			return context.Cause(ctx)
+		case time.Now().After(deadline):
+			l.addIncident(record.ProgressTimeout, fmt.Errorf("after %v: %w", l.run.ProgressTimeout, err))
+			return errIncident
+		}
+	}
+}
+
+// waitForStatus waits until every validator is ready with a status that satisfies isExpected.
+func (l *ledger) waitForStatus(ctx context.Context, description string, isExpected func(status) bool) error {
+	return l.waitUntil(ctx, func() error {
+		for _, validator := range l.validators {
+			if current, err := l.queryStatus(ctx, validator); err != nil || !current.Ready || !isExpected(current) {
+				return errors.Join(fmt.Errorf("validator %d has status %+v, expected %s", validator.Index, current, description), err)
+			}
+		}
+		return nil
+	})
+}
+
+func (l *ledger) waitForNewBlock(ctx context.Context) error {
+	height := l.getHeight()
+	return l.waitForStatus(ctx, fmt.Sprintf("a height above %d", height), func(current status) bool { return current.Height > height })
+}
+
+func (l *ledger) waitForDrain(ctx context.Context) error {
+	return l.waitForStatus(ctx, "nothing pooled or in flight", func(current status) bool {
+		return current.PooledTransactions+current.LiveCommitments+current.LivePackets+current.LiveReceipts == 0
+	})
+}

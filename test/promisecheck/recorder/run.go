@@ -1,0 +1,150 @@
+// Package recorder drives a network with load and faults, and records what its clients send and get back.
+//
+// A run has three phases: load, while each ledger and the relayers go through all of their faults; a drain
+// by one new relayer; and final queries to every validator. Every wait is for a condition, so a slow machine
+// makes a run longer and does not change its verdict.
+package recorder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/proofrelay/proofrelay/test/promisecheck/cluster"
+	"github.com/proofrelay/proofrelay/test/promisecheck/record"
+	"github.com/proofrelay/proofrelay/test/promisecheck/wire"
+)
+
+// Options describes a run.
+type Options struct {
+	// Binary is the absolute path of proofrelay, and Directory that of an empty directory.
+	Binary, Directory            string
+	ValidatorCount, RelayerCount int
+	BlockIntervals               [2]time.Duration
+	// Rate is the number of new transactions per second on each ledger.
+	Rate int
+	// MinimumDuration extends the load, with more faults, after every kind of fault has occurred.
+	MinimumDuration time.Duration
+	// ProgressTimeout limits each wait for a recovery or the drain.
+	ProgressTimeout time.Duration
+	// Seed determines the order, targets and durations of the faults.
+	Seed   uint64
+	Logger *slog.Logger
+}
+
+type run struct {
+	Options
+	cluster *cluster.Cluster
+	ledgers [2]*ledger
+	// relayers run during the load, and finalRelayer only after it.
+	relayers     []*cluster.Process
+	finalRelayer *cluster.Process
+}
+
+// errIncident ends a run whose record already has the reason.
+var errIncident = errors.New("an incident ended the run")
+
+// RecordRun performs a run and stops all of its processes. A failure of the product is in the record; an
+// error means that the run itself could not be performed.
+func RecordRun(ctx context.Context, options Options) (*record.Record, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	r := &run{Options: options, cluster: &cluster.Cluster{Binary: options.Binary, Directory: options.Directory}}
+	r.cluster.OnUnexpectedExit = func(err error) {
+		r.ledgers[0].addIncident(record.UnexpectedExit, err)
+		cancel(errIncident)
+	}
+	defer r.cluster.KillProcesses()
+	err := r.startNetwork(ctx)
+	if err == nil {
+		err = r.runPhases(ctx)
+	}
+	if err != nil && !errors.Is(err, errIncident) {
+		return nil, err
+	}
+	return &record.Record{Ledgers: [2]*record.Ledger{r.ledgers[0].Ledger, r.ledgers[1].Ledger}}, nil
+}
+
+func (r *run) startNetwork(ctx context.Context) error {
+	kestrel, osprey := newLedger(r, 0), newLedger(r, 1)
+	kestrel.counterparty, osprey.counterparty = osprey, kestrel
+	r.ledgers = [2]*ledger{kestrel, osprey}
+	if err := r.cluster.CreateNetwork(ctx, [2]*record.Genesis{&kestrel.Genesis, &osprey.Genesis}, r.ValidatorCount); err != nil {
+		return err
+	}
+	feeReceivers := []wire.Address{uploaderAddress}
+	for index := range r.RelayerCount + 1 {
+		name := fmt.Sprintf("relayer-%d", index)
+		address := wire.DeriveKey(name).Address
+		feeReceivers = append(feeReceivers, address)
+		r.relayers = append(r.relayers, r.cluster.AddRelayer(name, address))
+	}
+	r.relayers, r.finalRelayer = r.relayers[:r.RelayerCount], r.relayers[r.RelayerCount]
+	if err := r.forEachLedger(ctx, func(l *ledger, ctx context.Context) error { return l.startLedger(ctx, feeReceivers) }); err != nil {
+		return err
+	}
+	return startProcesses(r.relayers)
+}
+
+func (r *run) runPhases(ctx context.Context) error {
+	followers, observers, clients := newTaskGroup(ctx), newTaskGroup(ctx), newTaskGroup(ctx)
+	defer followers.stopTasks()
+	defer observers.stopTasks()
+	defer clients.stopTasks()
+	for _, l := range r.ledgers {
+		for _, validator := range l.validators {
+			followers.repeatTask(pollInterval, func(ctx context.Context) { l.checkAnswer(validator, l.followBlocks(ctx, validator)) })
+			l.startObservers(observers, validator)
+		}
+		observers.repeatTask(pollInterval, l.followDeposits)
+		clients.repeatTask(l.BlockInterval/4, (&uploader{source: l}).uploadMessages)
+		clients.repeatTask(requestInterval, func(context.Context) { l.startRequest(clients) })
+	}
+	if err := r.injectFaults(ctx); err != nil {
+		return err
+	}
+	// The final relayer inherits a backlog that no running process has seen.
+	killProcesses(r.relayers)
+	if err := r.forEachLedger(ctx, (*ledger).waitForNewBlock); err != nil {
+		return err
+	}
+	clients.stopTasks()
+	r.Logger.Info("draining with one new relayer")
+	if err := r.finalRelayer.Start(); err != nil {
+		return err
+	}
+	// A ledger can still receive receipts until the other one has drained, hence the second pass.
+	for range 2 {
+		if err := r.forEachLedger(ctx, (*ledger).waitForDrain); err != nil {
+			return err
+		}
+	}
+	observers.stopTasks()
+	return r.queryFinalState(ctx)
+}
+
+// forEachLedger runs action on both ledgers concurrently.
+func (r *run) forEachLedger(ctx context.Context, action func(*ledger, context.Context) error) error {
+	return runConcurrently(ctx,
+		func(ctx context.Context) error { return action(r.ledgers[0], ctx) },
+		func(ctx context.Context) error { return action(r.ledgers[1], ctx) })
+}
+
+// runConcurrently waits for all actions. The first error cancels the others and is returned.
+func runConcurrently(ctx context.Context, actions ...func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var group sync.WaitGroup
+	for _, action := range actions {
+		group.Go(func() {
+			if err := action(ctx); err != nil {
+				cancel(err)
+			}
+		})
+	}
+	group.Wait()
+	return context.Cause(ctx)
+}

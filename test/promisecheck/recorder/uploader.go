@@ -1,0 +1,91 @@
+package recorder
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/proofrelay/proofrelay/test/promisecheck/cluster"
+	"github.com/proofrelay/proofrelay/test/promisecheck/record"
+	"github.com/proofrelay/proofrelay/test/promisecheck/wire"
+)
+
+const maxStoredMessages = 256
+
+// uploader is a faulty relayer for one ledger's batches. It uploads whatever can be proven, whether or not it
+// is due, replays old messages with their old proofs, and uploads forged variants.
+type uploader struct {
+	source *ledger
+	stored []provenMessage
+}
+
+type provenMessage struct {
+	wire.RelayMessage
+	header []byte
+	target *ledger
+}
+
+func (u *uploader) uploadMessages(ctx context.Context) {
+	source, destination := u.source, u.source.counterparty
+	var listing struct {
+		Batches []struct {
+			ChannelID, BatchIndex uint64 `json:",string"`
+		}
+	}
+	validator := pickElement(source.validators)
+	source.checkAnswer(validator, validator.CallMethod(ctx, "RelayService/ListOutgoingBatches", cluster.Request{}, &listing))
+	if len(listing.Batches) > 0 {
+		batch := pickElement(listing.Batches)
+		for kind, prover := range map[string]*ledger{"RECEIVE": source, "ACKNOWLEDGE": destination, "TIMEOUT": destination} {
+			key := cluster.Request{"kind": "RELAY_KIND_" + kind + "_BATCH", "channelId": batch.ChannelID, "index": batch.BatchIndex}
+			if message, isProven := prover.queryRelayMessage(ctx, key); isProven {
+				u.storeMessage(message)
+				message.uploadVariants(ctx)
+			}
+		}
+	}
+	if len(u.stored) > 0 {
+		pickElement(u.stored).uploadVariants(ctx)
+	}
+}
+
+func (u *uploader) storeMessage(message provenMessage) {
+	if len(u.stored) < maxStoredMessages {
+		u.stored = append(u.stored, message)
+	} else {
+		u.stored[rand.IntN(len(u.stored))] = message
+	}
+}
+
+func (l *ledger) queryRelayMessage(ctx context.Context, key cluster.Request) (provenMessage, bool) {
+	var response struct {
+		Header   []byte
+		Messages [][]byte
+	}
+	validator := pickElement(l.validators)
+	l.checkAnswer(validator, validator.CallMethod(ctx, "RelayService/GetRelayMessages", cluster.Request{"keys": []cluster.Request{key}}, &response))
+	if len(response.Messages) == 0 || len(response.Messages[0]) == 0 {
+		return provenMessage{}, false
+	}
+	message, err := wire.DecodeRelayMessage(response.Messages[0])
+	l.checkAnswer(validator, err)
+	return provenMessage{RelayMessage: message, header: response.Header, target: l.counterparty}, err == nil
+}
+
+// uploadVariants sends the forgery first, while the genuine message does not yet occupy its key.
+func (m provenMessage) uploadVariants(ctx context.Context) {
+	if forgery, isForged := m.ForgeClaim(); isForged {
+		m.uploadEncoding(ctx, forgery.Encode(forgerAddress), true)
+	}
+	m.uploadEncoding(ctx, m.Encode(uploaderAddress), false)
+}
+
+func (m provenMessage) uploadEncoding(ctx context.Context, encoded []byte, isForged bool) {
+	var response struct{ MessageResults []record.RelayUpload }
+	validator := pickElement(m.target.validators)
+	request := cluster.Request{"headers": [][]byte{m.header}, "messages": [][]byte{encoded}}
+	m.target.checkAnswer(validator, validator.CallMethod(ctx, "RelayService/SubmitRelay", request, &response))
+	for _, upload := range response.MessageResults {
+		upload.Validator, upload.Forged = validator.Index, isForged
+		m.target.withLock(func() { m.target.RelayUploads = append(m.target.RelayUploads, upload) })
+	}
+}

@@ -1,0 +1,118 @@
+package rules
+
+import (
+	"slices"
+
+	"github.com/proofrelay/proofrelay/test/promisecheck/record"
+	"github.com/proofrelay/proofrelay/test/promisecheck/wire"
+)
+
+// stateRejections are the codes with which a validator may refuse a well-formed transaction. A resubmission
+// is accepted, so `duplicate` is not among them.
+var stateRejections = []string{
+	"insufficient_funds", "expired", "validity_too_long", "timeout_passed", "unknown_channel", "channel_closed", "unauthorized",
+}
+
+func (l *ledger) checkSubmissions() {
+	submissionCounts := map[wire.Hash]int{}
+	for _, submission := range l.Submissions {
+		for _, id := range submission.IDs {
+			submissionCounts[id]++
+			l.countCase(caseResubmitted, submissionCounts[id] == 2 && l.executions[id].height != 0)
+		}
+	}
+	for _, submission := range l.Submissions {
+		if len(submission.Results) == 0 || !l.assert(SubmitResultMatches, len(submission.Results) == len(submission.IDs),
+			"validator %d returned %d results for %d transactions", submission.Validator, len(submission.Results), len(submission.IDs)) {
+			continue
+		}
+		previousIndex := -1
+		for index, id := range submission.IDs {
+			result, executed := submission.Results[index], l.executions[id]
+			l.assert(SubmitResultMatches, isExpectedResult(result, id, l.Transactions[id].ExpectedRejection),
+				"validator %d answered %+v to %v: %+v", submission.Validator, result, id, l.Transactions[id])
+			// Separate requests have no order, so a transaction that was submitted twice has none either.
+			if submissionCounts[id] == 1 && executed.height != 0 {
+				l.assert(RequestOrder, executed.index > previousIndex, "%v, at index %d of its request, was executed before its predecessor", id, index)
+				previousIndex = executed.index
+			}
+		}
+	}
+}
+
+func isExpectedResult(result record.SubmitResult, id wire.Hash, expectedRejection string) bool {
+	code := result.Rejection.Code
+	if code == "" {
+		return expectedRejection == "" && result.ID == id.String()
+	}
+	return result.Rejection.Field != "" && (code == expectedRejection || slices.Contains(stateRejections, code))
+}
+
+func (l *ledger) checkLookups() {
+	for _, lookup := range l.Lookups {
+		height, transaction := l.executions[lookup.ID].height, l.Transactions[lookup.ID]
+		if lookup.IncludedHeight != 0 {
+			l.assert(SavedIsDurable, lookup.IncludedHeight == height, "answer %+v, but the history has the transaction at height %d", lookup, height)
+			continue
+		}
+		l.assert(NotIncludedIsFinal, height == 0 || !lookup.SignedNonInclusion && (height < lookup.FirstHeight || height > lookup.LastHeight),
+			"answer %+v, but height %d executed the transaction", lookup, height)
+		if lookup.SignedNonInclusion {
+			l.countCase(caseNonInclusion, true)
+			l.assert(NotIncludedIsFinal, lookup.FirstHeight <= l.getWindowStart(transaction) && lookup.LastHeight >= transaction.ValidUntilHeight,
+				"answer %+v does not cover the window that ends at height %d", lookup, transaction.ValidUntilHeight)
+		}
+	}
+}
+
+func (l *ledger) checkFinalStates() {
+	for id, state := range l.FinalStates {
+		executed, expected := l.executions[id], "executed"
+		switch {
+		case executed.height == 0:
+			expected = "not_included"
+		case executed.packet != nil && executed.packet.refunded:
+			expected = "refunded"
+		case executed.packet != nil:
+			expected = "acknowledged"
+		}
+		l.assert(StatusMatches, state == expected, "status of %v is %s, expected %s", id, state, expected)
+	}
+}
+
+func (l *ledger) checkDeposits() {
+	var expected []record.Deposit
+	for _, block := range l.Blocks {
+		expected = append(expected, l.listDeposits(block)...)
+	}
+	l.assert(DepositsAreComplete, len(l.Deposits) == len(expected), "the stream has %d deposits, expected %d", len(l.Deposits), len(expected))
+	for index := range min(len(l.Deposits), len(expected)) {
+		if !l.assert(DepositsAreComplete, l.Deposits[index] == expected[index], "deposit %d is %+v, expected %+v", index, l.Deposits[index], expected[index]) {
+			return
+		}
+	}
+}
+
+func (l *ledger) listDeposits(block *wire.Block) []record.Deposit {
+	var deposits []record.Deposit
+	localDenoms := map[string]string{l.counterparty.NativeDenom: l.VoucherDenom, l.counterparty.VoucherDenom: l.NativeDenom}
+	for _, delivery := range block.Deliveries {
+		for index, packet := range delivery.Packets {
+			if packet.Receiver == l.DepositAddress && delivery.Credited.HasBit(index) {
+				deposits = append(deposits, record.Deposit{
+					Height: block.Height, Kind: "transfer", Sender: packet.Sender.FormatBech32(l.counterparty.ID),
+					Denom: localDenoms[packet.Denom], Amount: packet.Amount.String(), Memo: packet.Memo,
+				})
+			}
+		}
+	}
+	for _, inclusion := range block.Inclusions {
+		if send := l.Transactions[inclusion.ID]; send != nil && send.Kind == wire.KindSend && send.Receiver == l.DepositAddress {
+			deposits = append(deposits, record.Deposit{
+				Height: block.Height, Kind: "send", Sender: send.Sender.FormatBech32(l.ID),
+				Denom: send.Denom, Amount: send.Amount.String(), Memo: send.Memo,
+			})
+		}
+	}
+	return deposits
+}

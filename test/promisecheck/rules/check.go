@@ -1,0 +1,79 @@
+package rules
+
+import (
+	"fmt"
+
+	"github.com/proofrelay/proofrelay/test/promisecheck/record"
+	"github.com/proofrelay/proofrelay/test/promisecheck/wire"
+)
+
+// ledger is one ledger's record, with the indexes that the checks build.
+type ledger struct {
+	*record.Ledger
+	report       *Report
+	counterparty *ledger
+	executions   map[wire.Hash]execution
+	channels     map[uint64]*channel
+	batches      map[wire.BatchID]*batch
+}
+
+// CheckRecord applies every rule.
+func CheckRecord(run *record.Record) *Report {
+	report := &Report{Results: map[Rule]*Result{}, caseCounts: map[runCase]int{}}
+	for _, rule := range All {
+		report.Results[rule] = &Result{}
+	}
+	first, second := newLedger(run.Ledgers[0], report), newLedger(run.Ledgers[1], report)
+	first.counterparty, second.counterparty = second, first
+	// Each pass may use what the earlier passes found on both ledgers.
+	for _, runPass := range []func(*ledger){
+		(*ledger).checkExecutions, (*ledger).checkDeliveries, (*ledger).checkSettlements, (*ledger).checkOutcomes,
+		(*ledger).checkFunds, (*ledger).checkBacking,
+		(*ledger).checkSubmissions, (*ledger).checkLookups, (*ledger).checkRelayUploads,
+		(*ledger).checkDeposits, (*ledger).checkFinalStates,
+		(*ledger).checkHistory, (*ledger).checkRestarts, (*ledger).checkIncidents,
+	} {
+		runPass(first)
+		runPass(second)
+	}
+	for _, name := range requiredCases {
+		report.assert(Coverage, report.caseCounts[name] > 0, "the run has no %s", name)
+	}
+	return report
+}
+
+// assert counts one check of rule, records a violation unless condition holds, and returns condition.
+func (r *Report) assert(rule Rule, condition bool, format string, arguments ...any) bool {
+	result := r.Results[rule]
+	result.CheckCount++
+	if !condition {
+		result.ViolationCount++
+		if len(result.Examples) < maxExamplesPerRule {
+			result.Examples = append(result.Examples, fmt.Sprintf(format, arguments...))
+		}
+	}
+	return condition
+}
+
+func (l *ledger) assert(rule Rule, condition bool, format string, arguments ...any) bool {
+	if !condition {
+		format = l.ID + ": " + format
+	}
+	return l.report.assert(rule, condition, format, arguments...)
+}
+
+func (l *ledger) countCase(name runCase, occurred bool) {
+	if occurred {
+		l.report.caseCounts[name]++
+	}
+}
+
+func newLedger(recorded *record.Ledger, report *Report) *ledger {
+	return &ledger{
+		Ledger:     recorded,
+		report:     report,
+		executions: map[wire.Hash]execution{},
+		channels:   map[uint64]*channel{0: {}},
+		batches:    map[wire.BatchID]*batch{},
+	}
+}

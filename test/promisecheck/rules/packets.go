@@ -1,0 +1,122 @@
+package rules
+
+import (
+	"slices"
+
+	"github.com/proofrelay/proofrelay/test/promisecheck/wire"
+)
+
+// checkRelay applies the rules common to deliveries and settlements. It returns the batch that source
+// sent, or nil if there is none.
+func (l *ledger) checkRelay(block *wire.Block, relay wire.Relay, source *ledger, effects ...wire.Bitmap) *batch {
+	l.assert(RelayHasEffect, slices.ContainsFunc(slices.Concat(effects...), func(bits byte) bool { return bits != 0 }),
+		"height %d has a message for batch %v that changes nothing", block.Height, relay.BatchID)
+	l.assert(FeeReceiverIsNamed, slices.Contains(l.FeeReceivers, relay.FeeReceiver),
+		"height %d paid %v, which no genuine message for batch %v named", block.Height, relay.FeeReceiver, relay.BatchID)
+	l.assert(RelayIsProven, relay.ProofHeight <= block.ClientHeight,
+		"height %d accepted proof height %d at light client height %d", block.Height, relay.ProofHeight, block.ClientHeight)
+	sent := source.batches[relay.BatchID]
+	if !l.assert(RelayIsProven, sent != nil && sent.BatchHeader == relay.BatchHeader, "height %d names batch %+v, which was never sent", block.Height, relay.BatchHeader) {
+		return nil
+	}
+	return sent
+}
+
+func (l *ledger) checkDeliveries() {
+	for _, block := range l.Blocks {
+		for _, delivery := range block.Deliveries {
+			if sent := l.checkRelay(block, delivery.Relay, l.counterparty, delivery.Credited); sent != nil {
+				l.checkDelivery(block.Height, delivery, sent)
+			}
+		}
+	}
+}
+
+func (l *ledger) checkDelivery(height uint64, delivery wire.Delivery, sent *batch) {
+	l.assert(RelayIsProven, delivery.ProofHeight >= sent.SourceHeight && slices.Equal(delivery.Packets, sent.Packets),
+		"height %d received packets that batch %v did not have at proof height %d", height, sent.BatchID, delivery.ProofHeight)
+	for index, packet := range sent.Packets {
+		state, sequence := &sent.states[index], sent.FirstSequence+uint64(index)
+		isUnexpired := height < packet.TimeoutHeight
+		isInSequence := !sent.Ordered || sequence == sent.channel.nextCreditedSequence
+		if !delivery.Credited.HasBit(index) {
+			l.assert(CreditWholeBatch, !isUnexpired || !isInSequence, "height %d omitted the deliverable packet %d of batch %v", height, index, sent.BatchID)
+			continue
+		}
+		l.assert(CreditOnce, state.creditHeight == 0, "heights %d and %d credited packet %d of batch %v", state.creditHeight, height, index, sent.BatchID)
+		l.assert(CreditBeforeTimeout, isUnexpired, "height %d credited packet %d of batch %v with timeout_height %d", height, index, sent.BatchID, packet.TimeoutHeight)
+		if sent.Ordered {
+			l.assert(CreditInSequence, isInSequence, "height %d credited sequence %d of channel %d, expected %d", height, sequence, sent.ChannelID, sent.channel.nextCreditedSequence)
+		}
+		state.creditHeight, sent.channel.nextCreditedSequence = height, sequence+1
+		l.countCase(caseOrderedCredit, sent.Ordered)
+		l.countCase(caseReturned, packet.Denom == l.counterparty.VoucherDenom)
+	}
+}
+
+func (l *ledger) checkSettlements() {
+	for _, block := range l.Blocks {
+		for _, settlement := range block.Settlements {
+			if sent := l.checkRelay(block, settlement.Relay, l, settlement.Acknowledged, settlement.Refunded); sent != nil {
+				l.checkSettlement(block.Height, settlement, sent)
+			}
+		}
+	}
+}
+
+func (l *ledger) checkSettlement(height uint64, settlement wire.Settlement, sent *batch) {
+	for index := range sent.Packets {
+		state := &sent.states[index]
+		setOutcome := func(outcome *bool) {
+			l.assert(SettleOnce, !state.acknowledged && !state.refunded, "height %d settled packet %d of batch %v again", height, index, sent.BatchID)
+			*outcome = true
+		}
+		if settlement.Acknowledged.HasBit(index) {
+			setOutcome(&state.acknowledged)
+			l.assert(AcknowledgeCredited, state.creditHeight != 0 && state.creditHeight <= settlement.ProofHeight,
+				"height %d acknowledged packet %d of batch %v, which had no credit at proof height %d", height, index, sent.BatchID, settlement.ProofHeight)
+		}
+		if settlement.Refunded.HasBit(index) {
+			setOutcome(&state.refunded)
+			l.checkRefund(height, settlement.ProofHeight, sent, index)
+		}
+	}
+}
+
+func (l *ledger) checkRefund(height, proofHeight uint64, sent *batch, index int) {
+	channel, sequence, timeoutHeight := sent.channel, sent.FirstSequence+uint64(index), sent.Packets[index].TimeoutHeight
+	isAfterClose := channel.closedHeight != 0 && sequence >= channel.closedAt
+	l.assert(RefundAfterTimeout, proofHeight >= timeoutHeight || isAfterClose,
+		"height %d refunded packet %d of batch %v with timeout_height %d at proof height %d", height, index, sent.BatchID, timeoutHeight, proofHeight)
+	if sent.Ordered && !isAfterClose {
+		channel.closedAt = sequence
+		if channel.closedHeight == 0 {
+			channel.closedHeight = height
+		}
+	}
+}
+
+func (l *ledger) checkOutcomes() {
+	for id, sent := range l.batches {
+		closedHeight := sent.channel.closedHeight
+		l.assert(ChannelIsUsable, closedHeight == 0 || sent.SourceHeight < closedHeight, "height %d sent batch %v, but height %d closed its channel", sent.SourceHeight, id, closedHeight)
+		for index, state := range sent.states {
+			l.assert(PacketIsAsSigned, state.transferCount == 1, "packet %d of batch %v belongs to %d transfers", index, id, state.transferCount)
+			l.assert(SavedIsFinished, state.acknowledged || state.refunded, "packet %d of batch %v is neither acknowledged nor refunded", index, id)
+			l.assert(NeverBoth, state.creditHeight == 0 || !state.refunded, "packet %d of batch %v was credited at height %d and refunded", index, id, state.creditHeight)
+			l.countCase(caseAcknowledged, state.acknowledged)
+			l.countCase(caseRefunded, state.refunded)
+			l.countCase(caseOrderedRefund, state.refunded && sent.Ordered)
+		}
+	}
+}
+
+func (l *ledger) checkRelayUploads() {
+	for _, upload := range l.RelayUploads {
+		if upload.Forged {
+			l.assert(ForgeryIsRejected, upload.Status != "RELAY_STATUS_ACCEPTED", "validator %d accepted a forged relay message", upload.Validator)
+		}
+		l.countCase(caseInvalidProof, upload.Forged && upload.Reason == "invalid_proof")
+		l.countCase(caseGenuineUpload, !upload.Forged)
+	}
+}

@@ -1,0 +1,108 @@
+package wire
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Field numbers of tendermint.types.Header.
+const (
+	headerVersion     = 1
+	headerChainID     = 2
+	headerHeight      = 3
+	headerTime        = 4
+	headerLastBlockID = 5
+	headerDataHash    = 7
+	headerProposer    = 14
+)
+
+// Header is what the checker uses of a verified header.
+type Header struct {
+	Height                   uint64
+	Time                     time.Time
+	Hash, ParentHash         Hash
+	Proposer                 Address
+	BalancesRoot, EventsRoot Hash
+}
+
+// VerifyHeader checks a signed header against a fixed set of validators with equal power.
+func VerifyHeader(encoded []byte, ledgerID string, validators []ed25519.PublicKey) (Header, error) {
+	r := &reader{rest: encoded}
+	fields, commit := r.parseProtobuf(r.readBytes()), r.parseProtobuf(r.readBytes())
+	timestamp := r.parseProtobuf(fields.getBytes(headerTime))
+	trailer := r.readFixed(97)
+	header := Header{
+		Height:       fields.varints[headerHeight],
+		Time:         time.Unix(int64(timestamp.varints[1]), int64(timestamp.varints[2])),
+		Hash:         hashHeaderFields(fields),
+		BalancesRoot: Hash(trailer[33:65]),
+		EventsRoot:   Hash(trailer[65:]),
+	}
+	copy(header.ParentHash[:], r.parseProtobuf(fields.getBytes(headerLastBlockID)).getBytes(1))
+	copy(header.Proposer[:], fields.getBytes(headerProposer))
+	dataHash := r.readTrailerPath(ComputeHash(trailer))
+	nextValidatorCount := r.readUint()
+	committedHash := r.parseProtobuf(commit.getBytes(3)).getBytes(1)
+	signerCount := r.countSigners(commit, ledgerID, validators)
+	switch {
+	case r.checkEnd() != nil:
+		return Header{}, fmt.Errorf("header: %w", r.err)
+	case string(fields.getBytes(headerChainID)) != ledgerID || nextValidatorCount != 0:
+		return Header{}, fmt.Errorf("header %d is not from the genesis set of %s", header.Height, ledgerID)
+	case commit.varints[1] != header.Height || !bytes.Equal(committedHash, header.Hash[:]):
+		return Header{}, fmt.Errorf("header %d has the commit of another block", header.Height)
+	case !bytes.Equal(fields.getBytes(headerDataHash), dataHash[:]):
+		return Header{}, fmt.Errorf("header %d: the trailer is not under data_hash", header.Height)
+	case 3*signerCount <= 2*len(validators):
+		return Header{}, fmt.Errorf("header %d has %d valid signatures of %d", header.Height, signerCount, len(validators))
+	}
+	return header, nil
+}
+
+func hashHeaderFields(fields protobufMessage) Hash {
+	var leaves [][]byte
+	for number := uint64(headerVersion); number <= headerProposer; number++ {
+		switch number {
+		case headerVersion, headerTime, headerLastBlockID:
+			leaves = append(leaves, fields.getBytes(number))
+		case headerHeight:
+			leaves = append(leaves, encodeVarintField(1, fields.varints[number]))
+		default:
+			leaves = append(leaves, encodeBytesField(1, fields.getBytes(number)))
+		}
+	}
+	return computeMerkleRoot(leaves)
+}
+
+func (r *reader) readTrailerPath(trailerHash Hash) Hash {
+	node := ComputeHash([]byte{0}, trailerHash[:])
+	for range r.readLength() {
+		sibling := r.readHash()
+		node = ComputeHash([]byte{1}, sibling[:], node[:])
+	}
+	return node
+}
+
+func (r *reader) countSigners(commit protobufMessage, ledgerID string, validators []ed25519.PublicKey) int {
+	const precommit = 2
+	votes := map[string]protobufMessage{}
+	for _, encoded := range commit.bytes[4] {
+		vote := r.parseProtobuf(encoded)
+		votes[string(vote.getBytes(2))] = vote
+	}
+	signerCount := 0
+	for _, key := range validators {
+		address := DeriveAddress(key)
+		vote := votes[string(address[:])]
+		canonicalVote := slices.Concat(
+			encodeVarintField(1, precommit), encodeFixed64Field(2, commit.varints[1]), encodeFixed64Field(3, commit.varints[2]),
+			encodeBytesField(4, commit.getBytes(3)), encodeBytesField(5, vote.getBytes(3)), encodeBytesField(6, []byte(ledgerID)))
+		if ed25519.Verify(key, appendString(nil, string(canonicalVote)), vote.getBytes(4)) {
+			signerCount++
+		}
+	}
+	return signerCount
+}

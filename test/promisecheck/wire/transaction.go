@@ -1,0 +1,76 @@
+package wire
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/binary"
+)
+
+// The kinds of transactions that the checker signs.
+const (
+	KindTransfer    = 1
+	KindSend        = 2
+	KindOpenChannel = 3
+)
+
+// Payment is the common part of a transfer, a send and a packet.
+type Payment struct {
+	Receiver    Address
+	Denom       string
+	Amount, Fee Amount
+	Memo        string
+}
+
+func (r *reader) readPayment() Payment {
+	return Payment{Receiver: r.readAddress(), Denom: r.readString(), Amount: r.readAmount(), Fee: r.readAmount(), Memo: r.readString()}
+}
+
+// Transaction has the fields of all kinds. Of Payment, OpenChannel uses only Denom and Fee.
+type Transaction struct {
+	LedgerID         string
+	ValidUntilHeight uint64
+	Kind             uint8
+	Payment
+	ChannelID, TimeoutHeight uint64
+	Ordered, Shared          bool
+}
+
+// Sign draws a nonce and returns the transaction's ID and encoding.
+func (t Transaction) Sign(key Key) (Hash, []byte) {
+	var nonce [16]byte
+	_, _ = rand.Read(nonce[:]) // crypto/rand never fails.
+	signed := appendString([]byte("PRT1"), t.LedgerID)
+	signed = append(append(signed, key.Public...), nonce[:]...)
+	signed = t.appendOperation(binary.AppendUvarint(signed, t.ValidUntilHeight))
+	return ComputeHash(signed), append(signed, ed25519.Sign(key.Private, signed)...)
+}
+
+// appendOperation encodes amounts as strings: for a length of at most 32, u8 and uint are the same byte.
+func (t Transaction) appendOperation(buffer []byte) []byte {
+	buffer = append(buffer, t.Kind)
+	if t.Kind == KindOpenChannel {
+		buffer = append(buffer, encodeBool(t.Ordered), encodeBool(t.Shared))
+		return appendString(appendString(buffer, t.Denom), string(t.Fee))
+	}
+	buffer = append(buffer, t.Receiver[:]...)
+	for _, field := range []string{t.Denom, string(t.Amount), string(t.Fee), t.Memo} {
+		buffer = appendString(buffer, field)
+	}
+	if t.Kind == KindTransfer {
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, t.ChannelID), t.TimeoutHeight)
+	}
+	return buffer
+}
+
+func encodeBool(value bool) byte {
+	if value {
+		return 1
+	}
+	return 0
+}
+
+// EncodeNonInclusion returns the bytes that a validator signs to state that a range of blocks did not execute id.
+func EncodeNonInclusion(ledgerID string, id Hash, firstHeight, lastHeight uint64) []byte {
+	statement := append(appendString([]byte("PRN1"), ledgerID), id[:]...)
+	return binary.AppendUvarint(binary.AppendUvarint(statement, firstHeight), lastHeight)
+}
