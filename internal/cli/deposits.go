@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/spf13/cobra"
 
@@ -73,29 +74,45 @@ func (a *application) showDeposits(ctx context.Context, addressText, cursorText 
 	if err != nil {
 		return err
 	}
-	tip, err := ledger.GetTip(ctx)
+	cursor, lastHeight, err := resolveDepositRange(ctx, ledger, cursorText, follow)
 	if err != nil {
 		return err
 	}
-	cursor := client.Cursor{Height: tip.Height() + 1}
-	if normalizeName(cursorText) != latestCursor {
-		if cursor, err = client.ParseCursor(cursorText); err != nil {
-			return err
-		}
-	}
-	if !follow && cursor.Height > tip.Height() {
+	if cursor.Height > lastHeight {
 		return a.printReport(depositRecord{Cursor: cursor})
 	}
 	for page, err := range ledger.FollowDeposits(ctx, address, cursor) {
 		if err != nil {
 			return err
 		}
-		isLast := !follow && page.Height >= tip.Height()
+		isLast := page.Height >= lastHeight
 		if err := a.printDepositPage(page, isLast); err != nil || isLast {
 			return err
 		}
 	}
 	return nil
+}
+
+// resolveDepositRange queries the tip only if an end of the range depends on it, so that a follower
+// with a stored cursor can start during an outage.
+func resolveDepositRange(ctx context.Context, ledger *client.Ledger, cursorText string, follow bool) (cursor client.Cursor, lastHeight uint64, err error) {
+	isLatest := normalizeName(cursorText) == latestCursor
+	if !isLatest {
+		if cursor, err = client.ParseCursor(cursorText); err != nil || follow {
+			return cursor, math.MaxUint64, err
+		}
+	}
+	tip, err := ledger.GetTip(ctx)
+	if err != nil {
+		return cursor, 0, err
+	}
+	if isLatest {
+		cursor = client.Cursor{Height: tip.Height() + 1}
+	}
+	if follow {
+		return cursor, math.MaxUint64, nil
+	}
+	return cursor, tip.Height(), nil
 }
 
 // printDepositPage gives programs a cursor after every block, so that the stored cursor of an idle
