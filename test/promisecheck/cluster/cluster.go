@@ -10,6 +10,7 @@ import (
 	"net"
 	"os/exec"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/proofrelay/proofrelay/test/promisecheck/wire"
 )
@@ -68,14 +69,20 @@ func (c *Cluster) getNetworkPath(name string) string {
 	return filepath.Join(c.Directory, "network", name)
 }
 
+const firstPort, portCount = 12000, 2000
+
+// The random offset separates concurrent processes, and the counter separates the runs of one process.
+var (
+	portOffset     = rand.Int64N(portCount)
+	triedPortCount atomic.Int64
+)
+
 // findFreeAddresses stays below the ephemeral ports, so that no outgoing connection takes the port of a
 // stopped validator.
 func findFreeAddresses(count int) ([]string, error) {
-	const firstPort, portCount = 12000, 2000
 	var addresses []string
-	offset := rand.IntN(portCount)
-	for index := range portCount {
-		address := fmt.Sprintf("127.0.0.1:%d", firstPort+(offset+index)%portCount)
+	for range portCount {
+		address := fmt.Sprintf("127.0.0.1:%d", firstPort+(portOffset+triedPortCount.Add(1))%portCount)
 		listener, err := net.Listen("tcp", address)
 		if err != nil {
 			addresses = nil // Its neighbors probably belong to another network.

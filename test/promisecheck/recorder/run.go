@@ -90,9 +90,10 @@ func (r *run) startNetwork(ctx context.Context) error {
 }
 
 func (r *run) runPhases(ctx context.Context) error {
-	followers, observers, clients := newTaskGroup(ctx), newTaskGroup(ctx), newTaskGroup(ctx)
+	followers, observers, uploaders, clients := newTaskGroup(ctx), newTaskGroup(ctx), newTaskGroup(ctx), newTaskGroup(ctx)
 	defer followers.stopTasks()
 	defer observers.stopTasks()
+	defer uploaders.stopTasks()
 	defer clients.stopTasks()
 	for _, l := range r.ledgers {
 		for _, validator := range l.validators {
@@ -100,13 +101,14 @@ func (r *run) runPhases(ctx context.Context) error {
 			l.startObservers(observers, validator)
 		}
 		observers.repeatTask(pollInterval, l.followDeposits)
-		clients.repeatTask(l.BlockInterval/4, (&uploader{source: l}).uploadMessages)
+		uploaders.repeatTask(l.BlockInterval/4, (&uploader{source: l}).uploadMessages)
 		clients.repeatTask(requestInterval, func(context.Context) { l.startRequest(clients) })
 	}
 	if err := r.injectFaults(ctx); err != nil {
 		return err
 	}
-	// The final relayer inherits a backlog that no running process has seen.
+	// The final relayer inherits a backlog that no other relayer has seen.
+	uploaders.stopTasks()
 	killProcesses(r.relayers)
 	if err := r.forEachLedger(ctx, (*ledger).waitForNewBlock); err != nil {
 		return err

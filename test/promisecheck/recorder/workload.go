@@ -57,8 +57,10 @@ func (l *ledger) drawTransaction() draft {
 		d.ValidUntilHeight, d.isExpiring = max(1, l.getHeight()+rand.Uint64N(3)), true
 	case percentile < 26: // At or just past the longest validity; a resubmission can make it valid.
 		d.ValidUntilHeight = l.getHeight() + uint64(maxValidity/l.BlockInterval) + rand.Uint64N(5)
-	case percentile < 29:
+	case percentile < 28:
 		d.Kind = wire.KindSend
+	case percentile < 29: // To the deposit address, sometimes from itself.
+		d.Kind, d.Receiver, d.key = wire.KindSend, l.DepositAddress, pickElement(fundedKeys[:4])
 	case percentile < 30:
 		d.Kind, d.Receiver = wire.KindSend, pickElement(lowBalanceKeys).Address
 	case percentile < 34:

@@ -107,7 +107,7 @@ func (l *ledger) listDeposits(block *wire.Block) []record.Deposit {
 		}
 	}
 	for _, inclusion := range block.Inclusions {
-		if send := l.Transactions[inclusion.ID]; send != nil && send.Kind == wire.KindSend && send.Receiver == l.DepositAddress {
+		if send := l.Transactions[inclusion.ID]; send != nil && send.Kind == wire.KindSend && send.Receiver == l.DepositAddress && send.Sender != send.Receiver {
 			deposits = append(deposits, record.Deposit{
 				Height: block.Height, Kind: "send", Sender: send.Sender.FormatBech32(l.ID),
 				Denom: send.Denom, Amount: send.Amount.String(), Memo: send.Memo,

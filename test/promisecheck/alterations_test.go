@@ -1,0 +1,163 @@
+package main
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/proofrelay/proofrelay/test/promisecheck/record"
+	"github.com/proofrelay/proofrelay/test/promisecheck/rules"
+	"github.com/proofrelay/proofrelay/test/promisecheck/wire"
+)
+
+// alteration edits a passing record so that it violates one rule, and possibly others.
+type alteration func(source, destination *record.Ledger)
+
+var alterations = map[rules.Rule]alteration{
+	rules.SavedIsDurable:   alterBlocks(func(b *wire.Block) { b.Inclusions = nil }),
+	rules.PacketIsAsSigned: alterTransactions(func(t *record.Transaction) { t.Receiver[0]++ }),
+	rules.SavedIsFinished:  alterSettlements(func(s *wire.Settlement) { s.Refunded = nil }),
+
+	rules.CreditOnce:          alterBlocks(func(b *wire.Block) { b.Deliveries = slices.Repeat(b.Deliveries, 2) }),
+	rules.CreditBeforeTimeout: setPacketTimeouts(1),
+	rules.CreditWholeBatch:    alterDeliveries(func(d *wire.Delivery) { d.Credited[0] &^= 1 }),
+	rules.SettleOnce:          alterBlocks(func(b *wire.Block) { b.Settlements = slices.Repeat(b.Settlements, 2) }),
+	rules.AcknowledgeCredited: alterSettlements(func(s *wire.Settlement) { s.Acknowledged, s.Refunded = s.Refunded, nil }),
+	rules.NeverBoth:           alterSettlements(func(s *wire.Settlement) { s.Acknowledged, s.Refunded = nil, s.Acknowledged }),
+	rules.RefundAfterTimeout:  setPacketTimeouts(1 << 50),
+
+	rules.VouchersAreBacked: alterFinalSupply(func(s *wire.Supply) { s.Escrowed = s.Escrowed[1:] }),
+	rules.SupplyMatches:     alterFinalSupply(func(s *wire.Supply) { s.HeldFees = "\x01" }),
+
+	rules.SendInSequence: alterBatches(func(b *wire.Batch) { b.FirstSequence++ }),
+	rules.CreditInSequence: alterDeliveries(func(d *wire.Delivery) {
+		if d.Ordered && d.FirstSequence == 0 {
+			d.Credited[0] &^= 1
+		}
+	}),
+	rules.ChannelIsUsable: alterTransactions(func(t *record.Transaction) {
+		if t.Kind == wire.KindOpenChannel {
+			t.Shared, t.Sender = false, wire.Address{}
+		}
+	}),
+
+	rules.RelayIsProven:  alterDeliveries(func(d *wire.Delivery) { d.Packets[0].Amount += "\x00" }),
+	rules.RelayHasEffect: alterSettlements(func(s *wire.Settlement) { clear(s.Acknowledged) }),
+	rules.ForgeryIsRejected: func(l, _ *record.Ledger) {
+		l.RelayUploads[0] = record.RelayUpload{Forged: true, Status: "RELAY_STATUS_ACCEPTED"}
+	},
+	rules.ClientIsSound:   func(l, _ *record.Ledger) { l.Blocks[5].ClientFrozen = true },
+	rules.ProgressResumes: addIncident(record.ProgressTimeout),
+
+	rules.BalanceMatches:     alterBlocks(func(b *wire.Block) { b.Proposer = wire.Address{} }),
+	rules.NoOverdraft:        func(l, _ *record.Ledger) { clear(l.InitialBalances) },
+	rules.FeeReceiverIsNamed: alterDeliveries(func(d *wire.Delivery) { d.FeeReceiver[0]++ }),
+
+	rules.ExecuteOnce:         alterBlocks(func(b *wire.Block) { b.Inclusions = slices.Repeat(b.Inclusions, 2) }),
+	rules.ExecuteInWindow:     alterTransactions(func(t *record.Transaction) { t.ValidUntilHeight-- }),
+	rules.ExecuteOnlyValid:    alterTransactions(func(t *record.Transaction) { t.ExpectedRejection = "invalid_signature" }),
+	rules.SubmitResultMatches: alterTransactions(func(t *record.Transaction) { t.ExpectedRejection = "" }),
+	rules.RequestOrder: func(l, _ *record.Ledger) {
+		for _, submission := range l.Submissions {
+			slices.Reverse(submission.IDs)
+			slices.Reverse(submission.Results)
+		}
+	},
+	rules.NotIncludedIsFinal: func(l, _ *record.Ledger) {
+		lookup := &l.Lookups[slices.IndexFunc(l.Lookups, func(lookup record.Lookup) bool { return lookup.IncludedHeight != 0 })]
+		*lookup = record.Lookup{ID: lookup.ID, FirstHeight: 1, LastHeight: 1 << 50, SignedNonInclusion: true}
+	},
+
+	rules.DepositsAreComplete: func(l, _ *record.Ledger) { l.Deposits[1] = l.Deposits[0] },
+	rules.StatusMatches: func(l, _ *record.Ledger) {
+		for id := range l.FinalStates {
+			l.FinalStates[id] = "not_included"
+		}
+	},
+	rules.CommandSucceeds: addIncident(record.CommandFailure),
+
+	rules.SingleHistory: func(l, _ *record.Ledger) {
+		l.Headers[record.HeaderAnswer{Height: 3, Hash: wire.Hash{1}}] = true
+	},
+	rules.NoStaleAnswer:      func(l, _ *record.Ledger) { l.Tips[len(l.Tips)-1].Height = 1 },
+	rules.AnswerVerifies:     addIncident(record.InvalidAnswer),
+	rules.NoConflictingVotes: addIncident(record.ConflictingVotes),
+	rules.NoBlockBurst:       func(l, _ *record.Ledger) { l.Blocks[6].Time = l.Blocks[2].Time.Add(l.BlockInterval) },
+	rules.NoUnexpectedExit:   addIncident(record.UnexpectedExit),
+	rules.Coverage:           func(source, destination *record.Ledger) { source.Restarts, destination.Restarts = nil, nil },
+}
+
+func checkAlterations(t *testing.T, recordPath string) {
+	for _, rule := range rules.All {
+		t.Run(string(rule), func(t *testing.T) {
+			if alterations[rule] == nil {
+				t.Fatal("the rule has no alteration")
+			}
+			run, err := record.ReadFile(recordPath)
+			requireNoError(t, err)
+			if result := rules.CheckRecord(run).Results[rule]; result.CheckCount == 0 || result.ViolationCount > 0 {
+				t.Fatalf("result before the alteration is %+v", result)
+			}
+			alterations[rule](run.Ledgers[0], run.Ledgers[1])
+			if rules.CheckRecord(run).Results[rule].ViolationCount == 0 {
+				t.Error("the rule accepted the altered record")
+			}
+		})
+	}
+}
+
+func alterBlocks(edit func(*wire.Block)) alteration {
+	return func(source, destination *record.Ledger) {
+		for _, block := range slices.Concat(source.Blocks, destination.Blocks) {
+			edit(block)
+		}
+	}
+}
+
+func editElements[T any](elements []T, edit func(*T)) {
+	for index := range elements {
+		edit(&elements[index])
+	}
+}
+
+func alterBatches(edit func(*wire.Batch)) alteration {
+	return alterBlocks(func(block *wire.Block) { editElements(block.Batches, edit) })
+}
+
+func alterDeliveries(edit func(*wire.Delivery)) alteration {
+	return alterBlocks(func(block *wire.Block) { editElements(block.Deliveries, edit) })
+}
+
+func alterSettlements(edit func(*wire.Settlement)) alteration {
+	return alterBlocks(func(block *wire.Block) { editElements(block.Settlements, edit) })
+}
+
+func setPacketTimeouts(height uint64) alteration {
+	return alterBatches(func(batch *wire.Batch) {
+		editElements(batch.Packets, func(packet *wire.Packet) { packet.TimeoutHeight = height })
+	})
+}
+
+func alterTransactions(edit func(*record.Transaction)) alteration {
+	return func(source, destination *record.Ledger) {
+		for _, ledger := range []*record.Ledger{source, destination} {
+			for _, transaction := range ledger.Transactions {
+				edit(transaction)
+			}
+		}
+	}
+}
+
+func alterFinalSupply(edit func(*wire.Supply)) alteration {
+	return func(ledger, _ *record.Ledger) {
+		supplies := ledger.Blocks[len(ledger.Blocks)-1].Supplies
+		supply := supplies[ledger.NativeDenom]
+		edit(&supply)
+		supplies[ledger.NativeDenom] = supply
+	}
+}
+
+func addIncident(kind record.IncidentKind) alteration {
+	return func(ledger, _ *record.Ledger) {
+		ledger.Incidents = append(ledger.Incidents, record.Incident{Kind: kind})
+	}
+}
