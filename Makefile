@@ -1,12 +1,18 @@
-GOLANGCI_LINT_VERSION := v2.16.0
-BUF_VERSION := v1.76.0
+# build, demo, test, fuzz and dist need only Go. Every other target names what else it needs.
+
+GOLANGCI_LINT ?= go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.16.0
+BUF ?= go run github.com/bufbuild/buf/cmd/buf@v1.76.0
 
 VERSION ?= $(shell git describe --always --dirty --match 'v*' 2>/dev/null || echo development)
 LDFLAGS := -X github.com/proofrelay/proofrelay/internal/telemetry.version=$(VERSION)
-GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
-BUF := go run github.com/bufbuild/buf/cmd/buf@$(BUF_VERSION)
+PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 
-.PHONY: build demo test lint generate clean
+# FUZZ_TIME applies to each fuzz target. It is an iteration count, or a duration such as 10m.
+FUZZ_TIME ?= 2000x
+
+.PHONY: build demo dist generate clean \
+	test test-race test-browser test-typescript test-alerts test-dist fuzz \
+	lint lint-go lint-proto lint-javascript lint-shell
 
 build:
 	go build -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
@@ -15,15 +21,59 @@ demo:
 	go build -ldflags '$(LDFLAGS)' -o bin/ ./cmd/proofrelay
 	bin/proofrelay demo
 
-test:
-	go test -timeout 40m ./...
-
-lint:
-	$(GOLANGCI_LINT) run ./...
-	$(BUF) lint
+dist:
+	scripts/build-release.sh '$(VERSION)' '$(LDFLAGS)' $(PLATFORMS)
 
 generate:
 	$(BUF) generate
 
 clean:
 	rm -rf bin dist reports
+
+test:
+	go test -timeout 40m ./...
+
+# Needs a C compiler.
+test-race:
+	go test -race -short -timeout 20m ./...
+
+# Needs Chromium.
+test-browser:
+	go test -tags browser -run TestBrowser ./internal/explorer
+
+# Needs Node.js.
+test-typescript: node_modules
+	npm test
+
+# Needs promtool, which comes with Prometheus.
+test-alerts:
+	promtool check config deploy/prometheus/prometheus.yml
+	promtool test rules deploy/prometheus/alerts_test.yml
+
+test-dist: dist
+	scripts/test-release.sh '$(VERSION)'
+
+fuzz:
+	scripts/fuzz.sh '$(FUZZ_TIME)'
+
+lint: lint-go lint-proto lint-javascript lint-shell
+
+lint-go:
+	go mod tidy -diff
+	$(GOLANGCI_LINT) run ./...
+
+lint-proto: generate
+	$(BUF) lint
+	@test -z "$$(git status --porcelain -- api)" || { echo 'api/ differs from the generated code; commit it' >&2; exit 1; }
+
+# Needs Node.js.
+lint-javascript: node_modules
+	npm run lint
+
+# Needs ShellCheck.
+lint-shell:
+	shellcheck .ci/run $$(git ls-files '*.sh')
+
+node_modules: package-lock.json
+	npm ci --ignore-scripts
+	touch $@
