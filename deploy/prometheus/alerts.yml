@@ -1,0 +1,128 @@
+# The thresholds assume block intervals of at most 12 s and a peak of 3,000 transfers/s.
+# docs/monitoring.md gives the response to each alert.
+groups:
+  - name: proofrelay-safety
+    rules:
+      # Both series are labeled with the voucher's denom, such as kestrel/uusd. They omit validators
+      # that are behind, whose old totals are not comparable with the other ledger's.
+      - record: denom:proofrelay_escrowed_units:max
+        expr: |
+          max by (denom) (label_join(
+            proofrelay_escrowed_units and on (job, instance) (proofrelay_ready == 1 and proofrelay_block_age_seconds < 60),
+            "denom", "/", "ledger", "denom"))
+      - record: denom:proofrelay_voucher_supply_units:min
+        expr: |
+          min by (denom) (
+            proofrelay_voucher_supply_units and on (job, instance) (proofrelay_ready == 1 and proofrelay_block_age_seconds < 60))
+
+      # The ledgers are scraped at different times, so one sample of the supply can exceed one of the
+      # escrow. The window is longer than that skew plus the block age allowed above.
+      - alert: ProofrelayVouchersExceedEscrow
+        expr: min_over_time(denom:proofrelay_voucher_supply_units:min[2m]) - max_over_time(denom:proofrelay_escrowed_units:max[2m]) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The supply of {{ $labels.denom }} exceeds its escrow by at least {{ $value }} base units"
+      - alert: ProofrelaySupplyNotMonitored
+        expr: |
+          (denom:proofrelay_escrowed_units:max unless denom:proofrelay_voucher_supply_units:min)
+          or (denom:proofrelay_voucher_supply_units:min unless denom:proofrelay_escrowed_units:max)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Only one ledger reports current totals for {{ $labels.denom }}"
+      - alert: ProofrelayLightClientFrozen
+        expr: max by (ledger) (proofrelay_light_client_frozen and proofrelay_ready == 1) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The light client on {{ $labels.ledger }} is frozen"
+      - alert: ProofrelayDoubleSign
+        expr: max by (ledger) (increase(proofrelay_conflicting_votes_total[1h])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A validator of {{ $labels.ledger }} signed conflicting votes"
+
+  - name: proofrelay-transfers
+    rules:
+      - alert: ProofrelayLedgerStalled
+        expr: min by (ledger) (proofrelay_block_age_seconds) > 60
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.ledger }} has finalized no block for {{ $value | humanizeDuration }}"
+      - alert: ProofrelayHeaderLag
+        expr: max by (ledger) (proofrelay_header_lag_seconds and proofrelay_ready == 1) > 45
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Packets of {{ $labels.ledger }} have waited {{ $value | humanizeDuration }} for a header"
+      - alert: ProofrelayBacklogSize
+        expr: max by (ledger) (proofrelay_backlog_packets and proofrelay_ready == 1) > 200000
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.ledger }} has {{ $value | humanize }} unsettled packets"
+      - alert: ProofrelayBacklogAge
+        expr: max by (ledger) (proofrelay_backlog_age_seconds and proofrelay_ready == 1) > 120
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A packet of {{ $labels.ledger }} has been unsettled for {{ $value | humanizeDuration }}"
+      # A sender may choose a timeout of under a minute, so this also requires a delay in relaying.
+      - alert: ProofrelayPacketsNearTimeout
+        expr: max by (ledger) (proofrelay_packets_near_timeout and proofrelay_ready == 1 and proofrelay_backlog_age_seconds > 60) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanize }} packets of {{ $labels.ledger }} are within a minute of their timeout, or past it"
+
+  - name: proofrelay-rejections
+    rules:
+      # The excluded reasons are the normal result of a lost race between relayers.
+      - alert: ProofrelayRelayRejections
+        expr: |
+          sum by (ledger, reason) (rate(proofrelay_relay_rejections_total{
+            reason!~"duplicate|already_received|pruned|not_in_flight|known_height|unneeded_header"}[5m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.ledger }} rejects {{ $value | humanize }} relay messages/s as {{ $labels.reason }}"
+      - alert: ProofrelayTransactionRejections
+        expr: sum by (ledger, result) (rate(proofrelay_mempool_transactions_total{result!~"accepted|duplicate"}[5m])) > 10
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.ledger }} rejects {{ $value | humanize }} transactions/s as {{ $labels.result }}"
+      - alert: ProofrelayOverload
+        expr: sum by (ledger, limit) (rate(proofrelay_mempool_refused_transactions_total[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.ledger }} refuses {{ $value | humanize }} transactions/s at the limit {{ $labels.limit }}"
+
+  - name: proofrelay-processes
+    rules:
+      - alert: ProofrelayProcessDown
+        expr: up{job=~"proofrelay-.+"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes"
+      # A validator exports no proofrelay_ready until it has loaded its state.
+      - alert: ProofrelayValidatorNotReady
+        expr: up{job="proofrelay-validator"} == 1 unless proofrelay_ready == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up"
+      - alert: ProofrelayDiskSpaceLow
+        expr: proofrelay_store_available_bytes < 10e9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanize }}B of free disk space"
+      - alert: ProofrelayClockOffset
+        expr: abs(proofrelay_clock_offset_seconds) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from its ledger's by {{ $value | humanizeDuration }}"

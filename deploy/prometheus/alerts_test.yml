@@ -1,0 +1,200 @@
+# Unit tests of alerts.yml: make test-alerts. Each series has one sample a minute.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - name: one unbacked voucher fires, although the other ledger escrows a denom of the same name
+    interval: 1m
+    input_series:
+      - {series: 'proofrelay_ready{ledger="kestrel", instance="k0"}', values: 1x20}
+      - {series: 'proofrelay_block_age_seconds{ledger="kestrel", instance="k0"}', values: 2x20}
+      - {series: 'proofrelay_ready{ledger="osprey", instance="o0"}', values: 1x20}
+      - {series: 'proofrelay_block_age_seconds{ledger="osprey", instance="o0"}', values: 2x20}
+      - {series: 'proofrelay_escrowed_units{ledger="kestrel", instance="k0", denom="uusd"}', values: 1000x20}
+      - {series: 'proofrelay_escrowed_units{ledger="osprey", instance="o0", denom="uusd"}', values: 5000x20}
+      - {series: 'proofrelay_voucher_supply_units{ledger="osprey", instance="o0", denom="kestrel/uusd"}', values: 1000x4 1001x15}
+    alert_rule_test:
+      - {alertname: ProofrelayVouchersExceedEscrow, eval_time: 4m, exp_alerts: []}
+      - alertname: ProofrelayVouchersExceedEscrow
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: critical, denom: kestrel/uusd}
+            exp_annotations: {summary: "The supply of kestrel/uusd exceeds its escrow by at least 1 base units"}
+      - {alertname: ProofrelaySupplyNotMonitored, eval_time: 20m, exp_alerts: []}
+
+  - name: scrape skew does not fire while the totals rise or fall
+    interval: 1m
+    input_series:
+      - {series: 'proofrelay_ready{ledger="kestrel", instance="k0"}', values: 1x20}
+      - {series: 'proofrelay_block_age_seconds{ledger="kestrel", instance="k0"}', values: 2x20}
+      - {series: 'proofrelay_ready{ledger="osprey", instance="o0"}', values: 1x20}
+      - {series: 'proofrelay_block_age_seconds{ledger="osprey", instance="o0"}', values: 2x20}
+      - {series: 'proofrelay_escrowed_units{ledger="kestrel", instance="k0", denom="uusd"}', values: 1000+100x10 1900-100x9}
+      - {series: 'proofrelay_voucher_supply_units{ledger="osprey", instance="o0", denom="kestrel/uusd"}', values: 1050+100x10 1950-100x9}
+    alert_rule_test:
+      - {alertname: ProofrelayVouchersExceedEscrow, eval_time: 2m, exp_alerts: []}
+      - {alertname: ProofrelayVouchersExceedEscrow, eval_time: 9m, exp_alerts: []}
+      - {alertname: ProofrelayVouchersExceedEscrow, eval_time: 12m, exp_alerts: []}
+      - {alertname: ProofrelayVouchersExceedEscrow, eval_time: 20m, exp_alerts: []}
+
+  - name: old totals of a validator that is behind are not compared
+    interval: 1m
+    input_series:
+      - {series: 'proofrelay_ready{ledger="kestrel", instance="k0"}', values: 1x20}
+      - {series: 'proofrelay_block_age_seconds{ledger="kestrel", instance="k0"}', values: 2x20}
+      - {series: 'proofrelay_ready{ledger="osprey", instance="o0"}', values: 1x20}
+      - {series: 'proofrelay_block_age_seconds{ledger="osprey", instance="o0"}', values: 90+60x20}
+      - {series: 'proofrelay_escrowed_units{ledger="kestrel", instance="k0", denom="uusd"}', values: 1000x20}
+      - {series: 'proofrelay_voucher_supply_units{ledger="osprey", instance="o0", denom="kestrel/uusd"}', values: 9000x20}
+    alert_rule_test:
+      - {alertname: ProofrelayVouchersExceedEscrow, eval_time: 10m, exp_alerts: []}
+      - alertname: ProofrelaySupplyNotMonitored
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, denom: kestrel/uusd}
+            exp_annotations: {summary: "Only one ledger reports current totals for kestrel/uusd"}
+
+  - name: a frozen client fires, but not the replay of a past freeze
+    interval: 1m
+    input_series:
+      - {series: 'proofrelay_ready{ledger="kestrel", instance="k0"}', values: 0x5}
+      - {series: 'proofrelay_light_client_frozen{ledger="kestrel", instance="k0"}', values: 1x5}
+      - {series: 'proofrelay_ready{ledger="osprey", instance="o0"}', values: 1x5}
+      - {series: 'proofrelay_light_client_frozen{ledger="osprey", instance="o0"}', values: 0 0 1 1}
+    alert_rule_test:
+      - {alertname: ProofrelayLightClientFrozen, eval_time: 1m, exp_alerts: []}
+      - alertname: ProofrelayLightClientFrozen
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, ledger: osprey}
+            exp_annotations: {summary: "The light client on osprey is frozen"}
+
+  - name: a double sign fires for an hour, also after a restart
+    interval: 1m
+    input_series:
+      - {series: 'proofrelay_conflicting_votes_total{ledger="kestrel", instance="k0"}', values: 0 0 1 0x70}
+    alert_rule_test:
+      - {alertname: ProofrelayDoubleSign, eval_time: 1m, exp_alerts: []}
+      - alertname: ProofrelayDoubleSign
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical, ledger: kestrel}
+            exp_annotations: {summary: "A validator of kestrel signed conflicting votes"}
+      - {alertname: ProofrelayDoubleSign, eval_time: 70m, exp_alerts: []}
+
+  - name: a stall fires, but not one validator that is behind
+    interval: 1m
+    input_series:
+      - {series: 'proofrelay_block_age_seconds{ledger="kestrel", instance="k0"}', values: 1x5}
+      - {series: 'proofrelay_block_age_seconds{ledger="kestrel", instance="k1"}', values: 0+60x5}
+      - {series: 'proofrelay_block_age_seconds{ledger="osprey", instance="o0"}', values: 0+60x5}
+    alert_rule_test:
+      - {alertname: ProofrelayLedgerStalled, eval_time: 1m, exp_alerts: []}
+      - alertname: ProofrelayLedgerStalled
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, ledger: osprey}
+            exp_annotations: {summary: "osprey has finalized no block for 3m 0s"}
+
+  - name: peak traffic with short timeouts fires only after relaying stops
+    interval: 1m
+    input_series:
+      - {series: 'proofrelay_ready{ledger="kestrel", instance="k0"}', values: 1x10}
+      - {series: 'proofrelay_header_lag_seconds{ledger="kestrel", instance="k0"}', values: 14x4 60+60x5}
+      - {series: 'proofrelay_backlog_age_seconds{ledger="kestrel", instance="k0"}', values: 16x4 60+60x5}
+      - {series: 'proofrelay_backlog_packets{ledger="kestrel", instance="k0"}', values: 48000x4 180000+180000x5}
+      - {series: 'proofrelay_packets_near_timeout{ledger="kestrel", instance="k0"}', values: 500x10}
+    alert_rule_test:
+      - {alertname: ProofrelayHeaderLag, eval_time: 4m, exp_alerts: []}
+      - {alertname: ProofrelayBacklogSize, eval_time: 4m, exp_alerts: []}
+      - {alertname: ProofrelayBacklogAge, eval_time: 4m, exp_alerts: []}
+      - {alertname: ProofrelayPacketsNearTimeout, eval_time: 4m, exp_alerts: []}
+      - alertname: ProofrelayHeaderLag
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: warning, ledger: kestrel}
+            exp_annotations: {summary: "Packets of kestrel have waited 5m 0s for a header"}
+      - alertname: ProofrelayBacklogSize
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: warning, ledger: kestrel}
+            exp_annotations: {summary: "kestrel has 900k unsettled packets"}
+      - alertname: ProofrelayBacklogAge
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: critical, ledger: kestrel}
+            exp_annotations: {summary: "A packet of kestrel has been unsettled for 5m 0s"}
+      - alertname: ProofrelayPacketsNearTimeout
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: warning, ledger: kestrel}
+            exp_annotations: {summary: "500 packets of kestrel are within a minute of their timeout, or past it"}
+
+  - name: rejections fire by reason, except lost races
+    interval: 1m
+    input_series:
+      - {series: 'proofrelay_relay_rejections_total{ledger="kestrel", instance="k0", reason="duplicate"}', values: 0+6000x20}
+      - {series: 'proofrelay_relay_rejections_total{ledger="kestrel", instance="k0", reason="invalid_proof"}', values: 0+300x20}
+      - {series: 'proofrelay_mempool_transactions_total{ledger="kestrel", instance="k0", result="accepted"}', values: 0+180000x20}
+      - {series: 'proofrelay_mempool_transactions_total{ledger="kestrel", instance="k0", result="insufficient_funds"}', values: 0+1200x20}
+      - {series: 'proofrelay_mempool_refused_transactions_total{ledger="kestrel", instance="k0", limit="rate"}', values: 0+120x20}
+      - {series: 'proofrelay_mempool_refused_transactions_total{ledger="osprey", instance="o0", limit="rate"}', values: 0x15 9000x4}
+    alert_rule_test:
+      - alertname: ProofrelayRelayRejections
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, ledger: kestrel, reason: invalid_proof}
+            exp_annotations: {summary: "kestrel rejects 5 relay messages/s as invalid_proof"}
+      - alertname: ProofrelayTransactionRejections
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, ledger: kestrel, result: insufficient_funds}
+            exp_annotations: {summary: "kestrel rejects 20 transactions/s as insufficient_funds"}
+      - alertname: ProofrelayOverload
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, ledger: kestrel, limit: rate}
+            exp_annotations: {summary: "kestrel refuses 2 transactions/s at the limit rate"}
+
+  - name: a validator is down, loads its state, catches up and becomes ready
+    interval: 1m
+    input_series:
+      - {series: 'up{ledger="kestrel", instance="k0", job="proofrelay-validator"}', values: 0x3 1x20}
+      - {series: 'proofrelay_ready{ledger="kestrel", instance="k0", job="proofrelay-validator"}', values: _x11 0x4 1x5}
+    alert_rule_test:
+      - alertname: ProofrelayProcessDown
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, ledger: kestrel, job: proofrelay-validator, instance: k0}
+            exp_annotations: {summary: "k0 does not answer scrapes"}
+      - {alertname: ProofrelayValidatorNotReady, eval_time: 8m, exp_alerts: []}
+      - alertname: ProofrelayValidatorNotReady
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, ledger: kestrel, job: proofrelay-validator, instance: k0}
+            exp_annotations: {summary: "k0 has not caught up"}
+      - alertname: ProofrelayValidatorNotReady
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: {severity: warning, ledger: kestrel, job: proofrelay-validator, instance: k0}
+            exp_annotations: {summary: "k0 has not caught up"}
+      - {alertname: ProofrelayValidatorNotReady, eval_time: 18m, exp_alerts: []}
+
+  - name: disk space and clock offset fire per host
+    interval: 1m
+    input_series:
+      - {series: 'proofrelay_store_available_bytes{ledger="kestrel", instance="k0"}', values: 5000000000x15}
+      - {series: 'proofrelay_store_available_bytes{ledger="kestrel", instance="k1"}', values: 50000000000x15}
+      - {series: 'proofrelay_clock_offset_seconds{ledger="kestrel", instance="k0"}', values: -3+0x15}
+      - {series: 'proofrelay_clock_offset_seconds{ledger="kestrel", instance="k1"}', values: 0.1x15}
+    alert_rule_test:
+      - alertname: ProofrelayDiskSpaceLow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, ledger: kestrel, instance: k0}
+            exp_annotations: {summary: "k0 has 5GB of free disk space"}
+      - alertname: ProofrelayClockOffset
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, ledger: kestrel, instance: k0}
+            exp_annotations: {summary: "The clock of k0 differs from its ledger's by 3s"}
