@@ -12,6 +12,7 @@ tests:
       - {series: 'proofrelay_block_age_seconds{ledger="osprey", instance="o0"}', values: 2x20}
       - {series: 'proofrelay_escrowed_units{ledger="kestrel", instance="k0", denom="uusd"}', values: 1000x20}
       - {series: 'proofrelay_escrowed_units{ledger="osprey", instance="o0", denom="uusd"}', values: 5000x20}
+      - {series: 'proofrelay_voucher_supply_units{ledger="kestrel", instance="k0", denom="osprey/uusd"}', values: 5000x20}
       - {series: 'proofrelay_voucher_supply_units{ledger="osprey", instance="o0", denom="kestrel/uusd"}', values: 1000x4 1001x15}
     alert_rule_test:
       - {alertname: ProofrelayVouchersExceedEscrow, eval_time: 4m, exp_alerts: []}
