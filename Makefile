@@ -1,4 +1,4 @@
-# build, demo, test, fuzz and dist need only Go. Every other target names what else it needs.
+# A target needs only Go unless its comment says otherwise.
 
 GOLANGCI_LINT ?= go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.16.0
 BUF ?= go run github.com/bufbuild/buf/cmd/buf@v1.76.0
@@ -11,7 +11,7 @@ PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 FUZZ_TIME ?= 2000x
 
 .PHONY: build demo dist generate clean \
-	test test-race test-browser test-typescript test-alerts test-dist fuzz \
+	test test-race test-browser test-typescript test-alerts test-dist test-broken-builds fuzz promise-check \
 	lint lint-go lint-proto lint-javascript lint-shell
 
 build:
@@ -52,6 +52,14 @@ test-alerts:
 
 test-dist: dist
 	scripts/test-release.sh '$(VERSION)'
+
+# Shows that the promise checker fails on deliberately broken validators.
+test-broken-builds:
+	go test -timeout 40m ./test/promisecheck -run BrokenBuilds -parallel 2 -broken-builds
+
+# The long form of the promise check. Needs about 5 minutes on a large machine.
+promise-check: build
+	go run ./test/promisecheck
 
 fuzz:
 	scripts/fuzz.sh '$(FUZZ_TIME)'
