@@ -6,11 +6,11 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/durablefile"
 	"github.com/proofrelay/proofrelay/internal/textfile"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -58,12 +58,7 @@ func (a *application) saveTransaction(path string, ledger *client.Ledger, signed
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = fmt.Fprintln(file, base64.StdEncoding.EncodeToString(signed))
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err := durablefile.Create(path, append(base64.StdEncoding.AppendEncode(nil, signed), '\n'), 0o600); err != nil {
 		return err
 	}
 	return a.printReport(&transactionReport{

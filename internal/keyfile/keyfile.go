@@ -11,10 +11,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"filippo.io/age"
 
+	"github.com/proofrelay/proofrelay/internal/durablefile"
 	"github.com/proofrelay/proofrelay/internal/textfile"
 	"github.com/proofrelay/proofrelay/internal/tomlfile"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -41,13 +41,8 @@ func Write(path string, key protocol.PrivateKey, passphrase string) error {
 	if err != nil {
 		return fmt.Errorf("encode key file %s: %w", path, err)
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
+	if err := durablefile.Create(path, append(contents, '\n'), 0o600); err != nil {
 		return fmt.Errorf("create key file: %w", err)
-	}
-	_, err = file.Write(append(contents, '\n'))
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return errors.Join(fmt.Errorf("write key file: %w", err), os.Remove(path))
 	}
 	return nil
 }

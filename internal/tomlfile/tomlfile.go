@@ -6,12 +6,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/proofrelay/proofrelay/internal/durablefile"
 	"github.com/proofrelay/proofrelay/internal/textfile"
 )
 
@@ -52,7 +52,7 @@ func describeError(err error) error {
 	return fmt.Errorf("line %d: %w\n%s", line, err, invalid.String())
 }
 
-// Save validates document and writes it to path.
+// Save validates document and writes it to path, atomically and durably.
 func Save(path string, document Document) error {
 	if err := document.Validate(); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
@@ -61,7 +61,7 @@ func Save(path string, document Document) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	return os.WriteFile(path, text, 0o644)
+	return durablefile.Replace(path, text, 0o644)
 }
 
 // ResolvePath interprets a relative path in the file at documentPath as relative to that file's

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/proofrelay/proofrelay/internal/config"
+	"github.com/proofrelay/proofrelay/internal/durablefile"
 	"github.com/proofrelay/proofrelay/internal/genesis"
 )
 
@@ -49,7 +50,11 @@ func (n *Network) fillDirectory(output *outputDirectory) error {
 			endpoints[ledger.ID] = append(endpoints[ledger.ID], validator.APIURL)
 		}
 	}
-	return errors.Join(document.Save(output.addFile("genesis.toml")), document.BuildNetwork(endpoints).Save(output.addFile("network.toml")))
+	// Save also syncs the directory entries of the accounts files.
+	return errors.Join(
+		document.Save(output.addFile("genesis.toml")),
+		document.BuildNetwork(endpoints).Save(output.addFile("network.toml")),
+		durablefile.SyncParent(output.path))
 }
 
 func convertAccounts(csvPath string, ledger *genesis.Ledger, output *outputDirectory) error {
