@@ -27,6 +27,8 @@ type Options struct {
 	MetricsAddress string
 	// Logger may be nil.
 	Logger *slog.Logger
+	// Registry, if set, receives the metrics instead of a new registry.
+	Registry *prometheus.Registry
 	// Transport, if set, carries the requests to validators instead of HTTP/2 connections.
 	Transport http.RoundTripper
 }

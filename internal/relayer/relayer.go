@@ -46,7 +46,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer networkClient.Close()
 	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	registry := telemetry.NewRegistry()
+	registry := cmp.Or(options.Registry, telemetry.NewRegistry())
 	metrics := newMetrics(registry)
 	var pools [2]*failover.Pool
 	for index, ledger := range networkClient.Ledgers() {

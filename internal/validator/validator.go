@@ -21,6 +21,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/proofrelay/proofrelay/internal/config"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
@@ -32,6 +34,8 @@ import (
 type Options struct {
 	// Logger defaults to JSON lines on standard error, at the configured level.
 	Logger *slog.Logger
+	// Registry, if set, receives the metrics instead of a new registry.
+	Registry *prometheus.Registry
 	// ResumeSigningHeight is the operator's permission to sign at this height without a usable
 	// signing state, if the ledger is stalled there and needs this validator. The validator may then
 	// double-sign at that height; docs/validator.md says when that is acceptable.
@@ -63,7 +67,7 @@ func Run(ctx context.Context, configuration *config.Validator, options Options) 
 		config:   configuration,
 		options:  options,
 		logger:   cmp.Or(options.Logger, telemetry.NewLogger(os.Stderr, configuration.LogLevel)),
-		registry: telemetry.NewRegistry(),
+		registry: cmp.Or(options.Registry, telemetry.NewRegistry()),
 		clock:    ledgerclock.New(options.Now),
 		stop:     stop,
 	}
