@@ -71,6 +71,8 @@ type Pool struct {
 	// reservations is nil until the tip has a state.
 	reservations *reservations
 	failures     *simplelru.LRU[protocol.Hash, error]
+	// finalizedDigests has the latest bundles that blocks included or repacked.
+	finalizedDigests *simplelru.LRU[protocol.Hash, struct{}]
 }
 
 // entry is a pooled bundle.
@@ -102,6 +104,7 @@ func New(options Options) *Pool {
 		entries: make(map[protocol.Hash]*entry),
 	}
 	pool.failures, _ = simplelru.NewLRU[protocol.Hash, error](maxRecentFailures, nil) // The size is positive.
+	pool.finalizedDigests, _ = simplelru.NewLRU[protocol.Hash, struct{}](maxFinalizedDigests, nil)
 	pool.local = pool.getOrigin(options.Mesh.LocalID())
 	pool.metrics = newMetrics(options.Registerer, pool)
 	options.Mesh.HandleMessage(peer.TypeBundle, pool.receiveBundle)
@@ -124,21 +127,6 @@ func (p *Pool) ListCandidates() []*ledger.Bundle {
 		}
 	}
 	return candidates
-}
-
-// RemoveFinalized removes the bundles of a finalized block and records why it skipped transactions.
-// The validator calls it just before it publishes result.State to the tip.
-func (p *Pool) RemoveFinalized(block *ledger.Block, result *ledger.Result) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	included := make(map[*entry]bool, len(block.Bundles))
-	for _, bundle := range block.Bundles {
-		included[p.entries[bundle.Reference.Digest]] = true
-	}
-	p.removeEntries(included)
-	for _, skipped := range result.Skipped[max(0, len(result.Skipped)-maxRecentFailures):] {
-		p.recordFailure(skipped.ID, skipped.Reason)
-	}
 }
 
 // Status is what the pool knows about a transaction. Neither field is final.

@@ -110,7 +110,7 @@ func (p *Pool) screenBundle(from peer.ID, digest protocol.Hash) (*origin, *ledge
 
 // canPool reports whether the bundle is new and the quotas allow it. It requires p.mutex.
 func (p *Pool) canPool(source *origin, digest protocol.Hash) bool {
-	return p.entries[digest] == nil &&
+	return p.entries[digest] == nil && !p.finalizedDigests.Contains(digest) &&
 		p.weight < p.limits.getPeerCapacity() &&
 		len(source.entries) < maxOriginBundles &&
 		source.failedWeight < maxFailedWeight &&
