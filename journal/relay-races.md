@@ -57,3 +57,19 @@ A check of "the predecessor is in the pool" is not enough to call a batch delive
 batch and uploading all its successors would fill the pool with batches that cannot run, and exclude
 the one that they wait for. The pool tracks deliverability along the whole chain, and waiting batches
 have a separate capacity (`TestWaitingBatchesCannotExcludeTheirPredecessor`).
+
+## Reaching the proposer in time
+
+At 30,000 transfers/s an Osprey block makes about 360 batches, 20 MB, which must be in the next Kestrel
+proposer's pool within about half a second. `go test ./internal/relaypool -bench Dissemination` uploads
+them to one of 7 pools in one process, connected by TLS on loopback, and waits until all hold them. It
+leaves out the relayer's download and the store. The variants ran alternately, 10 iterations each time.
+
+| Variant | Three runs, ms |
+|---|---|
+| 1 verification slot, 4 concurrent fetches per peer | 555, 560, 555 |
+| 8 slots, 1 fetch | 298, 357, 405 |
+| 8 slots, 4 fetches (chosen) | 281, 290, 485 |
+
+Parallel verification about halves the median. Concurrent fetches are within the noise on loopback;
+they are kept for links with a real round trip, where they were not measured.
