@@ -1,0 +1,125 @@
+// Package monitoring_test compares the metrics of a running network with those that the alert rules
+// and the documentation name.
+package monitoring_test
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/config"
+	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/internal/relayer"
+	"github.com/proofrelay/proofrelay/internal/validator"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+var (
+	fullNamePattern = regexp.MustCompile(`\bproofrelay_[a-z_]*[a-z]\b`)
+	// A page's Metrics section may state a prefix once, and omit it in the first column of its table.
+	metricsSectionPattern = regexp.MustCompile(`(?s)\n## Metrics\n.*?(\n## |$)`)
+	prefixPattern         = regexp.MustCompile("`(proofrelay_(?:[a-z]+_)?)`")
+	firstCellPattern      = regexp.MustCompile(`(?m)^\|[^|]*`)
+	shortNamePattern      = regexp.MustCompile(" `([a-z_]*[a-z])[`{]")
+)
+
+func TestRulesAndDocsNameExactlyTheExportedMetrics(t *testing.T) {
+	ruleNames, documentedNames := listNamesInFiles(t, "../../deploy/prometheus/*.yml"), listNamesInFiles(t, "../../docs/*.md")
+	registries := startNetwork(t)
+	// Some metrics appear only once a validator has loaded its state.
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		var exportedNames []string
+		for _, registry := range registries {
+			exportedNames = append(exportedNames, listExportedNames(t, registry)...)
+		}
+		assert.Empty(t, subtractNames(ruleNames, exportedNames), "in the alert rules, but not exported")
+		assert.Empty(t, subtractNames(documentedNames, exportedNames), "documented, but not exported")
+		assert.Empty(t, subtractNames(exportedNames, documentedNames), "exported, but not documented")
+	}, time.Minute, 100*time.Millisecond)
+}
+
+// startNetwork runs one validator per ledger and a relayer in this process, and returns their registries.
+func startNetwork(t *testing.T) (registries []*prometheus.Registry) {
+	options := devnet.NewOptions(t.TempDir())
+	options.SetValidatorCount(1)
+	basePort, releasePorts, err := devnet.ReservePorts(options.CountPorts())
+	require.NoError(t, err)
+	t.Cleanup(releasePorts)
+	options.BasePort = basePort
+	layout, err := devnet.Create(options)
+	require.NoError(t, err)
+
+	var group sync.WaitGroup
+	t.Cleanup(group.Wait)
+	feeReceivers := make(map[string]protocol.Address)
+	for _, process := range layout.ListProcesses(devnet.RoleValidator) {
+		configuration, err := config.LoadValidator(process.ConfigPath())
+		require.NoError(t, err)
+		options := validator.Options{Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry()}
+		group.Go(func() { assert.NoError(t, validator.Run(t.Context(), configuration, options)) })
+		registries, feeReceivers[configuration.LedgerID] = append(registries, options.Registry), process.PublicKey.Address()
+	}
+	network, err := client.LoadNetwork(layout.NetworkPath())
+	require.NoError(t, err)
+	relayerOptions := relayer.Options{Network: network, FeeReceivers: feeReceivers, Registry: prometheus.NewRegistry()}
+	group.Go(func() { assert.NoError(t, relayer.Run(t.Context(), relayerOptions)) })
+	return append(registries, relayerOptions.Registry)
+}
+
+// listExportedNames includes the labeled metrics that have no series yet, which a scrape omits.
+func listExportedNames(t require.TestingT, registry *prometheus.Registry) (names []string) {
+	families, err := registry.Gather()
+	require.NoError(t, err)
+	for _, family := range families {
+		names = append(names, fullNamePattern.FindAllString(family.GetName(), 1)...)
+	}
+	descriptors := make(chan *prometheus.Desc)
+	go func() {
+		defer close(descriptors)
+		registry.Describe(descriptors)
+	}()
+	for descriptor := range descriptors {
+		names = append(names, fullNamePattern.FindAllString(descriptor.String(), 1)...)
+	}
+	return names
+}
+
+func listNamesInFiles(t *testing.T, pattern string) (names []string) {
+	paths, err := filepath.Glob(pattern)
+	require.NoError(t, err)
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		require.NoError(t, err)
+		names = slices.Concat(names, fullNamePattern.FindAllString(string(text), -1), expandShortNames(string(text)))
+	}
+	require.NotEmpty(t, names, "metric names in %s", pattern)
+	return names
+}
+
+func expandShortNames(page string) (names []string) {
+	section := metricsSectionPattern.FindString(page)
+	prefix := prefixPattern.FindStringSubmatch(section)
+	if prefix == nil {
+		return nil
+	}
+	for _, cell := range firstCellPattern.FindAllString(section, -1) {
+		for _, match := range shortNamePattern.FindAllStringSubmatch(cell, -1) {
+			names = append(names, prefix[1]+match[1])
+		}
+	}
+	return names
+}
+
+func subtractNames(names, excludedNames []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(excludedNames, name) })
+}
