@@ -110,7 +110,7 @@ func (n *node) surveyPeers() (catchup.Survey, error) {
 // runConsensus runs the engine until it fails or the validator falls behind.
 func (n *node) runConsensus(ctx context.Context) error {
 	n.recordProgress()
-	defer n.progressedAt.Store(nil)
+	defer n.progress.Store(nil)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.chain.RunEngine(ctx, n.buildEngineOptions()) })
 	group.Go(func() error {
@@ -151,12 +151,19 @@ func (n *node) buildEngineOptions() consensus.EngineOptions {
 	}
 }
 
-func (n *node) recordProgress() { n.progressedAt.Store(new(time.Now())) }
+// progress is a finalized height and the time at which a heartbeat observed it.
+type progress struct {
+	height uint64
+	time   time.Time
+}
+
+func (n *node) recordProgress() { n.progress.Store(&progress{n.chain.LatestHeight(), time.Now()}) }
 
 // isProgressing reports whether the engine runs and no block is overdue.
 func (n *node) isProgressing() bool {
-	progressedAt := n.progressedAt.Load()
-	return progressedAt != nil && time.Since(*progressedAt) < n.genesis.Schedule.BlockInterval+stallGracePeriod
+	observed := n.progress.Load()
+	return observed != nil &&
+		(n.chain.LatestHeight() > observed.height || time.Since(observed.time) < n.genesis.Schedule.BlockInterval+stallGracePeriod)
 }
 
 // pollUntil calls runStep every interval until it reports completion or fails, or ctx ends.

@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -67,8 +66,8 @@ type node struct {
 
 	gate    *signer.Gate
 	verdict signer.Verdict
-	// progressedAt is when the engine started or last advanced. It is nil while the engine is stopped.
-	progressedAt atomic.Pointer[time.Time]
+	// progress records when the engine started or last advanced. It is nil while the engine is stopped.
+	progress atomic.Pointer[progress]
 
 	services []func(context.Context) error
 	closers  []io.Closer

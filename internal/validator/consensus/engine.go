@@ -45,6 +45,8 @@ type engine struct {
 	startedAt time.Time
 	pacer     pacer
 	machine   *cmtconsensus.State
+	config    *cmtconfig.ConsensusConfig
+	timeouts  cmtconsensus.TimeoutTicker
 	network   *network
 }
 
@@ -86,7 +88,8 @@ func (e *engine) buildStateMachine(ctx context.Context, state sm.State) {
 	e.machine = cmtconsensus.NewState(config, state, e.chain.newExecutor(ctx, e), e.chain.blocks.Load(), &mempool.NopMempool{}, e.chain.conflicts)
 	e.machine.SetLogger(failureLogger{cometLogger{e.chain.options.Logger}, e.stop})
 	e.machine.SetPrivValidator(e.options.Signer)
-	e.machine.SetTimeoutTicker(newTimeoutTicker(e.pacer.getRemainingTime))
+	e.config, e.timeouts = config, newTimeoutTicker(e.pacer.getRemainingTime)
+	e.machine.SetTimeoutTicker(e.timeouts)
 }
 
 func (e *engine) runStateMachine(ctx context.Context) (err error) {
@@ -116,6 +119,7 @@ func (e *engine) runStateMachine(ctx context.Context) (err error) {
 		e.stop(errors.New("consensus state machine failed; the log has the cause"))
 	})
 	group.Go(func() { filter.releaseHeldParts(ctx) })
+	group.Go(func() { e.scheduleMissedPrevoteTimeouts(ctx) })
 	e.chain.pacer.Store(&e.pacer)
 	defer e.chain.pacer.Store(nil)
 	e.network.maintainConnections(ctx)

@@ -86,7 +86,7 @@ func newNetwork(options NetworkOptions, chain *Chain, reactor p2p.Reactor) *netw
 	n.peers.SetNodeKey(&key)
 	// The switch dereferences the address book when it rejects the local key. It is never saved.
 	n.peers.SetAddrBook(pex.NewAddrBook("", false))
-	n.peers.AddReactor("CONSENSUS", reactor)
+	n.peers.AddReactor("CONSENSUS", peerSetGuard{reactor, n})
 	return n
 }
 

@@ -56,8 +56,8 @@ func (f *chainFixture) startEngine(chain *Chain, options NetworkOptions) {
 	})
 }
 
-// connectAs returns a connection to target that is authenticated as member.
-func (f *chainFixture) connectAs(member *types.Validator, chain *Chain, target Endpoint) p2p.Peer {
+// connectAs returns a connection to target that is authenticated as member, and the set that holds it.
+func (f *chainFixture) connectAs(member *types.Validator, chain *Chain, target Endpoint) (p2p.IPeerSet, p2p.Peer) {
 	reactor := &mock.Reactor{Channels: new(cmtconsensus.Reactor).GetChannels()}
 	reactor.BaseReactor = *p2p.NewBaseReactor("Proposer", reactor) // mock.NewReactor has a data race.
 	options := f.buildNetworkOptions(member)
@@ -67,7 +67,7 @@ func (f *chainFixture) connectAs(member *types.Validator, chain *Chain, target E
 	f.t.Cleanup(func() { require.NoError(f.t, dialer.stop()) })
 	go dialer.maintainConnections(f.t.Context())
 	require.Eventually(f.t, func() bool { return dialer.peers.Peers().Size() > 0 }, time.Minute, 10*time.Millisecond)
-	return dialer.peers.Peers().Get(getPeerID(target.PublicKey))
+	return dialer.peers.Peers(), dialer.peers.Peers().Get(getPeerID(target.PublicKey))
 }
 
 func TestOnlyACanonicallyEncodedProposalGetsAVote(t *testing.T) {
@@ -89,7 +89,7 @@ func TestOnlyACanonicallyEncodedProposalGetsAVote(t *testing.T) {
 			proposer, voter := state.Validators.GetProposer(), state.NextValidators.GetProposer()
 			options := f.buildNetworkOptions(voter)
 			f.startEngine(chain, options)
-			connection := f.connectAs(proposer, chain, Endpoint{PublicKey: voter.PubKey.Bytes(), Address: options.ListenAddress})
+			_, connection := f.connectAs(proposer, chain, Endpoint{PublicKey: voter.PubKey.Bytes(), Address: options.ListenAddress})
 
 			block, err := state.MakeBlock(1, types.Txs{make([]byte, test.itemSize)}, new(types.Commit), nil, proposer.Address)
 			require.NoError(t, err)
