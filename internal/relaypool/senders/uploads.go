@@ -15,7 +15,7 @@ const (
 	// uploadOverhead is what an upload costs, in memory and in bandwidth, before its first byte.
 	uploadOverhead = 32 << 10
 	// lowPriorityBytesPerSecond is shared by all PriorityLow uploads of one address.
-	lowPriorityBytesPerSecond = 1 << 20
+	lowPriorityBytesPerSecond = 256 << 10
 	// lowPriorityBurst exceeds the largest request.
 	lowPriorityBurst = 16 << 20
 	// maxThrottleDelay is how long a PriorityLow upload waits for bandwidth. A refusal takes as

@@ -48,14 +48,14 @@ func TestFullBudgetAbortsOnlyInferiorUploads(t *testing.T) {
 func TestUnrequestedBandwidthIsLimitedAcrossReconnects(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget, start, admittedBytes := NewUploadBudget(64<<20), time.Now(), 0
-		for connectionID := uint64(0); time.Since(start) < 100*time.Second; connectionID++ {
+		for connectionID := uint64(0); time.Since(start) < 400*time.Second; connectionID++ {
 			if upload, err := budget.StartUpload(t.Context(), newTestSender(1, connectionID, PriorityLow), nil); err == nil {
 				require.NoError(t, upload.ChargeBytes(8<<20))
 				upload.Close()
 				admittedBytes += 8 << 20
 			}
 		}
-		require.InEpsilon(t, lowPriorityBurst+100*lowPriorityBytesPerSecond, admittedBytes, 0.1)
+		require.InEpsilon(t, lowPriorityBurst+400*lowPriorityBytesPerSecond, admittedBytes, 0.1)
 
 		start = time.Now()
 		_, err := budget.StartUpload(t.Context(), newTestSender(1, 0, PriorityNew), nil)
