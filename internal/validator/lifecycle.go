@@ -65,6 +65,9 @@ func (n *node) catchUp(ctx context.Context, syncer *catchup.Syncer) error {
 			return false, err
 		}
 		n.tip.SetReady(true)
+		if survey.Height == 0 && n.clock.Now().Before(n.genesis.Schedule.GenesisTime) {
+			return false, nil
+		}
 		return n.admitSigner(survey)
 	})
 }

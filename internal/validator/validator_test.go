@@ -61,6 +61,21 @@ func TestSkewedClocksFollowTheMedian(t *testing.T) {
 	c.requireOneBlockPerSlot(2, 16)
 }
 
+func TestNoBlockPrecedesTheGenesisTime(t *testing.T) {
+	t.Parallel()
+	c := createCluster(t, defaultCluster)
+	var skew atomic.Int64
+	skew.Store(int64(-time.Hour))
+	for _, node := range c.nodes {
+		node.options.Now = func() time.Time { return time.Now().Add(time.Duration(skew.Load())) }
+	}
+	startNodes(c.nodes...)
+	waitForHeight(0, c.nodes...)
+	require.Never(t, func() bool { return c.nodes[0].getHeight() > 0 }, 10*defaultCluster.blockInterval, pollInterval)
+	skew.Store(0)
+	waitForHeight(3, c.nodes...)
+}
+
 // invalidProposer proposes each kind of invalid block in turn.
 type invalidProposer struct {
 	t             *testing.T
