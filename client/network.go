@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -89,6 +90,12 @@ func (c *LedgerConfig) validate() error {
 	}
 	if len(c.Endpoints) == 0 || len(c.Denoms) == 0 {
 		return errors.New("endpoints and denoms must not be empty")
+	}
+	denomNames := c.ListDenomNames()
+	for index, name := range denomNames {
+		if name == "" || slices.Contains(denomNames[:index], name) {
+			return fmt.Errorf("denoms[%d].name %q is missing or repeated", index, name)
+		}
 	}
 	isListed := make(map[string]bool)
 	for _, endpoint := range c.Endpoints {

@@ -23,6 +23,7 @@ func TestInvalidNetworkNamesTheKey(t *testing.T) {
 		"ledgers[1]: block_interval": func(network *client.Network) { network.Ledgers[1].BlockInterval.Duration = 0 },
 		"expected http://HOST:PORT":  func(network *client.Network) { network.Ledgers[0].Endpoints[0] = "127.0.0.1:7100" },
 		"more than once":             func(network *client.Network) { network.Ledgers[0].Endpoints[0] = network.Ledgers[0].Endpoints[1] + "/" },
+		"denoms[0].name":             func(network *client.Network) { network.Ledgers[0].Denoms[0].Name = "" },
 		"validators":                 func(network *client.Network) { network.Ledgers[0].Validators = nil },
 		"holds no PEM certificate":   func(network *client.Network) { network.CertificateAuthorityFile = path },
 	} {

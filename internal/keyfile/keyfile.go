@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"filippo.io/age"
 
@@ -146,6 +147,9 @@ func decryptSeed(ciphertext []byte, getPassphrase func() (string, error)) ([]byt
 	}
 	reader, err := age.Decrypt(bytes.NewReader(ciphertext), identity)
 	if errors.Is(err, age.ErrIncorrectIdentity) {
+		if strings.TrimSpace(passphrase) != passphrase {
+			return nil, fmt.Errorf("%w; it starts or ends with white space, which is significant", ErrWrongPassphrase)
+		}
 		return nil, ErrWrongPassphrase
 	}
 	if err != nil {

@@ -42,6 +42,8 @@ func TestEncryptedKeyNeedsItsPassphrase(t *testing.T) {
 
 	_, err = keyfile.Read(path, supplyPassphrase("incorrect horse"))
 	require.ErrorIs(t, err, keyfile.ErrWrongPassphrase)
+	_, err = keyfile.Read(path, supplyPassphrase("correct horse "))
+	require.ErrorContains(t, err, "white space")
 
 	decrypted, err := keyfile.Read(path, supplyPassphrase("correct horse"))
 	require.NoError(t, err)

@@ -27,14 +27,18 @@ func OpenTrace(path string, shard Shard) (*Workload, error) {
 		return nil, fmt.Errorf("trace %q is not a regular file; it is read twice", path)
 	}
 	workload := &Workload{PhaseNames: []string{""}, Transfers: readTraceFile(path, shard)}
+	isEmpty := true
 	for transfer, err := range readTraceFile(path, Unsharded) {
 		if err != nil {
 			return nil, err
 		}
-		workload.Duration = transfer.Offset
+		workload.Duration, isEmpty = transfer.Offset, false
 		if transfer.IsOrdered {
 			workload.UsesOrdered[transfer.SourceIndex] = true
 		}
+	}
+	if isEmpty {
+		return nil, fmt.Errorf("trace %q has no transfers", path)
 	}
 	return workload, nil
 }
@@ -105,14 +109,14 @@ func (p *rowParser) parseRow(cells []string) (transfer Transfer, isTransfer bool
 	if len(cells) == 0 {
 		return transfer, false, nil
 	}
-	if len(cells) != len(traceColumns) {
-		return transfer, false, fmt.Errorf("row has %d values, expected %d separated by commas: %s", len(cells), len(traceColumns), strings.Join(traceColumns, ","))
-	}
 	if p.columns == nil {
 		p.columns = traceColumns
-		if slices.ContainsFunc(cells, func(cell string) bool { return slices.Contains(traceColumns, cell) }) {
+		if slices.ContainsFunc(cells, isTraceColumn) {
 			return transfer, false, p.parseHeader(cells)
 		}
+	}
+	if len(cells) > len(p.columns) || slices.ContainsFunc(p.columns[len(cells):], isTraceColumn) {
+		return transfer, false, fmt.Errorf("row has %d values, expected %d separated by commas: %.200q", len(cells), len(p.columns), strings.Join(p.columns, ","))
 	}
 	p.cells = cells
 	transfer = p.parseTransfer()
@@ -123,10 +127,12 @@ func (p *rowParser) parseRow(cells []string) (transfer Transfer, isTransfer bool
 	return transfer, true, p.err
 }
 
+func isTraceColumn(name string) bool { return slices.Contains(traceColumns, name) }
+
 func (p *rowParser) parseHeader(cells []string) error {
 	for _, column := range traceColumns {
-		if !slices.Contains(cells, column) {
-			return fmt.Errorf("header %.200q lacks the column %q", strings.Join(cells, ","), column)
+		if index := slices.Index(cells, column); index < 0 || slices.Contains(cells[index+1:], column) {
+			return fmt.Errorf("header %.200q lacks the column %q, or repeats it", strings.Join(cells, ","), column)
 		}
 	}
 	p.columns = slices.Clone(cells)

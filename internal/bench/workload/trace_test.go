@@ -40,6 +40,7 @@ func TestTraceGivesTheSameTransfersHoweverItWasSaved(t *testing.T) {
 		"spaces":                   strings.ReplaceAll(clean, ",", " , "),
 		"empty rows":               "\n" + strings.ReplaceAll(clean, "\n", "\n\n  \n,,,,,,,\n"),
 		"trailing empty column":    strings.ReplaceAll(clean, "\n", ",\n"),
+		"extra column":             strings.Replace(clean, "\n", ",note\n", 2),
 		"quotes":                   strings.ReplaceAll(clean, "kestrel", `"kestrel"`),
 		"reordered columns":        strings.NewReplacer("sender,receiver", "receiver,sender", ",1,2,", ",2,1,", ",2,9,", ",9,2,").Replace(clean),
 	} {
@@ -70,6 +71,8 @@ func TestInvalidTraceNamesTheLineColumnAndValue(t *testing.T) {
 	}
 	_, err := OpenTrace(writeTrace(t, strings.Replace(traceHeader, "amount", "value", 1)), Unsharded)
 	require.ErrorContains(t, err, `lacks the column "amount"`)
+	_, err = OpenTrace(writeTrace(t, traceHeader), Unsharded)
+	require.ErrorContains(t, err, "has no transfers")
 }
 
 func TestTraceIsShardedBySender(t *testing.T) {

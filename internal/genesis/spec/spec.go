@@ -45,9 +45,13 @@ type Validator struct {
 
 // Load reads and validates a specification file.
 func Load(path string) (*Network, error) {
-	network := &Network{GenesisTime: time.Now().Truncate(time.Second)}
+	network := &Network{GenesisTime: time.Now().UTC().Truncate(time.Second)}
 	if err := tomlfile.Load(path, network); err != nil {
 		return nil, err
+	}
+	// A local time would give operators in different time zones different genesis files.
+	if network.GenesisTime.Location() == time.Local {
+		return nil, fmt.Errorf("%s: genesis_time %s has no UTC offset, such as Z", path, network.GenesisTime.Format(time.DateTime))
 	}
 	for index := range network.Ledgers {
 		network.Ledgers[index].AccountsCSV = tomlfile.ResolvePath(path, network.Ledgers[index].AccountsCSV)

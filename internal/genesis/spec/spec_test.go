@@ -104,3 +104,19 @@ func TestInvalidValidatorEntryIsNamed(t *testing.T) {
 	network.Ledgers[1].Validators[0].APIURL = "a.example:1"
 	require.ErrorContains(t, network.Validate(), `ledgers[1].validators[0]: api_url is "a.example:1"`)
 }
+
+func TestGenesisTimeNeedsAnOffset(t *testing.T) {
+	network, path := buildTestNetwork(t), filepath.Join(t.TempDir(), "spec.toml")
+	network.GenesisTime = time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
+	require.NoError(t, tomlfile.Save(path, network))
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	loadWithOffset := func(offset string) error {
+		require.NoError(t, os.WriteFile(path, []byte(strings.Replace(string(text), ":00Z", ":00"+offset, 1)), 0o600))
+		_, err := Load(path)
+		return err
+	}
+	require.NoError(t, loadWithOffset("Z"))
+	require.NoError(t, loadWithOffset("+00:00"))
+	require.ErrorContains(t, loadWithOffset(""), "genesis_time 2030-01-01 12:00:00 has no UTC offset")
+}
