@@ -42,3 +42,19 @@ three times as many relayers, and a destination without user traffic has little 
 1 MiB/s is six times the relay data of 3,000 transfers/s, so a relayer that never offers can still
 carry the peak rate alone. A withholder's first 64 offers are not delayed, because an honest relayer
 whose download failed looks the same until its next upload.
+
+## On separate machines
+
+The loopback runs hid the cost of the limit being per address: all flooders shared one allowance. With 500 relayers on 200
+machines, 21+21 validators on 2 cores each and 80 ms between three sites, each of 42 `duplicate` relayers had its own. Single runs of the
+full scenarios:
+
+| Unrequested bandwidth per address | Relayers | Kestrel CPU | Osprey CPU | `relay_ingress_ratio` | p99 from Kestrel |
+|---|---|---|---|---|---|
+| 1 MiB/s (`ee55579`) | 40 | 50.4 s | 39.7 s | 68 | 14.36 s |
+| 1 MiB/s (`ee55579`) | 500 | 85.0 s | 87.8 s | 838 | 14.74 s |
+| 256 KiB/s (`614bee7`) | 500 | 77.3 s | 71.2 s | 484 | 14.39 s |
+
+At 1 MiB/s an Osprey validator read 5.9 GB in the run and used 2.2 times the CPU, which missed the bound. The limit is now 256 KiB/s, still
+1.5 times the relay data of 3,000 transfers/s. The 40-relayer run was not repeated with it, and would fall slightly too.
+Ingress fell by less than the limit did; the 16 MiB burst and the receive window of each refused request are unchanged.

@@ -1,0 +1,29 @@
+# Faults on real machines
+
+## Problem
+
+SIGKILL leaves the page cache intact, so no test on one machine can show a missing fsync in the combination of the consensus
+log, the signing state, the body store and the block log. Compact blocks add a risk: a finalized block names bodies that must
+survive a power loss of every validator that voted for it.
+
+## Run
+
+Commit `eba6fd2`, `scenarios/machine_faults.json`, one run. 21+21 validators, each on its own 2-core machine, in three sites with
+80 ms round trips; 3,000 transfers/s for 240 s, with compact blocks. A power loss dropped every unsynced write and did not close
+connections.
+
+| Offset | Fault |
+|---|---|
+| 20 s | Power loss of one Kestrel validator, restarted after 5 s |
+| 45 s | Power loss of all 21 Kestrel validators, restarted after 8 s |
+| 80 s | Power loss of all 21 Osprey validators, restarted after 8 s |
+| 120 s | One-way partition for 25 s: one site, a third of each ledger, received but could not send. Both ledgers stalled. |
+| 160 s | A Kestrel validator's machine was destroyed, and replaced 34 s later by one with an empty disk |
+
+All 720,433 transfers were saved, credited and acknowledged. There was no violation, double sign or operator action, and 568
+sampled balances were exact. p99 was 38 s. The replacement caught up 100 blocks in 8 s and signed again 12 s after its start.
+
+## What it exposed
+
+The generated configuration files were written without fsync, so they were synced by hand before the first fault. Key, genesis
+and configuration files are now synced when they are written.
