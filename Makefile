@@ -9,6 +9,8 @@ PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 
 # FUZZ_TIME applies to each fuzz target. It is an iteration count, or a duration such as 10m.
 FUZZ_TIME ?= 2000x
+# JOB_COUNT is how many fuzz targets or broken builds run at once.
+JOB_COUNT ?= 2
 
 .PHONY: build demo dist generate clean \
 	test test-race test-browser test-typescript test-alerts test-dist test-broken-builds fuzz promise-check \
@@ -55,14 +57,14 @@ test-dist: dist
 
 # Shows that the promise checker fails on deliberately broken validators.
 test-broken-builds:
-	go test -timeout 40m ./test/promisecheck -run BrokenBuilds -parallel 2 -broken-builds
+	go test -timeout 40m ./test/promisecheck -run BrokenBuilds -parallel $(JOB_COUNT) -broken-builds
 
 # The long form of the promise check. Needs about 5 minutes on a large machine.
 promise-check: build
 	go run ./test/promisecheck
 
 fuzz:
-	scripts/fuzz.sh '$(FUZZ_TIME)'
+	scripts/fuzz.sh '$(FUZZ_TIME)' $(JOB_COUNT)
 
 lint: lint-go lint-proto lint-javascript lint-shell
 
