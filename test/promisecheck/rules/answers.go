@@ -107,7 +107,15 @@ func (l *ledger) listDeposits(block *wire.Block) []record.Deposit {
 		}
 	}
 	for _, inclusion := range block.Inclusions {
-		if send := l.Transactions[inclusion.ID]; send != nil && send.Kind == wire.KindSend && send.Receiver == l.DepositAddress && send.Sender != send.Receiver {
+		send := l.Transactions[inclusion.ID]
+		if send == nil || send.Kind != wire.KindSend || send.Receiver != l.DepositAddress {
+			continue
+		}
+		// A send to oneself adds no funds, so an exchange must not credit it.
+		isDeposit := send.Sender != send.Receiver
+		l.countCase(caseDepositSend, isDeposit)
+		l.countCase(caseSelfSend, !isDeposit)
+		if isDeposit {
 			deposits = append(deposits, record.Deposit{
 				Height: block.Height, Kind: "send", Sender: send.Sender.FormatBech32(l.ID),
 				Denom: send.Denom, Amount: send.Amount.String(), Memo: send.Memo,

@@ -58,6 +58,8 @@ const (
 	caseOrderedRefund runCase = "refunds on ordered channels"
 	caseResubmitted   runCase = "executed transactions that were submitted more than once"
 	caseNonInclusion  runCase = "signed non-inclusion statements"
+	caseDepositSend   runCase = "sends to the deposit address from another account"
+	caseSelfSend      runCase = "sends from the deposit address to itself"
 	caseGenuineUpload runCase = "premature, duplicate or replayed relay messages"
 	caseInvalidProof  runCase = "forged relay messages rejected as invalid_proof"
 	caseFault         runCase = "faults"
@@ -66,5 +68,6 @@ const (
 
 var requiredCases = []runCase{
 	caseSaved, caseAcknowledged, caseRefunded, caseReturned, caseOrderedCredit, caseOrderedRefund,
-	caseResubmitted, caseNonInclusion, caseGenuineUpload, caseInvalidProof, caseFault, caseReplacedDisk,
+	caseResubmitted, caseNonInclusion, caseDepositSend, caseSelfSend,
+	caseGenuineUpload, caseInvalidProof, caseFault, caseReplacedDisk,
 }
