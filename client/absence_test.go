@@ -80,7 +80,7 @@ func TestNotIncludedNeedsValidStatementsOfMoreThanAThird(t *testing.T) {
 	}
 }
 
-func TestOneLiarCannotDenyAnIncludedTransfer(t *testing.T) {
+func TestOneByzantineValidatorCannotDenyAnIncludedTransfer(t *testing.T) {
 	n := startNetwork(t)
 	reference := n.commitTransfer(7)
 	n.Kestrel.CommitEmptyBlocks(int(reference.ValidUntilHeight))
@@ -118,7 +118,7 @@ func TestPrunedTransferIsNeverReportedAsNotIncluded(t *testing.T) {
 	require.Equal(t, &client.Status{ID: reference.ID, State: client.StateUnknown, HistoryIncomplete: true}, status)
 }
 
-func TestOneLiarCannotClaimThatHistoryIsPruned(t *testing.T) {
+func TestOneByzantineValidatorCannotClaimThatHistoryIsPruned(t *testing.T) {
 	n := startNetwork(t)
 	reference := n.expireTransfer()
 	n.publishBlocks()

@@ -38,7 +38,7 @@ func TestSubmitSplitsRequestsAndKeepsTheOrder(t *testing.T) {
 	require.Equal(t, valid[:protocol.MaxBundleTransactions], listPooled(n.kestrel.validators...)[:protocol.MaxBundleTransactions])
 }
 
-func TestOneLiarChoosesNeitherARejectionNorItsCode(t *testing.T) {
+func TestOneByzantineValidatorChoosesNeitherARejectionNorItsCode(t *testing.T) {
 	n := startNetwork(t)
 	injectFault(n.kestrel.validators[:1], rejectSubmissions(protocol.CodeExpired, ""))
 	injectFault(n.kestrel.validators[1:], delayResponses(50*time.Millisecond))

@@ -17,7 +17,7 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-func TestOnceCommandFinishesAStuckTransferWithAValidatorDownOnEachLedger(t *testing.T) {
+func TestOnceCommandFinishesAnUnrelayedTransferWithAValidatorDownOnEachLedger(t *testing.T) {
 	network := devnettest.Start(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()

@@ -148,7 +148,7 @@ func TestWaitingBatchesCannotExcludeTheirPredecessor(t *testing.T) {
 	require.Len(t, f.commitCandidates(), 4)
 }
 
-func TestBatchWithoutPredecessorIsEventuallyEvicted(t *testing.T) {
+func TestBatchWithoutPredecessorIsEvicted(t *testing.T) {
 	f := newFixture(t)
 	sendPackets(f.remote, orderedChannel, 1)
 	sendPackets(f.remote, orderedChannel, distantTimeout)
