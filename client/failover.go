@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"time"
+
+	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
 const (
@@ -83,11 +85,8 @@ func (l *Ledger) rotateEndpoint() {
 	l.preferredIndex.Store(rand.Int64N(int64(len(l.endpoints))))
 }
 
+// sleepFor is poll.Sleep, but returns ctx.Err() instead of the cause, so that callers can match context.Canceled.
 func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
+	_ = poll.Sleep(ctx, duration)
+	return ctx.Err()
 }

@@ -13,7 +13,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
-	"github.com/proofrelay/proofrelay/internal/bench/poll"
+	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"os"
 	"time"
 
-	"github.com/proofrelay/proofrelay/internal/bench/poll"
 	"github.com/proofrelay/proofrelay/internal/bench/report"
 	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
 // finalCheckTimeout bounds each check that follows the drain.

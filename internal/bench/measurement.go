@@ -19,13 +19,13 @@ import (
 	"github.com/proofrelay/proofrelay/internal/bench/load"
 	"github.com/proofrelay/proofrelay/internal/bench/misbehavior"
 	"github.com/proofrelay/proofrelay/internal/bench/monitor"
-	"github.com/proofrelay/proofrelay/internal/bench/poll"
 	"github.com/proofrelay/proofrelay/internal/bench/relaystats"
 	"github.com/proofrelay/proofrelay/internal/bench/report"
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
 	"github.com/proofrelay/proofrelay/internal/bench/tracker"
 	"github.com/proofrelay/proofrelay/internal/bench/violation"
 	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

@@ -96,16 +96,6 @@ func (d *Devnet) attachProcess(process *Process) {
 	d.Processes = append(d.Processes, process)
 }
 
-// AddProcess adds an auxiliary process, such as an explorer, and saves the devnet. It does not
-// start the process.
-func (d *Devnet) AddProcess(process *Process) error {
-	if d.FindProcess(process.Name) != nil {
-		return fmt.Errorf("process %q already exists", process.Name)
-	}
-	d.attachProcess(process)
-	return d.Save()
-}
-
 // Save writes Processes to the directory, so that Open sees changes to their commands.
 func (d *Devnet) Save() error {
 	return tomlfile.Save(d.resolvePath(manifestFileName), &manifest{Version: manifestFormatVersion, Processes: d.Processes})

@@ -8,6 +8,8 @@ import (
 	"os"
 	"strings"
 	"time"
+
+	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
 const (
@@ -30,10 +32,8 @@ func RotateOwnLog(ctx context.Context) {
 		if err := rotateLog(path, maxLogSize); err != nil {
 			fmt.Fprintf(os.Stderr, "rotate %s: %v\n", path, err)
 		}
-		select {
-		case <-ctx.Done():
+		if poll.Sleep(ctx, logCheckInterval) != nil {
 			return
-		case <-time.After(logCheckInterval):
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
 const (
@@ -74,10 +75,8 @@ func (d *Devnet) WaitUntilReady(ctx context.Context) error {
 		if err != nil || len(pendingNames) == 0 {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("validators %v are not ready: %w", pendingNames, context.Cause(ctx))
-		case <-time.After(readyPollInterval):
+		if err := poll.Sleep(ctx, readyPollInterval); err != nil {
+			return fmt.Errorf("validators %v are not ready: %w", pendingNames, err)
 		}
 	}
 }

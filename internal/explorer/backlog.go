@@ -8,6 +8,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
 const (
@@ -27,7 +28,7 @@ type backlogClaim struct {
 func (f *follower) pollBacklog(ctx context.Context) {
 	for ctx.Err() == nil {
 		claim := queryBacklog(ctx, f.ledger)
-		sleepFor(ctx, backlogPollInterval) // This also lets the follower reach claim.height.
+		_ = poll.Sleep(ctx, backlogPollInterval) // This also lets the follower reach claim.height.
 		f.tracker.BoundBacklog(f.ledgerIndex, claim.height, claim.packetCount)
 	}
 }

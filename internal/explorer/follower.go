@@ -10,6 +10,7 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/explorer/activity"
 	"github.com/proofrelay/proofrelay/internal/explorer/overview"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -41,7 +42,7 @@ func (f *follower) run(ctx context.Context) {
 			return
 		}
 		f.logger.Warn("cannot follow the ledger", "error", err, "retry_interval", retryInterval)
-		sleepFor(ctx, retryInterval)
+		_ = poll.Sleep(ctx, retryInterval)
 	}
 }
 
@@ -85,11 +86,4 @@ func (f *follower) findFirstHeight(ctx context.Context) (uint64, error) {
 		return err == nil
 	})
 	return max(lowestHeight+uint64(prunedCount), f.lastHeight+1), ctx.Err()
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }

@@ -8,6 +8,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
 const (
@@ -27,7 +29,7 @@ func (m *Mesh) maintainConnection(ctx context.Context, endpoint Endpoint, dialed
 			m.config.Logger.Warn("peer is unreachable", "address", endpoint.Address, "error", err)
 			isLogged = true
 		}
-		sleep(ctx, delay/2+rand.N(delay)) //nolint:gosec // The jitter needs no secrecy.
+		_ = poll.Sleep(ctx, delay/2+rand.N(delay)) //nolint:gosec // The jitter needs no secrecy.
 		delay = min(2*delay, maxRedialDelay)
 	}
 }
@@ -60,7 +62,7 @@ func (m *Mesh) acceptConnections(ctx context.Context, group *sync.WaitGroup) err
 			return fmt.Errorf("accept peer connection: %w", err)
 		}
 		if err != nil {
-			sleep(ctx, minRedialDelay) // For example, the process is out of file descriptors.
+			_ = poll.Sleep(ctx, minRedialDelay) // For example, the process is out of file descriptors.
 			continue
 		}
 		if len(handshakeCancels) == maxPendingHandshakes {
@@ -79,12 +81,4 @@ func (m *Mesh) acceptConnections(ctx context.Context, group *sync.WaitGroup) err
 		})
 	}
 	return nil
-}
-
-// sleep returns after duration or when ctx ends.
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
 }

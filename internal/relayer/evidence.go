@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/relayer/failover"
 	"github.com/proofrelay/proofrelay/internal/relayer/observer"
 	"github.com/proofrelay/proofrelay/internal/relayer/plan"
@@ -46,7 +47,7 @@ func (f *forkDetector) run(ctx context.Context) {
 	ledger := f.host.Pool.Ledger
 	interval := max(ledger.Schedule().BlockInterval, ledger.Counterparty().Schedule().BlockInterval)
 	interval = min(interval, ledger.Schedule().BlockInterval*maxScannedBlocks/2)
-	for failover.Sleep(ctx, interval/2+rand.N(interval)) {
+	for poll.Sleep(ctx, interval/2+rand.N(interval)) == nil {
 		if view, ok := f.host.GetView(); ok && !view.Host.LightClient.GetFrozen() {
 			f.scanBlocks(ctx, view.Host.Height)
 			f.compareHeaders(ctx, view.Counterparty.Height)

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/relayer"
-	"github.com/proofrelay/proofrelay/internal/relayer/failover"
 	"github.com/proofrelay/proofrelay/internal/relayer/relayertest"
 )
 
@@ -78,7 +78,7 @@ const liesOnBothLedgers = "hides entries and answers known"
 // validatorFaults maps a name to an interceptor. The nil entry stands for a partition.
 var validatorFaults = map[string]relayertest.Interceptor{
 	"paused":            func(ctx context.Context, _ proto.Message) { <-ctx.Done() },
-	"slow":              func(ctx context.Context, _ proto.Message) { failover.Sleep(ctx, 3*time.Second) },
+	"slow":              func(ctx context.Context, _ proto.Message) { _ = poll.Sleep(ctx, 3*time.Second) },
 	"partitioned":       nil,
 	"empty responses":   func(_ context.Context, response proto.Message) { proto.Reset(response) },
 	"answers known":     answerKnown,

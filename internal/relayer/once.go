@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/relayer/failover"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -60,7 +61,7 @@ func waitForOneThird(ctx context.Context, pool *failover.Pool, newCondition func
 		go func() {
 			defer func() { finished <- struct{}{} }()
 			for holds := newCondition(); !holds(ctx, validator); {
-				if !failover.Sleep(ctx, completionPollInterval) {
+				if poll.Sleep(ctx, completionPollInterval) != nil {
 					return
 				}
 			}

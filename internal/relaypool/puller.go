@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/peer"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/relaypool/senders"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -147,10 +148,7 @@ func (p *puller) fetchWithBackoff(ctx context.Context, request fetchRequest, ran
 	}
 	if err := p.fetchMessages(ctx, request, ranks); err != nil && ctx.Err() == nil {
 		p.pool.options.Logger.Warn("relay fetch failed", "peer", p.peerID.String(), "key_count", len(request.keys), "error", err)
-		select {
-		case <-time.After(failedFetchBackoff):
-		case <-ctx.Done():
-		}
+		_ = poll.Sleep(ctx, failedFetchBackoff)
 	}
 }
 

@@ -18,10 +18,10 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/bench/accounts"
 	"github.com/proofrelay/proofrelay/internal/bench/follower"
-	"github.com/proofrelay/proofrelay/internal/bench/poll"
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
 	"github.com/proofrelay/proofrelay/internal/bench/violation"
 	"github.com/proofrelay/proofrelay/internal/bench/workload"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

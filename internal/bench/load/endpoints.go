@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/proofrelay/proofrelay/client"
-	"github.com/proofrelay/proofrelay/internal/bench/poll"
+	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
 const (

@@ -9,6 +9,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/relayer/failover"
 	"github.com/proofrelay/proofrelay/internal/relayer/observer"
 )
@@ -55,7 +56,7 @@ func (a *actor) holdConnections(ctx context.Context, _ observer.View) {
 			group.Go(func() {
 				for ctx.Err() == nil {
 					a.uploadSlowly(ctx, validator)
-					failover.Sleep(ctx, repeatInterval)
+					_ = poll.Sleep(ctx, repeatInterval)
 				}
 			})
 		}
@@ -87,7 +88,7 @@ type slowReader struct {
 }
 
 func (r slowReader) Read(buffer []byte) (int, error) {
-	if !failover.Sleep(r.ctx, time.Second) {
+	if poll.Sleep(r.ctx, time.Second) != nil {
 		return 0, r.ctx.Err()
 	}
 	return copy(buffer, make([]byte, slowBytesPerSecond)), nil

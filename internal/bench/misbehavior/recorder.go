@@ -10,7 +10,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
-	"github.com/proofrelay/proofrelay/internal/relayer/failover"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/relayer/observer"
 	"github.com/proofrelay/proofrelay/internal/relayer/plan"
 	"github.com/proofrelay/proofrelay/internal/relayer/transport"
@@ -114,7 +114,7 @@ func (r *ReplayReport) uploadUntilDecided(ctx context.Context, actor *actor, pay
 			r.Accepted += countResults(response, proofrelayv1.RelayStatus_RELAY_STATUS_ACCEPTED)
 			return nil
 		}
-		if !failover.Sleep(ctx, floodInterval) {
+		if poll.Sleep(ctx, floodInterval) != nil {
 			return fmt.Errorf("replay on ledger %s: %w", actor.host.Pool.Ledger.ID(), ctx.Err())
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
 func newTestPool() *Pool {
@@ -59,7 +60,7 @@ func TestHedgingStopsWhenEveryValidatorIsSlow(t *testing.T) {
 			attemptCount.Store(0)
 			_, err := callFirst(t.Context(), pool, latency, func(ctx context.Context, _ bool) error {
 				attemptCount.Add(1)
-				Sleep(ctx, 5*time.Second)
+				_ = poll.Sleep(ctx, 5*time.Second)
 				return ctx.Err()
 			})
 			require.NoError(t, err)

@@ -18,6 +18,7 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
 const (
@@ -138,7 +139,7 @@ func (p *Pool) recordSuccess(validator *Validator) {
 
 // RunProbes reinstates each suspended validator that answers again, until ctx ends.
 func (p *Pool) RunProbes(ctx context.Context) {
-	for Sleep(ctx, probeInterval) {
+	for poll.Sleep(ctx, probeInterval) == nil {
 		_, suspended := p.shuffleValidators()
 		var probes sync.WaitGroup
 		for _, validator := range suspended {
@@ -163,13 +164,4 @@ func (p *Pool) probeValidator(ctx context.Context, validator *Validator) {
 		defer p.mutex.Unlock()
 		validator.isSuspended = false
 	}
-}
-
-// Sleep waits for duration. It returns false if ctx has ended.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
 }

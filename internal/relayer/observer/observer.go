@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/relayer/failover"
 	"github.com/proofrelay/proofrelay/internal/relayer/plan"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -90,7 +91,7 @@ func (o *Observer) Run(ctx context.Context) {
 	defer probes.Wait()
 	probes.Go(func() { o.Pool.RunProbes(ctx) })
 	previous := new(Snapshot)
-	for delay := time.Duration(0); failover.Sleep(ctx, delay); {
+	for delay := time.Duration(0); poll.Sleep(ctx, delay) == nil; {
 		snapshot, err := o.takeSnapshot(ctx, previous)
 		o.failure.Store(&err)
 		if err != nil {

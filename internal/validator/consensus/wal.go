@@ -12,6 +12,8 @@ import (
 	"time"
 
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
+
+	"github.com/proofrelay/proofrelay/internal/durablefile"
 )
 
 // writeAheadLog maintains the files of CometBFT's log of consensus messages: the head at path, and
@@ -54,8 +56,7 @@ func (w writeAheadLog) visitMessagesAfter(height int64, visit func(*cmtconsensus
 // Heights applied outside the engine write no marker, and without one CometBFT would not replay
 // the next height after a crash, and so would forget its lock.
 func (w writeAheadLog) restartAfter(height int64) error {
-	directory := filepath.Dir(w.path)
-	file, err := os.Create(filepath.Join(directory, "rewritten-wal"))
+	file, err := os.Create(filepath.Join(filepath.Dir(w.path), "rewritten-wal"))
 	if err != nil {
 		return err
 	}
@@ -69,11 +70,7 @@ func (w writeAheadLog) restartAfter(height int64) error {
 	if err := os.Rename(file.Name(), w.path); err != nil {
 		return err
 	}
-	parent, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(parent.Sync(), parent.Close()); err != nil {
+	if err := durablefile.SyncParent(w.path); err != nil {
 		return err
 	}
 	return w.removeSegments(0)

@@ -7,7 +7,8 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
-	"path/filepath"
+
+	"github.com/proofrelay/proofrelay/internal/durablefile"
 )
 
 const (
@@ -45,7 +46,7 @@ func openStateFile(path string) (*stateFile, error) {
 		return nil, err
 	}
 	file := &stateFile{handle: handle}
-	if err := errors.Join(file.loadLatestRecord(), handle.Sync(), syncDirectory(filepath.Dir(path))); err != nil {
+	if err := errors.Join(file.loadLatestRecord(), handle.Sync(), durablefile.SyncParent(path)); err != nil {
 		return nil, errors.Join(err, handle.Close())
 	}
 	return file, nil
@@ -94,12 +95,4 @@ func (f *stateFile) writeRecord(next record) error {
 	}
 	f.latest, f.nextIndex = next, (f.nextIndex+1)%slotCount
 	return nil
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -1,4 +1,4 @@
-// Package poll provides the harness's cancellable waits.
+// Package poll provides cancellable waits.
 package poll
 
 import (
