@@ -18,7 +18,15 @@ to 22.6 ms (`go test -bench . ./internal/explorer/activity`, three runs on a bus
 
 In a run of 30,000/s from Kestrel and 3,000/s from Osprey, the explorer used 3.6 s of CPU for 2,508,681 transfers and
 at most 474 MiB, and was at Kestrel's tip in all 20 samples. Its relayer tables added up to exactly the harness's count
-of credits. docs/explorer.md has the current figures.
+of credits.
+
+One run each, with default flags, attached to the devnet of `proofrelay-bench run --dir`: 4+4 validators, 4 relayers and
+84 s of load (Kestrel at 8,000/s for the first 12 s), on a 32-core AMD EPYC that ran other work too.
+
+| Kestrel + Osprey rate | Transfers | CPU time | Peak resident | Address lookup | At Kestrel's tip |
+|---|---|---|---|---|---|
+| 30,000/s + 3,000/s | 2,508,681 | 3.6 s | 474 MiB | 3 to 36 ms | 20 of 20 samples |
+| 30,000/s + 20,000/s | 3,935,743 | 5.6 s | 834 MiB | 4 to 111 ms | 20 of 20 samples |
 
 ## Two followers with no common order
 

@@ -25,5 +25,5 @@ sampled balances were exact. p99 was 38 s. The replacement caught up 100 blocks 
 
 ## What it exposed
 
-The generated configuration files were written without fsync, so they were synced by hand before the first fault. Key, genesis
+The generated configuration files were written without fsync, so they were synced explicitly before the first fault. Key, genesis
 and configuration files are now synced when they are written.

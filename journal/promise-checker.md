@@ -2,8 +2,8 @@
 
 ## Problem
 
-The audit, the benchmark harness and the property test all use the product's encoders and verifiers. A misreading of the design
-that they share would pass all three. The checker was therefore written from the design, `docs/` and the `.proto` files, by a model
+The audit, the benchmark harness and the property test all use the product's encoders and verifiers. A misreading of the specification
+that they share would pass all three. The checker was therefore written from the requirements, `docs/` and the `.proto` files, by a model
 that had written none of the product, and ran before any Go source was read. Those pages sufficed: on its first run, its own
 signing, header verification and fee accounting agreed with the ledgers on every balance.
 
@@ -65,7 +65,8 @@ No run lost, duplicated or misdirected funds. Three other promises failed.
      the rule still counts it as a violation.
 2. **`deposits --follow` exited with code 4** if it started during an outage, because it queried a tip that it did not need.
 3. **`deposits` omits a send to oneself**, while the docs said "every send to the address". The omission is deliberate and the safer
-   behavior for an exchange, so the docs and the rule were corrected, and the load now contains such sends in every run.
+   behavior for an exchange, so the docs and the rule were corrected, and the load now contains such sends.
+   `run/coverage` fails a run that executed none.
 
 ## Results
 

@@ -73,3 +73,16 @@ leaves out the relayer's download and the store. The variants ran alternately, 1
 
 Parallel verification about halves the median. Concurrent fetches are within the noise on loopback;
 they are kept for links with a real round trip, where they were not measured.
+
+## Scenario results
+
+Single runs of `proofrelay-bench run --scenario scenarios/NAME.json --report FILE` at 3,000 transfers/s,
+on one 32-core AMD EPYC machine that also ran other work.
+
+| Property | Run | Result |
+|---|---|---|
+| Relay bytes per transfer with 39 hostile relayers | `hostile_relayers`, against the same load with one relayer | 55.55 against 55.52 |
+| Fees of flooding and withholding relayers | `hostile_relayers`, `duplicate_flood`, `swarm` | 0 |
+| Blocks until a needed header lands | the same three | 1 |
+| `relay_ingress_ratio` | 48 s of the `swarm` load with 40 honest relayers | 1.48 |
+| Validator CPU with 500 relayers over that with 40 | 48 s of `swarm_500` and `swarm_40`, 21+21 validators | 1.18 on the source, 1.57 on the destination |

@@ -36,3 +36,12 @@ The relayer used 6.8 s of CPU and 107 MB. It is not the limit: it waited for Osp
 inline size limit decides the time. New Kestrel transfers were pooled within a block of their source
 block, but blocks take deliveries oldest first, so their p99 was 28.7 s. The other direction kept its
 p99 of 14.0 s.
+
+## Other runs
+
+Single runs on the same machine, over loopback.
+
+| Run | Result |
+|---|---|
+| `proofrelay-bench run --scenario scenarios/header_lag.json` | 17,615 refunds; recovery 5.8 s after the last pause; the honest relayer used 2.3 s of CPU and 92 MB |
+| Idle, in `go test ./internal/relayer -run Idle -v` | 8 requests per second over both ledgers |

@@ -40,11 +40,11 @@ transfers, of 100 sent at the worst moment, that missed their slot in one run.
 ## What was wrong
 
 - The first guess was that rotation makes a check for lagging validators unnecessary. But a validator
-  that is cut off from its peers is the worst liar without intending it: as a source it hides new
+  that is cut off from its peers gives the most harmful false answers: as a source it hides new
   batches, and as a destination it accepts uploads that reach no proposer. Comparing its height with
   the last verified header removed those misses. Claimed heights are never compared with each other,
-  because one liar could then disqualify everyone else.
-- The fixed cycle is not better in every run. With liars on both sides, the two cycles have the same
+  because one Byzantine validator could then disqualify everyone else.
+- The fixed cycle is not better in every run. With Byzantine validators on both ledgers, the two cycles have the same
   length, so a relayer whose orders interleave badly stays unlucky (15 of 100). The mean fell from 8.8
   to 4.4, and every single fault went to 0. A second relayer has independent orders.
 - Validators list no state at height 0, so the first version could not deliver to Osprey's first

@@ -7,7 +7,7 @@ It does not show that an answer is recent, or that something did not happen.
 
 | Option | Why not, or where it is used |
 |---|---|
-| One validator, with proofs | Used for blocks and events. Alone, it lets a liar hide a transaction or serve an old balance. |
+| One validator, with proofs | Used for blocks and events. Alone, it lets a Byzantine validator hide a transaction or serve an old balance. |
 | Equal answers from a quorum, without proofs | Not built: honest validators differ by a block, and every block would be downloaded several times. |
 | Proofs, plus a quorum for absence and freshness | Chosen. A positive answer costs one request; only a negative one asks everybody. |
 | Prove `not_included` by scanning the validity window | Not built. It needs no statement, but is about 33 MB at 3,000 transfers/s (300 s at 37 bytes each). |
@@ -27,7 +27,7 @@ a validator set passed, but each of these failed:
 | One validator could feed a backlog one block per request. | The same. | Draw another after a page that is both small and old. |
 | A transfer that only an archive validator retained was `unknown`. | The fastest two thirds suffice. But "not found" is the fastest answer. | Wait up to 3 s for all, once an answer shows pruning or has a statement. |
 | A balance could predate a transfer just reported as saved. | The same. | Never return a height below a verified header. |
-| One liar chose the rejection code, and with two others unreachable could claim pruned history. | Confirming a rejection confirms its code; too few full histories imply pruning. | Use the most common code; require more than a third to claim pruning. |
+| One Byzantine validator chose the rejection code, and with two others unreachable could claim pruned history. | Confirming a rejection confirms its code; too few full histories imply pruning. | Use the most common code; require more than a third to claim pruning. |
 | With a wrong network file, waits hung silently. | Every failure is temporary. | Stop once most validators serve an untrusted set. |
 | Redirects were followed, repeated endpoints counted twice, retry delays were ignored, and unrequested events were passed on. | | Refuse, refuse, wait, drop. |
 

@@ -76,12 +76,24 @@ time, because no block is proposed before its slot.
 
 ## Growth on a live cluster
 
-In `scenarios/retention.json` (18 minutes, 1-minute retention) every directory of the store was flat; the
-table is in `docs/storage.md`. Two things were not:
+`proofrelay-bench run --scenario scenarios/retention.json --dir DIRECTORY --report FILE` sends 3.2 million
+transfers in 18 minutes through 4+4 validators with a retention of 1 minute. These are means in MiB for
+one Kestrel validator in one run, sampled with `du` and from its metrics:
+
+| | Minutes 6 to 10 | 10 to 14 | 14 to 18 |
+|---|---|---|---|
+| bodies | 34.6 | 35.0 | 34.8 |
+| events and index | 17.7 | 17.2 | 17.8 |
+| checkpoints | 17.0 | 16.3 | 16.8 |
+| `ledger/database`, mostly preallocated logs | 21.4 | 22.4 | 22.4 |
+| Go heap | 83 | 83 | 88 |
+| resident memory | 233 | 240 | 252 |
+
+Every directory of the store was flat. Two things were not:
 
 - CometBFT's database went from 70 to 88 MiB in steps of 17.6 MiB. Those were Pebble's recycled log files,
   each preallocated to the size of the 16 MiB memtable. With 4 MiB memtables it stayed at 18 to 19 MiB in a
-  second run (4,800 blocks of 0.1 s, 100 transfers/s, 30 s retention).
+  second run (4,800 blocks of 0.1 s, 100 transfers/s, 30 s retention), and its write-ahead log peaked at 20 MiB.
 - Resident memory on Kestrel rose 8% between the first and last window (Osprey: 333, 372, 339 MiB). In the
   second run the Go heap was flat near 30 MiB, while resident memory per minute was 121, 129, 135, 138,
   140, 142 and 144 MiB. That fits Pebble's caches, which are outside the heap, filling up, but the run
