@@ -39,7 +39,7 @@ type Endpoint struct {
 
 func newEndpoint(httpClient *http.Client, url string) *Endpoint {
 	newService := func(maxSize int) proofrelayv1connect.LedgerServiceClient {
-		return proofrelayv1connect.NewLedgerServiceClient(downloadSlotClient{httpClient}, url,
+		return proofrelayv1connect.NewLedgerServiceClient(httpClient, url,
 			connect.WithReadMaxBytes(maxSize), connect.WithAcceptCompression("gzip", nil, nil))
 	}
 	return &Endpoint{URL: url, HTTPClient: httpClient, Service: newService(maxResponseSize), blockService: newService(maxBlockResponseSize)}

@@ -53,7 +53,7 @@ var defaultTiming = failoverTiming{hedgeDelay: hedgeDelay, timeout: requestTimeo
 // queryAny returns the first successful answer. It starts with the preferred validator, and adds
 // the next one whenever a request fails or the hedge delay passes.
 func queryAny[T any](ctx context.Context, l *Ledger, timing failoverTiming, send request[T]) (value T, err error) {
-	requestsCtx, cancel := context.WithCancel(withDownloadSlot(ctx))
+	requestsCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	responses := make(chan response[T], len(l.endpoints))
 	unavailable := &unavailableError{ledger: l}
