@@ -82,7 +82,8 @@ func computeGrowth(samples []sample, ledgerIndex int, windows *scenario.GrowthWi
 		return nil
 	}
 	firstWindow := selectWindow(samples, windows.FromTransfer, windows.FromTransfer+windows.WindowTransfers)
-	lastWindow := selectWindow(samples, totalCount-windows.WindowTransfers, totalCount)
+	// The last 1% is left out, because a final, nearly empty block would lower the mean execution time.
+	lastWindow := selectWindow(samples, totalCount-windows.WindowTransfers, totalCount-windows.WindowTransfers/100)
 	if firstWindow == nil || lastWindow == nil {
 		return nil
 	}
