@@ -81,3 +81,10 @@ Single runs on a shared 32-core machine. Both long runs used `-seed 126992838` a
 All 14 broken builds failed the expected rule, in 4 minutes with four at a time. The thinnest margins were 2 violations each for the
 missing order check and the missing `settled` check, so a run can miss those. The build that answers before catching up also
 sleeps for a second, to make its window longer than the 50 ms between queries.
+
+## A broken build that stops itself
+
+In 2 of 4 repeats, `no_settled_check` failed the checker without violating `P2/settle-once`. Its second settlement overdrew the held fees, and the
+validators stopped on their supply invariant before finalizing that block. Disabling that guard in the broken build did not help: validators still
+crashed in 3 of 6 runs. The test now accepts `run/no-unexpected-exit` for that build, only if a log names the supply invariant. A fifteenth build, which records
+every settlement twice, exercises `P2/settle-once` in every run (about 9,000 violations in each of 4).

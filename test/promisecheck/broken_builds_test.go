@@ -5,6 +5,7 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -30,6 +31,8 @@ var defects = []defect{
 		"proofHeight >= timeoutHeight", "proofHeight+2 >= timeoutHeight"},
 	{"no_settled_check", rules.SettleOnce, "internal/channel/settle.go",
 		"case batch.Settled.IsSet(index):", ""},
+	{"repeated_settlement", rules.SettleOnce, "internal/ledger/execute_relay.go",
+		"settlement.Refunded,\n\t})", "settlement.Refunded,\n\t})\n\te.relayEvents = append(e.relayEvents, e.relayEvents[len(e.relayEvents)-1])"},
 	{"no_order_check", rules.CreditInSequence, "internal/channel/receive.go",
 		"!header.Ordered || header.FirstSequence", "true || header.FirstSequence"},
 	{"unverified_proof", rules.ForgeryIsRejected, "lightclient/proof.go",
@@ -64,6 +67,12 @@ func TestCheckerFailsOnBrokenBuilds(t *testing.T) {
 			t.Parallel()
 			// Some broken builds never drain, hence the shorter timeout.
 			report := rules.CheckRecord(recordShortRun(t, buildBinary(t, "-overlay", overlayPath), 45*time.Second))
+			// A second settlement can overdraw the held fees. The validators then stop before they finalize it, and
+			// the checker can see only that. repeated_settlement exercises SettleOnce in every run.
+			isUnseen := report.Results[defect.expectedRule].ViolationCount == 0
+			if defect.name == "no_settled_check" && isUnseen && hasLogText(t, "supply invariant is broken") {
+				defect.expectedRule = rules.NoUnexpectedExit
+			}
 			result := report.Results[defect.expectedRule]
 			if result.ViolationCount == 0 {
 				t.Fatalf("expected a violation of %s:\n%v", defect.expectedRule, report)
@@ -71,6 +80,17 @@ func TestCheckerFailsOnBrokenBuilds(t *testing.T) {
 			t.Logf("%d violations of %s, such as %s", result.ViolationCount, defect.expectedRule, result.Examples[0])
 		})
 	}
+}
+
+// hasLogText reports whether any process of the test's run logged text.
+func hasLogText(t *testing.T, text string) bool {
+	logPaths, err := filepath.Glob(filepath.Join(t.ArtifactDir(), "*.log"))
+	requireNoError(t, err)
+	return slices.ContainsFunc(logPaths, func(path string) bool {
+		contents, err := os.ReadFile(path)
+		requireNoError(t, err)
+		return strings.Contains(string(contents), text)
+	})
 }
 
 func writeOverlay(t *testing.T, defect defect) string {
