@@ -20,7 +20,7 @@ var alterations = map[rules.Rule]alteration{
 	rules.CreditOnce:          alterBlocks(func(b *wire.Block) { b.Deliveries = slices.Repeat(b.Deliveries, 2) }),
 	rules.CreditBeforeTimeout: setPacketTimeouts(1),
 	rules.CreditWholeBatch:    alterDeliveries(func(d *wire.Delivery) { d.Credited[0] &^= 1 }),
-	rules.SettleOnce:          alterBlocks(func(b *wire.Block) { b.Settlements = slices.Repeat(b.Settlements, 2) }),
+	rules.SettleOnce:          repeatSettlementsInLastBlock,
 	rules.AcknowledgeCredited: alterSettlements(func(s *wire.Settlement) { s.Acknowledged, s.Refunded = s.Refunded, nil }),
 	rules.NeverBoth:           alterSettlements(func(s *wire.Settlement) { s.Acknowledged, s.Refunded = nil, s.Acknowledged }),
 	rules.RefundAfterTimeout:  setPacketTimeouts(1 << 50),
@@ -129,6 +129,14 @@ func alterDeliveries(edit func(*wire.Delivery)) alteration {
 
 func alterSettlements(edit func(*wire.Settlement)) alteration {
 	return alterBlocks(func(block *wire.Block) { editElements(block.Settlements, edit) })
+}
+
+// repeatSettlementsInLastBlock covers a repeat across blocks. The build repeated_settlement covers one within a block.
+func repeatSettlementsInLastBlock(ledger, _ *record.Ledger) {
+	lastBlock := ledger.Blocks[len(ledger.Blocks)-1]
+	for _, block := range ledger.Blocks[:len(ledger.Blocks)-1] {
+		lastBlock.Settlements = append(lastBlock.Settlements, block.Settlements...)
+	}
 }
 
 func setPacketTimeouts(height uint64) alteration {

@@ -70,7 +70,7 @@ func TestCheckerFailsOnBrokenBuilds(t *testing.T) {
 			// A second settlement can overdraw the held fees. The validators then stop before they finalize it, and
 			// the checker can see only that. repeated_settlement exercises SettleOnce in every run.
 			isUnseen := report.Results[defect.expectedRule].ViolationCount == 0
-			if defect.name == "no_settled_check" && isUnseen && hasLogText(t, "supply invariant is broken") {
+			if defect.name == "no_settled_check" && isUnseen && hasSettlementPanic(t) {
 				defect.expectedRule = rules.NoUnexpectedExit
 			}
 			result := report.Results[defect.expectedRule]
@@ -82,14 +82,14 @@ func TestCheckerFailsOnBrokenBuilds(t *testing.T) {
 	}
 }
 
-// hasLogText reports whether any process of the test's run logged text.
-func hasLogText(t *testing.T, text string) bool {
+// hasSettlementPanic reports whether a settlement broke the supply invariant in a process of the test's run.
+func hasSettlementPanic(t *testing.T) bool {
 	logPaths, err := filepath.Glob(filepath.Join(t.ArtifactDir(), "*.log"))
 	requireNoError(t, err)
 	return slices.ContainsFunc(logPaths, func(path string) bool {
 		contents, err := os.ReadFile(path)
 		requireNoError(t, err)
-		return strings.Contains(string(contents), text)
+		return strings.Contains(string(contents), "supply invariant is broken") && strings.Contains(string(contents), "settleBatch")
 	})
 }
 
