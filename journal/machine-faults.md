@@ -27,3 +27,8 @@ sampled balances were exact. p99 was 38 s. The replacement caught up 100 blocks 
 
 The generated configuration files were written without fsync, so they were synced explicitly before the first fault. Key, genesis
 and configuration files are now synced when they are written.
+
+## Repeat
+
+After the later consensus fixes, the same faults ran again on `61303e2`, without the manual sync. All 720,998 transfers were saved,
+credited and acknowledged, with no violation or double sign, and p99 was 36 s.
