@@ -75,8 +75,15 @@ func TestFalseAPIAnswersChangeNoOutcome(t *testing.T) {
 
 	idleAccount := n.LoadAccount(t, "bob").Address()
 	stopLoad := n.startLoad()
+	relayerStartTime := time.Now()
 	for _, behavior := range behaviors {
 		n.waitUntil(behavior+" has occurred", func() bool {
+			// A relayer keeps an honest validator that it drew at its start, so it may never offer to a Byzantine one.
+			if time.Since(relayerStartTime) > 3*time.Second {
+				require.NoError(t, n.relayer.Kill())
+				require.NoError(t, n.relayer.Start())
+				relayerStartTime = time.Now()
+			}
 			n.requireBalance(n.Kestrel, idleAccount, getNativeDenom(n.Kestrel), devnet.DemoBalance)
 			return slices.ContainsFunc(byzantine, func(process *devnet.Process) bool { return len(n.listLogRecords(process, behavior)) > 0 })
 		})
