@@ -67,6 +67,12 @@ history, so there is none. The API runs two lookups at a time instead.
 - The power loss test caught four of five deliberately removed syncs (bodies, block, history before a
   checkpoint, a page file's directory). It did not catch the one before a rewritten segment's source is
   removed, whose fault needs an unsynced removal to survive the crash.
+- **Pebble could lose its manifest.** The power loss test passed every local run and then failed in CI:
+  `MANIFEST-000001: file does not exist`. Its seed does not fix which unsynced entries survive, because
+  Pebble's crash model draws them in map order. Pebble v2.1.7 creates a manifest, creates the marker
+  file that names it, and only then syncs the directory. A deterministic test showed the same window at
+  every later open, where it would cost a whole database. `markerOrderingFS` syncs in between, for
+  CometBFT's databases too.
 
 ## Retention in blocks
 

@@ -121,11 +121,7 @@ func (d *Disk) RemoveFile(name string) error {
 
 // SyncDirectory makes the entries of subdirectory durable.
 func (d *Disk) SyncDirectory(subdirectory string) error {
-	directory, err := d.fs.OpenDir(d.resolvePath(subdirectory))
-	if err != nil {
-		return d.RecordFailure(err)
-	}
-	return d.RecordFailure(errors.Join(directory.Sync(), directory.Close()))
+	return d.RecordFailure(syncDirectory(d.fs, d.resolvePath(subdirectory)))
 }
 
 // GetAvailableBytes returns the free space of the directory's file system, or 0 if it is unknown.
