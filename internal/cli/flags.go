@@ -16,7 +16,8 @@ import (
 // normalizeName returns a ledger ID or a denom as it is stored: both are always lowercase.
 func normalizeName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
 
-func requireFlags(command *cobra.Command, names ...string) {
+// RequireFlags marks the named flags of command as required. It exits if one is undefined.
+func RequireFlags(command *cobra.Command, names ...string) {
 	for _, name := range names {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
@@ -56,7 +57,7 @@ func (a *application) newLedgerCommand(name, summary string, run func(context.Co
 		},
 	}
 	a.addLedgerFlag(command, &ledgerID, "`ID` of the ledger")
-	requireFlags(command, "ledger")
+	RequireFlags(command, "ledger")
 	return command
 }
 
@@ -69,7 +70,7 @@ type keyFlags struct {
 func (f *keyFlags) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.keyPath, "key", "", "key `FILE` that signs")
 	addPassphraseFlag(command, &f.passphrasePath)
-	requireFlags(command, "key")
+	RequireFlags(command, "key")
 }
 
 func (f *keyFlags) loadKey() (protocol.PrivateKey, error) {
@@ -83,7 +84,7 @@ func addPassphraseFlag(command *cobra.Command, path *string) {
 // addOutputFlag adds --output, a path that must not exist yet: a typo must not overwrite a key.
 func addOutputFlag(command *cobra.Command, path *string, usage string) {
 	command.Flags().StringVarP(path, "output", "o", "", usage)
-	requireFlags(command, "output")
+	RequireFlags(command, "output")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if _, err := os.Lstat(*path); err == nil {
 			return fmt.Errorf("--output %s already exists", *path)

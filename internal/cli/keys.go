@@ -99,7 +99,7 @@ func (a *application) newKeyAddressCommand() *cobra.Command {
 		},
 	}
 	a.addLedgerFlag(command, &ledgerID, "`ID` of the ledger")
-	requireFlags(command, "ledger")
+	RequireFlags(command, "ledger")
 	return command
 }
 

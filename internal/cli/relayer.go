@@ -33,6 +33,6 @@ func (a *application) newRelayerCommand() *cobra.Command {
 	flags.BoolVar(&options.Once, "once", false, "exit when every transfer saved before the start is settled")
 	flags.StringVar(&options.MetricsAddress, "metrics-address", "", "serve metrics and health checks on `HOST:PORT`")
 	flags.TextVar(&logLevel, "log-level", new(slog.LevelInfo), "`LEVEL`: debug, info, warn or error")
-	requireFlags(command, "fee-receiver")
+	RequireFlags(command, "fee-receiver")
 	return command
 }

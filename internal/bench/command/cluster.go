@@ -13,6 +13,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/bench/deployment"
 	"github.com/proofrelay/proofrelay/internal/bench/misbehavior"
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
+	"github.com/proofrelay/proofrelay/internal/cli"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/relayer"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
@@ -48,10 +49,10 @@ func newGenerateCommand() *cobra.Command {
 	flags.IntVar(&options.BasePort, "base-port", devnet.DefaultBasePort, "first `PORT` of the network")
 	for index, ledger := range scenario.Ledgers {
 		flags.StringSliceVar(&options.Cluster.ValidatorHosts[index], ledger.ID+"-hosts", nil, "comma-separated `HOSTS` for the validators of "+ledger.ID+", assigned round-robin")
-		requireFlags(command, ledger.ID+"-hosts")
+		cli.RequireFlags(command, ledger.ID+"-hosts")
 	}
 	flags.StringSliceVar(&options.Cluster.RelayerHosts, "relayer-hosts", nil, "comma-separated `HOSTS` for the relayers, assigned round-robin")
-	requireFlags(command, "genesis-time", "seed", "relayer-hosts")
+	cli.RequireFlags(command, "genesis-time", "seed", "relayer-hosts")
 	return command
 }
 
@@ -104,6 +105,6 @@ func newMisbehaveCommand() *cobra.Command {
 	addNetworkFlag(command, &networkPath)
 	command.Flags().StringSliceVar(&feeReceivers, "fee-receiver", nil, "`ADDRESS` that earns the fees; give one per ledger")
 	command.Flags().StringVar(&options.MetricsAddress, "metrics-address", "", "serve the count of attempts on `HOST:PORT`")
-	requireFlags(command, "fee-receiver")
+	cli.RequireFlags(command, "fee-receiver")
 	return command
 }

@@ -7,19 +7,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/proofrelay/proofrelay/internal/cli"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-func requireFlags(command *cobra.Command, names ...string) {
-	for _, name := range names {
-		cobra.CheckErr(command.MarkFlagRequired(name)) // It fails only for an undefined flag.
-	}
-}
-
 func addRequiredFlag(command *cobra.Command, value *string, name, usage string) {
 	command.Flags().StringVar(value, name, "", usage)
-	requireFlags(command, name)
+	cli.RequireFlags(command, name)
 }
 
 func addScenarioFlag(command *cobra.Command, path *string) {
