@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math"
 	"runtime"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -40,7 +38,7 @@ func (b *Block) Height() uint64 { return b.Header.Height() }
 func (l *Ledger) FollowEvents(ctx context.Context, firstHeight uint64, kinds ...protocol.EventKind) iter.Seq2[*Block, error] {
 	return func(yield func(*Block, error) bool) {
 		for nextHeight := max(firstHeight, 1); ; {
-			page, err := queryAny(ctx, l, l.getLongPollTiming(), l.newEventsRequest(nextHeight, kinds))
+			page, err := l.downloadEventPage(ctx, l.getLongPollTiming(), nextHeight, kinds)
 			if err = l.detectPruning(err, nextHeight); errors.Is(err, ErrUnavailable) {
 				err = sleepFor(ctx, retryInterval)
 			}
@@ -61,7 +59,7 @@ func (l *Ledger) FollowEvents(ctx context.Context, firstHeight uint64, kinds ...
 	}
 }
 
-// eventPage is one verified GetBlockEvents response.
+// eventPage is one verified GetBlockEvents response, completed with the bodies that it omitted.
 type eventPage struct {
 	blocks []*Block
 	// bodySize is the total size of the bodies that were asked for.
@@ -77,87 +75,69 @@ func (l *Ledger) isThrottled(page eventPage) bool {
 	return time.Since(page.blocks[len(page.blocks)-1].Header.CommitTime()) > l.schedule.BlockInterval+2*hedgeDelay
 }
 
-func (l *Ledger) newEventsRequest(firstHeight uint64, kinds []protocol.EventKind) request[eventPage] {
-	query := &proofrelayv1.GetBlockEventsRequest{FirstHeight: firstHeight, WaitMs: uint32(longPollDuration.Milliseconds())}
+// downloadEventPage returns one or more blocks from firstHeight on, with all their events of the given kinds.
+func (l *Ledger) downloadEventPage(ctx context.Context, timing failoverTiming, firstHeight uint64, kinds []protocol.EventKind) (eventPage, error) {
+	encodedBlocks, err := queryAny(ctx, l, timing, l.newEventsRequest(firstHeight, kinds))
+	if err != nil {
+		return eventPage{}, err
+	}
+	var page eventPage
+	for _, encoded := range encodedBlocks {
+		if err := l.downloadMissingBodies(ctx, encoded); err != nil {
+			return eventPage{}, err
+		}
+		block, err := encoded.decode()
+		if err != nil {
+			return eventPage{}, err
+		}
+		page.blocks = append(page.blocks, block)
+		for index := range encoded.events {
+			page.bodySize += len(encoded.events[index].Body)
+		}
+	}
+	return page, nil
+}
+
+func (l *Ledger) newEventsRequest(firstHeight uint64, kinds []protocol.EventKind) request[[]*encodedBlock] {
+	query := &proofrelayv1.GetBlockEventsRequest{FirstHeight: firstHeight, WaitMs: uint32(longPollDuration.Milliseconds()), OmitLargeBodies: true}
 	for _, kind := range kinds {
 		query.Kinds = append(query.Kinds, uint32(kind))
 	}
-	return func(ctx context.Context, endpoint *Endpoint) (page eventPage, err error) {
+	return func(ctx context.Context, endpoint *Endpoint) ([]*encodedBlock, error) {
 		answer, err := endpoint.blockService.GetBlockEvents(ctx, connect.NewRequest(query))
 		if err != nil {
-			return page, err
+			return nil, err
 		}
-		for _, message := range answer.Msg.GetBlocks() {
-			for _, event := range message.GetEvents() {
-				if slices.Contains(query.GetKinds(), event.GetKind()) {
-					page.bodySize += len(event.GetBody())
-				}
-			}
-		}
-		page.blocks, err = l.verifyBlocks(ctx, endpoint, answer.Msg.GetBlocks(), firstHeight, kinds)
-		return page, err
+		return l.verifyPage(ctx, endpoint, answer.Msg.GetBlocks(), firstHeight, kinds)
 	}
 }
 
-// verifyBlocks verifies that messages are consecutive blocks from firstHeight on, and returns them
-// with exactly their events of the given kinds.
-func (l *Ledger) verifyBlocks(ctx context.Context, endpoint *Endpoint, messages []*proofrelayv1.BlockEvents, firstHeight uint64, kinds []protocol.EventKind) ([]*Block, error) {
+// verifyPage verifies that messages are consecutive blocks from firstHeight on, and keeps exactly
+// their events of the given kinds. Only the last block may lack a body.
+func (l *Ledger) verifyPage(ctx context.Context, endpoint *Endpoint, messages []*proofrelayv1.BlockEvents, firstHeight uint64, kinds []protocol.EventKind) ([]*encodedBlock, error) {
 	if len(messages) == 0 {
 		return nil, fmt.Errorf("height %d is not finalized", firstHeight)
 	}
-	blocks := make([]*Block, len(messages))
+	blocks := make([]*encodedBlock, len(messages))
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index := 0; index < len(messages) && groupCtx.Err() == nil; index++ {
 		group.Go(func() error {
-			block, err := l.verifyBlock(groupCtx, endpoint, messages[index], kinds...)
+			block, err := l.verifyEncodedBlock(groupCtx, endpoint, messages[index])
 			if err != nil {
 				return err
 			}
-			if expected := firstHeight + uint64(index); block.Height() != expected {
-				return fmt.Errorf("block has height %d, expected %d", block.Height(), expected)
+			if expected := firstHeight + uint64(index); block.header.Height() != expected {
+				return fmt.Errorf("block has height %d, expected %d", block.header.Height(), expected)
 			}
-			block.Events = slices.DeleteFunc(block.Events, func(event protocol.Event) bool { return !slices.Contains(kinds, event.Kind()) })
+			if block.selectKinds(kinds); len(block.missingIndexes) > 0 && index < len(messages)-1 {
+				return fmt.Errorf("event %d of height %d has no body", block.missingIndexes[0], block.header.Height())
+			}
 			blocks[index] = block
 			return nil
 		})
 	}
 	return blocks, errors.Join(group.Wait(), ctx.Err())
-}
-
-// verifyBlock verifies message and decodes the events that have a body. Every event of a kind in
-// completeKinds must have one.
-func (l *Ledger) verifyBlock(ctx context.Context, endpoint *Endpoint, message *proofrelayv1.BlockEvents, completeKinds ...protocol.EventKind) (*Block, error) {
-	header, err := l.VerifyHeader(ctx, endpoint, message.GetHeader())
-	if err != nil {
-		return nil, err
-	}
-	encodedEvents := make([]protocol.EncodedEvent, len(message.GetEvents()))
-	for index, event := range message.GetEvents() {
-		encoded := &encodedEvents[index]
-		encoded.Kind = protocol.EventKind(min(event.GetKind(), math.MaxUint8))
-		copy(encoded.BodyHash[:], event.GetBodyHash())
-		if len(event.GetBody()) > 0 {
-			encoded.Body = event.GetBody()
-		} else if slices.Contains(completeKinds, encoded.Kind) {
-			return nil, fmt.Errorf("%s event %d of height %d has no body", encoded.Kind, index, header.Height())
-		}
-	}
-	if err := header.VerifyEvents(encodedEvents); err != nil {
-		return nil, err
-	}
-	block := &Block{Header: header}
-	for _, encoded := range encodedEvents {
-		if encoded.Body == nil {
-			continue
-		}
-		event, err := protocol.DecodeEvent(encoded.Kind, encoded.Body)
-		if err != nil {
-			return nil, err
-		}
-		block.Events = append(block.Events, event)
-	}
-	return block, nil
 }
 
 // selectEvents returns the events of block that have type E.

@@ -52,12 +52,21 @@ var defaultTiming = failoverTiming{hedgeDelay: hedgeDelay, timeout: requestTimeo
 
 // queryAny returns the first successful answer. It starts with the preferred validator, and adds
 // the next one whenever a request fails or the hedge delay passes.
-func queryAny[T any](ctx context.Context, l *Ledger, timing failoverTiming, send request[T]) (value T, err error) {
+func queryAny[T any](ctx context.Context, l *Ledger, timing failoverTiming, send request[T]) (T, error) {
+	firstIndex := l.preferredIndex.Load()
+	answer := queryInTurn(ctx, l, int(firstIndex), timing, send)
+	if answer.err == nil {
+		l.preferredIndex.CompareAndSwap(firstIndex, int64(answer.endpointIndex))
+	}
+	return answer.value, answer.err
+}
+
+// queryInTurn is queryAny from the validator at firstIndex, modulo their count. It changes no preference.
+func queryInTurn[T any](ctx context.Context, l *Ledger, firstIndex int, timing failoverTiming, send request[T]) response[T] {
 	requestsCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	responses := make(chan response[T], len(l.endpoints))
 	unavailable := &unavailableError{ledger: l}
-	firstIndex := int(l.preferredIndex.Load())
 	expectedTime := time.Now().Add(timing.expectedWait)
 	for startedCount := 0; len(unavailable.failures) < len(l.endpoints); {
 		if startedCount < len(l.endpoints) {
@@ -67,17 +76,16 @@ func queryAny[T any](ctx context.Context, l *Ledger, timing failoverTiming, send
 		select {
 		case answer := <-responses:
 			if answer.err == nil {
-				l.preferredIndex.CompareAndSwap(int64(firstIndex), int64(answer.endpointIndex))
-				return answer.value, nil
+				return answer
 			}
 			unavailable.failures = append(unavailable.failures, answer.err)
 		case <-time.After(max(time.Until(expectedTime), 0) + timing.hedgeDelay):
 		}
 		if ctx.Err() != nil {
-			return value, ctx.Err()
+			return response[T]{err: ctx.Err()}
 		}
 	}
-	return value, unavailable.detectWrongNetwork()
+	return response[T]{err: unavailable.detectWrongNetwork()}
 }
 
 // rotateEndpoint makes later requests start with a validator drawn at random.

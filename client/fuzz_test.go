@@ -101,3 +101,13 @@ func FuzzNonInclusionResponse(f *testing.F) {
 		require.False(t, actual.State.IsFinal(), "all responses have the same signer")
 	})
 }
+
+func FuzzEventBodiesResponse(f *testing.F) {
+	n := startNetworkOfSize(f, 4)
+	n.commitTransfer(7)
+	block := n.Kestrel.GetBlock(1)
+	query := func(ctx context.Context) ([]protocol.EncodedEvent, error) {
+		return n.kestrel.sdk.DownloadBodies(ctx, block.Header, block.Events)
+	}
+	fuzzResponses[*proofrelayv1.GetEventBodiesResponse](f, n, query, requireSameResult)
+}

@@ -89,7 +89,7 @@ func (l *Ledger) GetSummary(ctx context.Context) (*lightclient.Header, *protocol
 	if err != nil {
 		return nil, nil, err
 	}
-	page, err := queryAny(ctx, l, defaultTiming, l.newEventsRequest(tip.Height(), []protocol.EventKind{protocol.EventBlockSummary}))
+	page, err := l.downloadEventPage(ctx, defaultTiming, tip.Height(), []protocol.EventKind{protocol.EventBlockSummary})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -20,12 +20,16 @@ const (
 	maxEventKinds       = 32
 	// eventPageBytes ends a page after the block that passes it.
 	eventPageBytes = 8 << 20
+	// largeBodyBytes is the size above which omit_large_bodies omits a body. Requesting smaller ones
+	// separately would cost more than sending them.
+	largeBodyBytes  = 4 << 10
+	maxEventIndexes = 16
 	// eventOverheadBytes bounds the encoding of an event apart from its body.
 	eventOverheadBytes = protocol.HashSize + 8
 )
 
 // loadBlockEvents returns the proof of all events at height, with the bodies that isSelected selects.
-func (s *ledgerService) loadBlockEvents(ctx context.Context, height uint64, isSelected func(eventIndex int, kind protocol.EventKind) bool) (*proofrelayv1.BlockEvents, error) {
+func (s *ledgerService) loadBlockEvents(ctx context.Context, height uint64, isSelected func(eventIndex int, info *history.EventInfo) bool) (*proofrelayv1.BlockEvents, error) {
 	infos, err := s.Store.ListEvents(height)
 	if err != nil {
 		return nil, err
@@ -40,7 +44,7 @@ func (s *ledgerService) loadBlockEvents(ctx context.Context, height uint64, isSe
 	for index := range infos {
 		info := &infos[index]
 		block.Events[index] = &proofrelayv1.Event{Kind: uint32(info.Kind)}
-		if isSelected(index, info.Kind) {
+		if isSelected(index, info) {
 			selectedIndexes, byteCount = append(selectedIndexes, index), byteCount+int64(info.BodySize)
 		} else {
 			block.Events[index].BodyHash = info.BodyHash[:]
@@ -73,19 +77,73 @@ func (s *ledgerService) GetBlockEvents(ctx context.Context, request *connect.Req
 	if err != nil {
 		return nil, err
 	}
-	isSelected := func(_ int, kind protocol.EventKind) bool { return slices.Contains(kinds, uint32(kind)) }
 	response, byteCount := &proofrelayv1.GetBlockEventsResponse{}, 0
 	for height := firstHeight; height <= latest.Height && len(response.Blocks) < int(maxBlocks) && byteCount < eventPageBytes; height++ {
-		block, err := s.loadBlockEvents(ctx, height, isSelected)
+		block, omittedBytes, err := s.loadPageBlock(ctx, height, request.Msg)
 		if err != nil && len(response.Blocks) > 0 {
 			break // A short page is valid, and the next request reports the error if it persists.
 		}
 		if err != nil {
 			return nil, err
 		}
-		response.Blocks, byteCount = append(response.Blocks, block), byteCount+proto.Size(block)
+		response.Blocks, byteCount = append(response.Blocks, block), byteCount+proto.Size(block)+omittedBytes
 	}
 	return connect.NewResponse(response), nil
+}
+
+// loadPageBlock returns the block at height as query selects it, and the size of the bodies that
+// omit_large_bodies removed from it.
+func (s *ledgerService) loadPageBlock(ctx context.Context, height uint64, query *proofrelayv1.GetBlockEventsRequest) (block *proofrelayv1.BlockEvents, omittedBytes int, err error) {
+	hasSelectedKind := func(info *history.EventInfo) bool { return slices.Contains(query.GetKinds(), uint32(info.Kind)) }
+	if query.GetOmitLargeBodies() {
+		infos, err := s.Store.ListEvents(height)
+		if err != nil {
+			return nil, 0, err
+		}
+		for index := range infos {
+			if info := &infos[index]; hasSelectedKind(info) && info.BodySize > largeBodyBytes {
+				omittedBytes += int(info.BodySize)
+			}
+		}
+		if omittedBytes <= eventPageBytes {
+			omittedBytes = 0
+		}
+	}
+	block, err = s.loadBlockEvents(ctx, height, func(_ int, info *history.EventInfo) bool {
+		return hasSelectedKind(info) && (omittedBytes == 0 || info.BodySize <= largeBodyBytes)
+	})
+	return block, omittedBytes, err
+}
+
+func (s *ledgerService) GetEventBodies(ctx context.Context, request *connect.Request[proofrelayv1.GetEventBodiesRequest]) (*connect.Response[proofrelayv1.GetEventBodiesResponse], error) {
+	height := request.Msg.GetHeight()
+	err := cmp.Or(
+		checkHeightIsSet("height", height),
+		checkLimit("event_indexes", len(request.Msg.GetEventIndexes()), maxEventIndexes),
+		s.checkFinalized(height))
+	if err != nil {
+		return nil, err
+	}
+	infos, err := s.Store.ListEvents(height)
+	if err != nil {
+		return nil, err
+	}
+	var eventIndexes []int
+	var byteCount int64
+	for _, eventIndex := range request.Msg.GetEventIndexes() {
+		if err := checkLimit("event_index", int(eventIndex), len(infos)-1); err != nil {
+			return nil, err
+		}
+		eventIndexes, byteCount = append(eventIndexes, int(eventIndex)), byteCount+int64(infos[eventIndex].BodySize)
+	}
+	if err := admission.ReserveResponseBytes(ctx, byteCount); err != nil {
+		return nil, err
+	}
+	bodies, err := s.Store.ReadEventBodies(height, eventIndexes)
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&proofrelayv1.GetEventBodiesResponse{Bodies: bodies}), nil
 }
 
 func (s *ledgerService) GetBatchEvents(ctx context.Context, request *connect.Request[proofrelayv1.GetBatchEventsRequest]) (*connect.Response[proofrelayv1.GetBatchEventsResponse], error) {
@@ -116,7 +174,7 @@ func (s *ledgerService) GetBatchEvents(ctx context.Context, request *connect.Req
 		if index > 0 && positions[index-1].Height == position.Height {
 			continue
 		}
-		block, err := s.loadBlockEvents(ctx, position.Height, func(eventIndex int, _ protocol.EventKind) bool {
+		block, err := s.loadBlockEvents(ctx, position.Height, func(eventIndex int, _ *history.EventInfo) bool {
 			return slices.Contains(positions, history.EventPosition{Height: position.Height, EventIndex: eventIndex})
 		})
 		if err != nil {

@@ -62,7 +62,8 @@ func buildRouter(options Options, controller *admission.Controller) http.Handler
 		}
 	}
 	mountClass(submitClass, submitHandler, proofrelayv1connect.LedgerServiceSubmitTransactionsProcedure)
-	mountClass(historyClass, ledgerHandler, proofrelayv1connect.LedgerServiceGetBlockEventsProcedure, proofrelayv1connect.LedgerServiceGetBlockProcedure)
+	mountClass(historyClass, ledgerHandler, proofrelayv1connect.LedgerServiceGetBlockEventsProcedure,
+		proofrelayv1connect.LedgerServiceGetEventBodiesProcedure, proofrelayv1connect.LedgerServiceGetBlockProcedure)
 	mountClass(relayQueryClass, options.RelayHandler, "/"+proofrelayv1connect.RelayServiceName+"/")
 	mountClass(relayUploadClass, options.RelayHandler, proofrelayv1connect.RelayServiceSubmitRelayProcedure)
 	return router

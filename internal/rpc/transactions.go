@@ -58,7 +58,7 @@ func (s *ledgerService) GetTransaction(ctx context.Context, request *connect.Req
 	searched.Last = min(searched.Last, latest.Height)
 	response := &proofrelayv1.GetTransactionResponse{FirstHeight: searched.First, LastHeight: searched.Last}
 	if execution != nil && searched.Contains(execution.Height) {
-		response.Block, err = s.loadBlockEvents(ctx, execution.Height, func(eventIndex int, _ protocol.EventKind) bool {
+		response.Block, err = s.loadBlockEvents(ctx, execution.Height, func(eventIndex int, _ *history.EventInfo) bool {
 			return slices.Contains(execution.EventIndexes, eventIndex)
 		})
 		return connect.NewResponse(response), err

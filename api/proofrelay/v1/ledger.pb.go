@@ -1199,9 +1199,12 @@ type GetBlockEventsRequest struct {
 	// The kinds whose bodies to include.
 	Kinds []uint32 `protobuf:"varint,3,rep,packed,name=kinds,proto3" json:"kinds,omitempty"`
 	// How long to wait for first_height to be finalized, at most 30,000. After that, blocks is empty.
-	WaitMs        uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WaitMs uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// If set, and a block's selected bodies above 4 KiB total more than 8 MiB, that block ends the
+	// response and has their hashes instead. GetEventBodies returns them, from any validator.
+	OmitLargeBodies bool `protobuf:"varint,5,opt,name=omit_large_bodies,json=omitLargeBodies,proto3" json:"omit_large_bodies,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetBlockEventsRequest) Reset() {
@@ -1262,6 +1265,13 @@ func (x *GetBlockEventsRequest) GetWaitMs() uint32 {
 	return 0
 }
 
+func (x *GetBlockEventsRequest) GetOmitLargeBodies() bool {
+	if x != nil {
+		return x.OmitLargeBodies
+	}
+	return false
+}
+
 type GetBlockEventsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Blocks        []*BlockEvents         `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
@@ -1306,6 +1316,104 @@ func (x *GetBlockEventsResponse) GetBlocks() []*BlockEvents {
 	return nil
 }
 
+type GetEventBodiesRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// At most 16 indexes into BlockEvents.events.
+	EventIndexes  []uint32 `protobuf:"varint,2,rep,packed,name=event_indexes,json=eventIndexes,proto3" json:"event_indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetEventBodiesRequest) Reset() {
+	*x = GetEventBodiesRequest{}
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetEventBodiesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetEventBodiesRequest) ProtoMessage() {}
+
+func (x *GetEventBodiesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetEventBodiesRequest.ProtoReflect.Descriptor instead.
+func (*GetEventBodiesRequest) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *GetEventBodiesRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *GetEventBodiesRequest) GetEventIndexes() []uint32 {
+	if x != nil {
+		return x.EventIndexes
+	}
+	return nil
+}
+
+type GetEventBodiesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One body per index, in order.
+	Bodies        [][]byte `protobuf:"bytes,1,rep,name=bodies,proto3" json:"bodies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetEventBodiesResponse) Reset() {
+	*x = GetEventBodiesResponse{}
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetEventBodiesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetEventBodiesResponse) ProtoMessage() {}
+
+func (x *GetEventBodiesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetEventBodiesResponse.ProtoReflect.Descriptor instead.
+func (*GetEventBodiesResponse) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *GetEventBodiesResponse) GetBodies() [][]byte {
+	if x != nil {
+		return x.Bodies
+	}
+	return nil
+}
+
 type GetBlockRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -1315,7 +1423,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[21]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1435,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[21]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1448,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -1362,7 +1470,7 @@ type GetBlockResponse struct {
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[22]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1482,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[22]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1495,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetBlockResponse) GetItems() [][]byte {
@@ -1414,7 +1522,7 @@ type GetHeaderRequest struct {
 
 func (x *GetHeaderRequest) Reset() {
 	*x = GetHeaderRequest{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[23]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1534,7 @@ func (x *GetHeaderRequest) String() string {
 func (*GetHeaderRequest) ProtoMessage() {}
 
 func (x *GetHeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[23]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1547,7 @@ func (x *GetHeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeaderRequest.ProtoReflect.Descriptor instead.
 func (*GetHeaderRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetHeaderRequest) GetHeight() uint64 {
@@ -1458,7 +1566,7 @@ type GetHeaderResponse struct {
 
 func (x *GetHeaderResponse) Reset() {
 	*x = GetHeaderResponse{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[24]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1578,7 @@ func (x *GetHeaderResponse) String() string {
 func (*GetHeaderResponse) ProtoMessage() {}
 
 func (x *GetHeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[24]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1591,7 @@ func (x *GetHeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeaderResponse.ProtoReflect.Descriptor instead.
 func (*GetHeaderResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetHeaderResponse) GetHeader() []byte {
@@ -1502,7 +1610,7 @@ type ListValidatorSetChangesRequest struct {
 
 func (x *ListValidatorSetChangesRequest) Reset() {
 	*x = ListValidatorSetChangesRequest{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[25]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1622,7 @@ func (x *ListValidatorSetChangesRequest) String() string {
 func (*ListValidatorSetChangesRequest) ProtoMessage() {}
 
 func (x *ListValidatorSetChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[25]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1635,7 @@ func (x *ListValidatorSetChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListValidatorSetChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListValidatorSetChangesRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListValidatorSetChangesRequest) GetAfterHeight() uint64 {
@@ -1547,7 +1655,7 @@ type ListValidatorSetChangesResponse struct {
 
 func (x *ListValidatorSetChangesResponse) Reset() {
 	*x = ListValidatorSetChangesResponse{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[26]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1667,7 @@ func (x *ListValidatorSetChangesResponse) String() string {
 func (*ListValidatorSetChangesResponse) ProtoMessage() {}
 
 func (x *ListValidatorSetChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[26]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1680,7 @@ func (x *ListValidatorSetChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListValidatorSetChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListValidatorSetChangesResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListValidatorSetChangesResponse) GetHeaders() [][]byte {
@@ -1591,7 +1699,7 @@ type GetBalancesRequest struct {
 
 func (x *GetBalancesRequest) Reset() {
 	*x = GetBalancesRequest{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[27]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1711,7 @@ func (x *GetBalancesRequest) String() string {
 func (*GetBalancesRequest) ProtoMessage() {}
 
 func (x *GetBalancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[27]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1724,7 @@ func (x *GetBalancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalancesRequest.ProtoReflect.Descriptor instead.
 func (*GetBalancesRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetBalancesRequest) GetAddress() string {
@@ -1639,7 +1747,7 @@ type GetBalancesResponse struct {
 
 func (x *GetBalancesResponse) Reset() {
 	*x = GetBalancesResponse{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[28]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1759,7 @@ func (x *GetBalancesResponse) String() string {
 func (*GetBalancesResponse) ProtoMessage() {}
 
 func (x *GetBalancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[28]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1772,7 @@ func (x *GetBalancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalancesResponse.ProtoReflect.Descriptor instead.
 func (*GetBalancesResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetBalancesResponse) GetHeight() uint64 {
@@ -1704,7 +1812,7 @@ type GetStateProofRequest struct {
 
 func (x *GetStateProofRequest) Reset() {
 	*x = GetStateProofRequest{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[29]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1824,7 @@ func (x *GetStateProofRequest) String() string {
 func (*GetStateProofRequest) ProtoMessage() {}
 
 func (x *GetStateProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[29]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1837,7 @@ func (x *GetStateProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateProofRequest.ProtoReflect.Descriptor instead.
 func (*GetStateProofRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetStateProofRequest) GetKey() []byte {
@@ -1753,7 +1861,7 @@ type GetStateProofResponse struct {
 
 func (x *GetStateProofResponse) Reset() {
 	*x = GetStateProofResponse{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[30]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1873,7 @@ func (x *GetStateProofResponse) String() string {
 func (*GetStateProofResponse) ProtoMessage() {}
 
 func (x *GetStateProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[30]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1886,7 @@ func (x *GetStateProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateProofResponse.ProtoReflect.Descriptor instead.
 func (*GetStateProofResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetStateProofResponse) GetHeight() uint64 {
@@ -1820,7 +1928,7 @@ type ListChannelsRequest struct {
 
 func (x *ListChannelsRequest) Reset() {
 	*x = ListChannelsRequest{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[31]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1940,7 @@ func (x *ListChannelsRequest) String() string {
 func (*ListChannelsRequest) ProtoMessage() {}
 
 func (x *ListChannelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[31]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1953,7 @@ func (x *ListChannelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChannelsRequest.ProtoReflect.Descriptor instead.
 func (*ListChannelsRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListChannelsRequest) GetFirstChannelId() uint64 {
@@ -1871,7 +1979,7 @@ type ListChannelsResponse struct {
 
 func (x *ListChannelsResponse) Reset() {
 	*x = ListChannelsResponse{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[32]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1991,7 @@ func (x *ListChannelsResponse) String() string {
 func (*ListChannelsResponse) ProtoMessage() {}
 
 func (x *ListChannelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[32]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +2004,7 @@ func (x *ListChannelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChannelsResponse.ProtoReflect.Descriptor instead.
 func (*ListChannelsResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListChannelsResponse) GetChannels() []*Channel {
@@ -1924,7 +2032,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[33]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2044,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[33]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2057,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Channel) GetChannelId() uint64 {
@@ -2100,15 +2208,21 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\x06blocks\x18\x01 \x03(\v2\x1a.proofrelay.v1.BlockEventsR\x06blocks\x12!\n" +
 	"\ffirst_height\x18\x02 \x01(\x04R\vfirstHeight\x12\x1f\n" +
 	"\vlast_height\x18\x03 \x01(\x04R\n" +
-	"lastHeight\"\x88\x01\n" +
+	"lastHeight\"\xb4\x01\n" +
 	"\x15GetBlockEventsRequest\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1d\n" +
 	"\n" +
 	"max_blocks\x18\x02 \x01(\rR\tmaxBlocks\x12\x14\n" +
 	"\x05kinds\x18\x03 \x03(\rR\x05kinds\x12\x17\n" +
-	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"L\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12*\n" +
+	"\x11omit_large_bodies\x18\x05 \x01(\bR\x0fomitLargeBodies\"L\n" +
 	"\x16GetBlockEventsResponse\x122\n" +
-	"\x06blocks\x18\x01 \x03(\v2\x1a.proofrelay.v1.BlockEventsR\x06blocks\")\n" +
+	"\x06blocks\x18\x01 \x03(\v2\x1a.proofrelay.v1.BlockEventsR\x06blocks\"T\n" +
+	"\x15GetEventBodiesRequest\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12#\n" +
+	"\revent_indexes\x18\x02 \x03(\rR\feventIndexes\"0\n" +
+	"\x16GetEventBodiesResponse\x12\x16\n" +
+	"\x06bodies\x18\x01 \x03(\fR\x06bodies\")\n" +
 	"\x0fGetBlockRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\"O\n" +
 	"\x10GetBlockResponse\x12\x14\n" +
@@ -2152,14 +2266,15 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\rsettled_below\x18\a \x01(\x04R\fsettledBelow\x12 \n" +
 	"\tclosed_at\x18\b \x01(\x04H\x00R\bclosedAt\x88\x01\x01B\f\n" +
 	"\n" +
-	"_closed_at2\xe2\b\n" +
+	"_closed_at2\xc1\t\n" +
 	"\rLedgerService\x12N\n" +
 	"\tGetStatus\x12\x1f.proofrelay.v1.GetStatusRequest\x1a .proofrelay.v1.GetStatusResponse\x12W\n" +
 	"\fWaitForBlock\x12\".proofrelay.v1.WaitForBlockRequest\x1a#.proofrelay.v1.WaitForBlockResponse\x12i\n" +
 	"\x12SubmitTransactions\x12(.proofrelay.v1.SubmitTransactionsRequest\x1a).proofrelay.v1.SubmitTransactionsResponse\x12]\n" +
 	"\x0eGetTransaction\x12$.proofrelay.v1.GetTransactionRequest\x1a%.proofrelay.v1.GetTransactionResponse\x12]\n" +
 	"\x0eGetBatchEvents\x12$.proofrelay.v1.GetBatchEventsRequest\x1a%.proofrelay.v1.GetBatchEventsResponse\x12]\n" +
-	"\x0eGetBlockEvents\x12$.proofrelay.v1.GetBlockEventsRequest\x1a%.proofrelay.v1.GetBlockEventsResponse\x12K\n" +
+	"\x0eGetBlockEvents\x12$.proofrelay.v1.GetBlockEventsRequest\x1a%.proofrelay.v1.GetBlockEventsResponse\x12]\n" +
+	"\x0eGetEventBodies\x12$.proofrelay.v1.GetEventBodiesRequest\x1a%.proofrelay.v1.GetEventBodiesResponse\x12K\n" +
 	"\bGetBlock\x12\x1e.proofrelay.v1.GetBlockRequest\x1a\x1f.proofrelay.v1.GetBlockResponse\x12N\n" +
 	"\tGetHeader\x12\x1f.proofrelay.v1.GetHeaderRequest\x1a .proofrelay.v1.GetHeaderResponse\x12x\n" +
 	"\x17ListValidatorSetChanges\x12-.proofrelay.v1.ListValidatorSetChangesRequest\x1a..proofrelay.v1.ListValidatorSetChangesResponse\x12T\n" +
@@ -2179,7 +2294,7 @@ func file_proofrelay_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_proofrelay_v1_ledger_proto_rawDescData
 }
 
-var file_proofrelay_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_proofrelay_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_proofrelay_v1_ledger_proto_goTypes = []any{
 	(*RetryDelay)(nil),                      // 0: proofrelay.v1.RetryDelay
 	(*Rejection)(nil),                       // 1: proofrelay.v1.Rejection
@@ -2202,19 +2317,21 @@ var file_proofrelay_v1_ledger_proto_goTypes = []any{
 	(*GetBatchEventsResponse)(nil),          // 18: proofrelay.v1.GetBatchEventsResponse
 	(*GetBlockEventsRequest)(nil),           // 19: proofrelay.v1.GetBlockEventsRequest
 	(*GetBlockEventsResponse)(nil),          // 20: proofrelay.v1.GetBlockEventsResponse
-	(*GetBlockRequest)(nil),                 // 21: proofrelay.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),                // 22: proofrelay.v1.GetBlockResponse
-	(*GetHeaderRequest)(nil),                // 23: proofrelay.v1.GetHeaderRequest
-	(*GetHeaderResponse)(nil),               // 24: proofrelay.v1.GetHeaderResponse
-	(*ListValidatorSetChangesRequest)(nil),  // 25: proofrelay.v1.ListValidatorSetChangesRequest
-	(*ListValidatorSetChangesResponse)(nil), // 26: proofrelay.v1.ListValidatorSetChangesResponse
-	(*GetBalancesRequest)(nil),              // 27: proofrelay.v1.GetBalancesRequest
-	(*GetBalancesResponse)(nil),             // 28: proofrelay.v1.GetBalancesResponse
-	(*GetStateProofRequest)(nil),            // 29: proofrelay.v1.GetStateProofRequest
-	(*GetStateProofResponse)(nil),           // 30: proofrelay.v1.GetStateProofResponse
-	(*ListChannelsRequest)(nil),             // 31: proofrelay.v1.ListChannelsRequest
-	(*ListChannelsResponse)(nil),            // 32: proofrelay.v1.ListChannelsResponse
-	(*Channel)(nil),                         // 33: proofrelay.v1.Channel
+	(*GetEventBodiesRequest)(nil),           // 21: proofrelay.v1.GetEventBodiesRequest
+	(*GetEventBodiesResponse)(nil),          // 22: proofrelay.v1.GetEventBodiesResponse
+	(*GetBlockRequest)(nil),                 // 23: proofrelay.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),                // 24: proofrelay.v1.GetBlockResponse
+	(*GetHeaderRequest)(nil),                // 25: proofrelay.v1.GetHeaderRequest
+	(*GetHeaderResponse)(nil),               // 26: proofrelay.v1.GetHeaderResponse
+	(*ListValidatorSetChangesRequest)(nil),  // 27: proofrelay.v1.ListValidatorSetChangesRequest
+	(*ListValidatorSetChangesResponse)(nil), // 28: proofrelay.v1.ListValidatorSetChangesResponse
+	(*GetBalancesRequest)(nil),              // 29: proofrelay.v1.GetBalancesRequest
+	(*GetBalancesResponse)(nil),             // 30: proofrelay.v1.GetBalancesResponse
+	(*GetStateProofRequest)(nil),            // 31: proofrelay.v1.GetStateProofRequest
+	(*GetStateProofResponse)(nil),           // 32: proofrelay.v1.GetStateProofResponse
+	(*ListChannelsRequest)(nil),             // 33: proofrelay.v1.ListChannelsRequest
+	(*ListChannelsResponse)(nil),            // 34: proofrelay.v1.ListChannelsResponse
+	(*Channel)(nil),                         // 35: proofrelay.v1.Channel
 }
 var file_proofrelay_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: proofrelay.v1.BlockEvents.events:type_name -> proofrelay.v1.Event
@@ -2230,33 +2347,35 @@ var file_proofrelay_v1_ledger_proto_depIdxs = []int32{
 	3,  // 10: proofrelay.v1.GetBatchEventsResponse.blocks:type_name -> proofrelay.v1.BlockEvents
 	3,  // 11: proofrelay.v1.GetBlockEventsResponse.blocks:type_name -> proofrelay.v1.BlockEvents
 	4,  // 12: proofrelay.v1.GetBalancesResponse.balances:type_name -> proofrelay.v1.Coin
-	33, // 13: proofrelay.v1.ListChannelsResponse.channels:type_name -> proofrelay.v1.Channel
+	35, // 13: proofrelay.v1.ListChannelsResponse.channels:type_name -> proofrelay.v1.Channel
 	7,  // 14: proofrelay.v1.LedgerService.GetStatus:input_type -> proofrelay.v1.GetStatusRequest
 	9,  // 15: proofrelay.v1.LedgerService.WaitForBlock:input_type -> proofrelay.v1.WaitForBlockRequest
 	11, // 16: proofrelay.v1.LedgerService.SubmitTransactions:input_type -> proofrelay.v1.SubmitTransactionsRequest
 	14, // 17: proofrelay.v1.LedgerService.GetTransaction:input_type -> proofrelay.v1.GetTransactionRequest
 	17, // 18: proofrelay.v1.LedgerService.GetBatchEvents:input_type -> proofrelay.v1.GetBatchEventsRequest
 	19, // 19: proofrelay.v1.LedgerService.GetBlockEvents:input_type -> proofrelay.v1.GetBlockEventsRequest
-	21, // 20: proofrelay.v1.LedgerService.GetBlock:input_type -> proofrelay.v1.GetBlockRequest
-	23, // 21: proofrelay.v1.LedgerService.GetHeader:input_type -> proofrelay.v1.GetHeaderRequest
-	25, // 22: proofrelay.v1.LedgerService.ListValidatorSetChanges:input_type -> proofrelay.v1.ListValidatorSetChangesRequest
-	27, // 23: proofrelay.v1.LedgerService.GetBalances:input_type -> proofrelay.v1.GetBalancesRequest
-	29, // 24: proofrelay.v1.LedgerService.GetStateProof:input_type -> proofrelay.v1.GetStateProofRequest
-	31, // 25: proofrelay.v1.LedgerService.ListChannels:input_type -> proofrelay.v1.ListChannelsRequest
-	8,  // 26: proofrelay.v1.LedgerService.GetStatus:output_type -> proofrelay.v1.GetStatusResponse
-	10, // 27: proofrelay.v1.LedgerService.WaitForBlock:output_type -> proofrelay.v1.WaitForBlockResponse
-	12, // 28: proofrelay.v1.LedgerService.SubmitTransactions:output_type -> proofrelay.v1.SubmitTransactionsResponse
-	15, // 29: proofrelay.v1.LedgerService.GetTransaction:output_type -> proofrelay.v1.GetTransactionResponse
-	18, // 30: proofrelay.v1.LedgerService.GetBatchEvents:output_type -> proofrelay.v1.GetBatchEventsResponse
-	20, // 31: proofrelay.v1.LedgerService.GetBlockEvents:output_type -> proofrelay.v1.GetBlockEventsResponse
-	22, // 32: proofrelay.v1.LedgerService.GetBlock:output_type -> proofrelay.v1.GetBlockResponse
-	24, // 33: proofrelay.v1.LedgerService.GetHeader:output_type -> proofrelay.v1.GetHeaderResponse
-	26, // 34: proofrelay.v1.LedgerService.ListValidatorSetChanges:output_type -> proofrelay.v1.ListValidatorSetChangesResponse
-	28, // 35: proofrelay.v1.LedgerService.GetBalances:output_type -> proofrelay.v1.GetBalancesResponse
-	30, // 36: proofrelay.v1.LedgerService.GetStateProof:output_type -> proofrelay.v1.GetStateProofResponse
-	32, // 37: proofrelay.v1.LedgerService.ListChannels:output_type -> proofrelay.v1.ListChannelsResponse
-	26, // [26:38] is the sub-list for method output_type
-	14, // [14:26] is the sub-list for method input_type
+	21, // 20: proofrelay.v1.LedgerService.GetEventBodies:input_type -> proofrelay.v1.GetEventBodiesRequest
+	23, // 21: proofrelay.v1.LedgerService.GetBlock:input_type -> proofrelay.v1.GetBlockRequest
+	25, // 22: proofrelay.v1.LedgerService.GetHeader:input_type -> proofrelay.v1.GetHeaderRequest
+	27, // 23: proofrelay.v1.LedgerService.ListValidatorSetChanges:input_type -> proofrelay.v1.ListValidatorSetChangesRequest
+	29, // 24: proofrelay.v1.LedgerService.GetBalances:input_type -> proofrelay.v1.GetBalancesRequest
+	31, // 25: proofrelay.v1.LedgerService.GetStateProof:input_type -> proofrelay.v1.GetStateProofRequest
+	33, // 26: proofrelay.v1.LedgerService.ListChannels:input_type -> proofrelay.v1.ListChannelsRequest
+	8,  // 27: proofrelay.v1.LedgerService.GetStatus:output_type -> proofrelay.v1.GetStatusResponse
+	10, // 28: proofrelay.v1.LedgerService.WaitForBlock:output_type -> proofrelay.v1.WaitForBlockResponse
+	12, // 29: proofrelay.v1.LedgerService.SubmitTransactions:output_type -> proofrelay.v1.SubmitTransactionsResponse
+	15, // 30: proofrelay.v1.LedgerService.GetTransaction:output_type -> proofrelay.v1.GetTransactionResponse
+	18, // 31: proofrelay.v1.LedgerService.GetBatchEvents:output_type -> proofrelay.v1.GetBatchEventsResponse
+	20, // 32: proofrelay.v1.LedgerService.GetBlockEvents:output_type -> proofrelay.v1.GetBlockEventsResponse
+	22, // 33: proofrelay.v1.LedgerService.GetEventBodies:output_type -> proofrelay.v1.GetEventBodiesResponse
+	24, // 34: proofrelay.v1.LedgerService.GetBlock:output_type -> proofrelay.v1.GetBlockResponse
+	26, // 35: proofrelay.v1.LedgerService.GetHeader:output_type -> proofrelay.v1.GetHeaderResponse
+	28, // 36: proofrelay.v1.LedgerService.ListValidatorSetChanges:output_type -> proofrelay.v1.ListValidatorSetChangesResponse
+	30, // 37: proofrelay.v1.LedgerService.GetBalances:output_type -> proofrelay.v1.GetBalancesResponse
+	32, // 38: proofrelay.v1.LedgerService.GetStateProof:output_type -> proofrelay.v1.GetStateProofResponse
+	34, // 39: proofrelay.v1.LedgerService.ListChannels:output_type -> proofrelay.v1.ListChannelsResponse
+	27, // [27:40] is the sub-list for method output_type
+	14, // [14:27] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -2268,14 +2387,14 @@ func file_proofrelay_v1_ledger_proto_init() {
 		return
 	}
 	file_proofrelay_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
-	file_proofrelay_v1_ledger_proto_msgTypes[33].OneofWrappers = []any{}
+	file_proofrelay_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proofrelay_v1_ledger_proto_rawDesc), len(file_proofrelay_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -104,15 +104,21 @@ func (t *Tracker) applyTransition(source *direction, block *follower.Block, chan
 	}
 }
 
+// findSentBatch returns the tracked batch that block has credited or settled, as action says, or nil.
+func (t *Tracker) findSentBatch(source *direction, block *follower.Block, id protocol.BatchID, action string) *batch {
+	tracked := source.batches[id]
+	if tracked == nil && t.isOnlySender {
+		t.violations.Addf("P2", "%s was %s at height %d, but was never sent or is already settled", source.describeBatch(id), action, block.Height())
+	}
+	return tracked
+}
+
 func (t *Tracker) applyReceived(source *direction, block *follower.Block, event *protocol.BatchReceived) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	id := event.Batch.BatchID
-	tracked := source.batches[id]
+	tracked := t.findSentBatch(source, block, id, "credited")
 	if tracked == nil {
-		if t.isOnlySender {
-			t.violations.Addf("P2", "%s was credited at height %d, but was never sent or is already settled", source.describeBatch(id), block.Height())
-		}
 		return
 	}
 	if DigestPacket(event.Packets) != tracked.bodyDigest {
@@ -132,11 +138,8 @@ func (t *Tracker) applySettled(source *direction, block *follower.Block, event *
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	id := event.Batch.BatchID
-	tracked := source.batches[id]
+	tracked := t.findSentBatch(source, block, id, "settled")
 	if tracked == nil {
-		if t.isOnlySender {
-			t.violations.Addf("P2", "%s was settled at height %d, but was never sent or is already settled", source.describeBatch(id), block.Height())
-		}
 		return
 	}
 	t.applyTransition(source, block, transition{id, event.Acknowledged, stateCredited, stateAcknowledged}, func(_ *Record, group *GroupResult) {

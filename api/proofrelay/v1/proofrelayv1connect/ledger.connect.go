@@ -50,6 +50,9 @@ const (
 	// LedgerServiceGetBlockEventsProcedure is the fully-qualified name of the LedgerService's
 	// GetBlockEvents RPC.
 	LedgerServiceGetBlockEventsProcedure = "/proofrelay.v1.LedgerService/GetBlockEvents"
+	// LedgerServiceGetEventBodiesProcedure is the fully-qualified name of the LedgerService's
+	// GetEventBodies RPC.
+	LedgerServiceGetEventBodiesProcedure = "/proofrelay.v1.LedgerService/GetEventBodies"
 	// LedgerServiceGetBlockProcedure is the fully-qualified name of the LedgerService's GetBlock RPC.
 	LedgerServiceGetBlockProcedure = "/proofrelay.v1.LedgerService/GetBlock"
 	// LedgerServiceGetHeaderProcedure is the fully-qualified name of the LedgerService's GetHeader RPC.
@@ -84,6 +87,8 @@ type LedgerServiceClient interface {
 	GetBatchEvents(context.Context, *connect.Request[v1.GetBatchEventsRequest]) (*connect.Response[v1.GetBatchEventsResponse], error)
 	// GetBlockEvents returns the events of consecutive blocks.
 	GetBlockEvents(context.Context, *connect.Request[v1.GetBlockEventsRequest]) (*connect.Response[v1.GetBlockEventsResponse], error)
+	// GetEventBodies returns some event bodies of one block. GetBlockEvents proves their hashes.
+	GetEventBodies(context.Context, *connect.Request[v1.GetEventBodiesRequest]) (*connect.Response[v1.GetEventBodiesResponse], error)
 	// GetBlock returns the items of one block, without proof.
 	GetBlock(context.Context, *connect.Request[v1.GetBlockRequest]) (*connect.Response[v1.GetBlockResponse], error)
 	// GetHeader returns one signed header.
@@ -145,6 +150,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("GetBlockEvents")),
 			connect.WithClientOptions(opts...),
 		),
+		getEventBodies: connect.NewClient[v1.GetEventBodiesRequest, v1.GetEventBodiesResponse](
+			httpClient,
+			baseURL+LedgerServiceGetEventBodiesProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetEventBodies")),
+			connect.WithClientOptions(opts...),
+		),
 		getBlock: connect.NewClient[v1.GetBlockRequest, v1.GetBlockResponse](
 			httpClient,
 			baseURL+LedgerServiceGetBlockProcedure,
@@ -192,6 +203,7 @@ type ledgerServiceClient struct {
 	getTransaction          *connect.Client[v1.GetTransactionRequest, v1.GetTransactionResponse]
 	getBatchEvents          *connect.Client[v1.GetBatchEventsRequest, v1.GetBatchEventsResponse]
 	getBlockEvents          *connect.Client[v1.GetBlockEventsRequest, v1.GetBlockEventsResponse]
+	getEventBodies          *connect.Client[v1.GetEventBodiesRequest, v1.GetEventBodiesResponse]
 	getBlock                *connect.Client[v1.GetBlockRequest, v1.GetBlockResponse]
 	getHeader               *connect.Client[v1.GetHeaderRequest, v1.GetHeaderResponse]
 	listValidatorSetChanges *connect.Client[v1.ListValidatorSetChangesRequest, v1.ListValidatorSetChangesResponse]
@@ -228,6 +240,11 @@ func (c *ledgerServiceClient) GetBatchEvents(ctx context.Context, req *connect.R
 // GetBlockEvents calls proofrelay.v1.LedgerService.GetBlockEvents.
 func (c *ledgerServiceClient) GetBlockEvents(ctx context.Context, req *connect.Request[v1.GetBlockEventsRequest]) (*connect.Response[v1.GetBlockEventsResponse], error) {
 	return c.getBlockEvents.CallUnary(ctx, req)
+}
+
+// GetEventBodies calls proofrelay.v1.LedgerService.GetEventBodies.
+func (c *ledgerServiceClient) GetEventBodies(ctx context.Context, req *connect.Request[v1.GetEventBodiesRequest]) (*connect.Response[v1.GetEventBodiesResponse], error) {
+	return c.getEventBodies.CallUnary(ctx, req)
 }
 
 // GetBlock calls proofrelay.v1.LedgerService.GetBlock.
@@ -276,6 +293,8 @@ type LedgerServiceHandler interface {
 	GetBatchEvents(context.Context, *connect.Request[v1.GetBatchEventsRequest]) (*connect.Response[v1.GetBatchEventsResponse], error)
 	// GetBlockEvents returns the events of consecutive blocks.
 	GetBlockEvents(context.Context, *connect.Request[v1.GetBlockEventsRequest]) (*connect.Response[v1.GetBlockEventsResponse], error)
+	// GetEventBodies returns some event bodies of one block. GetBlockEvents proves their hashes.
+	GetEventBodies(context.Context, *connect.Request[v1.GetEventBodiesRequest]) (*connect.Response[v1.GetEventBodiesResponse], error)
 	// GetBlock returns the items of one block, without proof.
 	GetBlock(context.Context, *connect.Request[v1.GetBlockRequest]) (*connect.Response[v1.GetBlockResponse], error)
 	// GetHeader returns one signed header.
@@ -333,6 +352,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("GetBlockEvents")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceGetEventBodiesHandler := connect.NewUnaryHandler(
+		LedgerServiceGetEventBodiesProcedure,
+		svc.GetEventBodies,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetEventBodies")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceGetBlockHandler := connect.NewUnaryHandler(
 		LedgerServiceGetBlockProcedure,
 		svc.GetBlock,
@@ -383,6 +408,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetBatchEventsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetBlockEventsProcedure:
 			ledgerServiceGetBlockEventsHandler.ServeHTTP(w, r)
+		case LedgerServiceGetEventBodiesProcedure:
+			ledgerServiceGetEventBodiesHandler.ServeHTTP(w, r)
 		case LedgerServiceGetBlockProcedure:
 			ledgerServiceGetBlockHandler.ServeHTTP(w, r)
 		case LedgerServiceGetHeaderProcedure:
@@ -426,6 +453,10 @@ func (UnimplementedLedgerServiceHandler) GetBatchEvents(context.Context, *connec
 
 func (UnimplementedLedgerServiceHandler) GetBlockEvents(context.Context, *connect.Request[v1.GetBlockEventsRequest]) (*connect.Response[v1.GetBlockEventsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("proofrelay.v1.LedgerService.GetBlockEvents is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetEventBodies(context.Context, *connect.Request[v1.GetEventBodiesRequest]) (*connect.Response[v1.GetEventBodiesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("proofrelay.v1.LedgerService.GetEventBodies is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetBlock(context.Context, *connect.Request[v1.GetBlockRequest]) (*connect.Response[v1.GetBlockResponse], error) {
