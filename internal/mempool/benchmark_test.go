@@ -63,7 +63,7 @@ func BenchmarkReceive(b *testing.B) {
 	pool, requests := prepareBenchmark(b)
 	b.ResetTimer()
 	for _, request := range requests[1:] {
-		pool.receiveBundle(peer.ID{1}, protocol.EncodeBundle(request))
+		pool.receiveBundle(peer.ID{1}, encodeBundleMessage(nil, protocol.EncodeBundle(request)))
 	}
 	deliverBundle(pool, peer.ID{1}, protocol.EncodeBundle(requests[0]))
 	require.Equal(b, b.N, pool.CountTransactions())

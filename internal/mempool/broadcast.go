@@ -57,7 +57,7 @@ func (p *Pool) flushBundles() {
 		for _, pooled := range source.entries {
 			if height := p.reservations.state.Height(); pooled.resendAfterBlocks > 0 && height >= pooled.sentHeight+pooled.resendAfterBlocks {
 				pooled.sentHeight, pooled.resendAfterBlocks = height, localResendBlocks
-				p.options.Mesh.Broadcast(peer.TypeBundle, pooled.bundle.Body)
+				p.options.Mesh.Broadcast(peer.TypeBundle, pooled.encodeMessage())
 				p.metrics.bundles.WithLabelValues("resent").Inc()
 			}
 		}
@@ -87,7 +87,7 @@ func (p *Pool) sealOpenBundle(sealed []*ledger.Bundle) []*ledger.Bundle {
 	} else {
 		p.addEntry(p.local, closed)
 	}
-	p.options.Mesh.Broadcast(peer.TypeBundle, bundle.Body)
+	p.options.Mesh.Broadcast(peer.TypeBundle, closed.encodeMessage())
 	p.metrics.bundles.WithLabelValues("sealed").Inc()
 	return append(sealed, bundle)
 }
@@ -103,7 +103,7 @@ func (p *Pool) sendLocalBundles(to peer.ID) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, pooled := range p.local.entries {
-		if p.options.Mesh.Send(to, peer.TypeBundle, pooled.bundle.Body) != nil {
+		if p.options.Mesh.Send(to, peer.TypeBundle, pooled.encodeMessage()) != nil {
 			return
 		}
 	}

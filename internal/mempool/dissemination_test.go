@@ -142,13 +142,13 @@ func FuzzUntrustedInput(f *testing.F) {
 	transfers := c.signTransfers(0, 2, 1)
 	f.Add(transfers[0])
 	f.Add(corruptSignature(transfers[1]))
-	f.Add(protocol.EncodeBundle(transfers))
+	f.Add(encodeBundleMessage(protocol.Bitmap{0b10}, protocol.EncodeBundle(transfers)))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		pool, input := New(c.pools[0].options), slices.Clone(input)
 		if results, err := pool.Submit([][]byte{input}); err == nil && results[0].Rejection != nil {
 			require.NotEmpty(t, protocol.GetRejectionCode(results[0].Rejection))
 		}
-		deliverBundle(pool, peer.ID{1}, input)
+		deliverMessage(pool, peer.ID{1}, input)
 		for _, encoded := range listPooled(pool) {
 			signed := protocol.SignedTransaction(encoded)
 			require.True(t, signed.Signer().Verify(signed.SignedBytes(), signed.Signature()))

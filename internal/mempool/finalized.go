@@ -12,8 +12,7 @@ const maxFinalizedDigests = 32_768
 // RemoveFinalized removes the bundles that a finalized block included or repacked, and records why it
 // skipped transactions. The validator calls it just before it publishes result.State to the tip.
 //
-// Such a bundle must not be proposed again, even if a lagging peer resends it: a transaction that
-// lacked funds could then execute after the rest of its request.
+// Such a bundle is ignored if a lagging peer resends it, so its failed transactions reserve no funds.
 func (p *Pool) RemoveFinalized(block *ledger.Block, result *ledger.Result) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -88,9 +88,14 @@ func (c *cluster) finalizeBlock(candidates ...*ledger.Bundle) *ledgertest.Finali
 	return block
 }
 
-// deliverBundle passes a bundle from sender to pool, and returns once it is pooled or dropped.
+// deliverBundle delivers a bundle in which each transaction is a separate request.
 func deliverBundle(pool *Pool, sender peer.ID, body []byte) {
-	pool.receiveBundle(sender, body)
+	deliverMessage(pool, sender, encodeBundleMessage(nil, body))
+}
+
+// deliverMessage passes message from sender to pool, and returns once it is pooled or dropped.
+func deliverMessage(pool *Pool, sender peer.ID, message []byte) {
+	pool.receiveBundle(sender, message)
 	pool.mutex.Lock()
 	lastArrival := pool.getOrigin(sender).lastArrival
 	pool.mutex.Unlock()

@@ -10,6 +10,7 @@
 //     so a forgery can block neither an ID nor a balance.
 //   - The accepted transactions of one request are in one bundle, in order. Bundles are immutable,
 //     because blocks name them by digest, and are proposed in order of arrival per origin.
+//   - No transaction is proposed after a later one of its request is executed (order.go).
 //   - The reservations are derived from the queues and one state. They are rebuilt when the tip
 //     advances, so a block costs time per remaining transaction and none per included one.
 //   - Pool.mutex is never held during signature verification or I/O.
@@ -78,6 +79,10 @@ type Pool struct {
 // entry is a pooled bundle.
 type entry struct {
 	transactions []ledger.Transaction
+	// continuations marks each transaction that arrived in the same request as the previous one.
+	continuations protocol.Bitmap
+	// proposable is nil unless a transaction is overtaken. It then marks those that may be proposed.
+	proposable protocol.Bitmap
 	// byteCount is the size of the bundle's body.
 	byteCount int
 	// bundle is nil while the entry is open.
@@ -116,17 +121,33 @@ func New(options Options) *Pool {
 // one from each origin in turn, so that no origin can crowd the others out of a full block.
 func (p *Pool) ListCandidates() []*ledger.Bundle {
 	p.flushBundles()
+	var candidates []*ledger.Bundle
+	for _, pooled := range p.copyEntries() {
+		candidate := pooled.buildCandidate()
+		if candidate == nil {
+			continue
+		}
+		if candidate != pooled.bundle {
+			p.options.Bodies.AddBundle(candidate) // Peers fetch it from the store.
+		}
+		candidates = append(candidates, candidate)
+	}
+	return candidates
+}
+
+// copyEntries returns shallow copies of all entries, one from each origin in turn.
+func (p *Pool) copyEntries() []entry {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	candidates := make([]*ledger.Bundle, 0, len(p.entries))
-	for index := 0; len(candidates) < len(p.entries); index++ {
+	copies := make([]entry, 0, len(p.entries))
+	for index := 0; len(copies) < len(p.entries); index++ {
 		for _, source := range p.origins {
 			if index < len(source.entries) {
-				candidates = append(candidates, source.entries[index].bundle)
+				copies = append(copies, *source.entries[index])
 			}
 		}
 	}
-	return candidates
+	return copies
 }
 
 // Status is what the pool knows about a transaction. Neither field is final.

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -65,20 +66,22 @@ func (a *arrival) checkTransactions() []stateCheck {
 
 // receiveBundle handles a peer.TypeBundle message. Dropping a bundle is always safe: its origin sends
 // it again, and a validator fetches what a proposal names.
-func (p *Pool) receiveBundle(from peer.ID, body []byte) {
+func (p *Pool) receiveBundle(from peer.ID, message []byte) {
 	startTime := time.Now()
+	continuations, body, decodeErr := decodeBundleMessage(message)
 	source, state := p.screenBundle(from, protocol.HashBytes(body))
 	if state == nil {
 		p.metrics.bundles.WithLabelValues("ignored").Inc()
 		return
 	}
 	bundle, err := state.Parameters().PrepareBundle(body)
-	if err != nil {
+	if err := cmp.Or(decodeErr, err); err != nil {
 		p.banOrigin(source, err)
 		return
 	}
 	bundle, verification := p.options.Bodies.VerifyBundle(bundle)
 	pending := p.beginArrival(source, bundle)
+	pending.entry.continuations = continuations
 	go func() {
 		defer close(pending.done)
 		checks := pending.checkTransactions()

@@ -54,6 +54,8 @@ func (r *reservations) listKnownBalances(transactions []ledger.Transaction) []bo
 type stateCheck struct {
 	height    uint64
 	rejection error
+	// isOvertaken is set by entry.markOvertaken.
+	isOvertaken bool
 	// balance is omitted if the reservations for height already have it.
 	balance protocol.Amount
 }
@@ -74,24 +76,32 @@ func checkAll(state *ledger.State, transactions []ledger.Transaction, isBalanceK
 	return checks
 }
 
+// refreshCheck repeats check if it describes an earlier state.
+func (r *reservations) refreshCheck(transaction *ledger.Transaction, check *stateCheck) {
+	if check.height != r.state.Height() {
+		*check = checkState(r.state, transaction, r.available.find(transaction.DebitKey()) != nil)
+	}
+}
+
 // reserveTransaction records that holder contains transaction, or returns the *protocol.Rejection
 // for which it would fail after the transactions reserved so far.
 func (r *reservations) reserveTransaction(holder *entry, transaction *ledger.Transaction, check stateCheck) error {
 	if r.findHolder(transaction.ID) != nil {
 		return errAlreadyPooled
 	}
-	available := r.available.find(transaction.DebitKey())
-	if check.height != r.state.Height() {
-		check = checkState(r.state, transaction, available != nil)
-	}
+	r.refreshCheck(transaction, &check)
 	if check.rejection != nil {
 		return check.rejection
 	}
+	available := r.available.find(transaction.DebitKey())
 	if available == nil {
 		available = r.available.set(transaction.DebitKey(), check.balance)
 	}
 	if err := r.state.Parameters().CheckFunds(transaction, *available); err != nil {
 		return err
+	}
+	if check.isOvertaken {
+		return errOvertaken
 	}
 	if transaction.Kind == protocol.OperationGovernance {
 		if r.governanceCount == maxGovernanceTransactions {
@@ -162,6 +172,10 @@ func (r *reservations) loadState(entries []*entry) [][]stateCheck {
 // reserveEntry reserves the transactions of holder that can execute, and returns their weight. It
 // requires p.mutex.
 func (p *Pool) reserveEntry(holder *entry, checks []stateCheck) (reservedWeight int) {
+	for index := range checks {
+		p.reservations.refreshCheck(&holder.transactions[index], &checks[index])
+	}
+	holder.markOvertaken(checks)
 	var transactionCount, byteCount int
 	for index := range holder.transactions {
 		transaction := &holder.transactions[index]

@@ -132,7 +132,7 @@ func (p *Pool) finishSubmission(request *submission, hasValidSignature []bool) (
 	if !fitsBundle(len(p.open.transactions)+len(request.transactions), p.open.byteCount+request.byteCount) {
 		sealed = p.sealOpenBundle(sealed)
 	}
-	initialWeight := p.open.getWeight()
+	initialWeight, firstIndex := p.open.getWeight(), len(p.open.transactions)
 	for index, resultIndex := range request.resultIndexes {
 		transaction, result := &request.transactions[index], &request.results[resultIndex]
 		if hasValidSignature[index] {
@@ -141,6 +141,7 @@ func (p *Pool) finishSubmission(request *submission, hasValidSignature []bool) (
 			result.Rejection = rejectSignature(transaction.Encoded)
 		}
 	}
+	p.open.recordRequest(firstIndex)
 	p.limits.chargeTokens(p.open.getWeight() - initialWeight)
 	if p.open.getWeight() >= targetBundleWeight {
 		sealed = p.sealOpenBundle(sealed)

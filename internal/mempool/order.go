@@ -1,0 +1,79 @@
+package mempool
+
+import (
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// A transaction is overtaken if a later one of its request is executed, or has expired, after which
+// the replay set no longer says whether it was executed. Proposing it could break the order of the
+// request. The rule reads only the state, so it holds for a validator that never saw the block.
+var errOvertaken = &protocol.Rejection{
+	Code: protocol.CodeInvalidField, Field: "transactions", Reason: "a later transaction of the same request is already executed or expired",
+}
+
+// markOvertaken sets isOvertaken in checks, which must describe one state, and updates e.proposable.
+func (e *entry) markOvertaken(checks []stateCheck) {
+	proposable := protocol.NewBitmap(len(checks))
+	var hasFinalSuccessor, hasOvertaken bool
+	for index := len(checks) - 1; index >= 0; index-- {
+		check := &checks[index]
+		switch {
+		case check.isExecutedOrExpired():
+			hasFinalSuccessor = true
+		case hasFinalSuccessor:
+			check.isOvertaken, hasOvertaken = true, true
+		default:
+			proposable.Set(index)
+		}
+		hasFinalSuccessor = hasFinalSuccessor && e.continuations.IsSet(index)
+	}
+	if hasOvertaken {
+		e.proposable = proposable
+	}
+}
+
+func (c *stateCheck) isExecutedOrExpired() bool {
+	return c.rejection != nil && (isDuplicate(c.rejection) || protocol.GetRejectionCode(c.rejection) == protocol.CodeExpired)
+}
+
+// buildCandidate returns the bundle to propose for e, or nil if it has no proposable transaction.
+func (e *entry) buildCandidate() *ledger.Bundle {
+	if e.proposable == nil {
+		return e.bundle
+	}
+	var remaining []ledger.Transaction
+	for index := range e.transactions {
+		if e.proposable.IsSet(index) {
+			remaining = append(remaining, e.transactions[index])
+		}
+	}
+	// Part of a bundle is within a bundle's limits, so this fails only if remaining is empty.
+	candidate, _ := ledger.NewBundle(remaining)
+	return candidate
+}
+
+// recordRequest marks the transactions from firstIndex to the end as one request.
+func (e *entry) recordRequest(firstIndex int) {
+	for index := firstIndex + 1; index < len(e.transactions); index++ {
+		for index/8 >= len(e.continuations) {
+			e.continuations = append(e.continuations, 0)
+		}
+		e.continuations.Set(index)
+	}
+}
+
+// encodeBundleMessage returns the payload of a peer.TypeBundle message.
+func encodeBundleMessage(continuations protocol.Bitmap, body []byte) []byte {
+	return append(protocol.AppendBytes(nil, continuations), body...)
+}
+
+func (e *entry) encodeMessage() []byte { return encodeBundleMessage(e.continuations, e.bundle.Body) }
+
+// decodeBundleMessage returns slices of message.
+func decodeBundleMessage(message []byte) (continuations protocol.Bitmap, body []byte, err error) {
+	reader := protocol.NewReader(message)
+	continuations = reader.ReadBytes("continuations", protocol.MaxBundleTransactions/8)
+	body = reader.ReadFixed("body", reader.Len())
+	return continuations, body, reader.Err()
+}
