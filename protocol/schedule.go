@@ -32,3 +32,10 @@ func (s Schedule) CountBlocks(duration time.Duration) uint64 {
 	}
 	return uint64((duration-1)/s.BlockInterval) + 1
 }
+
+// CountRecentBlocks returns how many of this ledger's newest blocks are new traffic for destination,
+// as opposed to backlog. They cover one and a half of its intervals, so a batch is still recent if
+// the first block that can deliver it is late.
+func (s Schedule) CountRecentBlocks(destination Schedule) uint64 {
+	return s.CountBlocks(destination.BlockInterval * 3 / 2)
+}

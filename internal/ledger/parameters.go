@@ -17,6 +17,8 @@ type Parameters struct {
 
 	view        genesis.View
 	genesisHash protocol.Hash
+	// recentBlockCount is the number of counterparty blocks whose batches satisfy IsRecent.
+	recentBlockCount uint64
 	// denomIndexes is keyed by a denom's name here, and inboundDenomIndexes by its name on the
 	// counterparty.
 	denomIndexes        map[string]bank.DenomIndex
@@ -32,6 +34,7 @@ func NewParameters(view genesis.View) *Parameters {
 		MaxValidityBlocks:   protocol.GetMaxValidityBlocks(view.Schedule.BlockInterval),
 		view:                view,
 		genesisHash:         view.ComputeHash(),
+		recentBlockCount:    protocol.Schedule{BlockInterval: view.Counterparty.BlockInterval.Duration}.CountRecentBlocks(view.Schedule),
 		denomIndexes:        map[string]bank.DenomIndex{},
 		inboundDenomIndexes: map[string]bank.DenomIndex{},
 	}

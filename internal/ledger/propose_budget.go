@@ -31,9 +31,21 @@ func (b *proposalBudget) getBundleCost(bundle *Bundle) itemCost {
 	return newItemCost(weighBundle(bundle), bundle.BuildItem(b.options.InlineBodies))
 }
 
+func (b *proposalBudget) getMaxEncodedBytes(target lane) int64 {
+	return b.options.MaxBytes / 16 * laneProperties[target].sixteenths
+}
+
+// hasFilledShare reports whether a lane has reached 1/divisor of any of its limits.
+func (b *proposalBudget) hasFilledShare(target lane, divisor int) bool {
+	usage := &b.usage[target]
+	return usage.itemCount >= laneProperties[target].maxItems/divisor ||
+		usage.entryCount >= MaxBlockTransactions/divisor ||
+		usage.byteCount >= MaxLaneBytes/divisor ||
+		b.encodedBytes[target] >= b.getMaxEncodedBytes(target)/int64(divisor)
+}
+
 func (b *proposalBudget) hasRoom(cost itemCost) bool {
-	laneShare := b.options.MaxBytes / 16 * laneProperties[cost.lane].sixteenths
-	return b.usage.hasRoom(cost.itemWeight) && cost.encodedBytes <= min(b.remainingBytes, laneShare-b.encodedBytes[cost.lane])
+	return b.usage.hasRoom(cost.itemWeight) && cost.encodedBytes <= min(b.remainingBytes, b.getMaxEncodedBytes(cost.lane)-b.encodedBytes[cost.lane])
 }
 
 func (b *proposalBudget) reserveRoom(cost itemCost) {

@@ -30,7 +30,7 @@ func (b *proposalBuilder) addRelays(candidates []*Relay) {
 		}
 	}
 	optionalHeaders := b.addHeaders(headers)
-	for _, relay := range messages {
+	for _, relay := range b.selectMessages(messages) {
 		b.addMessage(relay, optionalHeaders)
 	}
 	slices.SortStableFunc(b.proposal.Block.Relays, CompareRelays)

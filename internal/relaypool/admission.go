@@ -37,14 +37,27 @@ func (r rank) isAbove(other rank) bool {
 	return r.progress > other.progress || (r.progress == other.progress && r.isRequested && !other.isRequested)
 }
 
-// checkKey fails unless a valid message with this key and rank would be admitted. It costs a few
+// rankedKey is what a relayer or a peer claims about a message before it is verified.
+type rankedKey struct {
+	key  protocol.RelayKey
+	rank rank
+	// sourceHeight is the source height of a delivery's batch, and otherwise ignored.
+	sourceHeight uint64
+}
+
+func describeMessage(message *protocol.RelayMessage, messageRank rank) rankedKey {
+	return rankedKey{key: message.Key(), rank: messageRank, sourceHeight: message.Batch.SourceHeight}
+}
+
+// checkKey fails unless a valid message that matches claimed would be admitted. It costs a few
 // lookups.
-func (p *Pool) checkKey(key protocol.RelayKey, claimed rank) error {
+func (p *Pool) checkKey(claimed rankedKey) error {
+	key := claimed.key
 	held, heldRank := p.findByKey(key)
-	if held != nil && !claimed.isAbove(heldRank) {
+	if held != nil && !claimed.rank.isAbove(heldRank) {
 		return ErrDuplicate
 	}
-	if err := p.state.CheckRelayKey(key, claimed.progress); err != nil {
+	if err := p.state.CheckRelayKey(key, claimed.rank.progress); err != nil {
 		return err
 	}
 	switch key.Kind {
@@ -61,17 +74,27 @@ func (p *Pool) checkKey(key protocol.RelayKey, claimed rank) error {
 			return ErrDuplicate
 		}
 	}
-	if held == nil && p.messages.isFull(getSection(key.Kind)) {
+	if held == nil && p.isFull(getSection(key.Kind), claimed.sourceHeight) {
 		return ErrPoolFull
 	}
 	return nil
+}
+
+// isFull reports whether target has no capacity for another message. A delivery with a recent
+// sourceHeight may use the reserve.
+func (p *Pool) isFull(target section, sourceHeight uint64) bool {
+	var reserve usage
+	if target == deliverySection && p.state.Parameters().IsRecent(sourceHeight, p.getNewestHeight()) {
+		reserve = p.messages.recentReserve
+	}
+	return p.messages.isFull(target, reserve)
 }
 
 // checkEnvelope is checkKey for an uploaded message, before its body or proof is parsed.
 func (p *Pool) checkEnvelope(message *protocol.RelayMessage, isRequested bool) error {
 	progress, err := p.state.CheckRelayMessage(message)
 	if err == nil {
-		err = p.checkKey(message.Key(), newRank(message.Kind, progress, isRequested))
+		err = p.checkKey(describeMessage(message, newRank(message.Kind, progress, isRequested)))
 	}
 	if err == nil && message.Kind != protocol.RelayEvidence {
 		err = p.checkFreshness(message.Height)
@@ -101,10 +124,10 @@ func (p *Pool) admitMessage(relay, header *ledger.Relay, isRequested bool) error
 		p.undeliverable.Add(key, err)
 	}
 	added := &entry{relay: relay, rank: newRank(key.Kind, progress, isRequested), section: target, admittedHeight: p.state.Height()}
-	if err := cmp.Or(err, p.checkKey(key, added.rank)); err != nil {
+	if err := cmp.Or(err, p.checkKey(describeMessage(&relay.Message, added.rank))); err != nil {
 		return err
 	}
-	if p.messages.entries[key] == nil && p.messages.isFull(target) {
+	if p.messages.entries[key] == nil && p.isFull(target, relay.Message.Batch.SourceHeight) {
 		return ErrPoolFull
 	}
 	if err = p.checkTrust(relay); header != nil && errors.Is(err, counterparty.ErrUnknownHeight) {

@@ -161,7 +161,7 @@ func TestBatchWithoutPredecessorIsEvicted(t *testing.T) {
 
 func TestFullPoolAsksForRetryUntilABlockDrainsIt(t *testing.T) {
 	f := newFixture(t)
-	f.pool.messages.limits[deliverySection].packetCount = 1
+	f.pool.messages.limits[deliverySection].packetCount, f.pool.messages.recentReserve = 1, usage{}
 	sendPackets(f.remote, 0, distantTimeout, distantTimeout)
 	sendPackets(f.remote, 0, distantTimeout)
 	second := f.fetchRelay(buildReceiveKey(0, 1))

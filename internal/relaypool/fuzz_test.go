@@ -10,7 +10,7 @@ import (
 )
 
 func FuzzDecodeAnnouncement(f *testing.F) {
-	f.Add(announcement{height: 7, keys: []rankedKey{{buildReceiveKey(1, 300), rank{progress: 2, isRequested: true}}}}.encode())
+	f.Add(announcement{height: 7, keys: []rankedKey{{buildReceiveKey(1, 300), rank{progress: 2, isRequested: true}, 5}}}.encode())
 	f.Add([]byte{0, 0xff, 0xff, 0x7f})
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if decoded, err := decodeAnnouncement(encoded); err == nil {

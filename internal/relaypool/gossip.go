@@ -92,7 +92,7 @@ func (g *gossip) announceKeys(keys []protocol.RelayKey) {
 	var held []rankedKey
 	for _, key := range keys {
 		if relay, heldRank := g.pool.findByKey(key); relay != nil && (key.Kind != protocol.RelayHeader || g.pool.isUsefulAlone(relay)) {
-			held = append(held, rankedKey{key: key, rank: heldRank})
+			held = append(held, describeMessage(&relay.Message, heldRank))
 		}
 	}
 	g.pool.mutex.Unlock()

@@ -54,10 +54,19 @@ func (p *Pool) checkSigners(relay *ledger.Relay) error {
 	return nil
 }
 
+// getNewestHeight returns the highest counterparty height of the client and the pooled headers.
+func (p *Pool) getNewestHeight() uint64 {
+	height := p.state.Client().LatestHeight()
+	if len(p.headers) > 0 {
+		height = max(height, p.headers[len(p.headers)-1].Message.Height)
+	}
+	return height
+}
+
 // isUsefulAlone reports whether a block takes header even if no message needs it.
 func (p *Pool) isUsefulAlone(header *ledger.Relay) bool {
 	height := header.Message.Height
-	isNewest := height > p.state.Client().LatestHeight() && (len(p.headers) == 0 || height >= p.headers[len(p.headers)-1].Message.Height)
+	isNewest := height > p.state.Client().LatestHeight() && height >= p.getNewestHeight()
 	return isNewest || p.changesTrustedSet(header)
 }
 
@@ -79,7 +88,7 @@ func (p *Pool) checkFreshness(height uint64) error {
 
 // insertHeader pools a header whose signatures are verified.
 func (p *Pool) insertHeader(header *ledger.Relay) error {
-	if err := cmp.Or(p.checkKey(header.Key(), rank{}), p.checkSigners(header)); err != nil {
+	if err := cmp.Or(p.checkKey(rankedKey{key: header.Key()}), p.checkSigners(header)); err != nil {
 		return err
 	}
 	if len(p.headers) >= ledger.MaxBlockHeaders && !p.evictHeaderFor(header) {

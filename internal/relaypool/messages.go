@@ -37,6 +37,14 @@ var sectionLimits = [sectionCount]usage{
 	pruningSection:    {messageCount: 2 * ledger.MaxBlockPrunings, byteCount: 16 << 20},
 }
 
+// recentReserve is the capacity beyond the limits of deliverySection that only recent batches may
+// use. It equals their reserved share of a block.
+var recentReserve = usage{
+	messageCount: ledger.MaxBlockBatches / ledger.ReservedShareDivisor,
+	packetCount:  ledger.MaxBlockTransactions / ledger.ReservedShareDivisor,
+	byteCount:    ledger.MaxLaneBytes / ledger.ReservedShareDivisor,
+}
+
 func getSection(kind protocol.RelayKind) section {
 	switch kind {
 	case protocol.RelayReceiveBatch:
@@ -61,18 +69,22 @@ type entry struct {
 
 // messageTable holds the entries by key. usages is always the sum of their sizes, by section.
 type messageTable struct {
-	entries map[protocol.RelayKey]*entry
-	usages  [sectionCount]usage
-	limits  [sectionCount]usage
+	entries       map[protocol.RelayKey]*entry
+	usages        [sectionCount]usage
+	limits        [sectionCount]usage
+	recentReserve usage
 }
 
 func newMessageTable() messageTable {
-	return messageTable{entries: make(map[protocol.RelayKey]*entry), limits: sectionLimits}
+	return messageTable{entries: make(map[protocol.RelayKey]*entry), limits: sectionLimits, recentReserve: recentReserve}
 }
 
-func (t *messageTable) isFull(target section) bool {
+// isFull reports whether target has reached its limits plus reserve.
+func (t *messageTable) isFull(target section, reserve usage) bool {
 	used, limit := t.usages[target], t.limits[target]
-	return used.messageCount >= limit.messageCount || used.packetCount > limit.packetCount || used.byteCount >= limit.byteCount
+	return used.messageCount >= limit.messageCount+reserve.messageCount ||
+		used.packetCount > limit.packetCount+reserve.packetCount ||
+		used.byteCount >= limit.byteCount+reserve.byteCount
 }
 
 // putEntry stores added, and removes any entry with the same key.

@@ -25,6 +25,8 @@ type Offer struct {
 	Key protocol.RelayKey
 	// Progress is defined by ledger.State.CheckRelay.
 	Progress uint64
+	// SourceHeight is the source height of a delivery's batch.
+	SourceHeight uint64
 }
 
 // Answer is the pool's advice on an Offer. The zero value means that the message is known.
@@ -51,7 +53,8 @@ func (p *Pool) AnswerOffers(sender *senders.Sender, offers []Offer) ([]Answer, e
 	answers := make([]Answer, len(offers))
 	for index, offer := range offers {
 		answer := &answers[index]
-		switch err := p.checkKey(offer.Key, newRank(offer.Key.Kind, offer.Progress, true)); {
+		claimed := rankedKey{key: offer.Key, rank: newRank(offer.Key.Kind, offer.Progress, true), sourceHeight: offer.SourceHeight}
+		switch err := p.checkKey(claimed); {
 		case errors.Is(err, ErrPoolFull):
 			answer.RetryAfter = FullPoolRetryDelay
 		case err == nil:

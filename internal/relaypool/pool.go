@@ -11,7 +11,7 @@
 //     message that needs it.
 //   - An offer delays the uploads of others by at most maxOfferDelay, and never prevents one.
 //   - Each section has its own capacity, so ordered batches that wait for a predecessor cannot take
-//     the memory of messages that can run.
+//     the memory of messages that can run. Recent batches have a reserve that a backlog cannot take.
 //   - The pool is advisory. Block execution checks every candidate again.
 package relaypool
 

@@ -123,7 +123,8 @@ func (p *puller) planFetch(backlog *fetchBacklog) (request fetchRequest, ranks m
 	now, cost := time.Now(), 0
 	for ; len(backlog.due) > 0 && cost+getFetchCost(backlog.due[0].key.Kind) <= maxFetchCost; backlog.due = backlog.due[1:] {
 		next := backlog.due[0]
-		if p.pool.checkKey(next.key, newRank(next.key.Kind, next.rank.progress, next.rank.isRequested)) != nil {
+		next.rank = newRank(next.key.Kind, next.rank.progress, next.rank.isRequested)
+		if p.pool.checkKey(next) != nil {
 			continue
 		}
 		if delay := p.pool.scheduleRequest(next.key, true, now); delay > 0 {

@@ -160,7 +160,7 @@ func (v *verification) lookUpHeader(header *ledger.Relay) (protocol.ValidatorSet
 		// A block may evict it before this upload's messages are admitted.
 		v.verifiedHeaders[height] = &uploadItem{relay: pooled}
 	}
-	if err := v.pool.checkKey(header.Key(), rank{}); err != nil {
+	if err := v.pool.checkKey(rankedKey{key: header.Key()}); err != nil {
 		return nil, err
 	}
 	needsHeader := func(item *uploadItem) bool { return item.outcome == nil && item.message.Height == height }

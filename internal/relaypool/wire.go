@@ -22,12 +22,6 @@ func getFetchCost(kind protocol.RelayKind) int {
 	return 1
 }
 
-// rankedKey is a key that a peer holds, with the rank that it claims for its message.
-type rankedKey struct {
-	key  protocol.RelayKey
-	rank rank
-}
-
 // announcement is the payload of peer.TypeRelayAnnouncement.
 type announcement struct {
 	// height is the announcer's finalized height.
@@ -51,7 +45,7 @@ func (a announcement) encode() []byte {
 	buffer := protocol.AppendUvarint(protocol.AppendUvarint(nil, a.height), uint64(len(a.keys)))
 	for _, announced := range a.keys {
 		buffer = protocol.AppendUvarint(appendKey(buffer, announced.key), announced.rank.progress)
-		buffer = protocol.AppendBool(buffer, announced.rank.isRequested)
+		buffer = protocol.AppendUvarint(protocol.AppendBool(buffer, announced.rank.isRequested), announced.sourceHeight)
 	}
 	return buffer
 }
@@ -61,8 +55,9 @@ func decodeAnnouncement(encoded []byte) (announcement, error) {
 	decoded := announcement{height: reader.ReadUvarint("height")}
 	for range reader.ReadCount("keys", maxAnnouncedKeys) {
 		decoded.keys = append(decoded.keys, rankedKey{
-			key:  readKey(reader),
-			rank: rank{progress: reader.ReadUvarint("progress"), isRequested: reader.ReadBool("requested")},
+			key:          readKey(reader),
+			rank:         rank{progress: reader.ReadUvarint("progress"), isRequested: reader.ReadBool("requested")},
+			sourceHeight: reader.ReadUvarint("source_height"),
 		})
 	}
 	return decoded, reader.Finish()

@@ -17,6 +17,8 @@ const (
 type pageKey struct {
 	start protocol.BatchID
 	limit int
+	// minSourceHeight applies only to pages of batches.
+	minSourceHeight uint64
 }
 
 // heightCache holds the answers for one height. Cached values are shared and must not be modified.

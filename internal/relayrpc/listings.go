@@ -29,6 +29,7 @@ func (s *service) ListOutgoingBatches(_ context.Context, request *connect.Reques
 		return nil, err
 	}
 	key := newPageKey(request.Msg.Start, request.Msg.Limit)
+	key.minSourceHeight = request.Msg.MinSourceHeight
 	page, err := s.caches.getCache(block.Height).batchPages.getOrCompute(key, func() (*proofrelayv1.ListOutgoingBatchesResponse, error) {
 		return buildBatchPage(block, key), nil
 	})
@@ -39,6 +40,9 @@ func buildBatchPage(block *chain.Block, key pageKey) *proofrelayv1.ListOutgoingB
 	channels := block.State.Channels()
 	page, runCount := &proofrelayv1.ListOutgoingBatchesResponse{Height: block.Height}, 0
 	for batch := range channels.Batches(key.start) {
+		if batch.SourceHeight < key.minSourceHeight {
+			continue
+		}
 		if len(page.Batches) == key.limit || runCount >= maxPageTimeoutRuns {
 			page.Next = convertPosition(batch.BatchID)
 			break

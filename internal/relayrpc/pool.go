@@ -25,7 +25,7 @@ func (s *service) OfferRelay(ctx context.Context, request *connect.Request[proof
 		if err != nil {
 			return nil, err
 		}
-		offers[index] = relaypool.Offer{Key: key, Progress: offer.GetProgress()}
+		offers[index] = relaypool.Offer{Key: key, Progress: offer.GetProgress(), SourceHeight: offer.GetSourceHeight()}
 	}
 	sender := s.getSender(ctx)
 	sender.ThrottleOffer(ctx)

@@ -579,9 +579,11 @@ type ListOutgoingBatchesRequest struct {
 	// The first position to list, inclusive. Unset starts at the beginning.
 	Start *BatchPosition `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
 	// The maximum number of batches. 0 and values above 2,048 mean 2,048. A page may be shorter.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Omits the batches with a lower source_height.
+	MinSourceHeight uint64 `protobuf:"varint,4,opt,name=min_source_height,json=minSourceHeight,proto3" json:"min_source_height,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListOutgoingBatchesRequest) Reset() {
@@ -631,6 +633,13 @@ func (x *ListOutgoingBatchesRequest) GetStart() *BatchPosition {
 func (x *ListOutgoingBatchesRequest) GetLimit() uint32 {
 	if x != nil {
 		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListOutgoingBatchesRequest) GetMinSourceHeight() uint64 {
+	if x != nil {
+		return x.MinSourceHeight
 	}
 	return 0
 }
@@ -1156,7 +1165,10 @@ type RelayOffer struct {
 	Key   *RelayKey              `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// ACKNOWLEDGE_BATCH and TIMEOUT_BATCH: the number of the batch's packets that are settled after
 	// the message, including those settled before. PRUNE_RECEIPTS: the new pruned_below. Otherwise 0.
-	Progress      uint64 `protobuf:"varint,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	Progress uint64 `protobuf:"varint,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	// RECEIVE_BATCH: OutgoingBatch.source_height. A pool that a backlog has filled still asks for
+	// batches of the newest source blocks. Otherwise ignored.
+	SourceHeight  uint64 `protobuf:"varint,3,opt,name=source_height,json=sourceHeight,proto3" json:"source_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1201,6 +1213,13 @@ func (x *RelayOffer) GetKey() *RelayKey {
 func (x *RelayOffer) GetProgress() uint64 {
 	if x != nil {
 		return x.Progress
+	}
+	return 0
+}
+
+func (x *RelayOffer) GetSourceHeight() uint64 {
+	if x != nil {
+		return x.SourceHeight
 	}
 	return 0
 }
@@ -1587,11 +1606,12 @@ const file_proofrelay_v1_relay_proto_rawDesc = "" +
 	"channel_id\x18\x01 \x01(\x04R\tchannelId\x12\x1f\n" +
 	"\vbatch_index\x18\x02 \x01(\x04R\n" +
 	"batchIndex\x12\x1a\n" +
-	"\bcredited\x18\x03 \x01(\fR\bcredited\"~\n" +
+	"\bcredited\x18\x03 \x01(\fR\bcredited\"\xaa\x01\n" +
 	"\x1aListOutgoingBatchesRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x122\n" +
 	"\x05start\x18\x02 \x01(\v2\x1c.proofrelay.v1.BatchPositionR\x05start\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xd9\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12*\n" +
+	"\x11min_source_height\x18\x04 \x01(\x04R\x0fminSourceHeight\"\xd9\x01\n" +
 	"\x1bListOutgoingBatchesResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x126\n" +
 	"\abatches\x18\x02 \x03(\v2\x1c.proofrelay.v1.OutgoingBatchR\abatches\x128\n" +
@@ -1627,11 +1647,12 @@ const file_proofrelay_v1_relay_proto_rawDesc = "" +
 	"\x18GetRelayMessagesResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06header\x18\x02 \x01(\fR\x06header\x12\x1a\n" +
-	"\bmessages\x18\x03 \x03(\fR\bmessages\"S\n" +
+	"\bmessages\x18\x03 \x03(\fR\bmessages\"x\n" +
 	"\n" +
 	"RelayOffer\x12)\n" +
 	"\x03key\x18\x01 \x01(\v2\x17.proofrelay.v1.RelayKeyR\x03key\x12\x1a\n" +
-	"\bprogress\x18\x02 \x01(\x04R\bprogress\"F\n" +
+	"\bprogress\x18\x02 \x01(\x04R\bprogress\x12#\n" +
+	"\rsource_height\x18\x03 \x01(\x04R\fsourceHeight\"F\n" +
 	"\x11OfferRelayRequest\x121\n" +
 	"\x06offers\x18\x01 \x03(\v2\x19.proofrelay.v1.RelayOfferR\x06offers\"g\n" +
 	"\vOfferAnswer\x122\n" +

@@ -53,10 +53,17 @@ func readListing[T any](start protocol.BatchID, getID func(T) protocol.BatchID, 
 	return listing, nil
 }
 
-func listBatches(ctx context.Context, validator *failover.Validator, height uint64, start protocol.BatchID) (plan.Listing[plan.Batch], error) {
+// batchQuery selects the batches at height from start on, without those below minSourceHeight.
+type batchQuery struct {
+	height, minSourceHeight uint64
+	start                   protocol.BatchID
+}
+
+func listBatches(ctx context.Context, validator *failover.Validator, query batchQuery) (plan.Listing[plan.Batch], error) {
 	getID := func(batch plan.Batch) protocol.BatchID { return batch.BatchID }
-	return readListing(start, getID, func(position *proofrelayv1.BatchPosition) (result page[plan.Batch], err error) {
-		response, err := validator.Relay.ListOutgoingBatches(ctx, connect.NewRequest(&proofrelayv1.ListOutgoingBatchesRequest{Height: height, Start: position}))
+	return readListing(query.start, getID, func(position *proofrelayv1.BatchPosition) (result page[plan.Batch], err error) {
+		request := &proofrelayv1.ListOutgoingBatchesRequest{Height: query.height, Start: position, MinSourceHeight: query.minSourceHeight}
+		response, err := validator.Relay.ListOutgoingBatches(ctx, connect.NewRequest(request))
 		if err != nil {
 			return result, err
 		}

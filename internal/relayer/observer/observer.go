@@ -41,6 +41,8 @@ type Snapshot struct {
 	LightClient *proofrelayv1.LightClientState
 	Batches     plan.Listing[plan.Batch]
 	Receipts    plan.Listing[plan.Receipt]
+	// RecentBatches holds the batches of the newest blocks if Batches is only a window of a backlog.
+	RecentBatches plan.Listing[plan.Batch]
 }
 
 // Observer follows one ledger.
@@ -124,10 +126,7 @@ func (o *Observer) takeSnapshot(ctx context.Context, previous *Snapshot) (*Snaps
 		Send: func(ctx context.Context, validator *failover.Validator) (*Snapshot, error) {
 			snapshot := &Snapshot{Validator: validator, Height: notice.GetHeight(), LightClient: notice.GetLightClient()}
 			group, ctx := errgroup.WithContext(ctx)
-			group.Go(func() (err error) {
-				snapshot.Batches, err = listBatches(ctx, validator, snapshot.Height, batchesStart)
-				return err
-			})
+			group.Go(func() error { return o.readBatches(ctx, snapshot, batchesStart) })
 			group.Go(func() (err error) {
 				snapshot.Receipts, err = listReceipts(ctx, validator, snapshot.Height, receiptsStart)
 				return err
@@ -136,6 +135,18 @@ func (o *Observer) takeSnapshot(ctx context.Context, previous *Snapshot) (*Snaps
 		},
 	})
 	return snapshot, err
+}
+
+// readBatches sets the Batches of snapshot, from start on, and its RecentBatches.
+func (o *Observer) readBatches(ctx context.Context, snapshot *Snapshot, start protocol.BatchID) (err error) {
+	height := snapshot.Height
+	snapshot.Batches, err = listBatches(ctx, snapshot.Validator, batchQuery{height: height, start: start})
+	if err != nil || (start == protocol.BatchID{} && snapshot.Batches.End == plan.EndOfListing) {
+		return err
+	}
+	blockCount := min(o.Pool.Ledger.Schedule().CountRecentBlocks(o.counterparty.Pool.Ledger.Schedule()), height)
+	snapshot.RecentBatches, err = listBatches(ctx, snapshot.Validator, batchQuery{height: height, minSourceHeight: height - blockCount + 1})
+	return err
 }
 
 // waitForBlock returns the state of the next validator, once it has a later

@@ -34,5 +34,6 @@ func (v View) ListTasks() []plan.Task {
 	if v.Counterparty.Height > v.Host.LightClient.GetLatestHeight() {
 		header = []plan.Task{{Key: protocol.RelayKey{Kind: protocol.RelayHeader, Index: v.Counterparty.Height}}}
 	}
-	return slices.Concat(header, v.Inbound.ListDeliveries(), v.Outbound.ListSettlements(), v.Inbound.ListPrunings())
+	deliveries := plan.AddRecentDeliveries(v.Inbound.ListDeliveries(), v.Counterparty.RecentBatches, v.Host.Height)
+	return slices.Concat(header, deliveries, v.Outbound.ListSettlements(), v.Inbound.ListPrunings())
 }

@@ -111,6 +111,20 @@ func (r *Route) ListDeliveries() (tasks []Task) {
 	return tasks
 }
 
+// AddRecentDeliveries prepends to deliveries those of recent that it lacks. No listing of receipts
+// covers them, so some may be delivered already, which costs only an offer.
+func AddRecentDeliveries(deliveries []Task, recent Listing[Batch], destinationHeight uint64) []Task {
+	if len(recent.Entries) == 0 {
+		return deliveries
+	}
+	isPlanned := make(map[protocol.RelayKey]bool, len(deliveries))
+	for _, task := range deliveries {
+		isPlanned[task.Key] = true
+	}
+	route := Route{Batches: recent, Receipts: Listing[Receipt]{End: EndOfListing}, DestinationHeight: destinationHeight}
+	return append(slices.DeleteFunc(route.ListDeliveries(), func(task Task) bool { return isPlanned[task.Key] }), deliveries...)
+}
+
 // propagateDeadlines makes each ordered delivery as urgent as the later ones that depend on it.
 func propagateDeadlines(tasks []Task) {
 	for index := len(tasks) - 1; index > 0; index-- {

@@ -20,7 +20,11 @@ func encodeKey(key protocol.RelayKey) *proofrelayv1.RelayKey {
 func Offer(ctx context.Context, validator *failover.Validator, tasks []plan.Task) ([]*proofrelayv1.OfferAnswer, error) {
 	request := new(proofrelayv1.OfferRelayRequest)
 	for _, task := range tasks {
-		request.Offers = append(request.Offers, &proofrelayv1.RelayOffer{Key: encodeKey(task.Key), Progress: task.Progress})
+		offer := &proofrelayv1.RelayOffer{Key: encodeKey(task.Key), Progress: task.Progress}
+		if task.Key.Kind == protocol.RelayReceiveBatch {
+			offer.SourceHeight = task.Batch.SourceHeight
+		}
+		request.Offers = append(request.Offers, offer)
 	}
 	response, err := validator.Relay.OfferRelay(ctx, connect.NewRequest(request))
 	if err != nil {

@@ -1,0 +1,92 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/ledgertest"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const (
+	// laneBatchCount is how many batches of a backlogFixture fit one block.
+	laneBatchCount = 8
+	// recentBlockCount is the number of Kestrel blocks in one and a half Osprey intervals.
+	recentBlockCount = 9
+	distantTimeout   = 1000
+)
+
+// backlogFixture holds batches of equal size that compete for a small delivery lane.
+type backlogFixture struct {
+	fixture
+	batchIDs []protocol.BatchID
+}
+
+// sendBatches commits batchCount source blocks with one batch each.
+func (f *backlogFixture) sendBatches(batchCount int, channelID, timeoutHeight uint64) (ids []protocol.BatchID) {
+	for range batchCount {
+		ids = append(ids, f.sendBatch(channelID, slices.Repeat([]uint64{timeoutHeight}, 100)...))
+	}
+	f.batchIDs = append(f.batchIDs, ids...)
+	return ids
+}
+
+// deliverBlock proposes all batches, each twice and the delivered ones too, and returns those of the block.
+func (f *backlogFixture) deliverBlock() (delivered []protocol.BatchID) {
+	candidates := &ledger.Block{Relays: []*ledger.Relay{f.Osprey.FetchHeader(f.Kestrel.Height())}}
+	for _, id := range f.batchIDs {
+		candidates.Relays = append(candidates.Relays, f.fetchDelivery(id), f.fetchDelivery(id))
+	}
+	laneBytes := int64(candidates.Relays[1].Size()) * (2*laneBatchCount + 1) / 2
+	block, _ := f.Osprey.CommitProposal(candidates, ledger.ProposalOptions{MaxBytes: laneBytes * 16 / 7, InlineBodies: true})
+	for _, event := range ledgertest.DecodeEvents[*protocol.BatchReceived](f.t, block) {
+		delivered = append(delivered, event.Batch.BatchID)
+	}
+	return delivered
+}
+
+func TestRecentBatchLandsInTheNextBlockWhileABacklogDrains(t *testing.T) {
+	f := &backlogFixture{fixture: newFixture(t)}
+	backlog := f.sendBatches(3*(laneBatchCount-1), 0, distantTimeout)
+	f.Kestrel.CommitEmptyBlocks(recentBlockCount)
+	for oldest := range slices.Chunk(backlog, laneBatchCount-1) {
+		recent := f.sendBatches(1, 0, distantTimeout+1)
+		f.Kestrel.CommitEmptyBlocks(recentBlockCount - 1)
+		require.Equal(t, slices.Concat(oldest, recent), f.deliverBlock())
+	}
+}
+
+func TestOldestExpiringAndRecentBatchesShareAFullLane(t *testing.T) {
+	f := &backlogFixture{fixture: newFixture(t)}
+	oldest := f.sendBatches(laneBatchCount, 0, distantTimeout)
+	expiring := f.sendBatches(laneBatchCount, 0, 2)
+	recent := f.sendBatches(recentBlockCount, 0, distantTimeout)
+	// A quarter of the lane is slightly more than two batches, and a share is rounded up.
+	require.Equal(t, slices.Concat(oldest[:3], expiring[:2], recent[:3]), f.deliverBlock())
+}
+
+func TestRecentBatchesFillALaneThatNoBacklogNeeds(t *testing.T) {
+	f := &backlogFixture{fixture: newFixture(t)}
+	recent := f.sendBatches(laneBatchCount+1, 0, distantTimeout)
+	require.Equal(t, recent[:laneBatchCount], f.deliverBlock())
+}
+
+func TestRecentOrderedBatchWaitsOnlyForItsOwnChannel(t *testing.T) {
+	f := &backlogFixture{fixture: newFixture(t)}
+	backlogChannelID, otherChannelID := f.openOrderedChannel(false), f.openOrderedChannel(false)
+	backlog := f.sendBatches(laneBatchCount+recentBlockCount, backlogChannelID, distantTimeout)
+	other := f.sendBatches(2, otherChannelID, distantTimeout)
+	require.Equal(t, slices.Concat(backlog[:laneBatchCount-2], other), f.deliverBlock())
+}
+
+func TestExpiringOrderedBatchMakesItsPredecessorsUrgent(t *testing.T) {
+	f := &backlogFixture{fixture: newFixture(t)}
+	channelID := f.openOrderedChannel(false)
+	backlog := f.sendBatches(laneBatchCount, 0, distantTimeout)
+	ordered := slices.Concat(f.sendBatches(2, channelID, distantTimeout+1), f.sendBatches(1, channelID, 2))
+	f.Kestrel.CommitEmptyBlocks(recentBlockCount)
+	require.Equal(t, slices.Concat(backlog[:laneBatchCount-3], ordered), f.deliverBlock())
+}
