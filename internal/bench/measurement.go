@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -63,6 +64,8 @@ type measurement struct {
 	follower   *follower.Follower
 	tracker    *tracker.Tracker
 	background sync.WaitGroup
+	// isClosingChannels hides blocks from tracker, which does not know the transfers of closers.
+	isClosingChannels atomic.Bool
 
 	// The components below examine the whole network, so only the first shard has them. monitor also
 	// needs devnet, and recorder the scenario's final_replay.
@@ -71,6 +74,7 @@ type measurement struct {
 	relayStats *relaystats.Collector
 	monitor    *monitor.Monitor
 	recorder   *misbehavior.Recorder
+	closers    []*load.ChannelCloser
 }
 
 // measure returns an error if ctx ends or the load cannot start. Later failures are in the report.
@@ -119,7 +123,7 @@ func (m *measurement) openClients() (err error) {
 // startObservers starts everything that follows the ledgers. A failure of one calls abort.
 func (m *measurement) startObservers(ctx context.Context, abort context.CancelCauseFunc) {
 	m.follower, m.tracker = follower.New(m.ledgers), tracker.New(&m.violations, m.isOnlySender)
-	m.follower.AddConsumer(m.tracker.ConsumeBlock)
+	m.follower.AddConsumer(m.trackBlock)
 	if m.isFirstShard() {
 		m.auditor = audit.NewChecker(audit.Start{LedgerID: m.ledgers[0].ID()}, audit.Start{LedgerID: m.ledgers[1].ID()})
 		m.follower.AddConsumer(func(_ context.Context, block *follower.Block) error {
@@ -130,6 +134,7 @@ func (m *measurement) startObservers(ctx context.Context, abort context.CancelCa
 		m.relayStats = relaystats.NewCollector(m.ledgers)
 		m.follower.AddConsumer(m.relayStats.ConsumeBlock)
 		m.background.Go(func() { abort(m.relayStats.InspectBlocks(ctx)) })
+		m.createChannelClosers()
 		if m.plan.Scenario.FinalReplay {
 			m.recorder = misbehavior.NewRecorder(m.observerClient)
 			m.background.Go(func() { m.recorder.Run(ctx) })
@@ -147,6 +152,9 @@ func (m *measurement) applyLoad(ctx context.Context) error {
 	defer func() { m.recordGeneratorStatistics(generator.Stop()) }()
 	if err := m.prepareLedgers(ctx, generator); err != nil {
 		return fmt.Errorf("prepare the ledgers: %w", errors.Join(err, context.Cause(ctx)))
+	}
+	if err := m.closeChannels(ctx); err != nil {
+		return err
 	}
 	if err := m.selectStartTime(); err != nil {
 		return err

@@ -82,6 +82,7 @@ func (s *processState) getUsage() *report.ProcessUsage {
 	totals, peakResidentBytes := s.getTotals()
 	return &report.ProcessUsage{
 		CPUSeconds:        report.Round(totals.counters.getValue(metricCPU, "")),
+		LoadCPUSeconds:    report.Round(totals.counters.getValue(metricCPU, "") - s.initialCPUSeconds),
 		PeakResidentBytes: peakResidentBytes,
 		DiskBytes:         uint64(totals.gauges.getValue(metricDisk, "")),
 		IngressBytes:      uint64(totals.counters.getValue(metricNetwork, "ingress")),
@@ -94,6 +95,7 @@ func addToRole(role *report.RoleFigures, usage *report.ProcessUsage) {
 	role.MeanCPUSeconds = report.Divide(role.MeanCPUSeconds*float64(role.ProcessCount)+usage.CPUSeconds, float64(role.ProcessCount+1))
 	role.ProcessCount++
 	role.CPUSeconds = max(role.CPUSeconds, usage.CPUSeconds)
+	role.LoadCPUSeconds = max(role.LoadCPUSeconds, usage.LoadCPUSeconds)
 	role.PeakResidentBytes = max(role.PeakResidentBytes, usage.PeakResidentBytes)
 	role.DiskBytes = max(role.DiskBytes, usage.DiskBytes)
 	role.IngressBytes = max(role.IngressBytes, usage.IngressBytes)

@@ -60,6 +60,8 @@ type processState struct {
 	// earlierCounters holds the final counters of the process's previous starts.
 	earlierCounters   values
 	peakResidentBytes uint64
+	// initialCPUSeconds is the CPU time at the first sample. Only Monitor.Run writes it.
+	initialCPUSeconds float64
 }
 
 // New returns a monitor of the processes of network.
@@ -102,6 +104,11 @@ func (m *Monitor) takeSample(ctx context.Context, includeRelayers bool) {
 		}
 	}
 	_ = group.Wait() // Scraping returns no error.
+	if len(m.samples) == 0 {
+		for _, state := range m.byName {
+			state.initialCPUSeconds = state.getUsage().CPUSeconds
+		}
+	}
 	for ledgerIndex, validators := range m.validators {
 		current.counters[ledgerIndex], current.gauges[ledgerIndex] = values{}, values{}
 		for _, validator := range validators {

@@ -82,10 +82,11 @@ func (c *Collector) CountSentPackets() [2]uint64 {
 	return [2]uint64{c.ledgers[0].sentPackets, c.ledgers[1].sentPackets}
 }
 
-// ResetBlockTimings discards the timings of the blocks so far, which precede the load.
+// ResetBlockTimings discards the timings and header delays of the blocks so far, which precede the load.
 func (c *Collector) ResetBlockTimings() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.maxHeaderDelay = 0
 	for index := range c.ledgers {
 		c.ledgers[index].slotToCommit, c.ledgers[index].commitToClient = nil, nil
 	}

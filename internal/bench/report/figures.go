@@ -50,7 +50,9 @@ type ProcessFigures struct {
 
 // ProcessUsage is the resource use of one process since its first start.
 type ProcessUsage struct {
-	CPUSeconds        float64 `json:"cpu_s"`
+	CPUSeconds float64 `json:"cpu_s"`
+	// LoadCPUSeconds excludes the time before the load: the start, and the preparation of channels.
+	LoadCPUSeconds    float64 `json:"load_cpu_s"`
 	PeakResidentBytes uint64  `json:"peak_resident_bytes"`
 	DiskBytes         uint64  `json:"disk_bytes,omitempty"`
 	IngressBytes      uint64  `json:"ingress_bytes,omitempty"`

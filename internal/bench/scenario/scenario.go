@@ -57,6 +57,9 @@ type Scenario struct {
 	BlockIntervals map[string]Seconds `json:"block_interval_s"`
 	// IdleChannels is the number of channels to open on a ledger before the load starts.
 	IdleChannels map[string]int `json:"idle_channels"`
+	// ClosedChannels is the number of further channels to open on a ledger, and to close by a proven
+	// timeout, before the load starts.
+	ClosedChannels map[string]int `json:"closed_channels"`
 	// DropOnOverload counts a request refused with resource_exhausted as rejected, without a retry.
 	DropOnOverload bool `json:"drop_on_overload"`
 	// Growth, if set, selects the windows of the report's growth ratios.

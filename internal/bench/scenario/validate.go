@@ -14,10 +14,10 @@ import (
 const MaxSeconds Seconds = 30 * 24 * 3600
 
 const (
-	maxAccounts     = 100_000_000
-	maxRelayers     = 2000
-	maxRate         = 10_000_000
-	maxIdleChannels = 1_000_000
+	maxAccounts = 100_000_000
+	maxRelayers = 2000
+	maxRate     = 10_000_000
+	maxChannels = 1_000_000
 )
 
 var (
@@ -52,7 +52,8 @@ func (s *Scenario) validate(behaviors []string) error {
 	failures := []error{
 		checkRange("accounts", s.Accounts, 1, maxAccounts),
 		checkRange("drain_s", s.Drain, 0, MaxSeconds),
-		checkLedgerMap("idle_channels", s.IdleChannels, 0, maxIdleChannels),
+		checkLedgerMap("idle_channels", s.IdleChannels, 0, maxChannels),
+		checkLedgerMap("closed_channels", s.ClosedChannels, 0, maxChannels),
 		checkLedgerMap("block_interval_s", s.BlockIntervals, Seconds(genesis.MinBlockInterval.Seconds()), Seconds(genesis.MaxBlockInterval.Seconds())),
 		s.checkProcesses(behaviors),
 		checkBounds("require", s.Require),
