@@ -25,9 +25,10 @@ type Collector struct {
 }
 
 type ledgerState struct {
-	ledger      *client.Ledger
-	history     blockHistory
-	sentPackets uint64
+	ledger           *client.Ledger
+	history          blockHistory
+	sentPackets      uint64
+	closedChannelIDs map[uint64]bool
 	// receiptHeights holds this ledger's height of each receipt that is not acknowledged yet.
 	receiptHeights               map[protocol.BatchID]uint64
 	slotToCommit, commitToClient histogram.Histogram
@@ -40,7 +41,7 @@ type ledgerState struct {
 func NewCollector(ledgers [2]*client.Ledger) *Collector {
 	collector := &Collector{paidPackets: map[protocol.Address]uint64{}}
 	for index, ledger := range ledgers {
-		collector.ledgers[index] = ledgerState{ledger: ledger, receiptHeights: map[protocol.BatchID]uint64{}}
+		collector.ledgers[index] = ledgerState{ledger: ledger, receiptHeights: map[protocol.BatchID]uint64{}, closedChannelIDs: map[uint64]bool{}}
 	}
 	return collector
 }
@@ -70,6 +71,9 @@ func (c *Collector) ConsumeBlock(_ context.Context, block *follower.Block) error
 			noteNeededHeader(event.ProofHeight)
 			noteNeededHeader(counterparty.receiptHeights[event.Batch.BatchID])
 			delete(counterparty.receiptHeights, event.Batch.BatchID)
+			if event.Batch.Ordered && event.Refunded.Count() > 0 {
+				host.closedChannelIDs[event.Batch.ChannelID] = true
+			}
 		}
 	}
 	return nil
@@ -97,7 +101,7 @@ func (c *Collector) GetFigures(fee protocol.Amount, relayers []*devnet.Process) 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	figures := &report.RelayFigures{
-		MaxHeaderDelayBlocks: c.maxHeaderDelay, RelayBytes: map[string]uint64{},
+		MaxHeaderDelayBlocks: c.maxHeaderDelay, RelayBytes: map[string]uint64{}, ClosedChannels: map[string]int{},
 		SlotToCommit: map[string]*report.Quantiles{}, CommitToClient: map[string]*report.Quantiles{},
 		Fees: summarizeFees(c.paidPackets, fee, relayers),
 	}
@@ -105,6 +109,7 @@ func (c *Collector) GetFigures(fee protocol.Amount, relayers []*devnet.Process) 
 	for index := range c.ledgers {
 		state := &c.ledgers[index]
 		figures.RelayBytes[state.ledger.ID()] = state.items.relayBytes
+		figures.ClosedChannels[state.ledger.ID()] = len(state.closedChannelIDs)
 		figures.RedundantRelayMessages += state.items.redundantCount
 		figures.DoubleSigns += state.items.evidenceCount
 		figures.SlotToCommit[state.ledger.ID()] = describeDurations(state.slotToCommit)

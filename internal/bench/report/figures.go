@@ -2,6 +2,8 @@ package report
 
 // RelayFigures are computed from the finalized blocks of both ledgers.
 type RelayFigures struct {
+	// ClosedChannels counts, by source ledger, the ordered channels that a refund has closed.
+	ClosedChannels         map[string]int    `json:"closed_channels"`
 	RedundantRelayMessages uint64            `json:"redundant_relay_messages"`
 	RelayBytesPerTransfer  float64           `json:"relay_bytes_per_transfer"`
 	MaxHeaderDelayBlocks   int               `json:"max_header_delay_blocks"`
