@@ -62,6 +62,9 @@ func (c *Client) ValidatorsHash() protocol.Hash { return c.validatorsHash }
 // IsFrozen reports whether the client is frozen.
 func (c *Client) IsFrozen() bool { return c.frozen }
 
+// RecoveryHeight returns the height of the last recovery, or 0.
+func (c *Client) RecoveryHeight() uint64 { return c.startHeight }
+
 // LatestHeight returns the highest verified height, or the start height if there is none.
 func (c *Client) LatestHeight() uint64 {
 	if len(c.roots) == 0 {

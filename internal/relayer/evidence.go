@@ -27,6 +27,9 @@ const (
 type watchedHeader struct {
 	*lightclient.Header
 	isCompared bool
+	// isReported means that a conflict was logged and submitted. That happens once even for an
+	// obsolete header, because a forged set change makes its own evidence obsolete.
+	isReported bool
 }
 
 // forkDetector compares the headers that the host's light client has accepted with those that the
@@ -50,7 +53,7 @@ func (f *forkDetector) run(ctx context.Context) {
 	for poll.Sleep(ctx, interval/2+rand.N(interval)) == nil {
 		if view, ok := f.host.GetView(); ok && !view.Host.LightClient.GetFrozen() {
 			f.scanBlocks(ctx, view.Host.Height)
-			f.compareHeaders(ctx, view.Counterparty.Height)
+			f.compareHeaders(ctx, view)
 		}
 	}
 }
@@ -103,21 +106,29 @@ func listBlockHeaders(ctx context.Context, validator *failover.Validator, height
 
 // compareHeaders checks each new header once the counterparty has reached its height. It also
 // checks one random older header, because the validator that confirmed it may be part of the fork.
-func (f *forkDetector) compareHeaders(ctx context.Context, counterpartyHeight uint64) {
+func (f *forkDetector) compareHeaders(ctx context.Context, view observer.View) {
 	if len(f.headers) == 0 {
 		return
 	}
 	f.headers[rand.IntN(len(f.headers))].isCompared = false
 	for _, header := range f.headers {
-		if header.isCompared || header.Height() > counterpartyHeight {
+		if header.isCompared || header.Height() > view.Counterparty.Height || (header.isReported && isObsolete(header.Header, view.Host.LightClient)) {
 			continue
 		}
 		conflicting, err := f.findConflict(ctx, header.Header)
 		header.isCompared = err == nil && conflicting == nil
 		if conflicting != nil {
+			header.isReported = true
 			f.submitEvidence(ctx, header.Header, conflicting)
 		}
 	}
+}
+
+// isObsolete reports whether lightClient refuses evidence against header, because a recovery has
+// passed its height or its signers are no longer trusted. lightClient is one validator's claim, so
+// the result holds for one check only.
+func isObsolete(header *lightclient.Header, lightClient *proofrelayv1.LightClientState) bool {
+	return header.Height() <= lightClient.GetRecoveryHeight() || header.ValidatorsHash().String() != lightClient.GetValidatorsHash()
 }
 
 // findConflict returns a random validator's header at the height of accepted if the two differ and
@@ -144,7 +155,7 @@ func (f *forkDetector) findConflict(ctx context.Context, accepted *lightclient.H
 }
 
 // submitEvidence makes one attempt. The header stays uncompared, so each check repeats it until the
-// light client is frozen.
+// light client is frozen or the header is obsolete.
 func (f *forkDetector) submitEvidence(ctx context.Context, accepted, conflicting *lightclient.Header) {
 	f.carrier.logger.Error("counterparty finalized two blocks at one height; submitting evidence",
 		"height", accepted.Height(), "accepted_hash", accepted.Hash(), "conflicting_hash", conflicting.Hash())

@@ -90,5 +90,8 @@ func (s *ledgerService) waitForHeight(ctx context.Context, height uint64, waitMi
 
 func describeLightClient(state *ledger.State) *proofrelayv1.LightClientState {
 	client := state.Client()
-	return &proofrelayv1.LightClientState{LatestHeight: client.LatestHeight(), Frozen: client.IsFrozen(), ValidatorsHash: client.ValidatorsHash().String()}
+	return &proofrelayv1.LightClientState{
+		LatestHeight: client.LatestHeight(), Frozen: client.IsFrozen(), ValidatorsHash: client.ValidatorsHash().String(),
+		RecoveryHeight: client.RecoveryHeight(),
+	}
 }

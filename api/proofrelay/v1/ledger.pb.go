@@ -368,6 +368,8 @@ type LightClientState struct {
 	LatestHeight   uint64                 `protobuf:"varint,1,opt,name=latest_height,json=latestHeight,proto3" json:"latest_height,omitempty"`
 	Frozen         bool                   `protobuf:"varint,2,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	ValidatorsHash string                 `protobuf:"bytes,3,opt,name=validators_hash,json=validatorsHash,proto3" json:"validators_hash,omitempty"`
+	// The height of the last RecoverClient, or 0. Headers and evidence at or below it are stale.
+	RecoveryHeight uint64 `protobuf:"varint,4,opt,name=recovery_height,json=recoveryHeight,proto3" json:"recovery_height,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -421,6 +423,13 @@ func (x *LightClientState) GetValidatorsHash() string {
 		return x.ValidatorsHash
 	}
 	return ""
+}
+
+func (x *LightClientState) GetRecoveryHeight() uint64 {
+	if x != nil {
+		return x.RecoveryHeight
+	}
+	return 0
 }
 
 type GetStatusRequest struct {
@@ -2143,11 +2152,12 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\tValidator\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\tR\tpublicKey\x12\x14\n" +
-	"\x05power\x18\x02 \x01(\x04R\x05power\"x\n" +
+	"\x05power\x18\x02 \x01(\x04R\x05power\"\xa1\x01\n" +
 	"\x10LightClientState\x12#\n" +
 	"\rlatest_height\x18\x01 \x01(\x04R\flatestHeight\x12\x16\n" +
 	"\x06frozen\x18\x02 \x01(\bR\x06frozen\x12'\n" +
-	"\x0fvalidators_hash\x18\x03 \x01(\tR\x0evalidatorsHash\"\x12\n" +
+	"\x0fvalidators_hash\x18\x03 \x01(\tR\x0evalidatorsHash\x12'\n" +
+	"\x0frecovery_height\x18\x04 \x01(\x04R\x0erecoveryHeight\"\x12\n" +
 	"\x10GetStatusRequest\"\xcb\x04\n" +
 	"\x11GetStatusResponse\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12\x18\n" +

@@ -115,6 +115,7 @@ func (s *ledgerService) WaitForBlock(ctx context.Context, request *connect.Reque
 	lightClient := latest.State.Client()
 	return connect.NewResponse(&proofrelayv1.WaitForBlockResponse{Height: latest.Height, LightClient: &proofrelayv1.LightClientState{
 		LatestHeight: lightClient.LatestHeight(), Frozen: lightClient.IsFrozen(), ValidatorsHash: lightClient.ValidatorsHash().String(),
+		RecoveryHeight: lightClient.RecoveryHeight(),
 	}}), nil
 }
 
