@@ -78,6 +78,11 @@ func (n *node) admitSigner(survey catchup.Survey) (bool, error) {
 	if n.verdict.AllowsSigning() {
 		return true, nil
 	}
+	// The announcement is this late so that a data directory that never met a quorum may be discarded.
+	n.monitor.AnnounceSigningState(n.signer.StateID())
+	if !survey.IsKeyRecorded() {
+		return false, nil
+	}
 	verdict, err := n.gate.EvaluateObservation(survey.BuildObservation())
 	if err == nil && verdict != n.verdict {
 		n.verdict = verdict
@@ -102,7 +107,7 @@ func (n *node) surveyPeers() (catchup.Survey, error) {
 		members = append(members, peer.ID(member.PublicKey))
 	}
 	n.mesh.SetValidators(members)
-	survey := catchup.NewSurvey(n.config.LedgerID, n.key.PublicKey(), progress, n.monitor.ListAnswers())
+	survey := catchup.NewSurvey(n.config.LedgerID, n.key.PublicKey(), n.signer.StateID(), progress, n.monitor.ListAnswers())
 	survey.CorrectClock(n.clock)
 	if survey.IsBehind() {
 		n.tip.SetReady(false)

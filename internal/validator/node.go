@@ -40,6 +40,7 @@ const (
 	storeDirectory     = "ledger"
 	consensusDirectory = "consensus"
 	signingStateFile   = "signing-state"
+	witnessFile        = "peer-signing-states"
 )
 
 // node holds the components of one validator.
@@ -57,6 +58,7 @@ type node struct {
 	store   *store.Store
 	chain   *consensus.Chain
 	signer  *signer.Signer
+	witness *signer.Witness
 	mesh    *peer.Mesh
 	monitor *peersync.Monitor
 	tip     *chain.Tip
@@ -139,6 +141,10 @@ func (n *node) openStorage() (err error) {
 		return err
 	}
 	n.closers = append(n.closers, n.chain)
+	if n.witness, err = signer.OpenWitness(filepath.Join(n.config.DataDirectory, witnessFile), n.stop); err != nil {
+		return err
+	}
+	// This also syncs the data directory, in which a killed process can leave entries that are not durable.
 	if n.signer, err = signer.Open(filepath.Join(n.config.DataDirectory, signingStateFile), n.getStandardKey(), n.stop); err != nil {
 		return err
 	}
@@ -177,7 +183,7 @@ func (n *node) openMesh() error {
 	if n.mesh, err = peer.New(meshConfig); err != nil {
 		return err
 	}
-	server := &peersync.Server{Chain: n.chain, Store: n.store, Clock: n.clock, IsProgressing: n.isProgressing}
+	server := &peersync.Server{Chain: n.chain, Store: n.store, Clock: n.clock, Witness: n.witness, IsProgressing: n.isProgressing}
 	server.RegisterHandlers(n.mesh)
 	n.monitor, n.services = peersync.NewMonitor(n.mesh, n.clock), append(n.services, n.mesh.Run)
 	return nil

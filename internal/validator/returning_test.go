@@ -20,6 +20,16 @@ var pruningCluster = clusterOptions{validatorCount: 4, blockInterval: 300 * time
 // prunedBlockCount is a number of blocks after which every node of pruningCluster has pruned a height.
 const prunedBlockCount = 45
 
+// updateValidators returns the height of the block that executed the change to members.
+func (c *cluster) updateValidators(approvers, members []*testNode) uint64 {
+	update := &protocol.Governance{Action: protocol.ActionUpdateValidators, Validators: buildValidatorSet(c.t, members)}
+	for _, node := range approvers {
+		update.Approvals = append(update.Approvals, update.SignApproval(ledgerID, node.key))
+	}
+	slices.SortFunc(update.Approvals, func(a, b protocol.Approval) int { return bytes.Compare(a.PublicKey[:], b.PublicKey[:]) })
+	return c.executeOperation(update)
+}
+
 func TestRestartedValidatorWaitsForTheFence(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, defaultCluster)
@@ -85,12 +95,7 @@ func TestWipedValidatorFollowsReplacementOfTheWholeSet(t *testing.T) {
 	options.validatorCount, options.spareCount = 2, 4
 	c := startCluster(t, options)
 	retired, current := c.nodes[:2], c.nodes[2:]
-	update := &protocol.Governance{Action: protocol.ActionUpdateValidators, Validators: buildValidatorSet(t, current)}
-	for _, node := range retired {
-		update.Approvals = append(update.Approvals, update.SignApproval(ledgerID, node.key))
-	}
-	slices.SortFunc(update.Approvals, func(a, b protocol.Approval) int { return bytes.Compare(a.PublicKey[:], b.PublicKey[:]) })
-	height := c.executeOperation(update)
+	height := c.updateValidators(retired, current)
 	waitForHeight(height+2, current...)
 	stopNodes(retired...)
 

@@ -40,10 +40,12 @@ func buildSurvey(statuses ...peersync.Status) Survey {
 		set = append(set, protocol.Validator{PublicKey: getKey(index).PublicKey(), Power: 1})
 	}
 	progress := consensus.Progress{Height: localHeight, LastValidators: set, Validators: set, NextValidators: set}
-	return NewSurvey(ledgerID, getKey(0).PublicKey(), progress, buildAnswers(statuses...))
+	return NewSurvey(ledgerID, getKey(0).PublicKey(), localStateID, progress, buildAnswers(statuses...))
 }
 
 var (
+	localStateID = protocol.Hash{1}
+
 	progressing = peersync.Status{Height: localHeight, IsProgressing: true}
 	idle        = peersync.Status{Height: localHeight}
 	farAhead    = peersync.Status{Height: 1 << 40, IsProgressing: true}
@@ -69,6 +71,22 @@ func TestByzantineMinorityCannotClaimAHigherTip(t *testing.T) {
 func TestSignerIsNeededOnlyWithoutAProgressingQuorum(t *testing.T) {
 	require.False(t, buildSurvey(progressing, progressing, progressing, idle).BuildObservation().IsNeeded)
 	require.True(t, buildSurvey(progressing, progressing, idle, idle).BuildObservation().IsNeeded)
+}
+
+func TestSigningStateIsTheFirstOnlyIfAQuorumRecordedIt(t *testing.T) {
+	current, earlier := peersync.Status{RequesterStateID: localStateID}, peersync.Status{RequesterStateID: protocol.Hash{2}}
+	for name, test := range map[string]struct {
+		survey                      Survey
+		expectRecorded, expectFirst bool
+	}{
+		"not yet recorded":             {buildSurvey(current, current, current, idle, idle, idle), false, false},
+		"two absent peers":             {buildSurvey(current, current, current, current), true, true},
+		"two peers deny a first start": {buildSurvey(current, current, current, current, earlier, earlier), true, true},
+		"one peer reveals a wipe":      {buildSurvey(current, current, current, earlier), true, false},
+	} {
+		require.Equal(t, test.expectRecorded, test.survey.IsKeyRecorded(), name)
+		require.Equal(t, test.expectFirst, test.survey.BuildObservation().IsFirstState, name)
+	}
 }
 
 func TestOnlyVotesSignedByTheLocalKeyCount(t *testing.T) {

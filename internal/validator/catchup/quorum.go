@@ -17,21 +17,31 @@ type Survey struct {
 	consensus.Progress
 	ledgerID string
 	localKey protocol.PublicKey
+	stateID  protocol.Hash
 	answers  peersync.Answers
 }
 
 // NewSurvey returns the survey of peerAnswers and of the local validator, which counts as having
-// answered with its own height and as not progressing.
-func NewSurvey(ledgerID string, localKey protocol.PublicKey, progress consensus.Progress, peerAnswers peersync.Answers) Survey {
-	local := peersync.Answer{PublicKey: localKey, Status: peersync.Status{Height: progress.Height}}
-	return Survey{Progress: progress, ledgerID: ledgerID, localKey: localKey, answers: append(peersync.Answers{local}, peerAnswers...)}
+// answered with its own height and the ID of its signing state, and as not progressing.
+func NewSurvey(ledgerID string, localKey protocol.PublicKey, stateID protocol.Hash, progress consensus.Progress, peerAnswers peersync.Answers) Survey {
+	local := peersync.Answer{PublicKey: localKey, Status: peersync.Status{Height: progress.Height, RequesterStateID: stateID}}
+	return Survey{Progress: progress, ledgerID: ledgerID, localKey: localKey, stateID: stateID, answers: append(peersync.Answers{local}, peerAnswers...)}
 }
 
 // IsAtTip reports whether quorums of the next two heights' validators are not ahead of Height.
 func (s Survey) IsAtTip() bool {
-	isNotAhead := func(answer peersync.Answer) bool { return answer.Height <= s.Height }
-	return s.Validators.ExceedsTwoThirds(s.answers.SumPower(s.Validators, isNotAhead)) &&
-		s.NextValidators.ExceedsTwoThirds(s.answers.SumPower(s.NextValidators, isNotAhead))
+	return s.hasQuorums(func(answer peersync.Answer) bool { return answer.Height <= s.Height })
+}
+
+// IsKeyRecorded reports whether those quorums have recorded a signing state of the local key. No
+// state that is created later can then pass as its first.
+func (s Survey) IsKeyRecorded() bool {
+	return s.hasQuorums(func(answer peersync.Answer) bool { return answer.RequesterStateID != protocol.Hash{} })
+}
+
+func (s Survey) hasQuorums(isCounted func(peersync.Answer) bool) bool {
+	return s.Validators.ExceedsTwoThirds(s.answers.SumPower(s.Validators, isCounted)) &&
+		s.NextValidators.ExceedsTwoThirds(s.answers.SumPower(s.NextValidators, isCounted))
 }
 
 // IsBehind reports whether some honest validator is more than maxLag heights ahead.
@@ -49,6 +59,7 @@ func (s Survey) BuildObservation() signer.Observation {
 		Height:        int64(s.Height),
 		IsNeeded:      s.Height == 0 || !s.Validators.ExceedsTwoThirds(s.Validators.TotalPower()-idlePower),
 		IsFirstHeight: s.LastValidators.GetPower(s.localKey) == 0,
+		IsFirstState:  s.hasQuorums(func(answer peersync.Answer) bool { return answer.RequesterStateID == s.stateID }),
 	}
 	for _, answer := range s.answers {
 		if vote := answer.RequesterVote; vote != nil && signer.GetVotePosition(vote).IsAfter(observation.LatestVote) &&

@@ -44,11 +44,20 @@ type Monitor struct {
 	mutex     sync.Mutex
 	answers   map[peer.ID]Answer
 	isQueried map[peer.ID]bool
+	stateID   protocol.Hash
 }
 
 // NewMonitor returns a monitor without answers.
 func NewMonitor(mesh *peer.Mesh, clock *ledgerclock.Clock) *Monitor {
 	return &Monitor{mesh: mesh, clock: clock, answers: make(map[peer.ID]Answer), isQueried: make(map[peer.ID]bool)}
+}
+
+// AnnounceSigningState makes all later queries carry stateID, which a peer records if it is the
+// first that it gets from this key.
+func (m *Monitor) AnnounceSigningState(stateID protocol.Hash) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.stateID = stateID
 }
 
 // QueryPeers sends a tip query to every connected peer that has none outstanding. It returns when
@@ -74,13 +83,13 @@ func (m *Monitor) QueryPeers(ctx context.Context, maxWait time.Duration) {
 
 func (m *Monitor) queryPeer(ctx context.Context, id peer.ID) {
 	m.mutex.Lock()
-	isQueried := m.isQueried[id]
+	isQueried, stateID := m.isQueried[id], m.stateID
 	m.isQueried[id] = true
 	m.mutex.Unlock()
 	if isQueried {
 		return
 	}
-	answer, err := m.requestAnswer(ctx, id)
+	answer, err := m.requestAnswer(ctx, id, stateID)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	delete(m.isQueried, id)
@@ -89,11 +98,11 @@ func (m *Monitor) queryPeer(ctx context.Context, id peer.ID) {
 	}
 }
 
-func (m *Monitor) requestAnswer(ctx context.Context, id peer.ID) (Answer, error) {
+func (m *Monitor) requestAnswer(ctx context.Context, id peer.ID, stateID protocol.Hash) (Answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, answerLifetime)
 	defer cancel()
 	answer, sentAt := Answer{PublicKey: protocol.PublicKey(id), requestedAt: time.Now()}, m.clock.LocalTime()
-	response, err := m.mesh.Request(ctx, id, peer.TypeTipQuery, nil)
+	response, err := m.mesh.Request(ctx, id, peer.TypeTipQuery, stateID[:])
 	if err != nil {
 		return answer, err
 	}

@@ -40,6 +40,7 @@ func TestSnapshotStreamsInOrderAtChunkBoundaries(t *testing.T) {
 func FuzzDecodeStatus(f *testing.F) {
 	for _, vote := range []*cmtproto.Vote{nil, {Height: 7, Signature: []byte{1}}} {
 		seed := Status{Height: 7, FirstHeight: 2, SnapshotHeight: 5, SnapshotBytes: 9, IsProgressing: true, LocalTime: time.UnixMicro(3), RequesterVote: vote}
+		seed.RequesterStateID[0] = 4
 		encoded, err := encodeStatus(seed)
 		require.NoError(f, err)
 		decoded, err := decodeStatus(encoded)

@@ -10,6 +10,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/store"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
+	"github.com/proofrelay/proofrelay/internal/validator/signer"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -22,6 +23,7 @@ type Server struct {
 	Chain         *consensus.Chain
 	Store         *store.Store
 	Clock         *ledgerclock.Clock
+	Witness       *signer.Witness
 	IsProgressing func() bool
 }
 
@@ -33,13 +35,24 @@ func (s *Server) RegisterHandlers(mesh *peer.Mesh) {
 	mesh.HandleRequest(peer.TypeHeaderFetch, s.serveValidatorSetChange)
 }
 
-func (s *Server) serveStatus(_ context.Context, from peer.ID, _ []byte) ([]byte, error) {
+// serveStatus answers a tip query, whose payload is the ID of the requester's signing state, or zero.
+func (s *Server) serveStatus(_ context.Context, from peer.ID, payload []byte) ([]byte, error) {
+	reader := protocol.NewReader(payload)
+	announcedID := reader.ReadHash("state_id")
+	if err := reader.Finish(); err != nil {
+		return nil, err
+	}
+	firstID, err := s.Witness.RecordFirstStateID(protocol.PublicKey(from), announcedID)
+	if err != nil {
+		return nil, err
+	}
 	status := Status{
-		Height:        s.Chain.LatestHeight(),
-		FirstHeight:   max(s.Chain.EarliestHeight(), s.Store.EarliestHeight()),
-		IsProgressing: s.IsProgressing(),
-		LocalTime:     s.Clock.LocalTime(),
-		RequesterVote: s.Chain.FindLatestVote(from[:]),
+		Height:           s.Chain.LatestHeight(),
+		FirstHeight:      max(s.Chain.EarliestHeight(), s.Store.EarliestHeight()),
+		IsProgressing:    s.IsProgressing(),
+		LocalTime:        s.Clock.LocalTime(),
+		RequesterVote:    s.Chain.FindLatestVote(from[:]),
+		RequesterStateID: firstID,
 	}
 	if status.FirstHeight > 1 {
 		status.FirstHeight++ // The block of a restored snapshot has no bodies.

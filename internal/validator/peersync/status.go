@@ -30,6 +30,8 @@ type Status struct {
 	LocalTime time.Time
 	// RequesterVote is the latest vote of the requester's key that it has seen, or nil.
 	RequesterVote *cmtproto.Vote
+	// RequesterStateID identifies the first signing state that the requester's key announced to it, or is zero.
+	RequesterStateID protocol.Hash
 }
 
 func encodeStatus(status Status) ([]byte, error) {
@@ -38,6 +40,7 @@ func encodeStatus(status Status) ([]byte, error) {
 		buffer = protocol.AppendUvarint(buffer, value)
 	}
 	buffer = protocol.AppendBool(buffer, status.IsProgressing)
+	buffer = append(buffer, status.RequesterStateID[:]...)
 	if status.RequesterVote == nil {
 		return protocol.AppendBytes(buffer, ""), nil
 	}
@@ -48,12 +51,13 @@ func encodeStatus(status Status) ([]byte, error) {
 func decodeStatus(encoded []byte) (Status, error) {
 	reader := protocol.NewReader(encoded)
 	status := Status{
-		Height:         reader.ReadUvarint("height"),
-		FirstHeight:    reader.ReadUvarint("first_height"),
-		SnapshotHeight: reader.ReadUvarint("snapshot_height"),
-		SnapshotBytes:  reader.ReadUvarint("snapshot_bytes"),
-		LocalTime:      time.UnixMicro(int64(reader.ReadUvarint("local_time"))),
-		IsProgressing:  reader.ReadBool("is_progressing"),
+		Height:           reader.ReadUvarint("height"),
+		FirstHeight:      reader.ReadUvarint("first_height"),
+		SnapshotHeight:   reader.ReadUvarint("snapshot_height"),
+		SnapshotBytes:    reader.ReadUvarint("snapshot_bytes"),
+		LocalTime:        time.UnixMicro(int64(reader.ReadUvarint("local_time"))),
+		IsProgressing:    reader.ReadBool("is_progressing"),
+		RequesterStateID: reader.ReadHash("requester_state_id"),
 	}
 	vote := reader.ReadBytes("requester_vote", maxVoteBytes)
 	if err := reader.Finish(); err != nil || vote == nil {

@@ -14,9 +14,10 @@ type Observation struct {
 	LatestVote Position
 	// IsNeeded is set if the ledger cannot finalize the next height without a returning signer.
 	IsNeeded bool
-	// IsFirstHeight is set if the key was not in the validator set at Height, as at genesis. An
-	// empty signing state is then expected.
+	// IsFirstHeight is set if the key was not in the validator set at Height, as at genesis.
 	IsFirstHeight bool
+	// IsFirstState is set if a quorum has recorded the local signing state as the key's first.
+	IsFirstState bool
 }
 
 // Verdict is the result of Gate.EvaluateObservation. Its text is meant for the operator's log.
@@ -75,7 +76,8 @@ func (g *Gate) EvaluateObservation(observation Observation) (Verdict, error) {
 
 func (g *Gate) selectVerdict(observation Observation) Verdict {
 	local := g.signer.Position()
-	isUsable := (local != Position{} || observation.IsFirstHeight) && !g.latestVote.IsAfter(local)
+	isNewKey := observation.IsFirstHeight && observation.IsFirstState
+	isUsable := (local != Position{} || isNewKey) && !g.latestVote.IsAfter(local)
 	switch {
 	case observation.Height >= g.fenceHeight:
 		return VerdictFencePassed

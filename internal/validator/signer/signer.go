@@ -20,6 +20,8 @@ import (
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // Step orders the messages of one round.
@@ -76,6 +78,9 @@ func (s *Signer) Close() error { return s.file.handle.Close() }
 
 // Position returns the latest position that is signed or excluded from signing.
 func (s *Signer) Position() Position { return s.file.latest.position }
+
+// StateID returns the random ID that the signing state got when its file was created.
+func (s *Signer) StateID() protocol.Hash { return s.file.id }
 
 // LatestVote returns the latest signed message if it is a vote, and nil otherwise.
 func (s *Signer) LatestVote() *cmtproto.Vote {

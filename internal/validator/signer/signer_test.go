@@ -102,14 +102,16 @@ func TestGateResumesOnlyANeededSignerWithUsableState(t *testing.T) {
 		overrideHeight int64
 		expected       Verdict
 	}{
-		"not needed":                   {prevote, Observation{LatestVote: prevote}, 11, VerdictFenced},
-		"current state":                {precommit, Observation{IsNeeded: true, LatestVote: prevote}, 0, VerdictResumed},
-		"state older than a vote":      {prevote, Observation{IsNeeded: true, LatestVote: precommit}, 0, VerdictUnusable},
-		"no state":                     {Position{}, Observation{IsNeeded: true}, 0, VerdictUnusable},
-		"no state at the first height": {Position{}, Observation{IsNeeded: true, IsFirstHeight: true}, 0, VerdictResumed},
-		"wiped at the first height":    {Position{}, Observation{IsNeeded: true, IsFirstHeight: true, LatestVote: prevote}, 0, VerdictUnusable},
-		"override of another height":   {Position{}, Observation{IsNeeded: true}, 10, VerdictUnusable},
-		"override":                     {Position{}, Observation{IsNeeded: true, LatestVote: prevote}, 11, VerdictOverridden},
+		"not needed":                       {prevote, Observation{LatestVote: prevote}, 11, VerdictFenced},
+		"current state":                    {precommit, Observation{IsNeeded: true, LatestVote: prevote}, 0, VerdictResumed},
+		"state older than a vote":          {prevote, Observation{IsNeeded: true, LatestVote: precommit}, 0, VerdictUnusable},
+		"no state":                         {Position{}, Observation{IsNeeded: true}, 0, VerdictUnusable},
+		"no state at the first height":     {Position{}, Observation{IsNeeded: true, IsFirstHeight: true, IsFirstState: true}, 0, VerdictResumed},
+		"second state at the first height": {Position{}, Observation{IsNeeded: true, IsFirstHeight: true}, 0, VerdictUnusable},
+		"first state at a later height":    {Position{}, Observation{IsNeeded: true, IsFirstState: true}, 0, VerdictUnusable},
+		"wiped at the first height":        {Position{}, Observation{IsNeeded: true, IsFirstHeight: true, IsFirstState: true, LatestVote: prevote}, 0, VerdictUnusable},
+		"override of another height":       {Position{}, Observation{IsNeeded: true}, 10, VerdictUnusable},
+		"override":                         {Position{}, Observation{IsNeeded: true, LatestVote: prevote}, 11, VerdictOverridden},
 	} {
 		t.Run(name, func(t *testing.T) {
 			signer := openSigner(t, t.TempDir())

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"os"
 
 	"github.com/proofrelay/proofrelay/internal/durablefile"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const (
@@ -28,6 +30,7 @@ type record struct {
 // slotHeader starts a slot. The message follows it, and a CRC-32 ends the slot.
 type slotHeader struct {
 	Version       uint8
+	StateID       protocol.Hash
 	Position      Position
 	MessageLength uint16
 }
@@ -35,7 +38,9 @@ type slotHeader struct {
 // stateFile stores records alternately in two slots. An update costs one write and one sync, and a
 // torn write leaves the previous record intact.
 type stateFile struct {
-	handle    *os.File
+	handle *os.File
+	// id is random, and zero only while the file has no valid slot.
+	id        protocol.Hash
 	latest    record
 	nextIndex int
 }
@@ -46,7 +51,12 @@ func openStateFile(path string) (*stateFile, error) {
 		return nil, err
 	}
 	file := &stateFile{handle: handle}
-	if err := errors.Join(file.loadLatestRecord(), handle.Sync(), durablefile.SyncParent(path)); err != nil {
+	if err = file.loadLatestRecord(); err == nil && file.id == (protocol.Hash{}) {
+		_, _ = rand.Read(file.id[:])   // It never fails.
+		file.nextIndex = slotCount - 1 // The file gets its final size at once.
+		err = file.writeRecord(record{})
+	}
+	if err := errors.Join(err, handle.Sync(), durablefile.SyncParent(path)); err != nil {
 		return nil, errors.Join(err, handle.Close())
 	}
 	return file, nil
@@ -69,7 +79,8 @@ func (f *stateFile) loadLatestRecord() error {
 		if header.Version != formatVersion {
 			return fmt.Errorf("format version is %d, expected %d", header.Version, formatVersion)
 		}
-		if header.Position.IsAfter(f.latest.position) {
+		if f.id == (protocol.Hash{}) || header.Position.IsAfter(f.latest.position) {
+			f.id = header.StateID
 			messageEnd := min(messageStart+int(header.MessageLength), checksumStart)
 			f.latest, f.nextIndex = record{header.Position, slot[messageStart:messageEnd]}, (index+1)%slotCount
 		}
@@ -79,7 +90,7 @@ func (f *stateFile) loadLatestRecord() error {
 
 func (f *stateFile) writeRecord(next record) error {
 	slot := make([]byte, slotBytes)
-	messageStart, err := binary.Encode(slot, binary.BigEndian, slotHeader{formatVersion, next.position, uint16(len(next.message))})
+	messageStart, err := binary.Encode(slot, binary.BigEndian, slotHeader{formatVersion, f.id, next.position, uint16(len(next.message))})
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,104 @@
+package validator_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/validator/signer"
+)
+
+// isolateVotes keeps the votes of node from all peers, while its peer mesh works. It redirects both
+// directions to a node that the test never starts.
+func (c *cluster) isolateVotes(node, absent *testNode) (restore func()) {
+	address, peers := node.config.ConsensusAddress, slices.Clone(node.config.Peers)
+	node.config.ConsensusAddress = absent.config.MetricsAddress
+	for index := range node.config.Peers {
+		node.config.Peers[index].ConsensusAddress = absent.config.ConsensusAddress
+	}
+	return func() { node.config.ConsensusAddress, node.config.Peers = address, peers }
+}
+
+// waitForVote waits until the signing state of n holds a vote at height.
+func (n *testNode) waitForVote(height uint64) {
+	n.t.Helper()
+	copyPath := filepath.Join(n.t.TempDir(), "signing-state")
+	require.EventuallyWithT(n.t, func(t *assert.CollectT) {
+		contents, err := os.ReadFile(filepath.Join(n.config.DataDirectory, "signing-state"))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(copyPath, contents, 0o600))
+		state, err := signer.Open(copyPath, nil, func(error) {})
+		require.NoError(t, err)
+		defer state.Close()
+		require.EqualValues(t, height, state.LatestVote().GetHeight())
+	}, waitTimeout, pollInterval)
+}
+
+// requireRefusalAfterWipe restarts n with an empty disk, and checks the signer's verdict.
+func (n *testNode) requireRefusalAfterWipe() {
+	n.t.Helper()
+	stopNodes(n)
+	n.wipeData()
+	startNodes(n)
+	require.Eventually(n.t, func() bool {
+		return n.log.containsText(string(signer.VerdictUnusable)) || n.log.containsText(string(signer.VerdictResumed))
+	}, waitTimeout, pollInterval)
+	stopNodes(n)
+	require.False(n.t, n.log.containsText(string(signer.VerdictResumed)), "resumed from an empty signing state")
+}
+
+func TestLedgerStartsWithAValidatorAbsent(t *testing.T) {
+	t.Parallel()
+	c := createCluster(t, defaultCluster)
+	// A data directory that never met a quorum may be discarded.
+	startNodes(c.nodes[:2]...)
+	require.Eventually(t, func() bool { return c.nodes[0].getMetric("proofrelay_peers_connected") == 1 }, waitTimeout, pollInterval)
+	require.Never(t, c.nodes[0].isReady, time.Second, pollInterval, "two of four validators are not a quorum")
+	stopNodes(c.nodes[0])
+	c.nodes[0].wipeData()
+	startNodes(c.nodes[0], c.nodes[2])
+	waitForHeight(3, c.nodes[:3]...)
+}
+
+func TestValidatorWipedAtHeightOneDoesNotSignAgain(t *testing.T) {
+	t.Parallel()
+	options := defaultCluster
+	options.spareCount = 1
+	c := createCluster(t, options)
+	node := c.nodes[0]
+	restoreVotes := c.isolateVotes(node, c.nodes[4])
+	startNodes(c.nodes[:3]...)
+	node.waitForVote(1)
+	// The peers' records must survive a restart.
+	stopNodes(c.nodes[:3]...)
+	startNodes(c.nodes[1:3]...)
+	node.requireRefusalAfterWipe()
+
+	restoreVotes()
+	startNodes(node, c.nodes[3])
+	waitForLog(node, signer.VerdictFencePassed)
+	c.requireVoting(node, c.nodes[1])
+}
+
+func TestNewValidatorWipedAtItsFirstHeightDoesNotSignAgain(t *testing.T) {
+	t.Parallel()
+	options := defaultCluster
+	options.validatorCount, options.spareCount = 2, 2
+	c := createCluster(t, options)
+	members, node := c.nodes[:2], c.nodes[2]
+	startNodes(members...)
+	waitForHeight(1, members...)
+	firstHeight := c.updateValidators(members, c.nodes[:3]) + 2
+	waitForHeight(firstHeight-1, members...)
+
+	// The ledger needs all three, so the new validator signs at its first start.
+	c.isolateVotes(node, c.nodes[3])
+	startNodes(node)
+	node.waitForVote(firstHeight)
+	node.requireRefusalAfterWipe()
+}

@@ -1,0 +1,51 @@
+package signer
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func TestStateIDLastsAsLongAsTheFile(t *testing.T) {
+	directory := t.TempDir()
+	stateID := openSigner(t, directory).StateID()
+	require.NoError(t, openSigner(t, directory).SignVote(ledgerID, newPrevote(1, 0, 1)))
+	require.Equal(t, stateID, openSigner(t, directory).StateID())
+	require.NotEqual(t, stateID, openSigner(t, t.TempDir()).StateID())
+}
+
+func TestTornCreationStartsANewState(t *testing.T) {
+	directory := t.TempDir()
+	openSigner(t, directory)
+	require.NoError(t, os.Truncate(filepath.Join(directory, "state"), slotBytes/2))
+	stateID := openSigner(t, directory).StateID()
+	require.NotZero(t, stateID)
+	require.Equal(t, stateID, openSigner(t, directory).StateID())
+}
+
+func TestWitnessKeepsTheFirstIDOfEachKeyAcrossRestarts(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "witness")
+	for _, step := range []struct{ key, announced, expected byte }{{1, 0, 0}, {1, 5, 5}, {1, 6, 5}, {2, 6, 6}, {1, 0, 5}} {
+		witness, err := OpenWitness(path, func(err error) { t.Error(err) })
+		require.NoError(t, err)
+		firstID, err := witness.RecordFirstStateID(protocol.PublicKey{step.key}, protocol.Hash{step.announced})
+		require.NoError(t, err)
+		require.Equal(t, protocol.Hash{step.expected}, firstID, "%+v", step)
+	}
+}
+
+func TestWitnessConfirmsNothingAfterAFailedWrite(t *testing.T) {
+	var failure error
+	witness, err := OpenWitness(filepath.Join(t.TempDir(), "missing", "witness"), func(err error) { failure = err })
+	require.NoError(t, err)
+	for range 2 {
+		_, err = witness.RecordFirstStateID(protocol.PublicKey{1}, protocol.Hash{1})
+		require.ErrorIs(t, err, fs.ErrNotExist)
+	}
+	require.ErrorIs(t, failure, fs.ErrNotExist)
+}
