@@ -154,6 +154,7 @@ func (n *node) buildEngineOptions() consensus.EngineOptions {
 		Network:      network,
 		Schedule:     n.genesis.Schedule,
 		Clock:        n.clock,
+		VoteTimeSkew: n.options.VoteTimeSkew,
 		IsResponsive: func(publicKey ed25519.PublicKey) bool { return n.monitor.IsResponsive(peer.ID(publicKey)) },
 		OnDecision:   telemetry.NewStage(n.registry, "slot_to_decision").Observe,
 	}

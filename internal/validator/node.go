@@ -200,7 +200,7 @@ func (n *node) openLedger() error {
 	n.relays = relaypool.New(relaypool.Options{Tip: n.tip, Mesh: n.mesh, Bodies: bodyCache, Logger: n.logger, Registerer: n.registry})
 	options := replica.Options{
 		Genesis: n.genesis, Parameters: parameters, Store: n.store, Tip: n.tip, Bodies: bodyCache, Mempool: n.mempool, RelayPool: n.relays,
-		Mesh: n.mesh, IsExpectedProposer: n.chain.IsExpectedProposer,
+		Mesh: n.mesh, IsExpectedProposer: n.chain.IsExpectedProposer, Now: n.clock.Now,
 		Retention: n.config.HistoryRetention.Duration, InlineBodies: n.config.BlockBodies == config.BodiesInline,
 		Logger: n.logger, Registerer: n.registry,
 	}

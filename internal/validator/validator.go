@@ -42,6 +42,8 @@ type Options struct {
 	ResumeSigningHeight uint64
 	// Now replaces the local clock, to test clock skew.
 	Now func() time.Time
+	// VoteTimeSkew is added to the timestamp of every vote, to test the others.
+	VoteTimeSkew time.Duration
 	// Hooks makes the validator misbehave, to test the others.
 	Hooks Hooks
 }

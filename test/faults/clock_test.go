@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 )
 
@@ -34,20 +35,34 @@ func TestClockSkewChangesNoOutcome(t *testing.T) {
 	n.requireSettlement()
 	n.requireConsistentHistory()
 	for _, process := range n.ListProcesses(devnet.RoleValidator) {
-		require.InDelta(t, -validatorSkews[process.Index].Seconds(), getClockOffset(t, process), 5, process.Name)
+		require.InDelta(t, -validatorSkews[process.Index].Seconds(), getGauge(t, process, "clock_offset_seconds"), 5, process.Name)
+	}
+
+	// One transfer in each direction stays unsettled, an hour before its timeout.
+	require.NoError(t, n.relayer.Kill())
+	for index, ledger := range n.Client.Ledgers() {
+		timeoutHeight, err := ledger.Counterparty().ComputeTimeoutHeight(n.ctx, time.Hour)
+		require.NoError(t, err)
+		n.saveTransfersFrom([]*client.Ledger{ledger}, timeoutHeight)
+		tip, _ := n.getSummary(ledger)
+		require.WithinDuration(t, time.Now().Add(ledgerSkews[index]), tip.CommitTime(), testTimeout, "vote timestamps are skewed")
+		for _, process := range n.ListValidators(ledger.ID()) {
+			n.waitUntil(process.Name+" has a backlog", func() bool { return getGauge(t, process, "backlog_packets") == 1 })
+			require.Zero(t, getGauge(t, process, "packets_near_timeout"), process.Name)
+		}
 	}
 }
 
-// getClockOffset returns the seconds that a validator adds to its clock.
-func getClockOffset(t *testing.T, process *devnet.Process) float64 {
+// getGauge returns the value of a validator's metric, whose name has no prefix.
+func getGauge(t *testing.T, process *devnet.Process, name string) float64 {
 	response, err := http.Get("http://" + process.MetricsAddress + "/metrics")
 	require.NoError(t, err)
 	defer response.Body.Close()
 	metrics, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
-	match := regexp.MustCompile(`(?m)^proofrelay_clock_offset_seconds (.+)$`).FindSubmatch(metrics)
+	match := regexp.MustCompile(`(?m)^proofrelay_` + name + ` (.+)$`).FindSubmatch(metrics)
 	require.NotNil(t, match)
-	offset, err := strconv.ParseFloat(string(match[1]), 64)
+	value, err := strconv.ParseFloat(string(match[1]), 64)
 	require.NoError(t, err)
-	return offset
+	return value
 }

@@ -29,6 +29,8 @@ type EngineOptions struct {
 	Network     NetworkOptions
 	Schedule    protocol.Schedule
 	Clock       *ledgerclock.Clock
+	// VoteTimeSkew falsifies the timestamp of every vote, in tests.
+	VoteTimeSkew time.Duration
 	// IsResponsive reports whether a peer has answered recently. It reveals a paused or
 	// partitioned peer whose connection is still open.
 	IsResponsive func(ed25519.PublicKey) bool
@@ -87,7 +89,7 @@ func (e *engine) buildStateMachine(ctx context.Context, state sm.State) {
 	e.pacer.beginHeight(state.Validators)
 	e.machine = cmtconsensus.NewState(config, state, e.chain.newExecutor(ctx, e), e.chain.blocks.Load(), &mempool.NopMempool{}, e.chain.conflicts)
 	e.machine.SetLogger(failureLogger{cometLogger{e.chain.options.Logger}, e.stop})
-	e.machine.SetPrivValidator(e.options.Signer)
+	e.machine.SetPrivValidator(voteSigner{e.options.Signer, e})
 	e.config, e.timeouts = config, newTimeoutTicker(e.pacer.getRemainingTime)
 	e.machine.SetTimeoutTicker(e.timeouts)
 }

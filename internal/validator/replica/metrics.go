@@ -46,13 +46,13 @@ func newMetrics(options Options) *metrics {
 		packets: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "proofrelay_finalized_packets_total", Help: "Packets that finalized blocks sent, credited or settled.",
 		}, []string{"outcome"}),
-		state: &stateCollector{tip: options.Tip, genesis: options.Genesis},
+		state: &stateCollector{tip: options.Tip, genesis: options.Genesis, now: options.Now},
 	}
 	options.Registerer.MustRegister(m.state)
 	return m
 }
 
-func (m *metrics) recordBlock(block *ledger.Block, result *ledger.Result) {
+func (m *metrics) recordBlock(block *ledger.Block, result *ledger.Result, commitTime time.Time) {
 	m.transactions.WithLabelValues("executed").Add(float64(result.Counts.Transactions))
 	m.transactions.WithLabelValues("skipped").Add(float64(len(result.Skipped)))
 	m.packets.WithLabelValues("sent").Add(float64(result.Counts.SentPackets))
@@ -61,7 +61,7 @@ func (m *metrics) recordBlock(block *ledger.Block, result *ledger.Result) {
 	m.packets.WithLabelValues("refunded").Add(float64(result.Counts.RefundedPackets))
 	for _, relay := range block.Relays {
 		if header := relay.Header(); header != nil && header.Height() == result.State.Client().LatestHeight() {
-			m.state.clientHeaderTime.Store(new(header.CommitTime()))
+			m.state.clientHeader.Store(observeHeader(header.CommitTime(), commitTime))
 		}
 	}
 }
@@ -70,9 +70,12 @@ func (m *metrics) recordBlock(block *ledger.Block, result *ledger.Result) {
 type stateCollector struct {
 	tip     *chain.Tip
 	genesis genesis.View
-	// clientHeaderTime is when the counterparty finalized the light client's latest header. It is nil
+	now     func() time.Time
+	// latestCommit is set before the tip has a block.
+	latestCommit atomic.Pointer[commitObservation]
+	// clientHeader is when the counterparty finalized the light client's latest header. It is nil
 	// until this process has executed such a header.
-	clientHeaderTime atomic.Pointer[time.Time]
+	clientHeader atomic.Pointer[commitObservation]
 }
 
 // Describe sends nothing, because there are no gauges before the state is loaded.
@@ -86,7 +89,7 @@ func (c *stateCollector) Collect(output chan<- prometheus.Metric) {
 	gauges, client := gaugeWriter(output), latest.State.Client()
 	gauges.writeGauge("ready", "1 if the validator has caught up and answers queries.", convertBool(c.tip.IsReady()), nil)
 	gauges.writeGauge("height", "Latest finalized height.", float64(latest.Height), nil)
-	gauges.writeGauge("block_age_seconds", "Time since the latest height was finalized.", time.Since(latest.Time).Seconds(), nil)
+	gauges.writeGauge("block_age_seconds", "Time since the latest height was finalized.", c.getBlockAge(latest).Seconds(), nil)
 	gauges.writeGauge("accounts", "Accounts with a nonzero balance.", float64(latest.State.AccountCount()), nil)
 	gauges.writeGauge("light_client_height", "Latest verified counterparty height.", float64(client.LatestHeight()), nil)
 	gauges.writeGauge("light_client_frozen", "1 if the light client is frozen.", convertBool(client.IsFrozen()), nil)
@@ -100,11 +103,19 @@ func (c *stateCollector) Collect(output chan<- prometheus.Metric) {
 	c.collectBacklog(gauges, latest.State)
 }
 
+// getBlockAge is negative before the genesis time.
+func (c *stateCollector) getBlockAge(latest *chain.Block) time.Duration {
+	if latest.Height == 0 {
+		return c.now().Sub(latest.Time)
+	}
+	return c.latestCommit.Load().getAge(c.now())
+}
+
 func (c *stateCollector) collectBacklog(gauges gaugeWriter, state *ledger.State) {
 	var headerAge time.Duration
-	headerTime := c.clientHeaderTime.Load()
-	if headerTime != nil {
-		headerAge = max(time.Since(*headerTime), 0)
+	header := c.clientHeader.Load()
+	if header != nil {
+		headerAge = header.getAge(c.now())
 	}
 	nearTimeoutHeight := state.Client().LatestHeight() + uint64((headerAge+nearTimeoutWindow)/c.genesis.Counterparty.BlockInterval.Duration)
 	oldestHeight := state.Height()
@@ -121,7 +132,7 @@ func (c *stateCollector) collectBacklog(gauges gaugeWriter, state *ledger.State)
 	backlogAge := time.Duration(state.Height()-oldestHeight) * c.genesis.Schedule.BlockInterval
 	// Relayers carry a header only when a packet needs one, so an idle ledger has no lag.
 	headerLag := backlogAge
-	if headerTime != nil {
+	if header != nil {
 		headerLag = min(headerAge, backlogAge)
 	}
 	gauges.writeGauge("backlog_packets", "Outgoing packets that are not settled.", packetCount, nil)

@@ -60,6 +60,8 @@ type Options struct {
 	Mesh       *peer.Mesh
 	// IsExpectedProposer reports whether the next proposal is due from a validator.
 	IsExpectedProposer func(protocol.PublicKey) bool
+	// Now is the ledger's clock.
+	Now func() time.Time
 	// Retention is the store's history retention.
 	Retention time.Duration
 	// InlineBodies makes proposals carry their bodies instead of naming them by digest.
@@ -164,7 +166,7 @@ func (r *Replica) publishBlock(logged *store.Block, executed *execution) error {
 	}
 	r.options.Mempool.RemoveFinalized(executed.block, executed.result)
 	r.publishState(logged, executed.result.State)
-	r.metrics.recordBlock(executed.block, executed.result)
+	r.metrics.recordBlock(executed.block, executed.result, logged.Time)
 	r.checkpoints.recordBlock(executed.result)
 	return nil
 }
@@ -172,6 +174,7 @@ func (r *Replica) publishBlock(logged *store.Block, executed *execution) error {
 func (r *Replica) publishState(logged *store.Block, state *ledger.State) {
 	r.state, r.executions, r.fetchTimeoutCount = state, nil, 0
 	r.previews.clearPreview()
+	r.metrics.state.latestCommit.Store(observeCommit(logged.Time))
 	r.options.Tip.Publish(&chain.Block{Height: logged.Height, Time: logged.Time, SignedHeader: logged.SignedHeader, State: state})
 }
 

@@ -1,0 +1,33 @@
+package consensus
+
+import (
+	"cmp"
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+	cmttime "github.com/cometbft/cometbft/types/time"
+)
+
+// minBlockTimeStep keeps block times strictly increasing, as CometBFT requires.
+const minBlockTimeStep = time.Millisecond
+
+// voteSigner is the signer as CometBFT sees it. The state machine calls it with its mutex held.
+type voteSigner struct {
+	types.PrivValidator
+	engine *engine
+}
+
+// SignVote replaces the timestamp, which CometBFT takes from the uncorrected local clock.
+func (s voteSigner) SignVote(chainID string, vote *cmtproto.Vote) error {
+	vote.Timestamp = s.computeVoteTime().Add(s.engine.options.VoteTimeSkew)
+	return s.PrivValidator.SignVote(chainID, vote)
+}
+
+func (s voteSigner) computeVoteTime() time.Time {
+	now, machine := cmttime.Canonical(s.engine.options.Clock.Now()), s.engine.machine
+	if block := cmp.Or(machine.LockedBlock, machine.ProposalBlock); block != nil && now.Before(block.Time.Add(minBlockTimeStep)) {
+		return block.Time.Add(minBlockTimeStep)
+	}
+	return now
+}
