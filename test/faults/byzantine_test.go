@@ -65,9 +65,14 @@ func (n *testNetwork) hasRejected(honest, byzantine *devnet.Process, behavior st
 func TestFalseAPIAnswersChangeNoOutcome(t *testing.T) {
 	n := createNetwork(t)
 	behaviors := []string{droppedSubmission, falseNonInclusion, falseKnown, hiddenBatches, alteredBalance}
-	byzantine := []*devnet.Process{n.ListValidators(n.Kestrel.ID())[0], n.ListValidators(n.Osprey.ID())[0]}
-	for _, process := range byzantine {
-		setBehaviors(process, behaviors...)
+	var byzantine []*devnet.Process
+	for _, ledger := range n.Client.Ledgers() {
+		validators := n.ListValidators(ledger.ID())
+		setBehaviors(validators[0], behaviors...)
+		// The relayer rotates through the source's and the destination's validators in lockstep. One validator
+		// can thus get only the rounds whose batches are hidden, but two cannot.
+		setBehaviors(validators[1], falseKnown)
+		byzantine = append(byzantine, validators[:2]...)
 	}
 	n.startValidators()
 	n.saveTransfers(distantTimeout, expiredTimeout)
@@ -75,15 +80,8 @@ func TestFalseAPIAnswersChangeNoOutcome(t *testing.T) {
 
 	idleAccount := n.LoadAccount(t, "bob").Address()
 	stopLoad := n.startLoad()
-	relayerStartTime := time.Now()
 	for _, behavior := range behaviors {
 		n.waitUntil(behavior+" has occurred", func() bool {
-			// A relayer keeps an honest validator that it drew at its start, so it may never offer to a Byzantine one.
-			if time.Since(relayerStartTime) > 3*time.Second {
-				require.NoError(t, n.relayer.Kill())
-				require.NoError(t, n.relayer.Start())
-				relayerStartTime = time.Now()
-			}
 			n.requireBalance(n.Kestrel, idleAccount, getNativeDenom(n.Kestrel), devnet.DemoBalance)
 			return slices.ContainsFunc(byzantine, func(process *devnet.Process) bool { return len(n.listLogRecords(process, behavior)) > 0 })
 		})
