@@ -7,9 +7,11 @@ import (
 	"syscall"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 )
 
@@ -78,6 +80,11 @@ func (n *testNetwork) runWriteFailures(fileSizeLimits ...uint64) {
 
 	stopLoad := n.startLoad()
 	for _, byteCount := range fileSizeLimits {
+		// Its peers can finalize blocks while the validator still opens its files.
+		n.waitUntil("the validator is ready", func() bool {
+			status, err := n.Kestrel.Endpoints()[0].Service.GetStatus(n.ctx, connect.NewRequest(new(proofrelayv1.GetStatusRequest)))
+			return err == nil && status.Msg.GetReady()
+		})
 		n.waitForBlocks(n.Kestrel, 3)
 		failing.limitFileSize(byteCount)
 		n.waitUntil("the validator has exited", failing.hasExited.Load)
