@@ -20,40 +20,45 @@ type defect struct {
 	name                        string
 	expectedRule                rules.Rule
 	path, original, replacement string
+	// panicFunction, if set, names a function in which the defect can break the supply invariant. Validators
+	// then exit before they finalize the block, and the checker can report only that exit.
+	panicFunction string
 }
 
 var defects = []defect{
-	{"no_pruned_below_check", rules.CreditOnce, "internal/channel/receive.go",
-		"id.BatchIndex < state.PrunedBelow", "false && id.BatchIndex < state.PrunedBelow"},
-	{"late_receive", rules.CreditBeforeTimeout, "internal/channel/receive.go",
-		"blockHeight < timeoutHeight", "blockHeight <= timeoutHeight"},
-	{"early_timeout", rules.RefundAfterTimeout, "internal/channel/settle.go",
-		"proofHeight >= timeoutHeight", "proofHeight+2 >= timeoutHeight"},
-	{"no_settled_check", rules.SettleOnce, "internal/channel/settle.go",
-		"case batch.Settled.IsSet(index):", ""},
-	{"repeated_settlement", rules.SettleOnce, "internal/ledger/execute_relay.go",
-		"settlement.Refunded,\n\t})", "settlement.Refunded,\n\t})\n\te.relayEvents = append(e.relayEvents, e.relayEvents[len(e.relayEvents)-1])"},
-	{"no_order_check", rules.CreditInSequence, "internal/channel/receive.go",
-		"!header.Ordered || header.FirstSequence", "true || header.FirstSequence"},
-	{"unverified_proof", rules.ForgeryIsRejected, "lightclient/proof.go",
-		"return existence.Verify(ics23.TendermintSpec, root[:], entry.Key, entry.Value)", "return nil"},
-	{"unburned_vouchers", rules.VouchersAreBacked, "internal/ledger/tokens.go",
-		"subtractFrom(&totals.VoucherSupply, amount)", ""},
-	{"misdirected_delivery_fee", rules.BalanceMatches, "internal/ledger/tokens.go",
-		"e.payFee(feeReceiver,", "e.payFee(e.proposer,"},
-	{"no_replay_check", rules.ExecuteOnce, "internal/ledger/check_transaction.go",
-		"if s.HasExecuted(", "if false && s.HasExecuted("},
-	{"premature_non_inclusion", rules.NotIncludedIsFinal, "internal/rpc/transactions.go",
-		" && searched.Contains(window.Last)", ""},
-	{"wrongly_signed_non_inclusion", rules.AnswerVerifies, "internal/rpc/transactions.go",
-		"Sign(statement.GetSignedBytes())", "Sign(statement.GetSignedBytes()[1:])"},
-	{"reversed_request", rules.RequestOrder, "internal/mempool/submit.go",
-		"for index, resultIndex := range request.resultIndexes {",
-		"for index := len(request.resultIndexes) - 1; index >= 0; index-- { resultIndex := request.resultIndexes[index]"},
-	{"omitted_deposits", rules.DepositsAreComplete, "client/deposits.go",
-		"packet.Receiver == receiver", "packet.Receiver == receiver && index%2 == 0"},
-	{"answers_before_catch_up", rules.NoStaleAnswer, "internal/validator/lifecycle.go",
-		"n.tip.SetReady(false)\n\treturn pollUntil(", "n.tip.SetReady(true)\n\ttime.Sleep(time.Second)\n\treturn pollUntil("},
+	{name: "no_pruned_below_check", expectedRule: rules.CreditOnce, path: "internal/channel/receive.go",
+		original: "id.BatchIndex < state.PrunedBelow", replacement: "false && id.BatchIndex < state.PrunedBelow"},
+	{name: "late_receive", expectedRule: rules.CreditBeforeTimeout, path: "internal/channel/receive.go",
+		original: "blockHeight < timeoutHeight", replacement: "blockHeight <= timeoutHeight"},
+	{name: "early_timeout", expectedRule: rules.RefundAfterTimeout, path: "internal/channel/settle.go",
+		original: "proofHeight >= timeoutHeight", replacement: "proofHeight+2 >= timeoutHeight"},
+	// A second settlement can overdraw the held fees, so only repeated_settlement violates SettleOnce in every run.
+	{name: "no_settled_check", expectedRule: rules.SettleOnce, path: "internal/channel/settle.go",
+		original: "case batch.Settled.IsSet(index):", replacement: "",
+		panicFunction: "settleBatch"},
+	{name: "repeated_settlement", expectedRule: rules.SettleOnce, path: "internal/ledger/execute_relay.go",
+		original: "settlement.Refunded,\n\t})", replacement: "settlement.Refunded,\n\t})\n\te.relayEvents = append(e.relayEvents, e.relayEvents[len(e.relayEvents)-1])"},
+	{name: "no_order_check", expectedRule: rules.CreditInSequence, path: "internal/channel/receive.go",
+		original: "!header.Ordered || header.FirstSequence", replacement: "true || header.FirstSequence"},
+	{name: "unverified_proof", expectedRule: rules.ForgeryIsRejected, path: "lightclient/proof.go",
+		original: "return existence.Verify(ics23.TendermintSpec, root[:], entry.Key, entry.Value)", replacement: "return nil"},
+	{name: "unburned_vouchers", expectedRule: rules.VouchersAreBacked, path: "internal/ledger/tokens.go",
+		original: "subtractFrom(&totals.VoucherSupply, amount)", replacement: ""},
+	{name: "misdirected_delivery_fee", expectedRule: rules.BalanceMatches, path: "internal/ledger/tokens.go",
+		original: "e.payFee(feeReceiver,", replacement: "e.payFee(e.proposer,"},
+	{name: "no_replay_check", expectedRule: rules.ExecuteOnce, path: "internal/ledger/check_transaction.go",
+		original: "if s.HasExecuted(", replacement: "if false && s.HasExecuted("},
+	{name: "premature_non_inclusion", expectedRule: rules.NotIncludedIsFinal, path: "internal/rpc/transactions.go",
+		original: " && searched.Contains(window.Last)", replacement: ""},
+	{name: "wrongly_signed_non_inclusion", expectedRule: rules.AnswerVerifies, path: "internal/rpc/transactions.go",
+		original: "Sign(statement.GetSignedBytes())", replacement: "Sign(statement.GetSignedBytes()[1:])"},
+	{name: "reversed_request", expectedRule: rules.RequestOrder, path: "internal/mempool/submit.go",
+		original:    "for index, resultIndex := range request.resultIndexes {",
+		replacement: "for index := len(request.resultIndexes) - 1; index >= 0; index-- { resultIndex := request.resultIndexes[index]"},
+	{name: "omitted_deposits", expectedRule: rules.DepositsAreComplete, path: "client/deposits.go",
+		original: "packet.Receiver == receiver", replacement: "packet.Receiver == receiver && index%2 == 0"},
+	{name: "answers_before_catch_up", expectedRule: rules.NoStaleAnswer, path: "internal/validator/lifecycle.go",
+		original: "n.tip.SetReady(false)\n\treturn pollUntil(", replacement: "n.tip.SetReady(true)\n\ttime.Sleep(time.Second)\n\treturn pollUntil("},
 }
 
 // Without -broken-builds, this only checks that each defect still applies to the source.
@@ -67,10 +72,8 @@ func TestCheckerFailsOnBrokenBuilds(t *testing.T) {
 			t.Parallel()
 			// Some broken builds never drain, hence the shorter timeout.
 			report := rules.CheckRecord(recordShortRun(t, buildBinary(t, "-overlay", overlayPath), 45*time.Second))
-			// A second settlement can overdraw the held fees. The validators then stop before they finalize it, and
-			// the checker can see only that. repeated_settlement exercises SettleOnce in every run.
 			isUnseen := report.Results[defect.expectedRule].ViolationCount == 0
-			if defect.name == "no_settled_check" && isUnseen && hasSettlementPanic(t) {
+			if isUnseen && defect.panicFunction != "" && hasSupplyPanic(t, defect.panicFunction) {
 				defect.expectedRule = rules.NoUnexpectedExit
 			}
 			result := report.Results[defect.expectedRule]
@@ -82,14 +85,14 @@ func TestCheckerFailsOnBrokenBuilds(t *testing.T) {
 	}
 }
 
-// hasSettlementPanic reports whether a settlement broke the supply invariant in a process of the test's run.
-func hasSettlementPanic(t *testing.T) bool {
+// hasSupplyPanic reports whether functionName broke the supply invariant in a process of the test's run.
+func hasSupplyPanic(t *testing.T, functionName string) bool {
 	logPaths, err := filepath.Glob(filepath.Join(t.ArtifactDir(), "*.log"))
 	requireNoError(t, err)
 	return slices.ContainsFunc(logPaths, func(path string) bool {
 		contents, err := os.ReadFile(path)
 		requireNoError(t, err)
-		return strings.Contains(string(contents), "supply invariant is broken") && strings.Contains(string(contents), "settleBatch")
+		return strings.Contains(string(contents), "supply invariant is broken") && strings.Contains(string(contents), functionName)
 	})
 }
 
