@@ -1,9 +1,13 @@
 package main
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -59,7 +63,33 @@ func (t table[V]) loadValues(tx *bolt.Tx, values map[string]V) error {
 // database syncs each Update to disk, and locks its file so that only one process pays.
 type database struct{ *bolt.DB }
 
+// createDatabaseFile creates an empty database unless path exists. bbolt alone would leave a damaged
+// file if its first write is interrupted.
+func createDatabaseFile(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	temporaryPath := path + "." + rand.Text() + ".tmp"
+	defer os.Remove(temporaryPath)
+	db, err := bolt.Open(temporaryPath, 0o600, nil)
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	// Unlike a rename, a link cannot replace the database of another process.
+	return os.Link(temporaryPath, path)
+}
+
 func openDatabase(path string) (database, error) {
+	// bbolt does not sync the directory. A power loss could then remove the file, and every withdrawal
+	// would be paid again.
+	directory, err := os.Open(filepath.Dir(path))
+	if err == nil {
+		err = errors.Join(createDatabaseFile(path), directory.Sync(), directory.Close())
+	}
+	if err != nil {
+		return database{}, fmt.Errorf("create database %s: %w", path, err)
+	}
 	db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second})
 	if err != nil {
 		return database{}, fmt.Errorf("open and lock database %s: %w", path, err)
