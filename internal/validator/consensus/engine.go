@@ -14,6 +14,7 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/proofrelay/proofrelay/internal/durablefile"
 	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
 	"github.com/proofrelay/proofrelay/internal/validator/signer"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -50,6 +51,8 @@ type engine struct {
 	config    *cmtconfig.ConsensusConfig
 	timeouts  cmtconsensus.TimeoutTicker
 	network   *network
+
+	walDirectory walDirectory
 }
 
 // RunEngine takes part in consensus until ctx ends or the application fails, and returns the cause.
@@ -66,6 +69,7 @@ func (c *Chain) RunEngine(ctx context.Context, options EngineOptions) (err error
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	e := &engine{options: options, chain: c, stop: stop, startedAt: time.Now()}
+	e.walDirectory = walDirectory{headPath: c.wal.path, syncParent: durablefile.SyncParent}
 	e.buildStateMachine(ctx, state)
 	return e.runStateMachine(ctx)
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -18,8 +19,12 @@ type voteSigner struct {
 	engine *engine
 }
 
-// SignVote replaces the timestamp, which CometBFT takes from the uncorrected local clock.
+// SignVote makes the logged messages that led to vote durable. It also replaces the timestamp, which
+// CometBFT takes from the uncorrected local clock.
 func (s voteSigner) SignVote(chainID string, vote *cmtproto.Vote) error {
+	if err := s.engine.walDirectory.syncIfChanged(); err != nil {
+		return s.engine.stopOnError(fmt.Errorf("sync consensus log directory: %w", err))
+	}
 	vote.Timestamp = s.computeVoteTime().Add(s.engine.options.VoteTimeSkew)
 	return s.PrivValidator.SignVote(chainID, vote)
 }

@@ -73,7 +73,8 @@ func (w writeAheadLog) restartAfter(height int64) error {
 	if err := durablefile.SyncParent(w.path); err != nil {
 		return err
 	}
-	return w.removeSegments(0)
+	// CometBFT numbers segments from 0 again, and would take a reappearing one for the newest.
+	return errors.Join(w.removeSegments(0), durablefile.SyncParent(w.path))
 }
 
 // removeSegments deletes all rotated segments except the newest keptCount, oldest first.
@@ -92,4 +93,24 @@ func (w writeAheadLog) removeSegments(keptCount int) error {
 		}
 	}
 	return nil
+}
+
+// walDirectory makes rotations durable. CometBFT renames the head and creates the next one without
+// syncing the directory, so a power loss could drop the new head with all its synced messages.
+type walDirectory struct {
+	headPath   string
+	syncParent func(path string) error
+	// syncedEntries changes with every rotation, because segment numbers increase.
+	syncedEntries []os.DirEntry
+}
+
+func (d *walDirectory) syncIfChanged() error {
+	entries, err := os.ReadDir(filepath.Dir(d.headPath))
+	if err != nil || slices.EqualFunc(entries, d.syncedEntries, func(a, b os.DirEntry) bool { return a.Name() == b.Name() }) {
+		return err
+	}
+	if err = d.syncParent(d.headPath); err == nil {
+		d.syncedEntries = entries
+	}
+	return err
 }

@@ -67,3 +67,14 @@ func TestPruningKeepsTheNewestSegment(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{log.path, log.path + ".1000"}, remaining)
 }
+
+// A power loss can leave the size of an append without its data.
+func TestZeroFilledTailIsDiscarded(t *testing.T) {
+	log := writeAheadLog{filepath.Join(t.TempDir(), "wal")}
+	writeLogFile(t, log.path, 0, cmtconsensus.EndHeightMessage{Height: 4}, newStep(5, 0))
+	require.NoError(t, os.Truncate(log.path, 8192))
+	require.Empty(t, listMessages(t, log, 5))
+	require.NoError(t, log.restartAfter(4))
+	writeLogFile(t, log.path, 0, newStep(5, 1))
+	require.Equal(t, []cmtconsensus.WALMessage{newStep(5, 0), newStep(5, 1)}, listMessages(t, log, 4))
+}

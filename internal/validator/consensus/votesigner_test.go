@@ -1,0 +1,63 @@
+package consensus
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	cmtconsensus "github.com/cometbft/cometbft/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
+)
+
+func newVoteSigner(directory walDirectory, onFailure func(error)) voteSigner {
+	return voteSigner{types.NewMockPV(), &engine{
+		options: EngineOptions{Clock: ledgerclock.New(time.Now)}, machine: new(cmtconsensus.State), walDirectory: directory, stop: onFailure,
+	}}
+}
+
+func TestMessagesBeforeAVoteSurviveAPowerLossAfterRotation(t *testing.T) {
+	// durable has hard links to the files that the directory had at its latest sync.
+	path, durable := filepath.Join(t.TempDir(), "wal"), writeAheadLog{filepath.Join(t.TempDir(), "wal")}
+	var syncCount int
+	voter := newVoteSigner(walDirectory{headPath: path, syncParent: func(string) error {
+		syncCount++
+		durable.path = filepath.Join(t.TempDir(), "wal")
+		filePaths, err := filepath.Glob(path + "*")
+		for _, filePath := range filePaths {
+			require.NoError(t, os.Link(filePath, durable.path+filepath.Ext(filePath)))
+		}
+		return err
+	}}, func(err error) { t.Error(err) })
+	log, err := cmtconsensus.NewWAL(path)
+	require.NoError(t, err)
+	defer log.Group().Head.Close()
+
+	require.NoError(t, log.WriteSync(cmtconsensus.EndHeightMessage{Height: 4}))
+	var expected []cmtconsensus.WALMessage
+	for round := range int32(4) {
+		if round == 2 {
+			log.Group().RotateFile()
+		}
+		expected = append(expected, newStep(5, round))
+		require.NoError(t, log.WriteSync(newStep(5, round)))
+		require.NoError(t, voter.SignVote("kestrel", &cmtproto.Vote{Height: 5, Round: round}))
+		require.Equal(t, expected, listMessages(t, durable, 4))
+	}
+	require.Equal(t, 2, syncCount, "one sync for each head")
+}
+
+func TestFailedDirectorySyncReleasesNoVote(t *testing.T) {
+	var failure error
+	directory := walDirectory{headPath: filepath.Join(t.TempDir(), "wal"), syncParent: func(string) error { return fs.ErrInvalid }}
+	writeLogFile(t, directory.headPath, 0)
+	vote := &cmtproto.Vote{Height: 1}
+	require.Error(t, newVoteSigner(directory, func(err error) { failure = err }).SignVote("kestrel", vote))
+	require.Nil(t, vote.Signature)
+	require.ErrorIs(t, failure, fs.ErrInvalid)
+}
