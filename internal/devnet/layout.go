@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofrelay/proofrelay/internal/config"
+	"github.com/proofrelay/proofrelay/internal/durablefile"
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/keyfile"
 	"github.com/proofrelay/proofrelay/internal/tomlfile"
@@ -51,7 +52,7 @@ func (l *layout) createDirectory() error {
 	if entries, _ := os.ReadDir(l.devnet.Directory); len(entries) > 0 {
 		return fmt.Errorf("directory %q is not empty", l.devnet.Directory)
 	}
-	return os.MkdirAll(l.devnet.Directory, 0o755)
+	return durablefile.CreateDirectory(l.devnet.Directory, 0o755)
 }
 
 func (l *layout) allocateAddress(host string) string {
@@ -80,7 +81,7 @@ func getListenAddress(process *Process, address string) string {
 }
 
 func (l *layout) writeKeyFile(name, path string) (protocol.PublicKey, error) {
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+	if err := durablefile.CreateDirectory(filepath.Dir(path), 0o755); err != nil {
 		return protocol.PublicKey{}, err
 	}
 	key := protocol.GeneratePrivateKey()

@@ -17,6 +17,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/bodies"
 	"github.com/proofrelay/proofrelay/internal/chain"
 	"github.com/proofrelay/proofrelay/internal/config"
+	"github.com/proofrelay/proofrelay/internal/durablefile"
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/keyfile"
 	"github.com/proofrelay/proofrelay/internal/ledger"
@@ -115,6 +116,9 @@ func (n *node) getStandardKey() ed25519.PrivateKey {
 
 // openStorage opens the store first, whose lock excludes other processes from the data directory.
 func (n *node) openStorage() (err error) {
+	if err := durablefile.CreateDirectory(n.config.DataDirectory, 0o755); err != nil {
+		return fmt.Errorf("data_directory %q: %w", n.config.DataDirectory, err)
+	}
 	n.store, err = store.Open(store.Options{
 		Directory:     filepath.Join(n.config.DataDirectory, storeDirectory),
 		BlockInterval: n.genesis.Schedule.BlockInterval,
