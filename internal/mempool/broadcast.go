@@ -3,6 +3,7 @@ package mempool
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
@@ -24,8 +25,12 @@ const (
 	resubmittedResendBlocks = 1
 )
 
-// Run seals and broadcasts bundles on schedule until ctx ends. It always returns nil.
+// Run seals and broadcasts bundles on schedule, and samples the CPU load, until ctx ends. It always
+// returns nil.
 func (p *Pool) Run(ctx context.Context) error {
+	var sampling sync.WaitGroup
+	defer sampling.Wait()
+	sampling.Go(func() { p.sampleLoad(ctx) })
 	for {
 		select {
 		case <-time.After(getFlushDelay(p.options.Schedule, p.options.Now())):

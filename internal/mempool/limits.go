@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/mempool/saturation"
 )
 
 const (
@@ -30,7 +31,7 @@ const (
 
 // OverloadError refuses a whole request before any of its transactions is parsed.
 type OverloadError struct {
-	// Limit names the exhausted resource: "capacity", "rate" or "signature_backlog".
+	// Limit names the exhausted resource: "capacity", "rate", "cpu" or "signature_backlog".
 	Limit      string
 	RetryAfter time.Duration
 }
@@ -44,6 +45,8 @@ type limits struct {
 	capacity int
 	// tokens is charged for what peers admit as well, so that it limits the whole ledger's rate.
 	tokens *rate.Limiter
+	// cpu is a lower rate, which applies after the CPU was saturated.
+	cpu saturation.Limiter
 }
 
 func newLimits(maxRate int, blockInterval time.Duration) limits {
@@ -54,10 +57,11 @@ func newLimits(maxRate int, blockInterval time.Duration) limits {
 }
 
 // getPeerCapacity exceeds capacity, because validators reach capacity at slightly different times.
-func (l limits) getPeerCapacity() int { return l.capacity + l.capacity/4 }
+func (l *limits) getPeerCapacity() int { return l.capacity + l.capacity/4 }
 
 // chargeTokens takes weight tokens. The debt is bounded, so that a flood has no lasting effect.
-func (l limits) chargeTokens(weight int) {
+func (l *limits) chargeTokens(weight int, isLocal bool) {
+	l.cpu.ChargeTokens(time.Now(), weight, isLocal)
 	if l.tokens.Tokens() > -float64(l.tokens.Burst()) {
 		l.tokens.ReserveN(time.Now(), weight)
 	}
@@ -78,6 +82,9 @@ func (p *Pool) checkOverload() *OverloadError {
 	if tokens := p.limits.tokens.Tokens(); tokens <= 0 {
 		refillSeconds := -tokens / float64(p.limits.tokens.Limit())
 		return &OverloadError{Limit: "rate", RetryAfter: time.Duration(refillSeconds*float64(time.Second)) + minRetryDelay}
+	}
+	if retryDelay := p.limits.cpu.CheckRequest(time.Now()); retryDelay > 0 {
+		return &OverloadError{Limit: "cpu", RetryAfter: retryDelay + minRetryDelay}
 	}
 	backlog := 0
 	for _, source := range p.origins {

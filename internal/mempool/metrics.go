@@ -23,6 +23,10 @@ func newMetrics(registerer prometheus.Registerer, pool *Pool) *metrics {
 		Name: "proofrelay_mempool_pooled_transactions",
 		Help: "Transactions that wait for a block.",
 	}, func() float64 { return float64(pool.CountTransactions()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "proofrelay_mempool_rate_limit",
+		Help: "Ledger-wide transactions per second above which requests are refused. It falls when the CPU is saturated.",
+	}, pool.getRateLimit)
 	return &metrics{
 		admission:     telemetry.NewStage(registerer, "admission"),
 		dissemination: telemetry.NewStage(registerer, "dissemination"),

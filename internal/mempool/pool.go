@@ -21,6 +21,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -58,6 +59,8 @@ type Pool struct {
 	options Options
 	limits  limits
 	metrics *metrics
+	// fallbackWork is the total verification work that requests with invalid signatures added.
+	fallbackWork atomic.Uint64
 
 	mutex sync.Mutex
 	// origins starts with local. A peer's origin is added with its first bundle.

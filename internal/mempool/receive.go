@@ -156,7 +156,7 @@ func (p *Pool) finishArrival(pending *arrival, checks []stateCheck) (isPooled bo
 		p.metrics.bundles.WithLabelValues("over_quota").Inc()
 		return false
 	}
-	p.limits.chargeTokens(reservedWeight)
+	p.limits.chargeTokens(reservedWeight, false)
 	p.addEntry(source, received)
 	p.metrics.bundles.WithLabelValues("received").Inc()
 	return true

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
@@ -48,6 +49,9 @@ func (p *Pool) Submit(encodedTransactions [][]byte) ([]Result, error) {
 	}
 	request.prepareTransactions(state, encodedTransactions)
 	hasValidSignature := p.options.Bodies.Verifier().Enqueue(request.transactions).Wait()
+	if slices.Contains(hasValidSignature, false) {
+		p.fallbackWork.Add(uint64(fallbackWorkPerRequest + fallbackWorkPerTransaction*len(hasValidSignature)))
+	}
 	p.storeBundles(p.finishSubmission(request, hasValidSignature))
 	p.metrics.countResults(request.results)
 	p.metrics.admission.ObserveSince(startTime)
@@ -142,7 +146,7 @@ func (p *Pool) finishSubmission(request *submission, hasValidSignature []bool) (
 		}
 	}
 	p.open.recordRequest(firstIndex)
-	p.limits.chargeTokens(p.open.getWeight() - initialWeight)
+	p.limits.chargeTokens(p.open.getWeight()-initialWeight, true)
 	if p.open.getWeight() >= targetBundleWeight {
 		sealed = p.sealOpenBundle(sealed)
 	}

@@ -138,7 +138,7 @@ func TestLargestRequestGetsItsOwnBundleAndALargerOneIsRefused(t *testing.T) {
 func TestOverloadIsRefusedBeforeSignatureVerification(t *testing.T) {
 	for limit, exhaust := range map[string]func(*Pool){
 		"capacity":          func(pool *Pool) { pool.limits.capacity = 1000 },
-		"rate":              func(pool *Pool) { pool.limits.chargeTokens(minBurst - 500) },
+		"rate":              func(pool *Pool) { pool.limits.chargeTokens(minBurst-500, false) },
 		"signature_backlog": func(pool *Pool) { pool.getOrigin(peer.ID{2}).unverifiedWeight = maxSignatureBacklog },
 	} {
 		t.Run(limit, func(t *testing.T) {

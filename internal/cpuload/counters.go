@@ -1,0 +1,71 @@
+// Package cpuload measures how much of the CPU time available to this process is in use.
+package cpuload
+
+import (
+	"fmt"
+	"runtime"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// Counters holds cumulative CPU times in seconds.
+type Counters struct {
+	readTime time.Time
+	// busy and idle are sums over the cores of the process's affinity mask, for all processes.
+	busy, idle float64
+	process    float64
+}
+
+// ReadCounters reads the proc file system at mountPoint. Only Linux has one.
+func ReadCounters(mountPoint string, now time.Time) (Counters, error) {
+	counters := Counters{readTime: now}
+	if err := counters.readFiles(mountPoint); err != nil {
+		return Counters{}, fmt.Errorf("reading CPU times from %s: %w", mountPoint, err)
+	}
+	return counters, nil
+}
+
+func (c *Counters) readFiles(mountPoint string) error {
+	fileSystem, err := procfs.NewFS(mountPoint)
+	if err != nil {
+		return err
+	}
+	machine, err := fileSystem.Stat()
+	if err != nil {
+		return err
+	}
+	process, err := fileSystem.Self()
+	if err != nil {
+		return err
+	}
+	status, err := process.NewStatus()
+	if err != nil {
+		return err
+	}
+	for _, index := range status.CpusAllowedList {
+		core := machine.CPU[int64(index)]
+		c.busy += core.User + core.System + core.IRQ + core.SoftIRQ + core.Steal
+		c.idle += core.Idle + core.Iowait + core.Nice // The scheduler preempts low-priority processes.
+	}
+	times, err := process.Stat()
+	c.process = times.CPUTime()
+	return err
+}
+
+// ComputeUtilization returns the fraction, from 0 to 1, of the available CPU time that was in use
+// between earlier and c. It is the larger of the cores' utilization and the process's use of
+// GOMAXPROCS, which follows a container's CPU quota.
+func (c Counters) ComputeUtilization(earlier Counters) float64 {
+	busy, idle := c.busy-earlier.busy, c.idle-earlier.idle
+	quota := c.readTime.Sub(earlier.readTime).Seconds() * float64(runtime.GOMAXPROCS(0))
+	return max(computeFraction(busy, busy+idle), computeFraction(c.process-earlier.process, quota))
+}
+
+// computeFraction returns 0 for a counter that decreased, as after a change of the affinity mask.
+func computeFraction(part, total float64) float64 {
+	if part <= 0 || total <= 0 {
+		return 0
+	}
+	return min(1, part/total)
+}
