@@ -48,7 +48,7 @@ func BenchmarkSubmit(b *testing.B) {
 	b.ResetTimer()
 	for _, request := range requests {
 		group.Go(func() error {
-			_, err := pool.Submit(request)
+			_, err := pool.Submit(testAddress, request)
 			return err
 		})
 	}

@@ -145,7 +145,7 @@ func FuzzUntrustedInput(f *testing.F) {
 	f.Add(encodeBundleMessage(protocol.Bitmap{0b10}, protocol.EncodeBundle(transfers)))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		pool, input := New(c.pools[0].options), slices.Clone(input)
-		if results, err := pool.Submit([][]byte{input}); err == nil && results[0].Rejection != nil {
+		if results, err := pool.Submit(testAddress, [][]byte{input}); err == nil && results[0].Rejection != nil {
 			require.NotEmpty(t, protocol.GetRejectionCode(results[0].Rejection))
 		}
 		deliverMessage(pool, peer.ID{1}, input)

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -20,6 +21,8 @@ import (
 
 // wholeBalance is the amount of a transfer that empties a test account.
 const wholeBalance = ledgertest.InitialBalance - ledgertest.MinimumFee
+
+var testAddress = netip.MustParseAddr("192.0.2.1")
 
 // cluster is the pools of several validators of one ledger. Run is not called, so a test flushes.
 type cluster struct {
@@ -65,7 +68,7 @@ func (c *cluster) signTransfers(accountIndex, count int, amount uint64) (transac
 // submit returns the rejection code of each transaction, which is empty if pool accepted it.
 func (c *cluster) submit(pool *Pool, transactions ...[]byte) (codes []protocol.Code) {
 	c.t.Helper()
-	results, err := pool.Submit(transactions)
+	results, err := pool.Submit(testAddress, transactions)
 	require.NoError(c.t, err)
 	for _, result := range results {
 		codes = append(codes, protocol.GetRejectionCode(result.Rejection))

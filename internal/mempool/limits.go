@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"fmt"
+	"net/netip"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -16,8 +17,6 @@ const (
 	DefaultMaxRate = 115_000
 	// minBurst is the least number of transactions that an idle pool admits at once.
 	minBurst = 32_768
-	// maxSignatureBacklog bounds the wait for verification to a few hundred milliseconds.
-	maxSignatureBacklog = minBurst
 	// consensusAllowance is how long after its slot a block may be finalized before a pool that is
 	// filled at the maximum rate reaches its capacity.
 	consensusAllowance = 4 * time.Second
@@ -46,13 +45,18 @@ type limits struct {
 	// tokens is charged for what peers admit as well, so that it limits the whole ledger's rate.
 	tokens *rate.Limiter
 	// cpu is a lower rate, which applies after the CPU was saturated.
-	cpu saturation.Limiter
+	cpu     saturation.Limiter
+	clients clientBacklog
+	// now is the monotonic clock of cpu and clients.
+	now func() time.Time
 }
 
 func newLimits(maxRate int, blockInterval time.Duration) limits {
 	return limits{
 		capacity: max(minBurst, int(float64(maxRate)*(blockInterval+consensusAllowance).Seconds())),
 		tokens:   rate.NewLimiter(rate.Limit(maxRate), max(minBurst, maxRate)),
+		clients:  newClientBacklog(),
+		now:      time.Now,
 	}
 }
 
@@ -61,7 +65,7 @@ func (l *limits) getPeerCapacity() int { return l.capacity + l.capacity/4 }
 
 // chargeTokens takes weight tokens. The debt is bounded, so that a flood has no lasting effect.
 func (l *limits) chargeTokens(weight int, isLocal bool) {
-	l.cpu.ChargeTokens(time.Now(), weight, isLocal)
+	l.cpu.ChargeTokens(l.now(), weight, isLocal)
 	if l.tokens.Tokens() > -float64(l.tokens.Burst()) {
 		l.tokens.ReserveN(time.Now(), weight)
 	}
@@ -73,8 +77,9 @@ func computeWeight(transactionCount, byteCount int) int {
 
 func (e *entry) getWeight() int { return computeWeight(len(e.transactions), e.byteCount) }
 
-// checkOverload returns the limit that forbids another request, or nil. It requires p.mutex.
-func (p *Pool) checkOverload() *OverloadError {
+// checkOverload returns the limit that forbids another request from address, or nil. It requires
+// p.mutex.
+func (p *Pool) checkOverload(address netip.Addr) *OverloadError {
 	if p.weight+p.local.unverifiedWeight >= p.limits.capacity || len(p.local.entries) >= maxOriginBundles {
 		now := p.options.Now()
 		return &OverloadError{Limit: "capacity", RetryAfter: p.options.Schedule.GetNextSlotTime(now).Sub(now) + minRetryDelay}
@@ -83,14 +88,14 @@ func (p *Pool) checkOverload() *OverloadError {
 		refillSeconds := -tokens / float64(p.limits.tokens.Limit())
 		return &OverloadError{Limit: "rate", RetryAfter: time.Duration(refillSeconds*float64(time.Second)) + minRetryDelay}
 	}
-	if retryDelay := p.limits.cpu.CheckRequest(time.Now()); retryDelay > 0 {
+	if retryDelay := p.limits.cpu.CheckRequest(p.limits.now()); retryDelay > 0 {
 		return &OverloadError{Limit: "cpu", RetryAfter: retryDelay + minRetryDelay}
 	}
 	backlog := 0
 	for _, source := range p.origins {
 		backlog += source.unverifiedWeight
 	}
-	if backlog >= maxSignatureBacklog {
+	if p.limits.clients.isFull(p.limits.now(), address, backlog) {
 		return &OverloadError{Limit: "signature_backlog", RetryAfter: minRetryDelay}
 	}
 	return nil

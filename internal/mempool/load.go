@@ -61,7 +61,7 @@ func (p *Pool) countVerificationWork() uint64 {
 func (p *Pool) addLoadSample(sample saturation.Sample) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.limits.cpu.AddSample(time.Now(), sample, len(p.origins))
+	p.limits.cpu.AddSample(p.limits.now(), sample, len(p.origins))
 }
 
 // getRateLimit returns the lower of the configured rate and an active "cpu" limit.

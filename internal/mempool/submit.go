@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -25,6 +26,7 @@ type Result struct {
 // submission is one call of Submit. transactions, checks and resultIndexes are parallel, and hold
 // the transactions that passed the checks before signature verification.
 type submission struct {
+	clientAddress netip.Addr
 	byteCount     int
 	results       []Result
 	transactions  []ledger.Transaction
@@ -37,9 +39,9 @@ func (s *submission) getWeight() int { return computeWeight(len(s.results), s.by
 // Submit admits signed transactions, which the caller must not modify afterwards, and returns one
 // result for each. Submitting a transaction again is safe. An error refuses the whole request: it is
 // an *OverloadError, ErrNotReady, or a *protocol.Rejection if the request does not fit one bundle.
-func (p *Pool) Submit(encodedTransactions [][]byte) ([]Result, error) {
+func (p *Pool) Submit(clientAddress netip.Addr, encodedTransactions [][]byte) ([]Result, error) {
 	startTime := time.Now()
-	request, err := newSubmission(encodedTransactions)
+	request, err := newSubmission(clientAddress, encodedTransactions)
 	if err != nil {
 		return nil, err
 	}
@@ -49,16 +51,13 @@ func (p *Pool) Submit(encodedTransactions [][]byte) ([]Result, error) {
 	}
 	request.prepareTransactions(state, encodedTransactions)
 	hasValidSignature := p.options.Bodies.Verifier().Enqueue(request.transactions).Wait()
-	if slices.Contains(hasValidSignature, false) {
-		p.fallbackWork.Add(uint64(fallbackWorkPerRequest + fallbackWorkPerTransaction*len(hasValidSignature)))
-	}
 	p.storeBundles(p.finishSubmission(request, hasValidSignature))
 	p.metrics.countResults(request.results)
 	p.metrics.admission.ObserveSince(startTime)
 	return request.results, nil
 }
 
-func newSubmission(encodedTransactions [][]byte) (*submission, error) {
+func newSubmission(clientAddress netip.Addr, encodedTransactions [][]byte) (*submission, error) {
 	byteCount := 0
 	for _, encoded := range encodedTransactions {
 		byteCount += getBundledSize(encoded)
@@ -67,7 +66,7 @@ func newSubmission(encodedTransactions [][]byte) (*submission, error) {
 		return nil, protocol.Rejectf(protocol.CodeInvalidField, "transactions", len(encodedTransactions),
 			"the request has %d bytes; the limits are %d transactions and %d bytes", byteCount, protocol.MaxBundleTransactions, protocol.MaxBundleSize)
 	}
-	return &submission{byteCount: byteCount, results: make([]Result, len(encodedTransactions))}, nil
+	return &submission{clientAddress: clientAddress, byteCount: byteCount, results: make([]Result, len(encodedTransactions))}, nil
 }
 
 // getBundledSize returns the size of a transaction with its length prefix.
@@ -87,11 +86,12 @@ func (p *Pool) beginSubmission(request *submission) (*ledger.State, error) {
 	}
 	p.lockAtTip()
 	defer p.mutex.Unlock()
-	if overload := p.checkOverload(); overload != nil {
+	if overload := p.checkOverload(request.clientAddress); overload != nil {
 		p.metrics.refusedTransactions.WithLabelValues(overload.Limit).Add(float64(len(request.results)))
 		return nil, overload
 	}
 	p.local.unverifiedWeight += request.getWeight()
+	p.limits.clients.addWeight(request.clientAddress, request.getWeight())
 	return p.reservations.state, nil
 }
 
@@ -133,6 +133,11 @@ func (p *Pool) finishSubmission(request *submission, hasValidSignature []bool) (
 	p.lockAtTip()
 	defer p.mutex.Unlock()
 	p.local.unverifiedWeight -= request.getWeight()
+	p.limits.clients.addWeight(request.clientAddress, -request.getWeight())
+	if slices.Contains(hasValidSignature, false) {
+		p.limits.clients.lowerQuota(p.limits.now(), request.clientAddress, request.getWeight())
+		p.fallbackWork.Add(uint64(fallbackWorkPerRequest + fallbackWorkPerTransaction*len(hasValidSignature)))
+	}
 	if !fitsBundle(len(p.open.transactions)+len(request.transactions), p.open.byteCount+request.byteCount) {
 		sealed = p.sealOpenBundle(sealed)
 	}

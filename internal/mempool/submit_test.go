@@ -107,7 +107,7 @@ func TestBurstFromOneSenderIsAdmittedAndRequestsAreNotSplit(t *testing.T) {
 	var group sync.WaitGroup
 	for _, request := range requests {
 		group.Go(func() {
-			_, err := c.pools[0].Submit(request)
+			_, err := c.pools[0].Submit(testAddress, request)
 			assert.NoError(t, err)
 		})
 	}
@@ -127,7 +127,7 @@ func TestBurstFromOneSenderIsAdmittedAndRequestsAreNotSplit(t *testing.T) {
 func TestLargestRequestGetsItsOwnBundleAndALargerOneIsRefused(t *testing.T) {
 	c := newCluster(t, 1, 0)
 	pool, transfers := c.pools[0], c.signTransfers(0, protocol.MaxBundleTransactions+1, 1)
-	_, err := pool.Submit(transfers)
+	_, err := pool.Submit(testAddress, transfers)
 	require.ErrorContains(t, err, "4097")
 	c.requireAccepted(pool, transfers[0])
 	c.requireAccepted(pool, transfers[1:]...)
@@ -147,7 +147,7 @@ func TestOverloadIsRefusedBeforeSignatureVerification(t *testing.T) {
 			exhaust(pool)
 			deliverBundle(pool, peer.ID{1}, protocol.EncodeBundle(c.signTransfers(0, 1000, 1)))
 
-			_, err := pool.Submit(c.signTransfers(1, 1, 1))
+			_, err := pool.Submit(testAddress, c.signTransfers(1, 1, 1))
 			var overload *OverloadError
 			require.ErrorAs(t, err, &overload)
 			require.Equal(t, limit, overload.Limit)
@@ -169,6 +169,6 @@ func TestFreeGovernanceTransactionsAreBounded(t *testing.T) {
 func TestValidatorThatIsBehindAdmitsNothing(t *testing.T) {
 	c := newCluster(t, 1, 0)
 	c.pools[0].options.Tip.SetReady(false)
-	_, err := c.pools[0].Submit(c.signTransfers(0, 1, 1))
+	_, err := c.pools[0].Submit(testAddress, c.signTransfers(0, 1, 1))
 	require.ErrorIs(t, err, ErrNotReady)
 }

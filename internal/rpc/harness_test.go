@@ -2,9 +2,11 @@ package rpc
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -29,7 +31,10 @@ type fakeMempool struct {
 	refusal error
 }
 
-func (m *fakeMempool) Submit(transactions [][]byte) (results []mempool.Result, err error) {
+func (m *fakeMempool) Submit(clientAddress netip.Addr, transactions [][]byte) (results []mempool.Result, err error) {
+	if !clientAddress.IsLoopback() {
+		return nil, fmt.Errorf("clientAddress is %s, expected a loopback address", clientAddress)
+	}
 	state := m.tip.Latest().State
 	for _, encoded := range transactions {
 		transaction, err := state.Parameters().PrepareTransaction(encoded)

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -10,19 +11,20 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/mempool"
 	"github.com/proofrelay/proofrelay/internal/rpc/admission"
+	"github.com/proofrelay/proofrelay/internal/rpc/caller"
 	"github.com/proofrelay/proofrelay/internal/store/history"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // Mempool is the part of *mempool.Pool that the API uses.
 type Mempool interface {
-	Submit(transactions [][]byte) ([]mempool.Result, error)
+	Submit(clientAddress netip.Addr, transactions [][]byte) ([]mempool.Result, error)
 	GetStatus(id protocol.Hash) mempool.Status
 	CountTransactions() int
 }
 
-func (s *ledgerService) SubmitTransactions(_ context.Context, request *connect.Request[proofrelayv1.SubmitTransactionsRequest]) (*connect.Response[proofrelayv1.SubmitTransactionsResponse], error) {
-	results, err := s.Mempool.Submit(request.Msg.GetTransactions())
+func (s *ledgerService) SubmitTransactions(ctx context.Context, request *connect.Request[proofrelayv1.SubmitTransactionsRequest]) (*connect.Response[proofrelayv1.SubmitTransactionsResponse], error) {
+	results, err := s.Mempool.Submit(caller.FromContext(ctx).Address, request.Msg.GetTransactions())
 	if overload, ok := errors.AsType[*mempool.OverloadError](err); ok {
 		return nil, admission.NewRetryError(err, overload.RetryAfter)
 	}

@@ -1,0 +1,61 @@
+package mempool
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFullBacklogRefusesOnlyTheAddressesThatFillIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		ownWeight, peerWeight int
+		otherWeights          []int
+		isFull                bool
+	}{
+		"own requests below the limit":        {ownWeight: maxSignatureBacklog - 1},
+		"own requests at the limit":           {ownWeight: maxSignatureBacklog, isFull: true},
+		"peers at the limit":                  {peerWeight: maxSignatureBacklog, isFull: true},
+		"other addresses at the limit":        {ownWeight: 5000, peerWeight: 5000, otherWeights: []int{maxSignatureBacklog, maxSignatureBacklog}},
+		"an equal share of the limit":         {ownWeight: maxSignatureBacklog / 2, otherWeights: []int{maxSignatureBacklog}, isFull: true},
+		"other addresses at the memory bound": {otherWeights: []int{maxTotalSignatureBacklog}, isFull: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			backlog, address, totalWeight := newClientBacklog(), testAddress, test.peerWeight
+			for _, weight := range append([]int{test.ownWeight}, test.otherWeights...) {
+				backlog.addWeight(address, weight)
+				address, totalWeight = address.Next(), totalWeight+weight
+			}
+			require.Equal(t, test.isFull, backlog.isFull(time.Now(), testAddress, totalWeight))
+		})
+	}
+}
+
+func TestLoweredQuotaHasAMinimumAndRecovers(t *testing.T) {
+	backlog, now := newClientBacklog(), time.Now()
+	backlog.lowerQuota(now, testAddress, 10)
+	require.Equal(t, maxSignatureBacklog-10, backlog.getQuota(now, testAddress))
+	for range 100 {
+		backlog.lowerQuota(now, testAddress, 4096)
+	}
+	backlog.addWeight(testAddress, minAddressQuota-1)
+	require.False(t, backlog.isFull(now, testAddress, minAddressQuota-1))
+	backlog.addWeight(testAddress, 1)
+	require.True(t, backlog.isFull(now, testAddress, minAddressQuota))
+	require.Equal(t, maxSignatureBacklog, backlog.getQuota(now, testAddress.Next()))
+	require.Equal(t, maxSignatureBacklog, backlog.getQuota(now.Add(31*time.Second), testAddress))
+}
+
+func TestInvalidSignatureLowersTheQuotaAndCountsAsMoreWork(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	pool, transfers := c.pools[0], c.signTransfers(0, 4, 1)
+	c.requireAccepted(pool, transfers[0], transfers[1])
+	require.Empty(t, pool.limits.clients.quotas.Keys())
+	require.EqualValues(t, 2, pool.countVerificationWork())
+
+	c.submit(pool, transfers[2], corruptSignature(transfers[3]))
+	require.Equal(t, []netip.Addr{testAddress}, pool.limits.clients.quotas.Keys())
+	require.EqualValues(t, 4+fallbackWorkPerRequest+2*fallbackWorkPerTransaction, pool.countVerificationWork())
+	require.Empty(t, pool.limits.clients.weights)
+}
