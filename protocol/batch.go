@@ -86,8 +86,8 @@ func (r *Reader) ReadBatchID() BatchID {
 type BatchHeader struct {
 	BatchID
 	Ordered bool
-	// SourceHeight is the height of the block that created the batch. The destination delivers the
-	// oldest batches first.
+	// SourceHeight is the height of the block that created the batch. It orders the deliveries
+	// within a block of the destination.
 	SourceHeight  uint64
 	FirstSequence uint64
 	// PacketCount is 1 to MaxBatchPackets.
