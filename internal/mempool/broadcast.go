@@ -30,7 +30,9 @@ const (
 func (p *Pool) Run(ctx context.Context) error {
 	var sampling sync.WaitGroup
 	defer sampling.Wait()
-	sampling.Go(func() { p.sampleLoad(ctx) })
+	if p.options.MaxRate == 0 {
+		sampling.Go(func() { p.sampleLoad(ctx) })
+	}
 	for {
 		select {
 		case <-time.After(getFlushDelay(p.options.Schedule, p.options.Now())):

@@ -44,7 +44,9 @@ type limits struct {
 	capacity int
 	// tokens is charged for what peers admit as well, so that it limits the whole ledger's rate.
 	tokens *rate.Limiter
-	// cpu is a lower rate, which applies after the CPU was saturated.
+	// hasRefusals reports whether tokens refused a request since the latest load sample.
+	hasRefusals bool
+	// cpu is the rate that the machine sustains. It applies only during an overload.
 	cpu     saturation.Limiter
 	clients clientBacklog
 	// now is the monotonic clock of cpu and clients.
@@ -85,6 +87,7 @@ func (p *Pool) checkOverload(address netip.Addr) *OverloadError {
 		return &OverloadError{Limit: "capacity", RetryAfter: p.options.Schedule.GetNextSlotTime(now).Sub(now) + minRetryDelay}
 	}
 	if tokens := p.limits.tokens.Tokens(); tokens <= 0 {
+		p.limits.hasRefusals = true
 		refillSeconds := -tokens / float64(p.limits.tokens.Limit())
 		return &OverloadError{Limit: "rate", RetryAfter: time.Duration(refillSeconds*float64(time.Second)) + minRetryDelay}
 	}

@@ -61,6 +61,7 @@ func (p *Pool) countVerificationWork() uint64 {
 func (p *Pool) addLoadSample(sample saturation.Sample) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	sample.HasRefusals, p.limits.hasRefusals = p.limits.hasRefusals, false
 	p.limits.cpu.AddSample(p.limits.now(), sample, len(p.origins))
 }
 

@@ -32,3 +32,19 @@ func TestSaturatedCPULimitsWhatClientsAndPeersAdmitTogether(t *testing.T) {
 	now = now.Add(10*time.Millisecond + minRetryDelay)
 	c.requireAccepted(pool, refused...)
 }
+
+func TestOnlyLastingRefusalsAtTheFixedRateActivateTheCPULimit(t *testing.T) {
+	for refusalCount, expectedLimit := range map[int]float64{1: 0, 8: 55_000} {
+		pool := newCluster(t, 1, 1).pools[0]
+		pool.limits.chargeTokens(minBurst, true)
+		pool.limits.chargeTokens(minBurst, true)
+		for sampleIndex := range 8 {
+			if sampleIndex < refusalCount {
+				_, err := pool.Submit(testAddress, nil)
+				require.ErrorContains(t, err, "rate limit")
+			}
+			pool.addLoadSample(saturation.Sample{Rate: 80_000, Utilization: 0.8})
+		}
+		require.InDelta(t, expectedLimit, pool.limits.cpu.GetLimit(), 1)
+	}
+}

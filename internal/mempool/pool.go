@@ -45,7 +45,7 @@ type Options struct {
 	Bodies   *bodies.Cache
 
 	// MaxRate is the sustained rate, in transactions per second through all validators together,
-	// above which Submit refuses requests. 0 means DefaultMaxRate.
+	// above which Submit refuses requests. 0 means DefaultMaxRate, or less if the CPU sustains less.
 	MaxRate int
 	// Now is the clock on which slots start. nil means time.Now.
 	Now func() time.Time

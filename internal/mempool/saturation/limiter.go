@@ -23,12 +23,12 @@ const (
 
 	// windowSampleCount spans a 12 s block interval, of which a block's execution is a minority.
 	windowSampleCount = 24
-	// The limit is activated when most samples of the window, and at least minSaturatedSampleCount,
-	// reach saturatedUtilization. That takes longer than the execution of a full block.
-	minSaturatedSampleCount = 8
-	saturatedUtilization    = 0.85
-	// The limit starts at minCapacityFraction of the saturated rate and never falls below that, so CPU
-	// use that refusals do not reduce lowers it only once.
+	// The limit is activated when most samples of the window, and at least minOverloadedSampleCount,
+	// are overloaded. That takes longer than the execution of a full block.
+	minOverloadedSampleCount = 8
+	saturatedUtilization     = 0.85
+	// The limit starts at minCapacityFraction of the estimated capacity and never falls below that, so
+	// CPU use that refusals do not reduce lowers it only once.
 	minCapacityFraction = 0.4
 	// With minUnsaturatedSampleCount samples, the limit rises to the rate that causes targetUtilization.
 	minUnsaturatedSampleCount = 3
@@ -43,7 +43,12 @@ type Sample struct {
 	Rate float64
 	// Utilization is the fraction of the available CPU time that was in use.
 	Utilization float64
+	// HasRefusals reports whether the fixed rate limit refused a request. That limit can hold an
+	// overloaded machine just below saturatedUtilization.
+	HasRefusals bool
 }
+
+func (s Sample) isOverloaded() bool { return s.HasRefusals || s.Utilization >= saturatedUtilization }
 
 // Limiter is inactive as a zero value. It is not safe for concurrent use.
 type Limiter struct {
@@ -62,16 +67,18 @@ func (l *Limiter) GetLimit() float64 { return l.limit }
 // AddSample updates the limit. originCount is the number of validators that share it, at least 1.
 func (l *Limiter) AddSample(now time.Time, sample Sample, originCount int) {
 	l.samples = append(l.samples[max(0, len(l.samples)+1-windowSampleCount):], sample)
-	saturated, unsaturated := l.estimateCapacities()
 	if !now.Before(l.activeUntil) {
-		if len(saturated) < minSaturatedSampleCount || len(saturated) <= len(unsaturated) {
+		overloaded := l.estimateCapacities(Sample.isOverloaded)
+		others := l.estimateCapacities(func(s Sample) bool { return !s.isOverloaded() })
+		if len(overloaded) < minOverloadedSampleCount || len(overloaded) <= len(others) {
 			*l = Limiter{samples: l.samples}
 			return
 		}
-		l.minLimit = max(minRate, minCapacityFraction*computeMedian(saturated))
+		l.minLimit = max(minRate, minCapacityFraction*computeMedian(overloaded))
 		l.activeUntil = now.Add(holdDuration)
 	}
 	l.limit = l.minLimit
+	unsaturated := l.estimateCapacities(func(s Sample) bool { return s.Utilization < saturatedUtilization })
 	if len(unsaturated) >= minUnsaturatedSampleCount {
 		l.limit = max(l.minLimit, targetUtilization*computeMedian(unsaturated))
 	}
@@ -79,19 +86,15 @@ func (l *Limiter) AddSample(now time.Time, sample Sample, originCount int) {
 	l.localTokens.setRate(now, l.limit/float64(originCount))
 }
 
-// estimateCapacities returns the rate of each sample that reaches minSampleRate, extrapolated to a
-// utilization of 1.
-func (l *Limiter) estimateCapacities() (saturated, unsaturated []float64) {
+// estimateCapacities returns the rates of the selected samples that reach minSampleRate, extrapolated
+// to a utilization of 1.
+func (l *Limiter) estimateCapacities(isSelected func(Sample) bool) (capacities []float64) {
 	for _, sample := range l.samples {
-		switch {
-		case sample.Rate < minSampleRate || sample.Utilization == 0:
-		case sample.Utilization >= saturatedUtilization:
-			saturated = append(saturated, sample.Rate/sample.Utilization)
-		default:
-			unsaturated = append(unsaturated, sample.Rate/sample.Utilization)
+		if sample.Rate >= minSampleRate && sample.Utilization > 0 && isSelected(sample) {
+			capacities = append(capacities, sample.Rate/sample.Utilization)
 		}
 	}
-	return saturated, unsaturated
+	return capacities
 }
 
 // computeMedian sorts values, which must not be empty.

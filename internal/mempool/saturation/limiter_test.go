@@ -142,3 +142,14 @@ func TestRetryDelayEndsWhenTheDebtIsRepaid(t *testing.T) {
 	require.Equal(t, 250*time.Millisecond, m.limiter.CheckRequest(m.now))
 	require.Zero(t, m.limiter.CheckRequest(m.now.Add(250*time.Millisecond)))
 }
+
+func TestRefusalsAtTheFixedLimitActivateTheLimit(t *testing.T) {
+	for utilization, expectedLimit := range map[float64]float64{0.8: 68_750, 0.4: 137_500} {
+		m := newMachine(0)
+		for range minOverloadedSampleCount {
+			require.Zero(t, m.limiter.GetLimit())
+			m.limiter.AddSample(m.now, Sample{Rate: 100_000, Utilization: utilization, HasRefusals: true}, originCount)
+		}
+		require.InEpsilon(t, expectedLimit, m.limiter.GetLimit(), 0.001)
+	}
+}
