@@ -40,6 +40,10 @@ type clusterOptions struct {
 
 var defaultCluster = clusterOptions{validatorCount: 4, blockInterval: 300 * time.Millisecond}
 
+// clusterSlots bounds the number of clusters that run at once. Validators work at a fixed rate, so
+// with too many for the available CPU, as under the race detector, no cluster finalizes a block.
+var clusterSlots = make(chan struct{}, 4)
+
 // cluster runs the validators of one ledger in this process, with real sockets and files. Nodes
 // with an even index propose compact blocks, and the others inline blocks.
 type cluster struct {
@@ -61,6 +65,8 @@ type testNode struct {
 
 func createCluster(t *testing.T, options clusterOptions) *cluster {
 	t.Helper()
+	clusterSlots <- struct{}{}
+	t.Cleanup(func() { <-clusterSlots })
 	layout := devnet.NewOptions(t.TempDir())
 	layout.SetValidatorCount(options.validatorCount + options.spareCount)
 	layout.Ledgers[0].BlockInterval = options.blockInterval
@@ -203,9 +209,12 @@ func stopNodes(nodes ...*testNode) {
 
 func (n *testNode) wipeData() { require.NoError(n.t, os.RemoveAll(n.config.DataDirectory)) }
 
+// metricsClient requests no compression, which is most of the cost of a scrape.
+var metricsClient = &http.Client{Transport: &http.Transport{DisableCompression: true}}
+
 // getMetric returns the value of one series, or 0 if the node does not report it.
 func (n *testNode) getMetric(series string) float64 {
-	response, err := http.Get("http://" + n.config.MetricsAddress + "/metrics")
+	response, err := metricsClient.Get("http://" + n.config.MetricsAddress + "/metrics")
 	if err != nil {
 		return 0
 	}
