@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	dbm "github.com/cometbft/cometbft-db"
 
 	"github.com/proofrelay/proofrelay/internal/store/disk"
@@ -36,6 +37,10 @@ type Database struct {
 // Open opens or creates the database in directory. onFailure receives I/O errors, including those
 // of background flushes and compactions.
 func Open(directory string, logger *slog.Logger, onFailure func(error)) (*Database, error) {
+	return openOnFilesystem(vfs.Default, directory, logger, onFailure)
+}
+
+func openOnFilesystem(filesystem vfs.FS, directory string, logger *slog.Logger, onFailure func(error)) (*Database, error) {
 	database := new(Database)
 	reportFailure := func(err error) {
 		database.hasFailed.Store(true)
@@ -43,6 +48,7 @@ func Open(directory string, logger *slog.Logger, onFailure func(error)) (*Databa
 	}
 	var err error
 	database.pebble, err = disk.OpenPebble(directory, &pebble.Options{
+		FS:                  filesystem,
 		MemTableSize:        memTableBytes,
 		Logger:              pebbleLogger{logger, reportFailure},
 		MaxManifestFileSize: maxManifestBytes,
