@@ -47,7 +47,7 @@ signing, header verification and fee accounting agreed with the ledgers on every
 | Latency, throughput and flat growth | | `scenarios/` |
 
 No automated test was found for these: power loss of a whole validator process, as opposed to its store (the consensus log and the
-signing state are synced separately); skewed vote timestamps; the same validator key in two processes, which the docs forbid.
+signing state are synced separately); the same validator key in two processes, which the docs forbid.
 
 ## Findings
 
@@ -59,10 +59,9 @@ No run lost, duplicated or misdirected funds. Three other promises failed.
    - Evicting any bundle that overlaps a block was rejected unbuilt: a proposer could empty every pool by including one transaction
      of each bundle.
    - Request boundaries in the bundle message would give an exact, stateless rule, but need a new message format and repacking in
-     the pool. Not built.
+     the pool. Built later ([request order](request-order.md)).
    - Pools now remember 32,768 finalized digests, and evict a repacked bundle only if each of its other transactions can have
-     failed. A validator that restored a snapshot, or never held the original, can still pool it. `docs/mempool.md` says so, and
-     the rule still counts it as a violation.
+     failed. A validator that restored a snapshot, or never held the original, could still pool it.
 2. **`deposits --follow` exited with code 4** if it started during an outage, because it queried a tip that it did not need.
 3. **`deposits` omits a send to oneself**, while the docs said "every send to the address". The omission is deliberate and the safer
    behavior for an exchange, so the docs and the rule were corrected, and the load now contains such sends.

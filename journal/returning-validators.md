@@ -18,8 +18,19 @@ that are not above its own verified height. A false claim only removes its sende
 Counting unanswered peers as absent would resume needlessly while connections are still opening. Instead each answer says whether its
 sender is progressing, which covers a crash of everyone and a stall with one comparison.
 
-**An empty signing state is usable at a key's first height.** Otherwise no ledger could start. A validator that is wiped during exactly
-that height, and whose vote no answering peer saw, can double-sign there.
+**An empty signing state is usable at a key's first height, if peers recorded it as the key's first.** Without an exception no ledger
+could start. At first the height alone sufficed. Two tests then showed a validator resuming after a wipe: one at height 1 and one after a
+set change, each with its votes kept from all peers.
+
+| Option | Result |
+|---|---|
+| `keys new` or `genesis` writes an initial state | Not built. Neither knows the data directory, and keys are copied between hosts, so operators would get a step. A token next to the key would return with every backup of the key. |
+| Peers record a flag, "this key has started" | Not built. A validator that crashes between their record and its own could not tell itself from a wiped one. |
+| Peers record the state's random ID; any other ID refuses | Not built. One Byzantine peer could block a first start unless IDs were signed, and the honest witness may simply answer late. |
+| Peers record the ID; a quorum must confirm it | Chosen. It costs one more tip query at a key's first start, and one synced file replacement per peer. |
+
+Every start announces the ID, not only one that is needed: a new member usually passes the fence as a follower, and would otherwise reach
+its first height unrecorded. `docs/validator.md` shows why a wipe together with a lying witness remains undetectable.
 
 **Own signing state file.** Two checksummed slots take one write and one sync per vote, with no rename. The file holds the whole vote,
 so one that a crash kept out of the write-ahead log is sent again.
