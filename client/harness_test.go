@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"slices"
 	"sync"
 	"testing"
@@ -194,7 +195,7 @@ func pruneHistory(validators []*testValidator, height uint64) {
 	}
 }
 
-func (v *testValidator) Submit(transactions [][]byte) (results []mempool.Result, err error) {
+func (v *testValidator) Submit(_ netip.Addr, transactions [][]byte) (results []mempool.Result, err error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	state := v.tip.Latest().State
