@@ -57,7 +57,7 @@ type Validator struct {
 	BlockBodies      BlockBodies       `toml:"block_bodies"`
 	LogLevel         slog.Level        `toml:"log_level"`
 	// MaxTransactionsPerSecond is the ledger-wide rate above which this validator refuses
-	// submissions. 0 selects the highest rate that blocks can hold.
+	// submissions. 0 adapts it to the CPU load, up to the highest rate that blocks can hold.
 	MaxTransactionsPerSecond int `toml:"max_transactions_per_second"`
 
 	// Peers are the other validators of the ledger. An entry with this validator's key is ignored,
