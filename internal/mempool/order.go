@@ -12,24 +12,24 @@ var errOvertaken = &protocol.Rejection{
 	Code: protocol.CodeInvalidField, Field: "transactions", Reason: "a later transaction of the same request is already executed or expired",
 }
 
-// markOvertaken sets isOvertaken in checks, which must describe one state, and updates e.proposable.
+// markOvertaken sets isOvertaken in checks, which must describe one state, and updates e.excluded.
 func (e *entry) markOvertaken(checks []stateCheck) {
-	proposable := protocol.NewBitmap(len(checks))
+	excluded := protocol.NewBitmap(len(checks))
 	var hasFinalSuccessor, hasOvertaken bool
 	for index := len(checks) - 1; index >= 0; index-- {
 		check := &checks[index]
-		switch {
-		case check.isExecutedOrExpired():
+		if check.isExecutedOrExpired() {
 			hasFinalSuccessor = true
-		case hasFinalSuccessor:
+		} else if hasFinalSuccessor {
 			check.isOvertaken, hasOvertaken = true, true
-		default:
-			proposable.Set(index)
+		}
+		if hasFinalSuccessor {
+			excluded.Set(index)
 		}
 		hasFinalSuccessor = hasFinalSuccessor && e.continuations.IsSet(index)
 	}
 	if hasOvertaken {
-		e.proposable = proposable
+		e.excluded = excluded
 	}
 }
 
@@ -39,12 +39,12 @@ func (c *stateCheck) isExecutedOrExpired() bool {
 
 // buildCandidate returns the bundle to propose for e, or nil if it has no proposable transaction.
 func (e *entry) buildCandidate() *ledger.Bundle {
-	if e.proposable == nil {
+	if e.excluded == nil {
 		return e.bundle
 	}
 	var remaining []ledger.Transaction
 	for index := range e.transactions {
-		if e.proposable.IsSet(index) {
+		if !e.excluded.IsSet(index) {
 			remaining = append(remaining, e.transactions[index])
 		}
 	}

@@ -62,3 +62,12 @@ func TestExecutedTransactionExcludesOnlyItsPredecessorsInTheRequest(t *testing.T
 		require.Zero(t, pool.CountTransactions())
 	}
 }
+
+func TestOvertakenTransactionExcludesNoLaterRequestOfTheOpenBundle(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	pool, transfers := c.pools[0], c.signTransfers(0, 3, 1)
+	c.requireAccepted(pool, transfers[:2]...)
+	c.finalizeBlock(c.BuildBundle(transfers[1]))
+	c.requireAccepted(pool, transfers[2])
+	require.Equal(t, transfers[2:], listPooled(pool))
+}

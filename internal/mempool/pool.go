@@ -84,8 +84,9 @@ type entry struct {
 	transactions []ledger.Transaction
 	// continuations marks each transaction that arrived in the same request as the previous one.
 	continuations protocol.Bitmap
-	// proposable is nil unless a transaction is overtaken. It then marks those that may be proposed.
-	proposable protocol.Bitmap
+	// excluded is nil unless a transaction is overtaken. It then marks those that must not be proposed,
+	// and does not cover what is appended to an open entry afterwards.
+	excluded protocol.Bitmap
 	// byteCount is the size of the bundle's body.
 	byteCount int
 	// bundle is nil while the entry is open.
