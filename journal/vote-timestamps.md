@@ -17,6 +17,10 @@ No outcome changed and no ledger stalled, with 3 hours ahead or 5 behind, on a m
 
 Always using the time of execution would be simpler, but a relayer that carries only old headers would then hide the lag.
 
+CometBFT dates every vote at least 1 ms after the proposal, even an invalid one, and the wrapper first copied that rule. In a test, a
+proposal dated at the end of the year 9999 made the state machine panic when it encoded its nil prevote. One proposer could thus stop
+every validator. Nil votes set no block time, so they now ignore the proposal.
+
 ## Left
 
 The SDK compares block times with its own clock to detect a validator that serves events too slowly. By the code, a ledger whose clocks are

@@ -25,13 +25,16 @@ func (s voteSigner) SignVote(chainID string, vote *cmtproto.Vote) error {
 	if err := s.engine.walDirectory.syncIfChanged(); err != nil {
 		return s.engine.stopOnError(fmt.Errorf("sync consensus log directory: %w", err))
 	}
-	vote.Timestamp = s.computeVoteTime().Add(s.engine.options.VoteTimeSkew)
+	vote.Timestamp = s.computeVoteTime(vote).Add(s.engine.options.VoteTimeSkew)
 	return s.PrivValidator.SignVote(chainID, vote)
 }
 
-func (s voteSigner) computeVoteTime() time.Time {
+// computeVoteTime ignores the proposal for a nil vote, which sets no block time. That proposal may be
+// invalid, with a time so late that encoding the vote would panic.
+func (s voteSigner) computeVoteTime(vote *cmtproto.Vote) time.Time {
 	now, machine := cmttime.Canonical(s.engine.options.Clock.Now()), s.engine.machine
-	if block := cmp.Or(machine.LockedBlock, machine.ProposalBlock); block != nil && now.Before(block.Time.Add(minBlockTimeStep)) {
+	block := cmp.Or(machine.LockedBlock, machine.ProposalBlock)
+	if len(vote.BlockID.Hash) > 0 && block != nil && now.Before(block.Time.Add(minBlockTimeStep)) {
 		return block.Time.Add(minBlockTimeStep)
 	}
 	return now

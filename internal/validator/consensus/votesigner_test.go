@@ -61,3 +61,27 @@ func TestFailedDirectorySyncReleasesNoVote(t *testing.T) {
 	require.Nil(t, vote.Signature)
 	require.ErrorIs(t, failure, fs.ErrInvalid)
 }
+
+// No vote can encode a timestamp after the year 9999.
+func TestProposalWithTheLatestEncodableTimeGetsANilVote(t *testing.T) {
+	t.Parallel()
+	f := newChainFixture(t)
+	chain := f.openChain()
+	state, err := chain.loadState()
+	require.NoError(t, err)
+	proposer, voter := state.Validators.GetProposer(), state.NextValidators.GetProposer()
+	options := f.buildNetworkOptions(voter)
+	f.startEngine(chain, options)
+	_, connection := f.connectAs(proposer, chain, Endpoint{PublicKey: voter.PubKey.Bytes(), Address: options.ListenAddress})
+
+	block, err := state.MakeBlock(1, types.Txs{{1}}, new(types.Commit), nil, proposer.Address)
+	require.NoError(t, err)
+	block.Time = time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC).Add(-time.Nanosecond)
+	f.sendProposal(connection, block, nil)
+
+	require.Eventually(t, func() bool { return chain.FindLatestVote(voter.PubKey.Bytes()) != nil || !connection.IsRunning() }, time.Minute, 10*time.Millisecond)
+	vote := chain.FindLatestVote(voter.PubKey.Bytes())
+	require.NotNil(t, vote)
+	require.Empty(t, vote.BlockID.Hash)
+	require.WithinDuration(t, time.Now(), vote.Timestamp, time.Hour)
+}
