@@ -101,7 +101,7 @@ func (r *run) runPhases(ctx context.Context) error {
 			l.startObservers(observers, validator)
 		}
 		observers.repeatTask(pollInterval, l.followDeposits)
-		uploaders.repeatTask(l.BlockInterval/4, (&uploader{source: l}).uploadMessages)
+		uploaders.repeatTask(l.BlockInterval/4, (&uploader{source: l, lastSuccessorIndexes: map[uint64]uint64{}}).uploadMessages)
 		clients.repeatTask(requestInterval, func(context.Context) { l.startRequest(clients) })
 	}
 	if err := r.injectFaults(ctx); err != nil {

@@ -16,6 +16,8 @@ const maxStoredMessages = 256
 type uploader struct {
 	source *ledger
 	stored []provenMessage
+	// lastSuccessorIndexes maps a channel ID to the last batch index that uploadOrderedSuccessors uploaded.
+	lastSuccessorIndexes map[uint64]uint64
 }
 
 type provenMessage struct {
@@ -24,27 +26,43 @@ type provenMessage struct {
 	target *ledger
 }
 
+type listedBatch struct {
+	ChannelID, BatchIndex uint64 `json:",string"`
+}
+
 func (u *uploader) uploadMessages(ctx context.Context) {
-	source, destination := u.source, u.source.counterparty
-	var listing struct {
-		Batches []struct {
-			ChannelID, BatchIndex uint64 `json:",string"`
-		}
-	}
-	validator := pickElement(source.validators)
-	source.checkAnswer(validator, validator.CallMethod(ctx, "RelayService/ListOutgoingBatches", cluster.Request{}, &listing))
+	var listing struct{ Batches []listedBatch }
+	validator := pickElement(u.source.validators)
+	u.source.checkAnswer(validator, validator.CallMethod(ctx, "RelayService/ListOutgoingBatches", cluster.Request{}, &listing))
+	u.uploadOrderedSuccessors(ctx, listing.Batches)
 	if len(listing.Batches) > 0 {
-		batch := pickElement(listing.Batches)
-		for kind, prover := range map[string]*ledger{"RECEIVE": source, "ACKNOWLEDGE": destination, "TIMEOUT": destination} {
-			key := cluster.Request{"kind": "RELAY_KIND_" + kind + "_BATCH", "channelId": batch.ChannelID, "index": batch.BatchIndex}
-			if message, isProven := prover.queryRelayMessage(ctx, key); isProven {
-				u.storeMessage(message)
-				message.uploadVariants(ctx)
-			}
-		}
+		u.uploadBatchMessages(ctx, pickElement(listing.Batches))
 	}
 	if len(u.stored) > 0 {
 		pickElement(u.stored).uploadVariants(ctx)
+	}
+}
+
+// uploadOrderedSuccessors uploads, once, each batch that follows an unsettled batch of its ordered channel.
+// batches is sorted by channel and index, and only channel 0 is unordered.
+func (u *uploader) uploadOrderedSuccessors(ctx context.Context, batches []listedBatch) {
+	for index, batch := range batches {
+		isSuccessor := index > 0 && batch.ChannelID != 0 && batch.ChannelID == batches[index-1].ChannelID
+		if isSuccessor && batch.BatchIndex > u.lastSuccessorIndexes[batch.ChannelID] {
+			u.lastSuccessorIndexes[batch.ChannelID] = batch.BatchIndex
+			u.uploadBatchMessages(ctx, batch)
+		}
+	}
+}
+
+func (u *uploader) uploadBatchMessages(ctx context.Context, batch listedBatch) {
+	source, destination := u.source, u.source.counterparty
+	for kind, prover := range map[string]*ledger{"RECEIVE": source, "ACKNOWLEDGE": destination, "TIMEOUT": destination} {
+		key := cluster.Request{"kind": "RELAY_KIND_" + kind + "_BATCH", "channelId": batch.ChannelID, "index": batch.BatchIndex}
+		if message, isProven := prover.queryRelayMessage(ctx, key); isProven {
+			u.storeMessage(message)
+			message.uploadVariants(ctx)
+		}
 	}
 }
 
