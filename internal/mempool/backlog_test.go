@@ -59,3 +59,14 @@ func TestInvalidSignatureLowersTheQuotaAndCountsAsMoreWork(t *testing.T) {
 	require.EqualValues(t, 4+fallbackWorkPerRequest+2*fallbackWorkPerTransaction, pool.countVerificationWork())
 	require.Empty(t, pool.limits.clients.weights)
 }
+
+func TestUnverifiedRequestsOfOneAddressDoNotFillThePoolForOthers(t *testing.T) {
+	c := newCluster(t, 1, 5000)
+	pool, floodingAddress := c.pools[0], testAddress.Next()
+	request, err := newSubmission(floodingAddress, make([][]byte, 4096))
+	for err == nil {
+		_, err = pool.beginSubmission(request)
+	}
+	require.GreaterOrEqual(t, pool.local.unverifiedWeight, pool.limits.capacity)
+	c.requireAccepted(pool, c.signTransfers(0, 1, 1)...)
+}

@@ -82,7 +82,8 @@ func (e *entry) getWeight() int { return computeWeight(len(e.transactions), e.by
 // checkOverload returns the limit that forbids another request from address, or nil. It requires
 // p.mutex.
 func (p *Pool) checkOverload(address netip.Addr) *OverloadError {
-	if p.weight+p.local.unverifiedWeight >= p.limits.capacity || len(p.local.entries) >= maxOriginBundles {
+	// The unverified requests of other addresses do not count, because invalid ones cost nothing.
+	if p.weight+p.limits.clients.weights[address] >= p.limits.capacity || len(p.local.entries) >= maxOriginBundles {
 		now := p.options.Now()
 		return &OverloadError{Limit: "capacity", RetryAfter: p.options.Schedule.GetNextSlotTime(now).Sub(now) + minRetryDelay}
 	}
