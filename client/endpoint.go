@@ -24,7 +24,7 @@ const (
 	maxFrameSize = 1 << 20
 	// maxResponseSize bounds what a lying validator can make the client buffer for one query.
 	maxResponseSize = 16 << 20
-	// maxBlockResponseSize is that bound for GetBlockEvents, which returns whole blocks.
+	// maxBlockResponseSize is that bound for GetBlockEvents and GetBlock, which return whole blocks.
 	maxBlockResponseSize = 1 << 30
 )
 
@@ -33,8 +33,8 @@ type Endpoint struct {
 	URL        string
 	HTTPClient *http.Client
 	Service    proofrelayv1connect.LedgerServiceClient
-	// blockService differs from Service only in its response size limit.
-	blockService proofrelayv1connect.LedgerServiceClient
+	// BlockService differs from Service only in its response size limit, which fits any block.
+	BlockService proofrelayv1connect.LedgerServiceClient
 }
 
 func newEndpoint(httpClient *http.Client, url string) *Endpoint {
@@ -42,7 +42,7 @@ func newEndpoint(httpClient *http.Client, url string) *Endpoint {
 		return proofrelayv1connect.NewLedgerServiceClient(httpClient, url,
 			connect.WithReadMaxBytes(maxSize), connect.WithAcceptCompression("gzip", nil, nil))
 	}
-	return &Endpoint{URL: url, HTTPClient: httpClient, Service: newService(maxResponseSize), blockService: newService(maxBlockResponseSize)}
+	return &Endpoint{URL: url, HTTPClient: httpClient, Service: newService(maxResponseSize), BlockService: newService(maxBlockResponseSize)}
 }
 
 // NewHTTPClient returns an HTTP/2 client for the endpoints of network, with its own connections.

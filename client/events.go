@@ -104,7 +104,7 @@ func (l *Ledger) newEventsRequest(firstHeight uint64, kinds []protocol.EventKind
 		query.Kinds = append(query.Kinds, uint32(kind))
 	}
 	return func(ctx context.Context, endpoint *Endpoint) ([]*encodedBlock, error) {
-		answer, err := endpoint.blockService.GetBlockEvents(ctx, connect.NewRequest(query))
+		answer, err := endpoint.BlockService.GetBlockEvents(ctx, connect.NewRequest(query))
 		if err != nil {
 			return nil, err
 		}

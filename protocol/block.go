@@ -127,3 +127,13 @@ func (i *BlockItem) readBody(reader *Reader) {
 		i.Reference = BodyReference{Size: int(size), Digest: reader.ReadHash("body_digest")}
 	}
 }
+
+// FilterHeaderItems returns those of a block's encoded items that are RelayHeader messages.
+func FilterHeaderItems(items [][]byte) (headers [][]byte) {
+	for _, item := range items {
+		if len(item) > 0 && RelayKind(item[0]) == RelayHeader {
+			headers = append(headers, item)
+		}
+	}
+	return headers
+}

@@ -83,14 +83,12 @@ func (f *forkDetector) scanBlocks(ctx context.Context, hostHeight uint64) {
 }
 
 func listBlockHeaders(ctx context.Context, validator *failover.Validator, height uint64) (headers []*watchedHeader, err error) {
-	response, err := validator.Service.GetBlock(ctx, connect.NewRequest(&proofrelayv1.GetBlockRequest{Height: height}))
+	// A whole block can exceed the response size limit, and would then hide its headers.
+	response, err := validator.Service.GetBlock(ctx, connect.NewRequest(&proofrelayv1.GetBlockRequest{Height: height, HeadersOnly: true}))
 	if err != nil {
 		return nil, err
 	}
-	for _, item := range response.Msg.GetItems() {
-		if len(item) == 0 || protocol.RelayKind(item[0]) != protocol.RelayHeader {
-			continue
-		}
+	for _, item := range protocol.FilterHeaderItems(response.Msg.GetItems()) {
 		message, err := protocol.DecodeRelayMessage(item)
 		if err != nil {
 			return nil, err

@@ -81,3 +81,14 @@ func TestFalseRecoveryHeightOnlyPostponesEvidence(t *testing.T) {
 		require.True(t, network.Kestrel.State().Client().IsFrozen())
 	})
 }
+
+func TestForgedHeaderIsFoundInABlockAboveTheResponseSizeLimit(t *testing.T) {
+	simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
+		acceptForgedHeader(network)
+		block := network.Kestrel.GetBlock(network.Kestrel.Height())
+		block.Items = append(block.Items, make([]byte, 16<<20))
+		network.StartRelayer(relayer.Run)
+		network.RunUntil(72 * time.Second)
+		require.True(t, network.Kestrel.State().Client().IsFrozen())
+	})
+}

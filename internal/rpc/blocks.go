@@ -63,7 +63,11 @@ func (s *ledgerService) GetBlock(_ context.Context, request *connect.Request[pro
 	if len(block.Items) == 0 {
 		return nil, fmt.Errorf("height %d is %w: a snapshot supplied only its header", height, store.ErrPruned)
 	}
-	return connect.NewResponse(&proofrelayv1.GetBlockResponse{Items: block.Items, EvidenceCount: block.EvidenceCount}), nil
+	items := block.Items
+	if request.Msg.GetHeadersOnly() {
+		items = protocol.FilterHeaderItems(items)
+	}
+	return connect.NewResponse(&proofrelayv1.GetBlockResponse{Items: items, EvidenceCount: block.EvidenceCount}), nil
 }
 
 func (s *ledgerService) ListValidatorSetChanges(_ context.Context, request *connect.Request[proofrelayv1.ListValidatorSetChangesRequest]) (*connect.Response[proofrelayv1.ListValidatorSetChangesResponse], error) {

@@ -51,6 +51,16 @@ func TestEveryStepOfATransferIsProven(t *testing.T) {
 	require.Equal(t, pair.Kestrel.GetBlock(1).Items, callMethod(t, source.service.GetBlock, &proofrelayv1.GetBlockRequest{Height: 1}).GetItems())
 }
 
+func TestGetBlockReturnsOnlyHeadersOnRequest(t *testing.T) {
+	pair := ledgertest.NewPair(t, ledgertest.Options{})
+	pair.Kestrel.CommitTransactions(pair.Kestrel.SignOperation(0, pair.Kestrel.BuildTransfer(1)))
+	items := pair.Osprey.CommitRelays(pair.Osprey.ListPendingRelays()...).Items
+	require.Len(t, items, 3, "header, delivery and trailer")
+	node := startNode(t, pair.Osprey)
+	node.publishBlocks()
+	require.Equal(t, items[:1], callMethod(t, node.service.GetBlock, &proofrelayv1.GetBlockRequest{Height: 1, HeadersOnly: true}).GetItems())
+}
+
 func TestNonInclusionIsSignedOnlyIfHistoryCoversTheValidityWindow(t *testing.T) {
 	ledger := ledgertest.NewPair(t, ledgertest.Options{}).Osprey
 	window := ledger.Parameters.MaxValidityBlocks

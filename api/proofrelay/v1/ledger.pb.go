@@ -1424,8 +1424,10 @@ func (x *GetEventBodiesResponse) GetBodies() [][]byte {
 }
 
 type GetBlockRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// Returns only the items that are headers of the counterparty. They take at most about 3 MiB.
+	HeadersOnly   bool `protobuf:"varint,2,opt,name=headers_only,json=headersOnly,proto3" json:"headers_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1465,6 +1467,13 @@ func (x *GetBlockRequest) GetHeight() uint64 {
 		return x.Height
 	}
 	return 0
+}
+
+func (x *GetBlockRequest) GetHeadersOnly() bool {
+	if x != nil {
+		return x.HeadersOnly
+	}
+	return false
 }
 
 type GetBlockResponse struct {
@@ -2232,9 +2241,10 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12#\n" +
 	"\revent_indexes\x18\x02 \x03(\rR\feventIndexes\"0\n" +
 	"\x16GetEventBodiesResponse\x12\x16\n" +
-	"\x06bodies\x18\x01 \x03(\fR\x06bodies\")\n" +
+	"\x06bodies\x18\x01 \x03(\fR\x06bodies\"L\n" +
 	"\x0fGetBlockRequest\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x04R\x06height\"O\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12!\n" +
+	"\fheaders_only\x18\x02 \x01(\bR\vheadersOnly\"O\n" +
 	"\x10GetBlockResponse\x12\x14\n" +
 	"\x05items\x18\x01 \x03(\fR\x05items\x12%\n" +
 	"\x0eevidence_count\x18\x02 \x01(\rR\revidenceCount\"*\n" +

@@ -109,7 +109,7 @@ func (c *Collector) inspectLedger(ctx context.Context, state *ledgerState) error
 			requestCtx, cancel := context.WithTimeout(ctx, downloadTimeout)
 			defer cancel()
 			var err error
-			block, err = endpoints[endpointIndex].Service.GetBlock(requestCtx, connect.NewRequest(&proofrelayv1.GetBlockRequest{Height: effects.height}))
+			block, err = endpoints[endpointIndex].BlockService.GetBlock(requestCtx, connect.NewRequest(&proofrelayv1.GetBlockRequest{Height: effects.height}))
 			if err != nil {
 				endpointIndex = (endpointIndex + 1) % len(endpoints)
 			}

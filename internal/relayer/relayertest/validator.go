@@ -21,6 +21,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/ledgertest"
 	"github.com/proofrelay/proofrelay/internal/relaypool"
 	"github.com/proofrelay/proofrelay/internal/relayrpc"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // Interceptor may inspect, modify or delay a successful response. Calls may overlap.
@@ -132,7 +133,11 @@ func (s *ledgerService) GetBlock(_ context.Context, request *connect.Request[pro
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(&proofrelayv1.GetBlockResponse{Items: block.Items}), nil
+	items := block.Items
+	if request.Msg.GetHeadersOnly() {
+		items = protocol.FilterHeaderItems(items)
+	}
+	return connect.NewResponse(&proofrelayv1.GetBlockResponse{Items: items}), nil
 }
 
 func (s *ledgerService) ListValidatorSetChanges(_ context.Context, request *connect.Request[proofrelayv1.ListValidatorSetChangesRequest]) (*connect.Response[proofrelayv1.ListValidatorSetChangesResponse], error) {
