@@ -19,9 +19,10 @@ JOB_COUNT ?= 2
 build:
 	go build -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
 
+# The demo has almost no load, so its binary is built without optimization, which compiles faster.
 demo:
-	go build -ldflags '$(LDFLAGS)' -o bin/ ./cmd/proofrelay
-	bin/proofrelay demo
+	go build -gcflags 'all=-N -l -dwarf=false' -ldflags '-w $(LDFLAGS)' -o bin/demo/ ./cmd/proofrelay
+	bin/demo/proofrelay demo
 
 dist:
 	scripts/build-release.sh '$(VERSION)' '$(LDFLAGS)' $(PLATFORMS)
