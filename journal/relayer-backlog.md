@@ -34,8 +34,39 @@ batches.
 
 The relayer used 6.8 s of CPU and 107 MB. It is not the limit: it waited for Osprey's blocks, whose
 inline size limit decides the time. New Kestrel transfers were pooled within a block of their source
-block, but blocks take deliveries oldest first, so their p99 was 28.7 s. The other direction kept its
+block, but blocks then took deliveries oldest first, so their p99 was 28.7 s. The other direction kept its
 p99 of 14.0 s.
+
+## New transfers behind a backlog
+
+At full size, new transfers had a p99 of 46 s. Three things held them back. Without the fix for any one
+of them, `TestNewTransfersAreCreditedInTheNextSlotWhileABacklogDrains` fails.
+
+| Cause | Fix |
+|---|---|
+| The proposer filled the lane oldest first | A quarter for recent batches, a quarter for the oldest, the rest by earliest timeout |
+| A full pool refused every batch | A higher limit for recent batches; offers and announcements carry the source height |
+| Above 30,000 batches, the relayer's window omitted new ones | A second listing with `min_source_height` |
+
+Options that were considered and not built:
+
+- Earliest timeout first alone puts new batches last, and lets short timeouts starve old ones.
+- A separate pool section for recent batches needs a rule for batches that age in it. Two limits on one
+  section keep a strict bound without one.
+- Evicting old batches for new ones wastes their upload, and makes validators' pools differ.
+
+One run each, on 4 cores: 1+4 validators, 3.2 million packets of which half expired, then 500/s each way.
+
+| | Before | After |
+|---|---|---|
+| New transfers behind the backlog, p50 / p99 | 15.9 / 27.7 s | 9.7 / 16.8 s |
+| Other direction, p99 | 14.2 s | 14.1 s |
+| Backlog credited or refunded | 27.9 s | 28.0 s |
+
+The floor is 13.9 s. On these cores, the slowest blocks of both ledgers took 1.6 to 2.0 s to finalize.
+
+On synthetic full batches, the selection costs the proposer 0.06 ms when 1.2 million packets fit the lane,
+and 12 to 13 ms for a full pool of 2.25 million.
 
 ## Other runs
 
