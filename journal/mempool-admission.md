@@ -52,5 +52,5 @@ refused. The backlog limit bounds memory and the wait for admission, not the lat
 Latency is held by a token bucket that every validator charges for all that the ledger admits, its
 peers' bundles included, so it needs no coordination. Its rate is configuration. Lowering it
 automatically after late blocks was not built: a dead proposer or a partition makes blocks late too, and
-would cause refusals exactly while a backlog should drain. The gap that remains is that machines slower
-than the default need the setting.
+would cause refusals exactly while a backlog should drain. Machines slower than the default needed the
+setting until [overload-control.md](overload-control.md).
