@@ -61,7 +61,7 @@ func DecodeIntegers(data []byte, integers ...*uint64) error {
 
 func (d *Disk) openDatabase() (err error) {
 	options := &pebble.Options{
-		FS:                          d.fs,
+		FS:                          markerOrderingFS{d.fs},
 		WALDir:                      pebble.MakeStoreRelativePath(d.fs, logDirectory),
 		FormatMajorVersion:          pebble.FormatWALSyncChunks,
 		CacheSize:                   blockCacheBytes,
@@ -72,7 +72,7 @@ func (d *Disk) openDatabase() (err error) {
 		MaxOpenFiles:                256,
 		Logger:                      databaseLogger{d},
 	}
-	d.database, err = OpenPebble(d.resolvePath(databaseDirectory), options, func(err error) { _ = d.RecordFailure(err) })
+	d.database, err = openPebble(d.resolvePath(databaseDirectory), options, func(err error) { _ = d.RecordFailure(err) })
 	if err == nil && d.Err() != nil {
 		return d.Close()
 	}

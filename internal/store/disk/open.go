@@ -1,19 +1,16 @@
 package disk
 
 import (
-	"cmp"
 	"errors"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// OpenPebble is pebble.Open, except that it returns on a full disk: pebble.Open retries the flush of
+// openPebble is pebble.Open, except that it returns on a full disk: pebble.Open retries the flush of
 // the recovered log forever. A database that fails in that way is abandoned with its directory lock
 // held, so the process must exit. onFailure receives the background errors after a successful open.
-// It also makes the replacement of a manifest safe from a power loss (see markerOrderingFS).
-func OpenPebble(directory string, options *pebble.Options, onFailure func(error)) (*pebble.DB, error) {
+func openPebble(directory string, options *pebble.Options, onFailure func(error)) (*pebble.DB, error) {
 	var (
 		database *pebble.DB
 		failure  error
@@ -26,7 +23,6 @@ func OpenPebble(directory string, options *pebble.Options, onFailure func(error)
 			close(finished)
 		})
 	}
-	options.FS = markerOrderingFS{cmp.Or(options.FS, vfs.Default)}
 	options.EventListener = &pebble.EventListener{BackgroundError: func(err error) {
 		if errors.Is(err, pebble.ErrCancelledCompaction) {
 			return

@@ -1,61 +1,48 @@
-// Package cometdb implements CometBFT's database interface on Pebble.
+// Package cometdb implements CometBFT's database interface on package disk, so that its first
+// I/O error is sticky and stops the validator cleanly.
 //
 // CometBFT writes the parts of a large block without a sync and relies on a later synced write to
 // make them durable. Pebble guarantees that order across log rotations.
 package cometdb
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	dbm "github.com/cometbft/cometbft-db"
 
 	"github.com/proofrelay/proofrelay/internal/store/disk"
 )
 
-const (
-	// Pebble preallocates and recycles five log files of the size of a memtable.
-	memTableBytes    = 4 << 20
-	maxManifestBytes = 1 << 20
-)
-
 // Database is a dbm.DB without iterators, which CometBFT's block and state stores do not use.
 type Database struct {
-	pebble    *pebble.DB
-	hasFailed atomic.Bool
+	disk *disk.Disk
 
 	closeMutex sync.RWMutex
-	isClosed   bool
+	closed     chan struct{}
 }
 
-// Open opens or creates the database in directory. onFailure receives I/O errors, including those
-// of background flushes and compactions.
+// Open opens or creates the database in directory. onFailure receives the first I/O error, also if
+// it is that of a background flush or compaction.
 func Open(directory string, logger *slog.Logger, onFailure func(error)) (*Database, error) {
 	return openOnFilesystem(vfs.Default, directory, logger, onFailure)
 }
 
 func openOnFilesystem(filesystem vfs.FS, directory string, logger *slog.Logger, onFailure func(error)) (*Database, error) {
-	database := new(Database)
-	reportFailure := func(err error) {
-		database.hasFailed.Store(true)
-		onFailure(fmt.Errorf("database %s: %w", directory, err))
-	}
-	var err error
-	database.pebble, err = disk.OpenPebble(directory, &pebble.Options{
-		FS:                  filesystem,
-		MemTableSize:        memTableBytes,
-		Logger:              pebbleLogger{logger, reportFailure},
-		MaxManifestFileSize: maxManifestBytes,
-	}, reportFailure)
+	opened, err := disk.Open(filesystem, directory, logger)
 	if err != nil {
-		return nil, fmt.Errorf("open database %s: %w", directory, err)
+		return nil, err
 	}
+	database := &Database{disk: opened, closed: make(chan struct{})}
+	go func() {
+		select {
+		case <-opened.Failed():
+			onFailure(opened.Err())
+		case <-database.closed:
+		}
+	}()
 	return database, nil
 }
 
@@ -64,17 +51,16 @@ func openOnFilesystem(filesystem vfs.FS, directory string, logger *slog.Logger, 
 func (d *Database) Get(key []byte) ([]byte, error) {
 	d.closeMutex.RLock()
 	defer d.closeMutex.RUnlock()
-	if d.isClosed {
+	select {
+	case <-d.closed:
+		return nil, nil
+	default:
+	}
+	value, err := d.disk.Get(key)
+	if errors.Is(err, disk.ErrNotFound) {
 		return nil, nil
 	}
-	value, closer, err := d.pebble.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	return bytes.Clone(value), closer.Close()
+	return value, err
 }
 
 // Has implements dbm.DB.
@@ -84,19 +70,31 @@ func (d *Database) Has(key []byte) (bool, error) {
 }
 
 // Set implements dbm.DB.
-func (d *Database) Set(key, value []byte) error { return d.pebble.Set(key, value, pebble.NoSync) }
+func (d *Database) Set(key, value []byte) error { return d.disk.CommitUnsynced(d.buildSet(key, value)) }
 
 // SetSync implements dbm.DB.
-func (d *Database) SetSync(key, value []byte) error { return d.pebble.Set(key, value, pebble.Sync) }
+func (d *Database) SetSync(key, value []byte) error { return d.disk.Commit(d.buildSet(key, value)) }
 
 // Delete implements dbm.DB.
-func (d *Database) Delete(key []byte) error { return d.pebble.Delete(key, pebble.NoSync) }
+func (d *Database) Delete(key []byte) error { return d.disk.CommitUnsynced(d.buildDelete(key)) }
 
 // DeleteSync implements dbm.DB.
-func (d *Database) DeleteSync(key []byte) error { return d.pebble.Delete(key, pebble.Sync) }
+func (d *Database) DeleteSync(key []byte) error { return d.disk.Commit(d.buildDelete(key)) }
+
+func (d *Database) buildSet(key, value []byte) disk.Batch {
+	changes := d.disk.NewBatch()
+	changes.Set(key, value)
+	return changes
+}
+
+func (d *Database) buildDelete(key []byte) disk.Batch {
+	changes := d.disk.NewBatch()
+	changes.Delete(key)
+	return changes
+}
 
 // NewBatch implements dbm.DB.
-func (d *Database) NewBatch() dbm.Batch { return &batch{d.pebble.NewBatch()} }
+func (d *Database) NewBatch() dbm.Batch { return batch{d.disk, d.disk.NewBatch()} }
 
 // ReplaceContents atomically and durably replaces all keys with those of source.
 func (d *Database) ReplaceContents(source dbm.DB) error {
@@ -104,27 +102,20 @@ func (d *Database) ReplaceContents(source dbm.DB) error {
 	if err != nil {
 		return err
 	}
-	replacement := d.pebble.NewBatch()
-	err = replacement.DeleteRange(nil, []byte{0xff}, nil) // CometBFT's keys are ASCII
-	for ; err == nil && iterator.Valid(); iterator.Next() {
-		err = replacement.Set(iterator.Key(), iterator.Value(), nil)
+	replacement := d.disk.NewBatch()
+	replacement.DeleteRange(nil, []byte{0xff}) // CometBFT's keys are ASCII
+	for ; iterator.Valid(); iterator.Next() {
+		replacement.Set(iterator.Key(), iterator.Value())
 	}
-	if err == nil {
-		err = replacement.Commit(pebble.Sync)
-	}
-	return errors.Join(err, iterator.Close(), replacement.Close())
+	return errors.Join(iterator.Close(), d.disk.Commit(replacement))
 }
 
-// Close closes the database. After a failure it leaves the files as a crash would, because Pebble
-// may block or panic when it is closed in that state.
+// Close closes the database and returns its first I/O error.
 func (d *Database) Close() error {
 	d.closeMutex.Lock()
 	defer d.closeMutex.Unlock()
-	d.isClosed = true
-	if d.hasFailed.Load() {
-		return nil
-	}
-	return d.pebble.Close()
+	close(d.closed)
+	return d.disk.Close()
 }
 
 // Iterator is not supported.
@@ -144,39 +135,24 @@ func (*Database) Print() error { return errors.ErrUnsupported }
 // Stats returns no statistics.
 func (*Database) Stats() map[string]string { return nil }
 
-type batch struct{ pebble *pebble.Batch }
-
-func (b *batch) Set(key, value []byte) error { return b.pebble.Set(key, value, nil) }
-func (b *batch) Delete(key []byte) error     { return b.pebble.Delete(key, nil) }
-func (b *batch) Write() error                { return b.pebble.Commit(pebble.NoSync) }
-func (b *batch) WriteSync() error            { return b.pebble.Commit(pebble.Sync) }
-
-// Close may be called repeatedly, unlike that of a pooled Pebble batch.
-func (b *batch) Close() error {
-	if b.pebble == nil {
-		return nil
-	}
-	err := b.pebble.Close()
-	b.pebble = nil
-	return err
+// batch may be written once.
+type batch struct {
+	disk    *disk.Disk
+	changes disk.Batch
 }
 
-type pebbleLogger struct {
-	logger        *slog.Logger
-	reportFailure func(error)
+func (b batch) Set(key, value []byte) error {
+	b.changes.Set(key, value)
+	return nil
 }
 
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.logger.Debug(fmt.Sprintf(format, arguments...))
+func (b batch) Delete(key []byte) error {
+	b.changes.Delete(key)
+	return nil
 }
 
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error(fmt.Sprintf(format, arguments...))
-}
+func (b batch) Write() error     { return b.disk.CommitUnsynced(b.changes) }
+func (b batch) WriteSync() error { return b.disk.Commit(b.changes) }
 
-// Fatalf must not return. It panics like CometBFT's stores do, so the same recovery handles both.
-func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	err := fmt.Errorf(format, arguments...)
-	l.reportFailure(err)
-	panic(err)
-}
+// Close has nothing to do, because a commit releases the batch.
+func (batch) Close() error { return nil }

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -69,4 +71,27 @@ func TestPowerLossDuringCreationAndRecoveryLosesNothingConfirmed(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestManifestFailureInABackgroundFlushIsReportedAndLosesNothing(t *testing.T) {
+	memory := vfs.NewMem()
+	injector := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, "MANIFEST") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})}
+	failures := make(chan error, 1)
+	database, err := openOnFilesystem(errorfs.Wrap(memory, injector), "/consensus/blocks", slog.New(slog.DiscardHandler), func(err error) { failures <- err })
+	require.NoError(t, err)
+	require.NoError(t, database.SetSync([]byte{0}, buildValue(0)))
+
+	injector.On()
+	for range 64 { // 4 MiB start a flush.
+		_ = database.Set([]byte("filler"), make([]byte, 64<<10)) // A failure is sticky.
+	}
+	require.ErrorIs(t, <-failures, syscall.ENOSPC)
+	require.ErrorIs(t, database.SetSync([]byte{1}, buildValue(1)), syscall.ENOSPC)
+	require.ErrorIs(t, database.Close(), syscall.ENOSPC)
+	require.NoError(t, openVerified(t, memory, 1).Close())
 }
