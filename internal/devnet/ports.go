@@ -5,16 +5,29 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 )
 
 // ReservePorts searches below the kernel's ephemeral range, in which any outbound connection could
 // take the port of a validator that is restarting.
 const (
-	firstReservablePort = 28000
-	reservablePortCount = 32768 - firstReservablePort
-	reserveAttemptCount = 200
+	ephemeralRangePath    = "/proc/sys/net/ipv4/ip_local_port_range"
+	defaultEphemeralStart = 32768
+	firstUnprivilegedPort = 1024
+	reservablePortCount   = 4768
+	reserveAttemptCount   = 200
 )
+
+// computeFirstReservablePort takes the contents of ephemeralRangePath. It assumes Linux's default
+// range if they are empty, as on other systems, or leave no room below.
+func computeFirstReservablePort(ephemeralRange string) int {
+	var ephemeralStart int
+	if _, err := fmt.Sscan(ephemeralRange, &ephemeralStart); err != nil || ephemeralStart < firstUnprivilegedPort+reservablePortCount {
+		ephemeralStart = defaultEphemeralStart
+	}
+	return min(ephemeralStart, defaultEphemeralStart) - reservablePortCount
+}
 
 // ReservePorts finds count consecutive free TCP ports on the loopback interface. Until release is
 // called or this program exits, no other call in any program returns one of them: the reservation
@@ -23,6 +36,8 @@ func ReservePorts(count int) (basePort int, release func(), err error) {
 	if count < 1 || count > reservablePortCount {
 		return 0, nil, fmt.Errorf("port count is %d, expected 1 to %d", count, reservablePortCount)
 	}
+	ephemeralRange, _ := os.ReadFile(ephemeralRangePath) // Only Linux has it.
+	firstReservablePort := computeFirstReservablePort(string(ephemeralRange))
 	for range reserveAttemptCount {
 		basePort = firstReservablePort + rand.IntN(reservablePortCount-count+1)
 		if release, err = reserveRange(basePort, count); err == nil {
