@@ -30,3 +30,8 @@ With 100,000 channels on both ledgers and overloaded cores, the closing took abo
 harness hung. Some Kestrel blocks exceeded the 16 MiB that clients accepted from `GetBlock`. The relayer's
 search for conflicting headers had the same limit, so it would have missed a forged header in such a block.
 It now requests `headers_only`, and the harness uses the limit for whole blocks.
+
+## Full size
+
+`scenarios/closed_channels.json` at `998a914`, on 32 idle cores, then passed: p99 13.97 / 13.95 s, and a mean Osprey execution of 29 ms, against
+46 ms in `peak`.

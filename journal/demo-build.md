@@ -14,3 +14,6 @@ load average was 35 to 80:
 The demo uses the second, in `bin/demo/` so that nobody takes it for the production binary. Under that
 load it still misses the target. The flags were not measured separately, and their cost is that a later
 normal build cannot reuse the cached packages.
+
+On 2 cores of the idle machine the second build and the demo took 214 s together, so the load was not
+the cause. Compiling the dependencies is the limit there.

@@ -24,6 +24,25 @@ remain above the floor. Throughput was never the problem: every run credited all
 
 Collecting garbage less often gained nothing either ([proposal-preview.md](proposal-preview.md)).
 
+## Downloading a block in parts
+
+The third row's guess was half right: it stopped the repeated downloads, but kept one connection, and one core for copying and hashing. `42f9065` lets a
+validator answer with only the hashes of a large block's events. The SDK proves those, and then requests the bodies, 16 at a time, from all validators at once.
+The harness still downloads every event before it counts a credit, so the measurement is unchanged.
+
+p99 from Kestrel / Osprey on the worst of the three load machines, in the order of the runs:
+
+| Machines | In parts | One response (`747e2e1`) |
+|---|---|---|
+| first set | 15.87 / 16.40 s | did not start: the start time was set too early |
+| first set | 15.82 / 16.31 s | 18.59 / 20.54 s |
+| first set | 15.59 / 15.98 s | 18.35 / 16.75 s |
+| second set, in parts at `998a914` | 16.00 / 16.22 s | 18.85 / 18.55 s |
+
+In the last pair, p99 from an Osprey commit to the client fell from 3.75 to 1.00 s, and the time from the slot to the commit stayed near 2 s.
+The first run's timeline shows what remains. A full Osprey block commits 0.8 to 2.0 s after its slot, usually with a garbage collection inside, and in seven of
+eight blocks some batches then missed the first Kestrel slot.
+
 ## Not tried
 
 - Moving a batch's packets out of `batch_received` into an event of their own. A client that only confirms credits would then download bitmaps, a few hundred

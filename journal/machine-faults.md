@@ -32,3 +32,6 @@ and configuration files are now synced when they are written.
 
 After the later consensus fixes, the same faults ran again on `61303e2`, without the manual sync. All 720,998 transfers were saved,
 credited and acknowledged, with no violation or double sign, and p99 was 36 s.
+
+They ran a third time on `7631e59`, after the signing state and the directory syncs had changed: 719,710 of 719,710, with no violation or
+double sign, and p99 38 s.

@@ -90,6 +90,12 @@ Sharing the backlog was not enough. Honest requests still waited 1.5 s behind th
 generator, whose concurrency is bounded, fell behind until the flood ended. Banning the address was
 rejected, because one client could then lock out all others behind its proxy.
 
+## On 32 cores
+
+One run of `scenarios/overload.json` at `998a914`, 140,000/s offered: 71,200/s saved, p99 16.77 / 16.15 s, refusals in 46 ms at p99, and 1.92 GB
+resident. That misses the scenario's 16 s. A lower target utilization would trade rate for latency, and was not tried. The scenario's bounds, which had
+been extrapolated, were then tightened to 2.5 GB and to 40% of the offered load. At 100,000/s on separate 8-core machines, the limit refused nothing.
+
 ## What remains
 
 - The limit sees only the source validators' CPU: not a disk, a network, or a destination on slower machines.

@@ -58,3 +58,9 @@ full scenarios:
 At 1 MiB/s an Osprey validator read 5.9 GB in the run and used 2.2 times the CPU, which missed the bound. The limit is now 256 KiB/s, still
 1.5 times the relay data of 3,000 transfers/s. The 40-relayer run was not repeated with it, and would fall slightly too.
 Ingress fell by less than the limit did; the 16 MiB burst and the receive window of each refused request are unchanged.
+
+## Both swarm runs with the same limit
+
+The 40-relayer reference had used the old flood limit, which flattered the ratio. With both at `7631e59`, one run each, mean validator CPU during the
+load grew 1.47 times on Kestrel and 1.65 times on Osprey. Over the whole run it grew 1.81 and 2.25 times: outside the 120 s of load, an Osprey
+validator used 31 s against 5 s. That period includes the simultaneous start of 500 relayers, and was not profiled.
