@@ -34,6 +34,11 @@ func (s *ledgerService) loadBlockEvents(ctx context.Context, height uint64, isSe
 	if err != nil {
 		return nil, err
 	}
+	return s.buildBlockEvents(ctx, height, infos, isSelected)
+}
+
+// buildBlockEvents is loadBlockEvents for a caller that has already listed the events as infos.
+func (s *ledgerService) buildBlockEvents(ctx context.Context, height uint64, infos []history.EventInfo, isSelected func(eventIndex int, info *history.EventInfo) bool) (*proofrelayv1.BlockEvents, error) {
 	header, err := s.getSignedHeader(height)
 	if err != nil {
 		return nil, err
@@ -95,11 +100,11 @@ func (s *ledgerService) GetBlockEvents(ctx context.Context, request *connect.Req
 // omit_large_bodies removed from it.
 func (s *ledgerService) loadPageBlock(ctx context.Context, height uint64, query *proofrelayv1.GetBlockEventsRequest) (block *proofrelayv1.BlockEvents, omittedBytes int, err error) {
 	hasSelectedKind := func(info *history.EventInfo) bool { return slices.Contains(query.GetKinds(), uint32(info.Kind)) }
+	infos, err := s.Store.ListEvents(height)
+	if err != nil {
+		return nil, 0, err
+	}
 	if query.GetOmitLargeBodies() {
-		infos, err := s.Store.ListEvents(height)
-		if err != nil {
-			return nil, 0, err
-		}
 		for index := range infos {
 			if info := &infos[index]; hasSelectedKind(info) && info.BodySize > largeBodyBytes {
 				omittedBytes += int(info.BodySize)
@@ -109,7 +114,7 @@ func (s *ledgerService) loadPageBlock(ctx context.Context, height uint64, query 
 			omittedBytes = 0
 		}
 	}
-	block, err = s.loadBlockEvents(ctx, height, func(_ int, info *history.EventInfo) bool {
+	block, err = s.buildBlockEvents(ctx, height, infos, func(_ int, info *history.EventInfo) bool {
 		return hasSelectedKind(info) && (omittedBytes == 0 || info.BodySize <= largeBodyBytes)
 	})
 	return block, omittedBytes, err
