@@ -15,11 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
-	"github.com/proofrelay/proofrelay/internal/chain"
-	"github.com/proofrelay/proofrelay/internal/ledgertest"
-	"github.com/proofrelay/proofrelay/internal/mempool"
-	"github.com/proofrelay/proofrelay/internal/rpc"
-	"github.com/proofrelay/proofrelay/internal/store"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/validator/chain"
+	"github.com/proofrelay/proofrelay/internal/validator/mempool"
+	"github.com/proofrelay/proofrelay/internal/validator/rpc"
+	"github.com/proofrelay/proofrelay/internal/validator/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/proofrelay/proofrelay/internal/tomlfile"
+	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

@@ -11,8 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/internal/ledgertest"
-	"github.com/proofrelay/proofrelay/internal/rpc/admission"
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
-	"github.com/proofrelay/proofrelay/internal/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

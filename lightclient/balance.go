@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/proofrelay/proofrelay/internal/bank/bucket"
+	"github.com/proofrelay/proofrelay/internal/balanceleaf"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -12,7 +12,7 @@ import (
 var ErrInvalidBalanceProof = errors.New("invalid balance proof")
 
 // Balance is an account's amount of the denom at DenomIndex in the ledger's genesis.
-type Balance = bucket.Balance
+type Balance = balanceleaf.Balance
 
 // VerifyBalances returns every nonzero balance of address, in denom order, under
 // balancesRoot, which must come from a verified header. An empty result proves
@@ -27,20 +27,20 @@ func VerifyBalances(balancesRoot protocol.Hash, address protocol.Address, proof 
 		return nil, fmt.Errorf("%w: proof is empty", ErrInvalidBalanceProof)
 	}
 	depth, body := int(proof[0]), proof[1:]
-	if bucketSize := len(body) - depth*hashSize; depth > bucket.MaxDepth || bucketSize < 0 || bucketSize > bucket.MaxSize {
+	if bucketSize := len(body) - depth*hashSize; depth > balanceleaf.MaxDepth || bucketSize < 0 || bucketSize > balanceleaf.MaxSize {
 		return nil, fmt.Errorf("%w: depth %d does not fit a proof of %d bytes", ErrInvalidBalanceProof, depth, len(proof))
 	}
-	leaf := bucket.Bucket(body[depth*hashSize:])
+	leaf := balanceleaf.Bucket(body[depth*hashSize:])
 	if err := leaf.Validate(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidBalanceProof, err)
 	}
 	hash := leaf.Hash()
 	for level := depth - 1; level >= 0; level-- {
 		sibling := (*protocol.Hash)(body[level*hashSize:])
-		if bucket.SelectSide(&address, level) == 0 {
-			hash = bucket.HashChildren(&hash, sibling)
+		if balanceleaf.SelectSide(&address, level) == 0 {
+			hash = balanceleaf.HashChildren(&hash, sibling)
 		} else {
-			hash = bucket.HashChildren(sibling, &hash)
+			hash = balanceleaf.HashChildren(sibling, &hash)
 		}
 	}
 	if hash != balancesRoot {

@@ -7,7 +7,7 @@ import (
 	ics23 "github.com/cosmos/ics23/go"
 	"github.com/stretchr/testify/require"
 
-	"github.com/proofrelay/proofrelay/internal/statetree"
+	"github.com/proofrelay/proofrelay/internal/ledger/statetree"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )

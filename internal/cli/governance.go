@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/proofrelay/proofrelay/client"
-	"github.com/proofrelay/proofrelay/internal/tomlfile"
+	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )

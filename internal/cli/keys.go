@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/internal/fileio/textfile"
 	"github.com/proofrelay/proofrelay/internal/keyfile"
-	"github.com/proofrelay/proofrelay/internal/textfile"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

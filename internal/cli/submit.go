@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/proofrelay/proofrelay/client"
-	"github.com/proofrelay/proofrelay/internal/durablefile"
-	"github.com/proofrelay/proofrelay/internal/textfile"
+	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
+	"github.com/proofrelay/proofrelay/internal/fileio/textfile"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

@@ -3,8 +3,8 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/proofrelay/proofrelay/internal/config"
 	"github.com/proofrelay/proofrelay/internal/validator"
+	"github.com/proofrelay/proofrelay/internal/validator/config"
 )
 
 func newValidatorCommand() *cobra.Command {

@@ -24,7 +24,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/proofrelay/proofrelay/internal/tomlfile"
+	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 )
 
 const (

@@ -12,11 +12,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/proofrelay/proofrelay/internal/config"
-	"github.com/proofrelay/proofrelay/internal/durablefile"
+	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
+	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/internal/genesis"
+	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
 	"github.com/proofrelay/proofrelay/internal/keyfile"
-	"github.com/proofrelay/proofrelay/internal/tomlfile"
+	"github.com/proofrelay/proofrelay/internal/validator/config"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -219,7 +220,7 @@ func (l *layout) writeNetwork(name, path string) error {
 		}
 		endpoints[validator.LedgerID] = append(endpoints[validator.LedgerID], "http://"+address)
 	}
-	return l.genesis.BuildNetwork(endpoints).Save(path)
+	return networkfile.Build(&l.genesis, endpoints).Save(path)
 }
 
 func (l *layout) addRelayers() error {

@@ -11,11 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
-	"github.com/proofrelay/proofrelay/internal/config"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
 	"github.com/proofrelay/proofrelay/internal/explorer/overview"
 	"github.com/proofrelay/proofrelay/internal/statusreport"
+	"github.com/proofrelay/proofrelay/internal/validator/config"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

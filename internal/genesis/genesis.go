@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/proofrelay/proofrelay/internal/tomlfile"
+	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

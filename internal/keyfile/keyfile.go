@@ -15,9 +15,9 @@ import (
 
 	"filippo.io/age"
 
-	"github.com/proofrelay/proofrelay/internal/durablefile"
-	"github.com/proofrelay/proofrelay/internal/textfile"
-	"github.com/proofrelay/proofrelay/internal/tomlfile"
+	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
+	"github.com/proofrelay/proofrelay/internal/fileio/textfile"
+	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/term"
 
-	"github.com/proofrelay/proofrelay/internal/textfile"
+	"github.com/proofrelay/proofrelay/internal/fileio/textfile"
 )
 
 // PassphraseVariable is the environment variable that can hold the passphrase.

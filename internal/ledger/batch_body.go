@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/proofrelay/proofrelay/internal/bank"
+	"github.com/proofrelay/proofrelay/internal/ledger/bank"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

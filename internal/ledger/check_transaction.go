@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"github.com/proofrelay/proofrelay/internal/channel"
+	"github.com/proofrelay/proofrelay/internal/ledger/channel"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

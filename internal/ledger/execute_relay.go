@@ -1,9 +1,9 @@
 package ledger
 
 import (
-	"github.com/proofrelay/proofrelay/internal/bank"
-	"github.com/proofrelay/proofrelay/internal/channel"
-	"github.com/proofrelay/proofrelay/internal/counterparty"
+	"github.com/proofrelay/proofrelay/internal/ledger/bank"
+	"github.com/proofrelay/proofrelay/internal/ledger/channel"
+	"github.com/proofrelay/proofrelay/internal/ledger/counterparty"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/proofrelay/proofrelay/internal/channel"
-	"github.com/proofrelay/proofrelay/internal/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/ledger/channel"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

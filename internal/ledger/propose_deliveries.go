@@ -6,7 +6,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/proofrelay/proofrelay/internal/channel"
+	"github.com/proofrelay/proofrelay/internal/ledger/channel"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

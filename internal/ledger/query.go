@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"iter"
 
-	"github.com/proofrelay/proofrelay/internal/bank"
-	"github.com/proofrelay/proofrelay/internal/channel"
-	"github.com/proofrelay/proofrelay/internal/counterparty"
+	"github.com/proofrelay/proofrelay/internal/ledger/bank"
+	"github.com/proofrelay/proofrelay/internal/ledger/channel"
+	"github.com/proofrelay/proofrelay/internal/ledger/counterparty"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/proofrelay/proofrelay/internal/counterparty"
+	"github.com/proofrelay/proofrelay/internal/ledger/counterparty"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )

@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"github.com/proofrelay/proofrelay/internal/channel"
 	"github.com/proofrelay/proofrelay/internal/hashindex"
+	"github.com/proofrelay/proofrelay/internal/ledger/channel"
 	"github.com/proofrelay/proofrelay/internal/parallel"
 	"github.com/proofrelay/proofrelay/protocol"
 )

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/proofrelay/proofrelay/internal/bank"
-	"github.com/proofrelay/proofrelay/internal/channel"
-	"github.com/proofrelay/proofrelay/internal/replayset"
+	"github.com/proofrelay/proofrelay/internal/ledger/bank"
+	"github.com/proofrelay/proofrelay/internal/ledger/channel"
+	"github.com/proofrelay/proofrelay/internal/ledger/replayset"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

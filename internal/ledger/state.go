@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/proofrelay/proofrelay/internal/bank"
-	"github.com/proofrelay/proofrelay/internal/channel"
-	"github.com/proofrelay/proofrelay/internal/counterparty"
 	"github.com/proofrelay/proofrelay/internal/genesis"
-	"github.com/proofrelay/proofrelay/internal/replayset"
+	"github.com/proofrelay/proofrelay/internal/ledger/bank"
+	"github.com/proofrelay/proofrelay/internal/ledger/channel"
+	"github.com/proofrelay/proofrelay/internal/ledger/counterparty"
+	"github.com/proofrelay/proofrelay/internal/ledger/replayset"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

@@ -3,7 +3,7 @@ package ledger
 import (
 	"fmt"
 
-	"github.com/proofrelay/proofrelay/internal/bank"
+	"github.com/proofrelay/proofrelay/internal/ledger/bank"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

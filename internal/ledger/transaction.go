@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"github.com/proofrelay/proofrelay/internal/bank"
-	"github.com/proofrelay/proofrelay/internal/channel"
+	"github.com/proofrelay/proofrelay/internal/ledger/bank"
+	"github.com/proofrelay/proofrelay/internal/ledger/channel"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

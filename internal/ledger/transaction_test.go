@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
-	"github.com/proofrelay/proofrelay/internal/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

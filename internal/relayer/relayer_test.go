@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/internal/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/internal/relayer"
 	"github.com/proofrelay/proofrelay/internal/relayer/relayertest"
 	"github.com/proofrelay/proofrelay/protocol"

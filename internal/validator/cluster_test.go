@@ -15,12 +15,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
-	"github.com/proofrelay/proofrelay/internal/config"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/genesis"
+	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
 	"github.com/proofrelay/proofrelay/internal/keyfile"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 	"github.com/proofrelay/proofrelay/internal/validator"
+	"github.com/proofrelay/proofrelay/internal/validator/config"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -109,7 +110,7 @@ func (c *cluster) connectClient(genesisPath string, validators protocol.Validato
 	for _, node := range c.nodes {
 		endpoints = append(endpoints, "http://"+node.config.APIAddress)
 	}
-	connected, err := client.New(document.BuildNetwork(map[string][]string{ledgerID: endpoints, document.Ledgers[1].ID: endpoints}))
+	connected, err := client.New(networkfile.Build(document, map[string][]string{ledgerID: endpoints, document.Ledgers[1].ID: endpoints}))
 	require.NoError(c.t, err)
 	c.ledger, err = connected.GetLedger(ledgerID)
 	require.NoError(c.t, err)

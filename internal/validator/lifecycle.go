@@ -8,11 +8,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/proofrelay/proofrelay/internal/bodies"
-	"github.com/proofrelay/proofrelay/internal/peer"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
+	"github.com/proofrelay/proofrelay/internal/validator/bodies"
 	"github.com/proofrelay/proofrelay/internal/validator/catchup"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/internal/validator/signer"
 )
 

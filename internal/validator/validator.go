@@ -23,9 +23,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/proofrelay/proofrelay/internal/config"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
+	"github.com/proofrelay/proofrelay/internal/validator/config"
 	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
 )
 

@@ -17,12 +17,12 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/cli"
-	"github.com/proofrelay/proofrelay/internal/config"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
 	"github.com/proofrelay/proofrelay/internal/keyfile"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 	"github.com/proofrelay/proofrelay/internal/validator"
+	"github.com/proofrelay/proofrelay/internal/validator/config"
 )
 
 const (

@@ -10,9 +10,10 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
-	"github.com/proofrelay/proofrelay/internal/config"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/genesis"
+	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
+	"github.com/proofrelay/proofrelay/internal/validator/config"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -95,7 +96,7 @@ func (n *testNetwork) restrictGenesisSets(setSize int) {
 		}
 	}
 	require.NoError(n.t, document.Save(n.GenesisPath()))
-	require.NoError(n.t, document.BuildNetwork(endpoints).Save(n.NetworkPath()))
+	require.NoError(n.t, networkfile.Build(document, endpoints).Save(n.NetworkPath()))
 	n.Client, err = client.Open(n.NetworkPath())
 	require.NoError(n.t, err)
 	n.Kestrel, n.Osprey = n.Client.Ledgers()[0], n.Client.Ledgers()[1]

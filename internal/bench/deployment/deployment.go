@@ -15,9 +15,9 @@ import (
 	"github.com/proofrelay/proofrelay/internal/bench/accounts"
 	"github.com/proofrelay/proofrelay/internal/bench/partition"
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
-	"github.com/proofrelay/proofrelay/internal/config"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/genesis"
+	"github.com/proofrelay/proofrelay/internal/validator/config"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

@@ -13,8 +13,8 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/bench/histogram"
 	"github.com/proofrelay/proofrelay/internal/bench/violation"
-	"github.com/proofrelay/proofrelay/internal/textfile"
-	"github.com/proofrelay/proofrelay/internal/tomlfile"
+	"github.com/proofrelay/proofrelay/internal/fileio/textfile"
+	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 )
 
 // FormatVersion is the version of a report file.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/devnet"
-	"github.com/proofrelay/proofrelay/internal/textfile"
+	"github.com/proofrelay/proofrelay/internal/fileio/textfile"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
-	"github.com/proofrelay/proofrelay/internal/textfile"
+	"github.com/proofrelay/proofrelay/internal/fileio/textfile"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

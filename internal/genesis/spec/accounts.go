@@ -8,9 +8,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/proofrelay/proofrelay/internal/fileio/textfile"
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/hashindex"
-	"github.com/proofrelay/proofrelay/internal/textfile"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

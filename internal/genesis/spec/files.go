@@ -7,9 +7,10 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/proofrelay/proofrelay/internal/config"
-	"github.com/proofrelay/proofrelay/internal/durablefile"
+	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
 	"github.com/proofrelay/proofrelay/internal/genesis"
+	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
+	"github.com/proofrelay/proofrelay/internal/validator/config"
 )
 
 // outputDirectory records the files that are written into it.
@@ -53,7 +54,7 @@ func (n *Network) fillDirectory(output *outputDirectory) error {
 	// Save also syncs the directory entries of the accounts files.
 	return errors.Join(
 		document.Save(output.addFile("genesis.toml")),
-		document.BuildNetwork(endpoints).Save(output.addFile("network.toml")),
+		networkfile.Build(document, endpoints).Save(output.addFile("network.toml")),
 		durablefile.SyncParent(output.path))
 }
 

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/internal/genesis"
-	"github.com/proofrelay/proofrelay/internal/tomlfile"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

@@ -14,8 +14,9 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
 	"github.com/proofrelay/proofrelay/internal/ledger"
-	"github.com/proofrelay/proofrelay/internal/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/internal/relayer"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -68,7 +69,7 @@ func NewNetwork(t *testing.T) *Network {
 		return l
 	}
 	network.Kestrel, network.Osprey = newLedger(0, pair.Kestrel), newLedger(1, pair.Osprey)
-	network.config = pair.Genesis.BuildNetwork(endpoints)
+	network.config = networkfile.Build(pair.Genesis, endpoints)
 	return network
 }
 

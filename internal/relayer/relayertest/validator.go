@@ -16,11 +16,11 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
-	"github.com/proofrelay/proofrelay/internal/chain"
 	"github.com/proofrelay/proofrelay/internal/ledger"
-	"github.com/proofrelay/proofrelay/internal/ledgertest"
-	"github.com/proofrelay/proofrelay/internal/relaypool"
-	"github.com/proofrelay/proofrelay/internal/relayrpc"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/validator/chain"
+	"github.com/proofrelay/proofrelay/internal/validator/relaypool"
+	"github.com/proofrelay/proofrelay/internal/validator/relayrpc"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

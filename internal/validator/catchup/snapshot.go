@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
-	"github.com/proofrelay/proofrelay/internal/store"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/peersync"
+	"github.com/proofrelay/proofrelay/internal/validator/store"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )

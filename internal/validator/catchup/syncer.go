@@ -13,13 +13,13 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/proofrelay/proofrelay/internal/bodies"
 	"github.com/proofrelay/proofrelay/internal/genesis"
-	"github.com/proofrelay/proofrelay/internal/peer"
-	"github.com/proofrelay/proofrelay/internal/store"
+	"github.com/proofrelay/proofrelay/internal/validator/bodies"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/internal/validator/peersync"
 	"github.com/proofrelay/proofrelay/internal/validator/replica"
+	"github.com/proofrelay/proofrelay/internal/validator/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

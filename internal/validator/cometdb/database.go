@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	dbm "github.com/cometbft/cometbft-db"
 
-	"github.com/proofrelay/proofrelay/internal/store/disk"
+	"github.com/proofrelay/proofrelay/internal/fileio/disk"
 )
 
 // Database is a dbm.DB without iterators, which CometBFT's block and state stores do not use.

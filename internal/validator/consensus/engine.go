@@ -14,7 +14,7 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
-	"github.com/proofrelay/proofrelay/internal/durablefile"
+	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
 	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
 	"github.com/proofrelay/proofrelay/internal/validator/signer"
 	"github.com/proofrelay/proofrelay/protocol"

@@ -13,7 +13,7 @@ import (
 
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
 
-	"github.com/proofrelay/proofrelay/internal/durablefile"
+	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
 )
 
 // writeAheadLog maintains the files of CometBFT's log of consensus messages: the head at path, and

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/proofrelay/proofrelay/internal/peer"
 	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

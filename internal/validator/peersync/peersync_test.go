@@ -11,8 +11,8 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
 
-	"github.com/proofrelay/proofrelay/internal/peer"
-	"github.com/proofrelay/proofrelay/internal/peer/peertest"
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
+	"github.com/proofrelay/proofrelay/internal/validator/peer/peertest"
 )
 
 func TestSnapshotStreamsInOrderAtChunkBoundaries(t *testing.T) {

@@ -6,11 +6,11 @@ import (
 	"io"
 	"math"
 
-	"github.com/proofrelay/proofrelay/internal/peer"
-	"github.com/proofrelay/proofrelay/internal/store"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/internal/validator/signer"
+	"github.com/proofrelay/proofrelay/internal/validator/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

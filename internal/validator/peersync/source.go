@@ -7,8 +7,8 @@ import (
 	"iter"
 	"time"
 
-	"github.com/proofrelay/proofrelay/internal/peer"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
 )
 
 const (

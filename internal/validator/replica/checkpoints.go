@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
-	"github.com/proofrelay/proofrelay/internal/store"
+	"github.com/proofrelay/proofrelay/internal/validator/store"
 )
 
 // A checkpoint is due when the log since the last one holds as many operations (transactions,

@@ -7,10 +7,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/proofrelay/proofrelay/internal/chain"
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
+	"github.com/proofrelay/proofrelay/internal/validator/chain"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

@@ -7,8 +7,8 @@ import (
 	"sync"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
-	"github.com/proofrelay/proofrelay/internal/peer"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

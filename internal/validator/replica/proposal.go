@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/proofrelay/proofrelay/internal/bodies"
 	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/validator/bodies"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/protocol"
 )

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
-	"github.com/proofrelay/proofrelay/internal/store"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
+	"github.com/proofrelay/proofrelay/internal/validator/store"
 	"github.com/proofrelay/proofrelay/lightclient"
 )
 

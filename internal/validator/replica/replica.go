@@ -20,13 +20,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/proofrelay/proofrelay/internal/bodies"
-	"github.com/proofrelay/proofrelay/internal/chain"
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/ledger"
-	"github.com/proofrelay/proofrelay/internal/peer"
-	"github.com/proofrelay/proofrelay/internal/store"
+	"github.com/proofrelay/proofrelay/internal/validator/bodies"
+	"github.com/proofrelay/proofrelay/internal/validator/chain"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
+	"github.com/proofrelay/proofrelay/internal/validator/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

@@ -9,7 +9,7 @@ import (
 	"io"
 	"os"
 
-	"github.com/proofrelay/proofrelay/internal/durablefile"
+	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

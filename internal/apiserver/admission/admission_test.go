@@ -1,0 +1,188 @@
+package admission
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
+)
+
+const testMemoryBytes = 1 << 20
+
+type testServer struct {
+	*Controller
+	t       *testing.T
+	address string
+	// results receives the read or write error of each handler.
+	results chan error
+}
+
+// startServer serves a handler that reads the whole request. /download then writes 64 MiB, and any
+// other path the caller's identity.
+func startServer(t *testing.T, configure func(*Limits)) *testServer {
+	limits := DefaultLimits
+	limits.ProgressTimeout = time.Hour
+	configure(&limits)
+	s := &testServer{Controller: NewController(limits, nil), t: t, results: make(chan error, 1024)}
+	class := Class{MemoryBytes: testMemoryBytes, MaxRequestBytes: testMemoryBytes}
+	server := s.NewServer(s.WrapHandler(class, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, err := io.Copy(io.Discard, request.Body)
+		switch {
+		case err != nil:
+			_ = s.errorWriter.Write(writer, request, err)
+		case request.URL.Path == "/download":
+			_, err = writer.Write(make([]byte, 64<<20))
+		default:
+			_, err = fmt.Fprint(writer, caller.FromContext(request.Context()))
+		}
+		s.results <- err
+	})))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { _ = server.Close() })
+	s.address = listener.Addr().String()
+	return s
+}
+
+// newClient returns an HTTP/2 client with a connection of its own.
+func (s *testServer) newClient() *http.Client {
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	return &http.Client{Transport: transport}
+}
+
+func (s *testServer) postBody(client *http.Client, path string, body io.Reader) (status int, responseBody string) {
+	response, err := client.Post("http://"+s.address+path, "application/json", body)
+	require.NoError(s.t, err)
+	defer response.Body.Close()
+	encoded, err := io.ReadAll(response.Body)
+	require.NoError(s.t, err)
+	return response.StatusCode, string(encoded)
+}
+
+// sendHeaders opens an HTTP/1.1 connection, announces a body and sends none of it.
+func (s *testServer) sendHeaders(path string, contentLength int) net.Conn {
+	socket, err := net.Dial("tcp", s.address)
+	require.NoError(s.t, err)
+	s.t.Cleanup(func() { _ = socket.Close() })
+	_, err = fmt.Fprintf(socket, "POST %s HTTP/1.1\r\nHost: test\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n", path, contentLength)
+	require.NoError(s.t, err)
+	return socket
+}
+
+func (s *testServer) waitForLimitHits(limit string, count int) {
+	require.Eventually(s.t, func() bool { return testutil.ToFloat64(s.refusals.WithLabelValues(limit)) >= float64(count) }, time.Minute, time.Millisecond)
+}
+
+func TestConnectionFloodEvictsItselfAndAdmitsNewClients(t *testing.T) {
+	s := startServer(t, func(limits *Limits) { limits.MaxConnections = 8 })
+	established := s.newClient()
+	_, identity := s.postBody(established, "/", nil)
+	for range 40 {
+		s.sendHeaders("/", 100)
+	}
+	s.waitForLimitHits("connections", 33)
+	require.Equal(t, 8, s.connections.countConnections())
+
+	_, laterIdentity := s.postBody(established, "/", nil)
+	require.Equal(t, identity, laterIdentity)
+	_, newIdentity := s.postBody(s.newClient(), "/", nil)
+	require.Equal(t, "{127.0.0.1 42}", newIdentity)
+}
+
+func TestRequestFloodDoesNotUseTheRateOfAnotherConnection(t *testing.T) {
+	s := startServer(t, func(limits *Limits) { limits.ConnectionRequestRate, limits.AddressRequestRate = 2, 3 })
+	flooder, status, body := s.newClient(), http.StatusOK, ""
+	for status == http.StatusOK {
+		status, body = s.postBody(flooder, "/", nil)
+	}
+	require.Equal(t, http.StatusTooManyRequests, status)
+	require.Contains(t, body, "RetryDelay")
+	honest := s.newClient()
+	for range 4 {
+		status, _ = s.postBody(honest, "/", nil)
+		require.Equal(t, http.StatusOK, status)
+	}
+}
+
+// slowReader yields one byte every 10 ms, forever.
+type slowReader struct{}
+
+func (slowReader) Read([]byte) (int, error) {
+	time.Sleep(10 * time.Millisecond)
+	return 1, nil
+}
+
+func TestSlowTransfersTimeOut(t *testing.T) {
+	s := startServer(t, func(limits *Limits) { limits.ProgressTimeout = time.Second })
+	stalledUpload := s.sendHeaders("/", 100)
+	s.sendHeaders("/download", 0)
+	_, body := s.postBody(s.newClient(), "/", slowReader{})
+	require.Contains(t, body, "request body is too slow")
+	response, err := http.ReadResponse(bufio.NewReader(stalledUpload), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusGatewayTimeout, response.StatusCode)
+	for range 3 {
+		require.Error(t, <-s.results)
+	}
+}
+
+func TestStalledUploadsCannotHoldTheMemoryBudget(t *testing.T) {
+	s := startServer(t, func(limits *Limits) { limits.MinEvictionAge = 0 })
+	const capacity = testMemoryBytes / requestOverheadBytes
+	for range capacity + 10 {
+		s.sendHeaders("/", testMemoryBytes)
+	}
+	s.waitForLimitHits("memory_eviction", 1)
+	status, _ := s.postBody(s.newClient(), "/", bytes.NewReader(make([]byte, testMemoryBytes/4)))
+	require.Equal(t, http.StatusOK, status)
+}
+
+func TestStalledDownloadsCannotHoldTheMemoryBudget(t *testing.T) {
+	s := startServer(t, func(limits *Limits) { limits.MinEvictionAge = 0 })
+	for range 2 {
+		response, err := s.newClient().Post("http://"+s.address+"/download", "application/json", nil)
+		require.NoError(t, err)
+		defer response.Body.Close()
+	}
+	_, body := s.postBody(s.newClient(), "/download", nil)
+	require.Equal(t, 64<<20, len(body))
+	first, second := <-s.results, <-s.results
+	require.True(t, first != nil || second != nil, "a stalled download must have been aborted")
+}
+
+func TestRecentTransferIsEvictedOnlyForAnAddressThatUsesLess(t *testing.T) {
+	budget := newMemoryBudget(100, time.Hour, NewController(DefaultLimits, nil).refusals)
+	heavy, light := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
+	abortCount := 0
+	for range 2 {
+		transfer := budget.newLease(heavy, func() { abortCount++ })
+		require.NoError(t, transfer.reserveBytes(50))
+		transfer.setTransferring(true)
+		defer transfer.release()
+	}
+	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(budget.newLease(heavy, nil).reserveBytes(10)))
+	require.Zero(t, abortCount)
+	require.NoError(t, budget.newLease(light, nil).reserveBytes(10))
+	require.Equal(t, 1, abortCount)
+	require.Equal(t, map[netip.Addr]int64{heavy: 50, light: 10}, budget.usedByAddress)
+}
+
+func TestIPv6HostsAreGroupedByPrefix(t *testing.T) {
+	for remote, expected := range map[string]string{"[2001:db8::1:2]:80": "2001:db8::", "[::ffff:192.0.2.1]:80": "192.0.2.1"} {
+		require.Equal(t, expected, parseRemoteAddress(net.TCPAddrFromAddrPort(netip.MustParseAddrPort(remote))).String())
+	}
+}

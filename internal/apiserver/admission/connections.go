@@ -1,0 +1,135 @@
+package admission
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
+)
+
+// usefulConnectionBonus is added to the eviction deadline by a completed request. It exceeds the
+// longest poll, so a flood of new connections evicts its own kind before any active client.
+const usefulConnectionBonus = time.Minute
+
+type connection struct {
+	socket  net.Conn
+	group   *addressGroup
+	limiter *rate.Limiter
+	// evictionDeadline, in Unix nanoseconds, only orders connections: the lowest is evicted first.
+	evictionDeadline atomic.Int64
+}
+
+func (c *connection) recordUse() {
+	c.evictionDeadline.Store(time.Now().Add(usefulConnectionBonus).UnixNano())
+}
+
+// addressGroup holds the open connections of one address, and exists only while there is one.
+type addressGroup struct {
+	address     netip.Addr
+	limiter     *rate.Limiter
+	connections map[*connection]struct{}
+}
+
+type connectionTable struct {
+	mutex       sync.Mutex
+	lastID      uint64
+	connections map[net.Conn]*connection
+	groups      map[netip.Addr]*addressGroup
+}
+
+func newConnectionTable() connectionTable {
+	return connectionTable{connections: map[net.Conn]*connection{}, groups: map[netip.Addr]*addressGroup{}}
+}
+
+type connectionContextKey struct{}
+
+func getConnection(ctx context.Context) *connection {
+	return ctx.Value(connectionContextKey{}).(*connection)
+}
+
+func newRateLimiter(requestsPerSecond int) *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(requestsPerSecond), 2*requestsPerSecond)
+}
+
+// parseRemoteAddress returns an IPv4 address, or the /64 prefix that one IPv6 host controls.
+func parseRemoteAddress(remote net.Addr) netip.Addr {
+	addressPort, _ := netip.ParseAddrPort(remote.String())
+	address := addressPort.Addr().Unmap()
+	if prefix, err := address.Prefix(64); err == nil {
+		return prefix.Addr()
+	}
+	return address
+}
+
+// registerConnection implements http.Server.ConnContext.
+func (c *Controller) registerConnection(ctx context.Context, socket net.Conn) context.Context {
+	table, address := &c.connections, parseRemoteAddress(socket.RemoteAddr())
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if len(table.connections) >= c.limits.MaxConnections {
+		c.refusals.WithLabelValues("connections").Inc()
+		table.evictConnection()
+	}
+	group := table.groups[address]
+	if group == nil {
+		group = &addressGroup{address: address, limiter: newRateLimiter(c.limits.AddressRequestRate), connections: map[*connection]struct{}{}}
+		table.groups[address] = group
+	}
+	added := &connection{socket: socket, group: group, limiter: newRateLimiter(c.limits.ConnectionRequestRate)}
+	added.evictionDeadline.Store(time.Now().UnixNano())
+	table.connections[socket], group.connections[added] = added, struct{}{}
+	table.lastID++
+	ctx = caller.NewContext(ctx, caller.Identity{Address: address, ConnectionID: table.lastID})
+	return context.WithValue(ctx, connectionContextKey{}, added)
+}
+
+// evictConnection closes the least recently useful connection of the address that has the most.
+func (t *connectionTable) evictConnection() {
+	var largest *addressGroup
+	for _, group := range t.groups {
+		if largest == nil || len(group.connections) > len(largest.connections) {
+			largest = group
+		}
+	}
+	var victim *connection
+	for candidate := range largest.connections {
+		if victim == nil || candidate.evictionDeadline.Load() < victim.evictionDeadline.Load() {
+			victim = candidate
+		}
+	}
+	t.removeConnection(victim)
+	go victim.socket.Close() // Closing a TLS connection can block.
+}
+
+func (t *connectionTable) removeConnection(removed *connection) {
+	delete(t.connections, removed.socket)
+	delete(removed.group.connections, removed)
+	if len(removed.group.connections) == 0 {
+		delete(t.groups, removed.group.address)
+	}
+}
+
+// handleStateChange implements http.Server.ConnState.
+func (t *connectionTable) handleStateChange(socket net.Conn, state http.ConnState) {
+	if state != http.StateClosed && state != http.StateHijacked {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if closed := t.connections[socket]; closed != nil {
+		t.removeConnection(closed)
+	}
+}
+
+func (t *connectionTable) countConnections() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.connections)
+}

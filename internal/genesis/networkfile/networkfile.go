@@ -1,0 +1,28 @@
+// Package networkfile derives network.toml from a genesis. It is separate from package genesis so that
+// the deterministic core does not import the SDK.
+package networkfile
+
+import (
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/genesis"
+)
+
+// Build returns the network.toml that trusts the genesis validators. endpoints maps each
+// ledger ID to the base URLs of its validators.
+func Build(document *genesis.Genesis, endpoints map[string][]string) *client.Network {
+	network := &client.Network{Version: client.NetworkFormatVersion, GenesisTime: document.Time}
+	for index := range document.Ledgers {
+		view := genesis.View{Host: &document.Ledgers[index], Counterparty: &document.Ledgers[1-index]}
+		ledger := client.LedgerConfig{
+			ID:            view.Host.ID,
+			BlockInterval: view.Host.BlockInterval,
+			Endpoints:     endpoints[view.Host.ID],
+			Validators:    view.Host.Validators,
+		}
+		for _, denom := range view.ListDenoms() {
+			ledger.Denoms = append(ledger.Denoms, client.Denom(denom))
+		}
+		network.Ledgers = append(network.Ledgers, ledger)
+	}
+	return network
+}

@@ -1,0 +1,97 @@
+package bank
+
+import (
+	"fmt"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofrelay/proofrelay/internal/balanceleaf"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// A shard is the set of addresses with the same first byte: the unit of parallel work.
+const (
+	shardDepth = 8
+	shardCount = 1 << shardDepth
+)
+
+// Builder builds a State from accounts in ascending address order. It hashes
+// each finished shard in the background, so it needs little more memory than
+// the result. It is not safe for concurrent use.
+type Builder struct {
+	denomCount   int
+	subtrees     [shardCount]node
+	workers      errgroup.Group
+	records      balanceleaf.Bucket // the unfinished shard; empty only before the first account
+	accountCount int                // in records
+	lastAddress  protocol.Address
+
+	balanceBuffer []Balance
+	recordBuffer  balanceleaf.Bucket
+}
+
+// NewBuilder returns a Builder for a ledger with denomCount denoms, at most 256.
+func NewBuilder(denomCount int) *Builder {
+	builder := &Builder{denomCount: denomCount}
+	builder.workers.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range builder.subtrees {
+		builder.subtrees[index] = emptyLeaf
+	}
+	return builder
+}
+
+// AddAccount adds an account whose amounts are listed by denom index. Missing amounts are zero.
+func (b *Builder) AddAccount(address protocol.Address, amounts []protocol.Amount) error {
+	if len(amounts) > b.denomCount {
+		return fmt.Errorf("account %x has %d amounts, but the ledger has %d denoms", address[:], len(amounts), b.denomCount)
+	}
+	b.balanceBuffer = b.balanceBuffer[:0]
+	for index, amount := range amounts {
+		b.balanceBuffer = append(b.balanceBuffer, Balance{DenomIndex: DenomIndex(index), Amount: amount})
+	}
+	b.recordBuffer = balanceleaf.AppendRecord(b.recordBuffer[:0], &address, b.balanceBuffer)
+	return b.addRecords(b.recordBuffer)
+}
+
+func (b *Builder) addRecords(records balanceleaf.Bucket) error {
+	for record := range records.Records() {
+		address := record.Address()
+		if b.accountCount > 0 && address.Compare(b.lastAddress) <= 0 {
+			return fmt.Errorf("account %x is repeated or out of order after %x", address[:], b.lastAddress[:])
+		}
+		if address[0] != b.lastAddress[0] {
+			b.finishShard()
+		}
+		b.records = append(b.records, record...)
+		b.accountCount++
+		b.lastAddress = *address
+	}
+	return nil
+}
+
+func (b *Builder) finishShard() {
+	records, accountCount, subtree := b.records, b.accountCount, &b.subtrees[b.lastAddress[0]]
+	b.records, b.accountCount = make(balanceleaf.Bucket, 0, len(records)+len(records)/16), 0
+	b.workers.Go(func() error {
+		*subtree = buildSubtree(records, accountCount, shardDepth)
+		return nil
+	})
+}
+
+// Build returns the State, whose totals are all zero. The Builder must not be used afterwards.
+func (b *Builder) Build() State {
+	b.finishShard()
+	_ = b.workers.Wait() // the workers return no error
+	root := joinLevel(b.subtrees[:])
+	return State{root: &root, directory: buildDirectory(&root, new(directory)), totals: make([]Totals, b.denomCount)}
+}
+
+// joinLevel returns the common ancestor of all subtrees of one level.
+func joinLevel(subtrees []node) node {
+	if len(subtrees) == 1 {
+		return subtrees[0]
+	}
+	half := len(subtrees) / 2
+	return joinSubtrees(joinLevel(subtrees[:half]), joinLevel(subtrees[half:]))
+}

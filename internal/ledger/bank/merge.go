@@ -1,0 +1,88 @@
+package bank
+
+import (
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/proofrelay/proofrelay/internal/balanceleaf"
+)
+
+// minUpdatesPerWorker is the least work that is worth a goroutine.
+const minUpdatesPerWorker = 512
+
+// merger applies sorted updates to a subtree. Each goroutine has its own, for the buffers.
+type merger struct {
+	records  balanceleaf.Bucket
+	balances []Balance
+}
+
+// mergeSubtree returns subtree, which is at depth, with updates applied.
+func (m *merger) mergeSubtree(subtree *node, updates []update, depth int) node {
+	if len(updates) == 0 {
+		return *subtree
+	}
+	if subtree.isLeaf() {
+		return m.mergeLeaf(subtree, updates, depth)
+	}
+	split := sort.Search(len(updates), func(index int) bool {
+		return balanceleaf.SelectSide(&updates[index].key.Address, depth) == 1
+	})
+	if min(split, len(updates)-split) >= minUpdatesPerWorker {
+		return m.mergeConcurrently(subtree, updates[:split], updates[split:], depth)
+	}
+	return joinSubtrees(
+		m.mergeSubtree(&subtree.children[0], updates[:split], depth+1),
+		m.mergeSubtree(&subtree.children[1], updates[split:], depth+1),
+	)
+}
+
+func (m *merger) mergeConcurrently(parent *node, leftUpdates, rightUpdates []update, depth int) node {
+	var left node
+	var worker sync.WaitGroup
+	worker.Go(func() { left = new(merger).mergeSubtree(&parent.children[0], leftUpdates, depth+1) })
+	right := m.mergeSubtree(&parent.children[1], rightUpdates, depth+1)
+	worker.Wait()
+	return joinSubtrees(left, right)
+}
+
+// mergeLeaf re-encodes the updated accounts and copies the others as bytes. The
+// result is an inner node if the leaf overflows.
+func (m *merger) mergeLeaf(leaf *node, updates []update, depth int) node {
+	m.records = m.records[:0]
+	remaining, accountCount := leaf.records, leaf.accountCount
+	for len(updates) > 0 {
+		address := &updates[0].key.Address
+		below, record, above := remaining.SplitAt(address)
+		m.records, remaining = append(m.records, below...), above
+		if record != nil {
+			accountCount--
+		}
+		m.balances = record.AppendBalances(m.balances[:0])
+		for ; len(updates) > 0 && updates[0].key.Address == *address; updates = updates[1:] {
+			m.applyUpdate(&updates[0])
+		}
+		previousSize := len(m.records)
+		if m.records = balanceleaf.AppendRecord(m.records, address, m.balances); len(m.records) > previousSize {
+			accountCount++
+		}
+	}
+	m.records = append(m.records, remaining...)
+	return buildSubtree(m.records, accountCount, depth)
+}
+
+// applyUpdate applies one update to m.balances, keeping them in denom order.
+func (m *merger) applyUpdate(update *update) {
+	index := 0
+	for index < len(m.balances) && m.balances[index].DenomIndex < update.key.Denom {
+		index++
+	}
+	if index == len(m.balances) || m.balances[index].DenomIndex != update.key.Denom {
+		m.balances = slices.Insert(m.balances, index, Balance{DenomIndex: update.key.Denom})
+	}
+	if amount := &m.balances[index].Amount; update.absolute {
+		*amount = update.amount
+	} else {
+		*amount = addAmounts(*amount, update.amount)
+	}
+}

@@ -1,0 +1,95 @@
+package channel
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/proofrelay/proofrelay/internal/ledger/statetree"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// WriteSnapshot writes the protocol, settings and batch trees, then the body of each batch prefixed
+// with its size as a big-endian uint32. The enclosing file carries the format version.
+func (s *State) WriteSnapshot(writer io.Writer) error {
+	for _, writeTree := range []func(io.Writer) error{s.provable.WriteSnapshot, s.settings.WriteSnapshot, s.batches.WriteSnapshot} {
+		if err := writeTree(writer); err != nil {
+			return err
+		}
+	}
+	for _, batch := range s.batches.All() {
+		if err := binary.Write(writer, binary.BigEndian, uint32(len(batch.Body))); err != nil {
+			return err
+		}
+		if _, err := writer.Write(batch.Body); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadSnapshot consumes exactly the bytes that WriteSnapshot wrote, and recomputes the root from
+// them and hostDigest. The caller must compare that root with a trusted one before any other use.
+func ReadSnapshot(reader io.Reader, hostDigest protocol.Hash) (*State, error) {
+	var state State
+	var err error
+	if state.provable, err = statetree.ReadSnapshot(reader, statetree.DecodeBytes); err != nil {
+		return nil, fmt.Errorf("protocol tree: %w", err)
+	}
+	if state.settings, err = statetree.ReadSnapshot(reader, decodeSettings); err != nil {
+		return nil, fmt.Errorf("channel settings: %w", err)
+	}
+	if state.batches, err = statetree.ReadSnapshot(reader, decodeBatch); err != nil {
+		return nil, fmt.Errorf("batches: %w", err)
+	}
+	for _, batch := range state.batches.All() {
+		if err := batch.readBody(reader); err != nil {
+			return nil, fmt.Errorf("body of channel %d, batch %d: %w", batch.ChannelID, batch.BatchIndex, err)
+		}
+		state.counts.Commitments++
+		state.counts.Packets += batch.PacketCount
+	}
+	for range state.provable.Prefix([]byte{protocol.KeyPrefixReceipt}) {
+		state.counts.Receipts++
+	}
+	recomputed := state.Edit().Commit(hostDigest)
+	if recomputed.Root() != state.Root() {
+		return nil, fmt.Errorf("the internal digest under protocol root %s does not match the rest of the state", state.Root())
+	}
+	return recomputed, nil
+}
+
+// decodeBatch returns a batch that lacks the fields that readBody sets.
+func decodeBatch(_, encoded []byte) (*Batch, error) {
+	reader := protocol.NewReader(encoded)
+	batch := &Batch{BatchHeader: reader.ReadBatchHeader()}
+	batch.Settled = reader.ReadBitmap("settled", batch.PacketCount)
+	return batch, reader.Finish()
+}
+
+func (b *Batch) readBody(reader io.Reader) error {
+	var size uint32
+	if err := binary.Read(reader, binary.BigEndian, &size); err != nil {
+		return err
+	}
+	if size > protocol.MaxBatchBodySize {
+		return fmt.Errorf("size %d exceeds the limit of %d", size, protocol.MaxBatchBodySize)
+	}
+	body := make([]byte, size)
+	if _, err := io.ReadFull(reader, body); err != nil {
+		return err
+	}
+	packets := make([]*PreparedPacket, b.PacketCount)
+	err := protocol.ScanPackets(body, b.PacketCount, func(index int, packet protocol.Packet, _ []byte) {
+		packets[index] = new(PreparePacket(&packet))
+	})
+	if err != nil {
+		return err
+	}
+	rebuilt := newBatch(b.BatchHeader, packets)
+	if rebuilt.PacketsRoot != b.PacketsRoot {
+		return fmt.Errorf("packets have root %s, but packets_root is %s", rebuilt.PacketsRoot, b.PacketsRoot)
+	}
+	b.Body, b.TimeoutHeights, b.Fees = rebuilt.Body, rebuilt.TimeoutHeights, rebuilt.Fees
+	return nil
+}

@@ -1,0 +1,141 @@
+package statetree_test
+
+import (
+	"bytes"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/proofrelay/proofrelay/internal/ledger/statetree"
+)
+
+type byteTree = statetree.Tree[statetree.Bytes]
+
+var byteGenerator = rapid.SampledFrom([]byte{0, 1, 2, 3, 0x80, 0xff})
+
+// keyGenerator draws prefix-free keys: the first byte is the number of bytes that follow.
+var keyGenerator = rapid.Map(rapid.SliceOfN(byteGenerator, 0, 3), func(suffix []byte) string {
+	return string(append([]byte{byte(len(suffix))}, suffix...))
+})
+
+var valueGenerator = rapid.StringN(1, 4, -1)
+
+func buildTree(model map[string]string) byteTree {
+	editor := byteTree{}.Edit()
+	for key, value := range model {
+		editor.Set([]byte(key), statetree.Bytes(value))
+	}
+	return editor.Commit()
+}
+
+func collectKeys(entries iter.Seq2[[]byte, statetree.Bytes]) (keys []string) {
+	for key := range entries {
+		keys = append(keys, string(key))
+	}
+	return keys
+}
+
+func filterKeys(model map[string]string, keep func(key string) bool) (keys []string) {
+	for _, key := range slices.Sorted(maps.Keys(model)) {
+		if keep(key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+func TestEveryVersionKeepsItsContentsAndAHistoryIndependentRoot(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		editor, model := byteTree{}.Edit(), map[string]string{}
+		var trees []byteTree
+		var models []map[string]string
+		t.Repeat(map[string]func(*rapid.T){
+			"set": func(t *rapid.T) {
+				for key, value := range rapid.MapOf(keyGenerator, valueGenerator).Draw(t, "entries") {
+					editor.Set([]byte(key), statetree.Bytes(value))
+					model[key] = value
+				}
+			},
+			"delete": func(t *rapid.T) {
+				for _, key := range rapid.SliceOf(keyGenerator).Draw(t, "keys") {
+					value, found := editor.Get([]byte(key))
+					require.Equal(t, model[key], string(value))
+					require.Equal(t, found, editor.Delete([]byte(key)))
+					delete(model, key)
+				}
+			},
+			"commit": func(*rapid.T) {
+				trees, models = append(trees, editor.Commit()), append(models, maps.Clone(model))
+			},
+		})
+		for index, tree := range trees {
+			actual := map[string]string{}
+			for key, value := range tree.All() {
+				actual[string(key)] = string(value)
+			}
+			require.Equal(t, models[index], actual)
+			require.Len(t, actual, tree.Len())
+			require.Equal(t, buildTree(actual).Root(), tree.Root())
+		}
+	})
+}
+
+func TestRangeAndPrefixAcceptArbitraryBounds(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		model := rapid.MapOf(keyGenerator, valueGenerator).Draw(t, "model")
+		tree := buildTree(model)
+		for range 20 {
+			start := rapid.SliceOfN(byteGenerator, 0, 5).Draw(t, "start")
+			end := rapid.SliceOfN(byteGenerator, 1, 5).Draw(t, "end")
+			inRange := func(key string) bool { return key >= string(start) && key < string(end) }
+			hasPrefix := func(key string) bool { return strings.HasPrefix(key, string(start)) }
+			require.Equal(t, filterKeys(model, inRange), collectKeys(tree.Range(start, end)))
+			require.Equal(t, filterKeys(model, hasPrefix), collectKeys(tree.Prefix(start)))
+		}
+	})
+}
+
+func TestSetPanicsOnKeysThatDifferOnlyByTrailingZeros(t *testing.T) {
+	editor := buildTree(map[string]string{"\x01": "value"}).Edit()
+	require.Panics(t, func() { editor.Set([]byte{1, 0}, statetree.Bytes("value")) })
+}
+
+func TestSnapshotRestoresTheRootAndLeavesLaterBytesUnread(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		tree := buildTree(rapid.MapOf(keyGenerator, valueGenerator).Draw(t, "model"))
+		var stream bytes.Buffer
+		require.NoError(t, tree.WriteSnapshot(&stream))
+		truncated := stream.Bytes()[:rapid.IntRange(0, stream.Len()-1).Draw(t, "length")]
+		_, err := statetree.ReadSnapshot(bytes.NewReader(truncated), statetree.DecodeBytes)
+		require.Error(t, err)
+
+		stream.WriteString("next section")
+		restored, err := statetree.ReadSnapshot(&stream, statetree.DecodeBytes)
+		require.NoError(t, err)
+		require.Equal(t, tree.Root(), restored.Root())
+		require.Equal(t, "next section", stream.String())
+	})
+}
+
+func FuzzReadSnapshot(f *testing.F) {
+	var seed bytes.Buffer
+	require.NoError(f, buildTree(map[string]string{"a1": "x", "a2": "y", "b": "z"}).WriteSnapshot(&seed))
+	f.Add(seed.Bytes())
+	f.Add(bytes.Replace(seed.Bytes(), []byte("a2"), []byte("a1"), 1))
+	f.Add(bytes.Repeat([]byte{0xff}, 16))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		reader := bytes.NewReader(encoded)
+		tree, err := statetree.ReadSnapshot(reader, statetree.DecodeBytes)
+		if err != nil {
+			return
+		}
+		var rewritten bytes.Buffer
+		require.NoError(t, tree.WriteSnapshot(&rewritten))
+		require.Equal(t, encoded[:len(encoded)-reader.Len()], rewritten.Bytes())
+	})
+}

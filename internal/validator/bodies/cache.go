@@ -1,0 +1,126 @@
+// Package bodies makes the bodies of block items available: a bundle's transactions and a batch's
+// packets. It resolves a block's items from memory, else from the store, else from peers, and it
+// serves the same bodies to peers.
+//
+// Invariants:
+//   - A body is used only if its size and SHA-256 digest equal the item's reference.
+//   - ResolveProposal returns only bundles whose signatures this process has verified. A bundle in
+//     memory is verified once, also if a proposal names it while its verification is in progress.
+//   - The cache holds weak references. A prepared body stays in it as long as a pool or a block
+//     holds the body, so the pools' limits bound the cache and it needs no eviction rule.
+//   - A validator calls MakeDurable before it prevotes. Every finalized block's bodies are therefore
+//     on the disks of honest validators with more than a third of the voting power.
+package bodies
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/proofrelay/proofrelay/internal/batchverify"
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
+	"github.com/proofrelay/proofrelay/internal/validator/store"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// Options holds the parameters of New.
+type Options struct {
+	Parameters *ledger.Parameters
+	Store      *store.Store
+	Mesh       *peer.Mesh
+	// Registerer is optional.
+	Registerer prometheus.Registerer
+}
+
+// Cache finds prepared bodies by reference. It is safe for concurrent use.
+type Cache struct {
+	parameters *ledger.Parameters
+	store      *store.Store
+	mesh       *peer.Mesh
+	verifier   *batchverify.Verifier
+	metrics    *metrics
+
+	bundles     weakIndex[ledger.Bundle]
+	batchBodies weakIndex[ledger.BatchBody]
+	// interrupted retains the bodies of the last resolution if its context ended, so that the next
+	// round continues its work.
+	interrupted atomic.Pointer[[]*lookup]
+}
+
+// New returns an empty cache, and registers its handler of peer.TypeBodyFetch on options.Mesh.
+func New(options Options) *Cache {
+	cache := &Cache{parameters: options.Parameters, store: options.Store, mesh: options.Mesh, verifier: batchverify.New()}
+	cache.metrics = newMetrics(options.Registerer, cache.verifier)
+	options.Mesh.HandleRequest(peer.TypeBodyFetch, cache.serveFetch)
+	return cache
+}
+
+// Verifier returns the signature verifier, which the mempool shares.
+func (c *Cache) Verifier() *batchverify.Verifier { return c.verifier }
+
+// Verification is the future result of the signature checks of one bundle.
+type Verification struct{ ticket batchverify.Ticket }
+
+// Wait returns nil if every signature is valid.
+func (v Verification) Wait() error {
+	if index := slices.Index(v.ticket.Wait(), false); index >= 0 {
+		return fmt.Errorf("transaction %d of the bundle has an invalid signature", index)
+	}
+	return nil
+}
+
+// VerifyBundle caches bundle and starts the verification of its signatures. If an equal bundle is
+// already cached, it returns that one, which the caller retains instead.
+func (c *Cache) VerifyBundle(bundle *ledger.Bundle) (*ledger.Bundle, Verification) {
+	return c.bundles.addIfAbsent(bundle.Reference, bundle, func() Verification {
+		return Verification{c.verifier.Enqueue(bundle.Transactions)}
+	})
+}
+
+// AddBundle caches a bundle whose signatures are verified, and writes it to the store unsynced.
+func (c *Cache) AddBundle(bundle *ledger.Bundle) {
+	c.bundles.addVerified(bundle.Reference, bundle)
+	c.writeAhead(bundle.Reference, bundle.Body)
+}
+
+// AddBatchBody caches the body of a proven batch, and writes it to the store unsynced.
+func (c *Cache) AddBatchBody(body *ledger.BatchBody) {
+	c.batchBodies.addVerified(body.Reference, body)
+	c.writeAhead(body.Reference, body.Encoded)
+}
+
+// FindBatchBody returns the cached batch body with the given reference, or nil.
+func (c *Cache) FindBatchBody(reference protocol.BodyReference) *ledger.BatchBody {
+	body, _ := c.batchBodies.find(reference)
+	return body
+}
+
+// writeAhead takes the write of a body off the consensus path. It ignores an error, because
+// MakeDurable repeats the write and reports it.
+func (c *Cache) writeAhead(reference protocol.BodyReference, body []byte) {
+	_ = c.store.PutBody(reference.Digest, body)
+}
+
+// MakeDurable writes and syncs every body of block, and returns their digests in block order. From
+// then on peers can fetch them.
+func (c *Cache) MakeDurable(block *ledger.Block) ([]protocol.Hash, error) {
+	var digests []protocol.Hash
+	var encodedBodies [][]byte
+	for _, relay := range block.Relays {
+		if relay.Body != nil {
+			digests, encodedBodies = append(digests, relay.Body.Reference.Digest), append(encodedBodies, relay.Body.Encoded)
+		}
+	}
+	for _, bundle := range block.Bundles {
+		digests, encodedBodies = append(digests, bundle.Reference.Digest), append(encodedBodies, bundle.Body)
+	}
+	for index, digest := range digests {
+		if err := c.store.PutBody(digest, encodedBodies[index]); err != nil {
+			return nil, fmt.Errorf("write body %s: %w", digest, err)
+		}
+	}
+	return digests, c.store.SyncBodies(digests)
+}

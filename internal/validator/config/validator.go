@@ -1,0 +1,171 @@
+// Package config defines validator.toml, the configuration of one validator process.
+package config
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"strconv"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// FormatVersion is the version of validator.toml.
+const FormatVersion = 1
+
+// BlockBodies selects how a proposer carries bundles and batches in its blocks. Every validator
+// accepts both forms.
+type BlockBodies string
+
+// Values of block_bodies.
+const (
+	// BodiesInline puts each body in the block, so no validator has to fetch one before it votes. It
+	// is not the default because CometBFT then sends and logs every body many times, and a block
+	// holds at most 100 MB. Use it at low rates if the peer mesh is unreliable
+	// (journal/block-dissemination.md).
+	BodiesInline BlockBodies = "inline"
+	// BodiesCompact names each body by its digest.
+	BodiesCompact BlockBodies = "compact"
+)
+
+// Validator is the contents of validator.toml. LoadValidator resolves its paths against the
+// directory of that file.
+type Validator struct {
+	Version     int    `toml:"version"`
+	LedgerID    string `toml:"ledger_id"`
+	GenesisFile string `toml:"genesis_file"`
+	KeyFile     string `toml:"key_file"`
+	// PassphraseFile holds the passphrase of an encrypted KeyFile.
+	PassphraseFile string `toml:"passphrase_file,omitempty"`
+	// DataDirectory holds everything that the validator writes, the signing state included.
+	DataDirectory string `toml:"data_directory"`
+
+	APIAddress       string `toml:"api_address"`
+	ConsensusAddress string `toml:"consensus_address"`
+	PeerAddress      string `toml:"peer_address"`
+	// MetricsAddress serves metrics, health checks and profiles. Empty disables the listener.
+	MetricsAddress string `toml:"metrics_address"`
+	// TLSCertificateFile and TLSKeyFile, set together, make APIAddress serve TLS.
+	TLSCertificateFile string `toml:"tls_certificate_file,omitempty"`
+	TLSKeyFile         string `toml:"tls_key_file,omitempty"`
+
+	// HistoryRetention is how long blocks, events and indexes are kept. 0 keeps everything.
+	HistoryRetention tomlfile.Duration `toml:"history_retention"`
+	BlockBodies      BlockBodies       `toml:"block_bodies"`
+	LogLevel         slog.Level        `toml:"log_level"`
+	// MaxTransactionsPerSecond is the ledger-wide rate above which this validator refuses
+	// submissions. 0 adapts it to the CPU load, up to the highest rate that blocks can hold.
+	MaxTransactionsPerSecond int `toml:"max_transactions_per_second"`
+
+	// Peers are the other validators of the ledger. An entry with this validator's key is ignored,
+	// so all operators can share one list.
+	Peers []Peer `toml:"peers"`
+}
+
+// Peer is another validator of the same ledger.
+type Peer struct {
+	PublicKey        protocol.PublicKey `toml:"public_key"`
+	ConsensusAddress string             `toml:"consensus_address"`
+	PeerAddress      string             `toml:"peer_address"`
+}
+
+// NewValidator returns the default configuration. It lacks only LedgerID and Peers.
+func NewValidator() *Validator {
+	return &Validator{
+		Version:          FormatVersion,
+		GenesisFile:      "genesis.toml",
+		KeyFile:          "validator.key",
+		DataDirectory:    "data",
+		APIAddress:       "127.0.0.1:7100",
+		ConsensusAddress: "127.0.0.1:7101",
+		PeerAddress:      "127.0.0.1:7102",
+		MetricsAddress:   "127.0.0.1:7103",
+		HistoryRetention: tomlfile.Duration{Duration: 7 * 24 * time.Hour},
+		BlockBodies:      BodiesCompact,
+	}
+}
+
+// LoadValidator reads and validates validator.toml.
+func LoadValidator(path string) (*Validator, error) {
+	validator := NewValidator()
+	if err := tomlfile.Load(path, validator); err != nil {
+		return nil, err
+	}
+	for _, field := range []*string{
+		&validator.GenesisFile, &validator.KeyFile, &validator.PassphraseFile,
+		&validator.DataDirectory, &validator.TLSCertificateFile, &validator.TLSKeyFile,
+	} {
+		*field = tomlfile.ResolvePath(path, *field)
+	}
+	return validator, nil
+}
+
+// Save validates v and writes it to path.
+func (v *Validator) Save(path string) error { return tomlfile.Save(path, v) }
+
+// Validate returns an error that names each invalid key.
+func (v *Validator) Validate() error {
+	failures := []error{
+		tomlfile.CheckVersion(v.Version, FormatVersion),
+		protocol.ValidateLedgerID(v.LedgerID),
+		checkNotEmpty("genesis_file", v.GenesisFile),
+		checkNotEmpty("key_file", v.KeyFile),
+		checkNotEmpty("data_directory", v.DataDirectory),
+		checkAddress("api_address", v.APIAddress),
+		checkAddress("consensus_address", v.ConsensusAddress),
+		checkAddress("peer_address", v.PeerAddress),
+	}
+	if v.MetricsAddress != "" {
+		failures = append(failures, checkAddress("metrics_address", v.MetricsAddress))
+	}
+	if (v.TLSCertificateFile == "") != (v.TLSKeyFile == "") {
+		failures = append(failures, errors.New("tls_certificate_file and tls_key_file must be set together"))
+	}
+	if v.HistoryRetention.Duration < 0 {
+		failures = append(failures, fmt.Errorf("history_retention is %s, expected 0 or more", v.HistoryRetention))
+	}
+	if v.MaxTransactionsPerSecond < 0 {
+		failures = append(failures, fmt.Errorf("max_transactions_per_second is %d, expected 0 or more", v.MaxTransactionsPerSecond))
+	}
+	if v.BlockBodies != BodiesInline && v.BlockBodies != BodiesCompact {
+		failures = append(failures, fmt.Errorf("block_bodies is %q, expected %q or %q", v.BlockBodies, BodiesCompact, BodiesInline))
+	}
+	return errors.Join(append(failures, v.validatePeers())...)
+}
+
+func (v *Validator) validatePeers() error {
+	var failures []error
+	seen := map[protocol.PublicKey]bool{{}: true}
+	for index, peer := range v.Peers {
+		prefix := fmt.Sprintf("peers[%d].", index)
+		if seen[peer.PublicKey] {
+			failures = append(failures, fmt.Errorf("%spublic_key %s is missing or repeated", prefix, peer.PublicKey))
+		}
+		seen[peer.PublicKey] = true
+		failures = append(failures,
+			checkAddress(prefix+"consensus_address", peer.ConsensusAddress),
+			checkAddress(prefix+"peer_address", peer.PeerAddress))
+	}
+	return errors.Join(failures...)
+}
+
+func checkNotEmpty(key, value string) error {
+	if value == "" {
+		return fmt.Errorf("%s is empty", key)
+	}
+	return nil
+}
+
+func checkAddress(key, address string) error {
+	_, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	if err != nil {
+		return fmt.Errorf("%s is %q, expected HOST:PORT", key, address)
+	}
+	return nil
+}

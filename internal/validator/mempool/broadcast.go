@@ -1,0 +1,117 @@
+package mempool
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const (
+	// targetBundleWeight seals the open bundle before its flush time.
+	targetBundleWeight = 1024
+	// A bundle is needed only at the next slot. Far from the slot, flushes are maxFlushInterval apart,
+	// which gives larger signature batches and fewer block items. The time left then halves with
+	// each flush down to minFlushLead, so that one flush suits whatever the network delay is.
+	maxFlushInterval = 16 * minFlushLead
+	minFlushLead     = 12 * time.Millisecond
+
+	// localResendBlocks is 2 because a bundle that is sealed during a height misses that block.
+	localResendBlocks       = 2
+	resubmittedResendBlocks = 1
+)
+
+// Run seals and broadcasts bundles on schedule, and samples the CPU load, until ctx ends. It always
+// returns nil.
+func (p *Pool) Run(ctx context.Context) error {
+	var sampling sync.WaitGroup
+	defer sampling.Wait()
+	if p.options.MaxRate == 0 {
+		sampling.Go(func() { p.sampleLoad(ctx) })
+	}
+	for {
+		select {
+		case <-time.After(getFlushDelay(p.options.Schedule, p.options.Now())):
+			p.flushBundles()
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// getFlushDelay returns the time from now to the next flush. All validators flush at the same
+// instants, so a receiver verifies their bundles in one batch.
+func getFlushDelay(schedule protocol.Schedule, now time.Time) time.Duration {
+	untilSlot := schedule.GetNextSlotTime(now.Add(minFlushLead)).Sub(now)
+	if untilSlot > maxFlushInterval {
+		return untilSlot - (untilSlot - 1).Truncate(maxFlushInterval)
+	}
+	lead := maxFlushInterval
+	for lead >= untilSlot {
+		lead /= 2
+	}
+	return untilSlot - lead
+}
+
+// flushBundles seals the open bundle, and broadcasts again the bundles that blocks have left out.
+func (p *Pool) flushBundles() {
+	p.lockAtTip()
+	for _, source := range p.origins {
+		for _, pooled := range source.entries {
+			if height := p.reservations.state.Height(); pooled.resendAfterBlocks > 0 && height >= pooled.sentHeight+pooled.resendAfterBlocks {
+				pooled.sentHeight, pooled.resendAfterBlocks = height, localResendBlocks
+				p.options.Mesh.Broadcast(peer.TypeBundle, pooled.encodeMessage())
+				p.metrics.bundles.WithLabelValues("resent").Inc()
+			}
+		}
+	}
+	sealed := p.sealOpenBundle(nil)
+	p.mutex.Unlock()
+	p.storeBundles(sealed)
+}
+
+// sealOpenBundle pools and broadcasts the open bundle unless it is empty, and appends it to sealed.
+// The caller holds p.mutex, and passes the result to storeBundles after unlocking.
+func (p *Pool) sealOpenBundle(sealed []*ledger.Bundle) []*ledger.Bundle {
+	if len(p.open.transactions) == 0 {
+		return sealed
+	}
+	closed, buffer := p.open, p.open.transactions
+	bundle, err := ledger.NewBundle(slices.Clone(buffer))
+	if err != nil {
+		panic("mempool: the open bundle exceeds the limits that finishSubmission enforces: " + err.Error())
+	}
+	clear(buffer)
+	p.open = &entry{transactions: buffer[:0]}
+	closed.bundle, closed.transactions, closed.resendAfterBlocks = bundle, bundle.Transactions, localResendBlocks
+	// A peer that received the same request may have sent an identical bundle.
+	if identical := p.entries[bundle.Reference.Digest]; identical != nil {
+		identical.resendAfterBlocks, bundle = localResendBlocks, identical.bundle
+	} else {
+		p.addEntry(p.local, closed)
+	}
+	p.options.Mesh.Broadcast(peer.TypeBundle, closed.encodeMessage())
+	p.metrics.bundles.WithLabelValues("sealed").Inc()
+	return append(sealed, bundle)
+}
+
+func (p *Pool) storeBundles(bundles []*ledger.Bundle) {
+	for _, bundle := range bundles {
+		p.options.Bodies.AddBundle(bundle)
+	}
+}
+
+// sendLocalBundles gives a peer that has just connected the bundles that it may have missed.
+func (p *Pool) sendLocalBundles(to peer.ID) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, pooled := range p.local.entries {
+		if p.options.Mesh.Send(to, peer.TypeBundle, pooled.encodeMessage()) != nil {
+			return
+		}
+	}
+}

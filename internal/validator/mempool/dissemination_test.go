@@ -1,0 +1,157 @@
+package mempool
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
+	"github.com/proofrelay/proofrelay/internal/validator/peer/peertest"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func TestRunSendsBundlesToEveryPeer(t *testing.T) {
+	c := newCluster(t, 3, 0)
+	var group sync.WaitGroup
+	t.Cleanup(group.Wait)
+	group.Go(func() { assert.NoError(t, c.pools[0].Run(t.Context())) })
+	c.requireAccepted(c.pools[0], c.signTransfers(0, 5, 1)...)
+	c.waitForCount(c.pools[1], 5)
+	c.waitForCount(c.pools[2], 5)
+
+	require.Equal(t, 5, c.finalizeBlock(c.pools[2].ListCandidates()...).Counts.Transactions)
+	for _, pool := range c.pools {
+		require.Zero(t, pool.CountTransactions())
+	}
+}
+
+func TestFlushesConvergeOnTheSlot(t *testing.T) {
+	schedule := protocol.Schedule{GenesisTime: time.Unix(1000, 0), BlockInterval: 600 * time.Millisecond}
+	var leadMilliseconds []int64
+	for now := schedule.GenesisTime; len(leadMilliseconds) < 8; {
+		now = now.Add(getFlushDelay(schedule, now))
+		leadMilliseconds = append(leadMilliseconds, schedule.GetNextSlotTime(now).Sub(now).Milliseconds())
+	}
+	require.Equal(t, []int64{576, 384, 192, 96, 48, 24, 12, 576}, leadMilliseconds)
+}
+
+func TestBundleThatBlocksLeaveOutIsSentAgain(t *testing.T) {
+	c := newCluster(t, 2, 0)
+	sender, receiver := c.pools[0], c.pools[1]
+	setCapacity := func(capacity int) {
+		receiver.mutex.Lock()
+		defer receiver.mutex.Unlock()
+		receiver.limits.capacity = capacity
+	}
+	setCapacity(0)
+	c.requireAccepted(sender, c.signTransfers(0, 1, 1)...)
+	sender.flushBundles()
+	require.Eventually(t, func() bool { return readCounter(t, receiver.metrics.bundles.WithLabelValues("ignored")) > 0 }, time.Minute, time.Millisecond)
+	setCapacity(minBurst)
+
+	for _, expectedResendCount := range []int{0, 1, 1} {
+		c.finalizeBlock()
+		sender.flushBundles()
+		require.Equal(t, expectedResendCount, readCounter(t, sender.metrics.bundles.WithLabelValues("resent")))
+	}
+	c.waitForCount(receiver, 1)
+}
+
+func TestResubmissionForwardsABundleThatReachedOnlyOneValidator(t *testing.T) {
+	c := newCluster(t, 2, 0)
+	transfers := c.signTransfers(0, 2, 1)
+	deliverBundle(c.pools[0], peer.ID{1}, protocol.EncodeBundle(transfers))
+	c.finalizeBlock()
+	c.requireAccepted(c.pools[0], transfers[1])
+	c.pools[0].flushBundles()
+	c.waitForCount(c.pools[1], 2)
+}
+
+func TestReconnectedPeerGetsTheBundlesThatItMissed(t *testing.T) {
+	c := newCluster(t, 2, 0)
+	senderMesh, receiverMesh := c.pools[0].options.Mesh, c.pools[1].options.Mesh
+	senderMesh.SetValidators(nil)
+	peertest.WaitForPeerCount(t, receiverMesh, 0)
+	c.requireAccepted(c.pools[0], c.signTransfers(0, 3, 1)...)
+	c.pools[0].flushBundles()
+	senderMesh.SetValidators([]peer.ID{receiverMesh.LocalID()})
+	c.waitForCount(c.pools[1], 3)
+}
+
+func TestSameRequestAtTwoValidatorsIsProposedOnce(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	pool, transfers := c.pools[0], c.signTransfers(0, 3, 1)
+	c.requireAccepted(pool, transfers...)
+	deliverBundle(pool, peer.ID{1}, protocol.EncodeBundle(transfers))
+	deliverBundle(pool, peer.ID{2}, protocol.EncodeBundle(transfers[1:]))
+	block := c.finalizeBlock(pool.ListCandidates()...)
+	require.Equal(t, 3, block.Counts.Transactions)
+	require.Len(t, block.Block.Bundles, 1)
+	require.Empty(t, pool.ListCandidates())
+}
+
+func TestCandidatesAlternateBetweenOrigins(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	transfers := c.signTransfers(0, 4, 1)
+	for index, sender := range []peer.ID{{1}, {1}, {1}, {2}} {
+		deliverBundle(c.pools[0], sender, protocol.EncodeBundle(transfers[index:index+1]))
+	}
+	require.Equal(t, [][]byte{transfers[0], transfers[3], transfers[1], transfers[2]}, listPooled(c.pools[0]))
+}
+
+func TestInvalidBundleBansOnlyItsSender(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	pool, transfers := c.pools[0], c.signTransfers(0, 2, 1)
+	for index, invalid := range [][]byte{[]byte("malformed"), corruptSignature(transfers[1])} {
+		sender := peer.ID{byte(index)}
+		deliverBundle(pool, sender, protocol.EncodeBundle([][]byte{transfers[0], invalid}))
+		deliverBundle(pool, sender, protocol.EncodeBundle(transfers))
+		require.Empty(t, listPooled(pool))
+	}
+	deliverBundle(pool, peer.ID{9}, protocol.EncodeBundle(transfers))
+	require.Equal(t, transfers, listPooled(pool))
+}
+
+func TestPeerCannotFillThePoolOrABlockWithUnfundedTransactions(t *testing.T) {
+	const bundleSize = protocol.MaxBundleTransactions
+	c := newCluster(t, 1, 0)
+	pool, sender := c.pools[0], peer.ID{1}
+	unfunded, funded := c.signTransfers(100, bundleSize-1, 1), c.signTransfers(0, maxFailedWeight/bundleSize+4, 1)
+	for _, transfer := range funded {
+		deliverBundle(pool, sender, protocol.EncodeBundle(append(slices.Clip(unfunded), transfer)))
+	}
+	require.Equal(t, maxPooledFailedWeight, pool.CountTransactions())
+	require.EqualValues(t, maxFailedWeight, pool.options.Bodies.Verifier().VerifiedCount())
+
+	c.requireAccepted(pool, funded...)
+	block := c.finalizeBlock(pool.ListCandidates()...)
+	require.Equal(t, len(funded), block.Counts.Transactions, "a dropped bundle keeps no reservation")
+	require.Empty(t, block.Skipped)
+	require.Empty(t, pool.ListCandidates())
+
+	deliverBundle(pool, sender, protocol.EncodeBundle(c.signTransfers(0, 1, 1)))
+	require.Equal(t, 1, pool.CountTransactions(), "the quota is per block")
+}
+
+func FuzzUntrustedInput(f *testing.F) {
+	c := newCluster(f, 1, 0)
+	transfers := c.signTransfers(0, 2, 1)
+	f.Add(transfers[0])
+	f.Add(corruptSignature(transfers[1]))
+	f.Add(encodeBundleMessage(protocol.Bitmap{0b10}, protocol.EncodeBundle(transfers)))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		pool, input := New(c.pools[0].options), slices.Clone(input)
+		if results, err := pool.Submit(testAddress, [][]byte{input}); err == nil && results[0].Rejection != nil {
+			require.NotEmpty(t, protocol.GetRejectionCode(results[0].Rejection))
+		}
+		deliverMessage(pool, peer.ID{1}, input)
+		for _, encoded := range listPooled(pool) {
+			signed := protocol.SignedTransaction(encoded)
+			require.True(t, signed.Signer().Verify(signed.SignedBytes(), signed.Signature()))
+		}
+	})
+}

@@ -1,0 +1,136 @@
+package mempool
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/validator/bodies"
+	"github.com/proofrelay/proofrelay/internal/validator/chain"
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
+	"github.com/proofrelay/proofrelay/internal/validator/peer/peertest"
+	"github.com/proofrelay/proofrelay/internal/validator/store"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// wholeBalance is the amount of a transfer that empties a test account.
+const wholeBalance = ledgertest.InitialBalance - ledgertest.MinimumFee
+
+var testAddress = netip.MustParseAddr("192.0.2.1")
+
+// cluster is the pools of several validators of one ledger. Run is not called, so a test flushes.
+type cluster struct {
+	*ledgertest.Ledger
+	t     testing.TB
+	pools []*Pool
+}
+
+func newCluster(t testing.TB, poolCount, maxRate int) *cluster {
+	t.Helper()
+	return newClusterOf(t, ledgertest.NewPair(t, ledgertest.Options{}).Kestrel, poolCount, maxRate)
+}
+
+func newClusterOf(t testing.TB, host *ledgertest.Ledger, poolCount, maxRate int) *cluster {
+	t.Helper()
+	c := &cluster{Ledger: host, t: t}
+	for _, mesh := range peertest.StartMeshes(t, poolCount) {
+		bodyStore, err := store.Open(store.Options{Directory: t.TempDir(), BlockInterval: 2 * time.Second})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, bodyStore.Close()) })
+		tip := chain.NewTip()
+		tip.Publish(&chain.Block{State: c.State()})
+		tip.SetReady(true)
+		c.pools = append(c.pools, New(Options{
+			Schedule: protocol.Schedule{GenesisTime: time.Now(), BlockInterval: 2 * time.Second},
+			Tip:      tip,
+			Mesh:     mesh,
+			Bodies:   bodies.New(bodies.Options{Parameters: c.Parameters, Store: bodyStore, Mesh: mesh}),
+			MaxRate:  maxRate,
+		}))
+	}
+	return c
+}
+
+// signTransfers returns count distinct transfers of amount from one account.
+func (c *cluster) signTransfers(accountIndex, count int, amount uint64) (transactions [][]byte) {
+	for range count {
+		transactions = append(transactions, c.SignOperation(accountIndex, c.BuildTransfer(amount)))
+	}
+	return transactions
+}
+
+// submit returns the rejection code of each transaction, which is empty if pool accepted it.
+func (c *cluster) submit(pool *Pool, transactions ...[]byte) (codes []protocol.Code) {
+	c.t.Helper()
+	results, err := pool.Submit(testAddress, transactions)
+	require.NoError(c.t, err)
+	for _, result := range results {
+		codes = append(codes, protocol.GetRejectionCode(result.Rejection))
+	}
+	return codes
+}
+
+func (c *cluster) requireAccepted(pool *Pool, transactions ...[]byte) {
+	c.t.Helper()
+	require.Equal(c.t, make([]protocol.Code, len(transactions)), c.submit(pool, transactions...))
+}
+
+// finalizeBlock commits a proposal of candidates and publishes it to every pool.
+func (c *cluster) finalizeBlock(candidates ...*ledger.Bundle) *ledgertest.FinalizedBlock {
+	block, _ := c.CommitProposal(&ledger.Block{Bundles: candidates}, ledger.ProposalOptions{})
+	for _, pool := range c.pools {
+		pool.RemoveFinalized(block.Block, block.Result)
+		pool.options.Tip.Publish(&chain.Block{Height: c.Height(), State: block.State})
+	}
+	return block
+}
+
+// deliverBundle delivers a bundle in which each transaction is a separate request.
+func deliverBundle(pool *Pool, sender peer.ID, body []byte) {
+	deliverMessage(pool, sender, encodeBundleMessage(nil, body))
+}
+
+// deliverMessage passes message from sender to pool, and returns once it is pooled or dropped.
+func deliverMessage(pool *Pool, sender peer.ID, message []byte) {
+	pool.receiveBundle(sender, message)
+	pool.mutex.Lock()
+	lastArrival := pool.getOrigin(sender).lastArrival
+	pool.mutex.Unlock()
+	if lastArrival != nil {
+		<-lastArrival
+	}
+}
+
+func (c *cluster) waitForCount(pool *Pool, expected int) {
+	c.t.Helper()
+	require.Eventually(c.t, func() bool { return pool.CountTransactions() == expected }, time.Minute, time.Millisecond)
+}
+
+// listPooled returns the transactions of pool's candidates, in order.
+func listPooled(pool *Pool) (transactions [][]byte) {
+	for _, bundle := range pool.ListCandidates() {
+		for _, transaction := range bundle.Transactions {
+			transactions = append(transactions, transaction.Encoded)
+		}
+	}
+	return transactions
+}
+
+func corruptSignature(transaction []byte) []byte {
+	corrupted := append([]byte{}, transaction...)
+	corrupted[len(corrupted)-20] ^= 1
+	return corrupted
+}
+
+func readCounter(t *testing.T, counter prometheus.Counter) int {
+	t.Helper()
+	var metric dto.Metric
+	require.NoError(t, counter.Write(&metric))
+	return int(metric.GetCounter().GetValue())
+}

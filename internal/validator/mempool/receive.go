@@ -1,0 +1,185 @@
+package mempool
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// Quotas of one peer, in units of weight.
+const (
+	// maxUnverifiedWeight stops the reading of a peer's bundles until verification catches up.
+	maxUnverifiedWeight = maxSignatureBacklog / 2
+	// An honest peer sends some transactions that fail here: it may be a block ahead, or a client may
+	// spend the same funds through two validators. Per block, bundles in which most transactions
+	// fail are pooled up to maxPooledFailedWeight and dropped above it. At maxFailedWeight all the
+	// peer's bundles are dropped unparsed.
+	maxPooledFailedWeight = 8192
+	maxFailedWeight       = 8 * maxPooledFailedWeight
+	// banDuration is how long a peer's bundles are dropped after one that no honest validator sends.
+	banDuration = time.Minute
+)
+
+// origin is the queue and the quotas of the validator that sealed some bundles. Pool.mutex guards it.
+type origin struct {
+	id      peer.ID
+	entries []*entry
+	// unverifiedWeight has arrived and is not yet pooled or refused. verified signals a decrease.
+	unverifiedWeight int
+	verified         sync.Cond
+	// lastArrival is the latest arrival's done channel.
+	lastArrival <-chan struct{}
+	// failedWeight counts the bundles since the last block in which most transactions fail.
+	failedWeight int
+	bannedUntil  time.Time
+}
+
+// getOrigin returns the origin of the validator id, which it creates if needed. It requires p.mutex.
+func (p *Pool) getOrigin(id peer.ID) *origin {
+	if index := slices.IndexFunc(p.origins, func(source *origin) bool { return source.id == id }); index >= 0 {
+		return p.origins[index]
+	}
+	created := &origin{id: id, verified: sync.Cond{L: &p.mutex}}
+	p.origins = append(p.origins, created)
+	return created
+}
+
+// arrival is a peer's bundle during verification. Arrivals of one origin are verified concurrently,
+// and each waits for the previous one before it is pooled.
+type arrival struct {
+	entry    *entry
+	previous <-chan struct{}
+	done     chan struct{}
+	// isBalanceKnown describes the reservations for state.
+	state          *ledger.State
+	isBalanceKnown []bool
+}
+
+func (a *arrival) checkTransactions() []stateCheck {
+	return checkAll(a.state, a.entry.transactions, a.isBalanceKnown)
+}
+
+// receiveBundle handles a peer.TypeBundle message. Dropping a bundle is always safe: its origin sends
+// it again, and a validator fetches what a proposal names.
+func (p *Pool) receiveBundle(from peer.ID, message []byte) {
+	startTime := time.Now()
+	continuations, body, decodeErr := decodeBundleMessage(message)
+	source, state := p.screenBundle(from, protocol.HashBytes(body))
+	if state == nil {
+		p.metrics.bundles.WithLabelValues("ignored").Inc()
+		return
+	}
+	bundle, err := state.Parameters().PrepareBundle(body)
+	if err := cmp.Or(decodeErr, err); err != nil {
+		p.banOrigin(source, err)
+		return
+	}
+	bundle, verification := p.options.Bodies.VerifyBundle(bundle)
+	pending := p.beginArrival(source, bundle)
+	pending.entry.continuations = continuations
+	go func() {
+		defer close(pending.done)
+		checks := pending.checkTransactions()
+		if err := verification.Wait(); err != nil {
+			p.banOrigin(source, err)
+			checks = nil
+		}
+		if pending.previous != nil {
+			<-pending.previous
+		}
+		if p.finishArrival(pending, checks) {
+			p.options.Bodies.AddBundle(bundle)
+			p.metrics.dissemination.ObserveSince(startTime)
+		}
+	}()
+}
+
+// screenBundle returns the sender's origin and the tip's state, which is nil if the bundle is to be
+// ignored.
+func (p *Pool) screenBundle(from peer.ID, digest protocol.Hash) (*origin, *ledger.State) {
+	p.lockAtTip()
+	defer p.mutex.Unlock()
+	source := p.getOrigin(from)
+	if p.reservations == nil || !p.canPool(source, digest) {
+		return source, nil
+	}
+	return source, p.reservations.state
+}
+
+// canPool reports whether the bundle is new and the quotas allow it. It requires p.mutex.
+func (p *Pool) canPool(source *origin, digest protocol.Hash) bool {
+	return p.entries[digest] == nil && !p.finalizedDigests.Contains(digest) &&
+		p.weight < p.limits.getPeerCapacity() &&
+		len(source.entries) < maxOriginBundles &&
+		source.failedWeight < maxFailedWeight &&
+		time.Now().After(source.bannedUntil)
+}
+
+// beginArrival blocks while source is at maxUnverifiedWeight. Bundles have their own connection, so
+// this delays no other message.
+func (p *Pool) beginArrival(source *origin, bundle *ledger.Bundle) *arrival {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for source.unverifiedWeight >= maxUnverifiedWeight {
+		source.verified.Wait()
+	}
+	pending := &arrival{
+		entry:          &entry{transactions: bundle.Transactions, byteCount: len(bundle.Body), bundle: bundle, sender: source},
+		previous:       source.lastArrival,
+		done:           make(chan struct{}),
+		state:          p.reservations.state,
+		isBalanceKnown: p.reservations.listKnownBalances(bundle.Transactions),
+	}
+	source.lastArrival = pending.done
+	source.unverifiedWeight += pending.entry.getWeight()
+	return pending
+}
+
+// finishArrival pools the bundle if the quotas allow it. checks is nil if a signature is invalid.
+func (p *Pool) finishArrival(pending *arrival, checks []stateCheck) (isPooled bool) {
+	p.lockAtTip()
+	defer p.mutex.Unlock()
+	source, received := pending.entry.sender, pending.entry
+	source.unverifiedWeight -= received.getWeight()
+	source.verified.Broadcast()
+	if checks == nil || !p.canPool(source, received.bundle.Reference.Digest) {
+		return false
+	}
+	reservedWeight := p.reserveEntry(received, checks)
+	if !source.chargeFailures(received, reservedWeight) {
+		p.reservations.releaseEntry(received)
+		p.metrics.bundles.WithLabelValues("over_quota").Inc()
+		return false
+	}
+	p.limits.chargeTokens(reservedWeight, false)
+	p.addEntry(source, received)
+	p.metrics.bundles.WithLabelValues("received").Inc()
+	return true
+}
+
+// chargeFailures counts checked toward the quota if most of its weight is not reserved, and reports
+// whether it may be in the pool.
+func (o *origin) chargeFailures(checked *entry, reservedWeight int) (isAllowed bool) {
+	if 2*reservedWeight >= checked.getWeight() {
+		return true
+	}
+	o.failedWeight += checked.getWeight()
+	return o.failedWeight <= maxPooledFailedWeight
+}
+
+func (p *Pool) banOrigin(source *origin, reason error) {
+	p.metrics.bundles.WithLabelValues("invalid").Inc()
+	p.mutex.Lock()
+	wasBanned := time.Now().Before(source.bannedUntil)
+	source.bannedUntil = time.Now().Add(banDuration)
+	p.mutex.Unlock()
+	if !wasBanned {
+		p.options.Logger.Warn("ignoring a peer's bundles after an invalid one",
+			"peer", source.id.String(), "duration", banDuration.String(), "error", reason)
+	}
+}

@@ -1,0 +1,206 @@
+package mempool
+
+import (
+	"slices"
+
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/ledger/bank"
+	"github.com/proofrelay/proofrelay/internal/parallel"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// maxGovernanceTransactions bounds the only kind that costs nothing: anyone can copy approvals into
+// any number of transactions, of which one executes.
+const maxGovernanceTransactions = 16
+
+var errAlreadyPooled = &protocol.Rejection{Code: protocol.CodeDuplicate, Field: "id", Reason: "is already pooled"}
+
+// isDuplicate reports whether err says that the transaction is already pooled or executed.
+func isDuplicate(err error) bool { return protocol.GetRejectionCode(err) == protocol.CodeDuplicate }
+
+// reservations records the pooled transactions that are expected to execute after state. For each
+// balance, the sum of their costs is at most its amount in state.
+type reservations struct {
+	state   *ledger.State
+	holders table[shortID, *entry]
+	// available is each sender's balance in state minus its reserved costs. It also saves the search
+	// of the balance trie for all but a sender's first transaction after a block.
+	available       table[bank.Key, protocol.Amount]
+	governanceCount int
+}
+
+// shortID is the first half of a transaction ID. Matching another user's takes 2^128 hashes.
+type shortID [protocol.HashSize / 2]byte
+
+// findHolder returns the entry in which the transaction with the given ID is reserved, or nil.
+func (r *reservations) findHolder(id protocol.Hash) *entry {
+	if holder := r.holders.find(shortID(id[:])); holder != nil {
+		return *holder
+	}
+	return nil
+}
+
+// listKnownBalances returns, for each transaction, whether r.available has its sender's balance.
+func (r *reservations) listKnownBalances(transactions []ledger.Transaction) []bool {
+	isKnown := make([]bool, len(transactions))
+	for index := range transactions {
+		isKnown[index] = r.available.find(transactions[index].DebitKey()) != nil
+	}
+	return isKnown
+}
+
+// stateCheck is what one state says about one transaction. Reading it is the expensive part of a
+// reservation, and needs no lock.
+type stateCheck struct {
+	height    uint64
+	rejection error
+	// isOvertaken is set by entry.markOvertaken.
+	isOvertaken bool
+	// balance is omitted if the reservations for height already have it.
+	balance protocol.Amount
+}
+
+func checkState(state *ledger.State, transaction *ledger.Transaction, isBalanceKnown bool) stateCheck {
+	check := stateCheck{height: state.Height(), rejection: state.CheckTransactionRules(transaction)}
+	if !isBalanceKnown {
+		check.balance = state.GetBalance(transaction.Sender, transaction.Denom)
+	}
+	return check
+}
+
+func checkAll(state *ledger.State, transactions []ledger.Transaction, isBalanceKnown []bool) []stateCheck {
+	checks := make([]stateCheck, len(transactions))
+	for index := range transactions {
+		checks[index] = checkState(state, &transactions[index], isBalanceKnown[index])
+	}
+	return checks
+}
+
+// refreshCheck repeats check if it describes an earlier state.
+func (r *reservations) refreshCheck(transaction *ledger.Transaction, check *stateCheck) {
+	if check.height != r.state.Height() {
+		*check = checkState(r.state, transaction, r.available.find(transaction.DebitKey()) != nil)
+	}
+}
+
+// reserveTransaction records that holder contains transaction, or returns the *protocol.Rejection
+// for which it would fail after the transactions reserved so far.
+func (r *reservations) reserveTransaction(holder *entry, transaction *ledger.Transaction, check stateCheck) error {
+	if r.findHolder(transaction.ID) != nil {
+		return errAlreadyPooled
+	}
+	r.refreshCheck(transaction, &check)
+	if check.rejection != nil {
+		return check.rejection
+	}
+	available := r.available.find(transaction.DebitKey())
+	if available == nil {
+		available = r.available.set(transaction.DebitKey(), check.balance)
+	}
+	if err := r.state.Parameters().CheckFunds(transaction, *available); err != nil {
+		return err
+	}
+	if check.isOvertaken {
+		return errOvertaken
+	}
+	if transaction.Kind == protocol.OperationGovernance {
+		if r.governanceCount == maxGovernanceTransactions {
+			return protocol.Rejectf(protocol.CodeInvalidField, "sequence", r.state.GovernanceSequence(),
+				"%d transactions with this governance sequence are already pooled", maxGovernanceTransactions)
+		}
+		r.governanceCount++
+	}
+	*available, _ = available.Sub(transaction.Cost)
+	r.holders.set(shortID(transaction.ID[:]), holder)
+	return nil
+}
+
+// lockAtTip locks p.mutex and brings the reservations up to the tip. A client that has seen a height
+// is therefore never answered from an older one.
+func (p *Pool) lockAtTip() {
+	p.mutex.Lock()
+	if latest := p.options.Tip.Latest(); latest != nil && (p.reservations == nil || p.reservations.state != latest.State) {
+		p.rebuildReservations(latest.State)
+	}
+}
+
+// rebuildReservations checks every pooled transaction against state, and evicts the bundles in
+// which none can execute or which exceed their sender's quota of failures.
+func (p *Pool) rebuildReservations(state *ledger.State) {
+	p.reservations = &reservations{state: state}
+	var remaining []*entry
+	for _, source := range p.origins {
+		source.failedWeight = 0
+		remaining = append(remaining, source.entries...)
+	}
+	remaining = append(remaining, p.open)
+	checks := p.reservations.loadState(remaining)
+
+	evicted := make(map[*entry]bool)
+	for index, pooled := range remaining {
+		reservedWeight := p.reserveEntry(pooled, checks[index])
+		if reservedWeight == 0 || pooled.sender != nil && !pooled.sender.chargeFailures(pooled, reservedWeight) {
+			p.reservations.releaseEntry(pooled)
+			evicted[pooled] = true
+		}
+	}
+	p.removeEntries(evicted)
+}
+
+// loadState reads the senders' balances of entries into the empty r, and returns the checks of each
+// entry. It uses all cores, because admission waits for it.
+func (r *reservations) loadState(entries []*entry) [][]stateCheck {
+	// The balances that entry i uses first have the indexes from bounds[i] to bounds[i+1].
+	bounds := []int{0}
+	for _, pooled := range entries {
+		for index := range pooled.transactions {
+			r.available.set(pooled.transactions[index].DebitKey(), protocol.Amount{})
+		}
+		bounds = append(bounds, len(r.available.values))
+	}
+	checks, allKnown := make([][]stateCheck, len(entries)), slices.Repeat([]bool{true}, protocol.MaxBundleTransactions)
+	parallel.ForEach(len(entries), func(entryIndex int) {
+		for index := bounds[entryIndex]; index < bounds[entryIndex+1]; index++ {
+			key := r.available.keys.Keys()[index]
+			r.available.values[index] = r.state.GetBalance(key.Address, key.Denom)
+		}
+		checks[entryIndex] = checkAll(r.state, entries[entryIndex].transactions, allKnown)
+	})
+	return checks
+}
+
+// reserveEntry reserves the transactions of holder that can execute, and returns their weight. It
+// requires p.mutex.
+func (p *Pool) reserveEntry(holder *entry, checks []stateCheck) (reservedWeight int) {
+	for index := range checks {
+		p.reservations.refreshCheck(&holder.transactions[index], &checks[index])
+	}
+	holder.markOvertaken(checks)
+	var transactionCount, byteCount int
+	for index := range holder.transactions {
+		transaction := &holder.transactions[index]
+		if err := p.reservations.reserveTransaction(holder, transaction, checks[index]); err != nil {
+			p.recordFailure(transaction.ID, err)
+			continue
+		}
+		transactionCount++
+		byteCount += getBundledSize(transaction.Encoded)
+	}
+	return computeWeight(transactionCount, byteCount)
+}
+
+// releaseEntry undoes the reservations of holder.
+func (r *reservations) releaseEntry(holder *entry) {
+	for index := range holder.transactions {
+		transaction := &holder.transactions[index]
+		if r.findHolder(transaction.ID) != holder {
+			continue
+		}
+		r.holders.set(shortID(transaction.ID[:]), nil)
+		available := r.available.find(transaction.DebitKey())
+		*available, _ = available.Add(transaction.Cost)
+		if transaction.Kind == protocol.OperationGovernance {
+			r.governanceCount--
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package relaypool
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/validator/chain"
+	"github.com/proofrelay/proofrelay/internal/validator/relaypool/senders"
+)
+
+func TestOneOfManyHonestRelayersIsAskedToUpload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, key, first := newFixture(t), buildReceiveKey(0, 0), newSender()
+		sendPackets(f.remote, 0, distantTimeout)
+		require.True(t, f.offerKey(first, key, 0).IsMissing)
+		for range 39 {
+			require.Equal(t, Answer{RetryAfter: offerInterval}, f.offerKey(newSender(), key, 0))
+		}
+		f.submitUpload(f.buildUpload(first, f.fetchRelay(key)))
+		require.Zero(t, f.offerKey(newSender(), key, 0))
+	})
+}
+
+func TestWithholdingDelayIsBoundedForAnyNumberOfIdentities(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, key, honest, start := newFixture(t), buildReceiveKey(0, 0), newSender(), time.Now()
+		for answer := (Answer{}); !answer.IsMissing; time.Sleep(answer.RetryAfter) {
+			require.LessOrEqual(t, time.Since(start), maxOfferDelay)
+			for range 100 {
+				f.offerKey(newSender(), key, 0)
+			}
+			answer = f.offerKey(honest, key, 0)
+		}
+	})
+}
+
+func TestKnownWithholderDelaysNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, withholder := newFixture(t), newSender()
+		f.offerKey(withholder, buildReceiveKey(0, 0), 0)
+		time.Sleep(2 * time.Second)
+		f.offerKey(withholder, buildReceiveKey(0, 1), 0)
+		require.True(t, f.offerKey(newSender(), buildReceiveKey(0, 1), 0).IsMissing)
+	})
+}
+
+func TestUnrelatedOfferDoesNotExemptAFloodFromThrottling(t *testing.T) {
+	f, flooder := newFixture(t), newSender()
+	sendPackets(f.remote, 0, distantTimeout)
+	relay := f.fetchRelay(buildReceiveKey(0, 0))
+	f.requireOutcome(accepted, relay)
+	f.offerKey(flooder, buildReceiveKey(0, 99), 0)
+	require.Equal(t, senders.PriorityNew, flooder.GetPriority())
+	f.submitUpload(f.buildUpload(flooder, relay))
+	require.Equal(t, senders.PriorityLow, flooder.GetPriority())
+}
+
+func TestPoolWithoutStateIsNotReady(t *testing.T) {
+	pool := New(Options{Tip: chain.NewTip()})
+	_, err := pool.AnswerOffers(newSender(), nil)
+	require.ErrorIs(t, err, ErrNotReady)
+	_, err = pool.SubmitUpload(t.Context(), Upload{Sender: newSender()})
+	require.ErrorIs(t, err, ErrNotReady)
+}

@@ -1,0 +1,156 @@
+// Package relaypool holds the verified relay messages that wait for a block, and shares them among
+// the validators of a ledger.
+//
+// A message passes through offer, upload, key lookup, verification and admission. It is then
+// announced to the peers, which pull it and run the same lookup, verification and admission.
+//
+// Invariants:
+//   - Only a verified message that has an effect occupies a key, and only a higher rank replaces it.
+//   - Every pooled message's proof height is in the light client or among the pooled headers.
+//   - A header is pooled only if it changes the validator set, is the newest, or came with a
+//     message that needs it.
+//   - An offer delays the uploads of others by at most maxOfferDelay, and never prevents one.
+//   - Each section has its own capacity, so ordered batches that wait for a predecessor cannot take
+//     the memory of messages that can run. Recent batches have a reserve that a backlog cannot take.
+//   - The pool is advisory. Block execution checks every candidate again.
+package relaypool
+
+import (
+	"context"
+	"log/slog"
+	"runtime"
+	"slices"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/validator/chain"
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
+	"github.com/proofrelay/proofrelay/internal/validator/relaypool/senders"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// maxRememberedKeys bounds each table of keys that hold no message.
+const maxRememberedKeys = 1 << 15
+
+// BodyCache makes a batch's body findable by digest, for blocks that name it.
+type BodyCache interface {
+	AddBatchBody(body *ledger.BatchBody)
+}
+
+// Options holds the parameters of New.
+type Options struct {
+	Tip *chain.Tip
+	// Mesh connects the pool to the other validators. A pool without one shares nothing.
+	Mesh *peer.Mesh
+	// Bodies receives the body of every admitted batch before the batch is announced.
+	Bodies BodyCache
+	// Logger and Registerer are optional.
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Pool is a validator's relay pool. It is safe for concurrent use.
+type Pool struct {
+	options Options
+	queue   *senders.Queue
+	metrics *metrics
+	gossip  *gossip // nil without a mesh
+
+	mutex sync.Mutex
+	// state is the finalized state against which all contents were last checked.
+	state    *ledger.State
+	headers  headerList
+	messages messageTable
+	// undeliverable holds the reason why a proven batch can never be delivered, which its key alone
+	// does not show.
+	undeliverable *lru.Cache[protocol.RelayKey, error]
+	offerWindows  *lru.Cache[protocol.RelayKey, offerWindow]
+}
+
+// New returns an empty pool. Run makes it exchange messages with its peers.
+func New(options Options) *Pool {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	pool := &Pool{
+		options:       options,
+		queue:         senders.NewQueue(getSlotCount()),
+		metrics:       newMetrics(options.Registerer),
+		messages:      newMessageTable(),
+		undeliverable: newKeyCache[error](),
+		offerWindows:  newKeyCache[offerWindow](),
+	}
+	if options.Mesh != nil {
+		pool.gossip = newGossip(pool, options.Mesh)
+	}
+	return pool
+}
+
+// getSlotCount returns the number of concurrent verifications. It leaves one core to consensus.
+func getSlotCount() int { return min(max(runtime.GOMAXPROCS(0)-1, 2), 8) }
+
+func newKeyCache[V any]() *lru.Cache[protocol.RelayKey, V] {
+	cache, _ := lru.New[protocol.RelayKey, V](maxRememberedKeys) // fails only for a size below 1
+	return cache
+}
+
+// Run evicts messages after every block and exchanges messages with the peers until ctx ends.
+func (p *Pool) Run(ctx context.Context) error {
+	var group sync.WaitGroup
+	defer group.Wait()
+	if p.gossip != nil {
+		group.Go(func() { p.gossip.run(ctx) })
+	}
+	for {
+		_, changed := p.options.Tip.WatchLatest()
+		if p.lockAtTip() {
+			p.metrics.recordUsage(&p.messages, len(p.headers))
+			p.mutex.Unlock()
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// lockAtTip locks the pool and evicts what the latest finalized state makes obsolete. Before the
+// first state is published, it returns false and leaves the pool unlocked.
+func (p *Pool) lockAtTip() bool {
+	latest := p.options.Tip.Latest()
+	if latest == nil {
+		return false
+	}
+	p.mutex.Lock()
+	p.advanceState(latest.State)
+	return true
+}
+
+// ListCandidates returns the messages that may run in the block after parent, in block order.
+func (p *Pool) ListCandidates(parent *ledger.State) []*ledger.Relay {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.advanceState(parent)
+	candidates := slices.Clone([]*ledger.Relay(p.headers))
+	for _, pooled := range p.messages.listInBlockOrder() {
+		if pooled.section != waitingSection {
+			candidates = append(candidates, pooled.relay)
+		}
+	}
+	return candidates
+}
+
+// findByKey returns the header or message that occupies key, or nil.
+func (p *Pool) findByKey(key protocol.RelayKey) (*ledger.Relay, rank) {
+	if key.Kind == protocol.RelayHeader {
+		return p.headers.findHeight(key.Index), rank{}
+	}
+	if pooled := p.messages.entries[key]; pooled != nil {
+		return pooled.relay, pooled.rank
+	}
+	return nil, rank{}
+}

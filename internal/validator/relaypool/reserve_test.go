@@ -1,0 +1,64 @@
+package relaypool
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/validator/peer/peertest"
+	"github.com/proofrelay/proofrelay/internal/validator/relaypool/senders"
+)
+
+// limitDeliveries gives pool capacity for one delivery, and a reserve for one more.
+func limitDeliveries(pool *Pool) {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	pool.messages.limits[deliverySection].messageCount, pool.messages.recentReserve.messageCount = 1, 1
+}
+
+// sendOldAndRecentBatches returns two deliveries of each age.
+func (f *fixture) sendOldAndRecentBatches() (old, recent []*ledger.Relay) {
+	for range 2 {
+		f.remote.CommitEmptyBlocks(9)
+		sendPackets(f.remote, 0, distantTimeout)
+		sendPackets(f.remote, 0, distantTimeout)
+	}
+	var relays []*ledger.Relay
+	for batchIndex := range uint64(4) {
+		relays = append(relays, f.fetchRelay(buildReceiveKey(0, batchIndex)))
+	}
+	return relays[:2], relays[2:]
+}
+
+func (f *fixture) offerDelivery(sender *senders.Sender, relay *ledger.Relay, sourceHeight uint64) Answer {
+	answers, err := f.pool.AnswerOffers(sender, []Offer{{Key: relay.Key(), SourceHeight: sourceHeight}})
+	require.NoError(f.t, err)
+	return answers[0]
+}
+
+func TestOnlyRecentBatchesUseTheBoundedReserve(t *testing.T) {
+	f, sender, retry := newFixture(t), newSender(), Answer{RetryAfter: FullPoolRetryDelay}
+	limitDeliveries(f.pool)
+	old, recent := f.sendOldAndRecentBatches()
+	f.requireOutcome(accepted, old[0])
+	require.Equal(t, retry, f.offerDelivery(sender, old[1], old[1].Message.Batch.SourceHeight))
+
+	require.True(t, f.offerDelivery(sender, old[1], f.remote.Height()).IsMissing)
+	require.Equal(t, []string{"pool_full"}, f.submitUpload(f.buildUpload(sender, old[1])), "after a false source height")
+
+	require.True(t, f.offerDelivery(sender, recent[0], recent[0].Message.Batch.SourceHeight).IsMissing)
+	require.Equal(t, []string{accepted, "pool_full"}, f.submitUpload(f.buildUpload(sender, recent...)))
+	require.Equal(t, retry, f.offerDelivery(sender, recent[1], recent[1].Message.Batch.SourceHeight))
+}
+
+func TestPeerWithAFullPoolPullsARecentBatch(t *testing.T) {
+	f := newFixture(t)
+	pools, _ := f.startPools(peertest.StartMeshes(t, 2)...)
+	limitDeliveries(pools[1])
+	old, recent := f.sendOldAndRecentBatches()
+	for _, relay := range []*ledger.Relay{old[0], recent[0]} {
+		f.requireOutcome(accepted, relay)
+		f.waitForCandidate(pools[1], relay)
+	}
+}

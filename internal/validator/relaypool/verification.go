@@ -1,0 +1,245 @@
+package relaypool
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/ledger/counterparty"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// uploadItem is one header or message on its way into the pool.
+type uploadItem struct {
+	encoded     protocol.BlockItem
+	message     protocol.RelayMessage
+	isRequested bool
+	// relay is set once the item is verified.
+	relay *ledger.Relay
+	// outcome is nil as long as the item can still be admitted.
+	outcome error
+}
+
+// verification takes one upload, from a relayer or a peer, through the pool's checks. It holds the
+// pool's lock only for lookups and for the final admission.
+type verification struct {
+	pool              *Pool
+	upload            Upload
+	parameters        *ledger.Parameters
+	wasRequested      func(protocol.RelayKey) bool
+	headers, messages []*uploadItem
+	// verifiedHeaders holds the upload's valid headers by height, pooled or not.
+	verifiedHeaders map[uint64]*uploadItem
+	// hasInvalidItem stops the verification of the remaining items.
+	hasInvalidItem atomic.Bool
+}
+
+// processUpload requires a published state. It calls wasRequested once for each well-formed item.
+func (p *Pool) processUpload(ctx context.Context, upload Upload, wasRequested func(protocol.RelayKey) bool) *verification {
+	startTime := time.Now()
+	run := &verification{
+		pool:            p,
+		upload:          upload,
+		parameters:      p.options.Tip.Latest().State.Parameters(),
+		wasRequested:    wasRequested,
+		verifiedHeaders: make(map[uint64]*uploadItem),
+	}
+	run.lookUpMessages()
+	for _, encoded := range upload.Headers {
+		item := new(uploadItem)
+		run.headers = append(run.headers, item)
+		run.runTask(ctx, item, func() error { return run.verifyHeader(item, encoded) })
+	}
+	var group errgroup.Group
+	group.SetLimit(getSlotCount())
+	for _, item := range run.listPendingMessages() {
+		group.Go(func() error {
+			run.runTask(ctx, item, func() error { return run.verifyMessage(item) })
+			return nil
+		})
+	}
+	_ = group.Wait() // outcomes are in the items
+	run.admitMessages()
+	p.metrics.recordOutcomes(run, startTime)
+	return run
+}
+
+func (v *verification) setOutcome(item *uploadItem, outcome error) {
+	item.outcome = outcome
+	if GetStatus(outcome) == StatusInvalid {
+		v.hasInvalidItem.Store(true)
+	}
+}
+
+// runTask runs task in the fair queue, and makes its result the outcome of item.
+func (v *verification) runTask(ctx context.Context, item *uploadItem, task func() error) {
+	item.outcome = ErrNotVerified
+	if v.hasInvalidItem.Load() {
+		return
+	}
+	// If ctx ends first, the outcome stays ErrNotVerified.
+	_ = v.pool.queue.RunTask(ctx, v.upload.Sender, v.upload.Priority, func() { v.setOutcome(item, task()) })
+}
+
+func (v *verification) listPendingMessages() []*uploadItem {
+	return slices.DeleteFunc(slices.Clone(v.messages), func(item *uploadItem) bool { return item.outcome != nil })
+}
+
+// lookUpMessages decodes the envelopes, and settles the outcome of every duplicate.
+func (v *verification) lookUpMessages() {
+	seenKeys := make(map[protocol.RelayKey]bool, len(v.upload.Messages))
+	for _, encoded := range v.upload.Messages {
+		item, err := decodeMessage(encoded)
+		if key := item.message.Key(); err == nil && seenKeys[key] {
+			err = ErrDuplicate
+		} else if err == nil {
+			seenKeys[key], item.isRequested = true, v.wasRequested(key)
+			v.pool.lockAtTip()
+			err = v.pool.checkEnvelope(&item.message, item.isRequested)
+			v.pool.mutex.Unlock()
+		}
+		v.setOutcome(item, err)
+		v.messages = append(v.messages, item)
+	}
+}
+
+// decodeMessage always returns an item, also with an error.
+func decodeMessage(encoded []byte) (item *uploadItem, err error) {
+	item = new(uploadItem)
+	if item.encoded, err = protocol.DecodeBlockItem(encoded); err != nil {
+		return item, err
+	}
+	switch kind := item.encoded.Kind; {
+	case !kind.IsRelay() || protocol.RelayKind(kind) == protocol.RelayHeader:
+		err = protocol.Rejectf(protocol.CodeMalformed, "kind", uint8(kind), "expected a relay message other than a header")
+	case kind.HasBody() && item.encoded.Body == nil:
+		err = protocol.Rejectf(protocol.CodeMalformed, "inline", false, "an uploaded batch must carry its body")
+	default:
+		item.message, err = protocol.DecodeRelayMessage(item.encoded.Envelope)
+	}
+	return item, err
+}
+
+// verifyHeader pools a header that is useful alone, and defers one that a pending message needs.
+func (v *verification) verifyHeader(item *uploadItem, encoded []byte) error {
+	header, err := v.parameters.PrepareHeader(encoded)
+	if err != nil {
+		return err
+	}
+	item.isRequested = v.wasRequested(header.Key())
+	trusted, err := v.lookUpHeader(header)
+	if err != nil {
+		return err
+	}
+	if err := header.VerifyHeaders(trusted); err != nil {
+		return err
+	}
+	item.relay = header
+
+	v.pool.lockAtTip()
+	defer v.pool.mutex.Unlock()
+	v.verifiedHeaders[header.Message.Height] = item
+	if !v.pool.isUsefulAlone(header) {
+		return ErrUnneededHeader
+	}
+	return v.pool.insertHeader(header)
+}
+
+// lookUpHeader returns the set that must have signed header, or the reason to skip it.
+func (v *verification) lookUpHeader(header *ledger.Relay) (protocol.ValidatorSet, error) {
+	height := header.Message.Height
+	v.pool.lockAtTip()
+	defer v.pool.mutex.Unlock()
+	if pooled := v.pool.headers.findHeight(height); pooled != nil {
+		// A block may evict it before this upload's messages are admitted.
+		v.verifiedHeaders[height] = &uploadItem{relay: pooled}
+	}
+	if err := v.pool.checkKey(rankedKey{key: header.Key()}); err != nil {
+		return nil, err
+	}
+	needsHeader := func(item *uploadItem) bool { return item.outcome == nil && item.message.Height == height }
+	if !v.pool.isUsefulAlone(header) && !slices.ContainsFunc(v.messages, needsHeader) {
+		return nil, ErrUnneededHeader
+	}
+	trusted, _ := v.pool.getTrustedSet(height)
+	return trusted, nil
+}
+
+// messageContext is what the pool contributes to the verification of one message.
+type messageContext struct {
+	trusted protocol.ValidatorSet // for evidence
+	root    protocol.Hash         // for every other kind
+	// held is the message of lower rank that occupies the key, or nil.
+	held *ledger.Relay
+}
+
+// lookUpContext repeats the key lookup, because another upload may have won while item was queued.
+func (v *verification) lookUpContext(item *uploadItem) (found messageContext, err error) {
+	v.pool.lockAtTip()
+	defer v.pool.mutex.Unlock()
+	if err := v.pool.checkEnvelope(&item.message, item.isRequested); err != nil {
+		return found, err
+	}
+	height := item.message.Height
+	if item.message.Kind == protocol.RelayEvidence {
+		found.trusted, _ = v.pool.getTrustedSet(height)
+		return found, nil
+	}
+	found.held, _ = v.pool.findByKey(item.message.Key())
+	found.root, err = v.pool.findRoot(height)
+	if header := v.verifiedHeaders[height]; header != nil && errors.Is(err, counterparty.ErrUnknownHeight) {
+		found.root, err = header.relay.Header().Trailer.ProtocolRoot, nil
+	}
+	return found, err
+}
+
+func (v *verification) verifyMessage(item *uploadItem) error {
+	found, err := v.lookUpContext(item)
+	if err != nil {
+		return err
+	}
+	if held := found.held; held != nil && held.Body != nil && bytes.Equal(held.Body.Encoded, item.encoded.Body) {
+		// The envelope is copied so that it does not keep the second copy of the body in memory.
+		item.relay, err = v.parameters.PrepareEnvelope(bytes.Clone(item.encoded.Envelope), held.Body)
+	} else {
+		item.relay, err = v.parameters.PrepareRelay(item.encoded.Envelope, item.encoded.Body)
+	}
+	switch {
+	case err != nil:
+		return err
+	case item.message.Kind == protocol.RelayEvidence:
+		return item.relay.VerifyHeaders(found.trusted)
+	default:
+		return item.relay.VerifyProof(found.root)
+	}
+}
+
+// admitMessages pools the verified messages in block order, so that consecutive ordered batches
+// never pass through the waiting section.
+func (v *verification) admitMessages() {
+	verified := v.listPendingMessages()
+	slices.SortFunc(verified, func(left, right *uploadItem) int { return ledger.CompareRelays(left.relay, right.relay) })
+	v.pool.lockAtTip()
+	for _, item := range verified {
+		header := v.verifiedHeaders[item.message.Height]
+		if header == nil {
+			header = new(uploadItem)
+		}
+		item.outcome = v.pool.admitMessage(item.relay, header.relay, item.isRequested)
+		if item.outcome == nil && errors.Is(header.outcome, ErrUnneededHeader) {
+			header.outcome = nil
+		}
+	}
+	v.pool.mutex.Unlock()
+	for _, item := range verified {
+		if item.outcome == nil && item.relay.Body != nil {
+			v.pool.options.Bodies.AddBatchBody(item.relay.Body)
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+
+	"connectrpc.com/connect"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/ledger/channel"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const (
+	maxChannelsPerPage = 1000
+	maxStateKeyBytes   = 64
+)
+
+func (s *ledgerService) GetBalances(_ context.Context, request *connect.Request[proofrelayv1.GetBalancesRequest]) (*connect.Response[proofrelayv1.GetBalancesResponse], error) {
+	address, err := protocol.ParseAddress("address", s.LedgerID, request.Msg.GetAddress())
+	if err != nil {
+		return nil, err
+	}
+	if err := s.checkFinalized(1); err != nil {
+		return nil, err
+	}
+	latest := s.Tip.Latest()
+	response := &proofrelayv1.GetBalancesResponse{Height: latest.Height, Header: latest.SignedHeader, Proof: latest.State.ProveBalances(address)}
+	for _, coin := range latest.State.GetBalances(address) {
+		response.Balances = append(response.Balances, &proofrelayv1.Coin{Denom: coin.Denom, Amount: coin.Amount.String()})
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s *ledgerService) GetStateProof(_ context.Context, request *connect.Request[proofrelayv1.GetStateProofRequest]) (*connect.Response[proofrelayv1.GetStateProofResponse], error) {
+	key := request.Msg.GetKey()
+	if len(key) == 0 || len(key) > maxStateKeyBytes {
+		return nil, protocol.Rejectf(protocol.CodeInvalidField, "key", "", "has %d bytes, expected 1 to %d", len(key), maxStateKeyBytes)
+	}
+	if err := s.checkFinalized(1); err != nil {
+		return nil, err
+	}
+	latest := s.Tip.Latest()
+	value, proof, err := latest.State.Channels().ProveKey(key)
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&proofrelayv1.GetStateProofResponse{Height: latest.Height, Value: value, Header: latest.SignedHeader, Proof: proof}), nil
+}
+
+func (s *ledgerService) ListChannels(_ context.Context, request *connect.Request[proofrelayv1.ListChannelsRequest]) (*connect.Response[proofrelayv1.ListChannelsResponse], error) {
+	limit := cmp.Or(request.Msg.GetLimit(), maxChannelsPerPage)
+	if err := checkLimit("limit", limit, maxChannelsPerPage); err != nil {
+		return nil, err
+	}
+	response := &proofrelayv1.ListChannelsResponse{}
+	for outgoing := range s.Tip.Latest().State.Channels().Channels(request.Msg.GetFirstChannelId()) {
+		response.Channels = append(response.Channels, s.describeChannel(outgoing))
+		if len(response.Channels) == int(limit) {
+			break
+		}
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s *ledgerService) describeChannel(outgoing channel.Channel) *proofrelayv1.Channel {
+	description := &proofrelayv1.Channel{
+		ChannelId:      outgoing.ID,
+		Ordered:        outgoing.Ordered,
+		Shared:         outgoing.Shared,
+		NextSequence:   outgoing.SendState.NextSequence,
+		NextBatchIndex: outgoing.SendState.NextBatchIndex,
+		SettledBelow:   outgoing.SendState.SettledBelow,
+	}
+	if outgoing.Opener != (protocol.Address{}) {
+		description.Opener = protocol.FormatAddress(s.LedgerID, outgoing.Opener)
+	}
+	if outgoing.IsClosed() {
+		description.ClosedAt = &outgoing.SendState.ClosedAt
+	}
+	return description
+}
