@@ -25,6 +25,7 @@ type Client struct {
 // Ledger reaches one ledger.
 type Ledger struct {
 	config       LedgerConfig
+	identity     protocol.LedgerIdentity
 	schedule     protocol.Schedule
 	counterparty *Ledger
 	endpoints    []*Endpoint
@@ -48,10 +49,12 @@ func New(network *Network) (*Client, error) {
 	}
 	client := &Client{httpClient: httpClient}
 	for index, config := range network.Ledgers {
+		identity := protocol.LedgerIdentity{NetworkID: network.NetworkID, LedgerID: config.ID, GenesisVersion: network.GenesisVersion}
 		ledger := &Ledger{
+			identity: identity,
 			config:   config,
 			schedule: protocol.Schedule{GenesisTime: network.GenesisTime, BlockInterval: config.BlockInterval.Duration},
-			trust:    newTrustStore(config.ID, config.Validators),
+			trust:    newTrustStore(identity, config.Validators),
 		}
 		for _, url := range config.Endpoints {
 			ledger.endpoints = append(ledger.endpoints, newEndpoint(httpClient, url))
@@ -92,6 +95,9 @@ func (c *Client) GetLedger(ledgerID string) (*Ledger, error) {
 // ID returns the ledger's ID, which is also the prefix of its addresses.
 func (l *Ledger) ID() string { return l.config.ID }
 
+// Identity returns the identity by which the ledger's headers verify.
+func (l *Ledger) Identity() protocol.LedgerIdentity { return l.identity }
+
 // Config returns the ledger's entry in the network file. The caller must not modify it.
 func (l *Ledger) Config() *LedgerConfig { return &l.config }
 
@@ -103,7 +109,7 @@ func (l *Ledger) Counterparty() *Ledger { return l.counterparty }
 
 // Route returns the direction from this ledger to the other.
 func (l *Ledger) Route() protocol.Route {
-	return protocol.Route{SourceID: l.ID(), DestinationID: l.counterparty.ID()}
+	return protocol.Route{NetworkID: l.identity.NetworkID, SourceID: l.ID(), DestinationID: l.counterparty.ID()}
 }
 
 // Endpoints returns the ledger's validators, in the order of the network file.

@@ -117,12 +117,12 @@ func appendTransferDeposits(deposits []Deposit, event *protocol.BatchReceived, i
 	if !bytes.Contains(event.Packets, receiver[:]) {
 		return deposits, nil
 	}
-	err := protocol.ScanPackets(event.Packets, event.Batch.PacketCount, func(index int, packet protocol.Packet, _ []byte) {
+	err := event.Batch.ScanPackets(event.Packets, func(index int, packet protocol.Packet, _ []byte) {
 		if packet.Receiver == receiver && event.Credited.IsSet(index) {
 			deposits = append(deposits, Deposit{
 				Kind: protocol.OperationTransfer, SourceLedgerID: inbound.SourceID, Sender: packet.Sender,
 				Denom: inbound.ConvertDenom(packet.Denom), Amount: packet.Amount, Memo: packet.Memo,
-				ChannelID: event.Batch.ChannelID, Sequence: event.Batch.FirstSequence + uint64(index),
+				ChannelID: event.Batch.StreamID, Sequence: event.Batch.FirstSequence + uint64(index),
 			})
 		}
 	})

@@ -135,7 +135,7 @@ func (s inclusionSearch) recordInclusions(block *Block) error {
 			if s.proven[entry.ID] == nil || entry.Kind == protocol.OperationSend {
 				continue
 			}
-			status := &Status{ID: entry.ID, State: StateExecuted, Kind: entry.Kind, Included: milestone, BatchID: entry.BatchID, PacketIndex: entry.PacketIndex}
+			status := &Status{ID: entry.ID, State: StateExecuted, Kind: entry.Kind, Included: milestone, ChannelID: entry.ChannelID, BatchID: entry.BatchID, PacketIndex: entry.PacketIndex}
 			if entry.Kind == protocol.OperationTransfer {
 				transfers = append(transfers, status)
 			} else {
@@ -158,7 +158,7 @@ func (s inclusionSearch) recordInclusions(block *Block) error {
 func (s inclusionSearch) recordTransfers(block *Block, transfers []*Status) error {
 	batches := groupByBatch(transfers)
 	for _, sent := range selectEvents[*protocol.BatchSent](block) {
-		packets, err := protocol.DecodePackets(sent.Packets, sent.Batch.PacketCount)
+		packets, err := sent.Batch.DecodePackets(sent.Packets)
 		if err != nil {
 			return err
 		}
@@ -168,7 +168,9 @@ func (s inclusionSearch) recordTransfers(block *Block, transfers []*Status) erro
 		}
 		for _, status := range batch {
 			status.State, status.Packet = StateSaved, packets[status.PacketIndex]
-			status.Ordered, status.Sequence = sent.Batch.Ordered, sent.Batch.FirstSequence+uint64(status.PacketIndex)
+			status.Ordered = sent.Batch.Ordered
+			status.ChannelID = status.Packet.ChannelID
+			status.Sequence = status.Packet.Sequence
 			s.proven[status.ID].Store(status)
 		}
 	}

@@ -21,8 +21,14 @@ type Duration = tomlfile.Duration
 // Network is the contents of network.toml: what a client trusts about a ledger pair, and the
 // untrusted endpoints at which it reaches them.
 type Network struct {
-	Version     int       `toml:"version"`
-	GenesisTime time.Time `toml:"genesis_time"`
+	Version int `toml:"version"`
+	// NetworkID is the hash of the genesis. A file of release 0.1.0 has none.
+	NetworkID protocol.Hash `toml:"network_id"`
+	// GenesisVersion is the protocol version at which the network started.
+	GenesisVersion protocol.Version `toml:"genesis_version"`
+	GenesisTime    time.Time        `toml:"genesis_time"`
+	// Gateways are the base URLs of gateways. Each serves both ledgers.
+	Gateways []string `toml:"gateways,multiline,omitempty"`
 	// CertificateAuthorityFile holds PEM certificates that replace the system's roots for https
 	// endpoints. LoadNetwork resolves it against the directory of network.toml.
 	CertificateAuthorityFile string `toml:"certificate_authority_file,omitempty"`

@@ -145,7 +145,7 @@ func searchBatchEvents[E protocol.Event](ctx context.Context, l *Ledger, query *
 // newBatchEventsRequest returns a request for blocks in ascending order, each with at least one event
 // and none that query does not select.
 func (l *Ledger) newBatchEventsRequest(query *proofrelayv1.GetBatchEventsRequest) request[[]*Block] {
-	batchID := protocol.BatchID{ChannelID: query.GetChannelId(), BatchIndex: query.GetBatchIndex()}
+	batchID := protocol.BatchID{StreamID: query.GetChannelId(), BatchIndex: query.GetBatchIndex()}
 	isUnrelated := func(event protocol.Event) bool {
 		switch event := event.(type) {
 		case *protocol.BatchReceived:
@@ -168,7 +168,7 @@ func (l *Ledger) newBatchEventsRequest(query *proofrelayv1.GetBatchEventsRequest
 			}
 			block.Events = slices.DeleteFunc(block.Events, isUnrelated)
 			if len(block.Events) == 0 || (index > 0 && block.Height() <= blocks[index-1].Height()) {
-				return nil, fmt.Errorf("height %d is out of order or not about batch %d of channel %d", block.Height(), batchID.BatchIndex, batchID.ChannelID)
+				return nil, fmt.Errorf("height %d is out of order or not about batch %d of channel %d", block.Height(), batchID.BatchIndex, batchID.StreamID)
 			}
 			blocks = append(blocks, block)
 		}

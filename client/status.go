@@ -73,7 +73,9 @@ type Status struct {
 	Included Milestone
 	// Packet holds the payment of a transfer or a send. The Fee of a transfer is its delivery share.
 	Packet protocol.Packet
-	// BatchID holds the packet of a transfer. After OpenChannel, its ChannelID is the new channel.
+	// ChannelID is the channel of a transfer, an OpenChannel or a CloseChannel.
+	ChannelID uint64
+	// BatchID holds the packet of a transfer.
 	protocol.BatchID
 	PacketIndex int
 	Sequence    uint64

@@ -76,7 +76,7 @@ func TestClosedOrderedChannelMakesLaterTransfersRefundable(t *testing.T) {
 	useChannel := func(transfer *protocol.Transfer) { transfer.ChannelID = 1 }
 	references := []client.Reference{n.commitTransfer(7, useChannel, setTimeoutHeight(1)), n.commitTransfer(8, useChannel)}
 	n.Osprey.CommitEmptyBlocks(1)
-	n.Kestrel.CommitRelays(n.Kestrel.FetchRelay(protocol.RelayKey{Kind: protocol.RelayTimeoutBatch, ChannelID: 1}, 1))
+	n.Kestrel.CommitRelays(n.Kestrel.FetchRelay(protocol.RelayKey{Kind: protocol.RelayTimeoutBatch, StreamID: 1}, 1))
 
 	require.True(t, n.requireStates(references, client.StateRefunded, client.StateSaved)[1].Refundable)
 }

@@ -19,7 +19,7 @@ const trustSyncTimeout = 3 * time.Second
 
 // trustStore holds the validator sets that follow from the pinned one by verified changes.
 type trustStore struct {
-	ledgerID string
+	identity protocol.LedgerIdentity
 
 	mutex sync.RWMutex
 	sets  map[protocol.Hash]trustedSet
@@ -36,9 +36,9 @@ type trustedSet struct {
 	lastHeight uint64
 }
 
-func newTrustStore(ledgerID string, pinned protocol.ValidatorSet) *trustStore {
+func newTrustStore(identity protocol.LedgerIdentity, pinned protocol.ValidatorSet) *trustStore {
 	hash := lightclient.HashValidators(pinned)
-	return &trustStore{ledgerID: ledgerID, currentHash: hash, sets: map[protocol.Hash]trustedSet{hash: {pinned, math.MaxUint64}}}
+	return &trustStore{identity: identity, currentHash: hash, sets: map[protocol.Hash]trustedSet{hash: {pinned, math.MaxUint64}}}
 }
 
 // findSigners returns the trusted set that may sign header, or nil, and the height of the newest
@@ -61,7 +61,7 @@ func (s *trustStore) applyChange(header *lightclient.Header) error {
 		return nil
 	}
 	current := s.sets[s.currentHash].validators
-	if err := header.Verify(s.ledgerID, current); err != nil {
+	if err := header.Verify(s.identity, current); err != nil {
 		return err
 	}
 	s.sets[s.currentHash] = trustedSet{current, header.Height()}
@@ -121,7 +121,7 @@ func (l *Ledger) syncTrust() <-chan struct{} {
 
 // downloadTrustStore returns a new store with all the set changes that endpoint serves.
 func (l *Ledger) downloadTrustStore(ctx context.Context, endpoint *Endpoint) (*trustStore, error) {
-	store := newTrustStore(l.ID(), l.config.Validators)
+	store := newTrustStore(l.identity, l.config.Validators)
 	for afterHeight := uint64(0); ; {
 		lastHeight, err := store.downloadChanges(ctx, endpoint, afterHeight)
 		if err != nil || lastHeight <= afterHeight {
@@ -156,7 +156,7 @@ func (l *Ledger) VerifyHeader(ctx context.Context, endpoint *Endpoint, encoded [
 		afterHeight = lastHeight
 		signers, _ = l.trust.findSigners(header)
 	}
-	if err := header.Verify(l.ID(), signers); err != nil {
+	if err := header.Verify(l.Identity(), signers); err != nil {
 		return nil, err
 	}
 	l.trust.recordVerifiedHeight(header.Height())

@@ -11,7 +11,7 @@ import (
 // ErrInvalidBalanceProof is wrapped by every error of VerifyBalances.
 var ErrInvalidBalanceProof = errors.New("invalid balance proof")
 
-// Balance is an account's amount of the denom at DenomIndex in the ledger's genesis.
+// Balance is an account's amount of the denom at DenomIndex in protocol.LedgerParameters.Denoms.
 type Balance = balanceleaf.Balance
 
 // VerifyBalances returns every nonzero balance of address, in denom order, under

@@ -27,7 +27,7 @@ func verifyEncoded(source *ledgertest.Ledger, header *lightclient.Header) error 
 	if err != nil {
 		return err
 	}
-	return decoded.Verify(source.ID, source.GetBlock(0).State.Validators())
+	return decoded.Verify(source.Parameters.Identity(), source.GetBlock(0).State.Validators())
 }
 
 func TestHeaderNeedsQuorumOfTrustedSetOnThisLedger(t *testing.T) {
@@ -127,8 +127,8 @@ func TestEventsMustBeCompleteAndInOrder(t *testing.T) {
 func TestHeadersOfDifferentHeightsAreNotEvidence(t *testing.T) {
 	source := newSource(t)
 	trusted, header := source.GetBlock(0).State.Validators(), source.GetBlock(1).Header
-	require.NoError(t, lightclient.VerifyEvidence(source.ID, trusted, header, source.ForgeHeader(1, protocol.Trailer{})))
-	require.ErrorIs(t, lightclient.VerifyEvidence(source.ID, trusted, header, source.GetBlock(2).Header), lightclient.ErrInvalidEvidence)
+	require.NoError(t, lightclient.VerifyEvidence(source.Parameters.Identity(), trusted, header, source.ForgeHeader(1, protocol.Trailer{})))
+	require.ErrorIs(t, lightclient.VerifyEvidence(source.Parameters.Identity(), trusted, header, source.GetBlock(2).Header), lightclient.ErrInvalidEvidence)
 }
 
 func FuzzVerifyHeader(f *testing.F) {
@@ -142,8 +142,8 @@ func FuzzVerifyHeader(f *testing.F) {
 			return
 		}
 		require.Equal(t, encoded, header.Encode())
-		require.Error(t, lightclient.VerifyEvidence(source.ID, trusted, header, source.GetBlock(1).Header))
-		if header.Verify(source.ID, trusted) == nil {
+		require.Error(t, lightclient.VerifyEvidence(source.Parameters.Identity(), trusted, header, source.GetBlock(1).Header))
+		if header.Verify(source.Parameters.Identity(), trusted) == nil {
 			authentic := source.GetBlock(header.Height()).Header
 			require.Equal(t, authentic.Trailer, header.Trailer)
 			require.Equal(t, authentic.NextValidators, header.NextValidators)

@@ -25,10 +25,14 @@ func HashValidators(set protocol.ValidatorSet) protocol.Hash {
 	return convertHash(BuildConsensusValidators(set).Hash())
 }
 
-// Verify checks that more than two thirds of trusted, a valid set, finalized h on the ledger
-// ledgerID, that Trailer is the last item of that block, and that NextValidators is the next set.
-func (h *Header) Verify(ledgerID string, trusted protocol.ValidatorSet) error {
-	if err := h.verifyStructure(ledgerID); err != nil {
+// Verify checks that more than two thirds of trusted, a valid set, finalized h on the ledger and
+// network of identity, that Trailer is the last item of that block, and that NextValidators is the next set.
+func (h *Header) Verify(identity protocol.LedgerIdentity, trusted protocol.ValidatorSet) error {
+	if err := h.verifyNetwork(identity); err != nil {
+		return err
+	}
+	chainID := identity.ChainID()
+	if err := h.verifyStructure(chainID); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidHeader, err)
 	}
 	validators := BuildConsensusValidators(trusted)
@@ -36,15 +40,47 @@ func (h *Header) Verify(ledgerID string, trusted protocol.ValidatorSet) error {
 		return fmt.Errorf("%w: validators_hash is %s at height %d, expected %s", ErrUntrustedValidators, h.ValidatorsHash(), h.Height(), trustedHash)
 	}
 	commit := h.Signed.Commit
-	if err := cmttypes.VerifyCommitLightAllSignatures(ledgerID, validators, commit.BlockID, h.Signed.Height, commit); err != nil {
+	if err := cmttypes.VerifyCommitLightAllSignatures(chainID, validators, commit.BlockID, h.Signed.Height, commit); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidHeader, err)
 	}
 	return nil
 }
 
+// verifyNetwork checks the trailer's network. A version 1 header names none, so it passes on every network
+// that started at version 1: the caller must refuse one at or above a Trailer.ActivationHeight that it has
+// verified.
+func (h *Header) verifyNetwork(identity protocol.LedgerIdentity) error {
+	isVersion1 := h.Trailer.Version() == protocol.Version1
+	switch {
+	case isVersion1 && identity.GenesisVersion >= protocol.Version2:
+		return fmt.Errorf("%w: header %d has protocol version 1, but network %s started at version %d",
+			ErrWrongNetwork, h.Height(), identity.NetworkID, identity.GenesisVersion)
+	case !isVersion1 && h.Trailer.NetworkID != identity.NetworkID:
+		return fmt.Errorf("%w: network_id is %s, expected %s", ErrWrongNetwork, h.Trailer.NetworkID, identity.NetworkID)
+	default:
+		return nil
+	}
+}
+
+// TrimSignatures returns a copy of h, which signers finalized, with only the signatures that a quorum needs.
+func (h *Header) TrimSignatures(signers protocol.ValidatorSet) *Header {
+	trimmed := *h
+	trimmed.Signed.Commit = removeNilVotes(h.Signed.Commit)
+	var power uint64
+	for index, validator := range BuildConsensusValidators(signers).Validators {
+		signature := &trimmed.Signed.Commit.Signatures[index]
+		if signers.ExceedsTwoThirds(power) {
+			*signature = cmttypes.NewCommitSigAbsent()
+		} else if signature.BlockIDFlag == cmttypes.BlockIDFlagCommit {
+			power += uint64(validator.VotingPower)
+		}
+	}
+	return &trimmed
+}
+
 // verifyStructure checks that every part of h is bound to the block hash in its commit.
-func (h *Header) verifyStructure(ledgerID string) error {
-	if err := h.Signed.ValidateBasic(ledgerID); err != nil {
+func (h *Header) verifyStructure(chainID string) error {
+	if err := h.Signed.ValidateBasic(chainID); err != nil {
 		return err
 	}
 	dataHash := hashItem(h.Trailer.Encode())
@@ -66,16 +102,16 @@ func (h *Header) verifyStructure(ledgerID string) error {
 	return nil
 }
 
-// VerifyEvidence checks that trusted finalized two different blocks at one height of ledgerID.
-func VerifyEvidence(ledgerID string, trusted protocol.ValidatorSet, first, second *Header) error {
+// VerifyEvidence checks that trusted finalized two different blocks at one height of the ledger identity.
+func VerifyEvidence(identity protocol.LedgerIdentity, trusted protocol.ValidatorSet, first, second *Header) error {
 	if first.Height() != second.Height() || first.Hash() == second.Hash() {
 		return fmt.Errorf("%w: block %s at height %d does not conflict with block %s at height %d",
 			ErrInvalidEvidence, first.Hash(), first.Height(), second.Hash(), second.Height())
 	}
-	if err := first.Verify(ledgerID, trusted); err != nil {
+	if err := first.Verify(identity, trusted); err != nil {
 		return err
 	}
-	return second.Verify(ledgerID, trusted)
+	return second.Verify(identity, trusted)
 }
 
 // VerifyEvents checks that events are all the events of h's block, in order. It first sets the

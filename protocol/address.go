@@ -29,7 +29,11 @@ func FormatAddress(ledgerID string, address Address) string {
 // ParseAnyAddress parses the text form of an address of any ledger. field names the input in an
 // error.
 func ParseAnyAddress(field, text string) (ledgerID string, address Address, err error) {
-	ledgerID, groups, version, err := bech32.DecodeGeneric(strings.ToLower(strings.TrimSpace(text)))
+	lowercase := strings.ToLower(text)
+	if text != lowercase && text != strings.ToUpper(text) {
+		return "", address, Rejectf(CodeInvalidField, field, text, "mixes upper and lower case, which bech32m forbids")
+	}
+	ledgerID, groups, version, err := bech32.DecodeGeneric(strings.TrimSpace(lowercase))
 	if err != nil || version != bech32.VersionM {
 		// The library's message contains the checksum that would make a mistyped address valid.
 		return "", address, Rejectf(CodeInvalidField, field, text, "not a bech32m address with a valid checksum; check it for typing errors")

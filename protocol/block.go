@@ -1,6 +1,7 @@
 package protocol
 
 // ItemKind is the first byte of a block item. Values 1 to 6 are the RelayKind of a relay message.
+// The trailers of both versions decode as ItemTrailer.
 type ItemKind uint8
 
 // Kinds of block items that are not relay messages.
@@ -34,31 +35,6 @@ type BodyReference struct {
 // NewBodyReference hashes body.
 func NewBodyReference(body []byte) BodyReference {
 	return BodyReference{Digest: HashBytes(body), Size: len(body)}
-}
-
-// Trailer is the last item of every block. It holds the roots after the execution of that block.
-type Trailer struct {
-	ProtocolRoot Hash
-	BalancesRoot Hash
-	EventsRoot   Hash
-}
-
-// Encode returns the trailer as a block item.
-func (t Trailer) Encode() []byte {
-	buffer := append(make([]byte, 0, 1+3*HashSize), byte(ItemTrailer))
-	return append(append(append(buffer, t.ProtocolRoot[:]...), t.BalancesRoot[:]...), t.EventsRoot[:]...)
-}
-
-// ReadTrailer reads the encoding of Trailer.Encode.
-func (r *Reader) ReadTrailer() Trailer {
-	if kind := ItemKind(r.ReadUint8("trailer")); kind != ItemTrailer {
-		r.Failf("trailer", "item kind is %d, expected %d", kind, ItemTrailer)
-	}
-	return Trailer{
-		ProtocolRoot: r.ReadHash("protocol_root"),
-		BalancesRoot: r.ReadHash("balances_root"),
-		EventsRoot:   r.ReadHash("events_root"),
-	}
 }
 
 // BlockItem is one consensus transaction: a relay message, a bundle or the trailer. User
@@ -99,7 +75,8 @@ func DecodeBlockItem(encoded []byte) (BlockItem, error) {
 	switch item.Kind {
 	case ItemBundle:
 		reader.ReadUint8("kind")
-	case ItemTrailer:
+	case ItemTrailer, version2TrailerTag:
+		item.Kind = ItemTrailer
 		reader.ReadTrailer()
 		item.Envelope = encoded
 	default:

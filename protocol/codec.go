@@ -111,6 +111,17 @@ func (r *Reader) ReadCount(field string, maxCount int) int {
 	return 0
 }
 
+// ReadListCount is ReadCount for elements of at least minElementSize encoded bytes. A slice of the
+// result's length thus occupies memory in proportion to the input.
+func (r *Reader) ReadListCount(field string, maxCount, minElementSize int) int {
+	count := r.ReadCount(field, maxCount)
+	if count*minElementSize > len(r.remaining) {
+		r.Failf(field, "%d elements exceed the %d remaining bytes", count, len(r.remaining))
+		return 0
+	}
+	return count
+}
+
 // ReadBytes reads a length-prefixed byte string of at most maxLength bytes. An empty one is nil.
 func (r *Reader) ReadBytes(field string, maxLength int) []byte {
 	length := r.ReadCount(field, maxLength)

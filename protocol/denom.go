@@ -55,12 +55,15 @@ func IsVoucherDenom(denom string) bool { return strings.Contains(denom, "/") }
 
 // Route is one direction of a ledger pair.
 type Route struct {
+	NetworkID     Hash
 	SourceID      string
 	DestinationID string
 }
 
 // Reverse returns the opposite direction.
-func (r Route) Reverse() Route { return Route{SourceID: r.DestinationID, DestinationID: r.SourceID} }
+func (r Route) Reverse() Route {
+	return Route{NetworkID: r.NetworkID, SourceID: r.DestinationID, DestinationID: r.SourceID}
+}
 
 // ConvertDenom returns the destination's name for sourceDenom: the native denom for a voucher that
 // returns to its home ledger, and a voucher otherwise.

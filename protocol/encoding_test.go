@@ -18,7 +18,7 @@ var (
 	}
 	examplePacket = protocol.Packet{Sender: protocol.Address{5}, Payment: examplePayment, TimeoutHeight: 600}
 	exampleBatch  = protocol.BatchHeader{
-		BatchID: protocol.BatchID{ChannelID: 7, BatchIndex: 800}, Ordered: true,
+		BatchID: protocol.BatchID{StreamID: 7, BatchIndex: 800}, Ordered: true,
 		SourceHeight: 9, FirstSequence: 10, PacketCount: 1, PacketsRoot: protocol.Hash{11},
 	}
 	exampleOperations = []protocol.Operation{
@@ -46,7 +46,7 @@ var (
 		&protocol.BatchSent{Batch: exampleBatch, Packets: []byte{1}},
 		&protocol.BatchReceived{Batch: exampleBatch, ProofHeight: 2, FeeReceiver: protocol.Address{3}, Credited: protocol.Bitmap{1}, Packets: []byte{4}},
 		&protocol.BatchSettled{Batch: exampleBatch, ProofHeight: 2, FeeReceiver: protocol.Address{3}, Acknowledged: protocol.Bitmap{0}, Refunded: protocol.Bitmap{1}},
-		&protocol.ReceiptsPruned{ChannelID: 1, PrunedBelow: 2},
+		&protocol.ReceiptsPruned{StreamID: 1, PrunedBelow: 2},
 		&protocol.SendsExecuted{Sends: []protocol.ExecutedSend{{ID: protocol.Hash{1}, Sender: protocol.Address{2}, Payment: examplePayment}}},
 		&protocol.BlockSummary{
 			Proposer: protocol.Address{1}, ClientHeight: 2, ClientFrozen: true, ClientValidatorsHash: protocol.Hash{3}, GovernanceSequence: 4,
@@ -67,7 +67,7 @@ func TestTransactionsRoundTrip(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, *transaction, decoded)
 		require.NoError(t, decoded.Operation.Validate())
-		require.True(t, signed.Signer().Verify(signed.SignedBytes(), signed.Signature()))
+		require.True(t, signed.VerifySignatures())
 	}
 }
 
@@ -108,7 +108,7 @@ func TestASA2025004SignatureDoesNotChangeID(t *testing.T) {
 	altered := protocol.SignedTransaction(bytes.Clone(signed))
 	altered[len(altered)-protocol.SignatureSize] ^= 1
 	require.Equal(t, signed.ID(), altered.ID())
-	require.False(t, altered.Signer().Verify(altered.SignedBytes(), altered.Signature()))
+	require.False(t, altered.VerifySignatures())
 }
 
 func TestBundleLimits(t *testing.T) {
@@ -133,7 +133,9 @@ func FuzzDecodeTransaction(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if transaction, err := protocol.DecodeTransaction(encoded); err == nil {
 			require.Equal(t, protocol.SignedTransaction(encoded).SignedBytes(), transaction.AppendSignedBytes(nil))
-			require.Equal(t, transaction.Signer, protocol.SignedTransaction(encoded).Signer())
+			if signer, _ := protocol.SignedTransaction(encoded).GetSignature(0); transaction.Multisig == nil {
+				require.Equal(t, transaction.Signer, *signer)
+			}
 		}
 	})
 }
@@ -150,7 +152,7 @@ func FuzzSplitBundle(f *testing.F) {
 func FuzzDecodePackets(f *testing.F) {
 	f.Add(bytes.Repeat(protocol.AppendPacket(nil, &examplePacket), 3), uint8(3))
 	f.Fuzz(func(t *testing.T, body []byte, packetCount uint8) {
-		packets, err := protocol.DecodePackets(body, int(packetCount))
+		packets, err := (&protocol.BatchHeader{PacketCount: int(packetCount)}).DecodePackets(body)
 		if err != nil {
 			return
 		}

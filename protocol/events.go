@@ -12,18 +12,28 @@ const (
 	EventReceiptsPruned
 	EventSendsExecuted
 	EventBlockSummary
+	EventChannelsChanged
+	EventValidatorFeesPaid
 )
 
 func (k EventKind) String() string {
 	return formatKind(k, "transactions_included", "batch_sent", "batch_received", "batch_settled",
-		"receipts_pruned", "sends_executed", "block_summary")
+		"receipts_pruned", "sends_executed", "block_summary", "channels_changed", "validator_fees_paid")
 }
 
-// MaxEventEntries is the most entries in a TransactionsIncluded or SendsExecuted event.
+// ListEventKinds returns every event kind.
+func ListEventKinds() (kinds []EventKind) {
+	for kind := EventTransactionsIncluded; kind <= EventValidatorFeesPaid; kind++ {
+		kinds = append(kinds, kind)
+	}
+	return kinds
+}
+
+// MaxEventEntries is the most entries in an event that is a list.
 const MaxEventEntries = 1024
 
 // Event is one effect of a finalized block: a *TransactionsIncluded, *BatchSent, *BatchReceived,
-// *BatchSettled, *ReceiptsPruned, *SendsExecuted or *BlockSummary.
+// *BatchSettled, *ReceiptsPruned, *SendsExecuted, *BlockSummary, *ChannelsChanged or *ValidatorFeesPaid.
 type Event interface {
 	Kind() EventKind
 	encodeBody() []byte
@@ -63,6 +73,10 @@ func DecodeEvent(kind EventKind, body []byte) (Event, error) {
 		event = new(SendsExecuted)
 	case EventBlockSummary:
 		event = new(BlockSummary)
+	case EventChannelsChanged:
+		event = new(ChannelsChanged)
+	case EventValidatorFeesPaid:
+		event = new(ValidatorFeesPaid)
 	default:
 		return nil, Rejectf(CodeMalformed, "event_kind", uint8(kind), "unknown event kind")
 	}
@@ -90,9 +104,13 @@ func (e *EncodedEvent) GetBatchID() (id BatchID, ok bool) {
 func ComputeEventsRoot(events []EncodedEvent) Hash {
 	leafHashes := make([]Hash, len(events))
 	for index := range events {
-		leaf := [1 + HashSize]byte{byte(events[index].Kind)}
-		copy(leaf[1:], events[index].BodyHash[:])
-		leafHashes[index] = HashLeaf(leaf[:])
+		leafHashes[index] = hashEventLeaf(events[index].Kind, events[index].BodyHash)
 	}
 	return ComputeMerkleRoot(leafHashes)
+}
+
+func hashEventLeaf(kind EventKind, digest Hash) Hash {
+	leaf := [1 + HashSize]byte{byte(kind)}
+	copy(leaf[1:], digest[:])
+	return HashLeaf(leaf[:])
 }

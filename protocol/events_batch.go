@@ -18,6 +18,8 @@ func (e *BatchSent) encodeBody() []byte {
 	return AppendBytes(buffer, e.Packets)
 }
 
+func (e *BatchSent) scanEntries(visit func(entry []byte)) { visit(AppendBatchHeader(nil, &e.Batch)) }
+
 func (e *BatchSent) readBody(reader *Reader) {
 	e.Batch = reader.ReadBatchHeader()
 	e.Packets = reader.ReadBytes("packets", MaxBatchBodySize)
@@ -37,17 +39,26 @@ type BatchReceived struct {
 func (*BatchReceived) Kind() EventKind { return EventBatchReceived }
 
 func (e *BatchReceived) encodeBody() []byte {
-	buffer := AppendBatchHeader(make([]byte, 0, batchEventOverhead+len(e.Packets)), &e.Batch)
-	buffer = append(AppendUvarint(buffer, e.ProofHeight), e.FeeReceiver[:]...)
-	return AppendBytes(AppendBytes(buffer, e.Credited), e.Packets)
+	return AppendBytes(e.appendEntry(make([]byte, 0, batchEventOverhead+len(e.Packets))), e.Packets)
+}
+
+func (e *BatchReceived) scanEntries(visit func(entry []byte)) { visit(e.appendEntry(nil)) }
+
+func (e *BatchReceived) appendEntry(buffer []byte) []byte {
+	buffer = AppendUvarint(AppendBatchHeader(buffer, &e.Batch), e.ProofHeight)
+	return AppendBytes(append(buffer, e.FeeReceiver[:]...), e.Credited)
 }
 
 func (e *BatchReceived) readBody(reader *Reader) {
+	e.readEntry(reader)
+	e.Packets = reader.ReadBytes("packets", MaxBatchBodySize)
+}
+
+func (e *BatchReceived) readEntry(reader *Reader) {
 	e.Batch = reader.ReadBatchHeader()
 	e.ProofHeight = reader.ReadUvarint("proof_height")
 	e.FeeReceiver = reader.ReadAddress("fee_receiver")
 	e.Credited = reader.ReadBitmap("credited", e.Batch.PacketCount)
-	e.Packets = reader.ReadBytes("packets", MaxBatchBodySize)
 }
 
 // BatchSettled records, on the source, the packets that one relay message settled.
@@ -76,9 +87,9 @@ func (e *BatchSettled) readBody(reader *Reader) {
 	e.Refunded = reader.ReadBitmap("refunded", e.Batch.PacketCount)
 }
 
-// ReceiptsPruned records, on the destination, a channel's new ReceiveState.PrunedBelow.
+// ReceiptsPruned records, on the destination, a stream's new ReceiveState.PrunedBelow.
 type ReceiptsPruned struct {
-	ChannelID   uint64
+	StreamID    uint64
 	PrunedBelow uint64
 }
 
@@ -86,10 +97,10 @@ type ReceiptsPruned struct {
 func (*ReceiptsPruned) Kind() EventKind { return EventReceiptsPruned }
 
 func (e *ReceiptsPruned) encodeBody() []byte {
-	return AppendUvarint(AppendUvarint(nil, e.ChannelID), e.PrunedBelow)
+	return AppendUvarint(AppendUvarint(nil, e.StreamID), e.PrunedBelow)
 }
 
 func (e *ReceiptsPruned) readBody(reader *Reader) {
-	e.ChannelID = reader.ReadUvarint("channel_id")
+	e.StreamID = reader.ReadUvarint("stream_id")
 	e.PrunedBelow = reader.ReadUvarint("pruned_below")
 }

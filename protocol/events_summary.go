@@ -8,13 +8,14 @@ type DenomSupply struct {
 	Total Amount `json:"total"`
 	// Escrowed backs vouchers on the other ledger and packets in flight. It is 0 for a voucher.
 	Escrowed Amount `json:"escrowed"`
-	// HeldFees is the sum of the settlement shares of unsettled packets.
+	// HeldFees is the sum of the settlement shares of unsettled packets. In version 2 it also has the
+	// channel deposits and the remainder of the validators' fees.
 	HeldFees Amount `json:"held_fees"`
 }
 
 // BlockSummary is the last event of every block, and describes the state after it.
 type BlockSummary struct {
-	// Proposer received the proposer's share of the block's fees.
+	// Proposer proposed the block. In version 1 it received the validators' share of the fees.
 	Proposer Address
 	// ClientHeight is the latest counterparty height that the light client has verified.
 	ClientHeight uint64
@@ -48,7 +49,7 @@ func (e *BlockSummary) readBody(reader *Reader) {
 	e.ClientFrozen = reader.ReadBool("client_frozen")
 	e.ClientValidatorsHash = reader.ReadHash("client_validators_hash")
 	e.GovernanceSequence = reader.ReadUvarint("governance_sequence")
-	e.Supplies = make([]DenomSupply, reader.ReadCount("supplies", 2*MaxNativeDenoms))
+	e.Supplies = make([]DenomSupply, reader.ReadListCount("supplies", MaxDenoms, 4))
 	for index := range e.Supplies {
 		e.Supplies[index] = DenomSupply{
 			Denom:    reader.ReadString("denom", MaxDenomLength),

@@ -1,18 +1,29 @@
 package protocol
 
-// IncludedTransaction is the result of one executed transaction.
+// Lower bounds of the encoded list elements, which limit what a count can allocate.
+const (
+	minInclusionSize = HashSize + 1
+	minSendSize      = HashSize + 2*AddressSize + 4
+)
+
+// IncludedTransaction is the result of one executed transaction. Fields that do not apply to Kind are zero.
 type IncludedTransaction struct {
 	ID   Hash
 	Kind OperationKind
-	// BatchID holds the packet of an OperationTransfer. For OperationOpenChannel its ChannelID is
-	// the new channel. It is otherwise zero.
+	// BatchID and PacketIndex locate the packet of an OperationTransfer.
 	BatchID
-	// PacketIndex is the index of the packet of an OperationTransfer in its batch.
 	PacketIndex int
+	// ChannelID is the channel of an OperationOpenChannel or an OperationCloseChannel.
+	ChannelID uint64
+	// Fee is the whole fee of an OperationTransfer, whose packet has only the delivery share. It is
+	// recorded only if TransactionsIncluded.Detailed is set.
+	Fee Amount
 }
 
-// TransactionsIncluded lists up to MaxEventEntries executed transactions, in execution order.
+// TransactionsIncluded lists 1 to MaxEventEntries executed transactions, in execution order.
 type TransactionsIncluded struct {
+	// Detailed selects the version 2 encoding.
+	Detailed     bool
 	Transactions []IncludedTransaction
 }
 
@@ -20,30 +31,92 @@ type TransactionsIncluded struct {
 func (*TransactionsIncluded) Kind() EventKind { return EventTransactionsIncluded }
 
 func (e *TransactionsIncluded) encodeBody() []byte {
-	const typicalEntrySize = HashSize + 8
-	buffer := AppendUvarint(make([]byte, 0, 2+typicalEntrySize*len(e.Transactions)), uint64(len(e.Transactions)))
+	const typicalEntrySize = HashSize + 14
+	buffer := make([]byte, 0, 3+typicalEntrySize*len(e.Transactions))
+	if e.Detailed {
+		buffer = append(buffer, version2Marker)
+	}
+	buffer = AppendUvarint(buffer, uint64(len(e.Transactions)))
 	for index := range e.Transactions {
-		entry := &e.Transactions[index]
-		buffer = append(append(buffer, entry.ID[:]...), byte(entry.Kind))
-		buffer = AppendUvarint(AppendBatchID(buffer, entry.BatchID), uint64(entry.PacketIndex))
+		buffer = e.appendEntry(buffer, &e.Transactions[index])
 	}
 	return buffer
 }
 
-func (e *TransactionsIncluded) readBody(reader *Reader) {
-	e.Transactions = make([]IncludedTransaction, reader.ReadCount("transactions", MaxEventEntries))
+func (e *TransactionsIncluded) scanEntries(visit func(entry []byte)) {
+	var entry []byte
 	for index := range e.Transactions {
-		entry := &e.Transactions[index]
-		entry.ID = reader.ReadHash("id")
-		entry.Kind = OperationKind(reader.ReadUint8("operation"))
-		entry.BatchID = reader.ReadBatchID()
-		packetIndex := reader.ReadUvarint("packet_index")
-		if packetIndex >= MaxBatchPackets {
-			reader.Failf("packet_index", "is %d, expected less than %d", packetIndex, MaxBatchPackets)
-			return
-		}
-		entry.PacketIndex = int(packetIndex)
+		entry = e.appendEntry(entry[:0], &e.Transactions[index])
+		visit(entry)
 	}
+}
+
+func (e *TransactionsIncluded) appendEntry(buffer []byte, entry *IncludedTransaction) []byte {
+	buffer = append(append(buffer, entry.ID[:]...), byte(entry.Kind))
+	switch {
+	case !e.Detailed:
+		batchID := entry.BatchID
+		if entry.Kind == OperationOpenChannel {
+			batchID.StreamID = entry.ChannelID
+		}
+		return AppendUvarint(AppendBatchID(buffer, batchID), uint64(entry.PacketIndex))
+	case entry.Kind == OperationTransfer:
+		return AppendAmount(AppendUvarint(AppendBatchID(buffer, entry.BatchID), uint64(entry.PacketIndex)), entry.Fee)
+	case entry.Kind == OperationOpenChannel || entry.Kind == OperationCloseChannel:
+		return AppendUvarint(buffer, entry.ChannelID)
+	default:
+		return buffer
+	}
+}
+
+func (e *TransactionsIncluded) readBody(reader *Reader) {
+	count := reader.ReadListCount("transactions", MaxEventEntries, minInclusionSize)
+	readEntry := (*Reader).readVersion1Inclusion
+	if count == version2Marker {
+		e.Detailed = true
+		count = reader.ReadListCount("transactions", MaxEventEntries, minInclusionSize)
+		readEntry = (*Reader).readDetailedInclusion
+	}
+	e.Transactions = make([]IncludedTransaction, count)
+	for index := range e.Transactions {
+		e.Transactions[index] = readEntry(reader)
+	}
+}
+
+func (r *Reader) readVersion1Inclusion() IncludedTransaction {
+	entry := IncludedTransaction{
+		ID:          r.ReadHash("id"),
+		Kind:        OperationKind(r.ReadUint8("operation")),
+		BatchID:     r.ReadBatchID(),
+		PacketIndex: r.readPacketIndex(),
+	}
+	if entry.Kind == OperationOpenChannel {
+		entry.ChannelID = entry.StreamID
+		entry.StreamID = 0
+	}
+	return entry
+}
+
+func (r *Reader) readDetailedInclusion() IncludedTransaction {
+	entry := IncludedTransaction{ID: r.ReadHash("id"), Kind: OperationKind(r.ReadUint8("operation"))}
+	switch entry.Kind {
+	case OperationTransfer:
+		entry.BatchID = r.ReadBatchID()
+		entry.PacketIndex = r.readPacketIndex()
+		entry.Fee = r.ReadAmount("fee")
+	case OperationOpenChannel, OperationCloseChannel:
+		entry.ChannelID = r.ReadUvarint("channel_id")
+	}
+	return entry
+}
+
+func (r *Reader) readPacketIndex() int {
+	packetIndex := r.ReadUvarint("packet_index")
+	if packetIndex >= MaxBatchPackets {
+		r.Failf("packet_index", "is %d, expected less than %d", packetIndex, MaxBatchPackets)
+		return 0
+	}
+	return int(packetIndex)
 }
 
 // ExecutedSend is one executed Send.
@@ -51,6 +124,14 @@ type ExecutedSend struct {
 	ID     Hash
 	Sender Address
 	Payment
+}
+
+func appendExecutedSend(buffer []byte, send *ExecutedSend) []byte {
+	return send.appendFields(append(append(buffer, send.ID[:]...), send.Sender[:]...))
+}
+
+func (r *Reader) readExecutedSend() ExecutedSend {
+	return ExecutedSend{ID: r.ReadHash("id"), Sender: r.ReadAddress("sender"), Payment: readPayment(r)}
 }
 
 // SendsExecuted lists up to MaxEventEntries payments within the ledger, in execution order.
@@ -64,15 +145,22 @@ func (*SendsExecuted) Kind() EventKind { return EventSendsExecuted }
 func (e *SendsExecuted) encodeBody() []byte {
 	buffer := AppendUvarint(nil, uint64(len(e.Sends)))
 	for index := range e.Sends {
-		send := &e.Sends[index]
-		buffer = send.appendFields(append(append(buffer, send.ID[:]...), send.Sender[:]...))
+		buffer = appendExecutedSend(buffer, &e.Sends[index])
 	}
 	return buffer
 }
 
-func (e *SendsExecuted) readBody(reader *Reader) {
-	e.Sends = make([]ExecutedSend, reader.ReadCount("sends", MaxEventEntries))
+func (e *SendsExecuted) scanEntries(visit func(entry []byte)) {
+	var entry []byte
 	for index := range e.Sends {
-		e.Sends[index] = ExecutedSend{ID: reader.ReadHash("id"), Sender: reader.ReadAddress("sender"), Payment: readPayment(reader)}
+		entry = appendExecutedSend(entry[:0], &e.Sends[index])
+		visit(entry)
+	}
+}
+
+func (e *SendsExecuted) readBody(reader *Reader) {
+	e.Sends = make([]ExecutedSend, reader.ReadListCount("sends", MaxEventEntries, minSendSize))
+	for index := range e.Sends {
+		e.Sends[index] = reader.readExecutedSend()
 	}
 }

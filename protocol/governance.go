@@ -1,7 +1,5 @@
 package protocol
 
-const approvalDomain = "PRG1"
-
 // GovernanceAction selects what a Governance operation changes.
 type GovernanceAction uint8
 
@@ -11,30 +9,58 @@ const (
 	ActionUpdateValidators GovernanceAction = iota + 1
 	// ActionRecoverClient restarts the host's light client from a trusted counterparty set.
 	ActionRecoverClient
+	// ActionUpgrade schedules the next protocol version. The later actions need version 2.
+	ActionUpgrade
+	// ActionListDenom appends a denom: a native one with its supply, or a voucher of the counterparty.
+	ActionListDenom
+	// ActionUpdateDenom replaces the parameters of a listed denom.
+	ActionUpdateDenom
+	// ActionUpdateLimits replaces the LedgerLimits.
+	ActionUpdateLimits
+	// ActionFreezeClient freezes the host's light client until an ActionRecoverClient.
+	ActionFreezeClient
 )
 
 func (a GovernanceAction) String() string {
-	return formatKind(a, "update_validators", "recover_client")
+	return formatKind(a, "update_validators", "recover_client", "upgrade", "list_denom", "update_denom",
+		"update_limits", "freeze_client")
 }
 
-// Approval is one host validator's signature of Governance.GetApprovalBytes.
+// Approval is one key's signature: a host validator's of Governance.GetApprovalBytes, or an account
+// member's of a k-of-n transaction.
 type Approval struct {
 	PublicKey PublicKey
 	Signature Signature
 }
 
 // Governance is an operation that more than two thirds of the host's voting power approved. It
-// pays no fee, and any key may sign the transaction that carries it.
+// pays no fee, and any key may sign the transaction that carries it. Action selects the fields in use.
 type Governance struct {
+	// NetworkID must equal that of the carrying transaction, from which decoding copies it.
+	NetworkID Hash
 	// Sequence must equal the number of governance operations that the ledger has executed, so
 	// approvals cannot be replayed.
 	Sequence uint64
 	Action   GovernanceAction
+
 	// Validators is the host's new set, or the counterparty set that the recovered client trusts.
 	Validators ValidatorSet
-	// Height is the counterparty height above which Validators sign. It is 0 for
-	// ActionUpdateValidators.
-	Height    uint64
+	// Height is, for ActionRecoverClient, the counterparty height above which Validators sign. For
+	// ActionUpgrade it is the earliest activation height; the activation is also at least two blocks after
+	// the execution.
+	Height uint64
+	// Version is the protocol version of ActionUpgrade.
+	Version Version
+	// UpgradeNetworkID is the network of ActionUpgrade, which a version 1 transaction cannot name otherwise.
+	UpgradeNetworkID Hash
+	// Denom is the subject of ActionListDenom and ActionUpdateDenom.
+	Denom DenomParameters
+	// Supply of a native denom is credited to SupplyReceiver by ActionListDenom. Both are zero for a voucher.
+	Supply         Amount
+	SupplyReceiver Address
+	// Limits are those of ActionUpdateLimits.
+	Limits LedgerLimits
+
 	Approvals []Approval
 }
 
@@ -43,18 +69,48 @@ func (*Governance) Kind() OperationKind { return OperationGovernance }
 
 // Validate implements Operation.
 func (g *Governance) Validate() error {
-	if g.Action != ActionUpdateValidators && g.Action != ActionRecoverClient {
+	switch g.Action {
+	case ActionUpdateValidators, ActionRecoverClient:
+		if g.Action == ActionUpdateValidators && g.Height != 0 {
+			return Rejectf(CodeInvalidField, "height", g.Height, "must be 0 for %s", g.Action)
+		}
+		// Version 1 blocks may hold any key, and must replay.
+		if err := g.Validators.Validate(); err != nil || selectVersion(g.NetworkID) == Version1 {
+			return err
+		}
+		return g.Validators.ValidateKeys()
+	case ActionUpgrade:
+		if g.Version < Version2 {
+			return Rejectf(CodeInvalidField, "version", g.Version, "expected at least %d", Version2)
+		}
+		return nil
+	case ActionListDenom:
+		return g.validateListing()
+	case ActionUpdateDenom:
+		return g.Denom.Validate()
+	case ActionUpdateLimits:
+		return g.Limits.Validate()
+	case ActionFreezeClient:
+		return nil
+	default:
 		return Rejectf(CodeInvalidField, "action", uint8(g.Action), "unknown governance action")
 	}
-	if g.Action == ActionUpdateValidators && g.Height != 0 {
-		return Rejectf(CodeInvalidField, "height", g.Height, "must be 0 for %s", g.Action)
+}
+
+func (g *Governance) validateListing() error {
+	isVoucher := IsVoucherDenom(g.Denom.Name)
+	if g.Supply.IsZero() != isVoucher || (g.SupplyReceiver == Address{}) != isVoucher {
+		return Rejectf(CodeInvalidField, "supply", g.Supply, "a native denom needs a supply and a receiver; a voucher has neither")
 	}
-	return g.Validators.Validate()
+	return g.Denom.Validate()
 }
 
 // GetApprovalBytes returns the bytes that a validator of ledgerID signs to approve g.
 func (g *Governance) GetApprovalBytes(ledgerID string) []byte {
-	return g.appendProposal(AppendBytes([]byte(approvalDomain), ledgerID))
+	if selectVersion(g.NetworkID) == Version1 {
+		return g.AppendProposal(AppendBytes([]byte("PRG1"), ledgerID))
+	}
+	return g.AppendProposal(append(AppendBytes([]byte("PRG2"), ledgerID), g.NetworkID[:]...))
 }
 
 // SignApproval returns validatorKey's approval of g on ledgerID.
@@ -86,29 +142,60 @@ func (g *Governance) VerifyApprovals(ledgerID string, hostValidators ValidatorSe
 	return nil
 }
 
-func (g *Governance) appendProposal(buffer []byte) []byte {
-	buffer = AppendUvarint(buffer, g.Sequence)
-	buffer = append(buffer, byte(g.Action))
-	buffer = AppendValidatorSet(buffer, g.Validators)
-	return AppendUvarint(buffer, g.Height)
+// AppendProposal appends the encoding of g without its NetworkID and Approvals.
+func (g *Governance) AppendProposal(buffer []byte) []byte {
+	buffer = append(AppendUvarint(buffer, g.Sequence), byte(g.Action))
+	switch g.Action {
+	case ActionUpdateValidators, ActionRecoverClient:
+		return AppendUvarint(AppendValidatorSet(buffer, g.Validators), g.Height)
+	case ActionUpgrade:
+		return append(AppendUvarint(AppendUvarint(buffer, uint64(g.Version)), g.Height), g.UpgradeNetworkID[:]...)
+	case ActionListDenom:
+		return append(AppendAmount(AppendDenomParameters(buffer, &g.Denom), g.Supply), g.SupplyReceiver[:]...)
+	case ActionUpdateDenom:
+		return AppendDenomParameters(buffer, &g.Denom)
+	case ActionUpdateLimits:
+		return AppendLedgerLimits(buffer, g.Limits)
+	default:
+		return buffer
+	}
+}
+
+// ReadProposal reads the encoding of Governance.AppendProposal.
+func (r *Reader) ReadProposal() *Governance {
+	governance := &Governance{Sequence: r.ReadUvarint("sequence"), Action: GovernanceAction(r.ReadUint8("action"))}
+	switch governance.Action {
+	case ActionUpdateValidators, ActionRecoverClient:
+		governance.Validators = r.ReadValidatorSet("validators")
+		governance.Height = r.ReadUvarint("height")
+	case ActionUpgrade:
+		governance.Version = Version(r.ReadUvarint("version"))
+		governance.Height = r.ReadUvarint("height")
+		governance.UpgradeNetworkID = r.ReadHash("network_id")
+	case ActionListDenom:
+		governance.Denom = r.readDenomParameters()
+		governance.Supply = r.ReadAmount("supply")
+		governance.SupplyReceiver = r.ReadAddress("supply_receiver")
+	case ActionUpdateDenom:
+		governance.Denom = r.readDenomParameters()
+	case ActionUpdateLimits:
+		governance.Limits = r.readLedgerLimits()
+	}
+	return governance
 }
 
 func (g *Governance) appendFields(buffer []byte) []byte {
-	buffer = AppendUvarint(g.appendProposal(buffer), uint64(len(g.Approvals)))
+	buffer = AppendUvarint(g.AppendProposal(buffer), uint64(len(g.Approvals)))
 	for _, approval := range g.Approvals {
 		buffer = append(append(buffer, approval.PublicKey[:]...), approval.Signature[:]...)
 	}
 	return buffer
 }
 
-func readGovernance(reader *Reader) *Governance {
-	governance := &Governance{
-		Sequence:   reader.ReadUvarint("sequence"),
-		Action:     GovernanceAction(reader.ReadUint8("action")),
-		Validators: reader.ReadValidatorSet("validators"),
-		Height:     reader.ReadUvarint("height"),
-	}
-	for range reader.ReadCount("approvals", MaxValidators) {
+func readGovernance(reader *Reader, networkID Hash) *Governance {
+	governance := reader.ReadProposal()
+	governance.NetworkID = networkID
+	for range reader.ReadListCount("approvals", MaxValidators, PublicKeySize+SignatureSize) {
 		approval := Approval{PublicKey: reader.ReadPublicKey("approvals"), Signature: reader.ReadSignature("approvals")}
 		governance.Approvals = append(governance.Approvals, approval)
 	}

@@ -3,7 +3,6 @@ package protocol
 import (
 	"crypto/sha256"
 	"encoding/hex"
-	"math/bits"
 	"strings"
 )
 
@@ -42,28 +41,9 @@ func parseHex(destination []byte, field, text string) error {
 	return nil
 }
 
-// HashLeaf returns the RFC 6962 leaf hash, SHA-256(0x00 || leaf).
-func HashLeaf(leaf []byte) Hash {
-	var buffer [128]byte
-	return sha256.Sum256(append(buffer[:1], leaf...))
-}
-
-// HashChildren returns the RFC 6962 inner node hash, SHA-256(0x01 || left || right).
-func HashChildren(left, right Hash) Hash {
-	buffer := [1 + 2*HashSize]byte{1}
-	copy(buffer[1:], left[:])
-	copy(buffer[1+HashSize:], right[:])
-	return sha256.Sum256(buffer[:])
-}
-
-// ComputeMerkleRoot returns the RFC 6962 root over leafHashes, without allocating.
-func ComputeMerkleRoot(leafHashes []Hash) Hash {
-	switch len(leafHashes) {
-	case 0:
-		return HashBytes(nil)
-	case 1:
-		return leafHashes[0]
+func appendHashes(buffer []byte, hashes ...Hash) []byte {
+	for index := range hashes {
+		buffer = append(buffer, hashes[index][:]...)
 	}
-	splitIndex := 1 << (bits.Len(uint(len(leafHashes)-1)) - 1)
-	return HashChildren(ComputeMerkleRoot(leafHashes[:splitIndex]), ComputeMerkleRoot(leafHashes[splitIndex:]))
+	return buffer
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
@@ -35,6 +36,19 @@ func ParsePublicKey(field, text string) (publicKey PublicKey, err error) {
 func (k PublicKey) Address() Address {
 	digest := HashBytes(k[:])
 	return Address(digest[:AddressSize])
+}
+
+// Validate refuses a key that is not a curve point, or that has small order: under ZIP-215 anyone can
+// sign for such a key.
+func (k PublicKey) Validate() error {
+	var point curve.EdwardsPoint
+	if _, err := point.SetCompressedY((*curve.CompressedEdwardsY)(&k)); err != nil {
+		return Rejectf(CodeInvalidField, "public_key", k, "is not an Ed25519 public key")
+	}
+	if point.IsSmallOrder() {
+		return Rejectf(CodeInvalidField, "public_key", k, "has small order, so anyone could sign for it")
+	}
+	return nil
 }
 
 // Verify reports whether signature is valid for message under ZIP-215.

@@ -1,10 +1,10 @@
 package protocol
 
-const nonInclusionDomain = "PRN1"
-
 // NonInclusion is a validator's statement that no finalized block from FirstHeight to LastHeight,
 // inclusive, executed a transaction.
 type NonInclusion struct {
+	// NetworkID is zero only in a statement of a ledger that is still at version 1.
+	NetworkID     Hash
 	LedgerID      string
 	TransactionID Hash
 	FirstHeight   uint64
@@ -13,6 +13,10 @@ type NonInclusion struct {
 
 // GetSignedBytes returns the bytes that the validator signs.
 func (n NonInclusion) GetSignedBytes() []byte {
-	buffer := append(AppendBytes([]byte(nonInclusionDomain), n.LedgerID), n.TransactionID[:]...)
+	buffer := AppendBytes([]byte("PRN1"), n.LedgerID)
+	if selectVersion(n.NetworkID) != Version1 {
+		buffer = append(AppendBytes([]byte("PRN2"), n.LedgerID), n.NetworkID[:]...)
+	}
+	buffer = append(buffer, n.TransactionID[:]...)
 	return AppendUvarint(AppendUvarint(buffer, n.FirstHeight), n.LastHeight)
 }

@@ -1,6 +1,9 @@
 package protocol
 
-import "unicode/utf8"
+import (
+	"strings"
+	"unicode/utf8"
+)
 
 // MaxMemoSize is the longest memo, in bytes.
 const MaxMemoSize = 256
@@ -14,10 +17,11 @@ const (
 	OperationSend
 	OperationOpenChannel
 	OperationGovernance
+	OperationCloseChannel
 )
 
 func (k OperationKind) String() string {
-	return formatKind(k, "transfer", "send", "open_channel", "governance")
+	return formatKind(k, "transfer", "send", "open_channel", "governance", "close_channel")
 }
 
 // formatKind returns the name of a kind whose values start at 1.
@@ -36,7 +40,7 @@ type Operation interface {
 	appendFields(buffer []byte) []byte
 }
 
-func readOperation(reader *Reader) Operation {
+func readOperation(reader *Reader, networkID Hash) Operation {
 	switch kind := OperationKind(reader.ReadUint8("operation")); kind {
 	case OperationTransfer:
 		return &Transfer{
@@ -54,7 +58,13 @@ func readOperation(reader *Reader) Operation {
 			Fee:      reader.ReadAmount("fee"),
 		}
 	case OperationGovernance:
-		return readGovernance(reader)
+		return readGovernance(reader, networkID)
+	case OperationCloseChannel:
+		return &CloseChannel{
+			ChannelID: reader.ReadUvarint("channel_id"),
+			FeeDenom:  reader.ReadString("fee_denom", MaxDenomLength),
+			Fee:       reader.ReadAmount("fee"),
+		}
 	default:
 		reader.Failf("operation", "unknown kind %d", kind)
 		return nil
@@ -85,6 +95,15 @@ func (p *Payment) Validate() error {
 	}
 	if !utf8.ValidString(p.Memo) {
 		return Rejectf(CodeInvalidField, "memo", p.Memo, "not valid UTF-8")
+	}
+	return nil
+}
+
+// ValidateMemoCharacters checks the rule that version 2 adds to Validate: the memo has no U+0000, which
+// PostgreSQL cannot store. Version 1 blocks may hold such memos.
+func (p *Payment) ValidateMemoCharacters() error {
+	if strings.IndexByte(p.Memo, 0) >= 0 {
+		return Rejectf(CodeInvalidField, "memo", p.Memo, "contains U+0000")
 	}
 	return nil
 }
@@ -124,14 +143,15 @@ func (t *Transfer) appendFields(buffer []byte) []byte {
 	return AppendUvarint(buffer, t.TimeoutHeight)
 }
 
-// BuildPacket returns the packet that the transfer appends when sender signs it.
+// BuildPacket returns the packet that the transfer appends when sender signs it, without its
+// position in a stream.
 func (t *Transfer) BuildPacket(sender Address) Packet {
 	packet := Packet{Sender: sender, Payment: t.Payment, TimeoutHeight: t.TimeoutHeight}
 	packet.Fee, _ = SplitFee(t.Fee)
 	return packet
 }
 
-// Send pays an account of the same ledger. The proposer receives the whole fee.
+// Send pays an account of the same ledger. The validators receive the whole fee.
 type Send struct {
 	Payment
 }
@@ -139,7 +159,7 @@ type Send struct {
 // Kind implements Operation.
 func (*Send) Kind() OperationKind { return OperationSend }
 
-// OpenChannel opens a channel to the other ledger. The proposer receives the whole fee.
+// OpenChannel opens a channel to the other ledger. The validators receive the whole fee.
 type OpenChannel struct {
 	Ordered bool
 	// Shared lets any account send on an ordered channel. Anyone may send on an unordered one.
@@ -159,4 +179,27 @@ func (o *OpenChannel) appendFields(buffer []byte) []byte {
 	buffer = AppendBool(buffer, o.Shared)
 	buffer = AppendBytes(buffer, o.FeeDenom)
 	return AppendAmount(buffer, o.Fee)
+}
+
+// CloseChannel closes a channel of the sender to new transfers. The deposit returns once all its packets
+// are settled. It requires version 2.
+type CloseChannel struct {
+	ChannelID uint64
+	FeeDenom  string
+	Fee       Amount
+}
+
+// Kind implements Operation.
+func (*CloseChannel) Kind() OperationKind { return OperationCloseChannel }
+
+// Validate implements Operation.
+func (c *CloseChannel) Validate() error {
+	if c.ChannelID == 0 {
+		return Rejectf(CodeInvalidField, "channel_id", c.ChannelID, "channel 0 never closes")
+	}
+	return nil
+}
+
+func (c *CloseChannel) appendFields(buffer []byte) []byte {
+	return AppendAmount(AppendBytes(AppendUvarint(buffer, c.ChannelID), c.FeeDenom), c.Fee)
 }

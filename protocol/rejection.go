@@ -25,6 +25,20 @@ const (
 	CodeUnauthorized      Code = "unauthorized"
 	CodeClientFrozen      Code = "client_frozen"
 	CodeDuplicate         Code = "duplicate"
+	// CodeWrongNetwork means that the transaction was signed for another network.
+	CodeWrongNetwork Code = "wrong_network"
+	// CodeObsoleteVersion means that the transaction was signed for version 1, and the ledger has upgraded.
+	CodeObsoleteVersion Code = "obsolete_version"
+	// CodeUpgradePending means that the transaction needs a version that a ledger has not yet activated.
+	CodeUpgradePending Code = "upgrade_pending"
+	// CodeTimeoutTooFar means that timeout_height is more than MaxTimeout ahead.
+	CodeTimeoutTooFar Code = "timeout_too_far"
+	// CodeWrongSequence means that AccountSequence.Number is not the account's next.
+	CodeWrongSequence Code = "wrong_sequence"
+	// CodeDenomPaused means that governance has paused the denom.
+	CodeDenomPaused Code = "denom_paused"
+	// CodeFlowLimitExceeded means that the transfer would exceed the denom's FlowLimit.MaxOutflow.
+	CodeFlowLimitExceeded Code = "flow_limit_exceeded"
 )
 
 // Rejection is the error for invalid input. It names the field and, where there is one, its value.

@@ -28,8 +28,8 @@ func (k RelayKind) String() string {
 // RelayKey identifies the work that a relay message does, whoever carries it.
 type RelayKey struct {
 	Kind RelayKind
-	// ChannelID is 0 for RelayHeader and RelayEvidence.
-	ChannelID uint64
+	// StreamID is 0 for RelayHeader and RelayEvidence.
+	StreamID uint64
 	// Index is the batch index, the height for RelayHeader and RelayEvidence, and 0 for
 	// RelayPruneReceipts.
 	Index uint64
@@ -48,10 +48,11 @@ type RelayMessage struct {
 	ConflictingHeader []byte
 
 	// Batch is complete for RelayReceiveBatch. RelayAcknowledgeBatch and RelayTimeoutBatch use only
-	// its BatchID, and RelayPruneReceipts only its ChannelID.
+	// its BatchID, and RelayPruneReceipts only its StreamID.
 	Batch BatchHeader
-	// Receipt is the proven value of RelayAcknowledgeBatch.
-	Receipt Bitmap
+	// Receipt and, in a shared stream, ReceiptCommitment are the proven value of RelayAcknowledgeBatch.
+	Receipt           Bitmap
+	ReceiptCommitment Hash
 	// SendState is the proven value of RelayPruneReceipts.
 	SendState SendState
 	// FeeReceiver is paid by the three batch kinds.
@@ -66,9 +67,9 @@ func (m *RelayMessage) Key() RelayKey {
 	case RelayHeader, RelayEvidence:
 		return RelayKey{Kind: m.Kind, Index: m.Height}
 	case RelayPruneReceipts:
-		return RelayKey{Kind: m.Kind, ChannelID: m.Batch.ChannelID}
+		return RelayKey{Kind: m.Kind, StreamID: m.Batch.StreamID}
 	default:
-		return RelayKey{Kind: m.Kind, ChannelID: m.Batch.ChannelID, Index: m.Batch.BatchIndex}
+		return RelayKey{Kind: m.Kind, StreamID: m.Batch.StreamID, Index: m.Batch.BatchIndex}
 	}
 }
 
@@ -81,12 +82,11 @@ func (m *RelayMessage) GetProvenEntry(inbound Route) (key, value []byte) {
 		commitment := m.Batch.ComputeCommitment(inbound)
 		return BuildCommitmentKey(m.Batch.BatchID), commitment[:]
 	case RelayAcknowledgeBatch:
-		// The copy is never nil, so an empty receipt cannot turn into a claim of absence.
-		return BuildReceiptKey(m.Batch.BatchID), append([]byte{}, m.Receipt...)
+		return BuildReceiptKey(m.Batch.BatchID), Receipt{Commitment: m.ReceiptCommitment, Credited: m.Receipt}.Encode(m.Batch.StreamID)
 	case RelayTimeoutBatch:
 		return BuildReceiptKey(m.Batch.BatchID), nil
 	case RelayPruneReceipts:
-		return BuildSendStateKey(m.Batch.ChannelID), m.SendState.Encode()
+		return BuildSendStateKey(m.Batch.StreamID), m.SendState.Encode()
 	default:
 		return nil, nil
 	}
@@ -104,11 +104,15 @@ func (m *RelayMessage) Encode() []byte {
 	case RelayReceiveBatch:
 		buffer = append(AppendBatchHeader(buffer, &m.Batch), m.FeeReceiver[:]...)
 	case RelayAcknowledgeBatch:
-		buffer = append(AppendBytes(AppendBatchID(buffer, m.Batch.BatchID), m.Receipt), m.FeeReceiver[:]...)
+		buffer = AppendBatchID(buffer, m.Batch.BatchID)
+		if IsSharedStream(m.Batch.StreamID) {
+			buffer = append(buffer, m.ReceiptCommitment[:]...)
+		}
+		buffer = append(AppendBytes(buffer, m.Receipt), m.FeeReceiver[:]...)
 	case RelayTimeoutBatch:
 		buffer = append(AppendBatchID(buffer, m.Batch.BatchID), m.FeeReceiver[:]...)
 	case RelayPruneReceipts:
-		buffer = append(AppendUvarint(buffer, m.Batch.ChannelID), m.SendState.Encode()...)
+		buffer = append(AppendUvarint(buffer, m.Batch.StreamID), m.SendState.Encode()...)
 	}
 	return AppendBytes(buffer, m.Proof)
 }
@@ -139,13 +143,16 @@ func (r *Reader) readRelayMessage() RelayMessage {
 		message.FeeReceiver = r.ReadAddress("fee_receiver")
 	case RelayAcknowledgeBatch:
 		message.Batch.BatchID = r.ReadBatchID()
+		if IsSharedStream(message.Batch.StreamID) {
+			message.ReceiptCommitment = r.ReadHash("receipt_commitment")
+		}
 		message.Receipt = r.ReadBytes("receipt", MaxBitmapSize)
 		message.FeeReceiver = r.ReadAddress("fee_receiver")
 	case RelayTimeoutBatch:
 		message.Batch.BatchID = r.ReadBatchID()
 		message.FeeReceiver = r.ReadAddress("fee_receiver")
 	case RelayPruneReceipts:
-		message.Batch.ChannelID = r.ReadUvarint("channel_id")
+		message.Batch.StreamID = r.ReadUvarint("stream_id")
 		message.SendState = r.ReadSendState()
 	default:
 		r.Failf("kind", "unknown relay message kind %d", message.Kind)

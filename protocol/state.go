@@ -6,21 +6,31 @@ import (
 )
 
 // First bytes of the keys in the protocol tree. The integers that follow are 8 bytes, big-endian,
-// so no key is a prefix of another and keys sort by channel, then by batch.
+// so no key is a prefix of another and keys sort by stream, then by batch.
 const (
 	// KeyPrefixCommitment keys hold the result of BatchHeader.ComputeCommitment, on the source.
 	KeyPrefixCommitment byte = iota + 1
 	// KeyPrefixSendState keys hold a SendState, on the source.
 	KeyPrefixSendState
-	// KeyPrefixReceipt keys hold the Bitmap of credited packets, on the destination.
+	// KeyPrefixReceipt keys hold a Receipt, on the destination.
 	KeyPrefixReceipt
 	// KeyPrefixReceiveState keys hold a ReceiveState, on the destination.
 	KeyPrefixReceiveState
 	// KeyPrefixInternal and higher prefixes cover state that the counterparty never reads.
 	KeyPrefixInternal
+	// KeyPrefixParameters alone is the key of the LedgerParameters. It and the later ones need version 2.
+	KeyPrefixParameters
+	// KeyPrefixChannel keys hold a ChannelState, on the source.
+	KeyPrefixChannel
+	// KeyPrefixChannelEnd keys hold the next sequence to credit on an ordered channel, as a uvarint, on
+	// the destination.
+	KeyPrefixChannelEnd
+	// KeyPrefixAccountSequence and an address hold the account's next AccountSequence.Number, as a uvarint.
+	// The key is absent while that number is 0.
+	KeyPrefixAccountSequence
 )
 
-// NeverClosed is SendState.ClosedAt of an open channel.
+// NeverClosed is the ClosedAt of an open channel.
 const NeverClosed uint64 = math.MaxUint64
 
 // BuildStateKey returns prefix followed by each of integers.
@@ -34,23 +44,87 @@ func BuildStateKey(prefix byte, integers ...uint64) []byte {
 
 // BuildCommitmentKey returns the key of a batch's commitment.
 func BuildCommitmentKey(id BatchID) []byte {
-	return BuildStateKey(KeyPrefixCommitment, id.ChannelID, id.BatchIndex)
+	return BuildStateKey(KeyPrefixCommitment, id.StreamID, id.BatchIndex)
 }
 
 // BuildReceiptKey returns the key of a batch's receipt.
 func BuildReceiptKey(id BatchID) []byte {
-	return BuildStateKey(KeyPrefixReceipt, id.ChannelID, id.BatchIndex)
+	return BuildStateKey(KeyPrefixReceipt, id.StreamID, id.BatchIndex)
 }
 
-// BuildSendStateKey returns the key of a channel's SendState.
-func BuildSendStateKey(channelID uint64) []byte { return BuildStateKey(KeyPrefixSendState, channelID) }
+// BuildSendStateKey returns the key of a stream's SendState.
+func BuildSendStateKey(streamID uint64) []byte { return BuildStateKey(KeyPrefixSendState, streamID) }
 
-// BuildReceiveStateKey returns the key of a channel's ReceiveState.
-func BuildReceiveStateKey(channelID uint64) []byte {
-	return BuildStateKey(KeyPrefixReceiveState, channelID)
+// BuildReceiveStateKey returns the key of a stream's ReceiveState.
+func BuildReceiveStateKey(streamID uint64) []byte {
+	return BuildStateKey(KeyPrefixReceiveState, streamID)
 }
 
-// SendState is the source's end of a channel.
+// BuildParametersKey returns the key of the LedgerParameters.
+func BuildParametersKey() []byte { return BuildStateKey(KeyPrefixParameters) }
+
+// BuildChannelKey returns the key of an outgoing channel's ChannelState.
+func BuildChannelKey(channelID uint64) []byte { return BuildStateKey(KeyPrefixChannel, channelID) }
+
+// BuildChannelEndKey returns the key of the destination's end of an ordered channel.
+func BuildChannelEndKey(channelID uint64) []byte {
+	return BuildStateKey(KeyPrefixChannelEnd, channelID)
+}
+
+// BuildAccountSequenceKey returns the key of a k-of-n account's next sequence number.
+func BuildAccountSequenceKey(address Address) []byte {
+	return append([]byte{KeyPrefixAccountSequence}, address[:]...)
+}
+
+// Receipt is the destination's record of a delivered batch.
+type Receipt struct {
+	// Commitment is that of the delivered batch. After a fork it can differ from the commitment that the
+	// source holds for the same BatchID. A version 1 receipt has none.
+	Commitment Hash
+	Credited   Bitmap
+}
+
+// Encode returns the value stored in the protocol tree for a batch of streamID. It is never nil, so an
+// empty receipt cannot turn into a claim of absence.
+func (r Receipt) Encode(streamID uint64) []byte {
+	encoded := make([]byte, 0, HashSize+len(r.Credited))
+	if IsSharedStream(streamID) {
+		encoded = append(encoded, r.Commitment[:]...)
+	}
+	return append(encoded, r.Credited...)
+}
+
+// DecodeReceipt parses the encoding of Receipt.Encode.
+func DecodeReceipt(streamID uint64, encoded []byte) (receipt Receipt, err error) {
+	reader := NewReader(encoded)
+	if IsSharedStream(streamID) {
+		receipt.Commitment = reader.ReadHash("receipt_commitment")
+	}
+	receipt.Credited = reader.ReadFixed("receipt", min(reader.Len(), MaxBitmapSize))
+	return receipt, reader.Finish()
+}
+
+// ChannelState is the source's end of a channel in version 2.
+type ChannelState struct {
+	NextSequence uint64
+	// ClosedAt is the lowest sequence that can no longer be credited, or NeverClosed.
+	ClosedAt uint64
+}
+
+// Encode returns the value stored in the protocol tree.
+func (s ChannelState) Encode() []byte {
+	return AppendUvarint(AppendUvarint(make([]byte, 0, 16), s.NextSequence), s.ClosedAt)
+}
+
+// DecodeChannelState parses the encoding of ChannelState.Encode.
+func DecodeChannelState(encoded []byte) (ChannelState, error) {
+	reader := NewReader(encoded)
+	state := ChannelState{NextSequence: reader.ReadUvarint("next_sequence"), ClosedAt: reader.ReadUvarint("closed_at")}
+	return state, reader.Finish()
+}
+
+// SendState is the source's end of a stream. NextSequence and ClosedAt belong to a version 1 channel; in
+// a shared stream they are 0 and NeverClosed.
 type SendState struct {
 	NextSequence   uint64
 	NextBatchIndex uint64
@@ -85,11 +159,12 @@ func DecodeSendState(encoded []byte) (SendState, error) {
 	return state, reader.Finish()
 }
 
-// ReceiveState is the destination's end of a channel.
+// ReceiveState is the destination's end of a stream.
 type ReceiveState struct {
 	// PrunedBelow is the lowest batch index that can still be received or have a receipt.
 	PrunedBelow uint64
-	// NextSequence is the next sequence to credit on an ordered channel, and otherwise 0.
+	// NextSequence is the next sequence to credit on a version 1 ordered channel, the next batch
+	// index to take on an ordered shared stream, and otherwise 0.
 	NextSequence uint64
 }
 

@@ -1,20 +1,29 @@
 package protocol
 
 import (
+	"crypto"
 	"crypto/rand"
 	"time"
 )
 
+// A domain starts the signed bytes of every transaction, and versions their format.
 const (
-	// transactionDomain starts the signed bytes of every transaction, and versions their format.
-	transactionDomain = "PRT1"
+	version1Domain = "PRT1"
+	version2Domain = "PRT2"
+	multisigDomain = "PRM2"
+	domainSize     = len(version2Domain)
+)
 
+const (
 	// NonceSize is the length of a transaction's nonce.
 	NonceSize = 16
 	// MaxTransactionSize bounds an encoded transaction. Only Governance approaches it.
 	MaxTransactionSize = 20 << 10
 	// MaxValidity bounds how far valid_until_height may be ahead of the including block.
 	MaxValidity = 5 * time.Minute
+	// MaxSequencedValidity replaces MaxValidity for a transaction with an account sequence. It is below
+	// the default history retention, so that validators can still state non-inclusion.
+	MaxSequencedValidity = 5 * 24 * time.Hour
 )
 
 // GetMaxValidityBlocks returns W, the length of the validity window in blocks. A transaction can be
@@ -32,75 +41,148 @@ func GenerateNonce() (nonce Nonce) {
 	return nonce
 }
 
+// AccountSequence protects a transaction of a k-of-n account from replay without the ledger's set of
+// recent IDs, so the transaction may stay valid for MaxSequencedValidity.
+type AccountSequence struct {
+	// Number must equal the number of sequenced transactions that the account has executed.
+	Number uint64
+	// ValidFromHeight is the first height that can execute the transaction. It shortens the history that
+	// a proof of non-inclusion needs.
+	ValidFromHeight uint64
+}
+
 // Transaction is a user's request to one ledger.
 type Transaction struct {
-	LedgerID         string
-	Signer           PublicKey
+	// NetworkID is zero in a version 1 transaction, which no version 2 block executes.
+	NetworkID Hash
+	LedgerID  string
+	// Signer is the sender's key, unless Multisig is set.
+	Signer PublicKey
+	// Multisig is the sending k-of-n account, or nil. It requires a NetworkID.
+	Multisig *MultisigAccount
+	// Sequence may be set together with Multisig.
+	Sequence         *AccountSequence
 	Nonce            Nonce
 	ValidUntilHeight uint64
-	// Operation is a *Transfer, *Send, *OpenChannel or *Governance.
+	// Operation is a *Transfer, *Send, *OpenChannel, *CloseChannel or *Governance.
 	Operation Operation
 }
 
-// SignedTransaction is the wire form of a transaction: its signed bytes, then the signature. Its
-// methods require bytes that Sign returned or DecodeTransaction accepted.
-type SignedTransaction []byte
+// Version returns the protocol version that t is signed for.
+func (t *Transaction) Version() Version { return selectVersion(t.NetworkID) }
 
-// SignedBytes returns the part that the signature covers.
-func (s SignedTransaction) SignedBytes() []byte { return s[:len(s)-SignatureSize] }
-
-// Signature returns the signer's signature.
-func (s SignedTransaction) Signature() Signature { return Signature(s[len(s)-SignatureSize:]) }
-
-// Signer returns the key that must have produced Signature.
-func (s SignedTransaction) Signer() PublicKey {
-	ledgerIDLength := int(s[len(transactionDomain)])
-	return PublicKey(s[len(transactionDomain)+1+ledgerIDLength:])
+// Sender returns the account that pays for t.
+func (t *Transaction) Sender() Address {
+	if t.Multisig != nil {
+		return t.Multisig.Address()
+	}
+	return t.Signer.Address()
 }
 
-// ID returns the transaction ID, which does not depend on the signature.
-func (s SignedTransaction) ID() Hash { return HashBytes(s.SignedBytes()) }
+// GetFirstValidHeight returns the lowest height at which a ledger with blockInterval can execute t.
+func (t *Transaction) GetFirstValidHeight(blockInterval time.Duration) uint64 {
+	windowBlocks := GetMaxValidityBlocks(blockInterval)
+	firstHeight := uint64(1)
+	if t.Sequence != nil {
+		windowBlocks = uint64(MaxSequencedValidity / blockInterval)
+		firstHeight = max(firstHeight, t.Sequence.ValidFromHeight)
+	}
+	return max(firstHeight, t.ValidUntilHeight-min(t.ValidUntilHeight, windowBlocks))
+}
 
 // Sign sets t.Signer to the public key of privateKey and returns the signed transaction. It does
-// not validate t.
+// not validate t, which must not be of a k-of-n account.
 func (t *Transaction) Sign(privateKey PrivateKey) SignedTransaction {
 	t.Signer = privateKey.PublicKey()
-	signedBytes := t.AppendSignedBytes(make([]byte, 0, 192))
+	signedBytes := t.AppendSignedBytes(make([]byte, 0, 224))
 	signature := privateKey.Sign(signedBytes)
 	return append(signedBytes, signature[:]...)
 }
 
-// AppendSignedBytes appends the bytes that t.Signer must sign.
+// SignWith is Sign for any Ed25519 signer, such as a key in a hardware security module.
+func (t *Transaction) SignWith(signer crypto.Signer) (signed SignedTransaction, err error) {
+	if t.Signer, err = GetSignerKey(signer); err != nil {
+		return nil, err
+	}
+	signedBytes := t.AppendSignedBytes(make([]byte, 0, 224))
+	approval, err := SignMessage(signer, signedBytes)
+	if err != nil {
+		return nil, err
+	}
+	return append(signedBytes, approval.Signature[:]...), nil
+}
+
+// AppendSignedBytes appends the bytes that the sender must sign.
 func (t *Transaction) AppendSignedBytes(buffer []byte) []byte {
-	buffer = append(buffer, transactionDomain...)
-	buffer = AppendBytes(buffer, t.LedgerID)
-	buffer = append(buffer, t.Signer[:]...)
+	switch {
+	case t.Multisig != nil:
+		buffer = t.Multisig.appendFields(AppendBytes(append(buffer, multisigDomain...), t.LedgerID))
+		buffer = AppendBool(append(buffer, t.NetworkID[:]...), t.Sequence != nil)
+		if t.Sequence != nil {
+			buffer = AppendUvarint(AppendUvarint(buffer, t.Sequence.Number), t.Sequence.ValidFromHeight)
+		}
+	case t.Version() == Version1:
+		buffer = append(AppendBytes(append(buffer, version1Domain...), t.LedgerID), t.Signer[:]...)
+	default:
+		buffer = append(AppendBytes(append(buffer, version2Domain...), t.LedgerID), t.Signer[:]...)
+		buffer = append(buffer, t.NetworkID[:]...)
+	}
 	buffer = append(buffer, t.Nonce[:]...)
 	buffer = AppendUvarint(buffer, t.ValidUntilHeight)
 	buffer = append(buffer, byte(t.Operation.Kind()))
 	return t.Operation.appendFields(buffer)
 }
 
-// DecodeTransaction parses a signed transaction. It verifies neither the signature nor the rules
+// DecodeTransaction parses a signed transaction. It verifies neither the signatures nor the rules
 // of Operation.Validate.
 func DecodeTransaction(encoded []byte) (Transaction, error) {
 	reader := NewReader(encoded)
-	if len(encoded) > MaxTransactionSize {
-		reader.Failf("transaction", "%d bytes exceed the limit of %d", len(encoded), MaxTransactionSize)
+	transaction := reader.readSignedBytes()
+	if transaction.Multisig != nil {
+		reader.readMultisigSignatures(transaction.Multisig)
+	} else {
+		reader.ReadFixed("signature", SignatureSize)
 	}
-	if domain := reader.ReadFixed("format", len(transactionDomain)); string(domain) != transactionDomain {
-		reader.Failf("format", "transaction starts with %q, expected %q", domain, transactionDomain)
-	}
-	transaction := Transaction{
-		LedgerID: reader.ReadString("ledger_id", MaxLedgerIDLength),
-		Signer:   reader.ReadPublicKey("signer"),
-	}
-	copy(transaction.Nonce[:], reader.ReadFixed("nonce", NonceSize))
-	transaction.ValidUntilHeight = reader.ReadUvarint("valid_until_height")
-	transaction.Operation = readOperation(reader)
-	reader.ReadFixed("signature", SignatureSize)
 	if err := reader.Finish(); err != nil {
 		return Transaction{}, err
 	}
 	return transaction, nil
+}
+
+// DecodeUnsignedTransaction parses the result of Transaction.AppendSignedBytes, whose hash is the ID.
+func DecodeUnsignedTransaction(signedBytes []byte) (Transaction, error) {
+	reader := NewReader(signedBytes)
+	transaction := reader.readSignedBytes()
+	if err := reader.Finish(); err != nil {
+		return Transaction{}, err
+	}
+	return transaction, nil
+}
+
+func (r *Reader) readSignedBytes() Transaction {
+	if r.Len() > MaxTransactionSize {
+		r.Failf("transaction", "%d bytes exceed the limit of %d", r.Len(), MaxTransactionSize)
+	}
+	domain := r.ReadFixed("format", domainSize)
+	isVersion1 := string(domain) == version1Domain
+	isMultisig := string(domain) == multisigDomain
+	if !isVersion1 && !isMultisig && string(domain) != version2Domain {
+		r.Failf("format", "transaction starts with %q, expected %q or %q", domain, version2Domain, multisigDomain)
+	}
+	transaction := Transaction{LedgerID: r.ReadString("ledger_id", MaxLedgerIDLength)}
+	if isMultisig {
+		transaction.Multisig = r.readMultisigAccount()
+	} else {
+		transaction.Signer = r.ReadPublicKey("signer")
+	}
+	if !isVersion1 {
+		transaction.NetworkID = r.readNetworkID()
+	}
+	if isMultisig && r.ReadBool("has_sequence") {
+		transaction.Sequence = &AccountSequence{Number: r.ReadUvarint("sequence"), ValidFromHeight: r.ReadUvarint("valid_from_height")}
+	}
+	copy(transaction.Nonce[:], r.ReadFixed("nonce", NonceSize))
+	transaction.ValidUntilHeight = r.ReadUvarint("valid_until_height")
+	transaction.Operation = readOperation(r, transaction.NetworkID)
+	return transaction
 }

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"bytes"
 	"slices"
 )
 
@@ -24,11 +23,14 @@ type ValidatorSet []Validator
 // NewValidatorSet returns a sorted copy of validators, or the reason that they are not a valid set.
 func NewValidatorSet(validators []Validator) (ValidatorSet, error) {
 	set := ValidatorSet(slices.SortedFunc(slices.Values(validators), compareValidators))
-	return set, set.Validate()
+	if err := set.Validate(); err != nil {
+		return set, err
+	}
+	return set, set.ValidateKeys()
 }
 
 func compareValidators(left, right Validator) int {
-	return bytes.Compare(left.PublicKey[:], right.PublicKey[:])
+	return comparePublicKeys(left.PublicKey, right.PublicKey)
 }
 
 // Validate checks the size, the powers, and that the keys are sorted and distinct.
@@ -45,6 +47,17 @@ func (s ValidatorSet) Validate() error {
 		}
 		if index > 0 && compareValidators(s[index-1], validator) >= 0 {
 			return Rejectf(CodeInvalidField, "public_key", validator.PublicKey, "is repeated or not in ascending order")
+		}
+	}
+	return nil
+}
+
+// ValidateKeys calls PublicKey.Validate on each member. It costs a point decompression per key, so it is
+// for a set that enters the system and not for one in a header.
+func (s ValidatorSet) ValidateKeys() error {
+	for _, validator := range s {
+		if err := validator.PublicKey.Validate(); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -86,7 +99,7 @@ func AppendValidatorSet(buffer []byte, set ValidatorSet) []byte {
 // ReadValidatorSet reads a set that is either empty, returned as nil, or valid.
 func (r *Reader) ReadValidatorSet(field string) ValidatorSet {
 	var set ValidatorSet
-	for range r.ReadCount(field, MaxValidators) {
+	for range r.ReadListCount(field, MaxValidators, PublicKeySize) {
 		set = append(set, Validator{PublicKey: r.ReadPublicKey(field), Power: r.ReadUvarint(field)})
 	}
 	if len(set) > 0 {

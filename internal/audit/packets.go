@@ -35,7 +35,7 @@ func (l *ledgerAudit) getChannel(channelID uint64) *channelAudit {
 }
 
 func describeBatch(header *protocol.BatchHeader) string {
-	return fmt.Sprintf("batch %d of channel %d (source height %d)", header.BatchIndex, header.ChannelID, header.SourceHeight)
+	return fmt.Sprintf("batch %d of channel %d (source height %d)", header.BatchIndex, header.StreamID, header.SourceHeight)
 }
 
 func describePacket(header *protocol.BatchHeader, index int) string {
@@ -43,7 +43,7 @@ func describePacket(header *protocol.BatchHeader, index int) string {
 }
 
 func (l *ledgerAudit) scanPackets(header *protocol.BatchHeader, body []byte, visit func(index int, packet protocol.Packet)) {
-	err := protocol.ScanPackets(body, header.PacketCount, func(index int, packet protocol.Packet, _ []byte) { visit(index, packet) })
+	err := header.ScanPackets(body, func(index int, packet protocol.Packet, _ []byte) { visit(index, packet) })
 	if err != nil {
 		l.reportf(PromiseOneOutcome, "%s has malformed packets: %v", describeBatch(header), err)
 	}
@@ -52,7 +52,7 @@ func (l *ledgerAudit) scanPackets(header *protocol.BatchHeader, body []byte, vis
 // checkSent runs on the source.
 func (l *ledgerAudit) checkSent(event *protocol.BatchSent) {
 	header := &event.Batch
-	channel := l.getChannel(header.ChannelID)
+	channel := l.getChannel(header.StreamID)
 	isConsecutive := header.BatchIndex == channel.nextBatchIndex && header.FirstSequence == channel.nextSentSequence
 	if !isConsecutive && (channel.hasSent || !l.isPruned()) {
 		l.reportf(PromiseOneOutcome, "%s starts at sequence %d, expected batch %d at sequence %d",
@@ -110,7 +110,7 @@ func (l *ledgerAudit) matchReceivedBatch(event *protocol.BatchReceived) (settled
 
 // explainAbsence says why the source l has no unsettled batch for header.
 func (l *ledgerAudit) explainAbsence(header *protocol.BatchHeader) string {
-	if header.BatchIndex < l.getChannel(header.ChannelID).nextBatchIndex {
+	if header.BatchIndex < l.getChannel(header.StreamID).nextBatchIndex {
 		return fmt.Sprintf("%s had settled all its packets by height %d", l.LedgerID, l.LastHeight)
 	}
 	return fmt.Sprintf("%s had not sent it by height %d", l.LedgerID, l.LastHeight)
@@ -118,7 +118,7 @@ func (l *ledgerAudit) explainAbsence(header *protocol.BatchHeader) string {
 
 // checkOrder runs on the destination, for each credited packet of an ordered channel.
 func (l *ledgerAudit) checkOrder(header *protocol.BatchHeader, index int) {
-	channel, sequence := l.counterparty.getChannel(header.ChannelID), header.FirstSequence+uint64(index)
+	channel, sequence := l.counterparty.getChannel(header.StreamID), header.FirstSequence+uint64(index)
 	if sequence != channel.nextCreditedSequence && (channel.hasCredited || !l.isPruned()) {
 		l.reportf(PromiseOrderedDelivery, "%s is credited, expected sequence %d", describePacket(header, index), channel.nextCreditedSequence)
 	}
@@ -186,7 +186,7 @@ func (l *ledgerAudit) mayHavePrunedReceipt(header *protocol.BatchHeader) bool {
 func (l *ledgerAudit) checkRefund(event *protocol.BatchSettled, index int, packet *protocol.Packet) {
 	header := &event.Batch
 	provenHeight := min(event.ProofHeight, l.counterparty.LastHeight)
-	if provenHeight < packet.TimeoutHeight && header.FirstSequence+uint64(index) < l.getChannel(header.ChannelID).closedAt {
+	if provenHeight < packet.TimeoutHeight && header.FirstSequence+uint64(index) < l.getChannel(header.StreamID).closedAt {
 		l.reportf(PromiseOneOutcome, "%s is refunded with a proof of height %d, below its timeout_height %d",
 			describePacket(header, index), provenHeight, packet.TimeoutHeight)
 	}
@@ -196,7 +196,7 @@ func (l *ledgerAudit) checkRefund(event *protocol.BatchSettled, index int, packe
 
 func (l *ledgerAudit) closeIfRefunded(event *protocol.BatchSettled, index int) {
 	if event.Batch.Ordered && event.Refunded.IsSet(index) {
-		channel := l.getChannel(event.Batch.ChannelID)
+		channel := l.getChannel(event.Batch.StreamID)
 		channel.closedAt = min(channel.closedAt, event.Batch.FirstSequence+uint64(index))
 	}
 }

@@ -23,7 +23,7 @@ const (
 func verifySignatures(transactions []protocol.SignedTransaction) (isValid []bool) {
 	if len(transactions) == 1 {
 		single := transactions[0]
-		return []bool{single.Signer().Verify(single.SignedBytes(), single.Signature())}
+		return []bool{single.VerifySignatures()}
 	}
 	if checkBatchEquation(transactions) {
 		return slices.Repeat([]bool{true}, len(transactions))
@@ -74,7 +74,11 @@ func checkBatchEquation(transactions []protocol.SignedTransaction) bool {
 // addSignature adds the terms of one signature. It returns false if s is not canonical, or if R or A
 // is not the encoding of a point.
 func (e *equation) addSignature(transaction protocol.SignedTransaction, randomBytes []byte) bool {
-	signer, signature := transaction.Signer(), transaction.Signature()
+	if transaction.SignatureCount() > 1 {
+		return transaction.VerifySignatures()
+	}
+	publicKey, signature := transaction.GetSignature(0)
+	signer := *publicKey
 	encodedR, encodedS := signature[:curve.CompressedPointSize], signature[curve.CompressedPointSize:]
 	var s, z, k scalar.Scalar
 	if _, err := s.SetCanonicalBytes(encodedS); err != nil {

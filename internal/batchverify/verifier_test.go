@@ -32,7 +32,7 @@ func signTransactions(count int) (transactions []protocol.SignedTransaction) {
 
 func verifyIndividually(transactions []protocol.SignedTransaction) (isValid []bool) {
 	for _, transaction := range transactions {
-		isValid = append(isValid, transaction.Signer().Verify(transaction.SignedBytes(), transaction.Signature()))
+		isValid = append(isValid, transaction.VerifySignatures())
 	}
 	return isValid
 }
@@ -167,7 +167,7 @@ func verifyWithLibrary(transactions []protocol.SignedTransaction) []bool {
 	verifier := ed25519.NewBatchVerifierWithCapacity(len(transactions)).ForceNoPublicKeyExpansion()
 	options := protocol.NewVerifyOptions()
 	for _, transaction := range transactions {
-		signer, signature := transaction.Signer(), transaction.Signature()
+		signer, signature := transaction.GetSignature(0)
 		verifier.AddWithOptions(signer[:], transaction.SignedBytes(), signature[:], options)
 	}
 	_, isValid := verifier.Verify(nil)

@@ -11,7 +11,8 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// FormatVersion is the version of genesis.toml.
+// FormatVersion is the version of a new genesis.toml. A file's version is also the protocol version at
+// which its network starts.
 const FormatVersion = 1
 
 // Bounds of a block interval.
@@ -40,16 +41,37 @@ type Ledger struct {
 	// Denoms are the tokens that this ledger issues.
 	Denoms     []Denom               `toml:"denoms"`
 	Validators protocol.ValidatorSet `toml:"validators"`
+	// Limits is nil for the defaults. It needs version 2.
+	Limits *protocol.LedgerLimits `toml:"parameters,omitempty"`
 }
 
 // Denom is a token and its minimum fee. A voucher has the minimum fee of its native denom.
 type Denom struct {
 	Name       string          `toml:"name"`
 	MinimumFee protocol.Amount `toml:"minimum_fee"`
+	// Symbol and Decimals are those of protocol.DenomParameters. They need version 2.
+	Symbol   string `toml:"symbol,omitempty"`
+	Decimals uint8  `toml:"decimals,omitempty"`
+}
+
+// BuildParameters returns the denom's initial parameters.
+func (d Denom) BuildParameters() protocol.DenomParameters {
+	return protocol.DenomParameters{Name: d.Name, MinimumFee: d.MinimumFee, Symbol: d.Symbol, Decimals: d.Decimals}
+}
+
+// GetLimits returns the ledger's initial limits.
+func (l *Ledger) GetLimits() protocol.LedgerLimits {
+	if l.Limits == nil {
+		return protocol.NewDefaultLimits()
+	}
+	return *l.Limits
 }
 
 // View is the genesis as one ledger sees it.
 type View struct {
+	// NetworkID and Version, the protocol version of block 1, belong to both ledgers.
+	NetworkID    protocol.Hash
+	Version      protocol.Version
 	Host         *Ledger
 	Counterparty *Ledger
 	// Schedule is the host's slot schedule.
@@ -73,8 +95,8 @@ func (g *Genesis) Save(path string) error { return tomlfile.Save(path, g) }
 
 // Validate checks every key, and sorts the validator sets.
 func (g *Genesis) Validate() error {
-	if err := tomlfile.CheckVersion(g.Version, FormatVersion); err != nil {
-		return err
+	if g.Version < 1 || g.Version > int(protocol.LatestVersion) {
+		return fmt.Errorf("version is %d, expected 1 to %d", g.Version, protocol.LatestVersion)
 	}
 	if g.Time.IsZero() {
 		return errors.New("genesis_time is missing")
@@ -83,14 +105,14 @@ func (g *Genesis) Validate() error {
 		return fmt.Errorf("ledgers has %d entries, expected 2 with different IDs", len(g.Ledgers))
 	}
 	for index := range g.Ledgers {
-		if err := g.Ledgers[index].validate(); err != nil {
+		if err := g.Ledgers[index].validate(protocol.Version(g.Version)); err != nil {
 			return fmt.Errorf("ledgers[%d]: %w", index, err)
 		}
 	}
 	return nil
 }
 
-func (l *Ledger) validate() (err error) {
+func (l *Ledger) validate(version protocol.Version) (err error) {
 	if err = protocol.ValidateLedgerID(l.ID); err != nil {
 		return err
 	}
@@ -100,10 +122,22 @@ func (l *Ledger) validate() (err error) {
 	if len(l.Denoms) == 0 || len(l.Denoms) > protocol.MaxNativeDenoms {
 		return fmt.Errorf("denoms has %d entries, expected 1 to %d", len(l.Denoms), protocol.MaxNativeDenoms)
 	}
+	if err = l.GetLimits().Validate(); err != nil {
+		return err
+	}
+	if version == protocol.Version1 && l.Limits != nil {
+		return errors.New("parameters needs version 2")
+	}
 	seen := make(map[string]bool)
 	for _, denom := range l.Denoms {
 		if err = protocol.ValidateBaseDenom(denom.Name); err != nil {
 			return err
+		}
+		if err = new(denom.BuildParameters()).Validate(); err != nil {
+			return err
+		}
+		if version == protocol.Version1 && denom.Symbol != "" {
+			return fmt.Errorf("symbol %q needs version 2", denom.Symbol)
 		}
 		if seen[denom.Name] {
 			return fmt.Errorf("denoms repeats %q", denom.Name)
@@ -119,7 +153,13 @@ func (g *Genesis) GetView(ledgerID string) (View, error) {
 	for index := range g.Ledgers {
 		if host := &g.Ledgers[index]; host.ID == ledgerID {
 			schedule := protocol.Schedule{GenesisTime: g.Time, BlockInterval: host.BlockInterval.Duration}
-			return View{Host: host, Counterparty: &g.Ledgers[1-index], Schedule: schedule}, nil
+			return View{
+				NetworkID:    g.ComputeNetworkID(),
+				Version:      protocol.Version(g.Version),
+				Host:         host,
+				Counterparty: &g.Ledgers[1-index],
+				Schedule:     schedule,
+			}, nil
 		}
 	}
 	return View{}, fmt.Errorf("ledger_id %q is not in the genesis, expected %q or %q", ledgerID, g.Ledgers[0].ID, g.Ledgers[1].ID)
@@ -130,21 +170,8 @@ func (g *Genesis) GetView(ledgerID string) (View, error) {
 func (v View) ListDenoms() []Denom {
 	denoms := append([]Denom(nil), v.Host.Denoms...)
 	for _, denom := range v.Counterparty.Denoms {
-		denoms = append(denoms, Denom{Name: protocol.FormatVoucherDenom(v.Counterparty.ID, denom.Name), MinimumFee: denom.MinimumFee})
+		denom.Name = protocol.FormatVoucherDenom(v.Counterparty.ID, denom.Name)
+		denoms = append(denoms, denom)
 	}
 	return denoms
-}
-
-// ComputeHash identifies the host's genesis, whatever the formatting and paths of its files.
-func (v View) ComputeHash() protocol.Hash {
-	buffer := protocol.AppendUvarint([]byte("PRI1"), uint64(v.Schedule.GenesisTime.UnixNano()))
-	for _, ledger := range []*Ledger{v.Host, v.Counterparty} {
-		buffer = protocol.AppendUvarint(protocol.AppendBytes(buffer, ledger.ID), uint64(ledger.BlockInterval.Duration))
-		buffer = protocol.AppendValidatorSet(append(buffer, ledger.AccountsHash[:]...), ledger.Validators)
-		buffer = protocol.AppendUvarint(buffer, uint64(len(ledger.Denoms)))
-		for _, denom := range ledger.Denoms {
-			buffer = protocol.AppendAmount(protocol.AppendBytes(buffer, denom.Name), denom.MinimumFee)
-		}
-	}
-	return protocol.HashBytes(buffer)
 }

@@ -44,7 +44,7 @@ func TestBNBVerifierChoosesKeyAndValue(t *testing.T) {
 		mutate func(*message)
 	}{
 		"batch under another index":   {f.Osprey, f.fetchDelivery(delivered), func(m *message) { m.Batch.BatchIndex = 1 }},
-		"batch on another channel":    {f.Osprey, f.fetchDelivery(delivered), func(m *message) { m.Batch.ChannelID = 1 }},
+		"batch on another channel":    {f.Osprey, f.fetchDelivery(delivered), func(m *message) { m.Batch.StreamID = 1 }},
 		"batch with another ordering": {f.Osprey, f.fetchDelivery(undelivered), func(m *message) { m.Batch.Ordered = true }},
 		"batch with another sequence": {f.Osprey, f.fetchDelivery(undelivered), func(m *message) { m.Batch.FirstSequence++ }},
 		"batch with another age":      {f.Osprey, f.fetchDelivery(undelivered), func(m *message) { m.Batch.SourceHeight-- }},

@@ -66,7 +66,7 @@ func (s *State) CheckRelayKey(key protocol.RelayKey, progress uint64) error {
 		}
 		return nil
 	case protocol.RelayPruneReceipts:
-		_, err := s.channels.PlanPruning(key.ChannelID, protocol.SendState{SettledBelow: progress})
+		_, err := s.channels.PlanPruning(key.StreamID, protocol.SendState{SettledBelow: progress})
 		return err
 	default:
 		return protocol.Rejectf(protocol.CodeMalformed, "kind", uint8(key.Kind), "unknown relay message kind")
@@ -111,8 +111,8 @@ func describeRelayError(key protocol.RelayKey, err error) error {
 	case protocol.RelayHeader, protocol.RelayEvidence:
 		return fmt.Errorf("%s at height %d: %w", key.Kind, key.Index, err)
 	case protocol.RelayPruneReceipts:
-		return fmt.Errorf("%s of channel_id %d: %w", key.Kind, key.ChannelID, err)
+		return fmt.Errorf("%s of channel_id %d: %w", key.Kind, key.StreamID, err)
 	default:
-		return fmt.Errorf("%s of channel_id %d, batch_index %d: %w", key.Kind, key.ChannelID, key.Index, err)
+		return fmt.Errorf("%s of channel_id %d, batch_index %d: %w", key.Kind, key.StreamID, key.Index, err)
 	}
 }

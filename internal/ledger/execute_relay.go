@@ -101,7 +101,7 @@ func (p *Parameters) tallySettlement(settlement *channel.Settlement) (refunds []
 	}
 	refunds = make([]payout, 0, settlement.Refunded.Count())
 	// This ledger encoded the body and holds the fees, so it parses and their sum fits.
-	_ = protocol.ScanPackets(batch.Body, batch.PacketCount, func(index int, packet protocol.Packet, _ []byte) {
+	_ = batch.ScanPackets(batch.Body, func(index int, packet protocol.Packet, _ []byte) {
 		denom, isRefunded := p.denomIndexes[packet.Denom], settlement.Refunded.IsSet(index)
 		if isRefunded || settlement.Acknowledged.IsSet(index) {
 			fees.addAmount(denom, packet.Fee)
@@ -115,11 +115,11 @@ func (p *Parameters) tallySettlement(settlement *channel.Settlement) (refunds []
 }
 
 func (e *execution) pruneReceipts(message *protocol.RelayMessage) error {
-	pruning, err := e.channels.PlanPruning(message.Batch.ChannelID, message.SendState)
+	pruning, err := e.channels.PlanPruning(message.Batch.StreamID, message.SendState)
 	if err != nil {
 		return err
 	}
 	e.channels.ApplyPruning(pruning)
-	e.relayEvents = append(e.relayEvents, &protocol.ReceiptsPruned{ChannelID: pruning.ChannelID, PrunedBelow: pruning.PrunedBelow})
+	e.relayEvents = append(e.relayEvents, &protocol.ReceiptsPruned{StreamID: pruning.ChannelID, PrunedBelow: pruning.PrunedBelow})
 	return nil
 }

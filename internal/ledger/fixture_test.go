@@ -55,7 +55,7 @@ func (f fixture) openOrderedChannel(shared bool) (channelID uint64) {
 
 // fetchLatestRelay returns a message for host, proven at the counterparty's latest height.
 func fetchLatestRelay(host *ledgertest.Ledger, kind protocol.RelayKind, id protocol.BatchID) *ledger.Relay {
-	return host.FetchRelay(protocol.RelayKey{Kind: kind, ChannelID: id.ChannelID, Index: id.BatchIndex}, host.Counterparty.Height())
+	return host.FetchRelay(protocol.RelayKey{Kind: kind, StreamID: id.StreamID, Index: id.BatchIndex}, host.Counterparty.Height())
 }
 
 func (f fixture) fetchDelivery(id protocol.BatchID) *ledger.Relay {

@@ -75,7 +75,7 @@ func CompareRelays(left, right *Relay) int {
 	return cmp.Or(
 		cmp.Compare(left.getLane(), right.getLane()),
 		cmp.Compare(left.Message.Batch.SourceHeight, right.Message.Batch.SourceHeight),
-		cmp.Compare(leftKey.ChannelID, rightKey.ChannelID),
+		cmp.Compare(leftKey.StreamID, rightKey.StreamID),
 		cmp.Compare(leftKey.Index, rightKey.Index),
 		cmp.Compare(leftKey.Kind, rightKey.Kind),
 	)

@@ -8,6 +8,7 @@ import (
 
 // Parameters are the constants that genesis fixes for one ledger. They must not be modified.
 type Parameters struct {
+	NetworkID      protocol.Hash
 	LedgerID       string
 	CounterpartyID string
 	// Denoms is indexed by bank.DenomIndex: the native denoms, then the vouchers.
@@ -28,6 +29,7 @@ type Parameters struct {
 // NewParameters returns the parameters of the host of view, which is from a validated genesis.
 func NewParameters(view genesis.View) *Parameters {
 	parameters := &Parameters{
+		NetworkID:           view.NetworkID,
 		LedgerID:            view.Host.ID,
 		CounterpartyID:      view.Counterparty.ID,
 		Denoms:              view.ListDenoms(),
@@ -45,9 +47,17 @@ func NewParameters(view genesis.View) *Parameters {
 	return parameters
 }
 
+// Identity returns the identity by which this ledger's headers verify.
+func (p *Parameters) Identity() protocol.LedgerIdentity { return p.view.HostIdentity() }
+
+// CounterpartyIdentity returns the identity by which the counterparty's headers verify.
+func (p *Parameters) CounterpartyIdentity() protocol.LedgerIdentity {
+	return p.view.CounterpartyIdentity()
+}
+
 // Outbound returns the route from this ledger to the counterparty.
 func (p *Parameters) Outbound() protocol.Route {
-	return protocol.Route{SourceID: p.LedgerID, DestinationID: p.CounterpartyID}
+	return protocol.Route{NetworkID: p.NetworkID, SourceID: p.LedgerID, DestinationID: p.CounterpartyID}
 }
 
 // Inbound returns the route from the counterparty to this ledger.

@@ -74,7 +74,7 @@ func collectBalances(block *ledgertest.FinalizedBlock) map[balanceKey]int64 {
 }
 
 func buildPacketKey(sourceID string, batch *protocol.BatchHeader, index int) packetKey {
-	return packetKey{channelKey{sourceID, batch.ChannelID}, batch.FirstSequence + uint64(index)}
+	return packetKey{channelKey{sourceID, batch.StreamID}, batch.FirstSequence + uint64(index)}
 }
 
 func (m *promiseModel) checkNewBlocks() {

@@ -79,7 +79,7 @@ func (b *proposalBuilder) listDeliveryCandidates(deliveries []*Relay) (candidate
 			deadline: relay.Body.findNextTimeout(b.height),
 		}
 		if batch.Ordered {
-			candidate.predecessor = byKey[protocol.RelayKey{Kind: key.Kind, ChannelID: key.ChannelID, Index: key.Index - 1}]
+			candidate.predecessor = byKey[protocol.RelayKey{Kind: key.Kind, StreamID: key.StreamID, Index: key.Index - 1}]
 		}
 		candidates, byKey[key] = append(candidates, candidate), candidate
 	}

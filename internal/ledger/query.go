@@ -108,7 +108,7 @@ func (s *State) BuildRelayMessage(key protocol.RelayKey) (message protocol.Relay
 		_, found := s.channels.GetReceipt(id)
 		isProvable = !found
 	case protocol.RelayPruneReceipts:
-		outgoing, found := s.channels.GetChannel(key.ChannelID)
+		outgoing, found := s.channels.GetChannel(key.StreamID)
 		message.SendState, isProvable = outgoing.SendState, found
 	}
 	if !isProvable {
@@ -122,5 +122,5 @@ func (s *State) BuildRelayMessage(key protocol.RelayKey) (message protocol.Relay
 }
 
 func getBatchID(key protocol.RelayKey) protocol.BatchID {
-	return protocol.BatchID{ChannelID: key.ChannelID, BatchIndex: key.Index}
+	return protocol.BatchID{StreamID: key.StreamID, BatchIndex: key.Index}
 }

@@ -66,7 +66,7 @@ func (p *Parameters) PrepareEnvelope(envelope []byte, body *BatchBody) (*Relay, 
 
 // PrepareHeader is PrepareRelay for the RelayHeader message of an encoded lightclient.Header.
 func (p *Parameters) PrepareHeader(encodedHeader []byte) (*Relay, error) {
-	header, err := counterparty.DecodeHeader(p.CounterpartyID, encodedHeader)
+	header, err := counterparty.DecodeHeader(p.CounterpartyIdentity(), encodedHeader)
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +75,7 @@ func (p *Parameters) PrepareHeader(encodedHeader []byte) (*Relay, error) {
 }
 
 func (p *Parameters) decodeHeader(encoded []byte, expectedHeight uint64) (*counterparty.Header, error) {
-	header, err := counterparty.DecodeHeader(p.CounterpartyID, encoded)
+	header, err := counterparty.DecodeHeader(p.CounterpartyIdentity(), encoded)
 	if err == nil && header.Height() != expectedHeight {
 		return nil, fmt.Errorf("%w: height is %d, but the message names %d", lightclient.ErrInvalidHeader, header.Height(), expectedHeight)
 	}
@@ -99,7 +99,7 @@ func (r *Relay) VerifyHeaders(trusted protocol.ValidatorSet) error {
 	case protocol.RelayHeader:
 		return r.header.VerifySignatures(trusted, lightclient.HashValidators(trusted))
 	case protocol.RelayEvidence:
-		return lightclient.VerifyEvidence(r.inbound.SourceID, trusted, r.header.Header, r.conflictingHeader.Header)
+		return lightclient.VerifyEvidence(r.header.Identity, trusted, r.header.Header, r.conflictingHeader.Header)
 	default:
 		return fmt.Errorf("%w: a message of kind %s has none", lightclient.ErrInvalidHeader, r.Message.Kind)
 	}

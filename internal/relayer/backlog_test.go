@@ -41,7 +41,7 @@ func TestNewTransfersAreCreditedInTheNextSlotWhileABacklogDrains(t *testing.T) {
 			}
 			network.RunUntil(slot)
 			for _, channelID := range channelIDs {
-				_, isCredited := network.Osprey.State().Channels().GetReceipt(protocol.BatchID{ChannelID: channelID, BatchIndex: uint64(batchIndex)})
+				_, isCredited := network.Osprey.State().Channels().GetReceipt(protocol.BatchID{StreamID: channelID, BatchIndex: uint64(batchIndex)})
 				require.True(t, isCredited, "channel %d at %s", channelID, slot)
 			}
 			require.Greater(t, kestrel.CountCredited(), 16_000*(batchIndex+1), "the backlog fills the rest of each block")

@@ -149,7 +149,7 @@ func (c *carrier) recordResult(results outcomes, key protocol.RelayKey, result *
 		label, results[key] = "retry_after", newRetryOutcome(result.GetRetryAfterMs())
 	default:
 		label = "rejected"
-		c.logger.Debug("message rejected", "kind", key.Kind.String(), "channel_id", key.ChannelID, "index", key.Index,
+		c.logger.Debug("message rejected", "kind", key.Kind.String(), "channel_id", key.StreamID, "index", key.Index,
 			"reason", result.GetReason(), "detail", result.GetDetail())
 	}
 	c.metrics.uploads.WithLabelValues(c.host.Ledger.ID(), key.Kind.String(), label).Inc()

@@ -143,7 +143,7 @@ func (f *forkDetector) findConflict(ctx context.Context, accepted *lightclient.H
 			if _, err := counterparty.Ledger.VerifyHeader(ctx, validator.Endpoint, served.Encode()); err != nil {
 				return nil, err
 			}
-			if lightclient.VerifyEvidence(counterparty.Ledger.ID(), counterparty.Ledger.GetValidators(served), accepted, served) != nil {
+			if lightclient.VerifyEvidence(counterparty.Ledger.Identity(), counterparty.Ledger.GetValidators(served), accepted, served) != nil {
 				return nil, nil // The host's validator invented the accepted header.
 			}
 			return served, nil

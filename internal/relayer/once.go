@@ -103,7 +103,7 @@ func newPrunedCondition() condition {
 		}
 		remaining := make(map[protocol.BatchID]bool)
 		for _, receipt := range response.Msg.GetReceipts() {
-			if id := (protocol.BatchID{ChannelID: receipt.GetChannelId(), BatchIndex: receipt.GetBatchIndex()}); len(awaited) == 0 || awaited[id] {
+			if id := (protocol.BatchID{StreamID: receipt.GetChannelId(), BatchIndex: receipt.GetBatchIndex()}); len(awaited) == 0 || awaited[id] {
 				remaining[id] = true
 			}
 		}

@@ -130,7 +130,7 @@ func addAmounts(left, right protocol.Amount) protocol.Amount {
 }
 
 func (c *Checker) applySent(host *ledgerState, event *protocol.BatchSent) error {
-	return protocol.ScanPackets(event.Packets, event.Batch.PacketCount, func(index int, packet protocol.Packet, _ []byte) {
+	return event.Batch.ScanPackets(event.Packets, func(index int, packet protocol.Packet, _ []byte) {
 		sender := host.accounts[packet.Sender]
 		if sender == nil {
 			return
@@ -151,7 +151,7 @@ func (l *ledgerState) creditAccount(receiver *account, coin protocol.Coin) {
 }
 
 func (l *ledgerState) applyReceived(inbound protocol.Route, event *protocol.BatchReceived) error {
-	return protocol.ScanPackets(event.Packets, event.Batch.PacketCount, func(index int, packet protocol.Packet, _ []byte) {
+	return event.Batch.ScanPackets(event.Packets, func(index int, packet protocol.Packet, _ []byte) {
 		if receiver := l.accounts[packet.Receiver]; receiver != nil && event.Credited.IsSet(index) {
 			l.creditAccount(receiver, protocol.Coin{Denom: inbound.ConvertDenom(packet.Denom), Amount: packet.Amount})
 		}

@@ -150,7 +150,7 @@ func (c *ChannelCloser) consumeBlock(_ context.Context, block *follower.Block) e
 		case *protocol.TransactionsIncluded:
 			c.recordOpenings(event)
 		case *protocol.BatchSent:
-			if channel := c.channels[event.Batch.ChannelID]; channel != nil {
+			if channel := c.channels[event.Batch.StreamID]; channel != nil {
 				channel.unsettledCount += event.Batch.PacketCount
 			}
 		case *protocol.BatchSettled:
@@ -170,13 +170,13 @@ func (c *ChannelCloser) recordOpenings(event *protocol.TransactionsIncluded) {
 }
 
 func (c *ChannelCloser) recordSettlement(event *protocol.BatchSettled) {
-	channel := c.channels[event.Batch.ChannelID]
+	channel := c.channels[event.Batch.StreamID]
 	if channel == nil {
 		return
 	}
 	channel.unsettledCount -= event.Acknowledged.Count() + event.Refunded.Count()
 	channel.isClosed = channel.isClosed || event.Refunded.Count() > 0
 	if channel.isClosed && channel.unsettledCount == 0 {
-		delete(c.channels, event.Batch.ChannelID)
+		delete(c.channels, event.Batch.StreamID)
 	}
 }

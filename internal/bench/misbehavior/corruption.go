@@ -74,7 +74,7 @@ func flipRandomBit(original []byte) []byte {
 }
 
 func decodePackets(message *transport.Message) []protocol.Packet {
-	packets, _ := protocol.DecodePackets(message.Body, message.Batch.PacketCount) // The download verified the body.
+	packets, _ := message.Batch.DecodePackets(message.Body) // The download verified the body.
 	return packets
 }
 
@@ -87,6 +87,6 @@ func replacePackets(message *transport.Message, packets []protocol.Packet) {
 	}
 	if rand.IntN(2) == 0 {
 		message.Batch.PacketCount = len(packets)
-		message.Batch.PacketsRoot, _ = protocol.ComputePacketsRoot(message.Body, len(packets)) // The body was just encoded.
+		message.Batch.PacketsRoot, _ = message.Batch.ComputePacketsRoot(message.Body) // The body was just encoded.
 	}
 }

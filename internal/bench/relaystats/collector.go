@@ -72,7 +72,7 @@ func (c *Collector) ConsumeBlock(_ context.Context, block *follower.Block) error
 			noteNeededHeader(counterparty.receiptHeights[event.Batch.BatchID])
 			delete(counterparty.receiptHeights, event.Batch.BatchID)
 			if event.Batch.Ordered && event.Refunded.Count() > 0 {
-				host.closedChannelIDs[event.Batch.ChannelID] = true
+				host.closedChannelIDs[event.Batch.StreamID] = true
 			}
 		}
 	}

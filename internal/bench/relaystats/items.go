@@ -28,7 +28,7 @@ type blockEffects struct {
 func countEffects(events []protocol.Event) map[protocol.RelayKey]int {
 	counts := make(map[protocol.RelayKey]int)
 	addBatch := func(kind protocol.RelayKind, id protocol.BatchID, packetCount int) {
-		counts[protocol.RelayKey{Kind: kind, ChannelID: id.ChannelID, Index: id.BatchIndex}] += min(packetCount, 1)
+		counts[protocol.RelayKey{Kind: kind, StreamID: id.StreamID, Index: id.BatchIndex}] += min(packetCount, 1)
 	}
 	for _, event := range events {
 		switch event := event.(type) {
@@ -37,7 +37,7 @@ func countEffects(events []protocol.Event) map[protocol.RelayKey]int {
 		case *protocol.BatchSettled:
 			addBatch(protocol.RelayAcknowledgeBatch, event.Batch.BatchID, event.Acknowledged.Count()+event.Refunded.Count())
 		case *protocol.ReceiptsPruned:
-			counts[protocol.RelayKey{Kind: protocol.RelayPruneReceipts, ChannelID: event.ChannelID}]++
+			counts[protocol.RelayKey{Kind: protocol.RelayPruneReceipts, StreamID: event.StreamID}]++
 		}
 	}
 	return counts

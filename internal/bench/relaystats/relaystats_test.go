@@ -33,13 +33,13 @@ func TestHeaderDelayCountsBlocksProposedAfterFinalization(t *testing.T) {
 }
 
 func TestRelayMessageWithoutAnEffectIsRedundant(t *testing.T) {
-	header := protocol.BatchHeader{BatchID: protocol.BatchID{ChannelID: 1, BatchIndex: 2}, PacketCount: 1}
+	header := protocol.BatchHeader{BatchID: protocol.BatchID{StreamID: 1, BatchIndex: 2}, PacketCount: 1}
 	for _, kind := range []protocol.RelayKind{protocol.RelayHeader, protocol.RelayReceiveBatch, protocol.RelayTimeoutBatch, protocol.RelayPruneReceipts} {
 		effects := countEffects([]protocol.Event{
 			&protocol.BatchReceived{Batch: header, Credited: protocol.Bitmap{1}},
 			&protocol.BatchSettled{Batch: header, Refunded: protocol.Bitmap{1}},
 			&protocol.BatchSettled{Batch: header},
-			&protocol.ReceiptsPruned{ChannelID: 1},
+			&protocol.ReceiptsPruned{StreamID: 1},
 		})
 		message := protocol.RelayMessage{Kind: kind, Height: 9, Batch: header}
 		item := protocol.BlockItem{Kind: protocol.ItemKind(kind), Envelope: message.Encode()}

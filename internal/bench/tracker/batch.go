@@ -57,7 +57,7 @@ func (d *direction) addPacket(included *protocol.IncludedTransaction, record Rec
 }
 
 func (d *direction) describeBatch(id protocol.BatchID) string {
-	return fmt.Sprintf("%s channel %d batch %d", d.getSourceID(), id.ChannelID, id.BatchIndex)
+	return fmt.Sprintf("%s channel %d batch %d", d.getSourceID(), id.StreamID, id.BatchIndex)
 }
 
 // applySent checks that each committed packet is the one that its sender signed.
@@ -69,7 +69,7 @@ func (t *Tracker) applySent(source *direction, block *follower.Block, event *pro
 		return
 	}
 	tracked.bodyDigest = DigestPacket(event.Packets)
-	err := protocol.ScanPackets(event.Packets, event.Batch.PacketCount, func(index int, _ protocol.Packet, encoded []byte) {
+	err := event.Batch.ScanPackets(event.Packets, func(index int, _ protocol.Packet, encoded []byte) {
 		if index < len(tracked.packets) && tracked.packets[index].state != stateUntracked && tracked.packets[index].PacketDigest != DigestPacket(encoded) {
 			t.violations.Addf("P1", "%s packet %d, saved at height %d as %x, differs from the signed transfer",
 				source.describeBatch(event.Batch.BatchID), index, block.Height(), encoded)
@@ -152,7 +152,7 @@ func (t *Tracker) applySettled(source *direction, block *follower.Block, event *
 		t.recordRecovery(tracked, block.SeenAt)
 	})
 	if event.Batch.Ordered && event.Refunded.Count() > 0 {
-		t.listener.HandleClosedChannel(source.sourceIndex, id.ChannelID)
+		t.listener.HandleClosedChannel(source.sourceIndex, id.StreamID)
 	}
 	if tracked.unsettledCount == 0 {
 		delete(source.batches, id)

@@ -89,7 +89,8 @@ func (x *Index) searchSource(searched *source, filter *account, limit int) (paym
 		if !filter.matchesSegment(candidate) {
 			continue
 		}
-		packets, err := protocol.DecodePackets(candidate.packets, len(candidate.transactionIDs))
+		header := protocol.BatchHeader{BatchID: candidate.batchID, PacketCount: len(candidate.transactionIDs)}
+		packets, err := header.DecodePackets(candidate.packets)
 		if err != nil {
 			return nil, coverage, err
 		}

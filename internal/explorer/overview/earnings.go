@@ -63,7 +63,7 @@ func (e *earnings) getTotals(address protocol.Address) *relayerTotals {
 
 func (e *earnings) addDelivery(event *protocol.BatchReceived, inbound protocol.Route) error {
 	sourceFees := make(feeTotals)
-	err := protocol.ScanPackets(event.Packets, event.Batch.PacketCount, func(index int, packet protocol.Packet, _ []byte) {
+	err := event.Batch.ScanPackets(event.Packets, func(index int, packet protocol.Packet, _ []byte) {
 		if event.Credited.IsSet(index) {
 			sourceFees.addFee(packet.Denom, packet.Fee)
 		}
@@ -83,7 +83,7 @@ func (e *earnings) addSettlement(event *protocol.BatchSettled, packets []byte) e
 		totals.unknownFeeCount += settledCount
 		return nil
 	}
-	return protocol.ScanPackets(packets, event.Batch.PacketCount, func(index int, packet protocol.Packet, _ []byte) {
+	return event.Batch.ScanPackets(packets, func(index int, packet protocol.Packet, _ []byte) {
 		if event.Acknowledged.IsSet(index) || event.Refunded.IsSet(index) {
 			totals.fees.addFee(packet.Denom, packet.Fee) // The settlement share equals the delivery share.
 		}

@@ -5,12 +5,18 @@ package networkfile
 import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/genesis"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // Build returns the network.toml that trusts the genesis validators. endpoints maps each
 // ledger ID to the base URLs of its validators.
 func Build(document *genesis.Genesis, endpoints map[string][]string) *client.Network {
-	network := &client.Network{Version: client.NetworkFormatVersion, GenesisTime: document.Time}
+	network := &client.Network{
+		Version:        client.NetworkFormatVersion,
+		NetworkID:      document.ComputeNetworkID(),
+		GenesisVersion: protocol.Version(document.Version),
+		GenesisTime:    document.Time,
+	}
 	for index := range document.Ledgers {
 		view := genesis.View{Host: &document.Ledgers[index], Counterparty: &document.Ledgers[1-index]}
 		ledger := client.LedgerConfig{
@@ -20,7 +26,7 @@ func Build(document *genesis.Genesis, endpoints map[string][]string) *client.Net
 			Validators:    view.Host.Validators,
 		}
 		for _, denom := range view.ListDenoms() {
-			ledger.Denoms = append(ledger.Denoms, client.Denom(denom))
+			ledger.Denoms = append(ledger.Denoms, client.Denom{Name: denom.Name, MinimumFee: denom.MinimumFee})
 		}
 		network.Ledgers = append(network.Ledgers, ledger)
 	}

@@ -18,8 +18,8 @@ func (v View) PlanPruning(channelID uint64, proven protocol.SendState) (Pruning,
 
 // ApplyPruning raises pruned_below and deletes the receipts under it.
 func (e *Editor) ApplyPruning(pruning Pruning) {
-	start := protocol.BuildReceiptKey(protocol.BatchID{ChannelID: pruning.ChannelID})
-	end := protocol.BuildReceiptKey(protocol.BatchID{ChannelID: pruning.ChannelID, BatchIndex: pruning.PrunedBelow})
+	start := protocol.BuildReceiptKey(protocol.BatchID{StreamID: pruning.ChannelID})
+	end := protocol.BuildReceiptKey(protocol.BatchID{StreamID: pruning.ChannelID, BatchIndex: pruning.PrunedBelow})
 	var keys [][]byte
 	for key := range e.provable.Range(start, end) {
 		keys = append(keys, key)

@@ -33,7 +33,7 @@ func (e *Editor) storeReceiveState(channelID uint64, state protocol.ReceiveState
 
 // CheckUnreceived fails if the batch has a receipt or is below pruned_below.
 func (v View) CheckUnreceived(id protocol.BatchID) error {
-	if state, _ := v.GetReceiveState(id.ChannelID); id.BatchIndex < state.PrunedBelow {
+	if state, _ := v.GetReceiveState(id.StreamID); id.BatchIndex < state.PrunedBelow {
 		return ErrPruned
 	}
 	if _, found := v.GetReceipt(id); found {
@@ -66,11 +66,11 @@ func (v View) PlanDelivery(header *protocol.BatchHeader, timeoutHeights []uint64
 }
 
 func (v View) checkOrder(header *protocol.BatchHeader) error {
-	state, _ := v.GetReceiveState(header.ChannelID)
+	state, _ := v.GetReceiveState(header.StreamID)
 	if !header.Ordered || header.FirstSequence == state.NextSequence {
 		return nil
 	}
-	predecessor := protocol.BatchID{ChannelID: header.ChannelID, BatchIndex: header.BatchIndex - 1}
+	predecessor := protocol.BatchID{StreamID: header.StreamID, BatchIndex: header.BatchIndex - 1}
 	if header.BatchIndex > 0 && v.CheckUnreceived(predecessor) == nil {
 		return ErrAwaitsPredecessor
 	}
@@ -80,11 +80,11 @@ func (v View) checkOrder(header *protocol.BatchHeader) error {
 // ApplyDelivery writes the receipt, and creates the channel's end if this is its first batch.
 func (e *Editor) ApplyDelivery(delivery Delivery) {
 	header := delivery.Header
-	state, _ := e.GetReceiveState(header.ChannelID)
+	state, _ := e.GetReceiveState(header.StreamID)
 	if header.Ordered {
 		state.NextSequence += uint64(delivery.Credited.Count())
 	}
-	e.storeReceiveState(header.ChannelID, state)
+	e.storeReceiveState(header.StreamID, state)
 	e.provable.Set(protocol.BuildReceiptKey(header.BatchID), statetree.Bytes(delivery.Credited))
 	e.counts.Receipts++
 }

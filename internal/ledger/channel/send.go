@@ -30,7 +30,7 @@ func (e *Editor) AppendPacket(channelID uint64, packet *PreparedPacket) (id prot
 		last++
 	}
 	pending.batches[last] = append(pending.batches[last], packet)
-	return protocol.BatchID{ChannelID: channelID, BatchIndex: pending.SendState.NextBatchIndex + uint64(last)}, len(pending.batches[last]) - 1
+	return protocol.BatchID{StreamID: channelID, BatchIndex: pending.SendState.NextBatchIndex + uint64(last)}, len(pending.batches[last]) - 1
 }
 
 type unsealedBatch struct {
@@ -63,7 +63,7 @@ func (e *Editor) drainOutboxes(height uint64) (unsealed []unsealedBatch) {
 		sendState := &outbox.SendState
 		for _, packets := range outbox.batches {
 			unsealed = append(unsealed, unsealedBatch{packets: packets, header: protocol.BatchHeader{
-				BatchID:       protocol.BatchID{ChannelID: channelID, BatchIndex: sendState.NextBatchIndex},
+				BatchID:       protocol.BatchID{StreamID: channelID, BatchIndex: sendState.NextBatchIndex},
 				Ordered:       outbox.Ordered,
 				SourceHeight:  height,
 				FirstSequence: sendState.NextSequence,

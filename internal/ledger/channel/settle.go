@@ -29,7 +29,7 @@ func (v View) PlanSettlement(id protocol.BatchID, receipt protocol.Bitmap, proof
 	if !found {
 		return Settlement{}, ErrNotInFlight
 	}
-	channel, _ := v.GetChannel(id.ChannelID)
+	channel, _ := v.GetChannel(id.StreamID)
 	settlement := Settlement{
 		Batch:        batch,
 		Acknowledged: protocol.NewBitmap(batch.PacketCount),
@@ -62,7 +62,7 @@ func (e *Editor) ApplySettlement(settlement Settlement) {
 	for index := range batch.Settled {
 		batch.Settled[index] |= settlement.Acknowledged[index] | settlement.Refunded[index]
 	}
-	channel, _ := e.GetChannel(batch.ChannelID)
+	channel, _ := e.GetChannel(batch.StreamID)
 	channel.SendState.ClosedAt = settlement.closedAt
 
 	key := protocol.BuildCommitmentKey(batch.BatchID)

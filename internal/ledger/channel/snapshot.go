@@ -44,7 +44,7 @@ func ReadSnapshot(reader io.Reader, hostDigest protocol.Hash) (*State, error) {
 	}
 	for _, batch := range state.batches.All() {
 		if err := batch.readBody(reader); err != nil {
-			return nil, fmt.Errorf("body of channel %d, batch %d: %w", batch.ChannelID, batch.BatchIndex, err)
+			return nil, fmt.Errorf("body of channel %d, batch %d: %w", batch.StreamID, batch.BatchIndex, err)
 		}
 		state.counts.Commitments++
 		state.counts.Packets += batch.PacketCount
@@ -80,7 +80,7 @@ func (b *Batch) readBody(reader io.Reader) error {
 		return err
 	}
 	packets := make([]*PreparedPacket, b.PacketCount)
-	err := protocol.ScanPackets(body, b.PacketCount, func(index int, packet protocol.Packet, _ []byte) {
+	err := b.ScanPackets(body, func(index int, packet protocol.Packet, _ []byte) {
 		packets[index] = new(PreparePacket(&packet))
 	})
 	if err != nil {

@@ -84,7 +84,7 @@ func (s *State) Batches(start protocol.BatchID) iter.Seq[*Batch] {
 func (s *State) Receipts(start protocol.BatchID) iter.Seq2[protocol.BatchID, protocol.Bitmap] {
 	return func(yield func(protocol.BatchID, protocol.Bitmap) bool) {
 		for key, credited := range s.provable.Range(protocol.BuildReceiptKey(start), []byte{protocol.KeyPrefixReceipt + 1}) {
-			id := protocol.BatchID{ChannelID: binary.BigEndian.Uint64(key[1:]), BatchIndex: binary.BigEndian.Uint64(key[9:])}
+			id := protocol.BatchID{StreamID: binary.BigEndian.Uint64(key[1:]), BatchIndex: binary.BigEndian.Uint64(key[9:])}
 			if !yield(id, protocol.Bitmap(credited)) {
 				return
 			}

@@ -154,7 +154,7 @@ func (c *Client) AddEvidence(first, second *Header) (*Client, error) {
 	if err := c.CheckEvidenceHeight(first.Height()); err != nil {
 		return nil, err
 	}
-	if err := lightclient.VerifyEvidence(first.ledgerID, c.validators, first.Header, second.Header); err != nil {
+	if err := lightclient.VerifyEvidence(first.Identity, c.validators, first.Header, second.Header); err != nil {
 		return nil, err
 	}
 	return c.Freeze(), nil

@@ -11,18 +11,19 @@ import (
 // are checked once, on arrival. It is safe for concurrent use and must not be modified.
 type Header struct {
 	*lightclient.Header
-	ledgerID string
+	// Identity is the ledger that the header must come from.
+	Identity protocol.LedgerIdentity
 	// verified means that the set that ValidatorsHash names signed the header.
 	verified atomic.Bool
 }
 
-// DecodeHeader parses a header that must come from the ledger ledgerID. It verifies nothing.
-func DecodeHeader(ledgerID string, encoded []byte) (*Header, error) {
+// DecodeHeader parses a header that must come from the ledger identity. It verifies nothing.
+func DecodeHeader(identity protocol.LedgerIdentity, encoded []byte) (*Header, error) {
 	header, err := lightclient.DecodeHeader(encoded)
 	if err != nil {
 		return nil, err
 	}
-	return &Header{Header: header, ledgerID: ledgerID}, nil
+	return &Header{Header: header, Identity: identity}, nil
 }
 
 // VerifySignatures checks that trusted, whose hash is trustedHash, finalized the header.
@@ -30,7 +31,7 @@ func (h *Header) VerifySignatures(trusted protocol.ValidatorSet, trustedHash pro
 	if h.verified.Load() && h.ValidatorsHash() == trustedHash {
 		return nil
 	}
-	if err := h.Verify(h.ledgerID, trusted); err != nil {
+	if err := h.Verify(h.Identity, trusted); err != nil {
 		return err
 	}
 	h.verified.Store(true)

@@ -91,17 +91,17 @@ func (l *Ledger) ListPendingRelays() (relays []*ledger.Relay) {
 func (l *Ledger) listRelayKeys() (keys []protocol.RelayKey) {
 	remote := l.Counterparty.State().Channels()
 	for batch := range remote.Batches(protocol.BatchID{}) {
-		keys = append(keys, protocol.RelayKey{Kind: protocol.RelayReceiveBatch, ChannelID: batch.ChannelID, Index: batch.BatchIndex})
+		keys = append(keys, protocol.RelayKey{Kind: protocol.RelayReceiveBatch, StreamID: batch.StreamID, Index: batch.BatchIndex})
 	}
 	for batch := range l.State().Channels().Batches(protocol.BatchID{}) {
-		key := protocol.RelayKey{Kind: protocol.RelayTimeoutBatch, ChannelID: batch.ChannelID, Index: batch.BatchIndex}
+		key := protocol.RelayKey{Kind: protocol.RelayTimeoutBatch, StreamID: batch.StreamID, Index: batch.BatchIndex}
 		if _, found := remote.GetReceipt(batch.BatchID); found {
 			key.Kind = protocol.RelayAcknowledgeBatch
 		}
 		keys = append(keys, key)
 	}
 	for outgoing := range remote.Channels(0) {
-		keys = append(keys, protocol.RelayKey{Kind: protocol.RelayPruneReceipts, ChannelID: outgoing.ID})
+		keys = append(keys, protocol.RelayKey{Kind: protocol.RelayPruneReceipts, StreamID: outgoing.ID})
 	}
 	return keys
 }

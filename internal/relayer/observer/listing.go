@@ -29,19 +29,19 @@ type page[T any] struct {
 func readListing[T any](start protocol.BatchID, getID func(T) protocol.BatchID, readPage func(*proofrelayv1.BatchPosition) (page[T], error)) (plan.Listing[T], error) {
 	listing := plan.Listing[T]{Start: start, End: start}
 	for pageCount, memorySize := 0, 0; listing.End != plan.EndOfListing && pageCount < maxPageCount && memorySize < maxListingMemory; pageCount++ {
-		current, err := readPage(&proofrelayv1.BatchPosition{ChannelId: listing.End.ChannelID, BatchIndex: listing.End.BatchIndex})
+		current, err := readPage(&proofrelayv1.BatchPosition{ChannelId: listing.End.StreamID, BatchIndex: listing.End.BatchIndex})
 		if err != nil {
 			return listing, err
 		}
 		end := plan.EndOfListing
 		if current.next != nil {
-			end = protocol.BatchID{ChannelID: current.next.GetChannelId(), BatchIndex: current.next.GetBatchIndex()}
+			end = protocol.BatchID{StreamID: current.next.GetChannelId(), BatchIndex: current.next.GetBatchIndex()}
 		}
 		for index, entry := range current.entries {
 			id := getID(entry)
 			isAscending := index == 0 || plan.CompareIDs(getID(current.entries[index-1]), id) < 0
 			if !isAscending || plan.CompareIDs(id, listing.End) < 0 || plan.CompareIDs(id, end) >= 0 {
-				return listing, fmt.Errorf("listing has batch %d of channel %d out of order", id.BatchIndex, id.ChannelID)
+				return listing, fmt.Errorf("listing has batch %d of channel %d out of order", id.BatchIndex, id.StreamID)
 			}
 		}
 		if plan.CompareIDs(end, listing.End) <= 0 {
@@ -92,7 +92,7 @@ func listReceipts(ctx context.Context, validator *failover.Validator, height uin
 		channels := indexChannels(response.Msg.GetChannels())
 		for _, listed := range response.Msg.GetReceipts() {
 			result.entries = append(result.entries, plan.Receipt{
-				BatchID:       protocol.BatchID{ChannelID: listed.GetChannelId(), BatchIndex: listed.GetBatchIndex()},
+				BatchID:       protocol.BatchID{StreamID: listed.GetChannelId(), BatchIndex: listed.GetBatchIndex()},
 				CreditedCount: protocol.Bitmap(listed.GetCredited()).Count(),
 				PrunedBelow:   channels[listed.GetChannelId()].GetPrunedBelow(),
 			})

@@ -38,7 +38,7 @@ func NewBatch(listed *proofrelayv1.OutgoingBatch, channel *proofrelayv1.SendWate
 		return Batch{}, fmt.Errorf("batch %d of channel %d: %w", listed.GetBatchIndex(), listed.GetChannelId(), err)
 	}
 	batch := Batch{
-		BatchID:      protocol.BatchID{ChannelID: listed.GetChannelId(), BatchIndex: listed.GetBatchIndex()},
+		BatchID:      protocol.BatchID{StreamID: listed.GetChannelId(), BatchIndex: listed.GetBatchIndex()},
 		Ordered:      channel.GetOrdered(),
 		IsOldest:     listed.GetBatchIndex() == channel.GetSettledBelow(),
 		SourceHeight: listed.GetSourceHeight(),

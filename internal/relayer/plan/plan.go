@@ -14,7 +14,7 @@ import (
 )
 
 // EndOfListing is the End of a listing that is not truncated.
-var EndOfListing = protocol.BatchID{ChannelID: math.MaxUint64, BatchIndex: math.MaxUint64}
+var EndOfListing = protocol.BatchID{StreamID: math.MaxUint64, BatchIndex: math.MaxUint64}
 
 // Listing holds every entry from Start up to but excluding End, in the order of CompareIDs.
 type Listing[T any] struct {
@@ -24,7 +24,7 @@ type Listing[T any] struct {
 
 // CompareIDs orders batch IDs by channel, then by batch index.
 func CompareIDs(left, right protocol.BatchID) int {
-	return cmp.Or(cmp.Compare(left.ChannelID, right.ChannelID), cmp.Compare(left.BatchIndex, right.BatchIndex))
+	return cmp.Or(cmp.Compare(left.StreamID, right.StreamID), cmp.Compare(left.BatchIndex, right.BatchIndex))
 }
 
 // Receipt summarizes the receipt of a delivered batch.
@@ -84,7 +84,7 @@ func (r *Route) VisitBatches(yield func(batch *Batch, receipt *Receipt) bool) {
 
 // NewBatchTask returns the task of the given kind for batch.
 func NewBatchTask(kind protocol.RelayKind, batch *Batch, settledCount int) Task {
-	return Task{Key: protocol.RelayKey{Kind: kind, ChannelID: batch.ChannelID, Index: batch.BatchIndex}, Progress: uint64(settledCount), Batch: batch}
+	return Task{Key: protocol.RelayKey{Kind: kind, StreamID: batch.StreamID, Index: batch.BatchIndex}, Progress: uint64(settledCount), Batch: batch}
 }
 
 // ListDeliveries returns the batches of which the destination's next block can credit a packet,
@@ -95,7 +95,7 @@ func (r *Route) ListDeliveries() (tasks []Task) {
 	var previous *Batch
 	for batch, receipt := range r.VisitBatches {
 		expiredCount := batch.CountExpired(height)
-		isInOrder := !batch.Ordered || batch.IsOldest || (previous != nil && previous.ChannelID == batch.ChannelID)
+		isInOrder := !batch.Ordered || batch.IsOldest || (previous != nil && previous.StreamID == batch.StreamID)
 		if receipt == nil && isInOrder && expiredCount < batch.PacketCount {
 			task := NewBatchTask(protocol.RelayReceiveBatch, batch, 0)
 			task.Deadline = batch.findNextExpiry(height)
@@ -128,7 +128,7 @@ func AddRecentDeliveries(deliveries []Task, recent Listing[Batch], destinationHe
 // propagateDeadlines makes each ordered delivery as urgent as the later ones that depend on it.
 func propagateDeadlines(tasks []Task) {
 	for index := len(tasks) - 1; index > 0; index-- {
-		if predecessor := &tasks[index-1]; predecessor.Batch.Ordered && predecessor.Key.ChannelID == tasks[index].Key.ChannelID {
+		if predecessor := &tasks[index-1]; predecessor.Batch.Ordered && predecessor.Key.StreamID == tasks[index].Key.StreamID {
 			predecessor.Deadline = min(predecessor.Deadline, tasks[index].Deadline)
 		}
 	}
@@ -153,14 +153,14 @@ func (r *Route) ListPrunings() (tasks []Task) {
 		if CompareIDs(receipt.BatchID, r.Batches.End) >= 0 {
 			break
 		}
-		oldestIndex := r.findBatchIndex(protocol.BatchID{ChannelID: receipt.ChannelID})
+		oldestIndex := r.findBatchIndex(protocol.BatchID{StreamID: receipt.StreamID})
 		if oldestIndex < len(r.Batches.Entries) && CompareIDs(r.Batches.Entries[oldestIndex].BatchID, receipt.BatchID) <= 0 {
 			continue
 		}
-		if receipt.ChannelID == r.Batches.Start.ChannelID && r.Batches.Start.BatchIndex > receipt.PrunedBelow {
+		if receipt.StreamID == r.Batches.Start.StreamID && r.Batches.Start.BatchIndex > receipt.PrunedBelow {
 			continue // The channel's oldest batch may precede the listing.
 		}
-		if key := (protocol.RelayKey{Kind: protocol.RelayPruneReceipts, ChannelID: receipt.ChannelID}); len(tasks) == 0 || tasks[len(tasks)-1].Key != key {
+		if key := (protocol.RelayKey{Kind: protocol.RelayPruneReceipts, StreamID: receipt.StreamID}); len(tasks) == 0 || tasks[len(tasks)-1].Key != key {
 			tasks = append(tasks, Task{Key: key})
 		}
 		tasks[len(tasks)-1].Progress = receipt.BatchIndex + 1

@@ -16,20 +16,20 @@ const orderedChannel = 1
 
 func listBatch(id protocol.BatchID, timeoutHeights ...uint64) *proofrelayv1.OutgoingBatch {
 	return &proofrelayv1.OutgoingBatch{
-		ChannelId: id.ChannelID, BatchIndex: id.BatchIndex, PacketCount: uint32(len(timeoutHeights)),
+		ChannelId: id.StreamID, BatchIndex: id.BatchIndex, PacketCount: uint32(len(timeoutHeights)),
 		TimeoutHeights: timeoutHeights, TimeoutRunLengths: slices.Repeat([]uint32{1}, len(timeoutHeights)),
 	}
 }
 
 func buildBatch(t *testing.T, channelID, batchIndex uint64, timeoutHeights ...uint64) Batch {
 	channel := &proofrelayv1.SendWatermark{Ordered: channelID == orderedChannel, ClosedAt: protocol.NeverClosed}
-	batch, err := NewBatch(listBatch(protocol.BatchID{ChannelID: channelID, BatchIndex: batchIndex}, timeoutHeights...), channel)
+	batch, err := NewBatch(listBatch(protocol.BatchID{StreamID: channelID, BatchIndex: batchIndex}, timeoutHeights...), channel)
 	require.NoError(t, err)
 	return batch
 }
 
 func buildReceipt(channelID, batchIndex uint64, creditedCount int) Receipt {
-	return Receipt{BatchID: protocol.BatchID{ChannelID: channelID, BatchIndex: batchIndex}, CreditedCount: creditedCount}
+	return Receipt{BatchID: protocol.BatchID{StreamID: channelID, BatchIndex: batchIndex}, CreditedCount: creditedCount}
 }
 
 // buildRoute returns complete listings at destination height 10.
@@ -44,7 +44,7 @@ func buildRoute(batches []Batch, receipts ...Receipt) *Route {
 // summarizeTasks returns each task's channel, index and progress.
 func summarizeTasks(tasks []Task) (summaries [][3]uint64) {
 	for _, task := range tasks {
-		summaries = append(summaries, [3]uint64{task.Key.ChannelID, task.Key.Index, task.Progress})
+		summaries = append(summaries, [3]uint64{task.Key.StreamID, task.Key.Index, task.Progress})
 	}
 	return summaries
 }
@@ -109,7 +109,7 @@ func TestAbsenceOutsideAListingMeansNothing(t *testing.T) {
 	require.Empty(t, route.ListSettlements())
 
 	route = buildRoute(nil, buildReceipt(0, 4, 1), buildReceipt(2, 0, 1))
-	route.Batches.Start, route.Batches.End = protocol.BatchID{BatchIndex: 3}, protocol.BatchID{ChannelID: 2}
+	route.Batches.Start, route.Batches.End = protocol.BatchID{BatchIndex: 3}, protocol.BatchID{StreamID: 2}
 	require.Empty(t, route.ListPrunings())
 }
 

@@ -138,7 +138,7 @@ func (d *Downloader) verifyMessages(encodedMessages [][]byte, keys []protocol.Re
 		key := keys[index]
 		message, err := verifyMessage(encoded, key, header, d.pool.Ledger.Route())
 		if err != nil {
-			return nil, fmt.Errorf("%s %d of channel %d: %w", key.Kind, key.Index, key.ChannelID, err)
+			return nil, fmt.Errorf("%s %d of channel %d: %w", key.Kind, key.Index, key.StreamID, err)
 		}
 		message.FeeReceiver = d.feeReceiver
 		messages = append(messages, message)
@@ -163,7 +163,7 @@ func verifyMessage(encoded []byte, key protocol.RelayKey, header *lightclient.He
 		return message, err
 	}
 	message.Body = item.Body
-	root, err := protocol.ComputePacketsRoot(message.Body, message.Batch.PacketCount)
+	root, err := message.Batch.ComputePacketsRoot(message.Body)
 	if err == nil && root != message.Batch.PacketsRoot {
 		err = fmt.Errorf("packets have root %s, expected packets_root %s", root, message.Batch.PacketsRoot)
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 func encodeKey(key protocol.RelayKey) *proofrelayv1.RelayKey {
-	return &proofrelayv1.RelayKey{Kind: proofrelayv1.RelayKind(key.Kind), ChannelId: key.ChannelID, Index: key.Index}
+	return &proofrelayv1.RelayKey{Kind: proofrelayv1.RelayKind(key.Kind), ChannelId: key.StreamID, Index: key.Index}
 }
 
 // Offer asks validator which of tasks its pool lacks. It returns one answer per task.

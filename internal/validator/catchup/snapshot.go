@@ -96,7 +96,7 @@ func (d *snapshotDownload) fetchChanges(ctx context.Context) error {
 		if header.Height() < d.trustedHeight || !header.ChangesValidators() {
 			return fmt.Errorf("header at height %d is not a validator set change at or above height %d", header.Height(), d.trustedHeight)
 		}
-		if err := header.Verify(d.parameters.LedgerID, d.trusted); err != nil {
+		if err := header.Verify(d.parameters.Identity(), d.trusted); err != nil {
 			return err
 		}
 		d.followChange(header)

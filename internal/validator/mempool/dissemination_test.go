@@ -151,7 +151,7 @@ func FuzzUntrustedInput(f *testing.F) {
 		deliverMessage(pool, peer.ID{1}, input)
 		for _, encoded := range listPooled(pool) {
 			signed := protocol.SignedTransaction(encoded)
-			require.True(t, signed.Signer().Verify(signed.SignedBytes(), signed.Signature()))
+			require.True(t, signed.VerifySignatures())
 		}
 	})
 }

@@ -160,7 +160,7 @@ func (p *Pool) finishSubmission(request *submission, hasValidSignature []bool) (
 
 func rejectSignature(encoded protocol.SignedTransaction) error {
 	signature := encoded.Signature()
-	return protocol.Rejectf(protocol.CodeInvalidSignature, "signature", hex.EncodeToString(signature[:]), "is not valid for signer %s", encoded.Signer())
+	return protocol.Rejectf(protocol.CodeInvalidSignature, "signature", hex.EncodeToString(signature[:]), "does not match the signed bytes and the sender's key")
 }
 
 // addTransaction appends a verified transaction to the open bundle, unless it is rejected or is a

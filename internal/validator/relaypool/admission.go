@@ -69,7 +69,7 @@ func (p *Pool) checkKey(claimed rankedKey) error {
 		}
 	case protocol.RelayTimeoutBatch:
 		// An acknowledgement is proven at a later height than any timeout of its batch.
-		acknowledgementKey := protocol.RelayKey{Kind: protocol.RelayAcknowledgeBatch, ChannelID: key.ChannelID, Index: key.Index}
+		acknowledgementKey := protocol.RelayKey{Kind: protocol.RelayAcknowledgeBatch, StreamID: key.StreamID, Index: key.Index}
 		if p.messages.entries[acknowledgementKey] != nil {
 			return ErrDuplicate
 		}

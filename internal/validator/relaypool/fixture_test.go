@@ -122,7 +122,7 @@ func (f *fixture) offerKey(sender *senders.Sender, key protocol.RelayKey, progre
 func newSender() *senders.Sender { return senders.NewSender(senders.ID{}) }
 
 func buildReceiveKey(channelID, batchIndex uint64) protocol.RelayKey {
-	return protocol.RelayKey{Kind: protocol.RelayReceiveBatch, ChannelID: channelID, Index: batchIndex}
+	return protocol.RelayKey{Kind: protocol.RelayReceiveBatch, StreamID: channelID, Index: batchIndex}
 }
 
 func buildHeaderKey(height uint64) protocol.RelayKey {

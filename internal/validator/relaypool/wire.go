@@ -30,14 +30,14 @@ type announcement struct {
 }
 
 func appendKey(buffer []byte, key protocol.RelayKey) []byte {
-	return protocol.AppendUvarint(protocol.AppendUvarint(append(buffer, byte(key.Kind)), key.ChannelID), key.Index)
+	return protocol.AppendUvarint(protocol.AppendUvarint(append(buffer, byte(key.Kind)), key.StreamID), key.Index)
 }
 
 func readKey(reader *protocol.Reader) protocol.RelayKey {
 	return protocol.RelayKey{
-		Kind:      protocol.RelayKind(reader.ReadUint8("kind")),
-		ChannelID: reader.ReadUvarint("channel_id"),
-		Index:     reader.ReadUvarint("index"),
+		Kind:     protocol.RelayKind(reader.ReadUint8("kind")),
+		StreamID: reader.ReadUvarint("channel_id"),
+		Index:    reader.ReadUvarint("index"),
 	}
 }
 

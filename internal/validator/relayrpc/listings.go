@@ -17,7 +17,7 @@ const maxPageTimeoutRuns = 128 << 10
 
 func newPageKey(start *proofrelayv1.BatchPosition, limit uint32) pageKey {
 	return pageKey{
-		start: protocol.BatchID{ChannelID: start.GetChannelId(), BatchIndex: start.GetBatchIndex()},
+		start: protocol.BatchID{StreamID: start.GetChannelId(), BatchIndex: start.GetBatchIndex()},
 		limit: int(min(cmp.Or(limit, maxListLength), maxListLength)),
 	}
 }
@@ -47,8 +47,8 @@ func buildBatchPage(block *chain.Block, key pageKey) *proofrelayv1.ListOutgoingB
 			page.Next = convertPosition(batch.BatchID)
 			break
 		}
-		if count := len(page.Channels); count == 0 || page.Channels[count-1].ChannelId != batch.ChannelID {
-			outgoing, _ := channels.GetChannel(batch.ChannelID)
+		if count := len(page.Channels); count == 0 || page.Channels[count-1].ChannelId != batch.StreamID {
+			outgoing, _ := channels.GetChannel(batch.StreamID)
 			page.Channels = append(page.Channels, convertChannel(outgoing))
 		}
 		converted := convertBatch(batch)
@@ -79,11 +79,11 @@ func buildReceiptPage(block *chain.Block, key pageKey) *proofrelayv1.ListReceipt
 			page.Next = convertPosition(id)
 			break
 		}
-		if count := len(page.Channels); count == 0 || page.Channels[count-1].ChannelId != id.ChannelID {
-			state, _ := channels.GetReceiveState(id.ChannelID)
-			page.Channels = append(page.Channels, convertReceiveState(id.ChannelID, state))
+		if count := len(page.Channels); count == 0 || page.Channels[count-1].ChannelId != id.StreamID {
+			state, _ := channels.GetReceiveState(id.StreamID)
+			page.Channels = append(page.Channels, convertReceiveState(id.StreamID, state))
 		}
-		page.Receipts = append(page.Receipts, &proofrelayv1.BatchReceipt{ChannelId: id.ChannelID, BatchIndex: id.BatchIndex, Credited: credited})
+		page.Receipts = append(page.Receipts, &proofrelayv1.BatchReceipt{ChannelId: id.StreamID, BatchIndex: id.BatchIndex, Credited: credited})
 	}
 	return page
 }
@@ -113,7 +113,7 @@ func (s *service) GetWatermarks(_ context.Context, request *connect.Request[proo
 }
 
 func convertPosition(id protocol.BatchID) *proofrelayv1.BatchPosition {
-	return &proofrelayv1.BatchPosition{ChannelId: id.ChannelID, BatchIndex: id.BatchIndex}
+	return &proofrelayv1.BatchPosition{ChannelId: id.StreamID, BatchIndex: id.BatchIndex}
 }
 
 func convertChannel(outgoing channel.Channel) *proofrelayv1.SendWatermark {
@@ -133,7 +133,7 @@ func convertReceiveState(channelID uint64, state protocol.ReceiveState) *proofre
 
 func convertBatch(batch *channel.Batch) *proofrelayv1.OutgoingBatch {
 	converted := &proofrelayv1.OutgoingBatch{
-		ChannelId:     batch.ChannelID,
+		ChannelId:     batch.StreamID,
 		BatchIndex:    batch.BatchIndex,
 		FirstSequence: batch.FirstSequence,
 		PacketCount:   uint32(batch.PacketCount),

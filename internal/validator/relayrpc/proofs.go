@@ -65,13 +65,13 @@ func (s *service) encodeMessage(state *ledger.State, key protocol.RelayKey) ([]b
 // parseKey validates the key at index of the request field.
 func parseKey(field string, index int, key *proofrelayv1.RelayKey) (protocol.RelayKey, error) {
 	// The API's RelayKind has the values of protocol.RelayKind.
-	parsed := protocol.RelayKey{Kind: protocol.RelayKind(key.GetKind()), ChannelID: key.GetChannelId(), Index: key.GetIndex()}
+	parsed := protocol.RelayKey{Kind: protocol.RelayKind(key.GetKind()), StreamID: key.GetChannelId(), Index: key.GetIndex()}
 	var err error
 	switch {
 	case key.GetKind() < proofrelayv1.RelayKind_RELAY_KIND_HEADER || key.GetKind() > proofrelayv1.RelayKind_RELAY_KIND_PRUNE_RECEIPTS:
 		err = fmt.Errorf("kind %d is not a relay message kind", key.GetKind())
-	case parsed.Kind <= protocol.RelayEvidence && parsed.ChannelID != 0:
-		err = fmt.Errorf("channel_id is %d, expected 0 for kind %s", parsed.ChannelID, parsed.Kind)
+	case parsed.Kind <= protocol.RelayEvidence && parsed.StreamID != 0:
+		err = fmt.Errorf("channel_id is %d, expected 0 for kind %s", parsed.StreamID, parsed.Kind)
 	case parsed.Kind == protocol.RelayPruneReceipts && parsed.Index != 0:
 		err = fmt.Errorf("index is %d, expected 0 for kind %s", parsed.Index, parsed.Kind)
 	default:

@@ -163,7 +163,7 @@ func (s *ledgerService) GetBatchEvents(ctx context.Context, request *connect.Req
 	if err := s.indexLookups.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	positions, searched, err := s.Store.FindBatchEvents(kind, protocol.BatchID{ChannelID: query.GetChannelId(), BatchIndex: query.GetBatchIndex()})
+	positions, searched, err := s.Store.FindBatchEvents(kind, protocol.BatchID{StreamID: query.GetChannelId(), BatchIndex: query.GetBatchIndex()})
 	s.indexLookups.Release(1)
 	if err == nil && kind == protocol.EventBatchSettled && query.PacketIndex != nil {
 		positions, err = s.selectPacketSettlement(positions, int(query.GetPacketIndex()))

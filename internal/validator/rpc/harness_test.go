@@ -139,7 +139,7 @@ func (n *testNode) postJSON(procedure, body string) (status int, responseBody st
 func (n *testNode) verifyHeader(encoded []byte) *lightclient.Header {
 	header, err := lightclient.DecodeHeader(encoded)
 	require.NoError(n.t, err)
-	require.NoError(n.t, header.Verify(n.LedgerID, n.ledger.GetBlock(0).State.Validators()))
+	require.NoError(n.t, header.Verify(n.ledger.Parameters.Identity(), n.ledger.GetBlock(0).State.Validators()))
 	return header
 }
 

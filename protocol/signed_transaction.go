@@ -1,0 +1,59 @@
+package protocol
+
+// SignedTransaction is the wire form of a transaction: its signed bytes, then one signature or, for a
+// k-of-n account, k pairs of a key index and a signature. Its methods require bytes that this package
+// signed or DecodeTransaction accepted.
+type SignedTransaction []byte
+
+func (s SignedTransaction) isMultisig() bool { return string(s[:domainSize]) == multisigDomain }
+
+// getAccountField returns the bytes from the signer's key, or from the k-of-n account, on.
+func (s SignedTransaction) getAccountField() []byte {
+	ledgerIDLength := int(s[domainSize])
+	return s[domainSize+1+ledgerIDLength:]
+}
+
+// SignatureCount returns the number of signatures, all of which must be valid.
+func (s SignedTransaction) SignatureCount() int {
+	if s.isMultisig() {
+		return int(s.getAccountField()[0])
+	}
+	return 1
+}
+
+// SignedBytes returns the part that the signatures cover.
+func (s SignedTransaction) SignedBytes() []byte {
+	if s.isMultisig() {
+		return s[:len(s)-s.SignatureCount()*indexedSignatureSize]
+	}
+	return s[:len(s)-SignatureSize]
+}
+
+// Signature returns the only signature of a single key, or the last one of a k-of-n account.
+func (s SignedTransaction) Signature() Signature { return Signature(s[len(s)-SignatureSize:]) }
+
+// GetSignature returns the signature at index, which must be less than SignatureCount, and the key that
+// must have produced it. Both alias s.
+func (s SignedTransaction) GetSignature(index int) (*PublicKey, *Signature) {
+	account := s.getAccountField()
+	signatures := s[len(s.SignedBytes()):]
+	if !s.isMultisig() {
+		return (*PublicKey)(account), (*Signature)(signatures)
+	}
+	const keysOffset = 2 // after the threshold and the key count
+	indexed := signatures[index*indexedSignatureSize:]
+	return (*PublicKey)(account[keysOffset+int(indexed[0])*PublicKeySize:]), (*Signature)(indexed[1:])
+}
+
+// VerifySignatures reports whether every signature is valid.
+func (s SignedTransaction) VerifySignatures() bool {
+	for index := range s.SignatureCount() {
+		if publicKey, signature := s.GetSignature(index); !publicKey.Verify(s.SignedBytes(), *signature) {
+			return false
+		}
+	}
+	return true
+}
+
+// ID returns the transaction ID, which does not depend on the signatures.
+func (s SignedTransaction) ID() Hash { return HashBytes(s.SignedBytes()) }
