@@ -138,7 +138,6 @@ func (c *Collector) addItems(state *ledgerState, block *proofrelayv1.GetBlockRes
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	state.uninspected = state.uninspected[1:]
-	state.items.evidenceCount += uint64(block.GetEvidenceCount())
 	for _, encoded := range block.GetItems() {
 		if err := state.items.addItem(encoded, effects.counts); err != nil {
 			return err

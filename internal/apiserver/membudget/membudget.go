@@ -1,0 +1,146 @@
+// Package membudget accounts for the memory of concurrent requests. A full budget evicts requests
+// that wait for their client before it refuses a new one; the user's policy selects them.
+package membudget
+
+import (
+	"container/list"
+	"iter"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+// Usage describes a lease to a Policy.
+type Usage struct {
+	Lease    *Lease
+	Address  netip.Addr
+	Priority int
+	Bytes    int64
+	// AddressBytes is the sum of Bytes over all leases of Address.
+	AddressBytes int64
+	// EvictableSince is the time of the last SetEvictable(true).
+	EvictableSince time.Time
+}
+
+// Policy returns the lease to evict so that requester can grow by byteCount, or nil to refuse it.
+// candidates yields the other evictable leases, oldest first. It runs with the budget locked.
+type Policy func(requester Usage, byteCount int64, candidates iter.Seq[Usage]) *Lease
+
+// Budget is a number of bytes that leases share. It is safe for concurrent use.
+type Budget struct {
+	selectVictim Policy
+
+	mutex        sync.Mutex
+	freeBytes    int64
+	addressBytes map[netip.Addr]int64
+	evictable    list.List
+}
+
+// New returns a budget of capacityBytes.
+func New(capacityBytes int64, selectVictim Policy) *Budget {
+	return &Budget{selectVictim: selectVictim, freeBytes: capacityBytes, addressBytes: map[netip.Addr]int64{}}
+}
+
+// Lease is one request's share of a Budget, whose mutex guards the mutable fields.
+type Lease struct {
+	budget   *Budget
+	address  netip.Addr
+	priority int
+	abort    func()
+
+	bytes          int64
+	isReleased     bool
+	element        *list.Element
+	evictableSince time.Time
+}
+
+// NewLease returns an empty lease that is not evictable. Eviction releases it and calls abort, which
+// must neither block nor use the budget. abort is never called after Release has returned.
+func (b *Budget) NewLease(address netip.Addr, priority int, abort func()) *Lease {
+	return &Lease{budget: b, address: address, priority: priority, abort: abort}
+}
+
+// ReserveBytes adds byteCount to the lease, evicting others if necessary. It reports false if the
+// policy refuses, or if the lease was released or evicted.
+func (l *Lease) ReserveBytes(byteCount int64) bool {
+	b := l.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if l.isReleased {
+		return false
+	}
+	for b.freeBytes < byteCount {
+		victim := b.selectVictim(l.describeUsage(), byteCount, l.yieldCandidates)
+		if victim == nil {
+			return false
+		}
+		victim.abort()
+		victim.releaseLocked()
+	}
+	l.bytes += byteCount
+	b.freeBytes -= byteCount
+	b.addressBytes[l.address] += byteCount
+	return true
+}
+
+// GetUsage returns the lease's current usage.
+func (l *Lease) GetUsage() Usage {
+	l.budget.mutex.Lock()
+	defer l.budget.mutex.Unlock()
+	return l.describeUsage()
+}
+
+func (l *Lease) describeUsage() Usage {
+	return Usage{
+		Lease:          l,
+		Address:        l.address,
+		Priority:       l.priority,
+		Bytes:          l.bytes,
+		AddressBytes:   l.budget.addressBytes[l.address],
+		EvictableSince: l.evictableSince,
+	}
+}
+
+func (l *Lease) yieldCandidates(yield func(Usage) bool) {
+	for element := l.budget.evictable.Front(); element != nil; element = element.Next() {
+		if candidate := element.Value.(*Lease); candidate != l && !yield(candidate.describeUsage()) {
+			return
+		}
+	}
+}
+
+// SetEvictable records whether abort would promptly free the request's memory.
+func (l *Lease) SetEvictable(isEvictable bool) {
+	l.budget.mutex.Lock()
+	defer l.budget.mutex.Unlock()
+	l.removeFromEvictable()
+	if isEvictable && !l.isReleased {
+		l.element = l.budget.evictable.PushBack(l)
+		l.evictableSince = time.Now()
+	}
+}
+
+func (l *Lease) removeFromEvictable() {
+	if l.element != nil {
+		l.budget.evictable.Remove(l.element)
+		l.element = nil
+	}
+}
+
+// Release returns the lease's bytes to the budget. It is idempotent.
+func (l *Lease) Release() {
+	l.budget.mutex.Lock()
+	defer l.budget.mutex.Unlock()
+	l.releaseLocked()
+}
+
+func (l *Lease) releaseLocked() {
+	b := l.budget
+	l.removeFromEvictable()
+	b.freeBytes += l.bytes
+	if b.addressBytes[l.address] -= l.bytes; b.addressBytes[l.address] == 0 {
+		delete(b.addressBytes, l.address)
+	}
+	l.bytes = 0
+	l.isReleased = true
+}
