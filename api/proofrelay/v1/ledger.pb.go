@@ -258,6 +258,59 @@ func (x *BlockEvents) GetEvents() []*Event {
 	return nil
 }
 
+// HeightRange is an inclusive, nonempty range. A list of them is ascending, with a gap between any two.
+type HeightRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstHeight   uint64                 `protobuf:"varint,1,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
+	LastHeight    uint64                 `protobuf:"varint,2,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeightRange) Reset() {
+	*x = HeightRange{}
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeightRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeightRange) ProtoMessage() {}
+
+func (x *HeightRange) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeightRange.ProtoReflect.Descriptor instead.
+func (*HeightRange) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *HeightRange) GetFirstHeight() uint64 {
+	if x != nil {
+		return x.FirstHeight
+	}
+	return 0
+}
+
+func (x *HeightRange) GetLastHeight() uint64 {
+	if x != nil {
+		return x.LastHeight
+	}
+	return 0
+}
+
 type Coin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Denom         string                 `protobuf:"bytes,1,opt,name=denom,proto3" json:"denom,omitempty"`
@@ -268,7 +321,7 @@ type Coin struct {
 
 func (x *Coin) Reset() {
 	*x = Coin{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[4]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +333,7 @@ func (x *Coin) String() string {
 func (*Coin) ProtoMessage() {}
 
 func (x *Coin) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[4]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,7 +346,7 @@ func (x *Coin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coin.ProtoReflect.Descriptor instead.
 func (*Coin) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Coin) GetDenom() string {
@@ -320,7 +373,7 @@ type Validator struct {
 
 func (x *Validator) Reset() {
 	*x = Validator{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[5]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +385,7 @@ func (x *Validator) String() string {
 func (*Validator) ProtoMessage() {}
 
 func (x *Validator) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[5]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +398,7 @@ func (x *Validator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Validator.ProtoReflect.Descriptor instead.
 func (*Validator) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Validator) GetPublicKey() string {
@@ -376,7 +429,7 @@ type LightClientState struct {
 
 func (x *LightClientState) Reset() {
 	*x = LightClientState{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[6]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +441,7 @@ func (x *LightClientState) String() string {
 func (*LightClientState) ProtoMessage() {}
 
 func (x *LightClientState) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[6]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +454,7 @@ func (x *LightClientState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LightClientState.ProtoReflect.Descriptor instead.
 func (*LightClientState) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LightClientState) GetLatestHeight() uint64 {
@@ -440,7 +493,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[7]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +505,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[7]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +518,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 type GetStatusResponse struct {
@@ -476,7 +529,7 @@ type GetStatusResponse struct {
 	// False while the validator catches up.
 	Ready  bool   `protobuf:"varint,4,opt,name=ready,proto3" json:"ready,omitempty"`
 	Height uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
-	// The lowest height in this validator's history.
+	// The lowest height from which this validator's history has no gap up to height.
 	EarliestHeight uint64            `protobuf:"varint,6,opt,name=earliest_height,json=earliestHeight,proto3" json:"earliest_height,omitempty"`
 	LightClient    *LightClientState `protobuf:"bytes,7,opt,name=light_client,json=lightClient,proto3" json:"light_client,omitempty"`
 	// The set that approves governance operations.
@@ -489,13 +542,28 @@ type GetStatusResponse struct {
 	LiveCommitments uint64 `protobuf:"varint,12,opt,name=live_commitments,json=liveCommitments,proto3" json:"live_commitments,omitempty"`
 	LivePackets     uint64 `protobuf:"varint,13,opt,name=live_packets,json=livePackets,proto3" json:"live_packets,omitempty"`
 	LiveReceipts    uint64 `protobuf:"varint,14,opt,name=live_receipts,json=liveReceipts,proto3" json:"live_receipts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The hash of the genesis.
+	NetworkId string `protobuf:"bytes,15,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
+	// The protocol version of the block at height.
+	ProtocolVersion uint32 `protobuf:"varint,16,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	// The version that governance has scheduled and its first height, or 0 and 0.
+	NextProtocolVersion uint32 `protobuf:"varint,17,opt,name=next_protocol_version,json=nextProtocolVersion,proto3" json:"next_protocol_version,omitempty"`
+	ActivationHeight    uint64 `protobuf:"varint,18,opt,name=activation_height,json=activationHeight,proto3" json:"activation_height,omitempty"`
+	// Exactly the heights whose events this validator has.
+	RetainedRanges []*HeightRange `protobuf:"bytes,19,rep,name=retained_ranges,json=retainedRanges,proto3" json:"retained_ranges,omitempty"`
+	// Why ready is false.
+	NotReadyReason string `protobuf:"bytes,20,opt,name=not_ready_reason,json=notReadyReason,proto3" json:"not_ready_reason,omitempty"`
+	// The protocol version of block 1.
+	GenesisVersion uint32 `protobuf:"varint,21,opt,name=genesis_version,json=genesisVersion,proto3" json:"genesis_version,omitempty"`
+	// The encoded ledger parameters, which GetStateProof proves from version 2 on.
+	Parameters    []byte `protobuf:"bytes,22,opt,name=parameters,proto3" json:"parameters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[8]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +575,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[8]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +588,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetStatusResponse) GetLedgerId() string {
@@ -621,6 +689,62 @@ func (x *GetStatusResponse) GetLiveReceipts() uint64 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetNetworkId() string {
+	if x != nil {
+		return x.NetworkId
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetNextProtocolVersion() uint32 {
+	if x != nil {
+		return x.NextProtocolVersion
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetActivationHeight() uint64 {
+	if x != nil {
+		return x.ActivationHeight
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetRetainedRanges() []*HeightRange {
+	if x != nil {
+		return x.RetainedRanges
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetNotReadyReason() string {
+	if x != nil {
+		return x.NotReadyReason
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetGenesisVersion() uint32 {
+	if x != nil {
+		return x.GenesisVersion
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetParameters() []byte {
+	if x != nil {
+		return x.Parameters
+	}
+	return nil
+}
+
 type WaitForBlockRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	AfterHeight uint64                 `protobuf:"varint,1,opt,name=after_height,json=afterHeight,proto3" json:"after_height,omitempty"`
@@ -632,7 +756,7 @@ type WaitForBlockRequest struct {
 
 func (x *WaitForBlockRequest) Reset() {
 	*x = WaitForBlockRequest{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[9]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +768,7 @@ func (x *WaitForBlockRequest) String() string {
 func (*WaitForBlockRequest) ProtoMessage() {}
 
 func (x *WaitForBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[9]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +781,7 @@ func (x *WaitForBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForBlockRequest.ProtoReflect.Descriptor instead.
 func (*WaitForBlockRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WaitForBlockRequest) GetAfterHeight() uint64 {
@@ -684,7 +808,7 @@ type WaitForBlockResponse struct {
 
 func (x *WaitForBlockResponse) Reset() {
 	*x = WaitForBlockResponse{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[10]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +820,7 @@ func (x *WaitForBlockResponse) String() string {
 func (*WaitForBlockResponse) ProtoMessage() {}
 
 func (x *WaitForBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[10]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +833,7 @@ func (x *WaitForBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForBlockResponse.ProtoReflect.Descriptor instead.
 func (*WaitForBlockResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WaitForBlockResponse) GetHeight() uint64 {
@@ -736,7 +860,7 @@ type SubmitTransactionsRequest struct {
 
 func (x *SubmitTransactionsRequest) Reset() {
 	*x = SubmitTransactionsRequest{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[11]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +872,7 @@ func (x *SubmitTransactionsRequest) String() string {
 func (*SubmitTransactionsRequest) ProtoMessage() {}
 
 func (x *SubmitTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[11]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +885,7 @@ func (x *SubmitTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*SubmitTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SubmitTransactionsRequest) GetTransactions() [][]byte {
@@ -781,7 +905,7 @@ type SubmitTransactionsResponse struct {
 
 func (x *SubmitTransactionsResponse) Reset() {
 	*x = SubmitTransactionsResponse{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[12]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +917,7 @@ func (x *SubmitTransactionsResponse) String() string {
 func (*SubmitTransactionsResponse) ProtoMessage() {}
 
 func (x *SubmitTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[12]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +930,7 @@ func (x *SubmitTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*SubmitTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SubmitTransactionsResponse) GetResults() []*SubmitResult {
@@ -828,7 +952,7 @@ type SubmitResult struct {
 
 func (x *SubmitResult) Reset() {
 	*x = SubmitResult{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[13]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +964,7 @@ func (x *SubmitResult) String() string {
 func (*SubmitResult) ProtoMessage() {}
 
 func (x *SubmitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[13]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +977,7 @@ func (x *SubmitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResult.ProtoReflect.Descriptor instead.
 func (*SubmitResult) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SubmitResult) GetId() string {
@@ -875,13 +999,18 @@ type GetTransactionRequest struct {
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The transaction's valid_until_height, if known. It enables non_inclusion.
 	ValidUntilHeight uint64 `protobuf:"varint,2,opt,name=valid_until_height,json=validUntilHeight,proto3" json:"valid_until_height,omitempty"`
+	// How long to wait until the transaction is executed or valid_until_height is finalized, at most 30,000.
+	WaitMs uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// The first height that can execute a transaction with an account sequence. It can only lengthen
+	// the validity window, which by default is that of a transaction without a sequence.
+	FirstValidHeight uint64 `protobuf:"varint,4,opt,name=first_valid_height,json=firstValidHeight,proto3" json:"first_valid_height,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetTransactionRequest) Reset() {
 	*x = GetTransactionRequest{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[14]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1022,7 @@ func (x *GetTransactionRequest) String() string {
 func (*GetTransactionRequest) ProtoMessage() {}
 
 func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[14]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1035,7 @@ func (x *GetTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionRequest.ProtoReflect.Descriptor instead.
 func (*GetTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetTransactionRequest) GetId() string {
@@ -923,12 +1052,26 @@ func (x *GetTransactionRequest) GetValidUntilHeight() uint64 {
 	return 0
 }
 
+func (x *GetTransactionRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *GetTransactionRequest) GetFirstValidHeight() uint64 {
+	if x != nil {
+		return x.FirstValidHeight
+	}
+	return 0
+}
+
 type GetTransactionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The block that executed the transaction, if any. It has the body of the transaction's
 	// transactions_included event, and of its batch_sent or sends_executed event.
 	Block *BlockEvents `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
-	// The heights that were searched. An absent block says nothing about other heights.
+	// The one of searched_ranges that non_inclusion is about, or else the last.
 	FirstHeight uint64 `protobuf:"varint,2,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
 	LastHeight  uint64 `protobuf:"varint,3,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
 	// Set if valid_until_height is given and finalized, this validator's history covers the whole
@@ -937,14 +1080,16 @@ type GetTransactionResponse struct {
 	// Whether the transaction waits in this validator's pool.
 	Pooled bool `protobuf:"varint,5,opt,name=pooled,proto3" json:"pooled,omitempty"`
 	// Why a recent block skipped the transaction, if this validator remembers. It is not final.
-	LastFailure   *Rejection `protobuf:"bytes,6,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastFailure *Rejection `protobuf:"bytes,6,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
+	// Exactly the heights that were searched. An absent block says nothing about other heights.
+	SearchedRanges []*HeightRange `protobuf:"bytes,7,rep,name=searched_ranges,json=searchedRanges,proto3" json:"searched_ranges,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetTransactionResponse) Reset() {
 	*x = GetTransactionResponse{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[15]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1101,7 @@ func (x *GetTransactionResponse) String() string {
 func (*GetTransactionResponse) ProtoMessage() {}
 
 func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[15]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1114,7 @@ func (x *GetTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransactionResponse.ProtoReflect.Descriptor instead.
 func (*GetTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetTransactionResponse) GetBlock() *BlockEvents {
@@ -1014,18 +1159,27 @@ func (x *GetTransactionResponse) GetLastFailure() *Rejection {
 	return nil
 }
 
-// NonInclusion is the validator's signature of the statement for first_height to last_height.
+func (x *GetTransactionResponse) GetSearchedRanges() []*HeightRange {
+	if x != nil {
+		return x.SearchedRanges
+	}
+	return nil
+}
+
+// NonInclusion is the validator's signature of the statement for the response's first_height to last_height.
 type NonInclusion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PublicKey     string                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey string                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The version of the signed statement. From version 2 on it includes the network ID.
+	ProtocolVersion uint32 `protobuf:"varint,3,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NonInclusion) Reset() {
 	*x = NonInclusion{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[16]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1191,7 @@ func (x *NonInclusion) String() string {
 func (*NonInclusion) ProtoMessage() {}
 
 func (x *NonInclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[16]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1204,7 @@ func (x *NonInclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonInclusion.ProtoReflect.Descriptor instead.
 func (*NonInclusion) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NonInclusion) GetPublicKey() string {
@@ -1067,22 +1221,37 @@ func (x *NonInclusion) GetSignature() []byte {
 	return nil
 }
 
+func (x *NonInclusion) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
 type GetBatchEventsRequest struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	ChannelId  uint64                 `protobuf:"varint,1,opt,name=channel_id,json=channelId,proto3" json:"channel_id,omitempty"`
-	BatchIndex uint64                 `protobuf:"varint,2,opt,name=batch_index,json=batchIndex,proto3" json:"batch_index,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The stream of a version 1 batch, which is its channel. It applies if stream_id is 0.
+	ChannelId  uint64 `protobuf:"varint,1,opt,name=channel_id,json=channelId,proto3" json:"channel_id,omitempty"`
+	BatchIndex uint64 `protobuf:"varint,2,opt,name=batch_index,json=batchIndex,proto3" json:"batch_index,omitempty"`
 	// True selects the batch_received event of a batch from the other ledger. False selects the
 	// batch_settled events of a batch of this ledger.
 	Incoming bool `protobuf:"varint,3,opt,name=incoming,proto3" json:"incoming,omitempty"`
 	// If set, an outgoing query selects only the event that settled this packet of the batch.
-	PacketIndex   *uint32 `protobuf:"varint,4,opt,name=packet_index,json=packetIndex,proto3,oneof" json:"packet_index,omitempty"`
+	PacketIndex *uint32 `protobuf:"varint,4,opt,name=packet_index,json=packetIndex,proto3,oneof" json:"packet_index,omitempty"`
+	// How long to wait for a matching block, at most 30,000.
+	WaitMs   uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	StreamId uint64 `protobuf:"varint,6,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	// If set, the wait also ends once this height is finalized.
+	WaitUntilHeight uint64 `protobuf:"varint,7,opt,name=wait_until_height,json=waitUntilHeight,proto3" json:"wait_until_height,omitempty"`
+	// Only higher blocks are searched.
+	AfterHeight   uint64 `protobuf:"varint,8,opt,name=after_height,json=afterHeight,proto3" json:"after_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetBatchEventsRequest) Reset() {
 	*x = GetBatchEventsRequest{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[17]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1263,7 @@ func (x *GetBatchEventsRequest) String() string {
 func (*GetBatchEventsRequest) ProtoMessage() {}
 
 func (x *GetBatchEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[17]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1276,7 @@ func (x *GetBatchEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatchEventsRequest.ProtoReflect.Descriptor instead.
 func (*GetBatchEventsRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetBatchEventsRequest) GetChannelId() uint64 {
@@ -1138,20 +1307,51 @@ func (x *GetBatchEventsRequest) GetPacketIndex() uint32 {
 	return 0
 }
 
+func (x *GetBatchEventsRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *GetBatchEventsRequest) GetStreamId() uint64 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+func (x *GetBatchEventsRequest) GetWaitUntilHeight() uint64 {
+	if x != nil {
+		return x.WaitUntilHeight
+	}
+	return 0
+}
+
+func (x *GetBatchEventsRequest) GetAfterHeight() uint64 {
+	if x != nil {
+		return x.AfterHeight
+	}
+	return 0
+}
+
 type GetBatchEventsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The oldest 64 matching blocks.
+	// The oldest matching blocks: at most 64, and none after the one that passes 8 MiB. If more match,
+	// the searched heights end below the next one.
 	Blocks []*BlockEvents `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	// The heights that were searched.
-	FirstHeight   uint64 `protobuf:"varint,2,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
-	LastHeight    uint64 `protobuf:"varint,3,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The last of searched_ranges.
+	FirstHeight uint64 `protobuf:"varint,2,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
+	LastHeight  uint64 `protobuf:"varint,3,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
+	// Exactly the heights that were searched. An absent block says nothing about other heights.
+	SearchedRanges []*HeightRange `protobuf:"bytes,4,rep,name=searched_ranges,json=searchedRanges,proto3" json:"searched_ranges,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetBatchEventsResponse) Reset() {
 	*x = GetBatchEventsResponse{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[18]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1363,7 @@ func (x *GetBatchEventsResponse) String() string {
 func (*GetBatchEventsResponse) ProtoMessage() {}
 
 func (x *GetBatchEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[18]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1376,7 @@ func (x *GetBatchEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBatchEventsResponse.ProtoReflect.Descriptor instead.
 func (*GetBatchEventsResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetBatchEventsResponse) GetBlocks() []*BlockEvents {
@@ -1200,6 +1400,13 @@ func (x *GetBatchEventsResponse) GetLastHeight() uint64 {
 	return 0
 }
 
+func (x *GetBatchEventsResponse) GetSearchedRanges() []*HeightRange {
+	if x != nil {
+		return x.SearchedRanges
+	}
+	return nil
+}
+
 type GetBlockEventsRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	FirstHeight uint64                 `protobuf:"varint,1,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
@@ -1218,7 +1425,7 @@ type GetBlockEventsRequest struct {
 
 func (x *GetBlockEventsRequest) Reset() {
 	*x = GetBlockEventsRequest{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[19]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1437,7 @@ func (x *GetBlockEventsRequest) String() string {
 func (*GetBlockEventsRequest) ProtoMessage() {}
 
 func (x *GetBlockEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[19]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1450,7 @@ func (x *GetBlockEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockEventsRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockEventsRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetBlockEventsRequest) GetFirstHeight() uint64 {
@@ -1290,7 +1497,7 @@ type GetBlockEventsResponse struct {
 
 func (x *GetBlockEventsResponse) Reset() {
 	*x = GetBlockEventsResponse{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[20]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1509,7 @@ func (x *GetBlockEventsResponse) String() string {
 func (*GetBlockEventsResponse) ProtoMessage() {}
 
 func (x *GetBlockEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[20]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1522,7 @@ func (x *GetBlockEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockEventsResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockEventsResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetBlockEventsResponse) GetBlocks() []*BlockEvents {
@@ -1336,7 +1543,7 @@ type GetEventBodiesRequest struct {
 
 func (x *GetEventBodiesRequest) Reset() {
 	*x = GetEventBodiesRequest{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[21]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1555,7 @@ func (x *GetEventBodiesRequest) String() string {
 func (*GetEventBodiesRequest) ProtoMessage() {}
 
 func (x *GetEventBodiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[21]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1568,7 @@ func (x *GetEventBodiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEventBodiesRequest.ProtoReflect.Descriptor instead.
 func (*GetEventBodiesRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetEventBodiesRequest) GetHeight() uint64 {
@@ -1388,7 +1595,7 @@ type GetEventBodiesResponse struct {
 
 func (x *GetEventBodiesResponse) Reset() {
 	*x = GetEventBodiesResponse{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[22]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1607,7 @@ func (x *GetEventBodiesResponse) String() string {
 func (*GetEventBodiesResponse) ProtoMessage() {}
 
 func (x *GetEventBodiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[22]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1620,7 @@ func (x *GetEventBodiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEventBodiesResponse.ProtoReflect.Descriptor instead.
 func (*GetEventBodiesResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetEventBodiesResponse) GetBodies() [][]byte {
@@ -1434,7 +1641,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[23]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1653,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[23]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1666,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -1479,16 +1686,14 @@ func (x *GetBlockRequest) GetHeadersOnly() bool {
 type GetBlockResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The block's items, with every body named by digest and size.
-	Items [][]byte `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
-	// The number of pieces of double-signing evidence in the consensus block.
-	EvidenceCount uint32 `protobuf:"varint,2,opt,name=evidence_count,json=evidenceCount,proto3" json:"evidence_count,omitempty"`
+	Items         [][]byte `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[24]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1705,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[24]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1718,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetBlockResponse) GetItems() [][]byte {
@@ -1521,13 +1726,6 @@ func (x *GetBlockResponse) GetItems() [][]byte {
 		return x.Items
 	}
 	return nil
-}
-
-func (x *GetBlockResponse) GetEvidenceCount() uint32 {
-	if x != nil {
-		return x.EvidenceCount
-	}
-	return 0
 }
 
 type GetHeaderRequest struct {
@@ -1540,7 +1738,7 @@ type GetHeaderRequest struct {
 
 func (x *GetHeaderRequest) Reset() {
 	*x = GetHeaderRequest{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[25]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1750,7 @@ func (x *GetHeaderRequest) String() string {
 func (*GetHeaderRequest) ProtoMessage() {}
 
 func (x *GetHeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[25]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1763,7 @@ func (x *GetHeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeaderRequest.ProtoReflect.Descriptor instead.
 func (*GetHeaderRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetHeaderRequest) GetHeight() uint64 {
@@ -1584,7 +1782,7 @@ type GetHeaderResponse struct {
 
 func (x *GetHeaderResponse) Reset() {
 	*x = GetHeaderResponse{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[26]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1794,7 @@ func (x *GetHeaderResponse) String() string {
 func (*GetHeaderResponse) ProtoMessage() {}
 
 func (x *GetHeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[26]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1807,7 @@ func (x *GetHeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeaderResponse.ProtoReflect.Descriptor instead.
 func (*GetHeaderResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetHeaderResponse) GetHeader() []byte {
@@ -1628,7 +1826,7 @@ type ListValidatorSetChangesRequest struct {
 
 func (x *ListValidatorSetChangesRequest) Reset() {
 	*x = ListValidatorSetChangesRequest{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[27]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1838,7 @@ func (x *ListValidatorSetChangesRequest) String() string {
 func (*ListValidatorSetChangesRequest) ProtoMessage() {}
 
 func (x *ListValidatorSetChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[27]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1851,7 @@ func (x *ListValidatorSetChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListValidatorSetChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListValidatorSetChangesRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListValidatorSetChangesRequest) GetAfterHeight() uint64 {
@@ -1673,7 +1871,7 @@ type ListValidatorSetChangesResponse struct {
 
 func (x *ListValidatorSetChangesResponse) Reset() {
 	*x = ListValidatorSetChangesResponse{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[28]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1883,7 @@ func (x *ListValidatorSetChangesResponse) String() string {
 func (*ListValidatorSetChangesResponse) ProtoMessage() {}
 
 func (x *ListValidatorSetChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[28]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1896,7 @@ func (x *ListValidatorSetChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListValidatorSetChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListValidatorSetChangesResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListValidatorSetChangesResponse) GetHeaders() [][]byte {
@@ -1717,7 +1915,7 @@ type GetBalancesRequest struct {
 
 func (x *GetBalancesRequest) Reset() {
 	*x = GetBalancesRequest{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[29]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1927,7 @@ func (x *GetBalancesRequest) String() string {
 func (*GetBalancesRequest) ProtoMessage() {}
 
 func (x *GetBalancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[29]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1940,7 @@ func (x *GetBalancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalancesRequest.ProtoReflect.Descriptor instead.
 func (*GetBalancesRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetBalancesRequest) GetAddress() string {
@@ -1765,7 +1963,7 @@ type GetBalancesResponse struct {
 
 func (x *GetBalancesResponse) Reset() {
 	*x = GetBalancesResponse{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[30]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1975,7 @@ func (x *GetBalancesResponse) String() string {
 func (*GetBalancesResponse) ProtoMessage() {}
 
 func (x *GetBalancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[30]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1988,7 @@ func (x *GetBalancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBalancesResponse.ProtoReflect.Descriptor instead.
 func (*GetBalancesResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetBalancesResponse) GetHeight() uint64 {
@@ -1821,6 +2019,122 @@ func (x *GetBalancesResponse) GetProof() []byte {
 	return nil
 }
 
+type GetBalanceProofsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 4,096 addresses, in their binary encoding.
+	Addresses [][]byte `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// 0 selects the latest height, which this validator then keeps for at least 20 seconds. Later pages
+	// name that height. One that is no longer kept gives `out_of_range`.
+	Height        uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBalanceProofsRequest) Reset() {
+	*x = GetBalanceProofsRequest{}
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBalanceProofsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBalanceProofsRequest) ProtoMessage() {}
+
+func (x *GetBalanceProofsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBalanceProofsRequest.ProtoReflect.Descriptor instead.
+func (*GetBalanceProofsRequest) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *GetBalanceProofsRequest) GetAddresses() [][]byte {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *GetBalanceProofsRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+type GetBalanceProofsResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Header []byte                 `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
+	// One proof per address, in order, each as in GetBalancesResponse.
+	Proofs        [][]byte `protobuf:"bytes,3,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBalanceProofsResponse) Reset() {
+	*x = GetBalanceProofsResponse{}
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBalanceProofsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBalanceProofsResponse) ProtoMessage() {}
+
+func (x *GetBalanceProofsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBalanceProofsResponse.ProtoReflect.Descriptor instead.
+func (*GetBalanceProofsResponse) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *GetBalanceProofsResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *GetBalanceProofsResponse) GetHeader() []byte {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *GetBalanceProofsResponse) GetProofs() [][]byte {
+	if x != nil {
+		return x.Proofs
+	}
+	return nil
+}
+
 type GetStateProofRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1830,7 +2144,7 @@ type GetStateProofRequest struct {
 
 func (x *GetStateProofRequest) Reset() {
 	*x = GetStateProofRequest{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[31]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +2156,7 @@ func (x *GetStateProofRequest) String() string {
 func (*GetStateProofRequest) ProtoMessage() {}
 
 func (x *GetStateProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[31]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +2169,7 @@ func (x *GetStateProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateProofRequest.ProtoReflect.Descriptor instead.
 func (*GetStateProofRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetStateProofRequest) GetKey() []byte {
@@ -1879,7 +2193,7 @@ type GetStateProofResponse struct {
 
 func (x *GetStateProofResponse) Reset() {
 	*x = GetStateProofResponse{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[32]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +2205,7 @@ func (x *GetStateProofResponse) String() string {
 func (*GetStateProofResponse) ProtoMessage() {}
 
 func (x *GetStateProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[32]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +2218,7 @@ func (x *GetStateProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateProofResponse.ProtoReflect.Descriptor instead.
 func (*GetStateProofResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetStateProofResponse) GetHeight() uint64 {
@@ -1946,7 +2260,7 @@ type ListChannelsRequest struct {
 
 func (x *ListChannelsRequest) Reset() {
 	*x = ListChannelsRequest{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[33]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2272,7 @@ func (x *ListChannelsRequest) String() string {
 func (*ListChannelsRequest) ProtoMessage() {}
 
 func (x *ListChannelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[33]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2285,7 @@ func (x *ListChannelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChannelsRequest.ProtoReflect.Descriptor instead.
 func (*ListChannelsRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListChannelsRequest) GetFirstChannelId() uint64 {
@@ -1989,15 +2303,17 @@ func (x *ListChannelsRequest) GetLimit() uint32 {
 }
 
 type ListChannelsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Channels      []*Channel             `protobuf:"bytes,1,rep,name=channels,proto3" json:"channels,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Channels []*Channel             `protobuf:"bytes,1,rep,name=channels,proto3" json:"channels,omitempty"`
+	// The ID that the next opened channel gets. A lower ID without a channel was deleted.
+	NextChannelId uint64 `protobuf:"varint,2,opt,name=next_channel_id,json=nextChannelId,proto3" json:"next_channel_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListChannelsResponse) Reset() {
 	*x = ListChannelsResponse{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[34]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2325,7 @@ func (x *ListChannelsResponse) String() string {
 func (*ListChannelsResponse) ProtoMessage() {}
 
 func (x *ListChannelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[34]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2338,7 @@ func (x *ListChannelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChannelsResponse.ProtoReflect.Descriptor instead.
 func (*ListChannelsResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListChannelsResponse) GetChannels() []*Channel {
@@ -2032,25 +2348,35 @@ func (x *ListChannelsResponse) GetChannels() []*Channel {
 	return nil
 }
 
+func (x *ListChannelsResponse) GetNextChannelId() uint64 {
+	if x != nil {
+		return x.NextChannelId
+	}
+	return 0
+}
+
 type Channel struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ChannelId uint64                 `protobuf:"varint,1,opt,name=channel_id,json=channelId,proto3" json:"channel_id,omitempty"`
 	Ordered   bool                   `protobuf:"varint,2,opt,name=ordered,proto3" json:"ordered,omitempty"`
 	Shared    bool                   `protobuf:"varint,3,opt,name=shared,proto3" json:"shared,omitempty"`
 	// Empty for channel 0.
-	Opener         string `protobuf:"bytes,4,opt,name=opener,proto3" json:"opener,omitempty"`
-	NextSequence   uint64 `protobuf:"varint,5,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
+	Opener       string `protobuf:"bytes,4,opt,name=opener,proto3" json:"opener,omitempty"`
+	NextSequence uint64 `protobuf:"varint,5,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
+	// These two describe the channel's version 1 batches.
 	NextBatchIndex uint64 `protobuf:"varint,6,opt,name=next_batch_index,json=nextBatchIndex,proto3" json:"next_batch_index,omitempty"`
 	SettledBelow   uint64 `protobuf:"varint,7,opt,name=settled_below,json=settledBelow,proto3" json:"settled_below,omitempty"`
-	// Set once a refund has closed an ordered channel.
-	ClosedAt      *uint64 `protobuf:"varint,8,opt,name=closed_at,json=closedAt,proto3,oneof" json:"closed_at,omitempty"`
+	// Set once the channel is closed. A closed channel is deleted, and no longer listed, once it is settled.
+	ClosedAt *uint64 `protobuf:"varint,8,opt,name=closed_at,json=closedAt,proto3,oneof" json:"closed_at,omitempty"`
+	// What the opener gets back when the channel is deleted.
+	Deposit       *Coin `protobuf:"bytes,9,opt,name=deposit,proto3" json:"deposit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[35]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2388,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_ledger_proto_msgTypes[35]
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2401,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Channel) GetChannelId() uint64 {
@@ -2134,6 +2460,13 @@ func (x *Channel) GetClosedAt() uint64 {
 	return 0
 }
 
+func (x *Channel) GetDeposit() *Coin {
+	if x != nil {
+		return x.Deposit
+	}
+	return nil
+}
+
 var File_proofrelay_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_proofrelay_v1_ledger_proto_rawDesc = "" +
@@ -2154,7 +2487,11 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\vBlockEvents\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06header\x18\x02 \x01(\fR\x06header\x12,\n" +
-	"\x06events\x18\x03 \x03(\v2\x14.proofrelay.v1.EventR\x06events\"4\n" +
+	"\x06events\x18\x03 \x03(\v2\x14.proofrelay.v1.EventR\x06events\"Q\n" +
+	"\vHeightRange\x12!\n" +
+	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1f\n" +
+	"\vlast_height\x18\x02 \x01(\x04R\n" +
+	"lastHeight\"4\n" +
 	"\x04Coin\x12\x14\n" +
 	"\x05denom\x18\x01 \x01(\tR\x05denom\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\tR\x06amount\"@\n" +
@@ -2167,7 +2504,7 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\x06frozen\x18\x02 \x01(\bR\x06frozen\x12'\n" +
 	"\x0fvalidators_hash\x18\x03 \x01(\tR\x0evalidatorsHash\x12'\n" +
 	"\x0frecovery_height\x18\x04 \x01(\x04R\x0erecoveryHeight\"\x12\n" +
-	"\x10GetStatusRequest\"\xcb\x04\n" +
+	"\x10GetStatusRequest\"\xae\a\n" +
 	"\x11GetStatusResponse\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1d\n" +
@@ -2186,7 +2523,18 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\x13pooled_transactions\x18\v \x01(\x04R\x12pooledTransactions\x12)\n" +
 	"\x10live_commitments\x18\f \x01(\x04R\x0fliveCommitments\x12!\n" +
 	"\flive_packets\x18\r \x01(\x04R\vlivePackets\x12#\n" +
-	"\rlive_receipts\x18\x0e \x01(\x04R\fliveReceipts\"Q\n" +
+	"\rlive_receipts\x18\x0e \x01(\x04R\fliveReceipts\x12\x1d\n" +
+	"\n" +
+	"network_id\x18\x0f \x01(\tR\tnetworkId\x12)\n" +
+	"\x10protocol_version\x18\x10 \x01(\rR\x0fprotocolVersion\x122\n" +
+	"\x15next_protocol_version\x18\x11 \x01(\rR\x13nextProtocolVersion\x12+\n" +
+	"\x11activation_height\x18\x12 \x01(\x04R\x10activationHeight\x12C\n" +
+	"\x0fretained_ranges\x18\x13 \x03(\v2\x1a.proofrelay.v1.HeightRangeR\x0eretainedRanges\x12(\n" +
+	"\x10not_ready_reason\x18\x14 \x01(\tR\x0enotReadyReason\x12'\n" +
+	"\x0fgenesis_version\x18\x15 \x01(\rR\x0egenesisVersion\x12\x1e\n" +
+	"\n" +
+	"parameters\x18\x16 \x01(\fR\n" +
+	"parameters\"Q\n" +
 	"\x13WaitForBlockRequest\x12!\n" +
 	"\fafter_height\x18\x01 \x01(\x04R\vafterHeight\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"r\n" +
@@ -2199,10 +2547,12 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x1b.proofrelay.v1.SubmitResultR\aresults\"V\n" +
 	"\fSubmitResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x126\n" +
-	"\trejection\x18\x02 \x01(\v2\x18.proofrelay.v1.RejectionR\trejection\"U\n" +
+	"\trejection\x18\x02 \x01(\v2\x18.proofrelay.v1.RejectionR\trejection\"\x9c\x01\n" +
 	"\x15GetTransactionRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12,\n" +
-	"\x12valid_until_height\x18\x02 \x01(\x04R\x10validUntilHeight\"\xa5\x02\n" +
+	"\x12valid_until_height\x18\x02 \x01(\x04R\x10validUntilHeight\x12\x17\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\x12,\n" +
+	"\x12first_valid_height\x18\x04 \x01(\x04R\x10firstValidHeight\"\xea\x02\n" +
 	"\x16GetTransactionResponse\x120\n" +
 	"\x05block\x18\x01 \x01(\v2\x1a.proofrelay.v1.BlockEventsR\x05block\x12!\n" +
 	"\ffirst_height\x18\x02 \x01(\x04R\vfirstHeight\x12\x1f\n" +
@@ -2210,24 +2560,31 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"lastHeight\x12@\n" +
 	"\rnon_inclusion\x18\x04 \x01(\v2\x1b.proofrelay.v1.NonInclusionR\fnonInclusion\x12\x16\n" +
 	"\x06pooled\x18\x05 \x01(\bR\x06pooled\x12;\n" +
-	"\flast_failure\x18\x06 \x01(\v2\x18.proofrelay.v1.RejectionR\vlastFailure\"K\n" +
+	"\flast_failure\x18\x06 \x01(\v2\x18.proofrelay.v1.RejectionR\vlastFailure\x12C\n" +
+	"\x0fsearched_ranges\x18\a \x03(\v2\x1a.proofrelay.v1.HeightRangeR\x0esearchedRanges\"v\n" +
 	"\fNonInclusion\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\tR\tpublicKey\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xac\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12)\n" +
+	"\x10protocol_version\x18\x03 \x01(\rR\x0fprotocolVersion\"\xb1\x02\n" +
 	"\x15GetBatchEventsRequest\x12\x1d\n" +
 	"\n" +
 	"channel_id\x18\x01 \x01(\x04R\tchannelId\x12\x1f\n" +
 	"\vbatch_index\x18\x02 \x01(\x04R\n" +
 	"batchIndex\x12\x1a\n" +
 	"\bincoming\x18\x03 \x01(\bR\bincoming\x12&\n" +
-	"\fpacket_index\x18\x04 \x01(\rH\x00R\vpacketIndex\x88\x01\x01B\x0f\n" +
-	"\r_packet_index\"\x90\x01\n" +
+	"\fpacket_index\x18\x04 \x01(\rH\x00R\vpacketIndex\x88\x01\x01\x12\x17\n" +
+	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12\x1b\n" +
+	"\tstream_id\x18\x06 \x01(\x04R\bstreamId\x12*\n" +
+	"\x11wait_until_height\x18\a \x01(\x04R\x0fwaitUntilHeight\x12!\n" +
+	"\fafter_height\x18\b \x01(\x04R\vafterHeightB\x0f\n" +
+	"\r_packet_index\"\xd5\x01\n" +
 	"\x16GetBatchEventsResponse\x122\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x1a.proofrelay.v1.BlockEventsR\x06blocks\x12!\n" +
 	"\ffirst_height\x18\x02 \x01(\x04R\vfirstHeight\x12\x1f\n" +
 	"\vlast_height\x18\x03 \x01(\x04R\n" +
-	"lastHeight\"\xb4\x01\n" +
+	"lastHeight\x12C\n" +
+	"\x0fsearched_ranges\x18\x04 \x03(\v2\x1a.proofrelay.v1.HeightRangeR\x0esearchedRanges\"\xb4\x01\n" +
 	"\x15GetBlockEventsRequest\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1d\n" +
 	"\n" +
@@ -2244,10 +2601,9 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\x06bodies\x18\x01 \x03(\fR\x06bodies\"L\n" +
 	"\x0fGetBlockRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12!\n" +
-	"\fheaders_only\x18\x02 \x01(\bR\vheadersOnly\"O\n" +
+	"\fheaders_only\x18\x02 \x01(\bR\vheadersOnly\">\n" +
 	"\x10GetBlockResponse\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\x12%\n" +
-	"\x0eevidence_count\x18\x02 \x01(\rR\revidenceCount\"*\n" +
+	"\x05items\x18\x01 \x03(\fR\x05itemsJ\x04\b\x02\x10\x03R\x0eevidence_count\"*\n" +
 	"\x10GetHeaderRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\"+\n" +
 	"\x11GetHeaderResponse\x12\x16\n" +
@@ -2262,7 +2618,14 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12/\n" +
 	"\bbalances\x18\x02 \x03(\v2\x13.proofrelay.v1.CoinR\bbalances\x12\x16\n" +
 	"\x06header\x18\x03 \x01(\fR\x06header\x12\x14\n" +
-	"\x05proof\x18\x04 \x01(\fR\x05proof\"(\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\"O\n" +
+	"\x17GetBalanceProofsRequest\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\fR\taddresses\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"b\n" +
+	"\x18GetBalanceProofsResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
+	"\x06header\x18\x02 \x01(\fR\x06header\x12\x16\n" +
+	"\x06proofs\x18\x03 \x03(\fR\x06proofs\"(\n" +
 	"\x14GetStateProofRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"s\n" +
 	"\x15GetStateProofResponse\x12\x16\n" +
@@ -2272,9 +2635,10 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\x05proof\x18\x04 \x01(\fR\x05proof\"U\n" +
 	"\x13ListChannelsRequest\x12(\n" +
 	"\x10first_channel_id\x18\x01 \x01(\x04R\x0efirstChannelId\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"J\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"r\n" +
 	"\x14ListChannelsResponse\x122\n" +
-	"\bchannels\x18\x01 \x03(\v2\x16.proofrelay.v1.ChannelR\bchannels\"\x96\x02\n" +
+	"\bchannels\x18\x01 \x03(\v2\x16.proofrelay.v1.ChannelR\bchannels\x12&\n" +
+	"\x0fnext_channel_id\x18\x02 \x01(\x04R\rnextChannelId\"\xc5\x02\n" +
 	"\aChannel\x12\x1d\n" +
 	"\n" +
 	"channel_id\x18\x01 \x01(\x04R\tchannelId\x12\x18\n" +
@@ -2284,9 +2648,11 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\rnext_sequence\x18\x05 \x01(\x04R\fnextSequence\x12(\n" +
 	"\x10next_batch_index\x18\x06 \x01(\x04R\x0enextBatchIndex\x12#\n" +
 	"\rsettled_below\x18\a \x01(\x04R\fsettledBelow\x12 \n" +
-	"\tclosed_at\x18\b \x01(\x04H\x00R\bclosedAt\x88\x01\x01B\f\n" +
+	"\tclosed_at\x18\b \x01(\x04H\x00R\bclosedAt\x88\x01\x01\x12-\n" +
+	"\adeposit\x18\t \x01(\v2\x13.proofrelay.v1.CoinR\adepositB\f\n" +
 	"\n" +
-	"_closed_at2\xc1\t\n" +
+	"_closed_at2\xa6\n" +
+	"\n" +
 	"\rLedgerService\x12N\n" +
 	"\tGetStatus\x12\x1f.proofrelay.v1.GetStatusRequest\x1a .proofrelay.v1.GetStatusResponse\x12W\n" +
 	"\fWaitForBlock\x12\".proofrelay.v1.WaitForBlockRequest\x1a#.proofrelay.v1.WaitForBlockResponse\x12i\n" +
@@ -2298,7 +2664,8 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\bGetBlock\x12\x1e.proofrelay.v1.GetBlockRequest\x1a\x1f.proofrelay.v1.GetBlockResponse\x12N\n" +
 	"\tGetHeader\x12\x1f.proofrelay.v1.GetHeaderRequest\x1a .proofrelay.v1.GetHeaderResponse\x12x\n" +
 	"\x17ListValidatorSetChanges\x12-.proofrelay.v1.ListValidatorSetChangesRequest\x1a..proofrelay.v1.ListValidatorSetChangesResponse\x12T\n" +
-	"\vGetBalances\x12!.proofrelay.v1.GetBalancesRequest\x1a\".proofrelay.v1.GetBalancesResponse\x12Z\n" +
+	"\vGetBalances\x12!.proofrelay.v1.GetBalancesRequest\x1a\".proofrelay.v1.GetBalancesResponse\x12c\n" +
+	"\x10GetBalanceProofs\x12&.proofrelay.v1.GetBalanceProofsRequest\x1a'.proofrelay.v1.GetBalanceProofsResponse\x12Z\n" +
 	"\rGetStateProof\x12#.proofrelay.v1.GetStateProofRequest\x1a$.proofrelay.v1.GetStateProofResponse\x12W\n" +
 	"\fListChannels\x12\".proofrelay.v1.ListChannelsRequest\x1a#.proofrelay.v1.ListChannelsResponseBAZ?github.com/proofrelay/proofrelay/api/proofrelay/v1;proofrelayv1b\x06proto3"
 
@@ -2314,91 +2681,100 @@ func file_proofrelay_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_proofrelay_v1_ledger_proto_rawDescData
 }
 
-var file_proofrelay_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_proofrelay_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_proofrelay_v1_ledger_proto_goTypes = []any{
 	(*RetryDelay)(nil),                      // 0: proofrelay.v1.RetryDelay
 	(*Rejection)(nil),                       // 1: proofrelay.v1.Rejection
 	(*Event)(nil),                           // 2: proofrelay.v1.Event
 	(*BlockEvents)(nil),                     // 3: proofrelay.v1.BlockEvents
-	(*Coin)(nil),                            // 4: proofrelay.v1.Coin
-	(*Validator)(nil),                       // 5: proofrelay.v1.Validator
-	(*LightClientState)(nil),                // 6: proofrelay.v1.LightClientState
-	(*GetStatusRequest)(nil),                // 7: proofrelay.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),               // 8: proofrelay.v1.GetStatusResponse
-	(*WaitForBlockRequest)(nil),             // 9: proofrelay.v1.WaitForBlockRequest
-	(*WaitForBlockResponse)(nil),            // 10: proofrelay.v1.WaitForBlockResponse
-	(*SubmitTransactionsRequest)(nil),       // 11: proofrelay.v1.SubmitTransactionsRequest
-	(*SubmitTransactionsResponse)(nil),      // 12: proofrelay.v1.SubmitTransactionsResponse
-	(*SubmitResult)(nil),                    // 13: proofrelay.v1.SubmitResult
-	(*GetTransactionRequest)(nil),           // 14: proofrelay.v1.GetTransactionRequest
-	(*GetTransactionResponse)(nil),          // 15: proofrelay.v1.GetTransactionResponse
-	(*NonInclusion)(nil),                    // 16: proofrelay.v1.NonInclusion
-	(*GetBatchEventsRequest)(nil),           // 17: proofrelay.v1.GetBatchEventsRequest
-	(*GetBatchEventsResponse)(nil),          // 18: proofrelay.v1.GetBatchEventsResponse
-	(*GetBlockEventsRequest)(nil),           // 19: proofrelay.v1.GetBlockEventsRequest
-	(*GetBlockEventsResponse)(nil),          // 20: proofrelay.v1.GetBlockEventsResponse
-	(*GetEventBodiesRequest)(nil),           // 21: proofrelay.v1.GetEventBodiesRequest
-	(*GetEventBodiesResponse)(nil),          // 22: proofrelay.v1.GetEventBodiesResponse
-	(*GetBlockRequest)(nil),                 // 23: proofrelay.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),                // 24: proofrelay.v1.GetBlockResponse
-	(*GetHeaderRequest)(nil),                // 25: proofrelay.v1.GetHeaderRequest
-	(*GetHeaderResponse)(nil),               // 26: proofrelay.v1.GetHeaderResponse
-	(*ListValidatorSetChangesRequest)(nil),  // 27: proofrelay.v1.ListValidatorSetChangesRequest
-	(*ListValidatorSetChangesResponse)(nil), // 28: proofrelay.v1.ListValidatorSetChangesResponse
-	(*GetBalancesRequest)(nil),              // 29: proofrelay.v1.GetBalancesRequest
-	(*GetBalancesResponse)(nil),             // 30: proofrelay.v1.GetBalancesResponse
-	(*GetStateProofRequest)(nil),            // 31: proofrelay.v1.GetStateProofRequest
-	(*GetStateProofResponse)(nil),           // 32: proofrelay.v1.GetStateProofResponse
-	(*ListChannelsRequest)(nil),             // 33: proofrelay.v1.ListChannelsRequest
-	(*ListChannelsResponse)(nil),            // 34: proofrelay.v1.ListChannelsResponse
-	(*Channel)(nil),                         // 35: proofrelay.v1.Channel
+	(*HeightRange)(nil),                     // 4: proofrelay.v1.HeightRange
+	(*Coin)(nil),                            // 5: proofrelay.v1.Coin
+	(*Validator)(nil),                       // 6: proofrelay.v1.Validator
+	(*LightClientState)(nil),                // 7: proofrelay.v1.LightClientState
+	(*GetStatusRequest)(nil),                // 8: proofrelay.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),               // 9: proofrelay.v1.GetStatusResponse
+	(*WaitForBlockRequest)(nil),             // 10: proofrelay.v1.WaitForBlockRequest
+	(*WaitForBlockResponse)(nil),            // 11: proofrelay.v1.WaitForBlockResponse
+	(*SubmitTransactionsRequest)(nil),       // 12: proofrelay.v1.SubmitTransactionsRequest
+	(*SubmitTransactionsResponse)(nil),      // 13: proofrelay.v1.SubmitTransactionsResponse
+	(*SubmitResult)(nil),                    // 14: proofrelay.v1.SubmitResult
+	(*GetTransactionRequest)(nil),           // 15: proofrelay.v1.GetTransactionRequest
+	(*GetTransactionResponse)(nil),          // 16: proofrelay.v1.GetTransactionResponse
+	(*NonInclusion)(nil),                    // 17: proofrelay.v1.NonInclusion
+	(*GetBatchEventsRequest)(nil),           // 18: proofrelay.v1.GetBatchEventsRequest
+	(*GetBatchEventsResponse)(nil),          // 19: proofrelay.v1.GetBatchEventsResponse
+	(*GetBlockEventsRequest)(nil),           // 20: proofrelay.v1.GetBlockEventsRequest
+	(*GetBlockEventsResponse)(nil),          // 21: proofrelay.v1.GetBlockEventsResponse
+	(*GetEventBodiesRequest)(nil),           // 22: proofrelay.v1.GetEventBodiesRequest
+	(*GetEventBodiesResponse)(nil),          // 23: proofrelay.v1.GetEventBodiesResponse
+	(*GetBlockRequest)(nil),                 // 24: proofrelay.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),                // 25: proofrelay.v1.GetBlockResponse
+	(*GetHeaderRequest)(nil),                // 26: proofrelay.v1.GetHeaderRequest
+	(*GetHeaderResponse)(nil),               // 27: proofrelay.v1.GetHeaderResponse
+	(*ListValidatorSetChangesRequest)(nil),  // 28: proofrelay.v1.ListValidatorSetChangesRequest
+	(*ListValidatorSetChangesResponse)(nil), // 29: proofrelay.v1.ListValidatorSetChangesResponse
+	(*GetBalancesRequest)(nil),              // 30: proofrelay.v1.GetBalancesRequest
+	(*GetBalancesResponse)(nil),             // 31: proofrelay.v1.GetBalancesResponse
+	(*GetBalanceProofsRequest)(nil),         // 32: proofrelay.v1.GetBalanceProofsRequest
+	(*GetBalanceProofsResponse)(nil),        // 33: proofrelay.v1.GetBalanceProofsResponse
+	(*GetStateProofRequest)(nil),            // 34: proofrelay.v1.GetStateProofRequest
+	(*GetStateProofResponse)(nil),           // 35: proofrelay.v1.GetStateProofResponse
+	(*ListChannelsRequest)(nil),             // 36: proofrelay.v1.ListChannelsRequest
+	(*ListChannelsResponse)(nil),            // 37: proofrelay.v1.ListChannelsResponse
+	(*Channel)(nil),                         // 38: proofrelay.v1.Channel
 }
 var file_proofrelay_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: proofrelay.v1.BlockEvents.events:type_name -> proofrelay.v1.Event
-	6,  // 1: proofrelay.v1.GetStatusResponse.light_client:type_name -> proofrelay.v1.LightClientState
-	5,  // 2: proofrelay.v1.GetStatusResponse.validators:type_name -> proofrelay.v1.Validator
-	4,  // 3: proofrelay.v1.GetStatusResponse.minimum_fees:type_name -> proofrelay.v1.Coin
-	6,  // 4: proofrelay.v1.WaitForBlockResponse.light_client:type_name -> proofrelay.v1.LightClientState
-	13, // 5: proofrelay.v1.SubmitTransactionsResponse.results:type_name -> proofrelay.v1.SubmitResult
-	1,  // 6: proofrelay.v1.SubmitResult.rejection:type_name -> proofrelay.v1.Rejection
-	3,  // 7: proofrelay.v1.GetTransactionResponse.block:type_name -> proofrelay.v1.BlockEvents
-	16, // 8: proofrelay.v1.GetTransactionResponse.non_inclusion:type_name -> proofrelay.v1.NonInclusion
-	1,  // 9: proofrelay.v1.GetTransactionResponse.last_failure:type_name -> proofrelay.v1.Rejection
-	3,  // 10: proofrelay.v1.GetBatchEventsResponse.blocks:type_name -> proofrelay.v1.BlockEvents
-	3,  // 11: proofrelay.v1.GetBlockEventsResponse.blocks:type_name -> proofrelay.v1.BlockEvents
-	4,  // 12: proofrelay.v1.GetBalancesResponse.balances:type_name -> proofrelay.v1.Coin
-	35, // 13: proofrelay.v1.ListChannelsResponse.channels:type_name -> proofrelay.v1.Channel
-	7,  // 14: proofrelay.v1.LedgerService.GetStatus:input_type -> proofrelay.v1.GetStatusRequest
-	9,  // 15: proofrelay.v1.LedgerService.WaitForBlock:input_type -> proofrelay.v1.WaitForBlockRequest
-	11, // 16: proofrelay.v1.LedgerService.SubmitTransactions:input_type -> proofrelay.v1.SubmitTransactionsRequest
-	14, // 17: proofrelay.v1.LedgerService.GetTransaction:input_type -> proofrelay.v1.GetTransactionRequest
-	17, // 18: proofrelay.v1.LedgerService.GetBatchEvents:input_type -> proofrelay.v1.GetBatchEventsRequest
-	19, // 19: proofrelay.v1.LedgerService.GetBlockEvents:input_type -> proofrelay.v1.GetBlockEventsRequest
-	21, // 20: proofrelay.v1.LedgerService.GetEventBodies:input_type -> proofrelay.v1.GetEventBodiesRequest
-	23, // 21: proofrelay.v1.LedgerService.GetBlock:input_type -> proofrelay.v1.GetBlockRequest
-	25, // 22: proofrelay.v1.LedgerService.GetHeader:input_type -> proofrelay.v1.GetHeaderRequest
-	27, // 23: proofrelay.v1.LedgerService.ListValidatorSetChanges:input_type -> proofrelay.v1.ListValidatorSetChangesRequest
-	29, // 24: proofrelay.v1.LedgerService.GetBalances:input_type -> proofrelay.v1.GetBalancesRequest
-	31, // 25: proofrelay.v1.LedgerService.GetStateProof:input_type -> proofrelay.v1.GetStateProofRequest
-	33, // 26: proofrelay.v1.LedgerService.ListChannels:input_type -> proofrelay.v1.ListChannelsRequest
-	8,  // 27: proofrelay.v1.LedgerService.GetStatus:output_type -> proofrelay.v1.GetStatusResponse
-	10, // 28: proofrelay.v1.LedgerService.WaitForBlock:output_type -> proofrelay.v1.WaitForBlockResponse
-	12, // 29: proofrelay.v1.LedgerService.SubmitTransactions:output_type -> proofrelay.v1.SubmitTransactionsResponse
-	15, // 30: proofrelay.v1.LedgerService.GetTransaction:output_type -> proofrelay.v1.GetTransactionResponse
-	18, // 31: proofrelay.v1.LedgerService.GetBatchEvents:output_type -> proofrelay.v1.GetBatchEventsResponse
-	20, // 32: proofrelay.v1.LedgerService.GetBlockEvents:output_type -> proofrelay.v1.GetBlockEventsResponse
-	22, // 33: proofrelay.v1.LedgerService.GetEventBodies:output_type -> proofrelay.v1.GetEventBodiesResponse
-	24, // 34: proofrelay.v1.LedgerService.GetBlock:output_type -> proofrelay.v1.GetBlockResponse
-	26, // 35: proofrelay.v1.LedgerService.GetHeader:output_type -> proofrelay.v1.GetHeaderResponse
-	28, // 36: proofrelay.v1.LedgerService.ListValidatorSetChanges:output_type -> proofrelay.v1.ListValidatorSetChangesResponse
-	30, // 37: proofrelay.v1.LedgerService.GetBalances:output_type -> proofrelay.v1.GetBalancesResponse
-	32, // 38: proofrelay.v1.LedgerService.GetStateProof:output_type -> proofrelay.v1.GetStateProofResponse
-	34, // 39: proofrelay.v1.LedgerService.ListChannels:output_type -> proofrelay.v1.ListChannelsResponse
-	27, // [27:40] is the sub-list for method output_type
-	14, // [14:27] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	7,  // 1: proofrelay.v1.GetStatusResponse.light_client:type_name -> proofrelay.v1.LightClientState
+	6,  // 2: proofrelay.v1.GetStatusResponse.validators:type_name -> proofrelay.v1.Validator
+	5,  // 3: proofrelay.v1.GetStatusResponse.minimum_fees:type_name -> proofrelay.v1.Coin
+	4,  // 4: proofrelay.v1.GetStatusResponse.retained_ranges:type_name -> proofrelay.v1.HeightRange
+	7,  // 5: proofrelay.v1.WaitForBlockResponse.light_client:type_name -> proofrelay.v1.LightClientState
+	14, // 6: proofrelay.v1.SubmitTransactionsResponse.results:type_name -> proofrelay.v1.SubmitResult
+	1,  // 7: proofrelay.v1.SubmitResult.rejection:type_name -> proofrelay.v1.Rejection
+	3,  // 8: proofrelay.v1.GetTransactionResponse.block:type_name -> proofrelay.v1.BlockEvents
+	17, // 9: proofrelay.v1.GetTransactionResponse.non_inclusion:type_name -> proofrelay.v1.NonInclusion
+	1,  // 10: proofrelay.v1.GetTransactionResponse.last_failure:type_name -> proofrelay.v1.Rejection
+	4,  // 11: proofrelay.v1.GetTransactionResponse.searched_ranges:type_name -> proofrelay.v1.HeightRange
+	3,  // 12: proofrelay.v1.GetBatchEventsResponse.blocks:type_name -> proofrelay.v1.BlockEvents
+	4,  // 13: proofrelay.v1.GetBatchEventsResponse.searched_ranges:type_name -> proofrelay.v1.HeightRange
+	3,  // 14: proofrelay.v1.GetBlockEventsResponse.blocks:type_name -> proofrelay.v1.BlockEvents
+	5,  // 15: proofrelay.v1.GetBalancesResponse.balances:type_name -> proofrelay.v1.Coin
+	38, // 16: proofrelay.v1.ListChannelsResponse.channels:type_name -> proofrelay.v1.Channel
+	5,  // 17: proofrelay.v1.Channel.deposit:type_name -> proofrelay.v1.Coin
+	8,  // 18: proofrelay.v1.LedgerService.GetStatus:input_type -> proofrelay.v1.GetStatusRequest
+	10, // 19: proofrelay.v1.LedgerService.WaitForBlock:input_type -> proofrelay.v1.WaitForBlockRequest
+	12, // 20: proofrelay.v1.LedgerService.SubmitTransactions:input_type -> proofrelay.v1.SubmitTransactionsRequest
+	15, // 21: proofrelay.v1.LedgerService.GetTransaction:input_type -> proofrelay.v1.GetTransactionRequest
+	18, // 22: proofrelay.v1.LedgerService.GetBatchEvents:input_type -> proofrelay.v1.GetBatchEventsRequest
+	20, // 23: proofrelay.v1.LedgerService.GetBlockEvents:input_type -> proofrelay.v1.GetBlockEventsRequest
+	22, // 24: proofrelay.v1.LedgerService.GetEventBodies:input_type -> proofrelay.v1.GetEventBodiesRequest
+	24, // 25: proofrelay.v1.LedgerService.GetBlock:input_type -> proofrelay.v1.GetBlockRequest
+	26, // 26: proofrelay.v1.LedgerService.GetHeader:input_type -> proofrelay.v1.GetHeaderRequest
+	28, // 27: proofrelay.v1.LedgerService.ListValidatorSetChanges:input_type -> proofrelay.v1.ListValidatorSetChangesRequest
+	30, // 28: proofrelay.v1.LedgerService.GetBalances:input_type -> proofrelay.v1.GetBalancesRequest
+	32, // 29: proofrelay.v1.LedgerService.GetBalanceProofs:input_type -> proofrelay.v1.GetBalanceProofsRequest
+	34, // 30: proofrelay.v1.LedgerService.GetStateProof:input_type -> proofrelay.v1.GetStateProofRequest
+	36, // 31: proofrelay.v1.LedgerService.ListChannels:input_type -> proofrelay.v1.ListChannelsRequest
+	9,  // 32: proofrelay.v1.LedgerService.GetStatus:output_type -> proofrelay.v1.GetStatusResponse
+	11, // 33: proofrelay.v1.LedgerService.WaitForBlock:output_type -> proofrelay.v1.WaitForBlockResponse
+	13, // 34: proofrelay.v1.LedgerService.SubmitTransactions:output_type -> proofrelay.v1.SubmitTransactionsResponse
+	16, // 35: proofrelay.v1.LedgerService.GetTransaction:output_type -> proofrelay.v1.GetTransactionResponse
+	19, // 36: proofrelay.v1.LedgerService.GetBatchEvents:output_type -> proofrelay.v1.GetBatchEventsResponse
+	21, // 37: proofrelay.v1.LedgerService.GetBlockEvents:output_type -> proofrelay.v1.GetBlockEventsResponse
+	23, // 38: proofrelay.v1.LedgerService.GetEventBodies:output_type -> proofrelay.v1.GetEventBodiesResponse
+	25, // 39: proofrelay.v1.LedgerService.GetBlock:output_type -> proofrelay.v1.GetBlockResponse
+	27, // 40: proofrelay.v1.LedgerService.GetHeader:output_type -> proofrelay.v1.GetHeaderResponse
+	29, // 41: proofrelay.v1.LedgerService.ListValidatorSetChanges:output_type -> proofrelay.v1.ListValidatorSetChangesResponse
+	31, // 42: proofrelay.v1.LedgerService.GetBalances:output_type -> proofrelay.v1.GetBalancesResponse
+	33, // 43: proofrelay.v1.LedgerService.GetBalanceProofs:output_type -> proofrelay.v1.GetBalanceProofsResponse
+	35, // 44: proofrelay.v1.LedgerService.GetStateProof:output_type -> proofrelay.v1.GetStateProofResponse
+	37, // 45: proofrelay.v1.LedgerService.ListChannels:output_type -> proofrelay.v1.ListChannelsResponse
+	32, // [32:46] is the sub-list for method output_type
+	18, // [18:32] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_proofrelay_v1_ledger_proto_init() }
@@ -2406,15 +2782,15 @@ func file_proofrelay_v1_ledger_proto_init() {
 	if File_proofrelay_v1_ledger_proto != nil {
 		return
 	}
-	file_proofrelay_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
-	file_proofrelay_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{}
+	file_proofrelay_v1_ledger_proto_msgTypes[18].OneofWrappers = []any{}
+	file_proofrelay_v1_ledger_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proofrelay_v1_ledger_proto_rawDesc), len(file_proofrelay_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -67,7 +67,7 @@ func (s *ledgerService) GetBlock(_ context.Context, request *connect.Request[pro
 	if request.Msg.GetHeadersOnly() {
 		items = protocol.FilterHeaderItems(items)
 	}
-	return connect.NewResponse(&proofrelayv1.GetBlockResponse{Items: items, EvidenceCount: block.EvidenceCount}), nil
+	return connect.NewResponse(&proofrelayv1.GetBlockResponse{Items: items}), nil
 }
 
 func (s *ledgerService) ListValidatorSetChanges(_ context.Context, request *connect.Request[proofrelayv1.ListValidatorSetChangesRequest]) (*connect.Response[proofrelayv1.ListValidatorSetChangesResponse], error) {

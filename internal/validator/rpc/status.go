@@ -27,6 +27,7 @@ const (
 // once the tip is ready.
 type ledgerService struct {
 	Options
+	pins         statePins
 	longPolls    *semaphore.Weighted
 	indexLookups *semaphore.Weighted
 }

@@ -63,6 +63,9 @@ const (
 	// LedgerServiceGetBalancesProcedure is the fully-qualified name of the LedgerService's GetBalances
 	// RPC.
 	LedgerServiceGetBalancesProcedure = "/proofrelay.v1.LedgerService/GetBalances"
+	// LedgerServiceGetBalanceProofsProcedure is the fully-qualified name of the LedgerService's
+	// GetBalanceProofs RPC.
+	LedgerServiceGetBalanceProofsProcedure = "/proofrelay.v1.LedgerService/GetBalanceProofs"
 	// LedgerServiceGetStateProofProcedure is the fully-qualified name of the LedgerService's
 	// GetStateProof RPC.
 	LedgerServiceGetStateProofProcedure = "/proofrelay.v1.LedgerService/GetStateProof"
@@ -74,7 +77,7 @@ const (
 // LedgerServiceClient is a client for the proofrelay.v1.LedgerService service.
 type LedgerServiceClient interface {
 	// GetStatus describes the validator and its ledger, without proof. It answers during catch-up
-	// too, with only ledger_id, version, public_key and ready.
+	// too, with only ledger_id, network_id, version, public_key, ready and not_ready_reason.
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 	// WaitForBlock answers once a block above after_height is finalized, or when wait_ms has passed.
 	WaitForBlock(context.Context, *connect.Request[v1.WaitForBlockRequest]) (*connect.Response[v1.WaitForBlockResponse], error)
@@ -97,6 +100,8 @@ type LedgerServiceClient interface {
 	ListValidatorSetChanges(context.Context, *connect.Request[v1.ListValidatorSetChangesRequest]) (*connect.Response[v1.ListValidatorSetChangesResponse], error)
 	// GetBalances proves an account's balances at the latest height.
 	GetBalances(context.Context, *connect.Request[v1.GetBalancesRequest]) (*connect.Response[v1.GetBalancesResponse], error)
+	// GetBalanceProofs proves the balances of many accounts, in pages that share one height.
+	GetBalanceProofs(context.Context, *connect.Request[v1.GetBalanceProofsRequest]) (*connect.Response[v1.GetBalanceProofsResponse], error)
 	// GetStateProof proves the value or absence of a protocol tree key at the latest height.
 	GetStateProof(context.Context, *connect.Request[v1.GetStateProofRequest]) (*connect.Response[v1.GetStateProofResponse], error)
 	// ListChannels pages through this ledger's outgoing channels, without proof.
@@ -180,6 +185,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("GetBalances")),
 			connect.WithClientOptions(opts...),
 		),
+		getBalanceProofs: connect.NewClient[v1.GetBalanceProofsRequest, v1.GetBalanceProofsResponse](
+			httpClient,
+			baseURL+LedgerServiceGetBalanceProofsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetBalanceProofs")),
+			connect.WithClientOptions(opts...),
+		),
 		getStateProof: connect.NewClient[v1.GetStateProofRequest, v1.GetStateProofResponse](
 			httpClient,
 			baseURL+LedgerServiceGetStateProofProcedure,
@@ -208,6 +219,7 @@ type ledgerServiceClient struct {
 	getHeader               *connect.Client[v1.GetHeaderRequest, v1.GetHeaderResponse]
 	listValidatorSetChanges *connect.Client[v1.ListValidatorSetChangesRequest, v1.ListValidatorSetChangesResponse]
 	getBalances             *connect.Client[v1.GetBalancesRequest, v1.GetBalancesResponse]
+	getBalanceProofs        *connect.Client[v1.GetBalanceProofsRequest, v1.GetBalanceProofsResponse]
 	getStateProof           *connect.Client[v1.GetStateProofRequest, v1.GetStateProofResponse]
 	listChannels            *connect.Client[v1.ListChannelsRequest, v1.ListChannelsResponse]
 }
@@ -267,6 +279,11 @@ func (c *ledgerServiceClient) GetBalances(ctx context.Context, req *connect.Requ
 	return c.getBalances.CallUnary(ctx, req)
 }
 
+// GetBalanceProofs calls proofrelay.v1.LedgerService.GetBalanceProofs.
+func (c *ledgerServiceClient) GetBalanceProofs(ctx context.Context, req *connect.Request[v1.GetBalanceProofsRequest]) (*connect.Response[v1.GetBalanceProofsResponse], error) {
+	return c.getBalanceProofs.CallUnary(ctx, req)
+}
+
 // GetStateProof calls proofrelay.v1.LedgerService.GetStateProof.
 func (c *ledgerServiceClient) GetStateProof(ctx context.Context, req *connect.Request[v1.GetStateProofRequest]) (*connect.Response[v1.GetStateProofResponse], error) {
 	return c.getStateProof.CallUnary(ctx, req)
@@ -280,7 +297,7 @@ func (c *ledgerServiceClient) ListChannels(ctx context.Context, req *connect.Req
 // LedgerServiceHandler is an implementation of the proofrelay.v1.LedgerService service.
 type LedgerServiceHandler interface {
 	// GetStatus describes the validator and its ledger, without proof. It answers during catch-up
-	// too, with only ledger_id, version, public_key and ready.
+	// too, with only ledger_id, network_id, version, public_key, ready and not_ready_reason.
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 	// WaitForBlock answers once a block above after_height is finalized, or when wait_ms has passed.
 	WaitForBlock(context.Context, *connect.Request[v1.WaitForBlockRequest]) (*connect.Response[v1.WaitForBlockResponse], error)
@@ -303,6 +320,8 @@ type LedgerServiceHandler interface {
 	ListValidatorSetChanges(context.Context, *connect.Request[v1.ListValidatorSetChangesRequest]) (*connect.Response[v1.ListValidatorSetChangesResponse], error)
 	// GetBalances proves an account's balances at the latest height.
 	GetBalances(context.Context, *connect.Request[v1.GetBalancesRequest]) (*connect.Response[v1.GetBalancesResponse], error)
+	// GetBalanceProofs proves the balances of many accounts, in pages that share one height.
+	GetBalanceProofs(context.Context, *connect.Request[v1.GetBalanceProofsRequest]) (*connect.Response[v1.GetBalanceProofsResponse], error)
 	// GetStateProof proves the value or absence of a protocol tree key at the latest height.
 	GetStateProof(context.Context, *connect.Request[v1.GetStateProofRequest]) (*connect.Response[v1.GetStateProofResponse], error)
 	// ListChannels pages through this ledger's outgoing channels, without proof.
@@ -382,6 +401,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("GetBalances")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceGetBalanceProofsHandler := connect.NewUnaryHandler(
+		LedgerServiceGetBalanceProofsProcedure,
+		svc.GetBalanceProofs,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetBalanceProofs")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceGetStateProofHandler := connect.NewUnaryHandler(
 		LedgerServiceGetStateProofProcedure,
 		svc.GetStateProof,
@@ -418,6 +443,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceListValidatorSetChangesHandler.ServeHTTP(w, r)
 		case LedgerServiceGetBalancesProcedure:
 			ledgerServiceGetBalancesHandler.ServeHTTP(w, r)
+		case LedgerServiceGetBalanceProofsProcedure:
+			ledgerServiceGetBalanceProofsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetStateProofProcedure:
 			ledgerServiceGetStateProofHandler.ServeHTTP(w, r)
 		case LedgerServiceListChannelsProcedure:
@@ -473,6 +500,10 @@ func (UnimplementedLedgerServiceHandler) ListValidatorSetChanges(context.Context
 
 func (UnimplementedLedgerServiceHandler) GetBalances(context.Context, *connect.Request[v1.GetBalancesRequest]) (*connect.Response[v1.GetBalancesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("proofrelay.v1.LedgerService.GetBalances is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetBalanceProofs(context.Context, *connect.Request[v1.GetBalanceProofsRequest]) (*connect.Response[v1.GetBalanceProofsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("proofrelay.v1.LedgerService.GetBalanceProofs is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetStateProof(context.Context, *connect.Request[v1.GetStateProofRequest]) (*connect.Response[v1.GetStateProofResponse], error) {
