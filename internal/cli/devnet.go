@@ -17,17 +17,19 @@ import (
 type devnetFlags struct {
 	validatorCount int
 	relayerCount   int
+	gatewayCount   int
 	basePort       int
 	blockIntervals []time.Duration
 	hasExplorer    bool
 }
 
-var devnetFlagNames = []string{"validators", "relayers", "base-port", "block-intervals", "explorer"}
+var devnetFlagNames = []string{"validators", "relayers", "gateways", "base-port", "block-intervals", "explorer"}
 
 func (f *devnetFlags) addFlags(command *cobra.Command, defaultBasePort int) {
 	ledgers, flags := devnet.NewOptions("").Ledgers, command.Flags()
 	flags.IntVar(&f.validatorCount, "validators", devnet.DefaultValidatorCount, "`COUNT` of validators per ledger")
 	flags.IntVar(&f.relayerCount, "relayers", devnet.DefaultRelayerCount, "`COUNT` of relayers")
+	flags.IntVar(&f.gatewayCount, "gateways", 0, "`COUNT` of gateways")
 	flags.IntVar(&f.basePort, "base-port", defaultBasePort, "first `PORT` of a consecutive loopback range; 0 finds a free range")
 	flags.DurationSliceVar(&f.blockIntervals, "block-intervals", []time.Duration{ledgers[0].BlockInterval, ledgers[1].BlockInterval}, "block intervals as `KESTREL,OSPREY`")
 }
@@ -38,14 +40,17 @@ func (f *devnetFlags) createDevnet(ctx context.Context, directory string) (*devn
 	if len(f.blockIntervals) != len(options.Ledgers) {
 		return nil, newUsageError("--block-intervals has %d values, expected %d", len(f.blockIntervals), len(options.Ledgers))
 	}
-	if f.validatorCount < 1 || f.relayerCount < 0 {
-		return nil, newUsageError("--validators is %d and --relayers is %d, expected at least 1 and 0", f.validatorCount, f.relayerCount)
+	if f.validatorCount < 1 || f.relayerCount < 0 || f.gatewayCount < 0 {
+		return nil, newUsageError("--validators is %d, --relayers is %d and --gateways is %d, expected at least 1, 0 and 0",
+			f.validatorCount, f.relayerCount, f.gatewayCount)
 	}
 	for index, interval := range f.blockIntervals {
 		options.Ledgers[index].BlockInterval = interval
 	}
 	options.SetValidatorCount(f.validatorCount)
-	options.Relayers[devnet.HonestGroup], options.BasePort = f.relayerCount, f.basePort
+	options.Relayers[devnet.HonestGroup] = f.relayerCount
+	options.GatewayCount = f.gatewayCount
+	options.BasePort = f.basePort
 	options.HasExplorer = f.hasExplorer
 	if f.basePort == 0 {
 		basePort, releasePorts, err := devnet.ReservePorts(options.CountPorts())
@@ -92,7 +97,7 @@ func formatCell[T comparable](value T) string {
 }
 
 func isHealthy(process devnet.ProcessStatus) bool {
-	return process.Running && (process.Ready || process.Role != devnet.RoleValidator)
+	return process.Running && (process.Ready || !process.Role.HasReadiness())
 }
 
 type stoppedReport struct {
@@ -113,7 +118,7 @@ func (a *application) newDevnetCommand() *cobra.Command {
 		RunE:  func(command *cobra.Command, _ []string) error { return a.startDevnet(command, directory, &options) },
 	}
 	options.addFlags(up, devnet.DefaultBasePort)
-	up.Flags().BoolVar(&options.hasExplorer, "explorer", true, "run the explorer, on the last port of the range")
+	up.Flags().BoolVar(&options.hasExplorer, "explorer", true, "run the explorer")
 	command := newParentCommand("devnet", "Run both ledgers and their relayers on this machine", up,
 		newExistingDevnetCommand("status", "List the processes; exit code 4 if one is stopped or catching up", &directory, a.showDevnet),
 		newExistingDevnetCommand("down", "Stop every process and keep the data", &directory, a.stopDevnet),

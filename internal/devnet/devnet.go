@@ -1,5 +1,5 @@
 // Package devnet creates and runs a complete network for development, tests and benchmarks, with
-// one operating system process per validator and relayer.
+// one operating system process per validator, relayer and gateway.
 //
 // A devnet is one directory, and every path inside it is relative, so a copy runs on another host:
 //
@@ -9,6 +9,7 @@
 //	keys/NAME.key                 demo accounts
 //	LEDGER/validator/INDEX/       validator.toml, validator.key, data/, process.pid, process.log
 //	relayer/GROUP/INDEX/          network.toml, fee-receiver.key, process.pid, process.log
+//	gateway/INDEX/                network.toml, data/, process.pid, process.log
 //
 // No supervisor runs: any program that opens the directory can inspect and stop the processes. Key
 // files are not encrypted.
@@ -25,14 +26,15 @@ import (
 	"sync"
 
 	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
+	"github.com/proofrelay/proofrelay/internal/genesis/launch"
 )
 
 const (
 	manifestFormatVersion = 1
 
 	manifestFileName = "devnet.toml"
-	genesisFileName  = "genesis.toml"
-	networkFileName  = "network.toml"
+	genesisFileName  = launch.GenesisFileName
+	networkFileName  = launch.NetworkFileName
 	configFileName   = "validator.toml"
 )
 
@@ -43,7 +45,7 @@ var ErrNotFound = errors.New("no devnet found")
 type Devnet struct {
 	// Directory is an absolute path.
 	Directory string
-	// Processes holds the validators of each ledger, then the relayers, then added processes.
+	// Processes holds the validators of each ledger, the relayers, the explorer, the gateways, then added processes.
 	Processes []*Process
 	// Executable is the proofrelay binary that Start runs. It defaults to the running program.
 	Executable string
@@ -136,7 +138,7 @@ func (d *Devnet) filterProcesses(matches func(process *Process) bool) []*Process
 	return slices.DeleteFunc(slices.Clone(d.Processes), func(process *Process) bool { return !matches(process) })
 }
 
-// Up starts the processes that have no Host and waits until both ledgers finalize blocks. If that
+// Up starts the processes that have no Host and waits as WaitUntilReady does. If that
 // fails or ctx ends first, it stops the devnet.
 func (d *Devnet) Up(ctx context.Context) error {
 	err := d.StartHost("")

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net"
@@ -8,14 +9,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
 	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/internal/genesis"
-	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
+	"github.com/proofrelay/proofrelay/internal/genesis/launch"
 	"github.com/proofrelay/proofrelay/internal/keyfile"
 	"github.com/proofrelay/proofrelay/internal/validator/config"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -25,7 +23,8 @@ import (
 type layout struct {
 	options  Options
 	devnet   *Devnet
-	genesis  genesis.Genesis
+	network  launch.Network
+	genesis  *genesis.Genesis
 	nextPort int
 }
 
@@ -40,7 +39,8 @@ func Create(options Options) (*Devnet, error) {
 	}
 	l := &layout{options: options, devnet: devnet, nextPort: options.BasePort}
 	for _, step := range []func() error{
-		l.createDirectory, l.addValidators, l.writeGenesis, l.writeConfigs, l.writeClientNetwork, l.addRelayers, l.addExplorer, devnet.Save,
+		l.createDirectory, l.addValidators, l.addRelayers, l.addExplorer, l.addGateways,
+		l.writeSharedFiles, l.writeProcessNetworkFiles, devnet.Save,
 	} {
 		if err := step(); err != nil {
 			return nil, err
@@ -114,7 +114,7 @@ func (l *layout) addValidators() error {
 	return nil
 }
 
-func (l *layout) writeGenesis() error {
+func (l *layout) writeSharedFiles() error {
 	var demoAddresses []protocol.Address
 	for _, name := range l.options.DemoAccounts {
 		publicKey, err := l.writeKeyFile(name, l.devnet.GetAccountKeyPath(name))
@@ -123,104 +123,91 @@ func (l *layout) writeGenesis() error {
 		}
 		demoAddresses = append(demoAddresses, publicKey.Address())
 	}
-	l.genesis = genesis.Genesis{Version: genesis.FormatVersion, Time: l.options.GenesisTime, Ledgers: make([]genesis.Ledger, 2)}
-	var group errgroup.Group
-	for index, options := range l.options.Ledgers {
-		l.genesis.Ledgers[index] = l.buildLedger(options)
-		group.Go(func() error { return l.writeAccounts(&l.genesis.Ledgers[index], options.Accounts, demoAddresses) })
+	l.network = launch.Network{
+		Version:     cmp.Or(l.options.GenesisVersion, genesis.FormatVersion),
+		GenesisTime: l.options.GenesisTime,
+		RewriteLink: l.options.RewriteLink,
 	}
-	if err := group.Wait(); err != nil {
+	for _, options := range l.options.Ledgers {
+		l.network.Ledgers = append(l.network.Ledgers, l.describeLedger(options, demoAddresses))
+	}
+	for _, gateway := range l.devnet.ListProcesses(RoleGateway) {
+		l.network.Gateways = append(l.network.Gateways, describeServer(gateway))
+	}
+	files, err := l.network.WriteFiles(l.devnet.Directory)
+	if err != nil {
 		return err
 	}
-	if l.genesis.Time.IsZero() {
-		l.genesis.Time = time.Now().UTC().Truncate(time.Second)
-	}
-	return l.genesis.Save(l.devnet.GenesisPath())
+	l.genesis = files.Genesis
+	return nil
 }
 
-func (l *layout) buildLedger(options LedgerOptions) genesis.Ledger {
-	ledger := genesis.Ledger{ID: options.ID, BlockInterval: tomlfile.Duration{Duration: options.BlockInterval}, AccountsFile: options.ID + ".accounts"}
-	for _, denom := range options.Denoms {
-		ledger.Denoms = append(ledger.Denoms, genesis.Denom{Name: denom, MinimumFee: l.options.MinimumFee})
+func (l *layout) describeLedger(options LedgerOptions, demoAddresses []protocol.Address) launch.Ledger {
+	ledger := launch.Ledger{
+		Genesis: genesis.Ledger{
+			ID:            options.ID,
+			BlockInterval: tomlfile.Duration{Duration: options.BlockInterval},
+			Limits:        options.Limits,
+		},
+		Accounts: slices.Clip(options.Accounts),
 	}
-	for _, validator := range l.devnet.ListValidators(options.ID) {
-		ledger.Validators = append(ledger.Validators, protocol.Validator{PublicKey: validator.PublicKey, Power: 1})
+	for _, name := range options.Denoms {
+		denom := genesis.Denom{Name: name, MinimumFee: l.options.MinimumFee}
+		if symbol := demoSymbols[name]; symbol != "" && l.network.Version >= protocol.Version2 {
+			denom.Symbol = symbol
+			denom.Decimals = demoDecimals
+		}
+		ledger.Genesis.Denoms = append(ledger.Genesis.Denoms, denom)
+	}
+	balances := slices.Repeat([]protocol.Amount{protocol.NewAmount(DemoBalance)}, len(options.Denoms))
+	for _, address := range demoAddresses {
+		ledger.Accounts = append(ledger.Accounts, genesis.Account{Address: address, Balances: balances})
+	}
+	for _, process := range l.devnet.ListValidators(options.ID) {
+		ledger.Validators = append(ledger.Validators, launch.Validator{
+			Validator:        protocol.Validator{PublicKey: process.PublicKey, Power: 1},
+			Server:           describeServer(process),
+			ConsensusAddress: process.ConsensusAddress,
+			PeerAddress:      process.PeerAddress,
+			ConfigFile:       filepath.Join(process.Name, configFileName),
+			EditConfig:       func(settings *config.Validator) { l.editConfig(process, settings) },
+		})
 	}
 	return ledger
 }
 
-func (l *layout) writeAccounts(ledger *genesis.Ledger, accounts []genesis.Account, demoAddresses []protocol.Address) error {
-	accounts = slices.Clip(accounts)
-	balances := slices.Repeat([]protocol.Amount{protocol.NewAmount(DemoBalance)}, len(ledger.Denoms))
-	for _, address := range demoAddresses {
-		accounts = append(accounts, genesis.Account{Address: address, Balances: balances})
-	}
-	return ledger.WriteAccounts(l.devnet.resolvePath(ledger.AccountsFile), accounts)
+func describeServer(process *Process) launch.Server {
+	return launch.Server{Name: process.Name, Scheme: "http", APIAddress: process.APIAddress}
 }
 
-func (l *layout) resolveLink(link Link) (string, error) {
-	if l.options.RewriteLink == nil {
-		return link.Address, nil
+func (l *layout) editConfig(process *Process, settings *config.Validator) {
+	settings.KeyFile = keyFileNames[RoleValidator]
+	settings.DataDirectory = dataDirectoryName
+	settings.APIAddress = getListenAddress(process, process.APIAddress)
+	settings.ConsensusAddress = getListenAddress(process, process.ConsensusAddress)
+	settings.PeerAddress = getListenAddress(process, process.PeerAddress)
+	settings.MetricsAddress = getListenAddress(process, process.MetricsAddress)
+	if l.options.EditConfig != nil {
+		l.options.EditConfig(process, settings)
 	}
-	return l.options.RewriteLink(link)
 }
 
-func (l *layout) writeConfigs() (err error) {
-	for _, process := range l.devnet.ListProcesses(RoleValidator) {
-		validator := config.NewValidator()
-		validator.LedgerID = process.LedgerID
-		validator.GenesisFile = filepath.Join("..", "..", "..", genesisFileName)
-		validator.KeyFile = keyFileNames[RoleValidator]
-		validator.DataDirectory = dataDirectoryName
-		validator.APIAddress = getListenAddress(process, process.APIAddress)
-		validator.ConsensusAddress = getListenAddress(process, process.ConsensusAddress)
-		validator.PeerAddress = getListenAddress(process, process.PeerAddress)
-		validator.MetricsAddress = getListenAddress(process, process.MetricsAddress)
-		if validator.Peers, err = l.listPeers(process); err != nil {
+// writeProcessNetworkFiles gives each relayer and gateway its own network.toml, so that RewriteLink can
+// route each one separately. A gateway follows the validators only.
+func (l *layout) writeProcessNetworkFiles() error {
+	for _, process := range slices.Concat(l.devnet.ListProcesses(RoleRelayer), l.devnet.ListProcesses(RoleGateway)) {
+		var gateways []launch.Server
+		if process.Role == RoleRelayer && l.options.RelayersUseGateways {
+			gateways = l.network.Gateways
+		}
+		if err := durablefile.CreateDirectory(process.Directory(), 0o755); err != nil {
 			return err
 		}
-		if l.options.EditConfig != nil {
-			l.options.EditConfig(process, validator)
-		}
-		if err := validator.Save(process.ConfigPath()); err != nil {
+		if err := l.network.WriteNetworkFile(l.genesis, process.Name, gateways, process.NetworkPath()); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (l *layout) listPeers(process *Process) (peers []config.Peer, err error) {
-	for _, other := range l.devnet.ListValidators(process.LedgerID) {
-		if other == process {
-			continue
-		}
-		peer := config.Peer{PublicKey: other.PublicKey}
-		if peer.ConsensusAddress, err = l.resolveLink(Link{process.Name, other.Name, ListenerConsensus, other.ConsensusAddress}); err != nil {
-			return nil, err
-		}
-		if peer.PeerAddress, err = l.resolveLink(Link{process.Name, other.Name, ListenerPeer, other.PeerAddress}); err != nil {
-			return nil, err
-		}
-		peers = append(peers, peer)
-	}
-	return peers, nil
-}
-
-func (l *layout) writeClientNetwork() error {
-	return l.writeNetwork(ClientName, l.devnet.NetworkPath())
-}
-
-// writeNetwork writes the network.toml of the process called name.
-func (l *layout) writeNetwork(name, path string) error {
-	endpoints := make(map[string][]string)
-	for _, validator := range l.devnet.ListProcesses(RoleValidator) {
-		address, err := l.resolveLink(Link{name, validator.Name, ListenerAPI, validator.APIAddress})
-		if err != nil {
-			return err
-		}
-		endpoints[validator.LedgerID] = append(endpoints[validator.LedgerID], "http://"+address)
-	}
-	return networkfile.Build(&l.genesis, endpoints).Save(path)
 }
 
 func (l *layout) addRelayers() error {
@@ -249,7 +236,7 @@ func (l *layout) addRelayer(group string, index int, host string) (err error) {
 	for _, ledger := range l.options.Ledgers {
 		process.Arguments = append(process.Arguments, "--fee-receiver", protocol.FormatAddress(ledger.ID, process.PublicKey.Address()))
 	}
-	return l.writeNetwork(name, l.devnet.resolvePath(name, networkFileName))
+	return nil
 }
 
 func (l *layout) addExplorer() error {
@@ -259,6 +246,27 @@ func (l *layout) addExplorer() error {
 			Name: string(RoleExplorer), Role: RoleExplorer, APIAddress: address,
 			Arguments: []string{"explorer", "--network", networkFileName, "--listen", address},
 		})
+	}
+	return nil
+}
+
+func (l *layout) addGateways() error {
+	for index := range l.options.GatewayCount {
+		host := selectHost(l.options.GatewayHosts, index)
+		name := fmt.Sprintf("%s/%d", RoleGateway, index)
+		process := &Process{
+			Name: name, Role: RoleGateway, Index: index, Host: host,
+			APIAddress:     l.allocateAddress(host),
+			MetricsAddress: l.allocateAddress(host),
+		}
+		process.Arguments = []string{
+			"gateway",
+			"--network", filepath.Join(name, networkFileName),
+			"--dir", filepath.Join(name, dataDirectoryName),
+			"--listen", getListenAddress(process, process.APIAddress),
+			"--metrics-address", getListenAddress(process, process.MetricsAddress),
+		}
+		l.devnet.attachProcess(process)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/genesis"
+	"github.com/proofrelay/proofrelay/internal/genesis/launch"
 	"github.com/proofrelay/proofrelay/internal/validator/config"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -24,12 +25,17 @@ const (
 	// DemoBalance is each demo account's initial balance of each native denom.
 	DemoBalance = 1_000_000_000_000_000
 	// ClientName is Link.From for the devnet's own network.toml.
-	ClientName = "client"
+	ClientName = launch.ClientName
 
 	loopbackHost      = "127.0.0.1"
 	portsPerValidator = 4
+	portsPerGateway   = 2
+	demoDecimals      = 6
 	maxPort           = 65535
 )
+
+// demoSymbols maps each default denom to its display symbol.
+var demoSymbols = map[string]string{"ukes": "KES", "uusd": "USD", "uwbtc": "WBTC", "uosp": "OSP"}
 
 // pathElementPattern matches the names from Options that become file names.
 var pathElementPattern = regexp.MustCompile(`^[a-z][a-z0-9_-]*$`)
@@ -46,6 +52,12 @@ type Options struct {
 	Relayers map[string]int
 	// RelayerHosts are assigned to the relayers round-robin. Empty means this machine.
 	RelayerHosts []string
+	// GatewayCount gateways are listed in the clients' network.toml.
+	GatewayCount int
+	// GatewayHosts are assigned to the gateways round-robin. Empty means this machine.
+	GatewayHosts []string
+	// RelayersUseGateways lists the gateways in each relayer's network.toml too.
+	RelayersUseGateways bool
 	// HasExplorer adds an explorer process on this machine.
 	HasExplorer bool
 	// MinimumFee applies to every denom.
@@ -54,6 +66,8 @@ type Options struct {
 	DemoAccounts []string
 	// GenesisTime is slot 0 of both ledgers. Zero means the time at which the genesis is written.
 	GenesisTime time.Time
+	// GenesisVersion is the protocol version of block 1. Zero selects that of a new network.
+	GenesisVersion protocol.Version
 
 	// DeriveKey, if set, returns the key of the process or demo account called name instead of a
 	// random one. With a fixed GenesisTime, every host can then create an identical directory.
@@ -70,6 +84,8 @@ type LedgerOptions struct {
 	BlockInterval  time.Duration
 	Denoms         []string
 	ValidatorCount int
+	// Limits is nil for the defaults.
+	Limits *protocol.LedgerLimits
 	// Accounts are funded in addition to the demo accounts. Create may reorder the slice.
 	Accounts []genesis.Account
 	// Hosts are assigned to the validators round-robin, which then listen on every interface.
@@ -77,24 +93,19 @@ type LedgerOptions struct {
 	Hosts []string
 }
 
-// Listener names one of a validator's listeners.
-type Listener string
+type (
+	// Listener names one of a process's listeners.
+	Listener = launch.Listener
+	// Link is one process's route to one listener of a validator or a gateway.
+	Link = launch.Link
+)
 
 // Listeners that other processes dial.
 const (
-	ListenerAPI       Listener = "api"
-	ListenerConsensus Listener = "consensus"
-	ListenerPeer      Listener = "peer"
+	ListenerAPI       = launch.ListenerAPI
+	ListenerConsensus = launch.ListenerConsensus
+	ListenerPeer      = launch.ListenerPeer
 )
-
-// Link is one process's route to one listener of a validator.
-type Link struct {
-	// From is a Process.Name or ClientName, and To is a validator's Process.Name.
-	From, To string
-	Listener Listener
-	// Address is the listener's HOST:PORT.
-	Address string
-}
 
 // NewOptions returns the default devnet: Kestrel with 2 s blocks, Osprey with 12 s blocks, and the
 // demo accounts alice and bob.
@@ -114,12 +125,15 @@ func NewOptions(directory string) Options {
 
 // SetValidatorCount sets the number of validators of both ledgers.
 func (o *Options) SetValidatorCount(count int) {
-	o.Ledgers[0].ValidatorCount, o.Ledgers[1].ValidatorCount = count, count
+	o.Ledgers[0].ValidatorCount = count
+	o.Ledgers[1].ValidatorCount = count
 }
 
-// CountPorts returns how many ports the devnet uses: four per validator and one per other process.
+// CountPorts returns how many ports the devnet uses: four per validator, two per gateway and one per
+// other process.
 func (o *Options) CountPorts() int {
 	count := portsPerValidator * (o.Ledgers[0].ValidatorCount + o.Ledgers[1].ValidatorCount)
+	count += portsPerGateway * o.GatewayCount
 	for _, relayerCount := range o.Relayers {
 		count += relayerCount
 	}
@@ -145,6 +159,9 @@ func (o *Options) validate() error {
 		if count < 0 || count > maxPort {
 			return fmt.Errorf("count of %s relayers is %d, expected 0 to %d", group, count, maxPort)
 		}
+	}
+	if o.GatewayCount < 0 || o.GatewayCount > maxPort {
+		return fmt.Errorf("gateway count is %d, expected 0 to %d", o.GatewayCount, maxPort)
 	}
 	for _, name := range o.DemoAccounts {
 		if !pathElementPattern.MatchString(name) {

@@ -27,6 +27,7 @@ type Role string
 const (
 	RoleValidator Role = "validator"
 	RoleRelayer   Role = "relayer"
+	RoleGateway   Role = "gateway"
 	RoleExplorer  Role = "explorer"
 )
 
@@ -67,11 +68,14 @@ type Process struct {
 // Directory returns the directory of the process's files.
 func (p *Process) Directory() string { return p.devnet.resolvePath(p.Name) }
 
-// DataDirectory returns the directory of everything that a validator stores. A relayer's is absent.
+// DataDirectory returns the directory of everything that a validator or a gateway stores.
 func (p *Process) DataDirectory() string { return p.devnet.resolvePath(p.Name, dataDirectoryName) }
 
 // ConfigPath returns the path of a validator's validator.toml.
 func (p *Process) ConfigPath() string { return p.devnet.resolvePath(p.Name, configFileName) }
+
+// NetworkPath returns the path of a relayer's or a gateway's own network.toml.
+func (p *Process) NetworkPath() string { return p.devnet.resolvePath(p.Name, networkFileName) }
 
 // KeyPath returns the key file of a validator, or of a relayer's fee receiver.
 func (p *Process) KeyPath() string { return p.devnet.resolvePath(p.Name, keyFileNames[p.Role]) }
@@ -113,7 +117,8 @@ func (p *Process) startCommand() error {
 	command := exec.Command(cmp.Or(p.Executable, p.devnet.Executable), p.Arguments...)
 	command.Dir = p.devnet.Directory
 	command.Env = append(append(command.Environ(), logPathVariable+"="+p.LogPath()), p.Environment...)
-	command.Stdout, command.Stderr = logFile, logFile
+	command.Stdout = logFile
+	command.Stderr = logFile
 	command.ExtraFiles = []*os.File{pidFile}
 	command.SysProcAttr = newProcessAttributes(p.devnet.ExitWithParent)
 	pid, err := startAndReap(command)

@@ -29,7 +29,7 @@ type ProcessStatus struct {
 	APIAddress string `json:"api_address,omitempty"`
 	// Running is true if the process runs on this machine or answers at APIAddress.
 	Running bool `json:"running"`
-	// Ready and Height are a validator's own claim that it has caught up, and its finalized height.
+	// Ready is a validator's or a gateway's own claim that it has caught up. Height is a validator's.
 	Ready  bool   `json:"ready,omitempty"`
 	Height uint64 `json:"height,omitempty"`
 }
@@ -55,40 +55,63 @@ func (d *Devnet) GetStatus(ctx context.Context) ([]ProcessStatus, error) {
 func (p *Process) getStatus(ctx context.Context, httpClient *http.Client) ProcessStatus {
 	status := ProcessStatus{Name: p.Name, Role: p.Role, PID: p.PID(), APIAddress: p.APIAddress}
 	status.Running = status.PID != 0
-	if p.Role != RoleValidator || (p.Host == "" && !status.Running) {
+	if !p.Role.HasReadiness() || (p.Host == "" && !status.Running) {
+		return status
+	}
+	if p.Role == RoleGateway {
+		status.Ready = isReady(ctx, p.MetricsAddress)
+		status.Running = status.Running || status.Ready
 		return status
 	}
 	service := proofrelayv1connect.NewLedgerServiceClient(httpClient, "http://"+p.APIAddress)
 	response, err := service.GetStatus(ctx, connect.NewRequest(new(proofrelayv1.GetStatusRequest)))
 	// A different key means that the port belongs to a validator of another devnet.
 	if err == nil && response.Msg.GetPublicKey() == p.PublicKey.String() {
-		status.Running, status.Ready, status.Height = true, response.Msg.GetReady(), response.Msg.GetHeight()
+		status.Running = true
+		status.Ready = response.Msg.GetReady()
+		status.Height = response.Msg.GetHeight()
 	}
 	return status
 }
 
-// WaitUntilReady returns once every validator of both ledgers has caught up and finalized a block.
-// It fails, with the end of the log, as soon as a validator on this machine has exited.
+// HasReadiness reports whether a process of role r says when it has caught up.
+func (r Role) HasReadiness() bool { return r == RoleValidator || r == RoleGateway }
+
+func isReady(ctx context.Context, metricsAddress string) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+metricsAddress+"/readyz", nil)
+	if err != nil {
+		return false
+	}
+	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+// WaitUntilReady returns once every validator has caught up and finalized a block, and every gateway
+// is current. It fails, with the end of the log, as soon as one of them on this machine has exited.
 func (d *Devnet) WaitUntilReady(ctx context.Context) error {
 	for {
-		pendingNames, err := d.listPendingValidators(ctx)
+		pendingNames, err := d.listPendingProcesses(ctx)
 		if err != nil || len(pendingNames) == 0 {
 			return err
 		}
 		if err := poll.Sleep(ctx, readyPollInterval); err != nil {
-			return fmt.Errorf("validators %v are not ready: %w", pendingNames, err)
+			return fmt.Errorf("processes %v are not ready: %w", pendingNames, err)
 		}
 	}
 }
 
-func (d *Devnet) listPendingValidators(ctx context.Context) (names []string, err error) {
+func (d *Devnet) listPendingProcesses(ctx context.Context) (names []string, err error) {
 	statuses, err := d.GetStatus(ctx)
 	for index, status := range statuses {
 		switch process := d.Processes[index]; {
-		case process.Role != RoleValidator:
+		case !process.Role.HasReadiness():
 		case process.Host == "" && !status.Running:
 			return nil, fmt.Errorf("%s has exited; %s ends with:\n%s", process.Name, process.LogPath(), process.ReadLogTail())
-		case !status.Ready || status.Height == 0:
+		case !status.Ready || (process.Role == RoleValidator && status.Height == 0):
 			names = append(names, process.Name)
 		}
 	}
