@@ -59,7 +59,7 @@ func DecodeIntegers(data []byte, integers ...*uint64) error {
 	return nil
 }
 
-func (d *Disk) openDatabase() (err error) {
+func (d *Disk) openDatabase(tuners []func(*pebble.Options)) (err error) {
 	options := &pebble.Options{
 		FS:                          markerOrderingFS{d.fs},
 		WALDir:                      pebble.MakeStoreRelativePath(d.fs, logDirectory),
@@ -71,6 +71,9 @@ func (d *Disk) openDatabase() (err error) {
 		MaxManifestFileSize:         1 << 20,
 		MaxOpenFiles:                256,
 		Logger:                      databaseLogger{d},
+	}
+	for _, tuneOptions := range tuners {
+		tuneOptions(options)
 	}
 	d.database, err = openPebble(d.resolvePath(databaseDirectory), options, func(err error) { _ = d.RecordFailure(err) })
 	if err == nil && d.Err() != nil {
@@ -131,8 +134,19 @@ func (d *Disk) Get(key []byte) ([]byte, error) {
 // Scan calls visit for each key in [start, end) in ascending order, until visit returns false or an
 // error. The slices are valid only during the call.
 func (d *Disk) Scan(start, end []byte, visit func(key, value []byte) (bool, error)) error {
+	return d.scanRange(start, end, (*pebble.Iterator).First, (*pebble.Iterator).Next, visit)
+}
+
+// ScanBackward is Scan in descending order.
+func (d *Disk) ScanBackward(start, end []byte, visit func(key, value []byte) (bool, error)) error {
+	return d.scanRange(start, end, (*pebble.Iterator).Last, (*pebble.Iterator).Prev, visit)
+}
+
+func (d *Disk) scanRange(
+	start, end []byte, seek, advance func(*pebble.Iterator) bool, visit func(key, value []byte) (bool, error),
+) error {
 	return d.useIterator(start, end, func(iterator *pebble.Iterator) error {
-		for valid := iterator.First(); valid; valid = iterator.Next() {
+		for valid := seek(iterator); valid; valid = advance(iterator) {
 			value, err := iterator.ValueAndErr()
 			if err != nil {
 				return d.RecordFailure(err)

@@ -48,11 +48,12 @@ type Disk struct {
 	failed   chan struct{}
 }
 
-// Open locks directory, creating it if necessary, and opens its database.
-func Open(filesystem vfs.FS, directory string, logger *slog.Logger) (*Disk, error) {
+// Open locks directory, creating it if necessary, and opens its database. Each of tuners may change the
+// default options, which suit a small database.
+func Open(filesystem vfs.FS, directory string, logger *slog.Logger, tuners ...func(*pebble.Options)) (*Disk, error) {
 	d := &Disk{directory: directory, logger: logger, failed: make(chan struct{})}
 	d.fs = failStopFS{FS: filesystem, disk: d}
-	if err := d.openDatabase(); err != nil {
+	if err := d.openDatabase(tuners); err != nil {
 		return nil, fmt.Errorf("open database in %s: %w", directory, err)
 	}
 	return d, nil
