@@ -39,6 +39,9 @@ const (
 	CodeDenomPaused Code = "denom_paused"
 	// CodeFlowLimitExceeded means that the transfer would exceed the denom's FlowLimit.MaxOutflow.
 	CodeFlowLimitExceeded Code = "flow_limit_exceeded"
+	// CodeOverloaded means that a server had no capacity for the transaction. The same bytes may be
+	// submitted again.
+	CodeOverloaded Code = "overloaded"
 )
 
 // Rejection is the error for invalid input. It names the field and, where there is one, its value.

@@ -943,9 +943,13 @@ func (x *SubmitTransactionsResponse) GetResults() []*SubmitResult {
 // SubmitResult without a rejection means that the transaction is in the pool or already executed.
 // It is saved only once a finalized block has executed it.
 type SubmitResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Rejection     *Rejection             `protobuf:"bytes,2,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The code "overloaded" is not final: submit the same bytes again, later or elsewhere. It applies to
+	// all new transactions of one sender in the request, so their order holds.
+	Rejection *Rejection `protobuf:"bytes,2,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// Set only with the code "overloaded".
+	RetryAfterMs  uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -992,6 +996,13 @@ func (x *SubmitResult) GetRejection() *Rejection {
 		return x.Rejection
 	}
 	return nil
+}
+
+func (x *SubmitResult) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
 }
 
 type GetTransactionRequest struct {
@@ -2544,10 +2555,11 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\x19SubmitTransactionsRequest\x12\"\n" +
 	"\ftransactions\x18\x01 \x03(\fR\ftransactions\"S\n" +
 	"\x1aSubmitTransactionsResponse\x125\n" +
-	"\aresults\x18\x01 \x03(\v2\x1b.proofrelay.v1.SubmitResultR\aresults\"V\n" +
+	"\aresults\x18\x01 \x03(\v2\x1b.proofrelay.v1.SubmitResultR\aresults\"|\n" +
 	"\fSubmitResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x126\n" +
-	"\trejection\x18\x02 \x01(\v2\x18.proofrelay.v1.RejectionR\trejection\"\x9c\x01\n" +
+	"\trejection\x18\x02 \x01(\v2\x18.proofrelay.v1.RejectionR\trejection\x12$\n" +
+	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"\x9c\x01\n" +
 	"\x15GetTransactionRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12,\n" +
 	"\x12valid_until_height\x18\x02 \x01(\x04R\x10validUntilHeight\x12\x17\n" +

@@ -81,8 +81,9 @@ type LedgerServiceClient interface {
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 	// WaitForBlock answers once a block above after_height is finalized, or when wait_ms has passed.
 	WaitForBlock(context.Context, *connect.Request[v1.WaitForBlockRequest]) (*connect.Response[v1.WaitForBlockResponse], error)
-	// SubmitTransactions admits signed transactions in order. Resubmitting is always safe. A full
-	// pool refuses the whole request with `resource_exhausted` and a RetryDelay detail.
+	// SubmitTransactions admits signed transactions in order. Resubmitting is always safe. An overloaded
+	// pool refuses the heaviest senders first. If it refuses every transaction, the request fails with
+	// `resource_exhausted` and a RetryDelay detail.
 	SubmitTransactions(context.Context, *connect.Request[v1.SubmitTransactionsRequest]) (*connect.Response[v1.SubmitTransactionsResponse], error)
 	// GetTransaction proves a transaction's execution, or states that it was not executed.
 	GetTransaction(context.Context, *connect.Request[v1.GetTransactionRequest]) (*connect.Response[v1.GetTransactionResponse], error)
@@ -301,8 +302,9 @@ type LedgerServiceHandler interface {
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 	// WaitForBlock answers once a block above after_height is finalized, or when wait_ms has passed.
 	WaitForBlock(context.Context, *connect.Request[v1.WaitForBlockRequest]) (*connect.Response[v1.WaitForBlockResponse], error)
-	// SubmitTransactions admits signed transactions in order. Resubmitting is always safe. A full
-	// pool refuses the whole request with `resource_exhausted` and a RetryDelay detail.
+	// SubmitTransactions admits signed transactions in order. Resubmitting is always safe. An overloaded
+	// pool refuses the heaviest senders first. If it refuses every transaction, the request fails with
+	// `resource_exhausted` and a RetryDelay detail.
 	SubmitTransactions(context.Context, *connect.Request[v1.SubmitTransactionsRequest]) (*connect.Response[v1.SubmitTransactionsResponse], error)
 	// GetTransaction proves a transaction's execution, or states that it was not executed.
 	GetTransaction(context.Context, *connect.Request[v1.GetTransactionRequest]) (*connect.Response[v1.GetTransactionResponse], error)
