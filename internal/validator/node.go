@@ -226,7 +226,7 @@ func (n *node) openAPI() error {
 		return err
 	}
 	if n.options.Hooks != nil {
-		server.WrapHandler(n.options.Hooks.WrapAPIHandler)
+		server.Handler = n.options.Hooks.WrapAPIHandler(server.Handler)
 	}
 	listener, err := n.openListener("api_address", n.config.APIAddress)
 	if err == nil {

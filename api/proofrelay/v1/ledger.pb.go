@@ -1012,8 +1012,8 @@ type GetTransactionRequest struct {
 	ValidUntilHeight uint64 `protobuf:"varint,2,opt,name=valid_until_height,json=validUntilHeight,proto3" json:"valid_until_height,omitempty"`
 	// How long to wait until the transaction is executed or valid_until_height is finalized, at most 30,000.
 	WaitMs uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	// The first height that can execute a transaction with an account sequence. It can only lengthen
-	// the validity window, which by default is that of a transaction without a sequence.
+	// The first height that can execute a transaction with an account sequence. With 0, the
+	// validity window is that of a transaction without a sequence.
 	FirstValidHeight uint64 `protobuf:"varint,4,opt,name=first_valid_height,json=firstValidHeight,proto3" json:"first_valid_height,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

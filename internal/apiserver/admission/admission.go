@@ -6,25 +6,31 @@
 //   - Every connection has a request rate that other connections cannot use up.
 //   - Memory is charged for bytes that have arrived, never for an announced length, and a full
 //     budget aborts the slowest transfers before it refuses a new one.
+//   - Reads of stored data queue per address, and each address pays for its own bytes in waiting time.
 package admission
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"time"
 
 	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
 )
 
 // retryDelay is the delay that a refusal suggests.
 const retryDelay = 100 * time.Millisecond
 
-// Limits are the limits of a Controller. Each rate allows a burst of two seconds' worth.
+// Limits are the limits of a Controller. Each request rate allows a burst of two seconds' worth.
 type Limits struct {
 	MaxConnections int
 	// ConnectionRequestRate is the number of requests per second that any connection may make.
@@ -35,21 +41,34 @@ type Limits struct {
 	ProgressTimeout time.Duration
 	// MinEvictionAge is how long a transfer is safe from eviction by requests of the same address.
 	MinEvictionAge time.Duration
+	// MaxConcurrentReads bounds the cores that reads of stored data take. One address gets half of it.
+	MaxConcurrentReads int
+	// AddressReadBytesPerSecond paces those reads, after a burst of four seconds' worth.
+	AddressReadBytesPerSecond int
+	// MaxConcurrentStreams limits the requests on one HTTP/2 connection.
+	MaxConcurrentStreams int
+	// TrustedProxies are the peers whose X-Forwarded-For header names the client's address.
+	TrustedProxies []netip.Prefix
 }
 
 // DefaultLimits are the limits that docs/api.md states.
 var DefaultLimits = Limits{
-	MaxConnections:        4096,
-	ConnectionRequestRate: 500,
-	AddressRequestRate:    10_000,
-	ProgressTimeout:       5 * time.Second,
-	MinEvictionAge:        time.Second,
+	MaxConnections:            4096,
+	ConnectionRequestRate:     500,
+	AddressRequestRate:        10_000,
+	ProgressTimeout:           5 * time.Second,
+	MinEvictionAge:            time.Second,
+	MaxConcurrentReads:        4,
+	AddressReadBytesPerSecond: 64 << 20,
+	MaxConcurrentStreams:      256,
 }
 
 // Controller enforces Limits on one http.Server.
 type Controller struct {
 	limits      Limits
 	connections connectionTable
+	quotas      *lru.Cache[netip.Addr, *addressQuota]
+	readSlots   *semaphore.Weighted
 	errorWriter *connect.ErrorWriter
 	refusals    *prometheus.CounterVec
 }
@@ -57,6 +76,8 @@ type Controller struct {
 // NewController returns a Controller. registerer may be nil.
 func NewController(limits Limits, registerer prometheus.Registerer) *Controller {
 	c := &Controller{limits: limits, connections: newConnectionTable(), errorWriter: connect.NewErrorWriter()}
+	c.quotas, _ = lru.New[netip.Addr, *addressQuota](maxAddressQuotas) // fails only for a size that is not positive
+	c.readSlots = semaphore.NewWeighted(int64(limits.MaxConcurrentReads))
 	c.refusals = promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "proofrelay_api_limit_hits_total",
 		Help: "Connections and requests that an API limit refused or aborted.",
@@ -86,7 +107,7 @@ func (c *Controller) NewServer(handler http.Handler) *http.Server {
 		WriteTimeout: time.Minute,
 		IdleTimeout:  2 * time.Minute,
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams:          256,
+			MaxConcurrentStreams:          c.limits.MaxConcurrentStreams,
 			MaxReadFrameSize:              progressBytes,
 			MaxReceiveBufferPerConnection: 1 << 20,
 			MaxReceiveBufferPerStream:     1 << 20,
@@ -102,35 +123,55 @@ type Class struct {
 	MaxRequestBytes int64
 	// HandlerLimitsUploads exempts request bodies from the budget, for a handler that has its own.
 	HandlerLimitsUploads bool
+	// IsStream is for long-lived responses of small, flushed messages. They have no deadline between
+	// messages, are charged only their overhead, and are never evicted for their age.
+	IsStream bool
 }
 
 // WrapHandler applies the rate limits, the progress timeout and a new memory budget to next.
 func (c *Controller) WrapHandler(class Class, next http.Handler) http.Handler {
-	budget := newMemoryBudget(class.MemoryBytes, c.limits.MinEvictionAge, c.refusals)
+	budget := c.newBudget(class)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		connection := getConnection(request.Context())
-		exchange := newExchange(writer, request.Body, c, class)
-		exchange.lease = budget.newLease(connection.group.address, exchange.abortTransfer)
-		defer exchange.lease.release()
-		err := c.checkRequestRate(connection)
+		ctx, cancel := context.WithCancelCause(request.Context())
+		defer cancel(nil)
+		connection := getConnection(ctx)
+		identity := caller.FromContext(ctx)
+		forwardedAddress, isForwarded := caller.FindForwardedAddress(request, c.limits.TrustedProxies)
+		if isForwarded {
+			identity.Address = forwardedAddress
+			ctx = caller.NewContext(ctx, identity)
+		}
+		exchange := newExchange(writer, request, c, class)
+		exchange.quota = c.getQuota(identity.Address)
+		exchange.lease = budget.NewLease(identity.Address, 0, func() {
+			cancel(NewRetryError(errMemoryExhausted, retryDelay))
+			if !exchange.isWaiting.Load() {
+				exchange.abortTransfer()
+			}
+		})
+		defer exchange.lease.Release()
+		defer exchange.endRead()
+		var err error
+		// A proxy's connection carries many clients, so its own rate is available to none of them.
+		if isForwarded || !connection.limiter.Allow() {
+			err = c.checkAddressRate(exchange.quota)
+		}
 		if err == nil {
-			err = exchange.lease.reserveBytes(requestOverheadBytes)
+			err = exchange.reserveBytes(requestOverheadBytes)
 		}
 		if err != nil {
 			_ = c.errorWriter.Write(writer, request, err)
 			return
 		}
-		request = request.WithContext(newExchangeContext(request.Context(), exchange))
+		request = request.WithContext(context.WithValue(ctx, exchangeContextKey{}, exchange))
 		request.Body = exchange
 		next.ServeHTTP(exchange, request)
-		if !exchange.failed.Load() {
-			connection.recordUse()
-		}
+		exchange.recordUse()
 	})
 }
 
-func (c *Controller) checkRequestRate(connection *connection) error {
-	if connection.limiter.Allow() || connection.group.limiter.Allow() {
+func (c *Controller) checkAddressRate(quota *addressQuota) error {
+	if quota.requests.Allow() {
 		return nil
 	}
 	c.refusals.WithLabelValues("request_rate").Inc()

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
@@ -164,25 +163,28 @@ func TestStalledDownloadsCannotHoldTheMemoryBudget(t *testing.T) {
 	require.True(t, first != nil || second != nil, "a stalled download must have been aborted")
 }
 
-func TestRecentTransferIsEvictedOnlyForAnAddressThatUsesLess(t *testing.T) {
-	budget := newMemoryBudget(100, time.Hour, NewController(DefaultLimits, nil).refusals)
+func TestEvictionIsChargedToTheAddressThatUsesMore(t *testing.T) {
 	heavy, light := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
-	abortCount := 0
-	for range 2 {
-		transfer := budget.newLease(heavy, func() { abortCount++ })
-		require.NoError(t, transfer.reserveBytes(50))
-		transfer.setTransferring(true)
-		defer transfer.release()
-	}
-	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(budget.newLease(heavy, nil).reserveBytes(10)))
-	require.Zero(t, abortCount)
-	require.NoError(t, budget.newLease(light, nil).reserveBytes(10))
-	require.Equal(t, 1, abortCount)
-	require.Equal(t, map[netip.Addr]int64{heavy: 50, light: 10}, budget.usedByAddress)
-}
-
-func TestIPv6HostsAreGroupedByPrefix(t *testing.T) {
-	for remote, expected := range map[string]string{"[2001:db8::1:2]:80": "2001:db8::", "[::ffff:192.0.2.1]:80": "192.0.2.1"} {
-		require.Equal(t, expected, parseRemoteAddress(net.TCPAddrFromAddrPort(netip.MustParseAddrPort(remote))).String())
+	for name, test := range map[string]struct {
+		minEvictionAge  time.Duration
+		requester       netip.Addr
+		expectedVictims []netip.Addr
+	}{
+		"recent, for the same address":  {time.Hour, heavy, nil},
+		"recent, for a lighter address": {time.Hour, light, []netip.Addr{heavy}},
+		"slow, for the same address":    {0, heavy, []netip.Addr{heavy}},
+		"slow, for a lighter address":   {0, light, []netip.Addr{heavy}},
+	} {
+		limits := DefaultLimits
+		limits.MinEvictionAge = test.minEvictionAge
+		budget := NewController(limits, nil).newBudget(Class{MemoryBytes: 90})
+		var victims []netip.Addr
+		for _, address := range []netip.Addr{light, heavy, heavy} {
+			lease := budget.NewLease(address, 0, func() { victims = append(victims, address) })
+			require.True(t, lease.ReserveBytes(30))
+			lease.SetEvictable(true)
+		}
+		require.Equal(t, test.expectedVictims != nil, budget.NewLease(test.requester, 0, nil).ReserveBytes(10), name)
+		require.Equal(t, test.expectedVictims, victims, name)
 	}
 }

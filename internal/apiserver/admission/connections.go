@@ -33,7 +33,6 @@ func (c *connection) recordUse() {
 // addressGroup holds the open connections of one address, and exists only while there is one.
 type addressGroup struct {
 	address     netip.Addr
-	limiter     *rate.Limiter
 	connections map[*connection]struct{}
 }
 
@@ -58,19 +57,10 @@ func newRateLimiter(requestsPerSecond int) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(requestsPerSecond), 2*requestsPerSecond)
 }
 
-// parseRemoteAddress returns an IPv4 address, or the /64 prefix that one IPv6 host controls.
-func parseRemoteAddress(remote net.Addr) netip.Addr {
-	addressPort, _ := netip.ParseAddrPort(remote.String())
-	address := addressPort.Addr().Unmap()
-	if prefix, err := address.Prefix(64); err == nil {
-		return prefix.Addr()
-	}
-	return address
-}
-
 // registerConnection implements http.Server.ConnContext.
 func (c *Controller) registerConnection(ctx context.Context, socket net.Conn) context.Context {
-	table, address := &c.connections, parseRemoteAddress(socket.RemoteAddr())
+	table := &c.connections
+	address := caller.ParseAddress(socket.RemoteAddr().String())
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if len(table.connections) >= c.limits.MaxConnections {
@@ -79,12 +69,13 @@ func (c *Controller) registerConnection(ctx context.Context, socket net.Conn) co
 	}
 	group := table.groups[address]
 	if group == nil {
-		group = &addressGroup{address: address, limiter: newRateLimiter(c.limits.AddressRequestRate), connections: map[*connection]struct{}{}}
+		group = &addressGroup{address: address, connections: map[*connection]struct{}{}}
 		table.groups[address] = group
 	}
 	added := &connection{socket: socket, group: group, limiter: newRateLimiter(c.limits.ConnectionRequestRate)}
 	added.evictionDeadline.Store(time.Now().UnixNano())
-	table.connections[socket], group.connections[added] = added, struct{}{}
+	table.connections[socket] = added
+	group.connections[added] = struct{}{}
 	table.lastID++
 	ctx = caller.NewContext(ctx, caller.Identity{Address: address, ConnectionID: table.lastID})
 	return context.WithValue(ctx, connectionContextKey{}, added)

@@ -8,10 +8,12 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/proofrelay/proofrelay/internal/apiserver/membudget"
 )
 
 // progressBytes is the amount of a body that must be transferred within Limits.ProgressTimeout.
@@ -25,8 +27,12 @@ type exchange struct {
 	deadlines  *http.ResponseController
 	controller *Controller
 	class      Class
-	lease      *lease
-	failed     atomic.Bool
+	connection *connection
+	quota      *addressQuota
+	lease      *membudget.Lease
+	// isWaiting is set while the handler, and not a read or write of a body, is blocked.
+	isWaiting atomic.Bool
+	failed    atomic.Bool
 
 	readStarted   bool
 	receivedBytes int64
@@ -36,34 +42,46 @@ type exchange struct {
 	bytesUntilProgress int
 	// prepaidBytes is the part of the lease that Write may use without a further charge.
 	prepaidBytes int64
+	// responseBytes is the sum of ReserveResponseBytes, each byte of which is in memory copyCount times.
+	responseBytes int64
+	copyCount     int64
+	// isReading is set while the request holds the slots of BeginRead.
+	isReading bool
 }
 
-func newExchange(writer http.ResponseWriter, body io.ReadCloser, controller *Controller, class Class) *exchange {
-	return &exchange{
+func newExchange(writer http.ResponseWriter, request *http.Request, controller *Controller, class Class) *exchange {
+	e := &exchange{
 		ResponseWriter: writer,
-		body:           body,
+		body:           request.Body,
 		deadlines:      http.NewResponseController(writer),
 		controller:     controller,
+		connection:     getConnection(request.Context()),
 		class:          class,
 		prepaidBytes:   requestOverheadBytes,
+		copyCount:      binaryCopyCount,
 	}
+	if strings.Contains(strings.ToLower(request.Header.Get("Content-Type")), "json") {
+		e.copyCount = jsonCopyCount
+	}
+	return e
 }
 
 type exchangeContextKey struct{}
 
-func newExchangeContext(ctx context.Context, e *exchange) context.Context {
-	return context.WithValue(ctx, exchangeContextKey{}, e)
+func getExchange(ctx context.Context) *exchange { return ctx.Value(exchangeContextKey{}).(*exchange) }
+
+func (e *exchange) reserveBytes(byteCount int64) error {
+	if e.lease.ReserveBytes(byteCount) {
+		return nil
+	}
+	e.controller.refusals.WithLabelValues("memory").Inc()
+	return NewRetryError(errMemoryExhausted, retryDelay)
 }
 
-// ReserveResponseBytes charges byteCount bytes of the response to the request's memory budget,
-// before the handler loads them. ctx is the context of a request that WrapHandler admitted.
-func ReserveResponseBytes(ctx context.Context, byteCount int64) error {
-	e := ctx.Value(exchangeContextKey{}).(*exchange)
-	if err := e.lease.reserveBytes(byteCount); err != nil {
-		return err
+func (e *exchange) recordUse() {
+	if !e.failed.Load() {
+		e.connection.recordUse()
 	}
-	e.prepaidBytes += byteCount
-	return nil
 }
 
 func (e *exchange) abortTransfer() {
@@ -84,7 +102,7 @@ func (e *exchange) Read(buffer []byte) (int, error) {
 	}
 	if !e.readStarted {
 		e.readStarted = true
-		e.lease.setTransferring(true)
+		e.lease.SetEvictable(true)
 	}
 	if e.bytesUntilProgress <= 0 && !e.failed.Load() {
 		e.bytesUntilProgress = progressBytes
@@ -93,7 +111,8 @@ func (e *exchange) Read(buffer []byte) (int, error) {
 	count, err := e.body.Read(buffer)
 	e.bytesUntilProgress -= count
 	if refusal := e.chargeUpload(int64(count)); refusal != nil {
-		count, err = 0, refusal
+		count = 0
+		err = refusal
 	}
 	if err != nil {
 		e.readErr = e.finishUpload(err)
@@ -109,12 +128,12 @@ func (e *exchange) chargeUpload(byteCount int64) error {
 	if byteCount == 0 || e.class.HandlerLimitsUploads {
 		return nil
 	}
-	return e.lease.reserveBytes(byteCount)
+	return e.reserveBytes(byteCount)
 }
 
 // finishUpload ends the transfer of the request body, and returns the error to report for cause.
 func (e *exchange) finishUpload(cause error) error {
-	e.lease.setTransferring(false)
+	e.lease.SetEvictable(false)
 	if errors.Is(cause, io.EOF) {
 		_ = e.deadlines.SetReadDeadline(time.Time{})
 		return cause
@@ -131,16 +150,25 @@ func (e *exchange) finishUpload(cause error) error {
 // Close closes the request body.
 func (e *exchange) Close() error { return e.body.Close() }
 
+// chargeDownload charges the bytes that the handler built without ReserveResponseBytes. They are
+// already in memory, so a refusal would save nothing: the charge is capped at half of the budget.
+func (e *exchange) chargeDownload(byteCount int64) error {
+	unpaidBytes := byteCount - e.prepaidBytes
+	e.prepaidBytes = max(0, -unpaidBytes)
+	if unpaidBytes <= 0 || e.class.IsStream {
+		return nil
+	}
+	return e.reserveBytes(max(0, min(unpaidBytes, e.class.MemoryBytes/2-e.lease.GetUsage().Bytes)))
+}
+
 // Write writes the response body.
 func (e *exchange) Write(data []byte) (written int, err error) {
-	if e.prepaidBytes -= int64(len(data)); e.prepaidBytes < 0 {
-		if err := e.lease.reserveBytes(-e.prepaidBytes); err != nil {
-			e.abortTransfer() // The status may have been sent, so only a reset can signal the failure.
-			return 0, err
-		}
-		e.prepaidBytes = 0
+	e.endRead()
+	if err := e.chargeDownload(int64(len(data))); err != nil {
+		e.abortTransfer() // The status may have been sent, so only a reset can signal the failure.
+		return 0, err
 	}
-	e.lease.setTransferring(true)
+	e.lease.SetEvictable(true)
 	for chunk := range slices.Chunk(data, progressBytes) {
 		if !e.failed.Load() {
 			_ = e.deadlines.SetWriteDeadline(e.computeDeadline())
@@ -155,7 +183,12 @@ func (e *exchange) Write(data []byte) (written int, err error) {
 }
 
 // Flush implements http.Flusher, which gRPC requires.
-func (e *exchange) Flush() { _ = e.deadlines.Flush() }
+func (e *exchange) Flush() {
+	if e.deadlines.Flush() == nil && e.class.IsStream && !e.failed.Load() {
+		_ = e.deadlines.SetWriteDeadline(time.Time{})
+		e.recordUse()
+	}
+}
 
 // Unwrap lets a handler use an http.ResponseController.
 func (e *exchange) Unwrap() http.ResponseWriter { return e.ResponseWriter }

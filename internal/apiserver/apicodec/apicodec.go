@@ -20,11 +20,10 @@ const maxFieldsPerElement = 8
 // more than maxElements list elements; the handler still checks the exact limit, and names the field.
 // An unknown JSON field is an error, since ignoring a misspelt one would change the request's meaning.
 func WithHandlerCodecs(maxElements int) connect.HandlerOption {
-	maxValues := maxElements * maxFieldsPerElement
 	return connect.WithHandlerOptions(
-		connect.WithCodec(binaryCodec{maxElements: maxValues}),
-		connect.WithCodec(jsonCodec{name: "json", maxValues: maxValues}),
-		connect.WithCodec(jsonCodec{name: "json; charset=utf-8", maxValues: maxValues}),
+		connect.WithCodec(binaryCodec{maxElements: maxElements}),
+		connect.WithCodec(jsonCodec{name: "json", maxElements: maxElements}),
+		connect.WithCodec(jsonCodec{name: "json; charset=utf-8", maxElements: maxElements}),
 	)
 }
 
@@ -48,7 +47,9 @@ type binaryCodec struct{ maxElements int }
 
 func (binaryCodec) Name() string { return "proto" }
 
-func (binaryCodec) Marshal(message any) ([]byte, error) { return proto.Marshal(message.(proto.Message)) }
+func (binaryCodec) Marshal(message any) ([]byte, error) {
+	return proto.Marshal(message.(proto.Message))
+}
 
 func (c binaryCodec) Unmarshal(encoded []byte, target any) error {
 	message := target.(proto.Message)
@@ -61,8 +62,8 @@ func (c binaryCodec) Unmarshal(encoded []byte, target any) error {
 }
 
 type jsonCodec struct {
-	name      string
-	maxValues int
+	name        string
+	maxElements int
 }
 
 func (c jsonCodec) Name() string { return c.name }
@@ -72,8 +73,8 @@ func (jsonCodec) Marshal(message any) ([]byte, error) {
 }
 
 func (c jsonCodec) Unmarshal(encoded []byte, message any) error {
-	if valueCount := bytes.Count(encoded, []byte{','}); valueCount > c.maxValues {
-		return fmt.Errorf("has %d fields and list elements, expected at most %d", valueCount, c.maxValues)
+	if valueCount := bytes.Count(encoded, []byte{','}); valueCount/maxFieldsPerElement > c.maxElements {
+		return fmt.Errorf("has %d fields and list elements, but a list is limited to %d", valueCount, c.maxElements)
 	}
 	return protojson.Unmarshal(encoded, message.(proto.Message))
 }

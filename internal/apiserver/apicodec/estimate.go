@@ -74,8 +74,8 @@ func (e *sizeEstimate) addField(payload []byte, field protoreflect.FieldDescript
 		e.elementCount += valueCount
 		e.byteCount += valueCount * getValueSize(field)
 	}
-	if e.elementCount > e.maxElements {
-		return fmt.Errorf("has more than %d list elements", e.maxElements)
+	if e.elementCount/maxFieldsPerElement > e.maxElements {
+		return fmt.Errorf("has at least %d list elements, but a list is limited to %d", e.elementCount, e.maxElements)
 	}
 	if e.byteCount > e.maxBytes {
 		return fmt.Errorf("has list elements that would take more than %d bytes of memory", e.maxBytes)

@@ -1,5 +1,5 @@
 // Package caller carries the network identity of an API client in a request context. The server
-// sets it from the socket and never from a request header, so a client cannot choose it.
+// sets it from the socket or from a trusted proxy's header, so a client cannot choose it.
 package caller
 
 import (

@@ -23,8 +23,6 @@ import (
 var (
 	// ErrNotFound reports that the requested data is not stored.
 	ErrNotFound = errors.New("not found")
-	// ErrPruned reports that the requested height is below the retained range.
-	ErrPruned = errors.New("pruned")
 	// ErrCorrupt reports stored data that fails its checksum or cannot be decoded.
 	ErrCorrupt = errors.New("corrupt data")
 )

@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
-	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
+	"github.com/proofrelay/proofrelay/internal/apiserver/apicodec"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 	"github.com/proofrelay/proofrelay/internal/validator/chain"
 	"github.com/proofrelay/proofrelay/internal/validator/relaypool"
@@ -63,7 +63,7 @@ func NewHandler(options Options) (path string, handler http.Handler) {
 	// request use more memory than it was charged for.
 	path, handler = proofrelayv1connect.NewRelayServiceHandler(relayService,
 		connect.WithCompression("gzip", nil, nil),
-		admission.WithElementLimit(maxListLength),
+		apicodec.WithHandlerCodecs(maxListLength),
 		connect.WithConditionalHandlerOptions(func(spec connect.Spec) []connect.HandlerOption {
 			if spec.Procedure == proofrelayv1connect.RelayServiceSubmitRelayProcedure {
 				return []connect.HandlerOption{connect.WithReadMaxBytes(maxRequestBytes)}

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/validator/chain"
@@ -81,7 +82,7 @@ func (p *statePins) findBlock(height uint64) *chain.Block {
 }
 
 func (s *ledgerService) selectStateBlock(ctx context.Context, height uint64) (*chain.Block, error) {
-	if err := s.checkFinalized(max(height, 1)); err != nil {
+	if err := s.CheckFinalized(max(height, 1)); err != nil {
 		return nil, err
 	}
 	if height == 0 {
@@ -95,7 +96,7 @@ func (s *ledgerService) selectStateBlock(ctx context.Context, height uint64) (*c
 
 func (s *ledgerService) GetBalanceProofs(ctx context.Context, request *connect.Request[proofrelayv1.GetBalanceProofsRequest]) (*connect.Response[proofrelayv1.GetBalanceProofsResponse], error) {
 	addresses := request.Msg.GetAddresses()
-	if err := checkLimit("addresses", len(addresses), apilimits.MaxBalanceAddresses); err != nil {
+	if err := apiserver.CheckLimit("addresses", len(addresses), apilimits.MaxBalanceAddresses); err != nil {
 		return nil, err
 	}
 	for index, address := range addresses {
@@ -106,6 +107,9 @@ func (s *ledgerService) GetBalanceProofs(ctx context.Context, request *connect.R
 	}
 	block, err := s.selectStateBlock(ctx, request.Msg.GetHeight())
 	if err != nil {
+		return nil, err
+	}
+	if err := admission.BeginRead(ctx); err != nil {
 		return nil, err
 	}
 	response := &proofrelayv1.GetBalanceProofsResponse{Height: block.Height, Header: block.SignedHeader}

@@ -19,6 +19,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
+	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -76,7 +77,7 @@ func TestRequestSizeLimits(t *testing.T) {
 	fullBundle := slices.Repeat([][]byte{make([]byte, protocol.MaxBundleSize/protocol.MaxBundleTransactions)}, protocol.MaxBundleTransactions)
 	for _, service := range []proofrelayv1connect.LedgerServiceClient{node.service, jsonService} {
 		require.Len(t, callMethod(t, service.SubmitTransactions, &proofrelayv1.SubmitTransactionsRequest{Transactions: fullBundle}).GetResults(), len(fullBundle))
-		oversized := &proofrelayv1.SubmitTransactionsRequest{Transactions: [][]byte{make([]byte, maxSubmitRequestBytes)}}
+		oversized := &proofrelayv1.SubmitTransactionsRequest{Transactions: [][]byte{make([]byte, apiserver.DefaultClasses.Submit.MaxRequestBytes)}}
 		requireFailure(t, service.SubmitTransactions, oversized, connect.CodeResourceExhausted, "exceeds the limit")
 		emptyElements := &proofrelayv1.SubmitTransactionsRequest{Transactions: make([][]byte, 100_000)}
 		requireFailure(t, service.SubmitTransactions, emptyElements, connect.CodeInvalidArgument, "limited to 4096")

@@ -7,13 +7,10 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver"
+	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/ledger/channel"
 	"github.com/proofrelay/proofrelay/protocol"
-)
-
-const (
-	maxChannelsPerPage = 1000
-	maxStateKeyBytes   = 64
 )
 
 func (s *ledgerService) GetBalances(_ context.Context, request *connect.Request[proofrelayv1.GetBalancesRequest]) (*connect.Response[proofrelayv1.GetBalancesResponse], error) {
@@ -21,7 +18,7 @@ func (s *ledgerService) GetBalances(_ context.Context, request *connect.Request[
 	if err != nil {
 		return nil, err
 	}
-	if err := s.checkFinalized(1); err != nil {
+	if err := s.CheckFinalized(1); err != nil {
 		return nil, err
 	}
 	latest := s.Tip.Latest()
@@ -34,10 +31,10 @@ func (s *ledgerService) GetBalances(_ context.Context, request *connect.Request[
 
 func (s *ledgerService) GetStateProof(_ context.Context, request *connect.Request[proofrelayv1.GetStateProofRequest]) (*connect.Response[proofrelayv1.GetStateProofResponse], error) {
 	key := request.Msg.GetKey()
-	if len(key) == 0 || len(key) > maxStateKeyBytes {
-		return nil, protocol.Rejectf(protocol.CodeInvalidField, "key", "", "has %d bytes, expected 1 to %d", len(key), maxStateKeyBytes)
+	if len(key) == 0 || len(key) > apilimits.MaxStateKeyBytes {
+		return nil, protocol.Rejectf(protocol.CodeInvalidField, "key", "", "has %d bytes, expected 1 to %d", len(key), apilimits.MaxStateKeyBytes)
 	}
-	if err := s.checkFinalized(1); err != nil {
+	if err := s.CheckFinalized(1); err != nil {
 		return nil, err
 	}
 	latest := s.Tip.Latest()
@@ -49,8 +46,8 @@ func (s *ledgerService) GetStateProof(_ context.Context, request *connect.Reques
 }
 
 func (s *ledgerService) ListChannels(_ context.Context, request *connect.Request[proofrelayv1.ListChannelsRequest]) (*connect.Response[proofrelayv1.ListChannelsResponse], error) {
-	limit := cmp.Or(request.Msg.GetLimit(), maxChannelsPerPage)
-	if err := checkLimit("limit", limit, maxChannelsPerPage); err != nil {
+	limit := cmp.Or(request.Msg.GetLimit(), apilimits.MaxChannelsPerPage)
+	if err := apiserver.CheckLimit("limit", limit, apilimits.MaxChannelsPerPage); err != nil {
 		return nil, err
 	}
 	response := &proofrelayv1.ListChannelsResponse{}

@@ -2,38 +2,33 @@ package rpc
 
 import (
 	"context"
-	"time"
+	"errors"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver/historyapi"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
-	"github.com/proofrelay/proofrelay/internal/validator/chain"
-)
-
-const (
-	maxWaitMilliseconds = 30_000
-	// maxLongPolls leaves half of queryClass to other requests. Further polls wait overflowWait at
-	// most, so their clients still see each block in time.
-	maxLongPolls = 2048
-	overflowWait = 100 * time.Millisecond
-	// maxIndexLookups bounds the cores that a flood of history lookups can take from consensus.
-	maxIndexLookups = 2
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // ledgerService implements proofrelay.v1.LedgerService. Its methods other than GetStatus run only
 // once the tip is ready.
 type ledgerService struct {
 	Options
-	pins         statePins
-	longPolls    *semaphore.Weighted
-	indexLookups *semaphore.Weighted
+	*historyapi.Service
+	pins statePins
 }
 
-func newLedgerService(options Options) *ledgerService {
-	return &ledgerService{Options: options, longPolls: semaphore.NewWeighted(maxLongPolls), indexLookups: semaphore.NewWeighted(maxIndexLookups)}
+var errCatchingUp = errors.New("validator is catching up")
+
+func (s *ledgerService) checkReady() error {
+	if !s.Tip.IsReady() {
+		return errCatchingUp
+	}
+	return nil
 }
 
 func (s *ledgerService) GetStatus(context.Context, *connect.Request[proofrelayv1.GetStatusRequest]) (*connect.Response[proofrelayv1.GetStatusResponse], error) {
@@ -44,16 +39,26 @@ func (s *ledgerService) GetStatus(context.Context, *connect.Request[proofrelayv1
 		Ready:     s.Tip.IsReady(),
 	}
 	if !response.Ready {
+		response.NetworkId = s.NetworkID.String()
+		response.NotReadyReason = errCatchingUp.Error()
 		return connect.NewResponse(response), nil
 	}
 	state := s.Tip.Latest().State
 	response.Height = state.Height()
-	response.EarliestHeight = s.Store.GetHistoryRange().First
+	identity := state.Parameters().Identity()
+	response.NetworkId = identity.NetworkID.String()
+	response.GenesisVersion = uint32(identity.GenesisVersion)
+	response.ProtocolVersion = uint32(getBlockVersion(state))
+	retained, last := historyapi.ConvertRanges(s.Store.GetHistoryRanges().Intersect(eventlog.HeightRange{Last: state.Height()}), state.Height())
+	response.RetainedRanges = retained
+	response.EarliestHeight = last.First
 	response.LightClient = describeLightClient(state)
 	response.GovernanceSequence = state.GovernanceSequence()
 	response.PooledTransactions = uint64(s.Mempool.CountTransactions())
 	live := state.Channels().LiveCounts()
-	response.LiveCommitments, response.LivePackets, response.LiveReceipts = uint64(live.Commitments), uint64(live.Packets), uint64(live.Receipts)
+	response.LiveCommitments = uint64(live.Commitments)
+	response.LivePackets = uint64(live.Packets)
+	response.LiveReceipts = uint64(live.Receipts)
 	for _, validator := range state.Validators() {
 		response.Validators = append(response.Validators, &proofrelayv1.Validator{PublicKey: validator.PublicKey.String(), Power: validator.Power})
 	}
@@ -65,28 +70,11 @@ func (s *ledgerService) GetStatus(context.Context, *connect.Request[proofrelayv1
 
 func (s *ledgerService) WaitForBlock(ctx context.Context, request *connect.Request[proofrelayv1.WaitForBlockRequest]) (*connect.Response[proofrelayv1.WaitForBlockResponse], error) {
 	afterHeight := request.Msg.GetAfterHeight()
-	latest, err := s.waitForHeight(ctx, max(afterHeight, afterHeight+1), request.Msg.GetWaitMs())
-	if err != nil {
+	if _, err := s.WaitForHeight(ctx, max(afterHeight, afterHeight+1), request.Msg.GetWaitMs()); err != nil {
 		return nil, err
 	}
+	latest := s.Tip.Latest()
 	return connect.NewResponse(&proofrelayv1.WaitForBlockResponse{Height: latest.Height, LightClient: describeLightClient(latest.State)}), nil
-}
-
-// waitForHeight returns the latest block once it has reached height, or when waitMilliseconds have passed.
-func (s *ledgerService) waitForHeight(ctx context.Context, height uint64, waitMilliseconds uint32) (*chain.Block, error) {
-	if err := checkLimit("wait_ms", waitMilliseconds, maxWaitMilliseconds); err != nil {
-		return nil, err
-	}
-	timeout := time.Duration(waitMilliseconds) * time.Millisecond
-	if s.longPolls.TryAcquire(1) {
-		defer s.longPolls.Release(1)
-	} else {
-		timeout = min(timeout, overflowWait)
-	}
-	waitCtx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	_, _ = s.Tip.WaitForHeight(waitCtx, height) // Only the end of ctx itself is an error.
-	return s.Tip.Latest(), ctx.Err()
 }
 
 func describeLightClient(state *ledger.State) *proofrelayv1.LightClientState {
@@ -95,4 +83,9 @@ func describeLightClient(state *ledger.State) *proofrelayv1.LightClientState {
 		LatestHeight: client.LatestHeight(), Frozen: client.IsFrozen(), ValidatorsHash: client.ValidatorsHash().String(),
 		RecoveryHeight: client.RecoveryHeight(),
 	}
+}
+
+// getBlockVersion returns the protocol version of the block that produced state.
+func getBlockVersion(state *ledger.State) protocol.Version {
+	return state.Parameters().Identity().GenesisVersion
 }

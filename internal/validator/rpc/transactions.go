@@ -1,18 +1,20 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/netip"
-	"slices"
 
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/validator/mempool"
-	"github.com/proofrelay/proofrelay/internal/validator/store/history"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -28,12 +30,15 @@ func (s *ledgerService) SubmitTransactions(ctx context.Context, request *connect
 	if overload, ok := errors.AsType[*mempool.OverloadError](err); ok {
 		return nil, admission.NewRetryError(err, overload.RetryAfter)
 	}
+	if errors.Is(err, mempool.ErrNotReady) {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
 	if err != nil {
 		return nil, err
 	}
 	response := &proofrelayv1.SubmitTransactionsResponse{Results: make([]*proofrelayv1.SubmitResult, len(results))}
 	for index, result := range results {
-		response.Results[index] = &proofrelayv1.SubmitResult{Rejection: convertRejection(result.Rejection)}
+		response.Results[index] = &proofrelayv1.SubmitResult{Rejection: apiserver.ConvertRejection(result.Rejection)}
 		if !result.ID.IsZero() {
 			response.Results[index].Id = result.ID.String()
 		}
@@ -48,34 +53,47 @@ func (s *ledgerService) GetTransaction(ctx context.Context, request *connect.Req
 	}
 	// The pool is read first, so that a transaction that moves to a block meanwhile is seen in one of them.
 	poolStatus := s.Mempool.GetStatus(id)
-	latest := s.Tip.Latest()
-	if err := s.indexLookups.Acquire(ctx, 1); err != nil {
-		return nil, err
+	response, err := s.Service.GetTransaction(ctx, request)
+	if err != nil || response.Msg.GetBlock() != nil {
+		return response, err
 	}
-	execution, searched, err := s.Store.FindTransaction(id)
-	s.indexLookups.Release(1)
-	if err != nil {
-		return nil, err
+	if request.Msg.GetWaitMs() > 0 {
+		request.Msg.WaitMs = 0
+		return s.GetTransaction(ctx, request) // poolStatus is as old as the wait.
 	}
-	searched.Last = min(searched.Last, latest.Height)
-	response := &proofrelayv1.GetTransactionResponse{FirstHeight: searched.First, LastHeight: searched.Last}
-	if execution != nil && searched.Contains(execution.Height) {
-		response.Block, err = s.loadBlockEvents(ctx, execution.Height, func(eventIndex int, _ *history.EventInfo) bool {
-			return slices.Contains(execution.EventIndexes, eventIndex)
-		})
-		return connect.NewResponse(response), err
+	response.Msg.Pooled = poolStatus.IsPooled
+	response.Msg.LastFailure = apiserver.ConvertRejection(poolStatus.LastFailure)
+	state := s.Tip.Latest().State
+	window := computeValidityWindow(request.Msg, state.Parameters().MaxValidityBlocks)
+	for _, searched := range response.Msg.GetSearchedRanges() {
+		if !window.IsEmpty() && searched.GetFirstHeight() <= window.First && window.Last <= searched.GetLastHeight() {
+			response.Msg.FirstHeight = searched.GetFirstHeight()
+			response.Msg.LastHeight = searched.GetLastHeight()
+			response.Msg.NonInclusion = s.signNonInclusion(state, id, searched)
+		}
 	}
-	response.Pooled, response.LastFailure = poolStatus.IsPooled, convertRejection(poolStatus.LastFailure)
-	window := computeValidityWindow(request.Msg.GetValidUntilHeight(), latest.State.Parameters().MaxValidityBlocks)
-	if searched.Contains(window.First) && searched.Contains(window.Last) {
-		statement := protocol.NonInclusion{LedgerID: s.LedgerID, TransactionID: id, FirstHeight: searched.First, LastHeight: searched.Last}
-		signature := s.PrivateKey.Sign(statement.GetSignedBytes())
-		response.NonInclusion = &proofrelayv1.NonInclusion{PublicKey: s.PrivateKey.PublicKey().String(), Signature: signature[:]}
-	}
-	return connect.NewResponse(response), nil
+	return response, nil
 }
 
-// computeValidityWindow returns the heights that can execute a transaction with validUntilHeight.
-func computeValidityWindow(validUntilHeight, maxValidityBlocks uint64) history.HeightRange {
-	return history.HeightRange{First: max(validUntilHeight, maxValidityBlocks+1) - maxValidityBlocks, Last: validUntilHeight}
+// signNonInclusion states that no block of searched, which has no gap, executed the transaction id.
+func (s *ledgerService) signNonInclusion(state *ledger.State, id protocol.Hash, searched *proofrelayv1.HeightRange) *proofrelayv1.NonInclusion {
+	statement := protocol.NonInclusion{
+		LedgerID:      s.LedgerID,
+		TransactionID: id,
+		FirstHeight:   searched.GetFirstHeight(),
+		LastHeight:    searched.GetLastHeight(),
+	}
+	version := getBlockVersion(state)
+	if version >= protocol.Version2 {
+		statement.NetworkID = state.Parameters().Identity().NetworkID
+	}
+	signature := s.PrivateKey.Sign(statement.GetSignedBytes())
+	return &proofrelayv1.NonInclusion{PublicKey: s.PrivateKey.PublicKey().String(), Signature: signature[:], ProtocolVersion: uint32(version)}
+}
+
+// computeValidityWindow returns the heights that can execute the transaction that query describes.
+func computeValidityWindow(query *proofrelayv1.GetTransactionRequest, maxValidityBlocks uint64) eventlog.HeightRange {
+	lastHeight := query.GetValidUntilHeight()
+	firstHeight := max(lastHeight, maxValidityBlocks+1) - maxValidityBlocks
+	return eventlog.HeightRange{First: cmp.Or(query.GetFirstValidHeight(), firstHeight), Last: lastHeight}
 }

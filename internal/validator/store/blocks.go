@@ -93,6 +93,15 @@ func (s *Store) GetBlock(height uint64) (block *Block, err error) {
 	return block, err
 }
 
+// GetSignedHeader returns the header at height, with the errors of GetBlock.
+func (s *Store) GetSignedHeader(height uint64) ([]byte, error) {
+	block, err := s.GetBlock(height)
+	if err != nil {
+		return nil, err
+	}
+	return bytes.Clone(block.SignedHeader), nil // The original would keep all items in memory.
+}
+
 // ListValidatorSetChanges returns up to limit changes at or above fromHeight, in ascending order of
 // height. A limit of 0 returns all of them.
 func (s *Store) ListValidatorSetChanges(fromHeight uint64, limit int) (changes []ValidatorSetChange, err error) {

@@ -3,7 +3,7 @@ package store
 import (
 	"fmt"
 
-	"github.com/proofrelay/proofrelay/internal/validator/store/history"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -22,11 +22,16 @@ func (s *Store) AppendEvents(height uint64, events []protocol.EncodedEvent) erro
 }
 
 // GetHistoryRange returns the heights whose events are stored.
-func (s *Store) GetHistoryRange() history.HeightRange { return s.history.GetRange() }
+func (s *Store) GetHistoryRange() eventlog.HeightRange { return s.history.GetRange() }
+
+// GetHistoryRanges returns exactly the heights whose events are stored.
+func (s *Store) GetHistoryRanges() eventlog.Ranges {
+	return eventlog.Ranges(nil).Union(s.history.GetRange())
+}
 
 // ListEvents describes the events of the block at height. Outside GetHistoryRange it returns
 // ErrPruned or ErrNotFound.
-func (s *Store) ListEvents(height uint64) (events []history.EventInfo, err error) {
+func (s *Store) ListEvents(height uint64) (events []eventlog.EventInfo, err error) {
 	err = s.runOperation(func() error {
 		events, err = s.history.ListEvents(height)
 		return err
@@ -44,18 +49,22 @@ func (s *Store) ReadEventBodies(height uint64, eventIndexes []int) (bodies [][]b
 }
 
 // FindTransaction returns the execution of the transaction id, or nil if no block in searched executed it.
-func (s *Store) FindTransaction(id protocol.Hash) (execution *history.Execution, searched history.HeightRange, err error) {
+func (s *Store) FindTransaction(id protocol.Hash) (execution *eventlog.Execution, searched eventlog.Ranges, err error) {
 	err = s.runOperation(func() error {
-		execution, searched, err = s.history.FindTransaction(id)
+		var heights eventlog.HeightRange
+		execution, heights, err = s.history.FindTransaction(id)
+		searched = searched.Union(heights)
 		return err
 	})
 	return execution, searched, err
 }
 
 // FindBatchEvents returns, in ascending order, the events in searched that have kind and are about the batch id.
-func (s *Store) FindBatchEvents(kind protocol.EventKind, id protocol.BatchID) (positions []history.EventPosition, searched history.HeightRange, err error) {
+func (s *Store) FindBatchEvents(kind protocol.EventKind, id protocol.BatchID) (positions []eventlog.EventPosition, searched eventlog.Ranges, err error) {
 	err = s.runOperation(func() error {
-		positions, searched, err = s.history.FindBatchEvents(kind, id)
+		var heights eventlog.HeightRange
+		positions, heights, err = s.history.FindBatchEvents(kind, id)
+		searched = searched.Union(heights)
 		return err
 	})
 	return positions, searched, err

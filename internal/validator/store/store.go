@@ -16,6 +16,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
 	"github.com/proofrelay/proofrelay/internal/validator/store/bodystore"
 	"github.com/proofrelay/proofrelay/internal/validator/store/history"
@@ -41,11 +43,11 @@ var (
 	// ErrNotFound reports a body or checkpoint that is not stored, or a height above the latest.
 	ErrNotFound = disk.ErrNotFound
 	// ErrPruned reports a height below the retained range.
-	ErrPruned = disk.ErrPruned
+	ErrPruned = eventlog.ErrPruned
 	// ErrCorrupt reports stored data that fails its checksum or cannot be decoded.
 	ErrCorrupt = disk.ErrCorrupt
 	// ErrClosed reports a call after Close.
-	ErrClosed = errors.New("store is closed")
+	ErrClosed = fmt.Errorf("store: %w", fs.ErrClosed)
 )
 
 // Options configures a Store.

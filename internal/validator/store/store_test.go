@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
-	"github.com/proofrelay/proofrelay/internal/validator/store/history"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -23,7 +23,7 @@ func TestZeroRetentionKeepsEverythingAcrossRestartsAndIndexMerges(t *testing.T) 
 		s := openStore(t, buildOptions(memory, 0))
 		replayLog(t, s)
 		finalizeBlocks(t, s, lastHeight)
-		require.Equal(t, history.HeightRange{First: 1, Last: lastHeight}, s.GetHistoryRange())
+		require.Equal(t, eventlog.HeightRange{First: 1, Last: lastHeight}, s.GetHistoryRange())
 		verifyStore(t, s)
 		require.NoError(t, s.Close())
 	}
@@ -65,7 +65,7 @@ func TestRetentionKeepsDiskUseFlat(t *testing.T) {
 	execution, searched, err := s.FindTransaction(buildTransactionID(879, 0))
 	require.NoError(t, err)
 	require.Nil(t, execution)
-	require.Equal(t, history.HeightRange{First: 880, Last: 900}, searched)
+	require.Equal(t, eventlog.Ranges{{First: 880, Last: 900}}, searched)
 
 	keyCounts := map[disk.Table]int{}
 	require.NoError(t, s.disk.Scan(nil, nil, func(key, _ []byte) (bool, error) {
@@ -148,11 +148,11 @@ func TestTransactionIDsWithOneIndexKeyAreDistinguished(t *testing.T) {
 	verifyHeight(t, s, 1)
 	execution, _, err := s.FindTransaction(sendID)
 	require.NoError(t, err)
-	require.Equal(t, &history.Execution{Height: 2, EventIndexes: []int{1, 2}}, execution)
+	require.Equal(t, &eventlog.Execution{Height: 2, EventIndexes: []int{1, 2}}, execution)
 	execution, searched, err := s.FindTransaction(absentID)
 	require.NoError(t, err)
 	require.Nil(t, execution)
-	require.Equal(t, history.HeightRange{First: 1, Last: 2}, searched)
+	require.Equal(t, eventlog.Ranges{{First: 1, Last: 2}}, searched)
 }
 
 func TestLookupRangeIsExactDuringPruningAndMerging(t *testing.T) {
@@ -179,7 +179,7 @@ func TestImportSnapshotRestartsLogAndHistory(t *testing.T) {
 	finalizeBlocks(t, s, 8)
 	imported := ValidatorSetChange{Height: 30, SignedHeader: []byte("header 30")}
 	require.NoError(t, s.ImportSnapshot(buildBlock(50), []ValidatorSetChange{imported}, newStateWriter(50)))
-	require.Equal(t, history.HeightRange{First: 51, Last: 50}, s.GetHistoryRange())
+	require.Equal(t, eventlog.HeightRange{First: 51, Last: 50}, s.GetHistoryRange())
 	require.NoError(t, errors.Join(s.runMaintenance(), s.Close()))
 	paths, _ := measureFiles(t, memory, "bodies", "events", "index")
 	require.Empty(t, paths)
@@ -188,7 +188,7 @@ func TestImportSnapshotRestartsLogAndHistory(t *testing.T) {
 	replayLog(t, s)
 	finalizeBlocks(t, s, 53)
 	verifyStore(t, s)
-	require.Equal(t, history.HeightRange{First: 51, Last: 53}, s.GetHistoryRange())
+	require.Equal(t, eventlog.HeightRange{First: 51, Last: 53}, s.GetHistoryRange())
 	changes, err := s.ListValidatorSetChanges(0, 0)
 	require.NoError(t, err)
 	require.Equal(t, []ValidatorSetChange{{7, []byte("header 7")}, imported}, changes)
@@ -243,7 +243,7 @@ func TestVersion1DirectoryStillOpens(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/version1")))
 	s := openStore(t, Options{Directory: directory, BlockInterval: testBlockInterval})
-	require.Equal(t, history.HeightRange{First: 1, Last: fixtureHeight}, s.GetHistoryRange())
+	require.Equal(t, eventlog.HeightRange{First: 1, Last: fixtureHeight}, s.GetHistoryRange())
 	require.Equal(t, []uint64{10, 5}, s.ListCheckpoints())
 	replayLog(t, s)
 	finalizeBlocks(t, s, 2*fixtureHeight)

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/proofrelay/proofrelay/internal/validator/store/history"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -167,10 +167,10 @@ func verifyHeight(t testing.TB, s *Store, height uint64) {
 
 	execution, _, err := s.FindTransaction(buildTransactionID(height, 0))
 	require.NoError(t, err)
-	require.Equal(t, &history.Execution{Height: height, EventIndexes: []int{0, 1}}, execution)
+	require.Equal(t, &eventlog.Execution{Height: height, EventIndexes: []int{0, 1}}, execution)
 	positions, _, err := s.FindBatchEvents(protocol.EventBatchSent, protocol.BatchID{BatchIndex: height})
 	require.NoError(t, err)
-	require.Equal(t, []history.EventPosition{{Height: height, EventIndex: 1}}, positions)
+	require.Equal(t, []eventlog.EventPosition{{Height: height, EventIndex: 1}}, positions)
 }
 
 func verifyBody(t testing.TB, s *Store, label string, height uint64) {

@@ -17,6 +17,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
 	"github.com/proofrelay/proofrelay/internal/validator/store/keyindex"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -28,12 +29,6 @@ const (
 	// maxQueuedBlocks bounds the memory of the queue. Append blocks while the writer is that far behind.
 	maxQueuedBlocks = 4
 )
-
-// HeightRange is an inclusive range of heights. It is empty if Last is below First.
-type HeightRange struct{ First, Last uint64 }
-
-// Contains reports whether height is in r.
-func (r HeightRange) Contains(height uint64) bool { return r.First <= height && height <= r.Last }
 
 // queuedBlock is a block that the writer has not finished.
 type queuedBlock struct {
@@ -66,7 +61,7 @@ type History struct {
 
 // Open recovers the durable history of d and starts the writer.
 func Open(d *disk.Disk) (*History, error) {
-	durable := HeightRange{First: 1}
+	durable := eventlog.HeightRange{First: 1}
 	value, err := d.Get(disk.TableHistoryRange.EncodeKey())
 	if err == nil {
 		err = disk.DecodeIntegers(value, &durable.First, &durable.Last)
@@ -97,14 +92,14 @@ func formatEventFileName(firstHeight uint64) string {
 }
 
 // recoverEventFiles removes the event files above durableHeight and returns the ranges of the others.
-func recoverEventFiles(d *disk.Disk, durableHeight uint64) ([]HeightRange, error) {
+func recoverEventFiles(d *disk.Disk, durableHeight uint64) ([]eventlog.HeightRange, error) {
 	names, err := d.ListFiles(eventFileDirectory)
 	if err != nil {
 		return nil, err
 	}
-	var files []HeightRange
+	var files []eventlog.HeightRange
 	for _, name := range names {
-		file := HeightRange{Last: durableHeight}
+		file := eventlog.HeightRange{Last: durableHeight}
 		if _, err := fmt.Sscanf(name, eventFileNameFormat, &file.First); err != nil {
 			continue
 		}
@@ -123,12 +118,12 @@ func recoverEventFiles(d *disk.Disk, durableHeight uint64) ([]HeightRange, error
 }
 
 // GetRange returns the heights that the history covers.
-func (h *History) GetRange() HeightRange {
+func (h *History) GetRange() eventlog.HeightRange {
 	h.rangeMutex.RLock()
 	defer h.rangeMutex.RUnlock()
 	h.queueMutex.Lock()
 	defer h.queueMutex.Unlock()
-	return HeightRange{First: h.firstHeight, Last: h.lastHeight}
+	return eventlog.HeightRange{First: h.firstHeight, Last: h.lastHeight}
 }
 
 // Append adds the events of the next height, which the caller must not modify afterwards. It

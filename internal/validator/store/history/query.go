@@ -4,22 +4,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
 	"github.com/proofrelay/proofrelay/protocol"
 )
-
-// EventPosition identifies an event.
-type EventPosition struct {
-	Height     uint64
-	EventIndex int
-}
-
-// Execution locates the events of an executed transaction.
-type Execution struct {
-	Height uint64
-	// EventIndexes holds its TransactionsIncluded event and its BatchSent or SendsExecuted event.
-	EventIndexes []int
-}
 
 // blockReader reads the events of one block from the queue or from disk.
 type blockReader struct {
@@ -39,11 +27,11 @@ func (h *History) openBlock(height uint64) (*blockReader, error) {
 	h.queueMutex.Unlock()
 	switch {
 	case height < h.firstHeight:
-		return nil, fmt.Errorf("height %d is %w: history starts at height %d", height, disk.ErrPruned, h.firstHeight)
+		return nil, fmt.Errorf("height %d is %w: history starts at height %d", height, eventlog.ErrPruned, h.firstHeight)
 	case height > lastHeight:
 		return nil, fmt.Errorf("height %d %w: history ends at height %d", height, disk.ErrNotFound, lastHeight)
 	case queued != nil:
-		return &blockReader{eventDirectory: eventDirectory{events: describeEvents(queued.events)}, queuedEvents: queued.events}, nil
+		return &blockReader{eventDirectory: eventDirectory{events: eventlog.DescribeEvents(queued.events)}, queuedEvents: queued.events}, nil
 	}
 	encoded, err := h.disk.Get(disk.TableEventDirectory.EncodeKey(height))
 	if err != nil {
@@ -64,7 +52,7 @@ func (b *blockReader) readBodies(eventIndexes ...int) ([][]byte, error) {
 	return bodies, b.disk.ReadRecordFile(formatEventFileName(b.fileHeight), func(reader *disk.RecordReader) (err error) {
 		for index, eventIndex := range eventIndexes {
 			event := b.events[eventIndex]
-			record := disk.Record{Key: event.BodyHash, Offset: event.offset, Length: event.BodySize}
+			record := disk.Record{Key: event.BodyHash, Offset: b.offsets[eventIndex], Length: event.BodySize}
 			if bodies[index], err = reader.ReadPayload(record); err != nil {
 				return err
 			}
@@ -74,7 +62,7 @@ func (b *blockReader) readBodies(eventIndexes ...int) ([][]byte, error) {
 }
 
 // ListEvents describes the events of the block at height.
-func (h *History) ListEvents(height uint64) ([]EventInfo, error) {
+func (h *History) ListEvents(height uint64) ([]eventlog.EventInfo, error) {
 	h.rangeMutex.RLock()
 	defer h.rangeMutex.RUnlock()
 	block, err := h.openBlock(height)
@@ -97,44 +85,44 @@ func (h *History) ReadEventBodies(height uint64, eventIndexes []int) ([][]byte, 
 
 // visitCandidates calls visit, in ascending order, for each event that the index lists under key,
 // and returns the range that it searched.
-func (h *History) visitCandidates(key uint64, visit func(*blockReader, EventPosition) error) (HeightRange, error) {
+func (h *History) visitCandidates(key uint64, visit func(*blockReader, eventlog.EventPosition) error) (eventlog.HeightRange, error) {
 	lastHeight, err := h.waitForWriter()
 	if err != nil {
-		return HeightRange{}, err
+		return eventlog.HeightRange{}, err
 	}
 	h.rangeMutex.RLock()
 	defer h.rangeMutex.RUnlock()
-	searched := HeightRange{First: h.firstHeight, Last: lastHeight}
+	searched := eventlog.HeightRange{First: h.firstHeight, Last: lastHeight}
 	entries, err := h.index.Find(key)
 	if err != nil {
-		return HeightRange{}, err
+		return eventlog.HeightRange{}, err
 	}
 	for _, entry := range entries {
-		position := EventPosition{Height: entry.Height(), EventIndex: entry.EventIndex()}
+		position := eventlog.EventPosition{Height: entry.Height(), EventIndex: entry.EventIndex()}
 		if !searched.Contains(position.Height) {
 			continue
 		}
 		block, err := h.openBlock(position.Height)
 		if err != nil {
-			return HeightRange{}, err
+			return eventlog.HeightRange{}, err
 		}
 		if position.EventIndex >= len(block.events) {
-			return HeightRange{}, fmt.Errorf("%w: height %d has no event %d", disk.ErrCorrupt, position.Height, position.EventIndex)
+			return eventlog.HeightRange{}, fmt.Errorf("%w: height %d has no event %d", disk.ErrCorrupt, position.Height, position.EventIndex)
 		}
 		if err := visit(block, position); err != nil {
-			return HeightRange{}, err
+			return eventlog.HeightRange{}, err
 		}
 	}
 	return searched, nil
 }
 
 // FindTransaction returns the execution of the transaction id, or nil if no block in searched executed it.
-func (h *History) FindTransaction(id protocol.Hash) (execution *Execution, searched HeightRange, err error) {
-	searched, err = h.visitCandidates(computeTransactionKey(id), func(block *blockReader, position EventPosition) error {
+func (h *History) FindTransaction(id protocol.Hash) (execution *eventlog.Execution, searched eventlog.HeightRange, err error) {
+	searched, err = h.visitCandidates(computeTransactionKey(id), func(block *blockReader, position eventlog.EventPosition) error {
 		eventIndexes, err := block.matchTransaction(position.EventIndex, id)
 		if len(eventIndexes) > 0 {
 			if execution == nil {
-				execution = &Execution{Height: position.Height}
+				execution = &eventlog.Execution{Height: position.Height}
 			}
 			execution.EventIndexes = append(execution.EventIndexes, eventIndexes...)
 		}
@@ -161,7 +149,7 @@ func (b *blockReader) matchTransaction(eventIndex int, id protocol.Hash) ([]int,
 			if included.ID != id {
 				continue
 			}
-			batchEventIndex := slices.IndexFunc(b.events, func(info EventInfo) bool {
+			batchEventIndex := slices.IndexFunc(b.events, func(info eventlog.EventInfo) bool {
 				return info.Kind == protocol.EventBatchSent && info.BatchID == included.BatchID
 			})
 			if included.Kind == protocol.OperationTransfer && batchEventIndex >= 0 {
@@ -174,8 +162,8 @@ func (b *blockReader) matchTransaction(eventIndex int, id protocol.Hash) ([]int,
 }
 
 // FindBatchEvents returns, in ascending order, the events in searched that have kind and are about the batch id.
-func (h *History) FindBatchEvents(kind protocol.EventKind, id protocol.BatchID) (positions []EventPosition, searched HeightRange, err error) {
-	searched, err = h.visitCandidates(computeBatchKey(kind, id), func(block *blockReader, position EventPosition) error {
+func (h *History) FindBatchEvents(kind protocol.EventKind, id protocol.BatchID) (positions []eventlog.EventPosition, searched eventlog.HeightRange, err error) {
+	searched, err = h.visitCandidates(computeBatchKey(kind, id), func(block *blockReader, position eventlog.EventPosition) error {
 		if event := block.events[position.EventIndex]; event.Kind == kind && event.BatchID == id {
 			positions = append(positions, position)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
 	"github.com/proofrelay/proofrelay/internal/validator/store/keyindex"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -24,7 +25,7 @@ type writerState struct {
 	// file holds the heights above durableHeight. It is nil if there are none.
 	file                *disk.RecordWriter
 	unflushedEntryCount int
-	flushedFiles        []HeightRange
+	flushedFiles        []eventlog.HeightRange
 }
 
 func (h *History) runWriter() {
@@ -61,14 +62,15 @@ func (h *History) writeBlock(block *queuedBlock) error {
 }
 
 func (h *History) writeEvents(block *queuedBlock) (err error) {
-	directory := eventDirectory{fileHeight: h.writer.durableHeight + 1, events: describeEvents(block.events)}
+	directory := eventDirectory{fileHeight: h.writer.durableHeight + 1, events: eventlog.DescribeEvents(block.events)}
 	if h.writer.file == nil {
 		if h.writer.file, err = h.disk.CreateRecordFile(formatEventFileName(directory.fileHeight)); err != nil {
 			return err
 		}
 	}
+	directory.offsets = make([]uint64, len(block.events))
 	for index, event := range block.events {
-		directory.events[index].offset = h.writer.file.Append(event.BodyHash, event.Body).Offset
+		directory.offsets[index] = h.writer.file.Append(event.BodyHash, event.Body).Offset
 	}
 	if err := h.writer.file.Flush(); err != nil {
 		return err
@@ -84,7 +86,7 @@ func (h *History) flushWrittenBlocks() error {
 	if writer.file == nil {
 		return h.disk.Err()
 	}
-	file, heights := writer.file, HeightRange{First: writer.durableHeight + 1, Last: writer.writtenHeight}
+	file, heights := writer.file, eventlog.HeightRange{First: writer.durableHeight + 1, Last: writer.writtenHeight}
 	writer.file, writer.unflushedEntryCount = nil, 0
 	if err := file.Close(); err != nil {
 		return err

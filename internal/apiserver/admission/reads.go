@@ -1,0 +1,150 @@
+package admission
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
+)
+
+const (
+	// maxAddressQuotas is the number of addresses whose quota outlives their connections.
+	maxAddressQuotas = 1 << 16
+	readBurstSeconds = 4
+	// A response is in memory as loaded and as encoded. JSON adds base64 text and a growing buffer.
+	binaryCopyCount = 2
+	jsonCopyCount   = 6
+	// overflowWait replaces the timeout of a long poll whose address already holds half of the budget,
+	// so that its clients still see each block in time.
+	overflowWait = 100 * time.Millisecond
+)
+
+// addressQuota is what the requests of one address share.
+type addressQuota struct {
+	requests  *rate.Limiter
+	readSlots *semaphore.Weighted
+	// readBytes goes into debt, since the size of a response is known only once it is being built.
+	readBytes *rate.Limiter
+}
+
+func (c *Controller) getQuota(address netip.Addr) *addressQuota {
+	if quota, isFound := c.quotas.Get(address); isFound {
+		return quota
+	}
+	bytesPerSecond := c.limits.AddressReadBytesPerSecond
+	quota := &addressQuota{
+		requests:  newRateLimiter(c.limits.AddressRequestRate),
+		readSlots: semaphore.NewWeighted(int64(max(1, c.limits.MaxConcurrentReads/2))),
+		readBytes: rate.NewLimiter(rate.Limit(bytesPerSecond), readBurstSeconds*bytesPerSecond),
+	}
+	if previous, isFound, _ := c.quotas.PeekOrAdd(address, quota); isFound {
+		return previous
+	}
+	return quota
+}
+
+// BeginRead waits until the request may search or load stored data, which it then may until EndRead
+// or until its response is encoded. An address first waits for its own slots and byte rate, so it
+// never has more than half of MaxConcurrentReads ahead of another address in the shared queue.
+//
+// Like the other functions in this file, it needs the context of a request that WrapHandler admitted.
+func BeginRead(ctx context.Context) error {
+	e := getExchange(ctx)
+	if e.isReading {
+		return nil
+	}
+	defer e.startWaiting()()
+	if e.quota.readSlots.Acquire(ctx, 1) != nil {
+		return context.Cause(ctx)
+	}
+	if debt := -e.quota.readBytes.Tokens(); debt > 0 {
+		e.controller.refusals.WithLabelValues("read_rate").Inc()
+		select {
+		case <-time.After(time.Duration(debt / float64(e.quota.readBytes.Limit()) * float64(time.Second))):
+		case <-ctx.Done():
+		}
+	}
+	if e.controller.readSlots.Acquire(ctx, 1) != nil {
+		e.quota.readSlots.Release(1)
+		return context.Cause(ctx)
+	}
+	e.isReading = true
+	return nil
+}
+
+// EndRead returns the slot of BeginRead. A handler calls it before it waits for anything else.
+func EndRead(ctx context.Context) { getExchange(ctx).endRead() }
+
+func (e *exchange) endRead() {
+	if e.isReading {
+		e.isReading = false
+		e.controller.readSlots.Release(1)
+		e.quota.readSlots.Release(1)
+	}
+}
+
+// ReserveResponseBytes charges byteCount more bytes of the response's protobuf encoding, with all
+// their copies, to the memory budget and to the address's byte rate, before the handler loads them.
+func ReserveResponseBytes(ctx context.Context, byteCount int64) error {
+	e := getExchange(ctx)
+	// A response that is being built cannot be evicted, so it must leave room for other addresses.
+	maxBytes := min(apilimits.MaxResponseBytes, e.class.MemoryBytes/2/e.copyCount)
+	if total := e.responseBytes + byteCount; total > maxBytes {
+		e.controller.refusals.WithLabelValues("response_size").Inc()
+		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf(
+			"response would have %d bytes, above the limit of %d; request less, or set omit_large_bodies", total, maxBytes))
+	}
+	memoryBytes := byteCount * e.copyCount
+	if err := e.reserveBytes(memoryBytes); err != nil {
+		return err
+	}
+	e.responseBytes += byteCount
+	e.prepaidBytes += memoryBytes
+	ChargeReadBytes(ctx, memoryBytes/binaryCopyCount)
+	return nil
+}
+
+// ChargeReadBytes charges to the address's byte rate data that the request loads but does not return.
+func ChargeReadBytes(ctx context.Context, byteCount int64) {
+	limiter := getExchange(ctx).quota.readBytes
+	limiter.ReserveN(time.Now(), min(int(byteCount), limiter.Burst()))
+}
+
+// WaitForSignal is one wait of a long poll. It reports whether signal was closed before deadline. The
+// request is evictable meanwhile, so one address's polls cannot exclude another's requests.
+func WaitForSignal(ctx context.Context, signal <-chan struct{}, deadline time.Time) (isSignaled bool, err error) {
+	e := getExchange(ctx)
+	timeout := time.Until(deadline)
+	if timeout <= 0 {
+		return false, nil
+	}
+	if e.lease.GetUsage().AddressBytes > e.class.MemoryBytes/2 {
+		timeout = min(timeout, overflowWait)
+	}
+	e.endRead()
+	defer e.startWaiting()()
+	select {
+	case <-signal:
+		return true, nil
+	case <-time.After(timeout):
+		return false, nil
+	case <-ctx.Done():
+		return false, context.Cause(ctx)
+	}
+}
+
+// startWaiting makes the request evictable, by cancellation of its context, until stopWaiting.
+func (e *exchange) startWaiting() (stopWaiting func()) {
+	e.isWaiting.Store(true)
+	e.lease.SetEvictable(true)
+	return func() {
+		e.lease.SetEvictable(false)
+		e.isWaiting.Store(false)
+	}
+}

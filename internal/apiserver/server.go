@@ -1,0 +1,99 @@
+// Package apiserver is the HTTP server of the public API, for validators and gateways: gRPC, gRPC-Web
+// and Connect (HTTP JSON) on one port, behind the limits of package admission.
+package apiserver
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
+	"github.com/proofrelay/proofrelay/internal/telemetry"
+)
+
+// shutdownTimeout is how long running requests may take to finish after Serve's context ends.
+const shutdownTimeout = time.Second
+
+// Options configures a Server.
+type Options struct {
+	Limits admission.Limits
+	// TLSCertificateFile and TLSKeyFile, if set, enable TLS.
+	TLSCertificateFile string
+	TLSKeyFile         string
+	// Logger and Registerer may be nil.
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Server is an API server.
+type Server struct {
+	// Admission must wrap every route that does not come from NewLedgerRouter.
+	Admission *admission.Controller
+
+	logger     *slog.Logger
+	logLimiter rate.Sometimes
+	httpServer *http.Server
+	traffic    telemetry.Traffic
+}
+
+// NewServer returns a Server. It fails only if the TLS files cannot be loaded.
+func NewServer(options Options) (*Server, error) {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	controller := admission.NewController(options.Limits, options.Registerer)
+	httpServer := controller.NewServer(nil)
+	// Any client can cause these messages, so they stay below the default log level.
+	httpServer.ErrorLog = slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug)
+	if options.TLSCertificateFile != "" {
+		certificate, err := tls.LoadX509KeyPair(options.TLSCertificateFile, options.TLSKeyFile)
+		if err != nil {
+			return nil, fmt.Errorf("load tls_certificate_file %s and tls_key_file %s: %w", options.TLSCertificateFile, options.TLSKeyFile, err)
+		}
+		httpServer.TLSConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
+	}
+	return &Server{
+		Admission:  controller,
+		logger:     options.Logger,
+		logLimiter: rate.Sometimes{Interval: 10 * time.Second},
+		httpServer: httpServer,
+		traffic:    telemetry.NewTraffic(options.Registerer, "api"),
+	}, nil
+}
+
+// Serve answers requests on listener, whose traffic it counts, until ctx ends. It then closes
+// listener and all connections, and returns nil.
+func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	s.httpServer.Handler = handler
+	listener = s.traffic.WrapListener(listener)
+	s.httpServer.BaseContext = func(net.Listener) context.Context { return ctx }
+	stopped := make(chan error, 1)
+	go func() {
+		if s.httpServer.TLSConfig != nil {
+			stopped <- s.httpServer.ServeTLS(listener, "", "")
+		} else {
+			stopped <- s.httpServer.Serve(listener)
+		}
+	}()
+	select {
+	case err := <-stopped:
+		return fmt.Errorf("serve API on %s: %w", listener.Addr(), errors.Join(err, s.httpServer.Close()))
+	case <-ctx.Done():
+	}
+	shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if s.httpServer.Shutdown(shutdownCtx) != nil {
+		_ = s.httpServer.Close()
+	}
+	if err := <-stopped; !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
