@@ -8,17 +8,17 @@ import (
 	"testing"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/batchverify/ifma"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 func newUnsignedTransaction() *protocol.Transaction {
-	return &protocol.Transaction{LedgerID: "kestrel", Nonce: protocol.GenerateNonce(), Operation: &protocol.Transfer{}}
+	return &protocol.Transaction{NetworkID: protocol.Hash{1}, LedgerID: "kestrel", Nonce: protocol.GenerateNonce(), Operation: &protocol.Transfer{}}
 }
 
 // signTransactions returns count transactions of Zipf-distributed signers.
@@ -94,6 +94,7 @@ func TestSmallOrderPointsAreValidAsZIP215Requires(t *testing.T) {
 	}
 	require.NotContains(t, verifyIndividually(transactions), false)
 	require.True(t, checkBatchEquation(transactions))
+	require.True(t, verifyWithLibrary(listEntries(transactions)))
 }
 
 func TestErrorsOfTwoSignaturesDoNotCancel(t *testing.T) {
@@ -128,6 +129,7 @@ func FuzzBatchAgreesWithSingleVerification(f *testing.F) {
 		transactions := slices.Insert(slices.Clone(valid), int(position)%len(valid), signed)
 		expected := verifyIndividually(transactions)
 		require.Equal(t, !slices.Contains(expected, false), checkBatchEquation(transactions))
+		require.Equal(t, !slices.Contains(expected, false), verifyWithLibrary(listEntries(transactions)))
 		require.Equal(t, expected, verifySignatures(transactions))
 	})
 }
@@ -143,33 +145,44 @@ func addGroupOrder(signature protocol.Signature) []byte {
 	return signature[:]
 }
 
-func BenchmarkVerifySignatures(b *testing.B) {
-	transactions := signTransactions(8192)
-	for _, variant := range []struct {
-		name   string
-		verify func([]protocol.SignedTransaction) []bool
-	}{{"library", verifyWithLibrary}, {"grouped", verifySignatures}} {
-		for _, batchSize := range []int{1, 16, 64, 256, 1024, 4096} {
-			b.Run(fmt.Sprintf("%s/%d", variant.name, batchSize), func(b *testing.B) {
-				for b.Loop() {
-					for batch := range slices.Chunk(transactions, batchSize) {
-						require.False(b, slices.Contains(variant.verify(batch), false))
-					}
-				}
-				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(transactions)), "ns/signature")
-			})
-		}
+func TestEverySignatureOfAMultisigTransactionIsChecked(t *testing.T) {
+	keys := []protocol.PrivateKey{ledgertest.DeriveAccountKey(0), ledgertest.DeriveAccountKey(1)}
+	account, err := protocol.NewMultisigAccount(2, []protocol.PublicKey{keys[0].PublicKey(), keys[1].PublicKey()})
+	require.NoError(t, err)
+	unsigned := newUnsignedTransaction()
+	unsigned.Multisig = account
+	var approvals []protocol.Approval
+	for _, key := range keys {
+		approvals = append(approvals, protocol.Approval{PublicKey: key.PublicKey(), Signature: key.Sign(unsigned.AppendSignedBytes(nil))})
+	}
+	signed, err := unsigned.CombineSignatures(approvals)
+	require.NoError(t, err)
+	transactions := append(signTransactions(1), signed)
+	require.True(t, checkBatchEquation(transactions))
+	for index := range keys {
+		_, signature := signed.GetSignature(index)
+		signature[40] ^= 1
+		require.Equal(t, []bool{true, false}, verifySignatures(transactions))
+		signature[40] ^= 1
 	}
 }
 
-// verifyWithLibrary is the reference point for the benchmark.
-func verifyWithLibrary(transactions []protocol.SignedTransaction) []bool {
-	verifier := ed25519.NewBatchVerifierWithCapacity(len(transactions)).ForceNoPublicKeyExpansion()
-	options := protocol.NewVerifyOptions()
-	for _, transaction := range transactions {
-		signer, signature := transaction.GetSignature(0)
-		verifier.AddWithOptions(signer[:], transaction.SignedBytes(), signature[:], options)
+func BenchmarkVerifySignatures(b *testing.B) {
+	entries := listEntries(signTransactions(8192))
+	verifiers := map[string]func([]ifma.Entry) bool{"library": verifyWithLibrary}
+	if ifma.IsSupported() {
+		verifiers["ifma"] = ifma.VerifyBatch
 	}
-	_, isValid := verifier.Verify(nil)
-	return isValid
+	for name, verifyBatch := range verifiers {
+		for _, batchSize := range []int{2, 16, 64, 128, 256, 1024, 4096} {
+			b.Run(fmt.Sprintf("%s/%d", name, batchSize), func(b *testing.B) {
+				for b.Loop() {
+					for batch := range slices.Chunk(entries, batchSize) {
+						require.True(b, verifyBatch(batch))
+					}
+				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(entries)), "ns/signature")
+			})
+		}
+	}
 }
