@@ -258,9 +258,11 @@ type WatchTransactionRequest struct {
 	// Goes with id, and enables NOT_INCLUDED.
 	ValidUntilHeight uint64 `protobuf:"varint,4,opt,name=valid_until_height,json=validUntilHeight,proto3" json:"valid_until_height,omitempty"`
 	// The stream ends once this state or a later one is sent. By default it ends with a final state.
-	Until         TransactionState `protobuf:"varint,5,opt,name=until,proto3,enum=proofrelay.v1.TransactionState" json:"until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Until TransactionState `protobuf:"varint,5,opt,name=until,proto3,enum=proofrelay.v1.TransactionState" json:"until,omitempty"`
+	// Goes with valid_until_height, as in GetTransactionRequest.
+	FirstValidHeight uint64 `protobuf:"varint,6,opt,name=first_valid_height,json=firstValidHeight,proto3" json:"first_valid_height,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WatchTransactionRequest) Reset() {
@@ -326,6 +328,13 @@ func (x *WatchTransactionRequest) GetUntil() TransactionState {
 		return x.Until
 	}
 	return TransactionState_TRANSACTION_STATE_UNSPECIFIED
+}
+
+func (x *WatchTransactionRequest) GetFirstValidHeight() uint64 {
+	if x != nil {
+		return x.FirstValidHeight
+	}
+	return 0
 }
 
 type WatchTransactionResponse struct {
@@ -493,6 +502,8 @@ type GetTransferProofRequest struct {
 	Id       string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// Needs ledger_id, and enables NOT_INCLUDED.
 	ValidUntilHeight uint64 `protobuf:"varint,3,opt,name=valid_until_height,json=validUntilHeight,proto3" json:"valid_until_height,omitempty"`
+	// Goes with valid_until_height, as in GetTransactionRequest.
+	FirstValidHeight uint64 `protobuf:"varint,4,opt,name=first_valid_height,json=firstValidHeight,proto3" json:"first_valid_height,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -544,6 +555,13 @@ func (x *GetTransferProofRequest) GetId() string {
 func (x *GetTransferProofRequest) GetValidUntilHeight() uint64 {
 	if x != nil {
 		return x.ValidUntilHeight
+	}
+	return 0
+}
+
+func (x *GetTransferProofRequest) GetFirstValidHeight() uint64 {
+	if x != nil {
+		return x.FirstValidHeight
 	}
 	return 0
 }
@@ -694,9 +712,8 @@ type LedgerCoverage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	LedgerId string                 `protobuf:"bytes,1,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
 	// Whether the gateway has the ledger's latest block.
-	Current bool `protobuf:"varint,2,opt,name=current,proto3" json:"current,omitempty"`
-	// Ascending, with a gap between any two.
-	Ranges        []*IndexedRange `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	Current       bool           `protobuf:"varint,2,opt,name=current,proto3" json:"current,omitempty"`
+	Ranges        []*HeightRange `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -745,64 +762,11 @@ func (x *LedgerCoverage) GetCurrent() bool {
 	return false
 }
 
-func (x *LedgerCoverage) GetRanges() []*IndexedRange {
+func (x *LedgerCoverage) GetRanges() []*HeightRange {
 	if x != nil {
 		return x.Ranges
 	}
 	return nil
-}
-
-// IndexedRange includes both ends.
-type IndexedRange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FirstHeight   uint64                 `protobuf:"varint,1,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
-	LastHeight    uint64                 `protobuf:"varint,2,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *IndexedRange) Reset() {
-	*x = IndexedRange{}
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *IndexedRange) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*IndexedRange) ProtoMessage() {}
-
-func (x *IndexedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use IndexedRange.ProtoReflect.Descriptor instead.
-func (*IndexedRange) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *IndexedRange) GetFirstHeight() uint64 {
-	if x != nil {
-		return x.FirstHeight
-	}
-	return 0
-}
-
-func (x *IndexedRange) GetLastHeight() uint64 {
-	if x != nil {
-		return x.LastHeight
-	}
-	return 0
 }
 
 type GetStatementRequest struct {
@@ -831,7 +795,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[12]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +807,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[12]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +820,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{12}
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetStatementRequest) GetAddress() string {
@@ -937,15 +901,18 @@ type GetStatementResponse struct {
 	// Empty on the last page. With a memo filter, an earlier page may be short or empty.
 	NextCursor string `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	// The range of the whole statement.
-	FirstHeight   uint64 `protobuf:"varint,3,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
-	LastHeight    uint64 `protobuf:"varint,4,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstHeight uint64 `protobuf:"varint,3,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
+	LastHeight  uint64 `protobuf:"varint,4,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
+	// Set if the range starts in version 1 blocks. Those do not record the fees of transfers and channels or
+	// the validators' income, so these rows are absent and the sum does not reconcile.
+	OmitsVersion1Fees bool `protobuf:"varint,5,opt,name=omits_version1_fees,json=omitsVersion1Fees,proto3" json:"omits_version1_fees,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[13]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +924,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[13]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +937,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{13}
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetStatementResponse) GetRows() []*StatementRow {
@@ -1001,6 +968,13 @@ func (x *GetStatementResponse) GetLastHeight() uint64 {
 	return 0
 }
 
+func (x *GetStatementResponse) GetOmitsVersion1Fees() bool {
+	if x != nil {
+		return x.OmitsVersion1Fees
+	}
+	return false
+}
+
 // StatementRow is one change of one balance.
 type StatementRow struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1028,7 +1002,7 @@ type StatementRow struct {
 
 func (x *StatementRow) Reset() {
 	*x = StatementRow{}
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[14]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1014,7 @@ func (x *StatementRow) String() string {
 func (*StatementRow) ProtoMessage() {}
 
 func (x *StatementRow) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[14]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1027,7 @@ func (x *StatementRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementRow.ProtoReflect.Descriptor instead.
 func (*StatementRow) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{14}
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StatementRow) GetHeight() uint64 {
@@ -1140,13 +1114,14 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"parameters\x18\x03 \x01(\fR\n" +
 	"parameters\x12)\n" +
-	"\x10parameters_proof\x18\x04 \x01(\fR\x0fparametersProof\"\xcd\x01\n" +
+	"\x10parameters_proof\x18\x04 \x01(\fR\x0fparametersProof\"\xfb\x01\n" +
 	"\x17WatchTransactionRequest\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\fR\vtransaction\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12,\n" +
 	"\x12valid_until_height\x18\x04 \x01(\x04R\x10validUntilHeight\x125\n" +
-	"\x05until\x18\x05 \x01(\x0e2\x1f.proofrelay.v1.TransactionStateR\x05until\"\xd1\x02\n" +
+	"\x05until\x18\x05 \x01(\x0e2\x1f.proofrelay.v1.TransactionStateR\x05until\x12,\n" +
+	"\x12first_valid_height\x18\x06 \x01(\x04R\x10firstValidHeight\"\xd1\x02\n" +
 	"\x18WatchTransactionResponse\x125\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1f.proofrelay.v1.TransactionStateR\x05state\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x126\n" +
@@ -1161,26 +1136,23 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1f\n" +
 	"\vlast_height\x18\x02 \x01(\x04R\n" +
 	"lastHeight\x129\n" +
-	"\tsignature\x18\x03 \x01(\v2\x1b.proofrelay.v1.NonInclusionR\tsignature\"t\n" +
+	"\tsignature\x18\x03 \x01(\v2\x1b.proofrelay.v1.NonInclusionR\tsignature\"\xa2\x01\n" +
 	"\x17GetTransferProofRequest\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12,\n" +
-	"\x12valid_until_height\x18\x03 \x01(\x04R\x10validUntilHeight\"\xb3\x01\n" +
+	"\x12valid_until_height\x18\x03 \x01(\x04R\x10validUntilHeight\x12,\n" +
+	"\x12first_valid_height\x18\x04 \x01(\x04R\x10firstValidHeight\"\xb3\x01\n" +
 	"\x18GetTransferProofResponse\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12?\n" +
 	"\x06status\x18\x02 \x01(\v2'.proofrelay.v1.WatchTransactionResponseR\x06status\x129\n" +
 	"\bcoverage\x18\x03 \x03(\v2\x1d.proofrelay.v1.LedgerCoverageR\bcoverage\"\x14\n" +
 	"\x12GetCoverageRequest\"N\n" +
 	"\x13GetCoverageResponse\x127\n" +
-	"\aledgers\x18\x01 \x03(\v2\x1d.proofrelay.v1.LedgerCoverageR\aledgers\"|\n" +
+	"\aledgers\x18\x01 \x03(\v2\x1d.proofrelay.v1.LedgerCoverageR\aledgers\"{\n" +
 	"\x0eLedgerCoverage\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12\x18\n" +
-	"\acurrent\x18\x02 \x01(\bR\acurrent\x123\n" +
-	"\x06ranges\x18\x03 \x03(\v2\x1b.proofrelay.v1.IndexedRangeR\x06ranges\"R\n" +
-	"\fIndexedRange\x12!\n" +
-	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1f\n" +
-	"\vlast_height\x18\x02 \x01(\x04R\n" +
-	"lastHeight\"\xce\x02\n" +
+	"\acurrent\x18\x02 \x01(\bR\acurrent\x122\n" +
+	"\x06ranges\x18\x03 \x03(\v2\x1a.proofrelay.v1.HeightRangeR\x06ranges\"\xce\x02\n" +
 	"\x13GetStatementRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
 	"\ffirst_height\x18\x02 \x01(\x04R\vfirstHeight\x12\x1f\n" +
@@ -1196,14 +1168,15 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\x06cursor\x18\t \x01(\tR\x06cursor\x12%\n" +
 	"\x0einclude_proofs\x18\n" +
 	" \x01(\bR\rincludeProofsB\a\n" +
-	"\x05_memo\"\xac\x01\n" +
+	"\x05_memo\"\xdc\x01\n" +
 	"\x14GetStatementResponse\x12/\n" +
 	"\x04rows\x18\x01 \x03(\v2\x1b.proofrelay.v1.StatementRowR\x04rows\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\tR\n" +
 	"nextCursor\x12!\n" +
 	"\ffirst_height\x18\x03 \x01(\x04R\vfirstHeight\x12\x1f\n" +
 	"\vlast_height\x18\x04 \x01(\x04R\n" +
-	"lastHeight\"\xaa\x02\n" +
+	"lastHeight\x12.\n" +
+	"\x13omits_version1_fees\x18\x05 \x01(\bR\x11omitsVersion1Fees\"\xaa\x02\n" +
 	"\fStatementRow\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x12\n" +
@@ -1247,7 +1220,7 @@ func file_proofrelay_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_proofrelay_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proofrelay_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_proofrelay_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_proofrelay_v1_gateway_proto_goTypes = []any{
 	(TransactionState)(0),            // 0: proofrelay.v1.TransactionState
 	(*GetTipsRequest)(nil),           // 1: proofrelay.v1.GetTipsRequest
@@ -1261,34 +1234,34 @@ var file_proofrelay_v1_gateway_proto_goTypes = []any{
 	(*GetCoverageRequest)(nil),       // 9: proofrelay.v1.GetCoverageRequest
 	(*GetCoverageResponse)(nil),      // 10: proofrelay.v1.GetCoverageResponse
 	(*LedgerCoverage)(nil),           // 11: proofrelay.v1.LedgerCoverage
-	(*IndexedRange)(nil),             // 12: proofrelay.v1.IndexedRange
-	(*GetStatementRequest)(nil),      // 13: proofrelay.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),     // 14: proofrelay.v1.GetStatementResponse
-	(*StatementRow)(nil),             // 15: proofrelay.v1.StatementRow
-	(*Rejection)(nil),                // 16: proofrelay.v1.Rejection
-	(*NonInclusion)(nil),             // 17: proofrelay.v1.NonInclusion
+	(*GetStatementRequest)(nil),      // 12: proofrelay.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),     // 13: proofrelay.v1.GetStatementResponse
+	(*StatementRow)(nil),             // 14: proofrelay.v1.StatementRow
+	(*Rejection)(nil),                // 15: proofrelay.v1.Rejection
+	(*NonInclusion)(nil),             // 16: proofrelay.v1.NonInclusion
+	(*HeightRange)(nil),              // 17: proofrelay.v1.HeightRange
 }
 var file_proofrelay_v1_gateway_proto_depIdxs = []int32{
 	3,  // 0: proofrelay.v1.GetTipsResponse.tips:type_name -> proofrelay.v1.LedgerTip
 	0,  // 1: proofrelay.v1.WatchTransactionRequest.until:type_name -> proofrelay.v1.TransactionState
 	0,  // 2: proofrelay.v1.WatchTransactionResponse.state:type_name -> proofrelay.v1.TransactionState
-	16, // 3: proofrelay.v1.WatchTransactionResponse.rejection:type_name -> proofrelay.v1.Rejection
+	15, // 3: proofrelay.v1.WatchTransactionResponse.rejection:type_name -> proofrelay.v1.Rejection
 	6,  // 4: proofrelay.v1.WatchTransactionResponse.statements:type_name -> proofrelay.v1.NonInclusionStatement
-	17, // 5: proofrelay.v1.NonInclusionStatement.signature:type_name -> proofrelay.v1.NonInclusion
+	16, // 5: proofrelay.v1.NonInclusionStatement.signature:type_name -> proofrelay.v1.NonInclusion
 	5,  // 6: proofrelay.v1.GetTransferProofResponse.status:type_name -> proofrelay.v1.WatchTransactionResponse
 	11, // 7: proofrelay.v1.GetTransferProofResponse.coverage:type_name -> proofrelay.v1.LedgerCoverage
 	11, // 8: proofrelay.v1.GetCoverageResponse.ledgers:type_name -> proofrelay.v1.LedgerCoverage
-	12, // 9: proofrelay.v1.LedgerCoverage.ranges:type_name -> proofrelay.v1.IndexedRange
-	15, // 10: proofrelay.v1.GetStatementResponse.rows:type_name -> proofrelay.v1.StatementRow
+	17, // 9: proofrelay.v1.LedgerCoverage.ranges:type_name -> proofrelay.v1.HeightRange
+	14, // 10: proofrelay.v1.GetStatementResponse.rows:type_name -> proofrelay.v1.StatementRow
 	1,  // 11: proofrelay.v1.GatewayService.GetTips:input_type -> proofrelay.v1.GetTipsRequest
 	4,  // 12: proofrelay.v1.GatewayService.WatchTransaction:input_type -> proofrelay.v1.WatchTransactionRequest
 	7,  // 13: proofrelay.v1.GatewayService.GetTransferProof:input_type -> proofrelay.v1.GetTransferProofRequest
-	13, // 14: proofrelay.v1.GatewayService.GetStatement:input_type -> proofrelay.v1.GetStatementRequest
+	12, // 14: proofrelay.v1.GatewayService.GetStatement:input_type -> proofrelay.v1.GetStatementRequest
 	9,  // 15: proofrelay.v1.GatewayService.GetCoverage:input_type -> proofrelay.v1.GetCoverageRequest
 	2,  // 16: proofrelay.v1.GatewayService.GetTips:output_type -> proofrelay.v1.GetTipsResponse
 	5,  // 17: proofrelay.v1.GatewayService.WatchTransaction:output_type -> proofrelay.v1.WatchTransactionResponse
 	8,  // 18: proofrelay.v1.GatewayService.GetTransferProof:output_type -> proofrelay.v1.GetTransferProofResponse
-	14, // 19: proofrelay.v1.GatewayService.GetStatement:output_type -> proofrelay.v1.GetStatementResponse
+	13, // 19: proofrelay.v1.GatewayService.GetStatement:output_type -> proofrelay.v1.GetStatementResponse
 	10, // 20: proofrelay.v1.GatewayService.GetCoverage:output_type -> proofrelay.v1.GetCoverageResponse
 	16, // [16:21] is the sub-list for method output_type
 	11, // [11:16] is the sub-list for method input_type
@@ -1303,14 +1276,14 @@ func file_proofrelay_v1_gateway_proto_init() {
 		return
 	}
 	file_proofrelay_v1_ledger_proto_init()
-	file_proofrelay_v1_gateway_proto_msgTypes[12].OneofWrappers = []any{}
+	file_proofrelay_v1_gateway_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proofrelay_v1_gateway_proto_rawDesc), len(file_proofrelay_v1_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
