@@ -97,7 +97,9 @@ func (TransactionState) EnumDescriptor() ([]byte, []int) {
 }
 
 type GetTipsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Omits header, parameters and parameters_proof, for a client that only compares gateways' answers.
+	OmitProofs    bool `protobuf:"varint,1,opt,name=omit_proofs,json=omitProofs,proto3" json:"omit_proofs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,6 +132,13 @@ func (x *GetTipsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetTipsRequest.ProtoReflect.Descriptor instead.
 func (*GetTipsRequest) Descriptor() ([]byte, []int) {
 	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetTipsRequest) GetOmitProofs() bool {
+	if x != nil {
+		return x.OmitProofs
+	}
+	return false
 }
 
 type GetTipsResponse struct {
@@ -186,8 +195,12 @@ type LedgerTip struct {
 	// empty at protocol version 1.
 	Parameters      []byte `protobuf:"bytes,3,opt,name=parameters,proto3" json:"parameters,omitempty"`
 	ParametersProof []byte `protobuf:"bytes,4,opt,name=parameters_proof,json=parametersProof,proto3" json:"parameters_proof,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// These repeat fields of header.
+	Height             uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
+	NextValidatorsHash []byte `protobuf:"bytes,6,opt,name=next_validators_hash,json=nextValidatorsHash,proto3" json:"next_validators_hash,omitempty"`
+	ActivationHeight   uint64 `protobuf:"varint,7,opt,name=activation_height,json=activationHeight,proto3" json:"activation_height,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LedgerTip) Reset() {
@@ -248,6 +261,27 @@ func (x *LedgerTip) GetParametersProof() []byte {
 	return nil
 }
 
+func (x *LedgerTip) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *LedgerTip) GetNextValidatorsHash() []byte {
+	if x != nil {
+		return x.NextValidatorsHash
+	}
+	return nil
+}
+
+func (x *LedgerTip) GetActivationHeight() uint64 {
+	if x != nil {
+		return x.ActivationHeight
+	}
+	return 0
+}
+
 type WatchTransactionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ledger that executes the transaction.
@@ -261,8 +295,10 @@ type WatchTransactionRequest struct {
 	Until TransactionState `protobuf:"varint,5,opt,name=until,proto3,enum=proofrelay.v1.TransactionState" json:"until,omitempty"`
 	// Goes with valid_until_height, as in GetTransactionRequest.
 	FirstValidHeight uint64 `protobuf:"varint,6,opt,name=first_valid_height,json=firstValidHeight,proto3" json:"first_valid_height,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The caller already has this state, so only later ones are sent.
+	KnownState    TransactionState `protobuf:"varint,7,opt,name=known_state,json=knownState,proto3,enum=proofrelay.v1.TransactionState" json:"known_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchTransactionRequest) Reset() {
@@ -335,6 +371,13 @@ func (x *WatchTransactionRequest) GetFirstValidHeight() uint64 {
 		return x.FirstValidHeight
 	}
 	return 0
+}
+
+func (x *WatchTransactionRequest) GetKnownState() TransactionState {
+	if x != nil {
+		return x.KnownState
+	}
+	return TransactionState_TRANSACTION_STATE_UNSPECIFIED
 }
 
 type WatchTransactionResponse struct {
@@ -1104,24 +1147,31 @@ var File_proofrelay_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproofrelay/v1/gateway.proto\x12\rproofrelay.v1\x1a\x1aproofrelay/v1/ledger.proto\"\x10\n" +
-	"\x0eGetTipsRequest\"?\n" +
+	"\x1bproofrelay/v1/gateway.proto\x12\rproofrelay.v1\x1a\x1aproofrelay/v1/ledger.proto\"1\n" +
+	"\x0eGetTipsRequest\x12\x1f\n" +
+	"\vomit_proofs\x18\x01 \x01(\bR\n" +
+	"omitProofs\"?\n" +
 	"\x0fGetTipsResponse\x12,\n" +
-	"\x04tips\x18\x01 \x03(\v2\x18.proofrelay.v1.LedgerTipR\x04tips\"\x8b\x01\n" +
+	"\x04tips\x18\x01 \x03(\v2\x18.proofrelay.v1.LedgerTipR\x04tips\"\x82\x02\n" +
 	"\tLedgerTip\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12\x16\n" +
 	"\x06header\x18\x02 \x01(\fR\x06header\x12\x1e\n" +
 	"\n" +
 	"parameters\x18\x03 \x01(\fR\n" +
 	"parameters\x12)\n" +
-	"\x10parameters_proof\x18\x04 \x01(\fR\x0fparametersProof\"\xfb\x01\n" +
+	"\x10parameters_proof\x18\x04 \x01(\fR\x0fparametersProof\x12\x16\n" +
+	"\x06height\x18\x05 \x01(\x04R\x06height\x120\n" +
+	"\x14next_validators_hash\x18\x06 \x01(\fR\x12nextValidatorsHash\x12+\n" +
+	"\x11activation_height\x18\a \x01(\x04R\x10activationHeight\"\xbd\x02\n" +
 	"\x17WatchTransactionRequest\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\fR\vtransaction\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12,\n" +
 	"\x12valid_until_height\x18\x04 \x01(\x04R\x10validUntilHeight\x125\n" +
 	"\x05until\x18\x05 \x01(\x0e2\x1f.proofrelay.v1.TransactionStateR\x05until\x12,\n" +
-	"\x12first_valid_height\x18\x06 \x01(\x04R\x10firstValidHeight\"\xd1\x02\n" +
+	"\x12first_valid_height\x18\x06 \x01(\x04R\x10firstValidHeight\x12@\n" +
+	"\vknown_state\x18\a \x01(\x0e2\x1f.proofrelay.v1.TransactionStateR\n" +
+	"knownState\"\xd1\x02\n" +
 	"\x18WatchTransactionResponse\x125\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1f.proofrelay.v1.TransactionStateR\x05state\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x126\n" +
@@ -1244,30 +1294,31 @@ var file_proofrelay_v1_gateway_proto_goTypes = []any{
 var file_proofrelay_v1_gateway_proto_depIdxs = []int32{
 	3,  // 0: proofrelay.v1.GetTipsResponse.tips:type_name -> proofrelay.v1.LedgerTip
 	0,  // 1: proofrelay.v1.WatchTransactionRequest.until:type_name -> proofrelay.v1.TransactionState
-	0,  // 2: proofrelay.v1.WatchTransactionResponse.state:type_name -> proofrelay.v1.TransactionState
-	15, // 3: proofrelay.v1.WatchTransactionResponse.rejection:type_name -> proofrelay.v1.Rejection
-	6,  // 4: proofrelay.v1.WatchTransactionResponse.statements:type_name -> proofrelay.v1.NonInclusionStatement
-	16, // 5: proofrelay.v1.NonInclusionStatement.signature:type_name -> proofrelay.v1.NonInclusion
-	5,  // 6: proofrelay.v1.GetTransferProofResponse.status:type_name -> proofrelay.v1.WatchTransactionResponse
-	11, // 7: proofrelay.v1.GetTransferProofResponse.coverage:type_name -> proofrelay.v1.LedgerCoverage
-	11, // 8: proofrelay.v1.GetCoverageResponse.ledgers:type_name -> proofrelay.v1.LedgerCoverage
-	17, // 9: proofrelay.v1.LedgerCoverage.ranges:type_name -> proofrelay.v1.HeightRange
-	14, // 10: proofrelay.v1.GetStatementResponse.rows:type_name -> proofrelay.v1.StatementRow
-	1,  // 11: proofrelay.v1.GatewayService.GetTips:input_type -> proofrelay.v1.GetTipsRequest
-	4,  // 12: proofrelay.v1.GatewayService.WatchTransaction:input_type -> proofrelay.v1.WatchTransactionRequest
-	7,  // 13: proofrelay.v1.GatewayService.GetTransferProof:input_type -> proofrelay.v1.GetTransferProofRequest
-	12, // 14: proofrelay.v1.GatewayService.GetStatement:input_type -> proofrelay.v1.GetStatementRequest
-	9,  // 15: proofrelay.v1.GatewayService.GetCoverage:input_type -> proofrelay.v1.GetCoverageRequest
-	2,  // 16: proofrelay.v1.GatewayService.GetTips:output_type -> proofrelay.v1.GetTipsResponse
-	5,  // 17: proofrelay.v1.GatewayService.WatchTransaction:output_type -> proofrelay.v1.WatchTransactionResponse
-	8,  // 18: proofrelay.v1.GatewayService.GetTransferProof:output_type -> proofrelay.v1.GetTransferProofResponse
-	13, // 19: proofrelay.v1.GatewayService.GetStatement:output_type -> proofrelay.v1.GetStatementResponse
-	10, // 20: proofrelay.v1.GatewayService.GetCoverage:output_type -> proofrelay.v1.GetCoverageResponse
-	16, // [16:21] is the sub-list for method output_type
-	11, // [11:16] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	0,  // 2: proofrelay.v1.WatchTransactionRequest.known_state:type_name -> proofrelay.v1.TransactionState
+	0,  // 3: proofrelay.v1.WatchTransactionResponse.state:type_name -> proofrelay.v1.TransactionState
+	15, // 4: proofrelay.v1.WatchTransactionResponse.rejection:type_name -> proofrelay.v1.Rejection
+	6,  // 5: proofrelay.v1.WatchTransactionResponse.statements:type_name -> proofrelay.v1.NonInclusionStatement
+	16, // 6: proofrelay.v1.NonInclusionStatement.signature:type_name -> proofrelay.v1.NonInclusion
+	5,  // 7: proofrelay.v1.GetTransferProofResponse.status:type_name -> proofrelay.v1.WatchTransactionResponse
+	11, // 8: proofrelay.v1.GetTransferProofResponse.coverage:type_name -> proofrelay.v1.LedgerCoverage
+	11, // 9: proofrelay.v1.GetCoverageResponse.ledgers:type_name -> proofrelay.v1.LedgerCoverage
+	17, // 10: proofrelay.v1.LedgerCoverage.ranges:type_name -> proofrelay.v1.HeightRange
+	14, // 11: proofrelay.v1.GetStatementResponse.rows:type_name -> proofrelay.v1.StatementRow
+	1,  // 12: proofrelay.v1.GatewayService.GetTips:input_type -> proofrelay.v1.GetTipsRequest
+	4,  // 13: proofrelay.v1.GatewayService.WatchTransaction:input_type -> proofrelay.v1.WatchTransactionRequest
+	7,  // 14: proofrelay.v1.GatewayService.GetTransferProof:input_type -> proofrelay.v1.GetTransferProofRequest
+	12, // 15: proofrelay.v1.GatewayService.GetStatement:input_type -> proofrelay.v1.GetStatementRequest
+	9,  // 16: proofrelay.v1.GatewayService.GetCoverage:input_type -> proofrelay.v1.GetCoverageRequest
+	2,  // 17: proofrelay.v1.GatewayService.GetTips:output_type -> proofrelay.v1.GetTipsResponse
+	5,  // 18: proofrelay.v1.GatewayService.WatchTransaction:output_type -> proofrelay.v1.WatchTransactionResponse
+	8,  // 19: proofrelay.v1.GatewayService.GetTransferProof:output_type -> proofrelay.v1.GetTransferProofResponse
+	13, // 20: proofrelay.v1.GatewayService.GetStatement:output_type -> proofrelay.v1.GetStatementResponse
+	10, // 21: proofrelay.v1.GatewayService.GetCoverage:output_type -> proofrelay.v1.GetCoverageResponse
+	17, // [17:22] is the sub-list for method output_type
+	12, // [12:17] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_proofrelay_v1_gateway_proto_init() }

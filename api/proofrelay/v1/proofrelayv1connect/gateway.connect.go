@@ -55,7 +55,7 @@ type GatewayServiceClient interface {
 	// neither ledger.
 	GetTips(context.Context, *connect.Request[v1.GetTipsRequest]) (*connect.Response[v1.GetTipsResponse], error)
 	// WatchTransaction optionally submits a transaction, and then pushes each new state, with a heartbeat
-	// every second in between. It may skip states. Repeating the call, at any gateway, is always safe. It
+	// at once and every second. It may skip states. Repeating the call, at any gateway, is always safe. It
 	// ends with `unavailable` when the gateway loses the ledger that the next state depends on, and with
 	// `resource_exhausted` and a RetryDelay detail when a quota refuses the submission.
 	WatchTransaction(context.Context, *connect.Request[v1.WatchTransactionRequest]) (*connect.ServerStreamForClient[v1.WatchTransactionResponse], error)
@@ -152,7 +152,7 @@ type GatewayServiceHandler interface {
 	// neither ledger.
 	GetTips(context.Context, *connect.Request[v1.GetTipsRequest]) (*connect.Response[v1.GetTipsResponse], error)
 	// WatchTransaction optionally submits a transaction, and then pushes each new state, with a heartbeat
-	// every second in between. It may skip states. Repeating the call, at any gateway, is always safe. It
+	// at once and every second. It may skip states. Repeating the call, at any gateway, is always safe. It
 	// ends with `unavailable` when the gateway loses the ledger that the next state depends on, and with
 	// `resource_exhausted` and a RetryDelay detail when a quota refuses the submission.
 	WatchTransaction(context.Context, *connect.Request[v1.WatchTransactionRequest], *connect.ServerStream[v1.WatchTransactionResponse]) error
