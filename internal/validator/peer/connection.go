@@ -68,7 +68,7 @@ func (m *Mesh) serveSession(ctx context.Context, established session) {
 	_ = c.conn.NetConn().Close()
 	loops.Wait()
 	_ = c.inboundRequests.Wait()
-	if ctx.Err() == nil && c.lane == laneControl {
+	if ctx.Err() == nil && c.class == classControl {
 		m.config.Logger.Info("peer disconnected", "peer", c.remoteID.String(), "error", context.Cause(c.lifetime))
 	}
 }

@@ -19,15 +19,22 @@ const (
 	maxPendingHandshakes = 512
 )
 
-// maintainConnection dials endpoint whenever the lane has no connection in either direction.
-func (m *Mesh) maintainConnection(ctx context.Context, endpoint Endpoint, dialedLane lane) {
-	delay, isLogged := minRedialDelay, false
+// maintainConnection dials endpoint whenever the traffic class has no connection in either direction.
+func (m *Mesh) maintainConnection(ctx context.Context, endpoint Endpoint, class trafficClass) {
+	delay := minRedialDelay
+	var loggedMessage string
 	for ctx.Err() == nil {
-		if err := m.connectUntilClosed(ctx, endpoint, dialedLane); err == nil {
-			delay, isLogged = minRedialDelay, false
-		} else if delay == maxRedialDelay && dialedLane == laneControl && !isLogged {
-			m.config.Logger.Warn("peer is unreachable", "address", endpoint.Address, "error", err)
-			isLogged = true
+		err := m.connectUntilClosed(ctx, endpoint, class)
+		message := "peer is unreachable"
+		if errors.Is(err, errOtherNetwork) || errors.Is(err, errLocalKeyInUse) {
+			message = "peer refused the connection"
+		}
+		if err == nil {
+			delay = minRedialDelay
+			loggedMessage = ""
+		} else if delay == maxRedialDelay && class == classControl && message != loggedMessage && ctx.Err() == nil {
+			m.config.Logger.Warn(message, "address", endpoint.Address, "error", err)
+			loggedMessage = message
 		}
 		_ = poll.Sleep(ctx, delay/2+rand.N(delay)) //nolint:gosec // The jitter needs no secrecy.
 		delay = min(2*delay, maxRedialDelay)
@@ -35,12 +42,12 @@ func (m *Mesh) maintainConnection(ctx context.Context, endpoint Endpoint, dialed
 }
 
 // connectUntilClosed returns nil once an existing or newly dialed connection has closed.
-func (m *Mesh) connectUntilClosed(ctx context.Context, endpoint Endpoint, dialedLane lane) error {
-	if existing := m.findConnection(endpoint.ID, dialedLane); existing != nil {
+func (m *Mesh) connectUntilClosed(ctx context.Context, endpoint Endpoint, class trafficClass) error {
+	if existing := m.findConnection(endpoint.ID, class); existing != nil {
 		<-existing.lifetime.Done()
 		return nil
 	}
-	dialed, err := m.dialSession(ctx, endpoint, dialedLane)
+	dialed, err := m.dialSession(ctx, endpoint, class)
 	if err == nil {
 		m.serveSession(ctx, dialed)
 	}

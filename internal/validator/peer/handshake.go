@@ -10,21 +10,31 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
+	"strings"
 	"time"
+
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const (
 	handshakeTimeout = 3 * time.Second
-	// protocolPrefix, followed by the ledger ID, is the ALPN protocol name.
-	protocolPrefix = "proofrelay-peer/1/"
+	// The ALPN protocol name is a prefix, the ledger ID and, from version 2 on, the network ID.
+	version1ProtocolPrefix = "proofrelay-peer/1/"
+	version2ProtocolPrefix = "proofrelay-peer/2/"
 )
+
+var errOtherNetwork = errors.New("peer has another genesis or another ledger")
 
 // session is a connection whose handshake has completed.
 type session struct {
 	conn       *tls.Conn
 	remoteID   ID
-	lane       lane
+	class      trafficClass
 	isOutbound bool
+	version    protocol.Version
+	// remoteProcess is zero in version 1.
+	remoteProcess processID
 }
 
 // newCertificate returns a self-signed certificate. Peers read only its public key.
@@ -40,13 +50,23 @@ func newCertificate(privateKey ed25519.PrivateKey) (tls.Certificate, error) {
 	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: privateKey}, nil
 }
 
+// listProtocolNames returns the accepted ALPN names, the preferred one first.
+func (m *Mesh) listProtocolNames() []string {
+	names := []string{version2ProtocolPrefix + m.config.LedgerID + "/" + m.config.NetworkID.String()}
+	if !m.requiresVersion2.Load() {
+		names = append(names, version1ProtocolPrefix+m.config.LedgerID)
+	}
+	return names
+}
+
+func isVersion2Name(name string) bool { return strings.HasPrefix(name, version2ProtocolPrefix) }
+
 // newTLSConfig returns the configuration for either end. The remote key must satisfy isAccepted.
-func (m *Mesh) newTLSConfig(isAccepted func(ID) bool) *tls.Config {
-	protocolName := protocolPrefix + m.config.LedgerID
+func (m *Mesh) newTLSConfig(protocolNames []string, isAccepted func(ID) bool) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{m.certificate},
-		NextProtos:                  []string{protocolName},
+		NextProtos:                  protocolNames,
 		ClientAuth:                  tls.RequireAnyClientCert,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
@@ -54,8 +74,8 @@ func (m *Mesh) newTLSConfig(isAccepted func(ID) bool) *tls.Config {
 		// that the remote end holds it.
 		InsecureSkipVerify: true, //nolint:gosec // See above.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if state.NegotiatedProtocol != protocolName {
-				return fmt.Errorf("negotiated protocol is %q, expected %q", state.NegotiatedProtocol, protocolName)
+			if !slices.Contains(protocolNames, state.NegotiatedProtocol) {
+				return fmt.Errorf("negotiated protocol is %q, expected one of %q", state.NegotiatedProtocol, protocolNames)
 			}
 			remoteID, err := parseRemoteID(state)
 			if err == nil && !isAccepted(remoteID) {
@@ -64,6 +84,16 @@ func (m *Mesh) newTLSConfig(isAccepted func(ID) bool) *tls.Config {
 			return err
 		},
 	}
+}
+
+// selectServerConfig withholds version 1 from a dialer that names a network. Two validators with
+// different genesis files would otherwise fall back to the handshake that cannot tell them apart.
+func (m *Mesh) selectServerConfig(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	names := m.listProtocolNames()
+	if slices.ContainsFunc(hello.SupportedProtos, isVersion2Name) {
+		names = names[:1]
+	}
+	return m.newTLSConfig(names, m.isAuthorized), nil
 }
 
 func parseRemoteID(state tls.ConnectionState) (ID, error) {
@@ -94,43 +124,79 @@ func runHandshake(ctx context.Context, transport net.Conn, exchange func() error
 	return nil
 }
 
-// dialSession connects to endpoint. After the TLS handshake the dialer sends the lane number and
+// readNegotiatedValues sets what the completed TLS handshake has established.
+func (s *session) readNegotiatedValues() (err error) {
+	state := s.conn.ConnectionState()
+	s.version = protocol.Version1
+	if isVersion2Name(state.NegotiatedProtocol) {
+		s.version = protocol.Version2
+	}
+	s.remoteID, err = parseRemoteID(state)
+	return err
+}
+
+// exchangeBytes writes sent, and then fills received.
+func (s *session) exchangeBytes(sent, received []byte) error {
+	if _, err := s.conn.Write(sent); err != nil {
+		return err
+	}
+	_, err := io.ReadFull(s.conn, received)
+	return err
+}
+
+// dialSession connects to endpoint. After the TLS handshake the dialer sends the traffic class and
 // waits for its echo, because a TLS 1.3 client does not otherwise learn that its key was accepted.
-func (m *Mesh) dialSession(ctx context.Context, endpoint Endpoint, dialedLane lane) (session, error) {
+func (m *Mesh) dialSession(ctx context.Context, endpoint Endpoint, class trafficClass) (session, error) {
 	dialContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	transport, err := m.config.Dial(dialContext, "tcp", endpoint.Address)
 	if err != nil {
 		return session{}, err
 	}
-	conn := tls.Client(transport, m.newTLSConfig(func(id ID) bool { return id == endpoint.ID }))
+	config := m.newTLSConfig(m.listProtocolNames(), func(id ID) bool { return id == endpoint.ID })
+	dialed := session{conn: tls.Client(transport, config), class: class, isOutbound: true}
 	err = runHandshake(ctx, transport, func() error {
-		laneByte := []byte{byte(dialedLane)}
-		if _, err := conn.Write(laneByte); err != nil {
+		if err := dialed.exchangeBytes([]byte{byte(class)}, make([]byte, 1)); err != nil {
+			return m.explainRefusal(err)
+		}
+		if err := dialed.readNegotiatedValues(); err != nil {
 			return err
 		}
-		_, err := io.ReadFull(conn, laneByte)
-		return err
+		return m.exchangeProcessIDs(ctx, &dialed)
 	})
-	return session{conn: conn, remoteID: endpoint.ID, lane: dialedLane, isOutbound: true}, err
+	return dialed, err
+}
+
+// explainRefusal names the cause of the alert no_application_protocol. Package tls does not export
+// the type of a received alert, so it is recognized by its text.
+func (m *Mesh) explainRefusal(err error) error {
+	const noApplicationProtocol = tls.AlertError(120)
+	if !strings.HasSuffix(err.Error(), noApplicationProtocol.Error()) {
+		return err
+	}
+	return fmt.Errorf("%w: the local ledger_id is %q, and the local genesis_file has network ID %s",
+		errOtherNetwork, m.config.LedgerID, m.config.NetworkID)
 }
 
 // acceptSession is the listener's side of dialSession.
 func (m *Mesh) acceptSession(ctx context.Context, transport net.Conn) (session, error) {
-	accepted := session{conn: tls.Server(transport, m.newTLSConfig(m.isAuthorized))}
-	err := runHandshake(ctx, transport, func() (err error) {
-		laneByte := make([]byte, 1)
-		if _, err = io.ReadFull(accepted.conn, laneByte); err != nil {
+	config := &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: m.selectServerConfig}
+	accepted := session{conn: tls.Server(transport, config)}
+	err := runHandshake(ctx, transport, func() error {
+		classByte := make([]byte, 1)
+		if _, err := io.ReadFull(accepted.conn, classByte); err != nil {
 			return err
 		}
-		if accepted.lane = lane(laneByte[0]); accepted.lane >= laneCount {
-			return fmt.Errorf("lane %d is unknown", accepted.lane)
+		if accepted.class = trafficClass(classByte[0]); accepted.class >= classCount {
+			return fmt.Errorf("traffic class %d is unknown", accepted.class)
 		}
-		if accepted.remoteID, err = parseRemoteID(accepted.conn.ConnectionState()); err != nil {
+		if err := accepted.readNegotiatedValues(); err != nil {
 			return err
 		}
-		_, err = accepted.conn.Write(laneByte)
-		return err
+		if _, err := accepted.conn.Write(classByte); err != nil {
+			return err
+		}
+		return m.exchangeProcessIDs(ctx, &accepted)
 	})
 	return accepted, err
 }

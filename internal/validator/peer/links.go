@@ -3,18 +3,21 @@ package peer
 import (
 	"errors"
 	"slices"
+
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 var (
 	errUnauthorized = errors.New("key is neither a configured peer nor a validator")
 	errReplaced     = errors.New("connection was replaced by a newer one")
+	errOldVersion   = errors.New("peer's release does not know protocol version 2")
 )
 
-// link holds the connections to one peer, oldest first within each lane. A lane has at most one
+// link holds the connections to one peer, oldest first within each traffic class. A traffic class has at most one
 // inbound and one outbound connection. When both ends dial at once, both connections stay open,
 // which needs no agreement between the ends. The newest one is used for sending, because an older
 // one may lead to a process that has lost power.
-type link [laneCount][]*connection
+type link [classCount][]*connection
 
 func (l *link) isComplete() bool {
 	return !slices.ContainsFunc(l[:], func(connections []*connection) bool { return len(connections) == 0 })
@@ -46,7 +49,31 @@ func (m *Mesh) SetValidators(validators []ID) {
 	}
 }
 
-// ConnectedPeers returns the peers that have a connection on every lane, in no particular order.
+// RequireVersion2 ends the use of the version 1 handshake, and closes the connections that it made.
+func (m *Mesh) RequireVersion2() {
+	if m.requiresVersion2.Swap(true) {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, peerLink := range m.links {
+		for _, existing := range slices.Concat(peerLink[:]...) {
+			if existing.version < protocol.Version2 {
+				existing.cancel(errOldVersion)
+			}
+		}
+	}
+}
+
+// GetPeerVersion returns the version of the handshake with a peer, or 0 if it is not connected.
+func (m *Mesh) GetPeerVersion(id ID) protocol.Version {
+	if control := m.findConnection(id, classControl); control != nil {
+		return control.version
+	}
+	return 0
+}
+
+// ConnectedPeers returns the peers that have a connection on every traffic class, in no particular order.
 func (m *Mesh) ConnectedPeers() []ID {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
@@ -65,8 +92,8 @@ func (m *Mesh) isAuthorized(id ID) bool {
 	return m.authorized[id]
 }
 
-// findConnection returns the newest connection to id on the lane, or nil.
-func (m *Mesh) findConnection(id ID, selected lane) *connection {
+// findConnection returns the newest connection to id on the traffic class, or nil.
+func (m *Mesh) findConnection(id ID, selected trafficClass) *connection {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	peerLink := m.links[id]
@@ -84,17 +111,22 @@ func (m *Mesh) addConnection(added *connection) []func(ID) {
 		added.cancel(errUnauthorized)
 		return nil
 	}
+	if added.version < protocol.Version2 && m.requiresVersion2.Load() {
+		added.cancel(errOldVersion)
+		return nil
+	}
 	peerLink := m.links[added.remoteID]
 	if peerLink == nil {
 		peerLink = new(link)
 		m.links[added.remoteID] = peerLink
 	}
-	for _, existing := range peerLink[added.lane] {
-		if existing.isOutbound == added.isOutbound {
+	for _, existing := range slices.Concat(peerLink[:]...) {
+		hasSameRole := existing.class == added.class && existing.isOutbound == added.isOutbound
+		if hasSameRole || existing.remoteProcess != added.remoteProcess {
 			existing.cancel(errReplaced)
 		}
 	}
-	peerLink[added.lane] = append(peerLink[added.lane], added)
+	peerLink[added.class] = append(peerLink[added.class], added)
 	if !peerLink.isComplete() {
 		return nil
 	}
@@ -105,7 +137,7 @@ func (m *Mesh) removeConnection(removed *connection) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if peerLink := m.links[removed.remoteID]; peerLink != nil {
-		peerLink[removed.lane] = slices.DeleteFunc(peerLink[removed.lane],
+		peerLink[removed.class] = slices.DeleteFunc(peerLink[removed.class],
 			func(existing *connection) bool { return existing == removed })
 	}
 }

@@ -4,6 +4,9 @@
 // Invariants:
 //   - Every connection is TLS 1.3, and both ends prove possession of their Ed25519 key. The remote
 //     key is a configured peer or a member of the current validator set.
+//   - Two builds that know version 2 always use its handshake, which binds the network. That of
+//     version 1 serves older builds until RequireVersion2.
+//   - All connections to one key lead to one process.
 //   - A connection carries traffic in both directions, whichever end dialed it.
 //   - Send and Broadcast never block. Each connection has a bounded queue, and a message that does
 //     not fit is dropped, so a paused peer delays no other.
@@ -14,6 +17,7 @@ package peer
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/tls"
 	"encoding/hex"
 	"errors"
@@ -21,8 +25,13 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // ID is a peer's Ed25519 public key.
@@ -39,8 +48,9 @@ type Endpoint struct {
 
 // Config holds the parameters of New.
 type Config struct {
-	// LedgerID must be equal at both ends of a connection.
+	// LedgerID must be equal at both ends of a connection, and from version 2 on also NetworkID.
 	LedgerID   string
+	NetworkID  protocol.Hash
 	PrivateKey ed25519.PrivateKey
 	// Listener accepts inbound TCP connections. Run closes it.
 	Listener net.Listener
@@ -54,7 +64,7 @@ type Config struct {
 }
 
 // MessageHandler receives a one-way message and owns payload. It runs on the connection's read
-// loop, so it delays the later messages of its lane and must not call Request.
+// loop, so it delays the later messages of its traffic class and must not call Request.
 type MessageHandler func(from ID, payload []byte)
 
 // RequestHandler answers a request on its own goroutine. ctx ends with the connection. The text of
@@ -66,6 +76,7 @@ var (
 	ErrNotConnected = errors.New("peer is not connected")
 	ErrQueueFull    = errors.New("send queue is full")
 	ErrTooLarge     = errors.New("payload exceeds the size limit")
+	ErrUnsupported  = errors.New("peer's release does not know the message type")
 )
 
 // RemoteError is the error that a peer returned for a request. Message is untrusted text.
@@ -79,8 +90,13 @@ type Mesh struct {
 	localID     ID
 	certificate tls.Certificate
 	metrics     *metrics
+	process     processID
+
+	requiresVersion2    atomic.Bool
+	duplicateLogLimiter rate.Sometimes
 
 	mutex           sync.RWMutex
+	refusalTimes    map[ID]time.Time
 	authorized      map[ID]bool
 	links           map[ID]*link
 	messageHandlers map[MessageType]MessageHandler
@@ -107,7 +123,10 @@ func New(config Config) (*Mesh, error) {
 		links:           make(map[ID]*link),
 		messageHandlers: make(map[MessageType]MessageHandler),
 		requestHandlers: make(map[MessageType]RequestHandler),
+		refusalTimes:    make(map[ID]time.Time),
 	}
+	mesh.duplicateLogLimiter.Interval = 10 * time.Second
+	_, _ = rand.Read(mesh.process[:]) // It never fails.
 	mesh.metrics = newMetrics(config.Registerer, mesh)
 	mesh.SetValidators(nil)
 	return mesh, nil
@@ -123,8 +142,8 @@ func (m *Mesh) Run(ctx context.Context) error {
 		if endpoint.ID == m.localID {
 			continue
 		}
-		for dialedLane := range laneCount {
-			group.Go(func() { m.maintainConnection(ctx, endpoint, dialedLane) })
+		for class := range classCount {
+			group.Go(func() { m.maintainConnection(ctx, endpoint, class) })
 		}
 	}
 	return m.acceptConnections(ctx, &group)
@@ -191,9 +210,12 @@ func (m *Mesh) routeFrame(to ID, outgoing frame) (*connection, error) {
 	if err := outgoing.checkSize(len(outgoing.payload)); err != nil {
 		return nil, err
 	}
-	connection := m.findConnection(to, typeSpecs[outgoing.messageType].lane)
+	connection := m.findConnection(to, typeSpecs[outgoing.messageType].class)
 	if connection == nil {
 		return nil, fmt.Errorf("%w: %s", ErrNotConnected, to)
+	}
+	if connection.version < outgoing.messageType.getMinVersion() {
+		return nil, fmt.Errorf("%w: %s", ErrUnsupported, outgoing.messageType)
 	}
 	return connection, nil
 }

@@ -1,8 +1,12 @@
 package peer
 
-import "fmt"
+import (
+	"fmt"
 
-// MessageType selects the handler, the lane and the size limits of a message. The values are part
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// MessageType selects the handler, the traffic class and the size limits of a message. The values are part
 // of the wire format.
 type MessageType uint8
 
@@ -27,15 +31,15 @@ const (
 	TypeProposalPreview
 )
 
-// lane identifies one of the connections between two peers. Separate TCP connections keep a small
+// trafficClass identifies one of the connections between two peers. Separate TCP connections keep a small
 // message from waiting behind bulk data, in the send queue and in the kernel's buffers alike.
-type lane uint8
+type trafficClass uint8
 
 const (
-	laneControl lane = iota // small messages
-	laneBundles             // the continuous stream of bundles
-	laneFetch               // large responses
-	laneCount
+	classControl trafficClass = iota // small messages
+	classBundles                     // the continuous stream of bundles
+	classFetch                       // large responses
+	classCount
 )
 
 const (
@@ -45,8 +49,8 @@ const (
 
 // typeSpec holds the fixed properties of a MessageType.
 type typeSpec struct {
-	name string
-	lane lane
+	name  string
+	class trafficClass
 	// maxBytes limits a one-way message or a request.
 	maxBytes int
 	// maxResponseBytes is 0 for a one-way type.
@@ -54,15 +58,15 @@ type typeSpec struct {
 }
 
 var typeSpecs = map[MessageType]typeSpec{
-	TypeBundle:            {"bundle", laneBundles, 8 * mebibyte, 0},
-	TypeBodyFetch:         {"body_fetch", laneFetch, 64 * kibibyte, 16 * mebibyte},
-	TypeRelayAnnouncement: {"relay_announcement", laneControl, mebibyte, 0},
-	TypeRelayFetch:        {"relay_fetch", laneFetch, mebibyte, 16 * mebibyte},
-	TypeTipQuery:          {"tip_query", laneControl, 64 * kibibyte, mebibyte},
-	TypeHeaderFetch:       {"header_fetch", laneFetch, 64 * kibibyte, 16 * mebibyte},
-	TypeBlockChunk:        {"block_chunk", laneFetch, 64 * kibibyte, 16 * mebibyte},
-	TypeProposalPreview:   {"proposal_preview", laneFetch, 16 * mebibyte, 0},
-	TypeSnapshotChunk:     {"snapshot_chunk", laneFetch, 64 * kibibyte, 16 * mebibyte},
+	TypeBundle:            {"bundle", classBundles, 8 * mebibyte, 0},
+	TypeBodyFetch:         {"body_fetch", classFetch, 64 * kibibyte, 16 * mebibyte},
+	TypeRelayAnnouncement: {"relay_announcement", classControl, mebibyte, 0},
+	TypeRelayFetch:        {"relay_fetch", classFetch, mebibyte, 16 * mebibyte},
+	TypeTipQuery:          {"tip_query", classControl, 64 * kibibyte, mebibyte},
+	TypeHeaderFetch:       {"header_fetch", classFetch, 64 * kibibyte, 16 * mebibyte},
+	TypeBlockChunk:        {"block_chunk", classFetch, 64 * kibibyte, 16 * mebibyte},
+	TypeProposalPreview:   {"proposal_preview", classFetch, 16 * mebibyte, 0},
+	TypeSnapshotChunk:     {"snapshot_chunk", classFetch, 64 * kibibyte, 16 * mebibyte},
 }
 
 // String returns the name used in logs and metric labels.
@@ -71,4 +75,13 @@ func (t MessageType) String() string {
 		return spec.name
 	}
 	return fmt.Sprintf("unknown(%d)", uint8(t))
+}
+
+// getMinVersion returns the handshake version of the first release that knows the type. An older
+// release would close the connection on it.
+func (t MessageType) getMinVersion() protocol.Version {
+	if t <= TypeProposalPreview {
+		return protocol.Version1
+	}
+	return protocol.Version2
 }

@@ -15,7 +15,7 @@ func newMetrics(registerer prometheus.Registerer, mesh *Mesh) *metrics {
 	factory := promauto.With(registerer)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "proofrelay_peers_connected",
-		Help: "Peers with a connection on every lane.",
+		Help: "Peers with a connection on every traffic class.",
 	}, func() float64 { return float64(len(mesh.ConnectedPeers())) })
 	return &metrics{
 		payloadBytes: factory.NewCounterVec(prometheus.CounterOpts{
