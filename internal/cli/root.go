@@ -16,6 +16,7 @@ import (
 	"io/fs"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -92,6 +93,9 @@ func (a *application) newRootCommand() *cobra.Command {
 func (a *application) validateFlags(command *cobra.Command, _ []string) error {
 	err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
 	a.commandStarted = err == nil
+	if slices.Contains([]string{"validator", "relayer", "gateway", "explorer"}, command.Name()) {
+		telemetry.IgnoreHangupSignals()
+	}
 	return err
 }
 

@@ -2,20 +2,17 @@ package explorer
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net"
 	"net/http"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"github.com/proofrelay/proofrelay/internal/explorer/web"
+	"github.com/proofrelay/proofrelay/internal/telemetry"
 )
 
 const (
 	maxConnections = 512
-	maxHeaderSize  = 16 << 10
 	readTimeout    = 10 * time.Second
 	writeTimeout   = lookupTimeout + 10*time.Second
 	idleTimeout    = 30 * time.Second
@@ -49,10 +46,6 @@ func addSecurityHeaders(next http.Handler) http.Handler {
 }
 
 func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	server := &http.Server{Handler: handler, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSize}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(netutil.LimitListener(listener, maxConnections)); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	server := &http.Server{Handler: handler, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout}
+	return telemetry.ServeHTTP(ctx, listener, server, maxConnections)
 }

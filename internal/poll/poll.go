@@ -19,10 +19,18 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 
 // WaitUntil evaluates condition at once and then after each interval, until it holds or ctx ends.
 func WaitUntil(ctx context.Context, interval time.Duration, condition func() bool) error {
-	for !condition() {
+	return RepeatStep(ctx, interval, func() (bool, error) { return condition(), nil })
+}
+
+// RepeatStep calls runStep at once and then after each interval, until it reports completion or
+// fails, or ctx ends.
+func RepeatStep(ctx context.Context, interval time.Duration, runStep func() (isDone bool, err error)) error {
+	for {
+		if isDone, err := runStep(); isDone || err != nil {
+			return err
+		}
 		if err := Sleep(ctx, interval); err != nil {
 			return err
 		}
 	}
-	return nil
 }

@@ -32,9 +32,16 @@ func ServeMetrics(ctx context.Context, listener net.Listener, gatherer prometheu
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSize}
+	return ServeHTTP(ctx, listener, &http.Server{Handler: mux, IdleTimeout: idleTimeout}, maxConnections)
+}
+
+// ServeHTTP runs server on listener until ctx ends, with at most connectionLimit connections. It sets
+// the limits on request headers.
+func ServeHTTP(ctx context.Context, listener net.Listener, server *http.Server, connectionLimit int) error {
+	server.ReadHeaderTimeout = readTimeout
+	server.MaxHeaderBytes = maxHeaderSize
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(netutil.LimitListener(listener, maxConnections)); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(netutil.LimitListener(listener, connectionLimit)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
