@@ -45,8 +45,7 @@ var defaultCluster = clusterOptions{validatorCount: 4, blockInterval: 300 * time
 // with too many for the available CPU, as under the race detector, no cluster finalizes a block.
 var clusterSlots = make(chan struct{}, 4)
 
-// cluster runs the validators of one ledger in this process, with real sockets and files. Nodes
-// with an even index propose compact blocks, and the others inline blocks.
+// cluster runs the validators of one ledger in this process, with real sockets and files.
 type cluster struct {
 	t      *testing.T
 	nodes  []*testNode
@@ -59,6 +58,7 @@ type testNode struct {
 	config  *config.Validator
 	key     protocol.PrivateKey
 	options validator.Options
+	hooks   validator.TestHooks
 	log     logBuffer
 	cancel  context.CancelFunc
 	result  chan error
@@ -79,12 +79,11 @@ func createCluster(t *testing.T, options clusterOptions) *cluster {
 	require.NoError(t, err)
 
 	c := &cluster{t: t, sender: readKey(t, created.GetAccountKeyPath("alice"))}
-	for index, process := range created.ListValidators(ledgerID) {
+	for _, process := range created.ListValidators(ledgerID) {
 		node := &testNode{t: t, key: readKey(t, process.KeyPath())}
 		node.config, err = config.LoadValidator(process.ConfigPath())
 		require.NoError(t, err)
 		node.config.HistoryRetention.Duration = options.retention
-		node.config.BlockBodies = []config.BlockBodies{config.BodiesCompact, config.BodiesInline}[index%2]
 		node.options.Logger = telemetry.NewLogger(&node.log, slog.LevelInfo)
 		c.nodes = append(c.nodes, node)
 	}
@@ -187,7 +186,7 @@ func startNodes(nodes ...*testNode) {
 		result := make(chan error, 1)
 		node.cancel, node.result = cancel, result
 		node.log.startSection()
-		go func() { result <- validator.Run(ctx, node.config, node.options) }()
+		go func() { result <- validator.Run(ctx, node.config, node.options.WithTestHooks(node.hooks)) }()
 	}
 }
 
@@ -237,6 +236,15 @@ func waitForHeight(height uint64, nodes ...*testNode) {
 		node.t.Helper()
 		require.Eventually(node.t, func() bool { return node.isReady() && node.getHeight() >= height }, waitTimeout, pollInterval, "height %d", height)
 	}
+}
+
+// waitForTipEvaluations waits until the node has compared its height with its peers' ten more times.
+// Each comparison is an opportunity to become ready or to start signing.
+func (n *testNode) waitForTipEvaluations() {
+	n.t.Helper()
+	const series = "proofrelay_tip_evaluations_total"
+	expected := n.getMetric(series) + 10
+	require.Eventually(n.t, func() bool { return n.getMetric(series) >= expected }, waitTimeout, pollInterval)
 }
 
 // waitForLog waits until the node has logged text since its latest start.

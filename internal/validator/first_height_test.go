@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -39,17 +38,17 @@ func (n *testNode) waitForVote(height uint64) {
 	}, waitTimeout, pollInterval)
 }
 
-// requireRefusalAfterWipe restarts n with an empty disk, and checks the signer's verdict.
+// requireRefusalAfterWipe restarts n with an empty disk, and checks the signer's decision.
 func (n *testNode) requireRefusalAfterWipe() {
 	n.t.Helper()
 	stopNodes(n)
 	n.wipeData()
 	startNodes(n)
 	require.Eventually(n.t, func() bool {
-		return n.log.containsText(string(signer.VerdictUnusable)) || n.log.containsText(string(signer.VerdictResumed))
+		return n.log.containsText(string(signer.DecisionUnusable)) || n.log.containsText(string(signer.DecisionResumed))
 	}, waitTimeout, pollInterval)
 	stopNodes(n)
-	require.False(n.t, n.log.containsText(string(signer.VerdictResumed)), "resumed from an empty signing state")
+	require.False(n.t, n.log.containsText(string(signer.DecisionResumed)), "resumed from an empty signing state")
 }
 
 func TestLedgerStartsWithAValidatorAbsent(t *testing.T) {
@@ -58,7 +57,8 @@ func TestLedgerStartsWithAValidatorAbsent(t *testing.T) {
 	// A data directory that never met a quorum may be discarded.
 	startNodes(c.nodes[:2]...)
 	require.Eventually(t, func() bool { return c.nodes[0].getMetric("proofrelay_peers_connected") == 1 }, waitTimeout, pollInterval)
-	require.Never(t, c.nodes[0].isReady, time.Second, pollInterval, "two of four validators are not a quorum")
+	c.nodes[0].waitForTipEvaluations()
+	require.False(t, c.nodes[0].isReady(), "two of four validators are not a quorum")
 	stopNodes(c.nodes[0])
 	c.nodes[0].wipeData()
 	startNodes(c.nodes[0], c.nodes[2])
@@ -81,7 +81,7 @@ func TestValidatorWipedAtHeightOneDoesNotSignAgain(t *testing.T) {
 
 	restoreVotes()
 	startNodes(node, c.nodes[3])
-	waitForLog(node, signer.VerdictFencePassed)
+	waitForLog(node, signer.DecisionFencePassed)
 	c.requireVoting(node, c.nodes[1])
 }
 

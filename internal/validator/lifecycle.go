@@ -8,12 +8,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 	"github.com/proofrelay/proofrelay/internal/validator/bodies"
 	"github.com/proofrelay/proofrelay/internal/validator/catchup"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
-	"github.com/proofrelay/proofrelay/internal/validator/signer"
 )
 
 const (
@@ -52,7 +52,7 @@ func (n *node) followLedger(ctx context.Context) error {
 // catchUp follows the ledger through peers until the validator is at the tip and may sign.
 func (n *node) catchUp(ctx context.Context, syncer *catchup.Syncer) error {
 	n.tip.SetReady(false)
-	return pollUntil(ctx, catchUpInterval, func() (bool, error) {
+	return poll.RepeatStep(ctx, catchUpInterval, func() (bool, error) {
 		n.monitor.QueryPeers(ctx, catchUpInterval)
 		if _, err := n.surveyPeers(); err != nil {
 			return false, err
@@ -72,31 +72,8 @@ func (n *node) catchUp(ctx context.Context, syncer *catchup.Syncer) error {
 	})
 }
 
-// admitSigner consults the gate until it allows signing. From then on the signing state is known
-// to be current.
-func (n *node) admitSigner(survey catchup.Survey) (bool, error) {
-	if n.verdict.AllowsSigning() {
-		return true, nil
-	}
-	// The announcement is this late so that a data directory that never met a quorum may be discarded.
-	n.monitor.AnnounceSigningState(n.signer.StateID())
-	if !survey.IsKeyRecorded() {
-		return false, nil
-	}
-	verdict, err := n.gate.EvaluateObservation(survey.BuildObservation())
-	if err == nil && verdict != n.verdict {
-		n.verdict = verdict
-		writeLog := n.logger.Info
-		if verdict == signer.VerdictUnusable {
-			writeLog = n.logger.Error
-		}
-		writeLog("signer: "+string(verdict), "next_height", survey.Height+1, "fence_height", n.gate.FenceHeight())
-	}
-	return verdict.AllowsSigning(), err
-}
-
 // surveyPeers evaluates the latest answers. It updates the clock and the keys that the mesh accepts,
-// and withdraws readiness if the validator is behind.
+// and withdraws readiness if the validator is behind or cut off.
 func (n *node) surveyPeers() (catchup.Survey, error) {
 	progress, err := n.chain.LoadProgress()
 	if err != nil {
@@ -107,12 +84,15 @@ func (n *node) surveyPeers() (catchup.Survey, error) {
 		members = append(members, peer.ID(member.PublicKey))
 	}
 	n.mesh.SetValidators(members)
-	survey := catchup.NewSurvey(n.config.LedgerID, n.key.PublicKey(), n.signer.StateID(), progress, n.monitor.ListAnswers())
+	answers := n.monitor.ListAnswers()
+	survey := catchup.NewSurvey(n.genesis.HostIdentity().ChainID(), n.key.PublicKey(), n.signer.StateID(), progress, answers)
 	survey.CorrectClock(n.clock)
 	if survey.IsBehind() {
 		n.tip.SetReady(false)
 	}
-	return survey, nil
+	n.updateHealth(progress, answers)
+	n.tipEvaluations.Inc()
+	return survey, n.checkKeyIsUnique(progress.Validators)
 }
 
 // runConsensus runs the engine until it fails or the validator falls behind.
@@ -123,11 +103,14 @@ func (n *node) runConsensus(ctx context.Context) error {
 	group.Go(func() error { return n.chain.RunEngine(ctx, n.buildEngineOptions()) })
 	group.Go(func() error {
 		height := n.chain.LatestHeight()
-		return pollUntil(ctx, heartbeatInterval, func() (bool, error) {
+		return poll.RepeatStep(ctx, heartbeatInterval, func() (bool, error) {
 			n.monitor.QueryPeers(ctx, catchUpInterval)
 			survey, err := n.surveyPeers()
 			if err == nil && survey.IsBehind() {
 				return false, errBehind
+			}
+			if err == nil && survey.IsAtTip() {
+				n.tip.SetReady(true)
 			}
 			if survey.Height > height {
 				height = survey.Height
@@ -148,16 +131,15 @@ func (n *node) buildEngineOptions() consensus.EngineOptions {
 	for _, configured := range n.config.Peers {
 		network.Peers = append(network.Peers, consensus.Endpoint{PublicKey: configured.PublicKey[:], Address: configured.ConsensusAddress})
 	}
-	return consensus.EngineOptions{
+	return n.options.hooks.decorateEngine(n, consensus.EngineOptions{
 		Application:  n.replica,
 		Signer:       n.signer,
 		Network:      network,
 		Schedule:     n.genesis.Schedule,
 		Clock:        n.clock,
-		VoteTimeSkew: n.options.VoteTimeSkew,
 		IsResponsive: func(publicKey ed25519.PublicKey) bool { return n.monitor.IsResponsive(peer.ID(publicKey)) },
 		OnDecision:   telemetry.NewStage(n.registry, "slot_to_decision").Observe,
-	}
+	})
 }
 
 // progress is a finalized height and the time at which a heartbeat observed it.
@@ -172,21 +154,10 @@ func (n *node) recordProgress() { n.progress.Store(&progress{n.chain.LatestHeigh
 func (n *node) isProgressing() bool {
 	observed := n.progress.Load()
 	return observed != nil &&
-		(n.chain.LatestHeight() > observed.height || time.Since(observed.time) < n.genesis.Schedule.BlockInterval+stallGracePeriod)
+		(n.chain.LatestHeight() > observed.height || time.Since(observed.time) < n.getStallTimeout())
 }
 
-// pollUntil calls runStep every interval until it reports completion or fails, or ctx ends.
-func pollUntil(ctx context.Context, interval time.Duration, runStep func() (isDone bool, err error)) error {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for ctx.Err() == nil {
-		if isDone, err := runStep(); isDone || err != nil {
-			return err
-		}
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err()
+// getStallTimeout returns the time after a block at which the next one is overdue.
+func (n *node) getStallTimeout() time.Duration {
+	return n.genesis.Schedule.BlockInterval + stallGracePeriod
 }

@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
 // The garbage collector lets the heap grow by heapHeadroomBytes between cycles, within these
@@ -24,7 +26,7 @@ func tuneGarbageCollector(ctx context.Context) error {
 	}
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	var appliedPercent int
-	return pollUntil(ctx, 250*time.Millisecond, func() (bool, error) {
+	return poll.RepeatStep(ctx, 250*time.Millisecond, func() (bool, error) {
 		metrics.Read(liveHeap)
 		// SetGCPercent stops the world, so it is called only for a change.
 		if percent := computeGCPercent(liveHeap[0].Value.Uint64()); percent != appliedPercent {

@@ -2,19 +2,22 @@ package validator
 
 import (
 	"context"
-	"fmt"
 	"io/fs"
 	"path/filepath"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 )
 
 func (n *node) openMetrics() error {
+	n.tipEvaluations = promauto.With(n.registry).NewCounter(prometheus.CounterOpts{
+		Name: "proofrelay_tip_evaluations_total", Help: "Comparisons of the local height with the peers' latest answers.",
+	})
 	if n.config.MetricsAddress == "" {
 		return nil
 	}
@@ -25,17 +28,10 @@ func (n *node) openMetrics() error {
 	listener, err := n.openListener("metrics_address", n.config.MetricsAddress)
 	if err == nil {
 		n.services = append(n.services, func(ctx context.Context) error {
-			return telemetry.ServeMetrics(ctx, listener, n.registry, n.checkReady)
+			return telemetry.ServeMetrics(ctx, listener, n.registry, n.tip.CheckHealth)
 		})
 	}
 	return err
-}
-
-func (n *node) checkReady() error {
-	if !n.tip.IsReady() {
-		return fmt.Errorf("a quorum has not confirmed height %d as the tip", n.chain.LatestHeight())
-	}
-	return nil
 }
 
 // newDirectorySizeGauge walks directory at most every five seconds, however often it is scraped.

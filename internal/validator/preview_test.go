@@ -1,7 +1,6 @@
 package validator_test
 
 import (
-	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -22,13 +21,11 @@ func (p *wrongTrailerProposer) AlterProposal(_ *ledger.State, block *ledger.Bloc
 	return block.EncodeItems(protocol.Trailer{}, false)
 }
 
-func (*wrongTrailerProposer) WrapAPIHandler(honest http.Handler) http.Handler { return honest }
-
 func TestPreviewIsAdoptedOnlyWithTheRightTrailer(t *testing.T) {
 	t.Parallel()
 	c := createCluster(t, defaultCluster)
 	proposer, honest := new(wrongTrailerProposer), c.nodes[1]
-	c.nodes[0].options.Hooks = proposer
+	c.nodes[0].hooks.AlterProposal = proposer.AlterProposal
 	startNodes(c.nodes...)
 	waitForHeight(2, c.nodes...)
 	deadline := time.Now().Add(waitTimeout)

@@ -36,7 +36,7 @@ func TestRestartedValidatorWaitsForTheFence(t *testing.T) {
 	stopNodes(c.nodes[0])
 	requireBalance := c.sendPayment()
 	startNodes(c.nodes[0])
-	waitForLog(c.nodes[0], signer.VerdictFencePassed)
+	waitForLog(c.nodes[0], signer.DecisionFencePassed)
 	c.requireVoting(c.nodes[0], c.nodes[1])
 	requireBalance()
 }
@@ -52,7 +52,9 @@ func TestWholeLedgerResumesWithoutOperator(t *testing.T) {
 	startNodes(c.nodes[:2]...)
 	waitForLog(c.nodes[0], "recovered ledger state")
 	require.GreaterOrEqual(t, c.nodes[0].getHeight(), height)
-	require.Never(t, c.nodes[0].isReady, time.Second, pollInterval, "two of four validators are not a quorum")
+	c.nodes[1].waitForTipEvaluations()
+	c.nodes[0].waitForTipEvaluations()
+	require.False(t, c.nodes[0].isReady(), "two of four validators are not a quorum")
 
 	startNodes(c.nodes[2:]...)
 	waitForHeight(height+5, c.nodes...)
@@ -66,7 +68,7 @@ func TestWipedValidatorRejoinsByBlockSync(t *testing.T) {
 	stopNodes(c.nodes[0])
 	c.nodes[0].wipeData()
 	startNodes(c.nodes[0])
-	waitForLog(c.nodes[0], signer.VerdictFencePassed)
+	waitForLog(c.nodes[0], signer.DecisionFencePassed)
 	require.False(t, c.nodes[0].log.containsText("restored snapshot"))
 	c.requireVoting(c.nodes[0], c.nodes[1])
 	requireBalance()
@@ -84,7 +86,7 @@ func TestValidatorBehindPruningRestoresSnapshot(t *testing.T) {
 	// The restored stores must survive a restart.
 	stopNodes(c.nodes[0])
 	startNodes(c.nodes[0])
-	waitForLog(c.nodes[0], signer.VerdictFencePassed)
+	waitForLog(c.nodes[0], signer.DecisionFencePassed)
 	c.requireVoting(c.nodes[0], c.nodes[1])
 	requireBalance()
 }
@@ -104,7 +106,7 @@ func TestWipedValidatorFollowsReplacementOfTheWholeSet(t *testing.T) {
 	current[0].wipeData()
 	startNodes(current[0])
 	waitForLog(current[0], "restored snapshot")
-	waitForLog(current[0], signer.VerdictFencePassed)
+	waitForLog(current[0], signer.DecisionFencePassed)
 	c.requireVoting(current[0], current[1])
 }
 
@@ -115,20 +117,22 @@ func TestNeededValidatorWithOldDiskWaitsForOthers(t *testing.T) {
 	stopNodes(node)
 	require.NoError(t, os.CopyFS(backup, os.DirFS(node.config.DataDirectory)))
 	startNodes(node)
-	waitForLog(node, signer.VerdictFencePassed)
+	waitForLog(node, signer.DecisionFencePassed)
 	c.requireVoting(node, c.nodes[1])
 
 	stopNodes(node)
 	node.wipeData()
 	require.NoError(t, os.CopyFS(node.config.DataDirectory, os.DirFS(backup)))
 	startNodes(node)
-	waitForLog(node, signer.VerdictUnusable)
+	waitForLog(node, signer.DecisionUnusable)
 	height := node.getHeight()
-	require.Never(t, func() bool { return node.getHeight() > height+1 }, 2*time.Second, pollInterval)
+	node.waitForTipEvaluations()
+	require.LessOrEqual(t, node.getHeight(), height+1)
+	require.False(t, node.log.containsText(string(signer.DecisionResumed)))
 
 	startNodes(c.nodes[1])
-	waitForLog(c.nodes[1], signer.VerdictResumed)
-	waitForLog(node, signer.VerdictFencePassed)
+	waitForLog(c.nodes[1], signer.DecisionResumed)
+	waitForLog(node, signer.DecisionFencePassed)
 	c.requireVoting(node, c.nodes[2])
 }
 
@@ -140,12 +144,12 @@ func TestNeededValidatorWithEmptyDiskResumesOnOverride(t *testing.T) {
 	node.wipeData()
 	node.options.ResumeSigningHeight = 1 // An override for another height has no effect.
 	startNodes(node)
-	waitForLog(node, signer.VerdictUnusable)
+	waitForLog(node, signer.DecisionUnusable)
 	height := node.getHeight()
 
 	stopNodes(node)
 	node.options.ResumeSigningHeight = height + 1
 	startNodes(node)
-	waitForLog(node, signer.VerdictOverridden)
+	waitForLog(node, signer.DecisionOverridden)
 	waitForHeight(height+3, node)
 }

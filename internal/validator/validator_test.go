@@ -51,7 +51,7 @@ func TestSkewedClocksFollowTheMedian(t *testing.T) {
 	c := createCluster(t, options)
 	skews := []time.Duration{time.Hour + 150*time.Millisecond, -time.Hour - 150*time.Millisecond}
 	for index, skew := range skews {
-		c.nodes[index].options.Now = func() time.Time { return time.Now().Add(skew) }
+		c.nodes[index].hooks.Now = func() time.Time { return time.Now().Add(skew) }
 	}
 	startNodes(c.nodes...)
 	waitForHeight(16, c.nodes...)
@@ -67,11 +67,15 @@ func TestNoBlockPrecedesTheGenesisTime(t *testing.T) {
 	var skew atomic.Int64
 	skew.Store(int64(-time.Hour))
 	for _, node := range c.nodes {
-		node.options.Now = func() time.Time { return time.Now().Add(time.Duration(skew.Load())) }
+		node.hooks.Now = func() time.Time { return time.Now().Add(time.Duration(skew.Load())) }
 	}
 	startNodes(c.nodes...)
 	waitForHeight(0, c.nodes...)
-	require.Never(t, func() bool { return c.nodes[0].getHeight() > 0 }, 10*defaultCluster.blockInterval, pollInterval)
+	for _, node := range c.nodes {
+		node.waitForTipEvaluations()
+		require.Zero(t, node.getHeight())
+		require.False(t, node.log.containsText("signer: "), "the signer was admitted")
+	}
 	skew.Store(0)
 	waitForHeight(3, c.nodes...)
 }
@@ -136,7 +140,7 @@ func TestInvalidProposalsAreNeverFinalized(t *testing.T) {
 	t.Parallel()
 	c := createCluster(t, defaultCluster)
 	proposer := &invalidProposer{t: t, sender: c.sender}
-	c.nodes[0].options.Hooks = proposer
+	c.nodes[0].hooks = validator.TestHooks{AlterProposal: proposer.AlterProposal, WrapAPIHandler: proposer.WrapAPIHandler}
 	startNodes(c.nodes...)
 	honest := c.nodes[1]
 	require.Eventually(t, func() bool {

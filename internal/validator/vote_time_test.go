@@ -37,7 +37,7 @@ func TestFalseVoteTimesOfAMinorityChangeNoBlockTime(t *testing.T) {
 	for _, skew := range clockSkews {
 		t.Run(skew.String(), func(t *testing.T) {
 			c := createCluster(t, defaultCluster)
-			c.nodes[0].options.VoteTimeSkew = skew
+			c.nodes[0].hooks.VoteTimeSkew = skew
 			startNodes(c.nodes[:3]...)
 			waitForHeight(6, c.nodes[:3]...)
 			header, voteTime := c.getVoteTime(c.nodes[0])
@@ -54,7 +54,7 @@ func TestValidatorWithAWrongClockVotesWithTheMedianTime(t *testing.T) {
 	for _, skew := range clockSkews {
 		t.Run(skew.String(), func(t *testing.T) {
 			c := createCluster(t, defaultCluster)
-			c.nodes[0].options.Now = func() time.Time { return time.Now().Add(skew) }
+			c.nodes[0].hooks.Now = func() time.Time { return time.Now().Add(skew) }
 			startNodes(c.nodes[:3]...)
 			waitForHeight(3, c.nodes[:3]...)
 			_, voteTime := c.getVoteTime(c.nodes[0])
@@ -70,7 +70,7 @@ func TestLedgerContinuesAndReportsAStallAfterMostClocksWereWrong(t *testing.T) {
 	running := c.nodes[:3]
 	var currentSkew atomic.Int64
 	for _, node := range running[1:] {
-		node.options.Now = func() time.Time { return time.Now().Add(time.Duration(currentSkew.Load())) }
+		node.hooks.Now = func() time.Time { return time.Now().Add(time.Duration(currentSkew.Load())) }
 	}
 	startNodes(running...)
 	waitForHeight(1, running...)

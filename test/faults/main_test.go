@@ -63,11 +63,12 @@ func runFaultyValidator(arguments []string) error {
 		return err
 	}
 	logger := telemetry.NewLogger(os.Stderr, slog.LevelInfo)
-	return validator.Run(context.Background(), configuration, validator.Options{
-		Logger: logger,
-		Now:    func() time.Time { return time.Now().Add(*clockSkew) },
-		Hooks:  &byzantineHooks{ledgerID: configuration.LedgerID, key: key, behaviors: strings.Split(*behaviors, ","), logger: logger},
-	})
+	hooks := &byzantineHooks{ledgerID: configuration.LedgerID, key: key, behaviors: strings.Split(*behaviors, ","), logger: logger}
+	return validator.Run(context.Background(), configuration, validator.Options{Logger: logger}.WithTestHooks(validator.TestHooks{
+		Now:            func() time.Time { return time.Now().Add(*clockSkew) },
+		AlterProposal:  hooks.AlterProposal,
+		WrapAPIHandler: hooks.WrapAPIHandler,
+	}))
 }
 
 // setBehaviors makes a validator misbehave from its next start. With no behaviors it is honest.

@@ -15,7 +15,7 @@ const maxLag = 3
 // Survey compares the local progress with the fresh answers of peers.
 type Survey struct {
 	consensus.Progress
-	ledgerID string
+	chainID  string
 	localKey protocol.PublicKey
 	stateID  protocol.Hash
 	answers  peersync.Answers
@@ -23,9 +23,9 @@ type Survey struct {
 
 // NewSurvey returns the survey of peerAnswers and of the local validator, which counts as having
 // answered with its own height and the ID of its signing state, and as not progressing.
-func NewSurvey(ledgerID string, localKey protocol.PublicKey, stateID protocol.Hash, progress consensus.Progress, peerAnswers peersync.Answers) Survey {
+func NewSurvey(chainID string, localKey protocol.PublicKey, stateID protocol.Hash, progress consensus.Progress, peerAnswers peersync.Answers) Survey {
 	local := peersync.Answer{PublicKey: localKey, Status: peersync.Status{Height: progress.Height, RequesterStateID: stateID}}
-	return Survey{Progress: progress, ledgerID: ledgerID, localKey: localKey, stateID: stateID, answers: append(peersync.Answers{local}, peerAnswers...)}
+	return Survey{Progress: progress, chainID: chainID, localKey: localKey, stateID: stateID, answers: append(peersync.Answers{local}, peerAnswers...)}
 }
 
 // IsAtTip reports whether quorums of the next two heights' validators are not ahead of Height.
@@ -63,7 +63,7 @@ func (s Survey) BuildObservation() signer.Observation {
 	}
 	for _, answer := range s.answers {
 		if vote := answer.RequesterVote; vote != nil && signer.GetVotePosition(vote).IsAfter(observation.LatestVote) &&
-			consensus.IsVoteSignedBy(vote, s.ledgerID, s.localKey[:]) {
+			consensus.IsVoteSignedBy(vote, s.chainID, s.localKey[:]) {
 			observation.LatestVote = signer.GetVotePosition(vote)
 		}
 	}

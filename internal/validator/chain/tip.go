@@ -6,6 +6,7 @@ package chain
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,8 @@ const RecentBlockCount = 3
 type Block struct {
 	Height uint64
 	Time   time.Time
+	// Round is the consensus round of the commit.
+	Round int32
 	// SignedHeader is the encoded light client header. It is empty for the genesis state (height 0).
 	SignedHeader []byte
 	State        *ledger.State
@@ -29,6 +32,8 @@ type Block struct {
 // Tip holds the most recently published blocks. It is safe for concurrent use.
 type Tip struct {
 	ready atomic.Bool
+	// healthFailure points to the reason for which a ready validator is not healthy, or to nil.
+	healthFailure atomic.Pointer[error]
 
 	mutex   sync.RWMutex
 	recent  [RecentBlockCount]*Block // newest first
@@ -103,4 +108,19 @@ func (t *Tip) SetReady(ready bool) {
 // IsReady reports whether the validator may answer queries. If so, Latest is not nil.
 func (t *Tip) IsReady() bool {
 	return t.ready.Load() && t.Latest() != nil
+}
+
+// SetHealthFailure records why the latest block is not known to be current, or nil if it is.
+func (t *Tip) SetHealthFailure(reason error) { t.healthFailure.Store(&reason) }
+
+// CheckHealth returns nil if the validator is ready and its ledger is known to advance. A validator
+// of a halted ledger is ready but not healthy: its proofs are valid, but a transaction would wait.
+func (t *Tip) CheckHealth() error {
+	if reason := t.healthFailure.Load(); reason != nil && *reason != nil {
+		return *reason
+	}
+	if !t.IsReady() {
+		return errors.New("validator is catching up: a quorum has not confirmed its height as the tip")
+	}
+	return nil
 }

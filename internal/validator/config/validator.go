@@ -16,21 +16,6 @@ import (
 // FormatVersion is the version of validator.toml.
 const FormatVersion = 1
 
-// BlockBodies selects how a proposer carries bundles and batches in its blocks. Every validator
-// accepts both forms.
-type BlockBodies string
-
-// Values of block_bodies.
-const (
-	// BodiesInline puts each body in the block, so no validator has to fetch one before it votes. It
-	// is not the default because CometBFT then sends and logs every body many times, and a block
-	// holds at most 100 MB. Use it at low rates if the peer mesh is unreliable
-	// (journal/block-dissemination.md).
-	BodiesInline BlockBodies = "inline"
-	// BodiesCompact names each body by its digest.
-	BodiesCompact BlockBodies = "compact"
-)
-
 // Validator is the contents of validator.toml. LoadValidator resolves its paths against the
 // directory of that file.
 type Validator struct {
@@ -54,8 +39,9 @@ type Validator struct {
 
 	// HistoryRetention is how long blocks, events and indexes are kept. 0 keeps everything.
 	HistoryRetention tomlfile.Duration `toml:"history_retention"`
-	BlockBodies      BlockBodies       `toml:"block_bodies"`
-	LogLevel         slog.Level        `toml:"log_level"`
+	// BlockBodies has no effect. Files that release 0.1.0 generated have the key.
+	BlockBodies string     `toml:"block_bodies,omitempty"`
+	LogLevel    slog.Level `toml:"log_level"`
 	// MaxTransactionsPerSecond is the ledger-wide rate above which this validator refuses
 	// submissions. 0 adapts it to the CPU load, up to the highest rate that blocks can hold.
 	MaxTransactionsPerSecond int `toml:"max_transactions_per_second"`
@@ -84,7 +70,6 @@ func NewValidator() *Validator {
 		PeerAddress:      "127.0.0.1:7102",
 		MetricsAddress:   "127.0.0.1:7103",
 		HistoryRetention: tomlfile.Duration{Duration: 7 * 24 * time.Hour},
-		BlockBodies:      BodiesCompact,
 	}
 }
 
@@ -129,9 +114,6 @@ func (v *Validator) Validate() error {
 	}
 	if v.MaxTransactionsPerSecond < 0 {
 		failures = append(failures, fmt.Errorf("max_transactions_per_second is %d, expected 0 or more", v.MaxTransactionsPerSecond))
-	}
-	if v.BlockBodies != BodiesInline && v.BlockBodies != BodiesCompact {
-		failures = append(failures, fmt.Errorf("block_bodies is %q, expected %q or %q", v.BlockBodies, BodiesCompact, BodiesInline))
 	}
 	return errors.Join(append(failures, v.validatePeers())...)
 }

@@ -21,7 +21,6 @@ func TestMinimalFileGetsDefaultsAndResolvedPaths(t *testing.T) {
 	path := writeConfig(t, "\ufeffledger_id = 'kestrel'\r\n\r\n")
 	loaded, err := config.LoadValidator(path)
 	require.NoError(t, err)
-	require.Equal(t, config.BodiesCompact, loaded.BlockBodies)
 	require.Equal(t, "127.0.0.1:7100", loaded.APIAddress)
 	require.Equal(t, filepath.Join(filepath.Dir(path), "data"), loaded.DataDirectory)
 }
@@ -34,12 +33,18 @@ func TestErrorNamesTheInvalidKey(t *testing.T) {
 		"data_directory":              "data_directory = ''",
 		"tls_key_file":                "tls_certificate_file = 'certificate.pem'",
 		"history_retention":           "history_retention = '-1h'",
-		"block_bodies":                "block_bodies = 'full'",
 		"log_level":                   "log_level = 'verbose'",
 		"max_transactions_per_second": "max_transactions_per_second = -1",
 		"peers[0].public_key":         "[[peers]]\nconsensus_address = '127.0.0.1:1'\npeer_address = '127.0.0.1:2'",
 	} {
 		_, err := config.LoadValidator(writeConfig(t, "ledger_id = 'kestrel'\n"+line))
 		require.ErrorContains(t, err, key)
+	}
+}
+
+func TestBlockBodiesKeyOfTheFirstReleaseStillLoads(t *testing.T) {
+	for _, value := range []string{"compact", "inline"} {
+		_, err := config.LoadValidator(writeConfig(t, "ledger_id = 'kestrel'\nblock_bodies = '"+value+"'"))
+		require.NoError(t, err)
 	}
 }

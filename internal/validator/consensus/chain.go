@@ -23,7 +23,7 @@ import (
 // ChainOptions holds the parameters of OpenChain.
 type ChainOptions struct {
 	Directory         string
-	LedgerID          string
+	ChainID           string
 	GenesisTime       time.Time
 	GenesisHash       []byte
 	GenesisValidators protocol.ValidatorSet
@@ -93,7 +93,7 @@ func (c *Chain) buildGenesisState() (sm.State, error) {
 	parameters.Block.MaxBytes = types.MaxBlockSizeBytes
 	// Blocks carry no CometBFT evidence, so no old header has to be kept to verify it.
 	parameters.Evidence = types.EvidenceParams{MaxAgeNumBlocks: 1, MaxAgeDuration: time.Nanosecond}
-	document := &types.GenesisDoc{GenesisTime: c.options.GenesisTime.UTC(), ChainID: c.options.LedgerID, ConsensusParams: parameters}
+	document := &types.GenesisDoc{GenesisTime: c.options.GenesisTime.UTC(), ChainID: c.options.ChainID, ConsensusParams: parameters}
 	for _, member := range lightclient.BuildConsensusValidators(c.options.GenesisValidators).Validators {
 		document.Validators = append(document.Validators, types.GenesisValidator{PubKey: member.PubKey, Power: member.VotingPower})
 	}

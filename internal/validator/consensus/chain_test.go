@@ -46,7 +46,7 @@ func (f *chainFixture) FinalizeBlock(_ context.Context, decision Decision) (Outc
 
 func (f *chainFixture) openChain() *Chain {
 	chain, err := OpenChain(ChainOptions{
-		Directory: f.t.TempDir(), LedgerID: "kestrel", GenesisTime: time.Unix(1000, 0), GenesisValidators: f.genesis,
+		Directory: f.t.TempDir(), ChainID: "kestrel", GenesisTime: time.Unix(1000, 0), GenesisValidators: f.genesis,
 		OnFailure: func(err error) { f.t.Error(err) }, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(f.t, err)

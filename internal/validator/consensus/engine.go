@@ -11,27 +11,32 @@ import (
 	cmtconfig "github.com/cometbft/cometbft/config"
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/mempool"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
 	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
-	"github.com/proofrelay/proofrelay/internal/validator/signer"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // connectGracePeriod is the time after the start during which no proposer counts as absent.
 const connectGracePeriod = time.Second
 
+// Signer signs the local validator's messages. Package signer implements it.
+type Signer interface {
+	types.PrivValidator
+	// LatestVote returns the latest signed message if it is a vote, and nil otherwise.
+	LatestVote() *cmtproto.Vote
+}
+
 // EngineOptions holds the parameters of Chain.RunEngine.
 type EngineOptions struct {
 	Application Application
-	Signer      *signer.Signer
+	Signer      Signer
 	Network     NetworkOptions
 	Schedule    protocol.Schedule
 	Clock       *ledgerclock.Clock
-	// VoteTimeSkew falsifies the timestamp of every vote, in tests.
-	VoteTimeSkew time.Duration
 	// IsResponsive reports whether a peer has answered recently. It reveals a paused or
 	// partitioned peer whose connection is still open.
 	IsResponsive func(ed25519.PublicKey) bool

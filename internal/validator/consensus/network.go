@@ -71,7 +71,7 @@ func newNetwork(options NetworkOptions, chain *Chain, reactor p2p.Reactor) *netw
 		ProtocolVersion: p2p.NewProtocolVersion(version.P2PProtocol, version.BlockProtocol, 0),
 		DefaultNodeID:   key.ID(),
 		ListenAddr:      "0.0.0.0:0", // required by the handshake, but never dialed
-		Network:         chain.options.LedgerID,
+		Network:         chain.options.ChainID,
 		Version:         version.TMCoreSemVer,
 		Channels:        []byte{cmtconsensus.StateChannel, cmtconsensus.DataChannel, cmtconsensus.VoteChannel, cmtconsensus.VoteSetBitsChannel},
 		Moniker:         "proofrelay",

@@ -64,11 +64,11 @@ func (c *Chain) indexLoggedVotes(state sm.State) error {
 	})
 }
 
-// IsVoteSignedBy reports whether vote is well formed and signed by publicKey for ledgerID.
-func IsVoteSignedBy(vote *cmtproto.Vote, ledgerID string, publicKey ed25519.PublicKey) bool {
+// IsVoteSignedBy reports whether vote is well formed and signed by publicKey for chainID.
+func IsVoteSignedBy(vote *cmtproto.Vote, chainID string, publicKey ed25519.PublicKey) bool {
 	if vote == nil {
 		return false
 	}
 	decoded, err := types.VoteFromProto(vote)
-	return err == nil && decoded.ValidateBasic() == nil && decoded.Verify(ledgerID, cmted25519.PubKey(publicKey)) == nil
+	return err == nil && decoded.ValidateBasic() == nil && decoded.Verify(chainID, cmted25519.PubKey(publicKey)) == nil
 }

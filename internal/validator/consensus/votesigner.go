@@ -25,7 +25,7 @@ func (s voteSigner) SignVote(chainID string, vote *cmtproto.Vote) error {
 	if err := s.engine.walDirectory.syncIfChanged(); err != nil {
 		return s.engine.stopOnError(fmt.Errorf("sync consensus log directory: %w", err))
 	}
-	vote.Timestamp = s.computeVoteTime(vote).Add(s.engine.options.VoteTimeSkew)
+	vote.Timestamp = s.computeVoteTime(vote)
 	return s.PrivValidator.SignVote(chainID, vote)
 }
 

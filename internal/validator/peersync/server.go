@@ -23,7 +23,7 @@ type Server struct {
 	Chain         *consensus.Chain
 	Store         *store.Store
 	Clock         *ledgerclock.Clock
-	Witness       *signer.Witness
+	PeerStates    *signer.PeerStateRegistry
 	IsProgressing func() bool
 }
 
@@ -42,7 +42,7 @@ func (s *Server) serveStatus(_ context.Context, from peer.ID, payload []byte) ([
 	if err := reader.Finish(); err != nil {
 		return nil, err
 	}
-	firstID, err := s.Witness.RecordFirstStateID(protocol.PublicKey(from), announcedID)
+	firstID, err := s.PeerStates.RecordFirstStateID(protocol.PublicKey(from), announcedID)
 	if err != nil {
 		return nil, err
 	}

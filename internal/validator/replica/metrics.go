@@ -87,7 +87,7 @@ func (c *stateCollector) Collect(output chan<- prometheus.Metric) {
 		return
 	}
 	gauges, client := gaugeWriter(output), latest.State.Client()
-	gauges.writeGauge("ready", "1 if the validator has caught up and answers queries.", convertBool(c.tip.IsReady()), nil)
+	gauges.writeGauge("ready", "1 at the tip of a ledger that advances.", convertBool(c.tip.CheckHealth() == nil), nil)
 	gauges.writeGauge("height", "Latest finalized height.", float64(latest.Height), nil)
 	gauges.writeGauge("block_age_seconds", "Time since the latest height was finalized.", c.getBlockAge(latest).Seconds(), nil)
 	gauges.writeGauge("accounts", "Accounts with a nonzero balance.", float64(latest.State.AccountCount()), nil)

@@ -38,7 +38,7 @@ type previewSlot struct {
 }
 
 func (r *Replica) broadcastPreview(planned *ledger.Block) {
-	if !r.options.InlineBodies && len(planned.Relays)+len(planned.Bundles) > 0 {
+	if len(planned.Relays)+len(planned.Bundles) > 0 {
 		r.options.Mesh.Broadcast(peer.TypeProposalPreview, encodePreview(r.Height()+1, planned.EncodeItems(protocol.Trailer{}, false)))
 	}
 }

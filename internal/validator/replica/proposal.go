@@ -41,14 +41,13 @@ func (r *Replica) BuildProposal(_ context.Context, proposal consensus.Proposal, 
 		Relays:   r.options.RelayPool.ListCandidates(r.state),
 		Bundles:  r.options.Mempool.ListCandidates(),
 	}
-	built := r.state.Propose(candidates, ledger.ProposalOptions{
-		MaxBytes: int64(maxBytes), InlineBodies: r.options.InlineBodies, OnPlan: r.broadcastPreview,
-	})
-	items := built.Block.EncodeItems(built.Result.Trailer, r.options.InlineBodies)
-	r.cacheExecution(&execution{items: items, block: built.Block, trailer: built.Result.Trailer, result: built.Result})
-	if r.options.AlterProposal != nil {
-		return r.options.AlterProposal(r.state, built.Block, slices.Clone(items)), nil
+	built := r.state.Propose(candidates, ledger.ProposalOptions{MaxBytes: int64(maxBytes), OnPlan: r.broadcastPreview})
+	// No peer has these bodies, so each will ask for them as soon as it has the proposal.
+	for _, repacked := range built.RepackedBundles {
+		r.options.Bodies.AddBundle(repacked)
 	}
+	items := built.Block.EncodeItems(built.Result.Trailer, false)
+	r.cacheExecution(&execution{items: items, block: built.Block, trailer: built.Result.Trailer, result: built.Result})
 	return items, nil
 }
 

@@ -27,6 +27,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/internal/validator/store"
+	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -63,13 +64,9 @@ type Options struct {
 	// Now is the ledger's clock.
 	Now func() time.Time
 	// Retention is the store's history retention.
-	Retention time.Duration
-	// InlineBodies makes proposals carry their bodies instead of naming them by digest.
-	InlineBodies bool
-	// AlterProposal, if set, replaces the items of each proposal.
-	AlterProposal func(parent *ledger.State, block *ledger.Block, items [][]byte) [][]byte
-	Logger        *slog.Logger
-	Registerer    prometheus.Registerer
+	Retention  time.Duration
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Replica implements consensus.Application. Only WriteCheckpoints and ExecutePreviews may run
@@ -172,10 +169,17 @@ func (r *Replica) publishBlock(logged *store.Block, executed *execution) error {
 }
 
 func (r *Replica) publishState(logged *store.Block, state *ledger.State) {
-	r.state, r.executions, r.fetchTimeoutCount = state, nil, 0
+	r.state = state
+	r.executions = nil
+	r.fetchTimeoutCount = 0
 	r.previews.clearPreview()
 	r.metrics.state.latestCommit.Store(observeCommit(logged.Time))
-	r.options.Tip.Publish(&chain.Block{Height: logged.Height, Time: logged.Time, SignedHeader: logged.SignedHeader, State: state})
+	published := &chain.Block{Height: logged.Height, Time: logged.Time, SignedHeader: logged.SignedHeader, State: state}
+	// The genesis has no header.
+	if header, err := lightclient.DecodeHeader(logged.SignedHeader); err == nil {
+		published.Round = header.Signed.Commit.Round
+	}
+	r.options.Tip.Publish(published)
 }
 
 // computeRetainHeight keeps the consensus blocks that a peer needs for block sync, from its own

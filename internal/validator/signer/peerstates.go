@@ -10,49 +10,49 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// Witness durably records the ID of the first signing state that each peer has announced. A peer
+// PeerStateRegistry durably records the ID of the first signing state that each peer has announced. A peer
 // with an empty signing state learns from it whether its key had another one before. It holds one
 // entry per key that the peer mesh has accepted, and is safe for concurrent use.
-type Witness struct {
+type PeerStateRegistry struct {
 	path      string
 	onFailure func(error)
 
 	mutex    sync.Mutex
-	document witnessDocument
+	document peerStatesDocument
 }
 
-type witnessDocument struct {
+type peerStatesDocument struct {
 	Version int `toml:"version"`
 	// FirstStateIDs is indexed by hexadecimal public key.
 	FirstStateIDs map[string]protocol.Hash `toml:"first_state_ids"`
 }
 
 // Validate implements tomlfile.Document.
-func (d *witnessDocument) Validate() error { return tomlfile.CheckVersion(d.Version, formatVersion) }
+func (d *peerStatesDocument) Validate() error { return tomlfile.CheckVersion(d.Version, formatVersion) }
 
-// OpenWitness loads the records at path, if it exists. onFailure receives write errors.
-func OpenWitness(path string, onFailure func(error)) (*Witness, error) {
-	witness := &Witness{path: path, onFailure: onFailure, document: witnessDocument{formatVersion, map[string]protocol.Hash{}}}
-	if err := tomlfile.Load(path, &witness.document); err != nil && !errors.Is(err, fs.ErrNotExist) {
+// OpenPeerStateRegistry loads the records at path, if it exists. onFailure receives write errors.
+func OpenPeerStateRegistry(path string, onFailure func(error)) (*PeerStateRegistry, error) {
+	registry := &PeerStateRegistry{path: path, onFailure: onFailure, document: peerStatesDocument{formatVersion, map[string]protocol.Hash{}}}
+	if err := tomlfile.Load(path, &registry.document); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	return witness, nil
+	return registry, nil
 }
 
 // RecordFirstStateID returns the first ID that publicKey has announced, once that is durable. A zero
 // announcedID announces nothing, and a zero result means that nothing is recorded.
-func (w *Witness) RecordFirstStateID(publicKey protocol.PublicKey, announcedID protocol.Hash) (protocol.Hash, error) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
+func (r *PeerStateRegistry) RecordFirstStateID(publicKey protocol.PublicKey, announcedID protocol.Hash) (protocol.Hash, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	key := publicKey.String()
-	if firstID, isRecorded := w.document.FirstStateIDs[key]; isRecorded || announcedID == (protocol.Hash{}) {
+	if firstID, isRecorded := r.document.FirstStateIDs[key]; isRecorded || announcedID == (protocol.Hash{}) {
 		return firstID, nil
 	}
-	w.document.FirstStateIDs[key] = announcedID
-	if err := tomlfile.Save(w.path, &w.document); err != nil {
-		delete(w.document.FirstStateIDs, key)
+	r.document.FirstStateIDs[key] = announcedID
+	if err := tomlfile.Save(r.path, &r.document); err != nil {
+		delete(r.document.FirstStateIDs, key)
 		err = fmt.Errorf("record the signing state of peer %s: %w", key, err)
-		w.onFailure(err)
+		r.onFailure(err)
 		return protocol.Hash{}, err
 	}
 	return announcedID, nil

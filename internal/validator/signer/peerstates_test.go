@@ -28,23 +28,23 @@ func TestTornCreationStartsANewState(t *testing.T) {
 	require.Equal(t, stateID, openSigner(t, directory).StateID())
 }
 
-func TestWitnessKeepsTheFirstIDOfEachKeyAcrossRestarts(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "witness")
+func TestPeerStateRegistryKeepsTheFirstIDOfEachKeyAcrossRestarts(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "registry")
 	for _, step := range []struct{ key, announced, expected byte }{{1, 0, 0}, {1, 5, 5}, {1, 6, 5}, {2, 6, 6}, {1, 0, 5}} {
-		witness, err := OpenWitness(path, func(err error) { t.Error(err) })
+		registry, err := OpenPeerStateRegistry(path, func(err error) { t.Error(err) })
 		require.NoError(t, err)
-		firstID, err := witness.RecordFirstStateID(protocol.PublicKey{step.key}, protocol.Hash{step.announced})
+		firstID, err := registry.RecordFirstStateID(protocol.PublicKey{step.key}, protocol.Hash{step.announced})
 		require.NoError(t, err)
 		require.Equal(t, protocol.Hash{step.expected}, firstID, "%+v", step)
 	}
 }
 
-func TestWitnessConfirmsNothingAfterAFailedWrite(t *testing.T) {
+func TestPeerStateRegistryConfirmsNothingAfterAFailedWrite(t *testing.T) {
 	var failure error
-	witness, err := OpenWitness(filepath.Join(t.TempDir(), "missing", "witness"), func(err error) { failure = err })
+	registry, err := OpenPeerStateRegistry(filepath.Join(t.TempDir(), "missing", "registry"), func(err error) { failure = err })
 	require.NoError(t, err)
 	for range 2 {
-		_, err = witness.RecordFirstStateID(protocol.PublicKey{1}, protocol.Hash{1})
+		_, err = registry.RecordFirstStateID(protocol.PublicKey{1}, protocol.Hash{1})
 		require.ErrorIs(t, err, fs.ErrNotExist)
 	}
 	require.ErrorIs(t, failure, fs.ErrNotExist)

@@ -20,74 +20,74 @@ type Observation struct {
 	IsFirstState bool
 }
 
-// Verdict is the result of Gate.EvaluateObservation. Its text is meant for the operator's log.
-type Verdict string
+// SigningDecision is the result of SigningPolicy.EvaluateObservation. Its text is meant for the operator's log.
+type SigningDecision string
 
-// The verdicts of a Gate.
+// The decisions of a SigningPolicy.
 const (
-	VerdictFenced      Verdict = "waiting for the ledger to pass the fence height"
-	VerdictUnusable    Verdict = "the ledger needs this validator, but its signing state is missing or older than a vote that peers hold"
-	VerdictFencePassed Verdict = "the ledger has passed the fence height"
-	VerdictResumed     Verdict = "resuming from the local signing state"
-	VerdictOverridden  Verdict = "resuming on the operator's override"
+	DecisionFenced      SigningDecision = "waiting for the ledger to pass the fence height"
+	DecisionUnusable    SigningDecision = "the ledger needs this validator, but its signing state is missing or older than a vote that peers hold"
+	DecisionFencePassed SigningDecision = "the ledger has passed the fence height"
+	DecisionResumed     SigningDecision = "resuming from the local signing state"
+	DecisionOverridden  SigningDecision = "resuming on the operator's override"
 )
 
 // AllowsSigning reports whether the consensus engine may start.
-func (v Verdict) AllowsSigning() bool {
-	return v == VerdictFencePassed || v == VerdictResumed || v == VerdictOverridden
+func (v SigningDecision) AllowsSigning() bool {
+	return v == DecisionFencePassed || v == DecisionResumed || v == DecisionOverridden
 }
 
-// Gate applies the rule for returning validators, once per process.
-type Gate struct {
+// SigningPolicy applies the rule for returning validators, once per process.
+type SigningPolicy struct {
 	signer         *Signer
 	overrideHeight int64
 	fenceHeight    int64    // 0 until the first observation
 	latestVote     Position // over all observations
 }
 
-// NewGate returns the gate of signer. A non-zero overrideHeight is the operator's permission to
+// NewSigningPolicy returns the policy of signer. A non-zero overrideHeight is the operator's permission to
 // sign at exactly that height without a usable signing state.
-func NewGate(signer *Signer, overrideHeight int64) *Gate {
-	return &Gate{signer: signer, overrideHeight: overrideHeight}
+func NewSigningPolicy(signer *Signer, overrideHeight int64) *SigningPolicy {
+	return &SigningPolicy{signer: signer, overrideHeight: overrideHeight}
 }
 
 // FenceHeight returns the last height at which the key may have signed before the start.
-func (g *Gate) FenceHeight() int64 { return g.fenceHeight }
+func (p *SigningPolicy) FenceHeight() int64 { return p.fenceHeight }
 
 // EvaluateObservation decides whether the signer may sign from observation.Height+1 on.
-func (g *Gate) EvaluateObservation(observation Observation) (Verdict, error) {
-	if g.fenceHeight == 0 {
-		g.fenceHeight = observation.Height + fenceDistance
+func (p *SigningPolicy) EvaluateObservation(observation Observation) (SigningDecision, error) {
+	if p.fenceHeight == 0 {
+		p.fenceHeight = observation.Height + fenceDistance
 	}
-	if observation.LatestVote.IsAfter(g.latestVote) {
-		g.latestVote = observation.LatestVote
-		g.fenceHeight = max(g.fenceHeight, g.latestVote.Height)
+	if observation.LatestVote.IsAfter(p.latestVote) {
+		p.latestVote = observation.LatestVote
+		p.fenceHeight = max(p.fenceHeight, p.latestVote.Height)
 	}
-	verdict := g.selectVerdict(observation)
-	if !verdict.AllowsSigning() {
-		return verdict, nil
+	decision := p.selectDecision(observation)
+	if !decision.AllowsSigning() {
+		return decision, nil
 	}
 	excluded := getEndPosition(observation.Height)
-	if g.latestVote.IsAfter(excluded) {
-		excluded = g.latestVote
+	if p.latestVote.IsAfter(excluded) {
+		excluded = p.latestVote
 	}
-	return verdict, g.signer.excludeThrough(excluded)
+	return decision, p.signer.excludeThrough(excluded)
 }
 
-func (g *Gate) selectVerdict(observation Observation) Verdict {
-	local := g.signer.Position()
+func (p *SigningPolicy) selectDecision(observation Observation) SigningDecision {
+	local := p.signer.Position()
 	isNewKey := observation.IsFirstHeight && observation.IsFirstState
-	isUsable := (local != Position{} || isNewKey) && !g.latestVote.IsAfter(local)
+	isUsable := (local != Position{} || isNewKey) && !p.latestVote.IsAfter(local)
 	switch {
-	case observation.Height >= g.fenceHeight:
-		return VerdictFencePassed
+	case observation.Height >= p.fenceHeight:
+		return DecisionFencePassed
 	case !observation.IsNeeded:
-		return VerdictFenced
+		return DecisionFenced
 	case isUsable:
-		return VerdictResumed
-	case g.overrideHeight == observation.Height+1:
-		return VerdictOverridden
+		return DecisionResumed
+	case p.overrideHeight == observation.Height+1:
+		return DecisionOverridden
 	default:
-		return VerdictUnusable
+		return DecisionUnusable
 	}
 }

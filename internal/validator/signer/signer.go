@@ -6,7 +6,7 @@
 //     requested again and then gets its original timestamp and signature.
 //   - A signature leaves the package only after its position is synced to disk.
 //   - The file alone is not trusted after a start, because it may be an old copy. The caller runs
-//     the consensus engine only after Gate has admitted the signer.
+//     the consensus engine only after SigningPolicy has admitted the signer.
 package signer
 
 import (

@@ -82,58 +82,58 @@ func TestFailedWriteReleasesNoSignature(t *testing.T) {
 	require.ErrorIs(t, failure, os.ErrClosed)
 }
 
-func TestGateSignsNothingThroughTipPlusTwo(t *testing.T) {
+func TestPolicySignsNothingThroughTipPlusTwo(t *testing.T) {
 	signer := openSigner(t, t.TempDir())
-	gate := NewGate(signer, 0)
-	for index, expected := range []Verdict{VerdictFenced, VerdictFenced, VerdictFencePassed} {
-		verdict, err := gate.EvaluateObservation(Observation{Height: 10 + int64(index)})
+	policy := NewSigningPolicy(signer, 0)
+	for index, expected := range []SigningDecision{DecisionFenced, DecisionFenced, DecisionFencePassed} {
+		decision, err := policy.EvaluateObservation(Observation{Height: 10 + int64(index)})
 		require.NoError(t, err)
-		require.Equal(t, expected, verdict)
+		require.Equal(t, expected, decision)
 	}
 	require.Error(t, signer.SignVote(ledgerID, newPrevote(12, 100, 1)))
 	require.NoError(t, signer.SignVote(ledgerID, newPrevote(13, 0, 1)))
 }
 
-func TestGateResumesOnlyANeededSignerWithUsableState(t *testing.T) {
+func TestPolicyResumesOnlyANeededSignerWithUsableState(t *testing.T) {
 	prevote, precommit := Position{11, 0, StepPrevote}, Position{11, 0, StepPrecommit}
 	for name, test := range map[string]struct {
 		local          Position
 		observation    Observation
 		overrideHeight int64
-		expected       Verdict
+		expected       SigningDecision
 	}{
-		"not needed":                       {prevote, Observation{LatestVote: prevote}, 11, VerdictFenced},
-		"current state":                    {precommit, Observation{IsNeeded: true, LatestVote: prevote}, 0, VerdictResumed},
-		"state older than a vote":          {prevote, Observation{IsNeeded: true, LatestVote: precommit}, 0, VerdictUnusable},
-		"no state":                         {Position{}, Observation{IsNeeded: true}, 0, VerdictUnusable},
-		"no state at the first height":     {Position{}, Observation{IsNeeded: true, IsFirstHeight: true, IsFirstState: true}, 0, VerdictResumed},
-		"second state at the first height": {Position{}, Observation{IsNeeded: true, IsFirstHeight: true}, 0, VerdictUnusable},
-		"first state at a later height":    {Position{}, Observation{IsNeeded: true, IsFirstState: true}, 0, VerdictUnusable},
-		"wiped at the first height":        {Position{}, Observation{IsNeeded: true, IsFirstHeight: true, IsFirstState: true, LatestVote: prevote}, 0, VerdictUnusable},
-		"override of another height":       {Position{}, Observation{IsNeeded: true}, 10, VerdictUnusable},
-		"override":                         {Position{}, Observation{IsNeeded: true, LatestVote: prevote}, 11, VerdictOverridden},
+		"not needed":                       {prevote, Observation{LatestVote: prevote}, 11, DecisionFenced},
+		"current state":                    {precommit, Observation{IsNeeded: true, LatestVote: prevote}, 0, DecisionResumed},
+		"state older than a vote":          {prevote, Observation{IsNeeded: true, LatestVote: precommit}, 0, DecisionUnusable},
+		"no state":                         {Position{}, Observation{IsNeeded: true}, 0, DecisionUnusable},
+		"no state at the first height":     {Position{}, Observation{IsNeeded: true, IsFirstHeight: true, IsFirstState: true}, 0, DecisionResumed},
+		"second state at the first height": {Position{}, Observation{IsNeeded: true, IsFirstHeight: true}, 0, DecisionUnusable},
+		"first state at a later height":    {Position{}, Observation{IsNeeded: true, IsFirstState: true}, 0, DecisionUnusable},
+		"wiped at the first height":        {Position{}, Observation{IsNeeded: true, IsFirstHeight: true, IsFirstState: true, LatestVote: prevote}, 0, DecisionUnusable},
+		"override of another height":       {Position{}, Observation{IsNeeded: true}, 10, DecisionUnusable},
+		"override":                         {Position{}, Observation{IsNeeded: true, LatestVote: prevote}, 11, DecisionOverridden},
 	} {
 		t.Run(name, func(t *testing.T) {
 			signer := openSigner(t, t.TempDir())
 			require.NoError(t, signer.excludeThrough(test.local))
 			test.observation.Height = 10
-			verdict, err := NewGate(signer, test.overrideHeight).EvaluateObservation(test.observation)
+			decision, err := NewSigningPolicy(signer, test.overrideHeight).EvaluateObservation(test.observation)
 			require.NoError(t, err)
-			require.Equal(t, test.expected, verdict)
-			if verdict.AllowsSigning() {
+			require.Equal(t, test.expected, decision)
+			if decision.AllowsSigning() {
 				require.False(t, test.observation.LatestVote.IsAfter(signer.Position()), "a vote that peers hold must not be signed again")
 			}
 		})
 	}
 }
 
-func TestGateRemembersALaterVote(t *testing.T) {
+func TestPolicyRemembersALaterVote(t *testing.T) {
 	signer := openSigner(t, t.TempDir())
 	require.NoError(t, signer.SignVote(ledgerID, newPrevote(3, 0, 1)))
-	gate := NewGate(signer, 0)
+	policy := NewSigningPolicy(signer, 0)
 	for _, latestVote := range []Position{{11, 0, StepPrevote}, {}} {
-		verdict, err := gate.EvaluateObservation(Observation{Height: 10, IsNeeded: true, LatestVote: latestVote})
+		decision, err := policy.EvaluateObservation(Observation{Height: 10, IsNeeded: true, LatestVote: latestVote})
 		require.NoError(t, err)
-		require.Equal(t, VerdictUnusable, verdict)
+		require.Equal(t, DecisionUnusable, decision)
 	}
 }

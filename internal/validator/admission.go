@@ -1,0 +1,65 @@
+package validator
+
+import (
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/validator/catchup"
+	"github.com/proofrelay/proofrelay/internal/validator/signer"
+)
+
+// signerAdmission is the state of admitSigner.
+type signerAdmission struct {
+	policy *signer.SigningPolicy
+	// decision has held at height since decidedAt.
+	decision  signer.SigningDecision
+	height    uint64
+	decidedAt time.Time
+	logged    signer.SigningDecision
+}
+
+// admitSigner consults the signing policy until it allows signing. From then on the signing state is
+// known to be current.
+func (n *node) admitSigner(survey catchup.Survey) (bool, error) {
+	admission := &n.admission
+	if admission.decision.AllowsSigning() {
+		return true, nil
+	}
+	// The announcement is this late so that a data directory that never met a quorum may be discarded.
+	n.monitor.AnnounceSigningState(n.signer.StateID())
+	if !survey.IsKeyRecorded() {
+		return false, nil
+	}
+	decision, err := admission.policy.EvaluateObservation(survey.BuildObservation())
+	if err != nil {
+		return false, err
+	}
+	if decision == signer.DecisionUnusable && survey.Validators.GetPower(n.key.PublicKey()) == 0 {
+		decision = signer.DecisionFenced // No ledger needs a key that has no vote.
+	}
+	if decision != admission.decision || survey.Height != admission.height {
+		admission.decision = decision
+		admission.height = survey.Height
+		admission.decidedAt = time.Now()
+	}
+	n.logSigningDecision()
+	return decision.AllowsSigning(), nil
+}
+
+// logSigningDecision logs each change. DecisionUnusable invites an unsafe override, and also holds for
+// a moment while the other validators start, so it is logged only once a block is overdue.
+func (n *node) logSigningDecision() {
+	admission := &n.admission
+	decision := admission.decision
+	if decision == signer.DecisionUnusable && time.Since(admission.decidedAt) < n.getStallTimeout() {
+		decision = signer.DecisionFenced
+	}
+	if decision == admission.logged {
+		return
+	}
+	admission.logged = decision
+	writeLog := n.logger.Info
+	if decision == signer.DecisionUnusable {
+		writeLog = n.logger.Error
+	}
+	writeLog("signer: "+string(decision), "next_height", admission.height+1, "fence_height", admission.policy.FenceHeight())
+}

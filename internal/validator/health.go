@@ -1,0 +1,118 @@
+package validator
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/validator/consensus"
+	"github.com/proofrelay/proofrelay/internal/validator/peersync"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const (
+	// confirmationLifetime is how long the peers' confirmation of the local height counts. It spans
+	// several tip queries, so that a few late answers withdraw nothing.
+	confirmationLifetime = 3 * time.Second
+	// A validator that stays unhealthy says why after firstWarningDelay, and then every warningInterval.
+	firstWarningDelay = 10 * time.Second
+	warningInterval   = time.Minute
+)
+
+// healthTracker derives readiness and health from evidence, all of which expires. Silence thus ends
+// in "unhealthy", never in "healthy".
+type healthTracker struct {
+	// stallTimeout is the time without a block after which the ledger counts as halted.
+	stallTimeout time.Duration
+
+	latest healthSample
+	// advancedAt is when latest.height was first observed, or the genesis time if that is later.
+	advancedAt time.Time
+	// quorumAt is the last time at which a quorum was not ahead.
+	quorumAt time.Time
+	// blockingSetAt is the last time at which the validators that might be ahead were no quorum.
+	blockingSetAt time.Time
+	// warnAt is when the next warning is due. It is zero while the validator is healthy.
+	warnAt time.Time
+}
+
+// healthSample summarizes one round of tip queries.
+type healthSample struct {
+	time       time.Time
+	height     uint64
+	validators protocol.ValidatorSet
+	// confirmingPower is the voting power, the local one included, that is not far ahead of height.
+	confirmingPower uint64
+	isBeforeGenesis bool
+}
+
+func (h *healthTracker) addSample(sample healthSample) {
+	hasQuorum := sample.validators.ExceedsTwoThirds(sample.confirmingPower)
+	// No block is due before the first quorum of this process.
+	if sample.height != h.latest.height || sample.isBeforeGenesis || h.quorumAt.IsZero() {
+		h.advancedAt = sample.time
+	}
+	if hasQuorum {
+		h.quorumAt = sample.time
+	}
+	if !sample.validators.ExceedsTwoThirds(sample.validators.TotalPower() - sample.confirmingPower) {
+		h.blockingSetAt = sample.time
+	}
+	h.latest = sample
+}
+
+// isCutOff reports whether the ledger may be advancing without this validator's knowledge.
+func (h *healthTracker) isCutOff() bool {
+	return h.latest.time.Sub(h.blockingSetAt) > confirmationLifetime
+}
+
+// findFailure returns the reason for which the validator is unhealthy, or nil.
+func (h *healthTracker) findFailure() error {
+	if h.latest.time.Sub(h.quorumAt) > confirmationLifetime {
+		return fmt.Errorf("voting power %d of %d confirms height %d as the tip, expected more than two thirds",
+			h.latest.confirmingPower, h.latest.validators.TotalPower(), h.latest.height)
+	}
+	if age := h.latest.time.Sub(h.advancedAt); age > h.stallTimeout {
+		return fmt.Errorf("the ledger is halted: no block has followed height %d for %s",
+			h.latest.height, age.Round(time.Second))
+	}
+	return nil
+}
+
+// updateHealth publishes what the latest tip queries show.
+func (n *node) updateHealth(progress consensus.Progress, answers peersync.Answers) {
+	// An answer may be newer than progress by a few blocks.
+	isConfirming := func(answer peersync.Answer) bool { return answer.Height <= progress.Height+3 }
+	n.health.addSample(healthSample{
+		time:            time.Now(),
+		height:          progress.Height,
+		validators:      progress.Validators,
+		confirmingPower: progress.Validators.GetPower(n.key.PublicKey()) + answers.SumPower(progress.Validators, isConfirming),
+		isBeforeGenesis: n.clock.Now().Before(n.genesis.Schedule.GenesisTime),
+	})
+	n.tip.SetHealthFailure(n.health.findFailure())
+	if n.health.isCutOff() {
+		n.tip.SetReady(false)
+	}
+	switch failure := n.tip.CheckHealth(); {
+	case failure == nil:
+		n.health.warnAt = time.Time{}
+	case n.health.warnAt.IsZero():
+		n.health.warnAt = time.Now().Add(firstWarningDelay)
+	case time.Now().After(n.health.warnAt):
+		n.health.warnAt = time.Now().Add(warningInterval)
+		n.logger.Warn("validator is not ready", "reason", failure, "height", progress.Height, "answering_peers", len(answers))
+	}
+}
+
+// checkKeyIsUnique fails if an honest validator is connected to another process with the local key.
+func (n *node) checkKeyIsUnique(validators protocol.ValidatorSet) error {
+	var reportingPower uint64
+	for _, id := range n.mesh.ListDuplicateReporters() {
+		reportingPower += validators.GetPower(protocol.PublicKey(id))
+	}
+	if validators.ExceedsOneThird(reportingPower) {
+		return fmt.Errorf("key_file %q: the key is in use by another process, to which voting power %d of %d is connected; "+
+			"run only one process per key", n.config.KeyFile, reportingPower, validators.TotalPower())
+	}
+	return nil
+}

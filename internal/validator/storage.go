@@ -1,0 +1,83 @@
+package validator
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+
+	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
+	"github.com/proofrelay/proofrelay/internal/validator/consensus"
+	"github.com/proofrelay/proofrelay/internal/validator/signer"
+	"github.com/proofrelay/proofrelay/internal/validator/store"
+)
+
+// Entries of the data directory.
+const (
+	storeDirectory     = "ledger"
+	consensusDirectory = "consensus"
+	signingStateFile   = "signing-state"
+	peerStatesFile     = "peer-signing-states"
+)
+
+// openStore precedes every other use of the data directory, because its lock excludes other processes.
+func (n *node) openStore() (err error) {
+	if err := durablefile.CreateDirectory(n.config.DataDirectory, 0o755); err != nil {
+		return fmt.Errorf("data_directory %q: %w", n.config.DataDirectory, err)
+	}
+	n.store, err = store.Open(store.Options{
+		Directory:     filepath.Join(n.config.DataDirectory, storeDirectory),
+		BlockInterval: n.genesis.Schedule.BlockInterval,
+		Retention:     n.config.HistoryRetention.Duration,
+		Logger:        n.logger,
+		Registerer:    n.registry,
+	})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.store)
+	n.services = append(n.services, n.watchStore)
+	return nil
+}
+
+func (n *node) openChain() (err error) {
+	genesisHash := n.genesis.ComputeHash()
+	n.chain, err = consensus.OpenChain(consensus.ChainOptions{
+		Directory:         filepath.Join(n.config.DataDirectory, consensusDirectory),
+		ChainID:           n.genesis.HostIdentity().ChainID(),
+		GenesisTime:       n.genesis.Schedule.GenesisTime,
+		GenesisHash:       genesisHash[:],
+		GenesisValidators: n.genesis.Host.Validators,
+		OnFailure:         n.stop,
+		Logger:            n.logger,
+		Registerer:        n.registry,
+	})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.chain)
+	return nil
+}
+
+func (n *node) openSigner() (err error) {
+	n.peerStates, err = signer.OpenPeerStateRegistry(filepath.Join(n.config.DataDirectory, peerStatesFile), n.stop)
+	if err != nil {
+		return err
+	}
+	// This also syncs the data directory, in which a killed process can leave entries that are not durable.
+	n.signer, err = signer.Open(filepath.Join(n.config.DataDirectory, signingStateFile), n.getStandardKey(), n.stop)
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.signer)
+	n.admission.policy = signer.NewSigningPolicy(n.signer, int64(n.options.ResumeSigningHeight))
+	return nil
+}
+
+func (n *node) watchStore(ctx context.Context) error {
+	select {
+	case <-n.store.Failed():
+		return n.store.Err()
+	case <-ctx.Done():
+		return nil
+	}
+}
