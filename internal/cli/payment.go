@@ -82,9 +82,9 @@ func (a *application) completePaymentArgument(command *cobra.Command, arguments 
 func (f *paymentFlags) parseArguments(arguments []string) error {
 	var amountErr, feeErr error
 	f.request.Receiver, f.request.Denom = arguments[0], normalizeName(arguments[2])
-	f.request.Amount, amountErr = protocol.ParseAmount("amount", arguments[1])
+	f.request.Amount, amountErr = parseAmount("amount", arguments[1])
 	if f.fee != "" {
-		f.request.Fee, feeErr = protocol.ParseAmount("fee", f.fee)
+		f.request.Fee, feeErr = parseAmount("fee", f.fee)
 	}
 	return errors.Join(amountErr, feeErr)
 }

@@ -86,6 +86,7 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newStatusCommand(), a.newBalanceCommand(), a.newDepositsCommand(), a.newChannelCommand(),
 	)
 	addHelpGroup(root, "Govern and verify:", a.newValidatorSetCommand(), a.newLightClientCommand(), a.newAuditCommand())
+	UseDecimalFlags(root)
 	return root
 }
 

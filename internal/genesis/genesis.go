@@ -48,7 +48,7 @@ type Ledger struct {
 // Denom is a token and its minimum fee. A voucher has the minimum fee of its native denom.
 type Denom struct {
 	Name       string          `toml:"name"`
-	MinimumFee protocol.Amount `toml:"minimum_fee"`
+	MinimumFee protocol.Amount `toml:"minimum_fee" required:"true"`
 	// Symbol and Decimals are those of protocol.DenomParameters. They need version 2.
 	Symbol   string `toml:"symbol,omitempty"`
 	Decimals uint8  `toml:"decimals,omitempty"`

@@ -1,8 +1,12 @@
 package tomlfile
 
-import "time"
+import (
+	"time"
 
-// Duration is a time.Duration whose text form is that of time.ParseDuration, such as "2s". It is a
+	"github.com/proofrelay/proofrelay/internal/decimal"
+)
+
+// Duration is a time.Duration whose text form is that of decimal.ParseDuration, such as "7d". It is a
 // struct so that a bare number, which has no unit, is an error.
 type Duration struct {
 	time.Duration
@@ -13,6 +17,6 @@ func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) (err error) {
-	d.Duration, err = time.ParseDuration(string(text))
+	d.Duration, err = decimal.ParseDuration(string(text))
 	return err
 }

@@ -1,11 +1,13 @@
 // Package tomlfile reads and writes the project's TOML files. Reading is strict: an unknown key or
-// an invalid value is an error that names the file, the line and the key.
+// an invalid value is an error that names the file, the line and the key. So is an omitted key whose
+// field has the tag `required:"true"`, which every field needs whose zero value is valid but is no default.
 package tomlfile
 
 import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 	"strings"
 
@@ -27,13 +29,31 @@ func Load(path string, document Document) error {
 	if err != nil {
 		return err
 	}
-	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(document); err != nil {
-		return fmt.Errorf("%s: %w", path, describeError(err))
-	}
-	if err := document.Validate(); err != nil {
+	if err := decode(text, document); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+func decode(text []byte, document Document) error {
+	text, err := io.ReadAll(textfile.NormalizeNewlines(bytes.NewReader(text)))
+	if err != nil {
+		return err
+	}
+	keys, err := parseOutline(text, document)
+	if err != nil {
+		return err
+	}
+	if text, err = keys.normalizeScalars(); err != nil {
+		return err
+	}
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(document); err != nil {
+		return describeError(err)
+	}
+	if err := keys.checkRequiredKeys(); err != nil {
+		return err
+	}
+	return document.Validate()
 }
 
 func describeError(err error) error {

@@ -3,108 +3,74 @@ package spec
 import (
 	"errors"
 	"fmt"
-	"net/url"
 	"os"
-	"path/filepath"
 
 	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
-	"github.com/proofrelay/proofrelay/internal/genesis"
-	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
-	"github.com/proofrelay/proofrelay/internal/validator/config"
+	"github.com/proofrelay/proofrelay/internal/genesis/launch"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// outputDirectory records the files that are written into it.
-type outputDirectory struct {
-	path      string
-	filePaths []string
+// Summary describes the network that WriteFiles wrote, so that an operator can compare it with the books.
+type Summary struct {
+	Files     []string       `json:"files"`
+	NetworkID protocol.Hash  `json:"network_id"`
+	Denoms    []DenomSummary `json:"denoms"`
 }
 
-func (d *outputDirectory) addFile(name string) string {
-	path := filepath.Join(d.path, name)
-	d.filePaths = append(d.filePaths, path)
-	return path
+// DenomSummary describes the initial holders of a native denom.
+type DenomSummary struct {
+	LedgerID   string          `json:"ledger"`
+	Denom      string          `json:"denom"`
+	Symbol     string          `json:"symbol,omitempty"`
+	Decimals   uint8           `json:"decimals,omitempty"`
+	MinimumFee protocol.Amount `json:"minimum_fee"`
+	// AccountCount counts the nonzero balances.
+	AccountCount int             `json:"account_count"`
+	Supply       protocol.Amount `json:"supply"`
 }
 
-// WriteFiles creates directory, which must not exist, and returns the paths of the files that it
-// wrote there. After an error it leaves nothing behind.
-func (n *Network) WriteFiles(directory string) ([]string, error) {
+// WriteFiles creates directory, which must not exist. After an error it leaves nothing behind.
+func (n *Network) WriteFiles(directory string) (*Summary, error) {
+	network, err := n.describeLaunch()
+	if err != nil {
+		return nil, err
+	}
+	for index := range network.Ledgers {
+		ledger := &network.Ledgers[index]
+		if ledger.Accounts, err = readAccounts(n.Ledgers[index].AccountsCSV, &ledger.Genesis); err != nil {
+			return nil, fmt.Errorf("accounts_csv %w", err)
+		}
+	}
+	if len(network.Ledgers[0].Accounts)+len(network.Ledgers[1].Accounts) == 0 {
+		return nil, fmt.Errorf("accounts_csv %s and %s have no row below the header, so nobody would hold a token",
+			n.Ledgers[0].AccountsCSV, n.Ledgers[1].AccountsCSV)
+	}
 	if err := os.Mkdir(directory, 0o755); err != nil {
 		return nil, err
 	}
-	output := &outputDirectory{path: directory}
-	if err := n.fillDirectory(output); err != nil {
+	files, err := network.WriteFiles(directory)
+	if err = errors.Join(err, durablefile.SyncParent(directory)); err != nil {
 		return nil, errors.Join(err, os.RemoveAll(directory))
 	}
-	return output.filePaths, nil
+	summary := &Summary{Files: files.Paths, NetworkID: files.Genesis.ComputeNetworkID()}
+	for _, ledger := range network.Ledgers {
+		summary.Denoms = append(summary.Denoms, summarizeDenoms(ledger)...)
+	}
+	return summary, nil
 }
 
-func (n *Network) fillDirectory(output *outputDirectory) error {
-	document, endpoints := n.buildGenesis(), map[string][]string{}
-	for index, ledger := range n.Ledgers {
-		if err := convertAccounts(ledger.AccountsCSV, &document.Ledgers[index], output); err != nil {
-			return fmt.Errorf("accounts_csv %s: %w", ledger.AccountsCSV, err)
+func summarizeDenoms(ledger launch.Ledger) (summaries []DenomSummary) {
+	for index, denom := range ledger.Genesis.Denoms {
+		summary := DenomSummary{
+			LedgerID: ledger.Genesis.ID, Denom: denom.Name, Symbol: denom.Symbol, Decimals: denom.Decimals, MinimumFee: denom.MinimumFee,
 		}
-		if err := ledger.writeConfigs(output); err != nil {
-			return err
+		for _, account := range ledger.Accounts {
+			if balance := account.Balances[index]; !balance.IsZero() {
+				summary.AccountCount++
+				summary.Supply, _ = summary.Supply.Add(balance) // Writing the accounts has ruled out an overflow.
+			}
 		}
-		for _, validator := range ledger.Validators {
-			endpoints[ledger.ID] = append(endpoints[ledger.ID], validator.APIURL)
-		}
+		summaries = append(summaries, summary)
 	}
-	// Save also syncs the directory entries of the accounts files.
-	return errors.Join(
-		document.Save(output.addFile("genesis.toml")),
-		networkfile.Build(document, endpoints).Save(output.addFile("network.toml")),
-		durablefile.SyncParent(output.path))
-}
-
-func convertAccounts(csvPath string, ledger *genesis.Ledger, output *outputDirectory) error {
-	file, err := os.Open(csvPath)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	accounts, err := parseAccounts(file, ledger)
-	if err != nil {
-		return err
-	}
-	return ledger.WriteAccounts(output.addFile(ledger.AccountsFile), accounts)
-}
-
-func (l Ledger) writeConfigs(output *outputDirectory) error {
-	var peers []config.Peer
-	for _, validator := range l.Validators {
-		peers = append(peers, config.Peer{PublicKey: validator.PublicKey, ConsensusAddress: validator.ConsensusAddress, PeerAddress: validator.PeerAddress})
-	}
-	for index, validator := range l.Validators {
-		settings, err := validator.buildConfig(l.ID)
-		if err != nil {
-			return err
-		}
-		// Distinct names let several validators run from one directory.
-		name := fmt.Sprintf("%s-%d", l.ID, index)
-		settings.KeyFile, settings.DataDirectory, settings.Peers = name+".key", name+"-data", peers
-		if err := settings.Save(output.addFile(name + ".toml")); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// buildConfig returns a configuration without peers that listens on the published addresses.
-func (v Validator) buildConfig(ledgerID string) (*config.Validator, error) {
-	apiURL, err := url.Parse(v.APIURL)
-	if err != nil || apiURL.Port() == "" || (apiURL.Scheme != "http" && apiURL.Scheme != "https") {
-		return nil, fmt.Errorf("api_url is %q, expected http://HOST:PORT or https://HOST:PORT", v.APIURL)
-	}
-	settings := config.NewValidator()
-	settings.LedgerID = ledgerID
-	settings.APIAddress, settings.ConsensusAddress, settings.PeerAddress = apiURL.Host, v.ConsensusAddress, v.PeerAddress
-	if apiURL.Scheme == "https" {
-		settings.TLSCertificateFile, settings.TLSKeyFile = "tls-certificate.pem", "tls-key.pem"
-	}
-	if v.MetricsAddress != nil {
-		settings.MetricsAddress = *v.MetricsAddress
-	}
-	return settings, settings.Validate()
+	return summaries
 }

@@ -4,11 +4,15 @@
 package spec
 
 import (
+	"cmp"
 	"fmt"
+	"net/url"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/internal/genesis"
+	"github.com/proofrelay/proofrelay/internal/genesis/launch"
+	"github.com/proofrelay/proofrelay/internal/validator/config"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -20,7 +24,9 @@ type Network struct {
 	Version int `toml:"version"`
 	// GenesisTime defaults to the time of Load.
 	GenesisTime time.Time `toml:"genesis_time"`
-	Ledgers     []Ledger  `toml:"ledgers"`
+	// Gateways are the URLs that network.toml lists.
+	Gateways []string `toml:"gateways,omitempty"`
+	Ledgers  []Ledger `toml:"ledgers"`
 }
 
 // Ledger describes one ledger.
@@ -31,6 +37,25 @@ type Ledger struct {
 	AccountsCSV string          `toml:"accounts_csv"`
 	Denoms      []genesis.Denom `toml:"denoms"`
 	Validators  []Validator     `toml:"validators"`
+	Parameters  Parameters      `toml:"parameters,omitempty"`
+}
+
+// Parameters holds those fields of protocol.LedgerLimits that differ from their defaults.
+type Parameters struct {
+	MaxTransactionsPerSecond *uint64 `toml:"max_transactions_per_second"`
+	ChannelDepositMultiplier *uint64 `toml:"channel_deposit_multiplier"`
+}
+
+// buildLimits returns nil if p sets nothing.
+func (p Parameters) buildLimits() *protocol.LedgerLimits {
+	if p == (Parameters{}) {
+		return nil
+	}
+	defaults := protocol.NewDefaultLimits()
+	return &protocol.LedgerLimits{
+		MaxTransactionsPerSecond: *cmp.Or(p.MaxTransactionsPerSecond, &defaults.MaxTransactionsPerSecond),
+		ChannelDepositMultiplier: *cmp.Or(p.ChannelDepositMultiplier, &defaults.ChannelDepositMultiplier),
+	}
 }
 
 // Validator is what one operator publishes.
@@ -49,10 +74,6 @@ func Load(path string) (*Network, error) {
 	if err := tomlfile.Load(path, network); err != nil {
 		return nil, err
 	}
-	// A local time would give operators in different time zones different genesis files.
-	if network.GenesisTime.Location() == time.Local {
-		return nil, fmt.Errorf("%s: genesis_time %s has no UTC offset, such as Z", path, network.GenesisTime.Format(time.DateTime))
-	}
 	for index := range network.Ledgers {
 		network.Ledgers[index].AccountsCSV = tomlfile.ResolvePath(path, network.Ledgers[index].AccountsCSV)
 	}
@@ -64,15 +85,19 @@ func (n *Network) Validate() error {
 	if err := tomlfile.CheckVersion(n.Version, FormatVersion); err != nil {
 		return err
 	}
-	if err := n.buildGenesis().Validate(); err != nil {
+	network, err := n.describeLaunch()
+	if err != nil {
 		return err
 	}
-	for ledgerIndex, ledger := range n.Ledgers {
-		if ledger.AccountsCSV == "" {
+	if err := network.BuildGenesis().Validate(); err != nil {
+		return err
+	}
+	for ledgerIndex, ledger := range network.Ledgers {
+		if n.Ledgers[ledgerIndex].AccountsCSV == "" {
 			return fmt.Errorf("ledgers[%d]: accounts_csv is missing", ledgerIndex)
 		}
 		for index, validator := range ledger.Validators {
-			if _, err := validator.buildConfig(ledger.ID); err != nil {
+			if _, err := validator.BuildConfig(ledger.Genesis.ID, nil); err != nil {
 				return fmt.Errorf("ledgers[%d].validators[%d]: %w", ledgerIndex, index, err)
 			}
 		}
@@ -80,15 +105,61 @@ func (n *Network) Validate() error {
 	return nil
 }
 
-// buildGenesis returns the genesis without the digests of its accounts files.
-func (n *Network) buildGenesis() *genesis.Genesis {
-	document := &genesis.Genesis{Version: genesis.FormatVersion, Time: n.GenesisTime.UTC()}
-	for _, ledger := range n.Ledgers {
-		entry := genesis.Ledger{ID: ledger.ID, BlockInterval: ledger.BlockInterval, AccountsFile: ledger.ID + ".accounts", Denoms: ledger.Denoms}
-		for _, validator := range ledger.Validators {
-			entry.Validators = append(entry.Validators, validator.Validator)
+// describeLaunch returns the network without its accounts.
+func (n *Network) describeLaunch() (*launch.Network, error) {
+	network := &launch.Network{GenesisTime: n.GenesisTime}
+	for index, gatewayURL := range n.Gateways {
+		gateway, err := parseServer(fmt.Sprintf("gateways[%d]", index), gatewayURL)
+		if err != nil {
+			return nil, err
 		}
-		document.Ledgers = append(document.Ledgers, entry)
+		network.Gateways = append(network.Gateways, gateway)
 	}
-	return document
+	for ledgerIndex, ledger := range n.Ledgers {
+		entry := launch.Ledger{Genesis: genesis.Ledger{
+			ID: ledger.ID, BlockInterval: ledger.BlockInterval, Denoms: ledger.Denoms, Limits: ledger.Parameters.buildLimits(),
+		}}
+		for index, validator := range ledger.Validators {
+			// Distinct names let several validators run from one directory.
+			described, err := validator.describeLaunch(fmt.Sprintf("%s-%d", ledger.ID, index))
+			if err != nil {
+				return nil, fmt.Errorf("ledgers[%d].validators[%d]: %w", ledgerIndex, index, err)
+			}
+			entry.Validators = append(entry.Validators, described)
+		}
+		network.Ledgers = append(network.Ledgers, entry)
+	}
+	return network, nil
+}
+
+func (v Validator) describeLaunch(name string) (launch.Validator, error) {
+	server, err := parseServer("api_url", v.APIURL)
+	server.Name = name
+	editConfig := func(settings *config.Validator) {
+		settings.KeyFile = name + ".key"
+		settings.DataDirectory = name + "-data"
+		if server.Scheme == "https" {
+			settings.TLSCertificateFile = "tls-certificate.pem"
+			settings.TLSKeyFile = "tls-key.pem"
+		}
+		if v.MetricsAddress != nil {
+			settings.MetricsAddress = *v.MetricsAddress
+		}
+	}
+	return launch.Validator{
+		Validator:        v.Validator,
+		Server:           server,
+		ConsensusAddress: v.ConsensusAddress,
+		PeerAddress:      v.PeerAddress,
+		ConfigFile:       name + ".toml",
+		EditConfig:       editConfig,
+	}, err
+}
+
+func parseServer(key, text string) (launch.Server, error) {
+	parsed, err := url.Parse(text)
+	if err != nil || parsed.Host == "" || len(parsed.Path) > 1 || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return launch.Server{}, fmt.Errorf("%s is %q, expected http://HOST:PORT or https://HOST:PORT", key, text)
+	}
+	return launch.Server{Scheme: parsed.Scheme, APIAddress: parsed.Host}, nil
 }

@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -24,6 +25,12 @@ var (
 // expandAddresses replaces each @ with the test account's address.
 func expandAddresses(text string) string { return strings.ReplaceAll(text, "@", addressText) }
 
+func writeCSV(t *testing.T, text string) string {
+	path := filepath.Join(t.TempDir(), "accounts.csv")
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	return path
+}
+
 func TestCSVAsEditorsSaveItGivesTheSameAccounts(t *testing.T) {
 	clean := expandAddresses("address,denom,amount\n@,uusd,7\n@,ukes,5\n")
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
@@ -32,12 +39,13 @@ func TestCSVAsEditorsSaveItGivesTheSameAccounts(t *testing.T) {
 	for name, text := range map[string]string{
 		"clean":                    clean,
 		"byte order mark and CRLF": "\ufeff" + strings.ReplaceAll(clean, "\n", "\r\n"),
+		"CR and another column":    expandAddresses("address,denom,amount,note\r@,uusd,7,\r@,ukes,5,\r"),
 		"UTF-16":                   utf16,
 		"uppercase":                strings.ToUpper(clean),
 		"empty rows":               "\n,,\n" + strings.ReplaceAll(clean, "\n", "\n \n,,\n"),
 		"other columns and quotes": expandAddresses("Amount , note, Address,Denom\n7, \"a, b\", \"@\",uusd\n5,,@ ,ukes"),
 	} {
-		accounts, err := parseAccounts(strings.NewReader(text), testLedger)
+		accounts, err := readAccounts(writeCSV(t, text), testLedger)
 		require.NoError(t, err, name)
 		require.Equal(t, expected, accounts, name)
 	}
@@ -47,24 +55,25 @@ func TestInvalidCSVNamesTheLineAndTheCause(t *testing.T) {
 	const header = "address,denom,amount\n"
 	for expectedError, text := range map[string]string{
 		"file is empty":              "\n",
-		`"address" exactly once`:     "@,uusd,7\n",
-		`"amount" exactly once`:      "address,denom,amount,amount\n",
+		"have no header":             "@,uusd,7\n",
+		`"amount" twice`:             "address,denom,amount,amount\n",
 		"line 2: row has 4 cells":    header + "@,uusd,1,000\n",
-		`line 2: amount "1e+15"`:     header + "@,uusd,1E+15\n",
+		`line 2: amount "1E+15"`:     header + "@,uusd,1E+15\n",
 		`line 3: denom "uosp"`:       header + "\n@,uosp,7\n",
+		"mixes upper and lower case": header + "K" + addressText[1:] + ",uusd,7\n",
 		"already has a row":          header + "@,uusd,0\n@,uusd,7\n",
 		`address of ledger "osprey"`: header + protocol.FormatAddress("osprey", protocol.Address{1}) + ",uusd,7\n",
 	} {
-		_, err := parseAccounts(strings.NewReader(expandAddresses(text)), testLedger)
+		_, err := readAccounts(writeCSV(t, expandAddresses(text)), testLedger)
 		require.ErrorContains(t, err, expectedError)
 	}
 }
 
 func buildTestNetwork(t *testing.T) *Network {
-	csvPath := filepath.Join(t.TempDir(), "accounts.csv")
-	require.NoError(t, os.WriteFile(csvPath, []byte("address,denom,amount\n"), 0o600))
 	network := &Network{Version: FormatVersion, GenesisTime: time.Unix(1e9, 0)}
 	for _, ledgerID := range []string{"kestrel", "osprey"} {
+		csvPath := writeCSV(t, fmt.Sprintf("address,denom,amount\n%s,uusd,7\n%s,uusd,5\n",
+			protocol.FormatAddress(ledgerID, protocol.Address{1}), protocol.FormatAddress(ledgerID, protocol.Address{2})))
 		ledger := Ledger{ID: ledgerID, BlockInterval: tomlfile.Duration{Duration: time.Second}, AccountsCSV: csvPath, Denoms: testLedger.Denoms}
 		for _, host := range []string{"a.example", "b.example"} {
 			ledger.Validators = append(ledger.Validators, Validator{
@@ -79,11 +88,11 @@ func buildTestNetwork(t *testing.T) *Network {
 
 func TestOutputIsReproducibleAndConfigurationsListEveryPeer(t *testing.T) {
 	network, first, second := buildTestNetwork(t), filepath.Join(t.TempDir(), "first"), filepath.Join(t.TempDir(), "second")
-	paths, err := network.WriteFiles(first)
+	summary, err := network.WriteFiles(first)
 	require.NoError(t, err)
 	_, err = network.WriteFiles(second)
 	require.NoError(t, err)
-	for _, path := range paths {
+	for _, path := range summary.Files {
 		expected, err := os.ReadFile(path)
 		require.NoError(t, err)
 		actual, err := os.ReadFile(filepath.Join(second, filepath.Base(path)))
@@ -95,7 +104,27 @@ func TestOutputIsReproducibleAndConfigurationsListEveryPeer(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "b.example:1", settings.APIAddress)
 	require.NotEmpty(t, settings.TLSKeyFile)
-	require.Len(t, settings.Peers, 2)
+	require.Len(t, settings.Peers, 1)
+	require.Equal(t, "a.example:3", settings.Peers[0].PeerAddress)
+	require.Equal(t, DenomSummary{LedgerID: "osprey", Denom: "uusd", AccountCount: 2, Supply: protocol.NewAmount(12)}, summary.Denoms[3])
+	document, err := genesis.Load(settings.GenesisFile)
+	require.NoError(t, err)
+	require.Equal(t, document.ComputeNetworkID(), summary.NetworkID)
+}
+
+func TestGenesisWithoutAccountsIsRefused(t *testing.T) {
+	network := buildTestNetwork(t)
+	for index := range network.Ledgers {
+		network.Ledgers[index].AccountsCSV = writeCSV(t, "address,denom,amount\n")
+	}
+	_, err := network.WriteFiles(filepath.Join(t.TempDir(), "output"))
+	require.ErrorContains(t, err, "no row below the header")
+}
+
+func TestSmallOrderValidatorKeyIsRefused(t *testing.T) {
+	network := buildTestNetwork(t)
+	network.Ledgers[0].Validators[0].PublicKey = protocol.PublicKey{1}
+	require.ErrorContains(t, network.Validate(), "small order")
 }
 
 func TestInvalidValidatorEntryIsNamed(t *testing.T) {
@@ -118,5 +147,5 @@ func TestGenesisTimeNeedsAnOffset(t *testing.T) {
 	}
 	require.NoError(t, loadWithOffset("Z"))
 	require.NoError(t, loadWithOffset("+00:00"))
-	require.ErrorContains(t, loadWithOffset(""), "genesis_time 2030-01-01 12:00:00 has no UTC offset")
+	require.ErrorContains(t, loadWithOffset(""), `"genesis_time": 2030-01-01T12:00:00 has no UTC offset`)
 }

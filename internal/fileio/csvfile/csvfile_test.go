@@ -1,0 +1,91 @@
+package csvfile
+
+import (
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+)
+
+var testSchema = Schema{Required: []string{"account", "amount"}, Optional: []string{"memo"}}
+
+// readRecords returns ACCOUNT=DIGITS for each record.
+func readRecords(text string, schema Schema) (records []string, err error) {
+	err = Scan(iotest.OneByteReader(strings.NewReader(text)), schema, func(row Row) error {
+		amount, err := row.ParseAmount("amount")
+		records = append(records, row.GetText("account")+"="+amount.String())
+		return err
+	})
+	return records, err
+}
+
+func TestOrdinaryFormsGiveTheSameRecords(t *testing.T) {
+	for name, text := range map[string]string{
+		"clean":             "account,amount\na1,1000000\na2,1000\n",
+		"semicolons":        "account;amount\r\na1;1.000.000\r\na2;1000,00\r\n",
+		"tabs, empty cell":  "account\tnote\tamount\na1\t\t1 000 000\na2\tx, y\t1_000",
+		"CR, other column":  "account,amount,note\ra1,1000000,x\ra2,1000,y\r",
+		"title rows":        "\ufeffsep=,\n\"Opening balances, 2030\",\nExported on,2030-01-01\n,\n Account , AMOUNT\na1,1000000\na2,1000\n",
+		"digit groups":      "account,amount\na1,\"1,000,000.00\"\na2,\"1,000\"\n",
+		"zero padding":      "account,amount\na1,01000000\na2,00001000\n",
+		"quotes in a note":  "account,amount,note\na1,1000000,the \"cold\" wallet\na2,1000,\"two\nlines\"\n",
+		"ragged rows":       "account,amount,note,\na1,1000000\n\n,,\na2,1000,,,,\n",
+		"concatenated file": "account,amount\na1,1000000\naccount,amount\na2,1000\n",
+	} {
+		records, err := readRecords(text, testSchema)
+		require.NoError(t, err, name)
+		require.Equal(t, []string{"a1=1000000", "a2=1000"}, records, name)
+	}
+}
+
+func TestHeaderMayBeOptional(t *testing.T) {
+	records, err := readRecords("\na1;5\na2;6", Schema{Required: testSchema.Required, AllowsNoHeader: true})
+	require.NoError(t, err)
+	require.Equal(t, []string{"a1=5", "a2=6"}, records)
+}
+
+var invalidFiles = map[string]string{
+	"\n":                                        "file is empty",
+	"a1,5\n":                                    `add a first row "account,amount"`,
+	"title\naccount;amout\n":                    `line 2: header "account;amout" lacks the columns ["amount"]`,
+	"account,amount,Amount\n":                   `line 1: header has the column "amount" twice`,
+	"a1,5\naccount,amount\na2,6\n":              `line 1: "a1,5" looks like a record`,
+	"account,amount\na1,1,000\n":                `line 2: row has 3 cells, but the header has 2: "1,000"`,
+	"account,amount,note\na1,1,000\n":           `line 2: amount "1,000": is ambiguous; write 1000 for one number`,
+	"account,amount,note\na1,1,500,\n":          `line 2: amount "1,500": is ambiguous`,
+	"account,amount\n\na1,1.000\n":              `line 3: amount "1.000": is ambiguous; write 1000 if`,
+	"account;amount\na1;1 000,500\n":            "expected a whole number",
+	"account,amount\na1,1.500\n":                `line 2: amount "1.500": is ambiguous`,
+	"account;amount\na1;1,500\n":                `line 2: amount "1,500": is ambiguous`,
+	"account,amount\na1,1.5\n":                  `amount "1.5": expected a whole number`,
+	"account,amount\na1,0x10\n":                 `amount "0x10": expected a whole number`,
+	"account,amount\na1,-5\n":                   `amount "-5": expected a whole number`,
+	"account,amount\na1,1E+15\n":                "format the column as text",
+	"account,amount\ra1,5\ra2\r":                `line 3: row "a2" has no amount`,
+	"account,amount,note\na1,5,\"cold\na2,6,\n": "line 2: a cell of",
+	"account,amount,note\na1,5,\"a\" b\na2,6\n": "line 2: a cell of",
+}
+
+func TestAmbiguityNamesTheLineTheValueAndTheFix(t *testing.T) {
+	for text, expected := range invalidFiles {
+		_, err := readRecords(text, testSchema)
+		require.ErrorContains(t, err, expected, text)
+	}
+}
+
+func TestFormulasStayText(t *testing.T) {
+	for text, expected := range map[string]string{"=1+1": "'=1+1", " @SUM(A1)": "' @SUM(A1)", "-2": "'-2", "order 7": "order 7", "": ""} {
+		require.Equal(t, expected, EscapeFormula(text))
+	}
+}
+
+func FuzzScan(f *testing.F) {
+	for text := range invalidFiles {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		records, _ := readRecords(text, testSchema)
+		require.LessOrEqual(t, len(records), len(text))
+	})
+}
