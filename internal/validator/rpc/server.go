@@ -62,7 +62,9 @@ func NewServer(options Options) (*Server, error) {
 		return nil, err
 	}
 	service := &ledgerService{Options: options, Service: historyapi.New(historySource{options.Store, options.Tip})}
-	routes := apiserver.LedgerRoutes{Ledger: service, Relay: options.RelayHandler, CheckReady: service.checkReady}
+	routes := apiserver.LedgerRoutes{
+		Ledger: service, Relay: options.RelayHandler, CheckReady: service.checkReady, CheckHealth: options.Tip.CheckHealth,
+	}
 	return &Server{Handler: server.NewLedgerRouter(routes), server: server}, nil
 }
 
