@@ -8,9 +8,6 @@ import (
 	"slices"
 	"time"
 
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	cmttypes "github.com/cometbft/cometbft/types"
-
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -20,8 +17,9 @@ const maxTrailerPathLength = 32
 // Header is a signed consensus header with the proof of its block's trailer. Until Verify succeeds,
 // none of its contents can be trusted.
 type Header struct {
-	Signed  cmttypes.SignedHeader
-	Trailer protocol.Trailer
+	Consensus ConsensusHeader
+	Commit    Commit
+	Trailer   protocol.Trailer
 	// TrailerPath holds the left siblings from the trailer's leaf up to DataHash. A path of only
 	// left siblings can lead only from the last leaf, so the proof needs no index or leaf count.
 	TrailerPath []protocol.Hash
@@ -29,42 +27,38 @@ type Header struct {
 	NextValidators protocol.ValidatorSet
 }
 
-// NewHeader builds the header of a finalized block from its consensus header, its commit and its
-// items. nextValidators is the set of the next height, and may be nil if the set does not change.
-func NewHeader[T ~[]byte](consensusHeader *cmttypes.Header, commit *cmttypes.Commit, items []T, nextValidators protocol.ValidatorSet) (*Header, error) {
-	if len(items) == 0 {
-		return nil, fmt.Errorf("block %d has no trailer", consensusHeader.Height)
+// FinalizedBlock holds the parts of a block from which its Header is built.
+type FinalizedBlock struct {
+	// ConsensusHeader and Commit are CometBFT's protobuf messages, as it encodes them.
+	ConsensusHeader []byte
+	Commit          []byte
+	Items           [][]byte
+	// NextValidators is the set of the next height. It may be nil if the set does not change.
+	NextValidators protocol.ValidatorSet
+}
+
+// NewHeader builds the header of block.
+func NewHeader(block FinalizedBlock) (*Header, error) {
+	header := &Header{Consensus: decodeConsensusHeader(block.ConsensusHeader), Commit: decodeCommit(block.Commit)}
+	lastIndex := len(block.Items) - 1
+	if lastIndex < 0 {
+		return nil, fmt.Errorf("block %d has no trailer", header.Height())
 	}
-	reader := protocol.NewReader(items[len(items)-1])
-	header := &Header{
-		Signed:      cmttypes.SignedHeader{Header: consensusHeader, Commit: removeNilVotes(commit)},
-		Trailer:     reader.ReadTrailer(),
-		TrailerPath: computeTrailerPath(items[:len(items)-1]),
-	}
+	reader := protocol.NewReader(block.Items[lastIndex])
+	header.Trailer = reader.ReadTrailer()
 	if err := reader.Finish(); err != nil {
-		return nil, fmt.Errorf("last item of block %d: %w", consensusHeader.Height, err)
+		return nil, fmt.Errorf("last item of block %d: %w", header.Height(), err)
 	}
+	header.TrailerPath = computeTrailerPath(block.Items[:lastIndex])
 	if header.ChangesValidators() {
-		header.NextValidators = nextValidators
+		header.NextValidators = block.NextValidators
 	}
 	return header, nil
 }
 
-// removeNilVotes returns a copy of commit that holds only the votes for the block.
-func removeNilVotes(commit *cmttypes.Commit) *cmttypes.Commit {
-	signatures := make([]cmttypes.CommitSig, len(commit.Signatures))
-	for index, signature := range commit.Signatures {
-		if signature.BlockIDFlag != cmttypes.BlockIDFlagCommit {
-			signature = cmttypes.NewCommitSigAbsent()
-		}
-		signatures[index] = signature
-	}
-	return &cmttypes.Commit{Height: commit.Height, Round: commit.Round, BlockID: commit.BlockID, Signatures: signatures}
-}
-
 // computeTrailerPath returns the roots of the perfect subtrees that cover precedingItems, smallest
 // first. In an RFC 6962 tree these are the siblings of the next leaf.
-func computeTrailerPath[T ~[]byte](precedingItems []T) []protocol.Hash {
+func computeTrailerPath(precedingItems [][]byte) []protocol.Hash {
 	leafHashes := make([]protocol.Hash, len(precedingItems))
 	for index, item := range precedingItems {
 		leafHashes[index] = hashItem(item)
@@ -84,18 +78,18 @@ func hashItem(item []byte) protocol.Hash {
 }
 
 // Height returns the block's height.
-func (h *Header) Height() uint64 { return uint64(h.Signed.Height) }
+func (h *Header) Height() uint64 { return h.Consensus.Height }
 
 // Time returns the consensus time of the block: the median time of the previous block's votes.
-func (h *Header) Time() time.Time { return h.Signed.Time }
+func (h *Header) Time() time.Time { return h.Consensus.Time }
 
 // CommitTime returns the median time of the votes that finalized this block. Validators hold
 // different commits for one block, so it is for display only.
 func (h *Header) CommitTime() time.Time {
 	var timestamps []time.Time
-	for _, signature := range h.Signed.Commit.Signatures {
-		if signature.BlockIDFlag == cmttypes.BlockIDFlagCommit {
-			timestamps = append(timestamps, signature.Timestamp)
+	for _, vote := range h.Commit.Votes {
+		if vote != nil {
+			timestamps = append(timestamps, vote.Timestamp)
 		}
 	}
 	if len(timestamps) == 0 {
@@ -106,13 +100,15 @@ func (h *Header) CommitTime() time.Time {
 }
 
 // Hash returns the block hash that the commit signs.
-func (h *Header) Hash() protocol.Hash { return convertHash(h.Signed.Commit.BlockID.Hash) }
+func (h *Header) Hash() protocol.Hash { return convertHash(h.Commit.BlockID.Hash) }
 
 // ValidatorsHash identifies the set that signs this height.
-func (h *Header) ValidatorsHash() protocol.Hash { return convertHash(h.Signed.ValidatorsHash) }
+func (h *Header) ValidatorsHash() protocol.Hash { return convertHash(h.Consensus.ValidatorsHash) }
 
 // NextValidatorsHash identifies the set that signs the next height.
-func (h *Header) NextValidatorsHash() protocol.Hash { return convertHash(h.Signed.NextValidatorsHash) }
+func (h *Header) NextValidatorsHash() protocol.Hash {
+	return convertHash(h.Consensus.NextValidatorsHash)
+}
 
 // ChangesValidators reports whether this is the last height of its validator set.
 func (h *Header) ChangesValidators() bool { return h.ValidatorsHash() != h.NextValidatorsHash() }
@@ -124,11 +120,7 @@ func convertHash(digest []byte) (hash protocol.Hash) {
 
 // Encode returns the canonical encoding of h.
 func (h *Header) Encode() []byte {
-	// Marshal fails only for a timestamp outside years 1 to 9999. The bytes are then empty, and
-	// DecodeHeader rejects them.
-	consensusHeader, _ := h.Signed.Header.ToProto().Marshal()
-	commit, _ := h.Signed.Commit.ToProto().Marshal()
-	buffer := protocol.AppendBytes(protocol.AppendBytes(nil, consensusHeader), commit)
+	buffer := protocol.AppendBytes(protocol.AppendBytes(nil, h.Consensus.encode()), h.Commit.encode())
 	buffer = append(buffer, h.Trailer.Encode()...)
 	buffer = protocol.AppendUvarint(buffer, uint64(len(h.TrailerPath)))
 	for _, sibling := range h.TrailerPath {
@@ -158,11 +150,14 @@ func decodeHeader(encoded []byte) (*Header, error) {
 		header.TrailerPath = append(header.TrailerPath, reader.ReadHash("trailer_path"))
 	}
 	header.NextValidators = reader.ReadValidatorSet("next_validators")
-	err := reader.Finish()
-	if err != nil {
+	if err := reader.Finish(); err != nil {
 		return nil, err
 	}
-	if header.Signed, err = decodeSignedHeader(consensusHeader, commit); err != nil {
+	// A retained header must not retain encoded, which can be part of a large response.
+	header.Consensus = decodeConsensusHeader(bytes.Clone(consensusHeader))
+	header.Commit = decodeCommit(commit)
+	header.Commit.BlockID = decodeBlockID(header.Commit.BlockID.encode())
+	if err := header.validateFields(); err != nil {
 		return nil, err
 	}
 	if !bytes.Equal(header.Encode(), encoded) {
@@ -171,19 +166,6 @@ func decodeHeader(encoded []byte) (*Header, error) {
 	return header, nil
 }
 
-func decodeSignedHeader(encodedHeader, encodedCommit []byte) (signed cmttypes.SignedHeader, err error) {
-	var headerMessage cmtproto.Header
-	var commitMessage cmtproto.Commit
-	if err = errors.Join(headerMessage.Unmarshal(encodedHeader), commitMessage.Unmarshal(encodedCommit)); err != nil {
-		return signed, err
-	}
-	header, err := cmttypes.HeaderFromProto(&headerMessage)
-	if err != nil {
-		return signed, err
-	}
-	commit, err := cmttypes.CommitFromProto(&commitMessage)
-	if err != nil {
-		return signed, err
-	}
-	return cmttypes.SignedHeader{Header: &header, Commit: removeNilVotes(commit)}, nil
+func (h *Header) validateFields() error {
+	return errors.Join(h.Consensus.validate(), h.Commit.validate())
 }

@@ -50,21 +50,21 @@ func TestHeaderNeedsQuorumOfTrustedSetOnThisLedger(t *testing.T) {
 func TestAlteredHeaderIsInvalid(t *testing.T) {
 	source := newSource(t)
 	for name, mutate := range map[string]func(*lightclient.Header){
-		"height":           func(header *lightclient.Header) { header.Signed.Height, header.Signed.Commit.Height = 3, 3 },
-		"round":            func(header *lightclient.Header) { header.Signed.Commit.Round++ },
+		"height":           func(header *lightclient.Header) { header.Consensus.Height, header.Commit.Height = 3, 3 },
+		"round":            func(header *lightclient.Header) { header.Commit.Round++ },
 		"protocol root":    func(header *lightclient.Header) { header.Trailer.ProtocolRoot[0] ^= 1 },
 		"balances root":    func(header *lightclient.Header) { header.Trailer.BalancesRoot[0] ^= 1 },
 		"events root":      func(header *lightclient.Header) { header.Trailer.EventsRoot[0] ^= 1 },
 		"missing next set": func(header *lightclient.Header) { header.NextValidators = nil },
 		"other next set":   func(header *lightclient.Header) { header.NextValidators = header.NextValidators[1:] },
 		"other commit": func(header *lightclient.Header) {
-			header.Signed.Commit = source.ForgeHeader(2, protocol.Trailer{}).Signed.Commit
+			header.Commit = source.ForgeHeader(2, protocol.Trailer{}).Commit
 		},
 		"surplus signature": func(header *lightclient.Header) {
-			header.Signed.Commit.Signatures[5].Signature[0] ^= 1
+			header.Commit.Votes[5].Signature[0] ^= 1
 		},
 		"repeated signer": func(header *lightclient.Header) {
-			header.Signed.Commit.Signatures = slices.Repeat(header.Signed.Commit.Signatures[:1], 6)
+			header.Commit.Votes = slices.Repeat(header.Commit.Votes[:1], 6)
 		},
 	} {
 		header := source.SignHeader(source.GetHeaderTemplate(2))
@@ -104,7 +104,7 @@ func TestHyperbridgeUserTransactionIsNotTrailer(t *testing.T) {
 	// An inline bundle item of exactly a trailer's size.
 	bundle := protocol.BlockItem{Kind: protocol.ItemBundle, Body: block.Trailer.Encode()[3:]}
 	for _, item := range [][]byte{bundle.Encode(), block.Block.Bundles[0].Transactions[0].Encoded} {
-		_, err := lightclient.NewHeader(block.Header.Signed.Header, block.Header.Signed.Commit, [][]byte{item}, nil)
+		_, err := lightclient.NewHeader(lightclient.FinalizedBlock{Items: [][]byte{item}})
 		require.ErrorContains(t, err, "expected 255")
 	}
 }

@@ -5,25 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
-	cmttypes "github.com/cometbft/cometbft/types"
-
 	"github.com/proofrelay/proofrelay/protocol"
 )
-
-// BuildConsensusValidators converts a valid set to CometBFT's type.
-func BuildConsensusValidators(set protocol.ValidatorSet) *cmttypes.ValidatorSet {
-	validators := make([]*cmttypes.Validator, len(set))
-	for index, validator := range set {
-		validators[index] = cmttypes.NewValidator(cmted25519.PubKey(validator.PublicKey[:]), int64(validator.Power))
-	}
-	return cmttypes.NewValidatorSet(validators)
-}
-
-// HashValidators returns the hash by which headers name a valid set.
-func HashValidators(set protocol.ValidatorSet) protocol.Hash {
-	return convertHash(BuildConsensusValidators(set).Hash())
-}
 
 // Verify checks that more than two thirds of trusted, a valid set, finalized h on the ledger and
 // network of identity, that Trailer is the last item of that block, and that NextValidators is the next set.
@@ -35,12 +18,10 @@ func (h *Header) Verify(identity protocol.LedgerIdentity, trusted protocol.Valid
 	if err := h.verifyStructure(chainID); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidHeader, err)
 	}
-	validators := BuildConsensusValidators(trusted)
-	if trustedHash := convertHash(validators.Hash()); h.ValidatorsHash() != trustedHash {
+	if trustedHash := HashValidators(trusted); h.ValidatorsHash() != trustedHash {
 		return fmt.Errorf("%w: validators_hash is %s at height %d, expected %s", ErrUntrustedValidators, h.ValidatorsHash(), h.Height(), trustedHash)
 	}
-	commit := h.Signed.Commit
-	if err := cmttypes.VerifyCommitLightAllSignatures(chainID, validators, commit.BlockID, h.Signed.Height, commit); err != nil {
+	if err := h.Commit.verifyQuorum(chainID, trusted); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidHeader, err)
 	}
 	return nil
@@ -65,14 +46,12 @@ func (h *Header) verifyNetwork(identity protocol.LedgerIdentity) error {
 // TrimSignatures returns a copy of h, which signers finalized, with only the signatures that a quorum needs.
 func (h *Header) TrimSignatures(signers protocol.ValidatorSet) *Header {
 	trimmed := *h
-	trimmed.Signed.Commit = removeNilVotes(h.Signed.Commit)
+	trimmed.Commit.Votes = make([]*Vote, len(h.Commit.Votes))
 	var power uint64
-	for index, validator := range BuildConsensusValidators(signers).Validators {
-		signature := &trimmed.Signed.Commit.Signatures[index]
-		if signers.ExceedsTwoThirds(power) {
-			*signature = cmttypes.NewCommitSigAbsent()
-		} else if signature.BlockIDFlag == cmttypes.BlockIDFlagCommit {
-			power += uint64(validator.VotingPower)
+	for index, member := range sortMembers(signers) {
+		if vote := h.Commit.Votes[index]; vote != nil && !signers.ExceedsTwoThirds(power) {
+			trimmed.Commit.Votes[index] = vote
+			power += member.Power
 		}
 	}
 	return &trimmed
@@ -80,14 +59,20 @@ func (h *Header) TrimSignatures(signers protocol.ValidatorSet) *Header {
 
 // verifyStructure checks that every part of h is bound to the block hash in its commit.
 func (h *Header) verifyStructure(chainID string) error {
-	if err := h.Signed.ValidateBasic(chainID); err != nil {
+	if err := h.validateFields(); err != nil {
 		return err
+	}
+	if h.Consensus.ChainID != chainID {
+		return fmt.Errorf("chain_id is %.64q, expected %q", h.Consensus.ChainID, chainID)
+	}
+	if hash := h.Consensus.ComputeHash(); h.Commit.Height != h.Height() || h.Hash() != hash {
+		return fmt.Errorf("commit is for block %s at height %d, expected %s at %d", h.Hash(), h.Commit.Height, hash, h.Height())
 	}
 	dataHash := hashItem(h.Trailer.Encode())
 	for _, sibling := range h.TrailerPath {
 		dataHash = protocol.HashChildren(sibling, dataHash)
 	}
-	if !bytes.Equal(dataHash[:], h.Signed.DataHash) {
+	if !bytes.Equal(dataHash[:], h.Consensus.DataHash) {
 		return errors.New("trailer is not the last item under data_hash")
 	}
 	if !h.ChangesValidators() {

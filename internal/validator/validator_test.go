@@ -132,7 +132,7 @@ func (c *cluster) requireNoBlockFrom(node *testNode) {
 	for height := uint64(1); height <= lastHeight; height++ {
 		header, err := c.ledger.GetHeader(c.t.Context(), height)
 		require.NoError(c.t, err)
-		require.NotEqual(c.t, node.key.Address(), protocol.Address(header.Signed.ProposerAddress), "height %d", height)
+		require.NotEqual(c.t, node.key.Address(), protocol.Address(header.Consensus.ProposerAddress), "height %d", height)
 	}
 }
 

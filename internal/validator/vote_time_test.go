@@ -1,13 +1,11 @@
 package validator_test
 
 import (
-	"bytes"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/lightclient"
@@ -26,10 +24,10 @@ func (c *cluster) getVoteTime(node *testNode) (*lightclient.Header, time.Time) {
 	waitForHeight(height, c.nodes[:3]...)
 	header, err := c.ledger.GetHeader(c.t.Context(), height)
 	require.NoError(c.t, err)
-	address, signatures := node.key.Address(), header.Signed.Commit.Signatures
-	index := slices.IndexFunc(signatures, func(signature types.CommitSig) bool { return bytes.Equal(signature.ValidatorAddress, address[:]) })
+	votes := header.Commit.Votes
+	index := slices.IndexFunc(votes, func(vote *lightclient.Vote) bool { return vote != nil && vote.Validator == node.key.Address() })
 	require.NotEqual(c.t, -1, index)
-	return header, signatures[index].Timestamp
+	return header, votes[index].Timestamp
 }
 
 func TestFalseVoteTimesOfAMinorityChangeNoBlockTime(t *testing.T) {

@@ -1,6 +1,7 @@
 package faults_test
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -37,7 +38,7 @@ func TestByzantineProposerChangesNoOutcome(t *testing.T) {
 		require.NoError(t, err)
 		header, err := n.Kestrel.GetHeader(n.ctx, proposal.Height)
 		require.NoError(t, err)
-		return header.Signed.DataHash.String() == proposal.DataHash
+		return fmt.Sprintf("%X", header.Consensus.DataHash) == proposal.DataHash
 	}
 	stopLoad := n.startLoad()
 	for behavior := range rejectionPatterns {

@@ -65,22 +65,22 @@ func TestConflictingHeadersFreezeTheClientUntilOperatorsRecoverIt(t *testing.T) 
 // forgeTipHeader returns a header with other roots than the tip of ledger, signed by the same validators.
 func (n *testNetwork) forgeTipHeader(ledger *client.Ledger) *lightclient.Header {
 	tip, _ := n.getSummary(ledger)
-	items := [][]byte{protocol.Trailer{ProtocolRoot: protocol.HashBytes([]byte("fork"))}.Encode()}
-	header, commit := tip.Signed.Header, tip.Signed.Commit
-	header.DataHash = cmttypes.ToTxs(items).Hash()
-	commit.BlockID.Hash = header.Hash()
+	forged, err := lightclient.DecodeHeader(tip.Encode())
+	require.NoError(n.t, err)
+	forged.Trailer.ProtocolRoot = protocol.HashBytes([]byte("fork"))
+	forged.TrailerPath = nil
+	forged.Consensus.DataHash = cmttypes.Txs{forged.Trailer.Encode()}.Hash()
+	blockHash := forged.Consensus.ComputeHash()
+	forged.Commit.BlockID.Hash = blockHash[:]
 	keys := make(map[protocol.Address]protocol.PrivateKey)
 	for _, process := range n.ListValidators(ledger.ID()) {
 		keys[process.PublicKey.Address()] = devnettest.LoadKey(n.t, process.KeyPath())
 	}
-	for index, vote := range commit.Signatures {
-		if vote.BlockIDFlag == cmttypes.BlockIDFlagCommit {
-			signature := keys[protocol.Address(vote.ValidatorAddress)].Sign(commit.VoteSignBytes(ledger.ID(), int32(index)))
-			commit.Signatures[index].Signature = signature[:]
+	for _, vote := range forged.Commit.Votes {
+		if vote != nil {
+			vote.Signature = keys[vote.Validator].Sign(forged.Commit.GetSignedBytes(ledger.Identity().ChainID(), vote))
 		}
 	}
-	forged, err := lightclient.NewHeader(header, commit, items, nil)
-	require.NoError(n.t, err)
 	return forged
 }
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
@@ -26,7 +25,7 @@ func TestBlockWaitsForTheCounterpartyBlocksThatItsLightClientVerified(t *testing
 		go func() { _ = follower.orderBlocks(t.Context(), arrivals) }()
 		go func() { _ = follower.subscriptions[0].consumeBlocks(t.Context()) }()
 		sendBlock := func(ledgerIndex int, height int64, clientHeight uint64) {
-			header := &lightclient.Header{Signed: cmttypes.SignedHeader{Header: &cmttypes.Header{Height: height}}}
+			header := &lightclient.Header{Consensus: lightclient.ConsensusHeader{Height: uint64(height)}}
 			arrivals[ledgerIndex] <- &Block{Block: &client.Block{Header: header}, LedgerIndex: ledgerIndex, Summary: &protocol.BlockSummary{ClientHeight: clientHeight}}
 			synctest.Wait()
 		}

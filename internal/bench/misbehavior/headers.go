@@ -6,8 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	cmttypes "github.com/cometbft/cometbft/types"
-
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/relayer/failover"
 	"github.com/proofrelay/proofrelay/internal/relayer/observer"
@@ -36,23 +34,23 @@ func (a *actor) uploadForgedHeaders(ctx context.Context, view observer.View) {
 // removeQuorum keeps the signatures of at most two thirds of the validators, which in a devnet have
 // equal power.
 func removeQuorum(header *lightclient.Header) *lightclient.Header {
-	signatures := slices.Clone(header.Signed.Commit.Signatures)
+	signatures := slices.Clone(header.Commit.Votes)
 	for index := 2 * len(signatures) / 3; index < len(signatures); index++ {
-		signatures[index] = cmttypes.NewCommitSigAbsent()
+		signatures[index] = nil
 	}
 	return replaceSignatures(header, signatures)
 }
 
 // repeatSigner fills the commit with copies of one signature, at least two.
 func repeatSigner(header *lightclient.Header) *lightclient.Header {
-	signatures := header.Signed.Commit.Signatures
-	index := max(slices.IndexFunc(signatures, func(signature cmttypes.CommitSig) bool { return signature.BlockIDFlag == cmttypes.BlockIDFlagCommit }), 0)
+	signatures := header.Commit.Votes
+	index := max(slices.IndexFunc(signatures, func(signature *lightclient.Vote) bool { return signature != nil }), 0)
 	return replaceSignatures(header, slices.Repeat(signatures[index:index+1], max(len(signatures), 2)))
 }
 
-func replaceSignatures(header *lightclient.Header, signatures []cmttypes.CommitSig) *lightclient.Header {
-	forged, commit := *header, header.Signed.Commit
-	forged.Signed.Commit = &cmttypes.Commit{Height: commit.Height, Round: commit.Round, BlockID: commit.BlockID, Signatures: signatures}
+func replaceSignatures(header *lightclient.Header, signatures []*lightclient.Vote) *lightclient.Header {
+	forged := *header
+	forged.Commit.Votes = signatures
 	return &forged
 }
 

@@ -4,8 +4,6 @@ package blocktest
 import (
 	"time"
 
-	cmttypes "github.com/cometbft/cometbft/types"
-
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -13,9 +11,8 @@ import (
 
 // NewBlock returns a block that was committed at the Unix time unixSeconds.
 func NewBlock(height uint64, unixSeconds int64, events ...protocol.Event) *client.Block {
-	consensusHeader := &cmttypes.Header{Height: int64(height), Time: time.Unix(unixSeconds, 0)}
-	signed := cmttypes.SignedHeader{Header: consensusHeader, Commit: new(cmttypes.Commit)}
-	return &client.Block{Header: &lightclient.Header{Signed: signed}, Events: events}
+	consensusHeader := lightclient.ConsensusHeader{Height: height, Time: time.Unix(unixSeconds, 0)}
+	return &client.Block{Header: &lightclient.Header{Consensus: consensusHeader}, Events: events}
 }
 
 // NewBatch returns the one batch of the block at sourceHeight.

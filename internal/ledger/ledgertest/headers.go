@@ -8,6 +8,7 @@ import (
 	"github.com/cometbft/cometbft/version"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/cometconvert"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -61,7 +62,7 @@ func (l *Ledger) GetHeaderTemplate(height uint64) HeaderTemplate {
 // SignHeader builds the consensus header and commit of template.
 func (l *Ledger) SignHeader(template HeaderTemplate) *lightclient.Header {
 	l.t.Helper()
-	validators := lightclient.BuildConsensusValidators(template.Validators)
+	validators := cometconvert.BuildConsensusValidators(template.Validators)
 	consensusHeader := &cmttypes.Header{
 		Version:            cmtversion.Consensus{Block: version.BlockProtocol},
 		ChainID:            template.LedgerID,
@@ -69,11 +70,11 @@ func (l *Ledger) SignHeader(template HeaderTemplate) *lightclient.Header {
 		Time:               genesisTime.Add(time.Duration(template.Height) * time.Second),
 		DataHash:           cmttypes.ToTxs(template.Items).Hash(),
 		ValidatorsHash:     validators.Hash(),
-		NextValidatorsHash: lightclient.BuildConsensusValidators(template.NextValidators).Hash(),
+		NextValidatorsHash: cometconvert.BuildConsensusValidators(template.NextValidators).Hash(),
 		ProposerAddress:    ProposerAddress[:],
 	}
 	commit := l.signCommit(consensusHeader, validators, template.SignerCount)
-	header, err := lightclient.NewHeader(consensusHeader, commit, template.Items, template.NextValidators)
+	header, err := cometconvert.NewHeader(consensusHeader, commit, template.Items, template.NextValidators)
 	require.NoError(l.t, err)
 	return header
 }

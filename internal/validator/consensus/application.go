@@ -15,6 +15,7 @@ import (
 
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/proofrelay/proofrelay/internal/cometconvert"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -36,7 +37,7 @@ type Decision struct {
 
 // BuildHeader returns the light client header of the block.
 func (d Decision) BuildHeader() (*lightclient.Header, error) {
-	return lightclient.NewHeader(d.signedHeader.Header, d.signedHeader.Commit, d.Items, convertValidatorSet(d.nextValidators))
+	return cometconvert.NewHeader(d.signedHeader.Header, d.signedHeader.Commit, d.Items, convertValidatorSet(d.nextValidators))
 }
 
 // Outcome is the application's answer to a Decision.

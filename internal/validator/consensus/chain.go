@@ -15,8 +15,8 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/proofrelay/proofrelay/internal/cometconvert"
 	"github.com/proofrelay/proofrelay/internal/validator/cometdb"
-	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -94,7 +94,7 @@ func (c *Chain) buildGenesisState() (sm.State, error) {
 	// Blocks carry no CometBFT evidence, so no old header has to be kept to verify it.
 	parameters.Evidence = types.EvidenceParams{MaxAgeNumBlocks: 1, MaxAgeDuration: time.Nanosecond}
 	document := &types.GenesisDoc{GenesisTime: c.options.GenesisTime.UTC(), ChainID: c.options.ChainID, ConsensusParams: parameters}
-	for _, member := range lightclient.BuildConsensusValidators(c.options.GenesisValidators).Validators {
+	for _, member := range cometconvert.BuildConsensusValidators(c.options.GenesisValidators).Validators {
 		document.Validators = append(document.Validators, types.GenesisValidator{PubKey: member.PubKey, Power: member.VotingPower})
 	}
 	state, err := sm.MakeGenesisState(document)

@@ -13,7 +13,7 @@ import (
 	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
 
-	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/internal/cometconvert"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -100,7 +100,7 @@ func (b *CommittedBlock) verifyCommit(state sm.State, validateBlock func(sm.Stat
 // VerifyAnchor verifies a block without its predecessors, given the validator set that
 // the caller trusts at its height.
 func (c *Chain) VerifyAnchor(anchor *CommittedBlock, trusted protocol.ValidatorSet) (Decision, error) {
-	trustedValidatorsHash := lightclient.BuildConsensusValidators(trusted).Hash()
+	trustedValidatorsHash := cometconvert.BuildConsensusValidators(trusted).Hash()
 	state := c.genesisState
 	state.Validators = anchor.validators
 	err := anchor.verifyCommit(state, func(_ sm.State, block *types.Block) error {

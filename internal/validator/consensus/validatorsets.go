@@ -12,7 +12,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
-	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/internal/cometconvert"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -31,7 +31,7 @@ func convertValidatorSet(set *types.ValidatorSet) protocol.ValidatorSet {
 // with the proposer priorities that CometBFT will compute, and the changes that lead to it.
 func advanceValidatorSet(previous *types.ValidatorSet, members protocol.ValidatorSet) (*types.ValidatorSet, []*types.Validator, error) {
 	var changes []*types.Validator
-	for _, member := range lightclient.BuildConsensusValidators(members).Validators {
+	for _, member := range cometconvert.BuildConsensusValidators(members).Validators {
 		if _, existing := previous.GetByAddress(member.Address); existing == nil || existing.VotingPower != member.VotingPower {
 			changes = append(changes, types.NewValidator(member.PubKey, member.VotingPower))
 		}

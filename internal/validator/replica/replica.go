@@ -177,7 +177,7 @@ func (r *Replica) publishState(logged *store.Block, state *ledger.State) {
 	published := &chain.Block{Height: logged.Height, Time: logged.Time, SignedHeader: logged.SignedHeader, State: state}
 	// The genesis has no header.
 	if header, err := lightclient.DecodeHeader(logged.SignedHeader); err == nil {
-		published.Round = header.Signed.Commit.Round
+		published.Round = int32(header.Commit.Round)
 	}
 	r.options.Tip.Publish(published)
 }

@@ -5,8 +5,6 @@ package followertest
 import (
 	"time"
 
-	cmttypes "github.com/cometbft/cometbft/types"
-
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/bench/follower"
 	"github.com/proofrelay/proofrelay/lightclient"
@@ -15,7 +13,7 @@ import (
 
 // NewBlock returns a block that was committed and seen at instant.
 func NewBlock(ledgerIndex int, height uint64, instant time.Time, events ...protocol.Event) *follower.Block {
-	header := &lightclient.Header{Signed: cmttypes.SignedHeader{Header: &cmttypes.Header{Height: int64(height)}}}
+	header := &lightclient.Header{Consensus: lightclient.ConsensusHeader{Height: height}}
 	return &follower.Block{
 		Block:       &client.Block{Header: header, Events: events},
 		LedgerIndex: ledgerIndex, Summary: new(protocol.BlockSummary), SeenAt: instant, CommitTime: instant,
