@@ -38,6 +38,8 @@ func (h *Header) verifyNetwork(identity protocol.LedgerIdentity) error {
 			ErrWrongNetwork, h.Height(), identity.NetworkID, identity.GenesisVersion)
 	case !isVersion1 && h.Trailer.NetworkID != identity.NetworkID:
 		return fmt.Errorf("%w: network_id is %s, expected %s", ErrWrongNetwork, h.Trailer.NetworkID, identity.NetworkID)
+	case !isVersion1 && (h.Trailer.ActivationHeight == 0 || h.Trailer.ActivationHeight > h.Height()):
+		return fmt.Errorf("%w: activation_height is %d, expected 1 to %d", ErrInvalidHeader, h.Trailer.ActivationHeight, h.Height())
 	default:
 		return nil
 	}

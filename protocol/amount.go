@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"math/bits"
 	"strings"
 
 	"github.com/holiman/uint256"
@@ -43,6 +44,22 @@ func (a Amount) Sub(other Amount) (difference Amount, ok bool) {
 	return difference, !underflow
 }
 
+// Mul returns a * factor. ok is false if the product overflows.
+func (a Amount) Mul(factor uint64) (product Amount, ok bool) {
+	_, overflow := product.value.MulOverflow(&a.value, &uint256.Int{factor})
+	return product, !overflow
+}
+
+// DivMod returns a / divisor, rounded down, and the remainder. divisor must not be 0.
+func (a Amount) DivMod(divisor uint64) (quotient Amount, remainder uint64) {
+	for index := len(a.value) - 1; index >= 0; index-- {
+		if remainder != 0 || a.value[index] != 0 {
+			quotient.value[index], remainder = bits.Div64(remainder, a.value[index], divisor)
+		}
+	}
+	return quotient, remainder
+}
+
 // Cmp returns -1, 0 or 1 as a is less than, equal to or greater than other.
 func (a Amount) Cmp(other Amount) int { return a.value.Cmp(&other.value) }
 
@@ -67,12 +84,11 @@ func (a *Amount) UnmarshalText(text []byte) (err error) {
 }
 
 // SplitFee divides a transfer's fee. relayShare, a third rounded down, is paid once for delivery
-// and once for settlement; proposerShare is the rest.
-func SplitFee(fee Amount) (relayShare, proposerShare Amount) {
-	relayShare.value.Div(&fee.value, &uint256.Int{3})
-	proposerShare.value.Sub(&fee.value, &relayShare.value)
-	proposerShare.value.Sub(&proposerShare.value, &relayShare.value)
-	return relayShare, proposerShare
+// and once for settlement; validatorShare is the rest.
+func SplitFee(fee Amount) (relayShare, validatorShare Amount) {
+	relayShare, remainder := fee.DivMod(3)
+	validatorShare.value.AddUint64(&relayShare.value, remainder)
+	return relayShare, validatorShare
 }
 
 // AppendAmount appends a length byte and the big-endian value without leading zero bytes.

@@ -14,16 +14,17 @@ const (
 	EventBlockSummary
 	EventChannelsChanged
 	EventValidatorFeesPaid
+	EventDenomListed
 )
 
 func (k EventKind) String() string {
 	return formatKind(k, "transactions_included", "batch_sent", "batch_received", "batch_settled",
-		"receipts_pruned", "sends_executed", "block_summary", "channels_changed", "validator_fees_paid")
+		"receipts_pruned", "sends_executed", "block_summary", "channels_changed", "validator_fees_paid", "denom_listed")
 }
 
 // ListEventKinds returns every event kind.
 func ListEventKinds() (kinds []EventKind) {
-	for kind := EventTransactionsIncluded; kind <= EventValidatorFeesPaid; kind++ {
+	for kind := EventTransactionsIncluded; kind <= EventDenomListed; kind++ {
 		kinds = append(kinds, kind)
 	}
 	return kinds
@@ -33,7 +34,8 @@ func ListEventKinds() (kinds []EventKind) {
 const MaxEventEntries = 1024
 
 // Event is one effect of a finalized block: a *TransactionsIncluded, *BatchSent, *BatchReceived,
-// *BatchSettled, *ReceiptsPruned, *SendsExecuted, *BlockSummary, *ChannelsChanged or *ValidatorFeesPaid.
+// *BatchSettled, *ReceiptsPruned, *SendsExecuted, *BlockSummary, *ChannelsChanged, *ValidatorFeesPaid
+// or *DenomListed.
 type Event interface {
 	Kind() EventKind
 	encodeBody() []byte
@@ -77,6 +79,8 @@ func DecodeEvent(kind EventKind, body []byte) (Event, error) {
 		event = new(ChannelsChanged)
 	case EventValidatorFeesPaid:
 		event = new(ValidatorFeesPaid)
+	case EventDenomListed:
+		event = new(DenomListed)
 	default:
 		return nil, Rejectf(CodeMalformed, "event_kind", uint8(kind), "unknown event kind")
 	}

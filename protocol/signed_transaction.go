@@ -5,6 +5,9 @@ package protocol
 // signed or DecodeTransaction accepted.
 type SignedTransaction []byte
 
+// keysOffset is where the keys of a k-of-n account start, after the threshold and the key count.
+const keysOffset = 2
+
 func (s SignedTransaction) isMultisig() bool { return string(s[:domainSize]) == multisigDomain }
 
 // getAccountField returns the bytes from the signer's key, or from the k-of-n account, on.
@@ -40,7 +43,6 @@ func (s SignedTransaction) GetSignature(index int) (*PublicKey, *Signature) {
 	if !s.isMultisig() {
 		return (*PublicKey)(account), (*Signature)(signatures)
 	}
-	const keysOffset = 2 // after the threshold and the key count
 	indexed := signatures[index*indexedSignatureSize:]
 	return (*PublicKey)(account[keysOffset+int(indexed[0])*PublicKeySize:]), (*Signature)(indexed[1:])
 }
@@ -57,3 +59,28 @@ func (s SignedTransaction) VerifySignatures() bool {
 
 // ID returns the transaction ID, which does not depend on the signatures.
 func (s SignedTransaction) ID() Hash { return HashBytes(s.SignedBytes()) }
+
+// GetReceiverAndMemo returns those fields of a Transfer or a Send without allocating, so that a pool need
+// not hold decoded copies. memo aliases s.
+func (s SignedTransaction) GetReceiverAndMemo() (receiver Address, memo []byte) {
+	account := s.getAccountField()
+	reader := NewReader(account)
+	if s.isMultisig() {
+		reader.ReadFixed("account", keysOffset+int(account[1])*PublicKeySize+HashSize)
+		reader.readAccountSequence()
+	} else {
+		reader.ReadFixed("signer", PublicKeySize)
+	}
+	if string(s[:domainSize]) == version2Domain {
+		reader.ReadFixed("network_id", HashSize)
+	}
+	reader.ReadFixed("nonce", NonceSize)
+	reader.ReadUvarint("valid_until_height")
+	reader.ReadUint8("operation")
+	receiver = reader.ReadAddress("receiver")
+	// An amount's length byte is below 128, so it is also a uvarint.
+	for _, field := range [...]string{"denom", "amount", "fee"} {
+		reader.ReadBytes(field, MaxDenomLength)
+	}
+	return receiver, reader.ReadBytes("memo", MaxMemoSize)
+}

@@ -22,12 +22,13 @@ const (
 	KeyPrefixParameters
 	// KeyPrefixChannel keys hold a ChannelState, on the source.
 	KeyPrefixChannel
-	// KeyPrefixChannelEnd keys hold the next sequence to credit on an ordered channel, as a uvarint, on
-	// the destination.
+	// KeyPrefixChannelEnd keys hold the ChannelEnd of an ordered channel, on the destination.
 	KeyPrefixChannelEnd
 	// KeyPrefixAccountSequence and an address hold the account's next AccountSequence.Number, as a uvarint.
 	// The key is absent while that number is 0.
 	KeyPrefixAccountSequence
+	// KeyPrefixChannelCounters alone holds the next channel ID and the current epoch, as uvarints, on the source.
+	KeyPrefixChannelCounters
 )
 
 // NeverClosed is the ClosedAt of an open channel.
@@ -121,6 +122,27 @@ func DecodeChannelState(encoded []byte) (ChannelState, error) {
 	reader := NewReader(encoded)
 	state := ChannelState{NextSequence: reader.ReadUvarint("next_sequence"), ClosedAt: reader.ReadUvarint("closed_at")}
 	return state, reader.Finish()
+}
+
+// ChannelEnd is the destination's end of an ordered channel in version 2.
+type ChannelEnd struct {
+	// StreamID is the stream that wrote the end. It does not apply to another stream, where after a fork
+	// another channel can have the same ID.
+	StreamID uint64
+	// NextSequence is the next sequence to credit.
+	NextSequence uint64
+}
+
+// Encode returns the value stored in the protocol tree.
+func (e ChannelEnd) Encode() []byte {
+	return AppendUvarint(AppendUvarint(make([]byte, 0, 16), e.StreamID), e.NextSequence)
+}
+
+// DecodeChannelEnd parses the encoding of ChannelEnd.Encode.
+func DecodeChannelEnd(encoded []byte) (ChannelEnd, error) {
+	reader := NewReader(encoded)
+	end := ChannelEnd{StreamID: reader.ReadUvarint("stream_id"), NextSequence: reader.ReadUvarint("next_sequence")}
+	return end, reader.Finish()
 }
 
 // SendState is the source's end of a stream. NextSequence and ClosedAt belong to a version 1 channel; in

@@ -178,11 +178,18 @@ func (r *Reader) readSignedBytes() Transaction {
 	if !isVersion1 {
 		transaction.NetworkID = r.readNetworkID()
 	}
-	if isMultisig && r.ReadBool("has_sequence") {
-		transaction.Sequence = &AccountSequence{Number: r.ReadUvarint("sequence"), ValidFromHeight: r.ReadUvarint("valid_from_height")}
+	if isMultisig {
+		transaction.Sequence = r.readAccountSequence()
 	}
 	copy(transaction.Nonce[:], r.ReadFixed("nonce", NonceSize))
 	transaction.ValidUntilHeight = r.ReadUvarint("valid_until_height")
 	transaction.Operation = readOperation(r, transaction.NetworkID)
 	return transaction
+}
+
+func (r *Reader) readAccountSequence() *AccountSequence {
+	if !r.ReadBool("has_sequence") {
+		return nil
+	}
+	return &AccountSequence{Number: r.ReadUvarint("sequence"), ValidFromHeight: r.ReadUvarint("valid_from_height")}
 }

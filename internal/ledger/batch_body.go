@@ -3,8 +3,10 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"unique"
 
-	"github.com/proofrelay/proofrelay/internal/ledger/bank"
+	"github.com/proofrelay/proofrelay/internal/ledger/channel"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -20,54 +22,83 @@ type BatchBody struct {
 	Encoded   []byte
 	Reference protocol.BodyReference
 
-	packetsRoot    protocol.Hash
-	timeoutHeights []uint64 // by packet index
-	payouts        []payout // by packet index
-	// hasUnknownDenom means that a packet has a denom that an honest counterparty cannot send.
-	hasUnknownDenom bool
+	packetsRoot protocol.Hash
+	layout      channel.Layout
+	payments    []incomingPayment // by packet index
+	// denoms has the distinct names that the packets use, as the counterparty calls them.
+	denoms []denomName
+	// sharedPacketCount is the number of packets in the encoding of a shared stream.
+	sharedPacketCount int
+}
+
+// incomingPayment has no pointer, so the garbage collector does not scan a pool of bodies.
+type incomingPayment struct {
+	receiver protocol.Address
+	// denomOffset is the index in BatchBody.denoms.
+	denomOffset uint16
+	amount      protocol.Amount
+	fee         protocol.Amount
 }
 
 // PrepareBatchBody parses and hashes the packets of an incoming batch. The result aliases encoded.
 func (p *Parameters) PrepareBatchBody(encoded []byte) (*BatchBody, error) {
 	capacity := min(len(encoded)/minPacketSize, protocol.MaxBatchPackets)
-	body := &BatchBody{Encoded: encoded, timeoutHeights: make([]uint64, 0, capacity), payouts: make([]payout, 0, capacity)}
+	body := &BatchBody{Encoded: encoded, payments: make([]incomingPayment, 0, capacity)}
+	body.layout.TimeoutHeights = make([]uint64, 0, capacity)
 	leafHashes := make([]protocol.Hash, 0, capacity)
 	reader := protocol.NewReader(encoded)
 	for reader.Len() > 0 && len(leafHashes) < protocol.MaxBatchPackets {
 		start := len(encoded) - reader.Len()
 		packet := reader.ReadPacket()
 		leafHashes = append(leafHashes, protocol.HashLeaf(encoded[start:len(encoded)-reader.Len()]))
-
-		denom, found := p.inboundDenomIndexes[packet.Denom]
-		body.hasUnknownDenom = body.hasUnknownDenom || !found
-		body.timeoutHeights = append(body.timeoutHeights, packet.TimeoutHeight)
-		body.payouts = append(body.payouts, payout{key: bank.Key{Address: packet.Receiver, Denom: denom}, amount: packet.Amount, fee: packet.Fee})
+		body.addPacket(&packet)
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("batch body: %w", err)
 	}
-	body.Reference, body.packetsRoot = protocol.NewBodyReference(encoded), protocol.ComputeMerkleRoot(leafHashes)
+	body.Reference = protocol.NewBodyReference(encoded)
+	body.packetsRoot = protocol.ComputeMerkleRoot(leafHashes)
 	return body, nil
 }
 
+func (b *BatchBody) addPacket(packet *protocol.Packet) {
+	if packet.InSharedStream {
+		b.sharedPacketCount++
+	} else {
+		packet.Sequence = uint64(len(b.payments)) // The batch header has the real one. This keeps a single run.
+	}
+	b.layout.AddPacket(packet)
+	denomOffset := len(b.denoms) - 1
+	if denomOffset < 0 || b.denoms[denomOffset].Value() != packet.Denom {
+		name := unique.Make(packet.Denom)
+		if denomOffset = slices.Index(b.denoms, name); denomOffset < 0 {
+			denomOffset = len(b.denoms)
+			b.denoms = append(b.denoms, name)
+		}
+	}
+	b.payments = append(b.payments, incomingPayment{
+		receiver:    packet.Receiver,
+		denomOffset: uint16(denomOffset),
+		amount:      packet.Amount,
+		fee:         packet.Fee,
+	})
+}
+
 func (b *BatchBody) checkHeader(header *protocol.BatchHeader) error {
-	if len(b.payouts) != header.PacketCount || b.packetsRoot != header.PacketsRoot {
+	if len(b.payments) != header.PacketCount || b.packetsRoot != header.PacketsRoot {
 		return fmt.Errorf("%w: %d packets have root %s, but packet_count is %d and packets_root is %s",
-			ErrBodyMismatch, len(b.payouts), b.packetsRoot, header.PacketCount, header.PacketsRoot)
+			ErrBodyMismatch, len(b.payments), b.packetsRoot, header.PacketCount, header.PacketsRoot)
+	}
+	fitsStream := b.sharedPacketCount == 0
+	if protocol.IsSharedStream(header.StreamID) {
+		fitsStream = b.sharedPacketCount == header.PacketCount && header.Ordered == protocol.IsOrderedSharedStream(header.StreamID)
+	}
+	if !fitsStream {
+		return fmt.Errorf("%w: their encoding or ordering is not that of stream_id %d", ErrBodyMismatch, header.StreamID)
 	}
 	return nil
 }
 
-// selectPayouts returns the payouts of the credited packets, which the caller must not modify.
-func (b *BatchBody) selectPayouts(credited protocol.Bitmap) []payout {
-	if credited.Count() == len(b.payouts) {
-		return b.payouts
-	}
-	selected := make([]payout, 0, credited.Count())
-	for index := range b.payouts {
-		if credited.IsSet(index) {
-			selected = append(selected, b.payouts[index])
-		}
-	}
-	return selected
+func (r *Relay) getIncomingBatch() channel.Incoming {
+	return channel.Incoming{Header: &r.Message.Batch, Layout: r.Body.layout}
 }

@@ -9,9 +9,9 @@ import (
 
 // Block is the prepared contents of the block that follows a State, without its trailer.
 type Block struct {
-	// Proposer receives the proposer's share of the fees. It equals the consensus address.
+	// Proposer is the consensus address of the block's proposer.
 	Proposer protocol.Address
-	// Relays are in the order of CompareRelays, and precede Bundles.
+	// Relays are in the order of CompareRelays. Their items precede those of Bundles.
 	Relays  []*Relay
 	Bundles []*Bundle
 }
@@ -38,7 +38,7 @@ type BlockItems struct {
 }
 
 // DecodeItems parses consensus transactions. It requires relay messages, then bundles, then exactly
-// one trailer. It also bounds the bodies that they name, so the caller may then fetch them.
+// one trailer. The caller must pass the result to BlockLimits.CheckItems before it fetches any body.
 func DecodeItems[T ~[]byte](encodedItems []T) (*BlockItems, error) {
 	if len(encodedItems) == 0 {
 		return nil, errors.New("block has no trailer")
@@ -49,7 +49,6 @@ func DecodeItems[T ~[]byte](encodedItems []T) (*BlockItems, error) {
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("item %d must be the trailer: %w", lastIndex, err)
 	}
-	bodyBytes := map[protocol.ItemKind]int{}
 	for index, encoded := range encodedItems[:lastIndex] {
 		item, err := protocol.DecodeBlockItem(encoded)
 		if err == nil {
@@ -58,15 +57,11 @@ func DecodeItems[T ~[]byte](encodedItems []T) (*BlockItems, error) {
 		if err != nil {
 			return nil, fmt.Errorf("item %d: %w", index, err)
 		}
-		if bodyBytes[item.Kind] += len(item.Body) + item.Reference.Size; bodyBytes[item.Kind] > MaxLaneBytes {
-			return nil, fmt.Errorf("item %d: the bodies of its lane exceed %d bytes", index, MaxLaneBytes)
-		}
 	}
 	return items, nil
 }
 
 func (b *BlockItems) appendItem(item protocol.BlockItem) error {
-	const maxRelays = MaxBlockHeaders + 2*MaxBlockBatches + MaxBlockPrunings
 	switch {
 	case item.Kind == protocol.ItemTrailer:
 		return errors.New("a trailer must be the last item")
@@ -77,8 +72,8 @@ func (b *BlockItems) appendItem(item protocol.BlockItem) error {
 	default:
 		b.Relays = append(b.Relays, item)
 	}
-	if len(b.Relays) > maxRelays || len(b.Bundles) > MaxBlockBundles {
-		return fmt.Errorf("block has more than %d relay messages or %d bundles", maxRelays, MaxBlockBundles)
+	if len(b.Relays) > maxBlockRelays || len(b.Bundles) > MaxBlockBundles {
+		return fmt.Errorf("block has more than %d relay messages or %d bundles", maxBlockRelays, MaxBlockBundles)
 	}
 	return nil
 }

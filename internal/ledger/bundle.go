@@ -14,6 +14,7 @@ type Bundle struct {
 	// Transactions alias Body.
 	Transactions []Transaction
 
+	load            load
 	governanceCount int
 	// These let execution queue the transactions by sender without reading them.
 	shardIndexes []uint8 // by transaction index
@@ -55,17 +56,26 @@ func NewBundle(transactions []Transaction) (*Bundle, error) {
 }
 
 func assembleBundle(body []byte, transactions []Transaction) *Bundle {
-	bundle := &Bundle{Body: body, Reference: protocol.NewBodyReference(body), Transactions: transactions, shardIndexes: make([]uint8, len(transactions))}
+	bundle := &Bundle{
+		Body:         body,
+		Reference:    protocol.NewBodyReference(body),
+		Transactions: transactions,
+		shardIndexes: make([]uint8, len(transactions)),
+	}
 	for index := range transactions {
 		shardIndex := getShardIndex(&transactions[index].Sender)
 		bundle.shardIndexes[index] = shardIndex
 		bundle.shardSizes[shardIndex]++
+		bundle.load.addLoad(transactions[index].getLoad(), 1)
 		if transactions[index].Kind == protocol.OperationGovernance {
 			bundle.governanceCount++
 		}
 	}
 	return bundle
 }
+
+// SignatureCount returns the sum of Transaction.SignatureCount.
+func (b *Bundle) SignatureCount() int { return b.load.signatureCount }
 
 // BuildItem returns the bundle as a block item, with its body inline or named by digest.
 func (b *Bundle) BuildItem(inlineBody bool) protocol.BlockItem {

@@ -2,133 +2,103 @@ package ledger
 
 import (
 	"fmt"
-	"slices"
-	"sync"
 
-	"github.com/proofrelay/proofrelay/internal/ledger/bank"
-	"github.com/proofrelay/proofrelay/internal/ledger/channel"
-	"github.com/proofrelay/proofrelay/internal/ledger/replayset"
-	"github.com/proofrelay/proofrelay/internal/parallel"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // Execute runs block at the height after that of s. An error means that the block is invalid. The
 // caller compares Result.Trailer with the block's trailer.
 func (s *State) Execute(block *Block) (*Result, error) {
-	if err := s.checkLanes(block); err != nil {
-		return nil, fmt.Errorf("block %d: %w", s.height+1, err)
+	started := s.StartExecution()
+	if err := started.AddBundles(block.Bundles); err != nil {
+		return nil, err
 	}
-	execution := s.startExecution(block.Proposer)
-	for _, relay := range block.Relays {
-		if err := execution.applyRelay(relay); err != nil {
-			return nil, fmt.Errorf("block %d: %w", execution.height, describeRelayError(relay.Key(), err))
+	return started.Finish(block.Proposer, block.Relays)
+}
+
+// Execution is Execute in steps, for a block whose bundles become known during its slot. How they are divided
+// among calls, and whether HashChanges is called, changes no result. It is not safe for concurrent use, and
+// must not be used after an error or after Finish.
+type Execution struct {
+	block *execution
+	usage blockUsage
+	// queuedBundles wait for the relay messages of a version 1 block.
+	queuedBundles []*Bundle
+}
+
+// StartExecution starts the block at the height after that of s.
+func (s *State) StartExecution() *Execution {
+	block := s.startBlock()
+	return &Execution{block: block, usage: blockUsage{limits: &block.limits}}
+}
+
+// AddBundles executes the block's next bundles. An error means that the block is invalid.
+func (x *Execution) AddBundles(bundles []*Bundle) error {
+	if err := x.addBundles(bundles); err != nil {
+		return fmt.Errorf("block %d: %w", x.block.height, err)
+	}
+	return nil
+}
+
+func (x *Execution) addBundles(bundles []*Bundle) error {
+	for _, bundle := range bundles {
+		if err := x.usage.addCheckedItem(weighBundle(bundle)); err != nil {
+			return err
 		}
 	}
-	execution.finishRelayLanes()
-	var skipped []SkippedTransaction
-	for _, outcome := range execution.applyBundles(block.Bundles) {
-		skipped = append(skipped, outcome.listSkipped()...)
+	if x.block.isVersion1() {
+		x.queuedBundles = append(x.queuedBundles, bundles...)
+		return nil
 	}
-	return execution.finishBlock(skipped), nil
+	return x.applyBundles(bundles)
 }
 
-// execution is the mutable state of one block in progress.
-type execution struct {
-	metadata    // height is that of the block
-	afterRelays metadata
-	base        *State
-	proposer    protocol.Address
-	balances    *bank.Editor
-	channels    *channel.Editor
-	shards      [shardCount]shard
-
-	outcomes       []bundleOutcome
-	relayEvents    []protocol.Event
-	includedEvents []*protocol.TransactionsIncluded
-	sends          []protocol.ExecutedSend
-	counts         Counts
-}
-
-func (s *State) startExecution(proposer protocol.Address) *execution {
-	started := &execution{metadata: s.metadata, base: s, proposer: proposer, balances: s.balances.Edit(), channels: s.channels.Edit()}
-	started.height++
-	return started
-}
-
-// finishBlock hashes the block's changes. The balances, the replay IDs, and the batches with the
-// events are independent of each other, and are hashed concurrently.
-func (e *execution) finishBlock(skipped []SkippedTransaction) *Result {
-	e.distributeCharges()
-	e.client = e.client.PruneHeights()
-	state := &State{metadata: e.metadata}
-
-	var commits sync.WaitGroup
-	commits.Go(func() { state.balances = e.balances.Commit() })
-	commits.Go(func() { state.replayIDs = e.commitReplayIDs() })
-	events := e.encodeEvents(e.channels.SealBatches(e.parameters.Outbound(), e.height))
-	commits.Wait()
-
-	state.channels = e.channels.Commit(state.computeHostDigest())
-	events = append(events, protocol.EncodeEvent(&protocol.BlockSummary{
-		Proposer:             e.proposer,
-		ClientHeight:         e.client.LatestHeight(),
-		ClientFrozen:         e.client.IsFrozen(),
-		ClientValidatorsHash: e.client.ValidatorsHash(),
-		GovernanceSequence:   e.governanceSequence,
-		Supplies:             state.ListSupplies(),
-	}))
-	return &Result{
-		State: state,
-		Trailer: protocol.Trailer{
-			ProtocolRoot: state.ProtocolRoot(),
-			BalancesRoot: state.BalancesRoot(),
-			EventsRoot:   protocol.ComputeEventsRoot(events),
-		},
-		Events:           events,
-		ValidatorUpdates: diffValidators(e.base.validators, e.validators),
-		Skipped:          skipped,
-		Counts:           e.counts,
-	}
-}
-
-func (e *execution) commitReplayIDs() replayset.Set {
-	editor := e.base.replayIDs.Edit()
-	for _, outcome := range e.outcomes {
-		for transaction := range outcome.iterateSuccesses {
-			editor.Add(transaction.ID, transaction.ValidUntilHeight)
+func (x *Execution) applyBundles(bundles []*Bundle) error {
+	for _, outcome := range x.block.applyBundles(bundles) {
+		if err := x.block.includeOutcome(outcome); err != nil {
+			return err
 		}
 	}
-	return editor.Commit(e.height)
+	return nil
 }
 
-// encodeEvents returns all events but the summary: those of the relay messages in block order,
-// then the included transactions, the sends and the new batches.
-func (e *execution) encodeEvents(batches []*channel.Batch) []protocol.EncodedEvent {
-	events := e.relayEvents
-	for _, event := range e.includedEvents {
-		events = append(events, event)
+// HashChanges does now the hashing that the bundles so far would add to Finish. Each call rehashes the top of
+// the balance trie, so it pays off once, shortly before Finish.
+func (x *Execution) HashChanges() { x.block.hashChanges() }
+
+// Finish executes the block's relay messages and returns its result. An error means that the block is invalid.
+func (x *Execution) Finish(proposer protocol.Address, relays []*Relay) (*Result, error) {
+	if err := x.block.base.CheckVersion(); err != nil {
+		return nil, err
 	}
-	for sends := range slices.Chunk(e.sends, protocol.MaxEventEntries) {
-		events = append(events, &protocol.SendsExecuted{Sends: sends})
+	if x.block.isVersion1() {
+		return x.finishVersion1(proposer, relays)
 	}
-	for _, batch := range batches {
-		events = append(events, &protocol.BatchSent{Batch: batch.BatchHeader, Packets: batch.Body})
+	x.block.finishTransactions()
+	if err := x.applyRelays(relays); err != nil {
+		return nil, err
 	}
-	encoded := make([]protocol.EncodedEvent, len(events), len(events)+1)
-	parallel.ForEach(len(events), func(index int) { encoded[index] = protocol.EncodeEvent(events[index]) })
-	return encoded
+	return x.block.finishBlock(proposer), nil
 }
 
-func diffValidators(previous, next protocol.ValidatorSet) (updates []protocol.Validator) {
-	for _, validator := range next {
-		if previous.GetPower(validator.PublicKey) != validator.Power {
-			updates = append(updates, validator)
+func (x *Execution) applyRelays(relays []*Relay) error {
+	for index, relay := range relays {
+		err := x.usage.addCheckedItem(x.block.base.weighRelay(relay))
+		if index > 0 && CompareRelays(relays[index-1], relay) > 0 {
+			err = fmt.Errorf("item %d is out of order", index)
+		}
+		if err != nil {
+			return x.describeFailure(relay, err)
 		}
 	}
-	for _, validator := range previous {
-		if next.GetPower(validator.PublicKey) == 0 {
-			updates = append(updates, protocol.Validator{PublicKey: validator.PublicKey})
+	for _, relay := range relays {
+		if err := x.block.applyRelay(relay); err != nil {
+			return x.describeFailure(relay, err)
 		}
 	}
-	return updates
+	return nil
+}
+
+func (x *Execution) describeFailure(relay *Relay, err error) error {
+	return fmt.Errorf("block %d: %w", x.block.height, describeRelayError(relay.Key(), err))
 }

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/proofrelay/proofrelay/internal/ledger/bank"
 	"github.com/proofrelay/proofrelay/internal/ledger/channel"
 	"github.com/proofrelay/proofrelay/internal/ledger/counterparty"
@@ -24,7 +26,7 @@ func (e *execution) applyRelay(relay *Relay) error {
 	}
 	switch relay.getLane() {
 	case deliveryLane:
-		return e.receiveBatch(&relay.Message, relay.Body)
+		return e.receiveBatch(relay)
 	case settlementLane:
 		return e.settleBatch(&relay.Message)
 	default:
@@ -39,19 +41,44 @@ func (e *execution) updateClient(client *counterparty.Client, err error) error {
 	return err
 }
 
-func (e *execution) receiveBatch(message *protocol.RelayMessage, body *BatchBody) error {
-	delivery, err := e.channels.PlanDelivery(&message.Batch, body.timeoutHeights, e.height)
+func (e *execution) receiveBatch(relay *Relay) error {
+	message := &relay.Message
+	body := relay.Body
+	if err := e.checkVersion1Delivery(&message.Batch); err != nil {
+		return err
+	}
+	denoms := make([]bank.DenomIndex, len(body.denoms))
+	for offset, name := range body.denoms {
+		denoms[offset] = findDenom(e.table.inboundDenomIndexes, name)
+	}
+	denomStates := e.denomStates
+	if e.table.hasFlowLimits {
+		denomStates = slices.Clone(denomStates) // A message that freezes the client must count no flow.
+	}
+	payouts := e.payouts[:0]
+	delivery, err := e.channels.PlanDelivery(relay.getIncomingBatch(), e.height, func(index int) bool {
+		payment := &body.payments[index]
+		key := bank.Key{Address: payment.receiver, Denom: denoms[payment.denomOffset]}
+		isAdmitted := key.Denom != unlistedDenom && admitPayment(&e.table.Denoms[key.Denom], &denomStates[key.Denom].flow, payment)
+		if isAdmitted {
+			payouts = append(payouts, payout{key: key, amount: &payment.amount, fee: &payment.fee})
+		}
+		return isAdmitted
+	})
+	e.payouts = payouts
 	if err != nil {
 		return err
 	}
-	payouts := body.selectPayouts(delivery.Credited)
-	if body.hasUnknownDenom || !e.releasePayouts(payouts, message.FeeReceiver) {
+	// A version 1 stream has only the denoms of the genesis, so another shows a Byzantine counterparty.
+	hasForgedDenom := !protocol.IsSharedStream(message.Batch.StreamID) && slices.Contains(denoms, unlistedDenom)
+	if hasForgedDenom || !e.releasePayouts(payouts, message.FeeReceiver) {
 		e.client = e.client.Freeze()
 		return nil
 	}
-	e.channels.ApplyDelivery(delivery)
+	e.denomStates = denomStates
+	e.channels.ApplyDelivery(e.parameters.Inbound(), delivery)
 	e.counts.CreditedPackets += len(payouts)
-	e.relayEvents = append(e.relayEvents, &protocol.BatchReceived{
+	e.events.relays = append(e.events.relays, &protocol.BatchReceived{
 		Batch:       message.Batch,
 		ProofHeight: message.Height,
 		FeeReceiver: message.FeeReceiver,
@@ -61,24 +88,44 @@ func (e *execution) receiveBatch(message *protocol.RelayMessage, body *BatchBody
 	return nil
 }
 
+// admitPayment reports whether governance allows the credit of payment, and then counts it in current.
+func admitPayment(denom *protocol.DenomParameters, current *flow, payment *incomingPayment) bool {
+	if denom.Paused || denom.FlowLimit.WindowSeconds == 0 {
+		return !denom.Paused
+	}
+	inflow, ok := payment.amount.Add(payment.fee)
+	if !ok || !current.allowsInflow(&denom.FlowLimit, inflow) {
+		return false
+	}
+	current.addFlow(&current.credited, inflow)
+	return true
+}
+
 func (e *execution) settleBatch(message *protocol.RelayMessage) error {
-	settlement, err := e.channels.PlanSettlement(message.Batch.BatchID, message.Receipt, message.Height)
+	settlement, err := e.channels.PlanSettlement(e.parameters.Outbound(), message)
 	if err != nil {
 		return err
 	}
-	refunds, fees := e.parameters.tallySettlement(&settlement)
-	if !e.releasePayouts(refunds, message.FeeReceiver) {
+	tally := e.table.tallySettlement(&settlement)
+	if !e.releasePayouts(tally.refunds, message.FeeReceiver) {
 		e.client = e.client.Freeze()
 		return nil
 	}
-	for _, fee := range fees {
+	for _, refund := range tally.refunds {
+		e.denomStates[refund.key.Denom].flow.undoOutflow(settlement.Batch.SourceHeight, *refund.amount)
+	}
+	for _, sum := range tally.acknowledged {
+		current := &e.denomStates[sum.denom].flow
+		current.addFlow(&current.acknowledged, sum.amount)
+	}
+	for _, fee := range tally.fees {
 		subtractFrom(&e.balances.Totals(fee.denom).HeldFees, fee.amount)
-		e.payFee(message.FeeReceiver, fee.denom, fee.amount)
+		e.creditAccount(message.FeeReceiver, fee.denom, fee.amount)
 	}
 	e.channels.ApplySettlement(settlement)
 	e.counts.AcknowledgedPackets += settlement.Acknowledged.Count()
-	e.counts.RefundedPackets += len(refunds)
-	e.relayEvents = append(e.relayEvents, &protocol.BatchSettled{
+	e.counts.RefundedPackets += len(tally.refunds)
+	e.events.relays = append(e.events.relays, &protocol.BatchSettled{
 		Batch:        settlement.Batch.BatchHeader,
 		ProofHeight:  message.Height,
 		FeeReceiver:  message.FeeReceiver,
@@ -88,30 +135,48 @@ func (e *execution) settleBatch(message *protocol.RelayMessage) error {
 	return nil
 }
 
-// tallySettlement returns the refunds of a settlement, each of the amount and the delivery share,
-// and the settlement shares that it earns.
-func (p *Parameters) tallySettlement(settlement *channel.Settlement) (refunds []payout, fees denomSums) {
+// settlementTally is what a settlement does to tokens.
+type settlementTally struct {
+	// refunds are each of the amount and the delivery share.
+	refunds []payout
+	// fees are the settlement shares that the message earns.
+	fees denomSums
+	// acknowledged is the outflow that became final. Without flow limits it may be missing.
+	acknowledged denomSums
+}
+
+func (t *parameterTable) tallySettlement(settlement *channel.Settlement) (tally settlementTally) {
 	batch := settlement.Batch
-	if settlement.Acknowledged.Count() == batch.PacketCount {
+	if settlement.Acknowledged.Count() == batch.PacketCount && !t.hasFlowLimits {
 		// The common case needs no packet, which makes it independent of the size of the batch.
 		for _, fee := range batch.Fees {
-			fees.addAmount(p.denomIndexes[fee.Denom], fee.Amount)
+			tally.fees.addAmount(t.getDenomIndex(fee.Denom), fee.Amount)
 		}
-		return nil, fees
+		return tally
 	}
-	refunds = make([]payout, 0, settlement.Refunded.Count())
-	// This ledger encoded the body and holds the fees, so it parses and their sum fits.
+	tally.refunds = make([]payout, 0, settlement.Refunded.Count())
+	amounts := make([]protocol.Amount, cap(tally.refunds))
+	var denom bank.DenomIndex
+	// This ledger encoded the body and locked its tokens, so it parses and the sums fit.
 	_ = batch.ScanPackets(batch.Body, func(index int, packet protocol.Packet, _ []byte) {
-		denom, isRefunded := p.denomIndexes[packet.Denom], settlement.Refunded.IsSet(index)
-		if isRefunded || settlement.Acknowledged.IsSet(index) {
-			fees.addAmount(denom, packet.Fee)
+		isRefunded := settlement.Refunded.IsSet(index)
+		if !isRefunded && !settlement.Acknowledged.IsSet(index) {
+			return
 		}
-		if isRefunded {
-			addTo(&packet.Amount, packet.Fee)
-			refunds = append(refunds, payout{key: bank.Key{Address: packet.Sender, Denom: denom}, amount: packet.Amount})
+		if t.Denoms[denom].Name != packet.Denom {
+			denom = t.getDenomIndex(packet.Denom)
 		}
+		tally.fees.addAmount(denom, packet.Fee)
+		addTo(&packet.Amount, packet.Fee)
+		if !isRefunded {
+			tally.acknowledged.addAmount(denom, packet.Amount)
+			return
+		}
+		amount := &amounts[len(tally.refunds)]
+		*amount = packet.Amount
+		tally.refunds = append(tally.refunds, payout{key: bank.Key{Address: packet.Sender, Denom: denom}, amount: amount})
 	})
-	return refunds, fees
+	return tally
 }
 
 func (e *execution) pruneReceipts(message *protocol.RelayMessage) error {
@@ -120,6 +185,6 @@ func (e *execution) pruneReceipts(message *protocol.RelayMessage) error {
 		return err
 	}
 	e.channels.ApplyPruning(pruning)
-	e.relayEvents = append(e.relayEvents, &protocol.ReceiptsPruned{StreamID: pruning.ChannelID, PrunedBelow: pruning.PrunedBelow})
+	e.events.relays = append(e.events.relays, &protocol.ReceiptsPruned{StreamID: pruning.StreamID, PrunedBelow: pruning.PrunedBelow})
 	return nil
 }

@@ -1,92 +1,13 @@
 package ledger
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/proofrelay/proofrelay/internal/ledger/bank"
 	"github.com/proofrelay/proofrelay/internal/ledger/channel"
-	"github.com/proofrelay/proofrelay/internal/ledger/counterparty"
 	"github.com/proofrelay/proofrelay/protocol"
 )
-
-// A transaction sees the state after the block's relay messages, less the costs of its own sender's
-// earlier transactions. What other transactions create (a Send's credit, a channel, a recovered
-// client) is usable from the next block. Senders are thus independent, and bundles run in two passes:
-//
-//  1. chargeTransaction decides and debits, in parallel across senders and in order for each.
-//  2. recordTransaction assigns sequences and channel IDs, in block order.
-//
-// Governance operations cost nothing and depend on each other, so the second pass decides them.
-
-// charge is a transaction that waits for the first pass.
-type charge struct {
-	transaction *Transaction
-	failure     *error
-}
-
-// bundleOutcome is an executed bundle.
-type bundleOutcome struct {
-	*Bundle
-	failures []error // by transaction index; nil for a success
-}
-
-func (o bundleOutcome) listSkipped() (skipped []SkippedTransaction) {
-	for index, failure := range o.failures {
-		if failure != nil {
-			skipped = append(skipped, SkippedTransaction{ID: o.Transactions[index].ID, Reason: failure})
-		}
-	}
-	return skipped
-}
-
-func (o bundleOutcome) iterateSuccesses(yield func(*Transaction) bool) {
-	for index, failure := range o.failures {
-		if failure == nil && !yield(&o.Transactions[index]) {
-			return
-		}
-	}
-}
-
-// finishRelayLanes fixes the state that the block's transactions see.
-func (e *execution) finishRelayLanes() {
-	e.runShards()
-	e.afterRelays = e.metadata
-}
-
-// applyBundles executes bundles. Dividing a block's bundles over several calls changes no result.
-func (e *execution) applyBundles(bundles []*Bundle) []bundleOutcome {
-	e.reserveCharges(bundles)
-	outcomes := make([]bundleOutcome, len(bundles))
-	for bundleIndex, bundle := range bundles {
-		failures := make([]error, len(bundle.Transactions))
-		outcomes[bundleIndex] = bundleOutcome{Bundle: bundle, failures: failures}
-		for index, shardIndex := range bundle.shardIndexes {
-			shard := &e.shards[shardIndex]
-			shard.charges = append(shard.charges, charge{transaction: &bundle.Transactions[index], failure: &failures[index]})
-		}
-	}
-	e.runShards()
-	for _, outcome := range outcomes {
-		for index, failure := range outcome.failures {
-			if failure == nil {
-				outcome.failures[index] = e.recordTransaction(&outcome.Transactions[index])
-			}
-		}
-	}
-	e.outcomes = append(e.outcomes, outcomes...)
-	return outcomes
-}
-
-// reserveCharges sizes the queues exactly: growing them would allocate five times as much.
-func (e *execution) reserveCharges(bundles []*Bundle) {
-	var counts [shardCount]int
-	for _, bundle := range bundles {
-		for index, count := range bundle.shardSizes {
-			counts[index] += int(count)
-		}
-	}
-	for index, count := range counts {
-		e.shards[index].charges = make([]charge, 0, count)
-	}
-}
 
 // chargeTransaction checks a transaction and debits its cost. If it fails, nothing has changed.
 func (e *execution) chargeTransaction(shard *shard, transaction *Transaction) error {
@@ -97,101 +18,148 @@ func (e *execution) chargeTransaction(shard *shard, transaction *Transaction) er
 	if _, found := shard.chargedIDs.Find(idPrefix); found {
 		return rejectDuplicate(transaction)
 	}
-	isTransfer := transaction.Kind == protocol.OperationTransfer
-	if isTransfer {
-		if err := e.afterRelays.checkTransfer(transaction, e.getUsableChannel(shard, transaction.channelID)); err != nil {
+	sequence := transaction.AccountSequence()
+	if sequence != nil {
+		expected := max(shard.accountSequences[transaction.Sender], e.base.GetAccountSequence(transaction.Sender))
+		if err := checkAccountSequence(sequence, expected); err != nil {
 			return err
 		}
 	}
-	if key := transaction.DebitKey(); !e.balances.Debit(key, transaction.Cost) {
-		return e.parameters.CheckFunds(transaction, e.balances.GetBalance(key))
+	var outgoing *channel.Channel
+	if transaction.usesChannel() {
+		if outgoing = e.getUsableChannel(shard, transaction.channelID); outgoing == nil {
+			return e.base.rejectMissingChannel(transaction.channelID)
+		}
+	}
+	key := e.GetDebitKey(transaction)
+	if err := e.checkOperation(transaction, key.Denom, outgoing); err != nil {
+		return err
+	}
+	isClose := transaction.Kind == protocol.OperationCloseChannel
+	if isClose {
+		if _, isRepeated := shard.closedChannelIDs.Find(transaction.channelID); isRepeated {
+			return channel.RejectAsClosed(transaction.channelID)
+		}
+	}
+	if !e.balances.Debit(key, e.GetCost(transaction)) {
+		return e.CheckFunds(transaction, e.balances.GetBalance(key))
 	}
 	shard.chargedIDs.Insert(idPrefix)
-	// The sums are of debited tokens, so they cannot overflow.
-	shard.proposerShares.addAmount(transaction.Denom, transaction.proposerShare)
-	if isTransfer {
-		leaving, settlementShare := transaction.Cost, transaction.packet.Fee.Amount
-		subtractFrom(&leaving, transaction.proposerShare)
-		subtractFrom(&leaving, settlementShare)
-		shard.leavingAmounts.addAmount(transaction.Denom, leaving)
-		shard.settlementShares.addAmount(transaction.Denom, settlementShare)
+	if isClose {
+		shard.closedChannelIDs.Insert(transaction.channelID)
 	}
+	if sequence != nil {
+		if shard.accountSequences == nil {
+			shard.accountSequences = map[protocol.Address]uint64{}
+		}
+		shard.accountSequences[transaction.Sender] = sequence.Number + 1
+	}
+	shard.addShares(transaction, key.Denom)
 	return nil
 }
 
-// getUsableChannel returns a channel that an earlier block opened, or nil.
-func (e *execution) getUsableChannel(shard *shard, channelID uint64) *channel.Channel {
-	if cached := shard.channels[channelID]; cached != nil {
-		return cached
+// addShares divides a charged transaction's fee. The sums are of debited tokens, so they cannot overflow.
+func (s *shard) addShares(transaction *Transaction, denom bank.DenomIndex) {
+	if transaction.Kind != protocol.OperationTransfer {
+		s.validatorShares.addAmount(denom, transaction.fee)
+		return
 	}
-	if _, found := e.base.channels.GetChannel(channelID); !found {
+	relayShare, validatorShare := protocol.SplitFee(transaction.fee)
+	s.validatorShares.addAmount(denom, validatorShare)
+	s.settlementShares.addAmount(denom, relayShare)
+	s.transferAmounts.addAmount(denom, transaction.getAmount())
+}
+
+// getUsableChannel returns a channel that an earlier block opened, or nil. The result is valid until the next
+// call for shard.
+func (e *execution) getUsableChannel(shard *shard, channelID uint64) *channel.Channel {
+	if !shard.hasLastChannel || shard.lastChannel.ID != channelID {
+		shard.lastChannel, shard.hasLastChannel = e.channels.GetChannel(channelID)
+	}
+	if !shard.hasLastChannel || channelID >= e.base.channels.NextChannelID() {
 		return nil
 	}
-	if shard.channels == nil {
-		shard.channels = map[uint64]*channel.Channel{}
-	}
-	outgoing, _ := e.channels.GetChannel(channelID)
-	shard.channels[channelID] = &outgoing
-	return &outgoing
+	return &shard.lastChannel
 }
 
 // recordTransaction completes a charged transaction. Only a governance operation can fail here.
 func (e *execution) recordTransaction(transaction *Transaction) error {
-	included := protocol.IncludedTransaction{ID: transaction.ID, Kind: transaction.Kind}
-	switch operation := transaction.operation.(type) {
-	case *protocol.Send:
-		e.sends = append(e.sends, protocol.ExecutedSend{ID: transaction.ID, Sender: transaction.Sender, Payment: operation.Payment})
-	case *protocol.OpenChannel:
-		included.ChannelID = e.channels.OpenChannel(channel.Settings{Ordered: operation.Ordered, Shared: operation.Shared, Opener: transaction.Sender})
-	case *protocol.Governance:
-		if err := e.applyGovernance(operation); err != nil {
+	if transaction.Kind == protocol.OperationGovernance {
+		if err := e.applyGovernance(transaction); err != nil {
 			return err
 		}
-	default:
-		included.BatchID, included.PacketIndex = e.channels.AppendPacket(transaction.channelID, &transaction.packet)
-		e.counts.SentPackets++
 	}
-	if e.counts.Transactions%protocol.MaxEventEntries == 0 {
-		entries := make([]protocol.IncludedTransaction, 0, protocol.MaxEventEntries)
-		e.includedEvents = append(e.includedEvents, &protocol.TransactionsIncluded{Transactions: entries})
+	if sequence := transaction.AccountSequence(); sequence != nil {
+		e.channels.SetEntry(protocol.BuildAccountSequenceKey(transaction.Sender), protocol.AppendUvarint(nil, sequence.Number+1))
 	}
-	event := e.includedEvents[len(e.includedEvents)-1]
-	event.Transactions = append(event.Transactions, included)
 	e.counts.Transactions++
+	included := e.events.addInclusion(transaction)
+	switch transaction.Kind {
+	case protocol.OperationTransfer:
+		included.BatchID, included.PacketIndex = e.channels.AppendPacket(transaction.channelID, transaction)
+		included.Fee = transaction.fee
+		e.counts.SentPackets++
+		if e.table.hasFlowLimits {
+			current := &e.denomStates[e.GetDebitKey(transaction).Denom].flow
+			current.addFlow(&current.sent, transaction.getOutflow())
+		}
+	case protocol.OperationSend:
+		e.events.addSend(transaction)
+	case protocol.OperationOpenChannel:
+		included.ChannelID = e.openChannel(transaction)
+	case protocol.OperationCloseChannel:
+		included.ChannelID = transaction.channelID
+		e.closingTransactions = append(e.closingTransactions, transaction)
+	}
 	return nil
 }
 
-func (e *execution) applyGovernance(governance *protocol.Governance) error {
-	if err := e.checkGovernance(governance); err != nil {
-		return err
-	}
-	e.governanceSequence++
-	if governance.Action == protocol.ActionUpdateValidators {
-		e.validators = governance.Validators
-	} else {
-		// Any retained root may be forged, so recovery keeps none.
-		e.client = counterparty.NewClient(governance.Validators, governance.Height)
-	}
-	return nil
+func (t *Transaction) getCause() channel.Cause {
+	return channel.Cause{TransactionID: t.ID, Fee: protocol.Coin{Denom: t.denom.Value(), Amount: t.fee}}
 }
 
-// distributeCharges moves the debited tokens to their destinations. A transfer's amount and delivery
-// share leave the ledger, and its settlement share is held.
-func (e *execution) distributeCharges() {
+func (e *execution) openChannel(transaction *Transaction) (channelID uint64) {
+	deposit := protocol.Coin{Denom: transaction.denom.Value(), Amount: e.GetCost(transaction)}
+	subtractFrom(&deposit.Amount, transaction.fee)
+	addTo(&e.balances.Totals(e.GetDebitKey(transaction).Denom).HeldFees, deposit.Amount)
+	operation := transaction.details.operation.(*protocol.OpenChannel)
+	settings := channel.Settings{Ordered: operation.Ordered, Shared: operation.Shared, Opener: transaction.Sender, Deposit: deposit}
+	return e.channels.OpenChannel(settings, transaction.getCause())
+}
+
+// finishTransactions ends the transactions of a version 2 block. Channels close only now, behind every packet
+// that the block sent on them.
+func (e *execution) finishTransactions() {
+	for _, transaction := range e.closingTransactions {
+		e.channels.CloseChannel(transaction.channelID, transaction.getCause())
+	}
+	for _, sum := range e.distributeCharges() {
+		e.payValidators(sum.denom, sum.amount)
+	}
+}
+
+// distributeCharges moves the debited tokens to their destinations, and returns the validators' share by denom
+// index. A transfer's amount and delivery share leave the ledger, and its equal settlement share is held.
+func (e *execution) distributeCharges() (validatorShares denomSums) {
 	for index := range e.shards {
 		shard := &e.shards[index]
-		for _, sum := range shard.leavingAmounts {
+		for _, sum := range shard.transferAmounts {
 			e.lockTokens(sum.denom, sum.amount)
 		}
 		for _, sum := range shard.settlementShares {
+			e.lockTokens(sum.denom, sum.amount)
 			addTo(&e.balances.Totals(sum.denom).HeldFees, sum.amount)
 		}
-		for _, sum := range shard.proposerShares {
-			e.payFee(e.proposer, sum.denom, sum.amount)
+		for _, sum := range shard.validatorShares {
+			validatorShares.addAmount(sum.denom, sum.amount)
 		}
 	}
-	for index := range e.sends {
-		send := &e.sends[index]
-		e.balances.Credit(bank.Key{Address: send.Receiver, Denom: e.parameters.denomIndexes[send.Denom]}, send.Amount)
+	for _, event := range e.events.sends {
+		for index := range event.Sends {
+			send := &event.Sends[index]
+			e.queueCredit(bank.Key{Address: send.Receiver, Denom: e.table.getDenomIndex(send.Denom)}, &send.Amount)
+		}
 	}
+	slices.SortFunc(validatorShares, func(left, right denomSum) int { return cmp.Compare(left.denom, right.denom) })
+	return validatorShares
 }

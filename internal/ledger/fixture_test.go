@@ -74,10 +74,10 @@ func (f fixture) fetchPruning() *ledger.Relay {
 	return fetchLatestRelay(f.Osprey, protocol.RelayPruneReceipts, protocol.BatchID{})
 }
 
-func (f fixture) getSendState(channelID uint64) protocol.SendState {
-	outgoing, found := f.Kestrel.State().Channels().GetChannel(channelID)
+func (f fixture) getSendState(streamID uint64) protocol.SendState {
+	state, found := f.Kestrel.State().Channels().GetSendState(streamID)
 	require.True(f.t, found)
-	return outgoing.SendState
+	return state
 }
 
 // requireInvalidBlock requires that a block with relays and their headers is invalid.

@@ -23,6 +23,10 @@ func recoverClient(host *ledgertest.Ledger) {
 	host.CommitTransactions(host.SignOperation(0, governance))
 }
 
+type forgedTransfer protocol.Packet
+
+func (f forgedTransfer) BuildPacket() protocol.Packet { return protocol.Packet(f) }
+
 // forgeDelivery returns the header and the delivery of a batch that host's counterparty never sent,
 // but that its validators sign. Each coin is one packet.
 func forgeDelivery(t *testing.T, host *ledgertest.Ledger, coins ...protocol.Coin) (header, delivery *ledger.Relay) {
@@ -30,7 +34,7 @@ func forgeDelivery(t *testing.T, host *ledgertest.Ledger, coins ...protocol.Coin
 	height, editor := host.Counterparty.Height(), channel.NewGenesisEditor()
 	for _, coin := range coins {
 		payment := protocol.Payment{Receiver: receiverAddress, Denom: coin.Denom, Amount: coin.Amount}
-		editor.AppendPacket(0, new(channel.PreparePacket(&protocol.Packet{Payment: payment, TimeoutHeight: 1000})))
+		editor.AppendPacket(0, forgedTransfer{Payment: payment, TimeoutHeight: 1000})
 	}
 	batch := editor.SealBatches(host.Parameters.Inbound(), height)[0]
 	forged := editor.Commit(protocol.Hash{})

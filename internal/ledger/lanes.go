@@ -7,8 +7,7 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// Consensus limits of one block. Each lane has its own, so none can crowd out another, and the
-// delivery lane holds the packets of a full transaction lane.
+// Limits of a block in every version. Each lane has its own, so none can displace another. See also BlockLimits.
 const (
 	// MaxBlockHeaders bounds headers and evidence.
 	MaxBlockHeaders = 128
@@ -18,14 +17,13 @@ const (
 	MaxBlockPrunings = 4_096
 	// MaxBlockBundles bounds bundles.
 	MaxBlockBundles = 32_768
-	// MaxBlockTransactions bounds user transactions, and separately the packets of the delivered
-	// batches and those of the settled batches.
-	MaxBlockTransactions = 1_500_000
 	// MaxBlockGovernanceOperations bounds the only transactions whose execution verifies signatures.
 	// They pay no fee, and a block can repeat them. It is the lowest limit that every bundle fits.
 	MaxBlockGovernanceOperations = protocol.MaxBundleTransactions
-	// MaxLaneBytes bounds the envelopes and bodies of each lane, inline or not.
-	MaxLaneBytes = 384 << 20
+	// MaxBlockItems bounds all items, the trailer included.
+	MaxBlockItems = maxBlockRelays + MaxBlockBundles + 1
+
+	maxBlockRelays = MaxBlockHeaders + 2*MaxBlockBatches + MaxBlockPrunings
 )
 
 // lane is a section of a block. Lanes are in block order.
@@ -54,8 +52,10 @@ var laneProperties = [laneCount]struct {
 	transactionLane: {"transaction", MaxBlockBundles, 16},
 }
 
-func (r *Relay) getLane() lane {
-	switch r.Message.Kind {
+func (r *Relay) getLane() lane { return getLane(r.Message.Kind) }
+
+func getLane(kind protocol.RelayKind) lane {
+	switch kind {
 	case protocol.RelayHeader, protocol.RelayEvidence:
 		return headerLane
 	case protocol.RelayReceiveBatch:
@@ -68,7 +68,7 @@ func (r *Relay) getLane() lane {
 }
 
 // CompareRelays defines the order of a block's relay messages: by lane; then deliveries by source
-// height; then by channel, by batch index or header height, and by kind. An acknowledgement thus
+// height; then by stream, by batch index or header height, and by kind. An acknowledgement thus
 // precedes the timeout that it makes unnecessary.
 func CompareRelays(left, right *Relay) int {
 	leftKey, rightKey := left.Key(), right.Key()
@@ -81,16 +81,34 @@ func CompareRelays(left, right *Relay) int {
 	)
 }
 
-// itemWeight is what one item counts toward the limits of its lane.
-type itemWeight struct {
-	lane            lane
+// laneCounts is the weight of an item, the sum of a lane, or the limit of a lane.
+type laneCounts struct {
+	itemCount       int
 	entryCount      int // transactions or packets
 	byteCount       int
+	signatureCount  int
 	governanceCount int
 }
 
+func (c *laneCounts) addTransaction(transaction *Transaction) {
+	c.entryCount++
+	c.byteCount += len(transaction.Encoded) + lengthPrefixSize
+	c.signatureCount += transaction.SignatureCount()
+	if transaction.Kind == protocol.OperationGovernance {
+		c.governanceCount++
+	}
+}
+
+// itemWeight is what one item counts toward the limits of its lane, besides being an item.
+type itemWeight struct {
+	lane lane
+	laneCounts
+}
+
 func (s *State) weighRelay(relay *Relay) itemWeight {
-	weight := itemWeight{lane: relay.getLane(), entryCount: relay.Message.Batch.PacketCount, byteCount: relay.Size()}
+	weight := itemWeight{lane: relay.getLane()}
+	weight.entryCount = relay.Message.Batch.PacketCount
+	weight.byteCount = relay.Size()
 	if weight.lane == settlementLane {
 		if batch, found := s.channels.GetBatch(relay.Message.Batch.BatchID); found {
 			weight.entryCount = batch.PacketCount
@@ -100,47 +118,63 @@ func (s *State) weighRelay(relay *Relay) itemWeight {
 }
 
 func weighBundle(bundle *Bundle) itemWeight {
-	return itemWeight{lane: transactionLane, entryCount: len(bundle.Transactions), byteCount: len(bundle.Body), governanceCount: bundle.governanceCount}
+	return itemWeight{lane: transactionLane, laneCounts: laneCounts{
+		entryCount:      len(bundle.Transactions),
+		byteCount:       len(bundle.Body),
+		signatureCount:  bundle.SignatureCount(),
+		governanceCount: bundle.governanceCount,
+	}}
+}
+
+func (l *BlockLimits) getLaneLimit(target lane) laneCounts {
+	limit := laneCounts{itemCount: laneProperties[target].maxItems, byteCount: l.maxEnvelopeBytes}
+	switch target {
+	case deliveryLane:
+		limit.entryCount = l.MaxDeliveredPackets
+		limit.byteCount = l.MaxDeliveryBytes
+	case settlementLane:
+		limit.entryCount = l.MaxSettledPackets
+	case transactionLane:
+		limit.entryCount = l.maxListedTransactions
+		limit.byteCount = l.MaxBundleBytes
+		limit.signatureCount = l.MaxSignatures
+		limit.governanceCount = MaxBlockGovernanceOperations
+	}
+	return limit
 }
 
 // blockUsage is the total weight of each lane of a block.
-type blockUsage [laneCount]struct{ itemCount, entryCount, byteCount, governanceCount int }
+type blockUsage struct {
+	limits *BlockLimits
+	lanes  [laneCount]laneCounts
+}
 
-func (u *blockUsage) hasRoom(weight itemWeight) bool {
-	usage := &u[weight.lane]
-	return usage.itemCount < laneProperties[weight.lane].maxItems &&
-		usage.entryCount+weight.entryCount <= MaxBlockTransactions &&
-		usage.governanceCount+weight.governanceCount <= MaxBlockGovernanceOperations &&
-		usage.byteCount+weight.byteCount <= MaxLaneBytes
+func (u *blockUsage) hasCapacity(weight itemWeight) bool {
+	usage := &u.lanes[weight.lane]
+	limit := u.limits.getLaneLimit(weight.lane)
+	return usage.itemCount < limit.itemCount &&
+		usage.entryCount+weight.entryCount <= limit.entryCount &&
+		usage.byteCount+weight.byteCount <= limit.byteCount &&
+		usage.signatureCount+weight.signatureCount <= limit.signatureCount &&
+		usage.governanceCount+weight.governanceCount <= limit.governanceCount
 }
 
 func (u *blockUsage) addItem(weight itemWeight) {
-	usage := &u[weight.lane]
+	usage := &u.lanes[weight.lane]
 	usage.itemCount++
 	usage.entryCount += weight.entryCount
 	usage.byteCount += weight.byteCount
+	usage.signatureCount += weight.signatureCount
 	usage.governanceCount += weight.governanceCount
 }
 
-// checkLanes checks the order of block's relay messages and the limits of every lane.
-func (s *State) checkLanes(block *Block) error {
-	weights := make([]itemWeight, 0, len(block.Relays)+len(block.Bundles))
-	for index, relay := range block.Relays {
-		if index > 0 && CompareRelays(block.Relays[index-1], relay) > 0 {
-			return describeRelayError(relay.Key(), fmt.Errorf("item %d is out of order", index))
-		}
-		weights = append(weights, s.weighRelay(relay))
+func (u *blockUsage) addCheckedItem(weight itemWeight) error {
+	if u.hasCapacity(weight) {
+		u.addItem(weight)
+		return nil
 	}
-	for _, bundle := range block.Bundles {
-		weights = append(weights, weighBundle(bundle))
-	}
-	var usage blockUsage
-	for index, weight := range weights {
-		if properties := laneProperties[weight.lane]; !usage.hasRoom(weight) {
-			return fmt.Errorf("item %d exceeds the %s lane's limits of %d items, %d transactions or packets, %d governance operations and %d bytes",
-				index, properties.name, properties.maxItems, MaxBlockTransactions, MaxBlockGovernanceOperations, MaxLaneBytes)
-		}
-		usage.addItem(weight)
-	}
-	return nil
+	limit := u.limits.getLaneLimit(weight.lane)
+	return fmt.Errorf("an item exceeds the %s lane's limits of %d items, %d transactions or packets, %d signatures, "+
+		"%d governance operations and %d bytes", laneProperties[weight.lane].name,
+		limit.itemCount, limit.entryCount, limit.signatureCount, limit.governanceCount, limit.byteCount)
 }

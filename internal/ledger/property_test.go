@@ -110,7 +110,7 @@ func drawRelay(t *rapid.T, host *ledgertest.Ledger) *ledger.Relay {
 		source = host.Counterparty
 	}
 	outgoing, _ := source.State().Channels().GetChannel(drawChannelID(t, source))
-	lastIndex := max(outgoing.SendState.NextBatchIndex, 1) - 1
+	lastIndex := max(outgoing.NextSequence, 1) - 1
 	key := protocol.RelayKey{Kind: kind, StreamID: outgoing.ID, Index: lastIndex - rapid.Uint64Range(0, lastIndex).Draw(t, "batch_age")}
 
 	message, body, err := host.Counterparty.GetBlock(drawPastHeight(t, host.Counterparty)).State.BuildRelayMessage(key)

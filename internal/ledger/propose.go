@@ -2,24 +2,17 @@ package ledger
 
 import (
 	"math"
-	"slices"
+
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // ProposalOptions describe the consensus block that will carry a proposal.
 type ProposalOptions struct {
 	// MaxBytes bounds the encoded items, trailer and framing included. 0 means no bound.
 	MaxBytes int64
-	// InlineBodies counts bodies toward MaxBytes.
-	InlineBodies bool
-	// OnPlan, if set, receives the block before its transactions are executed. The proposal has the
-	// same contents unless a bundle is dropped.
+	// OnPlan, if set, receives the block of Propose before its transactions are executed. The proposal has
+	// the same contents unless a bundle is repacked.
 	OnPlan func(planned *Block)
-}
-
-// RejectedRelay is a candidate that failed in execution.
-type RejectedRelay struct {
-	Relay  *Relay
-	Reason error
 }
 
 // Proposal is a valid block and its outcome.
@@ -27,85 +20,79 @@ type Proposal struct {
 	Block *Block
 	// Result equals the result of Execute for Block.
 	Result *Result
-
-	// RejectedRelays does not list candidates that were left out for lack of room or of need.
-	RejectedRelays []RejectedRelay
-	// DroppedBundles are the candidates in which too many transactions failed. Block does not have them.
-	DroppedBundles []*Bundle
-	// DroppedTransactions are the failed transactions of DroppedBundles.
-	DroppedTransactions []SkippedTransaction
-	// RepackedBundles are the bundles of Block that hold the other transactions of DroppedBundles.
-	// No peer has their bodies yet.
+	// RepackedBundles are the bundles of Block that hold a part of a candidate. No peer has their bodies yet.
 	RepackedBundles []*Bundle
 }
 
-// Propose builds and executes the next block. candidates.Relays may be in any order, and
-// candidates.Bundles are taken in order until one does not fit. It does not modify candidates.
+// Propose builds and executes the next block, for which CheckVersion must pass. candidates.Relays may be in
+// any order, and candidates.Bundles are taken in order until the block is full. It does not modify candidates.
 func (s *State) Propose(candidates *Block, options ProposalOptions) *Proposal {
+	if options.OnPlan != nil {
+		// Transactions do not affect which relay messages apply, and a trial run only queues the credits.
+		trial := s.StartProposal(options)
+		trial.addRelays(candidates.Relays)
+		bundles := candidates.Bundles[:trial.countWholeBundles(candidates.Bundles)]
+		options.OnPlan(&Block{Proposer: candidates.Proposer, Relays: trial.relays, Bundles: bundles})
+	}
+	builder := s.StartProposal(options)
+	builder.AddBundles(candidates.Bundles)
+	return builder.Finish(candidates.Proposer, candidates.Relays)
+}
+
+// ProposalBuilder is Propose in steps, for a proposer that fixes its bundles during the slot. It is not safe for
+// concurrent use, and must not be used after Finish.
+type ProposalBuilder struct {
+	block           *execution
+	budget          proposalBudget
+	relays          []*Relay
+	bundles         []*Bundle
+	repackedBundles []*Bundle
+	// deferredSenders have a transaction that did not fit. Their later ones wait too, which keeps their order.
+	deferredSenders map[protocol.Address]bool
+	// queuedBundles are candidates that wait for the relay messages of a version 1 block.
+	queuedBundles []*Bundle
+}
+
+// StartProposal starts the next block, for which CheckVersion must pass.
+func (s *State) StartProposal(options ProposalOptions) *ProposalBuilder {
 	if options.MaxBytes <= 0 {
 		options.MaxBytes = math.MaxInt64
 	}
-	builder := &proposalBuilder{
-		execution: s.startExecution(candidates.Proposer),
-		budget:    proposalBudget{options: options, remainingBytes: options.MaxBytes - trailerBytes},
-		proposal:  &Proposal{Block: &Block{Proposer: candidates.Proposer}},
-	}
-	builder.addRelays(slices.SortedStableFunc(slices.Values(candidates.Relays), CompareRelays))
-	if options.OnPlan != nil {
-		bundleCount := builder.budget.countFittingBundles(candidates.Bundles)
-		options.OnPlan(&Block{Proposer: candidates.Proposer, Relays: builder.proposal.Block.Relays, Bundles: candidates.Bundles[:bundleCount]})
-	}
-	builder.finishRelayLanes()
-	skipped := builder.addBundles(candidates.Bundles)
-	builder.proposal.Result = builder.finishBlock(skipped)
-	return builder.proposal
-}
-
-type proposalBuilder struct {
-	*execution
-	budget   proposalBudget
-	proposal *Proposal
-}
-
-// addBundles executes candidates, and returns the transactions that the block contains but skips.
-// Each round takes the bundles that would fit if all were included, so dropped ones use no room.
-func (b *proposalBuilder) addBundles(candidates []*Bundle) (skipped []SkippedTransaction) {
-	for {
-		bundleCount := b.budget.countFittingBundles(candidates)
-		if bundleCount == 0 {
-			return skipped
-		}
-		for _, outcome := range b.applyBundles(candidates[:bundleCount]) {
-			skipped = append(skipped, b.addOutcome(outcome)...)
-		}
-		candidates = candidates[bundleCount:]
+	block := s.startBlock()
+	return &ProposalBuilder{
+		block:           block,
+		budget:          newProposalBudget(options, &block.limits),
+		deferredSenders: map[protocol.Address]bool{},
 	}
 }
 
-// addOutcome includes a bundle with few failures as it is, because peers already hold its body.
-// Otherwise it includes only the successes, so that failing transactions cannot fill a block for free.
-// Governance operations have a low limit, so a bundle that holds one may have no failure.
-func (b *proposalBuilder) addOutcome(outcome bundleOutcome) (skipped []SkippedTransaction) {
-	failed := outcome.listSkipped()
-	if 2*len(failed) <= len(outcome.Transactions) && (len(failed) == 0 || outcome.governanceCount == 0) {
-		b.includeBundle(outcome.Bundle)
-		return failed
+// AddBundles executes further candidates, and returns the bundles that the block has gained for good: some of
+// candidates, and new bundles with a part of another's transactions. The block is full if consumedCount is less
+// than len(candidates). A version 1 block gains its bundles only in Finish.
+func (b *ProposalBuilder) AddBundles(candidates []*Bundle) (included []*Bundle, consumedCount int) {
+	if b.block.isVersion1() {
+		b.queuedBundles = append(b.queuedBundles, candidates...)
+		return nil, len(candidates)
 	}
-	b.proposal.DroppedBundles = append(b.proposal.DroppedBundles, outcome.Bundle)
-	b.proposal.DroppedTransactions = append(b.proposal.DroppedTransactions, failed...)
-	var successes []Transaction
-	for transaction := range outcome.iterateSuccesses {
-		successes = append(successes, *transaction)
-	}
-	// Part of a bundle is within a bundle's limits, so this fails only if successes is empty.
-	if repacked, err := NewBundle(successes); err == nil {
-		b.proposal.RepackedBundles = append(b.proposal.RepackedBundles, repacked)
-		b.includeBundle(repacked)
-	}
-	return nil
+	start := len(b.bundles)
+	consumedCount = b.executeCandidates(candidates)
+	return b.bundles[start:len(b.bundles):len(b.bundles)], consumedCount
 }
 
-func (b *proposalBuilder) includeBundle(bundle *Bundle) {
-	b.budget.reserveRoom(b.budget.getBundleCost(bundle))
-	b.proposal.Block.Bundles = append(b.proposal.Block.Bundles, bundle)
+// HashChanges is like Execution.HashChanges.
+func (b *ProposalBuilder) HashChanges() { b.block.hashChanges() }
+
+// Finish adds those of relays, which may be in any order, that apply and fit, and returns the block.
+func (b *ProposalBuilder) Finish(proposer protocol.Address, relays []*Relay) *Proposal {
+	if b.block.isVersion1() {
+		b.finishVersion1(proposer, relays)
+	} else {
+		b.block.finishTransactions()
+		b.addRelays(relays)
+	}
+	return &Proposal{
+		Block:           &Block{Proposer: proposer, Relays: b.relays, Bundles: b.bundles},
+		Result:          b.block.finishBlock(proposer),
+		RepackedBundles: b.repackedBundles,
+	}
 }

@@ -1,12 +1,10 @@
 package ledger
 
-import "github.com/proofrelay/proofrelay/protocol"
-
 const (
-	// itemOverhead bounds the bytes of an item beyond its envelope and inline body, including the
+	// itemOverhead bounds the bytes of an item beyond its envelope, including the
 	// framing that consensus adds.
 	itemOverhead = 48
-	trailerBytes = 1 + 3*protocol.HashSize + itemOverhead
+	trailerBytes = 256 + itemOverhead
 )
 
 // itemCost is what one item takes from a proposalBudget.
@@ -15,8 +13,8 @@ type itemCost struct {
 	encodedBytes int64
 }
 
-func newItemCost(weight itemWeight, item protocol.BlockItem) itemCost {
-	return itemCost{itemWeight: weight, encodedBytes: int64(len(item.Envelope) + len(item.Body) + itemOverhead)}
+func newItemCost(weight itemWeight, envelopeSize int) itemCost {
+	return itemCost{itemWeight: weight, encodedBytes: int64(envelopeSize + itemOverhead)}
 }
 
 // proposalBudget keeps a proposal within the lane limits and within ProposalOptions.MaxBytes.
@@ -27,8 +25,8 @@ type proposalBudget struct {
 	remainingBytes int64
 }
 
-func (b *proposalBudget) getBundleCost(bundle *Bundle) itemCost {
-	return newItemCost(weighBundle(bundle), bundle.BuildItem(b.options.InlineBodies))
+func newProposalBudget(options ProposalOptions, limits *BlockLimits) proposalBudget {
+	return proposalBudget{options: options, usage: blockUsage{limits: limits}, remainingBytes: options.MaxBytes - trailerBytes}
 }
 
 func (b *proposalBudget) getMaxEncodedBytes(target lane) int64 {
@@ -37,32 +35,20 @@ func (b *proposalBudget) getMaxEncodedBytes(target lane) int64 {
 
 // hasFilledShare reports whether a lane has reached 1/divisor of any of its limits.
 func (b *proposalBudget) hasFilledShare(target lane, divisor int) bool {
-	usage := &b.usage[target]
-	return usage.itemCount >= laneProperties[target].maxItems/divisor ||
-		usage.entryCount >= MaxBlockTransactions/divisor ||
-		usage.byteCount >= MaxLaneBytes/divisor ||
+	usage := &b.usage.lanes[target]
+	limit := b.usage.limits.getLaneLimit(target)
+	return usage.itemCount >= limit.itemCount/divisor ||
+		usage.entryCount >= limit.entryCount/divisor ||
+		usage.byteCount >= limit.byteCount/divisor ||
 		b.encodedBytes[target] >= b.getMaxEncodedBytes(target)/int64(divisor)
 }
 
-func (b *proposalBudget) hasRoom(cost itemCost) bool {
-	return b.usage.hasRoom(cost.itemWeight) && cost.encodedBytes <= min(b.remainingBytes, b.getMaxEncodedBytes(cost.lane)-b.encodedBytes[cost.lane])
+func (b *proposalBudget) hasCapacity(cost itemCost) bool {
+	return b.usage.hasCapacity(cost.itemWeight) && cost.encodedBytes <= min(b.remainingBytes, b.getMaxEncodedBytes(cost.lane)-b.encodedBytes[cost.lane])
 }
 
-func (b *proposalBudget) reserveRoom(cost itemCost) {
+func (b *proposalBudget) reserveCapacity(cost itemCost) {
 	b.usage.addItem(cost.itemWeight)
 	b.encodedBytes[cost.lane] += cost.encodedBytes
 	b.remainingBytes -= cost.encodedBytes
-}
-
-// countFittingBundles returns the length of the longest prefix of bundles that fits.
-func (b *proposalBudget) countFittingBundles(bundles []*Bundle) int {
-	tentative := *b
-	for index, bundle := range bundles {
-		cost := tentative.getBundleCost(bundle)
-		if !tentative.hasRoom(cost) {
-			return index
-		}
-		tentative.reserveRoom(cost)
-	}
-	return len(bundles)
 }

@@ -27,7 +27,7 @@ type deliveryCandidate struct {
 	// deadline is the lowest later height at which this batch, or an ordered batch that depends on
 	// it, has more expired packets.
 	deadline uint64
-	// predecessor, on an ordered channel, is the candidate that must be delivered first.
+	// predecessor, in an ordered stream, is the candidate that must be delivered first.
 	predecessor *deliveryCandidate
 	isSelected  bool
 }
@@ -35,9 +35,9 @@ type deliveryCandidate struct {
 // selectMessages removes from messages, which are in block order, the deliveries that exceed their
 // lane. Recent batches get a reserved share, so a backlog does not delay new traffic. The oldest get
 // one, so nothing starves them. The rest of the lane goes to the earliest deadlines.
-func (b *proposalBuilder) selectMessages(messages []*Relay) []*Relay {
+func (b *ProposalBuilder) selectMessages(messages []*Relay) []*Relay {
 	deliveries := slices.DeleteFunc(slices.Clone(messages), func(relay *Relay) bool { return relay.getLane() != deliveryLane })
-	if b.hasRoomForAll(deliveries) {
+	if b.hasCapacityForAll(deliveries) {
 		return messages
 	}
 	candidates, candidatesByKey := b.listDeliveryCandidates(deliveries)
@@ -53,30 +53,30 @@ func (b *proposalBuilder) selectMessages(messages []*Relay) []*Relay {
 	})
 }
 
-func (b *proposalBuilder) hasRoomForAll(relays []*Relay) bool {
+func (b *ProposalBuilder) hasCapacityForAll(relays []*Relay) bool {
 	tentative := b.budget
 	for _, relay := range relays {
 		cost := b.getRelayCost(relay)
-		if !tentative.hasRoom(cost) {
+		if !tentative.hasCapacity(cost) {
 			return false
 		}
-		tentative.reserveRoom(cost)
+		tentative.reserveCapacity(cost)
 	}
 	return true
 }
 
 // listDeliveryCandidates returns, in block order, one candidate for each batch that can have an effect.
-func (b *proposalBuilder) listDeliveryCandidates(deliveries []*Relay) (candidates []*deliveryCandidate, byKey map[protocol.RelayKey]*deliveryCandidate) {
+func (b *ProposalBuilder) listDeliveryCandidates(deliveries []*Relay) (candidates []*deliveryCandidate, byKey map[protocol.RelayKey]*deliveryCandidate) {
 	byKey = make(map[protocol.RelayKey]*deliveryCandidate, len(deliveries))
 	for _, relay := range deliveries {
 		key, batch := relay.Key(), &relay.Message.Batch
-		if _, err := b.base.CheckRelay(relay); byKey[key] != nil || (err != nil && !errors.Is(err, channel.ErrAwaitsPredecessor)) {
+		if _, err := b.block.base.CheckRelay(relay); byKey[key] != nil || (err != nil && !errors.Is(err, channel.ErrAwaitsPredecessor)) {
 			continue
 		}
 		candidate := &deliveryCandidate{
 			cost:     b.getRelayCost(relay),
-			isRecent: b.parameters.IsRecent(batch.SourceHeight, b.client.LatestHeight()),
-			deadline: relay.Body.findNextTimeout(b.height),
+			isRecent: b.block.parameters.IsRecent(batch.SourceHeight, b.block.client.LatestHeight()),
+			deadline: relay.Body.findNextTimeout(b.block.height),
 		}
 		if batch.Ordered {
 			candidate.predecessor = byKey[protocol.RelayKey{Kind: key.Kind, StreamID: key.StreamID, Index: key.Index - 1}]
@@ -94,7 +94,7 @@ func (b *proposalBuilder) listDeliveryCandidates(deliveries []*Relay) (candidate
 // findNextTimeout returns the lowest timeout height above height.
 func (b *BatchBody) findNextTimeout(height uint64) uint64 {
 	next := uint64(math.MaxUint64)
-	for _, timeoutHeight := range b.timeoutHeights {
+	for _, timeoutHeight := range b.layout.TimeoutHeights {
 		if timeoutHeight > height {
 			next = min(next, timeoutHeight)
 		}
@@ -105,16 +105,16 @@ func (b *BatchBody) findNextTimeout(height uint64) uint64 {
 // selectShare selects, in order, further candidates that fit budget, until they fill 1/divisor of
 // the delivery lane.
 func selectShare(budget *proposalBudget, candidates []*deliveryCandidate, divisor int) {
-	share := proposalBudget{options: budget.options}
+	share := newProposalBudget(budget.options, budget.usage.limits)
 	for _, candidate := range candidates {
 		if share.hasFilledShare(deliveryLane, divisor) {
 			return
 		}
 		isInOrder := candidate.predecessor == nil || candidate.predecessor.isSelected
-		if !candidate.isSelected && isInOrder && budget.hasRoom(candidate.cost) {
+		if !candidate.isSelected && isInOrder && budget.hasCapacity(candidate.cost) {
 			candidate.isSelected = true
-			budget.reserveRoom(candidate.cost)
-			share.reserveRoom(candidate.cost)
+			budget.reserveCapacity(candidate.cost)
+			share.reserveCapacity(candidate.cost)
 		}
 	}
 }

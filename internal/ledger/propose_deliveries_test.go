@@ -41,7 +41,7 @@ func (f *backlogFixture) deliverBlock() (delivered []protocol.BatchID) {
 		candidates.Relays = append(candidates.Relays, f.fetchDelivery(id), f.fetchDelivery(id))
 	}
 	laneBytes := int64(candidates.Relays[1].Size()) * (2*laneBatchCount + 1) / 2
-	block, _ := f.Osprey.CommitProposal(candidates, ledger.ProposalOptions{MaxBytes: laneBytes * 16 / 7, InlineBodies: true})
+	block, _ := f.Osprey.CommitProposal(candidates, ledger.ProposalOptions{MaxBytes: laneBytes * 16 / 7})
 	for _, event := range ledgertest.DecodeEvents[*protocol.BatchReceived](f.t, block) {
 		delivered = append(delivered, event.Batch.BatchID)
 	}

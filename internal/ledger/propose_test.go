@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
-	"github.com/proofrelay/proofrelay/internal/ledger/counterparty"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -50,8 +49,6 @@ func TestProposalHasOnlyNeededChangingAndNewestHeaders(t *testing.T) {
 	block, proposal := f.Osprey.CommitProposal(candidates, ledger.ProposalOptions{})
 	require.Equal(t, []uint64{1, changeHeight, f.Kestrel.Height()}, listHeaderHeights(proposal.Block))
 	require.Equal(t, 1, block.Counts.CreditedPackets)
-	require.Len(t, proposal.RejectedRelays, 1)
-	require.Same(t, duplicate, proposal.RejectedRelays[0].Relay)
 }
 
 func TestProposalLeavesOutMessagesWhoseHeadersDoNotFit(t *testing.T) {
@@ -88,7 +85,6 @@ func TestProposalWithEvidenceHasNoOtherRelayMessage(t *testing.T) {
 	delivery, evidence := f.fetchDelivery(f.sendBatch(0, 1000)), buildEvidence(f.Osprey)
 	_, proposal := f.Osprey.CommitProposal(&ledger.Block{Relays: []*ledger.Relay{f.Osprey.FetchHeader(1), delivery, evidence}}, ledger.ProposalOptions{})
 	require.Equal(t, []*ledger.Relay{evidence}, proposal.Block.Relays)
-	require.ErrorIs(t, proposal.RejectedRelays[1].Reason, counterparty.ErrFrozen)
 }
 
 func TestProposalKeepsRepacksOrDropsBundlesByFailureCount(t *testing.T) {
@@ -98,8 +94,6 @@ func TestProposalKeepsRepacksOrDropsBundlesByFailureCount(t *testing.T) {
 
 	require.Equal(t, []*ledger.Bundle{kept, host.BuildBundle(repacked.Transactions[0].Encoded)}, proposal.Block.Bundles)
 	require.Equal(t, proposal.Block.Bundles[1:], proposal.RepackedBundles)
-	require.Equal(t, []*ledger.Bundle{repacked, dropped}, proposal.DroppedBundles)
-	require.Len(t, proposal.DroppedTransactions, 3)
 	require.Len(t, block.Skipped, 2)
 }
 
@@ -107,7 +101,7 @@ func TestUnfundedBundlesUseNoBlockSpace(t *testing.T) {
 	host := newFixture(t).Kestrel
 	funded := buildTransferBundle(host, 10, 0)
 	candidates := append(slices.Repeat([]*ledger.Bundle{buildTransferBundle(host, 0, 10)}, 5), funded)
-	_, proposal := host.CommitProposal(&ledger.Block{Bundles: candidates}, ledger.ProposalOptions{MaxBytes: 2500, InlineBodies: true})
+	_, proposal := host.CommitProposal(&ledger.Block{Bundles: candidates}, ledger.ProposalOptions{MaxBytes: 2500})
 	require.Equal(t, []*ledger.Bundle{funded}, proposal.Block.Bundles)
 }
 
@@ -121,7 +115,7 @@ func TestDeliveriesAndTransactionsShareLimitedBlock(t *testing.T) {
 	}
 	candidates.Relays = f.Osprey.BuildRelayBlock(f.Osprey.ListPendingRelays()...).Relays
 
-	block, proposal := f.Osprey.CommitProposal(candidates, ledger.ProposalOptions{MaxBytes: maxBytes, InlineBodies: true})
+	block, proposal := f.Osprey.CommitProposal(candidates, ledger.ProposalOptions{MaxBytes: maxBytes})
 	size := cmttypes.ComputeProtoSizeForTxs(cmttypes.ToTxs(proposal.Block.EncodeItems(block.Trailer, true)))
 	require.LessOrEqual(t, size, int64(maxBytes))
 	require.Greater(t, size, int64(maxBytes*3/4))

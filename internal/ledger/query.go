@@ -17,6 +17,9 @@ var ErrNotProvable = errors.New("state does not prove the relay key")
 // Parameters returns the ledger's constants.
 func (s *State) Parameters() *Parameters { return s.parameters }
 
+// LedgerParameters returns the denoms and limits of the next block. The caller must not modify them.
+func (s *State) LedgerParameters() *protocol.LedgerParameters { return &s.table.LedgerParameters }
+
 // Height returns the height of the block that produced s, or 0 for the genesis state.
 func (s *State) Height() uint64 { return s.height }
 
@@ -39,12 +42,12 @@ func (s *State) AccountCount() int { return s.balances.AccountCount() }
 func (s *State) ReplayIDCount() int { return s.replayIDs.Len() }
 
 // HasExecuted reports whether a block executed the transaction. It is false from the transaction's
-// valid_until_height on, when its ID is forgotten.
+// valid_until_height on, when its ID is forgotten, and for a transaction with an account sequence.
 func (s *State) HasExecuted(id protocol.Hash, validUntilHeight uint64) bool {
 	return s.replayIDs.Contains(id, validUntilHeight)
 }
 
-// GetBalance returns an account's balance of the denom with the given index in Parameters.Denoms.
+// GetBalance returns an account's balance of the denom with the given index in LedgerParameters.
 func (s *State) GetBalance(address protocol.Address, denom bank.DenomIndex) protocol.Amount {
 	return s.balances.GetBalance(bank.Key{Address: address, Denom: denom})
 }
@@ -67,7 +70,7 @@ func (s *State) Accounts() iter.Seq2[protocol.Address, []protocol.Coin] {
 
 func (s *State) convertBalances(balances []bank.Balance) (coins []protocol.Coin) {
 	for _, balance := range balances {
-		coins = append(coins, protocol.Coin{Denom: s.parameters.Denoms[balance.DenomIndex].Name, Amount: balance.Amount})
+		coins = append(coins, protocol.Coin{Denom: s.table.Denoms[balance.DenomIndex].Name, Amount: balance.Amount})
 	}
 	return coins
 }
@@ -79,13 +82,13 @@ func (s *State) ProveBalances(address protocol.Address) []byte {
 
 // ListSupplies returns the supply of every denom, by denom index.
 func (s *State) ListSupplies() []protocol.DenomSupply {
-	supplies := make([]protocol.DenomSupply, len(s.parameters.Denoms))
-	for index, denom := range s.parameters.Denoms {
+	supplies := make([]protocol.DenomSupply, len(s.table.Denoms))
+	for index, denom := range s.table.Denoms {
 		totals := s.balances.GetTotals(bank.DenomIndex(index))
 		supplies[index] = protocol.DenomSupply{Denom: denom.Name, Total: totals.VoucherSupply, Escrowed: totals.Escrow, HeldFees: totals.HeldFees}
-	}
-	for index, supply := range s.nativeSupplies {
-		supplies[index].Total = supply
+		if s.table.isNative(bank.DenomIndex(index)) {
+			supplies[index].Total = s.denomStates[index].nativeSupply
+		}
 	}
 	return supplies
 }
@@ -100,16 +103,20 @@ func (s *State) BuildRelayMessage(key protocol.RelayKey) (message protocol.Relay
 	switch key.Kind {
 	case protocol.RelayReceiveBatch:
 		if batch, found := s.channels.GetBatch(id); found {
-			message.Batch, body, isProvable = batch.BatchHeader, batch.Body, true
+			message.Batch = batch.BatchHeader
+			body = batch.Body
+			isProvable = true
 		}
 	case protocol.RelayAcknowledgeBatch:
-		message.Receipt, isProvable = s.channels.GetReceipt(id)
+		var receipt protocol.Receipt
+		receipt, isProvable = s.channels.GetReceipt(id)
+		message.Receipt = receipt.Credited
+		message.ReceiptCommitment = receipt.Commitment
 	case protocol.RelayTimeoutBatch:
 		_, found := s.channels.GetReceipt(id)
 		isProvable = !found
 	case protocol.RelayPruneReceipts:
-		outgoing, found := s.channels.GetChannel(key.StreamID)
-		message.SendState, isProvable = outgoing.SendState, found
+		message.SendState, isProvable = s.channels.GetSendState(key.StreamID)
 	}
 	if !isProvable {
 		return protocol.RelayMessage{}, nil, describeRelayError(key, ErrNotProvable)

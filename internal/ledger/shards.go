@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/proofrelay/proofrelay/internal/hashindex"
+	"github.com/proofrelay/proofrelay/internal/ledger/bank"
 	"github.com/proofrelay/proofrelay/internal/ledger/channel"
 	"github.com/proofrelay/proofrelay/internal/parallel"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -15,19 +16,35 @@ const (
 	idPrefixSize = 16
 )
 
+// credit is a queued addition to a balance.
+type credit struct {
+	key    bank.Key
+	amount *protocol.Amount
+}
+
 // shard holds the queued work and the per-block state of one range of addresses.
 type shard struct {
-	credits []*payout
+	credits []credit
 	charges []charge
 
 	// chargedIDs detects a transaction that is repeated within the block: it has the same sender.
 	chargedIDs hashindex.Index[[idPrefixSize]byte]
-	channels   map[uint64]*channel.Channel
+	// closedChannelIDs detects a second close of a channel, which only its opener can send.
+	closedChannelIDs hashindex.Index[uint64]
+	lastChannel      channel.Channel
+	hasLastChannel   bool
+	// accountSequences has the next number of each account that used one in this block.
+	accountSequences map[protocol.Address]uint64
 	// The sums of the charged transactions.
-	leavingAmounts, settlementShares, proposerShares denomSums
+	transferAmounts, settlementShares, validatorShares denomSums
 }
 
 func getShardIndex(address *protocol.Address) uint8 { return address[0] / (256 / shardCount) }
+
+func (e *execution) queueCredit(key bank.Key, amount *protocol.Amount) {
+	shard := &e.shards[getShardIndex(&key.Address)]
+	shard.credits = append(shard.credits, credit{key: key, amount: amount})
+}
 
 // runShards runs and empties the queues of every shard: first the credits, then the charges.
 func (e *execution) runShards() {
@@ -40,7 +57,7 @@ func (e *execution) runShards() {
 	parallel.ForEach(len(busy), func(index int) {
 		shard := busy[index]
 		for _, credit := range shard.credits {
-			e.balances.Credit(credit.key, credit.amount)
+			e.balances.Credit(credit.key, *credit.amount)
 		}
 		shard.chargedIDs.Reserve(len(shard.charges))
 		for _, charge := range shard.charges {

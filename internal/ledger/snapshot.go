@@ -14,11 +14,11 @@ import (
 )
 
 const (
-	// SnapshotVersion is the version of the snapshot format.
-	SnapshotVersion = 1
+	// SnapshotVersion is the newest version of the snapshot format. A state that release 0.1.0 can hold is
+	// written as version 1, so that its validators can restore it.
+	SnapshotVersion = 2
 
 	snapshotBufferSize = 1 << 18
-	maxMetadataSize    = 64 << 10
 )
 
 var snapshotMagic = [4]byte{'P', 'R', 'S', 'S'}
@@ -40,7 +40,7 @@ func (s *State) WriteSnapshot(writer io.Writer) error {
 	encodedMetadata := s.encode()
 	_ = binary.Write(buffered, binary.BigEndian, snapshotHeader{
 		Magic:        snapshotMagic,
-		Version:      SnapshotVersion,
+		Version:      s.getSnapshotVersion(),
 		ProtocolRoot: s.ProtocolRoot(),
 		BalancesRoot: s.BalancesRoot(),
 		MetadataSize: uint32(len(encodedMetadata)),
@@ -52,6 +52,13 @@ func (s *State) WriteSnapshot(writer io.Writer) error {
 		}
 	}
 	return buffered.Flush()
+}
+
+func (m *metadata) getSnapshotVersion() uint32 {
+	if m.hasVersion1Encoding() {
+		return 1
+	}
+	return SnapshotVersion
 }
 
 // ReadSnapshot reads a snapshot up to the end of reader, and recomputes both roots from its
@@ -74,7 +81,10 @@ func readSnapshot(parameters *Parameters, reader *bufio.Reader) (*State, error) 
 	if state.metadata, err = decodeMetadata(parameters, encodedMetadata); err != nil {
 		return nil, err
 	}
-	if state.balances, err = bank.ReadSnapshot(reader, len(parameters.Denoms)); err != nil {
+	if expected := state.getSnapshotVersion(); header.Version != expected {
+		return nil, fmt.Errorf("format is version %d, but the metadata is of version %d", header.Version, expected)
+	}
+	if state.balances, err = bank.ReadSnapshot(reader, len(state.denomStates)); err != nil {
 		return nil, err
 	}
 	if state.replayIDs, err = replayset.ReadSnapshot(reader); err != nil {
@@ -93,8 +103,9 @@ func readSnapshotHeader(reader io.Reader) (header snapshotHeader, encodedMetadat
 	if err := binary.Read(reader, binary.BigEndian, &header); err != nil {
 		return header, nil, err
 	}
-	if header.Magic != snapshotMagic || header.Version != SnapshotVersion {
-		return header, nil, fmt.Errorf("format is %q version %d, expected %q version %d", header.Magic, header.Version, snapshotMagic, SnapshotVersion)
+	if header.Magic != snapshotMagic || header.Version > SnapshotVersion {
+		return header, nil, fmt.Errorf("format is %q version %d, expected %q version 1 to %d",
+			header.Magic, header.Version, snapshotMagic, SnapshotVersion)
 	}
 	if header.MetadataSize > maxMetadataSize {
 		return header, nil, fmt.Errorf("metadata size %d exceeds the limit of %d", header.MetadataSize, maxMetadataSize)

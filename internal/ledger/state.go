@@ -12,46 +12,6 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// metadata is the part of the state that is small enough to copy and rehash in every block. Its
-// slices are replaced, never modified.
-type metadata struct {
-	parameters *Parameters
-	height     uint64
-	// validators is the latest set that governance chose. Consensus adopts it two blocks later.
-	validators         protocol.ValidatorSet
-	governanceSequence uint64
-	client             *counterparty.Client
-	nativeSupplies     []protocol.Amount // by denom index; constant
-}
-
-func (m *metadata) encode() []byte {
-	buffer := protocol.AppendUvarint(append([]byte(nil), m.parameters.genesisHash[:]...), m.height)
-	buffer = protocol.AppendUvarint(protocol.AppendValidatorSet(buffer, m.validators), m.governanceSequence)
-	buffer = counterparty.AppendClient(buffer, m.client)
-	for _, supply := range m.nativeSupplies {
-		buffer = protocol.AppendAmount(buffer, supply)
-	}
-	return buffer
-}
-
-func decodeMetadata(parameters *Parameters, encoded []byte) (metadata, error) {
-	reader := protocol.NewReader(encoded)
-	if genesisHash := reader.ReadHash("genesis_hash"); genesisHash != parameters.genesisHash {
-		reader.Failf("genesis_hash", "is %s, expected %s for ledger %s", genesisHash, parameters.genesisHash, parameters.LedgerID)
-	}
-	decoded := metadata{
-		parameters:         parameters,
-		height:             reader.ReadUvarint("height"),
-		validators:         reader.ReadValidatorSet("validators"),
-		governanceSequence: reader.ReadUvarint("governance_sequence"),
-		client:             counterparty.ReadClient(reader),
-	}
-	for range parameters.countNativeDenoms() {
-		decoded.nativeSupplies = append(decoded.nativeSupplies, reader.ReadAmount("native_supply"))
-	}
-	return decoded, reader.Finish()
-}
-
 // State is the immutable state of a ledger after one block. It is safe for concurrent use.
 type State struct {
 	metadata
@@ -63,12 +23,7 @@ type State struct {
 // NewGenesisState returns the state at height 0. scanAccounts, such as genesis.Ledger.ScanAccounts,
 // must call visit for each account in ascending order of address.
 func NewGenesisState(parameters *Parameters, scanAccounts func(visit func(genesis.Account)) error) (*State, error) {
-	state := &State{metadata: metadata{
-		parameters:     parameters,
-		validators:     parameters.view.Host.Validators,
-		client:         counterparty.NewClient(parameters.view.Counterparty.Validators, 0),
-		nativeSupplies: make([]protocol.Amount, parameters.countNativeDenoms()),
-	}}
+	state := &State{metadata: newGenesisMetadata(parameters)}
 	builder := bank.NewBuilder(len(parameters.Denoms))
 	var accountErr error
 	scanErr := scanAccounts(func(account genesis.Account) {
@@ -80,17 +35,42 @@ func NewGenesisState(parameters *Parameters, scanAccounts func(visit func(genesi
 	if err := cmp.Or(scanErr, accountErr); err != nil {
 		return nil, fmt.Errorf("genesis accounts: %w", err)
 	}
-	state.channels = channel.NewGenesisEditor().Commit(state.computeHostDigest())
+	initial := execution{metadata: state.metadata, channels: channel.NewGenesisEditor()}
+	if !state.isVersion1() {
+		initial.migrateToVersion2()
+	}
+	state.channels = initial.channels.Commit(state.computeHostDigest())
 	return state, nil
 }
 
+// newGenesisMetadata returns the metadata at height 0, without the supplies.
+func newGenesisMetadata(parameters *Parameters) metadata {
+	view := parameters.view
+	initial := protocol.LedgerParameters{Limits: view.Host.GetLimits()}
+	for _, denom := range parameters.Denoms {
+		initial.Denoms = append(initial.Denoms, denom.BuildParameters())
+	}
+	client := counterparty.NewClient(view.Counterparty.Validators)
+	if view.Version >= protocol.Version2 {
+		client = client.StartAtVersion2(view.Counterparty.GetLimits())
+	}
+	return metadata{
+		parameters:  parameters,
+		active:      Upgrade{Version: view.Version, ActivationHeight: 1},
+		governed:    governed{validators: view.Host.Validators, table: newParameterTable(parameters.Outbound(), initial)},
+		client:      client,
+		denomStates: make([]denomState, len(initial.Denoms)),
+	}
+}
+
 func (s *State) addGenesisAccount(builder *bank.Builder, account genesis.Account) error {
-	if len(account.Balances) != len(s.nativeSupplies) {
-		return fmt.Errorf("account has %d balances, expected %d", len(account.Balances), len(s.nativeSupplies))
+	if expected := len(s.parameters.view.Host.Denoms); len(account.Balances) != expected {
+		return fmt.Errorf("account has %d balances, expected %d", len(account.Balances), expected)
 	}
 	for index, balance := range account.Balances {
 		var ok bool
-		if s.nativeSupplies[index], ok = s.nativeSupplies[index].Add(balance); !ok {
+		supply := &s.denomStates[index].nativeSupply
+		if *supply, ok = supply.Add(balance); !ok {
 			return fmt.Errorf("total supply of denom %q overflows 256 bits", s.parameters.Denoms[index].Name)
 		}
 	}
@@ -99,7 +79,8 @@ func (s *State) addGenesisAccount(builder *bank.Builder, account genesis.Account
 
 // computeHostDigest commits to everything outside the balance trie and the channel state.
 func (s *State) computeHostDigest() protocol.Hash {
-	totalsDigest, replayDigest := s.balances.TotalsDigest(), s.replayIDs.Digest()
+	totalsDigest := s.balances.TotalsDigest()
+	replayDigest := s.replayIDs.Digest()
 	preimage := append(append([]byte("PRH1"), totalsDigest[:]...), replayDigest[:]...)
 	return protocol.HashBytes(append(preimage, s.encode()...))
 }

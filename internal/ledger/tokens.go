@@ -7,12 +7,12 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// payout is what one packet takes out of escrow or mints: amount for the balance under key, and fee
-// for the relayer.
+// payout is what one packet takes out of escrow or mints: amount for the balance under key, and fee, which may
+// be nil, for the relayer.
 type payout struct {
 	key    bank.Key
-	amount protocol.Amount
-	fee    protocol.Amount
+	amount *protocol.Amount
+	fee    *protocol.Amount
 }
 
 type denomSum struct {
@@ -37,7 +37,7 @@ func (s *denomSums) addAmount(denom bank.DenomIndex, amount protocol.Amount) (ok
 
 // lockTokens escrows native tokens, or burns vouchers, that were debited from a sender.
 func (e *execution) lockTokens(denom bank.DenomIndex, amount protocol.Amount) {
-	if totals := e.balances.Totals(denom); e.parameters.isNative(denom) {
+	if totals := e.balances.Totals(denom); e.table.isNative(denom) {
 		addTo(&totals.Escrow, amount)
 	} else {
 		subtractFrom(&totals.VoucherSupply, amount)
@@ -48,7 +48,7 @@ func (e *execution) lockTokens(denom bank.DenomIndex, amount protocol.Amount) {
 // escrow is too small or the voucher supply overflows.
 func (e *execution) planRelease(sum denomSum) (totals bank.Totals, ok bool) {
 	totals = *e.balances.Totals(sum.denom)
-	if e.parameters.isNative(sum.denom) {
+	if e.table.isNative(sum.denom) {
 		totals.Escrow, ok = totals.Escrow.Sub(sum.amount)
 	} else {
 		totals.VoucherSupply, ok = totals.VoucherSupply.Add(sum.amount)
@@ -62,11 +62,17 @@ func (e *execution) releasePayouts(payouts []payout, feeReceiver protocol.Addres
 	var released, fees denomSums
 	for index := range payouts {
 		payout := &payouts[index]
-		total, ok := payout.amount.Add(payout.fee)
-		if !ok || !released.addAmount(payout.key.Denom, total) {
+		if !released.addAmount(payout.key.Denom, *payout.amount) {
 			return false
 		}
-		fees.addAmount(payout.key.Denom, payout.fee)
+		if payout.fee != nil && !fees.addAmount(payout.key.Denom, *payout.fee) {
+			return false
+		}
+	}
+	for _, fee := range fees {
+		if !released.addAmount(fee.denom, fee.amount) {
+			return false
+		}
 	}
 	for _, sum := range released {
 		if _, ok := e.planRelease(sum); !ok {
@@ -77,18 +83,17 @@ func (e *execution) releasePayouts(payouts []payout, feeReceiver protocol.Addres
 		*e.balances.Totals(sum.denom), _ = e.planRelease(sum)
 	}
 	for index := range payouts {
-		shard := &e.shards[getShardIndex(&payouts[index].key.Address)]
-		shard.credits = append(shard.credits, &payouts[index])
+		e.queueCredit(payouts[index].key, payouts[index].amount)
 	}
 	for _, fee := range fees {
-		e.payFee(feeReceiver, fee.denom, fee.amount)
+		e.creditAccount(feeReceiver, fee.denom, fee.amount)
 	}
 	return true
 }
 
-func (e *execution) payFee(receiver protocol.Address, denom bank.DenomIndex, fee protocol.Amount) {
-	if !fee.IsZero() {
-		e.balances.Credit(bank.Key{Address: receiver, Denom: denom}, fee)
+func (e *execution) creditAccount(receiver protocol.Address, denom bank.DenomIndex, amount protocol.Amount) {
+	if !amount.IsZero() {
+		e.balances.Credit(bank.Key{Address: receiver, Denom: denom}, amount)
 	}
 }
 

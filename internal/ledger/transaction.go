@@ -1,91 +1,189 @@
 package ledger
 
 import (
-	"github.com/proofrelay/proofrelay/internal/ledger/bank"
-	"github.com/proofrelay/proofrelay/internal/ledger/channel"
+	"sync/atomic"
+	"unique"
+
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // Transaction is a user transaction that passed every check that needs no state, except that of its
-// signature. It may be copied, but not modified.
+// signatures. It may be copied, but not modified.
+//
+// A pool holds up to millions of payments, so one with a single signature refers to no heap object but Encoded.
 type Transaction struct {
 	ID               protocol.Hash
 	Encoded          protocol.SignedTransaction
 	ValidUntilHeight uint64
 	Sender           protocol.Address
 	Kind             protocol.OperationKind
-	// Denom and Cost are what execution debits from Sender: the amount plus the fee. Cost is zero
-	// for a governance operation.
-	Denom bank.DenomIndex
-	Cost  protocol.Amount
+	isVersion1       bool
+	// Cost is the amount plus the fee, and zero for a governance operation. See also State.GetCost.
+	Cost protocol.Amount
 
-	// A transfer has a channelID and a packet. The other kinds have an operation.
-	operation     protocol.Operation
-	channelID     uint64
-	proposerShare protocol.Amount
-	packet        channel.PreparedPacket
+	fee           protocol.Amount
+	denom         denomName
+	channelID     uint64 // of a Transfer or a CloseChannel
+	timeoutHeight uint64
+	details       *transactionDetails
+}
+
+// transactionDetails is kept for an OpenChannel, a Governance and a transaction of a k-of-n account.
+type transactionDetails struct {
+	operation        protocol.Operation
+	sequence         *protocol.AccountSequence
+	firstValidHeight uint64
+	// senderSignatureCount does not include approvals.
+	senderSignatureCount int
+	approvalCheck        atomic.Pointer[approvalCheck]
 }
 
 // PrepareTransaction parses and validates a signed transaction. The result aliases encoded. A
-// failure is a *protocol.Rejection.
+// failure is a *protocol.Rejection, and means that no state of this ledger could execute it.
 func (p *Parameters) PrepareTransaction(encoded []byte) (Transaction, error) {
 	decoded, err := protocol.DecodeTransaction(encoded)
+	if err == nil {
+		err = p.validateTransaction(&decoded)
+	}
 	if err != nil {
-		return Transaction{}, err
-	}
-	if decoded.LedgerID != p.LedgerID {
-		return Transaction{}, protocol.Rejectf(protocol.CodeWrongLedger, "ledger_id", decoded.LedgerID, "this is ledger %q", p.LedgerID)
-	}
-	if err := decoded.Operation.Validate(); err != nil {
 		return Transaction{}, err
 	}
 	transaction := Transaction{
 		ID:               protocol.SignedTransaction(encoded).ID(),
 		Encoded:          encoded,
 		ValidUntilHeight: decoded.ValidUntilHeight,
-		Sender:           decoded.Signer.Address(),
+		Sender:           decoded.Sender(),
 		Kind:             decoded.Operation.Kind(),
-		operation:        decoded.Operation,
+		isVersion1:       decoded.Version() == protocol.Version1,
 	}
+	needsDetails := decoded.Multisig != nil
 	switch operation := decoded.Operation.(type) {
 	case *protocol.Transfer:
-		err = p.prepareTransfer(&transaction, operation)
+		transaction.setCost(operation.Denom, operation.Amount, operation.Fee)
+		transaction.channelID = operation.ChannelID
+		transaction.timeoutHeight = operation.TimeoutHeight
 	case *protocol.Send:
-		err = p.preparePayment(&transaction, "denom", &operation.Payment)
+		transaction.setCost(operation.Denom, operation.Amount, operation.Fee)
+	case *protocol.CloseChannel:
+		transaction.setCost(operation.FeeDenom, protocol.Amount{}, operation.Fee)
+		transaction.channelID = operation.ChannelID
 	case *protocol.OpenChannel:
-		err = p.preparePayment(&transaction, "fee_denom", &protocol.Payment{Denom: operation.FeeDenom, Fee: operation.Fee})
+		transaction.setCost(operation.FeeDenom, protocol.Amount{}, operation.Fee)
+		needsDetails = true
+	default:
+		needsDetails = true
 	}
-	if err != nil {
-		return Transaction{}, err
+	if needsDetails {
+		transaction.details = &transactionDetails{
+			operation:            decoded.Operation,
+			sequence:             decoded.Sequence,
+			firstValidHeight:     decoded.GetFirstValidHeight(p.view.Schedule.BlockInterval),
+			senderSignatureCount: transaction.Encoded.SignatureCount(),
+		}
 	}
 	return transaction, nil
 }
 
-// preparePayment sets what transaction costs, with the whole fee as the proposer's share.
-func (p *Parameters) preparePayment(transaction *Transaction, denomField string, payment *protocol.Payment) error {
-	denom, found := p.denomIndexes[payment.Denom]
-	if !found {
-		return protocol.Rejectf(protocol.CodeUnknownDenom, denomField, payment.Denom, "ledger %s has no such denom", p.LedgerID)
+func (p *Parameters) validateTransaction(transaction *protocol.Transaction) error {
+	if transaction.LedgerID != p.LedgerID {
+		return protocol.Rejectf(protocol.CodeWrongLedger, "ledger_id", transaction.LedgerID, "this is ledger %q", p.LedgerID)
 	}
-	if minimumFee := p.Denoms[denom].MinimumFee; payment.Fee.Cmp(minimumFee) < 0 {
-		return protocol.Rejectf(protocol.CodeFeeTooLow, "fee", payment.Fee, "is below the minimum of %s %s", minimumFee, payment.Denom)
-	}
-	transaction.Denom, transaction.proposerShare = denom, payment.Fee
-	transaction.Cost, _ = payment.Amount.Add(payment.Fee) // Payment.Validate excludes an overflow.
-	return nil
-}
-
-func (p *Parameters) prepareTransfer(transaction *Transaction, transfer *protocol.Transfer) error {
-	if err := p.preparePayment(transaction, "denom", &transfer.Payment); err != nil {
+	if err := transaction.Operation.Validate(); err != nil {
 		return err
 	}
-	packet := transfer.BuildPacket(transaction.Sender)
-	// A pool holds up to millions of transfers, so keep neither the operation nor its strings.
-	packet.Denom, transaction.operation = p.Denoms[transaction.Denom].Name, nil
-	transaction.channelID, transaction.packet = transfer.ChannelID, channel.PreparePacket(&packet)
-	_, transaction.proposerShare = protocol.SplitFee(transfer.Fee)
+	governance, isGovernance := transaction.Operation.(*protocol.Governance)
+	if isGovernance && transaction.Sequence != nil {
+		// It pays no fee for the state of an account sequence, and has a sequence of its own.
+		return protocol.Rejectf(protocol.CodeInvalidField, "sequence", transaction.Sequence.Number,
+			"a governance operation cannot have an account sequence")
+	}
+	if isGovernance && governance.Action == protocol.ActionUpgrade {
+		if err := p.checkNetwork(governance.UpgradeNetworkID); err != nil {
+			return err
+		}
+	}
+	if transaction.Version() == protocol.Version1 {
+		return checkVersion1Operation(transaction.Operation)
+	}
+	if payment, ok := transaction.Operation.(interface{ ValidateMemoCharacters() error }); ok {
+		if err := payment.ValidateMemoCharacters(); err != nil {
+			return err
+		}
+	}
+	return p.checkNetwork(transaction.NetworkID)
+}
+
+func (p *Parameters) checkNetwork(networkID protocol.Hash) error {
+	if networkID != p.NetworkID {
+		return protocol.Rejectf(protocol.CodeWrongNetwork, "network_id", networkID, "this is network %s", p.NetworkID)
+	}
 	return nil
 }
 
-// DebitKey names the balance that pays Cost.
-func (t *Transaction) DebitKey() bank.Key { return bank.Key{Address: t.Sender, Denom: t.Denom} }
+func (t *Transaction) setCost(denom string, amount, fee protocol.Amount) {
+	t.denom = unique.Make(denom)
+	t.fee = fee
+	t.Cost, _ = amount.Add(fee) // Payment.Validate excludes an overflow.
+}
+
+// SignatureCount returns the signatures that accepting t can make a validator verify, approvals included.
+func (t *Transaction) SignatureCount() int {
+	if t.details == nil {
+		return 1
+	}
+	if governance := t.getGovernance(); governance != nil {
+		return t.details.senderSignatureCount + len(governance.Approvals)
+	}
+	return t.details.senderSignatureCount
+}
+
+// TimeoutHeight returns the timeout_height of a transfer, and otherwise 0.
+func (t *Transaction) TimeoutHeight() uint64 { return t.timeoutHeight }
+
+// ChannelID returns the channel of a Transfer or a CloseChannel, and otherwise 0.
+func (t *Transaction) ChannelID() uint64 { return t.channelID }
+
+// AccountSequence returns the transaction's account sequence, or nil. The caller must not modify it.
+func (t *Transaction) AccountSequence() *protocol.AccountSequence {
+	if t.details == nil {
+		return nil
+	}
+	return t.details.sequence
+}
+
+func (t *Transaction) usesChannel() bool {
+	return t.Kind == protocol.OperationTransfer || t.Kind == protocol.OperationCloseChannel
+}
+
+// getGovernance returns nil for another kind of operation.
+func (t *Transaction) getGovernance() *protocol.Governance {
+	if t.Kind != protocol.OperationGovernance {
+		return nil
+	}
+	return t.details.operation.(*protocol.Governance)
+}
+
+// getAmount returns Cost without the fee.
+func (t *Transaction) getAmount() protocol.Amount {
+	amount, _ := t.Cost.Sub(t.fee)
+	return amount
+}
+
+// getOutflow returns what a transfer takes off the ledger: its amount and the delivery share.
+func (t *Transaction) getOutflow() protocol.Amount {
+	outflow, _ := protocol.SplitFee(t.fee)
+	addTo(&outflow, t.getAmount())
+	return outflow
+}
+
+// getPayment returns the payment of a Transfer or a Send.
+func (t *Transaction) getPayment() protocol.Payment {
+	receiver, memo := t.Encoded.GetReceiverAndMemo()
+	return protocol.Payment{Receiver: receiver, Denom: t.denom.Value(), Amount: t.getAmount(), Fee: t.fee, Memo: string(memo)}
+}
+
+// BuildPacket implements channel.Transfer.
+func (t *Transaction) BuildPacket() protocol.Packet {
+	transfer := protocol.Transfer{Payment: t.getPayment(), TimeoutHeight: t.timeoutHeight}
+	return transfer.BuildPacket(t.Sender)
+}

@@ -57,6 +57,9 @@ func (e *Editor) Credit(key Key, amount protocol.Amount) {
 // Totals returns the totals of denom, for the caller to read and modify.
 func (e *Editor) Totals(denom DenomIndex) *Totals { return &e.totals[denom] }
 
+// AddDenom appends a denom with zero totals.
+func (e *Editor) AddDenom() { e.totals = append(e.totals, Totals{}) }
+
 // Commit merges the changes into the trie and returns the resulting State. The
 // Editor stays usable, and later writes do not affect the returned State.
 func (e *Editor) Commit() State {

@@ -22,7 +22,7 @@ import (
 
 const totalsDomain = "proofrelay/denom-totals/v1"
 
-// DenomIndex is a denom's index in the ledger's genesis.
+// DenomIndex is a denom's index in protocol.LedgerParameters.Denoms.
 type DenomIndex = uint8
 
 // Balance is an account's amount of one denom.
@@ -38,7 +38,7 @@ type Key struct {
 type Totals struct {
 	Escrow        protocol.Amount // native tokens that back packets and the counterparty's vouchers
 	VoucherSupply protocol.Amount // vouchers minted here and not yet burned
-	HeldFees      protocol.Amount // settlement shares of unsettled packets
+	HeldFees      protocol.Amount // settlement shares of unsettled packets, channel deposits, fee remainders
 }
 
 func (t *Totals) listFields() []*protocol.Amount {

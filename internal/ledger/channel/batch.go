@@ -2,66 +2,99 @@ package channel
 
 import (
 	"bytes"
+	"iter"
+	"sync"
 
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// PreparedPacket is an outgoing packet with its encoding and hash, which do not depend on its
-// sequence and so are computed before a block includes it.
-type PreparedPacket struct {
-	TimeoutHeight uint64
-	// Fee is the delivery share, which equals the settlement share.
-	Fee      protocol.Coin
-	encoded  []byte
-	leafHash protocol.Hash
+// Run is adjacent packets of a batch that have consecutive sequences of one channel, or one close marker.
+type Run struct {
+	ChannelID     uint64
+	FirstSequence uint64
+	PacketCount   int
+	IsMarker      bool
 }
 
-// PreparePacket encodes and hashes packet.
-func PreparePacket(packet *protocol.Packet) PreparedPacket {
-	var buffer [protocol.MaxPacketSize]byte
-	encoded := bytes.Clone(protocol.AppendPacket(buffer[:0], packet))
-	return PreparedPacket{
-		TimeoutHeight: packet.TimeoutHeight,
-		Fee:           protocol.Coin{Denom: packet.Denom, Amount: packet.Fee},
-		encoded:       encoded,
-		leafHash:      protocol.HashLeaf(encoded),
+// Layout is all that the packet rules read of a batch's packets.
+type Layout struct {
+	// TimeoutHeights has one entry per packet. That of a marker is 0.
+	TimeoutHeights []uint64
+	// Runs covers the packets in order.
+	Runs []Run
+}
+
+// AddPacket appends packet to the layout.
+func (l *Layout) AddPacket(packet *protocol.Packet) {
+	l.TimeoutHeights = append(l.TimeoutHeights, packet.TimeoutHeight)
+	added := Run{ChannelID: packet.ChannelID, FirstSequence: packet.Sequence, PacketCount: 1, IsMarker: packet.IsCloseMarker()}
+	if len(l.Runs) > 0 && !added.IsMarker {
+		last := &l.Runs[len(l.Runs)-1]
+		if !last.IsMarker && last.ChannelID == added.ChannelID && last.FirstSequence+uint64(last.PacketCount) == added.FirstSequence {
+			last.PacketCount++
+			return
+		}
+	}
+	l.Runs = append(l.Runs, added)
+}
+
+// iterateRuns yields each of runs with the index of its first packet.
+func iterateRuns(runs []Run) iter.Seq2[int, Run] {
+	return func(yield func(int, Run) bool) {
+		firstIndex := 0
+		for _, run := range runs {
+			if !yield(firstIndex, run) {
+				return
+			}
+			firstIndex += run.PacketCount
+		}
 	}
 }
 
-// Batch is an outgoing batch with at least one unsettled packet. It is immutable.
+// Batch is an outgoing batch in flight. It is immutable.
 type Batch struct {
 	protocol.BatchHeader
+	// Settled has the bits of the markers set from the start, so no rule acknowledges or refunds one.
 	Settled protocol.Bitmap
 
 	// PacketsRoot determines the remaining fields.
 
 	Body []byte
-	// TimeoutHeights has one entry per packet.
-	TimeoutHeights []uint64
+	Layout
 	// Fees is the sum of the settlement shares of all packets, by denom.
 	Fees []protocol.Coin
 }
 
-// newBatch returns the batch of packets, and fills in the PacketCount and PacketsRoot of header.
-func newBatch(header protocol.BatchHeader, packets []*PreparedPacket) *Batch {
-	bodySize := 0
-	for _, packet := range packets {
-		bodySize += len(packet.encoded)
+// batchScratch is the working memory of newBatch, which learns a body's size only by encoding it.
+type batchScratch struct {
+	body       []byte
+	leafHashes [protocol.MaxBatchPackets]protocol.Hash
+}
+
+var scratchPool = sync.Pool{New: func() any { return new(batchScratch) }}
+
+// newBatch encodes and hashes header.PacketCount packets, and fills in the PacketsRoot of header.
+func newBatch(header protocol.BatchHeader, getPacket func(index int) protocol.Packet) *Batch {
+	scratch := scratchPool.Get().(*batchScratch)
+	defer scratchPool.Put(scratch)
+	scratch.body = scratch.body[:0]
+
+	batch := &Batch{BatchHeader: header, Settled: protocol.NewBitmap(header.PacketCount)}
+	batch.TimeoutHeights = make([]uint64, 0, header.PacketCount)
+	for index := range header.PacketCount {
+		packet := getPacket(index)
+		start := len(scratch.body)
+		scratch.body = protocol.AppendPacket(scratch.body, &packet)
+		scratch.leafHashes[index] = protocol.HashLeaf(scratch.body[start:])
+		batch.AddPacket(&packet)
+		if packet.IsCloseMarker() {
+			batch.Settled.Set(index)
+		} else {
+			batch.addFee(protocol.Coin{Denom: packet.Denom, Amount: packet.Fee})
+		}
 	}
-	batch := &Batch{
-		BatchHeader:    header,
-		Settled:        protocol.NewBitmap(len(packets)),
-		Body:           make([]byte, 0, bodySize),
-		TimeoutHeights: make([]uint64, len(packets)),
-	}
-	leafHashes := make([]protocol.Hash, len(packets), protocol.MaxBatchPackets) // A constant capacity stays on the stack.
-	for index, packet := range packets {
-		batch.Body = append(batch.Body, packet.encoded...)
-		batch.TimeoutHeights[index] = packet.TimeoutHeight
-		batch.addFee(packet.Fee)
-		leafHashes[index] = packet.leafHash
-	}
-	batch.PacketCount, batch.PacketsRoot = len(packets), protocol.ComputeMerkleRoot(leafHashes)
+	batch.Body = bytes.Clone(scratch.body)
+	batch.PacketsRoot = protocol.ComputeMerkleRoot(scratch.leafHashes[:header.PacketCount])
 	return batch
 }
 

@@ -5,7 +5,10 @@
 // Each relay step has a Plan method, which changes nothing and fails if the step would have no
 // effect, and an Apply method, which cannot fail. Invariants:
 //
-//   - A batch's commitment, body and settled bitmap exist until its last packet is settled.
+//   - A batch's commitment, body and settled bitmap exist until its last packet is settled. In the
+//     current ordered stream they also exist until its receipt is proven, so that stream has no hole.
+//   - A batch keeps its stream for life, through an upgrade and through a change of epoch.
+//   - A channel exists until it is closed and all its packets are settled.
 //   - A receipt is written once. It is deleted only after the source has deleted the batch, and
 //     pruned_below then refuses the batch forever.
 //   - A packet is credited only below its timeout height, and refunded only with a proof from that
@@ -25,10 +28,10 @@ var (
 	ErrPruned = errors.New("receipts are already pruned")
 	// ErrExpired means that timeouts leave no packet of the batch to credit.
 	ErrExpired = errors.New("no packet can be credited before its timeout")
-	// ErrAwaitsPredecessor means that an earlier batch of the ordered channel must be delivered
+	// ErrAwaitsPredecessor means that an earlier batch of the ordered stream must be delivered
 	// first. The batch may apply later, even in the same block.
-	ErrAwaitsPredecessor = errors.New("batch waits for its predecessor on the ordered channel")
-	// ErrChannelStopped means that an earlier packet of the ordered channel has expired.
+	ErrAwaitsPredecessor = errors.New("batch waits for its predecessor in the ordered stream")
+	// ErrChannelStopped means that an earlier packet of a version 1 ordered channel has expired.
 	ErrChannelStopped = errors.New("ordered channel has stopped at an expired packet")
 	// ErrNotInFlight means that the batch is fully settled or was never sent.
 	ErrNotInFlight = errors.New("batch is not in flight")

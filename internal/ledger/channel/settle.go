@@ -10,77 +10,128 @@ import (
 type Settlement struct {
 	// Batch is the batch before the settlement.
 	Batch *Batch
-	// Acknowledged and Refunded are disjoint from each other and from Batch.Settled, and at least
-	// one of them has a bit set.
+	// Acknowledged and Refunded are disjoint from each other and from Batch.Settled. Both are empty if the
+	// settlement only deletes a batch that waited for its receipt.
 	Acknowledged protocol.Bitmap
 	Refunded     protocol.Bitmap
-	closedAt     uint64
+	// Progress is the number of the batch's packets that are settled afterwards, plus 1 if the settlement
+	// deletes a batch that NeedsReceipt.
+	Progress     int
+	deletesBatch bool
 }
 
-// CountSettled returns the number of the batch's packets that are settled afterwards.
-func (s *Settlement) CountSettled() int {
-	return s.Batch.Settled.Count() + s.Acknowledged.Count() + s.Refunded.Count()
-}
-
-// PlanSettlement evaluates the settlement rule. receipt is the batch's receipt on the destination
-// at proofHeight, and nil if it had none.
-func (v View) PlanSettlement(id protocol.BatchID, receipt protocol.Bitmap, proofHeight uint64) (Settlement, error) {
-	batch, found := v.GetBatch(id)
+// PlanSettlement evaluates the settlement rule for message, an AcknowledgeBatch or a TimeoutBatch of a
+// batch sent on outbound.
+func (v View) PlanSettlement(outbound protocol.Route, message *protocol.RelayMessage) (Settlement, error) {
+	batch, found := v.GetBatch(message.Batch.BatchID)
 	if !found {
 		return Settlement{}, ErrNotInFlight
 	}
-	channel, _ := v.GetChannel(id.StreamID)
-	settlement := Settlement{
-		Batch:        batch,
-		Acknowledged: protocol.NewBitmap(batch.PacketCount),
-		Refunded:     protocol.NewBitmap(batch.PacketCount),
-		closedAt:     channel.SendState.ClosedAt,
+	credited := message.Receipt
+	if protocol.IsSharedStream(batch.StreamID) && message.ReceiptCommitment != batch.ComputeCommitment(outbound) {
+		// The receipt answers a batch from the other side of a fork. It keeps this one from being delivered.
+		credited = nil
 	}
-	for index, timeoutHeight := range batch.TimeoutHeights {
-		sequence := batch.FirstSequence + uint64(index)
-		switch {
-		case batch.Settled.IsSet(index):
-		case receipt.IsSet(index):
-			settlement.Acknowledged.Set(index)
-		case proofHeight >= timeoutHeight || sequence >= settlement.closedAt:
-			settlement.Refunded.Set(index)
-			if batch.Ordered {
-				settlement.closedAt = min(settlement.closedAt, sequence)
-			}
+	settlement := v.settlePackets(batch, credited, message.Height)
+	settlement.Progress = batch.Settled.Count() + settlement.Acknowledged.Count() + settlement.Refunded.Count()
+	settlement.deletesBatch = settlement.Progress == batch.PacketCount
+	if settlement.deletesBatch && v.NeedsReceipt(batch.StreamID) {
+		if settlement.deletesBatch = message.Kind == protocol.RelayAcknowledgeBatch; settlement.deletesBatch {
+			settlement.Progress++
 		}
 	}
-	if settlement.CountSettled() == batch.Settled.Count() {
+	if settlement.Progress == batch.Settled.Count() {
 		return Settlement{}, ErrNothingToSettle
 	}
 	return settlement, nil
 }
 
-// ApplySettlement marks the packets as settled, and deletes the batch if none is left.
+// settlePackets decides each unsettled packet. credited has the packets that the destination had credited
+// at proofHeight. A refund is safe because no later block can credit the packet: it has expired, or it
+// follows a refunded packet of its ordered channel.
+func (v View) settlePackets(batch *Batch, credited protocol.Bitmap, proofHeight uint64) Settlement {
+	settlement := Settlement{
+		Batch:        batch,
+		Acknowledged: protocol.NewBitmap(batch.PacketCount),
+		Refunded:     protocol.NewBitmap(batch.PacketCount),
+	}
+	hasRefund := map[uint64]bool{} // by channel ID
+	for firstIndex, run := range iterateRuns(batch.Runs) {
+		for offset := range run.PacketCount {
+			index := firstIndex + offset
+			timeoutHeight := batch.TimeoutHeights[index]
+			sequence := run.FirstSequence + uint64(offset)
+			switch {
+			case batch.Settled.IsSet(index):
+			case credited.IsSet(index):
+				settlement.Acknowledged.Set(index)
+			case proofHeight >= timeoutHeight,
+				batch.Ordered && (hasRefund[run.ChannelID] || sequence >= v.GetClosedAt(run.ChannelID)):
+				settlement.Refunded.Set(index)
+				hasRefund[run.ChannelID] = true
+			}
+		}
+	}
+	return settlement
+}
+
+// ApplySettlement marks the packets as settled, closes the ordered channels that had a refund, and deletes
+// the batch if it is finished.
 func (e *Editor) ApplySettlement(settlement Settlement) {
 	batch := *settlement.Batch
+	for firstIndex, run := range iterateRuns(batch.Runs) {
+		e.settleRun(&settlement, firstIndex, run)
+	}
+	if settlement.deletesBatch {
+		e.deleteBatch(&batch)
+		return
+	}
 	batch.Settled = slices.Clone(batch.Settled)
 	for index := range batch.Settled {
 		batch.Settled[index] |= settlement.Acknowledged[index] | settlement.Refunded[index]
 	}
-	channel, _ := e.GetChannel(batch.StreamID)
-	channel.SendState.ClosedAt = settlement.closedAt
-
-	key := protocol.BuildCommitmentKey(batch.BatchID)
-	if batch.Settled.Count() < batch.PacketCount {
-		e.batches.Set(key, &batch)
-	} else {
-		e.batches.Delete(key)
-		e.provable.Delete(key)
-		e.counts.Commitments--
-		e.counts.Packets -= batch.PacketCount
-		channel.SendState.SettledBelow = e.findLowestUnsettled(&channel)
-	}
-	e.storeSendState(&channel)
+	e.batches.Set(protocol.BuildCommitmentKey(batch.BatchID), &batch)
 }
 
-func (e *Editor) findLowestUnsettled(channel *Channel) (batchIndex uint64) {
-	for _, batch := range e.batches.Prefix(protocol.BuildStateKey(protocol.KeyPrefixCommitment, channel.ID)) {
-		return batch.BatchIndex
+func (e *Editor) settleRun(settlement *Settlement, firstIndex int, run Run) {
+	var settledCount uint64
+	lowestRefund := protocol.NeverClosed
+	for offset := range run.PacketCount {
+		if settlement.Acknowledged.IsSet(firstIndex + offset) {
+			settledCount++
+		} else if settlement.Refunded.IsSet(firstIndex + offset) {
+			settledCount++
+			lowestRefund = min(lowestRefund, run.FirstSequence+uint64(offset))
+		}
 	}
-	return channel.SendState.NextBatchIndex
+	if settledCount == 0 {
+		return // The channel may be deleted. One with an unsettled packet is not.
+	}
+	channel := e.editChannel(run.ChannelID)
+	channel.UnsettledCount -= settledCount
+	channel.hasVersion1Packets = channel.hasVersion1Packets && channel.UnsettledCount > 0
+	if !channel.Ordered || lowestRefund == protocol.NeverClosed {
+		return
+	}
+	e.closeChannelAt(channel, lowestRefund, Cause{})
+	if streamID := settlement.Batch.StreamID; !protocol.IsSharedStream(streamID) {
+		e.closeVersion1Stream(streamID, lowestRefund)
+	}
+}
+
+// deleteBatch removes a settled batch, and raises its stream's SettledBelow to the next batch in flight.
+func (e *Editor) deleteBatch(batch *Batch) {
+	key := protocol.BuildCommitmentKey(batch.BatchID)
+	e.batches.Delete(key)
+	e.provable.Delete(key)
+	e.counts.Commitments--
+	e.counts.Packets -= batch.PacketCount
+
+	state, _ := e.GetSendState(batch.StreamID)
+	state.SettledBelow = state.NextBatchIndex
+	for _, lowest := range e.batches.Prefix(protocol.BuildStateKey(protocol.KeyPrefixCommitment, batch.StreamID)) {
+		state.SettledBelow = lowest.BatchIndex
+		break
+	}
+	e.storeSendState(batch.StreamID, state)
 }

@@ -9,10 +9,10 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// WriteSnapshot writes the protocol, settings and batch trees, then the body of each batch prefixed
+// WriteSnapshot writes the protocol, channel and batch trees, then the body of each batch prefixed
 // with its size as a big-endian uint32. The enclosing file carries the format version.
 func (s *State) WriteSnapshot(writer io.Writer) error {
-	for _, writeTree := range []func(io.Writer) error{s.provable.WriteSnapshot, s.settings.WriteSnapshot, s.batches.WriteSnapshot} {
+	for _, writeTree := range []func(io.Writer) error{s.provable.WriteSnapshot, s.records.WriteSnapshot, s.batches.WriteSnapshot} {
 		if err := writeTree(writer); err != nil {
 			return err
 		}
@@ -36,21 +36,24 @@ func ReadSnapshot(reader io.Reader, hostDigest protocol.Hash) (*State, error) {
 	if state.provable, err = statetree.ReadSnapshot(reader, statetree.DecodeBytes); err != nil {
 		return nil, fmt.Errorf("protocol tree: %w", err)
 	}
-	if state.settings, err = statetree.ReadSnapshot(reader, decodeSettings); err != nil {
-		return nil, fmt.Errorf("channel settings: %w", err)
+	if state.records, err = statetree.ReadSnapshot(reader, decodeRecord); err != nil {
+		return nil, fmt.Errorf("channels: %w", err)
 	}
 	if state.batches, err = statetree.ReadSnapshot(reader, decodeBatch); err != nil {
 		return nil, fmt.Errorf("batches: %w", err)
 	}
 	for _, batch := range state.batches.All() {
 		if err := batch.readBody(reader); err != nil {
-			return nil, fmt.Errorf("body of channel %d, batch %d: %w", batch.StreamID, batch.BatchIndex, err)
+			return nil, fmt.Errorf("body of stream %d, batch %d: %w", batch.StreamID, batch.BatchIndex, err)
 		}
 		state.counts.Commitments++
 		state.counts.Packets += batch.PacketCount
 	}
 	for range state.provable.Prefix([]byte{protocol.KeyPrefixReceipt}) {
 		state.counts.Receipts++
+	}
+	if err := state.loadCounters(); err != nil {
+		return nil, err
 	}
 	recomputed := state.Edit().Commit(hostDigest)
 	if recomputed.Root() != state.Root() {
@@ -79,17 +82,16 @@ func (b *Batch) readBody(reader io.Reader) error {
 	if _, err := io.ReadFull(reader, body); err != nil {
 		return err
 	}
-	packets := make([]*PreparedPacket, b.PacketCount)
-	err := b.ScanPackets(body, func(index int, packet protocol.Packet, _ []byte) {
-		packets[index] = new(PreparePacket(&packet))
-	})
+	packets, err := b.DecodePackets(body)
 	if err != nil {
 		return err
 	}
-	rebuilt := newBatch(b.BatchHeader, packets)
+	rebuilt := newBatch(b.BatchHeader, func(index int) protocol.Packet { return packets[index] })
 	if rebuilt.PacketsRoot != b.PacketsRoot {
 		return fmt.Errorf("packets have root %s, but packets_root is %s", rebuilt.PacketsRoot, b.PacketsRoot)
 	}
-	b.Body, b.TimeoutHeights, b.Fees = rebuilt.Body, rebuilt.TimeoutHeights, rebuilt.Fees
+	b.Body = rebuilt.Body
+	b.Layout = rebuilt.Layout
+	b.Fees = rebuilt.Fees
 	return nil
 }

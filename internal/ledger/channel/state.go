@@ -27,15 +27,24 @@ type getter[V any] interface {
 // View implements the read operations that State and Editor share.
 type View struct {
 	provableEntries getter[statetree.Bytes]
-	settingsEntries getter[Settings]
+	recordEntries   getter[record]
 	batchEntries    getter[*Batch]
+	counters        *counters
+	// changedChannels overrides the trees, by channel ID. It is nil in a State.
+	changedChannels map[uint64]*Channel
+}
+
+// GetEntry returns the value of key in the protocol tree, or nil.
+func (v View) GetEntry(key []byte) []byte {
+	value, _ := v.provableEntries.Get(key)
+	return value
 }
 
 // State is the immutable state of all channel ends of one ledger. It is safe for concurrent use.
 type State struct {
 	View
 	provable statetree.Tree[statetree.Bytes] // the protocol tree
-	settings statetree.Tree[Settings]        // by send state key
+	records  statetree.Tree[record]          // by buildRecordKey
 	batches  statetree.Tree[*Batch]          // by commitment key
 	counts   LiveCounts
 }
@@ -61,15 +70,27 @@ func (s *State) ProveKey(key []byte) (value, encodedProof []byte, err error) {
 // Channels iterates over the outgoing channels, starting at firstChannelID.
 func (s *State) Channels(firstChannelID uint64) iter.Seq[Channel] {
 	return func(yield func(Channel) bool) {
-		for channelID := firstChannelID; ; channelID++ {
-			if channel, found := s.GetChannel(channelID); !found || !yield(channel) {
+		for key := range s.records.Range(buildRecordKey(firstChannelID), nil) {
+			if channel, _ := s.GetChannel(binary.BigEndian.Uint64(key[1:])); !yield(channel) {
 				return
 			}
 		}
 	}
 }
 
-// Batches iterates over the outgoing batches in flight by channel and index, starting at start.
+// Streams iterates over the send states of the outgoing streams, starting at firstStreamID.
+func (s *State) Streams(firstStreamID uint64) iter.Seq2[uint64, protocol.SendState] {
+	return func(yield func(uint64, protocol.SendState) bool) {
+		for key := range s.provable.Range(protocol.BuildSendStateKey(firstStreamID), []byte{protocol.KeyPrefixSendState + 1}) {
+			streamID := binary.BigEndian.Uint64(key[1:])
+			if state, _ := s.GetSendState(streamID); !yield(streamID, state) {
+				return
+			}
+		}
+	}
+}
+
+// Batches iterates over the outgoing batches in flight by stream and index, starting at start.
 func (s *State) Batches(start protocol.BatchID) iter.Seq[*Batch] {
 	return func(yield func(*Batch) bool) {
 		for _, batch := range s.batches.Range(protocol.BuildCommitmentKey(start), nil) {
@@ -80,12 +101,12 @@ func (s *State) Batches(start protocol.BatchID) iter.Seq[*Batch] {
 	}
 }
 
-// Receipts iterates over the unpruned receipts by channel and index, starting at start.
-func (s *State) Receipts(start protocol.BatchID) iter.Seq2[protocol.BatchID, protocol.Bitmap] {
-	return func(yield func(protocol.BatchID, protocol.Bitmap) bool) {
-		for key, credited := range s.provable.Range(protocol.BuildReceiptKey(start), []byte{protocol.KeyPrefixReceipt + 1}) {
+// Receipts iterates over the unpruned receipts by stream and index, starting at start.
+func (s *State) Receipts(start protocol.BatchID) iter.Seq2[protocol.BatchID, protocol.Receipt] {
+	return func(yield func(protocol.BatchID, protocol.Receipt) bool) {
+		for key := range s.provable.Range(protocol.BuildReceiptKey(start), []byte{protocol.KeyPrefixReceipt + 1}) {
 			id := protocol.BatchID{StreamID: binary.BigEndian.Uint64(key[1:]), BatchIndex: binary.BigEndian.Uint64(key[9:])}
-			if !yield(id, protocol.Bitmap(credited)) {
+			if receipt, _ := s.GetReceipt(id); !yield(id, receipt) {
 				return
 			}
 		}
@@ -97,16 +118,17 @@ func (s *State) Receipts(start protocol.BatchID) iter.Seq2[protocol.BatchID, pro
 type Editor struct {
 	View
 	provable *statetree.Editor[statetree.Bytes]
-	settings *statetree.Editor[Settings]
+	records  *statetree.Editor[record]
 	batches  *statetree.Editor[*Batch]
 	counts   LiveCounts
-	outboxes map[uint64]*outbox // by channel ID
+	unsealed map[uint64][]*unsealedBatch // by stream ID
+	changes  []protocol.ChannelChange
 }
 
-// NewGenesisEditor returns an Editor with only the unordered channel 0.
+// NewGenesisEditor returns an Editor of version 1 with only the unordered channel 0.
 func NewGenesisEditor() *Editor {
-	editor := new(State).Edit()
-	editor.OpenChannel(Settings{})
+	editor := (&State{View: View{counters: new(counters)}}).Edit()
+	editor.OpenChannel(Settings{}, Cause{})
 	return editor
 }
 
@@ -114,23 +136,41 @@ func NewGenesisEditor() *Editor {
 func (s *State) Edit() *Editor {
 	editor := &Editor{
 		provable: s.provable.Edit(),
-		settings: s.settings.Edit(),
+		records:  s.records.Edit(),
 		batches:  s.batches.Edit(),
 		counts:   s.counts,
-		outboxes: map[uint64]*outbox{},
+		unsealed: map[uint64][]*unsealedBatch{},
 	}
-	editor.View = View{provableEntries: editor.provable, settingsEntries: editor.settings, batchEntries: editor.batches}
+	editor.View = View{
+		provableEntries: editor.provable,
+		recordEntries:   editor.records,
+		batchEntries:    editor.batches,
+		counters:        new(*s.counters),
+		changedChannels: map[uint64]*Channel{},
+	}
 	return editor
 }
+
+// SetEntry writes to the protocol tree under a key that belongs to the caller and not to this package.
+func (e *Editor) SetEntry(key, value []byte) { e.provable.Set(key, value) }
 
 // Commit returns the resulting State. Its root also covers hostDigest, the digest of the rest of
 // the ledger's state. Packets must have been sealed with SealBatches.
 func (e *Editor) Commit(hostDigest protocol.Hash) *State {
-	state := &State{settings: e.settings.Commit(), batches: e.batches.Commit(), counts: e.counts}
-	settingsRoot, batchesRoot := state.settings.Root(), state.batches.Root()
-	digest := protocol.HashBytes(slices.Concat([]byte("PRC1"), settingsRoot[:], batchesRoot[:], hostDigest[:]))
+	state := &State{records: e.records.Commit(), batches: e.batches.Commit(), counts: e.counts}
+	if e.counters.isVersion2 {
+		e.provable.Set(countersKey, e.counters.encode())
+	}
+	recordsRoot := state.records.Root()
+	batchesRoot := state.batches.Root()
+	digest := protocol.HashBytes(slices.Concat([]byte("PRC1"), recordsRoot[:], batchesRoot[:], hostDigest[:]))
 	e.provable.Set(internalKey, digest[:])
 	state.provable = e.provable.Commit()
-	state.View = View{provableEntries: &state.provable, settingsEntries: &state.settings, batchEntries: &state.batches}
+	state.View = View{
+		provableEntries: &state.provable,
+		recordEntries:   &state.records,
+		batchEntries:    &state.batches,
+		counters:        new(*e.counters),
+	}
 	return state
 }

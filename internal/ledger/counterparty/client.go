@@ -5,12 +5,16 @@
 //   - Only a header above the latest height changes the set, so changes are followed one at a time
 //     and an old header cannot restore a retired set.
 //   - A frozen client yields no root and accepts no header until governance replaces it.
+//   - No root of a version 1 header is at or above the counterparty's activation of version 2. Such a
+//     header names no network, so it could come from another network with the same keys.
 //   - The client reads no clock, so it never expires.
 package counterparty
 
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/proofrelay/proofrelay/lightclient"
@@ -33,8 +37,9 @@ var (
 )
 
 type verifiedRoot struct {
-	height uint64
-	root   protocol.Hash
+	height  uint64
+	root    protocol.Hash
+	version protocol.Version
 }
 
 // Client is an immutable light client. Methods that change it return a new one.
@@ -46,12 +51,47 @@ type Client struct {
 	startHeight uint64
 	frozen      bool
 	roots       []verifiedRoot // by ascending height, all above startHeight
+
+	// The remaining fields come from version 2 trailers, and are zero before the first.
+	activationHeight         uint64
+	recoveryID               protocol.Hash
+	maxTransactionsPerSecond uint64
 }
 
-// NewClient returns a client that trusts validators, a valid set, for heights above startHeight.
-func NewClient(validators protocol.ValidatorSet, startHeight uint64) *Client {
-	return &Client{validators: validators, validatorsHash: lightclient.HashValidators(validators), startHeight: startHeight}
+// NewClient returns a client that trusts validators, a valid set, and has verified no height.
+func NewClient(validators protocol.ValidatorSet) *Client {
+	return new(Client).Recover(validators, 0)
 }
+
+// StartAtVersion2 returns the client of a counterparty whose block 1 has version 2 and limits.
+func (c *Client) StartAtVersion2(limits protocol.LedgerLimits) *Client {
+	next := *c
+	next.activationHeight = 1
+	next.maxTransactionsPerSecond = limits.MaxTransactionsPerSecond
+	return &next
+}
+
+// Recover returns an unfrozen client that trusts validators, a valid set, for heights above startHeight.
+// Any retained root may be forged, so it keeps none. It keeps the fields of the last trailer, which the
+// next version 2 header corrects, so that a recovery does not readmit version 1 headers.
+func (c *Client) Recover(validators protocol.ValidatorSet, startHeight uint64) *Client {
+	next := *c
+	next.validators = validators
+	next.validatorsHash = lightclient.HashValidators(validators)
+	next.startHeight = startHeight
+	next.frozen = false
+	next.roots = nil
+	return &next
+}
+
+// ActivationHeight returns the counterparty's first height of version 2, or 0 if none is verified.
+func (c *Client) ActivationHeight() uint64 { return c.activationHeight }
+
+// RecoveryID returns the protocol.Trailer.RecoveryID of the latest verified header.
+func (c *Client) RecoveryID() protocol.Hash { return c.recoveryID }
+
+// MaxTransactionsPerSecond returns the counterparty's limit, or 0 while it is at version 1.
+func (c *Client) MaxTransactionsPerSecond() uint64 { return c.maxTransactionsPerSecond }
 
 // Validators returns the trusted set, which the caller must not modify.
 func (c *Client) Validators() protocol.ValidatorSet { return c.validators }
@@ -105,6 +145,17 @@ func (c *Client) GetRoot(height uint64) (protocol.Hash, error) {
 	}
 }
 
+// Roots iterates over the verified heights and their protocol roots, in ascending order.
+func (c *Client) Roots() iter.Seq2[uint64, protocol.Hash] {
+	return func(yield func(uint64, protocol.Hash) bool) {
+		for _, entry := range c.roots {
+			if !yield(entry.height, entry.root) {
+				return
+			}
+		}
+	}
+}
+
 // CheckHeaderHeight fails unless a valid header at height would be added.
 func (c *Client) CheckHeaderHeight(height uint64) error {
 	switch _, err := c.GetRoot(height); {
@@ -140,12 +191,45 @@ func (c *Client) AddHeader(header *Header) (*Client, error) {
 		return nil, err
 	}
 	next := *c
-	if height > c.LatestHeight() && header.ChangesValidators() {
-		next.validators, next.validatorsHash = header.NextValidators, header.NextValidatorsHash()
+	if err := next.applyVersion(height, &header.Trailer); err != nil {
+		return nil, err
 	}
-	index, _ := c.findHeight(height)
-	next.roots = slices.Concat(c.roots[:index], []verifiedRoot{{height, header.Trailer.ProtocolRoot}}, c.roots[index:])
+	if height > next.LatestHeight() {
+		next.recoveryID = header.Trailer.RecoveryID
+		next.maxTransactionsPerSecond = min(header.Trailer.MaxTransactionsPerSecond, protocol.MaxTransactionRate)
+		if header.ChangesValidators() {
+			next.validators = header.NextValidators
+			next.validatorsHash = header.NextValidatorsHash()
+		}
+	}
+	index, _ := next.findHeight(height)
+	added := verifiedRoot{height: height, root: header.Trailer.ProtocolRoot, version: header.Trailer.Version()}
+	next.roots = slices.Concat(next.roots[:index], []verifiedRoot{added}, next.roots[index:])
 	return &next, nil
+}
+
+// CheckHeaderVersion refuses a version 1 header at or above the counterparty's activation height.
+func (c *Client) CheckHeaderVersion(height uint64, version protocol.Version) error {
+	if version == protocol.Version1 && c.activationHeight != 0 && height >= c.activationHeight {
+		return fmt.Errorf("%w: header %d has protocol version 1, but version 2 is active from height %d",
+			lightclient.ErrWrongNetwork, height, c.activationHeight)
+	}
+	return nil
+}
+
+// applyVersion checks the version of the verified header at height, and records its activation height in c.
+// The lowest one wins, so a forged one cannot outlast a recovery as a way in for version 1 headers.
+func (c *Client) applyVersion(height uint64, trailer *protocol.Trailer) error {
+	if trailer.Version() == protocol.Version1 {
+		return c.CheckHeaderVersion(height, protocol.Version1)
+	}
+	if c.activationHeight == 0 || trailer.ActivationHeight < c.activationHeight {
+		c.activationHeight = trailer.ActivationHeight
+		c.roots = slices.DeleteFunc(slices.Clone(c.roots), func(entry verifiedRoot) bool {
+			return c.CheckHeaderVersion(entry.height, entry.version) != nil
+		})
+	}
+	return nil
 }
 
 // AddEvidence verifies that the trusted set signed two conflicting headers, and returns the frozen
@@ -153,6 +237,11 @@ func (c *Client) AddHeader(header *Header) (*Client, error) {
 func (c *Client) AddEvidence(first, second *Header) (*Client, error) {
 	if err := c.CheckEvidenceHeight(first.Height()); err != nil {
 		return nil, err
+	}
+	for _, header := range []*Header{first, second} {
+		if err := c.CheckHeaderVersion(header.Height(), header.Trailer.Version()); err != nil {
+			return nil, err
+		}
 	}
 	if err := lightclient.VerifyEvidence(first.Identity, c.validators, first.Header, second.Header); err != nil {
 		return nil, err
@@ -175,7 +264,7 @@ func (c *Client) PruneHeights() *Client {
 }
 
 // RemoveHeights undoes AddHeader for the heights that shouldRemove selects. None of them may be the
-// latest height or have changed the set.
+// latest height, or have changed the set or the activation height.
 func (c *Client) RemoveHeights(shouldRemove func(height uint64) bool) *Client {
 	next := *c
 	next.roots = slices.DeleteFunc(slices.Clone(c.roots), func(entry verifiedRoot) bool { return shouldRemove(entry.height) })

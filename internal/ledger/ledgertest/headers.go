@@ -63,9 +63,11 @@ func (l *Ledger) GetHeaderTemplate(height uint64) HeaderTemplate {
 func (l *Ledger) SignHeader(template HeaderTemplate) *lightclient.Header {
 	l.t.Helper()
 	validators := cometconvert.BuildConsensusValidators(template.Validators)
+	identity := l.Parameters.Identity()
+	identity.LedgerID = template.LedgerID
 	consensusHeader := &cmttypes.Header{
 		Version:            cmtversion.Consensus{Block: version.BlockProtocol},
-		ChainID:            template.LedgerID,
+		ChainID:            identity.ChainID(),
 		Height:             int64(template.Height),
 		Time:               genesisTime.Add(time.Duration(template.Height) * time.Second),
 		DataHash:           cmttypes.ToTxs(template.Items).Hash(),
@@ -99,10 +101,17 @@ func (l *Ledger) signCommit(header *cmttypes.Header, validators *cmttypes.Valida
 }
 
 // ForgeHeader returns a header that the validators of height sign for another block, whose only
-// item is trailer.
+// item is trailer. A trailer without a NetworkID gets the version, and the fields other than roots, of the real one.
 func (l *Ledger) ForgeHeader(height uint64, trailer protocol.Trailer) *lightclient.Header {
 	l.t.Helper()
 	template := l.GetHeaderTemplate(height)
+	if genuine := l.blocks[height].Trailer; trailer.NetworkID.IsZero() {
+		genuine.ProtocolRoot = trailer.ProtocolRoot
+		genuine.BalancesRoot = trailer.BalancesRoot
+		genuine.EventsRoot = trailer.EventsRoot
+		genuine.EntriesRoot = trailer.EntriesRoot
+		trailer = genuine
+	}
 	template.Items = [][]byte{trailer.Encode()}
 	return l.SignHeader(template)
 }

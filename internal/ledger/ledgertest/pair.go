@@ -44,6 +44,12 @@ type T interface {
 
 // Options size a Pair.
 type Options struct {
+	// Version is the protocol version of the genesis. The default is the latest.
+	Version protocol.Version
+	// Limits are those of both ledgers. They need version 2.
+	Limits *protocol.LedgerLimits
+	// GenesisDelay moves the genesis time, which gives another network with the same ledger IDs and keys.
+	GenesisDelay time.Duration
 	// ValidatorCount is per ledger. The default is 4.
 	ValidatorCount int
 	// AccountCount is the number of funded DeriveAccountKey indexes. The default is 8.
@@ -67,13 +73,16 @@ func NewPair(t T, options Options) *Pair {
 	kestrel.Counterparty, osprey.Counterparty = osprey, kestrel
 	validatorCount := cmp.Or(options.ValidatorCount, 4)
 	pair := &Pair{Kestrel: kestrel, Osprey: osprey, Genesis: &genesis.Genesis{
-		Version: genesis.FormatVersion,
-		Time:    genesisTime,
+		Version: int(cmp.Or(options.Version, protocol.LatestVersion)),
+		Time:    genesisTime.Add(options.GenesisDelay),
 		Ledgers: []genesis.Ledger{
 			kestrel.buildGenesis(2*time.Second, validatorCount, "ukes", "uusd"),
 			osprey.buildGenesis(12*time.Second, validatorCount, "uosp"),
 		},
 	}}
+	for index := range pair.Genesis.Ledgers {
+		pair.Genesis.Ledgers[index].Limits = options.Limits
+	}
 	require.NoError(t, pair.Genesis.Validate())
 
 	addresses := slices.Clone(options.ExtraAddresses)

@@ -100,8 +100,8 @@ func (l *Ledger) listRelayKeys() (keys []protocol.RelayKey) {
 		}
 		keys = append(keys, key)
 	}
-	for outgoing := range remote.Channels(0) {
-		keys = append(keys, protocol.RelayKey{Kind: protocol.RelayPruneReceipts, StreamID: outgoing.ID})
+	for streamID := range remote.Streams(0) {
+		keys = append(keys, protocol.RelayKey{Kind: protocol.RelayPruneReceipts, StreamID: streamID})
 	}
 	return keys
 }

@@ -25,18 +25,22 @@ func (l *Ledger) BuildTransfer(amount uint64) *protocol.Transfer {
 	}
 }
 
-// BuildGovernance returns the next governance operation, approved by every current validator.
-func (l *Ledger) BuildGovernance(action protocol.GovernanceAction, validators protocol.ValidatorSet, height uint64) *protocol.Governance {
-	governance := &protocol.Governance{Sequence: l.State().GovernanceSequence(), Action: action, Validators: validators, Height: height}
-	for _, validator := range l.State().Validators() {
-		governance.Approvals = append(governance.Approvals, governance.SignApproval(l.ID, l.GetValidatorKey(validator.PublicKey)))
+// GetSigningNetworkID returns the NetworkID of a transaction for the next block, which is zero in version 1.
+func (l *Ledger) GetSigningNetworkID() protocol.Hash {
+	if l.State().Version() == protocol.Version1 {
+		return protocol.Hash{}
 	}
-	return governance
+	return l.Parameters.NetworkID
 }
 
-// BuildTransaction returns an unsigned transaction with a new nonce and the longest validity.
+// BuildTransaction returns an unsigned transaction for the next block, with a new nonce and the longest validity.
 func (l *Ledger) BuildTransaction(operation protocol.Operation) *protocol.Transaction {
-	transaction := &protocol.Transaction{LedgerID: l.ID, ValidUntilHeight: l.Height() + l.Parameters.MaxValidityBlocks, Operation: operation}
+	transaction := &protocol.Transaction{
+		NetworkID:        l.GetSigningNetworkID(),
+		LedgerID:         l.ID,
+		ValidUntilHeight: l.Height() + l.Parameters.MaxValidityBlocks,
+		Operation:        operation,
+	}
 	l.nonceCount++
 	binary.BigEndian.PutUint64(transaction.Nonce[:], l.nonceCount)
 	return transaction

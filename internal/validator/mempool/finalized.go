@@ -49,7 +49,7 @@ func (p *Pool) removeRepackedEntries(block *ledger.Block, state *ledger.State, f
 		if err := state.CheckTransactionRules(transaction); err != nil {
 			return err
 		}
-		return state.Parameters().CheckFunds(transaction, balances[transaction.DebitKey()])
+		return state.CheckFunds(transaction, balances[state.GetDebitKey(transaction)])
 	}
 	repacked := make(map[*entry]bool)
 	for _, pooled := range overlapping {
@@ -90,17 +90,17 @@ func computeRemainingBalances(parent *ledger.State, block *ledger.Block, entries
 	balances := make(map[bank.Key]protocol.Amount)
 	for _, pooled := range entries {
 		for index := range pooled.transactions {
-			key := pooled.transactions[index].DebitKey()
+			key := parent.GetDebitKey(&pooled.transactions[index])
 			balances[key] = parent.GetBalance(key.Address, key.Denom)
 		}
 	}
 	for _, bundle := range block.Bundles {
 		for index := range bundle.Transactions {
 			transaction := &bundle.Transactions[index]
-			if remaining, ok := balances[transaction.DebitKey()].Sub(transaction.Cost); ok {
-				balances[transaction.DebitKey()] = remaining
+			if remaining, ok := balances[parent.GetDebitKey(transaction)].Sub(transaction.Cost); ok {
+				balances[parent.GetDebitKey(transaction)] = remaining
 			} else {
-				delete(balances, transaction.DebitKey())
+				delete(balances, parent.GetDebitKey(transaction))
 			}
 		}
 	}

@@ -44,7 +44,7 @@ func (r *reservations) findHolder(id protocol.Hash) *entry {
 func (r *reservations) listKnownBalances(transactions []ledger.Transaction) []bool {
 	isKnown := make([]bool, len(transactions))
 	for index := range transactions {
-		isKnown[index] = r.available.find(transactions[index].DebitKey()) != nil
+		isKnown[index] = r.available.find(r.state.GetDebitKey(&transactions[index])) != nil
 	}
 	return isKnown
 }
@@ -63,7 +63,7 @@ type stateCheck struct {
 func checkState(state *ledger.State, transaction *ledger.Transaction, isBalanceKnown bool) stateCheck {
 	check := stateCheck{height: state.Height(), rejection: state.CheckTransactionRules(transaction)}
 	if !isBalanceKnown {
-		check.balance = state.GetBalance(transaction.Sender, transaction.Denom)
+		check.balance = state.GetBalance(transaction.Sender, state.GetDebitKey(transaction).Denom)
 	}
 	return check
 }
@@ -79,7 +79,7 @@ func checkAll(state *ledger.State, transactions []ledger.Transaction, isBalanceK
 // refreshCheck repeats check if it describes an earlier state.
 func (r *reservations) refreshCheck(transaction *ledger.Transaction, check *stateCheck) {
 	if check.height != r.state.Height() {
-		*check = checkState(r.state, transaction, r.available.find(transaction.DebitKey()) != nil)
+		*check = checkState(r.state, transaction, r.available.find(r.state.GetDebitKey(transaction)) != nil)
 	}
 }
 
@@ -93,11 +93,11 @@ func (r *reservations) reserveTransaction(holder *entry, transaction *ledger.Tra
 	if check.rejection != nil {
 		return check.rejection
 	}
-	available := r.available.find(transaction.DebitKey())
+	available := r.available.find(r.state.GetDebitKey(transaction))
 	if available == nil {
-		available = r.available.set(transaction.DebitKey(), check.balance)
+		available = r.available.set(r.state.GetDebitKey(transaction), check.balance)
 	}
-	if err := r.state.Parameters().CheckFunds(transaction, *available); err != nil {
+	if err := r.state.CheckFunds(transaction, *available); err != nil {
 		return err
 	}
 	if check.isOvertaken {
@@ -154,7 +154,7 @@ func (r *reservations) loadState(entries []*entry) [][]stateCheck {
 	bounds := []int{0}
 	for _, pooled := range entries {
 		for index := range pooled.transactions {
-			r.available.set(pooled.transactions[index].DebitKey(), protocol.Amount{})
+			r.available.set(r.state.GetDebitKey(&pooled.transactions[index]), protocol.Amount{})
 		}
 		bounds = append(bounds, len(r.available.values))
 	}
@@ -197,7 +197,7 @@ func (r *reservations) releaseEntry(holder *entry) {
 			continue
 		}
 		r.holders.set(shortID(transaction.ID[:]), nil)
-		available := r.available.find(transaction.DebitKey())
+		available := r.available.find(r.state.GetDebitKey(transaction))
 		*available, _ = available.Add(transaction.Cost)
 		if transaction.Kind == protocol.OperationGovernance {
 			r.governanceCount--

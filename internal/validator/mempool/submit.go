@@ -108,7 +108,7 @@ func (s *submission) prepareTransactions(state *ledger.State, encodedTransaction
 		s.results[index].ID = transaction.ID
 		check := checkState(state, &transaction, false)
 		if err = check.rejection; err == nil {
-			err = state.Parameters().CheckFunds(&transaction, check.balance)
+			err = state.CheckFunds(&transaction, check.balance)
 		}
 		if err == nil {
 			s.transactions, s.checks = append(s.transactions, transaction), append(s.checks, check)

@@ -65,7 +65,7 @@ func GetReason(outcome error) string {
 	case errors.Is(outcome, ErrNotVerified):
 		return "not_verified"
 	default:
-		return ledger.GetRelayReason(outcome)
+		return string(ledger.GetRelayReason(outcome))
 	}
 }
 

@@ -48,8 +48,7 @@ func buildBatchPage(block *chain.Block, key pageKey) *proofrelayv1.ListOutgoingB
 			break
 		}
 		if count := len(page.Channels); count == 0 || page.Channels[count-1].ChannelId != batch.StreamID {
-			outgoing, _ := channels.GetChannel(batch.StreamID)
-			page.Channels = append(page.Channels, convertChannel(outgoing))
+			page.Channels = append(page.Channels, convertStream(channels, batch.StreamID))
 		}
 		converted := convertBatch(batch)
 		page.Batches = append(page.Batches, converted)
@@ -83,7 +82,7 @@ func buildReceiptPage(block *chain.Block, key pageKey) *proofrelayv1.ListReceipt
 			state, _ := channels.GetReceiveState(id.StreamID)
 			page.Channels = append(page.Channels, convertReceiveState(id.StreamID, state))
 		}
-		page.Receipts = append(page.Receipts, &proofrelayv1.BatchReceipt{ChannelId: id.StreamID, BatchIndex: id.BatchIndex, Credited: credited})
+		page.Receipts = append(page.Receipts, &proofrelayv1.BatchReceipt{ChannelId: id.StreamID, BatchIndex: id.BatchIndex, Credited: credited.Credited})
 	}
 	return page
 }
@@ -100,8 +99,8 @@ func (s *service) GetWatermarks(_ context.Context, request *connect.Request[proo
 	}
 	response := &proofrelayv1.GetWatermarksResponse{Height: block.Height}
 	for _, channelID := range request.Msg.SendChannelIds {
-		if outgoing, found := block.State.Channels().GetChannel(channelID); found {
-			response.SendChannels = append(response.SendChannels, convertChannel(outgoing))
+		if _, found := block.State.Channels().GetSendState(channelID); found {
+			response.SendChannels = append(response.SendChannels, convertStream(block.State.Channels(), channelID))
 		}
 	}
 	for _, channelID := range request.Msg.ReceiveChannelIds {
@@ -116,14 +115,16 @@ func convertPosition(id protocol.BatchID) *proofrelayv1.BatchPosition {
 	return &proofrelayv1.BatchPosition{ChannelId: id.StreamID, BatchIndex: id.BatchIndex}
 }
 
-func convertChannel(outgoing channel.Channel) *proofrelayv1.SendWatermark {
+func convertStream(channels *channel.State, streamID uint64) *proofrelayv1.SendWatermark {
+	state, _ := channels.GetSendState(streamID)
+	outgoing, _ := channels.GetChannel(streamID)
 	return &proofrelayv1.SendWatermark{
-		ChannelId:      outgoing.ID,
-		Ordered:        outgoing.Ordered,
-		NextSequence:   outgoing.SendState.NextSequence,
-		NextBatchIndex: outgoing.SendState.NextBatchIndex,
-		SettledBelow:   outgoing.SendState.SettledBelow,
-		ClosedAt:       outgoing.SendState.ClosedAt,
+		ChannelId:      streamID,
+		Ordered:        outgoing.Ordered || protocol.IsOrderedSharedStream(streamID),
+		NextSequence:   state.NextSequence,
+		NextBatchIndex: state.NextBatchIndex,
+		SettledBelow:   state.SettledBelow,
+		ClosedAt:       state.ClosedAt,
 	}
 }
 

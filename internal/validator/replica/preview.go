@@ -86,7 +86,7 @@ func (r *Replica) executePreview(ctx context.Context, received *preview) (err er
 	defer close(received.finished)
 	ctx, cancel := context.WithTimeout(ctx, proposalFetchTimeout)
 	defer cancel()
-	if resolved, rejection := resolveItems(ctx, received.proposal, r.options.Bodies.ResolveProposal); rejection == nil {
+	if resolved, rejection := resolveItems(ctx, received.parent, received.proposal, r.options.Bodies.ResolveProposal); rejection == nil {
 		waitForSync := r.startBodySync(resolved.block)
 		if result, rejection := r.computeResult(received.parent, resolved.block); rejection == nil {
 			received.block, received.result = resolved.block, result

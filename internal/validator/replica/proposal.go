@@ -88,7 +88,7 @@ func (r *Replica) resolveProposal(ctx context.Context, proposal consensus.Propos
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(1+r.fetchTimeoutCount)*proposalFetchTimeout)
 	defer cancel()
-	resolved, err := resolveItems(ctx, proposal, r.options.Bodies.ResolveProposal)
+	resolved, err := resolveItems(ctx, r.state, proposal, r.options.Bodies.ResolveProposal)
 	if errors.Is(err, bodies.ErrUnavailable) {
 		r.fetchTimeoutCount++
 	}
@@ -97,8 +97,11 @@ func (r *Replica) resolveProposal(ctx context.Context, proposal consensus.Propos
 
 type bodyResolver func(context.Context, *ledger.BlockItems, protocol.Address) (*ledger.Block, error)
 
-func resolveItems(ctx context.Context, proposal consensus.Proposal, resolveBodies bodyResolver) (*execution, error) {
+func resolveItems(ctx context.Context, parent *ledger.State, proposal consensus.Proposal, resolveBodies bodyResolver) (*execution, error) {
 	items, err := ledger.DecodeItems(proposal.Items)
+	if err == nil {
+		err = parent.Limits().CheckItems(items)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -120,7 +120,7 @@ func (r *Replica) executeDecision(ctx context.Context, proposal consensus.Propos
 	}
 	ctx, cancel := context.WithTimeout(ctx, finalizedFetchTimeout)
 	defer cancel()
-	resolved, err := resolveItems(ctx, proposal, r.options.Bodies.ResolveFinalized)
+	resolved, err := resolveItems(ctx, r.state, proposal, r.options.Bodies.ResolveFinalized)
 	if err != nil {
 		return nil, err
 	}

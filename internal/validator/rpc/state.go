@@ -61,19 +61,21 @@ func (s *ledgerService) ListChannels(_ context.Context, request *connect.Request
 }
 
 func (s *ledgerService) describeChannel(outgoing channel.Channel) *proofrelayv1.Channel {
+	channels := s.Tip.Latest().State.Channels()
+	stream, _ := channels.GetSendState(channels.GetStreamID(&outgoing))
 	description := &proofrelayv1.Channel{
 		ChannelId:      outgoing.ID,
 		Ordered:        outgoing.Ordered,
 		Shared:         outgoing.Shared,
-		NextSequence:   outgoing.SendState.NextSequence,
-		NextBatchIndex: outgoing.SendState.NextBatchIndex,
-		SettledBelow:   outgoing.SendState.SettledBelow,
+		NextSequence:   outgoing.NextSequence,
+		NextBatchIndex: stream.NextBatchIndex,
+		SettledBelow:   stream.SettledBelow,
 	}
 	if outgoing.Opener != (protocol.Address{}) {
 		description.Opener = protocol.FormatAddress(s.LedgerID, outgoing.Opener)
 	}
 	if outgoing.IsClosed() {
-		description.ClosedAt = &outgoing.SendState.ClosedAt
+		description.ClosedAt = &outgoing.ClosedAt
 	}
 	return description
 }

@@ -62,7 +62,7 @@ func (s *ledgerService) GetStatus(context.Context, *connect.Request[proofrelayv1
 	for _, validator := range state.Validators() {
 		response.Validators = append(response.Validators, &proofrelayv1.Validator{PublicKey: validator.PublicKey.String(), Power: validator.Power})
 	}
-	for _, denom := range state.Parameters().Denoms {
+	for _, denom := range state.LedgerParameters().Denoms {
 		response.MinimumFees = append(response.MinimumFees, &proofrelayv1.Coin{Denom: denom.Name, Amount: denom.MinimumFee.String()})
 	}
 	return connect.NewResponse(response), nil

@@ -1,0 +1,130 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/proofrelay/proofrelay/internal/ledger/channel"
+	"github.com/proofrelay/proofrelay/internal/parallel"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// eventLog collects the events of a block, and hashes each one once.
+type eventLog struct {
+	version protocol.Version
+
+	relays         []protocol.Event
+	inclusions     []*protocol.TransactionsIncluded
+	sends          []*protocol.SendsExecuted
+	channelChanges []protocol.ChannelChange
+	feePayments    []protocol.FeePayment
+	listings       []protocol.Event
+
+	batchEvents map[*channel.Batch]protocol.Event
+	hashed      map[protocol.Event]hashedEvent
+}
+
+type hashedEvent struct {
+	protocol.EncodedEvent
+	// entriesHash is the event's leaf under protocol.Trailer.EntriesRoot.
+	entriesHash protocol.Hash
+}
+
+func newEventLog(version protocol.Version) eventLog {
+	return eventLog{version: version, batchEvents: map[*channel.Batch]protocol.Event{}, hashed: map[protocol.Event]hashedEvent{}}
+}
+
+func (l *eventLog) hasEntries() bool { return l.version >= protocol.Version2 }
+
+// addInclusion returns the new entry, which is valid until the next call.
+func (l *eventLog) addInclusion(transaction *Transaction) *protocol.IncludedTransaction {
+	if len(l.inclusions) == 0 || len(l.inclusions[len(l.inclusions)-1].Transactions) == protocol.MaxEventEntries {
+		// A block that has filled one event is likely to fill the next.
+		entries := make([]protocol.IncludedTransaction, 0, min(len(l.inclusions), 1)*protocol.MaxEventEntries)
+		l.inclusions = append(l.inclusions, &protocol.TransactionsIncluded{Detailed: l.hasEntries(), Transactions: entries})
+	}
+	last := l.inclusions[len(l.inclusions)-1]
+	last.Transactions = append(last.Transactions, protocol.IncludedTransaction{ID: transaction.ID, Kind: transaction.Kind})
+	return &last.Transactions[len(last.Transactions)-1]
+}
+
+func (l *eventLog) addSend(transaction *Transaction) {
+	if len(l.sends) == 0 || len(l.sends[len(l.sends)-1].Sends) == protocol.MaxEventEntries {
+		l.sends = append(l.sends, &protocol.SendsExecuted{
+			Sends: make([]protocol.ExecutedSend, 0, min(len(l.sends), 1)*protocol.MaxEventEntries),
+		})
+	}
+	last := l.sends[len(l.sends)-1]
+	last.Sends = append(last.Sends, protocol.ExecutedSend{ID: transaction.ID, Sender: transaction.Sender, Payment: transaction.getPayment()})
+}
+
+func (l *eventLog) appendBatchEvents(events []protocol.Event, batches []*channel.Batch) []protocol.Event {
+	for _, batch := range batches {
+		if l.batchEvents[batch] == nil {
+			l.batchEvents[batch] = &protocol.BatchSent{Batch: batch.BatchHeader, Packets: batch.Body}
+		}
+		events = append(events, l.batchEvents[batch])
+	}
+	return events
+}
+
+// hashFullEvents hashes ahead of time the events that cannot change any more.
+func (l *eventLog) hashFullEvents(fullBatches []*channel.Batch) {
+	events := l.appendBatchEvents(nil, fullBatches)
+	events = appendEvents(events, l.inclusions[:max(1, len(l.inclusions))-1])
+	events = appendEvents(events, l.sends[:max(1, len(l.sends))-1])
+	for index, hashed := range l.hashEvents(events) {
+		l.hashed[events[index]] = hashed
+	}
+}
+
+func appendEvents[E protocol.Event](events []protocol.Event, added []E) []protocol.Event {
+	for _, event := range added {
+		events = append(events, event)
+	}
+	return events
+}
+
+// listEvents returns all events but the summary, in block order.
+func (l *eventLog) listEvents(batches []*channel.Batch) []protocol.Event {
+	events := l.appendBatchEvents(appendEvents(appendEvents(l.relays, l.inclusions), l.sends), batches)
+	for changes := range slices.Chunk(l.channelChanges, protocol.MaxEventEntries) {
+		events = append(events, &protocol.ChannelsChanged{Changes: changes})
+	}
+	for payments := range slices.Chunk(l.feePayments, protocol.MaxEventEntries) {
+		events = append(events, &protocol.ValidatorFeesPaid{Payments: payments})
+	}
+	return append(events, l.listings...)
+}
+
+func (l *eventLog) hashEvents(events []protocol.Event) []hashedEvent {
+	hashed := make([]hashedEvent, len(events), len(events)+1)
+	parallel.ForEach(len(events), func(index int) { hashed[index] = l.hashEvent(events[index]) })
+	return hashed
+}
+
+func (l *eventLog) hashEvent(event protocol.Event) hashedEvent {
+	hashed, found := l.hashed[event]
+	if found {
+		return hashed
+	}
+	hashed.EncodedEvent = protocol.EncodeEvent(event)
+	if l.hasEntries() {
+		hashed.entriesHash = protocol.HashEventEntries(event)
+	}
+	return hashed
+}
+
+// commitEvents sets the roots of all the block's events in trailer, and returns their encodings.
+func (l *eventLog) commitEvents(events []hashedEvent, trailer *protocol.Trailer) []protocol.EncodedEvent {
+	encoded := make([]protocol.EncodedEvent, len(events))
+	entriesHashes := make([]protocol.Hash, len(events))
+	for index := range events {
+		encoded[index] = events[index].EncodedEvent
+		entriesHashes[index] = events[index].entriesHash
+	}
+	trailer.EventsRoot = protocol.ComputeEventsRoot(encoded)
+	if l.hasEntries() {
+		trailer.EntriesRoot = protocol.ComputeMerkleRoot(entriesHashes)
+	}
+	return encoded
+}

@@ -1,0 +1,116 @@
+package ledger
+
+import "fmt"
+
+// A transaction sees the state before the block's first one, less the costs of its own sender's earlier
+// transactions. What other transactions create (a Send's credit, a channel, a recovered client) is usable
+// from the next block. Senders are thus independent, and bundles run in two passes:
+//
+//  1. chargeTransaction decides and debits, in parallel across senders and in order for each.
+//  2. recordTransaction assigns sequences and channel IDs, in block order.
+//
+// Governance operations cost nothing and depend on each other, so the second pass decides them. An
+// outflow limit also couples the senders, so bundles that could reach one run both passes per transaction.
+
+// charge is a transaction that waits for the first pass.
+type charge struct {
+	transaction *Transaction
+	failure     *error
+}
+
+// bundleOutcome is an executed bundle.
+type bundleOutcome struct {
+	*Bundle
+	failures     []error // by transaction index; nil for a success
+	failureCount int
+}
+
+func (o bundleOutcome) iterateFailures(yield func(*Transaction, error) bool) {
+	for index := 0; o.failureCount > 0 && index < len(o.failures); index++ {
+		if failure := o.failures[index]; failure != nil && !yield(&o.Transactions[index], failure) {
+			return
+		}
+	}
+}
+
+func (o bundleOutcome) iterateSuccesses(yield func(*Transaction) bool) {
+	for index, failure := range o.failures {
+		if failure == nil && !yield(&o.Transactions[index]) {
+			return
+		}
+	}
+}
+
+// applyBundles executes bundles. Dividing a block's bundles over several calls changes no result, and neither
+// does removing transactions that fail.
+func (e *execution) applyBundles(bundles []*Bundle) []bundleOutcome {
+	outcomes := make([]bundleOutcome, len(bundles))
+	for index, bundle := range bundles {
+		outcomes[index] = bundleOutcome{Bundle: bundle, failures: make([]error, len(bundle.Transactions))}
+	}
+	isSerial := e.canExceedOutflow(bundles)
+	if !isSerial {
+		e.reserveCharges(bundles)
+		e.chargeInParallel(outcomes)
+	}
+	for outcomeIndex := range outcomes {
+		outcome := &outcomes[outcomeIndex]
+		for index, failure := range outcome.failures {
+			if isSerial {
+				failure = e.chargeTransaction(&e.shards[outcome.shardIndexes[index]], &outcome.Transactions[index])
+			}
+			if failure == nil {
+				failure = e.recordTransaction(&outcome.Transactions[index])
+			}
+			if failure != nil {
+				outcome.failures[index] = failure
+				outcome.failureCount++
+			}
+		}
+	}
+	e.unhashedOutcomes = append(e.unhashedOutcomes, outcomes...)
+	return outcomes
+}
+
+func (e *execution) chargeInParallel(outcomes []bundleOutcome) {
+	for _, outcome := range outcomes {
+		for index, shardIndex := range outcome.shardIndexes {
+			shard := &e.shards[shardIndex]
+			shard.charges = append(shard.charges, charge{transaction: &outcome.Transactions[index], failure: &outcome.failures[index]})
+		}
+	}
+	e.runShards()
+}
+
+// includeOutcome makes an executed bundle, with its failed transactions, part of the block. If it fails, the block
+// cannot hold that bundle, and nothing more has changed.
+func (e *execution) includeOutcome(outcome bundleOutcome) error {
+	for transaction, failure := range outcome.iterateFailures {
+		if err := e.checkSkippable(transaction, failure); err != nil {
+			return fmt.Errorf("transaction %s: %w", transaction.ID, err)
+		}
+	}
+	used := e.load
+	used.addOutcome(outcome)
+	if err := e.limits.checkLoad(&used); err != nil {
+		return err
+	}
+	e.load = used
+	for transaction, failure := range outcome.iterateFailures {
+		e.skipped = append(e.skipped, SkippedTransaction{ID: transaction.ID, Reason: failure})
+	}
+	return nil
+}
+
+// reserveCharges sizes the queues exactly: growing them would allocate five times as much.
+func (e *execution) reserveCharges(bundles []*Bundle) {
+	var counts [shardCount]int
+	for _, bundle := range bundles {
+		for index, count := range bundle.shardSizes {
+			counts[index] += int(count)
+		}
+	}
+	for index, count := range counts {
+		e.shards[index].charges = make([]charge, 0, count)
+	}
+}

@@ -1,0 +1,107 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/ledger/bank"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// flow counts the tokens of a denom with a protocol.FlowLimit that crossed the ledger's boundary in the
+// current window. Each count includes the packets' delivery shares.
+//
+// Net outflow is sent - credited. Net inflow is credited - acknowledged, and not credited - sent: a hostile
+// counterparty decides what is refunded, and could otherwise raise its quota with transfers that it later
+// refunds to itself.
+type flow struct {
+	// startHeight is the first block of the window, or 0 without a limit.
+	startHeight uint64
+	// sent excludes the packets of this window that were refunded.
+	sent         protocol.Amount
+	credited     protocol.Amount
+	acknowledged protocol.Amount
+}
+
+// isWithinLimit reports whether count + added - opposite <= limit. A zero limit is none.
+func isWithinLimit(count, added, opposite, limit protocol.Amount) bool {
+	total, ok := count.Add(added)
+	net, isPositive := total.Sub(opposite)
+	return limit.IsZero() || (ok && (!isPositive || net.Cmp(limit) <= 0))
+}
+
+func (f *flow) allowsOutflow(limit *protocol.FlowLimit, amount protocol.Amount) bool {
+	return isWithinLimit(f.sent, amount, f.credited, limit.MaxOutflow)
+}
+
+func (f *flow) allowsInflow(limit *protocol.FlowLimit, amount protocol.Amount) bool {
+	return isWithinLimit(f.credited, amount, f.acknowledged, limit.MaxInflow)
+}
+
+// addFlow adds amount to count, one of the fields of f, if the denom has a limit. Tokens can cross many times,
+// so a count can overflow; isWithinLimit refuses that where the count is limited.
+func (f *flow) addFlow(count *protocol.Amount, amount protocol.Amount) {
+	if sum, ok := count.Add(amount); ok && f.startHeight != 0 {
+		*count = sum
+	}
+}
+
+// undoOutflow takes back a refunded packet of sourceHeight. One from an earlier window is not in sent.
+func (f *flow) undoOutflow(sourceHeight uint64, amount protocol.Amount) {
+	if remaining, ok := f.sent.Sub(amount); ok && sourceHeight >= f.startHeight {
+		f.sent = remaining
+	}
+}
+
+func (m *metadata) checkOutflow(transaction *Transaction, denom bank.DenomIndex) error {
+	limit := &m.table.Denoms[denom].FlowLimit
+	current := &m.denomStates[denom].flow
+	if limit.WindowSeconds == 0 || current.allowsOutflow(limit, transaction.getOutflow()) {
+		return nil
+	}
+	return protocol.Rejectf(protocol.CodeFlowLimitExceeded, "amount", transaction.getAmount(),
+		"the net outflow of %s would exceed %s; the next window starts at height %d",
+		transaction.denom.Value(), limit.MaxOutflow, current.startHeight+m.countWindowBlocks(limit))
+}
+
+func (m *metadata) countWindowBlocks(limit *protocol.FlowLimit) uint64 {
+	return m.parameters.view.Schedule.CountBlocks(time.Duration(limit.WindowSeconds) * time.Second)
+}
+
+// advanceFlowWindows starts the windows that begin with the next block. Changing a limit keeps the counts.
+func (e *execution) advanceFlowWindows() {
+	nextHeight := e.height + 1
+	for index := range e.denomStates {
+		current := &e.denomStates[index].flow
+		switch windowBlocks := e.countWindowBlocks(&e.table.Denoms[index].FlowLimit); {
+		case windowBlocks == 0:
+			*current = flow{}
+		case current.startHeight == 0 || nextHeight-current.startHeight >= windowBlocks:
+			*current = flow{startHeight: nextHeight}
+		}
+	}
+}
+
+// canExceedOutflow reports whether bundles would exceed an outflow limit if all their transfers succeeded.
+func (e *execution) canExceedOutflow(bundles []*Bundle) bool {
+	if !e.table.hasFlowLimits {
+		return false
+	}
+	var outflows denomSums
+	for _, bundle := range bundles {
+		for index := range bundle.Transactions {
+			transaction := &bundle.Transactions[index]
+			denom := e.GetDebitKey(transaction).Denom
+			isLimited := transaction.Kind == protocol.OperationTransfer && denom != unlistedDenom &&
+				!e.table.Denoms[denom].FlowLimit.MaxOutflow.IsZero()
+			if isLimited && !outflows.addAmount(denom, transaction.getOutflow()) {
+				return true
+			}
+		}
+	}
+	for _, sum := range outflows {
+		if !e.denomStates[sum.denom].flow.allowsOutflow(&e.table.Denoms[sum.denom].FlowLimit, sum.amount) {
+			return true
+		}
+	}
+	return false
+}

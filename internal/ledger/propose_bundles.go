@@ -1,0 +1,105 @@
+package ledger
+
+import "slices"
+
+// executeCandidates executes candidates in order until the block is full, and returns how many it used. Each
+// round takes the bundles that would fit if all their transactions succeeded, so failures use no capacity.
+func (b *ProposalBuilder) executeCandidates(candidates []*Bundle) (consumedCount int) {
+	for consumedCount < len(candidates) {
+		remaining := candidates[consumedCount:]
+		round := remaining[:b.countWholeBundles(remaining)]
+		consumedCount += len(round)
+		isRepacked := len(round) == 0
+		if isRepacked {
+			isFull := b.block.counts.Transactions == b.block.limits.MaxTransactions
+			if isFull || b.block.isVersion1() || !b.budget.hasCapacity(newItemCost(itemWeight{lane: transactionLane}, 0)) {
+				break
+			}
+			round = b.selectTransactions(remaining[0])
+			consumedCount++
+		}
+		for _, outcome := range b.block.applyBundles(round) {
+			b.addOutcome(outcome, isRepacked)
+		}
+	}
+	return consumedCount
+}
+
+// countWholeBundles returns the length of the longest prefix of bundles that the block can take unchanged.
+func (b *ProposalBuilder) countWholeBundles(bundles []*Bundle) int {
+	budget := b.budget
+	executed := b.block.load.executed
+	for index, bundle := range bundles {
+		cost := newItemCost(weighBundle(bundle), 0)
+		executed.addLoad(bundle.load, 1)
+		if !budget.hasCapacity(cost) || b.block.limits.findExceededResource(&executed) >= 0 || b.hasDeferredSender(bundle) {
+			return index
+		}
+		budget.reserveCapacity(cost)
+	}
+	return len(bundles)
+}
+
+func (b *ProposalBuilder) hasDeferredSender(bundle *Bundle) bool {
+	return len(b.deferredSenders) > 0 && slices.ContainsFunc(bundle.Transactions, func(transaction Transaction) bool {
+		return b.deferredSenders[transaction.Sender]
+	})
+}
+
+// selectTransactions returns at most one new bundle, with those transactions of bundle that apply to the parent and that
+// fit. A sender that has used up a scarce resource thus delays nobody whose transactions do not need it.
+func (b *ProposalBuilder) selectTransactions(bundle *Bundle) []*Bundle {
+	var selected []Transaction
+	executed := b.block.load.executed
+	weight := itemWeight{lane: transactionLane}
+	for index := range bundle.Transactions {
+		transaction := &bundle.Transactions[index]
+		if b.deferredSenders[transaction.Sender] || b.block.base.CheckTransaction(transaction) != nil {
+			continue
+		}
+		nextExecuted := executed
+		nextExecuted.addLoad(transaction.getLoad(), 1)
+		nextWeight := weight
+		nextWeight.addTransaction(transaction)
+		if b.block.limits.findExceededResource(&nextExecuted) >= 0 || !b.budget.hasCapacity(newItemCost(nextWeight, 0)) {
+			b.deferredSenders[transaction.Sender] = true
+			continue
+		}
+		executed = nextExecuted
+		weight = nextWeight
+		selected = append(selected, *transaction)
+	}
+	// Part of a bundle is within a bundle's limits, so this fails only if selected is empty.
+	if repacked, err := NewBundle(selected); err == nil {
+		return []*Bundle{repacked}
+	}
+	return nil
+}
+
+// addOutcome includes a bundle with few failures as it is, because peers already hold its body.
+// Otherwise it includes only the successes, so that failing transactions cannot fill a block for free.
+// Governance operations have a low limit, so a bundle that holds one may have no failure.
+func (b *ProposalBuilder) addOutcome(outcome bundleOutcome, isRepacked bool) {
+	hasFewFailures := outcome.failureCount == 0 ||
+		(2*outcome.failureCount <= len(outcome.Transactions) && outcome.governanceCount == 0)
+	if hasFewFailures && b.block.includeOutcome(outcome) == nil {
+		b.includeBundle(outcome.Bundle, isRepacked)
+		return
+	}
+	var successes []Transaction
+	for transaction := range outcome.iterateSuccesses {
+		successes = append(successes, *transaction)
+	}
+	if repacked, err := NewBundle(successes); err == nil {
+		b.block.load.executed.addLoad(repacked.load, 1)
+		b.includeBundle(repacked, true)
+	}
+}
+
+func (b *ProposalBuilder) includeBundle(bundle *Bundle, isRepacked bool) {
+	if isRepacked {
+		b.repackedBundles = append(b.repackedBundles, bundle)
+	}
+	b.budget.reserveCapacity(newItemCost(weighBundle(bundle), 0))
+	b.bundles = append(b.bundles, bundle)
+}

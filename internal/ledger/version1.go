@@ -1,0 +1,112 @@
+package ledger
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// This file has every rule in which version 1 differs, other than the layout in channel/version1.go. Until
+// either ledger schedules its upgrade, validators of release 0.1.0 may run beside this code, so each root,
+// snapshot and decision of validity must equal that release's.
+
+// Limits of a version 1 block.
+const (
+	// MaxBlockTransactions bounds user transactions, and separately the packets of the delivered
+	// batches and those of the settled batches.
+	MaxBlockTransactions = 1_500_000
+	// MaxLaneBytes bounds the envelopes and bodies of each lane, inline or not.
+	MaxLaneBytes = 384 << 20
+)
+
+var version1Limits = BlockLimits{
+	MaxTransactions:     MaxBlockTransactions,
+	MaxSignatures:       MaxBlockTransactions + MaxBlockGovernanceOperations*protocol.MaxValidators,
+	MaxBundleBytes:      MaxLaneBytes,
+	MaxDeliveredPackets: MaxBlockTransactions,
+	MaxDeliveryBytes:    MaxLaneBytes,
+	MaxSettledPackets:   MaxBlockTransactions,
+
+	maxListedTransactions: MaxBlockTransactions,
+	maxEnvelopeBytes:      MaxLaneBytes,
+	maxExecuted:           quota{math.MaxInt32, math.MaxInt32, math.MaxInt32, math.MaxInt32},
+	freeSkippedBytes:      math.MaxInt32,
+	freeSkippedSignatures: math.MaxInt32,
+}
+
+func (m *metadata) isVersion1() bool { return m.active.Version == protocol.Version1 }
+
+// hasVersion1Encoding reports whether the metadata has nothing that release 0.1.0 cannot store.
+func (m *metadata) hasVersion1Encoding() bool {
+	return m.isVersion1() && m.scheduledUpgrade == Upgrade{} && m.client.ActivationHeight() == 0
+}
+
+// checkVersion1Operation refuses an operation that a transaction without a network ID cannot carry.
+func checkVersion1Operation(operation protocol.Operation) error {
+	governance, isGovernance := operation.(*protocol.Governance)
+	if operation.Kind() == protocol.OperationCloseChannel || (isGovernance && governance.Action > protocol.ActionUpgrade) {
+		return protocol.Rejectf(protocol.CodeInvalidField, "operation", operation.Kind(),
+			"needs protocol version 2, but the transaction has no network_id")
+	}
+	return nil
+}
+
+// checkSkippable returns why a block cannot hold transaction, which failed. Version 2 skips any. Release 0.1.0
+// refuses a block that has an unknown denom, a low fee or an encoding that it does not know. So that no single
+// proposer can split the two releases, the same holds for an ActionUpgrade that lacks its quorum.
+func (m *metadata) checkSkippable(transaction *Transaction, failure error) error {
+	if !m.isVersion1() {
+		return nil
+	}
+	governance := transaction.getGovernance()
+	if !transaction.isVersion1 || (governance != nil && governance.Action == protocol.ActionUpgrade) {
+		return failure
+	}
+	if governance != nil {
+		return nil
+	}
+	return m.checkFee(transaction, m.GetDebitKey(transaction).Denom)
+}
+
+// checkVersion1Delivery refuses a batch of a shared stream, which an honest counterparty sends only after it has
+// verified this ledger's upgrade.
+func (m *metadata) checkVersion1Delivery(header *protocol.BatchHeader) error {
+	if m.isVersion1() && protocol.IsSharedStream(header.StreamID) {
+		return ErrUpgradePending
+	}
+	return nil
+}
+
+// finishVersion1 executes a block whose relay messages precede its transactions.
+func (x *Execution) finishVersion1(proposer protocol.Address, relays []*Relay) (*Result, error) {
+	if err := x.applyRelays(relays); err != nil {
+		return nil, err
+	}
+	if err := x.applyBundles(x.queuedBundles); err != nil {
+		return nil, fmt.Errorf("block %d: %w", x.block.height, err)
+	}
+	x.block.finishVersion1Transactions(proposer)
+	return x.block.finishBlock(proposer), nil
+}
+
+// finishVersion1 builds a block whose relay messages precede its transactions.
+func (b *ProposalBuilder) finishVersion1(proposer protocol.Address, relays []*Relay) {
+	b.addRelays(relays)
+	b.executeCandidates(b.queuedBundles)
+	b.block.finishVersion1Transactions(proposer)
+}
+
+// finishVersion1Transactions pays the validators' whole share of the fees to the proposer.
+func (e *execution) finishVersion1Transactions(proposer protocol.Address) {
+	for _, sum := range e.distributeCharges() {
+		e.creditAccount(proposer, sum.denom, sum.amount)
+	}
+}
+
+// migrateToVersion2 converts the state at the end of the last version 1 block, or of a version 2 genesis. The
+// next block's transactions are then admitted and executed against a parent of their own version.
+func (e *execution) migrateToVersion2() {
+	e.channels.MigrateToVersion2()
+	e.storeParameters()
+}
