@@ -30,7 +30,7 @@ func (m *measurement) waitForDrain(ctx context.Context) (err error) {
 	// A timeout is not an error here: the report's counts show what is left.
 	_ = poll.WaitUntil(ctx, pollInterval, func() bool {
 		counts := m.tracker.GetTotals()
-		return counts.CountUnsaved() == 0 && counts.CountPending() == 0
+		return counts.CountUnsaved() == 0 && counts.CountPending() == 0 && m.tracker.CountRunningWallets() == 0
 	})
 	if errors.Is(ctx.Err(), context.Canceled) {
 		return nil

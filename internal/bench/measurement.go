@@ -5,11 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/audit"
@@ -25,22 +24,30 @@ import (
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
 	"github.com/proofrelay/proofrelay/internal/bench/tracker"
 	"github.com/proofrelay/proofrelay/internal/bench/violation"
+	"github.com/proofrelay/proofrelay/internal/bench/wallet"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const (
-	// preparationTimeout bounds the start of the validators, and then the opening of channels.
+	// preparationTimeout bounds the start of the validators, and channelTimeout the preparation of channels.
+	channelTimeout     = 30 * time.Minute
 	preparationTimeout = 5 * time.Minute
 	pollInterval       = 200 * time.Millisecond
 	progressInterval   = 10 * time.Second
+	// startDelay lets the processes of wallets and customers start before offset 0.
+	startDelay = time.Second
+	// minCustomerDuration exercises the customers also beside a trace of a few rows.
+	minCustomerDuration = 5 * time.Second
 )
 
 // environment is the running network that a measurement uses.
 type environment struct {
 	networkPath string
-	accounts    *accounts.Set
+	// unproxiedNetworkPath has the endpoints' own addresses, also where networkPath has partition proxies.
+	unproxiedNetworkPath string
+	accounts             *accounts.Set
 	// devnet is nil if the processes are unknown, and injector is nil unless they run on this machine.
 	devnet   *devnet.Devnet
 	injector *faults.Injector
@@ -59,13 +66,14 @@ type measurement struct {
 	// observerClient, whose ledgers are in ledgers, reads blocks and state. loadClient submits.
 	observerClient, loadClient *client.Client
 	ledgers                    [2]*client.Ledger
+	publicEndpointCount        int
 
 	violations violation.Log
 	follower   *follower.Follower
 	tracker    *tracker.Tracker
 	background sync.WaitGroup
-	// isClosingChannels hides blocks from tracker, which does not know the transfers of closers.
-	isClosingChannels atomic.Bool
+	wallets    *wallet.Pool
+	generator  *load.Generator
 
 	// The components below examine the whole network, so only the first shard has them. monitor also
 	// needs devnet, and recorder the scenario's final_replay.
@@ -74,11 +82,10 @@ type measurement struct {
 	relayStats *relaystats.Collector
 	monitor    *monitor.Monitor
 	recorder   *misbehavior.Recorder
-	closers    []*load.ChannelCloser
 }
 
-// measure returns an error if ctx ends or the load cannot start. Later failures are in the report.
-func measure(ctx context.Context, plan *Plan, running environment) (*report.Report, error) {
+// runMeasurement returns an error if ctx ends or the load cannot start. Later failures are in the report.
+func runMeasurement(ctx context.Context, plan *Plan, running environment) (*report.Report, error) {
 	m := &measurement{environment: running, plan: plan, result: report.New()}
 	if err := m.openClients(); err != nil {
 		return nil, err
@@ -105,25 +112,22 @@ func measure(ctx context.Context, plan *Plan, running environment) (*report.Repo
 
 func (m *measurement) isFirstShard() bool { return m.plan.Shard.Index == 0 }
 
-func (m *measurement) openClients() (err error) {
-	if m.observerClient, err = client.Open(m.networkPath); err != nil {
-		return err
-	}
-	m.ledgers = m.observerClient.Ledgers()
-	for index, ledger := range m.ledgers {
-		if ledger.ID() != scenario.Ledgers[index].ID {
-			return fmt.Errorf("%s: ledgers[%d].id is %q, expected %q", m.networkPath, index, ledger.ID(), scenario.Ledgers[index].ID)
-		}
-	}
-	m.fee = m.ledgers[0].Config().Denoms[0].MinimumFee
-	m.loadClient, err = client.Open(m.networkPath)
-	return err
-}
-
 // startObservers starts everything that follows the ledgers. A failure of one calls abort.
 func (m *measurement) startObservers(ctx context.Context, abort context.CancelCauseFunc) {
-	m.follower, m.tracker = follower.New(m.ledgers), tracker.New(&m.violations, m.isOnlySender)
-	m.follower.AddConsumer(m.trackBlock)
+	reserved := accounts.ListReserved(len(scenario.ExpandCounts(m.plan.Scenario.Customers)))
+	m.follower = follower.New(m.ledgers)
+	m.tracker = tracker.New(&m.violations, m.isOnlySender, slices.Collect(maps.Keys(reserved))...)
+	m.wallets = wallet.NewPool(m.tracker, abort)
+	m.follower.AddConsumer(func(ctx context.Context, block *follower.Block) error {
+		if err := m.wallets.Synchronize(ctx); err != nil {
+			return err
+		}
+		return m.tracker.ConsumeBlock(ctx, block)
+	})
+	m.generator = load.NewGenerator(ctx, load.Options{
+		Scenario: m.plan.Scenario, Workload: m.plan.Workload, Accounts: m.accounts, Fee: m.fee, IsNewNetwork: m.isOnlySender,
+		Ledgers: m.loadClient.Ledgers(), Follower: m.follower, Tracker: m.tracker, Wallets: m.wallets,
+	})
 	if m.isFirstShard() {
 		m.auditor = audit.NewChecker(audit.Start{LedgerID: m.ledgers[0].ID()}, audit.Start{LedgerID: m.ledgers[1].ID()})
 		m.follower.AddConsumer(func(_ context.Context, block *follower.Block) error {
@@ -134,7 +138,7 @@ func (m *measurement) startObservers(ctx context.Context, abort context.CancelCa
 		m.relayStats = relaystats.NewCollector(m.ledgers)
 		m.follower.AddConsumer(m.relayStats.ConsumeBlock)
 		m.background.Go(func() { abort(m.relayStats.InspectBlocks(ctx)) })
-		m.createChannelClosers()
+
 		if m.plan.Scenario.FinalReplay {
 			m.recorder = misbehavior.NewRecorder(m.observerClient)
 			m.background.Go(func() { m.recorder.Run(ctx) })
@@ -145,23 +149,21 @@ func (m *measurement) startObservers(ctx context.Context, abort context.CancelCa
 
 // applyLoad runs the load, the faults and the drain, and records the transfers' outcomes.
 func (m *measurement) applyLoad(ctx context.Context) error {
-	generator := load.NewGenerator(ctx, load.Options{
-		Scenario: m.plan.Scenario, Workload: m.plan.Workload, Accounts: m.accounts, Fee: m.fee,
-		Ledgers: m.loadClient.Ledgers(), Follower: m.follower, Tracker: m.tracker,
-	})
-	defer func() { m.recordGeneratorStatistics(generator.Stop()) }()
-	if err := m.prepareLedgers(ctx, generator); err != nil {
+	defer func() {
+		m.recordGeneratorStatistics(m.generator.Stop())
+		m.recordWalletStatistics(m.wallets.Stop(ctx))
+	}()
+	if err := m.prepareLedgers(ctx); err != nil {
 		return fmt.Errorf("prepare the ledgers: %w", errors.Join(err, context.Cause(ctx)))
 	}
-	if err := m.closeChannels(ctx); err != nil {
-		return err
-	}
+
 	if err := m.selectStartTime(); err != nil {
 		return err
 	}
 	if m.isFirstShard() {
 		m.relayStats.ResetBlockTimings()
 	}
+	m.startWallets()
 	activeDuration := max(m.plan.Workload.Duration, m.plan.Scenario.GetFaultsEnd())
 	stopSampling := m.startSampling(ctx, activeDuration)
 	defer stopSampling()
@@ -169,46 +171,43 @@ func (m *measurement) applyLoad(ctx context.Context) error {
 	// The margin lets the last transfers be offered when drain_s is 0.
 	drainCtx, cancel := context.WithDeadline(ctx, m.startTime.Add(activeDuration+max(m.plan.Scenario.Drain.Duration(), time.Second)))
 	defer cancel()
-	var faultsErr error
+	var faultsErr, customersErr error
 	var injection sync.WaitGroup
 	injection.Go(func() { faultsErr = m.applyFaults(ctx) })
-	if err := generator.Run(drainCtx, m.startTime); err != nil {
+	injection.Go(func() { customersErr = m.runCustomers(ctx) })
+	if err := m.generator.Run(drainCtx, m.startTime); err != nil {
 		m.recordError(fmt.Errorf("part of the load was not offered: %w", err))
 	}
 	injection.Wait()
 	m.recordError(faultsErr)
+	m.recordError(customersErr)
 	m.recordError(m.waitForDrain(drainCtx))
 	m.waitForBehaviors(drainCtx)
 	m.recordTransfers(m.tracker.Finish(time.Now()))
 	return nil
 }
 
-// prepareLedgers catches up with both ledgers and opens the scenario's channels.
-func (m *measurement) prepareLedgers(ctx context.Context, generator *load.Generator) error {
-	ctx, cancel := context.WithTimeout(ctx, preparationTimeout)
-	defer cancel()
-	group, groupCtx := errgroup.WithContext(ctx)
+// prepareLedgers catches up with both ledgers and prepares the scenario's channels.
+func (m *measurement) prepareLedgers(ctx context.Context) error {
+	startupCtx, cancelStartup := context.WithTimeout(ctx, preparationTimeout)
+	defer cancelStartup()
 	for index, ledger := range m.loadClient.Ledgers() {
-		group.Go(func() error {
-			tip, err := ledger.WaitForBlock(groupCtx, 0)
-			if err == nil {
-				err = poll.WaitUntil(groupCtx, pollInterval, func() bool { return m.follower.HasConsumed(index, tip.Height()) })
-			}
-			if err == nil && m.isFirstShard() {
-				err = load.OpenIdleChannels(groupCtx, ledger, m.plan.Scenario.IdleChannels[ledger.ID()])
-			}
+		tip, err := ledger.WaitForBlock(startupCtx, 0)
+		if err == nil {
+			err = poll.WaitUntil(startupCtx, pollInterval, func() bool { return m.follower.HasConsumed(index, tip.Height()) })
+		}
+		if err != nil {
 			return err
-		})
+		}
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return generator.OpenOrderedChannels(ctx)
+	ctx, cancel := context.WithTimeout(ctx, channelTimeout)
+	defer cancel()
+	return m.generator.PrepareChannels(ctx, m.isFirstShard())
 }
 
 func (m *measurement) selectStartTime() error {
 	if m.startTime.IsZero() {
-		m.startTime = time.Now().Add(pollInterval)
+		m.startTime = time.Now().Add(startDelay)
 		if m.injector != nil {
 			m.startTime = m.startTime.Add(m.injector.GetLeadTime())
 		}
@@ -236,7 +235,11 @@ func (m *measurement) startSampling(ctx context.Context, expectedDuration time.D
 	if m.devnet != nil && m.isFirstShard() {
 		m.monitor = monitor.New(m.devnet, func() monitor.Progress {
 			counts := m.tracker.GetCounts()
-			return monitor.Progress{HasStarted: [2]bool{counts[0].Offered > 0, counts[1].Offered > 0}, Saved: m.relayStats.CountSentPackets()}
+			return monitor.Progress{
+				HasStarted:        [2]bool{counts[0].Offered > 0, counts[1].Offered > 0},
+				Saved:             m.relayStats.CountSentPackets(),
+				HasRunningWallets: m.tracker.CountRunningWallets() > 0,
+			}
 		})
 		sampling.Go(func() { m.monitor.Run(ctx, m.startTime, expectedDuration) })
 	}

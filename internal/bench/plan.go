@@ -42,7 +42,9 @@ type Plan struct {
 
 // LoadScenario reads the scenario at path and checks its behaviors, report keys and validator settings.
 func LoadScenario(path string) (*scenario.Scenario, error) {
-	definition, err := scenario.Load(path, append([]string{devnet.HonestGroup}, misbehavior.ListBehaviors()...))
+	definition, err := scenario.Load(path, scenario.Behaviors{
+		Relayers: append([]string{devnet.HonestGroup}, misbehavior.ListBehaviors()...),
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +63,7 @@ func LoadPlan(inputs Inputs) (*Plan, error) {
 	plan := &Plan{Inputs: inputs, Scenario: definition}
 	if inputs.TracePath == "" {
 		plan.Workload = workload.NewSynthetic(definition, inputs.Seed, inputs.Shard)
-	} else if plan.Workload, err = workload.OpenTrace(inputs.TracePath, inputs.Shard); err != nil {
+	} else if plan.Workload, err = workload.OpenTrace(inputs.TracePath, definition.TraceClient, inputs.Shard); err != nil {
 		return nil, err
 	}
 	return plan, nil

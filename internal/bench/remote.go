@@ -26,7 +26,7 @@ func MeasureNetwork(ctx context.Context, plan *Plan, networkPath string, startTi
 		return nil, err
 	}
 	remote.startTime = startTime
-	return measure(ctx, plan, remote)
+	return runMeasurement(ctx, plan, remote)
 }
 
 // CheckNetwork sends nothing. It waits for the network of networkPath to drain, and checks its blocks
@@ -38,11 +38,12 @@ func CheckNetwork(ctx context.Context, plan *Plan, networkPath string) (*report.
 	}
 	remote.isObserver = true
 	idle := &scenario.Scenario{Accounts: plan.Scenario.Accounts, Drain: plan.Scenario.Drain}
-	return measure(ctx, &Plan{Inputs: plan.Inputs, Scenario: idle, Workload: workload.NewSynthetic(idle, 0, plan.Shard)}, remote)
+	return runMeasurement(ctx, &Plan{Inputs: plan.Inputs, Scenario: idle, Workload: workload.NewSynthetic(idle, 0, plan.Shard)}, remote)
 }
 
 func openEnvironment(ctx context.Context, plan *Plan, networkPath string) (remote environment, err error) {
 	remote.networkPath = networkPath
+	remote.unproxiedNetworkPath = networkPath
 	if remote.devnet, err = devnet.Open(filepath.Dir(networkPath)); err != nil && !errors.Is(err, devnet.ErrNotFound) {
 		return remote, err
 	}
@@ -60,7 +61,7 @@ type HostOptions struct {
 	StartTime time.Time
 }
 
-// RunHost runs one host's validators and relayers until ctx ends, and then stops them. It returns an
+// RunHost runs one host's processes until ctx ends, and then stops them. It returns an
 // error if one of them has exited by itself.
 func RunHost(ctx context.Context, options HostOptions) (err error) {
 	network, err := devnet.Open(options.Directory)

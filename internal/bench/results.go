@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -12,6 +13,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/bench/report"
 	"github.com/proofrelay/proofrelay/internal/bench/tracker"
 	"github.com/proofrelay/proofrelay/internal/bench/violation"
+	"github.com/proofrelay/proofrelay/internal/bench/wallet"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 )
 
@@ -31,6 +33,7 @@ func (m *measurement) recordTransfers(outcome tracker.Result) {
 		}
 		result.Add(counts)
 		sourceID := m.ledgers[key.SourceIndex].ID()
+		result.RefundedBySource[sourceID] += group.Refunded
 		if len(group.SaveLatency) > 0 {
 			report.GetOrCreate(result.SaveLatency, sourceID).AddSamples(group.SaveLatency)
 		}
@@ -43,7 +46,11 @@ func (m *measurement) recordTransfers(outcome tracker.Result) {
 			phase.CreditLatency.AddSamples(group.CreditLatency)
 		}
 	}
-	result.RejectedByReason, result.Recovery = outcome.RejectedByReason, report.Round(outcome.Recovery.Seconds())
+	if wallets := outcome.Wallets; m.plan.Workload.UsesWallets {
+		result.Wallet = &report.Wallet{Completed: wallets.Completed, Failed: wallets.Failed, Retried: wallets.Retried, Errors: wallets.Errors}
+	}
+	result.RejectedByReason = outcome.RejectedByReason
+	result.Recovery = report.Round(outcome.Recovery.Seconds())
 	result.OfferedRate = report.Divide(float64(result.Offered), m.plan.Workload.Duration.Seconds())
 	result.SavedRate = report.Divide(float64(result.Saved), m.plan.Workload.Duration.Seconds())
 	if count := outcome.RejectedByReason[string(tracker.ReasonUnresolved)]; count > 0 {
@@ -52,11 +59,22 @@ func (m *measurement) recordTransfers(outcome tracker.Result) {
 }
 
 func (m *measurement) recordGeneratorStatistics(statistics load.Statistics) {
+	if len(m.plan.Scenario.Activations) > 0 {
+		upgrade := &report.Upgrade{
+			ActivationHeights: map[string]uint64{}, Refusal: map[string]float64{}, SignedAgain: statistics.SignedAgain,
+		}
+		for index, ledger := range m.ledgers {
+			upgrade.ActivationHeights[ledger.ID()] = m.follower.GetTip(index).Trailer.ActivationHeight
+			upgrade.Refusal[ledger.ID()] = report.Round(statistics.UpgradeRefusal[index].Seconds())
+		}
+		m.result.Upgrade = upgrade
+	}
 	generator := &m.result.LoadGenerator
 	generator.Lag.AddSamples(statistics.Lag)
 	generator.RequestLatency.AddSamples(statistics.RequestLatency)
 	generator.OverloadLatency.AddSamples(statistics.OverloadLatency)
-	generator.FailedRequests, generator.LastError = statistics.FailedRequests, statistics.LastError
+	generator.FailedRequests = statistics.FailedRequests
+	generator.LastError = statistics.LastError
 	generator.ResubmittedRequests = statistics.ResubmittedRequests
 	generator.PeakResidentBytes = monitor.ReadPeakResidentBytes(os.Getpid())
 	var usage syscall.Rusage
@@ -65,10 +83,31 @@ func (m *measurement) recordGeneratorStatistics(statistics load.Statistics) {
 	}
 }
 
+func (m *measurement) recordWalletStatistics(statistics wallet.Statistics) {
+	figures := m.result.Wallet
+	if figures == nil {
+		return
+	}
+	figures.WalletsPerConnection = m.plan.Scenario.WalletsPerConnection
+	figures.Multiplexed = figures.WalletsPerConnection > 1
+	figures.ProcessCount = statistics.ProcessCount
+	figures.PeakConcurrent = statistics.PeakConcurrent
+	figures.Requests = statistics.Requests
+	figures.Bytes = statistics.Bytes
+	figures.Connections = statistics.Connections
+	figures.CPUSeconds = report.Round(statistics.CPUTime.Seconds())
+	if m.monitor != nil {
+		figures.GatewayCPUSeconds = new(report.Round(m.monitor.GetGatewayCPUSeconds()))
+	}
+	figures.ComputeMeans()
+}
+
 // completeReport adds the inputs, and the results of everything that followed the ledgers.
 func (m *measurement) completeReport() {
 	result := m.result
-	result.Scenario, result.Seed, result.Fee = filepath.Base(m.plan.ScenarioPath), m.plan.Seed, m.fee.String()
+	result.Scenario = filepath.Base(m.plan.ScenarioPath)
+	result.Seed = m.plan.Seed
+	result.Fee = m.fee.String()
 	if m.plan.TracePath != "" {
 		result.Trace = filepath.Base(m.plan.TracePath)
 	}
@@ -109,6 +148,7 @@ func (m *measurement) recordNetworkFigures() {
 		return
 	}
 	m.result.RelayFigures = m.relayStats.GetFigures(m.fee, m.devnet.ListProcesses(devnet.RoleRelayer))
-	m.result.DoubleSigns = max(m.result.DoubleSigns, m.monitor.CountConflictingVotes())
+	m.recordError(m.monitor.CheckVoteMetrics())
+	maps.Copy(m.result.MisbehaviorAttempts, m.monitor.CountMisbehaviorAttempts())
 	m.result.ProcessFigures = m.monitor.GetFigures(m.result.RelayBytes, m.plan.Scenario.Growth)
 }

@@ -86,8 +86,9 @@ func runDevnet(ctx context.Context, plan *Plan, layout deployment.Options) (resu
 	if err := network.WaitUntilReady(startupCtx); err != nil {
 		return nil, err
 	}
-	return measure(ctx, plan, environment{
-		networkPath: network.NetworkPath(), accounts: layout.Accounts, devnet: network, injector: injector, isOnlySender: true,
+	return runMeasurement(ctx, plan, environment{
+		networkPath: network.NetworkPath(), unproxiedNetworkPath: deployment.GetUnproxiedNetworkPath(network),
+		accounts: layout.Accounts, devnet: network, injector: injector, isOnlySender: true,
 	})
 }
 

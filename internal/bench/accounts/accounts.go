@@ -20,8 +20,9 @@ const InitialBalance = 1_000_000_000_000_000
 
 const (
 	seedDomain = "proofrelay-bench account"
-	// channelOpenerIndex is outside every Set, so opening channels changes no sender's balance.
-	channelOpenerIndex  = math.MaxUint64
+	// ChannelOpenerIndex is the funded account that opens the harness's shared channels. It is outside every
+	// Set, so that changes no sender's balance.
+	ChannelOpenerIndex  = math.MaxUint64
 	derivationChunkSize = 4096
 )
 
@@ -51,8 +52,23 @@ func Derive(ctx context.Context, count int) (*Set, error) {
 // DeriveKey returns the key of the account at index.
 func DeriveKey(index uint64) protocol.PrivateKey { return protocol.NewPrivateKey(deriveSeed(index)) }
 
-// DeriveChannelOpenerKey returns the key of the funded account that opens the harness's channels.
-func DeriveChannelOpenerKey() protocol.PrivateKey { return DeriveKey(channelOpenerIndex) }
+// DeriveCustomerKeys returns the funded key and the second key of the customer at customerIndex.
+func DeriveCustomerKeys(customerIndex int) [2]protocol.PrivateKey {
+	fundedIndex := ChannelOpenerIndex - 1 - 2*uint64(customerIndex)
+	return [2]protocol.PrivateKey{DeriveKey(fundedIndex), DeriveKey(fundedIndex - 1)}
+}
+
+// ListReserved maps the addresses of the channel opener and of customerCount customers to whether they are
+// funded in genesis.
+func ListReserved(customerCount int) map[protocol.Address]bool {
+	isFunded := map[protocol.Address]bool{DeriveKey(ChannelOpenerIndex).Address(): true}
+	for customerIndex := range customerCount {
+		for keyIndex, key := range DeriveCustomerKeys(customerIndex) {
+			isFunded[key.Address()] = keyIndex == 0
+		}
+	}
+	return isFunded
+}
 
 func deriveSeed(index uint64) [protocol.SeedSize]byte {
 	var input [len(seedDomain) + 8]byte

@@ -16,7 +16,7 @@ import (
 func TestBalancesMustEqualTheSumOfOutcomes(t *testing.T) {
 	const kestrelIndex, ospreyIndex = 0, 1
 	sender, receiver := protocol.Address{1}, protocol.Address{2}
-	packet := protocol.Packet{Sender: sender, Payment: protocol.Payment{Receiver: receiver, Denom: "uosp", Amount: protocol.NewAmount(100), Fee: protocol.NewAmount(3)}}
+	packet := protocol.Packet{Sender: sender, Payment: protocol.Payment{Receiver: receiver, Denom: "uosp", Amount: protocol.NewAmount(100), Fee: protocol.NewAmount(3)}, TimeoutHeight: 9}
 	header, body := protocol.BatchHeader{PacketCount: 2}, followertest.EncodePackets(packet, packet)
 	// Two transfers of 100 with fee 10: one is credited, and one is refunded with its delivery share.
 	const senderBalance = accounts.InitialBalance - 2*110 + 103

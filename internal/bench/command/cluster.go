@@ -30,6 +30,9 @@ func newGenerateCommand() *cobra.Command {
 			if options.Scenario, err = bench.LoadScenario(scenarioPath); err != nil {
 				return err
 			}
+			if options.Scenario.Gateways > 0 && len(options.Cluster.GatewayHosts) == 0 {
+				return fmt.Errorf("--gateway-hosts is missing, and the scenario has %d gateways", options.Scenario.Gateways)
+			}
 			if options.Accounts, err = accounts.Derive(command.Context(), options.Scenario.Accounts); err != nil {
 				return err
 			}
@@ -52,6 +55,7 @@ func newGenerateCommand() *cobra.Command {
 		cli.RequireFlags(command, ledger.ID+"-hosts")
 	}
 	flags.StringSliceVar(&options.Cluster.RelayerHosts, "relayer-hosts", nil, "comma-separated `HOSTS` for the relayers, assigned round-robin")
+	flags.StringSliceVar(&options.Cluster.GatewayHosts, "gateway-hosts", nil, "comma-separated `HOSTS` for the gateways, assigned round-robin")
 	cli.RequireFlags(command, "genesis-time", "seed", "relayer-hosts")
 	return command
 }
@@ -61,7 +65,7 @@ func newHostCommand() *cobra.Command {
 	var options bench.HostOptions
 	command := &cobra.Command{
 		Use:   "host --dir DIRECTORY --host NAME",
-		Short: "Run one host's validators and relayers of a generated directory, until interrupted",
+		Short: "Run one host's validators, gateways and relayers of a generated directory, until interrupted",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if scenarioPath != "" {

@@ -6,12 +6,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"github.com/proofrelay/proofrelay/internal/bench/customer"
+	"github.com/proofrelay/proofrelay/internal/bench/wallet"
 	"github.com/proofrelay/proofrelay/internal/cli"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
@@ -30,9 +34,10 @@ var errRunFailed = errors.New("the run failed")
 
 // Run executes the command line in arguments and returns the exit code.
 func Run(arguments []string) int {
-	// The harness starts validators and honest relayers as copies of itself, so that it needs no
+	// The harness starts validators, gateways and honest relayers as copies of itself, so that it needs no
 	// second binary. They run the product's own commands.
-	if len(arguments) > 0 && (arguments[0] == string(devnet.RoleValidator) || arguments[0] == string(devnet.RoleRelayer)) {
+	productRoles := []devnet.Role{devnet.RoleValidator, devnet.RoleRelayer, devnet.RoleGateway}
+	if len(arguments) > 0 && slices.Contains(productRoles, devnet.Role(arguments[0])) {
 		return cli.Run(arguments)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -65,6 +70,15 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newRunCommand(), newGenerateCommand(), newHostCommand(), newLoadCommand(), newCheckCommand(),
-		newMergeCommand(), newMisbehaveCommand(), newPlotCommand())
+		newMergeCommand(), newMisbehaveCommand(), newPlotCommand(),
+		newWorkerCommand(wallet.WorkerCommand, wallet.RunWorker), newWorkerCommand(customer.Command, customer.RunProcess))
 	return root
+}
+
+// newWorkerCommand returns a command that only the harness starts, and that it controls over standard input.
+func newWorkerCommand(name string, run func(context.Context, io.Reader, io.WriteCloser) error) *cobra.Command {
+	return &cobra.Command{
+		Use: name, Hidden: true, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return run(command.Context(), os.Stdin, os.Stdout) },
+	}
 }

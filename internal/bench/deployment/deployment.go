@@ -1,5 +1,5 @@
-// Package deployment writes the devnet directory of a scenario: its funded accounts, validators and
-// relayers, on one machine or on several.
+// Package deployment writes the devnet directory of a scenario: its funded accounts, validators, gateways
+// and relayers, on one machine or on several.
 package deployment
 
 import (
@@ -42,9 +42,10 @@ type Options struct {
 
 // Cluster places a devnet on several hosts. Equal options then give equal files on every host.
 type Cluster struct {
-	// ValidatorHosts, by ledger index, and RelayerHosts are assigned round-robin.
+	// ValidatorHosts, by ledger index, RelayerHosts and GatewayHosts are assigned round-robin.
 	ValidatorHosts [2][]string
 	RelayerHosts   []string
+	GatewayHosts   []string
 	GenesisTime    time.Time
 	// KeySeed determines the key of every validator and fee receiver.
 	KeySeed uint64
@@ -58,10 +59,19 @@ func CountPorts(definition *scenario.Scenario) int {
 
 func buildLayout(definition *scenario.Scenario) devnet.Options {
 	layout := devnet.NewOptions("")
-	layout.Relayers, layout.DemoAccounts = definition.Relayers, nil
+	layout.DemoAccounts = nil
+	layout.Relayers = definition.Relayers
+	layout.GatewayCount = definition.Gateways
+	layout.RelayersUseGateways = definition.Gateways > 0
+	if len(definition.Activations) > 0 {
+		layout.GenesisVersion = protocol.Version1
+	}
 	for index := range layout.Ledgers {
 		ledger := &layout.Ledgers[index]
 		ledger.ValidatorCount = definition.Validators[ledger.ID]
+		if definition.LedgerParameters != protocol.NewDefaultLimits() {
+			ledger.Limits = &definition.LedgerParameters
+		}
 		if interval, ok := definition.BlockIntervals[ledger.ID]; ok {
 			ledger.BlockInterval = interval.Duration().Round(time.Millisecond)
 		}
@@ -72,8 +82,10 @@ func buildLayout(definition *scenario.Scenario) devnet.Options {
 // Create writes the devnet. It starts no process.
 func Create(options Options) (*devnet.Devnet, error) {
 	layout := buildLayout(options.Scenario)
-	layout.Directory, layout.BasePort, layout.MinimumFee = options.Directory, options.BasePort, options.MinimumFee
-	fundAccounts(&layout, options.Accounts)
+	layout.Directory = options.Directory
+	layout.BasePort = options.BasePort
+	layout.MinimumFee = options.MinimumFee
+	fundAccounts(&layout, options.Accounts, len(scenario.ExpandCounts(options.Scenario.Customers)))
 	var settingsErr error
 	layout.EditConfig = func(_ *devnet.Process, validator *config.Validator) {
 		settingsErr = applySettings(options.Scenario.ValidatorSettings, validator)
@@ -84,8 +96,12 @@ func Create(options Options) (*devnet.Devnet, error) {
 	// Both ledgers share the genesis time, so moving it back shortens the start and changes no latency.
 	layout.GenesisTime = time.Now().Add(firstSlotDelay - max(layout.Ledgers[0].BlockInterval, layout.Ledgers[1].BlockInterval, firstSlotDelay)).UTC().Truncate(time.Second)
 	if cluster := options.Cluster; cluster != nil {
-		layout.Ledgers[0].Hosts, layout.Ledgers[1].Hosts = cluster.ValidatorHosts[0], cluster.ValidatorHosts[1]
-		layout.RelayerHosts, layout.GenesisTime = cluster.RelayerHosts, cluster.GenesisTime.UTC()
+		for index, hosts := range cluster.ValidatorHosts {
+			layout.Ledgers[index].Hosts = hosts
+		}
+		layout.RelayerHosts = cluster.RelayerHosts
+		layout.GatewayHosts = cluster.GatewayHosts
+		layout.GenesisTime = cluster.GenesisTime.UTC()
 		layout.DeriveKey = func(name string) protocol.PrivateKey {
 			return protocol.NewPrivateKey(protocol.HashBytes(fmt.Appendf(nil, "proofrelay-bench process %d %s", cluster.KeySeed, name)))
 		}
@@ -99,15 +115,19 @@ func Create(options Options) (*devnet.Devnet, error) {
 			relayer.Arguments = append([]string{MisbehaveCommand, "--behavior", relayer.Group}, relayer.Arguments[1:]...)
 		}
 	}
-	return network, network.Save()
+	return network, errors.Join(writeUnproxiedNetwork(network), hideValidatorsFromRelayers(network), network.Save())
 }
 
-func fundAccounts(layout *devnet.Options, funded *accounts.Set) {
-	addresses := make([]protocol.Address, funded.Count(), funded.Count()+1)
+func fundAccounts(layout *devnet.Options, funded *accounts.Set, customerCount int) {
+	addresses := make([]protocol.Address, funded.Count(), funded.Count()+1+uint64(customerCount))
 	for index := range addresses {
 		addresses[index] = funded.GetAddress(uint64(index))
 	}
-	addresses = append(addresses, accounts.DeriveChannelOpenerKey().Address())
+	for address, isFunded := range accounts.ListReserved(customerCount) {
+		if isFunded {
+			addresses = append(addresses, address) // The genesis sorts them.
+		}
+	}
 	for ledgerIndex := range layout.Ledgers {
 		ledger := &layout.Ledgers[ledgerIndex]
 		balances := slices.Repeat([]protocol.Amount{protocol.NewAmount(accounts.InitialBalance)}, len(ledger.Denoms))

@@ -16,16 +16,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/audit/causal"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // queueLength bounds the blocks that wait for ordering, and for each consumer.
 const queueLength = 64
-
-var followedKinds = []protocol.EventKind{
-	protocol.EventTransactionsIncluded, protocol.EventBatchSent, protocol.EventBatchReceived, protocol.EventBatchSettled,
-	protocol.EventReceiptsPruned, protocol.EventSendsExecuted, protocol.EventBlockSummary,
-}
 
 // Block is a verified block with all its events. Consumers share it and must not modify it.
 type Block struct {
@@ -38,6 +34,26 @@ type Block struct {
 	CommitTime time.Time
 }
 
+// ListChannelsClosedByRefund returns the ordered channels that the block closed without a request of their
+// opener. A version 1 channel is listed at each of its refunds.
+func (b *Block) ListChannelsClosedByRefund() (channelIDs []uint64) {
+	for _, event := range b.Events {
+		switch event := event.(type) {
+		case *protocol.BatchSettled:
+			if event.Batch.Ordered && !protocol.IsSharedStream(event.Batch.StreamID) && event.Refunded.Count() > 0 {
+				channelIDs = append(channelIDs, event.Batch.StreamID)
+			}
+		case *protocol.ChannelsChanged:
+			for _, change := range event.Changes {
+				if change.Kind == protocol.ChannelClosed && change.TransactionID.IsZero() {
+					channelIDs = append(channelIDs, change.ChannelID)
+				}
+			}
+		}
+	}
+	return channelIDs
+}
+
 // Consumer processes one block. Each consumer runs on its own goroutine.
 type Consumer func(ctx context.Context, block *Block) error
 
@@ -45,6 +61,8 @@ type Consumer func(ctx context.Context, block *Block) error
 type Tip struct {
 	Height uint64
 	SeenAt time.Time
+	// Trailer tells the protocol version, and the network for which to sign.
+	Trailer protocol.Trailer
 }
 
 // Follower follows both ledgers from height 1.
@@ -103,7 +121,7 @@ func (f *Follower) Run(ctx context.Context) error {
 
 func (f *Follower) downloadBlocks(ctx context.Context, ledgerIndex int, arrivals chan<- *Block) error {
 	ledger := f.ledgers[ledgerIndex]
-	for verified, err := range ledger.FollowEvents(ctx, 1, followedKinds...) {
+	for verified, err := range ledger.FollowEvents(ctx, 1, protocol.ListEventKinds()...) {
 		if err != nil {
 			return fmt.Errorf("follow ledger %s: %w", ledger.ID(), err)
 		}
@@ -114,7 +132,7 @@ func (f *Follower) downloadBlocks(ctx context.Context, ledgerIndex int, arrivals
 		if block.Summary == nil {
 			return fmt.Errorf("block %d of ledger %s does not end with a summary event", block.Height(), ledger.ID())
 		}
-		f.tips[ledgerIndex].Store(&Tip{Height: block.Height(), SeenAt: block.SeenAt})
+		f.tips[ledgerIndex].Store(&Tip{Height: block.Height(), SeenAt: block.SeenAt, Trailer: block.Header.Trailer})
 		enqueueBlock(ctx, arrivals, block)
 	}
 	return nil
@@ -129,29 +147,30 @@ func enqueueBlock(ctx context.Context, queue chan<- *Block, block *Block) {
 
 // orderBlocks merges the two ledgers' blocks into causal order.
 func (f *Follower) orderBlocks(ctx context.Context, arrivals [2]chan *Block) error {
-	var heads [2]*Block
-	var publishedHeights [2]uint64
-	isPublishable := func(index int) bool {
-		return heads[index] != nil && heads[index].Summary.ClientHeight <= publishedHeights[1-index]
-	}
-	for sources := arrivals; ; {
+	var merger causal.Merger[*Block]
+	for {
+		// A ledger whose block waits is not read, so the queues of arrivals bound the memory.
+		sources := arrivals
+		for index := range sources {
+			if merger.CountQueued(index) > 0 {
+				sources[index] = nil
+			}
+		}
+		var block *Block
 		select {
-		case heads[0] = <-sources[0]:
-			sources[0] = nil
-		case heads[1] = <-sources[1]:
-			sources[1] = nil
+		case block = <-sources[0]:
+		case block = <-sources[1]:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		for index := 0; isPublishable(0) || isPublishable(1); index = 1 - index {
-			if !isPublishable(index) {
-				continue
-			}
+		merger.Add(causal.Entry[*Block]{
+			LedgerIndex: block.LedgerIndex, Height: block.Height(), ClientHeight: block.Summary.ClientHeight, Value: block,
+		})
+		// The audit, which is one of the consumers, reports a cycle as a violation.
+		for entry := range merger.TakeReady {
 			for _, subscriber := range f.subscriptions {
-				enqueueBlock(ctx, subscriber.blocks, heads[index])
+				enqueueBlock(ctx, subscriber.blocks, entry.Value)
 			}
-			publishedHeights[index] = heads[index].Height()
-			heads[index], sources[index] = nil, arrivals[index]
 		}
 	}
 }

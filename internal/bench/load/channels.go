@@ -1,119 +1,122 @@
 package load
 
 import (
-	"context"
-	"fmt"
-	"log/slog"
-	"sync/atomic"
-	"time"
+	"slices"
+	"sync"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/bench/accounts"
-	"github.com/proofrelay/proofrelay/internal/poll"
-	"github.com/proofrelay/proofrelay/protocol"
+	"github.com/proofrelay/proofrelay/internal/bench/workload"
 )
 
-// orderedChannel is the shared ordered channel of one direction. A spare is kept open, so that a
-// closed channel is replaced without waiting for a block.
-type orderedChannel struct {
-	ledger    *client.Ledger
-	currentID atomic.Uint64
-	// closedID is the latest current channel that was seen closed. closures signals a change of it.
-	closedID atomic.Uint64
-	closures chan struct{}
+// closeDelayBlocks lets the last transfers of a replaced channel be saved before its owner closes it.
+const closeDelayBlocks = 5
+
+// orderedChannels assigns the ordered channels of one direction to transfers, and replaces those that close.
+// The direction's shared channel is that of accounts.ChannelOpenerIndex.
+type orderedChannels struct {
+	operations *operationQueue
+	// offerTransfers receives the transfers that had to wait for a channel. It must not block.
+	offerTransfers func(transfers []assignedTransfer)
+
+	mutex        sync.Mutex
+	bySender     map[uint64]*channelOwner
+	byChannel    map[uint64]*channelOwner
+	waitingCount int
 }
 
-func newOrderedChannel(ledger *client.Ledger) *orderedChannel {
-	return &orderedChannel{ledger: ledger, closures: make(chan struct{}, 1)}
+// assignedTransfer is a transfer and its channel.
+type assignedTransfer struct {
+	workload.Transfer
+	channelID uint64
 }
 
-func signOpenChannel(ctx context.Context, ledger *client.Ledger, key protocol.PrivateKey) (protocol.SignedTransaction, error) {
-	denom := ledger.Config().Denoms[0]
-	return ledger.SignOperation(ctx, key, &protocol.OpenChannel{Ordered: true, Shared: true, FeeDenom: denom.Name, Fee: denom.MinimumFee}, 0)
+type channelOwner struct {
+	sender uint64
+	// channelIDs holds the open channels. The first is in use, and has carried transferCount transfers.
+	channelIDs    []uint64
+	transferCount int
+	// waiting holds the transfers that fell due while channelIDs was empty.
+	waiting []assignedTransfer
 }
 
-// openChannel opens a shared ordered channel and returns its ID.
-func openChannel(ctx context.Context, ledger *client.Ledger) (uint64, error) {
-	var status *client.Status
-	signed, err := signOpenChannel(ctx, ledger, accounts.DeriveChannelOpenerKey())
-	if err == nil {
-		status, err = ledger.SubmitAndWait(ctx, signed, client.WaitOptions{})
-	}
-	if err == nil && status.Included.Height == 0 {
-		err = fmt.Errorf("transaction %s was not included", status.ID)
-	}
-	if err != nil {
-		return 0, fmt.Errorf("open a channel on ledger %s: %w", ledger.ID(), err)
-	}
-	return status.ChannelID, nil
-}
-
-func (c *orderedChannel) openWithSpare(ctx context.Context) (spareID uint64, err error) {
-	var channelIDs [2]uint64
-	var group errgroup.Group
-	for index := range channelIDs {
-		group.Go(func() (err error) {
-			channelIDs[index], err = openChannel(ctx, c.ledger)
-			return err
-		})
-	}
-	err = group.Wait()
-	c.currentID.Store(channelIDs[0])
-	return channelIDs[1], err
-}
-
-func (c *orderedChannel) markClosed(channelID uint64) {
-	if channelID != c.currentID.Load() {
-		return
-	}
-	c.closedID.Store(channelID)
-	select {
-	case c.closures <- struct{}{}:
-	default:
+// addOwner opens channelCount channels for sender. With a spare, a closed channel is replaced without waiting
+// for a block.
+func (c *orderedChannels) addOwner(sender uint64, channelCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.bySender[sender] = &channelOwner{sender: sender}
+	for range channelCount {
+		c.openChannel(c.bySender[sender], 0)
 	}
 }
 
-// replaceWhenClosed switches to the spare after each closure and opens another, until ctx ends.
-func (c *orderedChannel) replaceWhenClosed(ctx context.Context, spareID uint64) {
-	for ctx.Err() == nil {
-		if c.closedID.Load() != c.currentID.Load() {
-			select {
-			case <-ctx.Done():
-			case <-c.closures:
-			}
-			continue
+// openChannel opens a channel for owner, and then closes replacedID unless that is 0.
+func (c *orderedChannels) openChannel(owner *channelOwner, replacedID uint64) {
+	c.operations.openChannel(owner.sender, func(channelID uint64) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		owner.channelIDs = append(owner.channelIDs, channelID)
+		c.byChannel[channelID] = owner
+		if c.removeChannel(replacedID) != nil {
+			c.operations.closeChannel(owner.sender, replacedID, c.operations.signer.getTip().Height+closeDelayBlocks)
 		}
-		slog.Info("replacing a closed ordered channel", "ledger", c.ledger.ID(), "closed", c.currentID.Swap(spareID), "replacement", spareID)
-		// The wait fails only when ctx ends, which ends the loop too.
-		_ = poll.WaitUntil(ctx, time.Second, func() bool {
-			var err error
-			spareID, err = openChannel(ctx, c.ledger)
-			return err == nil
-		})
+		for index := range owner.waiting {
+			owner.waiting[index].channelID = channelID
+		}
+		for chunk := range slices.Chunk(owner.waiting, maxRequestTransfers) {
+			c.offerTransfers(chunk)
+		}
+		c.waitingCount -= len(owner.waiting)
+		owner.waiting = nil
+	})
+}
+
+// removeChannel returns the former owner of channelID, or nil if the load does not use that channel.
+func (c *orderedChannels) removeChannel(channelID uint64) *channelOwner {
+	owner := c.byChannel[channelID]
+	if owner != nil {
+		delete(c.byChannel, channelID)
+		owner.channelIDs = slices.DeleteFunc(owner.channelIDs, func(id uint64) bool { return id == channelID })
+		owner.transferCount = 0
+	}
+	return owner
+}
+
+func (c *orderedChannels) replaceClosed(channelID uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if owner := c.removeChannel(channelID); owner != nil {
+		c.openChannel(owner, 0)
 	}
 }
 
-// OpenIdleChannels opens channels on ledger until it has at least count besides channel 0.
-func OpenIdleChannels(ctx context.Context, ledger *client.Ledger, count int) error {
-	key := accounts.DeriveChannelOpenerKey()
-	// Channel IDs are consecutive, so the ID of the newest channel is the number of channels.
-	for openCount := uint64(0); openCount < uint64(count); {
-		transactions := make([]protocol.SignedTransaction, uint64(count)-openCount-1)
-		var err error
-		for index := 0; index < len(transactions) && err == nil; index++ {
-			transactions[index], err = signOpenChannel(ctx, ledger, key)
-		}
-		if err == nil {
-			_, err = ledger.Submit(ctx, transactions...) // The next round replaces what was rejected.
-		}
-		if err == nil {
-			openCount, err = openChannel(ctx, ledger)
-		}
-		if err != nil {
-			return err
-		}
+// assignChannel returns false if transfer must wait for a channel. It then goes to offerTransfers later.
+func (c *orderedChannels) assignChannel(transfer workload.Transfer) (assigned assignedTransfer, ok bool) {
+	assigned.Transfer = transfer
+	if transfer.Channel == workload.ChannelUnordered {
+		return assigned, true
 	}
-	return nil
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	owner := c.bySender[accounts.ChannelOpenerIndex]
+	if transfer.Channel == workload.ChannelOwn {
+		owner = c.bySender[transfer.Sender]
+	}
+	if len(owner.channelIDs) == 0 {
+		owner.waiting = append(owner.waiting, assigned)
+		c.waitingCount++
+		return assigned, false
+	}
+	assigned.channelID = owner.channelIDs[0]
+	owner.transferCount++
+	if transfer.Channel == workload.ChannelOwn && owner.transferCount == transfer.TransfersPerChannel {
+		c.openChannel(owner, assigned.channelID)
+	}
+	return assigned, true
+}
+
+func (c *orderedChannels) countWaiting() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.waitingCount
 }

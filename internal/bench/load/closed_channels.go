@@ -2,9 +2,9 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -16,24 +16,16 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// closingChunkSize is the number of transfers that share a request and a timeout height.
-const closingChunkSize = 1024
-
-// ChannelCloser opens ordered channels on one ledger and closes each with a transfer that expires,
-// which a relayer refunds with a proof. It learns every outcome from verified blocks, and repeats
-// what had no effect.
-type ChannelCloser struct {
-	source       *client.Ledger
-	sourceIndex  int
-	follower     *follower.Follower
-	key          protocol.PrivateKey
-	channelCount int
+// channelCloser closes ordered channels of one ledger, each with a transfer that expires and that a relayer
+// refunds with a proof. It learns every outcome from verified blocks, and repeats what had no effect.
+type channelCloser struct {
+	operations *operationQueue
 
 	mutex sync.Mutex
-	// openings holds the OpenChannel transactions that no block has executed yet, by ID.
-	openings map[protocol.Hash]protocol.SignedTransaction
-	// channels holds the opened channels, each until it is closed and has no unsettled packet.
+	// channels holds the channels to close, each until it is closed and has no unsettled packet.
 	channels map[uint64]*closingChannel
+	// batches holds the channel ID of each packet of the ordered batches sent meanwhile.
+	batches map[protocol.BatchID][]uint64
 }
 
 type closingChannel struct {
@@ -41,51 +33,32 @@ type closingChannel struct {
 	isClosed       bool
 }
 
-// NewChannelCloser returns a closer of channelCount channels of source, the ledger at sourceIndex. It
-// registers a consumer, so blocks must not be running yet.
-func NewChannelCloser(source *client.Ledger, sourceIndex int, blocks *follower.Follower, channelCount int) *ChannelCloser {
-	closer := &ChannelCloser{
-		source: source, sourceIndex: sourceIndex, follower: blocks, key: accounts.DeriveChannelOpenerKey(), channelCount: channelCount,
-		openings: map[protocol.Hash]protocol.SignedTransaction{}, channels: map[uint64]*closingChannel{},
-	}
-	blocks.AddConsumer(closer.consumeBlock)
-	return closer
-}
-
-// Run returns once all channels are closed and their packets are settled.
-func (c *ChannelCloser) Run(ctx context.Context) error {
-	err := c.signOpenings(ctx)
-	for err == nil && c.countRemaining() > 0 {
-		slog.Info("closing channels", "ledger", c.source.ID(), "remaining", c.countRemaining())
-		err = c.runRound(ctx)
-	}
-	if err != nil {
-		return fmt.Errorf("closed_channels.%s is %d, and %d are not closed: %w", c.source.ID(), c.channelCount, c.countRemaining(), err)
-	}
-	return nil
-}
-
-func (c *ChannelCloser) signOpenings(ctx context.Context) error {
-	for range c.channelCount {
-		signed, err := signOpenChannel(ctx, c.source, c.key)
-		if err != nil {
-			return err
-		}
-		c.mutex.Lock()
-		c.openings[signed.ID()] = signed
-		c.mutex.Unlock()
-	}
-	return nil
-}
-
-func (c *ChannelCloser) countRemaining() int {
+func (c *channelCloser) addChannel(channelID uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.openings) + len(c.channels)
+	c.channels[channelID] = new(closingChannel)
 }
 
-// listWork returns the openings to submit, and the open channels without a packet in flight.
-func (c *ChannelCloser) listWork() (openings []protocol.SignedTransaction, channelIDs []uint64) {
+// closeChannels returns once all added channels are closed and their packets are settled.
+func (c *channelCloser) closeChannels(ctx context.Context) error {
+	ledgerID := c.operations.ledger.ID()
+	for c.countRemaining() > 0 {
+		slog.Info("closing channels", "ledger", ledgerID, "remaining", c.countRemaining())
+		if err := c.runRound(ctx); err != nil {
+			return fmt.Errorf("%d of closed_channels.%s are not closed: %w", c.countRemaining(), ledgerID, err)
+		}
+	}
+	return nil
+}
+
+func (c *channelCloser) countRemaining() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.channels)
+}
+
+// listIdle returns the open channels without a packet in flight.
+func (c *channelCloser) listIdle() (channelIDs []uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for channelID, channel := range c.channels {
@@ -93,90 +66,92 @@ func (c *ChannelCloser) listWork() (openings []protocol.SignedTransaction, chann
 			channelIDs = append(channelIDs, channelID)
 		}
 	}
-	return slices.Collect(maps.Values(c.openings)), channelIDs
+	return channelIDs
 }
 
-// runRound submits the outstanding transactions and waits for the blocks that execute them. It
-// ignores rejections, because the next round repeats the work.
-func (c *ChannelCloser) runRound(ctx context.Context) error {
-	openings, channelIDs := c.listWork()
-	if _, err := c.source.Submit(ctx, openings...); err != nil {
-		return err
-	}
-	for chunk := range slices.Chunk(channelIDs, closingChunkSize) {
-		if err := c.sendExpiringTransfers(ctx, chunk); err != nil {
+// runRound submits the outstanding transfers and waits for the blocks that execute them. It ignores
+// rejections and overload, because the next round repeats the work.
+func (c *channelCloser) runRound(ctx context.Context) error {
+	for chunk := range slices.Chunk(c.listIdle(), maxRequestTransfers) {
+		if _, err := c.operations.ledger.Submit(ctx, c.signExpiringTransfers(chunk)...); errors.Is(err, client.ErrUnavailable) {
+			break
+		} else if err != nil {
 			return err
 		}
 	}
-	// The next block may have been proposed before the last submission.
-	height := c.follower.GetTip(c.sourceIndex).Height + 2
-	return poll.WaitUntil(ctx, c.source.Schedule().BlockInterval/20, func() bool {
-		return c.follower.HasConsumed(c.sourceIndex, height) || c.countRemaining() == 0
+	height := c.operations.signer.getTip().Height + resubmitBlockCount
+	return poll.WaitUntil(ctx, operationInterval, func() bool {
+		return c.operations.signer.hasConsumed(height) || c.countRemaining() == 0
 	})
 }
 
-func (c *ChannelCloser) sendExpiringTransfers(ctx context.Context, channelIDs []uint64) (err error) {
-	denom := c.source.Config().Denoms[0]
-	payment := protocol.Payment{Receiver: c.key.Address(), Denom: denom.Name, Amount: protocol.NewAmount(1), Fee: denom.MinimumFee}
-	timeoutHeight := c.predictTimeoutHeight(time.Now())
+func (c *channelCloser) signExpiringTransfers(channelIDs []uint64) []protocol.SignedTransaction {
+	now := time.Now()
+	key := accounts.DeriveKey(accounts.ChannelOpenerIndex)
+	denom := c.operations.ledger.Config().Denoms[0]
+	payment := protocol.Payment{Receiver: key.Address(), Denom: denom.Name, Amount: protocol.NewAmount(1), Fee: denom.MinimumFee}
+	timeoutHeight := c.predictTimeoutHeight(now)
 	transfers := make([]protocol.SignedTransaction, len(channelIDs))
 	for index, channelID := range channelIDs {
 		transfer := &protocol.Transfer{Payment: payment, ChannelID: channelID, TimeoutHeight: timeoutHeight}
-		if transfers[index], err = c.source.SignOperation(ctx, c.key, transfer, 0); err != nil {
-			return err
-		}
+		transaction := c.operations.signer.newTransaction(transfer, now)
+		transfers[index] = transaction.Sign(key)
 	}
-	_, err = c.source.Submit(ctx, transfers...)
-	return err
+	return transfers
 }
 
 // predictTimeoutHeight returns the height of the destination's first block after the source's next
 // slot. The source accepts that timeout in this slot, and no later block can credit the packet.
 // After a wrong prediction the transfer is rejected or credited, and its channel stays open.
-func (c *ChannelCloser) predictTimeoutHeight(now time.Time) uint64 {
-	destination := c.source.Counterparty().Schedule()
-	slotCount := destination.GetSlot(c.source.Schedule().GetNextSlotTime(now)) - destination.GetSlot(now)
-	return c.follower.GetTip(1-c.sourceIndex).Height + slotCount + 1
+func (c *channelCloser) predictTimeoutHeight(now time.Time) uint64 {
+	source := c.operations.ledger
+	destination := source.Counterparty().Schedule()
+	slotCount := destination.GetSlot(source.Schedule().GetNextSlotTime(now)) - destination.GetSlot(now)
+	return c.operations.signer.getDestinationTip().Height + slotCount + 1
 }
 
-func (c *ChannelCloser) consumeBlock(_ context.Context, block *follower.Block) error {
-	if block.LedgerIndex != c.sourceIndex {
-		return nil
-	}
+func (c *channelCloser) consumeBlock(block *follower.Block) (err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if len(c.channels) == 0 {
+		clear(c.batches)
+		return nil
+	}
 	for _, event := range block.Events {
 		switch event := event.(type) {
-		case *protocol.TransactionsIncluded:
-			c.recordOpenings(event)
 		case *protocol.BatchSent:
-			if channel := c.channels[event.Batch.StreamID]; channel != nil {
-				channel.unsettledCount += event.Batch.PacketCount
-			}
+			err = errors.Join(err, c.recordBatch(event))
 		case *protocol.BatchSettled:
 			c.recordSettlement(event)
 		}
 	}
-	return nil
+	return err
 }
 
-func (c *ChannelCloser) recordOpenings(event *protocol.TransactionsIncluded) {
-	for _, included := range event.Transactions {
-		if _, found := c.openings[included.ID]; found {
-			delete(c.openings, included.ID)
-			c.channels[included.ChannelID] = new(closingChannel)
+func (c *channelCloser) recordBatch(event *protocol.BatchSent) error {
+	if !event.Batch.Ordered {
+		return nil
+	}
+	channelIDs := make([]uint64, event.Batch.PacketCount)
+	c.batches[event.Batch.BatchID] = channelIDs
+	return event.Batch.ScanPackets(event.Packets, func(index int, packet protocol.Packet, _ []byte) {
+		if channel := c.channels[packet.ChannelID]; channel != nil && !packet.IsCloseMarker() {
+			channelIDs[index] = packet.ChannelID
+			channel.unsettledCount++
 		}
-	}
+	})
 }
 
-func (c *ChannelCloser) recordSettlement(event *protocol.BatchSettled) {
-	channel := c.channels[event.Batch.StreamID]
-	if channel == nil {
-		return
-	}
-	channel.unsettledCount -= event.Acknowledged.Count() + event.Refunded.Count()
-	channel.isClosed = channel.isClosed || event.Refunded.Count() > 0
-	if channel.isClosed && channel.unsettledCount == 0 {
-		delete(c.channels, event.Batch.StreamID)
+func (c *channelCloser) recordSettlement(event *protocol.BatchSettled) {
+	for index, channelID := range c.batches[event.Batch.BatchID] {
+		channel := c.channels[channelID]
+		if channel == nil || (!event.Acknowledged.IsSet(index) && !event.Refunded.IsSet(index)) {
+			continue
+		}
+		channel.unsettledCount--
+		channel.isClosed = channel.isClosed || event.Refunded.IsSet(index)
+		if channel.isClosed && channel.unsettledCount == 0 {
+			delete(c.channels, channelID)
+		}
 	}
 }

@@ -5,6 +5,8 @@
 //	submitter       delivers it to the least busy validator, and to others if that one fails
 //	tracker         asks for another delivery when a block passes over an accepted submission
 //
+// A transfer of a wallet goes to package wallet instead of the signer and the submitter.
+//
 // No step waits for an outcome. If the generator falls behind, its lag counts toward latency, which
 // runs from the scheduled time.
 package load
@@ -22,6 +24,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/bench/follower"
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
 	"github.com/proofrelay/proofrelay/internal/bench/tracker"
+	"github.com/proofrelay/proofrelay/internal/bench/wallet"
 	"github.com/proofrelay/proofrelay/internal/bench/workload"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -44,115 +47,150 @@ type Options struct {
 	Ledgers  [2]*client.Ledger
 	Follower *follower.Follower
 	Tracker  *tracker.Tracker
+	Wallets  *wallet.Pool
+	// IsNewNetwork states that no earlier run, with the same seed, can have paid a first-time receiver.
+	IsNewNetwork bool
 }
 
 // Generator sends one workload.
 type Generator struct {
 	options    Options
-	signers    [2]*signer
-	submitters [2]*submitter
+	directions [2]*direction
+	start      time.Time
 	statistics statisticsRecorder
 
 	// deliveryCtx outlives Run, because deliveries continue during the drain.
 	deliveryCtx    context.Context
 	stopDeliveries context.CancelFunc
 	deliveries     sync.WaitGroup
+	// operationCtx ends with Run, so that no channel opens or closes during the drain.
+	operationCtx   context.Context
+	stopOperations context.CancelFunc
+	// delayedOffers runs the offers of transfers that had to wait for a channel.
+	delayedOffers sync.WaitGroup
 }
 
-// NewGenerator returns a generator, which the caller must Stop.
+// NewGenerator returns a generator, which the caller must Stop. It registers a consumer, so
+// options.Follower must not be running yet.
 func NewGenerator(ctx context.Context, options Options) *Generator {
 	generator := &Generator{options: options}
 	generator.deliveryCtx, generator.stopDeliveries = context.WithCancel(ctx)
-	for index, ledger := range options.Ledgers {
-		generator.signers[index] = newSigner(&options, index)
-		generator.submitters[index] = &submitter{
-			endpoints: newEndpointPool(ledger.Endpoints()), tracker: options.Tracker,
-			statistics: &generator.statistics, dropOnOverload: options.Scenario.DropOnOverload,
-		}
+	generator.operationCtx, generator.stopOperations = context.WithCancel(generator.deliveryCtx)
+	for index := range generator.directions {
+		generator.directions[index] = generator.newDirection(index)
 	}
+	options.Follower.AddConsumer(generator.consumeBlock)
 	return generator
-}
-
-// OpenOrderedChannels opens the ordered channels that the workload uses. It precedes Run.
-func (g *Generator) OpenOrderedChannels(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	for index, signer := range g.signers {
-		if g.options.Workload.UsesOrdered[index] {
-			group.Go(func() error {
-				spareID, err := signer.orderedChannel.openWithSpare(ctx)
-				if err == nil {
-					g.deliveries.Go(func() { signer.orderedChannel.replaceWhenClosed(g.deliveryCtx, spareID) })
-				}
-				return err
-			})
-		}
-	}
-	return group.Wait()
 }
 
 // Run offers each transfer at start plus its offset, and returns once all are offered.
 func (g *Generator) Run(ctx context.Context, start time.Time) error {
+	defer g.stopOperations()
+	g.start = start
 	g.options.Tracker.Start(start, start.Add(g.options.Scenario.GetFaultsEnd()), g)
+	if err := g.offerWorkload(ctx); err != nil {
+		return err
+	}
+	err := poll.WaitUntil(ctx, operationInterval, func() bool {
+		return g.directions[0].channels.countWaiting()+g.directions[1].channels.countWaiting() == 0
+	})
+	if err == nil {
+		g.delayedOffers.Wait()
+	}
+	return err
+}
+
+func (g *Generator) offerWorkload(ctx context.Context) error {
 	var signing errgroup.Group
 	signing.SetLimit(runtime.GOMAXPROCS(0))
 	defer func() { _ = signing.Wait() }() // Signing returns no error.
-	var due [2][]workload.Transfer
+	var due [2][]assignedTransfer
 	flush := func() error {
 		for sourceIndex, transfers := range due {
 			if len(transfers) > 0 {
-				signing.Go(func() error { g.offerTransfers(transfers, start); return nil })
-				due[sourceIndex] = make([]workload.Transfer, 0, len(transfers)+len(transfers)/4)
+				signing.Go(func() error { g.offerTransfers(transfers); return nil })
+				due[sourceIndex] = make([]assignedTransfer, 0, len(transfers)+len(transfers)/4)
 			}
 		}
 		return poll.WaitUntil(ctx, requestInterval, func() bool {
 			return ctx.Err() == nil && g.options.Tracker.GetTotals().CountUnsaved() < maxUnsavedTransfers
 		})
 	}
-	elapsed := time.Since(start)
+	elapsed := time.Since(g.start)
 	for transfer, err := range g.options.Workload.Transfers {
 		if err == nil && (transfer.Offset > elapsed || len(due[transfer.SourceIndex]) == maxRequestTransfers) {
 			err = flush()
 		}
 		if err == nil && transfer.Offset > elapsed {
-			err = poll.Sleep(ctx, max(transfer.Offset, elapsed+requestInterval)-time.Since(start))
-			elapsed = time.Since(start)
+			err = poll.Sleep(ctx, max(transfer.Offset, elapsed+requestInterval)-time.Since(g.start))
+			elapsed = time.Since(g.start)
 		}
 		if err != nil {
 			return err
 		}
-		due[transfer.SourceIndex] = append(due[transfer.SourceIndex], transfer)
+		if assigned, ok := g.directions[transfer.SourceIndex].channels.assignChannel(transfer); ok {
+			due[transfer.SourceIndex] = append(due[transfer.SourceIndex], assigned)
+		}
 	}
 	return flush()
 }
 
-// offerTransfers signs transfers, which have one source, and starts their delivery.
-func (g *Generator) offerTransfers(transfers []workload.Transfer, start time.Time) {
-	sourceIndex := transfers[0].SourceIndex
-	submission := g.signers[sourceIndex].signTransfers(transfers, time.Now())
-	g.options.Tracker.Add(submission)
-	sentOffset := time.Since(start)
+// offerTransfers starts the wallets of transfers, which have one source, and signs and delivers the others.
+func (g *Generator) offerTransfers(transfers []assignedTransfer) {
+	source := g.directions[transfers[0].SourceIndex]
+	batched := make([]assignedTransfer, 0, len(transfers))
+	for index := range transfers {
+		transfer := &transfers[index]
+		if transfer.PrefersVoucher {
+			source.signer.vouchers.substituteVoucher(&transfer.Transfer, g.options.Fee)
+		}
+		if transfer.IsWallet {
+			source.signer.startWallet(transfer)
+		} else {
+			batched = append(batched, *transfer)
+		}
+	}
+	if len(batched) > 0 {
+		submission := source.signer.signTransfers(batched)
+		g.options.Tracker.Add(submission)
+		g.startDelivery(submission)
+	}
+	sentOffset := time.Since(g.start)
 	g.statistics.update(func(statistics *Statistics) {
 		for index := range transfers {
 			statistics.Lag.Record(sentOffset - transfers[index].Offset)
 		}
 	})
-	g.deliveries.Go(func() { g.submitters[sourceIndex].deliver(g.deliveryCtx, submission) })
+}
+
+func (g *Generator) startDelivery(submission *tracker.Submission) {
+	g.deliveries.Go(func() { g.directions[submission.SourceIndex].submitter.deliverSubmission(g.deliveryCtx, submission) })
+}
+
+// HandleObsolete implements tracker.Listener.
+func (g *Generator) HandleObsolete(sourceIndex int, transfers []tracker.Transfer) {
+	g.statistics.update(func(statistics *Statistics) { statistics.SignedAgain += uint64(len(transfers)) })
+	g.deliveries.Go(func() {
+		submission := g.directions[sourceIndex].signer.signAgain(transfers)
+		g.options.Tracker.AddReplacement(submission)
+		g.startDelivery(submission)
+	})
 }
 
 // HandleOverdue implements tracker.Listener.
 func (g *Generator) HandleOverdue(submission *tracker.Submission) {
 	g.statistics.update(func(statistics *Statistics) { statistics.ResubmittedRequests++ })
-	g.deliveries.Go(func() { g.submitters[submission.SourceIndex].deliver(g.deliveryCtx, submission) })
+	g.startDelivery(submission)
 }
 
 // HandleCredit implements tracker.Listener.
 func (g *Generator) HandleCredit(sourceIndex int, credit tracker.VoucherCredit) {
-	g.signers[1-sourceIndex].vouchers.addCredit(credit)
+	g.directions[1-sourceIndex].signer.vouchers.addCredit(credit)
 }
 
 // HandleClosedChannel implements tracker.Listener.
 func (g *Generator) HandleClosedChannel(sourceIndex int, channelID uint64) {
-	g.signers[sourceIndex].orderedChannel.markClosed(channelID)
+	g.directions[sourceIndex].channels.replaceClosed(channelID)
 }
 
 // Stop ends all deliveries and returns the statistics. It follows Tracker.Finish.

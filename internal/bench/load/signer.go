@@ -8,12 +8,13 @@ import (
 	"github.com/proofrelay/proofrelay/internal/bench/follower"
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
 	"github.com/proofrelay/proofrelay/internal/bench/tracker"
+	"github.com/proofrelay/proofrelay/internal/bench/wallet"
 	"github.com/proofrelay/proofrelay/internal/bench/workload"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const (
-	typicalTransactionSize = 176
+	typicalTransactionSize = 208
 	// unreachableAfter is how long after its block interval a ledger's tip counts as stale.
 	unreachableAfter = 5 * time.Second
 )
@@ -23,23 +24,31 @@ type signer struct {
 	options     *Options
 	sourceIndex int
 	// denomNames holds the source's name of each workload.Denom, by HomeIndex and Index.
-	denomNames     [2][]string
-	vouchers       *voucherBalances
-	orderedChannel *orderedChannel
+	denomNames [2][]string
+	vouchers   *voucherBalances
 }
 
 func newSigner(options *Options, sourceIndex int) *signer {
 	counterparty := &scenario.Ledgers[1-sourceIndex]
 	s := &signer{
 		options: options, sourceIndex: sourceIndex,
-		vouchers:       newVoucherBalances(options.Accounts.Count(), len(counterparty.Denoms)),
-		orderedChannel: newOrderedChannel(options.Ledgers[sourceIndex]),
+		vouchers: newVoucherBalances(options.Accounts.Count(), len(counterparty.Denoms)),
 	}
 	s.denomNames[sourceIndex] = scenario.Ledgers[sourceIndex].Denoms
 	for _, denom := range counterparty.Denoms {
 		s.denomNames[1-sourceIndex] = append(s.denomNames[1-sourceIndex], protocol.FormatVoucherDenom(counterparty.ID, denom))
 	}
 	return s
+}
+
+func (s *signer) getTip() follower.Tip { return s.options.Follower.GetTip(s.sourceIndex) }
+
+func (s *signer) getDestinationTip() follower.Tip {
+	return s.options.Follower.GetTip(1 - s.sourceIndex)
+}
+
+func (s *signer) hasConsumed(height uint64) bool {
+	return s.options.Follower.HasConsumed(s.sourceIndex, height)
 }
 
 // estimateHeight returns the height of tip or, while its ledger is unreachable, the height that the
@@ -54,45 +63,100 @@ func estimateHeight(tip follower.Tip, blockInterval time.Duration, now time.Time
 // computeValidUntilHeight stays inside the validity window even if the source has stalled at its
 // last known tip.
 func (s *signer) computeValidUntilHeight(now time.Time) uint64 {
-	tip, schedule := s.options.Follower.GetTip(s.sourceIndex), s.options.Ledgers[s.sourceIndex].Schedule()
+	tip := s.getTip()
+	schedule := s.options.Ledgers[s.sourceIndex].Schedule()
 	return min(
 		estimateHeight(tip, schedule.BlockInterval, now)+schedule.CountBlocks(client.DefaultValidity),
 		tip.Height+protocol.GetMaxValidityBlocks(schedule.BlockInterval))
 }
 
-func (s *signer) signTransfers(transfers []workload.Transfer, now time.Time) *tracker.Submission {
-	submission := &tracker.Submission{
-		SourceIndex: s.sourceIndex, ValidUntilHeight: s.computeValidUntilHeight(now),
-		Transfers: make([]tracker.Transfer, len(transfers)), EndpointIndex: noEndpoint,
+// newTransaction returns an unsigned transaction for the protocol version of the source's tip.
+func (s *signer) newTransaction(operation protocol.Operation, now time.Time) protocol.Transaction {
+	return protocol.Transaction{
+		NetworkID:        s.getTip().Trailer.NetworkID,
+		LedgerID:         scenario.Ledgers[s.sourceIndex].ID,
+		Nonce:            protocol.GenerateNonce(),
+		ValidUntilHeight: s.computeValidUntilHeight(now),
+		Operation:        operation,
 	}
-	destinationSchedule := s.options.Ledgers[1-s.sourceIndex].Schedule()
-	destinationHeight := estimateHeight(s.options.Follower.GetTip(1-s.sourceIndex), destinationSchedule.BlockInterval, now)
-	operation := new(protocol.Transfer)
-	transaction := &protocol.Transaction{LedgerID: scenario.Ledgers[s.sourceIndex].ID, ValidUntilHeight: submission.ValidUntilHeight, Operation: operation}
-	buffer := make([]byte, 0, typicalTransactionSize*len(transfers))
-	var encodedPacket []byte
-	for index, transfer := range transfers {
-		if transfer.PrefersVoucher {
-			s.vouchers.substituteVoucher(&transfer, s.options.Fee)
-		}
-		*operation = s.buildOperation(&transfer)
-		operation.TimeoutHeight = destinationHeight + 1 + destinationSchedule.CountBlocks(cmp.Or(transfer.Timeout, client.DefaultTimeout))
-		transaction.Nonce = protocol.GenerateNonce()
-		start := len(buffer)
-		buffer = s.options.Accounts.AppendSigned(buffer, transaction, transfer.Sender)
-		signed := protocol.SignedTransaction(buffer[start:])
-		packet := operation.BuildPacket(transaction.Signer.Address())
-		encodedPacket = protocol.AppendPacket(encodedPacket[:0], &packet)
-		submission.Transfers[index] = tracker.Transfer{ID: signed.ID(), Signed: signed, Record: tracker.Record{
-			PacketDigest: tracker.DigestPacket(encodedPacket), Offset: transfer.Offset, PhaseIndex: transfer.PhaseIndex,
-			Voucher: s.describeMint(&transfer),
-		}}
-	}
-	return submission
 }
 
-func (s *signer) buildOperation(transfer *workload.Transfer) protocol.Transfer {
-	operation := protocol.Transfer{Payment: protocol.Payment{
+// signSubmission signs the operation that getOperation returns for each of transfers, which need only their
+// Sender and Record.
+func (s *signer) signSubmission(transfers []tracker.Transfer, getOperation func(index int) *protocol.Transfer) *tracker.Submission {
+	transaction := s.newTransaction(nil, time.Now())
+	buffer := make([]byte, 0, typicalTransactionSize*len(transfers))
+	for index := range transfers {
+		operation := getOperation(index)
+		transaction.Operation = operation
+		transaction.Nonce = protocol.GenerateNonce()
+		transfer := &transfers[index]
+		start := len(buffer)
+		buffer = s.options.Accounts.AppendSigned(buffer, &transaction, transfer.Sender)
+		transfer.Signed = buffer[start:]
+		transfer.ID = transfer.Signed.ID()
+		transfer.Record.PacketDigest = tracker.DigestPacket(buildPacket(operation, transaction.Sender()))
+	}
+	return &tracker.Submission{
+		SourceIndex: s.sourceIndex, ValidUntilHeight: transaction.ValidUntilHeight, Version: transaction.Version(),
+		Transfers: transfers, EndpointIndex: noEndpoint,
+	}
+}
+
+func buildPacket(operation *protocol.Transfer, sender protocol.Address) protocol.Packet {
+	packet := operation.BuildPacket(sender)
+	packet.ChannelID = operation.ChannelID
+	return packet
+}
+
+func (s *signer) signTransfers(transfers []assignedTransfer) *tracker.Submission {
+	tracked := make([]tracker.Transfer, len(transfers))
+	for index := range transfers {
+		tracked[index] = tracker.Transfer{Sender: transfers[index].Sender, Record: s.buildRecord(&transfers[index].Transfer)}
+	}
+	schedule := s.options.Ledgers[1-s.sourceIndex].Schedule()
+	destinationHeight := estimateHeight(s.getDestinationTip(), schedule.BlockInterval, time.Now())
+	operation := new(protocol.Transfer)
+	return s.signSubmission(tracked, func(index int) *protocol.Transfer {
+		*operation = s.buildOperation(&transfers[index])
+		timeout := cmp.Or(transfers[index].Timeout, client.DefaultTimeout)
+		operation.TimeoutHeight = destinationHeight + 1 + schedule.CountBlocks(timeout)
+		return operation
+	})
+}
+
+// signAgain signs the operations of transfers for the current protocol version.
+func (s *signer) signAgain(transfers []tracker.Transfer) *tracker.Submission {
+	return s.signSubmission(transfers, func(index int) *protocol.Transfer {
+		transaction, _ := protocol.DecodeTransaction(transfers[index].Signed) // signSubmission encoded it.
+		return transaction.Operation.(*protocol.Transfer)
+	})
+}
+
+func (s *signer) buildRecord(transfer *workload.Transfer) tracker.Record {
+	return tracker.Record{Offset: transfer.Offset, PhaseIndex: transfer.PhaseIndex, Voucher: s.describeMint(transfer)}
+}
+
+// startWallet hands transfer to a new wallet, which signs it itself.
+func (s *signer) startWallet(transfer *assignedTransfer) {
+	operation := s.buildOperation(transfer)
+	packet := buildPacket(&operation, s.options.Accounts.GetAddress(transfer.Sender))
+	s.options.Wallets.StartWallet(&wallet.Job{
+		WalletID:            s.options.Tracker.AddWallet(s.sourceIndex, packet, s.buildRecord(&transfer.Transfer)),
+		SourceIndex:         s.sourceIndex,
+		Sender:              transfer.Sender,
+		Receiver:            operation.Receiver,
+		Denom:               operation.Denom,
+		Amount:              operation.Amount.String(),
+		Fee:                 operation.Fee.String(),
+		ChannelID:           operation.ChannelID,
+		Timeout:             transfer.Timeout,
+		IsFirstTimeReceiver: s.options.IsNewNetwork && transfer.FirstTimeReceiver != protocol.Address{},
+	})
+}
+
+func (s *signer) buildOperation(transfer *assignedTransfer) protocol.Transfer {
+	operation := protocol.Transfer{ChannelID: transfer.channelID, Payment: protocol.Payment{
 		Receiver: transfer.FirstTimeReceiver,
 		Denom:    s.denomNames[transfer.Denom.HomeIndex][transfer.Denom.Index],
 		Amount:   transfer.Amount,
@@ -101,9 +165,7 @@ func (s *signer) buildOperation(transfer *workload.Transfer) protocol.Transfer {
 	if operation.Receiver == (protocol.Address{}) {
 		operation.Receiver = s.options.Accounts.GetAddress(transfer.Receiver)
 	}
-	if transfer.IsOrdered {
-		operation.ChannelID = s.orderedChannel.currentID.Load()
-	}
+
 	return operation
 }
 

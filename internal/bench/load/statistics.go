@@ -2,6 +2,7 @@ package load
 
 import (
 	"sync"
+	"time"
 
 	"github.com/proofrelay/proofrelay/internal/bench/histogram"
 )
@@ -18,6 +19,18 @@ type Statistics struct {
 	LastError      string
 	// ResubmittedRequests were accepted, then passed over by a block.
 	ResubmittedRequests uint64
+	// SignedAgain counts the transfers that the activation of version 2 made obsolete.
+	SignedAgain uint64
+	// UpgradeRefusal runs, by source, from the first to the last refusal that the activation caused.
+	UpgradeRefusal    [2]time.Duration
+	firstRefusalTimes [2]time.Time
+}
+
+func (s *Statistics) recordUpgradeRefusal(sourceIndex int, now time.Time) {
+	if s.firstRefusalTimes[sourceIndex].IsZero() {
+		s.firstRefusalTimes[sourceIndex] = now
+	}
+	s.UpgradeRefusal[sourceIndex] = now.Sub(s.firstRefusalTimes[sourceIndex])
 }
 
 type statisticsRecorder struct {

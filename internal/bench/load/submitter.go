@@ -3,6 +3,7 @@ package load
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,6 +23,8 @@ const (
 	// confirmationDelay precedes the next attempt after a rejection. The validator may not yet have
 	// published the block in which the client saw the sender's funds or the channel.
 	confirmationDelay = 250 * time.Millisecond
+	// upgradeDelay replaces confirmationDelay after a refusal with upgrade_pending.
+	upgradeDelay = time.Second
 )
 
 // submitter delivers submissions to the validators of one ledger.
@@ -32,9 +35,9 @@ type submitter struct {
 	dropOnOverload bool
 }
 
-// deliver returns once each unsaved transfer of submission is accepted by one validator or rejected
+// deliverSubmission returns once each unsaved transfer of submission is accepted by one validator or rejected
 // by more than a third of them, or when ctx ends.
-func (s *submitter) deliver(ctx context.Context, submission *tracker.Submission) {
+func (s *submitter) deliverSubmission(ctx context.Context, submission *tracker.Submission) {
 	defer func() { s.tracker.FinishDelivery(submission, time.Now()) }()
 	mayDrop := s.dropOnOverload && submission.EndpointIndex == noEndpoint
 	avoidedIndexes := []int{submission.EndpointIndex}
@@ -50,8 +53,13 @@ func (s *submitter) deliver(ctx context.Context, submission *tracker.Submission)
 		switch {
 		case err == nil:
 			avoidedIndexes = append(avoidedIndexes, index)
+			delay := confirmationDelay
+			if slices.ContainsFunc(rejections, isUpgradeRefusal) {
+				delay = upgradeDelay
+				s.statistics.update(func(statistics *Statistics) { statistics.recordUpgradeRefusal(submission.SourceIndex, time.Now()) })
+			}
 			transfers = s.recordResults(transfers, rejections, rejectionCounts)
-			if len(transfers) > 0 && poll.Sleep(ctx, confirmationDelay) != nil {
+			if len(transfers) > 0 && poll.Sleep(ctx, delay) != nil {
 				return
 			}
 			continue
@@ -107,16 +115,27 @@ func (s *submitter) sendRequest(ctx context.Context, index int, transfers []*tra
 	return rejections, err
 }
 
-// recordResults passes one validator's answers to the tracker, and returns the transfers whose
-// rejection is not confirmed yet.
+func isUpgradeRefusal(rejection error) bool {
+	code := protocol.GetRejectionCode(rejection)
+	return code == protocol.CodeUpgradePending || code == protocol.CodeObsoleteVersion
+}
+
+// recordResults passes one endpoint's answers to the tracker, and returns the transfers whose
+// rejection is retryable or not confirmed yet.
 func (s *submitter) recordResults(transfers []*tracker.Transfer, rejections []error, rejectionCounts map[*tracker.Transfer]int) (unconfirmed []*tracker.Transfer) {
 	accepted := transfers[:0]
 	for index, transfer := range transfers {
-		if rejections[index] == nil {
+		switch code := protocol.GetRejectionCode(rejections[index]); {
+		case rejections[index] == nil:
 			accepted = append(accepted, transfer)
-		} else if rejectionCounts[transfer]++; 3*rejectionCounts[transfer] > len(s.endpoints.endpoints) {
-			s.tracker.Reject(transfer, protocol.GetRejectionCode(rejections[index]))
-		} else {
+		case code == protocol.CodeObsoleteVersion:
+		// The tracker asks for a new signature once it has seen the first version 2 block.
+		case code == protocol.CodeUpgradePending:
+			unconfirmed = append(unconfirmed, transfer)
+		case 3*(rejectionCounts[transfer]+1) > len(s.endpoints.endpoints):
+			s.tracker.Reject(transfer, code)
+		default:
+			rejectionCounts[transfer]++
 			unconfirmed = append(unconfirmed, transfer)
 		}
 	}

@@ -76,7 +76,7 @@ func TestDeliveryMovesOnUntilAcceptedOrRejectedByMoreThanAThird(t *testing.T) {
 				submission := &tracker.Submission{Transfers: make([]tracker.Transfer, 1), EndpointIndex: noEndpoint}
 				submitter.tracker.Add(submission)
 
-				submitter.deliver(t.Context(), submission)
+				submitter.deliverSubmission(t.Context(), submission)
 				require.Equal(t, test.expectedRequests, requestCounts)
 				require.Equal(t, test.expectedRejected, submitter.tracker.GetTotals().Rejected)
 			})

@@ -1,6 +1,9 @@
 package monitor
 
 import (
+	"fmt"
+	"slices"
+
 	"github.com/proofrelay/proofrelay/internal/bench/misbehavior"
 	"github.com/proofrelay/proofrelay/internal/bench/report"
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
@@ -11,9 +14,9 @@ import (
 // bytes, and windows may be nil.
 func (m *Monitor) GetFigures(relayBytes map[string]uint64, windows *scenario.GrowthWindows) *report.ProcessFigures {
 	figures := &report.ProcessFigures{
-		Rejections: map[string]uint64{}, MisbehaviorAttempts: m.CountMisbehaviorAttempts(), CPUPerTransfer: map[string]float64{},
+		Rejections: map[string]uint64{}, DoubleSigns: m.countConflictingVotes(), CPUPerTransfer: map[string]float64{},
 		Roles: map[string]*report.RoleFigures{}, Stages: map[string]map[string]*report.Quantiles{}, Growth: map[string]*report.Growth{},
-		Validators: map[string]*report.ProcessUsage{}, Series: buildSeries(m.samples),
+		Validators: map[string]*report.ProcessUsage{}, Gateways: map[string]*report.ProcessUsage{}, Series: buildSeries(m.samples),
 	}
 	for ledgerIndex, validators := range m.validators {
 		ledgerID := scenario.Ledgers[ledgerIndex].ID
@@ -38,25 +41,52 @@ func (m *Monitor) GetFigures(relayBytes map[string]uint64, windows *scenario.Gro
 	for _, relayer := range m.relayers {
 		addToRole(report.GetOrCreate(figures.Roles, relayer.process.Group), relayer.getUsage())
 	}
+	for _, gateway := range m.gateways {
+		figures.Gateways[gateway.process.Name] = gateway.getUsage()
+		addToRole(report.GetOrCreate(figures.Roles, string(devnet.RoleGateway)), gateway.getUsage())
+	}
 	return figures
+}
+
+// GetGatewayCPUSeconds returns the CPU time of all gateways in a finished Run, from the start of the load
+// to the first sample after the last wallet.
+func (m *Monitor) GetGatewayCPUSeconds() float64 {
+	lastIndex := len(m.samples) - 1
+	for index, current := range m.samples[:lastIndex] {
+		if current.HasRunningWallets {
+			lastIndex = index + 1
+		}
+	}
+	return m.samples[lastIndex].gatewayCPUSeconds - m.samples[0].gatewayCPUSeconds
+}
+
+// CheckVoteMetrics returns an error if double_signs is 0 only because no validator of a ledger was scraped.
+func (m *Monitor) CheckVoteMetrics() error {
+	for ledgerIndex, counters := range m.samples[len(m.samples)-1].counters {
+		if len(counters.listLabels(metricConflictingVotes)) == 0 {
+			return fmt.Errorf("double_signs was not measured: no validator of ledger %s served %s",
+				scenario.Ledgers[ledgerIndex].ID, metricConflictingVotes)
+		}
+	}
+	return nil
 }
 
 // CountMisbehaviorAttempts returns the attempts of each behavior as of the latest scrapes. It may be
 // called during Run.
 func (m *Monitor) CountMisbehaviorAttempts() map[string]uint64 {
 	attempts := make(map[string]uint64)
-	for _, relayer := range m.relayers {
-		if behavior := relayer.process.Group; behavior != devnet.HonestGroup {
-			totals, _ := relayer.getTotals()
+	for _, state := range slices.Concat(m.relayers, m.gateways) {
+		if behavior := state.process.Group; behavior != "" && behavior != devnet.HonestGroup {
+			totals, _ := state.getTotals()
 			attempts[behavior] += uint64(totals.counters.getValue(misbehavior.AttemptsMetric, ""))
 		}
 	}
 	return attempts
 }
 
-// CountConflictingVotes returns the conflicting votes that validators have observed. Several can
+// countConflictingVotes returns the conflicting votes that validators have observed. Several can
 // observe the same one, so each ledger contributes its highest count.
-func (m *Monitor) CountConflictingVotes() (total uint64) {
+func (m *Monitor) countConflictingVotes() (total uint64) {
 	for _, validators := range m.validators {
 		var highestCount float64
 		for _, validator := range validators {

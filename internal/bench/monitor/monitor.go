@@ -31,6 +31,7 @@ type Monitor struct {
 	httpClient  *http.Client
 	validators  [2][]*processState
 	relayers    []*processState
+	gateways    []*processState
 	byName      map[string]*processState
 	getProgress func() Progress
 	start       time.Time
@@ -41,7 +42,8 @@ type Monitor struct {
 type Progress struct {
 	HasStarted [2]bool
 	// Saved counts the transfers of all load generators.
-	Saved [2]uint64
+	Saved             [2]uint64
+	HasRunningWallets bool
 }
 
 // sample is the state of both ledgers' validators at one time.
@@ -49,7 +51,8 @@ type sample struct {
 	offset time.Duration
 	Progress
 	// counters holds the sums over a ledger's validators, and gauges their means.
-	counters, gauges [2]values
+	counters, gauges  [2]values
+	gatewayCPUSeconds float64
 }
 
 type processState struct {
@@ -77,6 +80,8 @@ func New(network *devnet.Devnet, getProgress func() Progress) *Monitor {
 			monitor.validators[ledgerIndex] = append(monitor.validators[ledgerIndex], state)
 		} else if process.Role == devnet.RoleRelayer {
 			monitor.relayers = append(monitor.relayers, state)
+		} else if process.Role == devnet.RoleGateway {
+			monitor.gateways = append(monitor.gateways, state)
 		}
 	}
 	return monitor
@@ -99,7 +104,7 @@ func (m *Monitor) takeSample(ctx context.Context, includeRelayers bool) {
 	var group errgroup.Group
 	group.SetLimit(scrapeConcurrency)
 	for _, state := range m.byName {
-		if includeRelayers || state.process.Role == devnet.RoleValidator {
+		if includeRelayers || state.process.Role != devnet.RoleRelayer {
 			group.Go(func() error { m.ScrapeProcess(ctx, state.process); return nil })
 		}
 	}
@@ -116,6 +121,9 @@ func (m *Monitor) takeSample(ctx context.Context, includeRelayers bool) {
 			current.counters[ledgerIndex].addScaled(totals.counters, 1)
 			current.gauges[ledgerIndex].addScaled(totals.gauges, 1/float64(len(validators)))
 		}
+	}
+	for _, gateway := range m.gateways {
+		current.gatewayCPUSeconds += gateway.getUsage().CPUSeconds
 	}
 	m.samples = append(m.samples, current)
 }

@@ -111,7 +111,7 @@ func (c *Collector) GetFigures(fee protocol.Amount, relayers []*devnet.Process) 
 		figures.RelayBytes[state.ledger.ID()] = state.items.relayBytes
 		figures.ClosedChannels[state.ledger.ID()] = len(state.closedChannelIDs)
 		figures.RedundantRelayMessages += state.items.redundantCount
-		figures.DoubleSigns += state.items.evidenceCount
+
 		figures.SlotToCommit[state.ledger.ID()] = describeDurations(state.slotToCommit)
 		figures.CommitToClient[state.ledger.ID()] = describeDurations(state.commitToClient)
 		relayBytes += state.items.relayBytes

@@ -45,7 +45,7 @@ func countEffects(events []protocol.Event) map[protocol.RelayKey]int {
 
 // itemTotals accumulates the items of one ledger's blocks.
 type itemTotals struct {
-	relayBytes, redundantCount, evidenceCount uint64
+	relayBytes, redundantCount uint64
 	// includedHeaders holds the key of every header and of all evidence in earlier items.
 	includedHeaders map[protocol.RelayKey]bool
 }

@@ -3,13 +3,14 @@ package report
 // RelayFigures are computed from the finalized blocks of both ledgers.
 type RelayFigures struct {
 	// ClosedChannels counts, by source ledger, the ordered channels that a refund has closed.
-	ClosedChannels         map[string]int    `json:"closed_channels"`
+	ClosedChannels map[string]int `json:"closed_channels"`
+	// DeletedChannels counts the channels that the source has deleted, whatever closed them.
+	DeletedChannels        map[string]int    `json:"deleted_channels" keys:"ledger"`
 	RedundantRelayMessages uint64            `json:"redundant_relay_messages"`
 	RelayBytesPerTransfer  float64           `json:"relay_bytes_per_transfer"`
 	MaxHeaderDelayBlocks   int               `json:"max_header_delay_blocks"`
 	RelayBytes             map[string]uint64 `json:"relay_bytes" keys:"ledger"`
-	// DoubleSigns is the larger of the evidence in blocks and the conflicts that validators report.
-	DoubleSigns uint64 `json:"double_signs"`
+
 	// SlotToCommit runs from the start of a block's slot to the votes that finalize it, and
 	// CommitToClient from there until the harness has verified the block.
 	SlotToCommit   map[string]*Quantiles `json:"slot_to_commit_ms" keys:"ledger"`
@@ -34,19 +35,21 @@ type BehaviorFees struct {
 	RatioToHonest *float64 `json:"ratio_to_honest,omitempty"`
 }
 
-// ProcessFigures are computed from the metrics of validators and relayers.
+// ProcessFigures are computed from the metrics of validators, relayers and gateways.
 type ProcessFigures struct {
-	RelayIngressRatio   float64           `json:"relay_ingress_ratio"`
-	Rejections          map[string]uint64 `json:"rejections"`
-	MisbehaviorAttempts map[string]uint64 `json:"misbehavior_attempts" keys:"behavior"`
+	RelayIngressRatio float64           `json:"relay_ingress_ratio"`
+	Rejections        map[string]uint64 `json:"rejections"`
+	// DoubleSigns counts the conflicting votes that validators have observed.
+	DoubleSigns uint64 `json:"double_signs"`
 	// CPUPerTransfer is the mean CPU time of a ledger's validators while it was a source of load,
 	// over the transfers that it saved.
 	CPUPerTransfer map[string]float64 `json:"cpu_per_transfer_us" keys:"ledger"`
-	// Roles is keyed by ledger ID for validators, and by behavior for relayers.
+	// Roles is keyed by ledger ID for validators, by behavior for relayers, and by "gateway".
 	Roles      map[string]*RoleFigures          `json:"roles" keys:"role"`
 	Stages     map[string]map[string]*Quantiles `json:"stages_ms" keys:"ledger"`
 	Growth     map[string]*Growth               `json:"growth,omitempty" keys:"ledger"`
 	Validators map[string]*ProcessUsage         `json:"validators"`
+	Gateways   map[string]*ProcessUsage         `json:"gateways,omitempty"`
 	Series     []SeriesPoint                    `json:"series"`
 }
 

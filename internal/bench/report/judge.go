@@ -40,14 +40,12 @@ func (r *Report) listUnconditionalFailures() []string {
 	}
 	requireZero("pending", r.Pending)
 	requireZero("violation_count", r.ViolationCount)
-	if r.RelayFigures != nil {
+	if r.ProcessFigures != nil {
 		requireZero("double_signs", r.DoubleSigns)
 	}
-	if r.ProcessFigures != nil {
-		for _, behavior := range slices.Sorted(maps.Keys(r.MisbehaviorAttempts)) {
-			if r.MisbehaviorAttempts[behavior] == 0 {
-				failures = append(failures, fmt.Sprintf("misbehavior_attempts.%s is 0: the behavior was not exercised", behavior))
-			}
+	for _, behavior := range slices.Sorted(maps.Keys(r.MisbehaviorAttempts)) {
+		if r.MisbehaviorAttempts[behavior] == 0 {
+			failures = append(failures, fmt.Sprintf("misbehavior_attempts.%s is 0: the behavior was not exercised", behavior))
 		}
 	}
 	return failures

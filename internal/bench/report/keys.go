@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
+	"github.com/proofrelay/proofrelay/internal/devnet"
 )
 
 const wildcard = "*"
@@ -19,7 +20,9 @@ func CheckKeys(definition *scenario.Scenario) error {
 		"ledger":   {scenario.Ledgers[0].ID, scenario.Ledgers[1].ID},
 		"behavior": slices.Sorted(maps.Keys(definition.Relayers)),
 	}
-	keySets["role"] = slices.Concat(keySets["ledger"], keySets["behavior"])
+	keySets["customer"] = slices.Sorted(maps.Keys(definition.Customers))
+	keySets["misbehavior"] = slices.Concat(keySets["behavior"], keySets["customer"], slices.Sorted(maps.Keys(definition.GatewayBehaviors)))
+	keySets["role"] = slices.Concat(keySets["ledger"], keySets["behavior"], []string{string(devnet.RoleGateway)})
 	for _, phase := range definition.Load {
 		keySets["phase"] = append(keySets["phase"], phase.Name)
 	}

@@ -64,6 +64,18 @@ func (r *Report) addShard(shard *Report) {
 		merged.Add(phase.Counts)
 		merged.CreditLatency.AddSamples(phase.CreditLatency.Histogram)
 	}
+	for ledgerID, count := range shard.RefundedBySource {
+		r.RefundedBySource[ledgerID] += count
+	}
+	if r.Wallet != nil && shard.Wallet != nil {
+		r.Wallet.addShard(shard.Wallet)
+	}
+	if r.Upgrade != nil && shard.Upgrade != nil {
+		r.Upgrade.SignedAgain += shard.Upgrade.SignedAgain
+		for ledgerID, seconds := range shard.Upgrade.Refusal {
+			r.Upgrade.Refusal[ledgerID] = max(r.Upgrade.Refusal[ledgerID], seconds)
+		}
+	}
 	r.LoadGenerator.addShard(&shard.LoadGenerator)
 }
 

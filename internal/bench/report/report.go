@@ -12,6 +12,7 @@ import (
 	"os"
 
 	"github.com/proofrelay/proofrelay/internal/bench/histogram"
+	"github.com/proofrelay/proofrelay/internal/bench/scenario"
 	"github.com/proofrelay/proofrelay/internal/bench/violation"
 	"github.com/proofrelay/proofrelay/internal/fileio/textfile"
 	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
@@ -42,6 +43,7 @@ type Report struct {
 
 	Counts
 	RejectedByReason map[string]uint64   `json:"rejected_by_reason"`
+	RefundedBySource map[string]uint64   `json:"refunded_by_source" keys:"ledger"`
 	OfferedRate      float64             `json:"offered_per_s"`
 	SavedRate        float64             `json:"saved_per_s"`
 	CreditLatency    map[string]*Latency `json:"credit_latency_s" keys:"ledger"`
@@ -49,6 +51,13 @@ type Report struct {
 	Phases           map[string]*Phase   `json:"phases,omitempty" keys:"phase"`
 	Recovery         float64             `json:"recovery_s"`
 	LoadGenerator    LoadGenerator       `json:"load_generator"`
+	// Wallet is set if the load has wallets, and Upgrade if the network starts at version 1.
+	Wallet  *Wallet  `json:"wallet,omitempty"`
+	Upgrade *Upgrade `json:"upgrade,omitempty"`
+
+	MisbehaviorAttempts map[string]uint64 `json:"misbehavior_attempts" keys:"misbehavior"`
+	// CustomersAccepted counts the attempts of customers that an endpoint did not refuse.
+	CustomersAccepted map[string]uint64 `json:"customers_accepted,omitempty" keys:"customer"`
 
 	LiveProtocolEntries uint64 `json:"live_protocol_entries"`
 	BalancesChecked     int    `json:"balances_checked"`
@@ -89,6 +98,7 @@ type Phase struct {
 type Latency struct {
 	P50   float64 `json:"p50"`
 	P99   float64 `json:"p99"`
+	P999  float64 `json:"p999"`
 	Max   float64 `json:"max"`
 	Count uint64  `json:"count"`
 	// Histogram is written only to the report of a shard, where it makes merging exact.
@@ -100,6 +110,7 @@ func (l *Latency) AddSamples(samples histogram.Histogram) {
 	l.Histogram.Merge(samples)
 	l.P50 = Round(l.Histogram.GetQuantile(0.5).Seconds())
 	l.P99 = Round(l.Histogram.GetQuantile(0.99).Seconds())
+	l.P999 = Round(l.Histogram.GetQuantile(0.999).Seconds())
 	l.Max = Round(l.Histogram.GetQuantile(1).Seconds())
 	l.Count = l.Histogram.Count()
 }
@@ -123,11 +134,22 @@ type FinalReplay struct {
 	Accepted   int `json:"accepted"`
 }
 
+// Upgrade describes what the batching client saw of the activation of version 2.
+type Upgrade struct {
+	ActivationHeights map[string]uint64 `json:"activation_height" keys:"ledger"`
+	// Refusal runs, by source ledger, from the first to the last transfer that was refused as retryable.
+	Refusal map[string]float64 `json:"refusal_s" keys:"ledger"`
+	// SignedAgain counts the transfers that were signed for version 1, and unsaved at the activation.
+	SignedAgain uint64 `json:"signed_again"`
+}
+
 // New returns an empty report.
 func New() *Report {
 	return &Report{
 		Version: FormatVersion, Violations: []violation.Violation{}, RejectedByReason: map[string]uint64{}, BlockIntervals: map[string]float64{},
 		CreditLatency: map[string]*Latency{}, SaveLatency: map[string]*Latency{}, Phases: map[string]*Phase{},
+		MisbehaviorAttempts: map[string]uint64{}, CustomersAccepted: map[string]uint64{},
+		RefundedBySource: map[string]uint64{scenario.Ledgers[0].ID: 0, scenario.Ledgers[1].ID: 0},
 	}
 }
 

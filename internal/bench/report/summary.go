@@ -40,8 +40,8 @@ func (r *Report) FormatSummary() string {
 	if r.RelayFigures != nil {
 		addLine("slot to commit ms (mean/p99): %s; commit to client: %s",
 			formatEntries(r.SlotToCommit, formatQuantiles), formatEntries(r.CommitToClient, formatQuantiles))
-		addLine("relay: %.1f bytes/transfer, header delay %d blocks, %d redundant messages, %d live entries, %d double signs",
-			r.RelayBytesPerTransfer, r.MaxHeaderDelayBlocks, r.RedundantRelayMessages, r.LiveProtocolEntries, r.DoubleSigns)
+		addLine("relay: %.1f bytes/transfer, header delay %d blocks, %d redundant messages, %d live entries",
+			r.RelayBytesPerTransfer, r.MaxHeaderDelayBlocks, r.RedundantRelayMessages, r.LiveProtocolEntries)
 	}
 	r.summarizeTransfers(addLine)
 	for _, broken := range r.Violations[:min(len(r.Violations), maxPrintedViolations)] {
@@ -68,11 +68,15 @@ func (r *Report) summarizeProcesses(addLine func(string, ...any)) {
 	addLine("mean CPU s/peak MB/disk MB: %s", formatEntries(r.Roles, func(role *RoleFigures) string {
 		return fmt.Sprintf("%.1f/%d/%d", role.MeanCPUSeconds, role.PeakResidentBytes/bytesPerMegabyte, role.DiskBytes/bytesPerMegabyte)
 	}))
-	addLine("source validator CPU us/transfer: %s; relay ingress ratio %.2f", formatEntries(r.CPUPerTransfer, formatNumber), r.RelayIngressRatio)
+	addLine("source validator CPU us/transfer: %s; relay ingress ratio %.2f; %d double signs",
+		formatEntries(r.CPUPerTransfer, formatNumber), r.RelayIngressRatio, r.DoubleSigns)
 	if len(r.Growth) > 0 {
 		addLine("growth (proof p99/execution/memory/disk): %s", formatEntries(r.Growth, func(growth *Growth) string {
 			return fmt.Sprintf("%.2f/%.2f/%.2f/%.2f", growth.ProofP99, growth.ExecutionTime, growth.ResidentMemory, growth.Disk)
 		}))
+	}
+	if len(r.CustomersAccepted) > 0 {
+		addLine("accepted from customers: %s", formatEntries(r.CustomersAccepted, formatNumber))
 	}
 	if len(r.MisbehaviorAttempts) > 0 {
 		addLine("misbehavior attempts: %s", formatEntries(r.MisbehaviorAttempts, formatNumber))
@@ -85,6 +89,13 @@ func (r *Report) summarizeTransfers(addLine func(string, ...any)) {
 	addLine("load generator: lag p99 %.3f s, request p99 %.3f s, %.0f CPU s, %d MB; requests: %d overloaded, %d failed, %d resubmitted",
 		generator.Lag.P99, generator.RequestLatency.P99, generator.CPUSeconds, generator.PeakResidentBytes/bytesPerMegabyte,
 		generator.OverloadLatency.Count, generator.FailedRequests, generator.ResubmittedRequests)
+	if r.Wallet != nil {
+		r.Wallet.summarize(addLine)
+	}
+	if upgrade := r.Upgrade; upgrade != nil {
+		addLine("upgrade: activation height %s; seconds of refusals %s; %d transfers signed again",
+			formatEntries(upgrade.ActivationHeights, formatNumber), formatEntries(upgrade.Refusal, formatNumber), upgrade.SignedAgain)
+	}
 	if r.FinalReplay != nil {
 		addLine("final replay: %d deliveries and %d refund requests, %d accepted", r.FinalReplay.Deliveries, r.FinalReplay.Refunds, r.FinalReplay.Accepted)
 	}
@@ -97,7 +108,7 @@ func (r *Report) summarizeTransfers(addLine func(string, ...any)) {
 		addLine("rejected: %s", formatEntries(r.RejectedByReason, formatNumber))
 	}
 	formatLatency := func(latency *Latency) string {
-		return fmt.Sprintf("p50 %.3f p99 %.3f max %.3f", latency.P50, latency.P99, latency.Max)
+		return fmt.Sprintf("p50 %.3f p99 %.3f p999 %.3f max %.3f", latency.P50, latency.P99, latency.P999, latency.Max)
 	}
 	if len(r.Phases) > 0 {
 		addLine("credit latency s by phase: %s", formatEntries(r.Phases, func(phase *Phase) string { return formatLatency(&phase.CreditLatency) }))

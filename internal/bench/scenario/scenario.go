@@ -8,10 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/fileio/textfile"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const (
@@ -51,6 +54,22 @@ type Scenario struct {
 	Drain      Seconds          `json:"drain_s"`
 	Expect     string           `json:"expect"`
 
+	// Gateways is the number of gateway processes. If there are any, clients and relayers know only them.
+	Gateways int `json:"gateways"`
+	// GatewayBehaviors makes that many of the gateways misbehave, from the highest index down.
+	GatewayBehaviors map[string]int `json:"gateway_behaviors"`
+	// Customers maps a behavior to its process count.
+	Customers map[string]int `json:"customers"`
+	// LedgerParameters are the genesis parameters of both ledgers.
+	LedgerParameters protocol.LedgerLimits `json:"ledger_parameters"`
+	// TraceClient sends the transfers of a trace.
+	TraceClient Client `json:"trace_client"`
+	// WalletsPerConnection above 1 multiplexes wallets, as a reverse proxy does.
+	WalletsPerConnection int `json:"wallets_per_connection"`
+	// Activations, if set, starts the network at protocol version 1. It holds the offset at which each
+	// ledger's governance activates version 2.
+	Activations map[string]Seconds `json:"activation_s"`
+
 	// ValidatorSettings overrides keys of every validator.toml.
 	ValidatorSettings map[string]any `json:"validator_settings"`
 	// BlockIntervals overrides the block interval of a ledger, for functional tests.
@@ -70,6 +89,22 @@ type Scenario struct {
 	FinalRejoin *Target `json:"final_rejoin"`
 }
 
+// Client selects how transfers are sent. The zero value means ClientBatch.
+type Client string
+
+// Clients.
+const (
+	// ClientBatch is one client that batches its submissions and follows whole blocks.
+	ClientBatch Client = "batch"
+	// ClientWallet is a new instance of the SDK for each transfer.
+	ClientWallet Client = "wallet"
+)
+
+// Behaviors lists the valid keys of Scenario.Relayers, Customers and GatewayBehaviors.
+type Behaviors struct {
+	Relayers, Customers, Gateways []string
+}
+
 // Phase is one Poisson stream of transfers.
 type Phase struct {
 	Source   string  `json:"source"`
@@ -79,6 +114,12 @@ type Phase struct {
 	// Timeout is [min, max], or empty for the product's default.
 	Timeout         []Seconds `json:"timeout_s"`
 	OrderedFraction float64   `json:"ordered_fraction"`
+	Client          Client    `json:"client"`
+	// OwnChannels, if set, is the number of senders, each of which has an ordered channel of its own.
+	OwnChannels uint64 `json:"own_channels"`
+	// TransfersPerChannel, if set, is the number of transfers after which a sender replaces its own
+	// channel and closes the old one.
+	TransfersPerChannel int `json:"transfers_per_channel"`
 
 	// Name, if set, gives the phase its own figures in the report. Phases may share a name.
 	Name string `json:"name"`
@@ -106,6 +147,8 @@ const (
 	ActionWipe      Action = "wipe"
 	ActionRollback  Action = "rollback"
 	ActionPartition Action = "partition"
+	// ActionUpgrade restarts a process of the previous release on the current binary.
+	ActionUpgrade Action = "upgrade"
 )
 
 // Fault applies Action to the processes of Target from At until At + Duration.
@@ -128,8 +171,8 @@ type GrowthWindows struct {
 	WindowTransfers uint64 `json:"window_transfers"`
 }
 
-// Load reads and validates the scenario file at path. behaviors lists the valid keys of Relayers.
-func Load(path string, behaviors []string) (*Scenario, error) {
+// Load reads and validates the scenario file at path.
+func Load(path string, behaviors Behaviors) (*Scenario, error) {
 	text, err := textfile.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -142,8 +185,8 @@ func Load(path string, behaviors []string) (*Scenario, error) {
 }
 
 // Parse decodes and validates the text of a scenario file.
-func Parse(text []byte, behaviors []string) (*Scenario, error) {
-	scenario := &Scenario{Drain: defaultDrain}
+func Parse(text []byte, behaviors Behaviors) (*Scenario, error) {
+	scenario := &Scenario{Drain: defaultDrain, LedgerParameters: protocol.NewDefaultLimits(), WalletsPerConnection: 1}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	decoder.UseNumber()
@@ -162,10 +205,13 @@ func Parse(text []byte, behaviors []string) (*Scenario, error) {
 	return scenario, nil
 }
 
-// GetFaultsEnd returns the offset at which the last fault ends, or 0 without faults.
+// GetFaultsEnd returns the offset at which the last fault or activation ends, or 0 without faults.
 func (s *Scenario) GetFaultsEnd() (end time.Duration) {
 	for _, fault := range s.Faults {
 		end = max(end, (fault.At + fault.Duration).Duration())
+	}
+	for _, offset := range s.Activations {
+		end = max(end, offset.Duration())
 	}
 	return end
 }
@@ -178,4 +224,12 @@ func (s *Scenario) HasAction(action Action) bool {
 		}
 	}
 	return false
+}
+
+// ExpandCounts returns one behavior per process, sorted, so that every host numbers the processes alike.
+func ExpandCounts(counts map[string]int) (behaviors []string) {
+	for _, behavior := range slices.Sorted(maps.Keys(counts)) {
+		behaviors = append(behaviors, slices.Repeat([]string{behavior}, counts[behavior])...)
+	}
+	return behaviors
 }

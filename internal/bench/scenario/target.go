@@ -3,15 +3,19 @@ package scenario
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/proofrelay/proofrelay/internal/devnet"
 )
 
-const wildcard = "*"
+const (
+	wildcard     = "*"
+	gatewayScope = "gateway"
+)
 
-// Target selects processes by name: LEDGER/validator/INDEX or relayer/BEHAVIOR/INDEX. Any element
+// Target selects processes by name: LEDGER/validator/INDEX, relayer/BEHAVIOR/INDEX or gateway/INDEX. Any element
 // may be "*", and INDEX may be an inclusive range such as "1-6".
 type Target struct {
 	text                  string
@@ -22,8 +26,11 @@ type Target struct {
 // ParseTarget parses the text form of a Target.
 func ParseTarget(text string) (Target, error) {
 	elements := strings.Split(text, "/")
+	if len(elements) == 2 && elements[0] == gatewayScope {
+		elements = slices.Insert(elements, 1, "")
+	}
 	if len(elements) != 3 {
-		return Target{}, fmt.Errorf("target is %q, expected LEDGER/validator/INDEX or relayer/BEHAVIOR/INDEX", text)
+		return Target{}, fmt.Errorf("target is %q, expected LEDGER/validator/INDEX, relayer/BEHAVIOR/INDEX or gateway/INDEX", text)
 	}
 	target := Target{text: text, scope: elements[0], group: elements[1], lastIndex: math.MaxInt}
 	if elements[2] == wildcard {
@@ -52,20 +59,26 @@ func (t Target) String() string { return t.text }
 
 // Matches reports whether the target selects process.
 func (t Target) Matches(process *devnet.Process) bool {
-	scope, group := process.LedgerID, string(process.Role)
-	if process.Role == devnet.RoleRelayer {
-		scope, group = string(process.Role), process.Group
+	matchesGroup := t.matchesGroup(string(process.Role), process.Group)
+	if process.Role == devnet.RoleValidator {
+		matchesGroup = t.matchesGroup(process.LedgerID, string(process.Role))
 	}
-	return t.matchesGroup(scope, group) && t.firstIndex <= process.Index && process.Index <= t.lastIndex
+	return matchesGroup && t.firstIndex <= process.Index && process.Index <= t.lastIndex
 }
 
 func (t Target) matchesGroup(scope, group string) bool {
+	if scope == gatewayScope {
+		group = "" // The name of a gateway does not depend on its behavior.
+	}
 	return (t.scope == wildcard || t.scope == scope) && (t.group == wildcard || t.group == group)
 }
 
 // checkTarget requires that target selects a process, and names no index past the last process.
 func (s *Scenario) checkTarget(key string, target Target) error {
 	processCount := 0
+	if target.matchesGroup(gatewayScope, "") {
+		processCount = s.Gateways
+	}
 	for ledgerID, count := range s.Validators {
 		if target.matchesGroup(ledgerID, string(devnet.RoleValidator)) {
 			processCount = max(processCount, count)

@@ -3,6 +3,7 @@ package scenario
 import (
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 
@@ -14,14 +15,18 @@ import (
 const MaxSeconds Seconds = 30 * 24 * 3600
 
 const (
-	maxAccounts = 100_000_000
-	maxRelayers = 2000
-	maxRate     = 10_000_000
-	maxChannels = 1_000_000
+	maxAccounts  = 100_000_000
+	maxRelayers  = 2000
+	maxRate      = 10_000_000
+	maxChannels  = 1_000_000
+	maxGateways  = 64
+	maxCustomers = 32
+	// maxWalletsPerConnection is far above the streams that a server allows on one connection.
+	maxWalletsPerConnection = 10_000
 )
 
 var (
-	actions = []Action{ActionKill, ActionPause, ActionWipe, ActionRollback, ActionPartition}
+	actions = []Action{ActionKill, ActionPause, ActionWipe, ActionRollback, ActionPartition, ActionUpgrade}
 	// phaseNamePattern keeps a name usable as one element of a dotted report key.
 	phaseNamePattern = regexp.MustCompile(`^[a-z0-9_]*$`)
 )
@@ -48,7 +53,7 @@ func checkLedgerMap[T ~int | ~float64](key string, values map[string]T, minimum,
 	return errors.Join(failures...)
 }
 
-func (s *Scenario) validate(behaviors []string) error {
+func (s *Scenario) validate(behaviors Behaviors) error {
 	failures := []error{
 		checkRange("accounts", s.Accounts, 1, maxAccounts),
 		checkRange("drain_s", s.Drain, 0, MaxSeconds),
@@ -56,6 +61,9 @@ func (s *Scenario) validate(behaviors []string) error {
 		checkLedgerMap("closed_channels", s.ClosedChannels, 0, maxChannels),
 		checkLedgerMap("block_interval_s", s.BlockIntervals, Seconds(genesis.MinBlockInterval.Seconds()), Seconds(genesis.MaxBlockInterval.Seconds())),
 		s.checkProcesses(behaviors),
+		s.checkActivations(),
+		checkClient("trace_client", s.TraceClient),
+		checkRange("wallets_per_connection", s.WalletsPerConnection, 1, maxWalletsPerConnection),
 		checkBounds("require", s.Require),
 		checkBounds("targets", s.Targets),
 	}
@@ -64,6 +72,9 @@ func (s *Scenario) validate(behaviors []string) error {
 	}
 	for index, fault := range s.Faults {
 		failures = append(failures, s.checkFault(fmt.Sprintf("faults[%d].", index), fault))
+	}
+	if err := s.LedgerParameters.Validate(); err != nil {
+		failures = append(failures, fmt.Errorf("ledger_parameters: %w", err))
 	}
 	if s.Growth != nil && s.Growth.WindowTransfers == 0 {
 		failures = append(failures, errors.New("growth.window_transfers is 0, expected a positive count"))
@@ -74,20 +85,53 @@ func (s *Scenario) validate(behaviors []string) error {
 	return errors.Join(failures...)
 }
 
-func (s *Scenario) checkProcesses(behaviors []string) error {
-	failures := []error{checkLedgerMap("validators", s.Validators, 1, protocol.MaxValidators)}
+func (s *Scenario) checkProcesses(behaviors Behaviors) error {
+	failures := []error{
+		checkLedgerMap("validators", s.Validators, 1, protocol.MaxValidators),
+		checkRange("gateways", s.Gateways, 0, maxGateways),
+		checkBehaviors("relayers", s.Relayers, behaviors.Relayers, maxRelayers),
+		checkBehaviors("customers", s.Customers, behaviors.Customers, maxCustomers),
+		checkBehaviors("gateway_behaviors", s.GatewayBehaviors, behaviors.Gateways, s.Gateways),
+	}
 	for _, ledger := range Ledgers {
 		if _, ok := s.Validators[ledger.ID]; !ok {
 			failures = append(failures, fmt.Errorf("validators.%s is missing", ledger.ID))
 		}
 	}
-	for behavior, count := range s.Relayers {
+	if err := errors.Join(failures...); err != nil {
+		return err
+	}
+	return checkRange("the sum of gateway_behaviors", len(ExpandCounts(s.GatewayBehaviors)), 0, s.Gateways)
+}
+
+func checkBehaviors(key string, counts map[string]int, behaviors []string, maxCount int) error {
+	var failures []error
+	for behavior, count := range counts {
 		if !slices.Contains(behaviors, behavior) {
-			failures = append(failures, fmt.Errorf("relayers has unknown behavior %q, expected one of %q", behavior, behaviors))
+			failures = append(failures, fmt.Errorf("%s has unknown behavior %q, expected one of %q", key, behavior, behaviors))
 		}
-		failures = append(failures, checkRange("relayers."+behavior, count, 0, maxRelayers))
+		failures = append(failures, checkRange(key+"."+behavior, count, 0, maxCount))
 	}
 	return errors.Join(failures...)
+}
+
+func checkClient(key string, client Client) error {
+	if client != "" && client != ClientBatch && client != ClientWallet {
+		return fmt.Errorf("%s is %q, expected %q or %q", key, client, ClientBatch, ClientWallet)
+	}
+	return nil
+}
+
+func (s *Scenario) checkActivations() error {
+	switch {
+	case len(s.Activations) == 0 && s.HasAction(ActionUpgrade):
+		return fmt.Errorf("action %q requires activation_s", ActionUpgrade)
+	case len(s.Activations) == 1:
+		return errors.New("activation_s has 1 ledger, expected both")
+	case len(s.Activations) > 0 && s.LedgerParameters != protocol.NewDefaultLimits():
+		return errors.New("ledger_parameters cannot be combined with activation_s: a version 1 genesis has none")
+	}
+	return checkLedgerMap("activation_s", s.Activations, 0, MaxSeconds)
 }
 
 func (s *Scenario) checkPhase(prefix string, phase *Phase) error {
@@ -97,7 +141,13 @@ func (s *Scenario) checkPhase(prefix string, phase *Phase) error {
 		checkRange(prefix+"start_s", phase.Start, 0, MaxSeconds),
 		checkRange(prefix+"duration_s", phase.Duration, 0.001, MaxSeconds),
 		checkRange(prefix+"ordered_fraction", phase.OrderedFraction, 0, 1),
+		checkClient(prefix+"client", phase.Client),
+		checkRange(prefix+"own_channels", phase.OwnChannels, 0, min(uint64(s.Accounts), maxChannels)),
+		checkRange(prefix+"transfers_per_channel", phase.TransfersPerChannel, 0, math.MaxInt32),
 		checkRange(prefix+"first_time_fraction", phase.GetFirstTimeFraction(), 0, 1),
+	}
+	if phase.TransfersPerChannel > 0 && phase.OwnChannels == 0 {
+		failures = append(failures, fmt.Errorf("%stransfers_per_channel requires own_channels", prefix))
 	}
 	if len(phase.Timeout) == 2 {
 		failures = append(failures,

@@ -57,26 +57,36 @@ func (d *direction) addPacket(included *protocol.IncludedTransaction, record Rec
 }
 
 func (d *direction) describeBatch(id protocol.BatchID) string {
-	return fmt.Sprintf("%s channel %d batch %d", d.getSourceID(), id.StreamID, id.BatchIndex)
+	return fmt.Sprintf("%s stream %d batch %d", d.getSourceID(), id.StreamID, id.BatchIndex)
 }
 
 // applySent checks that each committed packet is the one that its sender signed.
 func (t *Tracker) applySent(source *direction, block *follower.Block, event *protocol.BatchSent) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	tracked := source.batches[event.Batch.BatchID]
-	if tracked == nil {
+	id := event.Batch.BatchID
+	var packets []packet
+	if tracked := source.batches[id]; tracked != nil {
+		tracked.bodyDigest = digestBody(event.Packets)
+		packets = tracked.packets
+	} else if !t.isOnlySender {
 		return
 	}
-	tracked.bodyDigest = DigestPacket(event.Packets)
-	err := event.Batch.ScanPackets(event.Packets, func(index int, _ protocol.Packet, encoded []byte) {
-		if index < len(tracked.packets) && tracked.packets[index].state != stateUntracked && tracked.packets[index].PacketDigest != DigestPacket(encoded) {
+	err := event.Batch.ScanPackets(event.Packets, func(index int, sent protocol.Packet, encoded []byte) {
+		switch isTracked := index < len(packets) && packets[index].state != stateUntracked; {
+		case isTracked && packets[index].PacketDigest != DigestPacket(sent):
 			t.violations.Addf("P1", "%s packet %d, saved at height %d as %x, differs from the signed transfer",
-				source.describeBatch(event.Batch.BatchID), index, block.Height(), encoded)
+				source.describeBatch(id), index, block.Height(), encoded)
+		case isTracked || !t.isOnlySender:
+		case sent.IsCloseMarker() || slices.Contains(t.otherSenders, sent.Sender):
+			source.mixedBatches[id] = true
+		default:
+			t.violations.Addf("P2", "%s packet %d, saved at height %d as %x, was never signed, or was already saved or finally rejected",
+				source.describeBatch(id), index, block.Height(), encoded)
 		}
 	})
 	if err != nil {
-		t.violations.Addf("P1", "%s, saved at height %d, is malformed: %v", source.describeBatch(event.Batch.BatchID), block.Height(), err)
+		t.violations.Addf("P1", "%s, saved at height %d, is malformed: %v", source.describeBatch(id), block.Height(), err)
 	}
 }
 
@@ -107,13 +117,16 @@ func (t *Tracker) applyTransition(source *direction, block *follower.Block, chan
 // findSentBatch returns the tracked batch that block has credited or settled, as action says, or nil.
 func (t *Tracker) findSentBatch(source *direction, block *follower.Block, id protocol.BatchID, action string) *batch {
 	tracked := source.batches[id]
-	if tracked == nil && t.isOnlySender {
+	if tracked == nil && t.isOnlySender && !source.mixedBatches[id] {
 		t.violations.Addf("P2", "%s was %s at height %d, but was never sent or is already settled", source.describeBatch(id), action, block.Height())
 	}
 	return tracked
 }
 
 func (t *Tracker) applyReceived(source *direction, block *follower.Block, event *protocol.BatchReceived) {
+	if event.Credited.Count() == 0 {
+		return // An ordered stream takes a batch also after all of its packets are refunded.
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	id := event.Batch.BatchID
@@ -121,12 +134,15 @@ func (t *Tracker) applyReceived(source *direction, block *follower.Block, event 
 	if tracked == nil {
 		return
 	}
-	if DigestPacket(event.Packets) != tracked.bodyDigest {
+	if digestBody(event.Packets) != tracked.bodyDigest {
 		t.violations.Addf("P5", "%s was credited at height %d with packets that differ from the signed transfers", source.describeBatch(id), block.Height())
 	}
 	seenOffset := block.SeenAt.Sub(t.start)
 	t.applyTransition(source, block, transition{id, event.Credited, stateSaved, stateCredited}, func(record *Record, group *GroupResult) {
-		group.CreditLatency.Record(seenOffset - record.Offset)
+		if record.walletID == 0 {
+			group.CreditLatency.Record(seenOffset - record.Offset)
+		}
+		t.recordOutcome(record, Outcome{Kind: OutcomeCredited, Height: block.Height()})
 		t.recordRecovery(tracked, block.SeenAt)
 		if record.Voucher.Amount > 0 {
 			t.listener.HandleCredit(source.sourceIndex, record.Voucher)
@@ -135,6 +151,9 @@ func (t *Tracker) applyReceived(source *direction, block *follower.Block, event 
 }
 
 func (t *Tracker) applySettled(source *direction, block *follower.Block, event *protocol.BatchSettled) {
+	if event.Acknowledged.Count()+event.Refunded.Count() == 0 {
+		return // This is the proof of an empty receipt.
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	id := event.Batch.BatchID
@@ -146,14 +165,13 @@ func (t *Tracker) applySettled(source *direction, block *follower.Block, event *
 		group.Credited++
 		tracked.unsettledCount--
 	})
-	t.applyTransition(source, block, transition{id, event.Refunded, stateSaved, stateRefunded}, func(_ *Record, group *GroupResult) {
+	t.applyTransition(source, block, transition{id, event.Refunded, stateSaved, stateRefunded}, func(record *Record, group *GroupResult) {
+		t.recordOutcome(record, Outcome{Kind: OutcomeRefunded, Height: block.Height()})
 		group.Refunded++
 		tracked.unsettledCount--
 		t.recordRecovery(tracked, block.SeenAt)
 	})
-	if event.Batch.Ordered && event.Refunded.Count() > 0 {
-		t.listener.HandleClosedChannel(source.sourceIndex, id.StreamID)
-	}
+
 	if tracked.unsettledCount == 0 {
 		delete(source.batches, id)
 	}

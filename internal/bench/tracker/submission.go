@@ -31,6 +31,8 @@ const (
 type Transfer struct {
 	ID     protocol.Hash
 	Signed protocol.SignedTransaction
+	// Sender is the index of the account that signed.
+	Sender uint64
 	Record Record
 
 	submission *Submission
@@ -46,7 +48,9 @@ type Transfer struct {
 type Submission struct {
 	SourceIndex      int
 	ValidUntilHeight uint64
-	Transfers        []Transfer
+	// Version is the protocol version that the transfers are signed for.
+	Version   protocol.Version
+	Transfers []Transfer
 	// EndpointIndex belongs to the deliverer: it is the validator of the latest attempt.
 	EndpointIndex int
 
@@ -62,6 +66,20 @@ type Submission struct {
 func (t *Tracker) Add(submission *Submission) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.addSubmission(submission)
+	for index := range submission.Transfers {
+		t.getGroup(submission.SourceIndex, &submission.Transfers[index].Record).Offered++
+	}
+}
+
+// AddReplacement is Add for the transfers of Listener.HandleObsolete, which are already counted as offered.
+func (t *Tracker) AddReplacement(submission *Submission) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.addSubmission(submission)
+}
+
+func (t *Tracker) addSubmission(submission *Submission) {
 	source := &t.directions[submission.SourceIndex]
 	source.submissions = append(source.submissions, submission)
 	submission.unresolvedCount = len(submission.Transfers)
@@ -69,7 +87,6 @@ func (t *Tracker) Add(submission *Submission) {
 		transfer := &submission.Transfers[index]
 		transfer.submission = submission
 		source.unsaved[transfer.ID] = transfer
-		t.getGroup(submission.SourceIndex, &transfer.Record).Offered++
 	}
 }
 
@@ -126,8 +143,31 @@ func (t *Tracker) finalizeRejection(transfer *Transfer, defaultReason protocol.C
 		return
 	}
 	t.resolveTransfer(transfer)
-	t.getGroup(transfer.submission.SourceIndex, &transfer.Record).Rejected++
-	t.rejectedByReason[string(cmp.Or(transfer.rejection, defaultReason))]++
+	t.countRejection(transfer.submission.SourceIndex, &transfer.Record, cmp.Or(transfer.rejection, defaultReason))
+}
+
+func (t *Tracker) countRejection(sourceIndex int, record *Record, reason protocol.Code) {
+	t.getGroup(sourceIndex, record).Rejected++
+	t.rejectedByReason[string(reason)]++
+	t.recordOutcome(record, Outcome{Kind: OutcomeNotIncluded})
+}
+
+// replaceObsolete ends a version 1 submission at a version 2 block. Signing its transfers again is safe,
+// because every version 1 block has been applied and no later block can execute them. A wallet has no
+// such knowledge, so its transfer counts as rejected.
+func (t *Tracker) replaceObsolete(submission *Submission) {
+	var obsolete []Transfer
+	for index := range submission.Transfers {
+		if transfer := &submission.Transfers[index]; transfer.isDeliverable() && transfer.Record.walletID == 0 {
+			obsolete = append(obsolete, Transfer{Signed: transfer.Signed, Sender: transfer.Sender, Record: transfer.Record})
+			t.resolveTransfer(transfer)
+		} else {
+			t.finalizeRejection(transfer, protocol.CodeObsoleteVersion)
+		}
+	}
+	if len(obsolete) > 0 {
+		t.listener.HandleObsolete(submission.SourceIndex, obsolete)
+	}
 }
 
 // applyInclusions marks transfers as saved, and raises newestAcceptance to their delivery times.
@@ -141,11 +181,7 @@ func (t *Tracker) applyInclusions(source *direction, block *follower.Block, even
 		}
 		transfer := source.unsaved[included.ID]
 		if transfer == nil {
-			if t.isOnlySender {
-				t.violations.Addf("P2", "%s block %d executed transfer %s, which was never signed, or was already saved or finally rejected",
-					source.getSourceID(), block.Height(), included.ID)
-			}
-			continue
+			continue // applySent decides whether another client may have sent it.
 		}
 		t.resolveTransfer(transfer)
 		source.addPacket(included, transfer.Record, block.CommitTime)
@@ -169,6 +205,9 @@ func (t *Tracker) sweepSubmissions(source *direction, block *follower.Block, new
 		overdueBefore = newestAcceptance.Add(-reorderingMargin)
 	}
 	source.submissions = slices.DeleteFunc(source.submissions, func(submission *Submission) bool {
+		if submission.Version == protocol.Version1 && block.Header.Trailer.Version() > protocol.Version1 {
+			t.replaceObsolete(submission)
+		}
 		if submission.unresolvedCount == 0 {
 			return true
 		}

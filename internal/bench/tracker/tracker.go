@@ -28,9 +28,15 @@ import (
 
 var digestSeed = maphash.MakeSeed()
 
-// DigestPacket returns Record.PacketDigest for an encoded packet. The hash is keyed per process, so
-// nothing outside this process can choose a collision.
-func DigestPacket(encoded []byte) uint64 { return maphash.Bytes(digestSeed, encoded) }
+// DigestPacket returns Record.PacketDigest: a hash of the fields that the sender signed. It is keyed per
+// process, so nothing outside this process can choose a collision.
+func DigestPacket(packet protocol.Packet) uint64 {
+	packet.InSharedStream = false
+	packet.Sequence = 0
+	return maphash.Comparable(digestSeed, packet)
+}
+
+func digestBody(body []byte) uint64 { return maphash.Bytes(digestSeed, body) }
 
 // Record is what the tracker remembers of a transfer until its settlement. It holds no pointer.
 type Record struct {
@@ -40,6 +46,8 @@ type Record struct {
 	PhaseIndex int
 	// Voucher is passed to Listener.HandleCredit, unless its Amount is 0.
 	Voucher VoucherCredit
+	// walletID is 0 for a transfer of the batching client.
+	walletID uint64
 }
 
 // VoucherCredit describes the vouchers that a transfer mints for a funded account.
@@ -54,10 +62,13 @@ type VoucherCredit struct {
 type Listener interface {
 	// HandleCredit reports vouchers minted on the destination of the ledger sourceIndex.
 	HandleCredit(sourceIndex int, credit VoucherCredit)
-	// HandleClosedChannel reports a refund on an ordered channel.
+	// HandleClosedChannel reports an ordered channel that a refund has closed.
 	HandleClosedChannel(sourceIndex int, channelID uint64)
 	// HandleOverdue asks for another delivery of submission, to be ended by FinishDelivery.
 	HandleOverdue(submission *Submission)
+	// HandleObsolete passes on transfers that were signed for version 1 and can no longer be executed. They
+	// stay unsaved until their replacements are passed to AddReplacement.
+	HandleObsolete(sourceIndex int, transfers []Transfer)
 }
 
 // Counts holds the number of transfers in each state.
@@ -97,6 +108,7 @@ type GroupResult struct {
 type Result struct {
 	Groups           map[Group]GroupResult
 	RejectedByReason map[string]uint64
+	Wallets          WalletCounts
 	// Recovery runs from the end of the last fault until every transfer saved before it was
 	// credited or refunded.
 	Recovery time.Duration
@@ -114,8 +126,15 @@ type Tracker struct {
 	groups           map[Group]*GroupResult
 	rejectedByReason map[string]uint64
 	recovery         time.Duration
-	// isOnlySender makes a transfer that this tracker does not expect a violation.
+	// isOnlySender makes a transfer that this tracker does not expect a violation, unless its sender is one
+	// of otherSenders.
 	isOnlySender bool
+	otherSenders []protocol.Address
+
+	wallets            map[uint64]*wallet
+	lastWalletID       uint64
+	runningWalletCount int
+	walletCounts       WalletCounts
 }
 
 // direction holds the transfers in flight from one source ledger.
@@ -125,15 +144,24 @@ type direction struct {
 	// submissions holds every submission with an unsaved transfer.
 	submissions []*Submission
 	batches     map[protocol.BatchID]*batch
+	// mixedBatches holds the batches with a close marker or a packet of Tracker.otherSenders. Their events
+	// may continue after the last tracked packet is settled.
+	mixedBatches map[protocol.BatchID]bool
 }
 
 func (d *direction) getSourceID() string { return scenario.Ledgers[d.sourceIndex].ID }
 
-// New returns a tracker. isOnlySender states that no other client sends transfers.
-func New(violations *violation.Log, isOnlySender bool) *Tracker {
-	tracker := &Tracker{violations: violations, isOnlySender: isOnlySender, groups: map[Group]*GroupResult{}, rejectedByReason: map[string]uint64{}}
+// New returns a tracker. isOnlySender states that no other client sends transfers, except from otherSenders.
+func New(violations *violation.Log, isOnlySender bool, otherSenders ...protocol.Address) *Tracker {
+	tracker := &Tracker{
+		violations: violations, isOnlySender: isOnlySender, otherSenders: otherSenders,
+		groups: map[Group]*GroupResult{}, rejectedByReason: map[string]uint64{}, wallets: map[uint64]*wallet{},
+	}
 	for index := range tracker.directions {
-		tracker.directions[index] = direction{sourceIndex: index, unsaved: map[protocol.Hash]*Transfer{}, batches: map[protocol.BatchID]*batch{}}
+		tracker.directions[index] = direction{
+			sourceIndex: index, unsaved: map[protocol.Hash]*Transfer{},
+			batches: map[protocol.BatchID]*batch{}, mixedBatches: map[protocol.BatchID]bool{},
+		}
 	}
 	return tracker
 }
@@ -142,7 +170,9 @@ func New(violations *violation.Log, isOnlySender bool) *Tracker {
 func (t *Tracker) Start(start, faultsEnd time.Time, listener Listener) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.start, t.faultsEnd, t.listener = start, faultsEnd, listener
+	t.start = start
+	t.faultsEnd = faultsEnd
+	t.listener = listener
 }
 
 func (t *Tracker) getGroup(sourceIndex int, record *Record) *GroupResult {
@@ -176,7 +206,19 @@ func (t *Tracker) ConsumeBlock(_ context.Context, block *follower.Block) error {
 			t.applySettled(outgoing, block, event)
 		}
 	}
+	t.reportClosedChannels(block)
 	return nil
+}
+
+func (t *Tracker) reportClosedChannels(block *follower.Block) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.listener == nil {
+		return // No channel of the load can close before Start.
+	}
+	for _, channelID := range block.ListChannelsClosedByRefund() {
+		t.listener.HandleClosedChannel(block.LedgerIndex, channelID)
+	}
 }
 
 // GetCounts returns the counts by source ledger.
@@ -212,7 +254,11 @@ func (t *Tracker) Finish(end time.Time) Result {
 			}
 		}
 	}
-	result := Result{Groups: map[Group]GroupResult{}, RejectedByReason: maps.Clone(t.rejectedByReason), Recovery: t.recovery}
+	t.failRemainingWallets()
+	result := Result{
+		Groups: map[Group]GroupResult{}, RejectedByReason: maps.Clone(t.rejectedByReason),
+		Recovery: t.recovery, Wallets: t.walletCounts,
+	}
 	for key, group := range t.groups {
 		result.Groups[key] = GroupResult{Counts: group.Counts, SaveLatency: slices.Clone(group.SaveLatency), CreditLatency: slices.Clone(group.CreditLatency)}
 	}

@@ -31,6 +31,11 @@ type fixture struct {
 	credits        []VoucherCredit
 	closedChannels []uint64
 	overdue        []*Submission
+	obsolete       []Transfer
+}
+
+func (f *fixture) HandleObsolete(_ int, transfers []Transfer) {
+	f.obsolete = append(f.obsolete, transfers...)
 }
 
 func (f *fixture) HandleCredit(_ int, credit VoucherCredit) { f.credits = append(f.credits, credit) }
@@ -52,10 +57,10 @@ func (f *fixture) addSubmission() *Submission {
 	submission := &Submission{SourceIndex: sourceIndex, ValidUntilHeight: validUntilHeight}
 	for range batchHeader.PacketCount {
 		amount := uint64(len(f.packets) + 1)
-		packet := protocol.Packet{Payment: protocol.Payment{Amount: protocol.NewAmount(amount)}}
+		packet := protocol.Packet{Payment: protocol.Payment{Amount: protocol.NewAmount(amount)}, TimeoutHeight: 100}
 		f.packets = append(f.packets, packet)
 		submission.Transfers = append(submission.Transfers, Transfer{ID: protocol.Hash{byte(amount)}, Record: Record{
-			PacketDigest: DigestPacket(followertest.EncodePackets(packet)), Offset: time.Second, Voucher: VoucherCredit{Amount: amount},
+			PacketDigest: DigestPacket(packet), Offset: time.Second, Voucher: VoucherCredit{Amount: amount},
 		}})
 	}
 	f.Add(submission)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
@@ -21,10 +22,14 @@ const (
 // NewSynthetic returns one shard of the load phases of definition. Each shard is an independent
 // Poisson process with its share of the rate, so their union is a Poisson process with the full rate.
 func NewSynthetic(definition *scenario.Scenario, seed uint64, shard Shard) *Workload {
-	workload := new(Workload)
+	workload := newWorkload()
 	for _, phase := range definition.Load {
 		workload.Duration = max(workload.Duration, (phase.Start + phase.Duration).Duration())
 		workload.PhaseNames = append(workload.PhaseNames, phase.Name)
+		workload.UsesWallets = workload.UsesWallets || phase.Client == scenario.ClientWallet
+		for _, sender := range listChannelOwners(&phase, shard) {
+			workload.ChannelOwners[getSourceIndex(&phase)][sender] = true
+		}
 		if phase.OrderedFraction > 0 {
 			workload.UsesOrdered[getSourceIndex(&phase)] = true
 		}
@@ -48,6 +53,17 @@ func getSourceIndex(phase *scenario.Phase) int {
 	return index
 }
 
+// listChannelOwners returns the senders of phase that use a channel of their own in shard.
+func listChannelOwners(phase *scenario.Phase, shard Shard) (senders []uint64) {
+	for sender := range phase.OwnChannels {
+		senders = append(senders, sender)
+	}
+	if phase.OwnChannels > 0 && phase.Sender != nil {
+		senders = []uint64{*phase.Sender}
+	}
+	return slices.DeleteFunc(senders, func(sender uint64) bool { return !shard.hasSender(sender) })
+}
+
 // phaseStream draws the transfers of one phase.
 type phaseStream struct {
 	phase                   *scenario.Phase
@@ -56,6 +72,7 @@ type phaseStream struct {
 	source                  *rand.ChaCha8
 	random                  *rand.Rand
 	accounts                *rand.Zipf
+	channelOwners           []uint64
 	nextOffset              scenario.Seconds
 }
 
@@ -68,6 +85,10 @@ func newPhaseStream(definition *scenario.Scenario, phaseIndex int, seed uint64, 
 	stream := &phaseStream{
 		phase: phase, phaseIndex: phaseIndex, sourceIndex: getSourceIndex(phase),
 		rate: phase.Rate / float64(shard.Count), source: rand.NewChaCha8(key), nextOffset: phase.Start,
+	}
+	if phase.OwnChannels > 0 {
+		stream.channelOwners = listChannelOwners(phase, shard)
+		stream.rate = phase.Rate * float64(len(stream.channelOwners)) / float64(len(listChannelOwners(phase, Unsharded)))
 	}
 	stream.random = rand.New(stream.source)
 	stream.accounts = rand.NewZipf(stream.random, zipfExponent, 1, uint64(definition.Accounts-1))
@@ -90,17 +111,26 @@ func (s *phaseStream) advanceOffset() {
 }
 
 func (s *phaseStream) drawTransfer() Transfer {
+	isOrdered := s.random.Float64() < s.phase.OrderedFraction
 	transfer := Transfer{
 		Offset:         s.nextOffset.Duration(),
 		SourceIndex:    s.sourceIndex,
 		PhaseIndex:     s.phaseIndex,
-		IsOrdered:      s.random.Float64() < s.phase.OrderedFraction,
+		IsWallet:       s.phase.Client == scenario.ClientWallet,
 		Sender:         s.accounts.Uint64(),
 		Receiver:       s.accounts.Uint64(),
 		Denom:          Denom{HomeIndex: uint8(s.sourceIndex), Index: uint8(s.random.IntN(len(scenario.Ledgers[s.sourceIndex].Denoms)))},
 		PrefersVoucher: true,
 		Amount:         protocol.NewAmount(uint64(minAmount * math.Pow(maxAmount/minAmount, s.random.Float64()))),
 		Timeout:        s.drawTimeout(),
+	}
+	if s.phase.OwnChannels > 0 {
+		transfer.Channel = ChannelOwn
+		transfer.TransfersPerChannel = s.phase.TransfersPerChannel
+		transfer.Sender = s.channelOwners[s.random.IntN(len(s.channelOwners))]
+	}
+	if isOrdered {
+		transfer.Channel = ChannelOrdered
 	}
 	if s.phase.Sender != nil {
 		transfer.Sender = *s.phase.Sender

@@ -40,7 +40,7 @@ func TestSyntheticLoadHasTheSpecifiedDistribution(t *testing.T) {
 	require.Less(t, transfers[len(transfers)-1].Offset, workload.Duration)
 	require.Greater(t, computeShare(func(index int) bool { return transfers[index].Sender == 0 }), 0.1)
 	require.InDelta(t, 0.1, computeShare(func(index int) bool { return transfers[index].FirstTimeReceiver != protocol.Address{} }), 0.01)
-	require.InDelta(t, 0.2, computeShare(func(index int) bool { return transfers[index].IsOrdered }), 0.01)
+	require.InDelta(t, 0.2, computeShare(func(index int) bool { return transfers[index].Channel == ChannelOrdered }), 0.01)
 	require.InDelta(t, 0.2, computeShare(func(index int) bool { return transfers[index].Timeout < 20*time.Second }), 0.01)
 	// An exponential interval exceeds its mean with probability 1/e.
 	require.InDelta(t, 0.368, computeShare(func(index int) bool { return transfers[index].Offset-transfers[index-1].Offset > 100*time.Microsecond }), 0.01)

@@ -22,18 +22,25 @@ var traceColumns = []string{"offset_ms", "source", "channel", "sender", "receive
 
 // OpenTrace validates the whole trace file at path and returns one shard of it. Rows are assigned to
 // shards by sender, which keeps the order of each sender's transfers.
-func OpenTrace(path string, shard Shard) (*Workload, error) {
+func OpenTrace(path string, client scenario.Client, shard Shard) (*Workload, error) {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("trace %q is not a regular file; it is read twice", path)
 	}
-	workload := &Workload{PhaseNames: []string{""}, Transfers: readTraceFile(path, shard)}
+	workload := newWorkload()
+	workload.PhaseNames = []string{""}
+	workload.UsesWallets = client == scenario.ClientWallet
+	workload.Transfers = readTraceFile(path, client, shard)
 	isEmpty := true
-	for transfer, err := range readTraceFile(path, Unsharded) {
+	for transfer, err := range readTraceFile(path, client, Unsharded) {
 		if err != nil {
 			return nil, err
 		}
-		workload.Duration, isEmpty = transfer.Offset, false
-		if transfer.IsOrdered {
+		workload.Duration = transfer.Offset
+		isEmpty = false
+		if transfer.Channel == ChannelOwn && shard.hasSender(transfer.Sender) {
+			workload.ChannelOwners[transfer.SourceIndex][transfer.Sender] = true
+		}
+		if transfer.Channel == ChannelOrdered {
 			workload.UsesOrdered[transfer.SourceIndex] = true
 		}
 	}
@@ -43,7 +50,7 @@ func OpenTrace(path string, shard Shard) (*Workload, error) {
 	return workload, nil
 }
 
-func readTraceFile(path string, shard Shard) iter.Seq2[Transfer, error] {
+func readTraceFile(path string, client scenario.Client, shard Shard) iter.Seq2[Transfer, error] {
 	return func(yield func(Transfer, error) bool) {
 		file, err := os.Open(path)
 		if err != nil {
@@ -52,7 +59,8 @@ func readTraceFile(path string, shard Shard) iter.Seq2[Transfer, error] {
 		}
 		defer file.Close()
 		err = scanTrace(file, func(transfer Transfer) bool {
-			return transfer.Sender%uint64(shard.Count) != uint64(shard.Index) || yield(transfer, nil)
+			transfer.IsWallet = client == scenario.ClientWallet
+			return !shard.hasSender(transfer.Sender) || yield(transfer, nil)
 		})
 		if err != nil {
 			yield(Transfer{}, fmt.Errorf("%s: %w", path, err))
@@ -143,7 +151,7 @@ func (p *rowParser) parseTransfer() Transfer {
 	return Transfer{
 		Offset:      p.parseDuration("offset_ms", time.Millisecond),
 		SourceIndex: p.parseChoice("source", scenario.Ledgers[0].ID, scenario.Ledgers[1].ID),
-		IsOrdered:   p.parseChoice("channel", "unordered", "ordered") == 1,
+		Channel:     Channel(p.parseChoice("channel", "unordered", "ordered", "own")),
 		Sender:      p.parseAccountIndex("sender"),
 		Receiver:    p.parseAccountIndex("receiver"),
 		Denom:       p.parseDenom(),

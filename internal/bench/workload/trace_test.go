@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/bench/scenario"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -27,7 +28,7 @@ func writeTrace(t *testing.T, text string) string {
 func TestTraceGivesTheSameTransfersHoweverItWasSaved(t *testing.T) {
 	repeated := Transfer{Offset: 5 * time.Millisecond, Sender: 1, Receiver: 2, Denom: Denom{Index: 1}, Amount: protocol.NewAmount(70)}
 	voucher := Transfer{
-		Offset: 1500 * time.Millisecond, SourceIndex: 1, IsOrdered: true, Sender: 2, Receiver: 9,
+		Offset: 1500 * time.Millisecond, SourceIndex: 1, Channel: ChannelOrdered, Sender: 2, Receiver: 9,
 		Denom: Denom{Index: 2}, Amount: protocol.NewAmount(8), Timeout: 30 * time.Second,
 	}
 	clean := traceHeader + traceRows
@@ -44,7 +45,7 @@ func TestTraceGivesTheSameTransfersHoweverItWasSaved(t *testing.T) {
 		"quotes":                   strings.ReplaceAll(clean, "kestrel", `"kestrel"`),
 		"reordered columns":        strings.NewReplacer("sender,receiver", "receiver,sender", ",1,2,", ",2,1,", ",2,9,", ",9,2,").Replace(clean),
 	} {
-		workload, err := OpenTrace(writeTrace(t, text), Unsharded)
+		workload, err := OpenTrace(writeTrace(t, text), scenario.ClientBatch, Unsharded)
 		require.NoError(t, err, name)
 		require.Equal(t, []Transfer{repeated, repeated, voucher}, collectTransfers(t, workload), name)
 		require.Equal(t, [2]bool{false, true}, workload.UsesOrdered, name)
@@ -66,18 +67,18 @@ func TestInvalidTraceNamesTheLineColumnAndValue(t *testing.T) {
 		"2000;kestrel;unordered;1;2;uusd;7;0":      "expected 8 separated by commas",
 		"2000,kestrel,unordered,1,2,uusd,1,000,60": "row has 9 values",
 	} {
-		_, err := OpenTrace(writeTrace(t, traceHeader+traceRows+row), Unsharded)
+		_, err := OpenTrace(writeTrace(t, traceHeader+traceRows+row), scenario.ClientBatch, Unsharded)
 		require.ErrorContains(t, err, expected, row)
 	}
-	_, err := OpenTrace(writeTrace(t, strings.Replace(traceHeader, "amount", "value", 1)), Unsharded)
+	_, err := OpenTrace(writeTrace(t, strings.Replace(traceHeader, "amount", "value", 1)), scenario.ClientBatch, Unsharded)
 	require.ErrorContains(t, err, `lacks the column "amount"`)
-	_, err = OpenTrace(writeTrace(t, traceHeader), Unsharded)
+	_, err = OpenTrace(writeTrace(t, traceHeader), scenario.ClientBatch, Unsharded)
 	require.ErrorContains(t, err, "has no transfers")
 }
 
 func TestTraceIsShardedBySender(t *testing.T) {
 	for shardIndex, expectedCount := range []int{1, 2} {
-		workload, err := OpenTrace(writeTrace(t, traceRows), Shard{Index: shardIndex, Count: 2})
+		workload, err := OpenTrace(writeTrace(t, traceRows), scenario.ClientBatch, Shard{Index: shardIndex, Count: 2})
 		require.NoError(t, err)
 		require.Len(t, collectTransfers(t, workload), expectedCount)
 	}

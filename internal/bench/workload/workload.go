@@ -21,9 +21,27 @@ type Workload struct {
 	Duration time.Duration
 	// UsesOrdered tells, by source ledger index, whether a transfer can be ordered.
 	UsesOrdered [2]bool
+	// ChannelOwners holds, by source ledger index, the senders that need an ordered channel of their own.
+	ChannelOwners [2]map[uint64]bool
+	// UsesWallets tells whether a transfer can be sent by a wallet.
+	UsesWallets bool
 	// PhaseNames is indexed by Transfer.PhaseIndex. A phase without a name has "".
 	PhaseNames []string
 }
+
+func newWorkload() *Workload { return &Workload{ChannelOwners: [2]map[uint64]bool{{}, {}}} }
+
+// Channel selects the channel of a transfer.
+type Channel uint8
+
+// Channels.
+const (
+	ChannelUnordered Channel = iota
+	// ChannelOrdered is the direction's shared ordered channel.
+	ChannelOrdered
+	// ChannelOwn is the sender's own ordered channel.
+	ChannelOwn
+)
 
 // Denom identifies a native denom: scenario.Ledgers[HomeIndex].Denoms[Index].
 type Denom struct {
@@ -36,7 +54,11 @@ type Transfer struct {
 	Offset      time.Duration
 	SourceIndex int
 	PhaseIndex  int
-	IsOrdered   bool
+	Channel     Channel
+	// TransfersPerChannel, unless it is 0, is the number of transfers after which ChannelOwn is replaced.
+	TransfersPerChannel int
+	// IsWallet selects a new wallet instead of the batching client.
+	IsWallet bool
 	// Sender and Receiver are account indexes.
 	Sender, Receiver uint64
 	// FirstTimeReceiver, unless it is zero, replaces Receiver.
@@ -68,3 +90,6 @@ func ParseShard(text string) (Shard, error) {
 	}
 	return Shard{Index: index, Count: count}, nil
 }
+
+// hasSender reports whether the shard sends for sender, wherever the order of a sender's transfers matters.
+func (s Shard) hasSender(sender uint64) bool { return sender%uint64(s.Count) == uint64(s.Index) }

@@ -1,0 +1,39 @@
+package command
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/proofrelay/proofrelay/internal/bench/report"
+	"github.com/stretchr/testify/require"
+)
+
+func TestWalletsGetTheOutcomesThatTheCheckersFind(t *testing.T) {
+	for _, gatewayCount := range []int{0} {
+		t.Run(fmt.Sprint(gatewayCount, " gateways"), func(t *testing.T) {
+			w := newWorkspace(t, fmt.Sprintf(`"gateways": %d, "trace_client": "wallet",
+			"faults": [{"at_s": 0, "duration_s": 10, "action": "pause", "target": "relayer/honest/0"}],
+			"require": {"live_protocol_entries": [0, 0], "wallet.failed": [0, 0]}`, gatewayCount))
+			w.writeFile("trace.csv", `
+			500,kestrel,unordered,1,2,uusd,70,0
+			500,kestrel,ordered,1,2,uusd,70,0
+			500,osprey,own,3,9999,uosp,5,0
+			500,osprey,unordered,4,2,uosp,0,0
+			500,kestrel,own,5,2,ukes,9,4
+			18000,kestrel,own,5,2,ukes,9,0
+			18000,kestrel,own,9999,2,uosp,1,0`)
+			w.startCommand(runCommandLine + " --trace trace.csv").requireExit(exitPassed)
+
+			result := w.loadReport("report.json")
+			require.Equal(t, report.Counts{Offered: 7, Saved: 6, Rejected: 1, Credited: 5, Refunded: 1}, result.Counts)
+			require.Equal(t, map[string]uint64{"kestrel": 1, "osprey": 0}, result.RefundedBySource)
+			require.Equal(t, map[string]uint64{"invalid_field": 1}, result.RejectedByReason)
+			require.EqualValues(t, 7, result.Wallet.Completed)
+			require.EqualValues(t, 4, result.CreditLatency["kestrel"].Count)
+			require.GreaterOrEqual(t, result.Wallet.Connections, result.Saved, "no two wallets share a connection")
+			require.GreaterOrEqual(t, result.Wallet.Requests, 3*result.Saved, "a wallet reads a tip, submits and reads a balance")
+			require.Greater(t, result.Wallet.BytesPerTransfer, 1000.0)
+			require.False(t, result.Wallet.Multiplexed)
+		})
+	}
+}

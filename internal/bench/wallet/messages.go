@@ -1,0 +1,68 @@
+// Package wallet sends each transfer as a new, independent user of the public SDK.
+//
+//	Pool    in the harness: spreads jobs over worker processes, and starts more as wallets accumulate
+//	worker  in each process: runs one wallet per job, and counts requests and bytes
+//	wallet  opens a client, signs, submits, waits, reads the receiver's balance, and closes
+//
+// A worker reports a signature before it submits the transaction. Pool.Synchronize therefore makes every
+// transaction of an existing block known to the tracker, without a wallet ever waiting for the harness.
+package wallet
+
+import (
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/bench/dialer"
+	"github.com/proofrelay/proofrelay/internal/bench/tracker"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// WorkerCommand is the subcommand of proofrelay-bench that calls RunWorker.
+const WorkerCommand = "wallet-worker"
+
+// Config is what all wallets of a run have in common.
+type Config struct {
+	// NetworkPath is the wallets' network.toml.
+	NetworkPath string
+	Outages     map[string][]dialer.Period
+	// WalletsPerConnection consecutive wallets of a worker share their connections.
+	WalletsPerConnection int
+	// ShardIndex keeps the client addresses of several load machines apart.
+	ShardIndex int
+}
+
+// Job is the transfer of one wallet.
+type Job struct {
+	WalletID    uint64
+	SourceIndex int
+	// Sender is an account index.
+	Sender uint64
+	// Receiver is an address of the destination.
+	Receiver protocol.Address
+	Denom    string
+	// Amount and Fee are decimal.
+	Amount, Fee string
+	ChannelID   uint64
+	Timeout     time.Duration
+	// IsFirstTimeReceiver means that the receiver holds nothing but this transfer.
+	IsFirstTimeReceiver bool
+}
+
+// Usage is the traffic of a set of wallets.
+type Usage struct {
+	Requests, Bytes, Connections uint64
+}
+
+// request is a message to a worker. With neither field set, it asks for a response with Usage.
+type request struct {
+	// Config is set in the first request.
+	Config *Config
+	Job    *Job
+}
+
+// response is a message from a worker. One of its pointers is set.
+type response struct {
+	WalletID  uint64
+	Signature *tracker.WalletSignature
+	Result    *tracker.WalletResult
+	Usage     *Usage
+}

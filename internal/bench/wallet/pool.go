@@ -1,0 +1,191 @@
+package wallet
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/bench/subprocess"
+	"github.com/proofrelay/proofrelay/internal/bench/tracker"
+)
+
+const (
+	// maxSockets is the share of a process's 20,000 open files that its wallets may use.
+	maxSockets = 16_000
+	// maxWalletsPerWorker keeps the garbage collection of one process short.
+	maxWalletsPerWorker = 8000
+	// spareWorkerCount workers' capacity is kept free, so that no job waits for a process to start.
+	spareWorkerCount = 1
+	maxWorkerCount   = 512
+	// maxWorkerThreads keeps the idle threads of many workers from spinning on the validators' cores.
+	maxWorkerThreads = 8
+)
+
+// Pool runs wallets in worker processes, and passes what they report to a tracker. It is safe for
+// concurrent use.
+type Pool struct {
+	tracker *tracker.Tracker
+	// abort ends the run after a worker has failed.
+	abort     func(error)
+	receivers sync.WaitGroup
+
+	mutex  sync.Mutex
+	config Config
+	// workerCapacity is the number of wallets whose sockets fit one process.
+	workerCapacity int
+	workers        []*workerProcess
+	activeCount    int
+	isStopped      bool
+	statistics     Statistics
+}
+
+// Statistics describes all wallets of a Pool.
+type Statistics struct {
+	Usage
+	ProcessCount, PeakConcurrent int
+	CPUTime                      time.Duration
+}
+
+type workerProcess struct {
+	child       *subprocess.Child[request, response]
+	activeCount int
+	usage       Usage
+	// isReady is set by the first response.
+	isReady bool
+	// barriers holds one channel per unanswered request for Usage, in order.
+	barriers []chan struct{}
+}
+
+// NewPool returns a pool without workers, which the caller must Stop.
+func NewPool(transfers *tracker.Tracker, abort func(error)) *Pool {
+	return &Pool{tracker: transfers, abort: abort}
+}
+
+// Start starts the first workers. A wallet may connect to each of endpointCount endpoints at once.
+func (p *Pool) Start(config Config, endpointCount int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.config = config
+	p.workerCapacity = min(maxWalletsPerWorker, maxSockets*config.WalletsPerConnection/endpointCount)
+	p.addWorkers()
+}
+
+func (p *Pool) addWorkers() {
+	for len(p.workers) <= min(p.activeCount/p.workerCapacity+spareWorkerCount, maxWorkerCount) {
+		child, err := subprocess.Start[request, response](WorkerCommand,
+			"GOGC=200", fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), maxWorkerThreads)))
+		if err != nil {
+			p.abort(fmt.Errorf("start a wallet process: %w", err))
+			return
+		}
+		worker := &workerProcess{child: child}
+		p.workers = append(p.workers, worker)
+		child.Send(request{Config: &p.config})
+		worker.sendBarrier()
+		p.receivers.Go(func() { p.receiveResponses(worker) })
+	}
+}
+
+func (w *workerProcess) sendBarrier() <-chan struct{} {
+	barrier := make(chan struct{})
+	w.barriers = append(w.barriers, barrier)
+	w.child.Send(request{})
+	return barrier
+}
+
+// StartWallet runs job on the least busy worker. It does not block.
+func (p *Pool) StartWallet(job *Job) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isStopped || len(p.workers) == 0 {
+		return
+	}
+	selected := p.workers[0]
+	for _, worker := range p.workers {
+		if worker.isReady && worker.activeCount < selected.activeCount {
+			selected = worker
+		}
+	}
+	selected.child.Send(request{Job: job})
+	selected.activeCount++
+	p.activeCount++
+	p.statistics.PeakConcurrent = max(p.statistics.PeakConcurrent, p.activeCount)
+	p.addWorkers()
+}
+
+func (p *Pool) receiveResponses(worker *workerProcess) {
+	cpuTime, err := worker.child.Wait(func(message *response) { p.handleResponse(worker, message) })
+	if err != nil {
+		p.abort(err)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.statistics.CPUTime += cpuTime
+	for _, barrier := range worker.barriers {
+		close(barrier)
+	}
+}
+
+func (p *Pool) handleResponse(worker *workerProcess, message *response) {
+	if message.Signature != nil {
+		p.tracker.RecordWalletSignature(message.WalletID, *message.Signature)
+		return
+	}
+	if message.Result != nil {
+		p.tracker.RecordWalletResult(message.WalletID, *message.Result)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if message.Result != nil {
+		worker.activeCount--
+		p.activeCount--
+		return
+	}
+	worker.usage = *message.Usage
+	worker.isReady = true
+	close(worker.barriers[0])
+	worker.barriers = worker.barriers[1:]
+}
+
+// Synchronize returns once the tracker knows every signature that a wallet made before the call.
+func (p *Pool) Synchronize(ctx context.Context) error {
+	for _, barrier := range p.sendBarriers() {
+		select {
+		case <-barrier:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+func (p *Pool) sendBarriers() (barriers []<-chan struct{}) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isStopped {
+		return nil
+	}
+	for _, worker := range p.workers {
+		barriers = append(barriers, worker.sendBarrier())
+	}
+	return barriers
+}
+
+// Stop ends all workers, with the wallets that still run. Their traffic counts too.
+func (p *Pool) Stop(ctx context.Context) Statistics {
+	_ = p.Synchronize(ctx) // It fails only in an aborted run, whose report states the cause.
+	p.mutex.Lock()
+	p.isStopped = true
+	p.statistics.ProcessCount = len(p.workers)
+	for _, worker := range p.workers {
+		worker.child.Close()
+		p.statistics.Requests += worker.usage.Requests
+		p.statistics.Bytes += worker.usage.Bytes
+		p.statistics.Connections += worker.usage.Connections
+	}
+	p.mutex.Unlock()
+	p.receivers.Wait()
+	return p.statistics
+}
