@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/proofrelay/proofrelay/internal/bench/customer"
 	"github.com/proofrelay/proofrelay/internal/bench/deployment"
 	"github.com/proofrelay/proofrelay/internal/bench/misbehavior"
 	"github.com/proofrelay/proofrelay/internal/bench/report"
@@ -43,7 +44,8 @@ type Plan struct {
 // LoadScenario reads the scenario at path and checks its behaviors, report keys and validator settings.
 func LoadScenario(path string) (*scenario.Scenario, error) {
 	definition, err := scenario.Load(path, scenario.Behaviors{
-		Relayers: append([]string{devnet.HonestGroup}, misbehavior.ListBehaviors()...),
+		Relayers:  append([]string{devnet.HonestGroup}, misbehavior.ListBehaviors()...),
+		Customers: customer.ListBehaviors(),
 	})
 	if err != nil {
 		return nil, err

@@ -22,8 +22,8 @@ func TestEveryCommittedScenarioIsValid(t *testing.T) {
 
 func TestInvalidValidatorSettingIsAnErrorBeforeTheRun(t *testing.T) {
 	for settings, expected := range map[string]string{
-		`{"retention": "1m"}`:        `validator_settings: unknown key "retention"`,
-		`{"block_bodies": "sparse"}`: `block_bodies is "sparse"`,
+		`{"retention": "1m"}`:          `validator_settings: unknown key "retention"`,
+		`{"history_retention": "-1m"}`: "history_retention",
 	} {
 		path := filepath.Join(t.TempDir(), "scenario.json")
 		text := `{"accounts": 1, "validators": {"kestrel": 1, "osprey": 1}, "validator_settings": ` + settings + `}`

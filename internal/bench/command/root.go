@@ -72,6 +72,7 @@ func newRootCommand() *cobra.Command {
 		newRunCommand(), newGenerateCommand(), newHostCommand(), newLoadCommand(), newCheckCommand(),
 		newMergeCommand(), newMisbehaveCommand(), newPlotCommand(),
 		newWorkerCommand(wallet.WorkerCommand, wallet.RunWorker), newWorkerCommand(customer.Command, customer.RunProcess))
+	cli.UseDecimalFlags(root)
 	return root
 }
 

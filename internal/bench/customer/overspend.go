@@ -2,6 +2,7 @@ package customer
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -37,7 +38,7 @@ func (a *actor) overspendAfterEachBlock(ctx context.Context) {
 			return func() []byte { return a.newTransaction(&protocol.Send{Payment: payment}).Sign(a.keys[keyIndex]) }
 		}
 		endpoints := a.ledger.Endpoints()
-		proposerIndex := findNextProposer(consensusAddresses, latest.Signed.ProposerAddress.String())
+		proposerIndex := findNextProposer(consensusAddresses, fmt.Sprintf("%X", latest.Consensus.ProposerAddress))
 		a.submitRequest(ctx, endpoints[proposerIndex], 1, signSends(whole))
 		var requests sync.WaitGroup
 		for index, endpoint := range endpoints {

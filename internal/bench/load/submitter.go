@@ -10,6 +10,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/bench/tracker"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -35,48 +36,58 @@ type submitter struct {
 	dropOnOverload bool
 }
 
-// deliverSubmission returns once each unsaved transfer of submission is accepted by one validator or rejected
+// delivery is the state of one call of deliverSubmission.
+type delivery struct {
+	sourceIndex int
+	// mayDrop holds during the first request of a submission, if the scenario has drop_on_overload.
+	mayDrop         bool
+	rejectionCounts map[*tracker.Transfer]int
+}
+
+// deliverSubmission returns once each unsaved transfer of submission is accepted by one endpoint or rejected
 // by more than a third of them, or when ctx ends.
 func (s *submitter) deliverSubmission(ctx context.Context, submission *tracker.Submission) {
 	defer func() { s.tracker.FinishDelivery(submission, time.Now()) }()
-	mayDrop := s.dropOnOverload && submission.EndpointIndex == noEndpoint
+	current := &delivery{
+		sourceIndex:     submission.SourceIndex,
+		mayDrop:         s.dropOnOverload && submission.EndpointIndex == noEndpoint,
+		rejectionCounts: make(map[*tracker.Transfer]int),
+	}
 	avoidedIndexes := []int{submission.EndpointIndex}
-	rejectionCounts := make(map[*tracker.Transfer]int)
-	for transfers := s.tracker.ListDeliverable(submission); len(transfers) > 0; mayDrop = false {
+	for transfers := s.tracker.ListDeliverable(submission); len(transfers) > 0; current.mayDrop = false {
 		index, err := s.endpoints.acquireEndpoint(ctx, avoidedIndexes)
 		if err != nil {
 			return
 		}
 		submission.EndpointIndex = index
-		rejections, err := s.sendRequest(ctx, index, transfers)
-		isOverloaded := connect.CodeOf(err) == connect.CodeResourceExhausted
-		switch {
-		case err == nil:
+		var delay time.Duration
+		if rejections, err := s.sendRequest(ctx, index, transfers); err == nil {
 			avoidedIndexes = append(avoidedIndexes, index)
-			delay := confirmationDelay
-			if slices.ContainsFunc(rejections, isUpgradeRefusal) {
-				delay = upgradeDelay
-				s.statistics.update(func(statistics *Statistics) { statistics.recordUpgradeRefusal(submission.SourceIndex, time.Now()) })
-			}
-			transfers = s.recordResults(transfers, rejections, rejectionCounts)
-			if len(transfers) > 0 && poll.Sleep(ctx, delay) != nil {
-				return
-			}
-			continue
-		case !isOverloaded:
-			s.tracker.MarkPossiblyPooled(transfers)
-		case mayDrop:
-			for _, transfer := range transfers {
-				s.tracker.Reject(transfer, tracker.ReasonOverloaded)
-			}
-		case s.dropOnOverload:
-			// The validator stays in use for new requests, so this request alone backs off.
-			if poll.Sleep(ctx, getRetryDelay(err)) != nil {
-				return
-			}
+			transfers, delay = s.recordResults(current, transfers, rejections)
+		} else {
+			delay = s.recordFailure(current, transfers, err)
+			transfers = s.tracker.ListDeliverable(submission)
 		}
-		transfers = s.tracker.ListDeliverable(submission)
+		if len(transfers) > 0 && poll.Sleep(ctx, delay) != nil {
+			return
+		}
 	}
+}
+
+// recordFailure passes the failure of a whole request to the tracker, and returns the delay before the next.
+func (s *submitter) recordFailure(current *delivery, transfers []*tracker.Transfer, err error) time.Duration {
+	switch {
+	case connect.CodeOf(err) != connect.CodeResourceExhausted:
+		s.tracker.MarkPossiblyPooled(transfers)
+	case current.mayDrop:
+		for _, transfer := range transfers {
+			s.tracker.Reject(transfer, tracker.ReasonOverloaded)
+		}
+	case s.dropOnOverload:
+		// The endpoint stays in use for new requests, so this request alone backs off.
+		return getRetryDelay(err)
+	}
+	return 0
 }
 
 func getRetryDelay(err error) time.Duration {
@@ -120,9 +131,9 @@ func isUpgradeRefusal(rejection error) bool {
 	return code == protocol.CodeUpgradePending || code == protocol.CodeObsoleteVersion
 }
 
-// recordResults passes one endpoint's answers to the tracker, and returns the transfers whose
-// rejection is retryable or not confirmed yet.
-func (s *submitter) recordResults(transfers []*tracker.Transfer, rejections []error, rejectionCounts map[*tracker.Transfer]int) (unconfirmed []*tracker.Transfer) {
+// recordResults passes one endpoint's answers to the tracker. It returns the transfers whose rejection is
+// retryable or not confirmed yet, and the delay before their next request.
+func (s *submitter) recordResults(current *delivery, transfers []*tracker.Transfer, rejections []error) (remaining []*tracker.Transfer, delay time.Duration) {
 	accepted := transfers[:0]
 	for index, transfer := range transfers {
 		switch code := protocol.GetRejectionCode(rejections[index]); {
@@ -130,15 +141,21 @@ func (s *submitter) recordResults(transfers []*tracker.Transfer, rejections []er
 			accepted = append(accepted, transfer)
 		case code == protocol.CodeObsoleteVersion:
 		// The tracker asks for a new signature once it has seen the first version 2 block.
-		case code == protocol.CodeUpgradePending:
-			unconfirmed = append(unconfirmed, transfer)
-		case 3*(rejectionCounts[transfer]+1) > len(s.endpoints.endpoints):
+		case code == tracker.ReasonOverloaded && current.mayDrop:
+			s.tracker.Reject(transfer, code)
+		case code == tracker.ReasonOverloaded || code == protocol.CodeUpgradePending:
+			remaining = append(remaining, transfer)
+		case current.rejectionCounts[transfer]+1 >= endpoints.CountOverOneThird(len(s.endpoints.endpoints)):
 			s.tracker.Reject(transfer, code)
 		default:
-			rejectionCounts[transfer]++
-			unconfirmed = append(unconfirmed, transfer)
+			current.rejectionCounts[transfer]++
+			remaining = append(remaining, transfer)
 		}
 	}
 	s.tracker.MarkPossiblyPooled(accepted)
-	return unconfirmed
+	if !slices.ContainsFunc(rejections, isUpgradeRefusal) {
+		return remaining, confirmationDelay
+	}
+	s.statistics.update(func(statistics *Statistics) { statistics.recordUpgradeRefusal(current.sourceIndex, time.Now()) })
+	return remaining, upgradeDelay
 }

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 	"testing/synctest"
 
@@ -23,24 +24,30 @@ const (
 	answerRejected
 	answerOverloaded
 	answerTimeout
+	answerSenderOverloaded
+	answerUpgradePending
 )
 
 // mockValidator gives the same answer to every request of one transaction.
 type mockValidator struct {
 	proofrelayv1connect.LedgerServiceClient
-	answer       answer
-	requestCount *int
+	// nextAnswer counts a request and returns its answer.
+	nextAnswer func() answer
 }
 
 func (v mockValidator) SubmitTransactions(ctx context.Context, _ *connect.Request[proofrelayv1.SubmitTransactionsRequest]) (*connect.Response[proofrelayv1.SubmitTransactionsResponse], error) {
-	*v.requestCount++
+
 	result := new(proofrelayv1.SubmitResult)
-	switch v.answer {
+	switch v.nextAnswer() {
 	case answerTimeout:
 		<-ctx.Done()
 		return nil, ctx.Err()
 	case answerOverloaded:
 		return nil, connect.NewError(connect.CodeResourceExhausted, errors.New("pool is full"))
+	case answerSenderOverloaded:
+		result.Rejection = &proofrelayv1.Rejection{Code: "overloaded"}
+	case answerUpgradePending:
+		result.Rejection = &proofrelayv1.Rejection{Code: "upgrade_pending"}
 	case answerRejected:
 		result.Rejection = &proofrelayv1.Rejection{Code: "insufficient_funds"}
 	}
@@ -58,6 +65,9 @@ func TestDeliveryMovesOnUntilAcceptedOrRejectedByMoreThanAThird(t *testing.T) {
 		"timeout":                             {answers: [4]answer{answerTimeout}, expectedRequests: [4]int{1, 1}},
 		"overload is retried":                 {answers: [4]answer{answerOverloaded}, expectedRequests: [4]int{1, 1}},
 		"overload is dropped":                 {answers: [4]answer{answerOverloaded}, dropOnOverload: true, expectedRequests: [4]int{1}, expectedRejected: 1},
+		"a shed sender is retried":            {answers: [4]answer{answerSenderOverloaded, answerSenderOverloaded}, expectedRequests: [4]int{1, 1, 1}},
+		"a shed sender is dropped":            {answers: [4]answer{answerSenderOverloaded}, dropOnOverload: true, expectedRequests: [4]int{1}, expectedRejected: 1},
+		"a pending upgrade is retried":        {answers: [4]answer{answerUpgradePending, answerUpgradePending}, expectedRequests: [4]int{1, 1, 1}},
 		"one rejection is not confirmed":      {answers: [4]answer{answerRejected}, expectedRequests: [4]int{1, 1}},
 		"two rejections are final":            {answers: [4]answer{answerRejected, answerRejected}, expectedRequests: [4]int{1, 1}, expectedRejected: 1},
 		"a timeout leaves rejections pending": {answers: [4]answer{answerTimeout, answerRejected, answerRejected}, expectedRequests: [4]int{1, 1, 1}},
@@ -66,8 +76,14 @@ func TestDeliveryMovesOnUntilAcceptedOrRejectedByMoreThanAThird(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var requestCounts [4]int
 				var endpoints []*client.Endpoint
-				for index, answer := range test.answers {
-					endpoints = append(endpoints, &client.Endpoint{Service: mockValidator{answer: answer, requestCount: &requestCounts[index]}})
+				// The pool draws its order, so the validators are numbered by their first request.
+				contactedCount := 0
+				for range test.answers {
+					getIndex := sync.OnceValue(func() int { contactedCount++; return contactedCount - 1 })
+					endpoints = append(endpoints, &client.Endpoint{Service: mockValidator{nextAnswer: func() answer {
+						requestCounts[getIndex()]++
+						return test.answers[getIndex()]
+					}}})
 				}
 				submitter := &submitter{
 					endpoints: newEndpointPool(endpoints), tracker: tracker.New(new(violation.Log), true),

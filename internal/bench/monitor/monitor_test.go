@@ -64,7 +64,7 @@ func TestFiguresAccumulateAcrossRestarts(t *testing.T) {
 	require.Equal(t, []uint64{150, 4000, 500}, []uint64{usage.IngressBytes, usage.PeakResidentBytes, usage.DiskBytes})
 	require.Equal(t, map[string]float64{"kestrel": 2000}, figures.CPUPerTransfer)
 	require.Equal(t, map[string]uint64{"stale": 20}, figures.Rejections)
-	require.Equal(t, map[string]uint64{"replay": 0}, figures.MisbehaviorAttempts)
+	require.Equal(t, map[string]uint64{"replay": 0}, monitor.CountMisbehaviorAttempts())
 	require.InDelta(t, 2, figures.RelayIngressRatio, 0)
 	require.InDelta(t, 1, figures.Stages["kestrel"][stageProof].P99, 0.5)
 	require.Len(t, figures.Series, 4)

@@ -15,7 +15,8 @@ func buildPassingReport() *Report {
 	report.Counts = Counts{Offered: 10, Saved: 10, Credited: 10}
 	report.CreditLatency = map[string]*Latency{"kestrel": {P99: 14}, "osprey": {P99: 16}}
 	report.RelayFigures = new(RelayFigures)
-	report.ProcessFigures = &ProcessFigures{Rejections: map[string]uint64{"duplicate": 2, "stale": 3}, MisbehaviorAttempts: map[string]uint64{"replay": 1}}
+	report.ProcessFigures = &ProcessFigures{Rejections: map[string]uint64{"duplicate": 2, "stale": 3}}
+	report.MisbehaviorAttempts["replay"] = 1
 	return report
 }
 

@@ -1,10 +1,8 @@
 package workload
 
 import (
-	"encoding/csv"
 	"errors"
 	"fmt"
-	"io"
 	"iter"
 	"os"
 	"slices"
@@ -13,12 +11,14 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
-	"github.com/proofrelay/proofrelay/internal/fileio/textfile"
+	"github.com/proofrelay/proofrelay/internal/fileio/csvfile"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // traceColumns is the column order of a trace without a header row.
 var traceColumns = []string{"offset_ms", "source", "channel", "sender", "receiver", "denom", "amount", "timeout_s"}
+
+var errIterationStopped = errors.New("the consumer of the trace has stopped")
 
 // OpenTrace validates the whole trace file at path and returns one shard of it. Rows are assigned to
 // shards by sender, which keeps the order of each sender's transfers.
@@ -52,99 +52,37 @@ func OpenTrace(path string, client scenario.Client, shard Shard) (*Workload, err
 
 func readTraceFile(path string, client scenario.Client, shard Shard) iter.Seq2[Transfer, error] {
 	return func(yield func(Transfer, error) bool) {
-		file, err := os.Open(path)
-		if err != nil {
-			yield(Transfer{}, err)
-			return
-		}
-		defer file.Close()
-		err = scanTrace(file, func(transfer Transfer) bool {
+		var parser rowParser
+		err := csvfile.ScanFile(path, csvfile.Schema{Required: traceColumns, AllowsNoHeader: true}, func(row csvfile.Row) error {
+			transfer, err := parser.parseRow(row)
 			transfer.IsWallet = client == scenario.ClientWallet
-			return !shard.hasSender(transfer.Sender) || yield(transfer, nil)
-		})
-		if err != nil {
-			yield(Transfer{}, fmt.Errorf("%s: %w", path, err))
-		}
-	}
-}
-
-// scanTrace calls visit for each transfer in source, until visit returns false.
-func scanTrace(source io.Reader, visit func(Transfer) bool) error {
-	reader := csv.NewReader(textfile.NewReader(source))
-	reader.FieldsPerRecord, reader.TrimLeadingSpace, reader.ReuseRecord = -1, true, true
-	var parser rowParser
-	for {
-		cells, err := reader.Read()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
+			if err == nil && shard.hasSender(transfer.Sender) && !yield(transfer, nil) {
+				return errIterationStopped
+			}
 			return err
-		}
-		transfer, isTransfer, err := parser.parseRow(normalizeCells(cells))
-		if err != nil {
-			line, _ := reader.FieldPos(0)
-			return fmt.Errorf("line %d: %w", line, err)
-		}
-		if isTransfer && !visit(transfer) {
-			return nil
+		})
+		if err != nil && !errors.Is(err, errIterationStopped) {
+			yield(Transfer{}, err)
 		}
 	}
-}
-
-// normalizeCells removes surrounding space, letter case and trailing empty cells.
-func normalizeCells(cells []string) []string {
-	cellCount := 0
-	for index, cell := range cells {
-		if cells[index] = strings.ToLower(strings.TrimSpace(cell)); cells[index] != "" {
-			cellCount = index + 1
-		}
-	}
-	return cells[:cellCount]
 }
 
 // rowParser parses the rows of one trace in order.
 type rowParser struct {
-	// columns is nil before the first row that is not empty.
-	columns        []string
-	cells          []string
+	row            csvfile.Row
 	previousOffset time.Duration
 	// err is the first invalid cell.
 	err error
 }
 
-// parseRow returns isTransfer false for the header row and for an empty row.
-func (p *rowParser) parseRow(cells []string) (transfer Transfer, isTransfer bool, err error) {
-	if len(cells) == 0 {
-		return transfer, false, nil
-	}
-	if p.columns == nil {
-		p.columns = traceColumns
-		if slices.ContainsFunc(cells, isTraceColumn) {
-			return transfer, false, p.parseHeader(cells)
-		}
-	}
-	if len(cells) > len(p.columns) || slices.ContainsFunc(p.columns[len(cells):], isTraceColumn) {
-		return transfer, false, fmt.Errorf("row has %d values, expected %d separated by commas: %.200q", len(cells), len(p.columns), strings.Join(p.columns, ","))
-	}
-	p.cells = cells
-	transfer = p.parseTransfer()
+func (p *rowParser) parseRow(row csvfile.Row) (Transfer, error) {
+	p.row = row
+	transfer := p.parseTransfer()
 	if transfer.Offset < p.previousOffset {
 		p.rejectCell("offset_ms", fmt.Sprintf("at least %d, because rows are sorted by offset", p.previousOffset.Milliseconds()))
 	}
 	p.previousOffset = transfer.Offset
-	return transfer, true, p.err
-}
-
-func isTraceColumn(name string) bool { return slices.Contains(traceColumns, name) }
-
-func (p *rowParser) parseHeader(cells []string) error {
-	for _, column := range traceColumns {
-		if index := slices.Index(cells, column); index < 0 || slices.Contains(cells[index+1:], column) {
-			return fmt.Errorf("header %.200q lacks the column %q, or repeats it", strings.Join(cells, ","), column)
-		}
-	}
-	p.columns = slices.Clone(cells)
-	return nil
+	return transfer, p.err
 }
 
 func (p *rowParser) parseTransfer() Transfer {
@@ -160,7 +98,7 @@ func (p *rowParser) parseTransfer() Transfer {
 	}
 }
 
-func (p *rowParser) getCell(column string) string { return p.cells[slices.Index(p.columns, column)] }
+func (p *rowParser) getCell(column string) string { return strings.ToLower(p.row.GetText(column)) }
 
 func (p *rowParser) rejectCell(column, expected string) {
 	if p.err == nil {
@@ -195,9 +133,9 @@ func (p *rowParser) parseAccountIndex(column string) uint64 {
 }
 
 func (p *rowParser) parseAmount() protocol.Amount {
-	amount, err := protocol.ParseAmount("amount", p.getCell("amount"))
+	amount, err := p.row.ParseAmount("amount")
 	if err != nil {
-		p.rejectCell("amount", "a whole number of base units below 2^256, digits only")
+		p.rejectCell("amount", "a whole number of base units below 2^256")
 	}
 	return amount
 }
