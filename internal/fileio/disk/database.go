@@ -12,15 +12,16 @@ import (
 // Table is the first byte of a database key. The values are part of the stored format.
 type Table byte
 
-// The tables of the database. docs/storage.md describes their keys and values.
+// The tables of the database. Each comment has the rest of the key, if any, and the value.
 const (
-	TableFormatVersion      Table = 'V'
-	TableBlock              Table = 'b'
-	TableValidatorSetChange Table = 'c'
-	TableBodyLocation       Table = 'd'
-	TableEventDirectory     Table = 'e'
-	TableHistoryRange       Table = 'h'
-	TableArchivedSegment    Table = 's'
+	TableFormatVersion      Table = 'V' // format version
+	TableSnapshotHeight     Table = 'a' // height of the latest imported snapshot
+	TableBlock              Table = 'b' // height: entry of the block log
+	TableValidatorSetChange Table = 'c' // height: signed header that changes the validator set
+	TableBodyLocation       Table = 'd' // digest, segment: offset and length of a finalized body
+	TableEventDirectory     Table = 'e' // height: file, and each event's kind, hash and location
+	TableHistoryRanges      Table = 'h' // durable height and retained ranges of the history
+	TableArchivedSegment    Table = 's' // segment: empty, once its unfinalized bodies are collected
 )
 
 const (
@@ -129,6 +130,18 @@ func (d *Disk) Get(key []byte) ([]byte, error) {
 	}
 	value = bytes.Clone(value)
 	return value, closer.Close()
+}
+
+// GetInteger returns the integer that AppendIntegers encoded under key, or 0 if there is none.
+func (d *Disk) GetInteger(key []byte) (integer uint64, err error) {
+	value, err := d.Get(key)
+	if errors.Is(err, ErrNotFound) {
+		return 0, nil
+	}
+	if err == nil {
+		err = DecodeIntegers(value, &integer)
+	}
+	return integer, err
 }
 
 // Scan calls visit for each key in [start, end) in ascending order, until visit returns false or an

@@ -17,6 +17,9 @@ import (
 const (
 	recordVersion    = 1
 	recordHeaderSize = 41
+	// scanWindowBytes is the size of one read of ListRecords. A read per header would take minutes on a
+	// disk of 100 operations per second.
+	scanWindowBytes = 4 << 20
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -141,16 +144,22 @@ func (r *RecordReader) ReadPayload(record Record) ([]byte, error) {
 	return data[recordHeaderSize:], nil
 }
 
-// ListRecords returns the records up to the first invalid or truncated one. It reads only headers,
+// ListRecords returns the records up to the first invalid or truncated one. It checks only headers,
 // so a listed record of a file that was not synced can still fail ReadPayload.
 func (r *RecordReader) ListRecords() ([]Record, error) {
 	var records []Record
-	header := make([]byte, recordHeaderSize)
+	window := make([]byte, min(r.size, scanWindowBytes))
+	var windowStart, windowEnd uint64
 	for offset := uint64(0); offset+recordHeaderSize <= r.size; {
-		if _, err := r.file.ReadAt(header, int64(offset)); err != nil {
-			return nil, r.disk.RecordFailure(err)
+		if offset+recordHeaderSize > windowEnd {
+			// Continuing at windowEnd leaves the payloads in the page cache too.
+			windowStart = max(min(offset, windowEnd), max(offset+recordHeaderSize, scanWindowBytes)-scanWindowBytes)
+			windowEnd = min(r.size, windowStart+scanWindowBytes)
+			if _, err := r.file.ReadAt(window[:windowEnd-windowStart], int64(windowStart)); err != nil {
+				return nil, r.disk.RecordFailure(err)
+			}
 		}
-		record, ok := decodeRecordHeader(header, offset)
+		record, ok := decodeRecordHeader(window[offset-windowStart:], offset)
 		if !ok || !r.containsRecord(record) {
 			break
 		}

@@ -19,8 +19,6 @@ type Block struct {
 	Items [][]byte
 	// BodyDigests lists the bodies that Items name. Only AppendBlock reads it; GetBlock leaves it nil.
 	BodyDigests []protocol.Hash
-	// EvidenceCount is the number of pieces of double-signing evidence in the consensus block.
-	EvidenceCount uint32
 	// SignedHeader is the encoded light client header.
 	SignedHeader []byte
 	// ChangesValidatorSet exempts SignedHeader from retention.
@@ -36,7 +34,7 @@ type ValidatorSetChange struct {
 // LatestHeight returns the height of the last block in the log, or 0 if it is empty.
 func (s *Store) LatestHeight() uint64 { return s.latestHeight.Load() }
 
-// EarliestHeight returns the height of the first block in the log, or 1 if it is empty.
+// EarliestHeight returns the height from which the log has no gap, or 1 if it is empty.
 func (s *Store) EarliestHeight() uint64 { return s.earliestHeight.Load() }
 
 // AppendBlock syncs the bodies of the next block, and then adds it to the log in one synced write.
@@ -74,7 +72,8 @@ func addBlock(batch disk.Batch, block *Block) {
 	}
 }
 
-// GetBlock returns the block at height, ErrPruned below EarliestHeight, or ErrNotFound above LatestHeight.
+// GetBlock returns the block at height, ErrNotFound above LatestHeight, or else ErrPruned. A block that
+// came from a snapshot or from FillHistoryGap has no items.
 func (s *Store) GetBlock(height uint64) (block *Block, err error) {
 	err = s.runOperation(func() error {
 		// The database exposes a write before its fsync has finished, so the height is checked first.
@@ -83,7 +82,7 @@ func (s *Store) GetBlock(height uint64) (block *Block, err error) {
 		}
 		encoded, err := s.disk.Get(disk.TableBlock.EncodeKey(height))
 		if errors.Is(err, ErrNotFound) {
-			return fmt.Errorf("height %d is %w: the earliest height is %d", height, ErrPruned, s.EarliestHeight())
+			return fmt.Errorf("height %d is %w: the retained heights are %s", height, ErrPruned, s.GetHistoryRanges())
 		}
 		if err == nil {
 			block, err = decodeBlock(height, encoded)
@@ -121,7 +120,7 @@ func encodeBlock(block *Block) []byte {
 	buffer := protocol.AppendUvarint(nil, uint64(block.Time.Unix()))
 	buffer = protocol.AppendUvarint(buffer, uint64(block.Time.Nanosecond()))
 	buffer = protocol.AppendBytes(buffer, block.Proposer)
-	buffer = protocol.AppendUvarint(buffer, uint64(block.EvidenceCount))
+	buffer = protocol.AppendUvarint(buffer, 0) // reserved
 	buffer = protocol.AppendBool(buffer, block.ChangesValidatorSet)
 	buffer = protocol.AppendBytes(buffer, block.SignedHeader)
 	buffer = protocol.AppendUvarint(buffer, uint64(len(block.Items)))
@@ -134,14 +133,14 @@ func encodeBlock(block *Block) []byte {
 func decodeBlock(height uint64, encoded []byte) (*Block, error) {
 	reader := protocol.NewReader(encoded)
 	block := &Block{
-		Height:              height,
-		Time:                time.Unix(int64(reader.ReadUvarint("seconds")), int64(reader.ReadUvarint("nanoseconds"))).UTC(),
-		Proposer:            reader.ReadBytes("proposer", len(encoded)),
-		EvidenceCount:       uint32(reader.ReadUvarint("evidence_count")),
-		ChangesValidatorSet: reader.ReadBool("changes_validator_set"),
-		SignedHeader:        reader.ReadBytes("signed_header", len(encoded)),
-		Items:               make([][]byte, reader.ReadCount("items", len(encoded))),
+		Height:   height,
+		Time:     time.Unix(int64(reader.ReadUvarint("seconds")), int64(reader.ReadUvarint("nanoseconds"))).UTC(),
+		Proposer: reader.ReadBytes("proposer", len(encoded)),
 	}
+	reader.ReadUvarint("reserved")
+	block.ChangesValidatorSet = reader.ReadBool("changes_validator_set")
+	block.SignedHeader = reader.ReadBytes("signed_header", len(encoded))
+	block.Items = make([][]byte, reader.ReadCount("items", len(encoded)))
 	for index := range block.Items {
 		block.Items[index] = reader.ReadBytes("item", len(encoded))
 	}

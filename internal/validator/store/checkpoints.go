@@ -32,7 +32,7 @@ func formatCheckpointName(height uint64) string { return fmt.Sprintf(checkpointN
 func (s *Store) WriteCheckpoint(height uint64, write func(io.Writer) error) error {
 	defer s.metrics.checkpointWrite.ObserveSince(time.Now())
 	return s.runOperation(func() error {
-		if lastHeight := s.GetHistoryRange().Last; height > lastHeight {
+		if _, lastHeight := s.history.GetRanges(); height > lastHeight {
 			return fmt.Errorf("checkpoint has height %d, but the history ends at %d", height, lastHeight)
 		}
 		if err := s.history.Sync(); err != nil {
@@ -42,7 +42,7 @@ func (s *Store) WriteCheckpoint(height uint64, write func(io.Writer) error) erro
 			return err
 		}
 		defer s.triggerMaintenance()
-		return s.registerCheckpoint(height)
+		return s.registerCheckpoint(height, 0)
 	})
 }
 
@@ -78,9 +78,9 @@ func (s *Store) OpenCheckpoint(height uint64) (checkpoint *Checkpoint, err error
 	return checkpoint, err
 }
 
-// ImportSnapshot atomically replaces the log and the history with a verified snapshot above
+// ImportSnapshot atomically continues the log at a verified snapshot above
 // LatestHeight. block needs only Height, Time and SignedHeader, changes are the validator set changes
-// up to it, and write writes the state. The history then starts at the next height.
+// up to it, and write writes the state. It deletes no block and no event.
 func (s *Store) ImportSnapshot(block *Block, changes []ValidatorSetChange, write func(io.Writer) error) error {
 	return s.runOperation(func() error {
 		s.maintenanceMutex.Lock()
@@ -94,26 +94,30 @@ func (s *Store) ImportSnapshot(block *Block, changes []ValidatorSetChange, write
 			return err
 		}
 		batch := s.disk.NewBatch()
-		batch.DeleteRange(disk.TableBlock.EncodeKey(), disk.TableBlock.EncodeKey(block.Height))
+		batch.Set(disk.TableSnapshotHeight.EncodeKey(), disk.AppendIntegers(nil, block.Height))
 		addBlock(batch, block)
 		for _, change := range changes {
 			batch.Set(disk.TableValidatorSetChange.EncodeKey(change.Height), change.SignedHeader)
 		}
-		if err := s.history.Restart(batch, block.Height); err != nil {
+		if err := s.history.SkipTo(batch, block.Height); err != nil {
 			return err
 		}
 		s.earliestHeight.Store(block.Height)
 		s.setLatestHeight(block.Height)
-		return s.registerCheckpoint(block.Height)
+		return s.registerCheckpoint(block.Height, block.Height)
 	})
 }
 
-// registerCheckpoint lists the file at height and removes the files that it supersedes.
-func (s *Store) registerCheckpoint(height uint64) error {
+// registerCheckpoint lists the file at height and removes the files that it supersedes. Those include
+// all below snapshotHeight, from which no replay could reach the end of the log.
+func (s *Store) registerCheckpoint(height, snapshotHeight uint64) error {
 	s.checkpointMutex.Lock()
 	heights := slices.Compact(slices.Sorted(slices.Values(append(s.checkpointHeights, height))))
 	slices.Reverse(heights)
 	retainedCount := min(len(heights), retainedCheckpointCount)
+	for retainedCount > 0 && heights[retainedCount-1] < snapshotHeight {
+		retainedCount--
+	}
 	s.checkpointHeights = heights[:retainedCount:retainedCount]
 	s.checkpointMutex.Unlock()
 	for _, superseded := range heights[retainedCount:] {
@@ -124,7 +128,7 @@ func (s *Store) registerCheckpoint(height uint64) error {
 	return nil
 }
 
-func (s *Store) recoverCheckpoints() error {
+func (s *Store) recoverCheckpoints(snapshotHeight uint64) error {
 	names, err := s.disk.ListFiles(checkpointDirectory)
 	if err != nil {
 		return err
@@ -137,7 +141,7 @@ func (s *Store) recoverCheckpoints() error {
 		if height > s.LatestHeight() {
 			err = s.disk.RemoveFile(name) // A crash interrupted ImportSnapshot.
 		} else {
-			err = s.registerCheckpoint(height)
+			err = s.registerCheckpoint(height, snapshotHeight)
 		}
 		if err != nil {
 			return err

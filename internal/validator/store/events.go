@@ -21,16 +21,14 @@ func (s *Store) AppendEvents(height uint64, events []protocol.EncodedEvent) erro
 	})
 }
 
-// GetHistoryRange returns the heights whose events are stored.
-func (s *Store) GetHistoryRange() eventlog.HeightRange { return s.history.GetRange() }
-
 // GetHistoryRanges returns exactly the heights whose events are stored.
 func (s *Store) GetHistoryRanges() eventlog.Ranges {
-	return eventlog.Ranges(nil).Union(s.history.GetRange())
+	retained, _ := s.history.GetRanges()
+	return retained
 }
 
-// ListEvents describes the events of the block at height. Outside GetHistoryRange it returns
-// ErrPruned or ErrNotFound.
+// ListEvents describes the events of the block at height. Outside GetHistoryRanges it returns
+// ErrPruned or ErrNotFound. The caller must not modify the result.
 func (s *Store) ListEvents(height uint64) (events []eventlog.EventInfo, err error) {
 	err = s.runOperation(func() error {
 		events, err = s.history.ListEvents(height)
@@ -51,9 +49,7 @@ func (s *Store) ReadEventBodies(height uint64, eventIndexes []int) (bodies [][]b
 // FindTransaction returns the execution of the transaction id, or nil if no block in searched executed it.
 func (s *Store) FindTransaction(id protocol.Hash) (execution *eventlog.Execution, searched eventlog.Ranges, err error) {
 	err = s.runOperation(func() error {
-		var heights eventlog.HeightRange
-		execution, heights, err = s.history.FindTransaction(id)
-		searched = searched.Union(heights)
+		execution, searched, err = s.history.FindTransaction(id)
 		return err
 	})
 	return execution, searched, err
@@ -62,9 +58,7 @@ func (s *Store) FindTransaction(id protocol.Hash) (execution *eventlog.Execution
 // FindBatchEvents returns, in ascending order, the events in searched that have kind and are about the batch id.
 func (s *Store) FindBatchEvents(kind protocol.EventKind, id protocol.BatchID) (positions []eventlog.EventPosition, searched eventlog.Ranges, err error) {
 	err = s.runOperation(func() error {
-		var heights eventlog.HeightRange
-		positions, heights, err = s.history.FindBatchEvents(kind, id)
-		searched = searched.Union(heights)
+		positions, searched, err = s.history.FindBatchEvents(kind, id)
 		return err
 	})
 	return positions, searched, err

@@ -19,7 +19,7 @@ const (
 )
 
 // runFaultWorkload finalizes blocks through several checkpoints and pruning steps, imports a
-// snapshot and continues after it. It stops at the first error.
+// snapshot, fills its gap and continues after it. It stops at the first error.
 func runFaultWorkload(s *Store, confirm func(func(*confirmedState))) error {
 	for height := uint64(1); height <= faultSnapshotHeight+6; height++ {
 		if height == 17 {
@@ -30,6 +30,11 @@ func runFaultWorkload(s *Store, confirm func(func(*confirmedState))) error {
 			confirm(func(state *confirmedState) { state.blockHeight, state.checkpointHeight = height, height })
 		} else if err := finalizeBlock(s, height, confirm); err != nil {
 			return err
+		}
+		if height == faultSnapshotHeight+1 {
+			if err := fillGaps(s); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
 )
 
@@ -37,7 +38,7 @@ func (s *Store) runMaintenanceLoop() {
 	}
 }
 
-// runMaintenance collects unfinalized bodies, applies the retention and merges the index.
+// runMaintenance collects unfinalized bodies, applies the retention, repairs the history and merges its index.
 func (s *Store) runMaintenance() error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
@@ -48,26 +49,48 @@ func (s *Store) runMaintenance() error {
 	return errors.Join(
 		s.bodies.ArchiveExpired(),
 		s.pruneBlocks(),
-		s.bodies.Prune(s.EarliestHeight()),
+		s.bodies.Prune(s.lowestHeight),
+		s.repairHistory(),
 		s.history.MergeIndex(maxRunSpan, s.maintenanceStop),
 	)
 }
 
-// pruneBlocks removes the blocks and history that are outside the retention and below the newest checkpoint.
-func (s *Store) pruneBlocks() error {
+func (s *Store) repairHistory() error {
+	damaged, err := s.history.RemoveDamaged()
+	if err != nil {
+		return err
+	}
+	if len(damaged) > 0 {
+		s.logger.Warn("an event file is damaged or missing; its heights will be fetched from peers", "heights", damaged.String())
+	}
+	hasWritten, err := s.history.RepairIndex()
+	if hasWritten && err == nil {
+		s.triggerMaintenance() // One run per pass keeps the wait of Close and ImportSnapshot short.
+	}
+	return err
+}
+
+// computeRetentionStart returns the lowest height that the retention keeps.
+func (s *Store) computeRetentionStart() uint64 {
 	latestHeight := s.LatestHeight()
 	if s.retentionBlocks == 0 || latestHeight <= s.retentionBlocks {
-		return nil
+		return 1
 	}
-	earliestHeight := min(latestHeight-s.retentionBlocks, s.getCheckpointHeight())
-	if earliestHeight <= s.EarliestHeight()+s.retentionBlocks/pruneStepsPerRetention {
+	return latestHeight - s.retentionBlocks
+}
+
+// pruneBlocks removes the blocks and history that are outside the retention and below the newest checkpoint.
+func (s *Store) pruneBlocks() error {
+	firstHeight := min(s.computeRetentionStart(), s.getCheckpointHeight())
+	if firstHeight <= s.lowestHeight+s.retentionBlocks/pruneStepsPerRetention {
 		return nil
 	}
 	batch := s.disk.NewBatch()
-	batch.DeleteRange(disk.TableBlock.EncodeKey(s.EarliestHeight()), disk.TableBlock.EncodeKey(earliestHeight))
-	if err := s.history.Prune(batch, earliestHeight); err != nil {
+	batch.DeleteRange(disk.TableBlock.EncodeKey(s.lowestHeight), disk.TableBlock.EncodeKey(firstHeight))
+	if err := s.history.Prune(batch, eventlog.HeightRange{First: s.lowestHeight, Last: firstHeight - 1}); err != nil {
 		return err
 	}
-	s.earliestHeight.Store(earliestHeight)
+	s.lowestHeight = firstHeight
+	s.earliestHeight.Store(max(s.EarliestHeight(), firstHeight))
 	return nil
 }

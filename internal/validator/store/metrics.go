@@ -18,7 +18,8 @@ func registerMetrics(registerer prometheus.Registerer, s *Store) metrics {
 		options := prometheus.GaugeOpts{Name: "proofrelay_store_" + name, Help: help}
 		promauto.With(registerer).NewGaugeFunc(options, func() float64 { return float64(getValue()) })
 	}
-	registerGauge("earliest_height", "Height of the first block in the block log.", s.EarliestHeight)
+	registerGauge("earliest_height", "Height from which the block log has no gap.", s.EarliestHeight)
+	registerGauge("missing_heights", "Heights within the retention whose events have yet to be fetched from peers.", s.countMissingHeights)
 	registerGauge("checkpoint_height", "Height of the newest checkpoint.", s.getCheckpointHeight)
 	registerGauge("available_bytes", "Free space on the file system of the data directory.", s.disk.GetAvailableBytes)
 	return metrics{

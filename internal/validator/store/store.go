@@ -5,8 +5,10 @@
 // These invariants make that possible after a crash at any point:
 //
 //   - A block is in the log only if all its bodies are durable.
-//   - The log is contiguous, and includes the height of the newest checkpoint.
+//   - The log is contiguous from EarliestHeight, and includes the height of the newest checkpoint.
 //   - The history is durable through the newest checkpoint, so the replay recomputes the rest.
+//
+// Only the retention deletes history. A snapshot leaves a gap in it, which FillHistoryGap closes.
 //
 // The first I/O error is sticky: Failed is closed, every later call fails, and the directory
 // remains as a crash would have left it. docs/storage.md describes the formats.
@@ -14,7 +16,6 @@ package store
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
@@ -22,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -32,9 +34,6 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// FormatVersion is the version of the directory layout, and of the database keys and values.
-const FormatVersion = 1
-
 // unfinalizedBodyLifetime is the minimum time, counted in finalized blocks, for which a body that
 // no block references remains readable. The maximum is twice that.
 const unfinalizedBodyLifetime = 30 * time.Second
@@ -42,7 +41,7 @@ const unfinalizedBodyLifetime = 30 * time.Second
 var (
 	// ErrNotFound reports a body or checkpoint that is not stored, or a height above the latest.
 	ErrNotFound = disk.ErrNotFound
-	// ErrPruned reports a height below the retained range.
+	// ErrPruned reports a finalized height that is not retained.
 	ErrPruned = eventlog.ErrPruned
 	// ErrCorrupt reports stored data that fails its checksum or cannot be decoded.
 	ErrCorrupt = disk.ErrCorrupt
@@ -67,6 +66,7 @@ type Options struct {
 // Store is an open data directory. It is safe for concurrent use.
 type Store struct {
 	logger          *slog.Logger
+	directory       string
 	metrics         metrics
 	retentionBlocks uint64
 
@@ -84,6 +84,8 @@ type Store struct {
 	maintenanceTrigger chan struct{}
 	maintenanceStop    chan struct{}
 	maintenanceGroup   sync.WaitGroup
+	// lowestHeight, guarded by maintenanceMutex, is the first height of the log, gaps included.
+	lowestHeight uint64
 
 	appendMutex    sync.Mutex
 	earliestHeight atomic.Uint64
@@ -101,59 +103,54 @@ func Open(options Options) (*Store, error) {
 	schedule := protocol.Schedule{BlockInterval: options.BlockInterval}
 	s := &Store{
 		logger:             cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		directory:          options.Directory,
 		retentionBlocks:    schedule.CountBlocks(options.Retention),
 		maintenanceTrigger: make(chan struct{}, 1),
 		maintenanceStop:    make(chan struct{}),
 	}
+	filesystem := cmp.Or(options.FS, vfs.Default)
+	hasDataFiles := containsDataFiles(filesystem, s.directory)
+	startedAt := time.Now()
+	s.logger.Info("opening store", "directory", s.directory)
 	var err error
-	if s.disk, err = disk.Open(cmp.Or(options.FS, vfs.Default), options.Directory, s.logger); err != nil {
-		return nil, err
+	s.disk, err = disk.Open(filesystem, s.directory, s.logger, func(database *pebble.Options) { database.ErrorIfNotExists = hasDataFiles })
+	if err != nil {
+		return nil, s.AddRecoveryStep(err)
 	}
-	if err := s.recoverComponents(max(schedule.CountBlocks(unfinalizedBodyLifetime), 2)); err != nil {
+	if err = s.checkFormatVersion(hasDataFiles); err == nil {
+		err = s.recoverComponents(max(schedule.CountBlocks(unfinalizedBodyLifetime), 2))
+	}
+	if err != nil {
 		_ = s.disk.Close()
-		return nil, fmt.Errorf("open store in %s: %w", options.Directory, err)
+		return nil, s.AddRecoveryStep(fmt.Errorf("open store in %s: %w", options.Directory, err))
 	}
+	s.logger.Info("opened store", "height", s.LatestHeight(), "history", s.GetHistoryRanges().String(), "seconds", time.Since(startedAt).Seconds())
 	s.metrics = registerMetrics(options.Registerer, s)
+	s.triggerMaintenance()
 	s.maintenanceGroup.Go(s.runMaintenanceLoop)
 	return s, nil
 }
 
 func (s *Store) recoverComponents(bodyGraceBlocks uint64) error {
-	if err := s.checkFormatVersion(); err != nil {
-		return err
-	}
-	earliestHeight, latestHeight, err := s.disk.GetKeyRange(disk.TableBlock)
+	lowestHeight, latestHeight, err := s.disk.GetKeyRange(disk.TableBlock)
 	if err != nil {
 		return err
 	}
-	s.earliestHeight.Store(max(earliestHeight, 1))
-	s.latestHeight.Store(latestHeight)
-	if err := s.recoverCheckpoints(); err != nil {
+	snapshotHeight, err := s.disk.GetInteger(disk.TableSnapshotHeight.EncodeKey())
+	if err != nil {
 		return err
 	}
-	if s.bodies, err = bodystore.Open(s.disk, latestHeight, bodyGraceBlocks); err != nil {
+	s.lowestHeight = max(lowestHeight, 1)
+	s.earliestHeight.Store(max(s.lowestHeight, snapshotHeight))
+	s.latestHeight.Store(latestHeight)
+	if err := s.recoverCheckpoints(snapshotHeight); err != nil {
+		return err
+	}
+	s.logger.Info("reading block bodies", "checkpoint_height", s.getCheckpointHeight(), "height", latestHeight)
+	if s.bodies, err = bodystore.Open(s.disk, latestHeight, s.getCheckpointHeight(), bodyGraceBlocks); err != nil {
 		return err
 	}
 	s.history, err = history.Open(s.disk)
-	return err
-}
-
-// checkFormatVersion refuses a directory of another version, and marks a new one.
-func (s *Store) checkFormatVersion() error {
-	key := disk.TableFormatVersion.EncodeKey()
-	value, err := s.disk.Get(key)
-	if errors.Is(err, ErrNotFound) {
-		batch := s.disk.NewBatch()
-		batch.Set(key, disk.AppendIntegers(nil, FormatVersion))
-		return s.disk.Commit(batch)
-	}
-	var version uint64
-	if err == nil {
-		err = disk.DecodeIntegers(value, &version)
-	}
-	if err == nil && version != FormatVersion {
-		return fmt.Errorf("format version is %d, expected %d", version, FormatVersion)
-	}
 	return err
 }
 
@@ -161,7 +158,7 @@ func (s *Store) checkFormatVersion() error {
 func (s *Store) Failed() <-chan struct{} { return s.disk.Failed() }
 
 // Err returns the first I/O error, or nil.
-func (s *Store) Err() error { return s.disk.Err() }
+func (s *Store) Err() error { return s.AddRecoveryStep(s.disk.Err()) }
 
 // runOperation calls operation unless the store is closed or has failed. Close waits for it.
 func (s *Store) runOperation(operation func() error) error {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -23,7 +24,7 @@ func TestZeroRetentionKeepsEverythingAcrossRestartsAndIndexMerges(t *testing.T) 
 		s := openStore(t, buildOptions(memory, 0))
 		replayLog(t, s)
 		finalizeBlocks(t, s, lastHeight)
-		require.Equal(t, eventlog.HeightRange{First: 1, Last: lastHeight}, s.GetHistoryRange())
+		require.Equal(t, eventlog.Ranges{{First: 1, Last: lastHeight}}, s.GetHistoryRanges())
 		verifyStore(t, s)
 		require.NoError(t, s.Close())
 	}
@@ -173,22 +174,30 @@ func TestLookupRangeIsExactDuringPruningAndMerging(t *testing.T) {
 	finalizeBlocks(t, s, lastHeight)
 }
 
-func TestImportSnapshotRestartsLogAndHistory(t *testing.T) {
-	memory := vfs.NewMem()
-	s := openStore(t, buildOptions(memory, 0))
+func TestImportSnapshotKeepsEarlierHistoryAndItsGapCanBeFilled(t *testing.T) {
+	options := buildOptions(vfs.NewMem(), 0)
+	s := openStore(t, options)
 	finalizeBlocks(t, s, 8)
 	imported := ValidatorSetChange{Height: 30, SignedHeader: []byte("header 30")}
 	require.NoError(t, s.ImportSnapshot(buildBlock(50), []ValidatorSetChange{imported}, newStateWriter(50)))
-	require.Equal(t, eventlog.HeightRange{First: 51, Last: 50}, s.GetHistoryRange())
+	require.Equal(t, eventlog.Ranges{{First: 1, Last: 8}}, s.GetHistoryRanges())
 	require.NoError(t, errors.Join(s.runMaintenance(), s.Close()))
-	paths, _ := measureFiles(t, memory, "bodies", "events", "index")
-	require.Empty(t, paths)
 
-	s = openStore(t, buildOptions(memory, 0))
-	replayLog(t, s)
-	finalizeBlocks(t, s, 53)
+	s = openStore(t, options)
+	require.Equal(t, []uint64{50}, s.ListCheckpoints())
+	finalizeBlocks(t, s, 100) // Enough index runs for a merge, which must not span the gap.
 	verifyStore(t, s)
-	require.Equal(t, eventlog.HeightRange{First: 51, Last: 53}, s.GetHistoryRange())
+	_, searched, err := s.FindTransaction(buildTransactionID(20, 0))
+	require.NoError(t, err)
+	require.Equal(t, eventlog.Ranges{{First: 1, Last: 8}, {First: 51, Last: 100}}, searched)
+	require.Equal(t, eventlog.Ranges{{First: 9, Last: 50}}, s.ListHistoryGaps())
+	require.ErrorContains(t, s.FillHistoryGap([]FetchedBlock{{Block: Block{Height: 8}}}), "not within a gap")
+	require.NoError(t, errors.Join(fillGaps(s), s.Close()))
+
+	s = openStore(t, options)
+	verifyStore(t, s)
+	require.Equal(t, eventlog.Ranges{{First: 1, Last: 100}}, s.GetHistoryRanges())
+	require.Equal(t, uint64(50), s.EarliestHeight(), "fetched blocks cannot be replayed")
 	changes, err := s.ListValidatorSetChanges(0, 0)
 	require.NoError(t, err)
 	require.Equal(t, []ValidatorSetChange{{7, []byte("header 7")}, imported}, changes)
@@ -226,7 +235,7 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	batch.Set(disk.TableFormatVersion.EncodeKey(), disk.AppendIntegers(nil, 99))
 	require.NoError(t, errors.Join(s.disk.Commit(batch), s.Close()))
 	_, err := Open(options)
-	require.ErrorContains(t, err, "format version is 99, expected 1")
+	require.ErrorContains(t, err, "format version is 99, expected at most 2")
 }
 
 var fixtureDirectory = flag.String("write-fixture", "", "directory in which to create a fixture of the current format")
@@ -243,7 +252,7 @@ func TestVersion1DirectoryStillOpens(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/version1")))
 	s := openStore(t, Options{Directory: directory, BlockInterval: testBlockInterval})
-	require.Equal(t, eventlog.HeightRange{First: 1, Last: fixtureHeight}, s.GetHistoryRange())
+	require.Equal(t, eventlog.Ranges{{First: 1, Last: fixtureHeight}}, s.GetHistoryRanges())
 	require.Equal(t, []uint64{10, 5}, s.ListCheckpoints())
 	replayLog(t, s)
 	finalizeBlocks(t, s, 2*fixtureHeight)
@@ -253,6 +262,7 @@ func TestVersion1DirectoryStillOpens(t *testing.T) {
 func FuzzDecodeBlock(f *testing.F) {
 	f.Add(encodeBlock(buildBlock(7)))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
+		alloctest.RequireBounded(t, len(encoded), func() { _, _ = decodeBlock(7, encoded) })
 		block, err := decodeBlock(7, encoded)
 		if err != nil {
 			require.ErrorIs(t, err, ErrCorrupt)

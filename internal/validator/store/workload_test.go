@@ -45,7 +45,6 @@ func buildBlock(height uint64) *Block {
 		Time:                time.Unix(1_800_000_000+int64(height), 123).UTC(),
 		Proposer:            []byte{byte(height)},
 		Items:               [][]byte{fmt.Appendf(nil, "item %d", height), []byte("trailer")},
-		EvidenceCount:       uint32(height % 2),
 		SignedHeader:        fmt.Appendf(nil, "header %d", height),
 		ChangesValidatorSet: height%7 == 0,
 	}
@@ -146,19 +145,39 @@ func readCheckpoint(t testing.TB, s *Store, height uint64) []byte {
 func verifyStore(t testing.TB, s *Store) {
 	t.Helper()
 	require.NoError(t, s.runMaintenance())
-	heights := s.GetHistoryRange()
-	require.Equal(t, s.LatestHeight(), heights.Last)
-	for height := heights.First; height <= heights.Last; height++ {
-		verifyHeight(t, s, height)
+	retained, lastHeight := s.history.GetRanges()
+	require.Equal(t, s.LatestHeight(), lastHeight)
+	require.Empty(t, retained.Complement(eventlog.HeightRange{First: s.EarliestHeight() + 1, Last: lastHeight}))
+	for _, heights := range retained {
+		for height := heights.First; height <= heights.Last; height++ {
+			verifyHeight(t, s, height)
+		}
 	}
+}
+
+// fillGaps stores what peers would supply.
+func fillGaps(s *Store) error {
+	for _, gap := range s.ListHistoryGaps() {
+		var blocks []FetchedBlock
+		for height := gap.First; height <= gap.Last; height++ {
+			blocks = append(blocks, FetchedBlock{Block{Height: height, SignedHeader: buildBlock(height).SignedHeader}, buildEvents(height)})
+		}
+		if err := s.FillHistoryGap(blocks); err != nil {
+			return err
+		}
+	}
+	return s.runMaintenance()
 }
 
 func verifyHeight(t testing.TB, s *Store, height uint64) {
 	t.Helper()
 	block, err := s.GetBlock(height)
 	require.NoError(t, err)
-	require.Equal(t, buildBlock(height), block)
-	verifyBody(t, s, "finalized", height)
+	require.Equal(t, buildBlock(height).SignedHeader, block.SignedHeader)
+	if isFetched := height < s.EarliestHeight() && len(block.Items) == 0; !isFetched {
+		require.Equal(t, buildBlock(height), block)
+		verifyBody(t, s, "finalized", height)
+	}
 
 	events := buildEvents(height)
 	bodies, err := s.ReadEventBodies(height, []int{0, 1})

@@ -46,13 +46,18 @@ type Store struct {
 	nextSequence uint64
 	segments     []*liveSegment // oldest first
 	bodies       map[Digest]*liveBody
+	// replayLocations has the archived bodies that a replay may read, until the first new block. Finding
+	// them in the database would cost one random read each.
+	replayLocations map[Digest]location
 }
 
 // Open recovers the body store of d, whose latest finalized height is height. A new body remains
 // readable for at least graceBlocks blocks, which must be at least 2, even if it is never finalized.
-func Open(d *disk.Disk, height, graceBlocks uint64) (*Store, error) {
+// The segments of the blocks above checkpointHeight are read sequentially, into the page cache.
+func Open(d *disk.Disk, height, checkpointHeight, graceBlocks uint64) (*Store, error) {
 	s := &Store{disk: d, graceBlocks: graceBlocks, height: height, bodies: map[Digest]*liveBody{}}
-	return s, s.recoverSegments()
+	s.replayLocations = map[Digest]location{}
+	return s, s.recoverSegments(checkpointHeight)
 }
 
 // SetHeight records the latest finalized height, after the block's database write.
@@ -60,6 +65,7 @@ func (s *Store) SetHeight(height uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.height = height
+	s.replayLocations = nil
 }
 
 // Put stores body under digest without syncing it. The caller has verified the digest.
@@ -112,6 +118,15 @@ func (s *Store) Get(digest Digest) ([]byte, error) {
 	defer s.removalMutex.RUnlock()
 	if body, err := s.readLiveBody(digest); !errors.Is(err, disk.ErrNotFound) {
 		return body, err
+	}
+	s.mutex.Lock()
+	recovered, isRecovered := s.replayLocations[digest]
+	s.mutex.Unlock()
+	if isRecovered {
+		// This copy may be a torn write that was never finalized, or its segment may have been pruned.
+		if body, err := s.readRecord(recovered.segment, recovered.record); !errors.Is(err, disk.ErrCorrupt) {
+			return body, err
+		}
 	}
 	id, record, err := s.findLocation(digest)
 	if err != nil {

@@ -76,11 +76,14 @@ func (s *Store) rewriteSegment(source segmentID, records []disk.Record) error {
 	batch.Set(target.encodeArchiveKey(), nil)
 	err = s.disk.ReadRecordFile(source.formatFileName(), func(reader *disk.RecordReader) error {
 		for _, record := range records {
+			batch.Delete(source.encodeLocationKey(record.Key))
 			body, err := reader.ReadPayload(record)
+			if errors.Is(err, disk.ErrCorrupt) {
+				continue // A replay that needs the body fetches it from a peer.
+			}
 			if err != nil {
 				return err
 			}
-			batch.Delete(source.encodeLocationKey(record.Key))
 			setLocation(batch, target, writer.Append(record.Key, body))
 		}
 		return nil

@@ -35,6 +35,12 @@ func (id segmentID) encodeLocationKey(digest Digest) []byte {
 	return disk.AppendIntegers(append(disk.TableBodyLocation.EncodeKey(), digest[:]...), id.expiryHeight, id.sequence)
 }
 
+// location is where a body is stored.
+type location struct {
+	segment segmentID
+	record  disk.Record
+}
+
 func setLocation(batch disk.Batch, id segmentID, record disk.Record) {
 	batch.Set(id.encodeLocationKey(record.Key), disk.AppendIntegers(nil, record.Offset, record.Length))
 }
@@ -42,8 +48,10 @@ func setLocation(batch disk.Batch, id segmentID, record disk.Record) {
 // findLocation returns the newest location of a finalized body, or disk.ErrNotFound.
 func (s *Store) findLocation(digest Digest) (segmentID, disk.Record, error) {
 	var id segmentID
-	record, found := disk.Record{Key: digest}, false
-	start, end := id.encodeLocationKey(digest), segmentID{expiryHeight: math.MaxUint64}.encodeLocationKey(digest)
+	record := disk.Record{Key: digest}
+	found := false
+	start := id.encodeLocationKey(digest)
+	end := segmentID{expiryHeight: math.MaxUint64}.encodeLocationKey(digest)
 	err := s.disk.Scan(start, end, func(key, value []byte) (bool, error) {
 		found = true
 		return true, errors.Join(
@@ -98,7 +106,7 @@ func (s *Store) allocateSegmentID(expiryHeight uint64) segmentID {
 
 // recoverSegments indexes every segment file that is not archived. That includes a file whose
 // removal or rewrite a crash interrupted: it holds no finalized body, so archiving deletes it.
-func (s *Store) recoverSegments() error {
+func (s *Store) recoverSegments(checkpointHeight uint64) error {
 	names, err := s.disk.ListFiles(segmentDirectory)
 	if err != nil {
 		return err
@@ -112,12 +120,24 @@ func (s *Store) recoverSegments() error {
 		_, err := s.disk.Get(id.encodeArchiveKey())
 		if errors.Is(err, disk.ErrNotFound) {
 			err = s.disk.ReadRecordFile(name, func(reader *disk.RecordReader) error { return s.recoverSegment(id, reader) })
+		} else if err == nil && id.expiryHeight > checkpointHeight {
+			err = s.loadReplayLocations(id)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *Store) loadReplayLocations(id segmentID) error {
+	return s.disk.ReadRecordFile(id.formatFileName(), func(reader *disk.RecordReader) error {
+		records, err := reader.ListRecords()
+		for _, record := range records {
+			s.replayLocations[record.Key] = location{id, record}
+		}
+		return err
+	})
 }
 
 func (s *Store) recoverSegment(id segmentID, reader *disk.RecordReader) error {

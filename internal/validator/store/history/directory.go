@@ -8,15 +8,22 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
+// filledFileMarker, which is no height, precedes the last height of a file that Fill wrote.
+const filledFileMarker = 0
+
 // eventDirectory is the database value that lists the events of one block.
 type eventDirectory struct {
-	fileHeight uint64 // first height of the event file
-	events     []eventlog.EventInfo
-	offsets    []uint64 // of each body's record in the event file
+	file    fileID
+	events  []eventlog.EventInfo
+	offsets []uint64 // of each body's record in the event file
 }
 
 func (d eventDirectory) encode() []byte {
-	buffer := protocol.AppendUvarint(protocol.AppendUvarint(nil, d.fileHeight), uint64(len(d.events)))
+	var buffer []byte
+	if d.file.lastHeight != 0 {
+		buffer = protocol.AppendUvarint([]byte{filledFileMarker}, d.file.lastHeight)
+	}
+	buffer = protocol.AppendUvarint(protocol.AppendUvarint(buffer, d.file.firstHeight), uint64(len(d.events)))
 	for index, event := range d.events {
 		buffer = append(append(buffer, byte(event.Kind)), event.BodyHash[:]...)
 		buffer = protocol.AppendUvarint(protocol.AppendUvarint(buffer, d.offsets[index]), event.BodySize)
@@ -27,7 +34,11 @@ func (d eventDirectory) encode() []byte {
 
 func decodeEventDirectory(encoded []byte) (eventDirectory, error) {
 	reader := protocol.NewReader(encoded)
-	directory := eventDirectory{fileHeight: reader.ReadUvarint("file_height")}
+	directory := eventDirectory{file: fileID{firstHeight: reader.ReadUvarint("file_height")}}
+	if directory.file.firstHeight == filledFileMarker {
+		directory.file.lastHeight = reader.ReadUvarint("file_last_height")
+		directory.file.firstHeight = reader.ReadUvarint("file_height")
+	}
 	directory.events = make([]eventlog.EventInfo, reader.ReadCount("events", len(encoded)/protocol.HashSize))
 	directory.offsets = make([]uint64, len(directory.events))
 	for index := range directory.events {

@@ -7,15 +7,14 @@
 // A flush syncs the event file and the index, and then commits the durable height. Open discards
 // everything above that height, and the validator appends it again while it replays the block log.
 //
-// The history always covers a contiguous range of heights, and a lookup returns the exact range
-// that it searched. Statements of non-inclusion depend on that.
+// A snapshot or a damaged file leaves a gap, until Fill closes it. A lookup returns exactly the heights
+// that it searched: those that are both retained and indexed. Statements of non-inclusion depend on that.
 package history
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
@@ -23,22 +22,17 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-const (
-	eventFileDirectory  = "events"
-	eventFileNameFormat = eventFileDirectory + "/%020d.events"
-	// maxQueuedBlocks bounds the memory of the queue. Append blocks while the writer is that far behind.
-	maxQueuedBlocks = 4
-)
+// maxQueuedBlocks bounds the memory of the queue. Append blocks while the writer is that far behind.
+const maxQueuedBlocks = 4
 
 // queuedBlock is a block that the writer has not finished.
 type queuedBlock struct {
-	height  uint64
-	events  []protocol.EncodedEvent
+	blockReader
 	written chan struct{}
 }
 
 // History is an event history. It is safe for concurrent use, except that the caller serializes
-// Append with Restart, and Prune with Restart.
+// Append with SkipTo, and SkipTo, Prune, Fill, RemoveDamaged, RepairIndex and MergeIndex with each other.
 type History struct {
 	disk  *disk.Disk
 	index *keyindex.Index
@@ -50,80 +44,45 @@ type History struct {
 	writerMutex sync.Mutex
 	writer      writerState
 
-	// rangeMutex is held for reading throughout a query, so that no part of its range is pruned.
-	rangeMutex  sync.RWMutex
-	firstHeight uint64 // written with writerMutex held too
+	// removalMutex is held for reading throughout a query, so that none of its heights is removed.
+	removalMutex sync.RWMutex
+	directories  *eventlog.BlockCache[eventDirectory]
 
 	queueMutex sync.Mutex
+	retained   eventlog.Ranges
 	lastHeight uint64
 	queued     []*queuedBlock // consecutive, and ending at lastHeight
+
+	// suspectHeight is the height of the last read that found its file corrupt, or 0.
+	suspectHeight atomic.Uint64
+	// probeHeights are the heights that RemoveDamaged has yet to read.
+	probeHeights []uint64
 }
 
 // Open recovers the durable history of d and starts the writer.
 func Open(d *disk.Disk) (*History, error) {
-	durable := eventlog.HeightRange{First: 1}
-	value, err := d.Get(disk.TableHistoryRange.EncodeKey())
-	if err == nil {
-		err = disk.DecodeIntegers(value, &durable.First, &durable.Last)
-	}
-	if err != nil && !errors.Is(err, disk.ErrNotFound) {
+	retained, durableHeight, err := loadRanges(d)
+	if err != nil {
 		return nil, err
 	}
 	h := &History{
 		disk:          d,
 		queue:         make(chan *queuedBlock, maxQueuedBlocks),
 		writerStopped: make(chan struct{}),
-		writer:        writerState{durableHeight: durable.Last, writtenHeight: durable.Last},
-		firstHeight:   durable.First,
-		lastHeight:    durable.Last,
+		writer:        writerState{durableHeight: durableHeight, writtenHeight: durableHeight},
+		directories:   eventlog.NewBlockCache[eventDirectory](),
+		retained:      retained,
+		lastHeight:    durableHeight,
 	}
-	if h.writer.flushedFiles, err = recoverEventFiles(d, durable.Last); err != nil {
+	if h.writer.files, err = recoverEventFiles(d, durableHeight); err != nil {
 		return nil, err
 	}
-	if h.index, err = keyindex.Open(d, durable.First, durable.Last); err != nil {
+	if h.index, err = keyindex.Open(d, durableHeight); err != nil {
 		return nil, err
 	}
+	h.probeHeights = listProbeHeights(h.writer.files, retained)
 	go h.runWriter()
 	return h, nil
-}
-
-func formatEventFileName(firstHeight uint64) string {
-	return fmt.Sprintf(eventFileNameFormat, firstHeight)
-}
-
-// recoverEventFiles removes the event files above durableHeight and returns the ranges of the others.
-func recoverEventFiles(d *disk.Disk, durableHeight uint64) ([]eventlog.HeightRange, error) {
-	names, err := d.ListFiles(eventFileDirectory)
-	if err != nil {
-		return nil, err
-	}
-	var files []eventlog.HeightRange
-	for _, name := range names {
-		file := eventlog.HeightRange{Last: durableHeight}
-		if _, err := fmt.Sscanf(name, eventFileNameFormat, &file.First); err != nil {
-			continue
-		}
-		if file.First > durableHeight {
-			if err := d.RemoveFile(name); err != nil {
-				return nil, err
-			}
-			continue
-		}
-		if len(files) > 0 {
-			files[len(files)-1].Last = file.First - 1
-		}
-		files = append(files, file)
-	}
-	return files, nil
-}
-
-// GetRange returns the heights that the history covers.
-func (h *History) GetRange() eventlog.HeightRange {
-	h.rangeMutex.RLock()
-	defer h.rangeMutex.RUnlock()
-	h.queueMutex.Lock()
-	defer h.queueMutex.Unlock()
-	return eventlog.HeightRange{First: h.firstHeight, Last: h.lastHeight}
 }
 
 // Append adds the events of the next height, which the caller must not modify afterwards. It
@@ -132,23 +91,25 @@ func (h *History) Append(height uint64, events []protocol.EncodedEvent) error {
 	if err := h.disk.Err(); err != nil {
 		return err
 	}
-	if lastHeight := h.GetRange().Last; height <= lastHeight {
+	if _, lastHeight := h.GetRanges(); height <= lastHeight {
 		return nil
 	} else if height != lastHeight+1 {
 		return fmt.Errorf("events have height %d, expected %d", height, lastHeight+1)
 	}
-	block := &queuedBlock{height: height, events: events, written: make(chan struct{})}
+	block := &queuedBlock{blockReader: blockReader{height: height, queuedEvents: events}, written: make(chan struct{})}
+	block.events = eventlog.DescribeEvents(events)
 	h.queueMutex.Lock()
-	h.lastHeight, h.queued = height, append(h.queued, block)
+	h.lastHeight = height
+	h.retained = h.retained.Union(eventlog.HeightRange{First: height, Last: height})
+	h.queued = append(h.queued, block)
 	h.queueMutex.Unlock()
 	h.queue <- block
 	return nil
 }
 
-// waitForWriter waits until the blocks appended so far are indexed, and returns the last height.
-func (h *History) waitForWriter() (uint64, error) {
+// waitForWriter waits until the blocks appended so far are indexed.
+func (h *History) waitForWriter() error {
 	h.queueMutex.Lock()
-	lastHeight := h.lastHeight
 	var written chan struct{}
 	if len(h.queued) > 0 {
 		written = h.queued[len(h.queued)-1].written
@@ -157,12 +118,12 @@ func (h *History) waitForWriter() (uint64, error) {
 	if written != nil {
 		<-written
 	}
-	return lastHeight, h.disk.Err()
+	return h.disk.Err()
 }
 
 // Sync makes the blocks appended so far durable.
 func (h *History) Sync() error {
-	if _, err := h.waitForWriter(); err != nil {
+	if err := h.waitForWriter(); err != nil {
 		return err
 	}
 	h.writerMutex.Lock()
@@ -170,59 +131,7 @@ func (h *History) Sync() error {
 	return h.flushWrittenBlocks()
 }
 
-// Prune commits batch together with the removal of the durable heights below firstHeight.
-func (h *History) Prune(batch disk.Batch, firstHeight uint64) error {
-	h.writerMutex.Lock()
-	defer h.writerMutex.Unlock()
-	previousFirstHeight := h.firstHeight
-	h.rangeMutex.Lock()
-	h.firstHeight = max(h.firstHeight, min(firstHeight, h.writer.durableHeight+1))
-	h.rangeMutex.Unlock()
-	return h.deleteBelowRange(batch, previousFirstHeight)
-}
-
-// Restart commits batch together with the removal of all history. The next height is height+1.
-func (h *History) Restart(batch disk.Batch, height uint64) error {
-	if err := h.Sync(); err != nil {
-		return err
-	}
-	h.writerMutex.Lock()
-	defer h.writerMutex.Unlock()
-	previousFirstHeight := h.firstHeight
-	h.rangeMutex.Lock()
-	h.queueMutex.Lock()
-	h.firstHeight, h.lastHeight = height+1, height
-	h.queueMutex.Unlock()
-	h.rangeMutex.Unlock()
-	h.writer.writtenHeight, h.writer.durableHeight = height, height
-	return h.deleteBelowRange(batch, previousFirstHeight)
-}
-
-// deleteBelowRange commits the range before it removes any file, so that a crash cannot leave a
-// range that claims missing heights. The caller holds h.writerMutex.
-func (h *History) deleteBelowRange(batch disk.Batch, previousFirstHeight uint64) error {
-	if previousFirstHeight < h.firstHeight {
-		batch.DeleteRange(disk.TableEventDirectory.EncodeKey(previousFirstHeight), disk.TableEventDirectory.EncodeKey(h.firstHeight))
-	}
-	if err := h.commitRange(batch); err != nil {
-		return err
-	}
-	for len(h.writer.flushedFiles) > 0 && h.writer.flushedFiles[0].Last < h.firstHeight {
-		if err := h.disk.RemoveFile(formatEventFileName(h.writer.flushedFiles[0].First)); err != nil {
-			return err
-		}
-		h.writer.flushedFiles = slices.Delete(h.writer.flushedFiles, 0, 1)
-	}
-	return h.index.Prune(h.firstHeight)
-}
-
-func (h *History) commitRange(batch disk.Batch) error {
-	batch.Set(disk.TableHistoryRange.EncodeKey(), disk.AppendIntegers(nil, h.firstHeight, h.writer.durableHeight))
-	return h.disk.Commit(batch)
-}
-
 // MergeIndex merges index runs that together span at most maxSpan heights, until cancel is closed.
-// The caller serializes it with Prune and Restart.
 func (h *History) MergeIndex(maxSpan uint64, cancel <-chan struct{}) error {
 	return h.index.Merge(maxSpan, cancel)
 }

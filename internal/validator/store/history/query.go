@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,34 +12,47 @@ import (
 
 // blockReader reads the events of one block from the queue or from disk.
 type blockReader struct {
-	disk *disk.Disk
+	history *History
+	height  uint64
 	eventDirectory
 	queuedEvents []protocol.EncodedEvent // nil for a block on disk
 }
 
-// openBlock returns a reader that is valid while the caller holds h.rangeMutex.
+// openBlock returns a reader that is valid while the caller excludes removals.
 func (h *History) openBlock(height uint64) (*blockReader, error) {
 	h.queueMutex.Lock()
 	lastHeight := h.lastHeight
+	retained := h.retained
 	var queued *queuedBlock
 	if index := slices.IndexFunc(h.queued, func(block *queuedBlock) bool { return block.height == height }); index >= 0 {
 		queued = h.queued[index]
 	}
 	h.queueMutex.Unlock()
 	switch {
-	case height < h.firstHeight:
-		return nil, fmt.Errorf("height %d is %w: history starts at height %d", height, eventlog.ErrPruned, h.firstHeight)
 	case height > lastHeight:
 		return nil, fmt.Errorf("height %d %w: history ends at height %d", height, disk.ErrNotFound, lastHeight)
+	case !retained.Contains(height):
+		return nil, fmt.Errorf("height %d is %w: the retained heights are %s", height, eventlog.ErrPruned, retained)
 	case queued != nil:
-		return &blockReader{eventDirectory: eventDirectory{events: eventlog.DescribeEvents(queued.events)}, queuedEvents: queued.events}, nil
+		return &queued.blockReader, nil
 	}
-	encoded, err := h.disk.Get(disk.TableEventDirectory.EncodeKey(height))
+	directory, err := h.directories.GetOrLoad(height, func() (eventDirectory, int, error) {
+		encoded, err := h.disk.Get(disk.TableEventDirectory.EncodeKey(height))
+		if err != nil {
+			return eventDirectory{}, 0, fmt.Errorf("read the event directory of height %d: %w", height, err)
+		}
+		directory, err := decodeEventDirectory(encoded)
+		return directory, len(directory.events), err
+	})
+	return &blockReader{history: h, height: height, eventDirectory: directory}, err
+}
+
+func (b *blockReader) decodeEvent(eventIndex int) (protocol.Event, error) {
+	bodies, err := b.readBodies(eventIndex)
 	if err != nil {
-		return nil, fmt.Errorf("read the event directory of height %d: %w", height, err)
+		return nil, err
 	}
-	directory, err := decodeEventDirectory(encoded)
-	return &blockReader{disk: h.disk, eventDirectory: directory}, err
+	return protocol.DecodeEvent(b.events[eventIndex].Kind, bodies[0])
 }
 
 func (b *blockReader) readBodies(eventIndexes ...int) ([][]byte, error) {
@@ -49,7 +63,7 @@ func (b *blockReader) readBodies(eventIndexes ...int) ([][]byte, error) {
 		}
 		return bodies, nil
 	}
-	return bodies, b.disk.ReadRecordFile(formatEventFileName(b.fileHeight), func(reader *disk.RecordReader) (err error) {
+	err := b.history.disk.ReadRecordFile(b.file.formatFileName(), func(reader *disk.RecordReader) (err error) {
 		for index, eventIndex := range eventIndexes {
 			event := b.events[eventIndex]
 			record := disk.Record{Key: event.BodyHash, Offset: b.offsets[eventIndex], Length: event.BodySize}
@@ -59,12 +73,16 @@ func (b *blockReader) readBodies(eventIndexes ...int) ([][]byte, error) {
 		}
 		return nil
 	})
+	if errors.Is(err, disk.ErrCorrupt) {
+		b.history.suspectHeight.Store(b.height)
+	}
+	return bodies, err
 }
 
 // ListEvents describes the events of the block at height.
 func (h *History) ListEvents(height uint64) ([]eventlog.EventInfo, error) {
-	h.rangeMutex.RLock()
-	defer h.rangeMutex.RUnlock()
+	h.removalMutex.RLock()
+	defer h.removalMutex.RUnlock()
 	block, err := h.openBlock(height)
 	if err != nil {
 		return nil, err
@@ -74,8 +92,8 @@ func (h *History) ListEvents(height uint64) ([]eventlog.EventInfo, error) {
 
 // ReadEventBodies returns the bodies of the given events, whose indexes are in the range of ListEvents(height).
 func (h *History) ReadEventBodies(height uint64, eventIndexes []int) ([][]byte, error) {
-	h.rangeMutex.RLock()
-	defer h.rangeMutex.RUnlock()
+	h.removalMutex.RLock()
+	defer h.removalMutex.RUnlock()
 	block, err := h.openBlock(height)
 	if err != nil {
 		return nil, err
@@ -84,18 +102,20 @@ func (h *History) ReadEventBodies(height uint64, eventIndexes []int) ([][]byte, 
 }
 
 // visitCandidates calls visit, in ascending order, for each event that the index lists under key,
-// and returns the range that it searched.
-func (h *History) visitCandidates(key uint64, visit func(*blockReader, eventlog.EventPosition) error) (eventlog.HeightRange, error) {
-	lastHeight, err := h.waitForWriter()
-	if err != nil {
-		return eventlog.HeightRange{}, err
+// and returns the heights that it searched.
+func (h *History) visitCandidates(key uint64, visit func(*blockReader, eventlog.EventPosition) error) (searched eventlog.Ranges, err error) {
+	if err := h.waitForWriter(); err != nil {
+		return nil, err
 	}
-	h.rangeMutex.RLock()
-	defer h.rangeMutex.RUnlock()
-	searched := eventlog.HeightRange{First: h.firstHeight, Last: lastHeight}
-	entries, err := h.index.Find(key)
+	h.removalMutex.RLock()
+	defer h.removalMutex.RUnlock()
+	retained := h.getRetained()
+	entries, indexed, err := h.index.Find(key)
 	if err != nil {
-		return eventlog.HeightRange{}, err
+		return nil, err
+	}
+	for _, heights := range indexed {
+		searched = append(searched, retained.Intersect(heights)...)
 	}
 	for _, entry := range entries {
 		position := eventlog.EventPosition{Height: entry.Height(), EventIndex: entry.EventIndex()}
@@ -104,20 +124,20 @@ func (h *History) visitCandidates(key uint64, visit func(*blockReader, eventlog.
 		}
 		block, err := h.openBlock(position.Height)
 		if err != nil {
-			return eventlog.HeightRange{}, err
+			return nil, err
 		}
 		if position.EventIndex >= len(block.events) {
-			return eventlog.HeightRange{}, fmt.Errorf("%w: height %d has no event %d", disk.ErrCorrupt, position.Height, position.EventIndex)
+			return nil, fmt.Errorf("%w: height %d has no event %d", disk.ErrCorrupt, position.Height, position.EventIndex)
 		}
 		if err := visit(block, position); err != nil {
-			return eventlog.HeightRange{}, err
+			return nil, err
 		}
 	}
 	return searched, nil
 }
 
 // FindTransaction returns the execution of the transaction id, or nil if no block in searched executed it.
-func (h *History) FindTransaction(id protocol.Hash) (execution *eventlog.Execution, searched eventlog.HeightRange, err error) {
+func (h *History) FindTransaction(id protocol.Hash) (execution *eventlog.Execution, searched eventlog.Ranges, err error) {
 	searched, err = h.visitCandidates(computeTransactionKey(id), func(block *blockReader, position eventlog.EventPosition) error {
 		eventIndexes, err := block.matchTransaction(position.EventIndex, id)
 		if len(eventIndexes) > 0 {
@@ -134,11 +154,7 @@ func (h *History) FindTransaction(id protocol.Hash) (execution *eventlog.Executi
 // matchTransaction returns nil unless the event at eventIndex mentions the transaction id. It then
 // returns eventIndex and, for a transfer, the index of its BatchSent event.
 func (b *blockReader) matchTransaction(eventIndex int, id protocol.Hash) ([]int, error) {
-	bodies, err := b.readBodies(eventIndex)
-	if err != nil {
-		return nil, err
-	}
-	event, err := protocol.DecodeEvent(b.events[eventIndex].Kind, bodies[0])
+	event, err := b.decodeEvent(eventIndex)
 	switch event := event.(type) {
 	case *protocol.SendsExecuted:
 		if slices.ContainsFunc(event.Sends, func(send protocol.ExecutedSend) bool { return send.ID == id }) {
@@ -162,7 +178,7 @@ func (b *blockReader) matchTransaction(eventIndex int, id protocol.Hash) ([]int,
 }
 
 // FindBatchEvents returns, in ascending order, the events in searched that have kind and are about the batch id.
-func (h *History) FindBatchEvents(kind protocol.EventKind, id protocol.BatchID) (positions []eventlog.EventPosition, searched eventlog.HeightRange, err error) {
+func (h *History) FindBatchEvents(kind protocol.EventKind, id protocol.BatchID) (positions []eventlog.EventPosition, searched eventlog.Ranges, err error) {
 	searched, err = h.visitCandidates(computeBatchKey(kind, id), func(block *blockReader, position eventlog.EventPosition) error {
 		if event := block.events[position.EventIndex]; event.Kind == kind && event.BatchID == id {
 			positions = append(positions, position)

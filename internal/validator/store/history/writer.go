@@ -1,14 +1,9 @@
 package history
 
 import (
-	"encoding/binary"
-	"fmt"
 	"slices"
 
-	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
-	"github.com/proofrelay/proofrelay/internal/validator/store/keyindex"
-	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // The writer flushes at the first of these limits. They bound the memory of the index, the size of
@@ -25,7 +20,7 @@ type writerState struct {
 	// file holds the heights above durableHeight. It is nil if there are none.
 	file                *disk.RecordWriter
 	unflushedEntryCount int
-	flushedFiles        []eventlog.HeightRange
+	files               []eventFile
 }
 
 func (h *History) runWriter() {
@@ -41,9 +36,9 @@ func (h *History) runWriter() {
 }
 
 func (h *History) writeBlock(block *queuedBlock) error {
-	entries, err := buildIndexEntries(block)
+	entries, err := block.appendIndexEntries(nil)
 	if err != nil {
-		return fmt.Errorf("index the events of height %d: %w", block.height, err)
+		return err
 	}
 	h.writerMutex.Lock()
 	defer h.writerMutex.Unlock()
@@ -62,21 +57,17 @@ func (h *History) writeBlock(block *queuedBlock) error {
 }
 
 func (h *History) writeEvents(block *queuedBlock) (err error) {
-	directory := eventDirectory{fileHeight: h.writer.durableHeight + 1, events: eventlog.DescribeEvents(block.events)}
+	id := fileID{firstHeight: h.writer.durableHeight + 1}
 	if h.writer.file == nil {
-		if h.writer.file, err = h.disk.CreateRecordFile(formatEventFileName(directory.fileHeight)); err != nil {
+		if h.writer.file, err = h.disk.CreateRecordFile(id.formatFileName()); err != nil {
 			return err
 		}
 	}
-	directory.offsets = make([]uint64, len(block.events))
-	for index, event := range block.events {
-		directory.offsets[index] = h.writer.file.Append(event.BodyHash, event.Body).Offset
-	}
+	batch := h.disk.NewBatch()
+	appendBlock(h.writer.file, id, batch, block.height, block.queuedEvents)
 	if err := h.writer.file.Flush(); err != nil {
 		return err
 	}
-	batch := h.disk.NewBatch()
-	batch.Set(disk.TableEventDirectory.EncodeKey(block.height), directory.encode())
 	return h.disk.CommitUnsynced(batch)
 }
 
@@ -86,61 +77,16 @@ func (h *History) flushWrittenBlocks() error {
 	if writer.file == nil {
 		return h.disk.Err()
 	}
-	file, heights := writer.file, eventlog.HeightRange{First: writer.durableHeight + 1, Last: writer.writtenHeight}
-	writer.file, writer.unflushedEntryCount = nil, 0
+	file := writer.file
+	writer.file = nil
+	writer.unflushedEntryCount = 0
 	if err := file.Close(); err != nil {
 		return err
 	}
-	if err := h.disk.RecordFailure(h.index.Flush(heights.First, heights.Last)); err != nil {
+	if err := h.disk.RecordFailure(h.index.Flush()); err != nil {
 		return err
 	}
-	writer.durableHeight, writer.flushedFiles = heights.Last, append(writer.flushedFiles, heights)
-	return h.commitRange(h.disk.NewBatch())
-}
-
-func computeTransactionKey(id protocol.Hash) uint64 {
-	return binary.BigEndian.Uint64(id[:])
-}
-
-func computeBatchKey(kind protocol.EventKind, id protocol.BatchID) uint64 {
-	return computeTransactionKey(protocol.HashBytes(protocol.AppendBatchID([]byte{byte(kind)}, id)))
-}
-
-func buildIndexEntries(block *queuedBlock) ([]keyindex.Entry, error) {
-	entries := make([]keyindex.Entry, 0, estimateEntryCount(block.events))
-	for eventIndex, event := range block.events {
-		addKey := func(key uint64) { entries = append(entries, keyindex.NewEntry(key, block.height, eventIndex)) }
-		if id, ok := event.GetBatchID(); ok {
-			addKey(computeBatchKey(event.Kind, id))
-		}
-		if event.Kind != protocol.EventTransactionsIncluded && event.Kind != protocol.EventSendsExecuted {
-			continue
-		}
-		decoded, err := protocol.DecodeEvent(event.Kind, event.Body)
-		if err != nil {
-			return nil, err
-		}
-		switch decoded := decoded.(type) {
-		case *protocol.TransactionsIncluded:
-			for index := range decoded.Transactions {
-				addKey(computeTransactionKey(decoded.Transactions[index].ID))
-			}
-		case *protocol.SendsExecuted:
-			for index := range decoded.Sends {
-				addKey(computeTransactionKey(decoded.Sends[index].ID))
-			}
-		}
-	}
-	return entries, nil
-}
-
-func estimateEntryCount(events []protocol.EncodedEvent) int {
-	const minIncludedTransactionSize = protocol.HashSize + 4
-	count := len(events)
-	for _, event := range events {
-		if event.Kind == protocol.EventTransactionsIncluded {
-			count += len(event.Body) / minIncludedTransactionSize
-		}
-	}
-	return count
+	writer.files = append(writer.files, eventFile{fileID{firstHeight: writer.durableHeight + 1}, writer.writtenHeight})
+	writer.durableHeight = writer.writtenHeight
+	return h.commitRanges(h.disk.NewBatch(), h.getRetained())
 }

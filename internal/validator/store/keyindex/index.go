@@ -5,6 +5,9 @@
 // The entries of recent blocks are sorted slices in memory. Flush merges them into a run: an immutable
 // file for a range of heights. Merge combines adjacent runs, and Prune deletes whole runs, so there
 // are no tombstones. Distinct IDs can share a key, so callers confirm each match against the event.
+//
+// Every indexed height is in a run, even an empty one. A lost or corrupt file thus narrows the heights
+// that Find reports as searched, and never makes a key appear absent.
 package keyindex
 
 import (
@@ -14,6 +17,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
 )
 
@@ -39,13 +43,16 @@ func (e Entry) Height() uint64 { return e.position >> 24 }
 func (e Entry) EventIndex() int { return int(e.position & (1<<24 - 1)) }
 
 // Index is a key index. Find is safe for concurrent use. One goroutine may call Add and Flush while
-// another calls Merge and Prune.
+// another calls the other methods.
 type Index struct {
 	disk *disk.Disk
 
-	mutex  sync.RWMutex
-	runs   []run     // ascending, with disjoint height ranges
-	recent [][]Entry // one sorted slice per block since the last Flush
+	mutex         sync.RWMutex
+	runs          []run     // ascending, with disjoint height ranges
+	recent        [][]Entry // one sorted slice per block since the last Flush
+	recentHeights eventlog.HeightRange
+	// damaged is the set of runs that failed a read.
+	damaged sync.Map
 }
 
 // Open recovers the index of d. It removes the runs outside [firstHeight, lastHeight] and the
@@ -69,7 +76,8 @@ func Open(d *disk.Disk, firstHeight, lastHeight uint64) (*Index, error) {
 	nextHeight := firstHeight
 	for _, r := range found {
 		if r.lastHeight >= nextHeight && r.lastHeight <= lastHeight {
-			index.runs, nextHeight = append(index.runs, r), r.lastHeight+1
+			index.runs = append(index.runs, r)
+			nextHeight = r.lastHeight + 1
 		} else if err := d.RemoveFile(r.formatFileName()); err != nil {
 			return nil, err
 		}
@@ -77,19 +85,25 @@ func Open(d *disk.Disk, firstHeight, lastHeight uint64) (*Index, error) {
 	return index, d.SyncDirectory(runDirectory)
 }
 
-// Add takes ownership of the entries of one block and makes them visible to Find.
-func (x *Index) Add(entries []Entry) {
-	if len(entries) == 0 {
-		return
-	}
+func sortEntries(entries []Entry) {
 	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Key, b.Key) })
+}
+
+// Add takes ownership of the entries of the block at height and makes them visible to Find. Between
+// two calls of Flush, heights are consecutive.
+func (x *Index) Add(height uint64, entries []Entry) {
+	sortEntries(entries)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	if len(x.recent) == 0 {
+		x.recentHeights.First = height
+	}
+	x.recentHeights.Last = height
 	x.recent = append(x.recent, entries)
 }
 
-// Flush makes the entries added since the last Flush durable. Their heights are in [firstHeight, lastHeight].
-func (x *Index) Flush(firstHeight, lastHeight uint64) error {
+// Flush makes the entries added since the last Flush durable.
+func (x *Index) Flush() error {
 	if len(x.recent) == 0 {
 		return nil
 	}
@@ -97,36 +111,74 @@ func (x *Index) Flush(firstHeight, lastHeight uint64) error {
 	for index, entries := range x.recent {
 		cursors[index] = &cursor{entries: entries}
 	}
-	flushed := run{firstHeight: firstHeight, lastHeight: lastHeight}
+	flushed := run{firstHeight: x.recentHeights.First, lastHeight: x.recentHeights.Last}
 	if err := writeRun(x.disk, flushed, cursors, nil); err != nil {
 		return err
 	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	x.runs, x.recent = append(x.runs, flushed), nil
+	x.runs = append(x.runs, flushed)
+	x.recent = nil
 	return nil
 }
 
-// Find returns the distinct entries with key, ordered by height and event index.
-func (x *Index) Find(key uint64) ([]Entry, error) {
+// AddRun stores all entries of heights, which no run covers and which precede those of any later Flush.
+func (x *Index) AddRun(heights eventlog.HeightRange, entries []Entry) error {
+	sortEntries(entries)
+	added := run{firstHeight: heights.First, lastHeight: heights.Last}
+	if err := writeRun(x.disk, added, cursorHeap{{entries: entries}}, nil); err != nil {
+		return err
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.runs = append(x.runs, added)
+	slices.SortFunc(x.runs, func(a, b run) int { return cmp.Compare(a.firstHeight, b.firstHeight) })
+	return nil
+}
+
+// GetRanges returns the heights that runs cover.
+func (x *Index) GetRanges() (indexed eventlog.Ranges) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	var matches []Entry
 	for _, r := range x.runs {
-		file, err := x.disk.OpenPageFile(r.formatFileName())
-		if err != nil {
-			return nil, err
-		}
-		matches, err = appendRunMatches(matches, file, key)
-		if err := errors.Join(err, file.Close()); err != nil {
-			return nil, err
+		indexed = indexed.Union(r.getHeights())
+	}
+	return indexed
+}
+
+// Find returns the distinct entries with key, ordered by height and event index, and exactly the
+// heights that it searched.
+func (x *Index) Find(key uint64) (matches []Entry, searched eventlog.Ranges, err error) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	for _, r := range x.runs {
+		switch runMatches, err := x.searchRun(r, key); {
+		case errors.Is(err, disk.ErrCorrupt):
+			x.damaged.Store(r, nil)
+		case err != nil:
+			return nil, nil, err
+		default:
+			matches = append(matches, runMatches...)
+			searched = searched.Union(r.getHeights())
 		}
 	}
 	for _, entries := range x.recent {
 		matches = appendMatches(matches, entries, key)
 	}
+	if len(x.recent) > 0 {
+		searched = searched.Union(x.recentHeights)
+	}
 	slices.SortFunc(matches, func(a, b Entry) int { return cmp.Compare(a.position, b.position) })
-	return slices.Compact(matches), nil
+	return slices.Compact(matches), searched, nil
+}
+
+func (x *Index) searchRun(r run, key uint64) ([]Entry, error) {
+	file, err := x.disk.OpenPageFile(r.formatFileName())
+	if err != nil {
+		return nil, err
+	}
+	matches, err := appendRunMatches(nil, file, key)
+	return matches, errors.Join(err, file.Close())
 }
 
 func appendMatches(matches, sorted []Entry, key uint64) []Entry {
@@ -135,61 +187,4 @@ func appendMatches(matches, sorted []Entry, key uint64) []Entry {
 		matches = append(matches, sorted[index])
 	}
 	return matches
-}
-
-// Merge combines groups of mergeWidth adjacent runs of one level, as long as a group spans at most
-// maxSpan heights. That limit bounds the expired entries that Prune has to leave. Closing cancel
-// abandons the current merge.
-func (x *Index) Merge(maxSpan uint64, cancel <-chan struct{}) error {
-	for {
-		start, inputs := x.selectMergeInputs(maxSpan)
-		if inputs == nil {
-			return nil
-		}
-		merged, err := mergeRuns(x.disk, inputs, cancel)
-		if errors.Is(err, errCanceled) {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		if err := x.replaceRuns(start, start+len(inputs), merged); err != nil {
-			return err
-		}
-	}
-}
-
-func (x *Index) selectMergeInputs(maxSpan uint64) (int, []run) {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	for start := 0; start+mergeWidth <= len(x.runs); start++ {
-		inputs := x.runs[start : start+mergeWidth]
-		hasMixedLevels := slices.ContainsFunc(inputs, func(r run) bool { return r.level != inputs[0].level })
-		if !hasMixedLevels && inputs[0].level < maxLevel && inputs[mergeWidth-1].lastHeight-inputs[0].firstHeight < maxSpan {
-			return start, slices.Clone(inputs)
-		}
-	}
-	return 0, nil
-}
-
-// Prune deletes the runs that end below earliestHeight.
-func (x *Index) Prune(earliestHeight uint64) error {
-	x.mutex.RLock()
-	count, _ := slices.BinarySearchFunc(x.runs, earliestHeight, func(r run, height uint64) int { return cmp.Compare(r.lastHeight, height) })
-	x.mutex.RUnlock()
-	return x.replaceRuns(0, count)
-}
-
-// replaceRuns replaces x.runs[start:end] with replacements and removes the files of the former.
-func (x *Index) replaceRuns(start, end int, replacements ...run) error {
-	x.mutex.Lock()
-	removed := slices.Clone(x.runs[start:end])
-	x.runs = slices.Replace(x.runs, start, end, replacements...)
-	x.mutex.Unlock()
-	for _, r := range removed {
-		if err := x.disk.RemoveFile(r.formatFileName()); err != nil {
-			return err
-		}
-	}
-	return nil
 }

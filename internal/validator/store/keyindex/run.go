@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
 )
 
@@ -32,6 +34,10 @@ var errCanceled = errors.New("merge canceled")
 type run struct {
 	firstHeight, lastHeight uint64
 	level                   int // number of merges that its entries have been through
+}
+
+func (r run) getHeights() eventlog.HeightRange {
+	return eventlog.HeightRange{First: r.firstHeight, Last: r.lastHeight}
 }
 
 func (r run) formatFileName() string {
@@ -138,8 +144,9 @@ func (h *cursorHeap) appendEntries(buffer []byte) ([]byte, error) {
 	return buffer, nil
 }
 
-// writeRun writes the entries of the non-empty cursors in key order.
+// writeRun writes the entries of cursors in key order.
 func writeRun(d *disk.Disk, r run, cursors cursorHeap, cancel <-chan struct{}) error {
+	cursors = slices.DeleteFunc(cursors, func(c *cursor) bool { return len(c.entries) == 0 })
 	heap.Init(&cursors)
 	return d.WritePageFile(r.formatFileName(), func(output io.Writer) error {
 		buffer := make([]byte, 0, mergeEntryCount*entrySize)
