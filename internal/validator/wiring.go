@@ -8,6 +8,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 	"github.com/proofrelay/proofrelay/internal/validator/bodies"
+	"github.com/proofrelay/proofrelay/internal/validator/catchup"
 	"github.com/proofrelay/proofrelay/internal/validator/chain"
 	"github.com/proofrelay/proofrelay/internal/validator/mempool"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
@@ -55,6 +56,9 @@ func (n *node) openMesh() error {
 	server.RegisterHandlers(n.mesh)
 	n.monitor = peersync.NewMonitor(n.mesh, n.clock)
 	n.services = append(n.services, n.mesh.Run)
+	n.services = append(n.services, func(ctx context.Context) error {
+		return catchup.BackfillHistory(ctx, catchup.Options{Genesis: n.genesis, Mesh: n.mesh, Store: n.store, Logger: n.logger})
+	})
 	return nil
 }
 
@@ -79,7 +83,8 @@ func (n *node) openLedger() error {
 func (n *node) openAPI() error {
 	_, relayHandler := relayrpc.NewHandler(relayrpc.Options{Tip: n.tip, Pool: n.relays, Registerer: n.registry})
 	server, err := rpc.NewServer(rpc.Options{
-		LedgerID: n.config.LedgerID, PrivateKey: n.key, Tip: n.tip, Store: n.store, Mempool: n.mempool, RelayHandler: relayHandler,
+		NetworkID: n.genesis.NetworkID,
+		LedgerID:  n.config.LedgerID, PrivateKey: n.key, Tip: n.tip, Store: n.store, Mempool: n.mempool, RelayHandler: relayHandler,
 		TLSCertificateFile: n.config.TLSCertificateFile, TLSKeyFile: n.config.TLSKeyFile, Logger: n.logger, Registerer: n.registry,
 	})
 	if err != nil {

@@ -1918,8 +1918,10 @@ func (x *ListValidatorSetChangesResponse) GetHeaders() [][]byte {
 }
 
 type GetBalancesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// The validator waits up to 1 second for this height, and then answers at its latest one.
+	MinHeight     uint64 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1959,6 +1961,13 @@ func (x *GetBalancesRequest) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *GetBalancesRequest) GetMinHeight() uint64 {
+	if x != nil {
+		return x.MinHeight
+	}
+	return 0
 }
 
 type GetBalancesResponse struct {
@@ -2623,9 +2632,11 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\x1eListValidatorSetChangesRequest\x12!\n" +
 	"\fafter_height\x18\x01 \x01(\x04R\vafterHeight\";\n" +
 	"\x1fListValidatorSetChangesResponse\x12\x18\n" +
-	"\aheaders\x18\x01 \x03(\fR\aheaders\".\n" +
+	"\aheaders\x18\x01 \x03(\fR\aheaders\"M\n" +
 	"\x12GetBalancesRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x8c\x01\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
+	"\n" +
+	"min_height\x18\x02 \x01(\x04R\tminHeight\"\x8c\x01\n" +
 	"\x13GetBalancesResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12/\n" +
 	"\bbalances\x18\x02 \x03(\v2\x13.proofrelay.v1.CoinR\bbalances\x12\x16\n" +

@@ -15,7 +15,7 @@ type Table byte
 // The tables of the database. Each comment has the rest of the key, if any, and the value.
 const (
 	TableFormatVersion      Table = 'V' // format version
-	TableSnapshotHeight     Table = 'a' // height of the latest imported snapshot
+	TableLogStart           Table = 'a' // lowest height from which the block log can be replayed
 	TableBlock              Table = 'b' // height: entry of the block log
 	TableValidatorSetChange Table = 'c' // height: signed header that changes the validator set
 	TableBodyLocation       Table = 'd' // digest, segment: offset and length of a finalized body

@@ -29,7 +29,7 @@ func getKey(index int) protocol.PrivateKey {
 // buildAnswers attributes statuses to the keys from index 1 on. Index 0 is the local key.
 func buildAnswers(statuses ...peersync.Status) (answers peersync.Answers) {
 	for index, status := range statuses {
-		answers = append(answers, peersync.Answer{Status: status, PublicKey: getKey(index + 1).PublicKey()})
+		answers = append(answers, peersync.Answer{Status: status, ServesHistory: true, PublicKey: getKey(index + 1).PublicKey()})
 	}
 	return answers
 }
@@ -120,9 +120,8 @@ func TestSnapshotIsUsedOnlyWhereBlockSyncIsWorse(t *testing.T) {
 		"far behind":          {status: peersync.Status{Height: 900, SnapshotHeight: 800}, height: 100, expectSource: true, expectSnapshot: true},
 		"empty disk":          {status: peersync.Status{Height: 20, SnapshotHeight: 10}, expectSource: true, expectSnapshot: true},
 		"interrupted restore": {status: peersync.Status{Height: 120, SnapshotHeight: 110}, height: 100, isMismatched: true, expectSource: true, expectSnapshot: true},
-		"implausible size":    {status: peersync.Status{Height: 20, SnapshotHeight: 10, SnapshotBytes: 1 << 40}, expectSource: true},
 	} {
-		_, useSnapshot, isFound := syncer.selectSource(buildAnswers(test.status), test.height, !test.isMismatched)
+		_, useSnapshot, isFound := syncer.selectSource(buildAnswers(test.status, test.status, test.status), nil, test.height, !test.isMismatched)
 		require.Equal(t, test.expectSource, isFound, name)
 		require.Equal(t, test.expectSnapshot, useSnapshot, name)
 	}
@@ -133,13 +132,38 @@ func TestFailedSourceRanksBelowTheOthers(t *testing.T) {
 		syncer := newTestSyncer()
 		answers := buildAnswers(peersync.Status{Height: 9000, SnapshotHeight: 9000}, peersync.Status{Height: 20})
 		syncer.recordFailure(answers[0].PublicKey, 0)
-		_, _, isFound := syncer.selectSource(answers[:1], 0, true)
+		_, _, isFound := syncer.selectSource(answers[:1], nil, 0, true)
 		require.False(t, isFound)
 
 		time.Sleep(2 * minBackoff)
-		source, _, _ := syncer.selectSource(answers, 0, true)
+		source, _, _ := syncer.selectSource(answers, nil, 0, true)
 		require.Equal(t, answers[1], source)
-		source, _, _ = syncer.selectSource(answers, 20, true)
+		source, _, _ = syncer.selectSource(answers, nil, 20, true)
 		require.Equal(t, answers[0], source)
 	})
+}
+
+func TestMinorityCannotCauseASnapshot(t *testing.T) {
+	honest := peersync.Status{Height: 120, SnapshotHeight: 110}
+	pruned := peersync.Status{Height: 120, FirstHeight: 111, SnapshotHeight: 110}
+	distant := peersync.Status{Height: 9000, SnapshotHeight: 9000}
+	oversized := peersync.Status{Height: 9000, FirstHeight: 8000, SnapshotHeight: 9000, SnapshotBytes: 1 << 40}
+	version1Peers := buildAnswers(distant, distant, distant)
+	for index := range version1Peers {
+		version1Peers[index].ServesHistory = false
+	}
+	for name, test := range map[string]struct {
+		answers        peersync.Answers
+		expectSnapshot bool
+	}{
+		"two liars answer first":             {answers: buildAnswers(pruned, pruned)},
+		"two liars claim a distant snapshot": {answers: buildAnswers(distant, distant, honest, honest, honest)},
+		"implausible size":                   {answers: buildAnswers(oversized, idle, idle, idle)},
+		"peers that cannot fill the gap":     {answers: version1Peers},
+		"three of seven have pruned":         {buildAnswers(pruned, pruned, pruned), true},
+		"only one peer kept its data":        {buildAnswers(pruned, idle, idle), true},
+	} {
+		_, useSnapshot, _ := newTestSyncer().selectSource(test.answers, buildSurvey().Validators, localHeight, true)
+		require.Equal(t, test.expectSnapshot, useSnapshot, name)
+	}
 }

@@ -76,7 +76,8 @@ func (s Survey) CorrectClock(clock *ledgerclock.Clock) {
 	var totalPower uint64
 	for _, answer := range s.answers {
 		power := s.Validators.GetPower(answer.PublicKey)
-		samples, totalPower = append(samples, ledgerclock.Sample{Offset: answer.ClockOffset, VotingPower: power}), totalPower+power
+		samples = append(samples, ledgerclock.Sample{Offset: answer.ClockOffset, VotingPower: power})
+		totalPower += power
 	}
 	if s.Validators.ExceedsTwoThirds(totalPower) {
 		clock.ApplySamples(samples)

@@ -25,10 +25,12 @@ type snapshotDownload struct {
 	// trusted signs the heights from trustedHeight up to the next change.
 	trusted       protocol.ValidatorSet
 	trustedHeight uint64
-	changes       []store.ValidatorSetChange
-	anchor        *consensus.CommittedBlock
-	header        *lightclient.Header
-	state         *ledger.State
+	// setChainHash is that of the latest verified header.
+	setChainHash protocol.Hash
+	changes      []store.ValidatorSetChange
+	anchor       *consensus.CommittedBlock
+	header       *lightclient.Header
+	state        *ledger.State
 }
 
 func (s *Syncer) restoreSnapshot(ctx context.Context, answer peersync.Answer) error {
@@ -80,7 +82,22 @@ func (s *Syncer) newSnapshotDownload(answer peersync.Answer) (*snapshotDownload,
 
 func (d *snapshotDownload) followChange(verified *lightclient.Header) {
 	d.changes = append(d.changes, store.ValidatorSetChange{Height: verified.Height(), SignedHeader: verified.Encode()})
-	d.trusted, d.trustedHeight = verified.NextValidators, verified.Height()+1
+	d.trusted = verified.NextValidators
+	d.trustedHeight = verified.Height() + 1
+	d.setChainHash = verified.Trailer.SetChainHash
+}
+
+// checkSetChain fails if the source omitted a change before verified. Signatures alone miss a change
+// that a later one reverted, and this validator could then never serve it.
+func (d *snapshotDownload) checkSetChain(verified *lightclient.Header) error {
+	expected := d.setChainHash
+	if verified.ChangesValidators() && verified.Trailer.Version() >= protocol.Version2 {
+		expected = protocol.ExtendSetChain(expected, verified.Height(), verified.NextValidators)
+	}
+	if verified.Trailer.SetChainHash != expected {
+		return fmt.Errorf("a validator set change below height %d was omitted", verified.Height())
+	}
+	return nil
 }
 
 func (d *snapshotDownload) fetchChanges(ctx context.Context) error {
@@ -99,6 +116,9 @@ func (d *snapshotDownload) fetchChanges(ctx context.Context) error {
 		if err := header.Verify(d.parameters.Identity(), d.trusted); err != nil {
 			return err
 		}
+		if err := d.checkSetChain(header); err != nil {
+			return err
+		}
 		d.followChange(header)
 	}
 }
@@ -114,7 +134,10 @@ func (d *snapshotDownload) fetchAnchor(ctx context.Context) (err error) {
 	if decision.Height != d.height {
 		return fmt.Errorf("block has height %d, expected %d", decision.Height, d.height)
 	}
-	if d.header, err = decision.BuildHeader(); err == nil && d.header.ChangesValidators() {
+	if d.header, err = decision.BuildHeader(); err == nil {
+		err = d.checkSetChain(d.header)
+	}
+	if err == nil && d.header.ChangesValidators() {
 		d.followChange(d.header)
 	}
 	return err

@@ -30,14 +30,14 @@ func (s *Syncer) recordFailure(source protocol.PublicKey, elapsed time.Duration)
 
 // selectSource prefers the peers with the fewest failures, so that faulty peers cannot take turns
 // and keep the honest ones from being asked.
-func (s *Syncer) selectSource(answers peersync.Answers, height uint64, canApplyBlocks bool) (source peersync.Answer, useSnapshot, isFound bool) {
+func (s *Syncer) selectSource(answers peersync.Answers, validators protocol.ValidatorSet, height uint64, canApplyBlocks bool) (source peersync.Answer, useSnapshot, isFound bool) {
 	maps.DeleteFunc(s.failures, func(_ protocol.PublicKey, failures sourceFailures) bool {
 		return time.Since(failures.retryAt) > failureLifetime
 	})
 	maxSnapshotBytes := computeSnapshotLimit(answers, s.options.PeerCount)
 	byFailureCount := make(map[int]peersync.Answers)
 	for _, answer := range answers {
-		if answer.SnapshotBytes > maxSnapshotBytes {
+		if answer.SnapshotBytes > maxSnapshotBytes || (canApplyBlocks && !s.isSnapshotJustified(answers, validators, height, answer.SnapshotHeight)) {
 			answer.SnapshotHeight = 0
 		}
 		if failures := s.failures[answer.PublicKey]; time.Now().After(failures.retryAt) {
@@ -52,8 +52,32 @@ func (s *Syncer) selectSource(answers peersync.Answers, height uint64, canApplyB
 	return source, useSnapshot, isFound
 }
 
+// isSnapshotJustified reports whether more than a third of the ledger's nodes, or of the voting power,
+// give a reason to skip from height to snapshotHeight. Nodes count too because validators, the set at
+// height, may have been replaced since.
+func (s *Syncer) isSnapshotJustified(answers peersync.Answers, validators protocol.ValidatorSet, height, snapshotHeight uint64) bool {
+	var peerCount int
+	power := answers.SumPower(validators, func(answer peersync.Answer) bool {
+		hasPrunedNextBlock := answer.FirstHeight > height+1
+		// If most nodes have lost their data, the few others are the only sources.
+		isEquallyBehind := answer.Height <= height && snapshotHeight > height+maxLag
+		if !hasPrunedNextBlock && !isEquallyBehind && !s.isSnapshotFaster(answer, height) {
+			return false
+		}
+		peerCount++
+		return true
+	})
+	return 3*peerCount > s.options.PeerCount || validators.ExceedsOneThird(power)
+}
+
+// isSnapshotFaster reports whether the peer's snapshot saves much time and costs no history.
+func (s *Syncer) isSnapshotFaster(answer peersync.Answer, height uint64) bool {
+	isFarAhead := answer.SnapshotHeight > height+s.options.Genesis.Schedule.CountBlocks(replica.BlockSyncWindow)
+	return answer.ServesHistory && answer.SnapshotHeight > height && (height == 0 || isFarAhead)
+}
+
 // selectMethod prefers block sync, which leaves no gap in the history. It selects a snapshot if no
-// candidate has the next block, the disk is empty, or the snapshot is far ahead.
+// candidate has the next block, or if isSnapshotFaster.
 func (s *Syncer) selectMethod(candidates peersync.Answers, height uint64, canApplyBlocks bool) (source peersync.Answer, useSnapshot, isFound bool) {
 	var blockSources peersync.Answers
 	var newest peersync.Answer
@@ -65,8 +89,7 @@ func (s *Syncer) selectMethod(candidates peersync.Answers, height uint64, canApp
 			newest = answer
 		}
 	}
-	isFarAhead := newest.SnapshotHeight > height+s.options.Genesis.Schedule.CountBlocks(replica.BlockSyncWindow)
-	if newest.SnapshotHeight > height && (len(blockSources) == 0 || height == 0 || isFarAhead) {
+	if newest.SnapshotHeight > height && (len(blockSources) == 0 || s.isSnapshotFaster(newest, height)) {
 		return newest, true, true
 	}
 	if len(blockSources) == 0 {

@@ -59,7 +59,11 @@ func (s *Syncer) AdvanceChain(ctx context.Context, answers peersync.Answers) err
 	if err != nil {
 		return err
 	}
-	source, useSnapshot, isFound := s.selectSource(answers, height, canApplyBlocks)
+	progress, err := s.options.Chain.LoadProgress()
+	if err != nil {
+		return err
+	}
+	source, useSnapshot, isFound := s.selectSource(answers, progress.Validators, height, canApplyBlocks)
 	if !isFound {
 		return nil
 	}

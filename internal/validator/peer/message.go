@@ -31,6 +31,14 @@ const (
 	TypeProposalPreview
 )
 
+// Requests for the history of a finalized block.
+const (
+// TypeEventList requests a block's signed header and the hashes of its events.
+TypeEventList MessageType = iota + 20
+// TypeEventBodies requests consecutive event bodies of a block.
+TypeEventBodies
+)
+
 // trafficClass identifies one of the connections between two peers. Separate TCP connections keep a small
 // message from waiting behind bulk data, in the send queue and in the kernel's buffers alike.
 type trafficClass uint8
@@ -66,6 +74,8 @@ var typeSpecs = map[MessageType]typeSpec{
 	TypeHeaderFetch:       {"header_fetch", classFetch, 64 * kibibyte, 16 * mebibyte},
 	TypeBlockChunk:        {"block_chunk", classFetch, 64 * kibibyte, 16 * mebibyte},
 	TypeProposalPreview:   {"proposal_preview", classFetch, 16 * mebibyte, 0},
+TypeEventList: {"event_list", classFetch, kibibyte, 16 * mebibyte},
+TypeEventBodies: {"event_bodies", classFetch, kibibyte, 16 * mebibyte},
 	TypeSnapshotChunk:     {"snapshot_chunk", classFetch, 64 * kibibyte, 16 * mebibyte},
 }
 

@@ -19,6 +19,8 @@ type Answer struct {
 	PublicKey protocol.PublicKey
 	// ClockOffset is the peer's clock minus the local clock.
 	ClockOffset time.Duration
+	// ServesHistory is false for a peer of release 0.1.0, which cannot fill the gap that a snapshot leaves.
+	ServesHistory bool
 
 	requestedAt time.Time
 }
@@ -83,7 +85,8 @@ func (m *Monitor) QueryPeers(ctx context.Context, maxWait time.Duration) {
 
 func (m *Monitor) queryPeer(ctx context.Context, id peer.ID) {
 	m.mutex.Lock()
-	isQueried, stateID := m.isQueried[id], m.stateID
+	isQueried := m.isQueried[id]
+	stateID := m.stateID
 	m.isQueried[id] = true
 	m.mutex.Unlock()
 	if isQueried {
@@ -101,11 +104,13 @@ func (m *Monitor) queryPeer(ctx context.Context, id peer.ID) {
 func (m *Monitor) requestAnswer(ctx context.Context, id peer.ID, stateID protocol.Hash) (Answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, answerLifetime)
 	defer cancel()
-	answer, sentAt := Answer{PublicKey: protocol.PublicKey(id), requestedAt: time.Now()}, m.clock.LocalTime()
+	answer := Answer{PublicKey: protocol.PublicKey(id), requestedAt: time.Now()}
+	sentAt := m.clock.LocalTime()
 	response, err := m.mesh.Request(ctx, id, peer.TypeTipQuery, stateID[:])
 	if err != nil {
 		return answer, err
 	}
+	answer.ServesHistory = m.mesh.GetPeerVersion(id) >= protocol.Version2
 	answer.Status, err = decodeStatus(response)
 	answer.ClockOffset = ledgerclock.EstimateOffset(sentAt, answer.LocalTime, m.clock.LocalTime())
 	return answer, err

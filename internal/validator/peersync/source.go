@@ -24,17 +24,22 @@ type Source struct {
 	Peer peer.ID
 }
 
-func (s Source) fetchChunk(ctx context.Context, messageType peer.MessageType, request chunkRequest) ([]byte, error) {
+func (s Source) sendRequest(ctx context.Context, messageType peer.MessageType, request chunkRequest) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	chunk, err := s.Mesh.Request(ctx, s.Peer, messageType, request.encode())
-	if err == nil && len(chunk) > chunkBytes {
-		err = fmt.Errorf("response has %d bytes, expected at most %d", len(chunk), chunkBytes)
-	}
+	response, err := s.Mesh.Request(ctx, s.Peer, messageType, request.encode())
 	if err != nil {
 		return nil, fmt.Errorf("request %s %d of height %d: %w", messageType, request.index, request.height, err)
 	}
-	return chunk, nil
+	return response, nil
+}
+
+func (s Source) fetchChunk(ctx context.Context, messageType peer.MessageType, request chunkRequest) ([]byte, error) {
+	chunk, err := s.sendRequest(ctx, messageType, request)
+	if len(chunk) > chunkBytes {
+		return nil, fmt.Errorf("%s has %d bytes, expected at most %d", messageType, len(chunk), chunkBytes)
+	}
+	return chunk, err
 }
 
 // FetchBlock downloads the committed block at height.

@@ -13,9 +13,15 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-func (s *ledgerService) GetBalances(_ context.Context, request *connect.Request[proofrelayv1.GetBalancesRequest]) (*connect.Response[proofrelayv1.GetBalancesResponse], error) {
+// minHeightWaitMilliseconds covers the time by which one validator publishes a block after another.
+const minHeightWaitMilliseconds = 1000
+
+func (s *ledgerService) GetBalances(ctx context.Context, request *connect.Request[proofrelayv1.GetBalancesRequest]) (*connect.Response[proofrelayv1.GetBalancesResponse], error) {
 	address, err := protocol.ParseAddress("address", s.LedgerID, request.Msg.GetAddress())
 	if err != nil {
+		return nil, err
+	}
+	if _, err := s.WaitForHeight(ctx, request.Msg.GetMinHeight(), minHeightWaitMilliseconds); err != nil {
 		return nil, err
 	}
 	if err := s.CheckFinalized(1); err != nil {

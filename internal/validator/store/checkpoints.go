@@ -94,7 +94,7 @@ func (s *Store) ImportSnapshot(block *Block, changes []ValidatorSetChange, write
 			return err
 		}
 		batch := s.disk.NewBatch()
-		batch.Set(disk.TableSnapshotHeight.EncodeKey(), disk.AppendIntegers(nil, block.Height))
+		batch.Set(disk.TableLogStart.EncodeKey(), disk.AppendIntegers(nil, block.Height))
 		addBlock(batch, block)
 		for _, change := range changes {
 			batch.Set(disk.TableValidatorSetChange.EncodeKey(change.Height), change.SignedHeader)
@@ -109,13 +109,13 @@ func (s *Store) ImportSnapshot(block *Block, changes []ValidatorSetChange, write
 }
 
 // registerCheckpoint lists the file at height and removes the files that it supersedes. Those include
-// all below snapshotHeight, from which no replay could reach the end of the log.
-func (s *Store) registerCheckpoint(height, snapshotHeight uint64) error {
+// all below logStartHeight, from which no replay could reach the end of the log.
+func (s *Store) registerCheckpoint(height, logStartHeight uint64) error {
 	s.checkpointMutex.Lock()
 	heights := slices.Compact(slices.Sorted(slices.Values(append(s.checkpointHeights, height))))
 	slices.Reverse(heights)
 	retainedCount := min(len(heights), retainedCheckpointCount)
-	for retainedCount > 0 && heights[retainedCount-1] < snapshotHeight {
+	for retainedCount > 0 && heights[retainedCount-1] < logStartHeight {
 		retainedCount--
 	}
 	s.checkpointHeights = heights[:retainedCount:retainedCount]
@@ -128,7 +128,7 @@ func (s *Store) registerCheckpoint(height, snapshotHeight uint64) error {
 	return nil
 }
 
-func (s *Store) recoverCheckpoints(snapshotHeight uint64) error {
+func (s *Store) recoverCheckpoints(logStartHeight uint64) error {
 	names, err := s.disk.ListFiles(checkpointDirectory)
 	if err != nil {
 		return err
@@ -141,7 +141,7 @@ func (s *Store) recoverCheckpoints(snapshotHeight uint64) error {
 		if height > s.LatestHeight() {
 			err = s.disk.RemoveFile(name) // A crash interrupted ImportSnapshot.
 		} else {
-			err = s.registerCheckpoint(height, snapshotHeight)
+			err = s.registerCheckpoint(height, logStartHeight)
 		}
 		if err != nil {
 			return err

@@ -24,7 +24,7 @@ func runFaultWorkload(s *Store, confirm func(func(*confirmedState))) error {
 	for height := uint64(1); height <= faultSnapshotHeight+6; height++ {
 		if height == 17 {
 			height = faultSnapshotHeight
-			if err := s.ImportSnapshot(buildBlock(height), nil, newStateWriter(height)); err != nil {
+			if err := s.ImportSnapshot(buildHeaderOnlyBlock(height), nil, newStateWriter(height)); err != nil {
 				return err
 			}
 			confirm(func(state *confirmedState) { state.blockHeight, state.checkpointHeight = height, height })
@@ -209,10 +209,6 @@ func TestCorruptFileIsAnErrorAndNeverAnAnswer(t *testing.T) {
 		},
 		"events": func(s *Store) error {
 			_, err := s.ReadEventBodies(1, []int{0})
-			return err
-		},
-		"index": func(s *Store) error {
-			_, _, err := s.FindTransaction(buildTransactionID(1, 0))
 			return err
 		},
 		"checkpoints": func(s *Store) error {

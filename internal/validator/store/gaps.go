@@ -36,6 +36,8 @@ func (s *Store) FillHistoryGap(blocks []FetchedBlock) error {
 		s.maintenanceMutex.Lock()
 		defer s.maintenanceMutex.Unlock()
 		batch := s.disk.NewBatch()
+		// The added entries have no items, so they must not pass as part of the log that a replay can use.
+		batch.Set(disk.TableLogStart.EncodeKey(), disk.AppendIntegers(nil, s.EarliestHeight()))
 		events := make([][]protocol.EncodedEvent, len(blocks))
 		for index, block := range blocks {
 			events[index] = block.Events

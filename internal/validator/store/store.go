@@ -136,14 +136,14 @@ func (s *Store) recoverComponents(bodyGraceBlocks uint64) error {
 	if err != nil {
 		return err
 	}
-	snapshotHeight, err := s.disk.GetInteger(disk.TableSnapshotHeight.EncodeKey())
+	logStartHeight, err := s.disk.GetInteger(disk.TableLogStart.EncodeKey())
 	if err != nil {
 		return err
 	}
 	s.lowestHeight = max(lowestHeight, 1)
-	s.earliestHeight.Store(max(s.lowestHeight, snapshotHeight))
+	s.earliestHeight.Store(max(s.lowestHeight, logStartHeight))
 	s.latestHeight.Store(latestHeight)
-	if err := s.recoverCheckpoints(snapshotHeight); err != nil {
+	if err := s.recoverCheckpoints(logStartHeight); err != nil {
 		return err
 	}
 	s.logger.Info("reading block bodies", "checkpoint_height", s.getCheckpointHeight(), "height", latestHeight)

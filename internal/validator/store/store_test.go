@@ -179,7 +179,7 @@ func TestImportSnapshotKeepsEarlierHistoryAndItsGapCanBeFilled(t *testing.T) {
 	s := openStore(t, options)
 	finalizeBlocks(t, s, 8)
 	imported := ValidatorSetChange{Height: 30, SignedHeader: []byte("header 30")}
-	require.NoError(t, s.ImportSnapshot(buildBlock(50), []ValidatorSetChange{imported}, newStateWriter(50)))
+	require.NoError(t, s.ImportSnapshot(buildHeaderOnlyBlock(50), []ValidatorSetChange{imported}, newStateWriter(50)))
 	require.Equal(t, eventlog.Ranges{{First: 1, Last: 8}}, s.GetHistoryRanges())
 	require.NoError(t, errors.Join(s.runMaintenance(), s.Close()))
 

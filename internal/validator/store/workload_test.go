@@ -50,6 +50,10 @@ func buildBlock(height uint64) *Block {
 	}
 }
 
+func buildHeaderOnlyBlock(height uint64) *Block {
+	return &Block{Height: height, SignedHeader: buildBlock(height).SignedHeader}
+}
+
 func buildTransactionID(height uint64, index int) protocol.Hash {
 	return protocol.HashBytes(fmt.Appendf(nil, "transaction %d/%d", height, index))
 }
@@ -160,7 +164,7 @@ func fillGaps(s *Store) error {
 	for _, gap := range s.ListHistoryGaps() {
 		var blocks []FetchedBlock
 		for height := gap.First; height <= gap.Last; height++ {
-			blocks = append(blocks, FetchedBlock{Block{Height: height, SignedHeader: buildBlock(height).SignedHeader}, buildEvents(height)})
+			blocks = append(blocks, FetchedBlock{*buildHeaderOnlyBlock(height), buildEvents(height)})
 		}
 		if err := s.FillHistoryGap(blocks); err != nil {
 			return err
@@ -174,7 +178,7 @@ func verifyHeight(t testing.TB, s *Store, height uint64) {
 	block, err := s.GetBlock(height)
 	require.NoError(t, err)
 	require.Equal(t, buildBlock(height).SignedHeader, block.SignedHeader)
-	if isFetched := height < s.EarliestHeight() && len(block.Items) == 0; !isFetched {
+	if isFetched := height <= s.EarliestHeight() && len(block.Items) == 0; !isFetched {
 		require.Equal(t, buildBlock(height), block)
 		verifyBody(t, s, "finalized", height)
 	}

@@ -130,7 +130,7 @@ func (s *Store) Get(digest Digest) ([]byte, error) {
 	}
 	id, record, err := s.findLocation(digest)
 	if err != nil {
-		return nil, fmt.Errorf("body %x: %w", digest, err)
+		return nil, fmt.Errorf("body %s: %w", digest, err)
 	}
 	return s.readRecord(id, record)
 }

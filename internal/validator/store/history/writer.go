@@ -45,7 +45,7 @@ func (h *History) writeBlock(block *queuedBlock) error {
 	if err := h.writeEvents(block); err != nil {
 		return err
 	}
-	h.index.Add(entries)
+	h.index.Add(block.height, entries)
 	writer := &h.writer
 	writer.writtenHeight = block.height
 	writer.unflushedEntryCount += len(entries)

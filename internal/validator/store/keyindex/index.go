@@ -55,9 +55,9 @@ type Index struct {
 	damaged sync.Map
 }
 
-// Open recovers the index of d. It removes the runs outside [firstHeight, lastHeight] and the
+// Open recovers the index of d. It removes the runs above lastHeight and the
 // inputs of a merge that a crash interrupted.
-func Open(d *disk.Disk, firstHeight, lastHeight uint64) (*Index, error) {
+func Open(d *disk.Disk, lastHeight uint64) (*Index, error) {
 	names, err := d.ListFiles(runDirectory)
 	if err != nil {
 		return nil, err
@@ -73,7 +73,7 @@ func Open(d *disk.Disk, firstHeight, lastHeight uint64) (*Index, error) {
 		return cmp.Or(cmp.Compare(a.firstHeight, b.firstHeight), cmp.Compare(b.lastHeight, a.lastHeight))
 	})
 	index := &Index{disk: d}
-	nextHeight := firstHeight
+	var nextHeight uint64
 	for _, r := range found {
 		if r.lastHeight >= nextHeight && r.lastHeight <= lastHeight {
 			index.runs = append(index.runs, r)

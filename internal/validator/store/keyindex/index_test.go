@@ -18,7 +18,7 @@ func buildIndex(t *testing.T, runCount uint64, generateKey func(*rand.Rand) uint
 	d, err := disk.Open(vfs.NewMem(), "data", slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, d.Close()) })
-	index, err := Open(d, 1, 0)
+	index, err := Open(d, 0)
 	require.NoError(t, err)
 	random, expected := rand.New(rand.NewPCG(1, 2)), map[uint64][]Entry{}
 	for height := uint64(1); height <= runCount; height++ {
@@ -27,8 +27,8 @@ func buildIndex(t *testing.T, runCount uint64, generateKey func(*rand.Rand) uint
 			entry := NewEntry(generateKey(random), height, eventIndex)
 			entries[eventIndex], expected[entry.Key] = entry, append(expected[entry.Key], entry)
 		}
-		index.Add(entries)
-		require.NoError(t, index.Flush(height, height))
+		index.Add(height, entries)
+		require.NoError(t, index.Flush())
 	}
 	return index, expected
 }
@@ -37,7 +37,7 @@ func verifyIndex(t *testing.T, index *Index, expected map[uint64][]Entry) {
 	t.Helper()
 	for key := range expected {
 		for _, probe := range []uint64{key, key + 1} {
-			matches, err := index.Find(probe)
+			matches, _, err := index.Find(probe)
 			require.NoError(t, err)
 			require.Equal(t, expected[probe], matches)
 		}
@@ -75,7 +75,7 @@ func TestOpenRemovesTheInputsOfAnInterruptedMerge(t *testing.T) {
 	index, expected := buildIndex(t, mergeWidth, (*rand.Rand).Uint64)
 	merged, err := mergeRuns(index.disk, index.runs, nil)
 	require.NoError(t, err)
-	index, err = Open(index.disk, 1, mergeWidth)
+	index, err = Open(index.disk, mergeWidth)
 	require.NoError(t, err)
 	names, err := index.disk.ListFiles(runDirectory)
 	require.NoError(t, err)
