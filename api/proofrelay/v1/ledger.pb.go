@@ -551,7 +551,7 @@ type GetStatusResponse struct {
 	ActivationHeight    uint64 `protobuf:"varint,18,opt,name=activation_height,json=activationHeight,proto3" json:"activation_height,omitempty"`
 	// Exactly the heights whose events this validator has.
 	RetainedRanges []*HeightRange `protobuf:"bytes,19,rep,name=retained_ranges,json=retainedRanges,proto3" json:"retained_ranges,omitempty"`
-	// Why ready is false.
+	// Why ready is false. With ready true, why the ledger is not known to advance. Otherwise empty.
 	NotReadyReason string `protobuf:"bytes,20,opt,name=not_ready_reason,json=notReadyReason,proto3" json:"not_ready_reason,omitempty"`
 	// The protocol version of block 1.
 	GenesisVersion uint32 `protobuf:"varint,21,opt,name=genesis_version,json=genesisVersion,proto3" json:"genesis_version,omitempty"`
@@ -2383,13 +2383,15 @@ type Channel struct {
 	// Empty for channel 0.
 	Opener       string `protobuf:"bytes,4,opt,name=opener,proto3" json:"opener,omitempty"`
 	NextSequence uint64 `protobuf:"varint,5,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
-	// These two describe the channel's version 1 batches.
+	// These two describe the stream.
 	NextBatchIndex uint64 `protobuf:"varint,6,opt,name=next_batch_index,json=nextBatchIndex,proto3" json:"next_batch_index,omitempty"`
 	SettledBelow   uint64 `protobuf:"varint,7,opt,name=settled_below,json=settledBelow,proto3" json:"settled_below,omitempty"`
 	// Set once the channel is closed. A closed channel is deleted, and no longer listed, once it is settled.
 	ClosedAt *uint64 `protobuf:"varint,8,opt,name=closed_at,json=closedAt,proto3,oneof" json:"closed_at,omitempty"`
 	// What the opener gets back when the channel is deleted.
-	Deposit       *Coin `protobuf:"bytes,9,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	Deposit *Coin `protobuf:"bytes,9,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	// The stream that carries the channel's new packets.
+	StreamId      uint64 `protobuf:"varint,10,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2485,6 +2487,13 @@ func (x *Channel) GetDeposit() *Coin {
 		return x.Deposit
 	}
 	return nil
+}
+
+func (x *Channel) GetStreamId() uint64 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
 }
 
 var File_proofrelay_v1_ledger_proto protoreflect.FileDescriptor
@@ -2661,7 +2670,7 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"r\n" +
 	"\x14ListChannelsResponse\x122\n" +
 	"\bchannels\x18\x01 \x03(\v2\x16.proofrelay.v1.ChannelR\bchannels\x12&\n" +
-	"\x0fnext_channel_id\x18\x02 \x01(\x04R\rnextChannelId\"\xc5\x02\n" +
+	"\x0fnext_channel_id\x18\x02 \x01(\x04R\rnextChannelId\"\xe2\x02\n" +
 	"\aChannel\x12\x1d\n" +
 	"\n" +
 	"channel_id\x18\x01 \x01(\x04R\tchannelId\x12\x18\n" +
@@ -2672,7 +2681,9 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\x10next_batch_index\x18\x06 \x01(\x04R\x0enextBatchIndex\x12#\n" +
 	"\rsettled_below\x18\a \x01(\x04R\fsettledBelow\x12 \n" +
 	"\tclosed_at\x18\b \x01(\x04H\x00R\bclosedAt\x88\x01\x01\x12-\n" +
-	"\adeposit\x18\t \x01(\v2\x13.proofrelay.v1.CoinR\adepositB\f\n" +
+	"\adeposit\x18\t \x01(\v2\x13.proofrelay.v1.CoinR\adeposit\x12\x1b\n" +
+	"\tstream_id\x18\n" +
+	" \x01(\x04R\bstreamIdB\f\n" +
 	"\n" +
 	"_closed_at2\xa6\n" +
 	"\n" +

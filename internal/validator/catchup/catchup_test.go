@@ -139,7 +139,7 @@ func TestFailedSourceRanksBelowTheOthers(t *testing.T) {
 		source, _, _ := syncer.selectSource(answers, nil, 0, true)
 		require.Equal(t, answers[1], source)
 		source, _, _ = syncer.selectSource(answers, nil, 20, true)
-		require.Equal(t, answers[0], source)
+		require.Equal(t, answers[0].PublicKey, source.PublicKey)
 	})
 }
 

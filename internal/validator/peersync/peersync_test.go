@@ -11,8 +11,10 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/internal/validator/peer/peertest"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 func TestSnapshotStreamsInOrderAtChunkBoundaries(t *testing.T) {
@@ -49,6 +51,7 @@ func FuzzDecodeStatus(f *testing.F) {
 		f.Add(encoded)
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
+		alloctest.RequireBounded(t, len(encoded), func() { _, _ = decodeStatus(encoded) })
 		if status, err := decodeStatus(encoded); err == nil {
 			_, err := encodeStatus(status)
 			require.NoError(t, err)
@@ -60,11 +63,22 @@ func FuzzChunkRequest(f *testing.F) {
 	f.Add(chunkRequest{height: 5}.encode())
 	f.Add(chunkRequest{height: 5, index: 1 << 62}.encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
+		alloctest.RequireBounded(t, len(encoded), func() { _, _ = decodeChunkRequest(encoded) })
 		if request, err := decodeChunkRequest(encoded); err == nil {
 			require.Equal(t, encoded, request.encode())
 			chunk, err := readChunk(io.NewSectionReader(bytes.NewReader([]byte{1}), 0, 1), request.index)
 			require.NoError(t, err)
 			require.Equal(t, request.index == 0, len(chunk) == 1)
+		}
+	})
+}
+
+func FuzzDecodeEventList(f *testing.F) {
+	f.Add(append(protocol.AppendBytes(nil, "header"), make([]byte, 2*eventLeafSize)...))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		alloctest.RequireBounded(t, len(encoded), func() { _, _, _ = decodeEventList(encoded) })
+		if header, events, err := decodeEventList(encoded); err == nil {
+			require.Len(t, encoded, len(protocol.AppendBytes(nil, header))+eventLeafSize*len(events))
 		}
 	})
 }

@@ -110,14 +110,18 @@ func newCleartextHTTP2Client(t testing.TB) *http.Client {
 // publishBlocks stores and publishes the blocks that the ledger has committed since the last call.
 func (n *testNode) publishBlocks() {
 	for height := n.Store.LatestHeight() + 1; height <= n.ledger.Height(); height++ {
-		block := n.ledger.GetBlock(height)
-		header := block.Header.Encode()
-		require.NoError(n.t, n.Store.AppendBlock(&store.Block{
-			Height: height, Items: block.Items, SignedHeader: header, ChangesValidatorSet: block.Header.ChangesValidators(),
-		}))
-		require.NoError(n.t, n.Store.AppendEvents(height, block.Events))
-		n.Tip.Publish(&chain.Block{Height: height, SignedHeader: header, State: block.State})
+		n.publishBlock(height)
 	}
+}
+
+func (n *testNode) publishBlock(height uint64) {
+	block := n.ledger.GetBlock(height)
+	header := block.Header.Encode()
+	require.NoError(n.t, n.Store.AppendBlock(&store.Block{
+		Height: height, Items: block.Items, SignedHeader: header, ChangesValidatorSet: block.Header.ChangesValidators(),
+	}))
+	require.NoError(n.t, n.Store.AppendEvents(height, block.Events))
+	n.Tip.Publish(&chain.Block{Height: height, SignedHeader: header, State: block.State})
 }
 
 // skipHistory makes the node's history start after height, as a snapshot does.

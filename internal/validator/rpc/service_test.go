@@ -31,11 +31,12 @@ func TestEveryStepOfATransferIsProven(t *testing.T) {
 		require.ElementsMatch(t, []protocol.EventKind{protocol.EventTransactionsIncluded, kind}, source.verifyEvents(included.GetBlock()))
 		require.Nil(t, included.GetNonInclusion())
 	}
-	received := callMethod(t, destination.service.GetBatchEvents, &proofrelayv1.GetBatchEventsRequest{Incoming: true})
+	streamID := protocol.BuildStreamID(0, false)
+	received := callMethod(t, destination.service.GetBatchEvents, &proofrelayv1.GetBatchEventsRequest{StreamId: streamID, Incoming: true})
 	require.Equal(t, []protocol.EventKind{protocol.EventBatchReceived}, destination.verifyEvents(received.GetBlocks()[0]))
-	settled := callMethod(t, source.service.GetBatchEvents, &proofrelayv1.GetBatchEventsRequest{PacketIndex: new(uint32(0))})
+	settled := callMethod(t, source.service.GetBatchEvents, &proofrelayv1.GetBatchEventsRequest{StreamId: streamID, PacketIndex: new(uint32(0))})
 	require.Equal(t, []protocol.EventKind{protocol.EventBatchSettled}, source.verifyEvents(settled.GetBlocks()[0]))
-	require.Empty(t, callMethod(t, source.service.GetBatchEvents, &proofrelayv1.GetBatchEventsRequest{PacketIndex: new(uint32(1))}).GetBlocks())
+	require.Empty(t, callMethod(t, source.service.GetBatchEvents, &proofrelayv1.GetBatchEventsRequest{StreamId: streamID, PacketIndex: new(uint32(1))}).GetBlocks())
 
 	balances := callMethod(t, destination.service.GetBalances, &proofrelayv1.GetBalancesRequest{Address: protocol.FormatAddress("osprey", operation.Receiver)})
 	proven, err := lightclient.VerifyBalances(destination.verifyHeader(balances.GetHeader()).Trailer.BalancesRoot, operation.Receiver, balances.GetProof())
@@ -43,7 +44,7 @@ func TestEveryStepOfATransferIsProven(t *testing.T) {
 	require.Equal(t, "500", proven[1].Amount.String())
 	require.Equal(t, "500", balances.GetBalances()[1].GetAmount())
 
-	for _, key := range [][]byte{protocol.BuildSendStateKey(0), protocol.BuildCommitmentKey(protocol.BatchID{})} {
+	for _, key := range [][]byte{protocol.BuildSendStateKey(streamID), protocol.BuildCommitmentKey(protocol.BatchID{})} {
 		entry := callMethod(t, source.service.GetStateProof, &proofrelayv1.GetStateProofRequest{Key: key})
 		root := source.verifyHeader(entry.GetHeader()).Trailer.ProtocolRoot
 		require.NoError(t, lightclient.VerifyEntry(root, lightclient.Entry{Key: key, Value: entry.GetValue()}, entry.GetProof()))
@@ -87,7 +88,7 @@ func TestNonInclusionIsSignedOnlyIfHistoryCoversTheValidityWindow(t *testing.T) 
 		response := callMethod(t, testCase.node.service.GetTransaction, &proofrelayv1.GetTransactionRequest{Id: id.String(), ValidUntilHeight: testCase.validUntilHeight})
 		require.Equal(t, testCase.isSigned, response.GetNonInclusion() != nil, "valid_until_height %d", testCase.validUntilHeight)
 		if testCase.isSigned {
-			statement := protocol.NonInclusion{LedgerID: ledger.ID, TransactionID: id, FirstHeight: response.GetFirstHeight(), LastHeight: response.GetLastHeight()}
+			statement := protocol.NonInclusion{NetworkID: ledger.GetSigningNetworkID(), LedgerID: ledger.ID, TransactionID: id, FirstHeight: response.GetFirstHeight(), LastHeight: response.GetLastHeight()}
 			require.True(t, testCase.node.PrivateKey.PublicKey().Verify(statement.GetSignedBytes(), protocol.Signature(response.GetNonInclusion().GetSignature())))
 		}
 	}
@@ -150,10 +151,10 @@ func TestErrorsNameTheFieldAndValue(t *testing.T) {
 	requireFailure(t, service.ListChannels, &proofrelayv1.ListChannelsRequest{Limit: 1001}, invalid, `limit "1001"`)
 	requireFailure(t, service.GetBatchEvents, &proofrelayv1.GetBatchEventsRequest{PacketIndex: new(uint32(1024))}, invalid, `packet_index "1024"`)
 	requireFailure(t, service.GetBlockEvents, &proofrelayv1.GetBlockEventsRequest{}, invalid, `first_height "0"`)
-	requireFailure(t, service.GetBlockEvents, &proofrelayv1.GetBlockEventsRequest{FirstHeight: 4}, connect.CodeOutOfRange, "history starts at height 5")
+	requireFailure(t, service.GetBlockEvents, &proofrelayv1.GetBlockEventsRequest{FirstHeight: 4}, connect.CodeOutOfRange, "the retained heights are 5 to 9")
 	requireFailure(t, service.GetEventBodies, &proofrelayv1.GetEventBodiesRequest{Height: 5, EventIndexes: []uint32{1}}, invalid, `event_index "1"`)
 	requireFailure(t, service.GetEventBodies, &proofrelayv1.GetEventBodiesRequest{Height: 5, EventIndexes: make([]uint32, 17)}, invalid, `event_indexes "17"`)
-	requireFailure(t, service.GetEventBodies, &proofrelayv1.GetEventBodiesRequest{Height: 4}, connect.CodeOutOfRange, "history starts at height 5")
+	requireFailure(t, service.GetEventBodies, &proofrelayv1.GetEventBodiesRequest{Height: 4}, connect.CodeOutOfRange, "the retained heights are 5 to 9")
 	requireFailure(t, service.GetEventBodies, &proofrelayv1.GetEventBodiesRequest{Height: 10}, connect.CodeUnavailable, "height 10 is not finalized")
 	requireFailure(t, service.GetHeader, &proofrelayv1.GetHeaderRequest{Height: 3}, connect.CodeOutOfRange, "height 3 is pruned")
 	requireFailure(t, service.GetBlock, &proofrelayv1.GetBlockRequest{Height: 4}, connect.CodeOutOfRange, "height 4 is pruned")

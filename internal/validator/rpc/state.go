@@ -56,9 +56,10 @@ func (s *ledgerService) ListChannels(_ context.Context, request *connect.Request
 	if err := apiserver.CheckLimit("limit", limit, apilimits.MaxChannelsPerPage); err != nil {
 		return nil, err
 	}
-	response := &proofrelayv1.ListChannelsResponse{}
-	for outgoing := range s.Tip.Latest().State.Channels().Channels(request.Msg.GetFirstChannelId()) {
-		response.Channels = append(response.Channels, s.describeChannel(outgoing))
+	channels := s.Tip.Latest().State.Channels()
+	response := &proofrelayv1.ListChannelsResponse{NextChannelId: channels.NextChannelID()}
+	for outgoing := range channels.Channels(request.Msg.GetFirstChannelId()) {
+		response.Channels = append(response.Channels, s.describeChannel(channels, outgoing))
 		if len(response.Channels) == int(limit) {
 			break
 		}
@@ -66,19 +67,23 @@ func (s *ledgerService) ListChannels(_ context.Context, request *connect.Request
 	return connect.NewResponse(response), nil
 }
 
-func (s *ledgerService) describeChannel(outgoing channel.Channel) *proofrelayv1.Channel {
-	channels := s.Tip.Latest().State.Channels()
-	stream, _ := channels.GetSendState(channels.GetStreamID(&outgoing))
+func (s *ledgerService) describeChannel(channels *channel.State, outgoing channel.Channel) *proofrelayv1.Channel {
+	streamID := channels.GetStreamID(&outgoing)
+	stream, _ := channels.GetSendState(streamID)
 	description := &proofrelayv1.Channel{
 		ChannelId:      outgoing.ID,
 		Ordered:        outgoing.Ordered,
 		Shared:         outgoing.Shared,
 		NextSequence:   outgoing.NextSequence,
+		StreamId:       streamID,
 		NextBatchIndex: stream.NextBatchIndex,
 		SettledBelow:   stream.SettledBelow,
 	}
 	if outgoing.Opener != (protocol.Address{}) {
 		description.Opener = protocol.FormatAddress(s.LedgerID, outgoing.Opener)
+	}
+	if deposit := outgoing.Deposit; !deposit.Amount.IsZero() {
+		description.Deposit = &proofrelayv1.Coin{Denom: deposit.Denom, Amount: deposit.Amount.String()}
 	}
 	if outgoing.IsClosed() {
 		description.ClosedAt = &outgoing.ClosedAt

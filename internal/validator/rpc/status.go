@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"errors"
 
 	"connectrpc.com/connect"
 
@@ -22,11 +21,9 @@ type ledgerService struct {
 	pins statePins
 }
 
-var errCatchingUp = errors.New("validator is catching up")
-
 func (s *ledgerService) checkReady() error {
 	if !s.Tip.IsReady() {
-		return errCatchingUp
+		return s.Tip.CheckHealth()
 	}
 	return nil
 }
@@ -38,9 +35,11 @@ func (s *ledgerService) GetStatus(context.Context, *connect.Request[proofrelayv1
 		PublicKey: s.PrivateKey.PublicKey().String(),
 		Ready:     s.Tip.IsReady(),
 	}
+	if reason := s.Tip.CheckHealth(); reason != nil {
+		response.NotReadyReason = reason.Error()
+	}
 	if !response.Ready {
 		response.NetworkId = s.NetworkID.String()
-		response.NotReadyReason = errCatchingUp.Error()
 		return connect.NewResponse(response), nil
 	}
 	state := s.Tip.Latest().State
@@ -49,6 +48,10 @@ func (s *ledgerService) GetStatus(context.Context, *connect.Request[proofrelayv1
 	response.NetworkId = identity.NetworkID.String()
 	response.GenesisVersion = uint32(identity.GenesisVersion)
 	response.ProtocolVersion = uint32(getBlockVersion(state))
+	upgrade := getNextUpgrade(state)
+	response.NextProtocolVersion = uint32(upgrade.Version)
+	response.ActivationHeight = upgrade.ActivationHeight
+	response.Parameters = state.LedgerParameters().Encode()
 	retained, last := historyapi.ConvertRanges(s.Store.GetHistoryRanges().Intersect(eventlog.HeightRange{Last: state.Height()}), state.Height())
 	response.RetainedRanges = retained
 	response.EarliestHeight = last.First
@@ -87,5 +90,20 @@ func describeLightClient(state *ledger.State) *proofrelayv1.LightClientState {
 
 // getBlockVersion returns the protocol version of the block that produced state.
 func getBlockVersion(state *ledger.State) protocol.Version {
-	return state.Parameters().Identity().GenesisVersion
+	// State.Version is that of the next block, and an upgrade raises it by one.
+	if state.Height() > 0 && state.Height() < state.ActivationHeight() {
+		return state.Version() - 1
+	}
+	return state.Version()
+}
+
+// getNextUpgrade returns the upgrade that activates above the height of state, or zero.
+func getNextUpgrade(state *ledger.State) ledger.Upgrade {
+	if getBlockVersion(state) < state.Version() {
+		return ledger.Upgrade{Version: state.Version(), ActivationHeight: state.ActivationHeight()}
+	}
+	if upgrade, isPending := state.ScheduledUpgrade(); isPending {
+		return upgrade
+	}
+	return ledger.Upgrade{}
 }

@@ -198,7 +198,7 @@ func TestImportSnapshotKeepsEarlierHistoryAndItsGapCanBeFilled(t *testing.T) {
 	verifyStore(t, s)
 	require.Equal(t, eventlog.Ranges{{First: 1, Last: 100}}, s.GetHistoryRanges())
 	require.Equal(t, uint64(50), s.EarliestHeight(), "fetched blocks cannot be replayed")
-	changes, err := s.ListValidatorSetChanges(0, 0)
+	changes, err := s.ListValidatorSetChanges(0, 2)
 	require.NoError(t, err)
 	require.Equal(t, []ValidatorSetChange{{7, []byte("header 7")}, imported}, changes)
 }

@@ -1,0 +1,51 @@
+package apicodec
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/alloctest"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func encodeRepeatedEvent(t testing.TB, event *proofrelayv1.Event, count int) []byte {
+	block := &proofrelayv1.BlockEvents{Events: slices.Repeat([]*proofrelayv1.Event{event}, count)}
+	encoded, err := proto.Marshal(&proofrelayv1.GetBlockEventsResponse{Blocks: []*proofrelayv1.BlockEvents{block}})
+	require.NoError(t, err)
+	return encoded
+}
+
+func TestListsOfEmptyElementsAreRefusedBeforeAllocation(t *testing.T) {
+	for message, encoded := range map[proto.Message][]byte{
+		new(proofrelayv1.GetBlockEventsResponse): encodeRepeatedEvent(t, &proofrelayv1.Event{}, 100_000),
+		new(proofrelayv1.GetEventBodiesResponse): bytes.Repeat([]byte{0x0a, 0}, 1<<20),
+	} {
+		alloctest.RequireAtMost(t, alloctest.DefaultFixedBytes, func() {
+			require.ErrorContains(t, Unmarshal(encoded, message), "bytes of memory")
+		})
+	}
+}
+
+func TestWideBlockOfTheSmallestEventsDecodes(t *testing.T) {
+	smallest := protocol.EncodeEvent(&protocol.BatchReceived{})
+	for _, event := range []*proofrelayv1.Event{{Kind: 1, Body: smallest.Body}, {Kind: 1, BodyHash: smallest.BodyHash[:]}} {
+		require.NoError(t, Unmarshal(encodeRepeatedEvent(t, event, 300_000), new(proofrelayv1.GetBlockEventsResponse)))
+	}
+}
+
+func FuzzUnmarshal(f *testing.F) {
+	f.Add(encodeRepeatedEvent(f, &proofrelayv1.Event{}, 10), uint16(60_000))
+	f.Add(encodeRepeatedEvent(f, &proofrelayv1.Event{Kind: 1, Body: []byte("body")}, 2), uint16(3))
+	f.Fuzz(func(t *testing.T, field []byte, repeatCount uint16) {
+		encoded := bytes.Repeat(field[:min(len(field), 64)], int(repeatCount))
+		// Slices grow by a quarter, so the bytes ever allocated are up to 5 times the bytes retained.
+		alloctest.RequireAtMost(t, 6*(FixedOverheadBytes+OverheadPerWireByte*len(encoded)), func() {
+			_ = Unmarshal(encoded, new(proofrelayv1.GetBlockEventsResponse))
+		})
+	})
+}
