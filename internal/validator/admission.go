@@ -19,7 +19,7 @@ type signerAdmission struct {
 
 // admitSigner consults the signing policy until it allows signing. From then on the signing state is
 // known to be current.
-func (n *node) admitSigner(survey catchup.Survey) (bool, error) {
+func (n *node) admitSigner(survey catchup.QuorumStatus) (bool, error) {
 	admission := &n.admission
 	if admission.decision.AllowsSigning() {
 		return true, nil

@@ -79,9 +79,9 @@ func (h *healthTracker) findFailure() error {
 }
 
 // updateHealth publishes what the latest tip queries show.
-func (n *node) updateHealth(progress consensus.Progress, answers peersync.Answers) {
+func (n *node) updateHealth(progress consensus.Progress, answers peersync.StatusResponses) {
 	// An answer may be newer than progress by a few blocks.
-	isConfirming := func(answer peersync.Answer) bool { return answer.Height <= progress.Height+3 }
+	isConfirming := func(answer peersync.StatusResponse) bool { return answer.Height <= progress.Height+3 }
 	n.health.addSample(healthSample{
 		time:            time.Now(),
 		height:          progress.Height,

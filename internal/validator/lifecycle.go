@@ -57,7 +57,7 @@ func (n *node) catchUp(ctx context.Context, syncer *catchup.Syncer) error {
 		if _, err := n.surveyPeers(); err != nil {
 			return false, err
 		}
-		if err := syncer.AdvanceChain(ctx, n.monitor.ListAnswers()); err != nil {
+		if err := syncer.AdvanceChain(ctx, n.monitor.ListResponses()); err != nil {
 			return false, err
 		}
 		survey, err := n.surveyPeers()
@@ -74,18 +74,18 @@ func (n *node) catchUp(ctx context.Context, syncer *catchup.Syncer) error {
 
 // surveyPeers evaluates the latest answers. It updates the clock and the keys that the mesh accepts,
 // and withdraws readiness if the validator is behind or cut off.
-func (n *node) surveyPeers() (catchup.Survey, error) {
+func (n *node) surveyPeers() (catchup.QuorumStatus, error) {
 	progress, err := n.chain.LoadProgress()
 	if err != nil {
-		return catchup.Survey{}, err
+		return catchup.QuorumStatus{}, err
 	}
 	var members []peer.ID
 	for _, member := range append(progress.Validators, progress.NextValidators...) {
 		members = append(members, peer.ID(member.PublicKey))
 	}
 	n.mesh.SetValidators(members)
-	answers := n.monitor.ListAnswers()
-	survey := catchup.NewSurvey(n.genesis.HostIdentity().ChainID(), n.key.PublicKey(), n.signer.StateID(), progress, answers)
+	answers := n.monitor.ListResponses()
+	survey := catchup.NewQuorumStatus(n.genesis.HostIdentity().ChainID(), n.key.PublicKey(), n.signer.StateID(), progress, answers)
 	survey.CorrectClock(n.clock)
 	if survey.IsBehind() {
 		n.tip.SetReady(false)

@@ -75,6 +75,10 @@ func (l *Ledger) SignHeader(template HeaderTemplate) *lightclient.Header {
 		NextValidatorsHash: cometconvert.BuildConsensusValidators(template.NextValidators).Hash(),
 		ProposerAddress:    ProposerAddress[:],
 	}
+	if parentHeight := template.Height - 1; parentHeight >= 1 && parentHeight <= l.Height() {
+		parentHash := l.blocks[parentHeight].Header.Hash()
+		consensusHeader.LastBlockID.Hash = parentHash[:]
+	}
 	commit := l.signCommit(consensusHeader, validators, template.SignerCount)
 	header, err := cometconvert.NewHeader(consensusHeader, commit, template.Items, template.NextValidators)
 	require.NoError(l.t, err)

@@ -26,21 +26,21 @@ func getKey(index int) protocol.PrivateKey {
 	return protocol.NewPrivateKey([protocol.SeedSize]byte{byte(index)})
 }
 
-// buildAnswers attributes statuses to the keys from index 1 on. Index 0 is the local key.
-func buildAnswers(statuses ...peersync.Status) (answers peersync.Answers) {
+// buildResponses attributes statuses to the keys from index 1 on. Index 0 is the local key.
+func buildResponses(statuses ...peersync.Status) (responses peersync.StatusResponses) {
 	for index, status := range statuses {
-		answers = append(answers, peersync.Answer{Status: status, ServesHistory: true, PublicKey: getKey(index + 1).PublicKey()})
+		responses = append(responses, peersync.StatusResponse{Status: status, ServesHistory: true, PublicKey: getKey(index + 1).PublicKey()})
 	}
-	return answers
+	return responses
 }
 
-func buildSurvey(statuses ...peersync.Status) Survey {
+func buildQuorumStatus(statuses ...peersync.Status) QuorumStatus {
 	var set protocol.ValidatorSet
 	for index := range validatorCount {
 		set = append(set, protocol.Validator{PublicKey: getKey(index).PublicKey(), Power: 1})
 	}
 	progress := consensus.Progress{Height: localHeight, LastValidators: set, Validators: set, NextValidators: set}
-	return NewSurvey(ledgerID, getKey(0).PublicKey(), localStateID, progress, buildAnswers(statuses...))
+	return NewQuorumStatus(ledgerID, getKey(0).PublicKey(), localStateID, progress, buildResponses(statuses...))
 }
 
 var (
@@ -52,40 +52,40 @@ var (
 )
 
 func TestTipNeedsAQuorumThatIncludesTheAsker(t *testing.T) {
-	require.False(t, buildSurvey(idle, idle, idle).IsAtTip())
-	require.True(t, buildSurvey(idle, idle, idle, idle).IsAtTip())
-	require.False(t, buildSurvey(idle, idle, idle, farAhead, farAhead, farAhead, idle).IsAtTip(), "the last key is not a validator")
+	require.False(t, buildQuorumStatus(idle, idle, idle).IsAtTip())
+	require.True(t, buildQuorumStatus(idle, idle, idle, idle).IsAtTip())
+	require.False(t, buildQuorumStatus(idle, idle, idle, farAhead, farAhead, farAhead, idle).IsAtTip(), "the last key is not a validator")
 
-	beforeChange := buildSurvey(idle, idle, idle, idle)
+	beforeChange := buildQuorumStatus(idle, idle, idle, idle)
 	beforeChange.NextValidators = beforeChange.Validators[4:]
 	require.False(t, beforeChange.IsAtTip())
 }
 
 func TestByzantineMinorityCannotClaimAHigherTip(t *testing.T) {
-	survey := buildSurvey(idle, idle, idle, idle, farAhead, farAhead)
-	require.True(t, survey.IsAtTip())
-	require.False(t, survey.IsBehind())
-	require.True(t, buildSurvey(farAhead, farAhead, farAhead).IsBehind())
+	quorum := buildQuorumStatus(idle, idle, idle, idle, farAhead, farAhead)
+	require.True(t, quorum.IsAtTip())
+	require.False(t, quorum.IsBehind())
+	require.True(t, buildQuorumStatus(farAhead, farAhead, farAhead).IsBehind())
 }
 
 func TestSignerIsNeededOnlyWithoutAProgressingQuorum(t *testing.T) {
-	require.False(t, buildSurvey(progressing, progressing, progressing, idle).BuildObservation().IsNeeded)
-	require.True(t, buildSurvey(progressing, progressing, idle, idle).BuildObservation().IsNeeded)
+	require.False(t, buildQuorumStatus(progressing, progressing, progressing, idle).BuildObservation().IsNeeded)
+	require.True(t, buildQuorumStatus(progressing, progressing, idle, idle).BuildObservation().IsNeeded)
 }
 
 func TestSigningStateIsTheFirstOnlyIfAQuorumRecordedIt(t *testing.T) {
 	current, earlier := peersync.Status{RequesterStateID: localStateID}, peersync.Status{RequesterStateID: protocol.Hash{2}}
 	for name, test := range map[string]struct {
-		survey                      Survey
+		quorum                      QuorumStatus
 		expectRecorded, expectFirst bool
 	}{
-		"not yet recorded":             {buildSurvey(current, current, current, idle, idle, idle), false, false},
-		"two absent peers":             {buildSurvey(current, current, current, current), true, true},
-		"two peers deny a first start": {buildSurvey(current, current, current, current, earlier, earlier), true, true},
-		"one peer reveals a wipe":      {buildSurvey(current, current, current, earlier), true, false},
+		"not yet recorded":             {buildQuorumStatus(current, current, current, idle, idle, idle), false, false},
+		"two absent peers":             {buildQuorumStatus(current, current, current, current), true, true},
+		"two peers deny a first start": {buildQuorumStatus(current, current, current, current, earlier, earlier), true, true},
+		"one peer reveals a wipe":      {buildQuorumStatus(current, current, current, earlier), true, false},
 	} {
-		require.Equal(t, test.expectRecorded, test.survey.IsKeyRecorded(), name)
-		require.Equal(t, test.expectFirst, test.survey.BuildObservation().IsFirstState, name)
+		require.Equal(t, test.expectRecorded, test.quorum.IsKeyRecorded(), name)
+		require.Equal(t, test.expectFirst, test.quorum.BuildObservation().IsFirstState, name)
 	}
 }
 
@@ -97,9 +97,9 @@ func TestOnlyVotesSignedByTheLocalKeyCount(t *testing.T) {
 		vote.Signature = signature[:]
 		return peersync.Status{Height: localHeight, RequesterVote: vote}
 	}
-	survey := buildSurvey(buildStatus(101, getKey(0), ledgerID), buildStatus(99, getKey(0), ledgerID),
+	quorum := buildQuorumStatus(buildStatus(101, getKey(0), ledgerID), buildStatus(99, getKey(0), ledgerID),
 		buildStatus(500, getKey(1), ledgerID), buildStatus(600, getKey(0), "osprey"))
-	require.Equal(t, signer.Position{Height: 101, Step: signer.StepPrevote}, survey.BuildObservation().LatestVote)
+	require.Equal(t, signer.Position{Height: 101, Step: signer.StepPrevote}, quorum.BuildObservation().LatestVote)
 }
 
 func newTestSyncer() *Syncer {
@@ -121,7 +121,7 @@ func TestSnapshotIsUsedOnlyWhereBlockSyncIsWorse(t *testing.T) {
 		"empty disk":          {status: peersync.Status{Height: 20, SnapshotHeight: 10}, expectSource: true, expectSnapshot: true},
 		"interrupted restore": {status: peersync.Status{Height: 120, SnapshotHeight: 110}, height: 100, isMismatched: true, expectSource: true, expectSnapshot: true},
 	} {
-		_, useSnapshot, isFound := syncer.selectSource(buildAnswers(test.status, test.status, test.status), nil, test.height, !test.isMismatched)
+		_, useSnapshot, isFound := syncer.selectSource(buildResponses(test.status, test.status, test.status), nil, test.height, !test.isMismatched)
 		require.Equal(t, test.expectSource, isFound, name)
 		require.Equal(t, test.expectSnapshot, useSnapshot, name)
 	}
@@ -130,16 +130,16 @@ func TestSnapshotIsUsedOnlyWhereBlockSyncIsWorse(t *testing.T) {
 func TestFailedSourceRanksBelowTheOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		syncer := newTestSyncer()
-		answers := buildAnswers(peersync.Status{Height: 9000, SnapshotHeight: 9000}, peersync.Status{Height: 20})
-		syncer.recordFailure(answers[0].PublicKey, 0)
-		_, _, isFound := syncer.selectSource(answers[:1], nil, 0, true)
+		responses := buildResponses(peersync.Status{Height: 9000, SnapshotHeight: 9000}, peersync.Status{Height: 20})
+		syncer.recordFailure(responses[0].PublicKey, 0)
+		_, _, isFound := syncer.selectSource(responses[:1], nil, 0, true)
 		require.False(t, isFound)
 
 		time.Sleep(2 * minBackoff)
-		source, _, _ := syncer.selectSource(answers, nil, 0, true)
-		require.Equal(t, answers[1], source)
-		source, _, _ = syncer.selectSource(answers, nil, 20, true)
-		require.Equal(t, answers[0].PublicKey, source.PublicKey)
+		source, _, _ := syncer.selectSource(responses, nil, 0, true)
+		require.Equal(t, responses[1], source)
+		source, _, _ = syncer.selectSource(responses, nil, 20, true)
+		require.Equal(t, responses[0].PublicKey, source.PublicKey)
 	})
 }
 
@@ -148,22 +148,22 @@ func TestMinorityCannotCauseASnapshot(t *testing.T) {
 	pruned := peersync.Status{Height: 120, FirstHeight: 111, SnapshotHeight: 110}
 	distant := peersync.Status{Height: 9000, SnapshotHeight: 9000}
 	oversized := peersync.Status{Height: 9000, FirstHeight: 8000, SnapshotHeight: 9000, SnapshotBytes: 1 << 40}
-	version1Peers := buildAnswers(distant, distant, distant)
+	version1Peers := buildResponses(distant, distant, distant)
 	for index := range version1Peers {
 		version1Peers[index].ServesHistory = false
 	}
 	for name, test := range map[string]struct {
-		answers        peersync.Answers
+		responses      peersync.StatusResponses
 		expectSnapshot bool
 	}{
-		"two liars answer first":             {answers: buildAnswers(pruned, pruned)},
-		"two liars claim a distant snapshot": {answers: buildAnswers(distant, distant, honest, honest, honest)},
-		"implausible size":                   {answers: buildAnswers(oversized, idle, idle, idle)},
-		"peers that cannot fill the gap":     {answers: version1Peers},
-		"three of seven have pruned":         {buildAnswers(pruned, pruned, pruned), true},
-		"only one peer kept its data":        {buildAnswers(pruned, idle, idle), true},
+		"two liars respond first":            {responses: buildResponses(pruned, pruned)},
+		"two liars claim a distant snapshot": {responses: buildResponses(distant, distant, honest, honest, honest)},
+		"implausible size":                   {responses: buildResponses(oversized, idle, idle, idle)},
+		"peers that cannot fill the gap":     {responses: version1Peers},
+		"three of seven have pruned":         {buildResponses(pruned, pruned, pruned), true},
+		"only one peer kept its data":        {buildResponses(pruned, idle, idle), true},
 	} {
-		_, useSnapshot, _ := newTestSyncer().selectSource(test.answers, buildSurvey().Validators, localHeight, true)
+		_, useSnapshot, _ := newTestSyncer().selectSource(test.responses, buildQuorumStatus().Validators, localHeight, true)
 		require.Equal(t, test.expectSnapshot, useSnapshot, name)
 	}
 }

@@ -33,9 +33,9 @@ type snapshotDownload struct {
 	state        *ledger.State
 }
 
-func (s *Syncer) restoreSnapshot(ctx context.Context, answer peersync.Answer) error {
+func (s *Syncer) restoreSnapshot(ctx context.Context, response peersync.StatusResponse) error {
 	startedAt := time.Now()
-	download, err := s.newSnapshotDownload(answer)
+	download, err := s.newSnapshotDownload(response)
 	if err != nil {
 		return err
 	}
@@ -53,17 +53,17 @@ func (s *Syncer) restoreSnapshot(ctx context.Context, answer peersync.Answer) er
 		return err
 	}
 	s.options.Logger.Info("restored snapshot", "height", download.height, "bytes", download.byteCount,
-		"peer", answer.PublicKey, "seconds", time.Since(startedAt).Seconds())
+		"peer", response.PublicKey, "seconds", time.Since(startedAt).Seconds())
 	return nil
 }
 
 // newSnapshotDownload starts from the latest validator set that the local store has verified.
-func (s *Syncer) newSnapshotDownload(answer peersync.Answer) (*snapshotDownload, error) {
+func (s *Syncer) newSnapshotDownload(response peersync.StatusResponse) (*snapshotDownload, error) {
 	download := &snapshotDownload{
 		chain:         s.options.Chain,
-		source:        s.getSource(answer),
-		height:        answer.SnapshotHeight,
-		byteCount:     answer.SnapshotBytes,
+		source:        s.getSource(response),
+		height:        response.SnapshotHeight,
+		byteCount:     response.SnapshotBytes,
 		parameters:    s.options.Replica.Parameters(),
 		trusted:       s.options.Genesis.Host.Validators,
 		trustedHeight: 1,

@@ -30,18 +30,18 @@ func (s *Syncer) recordFailure(source protocol.PublicKey, elapsed time.Duration)
 
 // selectSource prefers the peers with the fewest failures, so that faulty peers cannot take turns
 // and keep the honest ones from being asked.
-func (s *Syncer) selectSource(answers peersync.Answers, validators protocol.ValidatorSet, height uint64, canApplyBlocks bool) (source peersync.Answer, useSnapshot, isFound bool) {
+func (s *Syncer) selectSource(responses peersync.StatusResponses, validators protocol.ValidatorSet, height uint64, canApplyBlocks bool) (source peersync.StatusResponse, useSnapshot, isFound bool) {
 	maps.DeleteFunc(s.failures, func(_ protocol.PublicKey, failures sourceFailures) bool {
 		return time.Since(failures.retryAt) > failureLifetime
 	})
-	maxSnapshotBytes := computeSnapshotLimit(answers, s.options.PeerCount)
-	byFailureCount := make(map[int]peersync.Answers)
-	for _, answer := range answers {
-		if answer.SnapshotBytes > maxSnapshotBytes || (canApplyBlocks && !s.isSnapshotJustified(answers, validators, height, answer.SnapshotHeight)) {
-			answer.SnapshotHeight = 0
+	maxSnapshotBytes := computeSnapshotLimit(responses, s.options.PeerCount)
+	byFailureCount := make(map[int]peersync.StatusResponses)
+	for _, response := range responses {
+		if response.SnapshotBytes > maxSnapshotBytes || (canApplyBlocks && !s.isSnapshotJustified(responses, validators, height, response.SnapshotHeight)) {
+			response.SnapshotHeight = 0
 		}
-		if failures := s.failures[answer.PublicKey]; time.Now().After(failures.retryAt) {
-			byFailureCount[failures.count] = append(byFailureCount[failures.count], answer)
+		if failures := s.failures[response.PublicKey]; time.Now().After(failures.retryAt) {
+			byFailureCount[failures.count] = append(byFailureCount[failures.count], response)
 		}
 	}
 	for _, count := range slices.Sorted(maps.Keys(byFailureCount)) {
@@ -55,13 +55,13 @@ func (s *Syncer) selectSource(answers peersync.Answers, validators protocol.Vali
 // isSnapshotJustified reports whether more than a third of the ledger's nodes, or of the voting power,
 // give a reason to skip from height to snapshotHeight. Nodes count too because validators, the set at
 // height, may have been replaced since.
-func (s *Syncer) isSnapshotJustified(answers peersync.Answers, validators protocol.ValidatorSet, height, snapshotHeight uint64) bool {
+func (s *Syncer) isSnapshotJustified(responses peersync.StatusResponses, validators protocol.ValidatorSet, height, snapshotHeight uint64) bool {
 	var peerCount int
-	power := answers.SumPower(validators, func(answer peersync.Answer) bool {
-		hasPrunedNextBlock := answer.FirstHeight > height+1
+	power := responses.SumPower(validators, func(response peersync.StatusResponse) bool {
+		hasPrunedNextBlock := response.FirstHeight > height+1
 		// If most nodes have lost their data, the few others are the only sources.
-		isEquallyBehind := answer.Height <= height && snapshotHeight > height+maxLag
-		if !hasPrunedNextBlock && !isEquallyBehind && !s.isSnapshotFaster(answer, height) {
+		isEquallyBehind := response.Height <= height && snapshotHeight > height+maxLag
+		if !hasPrunedNextBlock && !isEquallyBehind && !s.isSnapshotFaster(response, height) {
 			return false
 		}
 		peerCount++
@@ -71,40 +71,40 @@ func (s *Syncer) isSnapshotJustified(answers peersync.Answers, validators protoc
 }
 
 // isSnapshotFaster reports whether the peer's snapshot saves much time and costs no history.
-func (s *Syncer) isSnapshotFaster(answer peersync.Answer, height uint64) bool {
-	isFarAhead := answer.SnapshotHeight > height+s.options.Genesis.Schedule.CountBlocks(replica.BlockSyncWindow)
-	return answer.ServesHistory && answer.SnapshotHeight > height && (height == 0 || isFarAhead)
+func (s *Syncer) isSnapshotFaster(response peersync.StatusResponse, height uint64) bool {
+	isFarAhead := response.SnapshotHeight > height+s.options.Genesis.Schedule.CountBlocks(replica.BlockSyncWindow)
+	return response.ServesHistory && response.SnapshotHeight > height && (height == 0 || isFarAhead)
 }
 
 // selectMethod prefers block sync, which leaves no gap in the history. It selects a snapshot if no
 // candidate has the next block, or if isSnapshotFaster.
-func (s *Syncer) selectMethod(candidates peersync.Answers, height uint64, canApplyBlocks bool) (source peersync.Answer, useSnapshot, isFound bool) {
-	var blockSources peersync.Answers
-	var newest peersync.Answer
-	for _, answer := range candidates {
-		if canApplyBlocks && answer.Height > height && answer.FirstHeight <= height+1 {
-			blockSources = append(blockSources, answer)
+func (s *Syncer) selectMethod(candidates peersync.StatusResponses, height uint64, canApplyBlocks bool) (source peersync.StatusResponse, useSnapshot, isFound bool) {
+	var blockSources peersync.StatusResponses
+	var newest peersync.StatusResponse
+	for _, response := range candidates {
+		if canApplyBlocks && response.Height > height && response.FirstHeight <= height+1 {
+			blockSources = append(blockSources, response)
 		}
-		if answer.SnapshotHeight > newest.SnapshotHeight {
-			newest = answer
+		if response.SnapshotHeight > newest.SnapshotHeight {
+			newest = response
 		}
 	}
 	if newest.SnapshotHeight > height && (len(blockSources) == 0 || s.isSnapshotFaster(newest, height)) {
 		return newest, true, true
 	}
 	if len(blockSources) == 0 {
-		return peersync.Answer{}, false, false
+		return peersync.StatusResponse{}, false, false
 	}
 	return blockSources[rand.N(len(blockSources))], false, true
 }
 
 // computeSnapshotLimit bounds the memory that a false snapshot can occupy before it fails
 // verification, from the size that more than a third of the configured peers report at least.
-func computeSnapshotLimit(answers peersync.Answers, peerCount int) uint64 {
+func computeSnapshotLimit(responses peersync.StatusResponses, peerCount int) uint64 {
 	const slackBytes = 256 << 20
-	sizes := make([]uint64, max(len(answers), peerCount, 1))
-	for index, answer := range answers {
-		sizes[index] = answer.SnapshotBytes
+	sizes := make([]uint64, max(len(responses), peerCount, 1))
+	for index, response := range responses {
+		sizes[index] = response.SnapshotBytes
 	}
 	slices.Sort(sizes)
 	return 2*sizes[len(sizes)-1-peerCount/3] + slackBytes

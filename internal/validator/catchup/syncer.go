@@ -52,9 +52,9 @@ func NewSyncer(options Options) *Syncer {
 	return &Syncer{options: options, failures: make(map[protocol.PublicKey]sourceFailures)}
 }
 
-// AdvanceChain makes one attempt to approach the heights in answers. It logs a peer's failure, and
+// AdvanceChain makes one attempt to approach the heights in responses. It logs a peer's failure, and
 // returns only errors after which the validator must stop.
-func (s *Syncer) AdvanceChain(ctx context.Context, answers peersync.Answers) error {
+func (s *Syncer) AdvanceChain(ctx context.Context, responses peersync.StatusResponses) error {
 	height, canApplyBlocks, err := s.applyPendingBlock(ctx)
 	if err != nil {
 		return err
@@ -63,7 +63,7 @@ func (s *Syncer) AdvanceChain(ctx context.Context, answers peersync.Answers) err
 	if err != nil {
 		return err
 	}
-	source, useSnapshot, isFound := s.selectSource(answers, progress.Validators, height, canApplyBlocks)
+	source, useSnapshot, isFound := s.selectSource(responses, progress.Validators, height, canApplyBlocks)
 	if !isFound {
 		return nil
 	}
@@ -102,9 +102,9 @@ func (s *Syncer) applyPendingBlock(ctx context.Context) (height uint64, canApply
 	return s.options.Chain.LatestHeight(), true, err
 }
 
-func (s *Syncer) syncBlocks(ctx context.Context, answer peersync.Answer, height uint64) error {
+func (s *Syncer) syncBlocks(ctx context.Context, response peersync.StatusResponse, height uint64) error {
 	startedAt := time.Now()
-	for block, err := range s.getSource(answer).FetchBlocks(ctx, height+1, answer.Height-height) {
+	for block, err := range s.getSource(response).FetchBlocks(ctx, height+1, response.Height-height) {
 		if err != nil {
 			return fmt.Errorf("%w: %w", errSourceFailed, err)
 		}
@@ -115,6 +115,6 @@ func (s *Syncer) syncBlocks(ctx context.Context, answer peersync.Answer, height 
 	return nil
 }
 
-func (s *Syncer) getSource(answer peersync.Answer) peersync.Source {
-	return peersync.Source{Mesh: s.options.Mesh, Peer: peer.ID(answer.PublicKey)}
+func (s *Syncer) getSource(response peersync.StatusResponse) peersync.Source {
+	return peersync.Source{Mesh: s.options.Mesh, Peer: peer.ID(response.PublicKey)}
 }

@@ -10,11 +10,11 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// answerLifetime is how long after its request an answer counts as fresh.
-const answerLifetime = 2500 * time.Millisecond
+// responseLifetime is how long after its request an answer counts as fresh.
+const responseLifetime = 2500 * time.Millisecond
 
-// Answer is a peer's Status.
-type Answer struct {
+// StatusResponse is a peer's Status.
+type StatusResponse struct {
 	Status
 	PublicKey protocol.PublicKey
 	// ClockOffset is the peer's clock minus the local clock.
@@ -25,33 +25,33 @@ type Answer struct {
 	requestedAt time.Time
 }
 
-// Answers holds at most one Answer per peer.
-type Answers []Answer
+// StatusResponses holds at most one StatusResponse per peer.
+type StatusResponses []StatusResponse
 
 // SumPower returns the voting power in validators of the answers that satisfy isCounted.
-func (a Answers) SumPower(validators protocol.ValidatorSet, isCounted func(Answer) bool) (power uint64) {
-	for _, answer := range a {
-		if isCounted(answer) {
-			power += validators.GetPower(answer.PublicKey)
+func (a StatusResponses) SumPower(validators protocol.ValidatorSet, isCounted func(StatusResponse) bool) (power uint64) {
+	for _, response := range a {
+		if isCounted(response) {
+			power += validators.GetPower(response.PublicKey)
 		}
 	}
 	return power
 }
 
-// Monitor keeps the latest Answer of every peer. It is safe for concurrent use.
+// Monitor keeps the latest StatusResponse of every peer. It is safe for concurrent use.
 type Monitor struct {
 	mesh  *peer.Mesh
 	clock *ledgerclock.Clock
 
 	mutex     sync.Mutex
-	answers   map[peer.ID]Answer
+	responses map[peer.ID]StatusResponse
 	isQueried map[peer.ID]bool
 	stateID   protocol.Hash
 }
 
 // NewMonitor returns a monitor without answers.
 func NewMonitor(mesh *peer.Mesh, clock *ledgerclock.Clock) *Monitor {
-	return &Monitor{mesh: mesh, clock: clock, answers: make(map[peer.ID]Answer), isQueried: make(map[peer.ID]bool)}
+	return &Monitor{mesh: mesh, clock: clock, responses: make(map[peer.ID]StatusResponse), isQueried: make(map[peer.ID]bool)}
 }
 
 // AnnounceSigningState makes all later queries carry stateID, which a peer records if it is the
@@ -92,40 +92,40 @@ func (m *Monitor) queryPeer(ctx context.Context, id peer.ID) {
 	if isQueried {
 		return
 	}
-	answer, err := m.requestAnswer(ctx, id, stateID)
+	response, err := m.requestStatus(ctx, id, stateID)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	delete(m.isQueried, id)
 	if err == nil {
-		m.answers[id] = answer
+		m.responses[id] = response
 	}
 }
 
-func (m *Monitor) requestAnswer(ctx context.Context, id peer.ID, stateID protocol.Hash) (Answer, error) {
-	ctx, cancel := context.WithTimeout(ctx, answerLifetime)
+func (m *Monitor) requestStatus(ctx context.Context, id peer.ID, stateID protocol.Hash) (StatusResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, responseLifetime)
 	defer cancel()
-	answer := Answer{PublicKey: protocol.PublicKey(id), requestedAt: time.Now()}
+	response := StatusResponse{PublicKey: protocol.PublicKey(id), requestedAt: time.Now()}
 	sentAt := m.clock.LocalTime()
-	response, err := m.mesh.Request(ctx, id, peer.TypeTipQuery, stateID[:])
+	encoded, err := m.mesh.Request(ctx, id, peer.TypeTipQuery, stateID[:])
 	if err != nil {
-		return answer, err
+		return response, err
 	}
-	answer.ServesHistory = m.mesh.GetPeerVersion(id) >= protocol.Version2
-	answer.Status, err = decodeStatus(response)
-	answer.ClockOffset = ledgerclock.EstimateOffset(sentAt, answer.LocalTime, m.clock.LocalTime())
-	return answer, err
+	response.ServesHistory = m.mesh.GetPeerVersion(id) >= protocol.Version2
+	response.Status, err = decodeStatus(encoded)
+	response.ClockOffset = ledgerclock.EstimateOffset(sentAt, response.LocalTime, m.clock.LocalTime())
+	return response, err
 }
 
-// ListAnswers returns the fresh answers, in no particular order.
-func (m *Monitor) ListAnswers() Answers {
+// ListResponses returns the fresh answers, in no particular order.
+func (m *Monitor) ListResponses() StatusResponses {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	var fresh Answers
-	for id, answer := range m.answers {
-		if time.Since(answer.requestedAt) < answerLifetime {
-			fresh = append(fresh, answer)
+	var fresh StatusResponses
+	for id, response := range m.responses {
+		if time.Since(response.requestedAt) < responseLifetime {
+			fresh = append(fresh, response)
 		} else {
-			delete(m.answers, id)
+			delete(m.responses, id)
 		}
 	}
 	return fresh
@@ -135,5 +135,5 @@ func (m *Monitor) ListAnswers() Answers {
 func (m *Monitor) IsResponsive(id peer.ID) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return time.Since(m.answers[id].requestedAt) < answerLifetime
+	return time.Since(m.responses[id].requestedAt) < responseLifetime
 }
