@@ -13,12 +13,13 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/proofrelay/proofrelay/internal/audit/causal"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // ListEventKinds returns the kinds of events that Checker.AddBlock needs.
 func ListEventKinds() []protocol.EventKind {
-	return []protocol.EventKind{protocol.EventBatchSent, protocol.EventBatchReceived, protocol.EventBatchSettled, protocol.EventBlockSummary}
+	return slices.DeleteFunc(protocol.ListEventKinds(), func(kind protocol.EventKind) bool { return kind == protocol.EventReceiptsPruned })
 }
 
 // Start is the first block of one ledger that a Checker is given.
@@ -33,6 +34,7 @@ type Start struct {
 type Checker struct {
 	mutex          sync.Mutex
 	ledgers        [2]*ledgerAudit
+	merger         causal.Merger[queuedBlock]
 	violations     []Violation
 	violationCount int
 }
@@ -42,15 +44,17 @@ type ledgerAudit struct {
 	LedgerReport
 	checker      *Checker
 	counterparty *ledgerAudit
-	// queue holds the added blocks above LastHeight.
-	queue []queuedBlock
 
+	streams  map[uint64]*streamAudit
 	channels map[uint64]*channelAudit
 	batches  map[protocol.BatchID]*batchAudit
 	denoms   map[string]*denomAudit
+	heldFees heldFeeChanges
 	// initialClientHeight bounds the source height of the batches that this ledger can have received
 	// below FirstHeight.
 	initialClientHeight uint64
+	// The checked blocks of version 2 have opened the channels from firstOpenedID to nextOpenedID - 1.
+	firstOpenedID, nextOpenedID uint64
 }
 
 type queuedBlock struct {
@@ -64,17 +68,21 @@ func NewChecker(first, second Start) *Checker {
 	for index, start := range []Start{first, second} {
 		report := LedgerReport{LedgerID: start.LedgerID, FirstHeight: 1}
 		if start.Height > 1 {
-			report.FirstHeight, report.LastHeight = start.Height+1, start.Height-1
+			report.FirstHeight = start.Height + 1
+			report.LastHeight = start.Height - 1
 		}
+		checker.merger.TakenHeights[index] = report.LastHeight
 		checker.ledgers[index] = &ledgerAudit{
 			LedgerReport: report,
 			checker:      checker,
+			streams:      make(map[uint64]*streamAudit),
 			channels:     make(map[uint64]*channelAudit),
 			batches:      make(map[protocol.BatchID]*batchAudit),
 			denoms:       make(map[string]*denomAudit),
 		}
 	}
-	checker.ledgers[0].counterparty, checker.ledgers[1].counterparty = checker.ledgers[1], checker.ledgers[0]
+	checker.ledgers[0].counterparty = checker.ledgers[1]
+	checker.ledgers[1].counterparty = checker.ledgers[0]
 	return checker
 }
 
@@ -88,21 +96,34 @@ func (c *Checker) AddBlock(ledgerID string, height uint64, events []protocol.Eve
 		return fmt.Errorf("ledger %q is not audited", ledgerID)
 	}
 	audited := c.ledgers[index]
-	if expected := audited.LastHeight + uint64(len(audited.queue)) + 1; height != expected {
+	if expected := audited.LastHeight + uint64(c.merger.CountQueued(index)) + 1; height != expected {
 		return fmt.Errorf("block of ledger %s has height %d, expected %d", ledgerID, height, expected)
 	}
-	block := queuedBlock{events: events}
-	if len(events) > 0 {
-		block.summary, _ = events[len(events)-1].(*protocol.BlockSummary)
+	summary, err := GetSummary(ledgerID, height, events)
+	if err != nil {
+		return err
 	}
-	if block.summary == nil {
-		return fmt.Errorf("block %d of ledger %s does not end with a summary event", height, ledgerID)
-	}
-	audited.queue = append(audited.queue, block)
-	for next := c.selectLedger(); next != nil; next = c.selectLedger() {
-		next.checkNextBlock()
+	block := queuedBlock{events: events, summary: summary}
+	c.merger.Add(causal.Entry[queuedBlock]{LedgerIndex: index, Height: height, ClientHeight: block.summary.ClientHeight, Value: block})
+	for entry, orderErr := range c.merger.TakeReady {
+		host := c.ledgers[entry.LedgerIndex]
+		host.LastHeight = entry.Height
+		if orderErr != nil {
+			host.reportf(PromiseOneOutcome, "%v", orderErr)
+		}
+		host.checkBlock(entry.Value)
 	}
 	return nil
+}
+
+// GetSummary returns the last of the events of the block at height.
+func GetSummary(ledgerID string, height uint64, events []protocol.Event) (*protocol.BlockSummary, error) {
+	if len(events) > 0 {
+		if summary, ok := events[len(events)-1].(*protocol.BlockSummary); ok {
+			return summary, nil
+		}
+	}
+	return nil, fmt.Errorf("block %d of ledger %s does not end with a summary event", height, ledgerID)
 }
 
 // BuildReport returns the result for the blocks checked so far.
@@ -117,23 +138,6 @@ func (c *Checker) BuildReport() *Report {
 	}
 }
 
-// selectLedger returns a ledger whose next queued block can be checked, or nil.
-func (c *Checker) selectLedger() *ledgerAudit {
-	for _, audited := range c.ledgers {
-		if len(audited.queue) > 0 && audited.queue[0].summary.ClientHeight <= audited.counterparty.LastHeight {
-			return audited
-		}
-	}
-	first, second := c.ledgers[0], c.ledgers[1]
-	if len(first.queue) == 0 || len(second.queue) == 0 {
-		return nil
-	}
-	c.addViolation(Violation{PromiseOneOutcome, first.LedgerID, first.LastHeight + 1, fmt.Sprintf(
-		"its light client is at height %d, and that of %s height %d is at height %d: one accepted a header that was not finalized",
-		first.queue[0].summary.ClientHeight, second.LedgerID, second.LastHeight+1, second.queue[0].summary.ClientHeight)})
-	return first
-}
-
 func (c *Checker) addViolation(violation Violation) {
 	if c.violationCount++; c.violationCount <= MaxViolations {
 		c.violations = append(c.violations, violation)
@@ -142,16 +146,14 @@ func (c *Checker) addViolation(violation Violation) {
 
 func (l *ledgerAudit) isPruned() bool { return l.FirstHeight > 1 }
 
-func (l *ledgerAudit) checkNextBlock() {
-	block := l.queue[0]
-	l.queue = slices.Delete(l.queue, 0, 1)
-	l.LastHeight++
+func (l *ledgerAudit) checkBlock(block queuedBlock) {
 	if l.LastHeight < l.FirstHeight {
 		l.initialClientHeight = block.summary.ClientHeight
 		l.checkSupplies(block.summary, false)
 		return
 	}
 	isRecomputable := true
+	l.heldFees = heldFeeChanges{isComplete: true}
 	for _, event := range block.events {
 		switch event := event.(type) {
 		case *protocol.BatchSent:
@@ -160,8 +162,15 @@ func (l *ledgerAudit) checkNextBlock() {
 			l.checkReceived(event)
 		case *protocol.BatchSettled:
 			isRecomputable = l.checkSettled(event) && isRecomputable
+		case *protocol.ChannelsChanged:
+			l.checkChannelChanges(event)
+		case *protocol.DenomListed:
+			l.recordListing(event)
+		default:
+			l.heldFees.addEvent(event)
 		}
 	}
+	l.checkHeldFees(block.summary)
 	l.checkSupplies(block.summary, isRecomputable)
 }
 

@@ -50,7 +50,7 @@ func TestEachKindOfViolationIsReported(t *testing.T) {
 		{"refunded early", `P2 .* sequence 3 .* below its timeout_height`, func(h history) { getSettled(h, 1).ProofHeight-- }},
 		{"refunded twice", `P2 .* batch 1 .* is settled, but kestrel had settled`, func(h history) { h.addToTip(kestrel, getSettled(h, 1)) }},
 		{"acknowledged but not minted", `P2 .* sequence 1 .* acknowledged, but osprey had not`, func(h history) { getReceived(h, 0).Credited[0] = 0b01 }},
-		{"sequence reused", `P2 .* expected batch 2 at sequence 4`, func(h history) {
+		{"sequence reused", `P2 .* sequence 0 .* is sent, expected sequence 4`, func(h history) {
 			h.addToTip(kestrel, listEvents[*protocol.BatchSent](h[kestrel]...)[0])
 		}},
 		{"header from the future", `P2 .* was not finalized`, func(h history) { getSummary(h[kestrel][0]).ClientHeight = 2 }},

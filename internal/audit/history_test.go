@@ -42,8 +42,8 @@ func (h history) runAudit(t require.TestingT, startHeights [2]uint64) *Report {
 	for index, ledgerID := range []string{"kestrel", "osprey"} {
 		remaining := h[index][max(startHeights[index], 1)-1:]
 		streams[index] = &blockStream{
-			Start:     Start{LedgerID: ledgerID, Height: startHeights[index]},
-			tipHeight: uint64(len(h[index])),
+			Start:      Start{LedgerID: ledgerID, Height: startHeights[index]},
+			lastHeight: uint64(len(h[index])),
 			readBlock: func() (block *client.Block, err error) {
 				if len(remaining) == 0 {
 					return nil, fmt.Errorf("read past the tip of %s", ledgerID)

@@ -7,39 +7,46 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// channelAudit follows one outgoing channel on both ledgers.
-type channelAudit struct {
-	// With pruned history, the next values are known only once hasSent or hasCredited is set.
-	hasSent, hasCredited bool
-	nextBatchIndex       uint64
-	nextSentSequence     uint64
-	nextCreditedSequence uint64
-	// closedAt is the lowest refunded sequence of an ordered channel.
-	closedAt uint64
+// streamAudit follows one outgoing stream on both ledgers. In version 1, each channel is a stream.
+type streamAudit struct {
+	// With pruned history, nextSentIndex is known only once it is positive.
+	nextSentIndex     uint64
+	nextReceivedIndex uint64
+	// hasPrunedRefund means that a checked block refunded a packet that was sent in pruned history.
+	hasPrunedRefund bool
 }
 
-// batchAudit follows a batch from its commitment until every packet is settled.
+// batchAudit follows a batch from its commitment until every packet is settled and, in an ordered shared
+// stream, the destination has taken it.
 type batchAudit struct {
 	*protocol.BatchSent
-	// receivedHeight is 0 until the destination credits packets of the batch.
+	// receivedHeight is 0 until the destination writes a receipt.
 	receivedHeight uint64
 	credited       protocol.Bitmap
-	settled        protocol.Bitmap
+	// settled has the bits of close markers set from the start, so any outcome of one is a violation.
+	settled protocol.Bitmap
 }
 
-func (l *ledgerAudit) getChannel(channelID uint64) *channelAudit {
-	if l.channels[channelID] == nil {
-		l.channels[channelID] = &channelAudit{closedAt: protocol.NeverClosed}
+func (l *ledgerAudit) getStream(streamID uint64) *streamAudit {
+	if l.streams[streamID] == nil {
+		l.streams[streamID] = new(streamAudit)
 	}
-	return l.channels[channelID]
+	return l.streams[streamID]
+}
+
+func (l *ledgerAudit) releaseIfFinished(batch *batchAudit) {
+	awaitsReceipt := protocol.IsOrderedSharedStream(batch.Batch.StreamID) && batch.receivedHeight == 0
+	if batch.settled.Count() == batch.Batch.PacketCount && !awaitsReceipt {
+		delete(l.batches, batch.Batch.BatchID)
+	}
 }
 
 func describeBatch(header *protocol.BatchHeader) string {
-	return fmt.Sprintf("batch %d of channel %d (source height %d)", header.BatchIndex, header.StreamID, header.SourceHeight)
+	return fmt.Sprintf("batch %d of stream %d (source height %d)", header.BatchIndex, header.StreamID, header.SourceHeight)
 }
 
-func describePacket(header *protocol.BatchHeader, index int) string {
-	return fmt.Sprintf("sequence %d in %s", header.FirstSequence+uint64(index), describeBatch(header))
+func describePacket(header *protocol.BatchHeader, packet *protocol.Packet) string {
+	return fmt.Sprintf("sequence %d of channel %d in %s", packet.Sequence, packet.ChannelID, describeBatch(header))
 }
 
 func (l *ledgerAudit) scanPackets(header *protocol.BatchHeader, body []byte, visit func(index int, packet protocol.Packet)) {
@@ -52,23 +59,35 @@ func (l *ledgerAudit) scanPackets(header *protocol.BatchHeader, body []byte, vis
 // checkSent runs on the source.
 func (l *ledgerAudit) checkSent(event *protocol.BatchSent) {
 	header := &event.Batch
-	channel := l.getChannel(header.StreamID)
-	isConsecutive := header.BatchIndex == channel.nextBatchIndex && header.FirstSequence == channel.nextSentSequence
-	if !isConsecutive && (channel.hasSent || !l.isPruned()) {
-		l.reportf(PromiseOneOutcome, "%s starts at sequence %d, expected batch %d at sequence %d",
-			describeBatch(header), header.FirstSequence, channel.nextBatchIndex, channel.nextSentSequence)
+	stream := l.getStream(header.StreamID)
+	if header.BatchIndex != stream.nextSentIndex && (stream.nextSentIndex > 0 || !l.isPruned()) {
+		l.reportf(PromiseOneOutcome, "%s is sent, expected batch %d", describeBatch(header), stream.nextSentIndex)
 	}
-	channel.hasSent = true
-	channel.nextBatchIndex, channel.nextSentSequence = header.BatchIndex+1, header.FirstSequence+uint64(header.PacketCount)
-	l.scanPackets(header, event.Packets, func(_ int, packet protocol.Packet) { l.moveTokens(packet.Denom, &packet, outbound) })
-	l.batches[header.BatchID] = &batchAudit{BatchSent: event, settled: protocol.NewBitmap(header.PacketCount)}
-	l.SentPackets += header.PacketCount
-	l.PendingPackets += header.PacketCount
+	if protocol.IsSharedStream(header.StreamID) && header.Ordered != protocol.IsOrderedSharedStream(header.StreamID) {
+		l.reportf(PromiseOrderedDelivery, "%s has ordered %t, unlike its stream", describeBatch(header), header.Ordered)
+	}
+	stream.nextSentIndex = header.BatchIndex + 1
+	batch := &batchAudit{BatchSent: event, settled: protocol.NewBitmap(header.PacketCount)}
+	l.batches[header.BatchID] = batch
+	l.scanPackets(header, event.Packets, func(index int, packet protocol.Packet) {
+		if packet.IsCloseMarker() {
+			batch.settled.Set(index)
+			l.checkMarker(header, &packet)
+			return
+		}
+		l.checkSentSequence(header, &packet)
+		l.moveTokens(packet.Denom, &packet, outbound)
+		l.heldFees.addSentPacket(header.BatchID, index, &packet)
+		l.SentPackets++
+		l.PendingPackets++
+	})
 }
 
 // checkReceived runs on the destination.
 func (l *ledgerAudit) checkReceived(event *protocol.BatchReceived) {
-	header, source := &event.Batch, l.counterparty
+	header := &event.Batch
+	source := l.counterparty
+	l.checkStreamOrder(header)
 	settled := l.matchReceivedBatch(event)
 	l.scanPackets(header, event.Packets, func(index int, packet protocol.Packet) {
 		if !event.Credited.IsSet(index) {
@@ -77,13 +96,13 @@ func (l *ledgerAudit) checkReceived(event *protocol.BatchReceived) {
 		source.CreditedPackets++
 		l.moveTokens(source.getOutboundRoute().ConvertDenom(packet.Denom), &packet, inbound)
 		if settled.IsSet(index) {
-			l.reportf(PromiseOneOutcome, "%s is credited after the source settled it", describePacket(header, index))
+			l.reportf(PromiseOneOutcome, "%s is credited after the source settled it", describePacket(header, &packet))
 		}
 		if l.LastHeight >= packet.TimeoutHeight {
-			l.reportf(PromiseOneOutcome, "%s is credited although its timeout_height is %d", describePacket(header, index), packet.TimeoutHeight)
+			l.reportf(PromiseOneOutcome, "%s is credited although its timeout_height is %d", describePacket(header, &packet), packet.TimeoutHeight)
 		}
 		if header.Ordered {
-			l.checkOrder(header, index)
+			l.checkOrder(header, &packet)
 		}
 	})
 }
@@ -91,7 +110,8 @@ func (l *ledgerAudit) checkReceived(event *protocol.BatchReceived) {
 // matchReceivedBatch compares event with what the source sent, records its credits, and returns the
 // packets that the source has already settled.
 func (l *ledgerAudit) matchReceivedBatch(event *protocol.BatchReceived) (settled protocol.Bitmap) {
-	header, source := &event.Batch, l.counterparty
+	header := &event.Batch
+	source := l.counterparty
 	batch := source.batches[header.BatchID]
 	switch {
 	case batch == nil && source.isPruned() && header.SourceHeight < source.FirstHeight:
@@ -102,7 +122,9 @@ func (l *ledgerAudit) matchReceivedBatch(event *protocol.BatchReceived) (settled
 	case batch.receivedHeight != 0:
 		l.reportf(PromiseOneOutcome, "%s is credited again after height %d", describeBatch(header), batch.receivedHeight)
 	default:
-		batch.receivedHeight, batch.credited = l.LastHeight, event.Credited
+		batch.receivedHeight = l.LastHeight
+		batch.credited = event.Credited
+		source.releaseIfFinished(batch)
 		return batch.settled
 	}
 	return nil
@@ -110,93 +132,24 @@ func (l *ledgerAudit) matchReceivedBatch(event *protocol.BatchReceived) (settled
 
 // explainAbsence says why the source l has no unsettled batch for header.
 func (l *ledgerAudit) explainAbsence(header *protocol.BatchHeader) string {
-	if header.BatchIndex < l.getChannel(header.StreamID).nextBatchIndex {
+	if header.BatchIndex < l.getStream(header.StreamID).nextSentIndex {
 		return fmt.Sprintf("%s had settled all its packets by height %d", l.LedgerID, l.LastHeight)
 	}
 	return fmt.Sprintf("%s had not sent it by height %d", l.LedgerID, l.LastHeight)
 }
 
-// checkOrder runs on the destination, for each credited packet of an ordered channel.
-func (l *ledgerAudit) checkOrder(header *protocol.BatchHeader, index int) {
-	channel, sequence := l.counterparty.getChannel(header.StreamID), header.FirstSequence+uint64(index)
-	if sequence != channel.nextCreditedSequence && (channel.hasCredited || !l.isPruned()) {
-		l.reportf(PromiseOrderedDelivery, "%s is credited, expected sequence %d", describePacket(header, index), channel.nextCreditedSequence)
-	}
-	channel.hasCredited, channel.nextCreditedSequence = true, sequence+1
-}
-
-// checkSettled runs on the source. It reports whether the refunded amounts are known.
-func (l *ledgerAudit) checkSettled(event *protocol.BatchSettled) (isRecomputable bool) {
-	header := &event.Batch
-	acknowledgedCount, refundedCount := event.Acknowledged.Count(), event.Refunded.Count()
-	l.AcknowledgedPackets += acknowledgedCount
-	l.RefundedPackets += refundedCount
-	batch := l.batches[header.BatchID]
-	if batch == nil {
-		if l.isPruned() && header.SourceHeight < l.FirstHeight {
-			l.UncheckedPackets += acknowledgedCount + refundedCount
-		} else {
-			l.reportf(PromiseOneOutcome, "%s is settled, but %s", describeBatch(header), l.explainAbsence(header))
-		}
-		for index := range header.PacketCount {
-			l.closeIfRefunded(event, index)
-		}
-		return refundedCount == 0
-	}
-	l.scanPackets(&batch.Batch, batch.Packets, func(index int, packet protocol.Packet) {
-		if event.Acknowledged.IsSet(index) || event.Refunded.IsSet(index) {
-			l.checkOutcome(event, batch, index)
-		}
-		if event.Refunded.IsSet(index) {
-			l.checkRefund(event, index, &packet)
-		}
-	})
-	if batch.settled.Count() == batch.Batch.PacketCount {
-		delete(l.batches, header.BatchID)
-	}
-	return true
-}
-
-// checkOutcome checks that the packet at index is settled once, and as the destination decided.
-func (l *ledgerAudit) checkOutcome(event *protocol.BatchSettled, batch *batchAudit, index int) {
-	header, destination := &batch.Batch, l.counterparty
-	if batch.settled.IsSet(index) {
-		l.reportf(PromiseOneOutcome, "%s is settled twice", describePacket(header, index))
+// checkStreamOrder runs on the destination. An ordered shared stream may pass over a batch only if all its
+// packets are settled, which happens in the stream of an earlier epoch.
+func (l *ledgerAudit) checkStreamOrder(header *protocol.BatchHeader) {
+	if !protocol.IsOrderedSharedStream(header.StreamID) {
 		return
 	}
-	batch.settled.Set(index)
-	l.PendingPackets--
-	switch isCredited := batch.credited.IsSet(index); {
-	case batch.receivedHeight == 0 && destination.mayHavePrunedReceipt(header):
-		l.UncheckedPackets++
-	case isCredited && event.Refunded.IsSet(index):
-		l.reportf(PromiseOneOutcome, "%s is refunded, but %s credited it at height %d", describePacket(header, index), destination.LedgerID, batch.receivedHeight)
-	case !isCredited && event.Acknowledged.IsSet(index):
-		l.reportf(PromiseOneOutcome, "%s is acknowledged, but %s had not credited it by height %d", describePacket(header, index), destination.LedgerID, destination.LastHeight)
+	stream := l.counterparty.getStream(header.StreamID)
+	previous := l.counterparty.batches[protocol.BatchID{StreamID: header.StreamID, BatchIndex: header.BatchIndex - 1}]
+	skipsPrevious := previous != nil && previous.receivedHeight == 0 &&
+		previous.settled.Count() < previous.Batch.PacketCount && !l.mayHavePrunedReceipt(&previous.Batch)
+	if header.BatchIndex < stream.nextReceivedIndex || skipsPrevious {
+		l.reportf(PromiseOrderedDelivery, "%s is received, expected batch %d", describeBatch(header), stream.nextReceivedIndex)
 	}
-}
-
-// mayHavePrunedReceipt reports whether the destination l can have received the batch below FirstHeight.
-func (l *ledgerAudit) mayHavePrunedReceipt(header *protocol.BatchHeader) bool {
-	isStartPending := l.LastHeight+1 < l.FirstHeight
-	return l.isPruned() && (isStartPending || header.SourceHeight <= l.initialClientHeight)
-}
-
-// checkRefund checks that the packet's own timeout, or that of an earlier ordered packet, is proven.
-func (l *ledgerAudit) checkRefund(event *protocol.BatchSettled, index int, packet *protocol.Packet) {
-	header := &event.Batch
-	provenHeight := min(event.ProofHeight, l.counterparty.LastHeight)
-	if provenHeight < packet.TimeoutHeight && header.FirstSequence+uint64(index) < l.getChannel(header.StreamID).closedAt {
-		l.reportf(PromiseOneOutcome, "%s is refunded with a proof of height %d, below its timeout_height %d",
-			describePacket(header, index), provenHeight, packet.TimeoutHeight)
-	}
-	l.closeIfRefunded(event, index)
-	l.moveTokens(packet.Denom, packet, inbound)
-}
-
-func (l *ledgerAudit) closeIfRefunded(event *protocol.BatchSettled, index int) {
-	if event.Batch.Ordered && event.Refunded.IsSet(index) {
-		channel := l.getChannel(event.Batch.StreamID)
-		channel.closedAt = min(channel.closedAt, event.Batch.FirstSequence+uint64(index))
-	}
+	stream.nextReceivedIndex = header.BatchIndex + 1
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -12,36 +13,108 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const statusTimeout = 3 * time.Second
 
-// Run checks both ledgers of network, from the oldest block that most validators retain up to at
-// least the tips at the time of the call. Every block is verified against the light client. If it
-// fails after it has begun, it returns the report so far together with the error.
+// Range selects the blocks of an audit. Both maps are keyed by ledger ID, and their heights are inclusive.
+type Range struct {
+	// FirstHeights defaults to the oldest block that most endpoints retain. If it has one ledger, the other
+	// starts after the last height that this one had verified before.
+	FirstHeights map[string]uint64
+	// LastHeights defaults to the tips. If it has one ledger, the other is checked as far as this one
+	// depends on it. Such dependencies can also extend a given height.
+	LastHeights map[string]uint64
+}
+
+// Run is RunRange for all retained blocks.
 func Run(ctx context.Context, network *client.Client) (*Report, error) {
+	return RunRange(ctx, network, Range{})
+}
+
+// RunRange checks the selected blocks of both ledgers, each verified against the light client. If it fails
+// after it has begun, it returns the report so far together with the error.
+func RunRange(ctx context.Context, network *client.Client, selected Range) (*Report, error) {
+	for _, heights := range []map[string]uint64{selected.FirstHeights, selected.LastHeights} {
+		for ledgerID := range heights {
+			if _, err := network.GetLedger(ledgerID); err != nil {
+				return nil, err
+			}
+		}
+	}
 	var streams [2]*blockStream
 	for index, ledger := range network.Ledgers() {
-		tip, err := ledger.GetTip(ctx)
+		lastHeight, err := selected.selectLastHeight(ctx, ledger)
 		if err != nil {
-			return nil, fmt.Errorf("get the tip of ledger %s: %w", ledger.ID(), err)
+			return nil, err
 		}
-		start := Start{LedgerID: ledger.ID(), Height: min(findEarliestHeight(ctx, ledger), tip.Height())}
-		next, stop := iter.Pull2(ledger.FollowEvents(ctx, start.Height, ListEventKinds()...))
+		streams[index] = &blockStream{Start: Start{LedgerID: ledger.ID()}, lastHeight: lastHeight}
+	}
+	for index, ledger := range network.Ledgers() {
+		var err error
+		if streams[index].Height, err = selected.selectStartHeight(ctx, ledger); err != nil {
+			return nil, fmt.Errorf("find the first height of ledger %s: %w", ledger.ID(), err)
+		}
+		next, stop := iter.Pull2(ledger.FollowEvents(ctx, streams[index].Height, ListEventKinds()...))
 		defer stop()
-		streams[index] = &blockStream{Start: start, tipHeight: tip.Height(), readBlock: func() (*client.Block, error) {
+		streams[index].readBlock = func() (*client.Block, error) {
 			block, err, _ := next() // The sequence ends only after an error.
 			return block, err
-		}}
+		}
 	}
 	return checkStreams(streams)
+}
+
+// selectLastHeight also rejects heights above the tip, for whose blocks the audit would wait.
+func (r Range) selectLastHeight(ctx context.Context, ledger *client.Ledger) (uint64, error) {
+	tip, err := ledger.GetTip(ctx)
+	if err != nil {
+		return 0, fmt.Errorf("get the tip of ledger %s: %w", ledger.ID(), err)
+	}
+	firstHeight := cmp.Or(r.FirstHeights[ledger.ID()], 1)
+	lastHeight, isGiven := r.LastHeights[ledger.ID()]
+	if !isGiven {
+		lastHeight = tip.Height()
+	}
+	if firstHeight > lastHeight || lastHeight > tip.Height() {
+		return 0, protocol.Rejectf(protocol.CodeInvalidField, "heights", fmt.Sprintf("%d to %d", firstHeight, lastHeight),
+			"expected an ascending range up to the tip %d of ledger %s", tip.Height(), ledger.ID())
+	}
+	if !isGiven && len(r.LastHeights) > 0 {
+		return r.FirstHeights[ledger.ID()], nil
+	}
+	return lastHeight, nil
+}
+
+// selectStartHeight returns Start.Height.
+func (r Range) selectStartHeight(ctx context.Context, ledger *client.Ledger) (uint64, error) {
+	if firstHeight, isGiven := r.FirstHeights[ledger.ID()]; isGiven {
+		return max(firstHeight, 1) - 1, nil
+	}
+	earliestHeight, err := findEarliestHeight(ctx, ledger)
+	otherFirstHeight := r.FirstHeights[ledger.Counterparty().ID()]
+	if err != nil || otherFirstHeight <= 1 {
+		return earliestHeight, err
+	}
+	next, stop := iter.Pull2(ledger.Counterparty().FollowEvents(ctx, otherFirstHeight-1, protocol.EventBlockSummary))
+	defer stop()
+	block, err, _ := next()
+	if err != nil {
+		return 0, err
+	}
+	summary, err := GetSummary(ledger.Counterparty().ID(), block.Height(), block.Events)
+	if err != nil {
+		return 0, err
+	}
+	return max(earliestHeight, summary.ClientHeight), nil
 }
 
 // blockStream is the endless sequence of one ledger's blocks from Start.
 type blockStream struct {
 	Start
-	tipHeight uint64
-	readBlock func() (*client.Block, error)
+	lastHeight uint64
+	readBlock  func() (*client.Block, error)
 	// readHeight and readTime are those of the last block read.
 	readHeight uint64
 	readTime   time.Time
@@ -57,7 +130,8 @@ func checkStreams(streams [2]*blockStream) (*Report, error) {
 		}
 		block, err := stream.readBlock()
 		if err == nil {
-			stream.readHeight, stream.readTime = block.Height(), block.Header.Time()
+			stream.readHeight = block.Height()
+			stream.readTime = block.Header.Time()
 			err = checker.AddBlock(stream.LedgerID, block.Height(), block.Events)
 		}
 		if err != nil {
@@ -66,14 +140,14 @@ func checkStreams(streams [2]*blockStream) (*Report, error) {
 	}
 }
 
-// selectStream returns the stream to read next, or nil once both tips are checked. Reading in order
+// selectStream returns the stream to read next, or nil once both last heights are checked. Reading in order
 // of time keeps the checker's batches to those that were in flight together.
 func selectStream(streams [2]*blockStream, report *Report) (selected *blockStream) {
 	for index, stream := range streams {
 		switch checkedHeight := report.Ledgers[index].LastHeight; {
 		case checkedHeight < stream.readHeight:
 			return streams[1-index] // The last block read depends on the other ledger.
-		case checkedHeight < stream.tipHeight && (selected == nil || stream.readTime.Before(selected.readTime)):
+		case checkedHeight < stream.lastHeight && (selected == nil || stream.readTime.Before(selected.readTime)):
 			selected = stream
 		}
 	}
@@ -82,7 +156,7 @@ func selectStream(streams [2]*blockStream, report *Report) (selected *blockStrea
 
 // findEarliestHeight returns the median of the earliest heights that the reachable validators
 // report, so that a minority cannot hide history by claiming to have pruned it.
-func findEarliestHeight(ctx context.Context, ledger *client.Ledger) uint64 {
+func findEarliestHeight(ctx context.Context, ledger *client.Ledger) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	heights := make([]uint64, len(ledger.Endpoints()))
@@ -98,8 +172,8 @@ func findEarliestHeight(ctx context.Context, ledger *client.Ledger) uint64 {
 	queries.Wait()
 	heights = slices.DeleteFunc(heights, func(height uint64) bool { return height == 0 })
 	if len(heights) == 0 {
-		return 1
+		return 1, nil
 	}
 	slices.Sort(heights)
-	return heights[(len(heights)-1)/2]
+	return heights[(len(heights)-1)/2], nil
 }

@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"slices"
+
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -84,11 +86,23 @@ func (d *denomAudit) describeAmount() string {
 	return "escrow"
 }
 
+// recordListing makes the listed supply the one that the block's summary must report.
+func (l *ledgerAudit) recordListing(event *protocol.DenomListed) {
+	if len(l.Supplies) > 0 { // The denoms of the genesis are known only from the first summary.
+		l.Supplies = append(slices.Clip(l.Supplies), protocol.DenomSupply{Denom: event.Denom, Total: event.Supply})
+	}
+}
+
 // checkSupplies compares the block's reported supplies with the recomputed ones, unless pruned
 // history prevents that, and with those of the other ledger.
 func (l *ledgerAudit) checkSupplies(summary *protocol.BlockSummary, isRecomputable bool) {
+	hasSameDenom := func(left, right protocol.DenomSupply) bool { return left.Denom == right.Denom }
+	if len(l.Supplies) > 0 && !slices.EqualFunc(l.Supplies, summary.Supplies, hasSameDenom) {
+		l.reportf(PromiseBackedSupply, "the summary's %d denoms are not the %d that were listed", len(summary.Supplies), len(l.Supplies))
+	}
 	for index, supply := range summary.Supplies {
-		denom, reported := l.getDenom(supply.Denom), supply.Escrowed
+		denom := l.getDenom(supply.Denom)
+		reported := supply.Escrowed
 		if denom.isVoucher {
 			reported = supply.Total
 		} else if index < len(l.Supplies) && l.Supplies[index].Total != supply.Total {
@@ -110,12 +124,17 @@ func (l *ledgerAudit) checkSupplies(summary *protocol.BlockSummary, isRecomputab
 // height of this ledger, and that each concurrent pair is compared when its second block is checked.
 func (l *ledgerAudit) checkBacking(denomName string, current sample, clientHeight uint64) {
 	remoteName := l.getOutboundRoute().ConvertDenom(denomName)
-	remote, found := l.counterparty.getDenom(remoteName).findExtreme(clientHeight)
-	voucherName, vouchers, escrow, home := remoteName, remote, current, l
-	if protocol.IsVoucherDenom(denomName) {
-		voucherName, vouchers, escrow, home = denomName, current, remote, l.counterparty
+	switch remote, found := l.counterparty.getDenom(remoteName).findExtreme(clientHeight); {
+	case !found:
+	case protocol.IsVoucherDenom(denomName):
+		l.compareWithEscrow(denomName, current, l.counterparty, remote)
+	default:
+		l.compareWithEscrow(remoteName, remote, l, current)
 	}
-	if found && vouchers.amount.Cmp(escrow.amount) > 0 {
+}
+
+func (l *ledgerAudit) compareWithEscrow(voucherName string, vouchers sample, home *ledgerAudit, escrow sample) {
+	if vouchers.amount.Cmp(escrow.amount) > 0 {
 		l.reportf(PromiseBackedSupply, "the supply of %s %s at %s height %d exceeds the escrow of %s at %s height %d",
 			vouchers.amount, voucherName, home.counterparty.LedgerID, vouchers.height, escrow.amount, home.LedgerID, escrow.height)
 	}

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/bench/balancecheck"
 	"github.com/proofrelay/proofrelay/internal/bench/report"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // finalCheckTimeout bounds each check that follows the drain.
@@ -41,7 +44,37 @@ func (m *measurement) replayEarliestBatches(ctx context.Context) error {
 	return err
 }
 
+// hasFeeEvents reports whether every fee of the network's history has an event. In version 1, neither the
+// payer of a channel's fee nor the income of a proposer has one.
+func (m *measurement) hasFeeEvents() bool {
+	return m.ledgers[0].Identity().GenesisVersion >= protocol.Version2
+}
+
+// selectBalanceSample adds the fee receivers, and the accounts of reserved, to a sample of the load's accounts.
+func (m *measurement) selectBalanceSample(reserved balancecheck.Sample) balancecheck.Sample {
+	sample := balancecheck.SelectSample(m.accounts, m.plan.Workload)
+	if m.devnet != nil {
+		for _, relayer := range m.devnet.ListProcesses(devnet.RoleRelayer) {
+			sample[relayer.PublicKey.Address()] = false
+		}
+	}
+	if m.hasFeeEvents() {
+		maps.Copy(sample, reserved)
+		for _, ledger := range m.ledgers {
+			for _, validator := range ledger.Config().Validators {
+				sample[validator.PublicKey.Address()] = false
+			}
+		}
+	}
+	return sample
+}
+
 func (m *measurement) verifyBalances(ctx context.Context) (err error) {
+	for index, ledger := range m.ledgers {
+		if m.hasFeeEvents() {
+			m.balances.CheckFeeSplit(index, ledger.Config().Validators)
+		}
+	}
 	m.result.BalancesChecked, err = m.balances.VerifyBalances(ctx, m.ledgers)
 	return err
 }

@@ -133,7 +133,7 @@ func (m *measurement) startObservers(ctx context.Context, abort context.CancelCa
 		m.follower.AddConsumer(func(_ context.Context, block *follower.Block) error {
 			return m.auditor.AddBlock(m.ledgers[block.LedgerIndex].ID(), block.Height(), block.Events)
 		})
-		m.balances = balancecheck.New(balancecheck.SelectSample(m.accounts, m.plan.Workload), m.fee, &m.violations)
+		m.balances = balancecheck.New(m.selectBalanceSample(reserved), m.fee, &m.violations)
 		m.follower.AddConsumer(m.balances.ConsumeBlock)
 		m.relayStats = relaystats.NewCollector(m.ledgers)
 		m.follower.AddConsumer(m.relayStats.ConsumeBlock)

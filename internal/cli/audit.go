@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +21,7 @@ func (r *auditReport) writeText(output io.Writer) {
 			ledger.CreditedPackets, ledger.AcknowledgedPackets, ledger.RefundedPackets, ledger.PendingPackets, ledger.UncheckedPackets)
 	}
 	if r.HistoryPruned {
-		fmt.Fprintln(output, "Earlier blocks are pruned and were not checked.")
+		fmt.Fprintln(output, "Earlier blocks are pruned or outside the range, and were not checked.")
 	}
 	for _, violation := range r.Violations {
 		fmt.Fprintln(output, escapeUnprintable(violation.String()))
@@ -35,7 +37,8 @@ func (r *auditReport) checkViolations() error {
 }
 
 func (a *application) newAuditCommand() *cobra.Command {
-	return &cobra.Command{
+	selected := audit.Range{FirstHeights: map[string]uint64{}, LastHeights: map[string]uint64{}}
+	command := &cobra.Command{
 		Use:   "audit",
 		Short: "Check both ledgers' blocks: one outcome per packet, backed vouchers, ordered delivery",
 		Args:  cobra.NoArgs,
@@ -44,7 +47,7 @@ func (a *application) newAuditCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			findings, err := audit.Run(command.Context(), sdk)
+			findings, err := audit.RunRange(command.Context(), sdk, selected)
 			if findings == nil {
 				return err
 			}
@@ -52,4 +55,20 @@ func (a *application) newAuditCommand() *cobra.Command {
 			return errors.Join(result.checkViolations(), err, a.printReport(result))
 		},
 	}
+	command.Flags().Func("from", "start at `LEDGER=HEIGHT`; repeat for the other ledger (default the oldest retained block)",
+		func(text string) error { return parseLedgerHeight(text, selected.FirstHeights) })
+	command.Flags().Func("to", "end at `LEDGER=HEIGHT`; repeat for the other ledger (default the latest block)",
+		func(text string) error { return parseLedgerHeight(text, selected.LastHeights) })
+	return command
+}
+
+// parseLedgerHeight adds the entry LEDGER=HEIGHT to heights.
+func parseLedgerHeight(text string, heights map[string]uint64) error {
+	ledgerID, heightText, _ := strings.Cut(strings.ToLower(text), "=")
+	height, err := strconv.ParseUint(strings.ReplaceAll(heightText, "_", ""), 10, 64)
+	if err != nil || height == 0 || heights[ledgerID] != 0 {
+		return errors.New("expected LEDGER=HEIGHT with a height from 1, at most once per ledger")
+	}
+	heights[ledgerID] = height
+	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/audit"
 	"github.com/proofrelay/proofrelay/internal/audit/causal"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -126,11 +127,8 @@ func (f *Follower) downloadBlocks(ctx context.Context, ledgerIndex int, arrivals
 			return fmt.Errorf("follow ledger %s: %w", ledger.ID(), err)
 		}
 		block := &Block{Block: verified, LedgerIndex: ledgerIndex, SeenAt: time.Now(), CommitTime: verified.Header.CommitTime()}
-		if count := len(verified.Events); count > 0 {
-			block.Summary, _ = verified.Events[count-1].(*protocol.BlockSummary)
-		}
-		if block.Summary == nil {
-			return fmt.Errorf("block %d of ledger %s does not end with a summary event", block.Height(), ledger.ID())
+		if block.Summary, err = audit.GetSummary(ledger.ID(), block.Height(), block.Events); err != nil {
+			return err
 		}
 		f.tips[ledgerIndex].Store(&Tip{Height: block.Height(), SeenAt: block.SeenAt, Trailer: block.Header.Trailer})
 		enqueueBlock(ctx, arrivals, block)

@@ -25,10 +25,11 @@ type Collector struct {
 }
 
 type ledgerState struct {
-	ledger           *client.Ledger
-	history          blockHistory
-	sentPackets      uint64
-	closedChannelIDs map[uint64]bool
+	ledger              *client.Ledger
+	history             blockHistory
+	sentPackets         uint64
+	closedChannelIDs    map[uint64]bool
+	deletedChannelCount int
 	// receiptHeights holds this ledger's height of each receipt that is not acknowledged yet.
 	receiptHeights               map[protocol.BatchID]uint64
 	slotToCommit, commitToClient histogram.Histogram
@@ -50,7 +51,8 @@ func NewCollector(ledgers [2]*client.Ledger) *Collector {
 func (c *Collector) ConsumeBlock(_ context.Context, block *follower.Block) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	host, counterparty := &c.ledgers[block.LedgerIndex], &c.ledgers[1-block.LedgerIndex]
+	host := &c.ledgers[block.LedgerIndex]
+	counterparty := &c.ledgers[1-block.LedgerIndex]
 	slotTime := host.history.addBlock(host.ledger.Schedule(), block.CommitTime, block.Summary.ClientHeight)
 	host.slotToCommit.Record(block.CommitTime.Sub(slotTime))
 	host.commitToClient.Record(block.SeenAt.Sub(block.CommitTime))
@@ -60,8 +62,18 @@ func (c *Collector) ConsumeBlock(_ context.Context, block *follower.Block) error
 	}
 	for _, event := range block.Events {
 		switch event := event.(type) {
-		case *protocol.BatchSent:
-			host.sentPackets += uint64(event.Batch.PacketCount)
+		case *protocol.TransactionsIncluded:
+			for index := range event.Transactions {
+				if event.Transactions[index].Kind == protocol.OperationTransfer {
+					host.sentPackets++ // The packet count of a batch includes close markers.
+				}
+			}
+		case *protocol.ChannelsChanged:
+			for index := range event.Changes {
+				if event.Changes[index].Kind == protocol.ChannelDeleted {
+					host.deletedChannelCount++
+				}
+			}
 		case *protocol.BatchReceived:
 			host.receiptHeights[event.Batch.BatchID] = block.Height()
 			c.paidPackets[event.FeeReceiver] += uint64(event.Credited.Count())
@@ -71,10 +83,10 @@ func (c *Collector) ConsumeBlock(_ context.Context, block *follower.Block) error
 			noteNeededHeader(event.ProofHeight)
 			noteNeededHeader(counterparty.receiptHeights[event.Batch.BatchID])
 			delete(counterparty.receiptHeights, event.Batch.BatchID)
-			if event.Batch.Ordered && event.Refunded.Count() > 0 {
-				host.closedChannelIDs[event.Batch.StreamID] = true
-			}
 		}
+	}
+	for _, channelID := range block.ListChannelsClosedByRefund() {
+		host.closedChannelIDs[channelID] = true
 	}
 	return nil
 }
@@ -92,7 +104,8 @@ func (c *Collector) ResetBlockTimings() {
 	defer c.mutex.Unlock()
 	c.maxHeaderDelay = 0
 	for index := range c.ledgers {
-		c.ledgers[index].slotToCommit, c.ledgers[index].commitToClient = nil, nil
+		c.ledgers[index].slotToCommit = nil
+		c.ledgers[index].commitToClient = nil
 	}
 }
 
@@ -103,13 +116,14 @@ func (c *Collector) GetFigures(fee protocol.Amount, relayers []*devnet.Process) 
 	figures := &report.RelayFigures{
 		MaxHeaderDelayBlocks: c.maxHeaderDelay, RelayBytes: map[string]uint64{}, ClosedChannels: map[string]int{},
 		SlotToCommit: map[string]*report.Quantiles{}, CommitToClient: map[string]*report.Quantiles{},
-		Fees: summarizeFees(c.paidPackets, fee, relayers),
+		DeletedChannels: map[string]int{}, Fees: summarizeFees(c.paidPackets, fee, relayers),
 	}
 	var relayBytes, sentPackets uint64
 	for index := range c.ledgers {
 		state := &c.ledgers[index]
 		figures.RelayBytes[state.ledger.ID()] = state.items.relayBytes
 		figures.ClosedChannels[state.ledger.ID()] = len(state.closedChannelIDs)
+		figures.DeletedChannels[state.ledger.ID()] = state.deletedChannelCount
 		figures.RedundantRelayMessages += state.items.redundantCount
 
 		figures.SlotToCommit[state.ledger.ID()] = describeDurations(state.slotToCommit)

@@ -28,7 +28,10 @@ type blockEffects struct {
 func countEffects(events []protocol.Event) map[protocol.RelayKey]int {
 	counts := make(map[protocol.RelayKey]int)
 	addBatch := func(kind protocol.RelayKind, id protocol.BatchID, packetCount int) {
-		counts[protocol.RelayKey{Kind: kind, StreamID: id.StreamID, Index: id.BatchIndex}] += min(packetCount, 1)
+		// In an ordered shared stream, an empty receipt advances the stream, and its proof deletes the batch.
+		if packetCount > 0 || protocol.IsOrderedSharedStream(id.StreamID) {
+			counts[protocol.RelayKey{Kind: kind, StreamID: id.StreamID, Index: id.BatchIndex}]++
+		}
 	}
 	for _, event := range events {
 		switch event := event.(type) {

@@ -60,11 +60,11 @@ func TestInvalidTraceNamesTheLineColumnAndValue(t *testing.T) {
 		"2000,heron,unordered,1,2,uusd,7,0":        `source is "heron"`,
 		"2000,kestrel,fast,1,2,uusd,7,0":           `channel is "fast"`,
 		"2000,kestrel,unordered,-1,2,uusd,7,0":     `sender is "-1"`,
-		"2000,kestrel,unordered,1,,uusd,7,0":       `receiver is ""`,
+		"2000,kestrel,unordered,1,,uusd,7,0":       "has no receiver",
 		"2000,kestrel,unordered,1,2,ueur,7,0":      `denom is "ueur"`,
 		"2000,kestrel,unordered,1,2,uusd,1E+15,0":  `amount is "1e+15"`,
 		"2000,kestrel,unordered,1,2,uusd,7,-3":     `timeout_s is "-3"`,
-		"2000;kestrel;unordered;1;2;uusd;7;0":      "expected 8 separated by commas",
+		"2000;kestrel;unordered;1;2;uusd;7;0":      "has no source",
 		"2000,kestrel,unordered,1,2,uusd,1,000,60": "row has 9 values",
 	} {
 		_, err := OpenTrace(writeTrace(t, traceHeader+traceRows+row), scenario.ClientBatch, Unsharded)

@@ -1,0 +1,97 @@
+package audit
+
+import "github.com/proofrelay/proofrelay/protocol"
+
+// checkSettled runs on the source. It reports whether the refunded amounts are known.
+func (l *ledgerAudit) checkSettled(event *protocol.BatchSettled) (isRecomputable bool) {
+	l.AcknowledgedPackets += event.Acknowledged.Count()
+	l.RefundedPackets += event.Refunded.Count()
+	batch := l.batches[event.Batch.BatchID]
+	if batch == nil {
+		l.checkSettledWithoutBatch(event)
+		return event.Refunded.Count() == 0
+	}
+	l.scanPackets(&batch.Batch, batch.Packets, func(index int, packet protocol.Packet) {
+		if event.Acknowledged.IsSet(index) || event.Refunded.IsSet(index) {
+			l.checkOutcome(event, batch, index, &packet)
+		}
+		if event.Refunded.IsSet(index) {
+			l.checkRefund(event, &packet)
+		}
+	})
+	l.releaseIfFinished(batch)
+	return true
+}
+
+func (l *ledgerAudit) checkSettledWithoutBatch(event *protocol.BatchSettled) {
+	header := &event.Batch
+	settledCount := event.Acknowledged.Count() + event.Refunded.Count()
+	wasSent := header.BatchIndex < l.getStream(header.StreamID).nextSentIndex
+	switch {
+	case l.isPruned() && header.SourceHeight < l.FirstHeight:
+		l.UncheckedPackets += settledCount
+		l.heldFees.isComplete = false
+		if event.Refunded.Count() > 0 {
+			l.getStream(header.StreamID).hasPrunedRefund = true
+		}
+	case settledCount == 0 && wasSent && protocol.IsOrderedSharedStream(header.StreamID):
+	// The proof of a receipt deletes a batch of markers, or of packets that were refunded before.
+	default:
+		l.reportf(PromiseOneOutcome, "%s is settled, but %s", describeBatch(header), l.explainAbsence(header))
+	}
+}
+
+// checkOutcome checks that the packet at index is settled once, and as the destination decided.
+func (l *ledgerAudit) checkOutcome(event *protocol.BatchSettled, batch *batchAudit, index int, packet *protocol.Packet) {
+	header := &batch.Batch
+	destination := l.counterparty
+	if batch.settled.IsSet(index) {
+		l.reportf(PromiseOneOutcome, "%s is settled twice", describePacket(header, packet))
+		return
+	}
+	batch.settled.Set(index)
+	l.PendingPackets--
+	l.getChannel(packet.ChannelID).unsettledCount--
+	l.heldFees.addPaid(packet.Denom, packet.Fee)
+	switch isCredited := batch.credited.IsSet(index); {
+	case batch.receivedHeight == 0 && destination.mayHavePrunedReceipt(header):
+		l.UncheckedPackets++
+	case isCredited && event.Refunded.IsSet(index):
+		l.reportf(PromiseOneOutcome, "%s is refunded, but %s credited it at height %d",
+			describePacket(header, packet), destination.LedgerID, batch.receivedHeight)
+	case !isCredited && event.Acknowledged.IsSet(index):
+		l.reportf(PromiseOneOutcome, "%s is acknowledged, but %s had not credited it by height %d",
+			describePacket(header, packet), destination.LedgerID, destination.LastHeight)
+	case event.Refunded.IsSet(index) && !l.isRefundDue(event, packet) && l.mayHavePrunedRefund(header, packet):
+		l.UncheckedPackets++
+	}
+}
+
+// mayHavePrunedReceipt reports whether the destination l can have received the batch below FirstHeight.
+func (l *ledgerAudit) mayHavePrunedReceipt(header *protocol.BatchHeader) bool {
+	isStartPending := l.LastHeight+1 < l.FirstHeight
+	return l.isPruned() && (isStartPending || header.SourceHeight <= l.initialClientHeight)
+}
+
+// mayHavePrunedRefund reports whether an earlier packet of the same ordered channel can be in a batch of
+// pruned history. The refund of such a packet does not name its channel.
+func (l *ledgerAudit) mayHavePrunedRefund(header *protocol.BatchHeader, packet *protocol.Packet) bool {
+	return header.Ordered && l.getStream(header.StreamID).hasPrunedRefund && !l.wasOpenedInAudit(packet.ChannelID)
+}
+
+// isRefundDue reports whether the packet's own timeout, or that of an earlier ordered packet, is proven.
+func (l *ledgerAudit) isRefundDue(event *protocol.BatchSettled, packet *protocol.Packet) bool {
+	return min(event.ProofHeight, l.counterparty.LastHeight) >= packet.TimeoutHeight ||
+		packet.Sequence >= l.getChannel(packet.ChannelID).firstRefundedSequence
+}
+
+func (l *ledgerAudit) checkRefund(event *protocol.BatchSettled, packet *protocol.Packet) {
+	if !l.isRefundDue(event, packet) && !l.mayHavePrunedRefund(&event.Batch, packet) {
+		l.reportf(PromiseOneOutcome, "%s is refunded with a proof of height %d, below its timeout_height %d",
+			describePacket(&event.Batch, packet), min(event.ProofHeight, l.counterparty.LastHeight), packet.TimeoutHeight)
+	}
+	if channel := l.getChannel(packet.ChannelID); event.Batch.Ordered {
+		channel.firstRefundedSequence = min(channel.firstRefundedSequence, packet.Sequence)
+	}
+	l.moveTokens(packet.Denom, packet, inbound)
+}
