@@ -159,7 +159,7 @@ func BenchmarkIdleChannels(b *testing.B) {
 	for range 100 {
 		transactions := make([]protocol.SignedTransaction, 1000)
 		for index := range transactions {
-			transactions[index] = source.SignOperation(0, &protocol.OpenChannel{FeeDenom: nativeDenom, Fee: protocol.NewAmount(ledgertest.MinimumFee)})
+			transactions[index] = source.SignOperation(0, &protocol.OpenChannel{FeeDenom: nativeDenom, Fee: minimumFee})
 		}
 		source.CommitTransactions(transactions...)
 	}

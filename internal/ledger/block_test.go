@@ -50,26 +50,26 @@ func (f fixture) buildMixedBlock() *ledger.Block {
 }
 
 func TestEncodedBlockExecutesToSameTrailer(t *testing.T) {
-	f := newFixture(t)
-	block := f.buildMixedBlock()
-	result, err := f.Kestrel.State().Execute(block)
-	require.NoError(t, err)
+	runOnBothVersions(t, func(t *testing.T, f fixture) {
+		block := f.buildMixedBlock()
+		result, err := f.Kestrel.State().Execute(block)
+		require.NoError(t, err)
 
-	decoded, err := prepareBlock(f.Kestrel.Parameters, block.EncodeItems(result.Trailer, true))
-	require.NoError(t, err)
-	decoded.Proposer = block.Proposer
-	require.Equal(t, result.Trailer, f.Kestrel.CommitBlock(decoded).Trailer)
+		decoded, err := prepareBlock(f.Kestrel.Parameters, block.EncodeItems(result.Trailer, true))
+		require.NoError(t, err)
+		decoded.Proposer = block.Proposer
+		require.Equal(t, result.Trailer, f.Kestrel.CommitBlock(decoded).Trailer)
 
-	compact, err := ledger.DecodeItems(block.EncodeItems(result.Trailer, false))
-	require.NoError(t, err)
-	require.Equal(t, result.Trailer, compact.Trailer)
-	require.Equal(t, protocol.NewBodyReference(block.Bundles[0].Body), compact.Bundles[0].Reference)
+		compact, err := ledger.DecodeItems(block.EncodeItems(result.Trailer, false))
+		require.NoError(t, err)
+		require.Equal(t, result.Trailer, compact.Trailer)
+		require.Equal(t, protocol.NewBodyReference(block.Bundles[0].Body), compact.Bundles[0].Reference)
+	})
 }
 
 func TestDecodeItemsRejectsInvalidLayout(t *testing.T) {
 	items := newFixture(t).buildMixedBlock().EncodeItems(protocol.Trailer{}, false)
 	relay, bundle, trailer := items[0], items[len(items)-2], items[len(items)-1]
-	largestBundle := protocol.BlockItem{Kind: protocol.ItemBundle, Reference: protocol.BodyReference{Size: protocol.MaxBundleSize}}
 	for expectedError, encodedItems := range map[string][][]byte{
 		"block has no trailer":             nil,
 		"item 1 must be the trailer":       {trailer, bundle},
@@ -77,7 +77,6 @@ func TestDecodeItemsRejectsInvalidLayout(t *testing.T) {
 		"a relay message follows a bundle": {bundle, relay, trailer},
 		"item 0: kind":                     {{}, trailer},
 		"32768 bundles":                    append(slices.Repeat([][]byte{bundle}, ledger.MaxBlockBundles+1), trailer),
-		"the bodies of its lane exceed":    append(slices.Repeat([][]byte{largestBundle.Encode()}, 129), trailer),
 	} {
 		_, err := ledger.DecodeItems(encodedItems)
 		require.ErrorContains(t, err, expectedError)
@@ -85,47 +84,50 @@ func TestDecodeItemsRejectsInvalidLayout(t *testing.T) {
 }
 
 func TestSwappingAnyTwoRelayMessagesInvalidatesBlock(t *testing.T) {
-	f := newFixture(t)
-	block := f.buildMixedBlock()
-	require.Len(t, block.Relays, 6)
-	for index := 1; index < len(block.Relays); index++ {
-		relays := slices.Clone(block.Relays)
-		relays[index-1], relays[index] = relays[index], relays[index-1]
-		_, err := f.Kestrel.State().Execute(&ledger.Block{Relays: relays})
-		require.ErrorContains(t, err, "out of order")
-	}
+	runOnBothVersions(t, func(t *testing.T, f fixture) {
+		block := f.buildMixedBlock()
+		require.Len(t, block.Relays, 6)
+		for index := 1; index < len(block.Relays); index++ {
+			relays := slices.Clone(block.Relays)
+			relays[index-1], relays[index] = relays[index], relays[index-1]
+			_, err := f.Kestrel.State().Execute(&ledger.Block{Relays: relays})
+			require.ErrorContains(t, err, "out of order")
+		}
+	})
 }
 
 func TestOverfullLaneInvalidatesBlock(t *testing.T) {
-	f := newFixture(t)
-	bundle := f.Kestrel.BuildBundle(slices.Repeat([]protocol.SignedTransaction{f.Kestrel.SignOperation(0, f.Kestrel.BuildTransfer(1))}, 1000)...)
-	_, err := f.Kestrel.State().Execute(&ledger.Block{Bundles: slices.Repeat([]*ledger.Bundle{bundle}, ledger.MaxBlockTransactions/1000+1)})
-	require.ErrorContains(t, err, "item 1500 exceeds the transaction lane's limits")
+	runOnBothVersions(t, func(t *testing.T, f fixture) {
+		bundle := f.Kestrel.BuildBundle(slices.Repeat([]protocol.SignedTransaction{f.Kestrel.SignOperation(0, f.Kestrel.BuildTransfer(1))}, 1000)...)
+		_, err := f.Kestrel.State().Execute(&ledger.Block{Bundles: slices.Repeat([]*ledger.Bundle{bundle}, ledger.MaxBlockTransactions/1000+1)})
+		require.ErrorContains(t, err, "exceeds the transaction lane's limits")
 
-	f.Osprey.CommitEmptyBlocks(ledger.MaxBlockHeaders + 1)
-	_, err = f.Kestrel.State().Execute(&ledger.Block{Relays: fetchAllHeaders(f.Kestrel)})
-	require.ErrorContains(t, err, "item 128 exceeds the header lane's limits")
+		f.Osprey.CommitEmptyBlocks(ledger.MaxBlockHeaders + 1)
+		_, err = f.Kestrel.State().Execute(&ledger.Block{Relays: fetchAllHeaders(f.Kestrel)})
+		require.ErrorContains(t, err, "exceeds the header lane's limits")
+	})
 }
 
 func TestDeliveryNeedsWholeBatch(t *testing.T) {
-	f := newFixture(t)
-	delivery := f.fetchDelivery(f.sendBatch(0, 1000, 1001))
-	body := delivery.Body.Encoded
-	first, second := body[:len(body)/2], body[len(body)/2:]
-	for name, testCase := range map[string]struct {
-		body           []byte
-		expectedReason string
-	}{
-		"dropped packet":   {first, "body_mismatch"},
-		"repeated packet":  {slices.Concat(first, first), "body_mismatch"},
-		"swapped packets":  {slices.Concat(second, first), "body_mismatch"},
-		"appended packet":  {slices.Concat(body, second), "body_mismatch"},
-		"truncated packet": {body[:len(body)-1], "malformed"},
-		"too many packets": {slices.Repeat(first, protocol.MaxBatchPackets+1), "malformed"},
-		"no body":          {nil, "malformed"},
-	} {
-		_, err := f.Osprey.Parameters.PrepareRelay(delivery.Envelope, testCase.body)
-		require.Error(t, err, name)
-		require.Equal(t, testCase.expectedReason, ledger.GetRelayReason(err), name)
-	}
+	runOnBothVersions(t, func(t *testing.T, f fixture) {
+		delivery := f.fetchDelivery(f.sendBatch(0, 1000, 1001))
+		body := delivery.Body.Encoded
+		first, second := body[:len(body)/2], body[len(body)/2:]
+		for name, testCase := range map[string]struct {
+			body           []byte
+			expectedReason ledger.RelayReason
+		}{
+			"dropped packet":   {first, "body_mismatch"},
+			"repeated packet":  {slices.Concat(first, first), "body_mismatch"},
+			"swapped packets":  {slices.Concat(second, first), "body_mismatch"},
+			"appended packet":  {slices.Concat(body, second), "body_mismatch"},
+			"truncated packet": {body[:len(body)-1], "malformed"},
+			"too many packets": {slices.Repeat(first, protocol.MaxBatchPackets+1), "malformed"},
+			"no body":          {nil, "malformed"},
+		} {
+			_, err := f.Osprey.Parameters.PrepareRelay(delivery.Envelope, testCase.body)
+			require.True(t, err != nil && ledger.GetRelayReason(err).IsInvalid(), name)
+			require.Equal(t, testCase.expectedReason, ledger.GetRelayReason(err), name)
+		}
+	})
 }

@@ -33,63 +33,70 @@ func TestBNBChangingAnyProofBitFailsVerification(t *testing.T) {
 }
 
 func TestBNBVerifierChoosesKeyAndValue(t *testing.T) {
-	f := newFixture(t)
-	delivered, undelivered := f.sendBatch(0, 2, 1), f.sendBatch(0, 1000)
-	f.Osprey.CommitRelays(f.fetchDelivery(delivered))
-	f.Osprey.CommitEmptyBlocks(1)
-	type message = protocol.RelayMessage
-	for name, testCase := range map[string]struct {
-		host   *ledgertest.Ledger
-		valid  *ledger.Relay
-		mutate func(*message)
-	}{
-		"batch under another index":   {f.Osprey, f.fetchDelivery(delivered), func(m *message) { m.Batch.BatchIndex = 1 }},
-		"batch on another channel":    {f.Osprey, f.fetchDelivery(delivered), func(m *message) { m.Batch.StreamID = 1 }},
-		"batch with another ordering": {f.Osprey, f.fetchDelivery(undelivered), func(m *message) { m.Batch.Ordered = true }},
-		"batch with another sequence": {f.Osprey, f.fetchDelivery(undelivered), func(m *message) { m.Batch.FirstSequence++ }},
-		"batch with another age":      {f.Osprey, f.fetchDelivery(undelivered), func(m *message) { m.Batch.SourceHeight-- }},
-		"higher watermark":            {f.Osprey, f.fetchPruning(), func(m *message) { m.SendState.SettledBelow = 1 }},
-		"receipt with a cleared bit":  {f.Kestrel, f.fetchAcknowledgement(delivered), func(m *message) { m.Receipt = protocol.Bitmap{0} }},
-		"receipt of another batch":    {f.Kestrel, f.fetchAcknowledgement(delivered), func(m *message) { m.Batch.BatchID = undelivered }},
-		"receipt at another height":   {f.Kestrel, f.fetchAcknowledgement(delivered), func(m *message) { m.Height-- }},
-		"membership as absence":       {f.Kestrel, f.fetchAcknowledgement(delivered), func(m *message) { m.Kind = protocol.RelayTimeoutBatch }},
-		"absence as an empty receipt": {f.Kestrel, f.fetchTimeout(undelivered), func(m *message) { m.Kind = protocol.RelayAcknowledgeBatch }},
-		"absence of another batch":    {f.Kestrel, f.fetchTimeout(undelivered), func(m *message) { m.Batch.BatchID = delivered }},
-	} {
-		t.Run(name, func(t *testing.T) {
-			mutated := testCase.valid.Message
-			testCase.mutate(&mutated)
-			relay, err := testCase.host.Parameters.PrepareEnvelope(mutated.Encode(), testCase.valid.Body)
-			require.NoError(t, err)
-			requireInvalidBlock(t, testCase.host, lightclient.ErrInvalidProof, relay)
-		})
-	}
+	runOnBothVersions(t, func(t *testing.T, f fixture) {
+		delivered, undelivered := f.sendBatch(0, 2, 1), f.sendBatch(0, 1000)
+		f.Osprey.CommitRelays(f.fetchDelivery(delivered))
+		f.Osprey.CommitEmptyBlocks(1)
+		type message = protocol.RelayMessage
+		for name, testCase := range map[string]struct {
+			host   *ledgertest.Ledger
+			valid  *ledger.Relay
+			mutate func(*message)
+		}{
+			"batch under another index":   {f.Osprey, f.fetchDelivery(delivered), func(m *message) { m.Batch.BatchIndex = 1 }},
+			"batch in another stream":     {f.Osprey, f.fetchDelivery(delivered), func(m *message) { m.Batch.StreamID += 2 }},
+			"batch with another ordering": {f.Osprey, f.fetchDelivery(undelivered), func(m *message) { m.Batch.Ordered = true }},
+			"batch with another sequence": {f.Osprey, f.fetchDelivery(undelivered), func(m *message) { m.Batch.FirstSequence++ }},
+			"batch with another age":      {f.Osprey, f.fetchDelivery(undelivered), func(m *message) { m.Batch.SourceHeight-- }},
+			"higher watermark":            {f.Osprey, f.fetchPruning(), func(m *message) { m.SendState.SettledBelow = 1 }},
+			"receipt with a cleared bit":  {f.Kestrel, f.fetchAcknowledgement(delivered), func(m *message) { m.Receipt = protocol.Bitmap{0} }},
+			"receipt of another batch":    {f.Kestrel, f.fetchAcknowledgement(delivered), func(m *message) { m.Batch.BatchID = undelivered }},
+			"receipt at another height":   {f.Kestrel, f.fetchAcknowledgement(delivered), func(m *message) { m.Height-- }},
+			"membership as absence":       {f.Kestrel, f.fetchAcknowledgement(delivered), func(m *message) { m.Kind = protocol.RelayTimeoutBatch }},
+			"absence as an empty receipt": {f.Kestrel, f.fetchTimeout(undelivered), func(m *message) { m.Kind = protocol.RelayAcknowledgeBatch }},
+			"absence of another batch":    {f.Kestrel, f.fetchTimeout(undelivered), func(m *message) { m.Batch.BatchID = delivered }},
+		} {
+			t.Run(name, func(t *testing.T) {
+				mutated := testCase.valid.Message
+				testCase.mutate(&mutated)
+				relay, err := testCase.host.Parameters.PrepareEnvelope(mutated.Encode(), testCase.valid.Body)
+				if mutated.Batch.Ordered && protocol.IsSharedStream(mutated.Batch.StreamID) {
+					require.ErrorIs(t, err, ledger.ErrBodyMismatch)
+					return
+				}
+				require.NoError(t, err)
+				requireInvalidBlock(t, testCase.host, lightclient.ErrInvalidProof, relay)
+			})
+		}
+	})
 }
 
 func TestNomadUnknownHeightAndZeroRootProveNothing(t *testing.T) {
-	f := newFixture(t)
-	delivery := f.fetchDelivery(f.sendBatch(0, 1000))
-	require.ErrorIs(t, delivery.VerifyProof(protocol.Hash{}), lightclient.ErrInvalidProof)
-	require.NoError(t, delivery.VerifyProof(f.Kestrel.State().ProtocolRoot()), "a cached verification must not replace a verified height")
+	runOnBothVersions(t, func(t *testing.T, f fixture) {
+		delivery := f.fetchDelivery(f.sendBatch(0, 1000))
+		require.ErrorIs(t, delivery.VerifyProof(protocol.Hash{}), lightclient.ErrInvalidProof)
+		require.NoError(t, delivery.VerifyProof(f.Kestrel.State().ProtocolRoot()), "a cached verification must not replace a verified height")
 
-	_, err := f.Osprey.State().Execute(&ledger.Block{Relays: []*ledger.Relay{delivery}})
-	require.ErrorIs(t, err, counterparty.ErrUnknownHeight)
-	requireInvalidBlock(t, f.Kestrel, counterparty.ErrStaleHeight, f.Kestrel.FetchRelay(protocol.RelayKey{Kind: protocol.RelayTimeoutBatch}, 0))
+		_, err := f.Osprey.State().Execute(&ledger.Block{Relays: []*ledger.Relay{delivery}})
+		require.ErrorIs(t, err, counterparty.ErrUnknownHeight)
+		requireInvalidBlock(t, f.Kestrel, counterparty.ErrStaleHeight, f.Kestrel.FetchRelay(protocol.RelayKey{Kind: protocol.RelayTimeoutBatch}, 0))
 
-	f.Osprey.CommitRelays(f.Osprey.PrepareHeader(f.Kestrel.ForgeHeader(1, protocol.Trailer{})))
-	requireInvalidBlock(t, f.Osprey, lightclient.ErrInvalidProof, delivery)
+		f.Osprey.CommitRelays(f.Osprey.PrepareHeader(f.Kestrel.ForgeHeader(1, protocol.Trailer{})))
+		requireInvalidBlock(t, f.Osprey, lightclient.ErrInvalidProof, delivery)
+	})
 }
 
 func TestHuckleberryFailedTransactionAndAbandonedProposalEmitNoEvent(t *testing.T) {
-	f := newFixture(t)
-	abandoned := f.buildMixedBlock()
-	snapshot := encodeSnapshot(t, f.Kestrel.State())
-	require.Greater(t, len(f.Kestrel.State().Propose(abandoned, ledger.ProposalOptions{}).Result.Events), 1)
-	require.Equal(t, snapshot, encodeSnapshot(t, f.Kestrel.State()))
+	runOnBothVersions(t, func(t *testing.T, f fixture) {
+		abandoned := f.buildMixedBlock()
+		snapshot := encodeSnapshot(t, f.Kestrel.State())
+		require.Greater(t, len(f.Kestrel.State().Propose(abandoned, ledger.ProposalOptions{}).Result.Events), 1)
+		require.Equal(t, snapshot, encodeSnapshot(t, f.Kestrel.State()))
 
-	events := f.Kestrel.CommitBlock(&ledger.Block{Bundles: []*ledger.Bundle{buildTransferBundle(f.Kestrel, 0, 1)}}).Events
-	require.Len(t, events, 1)
-	require.Equal(t, protocol.EventBlockSummary, events[0].Kind)
+		events := f.Kestrel.CommitBlock(&ledger.Block{Bundles: []*ledger.Bundle{buildTransferBundle(f.Kestrel, 0, 1)}}).Events
+		require.Len(t, events, 1)
+		require.Equal(t, protocol.EventBlockSummary, events[0].Kind)
+	})
 }
 
 func TestASA2024007RepeatedTimeoutRefundsOnce(t *testing.T) {

@@ -13,8 +13,11 @@ import (
 // progress ranks the messages of one key: it is channel.Settlement.Progress for a settlement,
 // the new pruned_below of a RelayPruneReceipts, and otherwise 0.
 func (s *State) CheckRelay(relay *Relay) (progress uint64, err error) {
-	if relay.Message.Kind == protocol.RelayHeader {
-		if err := s.client.CheckHeaderVersion(relay.Message.Height, relay.header.Trailer.Version()); err != nil {
+	for _, header := range []*counterparty.Header{relay.header, relay.conflictingHeader} {
+		if header == nil {
+			break
+		}
+		if err := s.client.CheckHeaderVersion(header.Height(), header.Trailer.Version()); err != nil {
 			return 0, err
 		}
 	}

@@ -13,28 +13,30 @@ import (
 )
 
 func TestCheckRelayKeyComparesClaimedProgress(t *testing.T) {
-	f := newFixture(t)
-	id := f.sendBatch(0, 1, 1000)
-	f.Osprey.CommitEmptyBlocks(1)
-	state := f.Kestrel.CommitRelays(f.fetchTimeout(id)).State
-	for _, testCase := range []struct {
-		key      protocol.RelayKey
-		progress uint64
-		expected error
-	}{
-		{protocol.RelayKey{Kind: protocol.RelayHeader, Index: 1}, 0, counterparty.ErrKnownHeight},
-		{protocol.RelayKey{Kind: protocol.RelayHeader, Index: 2}, 0, nil},
-		{protocol.RelayKey{Kind: protocol.RelayEvidence, Index: 1}, 0, nil},
-		{protocol.RelayKey{Kind: protocol.RelayReceiveBatch}, 0, nil},
-		{protocol.RelayKey{Kind: protocol.RelayTimeoutBatch}, 1, channel.ErrNothingToSettle},
-		{protocol.RelayKey{Kind: protocol.RelayAcknowledgeBatch}, 2, nil},
-		{protocol.RelayKey{Kind: protocol.RelayAcknowledgeBatch, Index: 1}, 2, channel.ErrNotInFlight},
-		{protocol.RelayKey{Kind: protocol.RelayPruneReceipts}, 0, channel.ErrPruned},
-		{protocol.RelayKey{Kind: protocol.RelayPruneReceipts}, 1, nil},
-	} {
-		require.ErrorIs(t, state.CheckRelayKey(testCase.key, testCase.progress), testCase.expected, "%+v", testCase)
-	}
-	require.Equal(t, "malformed", ledger.GetRelayReason(state.CheckRelayKey(protocol.RelayKey{}, 0)))
+	runOnBothVersions(t, func(t *testing.T, f fixture) {
+		id := f.sendBatch(0, 1, 1000)
+		f.Osprey.CommitEmptyBlocks(1)
+		state := f.Kestrel.CommitRelays(f.fetchTimeout(id)).State
+		for _, testCase := range []struct {
+			key      protocol.RelayKey
+			progress uint64
+			expected error
+		}{
+			{protocol.RelayKey{Kind: protocol.RelayHeader, Index: 1}, 0, counterparty.ErrKnownHeight},
+			{protocol.RelayKey{Kind: protocol.RelayHeader, Index: 2}, 0, nil},
+			{protocol.RelayKey{Kind: protocol.RelayEvidence, Index: 1}, 0, nil},
+			{protocol.RelayKey{Kind: protocol.RelayReceiveBatch}, 0, nil},
+			{protocol.RelayKey{Kind: protocol.RelayTimeoutBatch}, 1, channel.ErrNothingToSettle},
+			{protocol.RelayKey{Kind: protocol.RelayAcknowledgeBatch}, 2, nil},
+			{protocol.RelayKey{Kind: protocol.RelayAcknowledgeBatch, Index: 1}, 2, channel.ErrNotInFlight},
+			{protocol.RelayKey{Kind: protocol.RelayPruneReceipts}, 0, channel.ErrPruned},
+			{protocol.RelayKey{Kind: protocol.RelayPruneReceipts}, 1, nil},
+		} {
+			testCase.key.StreamID = id.StreamID
+			require.ErrorIs(t, state.CheckRelayKey(testCase.key, testCase.progress), testCase.expected, "%+v", testCase)
+		}
+		require.Equal(t, ledger.ReasonMalformed, ledger.GetRelayReason(state.CheckRelayKey(protocol.RelayKey{}, 0)))
+	})
 }
 
 func TestVerifyHeadersUsesGivenSet(t *testing.T) {

@@ -63,7 +63,7 @@ func (m *metadata) computeOpeningCost(transaction *Transaction) (cost protocol.A
 	if denom == unlistedDenom {
 		return transaction.fee, false
 	}
-	deposit, isDepositInRange := m.table.Denoms[denom].MinimumFee.Mul(m.table.Limits.ChannelDepositMultiplier)
+	deposit, isDepositInRange := m.table.Denoms[denom].MinimumFee.Mul(m.getDepositMultiplier())
 	cost, ok = deposit.Add(transaction.fee)
 	return cost, ok && isDepositInRange
 }

@@ -16,6 +16,8 @@ var (
 	receiverAddress = ledgertest.DeriveAccountKey(1).Address()
 )
 
+var minimumFee = protocol.NewAmount(ledgertest.MinimumFee)
+
 const (
 	nativeDenom    = "ukes"
 	voucherDenom   = "kestrel/ukes"
@@ -30,6 +32,65 @@ type fixture struct {
 
 func newFixture(t testing.TB) fixture {
 	return fixture{Pair: ledgertest.NewPair(t, ledgertest.Options{}), t: t}
+}
+
+func newVersion1Fixture(t testing.TB) fixture {
+	return fixture{Pair: ledgertest.NewPair(t, ledgertest.Options{Version: protocol.Version1}), t: t}
+}
+
+// runOnBothVersions is for the rules that the versions share.
+func runOnBothVersions(t *testing.T, test func(t *testing.T, f fixture)) {
+	t.Run("version1", func(t *testing.T) { test(t, newVersion1Fixture(t)) })
+	t.Run("version2", func(t *testing.T) { test(t, newFixture(t)) })
+}
+
+// getFirstBatchID returns the ID of the first batch of channel 0.
+func (f fixture) getFirstBatchID() protocol.BatchID {
+	if f.Kestrel.State().Version() == protocol.Version1 {
+		return protocol.BatchID{}
+	}
+	return protocol.BatchID{StreamID: unorderedStreamID}
+}
+
+var (
+	unorderedStreamID = protocol.BuildStreamID(0, false)
+	orderedStreamID   = protocol.BuildStreamID(0, true)
+)
+
+func buildOpenChannel(host *ledgertest.Ledger) *protocol.OpenChannel {
+	return &protocol.OpenChannel{Ordered: true, Shared: true, FeeDenom: host.Parameters.Denoms[0].Name, Fee: minimumFee}
+}
+
+func buildCloseChannel(channelID uint64) *protocol.CloseChannel {
+	return &protocol.CloseChannel{ChannelID: channelID, FeeDenom: nativeDenom, Fee: minimumFee}
+}
+
+// signTransfer returns a transfer of transferAmount by account 0.
+func signTransfer(host *ledgertest.Ledger, channelID uint64) protocol.SignedTransaction {
+	transfer := host.BuildTransfer(transferAmount)
+	transfer.ChannelID = channelID
+	return host.SignOperation(0, transfer)
+}
+
+// sumValidatorFees returns what the proposer and the validators have earned in nativeDenom.
+func sumValidatorFees(host *ledgertest.Ledger) uint64 {
+	sum := host.GetBalance(ledgertest.ProposerAddress, nativeDenom)
+	for _, validator := range host.State().Validators() {
+		sum += host.GetBalance(validator.PublicKey.Address(), nativeDenom)
+	}
+	return sum
+}
+
+// executeInSteps executes block one bundle at a time, and hashes after each.
+func executeInSteps(t require.TestingT, parent *ledger.State, block *ledger.Block) *ledger.Result {
+	execution := parent.StartExecution()
+	for _, bundle := range block.Bundles {
+		require.NoError(t, execution.AddBundles([]*ledger.Bundle{bundle}))
+		execution.HashChanges()
+	}
+	result, err := execution.Finish(block.Proposer, block.Relays)
+	require.NoError(t, err)
+	return result
 }
 
 // sendBatch commits one transfer of transferAmount for each of timeoutHeights.
@@ -71,7 +132,7 @@ func (f fixture) fetchTimeout(id protocol.BatchID) *ledger.Relay {
 }
 
 func (f fixture) fetchPruning() *ledger.Relay {
-	return fetchLatestRelay(f.Osprey, protocol.RelayPruneReceipts, protocol.BatchID{})
+	return fetchLatestRelay(f.Osprey, protocol.RelayPruneReceipts, f.getFirstBatchID())
 }
 
 func (f fixture) getSendState(streamID uint64) protocol.SendState {

@@ -41,15 +41,15 @@ const (
 var laneProperties = [laneCount]struct {
 	name     string
 	maxItems int
-	// sixteenths is the lane's maximum share of ProposalOptions.MaxBytes. The relay lanes leave at
-	// least five sixteenths to user transactions.
+	// sixteenths is the lane's maximum share of ProposalOptions.MaxBytes. The shares add up to
+	// the whole, so the order in which the lanes are filled does not matter.
 	sixteenths int64
 }{
 	headerLane:      {"header", MaxBlockHeaders, 1},
 	deliveryLane:    {"delivery", MaxBlockBatches, 7},
 	settlementLane:  {"settlement", MaxBlockBatches, 2},
 	pruningLane:     {"pruning", MaxBlockPrunings, 1},
-	transactionLane: {"transaction", MaxBlockBundles, 16},
+	transactionLane: {"transaction", MaxBlockBundles, 5},
 }
 
 func (r *Relay) getLane() lane { return getLane(r.Message.Kind) }

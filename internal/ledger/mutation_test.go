@@ -13,7 +13,9 @@ import (
 
 // mutation removes or weakens one rule in the source of package channel.
 type mutation struct {
-	name            string
+	name string
+	// scenario is the one of the property test that must fail.
+	scenario        string
 	fileName        string
 	original        string
 	mutated         string
@@ -23,11 +25,18 @@ type mutation struct {
 // The timeout mutations are off by two blocks, the smallest unsafe error: a proof from height h
 // already reflects the deliveries of block h, which leaves one block of margin.
 var mutations = []mutation{
-	{"no pruned_below check", "receive.go", "id.BatchIndex < state.PrunedBelow", "false && id.BatchIndex < state.PrunedBelow", "P[23] is broken"},
-	{"late receive", "receive.go", "blockHeight < timeoutHeight", "blockHeight < timeoutHeight+2", "P[23] is broken"},
-	{"early timeout", "settle.go", "proofHeight >= timeoutHeight", "proofHeight+2 >= timeoutHeight", "P[23] is broken"},
-	{"no settled check", "settle.go", "case batch.Settled.IsSet(index):", "", "P[23] is broken"},
-	{"no order check", "receive.go", "!header.Ordered || header.FirstSequence", "true || header.FirstSequence", "P[24] is broken"},
+	{"no pruned_below check", "version2", "receive.go", "id.BatchIndex < state.PrunedBelow", "false && id.BatchIndex < state.PrunedBelow", "P[23] is broken"},
+	{"late receive", "version2", "receive.go", "blockHeight < timeoutHeight", "blockHeight < timeoutHeight+2", "P[23] is broken"},
+	{"early timeout", "version2", "settle.go", "proofHeight >= timeoutHeight", "proofHeight+2 >= timeoutHeight", "P[23] is broken"},
+	{"no settled check", "version2", "settle.go", "case batch.Settled.IsSet(index):", "", "P[23] is broken|supply invariant is broken"},
+	{"no version 1 order check", "version1", "version1.go", "!header.Ordered || header.FirstSequence", "true || header.FirstSequence", "P[124] is broken"},
+	{"no stream order", "version2", "receive.go", "header.BatchIndex != state.NextSequence", "false && state.NextSequence == 0", "P1 is broken"},
+	{"no sequence check", "version2", "receive.go", "header.Ordered && !v.continuesChannel(&delivery, run)", "false", "P[24] is broken"},
+	{"no empty receipt", "version2", "receive.go", "return delivery, nil",
+		"if delivery.Credited.Count() == 0 { return delivery, ErrExpired }; return delivery, nil", "P1 is broken"},
+	{"deletion without a receipt", "version2", "settle.go", "message.Kind == protocol.RelayAcknowledgeBatch", "true", "state is left behind"},
+	{"marker overtakes an old epoch", "recovery", "epoch.go", "channel.hasDeferredMarker = true", "", "P1 is broken|state is left behind"},
+	{"no wait for version 1 packets", "upgrade", "channel.go", "case c.hasVersion1Packets:", "case false:", "P[14] is broken"},
 }
 
 func TestPropertyTestCatchesMutations(t *testing.T) {
@@ -38,7 +47,8 @@ func TestPropertyTestCatchesMutations(t *testing.T) {
 		t.Run(mutation.name, func(t *testing.T) {
 			t.Parallel()
 			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, mutation), "-vet=off", "-count=1",
-				"-run", "^TestPromisesHoldUnderArbitraryRelaying$", ".", "-rapid.nofailfile", "-rapid.shrinktime=0").CombinedOutput()
+				"-run", "^TestPromisesHoldUnderArbitraryRelaying$/^"+mutation.scenario+"$", ".",
+				"-rapid.nofailfile", "-rapid.shrinktime=0").CombinedOutput()
 			require.Error(t, err, "the property test passed")
 			require.Regexp(t, mutation.expectedFailure, string(output))
 		})
@@ -47,7 +57,7 @@ func TestPropertyTestCatchesMutations(t *testing.T) {
 
 // writeOverlay returns the path of a file for go test -overlay that applies mutation.
 func writeOverlay(t *testing.T, mutation mutation) string {
-	sourcePath, err := filepath.Abs(filepath.Join("..", "channel", mutation.fileName))
+	sourcePath, err := filepath.Abs(filepath.Join("channel", mutation.fileName))
 	require.NoError(t, err)
 	source, err := os.ReadFile(sourcePath)
 	require.NoError(t, err)

@@ -11,16 +11,17 @@ import (
 )
 
 func TestOrderedBatchWaitsForPredecessor(t *testing.T) {
-	f := newFixture(t)
-	channelID := f.openOrderedChannel(false)
-	first, second := f.sendBatch(channelID, 1000), f.sendBatch(channelID, 1000)
+	runOnBothVersions(t, func(t *testing.T, f fixture) {
+		channelID := f.openOrderedChannel(false)
+		first, second := f.sendBatch(channelID, 1000), f.sendBatch(channelID, 1000)
 
-	requireNoEffect(t, f.Osprey, channel.ErrAwaitsPredecessor, f.fetchDelivery(second))
-	require.Equal(t, 2, f.Osprey.CommitRelays(f.fetchDelivery(first), f.fetchDelivery(second)).Counts.CreditedPackets)
+		requireNoEffect(t, f.Osprey, channel.ErrAwaitsPredecessor, f.fetchDelivery(second))
+		require.Equal(t, 2, f.Osprey.CommitRelays(f.fetchDelivery(first), f.fetchDelivery(second)).Counts.CreditedPackets)
+	})
 }
 
-func TestExpiredPacketStopsOrderedChannel(t *testing.T) {
-	f := newFixture(t)
+func TestExpiredPacketStopsVersion1OrderedChannel(t *testing.T) {
+	f := newVersion1Fixture(t)
 	channelID := f.openOrderedChannel(false)
 	first, second := f.sendBatch(channelID, 1000, 1, 1000), f.sendBatch(channelID, 1000)
 
@@ -41,33 +42,38 @@ func TestExpiredPacketStopsOrderedChannel(t *testing.T) {
 }
 
 func TestPacketsBelowClosedAtRemainDeliverable(t *testing.T) {
-	f := newFixture(t)
-	channelID := f.openOrderedChannel(false)
-	first, second := f.sendBatch(channelID, 1000, 2), f.sendBatch(channelID, 1)
-	f.Osprey.CommitEmptyBlocks(1)
-	f.Kestrel.CommitRelays(f.fetchTimeout(second))
-	require.EqualValues(t, 2, f.getSendState(channelID).ClosedAt)
-	requireNoEffect(t, f.Kestrel, channel.ErrNothingToSettle, f.fetchTimeout(first))
+	runOnBothVersions(t, func(t *testing.T, f fixture) {
+		channelID := f.openOrderedChannel(false)
+		first, second := f.sendBatch(channelID, 1000, 2), f.sendBatch(channelID, 1)
+		f.Osprey.CommitEmptyBlocks(1)
+		f.Kestrel.CommitRelays(f.fetchTimeout(second))
+		require.EqualValues(t, 2, f.Kestrel.State().Channels().GetClosedAt(channelID))
+		requireNoEffect(t, f.Kestrel, channel.ErrNothingToSettle, f.fetchTimeout(first))
 
-	f.RelayUntilIdle()
-	require.EqualValues(t, transferAmount, f.Osprey.GetBalance(receiverAddress, voucherDenom))
-	require.EqualValues(t, 1, f.getSendState(channelID).ClosedAt, "a later refund of an earlier sequence lowers closed_at")
+		f.Osprey.CommitEmptyBlocks(1)
+		f.Kestrel.CommitRelays(f.fetchTimeout(first))
+		require.EqualValues(t, 1, f.Kestrel.State().Channels().GetClosedAt(channelID), "a refund of an earlier sequence lowers closed_at")
+		f.RelayUntilIdle()
+		require.EqualValues(t, transferAmount, f.Osprey.GetBalance(receiverAddress, voucherDenom))
+	})
 }
 
 func TestOnlyOpenerSendsOnUnsharedOrderedChannel(t *testing.T) {
-	f := newFixture(t)
-	transfer := f.Kestrel.BuildTransfer(1)
-	transfer.ChannelID = f.openOrderedChannel(false)
-	require.ErrorContains(t, requireSkipped(t, f.Kestrel, protocol.CodeUnauthorized, f.Kestrel.SignOperation(2, transfer)), "opener")
+	runOnBothVersions(t, func(t *testing.T, f fixture) {
+		transfer := f.Kestrel.BuildTransfer(1)
+		transfer.ChannelID = f.openOrderedChannel(false)
+		require.ErrorContains(t, requireSkipped(t, f.Kestrel, protocol.CodeUnauthorized, f.Kestrel.SignOperation(2, transfer)), "opener")
 
-	transfer.ChannelID = f.openOrderedChannel(true)
-	require.Equal(t, 1, f.Kestrel.CommitTransactions(f.Kestrel.SignOperation(2, transfer)).Counts.SentPackets)
+		transfer.ChannelID = f.openOrderedChannel(true)
+		require.Equal(t, 1, f.Kestrel.CommitTransactions(f.Kestrel.SignOperation(2, transfer)).Counts.SentPackets)
+	})
 }
 
 func TestRefundDoesNotCloseUnorderedChannel(t *testing.T) {
-	f := newFixture(t)
-	id := f.sendBatch(0, 1)
-	f.Osprey.CommitEmptyBlocks(1)
-	f.Kestrel.CommitRelays(f.fetchTimeout(id))
-	require.Equal(t, protocol.NeverClosed, f.getSendState(0).ClosedAt)
+	runOnBothVersions(t, func(t *testing.T, f fixture) {
+		id := f.sendBatch(0, 1)
+		f.Osprey.CommitEmptyBlocks(1)
+		f.Kestrel.CommitRelays(f.fetchTimeout(id))
+		require.Equal(t, protocol.NeverClosed, f.Kestrel.State().Channels().GetClosedAt(0))
+	})
 }

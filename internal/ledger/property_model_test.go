@@ -2,10 +2,11 @@ package ledger_test
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/stretchr/testify/require"
-	"pgregory.net/rapid"
 
+	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -15,15 +16,29 @@ type channelKey struct {
 	channelID uint64
 }
 
+type channelRecord struct {
+	ordered bool
+	deposit int64
+	packets []*packetRecord // by sequence
+	closed  bool
+	deleted bool
+}
+
+// packetKey is a packet's position in its stream.
 type packetKey struct {
-	channelKey
-	sequence uint64
+	sourceID string
+	protocol.BatchID
+	index int
 }
 
 type packetRecord struct {
 	protocol.Packet
-	credited, acknowledged, refunded bool
+	channel *channelRecord
+	// delivered means that the packet's batch has had a receipt.
+	delivered, credited, acknowledged, refunded bool
 }
+
+func (p *packetRecord) isSettled() bool { return p.acknowledged || p.refunded }
 
 type balanceKey struct {
 	address protocol.Address
@@ -33,27 +48,31 @@ type balanceKey struct {
 // promiseModel checks the promises from the blocks' events, and computes from those events the
 // balances that each state must have.
 type promiseModel struct {
-	t              *rapid.T
-	hosts          []*ledgertest.Ledger
+	t     ledgertest.T
+	hosts []*ledgertest.Ledger
+	// allowsFreezing is for a history with evidence. Otherwise only governance may freeze a client.
+	allowsFreezing bool
+
 	checkedHeights map[string]uint64               // by ledger ID
 	balances       map[string]map[balanceKey]int64 // by ledger ID
 	executedIDs    map[protocol.Hash]bool
+	channels       map[channelKey]*channelRecord
 	packets        map[packetKey]*packetRecord
-	nextSequences  map[channelKey]uint64 // of ordered channels
 }
 
-func newPromiseModel(t *rapid.T, hosts []*ledgertest.Ledger) *promiseModel {
+func newPromiseModel(t ledgertest.T, pair *ledgertest.Pair) *promiseModel {
 	model := &promiseModel{
 		t:              t,
-		hosts:          hosts,
+		hosts:          []*ledgertest.Ledger{pair.Kestrel, pair.Osprey},
 		checkedHeights: map[string]uint64{},
 		balances:       map[string]map[balanceKey]int64{},
 		executedIDs:    map[protocol.Hash]bool{},
+		channels:       map[channelKey]*channelRecord{},
 		packets:        map[packetKey]*packetRecord{},
-		nextSequences:  map[channelKey]uint64{},
 	}
-	for _, host := range hosts {
+	for _, host := range model.hosts {
 		model.balances[host.ID] = collectBalances(host.GetBlock(0))
+		model.channels[channelKey{host.ID, 0}] = new(channelRecord)
 	}
 	return model
 }
@@ -73,97 +92,14 @@ func collectBalances(block *ledgertest.FinalizedBlock) map[balanceKey]int64 {
 	return balances
 }
 
-func buildPacketKey(sourceID string, batch *protocol.BatchHeader, index int) packetKey {
-	return packetKey{channelKey{sourceID, batch.StreamID}, batch.FirstSequence + uint64(index)}
-}
-
 func (m *promiseModel) checkNewBlocks() {
 	for _, host := range m.hosts {
 		for m.checkedHeights[host.ID] < host.Height() {
 			m.checkedHeights[host.ID]++
-			block := host.GetBlock(m.checkedHeights[host.ID])
-			m.recordCredits(host, block)
-			m.recordSettlements(host, block)
-			m.recordTransactions(host, block)
-			m.checkBalances(host, block)
+			checker := blockChecker{promiseModel: m, host: host, height: m.checkedHeights[host.ID]}
+			checker.checkBlock()
 		}
 		m.checkVouchersAreBacked(host)
-	}
-}
-
-// recordTransactions takes each packet from the signed transaction, not from the source's batch.
-func (m *promiseModel) recordTransactions(host *ledgertest.Ledger, block *ledgertest.FinalizedBlock) {
-	signed := map[protocol.Hash]protocol.SignedTransaction{}
-	for _, bundle := range block.Block.Bundles {
-		for _, transaction := range bundle.Transactions {
-			signed[transaction.ID] = transaction.Encoded
-		}
-	}
-	batches := map[protocol.BatchID]*protocol.BatchHeader{}
-	for _, event := range ledgertest.DecodeEvents[*protocol.BatchSent](m.t, block) {
-		batches[event.Batch.BatchID] = &event.Batch
-	}
-	for _, event := range ledgertest.DecodeEvents[*protocol.TransactionsIncluded](m.t, block) {
-		for _, included := range event.Transactions {
-			transaction, err := protocol.DecodeTransaction(signed[included.ID])
-			require.NoError(m.t, err)
-			require.False(m.t, m.executedIDs[included.ID], "transaction %s is executed twice", included.ID)
-			m.executedIDs[included.ID] = true
-			balances, sender := m.balances[host.ID], transaction.Signer.Address()
-			switch operation := transaction.Operation.(type) {
-			case *protocol.OpenChannel:
-				balances[balanceKey{sender, operation.FeeDenom}] -= convertAmount(operation.Fee)
-				balances[balanceKey{ledgertest.ProposerAddress, operation.FeeDenom}] += convertAmount(operation.Fee)
-			case *protocol.Transfer:
-				fee := convertAmount(operation.Fee)
-				balances[balanceKey{sender, operation.Denom}] -= convertAmount(operation.Amount) + fee
-				balances[balanceKey{ledgertest.ProposerAddress, operation.Denom}] += fee - 2*(fee/3)
-				m.packets[buildPacketKey(host.ID, batches[included.BatchID], included.PacketIndex)] = &packetRecord{Packet: operation.BuildPacket(sender)}
-			}
-		}
-	}
-}
-
-func (m *promiseModel) recordCredits(host *ledgertest.Ledger, block *ledgertest.FinalizedBlock) {
-	for _, event := range ledgertest.DecodeEvents[*protocol.BatchReceived](m.t, block) {
-		for index := range event.Batch.PacketCount {
-			if !event.Credited.IsSet(index) {
-				continue
-			}
-			key := buildPacketKey(host.Counterparty.ID, &event.Batch, index)
-			packet := m.packets[key]
-			require.False(m.t, packet.credited, "P2 is broken: packet %v is credited twice", key)
-			require.False(m.t, packet.refunded, "P2 is broken: packet %v is refunded and credited", key)
-			packet.credited = true
-			if event.Batch.Ordered {
-				require.Equal(m.t, m.nextSequences[key.channelKey], key.sequence, "P4 is broken: packet %v is out of order", key)
-				m.nextSequences[key.channelKey]++
-			}
-			denom := host.Parameters.Inbound().ConvertDenom(packet.Denom)
-			m.balances[host.ID][balanceKey{packet.Receiver, denom}] += convertAmount(packet.Amount)
-			m.balances[host.ID][balanceKey{event.FeeReceiver, denom}] += convertAmount(packet.Fee)
-		}
-	}
-}
-
-func (m *promiseModel) recordSettlements(host *ledgertest.Ledger, block *ledgertest.FinalizedBlock) {
-	for _, event := range ledgertest.DecodeEvents[*protocol.BatchSettled](m.t, block) {
-		for index := range event.Batch.PacketCount {
-			acknowledged, refunded := event.Acknowledged.IsSet(index), event.Refunded.IsSet(index)
-			if !acknowledged && !refunded {
-				continue
-			}
-			key := buildPacketKey(host.ID, &event.Batch, index)
-			packet := m.packets[key]
-			require.False(m.t, packet.acknowledged || packet.refunded, "P2 is broken: packet %v is settled twice", key)
-			require.True(m.t, acknowledged == packet.credited && refunded != packet.credited,
-				"P2 is broken: packet %v has credited=%t, acknowledged=%t, refunded=%t", key, packet.credited, acknowledged, refunded)
-			packet.acknowledged, packet.refunded = acknowledged, refunded
-			m.balances[host.ID][balanceKey{event.FeeReceiver, packet.Denom}] += convertAmount(packet.Fee)
-			if refunded {
-				m.balances[host.ID][balanceKey{packet.Sender, packet.Denom}] += convertAmount(packet.Amount) + convertAmount(packet.Fee)
-			}
-		}
 	}
 }
 
@@ -172,7 +108,16 @@ func (m *promiseModel) checkBalances(host *ledgertest.Ledger, block *ledgertest.
 	maps.DeleteFunc(expected, func(_ balanceKey, balance int64) bool { return balance == 0 })
 	require.Equal(m.t, expected, collectBalances(block))
 	requireSupplyInvariant(m.t, block.State)
-	require.False(m.t, block.State.Client().IsFrozen(), "P3 is broken: a proven packet exceeded the escrow")
+}
+
+// getEscrow returns what backs host's voucher at a height of the counterparty.
+func getEscrow(host *ledgertest.Ledger, voucher string, height uint64) protocol.Amount {
+	block := host.Counterparty.GetBlock(height)
+	denom := host.Parameters.Outbound().ConvertDenom(voucher)
+	if block.State.LedgerParameters().FindDenom(denom) == nil {
+		return protocol.Amount{}
+	}
+	return block.GetSupply(denom).Escrowed
 }
 
 // checkVouchersAreBacked compares host's latest voucher supply with the escrow at every counterparty
@@ -183,24 +128,60 @@ func (m *promiseModel) checkVouchersAreBacked(host *ledgertest.Ledger) {
 			continue
 		}
 		for height := host.State().Client().LatestHeight(); height <= host.Counterparty.Height(); height++ {
-			escrowed := host.Counterparty.GetBlock(height).GetSupply(host.Parameters.Outbound().ConvertDenom(supply.Denom)).Escrowed
-			require.LessOrEqual(m.t, convertAmount(supply.Total), convertAmount(escrowed), "P3 is broken for %s at counterparty height %d", supply.Denom, height)
+			require.LessOrEqual(m.t, convertAmount(supply.Total), convertAmount(getEscrow(host, supply.Denom, height)),
+				"P3 is broken for %s at counterparty height %d", supply.Denom, height)
 		}
 	}
 }
 
-func (m *promiseModel) checkFullySettled() {
+// relayPending proposes a block of the messages that an honest relayer would send to host, and counts them.
+func (m *promiseModel) relayPending(host *ledgertest.Ledger) int {
+	relays := host.ListPendingRelays()
+	if len(relays) > 0 {
+		host.CommitProposal(host.BuildRelayBlock(relays...), ledger.ProposalOptions{})
+		m.checkNewBlocks()
+	}
+	return len(relays)
+}
+
+// finishTransfers requires that one honest relayer settles every packet, once the declined ones have expired, and
+// that nothing is left behind.
+func (m *promiseModel) finishTransfers() {
+	const maxRoundCount = 200
+	for _, idleBlockCount := range []int{1, longTimeoutBlocks} {
+		for _, host := range m.hosts {
+			host.CommitEmptyBlocks(idleBlockCount)
+		}
+		m.checkNewBlocks()
+		for roundCount := 0; m.relayPending(m.hosts[0])+m.relayPending(m.hosts[1]) > 0; roundCount++ {
+			require.Less(m.t, roundCount, maxRoundCount, "P1 is broken: relaying does not terminate")
+		}
+	}
 	for key, packet := range m.packets {
-		require.True(m.t, packet.acknowledged || packet.refunded, "P1 is broken: packet %v is not settled", key)
+		require.True(m.t, packet.isSettled(), "P1 is broken: packet %v is not settled", key)
 	}
 	for _, host := range m.hosts {
-		require.Zero(m.t, host.State().Channels().LiveCounts())
-		counterpartyBlock := host.Counterparty.GetBlock(host.Counterparty.Height())
-		for _, supply := range host.State().ListSupplies() {
-			require.Zero(m.t, supply.HeldFees)
-			if protocol.IsVoucherDenom(supply.Denom) {
-				require.Equal(m.t, supply.Total, counterpartyBlock.GetSupply(host.Parameters.Outbound().ConvertDenom(supply.Denom)).Escrowed)
-			}
+		m.checkNothingIsLeft(host)
+	}
+}
+
+func (m *promiseModel) checkNothingIsLeft(host *ledgertest.Ledger) {
+	channels := host.State().Channels()
+	require.Zero(m.t, channels.LiveCounts(), "state is left behind")
+	deposits := map[string]int64{}
+	for channelID := range channels.NextChannelID() {
+		record := m.channels[channelKey{host.ID, channelID}]
+		outgoing, exists := channels.GetChannel(channelID)
+		_, hasEnd := host.Counterparty.State().Channels().GetChannelEnd(channelID)
+		require.Equal(m.t, record.deleted, !exists)
+		require.False(m.t, record.closed && (exists || hasEnd), "state is left behind by closed channel %d", channelID)
+		deposits[outgoing.Deposit.Denom] += convertAmount(outgoing.Deposit.Amount)
+	}
+	for _, supply := range host.State().ListSupplies() {
+		remainder := convertAmount(supply.HeldFees) - deposits[supply.Denom]
+		require.True(m.t, slices.Contains([]int64{0, 1}, remainder), "%d held %s are neither deposits nor fractions", remainder, supply.Denom)
+		if protocol.IsVoucherDenom(supply.Denom) {
+			require.Equal(m.t, supply.Total, getEscrow(host, supply.Denom, host.Counterparty.Height()))
 		}
 	}
 }

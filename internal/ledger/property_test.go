@@ -1,7 +1,9 @@
 package ledger_test
 
 import (
+	"bytes"
 	"flag"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -15,8 +17,31 @@ import (
 
 const (
 	simulationAccountCount = 3
-	simulationBlockCount   = 50
+	simulationBlockCount   = 60
+	// longTimeoutBlocks lets most packets outlive a history, and declined ones expire after it.
+	longTimeoutBlocks = 40
 )
+
+// scenario selects what a history has besides transfers and channels.
+type scenario struct {
+	name    string
+	version protocol.Version
+	// upgrades lets each ledger activate version 2 at a height of its own.
+	upgrades bool
+	// governsDenoms lists and pauses denoms, and changes fees, deposits and flow limits.
+	governsDenoms bool
+	// recovers freezes and recovers light clients, also after a fork.
+	recovers bool
+}
+
+var scenarios = []scenario{
+	{name: "version1", version: protocol.Version1},
+	{name: "version2", version: protocol.Version2},
+	{name: "upgrade", version: protocol.Version1, upgrades: true},
+	{name: "governance", version: protocol.Version2, governsDenoms: true},
+	{name: "recovery", version: protocol.Version2, recovers: true},
+	{name: "combined", version: protocol.Version1, upgrades: true, governsDenoms: true, recovers: true},
+}
 
 // TestPromisesHoldUnderArbitraryRelaying runs transfers in both directions, on both orderings, while
 // a relayer delays, drops, reorders and replays every message with a proof from any height. The
@@ -27,95 +52,113 @@ func TestPromisesHoldUnderArbitraryRelaying(t *testing.T) {
 	if seed := flag.Lookup("rapid.seed").Value; seed.String() == "0" {
 		require.NoError(t, seed.Set("1"))
 	}
-	rapid.Check(t, func(t *rapid.T) {
-		pair := ledgertest.NewPair(t, ledgertest.Options{ValidatorCount: 1, AccountCount: simulationAccountCount})
-		hosts := []*ledgertest.Ledger{pair.Kestrel, pair.Osprey}
-		model := newPromiseModel(t, hosts)
-		for _, host := range hosts {
-			host.CommitTransactions(host.SignOperation(0, buildOpenChannel(host)))
-		}
-		for range simulationBlockCount {
-			host := hosts[rapid.IntRange(0, 1).Draw(t, "host")]
-			commitRandomBlock(t, host)
-			model.checkNewBlocks()
-		}
-		for pair.RelayOnce() {
-			model.checkNewBlocks()
-		}
-		model.checkFullySettled()
-	})
+	for _, selected := range scenarios {
+		t.Run(selected.name, func(t *testing.T) {
+			t.Parallel()
+			rapid.Check(t, selected.runHistory)
+		})
+	}
 }
 
-func buildOpenChannel(host *ledgertest.Ledger) *protocol.OpenChannel {
-	return &protocol.OpenChannel{Ordered: true, Shared: true, FeeDenom: host.Parameters.Denoms[0].Name, Fee: protocol.NewAmount(ledgertest.MinimumFee)}
+// simulation is one history. Its choices are uniform, from a generator that rapid seeds, because rapid's own
+// bias toward small values would make the rare operations either dominant or absent.
+type simulation struct {
+	scenario
+	*promiseModel
+	random *rand.Rand
 }
 
-func commitRandomBlock(t *rapid.T, host *ledgertest.Ledger) {
+func (s scenario) runHistory(t *rapid.T) {
+	pair := ledgertest.NewPair(t, ledgertest.Options{Version: s.version, ValidatorCount: 2, AccountCount: simulationAccountCount})
+	history := &simulation{scenario: s, promiseModel: newPromiseModel(t, pair)}
+	history.random = rand.New(rand.NewChaCha8(protocol.HashBytes(rapid.SliceOfN(rapid.Byte(), 16, 16).Draw(t, "seed"))))
+	for _, host := range history.hosts {
+		host.CommitTransactions(host.SignOperation(0, buildOpenChannel(host)), host.SignOperation(1, buildOpenChannel(host)))
+	}
+	for range simulationBlockCount {
+		history.checkNewBlocks()
+		host := drawElement(history, history.hosts...)
+		if s.recovers && history.drawChance(15) {
+			history.forkCounterparty(host)
+		}
+		history.commitRandomBlock(host)
+	}
+	for _, host := range history.hosts {
+		history.checkNewBlocks()
+		if host.State().Client().IsFrozen() {
+			recoverClient(host)
+		}
+	}
+	history.finishTransfers()
+}
+
+func drawElement[E any](s *simulation, elements ...E) E {
+	return elements[s.random.IntN(len(elements))]
+}
+
+// drawChance returns true once in count calls.
+func (s *simulation) drawChance(count int) bool { return s.random.IntN(count) == 0 }
+
+// drawRecent returns a number up to latest, and favors those close to it.
+func (s *simulation) drawRecent(latest uint64) uint64 {
+	return latest - s.random.Uint64N(1+min(latest, drawElement(s, 0, 2, 6, latest)))
+}
+
+func (s *simulation) drawPastBlock(host *ledgertest.Ledger) *ledgertest.FinalizedBlock {
+	return host.GetBlock(1 + s.drawRecent(host.Height()-1))
+}
+
+func (s *simulation) commitRandomBlock(host *ledgertest.Ledger) {
 	candidates := &ledger.Block{Proposer: ledgertest.ProposerAddress}
-	for range rapid.IntRange(0, 5).Draw(t, "relay_count") {
-		if relay := drawRelay(t, host); relay != nil {
+	for range s.random.IntN(8) {
+		if relay := s.drawRelay(host); relay != nil {
 			candidates.Relays = append(candidates.Relays, relay, host.FetchHeader(relay.Message.Height))
 		}
 	}
-	var transactions []protocol.SignedTransaction
-	for range rapid.IntRange(0, 4).Draw(t, "transaction_count") {
-		transactions = append(transactions, host.SignOperation(drawAccountIndex(t), drawOperation(t, host)))
-	}
-	if len(transactions) > 0 {
+	for range s.random.IntN(3) {
+		transactions := make([]protocol.SignedTransaction, 1+s.random.IntN(4))
+		for index := range transactions {
+			transactions[index] = host.SignOperation(s.random.IntN(simulationAccountCount), s.drawOperation(host))
+		}
 		candidates.Bundles = append(candidates.Bundles, host.BuildBundle(transactions...))
 	}
-	replayedBlock := host.GetBlock(drawPastHeight(t, host)).Block
+	replayedBlock := s.drawPastBlock(host).Block
 	candidates.Bundles = slices.Concat(candidates.Bundles, replayedBlock.Bundles)
 	candidates.Relays = slices.Concat(candidates.Relays, replayedBlock.Relays)
-	host.CommitProposal(candidates, ledger.ProposalOptions{})
-}
-
-func drawAccountIndex(t *rapid.T) int {
-	return rapid.IntRange(0, simulationAccountCount-1).Draw(t, "account")
-}
-
-// drawPastHeight favors recent heights, because rapid favors small numbers.
-func drawPastHeight(t *rapid.T, host *ledgertest.Ledger) uint64 {
-	return host.Height() - rapid.Uint64Range(0, host.Height()-1).Draw(t, "age")
-}
-
-func drawChannelID(t *rapid.T, source *ledgertest.Ledger) uint64 {
-	channelCount := len(slices.Collect(source.State().Channels().Channels(0)))
-	return rapid.Uint64Range(0, uint64(channelCount-1)).Draw(t, "channel_id")
-}
-
-func drawOperation(t *rapid.T, host *ledgertest.Ledger) protocol.Operation {
-	if rapid.IntRange(0, 30).Draw(t, "operation") == 7 {
-		return buildOpenChannel(host)
+	parent := host.State()
+	block, _ := host.CommitProposal(candidates, ledger.ProposalOptions{})
+	if s.drawChance(10) {
+		s.checkRestoredExecution(parent, block)
 	}
-	return &protocol.Transfer{
-		Payment: protocol.Payment{
-			Receiver: ledgertest.DeriveAccountKey(drawAccountIndex(t)).Address(),
-			Denom:    rapid.SampledFrom(host.Parameters.Denoms).Draw(t, "denom").Name,
-			Amount:   protocol.NewAmount(rapid.Uint64Range(1, 1000).Draw(t, "amount")),
-			Fee:      protocol.NewAmount(rapid.Uint64Range(ledgertest.MinimumFee, 11).Draw(t, "fee")),
-		},
-		ChannelID:     drawChannelID(t, host),
-		TimeoutHeight: host.Counterparty.Height() + rapid.SampledFrom([]uint64{1000, 2, 3, 1000, 5, 1, 8, 0}).Draw(t, "timeout_blocks"),
-	}
+}
+
+// checkRestoredExecution executes block in steps, on a copy of parent from a snapshot.
+func (s *simulation) checkRestoredExecution(parent *ledger.State, block *ledgertest.FinalizedBlock) {
+	restored, err := ledger.ReadSnapshot(parent.Parameters(), bytes.NewReader(encodeSnapshot(s.t, parent)))
+	require.NoError(s.t, err)
+	require.Equal(s.t, block.Trailer, executeInSteps(s.t, restored, block.Block).Trailer)
 }
 
 // drawRelay returns any message that the counterparty could ever prove, or nil.
-func drawRelay(t *rapid.T, host *ledgertest.Ledger) *ledger.Relay {
-	kind := rapid.SampledFrom([]protocol.RelayKind{
-		protocol.RelayReceiveBatch, protocol.RelayAcknowledgeBatch, protocol.RelayTimeoutBatch, protocol.RelayPruneReceipts,
-	}).Draw(t, "kind")
-	source := host
-	if kind == protocol.RelayReceiveBatch || kind == protocol.RelayPruneReceipts {
-		source = host.Counterparty
+func (s *simulation) drawRelay(host *ledgertest.Ledger) *ledger.Relay {
+	key := protocol.RelayKey{Kind: drawElement(s, protocol.RelayReceiveBatch, protocol.RelayReceiveBatch,
+		protocol.RelayAcknowledgeBatch, protocol.RelayTimeoutBatch, protocol.RelayPruneReceipts)}
+	source := host.State().Channels()
+	destination := host.Counterparty.State().Channels()
+	if key.Kind == protocol.RelayReceiveBatch || key.Kind == protocol.RelayPruneReceipts {
+		source, destination = destination, source
 	}
-	outgoing, _ := source.State().Channels().GetChannel(drawChannelID(t, source))
-	lastIndex := max(outgoing.NextSequence, 1) - 1
-	key := protocol.RelayKey{Kind: kind, StreamID: outgoing.ID, Index: lastIndex - rapid.Uint64Range(0, lastIndex).Draw(t, "batch_age")}
-
-	message, body, err := host.Counterparty.GetBlock(drawPastHeight(t, host.Counterparty)).State.BuildRelayMessage(key)
+	streamCount := 0
+	for streamID, state := range source.Streams(0) {
+		if streamCount++; s.drawChance(streamCount) {
+			received, _ := destination.GetReceiveState(streamID)
+			key.StreamID = streamID
+			key.Index = drawElement(s, state.SettledBelow, received.NextSequence, s.drawRecent(max(state.NextBatchIndex, 1)-1))
+		}
+	}
+	message, body, err := s.drawPastBlock(host.Counterparty).State.BuildRelayMessage(key)
 	if err != nil {
-		require.ErrorIs(t, err, ledger.ErrNotProvable)
+		require.ErrorIs(s.t, err, ledger.ErrNotProvable)
 		return nil
 	}
 	message.FeeReceiver = ledgertest.RelayerAddress

@@ -15,8 +15,9 @@ const (
 	// laneBatchCount is how many batches of a backlogFixture fit one block.
 	laneBatchCount = 8
 	// recentBlockCount is the number of Kestrel blocks in one and a half Osprey intervals.
-	recentBlockCount = 9
-	distantTimeout   = 1000
+	recentBlockCount   = 9
+	paddedEnvelopeSize = 6000
+	distantTimeout     = 1000
 )
 
 // backlogFixture holds batches of equal size that compete for a small delivery lane.
@@ -28,7 +29,7 @@ type backlogFixture struct {
 // sendBatches commits batchCount source blocks with one batch each.
 func (f *backlogFixture) sendBatches(batchCount int, channelID, timeoutHeight uint64) (ids []protocol.BatchID) {
 	for range batchCount {
-		ids = append(ids, f.sendBatch(channelID, slices.Repeat([]uint64{timeoutHeight}, 100)...))
+		ids = append(ids, f.sendBatch(channelID, timeoutHeight))
 	}
 	f.batchIDs = append(f.batchIDs, ids...)
 	return ids
@@ -38,9 +39,14 @@ func (f *backlogFixture) sendBatches(batchCount int, channelID, timeoutHeight ui
 func (f *backlogFixture) deliverBlock() (delivered []protocol.BatchID) {
 	candidates := &ledger.Block{Relays: []*ledger.Relay{f.Osprey.FetchHeader(f.Kestrel.Height())}}
 	for _, id := range f.batchIDs {
-		candidates.Relays = append(candidates.Relays, f.fetchDelivery(id), f.fetchDelivery(id))
+		for range 2 {
+			// Proofs differ in size. A proposal only measures the envelope, so padding it makes all equal.
+			delivery := f.fetchDelivery(id)
+			delivery.Envelope = append(delivery.Envelope, make([]byte, paddedEnvelopeSize-len(delivery.Envelope))...)
+			candidates.Relays = append(candidates.Relays, delivery)
+		}
 	}
-	laneBytes := int64(candidates.Relays[1].Size()) * (2*laneBatchCount + 1) / 2
+	const laneBytes = paddedEnvelopeSize * (2*laneBatchCount + 1) / 2
 	block, _ := f.Osprey.CommitProposal(candidates, ledger.ProposalOptions{MaxBytes: laneBytes * 16 / 7})
 	for _, event := range ledgertest.DecodeEvents[*protocol.BatchReceived](f.t, block) {
 		delivered = append(delivered, event.Batch.BatchID)
@@ -74,8 +80,8 @@ func TestRecentBatchesFillALaneThatNoBacklogNeeds(t *testing.T) {
 	require.Equal(t, recent[:laneBatchCount], f.deliverBlock())
 }
 
-func TestRecentOrderedBatchWaitsOnlyForItsOwnChannel(t *testing.T) {
-	f := &backlogFixture{fixture: newFixture(t)}
+func TestRecentOrderedBatchWaitsOnlyForItsOwnStream(t *testing.T) {
+	f := &backlogFixture{fixture: newVersion1Fixture(t)}
 	backlogChannelID, otherChannelID := f.openOrderedChannel(false), f.openOrderedChannel(false)
 	backlog := f.sendBatches(laneBatchCount+recentBlockCount, backlogChannelID, distantTimeout)
 	other := f.sendBatches(2, otherChannelID, distantTimeout)

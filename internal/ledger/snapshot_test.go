@@ -8,25 +8,33 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 )
 
-func encodeSnapshot(t testing.TB, state *ledger.State) []byte {
+func encodeSnapshot(t require.TestingT, state *ledger.State) []byte {
 	var buffer bytes.Buffer
 	require.NoError(t, state.WriteSnapshot(&buffer))
 	return buffer.Bytes()
 }
 
 func TestRestoredStateExecutesLaterBlocksIdentically(t *testing.T) {
-	f := newFixture(t)
-	f.Kestrel.CommitBlock(f.buildMixedBlock())
-	replaceValidators(f.Kestrel, f.Kestrel.DeriveValidators(1, 4))
-	f.RelayUntilIdle()
-	f.Kestrel.CommitRelays(buildEvidence(f.Kestrel))
-	recoverClient(f.Kestrel)
+	runOnBothVersions(t, func(t *testing.T, f fixture) {
+		f.Kestrel.CommitBlock(f.buildMixedBlock())
+		replaceValidators(f.Kestrel, f.Kestrel.DeriveValidators(1, 4))
+		f.RelayUntilIdle()
+		f.Kestrel.CommitRelays(buildEvidence(f.Kestrel))
+		recoverClient(f.Kestrel)
 
-	for height := range f.Kestrel.Height() {
-		original, next := f.Kestrel.GetBlock(height).State, f.Kestrel.GetBlock(height+1)
-		restored, err := ledger.ReadSnapshot(f.Kestrel.Parameters, bytes.NewReader(encodeSnapshot(t, original)))
+		requireEverySnapshotContinues(t, f.Kestrel)
+	})
+}
+
+// requireEverySnapshotContinues executes each block on the restored state of its parent.
+func requireEverySnapshotContinues(t *testing.T, host *ledgertest.Ledger) {
+	for height := range host.Height() {
+		original := host.GetBlock(height).State
+		next := host.GetBlock(height + 1)
+		restored, err := ledger.ReadSnapshot(host.Parameters, bytes.NewReader(encodeSnapshot(t, original)))
 		require.NoError(t, err)
 		require.Equal(t, original.Channels().LiveCounts(), restored.Channels().LiveCounts())
 		require.Error(t, restored.VerifyTrailer(next.Trailer))
@@ -40,19 +48,20 @@ func TestRestoredStateExecutesLaterBlocksIdentically(t *testing.T) {
 
 // A snapshot has no checksum other than the two roots, so this also shows that they cover all state.
 func TestChangingAnyByteOfSnapshotIsDetected(t *testing.T) {
-	f := newFixture(t)
-	snapshot := encodeSnapshot(t, f.Kestrel.CommitBlock(f.buildMixedBlock()).State)
-	readSnapshot := func(encoded []byte) error {
-		_, err := ledger.ReadSnapshot(f.Kestrel.Parameters, bytes.NewReader(encoded))
-		return err
-	}
-	for index := range snapshot {
-		corrupted := bytes.Clone(snapshot)
-		corrupted[index] ^= 1
-		require.Error(t, readSnapshot(corrupted), "byte %d is changed", index)
-		require.Error(t, readSnapshot(snapshot[:index]), "truncated to %d bytes", index)
-	}
-	require.ErrorContains(t, readSnapshot(append(snapshot, 0)), "expected the end of the snapshot")
+	runOnBothVersions(t, func(t *testing.T, f fixture) {
+		snapshot := encodeSnapshot(t, f.Kestrel.CommitBlock(f.buildMixedBlock()).State)
+		readSnapshot := func(encoded []byte) error {
+			_, err := ledger.ReadSnapshot(f.Kestrel.Parameters, bytes.NewReader(encoded))
+			return err
+		}
+		for index := range snapshot {
+			corrupted := bytes.Clone(snapshot)
+			corrupted[index] ^= 1
+			require.Error(t, readSnapshot(corrupted), "byte %d is changed", index)
+			require.Error(t, readSnapshot(snapshot[:index]), "truncated to %d bytes", index)
+		}
+		require.ErrorContains(t, readSnapshot(append(snapshot, 0)), "expected the end of the snapshot")
+	})
 }
 
 func TestSnapshotOfOtherLedgerIsRefused(t *testing.T) {

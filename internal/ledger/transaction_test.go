@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"runtime"
 	"strings"
 	"testing"
 
@@ -39,26 +40,16 @@ func TestPrepareRejectsInvalidFields(t *testing.T) {
 	for name, testCase := range map[string]invalidTransfer{
 		"other ledger": {protocol.CodeWrongLedger, "ledger_id", "osprey",
 			func(transaction *protocol.Transaction, _ *protocol.Transfer) { transaction.LedgerID = "osprey" }},
-		"counterparty's name of a denom": {protocol.CodeUnknownDenom, "denom", "uosp",
-			func(_ *protocol.Transaction, transfer *protocol.Transfer) { transfer.Denom = "uosp" }},
-		"voucher of a native denom": {protocol.CodeUnknownDenom, "denom", voucherDenom,
-			func(_ *protocol.Transaction, transfer *protocol.Transfer) { transfer.Denom = voucherDenom }},
 		"zero amount": {protocol.CodeInvalidField, "amount", "0",
 			func(_ *protocol.Transaction, transfer *protocol.Transfer) { transfer.Amount = protocol.Amount{} }},
 		"amount plus fee overflows": {protocol.CodeInvalidField, "amount", maxAmountText,
 			func(_ *protocol.Transaction, transfer *protocol.Transfer) { transfer.Amount = maxAmount }},
-		"fee below the minimum": {protocol.CodeFeeTooLow, "fee", "2",
-			func(_ *protocol.Transaction, transfer *protocol.Transfer) { transfer.Fee = protocol.NewAmount(2) }},
 		"oversized memo": {protocol.CodeMalformed, "memo", "",
 			func(_ *protocol.Transaction, transfer *protocol.Transfer) { transfer.Memo = strings.Repeat("m", 257) }},
+		"memo has U+0000": {protocol.CodeInvalidField, "memo", "a\x00",
+			func(_ *protocol.Transaction, transfer *protocol.Transfer) { transfer.Memo = "a\x00" }},
 		"memo is not UTF-8": {protocol.CodeInvalidField, "memo", "\xff",
 			func(_ *protocol.Transaction, transfer *protocol.Transfer) { transfer.Memo = "\xff" }},
-		"free channel": {protocol.CodeFeeTooLow, "fee", "0", func(transaction *protocol.Transaction, _ *protocol.Transfer) {
-			transaction.Operation = &protocol.OpenChannel{FeeDenom: nativeDenom}
-		}},
-		"unknown fee denom": {protocol.CodeUnknownDenom, "fee_denom", "ueur", func(transaction *protocol.Transaction, _ *protocol.Transfer) {
-			transaction.Operation = &protocol.OpenChannel{FeeDenom: "ueur"}
-		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			host := newFixture(t).Kestrel
@@ -79,6 +70,20 @@ func TestExecutionSkipsInapplicableTransactions(t *testing.T) {
 			}},
 		"timeout at the light client's height": {protocol.CodeTimeoutPassed, "timeout_height", "5",
 			func(_ *protocol.Transaction, transfer *protocol.Transfer) { transfer.TimeoutHeight = 5 }},
+		"counterparty's name of a denom": {protocol.CodeUnknownDenom, "denom", "uosp",
+			func(_ *protocol.Transaction, transfer *protocol.Transfer) { transfer.Denom = "uosp" }},
+		"voucher of a native denom": {protocol.CodeUnknownDenom, "denom", voucherDenom,
+			func(_ *protocol.Transaction, transfer *protocol.Transfer) { transfer.Denom = voucherDenom }},
+		"fee below the minimum": {protocol.CodeFeeTooLow, "fee", "2",
+			func(_ *protocol.Transaction, transfer *protocol.Transfer) { transfer.Fee = protocol.NewAmount(2) }},
+		"free channel": {protocol.CodeFeeTooLow, "fee", "0", func(transaction *protocol.Transaction, _ *protocol.Transfer) {
+			transaction.Operation = &protocol.OpenChannel{FeeDenom: nativeDenom}
+		}},
+		"unknown fee denom": {protocol.CodeUnknownDenom, "fee_denom", "ueur", func(transaction *protocol.Transaction, _ *protocol.Transfer) {
+			transaction.Operation = &protocol.OpenChannel{FeeDenom: "ueur"}
+		}},
+		"timeout more than 30 days ahead": {protocol.CodeTimeoutTooFar, "timeout_height", "216006",
+			func(_ *protocol.Transaction, transfer *protocol.Transfer) { transfer.TimeoutHeight = 216_006 }},
 		"unknown channel": {protocol.CodeUnknownChannel, "channel_id", "1",
 			func(_ *protocol.Transaction, transfer *protocol.Transfer) { transfer.ChannelID = 1 }},
 		"expired": {protocol.CodeExpired, "valid_until_height", "1",
@@ -98,7 +103,8 @@ func TestExecutionSkipsInapplicableTransactions(t *testing.T) {
 func TestTransferAtEveryLimitIsAccepted(t *testing.T) {
 	host := newFixture(t).Kestrel
 	transfer := host.BuildTransfer(ledgertest.InitialBalance - ledgertest.MinimumFee)
-	transfer.Memo, transfer.TimeoutHeight = strings.Repeat("m", protocol.MaxMemoSize), 1
+	transfer.Memo = strings.Repeat("m", protocol.MaxMemoSize)
+	transfer.TimeoutHeight = host.Parameters.MaxTimeoutBlocks
 	transaction := host.BuildTransaction(transfer)
 	transaction.ValidUntilHeight = 1 + host.Parameters.MaxValidityBlocks
 	require.Empty(t, host.CommitTransactions(transaction.Sign(ledgertest.DeriveAccountKey(0))).Skipped)
@@ -145,11 +151,49 @@ func TestSendersTransactionsAreChargedInOrder(t *testing.T) {
 	require.Equal(t, transactions[1].ID(), skipped[0].ID)
 }
 
-func TestCreditedVouchersAreSpendableInSameBlock(t *testing.T) {
+func TestCreditedVouchersAreSpendableInSameBlockOnlyInVersion1(t *testing.T) {
+	runOnBothVersions(t, func(t *testing.T, f fixture) {
+		block := f.Osprey.BuildRelayBlock(f.fetchDelivery(f.sendBatch(0, 1000)))
+		transfer := f.Osprey.BuildTransfer(transferAmount - ledgertest.MinimumFee)
+		transfer.Denom = voucherDenom
+		block.Bundles = append(block.Bundles, f.Osprey.BuildBundle(f.Osprey.SignOperation(1, transfer)))
+		require.Equal(t, f.Osprey.State().Version() == protocol.Version1, len(f.Osprey.CommitBlock(block).Skipped) == 0)
+	})
+}
+
+func TestRelayMessagesCannotFailATransactionOfTheirBlock(t *testing.T) {
 	f := newFixture(t)
-	block := f.Osprey.BuildRelayBlock(f.fetchDelivery(f.sendBatch(0, 1000)))
-	transfer := f.Osprey.BuildTransfer(transferAmount - ledgertest.MinimumFee)
-	transfer.Denom = voucherDenom
-	block.Bundles = append(block.Bundles, f.Osprey.BuildBundle(f.Osprey.SignOperation(1, transfer)))
-	require.Empty(t, f.Osprey.CommitBlock(block).Skipped)
+	channelID := f.openOrderedChannel(false)
+	expired := f.sendBatch(channelID, 1)
+	f.Osprey.CommitEmptyBlocks(5)
+	transfer := f.Kestrel.BuildTransfer(1)
+	transfer.TimeoutHeight = 5
+	bundle := f.Kestrel.BuildBundle(f.Kestrel.SignOperation(0, transfer), signTransfer(f.Kestrel, channelID))
+	for _, relay := range []*ledger.Relay{f.fetchTimeout(expired), buildEvidence(f.Kestrel)} {
+		block := f.Kestrel.BuildRelayBlock(relay)
+		block.Bundles = []*ledger.Bundle{bundle}
+		require.Equal(t, 2, executeInSteps(t, f.Kestrel.State(), block).Counts.SentPackets)
+	}
+}
+
+func TestPreparedTransferRetainsNoHeapObject(t *testing.T) {
+	const transferCount = 20_000
+	host := newFixture(t).Kestrel
+	transfer := host.BuildTransfer(1)
+	transfer.Memo = "order 7"
+	encoded := host.SignOperation(0, transfer)
+	measureHeap := func() int64 {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return int64(statistics.HeapAlloc)
+	}
+	runtime.GC() // The second collection empties every sync.Pool.
+	before := measureHeap()
+	transactions := make([]ledger.Transaction, transferCount)
+	for index := range transactions {
+		transactions[index], _ = host.Parameters.PrepareTransaction(encoded)
+	}
+	require.LessOrEqual(t, (measureHeap()-before)/transferCount, int64(190))
+	require.Equal(t, transfer.BuildPacket(senderAddress), transactions[transferCount-1].BuildPacket())
 }

@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	vectorsPath      = "../../docs/test-vectors.json"
-	encodingPagePath = "../../docs/encoding.md"
+	vectorsPath         = "../../docs/test-vectors.json"
+	version1VectorsPath = "testdata/release-0.1.0-vectors.json"
+	encodingPagePath    = "../../docs/encoding.md"
 )
 
 var updateVectors = flag.Bool("update-vectors", false, "rewrite "+vectorsPath)
@@ -30,17 +31,17 @@ func signExampleTransfer(f fixture) protocol.SignedTransaction {
 	return f.Kestrel.SignOperation(0, transfer)
 }
 
-// The vectors include the roots of executed blocks, so this test also fails on any change that
-// would make validators of two versions disagree.
-func TestPublishedVectorsMatchImplementation(t *testing.T) {
-	f := fixture{Pair: ledgertest.NewPair(t, ledgertest.Options{AccountCount: 40}), t: t}
+// buildCommonVectors returns the vectors that both versions have, from block 1 of each ledger.
+func buildCommonVectors(t *testing.T, version protocol.Version) (fixture, jsonObject) {
+	f := fixture{Pair: ledgertest.NewPair(t, ledgertest.Options{Version: version, AccountCount: 40}), t: t}
+	id := f.getFirstBatchID()
 	transaction, senderKey := signExampleTransfer(f), ledgertest.DeriveAccountKey(0)
 	sent := f.Kestrel.CommitTransactions(transaction, f.Kestrel.SignOperation(2, f.Kestrel.BuildTransfer(1)), f.Kestrel.SignOperation(3, f.Kestrel.BuildTransfer(2)))
-	delivery := f.fetchDelivery(protocol.BatchID{})
+	delivery := f.fetchDelivery(id)
 	received := f.Osprey.CommitRelays(delivery)
 	seed := senderKey.Seed()
 
-	actual, err := json.MarshalIndent(jsonObject{
+	return f, jsonObject{
 		"transfer": jsonObject{
 			"seed":         hex.EncodeToString(seed[:]),
 			"public_key":   senderKey.PublicKey(),
@@ -56,9 +57,9 @@ func TestPublishedVectorsMatchImplementation(t *testing.T) {
 			"header":        hex.EncodeToString(protocol.AppendBatchHeader(nil, &delivery.Message.Batch)),
 			"receive_batch": hex.EncodeToString(delivery.Envelope),
 		},
-		"commitment_proof":     describeProof(t, sent, protocol.BuildCommitmentKey(protocol.BatchID{})),
-		"receipt_proof":        describeProof(t, received, protocol.BuildReceiptKey(protocol.BatchID{})),
-		"absent_receipt_proof": describeProof(t, received, protocol.BuildReceiptKey(protocol.BatchID{BatchIndex: 1})),
+		"commitment_proof":     describeProof(t, sent, protocol.BuildCommitmentKey(id)),
+		"receipt_proof":        describeProof(t, received, protocol.BuildReceiptKey(id)),
+		"absent_receipt_proof": describeProof(t, received, protocol.BuildReceiptKey(protocol.BatchID{StreamID: id.StreamID, BatchIndex: 1})),
 		"balance_proof": jsonObject{
 			"root":     received.Trailer.BalancesRoot,
 			"address":  protocol.FormatAddress(f.Osprey.ID, receiverAddress),
@@ -66,14 +67,104 @@ func TestPublishedVectorsMatchImplementation(t *testing.T) {
 			"proof":    hex.EncodeToString(received.State.ProveBalances(receiverAddress)),
 		},
 		"source_block": describeBlock(sent),
-	}, "", "  ")
-	require.NoError(t, err)
-	if *updateVectors {
-		require.NoError(t, os.WriteFile(vectorsPath, append(actual, '\n'), 0o644))
 	}
-	published, err := os.ReadFile(vectorsPath)
+}
+
+func requireVectors(t *testing.T, path string, vectors jsonObject) {
+	actual, err := json.MarshalIndent(vectors, "", "  ")
+	require.NoError(t, err)
+	if *updateVectors && path == vectorsPath {
+		require.NoError(t, os.WriteFile(path, append(actual, '\n'), 0o644))
+	}
+	published, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.JSONEq(t, string(published), string(actual))
+}
+
+func TestVersion1VectorsAreUnchanged(t *testing.T) {
+	_, vectors := buildCommonVectors(t, protocol.Version1)
+	requireVectors(t, version1VectorsPath, vectors)
+}
+
+// The vectors include the roots of executed blocks, so this test also fails on any change that
+// would make validators of two releases disagree.
+func TestPublishedVectorsMatchImplementation(t *testing.T) {
+	f, vectors := buildCommonVectors(t, protocol.Version2)
+	sent := f.Kestrel.GetBlock(1)
+	id := sent.Block.Bundles[0].Transactions[0].ID
+	vectors["network"] = jsonObject{
+		"network_id":      f.Kestrel.Parameters.NetworkID,
+		"genesis_version": protocol.Version2,
+		"ledgers":         []jsonObject{describeLedger(f.Kestrel), describeLedger(f.Osprey)},
+	}
+	vectors["parameters_proof"] = describeProof(t, sent, protocol.BuildParametersKey())
+	vectors["destination_block"] = describeBlock(f.Osprey.GetBlock(1))
+	vectors["multisig"] = describeMultisig(t, f.Kestrel)
+	statement := protocol.NonInclusion{NetworkID: f.Kestrel.Parameters.NetworkID, LedgerID: f.Kestrel.ID, TransactionID: id, FirstHeight: 2, LastHeight: 150}
+	vectors["non_inclusion"] = jsonObject{
+		"first_height": statement.FirstHeight,
+		"last_height":  statement.LastHeight,
+		"signed_bytes": hex.EncodeToString(statement.GetSignedBytes()),
+	}
+
+	block := f.Kestrel.BuildRelayBlock(f.fetchAcknowledgement(f.getFirstBatchID()))
+	operations := map[string]protocol.SignedTransaction{
+		"send":              f.Kestrel.SignOperation(0, &protocol.Send{Payment: f.Kestrel.BuildTransfer(5).Payment}),
+		"open_channel":      f.Kestrel.SignOperation(0, buildOpenChannel(f.Kestrel)),
+		"update_validators": f.Kestrel.SignOperation(0, f.Kestrel.BuildGovernance(protocol.ActionUpdateValidators, f.Kestrel.DeriveValidators(1, 4), 0)),
+	}
+	block.Bundles = append(block.Bundles, f.Kestrel.BuildBundle(operations["send"], operations["open_channel"], operations["update_validators"]))
+	vectors["settlement_block"] = describeBlock(f.Kestrel.CommitBlock(block))
+	operations["close_channel"] = f.Kestrel.SignOperation(0, buildCloseChannel(1))
+	operations["list_denom"] = f.Kestrel.SignOperation(0, f.Kestrel.Approve(buildListing("ueur")))
+	vectors["set_change_block"] = describeBlock(f.Kestrel.CommitTransactions(operations["close_channel"], operations["list_denom"]))
+	for _, name := range []string{"settlement_block", "set_change_block"} {
+		vectors[name].(jsonObject)["validators"] = sent.State.Validators() // The new set signs from height 4.
+	}
+	transactions := jsonObject{}
+	for name, transaction := range operations {
+		transactions[name] = jsonObject{"transaction": hex.EncodeToString(transaction), "id": transaction.ID()}
+	}
+	vectors["operations"] = transactions
+
+	proof := f.Kestrel.ProveTransaction(1, id)
+	proofs := jsonObject{
+		"send":  hex.EncodeToString(f.Kestrel.ProveTransaction(2, operations["send"].ID()).Encode()),
+		"saved": hex.EncodeToString(proof.Encode()),
+	}
+	f.Osprey.ProveCredit(proof, 1, f.getFirstBatchID())
+	proofs["credited"] = hex.EncodeToString(proof.Encode())
+	f.Kestrel.ProveSettlement(proof, 2, f.getFirstBatchID())
+	proofs["acknowledged"] = hex.EncodeToString(proof.Encode())
+	vectors["transfer_proofs"] = proofs
+	requireVectors(t, vectorsPath, vectors)
+}
+
+func describeLedger(host *ledgertest.Ledger) jsonObject {
+	return jsonObject{
+		"id":         host.ID,
+		"chain_id":   host.Parameters.Identity().ChainID(),
+		"validators": host.State().Validators(),
+		"parameters": host.State().LedgerParameters(),
+	}
+}
+
+func describeMultisig(t *testing.T, host *ledgertest.Ledger) jsonObject {
+	account := newTreasury(t, host)
+	transaction := account.signOperation(account.buildTransfer(), &protocol.AccountSequence{Number: 5, ValidFromHeight: 1})
+	var seeds []string
+	for _, key := range account.keys {
+		seed := key.Seed()
+		seeds = append(seeds, hex.EncodeToString(seed[:]))
+	}
+	return jsonObject{
+		"seeds":        seeds,
+		"account":      account.MultisigAccount,
+		"address":      protocol.FormatAddress(host.ID, account.Address()),
+		"signed_bytes": hex.EncodeToString(transaction.SignedBytes()),
+		"transaction":  hex.EncodeToString(transaction),
+		"id":           transaction.ID(),
+	}
 }
 
 func describeProof(t *testing.T, block *ledgertest.FinalizedBlock, key []byte) jsonObject {

@@ -42,6 +42,14 @@ func (m *metadata) hasVersion1Encoding() bool {
 	return m.isVersion1() && m.scheduledUpgrade == Upgrade{} && m.client.ActivationHeight() == 0
 }
 
+// getDepositMultiplier returns 0 in version 1, whose channels have no deposit.
+func (m *metadata) getDepositMultiplier() uint64 {
+	if m.isVersion1() {
+		return 0
+	}
+	return m.table.Limits.ChannelDepositMultiplier
+}
+
 // checkVersion1Operation refuses an operation that a transaction without a network ID cannot carry.
 func checkVersion1Operation(operation protocol.Operation) error {
 	governance, isGovernance := operation.(*protocol.Governance)

@@ -5,8 +5,9 @@
 //   - Only a header above the latest height changes the set, so changes are followed one at a time
 //     and an old header cannot restore a retired set.
 //   - A frozen client yields no root and accepts no header until governance replaces it.
-//   - No root of a version 1 header is at or above the counterparty's activation of version 2. Such a
-//     header names no network, so it could come from another network with the same keys.
+//   - After its first version 2 header, the client takes no version 1 header, and keeps the roots of
+//     those only below the activation. Such a header names no network, so one from another network with
+//     the same keys could mint vouchers or pass as evidence.
 //   - The client reads no clock, so it never expires.
 package counterparty
 
@@ -32,7 +33,7 @@ var (
 	ErrKnownHeight = errors.New("height is already verified")
 	// ErrUnknownHeight means that a proof's height is not verified, but its header could be added.
 	ErrUnknownHeight = errors.New("height is not verified")
-	// ErrStaleHeight means that a height is too old to be retained or precedes a recovery.
+	// ErrStaleHeight means that a height is too old to be retained or precedes a recovery or an upgrade.
 	ErrStaleHeight = errors.New("height is stale")
 )
 
@@ -73,9 +74,13 @@ func (c *Client) StartAtVersion2(limits protocol.LedgerLimits) *Client {
 
 // Recover returns an unfrozen client that trusts validators, a valid set, for heights above startHeight.
 // Any retained root may be forged, so it keeps none. It keeps the fields of the last trailer, which the
-// next version 2 header corrects, so that a recovery does not readmit version 1 headers.
+// next version 2 header corrects, so that a recovery does not readmit version 1 headers. An activation
+// above the trusted heights may be forged too, and would make real headers stale, so it is forgotten.
 func (c *Client) Recover(validators protocol.ValidatorSet, startHeight uint64) *Client {
 	next := *c
+	if c.activationHeight > 1 && c.activationHeight > startHeight {
+		next = Client{}
+	}
 	next.validators = validators
 	next.validatorsHash = lightclient.HashValidators(validators)
 	next.startHeight = startHeight
@@ -129,6 +134,11 @@ func (c *Client) CountNewerHeights(height uint64) int {
 	return len(c.roots) - index
 }
 
+// isBeforeStart reports whether height precedes the last recovery or the counterparty's activation.
+func (c *Client) isBeforeStart(height uint64) bool {
+	return height <= c.startHeight || height < c.activationHeight
+}
+
 // GetRoot returns the counterparty's protocol root at height. It fails with ErrFrozen,
 // ErrStaleHeight or ErrUnknownHeight.
 func (c *Client) GetRoot(height uint64) (protocol.Hash, error) {
@@ -138,7 +148,7 @@ func (c *Client) GetRoot(height uint64) (protocol.Hash, error) {
 		return protocol.Hash{}, ErrFrozen
 	case found:
 		return c.roots[index].root, nil
-	case height <= c.startHeight || len(c.roots)-index >= RetainedHeightCount:
+	case c.isBeforeStart(height) || len(c.roots)-index >= RetainedHeightCount:
 		return protocol.Hash{}, ErrStaleHeight
 	default:
 		return protocol.Hash{}, ErrUnknownHeight
@@ -173,7 +183,7 @@ func (c *Client) CheckEvidenceHeight(height uint64) error {
 	switch {
 	case c.frozen:
 		return ErrFrozen
-	case height <= c.startHeight:
+	case c.isBeforeStart(height):
 		return ErrStaleHeight
 	default:
 		return nil

@@ -74,6 +74,9 @@ func (l *Ledger) CommitBlock(block *ledger.Block) *FinalizedBlock {
 	return finalized
 }
 
+// Rewind discards the blocks above height, so that the next one forks the ledger.
+func (l *Ledger) Rewind(height uint64) { l.blocks = slices.Clone(l.blocks[:height+1]) }
+
 // CommitProposal commits the block that Propose builds from candidates, and requires that Execute
 // gives the same result.
 func (l *Ledger) CommitProposal(candidates *ledger.Block, options ledger.ProposalOptions) (*FinalizedBlock, *ledger.Proposal) {

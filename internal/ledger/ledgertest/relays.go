@@ -77,8 +77,12 @@ func (l *Ledger) BuildRelayBlock(relays ...*ledger.Relay) *ledger.Block {
 
 // ListPendingRelays returns the messages, proven at the counterparty's latest height, that each
 // apply to the ledger's latest state. An ordered batch that waits for a predecessor is not listed.
+// While the counterparty has a recovery that the ledger has not seen, it returns only its latest header.
 func (l *Ledger) ListPendingRelays() (relays []*ledger.Relay) {
 	l.t.Helper()
+	if l.needsLatestHeader() {
+		return []*ledger.Relay{l.FetchHeader(l.Counterparty.Height())}
+	}
 	for _, key := range l.listRelayKeys() {
 		relay := l.FetchRelay(key, l.Counterparty.Height())
 		if _, err := l.State().CheckRelay(relay); err == nil {
@@ -86,6 +90,12 @@ func (l *Ledger) ListPendingRelays() (relays []*ledger.Relay) {
 		}
 	}
 	return relays
+}
+
+func (l *Ledger) needsLatestHeader() bool {
+	client := l.State().Client()
+	height := l.Counterparty.Height()
+	return client.RecoveryID() != l.Counterparty.GetBlock(height).Trailer.RecoveryID && client.CheckHeaderHeight(height) == nil
 }
 
 func (l *Ledger) listRelayKeys() (keys []protocol.RelayKey) {
