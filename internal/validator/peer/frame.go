@@ -20,6 +20,9 @@ const (
 	// frameHeaderBytes covers kind (1), message type (1), request ID (8) and payload length (4).
 	frameHeaderBytes = 14
 	maxErrorBytes    = 512
+
+	initialPayloadBytes = 32 * kibibyte
+	payloadGrowthFactor = 32
 )
 
 // frame is the unit of transmission. requestID pairs a response or an error with its request.
@@ -94,7 +97,21 @@ func readFrame(reader io.Reader) (frame, error) {
 	if err := incoming.checkSize(payloadBytes); err != nil {
 		return frame{}, err
 	}
-	incoming.payload = make([]byte, payloadBytes)
-	_, err := io.ReadFull(reader, incoming.payload)
+	var err error
+	incoming.payload, err = readPayload(reader, payloadBytes)
 	return incoming, err
+}
+
+// readPayload allocates at most payloadGrowthFactor times the bytes that have arrived, so a declared
+// length alone occupies little memory.
+func readPayload(reader io.Reader, payloadBytes int) ([]byte, error) {
+	payload := []byte{}
+	for len(payload) < payloadBytes {
+		grown := make([]byte, min(payloadBytes, max(initialPayloadBytes, payloadGrowthFactor*len(payload))))
+		if _, err := io.ReadFull(reader, grown[copy(grown, payload):]); err != nil {
+			return nil, err
+		}
+		payload = grown
+	}
+	return payload, nil
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 )
 
 func FuzzReadFrame(f *testing.F) {
@@ -13,8 +15,11 @@ func FuzzReadFrame(f *testing.F) {
 		require.NoError(f, writeFrame(&encoded, frame{kind, TypeTipQuery, 7, bytes.Repeat([]byte{1}, int(kind))}))
 		f.Add(encoded.Bytes())
 	}
+	f.Add([]byte{0: byte(kindMessage), 1: byte(TypeBundle), 11: 0x7f, 13: 0}) // declares 8 MB
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		decoded, err := readFrame(bytes.NewReader(encoded))
+		var decoded frame
+		var err error
+		alloctest.RequireBounded(t, len(encoded), func() { decoded, err = readFrame(bytes.NewReader(encoded)) })
 		if err != nil {
 			return
 		}

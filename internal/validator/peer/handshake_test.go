@@ -1,0 +1,89 @@
+package peer_test
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"io"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
+	"github.com/proofrelay/proofrelay/internal/validator/peer/peertest"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// dialWithProtocols opens the control connection as release 0.1.0 does, but offers protocolNames.
+func dialWithProtocols(t *testing.T, dialer peer.Config, protocolNames ...string) (*tls.Conn, error) {
+	template := new(x509.Certificate)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, dialer.PrivateKey.Public(), dialer.PrivateKey)
+	require.NoError(t, err)
+	conn, err := tls.Dial("tcp", dialer.Peers[0].Address, &tls.Config{
+		Certificates:       []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: dialer.PrivateKey}},
+		NextProtos:         protocolNames,
+		InsecureSkipVerify: true,
+	})
+	if err != nil {
+		return nil, err
+	}
+	t.Cleanup(func() { _ = conn.Close() })
+	if _, err = conn.Write([]byte{0}); err == nil {
+		_, err = io.ReadFull(conn, make([]byte, 1))
+	}
+	return conn, err
+}
+
+func TestVersion1HandshakeWorksOnlyUntilActivation(t *testing.T) {
+	const version1Name = "proofrelay-peer/1/kestrel"
+	dialer, listener := newConfigPair(t)
+	defer dialer.Listener.Close()
+	dialerID := peertest.GetEndpoint(dialer).ID
+	mesh, _ := startMesh(t, listener, dialerID)
+
+	_, err := dialWithProtocols(t, dialer, "proofrelay-peer/2/kestrel/"+protocol.Hash{1}.String(), version1Name)
+	require.ErrorContains(t, err, "no application protocol", "another network must not fall back to version 1")
+
+	conn, err := dialWithProtocols(t, dialer, version1Name)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return mesh.GetPeerVersion(dialerID) == protocol.Version1 }, time.Minute, time.Millisecond)
+
+	mesh.RequireVersion2()
+	_, _ = io.Copy(io.Discard, conn)
+	require.Zero(t, mesh.GetPeerVersion(dialerID))
+	_, err = dialWithProtocols(t, dialer, version1Name)
+	require.ErrorContains(t, err, "no application protocol")
+}
+
+func TestSecondProcessIsRefusedWhileTheFirstAnswers(t *testing.T) {
+	firstConfig, listener := newConfigPair(t)
+	observer, _ := startMesh(t, listener, peertest.GetEndpoint(firstConfig).ID)
+	first, stopFirst := startMesh(t, firstConfig)
+	peertest.WaitForPeerCount(t, observer, 1)
+
+	secondConfig := firstConfig
+	secondConfig.Listener = peertest.NewConfig(t).Listener
+	second, _ := startMesh(t, secondConfig)
+	require.Eventually(t, func() bool { return len(second.ListDuplicateReporters()) == 1 }, time.Minute, time.Millisecond)
+	require.Empty(t, second.ConnectedPeers())
+	requireEcho(t, first, observer)
+
+	stopFirst()
+	peertest.WaitForPeerCount(t, second, 1)
+	require.Empty(t, second.ListDuplicateReporters())
+}
+
+func TestFlushReturnsAfterPeersHaveHandledEveryMessage(t *testing.T) {
+	const messageCount = 200
+	meshes := peertest.StartMeshes(t, 2)
+	var handledCount atomic.Int64
+	meshes[1].HandleMessage(peer.TypeBundle, func(peer.ID, []byte) { handledCount.Add(1) })
+	payload := make([]byte, 100_000)
+	for range messageCount {
+		meshes[0].Broadcast(peer.TypeBundle, payload)
+	}
+	meshes[0].Flush(t.Context(), peer.TypeBundle)
+	require.EqualValues(t, messageCount, handledCount.Load())
+}
