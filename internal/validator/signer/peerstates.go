@@ -10,6 +10,8 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
+const peerStatesVersion = 1
+
 // PeerStateRegistry durably records the ID of the first signing state that each peer has announced. A peer
 // with an empty signing state learns from it whether its key had another one before. It holds one
 // entry per key that the peer mesh has accepted, and is safe for concurrent use.
@@ -28,13 +30,15 @@ type peerStatesDocument struct {
 }
 
 // Validate implements tomlfile.Document.
-func (d *peerStatesDocument) Validate() error { return tomlfile.CheckVersion(d.Version, formatVersion) }
+func (d *peerStatesDocument) Validate() error {
+	return tomlfile.CheckVersion(d.Version, peerStatesVersion)
+}
 
 // OpenPeerStateRegistry loads the records at path, if it exists. onFailure receives write errors.
 func OpenPeerStateRegistry(path string, onFailure func(error)) (*PeerStateRegistry, error) {
-	registry := &PeerStateRegistry{path: path, onFailure: onFailure, document: peerStatesDocument{formatVersion, map[string]protocol.Hash{}}}
+	registry := &PeerStateRegistry{path: path, onFailure: onFailure, document: peerStatesDocument{peerStatesVersion, map[string]protocol.Hash{}}}
 	if err := tomlfile.Load(path, &registry.document); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return nil, fmt.Errorf("%w; if the file is damaged, delete %s and start again", err, path)
 	}
 	return registry, nil
 }

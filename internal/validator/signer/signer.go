@@ -5,6 +5,7 @@
 //   - Signed positions strictly increase. The only exception is the latest message, which may be
 //     requested again and then gets its original timestamp and signature.
 //   - A signature leaves the package only after its position is synced to disk.
+//   - The file also holds the latest precommit for a block, so the lock survives the loss of any other file.
 //   - The file alone is not trusted after a start, because it may be an old copy. The caller runs
 //     the consensus engine only after SigningPolicy has admitted the signer.
 package signer
@@ -13,6 +14,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"math"
 
@@ -23,6 +25,9 @@ import (
 
 	"github.com/proofrelay/proofrelay/protocol"
 )
+
+// ErrPositionPassed reports a message that could contradict one that was signed before.
+var ErrPositionPassed = errors.New("position is not after the signing state")
 
 // Step orders the messages of one round.
 type Step uint8
@@ -83,13 +88,10 @@ func (s *Signer) Position() Position { return s.file.latest.position }
 func (s *Signer) StateID() protocol.Hash { return s.file.id }
 
 // LatestVote returns the latest signed message if it is a vote, and nil otherwise.
-func (s *Signer) LatestVote() *cmtproto.Vote {
-	latest, vote := s.file.latest, new(cmtproto.Vote)
-	if latest.position.Step == StepProposal || len(latest.message) == 0 || vote.Unmarshal(latest.message) != nil {
-		return nil
-	}
-	return vote
-}
+func (s *Signer) LatestVote() *cmtproto.Vote { return s.file.latest.decodeVote() }
+
+// LatestLock returns the latest signed precommit for a block, or nil.
+func (s *Signer) LatestLock() *cmtproto.Vote { return decodeVote(s.file.latest.lock) }
 
 // GetPubKey implements types.PrivValidator.
 func (s *Signer) GetPubKey() (crypto.PubKey, error) { return s.privateKey.PubKey(), nil }
@@ -137,11 +139,11 @@ func (s *Signer) recordMessage(position Position, message interface{ Marshal() (
 	case err != nil:
 		return err
 	case position.IsAfter(s.Position()):
-		return s.writeRecord(record{position, encoded})
+		return s.writeRecord(record{position: position, message: encoded})
 	case bytes.Equal(encoded, s.file.latest.message):
 		return nil
 	default:
-		return fmt.Errorf("position %+v is not after the signing state %+v", position, s.Position())
+		return fmt.Errorf("%w: %+v, expected one after %+v", ErrPositionPassed, position, s.Position())
 	}
 }
 
@@ -154,6 +156,8 @@ func (s *Signer) excludeThrough(position Position) error {
 }
 
 func (s *Signer) writeRecord(next record) error {
+	next.lock = s.file.latest.lock
+	next.updateLock()
 	err := s.file.writeRecord(next)
 	if err != nil {
 		err = fmt.Errorf("write signing state: %w", err)

@@ -2,6 +2,8 @@ package signer
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"testing"
@@ -136,4 +138,25 @@ func TestPolicyRemembersALaterVote(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, DecisionUnusable, decision)
 	}
+}
+
+func TestLockOutlivesLaterMessagesAndIsDerivedFromVersion1(t *testing.T) {
+	directory := t.TempDir()
+	precommit := newPrevote(5, 0, 1)
+	precommit.Type = cmtproto.PrecommitType
+	message, err := precommit.Marshal()
+	require.NoError(t, err)
+	slot := make([]byte, slotBytes)
+	header := slotHeader{Version: 1, StateID: [32]byte{1}, Position: GetVotePosition(precommit), MessageLength: uint16(len(message))}
+	messageStart, err := binary.Encode(slot, binary.BigEndian, header)
+	require.NoError(t, err)
+	copy(slot[messageStart:], message)
+	binary.BigEndian.PutUint32(slot[checksumStart:], crc32.ChecksumIEEE(slot[:checksumStart]))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "state"), slot, 0o600))
+
+	signer := openSigner(t, directory)
+	require.Equal(t, precommit, signer.LatestVote())
+	require.NoError(t, signer.SignVote(ledgerID, newPrevote(5, 1, 1)))
+	require.NoError(t, signer.SignVote(ledgerID, &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 5, Round: 1}))
+	require.Equal(t, precommit, openSigner(t, directory).LatestLock())
 }

@@ -8,13 +8,17 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"slices"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
 	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const (
-	formatVersion = 1
+	// formatVersion 2 adds the lock. Version 1 has zeros there, which read as an empty lock.
+	formatVersion = 2
 	slotBytes     = 4096
 	slotCount     = 2
 	checksumStart = slotBytes - crc32.Size
@@ -25,9 +29,32 @@ const (
 type record struct {
 	position Position
 	message  []byte
+	// lock is the latest signed precommit for a block, or empty.
+	lock []byte
 }
 
-// slotHeader starts a slot. The message follows it, and a CRC-32 ends the slot.
+func (r *record) decodeVote() *cmtproto.Vote {
+	if r.position.Step == StepProposal {
+		return nil
+	}
+	return decodeVote(r.message)
+}
+
+func decodeVote(encoded []byte) *cmtproto.Vote {
+	vote := new(cmtproto.Vote)
+	if len(encoded) == 0 || vote.Unmarshal(encoded) != nil {
+		return nil
+	}
+	return vote
+}
+
+func (r *record) updateLock() {
+	if vote := r.decodeVote(); vote.GetType() == cmtproto.PrecommitType && len(vote.BlockID.Hash) > 0 {
+		r.lock = r.message
+	}
+}
+
+// slotHeader starts a slot. The message and the length-prefixed lock follow it, and a CRC-32 ends the slot.
 type slotHeader struct {
 	Version       uint8
 	StateID       protocol.Hash
@@ -76,13 +103,16 @@ func (f *stateFile) loadLatestRecord() error {
 		if err != nil {
 			return err
 		}
-		if header.Version != formatVersion {
-			return fmt.Errorf("format version is %d, expected %d", header.Version, formatVersion)
+		if header.Version == 0 || header.Version > formatVersion {
+			return fmt.Errorf("format version is %d, expected 1 to %d", header.Version, formatVersion)
 		}
 		if f.id == (protocol.Hash{}) || header.Position.IsAfter(f.latest.position) {
 			f.id = header.StateID
 			messageEnd := min(messageStart+int(header.MessageLength), checksumStart)
-			f.latest, f.nextIndex = record{header.Position, slot[messageStart:messageEnd]}, (index+1)%slotCount
+			lock := protocol.NewReader(slot[messageEnd:checksumStart]).ReadBytes("lock", slotBytes)
+			f.latest = record{position: header.Position, message: slot[messageStart:messageEnd], lock: lock}
+			f.latest.updateLock()
+			f.nextIndex = (index + 1) % slotCount
 		}
 	}
 	return nil
@@ -94,8 +124,9 @@ func (f *stateFile) writeRecord(next record) error {
 	if err != nil {
 		return err
 	}
-	if copy(slot[messageStart:checksumStart], next.message) < len(next.message) {
-		return fmt.Errorf("message of %d bytes exceeds the slot size %d", len(next.message), slotBytes)
+	contents := protocol.AppendBytes(slices.Clone(next.message), next.lock)
+	if copy(slot[messageStart:checksumStart], contents) < len(contents) {
+		return fmt.Errorf("record of %d bytes exceeds the slot size %d", len(contents), slotBytes)
 	}
 	binary.BigEndian.PutUint32(slot[checksumStart:], crc32.ChecksumIEEE(slot[:checksumStart]))
 	if _, err := f.handle.WriteAt(slot, int64(f.nextIndex*slotBytes)); err != nil {
