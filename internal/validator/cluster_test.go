@@ -34,9 +34,10 @@ const (
 type clusterOptions struct {
 	validatorCount int
 	// spareCount is the number of additional nodes whose keys are not in the genesis set.
-	spareCount    int
-	blockInterval time.Duration
-	retention     time.Duration
+	spareCount     int
+	blockInterval  time.Duration
+	retention      time.Duration
+	genesisVersion protocol.Version
 }
 
 var defaultCluster = clusterOptions{validatorCount: 4, blockInterval: 300 * time.Millisecond}
@@ -47,10 +48,11 @@ var clusterSlots = make(chan struct{}, 4)
 
 // cluster runs the validators of one ledger in this process, with real sockets and files.
 type cluster struct {
-	t      *testing.T
-	nodes  []*testNode
-	ledger *client.Ledger
-	sender protocol.PrivateKey
+	t         *testing.T
+	nodes     []*testNode
+	ledger    *client.Ledger
+	sender    protocol.PrivateKey
+	networkID protocol.Hash
 }
 
 type testNode struct {
@@ -70,6 +72,7 @@ func createCluster(t *testing.T, options clusterOptions) *cluster {
 	t.Cleanup(func() { <-clusterSlots })
 	layout := devnet.NewOptions(t.TempDir())
 	layout.SetValidatorCount(options.validatorCount + options.spareCount)
+	layout.GenesisVersion = options.genesisVersion
 	layout.Ledgers[0].BlockInterval = options.blockInterval
 	basePort, releasePorts, err := devnet.ReservePorts(layout.CountPorts())
 	require.NoError(t, err)
@@ -105,6 +108,7 @@ func (c *cluster) connectClient(genesisPath string, validators protocol.Validato
 	require.NoError(c.t, err)
 	document.Ledgers[0].Validators = validators
 	require.NoError(c.t, document.Save(genesisPath))
+	c.networkID = document.ComputeNetworkID()
 	var endpoints []string
 	for _, node := range c.nodes {
 		endpoints = append(endpoints, "http://"+node.config.APIAddress)
@@ -205,6 +209,15 @@ func stopNodes(nodes ...*testNode) {
 		}
 		node.result = nil
 	}
+}
+
+// waitForExit returns the error with which the node has stopped by itself.
+func (n *testNode) waitForExit() error {
+	n.t.Helper()
+	require.Eventually(n.t, func() bool { return len(n.result) > 0 }, waitTimeout, pollInterval, "Run did not return")
+	err := <-n.result
+	n.result = nil
+	return err
 }
 
 func (n *testNode) wipeData() { require.NoError(n.t, os.RemoveAll(n.config.DataDirectory)) }

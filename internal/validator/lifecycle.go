@@ -2,17 +2,16 @@ package validator
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
+	"fmt"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofrelay/proofrelay/internal/poll"
-	"github.com/proofrelay/proofrelay/internal/telemetry"
 	"github.com/proofrelay/proofrelay/internal/validator/bodies"
 	"github.com/proofrelay/proofrelay/internal/validator/catchup"
-	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 )
 
@@ -31,7 +30,8 @@ var errBehind = errors.New("peers are several heights ahead")
 // error requires the process to stop.
 func (n *node) followLedger(ctx context.Context) error {
 	if err := n.replica.RecoverState(ctx); err != nil {
-		return err
+		return fmt.Errorf("%w; if no peer that is down has the missing data, move %s away and start again", err,
+			filepath.Join(n.config.DataDirectory, storeDirectory))
 	}
 	syncer := catchup.NewSyncer(catchup.Options{
 		Genesis: n.genesis, Mesh: n.mesh, PeerCount: len(n.config.Peers),
@@ -55,6 +55,9 @@ func (n *node) catchUp(ctx context.Context, syncer *catchup.Syncer) error {
 	return poll.RepeatStep(ctx, catchUpInterval, func() (bool, error) {
 		n.monitor.QueryPeers(ctx, catchUpInterval)
 		if _, err := n.surveyPeers(); err != nil {
+			return false, err
+		}
+		if err := n.realignChain(ctx); err != nil {
 			return false, err
 		}
 		if err := syncer.AdvanceChain(ctx, n.monitor.ListResponses()); err != nil {
@@ -120,26 +123,6 @@ func (n *node) runConsensus(ctx context.Context) error {
 		})
 	})
 	return group.Wait()
-}
-
-func (n *node) buildEngineOptions() consensus.EngineOptions {
-	traffic := telemetry.NewTraffic(n.registry, "consensus")
-	network := consensus.NetworkOptions{
-		PrivateKey: n.getStandardKey(), ListenAddress: n.config.ConsensusAddress,
-		SentBytes: traffic.Egress, ReceivedBytes: traffic.Ingress,
-	}
-	for _, configured := range n.config.Peers {
-		network.Peers = append(network.Peers, consensus.Endpoint{PublicKey: configured.PublicKey[:], Address: configured.ConsensusAddress})
-	}
-	return n.options.hooks.decorateEngine(n, consensus.EngineOptions{
-		Application:  n.replica,
-		Signer:       n.signer,
-		Network:      network,
-		Schedule:     n.genesis.Schedule,
-		Clock:        n.clock,
-		IsResponsive: func(publicKey ed25519.PublicKey) bool { return n.monitor.IsResponsive(peer.ID(publicKey)) },
-		OnDecision:   telemetry.NewStage(n.registry, "slot_to_decision").Observe,
-	})
 }
 
 // progress is a finalized height and the time at which a heartbeat observed it.

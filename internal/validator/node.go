@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -55,6 +56,7 @@ type node struct {
 
 	admission      signerAdmission
 	health         healthTracker
+	realignmentLog sync.Once
 	tipEvaluations prometheus.Counter
 	// progress records when the engine started or last advanced. It is nil while the engine is stopped.
 	progress atomic.Pointer[progress]
@@ -72,7 +74,7 @@ func (n *node) openComponents() error {
 			return err
 		}
 	}
-	n.services = append(n.services, n.followLedger, tuneGarbageCollector)
+	n.services = append(n.services, n.followLedger, n.followVersion, tuneGarbageCollector)
 	return nil
 }
 

@@ -22,7 +22,12 @@ const prunedBlockCount = 45
 
 // updateValidators returns the height of the block that executed the change to members.
 func (c *cluster) updateValidators(approvers, members []*testNode) uint64 {
-	update := &protocol.Governance{Action: protocol.ActionUpdateValidators, Validators: buildValidatorSet(c.t, members)}
+	return c.executeGovernance(approvers, &protocol.Governance{
+		NetworkID: c.networkID, Action: protocol.ActionUpdateValidators, Validators: buildValidatorSet(c.t, members),
+	})
+}
+
+func (c *cluster) executeGovernance(approvers []*testNode, update *protocol.Governance) uint64 {
 	for _, node := range approvers {
 		update.Approvals = append(update.Approvals, update.SignApproval(ledgerID, node.key))
 	}

@@ -24,6 +24,7 @@ func (n *node) openStore() (err error) {
 	if err := durablefile.CreateDirectory(n.config.DataDirectory, 0o755); err != nil {
 		return fmt.Errorf("data_directory %q: %w", n.config.DataDirectory, err)
 	}
+	n.logger.Info("opening data directory", "data_directory", n.config.DataDirectory)
 	n.store, err = store.Open(store.Options{
 		Directory:     filepath.Join(n.config.DataDirectory, storeDirectory),
 		BlockInterval: n.genesis.Schedule.BlockInterval,

@@ -106,7 +106,10 @@ func (p *invalidProposer) AlterProposal(parent *ledger.State, block *ledger.Bloc
 
 // buildForgedBlock returns a block that is valid except for the signature of its transaction.
 func (p *invalidProposer) buildForgedBlock(parent *ledger.State, proposer protocol.Address) [][]byte {
-	transaction := protocol.Transaction{LedgerID: ledgerID, ValidUntilHeight: parent.Height() + 10, Operation: &protocol.Send{Payment: newPayment()}}
+	transaction := protocol.Transaction{
+		NetworkID: parent.Parameters().Identity().NetworkID, LedgerID: ledgerID,
+		ValidUntilHeight: parent.Height() + 10, Operation: &protocol.Send{Payment: newPayment()},
+	}
 	signed := transaction.Sign(p.sender)
 	signed[len(signed)-2] ^= 1
 	prepared, err := parent.Parameters().PrepareTransaction(signed)
@@ -176,13 +179,7 @@ func TestIOErrorStopsTheValidatorWithoutLoss(t *testing.T) {
 	node := c.nodes[0]
 	checkpointDirectory := filepath.Join(node.config.DataDirectory, "ledger", "checkpoints")
 	require.NoError(t, os.Rename(checkpointDirectory, checkpointDirectory+".moved"))
-	select {
-	case err := <-node.result:
-		node.result = nil
-		require.ErrorIs(t, err, os.ErrNotExist)
-	case <-time.After(waitTimeout):
-		t.Fatal("Run did not return after a failed checkpoint")
-	}
+	require.ErrorIs(t, node.waitForExit(), os.ErrNotExist)
 	require.NoError(t, os.Rename(checkpointDirectory+".moved", checkpointDirectory))
 	startNodes(node)
 	waitForLog(node, "wrote checkpoint")

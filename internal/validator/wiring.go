@@ -83,8 +83,8 @@ func (n *node) openLedger() error {
 func (n *node) openAPI() error {
 	_, relayHandler := relayrpc.NewHandler(relayrpc.Options{Tip: n.tip, Pool: n.relays, Registerer: n.registry})
 	server, err := rpc.NewServer(rpc.Options{
-		NetworkID: n.genesis.NetworkID,
-		LedgerID:  n.config.LedgerID, PrivateKey: n.key, Tip: n.tip, Store: n.store, Mempool: n.mempool, RelayHandler: relayHandler,
+		LedgerID: n.config.LedgerID, NetworkID: n.genesis.NetworkID, PrivateKey: n.key,
+		Tip: n.tip, Store: n.store, Mempool: n.mempool, RelayHandler: relayHandler,
 		TLSCertificateFile: n.config.TLSCertificateFile, TLSKeyFile: n.config.TLSKeyFile, Logger: n.logger, Registerer: n.registry,
 	})
 	if err != nil {

@@ -22,8 +22,6 @@ const RecentBlockCount = 3
 type Block struct {
 	Height uint64
 	Time   time.Time
-	// Round is the consensus round of the commit.
-	Round int32
 	// SignedHeader is the encoded light client header. It is empty for the genesis state (height 0).
 	SignedHeader []byte
 	State        *ledger.State

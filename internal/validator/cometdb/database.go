@@ -7,6 +7,7 @@ package cometdb
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 
@@ -18,7 +19,8 @@ import (
 
 // Database is a dbm.DB without iterators, which CometBFT's block and state stores do not use.
 type Database struct {
-	disk *disk.Disk
+	disk      *disk.Disk
+	directory string
 
 	closeMutex sync.RWMutex
 	closed     chan struct{}
@@ -33,13 +35,13 @@ func Open(directory string, logger *slog.Logger, onFailure func(error)) (*Databa
 func openOnFilesystem(filesystem vfs.FS, directory string, logger *slog.Logger, onFailure func(error)) (*Database, error) {
 	opened, err := disk.Open(filesystem, directory, logger)
 	if err != nil {
-		return nil, err
+		return nil, addRepairStep(err, directory)
 	}
-	database := &Database{disk: opened, closed: make(chan struct{})}
+	database := &Database{disk: opened, directory: directory, closed: make(chan struct{})}
 	go func() {
 		select {
 		case <-opened.Failed():
-			onFailure(opened.Err())
+			onFailure(addRepairStep(opened.Err(), directory))
 		case <-database.closed:
 		}
 	}()
@@ -60,7 +62,16 @@ func (d *Database) Get(key []byte) ([]byte, error) {
 	if errors.Is(err, disk.ErrNotFound) {
 		return nil, nil
 	}
-	return value, err
+	if err != nil {
+		return nil, addRepairStep(d.disk.RecordFailure(err), d.directory)
+	}
+	return value, nil
+}
+
+// addRepairStep is safe advice because the database holds no history and nothing that prevents a double
+// signature.
+func addRepairStep(err error, directory string) error {
+	return fmt.Errorf("%w; if a file is damaged or missing, delete %s and start again: peers restore it", err, directory)
 }
 
 // Has implements dbm.DB.

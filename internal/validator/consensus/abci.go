@@ -34,7 +34,7 @@ type abciAdapter struct {
 
 func (c *Chain) newExecutor(ctx context.Context, application Application) *sm.BlockExecutor {
 	client := abcicli.NewLocalClient(nil, &abciAdapter{ctx: ctx, chain: c, application: application})
-	return sm.NewBlockExecutor(c.states, cometLogger{c.options.Logger}, proxy.NewAppConnConsensus(client, proxy.NopMetrics()),
+	return sm.NewBlockExecutor(c.states, c.logger, proxy.NewAppConnConsensus(client, proxy.NopMetrics()),
 		&mempool.NopMempool{}, c.conflicts, c.blocks.Load())
 }
 

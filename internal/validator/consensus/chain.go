@@ -36,6 +36,7 @@ type ChainOptions struct {
 // Chain holds CometBFT's blocks and state. Its read-only methods are safe for concurrent use.
 type Chain struct {
 	options      ChainOptions
+	logger       cometLogger
 	genesisState sm.State
 	database     *cometdb.Database
 	states       sm.Store
@@ -55,6 +56,7 @@ func OpenChain(options ChainOptions) (*Chain, error) {
 	}
 	chain := &Chain{
 		options:   options,
+		logger:    newCometLogger(options.Logger),
 		database:  database,
 		states:    stateStore{sm.NewStore(database, sm.StoreOptions{DiscardABCIResponses: true}), database},
 		wal:       writeAheadLog{filepath.Join(options.Directory, "wal")},

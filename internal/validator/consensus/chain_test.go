@@ -1,9 +1,12 @@
 package consensus
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -12,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -23,6 +27,7 @@ type chainFixture struct {
 	genesis     protocol.ValidatorSet
 	keys        map[string]types.PrivValidator
 	finalizeErr error
+	log         *os.File
 }
 
 func newChainFixture(t testing.TB) *chainFixture {
@@ -31,6 +36,10 @@ func newChainFixture(t testing.TB) *chainFixture {
 	for index, member := range set.Validators {
 		f.keys[string(member.Address)] = keys[index]
 	}
+	var err error
+	f.log, err = os.Create(filepath.Join(t.TempDir(), "log"))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, f.log.Close()) })
 	return f
 }
 
@@ -47,7 +56,7 @@ func (f *chainFixture) FinalizeBlock(_ context.Context, decision Decision) (Outc
 func (f *chainFixture) openChain() *Chain {
 	chain, err := OpenChain(ChainOptions{
 		Directory: f.t.TempDir(), ChainID: "kestrel", GenesisTime: time.Unix(1000, 0), GenesisValidators: f.genesis,
-		OnFailure: func(err error) { f.t.Error(err) }, Logger: slog.New(slog.DiscardHandler),
+		OnFailure: func(err error) { f.t.Error(err) }, Logger: slog.New(slog.NewTextHandler(f.log, nil)),
 	})
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { require.NoError(f.t, chain.Close()) })
@@ -172,9 +181,12 @@ func FuzzCommittedBlock(fuzzer *testing.F) {
 	require.NoError(fuzzer, err)
 	expected := f.transferBlock(chain, 3)
 	fuzzer.Add(valid)
+	fuzzer.Add(protocol.AppendBytes(nil, bytes.Repeat([]byte{1<<3 | 2, 0}, 1<<18))) // empty validators
 	fuzzer.Add(valid[:len(valid)/2])
 	fuzzer.Fuzz(func(t *testing.T, encoded []byte) {
-		decoded, err := DecodeCommittedBlock(encoded)
+		var decoded *CommittedBlock
+		var err error
+		alloctest.RequireBounded(t, len(encoded), func() { decoded, err = DecodeCommittedBlock(encoded) })
 		if err != nil {
 			return
 		}

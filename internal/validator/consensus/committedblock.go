@@ -14,6 +14,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/proofrelay/proofrelay/internal/cometconvert"
+	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -57,26 +58,24 @@ func (c *Chain) EncodeCommittedBlock(height uint64) (_ []byte, err error) {
 // DecodeCommittedBlock parses the result of Chain.EncodeCommittedBlock.
 func DecodeCommittedBlock(encoded []byte) (_ *CommittedBlock, err error) {
 	defer recoverError(&err)
-	var (
-		decoded CommittedBlock
-		commit  cmtproto.Commit
-		block   cmtproto.Block
-	)
-	reader := protoio.NewDelimitedReader(bytes.NewReader(encoded), len(encoded))
+	var decoded CommittedBlock
+	var commit cmtproto.Commit
+	reader := &delimitedReader{encoded}
 	if decoded.validators, err = readValidatorSet(reader); err != nil {
 		return nil, fmt.Errorf("decode validators: %w", err)
 	}
 	if decoded.nextValidators, err = readValidatorSet(reader); err != nil {
 		return nil, fmt.Errorf("decode next validators: %w", err)
 	}
-	if _, err = reader.ReadMsg(&commit); err == nil {
+	if err = reader.readPerValidatorMessage(&commit); err == nil {
 		decoded.commit, err = types.CommitFromProto(&commit)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode commit: %w", err)
 	}
-	if _, err = reader.ReadMsg(&block); err == nil {
-		decoded.block, err = types.BlockFromProto(&block)
+	block, err := reader.readBytes()
+	if err == nil {
+		decoded.block, err = decodeBlock(block)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode block: %w", err)
@@ -117,12 +116,47 @@ func (c *Chain) VerifyAnchor(anchor *CommittedBlock, trusted protocol.ValidatorS
 	if err != nil {
 		return Decision{}, err
 	}
-	block := anchor.block
+	return anchor.buildDecision(), nil
+}
+
+func (b *CommittedBlock) buildDecision() Decision {
 	return Decision{
-		Proposal:       newProposal(block.Height, block.Time, block.ProposerAddress, block.Txs.ToSliceOfBytes()),
-		signedHeader:   types.SignedHeader{Header: &block.Header, Commit: anchor.commit},
-		nextValidators: anchor.nextValidators,
-	}, nil
+		Proposal:       newProposal(b.block.Height, b.block.Time, b.block.ProposerAddress, b.block.Txs.ToSliceOfBytes()),
+		signedHeader:   types.SignedHeader{Header: &b.block.Header, Commit: b.commit},
+		nextValidators: b.nextValidators,
+	}
+}
+
+// LoadDecision returns the stored block at height, for an application that has lost it.
+func (c *Chain) LoadDecision(height uint64) (Decision, error) {
+	encoded, err := c.EncodeCommittedBlock(height)
+	if err != nil {
+		return Decision{}, err
+	}
+	stored, err := DecodeCommittedBlock(encoded)
+	if err != nil {
+		return Decision{}, err
+	}
+	return stored.buildDecision(), nil
+}
+
+// VerifyKnownAnchor is VerifyAnchor for a block whose header the caller already trusts.
+func (c *Chain) VerifyKnownAnchor(anchor *CommittedBlock, trusted *lightclient.Header) error {
+	if hash := trusted.Hash(); !anchor.block.HashesTo(hash[:]) {
+		return fmt.Errorf("%w: hash is %X, expected %X", ErrInvalidBlock, anchor.block.Hash(), hash[:])
+	}
+	// VerifyAnchor compares these validators with the hash in the header.
+	_, err := c.VerifyAnchor(anchor, convertValidatorSet(anchor.validators))
+	return err
+}
+
+// ResetToGenesis replaces the stores with the state before block 1. After a crash in between, OpenChain
+// finds them empty and does the same.
+func (c *Chain) ResetToGenesis() error {
+	if err := c.database.ReplaceContents(dbm.NewMemDB()); err != nil {
+		return err
+	}
+	return c.loadStores()
 }
 
 // ResetToAnchor atomically replaces the stores with the state after anchor, which must have passed

@@ -16,6 +16,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -28,6 +29,8 @@ type Signer interface {
 	types.PrivValidator
 	// LatestVote returns the latest signed message if it is a vote, and nil otherwise.
 	LatestVote() *cmtproto.Vote
+	// LatestLock returns the latest signed precommit for a block, or nil.
+	LatestLock() *cmtproto.Vote
 }
 
 // EngineOptions holds the parameters of Chain.RunEngine.
@@ -40,6 +43,13 @@ type EngineOptions struct {
 	// IsResponsive reports whether a peer has answered recently. It reveals a paused or
 	// partitioned peer whose connection is still open.
 	IsResponsive func(ed25519.PublicKey) bool
+	// Ping returns nil once a peer has answered, or an error once it is disconnected.
+	Ping func(context.Context, ed25519.PublicKey) error
+	// GetMaxBlockBytes returns the size above which a proposal is ignored. It is called concurrently.
+	GetMaxBlockBytes func() int
+	// EstimateProposalTime returns how long a slow proposer needs for the pending work. It is called
+	// concurrently, once per height.
+	EstimateProposalTime func() time.Duration
 	// OnDecision receives the time from each height's slot to its decision.
 	OnDecision func(sinceSlot time.Duration)
 }
@@ -52,6 +62,7 @@ type engine struct {
 	stop      context.CancelCauseFunc
 	startedAt time.Time
 	pacer     pacer
+	probe     *proposerProbe
 	machine   *cmtconsensus.State
 	config    *cmtconfig.ConsensusConfig
 	timeouts  cmtconsensus.TimeoutTicker
@@ -73,7 +84,7 @@ func (c *Chain) RunEngine(ctx context.Context, options EngineOptions) (err error
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	e := &engine{options: options, chain: c, stop: stop, startedAt: time.Now()}
+	e := &engine{options: options, chain: c, stop: stop, startedAt: time.Now(), probe: newProposerProbe(options.Ping)}
 	e.walDirectory = walDirectory{headPath: c.wal.path, syncParent: durablefile.SyncParent}
 	e.buildStateMachine(ctx, state)
 	return e.runStateMachine(ctx)
@@ -82,22 +93,28 @@ func (c *Chain) RunEngine(ctx context.Context, options EngineOptions) (err error
 // IsExpectedProposer reports whether the engine runs and expects its next proposal from publicKey.
 func (c *Chain) IsExpectedProposer(publicKey protocol.PublicKey) bool {
 	running := c.pacer.Load()
-	return running != nil && running.findExpectedProposer(int64(c.LatestHeight())+1).Equal(ed25519.PublicKey(publicKey[:]))
+	return running != nil && running.findExpectedProposer().Equal(ed25519.PublicKey(publicKey[:]))
 }
 
 func (e *engine) buildStateMachine(ctx context.Context, state sm.State) {
 	config := cmtconfig.DefaultConsensusConfig()
 	config.SetWalFile(e.chain.wal.path)
-	// A live proposer executes the whole block before it proposes, and blocks grow with the interval.
-	config.TimeoutPropose, config.TimeoutProposeDelta = max(3*time.Second, e.options.Schedule.BlockInterval/2), 500*time.Millisecond
-	config.TimeoutPrevote, config.TimeoutPrevoteDelta = time.Second, 500*time.Millisecond
-	config.TimeoutPrecommit, config.TimeoutPrecommitDelta = 200*time.Millisecond, 100*time.Millisecond
+	// This is the upper bound. The pacer shortens it to fit the pending work.
+	config.TimeoutPropose = max(3*time.Second, e.options.Schedule.BlockInterval/2)
+	config.TimeoutProposeDelta = 500 * time.Millisecond
+	config.TimeoutPrevote = time.Second
+	config.TimeoutPrevoteDelta = 500 * time.Millisecond
+	config.TimeoutPrecommit = 200 * time.Millisecond
+	config.TimeoutPrecommitDelta = 100 * time.Millisecond
 	config.PeerGossipSleepDuration = gossipInterval
 
-	e.pacer.schedule, e.pacer.clock, e.pacer.isPresent = e.options.Schedule, e.options.Clock, e.isPresent
-	e.pacer.beginHeight(state.Validators)
+	e.pacer.schedule = e.options.Schedule
+	e.pacer.clock = e.options.Clock
+	e.pacer.isPresent = e.isPresent
+	e.pacer.estimateProposalTime = e.options.EstimateProposalTime
+	e.pacer.beginHeight(state.LastBlockHeight+1, state.Validators)
 	e.machine = cmtconsensus.NewState(config, state, e.chain.newExecutor(ctx, e), e.chain.blocks.Load(), &mempool.NopMempool{}, e.chain.conflicts)
-	e.machine.SetLogger(failureLogger{cometLogger{e.chain.options.Logger}, e.stop})
+	e.machine.SetLogger(failureLogger{e.chain.logger, ctx, e.stop})
 	e.machine.SetPrivValidator(voteSigner{e.options.Signer, e})
 	e.config, e.timeouts = config, newTimeoutTicker(e.pacer.getRemainingTime)
 	e.machine.SetTimeoutTicker(e.timeouts)
@@ -112,9 +129,16 @@ func (e *engine) runStateMachine(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, events.Stop()) }()
 	reactor := cmtconsensus.NewReactor(e.machine, false)
-	reactor.SetLogger(cometLogger{e.chain.options.Logger})
+	reactor.SetLogger(e.chain.logger)
 	reactor.SetEventBus(events)
-	filter := newPartFilter(reactor, e.machine.GetRoundState)
+	gossip := &gossipScheduler{Reactor: reactor, pacer: &e.pacer}
+	filter := &messageFilter{
+		Reactor:          gossip,
+		chainID:          e.chain.options.ChainID,
+		logger:           e.chain.logger,
+		getRoundState:    e.machine.GetRoundState,
+		getMaxBlockBytes: e.options.GetMaxBlockBytes,
+	}
 	e.network = newNetwork(e.options.Network, e.chain, filter)
 	if err := e.subscribeToEvents(events, &group); err != nil {
 		return err
@@ -122,14 +146,24 @@ func (e *engine) runStateMachine(ctx context.Context) (err error) {
 	if err := e.resendLatestVote(); err != nil {
 		return err
 	}
-	if err := e.network.start(); err != nil {
+	err = e.network.start()
+	unregisterHangupHandlers()
+	if err != nil {
 		return err
 	}
 	group.Go(func() {
 		e.machine.Wait()
 		e.stop(errors.New("consensus state machine failed; the log has the cause"))
 	})
-	group.Go(func() { filter.releaseHeldParts(ctx) })
+	group.Go(func() {
+		// One timer serves both, because wakeups are most of an idle validator's CPU time.
+		for poll.Sleep(ctx, gossipInterval) == nil {
+			gossip.resumeDuePeers(e.network.peers.Peers())
+			if proposer := e.pacer.findImminentProposer(); proposer != nil && !e.isLocalKey(proposer) {
+				e.probe.startPing(ctx, proposer)
+			}
+		}
+	})
 	group.Go(func() { e.scheduleMissedPrevoteTimeouts(ctx) })
 	e.chain.pacer.Store(&e.pacer)
 	defer e.chain.pacer.Store(nil)
@@ -144,20 +178,29 @@ func (e *engine) resendLatestVote() error {
 	if latest == nil || latest.Height != e.machine.GetLastHeight()+1 {
 		return nil
 	}
-	vote, err := types.VoteFromProto(latest)
+	return e.queueLocalVote(latest)
+}
+
+func (e *engine) queueLocalVote(signed *cmtproto.Vote) error {
+	vote, err := types.VoteFromProto(signed)
 	if err == nil {
 		_, err = e.machine.AddVote(vote, "")
 	}
 	return err
 }
 
+func (e *engine) isLocalKey(publicKey ed25519.PublicKey) bool {
+	return publicKey.Equal(e.options.Network.PrivateKey.Public())
+}
+
 func (e *engine) isPresent(publicKey ed25519.PublicKey, height int64) bool {
-	if publicKey.Equal(e.options.Network.PrivateKey.Public()) || time.Since(e.startedAt) < connectGracePeriod {
+	if e.isLocalKey(publicKey) || time.Since(e.startedAt) < connectGracePeriod {
 		return true
 	}
 	// A peer that is one height behind is about to finalize that height.
 	peerState := e.network.findPeerState(publicKey)
-	return peerState != nil && peerState.GetHeight() >= height-1 && e.options.IsResponsive(publicKey)
+	return peerState != nil && peerState.GetHeight() >= height-1 &&
+		e.options.IsResponsive(publicKey) && !e.probe.isOverdue(publicKey)
 }
 
 func (e *engine) BuildProposal(ctx context.Context, proposal Proposal, maxBytes int) ([][]byte, error) {
@@ -177,7 +220,7 @@ func (e *engine) FinalizeBlock(ctx context.Context, decision Decision) (Outcome,
 	if sinceSlot := e.options.Clock.Now().Sub(e.pacer.current.Load().slot); sinceSlot > 0 {
 		e.options.OnDecision(sinceSlot)
 	}
-	e.pacer.beginHeight(decision.nextValidators)
+	e.pacer.beginHeight(int64(decision.Height)+1, decision.nextValidators)
 	outcome, err := e.options.Application.FinalizeBlock(ctx, decision)
 	if err == nil {
 		// The marker of this height was the last write, so it is in the head or the newest segment.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -50,10 +51,11 @@ type NetworkOptions struct {
 // network is CometBFT's peer switch with its own redialing: CometBFT's waits 5 to 8 s between
 // attempts, and dials the address that a peer reports instead of the configured one.
 type network struct {
-	options   NetworkOptions
-	chain     *Chain
-	transport *p2p.MultiplexTransport
-	peers     *p2p.Switch
+	options    NetworkOptions
+	chain      *Chain
+	transport  *p2p.MultiplexTransport
+	peers      *p2p.Switch
+	lookupHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
 }
 
 func newNetwork(options NetworkOptions, chain *Chain, reactor p2p.Reactor) *network {
@@ -77,11 +79,12 @@ func newNetwork(options NetworkOptions, chain *Chain, reactor p2p.Reactor) *netw
 		Moniker:         "proofrelay",
 	}
 	n := &network{options: options, chain: chain, transport: p2p.NewMultiplexTransport(info, key, connectionConfig)}
+	n.lookupHost = net.DefaultResolver.LookupNetIP
 	p2p.MultiplexTransportMaxIncomingConnections(maxInboundConnections)(n.transport)
 	metrics := p2p.NopMetrics()
 	metrics.PeerSendBytesTotal, metrics.PeerReceiveBytesTotal = byteCounter{options.SentBytes}, byteCounter{options.ReceivedBytes}
 	n.peers = p2p.NewSwitch(config, n.transport, p2p.WithMetrics(metrics), p2p.SwitchPeerFilters(n.authorizePeer))
-	n.peers.SetLogger(cometLogger{chain.options.Logger})
+	n.peers.SetLogger(chain.logger)
 	n.peers.SetNodeInfo(info)
 	n.peers.SetNodeKey(&key)
 	// The switch dereferences the address book when it rejects the local key. It is never saved.
@@ -126,14 +129,14 @@ func (n *network) maintainConnections(ctx context.Context) {
 
 func (n *network) maintainConnection(ctx context.Context, id p2p.ID, hostPort string) {
 	for {
-		if !n.peers.Peers().Has(id) {
-			address, err := p2p.NewNetAddressString(p2p.IDAddressString(id, hostPort))
-			if err == nil {
-				err = n.peers.DialPeerWithAddress(address)
+		if connected := n.peers.Peers().Get(id); connected != nil {
+			// peerSetGuard stops a connection that leaves the set in any other way.
+			select {
+			case <-connected.Quit():
+			case <-ctx.Done():
 			}
-			if err != nil {
-				n.chain.options.Logger.Debug("dial of consensus peer failed", "address", hostPort, "error", err.Error())
-			}
+		} else if err := n.dialPeer(ctx, id, hostPort); err != nil {
+			n.chain.options.Logger.Debug("dial of consensus peer failed", "address", hostPort, "error", err.Error())
 		}
 		// Two peers that dial each other at once may each reject the other's connection as a
 		// duplicate. The jitter separates their next attempts.
@@ -143,6 +146,32 @@ func (n *network) maintainConnection(ctx context.Context, id p2p.ID, hostPort st
 			return
 		}
 	}
+}
+
+// dialPeer tries every address of the host. CometBFT's own resolution takes only the first, which is
+// usually IPv6, whereas a listener on the same name binds the IPv4 address. That one is tried first.
+func (n *network) dialPeer(ctx context.Context, id p2p.ID, hostPort string) error {
+	host, port, err := net.SplitHostPort(hostPort)
+	if err != nil {
+		return err
+	}
+	hostAddresses, err := n.lookupHost(ctx, "ip", host)
+	if err != nil {
+		return err
+	}
+	slices.SortStableFunc(hostAddresses, func(a, b netip.Addr) int { return a.Unmap().BitLen() - b.Unmap().BitLen() })
+	var failures []error
+	for _, hostAddress := range hostAddresses {
+		address, err := p2p.NewNetAddressString(p2p.IDAddressString(id, net.JoinHostPort(hostAddress.Unmap().String(), port)))
+		if err == nil {
+			err = n.peers.DialPeerWithAddress(address)
+		}
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		failures = append(failures, err)
+	}
+	return errors.Join(failures...)
 }
 
 func (n *network) authorizePeer(_ p2p.IPeerSet, peer p2p.Peer) error {

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"crypto/ed25519"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,10 @@ const (
 	absentProposerTimeout = 20 * time.Millisecond
 	// earlyProposalTolerance is how long before its slot a proposal may get a prevote.
 	earlyProposalTolerance = 100 * time.Millisecond
+	// minProposeTimeout covers a proposer's syncs and the network. The pending work adds to it.
+	minProposeTimeout = time.Second
+	// probeLead is how long before its slot a proposer is first pinged.
+	probeLead = time.Second
 )
 
 // pacer decides when a height starts and how long its rounds wait.
@@ -26,15 +31,36 @@ type pacer struct {
 	schedule protocol.Schedule
 	clock    *ledgerclock.Clock
 	// isPresent reports whether a validator may be taking part in consensus at height.
-	isPresent func(publicKey ed25519.PublicKey, height int64) bool
-	current   atomic.Pointer[pacedHeight]
+	isPresent            func(publicKey ed25519.PublicKey, height int64) bool
+	estimateProposalTime func() time.Duration
+	current              atomic.Pointer[pacedHeight]
 }
 
 type pacedHeight struct {
+	height     int64
+	begunAt    time.Time
 	slot       time.Time
 	validators *types.ValidatorSet
 	// round is that of the latest scheduled timeout.
 	round atomic.Int32
+	// activeSince is the time of the height's first round or first vote, or nil before both.
+	activeSince     atomic.Pointer[time.Time]
+	getProposalTime func() time.Duration
+}
+
+// recordActivity notes that the voting on height has begun.
+func (p *pacer) recordActivity(height int64) {
+	if current := p.current.Load(); current.height == height && current.activeSince.Load() == nil {
+		current.activeSince.Store(new(time.Now()))
+	}
+}
+
+// findImminentProposer is findExpectedProposer from probeLead before the slot on, and nil earlier.
+func (p *pacer) findImminentProposer() ed25519.PublicKey {
+	if p.current.Load().slot.Sub(p.clock.Now()) > probeLead {
+		return nil
+	}
+	return p.findExpectedProposer()
 }
 
 func (h *pacedHeight) getProposer(round int32) ed25519.PublicKey {
@@ -46,10 +72,10 @@ func (h *pacedHeight) getProposer(round int32) ed25519.PublicKey {
 }
 
 // findExpectedProposer returns the first present proposer from the current round on, or nil.
-func (p *pacer) findExpectedProposer(height int64) ed25519.PublicKey {
+func (p *pacer) findExpectedProposer() ed25519.PublicKey {
 	current := p.current.Load()
 	for skippedCount := range int32(current.validators.Size()) {
-		if proposer := current.getProposer(current.round.Load() + skippedCount); p.isPresent(proposer, height) {
+		if proposer := current.getProposer(current.round.Load() + skippedCount); p.isPresent(proposer, current.height) {
 			return proposer
 		}
 	}
@@ -57,28 +83,45 @@ func (p *pacer) findExpectedProposer(height int64) ed25519.PublicKey {
 }
 
 // beginHeight schedules the next height, which validators decide, for the next slot.
-func (p *pacer) beginHeight(validators *types.ValidatorSet) {
+func (p *pacer) beginHeight(height int64, validators *types.ValidatorSet) {
 	now := p.clock.Now()
 	// A height that was decided just before its slot has used that slot.
 	if previous := p.current.Load(); previous != nil && previous.slot.After(now) && previous.slot.Sub(now) <= earlyProposalTolerance {
 		now = previous.slot
 	}
-	p.current.Store(&pacedHeight{slot: p.schedule.GetNextSlotTime(now), validators: validators.Copy()})
+	p.current.Store(&pacedHeight{
+		height:          height,
+		begunAt:         time.Now(),
+		slot:            p.schedule.GetNextSlotTime(now),
+		validators:      validators.Copy(),
+		getProposalTime: sync.OnceValue(p.estimateProposalTime),
+	})
 }
 
 // getRemainingTime is the timeoutPolicy.
 func (p *pacer) getRemainingTime(pending timeout, elapsed time.Duration) time.Duration {
 	current := p.current.Load()
-	current.round.Store(pending.Round)
+	if pending.Height == current.height {
+		current.round.Store(pending.Round)
+	}
 	if pending.Step == cstypes.RoundStepNewHeight {
 		// The second bound holds if the clock is set back.
 		return min(current.slot.Sub(p.clock.Now()), p.schedule.BlockInterval+earlyProposalTolerance-elapsed)
 	}
+	p.recordActivity(pending.Height)
 	// After every validator has had a turn, full timeouts apply, so that a wrong opinion about
 	// proposers cannot prevent progress.
-	if pending.Step != cstypes.RoundStepPrevoteWait && int(pending.Round) < current.validators.Size() &&
-		!p.isPresent(current.getProposer(pending.Round), pending.Height) {
+	if pending.Step == cstypes.RoundStepPrevoteWait || int(pending.Round) >= current.validators.Size() {
+		return pending.Duration - elapsed
+	}
+	if !p.isPresent(current.getProposer(pending.Round), pending.Height) {
 		return absentProposerTimeout - elapsed
+	}
+	if pending.Step == cstypes.RoundStepPropose {
+		// A proposer that answers pings but withholds its block costs only this much. Every second round
+		// doubles it, so an estimate that is too low costs a few rounds.
+		fitted := (minProposeTimeout + current.getProposalTime()) << min(pending.Round/2, 4)
+		return min(fitted, pending.Duration) - elapsed
 	}
 	return pending.Duration - elapsed
 }

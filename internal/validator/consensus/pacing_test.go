@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"crypto/ed25519"
 	"sync/atomic"
 	"testing"
@@ -20,6 +21,7 @@ type pacingFixture struct {
 	pacer
 	validators       *types.ValidatorSet
 	isProposerAbsent atomic.Bool
+	proposalTime     time.Duration
 	// waitForTimeout returns the time since genesis at which a timeout expires.
 	waitForTimeout func(timeout) time.Duration
 }
@@ -30,7 +32,8 @@ func runPacingTest(t *testing.T, test func(*testing.T, *pacingFixture)) {
 		f.schedule, f.clock = protocol.Schedule{GenesisTime: time.Now(), BlockInterval: 2 * time.Second}, ledgerclock.New(time.Now)
 		f.isPresent = func(ed25519.PublicKey, int64) bool { return !f.isProposerAbsent.Load() }
 		f.validators, _ = types.RandValidatorSet(4, 1)
-		f.beginHeight(f.validators)
+		f.estimateProposalTime = func() time.Duration { return f.proposalTime }
+		f.beginHeight(1, f.validators)
 		ticker := newTimeoutTicker(f.getRemainingTime)
 		require.NoError(t, ticker.Start())
 		defer func() { require.NoError(t, ticker.Stop()) }()
@@ -55,7 +58,7 @@ func TestHeightsStartExactlyAtSlots(t *testing.T) {
 		} {
 			require.Equal(t, step.expectedStart, f.waitForTimeout(timeout{Height: int64(index + 1), Step: cstypes.RoundStepNewHeight}))
 			time.Sleep(step.decisionDelay)
-			f.beginHeight(f.validators)
+			f.beginHeight(f.current.Load().height+1, f.validators)
 		}
 	})
 }
@@ -63,7 +66,7 @@ func TestHeightsStartExactlyAtSlots(t *testing.T) {
 func TestDecisionJustBeforeASlotUsesThatSlot(t *testing.T) {
 	runPacingTest(t, func(t *testing.T, f *pacingFixture) {
 		time.Sleep(2*time.Second - earlyProposalTolerance/2)
-		f.beginHeight(f.validators)
+		f.beginHeight(f.current.Load().height+1, f.validators)
 		require.Equal(t, 4*time.Second, f.waitForTimeout(timeout{Height: 2, Step: cstypes.RoundStepNewHeight}))
 	})
 }
@@ -76,7 +79,7 @@ func TestEarlyProposalWaitsForItsSlot(t *testing.T) {
 		// A validator that finalizes late does not delay a proposal that is on time.
 		previousCommitTime := time.Now()
 		time.Sleep(2100 * time.Millisecond)
-		f.beginHeight(f.validators)
+		f.beginHeight(f.current.Load().height+1, f.validators)
 		f.waitForSlot(t.Context(), Proposal{Height: 2, Time: previousCommitTime})
 		require.Equal(t, 4100*time.Millisecond, time.Since(f.schedule.GenesisTime))
 	})
@@ -85,7 +88,7 @@ func TestEarlyProposalWaitsForItsSlot(t *testing.T) {
 func TestFalseBlockTimeCannotPutAHeightBeforeItsSlot(t *testing.T) {
 	runPacingTest(t, func(t *testing.T, f *pacingFixture) {
 		time.Sleep(2100 * time.Millisecond)
-		f.beginHeight(f.validators)
+		f.beginHeight(f.current.Load().height+1, f.validators)
 		f.waitForSlot(t.Context(), Proposal{Height: 2, Time: f.schedule.GenesisTime.Add(time.Millisecond)})
 		require.Equal(t, 4*time.Second, time.Since(f.schedule.GenesisTime))
 	})
@@ -93,14 +96,52 @@ func TestFalseBlockTimeCannotPutAHeightBeforeItsSlot(t *testing.T) {
 
 func TestOnlyAPresentProposerGetsTheFullTimeout(t *testing.T) {
 	runPacingTest(t, func(t *testing.T, f *pacingFixture) {
-		measureRound := func(round int32) time.Duration {
-			start := time.Since(f.schedule.GenesisTime)
-			return f.waitForTimeout(timeout{Duration: 3 * time.Second, Height: 1, Round: round, Step: cstypes.RoundStepPropose}) - start
-		}
-		require.Equal(t, 3*time.Second, measureRound(0))
+		f.proposalTime = time.Minute
+		require.Equal(t, 3*time.Second, f.measureRound(0))
 		time.AfterFunc(990*time.Millisecond, func() { f.isProposerAbsent.Store(true) })
-		require.Equal(t, time.Second, measureRound(1))
-		require.Equal(t, absentProposerTimeout, measureRound(2))
-		require.Equal(t, 3*time.Second, measureRound(4), "every validator has had a turn")
+		require.Equal(t, time.Second, f.measureRound(1))
+		require.Equal(t, absentProposerTimeout, f.measureRound(2))
+		require.Equal(t, 3*time.Second, f.measureRound(4), "every validator has had a turn")
+	})
+}
+
+// measureRound returns the duration of a propose step whose full timeout is 3 s.
+func (f *pacingFixture) measureRound(round int32) time.Duration {
+	start := time.Since(f.schedule.GenesisTime)
+	return f.waitForTimeout(timeout{Duration: 3 * time.Second, Height: 1, Round: round, Step: cstypes.RoundStepPropose}) - start
+}
+
+func TestProposeTimeoutFitsThePendingWork(t *testing.T) {
+	runPacingTest(t, func(t *testing.T, f *pacingFixture) {
+		f.proposalTime = 200 * time.Millisecond
+		for round, expectedMilliseconds := range []int64{1200, 1200, 2400, 2400, 3000} {
+			require.Equal(t, expectedMilliseconds, f.measureRound(int32(round)).Milliseconds())
+		}
+	})
+}
+
+func TestPingTimeoutFollowsTheRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		answers := make(chan error)
+		probe := newProposerProbe(func(context.Context, ed25519.PublicKey) error { return <-answers })
+		proposer := ed25519.PublicKey("proposer")
+		for _, step := range []struct {
+			roundTrip time.Duration
+			isOverdue bool
+		}{
+			{0, false},
+			{501 * time.Millisecond, true},
+			{1500 * time.Millisecond, false},
+			{2501 * time.Millisecond, true},
+			{2501 * time.Millisecond, true},
+		} {
+			time.Sleep(proposerPingInterval)
+			probe.startPing(t.Context(), proposer)
+			time.Sleep(step.roundTrip)
+			require.Equal(t, step.isOverdue, probe.isOverdue(proposer), "round trip of %s", step.roundTrip)
+			answers <- nil
+			synctest.Wait()
+			require.False(t, probe.isOverdue(proposer))
+		}
 	})
 }

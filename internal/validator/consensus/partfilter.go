@@ -1,155 +1,110 @@
 package consensus
 
 import (
-	"bytes"
-	"context"
-	"maps"
-	"slices"
-	"sync"
-	"time"
+	"fmt"
 
+	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 )
 
-// heldPartPollInterval is how often the state machine's parts are read while a last part is held.
-const heldPartPollInterval = 2 * time.Millisecond
-
-// partFilter keeps blocks that are not canonically encoded from the consensus reactor.
+// This file is the part of messageFilter that handles block parts.
 //
-// Protobuf has many encodings of one block. They have the same block hash, but each has its own
-// part set hash, which votes also sign. CometBFT accepts any of them, so one Byzantine proposer could
-// commit a block that block sync, which encodes it again, can never verify; or send two encodings,
-// on which the validators that hold the uncommitted one panic (journal/byzantine-proposers.md).
-//
-// The filter passes a block's last part only if its proof leads to the hash of a canonical part
-// set. No other part set can then be completed, and its round ends as if it had no proposal.
-type partFilter struct {
-	p2p.Reactor
-	getRoundState func() *cstypes.RoundState
-	wakeup        chan struct{}
+// A part is passed on only if it belongs to the block that the state machine expects and still lacks
+// it. A block's last part is passed on only once the whole block has been checked. The state machine
+// can therefore complete no other block, not even with parts that it has replayed from its log, and the
+// round of such a block ends as if it had no proposal.
 
-	mutex sync.Mutex
-	// held is the latest last part from each peer whose preceding parts have not all arrived.
-	held map[p2p.ID]*lastPart
+// blockAssembly is the filter's copy of the block that the state machine expects.
+type blockAssembly struct {
+	height int64
+	parts  *types.PartSet
+	// isChecked is set once parts is complete, and isAccepted if its block passed.
+	isChecked  bool
+	isAccepted bool
 }
 
-type lastPart struct {
-	*types.Part
-	height   int64
-	envelope p2p.Envelope
-}
-
-func newPartFilter(reactor p2p.Reactor, getRoundState func() *cstypes.RoundState) *partFilter {
-	return &partFilter{Reactor: reactor, getRoundState: getRoundState, wakeup: make(chan struct{}, 1), held: make(map[p2p.ID]*lastPart)}
-}
-
-// Receive implements p2p.Reactor.
-func (f *partFilter) Receive(envelope p2p.Envelope) {
-	switch last := decodeLastPart(envelope); {
-	case last == nil || (last.Index == 0 && last.completesCanonicalBlock(nil)):
-		f.Reactor.Receive(envelope)
-	case last.Index > 0:
-		f.mutex.Lock()
-		f.held[envelope.Src.ID()] = last
-		f.mutex.Unlock()
-		select {
-		case f.wakeup <- struct{}{}:
-		default:
-		}
-	}
-}
-
-// decodeLastPart returns nil for every other message, and for a malformed part, which the reactor rejects.
-func decodeLastPart(envelope p2p.Envelope) *lastPart {
-	message, isPart := envelope.Message.(*cmtcons.BlockPart)
-	if !isPart {
-		return nil
-	}
+func (f *messageFilter) receivePart(sender p2p.Peer, message *cmtcons.BlockPart) {
 	part, err := types.PartFromProto(&message.Part)
-	if err != nil || int64(part.Index) < part.Proof.Total-1 {
-		return nil
+	if err != nil {
+		return
 	}
-	return &lastPart{Part: part, height: message.Height, envelope: envelope}
-}
-
-// releaseHeldParts passes or drops each held part once it can be checked, until ctx ends.
-func (f *partFilter) releaseHeldParts(ctx context.Context) {
-	var retry <-chan time.Time
-	for {
-		select {
-		case <-f.wakeup:
-		case <-retry:
-		case <-ctx.Done():
-			return
-		}
-		round := f.getRoundState()
-		precedingParts := listPrecedingParts(round.ProposalBlockParts)
-		completing, heldCount := f.takeParts(round, precedingParts != nil)
-		// The completing parts are copies of one part, from different peers.
-		isComplete := len(completing) > 0 && round.ProposalBlockParts.GetPart(len(precedingParts)) != nil
-		if isComplete || (len(completing) > 0 && completing[0].completesCanonicalBlock(precedingParts)) {
-			for _, last := range completing {
-				_ = f.passPart(last) // A failure loses only this peer's copy.
-			}
-		}
-		if retry = nil; heldCount > 0 {
-			retry = time.After(heldPartPollInterval)
-		}
-	}
-}
-
-// passPart recovers from a panic of the reactor, as the connection that delivered last would have.
-func (f *partFilter) passPart(last *lastPart) (err error) {
-	defer recoverError(&err)
-	f.Reactor.Receive(last.envelope)
-	return nil
-}
-
-// takeParts drops the held parts of decided heights. If hasPrecedingParts, it also removes and
-// returns those that belong to the part set of round.
-func (f *partFilter) takeParts(round *cstypes.RoundState, hasPrecedingParts bool) (completing []*lastPart, heldCount int) {
+	getPeerState(sender).SetHasProposalBlockPart(message.Height, message.Round, int(part.Index))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	maps.DeleteFunc(f.held, func(_ p2p.ID, last *lastPart) bool {
-		if hasPrecedingParts && last.belongsTo(round.ProposalBlockParts) {
-			completing = append(completing, last)
-			return true
-		}
-		// round may be one height old by now.
-		return last.height < round.Height || last.height > round.Height+1
-	})
-	return completing, len(f.held)
-}
-
-// listPrecedingParts returns the bytes of every part but the last, or nil if one is missing.
-func listPrecedingParts(parts *types.PartSet) (preceding [][]byte) {
-	for index := range int(parts.Total()) - 1 {
-		part := parts.GetPart(index)
-		if part == nil {
-			return nil
-		}
-		preceding = append(preceding, part.Bytes)
+	round := f.getRoundState()
+	header := f.findExpectedHeader(round)
+	if message.Height != round.Height || part.Index >= header.Total || part.Proof.Total != int64(header.Total) ||
+		hasPart(round, part.Index) || part.Proof.Verify(header.Hash, part.Bytes) != nil {
+		return
 	}
-	return preceding
-}
-
-func (p *lastPart) belongsTo(parts *types.PartSet) bool {
-	return p.Proof.Verify(parts.Hash(), p.Bytes) == nil
-}
-
-func (p *lastPart) completesCanonicalBlock(precedingParts [][]byte) bool {
-	var message cmtproto.Block
-	if message.Unmarshal(bytes.Join(append(slices.Clip(precedingParts), p.Bytes), nil)) != nil {
-		return false
+	if f.assembly == nil || f.assembly.height != round.Height || !f.assembly.parts.HasHeader(header) {
+		f.assembly = &blockAssembly{height: round.Height, parts: types.NewPartSetFromHeader(header)}
 	}
-	block, err := types.BlockFromProto(&message)
+	assembly := f.assembly
+	assembly.addParts(part, round.ProposalBlockParts)
+	lastIndex := header.Total - 1
+	if part.Index != lastIndex {
+		f.passPart(sender, message, part)
+	}
+	if assembly.parts.IsComplete() && !assembly.isChecked {
+		assembly.isChecked = true
+		err := assembly.checkBlock(f.chainID, round.LastValidators)
+		if assembly.isAccepted = err == nil; err != nil {
+			f.logger.Warn("discarded malformed proposal", "height", round.Height, "round", round.Round, "reason", err)
+		}
+	}
+	if assembly.isAccepted {
+		f.passPart(sender, message, assembly.parts.GetPart(int(lastIndex)))
+	}
+}
+
+// findExpectedHeader returns the zero header if no block is expected. The state machine takes a header
+// from a quorum of votes or from the round's proposal, which may still be in its queue.
+func (f *messageFilter) findExpectedHeader(round *cstypes.RoundState) types.PartSetHeader {
+	if round.ProposalBlockParts == nil && isProposalOfRound(f.proposal, round) {
+		return f.proposal.BlockID.PartSetHeader
+	}
+	return round.ProposalBlockParts.Header()
+}
+
+func hasPart(round *cstypes.RoundState, index uint32) bool {
+	return round.ProposalBlockParts != nil && round.ProposalBlockParts.GetPart(int(index)) != nil
+}
+
+// passPart gives part to the reactor, with the height and round of received.
+func (f *messageFilter) passPart(sender p2p.Peer, received *cmtcons.BlockPart, part *types.Part) {
+	if encoded, err := part.ToProto(); err == nil {
+		message := &cmtcons.BlockPart{Height: received.Height, Round: received.Round, Part: *encoded}
+		f.Reactor.Receive(p2p.Envelope{Src: sender, ChannelID: cmtconsensus.DataChannel, Message: message})
+	}
+}
+
+// addParts adds a verified part, and those that the state machine holds, which no peer sends again.
+func (a *blockAssembly) addParts(received *types.Part, held *types.PartSet) {
+	_, _ = a.parts.AddPart(received)
+	for index := range int(held.Total()) {
+		if part := held.GetPart(index); part != nil {
+			_, _ = a.parts.AddPart(part)
+		}
+	}
+}
+
+func (a *blockAssembly) checkBlock(chainID string, lastValidators *types.ValidatorSet) (err error) {
+	defer recoverError(&err)
+	encoded := make([]byte, 0, a.parts.ByteSize())
+	for index := range int(a.parts.Total()) {
+		encoded = append(encoded, a.parts.GetPart(index).Bytes...)
+	}
+	block, err := decodeBlock(encoded)
 	if err != nil {
-		return false
+		return err
 	}
-	canonical, err := block.MakePartSet(types.BlockPartSizeBytes)
-	return err == nil && p.belongsTo(canonical)
+	if block.Height != a.height {
+		return fmt.Errorf("block has height %d, expected %d", block.Height, a.height)
+	}
+	// Verification caches values in the set, which the state machine shares.
+	return checkUnhashedFields(block, chainID, lastValidators.Copy())
 }

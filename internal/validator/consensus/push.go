@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"sync"
-	"time"
 
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
@@ -13,11 +12,6 @@ import (
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	"github.com/cometbft/cometbft/types"
 )
-
-// gossipInterval is the polling period of CometBFT's two gossip goroutines per peer. A validator
-// pushes its own proposal and votes to every peer at once, so gossip only has to repair what a
-// push missed, and can poll slowly (journal/consensus-embedding.md).
-const gossipInterval = 50 * time.Millisecond
 
 // subscribeToEvents indexes every vote and pushes the local validator's messages until events stops.
 // The state machine waits for this subscriber, which therefore never blocks.
@@ -36,6 +30,7 @@ func (e *engine) subscribeToEvents(events *types.EventBus, group *sync.WaitGroup
 			select {
 			case message := <-votes.Out():
 				event, _ := message.Data().(types.EventDataVote)
+				e.pacer.recordActivity(event.Vote.Height)
 				e.chain.votes.addVote(event.Vote.ToProto())
 				if bytes.Equal(event.Vote.ValidatorAddress, localAddress) {
 					e.pushVote(event.Vote)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	dbm "github.com/cometbft/cometbft-db"
+	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/libs/protoio"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
@@ -81,14 +82,19 @@ func saveValidatorSets(database dbm.DB, height int64, current, next *types.Valid
 	return database.Set(getValidatorSetsKey(height), encoded.Bytes())
 }
 
-func readValidatorSet(reader protoio.Reader) (*types.ValidatorSet, error) {
+func readValidatorSet(reader *delimitedReader) (*types.ValidatorSet, error) {
 	var message cmtproto.ValidatorSet
-	if _, err := reader.ReadMsg(&message); err != nil {
+	if err := reader.readPerValidatorMessage(&message); err != nil {
 		return nil, err
 	}
 	set, err := types.ValidatorSetFromProto(&message)
 	if err != nil {
 		return nil, err
+	}
+	for _, member := range set.Validators {
+		if member.PubKey.Type() != cmted25519.KeyType {
+			return nil, fmt.Errorf("key type is %q, expected %q", member.PubKey.Type(), cmted25519.KeyType)
+		}
 	}
 	// The encoding repeats the proposer, and only its address is covered by a hash.
 	if _, set.Proposer = set.GetByAddress(set.Proposer.Address); set.Proposer == nil {

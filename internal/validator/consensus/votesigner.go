@@ -1,21 +1,24 @@
 package consensus
 
 import (
+	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
-	"github.com/cometbft/cometbft/types"
 	cmttime "github.com/cometbft/cometbft/types/time"
 )
 
 // minBlockTimeStep keeps block times strictly increasing, as CometBFT requires.
 const minBlockTimeStep = time.Millisecond
 
+var errVoteReplaced = errors.New("a prevote for the locked block was signed instead")
+
 // voteSigner is the signer as CometBFT sees it. The state machine calls it with its mutex held.
 type voteSigner struct {
-	types.PrivValidator
+	Signer
 	engine *engine
 }
 
@@ -25,8 +28,42 @@ func (s voteSigner) SignVote(chainID string, vote *cmtproto.Vote) error {
 	if err := s.engine.walDirectory.syncIfChanged(); err != nil {
 		return s.engine.stopOnError(fmt.Errorf("sync consensus log directory: %w", err))
 	}
+	if lock := s.LatestLock(); s.contradictsLock(vote, lock) {
+		return s.prevoteLockedBlock(chainID, *vote, lock)
+	}
 	vote.Timestamp = s.computeVoteTime(vote)
-	return s.PrivValidator.SignVote(chainID, vote)
+	return s.Signer.SignVote(chainID, vote)
+}
+
+// contradictsLock applies the locking rule to the signing state: after a precommit for a block, every
+// later prevote of that height is for the same block, until a later round has a quorum of prevotes for
+// something else. Even a nil prevote breaks the rule, because a quorum of them unlocks the others.
+//
+// The state machine follows the rule by itself, but only its log restores its lock after a restart.
+func (s voteSigner) contradictsLock(vote, lock *cmtproto.Vote) bool {
+	if lock == nil || vote.Type != cmtproto.PrevoteType || vote.Height != lock.Height || vote.Round <= lock.Round ||
+		bytes.Equal(vote.BlockID.Hash, lock.BlockID.Hash) {
+		return false
+	}
+	for round := lock.Round + 1; round <= vote.Round; round++ {
+		blockID, hasQuorum := s.engine.machine.Votes.Prevotes(round).TwoThirdsMajority()
+		if hasQuorum && !bytes.Equal(blockID.Hash, lock.BlockID.Hash) {
+			return false
+		}
+	}
+	return true
+}
+
+// prevoteLockedBlock casts the prevote that the state machine would have asked for with its log whole.
+func (s voteSigner) prevoteLockedBlock(chainID string, prevote cmtproto.Vote, lock *cmtproto.Vote) error {
+	prevote.BlockID = lock.BlockID
+	prevote.Timestamp = lock.Timestamp
+	if err := s.Signer.SignVote(chainID, &prevote); err != nil {
+		return err
+	}
+	s.engine.chain.options.Logger.Warn("consensus log has lost the lock; prevoting by the signing state",
+		"height", prevote.Height, "round", prevote.Round, "locked_round", lock.Round)
+	return cmp.Or(s.engine.queueLocalVote(&prevote), errVoteReplaced)
 }
 
 // computeVoteTime ignores the proposal for a nil vote, which sets no block time. That proposal may be

@@ -15,8 +15,14 @@ import (
 	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
 )
 
+// statelessSigner signs whatever it is asked to.
+type statelessSigner struct{ types.MockPV }
+
+func (statelessSigner) LatestVote() *cmtproto.Vote { return nil }
+func (statelessSigner) LatestLock() *cmtproto.Vote { return nil }
+
 func newVoteSigner(directory walDirectory, onFailure func(error)) voteSigner {
-	return voteSigner{types.NewMockPV(), &engine{
+	return voteSigner{statelessSigner{types.NewMockPV()}, &engine{
 		options: EngineOptions{Clock: ledgerclock.New(time.Now)}, machine: new(cmtconsensus.State), walDirectory: directory, stop: onFailure,
 	}}
 }
@@ -65,23 +71,10 @@ func TestFailedDirectorySyncReleasesNoVote(t *testing.T) {
 // No vote can encode a timestamp after the year 9999.
 func TestProposalWithTheLatestEncodableTimeGetsANilVote(t *testing.T) {
 	t.Parallel()
-	f := newChainFixture(t)
-	chain := f.openChain()
-	state, err := chain.loadState()
-	require.NoError(t, err)
-	proposer, voter := state.Validators.GetProposer(), state.NextValidators.GetProposer()
-	options := f.buildNetworkOptions(voter)
-	f.startEngine(chain, options)
-	_, connection := f.connectAs(proposer, chain, Endpoint{PublicKey: voter.PubKey.Bytes(), Address: options.ListenAddress})
-
-	block, err := state.MakeBlock(1, types.Txs{{1}}, new(types.Commit), nil, proposer.Address)
-	require.NoError(t, err)
+	f := startVoter(t, 1)
+	block := f.buildBlock(1)
 	block.Time = time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC).Add(-time.Nanosecond)
-	f.sendProposal(connection, block, nil)
-
-	require.Eventually(t, func() bool { return chain.FindLatestVote(voter.PubKey.Bytes()) != nil || !connection.IsRunning() }, time.Minute, 10*time.Millisecond)
-	vote := chain.FindLatestVote(voter.PubKey.Bytes())
-	require.NotNil(t, vote)
-	require.Empty(t, vote.BlockID.Hash)
-	require.WithinDuration(t, time.Now(), vote.Timestamp, time.Hour)
+	f.sendProposal(0, block, f.encodeBlock(block))
+	require.Empty(t, f.waitForVote(0, cmtproto.PrevoteType))
+	require.WithinDuration(t, time.Now(), f.chain.FindLatestVote(f.voter.PubKey.Bytes()).Timestamp, time.Hour)
 }

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"io"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
@@ -28,6 +30,7 @@ func (w writeAheadLog) visitMessagesAfter(height int64, visit func(*cmtconsensus
 	if err != nil {
 		return err
 	}
+	unregisterHangupHandlers()
 	defer log.Group().Head.Close()
 	reader, isFound, err := log.SearchForEndHeight(height, &cmtconsensus.WALSearchOptions{IgnoreDataCorruptionErrors: true})
 	if err != nil || !isFound {
@@ -114,3 +117,7 @@ func (d *walDirectory) syncIfChanged() error {
 	}
 	return err
 }
+
+// unregisterHangupHandlers must follow each opening of the log. CometBFT registers a channel for SIGHUP
+// there, and closes it with the log without unregistering it, so the next SIGHUP would panic.
+func unregisterHangupHandlers() { signal.Ignore(syscall.SIGHUP) }

@@ -3,7 +3,9 @@ package consensus
 import (
 	"bytes"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
@@ -77,4 +79,15 @@ func TestZeroFilledTailIsDiscarded(t *testing.T) {
 	require.NoError(t, log.restartAfter(4))
 	writeLogFile(t, log.path, 0, newStep(5, 1))
 	require.Equal(t, []cmtconsensus.WALMessage{newStep(5, 0), newStep(5, 1)}, listMessages(t, log, 4))
+}
+
+// CometBFT's handler would make the runtime send on a closed channel, which ends the process.
+func TestHangupAfterTheLogIsClosedReachesOnlyLiveHandlers(t *testing.T) {
+	log := writeAheadLog{filepath.Join(t.TempDir(), "wal")}
+	require.NoError(t, log.restartAfter(1))
+	received := make(chan os.Signal, 1)
+	signal.Notify(received, syscall.SIGHUP)
+	defer signal.Stop(received)
+	require.NoError(t, syscall.Kill(os.Getpid(), syscall.SIGHUP))
+	require.Equal(t, syscall.SIGHUP, <-received)
 }

@@ -15,7 +15,7 @@ import (
 // credits and settlements) as the state has entries, within these bounds. The bytes written per
 // operation are then constant, and the time of a replay is proportional to that of a load.
 const (
-	minCheckpointOperations = 1_000_000
+	minCheckpointOperations = 200_000
 	maxCheckpointOperations = 10_000_000
 	// blockOperations is the fixed cost of replaying a block.
 	blockOperations = 200

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -93,14 +94,24 @@ func (c *stateCollector) Collect(output chan<- prometheus.Metric) {
 	gauges.writeGauge("accounts", "Accounts with a nonzero balance.", float64(latest.State.AccountCount()), nil)
 	gauges.writeGauge("light_client_height", "Latest verified counterparty height.", float64(client.LatestHeight()), nil)
 	gauges.writeGauge("light_client_frozen", "1 if the light client is frozen.", convertBool(client.IsFrozen()), nil)
-	for index, supply := range latest.State.ListSupplies() {
-		if labels := (prometheus.Labels{"denom": supply.Denom}); index < len(c.genesis.Host.Denoms) {
+	voucherPrefix := protocol.FormatVoucherDenom(c.genesis.Counterparty.ID, "")
+	for _, supply := range latest.State.ListSupplies() {
+		if labels := (prometheus.Labels{"denom": supply.Denom}); !strings.HasPrefix(supply.Denom, voucherPrefix) {
 			gauges.writeGauge("escrowed_units", "Escrowed base units of a native denom.", supply.Escrowed.Float64(), labels)
 		} else {
 			gauges.writeGauge("voucher_supply_units", "Outstanding base units of a voucher denom.", supply.Total.Float64(), labels)
 		}
 	}
 	c.collectBacklog(gauges, latest.State)
+	collectVersions(gauges, latest.State)
+}
+
+func collectVersions(gauges gaugeWriter, state *ledger.State) {
+	upgrade, _ := state.ScheduledUpgrade()
+	gauges.writeGauge("protocol_version", "Protocol version of the next block.", float64(state.Version()), nil)
+	gauges.writeGauge("supported_protocol_version", "Highest version of this release.", float64(protocol.LatestVersion), nil)
+	gauges.writeGauge("scheduled_protocol_version", "Version of the scheduled upgrade, or 0.", float64(upgrade.Version), nil)
+	gauges.writeGauge("scheduled_upgrade_height", "First height of that version, or 0.", float64(upgrade.ActivationHeight), nil)
 }
 
 // getBlockAge is negative before the genesis time.

@@ -17,6 +17,11 @@ import (
 )
 
 const (
+	// maxBlockBytes bounds a consensus block, which every validator copies several times and logs. Bodies
+	// are not in it, so it needs about 1 kB per batch and 40 bytes per bundle.
+	maxBlockBytes = 16 << 20
+	// maxItemBytes leaves room for the header and the last commit.
+	maxItemBytes = maxBlockBytes - 1<<20
 	// maxCachedExecutions bounds the memory of a height with many rounds.
 	maxCachedExecutions = 3
 	// A proposer that withholds a body loses its round after proposalFetchTimeout. Each such round
@@ -36,12 +41,15 @@ type execution struct {
 // BuildProposal implements consensus.Application.
 func (r *Replica) BuildProposal(_ context.Context, proposal consensus.Proposal, maxBytes int) ([][]byte, error) {
 	defer r.metrics.proposal.ObserveSince(time.Now())
+	if err := r.state.CheckVersion(); err != nil {
+		return nil, err
+	}
 	candidates := &ledger.Block{
 		Proposer: proposal.Proposer,
 		Relays:   r.options.RelayPool.ListCandidates(r.state),
 		Bundles:  r.options.Mempool.ListCandidates(),
 	}
-	built := r.state.Propose(candidates, ledger.ProposalOptions{MaxBytes: int64(maxBytes), OnPlan: r.broadcastPreview})
+	built := r.state.Propose(candidates, ledger.ProposalOptions{MaxBytes: int64(min(maxBytes, maxItemBytes)), OnPlan: r.broadcastPreview})
 	// No peer has these bodies, so each will ask for them as soon as it has the proposal.
 	for _, repacked := range built.RepackedBundles {
 		r.options.Bodies.AddBundle(repacked)
@@ -51,8 +59,19 @@ func (r *Replica) BuildProposal(_ context.Context, proposal consensus.Proposal, 
 	return items, nil
 }
 
+// GetMaxBlockBytes returns the size limit of the next proposal. It is safe for concurrent use.
+func (r *Replica) GetMaxBlockBytes() int {
+	if r.options.Tip.Latest().State.Version() == protocol.Version1 {
+		return consensus.MaxCommittedBlockBytes // Release 0.1.0 may propose its bodies inline.
+	}
+	return maxBlockBytes
+}
+
 // CheckProposal implements consensus.Application.
 func (r *Replica) CheckProposal(ctx context.Context, proposal consensus.Proposal) (bool, error) {
+	if err := r.state.CheckVersion(); err != nil {
+		return false, err
+	}
 	checked, rejection := r.resolveProposal(ctx, proposal)
 	if rejection == nil {
 		waitForSync := r.startBodySync(checked.block)

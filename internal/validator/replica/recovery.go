@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/store"
@@ -20,7 +22,11 @@ func (r *Replica) RecoverState(ctx context.Context) error {
 		return err
 	}
 	baseHeight := r.Height()
+	progressLog := rate.Sometimes{Interval: time.Second}
 	for r.Height() < r.options.Store.LatestHeight() && ctx.Err() == nil {
+		progressLog.Do(func() {
+			r.options.Logger.Info("replaying block log", "height", r.Height(), "last_height", r.options.Store.LatestHeight())
+		})
 		if err := r.replayBlock(ctx, r.Height()+1); err != nil {
 			return fmt.Errorf("replay block %d: %w", r.Height()+1, err)
 		}

@@ -27,7 +27,6 @@ import (
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/internal/validator/store"
-	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -174,12 +173,7 @@ func (r *Replica) publishState(logged *store.Block, state *ledger.State) {
 	r.fetchTimeoutCount = 0
 	r.previews.clearPreview()
 	r.metrics.state.latestCommit.Store(observeCommit(logged.Time))
-	published := &chain.Block{Height: logged.Height, Time: logged.Time, SignedHeader: logged.SignedHeader, State: state}
-	// The genesis has no header.
-	if header, err := lightclient.DecodeHeader(logged.SignedHeader); err == nil {
-		published.Round = int32(header.Commit.Round)
-	}
-	r.options.Tip.Publish(published)
+	r.options.Tip.Publish(&chain.Block{Height: logged.Height, Time: logged.Time, SignedHeader: logged.SignedHeader, State: state})
 }
 
 // computeRetainHeight keeps the consensus blocks that a peer needs for block sync, from its own

@@ -1,0 +1,126 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	cmtconsensus "github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+)
+
+func TestLockSurvivesTheLossOfTheLog(t *testing.T) {
+	t.Parallel()
+	for name, damageLog := range map[string]func(path string) error{
+		"whole":     func(string) error { return nil },
+		"deleted":   os.Remove,
+		"truncated": func(path string) error { return os.Truncate(path, 300) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startVoter(t, 1)
+			locked := f.buildBlock(1)
+			f.sendVotes(0, cmtproto.PrevoteType, f.sendProposal(0, locked, f.encodeBlock(locked)))
+			require.EqualValues(t, locked.Hash(), f.waitForVote(0, cmtproto.PrecommitType))
+			f.cancel()
+			require.ErrorIs(t, <-f.result, context.Canceled)
+			require.NoError(t, damageLog(f.chain.wal.path))
+
+			f.startVoterEngine()
+			f.sendVotes(0, cmtproto.PrecommitType, types.BlockID{})
+			other := f.buildBlock(2)
+			require.Eventually(t, func() bool {
+				f.sendProposal(1, other, f.encodeBlock(other))
+				return f.chain.FindLatestVote(f.voter.PubKey.Bytes()).Round == 1
+			}, time.Minute, 50*time.Millisecond)
+			require.EqualValues(t, locked.Hash(), f.waitForVote(1, cmtproto.PrevoteType))
+			require.Equal(t, name != "whole", f.hasLogged("lost the lock"))
+			require.False(t, f.hasLogged("failed signing vote"))
+		})
+	}
+}
+
+func TestLaterQuorumOfPrevotesReleasesTheLock(t *testing.T) {
+	validators, keys := types.RandValidatorSet(4, 1)
+	voter := newVoteSigner(walDirectory{}, nil)
+	voter.engine.machine.Votes = cstypes.NewHeightVoteSet("kestrel", 1, validators)
+	lock := &cmtproto.Vote{Height: 1, Round: 1, BlockID: cmtproto.BlockID{Hash: []byte("locked")}}
+	prevote := &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 1, Round: 3}
+	for _, quorumRound := range []int32{0, 2} {
+		for index, key := range keys[:3] {
+			require.True(t, voter.contradictsLock(prevote, lock))
+			vote, err := types.MakeVote(key, "kestrel", int32(index), 1, quorumRound, cmtproto.PrevoteType, types.BlockID{}, time.Now())
+			require.NoError(t, err)
+			_, err = voter.engine.machine.Votes.AddVote(vote, "peer", false)
+			require.NoError(t, err)
+		}
+	}
+	require.False(t, voter.contradictsLock(prevote, lock))
+}
+
+func TestFailedWriteToTheLogStopsTheEngine(t *testing.T) {
+	t.Parallel()
+	f := startVoter(t, 1)
+	// CometBFT reopens the head every second, which now fails.
+	link := filepath.Join(f.chain.options.Directory, "link")
+	require.NoError(t, os.Symlink(filepath.Join(t.TempDir(), "missing", "wal"), link))
+	require.NoError(t, os.Rename(link, f.chain.wal.path))
+	vote, err := types.MakeVote(f.keys[string(f.voter.Address)], f.state.ChainID, 0, 9, 0, cmtproto.PrevoteType, types.BlockID{}, time.Now())
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		f.connection.TrySend(p2p.Envelope{ChannelID: cmtconsensus.VoteChannel, Message: &cmtcons.Vote{Vote: vote.ToProto()}})
+		return len(f.result) > 0
+	}, time.Minute, 5*time.Millisecond)
+	require.ErrorIs(t, <-f.result, fs.ErrNotExist)
+}
+
+func TestErrorOfTheApplicationIsNotLoggedAsAConsensusFailure(t *testing.T) {
+	t.Parallel()
+	f := startVoter(t, 1)
+	f.cancel()
+	<-f.result
+	f.finalizeErr = errors.New("body is unavailable")
+	f.startVoterEngine()
+	block := f.buildBlock(1)
+	blockID := f.sendProposal(0, block, f.encodeBlock(block))
+	f.waitForVote(0, cmtproto.PrevoteType)
+	f.sendVotes(0, cmtproto.PrecommitType, blockID)
+	require.ErrorIs(t, <-f.result, f.finalizeErr)
+	require.False(t, f.hasLogged("CONSENSUS FAILURE"))
+}
+
+func TestPanicOfTheStateMachineIsReturned(t *testing.T) {
+	t.Parallel()
+	f := startVoter(t, 1)
+	invalid := f.buildBlock(1)
+	invalid.AppHash = nil
+	blockID := f.sendProposal(0, invalid, f.encodeBlock(invalid))
+	f.waitForVote(0, cmtproto.PrevoteType)
+	f.sendVotes(0, cmtproto.PrevoteType, blockID)
+	require.ErrorContains(t, <-f.result, "prevoted for an invalid block")
+}
+
+func TestHostWithAddressesOfBothFamiliesIsReached(t *testing.T) {
+	t.Parallel()
+	f := newChainFixture(t)
+	chain := f.openChain()
+	members := chain.genesisState.Validators.Validators
+	listener := f.startNetwork(f.buildNetworkOptions(members[0]), chain)
+	dialer := f.startNetwork(f.buildNetworkOptions(members[1]), chain)
+	dialer.lookupHost = func(context.Context, string, string) ([]netip.Addr, error) {
+		return []netip.Addr{netip.IPv6Loopback(), netip.MustParseAddr("::ffff:127.0.0.1")}, nil
+	}
+	address := strings.Replace(listener.options.ListenAddress, "127.0.0.1", "kestrel-0.test", 1)
+	require.NoError(t, dialer.dialPeer(t.Context(), getPeerID(members[0].PubKey.Bytes()), address))
+}

@@ -1,0 +1,80 @@
+package consensus
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+)
+
+func TestValidProposalGetsAVote(t *testing.T) {
+	t.Parallel()
+	for _, itemSize := range []uint32{1, 2 * types.BlockPartSizeBytes} {
+		f := startVoter(t, 2)
+		block := f.buildBlock(itemSize)
+		f.sendProposal(0, block, f.encodeBlock(block))
+		require.EqualValues(t, block.Hash(), f.waitForVote(0, cmtproto.PrevoteType))
+	}
+}
+
+// A twin has the hash of the block that the other validators commit, but other bytes.
+func TestValidatorThatIsSentATwinCommitsTheOriginal(t *testing.T) {
+	t.Parallel()
+	unknownField := []byte{15 << 3, 1}
+	for name, test := range map[string]struct {
+		height      int
+		alterCommit func(*cmtproto.Commit)
+		suffix      []byte
+	}{
+		"unknown field":            {2, func(*cmtproto.Commit) {}, unknownField},
+		"last commit round":        {2, func(commit *cmtproto.Commit) { commit.Round++ }, nil},
+		"last commit height":       {2, func(commit *cmtproto.Commit) { commit.Height++ }, nil},
+		"last commit block ID":     {2, func(commit *cmtproto.Commit) { commit.BlockID.PartSetHeader.Total++ }, nil},
+		"round at the first block": {1, func(commit *cmtproto.Commit) { commit.Round++ }, nil},
+	} {
+		for _, itemSize := range []uint32{1, 2 * types.BlockPartSizeBytes} {
+			t.Run(fmt.Sprint(name, " with item size ", itemSize), func(t *testing.T) {
+				t.Parallel()
+				f := startVoter(t, test.height)
+				block := f.buildBlock(itemSize)
+				message, err := block.ToProto()
+				require.NoError(t, err)
+				test.alterCommit(message.LastCommit)
+				twin, err := types.BlockFromProto(message)
+				require.NoError(t, err)
+				require.Equal(t, block.Hash(), twin.Hash())
+				f.sendProposal(0, twin, append(f.encodeBlock(twin), test.suffix...))
+				require.Eventually(t, func() bool { return f.hasLogged("discarded malformed proposal") }, time.Minute, 5*time.Millisecond)
+
+				parts := types.NewPartSetFromData(f.encodeBlock(block), types.BlockPartSizeBytes)
+				blockID := types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}
+				f.sendVotes(0, cmtproto.PrevoteType, blockID)
+				f.sendVotes(0, cmtproto.PrecommitType, blockID)
+				require.Empty(t, f.waitForVote(0, cmtproto.PrecommitType), "the voter must not hold a block with that hash")
+				require.Eventually(t, func() bool {
+					f.sendParts(0, parts)
+					return f.chain.LatestHeight() == uint64(test.height)
+				}, time.Minute, 50*time.Millisecond)
+			})
+		}
+	}
+}
+
+func TestUnexpectedPartsAreNotLogged(t *testing.T) {
+	t.Parallel()
+	f := startVoter(t, 1)
+	f.sendParts(0, types.NewPartSetFromData(make([]byte, maxTestBlockBytes), types.BlockPartSizeBytes))
+	oversized := f.buildBlock(maxTestBlockBytes)
+	f.sendProposal(0, oversized, f.encodeBlock(oversized))
+	// The channel is ordered, and the log is synced before the vote.
+	block := f.buildBlock(1)
+	f.sendProposal(0, block, f.encodeBlock(block))
+	require.EqualValues(t, block.Hash(), f.waitForVote(0, cmtproto.PrevoteType))
+	log, err := os.Stat(f.chain.wal.path)
+	require.NoError(t, err)
+	require.Less(t, log.Size(), int64(types.BlockPartSizeBytes))
+}

@@ -1,0 +1,129 @@
+package validator_test
+
+import (
+	"bytes"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/validator/signer"
+)
+
+var (
+	// repairStep finds the path in "delete PATH and start again" or "move PATH away and start again".
+	repairStep = regexp.MustCompile(`(?:delete|move) (/[^ ,;]+)`)
+	digits     = regexp.MustCompile(`[0-9]+`)
+)
+
+// mapFilesByKind returns the newest file of each kind. Files of one kind differ only in their numbers.
+func mapFilesByKind(t *testing.T, directory string) map[string]string {
+	files := map[string]string{}
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			files[digits.ReplaceAllString(strings.TrimPrefix(path, directory), "N")] = path
+		}
+		return err
+	}))
+	return files
+}
+
+func overwriteBytes(path string) error {
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	copy(contents[len(contents)*8/10:], bytes.Repeat([]byte{0xa5}, 16))
+	return os.WriteFile(path, contents, 0o600)
+}
+
+func truncateToHalf(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	return os.Truncate(path, info.Size()/2)
+}
+
+// requireRepair starts node, follows the step in its error if it stops, and waits until it has caught up.
+func (c *cluster) requireRepair(node *testNode) {
+	c.t.Helper()
+	height := c.nodes[1].getHeight() + 1
+	startNodes(node)
+	require.Eventually(c.t, func() bool {
+		return len(node.result) > 0 || (node.isReady() && node.getHeight() >= height)
+	}, waitTimeout, pollInterval, "the validator neither caught up nor stopped")
+	if len(node.result) == 0 {
+		return
+	}
+	err := node.waitForExit()
+	c.t.Log(err)
+	step := repairStep.FindStringSubmatch(err.Error())
+	require.NotNil(c.t, step, "the error names no step")
+	require.True(c.t, strings.HasPrefix(step[1], node.config.DataDirectory+"/"))
+	require.NoError(c.t, os.RemoveAll(step[1]))
+	startNodes(node)
+	waitForHeight(height, node)
+}
+
+func TestDamageToAnyFileIsRepairedOrNamedWithAStep(t *testing.T) {
+	if testing.Short() {
+		t.Skip("restarts a validator about fifty times")
+	}
+	t.Parallel()
+	for name, damageFile := range map[string]func(string) error{
+		"deleted": os.Remove, "overwritten": overwriteBytes, "truncated": truncateToHalf,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, pruningCluster)
+			node := c.nodes[0]
+			requireBalance := c.sendPayment()
+			waitForLog(node, "wrote checkpoint")
+			// A restart makes the databases write table files.
+			stopNodes(node)
+			c.requireRepair(node)
+			c.sendPayment()
+			waitForLog(node, signer.DecisionFencePassed)
+			stopNodes(node)
+			for _, kind := range slices.Sorted(maps.Keys(mapFilesByKind(t, node.config.DataDirectory))) {
+				if path := mapFilesByKind(t, node.config.DataDirectory)[kind]; path != "" {
+					t.Log(name, kind)
+					require.NoError(t, damageFile(path))
+					c.requireRepair(node)
+					c.sendPayment()
+					stopNodes(node)
+				}
+			}
+			startNodes(node)
+			waitForLog(node, signer.DecisionFencePassed)
+			c.requireVoting(node, c.nodes[1])
+			requireBalance()
+		})
+	}
+}
+
+// No peer of this cluster has a snapshot that could replace both stores.
+func TestStoresOfDifferentHeightsAreRealignedWithoutASnapshot(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, defaultCluster)
+	node := c.nodes[0]
+	requireBalance := c.sendPayment()
+	for _, directory := range []string{"consensus", "ledger"} {
+		stopNodes(node)
+		require.NoError(t, os.RemoveAll(filepath.Join(node.config.DataDirectory, directory)))
+		startNodes(node)
+		waitForLog(node, "data was lost")
+		waitForLog(node, signer.DecisionFencePassed)
+		require.False(t, node.log.containsText("restored snapshot"))
+		require.True(t, node.answersQueries(), "history must still start at block 1")
+	}
+	c.requireVoting(node, c.nodes[1])
+	requireBalance()
+}

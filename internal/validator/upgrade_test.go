@@ -1,0 +1,52 @@
+package validator_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/validator/signer"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func TestLedgerUpgradesAndThenStopsBeforeAnUnknownVersion(t *testing.T) {
+	t.Parallel()
+	options := defaultCluster
+	options.genesisVersion = protocol.Version1
+	c := startCluster(t, options)
+	node := c.nodes[0]
+	requireBalance := c.sendPayment()
+	require.EqualValues(t, 1, node.getMetric("proofrelay_protocol_version"))
+	height := c.executeGovernance(c.nodes, &protocol.Governance{
+		Action: protocol.ActionUpgrade, Version: protocol.Version2, UpgradeNetworkID: c.networkID,
+	})
+	waitForHeight(height+3, c.nodes...)
+	require.EqualValues(t, 2, node.getMetric("proofrelay_protocol_version"))
+
+	// A validator with an empty disk starts at version 1, among peers that require version 2.
+	stopNodes(node)
+	node.wipeData()
+	startNodes(node)
+	waitForLog(node, signer.DecisionFencePassed)
+	requireBalance()
+
+	activationHeight := node.getHeight() + 10
+	height = c.executeGovernance(c.nodes, &protocol.Governance{
+		NetworkID: c.networkID, Sequence: 1,
+		Action: protocol.ActionUpgrade, Version: protocol.LatestVersion + 1, UpgradeNetworkID: c.networkID, Height: activationHeight,
+	})
+	activationHeight = max(activationHeight, height+2)
+	// Those that finalize the last height first may leave the others without its commit.
+	var stopped *testNode
+	require.Eventually(t, func() bool {
+		index := slices.IndexFunc(c.nodes, func(node *testNode) bool { return len(node.result) > 0 })
+		stopped = c.nodes[max(index, 0)]
+		return index >= 0
+	}, waitTimeout, pollInterval)
+	require.ErrorContains(t, stopped.waitForExit(), fmt.Sprintf("from height %d,", activationHeight))
+	startNodes(stopped)
+	require.ErrorIs(t, stopped.waitForExit(), ledger.ErrUnsupportedVersion)
+}
