@@ -15,7 +15,9 @@ const nativeSupply = 8 * ledgertest.InitialBalance
 
 // getCarriedFee returns what the ledger still holds of the validators' share of one minimum fee. In version 2
 // each of them has earned only a fraction of that unit.
-func (f fixture) getCarriedFee() uint64 { return uint64(f.Kestrel.State().Version() - protocol.Version1) }
+func (f fixture) getCarriedFee() uint64 {
+	return uint64(f.Kestrel.State().Version() - protocol.Version1)
+}
 
 func TestTransferIsEscrowedCreditedAcknowledgedAndPruned(t *testing.T) {
 	runOnBothVersions(t, func(t *testing.T, f fixture) {
@@ -59,7 +61,8 @@ func TestReturnedVouchersAreBurnedAndReleaseEscrow(t *testing.T) {
 
 		f.RelayUntilIdle()
 		require.EqualValues(t, 40, f.Kestrel.GetBalance(homeAddress, nativeDenom))
-		require.Equal(t, buildSupply(nativeDenom, nativeSupply, 101-41, 0), f.Kestrel.GetBlock(f.Kestrel.Height()).GetSupply(nativeDenom))
+		require.Equal(t, buildSupply(nativeDenom, nativeSupply, 101-41, f.getCarriedFee()),
+			f.Kestrel.GetBlock(f.Kestrel.Height()).GetSupply(nativeDenom))
 	})
 }
 

@@ -112,6 +112,7 @@ func (c *blockChecker) recordTransaction(included protocol.IncludedTransaction, 
 		outgoing := c.channels[channelKey{c.host.ID, operation.ChannelID}]
 		require.False(c.t, outgoing.closed, "channel %d sends after its close", operation.ChannelID)
 		packet := &packetRecord{Packet: operation.BuildPacket(transaction.Sender()), channel: outgoing}
+		packet.batchKey = packetKey{c.host.ID, included.BatchID, 0}
 		packet.InSharedStream = isVersion2
 		packet.ChannelID = operation.ChannelID
 		packet.Sequence = uint64(len(outgoing.packets))
@@ -136,6 +137,7 @@ func (c *blockChecker) checkPackets(event *protocol.BatchSent) {
 func (c *blockChecker) recordDelivery(event *protocol.BatchReceived) {
 	if event.FeeReceiver == forkedRelayerAddress {
 		require.Zero(c.t, event.Credited.Count())
+		c.forkedBatches[packetKey{c.host.Counterparty.ID, event.Batch.BatchID, 0}] = true
 		return
 	}
 	for index := range event.Batch.PacketCount {
@@ -152,7 +154,7 @@ func (c *blockChecker) recordDelivery(event *protocol.BatchReceived) {
 			predecessor = packet.channel.packets[packet.Sequence-1]
 		}
 		if !event.Credited.IsSet(index) {
-			require.True(c.t, c.height >= packet.TimeoutHeight || c.mayDecline(denom) || followsGap(packet),
+			require.True(c.t, c.height >= packet.TimeoutHeight || c.mayDecline(denom) || c.followsGap(packet),
 				"P1 is broken: packet %v is declined for no reason", key)
 			continue
 		}
@@ -167,9 +169,9 @@ func (c *blockChecker) recordDelivery(event *protocol.BatchReceived) {
 }
 
 // followsGap reports whether an earlier packet of the same ordered channel can never be credited.
-func followsGap(packet *packetRecord) bool {
+func (c *blockChecker) followsGap(packet *packetRecord) bool {
 	return packet.channel.ordered && slices.ContainsFunc(packet.channel.packets[:packet.Sequence], func(earlier *packetRecord) bool {
-		return earlier.refunded || (earlier.delivered && !earlier.credited)
+		return earlier.refunded || c.forkedBatches[earlier.batchKey] || (earlier.delivered && !earlier.credited)
 	})
 }
 
@@ -198,7 +200,7 @@ func (c *blockChecker) recordSettlement(event *protocol.BatchSettled) {
 		packet.refunded = refunded
 		c.credit(event.FeeReceiver, packet.Denom, packet.Fee)
 		if refunded {
-			require.True(c.t, event.ProofHeight >= packet.TimeoutHeight || followsGap(packet),
+			require.True(c.t, event.ProofHeight >= packet.TimeoutHeight || c.followsGap(packet),
 				"P2 is broken: packet %v is refunded without a proven timeout", key)
 			c.credit(packet.Sender, packet.Denom, packet.Amount, packet.Fee)
 		}

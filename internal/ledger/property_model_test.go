@@ -33,7 +33,8 @@ type packetKey struct {
 
 type packetRecord struct {
 	protocol.Packet
-	channel *channelRecord
+	channel  *channelRecord
+	batchKey packetKey
 	// delivered means that the packet's batch has had a receipt.
 	delivered, credited, acknowledged, refunded bool
 }
@@ -58,6 +59,8 @@ type promiseModel struct {
 	executedIDs    map[protocol.Hash]bool
 	channels       map[channelKey]*channelRecord
 	packets        map[packetKey]*packetRecord
+	// forkedBatches have a receipt from the losing side of a fork. The key has index 0.
+	forkedBatches map[packetKey]bool
 }
 
 func newPromiseModel(t ledgertest.T, pair *ledgertest.Pair) *promiseModel {
@@ -69,6 +72,7 @@ func newPromiseModel(t ledgertest.T, pair *ledgertest.Pair) *promiseModel {
 		executedIDs:    map[protocol.Hash]bool{},
 		channels:       map[channelKey]*channelRecord{},
 		packets:        map[packetKey]*packetRecord{},
+		forkedBatches:  map[packetKey]bool{},
 	}
 	for _, host := range model.hosts {
 		model.balances[host.ID] = collectBalances(host.GetBlock(0))

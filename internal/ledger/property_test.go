@@ -88,6 +88,9 @@ func (s scenario) runHistory(t *rapid.T) {
 		if host.State().Client().IsFrozen() {
 			recoverClient(host)
 		}
+		if s.upgrades && host.State().Version() == protocol.Version1 {
+			host.Upgrade()
+		}
 	}
 	history.finishTransfers()
 }

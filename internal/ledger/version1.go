@@ -77,8 +77,8 @@ func (m *metadata) checkSkippable(transaction *Transaction, failure error) error
 	return m.checkFee(transaction, m.GetDebitKey(transaction).Denom)
 }
 
-// checkVersion1Delivery refuses a batch of a shared stream, which an honest counterparty sends only after it has
-// verified this ledger's upgrade.
+// checkVersion1Delivery makes a batch of a shared stream wait for the upgrade. Until then an honest counterparty
+// sends only close markers there, which do not expire.
 func (m *metadata) checkVersion1Delivery(header *protocol.BatchHeader) error {
 	if m.isVersion1() && protocol.IsSharedStream(header.StreamID) {
 		return ErrUpgradePending
