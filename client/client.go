@@ -1,83 +1,128 @@
 // Package client is the Go SDK of proofrelay.
 //
-// It trusts the validator sets in a Network and no single validator. Every positive result (saved,
+// It trusts the validator sets in a Network and no single validator or gateway. Every positive result (saved,
 // credited, refunded, a balance, a deposit) is proven against a verified header. The one final
 // negative result, StateNotIncluded, needs signed statements from more than a third of the voting
-// power. A validator that is down, slow or lying costs time only: requests move on to the others.
+// power. An endpoint that is down, slow or lying costs time only: requests move on to the others.
 //
 // All methods are safe for concurrent use.
 package client
 
 import (
-	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
+	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // Client reaches both ledgers of a network.
 type Client struct {
-	ledgers    [2]*Ledger
-	httpClient *http.Client
+	ledgers     [2]*Ledger
+	connections *connectionSet
+	headerCache *HeaderCache
+	// waiterCount is the number of running Wait and SubmitAndWait calls.
+	waiterCount atomic.Int64
 }
 
 // Ledger reaches one ledger.
 type Ledger struct {
+	client       *Client
 	config       LedgerConfig
 	identity     protocol.LedgerIdentity
 	schedule     protocol.Schedule
 	counterparty *Ledger
-	endpoints    []*Endpoint
-	// preferredIndex selects the endpoint that a request tries first: the last one that answered.
-	preferredIndex atomic.Int64
+
+	gateways   []*Endpoint
+	validators []*Endpoint
+	// pool has both. If there are gateways, validators only complete a quorum or replace gateways that fail.
+	pool           *endpoints.Pool[*Endpoint]
+	createServices sync.Once
 	lastSubmitSlot atomic.Uint64
-	trust          *trustStore
-	// startTrustSync calls syncTrust once, and returns a channel that is closed when it has finished.
-	startTrustSync func() <-chan struct{}
+	pageLatency    endpoints.Latency
+
+	sets           *knownSets
+	claims         *claimRegistry
 	tipCache       tipCache
+	streamedHeight atomic.Pointer[streamedHeight]
 }
 
 // New returns a client of network. It opens connections on first use.
-func New(network *Network) (*Client, error) {
-	if err := network.Validate(); err != nil {
+func New(network *Network, clientOptions ...Option) (*Client, error) {
+	if err := network.validateStructure(); err != nil {
 		return nil, err
 	}
-	httpClient, err := NewHTTPClient(network)
+	var settings options
+	for _, apply := range clientOptions {
+		apply(&settings)
+	}
+	if settings.headerCache == nil {
+		settings.headerCache = NewHeaderCache()
+	}
+	connections, err := newConnectionSet(network, settings)
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{httpClient: httpClient}
+	client := &Client{connections: connections, headerCache: settings.headerCache}
 	for index, config := range network.Ledgers {
-		identity := protocol.LedgerIdentity{NetworkID: network.NetworkID, LedgerID: config.ID, GenesisVersion: network.GenesisVersion}
-		ledger := &Ledger{
-			identity: identity,
-			config:   config,
-			schedule: protocol.Schedule{GenesisTime: network.GenesisTime, BlockInterval: config.BlockInterval.Duration},
-			trust:    newTrustStore(identity, config.Validators),
-		}
-		for _, url := range config.Endpoints {
-			ledger.endpoints = append(ledger.endpoints, newEndpoint(httpClient, url))
-		}
-		ledger.startTrustSync = sync.OnceValue(ledger.syncTrust)
-		ledger.rotateEndpoint()
-		client.ledgers[index] = ledger
+		client.ledgers[index] = client.newLedger(network, config)
 	}
-	client.ledgers[0].counterparty, client.ledgers[1].counterparty = client.ledgers[1], client.ledgers[0]
+	for index, ledger := range client.ledgers {
+		ledger.counterparty = client.ledgers[1-index]
+		for gatewayIndex, gateway := range ledger.gateways {
+			gateway.sibling = ledger.counterparty.gateways[gatewayIndex]
+		}
+	}
+	// With the same order of gateways, both ledgers share connections and GetTips requests.
+	for _, gateway := range client.ledgers[0].listGatewaysInOrder() {
+		client.ledgers[1].pool.Demote(gateway.sibling)
+	}
 	return client, nil
 }
 
+func (c *Client) newLedger(network *Network, config LedgerConfig) *Ledger {
+	identity := protocol.LedgerIdentity{NetworkID: network.NetworkID, LedgerID: config.ID, GenesisVersion: network.GenesisVersion}
+	ledger := &Ledger{
+		client:   c,
+		config:   config,
+		identity: identity,
+		schedule: protocol.Schedule{GenesisTime: network.GenesisTime, BlockInterval: config.BlockInterval.Duration},
+		sets:     newKnownSets(identity, config.Validators),
+	}
+	ledger.claims = newClaimRegistry(ledger.isQuorum)
+	httpClient := c.connections.httpClient
+	for _, url := range network.Gateways {
+		url = strings.TrimRight(url, "/")
+		ledger.gateways = append(ledger.gateways, &Endpoint{URL: url + "/" + config.ID, HTTPClient: httpClient, gatewayURL: url})
+	}
+	for _, url := range config.Endpoints {
+		ledger.validators = append(ledger.validators, &Endpoint{URL: strings.TrimRight(url, "/"), HTTPClient: httpClient})
+	}
+	ledger.pool = endpoints.NewPool(slices.Concat(ledger.gateways, ledger.validators), endpoints.Options[*Endpoint]{
+		StableOrder: true,
+		IsFallback:  func(endpoint *Endpoint) bool { return !endpoint.IsGateway() },
+		OnSuspend: func(endpoint *Endpoint, reason error) {
+			if endpoint.IsGateway() {
+				ledger.counterparty.pool.Suspend(endpoint.sibling, reason)
+			}
+		},
+	})
+	return ledger
+}
+
 // Open returns a client of the network in the network.toml at path.
-func Open(path string) (*Client, error) {
+func Open(path string, options ...Option) (*Client, error) {
 	network, err := LoadNetwork(path)
 	if err != nil {
 		return nil, err
 	}
-	return New(network)
+	return New(network, options...)
 }
 
-// Close closes the connections that no call is using.
-func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+// Close closes all connections. A later call opens new ones.
+func (c *Client) Close() { c.connections.closeAll() }
 
 // Ledgers returns both ledgers, in the order of the network file.
 func (c *Client) Ledgers() [2]*Ledger { return c.ledgers }
@@ -112,5 +157,34 @@ func (l *Ledger) Route() protocol.Route {
 	return protocol.Route{NetworkID: l.identity.NetworkID, SourceID: l.ID(), DestinationID: l.counterparty.ID()}
 }
 
-// Endpoints returns the ledger's validators, in the order of the network file.
-func (l *Ledger) Endpoints() []*Endpoint { return l.endpoints }
+// Endpoints returns the ledger's API at each gateway or, if the network file lists none, at each validator, in
+// the order of the file.
+func (l *Ledger) Endpoints() []*Endpoint {
+	l.prepareServices()
+	return l.listPrimaryEndpoints()
+}
+
+// ValidatorEndpoints returns the validators of the network file, in its order. With gateways there may be none.
+func (l *Ledger) ValidatorEndpoints() []*Endpoint {
+	l.prepareServices()
+	return l.validators
+}
+
+func (l *Ledger) prepareServices() {
+	l.createServices.Do(func() {
+		for _, endpoint := range slices.Concat(l.gateways, l.validators) {
+			endpoint.createServices()
+		}
+	})
+}
+
+func (l *Ledger) listPrimaryEndpoints() []*Endpoint {
+	if len(l.gateways) > 0 {
+		return l.gateways
+	}
+	return l.validators
+}
+
+func (l *Ledger) listGatewaysInOrder() []*Endpoint {
+	return slices.DeleteFunc(l.pool.ListInOrder(nil), func(endpoint *Endpoint) bool { return !endpoint.IsGateway() })
+}

@@ -7,12 +7,13 @@ import (
 	"iter"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// Cursor is a position in the deposits of one address on one ledger: the next deposit is number
-// Index of block Height, counted from 0. The zero Cursor is the start of the ledger. The text form
+// Cursor is a position in the deposits of one address, or of any AddressSet, on one ledger: the next deposit is
+// number Index of block Height, counted from 0. The zero Cursor is the start of the ledger. The text form
 // is "HEIGHT:INDEX".
 type Cursor struct {
 	Height uint64
@@ -51,9 +52,12 @@ type Deposit struct {
 	Cursor Cursor
 	// Kind is protocol.OperationTransfer or protocol.OperationSend.
 	Kind protocol.OperationKind
+	// Time is when the validators voted for the block that credited the deposit.
+	Time time.Time
 	// SourceLedgerID is the ledger of Sender.
 	SourceLedgerID string
 	Sender         protocol.Address
+	Receiver       protocol.Address
 	// Denom is the token's name on the ledger of the deposit.
 	Denom  string
 	Amount protocol.Amount
@@ -62,7 +66,8 @@ type Deposit struct {
 	// ChannelID and Sequence identify the packet of a transfer.
 	ChannelID uint64
 	Sequence  uint64
-	// TransactionID identifies a send.
+	// TransactionID is a transaction of SourceLedgerID. That of a transfer is zero if the source is unreachable
+	// or has pruned its block, so use Cursor, and not this field, to tell deposits apart.
 	TransactionID protocol.Hash
 }
 
@@ -79,64 +84,133 @@ type DepositPage struct {
 // to receiver. It ends as FollowEvents does: a cursor older than the retained history is
 // ErrHistoryPruned, never a gap.
 func (l *Ledger) FollowDeposits(ctx context.Context, receiver protocol.Address, cursor Cursor) iter.Seq2[DepositPage, error] {
+	return l.followDeposits(ctx, cursor, depositFilter{
+		isReceiver: func(address protocol.Address) bool { return address == receiver },
+		mayMatch:   func(packets []byte) bool { return bytes.Contains(packets, receiver[:]) },
+	})
+}
+
+// FollowDepositsToSet is FollowDeposits for any number of receivers, at the cost of following one. The Index of
+// its cursors counts the block's deposits to all addresses, so they stay valid when the set changes.
+func (l *Ledger) FollowDepositsToSet(ctx context.Context, receivers *AddressSet, cursor Cursor) iter.Seq2[DepositPage, error] {
+	return l.followDeposits(ctx, cursor, depositFilter{isReceiver: receivers.Contains, countsAllDeposits: true})
+}
+
+// depositFilter selects and numbers the deposits of a stream.
+type depositFilter struct {
+	isReceiver func(address protocol.Address) bool
+	// mayMatch, if set, is false for a batch body that is not worth decoding.
+	mayMatch          func(packets []byte) bool
+	countsAllDeposits bool
+}
+
+func (l *Ledger) followDeposits(ctx context.Context, cursor Cursor, filter depositFilter) iter.Seq2[DepositPage, error] {
 	return func(yield func(DepositPage, error) bool) {
+		resolver := sourceResolver{source: l.counterparty}
 		for block, err := range l.FollowEvents(ctx, cursor.Height, protocol.EventBatchReceived, protocol.EventSendsExecuted) {
-			var page DepositPage
+			builder := depositPageBuilder{ledger: l, filter: filter, start: cursor}
 			if err == nil {
-				page, err = l.buildDepositPage(block, receiver)
+				err = builder.addBlock(block)
 			}
-			if page.Height == cursor.Height {
-				page.Deposits = page.Deposits[min(cursor.Index, uint64(len(page.Deposits))):]
+			if err == nil && len(builder.batches) > 0 {
+				resolver.addTransactionIDs(ctx, builder.page.Deposits, builder.batches)
+				err = ctx.Err()
 			}
-			if !yield(page, err) || err != nil {
+			if err != nil {
+				yield(DepositPage{}, err)
+				return
+			}
+			if !yield(builder.page, nil) {
 				return
 			}
 		}
 	}
 }
 
-func (l *Ledger) buildDepositPage(block *Block, receiver protocol.Address) (page DepositPage, err error) {
-	page = DepositPage{Height: block.Height(), Cursor: Cursor{Height: block.Height() + 1}}
+// depositPageBuilder collects the deposits of one block that are not before start.
+type depositPageBuilder struct {
+	ledger *Ledger
+	filter depositFilter
+	start  Cursor
+
+	page         DepositPage
+	blockTime    time.Time
+	depositCount uint64
+	batches      []depositBatch
+}
+
+func (b *depositPageBuilder) addBlock(block *Block) error {
+	b.page = DepositPage{Height: block.Height(), Cursor: Cursor{Height: block.Height() + 1}}
+	b.blockTime = block.Header.CommitTime()
 	for _, event := range block.Events {
 		switch event := event.(type) {
 		case *protocol.BatchReceived:
-			if page.Deposits, err = appendTransferDeposits(page.Deposits, event, l.counterparty.Route(), receiver); err != nil {
-				return DepositPage{}, err
+			if err := b.addTransfers(event); err != nil {
+				return err
 			}
 		case *protocol.SendsExecuted:
-			page.Deposits = appendSendDeposits(page.Deposits, event, l.ID(), receiver)
+			b.addSends(event)
 		}
 	}
-	for index := range page.Deposits {
-		page.Deposits[index].Cursor = Cursor{Height: page.Height, Index: uint64(index) + 1}
-	}
-	return page, nil
+	return nil
 }
 
-func appendTransferDeposits(deposits []Deposit, event *protocol.BatchReceived, inbound protocol.Route, receiver protocol.Address) ([]Deposit, error) {
-	if !bytes.Contains(event.Packets, receiver[:]) {
-		return deposits, nil
+// addPayment counts a deposit to any address. If it belongs in the page, it returns it for the caller to complete.
+func (b *depositPageBuilder) addPayment(sender protocol.Address, payment *protocol.Payment) *Deposit {
+	isSelected := b.filter.isReceiver(payment.Receiver)
+	if isSelected || b.filter.countsAllDeposits {
+		b.depositCount++
 	}
+	if !isSelected || (b.page.Height == b.start.Height && b.depositCount <= b.start.Index) {
+		return nil
+	}
+	b.page.Deposits = append(b.page.Deposits, Deposit{
+		Cursor:   Cursor{Height: b.page.Height, Index: b.depositCount},
+		Time:     b.blockTime,
+		Sender:   sender,
+		Receiver: payment.Receiver,
+		Denom:    payment.Denom,
+		Amount:   payment.Amount,
+		Memo:     payment.Memo,
+	})
+	return &b.page.Deposits[len(b.page.Deposits)-1]
+}
+
+func (b *depositPageBuilder) addTransfers(event *protocol.BatchReceived) error {
+	if b.filter.mayMatch != nil && !b.filter.mayMatch(event.Packets) {
+		return nil
+	}
+	inbound := b.ledger.counterparty.Route()
+	batch := depositBatch{event: event, depositIndexes: make(map[int]int)}
 	err := event.Batch.ScanPackets(event.Packets, func(index int, packet protocol.Packet, _ []byte) {
-		if packet.Receiver == receiver && event.Credited.IsSet(index) {
-			deposits = append(deposits, Deposit{
-				Kind: protocol.OperationTransfer, SourceLedgerID: inbound.SourceID, Sender: packet.Sender,
-				Denom: inbound.ConvertDenom(packet.Denom), Amount: packet.Amount, Memo: packet.Memo,
-				ChannelID: event.Batch.StreamID, Sequence: event.Batch.FirstSequence + uint64(index),
-			})
+		if !event.Credited.IsSet(index) || packet.IsCloseMarker() {
+			return
+		}
+		if deposit := b.addPayment(packet.Sender, &packet.Payment); deposit != nil {
+			deposit.Kind = protocol.OperationTransfer
+			deposit.SourceLedgerID = inbound.SourceID
+			deposit.Denom = inbound.ConvertDenom(packet.Denom)
+			deposit.ChannelID = packet.ChannelID
+			deposit.Sequence = packet.Sequence
+			batch.depositIndexes[index] = len(b.page.Deposits) - 1
 		}
 	})
-	return deposits, err
+	if len(batch.depositIndexes) > 0 {
+		b.batches = append(b.batches, batch)
+	}
+	return err
 }
 
-func appendSendDeposits(deposits []Deposit, event *protocol.SendsExecuted, ledgerID string, receiver protocol.Address) []Deposit {
+func (b *depositPageBuilder) addSends(event *protocol.SendsExecuted) {
 	for index := range event.Sends {
-		if send := &event.Sends[index]; send.Receiver == receiver && send.Sender != receiver {
-			deposits = append(deposits, Deposit{
-				Kind: protocol.OperationSend, SourceLedgerID: ledgerID, Sender: send.Sender,
-				Denom: send.Denom, Amount: send.Amount, Memo: send.Memo, TransactionID: send.ID,
-			})
+		send := &event.Sends[index]
+		if send.Sender == send.Receiver {
+			continue
+		}
+		if deposit := b.addPayment(send.Sender, &send.Payment); deposit != nil {
+			deposit.Kind = protocol.OperationSend
+			deposit.SourceLedgerID = b.ledger.ID()
+			deposit.TransactionID = send.ID
 		}
 	}
-	return deposits
 }

@@ -1,77 +1,121 @@
 package client
 
 import (
-	"crypto/tls"
-	"crypto/x509"
+	"context"
 	"errors"
-	"fmt"
-	"net"
 	"net/http"
-	"os"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
+	"github.com/proofrelay/proofrelay/internal/apiserver/apicodec"
+	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 )
 
+// These bound what a lying endpoint can make the client buffer for one request.
 const (
-	dialTimeout = 5 * time.Second
-	// pingInterval and pingTimeout close a connection whose validator has silently gone.
-	pingInterval = 15 * time.Second
-	pingTimeout  = 10 * time.Second
-	maxFrameSize = 1 << 20
-	// maxResponseSize bounds what a lying validator can make the client buffer for one query.
-	maxResponseSize = 16 << 20
-	// maxBlockResponseSize is that bound for GetBlockEvents and GetBlock, which return whole blocks.
-	maxBlockResponseSize = 1 << 30
+	// maxProofResponseSize fits two headers of the largest validator set, with their proofs.
+	maxProofResponseSize = 256 << 10
+	maxResponseSize      = 16 << 20
+	// maxBlockResponseSize is for pages of whole blocks.
+	maxBlockResponseSize = apilimits.MaxResponseBytes
 )
 
-// Endpoint is one validator's API. Its answers are not verified.
+// Endpoint is one ledger's API at a validator or a gateway. Its answers are not verified.
 type Endpoint struct {
 	URL        string
 	HTTPClient *http.Client
 	Service    proofrelayv1connect.LedgerServiceClient
 	// BlockService differs from Service only in its response size limit, which fits any block.
 	BlockService proofrelayv1connect.LedgerServiceClient
+
+	// gatewayURL is the base URL of a gateway, and sibling is its endpoint for the other ledger. Both are zero
+	// for a validator.
+	gatewayURL string
+	sibling    *Endpoint
+	// prefetchedTip is what the sibling's latest GetTips request returned about this ledger.
+	prefetchedTip atomic.Pointer[tipAnswer]
 }
 
-func newEndpoint(httpClient *http.Client, url string) *Endpoint {
+func (e *Endpoint) String() string { return e.URL }
+
+// IsGateway reports whether a gateway serves e.
+func (e *Endpoint) IsGateway() bool { return e.gatewayURL != "" }
+
+// createServices sets the generated clients. They prepare every method, which would be most of the CPU time
+// of a short-lived Client, so the SDK itself uses method values.
+func (e *Endpoint) createServices() {
 	newService := func(maxSize int) proofrelayv1connect.LedgerServiceClient {
-		return proofrelayv1connect.NewLedgerServiceClient(httpClient, url,
-			connect.WithReadMaxBytes(maxSize), connect.WithAcceptCompression("gzip", nil, nil))
+		return proofrelayv1connect.NewLedgerServiceClient(e.HTTPClient, e.URL, apicodec.WithClientCodec(maxSize))
 	}
-	return &Endpoint{URL: url, HTTPClient: httpClient, Service: newService(maxResponseSize), BlockService: newService(maxBlockResponseSize)}
+	e.Service = newService(maxResponseSize)
+	e.BlockService = newService(maxBlockResponseSize)
 }
 
-// NewHTTPClient returns an HTTP/2 client for the endpoints of network, with its own connections.
-func NewHTTPClient(network *Network) (*http.Client, error) {
-	transport := &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
-		TLSHandshakeTimeout: dialTimeout,
-		DisableCompression:  true,
-		Protocols:           new(http.Protocols),
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout, MaxReadFrameSize: maxFrameSize},
-	}
-	transport.Protocols.SetHTTP2(true)
-	transport.Protocols.SetUnencryptedHTTP2(true)
-	if path := network.CertificateAuthorityFile; path != "" {
-		certificates, err := os.ReadFile(path)
-		if err != nil {
-			return nil, fmt.Errorf("certificate_authority_file: %w", err)
-		}
-		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(certificates) {
-			return nil, fmt.Errorf("certificate_authority_file %q holds no PEM certificate", path)
-		}
-	}
-	// A redirect would let a validator aim requests at hosts in the caller's private network.
-	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &http.Client{Transport: transport, CheckRedirect: refuseRedirect}, nil
+// method is one procedure of the API, with the size limit of its response.
+type method[Request, Response any] struct {
+	name            string
+	isGatewayMethod bool
+	maxSize         int
 }
 
-// GetRetryDelay returns the delay that an overloaded validator asked for. ok is false if err is
+var (
+	getBalancesMethod = method[proofrelayv1.GetBalancesRequest, proofrelayv1.GetBalancesResponse]{
+		name: "GetBalances", maxSize: maxProofResponseSize}
+	getBalanceProofsMethod = method[proofrelayv1.GetBalanceProofsRequest, proofrelayv1.GetBalanceProofsResponse]{
+		name: "GetBalanceProofs", maxSize: maxResponseSize}
+	getBatchEventsMethod = method[proofrelayv1.GetBatchEventsRequest, proofrelayv1.GetBatchEventsResponse]{
+		name: "GetBatchEvents", maxSize: maxResponseSize}
+	getBlockEventsMethod = method[proofrelayv1.GetBlockEventsRequest, proofrelayv1.GetBlockEventsResponse]{
+		name: "GetBlockEvents", maxSize: maxBlockResponseSize}
+	getEventBodiesMethod = method[proofrelayv1.GetEventBodiesRequest, proofrelayv1.GetEventBodiesResponse]{
+		name: "GetEventBodies", maxSize: maxResponseSize}
+	getHeaderMethod = method[proofrelayv1.GetHeaderRequest, proofrelayv1.GetHeaderResponse]{
+		name: "GetHeader", maxSize: maxProofResponseSize}
+	getStateProofMethod = method[proofrelayv1.GetStateProofRequest, proofrelayv1.GetStateProofResponse]{
+		name: "GetStateProof", maxSize: maxProofResponseSize}
+	getStatusMethod = method[proofrelayv1.GetStatusRequest, proofrelayv1.GetStatusResponse]{
+		name: "GetStatus", maxSize: maxProofResponseSize}
+	getTransactionMethod = method[proofrelayv1.GetTransactionRequest, proofrelayv1.GetTransactionResponse]{
+		name: "GetTransaction", maxSize: maxResponseSize}
+	listSetChangesMethod = method[proofrelayv1.ListValidatorSetChangesRequest, proofrelayv1.ListValidatorSetChangesResponse]{
+		name: "ListValidatorSetChanges", maxSize: maxResponseSize}
+	submitMethod = method[proofrelayv1.SubmitTransactionsRequest, proofrelayv1.SubmitTransactionsResponse]{
+		name: "SubmitTransactions", maxSize: maxResponseSize}
+	waitForBlockMethod = method[proofrelayv1.WaitForBlockRequest, proofrelayv1.WaitForBlockResponse]{
+		name: "WaitForBlock", maxSize: maxProofResponseSize}
+
+	getStatementMethod = method[proofrelayv1.GetStatementRequest, proofrelayv1.GetStatementResponse]{
+		name: "GetStatement", isGatewayMethod: true, maxSize: maxResponseSize}
+	getTipsMethod = method[proofrelayv1.GetTipsRequest, proofrelayv1.GetTipsResponse]{
+		name: "GetTips", isGatewayMethod: true, maxSize: maxProofResponseSize}
+	getTransferProofMethod = method[proofrelayv1.GetTransferProofRequest, proofrelayv1.GetTransferProofResponse]{
+		name: "GetTransferProof", isGatewayMethod: true, maxSize: maxProofResponseSize}
+	watchMethod = method[proofrelayv1.WatchTransactionRequest, proofrelayv1.WatchTransactionResponse]{
+		name: "WatchTransaction", isGatewayMethod: true, maxSize: maxProofResponseSize}
+)
+
+func (m method[Request, Response]) newClient(endpoint *Endpoint) *connect.Client[Request, Response] {
+	url := endpoint.URL + "/" + proofrelayv1connect.LedgerServiceName + "/" + m.name
+	if m.isGatewayMethod {
+		url = endpoint.gatewayURL + "/" + proofrelayv1connect.GatewayServiceName + "/" + m.name
+	}
+	return connect.NewClient[Request, Response](endpoint.HTTPClient, url, apicodec.WithClientCodec(m.maxSize))
+}
+
+func (m method[Request, Response]) callAt(ctx context.Context, endpoint *Endpoint, request *Request) (*Response, error) {
+	response, err := m.newClient(endpoint).CallUnary(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg, nil
+}
+
+// GetRetryDelay returns the delay that an overloaded endpoint asked for. ok is false if err is
 // not a `resource_exhausted` error with such a delay.
 func GetRetryDelay(err error) (delay time.Duration, ok bool) {
 	connectErr, ok := errors.AsType[*connect.Error](err)
@@ -79,6 +123,10 @@ func GetRetryDelay(err error) (delay time.Duration, ok bool) {
 		return 0, false
 	}
 	for _, detail := range connectErr.Details() {
+		// Decoding a detail of any other type would bypass the memory bounds of apicodec.
+		if detail.Type() != string(proto.MessageName(new(proofrelayv1.RetryDelay))) {
+			continue
+		}
 		value, _ := detail.Value()
 		if retryDelay, ok := value.(*proofrelayv1.RetryDelay); ok {
 			return time.Duration(retryDelay.GetDelayMs()) * time.Millisecond, true

@@ -6,10 +6,10 @@ import (
 	"math"
 	"slices"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -21,47 +21,48 @@ const (
 	bodyDownloadCount = 16
 )
 
-// encodedBlock is a verified header with all the events of its block, each with a body or only its hash.
-type encodedBlock struct {
-	header *lightclient.Header
-	events []protocol.EncodedEvent
+// EncodedBlock is a verified header with all the events of its block, each with a body or only its hash.
+type EncodedBlock struct {
+	Header *lightclient.Header
+	Events []protocol.EncodedEvent
 	// missingIndexes lists the events that selectKinds selected and that had no body.
 	missingIndexes []uint32
 }
 
 // verifyBlock verifies message and decodes the events that have a body.
 func (l *Ledger) verifyBlock(ctx context.Context, endpoint *Endpoint, message *proofrelayv1.BlockEvents) (*Block, error) {
-	block, err := l.verifyEncodedBlock(ctx, endpoint, message)
+	header, err := l.VerifyHeader(ctx, endpoint, message.GetHeader())
+	if err != nil {
+		return nil, err
+	}
+	block, err := newEncodedBlock(header, message)
 	if err != nil {
 		return nil, err
 	}
 	return block.decode()
 }
 
-func (l *Ledger) verifyEncodedBlock(ctx context.Context, endpoint *Endpoint, message *proofrelayv1.BlockEvents) (*encodedBlock, error) {
-	header, err := l.VerifyHeader(ctx, endpoint, message.GetHeader())
-	if err != nil {
-		return nil, err
-	}
-	block := &encodedBlock{header: header, events: make([]protocol.EncodedEvent, len(message.GetEvents()))}
+// newEncodedBlock verifies the events of message against header.
+func newEncodedBlock(header *lightclient.Header, message *proofrelayv1.BlockEvents) (*EncodedBlock, error) {
+	block := &EncodedBlock{Header: header, Events: make([]protocol.EncodedEvent, len(message.GetEvents()))}
 	for index, event := range message.GetEvents() {
-		encoded := &block.events[index]
+		encoded := &block.Events[index]
 		encoded.Kind = protocol.EventKind(min(event.GetKind(), math.MaxUint8))
 		copy(encoded.BodyHash[:], event.GetBodyHash())
 		if len(event.GetBody()) > 0 {
 			encoded.Body = event.GetBody()
 		}
 	}
-	if err := header.VerifyEvents(block.events); err != nil {
+	if err := header.VerifyEvents(block.Events); err != nil {
 		return nil, err
 	}
 	return block, nil
 }
 
 // selectKinds drops the bodies of other kinds and sets missingIndexes.
-func (b *encodedBlock) selectKinds(kinds []protocol.EventKind) {
-	for index := range b.events {
-		if event := &b.events[index]; !slices.Contains(kinds, event.Kind) {
+func (b *EncodedBlock) selectKinds(kinds []protocol.EventKind) {
+	for index := range b.Events {
+		if event := &b.Events[index]; !slices.Contains(kinds, event.Kind) {
 			event.Body = nil
 		} else if event.Body == nil {
 			b.missingIndexes = append(b.missingIndexes, uint32(index))
@@ -70,9 +71,9 @@ func (b *encodedBlock) selectKinds(kinds []protocol.EventKind) {
 }
 
 // decode returns the block with the events that have a body.
-func (b *encodedBlock) decode() (*Block, error) {
-	block := &Block{Header: b.header}
-	for _, encoded := range b.events {
+func (b *EncodedBlock) decode() (*Block, error) {
+	block := &Block{Header: b.Header}
+	for _, encoded := range b.Events {
 		if encoded.Body == nil {
 			continue
 		}
@@ -87,23 +88,27 @@ func (b *encodedBlock) decode() (*Block, error) {
 
 // downloadMissingBodies sets the bodies of block.missingIndexes. Workers that prefer different
 // validators share one queue of requests, so a faster validator serves more of them.
-func (l *Ledger) downloadMissingBodies(ctx context.Context, block *encodedBlock) error {
+func (l *Ledger) downloadMissingBodies(ctx context.Context, block *EncodedBlock) error {
 	queue := make(chan []uint32, len(block.missingIndexes)/bodiesPerRequest+1)
 	for eventIndexes := range slices.Chunk(block.missingIndexes, bodiesPerRequest) {
 		queue <- eventIndexes
 	}
 	close(queue)
 	group, ctx := errgroup.WithContext(ctx)
-	preferredIndex := int(l.preferredIndex.Load())
+	order := l.pool.ListInOrder(nil)[:len(l.listPrimaryEndpoints())]
 	for workerIndex := range min(bodyDownloadCount, len(queue)) {
 		group.Go(func() error {
 			for eventIndexes := range queue {
-				answer := queryInTurn(ctx, l, preferredIndex+workerIndex, defaultTiming, block.newBodiesRequest(eventIndexes))
-				if answer.err != nil {
-					return answer.err
+				answer := queryInTurn(ctx, l, endpoints.Request[*Endpoint, [][]byte]{
+					Timing:    defaultTiming,
+					Preferred: order[workerIndex%len(order)],
+					Send:      block.newBodiesRequest(eventIndexes),
+				})
+				if answer.Err != nil {
+					return answer.Err
 				}
-				for index, body := range answer.value {
-					block.events[eventIndexes[index]].Body = body
+				for index, body := range answer.Value {
+					block.Events[eventIndexes[index]].Body = body
 				}
 			}
 			return nil
@@ -113,19 +118,19 @@ func (l *Ledger) downloadMissingBodies(ctx context.Context, block *encodedBlock)
 }
 
 // newBodiesRequest returns a request for bodies that match the verified hashes of the given events.
-func (b *encodedBlock) newBodiesRequest(eventIndexes []uint32) request[[][]byte] {
-	query := &proofrelayv1.GetEventBodiesRequest{Height: b.header.Height(), EventIndexes: eventIndexes}
+func (b *EncodedBlock) newBodiesRequest(eventIndexes []uint32) request[[][]byte] {
+	query := &proofrelayv1.GetEventBodiesRequest{Height: b.Header.Height(), EventIndexes: eventIndexes}
 	return func(ctx context.Context, endpoint *Endpoint) ([][]byte, error) {
-		answer, err := endpoint.Service.GetEventBodies(ctx, connect.NewRequest(query))
+		answer, err := getEventBodiesMethod.callAt(ctx, endpoint, query)
 		if err != nil {
 			return nil, err
 		}
 		matchesHash := func(body []byte, eventIndex uint32) bool {
-			return protocol.HashBytes(body) == b.events[eventIndex].BodyHash
+			return protocol.HashBytes(body) == b.Events[eventIndex].BodyHash
 		}
-		if !slices.EqualFunc(answer.Msg.GetBodies(), eventIndexes, matchesHash) {
+		if !slices.EqualFunc(answer.GetBodies(), eventIndexes, matchesHash) {
 			return nil, fmt.Errorf("%w: bodies do not match events %v of height %d", lightclient.ErrInvalidProof, eventIndexes, query.GetHeight())
 		}
-		return answer.Msg.GetBodies(), nil
+		return answer.GetBodies(), nil
 	}
 }

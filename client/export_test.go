@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -9,13 +10,18 @@ import (
 
 // DownloadBodies returns events with the bodies that the validators serve for their hashes.
 func (l *Ledger) DownloadBodies(ctx context.Context, header *lightclient.Header, events []protocol.EncodedEvent) ([]protocol.EncodedEvent, error) {
-	block := &encodedBlock{header: header}
+	block := &EncodedBlock{Header: header}
 	for index, event := range events {
 		event.Body = nil
-		block.events, block.missingIndexes = append(block.events, event), append(block.missingIndexes, uint32(index))
+		block.Events, block.missingIndexes = append(block.Events, event), append(block.missingIndexes, uint32(index))
 	}
-	return block.events, l.downloadMissingBodies(ctx, block)
+	return block.Events, l.downloadMissingBodies(ctx, block)
 }
 
-// PreferEndpoint makes the next request start with the endpoint at index.
-func (l *Ledger) PreferEndpoint(index int) { l.preferredIndex.Store(int64(index)) }
+// UseFileOrder makes the next request try the endpoints in the order of the network file.
+func (l *Ledger) UseFileOrder() {
+	for _, endpoint := range slices.Concat(l.gateways, l.validators) {
+		l.pool.SuspendFor(endpoint, 0)
+		l.pool.Demote(endpoint)
+	}
+}

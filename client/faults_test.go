@@ -83,7 +83,7 @@ func countRequests(validators []*testValidator) (requestCount int) {
 
 // tamperingTransport applies each validator's fault to its successful responses.
 type tamperingTransport struct {
-	*http.Transport
+	http.RoundTripper
 	validators []*testValidator
 }
 
@@ -94,7 +94,7 @@ func (t *tamperingTransport) RoundTrip(request *http.Request) (*http.Response, e
 	injected := v.fault
 	v.mutex.Unlock()
 
-	response, err := t.Transport.RoundTrip(request)
+	response, err := t.RoundTripper.RoundTrip(request)
 	if err != nil || injected == nil || response.StatusCode != http.StatusOK {
 		return response, err
 	}

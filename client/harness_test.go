@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/internal/validator/chain"
 	"github.com/proofrelay/proofrelay/internal/validator/mempool"
@@ -55,42 +56,42 @@ func startNetwork(t *testing.T) *testNetwork {
 }
 
 func startNetworkOfSize(t testing.TB, validatorCount int) *testNetwork {
+	return startNetworkWith(t, ledgertest.Options{ValidatorCount: validatorCount})
+}
+
+func startNetworkWith(t testing.TB, options ledgertest.Options) *testNetwork {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	n := &testNetwork{Pair: ledgertest.NewPair(t, ledgertest.Options{ValidatorCount: validatorCount}), t: t, ctx: ctx}
-	n.config = &client.Network{Version: client.NetworkFormatVersion, GenesisTime: n.Genesis.Time}
-	n.kestrel = n.startLedger(n.Kestrel)
-	n.osprey = n.startLedger(n.Osprey)
+	n := &testNetwork{Pair: ledgertest.NewPair(t, options), t: t, ctx: ctx}
+	n.config = networkfile.Build(n.Genesis, nil)
+	n.kestrel = n.startLedger(n.Kestrel, &n.config.Ledgers[0])
+	n.osprey = n.startLedger(n.Osprey, &n.config.Ledgers[1])
 	n.openClient()
 	return n
 }
 
-func (n *testNetwork) startLedger(source *ledgertest.Ledger) *testLedger {
+func (n *testNetwork) startLedger(source *ledgertest.Ledger, config *client.LedgerConfig) *testLedger {
 	started := &testLedger{Ledger: source}
-	genesis := n.Genesis.Ledgers[len(n.config.Ledgers)]
-	config := client.LedgerConfig{ID: genesis.ID, BlockInterval: genesis.BlockInterval, Validators: genesis.Validators}
-	for _, denom := range source.Parameters.Denoms {
-		config.Denoms = append(config.Denoms, client.Denom{Name: denom.Name, MinimumFee: denom.MinimumFee})
-	}
-	for _, member := range genesis.Validators {
+	for _, member := range config.Validators {
 		validator := startValidator(n.t, source, source.GetValidatorKey(member.PublicKey))
 		started.validators = append(started.validators, validator)
 		config.Endpoints = append(config.Endpoints, "http://"+validator.address)
 	}
-	n.config.Ledgers = append(n.config.Ledgers, config)
 	return started
 }
 
 // openClient replaces the client by one that has verified nothing and asks validator 0 first.
 func (n *testNetwork) openClient() {
-	opened, err := client.New(n.config)
+	opened, err := client.New(n.config, client.WithTransportWrapper(func(transport http.RoundTripper) http.RoundTripper {
+		return &tamperingTransport{transport, n.listValidators()}
+	}))
 	require.NoError(n.t, err)
 	n.t.Cleanup(opened.Close)
-	n.client, n.kestrel.sdk, n.osprey.sdk = opened, opened.Ledgers()[0], opened.Ledgers()[1]
-	n.kestrel.sdk.PreferEndpoint(0)
-	n.osprey.sdk.PreferEndpoint(0)
-	httpClient := n.kestrel.sdk.Endpoints()[0].HTTPClient
-	httpClient.Transport = &tamperingTransport{httpClient.Transport.(*http.Transport), n.listValidators()}
+	n.client = opened
+	n.kestrel.sdk = opened.Ledgers()[0]
+	n.osprey.sdk = opened.Ledgers()[1]
+	n.kestrel.sdk.UseFileOrder()
+	n.osprey.sdk.UseFileOrder()
 }
 
 func (n *testNetwork) listValidators() []*testValidator {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
@@ -15,25 +14,6 @@ import (
 
 // maxConcurrentLookups bounds the transactions or batches that one call looks up at a time.
 const maxConcurrentLookups = 16
-
-// Reference identifies a transaction in a query.
-type Reference struct {
-	ID protocol.Hash
-	// ValidUntilHeight must be the transaction's own, or 0 if that is not known. The ID does not
-	// reveal it, and without it no query can conclude StateNotIncluded.
-	ValidUntilHeight uint64
-	// ledgerID, set by NewReference, keeps the wrong ledger from reporting StateNotIncluded.
-	ledgerID string
-}
-
-// NewReference returns the Reference of a signed transaction.
-func NewReference(signed protocol.SignedTransaction) (Reference, error) {
-	transaction, err := protocol.DecodeTransaction(signed)
-	if err != nil {
-		return Reference{}, err
-	}
-	return Reference{ID: signed.ID(), ValidUntilHeight: transaction.ValidUntilHeight, ledgerID: transaction.LedgerID}, nil
-}
 
 // GetInclusion is the first step of GetStatus. It reports only whether this ledger executed the
 // transaction, so a transfer's state goes no further than StateSaved.
@@ -53,14 +33,21 @@ type inclusionSearch struct {
 	proven map[protocol.Hash]*atomic.Pointer[Status]
 }
 
-func (l *Ledger) getInclusions(ctx context.Context, references []Reference) ([]*Status, error) {
-	search := inclusionSearch{l, make(map[protocol.Hash]*atomic.Pointer[Status], len(references))}
+func newInclusionSearch(ledger *Ledger, references []Reference) inclusionSearch {
+	search := inclusionSearch{ledger: ledger, proven: make(map[protocol.Hash]*atomic.Pointer[Status], len(references))}
 	for _, reference := range references {
-		if reference.ledgerID != "" && reference.ledgerID != l.ID() {
-			return nil, protocol.Rejectf(protocol.CodeWrongLedger, "ledger_id", reference.ledgerID, "the query is to ledger %q", l.ID())
-		}
 		search.proven[reference.ID] = new(atomic.Pointer[Status])
 	}
+	return search
+}
+
+func (l *Ledger) getInclusions(ctx context.Context, references []Reference) ([]*Status, error) {
+	for _, reference := range references {
+		if err := l.checkReference(reference); err != nil {
+			return nil, err
+		}
+	}
+	search := newInclusionSearch(l, references)
 	statuses := make([]*Status, len(references))
 	group, ctx := errgroup.WithContext(ctx)
 	// Each goroutine takes a contiguous range, because neighbors tend to share a proof.
@@ -83,7 +70,7 @@ func (s inclusionSearch) findTransaction(ctx context.Context, reference Referenc
 		return new(*status), nil
 	}
 	absences := newAbsenceTally(s.ledger, reference)
-	err := searchProof(ctx, s.ledger, s.newRequest(reference), func(answer transactionAnswer) quorumAction {
+	err := searchProof(ctx, s.ledger, s.newRequest(reference.ID, absences.buildQuery()), func(answer transactionAnswer) quorumAction {
 		if proven.Load() != nil {
 			return stopWaiting
 		}
@@ -92,6 +79,10 @@ func (s inclusionSearch) findTransaction(ctx context.Context, reference Referenc
 	if status := proven.Load(); status != nil {
 		return new(*status), nil
 	}
+	if s.ledger.isOversized(err) {
+		// That concerns this transaction's block alone, and must not hide the statuses of the others.
+		return &Status{ID: reference.ID, State: StateUnknown, Cause: err}, nil
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -99,28 +90,29 @@ func (s inclusionSearch) findTransaction(ctx context.Context, reference Referenc
 }
 
 type transactionAnswer struct {
-	endpoint *Endpoint
-	message  *proofrelayv1.GetTransactionResponse
+	endpoint   *Endpoint
+	message    *proofrelayv1.GetTransactionResponse
+	statements []*proofrelayv1.NonInclusionStatement
 }
 
 // newRequest returns a request that records what its answer proves in s.proven.
-func (s inclusionSearch) newRequest(reference Reference) request[transactionAnswer] {
-	query := &proofrelayv1.GetTransactionRequest{Id: reference.ID.String(), ValidUntilHeight: reference.ValidUntilHeight}
+func (s inclusionSearch) newRequest(id protocol.Hash, query *proofrelayv1.GetTransactionRequest) request[transactionAnswer] {
 	return func(ctx context.Context, endpoint *Endpoint) (transactionAnswer, error) {
-		result, err := endpoint.Service.GetTransaction(ctx, connect.NewRequest(query))
+		response, err := getTransactionMethod.callAt(ctx, endpoint, query)
 		if err != nil {
 			return transactionAnswer{}, err
 		}
-		answer := transactionAnswer{endpoint, result.Msg}
-		if result.Msg.GetBlock() == nil {
-			return answer, nil
+		answer := transactionAnswer{endpoint: endpoint, message: response}
+		if response.GetBlock() == nil {
+			answer.statements, err = s.ledger.listStatements(ctx, query, answer)
+			return answer, err
 		}
-		block, err := s.ledger.verifyBlock(ctx, endpoint, result.Msg.GetBlock())
+		block, err := s.ledger.verifyBlock(ctx, endpoint, response.GetBlock())
 		if err == nil {
 			err = s.recordInclusions(block)
 		}
-		if err == nil && s.proven[reference.ID].Load() == nil {
-			err = fmt.Errorf("events of height %d lack transaction %s or its payment", block.Height(), reference.ID)
+		if err == nil && s.proven[id].Load() == nil {
+			err = fmt.Errorf("events of height %d lack transaction %s or its payment", block.Height(), id)
 		}
 		return answer, err
 	}
@@ -128,14 +120,14 @@ func (s inclusionSearch) newRequest(reference Reference) request[transactionAnsw
 
 // recordInclusions records each searched transaction that block lists together with its payment.
 func (s inclusionSearch) recordInclusions(block *Block) error {
-	milestone := newMilestone(block)
+	milestone := newMilestone(block.Header)
 	var transfers []*Status
 	for _, event := range selectEvents[*protocol.TransactionsIncluded](block) {
 		for _, entry := range event.Transactions {
 			if s.proven[entry.ID] == nil || entry.Kind == protocol.OperationSend {
 				continue
 			}
-			status := &Status{ID: entry.ID, State: StateExecuted, Kind: entry.Kind, Included: milestone, ChannelID: entry.ChannelID, BatchID: entry.BatchID, PacketIndex: entry.PacketIndex}
+			status := newIncludedStatus(entry, milestone)
 			if entry.Kind == protocol.OperationTransfer {
 				transfers = append(transfers, status)
 			} else {
@@ -146,8 +138,9 @@ func (s inclusionSearch) recordInclusions(block *Block) error {
 	for _, event := range selectEvents[*protocol.SendsExecuted](block) {
 		for _, send := range event.Sends {
 			if proven := s.proven[send.ID]; proven != nil {
-				packet := protocol.Packet{Sender: send.Sender, Payment: send.Payment}
-				proven.Store(&Status{ID: send.ID, State: StateExecuted, Kind: protocol.OperationSend, Included: milestone, Packet: packet})
+				status := newIncludedStatus(protocol.IncludedTransaction{ID: send.ID, Kind: protocol.OperationSend, Fee: send.Fee}, milestone)
+				status.Packet = protocol.Packet{Sender: send.Sender, Payment: send.Payment}
+				proven.Store(status)
 			}
 		}
 	}
@@ -167,10 +160,7 @@ func (s inclusionSearch) recordTransfers(block *Block, transfers []*Status) erro
 			return fmt.Errorf("a packet_index at height %d exceeds the packet_count %d of its batch", block.Height(), len(packets))
 		}
 		for _, status := range batch {
-			status.State, status.Packet = StateSaved, packets[status.PacketIndex]
-			status.Ordered = sent.Batch.Ordered
-			status.ChannelID = status.Packet.ChannelID
-			status.Sequence = status.Packet.Sequence
+			status.setPacket(sent.Batch, packets[status.PacketIndex])
 			s.proven[status.ID].Store(status)
 		}
 	}

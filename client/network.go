@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
@@ -12,8 +14,8 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// NetworkFormatVersion is the version of network.toml.
-const NetworkFormatVersion = 1
+// NetworkFormatVersion is the version of network.toml. A file of version 1, which has no network ID, still loads.
+const NetworkFormatVersion = 2
 
 // Duration is a time.Duration with a text form such as "2s".
 type Duration = tomlfile.Duration
@@ -23,9 +25,9 @@ type Duration = tomlfile.Duration
 type Network struct {
 	Version int `toml:"version"`
 	// NetworkID is the hash of the genesis. A file of release 0.1.0 has none.
-	NetworkID protocol.Hash `toml:"network_id"`
+	NetworkID protocol.Hash `toml:"network_id,omitzero"`
 	// GenesisVersion is the protocol version at which the network started.
-	GenesisVersion protocol.Version `toml:"genesis_version"`
+	GenesisVersion protocol.Version `toml:"genesis_version,omitzero"`
 	GenesisTime    time.Time        `toml:"genesis_time"`
 	// Gateways are the base URLs of gateways. Each serves both ledgers.
 	Gateways []string `toml:"gateways,multiline,omitempty"`
@@ -40,10 +42,10 @@ type Network struct {
 type LedgerConfig struct {
 	ID            string   `toml:"id"`
 	BlockInterval Duration `toml:"block_interval"`
-	// Endpoints are the base URLs of validators' APIs.
-	Endpoints []string `toml:"endpoints,multiline"`
-	// Denoms lists every denom of the ledger in the order of its denom indexes: its native denoms,
-	// then vouchers, each in genesis order.
+	// Endpoints are the base URLs of validators' APIs. They are optional if the network has gateways.
+	Endpoints []string `toml:"endpoints,multiline,omitempty"`
+	// Denoms lists the denoms of the genesis in the order of their indexes: native denoms, then vouchers.
+	// Ledger.GetParameters proves the current ones.
 	Denoms []Denom `toml:"denoms"`
 	// Validators is the set that the client trusts at first. It follows later changes by itself.
 	Validators protocol.ValidatorSet `toml:"validators"`
@@ -52,7 +54,7 @@ type LedgerConfig struct {
 // Denom is a token and its minimum fee.
 type Denom struct {
 	Name       string          `toml:"name"`
-	MinimumFee protocol.Amount `toml:"minimum_fee"`
+	MinimumFee protocol.Amount `toml:"minimum_fee" required:"true"`
 }
 
 // LoadNetwork reads and validates network.toml.
@@ -70,7 +72,38 @@ func (n *Network) Save(path string) error { return tomlfile.Save(path, n) }
 
 // Validate returns an error that names the first invalid key.
 func (n *Network) Validate() error {
-	if err := tomlfile.CheckVersion(n.Version, NetworkFormatVersion); err != nil {
+	if err := n.validateStructure(); err != nil {
+		return err
+	}
+	for index := range n.Ledgers {
+		if err := n.Ledgers[index].Validators.ValidateKeys(); err != nil {
+			return fmt.Errorf("ledgers[%d]: %w", index, err)
+		}
+	}
+	return nil
+}
+
+func (n *Network) validateIdentity() error {
+	switch {
+	case n.Version == 1 && (!n.NetworkID.IsZero() || n.GenesisVersion != 0):
+		return fmt.Errorf("version is 1, but network_id and genesis_version need version %d", NetworkFormatVersion)
+	case n.Version == 1:
+		return nil
+	case n.Version != NetworkFormatVersion:
+		return fmt.Errorf("version is %d, but this release reads versions 1 and %d", n.Version, NetworkFormatVersion)
+	case n.NetworkID.IsZero():
+		return errors.New("network_id is missing")
+	case n.GenesisVersion < protocol.Version1 || n.GenesisVersion > protocol.LatestVersion:
+		return fmt.Errorf("genesis_version is %d, expected 1 to %d", n.GenesisVersion, protocol.LatestVersion)
+	default:
+		return nil
+	}
+}
+
+// validateStructure is Validate without the costly check of the validators' keys, which knownSets makes
+// before it first uses them.
+func (n *Network) validateStructure() error {
+	if err := cmp.Or(n.validateIdentity(), validateURLs("gateways", n.Gateways)); err != nil {
 		return err
 	}
 	if n.GenesisTime.IsZero() {
@@ -80,22 +113,25 @@ func (n *Network) Validate() error {
 		return fmt.Errorf("ledgers has %d entries, expected 2 with different IDs", len(n.Ledgers))
 	}
 	for index := range n.Ledgers {
-		if err := n.Ledgers[index].validate(); err != nil {
+		if err := n.Ledgers[index].validate(len(n.Gateways) > 0); err != nil {
 			return fmt.Errorf("ledgers[%d]: %w", index, err)
 		}
 	}
 	return nil
 }
 
-func (c *LedgerConfig) validate() error {
+func (c *LedgerConfig) validate(hasGateways bool) error {
 	if err := protocol.ValidateLedgerID(c.ID); err != nil {
 		return err
 	}
 	if c.BlockInterval.Duration <= 0 {
 		return fmt.Errorf("block_interval is %s, expected a positive duration", c.BlockInterval)
 	}
-	if len(c.Endpoints) == 0 || len(c.Denoms) == 0 {
-		return errors.New("endpoints and denoms must not be empty")
+	if len(c.Endpoints) == 0 && !hasGateways {
+		return errors.New("endpoints must not be empty unless the network has gateways")
+	}
+	if len(c.Denoms) == 0 {
+		return errors.New("denoms must not be empty")
 	}
 	denomNames := c.ListDenomNames()
 	for index, name := range denomNames {
@@ -103,21 +139,27 @@ func (c *LedgerConfig) validate() error {
 			return fmt.Errorf("denoms[%d].name %q is missing or repeated", index, name)
 		}
 	}
+	byPublicKey := func(left, right protocol.Validator) int { return bytes.Compare(left.PublicKey[:], right.PublicKey[:]) }
+	sorted := slices.Clone(c.Validators)
+	slices.SortFunc(sorted, byPublicKey)
+	return cmp.Or(validateURLs("endpoints", c.Endpoints), sorted.Validate())
+}
+
+func validateURLs(key string, urls []string) error {
 	isListed := make(map[string]bool)
-	for _, endpoint := range c.Endpoints {
-		parsed, err := url.Parse(endpoint)
+	for _, text := range urls {
+		parsed, err := url.Parse(text)
 		if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-			return fmt.Errorf("endpoints has %q, expected http://HOST:PORT or https://HOST:PORT", endpoint)
+			return fmt.Errorf("%s has %q, expected http://HOST:PORT or https://HOST:PORT", key, text)
 		}
 		// A repeated endpoint would count twice toward a quorum.
 		normalized := strings.ToLower(parsed.Host) + strings.TrimRight(parsed.Path, "/")
 		if isListed[normalized] {
-			return fmt.Errorf("endpoints has %q more than once", endpoint)
+			return fmt.Errorf("%s has %q more than once", key, text)
 		}
 		isListed[normalized] = true
 	}
-	_, err := protocol.NewValidatorSet(c.Validators)
-	return err
+	return nil
 }
 
 // GetLedger returns the entry of ledgerID.
@@ -143,12 +185,17 @@ func (c *LedgerConfig) ListDenomNames() []string {
 	return names
 }
 
-// GetMinimumFee returns the minimum fee of denom, or an error if the ledger has no such denom.
+// GetMinimumFee returns the minimum fee that denom had at genesis, or an error if there was no such denom.
+// Ledger.GetMinimumFee proves the current one.
 func (c *LedgerConfig) GetMinimumFee(denom string) (protocol.Amount, error) {
-	for _, candidate := range c.Denoms {
-		if candidate.Name == denom {
-			return candidate.MinimumFee, nil
-		}
+	return findMinimumFee(c.ID, c.buildParameters(), denom)
+}
+
+// buildParameters returns the parameters of a ledger at protocol version 1, which never change.
+func (c *LedgerConfig) buildParameters() *protocol.LedgerParameters {
+	parameters := &protocol.LedgerParameters{Limits: protocol.NewDefaultLimits()}
+	for _, denom := range c.Denoms {
+		parameters.Denoms = append(parameters.Denoms, protocol.DenomParameters{Name: denom.Name, MinimumFee: denom.MinimumFee})
 	}
-	return protocol.Amount{}, protocol.Rejectf(protocol.CodeUnknownDenom, "denom", denom, "ledger %s has only %q", c.ID, c.ListDenomNames())
+	return parameters
 }

@@ -1,19 +1,26 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
-	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
-	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// maxBatchEventBlocks is the length at which a validator truncates a GetBatchEvents response.
-const maxBatchEventBlocks = 64
+// A credit or a settlement has a proof, but "still saved" is a claim that neither has happened. Missing events
+// cannot show that, since an endpoint may have pruned them, so it rests on state:
+//
+//   - The destination deletes a receipt only after the source has deleted the batch's commitment. If the
+//     commitment is still there after the receipt was read, that receipt, or its absence, is therefore exact.
+//   - The source deletes the commitment when every packet is settled. While it is there, only a refundable
+//     packet can have been refunded, and for that a quorum with the whole history must show no settlement.
+//
+// When neither applies, the transfer is in StateUndetermined.
 
 // batchStatuses holds one or more included transfers of the same batch.
 type batchStatuses []*Status
@@ -29,149 +36,170 @@ func groupByBatch(transfers []*Status) map[protocol.BatchID]batchStatuses {
 func isSaved(status *Status) bool     { return status.State == StateSaved }
 func isUnsettled(status *Status) bool { return !status.State.IsFinal() }
 
-// refreshBatch advances saved or credited transfers in place. It reads the destination first: a
-// receipt is pruned only after settlement, so a credit that the first step misses for that reason is
-// seen by the second.
+// refreshBatch advances included transfers in place.
 func (l *Ledger) refreshBatch(ctx context.Context, batch batchStatuses) error {
-	if batch[0].Credited.Height == 0 {
-		if err := l.counterparty.addCredits(ctx, batch); err != nil && !errors.Is(err, ErrUnavailable) {
-			return err
+	for _, status := range batch {
+		if status.State == StateUndetermined {
+			status.setState(StateSaved)
 		}
 	}
-	err := l.addSettlements(ctx, batch)
-	if err == nil && batch[0].Ordered && slices.ContainsFunc(batch, isSaved) {
-		err = l.addChannelClosure(ctx, batch)
+	var destinationErr error
+	if batch[0].Credited.Height == 0 {
+		destinationErr = l.counterparty.addCredits(ctx, batch)
+		if destinationErr != nil && !errors.Is(destinationErr, ErrUnavailable) {
+			return destinationErr
+		}
 	}
+	err := l.addSourceState(ctx, batch)
 	// A proven credit stands while the source is unreachable.
 	if err != nil && (slices.ContainsFunc(batch, isSaved) || !errors.Is(err, ErrUnavailable)) {
 		return err
 	}
 	for _, status := range batch {
-		if !isSaved(status) {
-			status.DestinationHeight, status.Refundable = 0, false
+		if destinationErr != nil && (isSaved(status) || status.State == StateUndetermined) {
+			status.setUndetermined(destinationErr)
 		}
 	}
 	return nil
 }
 
+// addCredits reads this ledger, which is the destination of batch.
 func (l *Ledger) addCredits(ctx context.Context, batch batchStatuses) error {
-	query := &proofrelayv1.GetBatchEventsRequest{ChannelId: batch[0].ChannelID, BatchIndex: batch[0].BatchIndex, Incoming: true}
-	_, err := searchBatchEvents(ctx, l, query, func(milestone Milestone, received *protocol.BatchReceived) bool {
-		milestone.FeeReceiver = received.FeeReceiver
-		for _, status := range batch {
-			if received.Credited.IsSet(status.PacketIndex) {
-				status.State, status.Credited = StateCredited, milestone
-			}
-		}
-		return true
-	})
-	if err != nil || !slices.ContainsFunc(batch, isSaved) {
+	if err := l.searchCredits(ctx, batch, awaitQuorum); err != nil || !slices.ContainsFunc(batch, isSaved) {
 		return err
 	}
-	// The receipt outlives the event if history is pruned before the batch is settled.
-	receipt, err := l.GetStateEntry(ctx, protocol.BuildReceiptKey(batch[0].BatchID))
+	entry, err := l.GetStateEntry(ctx, protocol.BuildReceiptKey(batch[0].BatchID))
 	if err != nil {
 		return err
 	}
-	for _, status := range batch {
-		if protocol.Bitmap(receipt.Value).IsSet(status.PacketIndex) {
-			status.State = StateCredited
-		}
-		status.DestinationHeight, status.Refundable = receipt.Height, receipt.Height >= status.Packet.TimeoutHeight
-	}
-	return nil
-}
-
-func (l *Ledger) addSettlements(ctx context.Context, batch batchStatuses) error {
-	query := &proofrelayv1.GetBatchEventsRequest{ChannelId: batch[0].ChannelID, BatchIndex: batch[0].BatchIndex}
-	if len(batch) == 1 {
-		query.PacketIndex = new(uint32(batch[0].PacketIndex))
-	}
-	isTruncated, err := searchBatchEvents(ctx, l, query, func(milestone Milestone, settled *protocol.BatchSettled) bool {
-		milestone.FeeReceiver = settled.FeeReceiver
-		for _, status := range batch {
-			if settled.Acknowledged.IsSet(status.PacketIndex) {
-				status.State, status.Settled = StateAcknowledged, milestone
-			} else if settled.Refunded.IsSet(status.PacketIndex) {
-				status.State, status.Settled = StateRefunded, milestone
-			}
-		}
-		return !slices.ContainsFunc(batch, isUnsettled)
-	})
-	if !isTruncated || len(batch) == 1 {
-		return err
-	}
-	for _, status := range batch {
-		if err == nil && isUnsettled(status) {
-			err = l.addSettlements(ctx, batchStatuses{status})
-		}
-	}
-	return err
-}
-
-// addChannelClosure marks the transfers that follow a refunded packet of their ordered channel.
-func (l *Ledger) addChannelClosure(ctx context.Context, batch batchStatuses) error {
-	entry, err := l.GetStateEntry(ctx, protocol.BuildSendStateKey(batch[0].ChannelID))
-	if err != nil || entry.Value == nil {
-		return err
-	}
-	sendState, err := protocol.DecodeSendState(entry.Value)
-	if err != nil {
-		return err
-	}
-	for _, status := range batch {
-		status.Refundable = status.Refundable || status.Sequence >= sendState.ClosedAt
-	}
-	return nil
-}
-
-// searchBatchEvents passes verified events of the batch that query names to visit, possibly more than
-// once, until visit returns true or a quorum has answered. isTruncated is set if a response was full.
-func searchBatchEvents[E protocol.Event](ctx context.Context, l *Ledger, query *proofrelayv1.GetBatchEventsRequest, visit func(Milestone, E) (done bool)) (isTruncated bool, err error) {
-	err = searchProof(ctx, l, l.newBatchEventsRequest(query), func(blocks []*Block) quorumAction {
-		isTruncated = isTruncated || len(blocks) >= maxBatchEventBlocks
-		for _, block := range blocks {
-			for _, event := range selectEvents[E](block) {
-				if visit(newMilestone(block), event) {
-					return stopWaiting
-				}
-			}
-		}
-		return awaitTwoThirds
-	})
-	return isTruncated, err
-}
-
-// newBatchEventsRequest returns a request for blocks in ascending order, each with at least one event
-// and none that query does not select.
-func (l *Ledger) newBatchEventsRequest(query *proofrelayv1.GetBatchEventsRequest) request[[]*Block] {
-	batchID := protocol.BatchID{StreamID: query.GetChannelId(), BatchIndex: query.GetBatchIndex()}
-	isUnrelated := func(event protocol.Event) bool {
-		switch event := event.(type) {
-		case *protocol.BatchReceived:
-			return !query.GetIncoming() || event.Batch.BatchID != batchID
-		case *protocol.BatchSettled:
-			return query.GetIncoming() || event.Batch.BatchID != batchID
-		default:
-			return true
-		}
-	}
-	return func(ctx context.Context, endpoint *Endpoint) (blocks []*Block, err error) {
-		answer, err := endpoint.Service.GetBatchEvents(ctx, connect.NewRequest(query))
+	if entry.Value != nil {
+		receipt, err := protocol.DecodeReceipt(batch[0].StreamID, entry.Value)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		for index, message := range answer.Msg.GetBlocks() {
-			block, err := l.verifyBlock(ctx, endpoint, message)
-			if err != nil {
-				return nil, err
-			}
-			block.Events = slices.DeleteFunc(block.Events, isUnrelated)
-			if len(block.Events) == 0 || (index > 0 && block.Height() <= blocks[index-1].Height()) {
-				return nil, fmt.Errorf("height %d is out of order or not about batch %d of channel %d", block.Height(), batchID.BatchIndex, batchID.StreamID)
-			}
-			blocks = append(blocks, block)
+		// After a fork the receipt can answer another batch with the same ID. It then credits nothing of this one.
+		if protocol.IsSharedStream(batch[0].StreamID) && receipt.Commitment != batch[0].batch.ComputeCommitment(l.counterparty.Route()) {
+			receipt.Credited = nil
 		}
-		return blocks, nil
+		batch.applyReceipt(receipt.Credited, Milestone{})
 	}
+	for _, status := range batch {
+		if isSaved(status) {
+			status.DestinationHeight = entry.Height
+			status.Refundable = entry.Height >= status.Packet.TimeoutHeight
+		}
+	}
+	return nil
+}
+
+func (b batchStatuses) applyReceipt(credited protocol.Bitmap, milestone Milestone) {
+	for _, status := range b {
+		isCredited := credited.IsSet(status.PacketIndex)
+		if isCredited && status.Credited.Height == 0 {
+			status.Credited = milestone
+		}
+		if isSaved(status) && isCredited {
+			status.setState(StateCredited)
+		}
+		status.Declined = isSaved(status)
+	}
+}
+
+func (b batchStatuses) applySettlement(settled *protocol.BatchSettled, milestone Milestone) {
+	for _, status := range b {
+		switch {
+		case settled.Acknowledged.IsSet(status.PacketIndex):
+			status.setState(StateAcknowledged)
+			status.Settled = milestone
+		case settled.Refunded.IsSet(status.PacketIndex):
+			status.setState(StateRefunded)
+			status.Settled = milestone
+		}
+	}
+}
+
+// addSourceState must run after addCredits.
+func (l *Ledger) addSourceState(ctx context.Context, batch batchStatuses) error {
+	isHistoryComplete, err := l.searchSettlements(ctx, batch, awaitQuorum)
+	if err != nil || !slices.ContainsFunc(batch, isUnsettled) || (isHistoryComplete && !slices.ContainsFunc(batch, isSaved)) {
+		return err
+	}
+	if err := l.addChannelClosures(ctx, batch); err != nil {
+		return err
+	}
+	commitment, err := l.GetStateEntry(ctx, protocol.BuildCommitmentKey(batch[0].BatchID))
+	if err != nil {
+		return err
+	}
+	if commitment.Value == nil {
+		return l.resolveDeletedBatch(ctx, batch)
+	}
+	for _, status := range batch {
+		if status.Refundable && !isHistoryComplete {
+			status.setUndetermined(l.newPrunedSettlementError(status))
+		}
+	}
+	return nil
+}
+
+// resolveDeletedBatch determines the outcomes of a batch of which every packet is proven to be settled.
+func (l *Ledger) resolveDeletedBatch(ctx context.Context, batch batchStatuses) error {
+	isHistoryComplete, err := l.searchSettlements(ctx, batch, awaitAll)
+	if err != nil {
+		return err
+	}
+	var cause error
+	if slices.ContainsFunc(batch, isSaved) {
+		cause = l.counterparty.searchCredits(ctx, batch, awaitAll)
+	}
+	if cause == nil && isHistoryComplete {
+		cause = fmt.Errorf("%w: no endpoint of %s has shown the block that settled the transfer yet", ErrUnavailable, l.ID())
+	}
+	for _, status := range batch {
+		switch {
+		case status.State == StateCredited:
+			status.setState(StateAcknowledged)
+		case status.Declined:
+			status.setState(StateRefunded)
+		case isSaved(status):
+			status.setUndetermined(cmp.Or(cause, l.newPrunedSettlementError(status)))
+		}
+	}
+	return ctx.Err()
+}
+
+func (l *Ledger) newPrunedSettlementError(status *Status) error {
+	return fmt.Errorf("%w: too few endpoints of %s have every block after height %d", ErrHistoryPruned, l.ID(), status.Included.Height)
+}
+
+// addChannelClosures marks the transfers that follow a refunded packet of their ordered channel.
+func (l *Ledger) addChannelClosures(ctx context.Context, batch batchStatuses) error {
+	channels := make(map[uint64]batchStatuses)
+	for _, status := range batch {
+		if status.Ordered && isSaved(status) && !status.Refundable {
+			channels[status.ChannelID] = append(channels[status.ChannelID], status)
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentLookups)
+	for _, transfers := range channels {
+		group.Go(func() error {
+			closedAt, err := l.getClosedAt(ctx, transfers[0])
+			for _, status := range transfers {
+				status.Refundable = err == nil && status.Sequence >= closedAt
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// getClosedAt returns protocol.NeverClosed for an open channel. For a deleted one it returns 0: all its packets
+// are settled, so any that has no credit was refunded.
+func (l *Ledger) getClosedAt(ctx context.Context, transfer *Status) (uint64, error) {
+	channel, exists, err := l.GetChannelState(ctx, transfer.ChannelID)
+	if !exists {
+		return 0, err
+	}
+	return channel.ClosedAt, err
 }

@@ -2,114 +2,128 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"time"
+
+	"github.com/proofrelay/proofrelay/internal/endpoints"
 )
 
 const (
-	// quorumGracePeriod is how long queryQuorum waits for two thirds of the validators once more than
-	// a third have answered. With awaitAll, it waits fullGracePeriod for the rest.
+	// quorumGracePeriod is how long queryQuorum waits for further answers once it has a quorum. With
+	// awaitAll, it waits fullGracePeriod.
 	quorumGracePeriod = 500 * time.Millisecond
 	fullGracePeriod   = 3 * time.Second
-	// maxStaleRounds is how often queryLatest asks validators that are behind a verified header.
-	maxStaleRounds = 5
+	// minValidatorSample makes it unlikely that all answers of a small ledger lack its newest block.
+	minValidatorSample = 3
 )
 
-// quorumAction tells queryQuorum how many more answers are worth waiting for.
+// quorumAction tells queryQuorum how many answers are worth waiting for.
 type quorumAction int
 
 const (
-	awaitTwoThirds quorumAction = iota
+	awaitQuorum quorumAction = iota
+	awaitTwoThirds
 	awaitAll
 	stopWaiting
 )
 
-// exceedsOneThird reports whether endpointCount endpoints must include an honest one.
-func (l *Ledger) exceedsOneThird(endpointCount int) bool { return 3*endpointCount > len(l.endpoints) }
+// endpointTally counts distinct endpoints.
+type endpointTally struct {
+	gatewayCount   int
+	validatorCount int
+}
 
-// queryQuorum asks every validator and passes each successful answer to visit, whose latest result
-// decides when to return. It succeeds only if that is stopWaiting or more than a third of the
-// validators answered, so that a dishonest minority cannot hide a block.
-func queryQuorum[T any](ctx context.Context, l *Ledger, send request[T], visit func(value T) quorumAction) error {
+func (t endpointTally) addEndpoint(endpoint *Endpoint) endpointTally {
+	if endpoint.IsGateway() {
+		t.gatewayCount++
+	} else {
+		t.validatorCount++
+	}
+	return t
+}
+
+func (t endpointTally) countAll() int { return t.gatewayCount + t.validatorCount }
+
+// isQuorum reports whether tally is assumed to include an honest endpoint: it has more than a third of the
+// gateways or of the validators, and is not a single endpoint unless the client knows no other.
+func (l *Ledger) isQuorum(tally endpointTally) bool {
+	exceedsOneThird := tally.gatewayCount >= endpoints.CountOverOneThird(len(l.gateways)) ||
+		tally.validatorCount >= endpoints.CountOverOneThird(len(l.validators))
+	return exceedsOneThird && tally.countAll() >= min(2, len(l.gateways)+len(l.validators))
+}
+
+// countAwaitedAnswers returns how many answers satisfy action if the first endpoints of the pool give them.
+func (l *Ledger) countAwaitedAnswers(action quorumAction) int {
+	totalCount := len(l.gateways) + len(l.validators)
+	primaryCount := len(l.listPrimaryEndpoints())
+	minimumCount := 2
+	if len(l.gateways) == 0 {
+		minimumCount = minValidatorSample
+	}
+	switch action {
+	case awaitQuorum:
+		return min(totalCount, max(minimumCount, endpoints.CountOverOneThird(primaryCount)))
+	case awaitTwoThirds:
+		return min(totalCount, max(minimumCount, 2*primaryCount/3+1))
+	default:
+		return totalCount
+	}
+}
+
+// queryQuorum asks as many endpoints as action needs, and passes each successful answer to visit, whose
+// result replaces action. It succeeds only if that is stopWaiting or a quorum answered, so that a dishonest
+// minority cannot hide a block.
+func queryQuorum[T any](ctx context.Context, l *Ledger, action quorumAction, send request[T], visit func(T) quorumAction) error {
 	requestsCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	total := len(l.endpoints)
-	responses := make(chan response[T], total)
-	for endpointIndex := range total {
-		startRequest(requestsCtx, l, endpointIndex, requestTimeout, send, responses)
-	}
+	query := endpoints.Request[*Endpoint, T]{Timing: smallRequestTiming, Send: send}
+	query.InitialCount = l.countAwaitedAnswers(action)
 	unavailable := &unavailableError{ledger: l}
-	// graceTimeouts is nil, and so yields nil channels, until more than a third have answered.
-	var graceTimeouts map[quorumAction]<-chan time.Time
-	var action quorumAction
-	for answerCount := 0; answerCount+len(unavailable.failures) < total; {
-		select {
-		case answer := <-responses:
-			if answer.err != nil {
-				unavailable.failures = append(unavailable.failures, answer.err)
-				continue
-			}
-			answerCount++
-			if action = visit(answer.value); action == stopWaiting || (action == awaitTwoThirds && 3*answerCount > 2*total) {
-				return nil
-			}
-			if graceTimeouts == nil && l.exceedsOneThird(answerCount) {
-				graceTimeouts = map[quorumAction]<-chan time.Time{awaitTwoThirds: time.After(quorumGracePeriod), awaitAll: time.After(fullGracePeriod)}
-			}
-		case <-graceTimeouts[action]:
+	var answered endpointTally
+	var quorumTime time.Time
+	graceTimer := time.AfterFunc(2*requestTimeout, cancel)
+	defer graceTimer.Stop()
+	for answer := range endpoints.AskPool(requestsCtx, l.pool, query) {
+		if answer.Err != nil {
+			unavailable.addFailure(answer.Endpoint, answer.Err)
+			continue
+		}
+		answered = answered.addEndpoint(answer.Endpoint)
+		action = visit(answer.Value)
+		if action == stopWaiting {
 			return nil
 		}
+		if !l.isQuorum(answered) {
+			continue
+		}
+		if answered.countAll() >= l.countAwaitedAnswers(action) {
+			return nil
+		}
+		if quorumTime.IsZero() {
+			quorumTime = time.Now()
+		}
+		gracePeriod := quorumGracePeriod
+		if action == awaitAll {
+			gracePeriod = fullGracePeriod
+		}
+		graceTimer.Reset(gracePeriod - time.Since(quorumTime))
 	}
-	if ctx.Err() != nil || graceTimeouts != nil {
+	if l.isQuorum(answered) {
 		return ctx.Err()
 	}
-	return unavailable.detectWrongNetwork()
+	return unavailable.selectError(ctx)
 }
 
-// searchProof looks for answers that prove something. It asks one validator first, since that usually
-// suffices, and then a quorum, since absence has no proof. visit can see one validator several times.
-func searchProof[T any](ctx context.Context, l *Ledger, send request[T], visit func(value T) quorumAction) error {
+// searchProof looks for answers that prove something. It asks one endpoint first, since that usually
+// suffices, and then a quorum, since absence has no proof. visit can see one endpoint several times.
+func searchProof[T any](ctx context.Context, l *Ledger, send request[T], visit func(T) quorumAction) error {
 	return retryOnOverload(ctx, func() error {
 		value, err := queryAny(ctx, l, defaultTiming, send)
-		if err != nil || visit(value) == stopWaiting {
+		if err != nil {
 			return err
 		}
-		return queryQuorum(ctx, l, send, visit)
+		if action := visit(value); action != stopWaiting {
+			return queryQuorum(ctx, l, action, send, visit)
+		}
+		return nil
 	})
-}
-
-// provenResult is a verified answer at a height.
-type provenResult interface {
-	getHeight() uint64
-}
-
-// queryLatest returns the highest answer of a quorum. A proof shows that an answer was true at its
-// height, but not that the height is recent. The result is never below a header that the client
-// verified before the call, so a balance reflects every transfer that the caller has seen.
-func queryLatest[T provenResult](ctx context.Context, l *Ledger, send request[T]) (T, error) {
-	var latest, zero T
-	var latestHeight uint64
-	minimumHeight := l.trust.getVerifiedHeight()
-	for round := 1; ; round++ {
-		err := queryQuorum(ctx, l, send, func(value T) quorumAction {
-			if height := value.getHeight(); height > latestHeight {
-				latest, latestHeight = value, height
-			}
-			if latestHeight < minimumHeight {
-				return awaitAll
-			}
-			return awaitTwoThirds
-		})
-		switch {
-		case err != nil:
-			return zero, err
-		case latestHeight >= minimumHeight:
-			return latest, nil
-		case round == maxStaleRounds:
-			return zero, fmt.Errorf("%w: the validators of %s report height %d, below the verified height %d", ErrUnavailable, l.ID(), latestHeight, minimumHeight)
-		}
-		if err := sleepFor(ctx, retryInterval); err != nil {
-			return zero, err
-		}
-	}
 }

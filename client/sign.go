@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto"
 	"errors"
 	"time"
 
@@ -44,32 +45,72 @@ type TransferRequest struct {
 // SignTransfer signs a transfer from this ledger to the other. It submits nothing: store the result
 // first, and after a crash submit the same bytes again.
 func (l *Ledger) SignTransfer(ctx context.Context, key protocol.PrivateKey, request TransferRequest) (protocol.SignedTransaction, error) {
-	payment, err := l.buildPayment(request.PaymentRequest, l.counterparty.ID())
+	transfer, err := l.BuildTransfer(ctx, request)
 	if err != nil {
 		return nil, err
-	}
-	transfer := &protocol.Transfer{Payment: payment, ChannelID: request.ChannelID, TimeoutHeight: request.TimeoutHeight}
-	if transfer.TimeoutHeight == 0 {
-		if transfer.TimeoutHeight, err = l.counterparty.ComputeTimeoutHeight(ctx, cmp.Or(request.Timeout, DefaultTimeout)); err != nil {
-			return nil, err
-		}
 	}
 	return l.SignOperation(ctx, key, transfer, request.Validity)
 }
 
-// SignSend signs a payment within this ledger. It submits nothing.
-func (l *Ledger) SignSend(ctx context.Context, key protocol.PrivateKey, request PaymentRequest) (protocol.SignedTransaction, error) {
-	payment, err := l.buildPayment(request, l.ID())
+// SignTransferWith is SignTransfer for any Ed25519 signer, such as a key in a hardware security module.
+func (l *Ledger) SignTransferWith(ctx context.Context, signer crypto.Signer, request TransferRequest) (protocol.SignedTransaction, error) {
+	transfer, err := l.BuildTransfer(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	return l.SignOperation(ctx, key, &protocol.Send{Payment: payment}, request.Validity)
+	return l.SignOperationWith(ctx, signer, transfer, request.Validity)
 }
 
-// SignOperation signs any operation with a random nonce. A zero validity selects DefaultValidity.
+// SignSend signs a payment within this ledger. It submits nothing.
+func (l *Ledger) SignSend(ctx context.Context, key protocol.PrivateKey, request PaymentRequest) (protocol.SignedTransaction, error) {
+	send, err := l.BuildSend(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return l.SignOperation(ctx, key, send, request.Validity)
+}
+
+// SignSendWith is SignSend for any Ed25519 signer.
+func (l *Ledger) SignSendWith(ctx context.Context, signer crypto.Signer, request PaymentRequest) (protocol.SignedTransaction, error) {
+	send, err := l.BuildSend(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return l.SignOperationWith(ctx, signer, send, request.Validity)
+}
+
+// SignOperation signs any operation with a random nonce, for the protocol version of the verified tip. A zero
+// validity selects DefaultValidity.
 func (l *Ledger) SignOperation(ctx context.Context, key protocol.PrivateKey, operation protocol.Operation, validity time.Duration) (protocol.SignedTransaction, error) {
-	if validity < 0 || validity > protocol.MaxValidity {
-		return nil, protocol.Rejectf(protocol.CodeInvalidField, "validity", validity, "expected 0 to %s", protocol.MaxValidity)
+	transaction, err := l.buildTransaction(ctx, operation, cmp.Or(validity, DefaultValidity), protocol.MaxValidity)
+	if err != nil {
+		return nil, err
+	}
+	return transaction.Sign(key), nil
+}
+
+// SignOperationWith is SignOperation for any Ed25519 signer.
+func (l *Ledger) SignOperationWith(ctx context.Context, signer crypto.Signer, operation protocol.Operation, validity time.Duration) (protocol.SignedTransaction, error) {
+	transaction, err := l.buildTransaction(ctx, operation, cmp.Or(validity, DefaultValidity), protocol.MaxValidity)
+	if err != nil {
+		return nil, err
+	}
+	return transaction.SignWith(signer)
+}
+
+// GetSigningNetworkID returns the network ID that a transaction or a governance approval must name now. It is
+// zero while the ledger runs protocol version 1.
+func (l *Ledger) GetSigningNetworkID(ctx context.Context) (protocol.Hash, error) {
+	tip, err := l.getRecentTip(ctx)
+	if err != nil {
+		return protocol.Hash{}, err
+	}
+	return tip.header.Trailer.NetworkID, nil
+}
+
+func (l *Ledger) buildTransaction(ctx context.Context, operation protocol.Operation, validity, maxValidity time.Duration) (*protocol.Transaction, error) {
+	if validity < 0 || validity > maxValidity {
+		return nil, protocol.Rejectf(protocol.CodeInvalidField, "validity", validity, "expected 0 to %s", maxValidity)
 	}
 	if err := operation.Validate(); err != nil {
 		return nil, err
@@ -78,9 +119,22 @@ func (l *Ledger) SignOperation(ctx context.Context, key protocol.PrivateKey, ope
 	if err != nil {
 		return nil, err
 	}
-	blockCount := min(l.schedule.CountBlocks(cmp.Or(validity, DefaultValidity)), protocol.GetMaxValidityBlocks(l.schedule.BlockInterval))
-	transaction := protocol.Transaction{LedgerID: l.ID(), Nonce: protocol.GenerateNonce(), ValidUntilHeight: tip.Height() + blockCount, Operation: operation}
-	return transaction.Sign(key), nil
+	if operation.Kind() == protocol.OperationCloseChannel && tip.header.Trailer.Version() == protocol.Version1 {
+		return nil, l.newVersion2RequiredError("closing a channel")
+	}
+	blockCount := min(l.schedule.CountBlocks(validity), uint64(maxValidity/l.schedule.BlockInterval))
+	return &protocol.Transaction{
+		NetworkID:        tip.header.Trailer.NetworkID,
+		LedgerID:         l.ID(),
+		Nonce:            protocol.GenerateNonce(),
+		ValidUntilHeight: tip.header.Height() + blockCount,
+		Operation:        operation,
+	}, nil
+}
+
+func (l *Ledger) newVersion2RequiredError(feature string) error {
+	return markRetryable(protocol.Rejectf(protocol.CodeUpgradePending, "ledger", l.ID(),
+		"runs protocol version 1, but %s needs version 2", feature))
 }
 
 // ComputeTimeoutHeight returns the timeout_height that gives a packet at least timeout to be credited
@@ -93,25 +147,9 @@ func (l *Ledger) ComputeTimeoutHeight(ctx context.Context, timeout time.Duration
 	tip, err := l.getRecentTip(ctx)
 	height := l.schedule.GetSlot(time.Now())
 	if err == nil {
-		height = tip.Height()
+		height = tip.header.Height()
 	} else if !errors.Is(err, ErrUnavailable) {
 		return 0, err
 	}
 	return height + 1 + l.schedule.CountBlocks(timeout), nil
-}
-
-func (l *Ledger) buildPayment(request PaymentRequest, receiverLedgerID string) (protocol.Payment, error) {
-	receiver, err := protocol.ParseAddress("receiver", receiverLedgerID, request.Receiver)
-	if err != nil {
-		return protocol.Payment{}, err
-	}
-	minimumFee, err := l.config.GetMinimumFee(request.Denom)
-	if err != nil {
-		return protocol.Payment{}, err
-	}
-	payment := protocol.Payment{Receiver: receiver, Denom: request.Denom, Amount: request.Amount, Fee: cmp.Or(request.Fee, minimumFee), Memo: request.Memo}
-	if payment.Fee.Cmp(minimumFee) < 0 {
-		return payment, protocol.Rejectf(protocol.CodeFeeTooLow, "fee", payment.Fee, "the minimum fee of denom %s is %s", request.Denom, minimumFee)
-	}
-	return payment, payment.Validate()
 }

@@ -3,55 +3,12 @@ package client
 import (
 	"context"
 	"fmt"
-
-	"connectrpc.com/connect"
+	"time"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
-
-// Balances holds all nonzero balances of an account at Height.
-type Balances struct {
-	Height uint64
-	Coins  []protocol.Coin
-}
-
-func (b Balances) getHeight() uint64 { return b.Height }
-
-// GetAmount returns the balance of denom.
-func (b Balances) GetAmount(denom string) protocol.Amount {
-	for _, coin := range b.Coins {
-		if coin.Denom == denom {
-			return coin.Amount
-		}
-	}
-	return protocol.Amount{}
-}
-
-// GetBalances returns the verified balances of address at the highest height that a quorum reports.
-func (l *Ledger) GetBalances(ctx context.Context, address protocol.Address) (Balances, error) {
-	query := &proofrelayv1.GetBalancesRequest{Address: protocol.FormatAddress(l.ID(), address)}
-	return queryLatest(ctx, l, func(ctx context.Context, endpoint *Endpoint) (Balances, error) {
-		answer, err := endpoint.Service.GetBalances(ctx, connect.NewRequest(query))
-		if err != nil {
-			return Balances{}, err
-		}
-		header, err := l.VerifyHeader(ctx, endpoint, answer.Msg.GetHeader())
-		if err != nil {
-			return Balances{}, err
-		}
-		proven, err := lightclient.VerifyBalances(header.Trailer.BalancesRoot, address, answer.Msg.GetProof())
-		balances := Balances{Height: header.Height()}
-		for _, balance := range proven {
-			if int(balance.DenomIndex) >= len(l.config.Denoms) {
-				return Balances{}, fmt.Errorf("denom index %d is not in the network file", balance.DenomIndex)
-			}
-			balances.Coins = append(balances.Coins, protocol.Coin{Denom: l.config.Denoms[balance.DenomIndex].Name, Amount: balance.Amount})
-		}
-		return balances, err
-	})
-}
 
 // StateEntry is a verified entry of the protocol tree at Height.
 type StateEntry struct {
@@ -60,26 +17,53 @@ type StateEntry struct {
 	Value []byte
 }
 
-func (e StateEntry) getHeight() uint64 { return e.Height }
-
 // GetStateEntry returns the verified value of key at the highest height that a quorum reports. The
 // protocol package builds the keys.
 func (l *Ledger) GetStateEntry(ctx context.Context, key []byte) (StateEntry, error) {
-	return queryLatest(ctx, l, func(ctx context.Context, endpoint *Endpoint) (StateEntry, error) {
-		answer, err := endpoint.Service.GetStateProof(ctx, connect.NewRequest(&proofrelayv1.GetStateProofRequest{Key: key}))
+	latest, err := l.queryStateEntry(ctx, key)
+	if err != nil {
+		return StateEntry{}, err
+	}
+	return StateEntry{Height: latest.header.Height(), Value: latest.value}, nil
+}
+
+func (l *Ledger) queryStateEntry(ctx context.Context, key []byte) (latestAnswer[[]byte], error) {
+	return queryLatest(ctx, l, func(ctx context.Context, endpoint *Endpoint) (answer latestAnswer[[]byte], err error) {
+		requestTime := time.Now()
+		response, err := getStateProofMethod.callAt(ctx, endpoint, &proofrelayv1.GetStateProofRequest{Key: key})
+		if err == nil {
+			answer, err = newLatestAnswer[[]byte](ctx, l, endpoint, requestTime, response.GetHeader())
+		}
 		if err != nil {
-			return StateEntry{}, err
+			return answer, err
 		}
-		header, err := l.VerifyHeader(ctx, endpoint, answer.Msg.GetHeader())
-		if err != nil {
-			return StateEntry{}, err
+		if len(response.GetValue()) > 0 {
+			answer.value = response.GetValue()
 		}
-		entry := StateEntry{Height: header.Height()}
-		if len(answer.Msg.GetValue()) > 0 {
-			entry.Value = answer.Msg.GetValue()
-		}
-		return entry, lightclient.VerifyEntry(header.Trailer.ProtocolRoot, lightclient.Entry{Key: key, Value: entry.Value}, answer.Msg.GetProof())
+		entry := lightclient.Entry{Key: key, Value: answer.value}
+		return answer, lightclient.VerifyEntry(answer.header.Trailer.ProtocolRoot, entry, response.GetProof())
 	})
+}
+
+// GetChannelState returns the proven state of one of this ledger's outgoing channels. exists is false if the
+// channel was never opened, or was closed, settled and deleted.
+func (l *Ledger) GetChannelState(ctx context.Context, channelID uint64) (state protocol.ChannelState, exists bool, err error) {
+	entry, err := l.queryStateEntry(ctx, protocol.BuildChannelKey(channelID))
+	if err != nil {
+		return state, false, err
+	}
+	if entry.value != nil {
+		state, err = protocol.DecodeChannelState(entry.value)
+		return state, err == nil, err
+	}
+	if entry.header.Trailer.Version() != protocol.Version1 {
+		return state, false, nil
+	}
+	if entry, err = l.queryStateEntry(ctx, protocol.BuildSendStateKey(channelID)); err != nil || entry.value == nil {
+		return state, false, err
+	}
+	sendState, err := protocol.DecodeSendState(entry.value)
+	return protocol.ChannelState{NextSequence: sendState.NextSequence, ClosedAt: sendState.ClosedAt}, err == nil, err
 }
 
 // GetSummary returns the verified tip and its summary: the supply of each denom, the state of the
@@ -89,7 +73,11 @@ func (l *Ledger) GetSummary(ctx context.Context) (*lightclient.Header, *protocol
 	if err != nil {
 		return nil, nil, err
 	}
-	page, err := l.downloadEventPage(ctx, defaultTiming, tip.Height(), []protocol.EventKind{protocol.EventBlockSummary})
+	page, err := l.downloadEventPage(ctx, pageQuery{
+		firstHeight: tip.Height(),
+		maxBlocks:   1,
+		kinds:       []protocol.EventKind{protocol.EventBlockSummary},
+	})
 	if err != nil {
 		return nil, nil, err
 	}

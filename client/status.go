@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -26,6 +28,9 @@ const (
 	StateExecuted State = "executed"
 	// StateSaved means that a transfer is in a finalized block, and will be credited or refunded.
 	StateSaved State = "saved"
+	// StateUndetermined means that a transfer is in a finalized block, but that the data which would show its
+	// outcome is unreachable or pruned. It may have been credited. Status.Cause says what is missing.
+	StateUndetermined State = "undetermined"
 	// StateCredited means that the receiver has the funds.
 	StateCredited State = "credited"
 	// StateAcknowledged means that the source ledger has recorded the credit.
@@ -41,7 +46,7 @@ func (s State) IsFinal() bool {
 
 // HasReached reports whether s is target, comes after it, or is final.
 func (s State) HasReached(target State) bool {
-	return s == target || s.IsFinal() || (s == StateCredited && target == StateSaved)
+	return s == target || s.IsFinal() || (target == StateSaved && (s == StateCredited || s == StateUndetermined))
 }
 
 // Milestone is the block in which a transaction changed state. Height is 0 if there is none.
@@ -53,8 +58,8 @@ type Milestone struct {
 	FeeReceiver protocol.Address
 }
 
-func newMilestone(block *Block) Milestone {
-	return Milestone{Height: block.Height(), Time: block.Header.CommitTime()}
+func newMilestone(header *lightclient.Header) Milestone {
+	return Milestone{Height: header.Height(), Time: header.CommitTime()}
 }
 
 // Status describes a transaction.
@@ -62,9 +67,12 @@ type Status struct {
 	ID    protocol.Hash
 	State State
 
-	// HistoryIncomplete is set in StateUnknown or StatePending if the transaction could be in a block
-	// that the validators have pruned.
+	// HistoryIncomplete is set in StateUnknown, StatePending or StateUndetermined if the transaction or its
+	// outcome could be in a block that the endpoints have pruned.
 	HistoryIncomplete bool
+	// Cause says why one of those states is all that is known, or is nil. It matches ErrUnavailable or
+	// ErrHistoryPruned.
+	Cause error
 	// LastFailure is one validator's unverified reason for not executing the transaction, or nil.
 	LastFailure error
 
@@ -73,6 +81,8 @@ type Status struct {
 	Included Milestone
 	// Packet holds the payment of a transfer or a send. The Fee of a transfer is its delivery share.
 	Packet protocol.Packet
+	// Fee is the whole fee of a send or a transfer. A version 1 block does not record that of a transfer.
+	Fee protocol.Amount
 	// ChannelID is the channel of a transfer, an OpenChannel or a CloseChannel.
 	ChannelID uint64
 	// BatchID holds the packet of a transfer.
@@ -80,17 +90,60 @@ type Status struct {
 	PacketIndex int
 	Sequence    uint64
 	Ordered     bool
+	// batch tells the batch from another one with the same ID, which a fork can leave behind.
+	batch protocol.BatchHeader
 
 	// Credited is a block of the destination. It is zero if that block is pruned or unreachable.
 	Credited Milestone
-	// Settled is the block of the source that acknowledged or refunded the transfer.
+	// Settled is the block of the source that acknowledged or refunded the transfer. It is zero if pruned.
 	Settled Milestone
 	// DestinationHeight is a height at which a transfer in StateSaved is proven not to be credited.
-	// It is 0 if the destination is unreachable, and the transfer may then already be credited.
+	// It is 0 if only the inclusion was looked up, as by GetInclusion or on the way through a wait.
 	DestinationHeight uint64
+	// Declined is set in StateSaved if the destination took the transfer's batch without crediting it.
+	Declined bool
 	// Refundable is set in StateSaved if the transfer now waits only for a relayer to prove its
 	// timeout, or that of an earlier packet of its ordered channel.
 	Refundable bool
+}
+
+func newIncludedStatus(entry protocol.IncludedTransaction, included Milestone) *Status {
+	return &Status{
+		ID:          entry.ID,
+		State:       StateExecuted,
+		Kind:        entry.Kind,
+		Included:    included,
+		Fee:         entry.Fee,
+		ChannelID:   entry.ChannelID,
+		BatchID:     entry.BatchID,
+		PacketIndex: entry.PacketIndex,
+	}
+}
+
+// setPacket completes the status of an included transfer.
+func (s *Status) setPacket(batch protocol.BatchHeader, packet protocol.Packet) {
+	s.State = StateSaved
+	s.batch = batch
+	s.Ordered = batch.Ordered
+	s.Packet = packet
+	s.ChannelID = packet.ChannelID
+	s.Sequence = packet.Sequence
+}
+
+// setState also clears the fields that describe only the previous state.
+func (s *Status) setState(state State) {
+	s.State = state
+	s.HistoryIncomplete = false
+	s.Cause = nil
+	s.DestinationHeight = 0
+	s.Declined = false
+	s.Refundable = false
+}
+
+func (s *Status) setUndetermined(cause error) {
+	s.setState(StateUndetermined)
+	s.Cause = cause
+	s.HistoryIncomplete = errors.Is(cause, ErrHistoryPruned)
 }
 
 // GetStatus returns the verified status of a transaction of this ledger.
@@ -103,7 +156,7 @@ func (l *Ledger) GetStatus(ctx context.Context, reference Reference) (*Status, e
 }
 
 // GetStatuses returns the status of each of references, in order. Included transactions that share
-// a batch share its few requests. Each other transaction costs one request per validator.
+// a batch share its few requests. Each other transaction costs a request to most endpoints.
 func (l *Ledger) GetStatuses(ctx context.Context, references []Reference) ([]*Status, error) {
 	statuses, err := l.getInclusions(ctx, references)
 	if err != nil {
@@ -135,9 +188,11 @@ func (c *Client) FindStatus(ctx context.Context, id protocol.Hash) (*Status, *Le
 		case status.Included.Height != 0:
 			return status, ledger, nil
 		case status.State == StatePending || status.LastFailure != nil:
-			best, bestLedger = status, ledger
+			best = status
+			bestLedger = ledger
 		default:
 			best.HistoryIncomplete = best.HistoryIncomplete || status.HistoryIncomplete
+			best.Cause = cmp.Or(best.Cause, status.Cause)
 		}
 	}
 	if failures != nil && bestLedger == nil {

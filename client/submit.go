@@ -7,21 +7,20 @@ import (
 	"time"
 	"unicode"
 
-	"connectrpc.com/connect"
-
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // Submit passes transactions, in order, to one validator's pool. rejections has one entry per
 // transaction: nil if a validator accepted it, and otherwise the most common *protocol.Rejection
-// among more than a third of the validators. It waits up to 10 s per request for an overloaded ledger.
+// among a quorum. One that only asks for a later attempt, during an overload or a protocol upgrade, also matches
+// ErrUnavailable. Submit waits up to 10 s per request for a ledger that refuses all of it as overloaded.
 //
 // No result of Submit is final. An accepted transaction can be lost with its validator, and one that
 // was rejected, or whose request failed, can still be executed until its valid_until_height. Submit
 // the same bytes again at any time, but sign a replacement only after StateNotIncluded.
 func (l *Ledger) Submit(ctx context.Context, transactions ...protocol.SignedTransaction) (rejections []error, err error) {
-	// Each slot draws a validator, so one that accepts and drops transactions cannot get every resubmission.
+	// Each slot takes the next endpoint, so one that accepts and drops transactions cannot get every resubmission.
 	slot := l.schedule.GetSlot(time.Now())
 	if previousSlot := l.lastSubmitSlot.Swap(slot); previousSlot != 0 && previousSlot != slot {
 		l.rotateEndpoint()
@@ -65,14 +64,15 @@ func (l *Ledger) confirmRejections(ctx context.Context, transactions [][]byte, r
 	var resultIndexes []int
 	for index, result := range results {
 		if result != nil {
-			rejected, resultIndexes = append(rejected, transactions[index]), append(resultIndexes, index)
+			rejected = append(rejected, transactions[index])
+			resultIndexes = append(resultIndexes, index)
 		}
 	}
 	if len(rejected) == 0 {
 		return nil
 	}
 	answers := make([][]error, len(rejected)) // by transaction, then by validator
-	err := queryQuorum(ctx, l, newSubmitRequest(rejected), func(confirmations []error) quorumAction {
+	err := queryQuorum(ctx, l, awaitTwoThirds, newSubmitRequest(rejected), func(confirmations []error) quorumAction {
 		for index, confirmation := range confirmations {
 			answers[index] = append(answers[index], confirmation)
 		}
@@ -81,10 +81,13 @@ func (l *Ledger) confirmRejections(ctx context.Context, transactions [][]byte, r
 	if err != nil {
 		return err
 	}
+	wasOverruled := false
 	for index, resultIndex := range resultIndexes {
-		if results[resultIndex] = selectResult(answers[index]); results[resultIndex] == nil {
-			l.rotateEndpoint()
-		}
+		results[resultIndex] = selectResult(answers[index])
+		wasOverruled = wasOverruled || results[resultIndex] == nil
+	}
+	if wasOverruled {
+		l.rotateEndpoint()
 	}
 	return nil
 }
@@ -92,14 +95,16 @@ func (l *Ledger) confirmRejections(ctx context.Context, transactions [][]byte, r
 // selectResult returns nil if any validator accepted a transaction, and otherwise a rejection with
 // the most common code.
 func selectResult(answers []error) (selected error) {
-	votes, maxVotes := make(map[protocol.Code]int), 0
+	votes := make(map[protocol.Code]int)
+	maxVotes := 0
 	for _, answer := range answers {
 		if answer == nil {
 			return nil
 		}
 		code := protocol.GetRejectionCode(answer)
 		if votes[code]++; votes[code] > maxVotes {
-			selected, maxVotes = answer, votes[code]
+			selected = answer
+			maxVotes = votes[code]
 		}
 	}
 	return selected
@@ -114,11 +119,11 @@ func newSubmitRequest(transactions [][]byte) request[[]error] {
 // Submit sends one request to this validator alone, and returns its unconfirmed rejections: one
 // entry per transaction, nil if it was accepted.
 func (e *Endpoint) Submit(ctx context.Context, transactions [][]byte) (rejections []error, err error) {
-	answer, err := e.Service.SubmitTransactions(ctx, connect.NewRequest(&proofrelayv1.SubmitTransactionsRequest{Transactions: transactions}))
+	answer, err := submitMethod.callAt(ctx, e, &proofrelayv1.SubmitTransactionsRequest{Transactions: transactions})
 	if err != nil {
 		return nil, err
 	}
-	results := answer.Msg.GetResults()
+	results := answer.GetResults()
 	if len(results) != len(transactions) {
 		return nil, fmt.Errorf("response has %d results, expected %d", len(results), len(transactions))
 	}
@@ -134,12 +139,12 @@ func convertRejection(message *proofrelayv1.Rejection) error {
 	if message == nil {
 		return nil
 	}
-	return &protocol.Rejection{
+	return markRetryable(&protocol.Rejection{
 		Code:   protocol.Code(removeUnprintable(message.GetCode())),
 		Field:  removeUnprintable(message.GetField()),
 		Value:  message.GetValue(),
 		Reason: removeUnprintable(message.GetReason()),
-	}
+	})
 }
 
 func removeUnprintable(text string) string {

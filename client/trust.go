@@ -2,188 +2,219 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"math"
-	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// trustSyncTimeout bounds syncTrust, which delays the first verification.
-const trustSyncTimeout = 3 * time.Second
+// A header is trusted after two steps.
+//
+//  1. verifySignatures: two thirds of a set signed it, and that set follows from the pinned one. This holds
+//     however many endpoints lie, but anyone with the keys of a retired set passes it, at any height.
+//  2. confirmHeader: a quorum of endpoints names the current set, and more than a third of that set is among
+//     the signers. Failing that, a quorum must serve the same block.
 
-// trustStore holds the validator sets that follow from the pinned one by verified changes.
-type trustStore struct {
-	identity protocol.LedgerIdentity
+// ConfirmationLifetime is how long a client relies on a quorum's word about the current validator set. Keys
+// must stay secret for that long after they retire. Followers of events and deposits ask again for each page.
+const ConfirmationLifetime = 30 * time.Second
 
-	mutex sync.RWMutex
-	sets  map[protocol.Hash]trustedSet
-	// currentHash names the newest known set, which signs the heights above changeHeight.
-	currentHash  protocol.Hash
-	changeHeight uint64
-	// verifiedHeight is the height of the highest verified header.
-	verifiedHeight uint64
-}
+// relayConfirmationTimeout bounds the delay of VerifyHeaderForRelay while no quorum is reachable.
+const relayConfirmationTimeout = time.Second
 
-type trustedSet struct {
-	validators protocol.ValidatorSet
-	// lastHeight is the last height that the set may sign.
-	lastHeight uint64
-}
+// getReuseCutoff returns the time of the oldest claim that still counts.
+func getReuseCutoff() time.Time { return time.Now().Add(-ConfirmationLifetime) }
 
-func newTrustStore(identity protocol.LedgerIdentity, pinned protocol.ValidatorSet) *trustStore {
-	hash := lightclient.HashValidators(pinned)
-	return &trustStore{identity: identity, currentHash: hash, sets: map[protocol.Hash]trustedSet{hash: {pinned, math.MaxUint64}}}
-}
-
-// findSigners returns the trusted set that may sign header, or nil, and the height of the newest
-// known change.
-func (s *trustStore) findSigners(header *lightclient.Header) (signers protocol.ValidatorSet, changeHeight uint64) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	if set := s.sets[header.ValidatorsHash()]; header.Height() <= set.lastHeight {
-		signers = set.validators
-	}
-	return signers, s.changeHeight
-}
-
-// applyChange advances to the next set if header ends the current one. It ignores other changes,
-// which are older than the pinned set or already applied.
-func (s *trustStore) applyChange(header *lightclient.Header) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if header.Height() <= s.changeHeight || header.ValidatorsHash() != s.currentHash || !header.ChangesValidators() {
-		return nil
-	}
-	current := s.sets[s.currentHash].validators
-	if err := header.Verify(s.identity, current); err != nil {
-		return err
-	}
-	s.sets[s.currentHash] = trustedSet{current, header.Height()}
-	s.currentHash, s.changeHeight = header.NextValidatorsHash(), header.Height()
-	s.sets[s.currentHash] = trustedSet{header.NextValidators, math.MaxUint64}
-	return nil
-}
-
-func (s *trustStore) recordVerifiedHeight(height uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.verifiedHeight = max(s.verifiedHeight, height)
-}
-
-func (s *trustStore) getVerifiedHeight() uint64 {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.verifiedHeight
-}
-
-// adoptSets replaces the known sets by those of source, which must no longer be in use.
-func (s *trustStore) adoptSets(source *trustStore) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.sets, s.currentHash, s.changeHeight = source.sets, source.currentHash, source.changeHeight
-}
-
-// syncTrust adopts, in the background, the verified sequence of set changes that most validators
-// serve. Otherwise a new client would trust the pinned set at any height, and one endpoint with the
-// keys of that set, however long retired, could forge blocks. If no validator answers, VerifyHeader
-// still follows the changes that a header needs.
-func (l *Ledger) syncTrust() <-chan struct{} {
-	ctx, cancel := context.WithTimeout(context.Background(), trustSyncTimeout)
-	type latestSet struct {
-		hash         protocol.Hash
-		changeHeight uint64
-	}
-	votes, maxVotes := make(map[latestSet]int), 0
-	finished := make(chan struct{})
-	go func() {
-		defer close(finished)
-		defer cancel()
-		_ = queryQuorum(ctx, l, l.downloadTrustStore, func(candidate *trustStore) quorumAction {
-			latest := latestSet{candidate.currentHash, candidate.changeHeight}
-			if votes[latest]++; votes[latest] > maxVotes {
-				maxVotes = votes[latest]
-				l.trust.adoptSets(candidate)
-			}
-			if l.exceedsOneThird(maxVotes) {
-				return stopWaiting
-			}
-			return awaitAll
-		})
-	}()
-	return finished
-}
-
-// downloadTrustStore returns a new store with all the set changes that endpoint serves.
-func (l *Ledger) downloadTrustStore(ctx context.Context, endpoint *Endpoint) (*trustStore, error) {
-	store := newTrustStore(l.identity, l.config.Validators)
-	for afterHeight := uint64(0); ; {
-		lastHeight, err := store.downloadChanges(ctx, endpoint, afterHeight)
-		if err != nil || lastHeight <= afterHeight {
-			return store, err
-		}
-		afterHeight = lastHeight
-	}
-}
-
-// VerifyHeader decodes and verifies a header of this ledger. If its validator set is not yet known,
-// the set changes that lead to it are downloaded from endpoint, which supplied the header.
+// VerifyHeader decodes and verifies a header of this ledger, which the caller must not modify. If its
+// validator set is not yet known, the set changes are downloaded from endpoint, which supplied the header.
 func (l *Ledger) VerifyHeader(ctx context.Context, endpoint *Endpoint, encoded []byte) (*lightclient.Header, error) {
-	header, err := lightclient.DecodeHeader(encoded)
+	header, err := l.verifySignatures(ctx, endpoint, encoded)
+	if err == nil {
+		err = l.confirmHeader(ctx, endpoint, header, getReuseCutoff())
+	}
 	if err != nil {
 		return nil, err
 	}
-	select {
-	case <-l.startTrustSync():
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	signers, afterHeight := l.trust.findSigners(header)
-	for signers == nil {
-		lastHeight, err := l.trust.downloadChanges(ctx, endpoint, afterHeight)
-		if err != nil {
-			return nil, err
-		}
-		if lastHeight <= afterHeight {
-			return nil, fmt.Errorf("%w: validators_hash %s at height %d of ledger %s does not follow from the validators in the network file",
-				lightclient.ErrUntrustedValidators, header.ValidatorsHash(), header.Height(), l.ID())
-		}
-		afterHeight = lastHeight
-		signers, _ = l.trust.findSigners(header)
-	}
-	if err := header.Verify(l.Identity(), signers); err != nil {
-		return nil, err
-	}
-	l.trust.recordVerifiedHeight(header.Height())
 	return header, nil
 }
 
-// downloadChanges applies one page of set changes and returns the height of the last one.
-func (s *trustStore) downloadChanges(ctx context.Context, endpoint *Endpoint, afterHeight uint64) (lastHeight uint64, err error) {
-	page, err := endpoint.Service.ListValidatorSetChanges(ctx, connect.NewRequest(&proofrelayv1.ListValidatorSetChangesRequest{AfterHeight: afterHeight}))
+// VerifyHeaderForRelay is VerifyHeader for a header that the other ledger's light client verifies again. It
+// waits for other endpoints only if they have already reported that the header's set is retired. One reachable
+// endpoint thus suffices to relay, at the price that it can pass a forged header.
+func (l *Ledger) VerifyHeaderForRelay(ctx context.Context, endpoint *Endpoint, encoded []byte) (*lightclient.Header, error) {
+	header, err := l.verifySignatures(ctx, endpoint, encoded)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	for _, encoded := range page.Msg.GetHeaders() {
-		change, err := lightclient.DecodeHeader(encoded)
-		if err == nil {
-			err = s.applyChange(change)
-		}
-		if err != nil {
-			return 0, err
-		}
-		lastHeight = change.Height()
+	if _, isRecent := l.claims.findConfirmed(getReuseCutoff()); !isRecent && len(l.claims.refreshSlot) == 0 {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), relayConfirmationTimeout)
+			defer cancel()
+			_, _ = l.confirmSigningState(ctx, getReuseCutoff())
+		}()
 	}
-	return lastHeight, nil
+	current, found := l.claims.findConfirmed(time.Time{})
+	if found && header.Height() > current.height && header.ValidatorsHash() != current.validatorsHash &&
+		!l.sets.isNewest(header.ValidatorsHash()) {
+		return l.VerifyHeader(ctx, endpoint, encoded)
+	}
+	return header, nil
 }
 
 // GetValidators returns the set that signed header, which this Ledger must have verified.
 func (l *Ledger) GetValidators(header *lightclient.Header) protocol.ValidatorSet {
-	signers, _ := l.trust.findSigners(header)
-	return signers
+	return l.sets.findSet(header.ValidatorsHash())
+}
+
+func (l *Ledger) verifySignatures(ctx context.Context, endpoint *Endpoint, encoded []byte) (*lightclient.Header, error) {
+	signed, err := l.client.headerCache.decodeHeader(l.identity, encoded)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.sets.checkNetworkID(signed.header); err != nil {
+		return nil, err
+	}
+	signers := l.sets.findSigners(signed)
+	if signers == nil {
+		if signers, err = l.sets.downloadSet(ctx, endpoint, signed.header.ValidatorsHash()); err != nil {
+			return nil, err
+		}
+	}
+	if err := signed.verifyOnce(l.identity, signers); err != nil {
+		return nil, err
+	}
+	return signed.header, nil
+}
+
+// confirmHeader checks a result of verifySignatures against what a quorum has claimed since cutoff.
+func (l *Ledger) confirmHeader(ctx context.Context, endpoint *Endpoint, header *lightclient.Header, cutoff time.Time) error {
+	const maxLagRounds = 3
+	for round := 0; ; round++ {
+		current, err := l.confirmSigningState(ctx, cutoff)
+		switch {
+		case err != nil:
+		case header.Trailer.Version() == protocol.Version1 && current.activationHeight != 0 && header.Height() >= current.activationHeight:
+			err = fmt.Errorf("%w: header %d has protocol version 1, but ledger %s activated version 2 at height %d",
+				lightclient.ErrInvalidHeader, header.Height(), l.ID(), current.activationHeight)
+		case l.isSignedByCurrentSet(ctx, endpoint, header, current.validatorsHash):
+		case header.Height() > current.height && round < maxLagRounds:
+			// The set may have changed since the claims, or the other endpoints may lag by a moment.
+			_ = sleepFor(ctx, time.Duration(round)*retryInterval)
+			cutoff = time.Now()
+			continue
+		default:
+			err = l.confirmBlockHash(ctx, header)
+		}
+		if err == nil {
+			l.claims.recordVerifiedHeight(header.Height())
+		}
+		return err
+	}
+}
+
+// isSignedByCurrentSet reports whether the signers of header must include an honest current validator. That
+// keeps old blocks verifiable from a single archive after a change that replaced only some validators.
+func (l *Ledger) isSignedByCurrentSet(ctx context.Context, endpoint *Endpoint, header *lightclient.Header, currentHash protocol.Hash) bool {
+	if header.ValidatorsHash() == currentHash {
+		return true
+	}
+	signers := l.GetValidators(header)
+	current, err := l.sets.downloadSet(ctx, endpoint, currentHash)
+	if err != nil {
+		return false
+	}
+	var power uint64
+	for _, voter := range header.ListVoters(signers) {
+		power += current.GetPower(voter)
+	}
+	return current.ExceedsOneThird(power)
+}
+
+// confirmBlockHash succeeds if a quorum serves the block of header.
+func (l *Ledger) confirmBlockHash(ctx context.Context, header *lightclient.Header) error {
+	send := func(ctx context.Context, endpoint *Endpoint) (struct{}, error) {
+		served, err := downloadHeader(ctx, endpoint, header.Height())
+		if err == nil && served.Hash() != header.Hash() {
+			err = fmt.Errorf("block %d has hash %s", header.Height(), served.Hash())
+		}
+		return struct{}{}, err
+	}
+	// An endpoint that contradicts a forgery is not faulty, so this bypasses the pool's suspensions.
+	timing := smallRequestTiming
+	timing.InitialCount = l.countAwaitedAnswers(awaitQuorum)
+	var confirmations endpointTally
+	for answer := range endpoints.Ask(ctx, l.pool.ListInOrder(nil), timing, send) {
+		if answer.Err == nil {
+			confirmations = confirmations.addEndpoint(answer.Endpoint)
+		}
+		if l.isQuorum(confirmations) {
+			return nil
+		}
+	}
+	return errors.Join(ctx.Err(), fmt.Errorf("%w: a retired validator set signed block %d of %s, and only %d endpoints confirm its hash %s",
+		ErrUnavailable, header.Height(), l.ID(), confirmations.countAll(), header.Hash()))
+}
+
+// downloadHeader returns an unverified header. Height 0 selects the latest.
+func downloadHeader(ctx context.Context, endpoint *Endpoint, height uint64) (*lightclient.Header, error) {
+	answer, err := getHeaderMethod.callAt(ctx, endpoint, &proofrelayv1.GetHeaderRequest{Height: height})
+	if err != nil {
+		return nil, err
+	}
+	return lightclient.DecodeHeader(answer.GetHeader())
+}
+
+// confirmSigningState returns what a quorum has claimed since cutoff, and asks for claims if necessary.
+func (l *Ledger) confirmSigningState(ctx context.Context, cutoff time.Time) (tipClaim, error) {
+	confirmed, found := l.claims.findConfirmed(cutoff)
+	if found {
+		return confirmed, nil
+	}
+	select {
+	case l.claims.refreshSlot <- struct{}{}:
+		defer func() { <-l.claims.refreshSlot }()
+	case <-ctx.Done():
+		return confirmed, ctx.Err()
+	}
+	for range maxStaleRounds {
+		err := queryQuorum(ctx, l, awaitQuorum, l.newClaimRequest(cutoff), func(struct{}) quorumAction {
+			if confirmed, found = l.claims.findConfirmed(cutoff); found {
+				return stopWaiting
+			}
+			return awaitAll
+		})
+		if err != nil || found {
+			return confirmed, err
+		}
+		if err := sleepFor(ctx, retryInterval); err != nil {
+			return confirmed, err
+		}
+		cutoff = time.Now()
+	}
+	return confirmed, fmt.Errorf("%w: the endpoints of %s disagree about its current validator set", ErrUnavailable, l.ID())
+}
+
+// newClaimRequest returns a request that ensures that l.claims has a claim of its endpoint since cutoff.
+func (l *Ledger) newClaimRequest(cutoff time.Time) request[struct{}] {
+	return func(ctx context.Context, endpoint *Endpoint) (_ struct{}, err error) {
+		switch {
+		case l.claims.hasClaimSince(endpoint, cutoff):
+		case endpoint.IsGateway():
+			var answer *tipAnswer
+			if answer, err = l.downloadGatewayTip(ctx, endpoint, cutoff, true); err == nil {
+				l.claims.recordClaim(endpoint, answer.buildClaim())
+			}
+		default:
+			requestTime := time.Now()
+			var tip *lightclient.Header
+			if tip, err = downloadHeader(ctx, endpoint, 0); err == nil {
+				l.claims.recordClaim(endpoint, newTipClaim(tip, requestTime))
+			}
+		}
+		return struct{}{}, err
+	}
 }

@@ -3,10 +3,16 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
+	"sync"
 	"time"
 
 	"github.com/proofrelay/proofrelay/protocol"
 )
+
+// overdueDelay is how long after its slot a block's result may arrive before the waiter suspects its endpoint.
+// It bounds the delay that an endpoint can cause by withholding a result.
+const overdueDelay = time.Second
 
 // WaitOptions controls Wait and SubmitAndWait.
 type WaitOptions struct {
@@ -17,8 +23,8 @@ type WaitOptions struct {
 }
 
 // SubmitAndWait submits signed and waits as Wait does. While the transaction is not included, it
-// submits it again, to other validators. It is safe to call for a transaction that was submitted
-// before, however long ago.
+// submits it again, to other endpoints, also through an overload or a protocol upgrade. It is safe to call
+// for a transaction that was submitted before, however long ago.
 //
 // If the validators reject a transaction that has not expired, it returns the *protocol.Rejection.
 // That is not final (see Submit): call Wait to get StateNotIncluded before signing a replacement.
@@ -32,12 +38,13 @@ func (l *Ledger) SubmitAndWait(ctx context.Context, signed protocol.SignedTransa
 
 // Wait returns once the transaction has reached options.Until or a final state, which the caller
 // must check. It waits through stalls and outages. It returns the last known status with an error if
-// ctx ends, or with ErrHistoryPruned if the transaction expired and its outcome is no longer retained.
+// ctx ends, or with ErrHistoryPruned if the transaction's outcome is no longer retained.
 func (l *Ledger) Wait(ctx context.Context, reference Reference, options WaitOptions) (*Status, error) {
 	return (&waiter{ledger: l, reference: reference, options: options}).run(ctx)
 }
 
-// waiter follows one transaction, with one round of queries per block.
+// waiter follows one transaction. Progress has a proof, so it watches a single endpoint, and moves to another
+// when the slot schedule says that progress is overdue. Only to explain a lack of progress does it ask a quorum.
 type waiter struct {
 	ledger    *Ledger
 	reference Reference
@@ -45,113 +52,155 @@ type waiter struct {
 	// signed is nil if the waiter only observes.
 	signed protocol.SignedTransaction
 
-	status         *Status
-	nextSubmitTime time.Time
-	// heights holds the latest verified height of each ledger.
-	heights map[*Ledger]uint64
+	status *Status
+	// overdueTime is when the next state should have arrived. It is zero while there is no expectation.
+	overdueTime time.Time
+	// overdueCount and failureCount count the watches that ended so since the last progress.
+	overdueCount int
+	failureCount int
+	// initialHeight is the ledger's verified height when the wait began.
+	initialHeight uint64
+	// hasExpired is set once a verified header is above the reference's ValidUntilHeight.
+	hasExpired bool
+
+	hasSubmitted     bool
+	backupSubmission sync.WaitGroup
 }
 
 func (w *waiter) run(ctx context.Context) (*Status, error) {
 	w.status = &Status{ID: w.reference.ID, State: StateUnknown}
-	w.heights = make(map[*Ledger]uint64)
-	for {
-		status, err := w.queryStatus(ctx)
-		if status != nil {
-			w.recordStatus(status)
+	if err := w.ledger.checkReference(w.reference); err != nil {
+		return w.status, err
+	}
+	w.initialHeight = w.ledger.claims.getVerifiedHeight()
+	w.ledger.client.waiterCount.Add(1)
+	defer w.ledger.client.waiterCount.Add(-1)
+	defer w.backupSubmission.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	var lastQueryTime time.Time
+	for needsQuorum := w.signed == nil; !w.isDone(); {
+		var err error
+		if needsQuorum {
+			_ = sleepFor(ctx, retryInterval-time.Since(lastQueryTime))
+			lastQueryTime = time.Now()
+			err = w.queryStatus(ctx)
+			if needsQuorum = errors.Is(err, ErrUnavailable) && !w.isDone(); needsQuorum {
+				err = sleepFor(ctx, hedgeDelay)
+			}
+		} else {
+			needsQuorum = w.watchEndpoint(ctx)
+			err = ctx.Err()
 		}
-		switch {
-		case w.status.State.HasReached(w.options.Until):
-			return w.status, nil
-		case errors.Is(err, ErrUnavailable):
-			err = sleepFor(ctx, hedgeDelay)
-		case err == nil:
-			err = w.waitForBlock(ctx)
-		}
-		if err != nil {
+		if err != nil && !w.isDone() {
 			return w.status, err
 		}
 	}
+	return w.status, nil
 }
 
-func (w *waiter) queryStatus(ctx context.Context) (*Status, error) {
-	if w.status.Included.Height != 0 {
-		status := new(*w.status)
-		if err := w.ledger.refreshBatch(ctx, batchStatuses{status}); err != nil {
-			return nil, err
-		}
-		return status, nil
+func (w *waiter) isDone() bool { return w.status.State.HasReached(w.options.Until) }
+
+func (w *waiter) isIncluded() bool { return w.status.Included.Height != 0 }
+
+// watchEndpoint waits for progress at one endpoint, and reports whether a quorum must be asked next.
+func (w *waiter) watchEndpoint(ctx context.Context) (needsQuorum bool) {
+	if !time.Now().Before(w.overdueTime) {
+		w.overdueTime = w.computeOverdueTime(time.Now())
 	}
-	submitErr := w.submitIfDue(ctx)
-	getStatus := w.ledger.GetStatus
-	if w.options.Until == StateSaved {
-		getStatus = w.ledger.GetInclusion
+	if endpoint := w.ledger.pool.ListInOrder(nil)[0]; endpoint.IsGateway() {
+		return w.watchGateway(ctx, endpoint)
 	}
-	status, err := getStatus(ctx, w.reference)
-	if err != nil || status.Included.Height != 0 {
-		return status, err
-	}
-	if validUntil := w.reference.ValidUntilHeight; status.HistoryIncomplete && validUntil != 0 && w.heights[w.ledger] > validUntil {
-		return status, ErrHistoryPruned
-	}
-	if protocol.GetRejectionCode(submitErr) == protocol.CodeExpired {
-		// The statements for StateNotIncluded are about to be available.
-		return status, nil
-	}
-	return status, submitErr
+	return w.pollValidator(ctx)
 }
 
-// submitIfDue submits the transaction at first, and again whenever a block that should have included
-// it has passed.
-func (w *waiter) submitIfDue(ctx context.Context) error {
-	if w.signed == nil || time.Now().Before(w.nextSubmitTime) {
-		return nil
+// selectNextLedger returns the ledger whose block is expected to change the state next.
+func (w *waiter) selectNextLedger() *Ledger {
+	if w.isIncluded() && w.status.State != StateCredited && !w.status.Refundable {
+		return w.ledger.counterparty
 	}
-	if !w.nextSubmitTime.IsZero() {
-		w.ledger.rotateEndpoint()
+	return w.ledger
+}
+
+// computeOverdueTime returns when the next state should have arrived, if the current one began at start.
+func (w *waiter) computeOverdueTime(start time.Time) time.Time {
+	if !w.isIncluded() {
+		start = start.Add(submissionLeadTime)
 	}
-	rejections, err := w.ledger.Submit(ctx, w.signed)
+	return w.selectNextLedger().schedule.GetNextSlotTime(start).Add(overdueDelay)
+}
+
+// queryStatus resubmits the transaction if necessary, and records the status that a quorum gives.
+func (w *waiter) queryStatus(ctx context.Context) error {
+	var submitErr, err error
+	status := new(*w.status)
+	switch {
+	case w.isIncluded():
+		err = w.ledger.refreshBatch(ctx, batchStatuses{status})
+	case w.options.Until == StateSaved:
+		submitErr = w.submitTransaction(ctx)
+		status, err = w.ledger.GetInclusion(ctx, w.reference)
+	default:
+		submitErr = w.submitTransaction(ctx)
+		status, err = w.ledger.GetStatus(ctx, w.reference)
+	}
 	if err != nil {
 		return err
 	}
-	// Rounds run just after blocks, so a block that ends a longer wait had time to include it.
-	w.nextSubmitTime = time.Now().Add(min(retryInterval, w.ledger.schedule.BlockInterval))
-	return rejections[0]
+	w.recordStatus(status)
+	switch {
+	case status.State == StateUndetermined && status.HistoryIncomplete:
+		return status.Cause
+	case w.isIncluded() || w.isDone():
+		return nil
+	case submitErr != nil && protocol.GetRejectionCode(submitErr) != protocol.CodeExpired:
+		return submitErr
+	default:
+		return w.checkExpiry(ctx)
+	}
+}
+
+// checkExpiry fails if the transaction has expired and no later query can give StateNotIncluded.
+func (w *waiter) checkExpiry(ctx context.Context) error {
+	validUntilHeight := w.reference.ValidUntilHeight
+	if validUntilHeight == 0 || (!w.status.HistoryIncomplete && w.reference.LedgerID() != "") {
+		return nil
+	}
+	// The status must be from after the expiry, or it could miss an inclusion in the last block.
+	if !w.hasExpired {
+		tip, err := w.ledger.GetTip(ctx)
+		if w.hasExpired = err == nil && tip.Height() > validUntilHeight; w.hasExpired {
+			return w.queryStatus(ctx)
+		}
+		return err
+	}
+	if w.status.HistoryIncomplete {
+		return w.status.Cause
+	}
+	return fmt.Errorf("height %d of %s has passed, but %w", validUntilHeight, w.ledger.ID(), ErrIncompleteReference)
 }
 
 func (w *waiter) recordStatus(status *Status) {
 	hasChanged := status.State != w.status.State || status.Refundable != w.status.Refundable
 	w.status = status
-	if hasChanged && w.options.OnProgress != nil {
+	if !hasChanged {
+		return
+	}
+	if w.isIncluded() {
+		w.overdueCount = 0
+		w.failureCount = 0
+		// Counting from the block, an endpoint cannot postpone the expectation by reporting that block late.
+		start := time.Now()
+		if isSaved(status) && !status.Refundable && status.Included.Time.Before(start) {
+			start = status.Included.Time
+		}
+		w.overdueTime = w.computeOverdueTime(start)
+		if time.Until(w.overdueTime) < retryInterval {
+			w.overdueTime = time.Now().Add(retryInterval)
+		}
+	}
+	if w.options.OnProgress != nil {
 		w.options.OnProgress(status)
-	}
-}
-
-// waitForBlock waits for a new block of either ledger that can change the status.
-func (w *waiter) waitForBlock(ctx context.Context) error {
-	ledgers := []*Ledger{w.ledger}
-	if w.status.State == StateSaved {
-		ledgers = append(ledgers, w.ledger.counterparty)
-	}
-	waitCtx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type notice struct {
-		ledger *Ledger
-		height uint64
-	}
-	notices := make(chan notice, len(ledgers))
-	for _, ledger := range ledgers {
-		afterHeight := w.heights[ledger]
-		go func() {
-			if header, err := ledger.WaitForBlock(waitCtx, afterHeight); err == nil {
-				notices <- notice{ledger, header.Height()}
-			}
-		}()
-	}
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case latest := <-notices:
-		w.heights[latest.ledger] = latest.height
-		return nil
 	}
 }

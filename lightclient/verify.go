@@ -59,6 +59,16 @@ func (h *Header) TrimSignatures(signers protocol.ValidatorSet) *Header {
 	return &trimmed
 }
 
+// ListVoters returns those of signers, which finalized h, whose votes h holds.
+func (h *Header) ListVoters(signers protocol.ValidatorSet) (voters []protocol.PublicKey) {
+	for index, member := range sortMembers(signers) {
+		if h.Commit.Votes[index] != nil {
+			voters = append(voters, member.PublicKey)
+		}
+	}
+	return voters
+}
+
 // verifyStructure checks that every part of h is bound to the block hash in its commit.
 func (h *Header) verifyStructure(chainID string) error {
 	if err := h.validateFields(); err != nil {

@@ -140,7 +140,7 @@ func (f *forkDetector) findConflict(ctx context.Context, accepted *lightclient.H
 			if err != nil || served.Hash() == accepted.Hash() {
 				return nil, err
 			}
-			if _, err := counterparty.Ledger.VerifyHeader(ctx, validator.Endpoint, served.Encode()); err != nil {
+			if _, err := counterparty.Ledger.VerifyHeaderForRelay(ctx, validator.Endpoint, served.Encode()); err != nil {
 				return nil, err
 			}
 			if lightclient.VerifyEvidence(counterparty.Ledger.Identity(), counterparty.Ledger.GetValidators(served), accepted, served) != nil {

@@ -19,16 +19,29 @@ func DescribeStatus(ledger *client.Ledger, status *client.Status) string {
 		return fmt.Sprintf("finalized at %s height %d", ledger.ID(), status.Included.Height)
 	case client.StateSaved:
 		return fmt.Sprintf("finalized at %s height %d; %s", ledger.ID(), status.Included.Height, describeDelivery(ledger.Counterparty(), status))
+	case client.StateUndetermined:
+		return fmt.Sprintf("finalized at %s height %d; its outcome cannot be determined, and it may have been credited: %v",
+			ledger.ID(), status.Included.Height, status.Cause)
 	case client.StateCredited:
 		return fmt.Sprintf("the receiver has %s %s on %s; waiting for a relayer to acknowledge it",
 			status.Packet.Amount, ledger.Route().ConvertDenom(status.Packet.Denom), ledger.Counterparty().ID())
 	case client.StateAcknowledged:
-		return fmt.Sprintf("the credit was proven to %s at height %d", ledger.ID(), status.Settled.Height)
+		return fmt.Sprintf("the credit was proven to %s at %s", ledger.ID(), describeHeight(status.Settled))
 	case client.StateRefunded:
-		return fmt.Sprintf("the funds returned to the sender at %s height %d", ledger.ID(), status.Settled.Height)
+		return fmt.Sprintf("the funds returned to the sender at %s %s", ledger.ID(), describeHeight(status.Settled))
 	default:
+		if status.Cause != nil && !status.HistoryIncomplete {
+			return fmt.Sprint("whether it was executed cannot be determined: ", status.Cause)
+		}
 		return "no validator showed it, but it can be executed until it expires" + describeCaveats(status)
 	}
+}
+
+func describeHeight(milestone client.Milestone) string {
+	if milestone.Height == 0 {
+		return "height unknown (the block is pruned)"
+	}
+	return fmt.Sprint("height ", milestone.Height)
 }
 
 func describeDelivery(destination *client.Ledger, status *client.Status) string {
@@ -41,6 +54,9 @@ func describeDelivery(destination *client.Ledger, status *client.Status) string 
 	}
 	if estimate := estimateTimeout(destination, status); !estimate.IsZero() {
 		timeout += ", about " + estimate.Format(time.RFC3339)
+	}
+	if status.Declined {
+		return destination.ID() + " took its batch without crediting it; " + timeout
 	}
 	return "waiting for a relayer to deliver it; " + timeout
 }

@@ -31,12 +31,15 @@ type Payment struct {
 	Sender   string `json:"sender"`
 	Receiver string `json:"receiver"`
 	protocol.Coin
-	Memo string `json:"memo"`
+	// Fee is absent for a transfer of protocol version 1, whose block does not record it.
+	Fee  protocol.Amount `json:"fee,omitzero"`
+	Memo string          `json:"memo"`
 }
 
 // Packet describes the packet of a transfer.
 type Packet struct {
 	Sequence      uint64 `json:"sequence"`
+	StreamID      uint64 `json:"stream_id"`
 	BatchIndex    uint64 `json:"batch_index"`
 	TimeoutHeight uint64 `json:"timeout_height"`
 	Refundable    bool   `json:"refundable"`
@@ -67,24 +70,30 @@ func NewTransaction(ledger *client.Ledger, status *client.Status) *Transaction {
 	switch status.Kind {
 	case protocol.OperationTransfer:
 		result.ChannelID = &status.ChannelID
-		result.Payment = newPayment(ledger, ledger.Counterparty(), &status.Packet)
+		result.Payment = newPayment(ledger, ledger.Counterparty(), status)
 		result.Packet = &Packet{
-			Sequence: status.Sequence, BatchIndex: status.BatchIndex, TimeoutHeight: status.Packet.TimeoutHeight,
-			Refundable: status.Refundable, EstimatedTimeout: estimateTimeout(ledger.Counterparty(), status),
+			Sequence:         status.Sequence,
+			StreamID:         status.StreamID,
+			BatchIndex:       status.BatchIndex,
+			TimeoutHeight:    status.Packet.TimeoutHeight,
+			Refundable:       status.Refundable,
+			EstimatedTimeout: estimateTimeout(ledger.Counterparty(), status),
 		}
 	case protocol.OperationSend:
-		result.Payment = newPayment(ledger, ledger, &status.Packet)
-	case protocol.OperationOpenChannel:
+		result.Payment = newPayment(ledger, ledger, status)
+	case protocol.OperationOpenChannel, protocol.OperationCloseChannel:
 		result.ChannelID = &status.ChannelID
 	}
 	return result
 }
 
-func newPayment(source, destination *client.Ledger, packet *protocol.Packet) *Payment {
+func newPayment(source, destination *client.Ledger, status *client.Status) *Payment {
+	packet := &status.Packet
 	return &Payment{
 		Sender:   protocol.FormatAddress(source.ID(), packet.Sender),
 		Receiver: protocol.FormatAddress(destination.ID(), packet.Receiver),
 		Coin:     protocol.Coin{Denom: packet.Denom, Amount: packet.Amount},
+		Fee:      status.Fee,
 		Memo:     packet.Memo,
 	}
 }

@@ -21,7 +21,7 @@ type verifiedHeader struct {
 }
 
 func (d *Downloader) verifyHeader(ctx context.Context, validator *failover.Validator, encoded []byte, expectedHeight uint64) (*verifiedHeader, error) {
-	header, err := d.pool.Ledger.VerifyHeader(ctx, validator.Endpoint, encoded)
+	header, err := d.pool.Ledger.VerifyHeaderForRelay(ctx, validator.Endpoint, encoded)
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +56,7 @@ func (d *Downloader) downloadSetChanges(ctx context.Context, validator *failover
 			break
 		}
 		// Only the host can check the signatures of a set that precedes the one in network.toml.
-		if _, err := d.pool.Ledger.VerifyHeader(ctx, validator.Endpoint, encoded); err != nil && !errors.Is(err, lightclient.ErrUntrustedValidators) {
+		if _, err := d.pool.Ledger.VerifyHeaderForRelay(ctx, validator.Endpoint, encoded); err != nil && !errors.Is(err, lightclient.ErrUntrustedValidators) {
 			return nil, err
 		}
 		changes, trustedHash = append(changes, encoded), change.NextValidatorsHash().String()

@@ -1,0 +1,170 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const (
+	// balancePageLength keeps a page of the largest proofs within maxResponseSize.
+	balancePageLength = 1024
+	// balanceDownloadCount is the number of pages that GetManyBalances requests and verifies at a time.
+	balanceDownloadCount = 4
+	// balanceProofSize is the typical size of a proof.
+	balanceProofSize = 2 << 10
+)
+
+// Balances holds all nonzero balances of an account at Height.
+type Balances struct {
+	Height uint64
+	Coins  []protocol.Coin
+}
+
+// GetAmount returns the balance of denom.
+func (b Balances) GetAmount(denom string) protocol.Amount {
+	for _, coin := range b.Coins {
+		if coin.Denom == denom {
+			return coin.Amount
+		}
+	}
+	return protocol.Amount{}
+}
+
+// streamedHeight is the latest height of a ledger that a gateway has pushed along with a transaction's state.
+type streamedHeight struct {
+	gateway     *Endpoint
+	height      uint64
+	receiveTime time.Time
+}
+
+// GetBalances returns the verified balances of address at the highest height that a quorum reports.
+func (l *Ledger) GetBalances(ctx context.Context, address protocol.Address) (Balances, error) {
+	query := &proofrelayv1.GetBalancesRequest{Address: protocol.FormatAddress(l.ID(), address), MinHeight: l.claims.getVerifiedHeight()}
+	// A gateway that has just said that it has no newer block takes part in the quorum without a request.
+	streamed := l.streamedHeight.Swap(nil)
+	if streamed != nil {
+		l.pool.Prefer(streamed.gateway)
+	}
+	latest, err := queryLatest(ctx, l, func(ctx context.Context, endpoint *Endpoint) (answer latestAnswer[[]lightclient.Balance], err error) {
+		requestTime := time.Now()
+		if streamed != nil && endpoint == streamed.gateway && streamed.height <= query.GetMinHeight() &&
+			requestTime.Sub(streamed.receiveTime) < min(retryInterval, l.getMaxTipAge()) {
+			return answer, nil
+		}
+		response, err := getBalancesMethod.callAt(ctx, endpoint, query)
+		if err == nil {
+			answer, err = newLatestAnswer[[]lightclient.Balance](ctx, l, endpoint, requestTime, response.GetHeader())
+		}
+		if err == nil {
+			answer.value, err = lightclient.VerifyBalances(answer.header.Trailer.BalancesRoot, address, response.GetProof())
+		}
+		return answer, err
+	})
+	if err != nil {
+		return Balances{}, err
+	}
+	return l.nameBalances(ctx, latest.header, latest.value)
+}
+
+// nameBalances replaces the denom indexes of balances, which header proves, by names.
+func (l *Ledger) nameBalances(ctx context.Context, header *lightclient.Header, proven []lightclient.Balance) (_ Balances, err error) {
+	balances := Balances{Height: header.Height()}
+	parameters := l.tipCache.provenParameters.Load()
+	if parameters == nil && header.Trailer.Version() == protocol.Version1 {
+		parameters = l.config.buildParameters()
+	}
+	for _, balance := range proven {
+		if parameters == nil || int(balance.DenomIndex) >= len(parameters.Denoms) {
+			if parameters, err = l.GetParameters(ctx); err != nil {
+				return Balances{}, err
+			}
+		}
+		if int(balance.DenomIndex) >= len(parameters.Denoms) {
+			return Balances{}, fmt.Errorf("denom index %d is not among the known denoms of ledger %s", balance.DenomIndex, l.ID())
+		}
+		balances.Coins = append(balances.Coins, protocol.Coin{Denom: parameters.Denoms[balance.DenomIndex].Name, Amount: balance.Amount})
+	}
+	return balances, nil
+}
+
+// GetManyBalances returns the verified balances of each of addresses, in order. All have the same height,
+// which is at least that of GetTip when the call began.
+func (l *Ledger) GetManyBalances(ctx context.Context, addresses []protocol.Address) ([]Balances, error) {
+	if len(addresses) == 0 {
+		return nil, nil
+	}
+	tip, err := queryLatest(ctx, l, l.requestTip)
+	if err != nil {
+		return nil, err
+	}
+	// Only the endpoint that chose a height keeps its state, so an attempt gets all pages from one endpoint.
+	query := endpoints.Request[*Endpoint, []Balances]{
+		Timing:    endpoints.Timing{HedgeDelay: hedgeDelay, Size: len(addresses) * balanceProofSize / balanceDownloadCount},
+		Preferred: tip.endpoint,
+		Send: func(ctx context.Context, endpoint *Endpoint) ([]Balances, error) {
+			return l.downloadBalances(ctx, endpoint, tip.header.Height(), addresses)
+		},
+	}
+	query.Timeout = requestTimeout + time.Duration(len(addresses))*time.Second/balancePageLength
+	answer := queryInTurn(ctx, l, query)
+	return answer.Value, answer.Err
+}
+
+func (l *Ledger) downloadBalances(ctx context.Context, endpoint *Endpoint, minimumHeight uint64, addresses []protocol.Address) ([]Balances, error) {
+	first, err := downloadBalanceProofs(ctx, endpoint, 0, addresses[:1])
+	if err != nil {
+		return nil, err
+	}
+	header, err := l.VerifyHeader(ctx, endpoint, first.GetHeader())
+	if err != nil {
+		return nil, err
+	}
+	if header.Height() < minimumHeight {
+		return nil, fmt.Errorf("balances are of height %d, expected at least %d", header.Height(), minimumHeight)
+	}
+	balances := make([]Balances, len(addresses))
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(balanceDownloadCount)
+	for start := 0; start < len(addresses) && groupCtx.Err() == nil; start += balancePageLength {
+		group.Go(func() error {
+			page := addresses[start:min(start+balancePageLength, len(addresses))]
+			response, err := downloadBalanceProofs(groupCtx, endpoint, header.Height(), page)
+			for index := 0; index < len(page) && err == nil; index++ {
+				var proven []lightclient.Balance
+				if proven, err = lightclient.VerifyBalances(header.Trailer.BalancesRoot, page[index], response.GetProofs()[index]); err == nil {
+					balances[start+index], err = l.nameBalances(groupCtx, header, proven)
+				}
+			}
+			return err
+		})
+	}
+	return balances, errors.Join(group.Wait(), ctx.Err())
+}
+
+// downloadBalanceProofs returns one unverified proof per address. It waits whenever a quota asks for that.
+func downloadBalanceProofs(ctx context.Context, endpoint *Endpoint, height uint64, addresses []protocol.Address) (*proofrelayv1.GetBalanceProofsResponse, error) {
+	query := &proofrelayv1.GetBalanceProofsRequest{Height: height, Addresses: make([][]byte, len(addresses))}
+	for index := range addresses {
+		query.Addresses[index] = slices.Clone(addresses[index][:])
+	}
+	for {
+		response, err := getBalanceProofsMethod.callAt(ctx, endpoint, query)
+		if delay, ok := GetRetryDelay(err); ok && sleepFor(ctx, max(delay, retryInterval)) == nil {
+			continue
+		}
+		if err == nil && len(response.GetProofs()) != len(addresses) {
+			err = fmt.Errorf("response has %d proofs, expected %d", len(response.GetProofs()), len(addresses))
+		}
+		return response, err
+	}
+}

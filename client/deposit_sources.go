@@ -1,0 +1,106 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const (
+	// sourceLookupTimeout bounds how long one request to the source delays a page of deposits.
+	sourceLookupTimeout = 5 * time.Second
+	// sourceRetryInterval keeps an unreachable source from delaying every page of a backlog.
+	sourceRetryInterval = 10 * time.Second
+)
+
+// depositBatch locates the deposits that one delivered batch credited.
+type depositBatch struct {
+	event *protocol.BatchReceived
+	// depositIndexes maps a packet's index to its deposit's index in the page.
+	depositIndexes map[int]int
+}
+
+// sourceResolver finds the transactions of cross-ledger deposits, which only the source's blocks record. A
+// deposit is final without them, so it gives up where the source is unreachable or pruned.
+type sourceResolver struct {
+	source *Ledger
+	// blocks is the latest page of consecutive source blocks.
+	blocks    []*EncodedBlock
+	retryTime time.Time
+}
+
+func (r *sourceResolver) addTransactionIDs(ctx context.Context, deposits []Deposit, batches []depositBatch) {
+	slices.SortFunc(batches, func(left, right depositBatch) int {
+		return cmp.Compare(left.event.Batch.SourceHeight, right.event.Batch.SourceHeight)
+	})
+	for len(batches) > 0 {
+		height := batches[0].event.Batch.SourceHeight
+		count := 1
+		for count < len(batches) && batches[count].event.Batch.SourceHeight == height {
+			count++
+		}
+		if block := r.getBlock(ctx, height, batches[len(batches)-1].event.Batch.SourceHeight); block != nil {
+			copyTransactionIDs(block, deposits, batches[:count])
+		}
+		batches = batches[count:]
+	}
+}
+
+// getBlock returns nil if the block is not available. It also downloads later ones, up to lastHeight.
+func (r *sourceResolver) getBlock(ctx context.Context, height, lastHeight uint64) *EncodedBlock {
+	if len(r.blocks) > 0 {
+		if offset := height - r.blocks[0].Header.Height(); offset < uint64(len(r.blocks)) {
+			return r.blocks[offset]
+		}
+	}
+	if time.Now().Before(r.retryTime) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, sourceLookupTimeout)
+	defer cancel()
+	start := time.Now()
+	blocks, err := r.source.downloadEncodedBlocks(ctx, pageQuery{
+		firstHeight: height,
+		maxBlocks:   int(min(lastHeight-height+1, apilimits.MaxBlocksPerPage)),
+		kinds:       []protocol.EventKind{protocol.EventTransactionsIncluded},
+	})
+	if err != nil {
+		if !errors.Is(err, ErrHistoryPruned) && time.Since(start) > hedgeDelay {
+			r.retryTime = time.Now().Add(sourceRetryInterval)
+		}
+		return nil
+	}
+	r.blocks = blocks
+	return blocks[0]
+}
+
+// copyTransactionIDs sets the IDs of the deposits of batches that block sent.
+func copyTransactionIDs(block *EncodedBlock, deposits []Deposit, batches []depositBatch) {
+	depositIndexes := make(map[protocol.BatchID]map[int]int)
+	for _, batch := range batches {
+		// After a fork, the source can hold another batch with the same ID and height.
+		sent := protocol.EncodeEvent(&protocol.BatchSent{Batch: batch.event.Batch, Packets: batch.event.Packets})
+		isSameBatch := func(event protocol.EncodedEvent) bool {
+			return event.Kind == sent.Kind && event.BodyHash == sent.BodyHash
+		}
+		if slices.ContainsFunc(block.Events, isSameBatch) {
+			depositIndexes[batch.event.Batch.BatchID] = batch.depositIndexes
+		}
+	}
+	decoded, err := block.decode()
+	if err != nil {
+		return
+	}
+	for _, event := range selectEvents[*protocol.TransactionsIncluded](decoded) {
+		for _, entry := range event.Transactions {
+			if index, found := depositIndexes[entry.BatchID][entry.PacketIndex]; found && entry.Kind == protocol.OperationTransfer {
+				deposits[index].TransactionID = entry.ID
+			}
+		}
+	}
+}

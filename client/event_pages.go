@@ -1,0 +1,150 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// pageQuery selects consecutive blocks and the kinds of their events.
+type pageQuery struct {
+	firstHeight uint64
+	// maxBlocks is 0 for as many as fit a page.
+	maxBlocks int
+	kinds     []protocol.EventKind
+	// preferred, if set, is asked first.
+	preferred *Endpoint
+	// isFollowing waits for the first block, and confirms the validator set anew after the page has arrived.
+	isFollowing bool
+}
+
+// GetEncodedBlocks returns 1 to maxBlocks verified blocks from firstHeight on, with all their events. It asks
+// preferred first, unless that is nil. It fails with ErrHistoryPruned if no endpoint retains firstHeight.
+func (l *Ledger) GetEncodedBlocks(ctx context.Context, preferred *Endpoint, firstHeight uint64, maxBlocks int) ([]*EncodedBlock, error) {
+	return l.downloadEncodedBlocks(ctx, pageQuery{
+		firstHeight: firstHeight,
+		maxBlocks:   min(maxBlocks, apilimits.MaxBlocksPerPage),
+		kinds:       protocol.ListEventKinds(),
+		preferred:   preferred,
+	})
+}
+
+// downloadEncodedBlocks returns one or more blocks, with the bodies of exactly the events that query selects.
+func (l *Ledger) downloadEncodedBlocks(ctx context.Context, query pageQuery) ([]*EncodedBlock, error) {
+	timing := endpoints.Timing{HedgeDelay: hedgeDelay, Timeout: 4 * requestTimeout, Latency: &l.pageLatency}
+	if query.isFollowing {
+		timing = l.getNextBlockTiming()
+	}
+	answer := queryInTurn(ctx, l, endpoints.Request[*Endpoint, []*EncodedBlock]{
+		Timing:    timing,
+		Preferred: query.preferred,
+		Send:      l.newPageRequest(query),
+	})
+	err := answer.Err
+	if err == nil {
+		if query.preferred == nil {
+			l.pool.Prefer(answer.Endpoint)
+		}
+		err = l.downloadMissingBodies(ctx, answer.Value[len(answer.Value)-1])
+	}
+	if err != nil {
+		return nil, l.detectPruning(err, query.firstHeight)
+	}
+	return answer.Value, nil
+}
+
+func (l *Ledger) newPageRequest(query pageQuery) request[[]*EncodedBlock] {
+	message := &proofrelayv1.GetBlockEventsRequest{
+		FirstHeight:     query.firstHeight,
+		MaxBlocks:       uint32(cmp.Or(query.maxBlocks, apilimits.MaxBlocksPerPage)),
+		WaitMs:          uint32(hedgeDelay.Milliseconds()),
+		OmitLargeBodies: true,
+	}
+	if query.isFollowing {
+		message.WaitMs = uint32(longPollDuration.Milliseconds())
+	}
+	for _, kind := range query.kinds {
+		message.Kinds = append(message.Kinds, uint32(kind))
+	}
+	return func(ctx context.Context, endpoint *Endpoint) ([]*EncodedBlock, error) {
+		response, err := getBlockEventsMethod.callAt(ctx, endpoint, message)
+		switch blockCount := len(response.GetBlocks()); {
+		case err != nil:
+			return nil, err
+		case blockCount == 0:
+			return nil, connect.NewWireError(connect.CodeUnavailable, fmt.Errorf("height %d is not finalized", query.firstHeight))
+		case blockCount > int(message.GetMaxBlocks()):
+			return nil, fmt.Errorf("response has %d blocks, expected at most %d", blockCount, message.GetMaxBlocks())
+		}
+		cutoff := getReuseCutoff()
+		if query.isFollowing {
+			cutoff = time.Now()
+		}
+		blocks, err := l.verifyPage(ctx, endpoint, response.GetBlocks(), query)
+		if err != nil {
+			return nil, err
+		}
+		return blocks, l.confirmPage(ctx, endpoint, blocks, cutoff)
+	}
+}
+
+// verifyPage checks the signatures of messages and that they are the consecutive blocks of query, and keeps
+// exactly their events of its kinds. Only the last block may lack a body.
+func (l *Ledger) verifyPage(ctx context.Context, endpoint *Endpoint, messages []*proofrelayv1.BlockEvents, query pageQuery) ([]*EncodedBlock, error) {
+	// The last header leads through every set change of the page, so these are downloaded only once.
+	if _, err := l.verifySignatures(ctx, endpoint, messages[len(messages)-1].GetHeader()); err != nil {
+		return nil, err
+	}
+	blocks := make([]*EncodedBlock, len(messages))
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index := 0; index < len(messages) && groupCtx.Err() == nil; index++ {
+		group.Go(func() error {
+			header, err := l.verifySignatures(groupCtx, endpoint, messages[index].GetHeader())
+			if err != nil {
+				return err
+			}
+			if expected := query.firstHeight + uint64(index); header.Height() != expected {
+				return fmt.Errorf("block has height %d, expected %d", header.Height(), expected)
+			}
+			block, err := newEncodedBlock(header, messages[index])
+			if err != nil {
+				return err
+			}
+			if block.selectKinds(query.kinds); len(block.missingIndexes) > 0 && index < len(messages)-1 {
+				return fmt.Errorf("event %d of height %d has no body", block.missingIndexes[0], header.Height())
+			}
+			blocks[index] = block
+			return nil
+		})
+	}
+	return blocks, errors.Join(group.Wait(), ctx.Err())
+}
+
+// confirmPage confirms consecutive blocks from the last one down. A confirmed block vouches for its parent,
+// so a page of a retired set needs one confirmation and not one per block.
+func (l *Ledger) confirmPage(ctx context.Context, endpoint *Endpoint, blocks []*EncodedBlock, cutoff time.Time) error {
+	var parentHash []byte
+	for _, block := range slices.Backward(blocks) {
+		if hash := block.Header.Hash(); !bytes.Equal(hash[:], parentHash) {
+			if err := l.confirmHeader(ctx, endpoint, block.Header, cutoff); err != nil {
+				return err
+			}
+		}
+		parentHash = block.Header.Consensus.LastBlockID.Hash
+	}
+	return nil
+}

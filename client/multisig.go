@@ -1,0 +1,129 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto"
+	"slices"
+	"time"
+
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// DefaultSequencedValidity leaves a signing ceremony two days.
+const DefaultSequencedValidity = 48 * time.Hour
+
+// MultisigOptions controls BuildMultisigTransaction.
+type MultisigOptions struct {
+	// Validity is at most protocol.MaxSequencedValidity with a sequence, and protocol.MaxValidity without.
+	// Zero selects DefaultSequencedValidity or DefaultValidity.
+	Validity time.Duration
+	// Sequenced gives the transaction the account's next sequence number. Of all transactions with one number,
+	// at most one executes.
+	Sequenced bool
+	// SequenceNumber, if set, is used instead, for example to prepare several transactions at once.
+	SequenceNumber *uint64
+}
+
+// BuildMultisigTransaction returns an unsigned transaction of a k-of-n account. Such an account pays the
+// minimum fee once per signature, so it first raises a lower fee of operation to that.
+//
+// The remaining steps need no network: pass AppendSignedBytes of the result to each signer, who calls
+// protocol.DecodeUnsignedTransaction and SignPartial, and then call CombineSignatures.
+func (l *Ledger) BuildMultisigTransaction(ctx context.Context, account *protocol.MultisigAccount, operation protocol.Operation, options MultisigOptions) (*protocol.Transaction, error) {
+	if err := account.Validate(); err != nil {
+		return nil, err
+	}
+	tip, err := l.getRecentTip(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if tip.header.Trailer.Version() == protocol.Version1 {
+		return nil, l.newVersion2RequiredError("a k-of-n account")
+	}
+	if err := l.raiseFee(tip.value, operation, account.Threshold); err != nil {
+		return nil, err
+	}
+	var sequence *protocol.AccountSequence
+	validity := cmp.Or(options.Validity, DefaultValidity)
+	maxValidity := protocol.MaxValidity
+	if options.Sequenced || options.SequenceNumber != nil {
+		validity = cmp.Or(options.Validity, DefaultSequencedValidity)
+		maxValidity = protocol.MaxSequencedValidity
+		sequence = &protocol.AccountSequence{ValidFromHeight: tip.header.Height()}
+		if options.SequenceNumber != nil {
+			sequence.Number = *options.SequenceNumber
+		} else if sequence.Number, err = l.GetAccountSequence(ctx, account.Address()); err != nil {
+			return nil, err
+		}
+	}
+	transaction, err := l.buildTransaction(ctx, operation, validity, maxValidity)
+	if err != nil {
+		return nil, err
+	}
+	transaction.Multisig = account
+	transaction.Sequence = sequence
+	return transaction, nil
+}
+
+func (l *Ledger) raiseFee(parameters *protocol.LedgerParameters, operation protocol.Operation, signatureCount int) error {
+	denom, fee := locateFee(operation)
+	if fee == nil {
+		return nil
+	}
+	minimumFee, err := findMinimumFee(l.ID(), parameters, denom)
+	if err != nil {
+		return err
+	}
+	var requiredFee protocol.Amount
+	for range signatureCount {
+		var ok bool
+		if requiredFee, ok = requiredFee.Add(minimumFee); !ok {
+			return protocol.Rejectf(protocol.CodeFeeTooLow, "denom", denom, "%d times its minimum fee overflows", signatureCount)
+		}
+	}
+	if fee.Cmp(requiredFee) < 0 {
+		*fee = requiredFee
+	}
+	return nil
+}
+
+// locateFee returns a nil fee for an operation that pays none.
+func locateFee(operation protocol.Operation) (denom string, fee *protocol.Amount) {
+	switch operation := operation.(type) {
+	case *protocol.Transfer:
+		return operation.Denom, &operation.Fee
+	case *protocol.Send:
+		return operation.Denom, &operation.Fee
+	case *protocol.OpenChannel:
+		return operation.FeeDenom, &operation.Fee
+	case *protocol.CloseChannel:
+		return operation.FeeDenom, &operation.Fee
+	default:
+		return "", nil
+	}
+}
+
+// SignPartial returns one member's signature of a k-of-n transaction. It needs no network.
+func SignPartial(transaction *protocol.Transaction, signer crypto.Signer) (protocol.Approval, error) {
+	publicKey, err := protocol.GetSignerKey(signer)
+	if err != nil {
+		return protocol.Approval{}, err
+	}
+	if transaction.Multisig == nil || !slices.Contains(transaction.Multisig.PublicKeys, publicKey) {
+		return protocol.Approval{}, protocol.Rejectf(protocol.CodeUnauthorized, "public_key", publicKey,
+			"is not a key of the transaction's k-of-n account")
+	}
+	return protocol.SignMessage(signer, transaction.AppendSignedBytes(nil))
+}
+
+// GetAccountSequence returns the proven sequence number that the next sequenced transaction of address needs.
+func (l *Ledger) GetAccountSequence(ctx context.Context, address protocol.Address) (uint64, error) {
+	entry, err := l.GetStateEntry(ctx, protocol.BuildAccountSequenceKey(address))
+	if err != nil || entry.Value == nil {
+		return 0, err
+	}
+	reader := protocol.NewReader(entry.Value)
+	number := reader.ReadUvarint("sequence")
+	return number, reader.Finish()
+}

@@ -1,0 +1,92 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// AddNetworkID converts n to the current format, with the ID and the version of the network's genesis.
+func (n *Network) AddNetworkID(networkID protocol.Hash, genesisVersion protocol.Version) error {
+	if !n.NetworkID.IsZero() && n.NetworkID != networkID {
+		return protocol.Rejectf(protocol.CodeWrongNetwork, "network_id", networkID, "the network file already has %s", n.NetworkID)
+	}
+	upgraded := *n
+	upgraded.Version = NetworkFormatVersion
+	upgraded.NetworkID = networkID
+	upgraded.GenesisVersion = genesisVersion
+	if err := upgraded.Validate(); err != nil {
+		return err
+	}
+	*n = upgraded
+	return nil
+}
+
+// UpgradeNetwork is AddNetworkID without the genesis, for a network of which a ledger has activated protocol
+// version 2. It takes the ID that a quorum reports, if the pinned validators verify a header that has it. It
+// changes nothing if network already has an ID.
+func UpgradeNetwork(ctx context.Context, network *Network, options ...Option) error {
+	if !network.NetworkID.IsZero() {
+		return nil
+	}
+	outdated, err := New(network, options...)
+	if err != nil {
+		return err
+	}
+	defer outdated.Close()
+	var failures error
+	for ledgerIndex, ledger := range outdated.ledgers {
+		upgraded := *network
+		networkID, err := ledger.queryNetworkID(ctx)
+		if err == nil {
+			err = upgraded.AddNetworkID(networkID, protocol.Version1)
+		}
+		if err == nil {
+			err = verifyTip(ctx, &upgraded, ledgerIndex, options)
+		}
+		if err == nil {
+			*network = upgraded
+			return nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
+}
+
+// queryNetworkID returns the ID in the latest headers of a quorum. Signatures alone would not do, because
+// another network can have the same validator keys and chain ID.
+func (l *Ledger) queryNetworkID(ctx context.Context) (networkID protocol.Hash, err error) {
+	send := func(ctx context.Context, endpoint *Endpoint) (latestAnswer[struct{}], error) {
+		header, err := downloadHeader(ctx, endpoint, 0)
+		return latestAnswer[struct{}]{endpoint: endpoint, header: header}, err
+	}
+	tallies := make(map[protocol.Hash]endpointTally)
+	err = queryQuorum(ctx, l, awaitAll, send, func(answer latestAnswer[struct{}]) quorumAction {
+		claimed := answer.header.Trailer.NetworkID
+		tallies[claimed] = tallies[claimed].addEndpoint(answer.endpoint)
+		if claimed.IsZero() || !l.isQuorum(tallies[claimed]) {
+			return awaitAll
+		}
+		networkID = claimed
+		return stopWaiting
+	})
+	if err == nil && networkID.IsZero() {
+		err = fmt.Errorf("ledger %s has not activated protocol version 2, so only the genesis has its network ID", l.ID())
+	}
+	return networkID, err
+}
+
+func verifyTip(ctx context.Context, network *Network, ledgerIndex int, options []Option) error {
+	upgraded, err := New(network, options...)
+	if err != nil {
+		return err
+	}
+	defer upgraded.Close()
+	tip, err := upgraded.ledgers[ledgerIndex].GetTip(ctx)
+	if err == nil && tip.Trailer.NetworkID != network.NetworkID {
+		err = fmt.Errorf("%w: the verified header %d does not have network_id %s", ErrUnavailable, tip.Height(), network.NetworkID)
+	}
+	return err
+}

@@ -1,0 +1,178 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// proofFileFormat starts an encoded Proof and versions it.
+const proofFileFormat = "PRF1"
+
+// MaxProofFileSize bounds an encoded Proof. Without set changes, one has less than 10 kB with 21 validators.
+const MaxProofFileSize = 128 << 20
+
+// Proof shows, to anyone with the network file and without a connection, that a transaction reached a state.
+type Proof struct {
+	// LedgerID is the ledger that executed the transaction.
+	LedgerID string
+	Transfer *lightclient.TransferProof
+	// SourceChanges and DestinationChanges are the encoded headers of all validator set changes of each ledger,
+	// up to its last header in Transfer.
+	SourceChanges      [][]byte
+	DestinationChanges [][]byte
+}
+
+// Encode returns the contents of a proof file.
+func (p *Proof) Encode() []byte {
+	buffer := protocol.AppendBytes(protocol.AppendBytes([]byte(proofFileFormat), p.LedgerID), p.Transfer.Encode())
+	for _, changes := range [][][]byte{p.SourceChanges, p.DestinationChanges} {
+		buffer = protocol.AppendUvarint(buffer, uint64(len(changes)))
+		for _, change := range changes {
+			buffer = protocol.AppendBytes(buffer, change)
+		}
+	}
+	return buffer
+}
+
+// DecodeProof parses the encoding of Proof.Encode, which the result aliases. It verifies nothing.
+func DecodeProof(encoded []byte) (*Proof, error) {
+	reader := protocol.NewReader(encoded)
+	if format := reader.ReadFixed("format", len(proofFileFormat)); string(format) != proofFileFormat {
+		reader.Failf("format", "proof file starts with %q, expected %q", format, proofFileFormat)
+	}
+	if len(encoded) > MaxProofFileSize {
+		reader.Failf("proof", "%d bytes exceed the limit of %d", len(encoded), MaxProofFileSize)
+	}
+	readChanges := func(field string) (changes [][]byte) {
+		for range reader.ReadListCount(field, maxSetChanges, protocol.HashSize) {
+			changes = append(changes, reader.ReadBytes(field, protocol.MaxHeaderSize))
+		}
+		return changes
+	}
+	proof := &Proof{LedgerID: reader.ReadString("ledger_id", protocol.MaxLedgerIDLength)}
+	transfer := reader.ReadBytes("transfer_proof", lightclient.MaxTransferProofSize)
+	proof.SourceChanges = readChanges("source_changes")
+	proof.DestinationChanges = readChanges("destination_changes")
+	err := reader.Finish()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", lightclient.ErrInvalidProof, err)
+	}
+	if proof.Transfer, err = lightclient.DecodeTransferProof(transfer); err != nil {
+		return nil, err
+	}
+	return proof, nil
+}
+
+// VerifiedProof is the content of a Proof.
+type VerifiedProof struct {
+	LedgerID string
+	// Status is a state that the transaction has reached. Unless it is final, a later one may have followed.
+	Status *Status
+	// Signers has the set that signed each header of the proof. Offline verification cannot tell whether such a
+	// set has since retired and leaked its keys, so the result is as trustworthy as these sets.
+	Signers []SigningSet
+}
+
+// SigningSet is the validator set that signed one block.
+type SigningSet struct {
+	LedgerID   string
+	Height     uint64
+	Hash       protocol.Hash
+	Validators protocol.ValidatorSet
+}
+
+// Verify checks p against network, which must pin the sets that signed it or earlier ones. It opens no connection.
+func (p *Proof) Verify(network *Network) (*VerifiedProof, error) {
+	offline, err := New(network, WithHTTPClient(new(http.Client)))
+	if err != nil {
+		return nil, err
+	}
+	source, err := offline.GetLedger(p.LedgerID)
+	if err != nil {
+		return nil, err
+	}
+	verified := &VerifiedProof{LedgerID: p.LedgerID}
+	newVerifier := func(ledger *Ledger, changes [][]byte) lightclient.HeaderVerifier {
+		return func(encoded []byte) (*lightclient.Header, error) {
+			header, err := verifyOffline(ledger.sets, changes, encoded)
+			if err != nil {
+				return nil, err
+			}
+			verified.Signers = append(verified.Signers, SigningSet{
+				LedgerID:   ledger.ID(),
+				Height:     header.Height(),
+				Hash:       header.ValidatorsHash(),
+				Validators: ledger.GetValidators(header),
+			})
+			return header, nil
+		}
+	}
+	proven, err := p.Transfer.Verify(lightclient.HeaderVerifiers{
+		Source:      newVerifier(source, p.SourceChanges),
+		Destination: newVerifier(source.counterparty, p.DestinationChanges),
+	})
+	if err != nil {
+		return nil, err
+	}
+	verified.Status = newProvenStatus(proven)
+	return verified, nil
+}
+
+// verifyOffline verifies a header with those of changes that are not above it.
+func verifyOffline(sets *knownSets, changes [][]byte, encoded []byte) (*lightclient.Header, error) {
+	header, err := lightclient.DecodeHeader(encoded)
+	if err != nil {
+		return nil, err
+	}
+	chain := setChain{sets: sets}
+	for _, encodedChange := range changes {
+		change, err := lightclient.DecodeHeader(encodedChange)
+		if err == nil && change.Height() <= header.Height() {
+			err = chain.applyChange(change)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if err := cmp.Or(sets.checkNetworkID(header), chain.checkComplete(header)); err != nil {
+		return nil, err
+	}
+	signers := sets.findSet(header.ValidatorsHash())
+	if signers == nil {
+		return nil, sets.newUnknownSetError(header.ValidatorsHash())
+	}
+	return header, header.Verify(sets.identity, signers)
+}
+
+// newProvenStatus converts the content of a transfer proof.
+func newProvenStatus(proven *lightclient.ProvenTransfer) *Status {
+	status := newIncludedStatus(proven.Transaction, newMilestone(proven.Header))
+	switch status.Kind {
+	case protocol.OperationTransfer:
+		status.setPacket(proven.Batch, proven.Packet)
+	case protocol.OperationSend:
+		status.Packet = proven.Packet
+		status.Fee = proven.Packet.Fee
+	}
+	if proven.Outcome == lightclient.OutcomeIncluded {
+		return status
+	}
+	milestone := newMilestone(proven.OutcomeHeader)
+	milestone.FeeReceiver = proven.FeeReceiver
+	switch proven.Outcome {
+	case lightclient.OutcomeCredited:
+		status.State = StateCredited
+		status.Credited = milestone
+	case lightclient.OutcomeAcknowledged:
+		status.State = StateAcknowledged
+		status.Settled = milestone
+	default:
+		status.State = StateRefunded
+		status.Settled = milestone
+	}
+	return status
+}

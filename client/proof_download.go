@@ -1,0 +1,210 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// GetProof returns a proof of the state that GetStatus gives. It fails with ErrNoProof if no block of protocol
+// version 2 is known to have executed the transaction.
+func (l *Ledger) GetProof(ctx context.Context, reference Reference) (*Proof, error) {
+	status, err := l.GetStatus(ctx, reference)
+	if err != nil {
+		return nil, err
+	}
+	if status.Included.Height == 0 {
+		return nil, fmt.Errorf("%w: transaction %s is in state %s", ErrNoProof, status.ID, status.State)
+	}
+	proof := &Proof{LedgerID: l.ID(), Transfer: l.downloadTransferProof(ctx, status)}
+	if proof.Transfer == nil {
+		if proof.Transfer, err = l.buildTransferProof(ctx, status); err != nil {
+			return nil, err
+		}
+	}
+	lastSourceHeader := proof.Transfer.Header
+	if outcome := proof.Transfer.Outcome; outcome != nil && outcome.Kind == protocol.EventBatchSettled {
+		lastSourceHeader = proof.Transfer.OutcomeHeader
+	} else if outcome != nil {
+		if proof.DestinationChanges, err = l.counterparty.downloadSetChanges(ctx, proof.Transfer.OutcomeHeader); err != nil {
+			return nil, err
+		}
+	}
+	if proof.SourceChanges, err = l.downloadSetChanges(ctx, lastSourceHeader); err != nil {
+		return nil, err
+	}
+	return proof, nil
+}
+
+// verifiedTransfer is a transfer proof with its content.
+type verifiedTransfer struct {
+	*lightclient.ProvenTransfer
+	proof *lightclient.TransferProof
+}
+
+// verifyTransferProof verifies a proof of transaction id that gateway supplied.
+func (l *Ledger) verifyTransferProof(ctx context.Context, gateway *Endpoint, id protocol.Hash, encoded []byte) (verifiedTransfer, error) {
+	proof, err := lightclient.DecodeTransferProof(encoded)
+	if err != nil {
+		return verifiedTransfer{}, err
+	}
+	proven, err := proof.Verify(lightclient.HeaderVerifiers{
+		Source: func(encoded []byte) (*lightclient.Header, error) { return l.VerifyHeader(ctx, gateway, encoded) },
+		Destination: func(encoded []byte) (*lightclient.Header, error) {
+			return l.counterparty.VerifyHeader(ctx, gateway.sibling, encoded)
+		},
+	})
+	if err == nil && proven.Transaction.ID != id {
+		err = fmt.Errorf("%w: it is of transaction %s, expected %s", lightclient.ErrInvalidProof, proven.Transaction.ID, id)
+	}
+	return verifiedTransfer{ProvenTransfer: proven, proof: proof}, err
+}
+
+// downloadTransferProof returns a gateway's proof of at least the state of status, or nil if none has one.
+func (l *Ledger) downloadTransferProof(ctx context.Context, status *Status) *lightclient.TransferProof {
+	query := &proofrelayv1.GetTransferProofRequest{LedgerId: l.ID(), Id: status.ID.String()}
+	send := func(ctx context.Context, gateway *Endpoint) (verifiedTransfer, error) {
+		response, err := getTransferProofMethod.callAt(ctx, gateway, query)
+		if err != nil {
+			return verifiedTransfer{}, err
+		}
+		return l.verifyTransferProof(ctx, gateway, status.ID, response.GetStatus().GetProof())
+	}
+	for answer := range endpoints.Ask(ctx, l.listGatewaysInOrder(), defaultTiming, send) {
+		if answer.Err == nil && (status.State == StateUndetermined || newProvenStatus(answer.Value.ProvenTransfer).State.HasReached(status.State)) {
+			return answer.Value.proof
+		}
+	}
+	return nil
+}
+
+// downloadSetChanges returns the changes with which a verified header verifies offline.
+func (l *Ledger) downloadSetChanges(ctx context.Context, encodedHeader []byte) ([][]byte, error) {
+	header, err := lightclient.DecodeHeader(encodedHeader)
+	if err != nil {
+		return nil, err
+	}
+	return queryAny(ctx, l, defaultTiming, func(ctx context.Context, endpoint *Endpoint) (changes [][]byte, err error) {
+		for change, err := range listSetChanges(ctx, endpoint) {
+			if err != nil {
+				return nil, err
+			}
+			if change.Height() > header.Height() {
+				break
+			}
+			changes = append(changes, change.Encode())
+		}
+		_, err = verifyOffline(newKnownSets(l.identity, l.config.Validators), changes, encodedHeader)
+		return changes, err
+	})
+}
+
+// buildTransferProof builds the proof from all events of up to two blocks, as a gateway does.
+func (l *Ledger) buildTransferProof(ctx context.Context, status *Status) (*lightclient.TransferProof, error) {
+	block, err := l.downloadProvableBlock(ctx, status.Included.Height)
+	if err != nil {
+		return nil, err
+	}
+	inclusion := block.proveEntry(protocol.EventTransactionsIncluded, status)
+	batchEntry := block.proveEntry(protocol.EventBatchSent, status)
+	if inclusion == nil || (status.Kind == protocol.OperationTransfer && batchEntry == nil) {
+		return nil, fmt.Errorf("the validators of %s signed two different blocks at height %d", l.ID(), block.Height())
+	}
+	proof := &lightclient.TransferProof{Header: block.encodedHeader, Inclusion: *inclusion}
+	switch status.Kind {
+	case protocol.OperationSend:
+		proof.Payment = block.proveEntry(protocol.EventSendsExecuted, status)
+	case protocol.OperationTransfer:
+		proof.Payment = batchEntry
+		sent := block.Events[proof.Payment.EventPath.Index].(*protocol.BatchSent)
+		packets, err := sent.Batch.BuildPacketTree(sent.Packets)
+		if err != nil {
+			return nil, err
+		}
+		proof.Packet = packets.ProveLeaf(status.PacketIndex)
+	}
+	outcomeKind := protocol.EventBatchSettled
+	switch {
+	case status.Settled.Height != 0:
+		block, err = l.downloadProvableBlock(ctx, status.Settled.Height)
+	case status.Credited.Height != 0:
+		outcomeKind = protocol.EventBatchReceived
+		block, err = l.counterparty.downloadProvableBlock(ctx, status.Credited.Height)
+	default:
+		return proof, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	proof.OutcomeHeader = block.encodedHeader
+	proof.Outcome = block.proveEntry(outcomeKind, status)
+	return proof, nil
+}
+
+// provableBlock is a verified version 2 block with all its events.
+type provableBlock struct {
+	*Block
+	encodedHeader []byte
+	eventTree     protocol.MerkleTree
+}
+
+func (l *Ledger) downloadProvableBlock(ctx context.Context, height uint64) (*provableBlock, error) {
+	page, err := l.downloadEventPage(ctx, pageQuery{firstHeight: height, maxBlocks: 1, kinds: protocol.ListEventKinds()})
+	if err != nil {
+		return nil, err
+	}
+	block := page.blocks[0]
+	if block.Header.Trailer.Version() == protocol.Version1 {
+		return nil, fmt.Errorf("%w: block %d of %s has protocol version 1", ErrNoProof, height, l.ID())
+	}
+	leafHashes := make([]protocol.Hash, len(block.Events))
+	for index, event := range block.Events {
+		leafHashes[index] = protocol.HashEventEntries(event)
+	}
+	return &provableBlock{
+		Block:         block,
+		encodedHeader: block.Header.TrimSignatures(l.GetValidators(block.Header)).Encode(),
+		eventTree:     protocol.NewMerkleTree(leafHashes),
+	}, nil
+}
+
+// proveEntry returns the entry about status in an event of kind, or nil.
+func (b *provableBlock) proveEntry(kind protocol.EventKind, status *Status) *protocol.EntryProof {
+	for eventIndex, event := range b.Events {
+		if event.Kind() != kind {
+			continue
+		}
+		if entryIndex := findEntry(event, status); entryIndex >= 0 {
+			entry := protocol.BuildEntryTree(event).ProveLeaf(entryIndex)
+			return &protocol.EntryProof{Kind: kind, Entry: entry, EventPath: b.eventTree.BuildPath(eventIndex)}
+		}
+	}
+	return nil
+}
+
+// findEntry returns the index of the entry of event that is about status, or -1.
+func findEntry(event protocol.Event, status *Status) int {
+	var isOnlyEntry bool
+	switch event := event.(type) {
+	case *protocol.TransactionsIncluded:
+		return slices.IndexFunc(event.Transactions, func(entry protocol.IncludedTransaction) bool { return entry.ID == status.ID })
+	case *protocol.SendsExecuted:
+		return slices.IndexFunc(event.Sends, func(send protocol.ExecutedSend) bool { return send.ID == status.ID })
+	case *protocol.BatchSent:
+		isOnlyEntry = event.Batch == status.batch
+	case *protocol.BatchReceived:
+		isOnlyEntry = event.Batch == status.batch
+	case *protocol.BatchSettled:
+		isOnlyEntry = event.Batch == status.batch &&
+			(event.Acknowledged.IsSet(status.PacketIndex) || event.Refunded.IsSet(status.PacketIndex))
+	}
+	if isOnlyEntry {
+		return 0
+	}
+	return -1
+}

@@ -1,0 +1,97 @@
+package client
+
+import (
+	"encoding/base64"
+	"strings"
+
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// Reference identifies a transaction in a query. An ID alone finds an executed transaction. StateNotIncluded
+// also depends on the transaction's network, ledger and validity window, so it needs a reference from
+// NewReference or ParseReference, which take those from bytes that hash to the ID.
+type Reference struct {
+	ID protocol.Hash
+	// ValidUntilHeight is the transaction's own in a result of NewReference. Setting it proves nothing.
+	ValidUntilHeight uint64
+	// signedBytes is empty or a valid encoding. A string keeps Reference comparable.
+	signedBytes string
+}
+
+// NewReference returns the Reference of a signed transaction.
+func NewReference(signed protocol.SignedTransaction) (Reference, error) {
+	transaction, err := protocol.DecodeTransaction(signed)
+	if err != nil {
+		return Reference{}, err
+	}
+	return Reference{ID: signed.ID(), ValidUntilHeight: transaction.ValidUntilHeight, signedBytes: string(signed.SignedBytes())}, nil
+}
+
+// ParseReference parses a transaction ID or the result of Reference.String.
+func ParseReference(text string) (Reference, error) {
+	idText, encoded, hasSignedBytes := strings.Cut(strings.TrimSpace(text), ".")
+	id, err := protocol.ParseHash("id", idText)
+	if err != nil || !hasSignedBytes {
+		return Reference{ID: id}, err
+	}
+	signedBytes, err := base64.RawURLEncoding.DecodeString(encoded)
+	if err != nil || protocol.HashBytes(signedBytes) != id {
+		return Reference{}, protocol.Rejectf(protocol.CodeInvalidField, "reference", text,
+			"the part after the period does not match the transaction ID")
+	}
+	transaction, err := protocol.DecodeUnsignedTransaction(signedBytes)
+	if err != nil {
+		return Reference{}, err
+	}
+	return Reference{ID: id, ValidUntilHeight: transaction.ValidUntilHeight, signedBytes: string(signedBytes)}, nil
+}
+
+// String returns the ID and, if they are known, a period and the signed bytes in base64url. Those reveal the
+// transaction's contents but have no signature, so nobody can submit them.
+func (r Reference) String() string {
+	if r.decodeTransaction() == nil {
+		return r.ID.String()
+	}
+	return r.ID.String() + "." + base64.RawURLEncoding.EncodeToString([]byte(r.signedBytes))
+}
+
+// LedgerID returns the ledger that the transaction was signed for, or "" if r has only an ID.
+func (r Reference) LedgerID() string {
+	if transaction := r.decodeTransaction(); transaction != nil {
+		return transaction.LedgerID
+	}
+	return ""
+}
+
+// decodeTransaction returns the transaction that has r.ID, or nil if its contents are not known.
+func (r Reference) decodeTransaction() *protocol.Transaction {
+	signedBytes := []byte(r.signedBytes)
+	if protocol.HashBytes(signedBytes) != r.ID {
+		return nil
+	}
+	transaction, err := protocol.DecodeUnsignedTransaction(signedBytes)
+	if err != nil {
+		return nil
+	}
+	return &transaction
+}
+
+// checkReference fails if reference was signed for another ledger or network, where it may have been executed.
+func (l *Ledger) checkReference(reference Reference) error {
+	switch transaction := reference.decodeTransaction(); {
+	case transaction == nil:
+		return nil
+	case transaction.LedgerID != l.ID():
+		return protocol.Rejectf(protocol.CodeWrongLedger, "ledger_id", transaction.LedgerID, "the query is to ledger %q", l.ID())
+	case transaction.Version() == protocol.Version1 && l.identity.GenesisVersion >= protocol.Version2:
+		return protocol.Rejectf(protocol.CodeWrongNetwork, "id", reference.ID,
+			"was signed for protocol version 1, which network %s never ran", l.identity.NetworkID)
+	case transaction.Version() == protocol.Version1 || transaction.NetworkID == l.identity.NetworkID:
+		return nil
+	case l.identity.NetworkID.IsZero():
+		return ErrNetworkFileOutdated
+	default:
+		return protocol.Rejectf(protocol.CodeWrongNetwork, "network_id", transaction.NetworkID,
+			"the query is to network %s", l.identity.NetworkID)
+	}
+}

@@ -1,0 +1,156 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+)
+
+// heartbeatTimeout ends a stream that has missed a heartbeat, which is due every second.
+const heartbeatTimeout = 1800 * time.Millisecond
+
+// Reasons for which a stream ends before the wait does.
+var (
+	errOverdue       = errors.New("the next state is overdue")
+	errNoHeartbeat   = fmt.Errorf("no heartbeat for %s", heartbeatTimeout)
+	errStreamEnded   = errors.New("the stream ended before the awaited state")
+	errUnprovenState = errors.New("the state has no transfer proof")
+)
+
+var streamStates = map[State]proofrelayv1.TransactionState{
+	StateSaved:        proofrelayv1.TransactionState_TRANSACTION_STATE_SAVED,
+	StateUndetermined: proofrelayv1.TransactionState_TRANSACTION_STATE_SAVED,
+	StateCredited:     proofrelayv1.TransactionState_TRANSACTION_STATE_CREDITED,
+}
+
+// watchGateway follows one stream of gateway, and reports whether a quorum must be asked next.
+func (w *waiter) watchGateway(ctx context.Context, gateway *Endpoint) (needsQuorum bool) {
+	if w.signed != nil && !w.isIncluded() {
+		w.startBackupSubmission(ctx, gateway)
+	}
+	switch err := w.followStream(ctx, gateway); {
+	case err == nil || ctx.Err() != nil:
+		return false
+	case errors.Is(err, errUnprovenState):
+		w.ledger.pool.Demote(gateway)
+		return true
+	case errors.Is(err, errOverdue):
+		// One late block must not make every waiting wallet ask a quorum, so another gateway is tried first.
+		w.ledger.pool.Demote(gateway)
+		w.overdueCount++
+		return w.overdueCount%2 == 0
+	default:
+		w.ledger.pool.Suspend(gateway, err)
+		w.failureCount++
+		if w.failureCount%len(w.ledger.gateways) != 0 {
+			return false
+		}
+		// Every gateway has failed. A quorum also reveals a cause that no retry can fix.
+		return true
+	}
+}
+
+// followStream records each proven state until the wait is done, or returns why the stream ended earlier.
+func (w *waiter) followStream(ctx context.Context, gateway *Endpoint) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	heartbeatTimer := time.AfterFunc(heartbeatTimeout, func() { cancel(errNoHeartbeat) })
+	defer heartbeatTimer.Stop()
+	overdueTimer := time.AfterFunc(time.Until(w.overdueTime), func() { cancel(errOverdue) })
+	defer overdueTimer.Stop()
+
+	stream, err := watchMethod.newClient(gateway).CallServerStream(ctx, connect.NewRequest(w.buildWatchRequest()))
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	defer func() {
+		cancel(nil) // Close would otherwise read until the gateway ends the stream.
+		_ = stream.Close()
+	}()
+	for messageCount := 1; stream.Receive(); messageCount++ {
+		heartbeatTimer.Reset(requestTimeout)
+		overdueTimer.Reset(max(time.Until(w.overdueTime), overdueDelay))
+		if err := w.applyUpdate(ctx, gateway, stream.Msg()); err != nil {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+		if w.isDone() {
+			w.recordStreamedHeights(gateway, stream.Msg())
+			return nil
+		}
+		// The connection of an abandoned stream becomes idle only a moment after the next one has opened.
+		if messageCount <= 2 && (w.signed == nil || w.overdueCount+w.failureCount > 0) {
+			w.closeSpareConnections()
+		}
+		if !time.Now().Before(w.overdueTime) {
+			return errOverdue
+		}
+		heartbeatTimer.Reset(heartbeatTimeout)
+		overdueTimer.Reset(time.Until(w.overdueTime))
+	}
+	return cmp.Or(context.Cause(ctx), stream.Err(), errStreamEnded)
+}
+
+func (w *waiter) buildWatchRequest() *proofrelayv1.WatchTransactionRequest {
+	request := &proofrelayv1.WatchTransactionRequest{
+		LedgerId:   w.ledger.ID(),
+		KnownState: streamStates[w.status.State],
+		Until:      streamStates[w.options.Until],
+	}
+	if w.signed != nil && !w.isIncluded() {
+		request.Transaction = w.signed
+		return request
+	}
+	query := newAbsenceTally(w.ledger, w.reference).buildQuery()
+	request.Id = query.GetId()
+	request.FirstValidHeight = query.GetFirstValidHeight()
+	request.ValidUntilHeight = query.GetValidUntilHeight()
+	return request
+}
+
+func (w *waiter) applyUpdate(ctx context.Context, gateway *Endpoint, update *proofrelayv1.WatchTransactionResponse) error {
+	switch update.GetState() {
+	case proofrelayv1.TransactionState_TRANSACTION_STATE_UNSPECIFIED, proofrelayv1.TransactionState_TRANSACTION_STATE_UNKNOWN:
+		return nil
+	case proofrelayv1.TransactionState_TRANSACTION_STATE_PENDING:
+		if w.status.State == StateUnknown {
+			w.recordStatus(&Status{ID: w.reference.ID, State: StatePending, LastFailure: convertRejection(update.GetRejection())})
+		}
+		return nil
+	}
+	// A rejection, a non-inclusion and the result of a version 1 block have no transfer proof.
+	if len(update.GetProof()) == 0 {
+		return errUnprovenState
+	}
+	proven, err := w.ledger.verifyTransferProof(ctx, gateway, w.reference.ID, update.GetProof())
+	if err != nil {
+		return err
+	}
+	if status := newProvenStatus(proven.ProvenTransfer); !w.status.State.HasReached(status.State) {
+		if status.State == StateAcknowledged {
+			status.Credited = w.status.Credited
+		}
+		if status.State == StateAcknowledged && status.Credited.Height == 0 {
+			// The stream skipped the credit. Its block is optional, since the acknowledgement proves the outcome.
+			_ = w.ledger.counterparty.searchCredits(ctx, batchStatuses{status}, awaitQuorum)
+		}
+		w.recordStatus(status)
+	}
+	return nil
+}
+
+// recordStreamedHeights spares the balance query that usually follows a wait one request.
+func (w *waiter) recordStreamedHeights(gateway *Endpoint, update *proofrelayv1.WatchTransactionResponse) {
+	if len(w.ledger.gateways) < 2 {
+		return
+	}
+	now := time.Now()
+	w.ledger.streamedHeight.Store(&streamedHeight{gateway: gateway, height: update.GetSourceHeight(), receiveTime: now})
+	w.ledger.counterparty.streamedHeight.Store(
+		&streamedHeight{gateway: gateway.sibling, height: update.GetDestinationHeight(), receiveTime: now})
+}
