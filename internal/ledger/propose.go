@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math"
+	"slices"
 
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -27,16 +28,7 @@ type Proposal struct {
 // Propose builds and executes the next block, for which CheckVersion must pass. candidates.Relays may be in
 // any order, and candidates.Bundles are taken in order until the block is full. It does not modify candidates.
 func (s *State) Propose(candidates *Block, options ProposalOptions) *Proposal {
-	if options.OnPlan != nil {
-		// Transactions do not affect which relay messages apply, and a trial run only queues the credits.
-		trial := s.StartProposal(options)
-		trial.addRelays(candidates.Relays)
-		bundles := candidates.Bundles[:trial.countWholeBundles(candidates.Bundles)]
-		options.OnPlan(&Block{Proposer: candidates.Proposer, Relays: trial.relays, Bundles: bundles})
-	}
-	builder := s.StartProposal(options)
-	builder.AddBundles(candidates.Bundles)
-	return builder.Finish(candidates.Proposer, candidates.Relays)
+	return s.StartProposal(options).Complete(candidates)
 }
 
 // ProposalBuilder is Propose in steps, for a proposer that fixes its bundles during the slot. It is not safe for
@@ -81,6 +73,20 @@ func (b *ProposalBuilder) AddBundles(candidates []*Bundle) (included []*Bundle, 
 
 // HashChanges is like Execution.HashChanges.
 func (b *ProposalBuilder) HashChanges() { b.block.hashChanges() }
+
+// Complete calls ProposalOptions.OnPlan, adds the remaining candidates, and returns the block.
+func (b *ProposalBuilder) Complete(candidates *Block) *Proposal {
+	if options := b.budget.options; options.OnPlan != nil {
+		// Transactions do not affect which relay messages apply, and a trial run only queues the credits.
+		trial := b.block.base.StartProposal(options)
+		trial.addRelays(candidates.Relays)
+		bundles := slices.Concat(b.bundles, b.queuedBundles, candidates.Bundles)
+		bundles = bundles[:trial.countWholeBundles(bundles)]
+		options.OnPlan(&Block{Proposer: candidates.Proposer, Relays: trial.relays, Bundles: bundles})
+	}
+	b.AddBundles(candidates.Bundles)
+	return b.Finish(candidates.Proposer, candidates.Relays)
+}
 
 // Finish adds those of relays, which may be in any order, that apply and fit, and returns the block.
 func (b *ProposalBuilder) Finish(proposer protocol.Address, relays []*Relay) *Proposal {

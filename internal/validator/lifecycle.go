@@ -3,8 +3,6 @@ package validator
 import (
 	"context"
 	"errors"
-	"fmt"
-	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,8 +28,7 @@ var errBehind = errors.New("peers are several heights ahead")
 // error requires the process to stop.
 func (n *node) followLedger(ctx context.Context) error {
 	if err := n.replica.RecoverState(ctx); err != nil {
-		return fmt.Errorf("%w; if no peer that is down has the missing data, move %s away and start again", err,
-			filepath.Join(n.config.DataDirectory, storeDirectory))
+		return n.store.AddRecoveryStep(err)
 	}
 	syncer := catchup.NewSyncer(catchup.Options{
 		Genesis: n.genesis, Mesh: n.mesh, PeerCount: len(n.config.Peers),

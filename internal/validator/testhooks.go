@@ -64,8 +64,8 @@ type alteredProposer struct {
 	node *node
 }
 
-func (p alteredProposer) BuildProposal(ctx context.Context, proposal consensus.Proposal, maxBytes int) ([][]byte, error) {
-	items, err := p.Application.BuildProposal(ctx, proposal, maxBytes)
+func (p alteredProposer) BuildProposal(ctx context.Context, proposal consensus.Proposal) ([][]byte, error) {
+	items, err := p.Application.BuildProposal(ctx, proposal)
 	if err != nil {
 		return nil, err
 	}

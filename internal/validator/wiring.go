@@ -76,7 +76,7 @@ func (n *node) openLedger() error {
 		Mesh: n.mesh, IsExpectedProposer: n.chain.IsExpectedProposer, Now: n.clock.Now,
 		Retention: n.config.HistoryRetention.Duration, Logger: n.logger, Registerer: n.registry,
 	})
-	n.services = append(n.services, n.mempool.Run, n.relays.Run, n.replica.WriteCheckpoints, n.replica.ExecutePreviews)
+	n.services = append(n.services, n.mempool.Run, n.relays.Run, n.replica.Run)
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
@@ -20,8 +21,11 @@ var ErrUnavailable = errors.New("body is unavailable")
 // ResolveProposal returns the prepared block of items, with every transaction signature verified.
 // It asks peers for missing bodies, proposer first, until ctx ends; a deadline on ctx makes a
 // proposer that withholds a body lose its round.
-func (c *Cache) ResolveProposal(ctx context.Context, items *ledger.BlockItems, proposer protocol.Address) (*ledger.Block, error) {
-	return (&resolution{Cache: c, proposer: proposer}).resolveItems(ctx, items)
+// It starts the verification of at most maxSignatures signatures.
+func (c *Cache) ResolveProposal(
+	ctx context.Context, items *ledger.BlockItems, proposer protocol.Address, maxSignatures int,
+) (*ledger.Block, error) {
+	return (&resolution{Cache: c, proposer: proposer, maxSignatures: maxSignatures}).resolveItems(ctx, items)
 }
 
 // ResolveFinalized is ResolveProposal for a block that a quorum has committed. It does not verify
@@ -35,6 +39,9 @@ type resolution struct {
 	*Cache
 	proposer    protocol.Address
 	isFinalized bool
+
+	maxSignatures  int
+	signatureCount atomic.Int64
 }
 
 // lookupKey includes the kind because the same bytes could parse as both kinds of body.
@@ -135,6 +142,9 @@ func (r *resolution) prepareBody(target *lookup, body []byte, source string) (er
 		return fmt.Errorf("body %s: %w", target.reference.Digest, err)
 	}
 	if target.bundle != nil && !r.isFinalized {
+		if r.signatureCount.Add(int64(target.bundle.SignatureCount())) > int64(r.maxSignatures) {
+			return fmt.Errorf("bundles have more than %d signatures", r.maxSignatures)
+		}
 		target.bundle, target.verification = r.VerifyBundle(target.bundle)
 	}
 	return nil

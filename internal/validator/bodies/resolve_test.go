@@ -2,6 +2,7 @@ package bodies
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"slices"
 	"testing"
@@ -69,7 +70,7 @@ func (f *fixture) makeDurable(cache *Cache) {
 func (f *fixture) resolveProposal(items *ledger.BlockItems, timeout time.Duration) (*ledger.Block, error) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), timeout)
 	defer cancel()
-	return f.local.ResolveProposal(ctx, items, f.block.Proposer)
+	return f.local.ResolveProposal(ctx, items, f.block.Proposer, math.MaxInt)
 }
 
 // requireResolved requires that the local cache resolves the block to the right bytes.
@@ -232,4 +233,12 @@ func FuzzFetchMessages(fuzzer *testing.F) {
 			}
 		}
 	})
+}
+
+func TestSignaturesBeyondTheLimitAreNotVerified(t *testing.T) {
+	f := newFixture(t)
+	_, err := f.local.ResolveProposal(t.Context(), f.buildItems(true), f.block.Proposer, 1)
+	require.ErrorContains(t, err, "more than 1 signatures")
+	require.Zero(t, f.local.verifier.Backlog())
+	require.Zero(t, f.local.verifier.VerifiedCount())
 }

@@ -44,7 +44,7 @@ func newProposal(height int64, blockTime time.Time, proposerAddress []byte, item
 
 func (a *abciAdapter) PrepareProposal(_ context.Context, request *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	proposal := newProposal(request.Height, request.Time, request.ProposerAddress, nil)
-	items, err := a.application.BuildProposal(a.ctx, proposal, int(request.MaxTxBytes))
+	items, err := a.application.BuildProposal(a.ctx, proposal)
 	return &abci.ResponsePrepareProposal{Txs: items}, err
 }
 

@@ -51,8 +51,8 @@ type Outcome struct {
 // Application is the replicated state machine. Its methods are never called concurrently. An error
 // stops the engine, which returns it.
 type Application interface {
-	// BuildProposal returns the items of a new block. Their protobuf size must not exceed maxBytes.
-	BuildProposal(ctx context.Context, proposal Proposal, maxBytes int) ([][]byte, error)
+	// BuildProposal returns the items of a new block. It must fit EngineOptions.GetMaxBlockBytes.
+	BuildProposal(ctx context.Context, proposal Proposal) ([][]byte, error)
 	// CheckProposal reports whether the validator may prevote for proposal.
 	CheckProposal(ctx context.Context, proposal Proposal) (bool, error)
 	// FinalizeBlock executes decision and makes it durable. It is called without a preceding

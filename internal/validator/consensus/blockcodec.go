@@ -9,12 +9,11 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const (
-	// MaxBlockItems bounds the decoding of a block. The application applies the exact limits.
-	MaxBlockItems = 1 << 17
 	// maxHeaderBytes exceeds types.MaxHeaderBytes.
 	maxHeaderBytes = 1 << 10
 	// A commit and a validator set have one field per validator, and up to three others.
@@ -81,7 +80,7 @@ func checkBlockShape(encoded []byte) error {
 		return fmt.Errorf("block has %d bytes of evidence, expected 0", len(fields[evidenceField]))
 	}
 	return errors.Join(
-		checkFieldCount("data", fields[dataField], MaxBlockItems),
+		checkFieldCount("data", fields[dataField], ledger.MaxBlockItems),
 		checkFieldCount("last_commit", fields[lastCommitField], maxPerValidatorFields),
 	)
 }

@@ -203,8 +203,8 @@ func (e *engine) isPresent(publicKey ed25519.PublicKey, height int64) bool {
 		e.options.IsResponsive(publicKey) && !e.probe.isOverdue(publicKey)
 }
 
-func (e *engine) BuildProposal(ctx context.Context, proposal Proposal, maxBytes int) ([][]byte, error) {
-	items, err := e.options.Application.BuildProposal(ctx, proposal, maxBytes)
+func (e *engine) BuildProposal(ctx context.Context, proposal Proposal) ([][]byte, error) {
+	items, err := e.options.Application.BuildProposal(ctx, proposal)
 	return items, e.stopOnError(err)
 }
 

@@ -29,14 +29,16 @@ const (
 	TypeSnapshotChunk
 	// TypeProposalPreview is a one-way message that lists the items of the sender's next proposal.
 	TypeProposalPreview
+	// TypeBundleOrder is a one-way message that lists further bundles of the sender's next proposal.
+	TypeBundleOrder
 )
 
 // Requests for the history of a finalized block.
 const (
-// TypeEventList requests a block's signed header and the hashes of its events.
-TypeEventList MessageType = iota + 20
-// TypeEventBodies requests consecutive event bodies of a block.
-TypeEventBodies
+	// TypeEventList requests a block's signed header and the hashes of its events.
+	TypeEventList MessageType = iota + 20
+	// TypeEventBodies requests consecutive event bodies of a block.
+	TypeEventBodies
 )
 
 // trafficClass identifies one of the connections between two peers. Separate TCP connections keep a small
@@ -74,8 +76,9 @@ var typeSpecs = map[MessageType]typeSpec{
 	TypeHeaderFetch:       {"header_fetch", classFetch, 64 * kibibyte, 16 * mebibyte},
 	TypeBlockChunk:        {"block_chunk", classFetch, 64 * kibibyte, 16 * mebibyte},
 	TypeProposalPreview:   {"proposal_preview", classFetch, 16 * mebibyte, 0},
-TypeEventList: {"event_list", classFetch, kibibyte, 16 * mebibyte},
-TypeEventBodies: {"event_bodies", classFetch, kibibyte, 16 * mebibyte},
+	TypeEventList:         {"event_list", classFetch, kibibyte, 16 * mebibyte},
+	TypeEventBodies:       {"event_bodies", classFetch, kibibyte, 16 * mebibyte},
+	TypeBundleOrder:       {"bundle_order", classBundles, 2 * mebibyte, 0},
 	TypeSnapshotChunk:     {"snapshot_chunk", classFetch, 64 * kibibyte, 16 * mebibyte},
 }
 

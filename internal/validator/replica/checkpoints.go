@@ -84,8 +84,8 @@ func (c *checkpointer) writeCheckpoint(ctx context.Context, state *ledger.State)
 	})
 }
 
-// WriteCheckpoints writes checkpoints as they become due, until ctx ends.
-func (r *Replica) WriteCheckpoints(ctx context.Context) error {
+// writeCheckpoints writes checkpoints as they become due, until ctx ends.
+func (r *Replica) writeCheckpoints(ctx context.Context) error {
 	for {
 		select {
 		case state := <-r.checkpoints.requests:

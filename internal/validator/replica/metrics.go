@@ -23,6 +23,7 @@ type metrics struct {
 
 	rejectedProposals prometheus.Counter
 	adoptedPreviews   prometheus.Counter
+	adoptedBundles    prometheus.Counter
 	transactions      *prometheus.CounterVec
 	packets           *prometheus.CounterVec
 	state             *stateCollector
@@ -40,6 +41,9 @@ func newMetrics(options Options) *metrics {
 		}),
 		adoptedPreviews: factory.NewCounter(prometheus.CounterOpts{
 			Name: "proofrelay_adopted_previews_total", Help: "Proposals that were executed ahead, from the proposer's preview.",
+		}),
+		adoptedBundles: factory.NewCounter(prometheus.CounterOpts{
+			Name: "proofrelay_adopted_bundles_total", Help: "Bundles of others' proposals that were executed before the slot.",
 		}),
 		transactions: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "proofrelay_finalized_transactions_total", Help: "User transactions in finalized blocks.",

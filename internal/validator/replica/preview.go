@@ -12,9 +12,6 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// maxPreviewItems bounds decoding. ledger.DecodeItems then applies the exact limits.
-const maxPreviewItems = 1 << 17
-
 // preview is the block that a proposer is about to execute. A proposal needs its trailer, so the
 // other validators could otherwise start only when the proposer has finished; with a preview, all
 // execute at the same time. It is only a hint: it passes the same checks as a proposal, and its
@@ -67,8 +64,8 @@ func (r *Replica) receivePreview(from peer.ID, payload []byte) {
 	}
 }
 
-// ExecutePreviews executes the previews of other validators' proposals until ctx ends.
-func (r *Replica) ExecutePreviews(ctx context.Context) error {
+// executePreviews executes the previews of other validators' proposals until ctx ends.
+func (r *Replica) executePreviews(ctx context.Context) error {
 	for {
 		select {
 		case received := <-r.previews.requests:
@@ -86,7 +83,7 @@ func (r *Replica) executePreview(ctx context.Context, received *preview) (err er
 	defer close(received.finished)
 	ctx, cancel := context.WithTimeout(ctx, proposalFetchTimeout)
 	defer cancel()
-	if resolved, rejection := resolveItems(ctx, received.parent, received.proposal, r.options.Bodies.ResolveProposal); rejection == nil {
+	if resolved, rejection := resolveItems(ctx, received.parent, received.proposal, r.newProposalResolver(received.parent)); rejection == nil {
 		waitForSync := r.startBodySync(resolved.block)
 		if result, rejection := r.computeResult(received.parent, resolved.block); rejection == nil {
 			received.block, received.result = resolved.block, result
@@ -134,7 +131,7 @@ func encodePreview(height uint64, items [][]byte) []byte {
 
 func decodePreview(encoded []byte) (consensus.Proposal, error) {
 	reader := protocol.NewReader(encoded)
-	proposal := consensus.Proposal{Height: reader.ReadUvarint("height"), Items: make([][]byte, reader.ReadCount("items", maxPreviewItems))}
+	proposal := consensus.Proposal{Height: reader.ReadUvarint("height"), Items: make([][]byte, reader.ReadCount("items", ledger.MaxBlockItems))}
 	for index := range proposal.Items {
 		proposal.Items[index] = reader.ReadBytes("item", len(encoded))
 	}

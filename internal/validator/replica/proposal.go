@@ -39,17 +39,17 @@ type execution struct {
 }
 
 // BuildProposal implements consensus.Application.
-func (r *Replica) BuildProposal(_ context.Context, proposal consensus.Proposal, maxBytes int) ([][]byte, error) {
+func (r *Replica) BuildProposal(_ context.Context, proposal consensus.Proposal) ([][]byte, error) {
 	defer r.metrics.proposal.ObserveSince(time.Now())
 	if err := r.state.CheckVersion(); err != nil {
 		return nil, err
 	}
-	candidates := &ledger.Block{
+	started := r.drafts.takeDraft(r.state)
+	built := started.builder.Complete(&ledger.Block{
 		Proposer: proposal.Proposer,
 		Relays:   r.options.RelayPool.ListCandidates(r.state),
-		Bundles:  r.options.Mempool.ListCandidates(),
-	}
-	built := r.state.Propose(candidates, ledger.ProposalOptions{MaxBytes: int64(min(maxBytes, maxItemBytes)), OnPlan: r.broadcastPreview})
+		Bundles:  started.omitConsumed(r.options.Mempool.ListCandidates()),
+	})
 	// No peer has these bodies, so each will ask for them as soon as it has the proposal.
 	for _, repacked := range built.RepackedBundles {
 		r.options.Bodies.AddBundle(repacked)
@@ -107,7 +107,7 @@ func (r *Replica) resolveProposal(ctx context.Context, proposal consensus.Propos
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(1+r.fetchTimeoutCount)*proposalFetchTimeout)
 	defer cancel()
-	resolved, err := resolveItems(ctx, r.state, proposal, r.options.Bodies.ResolveProposal)
+	resolved, err := resolveItems(ctx, r.state, proposal, r.newProposalResolver(r.state))
 	if errors.Is(err, bodies.ErrUnavailable) {
 		r.fetchTimeoutCount++
 	}
@@ -115,6 +115,12 @@ func (r *Replica) resolveProposal(ctx context.Context, proposal consensus.Propos
 }
 
 type bodyResolver func(context.Context, *ledger.BlockItems, protocol.Address) (*ledger.Block, error)
+
+func (r *Replica) newProposalResolver(parent *ledger.State) bodyResolver {
+	return func(ctx context.Context, items *ledger.BlockItems, proposer protocol.Address) (*ledger.Block, error) {
+		return r.options.Bodies.ResolveProposal(ctx, items, proposer, parent.Limits().MaxSignatures)
+	}
+}
 
 func resolveItems(ctx context.Context, parent *ledger.State, proposal consensus.Proposal, resolveBodies bodyResolver) (*execution, error) {
 	items, err := ledger.DecodeItems(proposal.Items)
@@ -147,7 +153,15 @@ func (r *Replica) executeBlock(resolved *execution) error {
 
 func (r *Replica) computeResult(parent *ledger.State, block *ledger.Block) (*ledger.Result, error) {
 	defer r.metrics.execution.ObserveSince(time.Now())
-	return parent.Execute(block)
+	started, bundleCount := r.prefix.Load().takeExecution(parent, block)
+	if started == nil {
+		return parent.Execute(block)
+	}
+	r.metrics.adoptedBundles.Add(float64(bundleCount))
+	if err := started.AddBundles(block.Bundles[bundleCount:]); err != nil {
+		return nil, err
+	}
+	return started.Finish(block.Proposer, block.Relays)
 }
 
 func (r *Replica) cacheExecution(executed *execution) {

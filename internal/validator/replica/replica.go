@@ -5,6 +5,10 @@
 //
 //	resolve bodies -> execute, and sync bodies -> prevote -> append to the block log -> publish
 //
+// Most of the execution precedes the proposal. During the slot the next proposer fixes and announces its
+// bundles (draft.go), and the others execute them (prefix.go). At the slot it announces the whole block
+// before it executes the rest (preview.go). Both are hints: a result is used only for the same items.
+//
 // Invariants:
 //   - A validator prevotes only for a block whose bodies are on its disk and whose trailer equals
 //     the result of its own execution.
@@ -16,9 +20,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/ledger"
@@ -68,13 +74,17 @@ type Options struct {
 	Registerer prometheus.Registerer
 }
 
-// Replica implements consensus.Application. Only WriteCheckpoints and ExecutePreviews may run
-// concurrently with its other methods, and RecoverState must precede them.
+// Replica implements consensus.Application. Only Run and GetMaxBlockBytes may be concurrent with its
+// other methods, and RecoverState must precede those.
 type Replica struct {
 	options     Options
 	metrics     *metrics
 	checkpoints *checkpointer
 	previews    previewSlot
+	drafts      draftSlot
+	// prefix is the latest accepted bundle order, or nil. prefixUpdates wakes executeBundleOrders.
+	prefix        atomic.Pointer[prefixExecution]
+	prefixUpdates chan struct{}
 
 	state *ledger.State
 	// executions holds the latest valid proposals for the next height, oldest first.
@@ -83,12 +93,26 @@ type Replica struct {
 	fetchTimeoutCount int
 }
 
-// New returns a replica without a state, and registers its handler of peer.TypeProposalPreview.
+// New returns a replica without a state, and registers its handlers on options.Mesh.
 func New(options Options) *Replica {
 	r := &Replica{options: options, metrics: newMetrics(options), checkpoints: newCheckpointer(options)}
 	r.previews.requests = make(chan *preview)
+	r.drafts.options = ledger.ProposalOptions{MaxBytes: maxItemBytes, OnPlan: r.broadcastPreview}
+	r.prefixUpdates = make(chan struct{}, 1)
+	options.Mesh.HandleMessage(peer.TypeBundleOrder, r.receiveBundleOrder)
 	options.Mesh.HandleMessage(peer.TypeProposalPreview, r.receivePreview)
 	return r
+}
+
+// Run writes checkpoints and executes blocks ahead of their proposals, until ctx ends or an I/O error.
+func (r *Replica) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, runTask := range []func(context.Context) error{
+		r.writeCheckpoints, r.executePreviews, r.draftProposals, r.executeBundleOrders,
+	} {
+		group.Go(func() error { return runTask(ctx) })
+	}
+	return group.Wait()
 }
 
 // Height returns the latest finalized height.
@@ -172,6 +196,10 @@ func (r *Replica) publishState(logged *store.Block, state *ledger.State) {
 	r.executions = nil
 	r.fetchTimeoutCount = 0
 	r.previews.clearPreview()
+	r.drafts.discardThrough(state.Height())
+	if obsolete := r.prefix.Swap(nil); obsolete != nil {
+		obsolete.cancel()
+	}
 	r.metrics.state.latestCommit.Store(observeCommit(logged.Time))
 	r.options.Tip.Publish(&chain.Block{Height: logged.Height, Time: logged.Time, SignedHeader: logged.SignedHeader, State: state})
 }

@@ -1,0 +1,124 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// The last step of a draft precedes the slot by an eighth of the block interval, but at most by
+// maxDraftLead. The earlier steps are twice that far apart.
+const maxDraftLead = 500 * time.Millisecond
+
+// draft is the local validator's next proposal, to which it adds bundles during the slot.
+type draft struct {
+	parent  *ledger.State
+	builder *ledger.ProposalBuilder
+	// consumed holds the digests of the candidates that builder has executed.
+	consumed      map[protocol.Hash]bool
+	includedCount int
+}
+
+func (d *draft) omitConsumed(candidates []*ledger.Bundle) []*ledger.Bundle {
+	return slices.DeleteFunc(candidates, func(bundle *ledger.Bundle) bool { return d.consumed[bundle.Reference.Digest] })
+}
+
+// draftSlot passes a draft from draftProposals to BuildProposal.
+type draftSlot struct {
+	options ledger.ProposalOptions
+
+	// mutex is held for a whole step, so BuildProposal never gets a builder that is in use.
+	mutex   sync.Mutex
+	current *draft
+	// closedHeight is the latest height that needs no more drafting.
+	closedHeight uint64
+}
+
+// openDraft returns the draft on top of parent, which it starts if necessary. It requires s.mutex.
+func (s *draftSlot) openDraft(parent *ledger.State) *draft {
+	if s.current == nil || s.current.parent != parent {
+		s.current = &draft{parent: parent, builder: parent.StartProposal(s.options), consumed: map[protocol.Hash]bool{}}
+	}
+	return s.current
+}
+
+// takeDraft ends the drafting on top of parent, and gives the result to the caller.
+func (s *draftSlot) takeDraft(parent *ledger.State) *draft {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	taken := s.openDraft(parent)
+	s.current = nil
+	s.closedHeight = parent.Height() + 1
+	return taken
+}
+
+// discardThrough releases a draft whose height another validator's proposal has finalized.
+func (s *draftSlot) discardThrough(height uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.current = nil
+	s.closedHeight = height
+}
+
+// draftProposals runs the steps of each slot that ends with a local proposal, until ctx ends.
+func (r *Replica) draftProposals(ctx context.Context) error {
+	schedule := r.options.Genesis.Schedule
+	lead := min(schedule.BlockInterval/8, maxDraftLead)
+	for {
+		now := r.options.Now()
+		untilLastStep := schedule.GetNextSlotTime(now.Add(lead)).Sub(now) - lead
+		if err := poll.Sleep(ctx, untilLastStep%(2*lead)); err != nil {
+			return err
+		}
+		if r.options.IsExpectedProposer(protocol.PublicKey(r.options.Mesh.LocalID())) {
+			r.extendDraft(r.options.Tip.Latest().State, untilLastStep < 2*lead)
+		}
+	}
+}
+
+// extendDraft executes the pool's new bundles, and announces those that the block has gained.
+func (r *Replica) extendDraft(parent *ledger.State, isLastStep bool) {
+	r.drafts.mutex.Lock()
+	defer r.drafts.mutex.Unlock()
+	// A version 1 block executes its relay messages first, and those arrive last.
+	if parent.Version() == protocol.Version1 || parent.CheckVersion() != nil || parent.Height() < r.drafts.closedHeight {
+		return
+	}
+	candidates := r.options.Mempool.ListCandidates()
+	// A draft takes bundles in order of arrival. The last quarter of a block is left to the pool's fair
+	// order at the slot, so that an early flood cannot keep later transactions out.
+	var transactionCount int
+	for _, candidate := range candidates {
+		transactionCount += len(candidate.Transactions)
+	}
+	if transactionCount > parent.Limits().MaxTransactions*3/4 {
+		return
+	}
+	current := r.drafts.openDraft(parent)
+	candidates = current.omitConsumed(candidates)
+	included, consumedCount := current.builder.AddBundles(candidates)
+	for _, consumed := range candidates[:consumedCount] {
+		current.consumed[consumed.Reference.Digest] = true
+	}
+	order := bundleOrder{height: parent.Height() + 1, firstIndex: uint64(current.includedCount), isLast: isLastStep}
+	for _, bundle := range included {
+		if !current.consumed[bundle.Reference.Digest] {
+			r.options.Bodies.AddBundle(bundle) // It is repacked, so peers will fetch it.
+		}
+		order.references = append(order.references, bundle.Reference)
+	}
+	current.includedCount += len(included)
+	if current.includedCount == 0 {
+		return
+	}
+	r.options.Mesh.Broadcast(peer.TypeBundleOrder, order.encode())
+	if isLastStep {
+		current.builder.HashChanges()
+	}
+}

@@ -1,0 +1,193 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// bundleOrder announces the bundles of the sender's proposal at height, from firstIndex on.
+type bundleOrder struct {
+	height     uint64
+	firstIndex uint64
+	// isLast is set if no other order precedes the slot.
+	isLast     bool
+	references []protocol.BodyReference
+}
+
+func (o bundleOrder) encode() []byte {
+	buffer := protocol.AppendUvarint(protocol.AppendUvarint(nil, o.height), o.firstIndex)
+	buffer = protocol.AppendUvarint(protocol.AppendBool(buffer, o.isLast), uint64(len(o.references)))
+	for _, reference := range o.references {
+		buffer = protocol.AppendUvarint(append(buffer, reference.Digest[:]...), uint64(reference.Size))
+	}
+	return buffer
+}
+
+func decodeBundleOrder(encoded []byte) (bundleOrder, error) {
+	reader := protocol.NewReader(encoded)
+	order := bundleOrder{
+		height:     reader.ReadUvarint("height"),
+		firstIndex: reader.ReadUvarint("first_index"),
+		isLast:     reader.ReadBool("is_last"),
+		references: make([]protocol.BodyReference, reader.ReadCount("references", ledger.MaxBlockBundles)),
+	}
+	for index := range order.references {
+		digest := reader.ReadHash("digest")
+		size := reader.ReadUvarint("size")
+		if size == 0 || size > protocol.MaxBundleSize {
+			reader.Failf("size", "is %d, expected 1 to %d", size, protocol.MaxBundleSize)
+			break
+		}
+		order.references[index] = protocol.BodyReference{Digest: digest, Size: int(size)}
+	}
+	return order, reader.Finish()
+}
+
+// maxOrdersPerProposal exceeds the steps of a draft for block intervals of up to two minutes.
+const maxOrdersPerProposal = 128
+
+// prefixExecution executes the bundles that another validator has announced for its proposal. All its
+// orders together must fit the limits of one block, so a lie costs at most what an invalid proposal does.
+type prefixExecution struct {
+	parent   *ledger.State
+	proposer protocol.Address
+	// lifetime ends once the execution is taken, invalid or obsolete.
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	orderMutex sync.Mutex
+	orderCount int
+	announced  []protocol.BlockItem
+	isComplete bool
+
+	// executionMutex is held while bundles execute. Only executeBundleOrders appends to executed.
+	executionMutex sync.Mutex
+	execution      *ledger.Execution
+	executed       []*ledger.Bundle
+
+	// isFinished is used only by executeBundleOrders.
+	isFinished bool
+}
+
+// receiveBundleOrder accepts one sequence of orders from the validator whose turn it is.
+func (r *Replica) receiveBundleOrder(from peer.ID, payload []byte) {
+	tip := r.options.Tip.Latest()
+	if tip == nil || !r.options.IsExpectedProposer(protocol.PublicKey(from)) {
+		return
+	}
+	order, err := decodeBundleOrder(payload)
+	if err != nil || order.height != tip.Height+1 {
+		return
+	}
+	prefix := r.prefix.Load()
+	if proposer := protocol.PublicKey(from).Address(); prefix == nil || prefix.parent != tip.State || prefix.proposer != proposer {
+		prefix = &prefixExecution{parent: tip.State, proposer: proposer}
+		prefix.lifetime, prefix.cancel = context.WithCancel(context.Background())
+		if replaced := r.prefix.Swap(prefix); replaced != nil {
+			replaced.cancel()
+		}
+	}
+	prefix.addOrder(order)
+	select {
+	case r.prefixUpdates <- struct{}{}:
+	default:
+	}
+}
+
+func (p *prefixExecution) addOrder(order bundleOrder) {
+	p.orderMutex.Lock()
+	defer p.orderMutex.Unlock()
+	p.orderCount++
+	if p.isComplete || p.orderCount > maxOrdersPerProposal || order.firstIndex != uint64(len(p.announced)) ||
+		len(p.announced)+len(order.references) > ledger.MaxBlockBundles {
+		return
+	}
+	p.isComplete = order.isLast
+	for _, reference := range order.references {
+		p.announced = append(p.announced, protocol.BlockItem{Kind: protocol.ItemBundle, Reference: reference})
+	}
+}
+
+// executeBundleOrders executes announced bundles until ctx ends.
+func (r *Replica) executeBundleOrders(ctx context.Context) error {
+	for {
+		select {
+		case <-r.prefixUpdates:
+		case <-ctx.Done():
+			return nil
+		}
+		// The check of the proposal reports an error again, if the proposal repeats the mistake.
+		if prefix := r.prefix.Load(); prefix != nil && !prefix.isFinished {
+			isComplete, err := r.extendPrefix(prefix)
+			prefix.isFinished = isComplete || err != nil
+		}
+	}
+}
+
+// extendPrefix executes the announced bundles that prefix has not yet executed.
+func (r *Replica) extendPrefix(prefix *prefixExecution) (isComplete bool, err error) {
+	prefix.orderMutex.Lock()
+	announced := prefix.announced
+	isComplete = prefix.isComplete
+	prefix.orderMutex.Unlock()
+	if len(announced) == len(prefix.executed) && !isComplete {
+		return false, nil
+	}
+	limits := prefix.parent.Limits()
+	if err := limits.CheckItems(&ledger.BlockItems{Bundles: announced}); err != nil {
+		return false, err
+	}
+	for _, bundle := range prefix.executed {
+		limits.MaxSignatures -= bundle.SignatureCount()
+	}
+	ctx, cancel := context.WithTimeout(prefix.lifetime, proposalFetchTimeout)
+	defer cancel()
+	added := &ledger.BlockItems{Bundles: announced[len(prefix.executed):]}
+	resolved, err := r.options.Bodies.ResolveProposal(ctx, added, prefix.proposer, limits.MaxSignatures)
+	if err != nil {
+		return false, err
+	}
+	return isComplete, prefix.executeBundles(resolved.Bundles, isComplete)
+}
+
+func (p *prefixExecution) executeBundles(bundles []*ledger.Bundle, isLast bool) error {
+	p.executionMutex.Lock()
+	defer p.executionMutex.Unlock()
+	if err := p.lifetime.Err(); err != nil {
+		return err
+	}
+	if p.execution == nil {
+		p.execution = p.parent.StartExecution()
+	}
+	if err := p.execution.AddBundles(bundles); err != nil {
+		p.cancel()
+		return err
+	}
+	p.executed = append(p.executed, bundles...)
+	if isLast {
+		p.execution.HashChanges()
+	}
+	return nil
+}
+
+// takeExecution returns an execution of the first bundleCount bundles of block, or nil. p may be nil.
+func (p *prefixExecution) takeExecution(parent *ledger.State, block *ledger.Block) (_ *ledger.Execution, bundleCount int) {
+	if p == nil || p.parent != parent || p.proposer != block.Proposer {
+		return nil, 0
+	}
+	p.executionMutex.Lock()
+	defer p.executionMutex.Unlock()
+	defer p.cancel()
+	bundleCount = len(p.executed)
+	isSameBundle := func(left, right *ledger.Bundle) bool { return left.Reference == right.Reference }
+	if p.lifetime.Err() != nil || bundleCount > len(block.Bundles) ||
+		!slices.EqualFunc(p.executed, block.Bundles[:bundleCount], isSameBundle) {
+		return nil, 0
+	}
+	return p.execution, bundleCount
+}
