@@ -1,9 +1,13 @@
 package consensus
 
 import (
+	"slices"
+	"sync"
 	"time"
 
+	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/p2p"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 )
 
 const (
@@ -25,7 +29,47 @@ const (
 // now wait. Liveness is unaffected: gossip runs for as long as a height stays undecided.
 type gossipScheduler struct {
 	p2p.Reactor
-	pacer *pacer
+	pacer         *pacer
+	announcements voteAnnouncements
+}
+
+// voteAnnouncements is the switch as the reactor sees it. The reactor tells every peer about every vote
+// that it adds, which is cubic in the validators and serves only gossip. So these messages wait too.
+type voteAnnouncements struct {
+	p2p.Switcher
+	mutex   sync.Mutex
+	pending []*cmtcons.HasVote
+}
+
+// SetSwitch implements p2p.Reactor.
+func (s *gossipScheduler) SetSwitch(peers p2p.Switcher) {
+	s.announcements.Switcher = peers
+	s.Reactor.SetSwitch(&s.announcements)
+}
+
+// TryBroadcast implements p2p.Switcher.
+func (a *voteAnnouncements) TryBroadcast(envelope p2p.Envelope) {
+	announcement, isAnnouncement := envelope.Message.(*cmtcons.HasVote)
+	if !isAnnouncement {
+		a.Switcher.TryBroadcast(envelope)
+		return
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.pending = append(a.pending, announcement)
+}
+
+// takeDue drops the announcements of decided heights. It returns the others shortly before peers would
+// start to gossip those votes.
+func (a *voteAnnouncements) takeDue(current *pacedHeight) (due []*cmtcons.HasVote) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.pending = slices.DeleteFunc(a.pending, func(pending *cmtcons.HasVote) bool { return pending.Height < current.height })
+	if current.isActiveFor(gossipDelay - gossipInterval) {
+		due = a.pending
+		a.pending = nil
+	}
+	return due
 }
 
 // gossipPeer is a peer as only its gossip goroutines see it.
@@ -44,7 +88,11 @@ func (s *gossipScheduler) AddPeer(peer p2p.Peer) {
 
 // resumeDuePeers must be called every gossipInterval.
 func (s *gossipScheduler) resumeDuePeers(peers p2p.IPeerSet) {
+	announcements := s.announcements.takeDue(s.pacer.current.Load())
 	for _, peer := range peers.Copy() {
+		for _, announcement := range announcements {
+			peer.TrySend(p2p.Envelope{ChannelID: cmtconsensus.StateChannel, Message: announcement})
+		}
 		if wrapped, isAdded := peer.Get(gossipPeerKey).(*gossipPeer); isAdded && wrapped.needsGossip() {
 			// This is the only sender, so it never blocks.
 			for range cap(wrapped.wakeups) - len(wrapped.wakeups) {
