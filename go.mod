@@ -35,6 +35,8 @@ require (
 
 require github.com/mmcloughlin/avo v0.6.0
 
+require github.com/rs/cors v1.11.1
+
 require (
 	filippo.io/hpke v0.4.0 // indirect
 	github.com/DataDog/zstd v1.5.7 // indirect

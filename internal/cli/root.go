@@ -79,6 +79,7 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newGenesisCommand(),
 		newValidatorCommand(),
 		a.newRelayerCommand(),
+		a.newGatewayCommand(),
 		a.newExplorerCommand(),
 	)
 	addHelpGroup(root, "Move and track tokens:",

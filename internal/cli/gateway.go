@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"log/slog"
+	"net/netip"
+
+	"github.com/spf13/cobra"
+
+	"github.com/proofrelay/proofrelay/internal/gateway"
+	"github.com/proofrelay/proofrelay/internal/telemetry"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func (a *application) newGatewayCommand() *cobra.Command {
+	var options gateway.Options
+	var trustedProxies []string
+	var logLevel slog.Level
+	command := &cobra.Command{
+		Use:   "gateway --dir DIRECTORY --listen HOST:PORT",
+		Short: "Serve wallets and relayers from a verified index of both ledgers; this needs no key",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.TrustedProxies, err = parseTrustedProxies(trustedProxies); err != nil {
+				return err
+			}
+			if options.Network, err = a.loadNetwork(); err != nil {
+				return err
+			}
+			options.Logger = telemetry.NewLogger(a.stderr, logLevel)
+			return gateway.Run(command.Context(), options)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Directory, "dir", "", "`DIRECTORY` of the index; an empty one is filled from the network")
+	flags.StringVar(&options.ListenAddress, "listen", "", "serve the API on `HOST:PORT`")
+	flags.StringVar(&options.MetricsAddress, "metrics-address", "", "serve metrics and health checks on `HOST:PORT`")
+	flags.StringSliceVar(&options.Upstreams, "upstream", nil, "follow the gateway at `URL` instead of the validators; repeatable")
+	flags.DurationVar(&options.Retention, "retention", 0, "remove blocks older than `DURATION` (default: keep all)")
+	flags.StringSliceVar(&trustedProxies, "trusted-proxy", nil, "believe X-Forwarded-For from this IP address or `CIDR`; repeatable")
+	flags.StringVar(&options.TLSCertificateFile, "tls-certificate", "", "serve TLS with the PEM certificate chain in `FILE`")
+	flags.StringVar(&options.TLSKeyFile, "tls-key", "", "`FILE` with the PEM key of --tls-certificate")
+	flags.StringSliceVar(&options.CORSOrigins, "cors-origin", nil, "allow pages of only this `ORIGIN`; repeatable (default: all)")
+	flags.TextVar(&logLevel, "log-level", new(slog.LevelInfo), "`LEVEL`: debug, info, warn or error")
+	RequireFlags(command, "dir", "listen")
+	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
+	return command
+}
+
+func parseTrustedProxies(texts []string) (prefixes []netip.Prefix, err error) {
+	for _, text := range texts {
+		if address, err := netip.ParseAddr(text); err == nil {
+			prefixes = append(prefixes, netip.PrefixFrom(address, address.BitLen()))
+		} else if prefix, err := netip.ParsePrefix(text); err == nil {
+			prefixes = append(prefixes, prefix)
+		} else {
+			return nil, protocol.Rejectf(protocol.CodeInvalidField, "trusted-proxy", text, "expected an IP address or a range such as 10.0.0.0/8")
+		}
+	}
+	return prefixes, nil
+}

@@ -1,0 +1,188 @@
+// Package follow keeps an index up to date with a ledger.
+//
+// A few pollers wait for the next block at different endpoints, and the first that hears of it downloads
+// it, so a paused endpoint delays nothing. A follower that is far behind jumps to the tip, and the
+// backfill copies the skipped blocks afterwards, newest first.
+package follow
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/gateway/index"
+	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// maxCatchUpBlocks is the largest lag that is downloaded in order rather than left to the backfill.
+const maxCatchUpBlocks = 16
+
+// Observer receives every indexed block. Its functions must not block. The backfill calls them
+// concurrently and out of order, and may repeat a block.
+type Observer struct {
+	// OnOutcomes is called once the block's credits and settlements can be proven.
+	OnOutcomes func(block *index.Block)
+	// OnIndexed is called once every query sees the block.
+	OnIndexed func(block *index.Block)
+}
+
+// Options configures a Follower.
+type Options struct {
+	Source   *upstream.Source
+	Index    *index.Index
+	Observer Observer
+	// Retention is the age at which blocks may be removed. Zero keeps them forever.
+	Retention  time.Duration
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Tip is the latest followed block. It is immutable. Before the first block, only Replaced is set.
+type Tip struct {
+	Height  uint64
+	Header  *upstream.Header
+	Summary *protocol.BlockSummary
+	// SetChanges holds every header up to Height that changes the validator set, in order.
+	SetChanges []*upstream.Header
+	// Replaced is closed when there is a higher tip.
+	Replaced chan struct{}
+	// commitTime caches Header.CommitTime, which sorts the votes.
+	commitTime time.Time
+}
+
+// Follower is safe for concurrent use.
+type Follower struct {
+	Options
+	pool    *endpoints.Pool[*client.Endpoint]
+	reports *reportTable
+	metrics metrics
+
+	// tipMutex serializes the writers of tip.
+	tipMutex sync.Mutex
+	tip      atomic.Pointer[Tip]
+	// isIndexing is set while a verified block above the tip is being written.
+	isIndexing    atomic.Bool
+	downloadCount atomic.Int32
+	// unobtainable holds the heights that the backfill has given up for now.
+	unobtainable atomic.Pointer[eventlog.Ranges]
+}
+
+// New returns a Follower whose tip has height 0 until Run hears from the ledger.
+func New(options Options) *Follower {
+	all := options.Source.Endpoints()
+	f := &Follower{
+		Options: options,
+		pool:    endpoints.NewPool(all, endpoints.Options[*client.Endpoint]{StableOrder: true}),
+		reports: newReportTable(len(all)),
+	}
+	f.tip.Store(&Tip{Replaced: make(chan struct{})})
+	f.unobtainable.Store(new(eventlog.Ranges))
+	f.metrics = newMetrics(f)
+	return f
+}
+
+// GetTip returns the latest followed block.
+func (f *Follower) GetTip() *Tip { return f.tip.Load() }
+
+// Run follows the ledger until ctx ends. It returns an error only if the index fails.
+func (f *Follower) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for range min(pollerCount, len(f.Source.Endpoints())) {
+		group.Go(func() error {
+			f.runPoller(ctx, group)
+			return nil
+		})
+	}
+	group.Go(func() error { return f.maintainHistory(ctx) })
+	return group.Wait()
+}
+
+// advanceTip downloads blocks toward announcedHeight, which only endpoint vouches for. A failed download is
+// not an error, because the pollers start another.
+func (f *Follower) advanceTip(ctx context.Context, endpoint *client.Endpoint, announcedHeight uint64) error {
+	tip := f.GetTip()
+	if announcedHeight <= tip.Height {
+		return nil
+	}
+	firstHeight := tip.Height + 1
+	if tip.Height == 0 || announcedHeight-tip.Height > maxCatchUpBlocks {
+		firstHeight = announcedHeight
+	}
+	setChanges := tip.SetChanges
+	blocks, err := f.Source.DownloadBlocks(ctx, endpoint, firstHeight, int(announcedHeight-firstHeight)+1)
+	if err == nil && firstHeight > tip.Height+1 {
+		setChanges, err = f.Source.DownloadSetChanges(ctx, blocks[0].Header)
+	}
+	if err != nil {
+		f.Logger.Debug("block download failed", "height", firstHeight, "error", err.Error())
+		f.pool.Suspend(endpoint, err)
+		return nil
+	}
+	for _, block := range blocks {
+		if last := len(setChanges) - 1; block.Header.ChangesValidators() && (last < 0 || setChanges[last].Height() < block.Height()) {
+			setChanges = append(slices.Clip(setChanges), &upstream.Header{Header: block.Header, Encoded: block.EncodedHeader})
+		}
+		if err := f.publishBlock(block, setChanges); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// publishBlock indexes block and makes it the tip, unless another poller was faster.
+func (f *Follower) publishBlock(block *index.Block, setChanges []*upstream.Header) error {
+	f.tipMutex.Lock()
+	defer f.tipMutex.Unlock()
+	previous := f.GetTip()
+	if block.Height() <= previous.Height {
+		return nil
+	}
+	f.isIndexing.Store(true)
+	defer f.isIndexing.Store(false)
+	f.Source.RecordTip(block)
+	if err := f.indexBlocks([]*index.Block{block}); err != nil {
+		return err
+	}
+	tip := &Tip{
+		Height:     block.Height(),
+		Header:     &upstream.Header{Header: block.Header, Encoded: block.EncodedHeader},
+		SetChanges: setChanges,
+		Replaced:   make(chan struct{}),
+		commitTime: block.Header.CommitTime(),
+	}
+	for _, event := range block.Events {
+		if summary, ok := event.(*protocol.BlockSummary); ok {
+			tip.Summary = summary
+		}
+	}
+	f.tip.Store(tip)
+	close(previous.Replaced)
+	f.metrics.blockDelay.Observe(time.Since(tip.commitTime).Seconds())
+	return nil
+}
+
+func (f *Follower) indexBlocks(blocks []*index.Block) error {
+	err := f.Index.AddBlocks(blocks, func() {
+		for _, block := range blocks {
+			f.Observer.OnOutcomes(block)
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("index height %d of ledger %s: %w", blocks[0].Height(), f.Source.ID(), err)
+	}
+	for _, block := range blocks {
+		f.Observer.OnIndexed(block)
+	}
+	return nil
+}

@@ -1,0 +1,183 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/lightclient"
+)
+
+const (
+	// The backfill copies backfillWorkers windows of windowBlocks heights at a time.
+	backfillWorkers = 4
+	windowBlocks    = 32
+	// prunedRetryInterval is how often the backfill asks again for pruned heights, since an endpoint with a
+	// longer history may have been down.
+	prunedRetryInterval = time.Minute
+	downloadRetryDelay  = 500 * time.Millisecond
+	syncInterval        = time.Second
+	// sweepsPerRetention is the number of times that a key is read before it expires.
+	sweepsPerRetention = 10
+)
+
+// ListPendingHeights returns the heights that the backfill still expects to copy.
+func (f *Follower) ListPendingHeights() eventlog.Ranges {
+	pending := f.Index.GetRanges().Complement(eventlog.HeightRange{First: 1, Last: f.GetTip().Height})
+	for _, heights := range *f.unobtainable.Load() {
+		pending = pending.Subtract(heights)
+	}
+	return pending
+}
+
+// backfill copies missing heights and removes expired ones. One goroutine does both in turn, so that a sweep
+// never deletes keys of a block that is being added.
+type backfill struct {
+	*Follower
+	// mutex guards expiredHeight and the writers of Follower.unobtainable.
+	mutex sync.Mutex
+	// expiredHeight is the highest height that is known to be older than the retention period.
+	expiredHeight uint64
+}
+
+func (f *Follower) maintainHistory(ctx context.Context) error {
+	b := &backfill{Follower: f}
+	var sweptAt time.Time
+	for retriedAt := time.Now(); ctx.Err() == nil; {
+		tip := f.GetTip()
+		var err error
+		if f.Retention > 0 && time.Since(sweptAt) > f.Retention/sweepsPerRetention {
+			sweptAt = time.Now()
+			err = b.removeExpiredBlocks(ctx)
+		}
+		missing := f.ListPendingHeights()
+		if time.Since(retriedAt) > prunedRetryInterval {
+			retriedAt = time.Now()
+			missing = f.Index.GetRanges().Complement(eventlog.HeightRange{First: b.expiredHeight + 1, Last: tip.Height})
+		}
+		for _, gap := range slices.Backward(missing) {
+			if err == nil {
+				err = b.copyGap(ctx, gap)
+			}
+		}
+		if err = errors.Join(err, f.Index.Sync()); err != nil && ctx.Err() == nil {
+			return err
+		}
+		waitForReplacement(ctx, tip, syncInterval)
+	}
+	return nil
+}
+
+// copyGap copies gap from its end, until it reaches a height that is pruned upstream or expired.
+func (b *backfill) copyGap(ctx context.Context, gap eventlog.HeightRange) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(backfillWorkers)
+	var hasReachedEnd atomic.Bool
+	copyWindow := func(window eventlog.HeightRange) error {
+		lastMissing, err := b.copyWindow(ctx, window)
+		if lastMissing > 0 {
+			hasReachedEnd.Store(true)
+			b.markUnobtainable(eventlog.HeightRange{First: gap.First, Last: lastMissing})
+		}
+		return err
+	}
+	// One height comes first, so that a gap which is still pruned costs one request per endpoint.
+	if err := copyWindow(eventlog.HeightRange{First: gap.Last, Last: gap.Last}); err != nil {
+		return err
+	}
+	// A newer gap, from another jump of the tip, has the transfers that wallets wait for, and comes first.
+	isPreempted := func() bool {
+		pending := b.ListPendingHeights()
+		return len(pending) > 0 && pending[len(pending)-1].Last > gap.Last
+	}
+	for last := gap.Last - 1; last >= gap.First && !hasReachedEnd.Load() && ctx.Err() == nil && !isPreempted(); {
+		window := eventlog.HeightRange{First: last - min(last-gap.First, windowBlocks-1), Last: last}
+		group.Go(func() error { return copyWindow(window) })
+		last = window.First - 1
+	}
+	return group.Wait()
+}
+
+// copyWindow copies window. If the obtainable history starts within or after it, lastMissing is the
+// highest height that is not worth asking for.
+func (b *backfill) copyWindow(ctx context.Context, window eventlog.HeightRange) (lastMissing uint64, err error) {
+	for !window.IsEmpty() {
+		blocks, err := b.Source.DownloadBlocks(ctx, nil, window.First, int(window.Last-window.First)+1)
+		if errors.Is(err, client.ErrHistoryPruned) || errors.Is(err, lightclient.ErrUntrustedValidators) {
+			return b.bisectWindow(ctx, window)
+		}
+		if err != nil {
+			b.Logger.Debug("history download failed", "height", window.First, "error", err.Error())
+			if err := poll.Sleep(ctx, downloadRetryDelay); err != nil {
+				return 0, err
+			}
+			continue
+		}
+		if err := b.indexBlocks(blocks); err != nil {
+			return 0, err
+		}
+		if b.Retention > 0 && time.Since(blocks[0].Header.CommitTime()) > b.Retention {
+			lastMissing = window.First
+			b.recordExpiry(lastMissing)
+		}
+		window.First += uint64(len(blocks))
+	}
+	return lastMissing, nil
+}
+
+// bisectWindow is copyWindow for a window whose first height is pruned.
+func (b *backfill) bisectWindow(ctx context.Context, window eventlog.HeightRange) (lastMissing uint64, err error) {
+	if window.First == window.Last {
+		return window.Last, nil
+	}
+	middle := (window.First + window.Last) / 2
+	lastMissing, err = b.copyWindow(ctx, eventlog.HeightRange{First: middle + 1, Last: window.Last})
+	if lastMissing > 0 || err != nil {
+		return lastMissing, err
+	}
+	return b.bisectWindow(ctx, eventlog.HeightRange{First: window.First, Last: middle})
+}
+
+func (b *backfill) markUnobtainable(heights eventlog.HeightRange) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.unobtainable.Store(new(b.unobtainable.Load().Union(heights)))
+}
+
+func (b *backfill) recordExpiry(height uint64) {
+	b.markUnobtainable(eventlog.HeightRange{First: 1, Last: height})
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.expiredHeight = max(b.expiredHeight, height)
+}
+
+// removeExpiredBlocks keeps the latest block, however old it is.
+func (b *backfill) removeExpiredBlocks(ctx context.Context) error {
+	ranges := b.Index.GetRanges()
+	if len(ranges) == 0 {
+		return nil
+	}
+	var keptHeight uint64
+	for _, heights := range ranges {
+		firstRecent, err := b.Index.FindHeightByTime(heights, time.Now().Add(-b.Retention))
+		if err != nil {
+			return err
+		}
+		if firstRecent > heights.First {
+			keptHeight = min(firstRecent, ranges[len(ranges)-1].Last)
+		}
+	}
+	if keptHeight <= ranges[0].First {
+		return nil
+	}
+	b.recordExpiry(keptHeight - 1)
+	return b.Index.PruneBelow(ctx, keptHeight)
+}

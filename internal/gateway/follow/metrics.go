@@ -1,0 +1,45 @@
+package follow
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+)
+
+type metrics struct {
+	blockDelay prometheus.Histogram
+}
+
+func newMetrics(f *Follower) metrics {
+	factory := promauto.With(f.Registerer)
+	addGauge := func(name, help string, getValue func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)
+	}
+	addGauge("proofrelay_gateway_height", "The latest verified height.", func() float64 { return float64(f.GetTip().Height) })
+	addGauge("proofrelay_gateway_current", "1 while the gateway has the ledger's latest block.", func() float64 {
+		if f.CheckCurrent() != nil {
+			return 0
+		}
+		return 1
+	})
+	addGauge("proofrelay_gateway_indexed_blocks", "Blocks in the index.", func() float64 { return countHeights(f.Index.GetRanges()) })
+	addGauge("proofrelay_gateway_backfill_blocks", "Past blocks that remain to be copied.", func() float64 {
+		return countHeights(f.ListPendingHeights())
+	})
+	addGauge("proofrelay_gateway_disk_available_bytes", "Free space of the index's file system.", func() float64 {
+		return float64(f.Index.GetAvailableBytes())
+	})
+	return metrics{blockDelay: factory.NewHistogram(prometheus.HistogramOpts{
+		Name:    "proofrelay_gateway_block_delay_seconds",
+		Help:    "Time from a block's votes until the gateway has indexed it.",
+		Buckets: prometheus.ExponentialBuckets(0.01, 2, 12),
+	})}
+}
+
+func countHeights(ranges eventlog.Ranges) (count float64) {
+	for _, heights := range ranges {
+		count += float64(heights.Last - heights.First + 1)
+	}
+	return count
+}

@@ -1,0 +1,96 @@
+package follow
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/client"
+)
+
+const (
+	// contactTimeout is how long a gateway that is cut off keeps its wallets waiting.
+	contactTimeout = 2 * time.Second
+	// confirmationTimeout is how long a gateway may lag, for example while it indexes a very large block.
+	confirmationTimeout = 5 * time.Second
+	// blockGracePeriod is how long after its slot a block is overdue.
+	blockGracePeriod = time.Second
+)
+
+// endpointReport is what one endpoint's answers to WaitForBlock have shown.
+type endpointReport struct {
+	answeredAt time.Time
+	// confirmedAt is the time of the last answer that had no block above the gateway's tip.
+	confirmedAt    time.Time
+	recoveryHeight uint64
+}
+
+// reportTable combines the endpoints' reports, so that no single endpoint decides.
+type reportTable struct {
+	// quorumCount endpoints must confirm a tip.
+	quorumCount int
+	mutex       sync.Mutex
+	reports     map[*client.Endpoint]endpointReport
+	// combined is read by every waiting wallet every second, and so needs no lock.
+	combined atomic.Pointer[endpointReport]
+}
+
+func newReportTable(endpointCount int) *reportTable {
+	table := &reportTable{quorumCount: min(2, endpointCount), reports: map[*client.Endpoint]endpointReport{}}
+	table.combined.Store(new(endpointReport))
+	return table
+}
+
+func (t *reportTable) addReport(endpoint *client.Endpoint, answer *proofrelayv1.WaitForBlockResponse, tipHeight uint64, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	added := t.reports[endpoint]
+	added.answeredAt = now
+	added.recoveryHeight = answer.GetLightClient().GetRecoveryHeight()
+	if answer.GetHeight() <= tipHeight {
+		added.confirmedAt = now
+	}
+	t.reports[endpoint] = added
+
+	var confirmations []time.Time
+	var recoveryHeights []uint64
+	for _, report := range t.reports {
+		confirmations = append(confirmations, report.confirmedAt)
+		if now.Sub(report.answeredAt) < contactTimeout {
+			recoveryHeights = append(recoveryHeights, report.recoveryHeight)
+		}
+	}
+	slices.SortFunc(confirmations, time.Time.Compare)
+	slices.Sort(recoveryHeights)
+	combined := &endpointReport{answeredAt: now, recoveryHeight: recoveryHeights[(len(recoveryHeights)-1)/2]}
+	if len(confirmations) >= t.quorumCount {
+		combined.confirmedAt = confirmations[len(confirmations)-t.quorumCount]
+	}
+	t.combined.Store(combined)
+}
+
+// GetRecoveryHeight returns the median of the endpoints' unproven LightClientState.recovery_height.
+func (f *Follower) GetRecoveryHeight() uint64 { return f.reports.combined.Load().recoveryHeight }
+
+// isOverdue reports whether the schedule expects a block above tip by now.
+func (f *Follower) isOverdue(tip *Tip) bool {
+	return time.Since(f.Source.Schedule().GetNextSlotTime(tip.commitTime)) > blockGracePeriod
+}
+
+// CheckCurrent returns nil if the tip is the ledger's latest block: the schedule expects no later one, or
+// the ledger is stalled and its endpoints have none.
+func (f *Follower) CheckCurrent() error {
+	combined := f.reports.combined.Load()
+	tip := f.GetTip()
+	switch {
+	case time.Since(combined.answeredAt) > contactTimeout:
+		return fmt.Errorf("the gateway has had no answer from ledger %s within %s", f.Source.ID(), contactTimeout)
+	case time.Since(combined.confirmedAt) > confirmationTimeout && f.isOverdue(tip):
+		return fmt.Errorf("the gateway is catching up with ledger %s from height %d", f.Source.ID(), tip.Height)
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,223 @@
+package index
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/fileio/disk"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// directory describes a stored block without its event bodies. It is immutable.
+type directory struct {
+	header []byte
+	events []eventlog.EventInfo
+	// hasEntryTree is false for a version 1 block. entryTree leads to Trailer.EntriesRoot.
+	hasEntryTree bool
+	entryTree    protocol.MerkleTree
+}
+
+func newDirectoryCache() *eventlog.BlockCache[*directory] {
+	return eventlog.NewBlockCache[*directory]()
+}
+
+func encodeDirectory(header []byte, events []eventlog.EventInfo, entryHashes []protocol.Hash) []byte {
+	buffer := protocol.AppendUvarint(protocol.AppendBytes(nil, header), uint64(len(events)))
+	for index, event := range events {
+		buffer = append(append(append(buffer, byte(event.Kind)), event.BodyHash[:]...), entryHashes[index][:]...)
+		buffer = protocol.AppendBatchID(protocol.AppendUvarint(buffer, event.BodySize), event.BatchID)
+	}
+	return buffer
+}
+
+func decodeDirectory(encoded []byte) (*directory, error) {
+	reader := protocol.NewReader(encoded)
+	decoded := &directory{header: reader.ReadBytes("header", protocol.MaxHeaderSize)}
+	decoded.events = make([]eventlog.EventInfo, reader.ReadListCount("events", len(encoded), 2*protocol.HashSize))
+	entryHashes := make([]protocol.Hash, len(decoded.events))
+	for index := range decoded.events {
+		event := &decoded.events[index]
+		event.Kind = protocol.EventKind(reader.ReadUint8("kind"))
+		event.BodyHash = reader.ReadHash("body_hash")
+		entryHashes[index] = reader.ReadHash("entry_hash")
+		event.BodySize = reader.ReadUvarint("body_size")
+		event.BatchID = reader.ReadBatchID()
+	}
+	if decoded.hasEntryTree = len(entryHashes) > 0 && !entryHashes[0].IsZero(); decoded.hasEntryTree {
+		decoded.entryTree = protocol.NewMerkleTree(entryHashes)
+	}
+	return decoded, reader.Finish()
+}
+
+// findBatchSent returns the index of the BatchSent event of the batch id, or -1.
+func (d *directory) findBatchSent(id protocol.BatchID) int {
+	return slices.IndexFunc(d.events, func(event eventlog.EventInfo) bool {
+		return event.Kind == protocol.EventBatchSent && event.BatchID == id
+	})
+}
+
+// readBlockKey reads a key that exists if the block at height is stored.
+func (x *Index) readBlockKey(height uint64, key []byte) ([]byte, error) {
+	value, err := x.disk.Get(key)
+	if errors.Is(err, disk.ErrNotFound) {
+		return nil, x.describeMissingHeight(height)
+	}
+	return value, err
+}
+
+func (x *Index) describeMissingHeight(height uint64) error {
+	return fmt.Errorf("height %d of ledger %s is %w: the indexed heights are %s", height, x.ledgerID, eventlog.ErrPruned, x.GetRanges())
+}
+
+func (x *Index) loadDirectory(height uint64) (*directory, error) {
+	return x.directories.GetOrLoad(height, func() (*directory, int, error) {
+		encoded, err := x.readBlockKey(height, tableDirectory.EncodeKey(height))
+		if err != nil {
+			return nil, 0, err
+		}
+		decoded, err := decodeDirectory(encoded)
+		return decoded, len(decoded.events), err
+	})
+}
+
+func (x *Index) readEvent(position eventlog.EventPosition, kind protocol.EventKind) (protocol.Event, error) {
+	body, err := x.readBlockKey(position.Height, encodeBodyKey(position))
+	if err != nil {
+		return nil, err
+	}
+	return protocol.DecodeEvent(kind, body)
+}
+
+func readTypedEvent[E protocol.Event](x *Index, position eventlog.EventPosition) (typed E, err error) {
+	event, err := x.readEvent(position, typed.Kind())
+	if err != nil {
+		return typed, err
+	}
+	return event.(E), nil
+}
+
+// GetSignedHeader returns the encoded header at height. Like the other methods that take a height, it
+// returns eventlog.ErrPruned if that block is not stored.
+func (x *Index) GetSignedHeader(height uint64) ([]byte, error) {
+	block, err := x.loadDirectory(height)
+	if err != nil {
+		return nil, err
+	}
+	return block.header, nil
+}
+
+// ListEvents describes the events at height. The caller must not modify the result.
+func (x *Index) ListEvents(height uint64) ([]eventlog.EventInfo, error) {
+	block, err := x.loadDirectory(height)
+	if err != nil {
+		return nil, err
+	}
+	return block.events, nil
+}
+
+// ReadEventBodies returns the bodies of the given events, whose indexes are in the range of ListEvents.
+func (x *Index) ReadEventBodies(height uint64, eventIndexes []int) (bodies [][]byte, err error) {
+	bodies = make([][]byte, len(eventIndexes))
+	for index, eventIndex := range eventIndexes {
+		key := encodeBodyKey(eventlog.EventPosition{Height: height, EventIndex: eventIndex})
+		if bodies[index], err = x.readBlockKey(height, key); err != nil {
+			return nil, err
+		}
+	}
+	return bodies, nil
+}
+
+// ReadEvents returns the header at height and its decoded events of the given kinds, in order.
+func (x *Index) ReadEvents(height uint64, kinds ...protocol.EventKind) (*lightclient.Header, []protocol.Event, error) {
+	block, err := x.loadDirectory(height)
+	if err != nil {
+		return nil, nil, err
+	}
+	var events []protocol.Event
+	for eventIndex, info := range block.events {
+		if slices.Contains(kinds, info.Kind) {
+			event, err := x.readEvent(eventlog.EventPosition{Height: height, EventIndex: eventIndex}, info.Kind)
+			if err != nil {
+				return nil, nil, err
+			}
+			events = append(events, event)
+		}
+	}
+	header, err := lightclient.DecodeHeader(block.header)
+	return header, events, err
+}
+
+// blockStamp is a value of tableTime.
+type blockStamp struct {
+	time    time.Time
+	version protocol.Version
+}
+
+func (x *Index) readStamp(height uint64) (blockStamp, error) {
+	var milliseconds, version uint64
+	encoded, err := x.readBlockKey(height, tableTime.EncodeKey(height))
+	if err == nil {
+		err = disk.DecodeIntegers(encoded, &milliseconds, &version)
+	}
+	return blockStamp{time: time.UnixMilli(int64(milliseconds)).UTC(), version: protocol.Version(version)}, err
+}
+
+// FindHeightByTime returns the first of heights, which must be indexed, whose commit time is not before
+// instant, or heights.Last + 1.
+func (x *Index) FindHeightByTime(heights eventlog.HeightRange, instant time.Time) (uint64, error) {
+	for !heights.IsEmpty() {
+		middle := heights.First + (heights.Last-heights.First)/2
+		stamp, err := x.readStamp(middle)
+		if err != nil {
+			return 0, err
+		}
+		if stamp.time.Before(instant) {
+			heights.First = middle + 1
+		} else {
+			heights.Last = middle - 1
+		}
+	}
+	return heights.First, nil
+}
+
+type outcomeQuery struct {
+	kind       protocol.EventKind
+	batchID    protocol.BatchID
+	generation uint64
+}
+
+// findOutcomes returns the stored events of kind about the batch id, in ascending order. All the wallets
+// of a batch ask at the same moment, so the result is cached.
+func (x *Index) findOutcomes(kind protocol.EventKind, id protocol.BatchID) ([]eventlog.EventPosition, error) {
+	query := outcomeQuery{kind: kind, batchID: id, generation: x.outcomeGeneration.Load()}
+	positions, isCached := x.outcomes.Peek(query)
+	if isCached {
+		return positions, nil
+	}
+	start := tableOutcome.EncodeKey(uint64(kind), id.StreamID, id.BatchIndex)
+	end := tableOutcome.EncodeKey(uint64(kind), id.StreamID, id.BatchIndex, math.MaxUint64)
+	err := x.disk.Scan(start, end, func(key, _ []byte) (bool, error) {
+		var height, eventIndex uint64
+		err := disk.DecodeIntegers(key[len(start):], &height, &eventIndex)
+		positions = append(positions, eventlog.EventPosition{Height: height, EventIndex: int(eventIndex)})
+		return true, err
+	})
+	if err == nil {
+		x.outcomes.Add(query, positions)
+	}
+	return positions, err
+}
+
+// FindBatchEvents returns the events of kind about the batch id, and the heights that it searched.
+func (x *Index) FindBatchEvents(kind protocol.EventKind, id protocol.BatchID) ([]eventlog.EventPosition, eventlog.Ranges, error) {
+	searched := x.GetRanges()
+	positions, err := x.findOutcomes(kind, id)
+	searched = x.excludePruned(searched)
+	isUnsearched := func(position eventlog.EventPosition) bool { return !searched.Contains(position.Height) }
+	return slices.DeleteFunc(slices.Clone(positions), isUnsearched), searched, err
+}

@@ -1,0 +1,159 @@
+// Package index stores one ledger's verified blocks, and finds them by transaction, batch and address.
+//
+// Blocks arrive in any order, and every write is idempotent. Only the coverage record says which heights
+// are complete. It is written after their other keys, and the write-ahead log keeps that order, so a crash
+// loses at most a suffix of the work and never leaves a height that is covered but incomplete.
+package index
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/fileio/disk"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// formatVersion is the version of the tables below. Integers in keys are big-endian.
+const formatVersion = 1
+
+const (
+	// tableChange maps address, height, event index, entry index and kind to statement.Change's details.
+	tableChange disk.Table = 'a'
+	// tableBody maps height and event index to the event's body.
+	tableBody disk.Table = 'b'
+	// tableCoverage has one key, whose value is an encoded coverage.
+	tableCoverage disk.Table = 'c'
+	// tableDirectory maps a height to an encoded directory.
+	tableDirectory disk.Table = 'd'
+	// tableBatchTransactions maps source height and statement.BatchDigest to each packet's transaction ID.
+	tableBatchTransactions disk.Table = 'i'
+	// tableTime maps a height to its commit time in Unix milliseconds, and its protocol version.
+	tableTime disk.Table = 'm'
+	// tableOutcome has keys of event kind, stream ID, batch index, height and event index.
+	tableOutcome disk.Table = 'o'
+	// tableTransaction maps a prefix of a transaction ID to an encoded transactionLocation.
+	tableTransaction disk.Table = 't'
+)
+
+const (
+	// maxCachedEvents covers the batches that wallets wait for at 30,000 transfers/s, in about 300 MB.
+	maxCachedEvents   = 2048
+	maxCachedOutcomes = 8192
+	// maxOpenFiles leaves nearly all of the process's descriptors to connections.
+	maxOpenFiles = 400
+)
+
+// Index is safe for concurrent use.
+type Index struct {
+	disk         *disk.Disk
+	ledgerID     string
+	counterparty *Index
+
+	// coverageMutex serializes the writers of coverage.
+	coverageMutex sync.Mutex
+	coverage      atomic.Pointer[coverage]
+
+	directories *eventlog.BlockCache[*directory]
+	events      *lru.Cache[eventlog.EventPosition, func() (*provableEvent, error)]
+	outcomes    *lru.Cache[outcomeQuery, []eventlog.EventPosition]
+	// outcomeGeneration changes after every write to tableOutcome, which invalidates the cached outcomes.
+	outcomeGeneration atomic.Uint64
+}
+
+// OpenPair opens or creates the indexes of both ledgers of a network, in subdirectories of directory.
+func OpenPair(filesystem vfs.FS, directory string, route protocol.Route, logger *slog.Logger) (pair [2]*Index, err error) {
+	if pair[0], err = openIndex(filesystem, directory, route, logger); err != nil {
+		return pair, err
+	}
+	if pair[1], err = openIndex(filesystem, directory, route.Reverse(), logger); err != nil {
+		return pair, errors.Join(err, pair[0].Close())
+	}
+	pair[0].counterparty = pair[1]
+	pair[1].counterparty = pair[0]
+	return pair, nil
+}
+
+func openIndex(filesystem vfs.FS, directory string, route protocol.Route, logger *slog.Logger) (*Index, error) {
+	directory = filesystem.PathJoin(directory, route.SourceID)
+	database, err := disk.Open(filesystem, directory, logger, tuneDatabase)
+	if err != nil {
+		return nil, err
+	}
+	x := &Index{disk: database, ledgerID: route.SourceID, directories: newDirectoryCache()}
+	// lru.New fails only for a size that is not positive.
+	x.events, _ = lru.New[eventlog.EventPosition, func() (*provableEvent, error)](maxCachedEvents)
+	x.outcomes, _ = lru.New[outcomeQuery, []eventlog.EventPosition](maxCachedOutcomes)
+	if err = x.checkFormat(route.NetworkID); err == nil {
+		err = x.loadCoverage()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("index in %s: %w", directory, err), database.Close())
+	}
+	return x, nil
+}
+
+// tuneDatabase suits billions of small keys that arrive in random order.
+func tuneDatabase(options *pebble.Options) {
+	options.CacheSize = 256 << 20
+	options.MemTableSize = 64 << 20
+	options.LBaseMaxBytes = 1 << 30
+	options.L0CompactionThreshold = 8
+	options.MaxManifestFileSize = 32 << 20
+	options.MaxOpenFiles = maxOpenFiles
+	options.TargetFileSizes[0] = 16 << 20
+	options.CompactionConcurrencyRange = func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) }
+	// Hashes and addresses do not compress. The other levels inherit these settings.
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Levels[0].BlockSize = 16 << 10
+}
+
+// checkFormat records the format and the network in a new database, and otherwise requires both to match.
+func (x *Index) checkFormat(networkID protocol.Hash) error {
+	key := disk.TableFormatVersion.EncodeKey()
+	expected := append(disk.AppendIntegers(nil, formatVersion), networkID[:]...)
+	stored, err := x.disk.Get(key)
+	if errors.Is(err, disk.ErrNotFound) {
+		batch := x.disk.NewBatch()
+		batch.Set(key, expected)
+		return x.disk.Commit(batch)
+	}
+	var version uint64
+	if err == nil {
+		err = disk.DecodeIntegers(stored, &version)
+	}
+	switch {
+	case err != nil:
+		return err
+	case version != formatVersion:
+		return fmt.Errorf("format version is %d, expected %d; use a newer release or an empty directory", version, formatVersion)
+	case !bytes.Equal(stored, expected):
+		return fmt.Errorf("it belongs to network %x, expected %s; use another directory", stored[8:], networkID)
+	default:
+		return nil
+	}
+}
+
+// Close closes the database. No other method may be running.
+func (x *Index) Close() error { return x.disk.Close() }
+
+// GetAvailableBytes returns the free space of the file system, or 0 if it is unknown.
+func (x *Index) GetAvailableBytes() uint64 { return x.disk.GetAvailableBytes() }
+
+// LedgerID returns the ID of the indexed ledger.
+func (x *Index) LedgerID() string { return x.ledgerID }
+
+// Counterparty returns the index of the other ledger.
+func (x *Index) Counterparty() *Index { return x.counterparty }

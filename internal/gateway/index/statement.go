@@ -1,0 +1,246 @@
+package index
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/fileio/disk"
+	"github.com/proofrelay/proofrelay/internal/gateway/statement"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// maxScannedChanges ends a page whose memo filter matches little, after a few milliseconds.
+const maxScannedChanges = 20_000
+
+// StatementQuery selects a page of an address's balance changes.
+type StatementQuery struct {
+	Address protocol.Address
+	// A zero Last selects the latest height, and a zero First the lowest from which the rows are complete.
+	Heights eventlog.HeightRange
+	// StartTime is inclusive and EndTime exclusive. A zero time is no bound.
+	StartTime, EndTime time.Time
+	// Memo, unless nil, selects the payments with exactly this memo, and their fees.
+	Memo       *string
+	Descending bool
+	// Limit is the most rows of the page, and must be positive.
+	Limit int
+	// Cursor is a NextCursor, whose range replaces Heights, StartTime and EndTime.
+	Cursor string
+}
+
+// Row is one balance change. Its Fee is zero, since a fee is a row of its own. The TransactionID of a
+// cross-ledger deposit is that of the other ledger, or zero if the source block is not indexed.
+type Row struct {
+	statement.Change
+	Height uint64
+	Time   time.Time
+}
+
+// StatementPage is the answer to a StatementQuery.
+type StatementPage struct {
+	Rows []Row
+	// NextCursor is empty on the last page.
+	NextCursor string
+	// Heights is the range of all pages.
+	Heights eventlog.HeightRange
+	// OmitsVersion1Fees is set if Heights starts in version 1, whose events lack most fees.
+	OmitsVersion1Fees bool
+}
+
+// statementCursor is the first row of a page. Its fields are exported for encoding/binary.
+type statementCursor struct {
+	Heights  eventlog.HeightRange
+	Position [changePositionSize]byte
+	// SkippedRows is the number of rows of the change at Position that earlier pages have.
+	SkippedRows uint8
+}
+
+func (c *statementCursor) encode() string {
+	encoded, _ := binary.Append(nil, binary.BigEndian, c) // It fails only for a type of variable size.
+	return base64.RawURLEncoding.EncodeToString(encoded)
+}
+
+func decodeStatementCursor(text string) (*statementCursor, error) {
+	cursor := new(statementCursor)
+	encoded, err := base64.RawURLEncoding.DecodeString(text)
+	if err == nil && len(encoded) == binary.Size(cursor) {
+		_, err = binary.Decode(encoded, binary.BigEndian, cursor)
+		if err == nil && cursor.Heights.First > 0 && cursor.Heights.Contains(binary.BigEndian.Uint64(cursor.Position[:])) {
+			return cursor, nil
+		}
+	}
+	return nil, protocol.Rejectf(protocol.CodeInvalidField, "cursor", text, "expected the next_cursor of a page")
+}
+
+// ReadStatement returns one page. It fails with eventlog.ErrPruned unless the index has every change of
+// the selected heights.
+func (x *Index) ReadStatement(query StatementQuery) (page *StatementPage, err error) {
+	var cursor *statementCursor
+	page = new(StatementPage)
+	if query.Cursor == "" {
+		page.Heights, err = x.resolveHeights(query)
+	} else if cursor, err = decodeStatementCursor(query.Cursor); err == nil {
+		page.Heights, err = x.resolveHeights(StatementQuery{Heights: cursor.Heights})
+	}
+	if err != nil || page.Heights.IsEmpty() {
+		return page, err
+	}
+	if err := x.scanRows(query, cursor, page); err != nil {
+		return nil, err
+	}
+	if err := x.completeRows(page.Rows); err != nil {
+		return nil, err
+	}
+	// PruneBelow deletes this stamp before any row, so its presence shows that the scan missed none.
+	first, err := x.readStamp(page.Heights.First)
+	page.OmitsVersion1Fees = first.version == protocol.Version1
+	return page, err
+}
+
+// resolveHeights returns the heights that query selects, which may be none.
+func (x *Index) resolveHeights(query StatementQuery) (heights eventlog.HeightRange, err error) {
+	complete, err := x.findCompleteRange(query.Heights.Last)
+	if err != nil {
+		return heights, err
+	}
+	heights = eventlog.HeightRange{First: cmp.Or(query.Heights.First, complete.First), Last: complete.Last}
+	errIncomplete := fmt.Errorf("part of the range is %w: ledger %s has every balance change only from height %d on",
+		eventlog.ErrPruned, x.ledgerID, complete.First)
+	if heights.First < complete.First {
+		return heights, errIncomplete
+	}
+	// A time bound at or before the first complete block may select blocks that are missing.
+	hasMissingPast := query.Heights.First == 0 && complete.First > 1
+	searched := heights
+	if !query.EndTime.IsZero() {
+		endHeight, err := x.FindHeightByTime(searched, query.EndTime)
+		if err != nil || (hasMissingPast && endHeight == complete.First) {
+			return heights, cmp.Or(err, errIncomplete)
+		}
+		heights.Last = min(heights.Last, endHeight-1)
+	}
+	if !query.StartTime.IsZero() {
+		heights.First, err = x.FindHeightByTime(searched, query.StartTime)
+		if err != nil || (hasMissingPast && heights.First == complete.First) {
+			return heights, cmp.Or(err, errIncomplete)
+		}
+	}
+	return heights, nil
+}
+
+// findCompleteRange returns the longest range up to lastHeight, or the latest height for 0, in which every
+// balance change is written.
+func (x *Index) findCompleteRange(lastHeight uint64) (eventlog.HeightRange, error) {
+	covered := x.coverage.Load()
+	if lastHeight == 0 {
+		if len(covered.ranges) == 0 {
+			return eventlog.HeightRange{First: 1}, nil
+		}
+		lastHeight = covered.ranges[len(covered.ranges)-1].Last
+	}
+	complete, isFound := covered.ranges.FindRange(lastHeight)
+	if !isFound {
+		return complete, x.describeMissingHeight(lastHeight)
+	}
+	complete.Last = lastHeight
+	for _, entry := range covered.unresolved {
+		if complete.Contains(entry.Height) {
+			complete.First = entry.Height + 1
+		}
+	}
+	return complete, nil
+}
+
+// scanRows sets page.Rows, without times and source transaction IDs, and page.NextCursor.
+func (x *Index) scanRows(query StatementQuery, cursor *statementCursor, page *StatementPage) error {
+	start := appendChangeBound(nil, &query.Address, page.Heights.First)
+	end := appendChangeBound(nil, &query.Address, page.Heights.Last+1)
+	scan := x.disk.Scan
+	if query.Descending {
+		scan = x.disk.ScanBackward
+	}
+	var cursorKey []byte
+	if cursor != nil {
+		cursorKey = slices.Concat(start[:changePrefixSize], cursor.Position[:])
+		if query.Descending {
+			end = slices.Concat(cursorKey, []byte{0})
+		} else {
+			start = cursorKey
+		}
+	}
+	scannedCount := 0
+	return scan(start, end, func(key, value []byte) (bool, error) {
+		endPage := func(skippedRows int) (bool, error) {
+			position := [changePositionSize]byte(key[changePrefixSize:])
+			page.NextCursor = (&statementCursor{Heights: page.Heights, Position: position, SkippedRows: uint8(skippedRows)}).encode()
+			return false, nil
+		}
+		if scannedCount++; scannedCount > maxScannedChanges {
+			return endPage(0)
+		}
+		changes, err := query.selectChanges(key, value)
+		for index, change := range changes {
+			if bytes.Equal(key, cursorKey) && index < int(cursor.SkippedRows) {
+				continue
+			}
+			if len(page.Rows) == query.Limit {
+				return endPage(index)
+			}
+			page.Rows = append(page.Rows, Row{Change: change, Height: getChangeHeight(key)})
+		}
+		return true, err
+	})
+}
+
+// selectChanges returns the rows of one key of tableChange that match the query, in its order.
+func (q *StatementQuery) selectChanges(key, value []byte) ([]statement.Change, error) {
+	change := statement.Change{Address: q.Address, Kind: statement.Kind(key[len(key)-1])}
+	if err := change.DecodeDetails(value); err != nil {
+		return nil, fmt.Errorf("%w: balance change %x: %s", disk.ErrCorrupt, key, err.Error())
+	}
+	if q.Memo != nil && (!change.IsPayment() || change.Memo != *q.Memo) {
+		return nil, nil
+	}
+	changes := change.SplitFee()
+	if q.Descending {
+		slices.Reverse(changes)
+	}
+	return changes, nil
+}
+
+// completeRows sets each row's time, and the transaction ID of each cross-ledger deposit.
+func (x *Index) completeRows(rows []Row) (err error) {
+	var stamp blockStamp
+	var loadedBatch statement.BatchDigest
+	var transactionIDs []byte
+	for index := range rows {
+		row := &rows[index]
+		if index == 0 || row.Height != rows[index-1].Height {
+			if stamp, err = x.readStamp(row.Height); err != nil {
+				return err
+			}
+		}
+		row.Time = stamp.time
+		if !row.HasOrigin() {
+			continue
+		}
+		if row.Origin.Batch != loadedBatch {
+			loadedBatch = row.Origin.Batch
+			transactionIDs, err = x.counterparty.disk.Get(encodeBatchKey(row.Origin.SourceHeight, loadedBatch))
+			if err != nil && !errors.Is(err, disk.ErrNotFound) {
+				return err
+			}
+		}
+		if offset := row.Origin.PacketIndex * protocol.HashSize; offset < len(transactionIDs) {
+			row.TransactionID = protocol.Hash(transactionIDs[offset:])
+		}
+	}
+	return nil
+}

@@ -1,0 +1,168 @@
+package index
+
+import (
+	"errors"
+
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/fileio/disk"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// Transaction is an executed transaction and its most advanced known outcome. It shares its events with
+// the other transactions of its batch, and is not safe for concurrent use.
+type Transaction struct {
+	Kind    protocol.OperationKind
+	Outcome lightclient.Outcome
+
+	index     *Index
+	location  transactionLocation
+	inclusion *provableEvent
+	// payment is nil unless Kind is a transfer or a send. outcome is nil for OutcomeIncluded.
+	payment *provableEvent
+	outcome *provableEvent
+}
+
+// GetTransaction returns the transaction id with OutcomeIncluded, or nil if no stored block executed it.
+func (x *Index) GetTransaction(id protocol.Hash) (*Transaction, error) {
+	transaction, err := x.loadTransaction(id)
+	if errors.Is(err, disk.ErrNotFound) || errors.Is(err, eventlog.ErrPruned) {
+		return nil, nil
+	}
+	return transaction, err
+}
+
+// HasTransaction reports whether a stored block is known to have executed the transaction id.
+func (x *Index) HasTransaction(id protocol.Hash) bool {
+	_, err := x.disk.Get(appendTransactionKey(nil, &id))
+	return err == nil
+}
+
+func (x *Index) loadTransaction(id protocol.Hash) (*Transaction, error) {
+	encoded, err := x.disk.Get(appendTransactionKey(nil, &id))
+	if err != nil {
+		return nil, err
+	}
+	t := &Transaction{index: x, Outcome: lightclient.OutcomeIncluded}
+	if t.location, err = decodeTransactionLocation(encoded); err != nil {
+		return nil, err
+	}
+	if t.inclusion, err = t.loadOwnEvent(t.location.inclusion); err != nil {
+		return nil, err
+	}
+	// In both protocol versions an entry starts with the ID and the operation kind.
+	entry := t.inclusion.entries.ProveLeaf(t.location.inclusion.entryIndex).Leaf
+	if protocol.Hash(entry) != id {
+		return nil, disk.ErrNotFound
+	}
+	t.Kind = protocol.OperationKind(entry[protocol.HashSize])
+	if t.Kind == protocol.OperationTransfer || t.Kind == protocol.OperationSend {
+		if t.payment, err = t.loadOwnEvent(t.location.payment); err != nil {
+			return nil, err
+		}
+	}
+	return t, nil
+}
+
+func (t *Transaction) loadOwnEvent(position entryPosition) (*provableEvent, error) {
+	return t.index.loadEvent(eventlog.EventPosition{Height: t.location.height, EventIndex: position.eventIndex})
+}
+
+// FindTransaction returns the execution of the transaction id, or nil, and the heights that it searched.
+func (x *Index) FindTransaction(id protocol.Hash) (*eventlog.Execution, eventlog.Ranges, error) {
+	searched := x.GetRanges()
+	t, err := x.GetTransaction(id)
+	searched = x.excludePruned(searched)
+	if t == nil || !searched.Contains(t.location.height) {
+		return nil, searched, err
+	}
+	execution := &eventlog.Execution{Height: t.location.height, EventIndexes: []int{t.location.inclusion.eventIndex}}
+	if t.payment != nil {
+		execution.EventIndexes = append(execution.EventIndexes, t.location.payment.eventIndex)
+	}
+	return execution, searched, nil
+}
+
+// BatchID returns the batch of a transfer.
+func (t *Transaction) BatchID() protocol.BatchID { return t.payment.batch.BatchID }
+
+// IsFinal reports whether Outcome can no longer change.
+func (t *Transaction) IsFinal() bool {
+	return t.Kind != protocol.OperationTransfer || t.Outcome > lightclient.OutcomeCredited
+}
+
+// RefreshOutcome advances Outcome to the latest one that either ledger's index has.
+func (t *Transaction) RefreshOutcome() error {
+	if t.IsFinal() {
+		return nil
+	}
+	event, err := t.findOutcome(t.index, protocol.EventBatchSettled)
+	if event == nil && err == nil {
+		event, err = t.findOutcome(t.index.counterparty, protocol.EventBatchReceived)
+	}
+	t.setOutcome(event)
+	return err
+}
+
+// SelectCredit makes the credit the outcome, if the destination's index has it, even after the
+// acknowledgement. A receiver needs that block, and not the source's.
+func (t *Transaction) SelectCredit() error {
+	event, err := t.findOutcome(t.index.counterparty, protocol.EventBatchReceived)
+	t.setOutcome(event)
+	return err
+}
+
+func (t *Transaction) setOutcome(event *provableEvent) {
+	if event != nil {
+		t.outcome = event
+		t.Outcome = event.getOutcome(t.location.payment.entryIndex)
+	}
+}
+
+// findOutcome returns the event of kind in ledger that credited or settled the packet, or nil.
+func (t *Transaction) findOutcome(ledger *Index, kind protocol.EventKind) (*provableEvent, error) {
+	if t.Kind != protocol.OperationTransfer {
+		return nil, nil
+	}
+	positions, err := ledger.findOutcomes(kind, t.BatchID())
+	if err != nil {
+		return nil, err
+	}
+	for _, position := range positions {
+		event, err := ledger.loadEvent(position)
+		if errors.Is(err, eventlog.ErrPruned) {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		// After a fork, the destination can have received another batch with this ID.
+		if event.batch == t.payment.batch && event.getOutcome(t.location.payment.entryIndex) != lightclient.OutcomeIncluded {
+			return event, nil
+		}
+	}
+	return nil, nil
+}
+
+// EncodeProof returns the encoded lightclient.TransferProof of Outcome, or nil if that needs a version 1 block.
+func (t *Transaction) EncodeProof() []byte {
+	if !t.inclusion.block.hasEntryTree || (t.outcome != nil && !t.outcome.block.hasEntryTree) {
+		return nil
+	}
+	proof := lightclient.TransferProof{
+		Header:    t.inclusion.block.header,
+		Inclusion: *t.inclusion.proveEntry(t.location.inclusion.entryIndex),
+	}
+	switch t.Kind {
+	case protocol.OperationSend:
+		proof.Payment = t.payment.proveEntry(t.location.payment.entryIndex)
+	case protocol.OperationTransfer:
+		proof.Payment = t.payment.proveEntry(0)
+		proof.Packet = t.payment.packets.ProveLeaf(t.location.payment.entryIndex)
+	}
+	if t.outcome != nil {
+		proof.Outcome = t.outcome.proveEntry(0)
+		proof.OutcomeHeader = t.outcome.block.header
+	}
+	return proof.Encode()
+}

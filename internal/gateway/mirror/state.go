@@ -1,0 +1,130 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
+	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const (
+	// heightTimeout is how long a request waits for a height that its client saw at another gateway.
+	heightTimeout = time.Second
+	// refreshTimeout is how long a wallet waits for the parameters of a new block before it gets older ones.
+	refreshTimeout = 50 * time.Millisecond
+	// maxParameterLag is how many blocks old those may be.
+	maxParameterLag = 1
+)
+
+// WaitForHeight returns the height that proofs of state must have, which is at least minHeight and 1.
+func (l *Ledger) WaitForHeight(ctx context.Context, minHeight uint64) (uint64, error) {
+	if l.Source.GetTipHeight() < minHeight {
+		l.Follower.WaitForHeight(ctx, minHeight, heightTimeout)
+	}
+	height := l.Source.GetTipHeight()
+	return height, checkHeight(height, max(minHeight, 1))
+}
+
+// WaitForIndex returns nil once the block at height is indexed, or left to the backfill.
+func (l *Ledger) WaitForIndex(ctx context.Context, height uint64) error {
+	return checkHeight(l.Follower.WaitForHeight(ctx, height, heightTimeout).Height, height)
+}
+
+func checkHeight(latestHeight, height uint64) error {
+	if latestHeight < height {
+		return connect.NewError(connect.CodeUnavailable,
+			fmt.Errorf("height %d is not finalized on this gateway, whose latest height is %d", height, latestHeight))
+	}
+	return nil
+}
+
+// Parameters is the proven parameters of one height. It is immutable. At version 1, Value is nil.
+type Parameters struct {
+	*upstream.StateProof
+	// Decoded comes from the network file at version 1.
+	Decoded *protocol.LedgerParameters
+}
+
+// GetRecentParameters is GetParameters for a caller that prefers those of the previous block to a delay.
+func (l *Ledger) GetRecentParameters(ctx context.Context) (*Parameters, error) {
+	tipHeight := l.Source.GetTipHeight()
+	cached := l.parameters.Load()
+	if cached == nil || cached.Header.Height() >= tipHeight || cached.Header.Height()+maxParameterLag < tipHeight {
+		return l.GetParameters(ctx, tipHeight)
+	}
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	if fresh, err := l.GetParameters(ctx, tipHeight); err == nil {
+		return fresh, nil
+	}
+	return cached, nil
+}
+
+// GetParameters returns the parameters at minHeight, which must be finalized, or later.
+func (l *Ledger) GetParameters(ctx context.Context, minHeight uint64) (*Parameters, error) {
+	if cached := l.parameters.Load(); cached != nil && cached.Header.Height() >= minHeight {
+		return cached, nil
+	}
+	if err := checkHeight(minHeight, 1); err != nil {
+		return nil, err
+	}
+	// There is one such query per block, so no client's quota pays for it.
+	proven, err := l.Source.ProveState(caller.NewContext(ctx, caller.Identity{}), protocol.BuildParametersKey(), minHeight)
+	if err != nil {
+		return nil, err
+	}
+	parameters := &Parameters{StateProof: proven, Decoded: new(protocol.LedgerParameters)}
+	if proven.Value == nil {
+		for _, denom := range l.Source.Config().Denoms {
+			parameters.Decoded.Denoms = append(parameters.Decoded.Denoms, protocol.DenomParameters{Name: denom.Name, MinimumFee: denom.MinimumFee})
+		}
+	} else if parameters.Decoded, err = protocol.DecodeLedgerParameters(proven.Value); err != nil {
+		return nil, err
+	}
+	l.parameters.Store(parameters)
+	return parameters, nil
+}
+
+// Balances is the proven balances of one account.
+type Balances struct {
+	upstream.BalanceProof
+	Coins []protocol.Coin
+}
+
+// GetBalances returns the balances of address at the latest height, which is at least minHeight.
+func (l *Ledger) GetBalances(ctx context.Context, address protocol.Address, minHeight uint64) (balances Balances, err error) {
+	if minHeight, err = l.WaitForHeight(ctx, minHeight); err != nil {
+		return balances, err
+	}
+	if balances.BalanceProof, err = l.Source.ProveBalances(ctx, address, minHeight); err != nil {
+		return balances, err
+	}
+	balances.Coins = make([]protocol.Coin, len(balances.Balances))
+	for index, balance := range balances.Balances {
+		balances.Coins[index].Amount = balance.Amount
+		if balances.Coins[index].Denom, err = l.getDenomName(ctx, int(balance.DenomIndex), balances.Header.Height()); err != nil {
+			return balances, err
+		}
+	}
+	return balances, nil
+}
+
+// getDenomName names a denom that exists at height. Denoms are only appended, so any list that has it will do.
+func (l *Ledger) getDenomName(ctx context.Context, denomIndex int, height uint64) (name string, err error) {
+	parameters := l.parameters.Load()
+	if parameters == nil || denomIndex >= len(parameters.Decoded.Denoms) {
+		if parameters, err = l.GetParameters(ctx, height); err != nil {
+			return "", err
+		}
+	}
+	if denomIndex >= len(parameters.Decoded.Denoms) {
+		return "", errors.New("the network file lacks a denom of the ledger")
+	}
+	return parameters.Decoded.Denoms[denomIndex].Name, nil
+}

@@ -1,0 +1,86 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/rs/cors"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
+	"github.com/proofrelay/proofrelay/internal/apiserver"
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
+	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
+	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
+	"github.com/proofrelay/proofrelay/internal/gateway/service"
+)
+
+// preflightCacheSeconds is the longest time that Chromium accepts.
+const preflightCacheSeconds = 7200
+
+// routes builds the handler of the listen address.
+type routes struct {
+	options    Options
+	server     *apiserver.Server
+	ledgers    mirror.Pair
+	registerer prometheus.Registerer
+}
+
+// buildHandler starts the background work of the handlers in group.
+func (r *routes) buildHandler(ctx context.Context, group *errgroup.Group) http.Handler {
+	gatewayService := service.NewGateway(r.ledgers, r.server, r.registerer)
+	servicePath, serviceHandler := proofrelayv1connect.NewGatewayServiceHandler(gatewayService,
+		r.server.BuildHandlerOptions(maxRequestBytes, 1))
+
+	// handlers knows what each path does, and router which memory budget it uses.
+	handlers := http.NewServeMux()
+	handlers.Handle(servicePath, serviceHandler)
+	handlers.HandleFunc("GET /readyz", r.serveReadiness)
+	if r.options.NewWebPage != nil {
+		handlers.Handle("/", r.options.NewWebPage(ctx, r.ledgers))
+	}
+	router := http.NewServeMux()
+	mountClass := func(class admission.Class, patterns ...string) {
+		limited := r.server.Admission.WrapHandler(class, handlers)
+		for _, pattern := range patterns {
+			router.Handle(pattern, limited)
+		}
+	}
+	mountClass(lookupClass, "/")
+	mountClass(walletClass, proofrelayv1connect.GatewayServiceGetTipsProcedure, "/readyz")
+	mountClass(streamClass, proofrelayv1connect.GatewayServiceWatchTransactionProcedure)
+	for _, ledger := range r.ledgers {
+		router.Handle("/"+ledger.ID()+"/", http.StripPrefix("/"+ledger.ID(), r.buildLedgerHandler(ctx, group, ledger)))
+	}
+	// The API uses no cookies or other credentials, so allowing every origin exposes nothing.
+	return cors.New(cors.Options{
+		AllowedOrigins: r.options.CORSOrigins,
+		AllowedHeaders: []string{"*"},
+		ExposedHeaders: []string{"Retry-After", "Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin"},
+		MaxAge:         preflightCacheSeconds,
+	}).Handler(router)
+}
+
+func (r *routes) buildLedgerHandler(ctx context.Context, group *errgroup.Group, ledger *mirror.Ledger) http.Handler {
+	all := ledger.Source.Endpoints()
+	relayHandler := &httputil.ReverseProxy{Transport: all[0].HTTPClient.Transport, Rewrite: func(request *httputil.ProxyRequest) {
+		target, _ := url.Parse(all[caller.FromContext(request.In.Context()).ConnectionID%uint64(len(all))].URL)
+		request.SetURL(target)
+	}}
+	return r.server.NewLedgerRouter(apiserver.LedgerRoutes{
+		Ledger:     service.NewLedger(ledger),
+		Relay:      relayHandler,
+		CheckReady: ledger.Follower.CheckCurrent,
+		Classes:    buildLedgerClasses(),
+	})
+}
+
+// serveReadiness lets a load balancer check the listen address itself.
+func (r *routes) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
+	if err := r.ledgers.CheckCurrent(); err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+	}
+}

@@ -1,0 +1,161 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver"
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
+	"github.com/proofrelay/proofrelay/internal/apiserver/historyapi"
+	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
+)
+
+// Gateway implements proofrelay.v1.GatewayService.
+type Gateway struct {
+	ledgers    mirror.Pair
+	server     *apiserver.Server
+	watchCount prometheus.Gauge
+}
+
+// NewGateway returns the service that server serves for ledgers.
+func NewGateway(ledgers mirror.Pair, server *apiserver.Server, registerer prometheus.Registerer) *Gateway {
+	return &Gateway{
+		ledgers: ledgers,
+		server:  server,
+		watchCount: promauto.With(registerer).NewGauge(prometheus.GaugeOpts{
+			Name: "proofrelay_gateway_watches",
+			Help: "Clients that wait for a transaction.",
+		}),
+	}
+}
+
+// GetTips implements GatewayService.
+func (g *Gateway) GetTips(
+	ctx context.Context, request *connect.Request[proofrelayv1.GetTipsRequest],
+) (*connect.Response[proofrelayv1.GetTipsResponse], error) {
+	response := new(proofrelayv1.GetTipsResponse)
+	var failures error
+	for _, ledger := range g.ledgers {
+		if tip, err := describeTip(ctx, ledger, request.Msg.GetOmitProofs()); err == nil {
+			response.Tips = append(response.Tips, tip)
+		} else {
+			failures = errors.Join(failures, err)
+		}
+	}
+	if len(response.Tips) == 0 {
+		return nil, connect.NewError(connect.CodeUnavailable, failures)
+	}
+	return connect.NewResponse(response), nil
+}
+
+func describeTip(ctx context.Context, ledger *mirror.Ledger, omitsProofs bool) (*proofrelayv1.LedgerTip, error) {
+	if err := ledger.Follower.CheckCurrent(); err != nil {
+		return nil, err
+	}
+	parameters, err := ledger.GetRecentParameters(ctx)
+	if err != nil {
+		return nil, err
+	}
+	header := parameters.Header
+	nextValidatorsHash := header.NextValidatorsHash()
+	tip := &proofrelayv1.LedgerTip{
+		LedgerId:           ledger.ID(),
+		Height:             header.Height(),
+		NextValidatorsHash: nextValidatorsHash[:],
+		ActivationHeight:   header.Trailer.ActivationHeight,
+	}
+	if omitsProofs {
+		return tip, nil
+	}
+	tip.Header = header.Encoded
+	if tip.Parameters = parameters.Value; tip.Parameters != nil {
+		tip.ParametersProof = parameters.Proof
+	}
+	return tip, nil
+}
+
+// GetCoverage implements GatewayService.
+func (g *Gateway) GetCoverage(
+	context.Context, *connect.Request[proofrelayv1.GetCoverageRequest],
+) (*connect.Response[proofrelayv1.GetCoverageResponse], error) {
+	return connect.NewResponse(&proofrelayv1.GetCoverageResponse{Ledgers: describeCoverage(g.ledgers[:])}), nil
+}
+
+func describeCoverage(ledgers []*mirror.Ledger) (coverage []*proofrelayv1.LedgerCoverage) {
+	for _, ledger := range ledgers {
+		ranges, _ := historyapi.ConvertRanges(ledger.Index.GetRanges(), 0)
+		isCurrent := ledger.Follower.CheckCurrent() == nil
+		coverage = append(coverage, &proofrelayv1.LedgerCoverage{LedgerId: ledger.ID(), Current: isCurrent, Ranges: ranges})
+	}
+	return coverage
+}
+
+// GetTransferProof implements GatewayService.
+func (g *Gateway) GetTransferProof(
+	ctx context.Context, request *connect.Request[proofrelayv1.GetTransferProofRequest],
+) (*connect.Response[proofrelayv1.GetTransferProofResponse], error) {
+	update, coverage, err := g.FindTransaction(ctx, request.Msg)
+	response := &proofrelayv1.GetTransferProofResponse{Status: update.WatchTransactionResponse, Coverage: coverage}
+	if update.Ledger != nil {
+		response.LedgerId = update.Ledger.ID()
+	}
+	return connect.NewResponse(response), err
+}
+
+// FindTransaction returns the most advanced state of a transaction, and the heights that it searched.
+func (g *Gateway) FindTransaction(
+	ctx context.Context, query *proofrelayv1.GetTransferProofRequest,
+) (update Update, coverage []*proofrelayv1.LedgerCoverage, err error) {
+	reference, err := parseReference(query)
+	if err != nil {
+		return update, nil, err
+	}
+	searched := g.ledgers[:]
+	if query.GetLedgerId() != "" || reference.ValidUntilHeight != 0 {
+		ledger, err := g.ledgers.GetLedger(query.GetLedgerId())
+		if err != nil {
+			return update, nil, err
+		}
+		searched = []*mirror.Ledger{ledger}
+	}
+	// The coverage comes first, so that it never includes a block that the search did not see.
+	coverage = describeCoverage(searched)
+	for _, ledger := range searched {
+		tracker := &tracker{ledger: ledger, reference: reference}
+		if err := admission.BeginRead(ctx); err != nil {
+			return update, nil, err
+		}
+		err = tracker.refreshState()
+		admission.EndRead(ctx)
+		if err == nil {
+			err = tracker.proveNonInclusion(ctx)
+		}
+		if update = tracker.describeState(); err != nil || update.GetState() != stateUnknown {
+			return update, coverage, err
+		}
+	}
+	if len(searched) > 1 {
+		update = Update{WatchTransactionResponse: &proofrelayv1.WatchTransactionResponse{State: stateUnknown}}
+	}
+	return update, coverage, nil
+}
+
+// WatchTransaction implements GatewayService.
+func (g *Gateway) WatchTransaction(
+	ctx context.Context,
+	request *connect.Request[proofrelayv1.WatchTransactionRequest],
+	stream *connect.ServerStream[proofrelayv1.WatchTransactionResponse],
+) error {
+	DisableProxyBuffering(stream.ResponseHeader())
+	err := g.StreamUpdates(ctx, request.Msg, func(update Update) error { return stream.Send(update.WatchTransactionResponse) })
+	return g.server.ConvertError(request.Spec().Procedure, err)
+}
+
+// DisableProxyBuffering makes nginx forward each message of a stream at once.
+func DisableProxyBuffering(header http.Header) { header.Set("X-Accel-Buffering", "no") }

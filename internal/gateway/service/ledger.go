@@ -1,0 +1,163 @@
+// Package service implements a gateway's GatewayService, and the LedgerService of each ledger.
+package service
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sort"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver"
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
+	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
+	"github.com/proofrelay/proofrelay/internal/apiserver/historyapi"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/gateway/index"
+	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
+	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// Ledger implements proofrelay.v1.LedgerService.
+type Ledger struct {
+	*historyapi.Service
+	ledger *mirror.Ledger
+}
+
+// NewLedger returns the service of ledger.
+func NewLedger(ledger *mirror.Ledger) *Ledger {
+	return &Ledger{Service: historyapi.New(historySource{Index: ledger.Index, ledger: ledger}), ledger: ledger}
+}
+
+// historySource implements historyapi.Source.
+type historySource struct {
+	*index.Index
+	ledger *mirror.Ledger
+}
+
+func (s historySource) WatchHeight() (uint64, <-chan struct{}) { return s.ledger.WatchHeight() }
+
+func (s historySource) GetSignedHeader(height uint64) ([]byte, error) {
+	if err := checkBackfill(s.ledger, eventlog.HeightRange{First: height, Last: height}); err != nil {
+		return nil, err
+	}
+	return s.Index.GetSignedHeader(height)
+}
+
+func (s historySource) ListEvents(height uint64) ([]eventlog.EventInfo, error) {
+	if err := checkBackfill(s.ledger, eventlog.HeightRange{First: height, Last: height}); err != nil {
+		return nil, err
+	}
+	return s.Index.ListEvents(height)
+}
+
+// checkBackfill gives a retryable error for heights that are still being copied. Calling them pruned would
+// make a client give up.
+func checkBackfill(ledger *mirror.Ledger, heights eventlog.HeightRange) error {
+	if pending := ledger.Follower.ListPendingHeights().Intersect(heights); len(pending) > 0 {
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the gateway is still copying heights %s of ledger %s", pending, ledger.ID()))
+	}
+	return nil
+}
+
+func (s historySource) ListSetChangeHeaders(fromHeight uint64, limit int) (headers [][]byte, _ error) {
+	changes := s.ledger.Follower.GetTip().SetChanges
+	changes = changes[sort.Search(len(changes), func(index int) bool { return changes[index].Height() >= fromHeight }):]
+	for _, change := range changes[:min(limit, len(changes))] {
+		headers = append(headers, change.Encoded)
+	}
+	return headers, nil
+}
+
+// SubmitTransactions implements LedgerService.
+func (s *Ledger) SubmitTransactions(
+	ctx context.Context, request *connect.Request[proofrelayv1.SubmitTransactionsRequest],
+) (*connect.Response[proofrelayv1.SubmitTransactionsResponse], error) {
+	transactions := request.Msg.GetTransactions()
+	const maxLengthPrefixSize = 3
+	byteCount := 0
+	for _, encoded := range transactions {
+		byteCount += maxLengthPrefixSize + len(encoded)
+	}
+	if byteCount > protocol.MaxBundleSize {
+		return nil, protocol.Rejectf(protocol.CodeInvalidField, "transactions", "",
+			"%d bytes exceed the limit of %d", byteCount, protocol.MaxBundleSize)
+	}
+	submission := s.ledger.Submitter.Submit(caller.FromContext(ctx).Address, transactions)
+	if err := submission.Wait(ctx); err != nil {
+		return nil, err
+	}
+	response := &proofrelayv1.SubmitTransactionsResponse{Results: make([]*proofrelayv1.SubmitResult, len(transactions))}
+	for index, result := range submission.Results {
+		response.Results[index] = &proofrelayv1.SubmitResult{
+			Rejection:    apiserver.ConvertRejection(result.Rejection),
+			RetryAfterMs: uint32(result.RetryDelay.Milliseconds()),
+		}
+		if !result.ID.IsZero() {
+			response.Results[index].Id = result.ID.String()
+		}
+	}
+	return connect.NewResponse(response), nil
+}
+
+// GetTransaction implements LedgerService. It has room for the statement of only one validator.
+func (s *Ledger) GetTransaction(
+	ctx context.Context, request *connect.Request[proofrelayv1.GetTransactionRequest],
+) (*connect.Response[proofrelayv1.GetTransactionResponse], error) {
+	reference, err := parseReference(request.Msg)
+	if err != nil {
+		return nil, err
+	}
+	// The pool is read first, so that a transaction that moves to a block meanwhile is seen in one of them.
+	isPending, lastFailure := s.ledger.Submitter.GetStatus(reference.ID)
+	response, err := s.Service.GetTransaction(ctx, request)
+	if err != nil || response.Msg.GetBlock() != nil {
+		return response, err
+	}
+	admission.EndRead(ctx)
+	answer := response.Msg
+	answer.LastFailure = apiserver.ConvertRejection(lastFailure)
+	tip := s.ledger.Follower.GetTip()
+	if !reference.HasExpired(tip.Height) {
+		answer.Pooled = isPending
+		return response, nil
+	}
+	statements, err := s.ledger.Source.CollectNonInclusion(ctx, reference, tip.Header.Header)
+	if len(statements) > 0 {
+		statement := statements[rand.IntN(len(statements))]
+		answer.FirstHeight = statement.GetFirstHeight()
+		answer.LastHeight = statement.GetLastHeight()
+		answer.NonInclusion = statement.GetSignature()
+	}
+	return response, err
+}
+
+// referenceMessage is a request that names a transaction.
+type referenceMessage interface {
+	GetId() string
+	GetFirstValidHeight() uint64
+	GetValidUntilHeight() uint64
+}
+
+func parseReference(message referenceMessage) (upstream.Reference, error) {
+	id, err := protocol.ParseHash("id", message.GetId())
+	return upstream.Reference{ID: id, FirstValidHeight: message.GetFirstValidHeight(), ValidUntilHeight: message.GetValidUntilHeight()}, err
+}
+
+// GetBlock implements LedgerService.
+func (s *Ledger) GetBlock(
+	ctx context.Context, request *connect.Request[proofrelayv1.GetBlockRequest],
+) (*connect.Response[proofrelayv1.GetBlockResponse], error) {
+	if err := s.CheckHeight(request.Msg.GetHeight()); err != nil {
+		return nil, err
+	}
+	block, err := s.ledger.Source.ForwardBlock(ctx, request.Msg, s.ledger.Source.GetTipHeight())
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(block), admission.ReserveResponseBytes(ctx, int64(proto.Size(block)))
+}

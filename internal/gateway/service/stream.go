@@ -1,0 +1,211 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
+	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
+	"github.com/proofrelay/proofrelay/internal/gateway/submit"
+	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
+	"github.com/proofrelay/proofrelay/internal/gateway/watch"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const (
+	heartbeatInterval = time.Second
+	// nonInclusionTimeout bounds the delay of a heartbeat. The validators' answers are kept for the next one.
+	nonInclusionTimeout = 300 * time.Millisecond
+)
+
+// updateStream is one client's watch of one transaction.
+type updateStream struct {
+	tracker
+	send   func(Update) error
+	signal watch.Signal
+	// submission is nil unless the stream submitted the transaction and has not yet read the result.
+	submission *submit.Submission
+	// sentState is the latest state that the client has, and sentRejection the reason that came with it.
+	sentState     proofrelayv1.TransactionState
+	sentRejection protocol.Code
+	untilState    proofrelayv1.TransactionState
+}
+
+// StreamUpdates is WatchTransaction for any transport.
+func (g *Gateway) StreamUpdates(ctx context.Context, query *proofrelayv1.WatchTransactionRequest, send func(Update) error) error {
+	ledger, err := g.ledgers.GetLedger(query.GetLedgerId())
+	if err != nil {
+		return err
+	}
+	s := &updateStream{
+		tracker:    tracker{ledger: ledger},
+		send:       send,
+		signal:     watch.NewSignal(),
+		sentState:  query.GetKnownState(),
+		untilState: cmp.Or(query.GetUntil(), stateRefunded),
+	}
+	if s.reference, err = identifyTransaction(query, ledger.Source.Schedule()); err != nil {
+		return err
+	}
+	g.watchCount.Inc()
+	defer g.watchCount.Dec()
+	if err := s.streamUntilExecuted(ctx, query.GetTransaction()); err != nil || s.isComplete() {
+		return err
+	}
+	// The transaction is a transfer in flight. Its outcome may have arrived before these subscriptions.
+	batchID := s.transaction.BatchID()
+	defer ledger.Counterparty.Hub.Deliveries.Subscribe(batchID, s.signal)()
+	defer ledger.Hub.Settlements.Subscribe(batchID, s.signal)()
+	if err := s.refreshState(); err != nil {
+		return err
+	}
+	return s.streamUntil(ctx, false, s.isComplete)
+}
+
+func identifyTransaction(query *proofrelayv1.WatchTransactionRequest, schedule protocol.Schedule) (upstream.Reference, error) {
+	signed := protocol.SignedTransaction(query.GetTransaction())
+	if len(signed) == 0 {
+		return parseReference(query)
+	}
+	decoded, err := protocol.DecodeTransaction(signed)
+	if err != nil {
+		return upstream.Reference{}, err
+	}
+	reference := upstream.Reference{ID: signed.ID(), ValidUntilHeight: decoded.ValidUntilHeight}
+	if decoded.Sequence != nil {
+		reference.FirstValidHeight = decoded.GetFirstValidHeight(schedule.BlockInterval)
+	}
+	return reference, nil
+}
+
+func (s *updateStream) isComplete() bool { return s.isFinal() || s.state >= s.untilState }
+
+// streamUntilExecuted first submits signed, unless that is empty or executed.
+func (s *updateStream) streamUntilExecuted(ctx context.Context, signed []byte) error {
+	defer s.ledger.Hub.Executions.Subscribe(s.reference.ID, s.signal)()
+	if err := s.refreshState(); err != nil {
+		return err
+	}
+	if s.transaction == nil {
+		if err := s.checkProgress(ctx); err != nil {
+			return err
+		}
+	}
+	if len(signed) > 0 && s.state <= statePending {
+		s.submission = s.ledger.Submitter.Submit(caller.FromContext(ctx).Address, [][]byte{signed})
+		s.sentState = max(s.sentState, stateUnknown)
+	}
+	return s.streamUntil(ctx, true, func() bool { return s.transaction != nil || s.isComplete() })
+}
+
+// streamUntil sends each new state, and heartbeats in between, until isDone.
+func (s *updateStream) streamUntil(ctx context.Context, isHeartbeatDue bool, isDone func() bool) error {
+	heartbeat := time.NewTimer(heartbeatInterval)
+	defer heartbeat.Stop()
+	for {
+		hasSent, err := s.sendChanges()
+		if err == nil && !hasSent && isHeartbeatDue {
+			err = s.send(s.describeHeartbeat())
+		}
+		if err != nil || isDone() {
+			return err
+		}
+		if hasSent || isHeartbeatDue {
+			heartbeat.Reset(heartbeatInterval)
+		}
+		var submitted <-chan struct{}
+		if s.submission != nil {
+			submitted = s.submission.Done
+		}
+		isHeartbeatDue = false
+		select {
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		case <-s.signal:
+			err = s.refreshState()
+		case <-submitted:
+			err = s.readSubmission()
+		case <-heartbeat.C:
+			isHeartbeatDue = true
+			err = s.checkProgress(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// checkProgress fails if the ledger that decides the next state is lost, so that the client moves to
+// another gateway instead of trusting heartbeats.
+func (s *updateStream) checkProgress(ctx context.Context) error {
+	deciding := s.ledger
+	if s.state == stateSaved {
+		deciding = s.ledger.Counterparty
+	}
+	if err := deciding.Follower.CheckCurrent(); err != nil {
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	if s.transaction != nil {
+		return nil
+	}
+	s.refreshPoolState()
+	if s.reference.HasExpired(s.ledger.Follower.GetTip().Height) {
+		ctx, cancel := context.WithTimeout(ctx, nonInclusionTimeout)
+		defer cancel()
+		_ = s.proveNonInclusion(ctx) // The next heartbeat tries again.
+	}
+	return nil
+}
+
+func (s *updateStream) readSubmission() error {
+	submission := s.submission
+	s.submission = nil
+	result := submission.Results[0]
+	if submission.Err == nil && result.Rejection == nil {
+		s.state = max(s.state, statePending)
+		return nil
+	}
+	// Validators refuse some transactions because they have just executed them.
+	if err := s.refreshState(); err != nil || s.transaction != nil {
+		return err
+	}
+	switch {
+	case submission.Err != nil:
+		return submission.Err
+	case result.RetryDelay > 0:
+		return admission.NewRetryError(result.Rejection, result.RetryDelay)
+	}
+	s.state = stateRejected
+	s.rejection = result.Rejection
+	return nil
+}
+
+// sendChanges sends the state if the client lacks it.
+func (s *updateStream) sendChanges() (hasSent bool, err error) {
+	rejection := protocol.GetRejectionCode(s.rejection)
+	if s.state <= s.sentState && rejection == s.sentRejection {
+		return false, nil
+	}
+	if s.state == stateAcknowledged && s.sentState < stateCredited {
+		if err := s.sendSkippedCredit(); err != nil {
+			return false, err
+		}
+	}
+	s.sentState = s.state
+	s.sentRejection = rejection
+	return true, s.send(s.describeState())
+}
+
+// sendSkippedCredit gives the client the destination's block, which an acknowledgement does not name.
+func (s *updateStream) sendSkippedCredit() error {
+	credit := tracker{ledger: s.ledger, state: stateCredited, transaction: new(*s.transaction)}
+	if err := credit.transaction.SelectCredit(); err != nil || credit.transaction.Outcome != lightclient.OutcomeCredited {
+		return err
+	}
+	return s.send(credit.describeState())
+}

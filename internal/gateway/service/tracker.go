@@ -1,0 +1,118 @@
+package service
+
+import (
+	"context"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver"
+	"github.com/proofrelay/proofrelay/internal/gateway/index"
+	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
+	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// The states of a transaction, in the order in which it can pass them.
+const (
+	stateUnknown      = proofrelayv1.TransactionState_TRANSACTION_STATE_UNKNOWN
+	statePending      = proofrelayv1.TransactionState_TRANSACTION_STATE_PENDING
+	stateRejected     = proofrelayv1.TransactionState_TRANSACTION_STATE_REJECTED
+	stateNotIncluded  = proofrelayv1.TransactionState_TRANSACTION_STATE_NOT_INCLUDED
+	stateExecuted     = proofrelayv1.TransactionState_TRANSACTION_STATE_EXECUTED
+	stateSaved        = proofrelayv1.TransactionState_TRANSACTION_STATE_SAVED
+	stateCredited     = proofrelayv1.TransactionState_TRANSACTION_STATE_CREDITED
+	stateAcknowledged = proofrelayv1.TransactionState_TRANSACTION_STATE_ACKNOWLEDGED
+	stateRefunded     = proofrelayv1.TransactionState_TRANSACTION_STATE_REFUNDED
+)
+
+var transferStates = [...]proofrelayv1.TransactionState{
+	lightclient.OutcomeIncluded:     stateSaved,
+	lightclient.OutcomeCredited:     stateCredited,
+	lightclient.OutcomeAcknowledged: stateAcknowledged,
+	lightclient.OutcomeRefunded:     stateRefunded,
+}
+
+// Update is a state of a transaction, or a heartbeat.
+type Update struct {
+	*proofrelayv1.WatchTransactionResponse
+	// Ledger is nil if the transaction's ledger is not known, and Transaction unless a block executed it.
+	Ledger      *mirror.Ledger
+	Transaction *index.Transaction
+}
+
+// tracker holds what is known of one transaction.
+type tracker struct {
+	ledger    *mirror.Ledger
+	reference upstream.Reference
+
+	state proofrelayv1.TransactionState
+	// transaction is set from stateExecuted on.
+	transaction *index.Transaction
+	// rejection goes with stateRejected or statePending.
+	rejection error
+	// statements and signingHeader go with stateNotIncluded.
+	statements    []*proofrelayv1.NonInclusionStatement
+	signingHeader []byte
+}
+
+func (t *tracker) isFinal() bool {
+	return t.state == stateRejected || t.state == stateNotIncluded || (t.transaction != nil && t.transaction.IsFinal())
+}
+
+// refreshState reads the gateway's own data.
+func (t *tracker) refreshState() (err error) {
+	if t.transaction == nil {
+		// The pool is read first, so that a transaction that moves to a block meanwhile is seen in one of them.
+		t.refreshPoolState()
+		if t.transaction, err = t.ledger.Index.GetTransaction(t.reference.ID); t.transaction == nil {
+			return err
+		}
+	}
+	err = t.transaction.RefreshOutcome()
+	t.rejection = nil
+	t.state = stateExecuted
+	if t.transaction.Kind == protocol.OperationTransfer {
+		t.state = transferStates[t.transaction.Outcome]
+	}
+	return err
+}
+
+func (t *tracker) refreshPoolState() {
+	t.state = max(t.state, stateUnknown)
+	if isPending, lastFailure := t.ledger.Submitter.GetStatus(t.reference.ID); isPending && t.state <= statePending {
+		t.state = statePending
+		t.rejection = lastFailure
+	}
+}
+
+// proveNonInclusion asks the validators about a transaction that has expired and is not in the index.
+func (t *tracker) proveNonInclusion(ctx context.Context) (err error) {
+	tip := t.ledger.Follower.GetTip()
+	if t.transaction != nil || !t.reference.HasExpired(tip.Height) {
+		return nil
+	}
+	if t.statements, err = t.ledger.Source.CollectNonInclusion(ctx, t.reference, tip.Header.Header); len(t.statements) > 0 {
+		t.state = stateNotIncluded
+		t.signingHeader = tip.Header.Encoded
+	}
+	return err
+}
+
+func (t *tracker) describeHeartbeat() Update {
+	return Update{Ledger: t.ledger, WatchTransactionResponse: &proofrelayv1.WatchTransactionResponse{
+		SourceHeight:      t.ledger.Follower.GetTip().Height,
+		DestinationHeight: t.ledger.Counterparty.Follower.GetTip().Height,
+	}}
+}
+
+func (t *tracker) describeState() Update {
+	update := t.describeHeartbeat()
+	update.State = t.state
+	update.Rejection = apiserver.ConvertRejection(t.rejection)
+	update.Statements = t.statements
+	update.Header = t.signingHeader
+	if update.Transaction = t.transaction; t.transaction != nil {
+		update.Proof = t.transaction.EncodeProof()
+	}
+	return update
+}

@@ -1,0 +1,143 @@
+package upstream
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const (
+	// balanceDelay is how long a read waits for others to share its request.
+	balanceDelay = 10 * time.Millisecond
+	// maxCoalescedAddresses keeps an answer near 1 MB, which arrives well within the hedge delay.
+	maxCoalescedAddresses = 1024
+)
+
+// BalanceProof is the verified balances of one account.
+type BalanceProof struct {
+	Header   *Header
+	Proof    []byte
+	Balances []lightclient.Balance
+}
+
+// BalancePage is the verified balances of several accounts at one height, in the order of the request.
+type BalancePage struct {
+	Header   *Header
+	Proofs   [][]byte
+	balances [][]lightclient.Balance
+}
+
+// balanceBatch has page or err once done is closed.
+type balanceBatch struct {
+	addresses [][]byte
+	minHeight uint64
+	done      chan struct{}
+	page      *BalancePage
+	err       error
+}
+
+type balanceQueue struct {
+	mutex sync.Mutex
+	// open is the batch that still takes addresses, or nil.
+	open *balanceBatch
+}
+
+// ProveBalances returns the balances of address at minHeight or later.
+func (s *Source) ProveBalances(ctx context.Context, address protocol.Address, minHeight uint64) (BalanceProof, error) {
+	batch, position := s.enqueueAddress(address, minHeight)
+	select {
+	case <-ctx.Done():
+		return BalanceProof{}, context.Cause(ctx)
+	case <-batch.done:
+	}
+	if batch.err != nil {
+		return BalanceProof{}, batch.err
+	}
+	return BalanceProof{Header: batch.page.Header, Proof: batch.page.Proofs[position], Balances: batch.page.balances[position]}, nil
+}
+
+func (s *Source) enqueueAddress(address protocol.Address, minHeight uint64) (batch *balanceBatch, position int) {
+	s.balances.mutex.Lock()
+	defer s.balances.mutex.Unlock()
+	batch = s.balances.open
+	if batch == nil || len(batch.addresses) == maxCoalescedAddresses {
+		batch = &balanceBatch{done: make(chan struct{})}
+		s.balances.open = batch
+		time.AfterFunc(balanceDelay, func() { s.sendBalanceBatch(batch) })
+	}
+	batch.addresses = append(batch.addresses, address[:])
+	batch.minHeight = max(batch.minHeight, minHeight)
+	return batch, len(batch.addresses) - 1
+}
+
+func (s *Source) sendBalanceBatch(batch *balanceBatch) {
+	s.balances.mutex.Lock()
+	if s.balances.open == batch {
+		s.balances.open = nil
+	}
+	s.balances.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(s.lifetime, requestTimeout)
+	defer cancel()
+	query := &proofrelayv1.GetBalanceProofsRequest{Addresses: batch.addresses}
+	batch.page, batch.err = callUpstream(ctx, s, "GetBalances", s.newBalancesRequest(query, batch.minHeight))
+	close(batch.done)
+}
+
+// ProveBalancePage answers query, whose addresses must have the right size. Without a height in query, the
+// page is of tipHeight or later.
+func (s *Source) ProveBalancePage(ctx context.Context, query *proofrelayv1.GetBalanceProofsRequest, tipHeight uint64) (*BalancePage, error) {
+	minHeight := cmp.Or(query.GetHeight(), tipHeight)
+	question := buildQuestionKey("GetBalanceProofs", query, minHeight)
+	return shareAnswer(ctx, s, question, func(ctx context.Context) (*BalancePage, int, error) {
+		page, err := callUpstream(ctx, s, question.method, s.newBalancesRequest(query, minHeight))
+		if err != nil {
+			return nil, 0, err
+		}
+		return page, page.CountBytes(), nil
+	})
+}
+
+// CountBytes returns the size of the proofs.
+func (p *BalancePage) CountBytes() (byteCount int) {
+	for _, proof := range p.Proofs {
+		byteCount += len(proof)
+	}
+	return byteCount
+}
+
+func (s *Source) newBalancesRequest(
+	query *proofrelayv1.GetBalanceProofsRequest, minHeight uint64,
+) endpoints.SendFunc[*client.Endpoint, *BalancePage] {
+	return func(ctx context.Context, endpoint *client.Endpoint) (*BalancePage, error) {
+		answer, err := unwrapResponse(endpoint.Service.GetBalanceProofs(ctx, connect.NewRequest(query)))
+		if err != nil {
+			return nil, err
+		}
+		header, err := s.resolveHeader(ctx, endpoint, answer.GetHeight(), answer.GetHeader())
+		if err != nil {
+			return nil, err
+		}
+		addresses := query.GetAddresses()
+		page := &BalancePage{Header: header, Proofs: answer.GetProofs(), balances: make([][]lightclient.Balance, len(addresses))}
+		if len(page.Proofs) != len(addresses) || header.Height() != cmp.Or(query.GetHeight(), header.Height()) {
+			return nil, fmt.Errorf("%d proofs at height %d do not answer the request", len(page.Proofs), header.Height())
+		}
+		for index, address := range addresses {
+			page.balances[index], err = lightclient.VerifyBalances(header.Trailer.BalancesRoot, protocol.Address(address), page.Proofs[index])
+			if err != nil {
+				return nil, err
+			}
+		}
+		return page, checkMinHeight(header.Height(), minHeight)
+	}
+}

@@ -1,0 +1,132 @@
+package upstream
+
+import (
+	"context"
+	"fmt"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// The methods in this file return messages that other callers share, and that nobody may modify.
+
+func buildQuestionKey(method string, query proto.Message, height uint64) questionKey {
+	encoded, _ := proto.Marshal(query) // The query was decoded or built from valid fields.
+	digest := protocol.HashBytes(encoded)
+	return questionKey{method: method, arguments: string(digest[:]), height: height}
+}
+
+// forwardQuery returns the answer of send, which is called once per query and height.
+func forwardQuery[T proto.Message](
+	ctx context.Context, s *Source, key questionKey, send endpoints.SendFunc[*client.Endpoint, T],
+) (T, error) {
+	return shareAnswer(ctx, s, key, func(ctx context.Context) (T, int, error) {
+		answer, err := callUpstream(ctx, s, key.method, send)
+		return answer, proto.Size(answer), err
+	})
+}
+
+func unwrapResponse[T any](response *connect.Response[T], err error) (*T, error) {
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg, nil
+}
+
+func checkMinHeight(height, minHeight uint64) error {
+	if height < minHeight {
+		return fmt.Errorf("the answer is of height %d, expected at least %d", height, minHeight)
+	}
+	return nil
+}
+
+// StateProof is a verified entry of the protocol tree.
+type StateProof struct {
+	Header *Header
+	// Value is nil if the key is absent.
+	Value []byte
+	Proof []byte
+}
+
+// ProveState returns the entry of key at minHeight or later.
+func (s *Source) ProveState(ctx context.Context, key []byte, minHeight uint64) (*StateProof, error) {
+	query := &proofrelayv1.GetStateProofRequest{Key: key}
+	question := buildQuestionKey("GetStateProof", query, minHeight)
+	send := func(ctx context.Context, endpoint *client.Endpoint) (*StateProof, error) {
+		answer, err := unwrapResponse(endpoint.Service.GetStateProof(ctx, connect.NewRequest(query)))
+		if err != nil {
+			return nil, err
+		}
+		proven := &StateProof{Proof: answer.GetProof()}
+		if len(answer.GetValue()) > 0 {
+			proven.Value = answer.GetValue()
+		}
+		if proven.Header, err = s.resolveHeader(ctx, endpoint, answer.GetHeight(), answer.GetHeader()); err != nil {
+			return nil, err
+		}
+		if err := checkMinHeight(proven.Header.Height(), minHeight); err != nil {
+			return nil, err
+		}
+		entry := lightclient.Entry{Key: key, Value: proven.Value}
+		return proven, lightclient.VerifyEntry(proven.Header.Trailer.ProtocolRoot, entry, proven.Proof)
+	}
+	return shareAnswer(ctx, s, question, func(ctx context.Context) (*StateProof, int, error) {
+		proven, err := callUpstream(ctx, s, question.method, send)
+		return proven, protocol.MaxProofSize, err
+	})
+}
+
+// ForwardStatus returns one endpoint's unproven status at minHeight or later.
+func (s *Source) ForwardStatus(ctx context.Context, minHeight uint64) (*proofrelayv1.GetStatusResponse, error) {
+	query := new(proofrelayv1.GetStatusRequest)
+	return forwardQuery(ctx, s, buildQuestionKey("GetStatus", query, minHeight),
+		func(ctx context.Context, endpoint *client.Endpoint) (*proofrelayv1.GetStatusResponse, error) {
+			answer, err := unwrapResponse(endpoint.Service.GetStatus(ctx, connect.NewRequest(query)))
+			if err != nil {
+				return nil, err
+			}
+			return answer, checkMinHeight(answer.GetHeight(), minHeight)
+		})
+}
+
+// ForwardChannels returns one endpoint's unproven page of channels. tipHeight is the gateway's.
+func (s *Source) ForwardChannels(
+	ctx context.Context, query *proofrelayv1.ListChannelsRequest, tipHeight uint64,
+) (*proofrelayv1.ListChannelsResponse, error) {
+	return forwardQuery(ctx, s, buildQuestionKey("ListChannels", query, tipHeight),
+		func(ctx context.Context, endpoint *client.Endpoint) (*proofrelayv1.ListChannelsResponse, error) {
+			// The page names no height, and an older one would lack a channel that the client saw opened.
+			if err := waitForEndpoint(ctx, endpoint, tipHeight); err != nil {
+				return nil, err
+			}
+			return unwrapResponse(endpoint.Service.ListChannels(ctx, connect.NewRequest(query)))
+		})
+}
+
+func waitForEndpoint(ctx context.Context, endpoint *client.Endpoint, height uint64) error {
+	if height == 0 {
+		return nil
+	}
+	query := &proofrelayv1.WaitForBlockRequest{AfterHeight: height - 1, WaitMs: 1000}
+	answer, err := unwrapResponse(endpoint.Service.WaitForBlock(ctx, connect.NewRequest(query)))
+	if err != nil {
+		return err
+	}
+	return checkMinHeight(answer.GetHeight(), height)
+}
+
+// ForwardBlock returns one endpoint's unproven items of a block. tipHeight is the gateway's.
+func (s *Source) ForwardBlock(
+	ctx context.Context, query *proofrelayv1.GetBlockRequest, tipHeight uint64,
+) (*proofrelayv1.GetBlockResponse, error) {
+	return forwardQuery(ctx, s, buildQuestionKey("GetBlock", query, tipHeight),
+		func(ctx context.Context, endpoint *client.Endpoint) (*proofrelayv1.GetBlockResponse, error) {
+			return unwrapResponse(endpoint.BlockService.GetBlock(ctx, connect.NewRequest(query)))
+		})
+}

@@ -1,0 +1,83 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// maxSetChanges bounds what a lying endpoint can make the gateway hold. It is one change a day for 27 years.
+const maxSetChanges = 10_000
+
+// DownloadSetChanges returns every header up to tip that changes the validator set. More than a third of the
+// endpoints must list the same blocks, because version 1 has no hash that would reveal an omitted change.
+func (s *Source) DownloadSetChanges(ctx context.Context, tip *lightclient.Header) ([]*Header, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var listsByDigest sync.Map
+	digest, ok := endpoints.FindAgreement(ctx, s.Endpoints(), func(ctx context.Context, endpoint *client.Endpoint) (protocol.Hash, error) {
+		var digest, chainHash protocol.Hash
+		changes, err := s.listSetChanges(ctx, endpoint, tip.Height())
+		if err != nil {
+			return digest, err
+		}
+		for _, change := range changes {
+			digest = protocol.HashChildren(digest, change.Hash())
+			if change.Trailer.Version() > protocol.Version1 {
+				chainHash = protocol.ExtendSetChain(chainHash, change.Height(), change.NextValidators)
+			}
+		}
+		if chainHash != tip.Trailer.SetChainHash {
+			return digest, errors.New("the set changes do not match set_chain_hash")
+		}
+		listsByDigest.Store(digest, changes)
+		return digest, nil
+	})
+	if !ok {
+		return nil, fmt.Errorf("too few endpoints agree on the validator set changes up to height %d", tip.Height())
+	}
+	changes, _ := listsByDigest.Load(digest)
+	return changes.([]*Header), nil
+}
+
+func (s *Source) listSetChanges(ctx context.Context, endpoint *client.Endpoint, lastHeight uint64) (changes []*Header, err error) {
+	if err := waitForEndpoint(ctx, endpoint, lastHeight); err != nil {
+		return nil, err
+	}
+	for afterHeight := uint64(0); ; {
+		query := &proofrelayv1.ListValidatorSetChangesRequest{AfterHeight: afterHeight}
+		page, err := unwrapResponse(endpoint.Service.ListValidatorSetChanges(ctx, connect.NewRequest(query)))
+		if err != nil || len(page.GetHeaders()) == 0 {
+			return changes, err
+		}
+		for _, encoded := range page.GetHeaders() {
+			change, err := s.verifySetChange(ctx, endpoint, encoded)
+			if err != nil || change.Height() > lastHeight {
+				return changes, err
+			}
+			if change.Height() <= afterHeight || len(changes) == maxSetChanges {
+				return nil, fmt.Errorf("set change %d has height %d, expected one above %d", len(changes), change.Height(), afterHeight)
+			}
+			afterHeight = change.Height()
+			changes = append(changes, &Header{Header: change, Encoded: encoded})
+		}
+	}
+}
+
+// verifySetChange only decodes a change from before the set in the network file, whose signers are unknown.
+func (s *Source) verifySetChange(ctx context.Context, endpoint *client.Endpoint, encoded []byte) (*lightclient.Header, error) {
+	change, err := s.VerifyHeader(ctx, endpoint, encoded)
+	if errors.Is(err, lightclient.ErrUntrustedValidators) {
+		return lightclient.DecodeHeader(encoded)
+	}
+	return change, err
+}

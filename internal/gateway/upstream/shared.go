@@ -1,0 +1,120 @@
+package upstream
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/time/rate"
+
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
+	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
+)
+
+const (
+	// The rates are of questions that are not cached. Each allows a burst of two seconds' worth.
+	clientQueryRate = 200
+	totalQueryRate  = 2000
+	maxQuotaClients = 1 << 14
+	quotaRetryDelay = 100 * time.Millisecond
+	// bytesPerQuery makes a large answer count as several queries.
+	bytesPerQuery = 128 << 10
+
+	maxCachedBytes     = 64 << 20
+	entryOverheadBytes = 1 << 10
+)
+
+// questionKey identifies a question. Its answer may be reused while the gateway's tip is at height.
+type questionKey struct {
+	method    string
+	arguments string
+	height    uint64
+}
+
+// sharedAnswer has its other fields once done is closed.
+type sharedAnswer struct {
+	done  chan struct{}
+	value any
+	err   error
+}
+
+// sharedRequests merges identical questions, and limits the rate of different ones.
+type sharedRequests struct {
+	mutex sync.Mutex
+	// answers is cleared whole when it is full. Most entries are obsolete after one block anyway.
+	answers      map[questionKey]*sharedAnswer
+	cachedBytes  int
+	clientQuotas *simplelru.LRU[netip.Addr, *rate.Limiter]
+	totalQuota   *rate.Limiter
+}
+
+func newSharedRequests() *sharedRequests {
+	r := &sharedRequests{answers: map[questionKey]*sharedAnswer{}, totalQuota: rate.NewLimiter(totalQueryRate, 2*totalQueryRate)}
+	r.clientQuotas, _ = simplelru.NewLRU[netip.Addr, *rate.Limiter](maxQuotaClients, nil) // The size is positive.
+	return r
+}
+
+// fetchFunc returns an answer, which nobody may modify afterwards, and its approximate size.
+type fetchFunc[T any] func(ctx context.Context) (value T, byteCount int, err error)
+
+// shareAnswer returns the answer to key. The first caller starts fetch, and pays for it from its quota.
+func shareAnswer[T any](ctx context.Context, s *Source, key questionKey, fetch fetchFunc[T]) (value T, err error) {
+	answer, quota, err := s.shared.joinQuestion(key, caller.FromContext(ctx).Address)
+	if err != nil {
+		return value, err
+	}
+	if quota != nil {
+		go func() {
+			fetchCtx, cancel := context.WithTimeout(s.lifetime, requestTimeout)
+			defer cancel()
+			var byteCount int
+			answer.value, byteCount, answer.err = fetch(fetchCtx)
+			quota.ReserveN(time.Now(), min(byteCount/bytesPerQuery, quota.Burst()))
+			s.shared.finishQuestion(key, answer, byteCount)
+		}()
+	}
+	select {
+	case <-answer.done:
+		return answer.value.(T), answer.err
+	case <-ctx.Done():
+		return value, context.Cause(ctx)
+	}
+}
+
+// joinQuestion returns the answer to key. If that is new, it also returns the quota of clientAddress.
+func (r *sharedRequests) joinQuestion(key questionKey, clientAddress netip.Addr) (*sharedAnswer, *rate.Limiter, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if answer := r.answers[key]; answer != nil {
+		return answer, nil, nil
+	}
+	quota, isFound := r.clientQuotas.Get(clientAddress)
+	if !isFound {
+		quota = rate.NewLimiter(clientQueryRate, 2*clientQueryRate)
+		r.clientQuotas.Add(clientAddress, quota)
+	}
+	// The emptier the total quota, the less of its own a client may have used, so the heaviest is refused first.
+	usedFraction := 1 - quota.Tokens()/float64(quota.Burst())
+	if usedFraction > r.totalQuota.Tokens()/float64(r.totalQuota.Burst()) || !quota.Allow() || !r.totalQuota.Allow() {
+		cause := fmt.Errorf("uncached %s queries exceed %d/s per address or %d/s in total", key.method, clientQueryRate, totalQueryRate)
+		return nil, nil, admission.NewRetryError(cause, quotaRetryDelay)
+	}
+	answer := &sharedAnswer{done: make(chan struct{})}
+	r.answers[key] = answer
+	return answer, quota, nil
+}
+
+func (r *sharedRequests) finishQuestion(key questionKey, answer *sharedAnswer, byteCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if answer.err != nil {
+		delete(r.answers, key)
+	} else if r.cachedBytes += byteCount + entryOverheadBytes; r.cachedBytes > maxCachedBytes {
+		clear(r.answers)
+		r.cachedBytes = 0
+	}
+	close(answer.done)
+}

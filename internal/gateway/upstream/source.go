@@ -1,0 +1,141 @@
+// Package upstream reads one ledger from validators or from other gateways. However many clients ask, each
+// distinct question costs the upstream endpoints one request per block, and all balance reads share requests.
+package upstream
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/gateway/index"
+	"github.com/proofrelay/proofrelay/lightclient"
+)
+
+const (
+	// hedgeDelay is what a paused endpoint costs the first request that meets it, beyond the usual latency.
+	hedgeDelay       = 100 * time.Millisecond
+	requestTimeout   = 10 * time.Second
+	maxCachedHeaders = 64
+)
+
+// Source is safe for concurrent use.
+type Source struct {
+	*client.Ledger
+	// lifetime ends the requests that several clients share, which no single client may cancel.
+	lifetime context.Context
+	// followsGateways is set if the endpoints are gateways.
+	followsGateways bool
+	pool            *endpoints.Pool[*client.Endpoint]
+	latency         endpoints.Latency
+	headers         *lru.Cache[uint64, *Header]
+	tipHeight       atomic.Uint64
+	shared          *sharedRequests
+	balances        balanceQueue
+	requestCounts   *prometheus.CounterVec
+}
+
+// NewSource returns a Source that reads from the endpoints of ledger until lifetime ends.
+func NewSource(lifetime context.Context, ledger *client.Ledger, followsGateways bool, registerer prometheus.Registerer) *Source {
+	s := &Source{
+		Ledger:          ledger,
+		lifetime:        lifetime,
+		followsGateways: followsGateways,
+		pool:            endpoints.NewPool(ledger.Endpoints(), endpoints.Options[*client.Endpoint]{StableOrder: true}),
+		shared:          newSharedRequests(),
+		requestCounts: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
+			Name: "proofrelay_gateway_upstream_queries_total",
+			Help: "Queries that the gateway sent upstream for its clients, after merging.",
+		}, []string{"method"}),
+	}
+	s.headers, _ = lru.New[uint64, *Header](maxCachedHeaders) // It fails only for a size that is not positive.
+	return s
+}
+
+// Header is a verified header with only the signatures that a quorum needs.
+type Header struct {
+	*lightclient.Header
+	Encoded []byte
+}
+
+// resolveHeader returns the verified header at height. It reads encoded only if that is not yet known.
+func (s *Source) resolveHeader(ctx context.Context, endpoint *client.Endpoint, height uint64, encoded []byte) (*Header, error) {
+	if header, isCached := s.headers.Get(height); isCached {
+		return header, nil
+	}
+	verified, err := s.VerifyHeader(ctx, endpoint, encoded)
+	if err != nil {
+		return nil, err
+	}
+	trimmed := s.trimSignatures(verified)
+	header := &Header{Header: trimmed, Encoded: trimmed.Encode()}
+	s.headers.Add(header.Height(), header)
+	return header, nil
+}
+
+func (s *Source) trimSignatures(verified *lightclient.Header) *lightclient.Header {
+	return verified.TrimSignatures(s.GetValidators(verified))
+}
+
+// RecordTip saves the verification of a block's header for the proofs that name its height.
+func (s *Source) RecordTip(block *index.Block) {
+	s.headers.Add(block.Height(), &Header{Header: block.Header, Encoded: block.EncodedHeader})
+	s.tipHeight.Store(block.Height())
+}
+
+// GetTipHeight returns the height of the last RecordTip. Wallets hear of a credit before its block is fully
+// indexed, so this, and not the index's height, is the least that a proof of state must have.
+func (s *Source) GetTipHeight() uint64 { return s.tipHeight.Load() }
+
+// DownloadBlocks returns 1 to maxBlocks verified blocks from firstHeight on, or client.ErrHistoryPruned.
+// preferred may be nil.
+func (s *Source) DownloadBlocks(
+	ctx context.Context, preferred *client.Endpoint, firstHeight uint64, maxBlocks int,
+) ([]*index.Block, error) {
+	page, err := s.GetEncodedBlocks(ctx, preferred, firstHeight, maxBlocks)
+	if err != nil {
+		return nil, err
+	}
+	blocks := make([]*index.Block, min(len(page), maxBlocks))
+	for position := range blocks {
+		if blocks[position], err = index.NewBlock(s.trimSignatures(page[position].Header), page[position].Events); err != nil {
+			return nil, err
+		}
+	}
+	return blocks, nil
+}
+
+// callUpstream returns the first answer that send accepts. Its error has a status code for the client.
+func callUpstream[T any](ctx context.Context, s *Source, method string, send endpoints.SendFunc[*client.Endpoint, T]) (T, error) {
+	s.requestCounts.WithLabelValues(method).Inc()
+	timing := endpoints.Timing{HedgeDelay: hedgeDelay, Latency: &s.latency}
+	value, _, err := endpoints.Call(ctx, s.pool, endpoints.Request[*client.Endpoint, T]{Timing: timing, Send: send})
+	if err != nil {
+		return value, convertFailure(err)
+	}
+	return value, nil
+}
+
+// convertFailure repeats a final refusal only if most endpoints gave it.
+func convertFailure(err error) error {
+	if exhausted, ok := errors.AsType[*endpoints.ExhaustedError](err); ok {
+		counts := make(map[connect.Code]int)
+		for _, failure := range exhausted.Failures {
+			code := connect.CodeOf(failure)
+			counts[code]++
+			if (code == connect.CodeOutOfRange || code == connect.CodeInvalidArgument) && 2*counts[code] > len(exhausted.Failures) {
+				refusal, _ := errors.AsType[*connect.Error](failure)
+				return connect.NewError(code, errors.New(refusal.Message()))
+			}
+		}
+	}
+	// The failure names upstream addresses, which may be private.
+	return connect.NewError(connect.CodeUnavailable, errors.New("no upstream endpoint of the gateway gave a valid answer"))
+}
