@@ -15,6 +15,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
+	"github.com/proofrelay/proofrelay/internal/gateway/rest"
 	"github.com/proofrelay/proofrelay/internal/gateway/service"
 )
 
@@ -38,6 +39,7 @@ func (r *routes) buildHandler(ctx context.Context, group *errgroup.Group) http.H
 	// handlers knows what each path does, and router which memory budget it uses.
 	handlers := http.NewServeMux()
 	handlers.Handle(servicePath, serviceHandler)
+	(&rest.API{Ledgers: r.ledgers, Service: gatewayService, Server: r.server}).RegisterRoutes(handlers)
 	handlers.HandleFunc("GET /readyz", r.serveReadiness)
 	if r.options.NewWebPage != nil {
 		handlers.Handle("/", r.options.NewWebPage(ctx, r.ledgers))
@@ -50,8 +52,9 @@ func (r *routes) buildHandler(ctx context.Context, group *errgroup.Group) http.H
 		}
 	}
 	mountClass(lookupClass, "/")
-	mountClass(walletClass, proofrelayv1connect.GatewayServiceGetTipsProcedure, "/readyz")
-	mountClass(streamClass, proofrelayv1connect.GatewayServiceWatchTransactionProcedure)
+	mountClass(walletClass, proofrelayv1connect.GatewayServiceGetTipsProcedure, "/readyz",
+		rest.LedgersPattern, rest.BalancesPattern, rest.SubmitPattern)
+	mountClass(streamClass, proofrelayv1connect.GatewayServiceWatchTransactionProcedure, rest.EventsPattern)
 	for _, ledger := range r.ledgers {
 		router.Handle("/"+ledger.ID()+"/", http.StripPrefix("/"+ledger.ID(), r.buildLedgerHandler(ctx, group, ledger)))
 	}

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -40,6 +41,15 @@ func checkHeight(latestHeight, height uint64) error {
 	if latestHeight < height {
 		return connect.NewError(connect.CodeUnavailable,
 			fmt.Errorf("height %d is not finalized on this gateway, whose latest height is %d", height, latestHeight))
+	}
+	return nil
+}
+
+// CheckBackfill gives a retryable error for heights that are still being copied. Calling them pruned would
+// make a client give up.
+func (l *Ledger) CheckBackfill(heights eventlog.HeightRange) error {
+	if pending := l.Follower.ListPendingHeights().Intersect(heights); len(pending) > 0 {
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the gateway is still copying heights %s of ledger %s", pending, l.ID()))
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package service
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"sort"
 
@@ -42,26 +41,17 @@ type historySource struct {
 func (s historySource) WatchHeight() (uint64, <-chan struct{}) { return s.ledger.WatchHeight() }
 
 func (s historySource) GetSignedHeader(height uint64) ([]byte, error) {
-	if err := checkBackfill(s.ledger, eventlog.HeightRange{First: height, Last: height}); err != nil {
+	if err := s.ledger.CheckBackfill(eventlog.HeightRange{First: height, Last: height}); err != nil {
 		return nil, err
 	}
 	return s.Index.GetSignedHeader(height)
 }
 
 func (s historySource) ListEvents(height uint64) ([]eventlog.EventInfo, error) {
-	if err := checkBackfill(s.ledger, eventlog.HeightRange{First: height, Last: height}); err != nil {
+	if err := s.ledger.CheckBackfill(eventlog.HeightRange{First: height, Last: height}); err != nil {
 		return nil, err
 	}
 	return s.Index.ListEvents(height)
-}
-
-// checkBackfill gives a retryable error for heights that are still being copied. Calling them pruned would
-// make a client give up.
-func checkBackfill(ledger *mirror.Ledger, heights eventlog.HeightRange) error {
-	if pending := ledger.Follower.ListPendingHeights().Intersect(heights); len(pending) > 0 {
-		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the gateway is still copying heights %s of ledger %s", pending, ledger.ID()))
-	}
-	return nil
 }
 
 func (s historySource) ListSetChangeHeaders(fromHeight uint64, limit int) (headers [][]byte, _ error) {

@@ -56,7 +56,7 @@ func (g *Gateway) GetStatement(
 		return nil, err
 	}
 	// The backfill is checked first, since it may finish during the read.
-	errBackfill := checkBackfill(ledger, eventlog.HeightRange{Last: cmp.Or(query.Heights.Last, math.MaxUint64)})
+	errBackfill := ledger.CheckBackfill(eventlog.HeightRange{Last: cmp.Or(query.Heights.Last, math.MaxUint64)})
 	page, err := ledger.Index.ReadStatement(query)
 	if errors.Is(err, eventlog.ErrPruned) {
 		err = cmp.Or(errBackfill, err)
