@@ -12,7 +12,6 @@ import (
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
-	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/lightclient"
 )
 
@@ -23,11 +22,13 @@ const (
 	// prunedRetryInterval is how often the backfill asks again for pruned heights, since an endpoint with a
 	// longer history may have been down.
 	prunedRetryInterval = time.Minute
-	downloadRetryDelay  = 500 * time.Millisecond
 	syncInterval        = time.Second
 	// sweepsPerRetention is the number of times that a key is read before it expires.
 	sweepsPerRetention = 10
 )
+
+// errDownloadFailed leaves the rest of a gap to the next pass, so that one gap never blocks the others.
+var errDownloadFailed = errors.New("history download failed")
 
 // ListPendingHeights returns the heights that the backfill still expects to copy.
 func (f *Follower) ListPendingHeights() eventlog.Ranges {
@@ -66,6 +67,9 @@ func (f *Follower) maintainHistory(ctx context.Context) error {
 		for _, gap := range slices.Backward(missing) {
 			if err == nil {
 				err = b.copyGap(ctx, gap)
+			}
+			if errors.Is(err, errDownloadFailed) {
+				err = nil
 			}
 		}
 		if err = errors.Join(err, f.Index.Sync()); err != nil && ctx.Err() == nil {
@@ -116,10 +120,7 @@ func (b *backfill) copyWindow(ctx context.Context, window eventlog.HeightRange) 
 		}
 		if err != nil {
 			b.Logger.Debug("history download failed", "height", window.First, "error", err.Error())
-			if err := poll.Sleep(ctx, downloadRetryDelay); err != nil {
-				return 0, err
-			}
-			continue
+			return 0, errDownloadFailed
 		}
 		if err := b.indexBlocks(blocks); err != nil {
 			return 0, err

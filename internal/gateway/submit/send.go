@@ -42,41 +42,29 @@ func (s *Submitter) sendTransactions(
 	defer cancel()
 	var undecided atomic.Pointer[[]*transaction]
 	undecided.Store(&transactions)
-	request := endpoints.Request[*client.Endpoint, answer]{
-		Timing:    endpoints.Timing{HedgeDelay: hedgeDelay, Size: len(transactions) * weightBytes},
-		Preferred: s.selectEndpoint(avoided),
-		Send: func(ctx context.Context, endpoint *client.Endpoint) (answer, error) {
-			return submitToEndpoint(ctx, endpoint, *undecided.Load())
-		},
+	send := func(ctx context.Context, endpoint *client.Endpoint) (answer, error) {
+		return submitToEndpoint(ctx, endpoint, *undecided.Load())
 	}
-	tally := newTally(len(s.options.Endpoints), len(transactions))
-	var answerCount int
-	for response := range endpoints.AskPool(ctx, s.pool, request) {
-		if response.Err != nil {
-			s.pool.Demote(response.Endpoint)
-			continue
-		}
+	order := s.pool.ListInOrder(nil)
+	if index := slices.Index(order, avoided); index >= 0 {
+		order = append(slices.Delete(order, index, index+1), avoided)
+	}
+	timing := endpoints.Timing{HedgeDelay: hedgeDelay, Size: len(transactions) * weightBytes}
+	tally := newTally(len(order), len(transactions))
+	for response := range endpoints.Ask(ctx, order, timing, send) {
 		if tally.addAnswer(response.Value) && holder == nil {
 			holder = response.Endpoint
-			if answerCount > 0 {
-				s.pool.Prefer(holder) // The earlier endpoints refused everything, so they lag or lie.
+			// The endpoints that were asked earlier are slow, down, lagging or lying.
+			for _, overtaken := range order[:slices.Index(order, holder)] {
+				s.pool.Demote(overtaken)
 			}
 		}
-		answerCount++
 		if len(tally.decisions) == len(transactions) {
 			break
 		}
 		undecided.Store(new(slices.DeleteFunc(slices.Clone(transactions), tally.isDecided)))
 	}
 	return tally.decisions, holder
-}
-
-func (s *Submitter) selectEndpoint(avoided *client.Endpoint) *client.Endpoint {
-	order := s.pool.ListInOrder(nil)
-	if order[0] == avoided && len(order) > 1 {
-		return order[1]
-	}
-	return order[0]
 }
 
 // tally combines the endpoints' answers.
