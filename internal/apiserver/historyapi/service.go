@@ -108,10 +108,18 @@ func (s *Service) GetHeader(_ context.Context, request *connect.Request[proofrel
 }
 
 // ListValidatorSetChanges implements LedgerService.
-func (s *Service) ListValidatorSetChanges(_ context.Context, request *connect.Request[proofrelayv1.ListValidatorSetChangesRequest]) (*connect.Response[proofrelayv1.ListValidatorSetChangesResponse], error) {
+func (s *Service) ListValidatorSetChanges(ctx context.Context, request *connect.Request[proofrelayv1.ListValidatorSetChangesRequest]) (*connect.Response[proofrelayv1.ListValidatorSetChangesResponse], error) {
+	if err := admission.BeginRead(ctx); err != nil {
+		return nil, err
+	}
 	headers, err := s.source.ListSetChangeHeaders(incrementHeight(request.Msg.GetAfterHeight()), apilimits.MaxValidatorSetChangesPerPage)
 	if err != nil {
 		return nil, err
+	}
+	for _, header := range headers {
+		if err := admission.ReserveResponseBytes(ctx, int64(len(header))); err != nil {
+			return nil, err
+		}
 	}
 	return connect.NewResponse(&proofrelayv1.ListValidatorSetChangesResponse{Headers: headers}), nil
 }

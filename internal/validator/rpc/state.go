@@ -8,6 +8,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/apiserver"
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/ledger/channel"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -15,6 +16,9 @@ import (
 
 // minHeightWaitMilliseconds covers the time by which one validator publishes a block after another.
 const minHeightWaitMilliseconds = 1000
+
+// channelReadBytes is the charge for describing a channel, which costs far more CPU than its size suggests.
+const channelReadBytes = 1024
 
 func (s *ledgerService) GetBalances(ctx context.Context, request *connect.Request[proofrelayv1.GetBalancesRequest]) (*connect.Response[proofrelayv1.GetBalancesResponse], error) {
 	address, err := protocol.ParseAddress("address", s.LedgerID, request.Msg.GetAddress())
@@ -51,9 +55,12 @@ func (s *ledgerService) GetStateProof(_ context.Context, request *connect.Reques
 	return connect.NewResponse(&proofrelayv1.GetStateProofResponse{Height: latest.Height, Value: value, Header: latest.SignedHeader, Proof: proof}), nil
 }
 
-func (s *ledgerService) ListChannels(_ context.Context, request *connect.Request[proofrelayv1.ListChannelsRequest]) (*connect.Response[proofrelayv1.ListChannelsResponse], error) {
+func (s *ledgerService) ListChannels(ctx context.Context, request *connect.Request[proofrelayv1.ListChannelsRequest]) (*connect.Response[proofrelayv1.ListChannelsResponse], error) {
 	limit := cmp.Or(request.Msg.GetLimit(), apilimits.MaxChannelsPerPage)
 	if err := apiserver.CheckLimit("limit", limit, apilimits.MaxChannelsPerPage); err != nil {
+		return nil, err
+	}
+	if err := admission.BeginRead(ctx); err != nil {
 		return nil, err
 	}
 	channels := s.Tip.Latest().State.Channels()
@@ -64,6 +71,7 @@ func (s *ledgerService) ListChannels(_ context.Context, request *connect.Request
 			break
 		}
 	}
+	admission.ChargeReadBytes(ctx, channelReadBytes*int64(len(response.Channels)))
 	return connect.NewResponse(response), nil
 }
 
