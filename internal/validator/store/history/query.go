@@ -39,7 +39,8 @@ func (h *History) openBlock(height uint64) (*blockReader, error) {
 	directory, err := h.directories.GetOrLoad(height, func() (eventDirectory, int, error) {
 		encoded, err := h.disk.Get(disk.TableEventDirectory.EncodeKey(height))
 		if err != nil {
-			return eventDirectory{}, 0, fmt.Errorf("read the event directory of height %d: %w", height, err)
+			// A database that has lost this key may have lost any other, such as a validator set change.
+			return eventDirectory{}, 0, h.disk.RecordFailure(fmt.Errorf("read the event directory of height %d: %w", height, err))
 		}
 		directory, err := decodeEventDirectory(encoded)
 		return directory, len(directory.events), err
