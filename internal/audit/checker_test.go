@@ -95,16 +95,21 @@ func TestPrunedHistoryIsStatedAndTheRestIsChecked(t *testing.T) {
 
 func TestRandomCorrectHistoryHasNoViolationFromAnyStart(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		pair := ledgertest.NewPair(t, ledgertest.Options{ValidatorCount: 1})
+		pair := ledgertest.NewPair(t, ledgertest.Options{
+			ValidatorCount: 1, Version: rapid.SampledFrom([]protocol.Version{protocol.Version1, protocol.Version2}).Draw(t, "version"),
+		})
 		openOrderedChannel(pair.Kestrel)
 		openOrderedChannel(pair.Osprey)
-		for range 60 {
+		for range 100 {
 			host := []*ledgertest.Ledger{pair.Kestrel, pair.Osprey}[rapid.IntRange(0, 1).Draw(t, "ledger")]
+			drawChannel := func() uint64 { return rapid.Uint64Range(0, 3).Draw(t, "channel") }
 			drawTimeout := func() uint64 { return host.Counterparty.Height() + rapid.Uint64Range(1, 12).Draw(t, "timeout") }
-			switch action, relays := rapid.Uint64Range(0, 7).Draw(t, "action"), host.ListPendingRelays(); {
-			case action <= 1:
-				host.CommitTransactions(signTransfer(host, action, drawTimeout()), signTransfer(host, action, drawTimeout()))
-			case action == 2 || len(relays) == 0:
+			switch action, relays := rapid.Uint64Range(0, 13).Draw(t, "action"), host.ListPendingRelays(); {
+			case action <= 2:
+				host.CommitTransactions(signTransfer(host, drawChannel(), drawTimeout()), signTransfer(host, drawChannel(), drawTimeout()))
+			case action == 3:
+				changeChannelsOrVersion(t, host)
+			case action == 4 || len(relays) == 0:
 				returnVouchers(host, drawTimeout())
 			default:
 				host.CommitRelays(relays[rapid.IntRange(0, len(relays)-1).Draw(t, "relay")])
@@ -117,6 +122,22 @@ func TestRandomCorrectHistoryHasNoViolationFromAnyStart(t *testing.T) {
 			rapid.Uint64Range(1, pair.Osprey.Height()).Draw(t, "osprey start"),
 		}).Violations)
 	})
+}
+
+// changeChannelsOrVersion upgrades host if it is at version 1. Otherwise it opens or closes a channel, or starts an epoch.
+func changeChannelsOrVersion(t *rapid.T, host *ledgertest.Ledger) {
+	switch choice := rapid.Uint64Range(0, 5).Draw(t, "change"); {
+	case choice > 2:
+		openOrderedChannel(host)
+	case host.State().Version() == protocol.Version1:
+		host.Upgrade()
+	case choice > 0:
+		closeChannel(host, choice)
+	default:
+		host.CommitGovernance(protocol.Governance{
+			Action: protocol.ActionRecoverClient, Validators: host.Counterparty.DeriveValidators(0, 1), Height: host.Counterparty.Height(),
+		})
+	}
 }
 
 // addHistory returns a checker that was given all of Kestrel's blocks before any of Osprey's.

@@ -171,16 +171,18 @@ func (m *measurement) applyLoad(ctx context.Context) error {
 	// The margin lets the last transfers be offered when drain_s is 0.
 	drainCtx, cancel := context.WithDeadline(ctx, m.startTime.Add(activeDuration+max(m.plan.Scenario.Drain.Duration(), time.Second)))
 	defer cancel()
-	var faultsErr, customersErr error
+	var faultsErr, customersErr, activationErr error
 	var injection sync.WaitGroup
 	injection.Go(func() { faultsErr = m.applyFaults(ctx) })
 	injection.Go(func() { customersErr = m.runCustomers(ctx) })
+	injection.Go(func() { activationErr = m.activateVersion2(ctx) })
 	if err := m.generator.Run(drainCtx, m.startTime); err != nil {
 		m.recordError(fmt.Errorf("part of the load was not offered: %w", err))
 	}
 	injection.Wait()
 	m.recordError(faultsErr)
 	m.recordError(customersErr)
+	m.recordError(activationErr)
 	m.recordError(m.waitForDrain(drainCtx))
 	m.waitForBehaviors(drainCtx)
 	m.recordTransfers(m.tracker.Finish(time.Now()))

@@ -18,6 +18,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/bench/customer"
 	"github.com/proofrelay/proofrelay/internal/bench/deployment"
+	"github.com/proofrelay/proofrelay/internal/bench/faultygateway"
 	"github.com/proofrelay/proofrelay/internal/bench/misbehavior"
 	"github.com/proofrelay/proofrelay/internal/bench/report"
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
@@ -46,6 +47,7 @@ func LoadScenario(path string) (*scenario.Scenario, error) {
 	definition, err := scenario.Load(path, scenario.Behaviors{
 		Relayers:  append([]string{devnet.HonestGroup}, misbehavior.ListBehaviors()...),
 		Customers: customer.ListBehaviors(),
+		Gateways:  faultygateway.ListBehaviors(),
 	})
 	if err != nil {
 		return nil, err

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/bench/accounts"
-	"github.com/proofrelay/proofrelay/internal/bench/faults"
 	"github.com/proofrelay/proofrelay/internal/bench/report"
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
 	"github.com/proofrelay/proofrelay/internal/bench/workload"
@@ -72,7 +71,7 @@ func RunHost(ctx context.Context, options HostOptions) (err error) {
 	if len(processes) == 0 {
 		return fmt.Errorf("host %q has no process in directory %q", options.Host, options.Directory)
 	}
-	injector, err := faults.NewInjector(options.Faults, processes, nil)
+	injector, err := newInjector(network, processes, options.Faults, nil)
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/bench/accounts"
 	"github.com/proofrelay/proofrelay/internal/bench/deployment"
-	"github.com/proofrelay/proofrelay/internal/bench/faults"
 	"github.com/proofrelay/proofrelay/internal/bench/partition"
 	"github.com/proofrelay/proofrelay/internal/bench/report"
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
@@ -29,12 +28,16 @@ type RunOptions struct {
 	BasePort int
 	// Fee is every transfer's fee and the devnet's minimum fee.
 	Fee protocol.Amount
+	// PreviousBinary is deployment.Options.PreviousBinary.
+	PreviousBinary string
 }
 
 // Run starts a new devnet, applies the load and faults of plan, and returns the judged report.
 // Validators and relayers run the current executable. No process outlives the call.
 func Run(ctx context.Context, plan *Plan, options RunOptions) (*report.Report, error) {
-	layout := deployment.Options{Scenario: plan.Scenario, MinimumFee: options.Fee, BasePort: options.BasePort}
+	layout := deployment.Options{
+		Scenario: plan.Scenario, MinimumFee: options.Fee, BasePort: options.BasePort, PreviousBinary: options.PreviousBinary,
+	}
 	var err error
 	if layout.Accounts, err = accounts.Derive(ctx, plan.Scenario.Accounts); err != nil {
 		return nil, err
@@ -71,7 +74,7 @@ func runDevnet(ctx context.Context, plan *Plan, layout deployment.Options) (resu
 	if err != nil {
 		return nil, err
 	}
-	injector, err := faults.NewInjector(plan.Scenario.Faults, network.Processes, layout.Links)
+	injector, err := newInjector(network, network.Processes, plan.Scenario.Faults, layout.Links)
 	if err != nil {
 		return nil, err
 	}

@@ -53,3 +53,21 @@ func TestBalancesMustEqualTheSumOfOutcomes(t *testing.T) {
 		require.Equal(t, test.expectedViolations, violationCount, name)
 	}
 }
+
+func TestValidatorIncomeMustBeProportionalToPower(t *testing.T) {
+	validators := protocol.ValidatorSet{{PublicKey: protocol.PublicKey{1}, Power: 1}, {PublicKey: protocol.PublicKey{2}, Power: 3}}
+	for incomes, expectedViolations := range map[[2]uint64]uint64{{10, 30}: 0, {10, 32}: 0, {11, 29}: 1, {0, 40}: 1} {
+		sample := make(Sample)
+		event := new(protocol.ValidatorFeesPaid)
+		for index, validator := range validators {
+			sample[validator.PublicKey.Address()] = false
+			coin := protocol.Coin{Denom: "ukes", Amount: protocol.NewAmount(incomes[index])}
+			event.Payments = append(event.Payments, protocol.FeePayment{Receiver: validator.PublicKey.Address(), Coin: coin})
+		}
+		checker := New(sample, protocol.NewAmount(3), new(violation.Log))
+		require.NoError(t, checker.ConsumeBlock(t.Context(), followertest.NewBlock(0, 1, time.Time{}, event)))
+		checker.CheckFeeSplit(0, validators)
+		_, violationCount := checker.violations.List()
+		require.Equal(t, expectedViolations, violationCount, incomes)
+	}
+}

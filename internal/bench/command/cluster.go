@@ -46,6 +46,7 @@ func newGenerateCommand() *cobra.Command {
 	addScenarioFlag(command, &scenarioPath)
 	addRequiredFlag(command, &options.Directory, "dir", "empty or absent `DIRECTORY` to write")
 	addFeeFlag(command, &options.MinimumFee)
+	addPreviousBinaryFlag(command, &options.PreviousBinary)
 	addTimeFlag(command, &options.Cluster.GenesisTime, "genesis-time", "`TIME` of slot 0 of both ledgers")
 	flags := command.Flags()
 	flags.Uint64Var(&options.Cluster.KeySeed, "seed", 0, "`NUMBER` that determines every key; whoever knows it can sign as any validator")

@@ -85,6 +85,7 @@ func newRunCommand() *cobra.Command {
 	command.Short = "Run a scenario on a new devnet on this machine"
 	addLoadFlags(command, &inputs)
 	addFeeFlag(command, &options.Fee)
+	addPreviousBinaryFlag(command, &options.PreviousBinary)
 	command.Flags().StringVar(&options.Directory, "dir", "", "create the devnet in `DIRECTORY` and keep its data and logs (default temporary)")
 	command.Flags().IntVar(&options.BasePort, "base-port", 0, "first `PORT` of the devnet (default any free range)")
 	return command

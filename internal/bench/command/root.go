@@ -70,7 +70,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newRunCommand(), newGenerateCommand(), newHostCommand(), newLoadCommand(), newCheckCommand(),
-		newMergeCommand(), newMisbehaveCommand(), newPlotCommand(),
+		newMergeCommand(), newMisbehaveCommand(), newFaultyGatewayCommand(), newPlotCommand(),
 		newWorkerCommand(wallet.WorkerCommand, wallet.RunWorker), newWorkerCommand(customer.Command, customer.RunProcess))
 	cli.UseDecimalFlags(root)
 	return root

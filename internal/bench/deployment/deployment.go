@@ -21,9 +21,6 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// MisbehaveCommand is the subcommand of proofrelay-bench that runs a misbehaving relayer.
-const MisbehaveCommand = "misbehave"
-
 // firstSlotDelay is the time that local validators get to start before the slower ledger's first slot.
 const firstSlotDelay = 4 * time.Second
 
@@ -38,6 +35,8 @@ type Options struct {
 	Links *partition.Network
 	// Cluster is nil for a devnet on this machine.
 	Cluster *Cluster
+	// PreviousBinary is the proofrelay of release 0.1.0, on which a scenario with activation_s starts.
+	PreviousBinary string
 }
 
 // Cluster places a devnet on several hosts. Equal options then give equal files on every host.
@@ -81,6 +80,9 @@ func buildLayout(definition *scenario.Scenario) devnet.Options {
 
 // Create writes the devnet. It starts no process.
 func Create(options Options) (*devnet.Devnet, error) {
+	if needsBinary := options.Scenario.HasAction(scenario.ActionUpgrade); needsBinary != (options.PreviousBinary != "") {
+		return nil, fmt.Errorf("--previous-binary and a fault with the action %q require each other", scenario.ActionUpgrade)
+	}
 	layout := buildLayout(options.Scenario)
 	layout.Directory = options.Directory
 	layout.BasePort = options.BasePort
@@ -110,10 +112,9 @@ func Create(options Options) (*devnet.Devnet, error) {
 	if err = errors.Join(settingsErr, err); err != nil {
 		return nil, err
 	}
-	for _, relayer := range network.ListProcesses(devnet.RoleRelayer) {
-		if relayer.Group != devnet.HonestGroup {
-			relayer.Arguments = append([]string{MisbehaveCommand, "--behavior", relayer.Group}, relayer.Arguments[1:]...)
-		}
+	assignBehaviors(network, options.Scenario)
+	if err := assignPreviousBinary(network, options.PreviousBinary); err != nil {
+		return nil, err
 	}
 	return network, errors.Join(writeUnproxiedNetwork(network), hideValidatorsFromRelayers(network), network.Save())
 }

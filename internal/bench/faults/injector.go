@@ -27,6 +27,8 @@ const backupAge = 31 * time.Second
 type Injector struct {
 	// BeforeKill, if set, is called just before a running process is killed.
 	BeforeKill func(process *devnet.Process)
+	// Upgrade replaces the command of a stopped process. It must be set if a fault has scenario.ActionUpgrade.
+	Upgrade func(process *devnet.Process) error
 
 	faults    []scenario.Fault
 	processes []*controlledProcess
@@ -103,8 +105,10 @@ func runSteps(ctx context.Context, start time.Time, steps ...step) error {
 
 func (i *Injector) planFault(faultIndex int, process *controlledProcess) []step {
 	fault := i.faults[faultIndex]
-	begin, end := fault.At.Duration(), (fault.At + fault.Duration).Duration()
-	kill, restart := step{begin, func() error { return process.beginOutage(i.BeforeKill) }}, step{end, process.endOutage}
+	begin := fault.At.Duration()
+	end := (fault.At + fault.Duration).Duration()
+	kill := step{begin, func() error { return process.beginOutage(i.BeforeKill, process.Kill) }}
+	restart := step{end, process.endOutage}
 	switch {
 	case fault.Permanent:
 		return []step{kill}
@@ -112,6 +116,11 @@ func (i *Injector) planFault(faultIndex int, process *controlledProcess) []step 
 		return []step{{begin, func() error { return process.addPauses(1) }}, {end, func() error { return process.addPauses(-1) }}}
 	case fault.Action == scenario.ActionWipe:
 		return []step{kill, {begin, process.wipeData}, restart}
+	case fault.Action == scenario.ActionUpgrade:
+		return []step{
+			{begin, func() error { return process.beginOutage(i.BeforeKill, process.Stop) }},
+			{begin, func() error { return i.Upgrade(process.Process) }}, restart,
+		}
 	case fault.Action == scenario.ActionRollback:
 		backupDirectory := process.DataDirectory() + ".backup" + strconv.Itoa(faultIndex)
 		return []step{

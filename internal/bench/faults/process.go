@@ -41,14 +41,14 @@ func (p *controlledProcess) detectExit() {
 	}
 }
 
-func (p *controlledProcess) beginOutage(beforeKill func(*devnet.Process)) error {
+func (p *controlledProcess) beginOutage(beforeKill func(*devnet.Process), stop func() error) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.detectExit()
 	if p.outageCount++; beforeKill != nil && p.outageCount == 1 && p.pauseCount == 0 {
 		beforeKill(p.Process)
 	}
-	return p.Kill()
+	return stop()
 }
 
 func (p *controlledProcess) endOutage() error {

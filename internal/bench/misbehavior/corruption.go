@@ -51,9 +51,9 @@ func (a *actor) uploadCorruptMessages(ctx context.Context, view observer.View) {
 func corruptMessage(message *transport.Message) {
 	switch {
 	case rand.IntN(3) == 0 || message.Kind == protocol.RelayTimeoutBatch:
-		message.Proof = flipRandomBit(message.Proof)
+		message.Proof = FlipRandomBit(message.Proof)
 	case message.Kind == protocol.RelayAcknowledgeBatch:
-		message.Receipt = flipRandomBit(message.Receipt)
+		message.Receipt = FlipRandomBit(message.Receipt)
 	case message.Kind == protocol.RelayPruneReceipts:
 		message.SendState.SettledBelow++
 	default:
@@ -67,7 +67,8 @@ func corruptMessage(message *transport.Message) {
 	}
 }
 
-func flipRandomBit(original []byte) []byte {
+// FlipRandomBit returns a copy of original, which must not be empty, that differs in one bit.
+func FlipRandomBit(original []byte) []byte {
 	altered := bytes.Clone(original)
 	altered[rand.IntN(len(altered))] ^= 1 << rand.IntN(8)
 	return altered

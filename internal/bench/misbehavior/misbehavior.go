@@ -57,6 +57,11 @@ var behaviors = map[string]behavior{
 // ListBehaviors returns the names that Run accepts, sorted.
 func ListBehaviors() []string { return slices.Sorted(maps.Keys(behaviors)) }
 
+// NewAttemptsCounter registers AttemptsMetric.
+func NewAttemptsCounter(registry prometheus.Registerer) prometheus.Counter {
+	return promauto.With(registry).NewCounter(prometheus.CounterOpts{Name: AttemptsMetric, Help: "Misbehaving requests or responses."})
+}
+
 // Run performs the behavior called name against both ledgers until ctx ends. It serves
 // AttemptsMetric on options.MetricsAddress.
 func Run(ctx context.Context, name string, options relayer.Options) error {
@@ -70,7 +75,7 @@ func Run(ctx context.Context, name string, options relayer.Options) error {
 	}
 	defer networkClient.Close()
 	registry := telemetry.NewRegistry()
-	attempts := promauto.With(registry).NewCounter(prometheus.CounterOpts{Name: AttemptsMetric, Help: "Misbehaving requests that reached a validator."})
+	attempts := NewAttemptsCounter(registry)
 	observers := newObservers(networkClient)
 
 	group, ctx := errgroup.WithContext(ctx)

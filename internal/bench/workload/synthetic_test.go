@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -71,4 +72,18 @@ func TestOverlappingPhasesAreMergedByOffset(t *testing.T) {
 		previousOffset = transfer.Offset
 	}
 	require.Greater(t, previousOffset, 2*time.Second)
+}
+
+func TestEachChannelOwnerIsDrawnUniformlyInOneShard(t *testing.T) {
+	definition := &scenario.Scenario{Accounts: 100, Load: []scenario.Phase{{Source: "osprey", Rate: 10_000, Duration: 1, OwnChannels: 5}}}
+	transferCounts := make([]int, 5)
+	for shardIndex, expectedOwners := range []map[uint64]bool{{0: true, 2: true, 4: true}, {1: true, 3: true}} {
+		shard := NewSynthetic(definition, 1, Shard{Index: shardIndex, Count: 2})
+		require.Equal(t, [2]map[uint64]bool{{}, expectedOwners}, shard.ChannelOwners)
+		for _, transfer := range collectTransfers(t, shard) {
+			require.True(t, transfer.Channel == ChannelOwn && expectedOwners[transfer.Sender])
+			transferCounts[transfer.Sender]++
+		}
+	}
+	require.InEpsilonSlice(t, slices.Repeat([]int{2000}, 5), transferCounts, 0.1)
 }

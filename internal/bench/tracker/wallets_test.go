@@ -1,0 +1,96 @@
+package tracker
+
+import (
+	"testing"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/bench/follower/followertest"
+	"github.com/proofrelay/proofrelay/internal/bench/violation"
+	"github.com/proofrelay/proofrelay/protocol"
+	"github.com/stretchr/testify/require"
+)
+
+// newWalletFixture returns a fixture whose two transfers were signed by wallets 1 and 2.
+func newWalletFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.Tracker = New(new(violation.Log), true)
+	f.Start(getTime(0), getTime(0), f)
+	for index, packet := range f.packets {
+		walletID := f.AddWallet(sourceIndex, protocol.Packet{Payment: packet.Payment}, Record{Offset: time.Second})
+		f.RecordWalletSignature(walletID, WalletSignature{
+			ID: f.submission.Transfers[index].ID, ValidUntilHeight: validUntilHeight, TimeoutHeight: packet.TimeoutHeight,
+		})
+	}
+	return f
+}
+
+func TestWalletCompletesOnlyIfItsResultEqualsTheBlocks(t *testing.T) {
+	credit := Outcome{Kind: OutcomeCredited, Height: 1}
+	for name, test := range map[string]struct {
+		result                             *WalletResult
+		expectedFailed, expectedViolations uint64
+	}{
+		"correct":                {result: &WalletResult{Outcome: credit}},
+		"no result":              {expectedFailed: 1},
+		"error":                  {result: &WalletResult{Error: "connection refused"}, expectedFailed: 1},
+		"error after the credit": {result: &WalletResult{Outcome: credit, Error: "old balance"}, expectedFailed: 1},
+		"rejection":              {result: &WalletResult{Outcome: Outcome{Kind: OutcomeRejected}}, expectedFailed: 1},
+		"wrong height":           {&WalletResult{Outcome: Outcome{Kind: OutcomeCredited, Height: 2}}, 1, 1},
+		"false refund":           {&WalletResult{Outcome: Outcome{Kind: OutcomeRefunded}}, 1, 1},
+		"false non-inclusion":    {&WalletResult{Outcome: Outcome{Kind: OutcomeNotIncluded}}, 1, 1},
+	} {
+		f := newWalletFixture(t)
+		// A result may arrive before the tracker has seen its block, or after.
+		f.RecordWalletResult(2, WalletResult{Outcome: Outcome{Kind: OutcomeRefunded, Height: 2}})
+		f.saveBatch(2)
+		f.creditBatch(0b01)
+		f.settleBatch(0b01, 0b10)
+		if test.result != nil {
+			f.RecordWalletResult(1, *test.result)
+		}
+		counts := f.Finish(getTime(60)).Wallets
+		require.Equal(t, test.expectedFailed, counts.Failed, name)
+		require.Equal(t, 2-test.expectedFailed, counts.Completed, name)
+		_, violationCount := f.violations.List()
+		require.Equal(t, test.expectedViolations, violationCount, name)
+	}
+}
+
+func TestWalletLatencyEndsWhenTheWalletHasVerifiedTheCredit(t *testing.T) {
+	f := newWalletFixture(t)
+	f.commitBlock(sourceIndex, 4)
+	require.Empty(t, f.overdue, "the harness must not resubmit for a wallet")
+	f.saveBatch(6)
+	f.creditBatch(0b11)
+	f.RecordWalletResult(1, WalletResult{Outcome: Outcome{Kind: OutcomeCredited}, VerifiedAt: getTime(20)})
+	latency := f.Finish(getTime(60)).Groups[Group{}].CreditLatency
+	require.EqualValues(t, 1, latency.Count())
+	require.Equal(t, 19*time.Second, latency.GetQuantile(1))
+}
+
+func TestPacketsOfOtherSendersAndMarkersAreNeitherCountedNorViolations(t *testing.T) {
+	f := newFixture(t)
+	customer := protocol.Packet{Sender: protocol.Address{7}, Payment: f.packets[0].Payment, TimeoutHeight: 9, InSharedStream: true}
+	f.otherSenders = []protocol.Address{customer.Sender}
+	header := protocol.BatchHeader{BatchID: protocol.BatchID{StreamID: protocol.BuildStreamID(0, true)}, Ordered: true, PacketCount: 2}
+	body := followertest.EncodePackets(customer, protocol.NewCloseMarker(1, 1))
+	f.commitBlock(sourceIndex, 2, &protocol.BatchSent{Batch: header, Packets: body})
+	f.commitBlock(sourceIndex, 4, &protocol.BatchSettled{Batch: header, Refunded: protocol.Bitmap{1}})
+	f.commitBlock(destinationIndex, 12, &protocol.BatchReceived{Batch: header, Packets: body})
+	recorded, _ := f.violations.List()
+	require.Empty(t, recorded)
+	require.Equal(t, Counts{Offered: 2}, f.GetTotals())
+}
+
+func TestVersion1TransfersAreSignedAgainOnlyOnceNoBlockCanExecuteThem(t *testing.T) {
+	f := newFixture(t)
+	f.submission.Version = protocol.Version1
+	f.commitBlock(sourceIndex, 2, &protocol.TransactionsIncluded{Transactions: buildInclusion(f.submission).Transactions[:1]})
+	require.Empty(t, f.obsolete)
+	activation := followertest.NewBlock(sourceIndex, 2, getTime(4))
+	activation.Header.Trailer.NetworkID = protocol.Hash{1}
+	require.NoError(t, f.ConsumeBlock(t.Context(), activation))
+	require.Equal(t, []Transfer{{Record: f.submission.Transfers[1].Record}}, f.obsolete)
+	f.AddReplacement(&Submission{Transfers: f.obsolete})
+	require.Equal(t, Counts{Offered: 2, Saved: 1}, f.GetTotals())
+}
