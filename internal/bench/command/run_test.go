@@ -107,15 +107,19 @@ func TestInvalidInputIsRefusedBeforeAnyProcessStarts(t *testing.T) {
 }
 
 func TestSeparateCommandsRunOneNetworkFromSeparatelyGeneratedDirectories(t *testing.T) {
-	w := newWorkspace(t, `"load": [{"source": "kestrel", "rate": 100, "start_s": 0, "duration_s": 2}], "require": {"rejected": [0, 0]}`)
-	basePort, releasePorts, err := devnet.ReservePorts(21)
+	w := newWorkspace(t, `"gateways": 2, "wallets_per_connection": 10, "load": [
+		{"source": "kestrel", "rate": 100, "start_s": 0, "duration_s": 2},
+		{"source": "osprey", "rate": 40, "start_s": 0, "duration_s": 2, "client": "wallet"}],
+		"require": {"rejected": [0, 0], "wallet.failed": [0, 0], "wallet.connections_per_transfer": [0.01, 0.9]}`)
+	basePort, releasePorts, err := devnet.ReservePorts(25)
 	require.NoError(t, err)
 	defer releasePorts()
 	var hosts, shards []*invocation
 	for _, host := range []string{"127.0.0.1", "::ffff:127.0.0.1"} { // Two names of the loopback interface.
 		directory := fmt.Sprint("host", len(hosts))
 		w.startCommand(fmt.Sprintf("generate --scenario scenario.json --dir %s --seed 1 --genesis-time 2024-01-01T00:00:00Z --base-port %d "+
-			"--kestrel-hosts 127.0.0.1,::ffff:127.0.0.1 --osprey-hosts 127.0.0.1 --relayer-hosts 127.0.0.1", directory, basePort)).requireExit(exitPassed)
+			"--kestrel-hosts 127.0.0.1,::ffff:127.0.0.1 --osprey-hosts 127.0.0.1 --relayer-hosts 127.0.0.1 "+
+			"--gateway-hosts 127.0.0.1,::ffff:127.0.0.1", directory, basePort)).requireExit(exitPassed)
 		hosts = append(hosts, w.startCommand("host --dir "+directory+" --host "+host))
 	}
 	for index := range 2 {
@@ -128,6 +132,9 @@ func TestSeparateCommandsRunOneNetworkFromSeparatelyGeneratedDirectories(t *test
 	w.startCommand("check --scenario scenario.json --network host0/network.toml --report checked.json").requireExit(exitPassed)
 	w.startCommand("plot latency --output latency.svg merged.json").requireExit(exitPassed)
 	require.FileExists(t, w.resolvePath("latency.svg"))
+	wallets := w.loadReport("merged.json").Wallet
+	require.True(t, wallets.Multiplexed)
+	require.Equal(t, w.loadReport("merged.json").CreditLatency["osprey"].Count, wallets.Completed)
 	require.Greater(t, w.loadReport("merged.json").Credited, w.loadReport("shard0.json").Credited)
 	require.Equal(t, w.loadReport("merged.json").Counts, w.loadReport("checked.json").Counts)
 	for _, host := range hosts {

@@ -4,12 +4,13 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/proofrelay/proofrelay/internal/bench/faultygateway"
 	"github.com/proofrelay/proofrelay/internal/bench/report"
 	"github.com/stretchr/testify/require"
 )
 
 func TestWalletsGetTheOutcomesThatTheCheckersFind(t *testing.T) {
-	for _, gatewayCount := range []int{0} {
+	for _, gatewayCount := range []int{0, 2} {
 		t.Run(fmt.Sprint(gatewayCount, " gateways"), func(t *testing.T) {
 			w := newWorkspace(t, fmt.Sprintf(`"gateways": %d, "trace_client": "wallet",
 			"faults": [{"at_s": 0, "duration_s": 10, "action": "pause", "target": "relayer/honest/0"}],
@@ -34,6 +35,30 @@ func TestWalletsGetTheOutcomesThatTheCheckersFind(t *testing.T) {
 			require.GreaterOrEqual(t, result.Wallet.Requests, 3*result.Saved, "a wallet reads a tip, submits and reads a balance")
 			require.Greater(t, result.Wallet.BytesPerTransfer, 1000.0)
 			require.False(t, result.Wallet.Multiplexed)
+		})
+	}
+}
+
+func TestWalletsAndTheBatchingClientOutlastFaultsOfGateways(t *testing.T) {
+	w := newWorkspace(t, `"gateways": 3, "load": [
+			{"source": "kestrel", "rate": 10, "duration_s": 10, "client": "wallet", "ordered_fraction": 0.3},
+			{"source": "osprey", "rate": 50, "duration_s": 10, "own_channels": 5, "transfers_per_channel": 5, "name": "own"}],
+		"faults": [
+			{"at_s": 1, "duration_s": 3, "action": "partition", "target": "gateway/0"},
+			{"at_s": 5, "duration_s": 1, "action": "wipe", "target": "gateway/1"},
+			{"at_s": 8, "duration_s": 2, "action": "pause", "target": "gateway/2"}],
+		"require": {"wallet.failed": [0, 0], "wallet.completed": [50, null], "phases.own.credited": [300, null],
+			"refunded": [0, 0], "deleted_channels.osprey": [1, null], "wallet.gateway_cpu_per_transfer_us": [1, null]}`)
+	w.startCommand(runCommandLine).requireExit(exitPassed)
+}
+
+func TestMisbehavingGatewayCausesNoFalseResult(t *testing.T) {
+	for _, behavior := range faultygateway.ListBehaviors() {
+		t.Run(behavior, func(t *testing.T) {
+			w := newWorkspace(t, `"gateways": 4, "gateway_behaviors": {"`+behavior+`": 1},
+				"load": [{"source": "kestrel", "rate": 20, "duration_s": 4, "client": "wallet"}],
+				"require": {"wallet.failed": [0, 0], "rejected": [0, 0], "misbehavior_attempts.`+behavior+`": [5, null]}`)
+			w.startCommand(runCommandLine).requireExit(exitPassed)
 		})
 	}
 }

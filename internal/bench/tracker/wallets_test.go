@@ -46,6 +46,7 @@ func TestWalletCompletesOnlyIfItsResultEqualsTheBlocks(t *testing.T) {
 		f.creditBatch(0b01)
 		f.settleBatch(0b01, 0b10)
 		if test.result != nil {
+			test.result.VerifiedAt = getTime(13)
 			f.RecordWalletResult(1, *test.result)
 		}
 		counts := f.Finish(getTime(60)).Wallets

@@ -65,13 +65,13 @@ func TestInvalidTraceNamesTheLineColumnAndValue(t *testing.T) {
 		"2000,kestrel,unordered,1,2,uusd,1E+15,0":  `amount is "1e+15"`,
 		"2000,kestrel,unordered,1,2,uusd,7,-3":     `timeout_s is "-3"`,
 		"2000;kestrel;unordered;1;2;uusd;7;0":      "has no source",
-		"2000,kestrel,unordered,1,2,uusd,1,000,60": "row has 9 values",
+		"2000,kestrel,unordered,1,2,uusd,1,000,60": "row has 9 cells",
 	} {
 		_, err := OpenTrace(writeTrace(t, traceHeader+traceRows+row), scenario.ClientBatch, Unsharded)
 		require.ErrorContains(t, err, expected, row)
 	}
 	_, err := OpenTrace(writeTrace(t, strings.Replace(traceHeader, "amount", "value", 1)), scenario.ClientBatch, Unsharded)
-	require.ErrorContains(t, err, `lacks the column "amount"`)
+	require.ErrorContains(t, err, `lacks the columns ["amount"]`)
 	_, err = OpenTrace(writeTrace(t, traceHeader), scenario.ClientBatch, Unsharded)
 	require.ErrorContains(t, err, "has no transfers")
 }
