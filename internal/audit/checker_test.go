@@ -137,6 +137,7 @@ func changeChannelsOrVersion(t *rapid.T, host *ledgertest.Ledger) {
 		host.CommitGovernance(protocol.Governance{
 			Action: protocol.ActionRecoverClient, Validators: host.Counterparty.DeriveValidators(0, 1), Height: host.Counterparty.Height(),
 		})
+		host.Counterparty.CommitEmptyBlocks(1) // The recovered client accepts only later headers.
 	}
 }
 
