@@ -5,22 +5,15 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"slices"
-	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
-	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-const statusTimeout = 3 * time.Second
-
 // Range selects the blocks of an audit. Both maps are keyed by ledger ID, and their heights are inclusive.
 type Range struct {
-	// FirstHeights defaults to the oldest block that most endpoints retain. If it has one ledger, the other
+	// FirstHeights defaults to the oldest block that a quorum of endpoints retains. If it has one ledger, the other
 	// starts after the last height that this one had verified before.
 	FirstHeights map[string]uint64
 	// LastHeights defaults to the tips. If it has one ledger, the other is checked as far as this one
@@ -92,7 +85,7 @@ func (r Range) selectStartHeight(ctx context.Context, ledger *client.Ledger) (ui
 	if firstHeight, isGiven := r.FirstHeights[ledger.ID()]; isGiven {
 		return max(firstHeight, 1) - 1, nil
 	}
-	earliestHeight, err := findEarliestHeight(ctx, ledger)
+	earliestHeight, err := ledger.GetEarliestHeight(ctx)
 	otherFirstHeight := r.FirstHeights[ledger.Counterparty().ID()]
 	if err != nil || otherFirstHeight <= 1 {
 		return earliestHeight, err
@@ -152,28 +145,4 @@ func selectStream(streams [2]*blockStream, report *Report) (selected *blockStrea
 		}
 	}
 	return selected
-}
-
-// findEarliestHeight returns the median of the earliest heights that the reachable validators
-// report, so that a minority cannot hide history by claiming to have pruned it.
-func findEarliestHeight(ctx context.Context, ledger *client.Ledger) (uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	heights := make([]uint64, len(ledger.Endpoints()))
-	var queries sync.WaitGroup
-	for index, endpoint := range ledger.Endpoints() {
-		queries.Go(func() {
-			answer, err := endpoint.Service.GetStatus(ctx, connect.NewRequest(&proofrelayv1.GetStatusRequest{}))
-			if err == nil && answer.Msg.GetReady() {
-				heights[index] = max(1, answer.Msg.GetEarliestHeight())
-			}
-		})
-	}
-	queries.Wait()
-	heights = slices.DeleteFunc(heights, func(height uint64) bool { return height == 0 })
-	if len(heights) == 0 {
-		return 1, nil
-	}
-	slices.Sort(heights)
-	return heights[(len(heights)-1)/2], nil
 }

@@ -64,6 +64,7 @@ func (m *measurement) startWallets() {
 			NetworkPath:          m.unproxiedNetworkPath,
 			Outages:              m.listOutages(),
 			WalletsPerConnection: m.plan.Scenario.WalletsPerConnection,
+			ForwardsAddresses:    m.plan.Scenario.WalletsPerConnection > 1 || m.injector == nil,
 			ShardIndex:           m.plan.Shard.Index,
 		}, m.publicEndpointCount)
 	}

@@ -103,14 +103,11 @@ func runCustomer(ctx context.Context, config *Config, totals *counters) error {
 	var clients [2]*client.Client
 	connections := &dialer.Dialer{Outages: config.Outages}
 	for index := range clients {
-		httpClient, err := connections.NewHTTPClient(network, dialer.SelectLoopbackAddress(uint32(1+2*config.Index+index)))
-		if err != nil {
+		source := dialer.SelectLoopbackAddress(uint32(1 + 2*config.Index + index))
+		if clients[index], err = client.New(network, client.WithDialer(connections.BindSource(source))); err != nil {
 			return err
 		}
-		if clients[index], err = client.New(network); err != nil {
-			return err
-		}
-		clients[index].Ledgers()[0].Endpoints()[0].HTTPClient.Transport = httpClient.Transport
+
 		defer clients[index].Close()
 	}
 	var group sync.WaitGroup

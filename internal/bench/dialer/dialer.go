@@ -9,7 +9,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"net/http"
 	"net/netip"
 	"sync/atomic"
 	"time"
@@ -38,16 +37,9 @@ func (d *Dialer) GetTotals() (connectionCount, byteCount uint64) {
 	return d.connectionCount.Load(), d.byteCount.Load()
 }
 
-// NewHTTPClient returns the SDK's HTTP client for network, with connections that d dials from source.
-func (d *Dialer) NewHTTPClient(network *client.Network, source netip.Addr) (*http.Client, error) {
-	httpClient, err := client.NewHTTPClient(network)
-	if err != nil {
-		return nil, err
-	}
-	httpClient.Transport.(*http.Transport).DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
-		return d.Dial(ctx, source, address)
-	}
-	return httpClient, nil
+// BindSource returns the dial function of the client at source.
+func (d *Dialer) BindSource(source netip.Addr) client.DialFunc {
+	return func(ctx context.Context, _, address string) (net.Conn, error) { return d.Dial(ctx, source, address) }
 }
 
 // Dial connects to address. It binds source only if address is on the IPv4 loopback interface.

@@ -26,7 +26,10 @@ type Config struct {
 	Outages     map[string][]dialer.Period
 	// WalletsPerConnection consecutive wallets of a worker share their connections.
 	WalletsPerConnection int
-	// ShardIndex keeps the client addresses of several load machines apart.
+	// ForwardsAddresses gives each wallet an address in X-Forwarded-For, where it cannot have a socket address
+	// of its own.
+	ForwardsAddresses bool
+	// ShardIndex keeps the forwarded addresses of several load machines apart.
 	ShardIndex int
 }
 

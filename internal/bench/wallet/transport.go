@@ -7,25 +7,25 @@ import (
 	"sync/atomic"
 )
 
-// transport holds the connections of one wallet, or those of several multiplexed ones.
-type transport struct {
+// multiplexer holds the connections that several wallets share, as those behind one reverse proxy do.
+type multiplexer struct {
 	httpClient *http.Client
-	// assignedCount counts the wallets that have used the transport, and activeCount those that still do.
+	// assignedCount counts the wallets that have used it, and activeCount those that still do.
 	assignedCount int
 	activeCount   atomic.Int64
 }
 
-func (t *transport) release() {
-	if t.activeCount.Add(-1) == 0 {
-		t.httpClient.CloseIdleConnections()
+func (m *multiplexer) release() {
+	if m.activeCount.Add(-1) == 0 {
+		m.httpClient.CloseIdleConnections()
 	}
 }
 
 // requestCounter is one wallet's http.RoundTripper. It counts failed and canceled requests too.
 type requestCounter struct {
-	transport    *transport
+	transport    http.RoundTripper
 	requestCount *atomic.Uint64
-	// forwardedAddress is set if the transport is multiplexed.
+	// forwardedAddress is empty unless Config.ForwardsAddresses is set.
 	forwardedAddress string
 }
 
@@ -43,12 +43,5 @@ func (c *requestCounter) RoundTrip(request *http.Request) (*http.Response, error
 		request = request.Clone(request.Context())
 		request.Header.Set("X-Forwarded-For", c.forwardedAddress)
 	}
-	return c.transport.httpClient.Transport.RoundTrip(request)
-}
-
-// CloseIdleConnections has no effect on multiplexed connections, which belong to the reverse proxy.
-func (c *requestCounter) CloseIdleConnections() {
-	if c.forwardedAddress == "" {
-		c.transport.httpClient.CloseIdleConnections()
-	}
+	return c.transport.RoundTrip(request)
 }

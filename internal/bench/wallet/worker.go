@@ -3,6 +3,7 @@ package wallet
 import (
 	"context"
 	"io"
+	"net/http"
 	"sync/atomic"
 
 	"github.com/proofrelay/proofrelay/client"
@@ -26,13 +27,15 @@ type worker struct {
 	networkErr   error
 	dialer       dialer.Dialer
 	requestCount atomic.Uint64
-	// transport is that of the latest wallet.
-	transport *transport
+	// headerCache is all that wallets share: the signature checks of identical headers.
+	headerCache *client.HeaderCache
+	// multiplexer is that of the latest wallet, or nil.
+	multiplexer *multiplexer
 }
 
 // RunWorker serves a Pool until input ends.
 func RunWorker(ctx context.Context, input io.Reader, output io.WriteCloser) error {
-	w := &worker{stream: subprocess.NewStream[response, request](input, output)}
+	w := &worker{stream: subprocess.NewStream[response, request](input, output), headerCache: client.NewHeaderCache()}
 	defer w.stream.Close()
 	return w.stream.Receive(func(message *request) {
 		switch {
@@ -60,36 +63,56 @@ func (w *worker) startWallet(ctx context.Context, job *Job) error {
 	if w.networkErr != nil {
 		return w.networkErr
 	}
-	if w.transport == nil || w.transport.assignedCount == w.config.WalletsPerConnection {
-		source := dialer.SelectLoopbackAddress(firstAddressIndex + uint32(job.WalletID%addressCount))
-		httpClient, err := w.dialer.NewHTTPClient(w.network, source)
-		if err != nil {
-			return err
-		}
-		w.transport = &transport{httpClient: httpClient}
+	dial := w.dialer.BindSource(dialer.SelectLoopbackAddress(firstAddressIndex + uint32(job.WalletID%addressCount)))
+	shared, err := w.acquireMultiplexer(dial)
+	if err != nil {
+		return err
 	}
-	connections := w.transport
-	connections.assignedCount++
-	connections.activeCount.Add(1)
+	counter := &requestCounter{requestCount: &w.requestCount}
+	if w.config.ForwardsAddresses {
+		counter.forwardedAddress = formatForwardedAddress(w.config.ShardIndex, job.WalletID)
+	}
+	wrapTransport := func(own http.RoundTripper) http.RoundTripper {
+		if counter.transport = own; shared != nil {
+			counter.transport = shared.httpClient.Transport
+		}
+		return counter
+	}
 	go func() {
-		result := w.runWallet(ctx, job, connections)
-		connections.release()
-		w.sendResult(job, result)
+		if shared != nil {
+			defer shared.release()
+		}
+		w.sendResult(job, w.runWallet(ctx, job,
+			client.WithDialer(dial), client.WithTransportWrapper(wrapTransport), client.WithHeaderCache(w.headerCache)))
 	}()
 	return nil
 }
 
-func (w *worker) runWallet(ctx context.Context, job *Job, connections *transport) tracker.WalletResult {
-	sdk, err := client.New(w.network)
+// acquireMultiplexer returns nil if each wallet has its own connections.
+func (w *worker) acquireMultiplexer(dial client.DialFunc) (*multiplexer, error) {
+	if w.config.WalletsPerConnection == 1 {
+		return nil, nil
+	}
+	if w.multiplexer == nil || w.multiplexer.assignedCount == w.config.WalletsPerConnection {
+		httpClient, err := client.NewHTTPClient(w.network)
+		if err != nil {
+			return nil, err
+		}
+		httpClient.Transport.(*http.Transport).DialContext = dial
+		w.multiplexer = &multiplexer{httpClient: httpClient}
+	}
+	w.multiplexer.assignedCount++
+	w.multiplexer.activeCount.Add(1)
+	return w.multiplexer, nil
+}
+
+func (w *worker) runWallet(ctx context.Context, job *Job, options ...client.Option) tracker.WalletResult {
+	sdk, err := client.New(w.network, options...)
 	if err != nil {
 		return tracker.WalletResult{Error: err.Error()}
 	}
 	defer sdk.Close()
-	counter := &requestCounter{transport: connections, requestCount: &w.requestCount}
-	if w.config.WalletsPerConnection > 1 {
-		counter.forwardedAddress = formatForwardedAddress(w.config.ShardIndex, job.WalletID)
-	}
-	sdk.Ledgers()[0].Endpoints()[0].HTTPClient.Transport = counter
+
 	user := &wallet{job: job, source: sdk.Ledgers()[job.SourceIndex]}
 	user.storeSignature = func(signature *tracker.WalletSignature) {
 		w.stream.Send(response{WalletID: job.WalletID, Signature: signature})
