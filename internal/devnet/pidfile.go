@@ -18,6 +18,10 @@ const (
 	lockRetryInterval = 2 * time.Millisecond
 )
 
+// recordPIDScript makes the child write its own PID to the inherited file. If only the parent did, a parent
+// killed just after the fork would leave a process that holds the lock and that nobody can stop.
+const recordPIDScript = `echo $$ >&3 && exec "$0" "$@"`
+
 // lockPIDFile returns the emptied, locked PID file at path.
 func lockPIDFile(path string) (*os.File, error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o644)

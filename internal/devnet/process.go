@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"syscall"
 	"time"
@@ -114,7 +115,11 @@ func (p *Process) startCommand() error {
 	}
 	defer logFile.Close()
 
-	command := exec.Command(cmp.Or(p.Executable, p.devnet.Executable), p.Arguments...)
+	executable, err := p.findExecutable()
+	if err != nil {
+		return err
+	}
+	command := exec.Command("/bin/sh", append([]string{"-c", recordPIDScript, executable}, p.Arguments...)...)
 	command.Dir = p.devnet.Directory
 	command.Env = append(append(command.Environ(), logPathVariable+"="+p.LogPath()), p.Environment...)
 	command.Stdout = logFile
@@ -125,10 +130,19 @@ func (p *Process) startCommand() error {
 	if err != nil {
 		return err
 	}
-	if _, err := fmt.Fprintln(pidFile, pid); err != nil {
+	// The child writes the same bytes, but perhaps only after Start has returned.
+	if _, err := pidFile.WriteAt(fmt.Appendln(nil, pid), 0); err != nil {
 		return errors.Join(err, command.Process.Kill())
 	}
 	return nil
+}
+
+func (p *Process) findExecutable() (string, error) {
+	name := cmp.Or(p.Executable, p.devnet.Executable)
+	if !filepath.IsAbs(name) && filepath.Base(name) != name {
+		name = p.devnet.resolvePath(name)
+	}
+	return exec.LookPath(name)
 }
 
 // startAndReap starts command and waits for it in the background. The kernel sends the

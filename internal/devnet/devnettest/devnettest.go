@@ -46,7 +46,8 @@ func Create(t testing.TB, edits ...func(options *devnet.Options)) *Network {
 	}
 	options := devnet.NewOptions(t.TempDir())
 	options.SetValidatorCount(validatorCount)
-	options.Ledgers[0].BlockInterval, options.Ledgers[1].BlockInterval = kestrelInterval, ospreyInterval
+	options.Ledgers[0].BlockInterval = kestrelInterval
+	options.Ledgers[1].BlockInterval = ospreyInterval
 	options.Relayers[devnet.HonestGroup] = 1
 	for _, edit := range edits {
 		edit(&options)
@@ -63,10 +64,12 @@ func Create(t testing.TB, edits ...func(options *devnet.Options)) *Network {
 	network := new(Network)
 	network.Devnet, err = devnet.Create(options)
 	require.NoError(t, err)
-	network.Executable, network.ExitWithParent = executable, true
+	network.Executable = executable
+	network.ExitWithParent = true
 	network.Client, err = client.Open(network.NetworkPath())
 	require.NoError(t, err)
-	network.Kestrel, network.Osprey = network.Client.Ledgers()[0], network.Client.Ledgers()[1]
+	network.Kestrel = network.Client.Ledgers()[0]
+	network.Osprey = network.Client.Ledgers()[1]
 	t.Cleanup(func() { network.killProcesses(t) })
 	return network
 }
@@ -86,7 +89,7 @@ func BuildCommand(t testing.TB, name string, buildFlags ...string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), name)
 	arguments := append([]string{"build", "-buildvcs=false", "-ldflags=-s", "-o", path}, buildFlags...)
-	output, err := exec.CommandContext(t.Context(), "go", append(arguments, "github.com/proofrelay/proofrelay/cmd/"+name)...).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "go", append(arguments, filepath.Join("github.com/proofrelay/proofrelay/cmd", name))...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return path
 }

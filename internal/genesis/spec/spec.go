@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
@@ -85,6 +86,7 @@ func (n *Network) Validate() error {
 	if err := tomlfile.CheckVersion(n.Version, FormatVersion); err != nil {
 		return err
 	}
+	n.normalizeNames()
 	network, err := n.describeLaunch()
 	if err != nil {
 		return err
@@ -103,6 +105,16 @@ func (n *Network) Validate() error {
 		}
 	}
 	return nil
+}
+
+// normalizeNames accepts ledger IDs and denoms in any letter case, as the commands do.
+func (n *Network) normalizeNames() {
+	for ledgerIndex, ledger := range n.Ledgers {
+		n.Ledgers[ledgerIndex].ID = strings.ToLower(ledger.ID)
+		for index, denom := range ledger.Denoms {
+			ledger.Denoms[index].Name = strings.ToLower(denom.Name)
+		}
+	}
 }
 
 // describeLaunch returns the network without its accounts.

@@ -1,0 +1,217 @@
+package devnet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
+	"github.com/proofrelay/proofrelay/internal/genesis"
+	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
+	"github.com/proofrelay/proofrelay/internal/keyfile"
+	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// An upgrade stores no progress of its own. Each step reads what remains from the files or from the
+// ledgers, so the run after a crash is like any other.
+
+// maxUpgradeRejections outlasts the rejections that an interrupted run's upgrade causes when it executes or
+// activates first.
+const maxUpgradeRejections = 10
+
+// HasOutdatedFiles reports whether UpgradeFiles has yet to complete.
+func (d *Devnet) HasOutdatedFiles() (bool, error) {
+	network, err := client.LoadNetwork(d.NetworkPath())
+	return err == nil && network.NetworkID.IsZero(), err
+}
+
+// UpgradeFiles adds the network ID to every network.toml. That of the clients is the last, so it shows
+// whether all are done.
+func (d *Devnet) UpgradeFiles() error {
+	document, err := genesis.Load(d.GenesisPath())
+	if err != nil {
+		return err
+	}
+	var paths []string
+	for _, process := range slices.Concat(d.ListProcesses(RoleRelayer), d.ListProcesses(RoleGateway)) {
+		paths = append(paths, process.NetworkPath())
+	}
+	addID := func(network *client.Network) error { return networkfile.AddGenesisID(network, document) }
+	for _, path := range append(paths, d.NetworkPath()) {
+		if _, err := networkfile.Upgrade(path, addID); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// UpgradeProtocol activates the latest protocol version on each ledger of a running devnet, by governance
+// with the validators' keys. If a relayer runs on this machine, it then waits until both ledgers accept
+// transfers.
+func (d *Devnet) UpgradeProtocol(ctx context.Context) error {
+	sdk, err := client.Open(d.NetworkPath())
+	if err != nil {
+		return err
+	}
+	defer sdk.Close()
+	if sdk.Ledgers()[0].Identity().GenesisVersion == protocol.LatestVersion {
+		return nil
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, ledger := range sdk.Ledgers() {
+		group.Go(func() error {
+			if err := d.UpgradeLedger(ctx, ledger); err != nil {
+				return err
+			}
+			return repeatUntilDone(ctx, ledger, d.checkUpgradeRelayed)
+		})
+	}
+	return group.Wait()
+}
+
+// UpgradeLedger returns once ledger has finalized a block of the latest protocol version.
+func (d *Devnet) UpgradeLedger(ctx context.Context, ledger *client.Ledger) error {
+	return repeatUntilDone(ctx, ledger, d.advanceUpgrade)
+}
+
+// repeatUntilDone waits through outages.
+func repeatUntilDone(ctx context.Context, ledger *client.Ledger, step func(context.Context, *client.Ledger) (bool, error)) error {
+	for rejectionCount := 0; ; {
+		isDone, err := step(ctx, ledger)
+		switch {
+		case isDone:
+			return nil
+		case err == nil || errors.Is(err, client.ErrUnavailable):
+		case protocol.GetRejectionCode(err) != "" && rejectionCount < maxUpgradeRejections:
+			rejectionCount++
+		default:
+			return fmt.Errorf("upgrade ledger %s: %w", ledger.ID(), err)
+		}
+		if err := poll.Sleep(ctx, readyPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// advanceUpgrade submits the upgrade and waits for its activation height, unless the latest version is active.
+func (d *Devnet) advanceUpgrade(ctx context.Context, ledger *client.Ledger) (isActive bool, err error) {
+	tip, summary, err := ledger.GetSummary(ctx)
+	if err != nil || tip.Trailer.Version() == protocol.LatestVersion {
+		return err == nil, err
+	}
+	operation, err := d.approveUpgrade(ledger, tip, summary.GovernanceSequence)
+	if err != nil {
+		return false, err
+	}
+	signed, err := ledger.SignOperation(ctx, protocol.GeneratePrivateKey(), operation, 0)
+	if err != nil {
+		return false, err
+	}
+	status, err := ledger.SubmitAndWait(ctx, signed, client.WaitOptions{})
+	lastOldHeight := tip.Height()
+	if err == nil {
+		lastOldHeight = max(lastOldHeight, status.Included.Height+1)
+	}
+	// Another upgrade before the activation would postpone it.
+	_, waitErr := ledger.WaitForBlock(ctx, lastOldHeight)
+	return false, cmp.Or(waitErr, err)
+}
+
+func (d *Devnet) approveUpgrade(ledger *client.Ledger, tip *lightclient.Header, sequence uint64) (*protocol.Governance, error) {
+	operation := &protocol.Governance{
+		NetworkID:        tip.Trailer.NetworkID,
+		Sequence:         sequence,
+		Action:           protocol.ActionUpgrade,
+		Version:          tip.Trailer.Version() + 1,
+		UpgradeNetworkID: ledger.Identity().NetworkID,
+	}
+	validators := ledger.GetValidators(tip)
+	for _, process := range d.ListValidators(ledger.ID()) {
+		if validators.GetPower(process.PublicKey) == 0 {
+			continue
+		}
+		key, err := keyfile.Read(process.KeyPath(), keyfile.NewPassphraseSource("").Get)
+		if err != nil {
+			return nil, err
+		}
+		operation.Approvals = append(operation.Approvals, operation.SignApproval(ledger.ID(), key))
+	}
+	return operation, operation.VerifyApprovals(ledger.ID(), validators)
+}
+
+// checkUpgradeRelayed is done once host has verified a header of its counterparty's new version, or cannot
+// do so by itself.
+func (d *Devnet) checkUpgradeRelayed(ctx context.Context, host *client.Ledger) (isDone bool, err error) {
+	if !slices.ContainsFunc(d.ListProcesses(RoleRelayer), (*Process).IsRunning) {
+		return true, nil
+	}
+	counterpartyTip, err := host.Counterparty().GetTip(ctx)
+	if err != nil || counterpartyTip.Trailer.Version() != protocol.LatestVersion {
+		return false, err
+	}
+	_, summary, err := host.GetSummary(ctx)
+	if err != nil {
+		return false, err
+	}
+	return summary.ClientFrozen || summary.ClientHeight >= counterpartyTip.Trailer.ActivationHeight, nil
+}
+
+// AddGateways gives a devnet without gateways count of them on free ports. Like UpgradeFiles, it completes
+// the work of an interrupted call.
+func (d *Devnet) AddGateways(ctx context.Context, count int) error {
+	if count > 0 && len(d.ListProcesses(RoleGateway)) == 0 {
+		basePort, err := d.reserveUnusedPorts(ctx, portsPerGateway*count)
+		if err != nil {
+			return err
+		}
+		additions := &layout{options: Options{GatewayCount: count}, devnet: d, nextPort: basePort}
+		if err := errors.Join(additions.addGateways(), d.Save()); err != nil {
+			return err
+		}
+	}
+	network, err := client.LoadNetwork(d.NetworkPath())
+	if err != nil {
+		return err
+	}
+	network.Gateways = nil
+	var urls []string
+	for _, gateway := range d.ListProcesses(RoleGateway) {
+		urls = append(urls, "http://"+gateway.APIAddress)
+		if err := errors.Join(durablefile.CreateDirectory(gateway.Directory(), 0o755), network.Save(gateway.NetworkPath())); err != nil {
+			return err
+		}
+	}
+	network.Gateways = urls
+	return network.Save(d.NetworkPath())
+}
+
+// reserveUnusedPorts avoids the devnet's own ports, which look free while it is stopped. The reservation
+// lasts until ctx ends.
+func (d *Devnet) reserveUnusedPorts(ctx context.Context, count int) (int, error) {
+	var addresses []string
+	for _, process := range d.Processes {
+		addresses = append(addresses, process.APIAddress, process.ConsensusAddress, process.PeerAddress, process.MetricsAddress)
+	}
+	for {
+		basePort, release, err := ReservePorts(count)
+		if err != nil {
+			return 0, err
+		}
+		context.AfterFunc(ctx, release)
+		isInRange := func(address string) bool {
+			parsed, err := netip.ParseAddrPort(address)
+			return err == nil && int(parsed.Port()) >= basePort && int(parsed.Port()) < basePort+count
+		}
+		if !slices.ContainsFunc(addresses, isInRange) {
+			return basePort, nil
+		}
+	}
+}
