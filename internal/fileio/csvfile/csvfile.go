@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -113,10 +114,9 @@ func trimTrailingEmpty(cells []string) []string {
 	return cells
 }
 
+// formulaPattern also matches after a semicolon, a tab or a newline, where a spreadsheet of another locale
+// starts a new cell.
+var formulaPattern = regexp.MustCompile(`(^|[;\t\r\n])([ "]*[-=+@＝＋－＠])`)
+
 // EscapeFormula returns text in a form that a spreadsheet shows instead of evaluating it.
-func EscapeFormula(text string) string {
-	if strings.IndexAny(strings.TrimSpace(text), "=+-@＝＋－＠'") == 0 {
-		return "'" + text
-	}
-	return text
-}
+func EscapeFormula(text string) string { return formulaPattern.ReplaceAllString(text, "$1'$2") }

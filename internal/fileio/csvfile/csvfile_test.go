@@ -75,7 +75,9 @@ func TestAmbiguityNamesTheLineTheValueAndTheFix(t *testing.T) {
 }
 
 func TestFormulasStayText(t *testing.T) {
-	for text, expected := range map[string]string{"=1+1": "'=1+1", " @SUM(A1)": "' @SUM(A1)", "-2": "'-2", "order 7": "order 7", "": ""} {
+	for text, expected := range map[string]string{
+		"=1+1": "'=1+1", " @SUM(A1)": "' @SUM(A1)", "-2": "'-2", "a;=1": "a;'=1", "order 7": "order 7", "": "",
+	} {
 		require.Equal(t, expected, EscapeFormula(text))
 	}
 }

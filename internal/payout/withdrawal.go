@@ -1,0 +1,80 @@
+package payout
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/decimal"
+	"github.com/proofrelay/proofrelay/internal/fileio/csvfile"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const maxIDLength = 256
+
+var withdrawalsSchema = csvfile.Schema{Required: []string{"receiver", "id", "amount", "denom"}, Optional: []string{"memo"}}
+
+// Withdrawal is one row of the input.
+type Withdrawal struct {
+	// ID is the caller's idempotency key.
+	ID string `json:"id"`
+	// Receiver is a lowercase address of either ledger.
+	Receiver string `json:"receiver"`
+	protocol.Coin
+	Memo string `json:"memo,omitempty"`
+}
+
+// normalizeID returns a key that survives a spreadsheet, which drops leading zeros, and a change of letter
+// case. A row that came back under another key would be paid again.
+func normalizeID(id string) string {
+	if digits, err := decimal.NormalizeInteger(id); err == nil && !strings.Contains(id, "_") {
+		return digits
+	}
+	return strings.ToLower(id)
+}
+
+// ReadWithdrawals validates the whole CSV file at path.
+func ReadWithdrawals(path string, network *client.Network) (withdrawals []Withdrawal, err error) {
+	linesByID := make(map[string]int)
+	err = csvfile.ScanFile(path, withdrawalsSchema, func(row csvfile.Row) error {
+		withdrawal, err := parseWithdrawal(row, network)
+		if err != nil {
+			return err
+		}
+		key := normalizeID(withdrawal.ID)
+		if line := linesByID[key]; line != 0 {
+			return protocol.Rejectf(protocol.CodeDuplicate, "id", withdrawal.ID, "is also on line %d; give each withdrawal its own", line)
+		}
+		linesByID[key] = row.Line
+		withdrawals = append(withdrawals, withdrawal)
+		return nil
+	})
+	if err == nil && len(withdrawals) == 0 {
+		err = fmt.Errorf("%s has no row below the header", path)
+	}
+	return withdrawals, err
+}
+
+func parseWithdrawal(row csvfile.Row, network *client.Network) (Withdrawal, error) {
+	id := row.GetText("id")
+	if len(id) > maxIDLength || !utf8.ValidString(id) {
+		return Withdrawal{}, protocol.Rejectf(protocol.CodeInvalidField, "id", id, "expected at most %d bytes of UTF-8", maxIDLength)
+	}
+	ledgerID, receiver, receiverErr := protocol.ParseAnyAddress("receiver", row.GetText("receiver"))
+	amount, amountErr := row.ParseAmount("amount")
+	if err := errors.Join(receiverErr, amountErr); err != nil {
+		return Withdrawal{}, err
+	}
+	if _, err := network.GetLedger(ledgerID); err != nil {
+		return Withdrawal{}, fmt.Errorf("receiver: %w", err)
+	}
+	withdrawal := Withdrawal{
+		ID:       id,
+		Receiver: protocol.FormatAddress(ledgerID, receiver),
+		Coin:     protocol.Coin{Denom: strings.ToLower(row.GetText("denom")), Amount: amount},
+		Memo:     row.GetText("memo"),
+	}
+	return withdrawal, (&protocol.Payment{Amount: amount, Memo: withdrawal.Memo}).Validate()
+}
