@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -15,31 +16,69 @@ type balanceReport struct {
 	Address  string          `json:"address"`
 	Height   uint64          `json:"height"`
 	Balances []protocol.Coin `json:"balances"`
+	denoms   denomTable
 }
 
 func (r balanceReport) writeText(output io.Writer) {
 	for _, coin := range r.Balances {
-		fmt.Fprintf(output, "%s %s\n", coin.Amount, coin.Denom)
+		fmt.Fprintln(output, r.denoms.formatCoin(coin.Amount, coin.Denom))
 	}
 	if len(r.Balances) == 0 {
 		fmt.Fprintf(output, "%s holds nothing at height %d\n", r.Address, r.Height)
 	}
 }
 
-func (a *application) newBalanceCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:               "balance ADDRESS [DENOM...]",
-		Short:             "Show an account's verified balances",
-		Args:              cobra.MinimumNArgs(1),
-		ValidArgsFunction: cobra.NoFileCompletions,
-		RunE: func(command *cobra.Command, arguments []string) error {
-			return a.showBalances(command.Context(), arguments[0], arguments[1:])
-		},
+// balanceListReport holds the balances of many accounts at one height.
+type balanceListReport struct {
+	Height   uint64          `json:"height"`
+	Totals   []protocol.Coin `json:"totals"`
+	Accounts []balanceReport `json:"accounts"`
+	denoms   denomTable
+}
+
+func (r *balanceListReport) writeText(output io.Writer) {
+	for _, account := range r.Accounts {
+		for _, coin := range account.Balances {
+			fmt.Fprintf(output, "%s  %s\n", account.Address, r.denoms.formatCoin(coin.Amount, coin.Denom))
+		}
+	}
+	fmt.Fprintf(output, "Total of %d addresses at height %d:\n", len(r.Accounts), r.Height)
+	balanceReport{Address: "each", Height: r.Height, Balances: r.Totals, denoms: r.denoms}.writeText(output)
+}
+
+func (r *balanceListReport) addToTotals(coins []protocol.Coin) {
+	for _, coin := range coins {
+		index := slices.IndexFunc(r.Totals, func(total protocol.Coin) bool { return total.Denom == coin.Denom })
+		if index < 0 {
+			r.Totals = append(r.Totals, coin)
+			continue
+		}
+		// Distinct accounts at one height hold at most the supply, which does not overflow.
+		r.Totals[index].Amount, _ = r.Totals[index].Amount.Add(coin.Amount)
 	}
 }
 
-// showBalances prints the balances of denoms, or all nonzero balances if denoms is empty.
-func (a *application) showBalances(ctx context.Context, addressText string, denoms []string) error {
+func (a *application) newBalanceCommand() *cobra.Command {
+	var addressesPath string
+	command := &cobra.Command{
+		Use:               "balance {ADDRESS | --addresses FILE} [DENOM...]",
+		Short:             "Show the verified balances of an account, or of many at one height",
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if addressesPath != "" {
+				return a.showBalanceList(command.Context(), addressesPath, arguments)
+			}
+			if len(arguments) == 0 {
+				return newUsageError("balance needs ADDRESS or --addresses")
+			}
+			return a.showBalances(command.Context(), arguments[0], arguments[1:])
+		},
+	}
+	addAddressesFlag(command, &addressesPath)
+	return command
+}
+
+func (a *application) showBalances(ctx context.Context, addressText string, denomNames []string) error {
 	ledger, address, err := a.openAccount(addressText)
 	if err != nil {
 		return err
@@ -48,26 +87,66 @@ func (a *application) showBalances(ctx context.Context, addressText string, deno
 	if err != nil {
 		return err
 	}
-	coins := []protocol.Coin{}
-	if len(denoms) == 0 {
-		coins = append(coins, balances.Coins...)
+	selection, err := selectDenoms(ctx, ledger, denomNames)
+	if err != nil {
+		return err
 	}
-	for _, denom := range denoms {
-		denom = normalizeName(denom)
-		if _, err := ledger.Config().GetMinimumFee(denom); err != nil {
-			return err // an unknown denom must not look like a zero balance
-		}
-		coins = append(coins, protocol.Coin{Denom: denom, Amount: balances.GetAmount(denom)})
-	}
-	return a.printReport(balanceReport{Address: protocol.FormatAddress(ledger.ID(), address), Height: balances.Height, Balances: coins})
+	return a.printReport(selection.buildReport(address, balances))
 }
 
-// openAccount parses an address and opens the ledger that its prefix names.
-func (a *application) openAccount(addressText string) (*client.Ledger, protocol.Address, error) {
-	ledgerID, address, err := protocol.ParseAnyAddress("address", addressText)
+func (a *application) showBalanceList(ctx context.Context, path string, denomNames []string) error {
+	ledger, addresses, err := a.openAccountList(path)
 	if err != nil {
-		return nil, address, err
+		return err
 	}
-	ledger, err := a.openLedger(ledgerID)
-	return ledger, address, err
+	selection, err := selectDenoms(ctx, ledger, denomNames)
+	if err != nil {
+		return err
+	}
+	balances, err := ledger.GetManyBalances(ctx, addresses)
+	if err != nil {
+		return err
+	}
+	result := &balanceListReport{Height: balances[0].Height, Totals: []protocol.Coin{}, denoms: selection.denoms}
+	for index, address := range addresses {
+		account := selection.buildReport(address, balances[index])
+		result.Accounts = append(result.Accounts, account)
+		result.addToTotals(account.Balances)
+	}
+	return a.printReport(result)
+}
+
+// denomSelection names the balances to show. Without names it selects all that are not zero.
+type denomSelection struct {
+	ledgerID string
+	denoms   denomTable
+	names    []string
+}
+
+func selectDenoms(ctx context.Context, ledger *client.Ledger, names []string) (selection denomSelection, err error) {
+	selection.ledgerID = ledger.ID()
+	if selection.denoms, err = queryDenoms(ctx, ledger); err != nil {
+		return selection, err
+	}
+	for _, name := range names {
+		denom, err := selection.denoms.getDenom(ledger.ID(), normalizeName(name))
+		if err != nil {
+			return selection, err
+		}
+		if !slices.Contains(selection.names, denom.Name) {
+			selection.names = append(selection.names, denom.Name)
+		}
+	}
+	return selection, nil
+}
+
+func (s denomSelection) buildReport(address protocol.Address, balances client.Balances) balanceReport {
+	coins := []protocol.Coin{}
+	if len(s.names) == 0 {
+		coins = append(coins, balances.Coins...)
+	}
+	for _, name := range s.names {
+		coins = append(coins, protocol.Coin{Denom: name, Amount: balances.GetAmount(name)})
+	}
+	return balanceReport{Address: protocol.FormatAddress(s.ledgerID, address), Height: balances.Height, Balances: coins, denoms: s.denoms}
 }

@@ -32,18 +32,24 @@ type channelReport struct {
 	NextBatchIndex uint64  `json:"next_batch_index"`
 	SettledBelow   uint64  `json:"settled_below"`
 	ClosedAt       *uint64 `json:"closed_at,omitempty"`
+	// Deposit returns to the opener once the channel is closed and settled.
+	Deposit *protocol.Coin `json:"deposit,omitempty"`
 }
 
 type channelsReport struct {
 	Channels []channelReport `json:"channels"`
 	// NextStart is the --start of the next page, if this one is full.
 	NextStart uint64 `json:"next_start,omitempty"`
+	denoms    denomTable
 }
 
 func (r channelsReport) writeText(output io.Writer) {
-	fmt.Fprintln(output, "CHANNEL\tORDERING\tSTATE\tPACKETS\tBATCHES\tSETTLED BELOW\tSENDERS")
+	fmt.Fprintln(output, "CHANNEL\tORDERING\tSTATE\tPACKETS\tDEPOSIT\tSENDERS")
 	for _, channel := range r.Channels {
-		ordering, state, senders := "unordered", "open", "anyone"
+		ordering := "unordered"
+		state := "open"
+		senders := "anyone"
+		deposit := "-"
 		if channel.Ordered {
 			ordering = "ordered"
 		}
@@ -53,8 +59,10 @@ func (r channelsReport) writeText(output io.Writer) {
 		if channel.ClosedAt != nil {
 			state = fmt.Sprintf("closed at %d", *channel.ClosedAt)
 		}
-		fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%d\t%d\t%s\n", channel.ChannelID, ordering, state,
-			channel.NextSequence, channel.NextBatchIndex, channel.SettledBelow, senders)
+		if coin := channel.Deposit; coin != nil {
+			deposit = escapeUnprintable(r.denoms.formatCoin(coin.Amount, coin.Denom))
+		}
+		fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%s\t%s\n", channel.ChannelID, ordering, state, channel.NextSequence, deposit, senders)
 	}
 	if r.NextStart != 0 {
 		fmt.Fprintf(output, "Continue with --start %d\n", r.NextStart)
@@ -62,15 +70,26 @@ func (r channelsReport) writeText(output io.Writer) {
 }
 
 func (a *application) newChannelCommand() *cobra.Command {
-	return newParentCommand("channel", "Open and list a ledger's outgoing channels", a.newChannelOpenCommand(), a.newChannelListCommand())
+	return newParentCommand("channel", "Open, close and list a ledger's outgoing channels",
+		a.newChannelOpenCommand(), a.newChannelCloseCommand(), a.newChannelListCommand())
 }
 
-func (a *application) newChannelOpenCommand() *cobra.Command {
+// newChannelOperationCommand returns a command that executes the operation that build returns for the
+// minimum fee.
+func (a *application) newChannelOperationCommand(name, summary string, build func(fee protocol.Coin) protocol.Operation) *cobra.Command {
 	var key keyFlags
-	var operation protocol.OpenChannel
+	var fee protocol.Coin
 	wait := waitFlags{until: client.StateExecuted}
-	command := a.newLedgerCommand("open", "Open a channel to the other ledger and print its ID", func(ctx context.Context, ledger *client.Ledger) error {
-		signed, err := signOpenChannel(ctx, ledger, key, operation)
+	command := a.newLedgerCommand(name, summary, func(ctx context.Context, ledger *client.Ledger) (err error) {
+		fee.Denom = cmp.Or(normalizeName(fee.Denom), ledger.Config().Denoms[0].Name)
+		if fee.Amount, err = ledger.GetMinimumFee(ctx, fee.Denom); err != nil {
+			return err
+		}
+		privateKey, err := key.loadKey()
+		if err != nil {
+			return err
+		}
+		signed, err := ledger.SignOperation(ctx, privateKey, build(fee), 0)
 		if err != nil {
 			return err
 		}
@@ -78,23 +97,30 @@ func (a *application) newChannelOpenCommand() *cobra.Command {
 	})
 	key.addFlags(command)
 	wait.addTimeoutFlag(command)
-	flags := command.Flags()
-	flags.BoolVar(&operation.Ordered, "ordered", false, "deliver in sequence order; one expired packet closes the channel")
-	flags.BoolVar(&operation.Shared, "shared", false, "let any account send on an ordered channel, and so close it")
-	flags.StringVar(&operation.FeeDenom, "fee-denom", "", "`DENOM` in which to pay the minimum fee (default: the ledger's first)")
+	command.Flags().StringVar(&fee.Denom, "fee-denom", "", "`DENOM` of the minimum fee, and of a new channel's deposit (default: the ledger's first)")
 	return command
 }
 
-func signOpenChannel(ctx context.Context, ledger *client.Ledger, key keyFlags, operation protocol.OpenChannel) (_ protocol.SignedTransaction, err error) {
-	operation.FeeDenom = cmp.Or(normalizeName(operation.FeeDenom), ledger.Config().Denoms[0].Name)
-	if operation.Fee, err = ledger.Config().GetMinimumFee(operation.FeeDenom); err != nil {
-		return nil, err
-	}
-	privateKey, err := key.loadKey()
-	if err != nil {
-		return nil, err
-	}
-	return ledger.SignOperation(ctx, privateKey, &operation, 0)
+func (a *application) newChannelOpenCommand() *cobra.Command {
+	var ordered, shared bool
+	command := a.newChannelOperationCommand("open", "Open a channel to the other ledger against a deposit, and print its ID",
+		func(fee protocol.Coin) protocol.Operation {
+			return &protocol.OpenChannel{Ordered: ordered, Shared: shared, FeeDenom: fee.Denom, Fee: fee.Amount}
+		})
+	command.Flags().BoolVar(&ordered, "ordered", false, "deliver in sequence order; one expired packet closes the channel")
+	command.Flags().BoolVar(&shared, "shared", false, "let any account send on an ordered channel, and so close it")
+	return command
+}
+
+func (a *application) newChannelCloseCommand() *cobra.Command {
+	var channelID uint64
+	command := a.newChannelOperationCommand("close", "Close your channel; its deposit returns once its transfers are settled",
+		func(fee protocol.Coin) protocol.Operation {
+			return &protocol.CloseChannel{ChannelID: channelID, FeeDenom: fee.Denom, Fee: fee.Amount}
+		})
+	command.Flags().Uint64Var(&channelID, "channel", 0, "`ID` of the channel")
+	RequireFlags(command, "channel")
+	return command
 }
 
 func (a *application) newChannelListCommand() *cobra.Command {
@@ -104,6 +130,7 @@ func (a *application) newChannelListCommand() *cobra.Command {
 		for _, endpoint := range ledger.Endpoints() {
 			result, err := listChannels(ctx, endpoint, request)
 			if err == nil {
+				result.denoms = a.querySymbols(ctx, ledger)
 				return a.printReport(result)
 			}
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", endpoint.URL, err))
@@ -123,14 +150,27 @@ func listChannels(ctx context.Context, endpoint *client.Endpoint, request *proof
 	}
 	result := channelsReport{Channels: []channelReport{}}
 	for _, channel := range response.Msg.GetChannels() {
+		deposit, err := parseDeposit(channel.GetDeposit())
+		if err != nil {
+			return channelsReport{}, err
+		}
 		result.Channels = append(result.Channels, channelReport{
 			ChannelID: channel.GetChannelId(), Ordered: channel.GetOrdered(), Shared: channel.GetShared(), Opener: channel.GetOpener(),
 			NextSequence: channel.GetNextSequence(), NextBatchIndex: channel.GetNextBatchIndex(),
-			SettledBelow: channel.GetSettledBelow(), ClosedAt: channel.ClosedAt,
+			SettledBelow: channel.GetSettledBelow(), ClosedAt: channel.ClosedAt, Deposit: deposit,
 		})
 	}
 	if len(result.Channels) == channelPageSize {
 		result.NextStart = result.Channels[channelPageSize-1].ChannelID + 1
 	}
 	return result, nil
+}
+
+// parseDeposit returns nil for a channel that has none: channel 0, or one from before the upgrade.
+func parseDeposit(message *proofrelayv1.Coin) (*protocol.Coin, error) {
+	if message.GetDenom() == "" {
+		return nil, nil
+	}
+	amount, err := protocol.ParseAmount("deposit", message.GetAmount())
+	return &protocol.Coin{Denom: message.GetDenom(), Amount: amount}, err
 }

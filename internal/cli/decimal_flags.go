@@ -65,3 +65,16 @@ func parseAmount(field, text string) (protocol.Amount, error) {
 	}
 	return protocol.ParseAmount(field, text)
 }
+
+// amountValue is a flag that holds a number of base units.
+type amountValue protocol.Amount
+
+func (v *amountValue) String() string { return protocol.Amount(*v).String() }
+
+func (*amountValue) Type() string { return "amount" }
+
+func (v *amountValue) Set(text string) error {
+	amount, err := parseAmount("amount", text)
+	*v = amountValue(amount)
+	return err
+}

@@ -136,9 +136,12 @@ func (d *demo) loadAccount(name string, ledger *client.Ledger) (*demoAccount, er
 }
 
 func (d *demo) runTransfer(ctx context.Context, step demoTransfer) error {
-	source, expectedState, signTransfer := step.sender.ledger, client.StateAcknowledged, signDemoTransfer
+	source := step.sender.ledger
+	expectedState := client.StateAcknowledged
+	signTransfer := signDemoTransfer
 	if step.shouldExpire {
-		expectedState, signTransfer = client.StateRefunded, d.submitAndExpire
+		expectedState = client.StateRefunded
+		signTransfer = d.submitAndExpire
 	}
 	signed, err := signTransfer(ctx, step)
 	if err != nil {

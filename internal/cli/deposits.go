@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,12 +21,15 @@ const latestCursor = "latest"
 type depositRecord struct {
 	Cursor  client.Cursor  `json:"cursor"`
 	Deposit *depositReport `json:"deposit,omitempty"`
+	denoms  denomTable
 }
 
 type depositReport struct {
-	Height uint64 `json:"height"`
-	Kind   string `json:"kind"`
-	Sender string `json:"sender"`
+	Height   uint64    `json:"height"`
+	Time     time.Time `json:"time"`
+	Kind     string    `json:"kind"`
+	Sender   string    `json:"sender"`
+	Receiver string    `json:"receiver"`
 	protocol.Coin
 	Memo          string        `json:"memo"`
 	ChannelID     *uint64       `json:"channel_id,omitempty"`
@@ -33,47 +37,62 @@ type depositReport struct {
 	TransactionID protocol.Hash `json:"transaction_id,omitzero"`
 }
 
-func newDepositRecord(deposit client.Deposit) depositRecord {
+func newDepositRecord(ledgerID string, deposit client.Deposit, denoms denomTable) depositRecord {
 	result := &depositReport{
 		Height: deposit.Cursor.Height, Kind: deposit.Kind.String(), Sender: protocol.FormatAddress(deposit.SourceLedgerID, deposit.Sender),
+		Time: deposit.Time.UTC(), Receiver: protocol.FormatAddress(ledgerID, deposit.Receiver),
 		Coin: protocol.Coin{Denom: deposit.Denom, Amount: deposit.Amount}, Memo: deposit.Memo, TransactionID: deposit.TransactionID,
 	}
 	if deposit.Kind == protocol.OperationTransfer {
-		result.ChannelID, result.Sequence = &deposit.ChannelID, &deposit.Sequence
+		result.ChannelID = &deposit.ChannelID
+		result.Sequence = &deposit.Sequence
 	}
-	return depositRecord{Cursor: deposit.Cursor, Deposit: result}
+	return depositRecord{Cursor: deposit.Cursor, Deposit: result, denoms: denoms}
 }
 
 func (r depositRecord) writeText(output io.Writer) {
 	if deposit := r.Deposit; deposit != nil {
-		fmt.Fprintf(output, "%s  %s %s  from %s  memo %q\n", r.Cursor, deposit.Amount, deposit.Denom, deposit.Sender, deposit.Memo)
+		fmt.Fprintf(output, "%s  %s  from %s  memo %q  to %s  at %s  id %s\n", r.Cursor, r.denoms.formatCoin(deposit.Amount, deposit.Denom),
+			deposit.Sender, deposit.Memo, deposit.Receiver, deposit.Time.Format(time.RFC3339), formatCell(deposit.TransactionID))
 	} else {
 		fmt.Fprintf(output, "Resume with --cursor %s\n", r.Cursor)
 	}
 }
 
 func (a *application) newDepositsCommand() *cobra.Command {
-	var cursorText string
+	var cursorText, addressesPath string
 	var follow bool
 	command := &cobra.Command{
-		Use:               "deposits ADDRESS",
-		Short:             "List the finalized payments to an address, verified complete",
-		Args:              cobra.ExactArgs(1),
+		Use:               "deposits {ADDRESS | --addresses FILE}",
+		Short:             "List the finalized payments to one address or many, verified complete",
+		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return a.showDeposits(command.Context(), arguments[0], cursorText, follow)
+			ledger, addresses, err := a.openDepositAccounts(arguments, addressesPath)
+			if err != nil {
+				return err
+			}
+			return a.showDeposits(command.Context(), ledger, addresses, cursorText, follow)
 		},
 	}
+	addAddressesFlag(command, &addressesPath)
 	command.Flags().StringVar(&cursorText, "cursor", "1:0", "start at `CURSOR`: one from earlier output, a height, or "+latestCursor)
 	command.Flags().BoolVarP(&follow, "follow", "f", false, "continue with new blocks instead of stopping at the tip")
 	return command
 }
 
-func (a *application) showDeposits(ctx context.Context, addressText, cursorText string, follow bool) error {
-	ledger, address, err := a.openAccount(addressText)
-	if err != nil {
-		return err
+func (a *application) openDepositAccounts(arguments []string, addressesPath string) (*client.Ledger, []protocol.Address, error) {
+	if (addressesPath == "") == (len(arguments) == 0) {
+		return nil, nil, newUsageError("deposits needs either ADDRESS or --addresses")
 	}
+	if addressesPath != "" {
+		return a.openAccountList(addressesPath)
+	}
+	ledger, address, err := a.openAccount(arguments[0])
+	return ledger, []protocol.Address{address}, err
+}
+
+func (a *application) showDeposits(ctx context.Context, ledger *client.Ledger, addresses []protocol.Address, cursorText string, follow bool) error {
 	cursor, lastHeight, err := resolveDepositRange(ctx, ledger, cursorText, follow)
 	if err != nil {
 		return err
@@ -81,12 +100,16 @@ func (a *application) showDeposits(ctx context.Context, addressText, cursorText 
 	if cursor.Height > lastHeight {
 		return a.printReport(depositRecord{Cursor: cursor})
 	}
-	for page, err := range ledger.FollowDeposits(ctx, address, cursor) {
+	var denoms denomTable
+	for page, err := range ledger.FollowDepositsToSet(ctx, client.NewAddressSet(addresses...), cursor) {
 		if err != nil {
 			return err
 		}
+		if denoms == nil && len(page.Deposits) > 0 {
+			denoms = a.querySymbols(ctx, ledger)
+		}
 		isLast := page.Height >= lastHeight
-		if err := a.printDepositPage(page, isLast); err != nil || isLast {
+		if err := a.printDepositPage(ledger.ID(), page, denoms, isLast); err != nil || isLast {
 			return err
 		}
 	}
@@ -117,9 +140,9 @@ func resolveDepositRange(ctx context.Context, ledger *client.Ledger, cursorText 
 
 // printDepositPage gives programs a cursor after every block, so that the stored cursor of an idle
 // address stays within the retained history.
-func (a *application) printDepositPage(page client.DepositPage, isLast bool) error {
+func (a *application) printDepositPage(ledgerID string, page client.DepositPage, denoms denomTable, isLast bool) error {
 	for _, deposit := range page.Deposits {
-		if err := a.printReport(newDepositRecord(deposit)); err != nil {
+		if err := a.printReport(newDepositRecord(ledgerID, deposit, denoms)); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // devnetFlags holds the flags that shape a new devnet.
@@ -29,7 +30,7 @@ func (f *devnetFlags) addFlags(command *cobra.Command, defaultBasePort int) {
 	ledgers, flags := devnet.NewOptions("").Ledgers, command.Flags()
 	flags.IntVar(&f.validatorCount, "validators", devnet.DefaultValidatorCount, "`COUNT` of validators per ledger")
 	flags.IntVar(&f.relayerCount, "relayers", devnet.DefaultRelayerCount, "`COUNT` of relayers")
-	flags.IntVar(&f.gatewayCount, "gateways", 0, "`COUNT` of gateways")
+	flags.IntVar(&f.gatewayCount, "gateways", 1, "`COUNT` of gateways")
 	flags.IntVar(&f.basePort, "base-port", defaultBasePort, "first `PORT` of a consecutive loopback range; 0 finds a free range")
 	flags.DurationSliceVar(&f.blockIntervals, "block-intervals", []time.Duration{ledgers[0].BlockInterval, ledgers[1].BlockInterval}, "block intervals as `KESTREL,OSPREY`")
 }
@@ -148,9 +149,10 @@ func (a *application) startDevnet(command *cobra.Command, directory string, opti
 	network, err := devnet.Open(directory)
 	if errors.Is(err, devnet.ErrNotFound) {
 		network, err = options.createDevnet(ctx, directory)
-	} else {
+	} else if err == nil {
+		isOutdated, _ := network.HasOutdatedFiles() // upgradeDevnetFiles reports the error.
 		for _, name := range devnetFlagNames {
-			if command.Flags().Changed(name) {
+			if command.Flags().Changed(name) && (name != "gateways" || !isOutdated) {
 				a.printProgress("Ignoring --%s: %s already holds a devnet", name, directory)
 			}
 		}
@@ -158,15 +160,37 @@ func (a *application) startDevnet(command *cobra.Command, directory string, opti
 	if err != nil {
 		return err
 	}
+	if err := a.upgradeDevnetFiles(ctx, network, options.gatewayCount); err != nil {
+		return err
+	}
 	if err := a.startProcesses(ctx, network); err != nil {
+		return err
+	}
+	if err := network.UpgradeProtocol(ctx); err != nil {
 		return err
 	}
 	return a.showDevnet(ctx, network)
 }
 
+// upgradeDevnetFiles first stops the processes, because any that run beside outdated files are of the
+// release that wrote them.
+func (a *application) upgradeDevnetFiles(ctx context.Context, network *devnet.Devnet, gatewayCount int) error {
+	if isOutdated, err := network.HasOutdatedFiles(); !isOutdated {
+		return err
+	}
+	a.printProgress("Upgrading the devnet of release 0.1.0 to protocol version %d", protocol.LatestVersion)
+	if err := network.Down(); err != nil {
+		return err
+	}
+	if err := network.AddGateways(ctx, gatewayCount); err != nil {
+		return err
+	}
+	return network.UpgradeFiles()
+}
+
 func (a *application) startProcesses(ctx context.Context, network *devnet.Devnet) error {
-	a.printProgress("Starting %d validator and %d relayer processes in %s",
-		len(network.ListProcesses(devnet.RoleValidator)), len(network.ListProcesses(devnet.RoleRelayer)), network.Directory)
+	a.printProgress("Starting %d validator, %d relayer and %d gateway processes in %s", len(network.ListProcesses(devnet.RoleValidator)),
+		len(network.ListProcesses(devnet.RoleRelayer)), len(network.ListProcesses(devnet.RoleGateway)), network.Directory)
 	return network.Up(ctx)
 }
 

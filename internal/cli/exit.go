@@ -22,6 +22,8 @@ const (
 	exitNotFound      = 7
 	exitHistoryPruned = 8
 	exitViolation     = 9
+	exitUndetermined  = 10
+	exitInvalidProof  = 11
 	exitInterrupted   = 130
 )
 
@@ -36,6 +38,8 @@ const exitCodeHelp = `Exit codes:
   7    no validator knows the transaction; this is not final
   8    the request reaches past the retained history
   9    the audit found a violation, or a light client is frozen
+  10   the outcome cannot be determined; the error names the cause
+  11   a proof does not verify
   130  interrupted`
 
 // exitError is an error with an explicit exit code.

@@ -85,10 +85,12 @@ func addPassphraseFlag(command *cobra.Command, path *string) {
 func addOutputFlag(command *cobra.Command, path *string, usage string) {
 	command.Flags().StringVarP(path, "output", "o", "", usage)
 	RequireFlags(command, "output")
-	command.PreRunE = func(*cobra.Command, []string) error {
-		if _, err := os.Lstat(*path); err == nil {
-			return fmt.Errorf("--output %s already exists", *path)
-		}
-		return nil
+	command.PreRunE = func(*cobra.Command, []string) error { return checkAbsent("output", *path) }
+}
+
+func checkAbsent(flagName, path string) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("--%s %s already exists", flagName, path)
 	}
+	return nil
 }

@@ -2,22 +2,28 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
 	"github.com/proofrelay/proofrelay/client"
-	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
+// anyAction makes a command accept a proposal of every action.
+const anyAction protocol.GovernanceAction = 0
+
 // governanceState is what a proposal needs to know about a ledger, verified at Height.
 type governanceState struct {
-	Ledger   string `json:"ledger"`
-	Height   uint64 `json:"height"`
-	Sequence uint64 `json:"governance_sequence"`
+	Ledger          string           `json:"ledger"`
+	Height          uint64           `json:"height"`
+	Sequence        uint64           `json:"governance_sequence"`
+	ProtocolVersion protocol.Version `json:"protocol_version"`
+	// Parameters are read after Sequence, so a proposal that copies outdated ones cannot execute.
+	Parameters *protocol.LedgerParameters `json:"parameters"`
 	// Validators signs the next height.
 	Validators protocol.ValidatorSet `json:"validators"`
 }
@@ -25,6 +31,33 @@ type governanceState struct {
 func (s governanceState) writeText(output io.Writer) {
 	fmt.Fprintf(output, "%s at height %d, next governance sequence %d\n", s.Ledger, s.Height, s.Sequence)
 	writeValidators(output, s.Validators)
+}
+
+// parametersReport is a governanceState whose text has the parameters too.
+type parametersReport struct{ governanceState }
+
+func (r parametersReport) writeText(output io.Writer) {
+	r.governanceState.writeText(output)
+	fmt.Fprintf(output, "\nprotocol_version\t%d\n", r.ProtocolVersion)
+	writeLimits(output, r.Parameters.Limits)
+	fmt.Fprintln(output)
+	denomTable(r.Parameters.Denoms).writeText(output)
+}
+
+// inspectedProposal is a proposal with the keys whose approvals verified.
+type inspectedProposal struct {
+	*proposal
+	Signers []protocol.PublicKey `json:"signed_by"`
+}
+
+func (r inspectedProposal) writeText(output io.Writer) {
+	r.proposal.writeText(output)
+	writeSigners(output, r.Signers)
+}
+
+func writeLimits(output io.Writer, limits protocol.LedgerLimits) {
+	fmt.Fprintf(output, "max_transactions_per_second\t%d\n", limits.MaxTransactionsPerSecond)
+	fmt.Fprintf(output, "channel_deposit_multiplier\t%d\n", limits.ChannelDepositMultiplier)
 }
 
 func writeValidators(output io.Writer, validators protocol.ValidatorSet) {
@@ -44,30 +77,49 @@ func queryGovernanceState(ctx context.Context, ledger *client.Ledger) (governanc
 	if !header.ChangesValidators() {
 		validators = ledger.GetValidators(header)
 	}
-	return governanceState{Ledger: ledger.ID(), Height: header.Height(), Sequence: summary.GovernanceSequence, Validators: validators}, nil
+	parameters, err := ledger.GetParameters(ctx)
+	return governanceState{
+		Ledger:          ledger.ID(),
+		Height:          header.Height(),
+		Sequence:        summary.GovernanceSequence,
+		ProtocolVersion: header.Trailer.Version(),
+		Parameters:      parameters,
+		Validators:      validators,
+	}, err
 }
 
-// newProposeCommand returns a command that writes a proposal. fillProposal receives one that names
-// the host's current validators.
-func (a *application) newProposeCommand(action protocol.GovernanceAction, summary string, fillProposal func(context.Context, *client.Ledger, *proposal) error) *cobra.Command {
-	var outputPath string
-	command := a.newLedgerCommand("propose", summary, func(ctx context.Context, ledger *client.Ledger) error {
-		host, err := queryGovernanceState(ctx, ledger)
+func (a *application) newGovernanceCommand() *cobra.Command {
+	show := a.newLedgerCommand("show", "Show the verified validators, limits and denoms", func(ctx context.Context, ledger *client.Ledger) error {
+		state, err := queryGovernanceState(ctx, ledger)
 		if err != nil {
 			return err
 		}
-		draft := &proposal{Version: governanceFormatVersion, LedgerID: ledger.ID(), Action: action.String(), Sequence: host.Sequence, Validators: host.Validators}
-		if err := fillProposal(ctx, ledger, draft); err != nil {
-			return err
-		}
-		if err := tomlfile.Save(outputPath, draft); err != nil {
-			return err
-		}
-		a.printProgress("Wrote this proposal to %s:", outputPath)
-		return a.printReport(draft)
+		return a.printReport(parametersReport{state})
 	})
-	addOutputFlag(command, &outputPath, "new `FILE` for the proposal")
-	return command
+	inspect := &cobra.Command{
+		Use:   "inspect PROPOSAL [APPROVAL...]",
+		Short: "Show what a proposal changes, and verify approvals of it; this needs no network",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			approved, err := loadApprovedProposal(arguments[0], arguments[1:], anyAction)
+			if err != nil {
+				return err
+			}
+			return a.printReport(inspectedProposal{approved, listSigners(approved.operation.Approvals)})
+		},
+	}
+	return newParentCommand("governance", "Upgrade a ledger; list, limit and pause denoms; change fees; freeze",
+		show, a.newGovernanceProposeCommand(), inspect, a.newApproveCommand(anyAction),
+		a.newExecuteCommand("submit", anyAction, "Submit an approved proposal, and wait until it is executed", a.executeProposal),
+	)
+}
+
+func loadApprovedProposal(path string, approvalPaths []string, action protocol.GovernanceAction) (*proposal, error) {
+	loaded, err := loadProposal(path, action)
+	if err == nil {
+		loaded.operation.Approvals, err = loadApprovals(approvalPaths, loaded.operation.GetApprovalBytes(loaded.LedgerID))
+	}
+	return loaded, err
 }
 
 func (a *application) newApproveCommand(action protocol.GovernanceAction) *cobra.Command {
@@ -86,7 +138,7 @@ func (a *application) newApproveCommand(action protocol.GovernanceAction) *cobra
 			if err != nil {
 				return err
 			}
-			if err := saveApproval(outputPath, approved.buildOperation().SignApproval(approved.LedgerID, validatorKey)); err != nil {
+			if err := saveApproval(outputPath, approved.operation.SignApproval(approved.LedgerID, validatorKey)); err != nil {
 				return err
 			}
 			a.printProgress("Wrote the approval of this proposal to %s:", outputPath)
@@ -106,23 +158,70 @@ func (a *application) newExecuteCommand(name string, action protocol.GovernanceA
 		Short: summary,
 		Args:  cobra.MinimumNArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			approved, err := loadProposal(arguments[0], action)
+			approved, err := loadApprovedProposal(arguments[0], arguments[1:], action)
 			if err != nil {
-				return err
-			}
-			operation := approved.buildOperation()
-			if operation.Approvals, err = loadApprovals(arguments[1:]); err != nil {
 				return err
 			}
 			ledger, err := a.openLedger(approved.LedgerID)
 			if err != nil {
 				return err
 			}
-			return wait.runWithTimeout(command.Context(), func(ctx context.Context) error { return execute(ctx, ledger, operation) })
+			return wait.runWithTimeout(command.Context(), func(ctx context.Context) error {
+				if err := checkProposalNetwork(ctx, ledger, approved); err != nil {
+					return err
+				}
+				return execute(ctx, ledger, &approved.operation)
+			})
 		},
 	}
 	wait.addTimeoutFlag(command)
 	return command
+}
+
+// checkProposalNetwork names the cause where the ledger could only say that the signatures do not match.
+func checkProposalNetwork(ctx context.Context, ledger *client.Ledger, approved *proposal) error {
+	networkID := ledger.Identity().NetworkID
+	if !approved.NetworkID.IsZero() && !networkID.IsZero() && approved.NetworkID != networkID {
+		return protocol.Rejectf(protocol.CodeWrongNetwork, "network_id", approved.NetworkID, "the network file has %s", networkID)
+	}
+	signingID, err := ledger.GetSigningNetworkID(ctx)
+	if err == nil && signingID != approved.operation.NetworkID {
+		return protocol.Rejectf(protocol.CodeObsoleteVersion, "protocol_version", approved.ProtocolVersion,
+			"is not the version of ledger %s; propose and approve again", ledger.ID())
+	}
+	return err
+}
+
+func (a *application) executeProposal(ctx context.Context, ledger *client.Ledger, operation *protocol.Governance) error {
+	if operation.Action == protocol.ActionUpdateValidators {
+		return a.updateValidators(ctx, ledger, operation)
+	}
+	status, err := a.submitGovernance(ctx, ledger, operation)
+	if err != nil {
+		return err
+	}
+	switch name := operation.Denom.Name; {
+	case operation.Action == protocol.ActionUpgrade && operation.Height == 0:
+		err = a.waitForActivation(ctx, ledger, operation.Version, status.Included.Height)
+	case operation.Action == protocol.ActionListDenom && !protocol.IsVoucherDenom(name):
+		a.printProgress("Transfers of %s are refunded until its voucher is listed: proofrelay governance propose list-denom --ledger %s --denom %s",
+			name, ledger.Counterparty().ID(), ledger.Route().ConvertDenom(name))
+	}
+	return errors.Join(err, a.printReport(newTransactionReport(ledger, status)))
+}
+
+func (a *application) waitForActivation(ctx context.Context, ledger *client.Ledger, version protocol.Version, height uint64) error {
+	for {
+		header, err := ledger.WaitForBlock(ctx, height)
+		if err != nil {
+			return err
+		}
+		if header.Trailer.Version() >= version {
+			a.printProgress("%s activated protocol version %d at height %d", ledger.ID(), version, header.Trailer.ActivationHeight)
+			return nil
+		}
+		height = header.Height()
+	}
 }
 
 // submitGovernance returns once a finalized block has executed operation. The approvals authorize

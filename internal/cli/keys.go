@@ -17,19 +17,26 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// maxSeedInputSize bounds what `keys import` reads: 64 digits, with room for UTF-16 and whitespace.
+// maxSeedInputSize bounds a seed on standard input: 128 digits, with room for UTF-16 and whitespace.
 const maxSeedInputSize = 1024
+
+// addressesByLedger holds the text forms of one address.
+type addressesByLedger map[string]string
+
+func (m addressesByLedger) writeText(output io.Writer) {
+	for _, ledgerID := range slices.Sorted(maps.Keys(m)) {
+		fmt.Fprintf(output, "%s\t%s\n", ledgerID, m[ledgerID])
+	}
+}
 
 type keyReport struct {
 	PublicKey protocol.PublicKey `json:"public_key"`
-	Addresses map[string]string  `json:"addresses"` // by ledger ID
+	Addresses addressesByLedger  `json:"addresses"`
 }
 
 func (r keyReport) writeText(output io.Writer) {
 	fmt.Fprintf(output, "public key\t%s\n", r.PublicKey)
-	for _, ledgerID := range slices.Sorted(maps.Keys(r.Addresses)) {
-		fmt.Fprintf(output, "%s\t%s\n", ledgerID, r.Addresses[ledgerID])
-	}
+	r.Addresses.writeText(output)
 }
 
 type addressReport struct {
@@ -39,7 +46,7 @@ type addressReport struct {
 func (r addressReport) writeText(output io.Writer) { fmt.Fprintln(output, r.Address) }
 
 func (a *application) newKeysCommand() *cobra.Command {
-	generateKey := func() (protocol.PrivateKey, error) { return protocol.GeneratePrivateKey(), nil }
+	generateKey := func(string) (protocol.PrivateKey, error) { return protocol.GeneratePrivateKey(), nil }
 	return newParentCommand("keys", "Create and inspect account and validator keys",
 		a.newKeyWriteCommand("new FILE", "Generate a key", generateKey),
 		a.newKeyWriteCommand("import FILE", "Store the Ed25519 seed, 64 hexadecimal digits, from standard input", readSeedInput),
@@ -50,10 +57,15 @@ func (a *application) newKeysCommand() *cobra.Command {
 			RunE:  func(_ *cobra.Command, arguments []string) error { return a.showKey(arguments[0]) },
 		},
 		a.newKeyAddressCommand(),
+		a.newKeyDeriveCommand(),
+		a.newKeyListCommand(),
 	)
 }
 
-func (a *application) newKeyWriteCommand(usage, summary string, getKey func() (protocol.PrivateKey, error)) *cobra.Command {
+// keySource returns the key to store. It receives the value of --passphrase-file.
+type keySource func(passphrasePath string) (protocol.PrivateKey, error)
+
+func (a *application) newKeyWriteCommand(usage, summary string, getKey keySource) *cobra.Command {
 	var passphrasePath string
 	var unencrypted bool
 	command := &cobra.Command{
@@ -61,7 +73,7 @@ func (a *application) newKeyWriteCommand(usage, summary string, getKey func() (p
 		Short: summary,
 		Args:  cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
-			key, err := getKey()
+			key, err := getKey(passphrasePath)
 			if err != nil {
 				return err
 			}
@@ -103,10 +115,18 @@ func (a *application) newKeyAddressCommand() *cobra.Command {
 	return command
 }
 
-func readSeedInput() (protocol.PrivateKey, error) {
+func readSeedText() ([]byte, error) {
 	text, err := io.ReadAll(textfile.NewReader(io.LimitReader(os.Stdin, maxSeedInputSize)))
 	if err != nil {
-		return protocol.PrivateKey{}, fmt.Errorf("read seed: %w", err)
+		return nil, fmt.Errorf("read seed: %w", err)
+	}
+	return text, nil
+}
+
+func readSeedInput(string) (protocol.PrivateKey, error) {
+	text, err := readSeedText()
+	if err != nil {
+		return protocol.PrivateKey{}, err
 	}
 	return keyfile.ParseSeed(text)
 }
@@ -116,15 +136,20 @@ func (a *application) showKey(path string) error {
 	if err != nil {
 		return err
 	}
-	ledgerIDs, err := a.listLedgerIDs()
+	addresses, err := a.formatAddresses(publicKey.Address())
 	if err != nil {
 		return err
 	}
-	result := keyReport{PublicKey: publicKey, Addresses: map[string]string{}}
+	return a.printReport(keyReport{PublicKey: publicKey, Addresses: addresses})
+}
+
+func (a *application) formatAddresses(address protocol.Address) (addressesByLedger, error) {
+	ledgerIDs, err := a.listLedgerIDs()
+	addresses := addressesByLedger{}
 	for _, ledgerID := range ledgerIDs {
-		result.Addresses[ledgerID] = protocol.FormatAddress(ledgerID, publicKey.Address())
+		addresses[ledgerID] = protocol.FormatAddress(ledgerID, address)
 	}
-	return a.printReport(result)
+	return addresses, err
 }
 
 // listLedgerIDs returns the default IDs if there is no network file, because keys precede a genesis.

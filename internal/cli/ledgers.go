@@ -13,11 +13,13 @@ import (
 
 // ledgerReport is the verified state of one ledger at its tip.
 type ledgerReport struct {
-	Ledger      string                 `json:"ledger"`
-	Height      uint64                 `json:"height"`
-	Time        time.Time              `json:"time"`
-	LightClient lightClientReport      `json:"light_client"`
-	Supplies    []protocol.DenomSupply `json:"supplies"`
+	Ledger          string                 `json:"ledger"`
+	Height          uint64                 `json:"height"`
+	Time            time.Time              `json:"time"`
+	ProtocolVersion protocol.Version       `json:"protocol_version"`
+	UpgradeDue      bool                   `json:"upgrade_due"`
+	LightClient     lightClientReport      `json:"light_client"`
+	Supplies        []protocol.DenomSupply `json:"supplies"`
 }
 
 type ledgersReport struct {
@@ -26,8 +28,12 @@ type ledgersReport struct {
 
 func (r ledgersReport) writeText(output io.Writer) {
 	for _, ledger := range r.Ledgers {
-		fmt.Fprintf(output, "%s: height %d at %s; its light client of %s is %s at height %d\n", ledger.Ledger, ledger.Height,
-			ledger.Time.Format(time.RFC3339), ledger.LightClient.Counterparty, ledger.LightClient.formatState(), ledger.LightClient.LatestHeight)
+		fmt.Fprintf(output, "%s: height %d at %s; its light client of %s is %s at height %d; protocol version %d\n",
+			ledger.Ledger, ledger.Height, ledger.Time.Format(time.RFC3339),
+			ledger.LightClient.Counterparty, ledger.LightClient.formatState(), ledger.LightClient.LatestHeight, ledger.ProtocolVersion)
+		if ledger.UpgradeDue {
+			fmt.Fprintf(output, "  The upgrade to protocol version %d is due: %s\n", protocol.LatestVersion, formatUpgradeStep(ledger.Ledger))
+		}
 		fmt.Fprintln(output, "  DENOM\tSUPPLY\tESCROWED\tHELD FEES")
 		for _, supply := range ledger.Supplies {
 			fmt.Fprintf(output, "  %s\t%s\t%s\t%s\n", supply.Denom, supply.Total, supply.Escrowed, supply.HeldFees)
@@ -59,7 +65,9 @@ func (a *application) queryLedgers(ctx context.Context, ledgerID string) (result
 		failures = errors.Join(failures, checkNotFrozen(ledger, summary))
 		results = append(results, ledgerReport{
 			Ledger: ledger.ID(), Height: header.Height(), Time: header.CommitTime().UTC(),
-			LightClient: newLightClientReport(ledger, summary), Supplies: summary.Supplies,
+			ProtocolVersion: header.Trailer.Version(),
+			UpgradeDue:      header.Trailer.Version() < protocol.LatestVersion,
+			LightClient:     newLightClientReport(ledger, summary), Supplies: summary.Supplies,
 		})
 	}
 	if len(results) == 2 {

@@ -44,7 +44,8 @@ func (r *lightClientReport) formatState() string {
 
 func checkNotFrozen(host *client.Ledger, summary *protocol.BlockSummary) error {
 	if summary.ClientFrozen {
-		return &exitError{exitViolation, fmt.Errorf("the light client on %s is frozen: %s misbehaved", host.ID(), host.Counterparty().ID())}
+		return &exitError{exitViolation, fmt.Errorf("the light client on %s is frozen: %s misbehaved, or governance froze it",
+			host.ID(), host.Counterparty().ID())}
 	}
 	return nil
 }
@@ -76,9 +77,10 @@ func (a *application) newLightClientCommand() *cobra.Command {
 	a.addLedgerFlag(status, &ledgerID, "`ID` of the host ledger (default: both)")
 	return newParentCommand("light-client", "Inspect a light client, and recover a frozen one",
 		status,
-		a.newProposeCommand(action, "Write a proposal to trust the other ledger's validators from its current tip", fillRecoveryProposal),
+		a.newProposeCommand("propose", "Write a proposal to trust the other ledger's validators from its current tip",
+			action, fillRecoveryProposal),
 		a.newApproveCommand(action),
-		a.newExecuteCommand("recover", action, "Submit an approved recovery proposal", a.recoverLightClient),
+		a.newExecuteCommand("recover", action, "Submit an approved recovery proposal", a.executeProposal),
 	)
 }
 
@@ -94,16 +96,9 @@ func (a *application) showLightClients(ctx context.Context, ledgerID string) err
 	return errors.Join(err, a.printReport(result))
 }
 
-func fillRecoveryProposal(ctx context.Context, host *client.Ledger, draft *proposal) error {
+func fillRecoveryProposal(ctx context.Context, host *client.Ledger, _ governanceState, draft *proposal) error {
 	counterparty, err := queryGovernanceState(ctx, host.Counterparty())
-	draft.Height, draft.Validators = counterparty.Height, counterparty.Validators
+	draft.Height = counterparty.Height
+	draft.Validators = counterparty.Validators
 	return err
-}
-
-func (a *application) recoverLightClient(ctx context.Context, host *client.Ledger, operation *protocol.Governance) error {
-	status, err := a.submitGovernance(ctx, host, operation)
-	if err != nil {
-		return err
-	}
-	return a.printReport(newTransactionReport(host, status))
 }

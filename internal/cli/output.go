@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -28,9 +30,11 @@ func (p *printer) printReport(result report) error {
 	if p.useJSON {
 		return json.NewEncoder(p.stdout).Encode(result)
 	}
-	table := tabwriter.NewWriter(p.stdout, 0, 0, 2, ' ', 0)
+	// A tabwriter writes each cell separately.
+	buffered := bufio.NewWriter(p.stdout)
+	table := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
 	result.writeText(table)
-	return table.Flush()
+	return cmp.Or(table.Flush(), buffered.Flush())
 }
 
 // printProgress writes a line for a person to read, and nothing with --json.
@@ -55,7 +59,9 @@ func (p *printer) printError(err error) {
 	}
 	result := errorReport{Error: err.Error(), ExitCode: getExitCode(err)}
 	if rejection, ok := errors.AsType[*protocol.Rejection](err); ok && result.ExitCode == exitRejected {
-		result.Code, result.Field, result.Value = rejection.Code, rejection.Field, rejection.Value
+		result.Code = rejection.Code
+		result.Field = rejection.Field
+		result.Value = rejection.Value
 	}
 	_ = json.NewEncoder(p.stderr).Encode(result) // a failed write to stderr cannot be reported
 }

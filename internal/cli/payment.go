@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,14 +17,32 @@ import (
 // paymentSigner has the signature of the method expression (*client.Ledger).SignSend.
 type paymentSigner func(*client.Ledger, context.Context, protocol.PrivateKey, client.PaymentRequest) (protocol.SignedTransaction, error)
 
+// paymentArguments describes a payment, whoever signs it.
+type paymentArguments struct {
+	request  client.PaymentRequest
+	ledgerID string
+	// fee is empty for the minimum.
+	fee string
+}
+
 // paymentFlags holds the flags that transfer and send share.
 type paymentFlags struct {
+	paymentArguments
 	key          keyFlags
 	wait         waitFlags
-	request      client.PaymentRequest
-	ledgerID     string
-	fee          string
 	signOnlyPath string
+}
+
+func addChannelFlag(command *cobra.Command, channelID *uint64) {
+	command.Flags().Uint64Var(channelID, "channel", 0, "`ID` of the channel (default 0, which is unordered)")
+}
+
+func addTransferTimeoutFlag(command *cobra.Command, timeout *time.Duration) {
+	command.Flags().DurationVar(timeout, "timeout", client.DefaultTimeout, "time after which an uncredited transfer is refundable")
+}
+
+func addValidityFlag(command *cobra.Command, validity *time.Duration) {
+	command.Flags().DurationVar(validity, "validity", client.DefaultValidity, "time within which a block can include a transaction, at most 5m")
 }
 
 func (a *application) newTransferCommand() *cobra.Command {
@@ -33,10 +54,9 @@ func (a *application) newTransferCommand() *cobra.Command {
 		})
 	command.Example = `  proofrelay transfer osprey1... 1000 uusd --key alice.key --wait
   proofrelay transfer kestrel1... 400 kestrel/uusd --key bob.key --wait=credited`
-	flags := command.Flags()
-	flags.Uint64Var(&request.ChannelID, "channel", 0, "`ID` of the channel (default 0, which is unordered)")
-	flags.DurationVar(&request.Timeout, "timeout", client.DefaultTimeout, "time after which an uncredited transfer is refundable")
-	flags.Uint64Var(&request.TimeoutHeight, "timeout-height", 0, "first destination `HEIGHT` that cannot credit the transfer")
+	addChannelFlag(command, &request.ChannelID)
+	addTransferTimeoutFlag(command, &request.Timeout)
+	command.Flags().Uint64Var(&request.TimeoutHeight, "timeout-height", 0, "first destination `HEIGHT` that cannot credit the transfer")
 	command.MarkFlagsMutuallyExclusive("timeout", "timeout-height")
 	return command
 }
@@ -45,29 +65,37 @@ func (a *application) newSendCommand() *cobra.Command {
 	return a.newPaymentCommand("send", "Pay an account of the same ledger", (*client.Ledger).SignSend)
 }
 
-func (a *application) newPaymentCommand(name, summary string, sign paymentSigner) *cobra.Command {
-	var options paymentFlags
+// newPaymentArgumentsCommand returns a command that fills payment and then calls run.
+func (a *application) newPaymentArgumentsCommand(name, summary string, payment *paymentArguments, run func(*cobra.Command) error) *cobra.Command {
 	command := &cobra.Command{
-		Use:               name + " RECEIVER AMOUNT DENOM --key FILE",
+		Use:               name + " RECEIVER AMOUNT DENOM",
 		Short:             summary,
 		Long:              summary + ".\n\nAMOUNT is in base units. DENOM is the token's name on the paying ledger, and selects that ledger.",
 		Args:              cobra.ExactArgs(3),
 		ValidArgsFunction: a.completePaymentArgument,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := options.parseArguments(arguments); err != nil {
+			if err := payment.parseArguments(arguments); err != nil {
 				return err
 			}
-			return a.runPayment(command.Context(), &options, sign)
+			return run(command)
 		},
 	}
+	a.addLedgerFlag(command, &payment.ledgerID, "`ID` of the paying ledger (default: the ledger that has DENOM)")
+	command.Flags().StringVar(&payment.fee, "fee", "", "`AMOUNT` of DENOM paid on top (default: the minimum fee)")
+	command.Flags().StringVar(&payment.request.Memo, "memo", "", "`TEXT` for the receiver, at most 256 bytes")
+	return command
+}
+
+func (a *application) newPaymentCommand(name, summary string, sign paymentSigner) *cobra.Command {
+	var options paymentFlags
+	command := a.newPaymentArgumentsCommand(name, summary, &options.paymentArguments, func(command *cobra.Command) error {
+		return a.runPayment(command.Context(), &options, sign)
+	})
+	command.Use += " --key FILE"
 	options.key.addFlags(command)
 	options.wait.addFlags(command)
-	a.addLedgerFlag(command, &options.ledgerID, "`ID` of the paying ledger (default: the ledger that has DENOM)")
-	flags := command.Flags()
-	flags.StringVar(&options.fee, "fee", "", "`AMOUNT` of DENOM paid on top (default: the minimum fee)")
-	flags.StringVar(&options.request.Memo, "memo", "", "`TEXT` for the receiver, at most 256 bytes")
-	flags.DurationVar(&options.request.Validity, "validity", client.DefaultValidity, "time within which a block can include the transaction, at most 5m")
-	flags.StringVar(&options.signOnlyPath, "sign-only", "", "write the signed transaction to a new `FILE` instead of submitting it")
+	addValidityFlag(command, &options.request.Validity)
+	command.Flags().StringVar(&options.signOnlyPath, "sign-only", "", "write the signed transaction to a new `FILE` instead of submitting it")
 	command.MarkFlagsMutuallyExclusive("sign-only", "wait")
 	return command
 }
@@ -79,9 +107,10 @@ func (a *application) completePaymentArgument(command *cobra.Command, arguments 
 	return a.completeFromNetwork((*client.LedgerConfig).ListDenomNames)(command, arguments, prefix)
 }
 
-func (f *paymentFlags) parseArguments(arguments []string) error {
+func (f *paymentArguments) parseArguments(arguments []string) error {
 	var amountErr, feeErr error
-	f.request.Receiver, f.request.Denom = arguments[0], normalizeName(arguments[2])
+	f.request.Receiver = arguments[0]
+	f.request.Denom = normalizeName(arguments[2])
 	f.request.Amount, amountErr = parseAmount("amount", arguments[1])
 	if f.fee != "" {
 		f.request.Fee, feeErr = parseAmount("fee", f.fee)
@@ -90,11 +119,11 @@ func (f *paymentFlags) parseArguments(arguments []string) error {
 }
 
 func (a *application) runPayment(ctx context.Context, options *paymentFlags, sign paymentSigner) error {
-	ledger, err := a.openPayingLedger(options.ledgerID, options.request.Denom)
+	ledger, err := a.openPayingLedger(ctx, options.ledgerID, options.request.Denom)
 	if err != nil {
 		return err
 	}
-	if err := options.checkZeroFee(ledger); err != nil {
+	if err := options.checkZeroFee(ctx, ledger); err != nil {
 		return err
 	}
 	key, err := options.key.loadKey()
@@ -112,17 +141,24 @@ func (a *application) runPayment(ctx context.Context, options *paymentFlags, sig
 }
 
 // checkZeroFee refuses an explicit --fee 0 that the SDK would silently raise to the minimum.
-func (f *paymentFlags) checkZeroFee(ledger *client.Ledger) error {
-	minimumFee, err := ledger.Config().GetMinimumFee(f.request.Denom)
-	if f.fee != "" && f.request.Fee.IsZero() && !minimumFee.IsZero() {
-		return protocol.Rejectf(protocol.CodeFeeTooLow, "fee", f.request.Fee, "the minimum fee of denom %s is %s", f.request.Denom, minimumFee)
+func (f *paymentArguments) checkZeroFee(ctx context.Context, ledger *client.Ledger) error {
+	if f.fee == "" || !f.request.Fee.IsZero() {
+		return nil
 	}
-	return err
+	minimumFee, err := ledger.GetMinimumFee(ctx, f.request.Denom)
+	return cmp.Or(err, f.checkFee(minimumFee))
+}
+
+func (f *paymentArguments) checkFee(minimumFee protocol.Amount) error {
+	if f.request.Fee.Cmp(minimumFee) < 0 {
+		return protocol.Rejectf(protocol.CodeFeeTooLow, "fee", f.request.Fee, "the minimum is %s %s", minimumFee, f.request.Denom)
+	}
+	return nil
 }
 
 // openPayingLedger chooses by denom rather than by the receiver's prefix, so that an address of the
 // wrong ledger is refused instead of reversing the payment's direction.
-func (a *application) openPayingLedger(ledgerID, denom string) (*client.Ledger, error) {
+func (a *application) openPayingLedger(ctx context.Context, ledgerID, denom string) (*client.Ledger, error) {
 	if ledgerID != "" {
 		return a.openLedger(ledgerID)
 	}
@@ -130,10 +166,27 @@ func (a *application) openPayingLedger(ledgerID, denom string) (*client.Ledger, 
 	if err != nil {
 		return nil, err
 	}
+	ledger, err := selectLedgerByDenom(sdk, denom, func(ledger *client.Ledger) ([]string, error) {
+		return ledger.Config().ListDenomNames(), nil
+	})
+	if protocol.GetRejectionCode(err) != protocol.CodeUnknownDenom {
+		return ledger, err
+	}
+	// Only a denom that governance listed needs both ledgers to be reachable.
+	return selectLedgerByDenom(sdk, denom, func(ledger *client.Ledger) ([]string, error) {
+		denoms, err := queryDenoms(ctx, ledger)
+		return denoms.listNames(), err
+	})
+}
+
+func selectLedgerByDenom(sdk *client.Client, denom string, listDenoms func(*client.Ledger) ([]string, error)) (*client.Ledger, error) {
 	var candidates []*client.Ledger
 	var knownDenoms []string
 	for _, ledger := range sdk.Ledgers() {
-		denoms := ledger.Config().ListDenomNames()
+		denoms, err := listDenoms(ledger)
+		if err != nil {
+			return nil, fmt.Errorf("%w; pass --ledger to name the one that has denom %q", err, denom)
+		}
 		knownDenoms = append(knownDenoms, denoms...)
 		if slices.Contains(denoms, denom) {
 			candidates = append(candidates, ledger)

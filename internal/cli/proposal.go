@@ -1,100 +1,209 @@
 package cli
 
 import (
-	"encoding/hex"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"time"
 
 	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// governanceFormatVersion is the version of proposal and approval files.
-const governanceFormatVersion = 1
+// proposalFormatVersion is the version of a new proposal file. A file of version 1 names no network, and
+// is for a ledger at protocol version 1.
+const proposalFormatVersion = 2
+
+// actionKeys lists the keys that each action signs. Any other key would mislead a reviewer.
+var actionKeys = map[protocol.GovernanceAction][]string{
+	protocol.ActionUpdateValidators: {"validators"},
+	protocol.ActionRecoverClient:    {"validators", "height"},
+	protocol.ActionUpgrade:          {"upgrade_version", "height"},
+	protocol.ActionListDenom:        {"denom", "supply", "supply_receiver"},
+	protocol.ActionUpdateDenom:      {"denom"},
+	protocol.ActionUpdateLimits:     {"limits"},
+	protocol.ActionFreezeClient:     {},
+}
 
 // proposal is the file that operators review and approve offline.
 type proposal struct {
-	Version  int    `json:"version"   toml:"version"`
-	LedgerID string `json:"ledger_id" toml:"ledger_id"`
-	Action   string `json:"action"    toml:"action"`
+	Version   int           `json:"version"             toml:"version"`
+	NetworkID protocol.Hash `json:"network_id,omitzero" toml:"network_id"`
+	// ProtocolVersion is the version at which the ledger executes the proposal. It selects the signed bytes.
+	ProtocolVersion protocol.Version `json:"protocol_version" toml:"protocol_version"`
+	LedgerID        string           `json:"ledger_id"        toml:"ledger_id"`
+	Action          string           `json:"action"           toml:"action"`
+
 	// The remaining fields are those of protocol.Governance.
-	Sequence   uint64                `json:"sequence"         toml:"sequence"`
-	Height     uint64                `json:"height,omitempty" toml:"height,omitempty"`
-	Validators protocol.ValidatorSet `json:"validators"       toml:"validators"`
+
+	Sequence       uint64                 `json:"sequence"                  toml:"sequence" required:"true"`
+	Height         uint64                 `json:"height,omitempty"          toml:"height,omitempty"`
+	UpgradeVersion protocol.Version       `json:"upgrade_version,omitempty" toml:"upgrade_version,omitempty"`
+	Supply         *protocol.Amount       `json:"supply,omitempty"          toml:"supply,omitempty"`
+	SupplyReceiver string                 `json:"supply_receiver,omitempty" toml:"supply_receiver,omitempty"`
+	Denom          *proposedDenom         `json:"denom,omitempty"           toml:"denom,omitempty"`
+	Limits         *protocol.LedgerLimits `json:"limits,omitempty"          toml:"limits,omitempty"`
+	Validators     protocol.ValidatorSet  `json:"validators,omitempty"      toml:"validators,omitempty"`
+
+	// operation is set by Validate. It has no approvals.
+	operation protocol.Governance
+}
+
+// proposedDenom replaces every parameter of a denom, so no key has a default.
+type proposedDenom struct {
+	Name       string            `json:"name"        toml:"name"        required:"true"`
+	MinimumFee protocol.Amount   `json:"minimum_fee" toml:"minimum_fee" required:"true"`
+	Symbol     string            `json:"symbol"      toml:"symbol"      required:"true"`
+	Decimals   uint8             `json:"decimals"    toml:"decimals"    required:"true"`
+	Paused     bool              `json:"paused"      toml:"paused"      required:"true"`
+	FlowWindow tomlfile.Duration `json:"flow_window" toml:"flow_window" required:"true"`
+	MaxOutflow protocol.Amount   `json:"max_outflow" toml:"max_outflow" required:"true"`
+	MaxInflow  protocol.Amount   `json:"max_inflow"  toml:"max_inflow"  required:"true"`
+}
+
+func newProposedDenom(denom *protocol.DenomParameters) *proposedDenom {
+	return &proposedDenom{
+		Name: denom.Name, MinimumFee: denom.MinimumFee, Symbol: denom.Symbol, Decimals: denom.Decimals, Paused: denom.Paused,
+		FlowWindow: tomlfile.Duration{Duration: getFlowWindow(denom.FlowLimit)},
+		MaxOutflow: denom.FlowLimit.MaxOutflow,
+		MaxInflow:  denom.FlowLimit.MaxInflow,
+	}
+}
+
+func (d *proposedDenom) buildParameters() (protocol.DenomParameters, error) {
+	window := d.FlowWindow.Duration
+	if window < 0 || window%time.Second != 0 {
+		return protocol.DenomParameters{}, protocol.Rejectf(protocol.CodeInvalidField, "flow_window", window, "expected whole seconds")
+	}
+	return protocol.DenomParameters{
+		Name: d.Name, MinimumFee: d.MinimumFee, Symbol: d.Symbol, Decimals: d.Decimals, Paused: d.Paused,
+		FlowLimit: protocol.FlowLimit{WindowSeconds: uint64(window / time.Second), MaxOutflow: d.MaxOutflow, MaxInflow: d.MaxInflow},
+	}, nil
 }
 
 // Validate implements tomlfile.Document. It sorts the validators, which an operator may have edited.
-func (p *proposal) Validate() (err error) {
-	if err := errors.Join(tomlfile.CheckVersion(p.Version, governanceFormatVersion), protocol.ValidateLedgerID(p.LedgerID)); err != nil {
+func (p *proposal) Validate() error {
+	action, err := parseAction(p.Action)
+	if err = errors.Join(err, p.validateVersions(action), protocol.ValidateLedgerID(p.LedgerID)); err != nil {
 		return err
 	}
-	if p.Validators, err = protocol.NewValidatorSet(p.Validators); err != nil {
-		return err
-	}
-	operation := p.buildOperation()
-	if operation.Action == 0 {
-		return fmt.Errorf("action is %q, expected %q or %q", p.Action, protocol.ActionUpdateValidators, protocol.ActionRecoverClient)
-	}
-	return operation.Validate()
-}
-
-// buildOperation returns the operation without approvals.
-func (p *proposal) buildOperation() *protocol.Governance {
-	operation := &protocol.Governance{Sequence: p.Sequence, Height: p.Height, Validators: p.Validators}
-	for _, action := range []protocol.GovernanceAction{protocol.ActionUpdateValidators, protocol.ActionRecoverClient} {
-		if action.String() == p.Action {
-			operation.Action = action
+	for key, isSet := range map[string]bool{
+		"validators":      len(p.Validators) > 0,
+		"height":          p.Height != 0,
+		"upgrade_version": p.UpgradeVersion != 0,
+		"denom":           p.Denom != nil,
+		"supply":          p.Supply != nil,
+		"supply_receiver": p.SupplyReceiver != "",
+		"limits":          p.Limits != nil,
+	} {
+		if isSet && !slices.Contains(actionKeys[action], key) {
+			return fmt.Errorf("key %q does not belong to action %q", key, action)
 		}
 	}
-	return operation
-}
-
-func (p *proposal) writeText(output io.Writer) {
-	fmt.Fprintf(output, "%s on %s, governance sequence %d\n", p.Action, p.LedgerID, p.Sequence)
-	if p.Action == protocol.ActionRecoverClient.String() {
-		fmt.Fprintf(output, "Trust these validators of the other ledger above its height %d:\n", p.Height)
+	if p.operation, err = p.buildOperation(action); err != nil {
+		return err
 	}
-	writeValidators(output, p.Validators)
+	p.Validators = p.operation.Validators
+	return p.operation.Validate()
 }
 
-// loadProposal reads a proposal file and requires it to hold expectedAction.
+func parseAction(text string) (protocol.GovernanceAction, error) {
+	var names []string
+	for action := range actionKeys {
+		if action.String() == normalizeName(text) {
+			return action, nil
+		}
+		names = append(names, action.String())
+	}
+	return 0, fmt.Errorf("action is %q, expected one of %q", text, slices.Sorted(slices.Values(names)))
+}
+
+func (p *proposal) validateVersions(action protocol.GovernanceAction) error {
+	if p.Version == 1 {
+		p.ProtocolVersion = cmp.Or(p.ProtocolVersion, protocol.Version1)
+	} else if err := tomlfile.CheckVersion(p.Version, proposalFormatVersion); err != nil {
+		return err
+	}
+	isVersion1 := p.ProtocolVersion == protocol.Version1
+	switch {
+	case p.ProtocolVersion == 0 || p.ProtocolVersion > protocol.LatestVersion:
+		return fmt.Errorf("protocol_version is %d, expected 1 to %d", p.ProtocolVersion, protocol.LatestVersion)
+	case isVersion1 && action > protocol.ActionUpgrade:
+		return protocol.Rejectf(protocol.CodeUpgradePending, "action", action, "needs protocol version 2; %s", formatUpgradeStep(p.LedgerID))
+	case p.NetworkID.IsZero() && (!isVersion1 || action == protocol.ActionUpgrade):
+		return errors.New("network_id is missing; add it to the network file with: proofrelay network upgrade --genesis FILE")
+	}
+	return nil
+}
+
+func (p *proposal) buildOperation(action protocol.GovernanceAction) (protocol.Governance, error) {
+	operation := protocol.Governance{Sequence: p.Sequence, Action: action, Height: p.Height, Version: p.UpgradeVersion}
+	if p.ProtocolVersion > protocol.Version1 {
+		operation.NetworkID = p.NetworkID
+	}
+	if action == protocol.ActionUpgrade {
+		operation.UpgradeNetworkID = p.NetworkID
+	}
+	if p.Supply != nil {
+		operation.Supply = *p.Supply
+	}
+	if p.Limits != nil {
+		operation.Limits = *p.Limits
+	}
+	var validatorsErr, denomErr, receiverErr error
+	if len(p.Validators) > 0 {
+		operation.Validators, validatorsErr = protocol.NewValidatorSet(p.Validators)
+	}
+	if p.Denom != nil {
+		operation.Denom, denomErr = p.Denom.buildParameters()
+	}
+	if p.SupplyReceiver != "" {
+		operation.SupplyReceiver, receiverErr = protocol.ParseAddress("supply_receiver", p.LedgerID, p.SupplyReceiver)
+	}
+	return operation, errors.Join(validatorsErr, denomErr, receiverErr)
+}
+
+// writeText describes the operation, and so exactly what an approval signs.
+func (p *proposal) writeText(output io.Writer) {
+	operation := &p.operation
+	fmt.Fprintf(output, "%s on %s, governance sequence %d\n", operation.Action, p.LedgerID, operation.Sequence)
+	fmt.Fprintln(output, "network ID", formatNetworkID(cmp.Or(operation.NetworkID, operation.UpgradeNetworkID)))
+	switch operation.Action {
+	case protocol.ActionUpdateValidators:
+		writeValidators(output, operation.Validators)
+	case protocol.ActionRecoverClient:
+		fmt.Fprintf(output, "Trust these validators of the other ledger above its height %d:\n", operation.Height)
+		writeValidators(output, operation.Validators)
+	case protocol.ActionUpgrade:
+		fmt.Fprintf(output, "Activate protocol version %d two blocks after the execution", operation.Version)
+		if operation.Height != 0 {
+			fmt.Fprintf(output, ", and not before height %d", operation.Height)
+		}
+		fmt.Fprintln(output)
+	case protocol.ActionListDenom, protocol.ActionUpdateDenom:
+		denoms := denomTable{operation.Denom}
+		denoms.writeText(output)
+		if !operation.Supply.IsZero() {
+			fmt.Fprintf(output, "Credit the supply of %s to %s\n",
+				denoms.formatCoin(operation.Supply, operation.Denom.Name), protocol.FormatAddress(p.LedgerID, operation.SupplyReceiver))
+		}
+	case protocol.ActionUpdateLimits:
+		writeLimits(output, operation.Limits)
+	case protocol.ActionFreezeClient:
+		fmt.Fprintln(output, "Accept no proof from the other ledger until the light client is recovered")
+	}
+}
+
+// loadProposal reads a proposal file. Unless expectedAction is anyAction, the file must hold that action.
 func loadProposal(path string, expectedAction protocol.GovernanceAction) (*proposal, error) {
 	loaded := new(proposal)
 	if err := tomlfile.Load(path, loaded); err != nil {
 		return nil, err
 	}
-	if loaded.Action != expectedAction.String() {
+	if expectedAction != anyAction && loaded.operation.Action != expectedAction {
 		return nil, protocol.Rejectf(protocol.CodeInvalidField, "action", loaded.Action, "this command expects %q in %s", expectedAction, path)
 	}
 	return loaded, nil
-}
-
-// approval is the file with one validator's signature of a proposal. It holds no secret.
-type approval struct {
-	Version   int                `toml:"version"`
-	PublicKey protocol.PublicKey `toml:"public_key"`
-	Signature string             `toml:"signature"`
-}
-
-// Validate implements tomlfile.Document.
-func (a *approval) Validate() error { return tomlfile.CheckVersion(a.Version, governanceFormatVersion) }
-
-func saveApproval(path string, signed protocol.Approval) error {
-	return tomlfile.Save(path, &approval{Version: governanceFormatVersion, PublicKey: signed.PublicKey, Signature: hex.EncodeToString(signed.Signature[:])})
-}
-
-func loadApprovals(paths []string) (approvals []protocol.Approval, _ error) {
-	for _, path := range paths {
-		var loaded approval
-		if err := tomlfile.Load(path, &loaded); err != nil {
-			return nil, err
-		}
-		signature, err := hex.DecodeString(loaded.Signature)
-		if err != nil || len(signature) != protocol.SignatureSize {
-			return nil, fmt.Errorf("%s: signature is not %d hexadecimal digits", path, 2*protocol.SignatureSize)
-		}
-		approvals = append(approvals, protocol.Approval{PublicKey: loaded.PublicKey, Signature: protocol.Signature(signature)})
-	}
-	return approvals, nil
 }

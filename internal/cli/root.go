@@ -77,6 +77,7 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newDemoCommand(),
 		a.newDevnetCommand(),
 		a.newGenesisCommand(),
+		a.newNetworkCommand(),
 		newValidatorCommand(),
 		a.newRelayerCommand(),
 		a.newGatewayCommand(),
@@ -84,9 +85,12 @@ func (a *application) newRootCommand() *cobra.Command {
 	)
 	addHelpGroup(root, "Move and track tokens:",
 		a.newKeysCommand(), a.newTransferCommand(), a.newSendCommand(), a.newSubmitCommand(),
-		a.newStatusCommand(), a.newBalanceCommand(), a.newDepositsCommand(), a.newChannelCommand(),
+		a.newPayoutCommand(), a.newMultisigCommand(),
+		a.newStatusCommand(), a.newBalanceCommand(), a.newDepositsCommand(), a.newStatementCommand(), a.newChannelCommand(),
 	)
-	addHelpGroup(root, "Govern and verify:", a.newValidatorSetCommand(), a.newLightClientCommand(), a.newAuditCommand())
+	addHelpGroup(root, "Govern and verify:",
+		a.newGovernanceCommand(), a.newValidatorSetCommand(), a.newLightClientCommand(), a.newVerifyCommand(), a.newAuditCommand(),
+	)
 	UseDecimalFlags(root)
 	return root
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
 	"github.com/proofrelay/proofrelay/internal/fileio/textfile"
+	"github.com/proofrelay/proofrelay/internal/statusreport"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -22,11 +24,11 @@ func (a *application) newSubmitCommand() *cobra.Command {
 		Short: "Submit a transaction that --sign-only wrote; repeating this is always safe",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			signed, ledgerID, err := readTransactionFile(arguments[0])
+			signed, transaction, err := readSignedTransaction(arguments[0])
 			if err != nil {
-				return fmt.Errorf("transaction file %s: %w", arguments[0], err)
+				return err
 			}
-			ledger, err := a.openLedger(ledgerID)
+			ledger, err := a.openLedger(transaction.LedgerID)
 			if err != nil {
 				return err
 			}
@@ -39,32 +41,47 @@ func (a *application) newSubmitCommand() *cobra.Command {
 	return command
 }
 
-func readTransactionFile(path string) (signed protocol.SignedTransaction, ledgerID string, err error) {
-	text, err := textfile.ReadFile(path)
-	if err != nil {
-		return nil, "", err
+func readSignedTransaction(path string) (protocol.SignedTransaction, protocol.Transaction, error) {
+	signed, transaction, err := readTransactionFile(path, protocol.DecodeTransaction)
+	if _, unsignedErr := protocol.DecodeUnsignedTransaction(signed); err != nil && unsignedErr == nil {
+		err = fmt.Errorf("transaction file %s is unsigned; run proofrelay multisig sign and combine", path)
 	}
-	if signed, err = base64.StdEncoding.AppendDecode(nil, bytes.TrimSpace(text)); err != nil {
-		return nil, "", err
-	}
-	transaction, err := protocol.DecodeTransaction(signed)
-	return signed, transaction.LedgerID, err
+	return signed, transaction, err
 }
 
-// saveTransaction syncs signed to a new file. It never overwrites one, which could hold a payment
+func readTransactionFile(path string, decode func([]byte) (protocol.Transaction, error)) (encoded []byte, transaction protocol.Transaction, _ error) {
+	text, err := textfile.ReadFile(path)
+	if err == nil {
+		encoded, err = base64.StdEncoding.AppendDecode(nil, bytes.Join(bytes.Fields(text), nil))
+	}
+	if err == nil {
+		transaction, err = decode(encoded)
+	}
+	if err != nil {
+		err = fmt.Errorf("transaction file %s: %w", path, err)
+	}
+	return encoded, transaction, err
+}
+
+// writeTransactionFile syncs encoded to a new file. It never overwrites one, which could hold a payment
 // that is already submitted.
+func writeTransactionFile(path string, encoded []byte) error {
+	return durablefile.Create(path, append(base64.StdEncoding.AppendEncode(nil, encoded), '\n'), 0o600)
+}
+
 func (a *application) saveTransaction(path string, ledger *client.Ledger, signed protocol.SignedTransaction) error {
 	reference, err := client.NewReference(signed)
 	if err != nil {
 		return err
 	}
-	if err := durablefile.Create(path, append(base64.StdEncoding.AppendEncode(nil, signed), '\n'), 0o600); err != nil {
+	if err := writeTransactionFile(path, signed); err != nil {
 		return err
 	}
-	return a.printReport(&transactionReport{
-		ID: reference.ID, Ledger: ledger.ID(), ValidUntilHeight: reference.ValidUntilHeight,
-		State: "signed", Detail: "not submitted; run: proofrelay submit " + path,
-	})
+	result := &transactionReport{Transaction: &statusreport.Transaction{
+		ID: reference.ID, Ledger: ledger.ID(), State: "signed", Detail: "not submitted; run: proofrelay submit " + path,
+	}}
+	result.setReference(reference)
+	return a.printReport(result)
 }
 
 // submitTransaction submits signed, waits as requested, and prints the last known status. It prints
@@ -84,14 +101,15 @@ func (a *application) submitTransaction(ctx context.Context, ledger *client.Ledg
 			return err
 		})
 	}
-	result := newTransactionReport(ledger, status)
-	result.ValidUntilHeight = reference.ValidUntilHeight
+	result := newTransactionReport(ledger, cmp.Or(status, &client.Status{ID: reference.ID, State: client.StateUnknown}))
+	result.setReference(reference)
 	if err == nil {
 		err = checkOutcome(status)
 	} else if getExitCode(err) == exitRejected {
-		result.State, result.Detail = "rejected", "the validators refused it; a refusal is not final before valid_until_height"
+		result.State = "rejected"
+		result.Detail = "the validators refused it; a refusal is not final before valid_until_height"
 	}
-	return errors.Join(err, a.printReport(result))
+	return errors.Join(err, a.printTransaction(ctx, ledger, result))
 }
 
 func submitOnce(ctx context.Context, ledger *client.Ledger, signed protocol.SignedTransaction) (*client.Status, error) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"time"
@@ -10,19 +11,41 @@ import (
 )
 
 // transactionReport is the output of every command that submits or looks up a transaction.
-type transactionReport statusreport.Transaction
+type transactionReport struct {
+	*statusreport.Transaction
+	// Reference is set by a command that has the signed bytes.
+	Reference string `json:"reference,omitempty"`
+	denoms    denomTable
+}
 
 func newTransactionReport(ledger *client.Ledger, status *client.Status) *transactionReport {
-	return (*transactionReport)(statusreport.NewTransaction(ledger, status))
+	return &transactionReport{Transaction: statusreport.NewTransaction(ledger, status)}
+}
+
+func (r *transactionReport) setReference(reference client.Reference) {
+	r.Reference = reference.String()
+	r.ValidUntilHeight = reference.ValidUntilHeight
+}
+
+// printTransaction prints result with the display units of ledger.
+func (p *printer) printTransaction(ctx context.Context, ledger *client.Ledger, result *transactionReport) error {
+	if result.Payment != nil {
+		result.denoms = p.querySymbols(ctx, ledger)
+	}
+	return p.printReport(result)
 }
 
 func (r *transactionReport) writeText(output io.Writer) {
 	fmt.Fprintf(output, "id\t%s\nstate\t%s: %s\n", r.ID, r.State, escapeUnprintable(r.Detail))
 	if r.Included == nil && r.ValidUntilHeight != 0 {
-		fmt.Fprintf(output, "valid until\t%s height %d\n", r.Ledger, r.ValidUntilHeight)
+		fmt.Fprintf(output, "valid until\t%s height %d\nreference\t%s\n", r.Ledger, r.ValidUntilHeight, r.Reference)
 	}
 	if payment := r.Payment; payment != nil {
-		fmt.Fprintf(output, "sender\t%s\nreceiver\t%s\namount\t%s %s\n", payment.Sender, payment.Receiver, payment.Amount, payment.Denom)
+		fmt.Fprintf(output, "sender\t%s\nreceiver\t%s\n", payment.Sender, payment.Receiver)
+		fmt.Fprintf(output, "amount\t%s\n", r.denoms.formatCoin(payment.Amount, payment.Denom))
+		if !payment.Fee.IsZero() {
+			fmt.Fprintf(output, "fee\t%s\n", r.denoms.formatCoin(payment.Fee, payment.Denom))
+		}
 		if payment.Memo != "" {
 			fmt.Fprintf(output, "memo\t%q\n", payment.Memo)
 		}
@@ -51,10 +74,14 @@ func checkOutcome(status *client.Status) error {
 		return &exitError{exitRefunded, fmt.Errorf("transfer %s was refunded", status.ID)}
 	case status.State == client.StateNotIncluded:
 		return &exitError{exitNotIncluded, fmt.Errorf("transaction %s expired and was not included", status.ID)}
+	case status.State == client.StateUndetermined:
+		return &exitError{exitUndetermined, fmt.Errorf("the outcome of transfer %s cannot be determined: %w", status.ID, status.Cause)}
 	case status.State == client.StateUnknown && status.HistoryIncomplete:
 		return &exitError{exitHistoryPruned, fmt.Errorf("transaction %s is not in the retained history, and older blocks are pruned", status.ID)}
+	case status.State == client.StateUnknown && status.Cause != nil:
+		return &exitError{exitUndetermined, fmt.Errorf("whether transaction %s was executed cannot be determined: %w", status.ID, status.Cause)}
 	case status.State == client.StateUnknown:
-		return &exitError{exitNotFound, fmt.Errorf("transaction %s was not found; only --ledger with --valid-until can prove that it never will be", status.ID)}
+		return &exitError{exitNotFound, fmt.Errorf("transaction %s was not found; only its reference or its file can prove that it never will be", status.ID)}
 	default:
 		return nil
 	}

@@ -35,10 +35,11 @@ func (a *application) newValidatorSetCommand() *cobra.Command {
 	})
 
 	var additions, removals []string
-	propose := a.newProposeCommand(action, "Write a proposal that edits the current set", func(_ context.Context, _ *client.Ledger, draft *proposal) (err error) {
-		draft.Validators, err = editValidatorSet(draft.Validators, additions, removals)
-		return err
-	})
+	propose := a.newProposeCommand("propose", "Write a proposal that edits the current set", action,
+		func(_ context.Context, _ *client.Ledger, host governanceState, draft *proposal) (err error) {
+			draft.Validators, err = editValidatorSet(host.Validators, additions, removals)
+			return err
+		})
 	propose.Flags().StringSliceVar(&additions, "add", nil, "`PUBLIC_KEY[:POWER]` to add, or to give a new power; POWER defaults to 1")
 	propose.Flags().StringSliceVar(&removals, "remove", nil, "`PUBLIC_KEY` to remove")
 	propose.MarkFlagsOneRequired("add", "remove")
@@ -55,7 +56,8 @@ func editValidatorSet(current protocol.ValidatorSet, additions, removals []strin
 		if err != nil {
 			return nil, err
 		}
-		edited, replaced[validator.PublicKey] = append(edited, validator), true
+		edited = append(edited, validator)
+		replaced[validator.PublicKey] = true
 	}
 	for _, text := range removals {
 		publicKey, err := protocol.ParsePublicKey("remove", text)

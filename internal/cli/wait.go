@@ -60,7 +60,8 @@ func (f *waitFlags) runWithTimeout(ctx context.Context, wait func(context.Contex
 
 // newWaitOptions returns options that print a line whenever a transaction of ledger changes state.
 func (p *printer) newWaitOptions(ledger *client.Ledger, until client.State) client.WaitOptions {
-	start, wasPending := time.Now(), false
+	start := time.Now()
+	wasPending := false
 	return client.WaitOptions{Until: until, OnProgress: func(status *client.Status) {
 		// Until every pool has the transaction, the answers alternate between unknown and pending.
 		isPending := status.State == client.StatePending

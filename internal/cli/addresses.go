@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/fileio/csvfile"
+	"github.com/proofrelay/proofrelay/internal/hashindex"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+var addressesSchema = csvfile.Schema{Required: []string{"address"}, AllowsNoHeader: true}
+
+func addAddressesFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "addresses", "", "instead of ADDRESS, a `FILE` with one address per line, or CSV with the column address")
+}
+
+// openAccount parses an address and opens the ledger that its prefix names.
+func (a *application) openAccount(addressText string) (*client.Ledger, protocol.Address, error) {
+	ledgerID, address, err := protocol.ParseAnyAddress("address", addressText)
+	if err != nil {
+		return nil, address, err
+	}
+	ledger, err := a.openLedger(ledgerID)
+	return ledger, address, err
+}
+
+// openAccountList reads addresses of one ledger, and opens that ledger. It drops a repeated address, which
+// would count twice in a total.
+func (a *application) openAccountList(path string) (ledger *client.Ledger, addresses []protocol.Address, err error) {
+	var distinct hashindex.Index[protocol.Address]
+	err = csvfile.ScanFile(path, addressesSchema, func(row csvfile.Row) (err error) {
+		if ledger == nil {
+			if ledger, _, err = a.openAccount(row.GetText("address")); err != nil {
+				return err
+			}
+		}
+		address, err := protocol.ParseAddress("address", ledger.ID(), row.GetText("address"))
+		if _, isNew := distinct.Insert(address); isNew {
+			addresses = append(addresses, address)
+		}
+		return err
+	})
+	if err == nil && len(addresses) == 0 {
+		err = fmt.Errorf("%s has no address", path)
+	}
+	return ledger, addresses, err
+}

@@ -1,0 +1,166 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// defaultCeremonyValidity leaves a day of slack to a ceremony that takes one.
+const defaultCeremonyValidity = 48 * time.Hour
+
+type multisigBuildFlags struct {
+	paymentArguments
+	kind        protocol.OperationKind
+	accountPath string
+	outputPath  string
+	// position comes from the flags if Height is set, and otherwise from the ledgers.
+	position    sequenceReport
+	hasSequence bool
+	channelID   uint64
+	timeout     time.Duration
+}
+
+func (a *application) newMultisigBuildCommand() *cobra.Command {
+	return newParentCommand("build", "Write an unsigned transaction",
+		a.newBuildPaymentCommand(protocol.OperationTransfer, "Write an unsigned payment to the other ledger"),
+		a.newBuildPaymentCommand(protocol.OperationSend, "Write an unsigned payment within one ledger"),
+	)
+}
+
+func (a *application) newBuildPaymentCommand(kind protocol.OperationKind, summary string) *cobra.Command {
+	options := multisigBuildFlags{kind: kind}
+	command := a.newPaymentArgumentsCommand(kind.String(), summary, &options.paymentArguments, func(command *cobra.Command) error {
+		options.hasSequence = command.Flags().Changed("sequence")
+		if err := options.validate(); err != nil {
+			return err
+		}
+		return a.buildMultisigPayment(command.Context(), &options)
+	})
+	command.Use += " --account FILE --output FILE"
+	addAccountFlag(command, &options.accountPath)
+	addOutputFlag(command, &options.outputPath, "new `FILE` for the unsigned transaction")
+	flags := command.Flags()
+	flags.DurationVar(&options.request.Validity, "validity", defaultCeremonyValidity, "time to sign and submit the transaction, at most 5d")
+	flags.Uint64Var(&options.position.Sequence, "sequence", 0, "the account's sequence `NUMBER` (default: its next)")
+	flags.Uint64Var(&options.position.Height, "height", 0, "recent `HEIGHT` of the paying ledger; with it, no network is used")
+	flags.Uint64Var(&options.position.DestinationHeight, "destination-height", 0, "recent `HEIGHT` of the other ledger, with --height")
+	if kind == protocol.OperationTransfer {
+		addChannelFlag(command, &options.channelID)
+		flags.DurationVar(&options.timeout, "timeout", client.DefaultTimeout, "time after --validity at which an uncredited transfer is refundable")
+	}
+	return command
+}
+
+func (f *multisigBuildFlags) validate() error {
+	isTransfer := f.kind == protocol.OperationTransfer
+	switch validity := f.request.Validity; {
+	case validity <= 0 || validity > protocol.MaxSequencedValidity:
+		return newUsageError("--validity is %s, expected a positive duration up to %s", validity, protocol.MaxSequencedValidity)
+	case isTransfer && (f.timeout <= 0 || f.timeout >= protocol.MaxTimeout-validity):
+		return newUsageError("--timeout is %s, expected a positive duration below %s", f.timeout, protocol.MaxTimeout-validity)
+	case f.position.Height == 0 && f.position.DestinationHeight != 0:
+		return newUsageError("--destination-height needs --height")
+	case f.position.Height != 0 && (!f.hasSequence || (isTransfer && f.position.DestinationHeight == 0)):
+		return newUsageError("--height needs --sequence and, for a transfer, --destination-height; proofrelay multisig sequence prints them")
+	}
+	return nil
+}
+
+func (a *application) buildMultisigPayment(ctx context.Context, options *multisigBuildFlags) error {
+	account, err := loadMultisigAccount(options.accountPath)
+	if err != nil {
+		return err
+	}
+	ledger, err := a.openPayingLedger(ctx, options.ledgerID, options.request.Denom)
+	if err != nil {
+		return err
+	}
+	if ledger.Identity().NetworkID.IsZero() {
+		return client.ErrNetworkFileOutdated
+	}
+	if err := options.resolveFee(ctx, ledger, account); err != nil {
+		return err
+	}
+	if err := options.resolvePosition(ctx, ledger, account); err != nil {
+		return err
+	}
+	operation, err := options.buildOperation(ledger)
+	if err != nil {
+		return err
+	}
+	position := options.position
+	transaction := &protocol.Transaction{
+		NetworkID:        ledger.Identity().NetworkID,
+		LedgerID:         ledger.ID(),
+		Multisig:         account,
+		Sequence:         &protocol.AccountSequence{Number: position.Sequence, ValidFromHeight: position.Height + 1},
+		Nonce:            protocol.GenerateNonce(),
+		ValidUntilHeight: position.Height + max(1, uint64(options.request.Validity/ledger.Schedule().BlockInterval)),
+		Operation:        operation,
+	}
+	if err := writeTransactionFile(options.outputPath, transaction.AppendSignedBytes(nil)); err != nil {
+		return err
+	}
+	written, err := a.loadCeremony(options.outputPath, nil)
+	if err != nil {
+		return err
+	}
+	a.printProgress("Wrote this unsigned transaction to %s:", options.outputPath)
+	return a.printReport(written.contents)
+}
+
+// resolveFee selects the minimum fee once per signature. Offline, only the network file can supply it.
+func (f *multisigBuildFlags) resolveFee(ctx context.Context, ledger *client.Ledger, account *protocol.MultisigAccount) error {
+	isOffline := f.position.Height != 0
+	if isOffline && f.fee != "" {
+		return nil
+	}
+	signatureFee, err := ledger.Config().GetMinimumFee(f.request.Denom)
+	if !isOffline {
+		signatureFee, err = ledger.GetMinimumFee(ctx, f.request.Denom)
+	}
+	if err != nil {
+		return err
+	}
+	var minimumFee protocol.Amount
+	for range account.Threshold {
+		minimumFee, _ = minimumFee.Add(signatureFee) // The ledger refuses a fee that has wrapped around.
+	}
+	if f.fee == "" {
+		f.request.Fee = minimumFee
+	}
+	return f.checkFee(minimumFee)
+}
+
+func (f *multisigBuildFlags) resolvePosition(ctx context.Context, ledger *client.Ledger, account *protocol.MultisigAccount) error {
+	if f.position.Height != 0 {
+		return nil
+	}
+	current, err := querySequence(ctx, ledger, account, f.kind == protocol.OperationTransfer)
+	if f.hasSequence {
+		current.Sequence = f.position.Sequence
+	}
+	f.position = current
+	return err
+}
+
+func (f *multisigBuildFlags) buildOperation(ledger *client.Ledger) (protocol.Operation, error) {
+	destination := ledger
+	if f.kind == protocol.OperationTransfer {
+		destination = ledger.Counterparty()
+	}
+	receiver, err := protocol.ParseAddress("receiver", destination.ID(), f.request.Receiver)
+	payment := protocol.Payment{Receiver: receiver, Denom: f.request.Denom, Amount: f.request.Amount, Fee: f.request.Fee, Memo: f.request.Memo}
+	if err = errors.Join(err, payment.Validate()); f.kind == protocol.OperationSend {
+		return &protocol.Send{Payment: payment}, err
+	}
+	// The timeout follows the validity, so a transfer that is submitted last still has all of it.
+	timeoutHeight := f.position.DestinationHeight + 1 + destination.Schedule().CountBlocks(f.request.Validity+f.timeout)
+	return &protocol.Transfer{Payment: payment, ChannelID: f.channelID, TimeoutHeight: timeoutHeight}, err
+}

@@ -1,0 +1,194 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/decimal"
+	"github.com/proofrelay/proofrelay/internal/fileio/csvfile"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+var statementColumns = []string{"time", "height", "kind", "denom", "change", "balance", "transaction_id", "counterparty", "memo"}
+
+// statementRow is one balance change.
+type statementRow struct {
+	Time   time.Time `json:"time"`
+	Height uint64    `json:"height"`
+	Kind   string    `json:"kind"`
+	Denom  string    `json:"denom"`
+	// Change is a signed decimal number of base units.
+	Change string `json:"change"`
+	// Balance is that of Denom after the change, if the opening balance is known.
+	Balance       string `json:"balance,omitempty"`
+	TransactionID string `json:"transaction_id,omitempty"`
+	Counterparty  string `json:"counterparty,omitempty"`
+	Memo          string `json:"memo,omitempty"`
+}
+
+func newStatementRow(row client.StatementRow) statementRow {
+	result := statementRow{
+		Time: row.Time.UTC(), Height: row.Height, Kind: string(row.Kind), Denom: row.Denom, Change: row.Change.String(),
+		Counterparty: row.Counterparty, Memo: row.Memo,
+	}
+	if !row.TransactionID.IsZero() {
+		result.TransactionID = row.TransactionID.String()
+	}
+	return result
+}
+
+// listCells escapes the memo for a spreadsheet, and for the terminal that may show the file.
+func (r statementRow) listCells() []string {
+	return []string{
+		r.Time.Format(time.RFC3339), strconv.FormatUint(r.Height, 10), r.Kind, r.Denom, r.Change, r.Balance,
+		r.TransactionID, r.Counterparty, csvfile.EscapeFormula(escapeUnprintable(r.Memo)),
+	}
+}
+
+func (r statementRow) formatLine(denoms denomTable) string {
+	sign := "+"
+	digits, isNegative := strings.CutPrefix(r.Change, "-")
+	if isNegative {
+		sign = "-"
+	}
+	amount, _ := protocol.ParseAmount("change", digits) // No change exceeds an Amount.
+	line := fmt.Sprintf("%s  %8d  %-16s  %-32s", r.Time.Format(time.RFC3339), r.Height, r.Kind, sign+denoms.formatCoin(amount, r.Denom))
+	if r.TransactionID != "" {
+		line += "  id " + r.TransactionID
+	}
+	if r.Counterparty != "" {
+		line += "  " + r.Counterparty
+	}
+	if r.Memo != "" {
+		line += fmt.Sprintf("  memo %q", r.Memo)
+	}
+	return strings.TrimSpace(line)
+}
+
+func (a *application) newStatementCommand() *cobra.Command {
+	var request client.StatementRequest
+	var useCSV bool
+	command := &cobra.Command{
+		Use:               "statement ADDRESS",
+		Short:             "List every balance change of an account, between verified opening and closing balances",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if useCSV && a.useJSON {
+				return newUsageError("--csv and --json exclude each other")
+			}
+			return a.showStatement(command.Context(), arguments[0], request, useCSV)
+		},
+	}
+	flags := command.Flags()
+	flags.BoolVar(&useCSV, "csv", false, "print the rows as CSV")
+	flags.Func("from", "`START`: a height, a UTC date or an RFC 3339 time (default: the first indexed block)", func(text string) (err error) {
+		request.FirstHeight, request.StartTime, err = parseRangeBound(text, 0)
+		return err
+	})
+	flags.Func("to", "`END`: the last height or UTC date, or an RFC 3339 time that is excluded (default: the tip)", func(text string) (err error) {
+		request.LastHeight, request.EndTime, err = parseRangeBound(text, 1)
+		return err
+	})
+	return command
+}
+
+// parseRangeBound returns either a height or a time. A date means the midnight dayOffset days later.
+func parseRangeBound(text string, dayOffset int) (uint64, time.Time, error) {
+	if digits, err := decimal.NormalizeInteger(text); err == nil && digits != "0" {
+		height, err := strconv.ParseUint(digits, 10, 64)
+		return height, time.Time{}, err
+	}
+	if date, err := time.Parse(time.DateOnly, text); err == nil {
+		return 0, date.AddDate(0, 0, dayOffset), nil
+	}
+	if instant, err := time.Parse(time.RFC3339, text); err == nil {
+		return 0, instant, nil
+	}
+	return 0, time.Time{}, errors.New("expected a positive height, a date such as 2030-01-31, or a time such as 2030-01-31T12:00:00Z")
+}
+
+func (a *application) showStatement(ctx context.Context, addressText string, request client.StatementRequest, useCSV bool) error {
+	ledger, address, err := a.openAccount(addressText)
+	if err != nil {
+		return err
+	}
+	statement, err := ledger.GetStatement(ctx, address, request)
+	if err != nil {
+		return err
+	}
+	output := bufio.NewWriter(a.stdout)
+	switch {
+	case a.useJSON:
+		encoder := json.NewEncoder(output)
+		err = writeStatementRows(ctx, statement, func(row statementRow) error { return encoder.Encode(row) })
+	case useCSV:
+		err = writeStatementCSV(ctx, output, statement)
+	default:
+		err = writeStatementText(ctx, output, statement, a.querySymbols(ctx, ledger))
+	}
+	return errors.Join(err, output.Flush())
+}
+
+func writeStatementRows(ctx context.Context, statement *client.Statement, writeRow func(statementRow) error) error {
+	balances := make(map[string]*big.Int)
+	for _, coin := range statement.Opening {
+		balances[coin.Denom], _ = new(big.Int).SetString(coin.Amount.String(), 10)
+	}
+	for row, err := range statement.Rows(ctx) {
+		if err != nil {
+			return fmt.Errorf("the statement is incomplete: %w", err)
+		}
+		result := newStatementRow(row)
+		if !statement.OmitsVersion1Fees {
+			balance := cmp.Or(balances[row.Denom], new(big.Int))
+			balances[row.Denom] = balance.Add(balance, row.Change)
+			result.Balance = balance.String()
+		}
+		if err := writeRow(result); err != nil {
+			return err
+		}
+	}
+	if statement.OmitsVersion1Fees {
+		return &exitError{exitUndetermined, fmt.Errorf("the fees and balances cannot be determined: height %d is of protocol "+
+			"version 1, which does not record every fee; the other rows are complete", statement.FirstHeight)}
+	}
+	return nil
+}
+
+func writeStatementCSV(ctx context.Context, output io.Writer, statement *client.Statement) error {
+	writer := csv.NewWriter(output)
+	defer writer.Flush()
+	if err := writer.Write(statementColumns); err != nil {
+		return err
+	}
+	return writeStatementRows(ctx, statement, func(row statementRow) error { return writer.Write(row.listCells()) })
+}
+
+// writeStatementText prints the closing balance only below a complete list of rows.
+func writeStatementText(ctx context.Context, output io.Writer, statement *client.Statement, denoms denomTable) error {
+	if !statement.OmitsVersion1Fees {
+		fmt.Fprintf(output, "Opening balance before height %d: %s\n", statement.FirstHeight, denoms.formatCoins(statement.Opening))
+	}
+	err := writeStatementRows(ctx, statement, func(row statementRow) error {
+		_, err := fmt.Fprintln(output, row.formatLine(denoms))
+		return err
+	})
+	if err == nil {
+		fmt.Fprintf(output, "Closing balance at height %d: %s\n", statement.LastHeight, denoms.formatCoins(statement.Closing))
+	}
+	return err
+}
