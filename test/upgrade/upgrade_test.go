@@ -1,0 +1,184 @@
+package upgrade
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
+	"github.com/proofrelay/proofrelay/internal/statusreport"
+)
+
+// Exit codes of proofrelay.
+const (
+	exitRejected    = 3
+	exitRefunded    = 5
+	exitNotIncluded = 6
+)
+
+// No relayer runs until both ledgers have upgraded, so version 2 must settle every packet of version 1.
+func TestOperatorsUpgradeWithTransfersInFlight(t *testing.T) {
+	n := unpackNetwork(t)
+	n.writeFile("customer.toml", n.readFile("devnet/network.toml"))
+	for _, validator := range n.ListProcesses(devnet.RoleValidator) {
+		require.NoError(t, validator.Start())
+	}
+	require.NoError(t, n.WaitUntilReady(t.Context()))
+	require.Contains(t, n.runCommand("status"), "The upgrade to protocol version 2 is due")
+	n.requireVersionCount(1, 2)
+
+	n.runCommand("network upgrade --genesis devnet/genesis.toml")
+	for upgradedCount, ledgerID := range []string{"kestrel", "osprey"} {
+		proposal := ledgerID + ".toml"
+		n.runCommand("governance propose upgrade --ledger " + ledgerID + " --output " + proposal)
+		submission := "governance submit " + proposal
+		for index := range 3 {
+			approval := fmt.Sprintf("%s-%d.approval", ledgerID, index)
+			n.runCommand(fmt.Sprintf("governance approve %s --key devnet/%s/validator/%d/validator.key -o %s", proposal, ledgerID, index, approval))
+			submission += " " + approval
+		}
+		n.runCommand(submission)
+		n.requireVersionCount(2, upgradedCount+1)
+		require.Contains(t, n.runCommand("status ordered.tx --json"), `"state":"saved"`)
+	}
+
+	// A customer has no genesis, and gets the same file from the ledgers.
+	_, stderr := n.runWithExitCode(1, "status --network customer.toml")
+	require.Contains(t, stderr, "network upgrade")
+	n.runCommand("network upgrade --network customer.toml")
+	require.Equal(t, n.readFile("devnet/network.toml"), n.readFile("customer.toml"))
+
+	n.runCommand("network upgrade --network devnet/relayer/honest/0/network.toml")
+	require.NoError(t, n.StartHost(""))
+	n.requireCompleteUpgrade()
+	n.requireExchangeResumes()
+}
+
+func TestDevnetUpUpgradesAcrossCrashes(t *testing.T) {
+	n := unpackNetwork(t)
+	for _, crashPoint := range []struct{ commandLine, output string }{
+		{"devnet status --json", `"running":true`},
+		{"governance show --ledger kestrel --json", `"governance_sequence":1`},
+		{"status --ledger kestrel --json", `"protocol_version":2`},
+		{"governance show --ledger osprey --json", `"governance_sequence":1`},
+	} {
+		command := n.newCommand(n.Executable, "devnet", "up")
+		require.NoError(t, command.Start())
+		n.waitForOutput(crashPoint.commandLine, crashPoint.output)
+		require.NoError(t, command.Process.Kill())
+		_ = command.Wait()
+		n.killProcesses()
+	}
+	n.runCommand("devnet up")
+	n.requireCompleteUpgrade()
+}
+
+func (n *oldNetwork) requireVersionCount(version, expectedCount int) {
+	n.t.Helper()
+	output := n.runCommand("status --json")
+	require.Equal(n.t, expectedCount, strings.Count(output, fmt.Sprintf(`"protocol_version":%d`, version)), output)
+}
+
+func (n *oldNetwork) requireCompleteUpgrade() {
+	t := n.t
+	n.requireVersionCount(2, 2)
+	for _, name := range []string{"acknowledged", "ordered_acknowledged", "credited", "unordered", "ordered", "reverse"} {
+		n.requireOutcome(name, 0, "acknowledged")
+	}
+	for _, name := range []string{"expired", "ordered_expired", "ordered_blocked"} {
+		n.requireOutcome(name, exitRefunded, "refunded")
+	}
+	n.requireOutcome("customer", 0, "executed")
+	n.runWithExitCode(exitNotIncluded, "status expired_unsubmitted.tx")
+	n.runWithExitCode(exitNotIncluded, "submit expired_unsubmitted.tx")
+	_, stderr := n.runWithExitCode(exitRejected, "submit unsubmitted.tx --json")
+	require.Contains(t, stderr, `"code":"obsolete_version"`)
+
+	// Alice paid 1,111 uusd, 3 for each of four credits and 2 for each of three refunds.
+	carol := n.getAddress("carol.key", "osprey")
+	require.Equal(t, "1111 kestrel/uusd", n.runCommand("balance "+carol))
+	require.Equal(t, "11 osprey/uosp", n.runCommand("balance "+n.getAddress("carol.key", "kestrel")))
+	require.Equal(t, "999999999998871 uusd", n.runCommand("balance "+n.getAddress("devnet/keys/alice.key", "kestrel")+" uusd"))
+	supplies := n.runCommand("status --json")
+	require.Contains(t, supplies, `{"denom":"uusd","total":"2000000000000000","escrowed":"1111","held_fees":"0"}`)
+	require.Contains(t, supplies, `{"denom":"uosp","total":"2000000000000000","escrowed":"11","held_fees":"0"}`)
+	require.Contains(t, supplies, `{"denom":"kestrel/uusd","total":"1111",`)
+
+	// The open channel continues its sequence, and the closed one stays closed.
+	transfer := "transfer " + carol + " 10000000 uusd --key devnet/keys/alice.key --wait --json --channel "
+	require.EqualValues(t, 2, decodeJSON[statusreport.Transaction](t, n.runCommand(transfer+"1")).Packet.Sequence)
+	_, stderr = n.runWithExitCode(exitRejected, transfer+"2")
+	require.Contains(t, stderr, `"code":"channel_closed"`)
+
+	deposits := n.runCommand("deposits " + carol + " --cursor " + n.readFile("deposit_cursor"))
+	require.ElementsMatch(t, []string{"10 kestrel/uusd", "100 kestrel/uusd", "1000 kestrel/uusd", "10000000 kestrel/uusd"},
+		regexp.MustCompile(`\d+ kestrel/uusd`).FindAllString(deposits, -1))
+	require.Len(t, strings.Split(n.runCommand("statement --json "+carol), "\n"), 5)
+	require.Contains(t, n.runCommand("audit --json"), `"violation_count":0`)
+}
+
+// requireOutcome compares the status of the payment called name with what release 0.1.0 reported. Its stored
+// bytes must give the same answer.
+func (n *oldNetwork) requireOutcome(name string, exitCode int, state string) {
+	t := n.t
+	old := decodeJSON[statusreport.Transaction](t, n.readFile(name+".json"))
+	for _, commandLine := range []string{"status " + old.ID.String(), "submit " + name + ".tx"} {
+		stdout, _ := n.runWithExitCode(exitCode, commandLine+" --wait --json")
+		current := decodeJSON[statusreport.Transaction](t, stdout)
+		require.EqualValues(t, state, current.State, name)
+		require.Equal(t, old.Included.Height, current.Included.Height, name)
+		require.Equal(t, old.ChannelID, current.ChannelID, name)
+		require.Equal(t, old.Payment.Coin, current.Payment.Coin, name)
+		require.Equal(t, name, current.Payment.Memo)
+		if old.Credited != nil {
+			require.Equal(t, old.Credited.Height, current.Credited.Height, name)
+		}
+	}
+}
+
+// requireExchangeResumes repeats the paid and the open withdrawal of the old database, and adds a deposit and
+// a withdrawal.
+func (n *oldNetwork) requireExchangeResumes() {
+	t := n.t
+	executable := *exchangePath
+	if executable == "" {
+		executable = devnettest.BuildCommand(t, "../examples/exchange", n.buildFlags...)
+	}
+	n.runCommand("send " + n.getAddress("hot.key", "kestrel") + " 70 ukes --memo customer --key devnet/keys/alice.key --wait")
+	dave := n.getAddress("dave.key", "osprey")
+	var requests strings.Builder
+	for id, amount := range map[string]int{"paid": 1, "open": 10, "new": 100} {
+		fmt.Fprintf(&requests, `{"id":%q,"receiver":%q,"denom":"ukes","amount":"%d"}`+"\n", id, dave, amount)
+	}
+	type exchangeReport struct {
+		Credits map[string]string                   `json:"credits"`
+		Closed  map[string]struct{ Outcome string } `json:"closed_withdrawals"`
+	}
+	// The report needs the database's lock, so the exchange runs for longer and longer until it has finished.
+	var report exchangeReport
+	for duration := time.Second; len(report.Closed) < 3 || slices.Contains(slices.Collect(maps.Values(report.Credits)), "5000"); duration *= 2 {
+		require.Less(t, duration, commandTimeout, "%+v", report)
+		command := n.newCommand(executable, "-network", n.NetworkPath())
+		command.Stdin = strings.NewReader(requests.String())
+		command.Stderr = t.Output()
+		require.NoError(t, command.Start())
+		time.Sleep(duration)
+		require.NoError(t, command.Process.Kill())
+		_ = command.Wait()
+		output, err := n.newCommand(executable, "-report").Output()
+		require.NoError(t, err)
+		report = decodeJSON[exchangeReport](t, string(output))
+	}
+	require.Equal(t, []string{"5070"}, slices.Collect(maps.Values(report.Credits)))
+	for id, withdrawal := range report.Closed {
+		require.Equal(t, "paid", withdrawal.Outcome, id)
+	}
+	require.Equal(t, "111 kestrel/ukes", n.runCommand("balance "+dave))
+}
