@@ -22,7 +22,7 @@ func newFaultyGatewayCommand() *cobra.Command {
 		Use:   deployment.FaultyGatewayCommand + " --behavior NAME --network FILE --dir DIRECTORY --listen ADDRESS --metrics-address ADDRESS",
 		Short: "Run one misbehaving gateway for a test network, until interrupted",
 		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: func(_ *cobra.Command, _ []string) error {
 			port, releasePort, err := devnet.ReservePorts(1)
 			if err != nil {
 				return err

@@ -164,8 +164,7 @@ func (f *Follower) orderBlocks(ctx context.Context, arrivals [2]chan *Block) err
 		merger.Add(causal.Entry[*Block]{
 			LedgerIndex: block.LedgerIndex, Height: block.Height(), ClientHeight: block.Summary.ClientHeight, Value: block,
 		})
-		// The audit, which is one of the consumers, reports a cycle as a violation.
-		for entry := range merger.TakeReady {
+		for entry := range merger.TakeReady { //nolint:errcheck // The audit, a consumer, reports a cycle as a violation.
 			for _, subscriber := range f.subscriptions {
 				enqueueBlock(ctx, subscriber.blocks, entry.Value)
 			}
