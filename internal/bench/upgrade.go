@@ -54,7 +54,7 @@ func (m *measurement) activateVersion2(ctx context.Context) error {
 				return err
 			}
 			slog.Info("activating version 2", "ledger", ledger.ID())
-			return errors.ErrUnsupported
+			return m.devnet.UpgradeLedger(ctx, ledger)
 		})
 	}
 	return group.Wait()

@@ -12,6 +12,7 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/bench/endpointtest"
 	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -23,7 +24,7 @@ const lowestAdmittedTimeout = 3
 
 // recordingValidator keeps every transaction that it is offered.
 type recordingValidator struct {
-	proofrelayv1connect.LedgerServiceClient
+	proofrelayv1connect.LedgerServiceHandler
 	mutex        sync.Mutex
 	transactions []protocol.SignedTransaction
 }
@@ -52,10 +53,11 @@ func (v *recordingValidator) SubmitTransactions(
 // recordBehavior returns what behavior offers to source in a tenth of a second.
 func recordBehavior(t *testing.T, pair *ledgertest.Pair, behavior string) []protocol.SignedTransaction {
 	validator := new(recordingValidator)
-	sdk, err := client.New(networkfile.Build(pair.Genesis, map[string][]string{"kestrel": {"http://k.invalid"}, "osprey": {"http://o.invalid"}}))
+	network := networkfile.Build(pair.Genesis, map[string][]string{"kestrel": {endpointtest.URL}, "osprey": {endpointtest.URL}})
+	sdk, err := client.New(network, client.WithHTTPClient(endpointtest.NewHTTPClient(validator)))
 	require.NoError(t, err)
 	defer sdk.Close()
-	sdk.Ledgers()[0].Endpoints()[0].Service = validator
+
 	performer := &actor{
 		ledger: sdk.Ledgers()[0], view: new(ledgerView), totals: new(counters),
 		keys: [2]protocol.PrivateKey{ledgertest.DeriveAccountKey(0), ledgertest.DeriveAccountKey(1)},

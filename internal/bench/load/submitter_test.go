@@ -13,6 +13,7 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/bench/endpointtest"
 	"github.com/proofrelay/proofrelay/internal/bench/tracker"
 	"github.com/proofrelay/proofrelay/internal/bench/violation"
 )
@@ -30,7 +31,7 @@ const (
 
 // mockValidator gives the same answer to every request of one transaction.
 type mockValidator struct {
-	proofrelayv1connect.LedgerServiceClient
+	proofrelayv1connect.LedgerServiceHandler
 	// nextAnswer counts a request and returns its answer.
 	nextAnswer func() answer
 }
@@ -80,10 +81,11 @@ func TestDeliveryMovesOnUntilAcceptedOrRejectedByMoreThanAThird(t *testing.T) {
 				contactedCount := 0
 				for range test.answers {
 					getIndex := sync.OnceValue(func() int { contactedCount++; return contactedCount - 1 })
-					endpoints = append(endpoints, &client.Endpoint{Service: mockValidator{nextAnswer: func() answer {
+					validator := mockValidator{nextAnswer: func() answer {
 						requestCounts[getIndex()]++
 						return test.answers[getIndex()]
-					}}})
+					}}
+					endpoints = append(endpoints, &client.Endpoint{URL: endpointtest.URL, HTTPClient: endpointtest.NewHTTPClient(validator)})
 				}
 				submitter := &submitter{
 					endpoints: newEndpointPool(endpoints), tracker: tracker.New(new(violation.Log), true),
