@@ -1,10 +1,12 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -81,20 +83,23 @@ func (c *Controller) registerConnection(ctx context.Context, socket net.Conn) co
 	return context.WithValue(ctx, connectionContextKey{}, added)
 }
 
-// evictConnection closes the least recently useful connection of the address that has the most.
+// evictionSampleSize bounds the work of an eviction, which delays every other new connection. An address with
+// a large share of the connections is almost surely in the sample.
+const evictionSampleSize = 32
+
+// evictConnection closes, from a random sample, the least recently useful connection of the address that has
+// the most. Small shares count as equal, so that a host of a few relayers does not pay for a crowd of wallets.
 func (t *connectionTable) evictConnection() {
-	var largest *addressGroup
-	for _, group := range t.groups {
-		if largest == nil || len(group.connections) > len(largest.connections) {
-			largest = group
+	computeShare := func(c *connection) int { return len(c.group.connections) * evictionSampleSize / len(t.connections) }
+	sample := make([]*connection, 0, evictionSampleSize)
+	for _, candidate := range t.connections { // The iteration starts at a random entry.
+		if sample = append(sample, candidate); len(sample) == evictionSampleSize {
+			break
 		}
 	}
-	var victim *connection
-	for candidate := range largest.connections {
-		if victim == nil || candidate.evictionDeadline.Load() < victim.evictionDeadline.Load() {
-			victim = candidate
-		}
-	}
+	victim := slices.MinFunc(sample, func(left, right *connection) int {
+		return cmp.Or(computeShare(right)-computeShare(left), cmp.Compare(left.evictionDeadline.Load(), right.evictionDeadline.Load()))
+	})
 	t.removeConnection(victim)
 	go victim.socket.Close() // Closing a TLS connection can block.
 }
