@@ -7,6 +7,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -81,14 +82,20 @@ func TestHyperbridgeOnlyLastItemProvesAsTrailer(t *testing.T) {
 	source := newSource(t)
 	template := source.GetHeaderTemplate(1)
 	template.Items = nil
+	buildTrailer := func(index int) protocol.Trailer {
+		trailer := source.GetBlock(1).Trailer
+		trailer.ProtocolRoot = protocol.Hash{byte(index)}
+		return trailer
+	}
 	for lastIndex := range 18 {
-		template.Items = append(template.Items, protocol.Trailer{ProtocolRoot: protocol.Hash{byte(lastIndex)}}.Encode())
+		template.Items = append(template.Items, buildTrailer(lastIndex).Encode())
 		header := source.SignHeader(template)
 		require.NoError(t, verifyEncoded(source, header))
 
 		// CometBFT's own inclusion proof of every item, each of which is a well-formed trailer.
 		for index := range template.Items {
-			header.Trailer, header.TrailerPath = protocol.Trailer{ProtocolRoot: protocol.Hash{byte(index)}}, nil
+			header.Trailer = buildTrailer(index)
+			header.TrailerPath = nil
 			for _, sibling := range cmttypes.ToTxs(template.Items).Proof(index).Proof.Aunts {
 				header.TrailerPath = append(header.TrailerPath, protocol.Hash(sibling))
 			}
@@ -137,6 +144,7 @@ func FuzzVerifyHeader(f *testing.F) {
 	f.Add(source.GetBlock(1).Header.Encode())
 	f.Add(source.GetBlock(2).Header.Encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
+		alloctest.RequireBounded(t, len(encoded), func() { _, _ = lightclient.DecodeHeader(encoded) })
 		header, err := lightclient.DecodeHeader(encoded)
 		if err != nil {
 			return

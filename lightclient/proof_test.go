@@ -7,6 +7,7 @@ import (
 	ics23 "github.com/cosmos/ics23/go"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 	"github.com/proofrelay/proofrelay/internal/ledger/statetree"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -114,7 +115,10 @@ func FuzzVerifyEntry(f *testing.F) {
 		require.NoError(f, lightclient.VerifyEntry(tree.Root(), lightclient.Entry{Key: key, Value: value}, proof))
 		f.Add(key, []byte(value), proof)
 	}
+	// An existence proof with the most empty steps that fit.
+	f.Add([]byte{1}, []byte{1}, protocol.AppendBytes([]byte{0x0a}, slices.Repeat([]byte{0x22, 0}, 8000)))
 	f.Fuzz(func(t *testing.T, key, value, proof []byte) {
+		alloctest.RequireBounded(t, len(key)+len(proof), func() { _ = lightclient.VerifyEntry(tree.Root(), lightclient.Entry{Key: key}, proof) })
 		actual, found := tree.Get(key)
 		if lightclient.VerifyEntry(tree.Root(), lightclient.Entry{Key: key}, proof) == nil {
 			require.False(t, found)

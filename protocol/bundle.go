@@ -27,16 +27,20 @@ func SplitBundle(body []byte) ([]SignedTransaction, error) {
 	if len(body) == 0 || len(body) > MaxBundleSize {
 		reader.Failf("bundle", "has %d bytes, expected 1 to %d", len(body), MaxBundleSize)
 	}
-	const typicalTransactionSize = 160
-	transactions := make([]SignedTransaction, 0, min(1+reader.Len()/typicalTransactionSize, MaxBundleTransactions))
-	for reader.Len() > 0 {
-		if len(transactions) == MaxBundleTransactions {
+	transactionCount := 0
+	for ; reader.Len() > 0; transactionCount++ {
+		if transactionCount == MaxBundleTransactions {
 			reader.Failf("bundle", "has more than %d transactions", MaxBundleTransactions)
 		}
-		transactions = append(transactions, reader.ReadBytes("transaction", MaxTransactionSize))
+		reader.ReadBytes("transaction", MaxTransactionSize)
 	}
 	if err := reader.Err(); err != nil {
 		return nil, err
+	}
+	reader = NewReader(body)
+	transactions := make([]SignedTransaction, transactionCount)
+	for index := range transactions {
+		transactions[index] = reader.ReadBytes("transaction", MaxTransactionSize)
 	}
 	return transactions, nil
 }

@@ -9,8 +9,6 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// Each fuzz target checks that its decoder accepts only the bytes that the encoder produces.
-
 var (
 	exampleKey     = protocol.NewPrivateKey([protocol.SeedSize]byte{1})
 	examplePayment = protocol.Payment{
@@ -21,15 +19,26 @@ var (
 		BatchID: protocol.BatchID{StreamID: 7, BatchIndex: 800}, Ordered: true,
 		SourceHeight: 9, FirstSequence: 10, PacketCount: 1, PacketsRoot: protocol.Hash{11},
 	}
+	sharedBatchID = protocol.BatchID{StreamID: protocol.BuildStreamID(12, true), BatchIndex: 13}
+	exampleDenom  = protocol.DenomParameters{
+		Name: "ueur", MinimumFee: protocol.NewAmount(1), Symbol: "EUR", Decimals: 6, Paused: true,
+		FlowLimit: protocol.FlowLimit{WindowSeconds: 2, MaxOutflow: protocol.NewAmount(3), MaxInflow: protocol.NewAmount(4)},
+	}
 	exampleOperations = []protocol.Operation{
 		&protocol.Transfer{Payment: examplePayment, ChannelID: 1, TimeoutHeight: 200},
 		&protocol.Send{Payment: examplePayment},
 		&protocol.OpenChannel{Ordered: true, FeeDenom: "ukes", Fee: protocol.NewAmount(3)},
 		&protocol.Governance{
 			Sequence: 1, Action: protocol.ActionRecoverClient, Height: 2,
-			Validators: protocol.ValidatorSet{{PublicKey: protocol.PublicKey{3}, Power: 4}},
+			Validators: protocol.ValidatorSet{{PublicKey: exampleKey.PublicKey(), Power: 4}},
 			Approvals:  []protocol.Approval{{PublicKey: protocol.PublicKey{5}, Signature: protocol.Signature{6}}},
 		},
+		&protocol.CloseChannel{ChannelID: 300, FeeDenom: "ukes", Fee: protocol.NewAmount(3)},
+		&protocol.Governance{Action: protocol.ActionUpgrade, Version: protocol.Version2, Height: 3, UpgradeNetworkID: protocol.Hash{4}},
+		&protocol.Governance{Action: protocol.ActionListDenom, Denom: exampleDenom, Supply: protocol.NewAmount(5), SupplyReceiver: protocol.Address{6}},
+		&protocol.Governance{Action: protocol.ActionUpdateDenom, Denom: exampleDenom},
+		&protocol.Governance{Action: protocol.ActionUpdateLimits, Limits: protocol.NewDefaultLimits()},
+		&protocol.Governance{Action: protocol.ActionFreezeClient},
 	}
 	exampleMessages = []protocol.RelayMessage{
 		{Kind: protocol.RelayHeader, Height: 1, Header: []byte{2}},
@@ -38,6 +47,10 @@ var (
 		{Kind: protocol.RelayAcknowledgeBatch, Batch: protocol.BatchHeader{BatchID: exampleBatch.BatchID}, Receipt: protocol.Bitmap{1}, Proof: []byte{2}},
 		{Kind: protocol.RelayTimeoutBatch, Batch: protocol.BatchHeader{BatchID: exampleBatch.BatchID}, FeeReceiver: protocol.Address{1}, Proof: []byte{2}},
 		{Kind: protocol.RelayPruneReceipts, SendState: protocol.SendState{NextSequence: 3, NextBatchIndex: 2, SettledBelow: 1, ClosedAt: protocol.NeverClosed}},
+		{
+			Kind: protocol.RelayAcknowledgeBatch, Batch: protocol.BatchHeader{BatchID: sharedBatchID},
+			Receipt: protocol.Bitmap{1}, ReceiptCommitment: protocol.Hash{2}, Proof: []byte{3},
+		},
 	}
 	exampleEvents = []protocol.Event{
 		&protocol.TransactionsIncluded{Transactions: []protocol.IncludedTransaction{
@@ -48,6 +61,19 @@ var (
 		&protocol.BatchSettled{Batch: exampleBatch, ProofHeight: 2, FeeReceiver: protocol.Address{3}, Acknowledged: protocol.Bitmap{0}, Refunded: protocol.Bitmap{1}},
 		&protocol.ReceiptsPruned{StreamID: 1, PrunedBelow: 2},
 		&protocol.SendsExecuted{Sends: []protocol.ExecutedSend{{ID: protocol.Hash{1}, Sender: protocol.Address{2}, Payment: examplePayment}}},
+		&protocol.TransactionsIncluded{Detailed: true, Transactions: []protocol.IncludedTransaction{
+			{ID: protocol.Hash{1}, Kind: protocol.OperationTransfer, BatchID: sharedBatchID, PacketIndex: 1023, Fee: protocol.NewAmount(4)},
+			{ID: protocol.Hash{2}, Kind: protocol.OperationCloseChannel, ChannelID: 300},
+			{ID: protocol.Hash{3}, Kind: protocol.OperationSend},
+		}},
+		&protocol.ChannelsChanged{Changes: []protocol.ChannelChange{{
+			Kind: protocol.ChannelOpened, ChannelID: 1, TransactionID: protocol.Hash{2}, Ordered: true, Opener: protocol.Address{3},
+			ClosedAt: protocol.NeverClosed, Denom: "ukes", Fee: protocol.NewAmount(4), Deposit: protocol.NewAmount(5),
+		}}},
+		&protocol.ValidatorFeesPaid{Payments: []protocol.FeePayment{
+			{Receiver: protocol.Address{1}, Coin: protocol.Coin{Denom: "ukes", Amount: protocol.NewAmount(2)}},
+		}},
+		&protocol.DenomListed{TransactionID: protocol.Hash{1}, Denom: "ueur", Supply: protocol.NewAmount(2), Receiver: protocol.Address{3}},
 		&protocol.BlockSummary{
 			Proposer: protocol.Address{1}, ClientHeight: 2, ClientFrozen: true, ClientValidatorsHash: protocol.Hash{3}, GovernanceSequence: 4,
 			Supplies: []protocol.DenomSupply{{Denom: "ukes", Total: protocol.NewAmount(7), Escrowed: protocol.NewAmount(6), HeldFees: protocol.NewAmount(1)}},
@@ -59,15 +85,59 @@ func buildTransaction(operation protocol.Operation) *protocol.Transaction {
 	return &protocol.Transaction{LedgerID: "kestrel", Nonce: protocol.Nonce{1}, ValidUntilHeight: 100, Operation: operation}
 }
 
-func TestTransactionsRoundTrip(t *testing.T) {
+// signExamples returns every operation in every transaction format.
+func signExamples(t testing.TB) map[*protocol.Transaction]protocol.SignedTransaction {
+	examples := map[*protocol.Transaction]protocol.SignedTransaction{}
 	for _, operation := range exampleOperations {
-		transaction := buildTransaction(operation)
-		signed := transaction.Sign(exampleKey)
+		version1 := buildTransaction(operation)
+		examples[version1] = version1.Sign(exampleKey)
+		if governance, ok := operation.(*protocol.Governance); ok {
+			bound := *governance
+			bound.NetworkID = exampleNetworkID
+			operation = &bound
+		}
+		version2 := buildTransaction(operation)
+		version2.NetworkID = exampleNetworkID
+		examples[version2] = version2.Sign(exampleKey)
+		for _, sequence := range []*protocol.AccountSequence{nil, {Number: 300, ValidFromHeight: 7}} {
+			multisig, approvals := buildMultisigTransaction(t, operation, sequence)
+			signed, err := multisig.CombineSignatures(approvals[1:])
+			require.NoError(t, err)
+			examples[multisig] = signed
+		}
+	}
+	return examples
+}
+
+func TestChangingAnyByteOfATransactionInvalidatesIt(t *testing.T) {
+	for transaction, signed := range signExamples(t) {
+		if transaction.Operation.Kind() != protocol.OperationTransfer {
+			continue
+		}
+		for index := range signed {
+			altered := protocol.SignedTransaction(bytes.Clone(signed))
+			altered[index] ^= 1
+			_, err := protocol.DecodeTransaction(altered)
+			require.True(t, err != nil || !altered.VerifySignatures(), "byte %d of %x", index, []byte(signed))
+		}
+	}
+}
+
+func TestTransactionsRoundTrip(t *testing.T) {
+	for transaction, signed := range signExamples(t) {
 		decoded, err := protocol.DecodeTransaction(signed)
 		require.NoError(t, err)
 		require.Equal(t, *transaction, decoded)
 		require.NoError(t, decoded.Operation.Validate())
 		require.True(t, signed.VerifySignatures())
+		unsigned, err := protocol.DecodeUnsignedTransaction(signed.SignedBytes())
+		require.NoError(t, err)
+		require.Equal(t, decoded, unsigned)
+		if kind := decoded.Operation.Kind(); kind == protocol.OperationTransfer || kind == protocol.OperationSend {
+			receiver, memo := signed.GetReceiverAndMemo()
+			require.Equal(t, examplePayment.Receiver, receiver)
+			require.Equal(t, examplePayment.Memo, string(memo))
+		}
 	}
 }
 
@@ -124,98 +194,4 @@ func TestBundleLimits(t *testing.T) {
 		_, err := protocol.SplitBundle(body)
 		require.ErrorContains(t, err, expectedError)
 	}
-}
-
-func FuzzDecodeTransaction(f *testing.F) {
-	for _, operation := range exampleOperations {
-		f.Add([]byte(buildTransaction(operation).Sign(exampleKey)))
-	}
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if transaction, err := protocol.DecodeTransaction(encoded); err == nil {
-			require.Equal(t, protocol.SignedTransaction(encoded).SignedBytes(), transaction.AppendSignedBytes(nil))
-			if signer, _ := protocol.SignedTransaction(encoded).GetSignature(0); transaction.Multisig == nil {
-				require.Equal(t, transaction.Signer, *signer)
-			}
-		}
-	})
-}
-
-func FuzzSplitBundle(f *testing.F) {
-	f.Add(protocol.EncodeBundle([][]byte{{1}, make([]byte, 200)}))
-	f.Fuzz(func(t *testing.T, body []byte) {
-		if transactions, err := protocol.SplitBundle(body); err == nil {
-			require.Equal(t, body, protocol.EncodeBundle(transactions))
-		}
-	})
-}
-
-func FuzzDecodePackets(f *testing.F) {
-	f.Add(bytes.Repeat(protocol.AppendPacket(nil, &examplePacket), 3), uint8(3))
-	f.Fuzz(func(t *testing.T, body []byte, packetCount uint8) {
-		packets, err := (&protocol.BatchHeader{PacketCount: int(packetCount)}).DecodePackets(body)
-		if err != nil {
-			return
-		}
-		var reencoded []byte
-		for index := range packets {
-			reencoded = protocol.AppendPacket(reencoded, &packets[index])
-		}
-		require.Equal(t, string(body), string(reencoded))
-	})
-}
-
-func FuzzDecodeRelayMessage(f *testing.F) {
-	for _, message := range exampleMessages {
-		f.Add(message.Encode())
-	}
-	f.Fuzz(func(t *testing.T, envelope []byte) {
-		if message, err := protocol.DecodeRelayMessage(envelope); err == nil {
-			require.Equal(t, envelope, message.Encode())
-		}
-	})
-}
-
-func FuzzDecodeBlockItem(f *testing.F) {
-	reference := protocol.NewBodyReference([]byte{1})
-	for _, item := range []protocol.BlockItem{
-		{Kind: protocol.ItemBundle, Body: []byte{1}},
-		{Kind: protocol.ItemBundle, Reference: reference},
-		{Kind: protocol.ItemKind(protocol.RelayHeader), Envelope: exampleMessages[0].Encode()},
-		{Kind: protocol.ItemKind(protocol.RelayReceiveBatch), Envelope: exampleMessages[2].Encode(), Reference: reference},
-		{Kind: protocol.ItemTrailer, Envelope: protocol.Trailer{EventsRoot: protocol.Hash{1}}.Encode()},
-	} {
-		decoded, err := protocol.DecodeBlockItem(item.Encode())
-		require.NoError(f, err)
-		require.Equal(f, item, decoded)
-		f.Add(item.Encode())
-	}
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if item, err := protocol.DecodeBlockItem(encoded); err == nil {
-			require.Equal(t, encoded, item.Encode())
-		}
-	})
-}
-
-func FuzzDecodeEvent(f *testing.F) {
-	for _, event := range exampleEvents {
-		f.Add(uint8(event.Kind()), protocol.EncodeEvent(event).Body)
-	}
-	f.Fuzz(func(t *testing.T, kind uint8, body []byte) {
-		if event, err := protocol.DecodeEvent(protocol.EventKind(kind), body); err == nil {
-			require.Equal(t, body, protocol.EncodeEvent(event).Body)
-		}
-	})
-}
-
-func FuzzDecodeChannelStates(f *testing.F) {
-	f.Add(exampleMessages[5].SendState.Encode())
-	f.Add(protocol.ReceiveState{PrunedBelow: 1, NextSequence: 200}.Encode())
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if state, err := protocol.DecodeSendState(encoded); err == nil {
-			require.Equal(t, encoded, state.Encode())
-		}
-		if state, err := protocol.DecodeReceiveState(encoded); err == nil {
-			require.Equal(t, encoded, state.Encode())
-		}
-	})
 }

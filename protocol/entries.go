@@ -29,10 +29,14 @@ func scanEntries(event Event, visit func(entry []byte)) {
 // HashEventEntries returns the leaf hash of event under Trailer.EntriesRoot. Events are independent,
 // so a caller may hash them in parallel and pass the results to ComputeMerkleRoot.
 func HashEventEntries(event Event) Hash {
-	var leafHashes []Hash
-	if included, ok := event.(*TransactionsIncluded); ok {
-		leafHashes = make([]Hash, 0, len(included.Transactions))
+	entryCount := 1
+	switch list := event.(type) {
+	case *TransactionsIncluded:
+		entryCount = len(list.Transactions)
+	case *SendsExecuted:
+		entryCount = len(list.Sends)
 	}
+	leafHashes := make([]Hash, 0, entryCount)
 	scanEntries(event, func(entry []byte) { leafHashes = append(leafHashes, HashLeaf(entry)) })
 	return hashEventLeaf(event.Kind(), ComputeMerkleRoot(leafHashes))
 }

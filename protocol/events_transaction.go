@@ -143,7 +143,12 @@ type SendsExecuted struct {
 func (*SendsExecuted) Kind() EventKind { return EventSendsExecuted }
 
 func (e *SendsExecuted) encodeBody() []byte {
-	buffer := AppendUvarint(nil, uint64(len(e.Sends)))
+	const typicalAmountsSize = 16
+	size := 2
+	for index := range e.Sends {
+		size += minSendSize + typicalAmountsSize + len(e.Sends[index].Denom) + len(e.Sends[index].Memo)
+	}
+	buffer := AppendUvarint(make([]byte, 0, size), uint64(len(e.Sends)))
 	for index := range e.Sends {
 		buffer = appendExecutedSend(buffer, &e.Sends[index])
 	}

@@ -7,7 +7,7 @@ const maxMerkleDepth = 32
 
 // HashLeaf returns the RFC 6962 leaf hash, SHA-256(0x00 || leaf).
 func HashLeaf(leaf []byte) Hash {
-	var buffer [128]byte
+	var buffer [1 + MaxPacketSize]byte // A packet or an entry hashes without allocating.
 	return HashBytes(append(buffer[:1], leaf...))
 }
 

@@ -57,7 +57,7 @@ func TestAmountIsDecimalAndFits256Bits(t *testing.T) {
 	}
 }
 
-func TestSplitFeeGivesRemainderToProposer(t *testing.T) {
+func TestSplitFeeGivesRemainderToValidators(t *testing.T) {
 	for fee, expected := range map[uint64][2]uint64{0: {0, 0}, 2: {0, 2}, 3: {1, 1}, 11: {3, 5}} {
 		relayShare, proposerShare := protocol.SplitFee(protocol.NewAmount(fee))
 		require.Equal(t, protocol.NewAmount(expected[0]), relayShare)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -70,6 +71,7 @@ func benchmarkStages(b *testing.B, addresses []protocol.Address, drawAccount fun
 	})
 	measureStage(b, "collect_garbage", func(*testing.B) { runtime.GC() })
 	measureExecution(b, "send", source.State(), transfers, ledger.Counts{Transactions: benchmarkTransferCount, SentPackets: benchmarkTransferCount})
+	measureFinish(b, source.State(), transfers)
 	source.CommitBlock(transfers)
 
 	deliveries := destination.ListPendingRelays()
@@ -96,6 +98,12 @@ func buildPlaceholderKey(accountIndex uint64) (publicKey protocol.PublicKey) {
 	return publicKey
 }
 
+func encodeUnsigned(source *ledgertest.Ledger, accountIndex uint64, operation protocol.Operation) protocol.SignedTransaction {
+	transaction := source.BuildTransaction(operation)
+	transaction.Signer = buildPlaceholderKey(accountIndex)
+	return append(transaction.AppendSignedBytes(nil), make([]byte, protocol.SignatureSize)...)
+}
+
 func buildTransferBlock(source *ledgertest.Ledger, drawAccount func() uint64) *ledger.Block {
 	block := &ledger.Block{Proposer: ledgertest.ProposerAddress}
 	transactions := make([]protocol.SignedTransaction, benchmarkBundleSize)
@@ -106,9 +114,7 @@ func buildTransferBlock(source *ledgertest.Ledger, drawAccount func() uint64) *l
 		}
 		transfer := source.BuildTransfer(1000)
 		transfer.Receiver, transfer.TimeoutHeight = buildPlaceholderKey(receiverIndex).Address(), source.Counterparty.Height()+benchmarkTimeoutBlocks
-		transaction := source.BuildTransaction(transfer)
-		transaction.Signer = buildPlaceholderKey(drawAccount())
-		transactions[index%benchmarkBundleSize] = append(transaction.AppendSignedBytes(nil), make([]byte, protocol.SignatureSize)...)
+		transactions[index%benchmarkBundleSize] = encodeUnsigned(source, drawAccount(), transfer)
 		if (index+1)%benchmarkBundleSize == 0 {
 			block.Bundles = append(block.Bundles, source.BuildBundle(transactions...))
 		}
@@ -121,6 +127,27 @@ func measureExecution(b *testing.B, name string, state *ledger.State, block *led
 		result, err := state.Execute(block)
 		require.NoError(b, err)
 		require.Equal(b, expected, result.Counts)
+	})
+}
+
+// measureFinish times only what remains at the end of a slot in which the bundles were executed in 12 steps, and
+// hashed before the last.
+func measureFinish(b *testing.B, state *ledger.State, block *ledger.Block) {
+	b.Run("finish", func(b *testing.B) {
+		steps := slices.Collect(slices.Chunk(block.Bundles, (len(block.Bundles)+11)/12))
+		for b.Loop() {
+			b.StopTimer()
+			execution := state.StartExecution()
+			for index, bundles := range steps {
+				if index == len(steps)-1 {
+					execution.HashChanges()
+				}
+				require.NoError(b, execution.AddBundles(bundles))
+			}
+			b.StartTimer()
+			_, err := execution.Finish(block.Proposer, block.Relays)
+			require.NoError(b, err)
+		}
 	})
 }
 

@@ -28,11 +28,14 @@ func (p *Parameters) PrepareBundle(body []byte) (*Bundle, error) {
 	if err != nil {
 		return nil, err
 	}
-	transactions := make([]Transaction, len(encodedTransactions))
+	// A valid transaction has a signature, so a body of empty ones allocates nothing here.
+	transactions := make([]Transaction, 0, min(len(encodedTransactions), len(body)/protocol.SignatureSize))
 	for index, encoded := range encodedTransactions {
-		if transactions[index], err = p.PrepareTransaction(encoded); err != nil {
+		transaction, err := p.PrepareTransaction(encoded)
+		if err != nil {
 			return nil, fmt.Errorf("transaction %d of the bundle: %w", index, err)
 		}
+		transactions = append(transactions, transaction)
 	}
 	return assembleBundle(body, transactions), nil
 }

@@ -4,7 +4,11 @@
 // once, when it arrives; it needs no state, and its results are immutable. Execution (methods of
 // State) applies prepared items in five lanes, each with its own limits:
 //
-//	headers and evidence -> deliveries -> settlements -> pruning -> user transactions
+//	user transactions -> headers and evidence -> deliveries -> settlements -> pruning
+//
+// Transactions come first, so nothing else in their block can make an admitted one fail, and so
+// they can run during the slot (Execution, ProposalBuilder). Governance takes effect after all
+// lanes. version1.go has the rules in which the older version differs.
 //
 // Execute is strict and decides whether a block is valid. Propose runs the same steps on
 // candidates and leaves out those that fail, so it builds and executes a block in one pass.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -17,11 +18,21 @@ func FuzzExecuteItem(f *testing.F) {
 	block := pair.buildMixedBlock()
 	state := pair.Kestrel.CommitRelays(block.Relays[0]).State
 	block.Relays = append(block.Relays, buildEvidence(pair.Kestrel), pair.Kestrel.FetchHeader(2))
+	account := newTreasury(f, pair.Kestrel)
+	block.Bundles = append(block.Bundles, pair.Kestrel.BuildBundle(
+		account.signOperation(account.buildTransfer(), new(protocol.AccountSequence)),
+		pair.Kestrel.SignOperation(0, buildCloseChannel(1)),
+		pair.Kestrel.SignOperation(0, pair.Kestrel.Approve(buildListing("ueur"))),
+	))
+	// The most transactions that the fewest bytes can declare.
+	f.Add((&protocol.BlockItem{Kind: protocol.ItemBundle, Body: make([]byte, protocol.MaxBundleTransactions)}).Encode())
 	for _, item := range block.EncodeItems(protocol.Trailer{}, true) {
 		f.Add(item)
 	}
 	f.Fuzz(func(t *testing.T, item []byte) {
-		block, err := prepareBlock(state.Parameters(), [][]byte{item, protocol.Trailer{}.Encode()})
+		var block *ledger.Block
+		var err error
+		alloctest.RequireBounded(t, len(item), func() { block, err = prepareBlock(state.Parameters(), [][]byte{item, protocol.Trailer{}.Encode()}) })
 		if err != nil {
 			return
 		}
@@ -66,7 +77,12 @@ func FuzzReadSnapshot(f *testing.F) {
 	f.Add(encodeSnapshot(f, pair.Kestrel.State()))
 	f.Add(encodeSnapshot(f, pair.Kestrel.CommitBlock(pair.buildMixedBlock()).State))
 	f.Fuzz(func(t *testing.T, snapshot []byte) {
-		state, err := ledger.ReadSnapshot(pair.Kestrel.Parameters, bytes.NewReader(snapshot))
+		const bufferBytes = 4 << 20
+		var state *ledger.State
+		var err error
+		alloctest.RequireAtMost(t, bufferBytes+alloctest.DefaultBytesPerInputByte*len(snapshot), func() {
+			state, err = ledger.ReadSnapshot(pair.Kestrel.Parameters, bytes.NewReader(snapshot))
+		})
 		if err != nil {
 			return
 		}

@@ -28,7 +28,7 @@ var mutations = []mutation{
 	{"no pruned_below check", "version2", "receive.go", "id.BatchIndex < state.PrunedBelow", "false && id.BatchIndex < state.PrunedBelow", "P[23] is broken"},
 	{"late receive", "version2", "receive.go", "blockHeight < timeoutHeight", "blockHeight < timeoutHeight+2", "P[23] is broken"},
 	{"early timeout", "version2", "settle.go", "proofHeight >= timeoutHeight", "proofHeight+2 >= timeoutHeight", "P[23] is broken"},
-	{"no settled check", "version2", "settle.go", "case batch.Settled.IsSet(index):", "", "P[23] is broken|supply invariant is broken"},
+	{"no settled check", "version1", "settle.go", "case batch.Settled.IsSet(index):", "", "P[23] is broken"},
 	{"no version 1 order check", "version1", "version1.go", "!header.Ordered || header.FirstSequence", "true || header.FirstSequence", "P[124] is broken"},
 	{"no stream order", "version2", "receive.go", "header.BatchIndex != state.NextSequence", "false && state.NextSequence == 0", "P1 is broken"},
 	{"no sequence check", "version2", "receive.go", "header.Ordered && !v.continuesChannel(&delivery, run)", "false", "P[24] is broken"},

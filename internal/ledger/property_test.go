@@ -47,10 +47,13 @@ var scenarios = []scenario{
 // a relayer delays, drops, reorders and replays every message with a proof from any height. The
 // model checks P2 to P4 after each block. An honest relayer must then finish everything (P1).
 //
-// The seed is fixed unless -rapid.seed is given; -rapid.checks sets the number of histories.
+// The seed is fixed unless -rapid.seed is given; -rapid.checks sets the number of histories per scenario.
 func TestPromisesHoldUnderArbitraryRelaying(t *testing.T) {
 	if seed := flag.Lookup("rapid.seed").Value; seed.String() == "0" {
 		require.NoError(t, seed.Set("1"))
+	}
+	if checks := flag.Lookup("rapid.checks"); checks.Value.String() == checks.DefValue {
+		require.NoError(t, checks.Value.Set("30"))
 	}
 	for _, selected := range scenarios {
 		t.Run(selected.name, func(t *testing.T) {

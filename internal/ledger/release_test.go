@@ -41,6 +41,9 @@ func replayRelease(t *testing.T, pair *ledgertest.Pair, onBlock func()) {
 	require.NoError(t, json.NewDecoder(reader).Decode(&records))
 
 	hosts := map[string]*ledgertest.Ledger{pair.Kestrel.ID: pair.Kestrel, pair.Osprey.ID: pair.Osprey}
+	for _, host := range hosts {
+		host.DeriveValidators(0, 4) // The keys of the later sets.
+	}
 	for index, record := range records {
 		host := hosts[record.LedgerID]
 		block, err := prepareBlock(host.Parameters, record.Items)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 	"github.com/proofrelay/proofrelay/internal/ledger/bank"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -62,6 +63,7 @@ func FuzzVerifyBalances(f *testing.F) {
 	f.Add(0, []byte{255})
 	f.Fuzz(func(t *testing.T, index int, proof []byte) {
 		address := deriveAddress(index)
+		alloctest.RequireBounded(t, len(proof), func() { _, _ = lightclient.VerifyBalances(state.Root(), address, proof) })
 		if balances, err := lightclient.VerifyBalances(state.Root(), address, proof); err == nil {
 			require.Equal(t, state.GetBalances(address), balances)
 			require.Equal(t, state.ProveBalances(address), proof)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 	"github.com/proofrelay/proofrelay/internal/ledger/bank"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -38,6 +39,10 @@ func FuzzReadSnapshot(f *testing.F) {
 	f.Add(seed.Bytes())
 	f.Add(bytes.Repeat([]byte{0xff}, 8))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
+		const bufferBytes = 2 << 20
+		alloctest.RequireAtMost(t, bufferBytes+alloctest.DefaultBytesPerInputByte*len(encoded), func() {
+			_, _ = bank.ReadSnapshot(bytes.NewReader(encoded), denomCount)
+		})
 		state, err := bank.ReadSnapshot(bytes.NewReader(encoded), denomCount)
 		if err != nil {
 			return

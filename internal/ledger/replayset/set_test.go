@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 )
 
 func deriveID(index int) [32]byte {
@@ -97,6 +99,10 @@ func FuzzReadSnapshot(f *testing.F) {
 	f.Add(seed.Bytes()[:seed.Len()-1])
 	f.Add(bytes.Repeat([]byte{0xff}, 64))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
+		const bufferBytes = 2 << 20
+		alloctest.RequireAtMost(t, bufferBytes+alloctest.DefaultBytesPerInputByte*len(encoded), func() {
+			_, _ = ReadSnapshot(bytes.NewReader(encoded))
+		})
 		reader := bytes.NewReader(encoded)
 		set, err := ReadSnapshot(reader)
 		if err != nil {

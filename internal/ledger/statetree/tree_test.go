@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 	"github.com/proofrelay/proofrelay/internal/ledger/statetree"
 )
 
@@ -129,6 +130,10 @@ func FuzzReadSnapshot(f *testing.F) {
 	f.Add(bytes.Replace(seed.Bytes(), []byte("a2"), []byte("a1"), 1))
 	f.Add(bytes.Repeat([]byte{0xff}, 16))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
+		const bufferBytes = 2 << 20
+		alloctest.RequireAtMost(t, bufferBytes+alloctest.DefaultBytesPerInputByte*len(encoded), func() {
+			_, _ = statetree.ReadSnapshot(bytes.NewReader(encoded), statetree.DecodeBytes)
+		})
 		reader := bytes.NewReader(encoded)
 		tree, err := statetree.ReadSnapshot(reader, statetree.DecodeBytes)
 		if err != nil {
