@@ -8,12 +8,12 @@ groups:
       - record: denom:proofrelay_escrowed_units:max
         expr: |
           max by (denom) (label_join(
-            proofrelay_escrowed_units and on (job, instance) (proofrelay_ready == 1 and proofrelay_block_age_seconds < 60),
+            proofrelay_escrowed_units and on (job, instance) (proofrelay_synced == 1 and proofrelay_block_age_seconds < 60),
             "denom", "/", "ledger", "denom"))
       - record: denom:proofrelay_voucher_supply_units:min
         expr: |
           min by (denom) (
-            proofrelay_voucher_supply_units and on (job, instance) (proofrelay_ready == 1 and proofrelay_block_age_seconds < 60))
+            proofrelay_voucher_supply_units and on (job, instance) (proofrelay_synced == 1 and proofrelay_block_age_seconds < 60))
 
       # The ledgers are scraped at different times, so one sample of the supply can exceed one of the
       # escrow. The window is longer than that skew plus the block age allowed above.
@@ -32,7 +32,7 @@ groups:
         annotations:
           summary: "Only one ledger reports current totals for {{ $labels.denom }}"
       - alert: ProofrelayLightClientFrozen
-        expr: max by (ledger) (proofrelay_light_client_frozen and proofrelay_ready == 1) == 1
+        expr: max by (ledger) (proofrelay_light_client_frozen and proofrelay_synced == 1) == 1
         labels: {severity: critical}
         annotations:
           summary: "The light client on {{ $labels.ledger }} is frozen"
@@ -51,26 +51,26 @@ groups:
         annotations:
           summary: "{{ $labels.ledger }} has finalized no block for {{ $value | humanizeDuration }}"
       - alert: ProofrelayHeaderLag
-        expr: max by (ledger) (proofrelay_header_lag_seconds and proofrelay_ready == 1) > 45
+        expr: max by (ledger) (proofrelay_header_lag_seconds and proofrelay_synced == 1) > 45
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "Packets of {{ $labels.ledger }} have waited {{ $value | humanizeDuration }} for a header"
       - alert: ProofrelayBacklogSize
-        expr: max by (ledger) (proofrelay_backlog_packets and proofrelay_ready == 1) > 200000
+        expr: max by (ledger) (proofrelay_backlog_packets and proofrelay_synced == 1) > 200000
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.ledger }} has {{ $value | humanize }} unsettled packets"
       - alert: ProofrelayBacklogAge
-        expr: max by (ledger) (proofrelay_backlog_age_seconds and proofrelay_ready == 1) > 120
+        expr: max by (ledger) (proofrelay_backlog_age_seconds and proofrelay_synced == 1) > 120
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "A packet of {{ $labels.ledger }} has been unsettled for {{ $value | humanizeDuration }}"
       # A sender may choose a timeout of under a minute, so this also requires a delay in relaying.
       - alert: ProofrelayPacketsNearTimeout
-        expr: max by (ledger) (proofrelay_packets_near_timeout and proofrelay_ready == 1 and proofrelay_backlog_age_seconds > 60) > 0
+        expr: max by (ledger) (proofrelay_packets_near_timeout and proofrelay_synced == 1 and proofrelay_backlog_age_seconds > 60) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanize }} packets of {{ $labels.ledger }} are within a minute of their timeout, or past it"
@@ -113,13 +113,32 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has not caught up"
+          summary: "{{ $labels.instance }} is behind, cut off or on a halted ledger"
       - alert: ProofrelayDiskSpaceLow
         expr: proofrelay_store_available_bytes < 10e9
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanize }}B of free disk space"
+      - alert: ProofrelayHistoryGap
+        expr: proofrelay_store_missing_heights > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks {{ $value }} heights of its history"
+      - alert: ProofrelayUpgradeDue
+        expr: |
+          max by (ledger) (proofrelay_supported_protocol_version > proofrelay_protocol_version
+            and proofrelay_scheduled_protocol_version == 0 and proofrelay_synced == 1)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The upgrade of {{ $labels.ledger }} to protocol version {{ $value }} is due"
+      - alert: ProofrelayReleaseTooOld
+        expr: proofrelay_scheduled_upgrade_height and proofrelay_scheduled_protocol_version > proofrelay_supported_protocol_version
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} needs a newer release before height {{ $value | printf \"%.0f\" }}"
       - alert: ProofrelayClockOffset
         expr: abs(proofrelay_clock_offset_seconds) > 1
         for: 10m

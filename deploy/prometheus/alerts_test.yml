@@ -6,9 +6,9 @@ tests:
   - name: one unbacked voucher fires, although the other ledger escrows a denom of the same name
     interval: 1m
     input_series:
-      - {series: 'proofrelay_ready{ledger="kestrel", instance="k0"}', values: 1x20}
+      - {series: 'proofrelay_synced{ledger="kestrel", instance="k0"}', values: 1x20}
       - {series: 'proofrelay_block_age_seconds{ledger="kestrel", instance="k0"}', values: 2x20}
-      - {series: 'proofrelay_ready{ledger="osprey", instance="o0"}', values: 1x20}
+      - {series: 'proofrelay_synced{ledger="osprey", instance="o0"}', values: 1x20}
       - {series: 'proofrelay_block_age_seconds{ledger="osprey", instance="o0"}', values: 2x20}
       - {series: 'proofrelay_escrowed_units{ledger="kestrel", instance="k0", denom="uusd"}', values: 1000x20}
       - {series: 'proofrelay_escrowed_units{ledger="osprey", instance="o0", denom="uusd"}', values: 5000x20}
@@ -26,9 +26,9 @@ tests:
   - name: scrape skew does not fire while the totals rise or fall
     interval: 1m
     input_series:
-      - {series: 'proofrelay_ready{ledger="kestrel", instance="k0"}', values: 1x20}
+      - {series: 'proofrelay_synced{ledger="kestrel", instance="k0"}', values: 1x20}
       - {series: 'proofrelay_block_age_seconds{ledger="kestrel", instance="k0"}', values: 2x20}
-      - {series: 'proofrelay_ready{ledger="osprey", instance="o0"}', values: 1x20}
+      - {series: 'proofrelay_synced{ledger="osprey", instance="o0"}', values: 1x20}
       - {series: 'proofrelay_block_age_seconds{ledger="osprey", instance="o0"}', values: 2x20}
       - {series: 'proofrelay_escrowed_units{ledger="kestrel", instance="k0", denom="uusd"}', values: 1000+100x10 1900-100x9}
       - {series: 'proofrelay_voucher_supply_units{ledger="osprey", instance="o0", denom="kestrel/uusd"}', values: 1050+100x10 1950-100x9}
@@ -41,9 +41,9 @@ tests:
   - name: old totals of a validator that is behind are not compared
     interval: 1m
     input_series:
-      - {series: 'proofrelay_ready{ledger="kestrel", instance="k0"}', values: 1x20}
+      - {series: 'proofrelay_synced{ledger="kestrel", instance="k0"}', values: 1x20}
       - {series: 'proofrelay_block_age_seconds{ledger="kestrel", instance="k0"}', values: 2x20}
-      - {series: 'proofrelay_ready{ledger="osprey", instance="o0"}', values: 1x20}
+      - {series: 'proofrelay_synced{ledger="osprey", instance="o0"}', values: 1x20}
       - {series: 'proofrelay_block_age_seconds{ledger="osprey", instance="o0"}', values: 90+60x20}
       - {series: 'proofrelay_escrowed_units{ledger="kestrel", instance="k0", denom="uusd"}', values: 1000x20}
       - {series: 'proofrelay_voucher_supply_units{ledger="osprey", instance="o0", denom="kestrel/uusd"}', values: 9000x20}
@@ -58,9 +58,9 @@ tests:
   - name: a frozen client fires, but not the replay of a past freeze
     interval: 1m
     input_series:
-      - {series: 'proofrelay_ready{ledger="kestrel", instance="k0"}', values: 0x5}
+      - {series: 'proofrelay_synced{ledger="kestrel", instance="k0"}', values: 0x5}
       - {series: 'proofrelay_light_client_frozen{ledger="kestrel", instance="k0"}', values: 1x5}
-      - {series: 'proofrelay_ready{ledger="osprey", instance="o0"}', values: 1x5}
+      - {series: 'proofrelay_synced{ledger="osprey", instance="o0"}', values: 1x5}
       - {series: 'proofrelay_light_client_frozen{ledger="osprey", instance="o0"}', values: 0 0 1 1}
     alert_rule_test:
       - {alertname: ProofrelayLightClientFrozen, eval_time: 1m, exp_alerts: []}
@@ -100,7 +100,7 @@ tests:
   - name: peak traffic with short timeouts fires only after relaying stops
     interval: 1m
     input_series:
-      - {series: 'proofrelay_ready{ledger="kestrel", instance="k0"}', values: 1x10}
+      - {series: 'proofrelay_synced{ledger="kestrel", instance="k0"}', values: 1x10}
       - {series: 'proofrelay_header_lag_seconds{ledger="kestrel", instance="k0"}', values: 14x4 60+60x5}
       - {series: 'proofrelay_backlog_age_seconds{ledger="kestrel", instance="k0"}', values: 16x4 60+60x5}
       - {series: 'proofrelay_backlog_packets{ledger="kestrel", instance="k0"}', values: 48000x4 180000+180000x5}
@@ -173,12 +173,12 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {severity: warning, ledger: kestrel, job: proofrelay-validator, instance: k0}
-            exp_annotations: {summary: "k0 has not caught up"}
+            exp_annotations: {summary: "k0 is behind, cut off or on a halted ledger"}
       - alertname: ProofrelayValidatorNotReady
         eval_time: 14m
         exp_alerts:
           - exp_labels: {severity: warning, ledger: kestrel, job: proofrelay-validator, instance: k0}
-            exp_annotations: {summary: "k0 has not caught up"}
+            exp_annotations: {summary: "k0 is behind, cut off or on a halted ledger"}
       - {alertname: ProofrelayValidatorNotReady, eval_time: 18m, exp_alerts: []}
 
   - name: disk space and clock offset fire per host
@@ -199,3 +199,38 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, ledger: kestrel, instance: k0}
             exp_annotations: {summary: "The clock of k0 differs from its ledger's by 3s"}
+
+  - name: an upgrade is due until it is scheduled, and an unknown version names its height
+    interval: 1m
+    input_series:
+      - {series: 'proofrelay_synced{ledger="kestrel", instance="k0"}', values: 1x40}
+      - {series: 'proofrelay_supported_protocol_version{ledger="kestrel", instance="k0"}', values: 2x40}
+      - {series: 'proofrelay_protocol_version{ledger="kestrel", instance="k0"}', values: 1x19 2x20}
+      - {series: 'proofrelay_scheduled_protocol_version{ledger="kestrel", instance="k0"}', values: 0x14 2x4 0x14 3x5}
+      - {series: 'proofrelay_scheduled_upgrade_height{ledger="kestrel", instance="k0"}', values: 0x14 600x4 0x14 5000000x5}
+    alert_rule_test:
+      - alertname: ProofrelayUpgradeDue
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning, ledger: kestrel}
+            exp_annotations: {summary: "The upgrade of kestrel to protocol version 2 is due"}
+      - {alertname: ProofrelayUpgradeDue, eval_time: 17m, exp_alerts: []}
+      - {alertname: ProofrelayUpgradeDue, eval_time: 33m, exp_alerts: []}
+      - {alertname: ProofrelayReleaseTooOld, eval_time: 17m, exp_alerts: []}
+      - alertname: ProofrelayReleaseTooOld
+        eval_time: 37m
+        exp_alerts:
+          - exp_labels: {severity: critical, ledger: kestrel, instance: k0}
+            exp_annotations: {summary: "k0 needs a newer release before height 5000000"}
+
+  - name: a gap in the history fires only if peers do not fill it
+    interval: 1m
+    input_series:
+      - {series: 'proofrelay_store_missing_heights{ledger="kestrel", instance="k0"}', values: 300x70}
+      - {series: 'proofrelay_store_missing_heights{ledger="kestrel", instance="k1"}', values: 300x10 0x60}
+    alert_rule_test:
+      - alertname: ProofrelayHistoryGap
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning, ledger: kestrel, instance: k0}
+            exp_annotations: {summary: "k0 lacks 300 heights of its history"}

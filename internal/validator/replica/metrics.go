@@ -93,6 +93,7 @@ func (c *stateCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	gauges, client := gaugeWriter(output), latest.State.Client()
 	gauges.writeGauge("ready", "1 at the tip of a ledger that advances.", convertBool(c.tip.CheckHealth() == nil), nil)
+	gauges.writeGauge("synced", "1 if the validator answers queries, also on a halted ledger.", convertBool(c.tip.IsReady()), nil)
 	gauges.writeGauge("height", "Latest finalized height.", float64(latest.Height), nil)
 	gauges.writeGauge("block_age_seconds", "Time since the latest height was finalized.", c.getBlockAge(latest).Seconds(), nil)
 	gauges.writeGauge("accounts", "Accounts with a nonzero balance.", float64(latest.State.AccountCount()), nil)
