@@ -17,7 +17,7 @@ import (
 )
 
 var (
-	// repairStep finds the path in "delete PATH and start again" or "move PATH away and start again".
+	// repairStep finds the path in "delete PATH and start again" or "move PATH aside".
 	repairStep = regexp.MustCompile(`(?:delete|move) (/[^ ,;]+)`)
 	digits     = regexp.MustCompile(`[0-9]+`)
 )
@@ -68,6 +68,9 @@ func (c *cluster) requireRepair(node *testNode) {
 	require.NotNil(c.t, step, "the error names no step")
 	require.True(c.t, strings.HasPrefix(step[1], node.config.DataDirectory+"/"))
 	require.NoError(c.t, os.RemoveAll(step[1]))
+	// After some failed opens, Pebble keeps its lock on the old path until the process exits.
+	require.NoError(c.t, os.Rename(node.config.DataDirectory, node.config.DataDirectory+"+"))
+	node.config.DataDirectory += "+"
 	startNodes(node)
 	waitForHeight(height, node)
 }

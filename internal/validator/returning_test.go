@@ -158,3 +158,18 @@ func TestNeededValidatorWithEmptyDiskResumesOnOverride(t *testing.T) {
 	waitForLog(node, signer.DecisionOverridden)
 	waitForHeight(height+3, node)
 }
+
+// While the others start, a validator that has never signed is needed for a moment.
+func TestRestartOfTheLedgerInvitesNoOverride(t *testing.T) {
+	t.Parallel()
+	c := createCluster(t, defaultCluster)
+	late := c.nodes[3]
+	startNodes(c.nodes[:3]...)
+	waitForHeight(3, c.nodes[:3]...)
+	stopNodes(c.nodes...)
+	startNodes(c.nodes[1:]...)
+	waitForLog(late, "signer: ")
+	require.True(t, late.log.containsText(string(signer.DecisionFenced)))
+	startNodes(c.nodes[0])
+	waitForLog(late, signer.DecisionFencePassed)
+}

@@ -49,4 +49,12 @@ func TestLedgerUpgradesAndThenStopsBeforeAnUnknownVersion(t *testing.T) {
 	require.ErrorContains(t, stopped.waitForExit(), fmt.Sprintf("from height %d,", activationHeight))
 	startNodes(stopped)
 	require.ErrorIs(t, stopped.waitForExit(), ledger.ErrUnsupportedVersion)
+	for _, other := range c.nodes {
+		if other != stopped {
+			other.cancel()
+			if err := other.waitForExit(); err != nil {
+				require.ErrorIs(t, err, ledger.ErrUnsupportedVersion)
+			}
+		}
+	}
 }
