@@ -34,3 +34,9 @@ func RepeatStep(ctx context.Context, interval time.Duration, runStep func() (isD
 		}
 	}
 }
+
+// GetTimeToNextTick returns the time until the clock reads a multiple of interval. Periodic tasks that
+// wait for it share one wakeup of the process.
+func GetTimeToNextTick(interval time.Duration) time.Duration {
+	return interval - time.Duration(time.Now().UnixNano())%interval
+}

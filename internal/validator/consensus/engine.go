@@ -157,7 +157,7 @@ func (e *engine) runStateMachine(ctx context.Context) (err error) {
 	})
 	group.Go(func() {
 		// One timer serves both, because wakeups are most of an idle validator's CPU time.
-		for poll.Sleep(ctx, gossipInterval) == nil {
+		for poll.Sleep(ctx, poll.GetTimeToNextTick(gossipInterval)) == nil {
 			gossip.resumeDuePeers(e.network.peers.Peers())
 			if proposer := e.pacer.findImminentProposer(); proposer != nil && !e.isLocalKey(proposer) {
 				e.probe.startPing(ctx, proposer)

@@ -6,6 +6,8 @@ import (
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
+
+	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
 // This file ends two states that CometBFT never leaves by itself (journal/consensus-stalls.md).
@@ -32,7 +34,7 @@ func (g peerSetGuard) AddPeer(peer p2p.Peer) {
 func (g peerSetGuard) closeWhenRemoved(peer p2p.Peer) {
 	for g.network.peers.Peers().Get(peer.ID()) == peer {
 		select {
-		case <-time.After(livenessCheckInterval):
+		case <-time.After(poll.GetTimeToNextTick(livenessCheckInterval)):
 		case <-peer.Quit():
 			return
 		}
@@ -50,12 +52,7 @@ func (g peerSetGuard) closeWhenRemoved(peer p2p.Peer) {
 // the local one to be such a prevote. A returning validator can instead get its own earlier prevote
 // from peers, with all the others, before that step.
 func (e *engine) scheduleMissedPrevoteTimeouts(ctx context.Context) {
-	for {
-		select {
-		case <-time.After(livenessCheckInterval):
-		case <-ctx.Done():
-			return
-		}
+	for poll.Sleep(ctx, poll.GetTimeToNextTick(livenessCheckInterval)) == nil {
 		round := e.machine.GetRoundState()
 		if round.Step == cstypes.RoundStepPrevote && round.Votes.Prevotes(round.Round).HasTwoThirdsAny() {
 			e.timeouts.ScheduleTimeout(timeout{

@@ -7,6 +7,8 @@ import (
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
+
+	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
 // reevaluationInterval is how often a pending timeout is recomputed, so that it follows a
@@ -75,7 +77,7 @@ func (t *ticker[T]) deliverTimeouts() {
 		var wakeup <-chan time.Time
 		if isPending {
 			if remaining := t.policy(latest, time.Since(scheduledAt)); remaining > 0 {
-				wakeup = time.After(min(remaining, reevaluationInterval))
+				wakeup = time.After(min(remaining, poll.GetTimeToNextTick(reevaluationInterval)))
 			} else {
 				expired = t.expired
 			}

@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
 const (
@@ -75,13 +77,20 @@ func (m *Mesh) serveSession(ctx context.Context, established session) {
 
 func (c *connection) writeFrames() error {
 	writer := bufio.NewWriterSize(c.conn, writeBufferBytes)
-	keepalive := time.NewTicker(keepaliveInterval)
+	keepalive := time.NewTimer(poll.GetTimeToNextTick(keepaliveInterval))
 	defer keepalive.Stop()
+	var hasWritten bool // since the last tick
 	for {
 		outgoing := frame{kind: kindKeepalive}
 		select {
 		case outgoing = <-c.queue.frames:
+			hasWritten = true
 		case <-keepalive.C:
+			keepalive.Reset(poll.GetTimeToNextTick(keepaliveInterval))
+			if hasWritten {
+				hasWritten = false
+				continue
+			}
 		case <-c.lifetime.Done():
 			return nil
 		}
