@@ -160,7 +160,8 @@ func TestOrderOfArrivalDoesNotMatterAndSettledBatchesAreReleased(t *testing.T) {
 }
 
 func TestIncompleteInputIsAnError(t *testing.T) {
-	checker, events := addHistory(t, history{}), []protocol.Event{&protocol.BlockSummary{}}
+	checker := addHistory(t, history{})
+	events := []protocol.Event{&protocol.BlockSummary{}}
 	require.ErrorContains(t, checker.AddBlock("kestrel", 2, events), "expected 1")
 	require.ErrorContains(t, checker.AddBlock("kestrel", 1, nil), "summary")
 	require.ErrorContains(t, checker.AddBlock("heron", 1, events), "heron")

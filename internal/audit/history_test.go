@@ -48,7 +48,8 @@ func (h history) runAudit(t require.TestingT, startHeights [2]uint64) *Report {
 				if len(remaining) == 0 {
 					return nil, fmt.Errorf("read past the tip of %s", ledgerID)
 				}
-				block, remaining = remaining[0], remaining[1:]
+				block = remaining[0]
+				remaining = remaining[1:]
 				return block, nil
 			},
 		}
@@ -83,7 +84,8 @@ func getSummary(block *client.Block) *protocol.BlockSummary {
 
 func signTransfer(source *ledgertest.Ledger, channelID, timeoutHeight uint64) protocol.SignedTransaction {
 	transfer := source.BuildTransfer(100)
-	transfer.ChannelID, transfer.TimeoutHeight = channelID, timeoutHeight
+	transfer.ChannelID = channelID
+	transfer.TimeoutHeight = timeoutHeight
 	return source.SignOperation(0, transfer)
 }
 

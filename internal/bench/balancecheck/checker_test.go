@@ -15,9 +15,11 @@ import (
 
 func TestBalancesMustEqualTheSumOfOutcomes(t *testing.T) {
 	const kestrelIndex, ospreyIndex = 0, 1
-	sender, receiver := protocol.Address{1}, protocol.Address{2}
+	sender := protocol.Address{1}
+	receiver := protocol.Address{2}
 	packet := protocol.Packet{Sender: sender, Payment: protocol.Payment{Receiver: receiver, Denom: "uosp", Amount: protocol.NewAmount(100), Fee: protocol.NewAmount(3)}, TimeoutHeight: 9}
-	header, body := protocol.BatchHeader{PacketCount: 2}, followertest.EncodePackets(packet, packet)
+	header := protocol.BatchHeader{PacketCount: 2}
+	body := followertest.EncodePackets(packet, packet)
 	// Two transfers of 100 with fee 10: one is credited, and one is refunded with its delivery share.
 	const senderBalance = accounts.InitialBalance - 2*110 + 103
 	for name, test := range map[string]struct {

@@ -57,7 +57,9 @@ func (w *workspace) startCommand(commandLine string) *invocation {
 	executable, err := os.Executable()
 	require.NoError(w.t, err)
 	started := &invocation{Cmd: exec.CommandContext(w.t.Context(), executable, strings.Fields(commandLine)...), t: w.t}
-	started.Dir, started.Stdout, started.Stderr = w.directory, &started.output, &started.output
+	started.Dir = w.directory
+	started.Stdout = &started.output
+	started.Stderr = &started.output
 	started.Env = append(started.Environ(), "TMPDIR="+w.directory)
 	require.NoError(w.t, started.Start())
 	return started

@@ -18,7 +18,8 @@ func startProcess(t *testing.T, faults ...scenario.Fault) (*Injector, *devnet.Pr
 	network, err := devnet.Create(devnet.NewOptions(t.TempDir()))
 	require.NoError(t, err)
 	process := network.Processes[0]
-	process.Executable, process.Arguments = "sleep", []string{"600"}
+	process.Executable = "sleep"
+	process.Arguments = []string{"600"}
 	require.NoError(t, os.MkdirAll(process.DataDirectory(), 0o700))
 	require.NoError(t, process.Start())
 	t.Cleanup(func() { require.NoError(t, process.Kill()) })
@@ -51,11 +52,13 @@ func TestWipeDeletesDataAndKeepsKeyAndConfiguration(t *testing.T) {
 
 func TestRollbackRestoresACopyFromAtLeastThirtySecondsEarlier(t *testing.T) {
 	injector, process, plans := startProcess(t, scenario.Fault{Action: scenario.ActionRollback, At: 10})
-	backup, rollback := plans[0][0], plans[0][1:]
+	backup := plans[0][0]
+	rollback := plans[0][1:]
 	require.GreaterOrEqual(t, rollback[0].offset-backup.offset, 30*time.Second)
 	require.Equal(t, -backup.offset, injector.GetLeadTime())
 
-	oldPath, newPath := filepath.Join(process.DataDirectory(), "old"), filepath.Join(process.DataDirectory(), "new")
+	oldPath := filepath.Join(process.DataDirectory(), "old")
+	newPath := filepath.Join(process.DataDirectory(), "new")
 	require.NoError(t, os.WriteFile(oldPath, nil, 0o600))
 	applySteps(t, backup)
 	require.NoError(t, os.Rename(oldPath, newPath))

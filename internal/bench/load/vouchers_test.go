@@ -13,7 +13,8 @@ import (
 func TestVouchersAreSpentUpToTheCreditedBalanceIncludingFees(t *testing.T) {
 	balances := newVoucherBalances(10, 3)
 	balances.addCredit(tracker.VoucherCredit{Amount: 150, AccountIndex: 7, DenomIndex: 2})
-	native, voucher := workload.Denom{HomeIndex: 1}, workload.Denom{HomeIndex: 0, Index: 2}
+	native := workload.Denom{HomeIndex: 1}
+	voucher := workload.Denom{HomeIndex: 0, Index: 2}
 	for _, expected := range []struct {
 		denom  workload.Denom
 		amount uint64

@@ -115,7 +115,8 @@ func (m *Monitor) takeSample(ctx context.Context, includeRelayers bool) {
 		}
 	}
 	for ledgerIndex, validators := range m.validators {
-		current.counters[ledgerIndex], current.gauges[ledgerIndex] = values{}, values{}
+		current.counters[ledgerIndex] = values{}
+		current.gauges[ledgerIndex] = values{}
 		for _, validator := range validators {
 			totals, _ := validator.getTotals()
 			current.counters[ledgerIndex].addScaled(totals.counters, 1)

@@ -54,7 +54,8 @@ func TestFiguresAccumulateAcrossRestarts(t *testing.T) {
 	monitor.httpClient.Timeout = time.Minute
 	for startIndex := range 5 {
 		registry.Store(buildRegistry(startIndex))
-		progress.HasStarted[0], progress.Saved[0] = startIndex > 0, uint64(1000*startIndex)
+		progress.HasStarted[0] = startIndex > 0
+		progress.Saved[0] = uint64(1000 * startIndex)
 		monitor.takeSample(t.Context(), true)
 		monitor.ScrapeProcess(t.Context(), network.Processes[0])
 	}

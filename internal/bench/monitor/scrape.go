@@ -87,7 +87,8 @@ func (v values) describeStage(stage string) *report.Quantiles {
 				position := report.Divide(fraction*totalCount-lowerCount, buckets[upperBound]-lowerCount)
 				return report.Round(millisecondsPerSecond * (lowerBound + position*(upperBound-lowerBound)))
 			}
-			lowerBound, lowerCount = upperBound, buckets[upperBound]
+			lowerBound = upperBound
+			lowerCount = buckets[upperBound]
 		}
 		return millisecondsPerSecond * lowerBound
 	}

@@ -24,7 +24,8 @@ func subtractCounters(samples []sample, ledgerIndex int) values {
 
 // describePeriod describes the period that starts at the first of at least two samples.
 func describePeriod(samples []sample, ledgerIndex int) report.LedgerSample {
-	counters, gauges := subtractCounters(samples, ledgerIndex), values{}
+	counters := subtractCounters(samples, ledgerIndex)
+	gauges := values{}
 	for _, current := range samples[1:] {
 		gauges.addScaled(current.gauges[ledgerIndex], 1/float64(len(samples)-1))
 	}
@@ -87,7 +88,8 @@ func computeGrowth(samples []sample, ledgerIndex int, windows *scenario.GrowthWi
 	if firstWindow == nil || lastWindow == nil {
 		return nil
 	}
-	first, last := describePeriod(firstWindow, ledgerIndex), describePeriod(lastWindow, ledgerIndex)
+	first := describePeriod(firstWindow, ledgerIndex)
+	last := describePeriod(lastWindow, ledgerIndex)
 	return &report.Growth{
 		ProofP99:       report.Divide(last.ProofP99, first.ProofP99),
 		ExecutionTime:  report.Divide(last.ExecutionMean, first.ExecutionMean),

@@ -70,7 +70,8 @@ func (a axis) projectValue(value, start, end float64) float64 {
 // renderCharts returns one image with charts in a grid of columnCount columns.
 func renderCharts(columnCount int, charts ...chart) string {
 	var image strings.Builder
-	width, height := columnCount*chartWidth, (len(charts)+columnCount-1)/columnCount*chartHeight
+	width := columnCount * chartWidth
+	height := (len(charts) + columnCount - 1) / columnCount * chartHeight
 	fmt.Fprintf(&image, `<svg xmlns="http://www.w3.org/2000/svg" width="%d" height="%d" viewBox="0 0 %[1]d %[2]d" font-family="sans-serif" font-size="12" fill="#333">`+"\n", width, height)
 	image.WriteString(`<rect width="100%" height="100%" fill="#fff"/>` + "\n")
 	for index, current := range charts {
@@ -92,7 +93,8 @@ func (c *chart) renderChart(image *strings.Builder) {
 			maximum = point{max(maximum.x, current.x), max(maximum.y, current.y)}
 		}
 	}
-	xAxis, yAxis := newAxis(maximum.x), newAxis(maximum.y)
+	xAxis := newAxis(maximum.x)
+	yAxis := newAxis(maximum.y)
 	renderText(image, point{plotLeft, 22}, `font-size="14" font-weight="bold"`, c.title)
 	renderText(image, point{(plotLeft + plotRight) / 2, plotBottom + 38}, `text-anchor="middle"`, c.xLabel)
 	renderGrid(image, xAxis, yAxis)
@@ -100,7 +102,8 @@ func (c *chart) renderChart(image *strings.Builder) {
 		renderText(image, point{plotLeft + float64(index*legendSpacing), 42}, `fill="`+line.color+`"`, "● "+line.label)
 		var coordinates []string
 		for _, current := range line.points {
-			x, y := xAxis.projectValue(current.x, plotLeft, plotRight), yAxis.projectValue(current.y, plotBottom, plotTop)
+			x := xAxis.projectValue(current.x, plotLeft, plotRight)
+			y := yAxis.projectValue(current.y, plotBottom, plotTop)
 			coordinates = append(coordinates, fmt.Sprintf("%.1f,%.1f", x, y))
 			if c.hasMarkers {
 				fmt.Fprintf(image, `<circle cx="%.1f" cy="%.1f" r="3.5" fill="%s"/>`+"\n", x, y, line.color)

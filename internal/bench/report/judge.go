@@ -13,7 +13,8 @@ import (
 // Judge sets Failures, MissedTargets and Passed. The bounds of definition apply only to a report of
 // the whole load, not to that of one shard.
 func (r *Report) Judge(definition *scenario.Scenario) error {
-	r.Failures, r.MissedTargets = r.listUnconditionalFailures(), []string{}
+	r.Failures = r.listUnconditionalFailures()
+	r.MissedTargets = []string{}
 	if r.Shard == nil {
 		text, err := json.Marshal(r)
 		if err != nil {
@@ -55,7 +56,8 @@ func (r *Report) listUnconditionalFailures() []string {
 // that a bound never holds because nothing was measured.
 func listMissedBounds(document any, bounds map[string]scenario.Bound) (misses []string) {
 	for _, key := range slices.Sorted(maps.Keys(bounds)) {
-		minimum, maximum := bounds[key][0], bounds[key][1]
+		minimum := bounds[key][0]
+		maximum := bounds[key][1]
 		figures := findFigures(document, "", strings.Split(key, "."))
 		if len(figures) == 0 {
 			misses = append(misses, key+" was not measured")

@@ -185,7 +185,9 @@ func (r *Report) Save(path string) error {
 }
 
 func (r *Report) removeHistograms() {
-	r.LoadGenerator.Lag.Histogram, r.LoadGenerator.RequestLatency.Histogram, r.LoadGenerator.OverloadLatency.Histogram = nil, nil, nil
+	r.LoadGenerator.Lag.Histogram = nil
+	r.LoadGenerator.RequestLatency.Histogram = nil
+	r.LoadGenerator.OverloadLatency.Histogram = nil
 	for _, latencies := range []map[string]*Latency{r.CreditLatency, r.SaveLatency} {
 		for _, latency := range latencies {
 			latency.Histogram = nil

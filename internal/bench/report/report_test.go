@@ -51,7 +51,8 @@ func TestRequiredBoundFailsTheRunAndTargetDoesNot(t *testing.T) {
 		{"growth.*.disk", scenario.Bound{nil, new(1.2)}, []string{"growth.*.disk was not measured"}},
 		{"rejoin_s", scenario.Bound{nil, new(60.0)}, []string{"rejoin_s was not measured"}},
 	} {
-		report, bounds := buildPassingReport(), map[string]scenario.Bound{test.key: test.bound}
+		report := buildPassingReport()
+		bounds := map[string]scenario.Bound{test.key: test.bound}
 		require.NoError(t, CheckKeys(&scenario.Scenario{Require: bounds}))
 		require.NoError(t, report.Judge(&scenario.Scenario{Require: bounds}))
 		require.ElementsMatch(t, test.expectedMisses, report.Failures, test.key)
@@ -73,7 +74,9 @@ func TestShardsMergeExactlyThroughFiles(t *testing.T) {
 	var shards []*Report
 	for index, samples := range []histogram.Histogram{{10: 98}, {500: 1, 900: 1}} {
 		shard := New()
-		shard.Shard, shard.Recovery, shard.ViolationCount = &Shard{Index: index, Count: 2}, float64(index), uint64(index)
+		shard.Shard = &Shard{Index: index, Count: 2}
+		shard.Recovery = float64(index)
+		shard.ViolationCount = uint64(index)
 		shard.Counts = Counts{Offered: samples.Count(), Saved: samples.Count(), Credited: samples.Count()}
 		GetOrCreate(shard.CreditLatency, "kestrel").AddSamples(samples)
 		path := filepath.Join(t.TempDir(), "shard.json")

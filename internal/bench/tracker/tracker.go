@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/bench/follower"
-	"github.com/proofrelay/proofrelay/internal/bench/histogram"
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
 	"github.com/proofrelay/proofrelay/internal/bench/violation"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -69,49 +68,6 @@ type Listener interface {
 	// HandleObsolete passes on transfers that were signed for version 1 and can no longer be executed. They
 	// stay unsaved until their replacements are passed to AddReplacement.
 	HandleObsolete(sourceIndex int, transfers []Transfer)
-}
-
-// Counts holds the number of transfers in each state.
-type Counts struct {
-	Offered, Saved, Rejected uint64
-	// Credited counts only transfers that are also acknowledged.
-	Credited, Refunded uint64
-}
-
-// Add adds other to c.
-func (c *Counts) Add(other Counts) {
-	c.Offered += other.Offered
-	c.Saved += other.Saved
-	c.Rejected += other.Rejected
-	c.Credited += other.Credited
-	c.Refunded += other.Refunded
-}
-
-// CountUnsaved returns the number of transfers that are neither saved nor rejected yet.
-func (c Counts) CountUnsaved() uint64 { return c.Offered - c.Saved - c.Rejected }
-
-// CountPending returns the number of saved transfers that are not settled.
-func (c Counts) CountPending() uint64 { return c.Saved - c.Credited - c.Refunded }
-
-// Group identifies the transfers of one phase from one source.
-type Group struct {
-	SourceIndex, PhaseIndex int
-}
-
-// GroupResult holds the outcomes of a Group. Latencies run from the scheduled submit time.
-type GroupResult struct {
-	Counts
-	SaveLatency, CreditLatency histogram.Histogram
-}
-
-// Result is the state of all transfers.
-type Result struct {
-	Groups           map[Group]GroupResult
-	RejectedByReason map[string]uint64
-	Wallets          WalletCounts
-	// Recovery runs from the end of the last fault until every transfer saved before it was
-	// credited or refunded.
-	Recovery time.Duration
 }
 
 // Tracker tracks the transfers of both directions. It is safe for concurrent use.
@@ -187,7 +143,8 @@ func (t *Tracker) getGroup(sourceIndex int, record *Record) *GroupResult {
 
 // ConsumeBlock is a follower.Consumer.
 func (t *Tracker) ConsumeBlock(_ context.Context, block *follower.Block) error {
-	outgoing, incoming := &t.directions[block.LedgerIndex], &t.directions[1-block.LedgerIndex]
+	outgoing := &t.directions[block.LedgerIndex]
+	incoming := &t.directions[1-block.LedgerIndex]
 	// Inclusions come first, because they tie transfers to the packets of this block's batches.
 	var newestAcceptance time.Time
 	for _, event := range block.Events {

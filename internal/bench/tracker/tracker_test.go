@@ -170,7 +170,8 @@ func TestPooledTransferThatIsExecutedAfterARejectionIsSaved(t *testing.T) {
 
 func TestOnlyASubmissionThatABlockPassedOverIsResubmitted(t *testing.T) {
 	f := newFixture(t)
-	included, queued := f.addSubmission(), f.addSubmission()
+	included := f.addSubmission()
+	queued := f.addSubmission()
 	for index, submission := range []*Submission{f.submission, included, queued} {
 		f.acceptSubmission(submission, int64(index))
 	}

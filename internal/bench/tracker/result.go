@@ -1,0 +1,50 @@
+package tracker
+
+import (
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/bench/histogram"
+)
+
+// Counts holds the number of transfers in each state.
+type Counts struct {
+	Offered, Saved, Rejected uint64
+	// Credited counts only transfers that are also acknowledged.
+	Credited, Refunded uint64
+}
+
+// Add adds other to c.
+func (c *Counts) Add(other Counts) {
+	c.Offered += other.Offered
+	c.Saved += other.Saved
+	c.Rejected += other.Rejected
+	c.Credited += other.Credited
+	c.Refunded += other.Refunded
+}
+
+// CountUnsaved returns the number of transfers that are neither saved nor rejected yet.
+func (c Counts) CountUnsaved() uint64 { return c.Offered - c.Saved - c.Rejected }
+
+// CountPending returns the number of saved transfers that are not settled.
+func (c Counts) CountPending() uint64 { return c.Saved - c.Credited - c.Refunded }
+
+// Group identifies the transfers of one phase from one source.
+type Group struct {
+	SourceIndex, PhaseIndex int
+}
+
+// GroupResult holds the outcomes of a Group. Latencies run from the scheduled submit time.
+type GroupResult struct {
+	Counts
+	SaveLatency, CreditLatency histogram.Histogram
+}
+
+// Result is the state of all transfers.
+type Result struct {
+	Groups           map[Group]GroupResult
+	RejectedByReason map[string]uint64
+	Wallets          WalletCounts
+	// Recovery runs from the end of the last fault until every transfer saved before it was
+	// credited or refunded.
+	Recovery time.Duration
+}
