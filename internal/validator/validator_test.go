@@ -204,3 +204,16 @@ func TestRunNamesTheCauseOfAFailedStart(t *testing.T) {
 	require.NoError(t, document.Save(node.config.GenesisFile))
 	require.ErrorContains(t, validator.Run(t.Context(), node.config, node.options), "not created from the genesis")
 }
+
+// Every vote is needed, and those between two of the validators can only arrive through the third.
+func TestGossipRepairsAMissingLink(t *testing.T) {
+	t.Parallel()
+	c := createCluster(t, defaultCluster)
+	for _, node := range c.nodes[:2] {
+		for index := range node.config.Peers {
+			node.config.Peers[index].ConsensusAddress = c.nodes[3].config.ConsensusAddress
+		}
+	}
+	startNodes(c.nodes[:3]...)
+	waitForHeight(6, c.nodes[:3]...)
+}

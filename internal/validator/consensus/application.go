@@ -1,6 +1,8 @@
 // Package consensus embeds CometBFT. It assembles the unmodified consensus state machine, reactor,
 // block executor and stores, and leaves out CometBFT's mempool, RPC, indexer and synchronization.
 //
+// UPGRADING.md lists what it assumes about CometBFT's internals.
+//
 // A Chain owns the stores and lives as long as the process. It advances in one of two ways, never
 // both at once: Chain.RunEngine takes part in consensus, or the caller applies blocks fetched from peers.
 //
