@@ -26,7 +26,8 @@ func VerifyBalances(balancesRoot protocol.Hash, address protocol.Address, proof 
 	if len(proof) == 0 {
 		return nil, fmt.Errorf("%w: proof is empty", ErrInvalidBalanceProof)
 	}
-	depth, body := int(proof[0]), proof[1:]
+	depth := int(proof[0])
+	body := proof[1:]
 	if bucketSize := len(body) - depth*hashSize; depth > balanceleaf.MaxDepth || bucketSize < 0 || bucketSize > balanceleaf.MaxSize {
 		return nil, fmt.Errorf("%w: depth %d does not fit a proof of %d bytes", ErrInvalidBalanceProof, depth, len(proof))
 	}

@@ -118,7 +118,8 @@ func TestHyperbridgeUserTransactionIsNotTrailer(t *testing.T) {
 
 func TestEventsMustBeCompleteAndInOrder(t *testing.T) {
 	block := newSource(t).GetBlock(1)
-	first, second := block.Events[0], block.Events[1]
+	first := block.Events[0]
+	second := block.Events[1]
 	require.NoError(t, block.Header.VerifyEvents([]protocol.EncodedEvent{{Kind: first.Kind, BodyHash: first.BodyHash}, {Kind: second.Kind, Body: second.Body}}))
 	for name, events := range map[string][]protocol.EncodedEvent{
 		"omitted":                     {second},
@@ -133,7 +134,8 @@ func TestEventsMustBeCompleteAndInOrder(t *testing.T) {
 
 func TestHeadersOfDifferentHeightsAreNotEvidence(t *testing.T) {
 	source := newSource(t)
-	trusted, header := source.GetBlock(0).State.Validators(), source.GetBlock(1).Header
+	trusted := source.GetBlock(0).State.Validators()
+	header := source.GetBlock(1).Header
 	require.NoError(t, lightclient.VerifyEvidence(source.Parameters.Identity(), trusted, header, source.ForgeHeader(1, protocol.Trailer{})))
 	require.ErrorIs(t, lightclient.VerifyEvidence(source.Parameters.Identity(), trusted, header, source.GetBlock(2).Header), lightclient.ErrInvalidEvidence)
 }

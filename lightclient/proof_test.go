@@ -81,11 +81,13 @@ func TestDragonberryNoPairOfNeighborsProvesPresentKeyAbsent(t *testing.T) {
 
 func TestDragonberryResliceOfLeafIsRejected(t *testing.T) {
 	// The key ends with the bytes of a length-prefixed shorter key, which sorts after all others.
-	realKey, forgedKey := protocol.BuildCommitmentKey(protocol.BatchID{BatchIndex: 0x01ff}), []byte{0xff}
+	realKey := protocol.BuildCommitmentKey(protocol.BatchID{BatchIndex: 0x01ff})
+	forgedKey := []byte{0xff}
 	tree := buildTree(t, realKey)
 	proof := tree.proveKey(realKey)
 	leftmost := proof.GetExist()
-	leftmost.Key, leftmost.Leaf.Prefix = forgedKey, slices.Concat([]byte{0, byte(len(realKey))}, realKey[:len(realKey)-2])
+	leftmost.Key = forgedKey
+	leftmost.Leaf.Prefix = slices.Concat([]byte{0, byte(len(realKey))}, realKey[:len(realKey)-2])
 	tree.requireHashesToRoot(leftmost)
 
 	require.ErrorIs(t, tree.verifyEntry(lightclient.Entry{Key: forgedKey, Value: leftmost.Value}, proof), lightclient.ErrInvalidProof)

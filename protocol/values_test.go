@@ -83,7 +83,8 @@ func TestMerkleRootMatchesCometBFT(t *testing.T) {
 	for leafCount := range 70 {
 		require.Equal(t, protocol.Hash(merkle.HashFromByteSlices(leaves)), protocol.ComputeMerkleRoot(leafHashes))
 		leaf := make([]byte, 3*leafCount)
-		leaves, leafHashes = append(leaves, leaf), append(leafHashes, protocol.HashLeaf(leaf))
+		leaves = append(leaves, leaf)
+		leafHashes = append(leafHashes, protocol.HashLeaf(leaf))
 	}
 }
 

@@ -21,7 +21,8 @@ func TestEncodingAndHashesMatchTheSpecification(t *testing.T) {
 	require.Equal(t, encodeRecord(7, 0, 2, 1, 0, 3, 1, 9), encoded)
 	require.NoError(t, encoded.Validate())
 
-	left, right := encoded.Hash(), balanceleaf.Bucket(nil).Hash()
+	left := encoded.Hash()
+	right := balanceleaf.Bucket(nil).Hash()
 	require.Equal(t, protocol.HashBytes(append([]byte("proofrelay/balance-leaf/v1"), encoded...)), left)
 	require.Equal(t, protocol.HashBytes(slices.Concat([]byte("proofrelay/balance-node/v1"), left[:], right[:])), balanceleaf.HashChildren(&left, &right))
 }

@@ -57,7 +57,8 @@ func decodeAmount(encoded []byte) protocol.Amount {
 func (r Record) hasCanonicalBalances() bool {
 	previousIndex := -1
 	for reader := protocol.NewReader(r[recordHeaderSize:]); reader.Len() > 0; {
-		index, amount := int(reader.ReadUint8("denom_index")), reader.ReadAmount("amount")
+		index := int(reader.ReadUint8("denom_index"))
+		amount := reader.ReadAmount("amount")
 		if reader.Err() != nil || index <= previousIndex || amount.IsZero() {
 			return false
 		}

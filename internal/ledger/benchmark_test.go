@@ -45,7 +45,8 @@ func BenchmarkBlock(b *testing.B) {
 
 func benchmarkStages(b *testing.B, addresses []protocol.Address, drawAccount func() uint64) {
 	pair := ledgertest.NewPair(b, ledgertest.Options{ExtraAddresses: addresses})
-	source, destination := pair.Osprey, pair.Kestrel
+	source := pair.Osprey
+	destination := pair.Kestrel
 
 	// Earlier blocks scatter the trie over the heap, and leave replay IDs and older states behind.
 	for range 2 {
@@ -113,7 +114,8 @@ func buildTransferBlock(source *ledgertest.Ledger, drawAccount func() uint64) *l
 			receiverIndex = benchmarkAccountCount + uint64(index)
 		}
 		transfer := source.BuildTransfer(1000)
-		transfer.Receiver, transfer.TimeoutHeight = buildPlaceholderKey(receiverIndex).Address(), source.Counterparty.Height()+benchmarkTimeoutBlocks
+		transfer.Receiver = buildPlaceholderKey(receiverIndex).Address()
+		transfer.TimeoutHeight = source.Counterparty.Height() + benchmarkTimeoutBlocks
 		transactions[index%benchmarkBundleSize] = encodeUnsigned(source, drawAccount(), transfer)
 		if (index+1)%benchmarkBundleSize == 0 {
 			block.Bundles = append(block.Bundles, source.BuildBundle(transactions...))

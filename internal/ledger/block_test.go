@@ -69,7 +69,9 @@ func TestEncodedBlockExecutesToSameTrailer(t *testing.T) {
 
 func TestDecodeItemsRejectsInvalidLayout(t *testing.T) {
 	items := newFixture(t).buildMixedBlock().EncodeItems(protocol.Trailer{}, false)
-	relay, bundle, trailer := items[0], items[len(items)-2], items[len(items)-1]
+	relay := items[0]
+	bundle := items[len(items)-2]
+	trailer := items[len(items)-1]
 	for expectedError, encodedItems := range map[string][][]byte{
 		"block has no trailer":             nil,
 		"item 1 must be the trailer":       {trailer, bundle},
@@ -112,7 +114,8 @@ func TestDeliveryNeedsWholeBatch(t *testing.T) {
 	runOnBothVersions(t, func(t *testing.T, f fixture) {
 		delivery := f.fetchDelivery(f.sendBatch(0, 1000, 1001))
 		body := delivery.Body.Encoded
-		first, second := body[:len(body)/2], body[len(body)/2:]
+		first := body[:len(body)/2]
+		second := body[len(body)/2:]
 		for name, testCase := range map[string]struct {
 			body           []byte
 			expectedReason ledger.RelayReason

@@ -34,7 +34,8 @@ func TestBNBChangingAnyProofBitFailsVerification(t *testing.T) {
 
 func TestBNBVerifierChoosesKeyAndValue(t *testing.T) {
 	runOnBothVersions(t, func(t *testing.T, f fixture) {
-		delivered, undelivered := f.sendBatch(0, 2, 1), f.sendBatch(0, 1000)
+		delivered := f.sendBatch(0, 2, 1)
+		undelivered := f.sendBatch(0, 1000)
 		f.Osprey.CommitRelays(f.fetchDelivery(delivered))
 		f.Osprey.CommitEmptyBlocks(1)
 		type message = protocol.RelayMessage

@@ -87,7 +87,8 @@ func TestClientKeepsNewestHeights(t *testing.T) {
 
 func TestValidatorUpdatesAreDifferenceOfSets(t *testing.T) {
 	host := newFixture(t).Kestrel
-	removed, added := host.DeriveValidators(0, 1)[0], host.DeriveValidators(4, 1)[0]
+	removed := host.DeriveValidators(0, 1)[0]
+	added := host.DeriveValidators(4, 1)[0]
 	block := host.CommitTransactions(host.SignOperation(0, host.BuildGovernance(protocol.ActionUpdateValidators, host.DeriveValidators(1, 4), 0)))
 	require.Equal(t, []protocol.Validator{added, {PublicKey: removed.PublicKey}}, block.ValidatorUpdates)
 	require.Empty(t, host.CommitBlock(&ledger.Block{}).ValidatorUpdates)

@@ -25,9 +25,10 @@ type bundleOutcome struct {
 	failureCount int
 }
 
-func (o bundleOutcome) iterateFailures(yield func(*Transaction, error) bool) {
+// iterateFailures yields each failed transaction with its index.
+func (o bundleOutcome) iterateFailures(yield func(int, *Transaction) bool) {
 	for index := 0; o.failureCount > 0 && index < len(o.failures); index++ {
-		if failure := o.failures[index]; failure != nil && !yield(&o.Transactions[index], failure) {
+		if o.failures[index] != nil && !yield(index, &o.Transactions[index]) {
 			return
 		}
 	}
@@ -85,8 +86,8 @@ func (e *execution) chargeInParallel(outcomes []bundleOutcome) {
 // includeOutcome makes an executed bundle, with its failed transactions, part of the block. If it fails, the block
 // cannot hold that bundle, and nothing more has changed.
 func (e *execution) includeOutcome(outcome bundleOutcome) error {
-	for transaction, failure := range outcome.iterateFailures {
-		if err := e.checkSkippable(transaction, failure); err != nil {
+	for index, transaction := range outcome.iterateFailures {
+		if err := e.checkSkippable(transaction, outcome.failures[index]); err != nil {
 			return fmt.Errorf("transaction %s: %w", transaction.ID, err)
 		}
 	}
@@ -96,8 +97,8 @@ func (e *execution) includeOutcome(outcome bundleOutcome) error {
 		return err
 	}
 	e.load = used
-	for transaction, failure := range outcome.iterateFailures {
-		e.skipped = append(e.skipped, SkippedTransaction{ID: transaction.ID, Reason: failure})
+	for index, transaction := range outcome.iterateFailures {
+		e.skipped = append(e.skipped, SkippedTransaction{ID: transaction.ID, Reason: outcome.failures[index]})
 	}
 	return nil
 }

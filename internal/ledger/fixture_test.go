@@ -99,7 +99,8 @@ func (f fixture) sendBatch(channelID uint64, timeoutHeights ...uint64) protocol.
 	var transactions []protocol.SignedTransaction
 	for _, timeoutHeight := range timeoutHeights {
 		transfer := f.Kestrel.BuildTransfer(transferAmount)
-		transfer.ChannelID, transfer.TimeoutHeight = channelID, timeoutHeight
+		transfer.ChannelID = channelID
+		transfer.TimeoutHeight = timeoutHeight
 		transactions = append(transactions, f.Kestrel.SignOperation(0, transfer))
 	}
 	block := f.Kestrel.CommitTransactions(transactions...)

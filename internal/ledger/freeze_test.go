@@ -86,19 +86,22 @@ func TestRecoveryDiscardsForgedRoots(t *testing.T) {
 func TestEvidenceNeedsTwoQuorumsForDifferentBlocks(t *testing.T) {
 	runOnBothVersions(t, func(t *testing.T, f fixture) {
 		f.Osprey.CommitEmptyBlocks(1)
-		header, template := f.Osprey.GetBlock(1).Header, f.Osprey.GetHeaderTemplate(1)
+		header := f.Osprey.GetBlock(1).Header
+		template := f.Osprey.GetHeaderTemplate(1)
 
 		template.SignerCount = 3
 		requireInvalidBlock(t, f.Kestrel, lightclient.ErrInvalidEvidence, f.Kestrel.PrepareEvidence(header, f.Osprey.SignHeader(template)))
 
-		template.SignerCount, template.Items = 2, [][]byte{protocol.Trailer{}.Encode()}
+		template.SignerCount = 2
+		template.Items = [][]byte{protocol.Trailer{}.Encode()}
 		requireInvalidBlock(t, f.Kestrel, lightclient.ErrInvalidHeader, f.Kestrel.PrepareEvidence(header, f.Osprey.SignHeader(template)))
 		requireInvalidBlock(t, f.Kestrel, lightclient.ErrInvalidHeader, f.Kestrel.PrepareEvidence(f.Osprey.SignHeader(template), header))
 	})
 }
 
 func TestImpossibleProvenBatchCreditsNothingAndFreezesClient(t *testing.T) {
-	one, sixty := protocol.NewAmount(1), protocol.NewAmount(60)
+	one := protocol.NewAmount(1)
+	sixty := protocol.NewAmount(60)
 	for name, coins := range map[string][]protocol.Coin{
 		"sum exceeds the escrow of 101": {{Denom: "uosp", Amount: one}, {Denom: voucherDenom, Amount: sixty}, {Denom: voucherDenom, Amount: sixty}},
 		"sum overflows":                 {{Denom: "uosp", Amount: maxAmount}, {Denom: "uosp", Amount: one}},

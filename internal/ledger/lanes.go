@@ -71,7 +71,8 @@ func getLane(kind protocol.RelayKind) lane {
 // height; then by stream, by batch index or header height, and by kind. An acknowledgement thus
 // precedes the timeout that it makes unnecessary.
 func CompareRelays(left, right *Relay) int {
-	leftKey, rightKey := left.Key(), right.Key()
+	leftKey := left.Key()
+	rightKey := right.Key()
 	return cmp.Or(
 		cmp.Compare(left.getLane(), right.getLane()),
 		cmp.Compare(left.Message.Batch.SourceHeight, right.Message.Batch.SourceHeight),

@@ -55,7 +55,8 @@ func TestReturnedVouchersAreBurnedAndReleaseEscrow(t *testing.T) {
 
 		homeAddress := protocol.Address{1}
 		transfer := f.Osprey.BuildTransfer(40)
-		transfer.Denom, transfer.Receiver = voucherDenom, homeAddress
+		transfer.Denom = voucherDenom
+		transfer.Receiver = homeAddress
 		burned := f.Osprey.CommitTransactions(f.Osprey.SignOperation(1, transfer))
 		require.Equal(t, buildSupply(voucherDenom, 101-41, 0, 1+f.getCarriedFee()), burned.GetSupply(voucherDenom))
 
@@ -138,7 +139,9 @@ func TestReplayedMessagesAreInvalid(t *testing.T) {
 
 func TestSettledBelowStopsAtLowestUnsettledBatch(t *testing.T) {
 	runOnBothVersions(t, func(t *testing.T, f fixture) {
-		first, second, third := f.sendBatch(0, 1000), f.sendBatch(0, 1000), f.sendBatch(0, 1000)
+		first := f.sendBatch(0, 1000)
+		second := f.sendBatch(0, 1000)
+		third := f.sendBatch(0, 1000)
 		f.Osprey.CommitRelays(f.Osprey.ListPendingRelays()...)
 
 		f.Kestrel.CommitRelays(f.fetchAcknowledgement(second))

@@ -173,7 +173,7 @@ type blockLoad struct {
 
 func (b *blockLoad) addOutcome(outcome bundleOutcome) {
 	b.executed.addLoad(outcome.load, 1)
-	for transaction := range outcome.iterateFailures {
+	for _, transaction := range outcome.iterateFailures {
 		b.executed.addLoad(transaction.getLoad(), -1)
 		b.skipped.addLoad(transaction.getLoad(), 1)
 	}

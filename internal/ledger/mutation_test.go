@@ -64,7 +64,8 @@ func writeOverlay(t *testing.T, mutation mutation) string {
 	require.Equal(t, 1, strings.Count(string(source), mutation.original), "occurrences of %q in %s", mutation.original, sourcePath)
 
 	directory := t.TempDir()
-	mutatedPath, overlayPath := filepath.Join(directory, mutation.fileName), filepath.Join(directory, "overlay.json")
+	mutatedPath := filepath.Join(directory, mutation.fileName)
+	overlayPath := filepath.Join(directory, "overlay.json")
 	require.NoError(t, os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), mutation.original, mutation.mutated, 1)), 0o600))
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: mutatedPath}})
 	require.NoError(t, err)

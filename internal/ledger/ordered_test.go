@@ -13,7 +13,8 @@ import (
 func TestOrderedBatchWaitsForPredecessor(t *testing.T) {
 	runOnBothVersions(t, func(t *testing.T, f fixture) {
 		channelID := f.openOrderedChannel(false)
-		first, second := f.sendBatch(channelID, 1000), f.sendBatch(channelID, 1000)
+		first := f.sendBatch(channelID, 1000)
+		second := f.sendBatch(channelID, 1000)
 
 		requireNoEffect(t, f.Osprey, channel.ErrAwaitsPredecessor, f.fetchDelivery(second))
 		require.Equal(t, 2, f.Osprey.CommitRelays(f.fetchDelivery(first), f.fetchDelivery(second)).Counts.CreditedPackets)
@@ -23,7 +24,8 @@ func TestOrderedBatchWaitsForPredecessor(t *testing.T) {
 func TestExpiredPacketStopsVersion1OrderedChannel(t *testing.T) {
 	f := newVersion1Fixture(t)
 	channelID := f.openOrderedChannel(false)
-	first, second := f.sendBatch(channelID, 1000, 1, 1000), f.sendBatch(channelID, 1000)
+	first := f.sendBatch(channelID, 1000, 1, 1000)
+	second := f.sendBatch(channelID, 1000)
 
 	received := f.Osprey.CommitRelays(f.fetchDelivery(first))
 	require.Equal(t, protocol.Bitmap{0b001}, ledgertest.DecodeEvents[*protocol.BatchReceived](t, received)[0].Credited)
@@ -44,7 +46,8 @@ func TestExpiredPacketStopsVersion1OrderedChannel(t *testing.T) {
 func TestPacketsBelowClosedAtRemainDeliverable(t *testing.T) {
 	runOnBothVersions(t, func(t *testing.T, f fixture) {
 		channelID := f.openOrderedChannel(false)
-		first, second := f.sendBatch(channelID, 1000, 2), f.sendBatch(channelID, 1)
+		first := f.sendBatch(channelID, 1000, 2)
+		second := f.sendBatch(channelID, 1)
 		f.Osprey.CommitEmptyBlocks(1)
 		f.Kestrel.CommitRelays(f.fetchTimeout(second))
 		require.EqualValues(t, 2, f.Kestrel.State().Channels().GetClosedAt(channelID))

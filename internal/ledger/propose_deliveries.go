@@ -69,7 +69,8 @@ func (b *ProposalBuilder) hasCapacityForAll(relays []*Relay) bool {
 func (b *ProposalBuilder) listDeliveryCandidates(deliveries []*Relay) (candidates []*deliveryCandidate, byKey map[protocol.RelayKey]*deliveryCandidate) {
 	byKey = make(map[protocol.RelayKey]*deliveryCandidate, len(deliveries))
 	for _, relay := range deliveries {
-		key, batch := relay.Key(), &relay.Message.Batch
+		key := relay.Key()
+		batch := &relay.Message.Batch
 		if _, err := b.block.base.CheckRelay(relay); byKey[key] != nil || (err != nil && !errors.Is(err, channel.ErrAwaitsPredecessor)) {
 			continue
 		}
@@ -81,7 +82,8 @@ func (b *ProposalBuilder) listDeliveryCandidates(deliveries []*Relay) (candidate
 		if batch.Ordered {
 			candidate.predecessor = byKey[protocol.RelayKey{Kind: key.Kind, StreamID: key.StreamID, Index: key.Index - 1}]
 		}
-		candidates, byKey[key] = append(candidates, candidate), candidate
+		candidates = append(candidates, candidate)
+		byKey[key] = candidate
 	}
 	for _, candidate := range slices.Backward(candidates) {
 		if predecessor := candidate.predecessor; predecessor != nil {

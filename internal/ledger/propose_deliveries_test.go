@@ -82,7 +82,8 @@ func TestRecentBatchesFillALaneThatNoBacklogNeeds(t *testing.T) {
 
 func TestRecentOrderedBatchWaitsOnlyForItsOwnStream(t *testing.T) {
 	f := &backlogFixture{fixture: newVersion1Fixture(t)}
-	backlogChannelID, otherChannelID := f.openOrderedChannel(false), f.openOrderedChannel(false)
+	backlogChannelID := f.openOrderedChannel(false)
+	otherChannelID := f.openOrderedChannel(false)
 	backlog := f.sendBatches(laneBatchCount+recentBlockCount, backlogChannelID, distantTimeout)
 	other := f.sendBatches(2, otherChannelID, distantTimeout)
 	require.Equal(t, slices.Concat(backlog[:laneBatchCount-2], other), f.deliverBlock())

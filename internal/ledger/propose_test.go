@@ -85,7 +85,8 @@ func TestProposalDeliversOldestSourceBlockFirst(t *testing.T) {
 
 func TestProposalWithEvidenceHasNoOtherRelayMessage(t *testing.T) {
 	runOnBothVersions(t, func(t *testing.T, f fixture) {
-		delivery, evidence := f.fetchDelivery(f.sendBatch(0, 1000)), buildEvidence(f.Osprey)
+		delivery := f.fetchDelivery(f.sendBatch(0, 1000))
+		evidence := buildEvidence(f.Osprey)
 		_, proposal := f.Osprey.CommitProposal(&ledger.Block{Relays: []*ledger.Relay{f.Osprey.FetchHeader(1), delivery, evidence}}, ledger.ProposalOptions{})
 		require.Equal(t, []*ledger.Relay{evidence}, proposal.Block.Relays)
 	})
@@ -93,7 +94,9 @@ func TestProposalWithEvidenceHasNoOtherRelayMessage(t *testing.T) {
 
 func TestProposalKeepsRepacksOrDropsBundlesByFailureCount(t *testing.T) {
 	host := newFixture(t).Kestrel
-	kept, repacked, dropped := buildTransferBundle(host, 2, 2), buildTransferBundle(host, 1, 2), buildTransferBundle(host, 0, 1)
+	kept := buildTransferBundle(host, 2, 2)
+	repacked := buildTransferBundle(host, 1, 2)
+	dropped := buildTransferBundle(host, 0, 1)
 	block, proposal := host.CommitProposal(&ledger.Block{Bundles: []*ledger.Bundle{kept, repacked, dropped}}, ledger.ProposalOptions{})
 
 	require.Equal(t, []*ledger.Bundle{kept, host.BuildBundle(repacked.Transactions[0].Encoded)}, proposal.Block.Bundles)

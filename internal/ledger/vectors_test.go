@@ -27,7 +27,9 @@ type jsonObject = map[string]any
 
 func signExampleTransfer(f fixture) protocol.SignedTransaction {
 	transfer := f.Kestrel.BuildTransfer(2_500_000)
-	transfer.Denom, transfer.Fee, transfer.Memo = "uusd", protocol.NewAmount(10), "order 7"
+	transfer.Denom = "uusd"
+	transfer.Fee = protocol.NewAmount(10)
+	transfer.Memo = "order 7"
 	return f.Kestrel.SignOperation(0, transfer)
 }
 
@@ -35,7 +37,8 @@ func signExampleTransfer(f fixture) protocol.SignedTransaction {
 func buildCommonVectors(t *testing.T, version protocol.Version) (fixture, jsonObject) {
 	f := fixture{Pair: ledgertest.NewPair(t, ledgertest.Options{Version: version, AccountCount: 40}), t: t}
 	id := f.getFirstBatchID()
-	transaction, senderKey := signExampleTransfer(f), ledgertest.DeriveAccountKey(0)
+	transaction := signExampleTransfer(f)
+	senderKey := ledgertest.DeriveAccountKey(0)
 	sent := f.Kestrel.CommitTransactions(transaction, f.Kestrel.SignOperation(2, f.Kestrel.BuildTransfer(1)), f.Kestrel.SignOperation(3, f.Kestrel.BuildTransfer(2)))
 	delivery := f.fetchDelivery(id)
 	received := f.Osprey.CommitRelays(delivery)

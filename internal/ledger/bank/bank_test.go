@@ -66,7 +66,8 @@ func (m model) requireMatch(t require.TestingT, state bank.State) {
 func (m model) applyRandomBlock(t require.TestingT, random *rand.Rand, state bank.State, keys []bank.Key, drainPercent int) bank.State {
 	editor := state.Edit()
 	for _, key := range keys {
-		amount, drain := random.Uint64N(600), random.IntN(100) < drainPercent
+		amount := random.Uint64N(600)
+		drain := random.IntN(100) < drainPercent
 		if drain {
 			amount = m[key]
 		}
@@ -98,14 +99,17 @@ func drawKeys(random *rand.Rand, keyCount, accountCount int, derive func(int) pr
 func TestEveryVersionMatchesTheSequentialModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
-		accountCount, derive := 1+random.IntN(70), deriveAddress
+		accountCount := 1 + random.IntN(70)
+		derive := deriveAddress
 		if rapid.Bool().Draw(t, "clustered") {
 			derive = deriveClusteredAddress
 		}
-		states, models := []bank.State{model{}.buildState(t)}, []model{{}}
+		states := []bank.State{model{}.buildState(t)}
+		models := []model{{}}
 		for _, drainPercent := range rapid.SliceOfN(rapid.SampledFrom([]int{0, 30, 100}), 6, 6).Draw(t, "blocks") {
 			parent := max(0, len(states)-1-random.IntN(2)) // the last block may be abandoned
-			next, keys := maps.Clone(models[parent]), drawKeys(random, random.IntN(500), accountCount, derive)
+			next := maps.Clone(models[parent])
+			keys := drawKeys(random, random.IntN(500), accountCount, derive)
 			states = append(states, next.applyRandomBlock(t, random, states[parent], keys, drainPercent))
 			models = append(models, next)
 		}
@@ -116,7 +120,8 @@ func TestEveryVersionMatchesTheSequentialModel(t *testing.T) {
 }
 
 func TestParallelCommitMatchesTheSequentialModel(t *testing.T) {
-	random, expected := rand.New(rand.NewPCG(1, 2)), model{}
+	random := rand.New(rand.NewPCG(1, 2))
+	expected := model{}
 	state := expected.buildState(t)
 	for _, drainPercent := range []int{0, 20, 90} {
 		state = expected.applyRandomBlock(t, random, state, drawKeys(random, 40_000, 10_000, deriveAddress), drainPercent)
@@ -135,8 +140,10 @@ func groupKeys(keys []bank.Key, groupCount int) [][]bank.Key {
 }
 
 func TestAddressesWithDifferentFirstBytesAreEditedConcurrently(t *testing.T) {
-	keys, expected := drawKeys(rand.New(rand.NewPCG(3, 4)), 5_000, 1_000, deriveAddress), model{}
-	editor, groups := expected.buildState(t).Edit(), groupKeys(keys, 256)
+	keys := drawKeys(rand.New(rand.NewPCG(3, 4)), 5_000, 1_000, deriveAddress)
+	expected := model{}
+	editor := expected.buildState(t).Edit()
+	groups := groupKeys(keys, 256)
 	parallel.ForEach(len(groups), func(group int) {
 		for _, key := range groups[group] {
 			editor.Credit(key, protocol.NewAmount(5))
@@ -151,7 +158,8 @@ func TestAddressesWithDifferentFirstBytesAreEditedConcurrently(t *testing.T) {
 
 func TestLargestAmountIsStoredAndOverflowPanics(t *testing.T) {
 	largest := protocol.NewReader(append([]byte{32}, bytes.Repeat([]byte{0xff}, 32)...)).ReadAmount("amount")
-	key, editor := bank.Key{Denom: 1}, model{}.buildState(t).Edit()
+	key := bank.Key{Denom: 1}
+	editor := model{}.buildState(t).Edit()
 	editor.Credit(key, largest)
 	require.Equal(t, []bank.Balance{{DenomIndex: 1, Amount: largest}}, editor.Commit().GetBalances(key.Address))
 	require.Panics(t, func() { editor.Credit(key, protocol.NewAmount(1)) })
@@ -176,7 +184,8 @@ func TestTotalsAreVersionedAndCoveredByTheirDigest(t *testing.T) {
 }
 
 func TestBuilderRejectsUnsortedAccountsAndExtraDenoms(t *testing.T) {
-	builder, amounts := bank.NewBuilder(1), []protocol.Amount{protocol.NewAmount(5)}
+	builder := bank.NewBuilder(1)
+	amounts := []protocol.Amount{protocol.NewAmount(5)}
 	require.NoError(t, builder.AddAccount(protocol.Address{2}, amounts))
 	require.ErrorContains(t, builder.AddAccount(protocol.Address{2}, amounts), "repeated or out of order")
 	require.ErrorContains(t, builder.AddAccount(protocol.Address{1}, amounts), "repeated or out of order")

@@ -29,7 +29,8 @@ var listSortedAddresses = sync.OnceValue(func() []protocol.Address {
 })
 
 func buildLargeState(b *testing.B) bank.State {
-	builder, amounts := bank.NewBuilder(denomCount), slices.Repeat([]protocol.Amount{protocol.NewAmount(1e15)}, 3)
+	builder := bank.NewBuilder(denomCount)
+	amounts := slices.Repeat([]protocol.Amount{protocol.NewAmount(1e15)}, 3)
 	for _, address := range listSortedAddresses() {
 		if err := builder.AddAccount(address, amounts); err != nil {
 			b.Fatal(err)
@@ -67,7 +68,8 @@ func BenchmarkReadSnapshot(b *testing.B) {
 }
 
 func BenchmarkProveBalances(b *testing.B) {
-	state, totalSize := buildLargeState(b), 0
+	state := buildLargeState(b)
+	totalSize := 0
 	for index := 0; b.Loop(); index++ {
 		totalSize += len(state.ProveBalances(deriveAddress(index)))
 	}
@@ -76,7 +78,8 @@ func BenchmarkProveBalances(b *testing.B) {
 
 // BenchmarkBlock times blocks in which each payment is one debit and one credit.
 func BenchmarkBlock(b *testing.B) {
-	state, random := buildLargeState(b), rand.New(rand.NewPCG(rand.Uint64(), 0))
+	state := buildLargeState(b)
+	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
 	distributions := map[string]func() uint64{
 		"uniform": func() uint64 { return random.Uint64N(benchmarkAccountCount) },
 		"zipf":    rand.NewZipf(random, 1.1, 1, benchmarkAccountCount-1).Uint64,

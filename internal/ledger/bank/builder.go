@@ -71,8 +71,11 @@ func (b *Builder) addRecords(records balanceleaf.Bucket) error {
 }
 
 func (b *Builder) finishShard() {
-	records, accountCount, subtree := b.records, b.accountCount, &b.subtrees[b.lastAddress[0]]
-	b.records, b.accountCount = make(balanceleaf.Bucket, 0, len(records)+len(records)/16), 0
+	records := b.records
+	accountCount := b.accountCount
+	subtree := &b.subtrees[b.lastAddress[0]]
+	b.records = make(balanceleaf.Bucket, 0, len(records)+len(records)/16)
+	b.accountCount = 0
 	b.workers.Go(func() error {
 		*subtree = buildSubtree(records, accountCount, shardDepth)
 		return nil

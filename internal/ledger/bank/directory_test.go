@@ -18,9 +18,11 @@ func TestLookupsFollowLeavesAcrossDirectoryLevels(t *testing.T) {
 		keys[index].Address = protocol.Address{byte(random.IntN(2)), byte(random.IntN(256)) & 0x81, byte(index), byte(index >> 8)}
 	}
 	state := bank.NewBuilder(1).Build()
-	expected, actual := make([]protocol.Amount, len(keys)), make([]protocol.Amount, len(keys))
+	expected := make([]protocol.Amount, len(keys))
+	actual := make([]protocol.Amount, len(keys))
 	for step := range 2 * len(keys) {
-		index, editor := step%len(keys), state.Edit()
+		index := step % len(keys)
+		editor := state.Edit()
 		if step < len(keys) {
 			expected[index] = protocol.NewAmount(uint64(1 + index))
 			editor.Credit(keys[index], expected[index])

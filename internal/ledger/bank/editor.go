@@ -43,7 +43,8 @@ func (e *Editor) Debit(key Key, amount protocol.Amount) bool {
 	change := e.loadChange(key)
 	remaining, sufficient := change.amount.Sub(amount)
 	if sufficient {
-		change.amount, change.written = remaining, true
+		change.amount = remaining
+		change.written = true
 	}
 	return sufficient
 }
@@ -51,7 +52,8 @@ func (e *Editor) Debit(key Key, amount protocol.Amount) bool {
 // Credit adds amount to the balance under key, without reading the trie.
 func (e *Editor) Credit(key Key, amount protocol.Amount) {
 	change := e.findChange(key)
-	change.amount, change.written = addAmounts(change.amount, amount), true
+	change.amount = addAmounts(change.amount, amount)
+	change.written = true
 }
 
 // Totals returns the totals of denom, for the caller to read and modify.
@@ -81,7 +83,8 @@ func (e *Editor) findChange(key Key) *change {
 func (e *Editor) loadChange(key Key) *change {
 	change := e.findChange(key)
 	if !change.absolute {
-		change.amount, change.absolute = addAmounts(change.amount, e.base.GetBalance(key)), true
+		change.amount = addAmounts(change.amount, e.base.GetBalance(key))
+		change.absolute = true
 	}
 	return change
 }

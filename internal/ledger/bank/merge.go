@@ -50,11 +50,13 @@ func (m *merger) mergeConcurrently(parent *node, leftUpdates, rightUpdates []upd
 // result is an inner node if the leaf overflows.
 func (m *merger) mergeLeaf(leaf *node, updates []update, depth int) node {
 	m.records = m.records[:0]
-	remaining, accountCount := leaf.records, leaf.accountCount
+	remaining := leaf.records
+	accountCount := leaf.accountCount
 	for len(updates) > 0 {
 		address := &updates[0].key.Address
 		below, record, above := remaining.SplitAt(address)
-		m.records, remaining = append(m.records, below...), above
+		m.records = append(m.records, below...)
+		remaining = above
 		if record != nil {
 			accountCount--
 		}

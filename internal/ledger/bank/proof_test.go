@@ -39,7 +39,8 @@ func TestProofShowsBalancesOrTheirAbsence(t *testing.T) {
 }
 
 func TestAlteredOrTruncatedProofFails(t *testing.T) {
-	state, address := buildFundedState(t, 300, deriveAddress), deriveAddress(7)
+	state := buildFundedState(t, 300, deriveAddress)
+	address := deriveAddress(7)
 	proof := state.ProveBalances(address)
 	for index := range proof {
 		altered := slices.Clone(proof)

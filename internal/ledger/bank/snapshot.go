@@ -49,7 +49,8 @@ func readTotals(reader io.Reader, buffer []byte, denomCount int) ([]Totals, erro
 	if err != nil {
 		return nil, err
 	}
-	totals, decoder := make([]Totals, denomCount), protocol.NewReader(frame)
+	totals := make([]Totals, denomCount)
+	decoder := protocol.NewReader(frame)
 	for index := range totals {
 		for _, field := range totals[index].listFields() {
 			*field = decoder.ReadAmount("totals")

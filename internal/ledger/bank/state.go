@@ -105,7 +105,8 @@ func (s State) appendTotals(buffer []byte) []byte {
 // balances of address or of their absence.
 func (s State) ProveBalances(address protocol.Address) []byte {
 	proof := make([]byte, 1, 2048)
-	current, depth := s.root, 0
+	current := s.root
+	depth := 0
 	for ; !current.isLeaf(); depth++ {
 		side := balanceleaf.SelectSide(&address, depth)
 		proof = append(proof, current.children[1-side].hash[:]...)

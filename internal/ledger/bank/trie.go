@@ -60,7 +60,8 @@ func buildSubtree(records balanceleaf.Bucket, accountCount, depth int) node {
 	if accountCount <= balanceleaf.MaxAccounts {
 		return newLeaf(slices.Clone(records), accountCount)
 	}
-	leftSize, leftCount := 0, 0
+	leftSize := 0
+	leftCount := 0
 	for record := range records.Records() {
 		if balanceleaf.SelectSide(record.Address(), depth) == 1 {
 			break

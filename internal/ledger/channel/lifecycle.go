@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/proofrelay/proofrelay/protocol"
@@ -69,18 +70,12 @@ func (e *Editor) FinishChannels(epoch uint64) []protocol.ChannelChange {
 	if epoch != e.counters.epoch {
 		e.startEpoch(epoch)
 	}
-	var deletedIDs []uint64
-	// The order of writes does not affect a tree.
-	for _, channel := range e.changedChannels {
-		if channel.IsClosed() && channel.UnsettledCount == 0 {
-			deletedIDs = append(deletedIDs, channel.ID)
+	for _, channelID := range slices.Sorted(maps.Keys(e.changedChannels)) {
+		if channel := e.changedChannels[channelID]; channel.IsClosed() && channel.UnsettledCount == 0 {
+			e.deleteChannel(channel)
 		} else {
 			e.storeChannel(channel)
 		}
-	}
-	slices.Sort(deletedIDs)
-	for _, channelID := range deletedIDs {
-		e.deleteChannel(e.changedChannels[channelID])
 	}
 	clear(e.changedChannels)
 	return e.changes

@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/proofrelay/proofrelay/protocol"
@@ -157,8 +158,9 @@ func (e *Editor) ApplyDelivery(inbound protocol.Route, delivery Delivery) {
 
 // storeChannelEnds applies the markers last: no packet of a channel follows its marker in a stream.
 func (e *Editor) storeChannelEnds(delivery *Delivery) {
-	for channelID, nextSequence := range delivery.nextSequences {
-		end := protocol.ChannelEnd{StreamID: delivery.batch.Header.StreamID, NextSequence: nextSequence}
+	// Neighboring keys share their paths, so writing in order avoids most cache misses.
+	for _, channelID := range slices.Sorted(maps.Keys(delivery.nextSequences)) {
+		end := protocol.ChannelEnd{StreamID: delivery.batch.Header.StreamID, NextSequence: delivery.nextSequences[channelID]}
 		e.provable.Set(protocol.BuildChannelEndKey(channelID), end.Encode())
 	}
 	for _, run := range delivery.batch.Runs {

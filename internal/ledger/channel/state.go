@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/proofrelay/proofrelay/internal/ledger/statetree"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -157,7 +158,11 @@ func (e *Editor) SetEntry(key, value []byte) { e.provable.Set(key, value) }
 // Commit returns the resulting State. Its root also covers hostDigest, the digest of the rest of
 // the ledger's state. Packets must have been sealed with SealBatches.
 func (e *Editor) Commit(hostDigest protocol.Hash) *State {
+	// The protocol tree needs the roots of the other two, but all its other paths can be hashed meanwhile.
+	var hashing sync.WaitGroup
+	hashing.Go(func() { e.provable.Commit() })
 	state := &State{records: e.records.Commit(), batches: e.batches.Commit(), counts: e.counts}
+	hashing.Wait()
 	if e.counters.isVersion2 {
 		e.provable.Set(countersKey, e.counters.encode())
 	}

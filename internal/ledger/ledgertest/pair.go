@@ -69,8 +69,10 @@ type Pair struct {
 // NewPair returns two ledgers at genesis.
 func NewPair(t T, options Options) *Pair {
 	t.Helper()
-	kestrel, osprey := newLedger(t, "kestrel"), newLedger(t, "osprey")
-	kestrel.Counterparty, osprey.Counterparty = osprey, kestrel
+	kestrel := newLedger(t, "kestrel")
+	osprey := newLedger(t, "osprey")
+	kestrel.Counterparty = osprey
+	osprey.Counterparty = kestrel
 	validatorCount := cmp.Or(options.ValidatorCount, 4)
 	pair := &Pair{Kestrel: kestrel, Osprey: osprey, Genesis: &genesis.Genesis{
 		Version: int(cmp.Or(options.Version, protocol.LatestVersion)),

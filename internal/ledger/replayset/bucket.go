@@ -66,7 +66,8 @@ func extendHasher(base hash.Cloner, ids []idPrefix) hash.Cloner {
 
 // mergeRuns appends added to a copy of runs, merging the tail to restore the length invariant.
 func mergeRuns(runs []*run, added []idPrefix) []*run {
-	keptCount, mergedLength := len(runs), len(added)
+	keptCount := len(runs)
+	mergedLength := len(added)
 	for keptCount > 0 && runs[keptCount-1].Len() <= 2*mergedLength {
 		keptCount--
 		mergedLength += runs[keptCount].Len()

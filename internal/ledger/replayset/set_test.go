@@ -31,9 +31,11 @@ func TestEveryVersionMatchesAModelThroughExpiryAbandonmentAndRestarts(t *testing
 	const idCount, blockCount = 300, 12
 	getValidUntil := func(index int) uint64 { return uint64(1 + index%5*3) }
 	rapid.Check(t, func(t *rapid.T) {
-		sets, models := []Set{{}}, []map[int]bool{{}}
+		sets := []Set{{}}
+		models := []map[int]bool{{}}
 		for height := uint64(1); height <= blockCount; {
-			editor, model := sets[height-1].Edit(), maps.Clone(models[height-1])
+			editor := sets[height-1].Edit()
+			model := maps.Clone(models[height-1])
 			for _, index := range rapid.SliceOfN(rapid.IntRange(0, idCount-1), 0, 80).Draw(t, "block") {
 				if !model[index] && getValidUntil(index) >= height {
 					editor.Add(deriveID(index), getValidUntil(index))
@@ -46,7 +48,9 @@ func TestEveryVersionMatchesAModelThroughExpiryAbandonmentAndRestarts(t *testing
 				set = restoreSet(t, set)
 			}
 			if !rapid.Bool().Draw(t, "abandon") {
-				sets, models, height = append(sets, set), append(models, model), height+1
+				sets = append(sets, set)
+				models = append(models, model)
+				height = height + 1
 			}
 		}
 		for height, set := range sets {

@@ -62,7 +62,8 @@ func ReadSnapshot(reader io.Reader) (Set, error) {
 		if err != nil {
 			return Set{}, fmt.Errorf("read replay bucket of valid_until_height %d: %w", height, err)
 		}
-		buckets[height], previousHeight = buckets[height].appendIDs(ids), height
+		buckets[height] = buckets[height].appendIDs(ids)
+		previousHeight = height
 	}
 	return Set{buckets: buckets}, nil
 }

@@ -26,7 +26,8 @@ func (e *Editor[V]) Commit() Tree[V] {
 func (e *Editor[V]) Set(key []byte, value V) {
 	leaf := &node[V]{entry: &entry[V]{key: bytes.Clone(key), value: value}}
 	if e.root == nil {
-		e.root, e.entryCount = leaf, 1
+		e.root = leaf
+		e.entryCount = 1
 		return
 	}
 	closest := e.root.findClosest(key).key

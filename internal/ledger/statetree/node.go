@@ -126,7 +126,8 @@ func (n *node[V]) computeHashes() {
 			preimage = append(preimage, child.hash[:]...)
 		}
 	}
-	n.hash, n.hashed = sha256.Sum256(preimage), true
+	n.hash = sha256.Sum256(preimage)
+	n.hashed = true
 }
 
 func appendWithLength(buffer, data []byte) []byte {

@@ -52,7 +52,8 @@ func filterKeys(model map[string]string, keep func(key string) bool) (keys []str
 
 func TestEveryVersionKeepsItsContentsAndAHistoryIndependentRoot(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		editor, model := byteTree{}.Edit(), map[string]string{}
+		editor := byteTree{}.Edit()
+		model := map[string]string{}
 		var trees []byteTree
 		var models []map[string]string
 		t.Repeat(map[string]func(*rapid.T){
@@ -71,7 +72,8 @@ func TestEveryVersionKeepsItsContentsAndAHistoryIndependentRoot(t *testing.T) {
 				}
 			},
 			"commit": func(*rapid.T) {
-				trees, models = append(trees, editor.Commit()), append(models, maps.Clone(model))
+				trees = append(trees, editor.Commit())
+				models = append(models, maps.Clone(model))
 			},
 		})
 		for index, tree := range trees {
