@@ -125,7 +125,8 @@ func (s *State) checkUnexecuted(transaction *Transaction) error {
 			"is more than %d blocks above block height %d", s.parameters.MaxValidityBlocks, blockHeight)
 	case transaction.details != nil && blockHeight < transaction.details.firstValidHeight:
 		return protocol.Rejectf(protocol.CodeValidityTooLong, "valid_until_height", validUntilHeight,
-			"the transaction is valid from height %d, which is above block height %d", transaction.details.firstValidHeight, blockHeight)
+			"the transaction is valid from height %d, which is above block height %d",
+			transaction.details.firstValidHeight, blockHeight)
 	default:
 		return nil
 	}

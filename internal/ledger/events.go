@@ -54,7 +54,8 @@ func (l *eventLog) addSend(transaction *Transaction) {
 		})
 	}
 	last := l.sends[len(l.sends)-1]
-	last.Sends = append(last.Sends, protocol.ExecutedSend{ID: transaction.ID, Sender: transaction.Sender, Payment: transaction.getPayment()})
+	send := protocol.ExecutedSend{ID: transaction.ID, Sender: transaction.Sender, Payment: transaction.getPayment()}
+	last.Sends = append(last.Sends, send)
 }
 
 func (l *eventLog) appendBatchEvents(events []protocol.Event, batches []*channel.Batch) []protocol.Event {

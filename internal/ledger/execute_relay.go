@@ -157,8 +157,8 @@ func (t *parameterTable) tallySettlement(settlement *channel.Settlement) (tally 
 	tally.refunds = make([]payout, 0, settlement.Refunded.Count())
 	amounts := make([]protocol.Amount, cap(tally.refunds))
 	var denom bank.DenomIndex
-	// This ledger encoded the body and locked its tokens, so it parses and the sums fit.
-	_ = batch.ScanPackets(batch.Body, func(index int, packet protocol.Packet, _ []byte) {
+	// This ledger locked these tokens, so the sums fit.
+	batch.ScanUnsettledPackets(func(index int, packet protocol.Packet, _ []byte) {
 		isRefunded := settlement.Refunded.IsSet(index)
 		if !isRefunded && !settlement.Acknowledged.IsSet(index) {
 			return

@@ -9,8 +9,8 @@ import (
 
 // Constants from which the limits of a version 2 block follow. N is BlockLimits.MaxTransactions.
 const (
-	// plainTransactionSize covers a payment with a memo of about 50 bytes. A block may have N/2 times as many
-	// bytes again, for larger transactions.
+	// plainTransactionSize covers a payment with a memo of about 50 bytes. Larger transactions
+	// share a further N * plainTransactionSize / 2 bytes.
 	plainTransactionSize = 256
 	// A block may have N/4 signatures beyond the first of each transaction, and N/16 new tree entries.
 	transactionsPerExtraSignature = 4
@@ -55,7 +55,11 @@ type load struct {
 }
 
 func (t *Transaction) getLoad() load {
-	weighed := load{quota: quota{resourceTransactions: 1}, byteCount: len(t.Encoded) + lengthPrefixSize, signatureCount: t.SignatureCount()}
+	weighed := load{
+		quota:          quota{resourceTransactions: 1},
+		byteCount:      len(t.Encoded) + lengthPrefixSize,
+		signatureCount: t.SignatureCount(),
+	}
 	// Only a quorum can make a governance operation succeed, and no customer may keep it out of a block.
 	if t.Kind == protocol.OperationGovernance {
 		return weighed

@@ -2,7 +2,6 @@ package ledger_test
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/stretchr/testify/require"
 
@@ -183,7 +182,8 @@ func (m *promiseModel) checkNothingIsLeft(host *ledgertest.Ledger) {
 	}
 	for _, supply := range host.State().ListSupplies() {
 		remainder := convertAmount(supply.HeldFees) - deposits[supply.Denom]
-		require.True(m.t, slices.Contains([]int64{0, 1}, remainder), "%d held %s are neither deposits nor fractions", remainder, supply.Denom)
+		require.True(m.t, remainder >= 0 && remainder < int64(len(host.State().Validators())),
+			"%d held %s are neither deposits nor fractions", remainder, supply.Denom)
 		if protocol.IsVoucherDenom(supply.Denom) {
 			require.Equal(m.t, supply.Total, getEscrow(host, supply.Denom, host.Counterparty.Height()))
 		}

@@ -44,7 +44,8 @@ func (b *proposalBudget) hasFilledShare(target lane, divisor int) bool {
 }
 
 func (b *proposalBudget) hasCapacity(cost itemCost) bool {
-	return b.usage.hasCapacity(cost.itemWeight) && cost.encodedBytes <= min(b.remainingBytes, b.getMaxEncodedBytes(cost.lane)-b.encodedBytes[cost.lane])
+	return b.usage.hasCapacity(cost.itemWeight) &&
+		cost.encodedBytes <= min(b.remainingBytes, b.getMaxEncodedBytes(cost.lane)-b.encodedBytes[cost.lane])
 }
 
 func (b *proposalBudget) reserveCapacity(cost itemCost) {

@@ -1,11 +1,13 @@
 package ledger_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/ledger/channel"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -102,4 +104,34 @@ func TestOpeningNeedsTheDepositAndOnlyTheOpenerCloses(t *testing.T) {
 	host.CommitTransactions(host.SignOperation(2, host.BuildTransfer(ledgertest.InitialBalance-channelDeposit-5)))
 	err = requireSkipped(t, host, protocol.CodeInsufficientFunds, host.SignOperation(2, buildOpenChannel(host)))
 	require.ErrorContains(t, err, "needs 3003 ukes including any channel deposit, but the sender has 3002")
+}
+
+func TestDeclinedPacketsKeepNoOtherPacketInState(t *testing.T) {
+	f := newFixture(t)
+	model := newPromiseModel(t, f.Pair)
+	setPaused(f.Osprey, "kestrel/uusd", true)
+	transactions := signRepeatedly(protocol.MaxBatchPackets, func() protocol.SignedTransaction { return signTransfer(f.Kestrel, 0) })
+	for index, timeoutHeight := range map[int]uint64{7: 5, 900: 20} {
+		declined := f.Kestrel.BuildTransfer(uint64(index))
+		declined.Denom = "uusd"
+		declined.TimeoutHeight = timeoutHeight
+		transactions[index] = f.Kestrel.SignOperation(2, declined)
+	}
+	require.Greater(t, len(encodeSnapshot(t, f.Kestrel.CommitTransactions(transactions...).State)), 60_000)
+	f.Kestrel.CommitEmptyBlocks(int(f.Kestrel.Parameters.MaxValidityBlocks))
+	model.relayPending(f.Osprey)
+	model.relayPending(f.Kestrel)
+
+	snapshot := encodeSnapshot(t, f.Kestrel.State())
+	require.Less(t, len(snapshot), 3000)
+	snapshot[len(snapshot)-1] ^= 1
+	_, err := ledger.ReadSnapshot(f.Kestrel.Parameters, bytes.NewReader(snapshot))
+	require.ErrorContains(t, err, "unsettled packets have digest")
+	_, _, err = f.Kestrel.State().BuildRelayMessage(protocol.RelayKey{Kind: protocol.RelayReceiveBatch, StreamID: unorderedStreamID})
+	require.ErrorIs(t, err, ledger.ErrNotProvable)
+
+	f.Osprey.CommitEmptyBlocks(3)
+	require.Equal(t, ledger.Counts{RefundedPackets: 1}, f.Kestrel.CommitRelays(f.Kestrel.ListPendingRelays()...).Counts)
+	model.finishTransfers()
+	requireEverySnapshotContinues(t, f.Kestrel)
 }

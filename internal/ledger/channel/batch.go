@@ -56,8 +56,10 @@ type Batch struct {
 	protocol.BatchHeader
 	// Settled has the bits of the markers set from the start, so no rule acknowledges or refunds one.
 	Settled protocol.Bitmap
+	// compactedDigest is the hash of a compacted Body, and otherwise zero.
+	compactedDigest protocol.Hash
 
-	// PacketsRoot determines the remaining fields.
+	// PacketsRoot, or else compactedDigest, determines the remaining fields.
 
 	Body []byte
 	Layout
@@ -110,10 +112,15 @@ func (b *Batch) addFee(fee protocol.Coin) {
 
 // Encode implements statetree.Value.
 func (b *Batch) Encode() []byte {
-	return protocol.AppendBytes(protocol.AppendBatchHeader(nil, &b.BatchHeader), b.Settled)
+	buffer := protocol.AppendBytes(protocol.AppendBatchHeader(nil, &b.BatchHeader), b.Settled)
+	if b.IsCompacted() {
+		buffer = append(buffer, b.compactedDigest[:]...)
+	}
+	return buffer
 }
 
 // GetBatch returns an outgoing batch in flight.
 func (v View) GetBatch(id protocol.BatchID) (batch *Batch, found bool) {
-	return v.batchEntries.Get(protocol.BuildCommitmentKey(id))
+	stored, found := v.batchEntries.Get(protocol.BuildCommitmentKey(id))
+	return restoreLayout(stored), found
 }

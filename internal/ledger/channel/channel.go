@@ -117,14 +117,16 @@ func (v View) GetChannel(channelID uint64) (channel Channel, found bool) {
 	if changed := v.changedChannels[channelID]; changed != nil {
 		return *changed, true
 	}
-	stored, found := v.recordEntries.Get(buildRecordKey(channelID))
+	key := buildRecordKey(channelID)
+	stored, found := v.recordEntries.Get(key)
 	if !found {
 		return Channel{}, false
 	}
 	if !stored.isVersion2 {
 		return v.loadVersion1Channel(channelID, stored), true
 	}
-	encoded, _ := v.provableEntries.Get(protocol.BuildChannelKey(channelID))
+	key[0] = protocol.KeyPrefixChannel // Admission calls this for every transfer, so it reuses the key.
+	encoded, _ := v.provableEntries.Get(key)
 	state, _ := protocol.DecodeChannelState(encoded) // Only storeChannel writes this key.
 	return Channel{ID: channelID, record: stored, NextSequence: state.NextSequence, ClosedAt: state.ClosedAt}, true
 }

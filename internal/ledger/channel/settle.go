@@ -16,8 +16,9 @@ type Settlement struct {
 	Refunded     protocol.Bitmap
 	// Progress is the number of the batch's packets that are settled afterwards, plus 1 if the settlement
 	// deletes a batch that NeedsReceipt.
-	Progress     int
-	deletesBatch bool
+	Progress      int
+	deletesBatch  bool
+	compactsBatch bool
 }
 
 // PlanSettlement evaluates the settlement rule for message, an AcknowledgeBatch or a TimeoutBatch of a
@@ -43,6 +44,7 @@ func (v View) PlanSettlement(outbound protocol.Route, message *protocol.RelayMes
 	if settlement.Progress == batch.Settled.Count() {
 		return Settlement{}, ErrNothingToSettle
 	}
+	settlement.compactsBatch = batch.IsCompacted() || !message.ReceiptCommitment.IsZero()
 	return settlement, nil
 }
 
@@ -86,10 +88,14 @@ func (e *Editor) ApplySettlement(settlement Settlement) {
 		e.deleteBatch(&batch)
 		return
 	}
-	batch.Settled = slices.Clone(batch.Settled)
-	for index := range batch.Settled {
-		batch.Settled[index] |= settlement.Acknowledged[index] | settlement.Refunded[index]
+	settled := slices.Clone(batch.Settled)
+	for index := range settled {
+		settled[index] |= settlement.Acknowledged[index] | settlement.Refunded[index]
 	}
+	if settlement.compactsBatch {
+		batch = *compactBatch(&batch, settled)
+	}
+	batch.Settled = settled
 	e.batches.Set(protocol.BuildCommitmentKey(batch.BatchID), &batch)
 }
 

@@ -67,6 +67,9 @@ func decodeBatch(_, encoded []byte) (*Batch, error) {
 	reader := protocol.NewReader(encoded)
 	batch := &Batch{BatchHeader: reader.ReadBatchHeader()}
 	batch.Settled = reader.ReadBitmap("settled", batch.PacketCount)
+	if reader.Len() > 0 {
+		batch.compactedDigest = reader.ReadHash("compacted_digest")
+	}
 	return batch, reader.Finish()
 }
 
@@ -81,6 +84,13 @@ func (b *Batch) readBody(reader io.Reader) error {
 	body := make([]byte, size)
 	if _, err := io.ReadFull(reader, body); err != nil {
 		return err
+	}
+	if b.IsCompacted() {
+		if digest := protocol.HashBytes(body); digest != b.compactedDigest {
+			return fmt.Errorf("unsettled packets have digest %s, expected %s", digest, b.compactedDigest)
+		}
+		b.Body = body
+		return nil
 	}
 	packets, err := b.DecodePackets(body)
 	if err != nil {

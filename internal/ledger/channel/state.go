@@ -95,7 +95,7 @@ func (s *State) Streams(firstStreamID uint64) iter.Seq2[uint64, protocol.SendSta
 func (s *State) Batches(start protocol.BatchID) iter.Seq[*Batch] {
 	return func(yield func(*Batch) bool) {
 		for _, batch := range s.batches.Range(protocol.BuildCommitmentKey(start), nil) {
-			if !yield(batch) {
+			if !yield(restoreLayout(batch)) {
 				return
 			}
 		}

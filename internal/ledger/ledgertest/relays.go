@@ -101,6 +101,9 @@ func (l *Ledger) needsLatestHeader() bool {
 func (l *Ledger) listRelayKeys() (keys []protocol.RelayKey) {
 	remote := l.Counterparty.State().Channels()
 	for batch := range remote.Batches(protocol.BatchID{}) {
+		if batch.IsCompacted() {
+			continue
+		}
 		keys = append(keys, protocol.RelayKey{Kind: protocol.RelayReceiveBatch, StreamID: batch.StreamID, Index: batch.BatchIndex})
 	}
 	for batch := range l.State().Channels().Batches(protocol.BatchID{}) {
