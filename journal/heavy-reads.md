@@ -28,6 +28,10 @@ peak includes the test's own client and data. The changes were measured only tog
 | d6c8133 | 100 | 2,675 to 2,813 | refused |
 | now | 1,000 | 482 to 507 | 68 to 119 ms |
 
+`scenarios/short/hostile_customers.json` with only `heavy_reads`, at 1,500/s each way, one run on a shared machine: p99
+13.94 s and no refusal. Each validator used 19 CPU seconds in the run and peaked at about 700 MB, so one such
+address still costs about half a core.
+
 ## Balances at one height
 
 A pin per client would let one client displace the others' or hold any number of states. Pins are instead spaced 3 s

@@ -35,6 +35,9 @@ Every flush now writes a run, and a lookup reports the intersection of retained 
 step indexes whatever is retained and not covered. It serves a lost run, a corrupt run, a filled gap and the idle periods
 of a version 1 directory, so the migration needs no code of its own. An unreadable event record becomes a gap.
 
+The first version missed a database log that is cut between a block and the history record before its checkpoint: the
+replay then started above the history's end, at every start. Those heights are now a gap, and a test cuts the log everywhere.
+
 A damaged database is not repaired by starting an empty one: that would delete history which no peer may have.
 The validator exits and names the step.
 

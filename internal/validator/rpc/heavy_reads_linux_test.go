@@ -16,12 +16,14 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
+// measureLiveHeap excludes what the server allocates during the collection, which survives it even if it is garbage.
 func measureLiveHeap() int64 {
-	var statistics runtime.MemStats
+	var before, after runtime.MemStats
 	runtime.GC()
+	runtime.ReadMemStats(&before)
 	runtime.GC() // The second collection empties buffer pools.
-	runtime.ReadMemStats(&statistics)
-	return int64(statistics.HeapAlloc)
+	runtime.ReadMemStats(&after)
+	return int64(after.HeapAlloc) - int64(after.TotalAlloc-before.TotalAlloc)
 }
 
 func TestStalledReadsOfAWideBlockStayWithinTheBudgetAndBehindOtherAddresses(t *testing.T) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"os"
@@ -48,9 +49,7 @@ func TestDamageToAnyFileIsRepairedOrReportedWithAStep(t *testing.T) {
 		}
 		for kind, damage := range damageKinds {
 			t.Run(name+"/"+kind, func(t *testing.T) {
-				memory := vfs.NewMem()
-				_, err := vfs.Clone(vfs.Default, memory, fixture, testDirectory)
-				require.NoError(t, err)
+				memory := cloneFixture(t, fixture)
 				contents, err := os.ReadFile(filepath.Join(fixture, name))
 				require.NoError(t, err)
 				replaceFile(t, memory, testDirectory+"/"+name, damage(contents))
@@ -65,6 +64,28 @@ func TestDamageToAnyFileIsRepairedOrReportedWithAStep(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+func TestDatabaseLogTruncatedAnywhereIsRepaired(t *testing.T) {
+	fixture := createDamageFixture(t)
+	logs, err := fs.Glob(os.DirFS(fixture), "database/wal/*.log")
+	require.NoError(t, err)
+	name := logs[len(logs)-1]
+	contents, err := os.ReadFile(filepath.Join(fixture, name))
+	require.NoError(t, err)
+	require.NotEmpty(t, contents)
+	for size := 0; size < len(contents); size += 40 { // shorter than any record
+		memory := cloneFixture(t, fixture)
+		replaceFile(t, memory, testDirectory+"/"+name, bytes.Clone(contents[:size]))
+		require.NoError(t, recoverDamagedStore(t, memory, true), "size %d", size)
+	}
+}
+
+func cloneFixture(t *testing.T, fixture string) vfs.FS {
+	memory := vfs.NewMem()
+	_, err := vfs.Clone(vfs.Default, memory, fixture, testDirectory)
+	require.NoError(t, err)
+	return memory
 }
 
 func replaceFile(t *testing.T, filesystem vfs.FS, path string, contents []byte) {
@@ -86,7 +107,7 @@ func recoverDamagedStore(t *testing.T, filesystem vfs.FS, needsPeers bool) error
 	}
 	defer s.Close()
 	for height := s.getCheckpointHeight() + 1; height <= s.LatestHeight(); height++ {
-		_ = s.AppendEvents(height, buildEvents(height)) // A failure is sticky.
+		require.NoError(t, s.AppendEvents(height, buildEvents(height)))
 	}
 	finalizeBlocks(t, s, damageTestHeight)
 	countFound := func() (count int) {

@@ -150,7 +150,7 @@ func (s *Store) recoverComponents(bodyGraceBlocks uint64) error {
 	if s.bodies, err = bodystore.Open(s.disk, latestHeight, s.getCheckpointHeight(), bodyGraceBlocks); err != nil {
 		return err
 	}
-	s.history, err = history.Open(s.disk)
+	s.history, err = history.Open(s.disk, s.getCheckpointHeight())
 	return err
 }
 

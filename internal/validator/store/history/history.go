@@ -59,8 +59,9 @@ type History struct {
 	probeHeights []uint64
 }
 
-// Open recovers the durable history of d and starts the writer.
-func Open(d *disk.Disk) (*History, error) {
+// Open recovers the durable history of d and starts the writer. The replay starts above
+// checkpointHeight, so lower heights that a damaged database has lost become a gap.
+func Open(d *disk.Disk, checkpointHeight uint64) (*History, error) {
 	retained, durableHeight, err := loadRanges(d)
 	if err != nil {
 		return nil, err
@@ -79,6 +80,11 @@ func Open(d *disk.Disk) (*History, error) {
 	}
 	if h.index, err = keyindex.Open(d, durableHeight); err != nil {
 		return nil, err
+	}
+	if durableHeight < checkpointHeight {
+		if err := h.SkipTo(d.NewBatch(), checkpointHeight); err != nil {
+			return nil, err
+		}
 	}
 	h.probeHeights = listProbeHeights(h.writer.files, retained)
 	go h.runWriter()
