@@ -58,7 +58,7 @@ func NewHTTPClient(network *Network) (*http.Client, error) {
 type connectionSet struct {
 	httpClient *http.Client
 	// transport is nil if the caller owns httpClient.
-	transport *http.Transport
+	transport *protocolSelector
 
 	mutex sync.Mutex
 	open  map[net.Conn]struct{}
@@ -75,13 +75,15 @@ func newConnectionSet(network *Network, settings options) (*connectionSet, error
 		return nil, err
 	}
 	transport := httpClient.Transport.(*http.Transport)
-	set := &connectionSet{httpClient: httpClient, transport: transport, open: make(map[net.Conn]struct{})}
+	set := &connectionSet{httpClient: httpClient, open: make(map[net.Conn]struct{})}
 	if settings.dial != nil {
 		transport.DialContext = settings.dial
 	}
 	transport.DialContext = set.trackDialer(transport.DialContext)
+	set.transport = newProtocolSelector(transport, len(network.Gateways) > 0)
+	httpClient.Transport = set.transport
 	if settings.wrapTransport != nil {
-		httpClient.Transport = settings.wrapTransport(transport)
+		httpClient.Transport = settings.wrapTransport(set.transport)
 	}
 	return set, nil
 }

@@ -56,7 +56,10 @@ type Options struct {
 
 // Run serves until ctx ends, and then returns nil, or until the disk or a listener fails.
 func Run(ctx context.Context, options Options) error {
-	listener, err := net.Listen("tcp", options.ListenAddress)
+	// Both defaults add system calls to every connection. Heartbeats and timeouts already find dead peers.
+	listenConfig := net.ListenConfig{KeepAlive: -1}
+	listenConfig.SetMultipathTCP(false)
+	listener, err := listenConfig.Listen(ctx, "tcp", options.ListenAddress)
 	if err != nil {
 		return err
 	}

@@ -100,7 +100,8 @@ func (s *updateStream) streamUntilExecuted(ctx context.Context, signed []byte) e
 		s.submission = s.ledger.Submitter.Submit(caller.FromContext(ctx).Address, [][]byte{signed})
 		s.sentState = max(s.sentState, stateUnknown)
 	}
-	return s.streamUntil(ctx, true, func() bool { return s.transaction != nil || s.isComplete() })
+	// The result of a submission follows within moments, and so replaces the first heartbeat.
+	return s.streamUntil(ctx, s.submission == nil, func() bool { return s.transaction != nil || s.isComplete() })
 }
 
 // streamUntil sends each new state, and heartbeats in between, until isDone.
