@@ -24,7 +24,9 @@ const (
 
 // ServeMetrics serves /metrics, /healthz, /readyz and /debug/pprof on listener until ctx ends.
 // checkReady returns nil when the process can do its job, and otherwise the reason that it cannot.
-func ServeMetrics(ctx context.Context, listener net.Listener, gatherer prometheus.Gatherer, checkReady func() error) error {
+func ServeMetrics(
+	ctx context.Context, listener net.Listener, gatherer prometheus.Gatherer, checkReady func() error,
+) error {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{}))
 	mux.Handle("GET /healthz", newCheckHandler(func() error { return nil }))

@@ -20,7 +20,9 @@ func NewTraffic(registerer prometheus.Registerer, listenerName string) Traffic {
 		Name: "proofrelay_network_bytes_total",
 		Help: "Bytes received and sent, by listener.",
 	}, []string{"listener", "direction"}))
-	return Traffic{Ingress: counters.WithLabelValues(listenerName, "ingress"), Egress: counters.WithLabelValues(listenerName, "egress")}
+	return Traffic{
+		Ingress: counters.WithLabelValues(listenerName, "ingress"), Egress: counters.WithLabelValues(listenerName, "egress"),
+	}
 }
 
 // WrapConnection counts the bytes of connection.

@@ -19,26 +19,26 @@ type signerAdmission struct {
 
 // admitSigner consults the signing policy until it allows signing. From then on the signing state is
 // known to be current.
-func (n *node) admitSigner(survey catchup.QuorumStatus) (bool, error) {
+func (n *node) admitSigner(quorum catchup.QuorumStatus) (bool, error) {
 	admission := &n.admission
 	if admission.decision.AllowsSigning() {
 		return true, nil
 	}
 	// The announcement is this late so that a data directory that never met a quorum may be discarded.
 	n.monitor.AnnounceSigningState(n.signer.StateID())
-	if !survey.IsKeyRecorded() {
+	if !quorum.IsKeyRecorded() {
 		return false, nil
 	}
-	decision, err := admission.policy.EvaluateObservation(survey.BuildObservation())
+	decision, err := admission.policy.EvaluateObservation(quorum.BuildObservation())
 	if err != nil {
 		return false, err
 	}
-	if decision == signer.DecisionUnusable && survey.Validators.GetPower(n.key.PublicKey()) == 0 {
+	if decision == signer.DecisionUnusable && quorum.Validators.GetPower(n.key.PublicKey()) == 0 {
 		decision = signer.DecisionFenced // No ledger needs a key that has no vote.
 	}
-	if decision != admission.decision || survey.Height != admission.height {
+	if decision != admission.decision || quorum.Height != admission.height {
 		admission.decision = decision
-		admission.height = survey.Height
+		admission.height = quorum.Height
 		admission.decidedAt = time.Now()
 	}
 	n.logSigningDecision()
@@ -61,5 +61,6 @@ func (n *node) logSigningDecision() {
 	if decision == signer.DecisionUnusable {
 		writeLog = n.logger.Error
 	}
-	writeLog("signer: "+string(decision), "next_height", admission.height+1, "fence_height", admission.policy.FenceHeight())
+	writeLog("signer: "+string(decision), "next_height", admission.height+1, "fence_height",
+		admission.policy.FenceHeight())
 }

@@ -21,7 +21,9 @@ func (n *node) buildEngineOptions() consensus.EngineOptions {
 		SentBytes: traffic.Egress, ReceivedBytes: traffic.Ingress,
 	}
 	for _, configured := range n.config.Peers {
-		network.Peers = append(network.Peers, consensus.Endpoint{PublicKey: configured.PublicKey[:], Address: configured.ConsensusAddress})
+		network.Peers = append(network.Peers, consensus.Endpoint{
+			PublicKey: configured.PublicKey[:], Address: configured.ConsensusAddress,
+		})
 	}
 	return n.options.hooks.decorateEngine(n, consensus.EngineOptions{
 		Application:  n.replica,

@@ -83,10 +83,11 @@ func (n *node) updateHealth(progress consensus.Progress, answers peersync.Status
 	// An answer may be newer than progress by a few blocks.
 	isConfirming := func(answer peersync.StatusResponse) bool { return answer.Height <= progress.Height+3 }
 	n.health.addSample(healthSample{
-		time:            time.Now(),
-		height:          progress.Height,
-		validators:      progress.Validators,
-		confirmingPower: progress.Validators.GetPower(n.key.PublicKey()) + answers.SumPower(progress.Validators, isConfirming),
+		time:       time.Now(),
+		height:     progress.Height,
+		validators: progress.Validators,
+		confirmingPower: progress.Validators.GetPower(n.key.PublicKey()) +
+			answers.SumPower(progress.Validators, isConfirming),
 		isBeforeGenesis: n.clock.Now().Before(n.genesis.Schedule.GenesisTime),
 	})
 	n.tip.SetHealthFailure(n.health.findFailure())
@@ -100,7 +101,8 @@ func (n *node) updateHealth(progress consensus.Progress, answers peersync.Status
 		n.health.warnAt = time.Now().Add(firstWarningDelay)
 	case time.Now().After(n.health.warnAt):
 		n.health.warnAt = time.Now().Add(warningInterval)
-		n.logger.Warn("validator is not ready", "reason", failure, "height", progress.Height, "answering_peers", len(answers))
+		n.logger.Warn("validator is not ready", "reason", failure, "height", progress.Height,
+			"answering_peers", len(answers))
 	}
 }
 

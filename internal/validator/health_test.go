@@ -26,8 +26,8 @@ func (n *testNode) getHealth() (readiness, grpcHealth string) {
 		return string(body)
 	}
 	healthURL := "http://" + n.config.APIAddress + "/grpc.health.v1.Health/Check"
-	return readBody(http.Get("http://" + n.config.MetricsAddress + "/readyz")), //nolint:bodyclose // readBody does.
-		readBody(http.Post(healthURL, "application/json", strings.NewReader("{}"))) //nolint:bodyclose // readBody does.
+	return readBody(http.Get("http://" + n.config.MetricsAddress + "/readyz")),
+		readBody(http.Post(healthURL, "application/json", strings.NewReader("{}")))
 }
 
 func (n *testNode) waitForHealth(expectedReadiness, expectedStatus string) {
@@ -79,7 +79,9 @@ func TestGenesisMismatchIsNamed(t *testing.T) {
 	t.Parallel()
 	for _, version := range []protocol.Version{protocol.Version1, protocol.Version2} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
-			c := createCluster(t, clusterOptions{validatorCount: 2, blockInterval: time.Second, genesisVersion: version})
+			c := createCluster(t, clusterOptions{
+				validatorCount: 2, blockInterval: time.Second, genesisVersion: version,
+			})
 			node := c.nodes[0]
 			document, err := genesis.Load(node.config.GenesisFile)
 			require.NoError(t, err)

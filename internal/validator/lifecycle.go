@@ -51,7 +51,7 @@ func (n *node) catchUp(ctx context.Context, syncer *catchup.Syncer) error {
 	n.tip.SetReady(false)
 	return poll.RepeatStep(ctx, catchUpInterval, func() (bool, error) {
 		n.monitor.QueryPeers(ctx, catchUpInterval)
-		if _, err := n.surveyPeers(); err != nil {
+		if _, err := n.evaluateQuorum(); err != nil {
 			return false, err
 		}
 		if err := n.realignChain(ctx); err != nil {
@@ -60,21 +60,22 @@ func (n *node) catchUp(ctx context.Context, syncer *catchup.Syncer) error {
 		if err := syncer.AdvanceChain(ctx, n.monitor.ListResponses()); err != nil {
 			return false, err
 		}
-		survey, err := n.surveyPeers()
-		if err != nil || !survey.IsAtTip() || survey.Height != n.replica.Height() || survey.Height != n.chain.LatestHeight() {
+		quorum, err := n.evaluateQuorum()
+		if err != nil || !quorum.IsAtTip() || quorum.Height != n.replica.Height() ||
+			quorum.Height != n.chain.LatestHeight() {
 			return false, err
 		}
 		n.tip.SetReady(true)
-		if survey.Height == 0 && n.clock.Now().Before(n.genesis.Schedule.GenesisTime) {
+		if quorum.Height == 0 && n.clock.Now().Before(n.genesis.Schedule.GenesisTime) {
 			return false, nil
 		}
-		return n.admitSigner(survey)
+		return n.admitSigner(quorum)
 	})
 }
 
-// surveyPeers evaluates the latest answers. It updates the clock and the keys that the mesh accepts,
+// evaluateQuorum evaluates the latest answers. It updates the clock and the keys that the mesh accepts,
 // and withdraws readiness if the validator is behind or cut off.
-func (n *node) surveyPeers() (catchup.QuorumStatus, error) {
+func (n *node) evaluateQuorum() (catchup.QuorumStatus, error) {
 	progress, err := n.chain.LoadProgress()
 	if err != nil {
 		return catchup.QuorumStatus{}, err
@@ -85,14 +86,15 @@ func (n *node) surveyPeers() (catchup.QuorumStatus, error) {
 	}
 	n.mesh.SetValidators(members)
 	answers := n.monitor.ListResponses()
-	survey := catchup.NewQuorumStatus(n.genesis.HostIdentity().ChainID(), n.key.PublicKey(), n.signer.StateID(), progress, answers)
-	survey.CorrectClock(n.clock)
-	if survey.IsBehind() {
+	quorum := catchup.NewQuorumStatus(n.genesis.HostIdentity().ChainID(), n.key.PublicKey(), n.signer.StateID(),
+		progress, answers)
+	quorum.CorrectClock(n.clock)
+	if quorum.IsBehind() {
 		n.tip.SetReady(false)
 	}
 	n.updateHealth(progress, answers)
 	n.tipEvaluations.Inc()
-	return survey, n.checkKeyIsUnique(progress.Validators)
+	return quorum, n.checkKeyIsUnique(progress.Validators)
 }
 
 // runConsensus runs the engine until it fails or the validator falls behind.
@@ -105,15 +107,15 @@ func (n *node) runConsensus(ctx context.Context) error {
 		height := n.chain.LatestHeight()
 		return poll.RepeatStep(ctx, heartbeatInterval, func() (bool, error) {
 			n.monitor.QueryPeers(ctx, catchUpInterval)
-			survey, err := n.surveyPeers()
-			if err == nil && survey.IsBehind() {
+			quorum, err := n.evaluateQuorum()
+			if err == nil && quorum.IsBehind() {
 				return false, errBehind
 			}
-			if err == nil && survey.IsAtTip() {
+			if err == nil && quorum.IsAtTip() {
 				n.tip.SetReady(true)
 			}
-			if survey.Height > height {
-				height = survey.Height
+			if quorum.Height > height {
+				height = quorum.Height
 				n.recordProgress()
 			}
 			return false, err

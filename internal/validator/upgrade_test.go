@@ -36,7 +36,8 @@ func TestLedgerUpgradesAndThenStopsBeforeAnUnknownVersion(t *testing.T) {
 	activationHeight := node.getHeight() + 10
 	height = c.executeGovernance(c.nodes, &protocol.Governance{
 		NetworkID: c.networkID, Sequence: 1,
-		Action: protocol.ActionUpgrade, Version: protocol.LatestVersion + 1, UpgradeNetworkID: c.networkID, Height: activationHeight,
+		Action: protocol.ActionUpgrade, Version: protocol.LatestVersion + 1, UpgradeNetworkID: c.networkID,
+		Height: activationHeight,
 	})
 	activationHeight = max(activationHeight, height+2)
 	// Those that finalize the last height first may leave the others without its commit.

@@ -52,7 +52,9 @@ type Cache struct {
 
 // New returns an empty cache, and registers its handler of peer.TypeBodyFetch on options.Mesh.
 func New(options Options) *Cache {
-	cache := &Cache{parameters: options.Parameters, store: options.Store, mesh: options.Mesh, verifier: batchverify.New()}
+	cache := &Cache{
+		parameters: options.Parameters, store: options.Store, mesh: options.Mesh, verifier: batchverify.New(),
+	}
 	cache.metrics = newMetrics(options.Registerer, cache.verifier)
 	options.Mesh.HandleRequest(peer.TypeBodyFetch, cache.serveFetch)
 	return cache
@@ -111,11 +113,13 @@ func (c *Cache) MakeDurable(block *ledger.Block) ([]protocol.Hash, error) {
 	var encodedBodies [][]byte
 	for _, relay := range block.Relays {
 		if relay.Body != nil {
-			digests, encodedBodies = append(digests, relay.Body.Reference.Digest), append(encodedBodies, relay.Body.Encoded)
+			digests = append(digests, relay.Body.Reference.Digest)
+			encodedBodies = append(encodedBodies, relay.Body.Encoded)
 		}
 	}
 	for _, bundle := range block.Bundles {
-		digests, encodedBodies = append(digests, bundle.Reference.Digest), append(encodedBodies, bundle.Body)
+		digests = append(digests, bundle.Reference.Digest)
+		encodedBodies = append(encodedBodies, bundle.Body)
 	}
 	for index, digest := range digests {
 		if err := c.store.PutBody(digest, encodedBodies[index]); err != nil {

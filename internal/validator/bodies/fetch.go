@@ -36,7 +36,8 @@ func (r *resolution) fetchBodies(ctx context.Context, missing []*lookup) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelRequests)
 	for len(missing) > 0 {
-		count, byteCount := 0, 0
+		count := 0
+		byteCount := 0
 		for ; count < min(len(missing), maxRequestDigests) && byteCount < responseTargetBytes; count++ {
 			byteCount += missing[count].reference.Size
 		}
@@ -78,7 +79,9 @@ func (t *fetchTask) listSources() []peer.ID {
 	sources := t.mesh.ConnectedPeers()
 	swap := func(left, right int) { sources[left], sources[right] = sources[right], sources[left] }
 	rand.Shuffle(len(sources), swap)
-	if index := slices.IndexFunc(sources, func(id peer.ID) bool { return protocol.PublicKey(id).Address() == t.proposer }); index > 0 {
+	if index := slices.IndexFunc(sources, func(id peer.ID) bool {
+		return protocol.PublicKey(id).Address() == t.proposer
+	}); index > 0 {
 		swap(0, index)
 	}
 	return sources
@@ -120,7 +123,8 @@ func (t *fetchTask) acceptResponse(response []byte) error {
 // serveFetch answers a peer's fetch request from the store.
 func (c *Cache) serveFetch(_ context.Context, _ peer.ID, request []byte) (response []byte, err error) {
 	if len(request)%protocol.HashSize != 0 || len(request) > maxRequestDigests*protocol.HashSize {
-		return nil, fmt.Errorf("request has %d bytes, expected up to %d digests of %d bytes", len(request), maxRequestDigests, protocol.HashSize)
+		return nil, fmt.Errorf("request has %d bytes, expected up to %d digests of %d bytes", len(request),
+			maxRequestDigests, protocol.HashSize)
 	}
 	bodyBytes := 0
 	for digest := range slices.Chunk(request, protocol.HashSize) {

@@ -30,7 +30,9 @@ func (c *Cache) ResolveProposal(
 
 // ResolveFinalized is ResolveProposal for a block that a quorum has committed. It does not verify
 // transaction signatures, because the honest members of that quorum did.
-func (c *Cache) ResolveFinalized(ctx context.Context, items *ledger.BlockItems, proposer protocol.Address) (*ledger.Block, error) {
+func (c *Cache) ResolveFinalized(
+	ctx context.Context, items *ledger.BlockItems, proposer protocol.Address,
+) (*ledger.Block, error) {
 	return (&resolution{Cache: c, proposer: proposer, isFinalized: true}).resolveItems(ctx, items)
 }
 
@@ -154,7 +156,8 @@ func (r *resolution) prepareBody(target *lookup, body []byte, source string) (er
 func (r *resolution) assembleBlock(items *ledger.BlockItems, byItem []*lookup) (*ledger.Block, error) {
 	block := &ledger.Block{Proposer: r.proposer, Relays: make([]*ledger.Relay, len(items.Relays))}
 	err := runAll(len(items.Relays), func(index int) (err error) {
-		if block.Relays[index], err = r.parameters.PrepareEnvelope(items.Relays[index].Envelope, byItem[index].batchBody); err != nil {
+		if block.Relays[index], err = r.parameters.PrepareEnvelope(items.Relays[index].Envelope,
+			byItem[index].batchBody); err != nil {
 			return fmt.Errorf("item %d: %w", index, err)
 		}
 		return nil

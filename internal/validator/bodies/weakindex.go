@@ -37,7 +37,9 @@ func (w *weakIndex[Body]) addVerified(reference protocol.BodyReference, body *Bo
 
 // addIfAbsent returns the indexed body if there is one. Otherwise it calls startVerification and
 // indexes body.
-func (w *weakIndex[Body]) addIfAbsent(reference protocol.BodyReference, body *Body, startVerification func() Verification) (*Body, Verification) {
+func (w *weakIndex[Body]) addIfAbsent(
+	reference protocol.BodyReference, body *Body, startVerification func() Verification,
+) (*Body, Verification) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if existing := w.entries[reference].body.Value(); existing != nil {

@@ -32,7 +32,9 @@ func Open(directory string, logger *slog.Logger, onFailure func(error)) (*Databa
 	return openOnFilesystem(vfs.Default, directory, logger, onFailure)
 }
 
-func openOnFilesystem(filesystem vfs.FS, directory string, logger *slog.Logger, onFailure func(error)) (*Database, error) {
+func openOnFilesystem(
+	filesystem vfs.FS, directory string, logger *slog.Logger, onFailure func(error),
+) (*Database, error) {
 	opened, err := disk.Open(filesystem, directory, logger)
 	if err != nil {
 		return nil, addRepairStep(err, directory)
@@ -71,7 +73,8 @@ func (d *Database) Get(key []byte) ([]byte, error) {
 // addRepairStep is safe advice because the database holds no history and nothing that prevents a double
 // signature.
 func addRepairStep(err error, directory string) error {
-	return fmt.Errorf("%w; if a file is damaged or missing, delete %s and start again: peers restore it", err, directory)
+	return fmt.Errorf("%w; if a file is damaged or missing, delete %s and start again: peers restore it", err,
+		directory)
 }
 
 // Has implements dbm.DB.

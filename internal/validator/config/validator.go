@@ -113,7 +113,8 @@ func (v *Validator) Validate() error {
 		failures = append(failures, fmt.Errorf("history_retention is %s, expected 0 or more", v.HistoryRetention))
 	}
 	if v.MaxTransactionsPerSecond < 0 {
-		failures = append(failures, fmt.Errorf("max_transactions_per_second is %d, expected 0 or more", v.MaxTransactionsPerSecond))
+		failures = append(failures, fmt.Errorf("max_transactions_per_second is %d, expected 0 or more",
+			v.MaxTransactionsPerSecond))
 	}
 	return errors.Join(append(failures, v.validatePeers())...)
 }

@@ -42,13 +42,17 @@ func newProposal(height int64, blockTime time.Time, proposerAddress []byte, item
 	return Proposal{Height: uint64(height), Time: blockTime, Proposer: protocol.Address(proposerAddress), Items: items}
 }
 
-func (a *abciAdapter) PrepareProposal(_ context.Context, request *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+func (a *abciAdapter) PrepareProposal(
+	_ context.Context, request *abci.RequestPrepareProposal,
+) (*abci.ResponsePrepareProposal, error) {
 	proposal := newProposal(request.Height, request.Time, request.ProposerAddress, nil)
 	items, err := a.application.BuildProposal(a.ctx, proposal)
 	return &abci.ResponsePrepareProposal{Txs: items}, err
 }
 
-func (a *abciAdapter) ProcessProposal(_ context.Context, request *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+func (a *abciAdapter) ProcessProposal(
+	_ context.Context, request *abci.RequestProcessProposal,
+) (*abci.ResponseProcessProposal, error) {
 	proposal := newProposal(request.Height, request.Time, request.ProposerAddress, request.Txs)
 	if isValid, err := a.application.CheckProposal(a.ctx, proposal); !isValid || err != nil {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, err
@@ -57,13 +61,16 @@ func (a *abciAdapter) ProcessProposal(_ context.Context, request *abci.RequestPr
 }
 
 // FinalizeBlock relies on the block and its seen commit being stored before the call.
-func (a *abciAdapter) FinalizeBlock(_ context.Context, request *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+func (a *abciAdapter) FinalizeBlock(
+	_ context.Context, request *abci.RequestFinalizeBlock,
+) (*abci.ResponseFinalizeBlock, error) {
 	state, err := a.chain.loadState()
 	if err != nil {
 		return nil, err
 	}
 	blocks := a.chain.blocks.Load()
-	meta, commit := blocks.LoadBlockMeta(request.Height), blocks.LoadSeenCommit(request.Height)
+	meta := blocks.LoadBlockMeta(request.Height)
+	commit := blocks.LoadSeenCommit(request.Height)
 	if meta == nil || commit == nil {
 		return nil, fmt.Errorf("block store has no header or commit at height %d", request.Height)
 	}

@@ -39,7 +39,8 @@ type Decision struct {
 
 // BuildHeader returns the light client header of the block.
 func (d Decision) BuildHeader() (*lightclient.Header, error) {
-	return cometconvert.NewHeader(d.signedHeader.Header, d.signedHeader.Commit, d.Items, convertValidatorSet(d.nextValidators))
+	return cometconvert.NewHeader(d.signedHeader.Header, d.signedHeader.Commit, d.Items,
+		convertValidatorSet(d.nextValidators))
 }
 
 // Outcome is the application's answer to a Decision.

@@ -76,7 +76,8 @@ func TestEveryBlockFieldIsHashedOrChecked(t *testing.T) {
 				alter(scalar)
 				encoded, err := message.Marshal()
 				require.NoError(t, err)
-				if twin, err := decodeBlock(encoded); err == nil && twin.HashesTo(block.Hash()) && !bytes.Equal(encoded, f.encodeBlock(block)) {
+				if twin, err := decodeBlock(encoded); err == nil && twin.HashesTo(block.Hash()) &&
+					!bytes.Equal(encoded, f.encodeBlock(block)) {
 					unhashedPaths[path] = true
 					require.Error(t, checkUnhashedFields(twin, state.ChainID, state.LastValidators), path)
 				}

@@ -76,7 +76,8 @@ func (c *Chain) loadStores() (err error) {
 	}
 	state, err := c.loadState()
 	if err == nil && state.IsEmpty() {
-		state, err = c.genesisState, c.states.Save(c.genesisState)
+		state = c.genesisState
+		err = c.states.Save(c.genesisState)
 	}
 	if err != nil {
 		return err
@@ -95,9 +96,13 @@ func (c *Chain) buildGenesisState() (sm.State, error) {
 	parameters.Block.MaxBytes = types.MaxBlockSizeBytes
 	// Blocks carry no CometBFT evidence, so no old header has to be kept to verify it.
 	parameters.Evidence = types.EvidenceParams{MaxAgeNumBlocks: 1, MaxAgeDuration: time.Nanosecond}
-	document := &types.GenesisDoc{GenesisTime: c.options.GenesisTime.UTC(), ChainID: c.options.ChainID, ConsensusParams: parameters}
+	document := &types.GenesisDoc{
+		GenesisTime: c.options.GenesisTime.UTC(), ChainID: c.options.ChainID, ConsensusParams: parameters,
+	}
 	for _, member := range cometconvert.BuildConsensusValidators(c.options.GenesisValidators).Validators {
-		document.Validators = append(document.Validators, types.GenesisValidator{PubKey: member.PubKey, Power: member.VotingPower})
+		document.Validators = append(document.Validators, types.GenesisValidator{
+			PubKey: member.PubKey, Power: member.VotingPower,
+		})
 	}
 	state, err := sm.MakeGenesisState(document)
 	if err == nil {
@@ -142,11 +147,13 @@ func (c *Chain) EarliestHeight() uint64 { return uint64(c.blocks.Load().Base()) 
 func (c *Chain) ApplyPendingBlock(ctx context.Context, application Application) (err error) {
 	defer recoverError(&err)
 	state, err := c.loadState()
-	blocks, height := c.blocks.Load(), state.LastBlockHeight+1
+	blocks := c.blocks.Load()
+	height := state.LastBlockHeight + 1
 	if err != nil || blocks.Height() < height {
 		return err
 	}
-	_, err = c.newExecutor(ctx, application).ApplyVerifiedBlock(state, blocks.LoadBlockMeta(height).BlockID, blocks.LoadBlock(height))
+	_, err = c.newExecutor(ctx, application).ApplyVerifiedBlock(state, blocks.LoadBlockMeta(height).BlockID,
+		blocks.LoadBlock(height))
 	return err
 }
 

@@ -42,7 +42,8 @@ func (c *Chain) EncodeCommittedBlock(height uint64) (_ []byte, err error) {
 		return nil, err
 	}
 	blocks := c.blocks.Load()
-	commit, block := blocks.LoadSeenCommit(int64(height)), blocks.LoadBlockProto(int64(height))
+	commit := blocks.LoadSeenCommit(int64(height))
+	block := blocks.LoadBlockProto(int64(height))
 	if sets == nil || commit == nil || block == nil {
 		return nil, fmt.Errorf("no block is stored at height %d", height)
 	}
@@ -104,7 +105,8 @@ func (c *Chain) VerifyAnchor(anchor *CommittedBlock, trusted protocol.ValidatorS
 	state.Validators = anchor.validators
 	err := anchor.verifyCommit(state, func(_ sm.State, block *types.Block) error {
 		switch {
-		case !bytes.Equal(anchor.validators.Hash(), trustedValidatorsHash) || !bytes.Equal(block.ValidatorsHash, trustedValidatorsHash):
+		case !bytes.Equal(anchor.validators.Hash(), trustedValidatorsHash) ||
+			!bytes.Equal(block.ValidatorsHash, trustedValidatorsHash):
 			return fmt.Errorf("validators do not have the trusted hash %X", trustedValidatorsHash)
 		case !bytes.Equal(anchor.nextValidators.Hash(), block.NextValidatorsHash):
 			return fmt.Errorf("next validators do not have the hash %X", block.NextValidatorsHash)
@@ -121,7 +123,8 @@ func (c *Chain) VerifyAnchor(anchor *CommittedBlock, trusted protocol.ValidatorS
 
 func (b *CommittedBlock) buildDecision() Decision {
 	return Decision{
-		Proposal:       newProposal(b.block.Height, b.block.Time, b.block.ProposerAddress, b.block.Txs.ToSliceOfBytes()),
+		Proposal: newProposal(b.block.Height, b.block.Time, b.block.ProposerAddress,
+			b.block.Txs.ToSliceOfBytes()),
 		signedHeader:   types.SignedHeader{Header: &b.block.Header, Commit: b.commit},
 		nextValidators: b.nextValidators,
 	}
@@ -167,10 +170,16 @@ func (c *Chain) ResetToAnchor(anchor *CommittedBlock, members protocol.Validator
 	if err != nil {
 		return err
 	}
-	height, state := anchor.block.Height, c.genesisState
-	state.LastBlockHeight, state.LastBlockID, state.LastBlockTime = height, anchor.commit.BlockID, anchor.block.Time
-	state.LastValidators, state.Validators, state.NextValidators = anchor.validators, anchor.nextValidators, scheduled
-	state.LastHeightValidatorsChanged, state.LastHeightConsensusParamsChanged = height+2, height+1
+	height := anchor.block.Height
+	state := c.genesisState
+	state.LastBlockHeight = height
+	state.LastBlockID = anchor.commit.BlockID
+	state.LastBlockTime = anchor.block.Time
+	state.LastValidators = anchor.validators
+	state.Validators = anchor.nextValidators
+	state.NextValidators = scheduled
+	state.LastHeightValidatorsChanged = height + 2
+	state.LastHeightConsensusParamsChanged = height + 1
 	state.LastResultsHash = sm.TxResultsHash(newEmptyResults(len(anchor.block.Txs)))
 	state.AppHash = c.computeAppHash(scheduled)
 

@@ -43,7 +43,8 @@ func (c *conflictCounter) ReportConflictingVotes(first, second *types.Vote) {
 	c.latest[string(first.ValidatorAddress)] = position
 	c.counter.Inc()
 	c.logger.Error("validator signed conflicting votes", "address", first.ValidatorAddress.String(),
-		"height", first.Height, "round", first.Round, "first_vote", formatVote(first), "second_vote", formatVote(second))
+		"height", first.Height, "round", first.Round, "first_vote", formatVote(first), "second_vote",
+		formatVote(second))
 }
 
 func (*conflictCounter) CheckEvidence(evidence types.EvidenceList) error {

@@ -113,10 +113,12 @@ func (e *engine) buildStateMachine(ctx context.Context, state sm.State) {
 	e.pacer.isPresent = e.isPresent
 	e.pacer.estimateProposalTime = e.options.EstimateProposalTime
 	e.pacer.beginHeight(state.LastBlockHeight+1, state.Validators)
-	e.machine = cmtconsensus.NewState(config, state, e.chain.newExecutor(ctx, e), e.chain.blocks.Load(), &mempool.NopMempool{}, e.chain.conflicts)
+	e.machine = cmtconsensus.NewState(config, state, e.chain.newExecutor(ctx, e), e.chain.blocks.Load(),
+		&mempool.NopMempool{}, e.chain.conflicts)
 	e.machine.SetLogger(failureLogger{e.chain.logger, ctx, e.stop})
 	e.machine.SetPrivValidator(voteSigner{e.options.Signer, e})
-	e.config, e.timeouts = config, newTimeoutTicker(e.pacer.getRemainingTime)
+	e.config = config
+	e.timeouts = newTimeoutTicker(e.pacer.getRemainingTime)
 	e.machine.SetTimeoutTicker(e.timeouts)
 }
 

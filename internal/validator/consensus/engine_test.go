@@ -31,14 +31,14 @@ func TestLockSurvivesTheLossOfTheLog(t *testing.T) {
 			t.Parallel()
 			f := startVoter(t, 1)
 			locked := f.buildBlock(1)
-			f.sendVotes(0, cmtproto.PrevoteType, f.sendProposal(0, locked, f.encodeBlock(locked)))
+			f.sendVotes(cmtproto.PrevoteType, f.sendProposal(0, locked, f.encodeBlock(locked)))
 			require.EqualValues(t, locked.Hash(), f.waitForVote(0, cmtproto.PrecommitType))
 			f.cancel()
 			require.ErrorIs(t, <-f.result, context.Canceled)
 			require.NoError(t, damageLog(f.chain.wal.path))
 
 			f.startVoterEngine()
-			f.sendVotes(0, cmtproto.PrecommitType, types.BlockID{})
+			f.sendVotes(cmtproto.PrecommitType, types.BlockID{})
 			other := f.buildBlock(2)
 			require.Eventually(t, func() bool {
 				f.sendProposal(1, other, f.encodeBlock(other))
@@ -60,7 +60,8 @@ func TestLaterQuorumOfPrevotesReleasesTheLock(t *testing.T) {
 	for _, quorumRound := range []int32{0, 2} {
 		for index, key := range keys[:3] {
 			require.True(t, voter.contradictsLock(prevote, lock))
-			vote, err := types.MakeVote(key, "kestrel", int32(index), 1, quorumRound, cmtproto.PrevoteType, types.BlockID{}, time.Now())
+			vote, err := types.MakeVote(key, "kestrel", int32(index), 1, quorumRound, cmtproto.PrevoteType,
+				types.BlockID{}, time.Now())
 			require.NoError(t, err)
 			_, err = voter.engine.machine.Votes.AddVote(vote, "peer", false)
 			require.NoError(t, err)
@@ -76,10 +77,13 @@ func TestFailedWriteToTheLogStopsTheEngine(t *testing.T) {
 	link := filepath.Join(f.chain.options.Directory, "link")
 	require.NoError(t, os.Symlink(filepath.Join(t.TempDir(), "missing", "wal"), link))
 	require.NoError(t, os.Rename(link, f.chain.wal.path))
-	vote, err := types.MakeVote(f.keys[string(f.voter.Address)], f.state.ChainID, 0, 9, 0, cmtproto.PrevoteType, types.BlockID{}, time.Now())
+	vote, err := types.MakeVote(f.keys[string(f.voter.Address)], f.state.ChainID, 0, 9, 0, cmtproto.PrevoteType,
+		types.BlockID{}, time.Now())
 	require.NoError(t, err)
 	require.Eventually(t, func() bool {
-		f.connection.TrySend(p2p.Envelope{ChannelID: cmtconsensus.VoteChannel, Message: &cmtcons.Vote{Vote: vote.ToProto()}})
+		f.connection.TrySend(p2p.Envelope{
+			ChannelID: cmtconsensus.VoteChannel, Message: &cmtcons.Vote{Vote: vote.ToProto()},
+		})
 		return len(f.result) > 0
 	}, time.Minute, 5*time.Millisecond)
 	require.ErrorIs(t, <-f.result, fs.ErrNotExist)
@@ -89,13 +93,13 @@ func TestErrorOfTheApplicationIsNotLoggedAsAConsensusFailure(t *testing.T) {
 	t.Parallel()
 	f := startVoter(t, 1)
 	f.cancel()
-	<-f.result
+	require.ErrorIs(t, <-f.result, context.Canceled)
 	f.finalizeErr = errors.New("body is unavailable")
 	f.startVoterEngine()
 	block := f.buildBlock(1)
 	blockID := f.sendProposal(0, block, f.encodeBlock(block))
 	f.waitForVote(0, cmtproto.PrevoteType)
-	f.sendVotes(0, cmtproto.PrecommitType, blockID)
+	f.sendVotes(cmtproto.PrecommitType, blockID)
 	require.ErrorIs(t, <-f.result, f.finalizeErr)
 	require.False(t, f.hasLogged("CONSENSUS FAILURE"))
 }
@@ -107,7 +111,7 @@ func TestPanicOfTheStateMachineIsReturned(t *testing.T) {
 	invalid.AppHash = nil
 	blockID := f.sendProposal(0, invalid, f.encodeBlock(invalid))
 	f.waitForVote(0, cmtproto.PrevoteType)
-	f.sendVotes(0, cmtproto.PrevoteType, blockID)
+	f.sendVotes(cmtproto.PrevoteType, blockID)
 	require.ErrorContains(t, <-f.result, "prevoted for an invalid block")
 }
 

@@ -45,7 +45,8 @@ func (f *chainFixture) buildNetworkOptions(member *types.Validator) NetworkOptio
 // startEngine runs an engine whose next slot is years away, so that only a proposal makes it vote. The
 // channel receives the result of the run, which cancel or the end of the test ends.
 func (f *chainFixture) startEngine(chain *Chain, options NetworkOptions) (result <-chan error, cancel func()) {
-	localSigner, err := signer.Open(filepath.Join(chain.options.Directory, "signing-state"), options.PrivateKey, chain.options.OnFailure)
+	localSigner, err := signer.Open(filepath.Join(chain.options.Directory, "signing-state"), options.PrivateKey,
+		chain.options.OnFailure)
 	require.NoError(f.t, err)
 	genesisTime := chain.options.GenesisTime
 	results := make(chan error, 1)
@@ -54,7 +55,9 @@ func (f *chainFixture) startEngine(chain *Chain, options NetworkOptions) (result
 		defer close(results)
 		results <- errors.Join(chain.RunEngine(ctx, EngineOptions{
 			Application: f, Signer: localSigner, Network: options, Clock: ledgerclock.New(time.Now),
-			Schedule:             protocol.Schedule{GenesisTime: genesisTime, BlockInterval: time.Since(genesisTime)/4 - time.Hour},
+			Schedule: protocol.Schedule{
+				GenesisTime: genesisTime, BlockInterval: time.Since(genesisTime)/4 - time.Hour,
+			},
 			IsResponsive:         func(ed25519.PublicKey) bool { return true },
 			GetMaxBlockBytes:     func() int { return maxTestBlockBytes },
 			EstimateProposalTime: func() time.Duration { return time.Hour },
@@ -138,7 +141,8 @@ func (f *voterFixture) getProposer(round int32) *types.Validator {
 
 func (f *voterFixture) buildBlock(itemSize uint32) *types.Block {
 	next := f.buildNextBlock(f.chain).block
-	block, err := f.state.MakeBlock(next.Height, types.Txs{make([]byte, itemSize)}, next.LastCommit, nil, next.ProposerAddress)
+	block, err := f.state.MakeBlock(next.Height, types.Txs{make([]byte, itemSize)}, next.LastCommit, nil,
+		next.ProposerAddress)
 	require.NoError(f.t, err)
 	return block
 }
@@ -149,7 +153,9 @@ func (f *voterFixture) sendProposal(round int32, block *types.Block, encoded []b
 	blockID := types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}
 	proposal := types.NewProposal(block.Height, round, -1, blockID).ToProto()
 	require.NoError(f.t, f.keys[string(f.getProposer(round).Address)].SignProposal(block.ChainID, proposal))
-	require.True(f.t, f.connection.Send(p2p.Envelope{ChannelID: cmtconsensus.DataChannel, Message: &cmtcons.Proposal{Proposal: *proposal}}))
+	require.True(f.t, f.connection.Send(p2p.Envelope{
+		ChannelID: cmtconsensus.DataChannel, Message: &cmtcons.Proposal{Proposal: *proposal},
+	}))
 	f.sendParts(round, parts)
 	return blockID
 }
@@ -164,15 +170,18 @@ func (f *voterFixture) sendParts(round int32, parts *types.PartSet) {
 	}
 }
 
-// sendVotes sends a vote of each of the other validators, which are a quorum.
-func (f *voterFixture) sendVotes(round int32, voteType cmtproto.SignedMsgType, blockID types.BlockID) {
+// sendVotes sends a round 0 vote of each of the other validators, which are a quorum.
+func (f *voterFixture) sendVotes(voteType cmtproto.SignedMsgType, blockID types.BlockID) {
 	for index, member := range f.state.Validators.Validators {
 		if !member.PubKey.Equals(f.voter.PubKey) {
 			key := f.keys[string(member.Address)]
-			vote, err := types.MakeVote(key, f.state.ChainID, int32(index), f.state.LastBlockHeight+1, round, voteType, blockID, time.Now())
+			vote, err := types.MakeVote(key, f.state.ChainID, int32(index), f.state.LastBlockHeight+1, 0, voteType,
+				blockID, time.Now())
 			require.NoError(f.t, err)
 			vote.ExtensionSignature = nil
-			require.True(f.t, f.connection.Send(p2p.Envelope{ChannelID: cmtconsensus.VoteChannel, Message: &cmtcons.Vote{Vote: vote.ToProto()}}))
+			require.True(f.t, f.connection.Send(p2p.Envelope{
+				ChannelID: cmtconsensus.VoteChannel, Message: &cmtcons.Vote{Vote: vote.ToProto()},
+			}))
 		}
 	}
 }
@@ -183,7 +192,8 @@ func (f *voterFixture) waitForVote(round int32, voteType cmtproto.SignedMsgType)
 	var latest *cmtproto.Vote
 	require.Eventually(f.t, func() bool {
 		latest = f.chain.FindLatestVote(f.voter.PubKey.Bytes())
-		return latest.GetHeight() > f.state.LastBlockHeight && latest.GetRound() == round && latest.GetType() == voteType
+		return latest.GetHeight() > f.state.LastBlockHeight && latest.GetRound() == round &&
+			latest.GetType() == voteType
 	}, time.Minute, 5*time.Millisecond)
 	return latest.BlockID.Hash
 }

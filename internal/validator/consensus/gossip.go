@@ -64,7 +64,9 @@ func (a *voteAnnouncements) TryBroadcast(envelope p2p.Envelope) {
 func (a *voteAnnouncements) takeDue(current *pacedHeight) (due []*cmtcons.HasVote) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.pending = slices.DeleteFunc(a.pending, func(pending *cmtcons.HasVote) bool { return pending.Height < current.height })
+	a.pending = slices.DeleteFunc(a.pending, func(pending *cmtcons.HasVote) bool {
+		return pending.Height < current.height
+	})
 	if current.isActiveFor(gossipDelay - gossipInterval) {
 		due = a.pending
 		a.pending = nil

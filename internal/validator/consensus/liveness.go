@@ -56,7 +56,8 @@ func (e *engine) scheduleMissedPrevoteTimeouts(ctx context.Context) {
 		round := e.machine.GetRoundState()
 		if round.Step == cstypes.RoundStepPrevote && round.Votes.Prevotes(round.Round).HasTwoThirdsAny() {
 			e.timeouts.ScheduleTimeout(timeout{
-				Duration: e.config.Prevote(round.Round), Height: round.Height, Round: round.Round, Step: cstypes.RoundStepPrevoteWait,
+				Duration: e.config.Prevote(round.Round), Height: round.Height, Round: round.Round,
+				Step: cstypes.RoundStepPrevoteWait,
 			})
 		}
 	}

@@ -106,7 +106,8 @@ func (f *messageFilter) receiveProposal(sender p2p.Peer, proposal *types.Proposa
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.proposal == nil || cmtconsensus.CompareHRS(proposal.Height, proposal.Round, 0, f.proposal.Height, f.proposal.Round, 0) > 0 {
+	if f.proposal == nil || cmtconsensus.CompareHRS(proposal.Height, proposal.Round, 0, f.proposal.Height,
+		f.proposal.Round, 0) > 0 {
 		f.proposal = proposal
 		message := &cmtcons.Proposal{Proposal: *proposal.ToProto()}
 		f.Reactor.Receive(p2p.Envelope{Src: sender, ChannelID: cmtconsensus.DataChannel, Message: message})

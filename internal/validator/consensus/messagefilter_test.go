@@ -48,13 +48,16 @@ func TestValidatorThatIsSentATwinCommitsTheOriginal(t *testing.T) {
 				require.NoError(t, err)
 				require.Equal(t, block.Hash(), twin.Hash())
 				f.sendProposal(0, twin, append(f.encodeBlock(twin), test.suffix...))
-				require.Eventually(t, func() bool { return f.hasLogged("discarded malformed proposal") }, time.Minute, 5*time.Millisecond)
+				require.Eventually(t, func() bool {
+					return f.hasLogged("discarded malformed proposal")
+				}, time.Minute, 5*time.Millisecond)
 
 				parts := types.NewPartSetFromData(f.encodeBlock(block), types.BlockPartSizeBytes)
 				blockID := types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}
-				f.sendVotes(0, cmtproto.PrevoteType, blockID)
-				f.sendVotes(0, cmtproto.PrecommitType, blockID)
-				require.Empty(t, f.waitForVote(0, cmtproto.PrecommitType), "the voter must not hold a block with that hash")
+				f.sendVotes(cmtproto.PrevoteType, blockID)
+				f.sendVotes(cmtproto.PrecommitType, blockID)
+				require.Empty(t, f.waitForVote(0, cmtproto.PrecommitType),
+					"the voter must not hold a block with that hash")
 				require.Eventually(t, func() bool {
 					f.sendParts(0, parts)
 					return f.chain.LatestHeight() == uint64(test.height)

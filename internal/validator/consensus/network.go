@@ -62,11 +62,13 @@ func newNetwork(options NetworkOptions, chain *Chain, reactor p2p.Reactor) *netw
 	config := cmtconfig.DefaultP2PConfig()
 	config.AllowDuplicateIP = true
 	config.MaxNumInboundPeers = maxInboundConnections
-	config.SendRate, config.RecvRate = 1<<30, 1<<30
+	config.SendRate = 1 << 30
+	config.RecvRate = 1 << 30
 	config.MaxPacketMsgPayloadSize = int(types.BlockPartSizeBytes) + 4096
 	config.FlushThrottleTimeout = 2 * time.Millisecond
 	connectionConfig := p2p.MConnConfig(config)
-	connectionConfig.PingInterval, connectionConfig.PongTimeout = pingInterval, pongTimeout
+	connectionConfig.PingInterval = pingInterval
+	connectionConfig.PongTimeout = pongTimeout
 
 	key := p2p.NodeKey{PrivKey: cmted25519.PrivKey(options.PrivateKey)}
 	info := p2p.DefaultNodeInfo{
@@ -75,14 +77,16 @@ func newNetwork(options NetworkOptions, chain *Chain, reactor p2p.Reactor) *netw
 		ListenAddr:      "0.0.0.0:0", // required by the handshake, but never dialed
 		Network:         chain.options.ChainID,
 		Version:         version.TMCoreSemVer,
-		Channels:        []byte{cmtconsensus.StateChannel, cmtconsensus.DataChannel, cmtconsensus.VoteChannel, cmtconsensus.VoteSetBitsChannel},
-		Moniker:         "proofrelay",
+		Channels: []byte{cmtconsensus.StateChannel, cmtconsensus.DataChannel, cmtconsensus.VoteChannel,
+			cmtconsensus.VoteSetBitsChannel},
+		Moniker: "proofrelay",
 	}
 	n := &network{options: options, chain: chain, transport: p2p.NewMultiplexTransport(info, key, connectionConfig)}
 	n.lookupHost = net.DefaultResolver.LookupNetIP
 	p2p.MultiplexTransportMaxIncomingConnections(maxInboundConnections)(n.transport)
 	metrics := p2p.NopMetrics()
-	metrics.PeerSendBytesTotal, metrics.PeerReceiveBytesTotal = byteCounter{options.SentBytes}, byteCounter{options.ReceivedBytes}
+	metrics.PeerSendBytesTotal = byteCounter{options.SentBytes}
+	metrics.PeerReceiveBytesTotal = byteCounter{options.ReceivedBytes}
 	n.peers = p2p.NewSwitch(config, n.transport, p2p.WithMetrics(metrics), p2p.SwitchPeerFilters(n.authorizePeer))
 	n.peers.SetLogger(chain.logger)
 	n.peers.SetNodeInfo(info)
@@ -162,7 +166,8 @@ func (n *network) dialPeer(ctx context.Context, id p2p.ID, hostPort string) erro
 	slices.SortStableFunc(hostAddresses, func(a, b netip.Addr) int { return a.Unmap().BitLen() - b.Unmap().BitLen() })
 	var failures []error
 	for _, hostAddress := range hostAddresses {
-		address, err := p2p.NewNetAddressString(p2p.IDAddressString(id, net.JoinHostPort(hostAddress.Unmap().String(), port)))
+		address, err := p2p.NewNetAddressString(p2p.IDAddressString(id,
+			net.JoinHostPort(hostAddress.Unmap().String(), port)))
 		if err == nil {
 			err = n.peers.DialPeerWithAddress(address)
 		}
@@ -175,7 +180,9 @@ func (n *network) dialPeer(ctx context.Context, id p2p.ID, hostPort string) erro
 }
 
 func (n *network) authorizePeer(_ p2p.IPeerSet, peer p2p.Peer) error {
-	if slices.ContainsFunc(n.options.Peers, func(endpoint Endpoint) bool { return getPeerID(endpoint.PublicKey) == peer.ID() }) {
+	if slices.ContainsFunc(n.options.Peers, func(endpoint Endpoint) bool {
+		return getPeerID(endpoint.PublicKey) == peer.ID()
+	}) {
 		return nil
 	}
 	state, err := n.chain.loadState()

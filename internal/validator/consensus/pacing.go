@@ -86,7 +86,8 @@ func (p *pacer) findExpectedProposer() ed25519.PublicKey {
 func (p *pacer) beginHeight(height int64, validators *types.ValidatorSet) {
 	now := p.clock.Now()
 	// A height that was decided just before its slot has used that slot.
-	if previous := p.current.Load(); previous != nil && previous.slot.After(now) && previous.slot.Sub(now) <= earlyProposalTolerance {
+	if previous := p.current.Load(); previous != nil && previous.slot.After(now) &&
+		previous.slot.Sub(now) <= earlyProposalTolerance {
 		now = previous.slot
 	}
 	p.current.Store(&pacedHeight{

@@ -56,7 +56,8 @@ func (e *engine) pushVote(vote *types.Vote) {
 
 func (e *engine) pushLocalProposal(localAddress []byte) {
 	round := e.machine.GetRoundState()
-	if round.Proposal == nil || round.ProposalBlock == nil || !bytes.Equal(round.ProposalBlock.ProposerAddress, localAddress) {
+	if round.Proposal == nil || round.ProposalBlock == nil ||
+		!bytes.Equal(round.ProposalBlock.ProposerAddress, localAddress) {
 		return
 	}
 	for _, peer := range e.network.peers.Peers().Copy() {

@@ -15,7 +15,8 @@ type stateStore struct {
 
 // Save also stores the validator sets of the next block, so that it can be served once it is stored.
 func (s stateStore) Save(state sm.State) error {
-	if err := saveValidatorSets(s.database, state.LastBlockHeight+1, state.Validators, state.NextValidators); err != nil {
+	if err := saveValidatorSets(s.database, state.LastBlockHeight+1, state.Validators,
+		state.NextValidators); err != nil {
 		return err
 	}
 	return s.Store.Save(state)

@@ -43,7 +43,9 @@ func newTimeoutTicker(policy timeoutPolicy) cmtconsensus.TimeoutTicker {
 
 // newTicker uses its first argument only to infer T.
 func newTicker[T ~timeout](_ func(cmtconsensus.TimeoutTicker) <-chan T, policy timeoutPolicy) *ticker[T] {
-	return &ticker[T]{policy: policy, scheduled: make(chan timeout, 16), expired: make(chan T), stopped: make(chan struct{})}
+	return &ticker[T]{
+		policy: policy, scheduled: make(chan timeout, 16), expired: make(chan T), stopped: make(chan struct{}),
+	}
 }
 
 func (t *ticker[T]) Start() error {
@@ -84,8 +86,11 @@ func (t *ticker[T]) deliverTimeouts() {
 		}
 		select {
 		case next := <-t.scheduled:
-			if cmtconsensus.CompareHRS(next.Height, next.Round, next.Step, latest.Height, latest.Round, latest.Step) > 0 {
-				latest, scheduledAt, isPending = next, time.Now(), true
+			if cmtconsensus.CompareHRS(next.Height, next.Round, next.Step, latest.Height, latest.Round,
+				latest.Step) > 0 {
+				latest = next
+				scheduledAt = time.Now()
+				isPending = true
 			}
 		case expired <- T(latest):
 			isPending = false

@@ -22,18 +22,25 @@ const appHashDomain = "proofrelay/app-hash/v1"
 func convertValidatorSet(set *types.ValidatorSet) protocol.ValidatorSet {
 	var converted protocol.ValidatorSet
 	for _, member := range set.Validators {
-		converted = append(converted, protocol.Validator{PublicKey: protocol.PublicKey(member.PubKey.Bytes()), Power: uint64(member.VotingPower)})
+		converted = append(converted, protocol.Validator{
+			PublicKey: protocol.PublicKey(member.PubKey.Bytes()), Power: uint64(member.VotingPower),
+		})
 	}
-	slices.SortFunc(converted, func(a, b protocol.Validator) int { return bytes.Compare(a.PublicKey[:], b.PublicKey[:]) })
+	slices.SortFunc(converted, func(a, b protocol.Validator) int {
+		return bytes.Compare(a.PublicKey[:], b.PublicKey[:])
+	})
 	return converted
 }
 
 // advanceValidatorSet returns the set that follows previous when the application asks for members,
 // with the proposer priorities that CometBFT will compute, and the changes that lead to it.
-func advanceValidatorSet(previous *types.ValidatorSet, members protocol.ValidatorSet) (*types.ValidatorSet, []*types.Validator, error) {
+func advanceValidatorSet(
+	previous *types.ValidatorSet, members protocol.ValidatorSet,
+) (*types.ValidatorSet, []*types.Validator, error) {
 	var changes []*types.Validator
 	for _, member := range cometconvert.BuildConsensusValidators(members).Validators {
-		if _, existing := previous.GetByAddress(member.Address); existing == nil || existing.VotingPower != member.VotingPower {
+		if _, existing := previous.GetByAddress(member.Address); existing == nil ||
+			existing.VotingPower != member.VotingPower {
 			changes = append(changes, types.NewValidator(member.PubKey, member.VotingPower))
 		}
 	}

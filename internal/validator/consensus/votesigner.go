@@ -69,7 +69,8 @@ func (s voteSigner) prevoteLockedBlock(chainID string, prevote cmtproto.Vote, lo
 // computeVoteTime ignores the proposal for a nil vote, which sets no block time. That proposal may be
 // invalid, with a time so late that encoding the vote would panic.
 func (s voteSigner) computeVoteTime(vote *cmtproto.Vote) time.Time {
-	now, machine := cmttime.Canonical(s.engine.options.Clock.Now()), s.engine.machine
+	now := cmttime.Canonical(s.engine.options.Clock.Now())
+	machine := s.engine.machine
 	block := cmp.Or(machine.LockedBlock, machine.ProposalBlock)
 	if len(vote.BlockID.Hash) > 0 && block != nil && now.Before(block.Time.Add(minBlockTimeStep)) {
 		return block.Time.Add(minBlockTimeStep)

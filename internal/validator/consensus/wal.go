@@ -32,7 +32,9 @@ func (w writeAheadLog) visitMessagesAfter(height int64, visit func(*cmtconsensus
 	}
 	unregisterHangupHandlers()
 	defer log.Group().Head.Close()
-	reader, isFound, err := log.SearchForEndHeight(height, &cmtconsensus.WALSearchOptions{IgnoreDataCorruptionErrors: true})
+	reader, isFound, err := log.SearchForEndHeight(height, &cmtconsensus.WALSearchOptions{
+		IgnoreDataCorruptionErrors: true,
+	})
 	if err != nil || !isFound {
 		return err
 	}
@@ -66,7 +68,8 @@ func (w writeAheadLog) restartAfter(height int64) error {
 	buffered := bufio.NewWriter(file)
 	encoder := cmtconsensus.NewWALEncoder(buffered)
 	marker := &cmtconsensus.TimedWALMessage{Time: time.Now(), Msg: cmtconsensus.EndHeightMessage{Height: height}}
-	err = errors.Join(encoder.Encode(marker), w.visitMessagesAfter(height, encoder.Encode), buffered.Flush(), file.Sync(), file.Close())
+	err = errors.Join(encoder.Encode(marker), w.visitMessagesAfter(height, encoder.Encode), buffered.Flush(),
+		file.Sync(), file.Close())
 	if err != nil {
 		return err
 	}
@@ -87,7 +90,9 @@ func (w writeAheadLog) removeSegments(keptCount int) error {
 	if err != nil {
 		return err
 	}
-	segments := slices.DeleteFunc(entries, func(entry os.DirEntry) bool { return !strings.HasPrefix(entry.Name(), headName+".") })
+	segments := slices.DeleteFunc(entries, func(entry os.DirEntry) bool {
+		return !strings.HasPrefix(entry.Name(), headName+".")
+	})
 	// ReadDir sorts by name, so a stable sort by length gives numeric order.
 	slices.SortStableFunc(segments, func(a, b os.DirEntry) int { return cmp.Compare(len(a.Name()), len(b.Name())) })
 	for _, segment := range segments[:max(len(segments)-keptCount, 0)] {
@@ -109,7 +114,9 @@ type walDirectory struct {
 
 func (d *walDirectory) syncIfChanged() error {
 	entries, err := os.ReadDir(filepath.Dir(d.headPath))
-	if err != nil || slices.EqualFunc(entries, d.syncedEntries, func(a, b os.DirEntry) bool { return a.Name() == b.Name() }) {
+	if err != nil || slices.EqualFunc(entries, d.syncedEntries, func(a, b os.DirEntry) bool {
+		return a.Name() == b.Name()
+	}) {
 		return err
 	}
 	if err = d.syncParent(d.headPath); err == nil {

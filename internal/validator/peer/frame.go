@@ -66,7 +66,8 @@ func newReply(request frame, payload []byte, err error) frame {
 	}
 	if err != nil {
 		text := err.Error()
-		reply.kind, reply.payload = kindError, []byte(text[:min(len(text), maxErrorBytes)])
+		reply.kind = kindError
+		reply.payload = []byte(text[:min(len(text), maxErrorBytes)])
 	}
 	return reply
 }

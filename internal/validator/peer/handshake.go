@@ -40,7 +40,8 @@ type session struct {
 // newCertificate returns a self-signed certificate. Peers read only its public key.
 func newCertificate(privateKey ed25519.PrivateKey) (tls.Certificate, error) {
 	if len(privateKey) != ed25519.PrivateKeySize {
-		return tls.Certificate{}, fmt.Errorf("private key has %d bytes, expected %d", len(privateKey), ed25519.PrivateKeySize)
+		return tls.Certificate{}, fmt.Errorf("private key has %d bytes, expected %d", len(privateKey),
+			ed25519.PrivateKeySize)
 	}
 	template := new(x509.Certificate)
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
@@ -75,7 +76,8 @@ func (m *Mesh) newTLSConfig(protocolNames []string, isAccepted func(ID) bool) *t
 		InsecureSkipVerify: true, //nolint:gosec // See above.
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if !slices.Contains(protocolNames, state.NegotiatedProtocol) {
-				return fmt.Errorf("negotiated protocol is %q, expected one of %q", state.NegotiatedProtocol, protocolNames)
+				return fmt.Errorf("negotiated protocol is %q, expected one of %q", state.NegotiatedProtocol,
+					protocolNames)
 			}
 			remoteID, err := parseRemoteID(state)
 			if err == nil && !isAccepted(remoteID) {

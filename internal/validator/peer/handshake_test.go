@@ -19,7 +19,8 @@ import (
 // dialWithProtocols opens the control connection as release 0.1.0 does, but offers protocolNames.
 func dialWithProtocols(t *testing.T, dialer peer.Config, protocolNames ...string) (*tls.Conn, error) {
 	template := new(x509.Certificate)
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, dialer.PrivateKey.Public(), dialer.PrivateKey)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, dialer.PrivateKey.Public(),
+		dialer.PrivateKey)
 	require.NoError(t, err)
 	conn, err := tls.Dial("tcp", dialer.Peers[0].Address, &tls.Config{
 		Certificates:       []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: dialer.PrivateKey}},
@@ -48,7 +49,9 @@ func TestVersion1HandshakeWorksOnlyUntilActivation(t *testing.T) {
 
 	conn, err := dialWithProtocols(t, dialer, version1Name)
 	require.NoError(t, err)
-	require.Eventually(t, func() bool { return mesh.GetPeerVersion(dialerID) == protocol.Version1 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool {
+		return mesh.GetPeerVersion(dialerID) == protocol.Version1
+	}, time.Minute, time.Millisecond)
 
 	mesh.RequireVersion2()
 	_, _ = io.Copy(io.Discard, conn)
@@ -66,7 +69,9 @@ func TestSecondProcessIsRefusedWhileTheFirstAnswers(t *testing.T) {
 	secondConfig := firstConfig
 	secondConfig.Listener = peertest.NewConfig(t).Listener
 	second, _ := startMesh(t, secondConfig)
-	require.Eventually(t, func() bool { return len(second.ListDuplicateReporters()) == 1 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool {
+		return len(second.ListDuplicateReporters()) == 1
+	}, time.Minute, time.Millisecond)
 	require.Empty(t, second.ConnectedPeers())
 	requireEcho(t, first, observer)
 

@@ -45,17 +45,22 @@ func newCheckpointer(options Options) *checkpointer {
 }
 
 func (c *checkpointer) resetCounts() {
-	c.blockCount, c.operationCount, c.dueFraction = 0, 0, 0.5+rand.Float64()/2
+	c.blockCount = 0
+	c.operationCount = 0
+	c.dueFraction = 0.5 + rand.Float64()/2
 }
 
 // recordBlock requests a checkpoint of result.State if one is due and the writer is idle.
 func (c *checkpointer) recordBlock(result *ledger.Result) {
-	counts, state := result.Counts, result.State
+	counts := result.Counts
+	state := result.State
 	c.blockCount++
-	c.operationCount += blockOperations + counts.Transactions + len(result.Skipped) + counts.CreditedPackets + counts.AcknowledgedPackets + counts.RefundedPackets
+	c.operationCount += blockOperations + counts.Transactions + len(result.Skipped) + counts.CreditedPackets +
+		counts.AcknowledgedPackets + counts.RefundedPackets
 	entryCount := state.AccountCount() + state.ReplayIDCount() + state.Channels().LiveCounts().Packets
 	maxOperationCount := min(max(entryCount, minCheckpointOperations), maxCheckpointOperations)
-	if float64(c.operationCount) < c.dueFraction*float64(maxOperationCount) && float64(c.blockCount) < c.dueFraction*float64(c.maxBlockCount) {
+	if float64(c.operationCount) < c.dueFraction*float64(maxOperationCount) &&
+		float64(c.blockCount) < c.dueFraction*float64(c.maxBlockCount) {
 		return
 	}
 	select {

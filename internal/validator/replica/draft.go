@@ -26,7 +26,9 @@ type draft struct {
 }
 
 func (d *draft) omitConsumed(candidates []*ledger.Bundle) []*ledger.Bundle {
-	return slices.DeleteFunc(candidates, func(bundle *ledger.Bundle) bool { return d.consumed[bundle.Reference.Digest] })
+	return slices.DeleteFunc(candidates, func(bundle *ledger.Bundle) bool {
+		return d.consumed[bundle.Reference.Digest]
+	})
 }
 
 // draftSlot passes a draft from draftProposals to BuildProposal.
@@ -87,7 +89,8 @@ func (r *Replica) extendDraft(parent *ledger.State, isLastStep bool) {
 	r.drafts.mutex.Lock()
 	defer r.drafts.mutex.Unlock()
 	// A version 1 block executes its relay messages first, and those arrive last.
-	if parent.Version() == protocol.Version1 || parent.CheckVersion() != nil || parent.Height() < r.drafts.closedHeight {
+	if parent.Version() == protocol.Version1 || parent.CheckVersion() != nil ||
+		parent.Height() < r.drafts.closedHeight {
 		return
 	}
 	candidates := r.options.Mempool.ListCandidates()

@@ -52,7 +52,8 @@ func (f *draftFixture) newReplica(mesh *peer.Mesh) *Replica {
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { require.NoError(f.t, blockStore.Close()) })
 	created := New(Options{
-		Parameters: f.Parameters, Store: blockStore, Tip: chain.NewTip(), Mesh: mesh, Mempool: f, RelayPool: emptyRelayPool{},
+		Parameters: f.Parameters, Store: blockStore, Tip: chain.NewTip(), Mesh: mesh, Mempool: f,
+		RelayPool:          emptyRelayPool{},
 		Bodies:             bodies.New(bodies.Options{Parameters: f.Parameters, Store: blockStore, Mesh: mesh}),
 		IsExpectedProposer: func(protocol.PublicKey) bool { return true },
 		Logger:             slog.New(slog.DiscardHandler),
@@ -85,7 +86,9 @@ func (f *draftFixture) executeNextOrder() error {
 
 // requireAcceptedProposal also compares the proposal with an execution in one step.
 func (f *draftFixture) requireAcceptedProposal(expectedTransactions, expectedAdoptedBundles int) {
-	proposal := consensus.Proposal{Height: f.Height() + 1, Proposer: protocol.PublicKey(f.proposer.options.Mesh.LocalID()).Address()}
+	proposal := consensus.Proposal{
+		Height: f.Height() + 1, Proposer: protocol.PublicKey(f.proposer.options.Mesh.LocalID()).Address(),
+	}
 	var err error
 	proposal.Items, err = f.proposer.BuildProposal(f.t.Context(), proposal)
 	require.NoError(f.t, err)
@@ -123,7 +126,9 @@ func TestBundleOrdersBeyondOneBlockAreNotFetched(t *testing.T) {
 	f := newDraftFixture(t)
 	bundleCount := f.State().Limits().MaxBundleBytes/protocol.MaxBundleSize + 1
 	references := slices.Repeat([]protocol.BodyReference{{Size: protocol.MaxBundleSize}}, bundleCount)
-	f.proposer.options.Mesh.Broadcast(peer.TypeBundleOrder, bundleOrder{height: f.Height() + 1, references: references}.encode())
+	f.proposer.options.Mesh.Broadcast(peer.TypeBundleOrder, bundleOrder{
+		height: f.Height() + 1, references: references,
+	}.encode())
 	err := f.executeNextOrder()
 	require.Error(t, err)
 	require.NotErrorIs(t, err, bodies.ErrUnavailable)

@@ -37,19 +37,23 @@ func newMetrics(options Options) *metrics {
 		votes:     telemetry.NewStage(options.Registerer, "votes"),
 		commit:    telemetry.NewStage(options.Registerer, "commit"),
 		rejectedProposals: factory.NewCounter(prometheus.CounterOpts{
-			Name: "proofrelay_rejected_proposals_total", Help: "Proposals that were invalid, or whose bodies did not arrive.",
+			Name: "proofrelay_rejected_proposals_total",
+			Help: "Proposals that were invalid, or whose bodies did not arrive.",
 		}),
 		adoptedPreviews: factory.NewCounter(prometheus.CounterOpts{
-			Name: "proofrelay_adopted_previews_total", Help: "Proposals that were executed ahead, from the proposer's preview.",
+			Name: "proofrelay_adopted_previews_total",
+			Help: "Proposals that were executed ahead, from the proposer's preview.",
 		}),
 		adoptedBundles: factory.NewCounter(prometheus.CounterOpts{
-			Name: "proofrelay_adopted_bundles_total", Help: "Bundles of others' proposals that were executed before the slot.",
+			Name: "proofrelay_adopted_bundles_total",
+			Help: "Bundles of others' proposals that were executed before the slot.",
 		}),
 		transactions: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "proofrelay_finalized_transactions_total", Help: "User transactions in finalized blocks.",
 		}, []string{"outcome"}),
 		packets: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "proofrelay_finalized_packets_total", Help: "Packets that finalized blocks sent, credited or settled.",
+			Name: "proofrelay_finalized_packets_total",
+			Help: "Packets that finalized blocks sent, credited or settled.",
 		}, []string{"outcome"}),
 		state: &stateCollector{tip: options.Tip, genesis: options.Genesis, now: options.Now},
 	}
@@ -91,20 +95,26 @@ func (c *stateCollector) Collect(output chan<- prometheus.Metric) {
 	if latest == nil {
 		return
 	}
-	gauges, client := gaugeWriter(output), latest.State.Client()
+	gauges := gaugeWriter(output)
+	client := latest.State.Client()
 	gauges.writeGauge("ready", "1 at the tip of a ledger that advances.", convertBool(c.tip.CheckHealth() == nil), nil)
-	gauges.writeGauge("synced", "1 if the validator answers queries, also on a halted ledger.", convertBool(c.tip.IsReady()), nil)
+	gauges.writeGauge("synced", "1 if the validator answers queries, also on a halted ledger.",
+		convertBool(c.tip.IsReady()), nil)
 	gauges.writeGauge("height", "Latest finalized height.", float64(latest.Height), nil)
-	gauges.writeGauge("block_age_seconds", "Time since the latest height was finalized.", c.getBlockAge(latest).Seconds(), nil)
+	gauges.writeGauge("block_age_seconds", "Time since the latest height was finalized.",
+		c.getBlockAge(latest).Seconds(), nil)
 	gauges.writeGauge("accounts", "Accounts with a nonzero balance.", float64(latest.State.AccountCount()), nil)
-	gauges.writeGauge("light_client_height", "Latest verified counterparty height.", float64(client.LatestHeight()), nil)
+	gauges.writeGauge("light_client_height", "Latest verified counterparty height.", float64(client.LatestHeight()),
+		nil)
 	gauges.writeGauge("light_client_frozen", "1 if the light client is frozen.", convertBool(client.IsFrozen()), nil)
 	voucherPrefix := protocol.FormatVoucherDenom(c.genesis.Counterparty.ID, "")
 	for _, supply := range latest.State.ListSupplies() {
 		if labels := (prometheus.Labels{"denom": supply.Denom}); !strings.HasPrefix(supply.Denom, voucherPrefix) {
-			gauges.writeGauge("escrowed_units", "Escrowed base units of a native denom.", supply.Escrowed.Float64(), labels)
+			gauges.writeGauge("escrowed_units", "Escrowed base units of a native denom.", supply.Escrowed.Float64(),
+				labels)
 		} else {
-			gauges.writeGauge("voucher_supply_units", "Outstanding base units of a voucher denom.", supply.Total.Float64(), labels)
+			gauges.writeGauge("voucher_supply_units", "Outstanding base units of a voucher denom.",
+				supply.Total.Float64(), labels)
 		}
 	}
 	c.collectBacklog(gauges, latest.State)
@@ -114,9 +124,12 @@ func (c *stateCollector) Collect(output chan<- prometheus.Metric) {
 func collectVersions(gauges gaugeWriter, state *ledger.State) {
 	upgrade, _ := state.ScheduledUpgrade()
 	gauges.writeGauge("protocol_version", "Protocol version of the next block.", float64(state.Version()), nil)
-	gauges.writeGauge("supported_protocol_version", "Highest version of this release.", float64(protocol.LatestVersion), nil)
-	gauges.writeGauge("scheduled_protocol_version", "Version of the scheduled upgrade, or 0.", float64(upgrade.Version), nil)
-	gauges.writeGauge("scheduled_upgrade_height", "First height of that version, or 0.", float64(upgrade.ActivationHeight), nil)
+	gauges.writeGauge("supported_protocol_version", "Highest version of this release.",
+		float64(protocol.LatestVersion), nil)
+	gauges.writeGauge("scheduled_protocol_version", "Version of the scheduled upgrade, or 0.",
+		float64(upgrade.Version), nil)
+	gauges.writeGauge("scheduled_upgrade_height", "First height of that version, or 0.",
+		float64(upgrade.ActivationHeight), nil)
 }
 
 // getBlockAge is negative before the genesis time.
@@ -133,7 +146,8 @@ func (c *stateCollector) collectBacklog(gauges gaugeWriter, state *ledger.State)
 	if header != nil {
 		headerAge = header.getAge(c.now())
 	}
-	nearTimeoutHeight := state.Client().LatestHeight() + uint64((headerAge+nearTimeoutWindow)/c.genesis.Counterparty.BlockInterval.Duration)
+	nearTimeoutHeight := state.Client().LatestHeight() +
+		uint64((headerAge+nearTimeoutWindow)/c.genesis.Counterparty.BlockInterval.Duration)
 	oldestHeight := state.Height()
 	var packetCount, nearTimeoutCount float64
 	for batch := range state.Channels().Batches(protocol.BatchID{}) {
@@ -152,15 +166,18 @@ func (c *stateCollector) collectBacklog(gauges gaugeWriter, state *ledger.State)
 		headerLag = min(headerAge, backlogAge)
 	}
 	gauges.writeGauge("backlog_packets", "Outgoing packets that are not settled.", packetCount, nil)
-	gauges.writeGauge("backlog_age_seconds", "Blocks since the oldest unsettled packet, times the block interval.", backlogAge.Seconds(), nil)
-	gauges.writeGauge("packets_near_timeout", "Unsettled packets within a minute of their timeout, or past it.", nearTimeoutCount, nil)
+	gauges.writeGauge("backlog_age_seconds", "Blocks since the oldest unsettled packet, times the block interval.",
+		backlogAge.Seconds(), nil)
+	gauges.writeGauge("packets_near_timeout", "Unsettled packets within a minute of their timeout, or past it.",
+		nearTimeoutCount, nil)
 	gauges.writeGauge("header_lag_seconds", "Time for which unsettled packets have waited for a newer counterparty header.", headerLag.Seconds(), nil)
 }
 
 type gaugeWriter chan<- prometheus.Metric
 
 func (w gaugeWriter) writeGauge(name, help string, value float64, labels prometheus.Labels) {
-	w <- prometheus.MustNewConstMetric(prometheus.NewDesc("proofrelay_"+name, help, nil, labels), prometheus.GaugeValue, value)
+	w <- prometheus.MustNewConstMetric(prometheus.NewDesc("proofrelay_"+name, help, nil, labels),
+		prometheus.GaugeValue, value)
 }
 
 func convertBool(value bool) float64 {

@@ -85,7 +85,8 @@ func (r *Replica) receiveBundleOrder(from peer.ID, payload []byte) {
 		return
 	}
 	prefix := r.prefix.Load()
-	if proposer := protocol.PublicKey(from).Address(); prefix == nil || prefix.parent != tip.State || prefix.proposer != proposer {
+	if proposer := protocol.PublicKey(from).Address(); prefix == nil || prefix.parent != tip.State ||
+		prefix.proposer != proposer {
 		prefix = &prefixExecution{parent: tip.State, proposer: proposer}
 		prefix.lifetime, prefix.cancel = context.WithCancel(context.Background())
 		if replaced := r.prefix.Swap(prefix); replaced != nil {
@@ -176,7 +177,9 @@ func (p *prefixExecution) executeBundles(bundles []*ledger.Bundle, isLast bool) 
 }
 
 // takeExecution returns an execution of the first bundleCount bundles of block, or nil. p may be nil.
-func (p *prefixExecution) takeExecution(parent *ledger.State, block *ledger.Block) (_ *ledger.Execution, bundleCount int) {
+func (p *prefixExecution) takeExecution(
+	parent *ledger.State, block *ledger.Block,
+) (_ *ledger.Execution, bundleCount int) {
 	if p == nil || p.parent != parent || p.proposer != block.Proposer {
 		return nil, 0
 	}

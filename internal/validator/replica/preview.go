@@ -36,7 +36,8 @@ type previewSlot struct {
 
 func (r *Replica) broadcastPreview(planned *ledger.Block) {
 	if len(planned.Relays)+len(planned.Bundles) > 0 {
-		r.options.Mesh.Broadcast(peer.TypeProposalPreview, encodePreview(r.Height()+1, planned.EncodeItems(protocol.Trailer{}, false)))
+		r.options.Mesh.Broadcast(peer.TypeProposalPreview,
+			encodePreview(r.Height()+1, planned.EncodeItems(protocol.Trailer{}, false)))
 	}
 }
 
@@ -53,7 +54,8 @@ func (r *Replica) receivePreview(from peer.ID, payload []byte) {
 	proposal.Proposer = protocol.PublicKey(from).Address()
 	r.previews.mutex.Lock()
 	defer r.previews.mutex.Unlock()
-	if latest := r.previews.latest; latest != nil && latest.proposal.Height == proposal.Height && latest.proposal.Proposer == proposal.Proposer {
+	if latest := r.previews.latest; latest != nil && latest.proposal.Height == proposal.Height &&
+		latest.proposal.Proposer == proposal.Proposer {
 		return
 	}
 	received := &preview{proposal: proposal, parent: tip.State, finished: make(chan struct{})}
@@ -83,10 +85,12 @@ func (r *Replica) executePreview(ctx context.Context, received *preview) (err er
 	defer close(received.finished)
 	ctx, cancel := context.WithTimeout(ctx, proposalFetchTimeout)
 	defer cancel()
-	if resolved, rejection := resolveItems(ctx, received.parent, received.proposal, r.newProposalResolver(received.parent)); rejection == nil {
+	if resolved, rejection := resolveItems(ctx, received.parent, received.proposal,
+		r.newProposalResolver(received.parent)); rejection == nil {
 		waitForSync := r.startBodySync(resolved.block)
 		if result, rejection := r.computeResult(received.parent, resolved.block); rejection == nil {
-			received.block, received.result = resolved.block, result
+			received.block = resolved.block
+			received.result = result
 		}
 		err = waitForSync()
 	}
@@ -100,15 +104,19 @@ func (r *Replica) adoptPreview(proposal consensus.Proposal) *execution {
 	latest := r.previews.latest
 	r.previews.mutex.Unlock()
 	trailerIndex := len(proposal.Items) - 1
-	if latest == nil || latest.parent != r.state || latest.proposal.Proposer != proposal.Proposer || len(latest.proposal.Items) != len(proposal.Items) ||
-		trailerIndex < 0 || !slices.EqualFunc(latest.proposal.Items[:trailerIndex], proposal.Items[:trailerIndex], bytes.Equal) {
+	if latest == nil || latest.parent != r.state || latest.proposal.Proposer != proposal.Proposer ||
+		len(latest.proposal.Items) != len(proposal.Items) ||
+		trailerIndex < 0 || !slices.EqualFunc(latest.proposal.Items[:trailerIndex], proposal.Items[:trailerIndex],
+		bytes.Equal) {
 		return nil
 	}
 	<-latest.finished
 	if latest.result == nil || !bytes.Equal(latest.result.Trailer.Encode(), proposal.Items[trailerIndex]) {
 		return nil
 	}
-	adopted := &execution{items: proposal.Items, block: latest.block, trailer: latest.result.Trailer, result: latest.result}
+	adopted := &execution{
+		items: proposal.Items, block: latest.block, trailer: latest.result.Trailer, result: latest.result,
+	}
 	r.cacheExecution(adopted)
 	r.metrics.adoptedPreviews.Inc()
 	return adopted
@@ -131,7 +139,9 @@ func encodePreview(height uint64, items [][]byte) []byte {
 
 func decodePreview(encoded []byte) (consensus.Proposal, error) {
 	reader := protocol.NewReader(encoded)
-	proposal := consensus.Proposal{Height: reader.ReadUvarint("height"), Items: make([][]byte, reader.ReadCount("items", ledger.MaxBlockItems))}
+	proposal := consensus.Proposal{
+		Height: reader.ReadUvarint("height"), Items: make([][]byte, reader.ReadCount("items", ledger.MaxBlockItems)),
+	}
 	for index := range proposal.Items {
 		proposal.Items[index] = reader.ReadBytes("item", len(encoded))
 	}

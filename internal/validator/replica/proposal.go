@@ -84,7 +84,8 @@ func (r *Replica) CheckProposal(ctx context.Context, proposal consensus.Proposal
 	}
 	if rejection != nil {
 		r.metrics.rejectedProposals.Inc()
-		r.options.Logger.Warn("rejected proposal", "height", proposal.Height, "proposer", fmt.Sprintf("%X", proposal.Proposer[:]), "reason", rejection)
+		r.options.Logger.Warn("rejected proposal", "height", proposal.Height,
+			"proposer", fmt.Sprintf("%X", proposal.Proposer[:]), "reason", rejection)
 		return false, nil
 	}
 	checked.acceptedAt = time.Now()
@@ -122,7 +123,9 @@ func (r *Replica) newProposalResolver(parent *ledger.State) bodyResolver {
 	}
 }
 
-func resolveItems(ctx context.Context, parent *ledger.State, proposal consensus.Proposal, resolveBodies bodyResolver) (*execution, error) {
+func resolveItems(
+	ctx context.Context, parent *ledger.State, proposal consensus.Proposal, resolveBodies bodyResolver,
+) (*execution, error) {
 	items, err := ledger.DecodeItems(proposal.Items)
 	if err == nil {
 		err = parent.Limits().CheckItems(items)

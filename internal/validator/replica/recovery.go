@@ -25,13 +25,15 @@ func (r *Replica) RecoverState(ctx context.Context) error {
 	progressLog := rate.Sometimes{Interval: time.Second}
 	for r.Height() < r.options.Store.LatestHeight() && ctx.Err() == nil {
 		progressLog.Do(func() {
-			r.options.Logger.Info("replaying block log", "height", r.Height(), "last_height", r.options.Store.LatestHeight())
+			r.options.Logger.Info("replaying block log", "height", r.Height(),
+				"last_height", r.options.Store.LatestHeight())
 		})
 		if err := r.replayBlock(ctx, r.Height()+1); err != nil {
 			return fmt.Errorf("replay block %d: %w", r.Height()+1, err)
 		}
 	}
-	r.options.Logger.Info("recovered ledger state", "checkpoint_height", baseHeight, "height", r.Height(), "seconds", time.Since(startedAt).Seconds())
+	r.options.Logger.Info("recovered ledger state", "checkpoint_height", baseHeight, "height", r.Height(),
+		"seconds", time.Since(startedAt).Seconds())
 	return ctx.Err()
 }
 
@@ -95,9 +97,13 @@ func (r *Replica) replayBlock(ctx context.Context, height uint64) error {
 }
 
 // InstallSnapshot replaces the log and the state with a state that is verified against header.
-func (r *Replica) InstallSnapshot(state *ledger.State, header *lightclient.Header, changes []store.ValidatorSetChange) error {
+func (r *Replica) InstallSnapshot(
+	state *ledger.State, header *lightclient.Header, changes []store.ValidatorSetChange,
+) error {
 	logged := &store.Block{Height: header.Height(), Time: header.CommitTime(), SignedHeader: header.Encode()}
-	err := r.checkpoints.replaceCheckpoints(func() error { return r.options.Store.ImportSnapshot(logged, changes, state.WriteSnapshot) })
+	err := r.checkpoints.replaceCheckpoints(func() error {
+		return r.options.Store.ImportSnapshot(logged, changes, state.WriteSnapshot)
+	})
 	if err == nil {
 		r.publishState(logged, state)
 	}

@@ -175,7 +175,8 @@ func (r *Replica) commitBlock(decision consensus.Decision, executed *execution) 
 	if err := r.options.Store.AppendBlock(logged); err != nil {
 		return err
 	}
-	r.options.Logger.Debug("published block", "height", decision.Height, "relays", len(executed.block.Relays), "counts", executed.result.Counts)
+	r.options.Logger.Debug("published block", "height", decision.Height, "relays", len(executed.block.Relays),
+		"counts", executed.result.Counts)
 	return r.publishBlock(logged, executed)
 }
 
@@ -201,7 +202,9 @@ func (r *Replica) publishState(logged *store.Block, state *ledger.State) {
 		obsolete.cancel()
 	}
 	r.metrics.state.latestCommit.Store(observeCommit(logged.Time))
-	r.options.Tip.Publish(&chain.Block{Height: logged.Height, Time: logged.Time, SignedHeader: logged.SignedHeader, State: state})
+	r.options.Tip.Publish(&chain.Block{
+		Height: logged.Height, Time: logged.Time, SignedHeader: logged.SignedHeader, State: state,
+	})
 }
 
 // computeRetainHeight keeps the consensus blocks that a peer needs for block sync, from its own

@@ -36,7 +36,9 @@ func (d *peerStatesDocument) Validate() error {
 
 // OpenPeerStateRegistry loads the records at path, if it exists. onFailure receives write errors.
 func OpenPeerStateRegistry(path string, onFailure func(error)) (*PeerStateRegistry, error) {
-	registry := &PeerStateRegistry{path: path, onFailure: onFailure, document: peerStatesDocument{peerStatesVersion, map[string]protocol.Hash{}}}
+	registry := &PeerStateRegistry{
+		path: path, onFailure: onFailure, document: peerStatesDocument{peerStatesVersion, map[string]protocol.Hash{}},
+	}
 	if err := tomlfile.Load(path, &registry.document); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w; if the file is damaged, delete %s and start again", err, path)
 	}
@@ -45,7 +47,9 @@ func OpenPeerStateRegistry(path string, onFailure func(error)) (*PeerStateRegist
 
 // RecordFirstStateID returns the first ID that publicKey has announced, once that is durable. A zero
 // announcedID announces nothing, and a zero result means that nothing is recorded.
-func (r *PeerStateRegistry) RecordFirstStateID(publicKey protocol.PublicKey, announcedID protocol.Hash) (protocol.Hash, error) {
+func (r *PeerStateRegistry) RecordFirstStateID(
+	publicKey protocol.PublicKey, announcedID protocol.Hash,
+) (protocol.Hash, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	key := publicKey.String()

@@ -58,7 +58,8 @@ func getEndPosition(height int64) Position { return Position{height, math.MaxInt
 
 // IsAfter reports whether p is strictly later than other.
 func (p Position) IsAfter(other Position) bool {
-	return cmp.Or(cmp.Compare(p.Height, other.Height), cmp.Compare(p.Round, other.Round), cmp.Compare(p.Step, other.Step)) > 0
+	return cmp.Or(cmp.Compare(p.Height, other.Height), cmp.Compare(p.Round, other.Round),
+		cmp.Compare(p.Step, other.Step)) > 0
 }
 
 // Signer is a types.PrivValidator with a durable signing state. It is not safe for concurrent use.
@@ -98,7 +99,8 @@ func (s *Signer) GetPubKey() (crypto.PubKey, error) { return s.privateKey.PubKey
 
 // SignVote implements types.PrivValidator.
 func (s *Signer) SignVote(chainID string, vote *cmtproto.Vote) error {
-	position, signed := GetVotePosition(vote), *vote
+	position := GetVotePosition(vote)
+	signed := *vote
 	if previous := s.LatestVote(); previous != nil && position == s.Position() {
 		signed.Timestamp = previous.Timestamp
 	}
@@ -115,7 +117,8 @@ func (s *Signer) SignVote(chainID string, vote *cmtproto.Vote) error {
 
 // SignProposal implements types.PrivValidator.
 func (s *Signer) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
-	position, signed := Position{proposal.Height, proposal.Round, StepProposal}, *proposal
+	position := Position{proposal.Height, proposal.Round, StepProposal}
+	signed := *proposal
 	var previous cmtproto.Proposal
 	if position == s.Position() && previous.Unmarshal(s.file.latest.message) == nil {
 		signed.Timestamp = previous.Timestamp

@@ -120,7 +120,8 @@ func (f *stateFile) loadLatestRecord() error {
 
 func (f *stateFile) writeRecord(next record) error {
 	slot := make([]byte, slotBytes)
-	messageStart, err := binary.Encode(slot, binary.BigEndian, slotHeader{formatVersion, f.id, next.position, uint16(len(next.message))})
+	messageStart, err := binary.Encode(slot, binary.BigEndian,
+		slotHeader{formatVersion, f.id, next.position, uint16(len(next.message))})
 	if err != nil {
 		return err
 	}
@@ -135,6 +136,7 @@ func (f *stateFile) writeRecord(next record) error {
 	if err := f.handle.Sync(); err != nil {
 		return err
 	}
-	f.latest, f.nextIndex = next, (f.nextIndex+1)%slotCount
+	f.latest = next
+	f.nextIndex = (f.nextIndex + 1) % slotCount
 	return nil
 }
