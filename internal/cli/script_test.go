@@ -37,6 +37,7 @@ func TestScripts(t *testing.T) {
 			"capture":      captureOutput,
 			"expand-file":  expandFile,
 			"wait-success": waitUntilSuccess,
+			"kill-process": killDevnetProcess,
 		},
 	})
 }
@@ -99,4 +100,11 @@ func waitUntilSuccess(script *testscript.TestScript, _ bool, arguments []string)
 		}
 		time.Sleep(retryInterval)
 	}
+}
+
+// killDevnetProcess implements "kill-process NAME" for a process of ./devnet.
+func killDevnetProcess(script *testscript.TestScript, _ bool, arguments []string) {
+	network, err := devnet.Open(script.MkAbs("devnet"))
+	script.Check(err)
+	script.Check(network.FindProcess(arguments[0]).Kill())
 }

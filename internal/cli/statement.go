@@ -41,7 +41,7 @@ type statementRow struct {
 
 func newStatementRow(row client.StatementRow) statementRow {
 	result := statementRow{
-		Time: row.Time.UTC(), Height: row.Height, Kind: string(row.Kind), Denom: row.Denom, Change: row.Change.String(),
+		Time: row.Time.UTC(), Height: row.Height, Kind: row.Kind, Denom: row.Denom, Change: row.Change.String(),
 		Counterparty: row.Counterparty, Memo: row.Memo,
 	}
 	if !row.TransactionID.IsZero() {

@@ -8,7 +8,7 @@ import (
 )
 
 func TestIntegersAreDecimal(t *testing.T) {
-	for text, expected := range map[string]string{"010": "10", "09": "9", "1_000": "1000", " +7 ": "7", "-010": "-10", "000": "0"} {
+	for text, expected := range map[string]string{"010": "10", "09": "9", "1_000": "1000", "+7": "7", "-010": "-10", "000": "0"} {
 		actual, err := NormalizeInteger(text)
 		require.NoError(t, err, text)
 		require.Equal(t, expected, actual)

@@ -53,9 +53,10 @@ func unpackNetwork(t *testing.T) *oldNetwork {
 	n := &oldNetwork{t: t, workDirectory: t.TempDir()}
 	output, err := exec.Command("tar", "-xmzf", "testdata/version1.tar.gz", "-C", n.workDirectory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
+	n.assignFreePorts()
 	n.Devnet, err = devnet.Open(filepath.Join(n.workDirectory, "devnet"))
 	require.NoError(t, err)
-	n.assignFreePorts()
+	n.ExitWithParent = true
 	n.buildFlags = n.getClockBuildFlags()
 	if n.Executable = os.Getenv(devnettest.ExecutableVariable); n.Executable == "" || n.buildFlags != nil {
 		n.Executable = devnettest.BuildCommand(t, "proofrelay", n.buildFlags...)

@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"regexp"
@@ -30,7 +31,9 @@ func TestOperatorsUpgradeWithTransfersInFlight(t *testing.T) {
 	for _, validator := range n.ListProcesses(devnet.RoleValidator) {
 		require.NoError(t, validator.Start())
 	}
-	require.NoError(t, n.WaitUntilReady(t.Context()))
+	ctx, cancel := context.WithTimeout(t.Context(), commandTimeout)
+	defer cancel()
+	require.NoError(t, n.WaitUntilReady(ctx))
 	require.Contains(t, n.runCommand("status"), "The upgrade to protocol version 2 is due")
 	n.requireVersionCount(1, 2)
 
@@ -106,10 +109,11 @@ func (n *oldNetwork) requireCompleteUpgrade() {
 	require.Equal(t, "1111 kestrel/uusd", n.runCommand("balance "+carol))
 	require.Equal(t, "11 osprey/uosp", n.runCommand("balance "+n.getAddress("carol.key", "kestrel")))
 	require.Equal(t, "999999999998871 uusd", n.runCommand("balance "+n.getAddress("devnet/keys/alice.key", "kestrel")+" uusd"))
+	// The escrow also backs the delivery share of 1 that each credit paid to the relayer.
 	supplies := n.runCommand("status --json")
-	require.Contains(t, supplies, `{"denom":"uusd","total":"2000000000000000","escrowed":"1111","held_fees":"0"}`)
-	require.Contains(t, supplies, `{"denom":"uosp","total":"2000000000000000","escrowed":"11","held_fees":"0"}`)
-	require.Contains(t, supplies, `{"denom":"kestrel/uusd","total":"1111",`)
+	require.Contains(t, supplies, `{"denom":"uusd","total":"2000000000000000","escrowed":"1115","held_fees":"0"}`)
+	require.Contains(t, supplies, `{"denom":"uosp","total":"2000000000000000","escrowed":"13","held_fees":"0"}`)
+	require.Contains(t, supplies, `{"denom":"kestrel/uusd","total":"1115",`)
 
 	// The open channel continues its sequence, and the closed one stays closed.
 	transfer := "transfer " + carol + " 10000000 uusd --key devnet/keys/alice.key --wait --json --channel "
