@@ -58,8 +58,10 @@ type crashTest struct {
 	killCount        int
 }
 
-func TestRandomKillsLoseAndRepeatNoPayment(t *testing.T) {
-	c := startCrashTest(t)
+func TestRandomKillsLoseAndRepeatNoPayment(t *testing.T) { runOnEachDatabase(t, testRandomKills) }
+
+func testRandomKills(t *testing.T, databasePath string) {
+	c := startCrashTest(t, databasePath)
 	relayer := c.ListProcesses(devnet.RoleRelayer)[0]
 	require.NoError(t, relayer.Kill())
 
@@ -95,13 +97,13 @@ func TestRandomKillsLoseAndRepeatNoPayment(t *testing.T) {
 		len(c.deposits[c.Kestrel])+len(c.deposits[c.Osprey]), len(contents.Closed), refundCount, countFailures(contents.Closed, client.StateNotIncluded))
 }
 
-func startCrashTest(t *testing.T) *crashTest {
+func startCrashTest(t *testing.T, databasePath string) *crashTest {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	t.Cleanup(cancel)
 	directory, key := t.TempDir(), protocol.GeneratePrivateKey()
 	c := &crashTest{
 		Network: devnettest.Start(t), t: t, ctx: ctx, hotWallet: key.Address(),
-		keyPath: filepath.Join(directory, "hot.key"), databasePath: filepath.Join(directory, "exchange.db"),
+		keyPath: filepath.Join(directory, "hot.key"), databasePath: databasePath,
 		expectedPayments: map[string][]protocol.Amount{}, expectedCredits: map[string]protocol.Amount{},
 		deposits: map[*client.Ledger][]client.Reference{},
 	}
@@ -148,7 +150,7 @@ func (c *crashTest) killUntil(condition func(report) bool) report {
 		c.runAndKill()
 		db, err := openDatabase(c.databasePath)
 		require.NoError(c.t, err)
-		contents, err := db.buildReport()
+		contents, err := buildReport(db)
 		require.NoError(c.t, err)
 		require.NoError(c.t, db.Close())
 		if condition(contents) {
@@ -227,7 +229,7 @@ func (c *crashTest) collectPayments() map[string][]protocol.Amount {
 	c.waitForBlocks(c.Kestrel, withdrawalValidity)
 	var lastHeight uint64
 	for isSettled := false; !isSettled; lastHeight = c.waitForBlocks(c.Osprey, 0) {
-		entry, err := c.Kestrel.GetStateEntry(c.ctx, protocol.BuildSendStateKey(0))
+		entry, err := c.Kestrel.GetStateEntry(c.ctx, protocol.BuildSendStateKey(protocol.BuildStreamID(0, false)))
 		require.NoError(c.t, err)
 		sendState, err := protocol.DecodeSendState(entry.Value)
 		require.NoError(c.t, err)

@@ -1,26 +1,43 @@
 package main
 
 import (
-	"crypto/rand"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"time"
-
-	bolt "go.etcd.io/bbolt"
+	"strings"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// table is a bucket of JSON values of type V. Its name includes the version of that format.
+// database runs updates one at a time, and makes each durable before it returns. Only one process can have it
+// open, so only one pays.
+type database interface {
+	runRead(read func(transaction) error) error
+	runUpdate(update func(transaction) error) error
+	Close() error
+}
+
+type transaction interface {
+	// getEntry returns nil if key is absent.
+	getEntry(tableName, key string) ([]byte, error)
+	putEntry(tableName, key string, value []byte) error
+	deleteEntry(tableName, key string) error
+	scanEntries(tableName string, visit func(key, value []byte) error) error
+}
+
+// openDatabase opens a PostgreSQL URL or a file.
+func openDatabase(location string) (database, error) {
+	if strings.HasPrefix(location, "postgres://") || strings.HasPrefix(location, "postgresql://") {
+		return openPostgresDatabase(location)
+	}
+	return openBoltDatabase(location)
+}
+
+// table maps keys to JSON values of type V. Its name includes the version of that format.
 type table[V any] string
 
 const (
-	// cursors has the single key depositCursorKey.
+	// cursors has the keys depositCursorKey and startCursorKey.
 	cursors table[client.Cursor] = "v1/cursors"
 	// credits holds the sum of the deposits for each "DENOM MEMO". The memo names the customer.
 	credits           table[protocol.Amount] = "v1/credits"
@@ -28,31 +45,36 @@ const (
 	closedWithdrawals table[*withdrawal]     = "v1/closed_withdrawals"
 
 	depositCursorKey = "deposits"
+	// startCursorKey is set if the database began on a network that had already pruned its first blocks.
+	startCursorKey = "start"
 )
 
+var tableNames = []string{string(cursors), string(credits), string(openWithdrawals), string(closedWithdrawals)}
+
 // getValue returns the zero value if key is absent.
-func (t table[V]) getValue(tx *bolt.Tx, key string) (value V, err error) {
-	if encoded := tx.Bucket([]byte(t)).Get([]byte(key)); encoded != nil {
+func (t table[V]) getValue(tx transaction, key string) (value V, err error) {
+	encoded, err := tx.getEntry(string(t), key)
+	if err == nil && encoded != nil {
 		err = json.Unmarshal(encoded, &value)
 	}
 	return value, err
 }
 
-func (t table[V]) putValue(tx *bolt.Tx, key string, value V) error {
+func (t table[V]) putValue(tx transaction, key string, value V) error {
 	encoded, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	return tx.Bucket([]byte(t)).Put([]byte(key), encoded)
+	return tx.putEntry(string(t), key, encoded)
 }
 
-func (t table[V]) deleteValue(tx *bolt.Tx, key string) error {
-	return tx.Bucket([]byte(t)).Delete([]byte(key))
+func (t table[V]) deleteValue(tx transaction, key string) error {
+	return tx.deleteEntry(string(t), key)
 }
 
 // loadValues adds every entry to values.
-func (t table[V]) loadValues(tx *bolt.Tx, values map[string]V) error {
-	return tx.Bucket([]byte(t)).ForEach(func(key, encoded []byte) error {
+func (t table[V]) loadValues(tx transaction, values map[string]V) error {
+	return tx.scanEntries(string(t), func(key, encoded []byte) error {
 		var value V
 		err := json.Unmarshal(encoded, &value)
 		values[string(key)] = value
@@ -60,62 +82,24 @@ func (t table[V]) loadValues(tx *bolt.Tx, values map[string]V) error {
 	})
 }
 
-// database syncs each Update to disk, and locks its file so that only one process pays.
-type database struct{ *bolt.DB }
-
-// createDatabaseFile creates an empty database unless path exists. bbolt alone would leave a damaged
-// file if its first write is interrupted.
-func createDatabaseFile(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	temporaryPath := path + "." + rand.Text() + ".tmp"
-	defer os.Remove(temporaryPath)
-	db, err := bolt.Open(temporaryPath, 0o600, nil)
-	if err != nil {
-		return err
-	}
-	defer db.Close()
-	// Unlike a rename, a link cannot replace the database of another process.
-	return os.Link(temporaryPath, path)
-}
-
-func openDatabase(path string) (database, error) {
-	// bbolt does not sync the directory. A power loss could then remove the file, and every withdrawal
-	// would be paid again.
-	directory, err := os.Open(filepath.Dir(path))
-	if err == nil {
-		err = errors.Join(createDatabaseFile(path), directory.Sync(), directory.Close())
-	}
-	if err != nil {
-		return database{}, fmt.Errorf("create database %s: %w", path, err)
-	}
-	db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second})
-	if err != nil {
-		return database{}, fmt.Errorf("open and lock database %s: %w", path, err)
-	}
-	return database{db}, db.Update(func(tx *bolt.Tx) error {
-		for _, name := range []string{string(cursors), string(credits), string(openWithdrawals), string(closedWithdrawals)} {
-			if _, err := tx.CreateBucketIfNotExists([]byte(name)); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
 type report struct {
+	// Start is set if deposits before it were never seen.
+	Start   client.Cursor              `json:"start,omitzero"`
 	Cursor  client.Cursor              `json:"cursor"`
 	Credits map[string]protocol.Amount `json:"credits"`
 	Open    map[string]*withdrawal     `json:"open_withdrawals"`
 	Closed  map[string]*withdrawal     `json:"closed_withdrawals"`
 }
 
-func (db database) buildReport() (report, error) {
+func buildReport(db database) (report, error) {
 	r := report{Credits: map[string]protocol.Amount{}, Open: map[string]*withdrawal{}, Closed: map[string]*withdrawal{}}
-	err := db.View(func(tx *bolt.Tx) (err error) {
-		r.Cursor, err = cursors.getValue(tx, depositCursorKey)
-		return errors.Join(err, credits.loadValues(tx, r.Credits), openWithdrawals.loadValues(tx, r.Open), closedWithdrawals.loadValues(tx, r.Closed))
+	err := db.runRead(func(tx transaction) (err error) {
+		positions := make(map[string]client.Cursor)
+		err = errors.Join(cursors.loadValues(tx, positions), credits.loadValues(tx, r.Credits),
+			openWithdrawals.loadValues(tx, r.Open), closedWithdrawals.loadValues(tx, r.Closed))
+		r.Start = positions[startCursorKey]
+		r.Cursor = positions[depositCursorKey]
+		return err
 	})
 	return r, err
 }

@@ -4,7 +4,8 @@
 // It keeps two rules. A deposit and its cursor are stored in one database transaction. A signed
 // withdrawal is stored before it is submitted, and replaced only after it has provably failed.
 //
-// Standard input carries approved withdrawals as JSON objects. A repeated id is ignored.
+// Standard input carries approved withdrawals as JSON objects. A repeated request is ignored, and a known id
+// with another payment is an error.
 //
 //	{"id": "17", "receiver": "osprey1...", "denom": "uusd", "amount": "1000"}
 package main
@@ -36,7 +37,7 @@ func main() {
 	flag.StringVar(&o.networkPath, "network", "network.toml", "the network `file`")
 	flag.StringVar(&o.ledgerID, "ledger", "kestrel", "the `ID` of the ledger that holds the hot wallet")
 	flag.StringVar(&o.keyPath, "key", "hot.key", "the hot wallet's key `file`; its passphrase is $PROOFRELAY_PASSPHRASE")
-	flag.StringVar(&o.databasePath, "database", "exchange.db", "the database `file`")
+	flag.StringVar(&o.databasePath, "database", "exchange.db", "the database: a file or a postgres:// `URL`")
 	flag.DurationVar(&o.validity, "validity", client.DefaultValidity, "how long a block can include a withdrawal")
 	flag.DurationVar(&o.timeout, "timeout", client.DefaultTimeout, "when an uncredited withdrawal becomes refundable")
 	flag.BoolVar(&o.printsReport, "report", false, "print the database as JSON and exit")
@@ -58,7 +59,7 @@ func runExchange(ctx context.Context, o options) error {
 	}
 	defer db.Close()
 	if o.printsReport {
-		contents, err := db.buildReport()
+		contents, err := buildReport(db)
 		if err != nil {
 			return err
 		}

@@ -1,13 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-
-	bolt "go.etcd.io/bbolt"
 
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -23,7 +22,13 @@ type withdrawalRequest struct {
 	Amount   protocol.Amount `json:"amount"`
 }
 
-// acceptRequests stores the requests in input until it or ctx ends.
+var errReusedID = errors.New("withdrawal ID is reused")
+
+func (r withdrawalRequest) describePayment() string {
+	return fmt.Sprintf("%s %q to %q", r.Amount, r.Denom, r.Receiver)
+}
+
+// acceptRequests stores the requests in input until it or ctx ends, or one is invalid.
 func acceptRequests(ctx context.Context, db database, input io.Reader) error {
 	queue := make(chan withdrawalRequest, requestQueueLength)
 	var decodeErr error
@@ -43,7 +48,16 @@ func acceptRequests(ctx context.Context, db database, input io.Reader) error {
 			for range len(queue) {
 				requests = append(requests, <-queue)
 			}
-			if err := db.Update(func(tx *bolt.Tx) error { return storeNewRequests(tx, requests) }); err != nil {
+			var conflict error
+			err := db.runUpdate(func(tx transaction) error {
+				err := storeNewRequests(tx, requests)
+				if errors.Is(err, errReusedID) {
+					conflict = err
+					return nil // The requests before it are committed.
+				}
+				return err
+			})
+			if err := cmp.Or(err, conflict); err != nil {
 				return err
 			}
 		}
@@ -67,7 +81,7 @@ func decodeRequests(input io.Reader, queue chan<- withdrawalRequest) error {
 	}
 }
 
-func storeNewRequests(tx *bolt.Tx, requests []withdrawalRequest) error {
+func storeNewRequests(tx transaction, requests []withdrawalRequest) error {
 	for _, request := range requests {
 		known, err := openWithdrawals.getValue(tx, request.ID)
 		if known == nil && err == nil {
@@ -78,6 +92,9 @@ func storeNewRequests(tx *bolt.Tx, requests []withdrawalRequest) error {
 		}
 		if err != nil {
 			return err
+		}
+		if known != nil && known.withdrawalRequest != request {
+			return fmt.Errorf("%w: id %q asks for %s, but is stored as %s", errReusedID, request.ID, request.describePayment(), known.describePayment())
 		}
 	}
 	return nil

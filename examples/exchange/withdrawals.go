@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	bolt "go.etcd.io/bbolt"
-
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -36,20 +34,23 @@ type withdrawal struct {
 }
 
 // applyStatus discards Transaction only on proof that it never pays. A rejection, a timeout of a
-// request and client.StateUnknown are no such proof.
+// request, client.StateUnknown and client.StateUndetermined are no such proof.
 func (w *withdrawal) applyStatus(status *client.Status, hasExpired bool) {
 	switch status.State {
 	case client.StateSaved:
 		w.IsSaved = true
 	case client.StateCredited, client.StateAcknowledged:
-		w.IsSaved, w.Outcome = true, outcomePaid
+		w.IsSaved = true
+		w.Outcome = outcomePaid
 	case client.StateNotIncluded, client.StateRefunded:
 		if w.FailureCounts == nil {
 			w.FailureCounts = make(map[client.State]int)
 		}
 		w.FailureCounts[status.State]++
-		w.Transaction, w.IsSaved = nil, false
+		w.Transaction = nil
+		w.IsSaved = false
 	default:
+		w.IsSaved = w.IsSaved || status.State == client.StateUndetermined
 		if status.HistoryIncomplete && hasExpired {
 			w.Outcome = outcomeUnknown
 			slog.Error("withdrawal is older than the retained history", "id", w.ID, "transaction_id", status.ID)
@@ -80,7 +81,7 @@ func (p *payer) payWithdrawals(ctx context.Context) error {
 // runRound starts from the database alone, so the first round after a crash is like any other.
 func (p *payer) runRound(ctx context.Context) error {
 	open := make(map[string]*withdrawal)
-	if err := p.db.View(func(tx *bolt.Tx) error { return openWithdrawals.loadValues(tx, open) }); err != nil || len(open) == 0 {
+	if err := p.db.runRead(func(tx transaction) error { return openWithdrawals.loadValues(tx, open) }); err != nil || len(open) == 0 {
 		return err
 	}
 	withdrawals := slices.SortedFunc(maps.Values(open), func(first, second *withdrawal) int { return cmp.Compare(first.ID, second.ID) })
@@ -158,7 +159,7 @@ func (p *payer) storeStatuses(ctx context.Context, withdrawals []*withdrawal, ti
 }
 
 func (p *payer) storeWithdrawals(withdrawals []*withdrawal) error {
-	return p.db.Update(func(tx *bolt.Tx) (err error) {
+	return p.db.runUpdate(func(tx transaction) (err error) {
 		for _, w := range withdrawals {
 			if w.Outcome == "" {
 				err = openWithdrawals.putValue(tx, w.ID, w)

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
+	"github.com/proofrelay/proofrelay/client"
+)
+
+// startPrunedProxy returns the URL of a proxy that serves validator without its blocks below firstHeight.
+func startPrunedProxy(t *testing.T, validator *client.Endpoint, firstHeight uint64) string {
+	target, err := url.Parse(validator.URL)
+	require.NoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ErrorHandler = func(writer http.ResponseWriter, _ *http.Request, _ error) { writer.WriteHeader(http.StatusBadGateway) }
+	routes := http.NewServeMux()
+	routes.Handle("/", proxy)
+	const eventsPath = proofrelayv1connect.LedgerServiceGetBlockEventsProcedure
+	routes.Handle(eventsPath, connect.NewUnaryHandler(eventsPath,
+		func(ctx context.Context, request *connect.Request[proofrelayv1.GetBlockEventsRequest]) (*connect.Response[proofrelayv1.GetBlockEventsResponse], error) {
+			if request.Msg.GetFirstHeight() < firstHeight {
+				return nil, connect.NewError(connect.CodeOutOfRange, errors.New("height is pruned"))
+			}
+			response, err := validator.BlockService.GetBlockEvents(ctx, connect.NewRequest(request.Msg))
+			if err != nil {
+				return nil, err
+			}
+			return connect.NewResponse(response.Msg), nil
+		}))
+	const statusPath = proofrelayv1connect.LedgerServiceGetStatusProcedure
+	routes.Handle(statusPath, connect.NewUnaryHandler(statusPath,
+		func(context.Context, *connect.Request[proofrelayv1.GetStatusRequest]) (*connect.Response[proofrelayv1.GetStatusResponse], error) {
+			return connect.NewResponse(&proofrelayv1.GetStatusResponse{Ready: true, EarliestHeight: firstHeight}), nil
+		}))
+	server := httptest.NewServer(routes)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestOnlyANewDatabaseSkipsPrunedBlocks(t *testing.T) {
+	c := startCrashTest(t, filepath.Join(t.TempDir(), "exchange.db"))
+	firstHeight := c.waitForBlocks(c.Kestrel, time.Second)
+	c.addDeposits(c.Kestrel)
+	network, err := client.LoadNetwork(c.NetworkPath())
+	require.NoError(t, err)
+	network.Gateways = nil
+	for index, validator := range c.Kestrel.ValidatorEndpoints() {
+		network.Ledgers[0].Endpoints[index] = startPrunedProxy(t, validator, firstHeight)
+	}
+	sdk, err := client.New(network, client.WithHTTPClient(http.DefaultClient))
+	require.NoError(t, err)
+	db, err := openDatabase(c.databasePath)
+	require.NoError(t, err)
+	defer db.Close()
+
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	results := make(chan error, 1)
+	go func() { results <- creditDeposits(ctx, db, sdk.Ledgers()[0], c.hotWallet) }()
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		contents, err := buildReport(db)
+		require.NoError(t, err)
+		require.Equal(t, c.expectedCredits, contents.Credits)
+		require.Equal(t, client.Cursor{Height: firstHeight}, contents.Start)
+	}, time.Minute, 100*time.Millisecond)
+	cancel()
+	require.ErrorIs(t, <-results, context.Canceled)
+
+	require.NoError(t, db.runUpdate(func(tx transaction) error { return cursors.putValue(tx, depositCursorKey, client.Cursor{Height: 2}) }))
+	require.ErrorIs(t, creditDeposits(c.ctx, db, sdk.Ledgers()[0], c.hotWallet), client.ErrHistoryPruned)
+}

@@ -1,0 +1,33 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func TestReusedIDWithAnotherPaymentIsAnError(t *testing.T) {
+	runOnEachDatabase(t, func(t *testing.T, location string) {
+		db, err := openDatabase(location)
+		require.NoError(t, err)
+		defer db.Close()
+		const request = `{"id": "17", "receiver": "osprey1a", "denom": "uusd", "amount": "1000"}`
+		require.NoError(t, acceptRequests(t.Context(), db, strings.NewReader(request+request)))
+		for original, replacement := range map[string]string{"1000": "2000", "uusd": "ukes", "osprey1a": "osprey1b"} {
+			input := strings.Replace(request, "17", "18", 1) + strings.Replace(request, original, replacement, 1)
+			err := acceptRequests(t.Context(), db, strings.NewReader(input))
+			require.ErrorIs(t, err, errReusedID)
+			require.ErrorContains(t, err, replacement)
+		}
+		contents, err := buildReport(db)
+		require.NoError(t, err)
+		require.Len(t, contents.Open, 2)
+		require.Equal(t, protocol.NewAmount(1000), contents.Open["17"].Amount)
+
+		_, err = openDatabase(location)
+		require.ErrorContains(t, err, "lock", "a second process must not pay")
+	})
+}
