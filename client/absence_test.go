@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/alloctest"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -60,7 +63,7 @@ func TestNotIncludedNeedsValidStatementsOfMoreThanAThird(t *testing.T) {
 	}
 	getState := func(edit func(*signedStatement)) client.State {
 		statement := signedStatement{
-			protocol.NonInclusion{LedgerID: "kestrel", TransactionID: reference.ID, FirstHeight: 10, LastHeight: reference.ValidUntilHeight},
+			protocol.NonInclusion{NetworkID: n.config.NetworkID, LedgerID: "kestrel", TransactionID: reference.ID, FirstHeight: 10, LastHeight: reference.ValidUntilHeight},
 			validators[1].key,
 		}
 		edit(&statement)
@@ -74,6 +77,8 @@ func TestNotIncludedNeedsValidStatementsOfMoreThanAThird(t *testing.T) {
 		"window starts late":     func(s *signedStatement) { s.FirstHeight++ },
 		"window ends early":      func(s *signedStatement) { s.LastHeight-- },
 		"other ledger":           func(s *signedStatement) { s.LedgerID = "osprey" },
+		"other network":          func(s *signedStatement) { s.NetworkID[0]++ },
+		"version 1":              func(s *signedStatement) { s.NetworkID = protocol.Hash{} },
 		"other transaction":      func(s *signedStatement) { s.TransactionID[0]++ },
 	} {
 		require.Equal(t, client.StateUnknown, getState(edit), name)
@@ -83,9 +88,10 @@ func TestNotIncludedNeedsValidStatementsOfMoreThanAThird(t *testing.T) {
 func TestOneByzantineValidatorCannotDenyAnIncludedTransfer(t *testing.T) {
 	n := startNetwork(t)
 	reference := n.commitTransfer(7)
+	n.Osprey.CommitEmptyBlocks(1)
 	n.Kestrel.CommitEmptyBlocks(int(reference.ValidUntilHeight))
 	n.publishBlocks()
-	statement := protocol.NonInclusion{LedgerID: "kestrel", TransactionID: reference.ID, FirstHeight: 1, LastHeight: n.Kestrel.Height()}
+	statement := protocol.NonInclusion{NetworkID: n.config.NetworkID, LedgerID: "kestrel", TransactionID: reference.ID, FirstHeight: 1, LastHeight: n.Kestrel.Height()}
 	injectFault(n.kestrel.validators[:1], serveStatement(n.kestrel.validators[0].key, statement))
 	injectFault(n.kestrel.validators[1:], delayResponses(50*time.Millisecond))
 
@@ -104,6 +110,7 @@ func TestStatementsOfRetiredValidatorsDoNotCount(t *testing.T) {
 func TestPrunedTransferIsNeverReportedAsNotIncluded(t *testing.T) {
 	n := startNetwork(t)
 	reference := n.commitTransfer(7)
+	n.Osprey.CommitEmptyBlocks(1)
 	n.Kestrel.CommitEmptyBlocks(int(reference.ValidUntilHeight))
 	pruneHistory(n.kestrel.validators[:3], 1)
 	n.publishBlocks()
@@ -115,7 +122,7 @@ func TestPrunedTransferIsNeverReportedAsNotIncluded(t *testing.T) {
 	injectFault(archive, failWithCode(connect.CodeUnavailable))
 	status, err := n.kestrel.sdk.Wait(n.ctx, reference, client.WaitOptions{})
 	require.ErrorIs(t, err, client.ErrHistoryPruned)
-	require.Equal(t, &client.Status{ID: reference.ID, State: client.StateUnknown, HistoryIncomplete: true}, status)
+	require.Equal(t, &client.Status{ID: reference.ID, State: client.StateUnknown, HistoryIncomplete: true, Cause: err}, status)
 }
 
 func TestOneByzantineValidatorCannotClaimThatHistoryIsPruned(t *testing.T) {
@@ -126,4 +133,47 @@ func TestOneByzantineValidatorCannotClaimThatHistoryIsPruned(t *testing.T) {
 	injectFault(n.kestrel.validators[2:], failWithCode(connect.CodeResourceExhausted))
 
 	require.Equal(t, &client.Status{ID: reference.ID, State: client.StateUnknown}, n.getStatus(reference))
+}
+
+func TestNotIncludedNeverRestsOnATypedLedgerOrHeight(t *testing.T) {
+	n := startNetwork(t)
+	expired := n.expireTransfer()
+	executed := n.Osprey.SignOperation(0, n.Osprey.BuildTransfer(7))
+	n.Osprey.CommitTransactions(executed)
+	n.publishBlocks()
+
+	shortened := n.newReference(n.signTransfer(7))
+	shortened.ValidUntilHeight = 20
+	relabeled := expired
+	relabeled.ID = executed.ID()
+	typed := client.Reference{ID: executed.ID(), ValidUntilHeight: 20}
+	for _, reference := range []client.Reference{typed, shortened, relabeled} {
+		require.Equal(t, client.StateUnknown, n.getStatus(reference).State)
+	}
+	_, err := n.kestrel.sdk.Wait(n.ctx, typed, client.WaitOptions{})
+	require.ErrorIs(t, err, client.ErrIncompleteReference)
+
+	other := ledgertest.NewPair(t, ledgertest.Options{GenesisDelay: time.Second}).Kestrel
+	_, err = n.kestrel.sdk.GetStatus(n.ctx, n.newReference(other.SignOperation(0, other.BuildTransfer(7))))
+	require.Equal(t, protocol.CodeWrongNetwork, protocol.GetRejectionCode(err))
+
+	parsed, err := client.ParseReference(expired.String() + "\r\n")
+	require.NoError(t, err)
+	require.Equal(t, client.StateNotIncluded, n.getStatus(parsed).State)
+	_, err = client.ParseReference(strings.Replace(expired.String(), expired.ID.String(), executed.ID().String(), 1))
+	require.ErrorContains(t, err, "does not match the transaction ID")
+}
+
+func FuzzParseReference(f *testing.F) {
+	ledger := ledgertest.NewPair(f, ledgertest.Options{}).Kestrel
+	seed, err := client.NewReference(ledger.SignOperation(0, ledger.BuildTransfer(7)))
+	require.NoError(f, err)
+	f.Add(seed.String())
+	f.Add(seed.ID.String())
+	f.Fuzz(func(t *testing.T, text string) {
+		alloctest.RequireBounded(t, len(text), func() { _, _ = client.ParseReference(text) })
+		if reference, err := client.ParseReference(text); err == nil && reference.LedgerID() != "" {
+			require.Equal(t, seed, reference)
+		}
+	})
 }

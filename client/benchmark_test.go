@@ -1,12 +1,14 @@
 package client_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -37,6 +39,7 @@ func BenchmarkDepositBacklog(b *testing.B) {
 			n.Osprey.CommitEmptyBlocks(backlog.emptyBlockCount)
 			n.publishBlocks()
 			for b.Loop() {
+				n.openClient()
 				deposits, err := collectDeposits(b.Context(), n.osprey, client.Cursor{})
 				require.NoError(b, err)
 				require.Len(b, deposits, backlog.depositCount)
@@ -66,6 +69,60 @@ func BenchmarkGetStatuses(b *testing.B) {
 				statuses, err := n.kestrel.sdk.GetStatuses(b.Context(), queried)
 				require.NoError(b, err)
 				require.False(b, slices.ContainsFunc(statuses, func(status *client.Status) bool { return status.State != client.StateAcknowledged }))
+			}
+		})
+	}
+}
+
+func generateAddresses(count int) []protocol.Address {
+	addresses := make([]protocol.Address, count)
+	for index := range addresses {
+		digest := protocol.HashBytes(protocol.AppendUvarint(nil, uint64(index)))
+		addresses[index] = protocol.Address(digest[:])
+	}
+	return addresses
+}
+
+func BenchmarkGetManyBalances(b *testing.B) {
+	addresses := generateAddresses(1_000_000)
+	n := startNetworkWith(b, ledgertest.Options{ValidatorCount: benchmarkValidatorCount, ExtraAddresses: addresses})
+	n.publishFirstBlocks()
+	for _, count := range []int{1, 1000, 100_000} {
+		b.Run(fmt.Sprint(count, " addresses"), func(b *testing.B) {
+			for b.Loop() {
+				balances, err := n.kestrel.sdk.GetManyBalances(b.Context(), addresses[:count])
+				require.NoError(b, err)
+				require.Equal(b, n.Kestrel.State().GetBalances(addresses[count-1]), balances[count-1].Coins)
+			}
+		})
+	}
+}
+
+func BenchmarkFollowDepositsToSet(b *testing.B) {
+	const transferCount = 20_000
+	addresses := generateAddresses(1_000_000)
+	n := startNetworkOfSize(b, benchmarkValidatorCount)
+	var transactions []protocol.SignedTransaction
+	for _, address := range addresses[:transferCount] {
+		transactions = append(transactions, n.signTransfer(1, func(transfer *protocol.Transfer) { transfer.Receiver = address }))
+	}
+	for bundle := range slices.Chunk(transactions, protocol.MaxBundleTransactions) {
+		n.commitTogether(bundle...)
+	}
+	n.RelayUntilIdle()
+	n.publishBlocks()
+	for _, count := range []int{1, len(addresses)} {
+		receivers := client.NewAddressSet(addresses[:count]...)
+		b.Run(fmt.Sprint(count, " addresses"), func(b *testing.B) {
+			for b.Loop() {
+				depositCount := 0
+				for page, err := range n.osprey.sdk.FollowDepositsToSet(b.Context(), receivers, client.Cursor{}) {
+					require.NoError(b, err)
+					if depositCount += len(page.Deposits); page.Height == n.Osprey.Height() {
+						break
+					}
+				}
+				require.Equal(b, min(count, transferCount), depositCount)
 			}
 		})
 	}

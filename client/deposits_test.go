@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -29,9 +30,11 @@ func collectDeposits(ctx context.Context, ledger *testLedger, cursor client.Curs
 func (n *testNetwork) commitDeposits() []client.Deposit {
 	credited, expired, unrelated := n.Osprey.BuildTransfer(1), n.Osprey.BuildTransfer(2), n.Osprey.BuildTransfer(3)
 	credited.Memo, expired.TimeoutHeight, unrelated.Receiver = "customer 7", 1, senderKey.Address()
-	n.Osprey.CommitTransactions(
+	transfers := []protocol.SignedTransaction{
 		n.Osprey.SignOperation(0, credited), n.Osprey.SignOperation(0, expired),
-		n.Osprey.SignOperation(1, unrelated), n.Osprey.SignOperation(0, credited))
+		n.Osprey.SignOperation(1, unrelated), n.Osprey.SignOperation(0, credited),
+	}
+	n.Osprey.CommitTransactions(transfers...)
 	n.RelayOnce()
 
 	send := &protocol.Send{Payment: n.Kestrel.BuildTransfer(4).Payment}
@@ -42,12 +45,16 @@ func (n *testNetwork) commitDeposits() []client.Deposit {
 	first := client.Deposit{
 		Cursor: client.Cursor{Height: 1, Index: 1}, Kind: protocol.OperationTransfer, SourceLedgerID: "osprey",
 		Sender: senderKey.Address(), Denom: "osprey/uosp", Amount: credited.Amount, Memo: credited.Memo,
+		Receiver: receiver, Time: n.Kestrel.GetBlock(1).Header.CommitTime(), TransactionID: transfers[0].ID(),
 	}
 	second := first
-	second.Cursor.Index, second.Sequence = 2, 3
+	second.Cursor.Index = 2
+	second.Sequence = 3
+	second.TransactionID = transfers[3].ID()
 	return []client.Deposit{first, second, {
 		Cursor: client.Cursor{Height: 2, Index: 1}, Kind: protocol.OperationSend, SourceLedgerID: "kestrel",
 		Sender: senderKey.Address(), Denom: "ukes", Amount: send.Amount, TransactionID: fromOther.ID(),
+		Receiver: receiver, Time: n.Kestrel.GetBlock(2).Header.CommitTime(),
 	}}
 }
 
@@ -135,7 +142,7 @@ func TestDepositsResumeAfterAnOutage(t *testing.T) {
 	n.publishBlocks()
 	injectFault(n.kestrel.validators[:1], failWithCode(connect.CodeOutOfRange))
 	injectFault(n.kestrel.validators[1:], failWithCode(connect.CodeUnavailable))
-	time.AfterFunc(300*time.Millisecond, func() { injectFault(n.kestrel.validators[3:], nil) })
+	time.AfterFunc(300*time.Millisecond, func() { injectFault(n.kestrel.validators[2:], nil) })
 
 	deposits, err := collectDeposits(n.ctx, n.kestrel, client.Cursor{})
 	require.NoError(t, err)
@@ -168,4 +175,39 @@ func TestFollowEventsDropsKindsThatWereNotRequested(t *testing.T) {
 		require.Len(t, block.Events, 1)
 		break
 	}
+}
+
+func TestCursorOfAnAddressSetSurvivesAChangeOfTheSet(t *testing.T) {
+	n := startNetwork(t)
+	n.commitDeposits()
+	n.publishBlocks()
+	listFirstPage := func(receivers *client.AddressSet, cursor client.Cursor) (positions []string) {
+		for page, err := range n.kestrel.sdk.FollowDepositsToSet(n.ctx, receivers, cursor) {
+			require.NoError(t, err)
+			for _, deposit := range page.Deposits {
+				require.True(t, receivers.Contains(deposit.Receiver))
+				require.NotZero(t, deposit.TransactionID)
+				positions = append(positions, fmt.Sprint(deposit.Cursor, " sequence ", deposit.Sequence))
+			}
+			break
+		}
+		return positions
+	}
+	receivers := client.NewAddressSet(senderKey.Address())
+	require.Equal(t, []string{"1:2 sequence 2"}, listFirstPage(receivers, client.Cursor{}))
+	receivers.Add(receiver)
+	require.Equal(t, []string{"1:3 sequence 3"}, listFirstPage(receivers, client.Cursor{Height: 1, Index: 2}))
+}
+
+func TestUnreachableSourceCostsDepositsOnlyTheirTransactionIDs(t *testing.T) {
+	n := startNetwork(t)
+	expected := n.commitDeposits()
+	n.publishBlocks()
+	injectFault(n.osprey.validators, failWithCode(connect.CodeUnavailable))
+	expected[0].TransactionID = protocol.Hash{}
+	expected[1].TransactionID = protocol.Hash{}
+
+	deposits, err := collectDeposits(n.ctx, n.kestrel, client.Cursor{})
+	require.NoError(t, err)
+	require.Equal(t, expected, deposits)
 }

@@ -1,10 +1,14 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"path"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,7 +19,9 @@ import (
 	"google.golang.org/protobuf/reflect/protopath"
 	"google.golang.org/protobuf/reflect/protorange"
 
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -46,11 +52,11 @@ func requireCorrectAnswers(n *testNetwork, reference client.Reference) {
 	require.NoError(t, err)
 	require.Equal(t, client.Balances{Height: n.Osprey.Height(), Coins: n.Osprey.State().GetBalances(receiver)}, balances)
 
-	entry, err := n.kestrel.sdk.GetStateEntry(ctx, protocol.BuildSendStateKey(0))
+	entry, err := n.kestrel.sdk.GetStateEntry(ctx, protocol.BuildSendStateKey(streamID))
 	require.NoError(t, err)
 	sendState, err := protocol.DecodeSendState(entry.Value)
 	require.NoError(t, err)
-	require.Equal(t, protocol.SendState{NextSequence: 1, NextBatchIndex: 1, SettledBelow: 1, ClosedAt: protocol.NeverClosed}, sendState)
+	require.Equal(t, protocol.SendState{NextBatchIndex: 1, SettledBelow: 1, ClosedAt: protocol.NeverClosed}, sendState)
 
 	n.openClient()
 	header, err := n.kestrel.sdk.GetHeader(ctx, 1)
@@ -106,7 +112,7 @@ func TestRequestsStayWithTheValidatorThatAnswered(t *testing.T) {
 	n := startNetwork(t)
 	n.Kestrel.CommitEmptyBlocks(1)
 	n.publishBlocks()
-	failing := n.kestrel.validators[:3]
+	failing := n.kestrel.validators[:2]
 	injectFault(failing, failWithCode(connect.CodeUnavailable))
 
 	_, err := n.kestrel.sdk.GetHeader(n.ctx, 1)
@@ -163,4 +169,49 @@ func TestRedirectsAreNotFollowed(t *testing.T) {
 	_, err = sdk.Ledgers()[0].GetTip(n.ctx)
 	require.ErrorIs(t, err, client.ErrUnavailable)
 	require.EqualValues(t, 1, requestCount.Load())
+}
+
+// replaceBodies returns a client whose requests for method to the given validators all get body.
+func (n *testNetwork) replaceBodies(validators []*testValidator, method string, body []byte) *client.Ledger {
+	sdk, err := client.New(n.config, client.WithTransportWrapper(func(transport http.RoundTripper) http.RoundTripper {
+		return roundTripFunc(func(request *http.Request) (*http.Response, error) {
+			isTarget := func(v *testValidator) bool { return v.address == request.URL.Host }
+			if path.Base(request.URL.Path) != method || !slices.ContainsFunc(validators, isTarget) {
+				return transport.RoundTrip(request)
+			}
+			return newResponse(request, io.NopCloser(bytes.NewReader(body))), nil
+		})
+	}))
+	require.NoError(n.t, err)
+	n.t.Cleanup(sdk.Close)
+	return sdk.Ledgers()[0]
+}
+
+func TestResponseOfEmptyListElementsIsRefusedBeforeDecoding(t *testing.T) {
+	n := startNetworkOfSize(t, 4)
+	n.publishFirstBlocks()
+	emptyBlocks := bytes.Repeat([]byte{0x0a, 0}, 2<<20)
+	n.kestrel.sdk = n.replaceBodies(n.kestrel.validators[:1], "GetBlockEvents", emptyBlocks)
+	alloctest.RequireAtMost(t, 8*len(emptyBlocks), func() {
+		n.kestrel.sdk.UseFileOrder()
+		_, err := collectDeposits(n.ctx, n.kestrel, client.Cursor{})
+		require.NoError(t, err)
+	})
+}
+
+func TestOneOversizedAnswerDoesNotFailTheOtherStatuses(t *testing.T) {
+	n := startNetwork(t)
+	references := []client.Reference{n.commitTransfer(7), n.commitTransfer(8)}
+	n.publishFirstBlocks()
+	injectFault(n.kestrel.validators, editResponses(func(response *proofrelayv1.GetTransactionResponse) {
+		if response.GetBlock().GetHeight() == 2 {
+			response.Block.Events[0].Body = make([]byte, 17<<20)
+		}
+	}))
+
+	statuses, err := n.kestrel.sdk.GetStatuses(n.ctx, references)
+	require.NoError(t, err)
+	require.Equal(t, client.StateSaved, statuses[0].State)
+	require.Equal(t, client.StateUnknown, statuses[1].State)
+	require.ErrorIs(t, statuses[1].Cause, client.ErrUnavailable)
 }

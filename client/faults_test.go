@@ -123,3 +123,15 @@ func decodeResponse(method string, body io.ReadCloser) (proto.Message, error) {
 	encoded, err := io.ReadAll(body)
 	return message, errors.Join(err, proto.Unmarshal(encoded, message))
 }
+
+type roundTripFunc func(*http.Request) (*http.Response, error)
+
+func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) { return f(request) }
+
+// newResponse consumes request and returns a successful response of its content type.
+func newResponse(request *http.Request, body io.ReadCloser) *http.Response {
+	_, _ = io.Copy(io.Discard, request.Body)
+	_ = request.Body.Close()
+	header := http.Header{"Content-Type": {request.Header.Get("Content-Type")}}
+	return &http.Response{StatusCode: http.StatusOK, ProtoMajor: 2, Header: header, Body: body}
+}

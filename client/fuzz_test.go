@@ -2,23 +2,24 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/alloctest"
+	"github.com/proofrelay/proofrelay/internal/apiserver/apicodec"
+	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// fuzzQueryTimeout ends a query that retries an invalid response.
-const fuzzQueryTimeout = 50 * time.Millisecond
-
 // fuzzResponses makes every Kestrel validator answer with a mutation of the response of type R that
-// query gets from an honest one. query must then fail, or return a result that check accepts.
+// query gets from an honest one. query must then refuse it with a verification error, or return a result that
+// check accepts. A timeout is neither, and the honest response itself must be accepted.
 func fuzzResponses[R proto.Message, T any](f *testing.F, n *testNetwork, query func(context.Context) (T, error), check func(t *testing.T, expected, actual T)) {
 	n.publishBlocks()
 	var seed R
@@ -33,14 +34,26 @@ func fuzzResponses[R proto.Message, T any](f *testing.F, n *testNetwork, query f
 
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		mutated := seed.ProtoReflect().New().Interface()
-		if proto.Unmarshal(encoded, mutated) != nil {
+		var err error
+		alloctest.RequireAtMost(t, 8*(apicodec.FixedOverheadBytes+apicodec.OverheadPerWireByte*len(encoded)), func() {
+			err = apicodec.Unmarshal(encoded, mutated)
+		})
+		if err != nil {
 			return
 		}
 		injectFault(n.kestrel.validators, replaceResponses(mutated))
-		ctx, cancel := context.WithTimeout(t.Context(), fuzzQueryTimeout)
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 		defer cancel()
-		if actual, err := query(ctx); err == nil {
+		actual, err := query(ctx)
+		require.NoError(t, ctx.Err(), "the query did not end by itself")
+		switch {
+		case err == nil:
 			check(t, expected, actual)
+		case proto.Equal(mutated, seed):
+			require.NoError(t, err)
+		case !errors.Is(err, lightclient.ErrUntrustedValidators) && !errors.Is(err, lightclient.ErrWrongNetwork):
+			require.ErrorIs(t, err, client.ErrUnavailable)
+			require.NotContains(t, err.Error(), "deadline")
 		}
 	})
 }
@@ -58,7 +71,7 @@ func FuzzStateProofResponse(f *testing.F) {
 	n := startNetworkOfSize(f, 4)
 	n.commitTransfer(7)
 	query := func(ctx context.Context) (client.StateEntry, error) {
-		return n.kestrel.sdk.GetStateEntry(ctx, protocol.BuildSendStateKey(0))
+		return n.kestrel.sdk.GetStateEntry(ctx, protocol.BuildSendStateKey(streamID))
 	}
 	fuzzResponses[*proofrelayv1.GetStateProofResponse](f, n, query, requireSameResult)
 }
@@ -66,10 +79,16 @@ func FuzzStateProofResponse(f *testing.F) {
 func FuzzBlockEventsResponse(f *testing.F) {
 	n := startNetworkOfSize(f, 4)
 	n.commitDeposits()
-	query := func(ctx context.Context) ([]client.Deposit, error) {
-		return collectDeposits(ctx, n.kestrel, client.Cursor{})
+	query := func(ctx context.Context) ([]*client.EncodedBlock, error) {
+		return n.kestrel.sdk.GetEncodedBlocks(ctx, nil, 1, int(n.Kestrel.Height()))
 	}
-	fuzzResponses[*proofrelayv1.GetBlockEventsResponse](f, n, query, requireSameResult)
+	fuzzResponses[*proofrelayv1.GetBlockEventsResponse](f, n, query, func(t *testing.T, expected, actual []*client.EncodedBlock) {
+		require.NotEmpty(t, actual)
+		for index, block := range actual {
+			require.Equal(t, expected[index].Header.Hash(), block.Header.Hash())
+			require.Equal(t, expected[index].Events, block.Events)
+		}
+	})
 }
 
 // fuzzStatus allows only the true status, or withheldState if the response proves nothing.
@@ -79,6 +98,9 @@ func fuzzStatus[R proto.Message](f *testing.F, withheldState client.State) {
 	n.RelayUntilIdle()
 	query := func(ctx context.Context) (*client.Status, error) { return n.kestrel.sdk.GetStatus(ctx, reference) }
 	fuzzResponses[R](f, n, query, func(t *testing.T, expected, actual *client.Status) {
+		if actual.State == client.StateAcknowledged && actual.Settled.Height == 0 {
+			actual.Settled = expected.Settled // The deleted commitment proves the state without its block.
+		}
 		if actual.State != withheldState && actual.State != client.StatePending {
 			require.Equal(t, expected, actual)
 		}

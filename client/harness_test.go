@@ -28,6 +28,8 @@ const testTimeout = time.Minute
 
 var (
 	senderKey = ledgertest.DeriveAccountKey(0)
+	// streamID carries channel 0.
+	streamID = protocol.BuildStreamID(0, false)
 	// receiver is the receiver of ledgertest's BuildTransfer.
 	receiver = ledgertest.DeriveAccountKey(1).Address()
 )
@@ -100,6 +102,13 @@ func (n *testNetwork) listValidators() []*testValidator {
 
 // publishBlocks brings every validator up to its ledger's latest block.
 func (n *testNetwork) publishBlocks() { publishBlocksTo(n.listValidators()) }
+
+// publishFirstBlocks gives both ledgers a tip.
+func (n *testNetwork) publishFirstBlocks() {
+	n.Kestrel.CommitEmptyBlocks(1)
+	n.Osprey.CommitEmptyBlocks(1)
+	n.publishBlocks()
+}
 
 func publishBlocksTo(validators []*testValidator) {
 	for _, validator := range validators {

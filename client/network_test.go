@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 func TestInvalidNetworkNamesTheKey(t *testing.T) {
@@ -18,7 +19,13 @@ func TestInvalidNetworkNamesTheKey(t *testing.T) {
 	require.EqualError(t, err, `ledger "falcon": expected "kestrel" or "osprey"`)
 
 	for expectedError, edit := range map[string]func(*client.Network){
-		"version":                    func(network *client.Network) { network.Version++ },
+		"version":               func(network *client.Network) { network.Version++ },
+		"network_id is missing": func(network *client.Network) { network.NetworkID = protocol.Hash{} },
+		"genesis_version is 0":  func(network *client.Network) { network.GenesisVersion = 0 },
+		"gateways has": func(network *client.Network) {
+			network.Gateways = []string{"http://127.0.0.1:1", "http://127.0.0.1:1/"}
+		},
+		"endpoints must not be":      func(network *client.Network) { network.Ledgers[0].Endpoints = nil },
 		"different IDs":              func(network *client.Network) { network.Ledgers[1].ID = "kestrel" },
 		"ledgers[1]: block_interval": func(network *client.Network) { network.Ledgers[1].BlockInterval.Duration = 0 },
 		"expected http://HOST:PORT":  func(network *client.Network) { network.Ledgers[0].Endpoints[0] = "127.0.0.1:7100" },

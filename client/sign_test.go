@@ -63,6 +63,7 @@ func TestTimeoutCountsFromTheSlotWhileTheDestinationIsUnreachable(t *testing.T) 
 
 func TestSigningNamesTheInvalidField(t *testing.T) {
 	n := startNetwork(t)
+	n.publishFirstBlocks()
 	for field, edit := range map[string]func(*client.TransferRequest){
 		"receiver": func(request *client.TransferRequest) { request.Receiver = protocol.FormatAddress("kestrel", receiver) },
 		"denom":    func(request *client.TransferRequest) { request.Denom = "uosp" },
@@ -79,4 +80,70 @@ func TestSigningNamesTheInvalidField(t *testing.T) {
 		require.ErrorAs(t, err, &rejection)
 		require.Equal(t, field, rejection.Field)
 	}
+}
+
+func TestSigningAndBalancesUseTheProvenDenoms(t *testing.T) {
+	n := startNetwork(t)
+	n.Kestrel.CommitGovernance(protocol.Governance{
+		Action: protocol.ActionListDenom, Denom: protocol.DenomParameters{Name: "ueur", MinimumFee: protocol.NewAmount(30)},
+		Supply: protocol.NewAmount(5000), SupplyReceiver: senderKey.Address(),
+	})
+	n.publishFirstBlocks()
+	injectFault(n.kestrel.validators[:1], corruptField("value"))
+	balances, err := n.kestrel.sdk.GetBalances(n.ctx, senderKey.Address())
+	require.NoError(t, err)
+	require.Equal(t, protocol.NewAmount(5000), balances.GetAmount("ueur"))
+
+	request := newTransferRequest()
+	request.Denom = "ueur"
+	_, err = n.kestrel.sdk.SignTransfer(n.ctx, senderKey, request)
+	require.ErrorContains(t, err, `denom "kestrel/ueur": ledger osprey has only`)
+
+	n.Osprey.CommitGovernance(protocol.Governance{
+		Action: protocol.ActionListDenom, Denom: protocol.DenomParameters{Name: "kestrel/ueur", MinimumFee: protocol.NewAmount(3)},
+	})
+	n.publishBlocks()
+	n.openClient()
+	signed, err := n.kestrel.sdk.SignTransferWith(n.ctx, senderKey.Signer(), request)
+	require.NoError(t, err)
+	require.True(t, signed.VerifySignatures())
+	references := n.commitTogether(signed)
+	n.RelayUntilIdle()
+	require.Equal(t, protocol.NewAmount(30), n.requireStates(references, client.StateAcknowledged)[0].Fee)
+}
+
+func TestMultisigCeremonyMayOutlastTheOrdinaryValidity(t *testing.T) {
+	n := startNetwork(t)
+	keys := []protocol.PrivateKey{protocol.GeneratePrivateKey(), protocol.GeneratePrivateKey(), protocol.GeneratePrivateKey()}
+	account, err := protocol.NewMultisigAccount(2, []protocol.PublicKey{keys[0].PublicKey(), keys[1].PublicKey(), keys[2].PublicKey()})
+	require.NoError(t, err)
+	n.publishFirstBlocks()
+	funding, err := n.kestrel.sdk.SignSendWith(n.ctx, senderKey.Signer(), client.PaymentRequest{
+		Receiver: protocol.FormatAddress("kestrel", account.Address()), Denom: "uusd", Amount: protocol.NewAmount(100),
+	})
+	require.NoError(t, err)
+	n.commitTogether(funding)
+
+	transfer, err := n.kestrel.sdk.BuildTransfer(n.ctx, newTransferRequest())
+	require.NoError(t, err)
+	transaction, err := n.kestrel.sdk.BuildMultisigTransaction(n.ctx, account, transfer, client.MultisigOptions{Sequenced: true})
+	require.NoError(t, err)
+	_, err = client.SignPartial(transaction, senderKey.Signer())
+	require.Equal(t, protocol.CodeUnauthorized, protocol.GetRejectionCode(err))
+	var approvals []protocol.Approval
+	for _, key := range keys[1:] {
+		received, err := protocol.DecodeUnsignedTransaction(transaction.AppendSignedBytes(nil))
+		require.NoError(t, err)
+		approval, err := client.SignPartial(&received, key.Signer())
+		require.NoError(t, err)
+		approvals = append(approvals, approval)
+	}
+	signed, err := transaction.CombineSignatures(approvals)
+	require.NoError(t, err)
+
+	n.Kestrel.CommitEmptyBlocks(int(n.Kestrel.Parameters.MaxValidityBlocks) + 1)
+	n.requireStates(n.commitTogether(signed), client.StateSaved)
+	sequence, err := n.kestrel.sdk.GetAccountSequence(n.ctx, account.Address())
+	require.NoError(t, err)
+	require.EqualValues(t, 1, sequence)
 }

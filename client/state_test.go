@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -25,7 +28,7 @@ func TestStaleAnswerLosesAlthoughItArrivesFirst(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, client.Balances{Height: 2, Coins: n.Kestrel.State().GetBalances(senderKey.Address())}, balances)
 	n.openClient()
-	entry, err := n.kestrel.sdk.GetStateEntry(n.ctx, protocol.BuildCommitmentKey(protocol.BatchID{}))
+	entry, err := n.kestrel.sdk.GetStateEntry(n.ctx, protocol.BuildCommitmentKey(protocol.BatchID{StreamID: streamID}))
 	require.NoError(t, err)
 	require.NotNil(t, entry.Value)
 	n.openClient()
@@ -65,10 +68,10 @@ func TestForgedStateIsRefusedEvenFromEveryValidator(t *testing.T) {
 	_, err := n.kestrel.sdk.GetBalances(n.ctx, senderKey.Address())
 	require.ErrorContains(t, err, "invalid balance proof")
 
-	key := protocol.BuildCommitmentKey(protocol.BatchID{})
+	key := protocol.BuildCommitmentKey(protocol.BatchID{StreamID: streamID})
 	_, oldAbsence, err := oldState.Channels().ProveKey(key)
 	require.NoError(t, err)
-	_, otherAbsence, err := n.Kestrel.State().Channels().ProveKey(protocol.BuildCommitmentKey(protocol.BatchID{BatchIndex: 1}))
+	_, otherAbsence, err := n.Kestrel.State().Channels().ProveKey(protocol.BuildCommitmentKey(protocol.BatchID{StreamID: streamID, BatchIndex: 1}))
 	require.NoError(t, err)
 	for _, proof := range [][]byte{oldAbsence, otherAbsence, nil} {
 		injectFault(n.kestrel.validators, editResponses(func(response *proofrelayv1.GetStateProofResponse) {
@@ -91,4 +94,32 @@ func TestUnprovenResponseFieldsAreIgnored(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, client.Balances{Height: 1}, balances)
 	require.True(t, balances.GetAmount("ukes").IsZero())
+}
+
+func TestManyBalancesShareOneHeightWhileBlocksArrive(t *testing.T) {
+	t.Parallel()
+	addresses := append(generateAddresses(3000), senderKey.Address(), protocol.Address{1})
+	n := startNetworkWith(t, ledgertest.Options{ExtraAddresses: addresses[:3000]})
+	n.publishFirstBlocks()
+	var mutex sync.Mutex
+	injectFault(n.kestrel.validators, editResponses(func(*proofrelayv1.GetBalanceProofsResponse) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if n.Kestrel.Height() == 1 {
+			n.commitTransfer(7)
+			n.publishBlocks()
+		}
+	}))
+
+	balances, err := n.kestrel.sdk.GetManyBalances(n.ctx, addresses)
+	require.NoError(t, err)
+	require.Len(t, balances, len(addresses))
+	height := balances[0].Height
+	for index, address := range addresses {
+		require.Equal(t, client.Balances{Height: height, Coins: n.Kestrel.GetBlock(height).State.GetBalances(address)}, balances[index])
+	}
+
+	injectFault(n.kestrel.validators, editResponses(func(response *proofrelayv1.GetBalanceProofsResponse) { slices.Reverse(response.Proofs) }))
+	_, err = n.kestrel.sdk.GetManyBalances(n.ctx, addresses)
+	require.ErrorContains(t, err, "invalid balance proof")
 }

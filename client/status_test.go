@@ -76,7 +76,7 @@ func TestClosedOrderedChannelMakesLaterTransfersRefundable(t *testing.T) {
 	useChannel := func(transfer *protocol.Transfer) { transfer.ChannelID = 1 }
 	references := []client.Reference{n.commitTransfer(7, useChannel, setTimeoutHeight(1)), n.commitTransfer(8, useChannel)}
 	n.Osprey.CommitEmptyBlocks(1)
-	n.Kestrel.CommitRelays(n.Kestrel.FetchRelay(protocol.RelayKey{Kind: protocol.RelayTimeoutBatch, StreamID: 1}, 1))
+	n.Kestrel.CommitRelays(n.Kestrel.FetchRelay(protocol.RelayKey{Kind: protocol.RelayTimeoutBatch, StreamID: protocol.BuildStreamID(0, true)}, 1))
 
 	require.True(t, n.requireStates(references, client.StateRefunded, client.StateSaved)[1].Refundable)
 }
@@ -107,7 +107,7 @@ func TestBatchSettledInMoreBlocksThanOneResponseHolds(t *testing.T) {
 	references := n.commitTogether(transactions...)
 	for range refundCount {
 		n.Osprey.CommitEmptyBlocks(1)
-		n.Kestrel.CommitRelays(n.Kestrel.FetchRelay(protocol.RelayKey{Kind: protocol.RelayTimeoutBatch}, n.Osprey.Height()))
+		n.Kestrel.CommitRelays(n.Kestrel.FetchRelay(protocol.RelayKey{Kind: protocol.RelayTimeoutBatch, StreamID: streamID}, n.Osprey.Height()))
 	}
 
 	n.requireStates(references, expected...)
@@ -122,9 +122,9 @@ func TestGenuineProofsOfAnotherTransferAreRefused(t *testing.T) {
 	source, destination := n.kestrel.sdk.Endpoints()[0].Service, n.osprey.sdk.Endpoints()[0].Service
 	inclusion, err := source.GetTransaction(n.ctx, connect.NewRequest(&proofrelayv1.GetTransactionRequest{Id: refunded.ID.String()}))
 	require.NoError(t, err)
-	refund, err := source.GetBatchEvents(n.ctx, connect.NewRequest(&proofrelayv1.GetBatchEventsRequest{}))
+	refund, err := source.GetBatchEvents(n.ctx, connect.NewRequest(&proofrelayv1.GetBatchEventsRequest{StreamId: streamID}))
 	require.NoError(t, err)
-	credit, err := destination.GetBatchEvents(n.ctx, connect.NewRequest(&proofrelayv1.GetBatchEventsRequest{BatchIndex: 1, Incoming: true}))
+	credit, err := destination.GetBatchEvents(n.ctx, connect.NewRequest(&proofrelayv1.GetBatchEventsRequest{StreamId: streamID, BatchIndex: 1, Incoming: true}))
 	require.NoError(t, err)
 
 	injectFault(n.listValidators(), delayResponses(20*time.Millisecond))
@@ -157,7 +157,7 @@ func TestReceiptProvesACreditWhoseBlockIsPruned(t *testing.T) {
 	require.Zero(t, n.requireStates(references, client.StateCredited)[0].Credited)
 
 	injectFault(n.osprey.validators, failWithCode(connect.CodeUnavailable))
-	require.Zero(t, n.requireStates(references, client.StateSaved)[0].DestinationHeight)
+	n.requireUndetermined(references[0], client.ErrUnavailable)
 }
 
 func TestFindStatusSearchesBothLedgers(t *testing.T) {

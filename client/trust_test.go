@@ -26,10 +26,10 @@ func TestForgedHeaderIsRefusedEvenFromEveryValidator(t *testing.T) {
 	n.Kestrel.CommitEmptyBlocks(2)
 	n.publishBlocks()
 	for expectedError, edit := range map[string]func(*ledgertest.HeaderTemplate){
-		"insufficient voting power": func(template *ledgertest.HeaderTemplate) { template.SignerCount = 2 },
-		"another chain":             func(template *ledgertest.HeaderTemplate) { template.LedgerID = "osprey" },
-		"height 2, expected 1":      func(template *ledgertest.HeaderTemplate) { template.Height = 2 },
-		"does not follow":           func(template *ledgertest.HeaderTemplate) { template.Validators = n.Kestrel.DeriveValidators(1, 4) },
+		"more than two thirds": func(template *ledgertest.HeaderTemplate) { template.SignerCount = 2 },
+		"chain_id is":          func(template *ledgertest.HeaderTemplate) { template.LedgerID = "osprey" },
+		"height 2, expected 1": func(template *ledgertest.HeaderTemplate) { template.Height = 2 },
+		"does not follow":      func(template *ledgertest.HeaderTemplate) { template.Validators = n.Kestrel.DeriveValidators(1, 4) },
 	} {
 		template := n.Kestrel.GetHeaderTemplate(1)
 		edit(&template)
@@ -140,4 +140,112 @@ func TestWrongNetworkFileEndsEveryWait(t *testing.T) {
 	require.ErrorIs(t, err, lightclient.ErrUntrustedValidators)
 	_, err = n.kestrel.sdk.Wait(n.ctx, reference, client.WaitOptions{})
 	require.ErrorIs(t, err, lightclient.ErrUntrustedValidators)
+}
+
+// forkFirstValidator makes validator 0 serve the returned ledger, which keeps the genesis set forever.
+func (n *testNetwork) forkFirstValidator(options ledgertest.Options) *ledgertest.Ledger {
+	n.kestrel.validators[0].ledger = ledgertest.NewPair(n.t, options).Kestrel
+	return n.kestrel.validators[0].ledger
+}
+
+func commitDeposit(ledger *ledgertest.Ledger) {
+	ledger.CommitTransactions(ledger.SignOperation(0, &protocol.Send{Payment: ledger.BuildTransfer(900).Payment}))
+}
+
+func TestRetiredKeysForgeNoDeposit(t *testing.T) {
+	t.Parallel()
+	for name, depositHeight := range map[string]int{"while the set was current": 2, "after it retired": 10} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t)
+			fork := n.forkFirstValidator(ledgertest.Options{})
+			fork.CommitEmptyBlocks(1)
+			n.publishFirstBlocks()
+			_, err := collectDeposits(n.ctx, n.kestrel, client.Cursor{})
+			require.NoError(t, err)
+
+			n.replaceValidators(4)
+			n.Osprey.CommitRelays(n.Osprey.FetchHeader(3))
+			n.Kestrel.CommitEmptyBlocks(6)
+			fork.CommitEmptyBlocks(depositHeight - 2)
+			commitDeposit(fork)
+			n.publishBlocks()
+			for _, prepareClient := range []func(){n.kestrel.sdk.UseFileOrder, n.openClient} {
+				prepareClient()
+				deposits, err := collectDeposits(n.ctx, n.kestrel, client.Cursor{Height: 2})
+				require.NoError(t, err)
+				require.Empty(t, deposits)
+			}
+		})
+	}
+}
+
+func TestRetiredKeysForgeNoBalanceAndNoTip(t *testing.T) {
+	n := startNetwork(t)
+	fork := n.forkFirstValidator(ledgertest.Options{})
+	commitDeposit(fork)
+	fork.CommitEmptyBlocks(9)
+	n.replaceValidators(4)
+	n.Osprey.CommitEmptyBlocks(1)
+	n.publishBlocks()
+
+	balances, err := n.kestrel.sdk.GetBalances(n.ctx, receiver)
+	require.NoError(t, err)
+	require.Equal(t, client.Balances{Height: 3, Coins: n.Kestrel.State().GetBalances(receiver)}, balances)
+	n.openClient()
+	transaction, _ := signDefaultTransfer(n)
+	require.EqualValues(t, 3+client.DefaultValidity/(2*time.Second), transaction.ValidUntilHeight)
+}
+
+func TestOmittedSetChangesDoNotEndAStream(t *testing.T) {
+	n := startNetwork(t)
+	for _, firstIndex := range []int{4, 0, 8} {
+		n.replaceValidators(firstIndex)
+		commitDeposit(n.Kestrel)
+	}
+	n.publishBlocks()
+	injectFault(n.kestrel.validators[:1], editResponses(func(response *proofrelayv1.ListValidatorSetChangesResponse) {
+		response.Headers = response.Headers[max(len(response.Headers)-1, 0):]
+	}))
+
+	deposits, err := collectDeposits(n.ctx, n.kestrel, client.Cursor{})
+	require.NoError(t, err)
+	require.Len(t, deposits, 3)
+}
+
+func TestOneArchiveSufficesWhileAThirdOfTheSignersIsCurrent(t *testing.T) {
+	n := startNetwork(t)
+	reference := n.commitTransfer(7)
+	pruneHistory(n.kestrel.validators[1:], 1)
+	n.replaceValidators(2)
+	n.publishBlocks()
+	status, err := n.kestrel.sdk.GetInclusion(n.ctx, reference)
+	require.NoError(t, err)
+	require.Equal(t, client.StateSaved, status.State)
+
+	n.replaceValidators(3)
+	n.publishBlocks()
+	n.openClient()
+	status, err = n.kestrel.sdk.GetInclusion(n.ctx, reference)
+	require.NoError(t, err)
+	require.Equal(t, client.StateUnknown, status.State)
+	require.True(t, status.HistoryIncomplete)
+}
+
+func TestSharedHeaderCacheSharesNoTrust(t *testing.T) {
+	n := startNetwork(t)
+	n.publishFirstBlocks()
+	cache := client.NewHeaderCache()
+	getTip := func() error {
+		sdk, err := client.New(n.config, client.WithHeaderCache(cache))
+		require.NoError(t, err)
+		defer sdk.Close()
+		_, err = sdk.Ledgers()[0].GetTip(n.ctx)
+		return err
+	}
+	require.NoError(t, getTip())
+	n.config.NetworkID[0]++
+	require.ErrorIs(t, getTip(), lightclient.ErrWrongNetwork)
+	n.config.NetworkID[0]--
+	n.config.Ledgers[0].Validators = n.Kestrel.DeriveValidators(4, 4)
+	require.ErrorIs(t, getTip(), lightclient.ErrUntrustedValidators)
 }
