@@ -37,3 +37,6 @@ On one machine with 7 validators, `inline` looked adequate (p99 under 15 s on a 
 
 `compact` is the default. It passed a withheld body (`test/faults`), block sync and pruning (`validator_faults`, `growth`), and a power loss of
 each whole ledger ([machine-faults.md](machine-faults.md)).
+
+Proposing `inline` blocks was later removed. Commit `d6c8133` is the last release that has it. Validators still accept such blocks, and
+`block_bodies` still loads without effect.

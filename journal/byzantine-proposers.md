@@ -60,3 +60,28 @@ lasts until slot `height`.
 
 A full disk is simulated with `RLIMIT_FSIZE` on the running process. It needs no privileges, unlike a small tmpfs, and the limit
 selects which file fails first and tears that write.
+
+## Twins
+
+The canonical encoding was not enough. A block with `LastCommit.Round + 1` is canonical, and has the same hash. Its receiver panicked on the
+others' prevotes, and again at every replay. We read CometBFT 0.40.1's `types/block.go` for everything else that the hash omits:
+
+| Part of a block | Covered | Treatment |
+|---|---|---|
+| Header, items, commit signatures | Yes. An omitted hash fails `ValidateBasic` before `fillHeader` could supply it. | |
+| Last commit's height, round and block ID | No | The signatures sign them, so the filter verifies the commit. At height 1 they must be zero. |
+| Evidence | Only through each entry's own hash | Any evidence is refused before decoding. |
+| Unknown, repeated or reordered protobuf fields | No | The encoding must be canonical. |
+
+A test now alters every field by reflection, and finds exactly those of the second row. Comparing the round with the local last commit would be
+cheaper than verifying signatures, but is wrong: a block can be committed in two rounds.
+
+## Unverified input
+
+A 20 MiB proposal of empty signatures took 3.4 GB to decode, and parts for any height went into the log at 330 MB/s. Lists are now counted in
+the wire format first, which allocates under 64 kB for a million empty elements. The filter verifies the proposal's signature and each part's
+proof before the reactor sees them. From version 2 on a proposal has at most 16 MiB; the consensus parameter stays at 100 MB, because it is hashed
+into every header.
+
+Votes are still logged unverified, at most 500 a second per peer. Verifying them in the filter would double the signature checks of every
+height, and dropping them beyond a quota would risk liveness, since CometBFT sends each vote once.

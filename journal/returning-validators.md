@@ -30,7 +30,7 @@ set change, each with its votes kept from all peers.
 | Peers record the ID; a quorum must confirm it | Chosen. It costs one more tip query at a key's first start, and one synced file replacement per peer. |
 
 Every start announces the ID, not only one that is needed: a new member usually passes the fence as a follower, and would otherwise reach
-its first height unrecorded. `docs/validator.md` shows why a wipe together with a lying witness remains undetectable.
+its first height unrecorded. [A later section](#a-keys-first-height) shows why a wipe together with a lying witness remains undetectable.
 
 **Own signing state file.** Two checksummed slots take one write and one sync per vote, with no rename. The file holds the whole vote,
 so one that a crash kept out of the write-ahead log is sent again.
@@ -56,3 +56,45 @@ Single runs on one 32-core AMD EPYC machine, shared with other work.
 | SIGKILL in the same run, 3 blocks after a checkpoint | caught up after 1.2 s |
 
 In that last run the peak resident memory of a validator was 1,060 MB.
+
+## A key's first height
+
+A new ledger and a new member must sign from an empty state, but a wiped validator must not. Peers tell the two apart. A validator
+that has caught up announces the ID of its signing state in every tip query, and each peer syncs the first ID that it gets from a
+key to disk. The validator signs nothing until a quorum has such a record. At the key's first height in the set, an empty state is
+usable only if a quorum, the validator included, has recorded that very state. A data directory may thus be discarded freely until
+the validator has met a quorum after `genesis_time`; later it counts as a lost disk.
+
+A wiped validator still passes as new if every peer in its quorum is Byzantine, has lost its own disk, or never heard from it. With
+an unchanged set, the wiped and the Byzantine validators then hold more than a third of the voting power together.
+
+No automatic rule can exclude that case. Of four validators, let A vote with B and C, lose its disk, and return while B is down.
+D has never seen A, and C denies it. A has the same disk and gets the same answers as at a first start with B absent, where it
+must sign.
+
+## The lock
+
+Only CometBFT's log restored a lock. With that log deleted and the signing state kept, as the runbook advised, a validator that had
+precommitted one block prevoted another in the next round.
+
+| Option | Result |
+|---|---|
+| Refuse to resume without a log | Not built. A truncated log looks whole, and the ledger would wait for an operator's unsafe override. |
+| Prevote nil instead | Unsafe. In CometBFT a quorum of nil prevotes unlocks everyone. |
+| Keep the latest precommit for a block in the signing state, and apply the locking rule when signing | Chosen. It costs no extra write. The signer casts the prevote that the state machine would have cast. |
+
+A record of release 0.1.0 gives the lock only if its latest message is that precommit; otherwise the log is trusted for that one height.
+If every validator that held the locked block loses its log within that height, nobody can propose it again, and the ledger halts.
+
+## The error that invites the override
+
+`the ledger needs this validator` was logged on the first observation. Reading the code gives one way to reach it without a lost disk: a
+validator that has never signed (a late starter, a follower, a fresh replacement) counts as needed while the others restart. Two plain
+restarts of a 4+4 devnet of release 0.1.0 did not log it. It is now logged only for a member, once the same height is overdue.
+
+## Two processes with one key
+
+A second process passed the fence while the first kept signing, and the two replaced each other's connections. Refusing every new connection
+while an old one exists would delay each return from a power loss by the 6 s idle timeout. Instead the handshake carries a random process ID,
+and a peer pings the incumbent: if it answers within 1 s, the newcomer is refused. A process exits once more than a third of the voting power
+refuse it, so one liar stops nobody. Two processes on different sides of a partition remain undetectable.
