@@ -84,11 +84,10 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 	}
 	defer func() { err = errors.Join(err, indexes[0].Close(), indexes[1].Close()) }()
 	return runServices(ctx, listener, options, mirror.Options{
-		Upstream:        upstream,
-		FollowsGateways: len(options.Upstreams) > 0,
-		Indexes:         indexes,
-		Retention:       options.Retention,
-		Logger:          options.Logger,
+		Upstream:  upstream,
+		Indexes:   indexes,
+		Retention: options.Retention,
+		Logger:    options.Logger,
 	})
 }
 

@@ -80,8 +80,28 @@ func (f *Follower) maintainHistory(ctx context.Context) error {
 	return nil
 }
 
-// copyGap copies gap from its end, until it reaches a height that is pruned upstream or expired.
+// copyGap copies the heights of gap that an endpoint has, unless they are expired.
 func (b *backfill) copyGap(ctx context.Context, gap eventlog.HeightRange) error {
+	err := b.copyBackward(ctx, gap)
+	if err != nil || b.Index.GetRanges().Contains(gap.First) || !b.unobtainable.Load().Contains(gap.First) {
+		return err
+	}
+	// An endpoint's history can have gaps of its own.
+	for _, last := range slices.Backward(b.Source.ListRangeEnds(ctx)) {
+		if copied, isCopied := b.Index.GetRanges().FindRange(last); isCopied {
+			last = copied.First - 1
+		}
+		if gap.Contains(last) && last > b.expiredHeight {
+			if err := b.copyBackward(ctx, eventlog.HeightRange{First: gap.First, Last: last}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// copyBackward copies gap from its end, until it reaches a height that is pruned upstream or expired.
+func (b *backfill) copyBackward(ctx context.Context, gap eventlog.HeightRange) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(backfillWorkers)
 	var hasReachedEnd atomic.Bool

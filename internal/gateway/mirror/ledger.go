@@ -24,9 +24,8 @@ import (
 
 // Options configures a Pair.
 type Options struct {
-	// Upstream reaches the validators or, if FollowsGateways is set, other gateways.
-	Upstream        *client.Client
-	FollowsGateways bool
+	// Upstream reaches the validators or other gateways.
+	Upstream *client.Client
 	// Indexes is in the order of Upstream.Ledgers.
 	Indexes    [2]*index.Index
 	Retention  time.Duration
@@ -55,7 +54,7 @@ func NewPair(lifetime context.Context, options Options) (pair Pair) {
 	verifier := batchverify.New()
 	for position, remote := range options.Upstream.Ledgers() {
 		registerer := prometheus.WrapRegistererWith(prometheus.Labels{"ledger": remote.ID()}, options.Registerer)
-		l := &Ledger{Source: upstream.NewSource(lifetime, remote, options.FollowsGateways, registerer), Index: options.Indexes[position]}
+		l := &Ledger{Source: upstream.NewSource(lifetime, remote, registerer), Index: options.Indexes[position]}
 		l.Follower = follow.New(follow.Options{
 			Source: l.Source,
 			Index:  l.Index,

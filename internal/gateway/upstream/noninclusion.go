@@ -2,20 +2,15 @@ package upstream
 
 import (
 	"context"
-	"strings"
 
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/client"
-	"github.com/proofrelay/proofrelay/internal/apiserver/apicodec"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
-
-const maxProofResponseBytes = 2 * lightclient.MaxTransferProofSize
 
 // Reference names a transaction and the heights that can execute it.
 type Reference struct {
@@ -74,9 +69,8 @@ func (s *Source) CollectNonInclusion(ctx context.Context, reference Reference, t
 func (s *Source) requestStatements(
 	ctx context.Context, endpoint *client.Endpoint, query *proofrelayv1.GetTransactionRequest,
 ) (statementList, error) {
-	if s.followsGateways {
-		baseURL := strings.TrimSuffix(strings.TrimRight(endpoint.URL, "/"), s.ID())
-		gateway := proofrelayv1connect.NewGatewayServiceClient(endpoint.HTTPClient, baseURL, apicodec.WithClientCodec(maxProofResponseBytes))
+	if endpoint.IsGateway() {
+		gateway := s.newGatewayClient(endpoint)
 		answer, err := unwrapResponse(gateway.GetTransferProof(ctx, connect.NewRequest(&proofrelayv1.GetTransferProofRequest{
 			LedgerId: s.ID(), Id: query.GetId(),
 			FirstValidHeight: query.GetFirstValidHeight(), ValidUntilHeight: query.GetValidUntilHeight(),

@@ -30,26 +30,23 @@ const (
 type Source struct {
 	*client.Ledger
 	// lifetime ends the requests that several clients share, which no single client may cancel.
-	lifetime context.Context
-	// followsGateways is set if the endpoints are gateways.
-	followsGateways bool
-	pool            *endpoints.Pool[*client.Endpoint]
-	latency         endpoints.Latency
-	headers         *lru.Cache[uint64, *Header]
-	tipHeight       atomic.Uint64
-	shared          *sharedRequests
-	balances        balanceQueue
-	requestCounts   *prometheus.CounterVec
+	lifetime      context.Context
+	pool          *endpoints.Pool[*client.Endpoint]
+	latency       endpoints.Latency
+	headers       *lru.Cache[uint64, *Header]
+	tipHeight     atomic.Uint64
+	shared        *sharedRequests
+	balances      balanceQueue
+	requestCounts *prometheus.CounterVec
 }
 
 // NewSource returns a Source that reads from the endpoints of ledger until lifetime ends.
-func NewSource(lifetime context.Context, ledger *client.Ledger, followsGateways bool, registerer prometheus.Registerer) *Source {
+func NewSource(lifetime context.Context, ledger *client.Ledger, registerer prometheus.Registerer) *Source {
 	s := &Source{
-		Ledger:          ledger,
-		lifetime:        lifetime,
-		followsGateways: followsGateways,
-		pool:            endpoints.NewPool(ledger.Endpoints(), endpoints.Options[*client.Endpoint]{StableOrder: true}),
-		shared:          newSharedRequests(),
+		Ledger:   ledger,
+		lifetime: lifetime,
+		pool:     endpoints.NewPool(ledger.Endpoints(), endpoints.Options[*client.Endpoint]{StableOrder: true}),
+		shared:   newSharedRequests(),
 		requestCounts: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "proofrelay_gateway_upstream_queries_total",
 			Help: "Queries that the gateway sent upstream for its clients, after merging.",

@@ -1,0 +1,78 @@
+package gateway
+
+import (
+	"flag"
+	"io/fs"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+var historyTransfers = flag.Uint64("transfers", 1_000_000, "transfers in BenchmarkHistory, which needs about 1 kB of disk for each")
+
+// BenchmarkHistory copies a history from one gateway to a new one, and at once queries the new one over HTTP,
+// while its compactions still run. Run it with -benchtime 1x.
+func BenchmarkHistory(b *testing.B) {
+	shape := syntheticShape{batchesPerBlock: 6, packetsPerBatch: 1000}
+	transfersPerBlock := uint64(shape.batchesPerBlock * shape.packetsPerBatch)
+	lastHeight := max(*historyTransfers/transfersPerBlock, 1)
+	transferCount := lastHeight * transfersPerBlock
+	isComplete := isCurrentWith(eventlog.HeightRange{First: 1, Last: lastHeight})
+	network := startFakeNetwork(b, shape, lastHeight)
+	original := startGateway(b, Options{Network: network.file})
+	original.waitForCoverage(b.Context(), b, isComplete)
+
+	var copied *testGateway
+	var directory string
+	for b.Loop() {
+		directory = b.TempDir()
+		copied = startGateway(b, Options{Network: network.file, Directory: directory, Upstreams: []string{original.url}})
+		copied.waitForCoverage(b.Context(), b, isComplete)
+	}
+	b.ReportMetric(float64(transferCount)*float64(b.N)/b.Elapsed().Seconds(), "transfers/s")
+
+	var lookups, pages []time.Duration
+	for range 2000 {
+		transferIndex := rand.Uint64N(transferCount)
+		start := time.Now()
+		found := copied.findTransfer(b, transferIndex)
+		lookups = append(lookups, time.Since(start))
+		packet := verifyTransferProof(b, network.file, found.GetStatus().GetProof()).Packet
+		require.Equal(b, transferIndex, packet.Sequence)
+
+		query := &proofrelayv1.GetStatementRequest{
+			Address: protocol.FormatAddress("osprey", packet.Receiver), FirstHeight: transferIndex/transfersPerBlock + 1,
+		}
+		start = time.Now()
+		page, err := copied.GetStatement(b.Context(), connect.NewRequest(query))
+		pages = append(pages, time.Since(start))
+		require.NoError(b, err)
+		require.Equal(b, query.GetFirstHeight(), page.Msg.GetRows()[0].GetHeight())
+		require.NotEmpty(b, page.Msg.GetRows()[0].GetTransactionId())
+	}
+	for unit, durations := range map[string][]time.Duration{"lookup-p99-ms": lookups, "page-p99-ms": pages} {
+		slices.Sort(durations)
+		b.ReportMetric(durations[len(durations)*99/100].Seconds()*1000, unit)
+	}
+	b.ReportMetric(float64(sumFileSizes(directory))/float64(transferCount), "disk-B/transfer")
+}
+
+// sumFileSizes skips the files that a compaction removes meanwhile.
+func sumFileSizes(directory string) (byteCount int64) {
+	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			byteCount += info.Size()
+		}
+		return nil
+	})
+	return byteCount
+}

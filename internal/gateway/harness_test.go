@@ -1,0 +1,200 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/apiserver"
+	"github.com/proofrelay/proofrelay/internal/apiserver/historyapi"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/poll"
+)
+
+// testTimeout only ends a test that would otherwise hang.
+const testTimeout = 2 * time.Minute
+
+func newTestContext(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// startServer runs serve on a free loopback port until stop is called or the test ends.
+func startServer(t testing.TB, serve func(context.Context, net.Listener) error) (url string, stop func()) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan error, 1)
+	go func() { stopped <- serve(ctx, listener) }()
+	stop = sync.OnceFunc(func() {
+		cancel()
+		require.NoError(t, <-stopped)
+	})
+	t.Cleanup(stop)
+	return "http://" + listener.Addr().String(), stop
+}
+
+type testGateway struct {
+	proofrelayv1connect.GatewayServiceClient
+	url  string
+	stop func()
+}
+
+func startGateway(t testing.TB, options Options) *testGateway {
+	options.Directory = cmp.Or(options.Directory, t.TempDir())
+	g := new(testGateway)
+	g.url, g.stop = startServer(t, func(ctx context.Context, listener net.Listener) error { return Serve(ctx, listener, options) })
+	g.GatewayServiceClient = proofrelayv1connect.NewGatewayServiceClient(http.DefaultClient, g.url)
+	return g
+}
+
+func (g *testGateway) getKestrelService() proofrelayv1connect.LedgerServiceClient {
+	return proofrelayv1connect.NewLedgerServiceClient(http.DefaultClient, g.url+"/kestrel")
+}
+
+// waitForCoverage waits until both ledgers satisfy condition.
+func (g *testGateway) waitForCoverage(ctx context.Context, t testing.TB, condition func(*proofrelayv1.LedgerCoverage) bool) {
+	t.Helper()
+	var ledgers []*proofrelayv1.LedgerCoverage
+	err := poll.WaitUntil(ctx, 20*time.Millisecond, func() bool {
+		response, err := g.GetCoverage(ctx, connect.NewRequest(new(proofrelayv1.GetCoverageRequest)))
+		if err != nil {
+			return false
+		}
+		ledgers = response.Msg.GetLedgers()
+		return condition(ledgers[0]) && condition(ledgers[1])
+	})
+	require.NoError(t, err, "coverage is %v", ledgers)
+}
+
+func isCurrentWith(expected ...eventlog.HeightRange) func(*proofrelayv1.LedgerCoverage) bool {
+	isSameRange := func(actual *proofrelayv1.HeightRange, expected eventlog.HeightRange) bool {
+		return actual.GetFirstHeight() == expected.First && actual.GetLastHeight() == expected.Last
+	}
+	return func(ledger *proofrelayv1.LedgerCoverage) bool {
+		return ledger.GetCurrent() && slices.EqualFunc(ledger.GetRanges(), expected, isSameRange)
+	}
+}
+
+// fakeNetwork has four fake validators per ledger. Validator i of both ledgers shares faults[i].
+type fakeNetwork struct {
+	file   *client.Network
+	faults [4]validatorFaults
+	// retained is the heights that the validators of both ledgers have.
+	retained atomic.Pointer[retainedHeights]
+}
+
+type retainedHeights struct {
+	eventlog.HeightRange
+	changed chan struct{}
+}
+
+type validatorFaults struct{ isPaused, corruptsEvents atomic.Bool }
+
+func startFakeNetwork(t testing.TB, shape syntheticShape, lastHeight uint64) *fakeNetwork {
+	pair := ledgertest.NewPair(t, ledgertest.Options{})
+	n := new(fakeNetwork)
+	n.setHeights(1, lastHeight)
+	urls := make(map[string][]string)
+	for _, signer := range []*ledgertest.Ledger{pair.Kestrel, pair.Osprey} {
+		ledger := newSyntheticLedger(t, signer, shape)
+		for index := range n.faults {
+			url, _ := startServer(t, (&fakeValidator{network: n, ledger: ledger, faults: &n.faults[index]}).serveAPI)
+			urls[signer.ID] = append(urls[signer.ID], url)
+		}
+	}
+	n.file = networkfile.Build(pair.Genesis, urls)
+	return n
+}
+
+func (n *fakeNetwork) setHeights(first, last uint64) {
+	next := &retainedHeights{HeightRange: eventlog.HeightRange{First: first, Last: last}, changed: make(chan struct{})}
+	if previous := n.retained.Swap(next); previous != nil {
+		close(previous.changed)
+	}
+}
+
+// fakeValidator has the part of historyapi.Source that a follower uses.
+type fakeValidator struct {
+	historyapi.Source
+	network *fakeNetwork
+	ledger  *syntheticLedger
+	faults  *validatorFaults
+}
+
+func (v *fakeValidator) WatchHeight() (uint64, <-chan struct{}) {
+	retained := v.network.retained.Load()
+	return retained.Last, retained.changed
+}
+
+func (v *fakeValidator) GetSignedHeader(height uint64) ([]byte, error) {
+	if !v.network.retained.Load().Contains(height) {
+		return nil, eventlog.ErrPruned
+	}
+	return v.ledger.getBlock(height).header, nil
+}
+
+func (v *fakeValidator) ListEvents(height uint64) ([]eventlog.EventInfo, error) {
+	return eventlog.DescribeEvents(v.ledger.getBlock(height).events), nil
+}
+
+func (v *fakeValidator) ReadEventBodies(height uint64, eventIndexes []int) (bodies [][]byte, _ error) {
+	for _, eventIndex := range eventIndexes {
+		body := v.ledger.getBlock(height).events[eventIndex].Body
+		if v.faults.corruptsEvents.Load() {
+			body = slices.Clone(body)
+			body[len(body)/2]++
+		}
+		bodies = append(bodies, body)
+	}
+	return bodies, nil
+}
+
+func (v *fakeValidator) ListSetChangeHeaders(uint64, int) ([][]byte, error) { return nil, nil }
+
+// unimplementedService adds a level of embedding, so that the methods of historyapi.Service take precedence.
+type unimplementedService struct {
+	proofrelayv1connect.UnimplementedLedgerServiceHandler
+}
+
+type fakeService struct {
+	*historyapi.Service
+	unimplementedService
+}
+
+func (s fakeService) WaitForBlock(
+	ctx context.Context, request *connect.Request[proofrelayv1.WaitForBlockRequest],
+) (*connect.Response[proofrelayv1.WaitForBlockResponse], error) {
+	height, err := s.WaitForHeight(ctx, request.Msg.GetAfterHeight()+1, request.Msg.GetWaitMs())
+	return connect.NewResponse(&proofrelayv1.WaitForBlockResponse{Height: height}), err
+}
+
+func (v *fakeValidator) serveAPI(ctx context.Context, listener net.Listener) error {
+	server, err := apiserver.NewServer(apiserver.Options{Limits: buildLimits(nil)})
+	if err != nil {
+		return err
+	}
+	router := server.NewLedgerRouter(apiserver.LedgerRoutes{
+		Ledger: fakeService{Service: historyapi.New(v)}, Relay: http.NotFoundHandler(), CheckReady: func() error { return nil },
+	})
+	return server.Serve(ctx, listener, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if poll.WaitUntil(request.Context(), 10*time.Millisecond, func() bool { return !v.faults.isPaused.Load() }) == nil {
+			router.ServeHTTP(writer, request)
+		}
+	}))
+}

@@ -1,0 +1,57 @@
+package upstream
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/apiserver/apicodec"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/lightclient"
+)
+
+const (
+	maxGatewayResponseBytes = 2 * lightclient.MaxTransferProofSize
+	rangeQueryTimeout       = time.Second
+	// maxClaimedRanges bounds the downloads that one endpoint's false claims can cause.
+	maxClaimedRanges = 32
+)
+
+func (s *Source) newGatewayClient(endpoint *client.Endpoint) proofrelayv1connect.GatewayServiceClient {
+	baseURL := strings.TrimSuffix(endpoint.URL, s.ID())
+	return proofrelayv1connect.NewGatewayServiceClient(endpoint.HTTPClient, baseURL, apicodec.WithClientCodec(maxGatewayResponseBytes))
+}
+
+// ListRangeEnds returns, in ascending order, the last height of each range that any endpoint claims to have.
+// Below a pruned height, only those can start more history.
+func (s *Source) ListRangeEnds(ctx context.Context) (heights []uint64) {
+	ctx, cancel := context.WithTimeout(ctx, rangeQueryTimeout)
+	defer cancel()
+	for response := range endpoints.AskAll(ctx, s.Endpoints(), s.requestRanges) {
+		for _, claimed := range response.Value[:min(len(response.Value), maxClaimedRanges)] {
+			heights = append(heights, claimed.GetLastHeight())
+		}
+	}
+	slices.Sort(heights)
+	return slices.Compact(heights)
+}
+
+func (s *Source) requestRanges(ctx context.Context, endpoint *client.Endpoint) ([]*proofrelayv1.HeightRange, error) {
+	if !endpoint.IsGateway() {
+		status, err := unwrapResponse(endpoint.Service.GetStatus(ctx, connect.NewRequest(new(proofrelayv1.GetStatusRequest))))
+		return status.GetRetainedRanges(), err
+	}
+	coverage, err := unwrapResponse(s.newGatewayClient(endpoint).GetCoverage(ctx, connect.NewRequest(new(proofrelayv1.GetCoverageRequest))))
+	for _, ledger := range coverage.GetLedgers() {
+		if ledger.GetLedgerId() == s.ID() {
+			return ledger.GetRanges(), nil
+		}
+	}
+	return nil, err
+}
