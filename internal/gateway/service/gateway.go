@@ -14,6 +14,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/historyapi"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
+	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
 )
 
 // Gateway implements proofrelay.v1.GatewayService.
@@ -58,26 +59,29 @@ func describeTip(ctx context.Context, ledger *mirror.Ledger, omitsProofs bool) (
 	if err := ledger.Follower.CheckCurrent(); err != nil {
 		return nil, err
 	}
+	if header := ledger.Source.GetTipHeader(); omitsProofs && header != nil {
+		return describeHeader(ledger, header), nil
+	}
 	parameters, err := ledger.GetRecentParameters(ctx)
 	if err != nil {
 		return nil, err
 	}
-	header := parameters.Header
+	tip := describeHeader(ledger, parameters.Header)
+	tip.Header = parameters.Header.Encoded
+	if tip.Parameters = parameters.Value; tip.Parameters != nil {
+		tip.ParametersProof = parameters.Proof
+	}
+	return tip, nil
+}
+
+func describeHeader(ledger *mirror.Ledger, header *upstream.Header) *proofrelayv1.LedgerTip {
 	nextValidatorsHash := header.NextValidatorsHash()
-	tip := &proofrelayv1.LedgerTip{
+	return &proofrelayv1.LedgerTip{
 		LedgerId:           ledger.ID(),
 		Height:             header.Height(),
 		NextValidatorsHash: nextValidatorsHash[:],
 		ActivationHeight:   header.Trailer.ActivationHeight,
 	}
-	if omitsProofs {
-		return tip, nil
-	}
-	tip.Header = header.Encoded
-	if tip.Parameters = parameters.Value; tip.Parameters != nil {
-		tip.ParametersProof = parameters.Proof
-	}
-	return tip, nil
 }
 
 // GetCoverage implements GatewayService.

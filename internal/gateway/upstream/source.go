@@ -34,7 +34,7 @@ type Source struct {
 	pool          *endpoints.Pool[*client.Endpoint]
 	latency       endpoints.Latency
 	headers       *lru.Cache[uint64, *Header]
-	tipHeight     atomic.Uint64
+	tip           atomic.Pointer[Header]
 	shared        *sharedRequests
 	balances      balanceQueue
 	requestCounts *prometheus.CounterVec
@@ -83,13 +83,22 @@ func (s *Source) trimSignatures(verified *lightclient.Header) *lightclient.Heade
 
 // RecordTip saves the verification of a block's header for the proofs that name its height.
 func (s *Source) RecordTip(block *index.Block) {
-	s.headers.Add(block.Height(), &Header{Header: block.Header, Encoded: block.EncodedHeader})
-	s.tipHeight.Store(block.Height())
+	tip := &Header{Header: block.Header, Encoded: block.EncodedHeader}
+	s.headers.Add(block.Height(), tip)
+	s.tip.Store(tip)
 }
+
+// GetTipHeader returns the header of the last RecordTip, or nil.
+func (s *Source) GetTipHeader() *Header { return s.tip.Load() }
 
 // GetTipHeight returns the height of the last RecordTip. Wallets hear of a credit before its block is fully
 // indexed, so this, and not the index's height, is the least that a proof of state must have.
-func (s *Source) GetTipHeight() uint64 { return s.tipHeight.Load() }
+func (s *Source) GetTipHeight() uint64 {
+	if tip := s.tip.Load(); tip != nil {
+		return tip.Height()
+	}
+	return 0
+}
 
 // DownloadBlocks returns 1 to maxBlocks verified blocks from firstHeight on, or client.ErrHistoryPruned.
 // preferred may be nil.
