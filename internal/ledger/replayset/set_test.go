@@ -50,7 +50,7 @@ func TestEveryVersionMatchesAModelThroughExpiryAbandonmentAndRestarts(t *testing
 			if !rapid.Bool().Draw(t, "abandon") {
 				sets = append(sets, set)
 				models = append(models, model)
-				height = height + 1
+				height++
 			}
 		}
 		for height, set := range sets {
