@@ -57,7 +57,7 @@ test-typescript: node_modules
 # Needs promtool, which comes with Prometheus.
 test-alerts:
 	promtool check config deploy/prometheus/prometheus.yml
-	promtool test rules deploy/prometheus/alerts_test.yml
+	promtool test rules deploy/prometheus/*_test.yml
 
 test-dist: dist
 	scripts/test-release.sh '$(VERSION)'

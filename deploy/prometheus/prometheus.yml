@@ -4,7 +4,7 @@ global:
   scrape_interval: 15s
   evaluation_interval: 15s
 
-rule_files: [alerts.yml]
+rule_files: [alerts.yml, gateway_alerts.yml]
 
 scrape_configs:
   - job_name: proofrelay-validator
@@ -18,3 +18,7 @@ scrape_configs:
   - job_name: proofrelay-relayer
     static_configs:
       - targets: ["relayer-0.example.org:7200"]
+
+  - job_name: proofrelay-gateway
+    static_configs:
+      - targets: ["gateway-0.example.org:7301", "gateway-1.example.org:7301"]
