@@ -17,7 +17,7 @@ func TestNewTransfersAreCreditedInTheNextSlotWhileABacklogDrains(t *testing.T) {
 	if testing.Short() {
 		t.Skip("sends 70,000 batches")
 	}
-	simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
+	simulateVersion1Network(t, func(t *testing.T, network *relayertest.Network) {
 		const channelCount, blockCount = 1000, 70
 		kestrel := network.Kestrel
 		kestrel.SubmitOperations(slices.Repeat([]protocol.Operation{newOpenChannel(false)}, channelCount+1)...)

@@ -5,32 +5,32 @@ import (
 	"sync"
 	"time"
 
-	"github.com/proofrelay/proofrelay/internal/relayer/failover"
 	"github.com/proofrelay/proofrelay/internal/relayer/observer"
+	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
 )
 
-// dispatcher turns the observers' views into transfers to one host ledger. One goroutine owns it.
+// dispatcher turns the observers' views into uploads to one host ledger. One goroutine owns it.
 type dispatcher struct {
 	host    *observer.Observer
-	carrier *carrier
+	sender  *chunkSender
 	queue   *taskQueue
-	targets *failover.Rotation
+	targets *upstream.Rotation
 	view    observer.View
 	// target receives the offers of the current round.
-	target *failover.Validator
+	target *upstream.Endpoint
 }
 
-// run returns once ctx has ended and every transfer has stopped.
+// run returns once ctx has ended and every upload has stopped.
 func (d *dispatcher) run(ctx context.Context) {
-	var transfers sync.WaitGroup
-	defer transfers.Wait()
+	var uploads sync.WaitGroup
+	defer uploads.Wait()
 	finishedChunks := make(chan *chunk)
 	for {
 		chunks, retryTime := d.queue.takeChunks(time.Now())
 		for _, started := range chunks {
 			view, target := d.view, d.target
-			transfers.Go(func() {
-				started.outcomes = d.carrier.transferTasks(ctx, view, target, started.tasks)
+			uploads.Go(func() {
+				started.outcomes = d.sender.sendTasks(ctx, view, target, started.tasks)
 				select {
 				case finishedChunks <- started:
 				case <-ctx.Done():
@@ -62,7 +62,7 @@ func (d *dispatcher) updatePlan() {
 		return
 	}
 	if view.Host.LightClient.GetFrozen() && (d.view.Host == nil || !d.view.Host.LightClient.GetFrozen()) {
-		d.carrier.logger.Error("light client is frozen; relaying to this ledger resumes after its recovery", "validator", view.Host.Validator.URL)
+		d.sender.logger.Error("light client is frozen; relaying to this ledger resumes after its recovery", "validator", view.Host.Endpoint.URL)
 	}
 	d.queue.replaceTasks(view.ListTasks(), view.Counterparty.Height)
 	if view.Counterparty != d.view.Counterparty {

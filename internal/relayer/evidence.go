@@ -7,11 +7,12 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/poll"
-	"github.com/proofrelay/proofrelay/internal/relayer/failover"
 	"github.com/proofrelay/proofrelay/internal/relayer/observer"
 	"github.com/proofrelay/proofrelay/internal/relayer/plan"
 	"github.com/proofrelay/proofrelay/internal/relayer/transport"
+	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -36,10 +37,10 @@ type watchedHeader struct {
 // counterparty's validators serve, and submits each conflict as evidence. It verifies signatures
 // only when two block hashes differ.
 type forkDetector struct {
-	host    *observer.Observer
-	carrier *carrier
+	host   *observer.Observer
+	sender *chunkSender
 
-	latency       failover.Latency
+	latency       endpoints.Latency
 	scannedHeight uint64
 	headers       []*watchedHeader
 }
@@ -67,11 +68,10 @@ func (f *forkDetector) scanBlocks(ctx context.Context, hostHeight uint64) {
 	}
 	for ; height < hostHeight; height++ {
 		blockHeight := height + 1
-		headers, _, err := failover.Call(ctx, f.host.Pool, failover.Request[[]*watchedHeader]{
-			Latency: &f.latency,
-			Size:    transport.MaxChunkSize,
-			Send: func(ctx context.Context, validator *failover.Validator) ([]*watchedHeader, error) {
-				return listBlockHeaders(ctx, validator, blockHeight)
+		headers, _, err := upstream.Call(ctx, f.host.Pool, upstream.Request[[]*watchedHeader]{
+			Timing: endpoints.Timing{Latency: &f.latency, Size: transport.MaxChunkSize},
+			Send: func(ctx context.Context, endpoint *upstream.Endpoint) ([]*watchedHeader, error) {
+				return listBlockHeaders(ctx, endpoint, blockHeight)
 			},
 		})
 		if err != nil {
@@ -82,9 +82,9 @@ func (f *forkDetector) scanBlocks(ctx context.Context, hostHeight uint64) {
 	}
 }
 
-func listBlockHeaders(ctx context.Context, validator *failover.Validator, height uint64) (headers []*watchedHeader, err error) {
+func listBlockHeaders(ctx context.Context, endpoint *upstream.Endpoint, height uint64) (headers []*watchedHeader, err error) {
 	// A whole block can exceed the response size limit, and would then hide its headers.
-	response, err := validator.Service.GetBlock(ctx, connect.NewRequest(&proofrelayv1.GetBlockRequest{Height: height, HeadersOnly: true}))
+	response, err := endpoint.Service.GetBlock(ctx, connect.NewRequest(&proofrelayv1.GetBlockRequest{Height: height, HeadersOnly: true}))
 	if err != nil {
 		return nil, err
 	}
@@ -133,18 +133,18 @@ func isObsolete(header *lightclient.Header, lightClient *proofrelayv1.LightClien
 // both are valid, and otherwise nil.
 func (f *forkDetector) findConflict(ctx context.Context, accepted *lightclient.Header) (*lightclient.Header, error) {
 	counterparty := f.host.Counterparty().Pool
-	conflicting, _, err := failover.Call(ctx, counterparty, failover.Request[*lightclient.Header]{
-		Latency: &f.latency,
-		Send: func(ctx context.Context, validator *failover.Validator) (*lightclient.Header, error) {
-			served, err := transport.DownloadHeader(ctx, validator, accepted.Height())
+	conflicting, _, err := upstream.Call(ctx, counterparty, upstream.Request[*lightclient.Header]{
+		Timing: endpoints.Timing{Latency: &f.latency},
+		Send: func(ctx context.Context, endpoint *upstream.Endpoint) (*lightclient.Header, error) {
+			served, err := transport.DownloadHeader(ctx, endpoint, accepted.Height())
 			if err != nil || served.Hash() == accepted.Hash() {
 				return nil, err
 			}
-			if _, err := counterparty.Ledger.VerifyHeaderForRelay(ctx, validator.Endpoint, served.Encode()); err != nil {
+			if _, err := counterparty.Ledger.VerifyHeaderForRelay(ctx, endpoint.Endpoint, served.Encode()); err != nil {
 				return nil, err
 			}
 			if lightclient.VerifyEvidence(counterparty.Ledger.Identity(), counterparty.Ledger.GetValidators(served), accepted, served) != nil {
-				return nil, nil // The host's validator invented the accepted header.
+				return nil, nil // The host's endpoint invented the accepted header.
 			}
 			return served, nil
 		},
@@ -155,11 +155,11 @@ func (f *forkDetector) findConflict(ctx context.Context, accepted *lightclient.H
 // submitEvidence makes one attempt. The header stays uncompared, so each check repeats it until the
 // light client is frozen or the header is obsolete.
 func (f *forkDetector) submitEvidence(ctx context.Context, accepted, conflicting *lightclient.Header) {
-	f.carrier.logger.Error("counterparty finalized two blocks at one height; submitting evidence",
+	f.sender.logger.Error("counterparty finalized two blocks at one height; submitting evidence",
 		"height", accepted.Height(), "accepted_hash", accepted.Hash(), "conflicting_hash", conflicting.Hash())
 	evidence := protocol.RelayMessage{Kind: protocol.RelayEvidence, Height: accepted.Height(), Header: accepted.Encode(), ConflictingHeader: conflicting.Encode()}
 	payload := transport.Payload{Messages: []transport.Message{{RelayMessage: evidence}}}
-	if _, err := f.carrier.uploadPayload(ctx, nil, []plan.Task{{Key: evidence.Key()}}, payload); err != nil {
-		f.carrier.logger.Warn("evidence upload failed", "error", err)
+	if _, err := f.sender.uploadPayload(ctx, nil, []plan.Task{{Key: evidence.Key()}}, payload); err != nil {
+		f.sender.logger.Warn("evidence upload failed", "error", err)
 	}
 }

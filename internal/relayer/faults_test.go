@@ -43,7 +43,7 @@ func inventReceipts(_ context.Context, response proto.Message) {
 	if listing, ok := response.(*proofrelayv1.ListReceiptsResponse); ok {
 		listing.Receipts = nil
 		for batchIndex := range uint64(200) {
-			listing.Receipts = append(listing.Receipts, &proofrelayv1.BatchReceipt{BatchIndex: batchIndex, Credited: []byte{1}})
+			listing.Receipts = append(listing.Receipts, &proofrelayv1.BatchReceipt{StreamId: unorderedStream, BatchIndex: batchIndex, Credited: []byte{1}})
 		}
 	}
 }

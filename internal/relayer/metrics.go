@@ -32,7 +32,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		factory:     factory,
 		offers:      newCounter("offers_total", "Keys offered to the ledger.", "ledger"),
 		uploads:     newCounter("uploads_total", "Messages uploaded to the ledger, by the validator's answer.", "ledger", "kind", "result"),
-		suspensions: newCounter("suspensions_total", "Times that a validator was avoided after a failed, invalid or slow answer.", "ledger", "validator"),
+		suspensions: newCounter("suspensions_total", "Times that an endpoint was avoided after a failed, invalid or slow answer.", "ledger", "validator"),
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/poll"
-	"github.com/proofrelay/proofrelay/internal/relayer/failover"
+	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -21,11 +21,11 @@ var ErrFrozen = errors.New("light client is frozen")
 const completionPollInterval = 250 * time.Millisecond
 
 // condition asks one validator whether something holds. It may keep state between calls.
-type condition func(ctx context.Context, validator *failover.Validator) bool
+type condition func(ctx context.Context, endpoint *upstream.Endpoint) bool
 
 // waitForCompletion returns once every transfer that was saved before the call is settled, and the
 // receipts are pruned.
-func waitForCompletion(ctx context.Context, pools [2]*failover.Pool) error {
+func waitForCompletion(ctx context.Context, pools [2]*upstream.Pool) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var startHeights [2]uint64
@@ -51,29 +51,17 @@ func waitForCompletion(ctx context.Context, pools [2]*failover.Pool) error {
 	return context.Cause(ctx)
 }
 
-// waitForOneThird polls every validator until ctx ends or more than a third of them, and so an
+// waitForOneThird polls every endpoint until ctx ends or more than a third of them, and so an
 // honest one, have confirmed their own instance of a condition.
-func waitForOneThird(ctx context.Context, pool *failover.Pool, newCondition func() condition) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	finished := make(chan struct{}, len(pool.Validators))
-	for _, validator := range pool.Validators {
-		go func() {
-			defer func() { finished <- struct{}{} }()
-			for holds := newCondition(); !holds(ctx, validator); {
-				if poll.Sleep(ctx, completionPollInterval) != nil {
-					return
-				}
-			}
-		}()
-	}
-	for range len(pool.Validators)/3 + 1 {
-		<-finished
-	}
+func waitForOneThird(ctx context.Context, pool *upstream.Pool, newCondition func() condition) {
+	pool.Confirm(ctx, func(ctx context.Context, endpoint *upstream.Endpoint) error {
+		holds := newCondition()
+		return poll.WaitUntil(ctx, completionPollInterval, func() bool { return holds(ctx, endpoint) })
+	})
 }
 
-func isFrozen(ctx context.Context, validator *failover.Validator) bool {
-	response, err := validator.Service.WaitForBlock(ctx, connect.NewRequest(new(proofrelayv1.WaitForBlockRequest)))
+func isFrozen(ctx context.Context, endpoint *upstream.Endpoint) bool {
+	response, err := endpoint.Service.WaitForBlock(ctx, connect.NewRequest(new(proofrelayv1.WaitForBlockRequest)))
 	return err == nil && response.Msg.GetLightClient().GetFrozen()
 }
 
@@ -82,8 +70,8 @@ func isFrozen(ctx context.Context, validator *failover.Validator) bool {
 func newSettledCondition(startHeight uint64) condition {
 	request := new(proofrelayv1.ListOutgoingBatchesRequest)
 	isOld := func(batch *proofrelayv1.OutgoingBatch) bool { return batch.GetSourceHeight() <= startHeight }
-	return func(ctx context.Context, validator *failover.Validator) bool {
-		response, err := validator.Relay.ListOutgoingBatches(ctx, connect.NewRequest(request))
+	return func(ctx context.Context, endpoint *upstream.Endpoint) bool {
+		response, err := endpoint.Relay.ListOutgoingBatches(ctx, connect.NewRequest(request))
 		if err != nil || response.Msg.GetHeight() < startHeight || slices.ContainsFunc(response.Msg.GetBatches(), isOld) {
 			return false
 		}
@@ -96,14 +84,14 @@ func newSettledCondition(startHeight uint64) condition {
 func newPrunedCondition() condition {
 	request := new(proofrelayv1.ListReceiptsRequest)
 	var awaited map[protocol.BatchID]bool
-	return func(ctx context.Context, validator *failover.Validator) bool {
-		response, err := validator.Relay.ListReceipts(ctx, connect.NewRequest(request))
+	return func(ctx context.Context, endpoint *upstream.Endpoint) bool {
+		response, err := endpoint.Relay.ListReceipts(ctx, connect.NewRequest(request))
 		if err != nil {
 			return false
 		}
 		remaining := make(map[protocol.BatchID]bool)
 		for _, receipt := range response.Msg.GetReceipts() {
-			if id := (protocol.BatchID{StreamID: receipt.GetChannelId(), BatchIndex: receipt.GetBatchIndex()}); len(awaited) == 0 || awaited[id] {
+			if id := (protocol.BatchID{StreamID: receipt.GetStreamId(), BatchIndex: receipt.GetBatchIndex()}); len(awaited) == 0 || awaited[id] {
 				remaining[id] = true
 			}
 		}

@@ -10,35 +10,35 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// lane is a class of tasks with its own concurrency, so that no class waits for another.
-type lane int
+// taskClass is a group of tasks with its own concurrency, so that no class waits for another.
+type taskClass int
 
 const (
-	// laneRecent holds the newest header and the deliveries of the newest source blocks.
-	laneRecent lane = iota
-	// laneBacklog holds older deliveries.
-	laneBacklog
-	// laneSettlement holds acknowledgements, timeouts and prunings.
-	laneSettlement
-	// laneRecheck holds tasks that a validator has reported as pooled. They rarely need an upload,
+	// classRecent holds the newest header and the deliveries of the newest source blocks.
+	classRecent taskClass = iota
+	// classBacklog holds older deliveries.
+	classBacklog
+	// classSettlement holds acknowledgements, timeouts and prunings.
+	classSettlement
+	// classRecheck holds tasks that a validator has reported as pooled. They rarely need an upload,
 	// so one offer covers many.
-	laneRecheck
-	laneCount
+	classRecheck
+	classCount
 )
 
 const (
-	// recentBlockCount is how many source blocks belong to laneRecent.
+	// recentBlockCount is how many source blocks belong to classRecent.
 	recentBlockCount = 2
-	// recheckSize is the size that a task counts for in laneRecheck: 1,024 tasks fill a chunk.
+	// recheckSize is the size that a task counts for in classRecheck: 1,024 tasks fill a chunk.
 	recheckSize = transport.MaxChunkSize / 1024
 )
 
-// laneConcurrency is the most chunks in transfer per lane. It bounds the memory of message bodies.
-var laneConcurrency = [laneCount]int{laneRecent: 8, laneBacklog: 4, laneSettlement: 2, laneRecheck: 2}
+// classConcurrency is the most chunks in flight per class. It bounds the memory of message bodies.
+var classConcurrency = [classCount]int{classRecent: 8, classBacklog: 4, classSettlement: 2, classRecheck: 2}
 
 type queuedTask struct {
 	plan.Task
-	lane lane
+	class taskClass
 	// isPooled means that a validator claimed to have the message with at least Progress.
 	isPooled bool
 	// isOffered means that the task needs no further offer in the current round.
@@ -46,17 +46,17 @@ type queuedTask struct {
 	retryTime time.Time
 }
 
-// chunk is the unit of transfer: tasks that are offered together.
+// chunk holds tasks that are offered together.
 type chunk struct {
-	lane  lane
+	class taskClass
 	round uint64
 	tasks []plan.Task
 	size  int
-	// outcomes is set by the transfer. A task without an entry has the zero outcome.
+	// outcomes is set by the chunkSender. A task without an entry has the zero outcome.
 	outcomes outcomes
 }
 
-// outcome is the result of one task's transfer. The zero value leaves the task to the next round.
+// outcome is the result of sending one task. The zero value leaves the task to the next round.
 type outcome struct {
 	isPooled   bool
 	retryDelay time.Duration
@@ -69,12 +69,12 @@ type outcomes map[protocol.RelayKey]outcome
 type taskQueue struct {
 	tasks       []*queuedTask
 	tasksByKey  map[protocol.RelayKey]*queuedTask
-	inTransfer  map[protocol.RelayKey]bool
-	chunkCounts [laneCount]int
+	inFlight    map[protocol.RelayKey]bool
+	chunkCounts [classCount]int
 	round       uint64
 }
 
-func newTaskQueue() *taskQueue { return &taskQueue{inTransfer: make(map[protocol.RelayKey]bool)} }
+func newTaskQueue() *taskQueue { return &taskQueue{inFlight: make(map[protocol.RelayKey]bool)} }
 
 // replaceTasks installs a plan, most urgent task first. sourceHeight is the counterparty's height.
 func (q *taskQueue) replaceTasks(tasks []plan.Task, sourceHeight uint64) {
@@ -85,9 +85,10 @@ func (q *taskQueue) replaceTasks(tasks []plan.Task, sourceHeight uint64) {
 		if queued == nil || queued.Progress != task.Progress {
 			queued = new(queuedTask)
 		}
-		queued.Task, queued.lane = task, selectLane(task, sourceHeight)
+		queued.Task = task
+		queued.class = selectClass(task, sourceHeight)
 		tasksByKey[task.Key] = queued
-		if queued.lane == laneRecent {
+		if queued.class == classRecent {
 			recent = append(recent, queued)
 		} else {
 			others = append(others, queued)
@@ -95,19 +96,20 @@ func (q *taskQueue) replaceTasks(tasks []plan.Task, sourceHeight uint64) {
 	}
 	// Competing relayers start at different batches of a large block, and so share its transfer.
 	offset := rand.IntN(len(recent) + 1)
-	q.tasks, q.tasksByKey = slices.Concat(recent[offset:], recent[:offset], others), tasksByKey
+	q.tasks = slices.Concat(recent[offset:], recent[:offset], others)
+	q.tasksByKey = tasksByKey
 }
 
-func selectLane(task plan.Task, sourceHeight uint64) lane {
+func selectClass(task plan.Task, sourceHeight uint64) taskClass {
 	switch {
 	case task.Key.Kind == protocol.RelayHeader:
-		return laneRecent
+		return classRecent
 	case task.Key.Kind != protocol.RelayReceiveBatch:
-		return laneSettlement
+		return classSettlement
 	case task.Batch.SourceHeight+recentBlockCount > sourceHeight:
-		return laneRecent
+		return classRecent
 	default:
-		return laneBacklog
+		return classBacklog
 	}
 }
 
@@ -115,16 +117,17 @@ func selectLane(task plan.Task, sourceHeight uint64) lane {
 func (q *taskQueue) startRound() {
 	q.round++
 	for _, task := range q.tasks {
-		task.isOffered, task.retryTime = false, time.Time{}
+		task.isOffered = false
+		task.retryTime = time.Time{}
 	}
 }
 
-// takeChunks returns the chunks to transfer now, and the earliest time at which a delayed task
+// takeChunks returns the chunks to send now, and the earliest time at which a delayed task
 // becomes due, which is zero if there is none. Each chunk must be passed to finishChunk.
 func (q *taskQueue) takeChunks(now time.Time) (chunks []*chunk, retryTime time.Time) {
-	var openChunks [laneCount]*chunk
+	var openChunks [classCount]*chunk
 	for _, task := range q.tasks {
-		if task.isOffered || q.inTransfer[task.Key] {
+		if task.isOffered || q.inFlight[task.Key] {
 			continue
 		}
 		if task.retryTime.After(now) {
@@ -133,30 +136,34 @@ func (q *taskQueue) takeChunks(now time.Time) (chunks []*chunk, retryTime time.T
 			}
 			continue
 		}
-		taskLane, size := task.lane, transport.EstimateSize(task.Task)
+		class := task.class
+		size := transport.EstimateSize(task.Task)
 		if task.isPooled {
-			taskLane, size = laneRecheck, recheckSize
+			class = classRecheck
+			size = recheckSize
 		}
-		open := openChunks[taskLane]
+		open := openChunks[class]
 		if open == nil || open.size+size > transport.MaxChunkSize {
-			if q.chunkCounts[taskLane] == laneConcurrency[taskLane] {
+			if q.chunkCounts[class] == classConcurrency[class] {
 				continue
 			}
-			q.chunkCounts[taskLane]++
-			open = &chunk{lane: taskLane, round: q.round}
-			openChunks[taskLane], chunks = open, append(chunks, open)
+			q.chunkCounts[class]++
+			open = &chunk{class: class, round: q.round}
+			openChunks[class] = open
+			chunks = append(chunks, open)
 		}
-		open.tasks, open.size = append(open.tasks, task.Task), open.size+size
-		q.inTransfer[task.Key] = true
+		open.tasks = append(open.tasks, task.Task)
+		open.size += size
+		q.inFlight[task.Key] = true
 	}
 	return chunks, retryTime
 }
 
-// finishChunk records the outcomes of a transfer.
+// finishChunk records the outcomes of a chunk.
 func (q *taskQueue) finishChunk(finished *chunk, now time.Time) {
-	q.chunkCounts[finished.lane]--
+	q.chunkCounts[finished.class]--
 	for _, task := range finished.tasks {
-		delete(q.inTransfer, task.Key)
+		delete(q.inFlight, task.Key)
 		queued := q.tasksByKey[task.Key]
 		if queued == nil || queued.Progress != task.Progress {
 			continue
@@ -164,7 +171,8 @@ func (q *taskQueue) finishChunk(finished *chunk, now time.Time) {
 		result := finished.outcomes[task.Key]
 		queued.isPooled = result.isPooled
 		if finished.round == q.round {
-			queued.isOffered, queued.retryTime = result.retryDelay == 0, now.Add(result.retryDelay)
+			queued.isOffered = result.retryDelay == 0
+			queued.retryTime = now.Add(result.retryDelay)
 		}
 	}
 }

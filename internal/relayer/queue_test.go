@@ -25,7 +25,7 @@ func TestStalledBacklogIsBoundedAndBlocksNoOtherLane(t *testing.T) {
 	queue := newTaskQueue()
 	queue.replaceTasks(tasks, sourceHeight)
 	chunks, _ := queue.takeChunks(time.Now())
-	require.Len(t, chunks, laneConcurrency[laneBacklog])
+	require.Len(t, chunks, classConcurrency[classBacklog])
 	require.Equal(t, tasks[0], chunks[0].tasks[0])
 	require.LessOrEqual(t, transport.EstimateSize(chunks[0].tasks...), transport.MaxChunkSize)
 
@@ -40,11 +40,11 @@ func TestStalledBacklogIsBoundedAndBlocksNoOtherLane(t *testing.T) {
 func TestTaskIsOfferedAgainAfterItsDelayANewRoundOrMoreProgress(t *testing.T) {
 	queue, now := newTaskQueue(), time.Now()
 	task := buildTask(protocol.RelayTimeoutBatch, 0, 1, 1)
-	transferTask := func(expectedLane lane, result outcome) (retryTime time.Time) {
+	sendTask := func(expectedClass taskClass, result outcome) (retryTime time.Time) {
 		t.Helper()
 		chunks, _ := queue.takeChunks(now)
 		require.Len(t, chunks, 1)
-		require.Equal(t, expectedLane, chunks[0].lane)
+		require.Equal(t, expectedClass, chunks[0].class)
 		chunks[0].outcomes = outcomes{task.Key: result}
 		queue.finishChunk(chunks[0], now)
 		chunks, retryTime = queue.takeChunks(now)
@@ -52,15 +52,15 @@ func TestTaskIsOfferedAgainAfterItsDelayANewRoundOrMoreProgress(t *testing.T) {
 		return retryTime
 	}
 	queue.replaceTasks([]plan.Task{task}, sourceHeight)
-	require.Equal(t, now.Add(time.Second), transferTask(laneSettlement, outcome{retryDelay: time.Second}))
+	require.Equal(t, now.Add(time.Second), sendTask(classSettlement, outcome{retryDelay: time.Second}))
 
 	now = now.Add(time.Second)
-	require.Zero(t, transferTask(laneSettlement, outcome{isPooled: true}))
+	require.Zero(t, sendTask(classSettlement, outcome{isPooled: true}))
 
 	queue.startRound()
-	transferTask(laneRecheck, outcome{isPooled: true})
+	sendTask(classRecheck, outcome{isPooled: true})
 
 	task.Progress++
 	queue.replaceTasks([]plan.Task{task}, sourceHeight)
-	transferTask(laneSettlement, outcome{})
+	sendTask(classSettlement, outcome{})
 }

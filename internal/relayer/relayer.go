@@ -5,8 +5,8 @@
 //
 //	observer    lists both ledgers' batches and receipts after every block, and on a timer
 //	plan        derives the messages that the host's finalized state lacks
-//	taskQueue   groups them into chunks, in lanes that do not wait for each other
-//	carrier     offers a chunk, then downloads, verifies and uploads what is reported missing
+//	taskQueue   groups them into chunks, in classes that do not wait for each other
+//	chunkSender offers a chunk, then downloads, verifies and uploads what is reported missing
 //
 // Invariants:
 //
@@ -14,7 +14,7 @@
 //     next offer to the next round, which goes to another validator.
 //   - A message is downloaded only after a validator has reported it missing, and is uploaded only
 //     after its proof and its packets have been verified.
-//   - Memory is bounded by the listing size and the lanes' concurrency, whatever the backlog.
+//   - Memory is bounded by the listing size and the classes' concurrency, whatever the backlog.
 package relayer
 
 import (
@@ -27,9 +27,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofrelay/proofrelay/client"
-	"github.com/proofrelay/proofrelay/internal/relayer/failover"
 	"github.com/proofrelay/proofrelay/internal/relayer/observer"
 	"github.com/proofrelay/proofrelay/internal/relayer/transport"
+	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -48,7 +48,7 @@ func Run(ctx context.Context, options Options) error {
 	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	registry := cmp.Or(options.Registry, telemetry.NewRegistry())
 	metrics := newMetrics(registry)
-	var pools [2]*failover.Pool
+	var pools [2]*upstream.Pool
 	for index, ledger := range networkClient.Ledgers() {
 		pools[index] = newPool(ledger, metrics, logger)
 	}
@@ -73,11 +73,11 @@ func Run(ctx context.Context, options Options) error {
 	return group.Wait()
 }
 
-func newPool(ledger *client.Ledger, metrics *metrics, logger *slog.Logger) *failover.Pool {
-	return failover.NewPool(ledger, func(validator *failover.Validator, reason error) {
-		metrics.suspensions.WithLabelValues(ledger.ID(), validator.URL).Inc()
+func newPool(ledger *client.Ledger, metrics *metrics, logger *slog.Logger) *upstream.Pool {
+	return upstream.NewPool(ledger, func(endpoint *upstream.Endpoint, reason error) {
+		metrics.suspensions.WithLabelValues(ledger.ID(), endpoint.URL).Inc()
 		// The validator controls part of the reason, so its length is limited.
-		logger.Warn("validator suspended", "ledger", ledger.ID(), "validator", validator.URL, "reason", fmt.Sprintf("%.400s", reason))
+		logger.Warn("endpoint suspended", "ledger", ledger.ID(), "validator", endpoint.URL, "reason", fmt.Sprintf("%.400s", reason))
 	})
 }
 
@@ -85,11 +85,11 @@ func newPool(ledger *client.Ledger, metrics *metrics, logger *slog.Logger) *fail
 func runPipeline(ctx context.Context, host *observer.Observer, feeReceiver protocol.Address, metrics *metrics, logger *slog.Logger) {
 	ledgerID := host.Pool.Ledger.ID()
 	logger = logger.With("ledger", ledgerID)
-	logger.Info("relaying", "fee_receiver", protocol.FormatAddress(ledgerID, feeReceiver), "validator_count", len(host.Pool.Validators))
+	logger.Info("relaying", "fee_receiver", protocol.FormatAddress(ledgerID, feeReceiver), "validator_count", len(host.Pool.Endpoints))
 	metrics.registerGauges(host)
-	carrier := &carrier{host: host.Pool, downloader: transport.NewDownloader(host.Counterparty().Pool, feeReceiver), metrics: metrics, logger: logger}
-	dispatcher := &dispatcher{host: host, carrier: carrier, queue: newTaskQueue(), targets: host.Pool.NewRotation()}
-	detector := &forkDetector{host: host, carrier: carrier}
+	sender := &chunkSender{host: host.Pool, downloader: transport.NewDownloader(host.Counterparty().Pool, feeReceiver), metrics: metrics, logger: logger}
+	dispatcher := &dispatcher{host: host, sender: sender, queue: newTaskQueue(), targets: host.Pool.NewRotation()}
+	detector := &forkDetector{host: host, sender: sender}
 	var group sync.WaitGroup
 	group.Go(func() { host.Run(ctx) })
 	group.Go(func() { dispatcher.run(ctx) })

@@ -18,10 +18,20 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-const distantHeight = relayertest.DistantHeight
+const (
+	distantHeight   = relayertest.DistantHeight
+	unorderedStream = protocol.FirstSharedStreamID
+)
 
 func simulateNetwork(t *testing.T, test func(t *testing.T, network *relayertest.Network)) {
 	synctest.Test(t, func(t *testing.T) { test(t, relayertest.NewNetwork(t)) })
+}
+
+// simulateVersion1Network cuts batches per channel, so that few transfers make a backlog of many batches.
+func simulateVersion1Network(t *testing.T, test func(t *testing.T, network *relayertest.Network)) {
+	synctest.Test(t, func(t *testing.T) {
+		test(t, relayertest.NewNetworkWith(t, ledgertest.Options{Version: protocol.Version1}))
+	})
 }
 
 func newOpenChannel(isOrdered bool) protocol.Operation {
@@ -141,7 +151,7 @@ func TestForgedHeaderFreezesTheLightClient(t *testing.T) {
 			simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
 				network.RunUntil(24 * time.Second)
 				forged := network.Osprey.GetHeaderTemplate(1)
-				forged.Height, forged.Items = forgedHeight, [][]byte{protocol.Trailer{ProtocolRoot: protocol.Hash{1}}.Encode()}
+				forged.Height, forged.Items = forgedHeight, [][]byte{network.Osprey.ForgeHeader(1, protocol.Trailer{ProtocolRoot: protocol.Hash{1}}).Trailer.Encode()}
 				network.Kestrel.CommitRelays(network.Kestrel.PrepareHeader(network.Osprey.SignHeader(forged)))
 				network.StartRelayer(relayer.Run)
 				network.RunUntil(72 * time.Second)
@@ -156,7 +166,7 @@ func TestBacklogLargerThanOneListingIsSettled(t *testing.T) {
 	if testing.Short() {
 		t.Skip("relays 36,000 batches")
 	}
-	simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
+	simulateVersion1Network(t, func(t *testing.T, network *relayertest.Network) {
 		const channelCount, blockCount = 1000, 36
 		network.Kestrel.SubmitOperations(slices.Repeat([]protocol.Operation{newOpenChannel(true)}, channelCount)...)
 		for block := range blockCount {
@@ -193,7 +203,7 @@ func TestOnceReturnsWhenEarlierTransfersAreSettledDespiteTrafficAndLies(t *testi
 			network.RunUntil(offset)
 		}
 		require.NoError(t, <-result)
-		receiveState, _ := network.Osprey.State().Channels().GetReceiveState(0)
+		receiveState, _ := network.Osprey.State().Channels().GetReceiveState(unorderedStream)
 		require.Positive(t, receiveState.PrunedBelow)
 	})
 }

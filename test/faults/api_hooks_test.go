@@ -118,6 +118,6 @@ func (h *byzantineHooks) alterBalance(_ *proofrelayv1.GetBalancesRequest, respon
 func (h *byzantineHooks) hideBatches(_ *proofrelayv1.ListOutgoingBatchesRequest, response *proofrelayv1.ListOutgoingBatchesResponse) {
 	if len(response.GetBatches()) > 0 {
 		h.logger.Info(hiddenBatches)
-		response.Batches, response.Channels, response.Next = nil, nil, nil
+		response.Batches, response.Streams, response.Next = nil, nil, nil
 	}
 }

@@ -198,7 +198,7 @@ func (RelayStatus) EnumDescriptor() ([]byte, []int) {
 // BatchPosition is a position in a listing.
 type BatchPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	ChannelId     uint64                 `protobuf:"varint,1,opt,name=channel_id,json=channelId,proto3" json:"channel_id,omitempty"`
+	StreamId      uint64                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	BatchIndex    uint64                 `protobuf:"varint,2,opt,name=batch_index,json=batchIndex,proto3" json:"batch_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -234,9 +234,9 @@ func (*BatchPosition) Descriptor() ([]byte, []int) {
 	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *BatchPosition) GetChannelId() uint64 {
+func (x *BatchPosition) GetStreamId() uint64 {
 	if x != nil {
-		return x.ChannelId
+		return x.StreamId
 	}
 	return 0
 }
@@ -248,16 +248,18 @@ func (x *BatchPosition) GetBatchIndex() uint64 {
 	return 0
 }
 
-// SendWatermark is the state of a channel's source end.
+// SendWatermark is the state of a stream's source end.
 type SendWatermark struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	ChannelId      uint64                 `protobuf:"varint,1,opt,name=channel_id,json=channelId,proto3" json:"channel_id,omitempty"`
+	StreamId       uint64                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	Ordered        bool                   `protobuf:"varint,2,opt,name=ordered,proto3" json:"ordered,omitempty"`
 	NextSequence   uint64                 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
 	NextBatchIndex uint64                 `protobuf:"varint,4,opt,name=next_batch_index,json=nextBatchIndex,proto3" json:"next_batch_index,omitempty"`
 	SettledBelow   uint64                 `protobuf:"varint,5,opt,name=settled_below,json=settledBelow,proto3" json:"settled_below,omitempty"`
-	// The lowest refunded sequence of a closed ordered channel, otherwise 2^64 - 1.
-	ClosedAt      uint64 `protobuf:"varint,6,opt,name=closed_at,json=closedAt,proto3" json:"closed_at,omitempty"`
+	// The lowest refunded sequence of a closed version 1 channel, otherwise 2^64 - 1.
+	ClosedAt uint64 `protobuf:"varint,6,opt,name=closed_at,json=closedAt,proto3" json:"closed_at,omitempty"`
+	// A settled batch of this stream stays until its receipt is acknowledged.
+	NeedsReceipt  bool `protobuf:"varint,7,opt,name=needs_receipt,json=needsReceipt,proto3" json:"needs_receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,9 +294,9 @@ func (*SendWatermark) Descriptor() ([]byte, []int) {
 	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *SendWatermark) GetChannelId() uint64 {
+func (x *SendWatermark) GetStreamId() uint64 {
 	if x != nil {
-		return x.ChannelId
+		return x.StreamId
 	}
 	return 0
 }
@@ -334,12 +336,19 @@ func (x *SendWatermark) GetClosedAt() uint64 {
 	return 0
 }
 
-// ReceiveWatermark is the state of a channel's destination end.
+func (x *SendWatermark) GetNeedsReceipt() bool {
+	if x != nil {
+		return x.NeedsReceipt
+	}
+	return false
+}
+
+// ReceiveWatermark is the state of a stream's destination end.
 type ReceiveWatermark struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
-	ChannelId   uint64                 `protobuf:"varint,1,opt,name=channel_id,json=channelId,proto3" json:"channel_id,omitempty"`
+	StreamId    uint64                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	PrunedBelow uint64                 `protobuf:"varint,2,opt,name=pruned_below,json=prunedBelow,proto3" json:"pruned_below,omitempty"`
-	// Only meaningful on an ordered channel.
+	// The next batch index of an ordered shared stream, or the next sequence of an ordered version 1 channel.
 	NextSequence  uint64 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -375,9 +384,9 @@ func (*ReceiveWatermark) Descriptor() ([]byte, []int) {
 	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *ReceiveWatermark) GetChannelId() uint64 {
+func (x *ReceiveWatermark) GetStreamId() uint64 {
 	if x != nil {
-		return x.ChannelId
+		return x.StreamId
 	}
 	return 0
 }
@@ -396,24 +405,28 @@ func (x *ReceiveWatermark) GetNextSequence() uint64 {
 	return 0
 }
 
-// OutgoingBatch describes a batch with at least one unsettled packet.
+// OutgoingBatch describes a batch that has an unsettled packet or waits for its receipt.
 type OutgoingBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	ChannelId     uint64                 `protobuf:"varint,1,opt,name=channel_id,json=channelId,proto3" json:"channel_id,omitempty"`
+	StreamId      uint64                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	BatchIndex    uint64                 `protobuf:"varint,2,opt,name=batch_index,json=batchIndex,proto3" json:"batch_index,omitempty"`
 	FirstSequence uint64                 `protobuf:"varint,3,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	PacketCount   uint32                 `protobuf:"varint,4,opt,name=packet_count,json=packetCount,proto3" json:"packet_count,omitempty"`
 	// The height of the block that created the batch.
 	SourceHeight uint64 `protobuf:"varint,5,opt,name=source_height,json=sourceHeight,proto3" json:"source_height,omitempty"`
-	// The packets' timeout heights in sequence order, run-length encoded: timeout_heights[i] applies
-	// to the next timeout_run_lengths[i] packets.
+	// For each packet, the lowest proof height that refunds it unless it is credited. That is its
+	// timeout height; on an ordered channel, at most that of an earlier unsettled packet of the channel
+	// in this batch; and 0 from the channel's closed_at on. The list is run-length encoded:
+	// timeout_heights[i] applies to the next timeout_run_lengths[i] packets.
 	TimeoutHeights    []uint64 `protobuf:"varint,6,rep,packed,name=timeout_heights,json=timeoutHeights,proto3" json:"timeout_heights,omitempty"`
 	TimeoutRunLengths []uint32 `protobuf:"varint,7,rep,packed,name=timeout_run_lengths,json=timeoutRunLengths,proto3" json:"timeout_run_lengths,omitempty"`
 	// Packet i is settled if bit i % 8 (least significant first) of byte i / 8 is set. Empty if no
-	// packet is settled.
+	// packet is settled. A close marker is settled from the start.
 	Settled []byte `protobuf:"bytes,8,opt,name=settled,proto3" json:"settled,omitempty"`
 	// The size of the encoded packets.
-	BodyBytes     uint32 `protobuf:"varint,9,opt,name=body_bytes,json=bodyBytes,proto3" json:"body_bytes,omitempty"`
+	BodyBytes uint32 `protobuf:"varint,9,opt,name=body_bytes,json=bodyBytes,proto3" json:"body_bytes,omitempty"`
+	// Set in a shared stream.
+	Commitment    []byte `protobuf:"bytes,10,opt,name=commitment,proto3" json:"commitment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,9 +461,9 @@ func (*OutgoingBatch) Descriptor() ([]byte, []int) {
 	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *OutgoingBatch) GetChannelId() uint64 {
+func (x *OutgoingBatch) GetStreamId() uint64 {
 	if x != nil {
-		return x.ChannelId
+		return x.StreamId
 	}
 	return 0
 }
@@ -511,13 +524,22 @@ func (x *OutgoingBatch) GetBodyBytes() uint32 {
 	return 0
 }
 
+func (x *OutgoingBatch) GetCommitment() []byte {
+	if x != nil {
+		return x.Commitment
+	}
+	return nil
+}
+
 // BatchReceipt describes a delivered batch.
 type BatchReceipt struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
-	ChannelId  uint64                 `protobuf:"varint,1,opt,name=channel_id,json=channelId,proto3" json:"channel_id,omitempty"`
+	StreamId   uint64                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	BatchIndex uint64                 `protobuf:"varint,2,opt,name=batch_index,json=batchIndex,proto3" json:"batch_index,omitempty"`
 	// The credited packets, in the bit order of OutgoingBatch.settled.
-	Credited      []byte `protobuf:"bytes,3,opt,name=credited,proto3" json:"credited,omitempty"`
+	Credited []byte `protobuf:"bytes,3,opt,name=credited,proto3" json:"credited,omitempty"`
+	// Set in a shared stream. A receipt with another commitment than the batch's credits none of its packets.
+	Commitment    []byte `protobuf:"bytes,4,opt,name=commitment,proto3" json:"commitment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,9 +574,9 @@ func (*BatchReceipt) Descriptor() ([]byte, []int) {
 	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *BatchReceipt) GetChannelId() uint64 {
+func (x *BatchReceipt) GetStreamId() uint64 {
 	if x != nil {
-		return x.ChannelId
+		return x.StreamId
 	}
 	return 0
 }
@@ -569,6 +591,13 @@ func (x *BatchReceipt) GetBatchIndex() uint64 {
 func (x *BatchReceipt) GetCredited() []byte {
 	if x != nil {
 		return x.Credited
+	}
+	return nil
+}
+
+func (x *BatchReceipt) GetCommitment() []byte {
+	if x != nil {
+		return x.Commitment
 	}
 	return nil
 }
@@ -648,8 +677,8 @@ type ListOutgoingBatchesResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Height  uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	Batches []*OutgoingBatch       `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
-	// One entry for each channel that occurs in `batches`.
-	Channels []*SendWatermark `protobuf:"bytes,3,rep,name=channels,proto3" json:"channels,omitempty"`
+	// One entry for each stream that occurs in `batches`, and for every shared stream.
+	Streams []*SendWatermark `protobuf:"bytes,3,rep,name=streams,proto3" json:"streams,omitempty"`
 	// The `start` of the next page. Unset on the last page.
 	Next          *BatchPosition `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -700,9 +729,9 @@ func (x *ListOutgoingBatchesResponse) GetBatches() []*OutgoingBatch {
 	return nil
 }
 
-func (x *ListOutgoingBatchesResponse) GetChannels() []*SendWatermark {
+func (x *ListOutgoingBatchesResponse) GetStreams() []*SendWatermark {
 	if x != nil {
-		return x.Channels
+		return x.Streams
 	}
 	return nil
 }
@@ -780,8 +809,8 @@ type ListReceiptsResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Height   uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
 	Receipts []*BatchReceipt        `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	// One entry for each channel that occurs in `receipts`.
-	Channels []*ReceiveWatermark `protobuf:"bytes,3,rep,name=channels,proto3" json:"channels,omitempty"`
+	// One entry for each stream that occurs in `receipts`.
+	Streams []*ReceiveWatermark `protobuf:"bytes,3,rep,name=streams,proto3" json:"streams,omitempty"`
 	// The `start` of the next page. Unset on the last page.
 	Next          *BatchPosition `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -832,9 +861,9 @@ func (x *ListReceiptsResponse) GetReceipts() []*BatchReceipt {
 	return nil
 }
 
-func (x *ListReceiptsResponse) GetChannels() []*ReceiveWatermark {
+func (x *ListReceiptsResponse) GetStreams() []*ReceiveWatermark {
 	if x != nil {
-		return x.Channels
+		return x.Streams
 	}
 	return nil
 }
@@ -849,12 +878,12 @@ func (x *ListReceiptsResponse) GetNext() *BatchPosition {
 type GetWatermarksRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	// Channels whose source is this ledger. At most 2,048.
-	SendChannelIds []uint64 `protobuf:"varint,2,rep,packed,name=send_channel_ids,json=sendChannelIds,proto3" json:"send_channel_ids,omitempty"`
-	// Channels whose destination is this ledger. At most 2,048.
-	ReceiveChannelIds []uint64 `protobuf:"varint,3,rep,packed,name=receive_channel_ids,json=receiveChannelIds,proto3" json:"receive_channel_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Streams whose source is this ledger. At most 2,048.
+	SendStreamIds []uint64 `protobuf:"varint,2,rep,packed,name=send_stream_ids,json=sendStreamIds,proto3" json:"send_stream_ids,omitempty"`
+	// Streams whose destination is this ledger. At most 2,048.
+	ReceiveStreamIds []uint64 `protobuf:"varint,3,rep,packed,name=receive_stream_ids,json=receiveStreamIds,proto3" json:"receive_stream_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetWatermarksRequest) Reset() {
@@ -894,28 +923,28 @@ func (x *GetWatermarksRequest) GetHeight() uint64 {
 	return 0
 }
 
-func (x *GetWatermarksRequest) GetSendChannelIds() []uint64 {
+func (x *GetWatermarksRequest) GetSendStreamIds() []uint64 {
 	if x != nil {
-		return x.SendChannelIds
+		return x.SendStreamIds
 	}
 	return nil
 }
 
-func (x *GetWatermarksRequest) GetReceiveChannelIds() []uint64 {
+func (x *GetWatermarksRequest) GetReceiveStreamIds() []uint64 {
 	if x != nil {
-		return x.ReceiveChannelIds
+		return x.ReceiveStreamIds
 	}
 	return nil
 }
 
-// A channel end that does not exist is omitted.
+// A stream end that does not exist is omitted.
 type GetWatermarksResponse struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Height          uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	SendChannels    []*SendWatermark       `protobuf:"bytes,2,rep,name=send_channels,json=sendChannels,proto3" json:"send_channels,omitempty"`
-	ReceiveChannels []*ReceiveWatermark    `protobuf:"bytes,3,rep,name=receive_channels,json=receiveChannels,proto3" json:"receive_channels,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Height         uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	SendStreams    []*SendWatermark       `protobuf:"bytes,2,rep,name=send_streams,json=sendStreams,proto3" json:"send_streams,omitempty"`
+	ReceiveStreams []*ReceiveWatermark    `protobuf:"bytes,3,rep,name=receive_streams,json=receiveStreams,proto3" json:"receive_streams,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetWatermarksResponse) Reset() {
@@ -955,16 +984,166 @@ func (x *GetWatermarksResponse) GetHeight() uint64 {
 	return 0
 }
 
-func (x *GetWatermarksResponse) GetSendChannels() []*SendWatermark {
+func (x *GetWatermarksResponse) GetSendStreams() []*SendWatermark {
 	if x != nil {
-		return x.SendChannels
+		return x.SendStreams
 	}
 	return nil
 }
 
-func (x *GetWatermarksResponse) GetReceiveChannels() []*ReceiveWatermark {
+func (x *GetWatermarksResponse) GetReceiveStreams() []*ReceiveWatermark {
 	if x != nil {
-		return x.ReceiveChannels
+		return x.ReceiveStreams
+	}
+	return nil
+}
+
+type ListVerifiedRootsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListVerifiedRootsRequest) Reset() {
+	*x = ListVerifiedRootsRequest{}
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListVerifiedRootsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListVerifiedRootsRequest) ProtoMessage() {}
+
+func (x *ListVerifiedRootsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListVerifiedRootsRequest.ProtoReflect.Descriptor instead.
+func (*ListVerifiedRootsRequest) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListVerifiedRootsRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+type VerifiedRoot struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A height of the counterparty.
+	Height        uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	ProtocolRoot  []byte `protobuf:"bytes,2,opt,name=protocol_root,json=protocolRoot,proto3" json:"protocol_root,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifiedRoot) Reset() {
+	*x = VerifiedRoot{}
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifiedRoot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifiedRoot) ProtoMessage() {}
+
+func (x *VerifiedRoot) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifiedRoot.ProtoReflect.Descriptor instead.
+func (*VerifiedRoot) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *VerifiedRoot) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *VerifiedRoot) GetProtocolRoot() []byte {
+	if x != nil {
+		return x.ProtocolRoot
+	}
+	return nil
+}
+
+type ListVerifiedRootsResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// At most 256, by ascending height.
+	Roots         []*VerifiedRoot `protobuf:"bytes,2,rep,name=roots,proto3" json:"roots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListVerifiedRootsResponse) Reset() {
+	*x = ListVerifiedRootsResponse{}
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListVerifiedRootsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListVerifiedRootsResponse) ProtoMessage() {}
+
+func (x *ListVerifiedRootsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListVerifiedRootsResponse.ProtoReflect.Descriptor instead.
+func (*ListVerifiedRootsResponse) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListVerifiedRootsResponse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *ListVerifiedRootsResponse) GetRoots() []*VerifiedRoot {
+	if x != nil {
+		return x.Roots
 	}
 	return nil
 }
@@ -974,7 +1153,7 @@ type RelayKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  RelayKind              `protobuf:"varint,1,opt,name=kind,proto3,enum=proofrelay.v1.RelayKind" json:"kind,omitempty"`
 	// 0 for HEADER and EVIDENCE.
-	ChannelId uint64 `protobuf:"varint,2,opt,name=channel_id,json=channelId,proto3" json:"channel_id,omitempty"`
+	StreamId uint64 `protobuf:"varint,2,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	// The batch index; the height for HEADER and EVIDENCE; 0 for PRUNE_RECEIPTS.
 	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -983,7 +1162,7 @@ type RelayKey struct {
 
 func (x *RelayKey) Reset() {
 	*x = RelayKey{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[11]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1174,7 @@ func (x *RelayKey) String() string {
 func (*RelayKey) ProtoMessage() {}
 
 func (x *RelayKey) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[11]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1187,7 @@ func (x *RelayKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayKey.ProtoReflect.Descriptor instead.
 func (*RelayKey) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{11}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RelayKey) GetKind() RelayKind {
@@ -1018,9 +1197,9 @@ func (x *RelayKey) GetKind() RelayKind {
 	return RelayKind_RELAY_KIND_UNSPECIFIED
 }
 
-func (x *RelayKey) GetChannelId() uint64 {
+func (x *RelayKey) GetStreamId() uint64 {
 	if x != nil {
-		return x.ChannelId
+		return x.StreamId
 	}
 	return 0
 }
@@ -1046,7 +1225,7 @@ type GetRelayMessagesRequest struct {
 
 func (x *GetRelayMessagesRequest) Reset() {
 	*x = GetRelayMessagesRequest{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[12]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1237,7 @@ func (x *GetRelayMessagesRequest) String() string {
 func (*GetRelayMessagesRequest) ProtoMessage() {}
 
 func (x *GetRelayMessagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[12]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1250,7 @@ func (x *GetRelayMessagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRelayMessagesRequest.ProtoReflect.Descriptor instead.
 func (*GetRelayMessagesRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{12}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetRelayMessagesRequest) GetHeight() uint64 {
@@ -1111,7 +1290,7 @@ type GetRelayMessagesResponse struct {
 
 func (x *GetRelayMessagesResponse) Reset() {
 	*x = GetRelayMessagesResponse{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[13]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1302,7 @@ func (x *GetRelayMessagesResponse) String() string {
 func (*GetRelayMessagesResponse) ProtoMessage() {}
 
 func (x *GetRelayMessagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[13]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1315,7 @@ func (x *GetRelayMessagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRelayMessagesResponse.ProtoReflect.Descriptor instead.
 func (*GetRelayMessagesResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{13}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetRelayMessagesResponse) GetHeight() uint64 {
@@ -1164,7 +1343,8 @@ type RelayOffer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   *RelayKey              `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// ACKNOWLEDGE_BATCH and TIMEOUT_BATCH: the number of the batch's packets that are settled after
-	// the message, including those settled before. PRUNE_RECEIPTS: the new pruned_below. Otherwise 0.
+	// the message, including those settled before, plus 1 for an acknowledgement that deletes a batch
+	// of a stream with needs_receipt. PRUNE_RECEIPTS: the new pruned_below. Otherwise 0.
 	Progress uint64 `protobuf:"varint,2,opt,name=progress,proto3" json:"progress,omitempty"`
 	// RECEIVE_BATCH: OutgoingBatch.source_height. A pool that a backlog has filled still asks for
 	// batches of the newest source blocks. Otherwise ignored.
@@ -1175,7 +1355,7 @@ type RelayOffer struct {
 
 func (x *RelayOffer) Reset() {
 	*x = RelayOffer{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[14]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1367,7 @@ func (x *RelayOffer) String() string {
 func (*RelayOffer) ProtoMessage() {}
 
 func (x *RelayOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[14]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1380,7 @@ func (x *RelayOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayOffer.ProtoReflect.Descriptor instead.
 func (*RelayOffer) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{14}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RelayOffer) GetKey() *RelayKey {
@@ -1235,7 +1415,7 @@ type OfferRelayRequest struct {
 
 func (x *OfferRelayRequest) Reset() {
 	*x = OfferRelayRequest{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[15]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1427,7 @@ func (x *OfferRelayRequest) String() string {
 func (*OfferRelayRequest) ProtoMessage() {}
 
 func (x *OfferRelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[15]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1440,7 @@ func (x *OfferRelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRelayRequest.ProtoReflect.Descriptor instead.
 func (*OfferRelayRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{15}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OfferRelayRequest) GetOffers() []*RelayOffer {
@@ -1280,7 +1460,7 @@ type OfferAnswer struct {
 
 func (x *OfferAnswer) Reset() {
 	*x = OfferAnswer{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[16]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1472,7 @@ func (x *OfferAnswer) String() string {
 func (*OfferAnswer) ProtoMessage() {}
 
 func (x *OfferAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[16]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1485,7 @@ func (x *OfferAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferAnswer.ProtoReflect.Descriptor instead.
 func (*OfferAnswer) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{16}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OfferAnswer) GetStatus() OfferStatus {
@@ -1334,7 +1514,7 @@ type OfferRelayResponse struct {
 
 func (x *OfferRelayResponse) Reset() {
 	*x = OfferRelayResponse{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[17]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1526,7 @@ func (x *OfferRelayResponse) String() string {
 func (*OfferRelayResponse) ProtoMessage() {}
 
 func (x *OfferRelayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[17]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1539,7 @@ func (x *OfferRelayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRelayResponse.ProtoReflect.Descriptor instead.
 func (*OfferRelayResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{17}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OfferRelayResponse) GetAnswers() []*OfferAnswer {
@@ -1391,7 +1571,7 @@ type SubmitRelayRequest struct {
 
 func (x *SubmitRelayRequest) Reset() {
 	*x = SubmitRelayRequest{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[18]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1583,7 @@ func (x *SubmitRelayRequest) String() string {
 func (*SubmitRelayRequest) ProtoMessage() {}
 
 func (x *SubmitRelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[18]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1596,7 @@ func (x *SubmitRelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRelayRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRelayRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{18}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SubmitRelayRequest) GetHeaders() [][]byte {
@@ -1439,15 +1619,17 @@ type RelayResult struct {
 	// A stable code, such as "invalid_proof". Empty if the status is ACCEPTED.
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Names the field and value that caused a rejection.
-	Detail        string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
-	RetryAfterMs  uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	Detail       string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	RetryAfterMs uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// The message's RelayOffer.progress in the validator's state, or 0 if it has no effect there.
+	Progress      uint64 `protobuf:"varint,5,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RelayResult) Reset() {
 	*x = RelayResult{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[19]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1641,7 @@ func (x *RelayResult) String() string {
 func (*RelayResult) ProtoMessage() {}
 
 func (x *RelayResult) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[19]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1654,7 @@ func (x *RelayResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayResult.ProtoReflect.Descriptor instead.
 func (*RelayResult) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{19}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RelayResult) GetStatus() RelayStatus {
@@ -1503,6 +1685,13 @@ func (x *RelayResult) GetRetryAfterMs() uint32 {
 	return 0
 }
 
+func (x *RelayResult) GetProgress() uint64 {
+	if x != nil {
+		return x.Progress
+	}
+	return 0
+}
+
 type SubmitRelayResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the order of the request.
@@ -1516,7 +1705,7 @@ type SubmitRelayResponse struct {
 
 func (x *SubmitRelayResponse) Reset() {
 	*x = SubmitRelayResponse{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[20]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1717,7 @@ func (x *SubmitRelayResponse) String() string {
 func (*SubmitRelayResponse) ProtoMessage() {}
 
 func (x *SubmitRelayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[20]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1730,7 @@ func (x *SubmitRelayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRelayResponse.ProtoReflect.Descriptor instead.
 func (*SubmitRelayResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{20}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SubmitRelayResponse) GetHeaderResults() []*RelayResult {
@@ -1569,28 +1758,25 @@ var File_proofrelay_v1_relay_proto protoreflect.FileDescriptor
 
 const file_proofrelay_v1_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x19proofrelay/v1/relay.proto\x12\rproofrelay.v1\"O\n" +
-	"\rBatchPosition\x12\x1d\n" +
-	"\n" +
-	"channel_id\x18\x01 \x01(\x04R\tchannelId\x12\x1f\n" +
+	"\x19proofrelay/v1/relay.proto\x12\rproofrelay.v1\"M\n" +
+	"\rBatchPosition\x12\x1b\n" +
+	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12\x1f\n" +
 	"\vbatch_index\x18\x02 \x01(\x04R\n" +
-	"batchIndex\"\xd9\x01\n" +
-	"\rSendWatermark\x12\x1d\n" +
-	"\n" +
-	"channel_id\x18\x01 \x01(\x04R\tchannelId\x12\x18\n" +
+	"batchIndex\"\xfc\x01\n" +
+	"\rSendWatermark\x12\x1b\n" +
+	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12\x18\n" +
 	"\aordered\x18\x02 \x01(\bR\aordered\x12#\n" +
 	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\x12(\n" +
 	"\x10next_batch_index\x18\x04 \x01(\x04R\x0enextBatchIndex\x12#\n" +
 	"\rsettled_below\x18\x05 \x01(\x04R\fsettledBelow\x12\x1b\n" +
-	"\tclosed_at\x18\x06 \x01(\x04R\bclosedAt\"y\n" +
-	"\x10ReceiveWatermark\x12\x1d\n" +
-	"\n" +
-	"channel_id\x18\x01 \x01(\x04R\tchannelId\x12!\n" +
+	"\tclosed_at\x18\x06 \x01(\x04R\bclosedAt\x12#\n" +
+	"\rneeds_receipt\x18\a \x01(\bR\fneedsReceipt\"w\n" +
+	"\x10ReceiveWatermark\x12\x1b\n" +
+	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12!\n" +
 	"\fpruned_below\x18\x02 \x01(\x04R\vprunedBelow\x12#\n" +
-	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\"\xd0\x02\n" +
-	"\rOutgoingBatch\x12\x1d\n" +
-	"\n" +
-	"channel_id\x18\x01 \x01(\x04R\tchannelId\x12\x1f\n" +
+	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\"\xee\x02\n" +
+	"\rOutgoingBatch\x12\x1b\n" +
+	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12\x1f\n" +
 	"\vbatch_index\x18\x02 \x01(\x04R\n" +
 	"batchIndex\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12!\n" +
@@ -1600,44 +1786,57 @@ const file_proofrelay_v1_relay_proto_rawDesc = "" +
 	"\x13timeout_run_lengths\x18\a \x03(\rR\x11timeoutRunLengths\x12\x18\n" +
 	"\asettled\x18\b \x01(\fR\asettled\x12\x1d\n" +
 	"\n" +
-	"body_bytes\x18\t \x01(\rR\tbodyBytes\"j\n" +
-	"\fBatchReceipt\x12\x1d\n" +
+	"body_bytes\x18\t \x01(\rR\tbodyBytes\x12\x1e\n" +
 	"\n" +
-	"channel_id\x18\x01 \x01(\x04R\tchannelId\x12\x1f\n" +
+	"commitment\x18\n" +
+	" \x01(\fR\n" +
+	"commitment\"\x88\x01\n" +
+	"\fBatchReceipt\x12\x1b\n" +
+	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12\x1f\n" +
 	"\vbatch_index\x18\x02 \x01(\x04R\n" +
 	"batchIndex\x12\x1a\n" +
-	"\bcredited\x18\x03 \x01(\fR\bcredited\"\xaa\x01\n" +
+	"\bcredited\x18\x03 \x01(\fR\bcredited\x12\x1e\n" +
+	"\n" +
+	"commitment\x18\x04 \x01(\fR\n" +
+	"commitment\"\xaa\x01\n" +
 	"\x1aListOutgoingBatchesRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x122\n" +
 	"\x05start\x18\x02 \x01(\v2\x1c.proofrelay.v1.BatchPositionR\x05start\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12*\n" +
-	"\x11min_source_height\x18\x04 \x01(\x04R\x0fminSourceHeight\"\xd9\x01\n" +
+	"\x11min_source_height\x18\x04 \x01(\x04R\x0fminSourceHeight\"\xd7\x01\n" +
 	"\x1bListOutgoingBatchesResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x126\n" +
-	"\abatches\x18\x02 \x03(\v2\x1c.proofrelay.v1.OutgoingBatchR\abatches\x128\n" +
-	"\bchannels\x18\x03 \x03(\v2\x1c.proofrelay.v1.SendWatermarkR\bchannels\x120\n" +
+	"\abatches\x18\x02 \x03(\v2\x1c.proofrelay.v1.OutgoingBatchR\abatches\x126\n" +
+	"\astreams\x18\x03 \x03(\v2\x1c.proofrelay.v1.SendWatermarkR\astreams\x120\n" +
 	"\x04next\x18\x04 \x01(\v2\x1c.proofrelay.v1.BatchPositionR\x04next\"w\n" +
 	"\x13ListReceiptsRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x122\n" +
 	"\x05start\x18\x02 \x01(\v2\x1c.proofrelay.v1.BatchPositionR\x05start\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xd6\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xd4\x01\n" +
 	"\x14ListReceiptsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x127\n" +
-	"\breceipts\x18\x02 \x03(\v2\x1b.proofrelay.v1.BatchReceiptR\breceipts\x12;\n" +
-	"\bchannels\x18\x03 \x03(\v2\x1f.proofrelay.v1.ReceiveWatermarkR\bchannels\x120\n" +
-	"\x04next\x18\x04 \x01(\v2\x1c.proofrelay.v1.BatchPositionR\x04next\"\x88\x01\n" +
+	"\breceipts\x18\x02 \x03(\v2\x1b.proofrelay.v1.BatchReceiptR\breceipts\x129\n" +
+	"\astreams\x18\x03 \x03(\v2\x1f.proofrelay.v1.ReceiveWatermarkR\astreams\x120\n" +
+	"\x04next\x18\x04 \x01(\v2\x1c.proofrelay.v1.BatchPositionR\x04next\"\x84\x01\n" +
 	"\x14GetWatermarksRequest\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x04R\x06height\x12(\n" +
-	"\x10send_channel_ids\x18\x02 \x03(\x04R\x0esendChannelIds\x12.\n" +
-	"\x13receive_channel_ids\x18\x03 \x03(\x04R\x11receiveChannelIds\"\xbe\x01\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12&\n" +
+	"\x0fsend_stream_ids\x18\x02 \x03(\x04R\rsendStreamIds\x12,\n" +
+	"\x12receive_stream_ids\x18\x03 \x03(\x04R\x10receiveStreamIds\"\xba\x01\n" +
 	"\x15GetWatermarksResponse\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\x04R\x06height\x12A\n" +
-	"\rsend_channels\x18\x02 \x03(\v2\x1c.proofrelay.v1.SendWatermarkR\fsendChannels\x12J\n" +
-	"\x10receive_channels\x18\x03 \x03(\v2\x1f.proofrelay.v1.ReceiveWatermarkR\x0freceiveChannels\"m\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12?\n" +
+	"\fsend_streams\x18\x02 \x03(\v2\x1c.proofrelay.v1.SendWatermarkR\vsendStreams\x12H\n" +
+	"\x0freceive_streams\x18\x03 \x03(\v2\x1f.proofrelay.v1.ReceiveWatermarkR\x0ereceiveStreams\"2\n" +
+	"\x18ListVerifiedRootsRequest\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\"K\n" +
+	"\fVerifiedRoot\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12#\n" +
+	"\rprotocol_root\x18\x02 \x01(\fR\fprotocolRoot\"f\n" +
+	"\x19ListVerifiedRootsResponse\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x121\n" +
+	"\x05roots\x18\x02 \x03(\v2\x1b.proofrelay.v1.VerifiedRootR\x05roots\"k\n" +
 	"\bRelayKey\x12,\n" +
-	"\x04kind\x18\x01 \x01(\x0e2\x18.proofrelay.v1.RelayKindR\x04kind\x12\x1d\n" +
-	"\n" +
-	"channel_id\x18\x02 \x01(\x04R\tchannelId\x12\x14\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x18.proofrelay.v1.RelayKindR\x04kind\x12\x1b\n" +
+	"\tstream_id\x18\x02 \x01(\x04R\bstreamId\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\"\x7f\n" +
 	"\x17GetRelayMessagesRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12+\n" +
@@ -1663,12 +1862,13 @@ const file_proofrelay_v1_relay_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\"J\n" +
 	"\x12SubmitRelayRequest\x12\x18\n" +
 	"\aheaders\x18\x01 \x03(\fR\aheaders\x12\x1a\n" +
-	"\bmessages\x18\x02 \x03(\fR\bmessages\"\x97\x01\n" +
+	"\bmessages\x18\x02 \x03(\fR\bmessages\"\xb3\x01\n" +
 	"\vRelayResult\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.proofrelay.v1.RelayStatusR\x06status\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12$\n" +
-	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\"\xb5\x01\n" +
+	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x1a\n" +
+	"\bprogress\x18\x05 \x01(\x04R\bprogress\"\xb5\x01\n" +
 	"\x13SubmitRelayResponse\x12A\n" +
 	"\x0eheader_results\x18\x01 \x03(\v2\x1a.proofrelay.v1.RelayResultR\rheaderResults\x12C\n" +
 	"\x0fmessage_results\x18\x02 \x03(\v2\x1a.proofrelay.v1.RelayResultR\x0emessageResults\x12\x16\n" +
@@ -1691,11 +1891,12 @@ const file_proofrelay_v1_relay_proto_rawDesc = "" +
 	"\x15RELAY_STATUS_ACCEPTED\x10\x01\x12\x16\n" +
 	"\x12RELAY_STATUS_KNOWN\x10\x02\x12\x1c\n" +
 	"\x18RELAY_STATUS_RETRY_AFTER\x10\x03\x12\x19\n" +
-	"\x15RELAY_STATUS_REJECTED\x10\x042\xbf\x04\n" +
+	"\x15RELAY_STATUS_REJECTED\x10\x042\xa7\x05\n" +
 	"\fRelayService\x12l\n" +
 	"\x13ListOutgoingBatches\x12).proofrelay.v1.ListOutgoingBatchesRequest\x1a*.proofrelay.v1.ListOutgoingBatchesResponse\x12W\n" +
 	"\fListReceipts\x12\".proofrelay.v1.ListReceiptsRequest\x1a#.proofrelay.v1.ListReceiptsResponse\x12Z\n" +
-	"\rGetWatermarks\x12#.proofrelay.v1.GetWatermarksRequest\x1a$.proofrelay.v1.GetWatermarksResponse\x12c\n" +
+	"\rGetWatermarks\x12#.proofrelay.v1.GetWatermarksRequest\x1a$.proofrelay.v1.GetWatermarksResponse\x12f\n" +
+	"\x11ListVerifiedRoots\x12'.proofrelay.v1.ListVerifiedRootsRequest\x1a(.proofrelay.v1.ListVerifiedRootsResponse\x12c\n" +
 	"\x10GetRelayMessages\x12&.proofrelay.v1.GetRelayMessagesRequest\x1a'.proofrelay.v1.GetRelayMessagesResponse\x12Q\n" +
 	"\n" +
 	"OfferRelay\x12 .proofrelay.v1.OfferRelayRequest\x1a!.proofrelay.v1.OfferRelayResponse\x12T\n" +
@@ -1714,7 +1915,7 @@ func file_proofrelay_v1_relay_proto_rawDescGZIP() []byte {
 }
 
 var file_proofrelay_v1_relay_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_proofrelay_v1_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_proofrelay_v1_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_proofrelay_v1_relay_proto_goTypes = []any{
 	(RelayKind)(0),                      // 0: proofrelay.v1.RelayKind
 	(OfferStatus)(0),                    // 1: proofrelay.v1.OfferStatus
@@ -1730,54 +1931,60 @@ var file_proofrelay_v1_relay_proto_goTypes = []any{
 	(*ListReceiptsResponse)(nil),        // 11: proofrelay.v1.ListReceiptsResponse
 	(*GetWatermarksRequest)(nil),        // 12: proofrelay.v1.GetWatermarksRequest
 	(*GetWatermarksResponse)(nil),       // 13: proofrelay.v1.GetWatermarksResponse
-	(*RelayKey)(nil),                    // 14: proofrelay.v1.RelayKey
-	(*GetRelayMessagesRequest)(nil),     // 15: proofrelay.v1.GetRelayMessagesRequest
-	(*GetRelayMessagesResponse)(nil),    // 16: proofrelay.v1.GetRelayMessagesResponse
-	(*RelayOffer)(nil),                  // 17: proofrelay.v1.RelayOffer
-	(*OfferRelayRequest)(nil),           // 18: proofrelay.v1.OfferRelayRequest
-	(*OfferAnswer)(nil),                 // 19: proofrelay.v1.OfferAnswer
-	(*OfferRelayResponse)(nil),          // 20: proofrelay.v1.OfferRelayResponse
-	(*SubmitRelayRequest)(nil),          // 21: proofrelay.v1.SubmitRelayRequest
-	(*RelayResult)(nil),                 // 22: proofrelay.v1.RelayResult
-	(*SubmitRelayResponse)(nil),         // 23: proofrelay.v1.SubmitRelayResponse
+	(*ListVerifiedRootsRequest)(nil),    // 14: proofrelay.v1.ListVerifiedRootsRequest
+	(*VerifiedRoot)(nil),                // 15: proofrelay.v1.VerifiedRoot
+	(*ListVerifiedRootsResponse)(nil),   // 16: proofrelay.v1.ListVerifiedRootsResponse
+	(*RelayKey)(nil),                    // 17: proofrelay.v1.RelayKey
+	(*GetRelayMessagesRequest)(nil),     // 18: proofrelay.v1.GetRelayMessagesRequest
+	(*GetRelayMessagesResponse)(nil),    // 19: proofrelay.v1.GetRelayMessagesResponse
+	(*RelayOffer)(nil),                  // 20: proofrelay.v1.RelayOffer
+	(*OfferRelayRequest)(nil),           // 21: proofrelay.v1.OfferRelayRequest
+	(*OfferAnswer)(nil),                 // 22: proofrelay.v1.OfferAnswer
+	(*OfferRelayResponse)(nil),          // 23: proofrelay.v1.OfferRelayResponse
+	(*SubmitRelayRequest)(nil),          // 24: proofrelay.v1.SubmitRelayRequest
+	(*RelayResult)(nil),                 // 25: proofrelay.v1.RelayResult
+	(*SubmitRelayResponse)(nil),         // 26: proofrelay.v1.SubmitRelayResponse
 }
 var file_proofrelay_v1_relay_proto_depIdxs = []int32{
 	3,  // 0: proofrelay.v1.ListOutgoingBatchesRequest.start:type_name -> proofrelay.v1.BatchPosition
 	6,  // 1: proofrelay.v1.ListOutgoingBatchesResponse.batches:type_name -> proofrelay.v1.OutgoingBatch
-	4,  // 2: proofrelay.v1.ListOutgoingBatchesResponse.channels:type_name -> proofrelay.v1.SendWatermark
+	4,  // 2: proofrelay.v1.ListOutgoingBatchesResponse.streams:type_name -> proofrelay.v1.SendWatermark
 	3,  // 3: proofrelay.v1.ListOutgoingBatchesResponse.next:type_name -> proofrelay.v1.BatchPosition
 	3,  // 4: proofrelay.v1.ListReceiptsRequest.start:type_name -> proofrelay.v1.BatchPosition
 	7,  // 5: proofrelay.v1.ListReceiptsResponse.receipts:type_name -> proofrelay.v1.BatchReceipt
-	5,  // 6: proofrelay.v1.ListReceiptsResponse.channels:type_name -> proofrelay.v1.ReceiveWatermark
+	5,  // 6: proofrelay.v1.ListReceiptsResponse.streams:type_name -> proofrelay.v1.ReceiveWatermark
 	3,  // 7: proofrelay.v1.ListReceiptsResponse.next:type_name -> proofrelay.v1.BatchPosition
-	4,  // 8: proofrelay.v1.GetWatermarksResponse.send_channels:type_name -> proofrelay.v1.SendWatermark
-	5,  // 9: proofrelay.v1.GetWatermarksResponse.receive_channels:type_name -> proofrelay.v1.ReceiveWatermark
-	0,  // 10: proofrelay.v1.RelayKey.kind:type_name -> proofrelay.v1.RelayKind
-	14, // 11: proofrelay.v1.GetRelayMessagesRequest.keys:type_name -> proofrelay.v1.RelayKey
-	14, // 12: proofrelay.v1.RelayOffer.key:type_name -> proofrelay.v1.RelayKey
-	17, // 13: proofrelay.v1.OfferRelayRequest.offers:type_name -> proofrelay.v1.RelayOffer
-	1,  // 14: proofrelay.v1.OfferAnswer.status:type_name -> proofrelay.v1.OfferStatus
-	19, // 15: proofrelay.v1.OfferRelayResponse.answers:type_name -> proofrelay.v1.OfferAnswer
-	2,  // 16: proofrelay.v1.RelayResult.status:type_name -> proofrelay.v1.RelayStatus
-	22, // 17: proofrelay.v1.SubmitRelayResponse.header_results:type_name -> proofrelay.v1.RelayResult
-	22, // 18: proofrelay.v1.SubmitRelayResponse.message_results:type_name -> proofrelay.v1.RelayResult
-	8,  // 19: proofrelay.v1.RelayService.ListOutgoingBatches:input_type -> proofrelay.v1.ListOutgoingBatchesRequest
-	10, // 20: proofrelay.v1.RelayService.ListReceipts:input_type -> proofrelay.v1.ListReceiptsRequest
-	12, // 21: proofrelay.v1.RelayService.GetWatermarks:input_type -> proofrelay.v1.GetWatermarksRequest
-	15, // 22: proofrelay.v1.RelayService.GetRelayMessages:input_type -> proofrelay.v1.GetRelayMessagesRequest
-	18, // 23: proofrelay.v1.RelayService.OfferRelay:input_type -> proofrelay.v1.OfferRelayRequest
-	21, // 24: proofrelay.v1.RelayService.SubmitRelay:input_type -> proofrelay.v1.SubmitRelayRequest
-	9,  // 25: proofrelay.v1.RelayService.ListOutgoingBatches:output_type -> proofrelay.v1.ListOutgoingBatchesResponse
-	11, // 26: proofrelay.v1.RelayService.ListReceipts:output_type -> proofrelay.v1.ListReceiptsResponse
-	13, // 27: proofrelay.v1.RelayService.GetWatermarks:output_type -> proofrelay.v1.GetWatermarksResponse
-	16, // 28: proofrelay.v1.RelayService.GetRelayMessages:output_type -> proofrelay.v1.GetRelayMessagesResponse
-	20, // 29: proofrelay.v1.RelayService.OfferRelay:output_type -> proofrelay.v1.OfferRelayResponse
-	23, // 30: proofrelay.v1.RelayService.SubmitRelay:output_type -> proofrelay.v1.SubmitRelayResponse
-	25, // [25:31] is the sub-list for method output_type
-	19, // [19:25] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	4,  // 8: proofrelay.v1.GetWatermarksResponse.send_streams:type_name -> proofrelay.v1.SendWatermark
+	5,  // 9: proofrelay.v1.GetWatermarksResponse.receive_streams:type_name -> proofrelay.v1.ReceiveWatermark
+	15, // 10: proofrelay.v1.ListVerifiedRootsResponse.roots:type_name -> proofrelay.v1.VerifiedRoot
+	0,  // 11: proofrelay.v1.RelayKey.kind:type_name -> proofrelay.v1.RelayKind
+	17, // 12: proofrelay.v1.GetRelayMessagesRequest.keys:type_name -> proofrelay.v1.RelayKey
+	17, // 13: proofrelay.v1.RelayOffer.key:type_name -> proofrelay.v1.RelayKey
+	20, // 14: proofrelay.v1.OfferRelayRequest.offers:type_name -> proofrelay.v1.RelayOffer
+	1,  // 15: proofrelay.v1.OfferAnswer.status:type_name -> proofrelay.v1.OfferStatus
+	22, // 16: proofrelay.v1.OfferRelayResponse.answers:type_name -> proofrelay.v1.OfferAnswer
+	2,  // 17: proofrelay.v1.RelayResult.status:type_name -> proofrelay.v1.RelayStatus
+	25, // 18: proofrelay.v1.SubmitRelayResponse.header_results:type_name -> proofrelay.v1.RelayResult
+	25, // 19: proofrelay.v1.SubmitRelayResponse.message_results:type_name -> proofrelay.v1.RelayResult
+	8,  // 20: proofrelay.v1.RelayService.ListOutgoingBatches:input_type -> proofrelay.v1.ListOutgoingBatchesRequest
+	10, // 21: proofrelay.v1.RelayService.ListReceipts:input_type -> proofrelay.v1.ListReceiptsRequest
+	12, // 22: proofrelay.v1.RelayService.GetWatermarks:input_type -> proofrelay.v1.GetWatermarksRequest
+	14, // 23: proofrelay.v1.RelayService.ListVerifiedRoots:input_type -> proofrelay.v1.ListVerifiedRootsRequest
+	18, // 24: proofrelay.v1.RelayService.GetRelayMessages:input_type -> proofrelay.v1.GetRelayMessagesRequest
+	21, // 25: proofrelay.v1.RelayService.OfferRelay:input_type -> proofrelay.v1.OfferRelayRequest
+	24, // 26: proofrelay.v1.RelayService.SubmitRelay:input_type -> proofrelay.v1.SubmitRelayRequest
+	9,  // 27: proofrelay.v1.RelayService.ListOutgoingBatches:output_type -> proofrelay.v1.ListOutgoingBatchesResponse
+	11, // 28: proofrelay.v1.RelayService.ListReceipts:output_type -> proofrelay.v1.ListReceiptsResponse
+	13, // 29: proofrelay.v1.RelayService.GetWatermarks:output_type -> proofrelay.v1.GetWatermarksResponse
+	16, // 30: proofrelay.v1.RelayService.ListVerifiedRoots:output_type -> proofrelay.v1.ListVerifiedRootsResponse
+	19, // 31: proofrelay.v1.RelayService.GetRelayMessages:output_type -> proofrelay.v1.GetRelayMessagesResponse
+	23, // 32: proofrelay.v1.RelayService.OfferRelay:output_type -> proofrelay.v1.OfferRelayResponse
+	26, // 33: proofrelay.v1.RelayService.SubmitRelay:output_type -> proofrelay.v1.SubmitRelayResponse
+	27, // [27:34] is the sub-list for method output_type
+	20, // [20:27] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_proofrelay_v1_relay_proto_init() }
@@ -1791,7 +1998,7 @@ func file_proofrelay_v1_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proofrelay_v1_relay_proto_rawDesc), len(file_proofrelay_v1_relay_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -10,10 +10,10 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/internal/relayer/failover"
 	"github.com/proofrelay/proofrelay/internal/relayer/observer"
 	"github.com/proofrelay/proofrelay/internal/relayer/plan"
 	"github.com/proofrelay/proofrelay/internal/relayer/transport"
+	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -60,19 +60,19 @@ func (a *actor) recordResponse(err error) {
 	}
 }
 
-func (a *actor) selectValidator() *failover.Validator { return a.host.Pool.NewRotation().SelectNext() }
+func (a *actor) selectValidator() *upstream.Endpoint { return a.host.Pool.NewRotation().SelectNext() }
 
 // visitValidators calls visit for all the host's validators concurrently.
-func (a *actor) visitValidators(visit func(validator *failover.Validator)) {
+func (a *actor) visitValidators(visit func(validator *upstream.Endpoint)) {
 	var group sync.WaitGroup
-	for _, validator := range a.host.Pool.Validators {
+	for _, validator := range a.host.Pool.Endpoints {
 		group.Go(func() { visit(validator) })
 	}
 	group.Wait()
 }
 
 // offerTasks returns the tasks that validator reports missing.
-func (a *actor) offerTasks(ctx context.Context, validator *failover.Validator, tasks []plan.Task) (missing []plan.Task) {
+func (a *actor) offerTasks(ctx context.Context, validator *upstream.Endpoint, tasks []plan.Task) (missing []plan.Task) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	for chunk := range slices.Chunk(tasks, maxTaskCount) {
@@ -87,7 +87,7 @@ func (a *actor) offerTasks(ctx context.Context, validator *failover.Validator, t
 	return missing
 }
 
-func (a *actor) uploadRequest(ctx context.Context, validator *failover.Validator, request *proofrelayv1.SubmitRelayRequest) {
+func (a *actor) uploadRequest(ctx context.Context, validator *upstream.Endpoint, request *proofrelayv1.SubmitRelayRequest) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	_, err := transport.Upload(ctx, validator, request)

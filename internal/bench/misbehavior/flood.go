@@ -10,8 +10,8 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/internal/poll"
-	"github.com/proofrelay/proofrelay/internal/relayer/failover"
 	"github.com/proofrelay/proofrelay/internal/relayer/observer"
+	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
 )
 
 const (
@@ -34,7 +34,7 @@ func newDuplicateStep(a *actor) step {
 				requests = append(requests, payload.BuildRequest())
 			}
 		}
-		a.visitValidators(func(validator *failover.Validator) {
+		a.visitValidators(func(validator *upstream.Endpoint) {
 			for _, request := range requests {
 				a.uploadRequest(ctx, validator, request)
 			}
@@ -45,12 +45,12 @@ func newDuplicateStep(a *actor) step {
 // offerEverything offers every pending message to every validator and uploads nothing.
 func (a *actor) offerEverything(ctx context.Context, view observer.View) {
 	tasks := view.ListTasks()
-	a.visitValidators(func(validator *failover.Validator) { a.offerTasks(ctx, validator, tasks) })
+	a.visitValidators(func(validator *upstream.Endpoint) { a.offerTasks(ctx, validator, tasks) })
 }
 
 // holdConnections keeps slowConnectionCount uploads open to every validator until ctx ends.
 func (a *actor) holdConnections(ctx context.Context, _ observer.View) {
-	a.visitValidators(func(validator *failover.Validator) {
+	a.visitValidators(func(validator *upstream.Endpoint) {
 		var group sync.WaitGroup
 		for range slowConnectionCount {
 			group.Go(func() {
@@ -65,7 +65,7 @@ func (a *actor) holdConnections(ctx context.Context, _ observer.View) {
 }
 
 // uploadSlowly sends one request on its own connection until the validator ends it.
-func (a *actor) uploadSlowly(ctx context.Context, validator *failover.Validator) {
+func (a *actor) uploadSlowly(ctx context.Context, validator *upstream.Endpoint) {
 	connection := validator.HTTPClient.Transport.(*http.Transport).Clone()
 	defer connection.CloseIdleConnections()
 	ctx, cancel := context.WithCancel(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: a.countAttempt}))

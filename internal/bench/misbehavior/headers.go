@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/internal/relayer/failover"
 	"github.com/proofrelay/proofrelay/internal/relayer/observer"
 	"github.com/proofrelay/proofrelay/internal/relayer/transport"
+	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
 	"github.com/proofrelay/proofrelay/lightclient"
 )
 
@@ -20,10 +20,10 @@ const staleHeaderCount = 16
 // one signer repeated, and a valid header of the wrong ledger.
 func (a *actor) uploadForgedHeaders(ctx context.Context, view observer.View) {
 	var forged []*lightclient.Header
-	if header, err := transport.DownloadHeader(ctx, view.Counterparty.Validator, view.Counterparty.Height); err == nil {
+	if header, err := transport.DownloadHeader(ctx, view.Counterparty.Endpoint, view.Counterparty.Height); err == nil {
 		forged = append(forged, removeQuorum(header), repeatSigner(header))
 	}
-	if header, err := transport.DownloadHeader(ctx, view.Host.Validator, view.Host.Height); err == nil {
+	if header, err := transport.DownloadHeader(ctx, view.Host.Endpoint, view.Host.Height); err == nil {
 		forged = append(forged, header)
 	}
 	for _, header := range forged {
@@ -62,7 +62,7 @@ func newStaleHeaderStep(a *actor) step {
 			return
 		}
 		if height := 1 + rand.Uint64N(view.Counterparty.Height-1); headersByHeight[height] == nil {
-			header, err := transport.DownloadHeader(ctx, view.Counterparty.Validator, height)
+			header, err := transport.DownloadHeader(ctx, view.Counterparty.Endpoint, height)
 			if err != nil {
 				return
 			}
@@ -76,6 +76,6 @@ func newStaleHeaderStep(a *actor) step {
 		if len(heights) == staleHeaderCount {
 			delete(headersByHeight, heights[rand.IntN(len(heights))])
 		}
-		a.visitValidators(func(validator *failover.Validator) { a.uploadRequest(ctx, validator, request) })
+		a.visitValidators(func(validator *upstream.Endpoint) { a.uploadRequest(ctx, validator, request) })
 	}
 }

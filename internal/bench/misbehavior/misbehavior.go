@@ -16,8 +16,8 @@ import (
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/relayer"
-	"github.com/proofrelay/proofrelay/internal/relayer/failover"
 	"github.com/proofrelay/proofrelay/internal/relayer/observer"
+	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 )
 
@@ -91,9 +91,9 @@ func Run(ctx context.Context, name string, options relayer.Options) error {
 }
 
 func newObservers(networkClient *client.Client) [2]*observer.Observer {
-	var pools [2]*failover.Pool
+	var pools [2]*upstream.Pool
 	for index, ledger := range networkClient.Ledgers() {
-		pools[index] = failover.NewPool(ledger, func(*failover.Validator, error) {})
+		pools[index] = upstream.NewPool(ledger, func(*upstream.Endpoint, error) {})
 	}
 	return observer.NewPair(pools)
 }

@@ -17,8 +17,8 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/relayer"
-	"github.com/proofrelay/proofrelay/internal/relayer/failover"
 	"github.com/proofrelay/proofrelay/internal/relayer/relayertest"
+	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
 )
 
 const (
@@ -114,7 +114,7 @@ func TestSlowUploadSendsAFractionOfWhatItAnnounces(t *testing.T) {
 	server.StartTLS()
 	defer server.Close()
 	slowActor := &actor{countAttempt: func() { attemptCount.Add(1) }}
-	slowActor.uploadSlowly(t.Context(), &failover.Validator{Endpoint: &client.Endpoint{URL: server.URL, HTTPClient: server.Client()}})
+	slowActor.uploadSlowly(t.Context(), &upstream.Endpoint{Endpoint: &client.Endpoint{URL: server.URL, HTTPClient: server.Client()}})
 	require.EqualValues(t, slowContentLength, announcedSize.Load())
 	require.Positive(t, receivedSize.Load())
 	require.Less(t, receivedSize.Load(), int64(1024))

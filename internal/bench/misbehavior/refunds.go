@@ -42,7 +42,7 @@ func newPrunedTimeoutStep(a *actor) step {
 		hasReceipt := listReceiptIDs(view.Outbound)
 		for _, receipt := range previousReceipts {
 			if !hasReceipt[receipt.BatchID] {
-				tasks = appendBounded(tasks, newRefundTask(receipt.BatchID, receipt.CreditedCount), maxPrunedCount)
+				tasks = appendBounded(tasks, newRefundTask(receipt.BatchID, receipt.Credited.Count()), maxPrunedCount)
 			}
 		}
 		previousReceipts = view.Outbound.Receipts.Entries

@@ -7,8 +7,9 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/internal/relayer/failover"
+	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/relayer/plan"
+	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -22,32 +23,31 @@ const (
 type page[T any] struct {
 	entries    []T
 	memorySize int
-	next       *proofrelayv1.BatchPosition
+	// end is the start of the next page.
+	end protocol.BatchID
 }
 
 // readListing reads pages from start until the last one or a limit, and checks their order.
 func readListing[T any](start protocol.BatchID, getID func(T) protocol.BatchID, readPage func(*proofrelayv1.BatchPosition) (page[T], error)) (plan.Listing[T], error) {
 	listing := plan.Listing[T]{Start: start, End: start}
 	for pageCount, memorySize := 0, 0; listing.End != plan.EndOfListing && pageCount < maxPageCount && memorySize < maxListingMemory; pageCount++ {
-		current, err := readPage(&proofrelayv1.BatchPosition{ChannelId: listing.End.StreamID, BatchIndex: listing.End.BatchIndex})
+		current, err := readPage(&proofrelayv1.BatchPosition{StreamId: listing.End.StreamID, BatchIndex: listing.End.BatchIndex})
 		if err != nil {
 			return listing, err
 		}
-		end := plan.EndOfListing
-		if current.next != nil {
-			end = protocol.BatchID{StreamID: current.next.GetChannelId(), BatchIndex: current.next.GetBatchIndex()}
-		}
+		end := current.end
 		for index, entry := range current.entries {
 			id := getID(entry)
 			isAscending := index == 0 || plan.CompareIDs(getID(current.entries[index-1]), id) < 0
 			if !isAscending || plan.CompareIDs(id, listing.End) < 0 || plan.CompareIDs(id, end) >= 0 {
-				return listing, fmt.Errorf("listing has batch %d of channel %d out of order", id.BatchIndex, id.StreamID)
+				return listing, fmt.Errorf("listing has batch %d of stream %d out of order", id.BatchIndex, id.StreamID)
 			}
 		}
 		if plan.CompareIDs(end, listing.End) <= 0 {
 			return listing, fmt.Errorf("next is %+v, expected a position after start %+v", end, listing.End)
 		}
-		listing.Entries, listing.End = append(listing.Entries, current.entries...), end
+		listing.Entries = append(listing.Entries, current.entries...)
+		listing.End = end
 		memorySize += current.memorySize
 	}
 	return listing, nil
@@ -59,53 +59,90 @@ type batchQuery struct {
 	start                   protocol.BatchID
 }
 
-func listBatches(ctx context.Context, validator *failover.Validator, query batchQuery) (plan.Listing[plan.Batch], error) {
+func listBatches(ctx context.Context, endpoint *upstream.Endpoint, query batchQuery) (listing plan.BatchListing, err error) {
 	getID := func(batch plan.Batch) protocol.BatchID { return batch.BatchID }
-	return readListing(query.start, getID, func(position *proofrelayv1.BatchPosition) (result page[plan.Batch], err error) {
+	listing.Listing, err = readListing(query.start, getID, func(position *proofrelayv1.BatchPosition) (result page[plan.Batch], err error) {
 		request := &proofrelayv1.ListOutgoingBatchesRequest{Height: query.height, Start: position, MinSourceHeight: query.minSourceHeight}
-		response, err := validator.Relay.ListOutgoingBatches(ctx, connect.NewRequest(request))
+		response, err := endpoint.Relay.ListOutgoingBatches(ctx, connect.NewRequest(request))
 		if err != nil {
 			return result, err
 		}
-		channels := indexChannels(response.Msg.GetChannels())
+		if err := checkPageLength(len(response.Msg.GetBatches()), len(response.Msg.GetStreams())); err != nil {
+			return result, err
+		}
+		streams := indexStreams(response.Msg.GetStreams())
 		for _, listed := range response.Msg.GetBatches() {
-			batch, err := plan.NewBatch(listed, channels[listed.GetChannelId()])
+			batch, err := plan.NewBatch(listed, streams[listed.GetStreamId()])
 			if err != nil {
 				return result, err
 			}
 			result.entries = append(result.entries, batch)
 			result.memorySize += batch.MemorySize()
 		}
-		result.next = response.Msg.GetNext()
+		listing.SharedStreams = make(map[uint64]protocol.SendState)
+		for streamID, stream := range streams {
+			if protocol.IsSharedStream(streamID) {
+				listing.SharedStreams[streamID] = protocol.SendState{NextBatchIndex: stream.GetNextBatchIndex(), SettledBelow: stream.GetSettledBelow()}
+			}
+		}
+		result.end = decodeNext(response.Msg.GetNext())
 		return result, nil
 	})
+	return listing, err
 }
 
-func listReceipts(ctx context.Context, validator *failover.Validator, height uint64, start protocol.BatchID) (plan.Listing[plan.Receipt], error) {
-	const receiptMemorySize = 128
+// ListLatestBatches returns endpoint's batches from start on, at its latest height.
+func ListLatestBatches(ctx context.Context, endpoint *upstream.Endpoint, start protocol.BatchID) (plan.BatchListing, error) {
+	return listBatches(ctx, endpoint, batchQuery{start: start})
+}
+
+// listReceipts lists the receipts at height that belong to the counterparty's listing sent. After the
+// first page it skips those of deleted batches: one of them suffices to plan a pruning.
+func listReceipts(ctx context.Context, endpoint *upstream.Endpoint, height uint64, sent *plan.BatchListing) (plan.Listing[plan.Receipt], error) {
+	const receiptMemorySize = 256
 	getID := func(receipt plan.Receipt) protocol.BatchID { return receipt.BatchID }
-	return readListing(start, getID, func(position *proofrelayv1.BatchPosition) (result page[plan.Receipt], err error) {
-		response, err := validator.Relay.ListReceipts(ctx, connect.NewRequest(&proofrelayv1.ListReceiptsRequest{Height: height, Start: position}))
+	return readListing(sent.Start, getID, func(position *proofrelayv1.BatchPosition) (result page[plan.Receipt], err error) {
+		request := &proofrelayv1.ListReceiptsRequest{Height: height, Start: position}
+		response, err := endpoint.Relay.ListReceipts(ctx, connect.NewRequest(request))
 		if err != nil {
 			return result, err
 		}
-		channels := indexChannels(response.Msg.GetChannels())
-		for _, listed := range response.Msg.GetReceipts() {
-			result.entries = append(result.entries, plan.Receipt{
-				BatchID:       protocol.BatchID{StreamID: listed.GetChannelId(), BatchIndex: listed.GetBatchIndex()},
-				CreditedCount: protocol.Bitmap(listed.GetCredited()).Count(),
-				PrunedBelow:   channels[listed.GetChannelId()].GetPrunedBelow(),
-			})
+		if err := checkPageLength(len(response.Msg.GetReceipts()), len(response.Msg.GetStreams())); err != nil {
+			return result, err
 		}
-		result.memorySize, result.next = receiptMemorySize*len(result.entries), response.Msg.GetNext()
+		streams := indexStreams(response.Msg.GetStreams())
+		for _, listed := range response.Msg.GetReceipts() {
+			receipt, err := plan.NewReceipt(listed, streams[listed.GetStreamId()])
+			if err != nil {
+				return result, err
+			}
+			result.entries = append(result.entries, receipt)
+		}
+		result.memorySize = receiptMemorySize * len(result.entries)
+		result.end = sent.SkipDeleted(decodeNext(response.Msg.GetNext()))
 		return result, nil
 	})
 }
 
-func indexChannels[T interface{ GetChannelId() uint64 }](channels []T) map[uint64]T {
-	channelsByID := make(map[uint64]T)
-	for _, channel := range channels {
-		channelsByID[channel.GetChannelId()] = channel
+// checkPageLength allows as many shared streams as a page can have version 1 streams.
+func checkPageLength(entryCount, streamCount int) error {
+	if entryCount > apilimits.MaxRelayListLength || streamCount > 2*apilimits.MaxRelayListLength {
+		return fmt.Errorf("page has %d entries and %d streams, expected at most %d", entryCount, streamCount, apilimits.MaxRelayListLength)
 	}
-	return channelsByID
+	return nil
+}
+
+func decodeNext(next *proofrelayv1.BatchPosition) protocol.BatchID {
+	if next == nil {
+		return plan.EndOfListing
+	}
+	return protocol.BatchID{StreamID: next.GetStreamId(), BatchIndex: next.GetBatchIndex()}
+}
+
+func indexStreams[T interface{ GetStreamId() uint64 }](streams []T) map[uint64]T {
+	streamsByID := make(map[uint64]T)
+	for _, stream := range streams {
+		streamsByID[stream.GetStreamId()] = stream
+	}
+	return streamsByID
 }

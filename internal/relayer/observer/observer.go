@@ -16,9 +16,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/poll"
-	"github.com/proofrelay/proofrelay/internal/relayer/failover"
 	"github.com/proofrelay/proofrelay/internal/relayer/plan"
+	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -33,21 +34,21 @@ const (
 	windowSnapshotCount = 3
 )
 
-// Snapshot is one validator's account of its ledger at one height. It is immutable.
+// Snapshot is one endpoint's account of its ledger at one height. It is immutable.
 type Snapshot struct {
-	Validator *failover.Validator
-	Height    uint64
+	Endpoint *upstream.Endpoint
+	Height   uint64
 	// LightClient is the ledger's light client of the counterparty.
 	LightClient *proofrelayv1.LightClientState
-	Batches     plan.Listing[plan.Batch]
+	Batches     plan.BatchListing
 	Receipts    plan.Listing[plan.Receipt]
 	// RecentBatches holds the batches of the newest blocks if Batches is only a window of a backlog.
-	RecentBatches plan.Listing[plan.Batch]
+	RecentBatches plan.BatchListing
 }
 
 // Observer follows one ledger.
 type Observer struct {
-	Pool *failover.Pool
+	Pool *upstream.Pool
 
 	counterparty *Observer
 	latest       atomic.Pointer[Snapshot]
@@ -58,13 +59,13 @@ type Observer struct {
 	// publishMutex, which both observers share, keeps the routes consistent with the snapshots.
 	publishMutex *sync.Mutex
 
-	rotation                      *failover.Rotation
-	noticeLatency, listingLatency failover.Latency
+	rotation                      *upstream.Rotation
+	noticeLatency, listingLatency endpoints.Latency
 	partialSnapshotCount          int
 }
 
 // NewPair returns the observers of both ledgers.
-func NewPair(pools [2]*failover.Pool) (pair [2]*Observer) {
+func NewPair(pools [2]*upstream.Pool) (pair [2]*Observer) {
 	publishMutex := new(sync.Mutex)
 	for index, pool := range pools {
 		pair[index] = &Observer{Pool: pool, rotation: pool.NewRotation(), changed: make(chan struct{}, 1), publishMutex: publishMutex}
@@ -84,14 +85,14 @@ func (o *Observer) CheckReachable() error {
 	if failure := o.failure.Load(); failure != nil {
 		return *failure
 	}
-	return fmt.Errorf("no validator of ledger %s has answered yet", o.Pool.Ledger.ID())
+	return fmt.Errorf("no endpoint of ledger %s has answered yet", o.Pool.Ledger.ID())
 }
 
 // Run takes a snapshot after every block, and on a timer, until ctx ends.
 func (o *Observer) Run(ctx context.Context) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
-	probes.Go(func() { o.Pool.RunProbes(ctx) })
+	probes.Go(func() { o.Pool.Run(ctx) })
 	previous := new(Snapshot)
 	for delay := time.Duration(0); poll.Sleep(ctx, delay) == nil; {
 		snapshot, err := o.takeSnapshot(ctx, previous)
@@ -112,23 +113,24 @@ func (o *Observer) takeSnapshot(ctx context.Context, previous *Snapshot) (*Snaps
 	}
 	if notice.GetHeight() == 0 {
 		// The genesis state has no entries, and validators do not list it.
-		snapshot := &Snapshot{Validator: notifier, LightClient: notice.GetLightClient()}
+		snapshot := &Snapshot{Endpoint: notifier, LightClient: notice.GetLightClient()}
 		snapshot.Batches.End, snapshot.Receipts.End = plan.EndOfListing, plan.EndOfListing
 		return snapshot, nil
 	}
-	batchesStart, receiptsStart := o.moveWindow(previous.Batches.Start), protocol.BatchID{}
+	batchesStart := o.moveWindow(previous.Batches.Start)
+	inbound := new(plan.BatchListing)
 	if other := o.counterparty.latest.Load(); other != nil {
-		receiptsStart = other.Batches.Start
+		inbound = &other.Batches
 	}
-	snapshot, _, err := failover.Call(ctx, o.Pool, failover.Request[*Snapshot]{
+	snapshot, _, err := upstream.Call(ctx, o.Pool, upstream.Request[*Snapshot]{
 		Preferred: notifier,
-		Latency:   &o.listingLatency,
-		Send: func(ctx context.Context, validator *failover.Validator) (*Snapshot, error) {
-			snapshot := &Snapshot{Validator: validator, Height: notice.GetHeight(), LightClient: notice.GetLightClient()}
+		Timing:    endpoints.Timing{Latency: &o.listingLatency},
+		Send: func(ctx context.Context, endpoint *upstream.Endpoint) (*Snapshot, error) {
+			snapshot := &Snapshot{Endpoint: endpoint, Height: notice.GetHeight(), LightClient: notice.GetLightClient()}
 			group, ctx := errgroup.WithContext(ctx)
 			group.Go(func() error { return o.readBatches(ctx, snapshot, batchesStart) })
 			group.Go(func() (err error) {
-				snapshot.Receipts, err = listReceipts(ctx, validator, snapshot.Height, receiptsStart)
+				snapshot.Receipts, err = listReceipts(ctx, endpoint, snapshot.Height, inbound)
 				return err
 			})
 			return snapshot, group.Wait()
@@ -140,28 +142,27 @@ func (o *Observer) takeSnapshot(ctx context.Context, previous *Snapshot) (*Snaps
 // readBatches sets the Batches of snapshot, from start on, and its RecentBatches.
 func (o *Observer) readBatches(ctx context.Context, snapshot *Snapshot, start protocol.BatchID) (err error) {
 	height := snapshot.Height
-	snapshot.Batches, err = listBatches(ctx, snapshot.Validator, batchQuery{height: height, start: start})
+	snapshot.Batches, err = listBatches(ctx, snapshot.Endpoint, batchQuery{height: height, start: start})
 	if err != nil || (start == protocol.BatchID{} && snapshot.Batches.End == plan.EndOfListing) {
 		return err
 	}
 	blockCount := min(o.Pool.Ledger.Schedule().CountRecentBlocks(o.counterparty.Pool.Ledger.Schedule()), height)
-	snapshot.RecentBatches, err = listBatches(ctx, snapshot.Validator, batchQuery{height: height, minSourceHeight: height - blockCount + 1})
+	snapshot.RecentBatches, err = listBatches(ctx, snapshot.Endpoint, batchQuery{height: height, minSourceHeight: height - blockCount + 1})
 	return err
 }
 
 // waitForBlock returns the state of the next validator, once it has a later
 // block or the poll duration has passed.
-func (o *Observer) waitForBlock(ctx context.Context, previous *Snapshot) (*proofrelayv1.WaitForBlockResponse, *failover.Validator, error) {
+func (o *Observer) waitForBlock(ctx context.Context, previous *Snapshot) (*proofrelayv1.WaitForBlockResponse, *upstream.Endpoint, error) {
 	start := time.Now()
 	pollDuration := getPollDuration(o.Pool.Ledger.Schedule(), o.counterparty.Pool.Ledger.Schedule(), start)
-	return failover.Call(ctx, o.Pool, failover.Request[*proofrelayv1.WaitForBlockResponse]{
-		Preferred:    o.rotation.SelectNext(),
-		Latency:      &o.noticeLatency,
-		PollDuration: pollDuration,
-		Send: func(ctx context.Context, validator *failover.Validator) (*proofrelayv1.WaitForBlockResponse, error) {
+	return upstream.Call(ctx, o.Pool, upstream.Request[*proofrelayv1.WaitForBlockResponse]{
+		Preferred: o.rotation.SelectNext(),
+		Timing:    endpoints.Timing{Latency: &o.noticeLatency, PollDuration: pollDuration},
+		Send: func(ctx context.Context, endpoint *upstream.Endpoint) (*proofrelayv1.WaitForBlockResponse, error) {
 			remaining := max(pollDuration-time.Since(start), 0)
 			request := &proofrelayv1.WaitForBlockRequest{AfterHeight: previous.Height, WaitMs: uint32(remaining.Milliseconds())}
-			response, err := validator.Service.WaitForBlock(ctx, connect.NewRequest(request))
+			response, err := endpoint.Service.WaitForBlock(ctx, connect.NewRequest(request))
 			if err != nil {
 				return nil, err
 			}

@@ -35,7 +35,8 @@ func FuzzReadListing(f *testing.F) {
 				result.entries = []protocol.BatchID{{BatchIndex: uint64(input[0])}}
 			}
 			if len(input) > 1 {
-				result.next, input = &proofrelayv1.BatchPosition{BatchIndex: uint64(input[1])}, input[2:]
+				result.end = decodeNext(&proofrelayv1.BatchPosition{BatchIndex: uint64(input[1])})
+				input = input[2:]
 			}
 			return result, nil
 		})

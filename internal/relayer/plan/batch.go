@@ -1,132 +1,150 @@
 package plan
 
 import (
-	"cmp"
 	"fmt"
 	"math"
-	"slices"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// Batch summarizes an outgoing batch with at least one unsettled packet.
+// Batch summarizes an outgoing batch that has an unsettled packet or waits for its receipt.
 type Batch struct {
 	protocol.BatchID
 	Ordered bool
-	// IsOldest means that every earlier batch of the channel is fully settled.
+	// IsOldest means that every earlier batch of the stream is deleted.
 	IsOldest     bool
 	SourceHeight uint64
 	PacketCount  int
 	SettledCount int
 	BodySize     int
-	// expiries ascends by height, and its last packetCount is PacketCount.
-	expiries []expiry
+
+	needsReceipt bool
+	// commitment is zero in a version 1 stream, as it is in that stream's receipts.
+	commitment protocol.Hash
+	settled    protocol.Bitmap
+	// The next runLengths[i] packets cannot be credited from timeoutHeights[i] on. A proof at that
+	// height refunds those of them that are not credited.
+	timeoutHeights []uint64
+	runLengths     []uint32
 }
 
-// expiry says that packetCount packets of an undelivered batch cannot be credited at or after the
-// destination's height. The same packets are refundable with a proof at that height.
-type expiry struct {
-	height      uint64
-	packetCount int
-}
-
-// NewBatch validates one entry of a validator's listing and summarizes it. channel is the batch's
-// channel, or nil if the listing lacks it.
-func NewBatch(listed *proofrelayv1.OutgoingBatch, channel *proofrelayv1.SendWatermark) (Batch, error) {
-	if err := validateBatch(listed, channel); err != nil {
-		return Batch{}, fmt.Errorf("batch %d of channel %d: %w", listed.GetBatchIndex(), listed.GetChannelId(), err)
+// NewBatch validates one entry of an endpoint's listing and summarizes it. stream is the batch's
+// stream, or nil if the listing lacks it.
+func NewBatch(listed *proofrelayv1.OutgoingBatch, stream *proofrelayv1.SendWatermark) (Batch, error) {
+	if err := validateBatch(listed, stream); err != nil {
+		return Batch{}, fmt.Errorf("batch %d of stream %d: %w", listed.GetBatchIndex(), listed.GetStreamId(), err)
 	}
 	batch := Batch{
-		BatchID:      protocol.BatchID{StreamID: listed.GetChannelId(), BatchIndex: listed.GetBatchIndex()},
-		Ordered:      channel.GetOrdered(),
-		IsOldest:     listed.GetBatchIndex() == channel.GetSettledBelow(),
-		SourceHeight: listed.GetSourceHeight(),
-		PacketCount:  int(listed.GetPacketCount()),
-		SettledCount: protocol.Bitmap(listed.GetSettled()).Count(),
-		BodySize:     int(listed.GetBodyBytes()),
+		BatchID:        protocol.BatchID{StreamID: listed.GetStreamId(), BatchIndex: listed.GetBatchIndex()},
+		Ordered:        stream.GetOrdered(),
+		IsOldest:       listed.GetBatchIndex() == stream.GetSettledBelow(),
+		SourceHeight:   listed.GetSourceHeight(),
+		PacketCount:    int(listed.GetPacketCount()),
+		SettledCount:   protocol.Bitmap(listed.GetSettled()).Count(),
+		BodySize:       int(listed.GetBodyBytes()),
+		needsReceipt:   stream.GetNeedsReceipt(),
+		settled:        listed.GetSettled(),
+		timeoutHeights: listed.GetTimeoutHeights(),
+		runLengths:     listed.GetTimeoutRunLengths(),
 	}
-	if batch.Ordered {
-		batch.expiries = listOrderedExpiries(listed, channel.GetClosedAt())
-	} else {
-		batch.expiries = listUnorderedExpiries(listed)
-	}
+	copy(batch.commitment[:], listed.GetCommitment())
 	return batch, nil
 }
 
-func validateBatch(listed *proofrelayv1.OutgoingBatch, channel *proofrelayv1.SendWatermark) error {
-	packetCount, runCount := int(listed.GetPacketCount()), len(listed.GetTimeoutRunLengths())
+func validateBatch(listed *proofrelayv1.OutgoingBatch, stream *proofrelayv1.SendWatermark) error {
+	packetCount := int(listed.GetPacketCount())
+	runCount := len(listed.GetTimeoutRunLengths())
 	coveredCount := 0
 	for _, runLength := range listed.GetTimeoutRunLengths() {
 		coveredCount += int(runLength)
 	}
-	switch settledCount := protocol.Bitmap(listed.GetSettled()).Count(); {
-	case channel == nil:
-		return fmt.Errorf("channels has no entry for channel_id %d", listed.GetChannelId())
-	case packetCount > protocol.MaxBatchPackets || settledCount >= packetCount:
-		return fmt.Errorf("packet_count is %d, expected %d to %d", packetCount, settledCount+1, protocol.MaxBatchPackets)
+	switch settled := protocol.Bitmap(listed.GetSettled()); {
+	case stream == nil:
+		return fmt.Errorf("streams has no entry for stream_id %d", listed.GetStreamId())
+	case packetCount < 1 || packetCount > protocol.MaxBatchPackets:
+		return fmt.Errorf("packet_count is %d, expected 1 to %d", packetCount, protocol.MaxBatchPackets)
+	case len(settled) > 0 && !settled.IsValidFor(packetCount):
+		return fmt.Errorf("settled has %d bytes, and does not fit %d packets", len(settled), packetCount)
 	case listed.GetBodyBytes() > protocol.MaxBatchBodySize:
 		return fmt.Errorf("body_bytes is %d, expected at most %d", listed.GetBodyBytes(), protocol.MaxBatchBodySize)
 	case runCount != len(listed.GetTimeoutHeights()) || runCount > packetCount || coveredCount != packetCount:
-		return fmt.Errorf("%d timeout_heights in %d runs cover %d packets, expected %d", len(listed.GetTimeoutHeights()), runCount, coveredCount, packetCount)
+		return fmt.Errorf("%d timeout_heights in %d runs cover %d packets, expected %d",
+			len(listed.GetTimeoutHeights()), runCount, coveredCount, packetCount)
 	default:
 		return nil
 	}
 }
 
-// listOrderedExpiries applies the rule that an expired packet, or closedAt, stops all later packets.
-func listOrderedExpiries(listed *proofrelayv1.OutgoingBatch, closedAt uint64) (expiries []expiry) {
-	remainingCount := int(listed.GetPacketCount())
-	openCount := min(closedAt-min(closedAt, listed.GetFirstSequence()), uint64(remainingCount))
-	closedCount := remainingCount - int(openCount)
-	for index, height := range listed.GetTimeoutHeights() {
-		if remainingCount > closedCount && (index == 0 || height < expiries[len(expiries)-1].height) {
-			expiries = append(expiries, expiry{height, remainingCount})
-		}
-		remainingCount -= int(listed.GetTimeoutRunLengths()[index])
+// NewReceipt validates one entry of an endpoint's listing. stream may be nil.
+func NewReceipt(listed *proofrelayv1.BatchReceipt, stream *proofrelayv1.ReceiveWatermark) (Receipt, error) {
+	if size := len(listed.GetCredited()); size > protocol.MaxBitmapSize {
+		return Receipt{}, fmt.Errorf("credited has %d bytes, expected at most %d", size, protocol.MaxBitmapSize)
 	}
-	if closedCount > 0 {
-		expiries = append(expiries, expiry{0, closedCount})
+	receipt := Receipt{
+		BatchID:     protocol.BatchID{StreamID: listed.GetStreamId(), BatchIndex: listed.GetBatchIndex()},
+		Receipt:     protocol.Receipt{Credited: listed.GetCredited()},
+		PrunedBelow: stream.GetPrunedBelow(),
 	}
-	slices.Reverse(expiries)
-	return expiries
-}
-
-func listUnorderedExpiries(listed *proofrelayv1.OutgoingBatch) (expiries []expiry) {
-	for runIndex, height := range listed.GetTimeoutHeights() {
-		index, found := slices.BinarySearchFunc(expiries, height, func(entry expiry, height uint64) int { return cmp.Compare(entry.height, height) })
-		if !found {
-			expiries = slices.Insert(expiries, index, expiry{height: height})
-		}
-		expiries[index].packetCount += int(listed.GetTimeoutRunLengths()[runIndex])
-	}
-	for index := 1; index < len(expiries); index++ {
-		expiries[index].packetCount += expiries[index-1].packetCount
-	}
-	return expiries
+	copy(receipt.Commitment[:], listed.GetCommitment())
+	return receipt, nil
 }
 
 // CountExpired returns how many packets the destination cannot credit at height, if it has not yet
-// received the batch. A timeout proven at height settles exactly those packets.
+// received the batch.
 func (b *Batch) CountExpired(height uint64) (count int) {
-	for _, entry := range b.expiries {
-		if entry.height > height {
-			break
+	for runIndex, timeoutHeight := range b.timeoutHeights {
+		if timeoutHeight <= height {
+			count += int(b.runLengths[runIndex])
 		}
-		count = entry.packetCount
+	}
+	return count
+}
+
+// computeProgress returns the progress of a settlement that is proven at height. receipt is nil if the
+// destination has none. A packet that the destination declined stays unsettled until its timeout.
+func (b *Batch) computeProgress(receipt *Receipt, height uint64) int {
+	var credited protocol.Bitmap
+	if receipt != nil && receipt.Commitment == b.commitment {
+		credited = receipt.Credited
+	}
+	progress := b.countSettledAfter(credited, height)
+	if progress == b.PacketCount && receipt != nil && b.needsReceipt {
+		progress++
+	}
+	return progress
+}
+
+func (b *Batch) countSettledAfter(credited protocol.Bitmap, height uint64) (count int) {
+	// Nearly every batch of a backlog is in one of these two cases, which need no loop over packets.
+	switch creditedCount := credited.Count(); {
+	case creditedCount == b.PacketCount:
+		return b.PacketCount
+	case creditedCount+b.SettledCount == 0:
+		return b.CountExpired(height)
+	}
+	index := 0
+	for runIndex, timeoutHeight := range b.timeoutHeights {
+		for range b.runLengths[runIndex] {
+			if timeoutHeight <= height || b.settled.IsSet(index) || credited.IsSet(index) {
+				count++
+			}
+			index++
+		}
 	}
 	return count
 }
 
 // findNextExpiry returns the lowest height above height at which more packets expire.
 func (b *Batch) findNextExpiry(height uint64) uint64 {
-	for _, entry := range b.expiries {
-		if entry.height > height {
-			return entry.height
+	next := uint64(math.MaxUint64)
+	for _, timeoutHeight := range b.timeoutHeights {
+		if timeoutHeight > height {
+			next = min(next, timeoutHeight)
 		}
 	}
-	return math.MaxUint64
+	return next
 }
 
 // MemorySize estimates the bytes that the summary and its tasks occupy.
-func (b *Batch) MemorySize() int { return 512 + 16*cap(b.expiries) }
+func (b *Batch) MemorySize() int { return 512 + 8*cap(b.timeoutHeights) + 4*cap(b.runLengths) }

@@ -22,7 +22,37 @@ type Listing[T any] struct {
 	Entries    []T
 }
 
-// CompareIDs orders batch IDs by channel, then by batch index.
+// BatchListing is a source's account of its batches in flight.
+type BatchListing struct {
+	Listing[Batch]
+	// SharedStreams has every shared stream of the source by ID, also those without a listed batch.
+	SharedStreams map[uint64]protocol.SendState
+}
+
+// findIndex returns the index of the first listed batch at or after id.
+func (l *BatchListing) findIndex(id protocol.BatchID) int {
+	index, _ := slices.BinarySearchFunc(l.Entries, id, func(batch Batch, id protocol.BatchID) int {
+		return CompareIDs(batch.BatchID, id)
+	})
+	return index
+}
+
+// SkipDeleted returns the first position from id on that is not known to be a deleted batch of id's
+// stream. One declined packet can delay the pruning of a shared stream by protocol.MaxTimeout, and
+// the receipts that accumulate meanwhile need no message.
+func (l *BatchListing) SkipDeleted(id protocol.BatchID) protocol.BatchID {
+	stream := l.SharedStreams[id.StreamID]
+	if id.BatchIndex >= stream.NextBatchIndex || CompareIDs(id, l.Start) < 0 || CompareIDs(id, l.End) >= 0 {
+		return id
+	}
+	candidates := []protocol.BatchID{{StreamID: id.StreamID, BatchIndex: stream.NextBatchIndex}, l.End}
+	if index := l.findIndex(id); index < len(l.Entries) {
+		candidates = append(candidates, l.Entries[index].BatchID)
+	}
+	return slices.MinFunc(candidates, CompareIDs)
+}
+
+// CompareIDs orders batch IDs by stream, then by batch index.
 func CompareIDs(left, right protocol.BatchID) int {
 	return cmp.Or(cmp.Compare(left.StreamID, right.StreamID), cmp.Compare(left.BatchIndex, right.BatchIndex))
 }
@@ -30,27 +60,15 @@ func CompareIDs(left, right protocol.BatchID) int {
 // Receipt summarizes the receipt of a delivered batch.
 type Receipt struct {
 	protocol.BatchID
-	CreditedCount int
-	// PrunedBelow is the watermark of the batch's channel.
+	protocol.Receipt
+	// PrunedBelow is the watermark of the batch's stream.
 	PrunedBelow uint64
-}
-
-// Task is one relay message that would change a ledger's state.
-type Task struct {
-	Key protocol.RelayKey
-	// Progress is the claim for an offer: the batch's settled packets after a settlement, or the
-	// new pruned_below.
-	Progress uint64
-	// Batch is set for deliveries and settlements.
-	Batch *Batch
-	// Deadline, for a delivery, is the destination height at which it would credit fewer packets.
-	Deadline uint64
 }
 
 // Route is the state of one direction. Both listings have the same Start.
 type Route struct {
 	// Batches are the source's unsettled batches.
-	Batches Listing[Batch]
+	Batches BatchListing
 	// Receipts are the destination's receipts at DestinationHeight.
 	Receipts          Listing[Receipt]
 	DestinationHeight uint64
@@ -61,16 +79,10 @@ func (r *Route) End() protocol.BatchID {
 	return slices.MinFunc([]protocol.BatchID{r.Batches.End, r.Receipts.End}, CompareIDs)
 }
 
-// findBatchIndex returns the index of the first listed batch at or after id.
-func (r *Route) findBatchIndex(id protocol.BatchID) int {
-	index, _ := slices.BinarySearchFunc(r.Batches.Entries, id, func(batch Batch, id protocol.BatchID) int { return CompareIDs(batch.BatchID, id) })
-	return index
-}
-
 // VisitBatches yields each batch that both listings cover, with its receipt or nil.
 func (r *Route) VisitBatches(yield func(batch *Batch, receipt *Receipt) bool) {
 	compareReceipt := func(receipt Receipt, id protocol.BatchID) int { return CompareIDs(receipt.BatchID, id) }
-	for batchIndex := range r.findBatchIndex(r.End()) {
+	for batchIndex := range r.Batches.findIndex(r.End()) {
 		batch := &r.Batches.Entries[batchIndex]
 		var receipt *Receipt
 		if receiptIndex, found := slices.BinarySearchFunc(r.Receipts.Entries, batch.BatchID, compareReceipt); found {
@@ -82,88 +94,24 @@ func (r *Route) VisitBatches(yield func(batch *Batch, receipt *Receipt) bool) {
 	}
 }
 
-// NewBatchTask returns the task of the given kind for batch.
-func NewBatchTask(kind protocol.RelayKind, batch *Batch, settledCount int) Task {
-	return Task{Key: protocol.RelayKey{Kind: kind, StreamID: batch.StreamID, Index: batch.BatchIndex}, Progress: uint64(settledCount), Batch: batch}
-}
-
-// ListDeliveries returns the batches of which the destination's next block can credit a packet,
-// earliest deadline first, but each ordered channel in index order.
-func (r *Route) ListDeliveries() (tasks []Task) {
-	height := r.DestinationHeight + 1
-	// previous is the preceding batch if all its packets are credited or are about to be.
-	var previous *Batch
-	for batch, receipt := range r.VisitBatches {
-		expiredCount := batch.CountExpired(height)
-		isInOrder := !batch.Ordered || batch.IsOldest || (previous != nil && previous.StreamID == batch.StreamID)
-		if receipt == nil && isInOrder && expiredCount < batch.PacketCount {
-			task := NewBatchTask(protocol.RelayReceiveBatch, batch, 0)
-			task.Deadline = batch.findNextExpiry(height)
-			tasks = append(tasks, task)
-		}
-		previous = nil
-		if (receipt != nil && receipt.CreditedCount == batch.PacketCount) || (receipt == nil && isInOrder && expiredCount == 0) {
-			previous = batch
-		}
-	}
-	propagateDeadlines(tasks)
-	slices.SortStableFunc(tasks, func(left, right Task) int { return cmp.Compare(left.Deadline, right.Deadline) })
-	return tasks
-}
-
-// AddRecentDeliveries prepends to deliveries those of recent that it lacks. No listing of receipts
-// covers them, so some may be delivered already, which costs only an offer.
-func AddRecentDeliveries(deliveries []Task, recent Listing[Batch], destinationHeight uint64) []Task {
-	if len(recent.Entries) == 0 {
-		return deliveries
-	}
-	isPlanned := make(map[protocol.RelayKey]bool, len(deliveries))
-	for _, task := range deliveries {
-		isPlanned[task.Key] = true
-	}
-	route := Route{Batches: recent, Receipts: Listing[Receipt]{End: EndOfListing}, DestinationHeight: destinationHeight}
-	return append(slices.DeleteFunc(route.ListDeliveries(), func(task Task) bool { return isPlanned[task.Key] }), deliveries...)
-}
-
-// propagateDeadlines makes each ordered delivery as urgent as the later ones that depend on it.
-func propagateDeadlines(tasks []Task) {
-	for index := len(tasks) - 1; index > 0; index-- {
-		if predecessor := &tasks[index-1]; predecessor.Batch.Ordered && predecessor.Key.StreamID == tasks[index].Key.StreamID {
-			predecessor.Deadline = min(predecessor.Deadline, tasks[index].Deadline)
-		}
-	}
-}
-
-// ListSettlements returns the acknowledgements and timeouts that settle at least one more packet.
-func (r *Route) ListSettlements() (tasks []Task) {
-	for batch, receipt := range r.VisitBatches {
-		if receipt != nil {
-			// A packet that a receipt omits had expired, so an acknowledgement settles the whole batch.
-			tasks = append(tasks, NewBatchTask(protocol.RelayAcknowledgeBatch, batch, batch.PacketCount))
-		} else if expiredCount := batch.CountExpired(r.DestinationHeight); expiredCount > batch.SettledCount {
-			tasks = append(tasks, NewBatchTask(protocol.RelayTimeoutBatch, batch, expiredCount))
-		}
-	}
-	return tasks
-}
-
-// ListPrunings returns one task for each channel that has a receipt below its oldest unsettled batch.
-func (r *Route) ListPrunings() (tasks []Task) {
+// ListConflictingReceipts returns the receipts of shared streams that answer a batch which the source
+// never sent. The result is meaningful only if Batches is at least as new as every delivered proof.
+func (r *Route) ListConflictingReceipts() (conflicts []Receipt) {
 	for _, receipt := range r.Receipts.Entries {
-		if CompareIDs(receipt.BatchID, r.Batches.End) >= 0 {
-			break
+		if r.Batches.Contradicts(&receipt) {
+			conflicts = append(conflicts, receipt)
 		}
-		oldestIndex := r.findBatchIndex(protocol.BatchID{StreamID: receipt.StreamID})
-		if oldestIndex < len(r.Batches.Entries) && CompareIDs(r.Batches.Entries[oldestIndex].BatchID, receipt.BatchID) <= 0 {
-			continue
-		}
-		if receipt.StreamID == r.Batches.Start.StreamID && r.Batches.Start.BatchIndex > receipt.PrunedBelow {
-			continue // The channel's oldest batch may precede the listing.
-		}
-		if key := (protocol.RelayKey{Kind: protocol.RelayPruneReceipts, StreamID: receipt.StreamID}); len(tasks) == 0 || tasks[len(tasks)-1].Key != key {
-			tasks = append(tasks, Task{Key: key})
-		}
-		tasks[len(tasks)-1].Progress = receipt.BatchIndex + 1
 	}
-	return tasks
+	return conflicts
+}
+
+// Contradicts reports whether the listing shows that the source never sent the batch of receipt.
+func (l *BatchListing) Contradicts(receipt *Receipt) bool {
+	if !protocol.IsSharedStream(receipt.StreamID) {
+		return false
+	}
+	if index := l.findIndex(receipt.BatchID); index < len(l.Entries) && l.Entries[index].BatchID == receipt.BatchID {
+		return l.Entries[index].commitment != receipt.Commitment
+	}
+	return receipt.BatchIndex >= l.SharedStreams[receipt.StreamID].NextBatchIndex
 }

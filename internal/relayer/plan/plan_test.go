@@ -12,30 +12,37 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-const orderedChannel = 1
+const (
+	// orderedChannel is a stream of version 1.
+	orderedChannel  = 1
+	unorderedStream = protocol.FirstSharedStreamID
+	orderedStream   = unorderedStream + 1
+	retiredStream   = orderedStream + 2
+)
 
 func listBatch(id protocol.BatchID, timeoutHeights ...uint64) *proofrelayv1.OutgoingBatch {
 	return &proofrelayv1.OutgoingBatch{
-		ChannelId: id.StreamID, BatchIndex: id.BatchIndex, PacketCount: uint32(len(timeoutHeights)),
+		StreamId: id.StreamID, BatchIndex: id.BatchIndex, PacketCount: uint32(len(timeoutHeights)),
 		TimeoutHeights: timeoutHeights, TimeoutRunLengths: slices.Repeat([]uint32{1}, len(timeoutHeights)),
 	}
 }
 
-func buildBatch(t *testing.T, channelID, batchIndex uint64, timeoutHeights ...uint64) Batch {
-	channel := &proofrelayv1.SendWatermark{Ordered: channelID == orderedChannel, ClosedAt: protocol.NeverClosed}
-	batch, err := NewBatch(listBatch(protocol.BatchID{StreamID: channelID, BatchIndex: batchIndex}, timeoutHeights...), channel)
+func buildBatch(t *testing.T, streamID, batchIndex uint64, timeoutHeights ...uint64) Batch {
+	channel := &proofrelayv1.SendWatermark{Ordered: streamID%2 == 1, NeedsReceipt: streamID == orderedStream}
+	batch, err := NewBatch(listBatch(protocol.BatchID{StreamID: streamID, BatchIndex: batchIndex}, timeoutHeights...), channel)
 	require.NoError(t, err)
 	return batch
 }
 
-func buildReceipt(channelID, batchIndex uint64, creditedCount int) Receipt {
-	return Receipt{BatchID: protocol.BatchID{StreamID: channelID, BatchIndex: batchIndex}, CreditedCount: creditedCount}
+func buildReceipt(streamID, batchIndex uint64, creditedCount int) Receipt {
+	credited := protocol.Bitmap{1<<creditedCount - 1}
+	return Receipt{BatchID: protocol.BatchID{StreamID: streamID, BatchIndex: batchIndex}, Receipt: protocol.Receipt{Credited: credited}}
 }
 
 // buildRoute returns complete listings at destination height 10.
 func buildRoute(batches []Batch, receipts ...Receipt) *Route {
 	return &Route{
-		Batches:           Listing[Batch]{End: EndOfListing, Entries: batches},
+		Batches:           BatchListing{Listing: Listing[Batch]{End: EndOfListing, Entries: batches}},
 		Receipts:          Listing[Receipt]{End: EndOfListing, Entries: receipts},
 		DestinationHeight: 10,
 	}
@@ -49,26 +56,63 @@ func summarizeTasks(tasks []Task) (summaries [][3]uint64) {
 	return summaries
 }
 
-func TestCountExpiredAgreesWithThePerPacketRule(t *testing.T) {
+func TestProgressAgreesWithThePerPacketRule(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		listed := listBatch(protocol.BatchID{}, rapid.SliceOfN(rapid.Uint64Range(1, 9), 1, 12).Draw(t, "timeout_heights")...)
-		listed.FirstSequence = 5
-		channel := &proofrelayv1.SendWatermark{Ordered: rapid.Bool().Draw(t, "ordered"), ClosedAt: protocol.NeverClosed}
-		if channel.Ordered && rapid.Bool().Draw(t, "closed") {
-			channel.ClosedAt = rapid.Uint64Range(0, 20).Draw(t, "closed_at")
-		}
-		batch, err := NewBatch(listed, channel)
+		listed := listBatch(protocol.BatchID{}, rapid.SliceOfN(rapid.Uint64Range(0, 9), 8, 8).Draw(t, "timeout_heights")...)
+		listed.Settled = []byte{rapid.Byte().Draw(t, "settled")}
+		receipt := &Receipt{Receipt: protocol.Receipt{Credited: []byte{rapid.Byte().Draw(t, "credited")}}}
+		batch, err := NewBatch(listed, new(proofrelayv1.SendWatermark))
 		require.NoError(t, err)
 		for height := range uint64(11) {
-			expected := 0
+			expected := protocol.Bitmap{listed.Settled[0] | receipt.Credited[0]}
 			for index, timeoutHeight := range listed.TimeoutHeights {
-				if height >= timeoutHeight || listed.FirstSequence+uint64(index) >= channel.ClosedAt || (channel.Ordered && expected > 0) {
-					expected++
+				if height >= timeoutHeight {
+					expected.Set(index)
 				}
 			}
-			require.Equal(t, expected, batch.CountExpired(height), "height %d", height)
+			require.Equal(t, expected.Count(), batch.computeProgress(receipt, height), "height %d", height)
 		}
 	})
+}
+
+func TestOrderedStreamCarriesBatchesWithNothingToCredit(t *testing.T) {
+	marker := buildBatch(t, orderedStream, 1, 0)
+	marker.SettledCount = 1
+	marker.settled = protocol.Bitmap{1}
+	batches := []Batch{buildBatch(t, orderedStream, 0, 5), marker, buildBatch(t, orderedStream, 2, 99)}
+	expected := [][3]uint64{{orderedStream, 0}, {orderedStream, 1}, {orderedStream, 2}}
+	require.Equal(t, expected, summarizeTasks(buildRoute(batches).ListDeliveries()))
+	require.Equal(t, [][3]uint64{{orderedStream, 0, 1}}, summarizeTasks(buildRoute(batches).ListSettlements()))
+
+	received := buildRoute(batches, buildReceipt(orderedStream, 0, 0), buildReceipt(orderedStream, 1, 0))
+	require.Equal(t, expected[2:], summarizeTasks(received.ListDeliveries()))
+	require.Equal(t, [][3]uint64{{orderedStream, 0, 2}, {orderedStream, 1, 2}}, summarizeTasks(received.ListSettlements()))
+}
+
+func TestReceiptOfAnotherCommitmentSettlesOnlyExpiredPackets(t *testing.T) {
+	forked := buildReceipt(unorderedStream, 1, 2)
+	forked.Commitment = protocol.Hash{1}
+	unsent := buildReceipt(unorderedStream, 2, 1)
+	route := buildRoute([]Batch{buildBatch(t, unorderedStream, 1, 5, 99)}, buildReceipt(unorderedStream, 0, 1), forked, unsent)
+	route.Batches.SharedStreams = map[uint64]protocol.SendState{unorderedStream: {SettledBelow: 1, NextBatchIndex: 2}}
+	require.Equal(t, [][3]uint64{{unorderedStream, 1, 1}}, summarizeTasks(route.ListSettlements()))
+	require.Equal(t, [][3]uint64{{unorderedStream, 0, 1}}, summarizeTasks(route.ListPrunings()))
+	require.Equal(t, []Receipt{forked, unsent}, route.ListConflictingReceipts())
+}
+
+func TestPruningMovesARetiredStreamPastUndeliveredBatches(t *testing.T) {
+	oldest := buildBatch(t, retiredStream, 4, 99)
+	oldest.IsOldest = true
+	require.Equal(t, [][3]uint64{{retiredStream, 0, 4}}, summarizeTasks(buildRoute([]Batch{oldest}).ListPrunings()))
+}
+
+func TestOnlyDeletedBatchesAreSkipped(t *testing.T) {
+	listing := buildRoute([]Batch{buildBatch(t, unorderedStream, 0, 99), buildBatch(t, unorderedStream, 9000, 99)}).Batches
+	listing.SharedStreams = map[uint64]protocol.SendState{unorderedStream: {NextBatchIndex: 9500}}
+	for index, expected := range map[uint64]uint64{0: 0, 2048: 9000, 9000: 9000, 9001: 9500, 9600: 9600} {
+		require.Equal(t, expected, listing.SkipDeleted(protocol.BatchID{StreamID: unorderedStream, BatchIndex: index}).BatchIndex)
+	}
+	require.Equal(t, EndOfListing, listing.SkipDeleted(EndOfListing))
 }
 
 func TestDeliveriesComeEarliestDeadlineFirstButOrderedChannelsInOrder(t *testing.T) {
@@ -89,7 +133,8 @@ func TestOrderedDeliveriesStopAfterAnUncreditedPacket(t *testing.T) {
 func TestSettlementsMustSettleAnotherPacket(t *testing.T) {
 	refunded := buildBatch(t, 0, 3, 5, 99)
 	refunded.SettledCount = 1
-	route := buildRoute([]Batch{buildBatch(t, 0, 0, 5, 99), buildBatch(t, 0, 1, 10, 11), buildBatch(t, 0, 2, 11), refunded}, buildReceipt(0, 0, 1))
+	refunded.settled = protocol.Bitmap{1}
+	route := buildRoute([]Batch{buildBatch(t, 0, 0, 99, 5), buildBatch(t, 0, 1, 10, 11), buildBatch(t, 0, 2, 11), refunded}, buildReceipt(0, 0, 1))
 	tasks := route.ListSettlements()
 	require.Equal(t, [][3]uint64{{0, 0, 2}, {0, 1, 1}}, summarizeTasks(tasks))
 	require.Equal(t, protocol.RelayAcknowledgeBatch, tasks[0].Key.Kind)
@@ -129,7 +174,7 @@ func FuzzNewBatch(f *testing.F) {
 		}
 		if batch, err := NewBatch(listed, &proofrelayv1.SendWatermark{Ordered: isOrdered, ClosedAt: closedAt}); err == nil {
 			require.Equal(t, batch.PacketCount, batch.CountExpired(protocol.NeverClosed))
-			require.LessOrEqual(t, len(batch.expiries), protocol.MaxBatchPackets+1)
+			require.LessOrEqual(t, batch.computeProgress(new(Receipt), closedAt), batch.PacketCount)
 		}
 	})
 }

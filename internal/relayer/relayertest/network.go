@@ -53,13 +53,16 @@ type Ledger struct {
 }
 
 // NewNetwork returns both ledgers with their genesis at the current time.
-func NewNetwork(t *testing.T) *Network {
-	pair := ledgertest.NewPair(t, ledgertest.Options{})
-	pair.Genesis.Time = time.Now()
+func NewNetwork(t *testing.T) *Network { return NewNetworkWith(t, ledgertest.Options{}) }
+
+// NewNetworkWith is NewNetwork for a pair with the given options.
+func NewNetworkWith(t *testing.T, options ledgertest.Options) *Network {
+	pair := ledgertest.NewPair(t, options)
+	genesisTime := time.Now() // Changing the genesis itself would change the network ID.
 	network := &Network{t: t, validatorsByURL: make(map[string]*Validator)}
 	endpoints := make(map[string][]string)
 	newLedger := func(index int, simulated *ledgertest.Ledger) *Ledger {
-		schedule := protocol.Schedule{GenesisTime: pair.Genesis.Time, BlockInterval: pair.Genesis.Ledgers[index].BlockInterval.Duration}
+		schedule := protocol.Schedule{GenesisTime: genesisTime, BlockInterval: pair.Genesis.Ledgers[index].BlockInterval.Duration}
 		l := &Ledger{Ledger: simulated, schedule: schedule, published: []*ledgertest.FinalizedBlock{simulated.GetBlock(0)}}
 		for range ValidatorCount {
 			validator := l.addValidator()
@@ -70,6 +73,7 @@ func NewNetwork(t *testing.T) *Network {
 	}
 	network.Kestrel, network.Osprey = newLedger(0, pair.Kestrel), newLedger(1, pair.Osprey)
 	network.config = networkfile.Build(pair.Genesis, endpoints)
+	network.config.GenesisTime = genesisTime
 	return network
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // DistantHeight is a timeout height that no test reaches.
-const DistantHeight = 1_000_000
+const DistantHeight = 100_000
 
 // SubmitTransfers adds one transfer of 1 base unit per timeout height to the next block.
 func (l *Ledger) SubmitTransfers(channelID uint64, timeoutHeights ...uint64) {

@@ -150,3 +150,8 @@ func (s *ledgerService) ListValidatorSetChanges(_ context.Context, request *conn
 	}
 	return connect.NewResponse(response), nil
 }
+
+func (s *ledgerService) GetStatus(context.Context, *connect.Request[proofrelayv1.GetStatusRequest]) (*connect.Response[proofrelayv1.GetStatusResponse], error) {
+	networkID := s.ledger.Parameters.Outbound().NetworkID
+	return connect.NewResponse(&proofrelayv1.GetStatusResponse{LedgerId: s.ledger.ID, NetworkId: networkID.String()}), nil
+}

@@ -10,9 +10,11 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/internal/relayer/failover"
+	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/relayer/observer"
 	"github.com/proofrelay/proofrelay/internal/relayer/plan"
+	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -71,15 +73,15 @@ func SplitTasks(tasks []plan.Task) (chunks [][]plan.Task) {
 
 // Downloader fetches the messages that one ledger proves. It is safe for concurrent use.
 type Downloader struct {
-	pool        *failover.Pool
+	pool        *upstream.Pool
 	feeReceiver protocol.Address
-	latency     failover.Latency
+	latency     endpoints.Latency
 	// latestHeader saves the signature checks of all downloads but the first at one height.
 	latestHeader atomic.Pointer[verifiedHeader]
 }
 
 // NewDownloader returns a downloader from pool whose messages pay feeReceiver on the other ledger.
-func NewDownloader(pool *failover.Pool, feeReceiver protocol.Address) *Downloader {
+func NewDownloader(pool *upstream.Pool, feeReceiver protocol.Address) *Downloader {
 	return &Downloader{pool: pool, feeReceiver: feeReceiver}
 }
 
@@ -92,33 +94,33 @@ func (d *Downloader) Download(ctx context.Context, view observer.View, tasks []p
 			keys = append(keys, task.Key)
 		}
 	}
-	payload, _, err := failover.Call(ctx, d.pool, failover.Request[Payload]{
-		Preferred: view.Counterparty.Validator,
-		Latency:   &d.latency,
-		Size:      EstimateSize(tasks...),
-		Send: func(ctx context.Context, validator *failover.Validator) (Payload, error) {
-			return d.downloadFrom(ctx, validator, view, keys)
+	payload, _, err := upstream.Call(ctx, d.pool, upstream.Request[Payload]{
+		Preferred: view.Counterparty.Endpoint,
+		Timing:    endpoints.Timing{Latency: &d.latency, Size: EstimateSize(tasks...)},
+		Send: func(ctx context.Context, endpoint *upstream.Endpoint) (Payload, error) {
+			return d.downloadFrom(ctx, endpoint, view, keys)
 		},
 	})
 	return payload, err
 }
 
-func (d *Downloader) downloadFrom(ctx context.Context, validator *failover.Validator, view observer.View, keys []protocol.RelayKey) (payload Payload, err error) {
-	height, header := view.Counterparty.Height, d.latestHeader.Load()
+func (d *Downloader) downloadFrom(ctx context.Context, endpoint *upstream.Endpoint, view observer.View, keys []protocol.RelayKey) (payload Payload, err error) {
+	height := view.Counterparty.Height
+	header := d.latestHeader.Load()
 	request := &proofrelayv1.GetRelayMessagesRequest{Height: height, OmitHeader: header != nil && header.Height() == height}
 	for _, key := range keys {
 		request.Keys = append(request.Keys, encodeKey(key))
 	}
-	response, err := validator.Relay.GetRelayMessages(ctx, connect.NewRequest(request))
+	response, err := endpoint.Relay.GetRelayMessages(ctx, connect.NewRequest(request))
 	if err != nil {
 		return Payload{}, err
 	}
 	if !request.GetOmitHeader() {
-		if header, err = d.verifyHeader(ctx, validator, response.Msg.GetHeader(), height); err != nil {
+		if header, err = d.verifyHeader(ctx, endpoint, response.Msg.GetHeader(), height); err != nil {
 			return Payload{}, err
 		}
 	}
-	if payload.Headers, err = d.downloadSetChanges(ctx, validator, view.Host.LightClient, header.Header); err != nil || len(payload.Headers) == maxHeaderCount {
+	if payload.Headers, err = d.downloadSetChanges(ctx, endpoint, view.Host.LightClient, header.Header); err != nil || len(payload.Headers) == apilimits.MaxRelayHeaders {
 		// A full page of set changes must be finalized before the proofs' header can follow.
 		return payload, err
 	}
@@ -138,7 +140,7 @@ func (d *Downloader) verifyMessages(encodedMessages [][]byte, keys []protocol.Re
 		key := keys[index]
 		message, err := verifyMessage(encoded, key, header, d.pool.Ledger.Route())
 		if err != nil {
-			return nil, fmt.Errorf("%s %d of channel %d: %w", key.Kind, key.Index, key.StreamID, err)
+			return nil, fmt.Errorf("%s %d of stream %d: %w", key.Kind, key.Index, key.StreamID, err)
 		}
 		message.FeeReceiver = d.feeReceiver
 		messages = append(messages, message)

@@ -8,20 +8,18 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/internal/relayer/failover"
+	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
+	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
 	"github.com/proofrelay/proofrelay/lightclient"
 )
-
-// maxHeaderCount is the most headers that SubmitRelay accepts.
-const maxHeaderCount = 64
 
 type verifiedHeader struct {
 	*lightclient.Header
 	encoded []byte
 }
 
-func (d *Downloader) verifyHeader(ctx context.Context, validator *failover.Validator, encoded []byte, expectedHeight uint64) (*verifiedHeader, error) {
-	header, err := d.pool.Ledger.VerifyHeaderForRelay(ctx, validator.Endpoint, encoded)
+func (d *Downloader) verifyHeader(ctx context.Context, endpoint *upstream.Endpoint, encoded []byte, expectedHeight uint64) (*verifiedHeader, error) {
+	header, err := d.pool.Ledger.VerifyHeaderForRelay(ctx, endpoint.Endpoint, encoded)
 	if err != nil {
 		return nil, err
 	}
@@ -35,13 +33,13 @@ func (d *Downloader) verifyHeader(ctx context.Context, validator *failover.Valid
 }
 
 // downloadSetChanges returns the headers that lead the host's light client to the validator set of
-// target, or the first maxHeaderCount of them.
-func (d *Downloader) downloadSetChanges(ctx context.Context, validator *failover.Validator, lightClient *proofrelayv1.LightClientState, target *lightclient.Header) (changes [][]byte, err error) {
+// target, or the first apilimits.MaxRelayHeaders of them.
+func (d *Downloader) downloadSetChanges(ctx context.Context, endpoint *upstream.Endpoint, lightClient *proofrelayv1.LightClientState, target *lightclient.Header) (changes [][]byte, err error) {
 	if target.Height() <= lightClient.GetLatestHeight() || target.ValidatorsHash().String() == lightClient.GetValidatorsHash() {
 		return nil, nil
 	}
 	request := &proofrelayv1.ListValidatorSetChangesRequest{AfterHeight: lightClient.GetLatestHeight()}
-	response, err := validator.Service.ListValidatorSetChanges(ctx, connect.NewRequest(request))
+	response, err := endpoint.Service.ListValidatorSetChanges(ctx, connect.NewRequest(request))
 	if err != nil {
 		return nil, err
 	}
@@ -52,21 +50,22 @@ func (d *Downloader) downloadSetChanges(ctx context.Context, validator *failover
 			return nil, err
 		}
 		// A gap in the chain is not an error of this validator: lightClient is unproven too.
-		if len(changes) == maxHeaderCount || change.Height() >= target.Height() || change.ValidatorsHash().String() != trustedHash {
+		if len(changes) == apilimits.MaxRelayHeaders || change.Height() >= target.Height() || change.ValidatorsHash().String() != trustedHash {
 			break
 		}
 		// Only the host can check the signatures of a set that precedes the one in network.toml.
-		if _, err := d.pool.Ledger.VerifyHeaderForRelay(ctx, validator.Endpoint, encoded); err != nil && !errors.Is(err, lightclient.ErrUntrustedValidators) {
+		if _, err := d.pool.Ledger.VerifyHeaderForRelay(ctx, endpoint.Endpoint, encoded); err != nil && !errors.Is(err, lightclient.ErrUntrustedValidators) {
 			return nil, err
 		}
-		changes, trustedHash = append(changes, encoded), change.NextValidatorsHash().String()
+		changes = append(changes, encoded)
+		trustedHash = change.NextValidatorsHash().String()
 	}
 	return changes, nil
 }
 
 // DownloadHeader returns validator's header at height. It does not verify the signatures.
-func DownloadHeader(ctx context.Context, validator *failover.Validator, height uint64) (*lightclient.Header, error) {
-	response, err := validator.Service.GetHeader(ctx, connect.NewRequest(&proofrelayv1.GetHeaderRequest{Height: height}))
+func DownloadHeader(ctx context.Context, endpoint *upstream.Endpoint, height uint64) (*lightclient.Header, error) {
+	response, err := endpoint.Service.GetHeader(ctx, connect.NewRequest(&proofrelayv1.GetHeaderRequest{Height: height}))
 	if err != nil {
 		return nil, err
 	}

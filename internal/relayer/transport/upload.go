@@ -7,17 +7,17 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/internal/relayer/failover"
 	"github.com/proofrelay/proofrelay/internal/relayer/plan"
+	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 func encodeKey(key protocol.RelayKey) *proofrelayv1.RelayKey {
-	return &proofrelayv1.RelayKey{Kind: proofrelayv1.RelayKind(key.Kind), ChannelId: key.StreamID, Index: key.Index}
+	return &proofrelayv1.RelayKey{Kind: proofrelayv1.RelayKind(key.Kind), StreamId: key.StreamID, Index: key.Index}
 }
 
 // Offer asks validator which of tasks its pool lacks. It returns one answer per task.
-func Offer(ctx context.Context, validator *failover.Validator, tasks []plan.Task) ([]*proofrelayv1.OfferAnswer, error) {
+func Offer(ctx context.Context, endpoint *upstream.Endpoint, tasks []plan.Task) ([]*proofrelayv1.OfferAnswer, error) {
 	request := new(proofrelayv1.OfferRelayRequest)
 	for _, task := range tasks {
 		offer := &proofrelayv1.RelayOffer{Key: encodeKey(task.Key), Progress: task.Progress}
@@ -26,7 +26,7 @@ func Offer(ctx context.Context, validator *failover.Validator, tasks []plan.Task
 		}
 		request.Offers = append(request.Offers, offer)
 	}
-	response, err := validator.Relay.OfferRelay(ctx, connect.NewRequest(request))
+	response, err := endpoint.Relay.OfferRelay(ctx, connect.NewRequest(request))
 	if err != nil {
 		return nil, err
 	}
@@ -47,8 +47,8 @@ func (p Payload) BuildRequest() *proofrelayv1.SubmitRelayRequest {
 }
 
 // Upload submits request to validator. The response has one result per header and per message.
-func Upload(ctx context.Context, validator *failover.Validator, request *proofrelayv1.SubmitRelayRequest) (*proofrelayv1.SubmitRelayResponse, error) {
-	response, err := validator.Relay.SubmitRelay(ctx, connect.NewRequest(request))
+func Upload(ctx context.Context, endpoint *upstream.Endpoint, request *proofrelayv1.SubmitRelayRequest) (*proofrelayv1.SubmitRelayResponse, error) {
+	response, err := endpoint.Relay.SubmitRelay(ctx, connect.NewRequest(request))
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/ledger/channel"
 	"github.com/proofrelay/proofrelay/internal/ledger/counterparty"
@@ -55,7 +56,7 @@ func (p *Pool) checkKey(claimed rankedKey) error {
 	key := claimed.key
 	held, heldRank := p.findByKey(key)
 	if held != nil && !claimed.rank.isAbove(heldRank) {
-		return ErrDuplicate
+		return relayapi.ErrDuplicate
 	}
 	if err := p.state.CheckRelayKey(key, claimed.rank.progress); err != nil {
 		return err
@@ -71,11 +72,11 @@ func (p *Pool) checkKey(claimed rankedKey) error {
 		// An acknowledgement is proven at a later height than any timeout of its batch.
 		acknowledgementKey := protocol.RelayKey{Kind: protocol.RelayAcknowledgeBatch, StreamID: key.StreamID, Index: key.Index}
 		if p.messages.entries[acknowledgementKey] != nil {
-			return ErrDuplicate
+			return relayapi.ErrDuplicate
 		}
 	}
 	if held == nil && p.isFull(getSection(key.Kind), claimed.sourceHeight) {
-		return ErrPoolFull
+		return relayapi.ErrPoolFull
 	}
 	return nil
 }
@@ -90,11 +91,13 @@ func (p *Pool) isFull(target section, sourceHeight uint64) bool {
 	return p.messages.isFull(target, reserve)
 }
 
-// checkEnvelope is checkKey for an uploaded message, before its body or proof is parsed.
-func (p *Pool) checkEnvelope(message *protocol.RelayMessage, isRequested bool) error {
-	progress, err := p.state.CheckRelayMessage(message)
+// checkEnvelope is checkKey for an uploaded message, before its body or proof is parsed. It sets
+// item.progress.
+func (p *Pool) checkEnvelope(item *uploadItem) (err error) {
+	message := &item.message
+	item.progress, err = p.state.CheckRelayMessage(message)
 	if err == nil {
-		err = p.checkKey(describeMessage(message, newRank(message.Kind, progress, isRequested)))
+		err = p.checkKey(describeMessage(message, newRank(message.Kind, item.progress, item.isRequested)))
 	}
 	if err == nil && message.Kind != protocol.RelayEvidence {
 		err = p.checkFreshness(message.Height)
@@ -128,7 +131,7 @@ func (p *Pool) admitMessage(relay, header *ledger.Relay, isRequested bool) error
 		return err
 	}
 	if p.messages.entries[key] == nil && p.isFull(target, relay.Message.Batch.SourceHeight) {
-		return ErrPoolFull
+		return relayapi.ErrPoolFull
 	}
 	if err = p.checkTrust(relay); header != nil && errors.Is(err, counterparty.ErrUnknownHeight) {
 		err = p.insertHeader(header)
@@ -140,6 +143,6 @@ func (p *Pool) admitMessage(relay, header *ledger.Relay, isRequested bool) error
 	if target == deliverySection {
 		p.messages.promoteSuccessors(key)
 	}
-	p.offerWindows.Remove(key)
+	p.requests.RemoveKey(key)
 	return nil
 }

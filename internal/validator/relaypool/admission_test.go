@@ -5,8 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
-	"github.com/proofrelay/proofrelay/internal/validator/relaypool/senders"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -43,11 +44,11 @@ func TestInvalidMessageOccupiesNoKeyAndCostsPriority(t *testing.T) {
 			f, hostile, key := newFixture(t), newSender(), buildReceiveKey(0, 0)
 			sendPackets(f.remote, 0, distantTimeout, distantTimeout)
 			upload := f.buildUpload(hostile, f.fetchRelay(key))
-			item, err := decodeMessage(upload.Messages[0])
+			item, message, err := relayapi.DecodeMessage(upload.Messages[0])
 			require.NoError(t, err)
-			testCase.mutate(&item.message, &item.encoded)
-			item.encoded.Envelope = item.message.Encode()
-			upload.Messages[0] = item.encoded.Encode()
+			testCase.mutate(&message, &item)
+			item.Envelope = message.Encode()
+			upload.Messages[0] = item.Encode()
 
 			require.Equal(t, []string{testCase.expectedReason}, f.submitUpload(upload))
 			require.True(t, f.offerKey(hostile, key, 0).IsMissing)
@@ -88,7 +89,7 @@ func TestRequestedUploadTakesTheFeeFromUnrequestedOne(t *testing.T) {
 }
 
 func TestOnlyMoreRefundsReplaceATimeout(t *testing.T) {
-	f, key := newFixture(t), protocol.RelayKey{Kind: protocol.RelayTimeoutBatch}
+	f, key := newFixture(t), protocol.RelayKey{Kind: protocol.RelayTimeoutBatch, StreamID: protocol.FirstSharedStreamID}
 	sendPackets(f.host, 0, 3, 4, 5)
 	f.publishTip()
 	f.remote.CommitEmptyBlocks(4)
@@ -109,9 +110,9 @@ func TestOldTimeoutDoesNotDisplaceAcknowledgement(t *testing.T) {
 	f := newFixture(t)
 	sendPackets(f.host, 0, 1, distantTimeout)
 	f.publishTip()
-	timeout := f.fetchRelay(protocol.RelayKey{Kind: protocol.RelayTimeoutBatch})
+	timeout := f.fetchRelay(protocol.RelayKey{Kind: protocol.RelayTimeoutBatch, StreamID: protocol.FirstSharedStreamID})
 	f.remote.CommitRelays(f.remote.ListPendingRelays()...)
-	acknowledgement := f.fetchRelay(protocol.RelayKey{Kind: protocol.RelayAcknowledgeBatch})
+	acknowledgement := f.fetchRelay(protocol.RelayKey{Kind: protocol.RelayAcknowledgeBatch, StreamID: protocol.FirstSharedStreamID})
 
 	f.requireOutcome(accepted, timeout)
 	f.requireOutcome(accepted, acknowledgement)
@@ -119,7 +120,7 @@ func TestOldTimeoutDoesNotDisplaceAcknowledgement(t *testing.T) {
 }
 
 func TestHigherWatermarkReplacesPruning(t *testing.T) {
-	f, key := newFixture(t), protocol.RelayKey{Kind: protocol.RelayPruneReceipts}
+	f, key := newFixture(t), protocol.RelayKey{Kind: protocol.RelayPruneReceipts, StreamID: protocol.FirstSharedStreamID}
 	for batchIndex := range uint64(2) {
 		sendPackets(f.remote, 0, distantTimeout)
 		f.host.CommitRelays(f.fetchRelay(buildReceiveKey(0, batchIndex)))
@@ -167,7 +168,7 @@ func TestFullPoolAsksForRetryUntilABlockDrainsIt(t *testing.T) {
 	second := f.fetchRelay(buildReceiveKey(0, 1))
 	f.requireOutcome(accepted, f.fetchRelay(buildReceiveKey(0, 0)))
 	f.requireOutcome("pool_full", second)
-	require.Equal(t, Answer{RetryAfter: FullPoolRetryDelay}, f.offerKey(newSender(), second.Key(), 0))
+	require.Equal(t, relayapi.Answer{RetryAfter: relayapi.FullPoolRetryDelay}, f.offerKey(newSender(), second.Key(), 0))
 	f.commitCandidates()
 	f.requireOutcome(accepted, second)
 }

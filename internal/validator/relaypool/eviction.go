@@ -14,6 +14,9 @@ const maxWaitingBlocks = 32
 // advanceState makes state the pool's state, unless it is not newer.
 func (p *Pool) advanceState(state *ledger.State) {
 	if p.state == nil || state.Height() > p.state.Height() {
+		if p.state == nil || p.state.Limits() != state.Limits() {
+			p.messages.setLimits(state.Limits())
+		}
 		p.state = state
 		p.evictObsolete()
 	}

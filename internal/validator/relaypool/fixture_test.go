@@ -7,10 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/internal/validator/chain"
-	"github.com/proofrelay/proofrelay/internal/validator/relaypool/senders"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -43,6 +44,7 @@ func newFixture(t testing.TB) *fixture {
 	open := &protocol.OpenChannel{Ordered: true, FeeDenom: "ukes", Fee: f.remote.BuildTransfer(1).Fee}
 	f.remote.CommitTransactions(f.remote.SignOperation(0, open))
 	f.publishTip()
+	f.pool.advanceState(f.host.State())
 	return f
 }
 
@@ -100,7 +102,7 @@ func (f *fixture) submitUpload(upload Upload) (reasons []string) {
 		outcomes = results.Headers
 	}
 	for _, outcome := range outcomes {
-		reasons = append(reasons, GetReason(outcome))
+		reasons = append(reasons, relayapi.GetReason(outcome))
 	}
 	return reasons
 }
@@ -113,8 +115,8 @@ func (f *fixture) requireOutcome(expectedReason string, relays ...*ledger.Relay)
 	}
 }
 
-func (f *fixture) offerKey(sender *senders.Sender, key protocol.RelayKey, progress uint64) Answer {
-	answers, err := f.pool.AnswerOffers(sender, []Offer{{Key: key, Progress: progress}})
+func (f *fixture) offerKey(sender *senders.Sender, key protocol.RelayKey, progress uint64) relayapi.Answer {
+	answers, err := f.pool.AnswerOffers(sender, []relayapi.Offer{{Key: key, Progress: progress}})
 	require.NoError(f.t, err)
 	return answers[0]
 }
@@ -122,7 +124,11 @@ func (f *fixture) offerKey(sender *senders.Sender, key protocol.RelayKey, progre
 func newSender() *senders.Sender { return senders.NewSender(senders.ID{}) }
 
 func buildReceiveKey(channelID, batchIndex uint64) protocol.RelayKey {
-	return protocol.RelayKey{Kind: protocol.RelayReceiveBatch, StreamID: channelID, Index: batchIndex}
+	return protocol.RelayKey{Kind: protocol.RelayReceiveBatch, StreamID: getStreamID(channelID), Index: batchIndex}
+}
+
+func getStreamID(channelID uint64) uint64 {
+	return protocol.BuildStreamID(0, channelID == orderedChannel)
 }
 
 func buildHeaderKey(height uint64) protocol.RelayKey {

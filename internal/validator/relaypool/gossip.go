@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -85,9 +86,10 @@ func (g *gossip) listUrgentKeys() (keys []protocol.RelayKey) {
 // announceKeys broadcasts those of keys that are pooled. A header that is not useful alone is left
 // out, because it travels with the messages that need it.
 func (g *gossip) announceKeys(keys []protocol.RelayKey) {
-	if len(keys) == 0 || !g.pool.lockAtTip() {
+	if len(keys) == 0 || !g.pool.hasState() {
 		return
 	}
+	g.pool.lockAtTip()
 	height := g.pool.state.Height()
 	var held []rankedKey
 	for _, key := range keys {
@@ -105,7 +107,7 @@ func (g *gossip) handleAnnouncement(from peer.ID, payload []byte) {
 	g.pool.metrics.peerIngress.Add(float64(len(payload)))
 	announced, err := decodeAnnouncement(payload)
 	if err != nil {
-		g.pool.RecordRefusal(GetReason(err))
+		g.pool.RecordRefusal(relayapi.GetReason(err))
 		return
 	}
 	g.mutex.Lock()
@@ -126,9 +128,10 @@ func (g *gossip) handleFetch(_ context.Context, _ peer.ID, payload []byte) ([]by
 	if err != nil {
 		return nil, err
 	}
-	if !g.pool.lockAtTip() {
+	if !g.pool.hasState() {
 		return nil, ErrNotReady
 	}
+	g.pool.lockAtTip()
 	headers, messages := g.pool.collectFetched(request)
 	g.pool.mutex.Unlock()
 	return encodeFetchResponse(headers, messages), nil

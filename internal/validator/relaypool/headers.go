@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/ledger/counterparty"
 	"github.com/proofrelay/proofrelay/lightclient"
@@ -46,8 +47,12 @@ func (p *Pool) changesTrustedSet(header *ledger.Relay) bool {
 	return header.Header().ChangesValidators() && header.Message.Height > p.state.Client().LatestHeight()
 }
 
-// checkSigners fails unless a header or evidence names the set that is trusted at its height.
+// checkSigners fails unless a header or evidence names the set that is trusted at its height, and has
+// the protocol version of that height.
 func (p *Pool) checkSigners(relay *ledger.Relay) error {
+	if err := p.state.Client().CheckHeaderVersion(relay.Message.Height, relay.Header().Trailer.Version()); err != nil {
+		return err
+	}
 	if _, hash := p.getTrustedSet(relay.Message.Height); hash != relay.Header().ValidatorsHash() {
 		return lightclient.ErrUntrustedValidators
 	}
@@ -92,7 +97,7 @@ func (p *Pool) insertHeader(header *ledger.Relay) error {
 		return err
 	}
 	if len(p.headers) >= ledger.MaxBlockHeaders && !p.evictHeaderFor(header) {
-		return ErrPoolFull
+		return relayapi.ErrPoolFull
 	}
 	index, _ := p.headers.searchHeight(header.Message.Height)
 	p.headers = slices.Insert(p.headers, index, header)

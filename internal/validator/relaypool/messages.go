@@ -28,23 +28,6 @@ type usage struct {
 	messageCount, packetCount, byteCount int
 }
 
-// sectionLimits lets the pool fill each lane of a block. Only deliveries carry packets.
-var sectionLimits = [sectionCount]usage{
-	evidenceSection:   {messageCount: 4, byteCount: 1 << 20},
-	deliverySection:   {messageCount: 2 * ledger.MaxBlockBatches, packetCount: ledger.MaxBlockTransactions * 5 / 4, byteCount: ledger.MaxLaneBytes},
-	waitingSection:    {messageCount: ledger.MaxBlockBatches / 2, packetCount: ledger.MaxBlockTransactions / 3, byteCount: 64 << 20},
-	settlementSection: {messageCount: 2 * ledger.MaxBlockBatches, byteCount: 64 << 20},
-	pruningSection:    {messageCount: 2 * ledger.MaxBlockPrunings, byteCount: 16 << 20},
-}
-
-// recentReserve is the capacity beyond the limits of deliverySection that only recent batches may
-// use. It equals their reserved share of a block.
-var recentReserve = usage{
-	messageCount: ledger.MaxBlockBatches / ledger.ReservedShareDivisor,
-	packetCount:  ledger.MaxBlockTransactions / ledger.ReservedShareDivisor,
-	byteCount:    ledger.MaxLaneBytes / ledger.ReservedShareDivisor,
-}
-
 func getSection(kind protocol.RelayKind) section {
 	switch kind {
 	case protocol.RelayReceiveBatch:
@@ -69,14 +52,37 @@ type entry struct {
 
 // messageTable holds the entries by key. usages is always the sum of their sizes, by section.
 type messageTable struct {
-	entries       map[protocol.RelayKey]*entry
-	usages        [sectionCount]usage
-	limits        [sectionCount]usage
+	entries map[protocol.RelayKey]*entry
+	usages  [sectionCount]usage
+	limits  [sectionCount]usage
+	// recentReserve is the capacity beyond the limits of deliverySection that only recent batches may
+	// use. It equals their reserved share of a block.
 	recentReserve usage
 }
 
 func newMessageTable() messageTable {
-	return messageTable{entries: make(map[protocol.RelayKey]*entry), limits: sectionLimits, recentReserve: recentReserve}
+	return messageTable{entries: make(map[protocol.RelayKey]*entry)}
+}
+
+// setLimits lets the pool fill each lane of a block. Only deliveries carry packets.
+func (t *messageTable) setLimits(block ledger.BlockLimits) {
+	t.limits = [sectionCount]usage{
+		evidenceSection: {messageCount: 4, byteCount: 1 << 20},
+		deliverySection: {
+			messageCount: 2 * ledger.MaxBlockBatches, packetCount: block.MaxDeliveredPackets * 5 / 4, byteCount: block.MaxDeliveryBytes,
+		},
+		// Concurrent uploads arrive in any order, so this holds a whole source block of the ordered stream.
+		waitingSection: {
+			messageCount: ledger.MaxBlockBatches / 2, packetCount: block.MaxDeliveredPackets / 3, byteCount: block.MaxDeliveryBytes / 3,
+		},
+		settlementSection: {messageCount: 2 * ledger.MaxBlockBatches, byteCount: 64 << 20},
+		pruningSection:    {messageCount: 2 * ledger.MaxBlockPrunings, byteCount: 16 << 20},
+	}
+	t.recentReserve = usage{
+		messageCount: ledger.MaxBlockBatches / ledger.ReservedShareDivisor,
+		packetCount:  block.MaxDeliveredPackets / ledger.ReservedShareDivisor,
+		byteCount:    block.MaxDeliveryBytes / ledger.ReservedShareDivisor,
+	}
 }
 
 // isFull reports whether target has reached its limits plus reserve.

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 )
 
@@ -51,7 +52,7 @@ func (m *metrics) recordOutcomes(run *verification, startTime time.Time) {
 	hasAdmission := false
 	for _, item := range slices.Concat(run.headers, run.messages) {
 		if item.outcome != nil {
-			m.rejections.WithLabelValues(GetReason(item.outcome)).Inc()
+			m.rejections.WithLabelValues(relayapi.GetReason(item.outcome)).Inc()
 			continue
 		}
 		m.admissions.WithLabelValues(item.relay.Message.Kind.String()).Inc()

@@ -7,8 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
 	"github.com/proofrelay/proofrelay/internal/validator/chain"
-	"github.com/proofrelay/proofrelay/internal/validator/relaypool/senders"
 )
 
 func TestOneOfManyHonestRelayersIsAskedToUpload(t *testing.T) {
@@ -17,7 +18,7 @@ func TestOneOfManyHonestRelayersIsAskedToUpload(t *testing.T) {
 		sendPackets(f.remote, 0, distantTimeout)
 		require.True(t, f.offerKey(first, key, 0).IsMissing)
 		for range 39 {
-			require.Equal(t, Answer{RetryAfter: offerInterval}, f.offerKey(newSender(), key, 0))
+			require.Equal(t, relayapi.Answer{RetryAfter: senders.OfferInterval}, f.offerKey(newSender(), key, 0))
 		}
 		f.submitUpload(f.buildUpload(first, f.fetchRelay(key)))
 		require.Zero(t, f.offerKey(newSender(), key, 0))
@@ -27,8 +28,8 @@ func TestOneOfManyHonestRelayersIsAskedToUpload(t *testing.T) {
 func TestWithholdingDelayIsBoundedForAnyNumberOfIdentities(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, key, honest, start := newFixture(t), buildReceiveKey(0, 0), newSender(), time.Now()
-		for answer := (Answer{}); !answer.IsMissing; time.Sleep(answer.RetryAfter) {
-			require.LessOrEqual(t, time.Since(start), maxOfferDelay)
+		for answer := (relayapi.Answer{}); !answer.IsMissing; time.Sleep(answer.RetryAfter) {
+			require.LessOrEqual(t, time.Since(start), senders.MaxOfferDelay)
 			for range 100 {
 				f.offerKey(newSender(), key, 0)
 			}

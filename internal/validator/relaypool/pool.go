@@ -9,7 +9,7 @@
 //   - Every pooled message's proof height is in the light client or among the pooled headers.
 //   - A header is pooled only if it changes the validator set, is the newest, or came with a
 //     message that needs it.
-//   - An offer delays the uploads of others by at most maxOfferDelay, and never prevents one.
+//   - An offer delays the uploads of others by at most senders.MaxOfferDelay, and never prevents one.
 //   - Each section has its own capacity, so ordered batches that wait for a predecessor cannot take
 //     the memory of messages that can run. Recent batches have a reserve that a backlog cannot take.
 //   - The pool is advisory. Block execution checks every candidate again.
@@ -17,6 +17,7 @@ package relaypool
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"runtime"
 	"slices"
@@ -25,15 +26,17 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/validator/chain"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
-	"github.com/proofrelay/proofrelay/internal/validator/relaypool/senders"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// maxRememberedKeys bounds each table of keys that hold no message.
-const maxRememberedKeys = 1 << 15
+const maxUndeliverableKeys = 1 << 15
+
+// ErrNotReady means that the validator has not published a state yet.
+var ErrNotReady = errors.New("the relay pool has no finalized state yet")
 
 // BodyCache makes a batch's body findable by digest, for blocks that name it.
 type BodyCache interface {
@@ -67,7 +70,7 @@ type Pool struct {
 	// undeliverable holds the reason why a proven batch can never be delivered, which its key alone
 	// does not show.
 	undeliverable *lru.Cache[protocol.RelayKey, error]
-	offerWindows  *lru.Cache[protocol.RelayKey, offerWindow]
+	requests      senders.RequestSchedule
 }
 
 // New returns an empty pool. Run makes it exchange messages with its peers.
@@ -76,13 +79,13 @@ func New(options Options) *Pool {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	pool := &Pool{
-		options:       options,
-		queue:         senders.NewQueue(getSlotCount()),
-		metrics:       newMetrics(options.Registerer),
-		messages:      newMessageTable(),
-		undeliverable: newKeyCache[error](),
-		offerWindows:  newKeyCache[offerWindow](),
+		options:  options,
+		queue:    senders.NewQueue(getSlotCount()),
+		metrics:  newMetrics(options.Registerer),
+		messages: newMessageTable(),
+		requests: senders.NewRequestSchedule(),
 	}
+	pool.undeliverable, _ = lru.New[protocol.RelayKey, error](maxUndeliverableKeys) // The size is positive.
 	if options.Mesh != nil {
 		pool.gossip = newGossip(pool, options.Mesh)
 	}
@@ -91,11 +94,6 @@ func New(options Options) *Pool {
 
 // getSlotCount returns the number of concurrent verifications. It leaves one core to consensus.
 func getSlotCount() int { return min(max(runtime.GOMAXPROCS(0)-1, 2), 8) }
-
-func newKeyCache[V any]() *lru.Cache[protocol.RelayKey, V] {
-	cache, _ := lru.New[protocol.RelayKey, V](maxRememberedKeys) // fails only for a size below 1
-	return cache
-}
 
 // Run evicts messages after every block and exchanges messages with the peers until ctx ends.
 func (p *Pool) Run(ctx context.Context) error {
@@ -106,10 +104,9 @@ func (p *Pool) Run(ctx context.Context) error {
 	}
 	for {
 		_, changed := p.options.Tip.WatchLatest()
-		if p.lockAtTip() {
-			p.metrics.recordUsage(&p.messages, len(p.headers))
-			p.mutex.Unlock()
-		}
+		p.lockAtTip()
+		p.metrics.recordUsage(&p.messages, len(p.headers))
+		p.mutex.Unlock()
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -118,16 +115,15 @@ func (p *Pool) Run(ctx context.Context) error {
 	}
 }
 
-// lockAtTip locks the pool and evicts what the latest finalized state makes obsolete. Before the
-// first state is published, it returns false and leaves the pool unlocked.
-func (p *Pool) lockAtTip() bool {
-	latest := p.options.Tip.Latest()
-	if latest == nil {
-		return false
-	}
+// hasState reports whether the validator has published a state. Once true, it stays true.
+func (p *Pool) hasState() bool { return p.options.Tip.Latest() != nil }
+
+// lockAtTip locks the pool and evicts what the latest finalized state makes obsolete.
+func (p *Pool) lockAtTip() {
 	p.mutex.Lock()
-	p.advanceState(latest.State)
-	return true
+	if latest := p.options.Tip.Latest(); latest != nil {
+		p.advanceState(latest.State)
+	}
 }
 
 // ListCandidates returns the messages that may run in the block after parent, in block order.

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
-	"github.com/proofrelay/proofrelay/internal/validator/relaypool/senders"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -24,7 +24,7 @@ const (
 
 // puller fetches from one peer the announced messages that the pool lacks. Peers and relayers share
 // the offer windows, so a key is normally transferred once, and a peer that announces and withholds
-// delays it by at most maxOfferDelay.
+// delays it by at most senders.MaxOfferDelay.
 type puller struct {
 	pool      *Pool
 	mesh      *peer.Mesh
@@ -120,21 +120,23 @@ func (p *puller) planFetch(backlog *fetchBacklog) (request fetchRequest, ranks m
 	p.pool.lockAtTip()
 	defer p.pool.mutex.Unlock()
 	ranks = make(map[protocol.RelayKey]rank)
-	now, cost := time.Now(), 0
+	now := time.Now()
+	cost := 0
 	for ; len(backlog.due) > 0 && cost+getFetchCost(backlog.due[0].key.Kind) <= maxFetchCost; backlog.due = backlog.due[1:] {
 		next := backlog.due[0]
 		next.rank = newRank(next.key.Kind, next.rank.progress, next.rank.isRequested)
 		if p.pool.checkKey(next) != nil {
 			continue
 		}
-		if delay := p.pool.scheduleRequest(next.key, true, now); delay > 0 {
+		if delay := p.pool.requests.ScheduleRequest(next.key, true, now); delay > 0 {
 			if len(backlog.deferred) == 0 || delay < backlog.retryDelay {
 				backlog.retryDelay = delay
 			}
 			backlog.deferred = append(backlog.deferred, next)
 			continue
 		}
-		request.keys, ranks[next.key] = append(request.keys, next.key), next.rank
+		request.keys = append(request.keys, next.key)
+		ranks[next.key] = next.rank
 		cost += getFetchCost(next.key.Kind)
 	}
 	for _, header := range p.pool.headers {
@@ -165,7 +167,8 @@ func (p *puller) fetchMessages(ctx context.Context, request fetchRequest, ranks 
 	if err != nil {
 		return err
 	}
-	upload.Sender, upload.Priority = p.sender, senders.PriorityEstablished
+	upload.Sender = p.sender
+	upload.Priority = senders.PriorityEstablished
 	run := p.pool.processUpload(ctx, upload, func(key protocol.RelayKey) bool { return ranks[key].isRequested })
 	if run.hasInvalidItem.Load() {
 		return errors.New("the response has an invalid header or message")

@@ -5,9 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/validator/peer/peertest"
-	"github.com/proofrelay/proofrelay/internal/validator/relaypool/senders"
 )
 
 // limitDeliveries gives pool capacity for one delivery, and a reserve for one more.
@@ -31,14 +32,14 @@ func (f *fixture) sendOldAndRecentBatches() (old, recent []*ledger.Relay) {
 	return relays[:2], relays[2:]
 }
 
-func (f *fixture) offerDelivery(sender *senders.Sender, relay *ledger.Relay, sourceHeight uint64) Answer {
-	answers, err := f.pool.AnswerOffers(sender, []Offer{{Key: relay.Key(), SourceHeight: sourceHeight}})
+func (f *fixture) offerDelivery(sender *senders.Sender, relay *ledger.Relay, sourceHeight uint64) relayapi.Answer {
+	answers, err := f.pool.AnswerOffers(sender, []relayapi.Offer{{Key: relay.Key(), SourceHeight: sourceHeight}})
 	require.NoError(f.t, err)
 	return answers[0]
 }
 
 func TestOnlyRecentBatchesUseTheBoundedReserve(t *testing.T) {
-	f, sender, retry := newFixture(t), newSender(), Answer{RetryAfter: FullPoolRetryDelay}
+	f, sender, retry := newFixture(t), newSender(), relayapi.Answer{RetryAfter: relayapi.FullPoolRetryDelay}
 	limitDeliveries(f.pool)
 	old, recent := f.sendOldAndRecentBatches()
 	f.requireOutcome(accepted, old[0])

@@ -3,16 +3,10 @@ package relaypool
 import (
 	"context"
 	"slices"
-	"time"
 
-	"github.com/proofrelay/proofrelay/internal/validator/relaypool/senders"
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
 	"github.com/proofrelay/proofrelay/protocol"
-)
-
-// How long a connection keeps senders.PriorityLow.
-const (
-	invalidPenalty     = time.Minute
-	unrequestedPenalty = 5 * time.Second
 )
 
 // Upload is one request's worth of relay data.
@@ -27,14 +21,16 @@ type Upload struct {
 }
 
 // Results holds the outcome of each header and message of an Upload: nil if it was pooled, and
-// otherwise an error for GetStatus and GetReason.
+// otherwise an error for relayapi.GetStatus and relayapi.GetReason.
 type Results struct {
 	Headers, Messages []error
+	// Progress has, for each message, the result of ledger.State.CheckRelayMessage.
+	Progress []uint64
 }
 
 // SubmitUpload verifies a relayer's upload, pools what is useful and announces it to the peers.
 func (p *Pool) SubmitUpload(ctx context.Context, upload Upload) (Results, error) {
-	if p.options.Tip.Latest() == nil {
+	if !p.hasState() {
 		return Results{}, ErrNotReady
 	}
 	run := p.processUpload(ctx, upload, upload.Sender.ConsumeRequest)
@@ -42,16 +38,20 @@ func (p *Pool) SubmitUpload(ctx context.Context, upload Upload) (Results, error)
 	if p.gossip != nil {
 		p.gossip.announceKeys(run.listAdmittedKeys())
 	}
-	return Results{Headers: listOutcomes(run.headers), Messages: listOutcomes(run.messages)}, nil
+	results := Results{Headers: listOutcomes(run.headers), Messages: listOutcomes(run.messages)}
+	for _, item := range run.messages {
+		results.Progress = append(results.Progress, item.progress)
+	}
+	return results, nil
 }
 
 // updateSender rewards or penalizes the sender of a finished upload.
 func updateSender(upload Upload, run *verification) {
 	for _, item := range run.messages {
-		switch status := GetStatus(item.outcome); {
-		case item.isRequested && status == StatusAccepted:
+		switch status := relayapi.GetStatus(item.outcome); {
+		case item.isRequested && status == relayapi.StatusAccepted:
 			upload.Sender.RecordDelivery()
-		case item.isRequested && status == StatusRetry:
+		case item.isRequested && status == relayapi.StatusRetry:
 			upload.Sender.RecordRequest(item.message.Key())
 		}
 	}
@@ -62,14 +62,14 @@ func updateSender(upload Upload, run *verification) {
 	}
 	switch {
 	case run.hasInvalidItem.Load():
-		upload.Sender.Penalize(invalidPenalty)
-	case upload.Priority != senders.PriorityLow && slices.ContainsFunc(offerable, isUnrequestedWaste):
+		upload.Sender.Penalize(senders.InvalidPenalty)
+	case upload.Priority != senders.PriorityLow && slices.ContainsFunc(offerable, isRejectedUnsolicited):
 		// An upload at PriorityLow has already been throttled.
-		upload.Sender.Penalize(unrequestedPenalty)
+		upload.Sender.Penalize(senders.UnsolicitedPenalty)
 	}
 }
 
-func isUnrequestedWaste(item *uploadItem) bool { return !item.isRequested && item.outcome != nil }
+func isRejectedUnsolicited(item *uploadItem) bool { return !item.isRequested && item.outcome != nil }
 
 func listOutcomes(items []*uploadItem) []error {
 	outcomes := make([]error, len(items))

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/ledger/counterparty"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -20,6 +21,7 @@ type uploadItem struct {
 	encoded     protocol.BlockItem
 	message     protocol.RelayMessage
 	isRequested bool
+	progress    uint64
 	// relay is set once the item is verified.
 	relay *ledger.Relay
 	// outcome is nil as long as the item can still be admitted.
@@ -72,18 +74,18 @@ func (p *Pool) processUpload(ctx context.Context, upload Upload, wasRequested fu
 
 func (v *verification) setOutcome(item *uploadItem, outcome error) {
 	item.outcome = outcome
-	if GetStatus(outcome) == StatusInvalid {
+	if relayapi.GetStatus(outcome) == relayapi.StatusInvalid {
 		v.hasInvalidItem.Store(true)
 	}
 }
 
 // runTask runs task in the fair queue, and makes its result the outcome of item.
 func (v *verification) runTask(ctx context.Context, item *uploadItem, task func() error) {
-	item.outcome = ErrNotVerified
+	item.outcome = relayapi.ErrNotVerified
 	if v.hasInvalidItem.Load() {
 		return
 	}
-	// If ctx ends first, the outcome stays ErrNotVerified.
+	// If ctx ends first, the outcome stays relayapi.ErrNotVerified.
 	_ = v.pool.queue.RunTask(ctx, v.upload.Sender, v.upload.Priority, func() { v.setOutcome(item, task()) })
 }
 
@@ -95,35 +97,20 @@ func (v *verification) listPendingMessages() []*uploadItem {
 func (v *verification) lookUpMessages() {
 	seenKeys := make(map[protocol.RelayKey]bool, len(v.upload.Messages))
 	for _, encoded := range v.upload.Messages {
-		item, err := decodeMessage(encoded)
+		blockItem, message, err := relayapi.DecodeMessage(encoded)
+		item := &uploadItem{encoded: blockItem, message: message}
 		if key := item.message.Key(); err == nil && seenKeys[key] {
-			err = ErrDuplicate
+			err = relayapi.ErrDuplicate
 		} else if err == nil {
-			seenKeys[key], item.isRequested = true, v.wasRequested(key)
+			seenKeys[key] = true
+			item.isRequested = v.wasRequested(key)
 			v.pool.lockAtTip()
-			err = v.pool.checkEnvelope(&item.message, item.isRequested)
+			err = v.pool.checkEnvelope(item)
 			v.pool.mutex.Unlock()
 		}
 		v.setOutcome(item, err)
 		v.messages = append(v.messages, item)
 	}
-}
-
-// decodeMessage always returns an item, also with an error.
-func decodeMessage(encoded []byte) (item *uploadItem, err error) {
-	item = new(uploadItem)
-	if item.encoded, err = protocol.DecodeBlockItem(encoded); err != nil {
-		return item, err
-	}
-	switch kind := item.encoded.Kind; {
-	case !kind.IsRelay() || protocol.RelayKind(kind) == protocol.RelayHeader:
-		err = protocol.Rejectf(protocol.CodeMalformed, "kind", uint8(kind), "expected a relay message other than a header")
-	case kind.HasBody() && item.encoded.Body == nil:
-		err = protocol.Rejectf(protocol.CodeMalformed, "inline", false, "an uploaded batch must carry its body")
-	default:
-		item.message, err = protocol.DecodeRelayMessage(item.encoded.Envelope)
-	}
-	return item, err
 }
 
 // verifyHeader pools a header that is useful alone, and defers one that a pending message needs.
@@ -146,7 +133,7 @@ func (v *verification) verifyHeader(item *uploadItem, encoded []byte) error {
 	defer v.pool.mutex.Unlock()
 	v.verifiedHeaders[header.Message.Height] = item
 	if !v.pool.isUsefulAlone(header) {
-		return ErrUnneededHeader
+		return relayapi.ErrUnneededHeader
 	}
 	return v.pool.insertHeader(header)
 }
@@ -165,7 +152,7 @@ func (v *verification) lookUpHeader(header *ledger.Relay) (protocol.ValidatorSet
 	}
 	needsHeader := func(item *uploadItem) bool { return item.outcome == nil && item.message.Height == height }
 	if !v.pool.isUsefulAlone(header) && !slices.ContainsFunc(v.messages, needsHeader) {
-		return nil, ErrUnneededHeader
+		return nil, relayapi.ErrUnneededHeader
 	}
 	trusted, _ := v.pool.getTrustedSet(height)
 	return trusted, nil
@@ -183,7 +170,7 @@ type messageContext struct {
 func (v *verification) lookUpContext(item *uploadItem) (found messageContext, err error) {
 	v.pool.lockAtTip()
 	defer v.pool.mutex.Unlock()
-	if err := v.pool.checkEnvelope(&item.message, item.isRequested); err != nil {
+	if err := v.pool.checkEnvelope(item); err != nil {
 		return found, err
 	}
 	height := item.message.Height
@@ -194,7 +181,8 @@ func (v *verification) lookUpContext(item *uploadItem) (found messageContext, er
 	found.held, _ = v.pool.findByKey(item.message.Key())
 	found.root, err = v.pool.findRoot(height)
 	if header := v.verifiedHeaders[height]; header != nil && errors.Is(err, counterparty.ErrUnknownHeight) {
-		found.root, err = header.relay.Header().Trailer.ProtocolRoot, nil
+		found.root = header.relay.Header().Trailer.ProtocolRoot
+		return found, nil
 	}
 	return found, err
 }
@@ -232,7 +220,7 @@ func (v *verification) admitMessages() {
 			header = new(uploadItem)
 		}
 		item.outcome = v.pool.admitMessage(item.relay, header.relay, item.isRequested)
-		if item.outcome == nil && errors.Is(header.outcome, ErrUnneededHeader) {
+		if item.outcome == nil && errors.Is(header.outcome, relayapi.ErrUnneededHeader) {
 			header.outcome = nil
 		}
 	}

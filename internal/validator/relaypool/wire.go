@@ -36,7 +36,7 @@ func appendKey(buffer []byte, key protocol.RelayKey) []byte {
 func readKey(reader *protocol.Reader) protocol.RelayKey {
 	return protocol.RelayKey{
 		Kind:     protocol.RelayKind(reader.ReadUint8("kind")),
-		StreamID: reader.ReadUvarint("channel_id"),
+		StreamID: reader.ReadUvarint("stream_id"),
 		Index:    reader.ReadUvarint("index"),
 	}
 }

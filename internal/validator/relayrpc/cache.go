@@ -42,7 +42,9 @@ func (s *cacheSet) getCache(height uint64) *heightCache {
 	slot := &s.caches[height%chain.RecentBlockCount]
 	if *slot == nil || (*slot).height != height {
 		cache := &heightCache{height: height}
-		cache.batchPages.capacity, cache.receiptPages.capacity, cache.messages.capacity = maxCachedPages, maxCachedPages, maxCachedMessages
+		cache.batchPages.capacity = maxCachedPages
+		cache.receiptPages.capacity = maxCachedPages
+		cache.messages.capacity = maxCachedMessages
 		*slot = cache
 	}
 	return *slot

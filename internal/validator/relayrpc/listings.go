@@ -7,7 +7,8 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/internal/ledger/channel"
+	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/validator/chain"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -17,8 +18,8 @@ const maxPageTimeoutRuns = 128 << 10
 
 func newPageKey(start *proofrelayv1.BatchPosition, limit uint32) pageKey {
 	return pageKey{
-		start: protocol.BatchID{StreamID: start.GetChannelId(), BatchIndex: start.GetBatchIndex()},
-		limit: int(min(cmp.Or(limit, maxListLength), maxListLength)),
+		start: protocol.BatchID{StreamID: start.GetStreamId(), BatchIndex: start.GetBatchIndex()},
+		limit: relayapi.GetPageLength(limit),
 	}
 }
 
@@ -38,7 +39,8 @@ func (s *service) ListOutgoingBatches(_ context.Context, request *connect.Reques
 
 func buildBatchPage(block *chain.Block, key pageKey) *proofrelayv1.ListOutgoingBatchesResponse {
 	channels := block.State.Channels()
-	page, runCount := &proofrelayv1.ListOutgoingBatchesResponse{Height: block.Height}, 0
+	page := &proofrelayv1.ListOutgoingBatchesResponse{Height: block.Height}
+	runCount := 0
 	for batch := range channels.Batches(key.start) {
 		if batch.SourceHeight < key.minSourceHeight {
 			continue
@@ -47,12 +49,16 @@ func buildBatchPage(block *chain.Block, key pageKey) *proofrelayv1.ListOutgoingB
 			page.Next = convertPosition(batch.BatchID)
 			break
 		}
-		if count := len(page.Channels); count == 0 || page.Channels[count-1].ChannelId != batch.StreamID {
-			page.Channels = append(page.Channels, convertStream(channels, batch.StreamID))
+		isNewStream := len(page.Streams) == 0 || page.Streams[len(page.Streams)-1].StreamId != batch.StreamID
+		if isNewStream && !protocol.IsSharedStream(batch.StreamID) {
+			page.Streams = append(page.Streams, convertStream(channels, batch.StreamID))
 		}
-		converted := convertBatch(batch)
+		converted := convertBatch(block.State, batch)
 		page.Batches = append(page.Batches, converted)
 		runCount += len(converted.TimeoutHeights)
+	}
+	for streamID := range channels.Streams(protocol.FirstSharedStreamID) {
+		page.Streams = append(page.Streams, convertStream(channels, streamID))
 	}
 	return page
 }
@@ -73,16 +79,20 @@ func (s *service) ListReceipts(_ context.Context, request *connect.Request[proof
 func buildReceiptPage(block *chain.Block, key pageKey) *proofrelayv1.ListReceiptsResponse {
 	channels := block.State.Channels()
 	page := &proofrelayv1.ListReceiptsResponse{Height: block.Height}
-	for id, credited := range channels.Receipts(key.start) {
+	for id, receipt := range channels.Receipts(key.start) {
 		if len(page.Receipts) == key.limit {
 			page.Next = convertPosition(id)
 			break
 		}
-		if count := len(page.Channels); count == 0 || page.Channels[count-1].ChannelId != id.StreamID {
+		if count := len(page.Streams); count == 0 || page.Streams[count-1].StreamId != id.StreamID {
 			state, _ := channels.GetReceiveState(id.StreamID)
-			page.Channels = append(page.Channels, convertReceiveState(id.StreamID, state))
+			page.Streams = append(page.Streams, convertReceiveState(id.StreamID, state))
 		}
-		page.Receipts = append(page.Receipts, &proofrelayv1.BatchReceipt{ChannelId: id.StreamID, BatchIndex: id.BatchIndex, Credited: credited.Credited})
+		converted := &proofrelayv1.BatchReceipt{StreamId: id.StreamID, BatchIndex: id.BatchIndex, Credited: receipt.Credited}
+		if protocol.IsSharedStream(id.StreamID) {
+			converted.Commitment = receipt.Commitment[:]
+		}
+		page.Receipts = append(page.Receipts, converted)
 	}
 	return page
 }
@@ -91,65 +101,35 @@ func buildReceiptPage(block *chain.Block, key pageKey) *proofrelayv1.ListReceipt
 func (s *service) GetWatermarks(_ context.Context, request *connect.Request[proofrelayv1.GetWatermarksRequest]) (*connect.Response[proofrelayv1.GetWatermarksResponse], error) {
 	block, err := s.findBlock(request.Msg.Height)
 	err = cmp.Or(
-		checkLength("send_channel_ids", len(request.Msg.SendChannelIds), maxListLength),
-		checkLength("receive_channel_ids", len(request.Msg.ReceiveChannelIds), maxListLength),
+		relayapi.CheckLength("send_stream_ids", len(request.Msg.SendStreamIds), apilimits.MaxRelayListLength),
+		relayapi.CheckLength("receive_stream_ids", len(request.Msg.ReceiveStreamIds), apilimits.MaxRelayListLength),
 		err)
 	if err != nil {
 		return nil, err
 	}
 	response := &proofrelayv1.GetWatermarksResponse{Height: block.Height}
-	for _, channelID := range request.Msg.SendChannelIds {
-		if _, found := block.State.Channels().GetSendState(channelID); found {
-			response.SendChannels = append(response.SendChannels, convertStream(block.State.Channels(), channelID))
+	for _, streamID := range request.Msg.SendStreamIds {
+		if _, found := block.State.Channels().GetSendState(streamID); found {
+			response.SendStreams = append(response.SendStreams, convertStream(block.State.Channels(), streamID))
 		}
 	}
-	for _, channelID := range request.Msg.ReceiveChannelIds {
-		if state, found := block.State.Channels().GetReceiveState(channelID); found {
-			response.ReceiveChannels = append(response.ReceiveChannels, convertReceiveState(channelID, state))
+	for _, streamID := range request.Msg.ReceiveStreamIds {
+		if state, found := block.State.Channels().GetReceiveState(streamID); found {
+			response.ReceiveStreams = append(response.ReceiveStreams, convertReceiveState(streamID, state))
 		}
 	}
 	return connect.NewResponse(response), nil
 }
 
-func convertPosition(id protocol.BatchID) *proofrelayv1.BatchPosition {
-	return &proofrelayv1.BatchPosition{ChannelId: id.StreamID, BatchIndex: id.BatchIndex}
-}
-
-func convertStream(channels *channel.State, streamID uint64) *proofrelayv1.SendWatermark {
-	state, _ := channels.GetSendState(streamID)
-	outgoing, _ := channels.GetChannel(streamID)
-	return &proofrelayv1.SendWatermark{
-		ChannelId:      streamID,
-		Ordered:        outgoing.Ordered || protocol.IsOrderedSharedStream(streamID),
-		NextSequence:   state.NextSequence,
-		NextBatchIndex: state.NextBatchIndex,
-		SettledBelow:   state.SettledBelow,
-		ClosedAt:       state.ClosedAt,
+// ListVerifiedRoots implements RelayService.
+func (s *service) ListVerifiedRoots(_ context.Context, request *connect.Request[proofrelayv1.ListVerifiedRootsRequest]) (*connect.Response[proofrelayv1.ListVerifiedRootsResponse], error) {
+	block, err := s.findBlock(request.Msg.Height)
+	if err != nil {
+		return nil, err
 	}
-}
-
-func convertReceiveState(channelID uint64, state protocol.ReceiveState) *proofrelayv1.ReceiveWatermark {
-	return &proofrelayv1.ReceiveWatermark{ChannelId: channelID, PrunedBelow: state.PrunedBelow, NextSequence: state.NextSequence}
-}
-
-func convertBatch(batch *channel.Batch) *proofrelayv1.OutgoingBatch {
-	converted := &proofrelayv1.OutgoingBatch{
-		ChannelId:     batch.StreamID,
-		BatchIndex:    batch.BatchIndex,
-		FirstSequence: batch.FirstSequence,
-		PacketCount:   uint32(batch.PacketCount),
-		SourceHeight:  batch.SourceHeight,
-		BodyBytes:     uint32(len(batch.Body)),
+	response := &proofrelayv1.ListVerifiedRootsResponse{Height: block.Height}
+	for height, root := range block.State.Client().Roots() {
+		response.Roots = append(response.Roots, &proofrelayv1.VerifiedRoot{Height: height, ProtocolRoot: root[:]})
 	}
-	if batch.Settled.Count() > 0 {
-		converted.Settled = batch.Settled
-	}
-	for index, timeoutHeight := range batch.TimeoutHeights {
-		if index == 0 || timeoutHeight != batch.TimeoutHeights[index-1] {
-			converted.TimeoutHeights = append(converted.TimeoutHeights, timeoutHeight)
-			converted.TimeoutRunLengths = append(converted.TimeoutRunLengths, 0)
-		}
-		converted.TimeoutRunLengths[len(converted.TimeoutRunLengths)-1]++
-	}
-	return converted
+	return connect.NewResponse(response), nil
 }

@@ -14,6 +14,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
+	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
@@ -80,7 +81,7 @@ func callMethod[Request, Response any](t *testing.T, method func(context.Context
 // relayMessage offers, fetches and uploads the first message of kind on channel 0, and commits it.
 func relayMessage(t *testing.T, prover, executor *testValidator, kind proofrelayv1.RelayKind, progress uint64) {
 	t.Helper()
-	key := &proofrelayv1.RelayKey{Kind: kind}
+	key := &proofrelayv1.RelayKey{Kind: kind, StreamId: protocol.FirstSharedStreamID}
 	offer := &proofrelayv1.OfferRelayRequest{Offers: []*proofrelayv1.RelayOffer{{Key: key, Progress: progress}}}
 	require.Equal(t, proofrelayv1.OfferStatus_OFFER_STATUS_MISSING, callMethod(t, executor.OfferRelay, offer).Answers[0].Status)
 	proven := callMethod(t, prover.GetRelayMessages, &proofrelayv1.GetRelayMessagesRequest{Keys: []*proofrelayv1.RelayKey{key}})
@@ -97,7 +98,7 @@ func TestBatchIsDeliveredSettledAndPrunedThroughTheAPI(t *testing.T) {
 	require.Equal(t, []uint64{500, 1, 500}, batches.Batches[0].TimeoutHeights)
 	require.Equal(t, []uint32{2, 1, 1}, batches.Batches[0].TimeoutRunLengths)
 	require.EqualValues(t, 2, batches.Batches[0].SourceHeight)
-	require.Equal(t, protocol.NeverClosed, batches.Channels[0].ClosedAt)
+	require.Equal(t, protocol.NeverClosed, batches.Streams[0].ClosedAt)
 
 	relayMessage(t, destination, source, proofrelayv1.RelayKind_RELAY_KIND_TIMEOUT_BATCH, 1)
 	require.Equal(t, []byte{0b0100}, callMethod(t, source.ListOutgoingBatches, &proofrelayv1.ListOutgoingBatchesRequest{}).Batches[0].Settled)
@@ -105,14 +106,14 @@ func TestBatchIsDeliveredSettledAndPrunedThroughTheAPI(t *testing.T) {
 	require.Equal(t, []byte{0b1011}, callMethod(t, destination.ListReceipts, &proofrelayv1.ListReceiptsRequest{}).Receipts[0].Credited)
 	relayMessage(t, destination, source, proofrelayv1.RelayKind_RELAY_KIND_ACKNOWLEDGE_BATCH, 4)
 
-	require.Empty(t, callMethod(t, source.ListOutgoingBatches, &proofrelayv1.ListOutgoingBatchesRequest{}).Channels, "an idle channel is not listed")
-	watermarks := callMethod(t, source.GetWatermarks, &proofrelayv1.GetWatermarksRequest{SendChannelIds: []uint64{0, 9}, ReceiveChannelIds: []uint64{0}})
-	require.Len(t, watermarks.SendChannels, 1)
-	require.EqualValues(t, 1, watermarks.SendChannels[0].SettledBelow)
-	require.Empty(t, watermarks.ReceiveChannels)
+	require.Empty(t, callMethod(t, source.ListOutgoingBatches, &proofrelayv1.ListOutgoingBatchesRequest{}).Batches)
+	watermarks := callMethod(t, source.GetWatermarks, &proofrelayv1.GetWatermarksRequest{SendStreamIds: []uint64{protocol.FirstSharedStreamID, 9}, ReceiveStreamIds: []uint64{protocol.FirstSharedStreamID}})
+	require.Len(t, watermarks.SendStreams, 1)
+	require.EqualValues(t, 1, watermarks.SendStreams[0].SettledBelow)
+	require.Empty(t, watermarks.ReceiveStreams)
 
 	relayMessage(t, source, destination, proofrelayv1.RelayKind_RELAY_KIND_PRUNE_RECEIPTS, 1)
-	require.Empty(t, callMethod(t, destination.ListReceipts, &proofrelayv1.ListReceiptsRequest{}).Channels)
+	require.Empty(t, callMethod(t, destination.ListReceipts, &proofrelayv1.ListReceiptsRequest{}).Streams)
 }
 
 func TestPagesAtOneHeightListEveryEntryOnce(t *testing.T) {
@@ -148,7 +149,7 @@ func TestInvalidQueryNamesItsCause(t *testing.T) {
 		"unavailable: height 99 is above":              {Height: 99},
 		"invalid_argument: keys[0]: kind 259":          {Keys: []*proofrelayv1.RelayKey{{Kind: 259}}},
 		"invalid_argument: keys[0]: index is 4":        {Keys: []*proofrelayv1.RelayKey{{Kind: proofrelayv1.RelayKind_RELAY_KIND_PRUNE_RECEIPTS, Index: 4}}},
-		"invalid_argument: keys has 2049 elements":     {Keys: make([]*proofrelayv1.RelayKey, maxListLength+1)},
+		"invalid_argument: keys has 2049 elements":     {Keys: make([]*proofrelayv1.RelayKey, apilimits.MaxRelayListLength+1)},
 	} {
 		_, err := source.GetRelayMessages(t.Context(), connect.NewRequest(invalid))
 		require.ErrorContains(t, err, expectedError)
@@ -163,9 +164,9 @@ func TestInvalidQueryNamesItsCause(t *testing.T) {
 
 func TestOversizedUploadIsRefused(t *testing.T) {
 	source, _ := startValidators(t)
-	_, err := source.SubmitRelay(t.Context(), connect.NewRequest(&proofrelayv1.SubmitRelayRequest{Messages: [][]byte{make([]byte, maxRequestBytes)}}))
+	_, err := source.SubmitRelay(t.Context(), connect.NewRequest(&proofrelayv1.SubmitRelayRequest{Messages: [][]byte{make([]byte, 8<<20)}}))
 	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err))
-	_, err = source.SubmitRelay(t.Context(), connect.NewRequest(&proofrelayv1.SubmitRelayRequest{Headers: make([][]byte, maxUploadHeaders+1)}))
+	_, err = source.SubmitRelay(t.Context(), connect.NewRequest(&proofrelayv1.SubmitRelayRequest{Headers: make([][]byte, apilimits.MaxRelayHeaders+1)}))
 	require.ErrorContains(t, err, "headers has 65 elements")
 }
 

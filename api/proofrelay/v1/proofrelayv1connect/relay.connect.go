@@ -42,6 +42,9 @@ const (
 	// RelayServiceGetWatermarksProcedure is the fully-qualified name of the RelayService's
 	// GetWatermarks RPC.
 	RelayServiceGetWatermarksProcedure = "/proofrelay.v1.RelayService/GetWatermarks"
+	// RelayServiceListVerifiedRootsProcedure is the fully-qualified name of the RelayService's
+	// ListVerifiedRoots RPC.
+	RelayServiceListVerifiedRootsProcedure = "/proofrelay.v1.RelayService/ListVerifiedRoots"
 	// RelayServiceGetRelayMessagesProcedure is the fully-qualified name of the RelayService's
 	// GetRelayMessages RPC.
 	RelayServiceGetRelayMessagesProcedure = "/proofrelay.v1.RelayService/GetRelayMessages"
@@ -54,12 +57,15 @@ const (
 
 // RelayServiceClient is a client for the proofrelay.v1.RelayService service.
 type RelayServiceClient interface {
-	// Lists the batches that this ledger has sent and not fully settled, by channel and batch index.
+	// Lists the batches that this ledger has sent and not fully settled, by stream and batch index.
 	ListOutgoingBatches(context.Context, *connect.Request[v1.ListOutgoingBatchesRequest]) (*connect.Response[v1.ListOutgoingBatchesResponse], error)
-	// Lists the receipts that this ledger has not pruned, by channel and batch index.
+	// Lists the receipts that this ledger has not pruned, by stream and batch index.
 	ListReceipts(context.Context, *connect.Request[v1.ListReceiptsRequest]) (*connect.Response[v1.ListReceiptsResponse], error)
-	// Returns the watermarks of the named channels, including idle ones, which the listings omit.
+	// Returns the watermarks of the named streams, including idle ones.
 	GetWatermarks(context.Context, *connect.Request[v1.GetWatermarksRequest]) (*connect.Response[v1.GetWatermarksResponse], error)
+	// Lists the counterparty's protocol roots that this ledger's light client retains. One that differs
+	// from the counterparty's own header shows a fork.
+	ListVerifiedRoots(context.Context, *connect.Request[v1.ListVerifiedRootsRequest]) (*connect.Response[v1.ListVerifiedRootsResponse], error)
 	// Builds relay messages for the counterparty, all proven at one height.
 	GetRelayMessages(context.Context, *connect.Request[v1.GetRelayMessagesRequest]) (*connect.Response[v1.GetRelayMessagesResponse], error)
 	// Asks which messages the pool lacks. The answer is advice and never a lease.
@@ -97,6 +103,12 @@ func NewRelayServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(relayServiceMethods.ByName("GetWatermarks")),
 			connect.WithClientOptions(opts...),
 		),
+		listVerifiedRoots: connect.NewClient[v1.ListVerifiedRootsRequest, v1.ListVerifiedRootsResponse](
+			httpClient,
+			baseURL+RelayServiceListVerifiedRootsProcedure,
+			connect.WithSchema(relayServiceMethods.ByName("ListVerifiedRoots")),
+			connect.WithClientOptions(opts...),
+		),
 		getRelayMessages: connect.NewClient[v1.GetRelayMessagesRequest, v1.GetRelayMessagesResponse](
 			httpClient,
 			baseURL+RelayServiceGetRelayMessagesProcedure,
@@ -123,6 +135,7 @@ type relayServiceClient struct {
 	listOutgoingBatches *connect.Client[v1.ListOutgoingBatchesRequest, v1.ListOutgoingBatchesResponse]
 	listReceipts        *connect.Client[v1.ListReceiptsRequest, v1.ListReceiptsResponse]
 	getWatermarks       *connect.Client[v1.GetWatermarksRequest, v1.GetWatermarksResponse]
+	listVerifiedRoots   *connect.Client[v1.ListVerifiedRootsRequest, v1.ListVerifiedRootsResponse]
 	getRelayMessages    *connect.Client[v1.GetRelayMessagesRequest, v1.GetRelayMessagesResponse]
 	offerRelay          *connect.Client[v1.OfferRelayRequest, v1.OfferRelayResponse]
 	submitRelay         *connect.Client[v1.SubmitRelayRequest, v1.SubmitRelayResponse]
@@ -143,6 +156,11 @@ func (c *relayServiceClient) GetWatermarks(ctx context.Context, req *connect.Req
 	return c.getWatermarks.CallUnary(ctx, req)
 }
 
+// ListVerifiedRoots calls proofrelay.v1.RelayService.ListVerifiedRoots.
+func (c *relayServiceClient) ListVerifiedRoots(ctx context.Context, req *connect.Request[v1.ListVerifiedRootsRequest]) (*connect.Response[v1.ListVerifiedRootsResponse], error) {
+	return c.listVerifiedRoots.CallUnary(ctx, req)
+}
+
 // GetRelayMessages calls proofrelay.v1.RelayService.GetRelayMessages.
 func (c *relayServiceClient) GetRelayMessages(ctx context.Context, req *connect.Request[v1.GetRelayMessagesRequest]) (*connect.Response[v1.GetRelayMessagesResponse], error) {
 	return c.getRelayMessages.CallUnary(ctx, req)
@@ -160,12 +178,15 @@ func (c *relayServiceClient) SubmitRelay(ctx context.Context, req *connect.Reque
 
 // RelayServiceHandler is an implementation of the proofrelay.v1.RelayService service.
 type RelayServiceHandler interface {
-	// Lists the batches that this ledger has sent and not fully settled, by channel and batch index.
+	// Lists the batches that this ledger has sent and not fully settled, by stream and batch index.
 	ListOutgoingBatches(context.Context, *connect.Request[v1.ListOutgoingBatchesRequest]) (*connect.Response[v1.ListOutgoingBatchesResponse], error)
-	// Lists the receipts that this ledger has not pruned, by channel and batch index.
+	// Lists the receipts that this ledger has not pruned, by stream and batch index.
 	ListReceipts(context.Context, *connect.Request[v1.ListReceiptsRequest]) (*connect.Response[v1.ListReceiptsResponse], error)
-	// Returns the watermarks of the named channels, including idle ones, which the listings omit.
+	// Returns the watermarks of the named streams, including idle ones.
 	GetWatermarks(context.Context, *connect.Request[v1.GetWatermarksRequest]) (*connect.Response[v1.GetWatermarksResponse], error)
+	// Lists the counterparty's protocol roots that this ledger's light client retains. One that differs
+	// from the counterparty's own header shows a fork.
+	ListVerifiedRoots(context.Context, *connect.Request[v1.ListVerifiedRootsRequest]) (*connect.Response[v1.ListVerifiedRootsResponse], error)
 	// Builds relay messages for the counterparty, all proven at one height.
 	GetRelayMessages(context.Context, *connect.Request[v1.GetRelayMessagesRequest]) (*connect.Response[v1.GetRelayMessagesResponse], error)
 	// Asks which messages the pool lacks. The answer is advice and never a lease.
@@ -199,6 +220,12 @@ func NewRelayServiceHandler(svc RelayServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(relayServiceMethods.ByName("GetWatermarks")),
 		connect.WithHandlerOptions(opts...),
 	)
+	relayServiceListVerifiedRootsHandler := connect.NewUnaryHandler(
+		RelayServiceListVerifiedRootsProcedure,
+		svc.ListVerifiedRoots,
+		connect.WithSchema(relayServiceMethods.ByName("ListVerifiedRoots")),
+		connect.WithHandlerOptions(opts...),
+	)
 	relayServiceGetRelayMessagesHandler := connect.NewUnaryHandler(
 		RelayServiceGetRelayMessagesProcedure,
 		svc.GetRelayMessages,
@@ -225,6 +252,8 @@ func NewRelayServiceHandler(svc RelayServiceHandler, opts ...connect.HandlerOpti
 			relayServiceListReceiptsHandler.ServeHTTP(w, r)
 		case RelayServiceGetWatermarksProcedure:
 			relayServiceGetWatermarksHandler.ServeHTTP(w, r)
+		case RelayServiceListVerifiedRootsProcedure:
+			relayServiceListVerifiedRootsHandler.ServeHTTP(w, r)
 		case RelayServiceGetRelayMessagesProcedure:
 			relayServiceGetRelayMessagesHandler.ServeHTTP(w, r)
 		case RelayServiceOfferRelayProcedure:
@@ -250,6 +279,10 @@ func (UnimplementedRelayServiceHandler) ListReceipts(context.Context, *connect.R
 
 func (UnimplementedRelayServiceHandler) GetWatermarks(context.Context, *connect.Request[v1.GetWatermarksRequest]) (*connect.Response[v1.GetWatermarksResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("proofrelay.v1.RelayService.GetWatermarks is not implemented"))
+}
+
+func (UnimplementedRelayServiceHandler) ListVerifiedRoots(context.Context, *connect.Request[v1.ListVerifiedRootsRequest]) (*connect.Response[v1.ListVerifiedRootsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("proofrelay.v1.RelayService.ListVerifiedRoots is not implemented"))
 }
 
 func (UnimplementedRelayServiceHandler) GetRelayMessages(context.Context, *connect.Request[v1.GetRelayMessagesRequest]) (*connect.Response[v1.GetRelayMessagesResponse], error) {

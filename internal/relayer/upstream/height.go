@@ -1,4 +1,4 @@
-package failover
+package upstream
 
 import (
 	"fmt"
@@ -18,11 +18,12 @@ func (p *Pool) RecordProvenHeight(height uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if height > p.provenHeight || time.Since(p.provenTime) > provenHeightLifetime {
-		p.provenHeight, p.provenTime = height, time.Now()
+		p.provenHeight = height
+		p.provenTime = time.Now()
 	}
 }
 
-// CheckHeight fails if a validator that reports height is provably behind its ledger.
+// CheckHeight fails if an endpoint that reports height is provably behind its ledger.
 func (p *Pool) CheckHeight(height uint64) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -1,6 +1,7 @@
 package senders
 
 import (
+	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,7 +40,7 @@ func TestFullBudgetAbortsOnlyInferiorUploads(t *testing.T) {
 				require.Equal(t, testCase.expectedAbort, isAborted)
 				holder.Close()
 				requester.Close()
-				require.Equal(t, 1<<20, budget.freeBytes)
+				require.True(t, budget.memory.NewLease(netip.Addr{}, 0, nil).ReserveBytes(1<<20), "all memory is free again")
 			})
 		})
 	}

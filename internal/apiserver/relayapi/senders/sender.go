@@ -34,6 +34,13 @@ const (
 	unresponsiveOfferDelay = time.Second
 )
 
+// How long a connection keeps PriorityLow after invalid data, and after a useless message that nobody
+// asked for.
+const (
+	InvalidPenalty     = time.Minute
+	UnsolicitedPenalty = 5 * time.Second
+)
+
 // Priority is a sender's class in the verification queue and the upload budget.
 type Priority uint8
 
@@ -137,7 +144,8 @@ func (s *Sender) ConsumeRequest(key protocol.RelayKey) (wasRequested bool) {
 	for _, generation := range s.requested {
 		if _, found := generation[fingerprint]; found {
 			delete(generation, fingerprint)
-			s.unansweredSince, wasRequested = time.Time{}, true
+			s.unansweredSince = time.Time{}
+			wasRequested = true
 		}
 	}
 	return wasRequested

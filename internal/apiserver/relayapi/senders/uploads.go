@@ -3,12 +3,15 @@ package senders
 import (
 	"context"
 	"errors"
+	"iter"
 	"net/netip"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
+
+	"github.com/proofrelay/proofrelay/internal/apiserver/membudget"
 )
 
 const (
@@ -35,10 +38,7 @@ var (
 // It charges bytes as they arrive, so a slow upload holds no more than it has sent.
 type UploadBudget struct {
 	limiters *lru.Cache[netip.Addr, *rate.Limiter]
-
-	mutex     sync.Mutex
-	freeBytes int
-	receiving map[*Upload]struct{}
+	memory   *membudget.Budget
 }
 
 // Upload is one request's share of an UploadBudget.
@@ -47,17 +47,14 @@ type Upload struct {
 	// Priority is the sender's priority when the upload started.
 	Priority Priority
 
-	budget    *UploadBudget
-	startTime time.Time
-	abort     func()
-	// size and isReleased are guarded by budget.mutex.
-	size       int
-	isReleased bool
+	budget        *UploadBudget
+	lease         *membudget.Lease
+	receivedBytes atomic.Int64
 }
 
 // NewUploadBudget returns a budget of maxBytes.
 func NewUploadBudget(maxBytes int) *UploadBudget {
-	return &UploadBudget{limiters: newCache[netip.Addr, *rate.Limiter](), freeBytes: maxBytes, receiving: make(map[*Upload]struct{})}
+	return &UploadBudget{limiters: newCache[netip.Addr, *rate.Limiter](), memory: membudget.New(int64(maxBytes), selectVictim)}
 }
 
 // StartUpload admits a request before its body is read. The budget calls abort, which must not
@@ -69,14 +66,12 @@ func (b *UploadBudget) StartUpload(ctx context.Context, sender *Sender, abort fu
 			return nil, err
 		}
 	}
-	upload := &Upload{Sender: sender, Priority: priority, budget: b, startTime: time.Now(), abort: abort}
-	if err := upload.ChargeBytes(uploadOverhead); err != nil {
-		return nil, err
+	lease := b.memory.NewLease(sender.id.Address, int(priority), abort)
+	if !lease.ReserveBytes(uploadOverhead) {
+		return nil, ErrMemoryExhausted
 	}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.receiving[upload] = struct{}{}
-	return upload, nil
+	lease.SetEvictable(true)
+	return &Upload{Sender: sender, Priority: priority, budget: b, lease: lease}, nil
 }
 
 func (b *UploadBudget) waitForBandwidth(ctx context.Context, sender *Sender) error {
@@ -98,61 +93,36 @@ func (b *UploadBudget) getLimiter(sender *Sender) *rate.Limiter {
 // ChargeBytes accounts for byteCount received bytes. If the budget is full, it aborts unfinished
 // uploads that have a lower priority or are slow, and fails if there are none.
 func (u *Upload) ChargeBytes(byteCount int) error {
-	budget := u.budget
-	budget.mutex.Lock()
-	defer budget.mutex.Unlock()
-	if u.isReleased {
+	if !u.lease.ReserveBytes(int64(byteCount)) {
 		return ErrMemoryExhausted
 	}
-	for budget.freeBytes < byteCount {
-		victim := budget.findVictim(u)
-		if victim == nil {
-			return ErrMemoryExhausted
-		}
-		victim.releaseMemory()
-		victim.abort()
-	}
-	budget.freeBytes -= byteCount
-	u.size += byteCount
+	u.receivedBytes.Add(int64(byteCount))
 	return nil
 }
 
-// findVictim returns the largest of the lowest-priority uploads that yield to requester, or nil.
-func (b *UploadBudget) findVictim(requester *Upload) (victim *Upload) {
+// selectVictim returns the largest of the lowest-priority uploads that yield to requester, or nil.
+func selectVictim(requester membudget.Usage, _ int64, candidates iter.Seq[membudget.Usage]) *membudget.Lease {
+	var victim membudget.Usage
 	now := time.Now()
-	for other := range b.receiving {
-		isSlow := now.Sub(other.startTime) > slowUploadAge && requester.Priority != PriorityLow
-		if other == requester || (other.Priority >= requester.Priority && !isSlow) {
+	for other := range candidates {
+		isSlow := now.Sub(other.EvictableSince) > slowUploadAge && requester.Priority != int(PriorityLow)
+		if other.Priority >= requester.Priority && !isSlow {
 			continue
 		}
-		if victim == nil || other.Priority < victim.Priority || (other.Priority == victim.Priority && other.size > victim.size) {
+		if victim.Lease == nil || other.Priority < victim.Priority || (other.Priority == victim.Priority && other.Bytes > victim.Bytes) {
 			victim = other
 		}
 	}
-	return victim
+	return victim.Lease
 }
 
 // FinishReceiving records that the whole body has arrived. The upload can no longer be aborted.
-func (u *Upload) FinishReceiving() {
-	u.budget.mutex.Lock()
-	defer u.budget.mutex.Unlock()
-	delete(u.budget.receiving, u)
-}
+func (u *Upload) FinishReceiving() { u.lease.SetEvictable(false) }
 
 // Close releases the upload's memory. The bytes of a PriorityLow upload delay the next ones.
 func (u *Upload) Close() {
-	u.budget.mutex.Lock()
-	defer u.budget.mutex.Unlock()
-	u.releaseMemory()
+	u.lease.Release()
 	if u.Priority == PriorityLow {
-		u.budget.getLimiter(u.Sender).ReserveN(time.Now(), min(u.size-uploadOverhead, lowPriorityBurst))
-	}
-}
-
-func (u *Upload) releaseMemory() {
-	if !u.isReleased {
-		u.isReleased = true
-		u.budget.freeBytes += u.size
-		delete(u.budget.receiving, u)
+		u.budget.getLimiter(u.Sender).ReserveN(time.Now(), int(min(u.receivedBytes.Load(), lowPriorityBurst)))
 	}
 }

@@ -8,10 +8,11 @@ import (
 	"time"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/internal/relayer/failover"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/relayer/observer"
 	"github.com/proofrelay/proofrelay/internal/relayer/plan"
 	"github.com/proofrelay/proofrelay/internal/relayer/transport"
+	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -23,24 +24,24 @@ const (
 	failureRetryDelay = 500 * time.Millisecond
 )
 
-// carrier transfers chunks of tasks to one host ledger. It is safe for concurrent use.
-type carrier struct {
-	host       *failover.Pool
+// chunkSender sends chunks of tasks to one host ledger. It is safe for concurrent use.
+type chunkSender struct {
+	host       *upstream.Pool
 	downloader *transport.Downloader
 	metrics    *metrics
 	logger     *slog.Logger
 
-	offerLatency, uploadLatency failover.Latency
+	offerLatency, uploadLatency endpoints.Latency
 }
 
-// transferTasks offers tasks, preferably to target, then downloads and uploads the missing ones.
-func (c *carrier) transferTasks(ctx context.Context, view observer.View, target *failover.Validator, tasks []plan.Task) outcomes {
+// sendTasks offers tasks, preferably to target, then downloads and uploads the missing ones.
+func (c *chunkSender) sendTasks(ctx context.Context, view observer.View, target *upstream.Endpoint, tasks []plan.Task) outcomes {
 	results := make(outcomes, len(tasks))
-	answers, target, err := failover.Call(ctx, c.host, failover.Request[[]*proofrelayv1.OfferAnswer]{
+	answers, target, err := upstream.Call(ctx, c.host, upstream.Request[[]*proofrelayv1.OfferAnswer]{
 		Preferred: target,
-		Latency:   &c.offerLatency,
-		Send: func(ctx context.Context, validator *failover.Validator) ([]*proofrelayv1.OfferAnswer, error) {
-			return transport.Offer(ctx, validator, tasks)
+		Timing:    endpoints.Timing{Latency: &c.offerLatency},
+		Send: func(ctx context.Context, endpoint *upstream.Endpoint) ([]*proofrelayv1.OfferAnswer, error) {
+			return transport.Offer(ctx, endpoint, tasks)
 		},
 	})
 	if err != nil {
@@ -63,15 +64,15 @@ func (c *carrier) transferTasks(ctx context.Context, view observer.View, target 
 	return results
 }
 
-func (c *carrier) recordFailure(results outcomes, tasks []plan.Task, err error) {
-	c.logger.Debug("transfer failed", "task_count", len(tasks), "error", err)
+func (c *chunkSender) recordFailure(results outcomes, tasks []plan.Task, err error) {
+	c.logger.Debug("offer or upload failed", "task_count", len(tasks), "error", err)
 	for _, task := range tasks {
 		results[task.Key] = outcome{retryDelay: failureRetryDelay}
 	}
 }
 
 // recordAnswers stores the outcomes that an offer decides, and returns the missing tasks.
-func (c *carrier) recordAnswers(results outcomes, tasks []plan.Task, answers []*proofrelayv1.OfferAnswer) (missing []plan.Task) {
+func (c *chunkSender) recordAnswers(results outcomes, tasks []plan.Task, answers []*proofrelayv1.OfferAnswer) (missing []plan.Task) {
 	for index, task := range tasks {
 		switch answer := answers[index]; answer.GetStatus() {
 		case proofrelayv1.OfferStatus_OFFER_STATUS_MISSING:
@@ -93,28 +94,28 @@ func newRetryOutcome(delayMilliseconds uint32) outcome {
 
 // uploadPayload uploads to target, which has reported tasks missing. If it must continue on another
 // validator, it offers tasks there first.
-func (c *carrier) uploadPayload(ctx context.Context, target *failover.Validator, tasks []plan.Task, payload transport.Payload) (outcomes, error) {
-	results, _, err := failover.Call(ctx, c.host, failover.Request[outcomes]{
+func (c *chunkSender) uploadPayload(ctx context.Context, target *upstream.Endpoint, tasks []plan.Task, payload transport.Payload) (outcomes, error) {
+	results, _, err := upstream.Call(ctx, c.host, upstream.Request[outcomes]{
 		Preferred: target,
-		Latency:   &c.uploadLatency,
-		Size:      transport.EstimateSize(tasks...),
-		Send: func(ctx context.Context, validator *failover.Validator) (outcomes, error) {
-			results, missing := make(outcomes, len(tasks)), tasks
-			if validator != target {
-				answers, err := transport.Offer(ctx, validator, tasks)
+		Timing:    endpoints.Timing{Latency: &c.uploadLatency, Size: transport.EstimateSize(tasks...)},
+		Send: func(ctx context.Context, endpoint *upstream.Endpoint) (outcomes, error) {
+			results := make(outcomes, len(tasks))
+			missing := tasks
+			if endpoint != target {
+				answers, err := transport.Offer(ctx, endpoint, tasks)
 				if err != nil {
 					return nil, err
 				}
 				missing = c.recordAnswers(results, tasks, answers)
 			}
-			return results, c.uploadMissing(ctx, validator, results, missing, payload)
+			return results, c.uploadMissing(ctx, endpoint, results, missing, payload)
 		},
 	})
 	return results, err
 }
 
 // uploadMissing uploads the part of payload that belongs to missing, and stores the outcomes.
-func (c *carrier) uploadMissing(ctx context.Context, validator *failover.Validator, results outcomes, missing []plan.Task, payload transport.Payload) error {
+func (c *chunkSender) uploadMissing(ctx context.Context, endpoint *upstream.Endpoint, results outcomes, missing []plan.Task, payload transport.Payload) error {
 	if len(missing) == 0 {
 		return nil
 	}
@@ -123,7 +124,7 @@ func (c *carrier) uploadMissing(ctx context.Context, validator *failover.Validat
 		isMissing[task.Key] = true
 	}
 	payload.Messages = slices.DeleteFunc(slices.Clone(payload.Messages), func(message transport.Message) bool { return !isMissing[message.Key()] })
-	response, err := transport.Upload(ctx, validator, payload.BuildRequest())
+	response, err := transport.Upload(ctx, endpoint, payload.BuildRequest())
 	if err != nil {
 		return err
 	}
@@ -138,18 +139,21 @@ func (c *carrier) uploadMissing(ctx context.Context, validator *failover.Validat
 	return nil
 }
 
-func (c *carrier) recordResult(results outcomes, key protocol.RelayKey, result *proofrelayv1.RelayResult) {
+func (c *chunkSender) recordResult(results outcomes, key protocol.RelayKey, result *proofrelayv1.RelayResult) {
 	var label string
 	switch result.GetStatus() {
 	case proofrelayv1.RelayStatus_RELAY_STATUS_ACCEPTED:
-		label, results[key] = "accepted", outcome{isPooled: true}
+		label = "accepted"
+		results[key] = outcome{isPooled: true}
 	case proofrelayv1.RelayStatus_RELAY_STATUS_KNOWN:
-		label, results[key] = "known", outcome{isPooled: true}
+		label = "known"
+		results[key] = outcome{isPooled: true}
 	case proofrelayv1.RelayStatus_RELAY_STATUS_RETRY_AFTER:
-		label, results[key] = "retry_after", newRetryOutcome(result.GetRetryAfterMs())
+		label = "retry_after"
+		results[key] = newRetryOutcome(result.GetRetryAfterMs())
 	default:
 		label = "rejected"
-		c.logger.Debug("message rejected", "kind", key.Kind.String(), "channel_id", key.StreamID, "index", key.Index,
+		c.logger.Debug("message rejected", "kind", key.Kind.String(), "stream_id", key.StreamID, "index", key.Index,
 			"reason", result.GetReason(), "detail", result.GetDetail())
 	}
 	c.metrics.uploads.WithLabelValues(c.host.Ledger.ID(), key.Kind.String(), label).Inc()
