@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -93,6 +94,7 @@ func TestGatewayOnRealValidators(t *testing.T) {
 	t.Run("REST refuses bad input", d.testRESTErrors)
 	t.Run("behind nginx", d.testNginx)
 	t.Run("a wallet waits through a kill and a wiped disk", d.testWipedDisk)
+	t.Run("validator set change", d.testSetChange)
 }
 
 func (d *gatewayDevnet) testStream(t *testing.T) {
@@ -188,10 +190,48 @@ func (d *gatewayDevnet) testWipedDisk(t *testing.T) {
 	require.Equal(t, expected, readStatement())
 }
 
+// testSetChange covers a gateway that sees the change and one that starts after it.
+func (d *gatewayDevnet) testSetChange(t *testing.T) {
+	ctx := newTestContext(t)
+	governance := &protocol.Governance{
+		NetworkID: d.file.NetworkID, Action: protocol.ActionUpdateValidators, Validators: slices.Clone(d.file.Ledgers[0].Validators),
+	}
+	for index := range governance.Validators {
+		governance.Validators[index].Power++
+	}
+	for _, process := range d.ListValidators("kestrel") {
+		key := devnettest.LoadKey(t, process.KeyPath())
+		approval := protocol.Approval{PublicKey: key.PublicKey(), Signature: key.Sign(governance.GetApprovalBytes("kestrel"))}
+		governance.Approvals = append(governance.Approvals, approval)
+	}
+	signed, err := d.wallet.SignOperation(ctx, d.alice, governance, 0)
+	require.NoError(t, err)
+	status, err := d.wallet.SubmitAndWait(ctx, signed, client.WaitOptions{})
+	require.NoError(t, err)
+	_, err = d.wallet.WaitForBlock(ctx, status.Included.Height+3)
+	require.NoError(t, err)
+
+	for _, g := range []*testGateway{d.gateway, startGateway(t, Options{Network: d.file})} {
+		g.waitForCoverage(ctx, t, hasAllHistory)
+		changes, err := g.getKestrelService().ListValidatorSetChanges(ctx, connect.NewRequest(new(proofrelayv1.ListValidatorSetChangesRequest)))
+		require.NoError(t, err)
+		require.Len(t, changes.Msg.GetHeaders(), 1)
+		d.completeTransfer(ctx, t, d.openWallet(t, g.url))
+	}
+}
+
 func TestGatewayFollowsAVersion1NetworkThroughItsUpgrade(t *testing.T) {
 	d := startGatewayDevnet(t, protocol.Version1)
 	ctx := newTestContext(t)
 	before := d.completeTransfer(ctx, t, d.wallet)
+	oldFile := *d.file
+	oldFile.Version = 1
+	oldFile.NetworkID = protocol.Hash{}
+	oldFile.GenesisVersion = 0
+	directory := t.TempDir()
+	early := startGateway(t, Options{Network: &oldFile, Directory: directory})
+	early.waitForCoverage(ctx, t, hasAllHistory)
+	early.stop()
 	require.NoError(t, d.UpgradeProtocol(ctx))
 	// The wallet must sign for a version 2 tip, which the gateway may get a moment after the validators.
 	tip, err := d.Kestrel.GetTip(ctx)
@@ -200,7 +240,7 @@ func TestGatewayFollowsAVersion1NetworkThroughItsUpgrade(t *testing.T) {
 	require.NoError(t, err)
 	after := d.completeTransfer(ctx, t, d.wallet)
 
-	late := startGateway(t, Options{Network: d.file})
+	late := startGateway(t, Options{Network: d.file, Directory: directory})
 	late.waitForCoverage(ctx, t, hasAllHistory)
 	wallet := d.openWallet(t, late.url)
 	status, err := wallet.GetStatus(ctx, client.Reference{ID: before.ID})

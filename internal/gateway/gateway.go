@@ -27,6 +27,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // Options configures a gateway.
@@ -78,7 +79,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 		return fmt.Errorf("upstream endpoints: %w", err)
 	}
 	defer upstream.Close()
-	indexes, err := index.OpenPair(vfs.Default, options.Directory, upstream.Ledgers()[0].Route(), options.Logger)
+	indexes, err := index.OpenPair(vfs.Default, options.Directory, identifyNetwork(options.Network), options.Logger)
 	if err != nil {
 		return err
 	}
@@ -89,6 +90,17 @@ func Serve(ctx context.Context, listener net.Listener, options Options) (err err
 		Retention: options.Retention,
 		Logger:    options.Logger,
 	})
+}
+
+// identifyNetwork returns what the index records of its network. The file of a network that started at
+// version 1 gains its network ID only during the upgrade, which the index must survive, so its genesis time
+// stands in.
+func identifyNetwork(network *client.Network) protocol.Route {
+	route := protocol.Route{NetworkID: network.NetworkID, SourceID: network.Ledgers[0].ID, DestinationID: network.Ledgers[1].ID}
+	if network.GenesisVersion < protocol.Version2 {
+		route.NetworkID = protocol.HashBytes(network.GenesisTime.UTC().AppendFormat(nil, time.RFC3339Nano))
+	}
+	return route
 }
 
 // selectUpstreams returns network with only the endpoints to follow. The file's own gateways are never

@@ -7,6 +7,7 @@ package follow
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
@@ -64,9 +66,10 @@ type Tip struct {
 // Follower is safe for concurrent use.
 type Follower struct {
 	Options
-	pool    *endpoints.Pool[*client.Endpoint]
-	reports *reportTable
-	metrics metrics
+	pool       *endpoints.Pool[*client.Endpoint]
+	reports    *reportTable
+	metrics    metrics
+	logLimiter rate.Sometimes
 
 	// tipMutex serializes the writers of tip.
 	tipMutex sync.Mutex
@@ -82,9 +85,10 @@ type Follower struct {
 func New(options Options) *Follower {
 	all := options.Source.Endpoints()
 	f := &Follower{
-		Options: options,
-		pool:    endpoints.NewPool(all, endpoints.Options[*client.Endpoint]{StableOrder: true}),
-		reports: newReportTable(len(all)),
+		Options:    options,
+		pool:       endpoints.NewPool(all, endpoints.Options[*client.Endpoint]{StableOrder: true}),
+		reports:    newReportTable(len(all)),
+		logLimiter: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	f.tip.Store(&Tip{Replaced: make(chan struct{})})
 	f.unobtainable.Store(new(eventlog.Ranges))
@@ -125,7 +129,7 @@ func (f *Follower) advanceTip(ctx context.Context, endpoint *client.Endpoint, an
 		setChanges, err = f.Source.DownloadSetChanges(ctx, blocks[0].Header)
 	}
 	if err != nil {
-		f.Logger.Debug("block download failed", "height", firstHeight, "error", err.Error())
+		f.logDownloadFailure(firstHeight, err)
 		f.pool.Suspend(endpoint, err)
 		return nil
 	}
@@ -138,6 +142,12 @@ func (f *Follower) advanceTip(ctx context.Context, endpoint *client.Endpoint, an
 		}
 	}
 	return nil
+}
+
+func (f *Follower) logDownloadFailure(height uint64, err error) {
+	if !errors.Is(err, context.Canceled) {
+		f.logLimiter.Do(func() { f.Logger.Warn("block download failed", "height", height, "error", err.Error()) })
+	}
 }
 
 // publishBlock indexes block and makes it the tip, unless another poller was faster.

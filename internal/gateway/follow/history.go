@@ -139,7 +139,7 @@ func (b *backfill) copyWindow(ctx context.Context, window eventlog.HeightRange) 
 			return b.bisectWindow(ctx, window)
 		}
 		if err != nil {
-			b.Logger.Debug("history download failed", "height", window.First, "error", err.Error())
+			b.logDownloadFailure(window.First, err)
 			return 0, errDownloadFailed
 		}
 		if err := b.indexBlocks(blocks); err != nil {

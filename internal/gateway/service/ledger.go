@@ -4,6 +4,7 @@ package service
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sort"
 
 	"connectrpc.com/connect"
@@ -17,6 +18,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
+	"github.com/proofrelay/proofrelay/internal/gateway/submit"
 	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -80,6 +82,10 @@ func (s *Ledger) SubmitTransactions(
 	submission := s.ledger.Submitter.Submit(caller.FromContext(ctx).Address, transactions)
 	if err := submission.Wait(ctx); err != nil {
 		return nil, err
+	}
+	isFinal := func(result submit.Result) bool { return result.RetryDelay == 0 }
+	if len(transactions) > 0 && !slices.ContainsFunc(submission.Results, isFinal) {
+		return nil, admission.NewRetryError(submission.Results[0].Rejection, submission.Results[0].RetryDelay)
 	}
 	response := &proofrelayv1.SubmitTransactionsResponse{Results: make([]*proofrelayv1.SubmitResult, len(transactions))}
 	for index, result := range submission.Results {

@@ -137,10 +137,10 @@ func (n *fakeNetwork) commitBlock(lost ...protocol.Hash) {
 	synctest.Wait()
 }
 
-func (n *fakeNetwork) refuseSender(accountIndex int, code protocol.Code) {
+func (n *fakeNetwork) refuseAccount0(code protocol.Code) {
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
-	n.refusals[ledgertest.DeriveAccountKey(accountIndex).PublicKey().Address()] = code
+	n.refusals[ledgertest.DeriveAccountKey(0).PublicKey().Address()] = code
 }
 
 // submitForCodes returns the rejection code of each transaction, which is empty for an accepted one.

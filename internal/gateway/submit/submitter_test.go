@@ -52,13 +52,13 @@ func TestResubmissionContinuesUntilExpiry(t *testing.T) {
 	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
 		signed := signSend(0)
 		n.submitForCodes(walletAddress, signed)
-		n.refuseSender(0, protocol.CodeInsufficientFunds)
+		n.refuseAccount0(protocol.CodeInsufficientFunds)
 		n.commitBlock(signed.ID())
 		isPending, lastFailure := n.GetStatus(signed.ID())
 		require.True(t, isPending)
 		require.Equal(t, protocol.CodeInsufficientFunds, protocol.GetRejectionCode(lastFailure))
 
-		n.refuseSender(0, "")
+		n.refuseAccount0("")
 		n.commitBlock()
 		require.Equal(t, []protocol.Hash{signed.ID()}, n.pooled)
 		n.commitBlock(signed.ID())
@@ -147,7 +147,7 @@ func TestForgeriesBlockTheirAddressButNotTheSenderThatTheyName(t *testing.T) {
 
 func TestRejectionsBlockTheirSenderBeforeItsAddress(t *testing.T) {
 	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
-		n.refuseSender(0, protocol.CodeInsufficientFunds)
+		n.refuseAccount0(protocol.CodeInsufficientFunds)
 		require.Equal(t, protocol.CodeInsufficientFunds, n.submitForCodes(walletAddress, signSends(0, 2100)...)[0])
 		require.Len(t, n.requestSizes, 3, "more than a third of seven validators must reject")
 		require.Equal(t, []protocol.Code{protocol.CodeOverloaded, ""}, n.submitForCodes(walletAddress, signSend(0), signSend(1)))
@@ -156,7 +156,7 @@ func TestRejectionsBlockTheirSenderBeforeItsAddress(t *testing.T) {
 
 func TestOverloadAndSilenceAreRetryable(t *testing.T) {
 	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
-		n.refuseSender(0, protocol.CodeOverloaded)
+		n.refuseAccount0(protocol.CodeOverloaded)
 		require.Equal(t, []protocol.Code{protocol.CodeOverloaded}, n.submitForCodes(walletAddress, signSend(0)))
 		n.requireNothingHeld()
 	})

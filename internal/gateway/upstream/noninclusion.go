@@ -25,11 +25,12 @@ func (r Reference) HasExpired(height uint64) bool {
 	return r.ValidUntilHeight != 0 && r.ValidUntilHeight <= height
 }
 
-type statementList = []*proofrelayv1.NonInclusionStatement
+// Statements are validators' signed statements of non-inclusion.
+type Statements = []*proofrelayv1.NonInclusionStatement
 
 // CollectNonInclusion returns valid statements, of more than a third of the set that signed tip, that no
 // block of the transaction's window executed it. It returns none if too few validators state that.
-func (s *Source) CollectNonInclusion(ctx context.Context, reference Reference, tip *lightclient.Header) (statementList, error) {
+func (s *Source) CollectNonInclusion(ctx context.Context, reference Reference, tip *lightclient.Header) (Statements, error) {
 	query := &proofrelayv1.GetTransactionRequest{
 		Id:               reference.ID.String(),
 		FirstValidHeight: reference.FirstValidHeight,
@@ -40,11 +41,11 @@ func (s *Source) CollectNonInclusion(ctx context.Context, reference Reference, t
 		reference.FirstValidHeight = transaction.GetFirstValidHeight(s.Schedule().BlockInterval)
 	}
 	timing := endpoints.Timing{InitialCount: endpoints.CountOverOneThird(len(s.Endpoints()))}
-	send := func(ctx context.Context, endpoint *client.Endpoint) (statementList, error) {
+	send := func(ctx context.Context, endpoint *client.Endpoint) (Statements, error) {
 		return s.requestStatements(ctx, endpoint, query)
 	}
 	question := buildQuestionKey("GetTransaction", query, tip.Height())
-	return shareAnswer(ctx, s, question, func(ctx context.Context) (collected statementList, byteCount int, err error) {
+	return shareAnswer(ctx, s, question, func(ctx context.Context) (collected Statements, byteCount int, err error) {
 		s.requestCounts.WithLabelValues(question.method).Inc()
 		validators := s.GetValidators(tip)
 		hasSigned := make(map[protocol.PublicKey]bool)
@@ -68,7 +69,7 @@ func (s *Source) CollectNonInclusion(ctx context.Context, reference Reference, t
 
 func (s *Source) requestStatements(
 	ctx context.Context, endpoint *client.Endpoint, query *proofrelayv1.GetTransactionRequest,
-) (statementList, error) {
+) (Statements, error) {
 	if endpoint.IsGateway() {
 		gateway := s.newGatewayClient(endpoint)
 		answer, err := unwrapResponse(gateway.GetTransferProof(ctx, connect.NewRequest(&proofrelayv1.GetTransferProofRequest{
@@ -78,7 +79,7 @@ func (s *Source) requestStatements(
 		return answer.GetStatus().GetStatements(), err
 	}
 	answer, err := unwrapResponse(endpoint.Service.GetTransaction(ctx, connect.NewRequest(query)))
-	return statementList{{FirstHeight: answer.GetFirstHeight(), LastHeight: answer.GetLastHeight(), Signature: answer.GetNonInclusion()}}, err
+	return Statements{{FirstHeight: answer.GetFirstHeight(), LastHeight: answer.GetLastHeight(), Signature: answer.GetNonInclusion()}}, err
 }
 
 func (s *Source) verifyStatement(reference Reference, message *proofrelayv1.NonInclusionStatement) (protocol.PublicKey, bool) {
