@@ -17,7 +17,11 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-var historyTransfers = flag.Uint64("transfers", 1_000_000, "transfers in BenchmarkHistory, which needs about 1 kB of disk for each")
+var historyTransfers = flag.Uint64(
+	"transfers",
+	1_000_000,
+	"transfers in BenchmarkHistory, which needs about 1 kB of disk for each",
+)
 
 // BenchmarkHistory copies a history from one gateway to a new one, and at once queries the new one over HTTP,
 // while its compactions still run. Run it with -benchtime 1x.

@@ -46,7 +46,10 @@ func startGatewayDevnet(t *testing.T, version protocol.Version) *gatewayDevnet {
 	d.file, err = client.LoadNetwork(d.NetworkPath())
 	require.NoError(t, err)
 	url := d.file.Gateways[0]
-	d.gateway = &testGateway{url: url, GatewayServiceClient: proofrelayv1connect.NewGatewayServiceClient(http.DefaultClient, url)}
+	d.gateway = &testGateway{
+		url:                  url,
+		GatewayServiceClient: proofrelayv1connect.NewGatewayServiceClient(http.DefaultClient, url),
+	}
 	d.process = d.ListProcesses(devnet.RoleGateway)[0]
 	d.wallet = d.openWallet(t, url)
 	d.alice = d.LoadAccount(t, "alice")
@@ -66,7 +69,10 @@ func (d *gatewayDevnet) openWallet(t *testing.T, gatewayURL string) *client.Ledg
 }
 
 // signTransfer returns a transfer of 1,000 uusd from alice to a new address.
-func (d *gatewayDevnet) signTransfer(t *testing.T, request client.TransferRequest) (signed protocol.SignedTransaction, receiver string) {
+func (d *gatewayDevnet) signTransfer(
+	t *testing.T,
+	request client.TransferRequest,
+) (signed protocol.SignedTransaction, receiver string) {
 	nonce := protocol.GenerateNonce()
 	digest := protocol.HashBytes(nonce[:])
 	request.Receiver = protocol.FormatAddress("osprey", protocol.Address(digest[:]))
@@ -166,7 +172,12 @@ func (d *gatewayDevnet) testWipedDisk(t *testing.T) {
 	earlier := d.completeTransfer(ctx, t, d.wallet)
 	readStatement := func() string {
 		page, err := d.gateway.GetStatement(ctx, connect.NewRequest(&proofrelayv1.GetStatementRequest{
-			Address: protocol.FormatAddress("kestrel", d.alice.PublicKey().Address()), FirstHeight: 1, LastHeight: earlier.Settled.Height,
+			Address: protocol.FormatAddress(
+				"kestrel",
+				d.alice.PublicKey().Address(),
+			),
+			FirstHeight: 1,
+			LastHeight:  earlier.Settled.Height,
 		}))
 		require.NoError(t, err)
 		for _, row := range page.Msg.GetRows() {
@@ -194,7 +205,9 @@ func (d *gatewayDevnet) testWipedDisk(t *testing.T) {
 func (d *gatewayDevnet) testSetChange(t *testing.T) {
 	ctx := newTestContext(t)
 	governance := &protocol.Governance{
-		NetworkID: d.file.NetworkID, Action: protocol.ActionUpdateValidators, Validators: slices.Clone(d.file.Ledgers[0].Validators),
+		NetworkID:  d.file.NetworkID,
+		Action:     protocol.ActionUpdateValidators,
+		Validators: slices.Clone(d.file.Ledgers[0].Validators),
 	}
 	for index := range governance.Validators {
 		governance.Validators[index].Power++
@@ -213,7 +226,10 @@ func (d *gatewayDevnet) testSetChange(t *testing.T) {
 
 	for _, g := range []*testGateway{d.gateway, startGateway(t, Options{Network: d.file})} {
 		g.waitForCoverage(ctx, t, hasAllHistory)
-		changes, err := g.getKestrelService().ListValidatorSetChanges(ctx, connect.NewRequest(new(proofrelayv1.ListValidatorSetChangesRequest)))
+		changes, err := g.getKestrelService().ListValidatorSetChanges(
+			ctx,
+			connect.NewRequest(new(proofrelayv1.ListValidatorSetChangesRequest)),
+		)
 		require.NoError(t, err)
 		require.Len(t, changes.Msg.GetHeaders(), 1)
 		d.completeTransfer(ctx, t, d.openWallet(t, g.url))

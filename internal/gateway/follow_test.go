@@ -21,7 +21,11 @@ var smallBlocks = syntheticShape{batchesPerBlock: 1, packetsPerBatch: 2}
 
 func verifyTransferProof(t testing.TB, network *client.Network, encoded []byte) *lightclient.ProvenTransfer {
 	newVerifier := func(ledger client.LedgerConfig) lightclient.HeaderVerifier {
-		identity := protocol.LedgerIdentity{NetworkID: network.NetworkID, LedgerID: ledger.ID, GenesisVersion: network.GenesisVersion}
+		identity := protocol.LedgerIdentity{
+			NetworkID:      network.NetworkID,
+			LedgerID:       ledger.ID,
+			GenesisVersion: network.GenesisVersion,
+		}
 		return func(encoded []byte) (*lightclient.Header, error) {
 			header, err := lightclient.DecodeHeader(encoded)
 			require.NoError(t, err)
@@ -30,7 +34,9 @@ func verifyTransferProof(t testing.TB, network *client.Network, encoded []byte) 
 	}
 	proof, err := lightclient.DecodeTransferProof(encoded)
 	require.NoError(t, err)
-	proven, err := proof.Verify(lightclient.HeaderVerifiers{Source: newVerifier(network.Ledgers[0]), Destination: newVerifier(network.Ledgers[1])})
+	proven, err := proof.Verify(
+		lightclient.HeaderVerifiers{Source: newVerifier(network.Ledgers[0]), Destination: newVerifier(network.Ledgers[1])},
+	)
 	require.NoError(t, err)
 	return proven
 }
@@ -44,7 +50,11 @@ func (g *testGateway) findTransfer(t testing.TB, transferIndex uint64) *proofrel
 
 type updateStream = connect.ServerStreamForClient[proofrelayv1.WatchTransactionResponse]
 
-func (g *testGateway) openStream(ctx context.Context, t *testing.T, query *proofrelayv1.WatchTransactionRequest) *updateStream {
+func (g *testGateway) openStream(
+	ctx context.Context,
+	t *testing.T,
+	query *proofrelayv1.WatchTransactionRequest,
+) *updateStream {
 	query.LedgerId = "kestrel"
 	stream, err := g.WatchTransaction(ctx, connect.NewRequest(query))
 	require.NoError(t, err)

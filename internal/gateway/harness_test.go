@@ -58,7 +58,10 @@ type testGateway struct {
 func startGateway(t testing.TB, options Options) *testGateway {
 	options.Directory = cmp.Or(options.Directory, t.TempDir())
 	g := new(testGateway)
-	g.url, g.stop = startServer(t, func(ctx context.Context, listener net.Listener) error { return Serve(ctx, listener, options) })
+	g.url, g.stop = startServer(
+		t,
+		func(ctx context.Context, listener net.Listener) error { return Serve(ctx, listener, options) },
+	)
 	g.GatewayServiceClient = proofrelayv1connect.NewGatewayServiceClient(http.DefaultClient, g.url)
 	return g
 }

@@ -79,7 +79,12 @@ func TestPreflightAllowsTheConfiguredOrigins(t *testing.T) {
 	t.Parallel()
 	network := startFakeNetwork(t, smallBlocks, 1)
 	getAllowedOrigin := func(g *testGateway, origin string) string {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodOptions, g.url+proofrelayv1connect.GatewayServiceGetTipsProcedure, nil)
+		request, err := http.NewRequestWithContext(
+			t.Context(),
+			http.MethodOptions,
+			g.url+proofrelayv1connect.GatewayServiceGetTipsProcedure,
+			nil,
+		)
 		require.NoError(t, err)
 		request.Header.Set("Origin", origin)
 		request.Header.Set("Access-Control-Request-Method", http.MethodPost)

@@ -59,7 +59,11 @@ func forbidUndescribedFields(schema *openapi3.SchemaRef) {
 }
 
 // sendRequest returns the body of the response and its schema.
-func (c *restClient) sendRequest(ctx context.Context, expectedStatus int, method, path, body string) (io.Reader, *openapi3.Schema) {
+func (c *restClient) sendRequest(
+	ctx context.Context,
+	expectedStatus int,
+	method, path, body string,
+) (io.Reader, *openapi3.Schema) {
 	request, err := http.NewRequestWithContext(ctx, method, c.url+path, strings.NewReader(body))
 	require.NoError(c.t, err)
 	route, _, err := c.router.FindRoute(request)
@@ -96,7 +100,13 @@ func (c *restClient) submitTransaction(expectedStatus int, signed []byte) jsonOb
 
 // openEvents returns a function that reads the next `state` event, or nil at the end of the stream.
 func (c *restClient) openEvents(ctx context.Context, id protocol.Hash) (readState func() jsonObject) {
-	body, _ := c.sendRequest(ctx, http.StatusOK, http.MethodGet, "/v1/transactions/"+id.String()+"/events?ledger_id=kestrel", "")
+	body, _ := c.sendRequest(
+		ctx,
+		http.StatusOK,
+		http.MethodGet,
+		"/v1/transactions/"+id.String()+"/events?ledger_id=kestrel",
+		"",
+	)
 	lines := bufio.NewScanner(body)
 	return func() jsonObject {
 		for lines.Scan() {
@@ -127,15 +137,26 @@ func (d *gatewayDevnet) testREST(t *testing.T) {
 		require.Equal(t, memo, proven.Packet.Memo)
 		return proven.Outcome
 	}
-	signed, receiver := d.signTransfer(t, client.TransferRequest{PaymentRequest: client.PaymentRequest{Memo: memo, Fee: protocol.NewAmount(1001)}})
+	signed, receiver := d.signTransfer(
+		t,
+		client.TransferRequest{PaymentRequest: client.PaymentRequest{Memo: memo, Fee: protocol.NewAmount(1001)}},
+	)
 	id := signed.ID().String()
 	require.Equal(t, id, rest.submitTransaction(http.StatusAccepted, signed)["id"])
-	require.Equal(t, lightclient.OutcomeAcknowledged, verifyProofField(readFinalState(rest.openEvents(newTestContext(t), signed.ID()))))
+	require.Equal(
+		t,
+		lightclient.OutcomeAcknowledged,
+		verifyProofField(readFinalState(rest.openEvents(newTestContext(t), signed.ID()))),
+	)
 
 	transaction := rest.getObject(http.StatusOK, "/v1/transactions/%s", strings.ToUpper(id))
 	require.Subset(t, transaction["payment"], jsonObject{"receiver": receiver, "amount": "1000", "fee": "1001", "memo": memo})
 	credit := transaction["credited"].(jsonObject)
-	require.Equal(t, credit["height"], rest.getObject(http.StatusOK, "/v1/ledgers/osprey/blocks/%v", credit["height"])["height"])
+	require.Equal(
+		t,
+		credit["height"],
+		rest.getObject(http.StatusOK, "/v1/ledgers/osprey/blocks/%v", credit["height"])["height"],
+	)
 	balances := rest.getObject(http.StatusOK, "/v1/accounts/%s/balances?min_height=%v", receiver, credit["height"])
 	require.Equal(t, []any{jsonObject{"denom": "kestrel/uusd", "amount": "1000"}}, balances["balances"])
 

@@ -69,10 +69,13 @@ func (r *routes) buildHandler(ctx context.Context, group *errgroup.Group) http.H
 
 func (r *routes) buildLedgerHandler(ctx context.Context, group *errgroup.Group, ledger *mirror.Ledger) http.Handler {
 	all := ledger.Source.Endpoints()
-	relayHandler := &httputil.ReverseProxy{Transport: all[0].HTTPClient.Transport, Rewrite: func(request *httputil.ProxyRequest) {
-		target, _ := url.Parse(all[caller.FromContext(request.In.Context()).ConnectionID%uint64(len(all))].URL)
-		request.SetURL(target)
-	}}
+	relayHandler := &httputil.ReverseProxy{
+		Transport: all[0].HTTPClient.Transport,
+		Rewrite: func(request *httputil.ProxyRequest) {
+			target, _ := url.Parse(all[caller.FromContext(request.In.Context()).ConnectionID%uint64(len(all))].URL)
+			request.SetURL(target)
+		},
+	}
 	return r.server.NewLedgerRouter(apiserver.LedgerRoutes{
 		Ledger:     service.NewLedger(ledger),
 		Relay:      relayHandler,

@@ -36,7 +36,10 @@ func newSyntheticLedger(t testing.TB, signer *ledgertest.Ledger, shape synthetic
 	t.Helper()
 	signer.CommitEmptyBlocks(1)
 	return &syntheticLedger{
-		syntheticShape: shape, isSource: signer.ID == "kestrel", blocks: eventlog.NewBlockCache[*syntheticBlock](), signer: signer,
+		syntheticShape: shape,
+		isSource:       signer.ID == "kestrel",
+		blocks:         eventlog.NewBlockCache[*syntheticBlock](),
+		signer:         signer,
 	}
 }
 
@@ -50,10 +53,16 @@ func deriveAddress(accountIndex uint64) protocol.Address {
 }
 
 // buildBatch returns a batch in which every eighth packet pays account 0, as it would an exchange.
-func (l *syntheticLedger) buildBatch(batchIndex uint64) (*protocol.BatchSent, *protocol.TransactionsIncluded, protocol.Bitmap) {
+func (l *syntheticLedger) buildBatch(
+	batchIndex uint64,
+) (*protocol.BatchSent, *protocol.TransactionsIncluded, protocol.Bitmap) {
 	id := protocol.BatchID{StreamID: protocol.BuildStreamID(0, false), BatchIndex: batchIndex}
 	sent := &protocol.BatchSent{
-		Batch: protocol.BatchHeader{BatchID: id, SourceHeight: batchIndex/uint64(l.batchesPerBlock) + 1, PacketCount: l.packetsPerBatch},
+		Batch: protocol.BatchHeader{
+			BatchID:      id,
+			SourceHeight: batchIndex/uint64(l.batchesPerBlock) + 1,
+			PacketCount:  l.packetsPerBatch,
+		},
 	}
 	included := &protocol.TransactionsIncluded{Detailed: true}
 	all := protocol.NewBitmap(l.packetsPerBatch)
@@ -62,10 +71,20 @@ func (l *syntheticLedger) buildBatch(batchIndex uint64) (*protocol.BatchSent, *p
 		transferID := deriveTransferID(transferIndex)
 		receiverIndex := binary.BigEndian.Uint64(transferID[8:]) * min(transferIndex%8, 1)
 		sent.Packets = protocol.AppendPacket(sent.Packets, &protocol.Packet{
-			Sender: deriveAddress(binary.BigEndian.Uint64(transferID[:])), InSharedStream: true, Sequence: transferIndex, TimeoutHeight: 1 << 20,
+			Sender: deriveAddress(
+				binary.BigEndian.Uint64(transferID[:]),
+			),
+			InSharedStream: true,
+			Sequence:       transferIndex,
+			TimeoutHeight:  1 << 20,
 			Payment: protocol.Payment{
-				Receiver: deriveAddress(receiverIndex), Denom: "uusd", Amount: protocol.NewAmount(1_500_000), Fee: protocol.NewAmount(100),
-				Memo: fmt.Sprint(transferIndex),
+				Receiver: deriveAddress(
+					receiverIndex,
+				),
+				Denom:  "uusd",
+				Amount: protocol.NewAmount(1_500_000),
+				Fee:    protocol.NewAmount(100),
+				Memo:   fmt.Sprint(transferIndex),
 			},
 		})
 		included.Transactions = append(included.Transactions, protocol.IncludedTransaction{
@@ -88,7 +107,10 @@ func (l *syntheticLedger) buildEvents(height uint64) (events []protocol.Event) {
 		events = append(events, included, sent)
 		if height > 1 {
 			earlier, _, _ := l.buildBatch(batchIndex - batchCount)
-			events = append(events, &protocol.BatchSettled{Batch: earlier.Batch, Acknowledged: all, Refunded: protocol.NewBitmap(l.packetsPerBatch)})
+			events = append(
+				events,
+				&protocol.BatchSettled{Batch: earlier.Batch, Acknowledged: all, Refunded: protocol.NewBitmap(l.packetsPerBatch)},
+			)
 		}
 	}
 	return append(events, new(protocol.BlockSummary))

@@ -134,7 +134,10 @@ func (f *Follower) advanceTip(ctx context.Context, endpoint *client.Endpoint, an
 		return nil
 	}
 	for _, block := range blocks {
-		if last := len(setChanges) - 1; block.Header.ChangesValidators() && (last < 0 || setChanges[last].Height() < block.Height()) {
+		if last := len(
+			setChanges,
+		) - 1; block.Header.ChangesValidators() &&
+			(last < 0 || setChanges[last].Height() < block.Height()) {
 			setChanges = append(slices.Clip(setChanges), &upstream.Header{Header: block.Header, Encoded: block.EncodedHeader})
 		}
 		if err := f.publishBlock(block, setChanges); err != nil {

@@ -23,7 +23,11 @@ func newMetrics(f *Follower) metrics {
 		}
 		return 1
 	})
-	addGauge("proofrelay_gateway_indexed_blocks", "Blocks in the index.", func() float64 { return countHeights(f.Index.GetRanges()) })
+	addGauge(
+		"proofrelay_gateway_indexed_blocks",
+		"Blocks in the index.",
+		func() float64 { return countHeights(f.Index.GetRanges()) },
+	)
 	addGauge("proofrelay_gateway_backfill_blocks", "Past blocks that remain to be copied.", func() float64 {
 		return countHeights(f.ListPendingHeights())
 	})

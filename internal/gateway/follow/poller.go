@@ -76,7 +76,13 @@ func (f *Follower) pollEndpoint(ctx context.Context, endpoint *client.Endpoint) 
 	return height, nil
 }
 
-func (f *Follower) startDownload(ctx context.Context, group *errgroup.Group, slot chan struct{}, endpoint *client.Endpoint, height uint64) {
+func (f *Follower) startDownload(
+	ctx context.Context,
+	group *errgroup.Group,
+	slot chan struct{},
+	endpoint *client.Endpoint,
+	height uint64,
+) {
 	select {
 	case slot <- struct{}{}:
 	default:
@@ -87,7 +93,8 @@ func (f *Follower) startDownload(ctx context.Context, group *errgroup.Group, slo
 	group.Go(func() error {
 		defer func() { <-slot }()
 		defer f.downloadCount.Add(-1)
-		if earlierCount > 0 && waitForReplacement(ctx, tip, time.Duration(earlierCount)*downloadHedgeDelay) || f.isIndexing.Load() {
+		if earlierCount > 0 && waitForReplacement(ctx, tip, time.Duration(earlierCount)*downloadHedgeDelay) ||
+			f.isIndexing.Load() {
 			return nil
 		}
 		downloadCtx, cancel := context.WithTimeout(ctx, downloadTimeout)

@@ -44,7 +44,12 @@ func newReportTable(endpointCount int) *reportTable {
 	return table
 }
 
-func (t *reportTable) addReport(endpoint *client.Endpoint, answer *proofrelayv1.WaitForBlockResponse, tipHeight uint64, now time.Time) {
+func (t *reportTable) addReport(
+	endpoint *client.Endpoint,
+	answer *proofrelayv1.WaitForBlockResponse,
+	tipHeight uint64,
+	now time.Time,
+) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	added := t.reports[endpoint]

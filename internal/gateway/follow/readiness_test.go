@@ -15,7 +15,10 @@ func TestOneEndpointNeitherConfirmsATipNorSetsTheRecoveryHeight(t *testing.T) {
 	var all [3]client.Endpoint
 	now := time.Now()
 	addReport := func(endpointIndex int, height, recoveryHeight, tipHeight uint64) *endpointReport {
-		answer := &proofrelayv1.WaitForBlockResponse{Height: height, LightClient: &proofrelayv1.LightClientState{RecoveryHeight: recoveryHeight}}
+		answer := &proofrelayv1.WaitForBlockResponse{
+			Height:      height,
+			LightClient: &proofrelayv1.LightClientState{RecoveryHeight: recoveryHeight},
+		}
 		table.addReport(&all[endpointIndex], answer, tipHeight, now)
 		return table.combined.Load()
 	}

@@ -71,7 +71,13 @@ func (x *Index) readBlockKey(height uint64, key []byte) ([]byte, error) {
 }
 
 func (x *Index) describeMissingHeight(height uint64) error {
-	return fmt.Errorf("height %d of ledger %s is %w: the indexed heights are %s", height, x.ledgerID, eventlog.ErrPruned, x.GetRanges())
+	return fmt.Errorf(
+		"height %d of ledger %s is %w: the indexed heights are %s",
+		height,
+		x.ledgerID,
+		eventlog.ErrPruned,
+		x.GetRanges(),
+	)
 }
 
 func (x *Index) loadDirectory(height uint64) (*directory, error) {
@@ -214,7 +220,10 @@ func (x *Index) findOutcomes(kind protocol.EventKind, id protocol.BatchID) ([]ev
 }
 
 // FindBatchEvents returns the events of kind about the batch id, and the heights that it searched.
-func (x *Index) FindBatchEvents(kind protocol.EventKind, id protocol.BatchID) ([]eventlog.EventPosition, eventlog.Ranges, error) {
+func (x *Index) FindBatchEvents(
+	kind protocol.EventKind,
+	id protocol.BatchID,
+) ([]eventlog.EventPosition, eventlog.Ranges, error) {
 	searched := x.GetRanges()
 	positions, err := x.findOutcomes(kind, id)
 	searched = x.excludePruned(searched)

@@ -126,7 +126,9 @@ func verifyProof(t testing.TB, source *ledgertest.Ledger, encoded []byte) *light
 	}
 	proof, err := lightclient.DecodeTransferProof(encoded)
 	require.NoError(t, err)
-	proven, err := proof.Verify(lightclient.HeaderVerifiers{Source: newVerifier(source), Destination: newVerifier(source.Counterparty)})
+	proven, err := proof.Verify(
+		lightclient.HeaderVerifiers{Source: newVerifier(source), Destination: newVerifier(source.Counterparty)},
+	)
 	require.NoError(t, err)
 	return proven
 }

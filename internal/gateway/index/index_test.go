@@ -85,7 +85,12 @@ func TestVersion1HistoryHasOutcomesAndRowsButNoProofs(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, page.OmitsVersion1Fees)
 	require.Equal(t, oldID, page.Rows[0].TransactionID)
-	requireReconciled(t, x, pair.Kestrel, eventlog.HeightRange{First: pair.Kestrel.State().ActivationHeight(), Last: pair.Kestrel.Height()})
+	requireReconciled(
+		t,
+		x,
+		pair.Kestrel,
+		eventlog.HeightRange{First: pair.Kestrel.State().ActivationHeight(), Last: pair.Kestrel.Height()},
+	)
 }
 
 func TestPowerLossLeavesOnlyCompleteHeightsCovered(t *testing.T) {

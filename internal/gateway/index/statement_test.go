@@ -24,7 +24,12 @@ func getBalances(ledger *ledgertest.Ledger, address protocol.Address, height uin
 }
 
 // requireReconciled compares the rows of every account with the ledger's own balances, and returns their kinds.
-func requireReconciled(t require.TestingT, x *Index, ledger *ledgertest.Ledger, heights eventlog.HeightRange) map[statement.Kind]bool {
+func requireReconciled(
+	t require.TestingT,
+	x *Index,
+	ledger *ledgertest.Ledger,
+	heights eventlog.HeightRange,
+) map[statement.Kind]bool {
 	addresses := []protocol.Address{getAddress(0), getAddress(1), ledgertest.RelayerAddress, ledgertest.ProposerAddress, {}}
 	for _, validator := range ledger.State().Validators() {
 		addresses = append(addresses, validator.PublicKey.Address())

@@ -72,7 +72,10 @@ func (x *Index) AddBlocks(blocks []*Block, onOutcomesStored func()) error {
 				settlements = append(settlements, settlement{EventPosition: position, sourceHeight: settled.Batch.SourceHeight})
 				continue
 			}
-			writers = append(writers, func(batch disk.Batch) error { return payments.writeEntries(batch, position, event, inbound) })
+			writers = append(
+				writers,
+				func(batch disk.Batch) error { return payments.writeEntries(batch, position, event, inbound) },
+			)
 		}
 	}
 	err = x.writeInParallel(len(writers), func(index int, batch disk.Batch) error { return writers[index](batch) })
@@ -103,7 +106,10 @@ func writeEvents(batch disk.Batch, block *Block) {
 	height := block.Height()
 	infos := eventlog.DescribeEvents(block.encodedEvents)
 	for eventIndex, info := range infos {
-		batch.Set(encodeBodyKey(eventlog.EventPosition{Height: height, EventIndex: eventIndex}), block.encodedEvents[eventIndex].Body)
+		batch.Set(
+			encodeBodyKey(eventlog.EventPosition{Height: height, EventIndex: eventIndex}),
+			block.encodedEvents[eventIndex].Body,
+		)
 		if info.Kind == protocol.EventBatchReceived || info.Kind == protocol.EventBatchSettled {
 			id := info.BatchID
 			batch.Set(tableOutcome.EncodeKey(uint64(info.Kind), id.StreamID, id.BatchIndex, height, uint64(eventIndex)), nil)
@@ -180,7 +186,11 @@ func (p *blockPayments) writeEntries(
 	return nil
 }
 
-func (p *blockPayments) writeLocations(batch disk.Batch, position eventlog.EventPosition, event *protocol.TransactionsIncluded) {
+func (p *blockPayments) writeLocations(
+	batch disk.Batch,
+	position eventlog.EventPosition,
+	event *protocol.TransactionsIncluded,
+) {
 	var key, value []byte
 	for index := range event.Transactions {
 		transaction := &event.Transactions[index]
@@ -190,7 +200,10 @@ func (p *blockPayments) writeLocations(batch disk.Batch, position eventlog.Event
 			payment:   p.sends[transaction.ID],
 		}
 		if transaction.Kind == protocol.OperationTransfer {
-			location.payment = entryPosition{eventIndex: p.batches[transaction.BatchID].eventIndex, entryIndex: transaction.PacketIndex}
+			location.payment = entryPosition{
+				eventIndex: p.batches[transaction.BatchID].eventIndex,
+				entryIndex: transaction.PacketIndex,
+			}
 		}
 		key = appendTransactionKey(key[:0], &transaction.ID)
 		value = location.appendEncoding(value[:0])

@@ -49,7 +49,10 @@ func checkHeight(latestHeight, height uint64) error {
 // make a client give up.
 func (l *Ledger) CheckBackfill(heights eventlog.HeightRange) error {
 	if pending := l.Follower.ListPendingHeights().Intersect(heights); len(pending) > 0 {
-		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the gateway is still copying heights %s of ledger %s", pending, l.ID()))
+		return connect.NewError(
+			connect.CodeUnavailable,
+			fmt.Errorf("the gateway is still copying heights %s of ledger %s", pending, l.ID()),
+		)
 	}
 	return nil
 }
@@ -92,7 +95,10 @@ func (l *Ledger) GetParameters(ctx context.Context, minHeight uint64) (*Paramete
 	parameters := &Parameters{StateProof: proven, Decoded: new(protocol.LedgerParameters)}
 	if proven.Value == nil {
 		for _, denom := range l.Source.Config().Denoms {
-			parameters.Decoded.Denoms = append(parameters.Decoded.Denoms, protocol.DenomParameters{Name: denom.Name, MinimumFee: denom.MinimumFee})
+			parameters.Decoded.Denoms = append(
+				parameters.Decoded.Denoms,
+				protocol.DenomParameters{Name: denom.Name, MinimumFee: denom.MinimumFee},
+			)
 		}
 	} else if parameters.Decoded, err = protocol.DecodeLedgerParameters(proven.Value); err != nil {
 		return nil, err

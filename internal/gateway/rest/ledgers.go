@@ -37,7 +37,10 @@ func (a *API) listLedgers(request *http.Request) (ledgersBody, error) {
 			IndexedRanges: []heightRange{},
 		}
 		for _, heights := range ledger.Index.GetRanges() {
-			described.IndexedRanges = append(described.IndexedRanges, heightRange{FirstHeight: heights.First, LastHeight: heights.Last})
+			described.IndexedRanges = append(
+				described.IndexedRanges,
+				heightRange{FirstHeight: heights.First, LastHeight: heights.Last},
+			)
 		}
 		// One ledger's outage must not hide the other, so its denoms are only omitted.
 		if described.Current {

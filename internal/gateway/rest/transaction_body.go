@@ -73,7 +73,9 @@ func describeUpdate(id protocol.Hash, update service.Update) (*transactionBody, 
 		signature := statement.GetSignature()
 		body.Statements = append(body.Statements, nonInclusionBody{
 			heightRange:     heightRange{FirstHeight: statement.GetFirstHeight(), LastHeight: statement.GetLastHeight()},
-			ProtocolVersion: signature.GetProtocolVersion(), PublicKey: signature.GetPublicKey(), Signature: signature.GetSignature(),
+			ProtocolVersion: signature.GetProtocolVersion(),
+			PublicKey:       signature.GetPublicKey(),
+			Signature:       signature.GetSignature(),
 		})
 	}
 	if update.Transaction == nil {

@@ -26,7 +26,12 @@ func (a *API) submitTransaction(request *http.Request) (*transactionBody, error)
 		Transaction []byte `json:"transaction"`
 	}
 	if err := json.Unmarshal(encodedBody, &body); err != nil || len(body.Transaction) == 0 {
-		return nil, protocol.Rejectf(protocol.CodeMalformed, "transaction", "", `expected a body of the form {"transaction": "BASE64"}`)
+		return nil, protocol.Rejectf(
+			protocol.CodeMalformed,
+			"transaction",
+			"",
+			`expected a body of the form {"transaction": "BASE64"}`,
+		)
 	}
 	decoded, err := protocol.DecodeTransaction(body.Transaction)
 	if err != nil {
@@ -113,7 +118,10 @@ func (a *API) sendEvents(events *eventWriter, request *http.Request) error {
 	}
 	return a.Service.StreamUpdates(request.Context(), message, func(update service.Update) error {
 		if update.GetState() == proofrelayv1.TransactionState_TRANSACTION_STATE_UNSPECIFIED {
-			heights := map[string]uint64{"source_height": update.GetSourceHeight(), "destination_height": update.GetDestinationHeight()}
+			heights := map[string]uint64{
+				"source_height":      update.GetSourceHeight(),
+				"destination_height": update.GetDestinationHeight(),
+			}
 			return events.writeEvent("heartbeat", heights)
 		}
 		body, err := describeUpdate(id, update)

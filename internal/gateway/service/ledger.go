@@ -141,7 +141,11 @@ type referenceMessage interface {
 
 func parseReference(message referenceMessage) (upstream.Reference, error) {
 	id, err := protocol.ParseHash("id", message.GetId())
-	return upstream.Reference{ID: id, FirstValidHeight: message.GetFirstValidHeight(), ValidUntilHeight: message.GetValidUntilHeight()}, err
+	return upstream.Reference{
+		ID:               id,
+		FirstValidHeight: message.GetFirstValidHeight(),
+		ValidUntilHeight: message.GetValidUntilHeight(),
+	}, err
 }
 
 // GetBlock implements LedgerService.

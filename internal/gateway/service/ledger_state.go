@@ -41,7 +41,10 @@ func (s *Ledger) describeCurrentLedger(ctx context.Context) (*proofrelayv1.GetSt
 		return nil, err
 	}
 	status := proto.CloneOf(shared)
-	ranges, last := historyapi.ConvertRanges(s.ledger.Index.GetRanges().Intersect(eventlog.HeightRange{Last: tip.Height}), tip.Height)
+	ranges, last := historyapi.ConvertRanges(
+		s.ledger.Index.GetRanges().Intersect(eventlog.HeightRange{Last: tip.Height}),
+		tip.Height,
+	)
 	status.PublicKey = ""
 	status.Height = tip.Height
 	status.EarliestHeight = last.First
@@ -71,7 +74,9 @@ func (s *Ledger) WaitForBlock(
 		return nil, err
 	}
 	if tip := s.ledger.Follower.GetTip(); tip.Summary != nil {
-		return connect.NewResponse(&proofrelayv1.WaitForBlockResponse{Height: tip.Height, LightClient: s.describeLightClient(tip)}), nil
+		return connect.NewResponse(
+			&proofrelayv1.WaitForBlockResponse{Height: tip.Height, LightClient: s.describeLightClient(tip)},
+		), nil
 	}
 	// Before the first block there is no summary.
 	status, err := s.ledger.Source.ForwardStatus(ctx, 0)
@@ -90,7 +95,11 @@ func (s *Ledger) GetBalances(
 	if err != nil {
 		return nil, err
 	}
-	response := &proofrelayv1.GetBalancesResponse{Height: balances.Header.Height(), Header: balances.Header.Encoded, Proof: balances.Proof}
+	response := &proofrelayv1.GetBalancesResponse{
+		Height: balances.Header.Height(),
+		Header: balances.Header.Encoded,
+		Proof:  balances.Proof,
+	}
 	for _, coin := range balances.Coins {
 		response.Balances = append(response.Balances, &proofrelayv1.Coin{Denom: coin.Denom, Amount: coin.Amount.String()})
 	}
@@ -120,7 +129,11 @@ func (s *Ledger) GetBalanceProofs(
 	if err != nil {
 		return nil, err
 	}
-	response := &proofrelayv1.GetBalanceProofsResponse{Height: page.Header.Height(), Header: page.Header.Encoded, Proofs: page.Proofs}
+	response := &proofrelayv1.GetBalanceProofsResponse{
+		Height: page.Header.Height(),
+		Header: page.Header.Encoded,
+		Proofs: page.Proofs,
+	}
 	return connect.NewResponse(response), nil
 }
 
@@ -130,7 +143,14 @@ func (s *Ledger) GetStateProof(
 ) (*connect.Response[proofrelayv1.GetStateProofResponse], error) {
 	key := request.Msg.GetKey()
 	if len(key) == 0 || len(key) > apilimits.MaxStateKeyBytes {
-		return nil, protocol.Rejectf(protocol.CodeInvalidField, "key", "", "has %d bytes, expected 1 to %d", len(key), apilimits.MaxStateKeyBytes)
+		return nil, protocol.Rejectf(
+			protocol.CodeInvalidField,
+			"key",
+			"",
+			"has %d bytes, expected 1 to %d",
+			len(key),
+			apilimits.MaxStateKeyBytes,
+		)
 	}
 	tipHeight, err := s.ledger.WaitForHeight(ctx, 0)
 	if err != nil {

@@ -37,7 +37,11 @@ type updateStream struct {
 }
 
 // StreamUpdates is WatchTransaction for any transport.
-func (g *Gateway) StreamUpdates(ctx context.Context, query *proofrelayv1.WatchTransactionRequest, send func(Update) error) error {
+func (g *Gateway) StreamUpdates(
+	ctx context.Context,
+	query *proofrelayv1.WatchTransactionRequest,
+	send func(Update) error,
+) error {
 	ledger, err := g.ledgers.GetLedger(query.GetLedgerId())
 	if err != nil {
 		return err
@@ -67,7 +71,10 @@ func (g *Gateway) StreamUpdates(ctx context.Context, query *proofrelayv1.WatchTr
 	return s.streamUntil(ctx, false, s.isComplete)
 }
 
-func identifyTransaction(query *proofrelayv1.WatchTransactionRequest, schedule protocol.Schedule) (upstream.Reference, error) {
+func identifyTransaction(
+	query *proofrelayv1.WatchTransactionRequest,
+	schedule protocol.Schedule,
+) (upstream.Reference, error) {
 	signed := protocol.SignedTransaction(query.GetTransaction())
 	if len(signed) == 0 {
 		return parseReference(query)

@@ -136,7 +136,12 @@ func (s *Submitter) removeForgeries(flushed *batch) {
 			if isValid[index] {
 				err = s.verifyApprovals(candidate.governance)
 			} else {
-				err = protocol.Rejectf(protocol.CodeInvalidSignature, "signature", "", "does not match the signer and the transaction")
+				err = protocol.Rejectf(
+					protocol.CodeInvalidSignature,
+					"signature",
+					"",
+					"does not match the signer and the transaction",
+				)
 			}
 			if request.Results[candidate.resultIndex].Rejection = err; err == nil {
 				verified = append(verified, candidate)

@@ -29,14 +29,31 @@ func (s *Submitter) checkTransaction(encoded protocol.SignedTransaction) (*trans
 	if err != nil {
 		return new(transaction), err
 	}
-	checked := &transaction{id: encoded.ID(), encoded: encoded, sender: decoded.Sender(), validUntilHeight: decoded.ValidUntilHeight}
+	checked := &transaction{
+		id:               encoded.ID(),
+		encoded:          encoded,
+		sender:           decoded.Sender(),
+		validUntilHeight: decoded.ValidUntilHeight,
+	}
 	checked.governance, _ = decoded.Operation.(*protocol.Governance)
 	identity := s.options.Identity
 	if decoded.LedgerID != identity.LedgerID {
-		return checked, protocol.Rejectf(protocol.CodeWrongLedger, "ledger_id", decoded.LedgerID, "this is ledger %q", identity.LedgerID)
+		return checked, protocol.Rejectf(
+			protocol.CodeWrongLedger,
+			"ledger_id",
+			decoded.LedgerID,
+			"this is ledger %q",
+			identity.LedgerID,
+		)
 	}
 	if decoded.Version() > protocol.Version1 && decoded.NetworkID != identity.NetworkID {
-		return checked, protocol.Rejectf(protocol.CodeWrongNetwork, "network_id", decoded.NetworkID, "this is network %s", identity.NetworkID)
+		return checked, protocol.Rejectf(
+			protocol.CodeWrongNetwork,
+			"network_id",
+			decoded.NetworkID,
+			"this is network %s",
+			identity.NetworkID,
+		)
 	}
 	if height, _ := s.options.Chain.WatchHeight(); decoded.ValidUntilHeight <= height {
 		if checked.isExecuted = s.options.Chain.HasTransaction(checked.id); !checked.isExecuted {

@@ -66,7 +66,10 @@ func runWithNetwork(t *testing.T, behaviors []behavior, test func(t *testing.T, 
 			all[index] = &client.Endpoint{Service: &fakeValidator{network: n}}
 		}
 		schedule := protocol.Schedule{GenesisTime: time.Now(), BlockInterval: 12 * time.Second}
-		n.Submitter = New(t.Context(), Options{Identity: testIdentity, Schedule: schedule, Endpoints: all, Chain: n, Verifier: batchverify.New()})
+		n.Submitter = New(
+			t.Context(),
+			Options{Identity: testIdentity, Schedule: schedule, Endpoints: all, Chain: n, Verifier: batchverify.New()},
+		)
 		for index, endpoint := range n.pool.ListInOrder(nil)[:len(behaviors)] {
 			endpoint.Service.(*fakeValidator).behavior = behaviors[index]
 		}

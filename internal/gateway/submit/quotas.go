@@ -153,7 +153,11 @@ func (q *quotas) addPending(pending *transaction, weight int) {
 // chargeRefusal charges a validly signed transaction that validators refused.
 func (q *quotas) chargeRefusal(refused *transaction, result Result, now time.Time) {
 	if result.RetryDelay == 0 {
-		q.clientPenalties.addPenalty(refused.clientAddress, sharedFailurePenalty*time.Duration(computeWeight(refused.encoded)), now)
+		q.clientPenalties.addPenalty(
+			refused.clientAddress,
+			sharedFailurePenalty*time.Duration(computeWeight(refused.encoded)),
+			now,
+		)
 	}
 	// Overload is not the sender's fault, so it never costs more than the delay that the validators asked for.
 	if result.RetryDelay == 0 || q.senderPenalties.getRetryDelay(refused.sender, now) < result.RetryDelay {

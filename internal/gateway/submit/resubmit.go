@@ -72,7 +72,10 @@ func (s *Submitter) listPending(accepted *batch) []*transaction {
 	for _, request := range accepted.requests {
 		s.removeOvertaken(request)
 	}
-	return slices.DeleteFunc(accepted.listTransactions(), func(candidate *transaction) bool { return s.pending[candidate.id] != candidate })
+	return slices.DeleteFunc(
+		accepted.listTransactions(),
+		func(candidate *transaction) bool { return s.pending[candidate.id] != candidate },
+	)
 }
 
 // removeOvertaken removes each transaction after which its sender's request has an executed one. Sending

@@ -105,7 +105,8 @@ func (t *tally) addAnswer(added answer) (hasAccepted bool) {
 		default:
 			t.rejectionCounts[sent]++
 		}
-		if result.Rejection == nil || t.overloadCounts[sent] == t.requiredOverloads || t.rejectionCounts[sent] == t.requiredRejections {
+		if result.Rejection == nil || t.overloadCounts[sent] == t.requiredOverloads ||
+			t.rejectionCounts[sent] == t.requiredRejections {
 			t.decisions[sent] = result
 		}
 	}
@@ -141,7 +142,12 @@ func convertResult(id protocol.Hash, message *proofrelayv1.SubmitResult) Result 
 	result := Result{ID: id}
 	if rejection := message.GetRejection(); rejection != nil {
 		code := protocol.Code(rejection.GetCode())
-		result.Rejection = &protocol.Rejection{Code: code, Field: rejection.GetField(), Value: rejection.GetValue(), Reason: rejection.GetReason()}
+		result.Rejection = &protocol.Rejection{
+			Code:   code,
+			Field:  rejection.GetField(),
+			Value:  rejection.GetValue(),
+			Reason: rejection.GetReason(),
+		}
 		if code == protocol.CodeOverloaded {
 			result.RetryDelay = clampRetryDelay(time.Duration(message.GetRetryAfterMs()) * time.Millisecond)
 		}

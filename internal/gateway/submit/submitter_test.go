@@ -93,7 +93,8 @@ func TestInvalidTransactionsNeverReachAValidator(t *testing.T) {
 	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
 		valid := signSend(0)
 		forgedApproval := &protocol.Governance{
-			Action: protocol.ActionFreezeClient, Approvals: []protocol.Approval{{PublicKey: ledgertest.DeriveAccountKey(0).PublicKey()}},
+			Action:    protocol.ActionFreezeClient,
+			Approvals: []protocol.Approval{{PublicKey: ledgertest.DeriveAccountKey(0).PublicKey()}},
 		}
 		for code, encoded := range map[protocol.Code][]byte{
 			protocol.CodeMalformed:        valid[:40],

@@ -63,7 +63,11 @@ func (s *Source) ProveBalances(ctx context.Context, address protocol.Address, mi
 	if batch.err != nil {
 		return BalanceProof{}, batch.err
 	}
-	return BalanceProof{Header: batch.page.Header, Proof: batch.page.Proofs[position], Balances: batch.page.balances[position]}, nil
+	return BalanceProof{
+		Header:   batch.page.Header,
+		Proof:    batch.page.Proofs[position],
+		Balances: batch.page.balances[position],
+	}, nil
 }
 
 func (s *Source) enqueueAddress(address protocol.Address, minHeight uint64) (batch *balanceBatch, position int) {
@@ -95,7 +99,11 @@ func (s *Source) sendBalanceBatch(batch *balanceBatch) {
 
 // ProveBalancePage answers query, whose addresses must have the right size. Without a height in query, the
 // page is of tipHeight or later.
-func (s *Source) ProveBalancePage(ctx context.Context, query *proofrelayv1.GetBalanceProofsRequest, tipHeight uint64) (*BalancePage, error) {
+func (s *Source) ProveBalancePage(
+	ctx context.Context,
+	query *proofrelayv1.GetBalanceProofsRequest,
+	tipHeight uint64,
+) (*BalancePage, error) {
 	minHeight := cmp.Or(query.GetHeight(), tipHeight)
 	question := buildQuestionKey("GetBalanceProofs", query, minHeight)
 	return shareAnswer(ctx, s, question, func(ctx context.Context) (*BalancePage, int, error) {
@@ -133,7 +141,11 @@ func (s *Source) newBalancesRequest(
 			return nil, fmt.Errorf("%d proofs at height %d do not answer the request", len(page.Proofs), header.Height())
 		}
 		for index, address := range addresses {
-			page.balances[index], err = lightclient.VerifyBalances(header.Trailer.BalancesRoot, protocol.Address(address), page.Proofs[index])
+			page.balances[index], err = lightclient.VerifyBalances(
+				header.Trailer.BalancesRoot,
+				protocol.Address(address),
+				page.Proofs[index],
+			)
 			if err != nil {
 				return nil, err
 			}

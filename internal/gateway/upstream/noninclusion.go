@@ -79,10 +79,15 @@ func (s *Source) requestStatements(
 		return answer.GetStatus().GetStatements(), err
 	}
 	answer, err := unwrapResponse(endpoint.Service.GetTransaction(ctx, connect.NewRequest(query)))
-	return Statements{{FirstHeight: answer.GetFirstHeight(), LastHeight: answer.GetLastHeight(), Signature: answer.GetNonInclusion()}}, err
+	return Statements{
+		{FirstHeight: answer.GetFirstHeight(), LastHeight: answer.GetLastHeight(), Signature: answer.GetNonInclusion()},
+	}, err
 }
 
-func (s *Source) verifyStatement(reference Reference, message *proofrelayv1.NonInclusionStatement) (protocol.PublicKey, bool) {
+func (s *Source) verifyStatement(
+	reference Reference,
+	message *proofrelayv1.NonInclusionStatement,
+) (protocol.PublicKey, bool) {
 	statement := protocol.NonInclusion{
 		LedgerID: s.ID(), TransactionID: reference.ID,
 		FirstHeight: message.GetFirstHeight(), LastHeight: message.GetLastHeight(),

@@ -25,7 +25,11 @@ const (
 
 func (s *Source) newGatewayClient(endpoint *client.Endpoint) proofrelayv1connect.GatewayServiceClient {
 	baseURL := strings.TrimSuffix(endpoint.URL, s.ID())
-	return proofrelayv1connect.NewGatewayServiceClient(endpoint.HTTPClient, baseURL, apicodec.WithClientCodec(maxGatewayResponseBytes))
+	return proofrelayv1connect.NewGatewayServiceClient(
+		endpoint.HTTPClient,
+		baseURL,
+		apicodec.WithClientCodec(maxGatewayResponseBytes),
+	)
 }
 
 // ListRangeEnds returns, in ascending order, the last height of each range that any endpoint claims to have.
@@ -47,7 +51,9 @@ func (s *Source) requestRanges(ctx context.Context, endpoint *client.Endpoint) (
 		status, err := unwrapResponse(endpoint.Service.GetStatus(ctx, connect.NewRequest(new(proofrelayv1.GetStatusRequest))))
 		return status.GetRetainedRanges(), err
 	}
-	coverage, err := unwrapResponse(s.newGatewayClient(endpoint).GetCoverage(ctx, connect.NewRequest(new(proofrelayv1.GetCoverageRequest))))
+	coverage, err := unwrapResponse(
+		s.newGatewayClient(endpoint).GetCoverage(ctx, connect.NewRequest(new(proofrelayv1.GetCoverageRequest))),
+	)
 	for _, ledger := range coverage.GetLedgers() {
 		if ledger.GetLedgerId() == s.ID() {
 			return ledger.GetRanges(), nil

@@ -24,24 +24,28 @@ func (s *Source) DownloadSetChanges(ctx context.Context, tip *lightclient.Header
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var listsByDigest sync.Map
-	digest, ok := endpoints.FindAgreement(ctx, s.Endpoints(), func(ctx context.Context, endpoint *client.Endpoint) (protocol.Hash, error) {
-		var digest, chainHash protocol.Hash
-		changes, err := s.listSetChanges(ctx, endpoint, tip.Height())
-		if err != nil {
-			return digest, err
-		}
-		for _, change := range changes {
-			digest = protocol.HashChildren(digest, change.Hash())
-			if change.Trailer.Version() > protocol.Version1 {
-				chainHash = protocol.ExtendSetChain(chainHash, change.Height(), change.NextValidators)
+	digest, ok := endpoints.FindAgreement(
+		ctx,
+		s.Endpoints(),
+		func(ctx context.Context, endpoint *client.Endpoint) (protocol.Hash, error) {
+			var digest, chainHash protocol.Hash
+			changes, err := s.listSetChanges(ctx, endpoint, tip.Height())
+			if err != nil {
+				return digest, err
 			}
-		}
-		if chainHash != tip.Trailer.SetChainHash {
-			return digest, errors.New("the set changes do not match set_chain_hash")
-		}
-		listsByDigest.Store(digest, changes)
-		return digest, nil
-	})
+			for _, change := range changes {
+				digest = protocol.HashChildren(digest, change.Hash())
+				if change.Trailer.Version() > protocol.Version1 {
+					chainHash = protocol.ExtendSetChain(chainHash, change.Height(), change.NextValidators)
+				}
+			}
+			if chainHash != tip.Trailer.SetChainHash {
+				return digest, errors.New("the set changes do not match set_chain_hash")
+			}
+			listsByDigest.Store(digest, changes)
+			return digest, nil
+		},
+	)
 	if !ok {
 		return nil, fmt.Errorf("too few endpoints agree on the validator set changes up to height %d", tip.Height())
 	}
@@ -49,7 +53,11 @@ func (s *Source) DownloadSetChanges(ctx context.Context, tip *lightclient.Header
 	return changes.([]*Header), nil
 }
 
-func (s *Source) listSetChanges(ctx context.Context, endpoint *client.Endpoint, lastHeight uint64) (changes []*Header, err error) {
+func (s *Source) listSetChanges(
+	ctx context.Context,
+	endpoint *client.Endpoint,
+	lastHeight uint64,
+) (changes []*Header, err error) {
 	if err := waitForEndpoint(ctx, endpoint, lastHeight); err != nil {
 		return nil, err
 	}
@@ -65,7 +73,12 @@ func (s *Source) listSetChanges(ctx context.Context, endpoint *client.Endpoint, 
 				return changes, err
 			}
 			if change.Height() <= afterHeight || len(changes) == maxSetChanges {
-				return nil, fmt.Errorf("set change %d has height %d, expected one above %d", len(changes), change.Height(), afterHeight)
+				return nil, fmt.Errorf(
+					"set change %d has height %d, expected one above %d",
+					len(changes),
+					change.Height(),
+					afterHeight,
+				)
 			}
 			afterHeight = change.Height()
 			changes = append(changes, &Header{Header: change, Encoded: encoded})
@@ -74,7 +87,11 @@ func (s *Source) listSetChanges(ctx context.Context, endpoint *client.Endpoint, 
 }
 
 // verifySetChange only decodes a change from before the set in the network file, whose signers are unknown.
-func (s *Source) verifySetChange(ctx context.Context, endpoint *client.Endpoint, encoded []byte) (*lightclient.Header, error) {
+func (s *Source) verifySetChange(
+	ctx context.Context,
+	endpoint *client.Endpoint,
+	encoded []byte,
+) (*lightclient.Header, error) {
 	change, err := s.VerifyHeader(ctx, endpoint, encoded)
 	if errors.Is(err, lightclient.ErrUntrustedValidators) {
 		return lightclient.DecodeHeader(encoded)

@@ -52,7 +52,10 @@ type sharedRequests struct {
 }
 
 func newSharedRequests() *sharedRequests {
-	r := &sharedRequests{answers: map[questionKey]*sharedAnswer{}, totalQuota: rate.NewLimiter(totalQueryRate, 2*totalQueryRate)}
+	r := &sharedRequests{
+		answers:    map[questionKey]*sharedAnswer{},
+		totalQuota: rate.NewLimiter(totalQueryRate, 2*totalQueryRate),
+	}
 	r.clientQuotas, _ = simplelru.NewLRU[netip.Addr, *rate.Limiter](maxQuotaClients, nil) // The size is positive.
 	return r
 }
@@ -99,7 +102,12 @@ func (r *sharedRequests) joinQuestion(key questionKey, clientAddress netip.Addr)
 	// The emptier the total quota, the less of its own a client may have used, so the heaviest is refused first.
 	usedFraction := 1 - quota.Tokens()/float64(quota.Burst())
 	if usedFraction > r.totalQuota.Tokens()/float64(r.totalQuota.Burst()) || !quota.Allow() || !r.totalQuota.Allow() {
-		cause := fmt.Errorf("uncached %s queries exceed %d/s per address or %d/s in total", key.method, clientQueryRate, totalQueryRate)
+		cause := fmt.Errorf(
+			"uncached %s queries exceed %d/s per address or %d/s in total",
+			key.method,
+			clientQueryRate,
+			totalQueryRate,
+		)
 		return nil, nil, admission.NewRetryError(cause, quotaRetryDelay)
 	}
 	answer := &sharedAnswer{done: make(chan struct{})}

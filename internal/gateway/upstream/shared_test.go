@@ -49,7 +49,10 @@ func TestFloodsOfDistinctQuestionsLeaveQuotaForALightClient(t *testing.T) {
 		shared := newSharedRequests()
 		admittedCount := 0
 		for index := range 20 * totalQueryRate {
-			_, _, err := shared.joinQuestion(questionKey{arguments: strconv.Itoa(index)}, netip.AddrFrom4([4]byte{3: byte(index % 50)}))
+			_, _, err := shared.joinQuestion(
+				questionKey{arguments: strconv.Itoa(index)},
+				netip.AddrFrom4([4]byte{3: byte(index % 50)}),
+			)
 			if err == nil {
 				admittedCount++
 			}

@@ -63,7 +63,12 @@ type Header struct {
 }
 
 // resolveHeader returns the verified header at height. It reads encoded only if that is not yet known.
-func (s *Source) resolveHeader(ctx context.Context, endpoint *client.Endpoint, height uint64, encoded []byte) (*Header, error) {
+func (s *Source) resolveHeader(
+	ctx context.Context,
+	endpoint *client.Endpoint,
+	height uint64,
+	encoded []byte,
+) (*Header, error) {
 	if header, isCached := s.headers.Get(height); isCached {
 		return header, nil
 	}
@@ -119,7 +124,12 @@ func (s *Source) DownloadBlocks(
 }
 
 // callUpstream returns the first answer that send accepts. Its error has a status code for the client.
-func callUpstream[T any](ctx context.Context, s *Source, method string, send endpoints.SendFunc[*client.Endpoint, T]) (T, error) {
+func callUpstream[T any](
+	ctx context.Context,
+	s *Source,
+	method string,
+	send endpoints.SendFunc[*client.Endpoint, T],
+) (T, error) {
 	s.requestCounts.WithLabelValues(method).Inc()
 	timing := endpoints.Timing{HedgeDelay: hedgeDelay, Latency: &s.latency}
 	value, _, err := endpoints.Call(ctx, s.pool, endpoints.Request[*client.Endpoint, T]{Timing: timing, Send: send})
