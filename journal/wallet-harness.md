@@ -1,0 +1,72 @@
+# Measuring independent wallets
+
+## Problem
+
+The headline of release 0.1.0, p99 14.2 s, came from one client that batched its submissions and followed whole blocks.
+Customers send one transfer each and wait for their own credit. The harness had to measure that without helping the
+wallets, and still check every outcome against the blocks.
+
+## What the design of 0.1.0 gives
+
+Wallet mode was built first, and run before the new SDK, the gateway and version 2: on validators alone, at protocol
+version 1, with the SDK logic of 0.1.0. Each run sent for 12 s, half in each direction. Two ran at a time on a shared
+32-core machine, once each, so the CPU figures are rough.
+
+| Validators | Wallets/s | Wallets | Requests | kB | Connections | Validator CPU s (Kestrel mean) | Peak MB | Wallets' CPU s | Worst p99 s |
+|---|---|---|---|---|---|---|---|---|---|
+| 21+21 | 4 | 44 | 389 | 389 | 46.7 | 5.7 | 192 | 8 | 14.07 |
+| 4+4 | 10 | 130 | 100 | 54 | 8.2 | 3.0 | 112 | 5 | 13.99 |
+| 4+4 | 50 | 610 | 98 | 72 | 8.7 | 5.9 | 178 | 20 | 14.00 |
+| 4+4 | 200 | 2,446 | 91 | 131 | 8.5 | 13.6 | 466 | 76 | 14.03 |
+
+Requests, bytes and connections are per wallet. From 10/s to 200/s, each further wallet costs every validator 4.6 ms,
+which is 14 cores per validator at 3,000/s. Bytes grow with the rate, because a wallet downloads its whole batch.
+Latency is at the floor while the CPU lasts.
+
+## Decisions
+
+The alternatives below were rejected by argument, not built.
+
+**Who signs.** The harness could sign and hand bytes to the wallet, which would hide the tip requests of `SignTransfer`.
+So the wallet signs. The tracker builds the expected packet from the job, and takes only the timeout height from the
+signature, so an SDK that signed another amount would be caught.
+
+**How the tracker learns the ID.** An executed transfer that the tracker does not know is a violation, so the ID must
+arrive before its block. Waiting for an acknowledgement would add the harness's lock contention to the wallet's latency.
+Instead a worker queues the signature before it submits, and the tracker sends a barrier through every worker's pipe
+before it consumes a block.
+
+**Processes.** 3,000 wallets/s wait up to 14 s, which is 42,000 sockets against 20,000 open files per process. An outage
+multiplies that, so no count fixed from the rate is safe. The pool keeps one spare worker and starts more as wallets
+accumulate. The 200/s run above grew from two to three.
+
+**Ports.** Each wallet has its own address in 127.0.0.0/8, as quotas per address need. A plain `bind` to port 0 takes a
+port away from every outbound connection of the machine for the 60 s of TIME_WAIT, and 28,232 ports last for 470
+connections a second. `IP_BIND_ADDRESS_NO_PORT` leaves the choice to `connect`, which needs only a unique 4-tuple.
+
+**Partitions.** TCP proxies would cost two more descriptors per wallet, and show the gateway one address for all. The
+faults' times are known in advance, so each wallet's connection stalls by that schedule. One difference from packet loss
+remains: closing a stalled connection reaches the server at once.
+
+**Retries.** The manual says that `ErrUnavailable` may be retried, so a wallet does, once a second, with its latency
+running. `wallet.retried` reports how many did, so that a refusal cannot hide in a passing run.
+
+**Failures.** A verified result that differs from the blocks is a violation of P5 and fails any run. An error, no result, a
+rejection of a transfer that was then executed, or a balance older than the credit counts in `wallet.failed`.
+
+## Customers
+
+A customer's rate is its total over both ledgers. It follows blocks from a second address: with its own quota exhausted
+it would lose the tip, and send transactions that are cheap to refuse. `expiring` finds the lowest admitted timeout by
+raising it after each `timeout_passed`, so it stays hostile if admission changes.
+
+## The audit in version 2
+
+Streams and channels are followed separately. Every fee and deposit passes through the summary's held fees, so one
+conservation rule per denom and block covers the fee split, deposits and settlement fees. On its first run, the property
+test over histories with upgrades and recoveries found that version 1 blocks charged a channel deposit. The audit takes
+750 ns per transfer (`BenchmarkChecker`, shared machine), which is a quarter of one core at 300,000/s. Each checker has its
+own goroutine, and latency is taken before any of them sees the block.
+
+One rule is weaker on pruned history: a refund of a batch that was sent before the first audited block no longer names its
+channel. An early refund on an older channel of that stream then counts as unchecked.
