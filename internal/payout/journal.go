@@ -109,13 +109,30 @@ func (j *journal) loadEntries(withdrawals []Withdrawal) ([]*Entry, error) {
 		entries[index] = entry
 		delete(stored, key)
 	}
-	for _, entry := range stored {
+	return entries, checkDroppedEntries(stored, entries)
+}
+
+// checkDroppedEntries examines the stored entries that have no row. A spreadsheet can rewrite an ID beyond
+// recognition, as a date or a rounded number. That row would look new and be paid again, so a new row must
+// differ from every paid one that disappeared.
+func checkDroppedEntries(dropped map[string]*Entry, entries []*Entry) error {
+	paidIDs := make(map[Withdrawal]string)
+	for _, entry := range dropped {
 		if entry.isInFlight() {
-			return nil, protocol.Rejectf(protocol.CodeInvalidField, "id", entry.ID,
+			return protocol.Rejectf(protocol.CodeInvalidField, "id", entry.ID,
 				"is %s and can still be paid, but has no row; restore the row to learn its outcome", entry.State)
 		}
+		if entry.State == StatePaid {
+			paidIDs[entry.omitID()] = entry.ID
+		}
 	}
-	return entries, nil
+	for _, entry := range entries {
+		if paidID := paidIDs[entry.omitID()]; paidID != "" && entry.State == StateUnsigned {
+			return protocol.Rejectf(protocol.CodeDuplicate, "id", entry.ID,
+				"is the same payment as the paid id %q, which has no row; restore that id, or list both rows to pay again", paidID)
+		}
+	}
+	return nil
 }
 
 func (j *journal) readSignedEntries() (map[string]*Entry, error) {

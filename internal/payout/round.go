@@ -10,9 +10,12 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// maxSignedCount bounds the transactions that wait for a block. The status of each costs a request per
-// validator, and more of them would expire in a slow ledger's pools.
-const maxSignedCount = 5000
+// These bound the transactions that wait for a block. Each one that a block leaves out costs a status request,
+// so a round signs only what a quarter of a default ledger's block holds.
+const (
+	maxSignedPerSecond = 10_000
+	maxSignedCount     = 20_000
+)
 
 // transientCodes are the rejections that time resolves, by inclusion or by expiry and a replacement.
 var transientCodes = []protocol.Code{
@@ -49,7 +52,8 @@ func (p *payer) runRound(ctx context.Context) error {
 
 func (p *payer) signAndStore(ctx context.Context) (signErr error) {
 	unsigned := p.selectEntries(StateUnsigned)
-	capacity := max(0, maxSignedCount-len(p.selectEntries(StateSigned)))
+	limit := min(maxSignedCount, int(maxSignedPerSecond*p.Ledger.Schedule().BlockInterval.Seconds()))
+	capacity := max(0, limit-len(p.selectEntries(StateSigned)))
 	var signed []*Entry
 	for _, entry := range unsigned[:min(len(unsigned), capacity)] {
 		if entry.Transaction, signErr = p.signWithdrawal(ctx, entry.Withdrawal); signErr != nil {

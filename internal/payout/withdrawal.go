@@ -26,13 +26,15 @@ type Withdrawal struct {
 	Memo string `json:"memo,omitempty"`
 }
 
-// normalizeID returns a key that survives a spreadsheet, which drops leading zeros, and a change of letter
-// case. A row that came back under another key would be paid again.
-func normalizeID(id string) string {
-	if digits, err := decimal.NormalizeInteger(id); err == nil && !strings.Contains(id, "_") {
-		return digits
-	}
-	return strings.ToLower(id)
+var numericIDPattern = regexp.MustCompile(`^0*(\d+)(?:\.0+)?$`)
+
+// normalizeID returns a key that survives a change of letter case, and a tool that rewrites 007 as 7 or 7.0.
+func normalizeID(id string) string { return numericIDPattern.ReplaceAllString(strings.ToLower(id), "$1") }
+
+// omitID returns what w pays.
+func (w Withdrawal) omitID() Withdrawal {
+	w.ID = ""
+	return w
 }
 
 // ReadWithdrawals validates the whole CSV file at path.
