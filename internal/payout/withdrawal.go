@@ -3,11 +3,11 @@ package payout
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/proofrelay/proofrelay/client"
-	"github.com/proofrelay/proofrelay/internal/decimal"
 	"github.com/proofrelay/proofrelay/internal/fileio/csvfile"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -29,7 +29,9 @@ type Withdrawal struct {
 var numericIDPattern = regexp.MustCompile(`^0*(\d+)(?:\.0+)?$`)
 
 // normalizeID returns a key that survives a change of letter case, and a tool that rewrites 007 as 7 or 7.0.
-func normalizeID(id string) string { return numericIDPattern.ReplaceAllString(strings.ToLower(id), "$1") }
+func normalizeID(id string) string {
+	return numericIDPattern.ReplaceAllString(strings.ToLower(id), "$1")
+}
 
 // omitID returns what w pays.
 func (w Withdrawal) omitID() Withdrawal {

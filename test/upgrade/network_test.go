@@ -177,11 +177,11 @@ func decodeJSON[T any](t *testing.T, text string) (value T) {
 	return value
 }
 
-// waitForOutput repeats commandLine until its output contains expected.
-func (n *oldNetwork) waitForOutput(commandLine, expected string) {
+// waitForOutput repeats commandLine until its output matches pattern.
+func (n *oldNetwork) waitForOutput(commandLine, pattern string) {
 	n.t.Helper()
 	require.Eventually(n.t, func() bool {
 		output, _ := n.newCommand(n.Executable, strings.Fields(commandLine)...).Output()
-		return strings.Contains(string(output), expected)
-	}, commandTimeout, pollInterval, "%s never printed %s", commandLine, expected)
+		return regexp.MustCompile(pattern).Match(output)
+	}, commandTimeout, pollInterval, "%s never printed %s", commandLine, pattern)
 }

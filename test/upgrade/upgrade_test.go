@@ -19,9 +19,10 @@ import (
 
 // Exit codes of proofrelay.
 const (
-	exitRejected    = 3
-	exitRefunded    = 5
-	exitNotIncluded = 6
+	exitRejected     = 3
+	exitRefunded     = 5
+	exitNotIncluded  = 6
+	exitUndetermined = 10
 )
 
 // No relayer runs until both ledgers have upgraded, so version 2 must settle every packet of version 1.
@@ -66,21 +67,27 @@ func TestOperatorsUpgradeWithTransfersInFlight(t *testing.T) {
 
 func TestDevnetUpUpgradesAcrossCrashes(t *testing.T) {
 	n := unpackNetwork(t)
-	for _, crashPoint := range []struct{ commandLine, output string }{
+	for _, crashPoint := range []struct{ commandLine, pattern string }{
 		{"devnet status --json", `"running":true`},
-		{"governance show --ledger kestrel --json", `"governance_sequence":1`},
+		{"governance show --ledger kestrel --json", `"governance_sequence":[1-9]`},
 		{"status --ledger kestrel --json", `"protocol_version":2`},
-		{"governance show --ledger osprey --json", `"governance_sequence":1`},
+		{"governance show --ledger osprey --json", `"governance_sequence":[1-9]`},
 	} {
 		command := n.newCommand(n.Executable, "devnet", "up")
 		require.NoError(t, command.Start())
-		n.waitForOutput(crashPoint.commandLine, crashPoint.output)
+		n.waitForOutput(crashPoint.commandLine, crashPoint.pattern)
 		require.NoError(t, command.Process.Kill())
 		_ = command.Wait()
 		n.killProcesses()
 	}
 	n.runCommand("devnet up")
 	n.requireCompleteUpgrade()
+
+	// The added gateway has indexed the old blocks, but does not claim to know their fees.
+	statement := "statement " + n.getAddress("carol.key", "osprey")
+	require.Regexp(t, `Closing balance at height \d+: 10001111 kestrel/uusd`, n.runCommand(statement))
+	rows, _ := n.runWithExitCode(exitUndetermined, statement+" --from 1 --json")
+	require.Len(t, strings.Split(rows, "\n"), 5)
 }
 
 func (n *oldNetwork) requireVersionCount(version, expectedCount int) {
@@ -124,7 +131,6 @@ func (n *oldNetwork) requireCompleteUpgrade() {
 	deposits := n.runCommand("deposits " + carol + " --cursor " + n.readFile("deposit_cursor"))
 	require.ElementsMatch(t, []string{"10 kestrel/uusd", "100 kestrel/uusd", "1000 kestrel/uusd", "10000000 kestrel/uusd"},
 		regexp.MustCompile(`\d+ kestrel/uusd`).FindAllString(deposits, -1))
-	require.Len(t, strings.Split(n.runCommand("statement --json "+carol), "\n"), 5)
 	require.Contains(t, n.runCommand("audit --json"), `"violation_count":0`)
 }
 
