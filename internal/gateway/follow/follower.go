@@ -134,10 +134,8 @@ func (f *Follower) advanceTip(ctx context.Context, endpoint *client.Endpoint, an
 		return nil
 	}
 	for _, block := range blocks {
-		if last := len(
-			setChanges,
-		) - 1; block.Header.ChangesValidators() &&
-			(last < 0 || setChanges[last].Height() < block.Height()) {
+		isListed := len(setChanges) > 0 && setChanges[len(setChanges)-1].Height() == block.Height()
+		if block.Header.ChangesValidators() && !isListed {
 			setChanges = append(slices.Clip(setChanges), &upstream.Header{Header: block.Header, Encoded: block.EncodedHeader})
 		}
 		if err := f.publishBlock(block, setChanges); err != nil {

@@ -19,6 +19,7 @@ func (s *Submitter) resubmitBatch(accepted *batch, holder *client.Endpoint) {
 	if len(accepted.listTransactions()) == 0 || poll.Sleep(s.lifetime, confirmationDelay) != nil {
 		return
 	}
+	s.removeExpired(s.listPending(accepted))
 	confirmer := s.resendTransactions(s.listPending(accepted), holder)
 	// No block of an earlier slot can be expected to have the transactions.
 	dueTime := s.options.Schedule.GetNextSlotTime(time.Now())
@@ -52,6 +53,11 @@ func (s *Submitter) resubmitBatch(accepted *batch, holder *client.Endpoint) {
 	}
 }
 
+func (s *Submitter) removeExpired(transactions []*transaction) {
+	height, _ := s.options.Chain.WatchHeight()
+	s.removeFinished(slices.DeleteFunc(transactions, func(candidate *transaction) bool { return candidate.validUntilHeight > height }))
+}
+
 // removeFinished removes the expired transactions, and those that were executed before they became pending.
 func (s *Submitter) removeFinished(transactions []*transaction) {
 	height, _ := s.options.Chain.WatchHeight()
@@ -78,17 +84,24 @@ func (s *Submitter) listPending(accepted *batch) []*transaction {
 	)
 }
 
-// removeOvertaken removes each transaction after which its sender's request has an executed one. Sending
-// it again would break the promise that a request executes in order.
+// removeOvertaken keeps the promise that a request executes in order. A validator drops a transaction once a
+// later one of its request is executed or expired, but keeps those after that one. If these include one of the
+// same sender, sending the dropped transaction again would execute it second.
 func (s *Submitter) removeOvertaken(request *request) {
 	if len(request.transactions) < 2 {
 		return
 	}
-	hasExecuted := make(map[protocol.Address]bool)
-	for _, candidate := range slices.Backward(request.transactions) {
-		if candidate.isExecuted {
-			hasExecuted[candidate.sender] = true
-		} else if hasExecuted[candidate.sender] {
+	// lastIndexes has each sender's last transaction that is executed or may still be.
+	lastIndexes := make(map[protocol.Address]int)
+	nextFinishedIndex := len(request.transactions)
+	for index, candidate := range slices.Backward(request.transactions) {
+		isPending := s.pending[candidate.id] == candidate
+		if isPending || candidate.isExecuted {
+			lastIndexes[candidate.sender] = max(lastIndexes[candidate.sender], index)
+		}
+		if !isPending {
+			nextFinishedIndex = index
+		} else if lastIndexes[candidate.sender] >= nextFinishedIndex {
 			s.removePending(candidate)
 		}
 	}

@@ -78,6 +78,18 @@ func TestResubmissionKeepsTheOrderOfASendersRequest(t *testing.T) {
 	})
 }
 
+func TestExpiredTransactionWithinARequestDoesNotReorderASender(t *testing.T) {
+	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
+		first := signSend(0)
+		otherSender := signSend(1)
+		expiring := signSend(2, func(edited *protocol.Transaction) { edited.ValidUntilHeight = 1 })
+		last := signSend(0)
+		n.submitForCodes(walletAddress, first, otherSender, expiring, last)
+		n.commitBlock(first.ID(), otherSender.ID(), expiring.ID(), last.ID())
+		require.Equal(t, []protocol.Hash{otherSender.ID(), last.ID()}, n.pooled)
+	})
+}
+
 func TestExecutedTransactionIsAcceptedAgainEvenAfterItsExpiry(t *testing.T) {
 	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
 		signed := signSend(0)
