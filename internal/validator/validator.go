@@ -97,5 +97,6 @@ func Run(ctx context.Context, configuration *config.Validator, options Options) 
 func (n *node) handOverTransactions(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
 	defer cancel()
+	n.mempool.Drain(ctx)
 	n.mesh.Flush(ctx, peer.TypeBundle)
 }

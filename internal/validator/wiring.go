@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 
+	"github.com/proofrelay/proofrelay/internal/batchverify"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 	"github.com/proofrelay/proofrelay/internal/validator/bodies"
@@ -65,9 +66,13 @@ func (n *node) openMesh() error {
 func (n *node) openLedger() error {
 	n.tip = chain.NewTip()
 	parameters := ledger.NewParameters(n.genesis)
-	n.bodies = bodies.New(bodies.Options{Parameters: parameters, Store: n.store, Mesh: n.mesh, Registerer: n.registry})
+	verifier := batchverify.New()
+	n.bodies = bodies.New(bodies.Options{Verifier: verifier, Parameters: parameters, Store: n.store, Mesh: n.mesh, Registerer: n.registry})
 	n.mempool = mempool.New(mempool.Options{
-		Schedule: n.genesis.Schedule, Tip: n.tip, Mesh: n.mesh, Bodies: n.bodies,
+		Schedule: n.genesis.Schedule, Tip: n.tip, Mesh: n.mesh, Bodies: n.bodies, Verifier: verifier,
+		CounterpartySchedule: protocol.Schedule{
+			GenesisTime: n.genesis.Schedule.GenesisTime, BlockInterval: n.genesis.Counterparty.BlockInterval.Duration,
+		},
 		MaxRate: n.config.MaxTransactionsPerSecond, Now: n.clock.Now, Logger: n.logger, Registerer: n.registry,
 	})
 	n.relays = relaypool.New(relaypool.Options{Tip: n.tip, Mesh: n.mesh, Bodies: n.bodies, Logger: n.logger, Registerer: n.registry})

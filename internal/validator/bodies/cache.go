@@ -13,6 +13,7 @@
 package bodies
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -31,7 +32,8 @@ type Options struct {
 	Parameters *ledger.Parameters
 	Store      *store.Store
 	Mesh       *peer.Mesh
-	// Registerer is optional.
+	// Verifier and Registerer are optional.
+	Verifier   *batchverify.Verifier
 	Registerer prometheus.Registerer
 }
 
@@ -53,15 +55,12 @@ type Cache struct {
 // New returns an empty cache, and registers its handler of peer.TypeBodyFetch on options.Mesh.
 func New(options Options) *Cache {
 	cache := &Cache{
-		parameters: options.Parameters, store: options.Store, mesh: options.Mesh, verifier: batchverify.New(),
+		parameters: options.Parameters, store: options.Store, mesh: options.Mesh, verifier: cmp.Or(options.Verifier, batchverify.New()),
 	}
 	cache.metrics = newMetrics(options.Registerer, cache.verifier)
 	options.Mesh.HandleRequest(peer.TypeBodyFetch, cache.serveFetch)
 	return cache
 }
-
-// Verifier returns the signature verifier, which the mempool shares.
-func (c *Cache) Verifier() *batchverify.Verifier { return c.verifier }
 
 // Verification is the future result of the signature checks of one bundle.
 type Verification struct{ ticket batchverify.Ticket }

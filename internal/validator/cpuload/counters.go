@@ -15,6 +15,7 @@ type Counters struct {
 	// busy and idle are sums over the cores of the process's affinity mask, for all processes.
 	busy, idle float64
 	process    float64
+	groups     map[string]groupCounters
 }
 
 // ReadCounters reads the proc file system at mountPoint. Only Linux has one.
@@ -48,18 +49,26 @@ func (c *Counters) readFiles(mountPoint string) error {
 		c.busy += core.User + core.System + core.IRQ + core.SoftIRQ + core.Steal
 		c.idle += core.Idle + core.Iowait + core.Nice // The scheduler preempts low-priority processes.
 	}
+	c.groups = readGroups(process)
 	times, err := process.Stat()
 	c.process = times.CPUTime()
 	return err
 }
 
 // ComputeUtilization returns the fraction, from 0 to 1, of the available CPU time that was in use
-// between earlier and c. It is the larger of the cores' utilization and the process's use of
-// GOMAXPROCS, which follows a container's CPU quota.
+// between earlier and c. It is the largest of the cores' utilization, the process's use of
+// GOMAXPROCS, and each enclosing control group's use of its quota.
 func (c Counters) ComputeUtilization(earlier Counters) float64 {
-	busy, idle := c.busy-earlier.busy, c.idle-earlier.idle
-	quota := c.readTime.Sub(earlier.readTime).Seconds() * float64(runtime.GOMAXPROCS(0))
-	return max(computeFraction(busy, busy+idle), computeFraction(c.process-earlier.process, quota))
+	busy := c.busy - earlier.busy
+	idle := c.idle - earlier.idle
+	seconds := c.readTime.Sub(earlier.readTime).Seconds()
+	utilization := max(computeFraction(busy, busy+idle), computeFraction(c.process-earlier.process, seconds*float64(runtime.GOMAXPROCS(0))))
+	for directory, group := range c.groups {
+		if previous, found := earlier.groups[directory]; found {
+			utilization = max(utilization, computeFraction(group.usage-previous.usage, seconds*group.coreCount))
+		}
+	}
+	return utilization
 }
 
 // computeFraction returns 0 for a counter that decreased, as after a change of the affinity mask.

@@ -5,7 +5,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
-	"golang.org/x/time/rate"
+
+	"github.com/proofrelay/proofrelay/internal/validator/mempool/shedding"
 )
 
 // The limits of this file are in units of weight.
@@ -17,9 +18,16 @@ const (
 	maxTotalSignatureBacklog = 4 * maxSignatureBacklog
 	// An address may have maxSignatureBacklog waiting. A request with an invalid signature lowers that
 	// quota by its weight, down to minAddressQuota, and it recovers by quotaRecoveryRate per second.
-	// It never reaches 0, because honest clients may share the address.
+	// Honest clients may share the address, so it is refused outright only while its invalid signatures
+	// alone exceed that rate.
 	minAddressQuota   = 1024
 	quotaRecoveryRate = 1024
+	// heavySenderOccupancy leaves the last quarter of a backlog to light senders.
+	heavySenderOccupancy = 0.75
+	// An address may have approvalRate governance approvals verified per second. They pay no fee, and are
+	// verified one at a time.
+	approvalRate  = 128
+	approvalBurst = 512
 	// maxLoweredQuotas bounds the number of addresses whose quota is stored.
 	maxLoweredQuotas = 4096
 )
@@ -30,11 +38,17 @@ const (
 type clientBacklog struct {
 	// weights has no zero values.
 	weights map[netip.Addr]int
-	quotas  *simplelru.LRU[netip.Addr, *rate.Limiter]
+	quotas  *simplelru.LRU[netip.Addr, *addressQuota]
+}
+
+// addressQuota limits the work of one address that no fee pays for.
+type addressQuota struct {
+	signatures shedding.Bucket
+	approvals  shedding.Bucket
 }
 
 func newClientBacklog() clientBacklog {
-	quotas, _ := simplelru.NewLRU[netip.Addr, *rate.Limiter](maxLoweredQuotas, nil) // The size is positive.
+	quotas, _ := simplelru.NewLRU[netip.Addr, *addressQuota](maxLoweredQuotas, nil) // The size is positive.
 	return clientBacklog{weights: make(map[netip.Addr]int), quotas: quotas}
 }
 
@@ -45,34 +59,57 @@ func (b *clientBacklog) addWeight(address netip.Addr, weight int) {
 	}
 }
 
-func (b *clientBacklog) lowerQuota(now time.Time, address netip.Addr, weight int) {
-	quota, ok := b.quotas.Get(address)
-	if !ok {
-		quota = rate.NewLimiter(quotaRecoveryRate, maxSignatureBacklog-minAddressQuota)
+func (b *clientBacklog) getOrCreateQuota(now time.Time, address netip.Addr) *addressQuota {
+	quota, found := b.quotas.Get(address)
+	if !found {
+		quota = new(addressQuota)
+		quota.signatures.SetRate(now, quotaRecoveryRate, maxSignatureBacklog-minAddressQuota)
+		quota.approvals.SetRate(now, approvalRate, approvalBurst)
 		b.quotas.Add(address, quota)
 	}
-	quota.ReserveN(now, min(weight, int(quota.TokensAt(now))))
+	return quota
+}
+
+// lowerQuota charges address for a request of the given weight, of which invalidWeight was invalid.
+func (b *clientBacklog) lowerQuota(now time.Time, address netip.Addr, weight, invalidWeight int) {
+	signatures := &b.getOrCreateQuota(now, address).signatures
+	signatures.TakeTokens(now, max(invalidWeight, min(weight, int(signatures.GetTokens(now)))))
+}
+
+// getPenaltyDelay returns how long address is refused for its invalid signatures.
+func (b *clientBacklog) getPenaltyDelay(now time.Time, address netip.Addr) time.Duration {
+	if quota, found := b.quotas.Peek(address); found {
+		return quota.signatures.GetRefillDelay(now)
+	}
+	return 0
+}
+
+// chargeApprovals returns 0 if address may have count approvals verified, and otherwise the time to wait.
+func (b *clientBacklog) chargeApprovals(now time.Time, address netip.Addr, count int) time.Duration {
+	approvals := &b.getOrCreateQuota(now, address).approvals
+	delay := approvals.GetRefillDelay(now)
+	if delay == 0 {
+		approvals.TakeTokens(now, count)
+	}
+	return delay
 }
 
 func (b *clientBacklog) getQuota(now time.Time, address netip.Addr) int {
-	if quota, ok := b.quotas.Peek(address); ok {
-		return minAddressQuota + int(quota.TokensAt(now))
+	if quota, found := b.quotas.Peek(address); found {
+		return minAddressQuota + max(0, int(quota.signatures.GetTokens(now)))
 	}
 	return maxSignatureBacklog
 }
 
-// isFull reports whether another request from address is forbidden. totalWeight is the backlog of all
-// clients and peers. Other addresses count only up to the weight that address has waiting itself.
-func (b *clientBacklog) isFull(now time.Time, address netip.Addr, totalWeight int) bool {
+// getOccupancy returns how full the backlog is for address. At 1, its requests are refused. totalWeight is
+// the backlog of all clients and peers. Other addresses count only up to what address has waiting itself.
+func (b *clientBacklog) getOccupancy(now time.Time, address netip.Addr, totalWeight int) float64 {
 	ownWeight := b.weights[address]
-	if ownWeight >= b.getQuota(now, address) || totalWeight >= maxTotalSignatureBacklog {
-		return true
+	occupancy := max(float64(ownWeight)/float64(b.getQuota(now, address)), float64(totalWeight)/maxTotalSignatureBacklog)
+	if totalWeight >= heavySenderOccupancy*maxSignatureBacklog {
+		for _, weight := range b.weights {
+			totalWeight -= max(0, weight-ownWeight)
+		}
 	}
-	if totalWeight < maxSignatureBacklog {
-		return false
-	}
-	for _, weight := range b.weights {
-		totalWeight -= max(0, weight-ownWeight)
-	}
-	return totalWeight >= maxSignatureBacklog
+	return max(occupancy, float64(totalWeight)/maxSignatureBacklog)
 }

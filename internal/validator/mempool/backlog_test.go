@@ -27,22 +27,22 @@ func TestFullBacklogRefusesOnlyTheAddressesThatFillIt(t *testing.T) {
 				backlog.addWeight(address, weight)
 				address, totalWeight = address.Next(), totalWeight+weight
 			}
-			require.Equal(t, test.isFull, backlog.isFull(time.Now(), testAddress, totalWeight))
+			require.Equal(t, test.isFull, backlog.getOccupancy(time.Now(), testAddress, totalWeight) >= 1)
 		})
 	}
 }
 
 func TestLoweredQuotaHasAMinimumAndRecovers(t *testing.T) {
 	backlog, now := newClientBacklog(), time.Now()
-	backlog.lowerQuota(now, testAddress, 10)
+	backlog.lowerQuota(now, testAddress, 10, 1)
 	require.Equal(t, maxSignatureBacklog-10, backlog.getQuota(now, testAddress))
 	for range 100 {
-		backlog.lowerQuota(now, testAddress, 4096)
+		backlog.lowerQuota(now, testAddress, 4096, 0)
 	}
 	backlog.addWeight(testAddress, minAddressQuota-1)
-	require.False(t, backlog.isFull(now, testAddress, minAddressQuota-1))
+	require.Less(t, backlog.getOccupancy(now, testAddress, minAddressQuota-1), 1.0)
 	backlog.addWeight(testAddress, 1)
-	require.True(t, backlog.isFull(now, testAddress, minAddressQuota))
+	require.GreaterOrEqual(t, backlog.getOccupancy(now, testAddress, minAddressQuota), 1.0)
 	require.Equal(t, maxSignatureBacklog, backlog.getQuota(now, testAddress.Next()))
 	require.Equal(t, maxSignatureBacklog, backlog.getQuota(now.Add(31*time.Second), testAddress))
 }
@@ -65,7 +65,7 @@ func TestUnverifiedRequestsOfOneAddressDoNotFillThePoolForOthers(t *testing.T) {
 	pool, floodingAddress := c.pools[0], testAddress.Next()
 	request, err := newSubmission(floodingAddress, make([][]byte, 4096))
 	for err == nil {
-		_, err = pool.beginSubmission(request)
+		_, err = pool.beginSubmission(new(*request))
 	}
 	require.GreaterOrEqual(t, pool.local.unverifiedWeight, pool.limits.capacity)
 	c.requireAccepted(pool, c.signTransfers(0, 1, 1)...)

@@ -18,12 +18,14 @@ import (
 
 const unlimitedRate = 100_000_000
 
+var highestLimits = protocol.LedgerLimits{MaxTransactionsPerSecond: protocol.MaxTransactionRate, ChannelDepositMultiplier: 1}
+
 // prepareBenchmark returns a pool and b.N transfers of Zipf-distributed senders, 256 per request.
 // With -cpu 1, ns/op is then the whole CPU cost of one transaction.
 func prepareBenchmark(b *testing.B) (*Pool, [][][]byte) {
 	b.Helper()
 	const accountCount = 100_000
-	c := newClusterOf(b, ledgertest.NewPair(b, ledgertest.Options{AccountCount: accountCount}).Kestrel, 1, unlimitedRate)
+	c := newClusterOf(b, ledgertest.NewPair(b, ledgertest.Options{Limits: &highestLimits, AccountCount: accountCount}).Kestrel, 1, unlimitedRate)
 	senders := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.05, 1, accountCount-1)
 	transfers := make([][]byte, b.N)
 	for index := range transfers {
@@ -96,10 +98,11 @@ func BenchmarkReservations(b *testing.B) {
 		pool = New(c.pools[0].options)
 		for index := range bundles {
 			source, _ := pool.screenBundle(peer.ID{1}, protocol.Hash{})
-			pending := pool.beginArrival(source, &bundles[index])
-			require.True(b, pool.finishArrival(pending, pending.checkTransactions()))
+			pending := &arrival{entry: &entry{sender: source}}
+			pending.entry.setBundle(c.State().Limits(), &bundles[index])
+			require.True(b, pool.checkArrival(pending) && pool.finishArrival(pending))
 		}
-		pool.RemoveFinalized(&ledger.Block{Bundles: pool.ListCandidates()[bundleCount/4:]}, &ledger.Result{})
+		pool.RemoveFinalized(&ledger.Block{Bundles: pool.ListCandidates()[bundleCount/4:]}, &ledger.Result{State: c.State()})
 		startTime := time.Now()
 		pool.rebuildReservations(c.State())
 		rebuildTime += time.Since(startTime)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -20,9 +21,10 @@ const (
 	maxFlushInterval = 16 * minFlushLead
 	minFlushLead     = 12 * time.Millisecond
 
-	// localResendBlocks is 2 because a bundle that is sealed during a height misses that block.
-	localResendBlocks       = 2
-	resubmittedResendBlocks = 1
+	// A bundle is resent after resendBlockCount blocks without it, or after one whose slot started more than
+	// propagationAllowance after it was sent. One that is sealed during a height misses that block.
+	resendBlockCount     = 2
+	propagationAllowance = 500 * time.Millisecond
 )
 
 // Run seals and broadcasts bundles on schedule, and samples the CPU load, until ctx ends. It always
@@ -30,9 +32,7 @@ const (
 func (p *Pool) Run(ctx context.Context) error {
 	var sampling sync.WaitGroup
 	defer sampling.Wait()
-	if p.options.MaxRate == 0 {
-		sampling.Go(func() { p.sampleLoad(ctx) })
-	}
+	sampling.Go(func() { p.sampleLoad(ctx) })
 	for {
 		select {
 		case <-time.After(getFlushDelay(p.options.Schedule, p.options.Now())):
@@ -59,11 +59,14 @@ func getFlushDelay(schedule protocol.Schedule, now time.Time) time.Duration {
 
 // flushBundles seals the open bundle, and broadcasts again the bundles that blocks have left out.
 func (p *Pool) flushBundles() {
+	connected := p.options.Mesh.ConnectedPeers()
 	p.lockAtTip()
 	for _, source := range p.origins {
 		for _, pooled := range source.entries {
-			if height := p.reservations.state.Height(); pooled.resendAfterBlocks > 0 && height >= pooled.sentHeight+pooled.resendAfterBlocks {
-				pooled.sentHeight, pooled.resendAfterBlocks = height, localResendBlocks
+			if pooled.hasLocalClient && p.needsResend(pooled, connected) {
+				pooled.sentHeight = p.reservations.state.Height()
+				pooled.sentTime = p.options.Now()
+				pooled.wasBroadcast = true
 				p.options.Mesh.Broadcast(peer.TypeBundle, pooled.encodeMessage())
 				p.metrics.bundles.WithLabelValues("resent").Inc()
 			}
@@ -74,23 +77,53 @@ func (p *Pool) flushBundles() {
 	p.storeBundles(sealed)
 }
 
+// needsResend reports whether some validators may lack pooled. It requires p.mutex.
+func (p *Pool) needsResend(pooled *entry, connected []peer.ID) bool {
+	missedBlockCount := p.reservations.state.Height() - pooled.sentHeight
+	if pooled.wasBroadcast || missedBlockCount >= resendBlockCount {
+		return missedBlockCount >= resendBlockCount
+	}
+	// The bundle's origin may have failed before it reached the other validators.
+	latest := &p.limits.blocks
+	wasOmitted := missedBlockCount > 0 && !latest.wasFull && latest.slotTime.Sub(pooled.sentTime) > propagationAllowance
+	return wasOmitted || !slices.Contains(connected, pooled.sender.id)
+}
+
+// Drain refuses further submissions, waits for those in progress until ctx ends, and queues all accepted
+// transactions for the peers. A stopping validator calls it before it flushes the mesh.
+func (p *Pool) Drain(ctx context.Context) {
+	_ = poll.WaitUntil(ctx, time.Millisecond, func() bool {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.isDraining = true
+		return p.local.unverifiedWeight == 0
+	})
+	p.flushBundles()
+}
+
 // sealOpenBundle pools and broadcasts the open bundle unless it is empty, and appends it to sealed.
 // The caller holds p.mutex, and passes the result to storeBundles after unlocking.
 func (p *Pool) sealOpenBundle(sealed []*ledger.Bundle) []*ledger.Bundle {
 	if len(p.open.transactions) == 0 {
 		return sealed
 	}
-	closed, buffer := p.open, p.open.transactions
+	closed := p.open
+	buffer := p.open.transactions
 	bundle, err := ledger.NewBundle(slices.Clone(buffer))
 	if err != nil {
 		panic("mempool: the open bundle exceeds the limits that finishSubmission enforces: " + err.Error())
 	}
 	clear(buffer)
 	p.open = &entry{transactions: buffer[:0]}
-	closed.bundle, closed.transactions, closed.resendAfterBlocks = bundle, bundle.Transactions, localResendBlocks
+	closed.bundle = bundle
+	closed.transactions = bundle.Transactions
+	closed.hasLocalClient = true
+	closed.wasBroadcast = true
 	// A peer that received the same request may have sent an identical bundle.
 	if identical := p.entries[bundle.Reference.Digest]; identical != nil {
-		identical.resendAfterBlocks, bundle = localResendBlocks, identical.bundle
+		identical.hasLocalClient = true
+		identical.wasBroadcast = true
+		bundle = identical.bundle
 	} else {
 		p.addEntry(p.local, closed)
 	}

@@ -43,7 +43,7 @@ func TestBundleThatBlocksLeaveOutIsSentAgain(t *testing.T) {
 	c := newCluster(t, 2, 0)
 	sender, receiver := c.pools[0], c.pools[1]
 	setCapacity := func(capacity int) {
-		receiver.mutex.Lock()
+		receiver.lockAtTip()
 		defer receiver.mutex.Unlock()
 		receiver.limits.capacity = capacity
 	}
@@ -117,19 +117,18 @@ func TestInvalidBundleBansOnlyItsSender(t *testing.T) {
 }
 
 func TestPeerCannotFillThePoolOrABlockWithUnfundedTransactions(t *testing.T) {
-	const bundleSize = protocol.MaxBundleTransactions
+	const bundleSize = maxPooledFailedWeight
 	c := newCluster(t, 1, 0)
 	pool, sender := c.pools[0], peer.ID{1}
-	unfunded, funded := c.signTransfers(100, bundleSize-1, 1), c.signTransfers(0, maxFailedWeight/bundleSize+4, 1)
+	unfunded, funded := c.signTransfers(100, bundleSize-1, 1), c.signTransfers(0, 20, 1)
 	for _, transfer := range funded {
 		deliverBundle(pool, sender, protocol.EncodeBundle(append(slices.Clip(unfunded), transfer)))
 	}
-	require.Equal(t, maxPooledFailedWeight, pool.CountTransactions())
-	require.EqualValues(t, maxFailedWeight, pool.options.Bodies.Verifier().VerifiedCount())
+	require.Equal(t, maxPooledFailedWeight+len(funded)-1, pool.CountTransactions())
+	require.EqualValues(t, pool.CountTransactions(), pool.options.Verifier.VerifiedCount())
 
-	c.requireAccepted(pool, funded...)
 	block := c.finalizeBlock(pool.ListCandidates()...)
-	require.Equal(t, len(funded), block.Counts.Transactions, "a dropped bundle keeps no reservation")
+	require.Equal(t, len(funded), block.Counts.Transactions, "no funded transaction is dropped with the others")
 	require.Empty(t, block.Skipped)
 	require.Empty(t, pool.ListCandidates())
 

@@ -16,6 +16,8 @@ const maxFinalizedDigests = 32_768
 func (p *Pool) RemoveFinalized(block *ledger.Block, result *ledger.Result) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.sampleBlock(block)
+	p.limits.senderFailures.AdvanceTime(p.limits.now())
 	included := make(map[*entry]bool, len(block.Bundles))
 	unpooledFirstIDs := make(map[protocol.Hash]bool)
 	for _, bundle := range block.Bundles {
@@ -30,8 +32,25 @@ func (p *Pool) RemoveFinalized(block *ledger.Block, result *ledger.Result) {
 	if len(unpooledFirstIDs) > 0 {
 		p.removeRepackedEntries(block, result.State, unpooledFirstIDs)
 	}
-	for _, skipped := range result.Skipped[max(0, len(result.Skipped)-maxRecentFailures):] {
-		p.recordFailure(skipped.ID, skipped.Reason)
+	if parent := p.options.Tip.Latest(); parent != nil && parent.Height+1 == result.State.Height() {
+		p.markExpired(parent.State, block)
+	}
+	if len(result.Skipped) > 0 {
+		p.recordSkipped(block, result.Skipped)
+	}
+}
+
+func (p *Pool) recordSkipped(block *ledger.Block, skipped []ledger.SkippedTransaction) {
+	reasons := make(map[protocol.Hash]error, len(skipped))
+	for _, transaction := range skipped {
+		reasons[transaction.ID] = transaction.Reason
+	}
+	for _, bundle := range block.Bundles {
+		for index := range bundle.Transactions {
+			if reason := reasons[bundle.Transactions[index].ID]; reason != nil {
+				p.recordFailure(&bundle.Transactions[index], reason)
+			}
+		}
 	}
 }
 
@@ -59,7 +78,7 @@ func (p *Pool) removeRepackedEntries(block *ledger.Block, state *ledger.State, f
 		repacked[pooled] = true
 		p.finalizedDigests.Add(pooled.bundle.Reference.Digest, struct{}{})
 		for index := range pooled.transactions {
-			p.recordFailure(pooled.transactions[index].ID, findFailure(&pooled.transactions[index]))
+			p.recordFailure(&pooled.transactions[index], findFailure(&pooled.transactions[index]))
 		}
 	}
 	p.removeEntries(repacked)
@@ -97,7 +116,7 @@ func computeRemainingBalances(parent *ledger.State, block *ledger.Block, entries
 	for _, bundle := range block.Bundles {
 		for index := range bundle.Transactions {
 			transaction := &bundle.Transactions[index]
-			if remaining, ok := balances[parent.GetDebitKey(transaction)].Sub(transaction.Cost); ok {
+			if remaining, ok := balances[parent.GetDebitKey(transaction)].Sub(parent.GetCost(transaction)); ok {
 				balances[parent.GetDebitKey(transaction)] = remaining
 			} else {
 				delete(balances, parent.GetDebitKey(transaction))

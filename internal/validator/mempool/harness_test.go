@@ -9,6 +9,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/batchverify"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/internal/validator/bodies"
@@ -43,15 +44,18 @@ func newClusterOf(t testing.TB, host *ledgertest.Ledger, poolCount, maxRate int)
 		bodyStore, err := store.Open(store.Options{Directory: t.TempDir(), BlockInterval: 2 * time.Second})
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, bodyStore.Close()) })
+		verifier := batchverify.New()
 		tip := chain.NewTip()
 		tip.Publish(&chain.Block{State: c.State()})
 		tip.SetReady(true)
 		c.pools = append(c.pools, New(Options{
-			Schedule: protocol.Schedule{GenesisTime: time.Now(), BlockInterval: 2 * time.Second},
-			Tip:      tip,
-			Mesh:     mesh,
-			Bodies:   bodies.New(bodies.Options{Parameters: c.Parameters, Store: bodyStore, Mesh: mesh}),
-			MaxRate:  maxRate,
+			Schedule:             protocol.Schedule{GenesisTime: time.Now(), BlockInterval: 2 * time.Second},
+			Tip:                  tip,
+			Mesh:                 mesh,
+			Bodies:               bodies.New(bodies.Options{Parameters: c.Parameters, Store: bodyStore, Mesh: mesh, Verifier: verifier}),
+			Verifier:             verifier,
+			CounterpartySchedule: protocol.Schedule{GenesisTime: time.Now(), BlockInterval: 12 * time.Second},
+			MaxRate:              maxRate,
 		}))
 	}
 	return c
@@ -133,4 +137,15 @@ func readCounter(t *testing.T, counter prometheus.Counter) int {
 	var metric dto.Metric
 	require.NoError(t, counter.Write(&metric))
 	return int(metric.GetCounter().GetValue())
+}
+
+// chargeLightSenders takes weight tokens for transactions of as many senders.
+func chargeLightSenders(pool *Pool, weight int) {
+	pool.lockAtTip()
+	defer pool.mutex.Unlock()
+	meter := pool.limits.shares.MeterRequest(pool.limits.now(), testAddress)
+	for index := range weight {
+		meter.AddTransaction(protocol.Address{byte(index), byte(index >> 8), byte(index >> 16)}, 1)
+	}
+	meter.ChargeTokens()
 }

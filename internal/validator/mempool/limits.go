@@ -1,106 +1,158 @@
 package mempool
 
 import (
+	"cmp"
 	"fmt"
-	"net/netip"
 	"time"
 
-	"golang.org/x/time/rate"
-
-	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/validator/mempool/saturation"
+	"github.com/proofrelay/proofrelay/internal/validator/mempool/shedding"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const (
-	// DefaultMaxRate is the highest rate at which 12 seconds of transfers, and a burst of one more
-	// second, fit one block. Above it, saved transfers would queue for delivery.
-	DefaultMaxRate = 115_000
-	// minBurst is the least number of transactions that an idle pool admits at once.
+	// version1MaxRate is the highest rate at which 12 seconds of transfers, and a burst of one more
+	// second, fit a block of protocol version 1.
+	version1MaxRate = 115_000
+	// minBurst is the weight that an idle pool admits at once, unless the ledger's rate is very low.
 	minBurst = 32_768
 	// consensusAllowance is how long after its slot a block may be finalized before a pool that is
 	// filled at the maximum rate reaches its capacity.
 	consensusAllowance = 4 * time.Second
+	// drainingRateFraction applies after a full block. At the whole rate, its backlog would never drain.
+	drainingRateFraction = 0.875
 	// maxOriginBundles bounds the queue of one origin.
 	maxOriginBundles = 8192
-	// bytesPerWeight makes a block's limits on count and on bytes the same weight.
-	bytesPerWeight = ledger.MaxLaneBytes / ledger.MaxBlockTransactions
 	// minRetryDelay is the least OverloadError.RetryAfter.
 	minRetryDelay = 250 * time.Millisecond
+	// A failed transaction pays no fee. A sender with more than maxSenderFailures in about failureWindow is
+	// therefore admitted only while it is not heavy.
+	maxSenderFailures = 1024
+	failureWindow     = 30 * time.Second
 )
 
-// OverloadError refuses a whole request before any of its transactions is parsed.
+// OverloadError refuses a whole request, or the transactions of one sender in it.
 type OverloadError struct {
-	// Limit names the exhausted resource: "capacity", "rate", "cpu" or "signature_backlog".
+	// Limit names the exhausted resource: "capacity", "rate", "cpu", "block_delay", "signature_backlog",
+	// "sender_share", "sender_failures", "invalid_signatures" or "approvals".
 	Limit      string
 	RetryAfter time.Duration
+}
+
+func newOverloadError(limit string, delay time.Duration) *OverloadError {
+	return &OverloadError{Limit: limit, RetryAfter: delay + minRetryDelay}
 }
 
 func (e *OverloadError) Error() string {
 	return fmt.Sprintf("the transaction pool is at its %s limit; retry after %s", e.Limit, e.RetryAfter.Round(time.Millisecond))
 }
 
-// limits are in units of weight: one per transaction, and more for large transactions.
+// limits are in units of weight, as defined by ledger.BlockLimits.WeighTransaction. Pool.mutex guards them.
 type limits struct {
+	// capacity bounds the pool for heavy senders. Light ones may add a quarter.
 	capacity int
-	// tokens is charged for what peers admit as well, so that it limits the whole ledger's rate.
-	tokens *rate.Limiter
-	// hasRefusals reports whether tokens refused a request since the latest load sample.
+	// maximumRate is the ledger's. rate is the lowest of all rate limits, and rateName its OverloadError.Limit.
+	maximumRate float64
+	rate        float64
+	rateName    string
+	shares      *shedding.Limiter
+	// hasRefusals reports whether the fixed rate refused a request since the latest load sample.
 	hasRefusals bool
-	// cpu is the rate that the machine sustains. It applies only during an overload.
-	cpu     saturation.Limiter
-	clients clientBacklog
-	// now is the monotonic clock of cpu and clients.
+	// The adaptive limits apply only during an overload. The counterparty's blocks deliver this ledger's
+	// transfers, so their delay counts too.
+	cpu               saturation.Limiter
+	blockDelay        saturation.DelayLimiter
+	counterpartyDelay saturation.DelayLimiter
+	blocks            blockHistory
+
+	senderFailures *shedding.Sketch[protocol.Address]
+	clients        clientBacklog
+	// now is the monotonic clock of the limits.
 	now func() time.Time
 }
 
-func newLimits(maxRate int, blockInterval time.Duration) limits {
+func newLimits() limits {
 	return limits{
-		capacity: max(minBurst, int(float64(maxRate)*(blockInterval+consensusAllowance).Seconds())),
-		tokens:   rate.NewLimiter(rate.Limit(maxRate), max(minBurst, maxRate)),
-		clients:  newClientBacklog(),
-		now:      time.Now,
+		shares:         shedding.NewLimiter(),
+		senderFailures: shedding.NewSketch[protocol.Address](1<<14, failureWindow),
+		clients:        newClientBacklog(),
+		now:            time.Now,
 	}
 }
 
-// getPeerCapacity exceeds capacity, because validators reach capacity at slightly different times.
-func (l *limits) getPeerCapacity() int { return l.capacity + l.capacity/4 }
+func (l *limits) getCapacity(level shedding.Level) int {
+	if level.IsHeavy() {
+		return l.capacity
+	}
+	return l.capacity + l.capacity/4
+}
 
-// chargeTokens takes weight tokens. The debt is bounded, so that a flood has no lasting effect.
-func (l *limits) chargeTokens(weight int, isLocal bool) {
-	l.cpu.ChargeTokens(l.now(), weight, isLocal)
-	if l.tokens.Tokens() > -float64(l.tokens.Burst()) {
-		l.tokens.ReserveN(time.Now(), weight)
+// getPeerCapacity exceeds getCapacity, because validators reach it at slightly different times.
+func (l *limits) getPeerCapacity() int { return l.capacity + l.capacity/2 }
+
+// updateRates derives the limits from the ledger's parameter and the load. It requires p.mutex.
+func (p *Pool) updateRates() {
+	if p.reservations == nil {
+		return
+	}
+	l := &p.limits
+	state := p.reservations.state
+	l.maximumRate = float64(state.LedgerParameters().Limits.MaxTransactionsPerSecond)
+	if state.Version() == protocol.Version1 {
+		l.maximumRate = float64(cmp.Or(p.options.MaxRate, version1MaxRate))
+	}
+	l.rate = l.maximumRate
+	l.rateName = "rate"
+	l.lowerRate("rate", float64(p.options.MaxRate))
+	leastBurst := min(minBurst, l.maximumRate*consensusAllowance.Seconds())
+	l.capacity = int(max(leastBurst, l.rate*(p.options.Schedule.BlockInterval+consensusAllowance).Seconds()))
+	if l.blocks.wasFull {
+		l.lowerRate("rate", drainingRateFraction*l.maximumRate)
+	}
+	l.lowerRate("cpu", l.cpu.GetLimit())
+	l.lowerRate("block_delay", l.blockDelay.GetLimit())
+	l.lowerRate("block_delay", l.counterpartyDelay.GetLimit())
+	l.shares.SetRates(l.now(), shedding.Rates{
+		Maximum: l.maximumRate, Current: l.rate, Burst: max(leastBurst, l.rate), ValidatorCount: len(state.Validators()),
+	})
+}
+
+// lowerRate ignores a rate of 0, which means no limit.
+func (l *limits) lowerRate(name string, rate float64) {
+	if rate > 0 && rate < l.rate {
+		l.rate = rate
+		l.rateName = name
 	}
 }
 
-func computeWeight(transactionCount, byteCount int) int {
-	return max(transactionCount, byteCount/bytesPerWeight)
-}
-
-func (e *entry) getWeight() int { return computeWeight(len(e.transactions), e.byteCount) }
-
-// checkOverload returns the limit that forbids another request from address, or nil. It requires
+// checkOverload returns the limit that forbids a transaction of level in request, or nil. It requires
 // p.mutex.
-func (p *Pool) checkOverload(address netip.Addr) *OverloadError {
+func (p *Pool) checkOverload(request *submission, meter *shedding.Meter, level shedding.Level) *OverloadError {
+	l := &p.limits
 	// The unverified requests of other addresses do not count, because invalid ones cost nothing.
-	if p.weight+p.limits.clients.weights[address] >= p.limits.capacity || len(p.local.entries) >= maxOriginBundles {
+	if p.weight+l.clients.weights[request.clientAddress] >= l.getCapacity(level) || len(p.local.entries) >= maxOriginBundles {
 		now := p.options.Now()
-		return &OverloadError{Limit: "capacity", RetryAfter: p.options.Schedule.GetNextSlotTime(now).Sub(now) + minRetryDelay}
+		return newOverloadError("capacity", p.options.Schedule.GetNextSlotTime(now).Sub(now))
 	}
-	if tokens := p.limits.tokens.Tokens(); tokens <= 0 {
-		p.limits.hasRefusals = true
-		refillSeconds := -tokens / float64(p.limits.tokens.Limit())
-		return &OverloadError{Limit: "rate", RetryAfter: time.Duration(refillSeconds*float64(time.Second)) + minRetryDelay}
+	if delay := meter.GetRetryDelay(level); delay > 0 {
+		l.recordRateRefusal()
+		return newOverloadError(l.rateName, delay)
 	}
-	if retryDelay := p.limits.cpu.CheckRequest(p.limits.now()); retryDelay > 0 {
-		return &OverloadError{Limit: "cpu", RetryAfter: retryDelay + minRetryDelay}
+	if delay := meter.GetShareDelay(level); delay > 0 {
+		return newOverloadError("sender_share", delay)
 	}
-	backlog := 0
-	for _, source := range p.origins {
-		backlog += source.unverifiedWeight
-	}
-	if p.limits.clients.isFull(p.limits.now(), address, backlog) {
-		return &OverloadError{Limit: "signature_backlog", RetryAfter: minRetryDelay}
+	if level.IsHeavy() && request.isBacklogNearlyFull {
+		return newOverloadError("signature_backlog", 0)
 	}
 	return nil
+}
+
+func (l *limits) recordRateRefusal() {
+	if l.rateName == "rate" {
+		l.hasRefusals = true
+		return
+	}
+	l.cpu.RecordRefusal(l.now())
+	l.blockDelay.RecordRefusal()
+	l.counterpartyDelay.RecordRefusal()
 }

@@ -31,7 +31,7 @@ type loadReading struct {
 func (p *Pool) sampleLoad(ctx context.Context) {
 	previous, err := p.readLoad()
 	if err != nil {
-		p.options.Logger.Warn("the admission rate cannot adapt to the CPU load; set max_transactions_per_second", "error", err)
+		p.options.Logger.Warn("the admission rate cannot adapt to the CPU load, only to late blocks", "error", err)
 	}
 	for poll.Sleep(ctx, saturation.SampleInterval) == nil {
 		var sample saturation.Sample
@@ -55,23 +55,20 @@ func (p *Pool) readLoad() (*loadReading, error) {
 }
 
 func (p *Pool) countVerificationWork() uint64 {
-	return p.options.Bodies.Verifier().VerifiedCount() + p.fallbackWork.Load()
+	return p.options.Verifier.VerifiedCount() + p.fallbackWork.Load()
 }
 
 func (p *Pool) addLoadSample(sample saturation.Sample) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	sample.HasRefusals, p.limits.hasRefusals = p.limits.hasRefusals, false
-	p.limits.cpu.AddSample(p.limits.now(), sample, len(p.origins))
+	sample.HasRefusals = p.limits.hasRefusals
+	p.limits.hasRefusals = false
+	p.limits.cpu.AddSample(p.limits.now(), sample)
+	p.updateRates()
 }
 
-// getRateLimit returns the lower of the configured rate and an active "cpu" limit.
 func (p *Pool) getRateLimit() float64 {
-	p.mutex.Lock()
+	p.lockAtTip()
 	defer p.mutex.Unlock()
-	configured := float64(p.limits.tokens.Limit())
-	if adapted := p.limits.cpu.GetLimit(); adapted > 0 {
-		return min(configured, adapted)
-	}
-	return configured
+	return p.limits.rate
 }

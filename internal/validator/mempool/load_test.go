@@ -16,18 +16,20 @@ func TestSaturatedCPULimitsWhatClientsAndPeersAdmitTogether(t *testing.T) {
 	pool, now := c.pools[0], time.Now()
 	pool.limits.now = func() time.Time { return now }
 	deliverBundle(pool, peer.ID{1}, protocol.EncodeBundle(c.signTransfers(0, 1, 1)))
-	require.InDelta(t, DefaultMaxRate, pool.getRateLimit(), 0)
+	require.InDelta(t, 40_000, pool.getRateLimit(), 0)
 	for range 8 {
 		pool.addLoadSample(saturation.Sample{Rate: 50_000, Utilization: 1})
 	}
 	require.InDelta(t, 20_000, pool.getRateLimit(), 0)
 
-	deliverBundle(pool, peer.ID{1}, protocol.EncodeBundle(c.signTransfers(0, 50, 1)))
-	c.requireAccepted(pool, c.signTransfers(1, 150, 1)...)
-	refused := c.signTransfers(1, 1, 1)
+	chargeLightSenders(pool, minBurst-10)
+	for accountIndex := range 2 {
+		deliverBundle(pool, peer.ID{1}, protocol.EncodeBundle(c.signTransfers(accountIndex, 10, 1)))
+	}
+	refused := c.signTransfers(2, 1, 1)
 	_, err := pool.Submit(testAddress, refused)
-	require.Equal(t, &OverloadError{Limit: "cpu", RetryAfter: 10*time.Millisecond + minRetryDelay}, err)
-	require.EqualValues(t, 201, pool.countVerificationWork())
+	require.ErrorContains(t, err, "cpu limit; retry after 251ms")
+	require.EqualValues(t, 21, pool.countVerificationWork())
 
 	now = now.Add(10*time.Millisecond + minRetryDelay)
 	c.requireAccepted(pool, refused...)
@@ -36,8 +38,7 @@ func TestSaturatedCPULimitsWhatClientsAndPeersAdmitTogether(t *testing.T) {
 func TestOnlyLastingRefusalsAtTheFixedRateActivateTheCPULimit(t *testing.T) {
 	for refusalCount, expectedLimit := range map[int]float64{1: 0, 8: 55_000} {
 		pool := newCluster(t, 1, 1).pools[0]
-		pool.limits.chargeTokens(minBurst, true)
-		pool.limits.chargeTokens(minBurst, true)
+		chargeLightSenders(pool, 2*minBurst)
 		for sampleIndex := range 8 {
 			if sampleIndex < refusalCount {
 				_, err := pool.Submit(testAddress, nil)

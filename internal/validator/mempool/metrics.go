@@ -25,7 +25,7 @@ func newMetrics(registerer prometheus.Registerer, pool *Pool) *metrics {
 	}, func() float64 { return float64(pool.CountTransactions()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "proofrelay_mempool_rate_limit",
-		Help: "Ledger-wide transactions per second above which requests are refused. It falls when the CPU is saturated.",
+		Help: "Ledger-wide transactions per second above which requests are refused. It falls when the CPU is saturated or large blocks are late.",
 	}, pool.getRateLimit)
 	return &metrics{
 		admission:     telemetry.NewStage(registerer, "admission"),
@@ -36,23 +36,29 @@ func newMetrics(registerer prometheus.Registerer, pool *Pool) *metrics {
 		}, []string{"result"}),
 		refusedTransactions: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "proofrelay_mempool_refused_transactions_total",
-			Help: "Transactions of requests that were refused because of overload.",
+			Help: "Transactions that were refused because of overload.",
 		}, []string{"limit"}),
 		bundles: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "proofrelay_mempool_bundles_total",
-			Help: "Bundles by event: sealed, resent, received, ignored, over_quota or invalid.",
+			Help: "Bundles by event: sealed, resent, received, ignored, trimmed, over_quota or invalid.",
 		}, []string{"event"}),
 	}
 }
 
 func (m *metrics) countResults(results []Result) {
 	acceptedCount := 0
+	refusedCounts := make(map[string]int)
 	for _, result := range results {
-		if result.Rejection == nil {
+		if result.overload != nil {
+			refusedCounts[result.overload.Limit]++
+		} else if result.Rejection == nil {
 			acceptedCount++
 		} else {
 			m.submittedTransactions.WithLabelValues(string(protocol.GetRejectionCode(result.Rejection))).Inc()
 		}
 	}
 	m.submittedTransactions.WithLabelValues("accepted").Add(float64(acceptedCount))
+	for limit, count := range refusedCounts {
+		m.refusedTransactions.WithLabelValues(limit).Add(float64(count))
+	}
 }

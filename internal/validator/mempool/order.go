@@ -1,6 +1,10 @@
 package mempool
 
 import (
+	"maps"
+	"slices"
+	"sync"
+
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -8,6 +12,7 @@ import (
 // A transaction is overtaken if a later one of its request is executed, or has expired, after which
 // the replay set no longer says whether it was executed. Proposing it could break the order of the
 // request. The rule reads only the state, so it holds for a validator that never saw the block.
+// One that saw a transaction expire unexecuted knows that it overtakes nothing.
 var errOvertaken = &protocol.Rejection{
 	Code: protocol.CodeInvalidField, Field: "transactions", Reason: "a later transaction of the same request is already executed or expired",
 }
@@ -18,7 +23,7 @@ func (e *entry) markOvertaken(checks []stateCheck) {
 	var hasFinalSuccessor, hasOvertaken bool
 	for index := len(checks) - 1; index >= 0; index-- {
 		check := &checks[index]
-		if check.isExecutedOrExpired() {
+		if check.isExecutedOrExpired() && !e.expiredUnexecuted.IsSet(index) {
 			hasFinalSuccessor = true
 		} else if hasFinalSuccessor {
 			check.isOvertaken, hasOvertaken = true, true
@@ -30,6 +35,35 @@ func (e *entry) markOvertaken(checks []stateCheck) {
 	}
 	if hasOvertaken {
 		e.excluded = excluded
+	}
+}
+
+// markExpired records the pooled transactions for which block, the child of parent, was the last chance. It
+// requires p.mutex.
+func (p *Pool) markExpired(parent *ledger.State, block *ledger.Block) {
+	height := parent.Height() + 1
+	getIncludedIDs := sync.OnceValue(func() map[protocol.Hash]bool {
+		ids := make(map[protocol.Hash]bool)
+		for _, bundle := range block.Bundles {
+			for index := range bundle.Transactions {
+				if transaction := &bundle.Transactions[index]; transaction.ValidUntilHeight == height {
+					ids[transaction.ID] = true
+				}
+			}
+		}
+		return ids
+	})
+	for _, pooled := range append(slices.Collect(maps.Values(p.entries)), p.open) {
+		for index := range pooled.transactions {
+			transaction := &pooled.transactions[index]
+			if transaction.ValidUntilHeight != height || parent.HasExecuted(transaction.ID, height) || getIncludedIDs()[transaction.ID] {
+				continue
+			}
+			if pooled.expiredUnexecuted == nil {
+				pooled.expiredUnexecuted = protocol.NewBitmap(protocol.MaxBundleTransactions)
+			}
+			pooled.expiredUnexecuted.Set(index)
+		}
 	}
 }
 
@@ -76,4 +110,39 @@ func decodeBundleMessage(message []byte) (continuations protocol.Bitmap, body []
 	continuations = reader.ReadBytes("continuations", protocol.MaxBundleTransactions/8)
 	body = reader.ReadFixed("body", reader.Len())
 	return continuations, body, reader.Err()
+}
+
+// trimBundle replaces the bundle of e by one of the transactions that isKept selects, of which there must be
+// at least one. Their requests keep their boundaries.
+func (e *entry) trimBundle(limits ledger.BlockLimits, isKept func(index int) bool) {
+	var kept []ledger.Transaction
+	continuations := protocol.NewBitmap(len(e.transactions))
+	continuesRequest := false
+	for index := range e.transactions {
+		continuesRequest = continuesRequest && e.continuations.IsSet(index)
+		if !isKept(index) {
+			continue
+		}
+		if continuesRequest {
+			continuations.Set(len(kept))
+		}
+		kept = append(kept, e.transactions[index])
+		continuesRequest = true
+	}
+	bundle, _ := ledger.NewBundle(kept) // Part of a bundle is within a bundle's limits.
+	e.setBundle(limits, bundle)
+	e.continuations = continuations
+	e.excluded = nil
+	e.expiredUnexecuted = nil
+	e.isTrimmed = true
+}
+
+func (e *entry) setBundle(limits ledger.BlockLimits, bundle *ledger.Bundle) {
+	e.bundle = bundle
+	e.transactions = bundle.Transactions
+	e.byteCount = len(bundle.Body)
+	e.weight = 0
+	for index := range e.transactions {
+		e.weight += limits.WeighTransaction(&e.transactions[index])
+	}
 }

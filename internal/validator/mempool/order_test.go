@@ -21,7 +21,7 @@ func TestRestoredValidatorKeepsTheOrderOfItsOwnRequest(t *testing.T) {
 	for name, validityBlocks := range map[string]uint64{"successor in the replay set": 10, "successor expired from it": 1} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1, 0)
-			successor := protocol.Transaction{LedgerID: c.Parameters.LedgerID, ValidUntilHeight: c.Height() + validityBlocks, Operation: c.BuildTransfer(1)}
+			successor := protocol.Transaction{NetworkID: c.GetSigningNetworkID(), LedgerID: c.Parameters.LedgerID, ValidUntilHeight: c.Height() + validityBlocks, Operation: c.BuildTransfer(1)}
 			pool, request := c.pools[0], append(c.signTransfers(0, 1, 1), successor.Sign(ledgertest.DeriveAccountKey(1)))
 			c.requireAccepted(pool, request...)
 			c.restoreSnapshotAfter(pool, c.buildCompetingBundle(), pool.ListCandidates()[0])

@@ -1,11 +1,18 @@
 // Package mempool admits user transactions, disseminates them in bundles, and offers the bundles to
 // the proposer.
 //
-// A request passes these steps: overload check, parsing, state checks, batch verification of the
-// signatures, reservation of the funds, and the open bundle. The open bundle is sealed by size or by
+// A request passes these steps: the limits of its address, parsing, the limits of its senders, state
+// checks, batch verification of the signatures, reservation of the funds, and the open bundle.
+// The open bundle is sealed by size or by
 // time and sent once to each peer. A peer verifies it and appends it to its queue for that origin.
 //
+// The pool is not consensus state, and a restart empties it. Acceptance therefore promises nothing, and
+// clients resubmit until a block has executed the transaction. That costs no signature check and no quota.
+//
 // Invariants:
+//   - Work that no fee pays for is charged to its cause: a failed transaction to its sender, and invalid
+//     signatures and approvals to the client address. A peer loses no executable transaction for the
+//     failures that it forwards (receive.go).
 //   - Every pooled transaction has a verified signature. Nothing is reserved before verification,
 //     so a forgery can block neither an ID nor a balance.
 //   - The accepted transactions of one request are in one bundle, in order. Bundles are immutable,
@@ -27,6 +34,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/proofrelay/proofrelay/internal/batchverify"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/validator/bodies"
 	"github.com/proofrelay/proofrelay/internal/validator/chain"
@@ -39,13 +47,15 @@ const maxRecentFailures = 16_384
 
 // Options holds the parameters of New.
 type Options struct {
-	Schedule protocol.Schedule
-	Tip      *chain.Tip
-	Mesh     *peer.Mesh
-	Bodies   *bodies.Cache
+	Schedule             protocol.Schedule
+	CounterpartySchedule protocol.Schedule
+	Tip                  *chain.Tip
+	Mesh                 *peer.Mesh
+	Bodies               *bodies.Cache
+	// Verifier is shared with Bodies, so that all signatures share its batches and its cores.
+	Verifier *batchverify.Verifier
 
-	// MaxRate is the sustained rate, in transactions per second through all validators together,
-	// above which Submit refuses requests. 0 means DefaultMaxRate, or less if the CPU sustains less.
+	// MaxRate, if positive, lowers the ledger's max_transactions_per_second for this validator.
 	MaxRate int
 	// Now is the clock on which slots start. nil means time.Now.
 	Now func() time.Time
@@ -62,7 +72,8 @@ type Pool struct {
 	// fallbackWork is the total verification work that requests with invalid signatures added.
 	fallbackWork atomic.Uint64
 
-	mutex sync.Mutex
+	mutex      sync.Mutex
+	isDraining bool
 	// origins starts with local. A peer's origin is added with its first bundle.
 	origins []*origin
 	local   *origin
@@ -87,17 +98,25 @@ type entry struct {
 	// excluded is nil unless a transaction is overtaken. It then marks those that must not be proposed,
 	// and does not cover what is appended to an open entry afterwards.
 	excluded protocol.Bitmap
+	// expiredUnexecuted marks the transactions that this validator saw expire without being executed.
+	expiredUnexecuted protocol.Bitmap
 	// byteCount is the size of the bundle's body.
 	byteCount int
+	// weight is the sum of ledger.BlockLimits.WeighTransaction at the time of admission.
+	weight int
 	// bundle is nil while the entry is open.
 	bundle *ledger.Bundle
+	// isTrimmed means that bundle was built here from a peer's, and may not be in the body store.
+	isTrimmed bool
 	// sender is the peer that sent the bundle, or nil for a local one.
 	sender *origin
-	// sentHeight was the tip when the bundle was last received or broadcast.
+	// sentHeight was the tip at sentTime, when the bundle was last received or broadcast.
 	sentHeight uint64
-	// resendAfterBlocks is the number of blocks above sentHeight after which the bundle is broadcast
-	// again. It is 0 if no client submitted one of its transactions to this validator.
-	resendAfterBlocks uint64
+	sentTime   time.Time
+	// hasLocalClient means that a client submitted one of its transactions to this validator, which then
+	// makes sure that the others get the bundle. wasBroadcast means that it has sent it at least once.
+	hasLocalClient bool
+	wasBroadcast   bool
 }
 
 // New returns an empty pool, and registers its handler of peer.TypeBundle on options.Mesh.
@@ -108,7 +127,7 @@ func New(options Options) *Pool {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	pool := &Pool{
 		options: options,
-		limits:  newLimits(cmp.Or(options.MaxRate, DefaultMaxRate), options.Schedule.BlockInterval),
+		limits:  newLimits(),
 		open:    new(entry),
 		entries: make(map[protocol.Hash]*entry),
 	}
@@ -131,7 +150,7 @@ func (p *Pool) ListCandidates() []*ledger.Bundle {
 		if candidate == nil {
 			continue
 		}
-		if candidate != pooled.bundle {
+		if candidate != pooled.bundle || pooled.isTrimmed {
 			p.options.Bodies.AddBundle(candidate) // Peers fetch it from the store.
 		}
 		candidates = append(candidates, candidate)
@@ -144,7 +163,11 @@ func (p *Pool) copyEntries() []entry {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	copies := make([]entry, 0, len(p.entries))
-	for index := 0; len(copies) < len(p.entries); index++ {
+	longest := 0
+	for _, source := range p.origins {
+		longest = max(longest, len(source.entries))
+	}
+	for index := range longest {
 		for _, source := range p.origins {
 			if index < len(source.entries) {
 				copies = append(copies, *source.entries[index])
@@ -181,27 +204,47 @@ func (p *Pool) CountTransactions() int {
 
 func (p *Pool) addEntry(source *origin, added *entry) {
 	added.sentHeight = p.reservations.state.Height()
+	added.sentTime = p.options.Now()
 	source.entries = append(source.entries, added)
+	p.indexEntry(added)
+}
+
+func (p *Pool) indexEntry(added *entry) {
 	p.entries[added.bundle.Reference.Digest] = added
-	p.weight += added.getWeight()
+	p.weight += added.weight
 	p.transactionCount += len(added.transactions)
+}
+
+func (p *Pool) unindexEntry(removed *entry) {
+	// Trimming can make two entries equal. The index then has one, and the other leaves as executed.
+	if digest := removed.bundle.Reference.Digest; p.entries[digest] == removed {
+		delete(p.entries, digest)
+	}
+	p.weight -= removed.weight
+	p.transactionCount -= len(removed.transactions)
 }
 
 func (p *Pool) removeEntries(isRemoved map[*entry]bool) {
 	for _, source := range p.origins {
 		source.entries = slices.DeleteFunc(source.entries, func(pooled *entry) bool {
 			if isRemoved[pooled] {
-				delete(p.entries, pooled.bundle.Reference.Digest)
-				p.weight -= pooled.getWeight()
-				p.transactionCount -= len(pooled.transactions)
+				p.unindexEntry(pooled)
 			}
 			return isRemoved[pooled]
 		})
 	}
 }
 
-func (p *Pool) recordFailure(id protocol.Hash, reason error) {
-	if !isDuplicate(reason) {
-		p.failures.Add(id, reason)
+// recordFailure charges the failure of a transaction with valid signatures to its sender.
+func (p *Pool) recordFailure(transaction *ledger.Transaction, reason error) {
+	if isDuplicate(reason) {
+		return
+	}
+	p.failures.Add(transaction.ID, reason)
+	switch protocol.GetRejectionCode(reason) {
+	case protocol.CodeObsoleteVersion, protocol.CodeUpgradePending, protocol.CodeClientFrozen, protocol.CodeDenomPaused, protocol.CodeFeeTooLow:
+		// Governance or the counterparty caused it.
+	default:
+		p.limits.senderFailures.AddWeight(transaction.Sender, transaction.SignatureCount())
 	}
 }

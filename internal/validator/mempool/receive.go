@@ -17,10 +17,9 @@ const (
 	maxUnverifiedWeight = maxSignatureBacklog / 2
 	// An honest peer sends some transactions that fail here: it may be a block ahead, or a client may
 	// spend the same funds through two validators. Per block, bundles in which most transactions
-	// fail are pooled up to maxPooledFailedWeight and dropped above it. At maxFailedWeight all the
-	// peer's bundles are dropped unparsed.
-	maxPooledFailedWeight = 8192
-	maxFailedWeight       = 8 * maxPooledFailedWeight
+	// fail are pooled whole up to maxPooledFailedWeight. Above it only their executable transactions are
+	// verified and pooled, so the rest costs a lookup each.
+	maxPooledFailedWeight = 2048
 	// banDuration is how long a peer's bundles are dropped after one that no honest validator sends.
 	banDuration = time.Minute
 )
@@ -34,9 +33,11 @@ type origin struct {
 	verified         sync.Cond
 	// lastArrival is the latest arrival's done channel.
 	lastArrival <-chan struct{}
-	// failedWeight counts the bundles since the last block in which most transactions fail.
-	failedWeight int
-	bannedUntil  time.Time
+	// failedWeight counts the bundles since the last block that were pooled whole although most of their
+	// transactions fail. discardedWeight counts the transactions that were removed from the others.
+	failedWeight    int
+	discardedWeight int
+	bannedUntil     time.Time
 }
 
 // getOrigin returns the origin of the validator id, which it creates if needed. It requires p.mutex.
@@ -55,13 +56,11 @@ type arrival struct {
 	entry    *entry
 	previous <-chan struct{}
 	done     chan struct{}
-	// isBalanceKnown describes the reservations for state.
-	state          *ledger.State
-	isBalanceKnown []bool
-}
-
-func (a *arrival) checkTransactions() []stateCheck {
-	return checkAll(a.state, a.entry.transactions, a.isBalanceKnown)
+	checks   []stateCheck
+	// unverifiedWeight is what the arrival counts toward that of its origin.
+	unverifiedWeight int
+	// isFailureCharged means that the origin's quota has paid for pooling the bundle whole.
+	isFailureCharged bool
 }
 
 // receiveBundle handles a peer.TypeBundle message. Dropping a bundle is always safe: its origin sends
@@ -79,20 +78,26 @@ func (p *Pool) receiveBundle(from peer.ID, message []byte) {
 		p.banOrigin(source, err)
 		return
 	}
-	bundle, verification := p.options.Bodies.VerifyBundle(bundle)
-	pending := p.beginArrival(source, bundle)
-	pending.entry.continuations = continuations
+	pending := &arrival{entry: &entry{continuations: continuations, sender: source}, done: make(chan struct{})}
+	pending.entry.setBundle(state.Limits(), bundle)
+	if !p.checkArrival(pending) {
+		p.metrics.bundles.WithLabelValues("over_quota").Inc()
+		return
+	}
+	bundle, verification := p.options.Bodies.VerifyBundle(pending.entry.bundle)
+	pending.entry.bundle = bundle
+	pending.entry.transactions = bundle.Transactions
+	p.beginArrival(pending)
 	go func() {
 		defer close(pending.done)
-		checks := pending.checkTransactions()
 		if err := verification.Wait(); err != nil {
 			p.banOrigin(source, err)
-			checks = nil
+			pending.checks = nil
 		}
 		if pending.previous != nil {
 			<-pending.previous
 		}
-		if p.finishArrival(pending, checks) {
+		if p.finishArrival(pending) {
 			p.options.Bodies.AddBundle(bundle)
 			p.metrics.dissemination.ObserveSince(startTime)
 		}
@@ -116,60 +121,55 @@ func (p *Pool) canPool(source *origin, digest protocol.Hash) bool {
 	return p.entries[digest] == nil && !p.finalizedDigests.Contains(digest) &&
 		p.weight < p.limits.getPeerCapacity() &&
 		len(source.entries) < maxOriginBundles &&
-		source.failedWeight < maxFailedWeight &&
+		source.discardedWeight < 2*p.limits.getPeerCapacity() && // more than an honest validator admits per block
 		time.Now().After(source.bannedUntil)
 }
 
 // beginArrival blocks while source is at maxUnverifiedWeight. Bundles have their own connection, so
 // this delays no other message.
-func (p *Pool) beginArrival(source *origin, bundle *ledger.Bundle) *arrival {
+func (p *Pool) beginArrival(pending *arrival) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	source := pending.entry.sender
 	for source.unverifiedWeight >= maxUnverifiedWeight {
 		source.verified.Wait()
 	}
-	pending := &arrival{
-		entry:          &entry{transactions: bundle.Transactions, byteCount: len(bundle.Body), bundle: bundle, sender: source},
-		previous:       source.lastArrival,
-		done:           make(chan struct{}),
-		state:          p.reservations.state,
-		isBalanceKnown: p.reservations.listKnownBalances(bundle.Transactions),
-	}
+	pending.previous = source.lastArrival
+	pending.unverifiedWeight = pending.entry.bundle.SignatureCount()
 	source.lastArrival = pending.done
-	source.unverifiedWeight += pending.entry.getWeight()
-	return pending
+	source.unverifiedWeight += pending.unverifiedWeight
 }
 
-// finishArrival pools the bundle if the quotas allow it. checks is nil if a signature is invalid.
-func (p *Pool) finishArrival(pending *arrival, checks []stateCheck) (isPooled bool) {
+// finishArrival pools the bundle if the quotas allow it. pending.checks is nil if a signature is invalid.
+func (p *Pool) finishArrival(pending *arrival) (isPooled bool) {
 	p.lockAtTip()
 	defer p.mutex.Unlock()
-	source, received := pending.entry.sender, pending.entry
-	source.unverifiedWeight -= received.getWeight()
+	received := pending.entry
+	source := received.sender
+	source.unverifiedWeight -= pending.unverifiedWeight
 	source.verified.Broadcast()
-	if checks == nil || !p.canPool(source, received.bundle.Reference.Digest) {
+	if pending.checks == nil || !p.canPool(source, received.bundle.Reference.Digest) {
 		return false
 	}
-	reservedWeight := p.reserveEntry(received, checks)
-	if !source.chargeFailures(received, reservedWeight) {
-		p.reservations.releaseEntry(received)
-		p.metrics.bundles.WithLabelValues("over_quota").Inc()
-		return false
+	reservedWeight := p.reserveEntry(received, pending.checks)
+	if !pending.isFailureCharged && !source.chargeFailures(received.weight, reservedWeight) {
+		if reservedWeight == 0 {
+			p.metrics.bundles.WithLabelValues("over_quota").Inc()
+			return false
+		}
+		p.trimToReserved(received)
 	}
-	p.limits.chargeTokens(reservedWeight, false)
+	meter := p.limits.shares.MeterBundle(p.limits.now())
+	for index := range received.transactions {
+		transaction := &received.transactions[index]
+		if reservedWeight == received.weight || p.reservations.findHolder(transaction.ID) == received {
+			meter.AddTransaction(transaction.Sender, p.reservations.limits.WeighTransaction(transaction))
+		}
+	}
+	meter.ChargeTokens()
 	p.addEntry(source, received)
 	p.metrics.bundles.WithLabelValues("received").Inc()
 	return true
-}
-
-// chargeFailures counts checked toward the quota if most of its weight is not reserved, and reports
-// whether it may be in the pool.
-func (o *origin) chargeFailures(checked *entry, reservedWeight int) (isAllowed bool) {
-	if 2*reservedWeight >= checked.getWeight() {
-		return true
-	}
-	o.failedWeight += checked.getWeight()
-	return o.failedWeight <= maxPooledFailedWeight
 }
 
 func (p *Pool) banOrigin(source *origin, reason error) {

@@ -22,11 +22,14 @@ func isDuplicate(err error) bool { return protocol.GetRejectionCode(err) == prot
 // balance, the sum of their costs is at most its amount in state.
 type reservations struct {
 	state   *ledger.State
+	limits  ledger.BlockLimits
 	holders table[shortID, *entry]
 	// available is each sender's balance in state minus its reserved costs. It also saves the search
 	// of the balance trie for all but a sender's first transaction after a block.
 	available       table[bank.Key, protocol.Amount]
 	governanceCount int
+	// contested has the senders that have spent the same funds through several validators.
+	contested map[protocol.Address]bool
 }
 
 // shortID is the first half of a transaction ID. Matching another user's takes 2^128 hashes.
@@ -38,15 +41,6 @@ func (r *reservations) findHolder(id protocol.Hash) *entry {
 		return *holder
 	}
 	return nil
-}
-
-// listKnownBalances returns, for each transaction, whether r.available has its sender's balance.
-func (r *reservations) listKnownBalances(transactions []ledger.Transaction) []bool {
-	isKnown := make([]bool, len(transactions))
-	for index := range transactions {
-		isKnown[index] = r.available.find(r.state.GetDebitKey(&transactions[index])) != nil
-	}
-	return isKnown
 }
 
 // stateCheck is what one state says about one transaction. Reading it is the expensive part of a
@@ -110,7 +104,7 @@ func (r *reservations) reserveTransaction(holder *entry, transaction *ledger.Tra
 		}
 		r.governanceCount++
 	}
-	*available, _ = available.Sub(transaction.Cost)
+	*available, _ = available.Sub(r.state.GetCost(transaction))
 	r.holders.set(shortID(transaction.ID[:]), holder)
 	return nil
 }
@@ -125,12 +119,15 @@ func (p *Pool) lockAtTip() {
 }
 
 // rebuildReservations checks every pooled transaction against state, and evicts the bundles in
-// which none can execute or which exceed their sender's quota of failures.
+// which none can execute. It trims those that exceed their origin's quota of failures.
 func (p *Pool) rebuildReservations(state *ledger.State) {
-	p.reservations = &reservations{state: state}
+	p.reservations = &reservations{state: state, limits: state.Limits(), contested: make(map[protocol.Address]bool)}
+	p.updateRates()
+	p.limits.senderFailures.AdvanceTime(p.limits.now())
 	var remaining []*entry
 	for _, source := range p.origins {
 		source.failedWeight = 0
+		source.discardedWeight = 0
 		remaining = append(remaining, source.entries...)
 	}
 	remaining = append(remaining, p.open)
@@ -139,9 +136,12 @@ func (p *Pool) rebuildReservations(state *ledger.State) {
 	evicted := make(map[*entry]bool)
 	for index, pooled := range remaining {
 		reservedWeight := p.reserveEntry(pooled, checks[index])
-		if reservedWeight == 0 || pooled.sender != nil && !pooled.sender.chargeFailures(pooled, reservedWeight) {
-			p.reservations.releaseEntry(pooled)
+		if reservedWeight == 0 {
 			evicted[pooled] = true
+		} else if pooled.sender != nil && !pooled.sender.chargeFailures(pooled.weight, reservedWeight) {
+			p.unindexEntry(pooled)
+			p.trimToReserved(pooled)
+			p.indexEntry(pooled)
 		}
 	}
 	p.removeEntries(evicted)
@@ -176,31 +176,24 @@ func (p *Pool) reserveEntry(holder *entry, checks []stateCheck) (reservedWeight 
 		p.reservations.refreshCheck(&holder.transactions[index], &checks[index])
 	}
 	holder.markOvertaken(checks)
-	var transactionCount, byteCount int
 	for index := range holder.transactions {
 		transaction := &holder.transactions[index]
 		if err := p.reservations.reserveTransaction(holder, transaction, checks[index]); err != nil {
-			p.recordFailure(transaction.ID, err)
+			p.recordFailure(transaction, err)
+			if protocol.GetRejectionCode(err) == protocol.CodeInsufficientFunds {
+				p.reservations.markContested(transaction)
+			}
 			continue
 		}
-		transactionCount++
-		byteCount += getBundledSize(transaction.Encoded)
+		reservedWeight += p.reservations.limits.WeighTransaction(transaction)
 	}
-	return computeWeight(transactionCount, byteCount)
+	return reservedWeight
 }
 
-// releaseEntry undoes the reservations of holder.
-func (r *reservations) releaseEntry(holder *entry) {
-	for index := range holder.transactions {
-		transaction := &holder.transactions[index]
-		if r.findHolder(transaction.ID) != holder {
-			continue
-		}
-		r.holders.set(shortID(transaction.ID[:]), nil)
-		available := r.available.find(r.state.GetDebitKey(transaction))
-		*available, _ = available.Add(transaction.Cost)
-		if transaction.Kind == protocol.OperationGovernance {
-			r.governanceCount--
-		}
+// markContested records the sender of a pooled transaction that only other pooled transactions keep from
+// being funded. The proposer may have reserved them in another order, so any of them may fail.
+func (r *reservations) markContested(transaction *ledger.Transaction) {
+	if !r.contested[transaction.Sender] && r.state.CheckTransaction(transaction) == nil {
+		r.contested[transaction.Sender] = true
 	}
 }

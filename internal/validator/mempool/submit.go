@@ -9,11 +9,12 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/validator/mempool/shedding"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// ErrNotReady means that the validator has not caught up with its ledger.
-var ErrNotReady = errors.New("the validator has not caught up with its ledger")
+// ErrNotReady means that the validator is behind its ledger, cut off from a quorum, or stopping.
+var ErrNotReady = errors.New("the validator admits no transactions")
 
 // Result is the outcome of one submitted transaction.
 type Result struct {
@@ -21,6 +22,10 @@ type Result struct {
 	ID protocol.Hash
 	// Rejection is a *protocol.Rejection, or nil if the transaction is pooled or already executed.
 	Rejection error
+	// RetryAfter is set if Rejection has protocol.CodeOverloaded.
+	RetryAfter time.Duration
+
+	overload *OverloadError
 }
 
 // submission is one call of Submit. transactions, checks and resultIndexes are parallel, and hold
@@ -32,9 +37,10 @@ type submission struct {
 	transactions  []ledger.Transaction
 	checks        []stateCheck
 	resultIndexes []int
+	// backlogWeight is what the request counts toward the signature backlog.
+	backlogWeight       int
+	isBacklogNearlyFull bool
 }
-
-func (s *submission) getWeight() int { return computeWeight(len(s.results), s.byteCount) }
 
 // Submit admits signed transactions, which the caller must not modify afterwards, and returns one
 // result for each. Submitting a transaction again is safe. An error refuses the whole request: it is
@@ -49,12 +55,31 @@ func (p *Pool) Submit(clientAddress netip.Addr, encodedTransactions [][]byte) ([
 	if err != nil {
 		return nil, err
 	}
-	request.prepareTransactions(state, encodedTransactions)
-	hasValidSignature := p.options.Bodies.Verifier().Enqueue(request.transactions).Wait()
+	request.parseTransactions(state, encodedTransactions)
+	p.screenTransactions(request)
+	request.checkTransactions(state)
+	hasValidSignature := p.options.Verifier.Enqueue(request.transactions).Wait()
 	p.storeBundles(p.finishSubmission(request, hasValidSignature))
 	p.metrics.countResults(request.results)
 	p.metrics.admission.ObserveSince(startTime)
-	return request.results, nil
+	return request.buildResults()
+}
+
+// buildResults turns the overload refusals into rejections, or into an error if there is nothing else.
+func (s *submission) buildResults() ([]Result, error) {
+	if len(s.results) > 0 && !slices.ContainsFunc(s.results, func(result Result) bool { return result.overload == nil }) {
+		return nil, s.results[0].overload
+	}
+	rejections := make(map[OverloadError]error)
+	for index, result := range s.results {
+		if overload := result.overload; overload != nil {
+			if rejections[*overload] == nil {
+				rejections[*overload] = &protocol.Rejection{Code: protocol.CodeOverloaded, Reason: overload.Error()}
+			}
+			s.results[index] = Result{ID: result.ID, Rejection: rejections[*overload], RetryAfter: overload.RetryAfter}
+		}
+	}
+	return s.results, nil
 }
 
 func newSubmission(clientAddress netip.Addr, encodedTransactions [][]byte) (*submission, error) {
@@ -79,26 +104,9 @@ func fitsBundle(transactionCount, byteCount int) bool {
 	return transactionCount <= protocol.MaxBundleTransactions && byteCount <= protocol.MaxBundleSize
 }
 
-// beginSubmission counts request toward the limits, and returns the state to check it against.
-func (p *Pool) beginSubmission(request *submission) (*ledger.State, error) {
-	if !p.options.Tip.IsReady() {
-		return nil, ErrNotReady
-	}
-	p.lockAtTip()
-	defer p.mutex.Unlock()
-	if overload := p.checkOverload(request.clientAddress); overload != nil {
-		p.metrics.refusedTransactions.WithLabelValues(overload.Limit).Add(float64(len(request.results)))
-		return nil, overload
-	}
-	p.local.unverifiedWeight += request.getWeight()
-	p.limits.clients.addWeight(request.clientAddress, request.getWeight())
-	return p.reservations.state, nil
-}
-
-// prepareTransactions runs the checks that are much cheaper than that of a signature.
-func (s *submission) prepareTransactions(state *ledger.State, encodedTransactions [][]byte) {
+func (s *submission) parseTransactions(state *ledger.State, encodedTransactions [][]byte) {
 	s.transactions = make([]ledger.Transaction, 0, len(encodedTransactions))
-	s.checks = make([]stateCheck, 0, len(encodedTransactions))
+	s.resultIndexes = make([]int, 0, len(encodedTransactions))
 	for index, encoded := range encodedTransactions {
 		transaction, err := state.Parameters().PrepareTransaction(encoded)
 		if err != nil {
@@ -106,17 +114,41 @@ func (s *submission) prepareTransactions(state *ledger.State, encodedTransaction
 			continue
 		}
 		s.results[index].ID = transaction.ID
-		check := checkState(state, &transaction, false)
-		if err = check.rejection; err == nil {
-			err = state.CheckFunds(&transaction, check.balance)
-		}
-		if err == nil {
-			s.transactions, s.checks = append(s.transactions, transaction), append(s.checks, check)
-			s.resultIndexes = append(s.resultIndexes, index)
-		} else if !isDuplicate(err) {
-			s.results[index].Rejection = err
+		s.transactions = append(s.transactions, transaction)
+		s.resultIndexes = append(s.resultIndexes, index)
+	}
+}
+
+// filterTransactions removes the transactions for which isKept, which may set their result, returns false.
+func (s *submission) filterTransactions(isKept func(*ledger.Transaction, *Result) bool) {
+	keptCount := 0
+	for index, resultIndex := range s.resultIndexes {
+		if isKept(&s.transactions[index], &s.results[resultIndex]) {
+			s.transactions[keptCount] = s.transactions[index]
+			s.resultIndexes[keptCount] = resultIndex
+			keptCount++
 		}
 	}
+	s.transactions = s.transactions[:keptCount]
+	s.resultIndexes = s.resultIndexes[:keptCount]
+}
+
+// checkTransactions runs the checks that are much cheaper than that of a signature.
+func (s *submission) checkTransactions(state *ledger.State) {
+	s.checks = make([]stateCheck, 0, len(s.transactions))
+	s.filterTransactions(func(transaction *ledger.Transaction, result *Result) bool {
+		check := checkState(state, transaction, false)
+		err := check.rejection
+		if err == nil {
+			err = state.CheckFunds(transaction, check.balance)
+		}
+		if err == nil {
+			s.checks = append(s.checks, check)
+		} else if !isDuplicate(err) {
+			result.Rejection = err
+		}
+		return err == nil
+	})
 }
 
 // findID returns the ID of an invalid transaction, or zero if it cannot be decoded.
@@ -132,27 +164,29 @@ func findID(encoded protocol.SignedTransaction) protocol.Hash {
 func (p *Pool) finishSubmission(request *submission, hasValidSignature []bool) (sealed []*ledger.Bundle) {
 	p.lockAtTip()
 	defer p.mutex.Unlock()
-	p.local.unverifiedWeight -= request.getWeight()
-	p.limits.clients.addWeight(request.clientAddress, -request.getWeight())
-	if slices.Contains(hasValidSignature, false) {
-		p.limits.clients.lowerQuota(p.limits.now(), request.clientAddress, request.getWeight())
-		p.fallbackWork.Add(uint64(fallbackWorkPerRequest + fallbackWorkPerTransaction*len(hasValidSignature)))
-	}
 	if !fitsBundle(len(p.open.transactions)+len(request.transactions), p.open.byteCount+request.byteCount) {
 		sealed = p.sealOpenBundle(sealed)
 	}
-	initialWeight, firstIndex := p.open.getWeight(), len(p.open.transactions)
+	meter := p.limits.shares.MeterRequest(p.limits.now(), request.clientAddress)
+	firstIndex := len(p.open.transactions)
+	invalidWeight := 0
 	for index, resultIndex := range request.resultIndexes {
 		transaction, result := &request.transactions[index], &request.results[resultIndex]
 		if hasValidSignature[index] {
-			result.Rejection = p.addTransaction(transaction, request.checks[index])
+			result.Rejection = p.addTransaction(transaction, request.checks[index], &meter)
 		} else {
 			result.Rejection = rejectSignature(transaction.Encoded)
+			invalidWeight += transaction.SignatureCount()
 		}
 	}
 	p.open.recordRequest(firstIndex)
-	p.limits.chargeTokens(p.open.getWeight()-initialWeight, true)
-	if p.open.getWeight() >= targetBundleWeight {
+	meter.ChargeTokens()
+	if invalidWeight > 0 {
+		p.limits.clients.lowerQuota(p.limits.now(), request.clientAddress, request.backlogWeight, invalidWeight)
+		p.fallbackWork.Add(uint64(fallbackWorkPerRequest + fallbackWorkPerTransaction*request.backlogWeight))
+	}
+	p.setBacklogWeight(request, 0)
+	if p.open.weight >= targetBundleWeight {
 		sealed = p.sealOpenBundle(sealed)
 	}
 	return sealed
@@ -165,14 +199,16 @@ func rejectSignature(encoded protocol.SignedTransaction) error {
 
 // addTransaction appends a verified transaction to the open bundle, unless it is rejected or is a
 // duplicate. It requires p.mutex.
-func (p *Pool) addTransaction(transaction *ledger.Transaction, check stateCheck) error {
+func (p *Pool) addTransaction(transaction *ledger.Transaction, check stateCheck, meter *shedding.Meter) error {
 	switch err := p.reservations.reserveTransaction(p.open, transaction, check); {
 	case err == nil:
 		p.open.transactions = append(p.open.transactions, *transaction)
 		p.open.byteCount += getBundledSize(transaction.Encoded)
+		weight := p.reservations.limits.WeighTransaction(transaction)
+		p.open.weight += weight
+		meter.AddTransaction(transaction.Sender, weight)
 	case errors.Is(err, errAlreadyPooled):
-		// The bundle's origin may have failed before it reached the other validators.
-		p.reservations.findHolder(transaction.ID).resendAfterBlocks = resubmittedResendBlocks
+		p.reservations.findHolder(transaction.ID).hasLocalClient = true
 	case !isDuplicate(err):
 		return err
 	}

@@ -33,7 +33,7 @@ func TestEachTransactionOfARequestGetsItsOwnResult(t *testing.T) {
 	require.Equal(t, []protocol.Code{"", protocol.CodeMalformed, protocol.CodeInvalidSignature, protocol.CodeWrongLedger,
 		protocol.CodeUnknownDenom, protocol.CodeUnknownChannel, protocol.CodeInsufficientFunds, ""}, codes)
 	require.Equal(t, valid[:2], listPooled(c.pools[0]))
-	require.EqualValues(t, 3, c.pools[0].options.Bodies.Verifier().VerifiedCount(), "cheap checks precede signatures")
+	require.EqualValues(t, 3, c.pools[0].options.Verifier.VerifiedCount(), "cheap checks precede signatures")
 }
 
 func TestPendingDebitsAreReservedAcrossBlocks(t *testing.T) {
@@ -120,7 +120,7 @@ func TestBurstFromOneSenderIsAdmittedAndRequestsAreNotSplit(t *testing.T) {
 	require.Equal(t, listPooled(c.pools[0]), pooled)
 	require.ElementsMatch(t, requests, slices.Collect(slices.Chunk(pooled, requestSize)))
 	for _, pool := range c.pools {
-		require.EqualValues(t, burstSize, pool.options.Bodies.Verifier().VerifiedCount())
+		require.EqualValues(t, burstSize, pool.options.Verifier.VerifiedCount())
 	}
 }
 
@@ -137,13 +137,14 @@ func TestLargestRequestGetsItsOwnBundleAndALargerOneIsRefused(t *testing.T) {
 
 func TestOverloadIsRefusedBeforeSignatureVerification(t *testing.T) {
 	for limit, exhaust := range map[string]func(*Pool){
-		"capacity":          func(pool *Pool) { pool.limits.capacity = 1000 },
-		"rate":              func(pool *Pool) { pool.limits.chargeTokens(minBurst-500, false) },
+		"capacity":          func(pool *Pool) { pool.limits.capacity = 800 },
+		"rate":              func(pool *Pool) { chargeLightSenders(pool, 2*minBurst) },
 		"signature_backlog": func(pool *Pool) { pool.getOrigin(peer.ID{2}).unverifiedWeight = maxSignatureBacklog },
 	} {
 		t.Run(limit, func(t *testing.T) {
 			c := newCluster(t, 1, 1)
 			pool := c.pools[0]
+			pool.flushBundles()
 			exhaust(pool)
 			deliverBundle(pool, peer.ID{1}, protocol.EncodeBundle(c.signTransfers(0, 1000, 1)))
 
@@ -152,7 +153,7 @@ func TestOverloadIsRefusedBeforeSignatureVerification(t *testing.T) {
 			require.ErrorAs(t, err, &overload)
 			require.Equal(t, limit, overload.Limit)
 			require.GreaterOrEqual(t, overload.RetryAfter, minRetryDelay)
-			require.EqualValues(t, 1000, pool.options.Bodies.Verifier().VerifiedCount())
+			require.EqualValues(t, 1000, pool.options.Verifier.VerifiedCount())
 		})
 	}
 }

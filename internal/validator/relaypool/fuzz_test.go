@@ -37,7 +37,7 @@ func FuzzUpload(f *testing.F) {
 	sendPackets(base.host, 0, 2, distantTimeout)
 	base.publishTip()
 	headers := []*ledger.Relay{base.host.FetchHeader(2)}
-	for _, key := range []protocol.RelayKey{buildReceiveKey(0, 0), {Kind: protocol.RelayTimeoutBatch}, {Kind: protocol.RelayPruneReceipts}} {
+	for _, key := range []protocol.RelayKey{buildReceiveKey(0, 0), {Kind: protocol.RelayTimeoutBatch}, {Kind: protocol.RelayPruneReceipts, StreamID: protocol.FirstSharedStreamID}} {
 		f.Add(encodeFetchResponse(headers, []*ledger.Relay{base.fetchRelay(key)}))
 	}
 	header := headers[0].Header()

@@ -38,7 +38,10 @@ func (s *ledgerService) SubmitTransactions(ctx context.Context, request *connect
 	}
 	response := &proofrelayv1.SubmitTransactionsResponse{Results: make([]*proofrelayv1.SubmitResult, len(results))}
 	for index, result := range results {
-		response.Results[index] = &proofrelayv1.SubmitResult{Rejection: apiserver.ConvertRejection(result.Rejection)}
+		response.Results[index] = &proofrelayv1.SubmitResult{
+			Rejection:    apiserver.ConvertRejection(result.Rejection),
+			RetryAfterMs: uint32(result.RetryAfter.Milliseconds()),
+		}
 		if !result.ID.IsZero() {
 			response.Results[index].Id = result.ID.String()
 		}

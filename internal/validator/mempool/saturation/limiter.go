@@ -1,4 +1,6 @@
-// Package saturation limits the transaction rate of a validator whose CPU is saturated.
+// Package saturation computes the transaction rate that an overloaded validator sustains. Limiter reads
+// the CPU, which shows an overload before its first block. DelayLimiter reads the blocks, which also show
+// a slow disk or network.
 //
 // Verification is spread over the block interval, but execution and relay must fit in about 2 s of it.
 // A machine therefore verifies, without any queue, twice the rate at which its blocks are on time,
@@ -56,17 +58,14 @@ type Limiter struct {
 	// limit and minLimit are in transactions per second, and 0 while the limit is inactive.
 	limit, minLimit float64
 	activeUntil     time.Time
-	// ledgerTokens is charged for what all validators admit. localTokens is this validator's equal
-	// share of the limit, which its peers cannot take.
-	ledgerTokens, localTokens bucket
 }
 
 // GetLimit returns the limit in transactions per second, or 0 if it is inactive.
 func (l *Limiter) GetLimit() float64 { return l.limit }
 
-// AddSample updates the limit. originCount is the number of validators that share it, at least 1.
-func (l *Limiter) AddSample(now time.Time, sample Sample, originCount int) {
-	l.samples = append(l.samples[max(0, len(l.samples)+1-windowSampleCount):], sample)
+// AddSample updates the limit.
+func (l *Limiter) AddSample(now time.Time, sample Sample) {
+	l.samples = appendToWindow(l.samples, sample, windowSampleCount)
 	if !now.Before(l.activeUntil) {
 		overloaded := l.estimateCapacities(Sample.isOverloaded)
 		others := l.estimateCapacities(func(s Sample) bool { return !s.isOverloaded() })
@@ -82,8 +81,6 @@ func (l *Limiter) AddSample(now time.Time, sample Sample, originCount int) {
 	if len(unsaturated) >= minUnsaturatedSampleCount {
 		l.limit = max(l.minLimit, targetUtilization*computeMedian(unsaturated))
 	}
-	l.ledgerTokens.setRate(now, l.limit)
-	l.localTokens.setRate(now, l.limit/float64(originCount))
 }
 
 // estimateCapacities returns the rates of the selected samples that reach minSampleRate, extrapolated
@@ -103,25 +100,9 @@ func computeMedian(values []float64) float64 {
 	return values[len(values)/2]
 }
 
-// ChargeTokens records weight transactions that this validator (isLocal) or a peer admitted.
-func (l *Limiter) ChargeTokens(now time.Time, weight int, isLocal bool) {
-	if l.limit == 0 {
-		return
-	}
-	l.ledgerTokens.takeTokens(now, weight)
-	if isLocal {
-		l.localTokens.takeTokens(now, weight)
-	}
-}
-
-// CheckRequest returns 0 if a request may be admitted, and otherwise the time until one may.
-func (l *Limiter) CheckRequest(now time.Time) (retryDelay time.Duration) {
-	if l.limit == 0 {
-		return 0
-	}
-	retryDelay = min(l.ledgerTokens.getRefillDelay(now), l.localTokens.getRefillDelay(now))
-	if retryDelay > 0 {
+// RecordRefusal keeps an active limit active for holdDuration.
+func (l *Limiter) RecordRefusal(now time.Time) {
+	if l.limit > 0 {
 		l.activeUntil = now.Add(holdDuration)
 	}
-	return retryDelay
 }

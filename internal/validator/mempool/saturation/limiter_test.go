@@ -7,11 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const (
-	originCount       = 7
-	requestsPerSample = 100
-)
-
 // machine simulates a validator whose utilization is linear in the admitted rate.
 type machine struct {
 	limiter Limiter
@@ -20,11 +15,11 @@ type machine struct {
 	capacity float64
 }
 
-// load is constant for duration. Peers admit peerRate regardless of the limit.
+// load is constant for duration.
 type load struct {
-	duration              time.Duration
-	offeredRate, peerRate float64
-	otherUtilization      float64
+	duration         time.Duration
+	offeredRate      float64
+	otherUtilization float64
 }
 
 func newMachine(capacity float64) *machine {
@@ -33,24 +28,20 @@ func newMachine(capacity float64) *machine {
 
 // applyLoad returns the mean rate that the validator admitted.
 func (m *machine) applyLoad(applied load) (admittedRate float64) {
-	const requestInterval = SampleInterval / requestsPerSample
-	requestWeight := int(applied.offeredRate * requestInterval.Seconds())
-	totalWeight := 0
-	for range applied.duration / SampleInterval {
-		sampleWeight := 0
-		for range requestsPerSample {
-			m.now = m.now.Add(requestInterval)
-			m.limiter.ChargeTokens(m.now, int(applied.peerRate*requestInterval.Seconds()), false)
-			if requestWeight > 0 && m.limiter.CheckRequest(m.now) == 0 {
-				m.limiter.ChargeTokens(m.now, requestWeight, true)
-				sampleWeight += requestWeight
-			}
+	sampleCount := applied.duration / SampleInterval
+	var rateSum float64
+	for range sampleCount {
+		m.now = m.now.Add(SampleInterval)
+		rate := applied.offeredRate
+		if limit := m.limiter.GetLimit(); limit > 0 && rate > limit {
+			rate = limit
+			m.limiter.RecordRefusal(m.now)
 		}
-		rate := min(m.capacity, applied.peerRate+float64(sampleWeight)/SampleInterval.Seconds())
-		m.limiter.AddSample(m.now, Sample{Rate: rate, Utilization: min(1, applied.otherUtilization+rate/m.capacity)}, originCount)
-		totalWeight += sampleWeight
+		rateSum += rate
+		rate = min(rate, m.capacity)
+		m.limiter.AddSample(m.now, Sample{Rate: rate, Utilization: min(1, applied.otherUtilization+rate/m.capacity)})
 	}
-	return float64(totalWeight) / applied.duration.Seconds()
+	return rateSum / float64(sampleCount)
 }
 
 func TestSustainableLoadIsNotRefused(t *testing.T) {
@@ -117,30 +108,9 @@ func TestStallDoesNotLowerTheLimit(t *testing.T) {
 	m.applyLoad(load{duration: time.Minute, offeredRate: 200_000})
 	for range windowSampleCount / 2 {
 		m.now = m.now.Add(SampleInterval)
-		m.limiter.AddSample(m.now, Sample{Rate: 100, Utilization: 1}, originCount)
+		m.limiter.AddSample(m.now, Sample{Rate: 100, Utilization: 1})
 		require.InEpsilon(t, 55_000, m.limiter.GetLimit(), 0.001)
 	}
-}
-
-func TestPeersShareTheLimitButCannotTakeTheLocalShare(t *testing.T) {
-	m := newMachine(70_000)
-	m.applyLoad(load{duration: time.Minute, offeredRate: 140_000})
-	require.InEpsilon(t, 0.55*70_000-20_000, m.applyLoad(load{duration: time.Minute, offeredRate: 140_000, peerRate: 20_000}), 0.01)
-
-	flood := load{duration: time.Minute, offeredRate: 140_000, peerRate: 1_000_000}
-	m.applyLoad(flood)
-	require.InEpsilon(t, 0.4*70_000/originCount, m.applyLoad(flood), 0.01)
-
-	m.applyLoad(load{duration: 3 * time.Second, offeredRate: 140_000})
-	require.InEpsilon(t, 0.55*70_000, m.applyLoad(load{duration: 5 * time.Second, offeredRate: 140_000}), 0.01)
-}
-
-func TestRetryDelayEndsWhenTheDebtIsRepaid(t *testing.T) {
-	m := newMachine(50_000)
-	m.applyLoad(load{duration: 4 * time.Second, offeredRate: 50_000})
-	m.limiter.ChargeTokens(m.now, 5000, true)
-	require.Equal(t, 250*time.Millisecond, m.limiter.CheckRequest(m.now))
-	require.Zero(t, m.limiter.CheckRequest(m.now.Add(250*time.Millisecond)))
 }
 
 func TestRefusalsAtTheFixedLimitActivateTheLimit(t *testing.T) {
@@ -148,7 +118,7 @@ func TestRefusalsAtTheFixedLimitActivateTheLimit(t *testing.T) {
 		m := newMachine(0)
 		for range minOverloadedSampleCount {
 			require.Zero(t, m.limiter.GetLimit())
-			m.limiter.AddSample(m.now, Sample{Rate: 100_000, Utilization: utilization, HasRefusals: true}, originCount)
+			m.limiter.AddSample(m.now, Sample{Rate: 100_000, Utilization: utilization, HasRefusals: true})
 		}
 		require.InEpsilon(t, expectedLimit, m.limiter.GetLimit(), 0.001)
 	}

@@ -1,0 +1,85 @@
+package mempool
+
+import (
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/validator/mempool/saturation"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// The acceptable time from a slot to its commit is minTargetDelay at the default
+// max_transactions_per_second. It grows with that parameter, by which governance asks for larger blocks.
+const (
+	minTargetDelay = 500 * time.Millisecond
+	maxTargetDelay = 2 * time.Second
+)
+
+// blockHistory is what the next saturation.BlockSample needs of the earlier blocks.
+type blockHistory struct {
+	// slotTime and commitTime describe the latest block, on the ledger's clock.
+	slotTime   time.Time
+	commitTime time.Time
+	wasFull    bool
+	// countSinceHeader counts the transactions since headerTime, the commit of the latest block that had a
+	// new counterparty header.
+	countSinceHeader int
+	headerTime       time.Time
+}
+
+// sampleBlock updates the delay limits with a block that has just been committed. It requires p.mutex.
+func (p *Pool) sampleBlock(block *ledger.Block) {
+	if p.reservations == nil {
+		return
+	}
+	parent := p.reservations.state
+	history := &p.limits.blocks
+	schedule := p.options.Schedule
+	now := p.options.Now()
+	count := 0
+	for _, bundle := range block.Bundles {
+		count += len(bundle.Transactions)
+	}
+	previousCommitTime := history.commitTime
+	history.commitTime = now
+	history.slotTime = schedule.GetSlotTime(schedule.GetSlot(now))
+	history.wasFull = count+targetBundleWeight > p.reservations.limits.MaxTransactions && p.transactionCount > count+targetBundleWeight
+	history.countSinceHeader += count
+	if previousCommitTime.IsZero() || !p.options.Tip.IsReady() {
+		return // A replayed or downloaded block says nothing about the load.
+	}
+	if dueTime := schedule.GetNextSlotTime(previousCommitTime); dueTime.Before(history.slotTime) {
+		history.slotTime = dueTime
+	}
+	scale := p.limits.maximumRate / float64(protocol.NewDefaultLimits().MaxTransactionsPerSecond)
+	targetDelay := min(time.Duration(max(scale, 1)*float64(minTargetDelay)), maxTargetDelay)
+	p.limits.blockDelay.AddSample(saturation.BlockSample{
+		Rate:         float64(count) / max(now.Sub(previousCommitTime), schedule.BlockInterval).Seconds(),
+		Delay:        now.Sub(history.slotTime),
+		TargetDelay:  targetDelay,
+		WindowLength: len(parent.Validators())/3 + 1,
+	})
+
+	counterparty := p.options.CounterpartySchedule
+	if headerCommitTime := findNewestCommitTime(parent, block); !headerCommitTime.IsZero() {
+		p.limits.counterpartyDelay.AddSample(saturation.BlockSample{
+			Rate:         float64(history.countSinceHeader) / max(now.Sub(history.headerTime), schedule.BlockInterval).Seconds(),
+			Delay:        headerCommitTime.Sub(counterparty.GetSlotTime(counterparty.GetSlot(headerCommitTime))),
+			TargetDelay:  targetDelay,
+			WindowLength: len(parent.Client().Validators())/3 + 1,
+		})
+		history.countSinceHeader = 0
+		history.headerTime = now
+	}
+}
+
+// findNewestCommitTime returns the commit time of the newest counterparty header in block, or zero if
+// block does not advance the light client.
+func findNewestCommitTime(parent *ledger.State, block *ledger.Block) (commitTime time.Time) {
+	for _, relay := range block.Relays {
+		if relay.Message.Kind == protocol.RelayHeader && relay.Message.Height > parent.Client().LatestHeight() {
+			commitTime = relay.Header().CommitTime()
+		}
+	}
+	return commitTime
+}

@@ -1,0 +1,186 @@
+package mempool
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/validator/chain"
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
+	"github.com/proofrelay/proofrelay/internal/validator/peer/peertest"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// stopClock keeps the tokens of pool from refilling.
+func stopClock(pool *Pool) *Pool {
+	now := time.Now()
+	pool.limits.now = func() time.Time { return now }
+	return pool
+}
+
+func (c *cluster) publishState() {
+	for _, pool := range c.pools {
+		pool.options.Tip.Publish(&chain.Block{Height: c.Height(), State: c.State()})
+	}
+}
+
+func (c *cluster) requireRefused(pool *Pool, limit string, transactions ...[]byte) {
+	c.t.Helper()
+	_, err := pool.Submit(testAddress, transactions)
+	var overload *OverloadError
+	require.ErrorAs(c.t, err, &overload)
+	require.Equal(c.t, limit, overload.Limit)
+}
+
+func TestOverspendingSenderCostsItsValidatorNoOtherTransaction(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	pool := stopClock(c.pools[0])
+	deliverBundle(pool, peer.ID{1}, protocol.EncodeBundle(c.signTransfers(0, 1, wholeBalance)))
+	overspent := c.signTransfers(0, 4095, 1)
+	honest := c.signTransfers(1, 20, 1)
+	for _, transfer := range honest {
+		deliverBundle(pool, peer.ID{2}, protocol.EncodeBundle(append(slices.Clip(overspent), transfer)))
+	}
+	require.EqualValues(t, 1+len(overspent)+len(honest), pool.options.Verifier.VerifiedCount())
+	require.Equal(t, 1+len(honest), c.finalizeBlock(pool.ListCandidates()...).Counts.Transactions)
+	require.Empty(t, pool.ListCandidates())
+	require.Zero(t, pool.weight)
+}
+
+func TestSenderWhoseTransactionsFailIsThrottledAlone(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	pool := stopClock(c.pools[0])
+	c.requireAccepted(pool, c.signTransfers(0, 2*maxSenderFailures, 2000)...)
+	c.finalizeBlock(c.buildCompetingBundle())
+	c.requireRefused(pool, "sender_failures", c.signTransfers(0, 1, 1)...)
+	c.requireAccepted(pool, c.signTransfers(1, 1, 1)...)
+}
+
+func TestMixedRequestLosesOnlyItsHeaviestSender(t *testing.T) {
+	limits := protocol.NewDefaultLimits()
+	limits.MaxTransactionsPerSecond = 500
+	c := newClusterOf(t, ledgertest.NewPair(t, ledgertest.Options{Limits: &limits}).Kestrel, 1, 0)
+	pool := stopClock(c.pools[0])
+	require.InDelta(t, 500, pool.getRateLimit(), 0)
+	flood := c.signTransfers(0, 2500, 1)
+	c.requireAccepted(pool, flood...)
+
+	heavy := c.signTransfers(0, 2, 1)
+	results, err := pool.Submit(testAddress, [][]byte{heavy[0], c.signTransfers(1, 1, 1)[0], flood[7], heavy[1]})
+	require.NoError(t, err)
+	for index, expected := range []protocol.Code{protocol.CodeOverloaded, "", "", protocol.CodeOverloaded} {
+		require.Equal(t, expected, protocol.GetRejectionCode(results[index].Rejection))
+		require.Equal(t, expected != "", results[index].RetryAfter >= minRetryDelay)
+	}
+	c.requireRefused(pool, "rate", heavy...)
+	require.EqualValues(t, len(flood)+1, pool.options.Verifier.VerifiedCount(), "neither refused nor pooled ones are verified")
+}
+
+func TestForgedApprovalsUseUpOnlyTheGovernanceQuotaOfTheirAddress(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	pool := stopClock(c.pools[0])
+	forged := c.Approve(&protocol.Governance{Action: protocol.ActionFreezeClient})
+	forged.Approvals[0].Signature[0] ^= 1
+	codes := c.submit(pool, slices.Repeat([][]byte{c.SignOperation(100, forged)}, approvalBurst/5+1)...)
+	require.Equal(t, []protocol.Code{codes[0]}, slices.Compact(codes))
+	require.NotEmpty(t, codes[0])
+
+	c.requireRefused(pool, "approvals", c.SignOperation(101, forged))
+	c.requireAccepted(pool, c.signTransfers(0, 1, 1)...)
+	valid := c.SignOperation(100, c.Approve(&protocol.Governance{Action: protocol.ActionFreezeClient}))
+	results, err := pool.Submit(testAddress.Next(), [][]byte{valid})
+	require.NoError(t, err)
+	require.NoError(t, results[0].Rejection)
+}
+
+func TestAddressIsRefusedWhileItsInvalidSignaturesExceedTheirRate(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	pool := stopClock(c.pools[0])
+	pool.limits.clients.lowerQuota(pool.limits.now(), testAddress, maxSignatureBacklog, 0)
+	transfer := c.signTransfers(0, 1, 1)
+	require.Equal(t, []protocol.Code{protocol.CodeInvalidSignature}, c.submit(pool, corruptSignature(transfer[0])))
+	c.requireRefused(pool, "invalid_signatures", transfer...)
+	_, err := pool.Submit(testAddress.Next(), transfer)
+	require.NoError(t, err)
+}
+
+func TestChannelDepositsAreReserved(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	open := &protocol.OpenChannel{FeeDenom: "ukes", Fee: protocol.NewAmount(ledgertest.MinimumFee)}
+	codes := c.submit(c.pools[0], c.signTransfers(0, 1, wholeBalance-1500*ledgertest.MinimumFee)[0], c.SignOperation(0, open), c.SignOperation(0, open))
+	require.Equal(t, []protocol.Code{"", "", protocol.CodeInsufficientFunds}, codes)
+}
+
+func TestPoolFollowsTheActivationOfVersion2(t *testing.T) {
+	pair := ledgertest.NewPair(t, ledgertest.Options{Version: protocol.Version1})
+	c := newClusterOf(t, pair.Kestrel, 1, 0)
+	pool := stopClock(c.pools[0])
+	obsolete := c.signTransfers(0, 2*maxSenderFailures, 1)
+	c.requireAccepted(pool, obsolete...)
+	require.InDelta(t, version1MaxRate, pool.getRateLimit(), 0)
+
+	pair.Upgrade()
+	c.publishState()
+	status := pool.GetStatus(protocol.SignedTransaction(obsolete[0]).ID())
+	require.Equal(t, protocol.CodeObsoleteVersion, protocol.GetRejectionCode(status.LastFailure))
+	require.InDelta(t, 40_000, pool.getRateLimit(), 0)
+	c.requireAccepted(pool, c.signTransfers(0, 1, wholeBalance)...)
+	require.Equal(t, 1, c.finalizeBlock(pool.ListCandidates()...).Counts.Transactions)
+}
+
+func TestValidatorWithoutAQuorumOfPeersAdmitsNothing(t *testing.T) {
+	c := newCluster(t, 2, 0)
+	var validators protocol.ValidatorSet
+	for _, pool := range c.pools {
+		validators = append(validators, protocol.Validator{PublicKey: protocol.PublicKey(pool.options.Mesh.LocalID()), Power: 1})
+	}
+	update := c.SignOperation(0, c.BuildGovernance(protocol.ActionUpdateValidators, validators, 0))
+	require.Equal(t, 1, c.finalizeBlock(c.BuildBundle(update)).Counts.Transactions)
+	pool := c.pools[0]
+	c.requireAccepted(pool, c.signTransfers(0, 1, 1)...)
+
+	pool.options.Mesh.SetValidators(nil)
+	peertest.WaitForPeerCount(t, pool.options.Mesh, 0)
+	_, err := pool.Submit(testAddress, c.signTransfers(0, 1, 1))
+	require.ErrorIs(t, err, ErrNotReady)
+	require.ErrorContains(t, err, "voting power 1 of 2")
+}
+
+func TestStoppingValidatorSendsItsOpenBundle(t *testing.T) {
+	c := newCluster(t, 2, 0)
+	c.requireAccepted(c.pools[0], c.signTransfers(0, 3, 1)...)
+	c.pools[0].Drain(t.Context())
+	c.waitForCount(c.pools[1], 3)
+	_, err := c.pools[0].Submit(testAddress, c.signTransfers(0, 1, 1))
+	require.ErrorIs(t, err, ErrNotReady)
+}
+
+func TestLateBlockLowersTheRate(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	pool := c.pools[0]
+	pool.options.Schedule.BlockInterval = 100 * time.Millisecond
+	now := pool.options.Schedule.GetSlotTime(1)
+	pool.options.Now = func() time.Time { return now }
+	require.InDelta(t, 40_000, pool.getRateLimit(), 0)
+	c.finalizeBlock()
+	for range 2 {
+		c.requireAccepted(pool, c.signTransfers(0, 3500, 1)...)
+	}
+	now = now.Add(700 * time.Millisecond)
+	c.finalizeBlock(pool.ListCandidates()...)
+	require.InDelta(t, 10_000*500/600, pool.getRateLimit(), 1)
+}
+
+func TestTransactionThatExpiresInThePoolOvertakesNothing(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	expiring := c.BuildTransaction(c.BuildTransfer(1))
+	expiring.ValidUntilHeight = 1
+	transfers := c.signTransfers(0, 3, 1)
+	c.requireAccepted(c.pools[0], transfers[0], transfers[1], expiring.Sign(ledgertest.DeriveAccountKey(1)), transfers[2])
+	c.finalizeBlock()
+	c.finalizeBlock()
+	require.Equal(t, 3, c.finalizeBlock(c.pools[0].ListCandidates()...).Counts.Transactions)
+}

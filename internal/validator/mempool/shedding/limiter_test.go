@@ -1,0 +1,75 @@
+package shedding
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// flow offers rate transactions per second from senderCount senders in turn. Address 0 is a peer.
+type flow struct {
+	rate, senderCount int
+	address           byte
+	expectedRate      float64
+}
+
+// simulateFlows returns the steady rate that a limit of 10,000/s, shared by 4 validators, admits of each flow.
+func simulateFlows(flows []flow) []float64 {
+	const stepsPerSecond, warmUpSeconds, measuredSeconds = 100, 20, 20
+	now := time.Unix(1_000_000, 0)
+	limiter := NewLimiter()
+	limiter.SetRates(now, Rates{Maximum: 10_000, Current: 10_000, Burst: 10_000, ValidatorCount: 4})
+	rates := make([]float64, len(flows))
+	for step := range (warmUpSeconds + measuredSeconds) * stepsPerSecond {
+		now = now.Add(time.Second / stepsPerSecond)
+		for flowIndex, offered := range flows {
+			meter := limiter.MeterRequest(now, netip.AddrFrom4([4]byte{192, 0, 2, offered.address}))
+			if offered.address == 0 {
+				meter = limiter.MeterBundle(now)
+			}
+			count := offered.rate / stepsPerSecond
+			for offset := range count {
+				sender := protocol.Address{byte(flowIndex)}
+				binary.BigEndian.PutUint32(sender[1:], uint32((step*count+offset)%offered.senderCount))
+				level := meter.GetLevel(meter.GetSenderWeight(sender) + 1)
+				if offered.address != 0 && meter.GetRetryDelay(level)+meter.GetShareDelay(level) > 0 {
+					continue
+				}
+				meter.AddTransaction(sender, 1)
+				if step >= warmUpSeconds*stepsPerSecond {
+					rates[flowIndex] += 1.0 / measuredSeconds
+				}
+			}
+			meter.ChargeTokens()
+		}
+	}
+	return rates
+}
+
+func TestOverloadRefusesTheHeaviestTrafficFirst(t *testing.T) {
+	const many = 1_000_000
+	for name, flows := range map[string][]flow{
+		"no overload":                       {{8500, many, 1, 8500}, {1200, 1, 1, 1200}},
+		"uniform overload":                  {{20_000, many, 1, 10_000}},
+		"heavy senders behind one gateway":  {{3000, many, 1, 3000}, {30_000, 50, 1, 7000}},
+		"one dominant sender":               {{3000, many, 1, 3000}, {30_000, 1, 1, 2500}},
+		"many senders from another address": {{1000, many, 1, 1000}, {30_000, many, 2, 9000}},
+		"peers share the rate":              {{4000, many, 0, 4000}, {20_000, many, 1, 6000}},
+		"peers cannot take the local share": {{30_000, many, 0, 30_000}, {20_000, many, 1, 2500}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for index, rate := range simulateFlows(flows) {
+				tolerance := 0.06
+				if flows[index].expectedRate == float64(flows[index].rate) {
+					tolerance = 1e-6
+				}
+				require.InEpsilon(t, flows[index].expectedRate, rate, tolerance, "flow %d has rate %v", index, rate)
+			}
+		})
+	}
+}
