@@ -38,7 +38,7 @@ func rearrangePackets(packets, donor []protocol.Packet) []protocol.Packet {
 	return variants[rand.IntN(len(variants))]
 }
 
-// uploadCorruptMessages alters proofs, proven values, amounts and receivers.
+// uploadCorruptMessages alters proofs, proven values, channels, sequences, amounts and receivers.
 func (a *actor) uploadCorruptMessages(ctx context.Context, view observer.View) {
 	tasks := slices.Concat(view.Inbound.ListDeliveries(), view.Outbound.ListSettlements(), view.Inbound.ListPrunings())
 	a.uploadAltered(ctx, view, selectSample(tasks), func(messages []transport.Message) {
@@ -58,9 +58,14 @@ func corruptMessage(message *transport.Message) {
 		message.SendState.SettledBelow++
 	default:
 		packets := decodePackets(message)
-		if packet := &packets[rand.IntN(len(packets))]; rand.IntN(2) == 0 {
+		switch packet := &packets[rand.IntN(len(packets))]; {
+		case packet.InSharedStream && rand.IntN(4) == 0:
+			packet.ChannelID++
+		case packet.InSharedStream && rand.IntN(3) == 0:
+			packet.Sequence++
+		case rand.IntN(2) == 0:
 			packet.Amount, _ = packet.Amount.Add(protocol.NewAmount(1_000_000))
-		} else {
+		default:
 			packet.Receiver = message.FeeReceiver
 		}
 		replacePackets(message, packets)
