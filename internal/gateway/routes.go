@@ -3,8 +3,6 @@ package gateway
 import (
 	"context"
 	"net/http"
-	"net/http/httputil"
-	"net/url"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/rs/cors"
@@ -13,8 +11,8 @@ import (
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
-	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
+	"github.com/proofrelay/proofrelay/internal/gateway/relayproxy"
 	"github.com/proofrelay/proofrelay/internal/gateway/rest"
 	"github.com/proofrelay/proofrelay/internal/gateway/service"
 )
@@ -68,14 +66,16 @@ func (r *routes) buildHandler(ctx context.Context, group *errgroup.Group) http.H
 }
 
 func (r *routes) buildLedgerHandler(ctx context.Context, group *errgroup.Group, ledger *mirror.Ledger) http.Handler {
-	all := ledger.Source.Endpoints()
-	relayHandler := &httputil.ReverseProxy{
-		Transport: all[0].HTTPClient.Transport,
-		Rewrite: func(request *httputil.ProxyRequest) {
-			target, _ := url.Parse(all[caller.FromContext(request.In.Context()).ConnectionID%uint64(len(all))].URL)
-			request.SetURL(target)
+	relayHandler := relayproxy.New(ctx, relayproxy.Options{
+		Ledger: ledger.Source.Ledger,
+		GetHeight: func() uint64 {
+			height, _ := ledger.WatchHeight()
+			return height
 		},
-	}
+		Logger:     r.options.Logger,
+		Registerer: r.registerer,
+	})
+	group.Go(func() error { return relayHandler.Run(ctx) })
 	return r.server.NewLedgerRouter(apiserver.LedgerRoutes{
 		Ledger:     service.NewLedger(ledger),
 		Relay:      relayHandler,

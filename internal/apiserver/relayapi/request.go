@@ -9,6 +9,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -83,6 +84,15 @@ type Answer struct {
 	RetryAfter time.Duration
 }
 
+// AnswerMissingKey asks sender for key, unless requests says that another sender was just asked.
+func AnswerMissingKey(requests senders.RequestSchedule, sender *senders.Sender, isResponsive bool, key protocol.RelayKey, now time.Time) Answer {
+	if delay := requests.ScheduleRequest(key, isResponsive, now); delay > 0 {
+		return Answer{RetryAfter: delay}
+	}
+	sender.RecordRequest(key)
+	return Answer{IsMissing: true}
+}
+
 // BuildOfferResponse returns the API form of answers.
 func BuildOfferResponse(height uint64, answers []Answer) *connect.Response[proofrelayv1.OfferRelayResponse] {
 	response := &proofrelayv1.OfferRelayResponse{Height: height}
@@ -97,6 +107,13 @@ func BuildOfferResponse(height uint64, answers []Answer) *connect.Response[proof
 		response.Answers = append(response.Answers, converted)
 	}
 	return connect.NewResponse(response)
+}
+
+// CheckWatermarksRequest validates the list lengths of a GetWatermarks request.
+func CheckWatermarksRequest(request *proofrelayv1.GetWatermarksRequest) error {
+	return cmp.Or(
+		CheckLength("send_stream_ids", len(request.GetSendStreamIds()), apilimits.MaxRelayListLength),
+		CheckLength("receive_stream_ids", len(request.GetReceiveStreamIds()), apilimits.MaxRelayListLength))
 }
 
 // CheckUpload validates the list lengths of a SubmitRelay request.

@@ -37,6 +37,7 @@ type Network struct {
 	t               *testing.T
 	config          *client.Network
 	validatorsByURL map[string]*Validator
+	gateways        sync.Map // handlers by URL
 }
 
 // Ledger is one simulated ledger.
@@ -116,7 +117,7 @@ func (n *Network) RoundTrip(request *http.Request) (*http.Response, error) {
 	select {
 	case <-request.Context().Done():
 	case <-time.After(requestLatency):
-		n.validatorsByURL["http://"+request.URL.Host].handler.ServeHTTP(recorder, request.Clone(request.Context()))
+		n.findHandler("http://"+request.URL.Host).ServeHTTP(recorder, request.Clone(request.Context()))
 	}
 	if err := request.Context().Err(); err != nil {
 		return nil, err

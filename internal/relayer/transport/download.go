@@ -109,27 +109,34 @@ func (d *Downloader) downloadFrom(ctx context.Context, endpoint *upstream.Endpoi
 	header := d.latestHeader.Load()
 	request := &proofrelayv1.GetRelayMessagesRequest{Height: height, OmitHeader: header != nil && header.Height() == height}
 	for _, key := range keys {
-		request.Keys = append(request.Keys, encodeKey(key))
+		request.Keys = append(request.Keys, EncodeKey(key))
 	}
 	response, err := endpoint.Relay.GetRelayMessages(ctx, connect.NewRequest(request))
 	if err != nil {
 		return Payload{}, err
 	}
 	if !request.GetOmitHeader() {
-		if header, err = d.verifyHeader(ctx, endpoint, response.Msg.GetHeader(), height); err != nil {
+		header = &verifiedHeader{encoded: response.Msg.GetHeader()}
+		if header.Header, err = VerifyHeader(ctx, d.pool, endpoint, header.encoded, height); err != nil {
 			return Payload{}, err
 		}
+		d.latestHeader.Store(header)
 	}
 	if payload.Headers, err = d.downloadSetChanges(ctx, endpoint, view.Host.LightClient, header.Header); err != nil || len(payload.Headers) == apilimits.MaxRelayHeaders {
 		// A full page of set changes must be finalized before the proofs' header can follow.
 		return payload, err
 	}
 	payload.Headers = append(payload.Headers, header.encoded)
-	payload.Messages, err = d.verifyMessages(response.Msg.GetMessages(), keys, header.Header)
+	payload.Messages, err = VerifyMessages(response.Msg.GetMessages(), keys, header.Header, d.pool.Ledger.Route())
+	for index := range payload.Messages {
+		payload.Messages[index].FeeReceiver = d.feeReceiver
+	}
 	return payload, err
 }
 
-func (d *Downloader) verifyMessages(encodedMessages [][]byte, keys []protocol.RelayKey, header *lightclient.Header) (messages []Message, err error) {
+// VerifyMessages checks the messages of a GetRelayMessages response for keys against the verified header, and
+// returns those that are not empty. route leads from the header's ledger to the other.
+func VerifyMessages(encodedMessages [][]byte, keys []protocol.RelayKey, header *lightclient.Header, route protocol.Route) (messages []Message, err error) {
 	if len(encodedMessages) > len(keys) {
 		return nil, fmt.Errorf("response has %d messages for %d keys", len(encodedMessages), len(keys))
 	}
@@ -138,11 +145,10 @@ func (d *Downloader) verifyMessages(encodedMessages [][]byte, keys []protocol.Re
 			continue
 		}
 		key := keys[index]
-		message, err := verifyMessage(encoded, key, header, d.pool.Ledger.Route())
+		message, err := verifyMessage(encoded, key, header, route)
 		if err != nil {
 			return nil, fmt.Errorf("%s %d of stream %d: %w", key.Kind, key.Index, key.StreamID, err)
 		}
-		message.FeeReceiver = d.feeReceiver
 		messages = append(messages, message)
 	}
 	return messages, nil

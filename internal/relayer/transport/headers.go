@@ -18,18 +18,17 @@ type verifiedHeader struct {
 	encoded []byte
 }
 
-func (d *Downloader) verifyHeader(ctx context.Context, endpoint *upstream.Endpoint, encoded []byte, expectedHeight uint64) (*verifiedHeader, error) {
-	header, err := d.pool.Ledger.VerifyHeaderForRelay(ctx, endpoint.Endpoint, encoded)
+// VerifyHeader verifies a header of pool's ledger that endpoint supplied.
+func VerifyHeader(ctx context.Context, pool *upstream.Pool, endpoint *upstream.Endpoint, encoded []byte, expectedHeight uint64) (*lightclient.Header, error) {
+	header, err := pool.Ledger.VerifyHeaderForRelay(ctx, endpoint.Endpoint, encoded)
 	if err != nil {
 		return nil, err
 	}
 	if header.Height() != expectedHeight {
 		return nil, fmt.Errorf("header has height %d, expected %d", header.Height(), expectedHeight)
 	}
-	d.pool.RecordProvenHeight(header.Height())
-	verified := &verifiedHeader{Header: header, encoded: encoded}
-	d.latestHeader.Store(verified)
-	return verified, nil
+	pool.RecordProvenHeight(header.Height())
+	return header, nil
 }
 
 // downloadSetChanges returns the headers that lead the host's light client to the validator set of

@@ -12,7 +12,8 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-func encodeKey(key protocol.RelayKey) *proofrelayv1.RelayKey {
+// EncodeKey returns the API form of key.
+func EncodeKey(key protocol.RelayKey) *proofrelayv1.RelayKey {
 	return &proofrelayv1.RelayKey{Kind: proofrelayv1.RelayKind(key.Kind), StreamId: key.StreamID, Index: key.Index}
 }
 
@@ -20,7 +21,7 @@ func encodeKey(key protocol.RelayKey) *proofrelayv1.RelayKey {
 func Offer(ctx context.Context, endpoint *upstream.Endpoint, tasks []plan.Task) ([]*proofrelayv1.OfferAnswer, error) {
 	request := new(proofrelayv1.OfferRelayRequest)
 	for _, task := range tasks {
-		offer := &proofrelayv1.RelayOffer{Key: encodeKey(task.Key), Progress: task.Progress}
+		offer := &proofrelayv1.RelayOffer{Key: EncodeKey(task.Key), Progress: task.Progress}
 		if task.Key.Kind == protocol.RelayReceiveBatch {
 			offer.SourceHeight = task.Batch.SourceHeight
 		}

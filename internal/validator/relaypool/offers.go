@@ -25,10 +25,7 @@ func (p *Pool) AnswerOffers(sender *senders.Sender, offers []relayapi.Offer) ([]
 		case errors.Is(err, relayapi.ErrPoolFull):
 			answer.RetryAfter = relayapi.FullPoolRetryDelay
 		case err == nil:
-			if answer.RetryAfter = p.requests.ScheduleRequest(offer.Key, isResponsive, now); answer.RetryAfter == 0 {
-				answer.IsMissing = true
-				sender.RecordRequest(offer.Key)
-			}
+			*answer = relayapi.AnswerMissingKey(p.requests, sender, isResponsive, offer.Key, now)
 		}
 	}
 	return answers, nil

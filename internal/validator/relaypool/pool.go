@@ -19,7 +19,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -80,7 +79,7 @@ func New(options Options) *Pool {
 	}
 	pool := &Pool{
 		options:  options,
-		queue:    senders.NewQueue(getSlotCount()),
+		queue:    senders.NewQueue(senders.CountVerificationSlots()),
 		metrics:  newMetrics(options.Registerer),
 		messages: newMessageTable(),
 		requests: senders.NewRequestSchedule(),
@@ -91,9 +90,6 @@ func New(options Options) *Pool {
 	}
 	return pool
 }
-
-// getSlotCount returns the number of concurrent verifications. It leaves one core to consensus.
-func getSlotCount() int { return min(max(runtime.GOMAXPROCS(0)-1, 2), 8) }
 
 // Run evicts messages after every block and exchanges messages with the peers until ctx ends.
 func (p *Pool) Run(ctx context.Context) error {

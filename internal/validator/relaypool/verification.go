@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/ledger/counterparty"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -59,7 +60,7 @@ func (p *Pool) processUpload(ctx context.Context, upload Upload, wasRequested fu
 		run.runTask(ctx, item, func() error { return run.verifyHeader(item, encoded) })
 	}
 	var group errgroup.Group
-	group.SetLimit(getSlotCount())
+	group.SetLimit(senders.CountVerificationSlots())
 	for _, item := range run.listPendingMessages() {
 		group.Go(func() error {
 			run.runTask(ctx, item, func() error { return run.verifyMessage(item) })

@@ -7,7 +7,6 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/validator/chain"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -100,11 +99,7 @@ func buildReceiptPage(block *chain.Block, key pageKey) *proofrelayv1.ListReceipt
 // GetWatermarks implements RelayService.
 func (s *service) GetWatermarks(_ context.Context, request *connect.Request[proofrelayv1.GetWatermarksRequest]) (*connect.Response[proofrelayv1.GetWatermarksResponse], error) {
 	block, err := s.findBlock(request.Msg.Height)
-	err = cmp.Or(
-		relayapi.CheckLength("send_stream_ids", len(request.Msg.SendStreamIds), apilimits.MaxRelayListLength),
-		relayapi.CheckLength("receive_stream_ids", len(request.Msg.ReceiveStreamIds), apilimits.MaxRelayListLength),
-		err)
-	if err != nil {
+	if err := cmp.Or(relayapi.CheckWatermarksRequest(request.Msg), err); err != nil {
 		return nil, err
 	}
 	response := &proofrelayv1.GetWatermarksResponse{Height: block.Height}

@@ -2,6 +2,7 @@ package senders
 
 import (
 	"context"
+	"runtime"
 	"sync"
 )
 
@@ -126,3 +127,6 @@ func (n *queueNode) popWaiter() *waiter {
 	}
 	return next
 }
+
+// CountVerificationSlots returns the number of concurrent verifications. It leaves one core to consensus.
+func CountVerificationSlots() int { return min(max(runtime.GOMAXPROCS(0)-1, 2), 8) }

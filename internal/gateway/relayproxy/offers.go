@@ -1,0 +1,95 @@
+package relayproxy
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
+	"github.com/proofrelay/proofrelay/internal/relayer/plan"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// OfferRelay implements RelayService.
+func (p *Proxy) OfferRelay(ctx context.Context, request *connect.Request[proofrelayv1.OfferRelayRequest]) (*connect.Response[proofrelayv1.OfferRelayResponse], error) {
+	offers, err := relayapi.ParseOffers(request.Msg)
+	if err != nil {
+		return nil, err
+	}
+	sender := relayapi.GetSender(ctx)
+	sender.ThrottleOffer(ctx)
+	if err := p.repeatStaleItems(ctx, offers); err != nil {
+		return nil, newUnavailableError(err)
+	}
+	return relayapi.BuildOfferResponse(p.getHeight(), p.forwarded.answerOffers(sender, offers)), nil
+}
+
+// repeatStaleItems forwards again the offered items whose answer is old. That a relayer still offers one
+// means that no block has it yet, perhaps because the validator lied or failed.
+func (p *Proxy) repeatStaleItems(ctx context.Context, offers []relayapi.Offer) error {
+	table := p.forwarded
+	visitStale := func(visit func(item *forwardedItem)) {
+		table.mutex.Lock()
+		defer table.mutex.Unlock()
+		for _, offer := range offers {
+			if item := table.findCovering(offer); item != nil && !item.isInFlight && time.Since(item.sendTime) >= p.refreshInterval {
+				visit(item)
+			}
+		}
+	}
+	staleCount := 0
+	if visitStale(func(*forwardedItem) { staleCount++ }); staleCount == 0 {
+		return nil
+	}
+	if err := p.waitForTokens(ctx, senders.PriorityNew, 0); err != nil {
+		return err
+	}
+	var items []*forwardedItem
+	var tasks []plan.Task
+	visitStale(func(item *forwardedItem) {
+		items = append(items, item)
+		tasks = append(tasks, item.beginAttempt(time.Now()))
+	})
+	if len(items) > 0 {
+		go p.forwardItems(items, tasks)
+	}
+	return nil
+}
+
+// hasProgress reports whether a later proof of a key of this kind can do more than an earlier one.
+func hasProgress(kind protocol.RelayKind) bool { return kind >= protocol.RelayAcknowledgeBatch }
+
+func (f *forwardedItem) isRejected() bool {
+	return f.result.GetStatus() == proofrelayv1.RelayStatus_RELAY_STATUS_REJECTED
+}
+
+// findCovering returns the item that makes an upload for offer unnecessary, or nil. It requires t.mutex.
+func (t *forwardedTable) findCovering(offer relayapi.Offer) *forwardedItem {
+	item := t.items.findValue(offer.Key)
+	if item == nil || item.isRejected() || (hasProgress(offer.Key.Kind) && offer.Progress > item.progress) {
+		return nil
+	}
+	return item
+}
+
+func (t *forwardedTable) answerOffers(sender *senders.Sender, offers []relayapi.Offer) []relayapi.Answer {
+	isResponsive := sender.IsResponsive()
+	now := time.Now()
+	answers := make([]relayapi.Answer, len(offers))
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index, offer := range offers {
+		switch item := t.findCovering(offer); {
+		case item == nil:
+			answers[index] = relayapi.AnswerMissingKey(t.requests, sender, isResponsive, offer.Key, now)
+		case item.result == nil:
+			answers[index].RetryAfter = senders.OfferInterval
+		case item.result.GetStatus() == proofrelayv1.RelayStatus_RELAY_STATUS_RETRY_AFTER:
+			answers[index].RetryAfter = relayapi.FullPoolRetryDelay
+		}
+	}
+	return answers
+}

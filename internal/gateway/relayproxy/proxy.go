@@ -1,0 +1,160 @@
+// Package relayproxy is a gateway's RelayService. What it costs validators does not depend on the number
+// of relayers:
+//
+//   - A listing is fetched at most once per refreshInterval, and a message once per height (queries.go).
+//   - An offer is answered from what the gateway has forwarded. No relayer's claim reaches a validator,
+//     so none can make the gateway's connection look unresponsive (offers.go).
+//   - An upload is verified here and forwarded once, so no relayer can get the gateway penalized.
+//   - Every other upstream request takes its turn among the relayers, at a fixed total rate.
+//
+// Listings and validators' answers to uploads carry no proof. Each is therefore believed for
+// refreshInterval only, and then asked of the next validator, so a false one costs a relayer one round.
+package relayproxy
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
+	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
+)
+
+const (
+	// maxRefreshInterval is below a relayer's shortest round with the default block intervals.
+	maxRefreshInterval = 500 * time.Millisecond
+	// The upstream requests that relayers can choose freely cost one token, and one more per keysPerToken keys.
+	tokensPerSecond = 256
+	maxTokens       = 1024
+	keysPerToken    = 32
+	maxListedKeys   = 1 << 15
+)
+
+// Options holds the parameters of New.
+type Options struct {
+	// Ledger's endpoints are the gateway's upstreams. The gateway must follow both ledgers through its
+	// client, from which the proxy learns the validator sets.
+	Ledger *client.Ledger
+	// GetHeight returns the gateway's latest verified height.
+	GetHeight func() uint64
+	// Logger and Registerer are optional.
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Proxy serves RelayService for one ledger.
+type Proxy struct {
+	http.Handler
+	// lifetime is the context of upstream requests, which serve more relayers than the one that caused them.
+	lifetime        context.Context
+	getHeight       func() uint64
+	refreshInterval time.Duration
+
+	pool            *upstream.Pool
+	targets         *sharedRotation
+	queryLatency    endpoints.Latency
+	downloadLatency endpoints.Latency
+	uploadLatency   endpoints.Latency
+
+	tokens        *rate.Limiter
+	tokenQueue    *senders.Queue
+	verifications *senders.Queue
+	answers       *answerCache
+	// listedKeys has the messages that a listing showed to exist. They cost no token.
+	listedKeys *lru.Cache[answerKey, struct{}]
+	forwarded  *forwardedTable
+
+	ingressBytes     prometheus.Counter
+	refusals         *prometheus.CounterVec
+	upstreamRequests prometheus.Counter
+}
+
+// New returns a proxy whose upstream requests end with ctx. The caller must call Run.
+func New(ctx context.Context, options Options) *Proxy {
+	ledger := options.Ledger
+	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	pool := upstream.NewPool(ledger, func(endpoint *upstream.Endpoint, reason error) {
+		logger.Warn("relay upstream suspended", "ledger", ledger.ID(), "endpoint", endpoint.URL, "reason", fmt.Sprintf("%.400s", reason))
+	})
+	factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"ledger": ledger.ID()}, options.Registerer))
+	proxy := &Proxy{
+		lifetime:        ctx,
+		getHeight:       options.GetHeight,
+		refreshInterval: min(maxRefreshInterval, ledger.Schedule().BlockInterval/4, ledger.Counterparty().Schedule().BlockInterval/4),
+		pool:            pool,
+		targets:         &sharedRotation{pool: pool, rotations: make(map[string]*upstream.Rotation)},
+		tokens:          rate.NewLimiter(tokensPerSecond, maxTokens),
+		tokenQueue:      senders.NewQueue(2),
+		verifications:   senders.NewQueue(senders.CountVerificationSlots()),
+		answers:         newAnswerCache(),
+		forwarded:       newForwardedTable(),
+		ingressBytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "proofrelay_gateway_relay_ingress_bytes_total", Help: "Bytes of uploads received from relayers.",
+		}),
+		refusals: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "proofrelay_gateway_relay_rejections_total", Help: "Relay messages, or whole uploads, that were not accepted.",
+		}, []string{"reason"}),
+		upstreamRequests: factory.NewCounter(prometheus.CounterOpts{
+			Name: "proofrelay_gateway_relay_upstream_requests_total", Help: "Queries and uploads sent upstream for relayers.",
+		}),
+	}
+	proxy.listedKeys, _ = lru.New[answerKey, struct{}](maxListedKeys) // The size is positive.
+	_, proxy.Handler = relayapi.NewHandler(proxy, proxy)
+	return proxy
+}
+
+// Run probes suspended upstreams until ctx ends. It always returns nil.
+func (p *Proxy) Run(ctx context.Context) error {
+	p.pool.Run(ctx)
+	return nil
+}
+
+// RecordIngress implements relayapi.Recorder.
+func (p *Proxy) RecordIngress(byteCount int) { p.ingressBytes.Add(float64(byteCount)) }
+
+// RecordRefusal implements relayapi.Recorder.
+func (p *Proxy) RecordRefusal(reason string) { p.refusals.WithLabelValues(reason).Inc() }
+
+// waitForTokens returns once the connection of ctx may cause an upstream request for keyCount keys.
+func (p *Proxy) waitForTokens(ctx context.Context, priority senders.Priority, keyCount int) (err error) {
+	queueErr := p.tokenQueue.RunTask(ctx, relayapi.GetSender(ctx), priority, func() {
+		err = p.tokens.WaitN(ctx, 1+keyCount/keysPerToken)
+	})
+	return cmp.Or(queueErr, err)
+}
+
+// callUpstream performs request for all relayers.
+func callUpstream[T any](p *Proxy, request upstream.Request[T]) (T, error) {
+	p.upstreamRequests.Inc()
+	value, _, err := upstream.Call(p.lifetime, p.pool, request)
+	return value, err
+}
+
+// sharedRotation has one rotation per kind of request, so that consecutive requests of a kind never go
+// to the same validator, however the kinds interleave.
+type sharedRotation struct {
+	pool      *upstream.Pool
+	mutex     sync.Mutex
+	rotations map[string]*upstream.Rotation
+}
+
+func (r *sharedRotation) selectNext(kind string) *upstream.Endpoint {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.rotations[kind] == nil {
+		r.rotations[kind] = r.pool.NewRotation()
+	}
+	return r.rotations[kind].SelectNext()
+}

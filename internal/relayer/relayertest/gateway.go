@@ -1,0 +1,52 @@
+package relayertest
+
+import (
+	"net/http"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
+	"github.com/proofrelay/proofrelay/internal/relayer"
+)
+
+// AddGateway adds an endpoint for each ledger whose RelayService is the result of newHandler. upstream
+// reaches the validators. It returns the options of a relayer that knows only those endpoints.
+func (n *Network) AddGateway(newHandler func(upstream *client.Ledger, getHeight func() uint64) http.Handler) relayer.Options {
+	const url = "http://gateway.invalid"
+	options := n.BuildOptions()
+	upstream, err := options.OpenClient()
+	require.NoError(n.t, err)
+	n.t.Cleanup(upstream.Close)
+	router := http.NewServeMux()
+	for index, ledger := range []*Ledger{n.Kestrel, n.Osprey} {
+		tip := ledger.Validators[ValidatorCount-1].tip
+		services := http.NewServeMux()
+		services.Handle("/", newHandler(upstream.Ledgers()[index], func() uint64 { return tip.Latest().Height }))
+		services.Handle(proofrelayv1connect.NewLedgerServiceHandler(&ledgerService{ledger: ledger, tip: tip}))
+		router.Handle("/"+ledger.ID+"/", http.StripPrefix("/"+ledger.ID, services))
+	}
+	n.gateways.Store(url, router)
+	options.Network = new(*n.config)
+	options.Network.Gateways = []string{url}
+	return options
+}
+
+// Connection is a transport to a Network that servers can tell from others.
+type Connection struct {
+	Network *Network
+	ID      uint64
+}
+
+// RoundTrip implements http.RoundTripper.
+func (c Connection) RoundTrip(request *http.Request) (*http.Response, error) {
+	return c.Network.RoundTrip(request.WithContext(caller.NewContext(request.Context(), caller.Identity{ConnectionID: c.ID})))
+}
+
+func (n *Network) findHandler(url string) http.Handler {
+	if gateway, found := n.gateways.Load(url); found {
+		return gateway.(http.Handler)
+	}
+	return n.validatorsByURL[url].handler
+}
