@@ -6,6 +6,8 @@ import (
 	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 )
 
 var testSchema = Schema{Required: []string{"account", "amount"}, Optional: []string{"memo"}}
@@ -87,7 +89,7 @@ func FuzzScan(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		records, _ := readRecords(text, testSchema)
-		require.LessOrEqual(t, len(records), len(text))
+		// The header search has a fixed cost, and a row with a quote needs a second reader.
+		alloctest.RequireAtMost(t, 8<<20+2000*len(text), func() { _, _ = readRecords(text, testSchema) })
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -63,5 +64,8 @@ func FuzzDecode(f *testing.F) {
 	for text := range invalidDocuments {
 		f.Add([]byte(text))
 	}
-	f.Fuzz(func(_ *testing.T, text []byte) { _ = decode(text, new(testDocument)) })
+	f.Fuzz(func(t *testing.T, text []byte) {
+		// Each key of a few bytes costs a reflected field list.
+		alloctest.RequireAtMost(t, 1<<20+2000*len(text), func() { _ = decode(text, new(testDocument)) })
+	})
 }
