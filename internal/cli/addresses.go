@@ -14,7 +14,8 @@ import (
 var addressesSchema = csvfile.Schema{Required: []string{"address"}, AllowsNoHeader: true}
 
 func addAddressesFlag(command *cobra.Command, path *string) {
-	command.Flags().StringVar(path, "addresses", "", "instead of ADDRESS, a `FILE` with one address per line, or CSV with the column address")
+	command.Flags().StringVar(path, "addresses", "",
+		"instead of ADDRESS, a `FILE` with one address per line, or CSV with the column address")
 }
 
 // openAccount parses an address and opens the ledger that its prefix names.

@@ -62,7 +62,8 @@ func (r channelsReport) writeText(output io.Writer) {
 		if coin := channel.Deposit; coin != nil {
 			deposit = escapeUnprintable(r.denoms.formatCoin(coin.Amount, coin.Denom))
 		}
-		fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%s\t%s\n", channel.ChannelID, ordering, state, channel.NextSequence, deposit, senders)
+		fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%s\t%s\n",
+			channel.ChannelID, ordering, state, channel.NextSequence, deposit, senders)
 	}
 	if r.NextStart != 0 {
 		fmt.Fprintf(output, "Continue with --start %d\n", r.NextStart)
@@ -76,7 +77,9 @@ func (a *application) newChannelCommand() *cobra.Command {
 
 // newChannelOperationCommand returns a command that executes the operation that build returns for the
 // minimum fee.
-func (a *application) newChannelOperationCommand(name, summary string, build func(fee protocol.Coin) protocol.Operation) *cobra.Command {
+func (a *application) newChannelOperationCommand(
+	name, summary string, build func(fee protocol.Coin) protocol.Operation,
+) *cobra.Command {
 	var key keyFlags
 	var fee protocol.Coin
 	wait := waitFlags{until: client.StateExecuted}
@@ -97,13 +100,15 @@ func (a *application) newChannelOperationCommand(name, summary string, build fun
 	})
 	key.addFlags(command)
 	wait.addTimeoutFlag(command)
-	command.Flags().StringVar(&fee.Denom, "fee-denom", "", "`DENOM` of the minimum fee, and of a new channel's deposit (default: the ledger's first)")
+	command.Flags().StringVar(&fee.Denom, "fee-denom", "",
+		"`DENOM` of the minimum fee, and of a new channel's deposit (default: the ledger's first)")
 	return command
 }
 
 func (a *application) newChannelOpenCommand() *cobra.Command {
 	var ordered, shared bool
-	command := a.newChannelOperationCommand("open", "Open a channel to the other ledger against a deposit, and print its ID",
+	command := a.newChannelOperationCommand("open",
+		"Open a channel to the other ledger against a deposit, and print its ID",
 		func(fee protocol.Coin) protocol.Operation {
 			return &protocol.OpenChannel{Ordered: ordered, Shared: shared, FeeDenom: fee.Denom, Fee: fee.Amount}
 		})
@@ -114,7 +119,8 @@ func (a *application) newChannelOpenCommand() *cobra.Command {
 
 func (a *application) newChannelCloseCommand() *cobra.Command {
 	var channelID uint64
-	command := a.newChannelOperationCommand("close", "Close your channel; its deposit returns once its transfers are settled",
+	command := a.newChannelOperationCommand("close",
+		"Close your channel; its deposit returns once its transfers are settled",
 		func(fee protocol.Coin) protocol.Operation {
 			return &protocol.CloseChannel{ChannelID: channelID, FeeDenom: fee.Denom, Fee: fee.Amount}
 		})
@@ -125,23 +131,26 @@ func (a *application) newChannelCloseCommand() *cobra.Command {
 
 func (a *application) newChannelListCommand() *cobra.Command {
 	request := &proofrelayv1.ListChannelsRequest{Limit: channelPageSize}
-	command := a.newLedgerCommand("list", "List channels as one validator reports them, without proof", func(ctx context.Context, ledger *client.Ledger) error {
-		var failures error
-		for _, endpoint := range ledger.Endpoints() {
-			result, err := listChannels(ctx, endpoint, request)
-			if err == nil {
-				result.denoms = a.querySymbols(ctx, ledger)
-				return a.printReport(result)
+	command := a.newLedgerCommand("list", "List channels as one validator reports them, without proof",
+		func(ctx context.Context, ledger *client.Ledger) error {
+			var failures error
+			for _, endpoint := range ledger.Endpoints() {
+				result, err := listChannels(ctx, endpoint, request)
+				if err == nil {
+					result.denoms = a.querySymbols(ctx, ledger)
+					return a.printReport(result)
+				}
+				failures = errors.Join(failures, fmt.Errorf("%s: %w", endpoint.URL, err))
 			}
-			failures = errors.Join(failures, fmt.Errorf("%s: %w", endpoint.URL, err))
-		}
-		return errors.Join(client.ErrUnavailable, failures)
-	})
+			return errors.Join(client.ErrUnavailable, failures)
+		})
 	command.Flags().Uint64Var(&request.FirstChannelId, "start", 0, "lowest channel `ID` to list")
 	return command
 }
 
-func listChannels(ctx context.Context, endpoint *client.Endpoint, request *proofrelayv1.ListChannelsRequest) (channelsReport, error) {
+func listChannels(
+	ctx context.Context, endpoint *client.Endpoint, request *proofrelayv1.ListChannelsRequest,
+) (channelsReport, error) {
 	ctx, cancel := context.WithTimeout(ctx, endpointTimeout)
 	defer cancel()
 	response, err := endpoint.Service.ListChannels(ctx, connect.NewRequest(request))

@@ -25,7 +25,8 @@ type demoReport struct {
 
 func (r demoReport) writeText(output io.Writer) {
 	for _, transfer := range r.Transfers {
-		fmt.Fprintf(output, "%s\t%s %s\t%s\n", transfer.Payment.Memo, transfer.Payment.Amount, transfer.Payment.Denom, transfer.State)
+		fmt.Fprintf(output, "%s\t%s %s\t%s\n",
+			transfer.Payment.Memo, transfer.Payment.Amount, transfer.Payment.Denom, transfer.State)
 	}
 	fmt.Fprintln(output)
 	r.Audit.writeText(output)
@@ -66,7 +67,8 @@ func (a *application) newDemoCommand() *cobra.Command {
 		},
 	}
 	options.addFlags(command, 0)
-	command.Flags().StringVar(&directory, "dir", "", "keep the devnet's files in this new `DIRECTORY` (default: temporary)")
+	command.Flags().StringVar(&directory, "dir", "",
+		"keep the devnet's files in this new `DIRECTORY` (default: temporary)")
 	return command
 }
 
@@ -155,7 +157,8 @@ func (d *demo) runTransfer(ctx context.Context, step demoTransfer) error {
 		return fmt.Errorf("transfer %s is %s, expected %s", status.ID, status.State, expectedState)
 	}
 	d.result.Transfers = append(d.result.Transfers, newTransactionReport(source, status))
-	return errors.Join(d.printBalance(ctx, step.sender, step.denom), d.printBalance(ctx, step.receiver, source.Route().ConvertDenom(step.denom)))
+	return errors.Join(d.printBalance(ctx, step.sender, step.denom),
+		d.printBalance(ctx, step.receiver, source.Route().ConvertDenom(step.denom)))
 }
 
 func signDemoTransfer(ctx context.Context, step demoTransfer) (protocol.SignedTransaction, error) {

@@ -36,7 +36,8 @@ func (t denomTable) writeText(output io.Writer) {
 	fmt.Fprintln(output, "DENOM\tSYMBOL\tDECIMALS\tMINIMUM FEE\tPAUSED\tMAX OUTFLOW\tMAX INFLOW\tWINDOW")
 	for _, denom := range t {
 		limit := denom.FlowLimit
-		fmt.Fprintf(output, "%s\t%s\t%d\t%s\t%t\t%s\t%s\t%s\n", denom.Name, formatCell(denom.Symbol), denom.Decimals, denom.MinimumFee,
+		fmt.Fprintf(output, "%s\t%s\t%d\t%s\t%t\t%s\t%s\t%s\n",
+			denom.Name, formatCell(denom.Symbol), denom.Decimals, denom.MinimumFee,
 			denom.Paused, formatCell(limit.MaxOutflow), formatCell(limit.MaxInflow), formatCell(getFlowWindow(limit)))
 	}
 }
@@ -53,7 +54,8 @@ func (t denomTable) getDenom(ledgerID, name string) (*protocol.DenomParameters, 
 	if index := slices.Index(t.listNames(), name); index >= 0 {
 		return &t[index], nil
 	}
-	return nil, protocol.Rejectf(protocol.CodeUnknownDenom, "denom", name, "ledger %s has only %q", ledgerID, t.listNames())
+	return nil, protocol.Rejectf(protocol.CodeUnknownDenom, "denom", name, "ledger %s has only %q",
+		ledgerID, t.listNames())
 }
 
 func getFlowWindow(limit protocol.FlowLimit) time.Duration {

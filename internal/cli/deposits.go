@@ -39,7 +39,8 @@ type depositReport struct {
 
 func newDepositRecord(ledgerID string, deposit client.Deposit, denoms denomTable) depositRecord {
 	result := &depositReport{
-		Height: deposit.Cursor.Height, Kind: deposit.Kind.String(), Sender: protocol.FormatAddress(deposit.SourceLedgerID, deposit.Sender),
+		Height: deposit.Cursor.Height, Kind: deposit.Kind.String(), Sender: protocol.FormatAddress(deposit.SourceLedgerID,
+			deposit.Sender),
 		Time: deposit.Time.UTC(), Receiver: protocol.FormatAddress(ledgerID, deposit.Receiver),
 		Coin: protocol.Coin{Denom: deposit.Denom, Amount: deposit.Amount}, Memo: deposit.Memo, TransactionID: deposit.TransactionID,
 	}
@@ -52,7 +53,8 @@ func newDepositRecord(ledgerID string, deposit client.Deposit, denoms denomTable
 
 func (r depositRecord) writeText(output io.Writer) {
 	if deposit := r.Deposit; deposit != nil {
-		fmt.Fprintf(output, "%s  %s  from %s  memo %q  to %s  at %s  id %s\n", r.Cursor, r.denoms.formatCoin(deposit.Amount, deposit.Denom),
+		fmt.Fprintf(output, "%s  %s  from %s  memo %q  to %s  at %s  id %s\n",
+			r.Cursor, r.denoms.formatCoin(deposit.Amount, deposit.Denom),
 			deposit.Sender, deposit.Memo, deposit.Receiver, deposit.Time.Format(time.RFC3339), formatCell(deposit.TransactionID))
 	} else {
 		fmt.Fprintf(output, "Resume with --cursor %s\n", r.Cursor)
@@ -76,12 +78,15 @@ func (a *application) newDepositsCommand() *cobra.Command {
 		},
 	}
 	addAddressesFlag(command, &addressesPath)
-	command.Flags().StringVar(&cursorText, "cursor", "1:0", "start at `CURSOR`: one from earlier output, a height, or "+latestCursor)
+	command.Flags().StringVar(&cursorText, "cursor", "1:0",
+		"start at `CURSOR`: one from earlier output, a height, or "+latestCursor)
 	command.Flags().BoolVarP(&follow, "follow", "f", false, "continue with new blocks instead of stopping at the tip")
 	return command
 }
 
-func (a *application) openDepositAccounts(arguments []string, addressesPath string) (*client.Ledger, []protocol.Address, error) {
+func (a *application) openDepositAccounts(
+	arguments []string, addressesPath string,
+) (*client.Ledger, []protocol.Address, error) {
 	if (addressesPath == "") == (len(arguments) == 0) {
 		return nil, nil, newUsageError("deposits needs either ADDRESS or --addresses")
 	}
@@ -92,7 +97,9 @@ func (a *application) openDepositAccounts(arguments []string, addressesPath stri
 	return ledger, []protocol.Address{address}, err
 }
 
-func (a *application) showDeposits(ctx context.Context, ledger *client.Ledger, addresses []protocol.Address, cursorText string, follow bool) error {
+func (a *application) showDeposits(
+	ctx context.Context, ledger *client.Ledger, addresses []protocol.Address, cursorText string, follow bool,
+) error {
 	cursor, lastHeight, err := resolveDepositRange(ctx, ledger, cursorText, follow)
 	if err != nil {
 		return err
@@ -118,7 +125,9 @@ func (a *application) showDeposits(ctx context.Context, ledger *client.Ledger, a
 
 // resolveDepositRange queries the tip only if an end of the range depends on it, so that a follower
 // with a stored cursor can start during an outage.
-func resolveDepositRange(ctx context.Context, ledger *client.Ledger, cursorText string, follow bool) (cursor client.Cursor, lastHeight uint64, err error) {
+func resolveDepositRange(
+	ctx context.Context, ledger *client.Ledger, cursorText string, follow bool,
+) (cursor client.Cursor, lastHeight uint64, err error) {
 	isLatest := normalizeName(cursorText) == latestCursor
 	if !isLatest {
 		if cursor, err = client.ParseCursor(cursorText); err != nil || follow {

@@ -42,7 +42,9 @@ func (a *application) completeFromNetwork(listNames func(*client.LedgerConfig) [
 }
 
 // newLedgerCommand returns a command without arguments that acts on the ledger named by --ledger.
-func (a *application) newLedgerCommand(name, summary string, run func(context.Context, *client.Ledger) error) *cobra.Command {
+func (a *application) newLedgerCommand(
+	name, summary string, run func(context.Context, *client.Ledger) error,
+) *cobra.Command {
 	var ledgerID string
 	command := &cobra.Command{
 		Use:   name + " --ledger ID",
@@ -78,7 +80,8 @@ func (f *keyFlags) loadKey() (protocol.PrivateKey, error) {
 }
 
 func addPassphraseFlag(command *cobra.Command, path *string) {
-	command.Flags().StringVar(path, "passphrase-file", "", "`FILE` with the key's passphrase (default $"+keyfile.PassphraseVariable+", then a prompt)")
+	command.Flags().StringVar(path, "passphrase-file", "",
+		"`FILE` with the key's passphrase (default $"+keyfile.PassphraseVariable+", then a prompt)")
 }
 
 // addOutputFlag adds --output, a path that must not exist yet: a typo must not overwrite a key.

@@ -89,13 +89,14 @@ func queryGovernanceState(ctx context.Context, ledger *client.Ledger) (governanc
 }
 
 func (a *application) newGovernanceCommand() *cobra.Command {
-	show := a.newLedgerCommand("show", "Show the verified validators, limits and denoms", func(ctx context.Context, ledger *client.Ledger) error {
-		state, err := queryGovernanceState(ctx, ledger)
-		if err != nil {
-			return err
-		}
-		return a.printReport(parametersReport{state})
-	})
+	show := a.newLedgerCommand("show", "Show the verified validators, limits and denoms",
+		func(ctx context.Context, ledger *client.Ledger) error {
+			state, err := queryGovernanceState(ctx, ledger)
+			if err != nil {
+				return err
+			}
+			return a.printReport(parametersReport{state})
+		})
 	inspect := &cobra.Command{
 		Use:   "inspect PROPOSAL [APPROVAL...]",
 		Short: "Show what a proposal changes, and verify approvals of it; this needs no network",
@@ -110,7 +111,8 @@ func (a *application) newGovernanceCommand() *cobra.Command {
 	}
 	return newParentCommand("governance", "Upgrade a ledger; list, limit and pause denoms; change fees; freeze",
 		show, a.newGovernanceProposeCommand(), inspect, a.newApproveCommand(anyAction),
-		a.newExecuteCommand("submit", anyAction, "Submit an approved proposal, and wait until it is executed", a.executeProposal),
+		a.newExecuteCommand("submit", anyAction, "Submit an approved proposal, and wait until it is executed",
+			a.executeProposal),
 	)
 }
 
@@ -151,7 +153,9 @@ func (a *application) newApproveCommand(action protocol.GovernanceAction) *cobra
 }
 
 // newExecuteCommand returns a command that passes a proposal with its approvals to execute.
-func (a *application) newExecuteCommand(name string, action protocol.GovernanceAction, summary string, execute func(context.Context, *client.Ledger, *protocol.Governance) error) *cobra.Command {
+func (a *application) newExecuteCommand(
+	name string, action protocol.GovernanceAction, summary string, execute func(context.Context, *client.Ledger, *protocol.Governance) error,
+) *cobra.Command {
 	var wait waitFlags
 	command := &cobra.Command{
 		Use:   name + " PROPOSAL APPROVAL...",
@@ -182,7 +186,8 @@ func (a *application) newExecuteCommand(name string, action protocol.GovernanceA
 func checkProposalNetwork(ctx context.Context, ledger *client.Ledger, approved *proposal) error {
 	networkID := ledger.Identity().NetworkID
 	if !approved.NetworkID.IsZero() && !networkID.IsZero() && approved.NetworkID != networkID {
-		return protocol.Rejectf(protocol.CodeWrongNetwork, "network_id", approved.NetworkID, "the network file has %s", networkID)
+		return protocol.Rejectf(protocol.CodeWrongNetwork, "network_id", approved.NetworkID, "the network file has %s",
+			networkID)
 	}
 	signingID, err := ledger.GetSigningNetworkID(ctx)
 	if err == nil && signingID != approved.operation.NetworkID {
@@ -192,7 +197,9 @@ func checkProposalNetwork(ctx context.Context, ledger *client.Ledger, approved *
 	return err
 }
 
-func (a *application) executeProposal(ctx context.Context, ledger *client.Ledger, operation *protocol.Governance) error {
+func (a *application) executeProposal(
+	ctx context.Context, ledger *client.Ledger, operation *protocol.Governance,
+) error {
 	if operation.Action == protocol.ActionUpdateValidators {
 		return a.updateValidators(ctx, ledger, operation)
 	}
@@ -210,14 +217,17 @@ func (a *application) executeProposal(ctx context.Context, ledger *client.Ledger
 	return errors.Join(err, a.printReport(newTransactionReport(ledger, status)))
 }
 
-func (a *application) waitForActivation(ctx context.Context, ledger *client.Ledger, version protocol.Version, height uint64) error {
+func (a *application) waitForActivation(
+	ctx context.Context, ledger *client.Ledger, version protocol.Version, height uint64,
+) error {
 	for {
 		header, err := ledger.WaitForBlock(ctx, height)
 		if err != nil {
 			return err
 		}
 		if header.Trailer.Version() >= version {
-			a.printProgress("%s activated protocol version %d at height %d", ledger.ID(), version, header.Trailer.ActivationHeight)
+			a.printProgress("%s activated protocol version %d at height %d",
+				ledger.ID(), version, header.Trailer.ActivationHeight)
 			return nil
 		}
 		height = header.Height()
@@ -226,7 +236,9 @@ func (a *application) waitForActivation(ctx context.Context, ledger *client.Ledg
 
 // submitGovernance returns once a finalized block has executed operation. The approvals authorize
 // it and it pays no fee, so an ephemeral key signs the transaction.
-func (a *application) submitGovernance(ctx context.Context, ledger *client.Ledger, operation *protocol.Governance) (*client.Status, error) {
+func (a *application) submitGovernance(
+	ctx context.Context, ledger *client.Ledger, operation *protocol.Governance,
+) (*client.Status, error) {
 	signed, err := ledger.SignOperation(ctx, protocol.GeneratePrivateKey(), operation, 0)
 	if err != nil {
 		return nil, err

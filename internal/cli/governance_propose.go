@@ -19,7 +19,9 @@ const defaultFlowWindow = 24 * time.Hour
 type proposalFiller func(ctx context.Context, ledger *client.Ledger, host governanceState, draft *proposal) error
 
 // newProposeCommand returns a command that writes a proposal.
-func (a *application) newProposeCommand(name, summary string, action protocol.GovernanceAction, fill proposalFiller) *cobra.Command {
+func (a *application) newProposeCommand(
+	name, summary string, action protocol.GovernanceAction, fill proposalFiller,
+) *cobra.Command {
 	var outputPath string
 	command := a.newLedgerCommand(name, summary, func(ctx context.Context, ledger *client.Ledger) error {
 		host, err := queryGovernanceState(ctx, ledger)
@@ -76,7 +78,8 @@ func (a *application) newUpgradeCommand() *cobra.Command {
 			draft.Height = height
 			return nil
 		})
-	command.Flags().Uint64Var(&height, "height", 0, "earliest activation `HEIGHT` (default: two blocks after the execution)")
+	command.Flags().Uint64Var(&height, "height", 0,
+		"earliest activation `HEIGHT` (default: two blocks after the execution)")
 	return command
 }
 
@@ -100,7 +103,8 @@ func (a *application) newListDenomCommand() *cobra.Command {
 	var supply protocol.Amount
 	var receiver string
 	var flags *pflag.FlagSet
-	command := a.newProposeCommand("list-denom", "List a native denom with its supply, or the voucher of one", protocol.ActionListDenom,
+	command := a.newProposeCommand("list-denom", "List a native denom with its supply, or the voucher of one",
+		protocol.ActionListDenom,
 		func(ctx context.Context, ledger *client.Ledger, host governanceState, draft *proposal) error {
 			denom.Name = normalizeName(denom.Name)
 			if host.Parameters.FindDenom(denom.Name) != nil {
@@ -133,7 +137,8 @@ func (a *application) newListDenomCommand() *cobra.Command {
 func copyNativeDenom(ctx context.Context, home *client.Ledger, voucher *proposedDenom, flags *pflag.FlagSet) error {
 	baseDenom, isVoucherOfHome := strings.CutPrefix(voucher.Name, home.ID()+"/")
 	if !isVoucherOfHome {
-		return protocol.Rejectf(protocol.CodeInvalidField, "denom", voucher.Name, "a voucher on this ledger starts with %s/", home.ID())
+		return protocol.Rejectf(protocol.CodeInvalidField, "denom", voucher.Name, "a voucher on this ledger starts with %s/",
+			home.ID())
 	}
 	native, err := queryDenom(ctx, home, baseDenom)
 	if err != nil {
@@ -150,7 +155,9 @@ func copyNativeDenom(ctx context.Context, home *client.Ledger, voucher *proposed
 }
 
 // newUpdateDenomCommand returns a command that proposes a listed denom's parameters as edit leaves them.
-func (a *application) newUpdateDenomCommand(name, summary string, edit func(*proposedDenom, *pflag.FlagSet)) (command *cobra.Command) {
+func (a *application) newUpdateDenomCommand(
+	name, summary string, edit func(*proposedDenom, *pflag.FlagSet),
+) (command *cobra.Command) {
 	var denomName string
 	command = a.newProposeCommand(name, summary, protocol.ActionUpdateDenom,
 		func(ctx context.Context, ledger *client.Ledger, _ governanceState, draft *proposal) error {
@@ -160,7 +167,8 @@ func (a *application) newUpdateDenomCommand(name, summary string, edit func(*pro
 			}
 			draft.Denom = newProposedDenom(current)
 			if edit(draft.Denom, command.Flags()); *draft.Denom == *newProposedDenom(current) {
-				return protocol.Rejectf(protocol.CodeInvalidField, "denom", current.Name, "already has these parameters on %s", ledger.ID())
+				return protocol.Rejectf(protocol.CodeInvalidField, "denom", current.Name, "already has these parameters on %s",
+					ledger.ID())
 			}
 			return nil
 		})
@@ -179,10 +187,11 @@ func (a *application) newFeeCommand() *cobra.Command {
 
 func (a *application) newSymbolCommand() *cobra.Command {
 	var typed proposedDenom
-	command := a.newUpdateDenomCommand("symbol", "Change a denom's symbol and decimals", func(denom *proposedDenom, _ *pflag.FlagSet) {
-		denom.Symbol = typed.Symbol
-		denom.Decimals = typed.Decimals
-	})
+	command := a.newUpdateDenomCommand("symbol", "Change a denom's symbol and decimals",
+		func(denom *proposedDenom, _ *pflag.FlagSet) {
+			denom.Symbol = typed.Symbol
+			denom.Decimals = typed.Decimals
+		})
 	addSymbolFlags(command, &typed)
 	RequireFlags(command, "symbol")
 	return command
@@ -201,9 +210,12 @@ func (a *application) newFlowLimitCommand() *cobra.Command {
 			}
 		})
 	flags := command.Flags()
-	flags.Var((*amountValue)(&typed.MaxOutflow), "max-outflow", "net `AMOUNT` that may leave per window; 0 removes the limit")
-	flags.Var((*amountValue)(&typed.MaxInflow), "max-inflow", "net `AMOUNT` that may arrive per window; 0 removes the limit")
-	flags.DurationVar(&typed.FlowWindow.Duration, "window", defaultFlowWindow, "length of the window; an existing limit keeps its own")
+	flags.Var((*amountValue)(&typed.MaxOutflow), "max-outflow",
+		"net `AMOUNT` that may leave per window; 0 removes the limit")
+	flags.Var((*amountValue)(&typed.MaxInflow), "max-inflow",
+		"net `AMOUNT` that may arrive per window; 0 removes the limit")
+	flags.DurationVar(&typed.FlowWindow.Duration, "window", defaultFlowWindow,
+		"length of the window; an existing limit keeps its own")
 	command.MarkFlagsOneRequired("max-outflow", "max-inflow", "window")
 	return command
 }
@@ -213,7 +225,8 @@ func (a *application) newLimitsCommand() *cobra.Command {
 	const depositFlag = "channel-deposit-multiplier"
 	var typed protocol.LedgerLimits
 	var flags *pflag.FlagSet
-	command := a.newProposeCommand("limits", "Change the ledger's transaction rate or channel deposit", protocol.ActionUpdateLimits,
+	command := a.newProposeCommand("limits", "Change the ledger's transaction rate or channel deposit",
+		protocol.ActionUpdateLimits,
 		func(_ context.Context, _ *client.Ledger, host governanceState, draft *proposal) error {
 			draft.Limits = new(host.Parameters.Limits)
 			assignIfChanged(flags, rateFlag, &draft.Limits.MaxTransactionsPerSecond, typed.MaxTransactionsPerSecond)
@@ -222,7 +235,8 @@ func (a *application) newLimitsCommand() *cobra.Command {
 		})
 	flags = command.Flags()
 	flags.Uint64Var(&typed.MaxTransactionsPerSecond, rateFlag, 0, "`RATE` that sizes the ledger's blocks")
-	flags.Uint64Var(&typed.ChannelDepositMultiplier, depositFlag, 0, "a channel's deposit is `FACTOR` times the minimum fee")
+	flags.Uint64Var(&typed.ChannelDepositMultiplier, depositFlag, 0,
+		"a channel's deposit is `FACTOR` times the minimum fee")
 	command.MarkFlagsOneRequired(rateFlag, depositFlag)
 	return command
 }

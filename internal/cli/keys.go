@@ -49,7 +49,8 @@ func (a *application) newKeysCommand() *cobra.Command {
 	generateKey := func(string) (protocol.PrivateKey, error) { return protocol.GeneratePrivateKey(), nil }
 	return newParentCommand("keys", "Create and inspect account and validator keys",
 		a.newKeyWriteCommand("new FILE", "Generate a key", generateKey),
-		a.newKeyWriteCommand("import FILE", "Store the Ed25519 seed, 64 hexadecimal digits, from standard input", readSeedInput),
+		a.newKeyWriteCommand("import FILE", "Store the Ed25519 seed, 64 hexadecimal digits, from standard input",
+			readSeedInput),
 		&cobra.Command{
 			Use:   "show FILE",
 			Short: "Print a key's public key and addresses",

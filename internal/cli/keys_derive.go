@@ -53,7 +53,8 @@ func (f *derivationFlags) loadSeed(passphrasePath string) ([]byte, error) {
 
 func (a *application) newKeyDeriveCommand() *cobra.Command {
 	var options derivationFlags
-	command := a.newKeyWriteCommand("derive FILE --seed FILE --path PATH", "Store the key at a SLIP-10 path below one seed",
+	command := a.newKeyWriteCommand("derive FILE --seed FILE --path PATH",
+		"Store the key at a SLIP-10 path below one seed",
 		func(passphrasePath string) (protocol.PrivateKey, error) {
 			seed, err := options.loadSeed(passphrasePath)
 			if err != nil {

@@ -32,7 +32,8 @@ func (r ledgersReport) writeText(output io.Writer) {
 			ledger.Ledger, ledger.Height, ledger.Time.Format(time.RFC3339),
 			ledger.LightClient.Counterparty, ledger.LightClient.formatState(), ledger.LightClient.LatestHeight, ledger.ProtocolVersion)
 		if ledger.UpgradeDue {
-			fmt.Fprintf(output, "  The upgrade to protocol version %d is due: %s\n", protocol.LatestVersion, formatUpgradeStep(ledger.Ledger))
+			fmt.Fprintf(output, "  The upgrade to protocol version %d is due: %s\n",
+				protocol.LatestVersion, formatUpgradeStep(ledger.Ledger))
 		}
 		fmt.Fprintln(output, "  DENOM\tSUPPLY\tESCROWED\tHELD FEES")
 		for _, supply := range ledger.Supplies {

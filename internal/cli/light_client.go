@@ -61,7 +61,8 @@ func (r lightClientsReport) writeText(output io.Writer) {
 		if entry.LagBlocks != nil {
 			lag = strconv.FormatUint(*entry.LagBlocks, 10)
 		}
-		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%s\n", entry.Host, entry.Counterparty, entry.formatState(), entry.LatestHeight, lag, entry.ValidatorsHash)
+		fmt.Fprintf(output, "%s\t%s\t%s\t%d\t%s\t%s\n",
+			entry.Host, entry.Counterparty, entry.formatState(), entry.LatestHeight, lag, entry.ValidatorsHash)
 	}
 }
 

@@ -145,7 +145,9 @@ func (a *application) newMultisigSequenceCommand() *cobra.Command {
 	return command
 }
 
-func querySequence(ctx context.Context, ledger *client.Ledger, account *protocol.MultisigAccount, isTransfer bool) (result sequenceReport, err error) {
+func querySequence(
+	ctx context.Context, ledger *client.Ledger, account *protocol.MultisigAccount, isTransfer bool,
+) (result sequenceReport, err error) {
 	if result.Sequence, err = ledger.GetAccountSequence(ctx, account.Address()); err != nil {
 		return result, err
 	}

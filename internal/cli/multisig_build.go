@@ -35,24 +35,29 @@ func (a *application) newMultisigBuildCommand() *cobra.Command {
 
 func (a *application) newBuildPaymentCommand(kind protocol.OperationKind, summary string) *cobra.Command {
 	options := multisigBuildFlags{kind: kind}
-	command := a.newPaymentArgumentsCommand(kind.String(), summary, &options.paymentArguments, func(command *cobra.Command) error {
-		options.hasSequence = command.Flags().Changed("sequence")
-		if err := options.validate(); err != nil {
-			return err
-		}
-		return a.buildMultisigPayment(command.Context(), &options)
-	})
+	command := a.newPaymentArgumentsCommand(kind.String(), summary, &options.paymentArguments,
+		func(command *cobra.Command) error {
+			options.hasSequence = command.Flags().Changed("sequence")
+			if err := options.validate(); err != nil {
+				return err
+			}
+			return a.buildMultisigPayment(command.Context(), &options)
+		})
 	command.Use += " --account FILE --output FILE"
 	addAccountFlag(command, &options.accountPath)
 	addOutputFlag(command, &options.outputPath, "new `FILE` for the unsigned transaction")
 	flags := command.Flags()
-	flags.DurationVar(&options.request.Validity, "validity", defaultCeremonyValidity, "time to sign and submit the transaction, at most 5d")
+	flags.DurationVar(&options.request.Validity, "validity", defaultCeremonyValidity,
+		"time to sign and submit the transaction, at most 5d")
 	flags.Uint64Var(&options.position.Sequence, "sequence", 0, "the account's sequence `NUMBER` (default: its next)")
-	flags.Uint64Var(&options.position.Height, "height", 0, "recent `HEIGHT` of the paying ledger; with it, no network is used")
-	flags.Uint64Var(&options.position.DestinationHeight, "destination-height", 0, "recent `HEIGHT` of the other ledger, with --height")
+	flags.Uint64Var(&options.position.Height, "height", 0,
+		"recent `HEIGHT` of the paying ledger; with it, no network is used")
+	flags.Uint64Var(&options.position.DestinationHeight, "destination-height", 0,
+		"recent `HEIGHT` of the other ledger, with --height")
 	if kind == protocol.OperationTransfer {
 		addChannelFlag(command, &options.channelID)
-		flags.DurationVar(&options.timeout, "timeout", client.DefaultTimeout, "time after --validity at which an uncredited transfer is refundable")
+		flags.DurationVar(&options.timeout, "timeout", client.DefaultTimeout,
+			"time after --validity at which an uncredited transfer is refundable")
 	}
 	return command
 }
@@ -61,9 +66,11 @@ func (f *multisigBuildFlags) validate() error {
 	isTransfer := f.kind == protocol.OperationTransfer
 	switch validity := f.request.Validity; {
 	case validity <= 0 || validity > protocol.MaxSequencedValidity:
-		return newUsageError("--validity is %s, expected a positive duration up to %s", validity, protocol.MaxSequencedValidity)
+		return newUsageError("--validity is %s, expected a positive duration up to %s",
+			validity, protocol.MaxSequencedValidity)
 	case isTransfer && (f.timeout <= 0 || f.timeout >= protocol.MaxTimeout-validity):
-		return newUsageError("--timeout is %s, expected a positive duration below %s", f.timeout, protocol.MaxTimeout-validity)
+		return newUsageError("--timeout is %s, expected a positive duration below %s",
+			f.timeout, protocol.MaxTimeout-validity)
 	case f.position.Height == 0 && f.position.DestinationHeight != 0:
 		return newUsageError("--destination-height needs --height")
 	case f.position.Height != 0 && (!f.hasSequence || (isTransfer && f.position.DestinationHeight == 0)):
@@ -116,7 +123,9 @@ func (a *application) buildMultisigPayment(ctx context.Context, options *multisi
 }
 
 // resolveFee selects the minimum fee once per signature. Offline, only the network file can supply it.
-func (f *multisigBuildFlags) resolveFee(ctx context.Context, ledger *client.Ledger, account *protocol.MultisigAccount) error {
+func (f *multisigBuildFlags) resolveFee(
+	ctx context.Context, ledger *client.Ledger, account *protocol.MultisigAccount,
+) error {
 	isOffline := f.position.Height != 0
 	if isOffline && f.fee != "" {
 		return nil
@@ -138,7 +147,9 @@ func (f *multisigBuildFlags) resolveFee(ctx context.Context, ledger *client.Ledg
 	return f.checkFee(minimumFee)
 }
 
-func (f *multisigBuildFlags) resolvePosition(ctx context.Context, ledger *client.Ledger, account *protocol.MultisigAccount) error {
+func (f *multisigBuildFlags) resolvePosition(
+	ctx context.Context, ledger *client.Ledger, account *protocol.MultisigAccount,
+) error {
 	if f.position.Height != 0 {
 		return nil
 	}

@@ -126,7 +126,8 @@ func (a *application) loadCeremony(path string, signaturePaths []string) (*cerem
 		return nil, err
 	}
 	if networkID := loaded.ledger.Identity().NetworkID; transaction.NetworkID != networkID {
-		return nil, protocol.Rejectf(protocol.CodeWrongNetwork, "network_id", transaction.NetworkID, "the network file has %s", networkID)
+		return nil, protocol.Rejectf(protocol.CodeWrongNetwork, "network_id", transaction.NetworkID,
+			"the network file has %s", networkID)
 	}
 	if loaded.approvals, err = loadApprovals(signaturePaths, signedBytes); err != nil {
 		return nil, err
@@ -145,7 +146,9 @@ func (a *application) loadCeremony(path string, signaturePaths []string) (*cerem
 }
 
 // newCeremonyCommand returns a command whose arguments are an unsigned transaction and signatures of it.
-func (a *application) newCeremonyCommand(usage, summary string, checkArguments cobra.PositionalArgs, run func(*ceremony) error) *cobra.Command {
+func (a *application) newCeremonyCommand(
+	usage, summary string, checkArguments cobra.PositionalArgs, run func(*ceremony) error,
+) *cobra.Command {
 	return &cobra.Command{
 		Use:   usage,
 		Short: summary,
@@ -161,7 +164,8 @@ func (a *application) newCeremonyCommand(usage, summary string, checkArguments c
 }
 
 func (a *application) newMultisigInspectCommand() *cobra.Command {
-	return a.newCeremonyCommand("inspect UNSIGNED [SIGNATURE...]", "Show what a transaction does, and verify signatures of it",
+	return a.newCeremonyCommand("inspect UNSIGNED [SIGNATURE...]",
+		"Show what a transaction does, and verify signatures of it",
 		cobra.MinimumNArgs(1), func(loaded *ceremony) error { return a.printReport(loaded.contents) })
 }
 
@@ -192,7 +196,8 @@ func (a *application) newMultisigSignCommand() *cobra.Command {
 
 func (a *application) newMultisigCombineCommand() *cobra.Command {
 	var outputPath string
-	command := a.newCeremonyCommand("combine UNSIGNED SIGNATURE... --output FILE", "Write the signed transaction, for proofrelay submit",
+	command := a.newCeremonyCommand("combine UNSIGNED SIGNATURE... --output FILE",
+		"Write the signed transaction, for proofrelay submit",
 		cobra.MinimumNArgs(2), func(loaded *ceremony) error {
 			signed, err := loaded.transaction.CombineSignatures(loaded.approvals)
 			if err != nil {

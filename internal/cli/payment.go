@@ -38,11 +38,13 @@ func addChannelFlag(command *cobra.Command, channelID *uint64) {
 }
 
 func addTransferTimeoutFlag(command *cobra.Command, timeout *time.Duration) {
-	command.Flags().DurationVar(timeout, "timeout", client.DefaultTimeout, "time after which an uncredited transfer is refundable")
+	command.Flags().DurationVar(timeout, "timeout", client.DefaultTimeout,
+		"time after which an uncredited transfer is refundable")
 }
 
 func addValidityFlag(command *cobra.Command, validity *time.Duration) {
-	command.Flags().DurationVar(validity, "validity", client.DefaultValidity, "time within which a block can include a transaction, at most 5m")
+	command.Flags().DurationVar(validity, "validity", client.DefaultValidity,
+		"time within which a block can include a transaction, at most 5m")
 }
 
 func (a *application) newTransferCommand() *cobra.Command {
@@ -56,7 +58,8 @@ func (a *application) newTransferCommand() *cobra.Command {
   proofrelay transfer kestrel1... 400 kestrel/uusd --key bob.key --wait=credited`
 	addChannelFlag(command, &request.ChannelID)
 	addTransferTimeoutFlag(command, &request.Timeout)
-	command.Flags().Uint64Var(&request.TimeoutHeight, "timeout-height", 0, "first destination `HEIGHT` that cannot credit the transfer")
+	command.Flags().Uint64Var(&request.TimeoutHeight, "timeout-height", 0,
+		"first destination `HEIGHT` that cannot credit the transfer")
 	command.MarkFlagsMutuallyExclusive("timeout", "timeout-height")
 	return command
 }
@@ -66,7 +69,9 @@ func (a *application) newSendCommand() *cobra.Command {
 }
 
 // newPaymentArgumentsCommand returns a command that fills payment and then calls run.
-func (a *application) newPaymentArgumentsCommand(name, summary string, payment *paymentArguments, run func(*cobra.Command) error) *cobra.Command {
+func (a *application) newPaymentArgumentsCommand(
+	name, summary string, payment *paymentArguments, run func(*cobra.Command) error,
+) *cobra.Command {
 	command := &cobra.Command{
 		Use:               name + " RECEIVER AMOUNT DENOM",
 		Short:             summary,
@@ -95,12 +100,15 @@ func (a *application) newPaymentCommand(name, summary string, sign paymentSigner
 	options.key.addFlags(command)
 	options.wait.addFlags(command)
 	addValidityFlag(command, &options.request.Validity)
-	command.Flags().StringVar(&options.signOnlyPath, "sign-only", "", "write the signed transaction to a new `FILE` instead of submitting it")
+	command.Flags().StringVar(&options.signOnlyPath, "sign-only", "",
+		"write the signed transaction to a new `FILE` instead of submitting it")
 	command.MarkFlagsMutuallyExclusive("sign-only", "wait")
 	return command
 }
 
-func (a *application) completePaymentArgument(command *cobra.Command, arguments []string, prefix string) ([]cobra.Completion, cobra.ShellCompDirective) {
+func (a *application) completePaymentArgument(
+	command *cobra.Command, arguments []string, prefix string,
+) ([]cobra.Completion, cobra.ShellCompDirective) {
 	if len(arguments) != 2 {
 		return nil, cobra.ShellCompDirectiveNoFileComp
 	}
@@ -151,7 +159,8 @@ func (f *paymentArguments) checkZeroFee(ctx context.Context, ledger *client.Ledg
 
 func (f *paymentArguments) checkFee(minimumFee protocol.Amount) error {
 	if f.request.Fee.Cmp(minimumFee) < 0 {
-		return protocol.Rejectf(protocol.CodeFeeTooLow, "fee", f.request.Fee, "the minimum is %s %s", minimumFee, f.request.Denom)
+		return protocol.Rejectf(protocol.CodeFeeTooLow, "fee", f.request.Fee, "the minimum is %s %s",
+			minimumFee, f.request.Denom)
 	}
 	return nil
 }
@@ -179,7 +188,9 @@ func (a *application) openPayingLedger(ctx context.Context, ledgerID, denom stri
 	})
 }
 
-func selectLedgerByDenom(sdk *client.Client, denom string, listDenoms func(*client.Ledger) ([]string, error)) (*client.Ledger, error) {
+func selectLedgerByDenom(
+	sdk *client.Client, denom string, listDenoms func(*client.Ledger) ([]string, error),
+) (*client.Ledger, error) {
 	var candidates []*client.Ledger
 	var knownDenoms []string
 	for _, ledger := range sdk.Ledgers() {

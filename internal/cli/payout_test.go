@@ -65,7 +65,8 @@ func TestPayoutPaysEachRowOnceAcrossKills(t *testing.T) {
 	// The sender's balance also shows a second payment that is still in flight.
 	sender, err := network.Kestrel.GetBalances(t.Context(), network.LoadAccount(t, "alice").Address())
 	require.NoError(t, err)
-	require.Equal(t, protocol.NewAmount(devnet.DemoBalance-rowCount*(7+devnet.DefaultMinimumFee)), sender.GetAmount("uusd"))
+	require.Equal(t, protocol.NewAmount(devnet.DemoBalance-rowCount*(7+devnet.DefaultMinimumFee)),
+		sender.GetAmount("uusd"))
 	for ledger, addresses := range receivers {
 		balances, err := ledger.GetManyBalances(t.Context(), addresses)
 		require.NoError(t, err)

@@ -33,7 +33,9 @@ func (r verificationReport) writeText(output io.Writer) {
 	}
 }
 
-func (a *application) saveProof(ctx context.Context, ledger *client.Ledger, reference client.Reference, path string) error {
+func (a *application) saveProof(
+	ctx context.Context, ledger *client.Ledger, reference client.Reference, path string,
+) error {
 	proof, err := ledger.GetProof(ctx, reference)
 	if err != nil {
 		return fmt.Errorf("get proof: %w", err)
@@ -98,7 +100,8 @@ func verifyProof(encoded []byte, network *client.Network) (*verificationReport, 
 		result.Detail = "the proof says nothing about later blocks"
 	}
 	for _, set := range verified.Signers {
-		result.Signers = append(result.Signers, signingSetReport{Ledger: set.LedgerID, Height: set.Height, ValidatorsHash: set.Hash})
+		result.Signers = append(result.Signers,
+			signingSetReport{Ledger: set.LedgerID, Height: set.Height, ValidatorsHash: set.Hash})
 	}
 	return result, nil
 }

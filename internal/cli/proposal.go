@@ -75,7 +75,8 @@ func newProposedDenom(denom *protocol.DenomParameters) *proposedDenom {
 func (d *proposedDenom) buildParameters() (protocol.DenomParameters, error) {
 	window := d.FlowWindow.Duration
 	if window < 0 || window%time.Second != 0 {
-		return protocol.DenomParameters{}, protocol.Rejectf(protocol.CodeInvalidField, "flow_window", window, "expected whole seconds")
+		return protocol.DenomParameters{}, protocol.Rejectf(protocol.CodeInvalidField, "flow_window", window,
+			"expected whole seconds")
 	}
 	return protocol.DenomParameters{
 		Name: d.Name, MinimumFee: d.MinimumFee, Symbol: d.Symbol, Decimals: d.Decimals, Paused: d.Paused,
@@ -131,7 +132,8 @@ func (p *proposal) validateVersions(action protocol.GovernanceAction) error {
 	case p.ProtocolVersion == 0 || p.ProtocolVersion > protocol.LatestVersion:
 		return fmt.Errorf("protocol_version is %d, expected 1 to %d", p.ProtocolVersion, protocol.LatestVersion)
 	case isVersion1 && action > protocol.ActionUpgrade:
-		return protocol.Rejectf(protocol.CodeUpgradePending, "action", action, "needs protocol version 2; %s", formatUpgradeStep(p.LedgerID))
+		return protocol.Rejectf(protocol.CodeUpgradePending, "action", action, "needs protocol version 2; %s",
+			formatUpgradeStep(p.LedgerID))
 	case p.NetworkID.IsZero() && (!isVersion1 || action == protocol.ActionUpgrade):
 		return errors.New("network_id is missing; add it to the network file with: proofrelay network upgrade --genesis FILE")
 	}
@@ -187,7 +189,8 @@ func (p *proposal) writeText(output io.Writer) {
 		denoms.writeText(output)
 		if !operation.Supply.IsZero() {
 			fmt.Fprintf(output, "Credit the supply of %s to %s\n",
-				denoms.formatCoin(operation.Supply, operation.Denom.Name), protocol.FormatAddress(p.LedgerID, operation.SupplyReceiver))
+				denoms.formatCoin(operation.Supply, operation.Denom.Name), protocol.FormatAddress(p.LedgerID,
+					operation.SupplyReceiver))
 		}
 	case protocol.ActionUpdateLimits:
 		writeLimits(output, operation.Limits)
@@ -203,7 +206,8 @@ func loadProposal(path string, expectedAction protocol.GovernanceAction) (*propo
 		return nil, err
 	}
 	if expectedAction != anyAction && loaded.operation.Action != expectedAction {
-		return nil, protocol.Rejectf(protocol.CodeInvalidField, "action", loaded.Action, "this command expects %q in %s", expectedAction, path)
+		return nil, protocol.Rejectf(protocol.CodeInvalidField, "action", loaded.Action, "this command expects %q in %s",
+			expectedAction, path)
 	}
 	return loaded, nil
 }

@@ -70,7 +70,8 @@ func (a *application) newRootCommand() *cobra.Command {
 		PersistentPreRunE: a.validateFlags,
 	}
 	flags := root.PersistentFlags()
-	flags.StringVar(&a.networkPath, "network", cmp.Or(os.Getenv(networkVariable), "network.toml"), "network `FILE`; the default is $"+networkVariable+" if set")
+	flags.StringVar(&a.networkPath, "network", cmp.Or(os.Getenv(networkVariable), "network.toml"),
+		"network `FILE`; the default is $"+networkVariable+" if set")
 	flags.BoolVar(&a.useJSON, "json", false, "print results and errors as JSON, one object per line")
 
 	addHelpGroup(root, "Run a network:",

@@ -65,7 +65,8 @@ func (r statementRow) formatLine(denoms denomTable) string {
 		sign = "-"
 	}
 	amount, _ := protocol.ParseAmount("change", digits) // No change exceeds an Amount.
-	line := fmt.Sprintf("%s  %8d  %-16s  %-32s", r.Time.Format(time.RFC3339), r.Height, r.Kind, sign+denoms.formatCoin(amount, r.Denom))
+	line := fmt.Sprintf("%s  %8d  %-16s  %-32s",
+		r.Time.Format(time.RFC3339), r.Height, r.Kind, sign+denoms.formatCoin(amount, r.Denom))
 	if r.TransactionID != "" {
 		line += "  id " + r.TransactionID
 	}
@@ -95,14 +96,16 @@ func (a *application) newStatementCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.BoolVar(&useCSV, "csv", false, "print the rows as CSV")
-	flags.Func("from", "`START`: a height, a UTC date or an RFC 3339 time (default: the first indexed block)", func(text string) (err error) {
-		request.FirstHeight, request.StartTime, err = parseRangeBound(text, 0)
-		return err
-	})
-	flags.Func("to", "`END`: the last height or UTC date, or an RFC 3339 time that is excluded (default: the tip)", func(text string) (err error) {
-		request.LastHeight, request.EndTime, err = parseRangeBound(text, 1)
-		return err
-	})
+	flags.Func("from", "`START`: a height, a UTC date or an RFC 3339 time (default: the first indexed block)",
+		func(text string) (err error) {
+			request.FirstHeight, request.StartTime, err = parseRangeBound(text, 0)
+			return err
+		})
+	flags.Func("to", "`END`: the last height or UTC date, or an RFC 3339 time that is excluded (default: the tip)",
+		func(text string) (err error) {
+			request.LastHeight, request.EndTime, err = parseRangeBound(text, 1)
+			return err
+		})
 	return command
 }
 
@@ -121,7 +124,9 @@ func parseRangeBound(text string, dayOffset int) (uint64, time.Time, error) {
 	return 0, time.Time{}, errors.New("expected a positive height, a date such as 2030-01-31, or a time such as 2030-01-31T12:00:00Z")
 }
 
-func (a *application) showStatement(ctx context.Context, addressText string, request client.StatementRequest, useCSV bool) error {
+func (a *application) showStatement(
+	ctx context.Context, addressText string, request client.StatementRequest, useCSV bool,
+) error {
 	ledger, address, err := a.openAccount(addressText)
 	if err != nil {
 		return err
@@ -181,7 +186,8 @@ func writeStatementCSV(ctx context.Context, output io.Writer, statement *client.
 // writeStatementText prints the closing balance only below a complete list of rows.
 func writeStatementText(ctx context.Context, output io.Writer, statement *client.Statement, denoms denomTable) error {
 	if !statement.OmitsVersion1Fees {
-		fmt.Fprintf(output, "Opening balance before height %d: %s\n", statement.FirstHeight, denoms.formatCoins(statement.Opening))
+		fmt.Fprintf(output, "Opening balance before height %d: %s\n",
+			statement.FirstHeight, denoms.formatCoins(statement.Opening))
 	}
 	err := writeStatementRows(ctx, statement, func(row statementRow) error {
 		_, err := fmt.Fprintln(output, row.formatLine(denoms))

@@ -49,8 +49,10 @@ func (a *application) newStatusCommand() *cobra.Command {
 	}
 	options.wait.addFlags(command)
 	a.addLedgerFlag(command, &options.ledgerID, "`ID` of the ledger to show, or to search first (default: both)")
-	command.Flags().Uint64Var(&options.validUntilHeight, "valid-until", 0, "`HEIGHT` of --ledger after which --wait gives up on an unknown ID")
-	command.Flags().StringVar(&options.proofPath, "proof", "", "save a proof of the state to a new `FILE`, for proofrelay verify")
+	command.Flags().Uint64Var(&options.validUntilHeight, "valid-until", 0,
+		"`HEIGHT` of --ledger after which --wait gives up on an unknown ID")
+	command.Flags().StringVar(&options.proofPath, "proof", "",
+		"save a proof of the state to a new `FILE`, for proofrelay verify")
 	return command
 }
 
@@ -118,7 +120,9 @@ func (s *transactionSearch) repeatUntilFound(ctx context.Context, options *statu
 	return nil
 }
 
-func (a *application) showTransaction(ctx context.Context, reference client.Reference, options *statusFlags) (err error) {
+func (a *application) showTransaction(
+	ctx context.Context, reference client.Reference, options *statusFlags,
+) (err error) {
 	search := &transactionSearch{reference: reference}
 	if search.sdk, err = a.openClient(); err != nil {
 		return err
@@ -131,7 +135,8 @@ func (a *application) showTransaction(ctx context.Context, reference client.Refe
 	if err := search.refreshStatus(ctx); err != nil {
 		return err
 	}
-	err = options.wait.runWithTimeout(ctx, func(ctx context.Context) error { return a.followTransaction(ctx, search, options) })
+	err = options.wait.runWithTimeout(ctx,
+		func(ctx context.Context) error { return a.followTransaction(ctx, search, options) })
 	if err == nil && options.proofPath != "" && search.status.Included.Height != 0 {
 		err = a.saveProof(ctx, search.ledger, reference, options.proofPath)
 	}

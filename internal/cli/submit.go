@@ -49,7 +49,9 @@ func readSignedTransaction(path string) (protocol.SignedTransaction, protocol.Tr
 	return signed, transaction, err
 }
 
-func readTransactionFile(path string, decode func([]byte) (protocol.Transaction, error)) (encoded []byte, transaction protocol.Transaction, _ error) {
+func readTransactionFile(
+	path string, decode func([]byte) (protocol.Transaction, error),
+) (encoded []byte, transaction protocol.Transaction, _ error) {
 	text, err := textfile.ReadFile(path)
 	if err == nil {
 		encoded, err = base64.StdEncoding.AppendDecode(nil, bytes.Join(bytes.Fields(text), nil))
@@ -86,7 +88,9 @@ func (a *application) saveTransaction(path string, ledger *client.Ledger, signed
 
 // submitTransaction submits signed, waits as requested, and prints the last known status. It prints
 // that after a failure too, because the caller needs the ID to learn the outcome.
-func (a *application) submitTransaction(ctx context.Context, ledger *client.Ledger, signed protocol.SignedTransaction, wait waitFlags) error {
+func (a *application) submitTransaction(
+	ctx context.Context, ledger *client.Ledger, signed protocol.SignedTransaction, wait waitFlags,
+) error {
 	reference, err := client.NewReference(signed)
 	if err != nil {
 		return err

@@ -63,7 +63,8 @@ func (r *transactionReport) writeText(output io.Writer) {
 
 func writeMilestone(output io.Writer, label string, milestone *statusreport.Milestone) {
 	if milestone != nil {
-		fmt.Fprintf(output, "%s\t%s  %s height %d\n", label, milestone.Time.Format(time.RFC3339), milestone.Ledger, milestone.Height)
+		fmt.Fprintf(output, "%s\t%s  %s height %d\n",
+			label, milestone.Time.Format(time.RFC3339), milestone.Ledger, milestone.Height)
 	}
 }
 

@@ -26,13 +26,14 @@ func (r setChangeReport) writeText(output io.Writer) {
 
 func (a *application) newValidatorSetCommand() *cobra.Command {
 	const action = protocol.ActionUpdateValidators
-	show := a.newLedgerCommand("show", "Show the verified validator set", func(ctx context.Context, ledger *client.Ledger) error {
-		state, err := queryGovernanceState(ctx, ledger)
-		if err != nil {
-			return err
-		}
-		return a.printReport(state)
-	})
+	show := a.newLedgerCommand("show", "Show the verified validator set",
+		func(ctx context.Context, ledger *client.Ledger) error {
+			state, err := queryGovernanceState(ctx, ledger)
+			if err != nil {
+				return err
+			}
+			return a.printReport(state)
+		})
 
 	var additions, removals []string
 	propose := a.newProposeCommand("propose", "Write a proposal that edits the current set", action,
@@ -40,12 +41,15 @@ func (a *application) newValidatorSetCommand() *cobra.Command {
 			draft.Validators, err = editValidatorSet(host.Validators, additions, removals)
 			return err
 		})
-	propose.Flags().StringSliceVar(&additions, "add", nil, "`PUBLIC_KEY[:POWER]` to add, or to give a new power; POWER defaults to 1")
+	propose.Flags().StringSliceVar(&additions, "add", nil,
+		"`PUBLIC_KEY[:POWER]` to add, or to give a new power; POWER defaults to 1")
 	propose.Flags().StringSliceVar(&removals, "remove", nil, "`PUBLIC_KEY` to remove")
 	propose.MarkFlagsOneRequired("add", "remove")
 
-	update := a.newExecuteCommand("update", action, "Submit an approved proposal and wait until the other ledger has passed the change", a.updateValidators)
-	return newParentCommand("validator-set", "Show and change a ledger's validators", show, propose, a.newApproveCommand(action), update)
+	update := a.newExecuteCommand("update", action,
+		"Submit an approved proposal and wait until the other ledger has passed the change", a.updateValidators)
+	return newParentCommand("validator-set", "Show and change a ledger's validators", show, propose,
+		a.newApproveCommand(action), update)
 }
 
 func editValidatorSet(current protocol.ValidatorSet, additions, removals []string) (protocol.ValidatorSet, error) {
@@ -65,7 +69,8 @@ func editValidatorSet(current protocol.ValidatorSet, additions, removals []strin
 			return nil, err
 		}
 		if current.GetPower(publicKey) == 0 || replaced[publicKey] {
-			return nil, protocol.Rejectf(protocol.CodeInvalidField, "remove", text, "is not a current validator, or is named twice")
+			return nil, protocol.Rejectf(protocol.CodeInvalidField, "remove", text,
+				"is not a current validator, or is named twice")
 		}
 		replaced[publicKey] = true
 	}
@@ -76,7 +81,8 @@ func editValidatorSet(current protocol.ValidatorSet, additions, removals []strin
 	}
 	next, err := protocol.NewValidatorSet(edited)
 	if err == nil && slices.Equal(next, current) {
-		err = protocol.Rejectf(protocol.CodeInvalidField, "add", strings.Join(additions, ","), "leaves the validator set unchanged")
+		err = protocol.Rejectf(protocol.CodeInvalidField, "add", strings.Join(additions, ","),
+			"leaves the validator set unchanged")
 	}
 	return next, err
 }
@@ -95,7 +101,9 @@ func parseValidator(text string) (validator protocol.Validator, err error) {
 }
 
 // updateValidators can be repeated after an interruption: it then only waits for the counterparty.
-func (a *application) updateValidators(ctx context.Context, ledger *client.Ledger, operation *protocol.Governance) error {
+func (a *application) updateValidators(
+	ctx context.Context, ledger *client.Ledger, operation *protocol.Governance,
+) error {
 	host, err := queryGovernanceState(ctx, ledger)
 	if err != nil {
 		return err
@@ -117,7 +125,9 @@ func (a *application) updateValidators(ctx context.Context, ledger *client.Ledge
 	})
 }
 
-func (a *application) waitForLightClient(ctx context.Context, host *client.Ledger, hasPassed func(*protocol.BlockSummary) bool) error {
+func (a *application) waitForLightClient(
+	ctx context.Context, host *client.Ledger, hasPassed func(*protocol.BlockSummary) bool,
+) error {
 	a.printProgress("Waiting for a relayer to prove the change to %s. Keep the retired keys secret until then.", host.ID())
 	tip, err := host.WaitForBlock(ctx, 0)
 	if err != nil {

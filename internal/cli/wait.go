@@ -41,7 +41,8 @@ func (f *waitFlags) addFlags(command *cobra.Command) {
 }
 
 func (f *waitFlags) addTimeoutFlag(command *cobra.Command) {
-	command.Flags().DurationVar(&f.timeout, "wait-timeout", 0, "stop waiting after this long, with exit code 4 (default: no limit)")
+	command.Flags().DurationVar(&f.timeout, "wait-timeout", 0,
+		"stop waiting after this long, with exit code 4 (default: no limit)")
 }
 
 // runWithTimeout calls wait with a context that ends after --wait-timeout.
@@ -69,6 +70,7 @@ func (p *printer) newWaitOptions(ledger *client.Ledger, until client.State) clie
 			return
 		}
 		wasPending = isPending
-		p.printProgress("%6.1fs  %-12s  %s", time.Since(start).Seconds(), status.State, statusreport.DescribeStatus(ledger, status))
+		p.printProgress("%6.1fs  %-12s  %s",
+			time.Since(start).Seconds(), status.State, statusreport.DescribeStatus(ledger, status))
 	}}
 }

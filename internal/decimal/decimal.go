@@ -43,7 +43,8 @@ func ParseDuration(text string) (time.Duration, error) {
 	daysAsHours, daysErr := time.ParseDuration(dayCount + "h")
 	duration, err := time.ParseDuration(remainder)
 	if daysErr != nil || err != nil || daysAsHours > (math.MaxInt64-max(duration, 0))/hoursPerDay {
-		return 0, fmt.Errorf("%.100q is not a duration with a unit, such as 500ms, 30s, 10m, 12h or 7d, below 292 years", text)
+		return 0, fmt.Errorf("%.100q is not a duration with a unit, such as 500ms, 30s, 10m, 12h or 7d, below 292 years",
+			text)
 	}
 	return daysAsHours*hoursPerDay + duration, nil
 }

@@ -100,7 +100,8 @@ func (d *Devnet) attachProcess(process *Process) {
 
 // Save writes Processes to the directory, so that Open sees changes to their commands.
 func (d *Devnet) Save() error {
-	return tomlfile.Save(d.resolvePath(manifestFileName), &manifest{Version: manifestFormatVersion, Processes: d.Processes})
+	return tomlfile.Save(d.resolvePath(manifestFileName),
+		&manifest{Version: manifestFormatVersion, Processes: d.Processes})
 }
 
 func (d *Devnet) resolvePath(elements ...string) string {

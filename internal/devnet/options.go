@@ -149,7 +149,8 @@ func (o *Options) validate() error {
 			return err
 		}
 		if ledger.ValidatorCount < 1 || ledger.ValidatorCount > protocol.MaxValidators {
-			return fmt.Errorf("validator count of ledger %s is %d, expected 1 to %d", ledger.ID, ledger.ValidatorCount, protocol.MaxValidators)
+			return fmt.Errorf("validator count of ledger %s is %d, expected 1 to %d",
+				ledger.ID, ledger.ValidatorCount, protocol.MaxValidators)
 		}
 	}
 	for group, count := range o.Relayers {

@@ -14,6 +14,7 @@ func TestReservablePortsEndBelowTheEphemeralRange(t *testing.T) {
 		"1024\t65535\n":  32768,
 		"":               32768,
 	} {
-		require.Equal(t, expectedEnd, computeFirstReservablePort(ephemeralRange)+reservablePortCount, "range %q", ephemeralRange)
+		require.Equal(t, expectedEnd, computeFirstReservablePort(ephemeralRange)+reservablePortCount, "range %q",
+			ephemeralRange)
 	}
 }

@@ -83,7 +83,9 @@ func (d *Devnet) UpgradeLedger(ctx context.Context, ledger *client.Ledger) error
 }
 
 // repeatUntilDone waits through outages.
-func repeatUntilDone(ctx context.Context, ledger *client.Ledger, step func(context.Context, *client.Ledger) (bool, error)) error {
+func repeatUntilDone(
+	ctx context.Context, ledger *client.Ledger, step func(context.Context, *client.Ledger) (bool, error),
+) error {
 	for rejectionCount := 0; ; {
 		isDone, err := step(ctx, ledger)
 		switch {
@@ -125,7 +127,9 @@ func (d *Devnet) advanceUpgrade(ctx context.Context, ledger *client.Ledger) (isA
 	return false, cmp.Or(waitErr, err)
 }
 
-func (d *Devnet) approveUpgrade(ledger *client.Ledger, tip *lightclient.Header, sequence uint64) (*protocol.Governance, error) {
+func (d *Devnet) approveUpgrade(
+	ledger *client.Ledger, tip *lightclient.Header, sequence uint64,
+) (*protocol.Governance, error) {
 	operation := &protocol.Governance{
 		NetworkID:        tip.Trailer.NetworkID,
 		Sequence:         sequence,
@@ -198,7 +202,8 @@ func (d *Devnet) AddGateways(ctx context.Context, count int) error {
 func (d *Devnet) reserveUnusedPorts(ctx context.Context, count int) (int, error) {
 	var addresses []string
 	for _, process := range d.Processes {
-		addresses = append(addresses, process.APIAddress, process.ConsensusAddress, process.PeerAddress, process.MetricsAddress)
+		addresses = append(addresses, process.APIAddress, process.ConsensusAddress, process.PeerAddress,
+			process.MetricsAddress)
 	}
 	for {
 		basePort, release, err := ReservePorts(count)

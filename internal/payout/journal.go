@@ -157,7 +157,8 @@ func (j *journal) storeEntries(entries []*Entry) error {
 		return nil
 	}
 	// bbolt splits pages only at the commit, so insertion in random order takes quadratic time.
-	entries = slices.SortedFunc(slices.Values(entries), func(left, right *Entry) int { return strings.Compare(left.key, right.key) })
+	entries = slices.SortedFunc(slices.Values(entries),
+		func(left, right *Entry) int { return strings.Compare(left.key, right.key) })
 	return j.database.Update(func(transaction *bolt.Tx) error {
 		bucket := transaction.Bucket(entriesBucket)
 		for _, entry := range entries {

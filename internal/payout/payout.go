@@ -109,12 +109,14 @@ func sumCosts(entries []*Entry, parameters *protocol.LedgerParameters) (map[stri
 	for _, entry := range entries {
 		denom := parameters.FindDenom(entry.Denom)
 		if denom == nil {
-			return nil, protocol.Rejectf(protocol.CodeUnknownDenom, "denom", entry.Denom, "of id %q is not on the paying ledger", entry.ID)
+			return nil, protocol.Rejectf(protocol.CodeUnknownDenom, "denom", entry.Denom, "of id %q is not on the paying ledger",
+				entry.ID)
 		}
 		for _, amount := range []protocol.Amount{entry.Amount, denom.MinimumFee} {
 			var ok bool
 			if totals[entry.Denom], ok = totals[entry.Denom].Add(amount); !ok {
-				return nil, protocol.Rejectf(protocol.CodeInsufficientFunds, "amount", entry.Amount, "of id %q overflows the total", entry.ID)
+				return nil, protocol.Rejectf(protocol.CodeInsufficientFunds, "amount", entry.Amount, "of id %q overflows the total",
+					entry.ID)
 			}
 		}
 	}

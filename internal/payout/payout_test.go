@@ -45,7 +45,8 @@ func TestTransactionThatExpiredUnsubmittedIsReplaced(t *testing.T) {
 	}
 
 	// The first run stops between storing and submitting.
-	stored, err := openJournal(options.JournalPath, ledger.Identity().NetworkID, protocol.FormatAddress(ledger.ID(), options.Key.Address()))
+	stored, err := openJournal(options.JournalPath, ledger.Identity().NetworkID,
+		protocol.FormatAddress(ledger.ID(), options.Key.Address()))
 	require.NoError(t, err)
 	interrupted := &payer{Options: options, journal: stored}
 	interrupted.Validity = time.Millisecond

@@ -49,7 +49,8 @@ func ReadWithdrawals(path string, network *client.Network) (withdrawals []Withdr
 		}
 		key := normalizeID(withdrawal.ID)
 		if line := linesByID[key]; line != 0 {
-			return protocol.Rejectf(protocol.CodeDuplicate, "id", withdrawal.ID, "is also on line %d; give each withdrawal its own", line)
+			return protocol.Rejectf(protocol.CodeDuplicate, "id", withdrawal.ID,
+				"is also on line %d; give each withdrawal its own", line)
 		}
 		linesByID[key] = row.Line
 		withdrawals = append(withdrawals, withdrawal)
@@ -64,7 +65,8 @@ func ReadWithdrawals(path string, network *client.Network) (withdrawals []Withdr
 func parseWithdrawal(row csvfile.Row, network *client.Network) (Withdrawal, error) {
 	id := row.GetText("id")
 	if len(id) > maxIDLength || !utf8.ValidString(id) {
-		return Withdrawal{}, protocol.Rejectf(protocol.CodeInvalidField, "id", id, "expected at most %d bytes of UTF-8", maxIDLength)
+		return Withdrawal{}, protocol.Rejectf(protocol.CodeInvalidField, "id", id, "expected at most %d bytes of UTF-8",
+			maxIDLength)
 	}
 	ledgerID, receiver, receiverErr := protocol.ParseAnyAddress("receiver", row.GetText("receiver"))
 	amount, amountErr := row.ParseAmount("amount")

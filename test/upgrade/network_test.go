@@ -157,7 +157,8 @@ func (n *oldNetwork) runWithExitCode(expectedCode int, commandLine string) (stdo
 	command := n.newCommand(n.Executable, strings.Fields(commandLine)...)
 	command.Stderr = &errorOutput
 	output, err := command.Output()
-	require.Equal(n.t, expectedCode, command.ProcessState.ExitCode(), "%s: %v\n%s%s", commandLine, err, output, &errorOutput)
+	require.Equal(n.t, expectedCode, command.ProcessState.ExitCode(), "%s: %v\n%s%s",
+		commandLine, err, output, &errorOutput)
 	return strings.TrimSpace(string(output)), errorOutput.String()
 }
 

@@ -45,7 +45,8 @@ func TestOperatorsUpgradeWithTransfersInFlight(t *testing.T) {
 		submission := "governance submit " + proposal
 		for index := range 3 {
 			approval := fmt.Sprintf("%s-%d.approval", ledgerID, index)
-			n.runCommand(fmt.Sprintf("governance approve %s --key devnet/%s/validator/%d/validator.key -o %s", proposal, ledgerID, index, approval))
+			n.runCommand(fmt.Sprintf("governance approve %s --key devnet/%s/validator/%d/validator.key -o %s",
+				proposal, ledgerID, index, approval))
 			submission += " " + approval
 		}
 		n.runCommand(submission)
@@ -115,7 +116,8 @@ func (n *oldNetwork) requireCompleteUpgrade() {
 	carol := n.getAddress("carol.key", "osprey")
 	require.Equal(t, "1111 kestrel/uusd", n.runCommand("balance "+carol))
 	require.Equal(t, "11 osprey/uosp", n.runCommand("balance "+n.getAddress("carol.key", "kestrel")))
-	require.Equal(t, "999999999998871 uusd", n.runCommand("balance "+n.getAddress("devnet/keys/alice.key", "kestrel")+" uusd"))
+	require.Equal(t, "999999999998871 uusd",
+		n.runCommand("balance "+n.getAddress("devnet/keys/alice.key", "kestrel")+" uusd"))
 	// The escrow also backs the delivery share of 1 that each credit paid to the relayer.
 	supplies := n.runCommand("status --json")
 	require.Contains(t, supplies, `{"denom":"uusd","total":"2000000000000000","escrowed":"1115","held_fees":"0"}`)
@@ -161,7 +163,8 @@ func (n *oldNetwork) requireExchangeResumes() {
 	if executable == "" {
 		executable = devnettest.BuildCommand(t, "../examples/exchange", n.buildFlags...)
 	}
-	n.runCommand("send " + n.getAddress("hot.key", "kestrel") + " 70 ukes --memo customer --key devnet/keys/alice.key --wait")
+	n.runCommand("send " + n.getAddress("hot.key",
+		"kestrel") + " 70 ukes --memo customer --key devnet/keys/alice.key --wait")
 	dave := n.getAddress("dave.key", "osprey")
 	var requests strings.Builder
 	for id, amount := range map[string]int{"paid": 1, "open": 10, "new": 100} {

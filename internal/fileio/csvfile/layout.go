@@ -81,7 +81,8 @@ func (l *layout) setHeader(cells []string) {
 }
 
 func (l *layout) listMissingColumns() []string {
-	return slices.DeleteFunc(slices.Clone(l.schema.Required), func(name string) bool { return slices.Contains(l.columns, name) })
+	return slices.DeleteFunc(slices.Clone(l.schema.Required),
+		func(name string) bool { return slices.Contains(l.columns, name) })
 }
 
 // checkHeader refuses a record among titleLines, which would be lost silently. Sorting a whole sheet moves

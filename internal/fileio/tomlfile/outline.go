@@ -45,7 +45,9 @@ func (o *outline) openTable(key *entry) *table {
 }
 
 // resolveDottedKey returns the entry of the last part of node's key, and the position of that part.
-func (o *outline) resolveDottedKey(parent *table, node *unstable.Node) (key *entry, position unstable.Range, err error) {
+func (o *outline) resolveDottedKey(
+	parent *table, node *unstable.Node,
+) (key *entry, position unstable.Range, err error) {
 	for parts := node.Key(); parts.Next(); {
 		if key != nil {
 			parent = o.openTable(key)

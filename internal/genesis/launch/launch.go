@@ -177,7 +177,9 @@ func (n *Network) writeConfig(ledger Ledger, validator Validator, path string) (
 
 // WriteNetworkFile writes the network.toml by which the process processName reaches the validators
 // and gateways.
-func (n *Network) WriteNetworkFile(document *genesis.Genesis, processName string, gateways []Server, path string) error {
+func (n *Network) WriteNetworkFile(
+	document *genesis.Genesis, processName string, gateways []Server, path string,
+) error {
 	network, err := n.buildNetworkFile(document, processName)
 	if err != nil {
 		return err

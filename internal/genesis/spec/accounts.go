@@ -37,7 +37,8 @@ func (t *accountTable) addBalance(row csvfile.Row) error {
 	denomCount := len(t.ledger.Denoms)
 	denomIndex := slices.IndexFunc(t.ledger.Denoms, func(denom genesis.Denom) bool { return denom.Name == denomName })
 	if denomIndex < 0 {
-		return protocol.Rejectf(protocol.CodeUnknownDenom, "denom", denomName, "is not a native denom of ledger %s", t.ledger.ID)
+		return protocol.Rejectf(protocol.CodeUnknownDenom, "denom", denomName, "is not a native denom of ledger %s",
+			t.ledger.ID)
 	}
 	accountIndex, isNew := t.addresses.Insert(address)
 	if isNew {
@@ -46,7 +47,8 @@ func (t *accountTable) addBalance(row csvfile.Row) error {
 	}
 	assigned := &t.assigned[accountIndex*denomCount+denomIndex]
 	if *assigned {
-		return protocol.Rejectf(protocol.CodeDuplicate, "address", row.GetText("address"), "already has a row for denom %s", denomName)
+		return protocol.Rejectf(protocol.CodeDuplicate, "address", row.GetText("address"), "already has a row for denom %s",
+			denomName)
 	}
 	t.accounts[accountIndex].Balances[denomIndex] = amount
 	*assigned = true

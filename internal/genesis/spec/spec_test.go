@@ -87,7 +87,8 @@ func buildTestNetwork(t *testing.T) *Network {
 }
 
 func TestOutputIsReproducibleAndConfigurationsListEveryPeer(t *testing.T) {
-	network, first, second := buildTestNetwork(t), filepath.Join(t.TempDir(), "first"), filepath.Join(t.TempDir(), "second")
+	network, first, second := buildTestNetwork(t), filepath.Join(t.TempDir(), "first"), filepath.Join(t.TempDir(),
+		"second")
 	summary, err := network.WriteFiles(first)
 	require.NoError(t, err)
 	_, err = network.WriteFiles(second)
@@ -106,7 +107,8 @@ func TestOutputIsReproducibleAndConfigurationsListEveryPeer(t *testing.T) {
 	require.NotEmpty(t, settings.TLSKeyFile)
 	require.Len(t, settings.Peers, 1)
 	require.Equal(t, "a.example:3", settings.Peers[0].PeerAddress)
-	require.Equal(t, DenomSummary{LedgerID: "osprey", Denom: "uusd", AccountCount: 2, Supply: protocol.NewAmount(12)}, summary.Denoms[3])
+	require.Equal(t, DenomSummary{LedgerID: "osprey", Denom: "uusd", AccountCount: 2, Supply: protocol.NewAmount(12)},
+		summary.Denoms[3])
 	document, err := genesis.Load(settings.GenesisFile)
 	require.NoError(t, err)
 	require.Equal(t, document.ComputeNetworkID(), summary.NetworkID)
