@@ -3,6 +3,9 @@ package relayer
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -43,20 +46,74 @@ type forkDetector struct {
 	latency       endpoints.Latency
 	scannedHeight uint64
 	headers       []*watchedHeader
+
+	hostRotation         *upstream.Rotation
+	counterpartyRotation *upstream.Rotation
+	// rootComparisons counts the endpoints that have served each root of the light client.
+	rootComparisons map[verifiedRoot]int
+	nextSearchTime  time.Time
+	// conflict is the result of the latest findStateConflict, and nil before the first has finished.
+	conflict atomic.Pointer[error]
 }
 
-// run checks about once per block of the slower ledger, at a random phase so that many relayers do
-// not all ask at once.
+func newForkDetector(host *observer.Observer, sender *chunkSender) *forkDetector {
+	return &forkDetector{
+		host:                 host,
+		sender:               sender,
+		hostRotation:         host.Pool.NewRotation(),
+		counterpartyRotation: host.Counterparty().Pool.NewRotation(),
+		rootComparisons:      make(map[verifiedRoot]int),
+	}
+}
+
+// getConflict returns the ErrForked of the latest check, or nil. Any goroutine may call it.
+func (f *forkDetector) getConflict() error {
+	if conflict := f.conflict.Load(); conflict != nil {
+		return *conflict
+	}
+	return nil
+}
+
+// run checks at the start, and then about once per block of the slower ledger, at a random phase so
+// that many relayers do not all ask at once.
 func (f *forkDetector) run(ctx context.Context) {
 	ledger := f.host.Pool.Ledger
 	interval := max(ledger.Schedule().BlockInterval, ledger.Counterparty().Schedule().BlockInterval)
 	interval = min(interval, ledger.Schedule().BlockInterval*maxScannedBlocks/2)
-	for poll.Sleep(ctx, interval/2+rand.N(interval)) == nil {
-		if view, ok := f.host.GetView(); ok && !view.Host.LightClient.GetFrozen() {
+	for delay := time.Duration(0); poll.Sleep(ctx, delay) == nil; {
+		view, ok := f.host.GetView()
+		if !ok {
+			delay = completionPollInterval
+			continue
+		}
+		delay = interval/2 + rand.N(interval)
+		if !view.Host.LightClient.GetFrozen() {
 			f.scanBlocks(ctx, view.Host.Height)
 			f.compareHeaders(ctx, view)
+			f.checkState(ctx, view)
 		}
 	}
+}
+
+// checkState reports a conflict in the host's state, and submits its header as evidence if a block has it.
+func (f *forkDetector) checkState(ctx context.Context, view observer.View) {
+	conflict := f.findStateConflict(ctx, view)
+	defer f.conflict.Store(&conflict)
+	if conflict == nil {
+		return
+	}
+	f.sender.logger.Error("fork detected; freeze the light client by governance unless evidence does", "error", conflict)
+	hasEvidence := slices.ContainsFunc(f.headers, func(header *watchedHeader) bool {
+		return header.isReported && !isObsolete(header.Header, view.Host.LightClient)
+	})
+	if hasEvidence || time.Now().Before(f.nextSearchTime) {
+		return
+	}
+	if header := f.searchHistory(ctx, view); header != nil {
+		f.headers = append(f.headers, header)
+		f.compareHeaders(ctx, view)
+	}
+	f.nextSearchTime = time.Now().Add(searchInterval)
 }
 
 // scanBlocks collects the headers in the host's new blocks up to hostHeight.
@@ -68,18 +125,24 @@ func (f *forkDetector) scanBlocks(ctx context.Context, hostHeight uint64) {
 	}
 	for ; height < hostHeight; height++ {
 		blockHeight := height + 1
-		headers, _, err := upstream.Call(ctx, f.host.Pool, upstream.Request[[]*watchedHeader]{
-			Timing: endpoints.Timing{Latency: &f.latency, Size: transport.MaxChunkSize},
-			Send: func(ctx context.Context, endpoint *upstream.Endpoint) ([]*watchedHeader, error) {
-				return listBlockHeaders(ctx, endpoint, blockHeight)
-			},
-		})
+		headers, err := f.readBlockHeaders(ctx, blockHeight)
 		if err != nil {
 			continue // The block may be older than the retained history.
 		}
 		f.headers = append(f.headers, headers...)
-		f.headers, f.scannedHeight = f.headers[max(len(f.headers)-maxWatchedHeaders, 0):], blockHeight
+		f.headers = f.headers[max(len(f.headers)-maxWatchedHeaders, 0):]
+		f.scannedHeight = blockHeight
 	}
+}
+
+func (f *forkDetector) readBlockHeaders(ctx context.Context, blockHeight uint64) ([]*watchedHeader, error) {
+	headers, _, err := upstream.Call(ctx, f.host.Pool, upstream.Request[[]*watchedHeader]{
+		Timing: endpoints.Timing{Latency: &f.latency, Size: transport.MaxChunkSize},
+		Send: func(ctx context.Context, endpoint *upstream.Endpoint) ([]*watchedHeader, error) {
+			return listBlockHeaders(ctx, endpoint, blockHeight)
+		},
+	})
+	return headers, err
 }
 
 func listBlockHeaders(ctx context.Context, endpoint *upstream.Endpoint, height uint64) (headers []*watchedHeader, err error) {
@@ -115,6 +178,9 @@ func (f *forkDetector) compareHeaders(ctx context.Context, view observer.View) {
 		}
 		conflicting, err := f.findConflict(ctx, header.Header)
 		header.isCompared = err == nil && conflicting == nil
+		if header.isCompared {
+			f.rootComparisons[verifiedRoot{height: header.Height(), root: header.Trailer.ProtocolRoot}] = rootComparisonCount
+		}
 		if conflicting != nil {
 			header.isReported = true
 			f.submitEvidence(ctx, header.Header, conflicting)

@@ -1,11 +1,8 @@
 package relayer_test
 
 import (
-	"bytes"
 	"context"
-	"log/slog"
 	"math"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,14 +14,6 @@ import (
 	"github.com/proofrelay/proofrelay/internal/relayer/relayertest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
-
-// submissionCounter is a log destination that counts submissions of evidence.
-type submissionCounter struct{ atomic.Int64 }
-
-func (c *submissionCounter) Write(line []byte) (int, error) {
-	c.Add(int64(bytes.Count(line, []byte("submitting evidence"))))
-	return len(line), nil
-}
 
 // acceptForgedHeader makes Kestrel's light client accept a forged header of height 2, at 24 s.
 func acceptForgedHeader(network *relayertest.Network) {
@@ -43,12 +32,9 @@ func TestObsoleteEvidenceIsNotResubmittedAfterRecovery(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
-				kestrel, submissions := network.Kestrel, new(submissionCounter)
+				kestrel := network.Kestrel
 				acceptForgedHeader(network)
-				network.StartRelayer(func(ctx context.Context, options relayer.Options) error {
-					options.Logger = slog.New(slog.NewTextHandler(submissions, nil))
-					return relayer.Run(ctx, options)
-				})
+				submissions := startCountingRelayer(network, "submitting evidence")
 				network.RunUntil(72 * time.Second)
 				require.True(t, kestrel.State().Client().IsFrozen())
 				require.Positive(t, submissions.Swap(0))

@@ -37,7 +37,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 }
 
 // registerGauges adds the gauges of host's ledger, which a scrape computes from the latest view.
-func (m *metrics) registerGauges(host *observer.Observer) {
+func (m *metrics) registerGauges(host *observer.Observer, detector *forkDetector) {
 	ledger := host.Pool.Ledger
 	addGauge := func(name, help string, getValue func(view observer.View) float64) {
 		options := prometheus.GaugeOpts{Name: metricPrefix + name, Help: help, ConstLabels: prometheus.Labels{"ledger": ledger.ID()}}
@@ -48,6 +48,12 @@ func (m *metrics) registerGauges(host *observer.Observer) {
 			return 0
 		})
 	}
+	addGauge("fork_detected", "1 while the ledger holds a root or a receipt that contradicts the counterparty.", func(observer.View) float64 {
+		if detector.getConflict() != nil {
+			return 1
+		}
+		return 0
+	})
 	addGauge("height", "The ledger's latest observed height.", func(view observer.View) float64 {
 		return float64(view.Host.Height)
 	})

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -24,8 +25,8 @@ const completionPollInterval = 250 * time.Millisecond
 type condition func(ctx context.Context, endpoint *upstream.Endpoint) bool
 
 // waitForCompletion returns once every transfer that was saved before the call is settled, and the
-// receipts are pruned.
-func waitForCompletion(ctx context.Context, pools [2]*upstream.Pool) error {
+// receipts are pruned. It fails if the first check of either ledger finds a fork.
+func waitForCompletion(ctx context.Context, pools [2]*upstream.Pool, detectors [2]*forkDetector) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var startHeights [2]uint64
@@ -42,11 +43,19 @@ func waitForCompletion(ctx context.Context, pools [2]*upstream.Pool) error {
 			cancel(fmt.Errorf("ledger %s: %w", pool.Ledger.ID(), ErrFrozen))
 		}()
 	}
+	for index, detector := range detectors {
+		if err := poll.WaitUntil(ctx, completionPollInterval, func() bool { return detector.conflict.Load() != nil }); err != nil {
+			return err
+		}
+		if conflict := detector.getConflict(); conflict != nil {
+			return fmt.Errorf("ledger %s: %w", pools[index].Ledger.ID(), conflict)
+		}
+	}
 	for index, pool := range pools {
 		waitForOneThird(ctx, pool, func() condition { return newSettledCondition(startHeights[index]) })
 	}
 	for _, pool := range pools {
-		waitForOneThird(ctx, pool, newPrunedCondition)
+		waitForOneThird(ctx, pool, func() condition { return newPrunedCondition(pool.Ledger.Counterparty()) })
 	}
 	return context.Cause(ctx)
 }
@@ -81,7 +90,7 @@ func newSettledCondition(startHeight uint64) condition {
 }
 
 // newPrunedCondition holds once, for each page, the receipts that it had when first read are gone.
-func newPrunedCondition() condition {
+func newPrunedCondition(source *client.Ledger) condition {
 	request := new(proofrelayv1.ListReceiptsRequest)
 	var awaited map[protocol.BatchID]bool
 	return func(ctx context.Context, endpoint *upstream.Endpoint) bool {
@@ -95,10 +104,35 @@ func newPrunedCondition() condition {
 				remaining[id] = true
 			}
 		}
+		if len(awaited) == 0 && removeUnprunable(ctx, source, remaining) != nil {
+			return false
+		}
 		if awaited = remaining; len(awaited) > 0 {
 			return false
 		}
 		request.Start = response.Msg.GetNext()
 		return request.Start == nil
 	}
+}
+
+// removeUnprunable removes from receipts those of batches that source never sent. A fork left them, and no
+// watermark passes them.
+func removeUnprunable(ctx context.Context, source *client.Ledger, receipts map[protocol.BatchID]bool) error {
+	states := make(map[uint64]protocol.SendState)
+	for id := range receipts {
+		if !protocol.IsSharedStream(id.StreamID) {
+			continue
+		}
+		if _, found := states[id.StreamID]; !found {
+			entry, err := source.GetStateEntry(ctx, protocol.BuildSendStateKey(id.StreamID))
+			if err != nil {
+				return err
+			}
+			states[id.StreamID], _ = protocol.DecodeSendState(entry.Value) // An absent stream has sent no batch.
+		}
+		if id.BatchIndex >= states[id.StreamID].NextBatchIndex {
+			delete(receipts, id)
+		}
+	}
+	return nil
 }

@@ -22,7 +22,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -58,16 +57,14 @@ func Run(ctx context.Context, options Options) error {
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return options.ServeMetrics(ctx, registry, observers) })
-	for _, host := range observers {
-		group.Go(func() error {
-			runPipeline(ctx, host, options.FeeReceivers[host.Pool.Ledger.ID()], metrics, logger)
-			return nil
-		})
+	var detectors [2]*forkDetector
+	for index, host := range observers {
+		detectors[index] = startPipeline(ctx, group, host, options.FeeReceivers[host.Pool.Ledger.ID()], metrics, logger)
 	}
 	if options.Once {
 		group.Go(func() error {
 			defer cancel()
-			return waitForCompletion(ctx, pools)
+			return waitForCompletion(ctx, pools, detectors)
 		})
 	}
 	return group.Wait()
@@ -81,18 +78,22 @@ func newPool(ledger *client.Ledger, metrics *metrics, logger *slog.Logger) *upst
 	})
 }
 
-// runPipeline relays to host's ledger until ctx ends.
-func runPipeline(ctx context.Context, host *observer.Observer, feeReceiver protocol.Address, metrics *metrics, logger *slog.Logger) {
+// startPipeline relays to host's ledger, in group, until ctx ends.
+func startPipeline(
+	ctx context.Context, group *errgroup.Group, host *observer.Observer, feeReceiver protocol.Address, metrics *metrics, logger *slog.Logger,
+) *forkDetector {
 	ledgerID := host.Pool.Ledger.ID()
 	logger = logger.With("ledger", ledgerID)
 	logger.Info("relaying", "fee_receiver", protocol.FormatAddress(ledgerID, feeReceiver), "validator_count", len(host.Pool.Endpoints))
-	metrics.registerGauges(host)
 	sender := &chunkSender{host: host.Pool, downloader: transport.NewDownloader(host.Counterparty().Pool, feeReceiver), metrics: metrics, logger: logger}
 	dispatcher := &dispatcher{host: host, sender: sender, queue: newTaskQueue(), targets: host.Pool.NewRotation()}
-	detector := &forkDetector{host: host, sender: sender}
-	var group sync.WaitGroup
-	group.Go(func() { host.Run(ctx) })
-	group.Go(func() { dispatcher.run(ctx) })
-	group.Go(func() { detector.run(ctx) })
-	group.Wait()
+	detector := newForkDetector(host, sender)
+	metrics.registerGauges(host, detector)
+	for _, run := range []func(context.Context){host.Run, dispatcher.run, detector.run} {
+		group.Go(func() error {
+			run(ctx)
+			return nil
+		})
+	}
+	return detector
 }

@@ -155,3 +155,9 @@ func (s *ledgerService) GetStatus(context.Context, *connect.Request[proofrelayv1
 	networkID := s.ledger.Parameters.Outbound().NetworkID
 	return connect.NewResponse(&proofrelayv1.GetStatusResponse{LedgerId: s.ledger.ID, NetworkId: networkID.String()}), nil
 }
+
+func (s *ledgerService) GetStateProof(_ context.Context, request *connect.Request[proofrelayv1.GetStateProofRequest]) (*connect.Response[proofrelayv1.GetStateProofResponse], error) {
+	latest := s.tip.Latest()
+	value, proof, err := latest.State.Channels().ProveKey(request.Msg.GetKey())
+	return connect.NewResponse(&proofrelayv1.GetStateProofResponse{Header: latest.SignedHeader, Value: value, Proof: proof}), err
+}

@@ -4,6 +4,10 @@
 // A message passes through offer, upload, key lookup, verification and admission. It is then
 // announced to the peers, which pull it and run the same lookup, verification and admission.
 //
+// A key is a kind with a stream and a batch index, or with a height. The pool computes a message's
+// progress itself, so a false claim in an offer gains nothing. A full section asks for a retry, so a
+// backlog of any size passes through in portions of at least one block.
+//
 // Invariants:
 //   - Only a verified message that has an effect occupies a key, and only a higher rank replaces it.
 //   - Every pooled message's proof height is in the light client or among the pooled headers.
