@@ -59,7 +59,7 @@ func getExitCode(err error) int {
 		return explicit.code
 	}
 	switch {
-	case errors.Is(err, relayer.ErrFrozen):
+	case errors.Is(err, relayer.ErrFrozen), errors.Is(err, relayer.ErrForked):
 		return exitViolation
 	case errors.Is(err, client.ErrHistoryPruned):
 		return exitHistoryPruned

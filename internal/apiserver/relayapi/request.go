@@ -22,11 +22,6 @@ func CheckLength(field string, length, limit int) error {
 	return nil
 }
 
-// GetPageLength returns the effective value of a listing request's limit.
-func GetPageLength(limit uint32) int {
-	return int(min(cmp.Or(limit, apilimits.MaxRelayListLength), apilimits.MaxRelayListLength))
-}
-
 // NewHeightError returns the error for a query of a height that the server does not have.
 func NewHeightError(height, latestHeight uint64) error {
 	if height > latestHeight {

@@ -102,7 +102,8 @@ func (o *Observer) Run(ctx context.Context) {
 			continue
 		}
 		o.publishSnapshot(snapshot)
-		previous, delay = snapshot, minSnapshotInterval
+		previous = snapshot
+		delay = minSnapshotInterval
 	}
 }
 

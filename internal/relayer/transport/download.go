@@ -63,7 +63,8 @@ func SplitTasks(tasks []plan.Task) (chunks [][]plan.Task) {
 	for _, task := range tasks {
 		size := EstimateSize(task)
 		if len(chunks) == 0 || chunkSize+size > MaxChunkSize {
-			chunks, chunkSize = append(chunks, nil), 0
+			chunks = append(chunks, nil)
+			chunkSize = 0
 		}
 		chunks[len(chunks)-1] = append(chunks[len(chunks)-1], task)
 		chunkSize += size

@@ -136,13 +136,3 @@ func (e *entry) trimBundle(limits ledger.BlockLimits, isKept func(index int) boo
 	e.expiredUnexecuted = nil
 	e.isTrimmed = true
 }
-
-func (e *entry) setBundle(limits ledger.BlockLimits, bundle *ledger.Bundle) {
-	e.bundle = bundle
-	e.transactions = bundle.Transactions
-	e.byteCount = len(bundle.Body)
-	e.weight = 0
-	for index := range e.transactions {
-		e.weight += limits.WeighTransaction(&e.transactions[index])
-	}
-}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -12,7 +13,9 @@ import (
 func FuzzDecodeAnnouncement(f *testing.F) {
 	f.Add(announcement{height: 7, keys: []rankedKey{{buildReceiveKey(1, 300), rank{progress: 2, isRequested: true}, 5}}}.encode())
 	f.Add([]byte{0, 0xff, 0xff, 0x7f})
+	f.Add(protocol.AppendUvarint([]byte{0}, maxAnnouncedKeys))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
+		alloctest.RequireBounded(t, len(encoded), func() { _, _ = decodeAnnouncement(encoded) })
 		if decoded, err := decodeAnnouncement(encoded); err == nil {
 			require.Equal(t, encoded, decoded.encode())
 		}
@@ -23,6 +26,7 @@ func FuzzDecodeFetchRequest(f *testing.F) {
 	f.Add(fetchRequest{keys: []protocol.RelayKey{buildReceiveKey(1, 300), buildHeaderKey(9)}, knownHeights: []uint64{8}}.encode())
 	f.Add([]byte{1})
 	f.Fuzz(func(t *testing.T, encoded []byte) {
+		alloctest.RequireBounded(t, len(encoded), func() { _, _ = decodeFetchRequest(encoded) })
 		if decoded, err := decodeFetchRequest(encoded); err == nil {
 			require.Equal(t, encoded, decoded.encode())
 		}
@@ -37,7 +41,8 @@ func FuzzUpload(f *testing.F) {
 	sendPackets(base.host, 0, 2, distantTimeout)
 	base.publishTip()
 	headers := []*ledger.Relay{base.host.FetchHeader(2)}
-	for _, key := range []protocol.RelayKey{buildReceiveKey(0, 0), {Kind: protocol.RelayTimeoutBatch}, {Kind: protocol.RelayPruneReceipts, StreamID: protocol.FirstSharedStreamID}} {
+	for _, kind := range []protocol.RelayKind{protocol.RelayReceiveBatch, protocol.RelayTimeoutBatch, protocol.RelayPruneReceipts} {
+		key := protocol.RelayKey{Kind: kind, StreamID: getStreamID(0)}
 		f.Add(encodeFetchResponse(headers, []*ledger.Relay{base.fetchRelay(key)}))
 	}
 	header := headers[0].Header()
@@ -45,6 +50,7 @@ func FuzzUpload(f *testing.F) {
 	state := base.host.State()
 
 	f.Fuzz(func(t *testing.T, encoded []byte) {
+		alloctest.RequireBounded(t, len(encoded), func() { _, _ = decodeFetchResponse(encoded) })
 		upload, err := decodeFetchResponse(encoded)
 		if err != nil {
 			return

@@ -53,7 +53,8 @@ func (a announcement) encode() []byte {
 func decodeAnnouncement(encoded []byte) (announcement, error) {
 	reader := protocol.NewReader(encoded)
 	decoded := announcement{height: reader.ReadUvarint("height")}
-	for range reader.ReadCount("keys", maxAnnouncedKeys) {
+	const minKeySize = 6
+	for range reader.ReadListCount("keys", maxAnnouncedKeys, minKeySize) {
 		decoded.keys = append(decoded.keys, rankedKey{
 			key:          readKey(reader),
 			rank:         rank{progress: reader.ReadUvarint("progress"), isRequested: reader.ReadBool("requested")},
@@ -84,7 +85,8 @@ func (r fetchRequest) encode() []byte {
 }
 
 func decodeFetchRequest(encoded []byte) (decoded fetchRequest, err error) {
-	reader, cost := protocol.NewReader(encoded), 0
+	reader := protocol.NewReader(encoded)
+	cost := 0
 	for range reader.ReadCount("keys", maxFetchCost) {
 		key := readKey(reader)
 		decoded.keys = append(decoded.keys, key)

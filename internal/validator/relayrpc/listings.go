@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/validator/chain"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -18,7 +19,7 @@ const maxPageTimeoutRuns = 128 << 10
 func newPageKey(start *proofrelayv1.BatchPosition, limit uint32) pageKey {
 	return pageKey{
 		start: protocol.BatchID{StreamID: start.GetStreamId(), BatchIndex: start.GetBatchIndex()},
-		limit: relayapi.GetPageLength(limit),
+		limit: int(min(cmp.Or(limit, apilimits.MaxRelayListLength), apilimits.MaxRelayListLength)),
 	}
 }
 
