@@ -32,5 +32,5 @@ anywhere, so both are refused. `1.5E+06` is refused, because a spreadsheet round
 
 ## Results
 
-About 340 generated variants of eleven kinds of file gave one silent misreading, of payout IDs (see [payout.md](payout.md)).
+About 380 generated variants of eleven kinds of file gave one silent misreading, of payout IDs (see [payout.md](payout.md)).
 `genesis` on a million rows took 4.37 s, against 4.44 s in 0.1.0: one run each, on a shared 32-core machine.
