@@ -1,0 +1,46 @@
+# Submitting through a gateway
+
+## Problem
+
+A validator that stops, is cut off or lies after accepting a transfer cost that transfer a slot: 22 to 24 s instead of 14. A gateway
+also mixes thousands of wallets with abusers in requests that come from one address.
+
+## Hiding a faulty validator
+
+Latency is at most 14 s plus the time that a transfer needs to reach an honest validator's broadcast, whether or not a slot passes
+meanwhile. So the goal is to bound that time, and not to catch a given slot.
+
+| Option | Cost without faults | Cost of one fault | Result |
+|---|---|---|---|
+| Resubmit after a block lacks it | none | 12 s on Osprey | the last resort |
+| Send to two validators at once | both bundle it, so every validator verifies it twice and the block skips a copy | none | not built |
+| Send to two only just before a slot | the same, for 2% to 12% of the traffic | no lower maximum, by the argument above | not built |
+| Send to a second validator 400 ms later | one lookup, since it already has the first one's bundle | 400 ms | chosen |
+
+These are reasoned, not measured. `TestFaultyValidatorsCostNoSlot` runs the choice on a fake clock against pairs of paused, dropping
+and falsely rejecting validators. It found that the first version only *preferred* another validator for the second copy: when that
+one was paused or rejecting, failover returned to the dropping one, which accepted again. The first validator is now asked last.
+Two dropping validators in a row still cost one slot, once, and are then demoted.
+
+A gateway stays with one validator. Spreading batches would give the ledger 21 small bundles per flush instead of 4 large ones.
+
+## Order
+
+The promise checker found a reordering. In a request `a1, x, a2` whose `x` expires, a validator dropped `a1` as overtaken and kept
+`a2`, and the gateway's resubmission then executed `a1` second. The gateway now applies the validator's rule per sender.
+
+## Quotas
+
+Fixed rates per address were rejected: an exchange legitimately sends 40,000/s from one address. Each capacity is divided by
+dynamic thresholds instead (a key may hold as much as is free), which refuses nobody early and the heaviest first. Only failures,
+which pay no fee, have fixed rates. A sender is charged only after its signature is verified, or anyone could lock it out.
+
+The gateway does not check funds. It has no balance trie (gateway-wallet-cost.md), a cached balance can be a block old and so reject
+a valid payment, and a validator rejects an unfunded transaction before it verifies the signature.
+
+## Fault run
+
+A shortened wallet_faults.json on a shared 32-core machine: 7+7 validators, 4 gateways, 800 wallets/s for 84 s, with a gateway
+killed, one paused, one wiped and one cut off, and validators killed, paused and cut off. All 67,382 wallets completed, with none
+failed or retried. p99 was 16.4 s from Kestrel and 17.5 s from Osprey, and the maximum 19.0 s. One Osprey block was 5.07 s late while
+two validators were dead, which accounts for the whole excess of the maximum over 14 s, and hides the gateway's own part.
