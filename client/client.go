@@ -92,13 +92,15 @@ func (c *Client) newLedger(network *Network, config LedgerConfig) *Ledger {
 		sets:     newKnownSets(identity, config.Validators),
 	}
 	ledger.claims = newClaimRegistry(ledger.isQuorum)
-	httpClient := c.connections.httpClient
+	newEndpoint := func(url, gatewayURL string) *Endpoint {
+		return &Endpoint{URL: url, HTTPClient: c.connections.httpClient, callClient: c.connections.callClient, gatewayURL: gatewayURL}
+	}
 	for _, url := range network.Gateways {
 		url = strings.TrimRight(url, "/")
-		ledger.gateways = append(ledger.gateways, &Endpoint{URL: url + "/" + config.ID, HTTPClient: httpClient, gatewayURL: url})
+		ledger.gateways = append(ledger.gateways, newEndpoint(url+"/"+config.ID, url))
 	}
 	for _, url := range config.Endpoints {
-		ledger.validators = append(ledger.validators, &Endpoint{URL: strings.TrimRight(url, "/"), HTTPClient: httpClient})
+		ledger.validators = append(ledger.validators, newEndpoint(strings.TrimRight(url, "/"), ""))
 	}
 	ledger.pool = endpoints.NewPool(slices.Concat(ledger.gateways, ledger.validators), endpoints.Options[*Endpoint]{
 		StableOrder: true,

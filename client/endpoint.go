@@ -29,6 +29,7 @@ const (
 type Endpoint struct {
 	URL        string
 	HTTPClient *http.Client
+	callClient *http.Client
 	Service    proofrelayv1connect.LedgerServiceClient
 	// BlockService differs from Service only in its response size limit, which fits any block.
 	BlockService proofrelayv1connect.LedgerServiceClient
@@ -104,7 +105,7 @@ func (m method[Request, Response]) newClient(endpoint *Endpoint) *connect.Client
 	if m.isGatewayMethod {
 		url = endpoint.gatewayURL + "/" + proofrelayv1connect.GatewayServiceName + "/" + m.name
 	}
-	return connect.NewClient[Request, Response](endpoint.HTTPClient, url, apicodec.WithClientCodec(m.maxSize))
+	return connect.NewClient[Request, Response](endpoint.callClient, url, apicodec.WithClientCodec(m.maxSize))
 }
 
 func (m method[Request, Response]) callAt(ctx context.Context, endpoint *Endpoint, request *Request) (*Response, error) {

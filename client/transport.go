@@ -57,6 +57,9 @@ func NewHTTPClient(network *Network) (*http.Client, error) {
 // request was just canceled is not yet idle, and would stay open forever.
 type connectionSet struct {
 	httpClient *http.Client
+	// callClient carries the SDK's own calls. It differs from httpClient so that a caller who takes that one
+	// gets an HTTP/2 *http.Transport, whose single connection identifies a relayer.
+	callClient *http.Client
 	// transport is nil if the caller owns httpClient.
 	transport *protocolSelector
 
@@ -68,7 +71,7 @@ type connectionSet struct {
 
 func newConnectionSet(network *Network, settings options) (*connectionSet, error) {
 	if settings.httpClient != nil {
-		return &connectionSet{httpClient: settings.httpClient}, nil
+		return &connectionSet{httpClient: settings.httpClient, callClient: settings.httpClient}, nil
 	}
 	httpClient, err := NewHTTPClient(network)
 	if err != nil {
@@ -81,11 +84,19 @@ func newConnectionSet(network *Network, settings options) (*connectionSet, error
 	}
 	transport.DialContext = set.trackDialer(transport.DialContext)
 	set.transport = newProtocolSelector(transport, len(network.Gateways) > 0)
-	httpClient.Transport = set.transport
+	set.callClient = &http.Client{Transport: set, CheckRedirect: httpClient.CheckRedirect}
 	if settings.wrapTransport != nil {
 		httpClient.Transport = settings.wrapTransport(set.transport)
 	}
 	return set, nil
+}
+
+// RoundTrip implements http.RoundTripper. A transport that the caller has installed gets every request.
+func (s *connectionSet) RoundTrip(request *http.Request) (*http.Response, error) {
+	if own, _ := s.httpClient.Transport.(*http.Transport); own == s.transport.http2 {
+		return s.transport.RoundTrip(request)
+	}
+	return s.httpClient.Transport.RoundTrip(request)
 }
 
 func (s *connectionSet) trackDialer(dial DialFunc) DialFunc {
