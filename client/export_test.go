@@ -25,3 +25,6 @@ func (l *Ledger) UseFileOrder() {
 		l.pool.Demote(endpoint)
 	}
 }
+
+// UseOnlyHTTP2 skips the first requests' use of HTTP/1.1.
+func (c *Client) UseOnlyHTTP2() { c.connections.transport.remainingCount.Store(0) }

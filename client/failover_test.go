@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"path"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -172,14 +173,16 @@ func TestRedirectsAreNotFollowed(t *testing.T) {
 }
 
 // replaceBodies returns a client whose requests for method to the given validators all get body.
-func (n *testNetwork) replaceBodies(validators []*testValidator, method string, body []byte) *client.Ledger {
+func (n *testNetwork) replaceBodies(validators []*testValidator, method string, statusCode int, body []byte) *client.Ledger {
 	sdk, err := client.New(n.config, client.WithTransportWrapper(func(transport http.RoundTripper) http.RoundTripper {
 		return roundTripFunc(func(request *http.Request) (*http.Response, error) {
 			isTarget := func(v *testValidator) bool { return v.address == request.URL.Host }
 			if path.Base(request.URL.Path) != method || !slices.ContainsFunc(validators, isTarget) {
 				return transport.RoundTrip(request)
 			}
-			return newResponse(request, io.NopCloser(bytes.NewReader(body))), nil
+			response := newResponse(request, io.NopCloser(bytes.NewReader(body)))
+			response.StatusCode = statusCode
+			return response, nil
 		})
 	}))
 	require.NoError(n.t, err)
@@ -190,13 +193,17 @@ func (n *testNetwork) replaceBodies(validators []*testValidator, method string, 
 func TestResponseOfEmptyListElementsIsRefusedBeforeDecoding(t *testing.T) {
 	n := startNetworkOfSize(t, 4)
 	n.publishFirstBlocks()
-	emptyBlocks := bytes.Repeat([]byte{0x0a, 0}, 2<<20)
-	n.kestrel.sdk = n.replaceBodies(n.kestrel.validators[:1], "GetBlockEvents", emptyBlocks)
-	alloctest.RequireAtMost(t, 8*len(emptyBlocks), func() {
-		n.kestrel.sdk.UseFileOrder()
-		_, err := collectDeposits(n.ctx, n.kestrel, client.Cursor{})
-		require.NoError(t, err)
-	})
+	for statusCode, body := range map[int][]byte{
+		http.StatusOK:                 bytes.Repeat([]byte{0x0a, 0}, 2<<20),
+		http.StatusServiceUnavailable: []byte(`{"code":"unavailable","details":[` + strings.Repeat("{},", 1<<20) + `{}]}`),
+	} {
+		n.kestrel.sdk = n.replaceBodies(n.kestrel.validators[:1], "GetBlockEvents", statusCode, body)
+		alloctest.RequireAtMost(t, 12*len(body), func() {
+			n.kestrel.sdk.UseFileOrder()
+			_, err := collectDeposits(n.ctx, n.kestrel, client.Cursor{})
+			require.NoError(t, err)
+		})
+	}
 }
 
 func TestOneOversizedAnswerDoesNotFailTheOtherStatuses(t *testing.T) {

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"net/http"
 	"sync"
 	"syscall"
 	"testing"
@@ -22,12 +21,21 @@ func getProcessCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-func runNewWallet(ctx context.Context, network *client.Network, key protocol.PrivateKey, options []client.Option) error {
-	sdk, err := client.New(network, options...)
+type walletVariant struct {
+	name          string
+	options       []client.Option
+	usesOnlyHTTP2 bool
+}
+
+func (v walletVariant) runNewWallet(ctx context.Context, network *client.Network, key protocol.PrivateKey) error {
+	sdk, err := client.New(network, v.options...)
 	if err != nil {
 		return err
 	}
 	defer sdk.Close()
+	if v.usesOnlyHTTP2 {
+		sdk.UseOnlyHTTP2()
+	}
 	source := sdk.Ledgers()[0]
 	signed, err := source.SignTransfer(ctx, key, newTransferRequest())
 	if err == nil {
@@ -39,11 +47,6 @@ func runNewWallet(ctx context.Context, network *client.Network, key protocol.Pri
 	return err
 }
 
-func useHTTP1(transport http.RoundTripper) http.RoundTripper {
-	transport.(*http.Transport).Protocols = nil
-	return transport
-}
-
 // BenchmarkNewWallets reports the client's CPU time per wallet, at 1,000 new wallets a second.
 func BenchmarkNewWallets(b *testing.B) {
 	const walletCount = 3000
@@ -53,13 +56,10 @@ func BenchmarkNewWallets(b *testing.B) {
 		options.Ledgers[1].BlockInterval = 2 * time.Second
 	})
 	sharedCache := client.WithHeaderCache(client.NewHeaderCache())
-	for _, variant := range []struct {
-		name    string
-		options []client.Option
-	}{
-		{"own cache", nil},
-		{"shared cache", []client.Option{sharedCache}},
-		{"shared cache and HTTP1", []client.Option{sharedCache, client.WithTransportWrapper(useHTTP1)}},
+	for _, variant := range []walletVariant{
+		{name: "own cache"},
+		{name: "shared cache", options: []client.Option{sharedCache}},
+		{name: "shared cache and HTTP2", options: []client.Option{sharedCache}, usesOnlyHTTP2: true},
 	} {
 		b.Run(variant.name, func(b *testing.B) {
 			start := getProcessCPUTime(b)
@@ -68,7 +68,7 @@ func BenchmarkNewWallets(b *testing.B) {
 				for index := range walletCount {
 					wallets.Go(func() {
 						time.Sleep(time.Duration(index) * time.Millisecond)
-						assert.NoError(b, runNewWallet(b.Context(), n.config, n.key, variant.options))
+						assert.NoError(b, variant.runNewWallet(b.Context(), n.config, n.key))
 					})
 				}
 				wallets.Wait()
