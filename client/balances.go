@@ -40,27 +40,18 @@ func (b Balances) GetAmount(denom string) protocol.Amount {
 	return protocol.Amount{}
 }
 
-// streamedHeight is the latest height of a ledger that a gateway has pushed along with a transaction's state.
-type streamedHeight struct {
-	gateway     *Endpoint
-	height      uint64
-	receiveTime time.Time
-}
+// provenBalances is one endpoint's answer to GetBalances.
+type provenBalances = latestAnswer[[]lightclient.Balance]
 
-// GetBalances returns the verified balances of address at the highest height that a quorum reports.
-func (l *Ledger) GetBalances(ctx context.Context, address protocol.Address) (Balances, error) {
-	query := &proofrelayv1.GetBalancesRequest{Address: protocol.FormatAddress(l.ID(), address), MinHeight: l.claims.getVerifiedHeight()}
-	// A gateway that has just said that it has no newer block takes part in the quorum without a request.
-	streamed := l.streamedHeight.Swap(nil)
-	if streamed != nil {
-		l.pool.Prefer(streamed.gateway)
+// GetBalances returns the verified balances of address at the highest height that a quorum reports or, after
+// a wait at a gateway, at the block of the current slot.
+func (l *Ledger) GetBalances(ctx context.Context, address protocol.Address) (_ Balances, err error) {
+	query := &proofrelayv1.GetBalancesRequest{
+		Address:   protocol.FormatAddress(l.ID(), address),
+		MinHeight: l.claims.getVerifiedHeight(),
 	}
-	latest, err := queryLatest(ctx, l, func(ctx context.Context, endpoint *Endpoint) (answer latestAnswer[[]lightclient.Balance], err error) {
+	send := func(ctx context.Context, endpoint *Endpoint) (answer provenBalances, err error) {
 		requestTime := time.Now()
-		if streamed != nil && endpoint == streamed.gateway && streamed.height <= query.GetMinHeight() &&
-			requestTime.Sub(streamed.receiveTime) < min(retryInterval, l.getMaxTipAge()) {
-			return answer, nil
-		}
 		response, err := getBalancesMethod.callAt(ctx, endpoint, query)
 		if err == nil {
 			answer, err = newLatestAnswer[[]lightclient.Balance](ctx, l, endpoint, requestTime, response.GetHeader())
@@ -69,11 +60,35 @@ func (l *Ledger) GetBalances(ctx context.Context, address protocol.Address) (Bal
 			answer.value, err = lightclient.VerifyBalances(answer.header.Trailer.BalancesRoot, address, response.GetProof())
 		}
 		return answer, err
-	})
-	if err != nil {
-		return Balances{}, err
+	}
+	latest, isCurrent := l.queryWatchedGateway(ctx, send)
+	if !isCurrent {
+		if latest, err = queryLatest(ctx, l, send); err != nil {
+			return Balances{}, err
+		}
 	}
 	return l.nameBalances(ctx, latest.header, latest.value)
+}
+
+// queryWatchedGateway asks only the gateway at which a wait has just ended, on the connection of that wait. All
+// wallets of one block read their balances at once, and a new connection each would overflow the gateways'
+// accept queues. No quorum is needed if the block is of the current slot, since the schedule rules out a newer
+// one. With a wrong clock, the answer is still at least as high as what a quorum claimed within
+// ConfirmationLifetime.
+func (l *Ledger) queryWatchedGateway(ctx context.Context, send request[provenBalances]) (answer provenBalances, isCurrent bool) {
+	gateway := l.watchedGateway.Swap(nil)
+	confirmed, isConfirmed := l.claims.findConfirmed(getReuseCutoff())
+	if gateway == nil || !isConfirmed {
+		return answer, false
+	}
+	minimumHeight := max(confirmed.height, l.claims.getVerifiedHeight())
+	slot := l.schedule.GetSlot(time.Now())
+	ctx, cancel := context.WithTimeout(ctx, fullGracePeriod)
+	defer cancel()
+	answer, err := send(ctx, gateway)
+	return answer, err == nil && answer.header.Height() >= minimumHeight &&
+		l.schedule.GetSlot(answer.header.CommitTime()) == slot &&
+		l.confirmHeader(ctx, gateway, answer.header, getReuseCutoff()) == nil
 }
 
 // nameBalances replaces the denom indexes of balances, which header proves, by names.

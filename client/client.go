@@ -43,10 +43,11 @@ type Ledger struct {
 	lastSubmitSlot atomic.Uint64
 	pageLatency    endpoints.Latency
 
-	sets           *knownSets
-	claims         *claimRegistry
-	tipCache       tipCache
-	streamedHeight atomic.Pointer[streamedHeight]
+	sets     *knownSets
+	claims   *claimRegistry
+	tipCache tipCache
+	// watchedGateway is where the latest wait ended, until GetBalances has used its connection.
+	watchedGateway atomic.Pointer[Endpoint]
 }
 
 // New returns a client of network. It opens connections on first use.

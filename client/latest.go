@@ -33,8 +33,6 @@ func newLatestAnswer[T any](ctx context.Context, l *Ledger, endpoint *Endpoint, 
 // queryLatest returns the highest answer of a quorum. A proof shows that an answer was true at its
 // height, but not that the height is recent. The result is never below a header that the client
 // verified before the call, so a balance reflects every transfer that the caller has seen.
-//
-// An answer without a header counts toward the quorum as the claim that there is no higher one.
 func queryLatest[T any](ctx context.Context, l *Ledger, send request[latestAnswer[T]]) (latestAnswer[T], error) {
 	minimumHeight := max(l.claims.getVerifiedHeight(), 1)
 	latest, err := queryHighest(ctx, l, minimumHeight, send)
@@ -44,7 +42,7 @@ func queryLatest[T any](ctx context.Context, l *Ledger, send request[latestAnswe
 	// Confirming each answer by itself turns a forged one into a failure of its endpoint.
 	sendAndConfirm := func(ctx context.Context, endpoint *Endpoint) (latestAnswer[T], error) {
 		answer, err := send(ctx, endpoint)
-		if err == nil && answer.header != nil {
+		if err == nil {
 			err = l.confirmHeader(ctx, endpoint, answer.header, getReuseCutoff())
 		}
 		return answer, err
@@ -64,7 +62,7 @@ func queryLatest[T any](ctx context.Context, l *Ledger, send request[latestAnswe
 func queryHighest[T any](ctx context.Context, l *Ledger, minimumHeight uint64, send request[latestAnswer[T]]) (latestAnswer[T], error) {
 	var highest latestAnswer[T]
 	err := queryQuorum(ctx, l, awaitQuorum, send, func(answer latestAnswer[T]) quorumAction {
-		if answer.header != nil && answer.header.Height() >= minimumHeight {
+		if answer.header.Height() >= minimumHeight {
 			highest = answer
 			minimumHeight = answer.header.Height() + 1
 		}

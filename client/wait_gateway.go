@@ -15,6 +15,9 @@ import (
 // heartbeatTimeout ends a stream that has missed a heartbeat, which is due every second.
 const heartbeatTimeout = 1800 * time.Millisecond
 
+// streamEndTimeout bounds the wait for the end of a stream after its last state.
+const streamEndTimeout = 100 * time.Millisecond
+
 // Reasons for which a stream ends before the wait does.
 var (
 	errOverdue       = errors.New("the next state is overdue")
@@ -80,7 +83,12 @@ func (w *waiter) followStream(ctx context.Context, gateway *Endpoint) error {
 			return cmp.Or(context.Cause(ctx), err)
 		}
 		if w.isDone() {
-			w.recordStreamedHeights(gateway, stream.Msg())
+			// HTTP/1.1 keeps the connection only if the response is read to its end.
+			heartbeatTimer.Reset(streamEndTimeout)
+			stream.Receive()
+			_ = stream.Close()
+			w.ledger.watchedGateway.Store(gateway)
+			w.ledger.counterparty.watchedGateway.Store(gateway.sibling)
 			return nil
 		}
 		// The connection of an abandoned stream becomes idle only a moment after the next one has opened.
@@ -142,15 +150,4 @@ func (w *waiter) applyUpdate(ctx context.Context, gateway *Endpoint, update *pro
 		w.recordStatus(status)
 	}
 	return nil
-}
-
-// recordStreamedHeights spares the balance query that usually follows a wait one request.
-func (w *waiter) recordStreamedHeights(gateway *Endpoint, update *proofrelayv1.WatchTransactionResponse) {
-	if len(w.ledger.gateways) < 2 {
-		return
-	}
-	now := time.Now()
-	w.ledger.streamedHeight.Store(&streamedHeight{gateway: gateway, height: update.GetSourceHeight(), receiveTime: now})
-	w.ledger.counterparty.streamedHeight.Store(
-		&streamedHeight{gateway: gateway.sibling, height: update.GetDestinationHeight(), receiveTime: now})
 }

@@ -44,7 +44,7 @@ func (w *waiter) startBackupSubmission(ctx context.Context, first *Endpoint) {
 			return
 		}
 		others := slices.DeleteFunc(w.ledger.pool.ListInOrder(nil), func(endpoint *Endpoint) bool { return endpoint == first })
-		for answer := range endpoints.Ask(ctx, others, smallRequestTiming, newSubmitRequest([][]byte{w.signed})) {
+		for answer := range endpoints.Ask(ctx, others, defaultTiming, newSubmitRequest([][]byte{w.signed})) {
 			// Trying each endpoint of an overloaded ledger would add to its load.
 			if _, isOverloaded := GetRetryDelay(answer.Err); answer.Err == nil || isOverloaded {
 				break
