@@ -51,7 +51,7 @@ func (e *Endpoint) IsGateway() bool { return e.gatewayURL != "" }
 // of a short-lived Client, so the SDK itself uses method values.
 func (e *Endpoint) createServices() {
 	newService := func(maxSize int) proofrelayv1connect.LedgerServiceClient {
-		return proofrelayv1connect.NewLedgerServiceClient(e.HTTPClient, e.URL, apicodec.WithClientCodec(maxSize))
+		return proofrelayv1connect.NewLedgerServiceClient(apicodec.LimitErrors(e.HTTPClient), e.URL, apicodec.WithClientCodec(maxSize))
 	}
 	e.Service = newService(maxResponseSize)
 	e.BlockService = newService(maxBlockResponseSize)
@@ -105,7 +105,7 @@ func (m method[Request, Response]) newClient(endpoint *Endpoint) *connect.Client
 	if m.isGatewayMethod {
 		url = endpoint.gatewayURL + "/" + proofrelayv1connect.GatewayServiceName + "/" + m.name
 	}
-	return connect.NewClient[Request, Response](endpoint.callClient, url, apicodec.WithClientCodec(m.maxSize))
+	return connect.NewClient[Request, Response](apicodec.LimitErrors(endpoint.callClient), url, apicodec.WithClientCodec(m.maxSize))
 }
 
 func (m method[Request, Response]) callAt(ctx context.Context, endpoint *Endpoint, request *Request) (*Response, error) {

@@ -63,8 +63,8 @@ func NewPool(ledger *client.Ledger, onSuspend func(endpoint *Endpoint, reason er
 	for _, endpoint := range ledger.Endpoints() {
 		pool.Endpoints = append(pool.Endpoints, &Endpoint{
 			Endpoint: endpoint,
-			Service:  proofrelayv1connect.NewLedgerServiceClient(endpoint.HTTPClient, endpoint.URL, codec),
-			Relay:    proofrelayv1connect.NewRelayServiceClient(endpoint.HTTPClient, endpoint.URL, codec),
+			Service:  proofrelayv1connect.NewLedgerServiceClient(apicodec.LimitErrors(endpoint.HTTPClient), endpoint.URL, codec),
+			Relay:    proofrelayv1connect.NewRelayServiceClient(apicodec.LimitErrors(endpoint.HTTPClient), endpoint.URL, codec),
 		})
 	}
 	pool.Pool = endpoints.NewPool(pool.Endpoints, endpoints.Options[*Endpoint]{OnSuspend: onSuspend, Probe: pool.probeEndpoint})
