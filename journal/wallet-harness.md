@@ -70,3 +70,17 @@ own goroutine, and latency is taken before any of them sees the block.
 
 One rule is weaker on pruned history: a refund of a batch that was sent before the first audited block no longer names its
 channel. An early refund on an older channel of that stream then counts as unchecked.
+
+## First runs on version 2
+
+Single short runs on a shared machine, before the gateway and the mempool were tuned. They show that the harness works,
+and are not the product's figures.
+
+| Run | Result |
+|---|---|
+| 500 wallets/s, 7+7, 4 gateways | none failed; 5.0 requests, 14.8 kB, 7.1 ms of gateway CPU each; p99 14.0 s |
+| 3,000 wallets/s, the same | none of 72,118 failed; 44,402 at once in 13 processes; 8.3 requests, 23.5 kB, 3.3 ms; p99 17.4 s |
+| Rolling upgrade from 0.1.0, 4+4, 1,000/s, activations 24 s apart | all 89,821 credited; refusals for 14 s on Kestrel and 24 s on Osprey |
+
+What failed: `slow_upload` and `heavy_reads` cloned the SDK's transport by a type assertion, and panicked once that type
+changed. No test ran them as processes. They now build their own transport, and one does.

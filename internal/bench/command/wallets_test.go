@@ -62,3 +62,13 @@ func TestMisbehavingGatewayCausesNoFalseResult(t *testing.T) {
 		})
 	}
 }
+
+// These behaviors open their own connections, which the SDK configures differently for gateways.
+func TestSlowClientsReachAGateway(t *testing.T) {
+	w := newWorkspace(t, `"gateways": 1, "relayers": {"slow_upload": 1}, "customers": {"heavy_reads": 1},
+		"load": [{"source": "kestrel", "rate": 10, "duration_s": 5}], "require": {"rejected": [0, 0]}`)
+	w.startCommand(runCommandLine).requireExit(exitPassed)
+	result := w.loadReport("report.json")
+	require.Positive(t, result.MisbehaviorAttempts["slow_upload"])
+	require.Positive(t, result.CustomersAccepted["heavy_reads"])
+}

@@ -2,6 +2,7 @@ package customer
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ type actor struct {
 	// keys holds the funded account and the second account.
 	keys   [2]protocol.PrivateKey
 	totals *counters
+	// transport is the template of connections outside the SDK. It dials from the customer's address.
+	transport *http.Transport
 }
 
 func (a *actor) newPayment(receiver protocol.Address) protocol.Payment {

@@ -102,9 +102,16 @@ func runCustomer(ctx context.Context, config *Config, totals *counters) error {
 	// it without a current height, and its transactions would be trivial to refuse.
 	var clients [2]*client.Client
 	connections := &dialer.Dialer{Outages: config.Outages}
+	bindAddress := func(index int) client.DialFunc {
+		return connections.BindSource(dialer.SelectLoopbackAddress(uint32(1 + 2*config.Index + index)))
+	}
+	transport, err := dialer.NewTransport(network)
+	if err != nil {
+		return err
+	}
+	transport.DialContext = bindAddress(0)
 	for index := range clients {
-		source := dialer.SelectLoopbackAddress(uint32(1 + 2*config.Index + index))
-		if clients[index], err = client.New(network, client.WithDialer(connections.BindSource(source))); err != nil {
+		if clients[index], err = client.New(network, client.WithDialer(bindAddress(index))); err != nil {
 			return err
 		}
 
@@ -113,7 +120,7 @@ func runCustomer(ctx context.Context, config *Config, totals *counters) error {
 	var group sync.WaitGroup
 	for index, ledger := range clients[0].Ledgers() {
 		view := &ledgerView{ledger: clients[1].Ledgers()[index]}
-		performer := &actor{ledger: ledger, view: view, keys: accounts.DeriveCustomerKeys(config.Index), totals: totals}
+		performer := &actor{ledger: ledger, view: view, keys: accounts.DeriveCustomerKeys(config.Index), totals: totals, transport: transport}
 		group.Go(func() { view.followBlocks(ctx, performer.keys[0].Address()) })
 		group.Go(func() {
 			if view.waitForBlock(ctx, 0) == nil && poll.Sleep(ctx, time.Until(config.Active.Start)) == nil {

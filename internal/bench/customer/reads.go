@@ -54,7 +54,7 @@ func (l *largestBlock) recordResponse(height uint64, size int64) {
 // reader repeats one kind of request to one endpoint.
 type reader struct {
 	*actor
-	httpClient  *http.Client
+	connections *http.Transport
 	url         string
 	isSlow      bool
 	readsEvents bool
@@ -66,13 +66,13 @@ func (a *actor) holdLargeReads(ctx context.Context) {
 	var readers sync.WaitGroup
 	var largest [2]largestBlock
 	for _, endpoint := range a.ledger.Endpoints() {
-		slowTransport := endpoint.HTTPClient.Transport.(*http.Transport).Clone()
+		slowTransport := a.transport.Clone()
 		slowTransport.HTTP2.MaxReceiveBufferPerStream = slowReceiveWindow
 		defer slowTransport.CloseIdleConnections()
-		httpClients := [2]*http.Client{endpoint.HTTPClient, {Transport: slowTransport, CheckRedirect: endpoint.HTTPClient.CheckRedirect}}
+		transports := [2]*http.Transport{a.transport, slowTransport}
 		for index := range readsPerEndpoint {
 			current := &reader{
-				actor: a, httpClient: httpClients[index%2], url: endpoint.URL,
+				actor: a, connections: transports[index%2], url: endpoint.URL,
 				isSlow: index%2 == 1, readsEvents: index/2%2 == 1, largest: &largest[index/2%2],
 			}
 			readers.Go(func() {
@@ -116,7 +116,7 @@ func (r *reader) readOnce(ctx context.Context) {
 		return
 	}
 	request.Header.Set("Content-Type", "application/proto")
-	response, err := r.httpClient.Do(request)
+	response, err := r.connections.RoundTrip(request)
 	if err != nil {
 		return
 	}

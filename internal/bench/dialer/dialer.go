@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/http"
 	"net/netip"
 	"sync/atomic"
 	"time"
@@ -93,4 +94,18 @@ func LoadPublicNetwork(path string) (*client.Network, error) {
 		}
 	}
 	return network, err
+}
+
+// NewTransport returns the SDK's HTTP/2 transport for network, for a caller that must configure it. The
+// transport of a client.Client is private.
+func NewTransport(network *client.Network) (*http.Transport, error) {
+	httpClient, err := client.NewHTTPClient(network)
+	if err != nil {
+		return nil, err
+	}
+	transport, ok := httpClient.Transport.(*http.Transport)
+	if !ok {
+		return nil, fmt.Errorf("client.NewHTTPClient returned a %T, expected an *http.Transport", httpClient.Transport)
+	}
+	return transport, nil
 }

@@ -3,6 +3,7 @@ package misbehavior
 import (
 	"context"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -30,6 +31,8 @@ type actor struct {
 	host         *observer.Observer
 	downloader   *transport.Downloader
 	countAttempt func()
+	// httpTransport is the template of the connections of slow uploads. Only Run sets it.
+	httpTransport *http.Transport
 }
 
 func newActor(host *observer.Observer, feeReceiver protocol.Address, countAttempt func()) *actor {

@@ -66,7 +66,7 @@ func (a *actor) holdConnections(ctx context.Context, _ observer.View) {
 
 // uploadSlowly sends one request on its own connection until the validator ends it.
 func (a *actor) uploadSlowly(ctx context.Context, validator *upstream.Endpoint) {
-	connection := validator.HTTPClient.Transport.(*http.Transport).Clone()
+	connection := a.httpTransport.Clone()
 	defer connection.CloseIdleConnections()
 	ctx, cancel := context.WithCancel(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: a.countAttempt}))
 	defer cancel()

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/bench/dialer"
 	"github.com/proofrelay/proofrelay/internal/relayer"
 	"github.com/proofrelay/proofrelay/internal/relayer/observer"
 	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
@@ -74,6 +75,10 @@ func Run(ctx context.Context, name string, options relayer.Options) error {
 		return err
 	}
 	defer networkClient.Close()
+	httpTransport, err := dialer.NewTransport(options.Network)
+	if err != nil {
+		return err
+	}
 	registry := telemetry.NewRegistry()
 	attempts := NewAttemptsCounter(registry)
 	observers := newObservers(networkClient)
@@ -82,6 +87,7 @@ func Run(ctx context.Context, name string, options relayer.Options) error {
 	group.Go(func() error { return options.ServeMetrics(ctx, registry, observers) })
 	for _, host := range observers {
 		actor := newActor(host, options.FeeReceivers[host.Pool.Ledger.ID()], attempts.Inc)
+		actor.httpTransport = httpTransport
 		group.Go(func() error {
 			actor.runSteps(ctx, selected.newStep(actor), selected.interval)
 			return nil

@@ -113,7 +113,7 @@ func TestSlowUploadSendsAFractionOfWhatItAnnounces(t *testing.T) {
 	server.EnableHTTP2 = true
 	server.StartTLS()
 	defer server.Close()
-	slowActor := &actor{countAttempt: func() { attemptCount.Add(1) }}
+	slowActor := &actor{httpTransport: new(http.Transport), countAttempt: func() { attemptCount.Add(1) }}
 	slowActor.uploadSlowly(t.Context(), &upstream.Endpoint{Endpoint: &client.Endpoint{URL: server.URL, HTTPClient: server.Client()}})
 	require.EqualValues(t, slowContentLength, announcedSize.Load())
 	require.Positive(t, receivedSize.Load())

@@ -9,7 +9,7 @@ import (
 
 // multiplexer holds the connections that several wallets share, as those behind one reverse proxy do.
 type multiplexer struct {
-	httpClient *http.Client
+	transport *http.Transport
 	// assignedCount counts the wallets that have used it, and activeCount those that still do.
 	assignedCount int
 	activeCount   atomic.Int64
@@ -17,7 +17,7 @@ type multiplexer struct {
 
 func (m *multiplexer) release() {
 	if m.activeCount.Add(-1) == 0 {
-		m.httpClient.CloseIdleConnections()
+		m.transport.CloseIdleConnections()
 	}
 }
 

@@ -74,7 +74,7 @@ func (w *worker) startWallet(ctx context.Context, job *Job) error {
 	}
 	wrapTransport := func(own http.RoundTripper) http.RoundTripper {
 		if counter.transport = own; shared != nil {
-			counter.transport = shared.httpClient.Transport
+			counter.transport = shared.transport
 		}
 		return counter
 	}
@@ -94,12 +94,12 @@ func (w *worker) acquireMultiplexer(dial client.DialFunc) (*multiplexer, error) 
 		return nil, nil
 	}
 	if w.multiplexer == nil || w.multiplexer.assignedCount == w.config.WalletsPerConnection {
-		httpClient, err := client.NewHTTPClient(w.network)
+		transport, err := dialer.NewTransport(w.network)
 		if err != nil {
 			return nil, err
 		}
-		httpClient.Transport.(*http.Transport).DialContext = dial
-		w.multiplexer = &multiplexer{httpClient: httpClient}
+		transport.DialContext = dial
+		w.multiplexer = &multiplexer{transport: transport}
 	}
 	w.multiplexer.assignedCount++
 	w.multiplexer.activeCount.Add(1)
