@@ -113,8 +113,8 @@ func TestSlowUploadSendsAFractionOfWhatItAnnounces(t *testing.T) {
 	server.EnableHTTP2 = true
 	server.StartTLS()
 	defer server.Close()
-	slowActor := &actor{httpTransport: new(http.Transport), countAttempt: func() { attemptCount.Add(1) }}
-	slowActor.uploadSlowly(t.Context(), &upstream.Endpoint{Endpoint: &client.Endpoint{URL: server.URL, HTTPClient: server.Client()}})
+	slowActor := &actor{httpTransport: server.Client().Transport.(*http.Transport), countAttempt: func() { attemptCount.Add(1) }}
+	slowActor.uploadSlowly(t.Context(), &upstream.Endpoint{Endpoint: &client.Endpoint{URL: server.URL}})
 	require.EqualValues(t, slowContentLength, announcedSize.Load())
 	require.Positive(t, receivedSize.Load())
 	require.Less(t, receivedSize.Load(), int64(1024))
