@@ -48,7 +48,7 @@ func (p *Pool) recordSkipped(block *ledger.Block, skipped []ledger.SkippedTransa
 	for _, bundle := range block.Bundles {
 		for index := range bundle.Transactions {
 			if reason := reasons[bundle.Transactions[index].ID]; reason != nil {
-				p.recordFailure(&bundle.Transactions[index], reason)
+				p.recordFailure(&bundle.Transactions[index], reason, p.reservations)
 			}
 		}
 	}
@@ -78,7 +78,7 @@ func (p *Pool) removeRepackedEntries(block *ledger.Block, state *ledger.State, f
 		repacked[pooled] = true
 		p.finalizedDigests.Add(pooled.bundle.Reference.Digest, struct{}{})
 		for index := range pooled.transactions {
-			p.recordFailure(&pooled.transactions[index], findFailure(&pooled.transactions[index]))
+			p.recordFailure(&pooled.transactions[index], findFailure(&pooled.transactions[index]), p.reservations)
 		}
 	}
 	p.removeEntries(repacked)

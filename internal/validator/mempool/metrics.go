@@ -49,11 +49,12 @@ func (m *metrics) countResults(results []Result) {
 	acceptedCount := 0
 	refusedCounts := make(map[string]int)
 	for _, result := range results {
-		if result.overload != nil {
+		switch {
+		case result.overload != nil:
 			refusedCounts[result.overload.Limit]++
-		} else if result.Rejection == nil {
+		case result.Rejection == nil:
 			acceptedCount++
-		} else {
+		default:
 			m.submittedTransactions.WithLabelValues(string(protocol.GetRejectionCode(result.Rejection))).Inc()
 		}
 	}

@@ -184,3 +184,43 @@ func TestTransactionThatExpiresInThePoolOvertakesNothing(t *testing.T) {
 	c.finalizeBlock()
 	require.Equal(t, 3, c.finalizeBlock(c.pools[0].ListCandidates()...).Counts.Transactions)
 }
+
+func TestPeerCannotThrottleASenderByReplayingItsExpiredTransactions(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	pool := stopClock(c.pools[0])
+	var expired [][]byte
+	for range 2 * maxSenderFailures {
+		transaction := c.BuildTransaction(c.BuildTransfer(1))
+		transaction.ValidUntilHeight = 1
+		expired = append(expired, transaction.Sign(ledgertest.DeriveAccountKey(0)))
+	}
+	c.finalizeBlock()
+	deliverBundle(pool, peer.ID{1}, protocol.EncodeBundle(expired))
+	c.finalizeBlock()
+	for range 2 {
+		c.requireAccepted(pool, c.signTransfers(0, 300, 1)...)
+	}
+}
+
+func TestTransactionOfAMultisigAccountWeighsItsSignatures(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	keys := []protocol.PrivateKey{ledgertest.DeriveAccountKey(0), ledgertest.DeriveAccountKey(1), ledgertest.DeriveAccountKey(2)}
+	account, err := protocol.NewMultisigAccount(3, []protocol.PublicKey{keys[0].PublicKey(), keys[1].PublicKey(), keys[2].PublicKey()})
+	require.NoError(t, err)
+	funding := &protocol.Send{Payment: c.BuildTransfer(1000).Payment}
+	funding.Receiver = account.Address()
+	c.finalizeBlock(c.BuildBundle(c.SignOperation(0, funding)))
+
+	transfer := c.BuildTransfer(1)
+	transfer.Fee = protocol.NewAmount(3 * ledgertest.MinimumFee)
+	transaction := c.BuildTransaction(transfer)
+	transaction.Multisig = account
+	var signatures []protocol.Approval
+	for _, key := range keys {
+		signatures = append(signatures, protocol.Approval{PublicKey: key.PublicKey(), Signature: key.Sign(transaction.AppendSignedBytes(nil))})
+	}
+	signed, err := transaction.CombineSignatures(signatures)
+	require.NoError(t, err)
+	c.requireAccepted(c.pools[0], signed)
+	require.GreaterOrEqual(t, c.pools[0].open.weight, 3)
+}

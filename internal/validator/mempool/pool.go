@@ -25,6 +25,7 @@ package mempool
 
 import (
 	"cmp"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -170,17 +171,25 @@ func (p *Pool) CountTransactions() int {
 	return p.transactionCount + len(p.open.transactions)
 }
 
-// recordFailure charges the failure of a transaction with valid signatures to its sender. It requires
-// p.mutex.
-func (p *Pool) recordFailure(transaction *ledger.Transaction, reason error) {
+// recordFailure remembers why transaction failed, and charges its sender if previous, which may be nil, had
+// reserved it. Any other failure may be a peer's replay of the sender's old transactions. It requires p.mutex.
+func (p *Pool) recordFailure(transaction *ledger.Transaction, reason error, previous *reservations) {
 	if isDuplicate(reason) {
 		return
 	}
 	p.failures.Add(transaction.ID, reason)
-	switch protocol.GetRejectionCode(reason) {
-	case protocol.CodeObsoleteVersion, protocol.CodeUpgradePending, protocol.CodeClientFrozen, protocol.CodeDenomPaused, protocol.CodeFeeTooLow:
-		// Governance or the counterparty caused it.
-	default:
+	if previous != nil && previous.findHolder(transaction.ID) != nil && isCausedBySender(reason) {
 		p.limits.senderFailures.AddWeight(transaction.Sender, transaction.SignatureCount())
+	}
+}
+
+// isCausedBySender is false for a failure that a proposer, governance or the counterparty caused.
+func isCausedBySender(reason error) bool {
+	switch protocol.GetRejectionCode(reason) {
+	case protocol.CodeObsoleteVersion, protocol.CodeUpgradePending, protocol.CodeClientFrozen,
+		protocol.CodeDenomPaused, protocol.CodeFeeTooLow:
+		return false
+	default:
+		return !errors.Is(reason, errOvertaken)
 	}
 }

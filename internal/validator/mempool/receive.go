@@ -151,7 +151,7 @@ func (p *Pool) finishArrival(pending *arrival) (isPooled bool) {
 	if pending.checks == nil || !p.canPool(source, received.bundle.Reference.Digest) {
 		return false
 	}
-	reservedWeight := p.reserveEntry(received, pending.checks)
+	reservedWeight := p.reserveEntry(received, pending.checks, nil)
 	if !pending.isFailureCharged && !source.chargeFailures(received.weight, reservedWeight) {
 		if reservedWeight == 0 {
 			p.metrics.bundles.WithLabelValues("over_quota").Inc()

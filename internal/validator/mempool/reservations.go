@@ -121,6 +121,7 @@ func (p *Pool) lockAtTip() {
 // rebuildReservations checks every pooled transaction against state, and evicts the bundles in
 // which none can execute. It trims those that exceed their origin's quota of failures.
 func (p *Pool) rebuildReservations(state *ledger.State) {
+	previous := p.reservations
 	p.reservations = &reservations{state: state, limits: state.Limits(), contested: make(map[protocol.Address]bool)}
 	p.updateRates()
 	p.limits.senderFailures.AdvanceTime(p.limits.now())
@@ -135,7 +136,7 @@ func (p *Pool) rebuildReservations(state *ledger.State) {
 
 	evicted := make(map[*entry]bool)
 	for index, pooled := range remaining {
-		reservedWeight := p.reserveEntry(pooled, checks[index])
+		reservedWeight := p.reserveEntry(pooled, checks[index], previous)
 		if reservedWeight == 0 {
 			evicted[pooled] = true
 		} else if pooled.sender != nil && !pooled.sender.chargeFailures(pooled.weight, reservedWeight) {
@@ -169,9 +170,9 @@ func (r *reservations) loadState(entries []*entry) [][]stateCheck {
 	return checks
 }
 
-// reserveEntry reserves the transactions of holder that can execute, and returns their weight. It
-// requires p.mutex.
-func (p *Pool) reserveEntry(holder *entry, checks []stateCheck) (reservedWeight int) {
+// reserveEntry reserves the transactions of holder that can execute, and returns their weight. previous
+// is the reservations of the earlier state, or nil for a new entry. It requires p.mutex.
+func (p *Pool) reserveEntry(holder *entry, checks []stateCheck, previous *reservations) (reservedWeight int) {
 	for index := range checks {
 		p.reservations.refreshCheck(&holder.transactions[index], &checks[index])
 	}
@@ -179,7 +180,7 @@ func (p *Pool) reserveEntry(holder *entry, checks []stateCheck) (reservedWeight 
 	for index := range holder.transactions {
 		transaction := &holder.transactions[index]
 		if err := p.reservations.reserveTransaction(holder, transaction, checks[index]); err != nil {
-			p.recordFailure(transaction, err)
+			p.recordFailure(transaction, err, previous)
 			if protocol.GetRejectionCode(err) == protocol.CodeInsufficientFunds {
 				p.reservations.markContested(transaction)
 			}

@@ -181,3 +181,30 @@ func TestMalformedMessageIsRejectedOverJSON(t *testing.T) {
 	require.Contains(t, string(body), "RELAY_STATUS_REJECTED")
 	require.Contains(t, string(body), "unknown relay message kind 9")
 }
+
+func TestListingFoldsEachChannelIntoRefundHeights(t *testing.T) {
+	source, destination := startValidators(t)
+	host := source.ledger
+	open := &protocol.OpenChannel{Ordered: true, FeeDenom: "ukes", Fee: protocol.NewAmount(ledgertest.MinimumFee)}
+	host.CommitTransactions(host.SignOperation(0, open), host.SignOperation(0, open), host.SignOperation(0, open))
+	type packet struct{ channelID, timeoutHeight uint64 }
+	for _, packets := range [][]packet{{{1, 1}}, {{1, 500}, {2, 90}, {2, 70}, {2, 500}, {3, 500}}} {
+		var transactions []protocol.SignedTransaction
+		for _, sent := range packets {
+			transfer := host.BuildTransfer(1)
+			transfer.ChannelID = sent.channelID
+			transfer.TimeoutHeight = sent.timeoutHeight
+			transactions = append(transactions, host.SignOperation(0, transfer))
+		}
+		host.CommitTransactions(transactions...)
+	}
+	timeoutKey := protocol.RelayKey{Kind: protocol.RelayTimeoutBatch, StreamID: protocol.BuildStreamID(0, true)}
+	host.CommitRelays(host.FetchRelay(timeoutKey, destination.ledger.Height()))
+	source.commitBlock()
+
+	listing := callMethod(t, source.ListOutgoingBatches, new(proofrelayv1.ListOutgoingBatchesRequest))
+	require.Equal(t, []uint64{0, 90, 70, 500}, listing.Batches[1].TimeoutHeights, "channel 1 is closed")
+	require.Equal(t, []uint32{1, 1, 2, 1}, listing.Batches[1].TimeoutRunLengths)
+	require.Len(t, listing.Streams, 1)
+	require.True(t, listing.Streams[0].NeedsReceipt)
+}
