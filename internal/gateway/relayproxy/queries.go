@@ -36,9 +36,10 @@ func (p *Proxy) resolveHeight(height *uint64) error {
 	return nil
 }
 
-// shareQuery answers request, whose field height it resolves, with a recent upstream answer to an equal one.
+// shareQuery answers request, whose field height it resolves, with the upstream answer to an equal one
+// that is at most lifetime old.
 func shareQuery[Request, Response any](
-	ctx context.Context, p *Proxy, request *Request, height *uint64,
+	ctx context.Context, p *Proxy, request *Request, height *uint64, lifetime time.Duration,
 	method func(relayClient, context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
 ) (*connect.Response[Response], error) {
 	if err := p.resolveHeight(height); err != nil {
@@ -56,7 +57,7 @@ func shareQuery[Request, Response any](
 	}
 	shared, isNew := p.answers.joinAnswer(key)
 	if isNew {
-		expiryTime := time.Now().Add(p.refreshInterval)
+		expiryTime := time.Now().Add(lifetime)
 		response, err := callUpstream(p, upstream.Request[*connect.Response[Response]]{
 			Timing:    endpoints.Timing{Latency: &p.queryLatency},
 			Preferred: p.targets.selectNext(key.method),
@@ -109,18 +110,20 @@ func normalizeStart(start *proofrelayv1.BatchPosition) *proofrelayv1.BatchPositi
 // ListOutgoingBatches implements RelayService.
 func (p *Proxy) ListOutgoingBatches(ctx context.Context, request *connect.Request[proofrelayv1.ListOutgoingBatchesRequest]) (*connect.Response[proofrelayv1.ListOutgoingBatchesResponse], error) {
 	request.Msg.Start = normalizeStart(request.Msg.Start)
-	return shareQuery(ctx, p, request.Msg, &request.Msg.Height, relayClient.ListOutgoingBatches)
+	return shareQuery(ctx, p, request.Msg, &request.Msg.Height, p.refreshInterval, relayClient.ListOutgoingBatches)
 }
 
 // ListReceipts implements RelayService.
 func (p *Proxy) ListReceipts(ctx context.Context, request *connect.Request[proofrelayv1.ListReceiptsRequest]) (*connect.Response[proofrelayv1.ListReceiptsResponse], error) {
 	request.Msg.Start = normalizeStart(request.Msg.Start)
-	return shareQuery(ctx, p, request.Msg, &request.Msg.Height, relayClient.ListReceipts)
+	return shareQuery(ctx, p, request.Msg, &request.Msg.Height, p.refreshInterval, relayClient.ListReceipts)
 }
 
 // ListVerifiedRoots implements RelayService.
 func (p *Proxy) ListVerifiedRoots(ctx context.Context, request *connect.Request[proofrelayv1.ListVerifiedRootsRequest]) (*connect.Response[proofrelayv1.ListVerifiedRootsResponse], error) {
-	return shareQuery(ctx, p, request.Msg, &request.Msg.Height, relayClient.ListVerifiedRoots)
+	// A false list of roots cannot cost a slot, so it is refreshed less often.
+	const lifetimeFactor = 8
+	return shareQuery(ctx, p, request.Msg, &request.Msg.Height, lifetimeFactor*p.refreshInterval, relayClient.ListVerifiedRoots)
 }
 
 // GetWatermarks implements RelayService.
@@ -128,5 +131,5 @@ func (p *Proxy) GetWatermarks(ctx context.Context, request *connect.Request[proo
 	if err := relayapi.CheckWatermarksRequest(request.Msg); err != nil {
 		return nil, err
 	}
-	return shareQuery(ctx, p, request.Msg, &request.Msg.Height, relayClient.GetWatermarks)
+	return shareQuery(ctx, p, request.Msg, &request.Msg.Height, p.refreshInterval, relayClient.GetWatermarks)
 }
