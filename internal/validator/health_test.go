@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/validator/signer"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -110,4 +112,21 @@ func TestSecondProcessWithOneKeyStopsBeforeItSigns(t *testing.T) {
 	require.ErrorContains(t, second.waitForExit(), "the key is in use by another process")
 	require.False(t, second.log.containsText("signer: "))
 	c.requireVoting(c.nodes[0], c.nodes[1])
+}
+
+func TestGracefulStopHandsOverAnAcceptedTransaction(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, defaultCluster)
+	payment := newPayment()
+	signed, err := c.ledger.SignOperation(t.Context(), c.sender, &protocol.Send{Payment: payment}, 0)
+	require.NoError(t, err)
+	index := slices.IndexFunc(c.ledger.Endpoints(), func(endpoint *client.Endpoint) bool {
+		return strings.HasSuffix(endpoint.URL, c.nodes[0].config.APIAddress)
+	})
+	_, err = c.ledger.Endpoints()[index].Submit(t.Context(), [][]byte{signed})
+	require.NoError(t, err)
+	stopNodes(c.nodes[0])
+	require.Eventually(t, func() bool {
+		return c.nodes[1].getMetric(`proofrelay_finalized_transactions_total{outcome="executed"}`) == 1
+	}, waitTimeout, pollInterval)
 }
