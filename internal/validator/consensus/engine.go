@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
@@ -68,7 +69,8 @@ type engine struct {
 	timeouts  cmtconsensus.TimeoutTicker
 	network   *network
 
-	walDirectory walDirectory
+	walDirectory   walDirectory
+	hasFlushFailed atomic.Bool
 }
 
 // RunEngine takes part in consensus until ctx ends or the application fails, and returns the cause.
@@ -115,7 +117,7 @@ func (e *engine) buildStateMachine(ctx context.Context, state sm.State) {
 	e.pacer.beginHeight(state.LastBlockHeight+1, state.Validators)
 	e.machine = cmtconsensus.NewState(config, state, e.chain.newExecutor(ctx, e), e.chain.blocks.Load(),
 		&mempool.NopMempool{}, e.chain.conflicts)
-	e.machine.SetLogger(failureLogger{e.chain.logger, ctx, e.stop})
+	e.machine.SetLogger(failureLogger{e.chain.logger, ctx, e.stop, &e.hasFlushFailed})
 	e.machine.SetPrivValidator(voteSigner{e.options.Signer, e})
 	e.config = config
 	e.timeouts = newTimeoutTicker(e.pacer.getRemainingTime)

@@ -1,13 +1,13 @@
 package consensus
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	"golang.org/x/time/rate"
@@ -80,6 +80,9 @@ type failureLogger struct {
 	// ctx ends when the engine stops, with the first argument of stop as its cause.
 	ctx  context.Context
 	stop func(error)
+	// hasFlushFailed records the one failure that CometBFT logs without its cause. The next write usually
+	// fails too, and has the cause. Otherwise voteSigner stops the engine before the next vote.
+	hasFlushFailed *atomic.Bool
 }
 
 func (l failureLogger) With(fields ...any) cmtlog.Logger {
@@ -102,8 +105,10 @@ func (l failureLogger) Error(message string, fields ...any) {
 	case errors.Is(logged, signer.ErrPositionPassed) || errors.Is(logged, errVoteReplaced):
 		// The replay of the log asks again for every earlier vote.
 		l.Info(message, fields...)
-	case isFileError || message == flushFailedMessage:
-		l.stop(fmt.Errorf("write consensus log: %w", cmp.Or(logged, errors.New(message))))
+	case isFileError:
+		l.stop(fmt.Errorf("write consensus log: %w", logged))
+	case message == flushFailedMessage:
+		l.hasFlushFailed.Store(true)
 	case message == panicMessage && len(fields) > 1:
 		l.Logger.Error(message, fields...)
 		l.stop(fmt.Errorf("consensus state machine failed: %v", fields[1]))

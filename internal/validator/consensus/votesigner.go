@@ -25,6 +25,9 @@ type voteSigner struct {
 // SignVote makes the logged messages that led to vote durable. It also replaces the timestamp, which
 // CometBFT takes from the uncorrected local clock.
 func (s voteSigner) SignVote(chainID string, vote *cmtproto.Vote) error {
+	if s.engine.hasFlushFailed.Load() {
+		return s.engine.stopOnError(errors.New("write consensus log: " + flushFailedMessage))
+	}
 	if err := s.engine.walDirectory.syncIfChanged(); err != nil {
 		return s.engine.stopOnError(fmt.Errorf("sync consensus log directory: %w", err))
 	}

@@ -78,3 +78,11 @@ func TestProposalWithTheLatestEncodableTimeGetsANilVote(t *testing.T) {
 	require.Empty(t, f.waitForVote(0, cmtproto.PrevoteType))
 	require.WithinDuration(t, time.Now(), f.chain.FindLatestVote(f.voter.PubKey.Bytes()).Timestamp, time.Hour)
 }
+
+func TestFailedFlushWithoutACauseReleasesNoVote(t *testing.T) {
+	var failure error
+	voter := newVoteSigner(walDirectory{}, func(err error) { failure = err })
+	failureLogger{ctx: t.Context(), hasFlushFailed: &voter.engine.hasFlushFailed}.Error(flushFailedMessage)
+	require.Error(t, voter.SignVote("kestrel", &cmtproto.Vote{Height: 1}))
+	require.ErrorContains(t, failure, flushFailedMessage)
+}
