@@ -36,6 +36,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The light client on {{ $labels.ledger }} is frozen"
+      - alert: ProofrelayForkDetected
+        expr: max(proofrelay_relayer_fork_detected) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "A relayer has verified two blocks at one height"
       - alert: ProofrelayDoubleSign
         expr: max by (ledger) (increase(proofrelay_conflicting_votes_total[1h])) > 0
         labels: {severity: critical}

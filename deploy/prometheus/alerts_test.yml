@@ -234,3 +234,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, ledger: kestrel, instance: k0}
             exp_annotations: {summary: "k0 lacks 300 heights of its history"}
+
+  - name: one relayer's report of a fork fires at once
+    interval: 1m
+    input_series:
+      - {series: 'proofrelay_relayer_fork_detected{instance="r0"}', values: 0x2 1x2}
+      - {series: 'proofrelay_relayer_fork_detected{instance="r1"}', values: 0x5}
+    alert_rule_test:
+      - {alertname: ProofrelayForkDetected, eval_time: 2m, exp_alerts: []}
+      - alertname: ProofrelayForkDetected
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "A relayer has verified two blocks at one height"}

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofrelay/proofrelay/client"
@@ -53,6 +54,8 @@ type Options struct {
 	NewWebPage func(ctx context.Context, ledgers mirror.Pair) http.Handler
 	// Logger may be nil.
 	Logger *slog.Logger
+	// Registry, if set, receives the metrics instead of a new registry.
+	Registry *prometheus.Registry
 }
 
 // Run serves until ctx ends, and then returns nil, or until the disk or a listener fails.
@@ -118,7 +121,7 @@ func selectUpstreams(network *client.Network, gatewayURLs []string) *client.Netw
 }
 
 func runServices(ctx context.Context, listener net.Listener, options Options, mirrorOptions mirror.Options) error {
-	registry := telemetry.NewRegistry()
+	registry := cmp.Or(options.Registry, telemetry.NewRegistry())
 	server, err := apiserver.NewServer(apiserver.Options{
 		Limits:             buildLimits(options.TrustedProxies),
 		TLSCertificateFile: options.TLSCertificateFile,

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/internal/gateway"
 	"github.com/proofrelay/proofrelay/internal/relayer"
 	"github.com/proofrelay/proofrelay/internal/validator"
 	"github.com/proofrelay/proofrelay/internal/validator/config"
@@ -27,7 +29,7 @@ import (
 var (
 	fullNamePattern = regexp.MustCompile(`\bproofrelay_[a-z_]*[a-z]\b`)
 	// A page's Metrics section may state a prefix once, and omit it in the first column of its table.
-	metricsSectionPattern = regexp.MustCompile(`(?s)\n## Metrics\n.*?(\n## |$)`)
+	metricsSectionPattern = regexp.MustCompile(`(?s)\n## (?:Metrics|Monitoring)\n.*?(\n## |$)`)
 	prefixPattern         = regexp.MustCompile("`(proofrelay_(?:[a-z]+_)?)`")
 	firstCellPattern      = regexp.MustCompile(`(?m)^\|[^|]*`)
 	shortNamePattern      = regexp.MustCompile(" `([a-z_]*[a-z])[`{]")
@@ -48,9 +50,10 @@ func TestRulesAndDocsNameExactlyTheExportedMetrics(t *testing.T) {
 	}, time.Minute, 100*time.Millisecond)
 }
 
-// startNetwork runs one validator per ledger and a relayer in this process, and returns their registries.
+// startNetwork runs one validator per ledger, a relayer and a gateway in this process, and returns their registries.
 func startNetwork(t *testing.T) (registries []*prometheus.Registry) {
 	options := devnet.NewOptions(t.TempDir())
+	gatewayDirectory := t.TempDir()
 	options.SetValidatorCount(1)
 	basePort, releasePorts, err := devnet.ReservePorts(options.CountPorts())
 	require.NoError(t, err)
@@ -73,7 +76,11 @@ func startNetwork(t *testing.T) (registries []*prometheus.Registry) {
 	require.NoError(t, err)
 	relayerOptions := relayer.Options{Network: network, FeeReceivers: feeReceivers, Registry: prometheus.NewRegistry()}
 	group.Go(func() { assert.NoError(t, relayer.Run(t.Context(), relayerOptions)) })
-	return append(registries, relayerOptions.Registry)
+	gatewayOptions := gateway.Options{
+		Network: network, Directory: gatewayDirectory, ListenAddress: "127.0.0.1:0", Registry: prometheus.NewRegistry(),
+	}
+	group.Go(func() { assert.NoError(t, gateway.Run(t.Context(), gatewayOptions)) })
+	return append(registries, relayerOptions.Registry, gatewayOptions.Registry)
 }
 
 // listExportedNames includes the labeled metrics that have no series yet, which a scrape omits.
@@ -121,5 +128,7 @@ func expandShortNames(page string) (names []string) {
 }
 
 func subtractNames(names, excludedNames []string) []string {
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(excludedNames, name) })
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return slices.Contains(excludedNames, strings.TrimSuffix(name, "_bucket"))
+	})
 }
