@@ -73,9 +73,12 @@ func (t *absenceTally) buildQuery() *proofrelayv1.GetTransactionRequest {
 
 // listStatements returns the unverified statements of an endpoint that gave answer to query. A gateway
 // forwards those of several validators.
-func (l *Ledger) listStatements(ctx context.Context, query *proofrelayv1.GetTransactionRequest, answer transactionAnswer) ([]*proofrelayv1.NonInclusionStatement, error) {
+func (l *Ledger) listStatements(
+	ctx context.Context, query *proofrelayv1.GetTransactionRequest, answer transactionAnswer,
+) ([]*proofrelayv1.NonInclusionStatement, error) {
 	message := answer.message
-	if answer.endpoint.IsGateway() && query.GetValidUntilHeight() != 0 && message.GetLastHeight() >= query.GetValidUntilHeight() {
+	if answer.endpoint.IsGateway() && query.GetValidUntilHeight() != 0 &&
+		message.GetLastHeight() >= query.GetValidUntilHeight() {
 		forwarded, err := getTransferProofMethod.callAt(ctx, answer.endpoint, &proofrelayv1.GetTransferProofRequest{
 			LedgerId:         l.ID(),
 			Id:               query.GetId(),
@@ -119,7 +122,8 @@ func (t *absenceTally) addAnswer(ctx context.Context, answer transactionAnswer) 
 func (t *absenceTally) addStatement(message *proofrelayv1.NonInclusionStatement) {
 	signature := message.GetSignature().GetSignature()
 	signer, err := protocol.ParsePublicKey("public_key", message.GetSignature().GetPublicKey())
-	coversWindow := t.isWindowKnown && message.GetFirstHeight() <= t.firstHeight && message.GetLastHeight() >= t.lastHeight
+	coversWindow := t.isWindowKnown && message.GetFirstHeight() <= t.firstHeight &&
+		message.GetLastHeight() >= t.lastHeight
 	if err != nil || t.tip == nil || t.signers[signer] || !coversWindow || len(signature) != protocol.SignatureSize {
 		return
 	}
@@ -171,7 +175,8 @@ func (t *absenceTally) buildStatus() (*Status, error) {
 		status.State = StateNotIncluded
 	} else if complete, pruned := t.countHistories(); t.ledger.isQuorum(pruned) && !t.ledger.isQuorum(complete) {
 		status.HistoryIncomplete = true
-		status.Cause = fmt.Errorf("%w: the endpoints of %s lack blocks from height %d on", ErrHistoryPruned, t.ledger.ID(), t.firstHeight)
+		status.Cause = fmt.Errorf("%w: the endpoints of %s lack blocks from height %d on",
+			ErrHistoryPruned, t.ledger.ID(), t.firstHeight)
 	}
 	return status, nil
 }

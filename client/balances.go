@@ -75,7 +75,9 @@ func (l *Ledger) GetBalances(ctx context.Context, address protocol.Address) (_ B
 // accept queues. No quorum is needed if the block is of the current slot, since the schedule rules out a newer
 // one. With a wrong clock, the answer is still at least as high as what a quorum claimed within
 // ConfirmationLifetime.
-func (l *Ledger) queryWatchedGateway(ctx context.Context, send request[provenBalances]) (answer provenBalances, isCurrent bool) {
+func (l *Ledger) queryWatchedGateway(
+	ctx context.Context, send request[provenBalances],
+) (answer provenBalances, isCurrent bool) {
 	gateway := l.watchedGateway.Swap(nil)
 	confirmed, isConfirmed := l.claims.findConfirmed(getReuseCutoff())
 	if gateway == nil || !isConfirmed {
@@ -92,7 +94,9 @@ func (l *Ledger) queryWatchedGateway(ctx context.Context, send request[provenBal
 }
 
 // nameBalances replaces the denom indexes of balances, which header proves, by names.
-func (l *Ledger) nameBalances(ctx context.Context, header *lightclient.Header, proven []lightclient.Balance) (_ Balances, err error) {
+func (l *Ledger) nameBalances(
+	ctx context.Context, header *lightclient.Header, proven []lightclient.Balance,
+) (_ Balances, err error) {
 	balances := Balances{Height: header.Height()}
 	parameters := l.tipCache.provenParameters.Load()
 	if parameters == nil && header.Trailer.Version() == protocol.Version1 {
@@ -105,7 +109,8 @@ func (l *Ledger) nameBalances(ctx context.Context, header *lightclient.Header, p
 			}
 		}
 		if int(balance.DenomIndex) >= len(parameters.Denoms) {
-			return Balances{}, fmt.Errorf("denom index %d is not among the known denoms of ledger %s", balance.DenomIndex, l.ID())
+			return Balances{}, fmt.Errorf("denom index %d is not among the known denoms of ledger %s",
+				balance.DenomIndex, l.ID())
 		}
 		balances.Coins = append(balances.Coins, protocol.Coin{Denom: parameters.Denoms[balance.DenomIndex].Name, Amount: balance.Amount})
 	}
@@ -135,7 +140,9 @@ func (l *Ledger) GetManyBalances(ctx context.Context, addresses []protocol.Addre
 	return answer.Value, answer.Err
 }
 
-func (l *Ledger) downloadBalances(ctx context.Context, endpoint *Endpoint, minimumHeight uint64, addresses []protocol.Address) ([]Balances, error) {
+func (l *Ledger) downloadBalances(
+	ctx context.Context, endpoint *Endpoint, minimumHeight uint64, addresses []protocol.Address,
+) ([]Balances, error) {
 	first, err := downloadBalanceProofs(ctx, endpoint, 0, addresses[:1])
 	if err != nil {
 		return nil, err
@@ -167,7 +174,9 @@ func (l *Ledger) downloadBalances(ctx context.Context, endpoint *Endpoint, minim
 }
 
 // downloadBalanceProofs returns one unverified proof per address. It waits whenever a quota asks for that.
-func downloadBalanceProofs(ctx context.Context, endpoint *Endpoint, height uint64, addresses []protocol.Address) (*proofrelayv1.GetBalanceProofsResponse, error) {
+func downloadBalanceProofs(
+	ctx context.Context, endpoint *Endpoint, height uint64, addresses []protocol.Address,
+) (*proofrelayv1.GetBalanceProofsResponse, error) {
 	query := &proofrelayv1.GetBalanceProofsRequest{Height: height, Addresses: make([][]byte, len(addresses))}
 	for index := range addresses {
 		query.Addresses[index] = slices.Clone(addresses[index][:])

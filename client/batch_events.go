@@ -72,7 +72,9 @@ func (l *Ledger) searchCredits(ctx context.Context, batch batchStatuses, action 
 
 // searchSettlements applies the settlements of batch. isHistoryComplete means that a quorum with every block
 // since the batch's own has no settlement of its remaining transfers.
-func (l *Ledger) searchSettlements(ctx context.Context, batch batchStatuses, action quorumAction) (isHistoryComplete bool, err error) {
+func (l *Ledger) searchSettlements(
+	ctx context.Context, batch batchStatuses, action quorumAction,
+) (isHistoryComplete bool, err error) {
 	var isTruncated bool
 	var complete endpointTally
 	isCounted := make(map[*Endpoint]bool)
@@ -106,7 +108,9 @@ func (l *Ledger) searchSettlements(ctx context.Context, batch batchStatuses, act
 	return isHistoryComplete, err
 }
 
-func (l *Ledger) newBatchEventsRequest(query *proofrelayv1.GetBatchEventsRequest, sourceHeight uint64) request[batchEvents] {
+func (l *Ledger) newBatchEventsRequest(
+	query *proofrelayv1.GetBatchEventsRequest, sourceHeight uint64,
+) request[batchEvents] {
 	batchID := protocol.BatchID{StreamID: query.GetStreamId(), BatchIndex: query.GetBatchIndex()}
 	isUnrelated := func(event protocol.Event) bool {
 		switch event := event.(type) {
@@ -127,7 +131,8 @@ func (l *Ledger) newBatchEventsRequest(query *proofrelayv1.GetBatchEventsRequest
 			endpoint:        endpoint,
 			hasWholeHistory: hasSearched(response, sourceHeight+1, math.MaxUint64),
 			// The server estimates a page's size, so half the limit leaves a margin for its error.
-			isTruncated: len(response.GetBlocks()) >= apilimits.MaxBatchEventBlocks || proto.Size(response) >= largePageSize,
+			isTruncated: len(response.GetBlocks()) >= apilimits.MaxBatchEventBlocks ||
+				proto.Size(response) >= largePageSize,
 		}
 		for index, message := range response.GetBlocks() {
 			block, err := l.verifyBlock(ctx, endpoint, message)

@@ -98,7 +98,8 @@ func copyTransactionIDs(block *EncodedBlock, deposits []Deposit, batches []depos
 	}
 	for _, event := range selectEvents[*protocol.TransactionsIncluded](decoded) {
 		for _, entry := range event.Transactions {
-			if index, found := depositIndexes[entry.BatchID][entry.PacketIndex]; found && entry.Kind == protocol.OperationTransfer {
+			if index, found := depositIndexes[entry.BatchID][entry.PacketIndex]; found &&
+				entry.Kind == protocol.OperationTransfer {
 				deposits[index].TransactionID = entry.ID
 			}
 		}

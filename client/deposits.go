@@ -83,7 +83,9 @@ type DepositPage struct {
 // FollowDeposits yields one page per finalized block from cursor on, verified to hold every deposit
 // to receiver. It ends as FollowEvents does: a cursor older than the retained history is
 // ErrHistoryPruned, never a gap.
-func (l *Ledger) FollowDeposits(ctx context.Context, receiver protocol.Address, cursor Cursor) iter.Seq2[DepositPage, error] {
+func (l *Ledger) FollowDeposits(
+	ctx context.Context, receiver protocol.Address, cursor Cursor,
+) iter.Seq2[DepositPage, error] {
 	return l.followDeposits(ctx, cursor, depositFilter{
 		isReceiver: func(address protocol.Address) bool { return address == receiver },
 		mayMatch:   func(packets []byte) bool { return bytes.Contains(packets, receiver[:]) },
@@ -92,7 +94,9 @@ func (l *Ledger) FollowDeposits(ctx context.Context, receiver protocol.Address, 
 
 // FollowDepositsToSet is FollowDeposits for any number of receivers, at the cost of following one. The Index of
 // its cursors counts the block's deposits to all addresses, so they stay valid when the set changes.
-func (l *Ledger) FollowDepositsToSet(ctx context.Context, receivers *AddressSet, cursor Cursor) iter.Seq2[DepositPage, error] {
+func (l *Ledger) FollowDepositsToSet(
+	ctx context.Context, receivers *AddressSet, cursor Cursor,
+) iter.Seq2[DepositPage, error] {
 	return l.followDeposits(ctx, cursor, depositFilter{isReceiver: receivers.Contains, countsAllDeposits: true})
 }
 
@@ -104,7 +108,9 @@ type depositFilter struct {
 	countsAllDeposits bool
 }
 
-func (l *Ledger) followDeposits(ctx context.Context, cursor Cursor, filter depositFilter) iter.Seq2[DepositPage, error] {
+func (l *Ledger) followDeposits(
+	ctx context.Context, cursor Cursor, filter depositFilter,
+) iter.Seq2[DepositPage, error] {
 	return func(yield func(DepositPage, error) bool) {
 		resolver := sourceResolver{source: l.counterparty}
 		for block, err := range l.FollowEvents(ctx, cursor.Height, protocol.EventBatchReceived, protocol.EventSendsExecuted) {

@@ -16,7 +16,9 @@ import (
 )
 
 // collectDeposits returns the deposits to receiver from cursor to the ledger's latest block.
-func collectDeposits(ctx context.Context, ledger *testLedger, cursor client.Cursor) (deposits []client.Deposit, err error) {
+func collectDeposits(
+	ctx context.Context, ledger *testLedger, cursor client.Cursor,
+) (deposits []client.Deposit, err error) {
 	for page, err := range ledger.sdk.FollowDeposits(ctx, receiver, cursor) {
 		if deposits = append(deposits, page.Deposits...); err != nil || page.Height == ledger.Height() {
 			return deposits, err

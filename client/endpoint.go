@@ -108,7 +108,9 @@ func (m method[Request, Response]) newClient(endpoint *Endpoint) *connect.Client
 	return connect.NewClient[Request, Response](apicodec.LimitErrors(endpoint.callClient), url, apicodec.WithClientCodec(m.maxSize))
 }
 
-func (m method[Request, Response]) callAt(ctx context.Context, endpoint *Endpoint, request *Request) (*Response, error) {
+func (m method[Request, Response]) callAt(
+	ctx context.Context, endpoint *Endpoint, request *Request,
+) (*Response, error) {
 	response, err := m.newClient(endpoint).CallUnary(ctx, connect.NewRequest(request))
 	if err != nil {
 		return nil, err

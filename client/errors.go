@@ -37,7 +37,8 @@ func (e retryableRejection) Is(target error) bool { return target == ErrUnavaila
 
 // markRetryable makes rejection match ErrUnavailable if the same bytes will be accepted later.
 func markRetryable(rejection error) error {
-	if code := protocol.GetRejectionCode(rejection); code == protocol.CodeUpgradePending || code == protocol.CodeOverloaded {
+	if code := protocol.GetRejectionCode(rejection); code == protocol.CodeUpgradePending ||
+		code == protocol.CodeOverloaded {
 		return retryableRejection{rejection}
 	}
 	return rejection
@@ -87,7 +88,8 @@ func (e *unavailableError) selectError(ctx context.Context) error {
 		return ctx.Err()
 	}
 	tally, mismatch := e.countFailures(func(failure error) bool {
-		return errors.Is(failure, lightclient.ErrUntrustedValidators) || errors.Is(failure, lightclient.ErrWrongNetwork) ||
+		return errors.Is(failure, lightclient.ErrUntrustedValidators) ||
+			errors.Is(failure, lightclient.ErrWrongNetwork) ||
 			errors.Is(failure, ErrNetworkFileOutdated)
 	})
 	if 2*tally.countAll() > len(e.ledger.gateways)+len(e.ledger.validators) {

@@ -30,7 +30,9 @@ type EncodedBlock struct {
 }
 
 // verifyBlock verifies message and decodes the events that have a body.
-func (l *Ledger) verifyBlock(ctx context.Context, endpoint *Endpoint, message *proofrelayv1.BlockEvents) (*Block, error) {
+func (l *Ledger) verifyBlock(
+	ctx context.Context, endpoint *Endpoint, message *proofrelayv1.BlockEvents,
+) (*Block, error) {
 	header, err := l.VerifyHeader(ctx, endpoint, message.GetHeader())
 	if err != nil {
 		return nil, err
@@ -129,7 +131,8 @@ func (b *EncodedBlock) newBodiesRequest(eventIndexes []uint32) request[[][]byte]
 			return protocol.HashBytes(body) == b.Events[eventIndex].BodyHash
 		}
 		if !slices.EqualFunc(answer.GetBodies(), eventIndexes, matchesHash) {
-			return nil, fmt.Errorf("%w: bodies do not match events %v of height %d", lightclient.ErrInvalidProof, eventIndexes, query.GetHeight())
+			return nil, fmt.Errorf("%w: bodies do not match events %v of height %d",
+				lightclient.ErrInvalidProof, eventIndexes, query.GetHeight())
 		}
 		return answer.GetBodies(), nil
 	}

@@ -33,7 +33,9 @@ type pageQuery struct {
 
 // GetEncodedBlocks returns 1 to maxBlocks verified blocks from firstHeight on, with all their events. It asks
 // preferred first, unless that is nil. It fails with ErrHistoryPruned if no endpoint retains firstHeight.
-func (l *Ledger) GetEncodedBlocks(ctx context.Context, preferred *Endpoint, firstHeight uint64, maxBlocks int) ([]*EncodedBlock, error) {
+func (l *Ledger) GetEncodedBlocks(
+	ctx context.Context, preferred *Endpoint, firstHeight uint64, maxBlocks int,
+) ([]*EncodedBlock, error) {
 	return l.downloadEncodedBlocks(ctx, pageQuery{
 		firstHeight: firstHeight,
 		maxBlocks:   min(maxBlocks, apilimits.MaxBlocksPerPage),
@@ -85,7 +87,8 @@ func (l *Ledger) newPageRequest(query pageQuery) request[[]*EncodedBlock] {
 		case err != nil:
 			return nil, err
 		case blockCount == 0:
-			return nil, connect.NewWireError(connect.CodeUnavailable, fmt.Errorf("height %d is not finalized", query.firstHeight))
+			return nil, connect.NewWireError(connect.CodeUnavailable, fmt.Errorf("height %d is not finalized",
+				query.firstHeight))
 		case blockCount > int(message.GetMaxBlocks()):
 			return nil, fmt.Errorf("response has %d blocks, expected at most %d", blockCount, message.GetMaxBlocks())
 		}
@@ -103,7 +106,9 @@ func (l *Ledger) newPageRequest(query pageQuery) request[[]*EncodedBlock] {
 
 // verifyPage checks the signatures of messages and that they are the consecutive blocks of query, and keeps
 // exactly their events of its kinds. Only the last block may lack a body.
-func (l *Ledger) verifyPage(ctx context.Context, endpoint *Endpoint, messages []*proofrelayv1.BlockEvents, query pageQuery) ([]*EncodedBlock, error) {
+func (l *Ledger) verifyPage(
+	ctx context.Context, endpoint *Endpoint, messages []*proofrelayv1.BlockEvents, query pageQuery,
+) ([]*EncodedBlock, error) {
 	// The last header leads through every set change of the page, so these are downloaded only once.
 	if _, err := l.verifySignatures(ctx, endpoint, messages[len(messages)-1].GetHeader()); err != nil {
 		return nil, err

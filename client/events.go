@@ -30,7 +30,9 @@ func (b *Block) Height() uint64 { return b.Header.Height() }
 // of ctx, ErrHistoryPruned if the endpoints no longer have the next block, or
 // lightclient.ErrUntrustedValidators, lightclient.ErrWrongNetwork or ErrNetworkFileOutdated if the network file
 // does not lead to that block.
-func (l *Ledger) FollowEvents(ctx context.Context, firstHeight uint64, kinds ...protocol.EventKind) iter.Seq2[*Block, error] {
+func (l *Ledger) FollowEvents(
+	ctx context.Context, firstHeight uint64, kinds ...protocol.EventKind,
+) iter.Seq2[*Block, error] {
 	return func(yield func(*Block, error) bool) {
 		for nextHeight := max(firstHeight, 1); ; {
 			page, err := l.downloadEventPage(ctx, pageQuery{firstHeight: nextHeight, kinds: kinds, isFollowing: true})

@@ -9,7 +9,9 @@ import (
 )
 
 // DownloadBodies returns events with the bodies that the validators serve for their hashes.
-func (l *Ledger) DownloadBodies(ctx context.Context, header *lightclient.Header, events []protocol.EncodedEvent) ([]protocol.EncodedEvent, error) {
+func (l *Ledger) DownloadBodies(
+	ctx context.Context, header *lightclient.Header, events []protocol.EncodedEvent,
+) ([]protocol.EncodedEvent, error) {
 	block := &EncodedBlock{Header: header}
 	for index, event := range events {
 		event.Body = nil

@@ -36,7 +36,9 @@ func queryAny[T any](ctx context.Context, l *Ledger, timing endpoints.Timing, se
 }
 
 // queryInTurn is queryAny without a change of the preference.
-func queryInTurn[T any](ctx context.Context, l *Ledger, query endpoints.Request[*Endpoint, T]) endpoints.Response[*Endpoint, T] {
+func queryInTurn[T any](
+	ctx context.Context, l *Ledger, query endpoints.Request[*Endpoint, T],
+) endpoints.Response[*Endpoint, T] {
 	unavailable := &unavailableError{ledger: l}
 	for answer := range endpoints.AskPool(ctx, l.pool, query) {
 		if answer.Err == nil {

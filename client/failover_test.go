@@ -173,7 +173,9 @@ func TestRedirectsAreNotFollowed(t *testing.T) {
 }
 
 // replaceBodies returns a client whose requests for method to the given validators all get body.
-func (n *testNetwork) replaceBodies(validators []*testValidator, method string, statusCode int, body []byte) *client.Ledger {
+func (n *testNetwork) replaceBodies(
+	validators []*testValidator, method string, statusCode int, body []byte,
+) *client.Ledger {
 	sdk, err := client.New(n.config, client.WithTransportWrapper(func(transport http.RoundTripper) http.RoundTripper {
 		return roundTripFunc(func(request *http.Request) (*http.Response, error) {
 			isTarget := func(v *testValidator) bool { return v.address == request.URL.Host }

@@ -20,7 +20,9 @@ import (
 // fuzzResponses makes every Kestrel validator answer with a mutation of the response of type R that
 // query gets from an honest one. query must then refuse it with a verification error, or return a result that
 // check accepts. A timeout is neither, and the honest response itself must be accepted.
-func fuzzResponses[R proto.Message, T any](f *testing.F, n *testNetwork, query func(context.Context) (T, error), check func(t *testing.T, expected, actual T)) {
+func fuzzResponses[R proto.Message, T any](
+	f *testing.F, n *testNetwork, query func(context.Context) (T, error), check func(t *testing.T, expected, actual T),
+) {
 	n.publishBlocks()
 	var seed R
 	var recordSeed sync.Once

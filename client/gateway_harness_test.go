@@ -109,7 +109,9 @@ func (w *testWallet) countOpenConnections() (openCount int) {
 	return openCount
 }
 
-func (w *testWallet) signTransfer(t *testing.T, key protocol.PrivateKey, validity time.Duration) protocol.SignedTransaction {
+func (w *testWallet) signTransfer(
+	t *testing.T, key protocol.PrivateKey, validity time.Duration,
+) protocol.SignedTransaction {
 	request := newTransferRequest()
 	request.Receiver = protocol.FormatAddress("osprey", w.receiver)
 	request.Validity = validity

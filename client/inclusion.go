@@ -96,7 +96,9 @@ type transactionAnswer struct {
 }
 
 // newRequest returns a request that records what its answer proves in s.proven.
-func (s inclusionSearch) newRequest(id protocol.Hash, query *proofrelayv1.GetTransactionRequest) request[transactionAnswer] {
+func (s inclusionSearch) newRequest(
+	id protocol.Hash, query *proofrelayv1.GetTransactionRequest,
+) request[transactionAnswer] {
 	return func(ctx context.Context, endpoint *Endpoint) (transactionAnswer, error) {
 		response, err := getTransactionMethod.callAt(ctx, endpoint, query)
 		if err != nil {
@@ -157,7 +159,8 @@ func (s inclusionSearch) recordTransfers(block *Block, transfers []*Status) erro
 		}
 		batch := batches[sent.Batch.BatchID]
 		if slices.ContainsFunc(batch, func(status *Status) bool { return status.PacketIndex >= len(packets) }) {
-			return fmt.Errorf("a packet_index at height %d exceeds the packet_count %d of its batch", block.Height(), len(packets))
+			return fmt.Errorf("a packet_index at height %d exceeds the packet_count %d of its batch",
+				block.Height(), len(packets))
 		}
 		for _, status := range batch {
 			status.setPacket(sent.Batch, packets[status.PacketIndex])

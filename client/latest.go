@@ -22,7 +22,9 @@ type latestAnswer[T any] struct {
 // newLatestAnswer checks the signatures of the header with which endpoint answered a request sent at
 // requestTime. The header also is the endpoint's claim about the current set, so the answers of a quorum
 // usually confirm each other without another request.
-func newLatestAnswer[T any](ctx context.Context, l *Ledger, endpoint *Endpoint, requestTime time.Time, encoded []byte) (latestAnswer[T], error) {
+func newLatestAnswer[T any](
+	ctx context.Context, l *Ledger, endpoint *Endpoint, requestTime time.Time, encoded []byte,
+) (latestAnswer[T], error) {
 	header, err := l.verifySignatures(ctx, endpoint, encoded)
 	if err == nil {
 		l.claims.recordClaim(endpoint, newTipClaim(header, requestTime))
@@ -36,7 +38,8 @@ func newLatestAnswer[T any](ctx context.Context, l *Ledger, endpoint *Endpoint, 
 func queryLatest[T any](ctx context.Context, l *Ledger, send request[latestAnswer[T]]) (latestAnswer[T], error) {
 	minimumHeight := max(l.claims.getVerifiedHeight(), 1)
 	latest, err := queryHighest(ctx, l, minimumHeight, send)
-	if err != nil || (latest.header != nil && l.confirmHeader(ctx, latest.endpoint, latest.header, getReuseCutoff()) == nil) {
+	if err != nil || (latest.header != nil &&
+		l.confirmHeader(ctx, latest.endpoint, latest.header, getReuseCutoff()) == nil) {
 		return latest, err
 	}
 	// Confirming each answer by itself turns a forged one into a failure of its endpoint.
@@ -55,11 +58,14 @@ func queryLatest[T any](ctx context.Context, l *Ledger, send request[latestAnswe
 			return latest, err
 		}
 	}
-	return latest, fmt.Errorf("%w: the endpoints of %s are below the verified height %d", ErrUnavailable, l.ID(), minimumHeight)
+	return latest, fmt.Errorf("%w: the endpoints of %s are below the verified height %d",
+		ErrUnavailable, l.ID(), minimumHeight)
 }
 
 // queryHighest returns the zero answer if none reaches minimumHeight.
-func queryHighest[T any](ctx context.Context, l *Ledger, minimumHeight uint64, send request[latestAnswer[T]]) (latestAnswer[T], error) {
+func queryHighest[T any](
+	ctx context.Context, l *Ledger, minimumHeight uint64, send request[latestAnswer[T]],
+) (latestAnswer[T], error) {
 	var highest latestAnswer[T]
 	err := queryQuorum(ctx, l, awaitQuorum, send, func(answer latestAnswer[T]) quorumAction {
 		if answer.header.Height() >= minimumHeight {

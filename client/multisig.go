@@ -30,7 +30,9 @@ type MultisigOptions struct {
 //
 // The remaining steps need no network: pass AppendSignedBytes of the result to each signer, who calls
 // protocol.DecodeUnsignedTransaction and SignPartial, and then call CombineSignatures.
-func (l *Ledger) BuildMultisigTransaction(ctx context.Context, account *protocol.MultisigAccount, operation protocol.Operation, options MultisigOptions) (*protocol.Transaction, error) {
+func (l *Ledger) BuildMultisigTransaction(
+	ctx context.Context, account *protocol.MultisigAccount, operation protocol.Operation, options MultisigOptions,
+) (*protocol.Transaction, error) {
 	if err := account.Validate(); err != nil {
 		return nil, err
 	}
@@ -66,7 +68,9 @@ func (l *Ledger) BuildMultisigTransaction(ctx context.Context, account *protocol
 	return transaction, nil
 }
 
-func (l *Ledger) raiseFee(parameters *protocol.LedgerParameters, operation protocol.Operation, signatureCount int) error {
+func (l *Ledger) raiseFee(
+	parameters *protocol.LedgerParameters, operation protocol.Operation, signatureCount int,
+) error {
 	denom, fee := locateFee(operation)
 	if fee == nil {
 		return nil
@@ -79,7 +83,8 @@ func (l *Ledger) raiseFee(parameters *protocol.LedgerParameters, operation proto
 	for range signatureCount {
 		var ok bool
 		if requiredFee, ok = requiredFee.Add(minimumFee); !ok {
-			return protocol.Rejectf(protocol.CodeFeeTooLow, "denom", denom, "%d times its minimum fee overflows", signatureCount)
+			return protocol.Rejectf(protocol.CodeFeeTooLow, "denom", denom, "%d times its minimum fee overflows",
+				signatureCount)
 		}
 	}
 	if fee.Cmp(requiredFee) < 0 {

@@ -11,7 +11,8 @@ import (
 // AddNetworkID converts n to the current format, with the ID and the version of the network's genesis.
 func (n *Network) AddNetworkID(networkID protocol.Hash, genesisVersion protocol.Version) error {
 	if !n.NetworkID.IsZero() && n.NetworkID != networkID {
-		return protocol.Rejectf(protocol.CodeWrongNetwork, "network_id", networkID, "the network file already has %s", n.NetworkID)
+		return protocol.Rejectf(protocol.CodeWrongNetwork, "network_id", networkID, "the network file already has %s",
+			n.NetworkID)
 	}
 	upgraded := *n
 	upgraded.Version = NetworkFormatVersion
@@ -73,7 +74,8 @@ func (l *Ledger) queryNetworkID(ctx context.Context) (networkID protocol.Hash, e
 		return stopWaiting
 	})
 	if err == nil && networkID.IsZero() {
-		err = fmt.Errorf("ledger %s has not activated protocol version 2, so only the genesis has its network ID", l.ID())
+		err = fmt.Errorf("ledger %s has not activated protocol version 2, so only the genesis has its network ID",
+			l.ID())
 	}
 	return networkID, err
 }
@@ -86,7 +88,8 @@ func verifyTip(ctx context.Context, network *Network, ledgerIndex int, options [
 	defer upgraded.Close()
 	tip, err := upgraded.ledgers[ledgerIndex].GetTip(ctx)
 	if err == nil && tip.Trailer.NetworkID != network.NetworkID {
-		err = fmt.Errorf("%w: the verified header %d does not have network_id %s", ErrUnavailable, tip.Height(), network.NetworkID)
+		err = fmt.Errorf("%w: the verified header %d does not have network_id %s",
+			ErrUnavailable, tip.Height(), network.NetworkID)
 	}
 	return err
 }

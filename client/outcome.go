@@ -78,7 +78,8 @@ func (l *Ledger) addCredits(ctx context.Context, batch batchStatuses) error {
 			return err
 		}
 		// After a fork the receipt can answer another batch with the same ID. It then credits nothing of this one.
-		if protocol.IsSharedStream(batch[0].StreamID) && receipt.Commitment != batch[0].batch.ComputeCommitment(l.counterparty.Route()) {
+		if protocol.IsSharedStream(batch[0].StreamID) &&
+			receipt.Commitment != batch[0].batch.ComputeCommitment(l.counterparty.Route()) {
 			receipt.Credited = nil
 		}
 		batch.applyReceipt(receipt.Credited, Milestone{})
@@ -121,7 +122,8 @@ func (b batchStatuses) applySettlement(settled *protocol.BatchSettled, milestone
 // addSourceState must run after addCredits.
 func (l *Ledger) addSourceState(ctx context.Context, batch batchStatuses) error {
 	isHistoryComplete, err := l.searchSettlements(ctx, batch, awaitQuorum)
-	if err != nil || !slices.ContainsFunc(batch, isUnsettled) || (isHistoryComplete && !slices.ContainsFunc(batch, isSaved)) {
+	if err != nil || !slices.ContainsFunc(batch, isUnsettled) || (isHistoryComplete &&
+		!slices.ContainsFunc(batch, isSaved)) {
 		return err
 	}
 	if err := l.addChannelClosures(ctx, batch); err != nil {
@@ -153,7 +155,8 @@ func (l *Ledger) resolveDeletedBatch(ctx context.Context, batch batchStatuses) e
 		cause = l.counterparty.searchCredits(ctx, batch, awaitAll)
 	}
 	if cause == nil && isHistoryComplete {
-		cause = fmt.Errorf("%w: no endpoint of %s has shown the block that settled the transfer yet", ErrUnavailable, l.ID())
+		cause = fmt.Errorf("%w: no endpoint of %s has shown the block that settled the transfer yet",
+			ErrUnavailable, l.ID())
 	}
 	for _, status := range batch {
 		switch {
@@ -169,7 +172,8 @@ func (l *Ledger) resolveDeletedBatch(ctx context.Context, batch batchStatuses) e
 }
 
 func (l *Ledger) newPrunedSettlementError(status *Status) error {
-	return fmt.Errorf("%w: too few endpoints of %s have every block after height %d", ErrHistoryPruned, l.ID(), status.Included.Height)
+	return fmt.Errorf("%w: too few endpoints of %s have every block after height %d",
+		ErrHistoryPruned, l.ID(), status.Included.Height)
 }
 
 // addChannelClosures marks the transfers that follow a refunded packet of their ordered channel.

@@ -98,7 +98,8 @@ func (l *Ledger) querySigningTip(ctx context.Context) (signingTip, error) {
 	if err != nil {
 		return signingTip{}, err
 	}
-	if tip.header.Height() >= l.claims.findHighestClaim(cutoff) && l.confirmHeader(ctx, tip.endpoint, tip.header, cutoff) == nil {
+	if tip.header.Height() >= l.claims.findHighestClaim(cutoff) &&
+		l.confirmHeader(ctx, tip.endpoint, tip.header, cutoff) == nil {
 		return tip, nil
 	}
 	l.pool.Demote(tip.endpoint)
@@ -151,7 +152,9 @@ func (l *Ledger) downloadTip(ctx context.Context, endpoint *Endpoint, cutoff tim
 }
 
 // downloadGatewayTip returns a tip that was requested since cutoff. One request serves both ledgers.
-func (l *Ledger) downloadGatewayTip(ctx context.Context, gateway *Endpoint, cutoff time.Time, omitProofs bool) (*tipAnswer, error) {
+func (l *Ledger) downloadGatewayTip(
+	ctx context.Context, gateway *Endpoint, cutoff time.Time, omitProofs bool,
+) (*tipAnswer, error) {
 	prefetched := gateway.prefetchedTip.Swap(nil)
 	if prefetched != nil && !prefetched.requestTime.Before(cutoff) && (omitProofs || len(prefetched.GetHeader()) > 0) {
 		return prefetched, nil
@@ -177,5 +180,6 @@ func (l *Ledger) downloadGatewayTip(ctx context.Context, gateway *Endpoint, cuto
 	if tip := findTip(l); tip != nil {
 		return tip, nil
 	}
-	return nil, connect.NewWireError(connect.CodeUnavailable, fmt.Errorf("the gateway is not current on ledger %s", l.ID()))
+	return nil, connect.NewWireError(connect.CodeUnavailable, fmt.Errorf("the gateway is not current on ledger %s",
+		l.ID()))
 }

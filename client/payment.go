@@ -37,7 +37,9 @@ func (l *Ledger) BuildSend(ctx context.Context, request PaymentRequest) (*protoc
 	return &protocol.Send{Payment: payment}, nil
 }
 
-func (l *Ledger) buildPayment(ctx context.Context, request PaymentRequest, receiverLedgerID string) (protocol.Payment, error) {
+func (l *Ledger) buildPayment(
+	ctx context.Context, request PaymentRequest, receiverLedgerID string,
+) (protocol.Payment, error) {
 	receiver, err := protocol.ParseAddress("receiver", receiverLedgerID, request.Receiver)
 	payment := protocol.Payment{Receiver: receiver, Denom: request.Denom, Amount: request.Amount, Fee: request.Fee, Memo: request.Memo}
 	if err := cmp.Or(err, payment.Validate(), payment.ValidateMemoCharacters()); err != nil {
@@ -72,14 +74,16 @@ func findMinimumFee(ledgerID string, parameters *protocol.LedgerParameters, deno
 	for index := range names {
 		names[index] = parameters.Denoms[index].Name
 	}
-	return protocol.Amount{}, protocol.Rejectf(protocol.CodeUnknownDenom, "denom", denom, "ledger %s has only %q", ledgerID, names)
+	return protocol.Amount{}, protocol.Rejectf(protocol.CodeUnknownDenom, "denom", denom, "ledger %s has only %q",
+		ledgerID, names)
 }
 
 // checkDenomIsListed accepts a denom that was listed earlier while the ledger is unreachable, because no denom
 // is ever removed.
 func (l *Ledger) checkDenomIsListed(ctx context.Context, denom string) error {
 	_, err := l.GetMinimumFee(ctx, denom)
-	if errors.Is(err, ErrUnavailable) && cmp.Or(l.tipCache.provenParameters.Load(), l.config.buildParameters()).FindDenom(denom) != nil {
+	if errors.Is(err, ErrUnavailable) &&
+		cmp.Or(l.tipCache.provenParameters.Load(), l.config.buildParameters()).FindDenom(denom) != nil {
 		return nil
 	}
 	return err

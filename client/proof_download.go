@@ -48,7 +48,9 @@ type verifiedTransfer struct {
 }
 
 // verifyTransferProof verifies a proof of transaction id that gateway supplied.
-func (l *Ledger) verifyTransferProof(ctx context.Context, gateway *Endpoint, id protocol.Hash, encoded []byte) (verifiedTransfer, error) {
+func (l *Ledger) verifyTransferProof(
+	ctx context.Context, gateway *Endpoint, id protocol.Hash, encoded []byte,
+) (verifiedTransfer, error) {
 	proof, err := lightclient.DecodeTransferProof(encoded)
 	if err != nil {
 		return verifiedTransfer{}, err
@@ -60,7 +62,8 @@ func (l *Ledger) verifyTransferProof(ctx context.Context, gateway *Endpoint, id 
 		},
 	})
 	if err == nil && proven.Transaction.ID != id {
-		err = fmt.Errorf("%w: it is of transaction %s, expected %s", lightclient.ErrInvalidProof, proven.Transaction.ID, id)
+		err = fmt.Errorf("%w: it is of transaction %s, expected %s",
+			lightclient.ErrInvalidProof, proven.Transaction.ID, id)
 	}
 	return verifiedTransfer{ProvenTransfer: proven, proof: proof}, err
 }
@@ -76,7 +79,8 @@ func (l *Ledger) downloadTransferProof(ctx context.Context, status *Status) *lig
 		return l.verifyTransferProof(ctx, gateway, status.ID, response.GetStatus().GetProof())
 	}
 	for answer := range endpoints.Ask(ctx, l.listGatewaysInOrder(), defaultTiming, send) {
-		if answer.Err == nil && (status.State == StateUndetermined || newProvenStatus(answer.Value.ProvenTransfer).State.HasReached(status.State)) {
+		if answer.Err == nil && (status.State == StateUndetermined ||
+			newProvenStatus(answer.Value.ProvenTransfer).State.HasReached(status.State)) {
 			return answer.Value.proof
 		}
 	}

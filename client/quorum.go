@@ -72,7 +72,9 @@ func (l *Ledger) countAwaitedAnswers(action quorumAction) int {
 // queryQuorum asks as many endpoints as action needs, and passes each successful answer to visit, whose
 // result replaces action. It succeeds only if that is stopWaiting or a quorum answered, so that a dishonest
 // minority cannot hide a block.
-func queryQuorum[T any](ctx context.Context, l *Ledger, action quorumAction, send request[T], visit func(T) quorumAction) error {
+func queryQuorum[T any](
+	ctx context.Context, l *Ledger, action quorumAction, send request[T], visit func(T) quorumAction,
+) error {
 	requestsCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	query := endpoints.Request[*Endpoint, T]{Timing: smallRequestTiming, Send: send}

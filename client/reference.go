@@ -82,7 +82,8 @@ func (l *Ledger) checkReference(reference Reference) error {
 	case transaction == nil:
 		return nil
 	case transaction.LedgerID != l.ID():
-		return protocol.Rejectf(protocol.CodeWrongLedger, "ledger_id", transaction.LedgerID, "the query is to ledger %q", l.ID())
+		return protocol.Rejectf(protocol.CodeWrongLedger, "ledger_id", transaction.LedgerID, "the query is to ledger %q",
+			l.ID())
 	case transaction.Version() == protocol.Version1 && l.identity.GenesisVersion >= protocol.Version2:
 		return protocol.Rejectf(protocol.CodeWrongNetwork, "id", reference.ID,
 			"was signed for protocol version 1, which network %s never ran", l.identity.NetworkID)

@@ -64,7 +64,8 @@ func (s *knownSets) isNewest(hash protocol.Hash) bool {
 
 func (s *knownSets) newUnknownSetError(hash protocol.Hash) error {
 	if _, err := s.hashPinned(); err != nil {
-		return fmt.Errorf("%w: validators of ledger %s: %s", lightclient.ErrUntrustedValidators, s.identity.LedgerID, err.Error())
+		return fmt.Errorf("%w: validators of ledger %s: %s",
+			lightclient.ErrUntrustedValidators, s.identity.LedgerID, err.Error())
 	}
 	return fmt.Errorf("%w: validators_hash %s of ledger %s does not follow from the validators in the network file",
 		lightclient.ErrUntrustedValidators, hash, s.identity.LedgerID)
@@ -73,7 +74,8 @@ func (s *knownSets) newUnknownSetError(hash protocol.Hash) error {
 // checkNetworkID fails if the network file has no ID and header needs one.
 func (s *knownSets) checkNetworkID(header *lightclient.Header) error {
 	if s.identity.NetworkID.IsZero() && header.Trailer.Version() != protocol.Version1 {
-		return fmt.Errorf("ledger %s runs protocol version %d, but %w", s.identity.LedgerID, header.Trailer.Version(), ErrNetworkFileOutdated)
+		return fmt.Errorf("ledger %s runs protocol version %d, but %w",
+			s.identity.LedgerID, header.Trailer.Version(), ErrNetworkFileOutdated)
 	}
 	return nil
 }
@@ -112,13 +114,16 @@ func (c *setChain) applyChange(change *lightclient.Header) error {
 // checkComplete fails unless the applied changes are exactly the version 2 changes up to header.
 func (c *setChain) checkComplete(header *lightclient.Header) error {
 	if header.Trailer.SetChainHash != c.chainHash {
-		return fmt.Errorf("%w: the validator set changes do not match set_chain_hash at height %d", lightclient.ErrInvalidProof, header.Height())
+		return fmt.Errorf("%w: the validator set changes do not match set_chain_hash at height %d",
+			lightclient.ErrInvalidProof, header.Height())
 	}
 	return nil
 }
 
 // downloadSet returns the set with hash. It follows the changes that endpoint lists if that set is not known.
-func (s *knownSets) downloadSet(ctx context.Context, endpoint *Endpoint, hash protocol.Hash) (protocol.ValidatorSet, error) {
+func (s *knownSets) downloadSet(
+	ctx context.Context, endpoint *Endpoint, hash protocol.Hash,
+) (protocol.ValidatorSet, error) {
 	if set := s.findSet(hash); set != nil {
 		return set, nil
 	}
@@ -156,7 +161,8 @@ func listSetChanges(ctx context.Context, endpoint *Endpoint) iter.Seq2[*lightcli
 			for _, encoded := range page.GetHeaders() {
 				change, err := lightclient.DecodeHeader(encoded)
 				if err == nil && change.Height() <= query.GetAfterHeight() {
-					err = fmt.Errorf("set change at height %d follows height %d", change.Height(), query.GetAfterHeight())
+					err = fmt.Errorf("set change at height %d follows height %d",
+						change.Height(), query.GetAfterHeight())
 				}
 				if !yield(change, err) || err != nil {
 					return

@@ -44,7 +44,9 @@ type TransferRequest struct {
 
 // SignTransfer signs a transfer from this ledger to the other. It submits nothing: store the result
 // first, and after a crash submit the same bytes again.
-func (l *Ledger) SignTransfer(ctx context.Context, key protocol.PrivateKey, request TransferRequest) (protocol.SignedTransaction, error) {
+func (l *Ledger) SignTransfer(
+	ctx context.Context, key protocol.PrivateKey, request TransferRequest,
+) (protocol.SignedTransaction, error) {
 	transfer, err := l.BuildTransfer(ctx, request)
 	if err != nil {
 		return nil, err
@@ -53,7 +55,9 @@ func (l *Ledger) SignTransfer(ctx context.Context, key protocol.PrivateKey, requ
 }
 
 // SignTransferWith is SignTransfer for any Ed25519 signer, such as a key in a hardware security module.
-func (l *Ledger) SignTransferWith(ctx context.Context, signer crypto.Signer, request TransferRequest) (protocol.SignedTransaction, error) {
+func (l *Ledger) SignTransferWith(
+	ctx context.Context, signer crypto.Signer, request TransferRequest,
+) (protocol.SignedTransaction, error) {
 	transfer, err := l.BuildTransfer(ctx, request)
 	if err != nil {
 		return nil, err
@@ -62,7 +66,9 @@ func (l *Ledger) SignTransferWith(ctx context.Context, signer crypto.Signer, req
 }
 
 // SignSend signs a payment within this ledger. It submits nothing.
-func (l *Ledger) SignSend(ctx context.Context, key protocol.PrivateKey, request PaymentRequest) (protocol.SignedTransaction, error) {
+func (l *Ledger) SignSend(
+	ctx context.Context, key protocol.PrivateKey, request PaymentRequest,
+) (protocol.SignedTransaction, error) {
 	send, err := l.BuildSend(ctx, request)
 	if err != nil {
 		return nil, err
@@ -71,7 +77,9 @@ func (l *Ledger) SignSend(ctx context.Context, key protocol.PrivateKey, request 
 }
 
 // SignSendWith is SignSend for any Ed25519 signer.
-func (l *Ledger) SignSendWith(ctx context.Context, signer crypto.Signer, request PaymentRequest) (protocol.SignedTransaction, error) {
+func (l *Ledger) SignSendWith(
+	ctx context.Context, signer crypto.Signer, request PaymentRequest,
+) (protocol.SignedTransaction, error) {
 	send, err := l.BuildSend(ctx, request)
 	if err != nil {
 		return nil, err
@@ -81,7 +89,9 @@ func (l *Ledger) SignSendWith(ctx context.Context, signer crypto.Signer, request
 
 // SignOperation signs any operation with a random nonce, for the protocol version of the verified tip. A zero
 // validity selects DefaultValidity.
-func (l *Ledger) SignOperation(ctx context.Context, key protocol.PrivateKey, operation protocol.Operation, validity time.Duration) (protocol.SignedTransaction, error) {
+func (l *Ledger) SignOperation(
+	ctx context.Context, key protocol.PrivateKey, operation protocol.Operation, validity time.Duration,
+) (protocol.SignedTransaction, error) {
 	transaction, err := l.buildTransaction(ctx, operation, cmp.Or(validity, DefaultValidity), protocol.MaxValidity)
 	if err != nil {
 		return nil, err
@@ -90,7 +100,9 @@ func (l *Ledger) SignOperation(ctx context.Context, key protocol.PrivateKey, ope
 }
 
 // SignOperationWith is SignOperation for any Ed25519 signer.
-func (l *Ledger) SignOperationWith(ctx context.Context, signer crypto.Signer, operation protocol.Operation, validity time.Duration) (protocol.SignedTransaction, error) {
+func (l *Ledger) SignOperationWith(
+	ctx context.Context, signer crypto.Signer, operation protocol.Operation, validity time.Duration,
+) (protocol.SignedTransaction, error) {
 	transaction, err := l.buildTransaction(ctx, operation, cmp.Or(validity, DefaultValidity), protocol.MaxValidity)
 	if err != nil {
 		return nil, err
@@ -108,7 +120,9 @@ func (l *Ledger) GetSigningNetworkID(ctx context.Context) (protocol.Hash, error)
 	return tip.header.Trailer.NetworkID, nil
 }
 
-func (l *Ledger) buildTransaction(ctx context.Context, operation protocol.Operation, validity, maxValidity time.Duration) (*protocol.Transaction, error) {
+func (l *Ledger) buildTransaction(
+	ctx context.Context, operation protocol.Operation, validity, maxValidity time.Duration,
+) (*protocol.Transaction, error) {
 	if validity < 0 || validity > maxValidity {
 		return nil, protocol.Rejectf(protocol.CodeInvalidField, "validity", validity, "expected 0 to %s", maxValidity)
 	}

@@ -47,7 +47,9 @@ func (l *Ledger) queryStateEntry(ctx context.Context, key []byte) (latestAnswer[
 
 // GetChannelState returns the proven state of one of this ledger's outgoing channels. exists is false if the
 // channel was never opened, or was closed, settled and deleted.
-func (l *Ledger) GetChannelState(ctx context.Context, channelID uint64) (state protocol.ChannelState, exists bool, err error) {
+func (l *Ledger) GetChannelState(
+	ctx context.Context, channelID uint64,
+) (state protocol.ChannelState, exists bool, err error) {
 	entry, err := l.queryStateEntry(ctx, protocol.BuildChannelKey(channelID))
 	if err != nil {
 		return state, false, err

@@ -72,7 +72,9 @@ type StatementRow struct {
 
 // GetStatement returns the statement of address. It needs a gateway. An open start selects the first height
 // of protocol version 2 that the gateways have indexed, and an open end the latest one.
-func (l *Ledger) GetStatement(ctx context.Context, address protocol.Address, request StatementRequest) (*Statement, error) {
+func (l *Ledger) GetStatement(
+	ctx context.Context, address protocol.Address, request StatementRequest,
+) (*Statement, error) {
 	if len(l.gateways) == 0 {
 		return nil, fmt.Errorf("a statement needs a gateway's index, but %w", ErrNoGateway)
 	}
@@ -129,7 +131,8 @@ func (s *Statement) setOpening(balances runningBalances, expected *Balances) (er
 	}
 	expectedCoins, err := newRunningBalances(expected.Coins).listCoins()
 	if err == nil && !slices.Equal(s.Opening, expectedCoins) {
-		err = fmt.Errorf("the gateways' rows lead back to %v at height %d, expected %v", s.Opening, expected.Height, expectedCoins)
+		err = fmt.Errorf("the gateways' rows lead back to %v at height %d, expected %v",
+			s.Opening, expected.Height, expectedCoins)
 	}
 	return err
 }

@@ -33,9 +33,11 @@ func (s *Statement) resolveRange(ctx context.Context, request StatementRequest, 
 	s.LastHeight = cmp.Or(request.LastHeight, s.ProvenHeight)
 	switch {
 	case s.LastHeight > s.ProvenHeight:
-		return protocol.Rejectf(protocol.CodeInvalidField, "last_height", s.LastHeight, "the ledger is at height %d", s.ProvenHeight)
+		return protocol.Rejectf(protocol.CodeInvalidField, "last_height", s.LastHeight, "the ledger is at height %d",
+			s.ProvenHeight)
 	case s.FirstHeight > s.LastHeight+1:
-		return protocol.Rejectf(protocol.CodeInvalidField, "first_height", s.FirstHeight, "the range ends at height %d", s.LastHeight)
+		return protocol.Rejectf(protocol.CodeInvalidField, "first_height", s.FirstHeight, "the range ends at height %d",
+			s.LastHeight)
 	case s.FirstHeight != 0 && request.StartTime.IsZero() && request.EndTime.IsZero():
 		return nil
 	}
@@ -83,7 +85,9 @@ func (e *unavailableError) selectStatementError(ctx context.Context) error {
 	return e.selectError(ctx)
 }
 
-func (l *Ledger) newStatementQuery(address protocol.Address, firstHeight, lastHeight uint64) *proofrelayv1.GetStatementRequest {
+func (l *Ledger) newStatementQuery(
+	address protocol.Address, firstHeight, lastHeight uint64,
+) *proofrelayv1.GetStatementRequest {
 	return &proofrelayv1.GetStatementRequest{
 		Address:     protocol.FormatAddress(l.ID(), address),
 		FirstHeight: firstHeight,
@@ -93,7 +97,9 @@ func (l *Ledger) newStatementQuery(address protocol.Address, firstHeight, lastHe
 }
 
 // listStatementRows yields the rows of a range, which may be empty. An error ends it.
-func (l *Ledger) listStatementRows(ctx context.Context, address protocol.Address, firstHeight, lastHeight uint64) iter.Seq2[StatementRow, error] {
+func (l *Ledger) listStatementRows(
+	ctx context.Context, address protocol.Address, firstHeight, lastHeight uint64,
+) iter.Seq2[StatementRow, error] {
 	return func(yield func(StatementRow, error) bool) {
 		var page statementPage
 		for hasPage := firstHeight <= lastHeight; hasPage; hasPage = page.nextCursor != "" {
@@ -123,7 +129,9 @@ type statementPage struct {
 
 // queryStatementPage returns a page on which more than a third of the gateways agree. If they agree on all but
 // some transaction IDs, because they have indexed different parts of the other ledger, it omits those.
-func (l *Ledger) queryStatementPage(ctx context.Context, query *proofrelayv1.GetStatementRequest) (statementPage, error) {
+func (l *Ledger) queryStatementPage(
+	ctx context.Context, query *proofrelayv1.GetStatementRequest,
+) (statementPage, error) {
 	send := func(ctx context.Context, gateway *Endpoint) (statementPage, error) {
 		response, err := getStatementMethod.callAt(ctx, gateway, query)
 		if err != nil {
@@ -167,7 +175,8 @@ func isSameChange(left, right StatementRow) bool {
 }
 
 func isSameRow(left, right StatementRow) bool {
-	return isSameChange(left, right) && left.TransactionID == right.TransactionID && left.TransactionLedgerID == right.TransactionLedgerID
+	return isSameChange(left, right) && left.TransactionID == right.TransactionID &&
+		left.TransactionLedgerID == right.TransactionLedgerID
 }
 
 func omitDisputedIDs(pages []statementPage) statementPage {

@@ -19,7 +19,9 @@ import (
 // No result of Submit is final. An accepted transaction can be lost with its validator, and one that
 // was rejected, or whose request failed, can still be executed until its valid_until_height. Submit
 // the same bytes again at any time, but sign a replacement only after StateNotIncluded.
-func (l *Ledger) Submit(ctx context.Context, transactions ...protocol.SignedTransaction) (rejections []error, err error) {
+func (l *Ledger) Submit(
+	ctx context.Context, transactions ...protocol.SignedTransaction,
+) (rejections []error, err error) {
 	// Each slot takes the next endpoint, so one that accepts and drops transactions cannot get every resubmission.
 	slot := l.schedule.GetSlot(time.Now())
 	if previousSlot := l.lastSubmitSlot.Swap(slot); previousSlot != 0 && previousSlot != slot {

@@ -45,7 +45,9 @@ func (l *Ledger) VerifyHeader(ctx context.Context, endpoint *Endpoint, encoded [
 // VerifyHeaderForRelay is VerifyHeader for a header that the other ledger's light client verifies again. It
 // waits for other endpoints only if they have already reported that the header's set is retired. One reachable
 // endpoint thus suffices to relay, at the price that it can pass a forged header.
-func (l *Ledger) VerifyHeaderForRelay(ctx context.Context, endpoint *Endpoint, encoded []byte) (*lightclient.Header, error) {
+func (l *Ledger) VerifyHeaderForRelay(
+	ctx context.Context, endpoint *Endpoint, encoded []byte,
+) (*lightclient.Header, error) {
 	header, err := l.verifySignatures(ctx, endpoint, encoded)
 	if err != nil {
 		return nil, err
@@ -70,7 +72,9 @@ func (l *Ledger) GetValidators(header *lightclient.Header) protocol.ValidatorSet
 	return l.sets.findSet(header.ValidatorsHash())
 }
 
-func (l *Ledger) verifySignatures(ctx context.Context, endpoint *Endpoint, encoded []byte) (*lightclient.Header, error) {
+func (l *Ledger) verifySignatures(
+	ctx context.Context, endpoint *Endpoint, encoded []byte,
+) (*lightclient.Header, error) {
 	signed, err := l.client.headerCache.decodeHeader(l.identity, encoded)
 	if err != nil {
 		return nil, err
@@ -91,13 +95,16 @@ func (l *Ledger) verifySignatures(ctx context.Context, endpoint *Endpoint, encod
 }
 
 // confirmHeader checks a result of verifySignatures against what a quorum has claimed since cutoff.
-func (l *Ledger) confirmHeader(ctx context.Context, endpoint *Endpoint, header *lightclient.Header, cutoff time.Time) error {
+func (l *Ledger) confirmHeader(
+	ctx context.Context, endpoint *Endpoint, header *lightclient.Header, cutoff time.Time,
+) error {
 	const maxLagRounds = 3
 	for round := 0; ; round++ {
 		current, err := l.confirmSigningState(ctx, cutoff)
 		switch {
 		case err != nil:
-		case header.Trailer.Version() == protocol.Version1 && current.activationHeight != 0 && header.Height() >= current.activationHeight:
+		case header.Trailer.Version() == protocol.Version1 && current.activationHeight != 0 &&
+			header.Height() >= current.activationHeight:
 			err = fmt.Errorf("%w: header %d has protocol version 1, but ledger %s activated version 2 at height %d",
 				lightclient.ErrInvalidHeader, header.Height(), l.ID(), current.activationHeight)
 		case l.isSignedByCurrentSet(ctx, endpoint, header, current.validatorsHash):
@@ -118,7 +125,9 @@ func (l *Ledger) confirmHeader(ctx context.Context, endpoint *Endpoint, header *
 
 // isSignedByCurrentSet reports whether the signers of header must include an honest current validator. That
 // keeps old blocks verifiable from a single archive after a change that replaced only some validators.
-func (l *Ledger) isSignedByCurrentSet(ctx context.Context, endpoint *Endpoint, header *lightclient.Header, currentHash protocol.Hash) bool {
+func (l *Ledger) isSignedByCurrentSet(
+	ctx context.Context, endpoint *Endpoint, header *lightclient.Header, currentHash protocol.Hash,
+) bool {
 	if header.ValidatorsHash() == currentHash {
 		return true
 	}
@@ -195,7 +204,8 @@ func (l *Ledger) confirmSigningState(ctx context.Context, cutoff time.Time) (tip
 		}
 		cutoff = time.Now()
 	}
-	return confirmed, fmt.Errorf("%w: the endpoints of %s disagree about its current validator set", ErrUnavailable, l.ID())
+	return confirmed, fmt.Errorf("%w: the endpoints of %s disagree about its current validator set",
+		ErrUnavailable, l.ID())
 }
 
 // newClaimRequest returns a request that ensures that l.claims has a claim of its endpoint since cutoff.

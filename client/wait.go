@@ -28,7 +28,9 @@ type WaitOptions struct {
 //
 // If the validators reject a transaction that has not expired, it returns the *protocol.Rejection.
 // That is not final (see Submit): call Wait to get StateNotIncluded before signing a replacement.
-func (l *Ledger) SubmitAndWait(ctx context.Context, signed protocol.SignedTransaction, options WaitOptions) (*Status, error) {
+func (l *Ledger) SubmitAndWait(
+	ctx context.Context, signed protocol.SignedTransaction, options WaitOptions,
+) (*Status, error) {
 	reference, err := NewReference(signed)
 	if err != nil {
 		return nil, err

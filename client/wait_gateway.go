@@ -121,7 +121,9 @@ func (w *waiter) buildWatchRequest() *proofrelayv1.WatchTransactionRequest {
 	return request
 }
 
-func (w *waiter) applyUpdate(ctx context.Context, gateway *Endpoint, update *proofrelayv1.WatchTransactionResponse) error {
+func (w *waiter) applyUpdate(
+	ctx context.Context, gateway *Endpoint, update *proofrelayv1.WatchTransactionResponse,
+) error {
 	switch update.GetState() {
 	case proofrelayv1.TransactionState_TRANSACTION_STATE_UNSPECIFIED, proofrelayv1.TransactionState_TRANSACTION_STATE_UNKNOWN:
 		return nil

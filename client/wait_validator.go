@@ -24,7 +24,8 @@ func (w *waiter) pollValidator(ctx context.Context) (needsQuorum bool) {
 	if err == nil && status.State != w.status.State {
 		wasIncluded := w.isIncluded()
 		// A transfer from before the wait may have any outcome by now.
-		if !wasIncluded && isSaved(status) && w.options.Until != StateSaved && (w.initialHeight == 0 || status.Included.Height <= w.initialHeight) {
+		if !wasIncluded && isSaved(status) && w.options.Until != StateSaved && (w.initialHeight == 0 ||
+			status.Included.Height <= w.initialHeight) {
 			return true
 		}
 		w.recordStatus(status)

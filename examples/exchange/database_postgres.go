@@ -39,7 +39,8 @@ func openPostgresDatabase(url string) (database, error) {
 		return nil, err
 	}
 	if _, err := connection.Exec(ctx, postgresSetup); err != nil {
-		return nil, errors.Join(fmt.Errorf("open and lock database %s: %w", connection.Config().Database, err), connection.Close(ctx))
+		return nil, errors.Join(fmt.Errorf("open and lock database %s: %w",
+			connection.Config().Database, err), connection.Close(ctx))
 	}
 	return &postgresDatabase{connection: connection}, nil
 }

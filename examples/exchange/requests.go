@@ -94,7 +94,8 @@ func storeNewRequests(tx transaction, requests []withdrawalRequest) error {
 			return err
 		}
 		if known != nil && known.withdrawalRequest != request {
-			return fmt.Errorf("%w: id %q asks for %s, but is stored as %s", errReusedID, request.ID, request.describePayment(), known.describePayment())
+			return fmt.Errorf("%w: id %q asks for %s, but is stored as %s",
+				errReusedID, request.ID, request.describePayment(), known.describePayment())
 		}
 	}
 	return nil

@@ -35,7 +35,9 @@ func (e *ExhaustedError) Unwrap() error { return e.Failures[len(e.Failures)-1] }
 
 // Call returns the first successful answer to request and the endpoint that gave it. Its error is
 // ctx.Err() or an *ExhaustedError.
-func Call[E comparable, T any](ctx context.Context, pool *Pool[E], request Request[E, T]) (value T, responder E, err error) {
+func Call[E comparable, T any](
+	ctx context.Context, pool *Pool[E], request Request[E, T],
+) (value T, responder E, err error) {
 	var failures []error
 	for response := range AskPool(ctx, pool, request) {
 		if response.Err == nil {
