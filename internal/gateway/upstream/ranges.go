@@ -26,7 +26,7 @@ const (
 func (s *Source) newGatewayClient(endpoint *client.Endpoint) proofrelayv1connect.GatewayServiceClient {
 	baseURL := strings.TrimSuffix(endpoint.URL, s.ID())
 	return proofrelayv1connect.NewGatewayServiceClient(
-		endpoint.HTTPClient,
+		apicodec.LimitErrors(endpoint.HTTPClient),
 		baseURL,
 		apicodec.WithClientCodec(maxGatewayResponseBytes),
 	)
