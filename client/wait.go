@@ -57,7 +57,7 @@ type waiter struct {
 	status *Status
 	// overdueTime is when the next state should have arrived. It is zero while there is no expectation.
 	overdueTime time.Time
-	// overdueCount and failureCount count the watches that ended so since the last progress.
+	// overdueCount and failureCount count the watches that ended so.
 	overdueCount int
 	failureCount int
 	// initialHeight is the ledger's verified height when the wait began.
@@ -130,7 +130,14 @@ func (w *waiter) computeOverdueTime(start time.Time) time.Time {
 	if !w.isIncluded() {
 		start = start.Add(submissionLeadTime)
 	}
-	return w.selectNextLedger().schedule.GetNextSlotTime(start).Add(overdueDelay)
+	return w.selectNextLedger().schedule.GetNextSlotTime(start).Add(applyBackoff(overdueDelay, w.overdueCount))
+}
+
+// applyBackoff doubles timeout, up to 16 times its value, for each expiry after the first. One expiry suggests a
+// faulty endpoint. More suggest an overload, in which abandoning nearly finished requests would stop all progress.
+func applyBackoff(timeout time.Duration, expiryCount int) time.Duration {
+	const maxDoublingCount = 4
+	return timeout << min(max(expiryCount-1, 0), maxDoublingCount)
 }
 
 // queryStatus resubmits the transaction if necessary, and records the status that a quorum gives.
@@ -190,16 +197,14 @@ func (w *waiter) recordStatus(status *Status) {
 		return
 	}
 	if w.isIncluded() {
-		w.overdueCount = 0
-		w.failureCount = 0
 		// Counting from the block, an endpoint cannot postpone the expectation by reporting that block late.
 		start := time.Now()
 		if isSaved(status) && !status.Refundable && status.Included.Time.Before(start) {
 			start = status.Included.Time
 		}
 		w.overdueTime = w.computeOverdueTime(start)
-		if time.Until(w.overdueTime) < retryInterval {
-			w.overdueTime = time.Now().Add(retryInterval)
+		if minimumDelay := applyBackoff(retryInterval, w.overdueCount); time.Until(w.overdueTime) < minimumDelay {
+			w.overdueTime = time.Now().Add(minimumDelay)
 		}
 	}
 	if w.options.OnProgress != nil {

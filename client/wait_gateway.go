@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -21,7 +20,7 @@ const streamEndTimeout = 100 * time.Millisecond
 // Reasons for which a stream ends before the wait does.
 var (
 	errOverdue       = errors.New("the next state is overdue")
-	errNoHeartbeat   = fmt.Errorf("no heartbeat for %s", heartbeatTimeout)
+	errNoHeartbeat   = errors.New("the heartbeat is overdue")
 	errStreamEnded   = errors.New("the stream ended before the awaited state")
 	errUnprovenState = errors.New("the state has no transfer proof")
 )
@@ -63,7 +62,8 @@ func (w *waiter) watchGateway(ctx context.Context, gateway *Endpoint) (needsQuor
 func (w *waiter) followStream(ctx context.Context, gateway *Endpoint) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	heartbeatTimer := time.AfterFunc(heartbeatTimeout, func() { cancel(errNoHeartbeat) })
+	silenceTimeout := applyBackoff(heartbeatTimeout, w.failureCount)
+	heartbeatTimer := time.AfterFunc(silenceTimeout, func() { cancel(errNoHeartbeat) })
 	defer heartbeatTimer.Stop()
 	overdueTimer := time.AfterFunc(time.Until(w.overdueTime), func() { cancel(errOverdue) })
 	defer overdueTimer.Stop()
@@ -98,7 +98,7 @@ func (w *waiter) followStream(ctx context.Context, gateway *Endpoint) error {
 		if !time.Now().Before(w.overdueTime) {
 			return errOverdue
 		}
-		heartbeatTimer.Reset(heartbeatTimeout)
+		heartbeatTimer.Reset(silenceTimeout)
 		overdueTimer.Reset(time.Until(w.overdueTime))
 	}
 	return cmp.Or(context.Cause(ctx), stream.Err(), errStreamEnded)

@@ -33,7 +33,7 @@ func Ask[E, T any](ctx context.Context, order []E, timing Timing, send SendFunc[
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		responses := make(chan Response[E, T], len(order))
-		var startedCount, runningCount int
+		var startedCount, runningCount, hedgeCount int
 		startAttempts := func(count int) {
 			for range min(count, len(order)-startedCount) {
 				response := Response[E, T]{Endpoint: order[startedCount], index: startedCount}
@@ -55,7 +55,8 @@ func Ask[E, T any](ctx context.Context, order []E, timing Timing, send SendFunc[
 				return
 			case <-hedgeTimer.C:
 				startAttempts(min(runningCount, initialCount))
-				if timing.Latency != nil {
+				// Several slow endpoints in a row suggest an overload, which more attempts would worsen.
+				if hedgeCount++; timing.Latency != nil || hedgeCount > 1 {
 					hedgeDelay *= 2
 				}
 				hedgeTimer.Reset(hedgeDelay)

@@ -93,7 +93,9 @@ func (w *worker) acquireMultiplexer(dial client.DialFunc) (*multiplexer, error) 
 	if w.config.WalletsPerConnection == 1 {
 		return nil, nil
 	}
-	if w.multiplexer == nil || w.multiplexer.assignedCount == w.config.WalletsPerConnection {
+	// A multiplexer has a connection to each gateway, and its wallets wait at all of them.
+	capacity := w.config.WalletsPerConnection * max(len(w.network.Gateways), 1)
+	if w.multiplexer == nil || w.multiplexer.assignedCount == capacity {
 		transport, err := dialer.NewTransport(w.network)
 		if err != nil {
 			return nil, err
