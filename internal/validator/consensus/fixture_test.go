@@ -149,7 +149,10 @@ func (f *voterFixture) buildBlock(itemSize uint32) *types.Block {
 
 // sendProposal proposes encoded under the hash of block.
 func (f *voterFixture) sendProposal(round int32, block *types.Block, encoded []byte) types.BlockID {
-	parts := types.NewPartSetFromData(encoded, types.BlockPartSizeBytes)
+	return f.proposeParts(round, block, types.NewPartSetFromData(encoded, types.BlockPartSizeBytes))
+}
+
+func (f *voterFixture) proposeParts(round int32, block *types.Block, parts *types.PartSet) types.BlockID {
 	blockID := types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}
 	proposal := types.NewProposal(block.Height, round, -1, blockID).ToProto()
 	require.NoError(f.t, f.keys[string(f.getProposer(round).Address)].SignProposal(block.ChainID, proposal))

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cometbft/cometbft/crypto/merkle"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
@@ -48,23 +49,45 @@ func TestValidatorThatIsSentATwinCommitsTheOriginal(t *testing.T) {
 				require.NoError(t, err)
 				require.Equal(t, block.Hash(), twin.Hash())
 				f.sendProposal(0, twin, append(f.encodeBlock(twin), test.suffix...))
-				require.Eventually(t, func() bool {
-					return f.hasLogged("discarded malformed proposal")
-				}, time.Minute, 5*time.Millisecond)
-
-				parts := types.NewPartSetFromData(f.encodeBlock(block), types.BlockPartSizeBytes)
-				blockID := types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}
-				f.sendVotes(cmtproto.PrevoteType, blockID)
-				f.sendVotes(cmtproto.PrecommitType, blockID)
-				require.Empty(t, f.waitForVote(0, cmtproto.PrecommitType),
-					"the voter must not hold a block with that hash")
-				require.Eventually(t, func() bool {
-					f.sendParts(0, parts)
-					return f.chain.LatestHeight() == uint64(test.height)
-				}, time.Minute, 50*time.Millisecond)
+				f.requireOriginalIsCommitted(block)
 			})
 		}
 	}
+}
+
+// An empty last part gives the same bytes another part set hash. Block sync could not verify a commit of it.
+func TestTwinWithAnEmptyLastPartIsDiscarded(t *testing.T) {
+	t.Parallel()
+	f := startVoter(t, 2)
+	const partSize = types.BlockPartSizeBytes
+	block := f.buildBlock(2*partSize - uint32(len(f.encodeBlock(f.buildBlock(partSize)))))
+	contents := [][]byte{f.encodeBlock(block), {}}
+	require.Len(t, contents[0], int(partSize))
+	root, proofs := merkle.ProofsFromByteSlices(contents)
+	parts := types.NewPartSetFromHeader(types.PartSetHeader{Total: 2, Hash: root})
+	for index, proof := range proofs {
+		_, err := parts.AddPart(&types.Part{Index: uint32(index), Bytes: contents[index], Proof: *proof})
+		require.NoError(t, err)
+	}
+	f.proposeParts(0, block, parts)
+	f.requireOriginalIsCommitted(block)
+}
+
+// requireOriginalIsCommitted has the other validators commit block, after the voter was sent its twin.
+func (f *voterFixture) requireOriginalIsCommitted(block *types.Block) {
+	require.Eventually(f.t, func() bool {
+		return f.hasLogged("discarded malformed proposal")
+	}, time.Minute, 5*time.Millisecond)
+
+	parts := types.NewPartSetFromData(f.encodeBlock(block), types.BlockPartSizeBytes)
+	blockID := types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}
+	f.sendVotes(cmtproto.PrevoteType, blockID)
+	f.sendVotes(cmtproto.PrecommitType, blockID)
+	require.Empty(f.t, f.waitForVote(0, cmtproto.PrecommitType), "the voter must not hold a block with that hash")
+	require.Eventually(f.t, func() bool {
+		f.sendParts(0, parts)
+		return f.chain.LatestHeight() == uint64(block.Height)
+	}, time.Minute, 50*time.Millisecond)
 }
 
 func TestUnexpectedPartsAreNotLogged(t *testing.T) {

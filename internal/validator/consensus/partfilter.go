@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
@@ -94,6 +95,10 @@ func (a *blockAssembly) addParts(received *types.Part, held *types.PartSet) {
 
 func (a *blockAssembly) checkBlock(chainID string, lastValidators *types.ValidatorSet) (err error) {
 	defer recoverError(&err)
+	// CometBFT fixes the size of every part but the last, so this leaves one part set hash per encoding.
+	if len(a.parts.GetPart(int(a.parts.Total())-1).Bytes) == 0 {
+		return errors.New("last part is empty")
+	}
 	encoded := make([]byte, 0, a.parts.ByteSize())
 	for index := range int(a.parts.Total()) {
 		encoded = append(encoded, a.parts.GetPart(index).Bytes...)
