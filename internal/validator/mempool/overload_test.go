@@ -137,6 +137,7 @@ func TestValidatorWithoutAQuorumOfPeersAdmitsNothing(t *testing.T) {
 	for _, pool := range c.pools {
 		validators = append(validators, protocol.Validator{PublicKey: protocol.PublicKey(pool.options.Mesh.LocalID()), Power: 1})
 	}
+	slices.SortFunc(validators, func(left, right protocol.Validator) int { return slices.Compare(left.PublicKey[:], right.PublicKey[:]) })
 	update := c.SignOperation(0, c.BuildGovernance(protocol.ActionUpdateValidators, validators, 0))
 	require.Equal(t, 1, c.finalizeBlock(c.BuildBundle(update)).Counts.Transactions)
 	pool := c.pools[0]
