@@ -243,3 +243,15 @@ func TestTornBodyIsAbsentAndCanBeStoredAgain(t *testing.T) {
 	finalizeBlocks(t, s, 20)
 	verifyStore(t, s)
 }
+
+func TestIndexCorruptedWhileOpenNeverReportsAbsence(t *testing.T) {
+	memory := vfs.NewMem()
+	s := openStore(t, buildOptions(memory, 0))
+	finalizeBlocks(t, s, checkpointInterval)
+	corruptFiles(t, memory, "index")
+	execution, searched, err := s.FindTransaction(buildTransactionID(1, 0))
+	require.Nil(t, execution)
+	require.False(t, err == nil && searched.Contains(1), "height 1 is reported as empty")
+	require.NoError(t, s.Err(), "a query of a corrupt index must not stop the node")
+	verifyStore(t, s)
+}
