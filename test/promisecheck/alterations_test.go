@@ -26,11 +26,11 @@ var alterations = map[rules.Rule]alteration{
 	rules.RefundAfterTimeout:  setPacketTimeouts(1 << 50),
 
 	rules.VouchersAreBacked: alterFinalSupply(func(s *wire.Supply) { s.Escrowed = s.Escrowed[1:] }),
-	rules.SupplyMatches:     alterFinalSupply(func(s *wire.Supply) { s.HeldFees = "\x01" }),
+	rules.SupplyMatches:     alterFinalSupply(func(s *wire.Supply) { s.HeldFees += "\x01" }),
 
-	rules.SendInSequence: alterBatches(func(b *wire.Batch) { b.FirstSequence++ }),
+	rules.SendInSequence: alterBatches(func(b *wire.Batch) { b.Packets[0].Sequence++ }),
 	rules.CreditInSequence: alterDeliveries(func(d *wire.Delivery) {
-		if d.Ordered && d.FirstSequence == 0 {
+		if d.Ordered && d.Packets[0].Sequence == 0 {
 			d.Credited[0] &^= 1
 		}
 	}),
@@ -48,7 +48,22 @@ var alterations = map[rules.Rule]alteration{
 	rules.ClientIsSound:   func(l, _ *record.Ledger) { l.Blocks[5].ClientFrozen = true },
 	rules.ProgressResumes: addIncident(record.ProgressTimeout),
 
-	rules.BalanceMatches:     alterBlocks(func(b *wire.Block) { b.Proposer = wire.Address{} }),
+	rules.BatchesAreShared: alterBatches(func(b *wire.Batch) { b.SourceHeight = 1 }),
+	rules.CloseIsComplete: alterBlocks(func(b *wire.Block) {
+		b.ChannelChanges = slices.DeleteFunc(b.ChannelChanges, func(c wire.ChannelChange) bool { return c.Kind == wire.ChannelEndDeleted })
+	}),
+	rules.DepositIsReturned: func(l, _ *record.Ledger) { l.ChannelDeposit += "\x00" },
+
+	rules.ProofMatches: func(l, _ *record.Ledger) { editElements(l.Proofs, func(p *record.ProofAnswer) { p.OutcomeHeight++ }) },
+	rules.StatementMatches: func(l, _ *record.Ledger) {
+		statement := &l.Statements[len(l.Statements)-1]
+		statement.Rows = statement.Rows[1:]
+	},
+
+	rules.FeesAreSplit: alterBlocks(func(b *wire.Block) {
+		editElements(b.ValidatorFees, func(fee *wire.ValidatorFee) { fee.Receiver = b.ValidatorFees[0].Receiver })
+	}),
+	rules.BalanceMatches:     alterSettlements(func(s *wire.Settlement) { s.FeeReceiver = wire.Address{} }),
 	rules.NoOverdraft:        func(l, _ *record.Ledger) { clear(l.InitialBalances) },
 	rules.FeeReceiverIsNamed: alterDeliveries(func(d *wire.Delivery) { d.FeeReceiver[0]++ }),
 

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"flag"
 	"os"
 	"path/filepath"
@@ -10,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/proofrelay/proofrelay/test/promisecheck/overlay"
 	"github.com/proofrelay/proofrelay/test/promisecheck/rules"
 )
 
@@ -39,33 +39,44 @@ var defects = []defect{
 	{name: "repeated_settlement", expectedRule: rules.SettleOnce, path: "internal/ledger/execute_relay.go",
 		original: "settlement.Refunded,\n\t})", replacement: "settlement.Refunded,\n\t})\n\te.relayEvents = append(e.relayEvents, e.relayEvents[len(e.relayEvents)-1])"},
 	{name: "no_order_check", expectedRule: rules.CreditInSequence, path: "internal/ledger/channel/receive.go",
-		original: "!header.Ordered || header.FirstSequence", replacement: "true || header.FirstSequence"},
+		original: "header.Ordered && !v.continuesChannel(", replacement: "false && !v.continuesChannel("},
+	{name: "no_stream_order_check", expectedRule: rules.CreditInSequence, path: "internal/ledger/channel/receive.go",
+		original: "header.BatchIndex != state.NextSequence", replacement: "false && header.BatchIndex != state.NextSequence"},
+	{name: "deletion_without_receipt", expectedRule: rules.ProgressResumes, path: "internal/ledger/channel/epoch.go",
+		original: "return streamID == ", replacement: "return false && streamID == "},
+	{name: "ignored_close_marker", expectedRule: rules.CloseIsComplete, path: "internal/ledger/channel/receive.go",
+		original: "if run.IsMarker {", replacement: "if false {"},
+	{name: "fees_to_one_validator", expectedRule: rules.FeesAreSplit, path: "internal/ledger/fees.go",
+		original: "validator.PublicKey.Address()", replacement: "e.validators[0].PublicKey.Address()"},
 	{name: "unverified_proof", expectedRule: rules.ForgeryIsRejected, path: "lightclient/proof.go",
 		original: "return existence.Verify(ics23.TendermintSpec, root[:], entry.Key, entry.Value)", replacement: "return nil"},
 	{name: "unburned_vouchers", expectedRule: rules.VouchersAreBacked, path: "internal/ledger/tokens.go",
 		original: "subtractFrom(&totals.VoucherSupply, amount)", replacement: ""},
 	{name: "misdirected_delivery_fee", expectedRule: rules.BalanceMatches, path: "internal/ledger/tokens.go",
-		original: "e.payFee(feeReceiver,", replacement: "e.payFee(e.proposer,"},
+		original: "e.creditAccount(feeReceiver,", replacement: "e.creditAccount(payouts[0].key.Address,"},
 	{name: "no_replay_check", expectedRule: rules.ExecuteOnce, path: "internal/ledger/check_transaction.go",
 		original: "if s.HasExecuted(", replacement: "if false && s.HasExecuted("},
 	{name: "premature_non_inclusion", expectedRule: rules.NotIncludedIsFinal, path: "internal/validator/rpc/transactions.go",
-		original: " && searched.Contains(window.Last)", replacement: ""},
+		original: " && window.Last <= searched.GetLastHeight()", replacement: ""},
 	{name: "wrongly_signed_non_inclusion", expectedRule: rules.AnswerVerifies, path: "internal/validator/rpc/transactions.go",
 		original: "Sign(statement.GetSignedBytes())", replacement: "Sign(statement.GetSignedBytes()[1:])"},
 	{name: "reversed_request", expectedRule: rules.RequestOrder, path: "internal/validator/mempool/submit.go",
 		original:    "for index, resultIndex := range request.resultIndexes {",
 		replacement: "for index := len(request.resultIndexes) - 1; index >= 0; index-- { resultIndex := request.resultIndexes[index]"},
 	{name: "omitted_deposits", expectedRule: rules.DepositsAreComplete, path: "client/deposits.go",
-		original: "packet.Receiver == receiver", replacement: "packet.Receiver == receiver && index%2 == 0"},
+		original: "b.filter.isReceiver(payment.Receiver)", replacement: "b.filter.isReceiver(payment.Receiver) && len(payment.Memo) > 0"},
 	{name: "answers_before_catch_up", expectedRule: rules.NoStaleAnswer, path: "internal/validator/lifecycle.go",
-		original: "n.tip.SetReady(false)\n\treturn pollUntil(", replacement: "n.tip.SetReady(true)\n\ttime.Sleep(time.Second)\n\treturn pollUntil("},
+		original: "n.tip.SetReady(false)\n\treturn poll.RepeatStep(", replacement: "n.tip.SetReady(true)\n\ttime.Sleep(time.Second)\n\treturn poll.RepeatStep("},
 }
 
 // Without -broken-builds, this only checks that each defect still applies to the source.
 func TestCheckerFailsOnBrokenBuilds(t *testing.T) {
 	for _, defect := range defects {
 		t.Run(defect.name, func(t *testing.T) {
-			overlayPath := writeOverlay(t, defect)
+			overlayPath, err := overlay.Write(t.TempDir(), overlay.Edit{
+				Path: filepath.Join("..", "..", defect.path), Original: defect.original, Replacement: defect.replacement,
+			})
+			requireNoError(t, err)
 			if !*runBrokenBuilds {
 				t.Skip("pass -broken-builds to run it")
 			}
@@ -94,21 +105,4 @@ func hasSupplyPanic(t *testing.T, functionName string) bool {
 		requireNoError(t, err)
 		return strings.Contains(string(contents), "supply invariant is broken") && strings.Contains(string(contents), functionName)
 	})
-}
-
-func writeOverlay(t *testing.T, defect defect) string {
-	sourcePath, err := filepath.Abs(filepath.Join("..", "..", defect.path))
-	requireNoError(t, err)
-	source, err := os.ReadFile(sourcePath)
-	requireNoError(t, err)
-	if count := strings.Count(string(source), defect.original); count != 1 {
-		t.Fatalf("%s has %d occurrences of %q, expected 1; update the defect", defect.path, count, defect.original)
-	}
-	directory := t.TempDir()
-	brokenPath, overlayPath := filepath.Join(directory, "broken.go"), filepath.Join(directory, "overlay.json")
-	requireNoError(t, os.WriteFile(brokenPath, []byte(strings.Replace(string(source), defect.original, defect.replacement, 1)), 0o600))
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: brokenPath}})
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	return overlayPath
 }

@@ -21,10 +21,10 @@ type Cluster struct {
 	Binary, Directory string
 	// OnUnexpectedExit is called when a process ends without Kill.
 	OnUnexpectedExit func(error)
-	// Validators is filled by CreateNetwork.
-	Validators [2][]*Validator
-	ledgerIDs  [2]string
-	processes  []*Process
+	// CreateNetwork fills these for each ledger. A gateway's two endpoints share one process.
+	Validators, Gateways [2][]*Endpoint
+	ledgerIDs            [2]string
+	processes            []*Process
 }
 
 func (c *Cluster) addProcess(name string, arguments ...string) *Process {
@@ -34,12 +34,12 @@ func (c *Cluster) addProcess(name string, arguments ...string) *Process {
 }
 
 // AddRelayer defines a relayer without starting it.
-func (c *Cluster) AddRelayer(name string, feeReceiver wire.Address) *Process {
-	return c.addProcess(name, "relayer",
+func (c *Cluster) AddRelayer(name string, feeReceiver wire.Address, usesGateways bool) *Process {
+	return c.addProcess(name, "relayer", c.GetNetworkFlag(usesGateways),
 		"--fee-receiver", feeReceiver.FormatBech32(c.ledgerIDs[0]), "--fee-receiver", feeReceiver.FormatBech32(c.ledgerIDs[1]))
 }
 
-// KillProcesses ends every validator and relayer.
+// KillProcesses ends every validator, gateway and relayer.
 func (c *Cluster) KillProcesses() {
 	for _, process := range c.processes {
 		process.Kill()
@@ -61,8 +61,16 @@ func (c *Cluster) RunCommand(ctx context.Context, arguments ...string) ([]byte, 
 
 func (c *Cluster) configureCommand(command *exec.Cmd) {
 	command.Dir = c.Directory
-	command.Env = append(command.Environ(), "PROOFRELAY_NETWORK="+c.getNetworkPath("network.toml"))
+	command.Env = append(command.Environ(), "PROOFRELAY_NETWORK="+c.getNetworkPath(networkFileName))
 	command.SysProcAttr = processAttributes
+}
+
+// GetNetworkFlag returns the flag that selects the network file with or without gateways.
+func (c *Cluster) GetNetworkFlag(usesGateways bool) string {
+	if usesGateways {
+		return "--network=" + c.getNetworkPath(networkFileName)
+	}
+	return "--network=" + c.getNetworkPath(directNetworkFileName)
 }
 
 func (c *Cluster) getNetworkPath(name string) string {

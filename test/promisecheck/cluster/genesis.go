@@ -2,21 +2,31 @@ package cluster
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/proofrelay/proofrelay/test/promisecheck/record"
 	"github.com/proofrelay/proofrelay/test/promisecheck/wire"
 )
 
-// MinimumFee applies to every denom.
-const MinimumFee = 3
+const (
+	// MinimumFee applies to every denom.
+	MinimumFee = 3
+	// ChannelDeposit follows from the documented default of channel_deposit_multiplier.
+	ChannelDeposit = 1000 * MinimumFee
+)
 
 const (
+	networkFileName       = "network.toml"
+	directNetworkFileName = "network-without-gateways.toml"
+
+	gatewayCount  = 2
 	listenerCount = 4
 	ledgerSpec    = `[[ledgers]]
 id = %[1]q
@@ -34,19 +44,29 @@ metrics_address = %q
 `
 )
 
-// CreateNetwork runs `proofrelay genesis` with validatorCount validators per ledger, and adds their keys to ledgers.
+// CreateNetwork runs `proofrelay genesis` with validatorCount validators per ledger, and adds their keys and the
+// network ID to ledgers.
 func (c *Cluster) CreateNetwork(ctx context.Context, ledgers [2]*record.Genesis, validatorCount int) error {
-	addresses, err := findFreeAddresses(len(ledgers) * validatorCount * listenerCount)
+	addresses, err := findFreeAddresses(len(ledgers)*validatorCount*listenerCount + gatewayCount)
 	if err != nil {
 		return err
 	}
-	spec := []byte("version = 1\n")
+	spec := fmt.Appendf(nil, "version = 1\ngateways = ['http://%s']\n", strings.Join(addresses[:gatewayCount], "', 'http://"))
+	for index, address := range addresses[:gatewayCount] {
+		name := fmt.Sprintf("gateway-%d", index)
+		process := c.addProcess(name, "gateway", "--listen", address, "--dir", c.getDataDirectory(name))
+		for ledgerIndex, ledger := range ledgers {
+			gateway := &Endpoint{Process: process, Index: validatorCount + index, apiAddress: address, ledgerPath: "/" + ledger.ID}
+			c.Gateways[ledgerIndex] = append(c.Gateways[ledgerIndex], gateway)
+		}
+	}
+	addresses = addresses[gatewayCount:]
 	for ledgerIndex, ledger := range ledgers {
 		c.ledgerIDs[ledgerIndex] = ledger.ID
 		spec = fmt.Appendf(spec, ledgerSpec, ledger.ID, ledger.BlockInterval, ledger.NativeDenom, MinimumFee)
 		for index := range validatorCount {
 			name := fmt.Sprintf("%s-%d", ledger.ID, index)
-			validator := &Validator{
+			validator := &Endpoint{
 				Process: c.addProcess(name, "validator", "--config", c.getNetworkPath(name+".toml")),
 				Index:   index, key: wire.DeriveKey(c.Directory + name), apiAddress: addresses[0], metricsAddress: addresses[3],
 			}
@@ -59,8 +79,29 @@ func (c *Cluster) CreateNetwork(ctx context.Context, ledgers [2]*record.Genesis,
 	if err := errors.Join(c.writeAccounts(ledgers[0]), c.writeAccounts(ledgers[1]), os.WriteFile(filepath.Join(c.Directory, "spec.toml"), spec, 0o600)); err != nil {
 		return err
 	}
-	_, err = c.RunCommand(ctx, "genesis", "spec.toml", "--output", c.getNetworkPath(""))
-	return err
+	if _, err := c.RunCommand(ctx, "genesis", "spec.toml", "--output", c.getNetworkPath("")); err != nil {
+		return err
+	}
+	return c.readNetworkFile(ledgers)
+}
+
+// readNetworkFile sets the network ID of ledgers, and writes a copy of the file without gateways.
+func (c *Cluster) readNetworkFile(ledgers [2]*record.Genesis) error {
+	contents, err := os.ReadFile(c.getNetworkPath(networkFileName))
+	if err != nil {
+		return err
+	}
+	match := regexp.MustCompile(`network_id = .([0-9a-f]{64})`).FindSubmatch(contents)
+	if match == nil {
+		return fmt.Errorf("%s has no network_id", networkFileName)
+	}
+	for _, ledger := range ledgers {
+		if _, err := hex.Decode(ledger.NetworkID[:], match[1]); err != nil {
+			return err
+		}
+	}
+	contents = regexp.MustCompile(`gateways = \[[^\]]*\]`).ReplaceAll(contents, nil)
+	return os.WriteFile(c.getNetworkPath(directNetworkFileName), contents, 0o600)
 }
 
 func (c *Cluster) writeAccounts(ledger *record.Genesis) error {
@@ -72,13 +113,13 @@ func (c *Cluster) writeAccounts(ledger *record.Genesis) error {
 }
 
 // WriteConfiguration installs the validator's key file and sets its history_retention.
-func (v *Validator) WriteConfiguration(historyRetention time.Duration) error {
-	path := v.cluster.getNetworkPath(v.name)
+func (e *Endpoint) WriteConfiguration(historyRetention time.Duration) error {
+	path := e.cluster.getNetworkPath(e.name)
 	configuration, err := os.ReadFile(path + ".toml")
 	if err != nil {
 		return err
 	}
 	configuration = regexp.MustCompile(`history_retention = .*`).ReplaceAll(configuration, fmt.Appendf(nil, "history_retention = %q", historyRetention))
-	keyFile := fmt.Appendf(nil, `{"version": 1, "public_key": "%x", "seed": "%x"}`, v.key.Public, v.key.Private.Seed())
+	keyFile := fmt.Appendf(nil, `{"version": 1, "public_key": "%x", "seed": "%x"}`, e.key.Public, e.key.Private.Seed())
 	return errors.Join(os.WriteFile(path+".toml", configuration, 0o600), os.WriteFile(path+".key", keyFile, 0o600))
 }

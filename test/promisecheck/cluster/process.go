@@ -9,7 +9,7 @@ import (
 	"syscall"
 )
 
-// Process is a validator or a relayer that can be started repeatedly. One goroutine at a time may control it.
+// Process is a validator, gateway or relayer that can be started repeatedly. One goroutine at a time may control it.
 type Process struct {
 	cluster   *Cluster
 	name      string

@@ -3,7 +3,6 @@
 package record
 
 import (
-	"crypto/ed25519"
 	"encoding/gob"
 	"errors"
 	"os"
@@ -17,15 +16,15 @@ type Record struct{ Ledgers [2]*Ledger }
 
 // Genesis is the input from which a ledger was created.
 type Genesis struct {
-	ID            string
+	wire.Ledger
 	BlockInterval time.Duration
 	// NativeDenom is the ledger's own denom, and VoucherDenom its name for the other ledger's.
 	NativeDenom, VoucherDenom string
-	Validators                []ed25519.PublicKey
+	ChannelDeposit            wire.Amount
 	InitialBalances           map[wire.Address]wire.Amount
 }
 
-// Ledger is the traffic with one ledger.
+// Ledger is the traffic with one ledger. Endpoints are numbered from 0: its validators, then the gateways.
 type Ledger struct {
 	Genesis
 	// FeeReceivers are the addresses that genuine relay messages named.
@@ -35,11 +34,13 @@ type Ledger struct {
 	RelayUploads []RelayUpload
 	// Blocks[i] is the first verified answer for height i+1.
 	Blocks []*wire.Block
-	// Headers has every distinct pair of a validator and a header that it served.
-	Headers  map[HeaderAnswer]bool
-	Tips     []Tip
-	Balances []BalanceAnswer
-	Lookups  []Lookup
+	// Headers has every distinct pair of an endpoint and a header that it served.
+	Headers    map[HeaderAnswer]bool
+	Tips       []Tip
+	Balances   []BalanceAnswer
+	Lookups    []Lookup
+	Proofs     []ProofAnswer
+	Statements []Statement
 	// Deposits is the concatenated output of all runs of `proofrelay deposits DepositAddress`.
 	DepositAddress wire.Address
 	Deposits       []Deposit
@@ -50,19 +51,24 @@ type Ledger struct {
 	Incidents   []Incident
 }
 
+// IsGateway reports whether the endpoint with the given index is a gateway.
+func (l *Ledger) IsGateway(endpointIndex int) bool { return endpointIndex >= len(l.Validators) }
+
 // Transaction is a transaction that a client signed.
 type Transaction struct {
 	wire.Transaction
 	Sender wire.Address
 	// ExpectedRejection is the rejection code of a transaction that no block may execute.
 	ExpectedRejection string
+	// IsAlwaysValid is set if any block of the validity window can execute the transaction.
+	IsAlwaysValid bool
 }
 
 // Submission is one SubmitTransactions request. Results is empty if the request failed.
 type Submission struct {
-	Validator int
-	IDs       []wire.Hash
-	Results   []SubmitResult
+	Endpoint int
+	IDs      []wire.Hash
+	Results  []SubmitResult
 }
 
 // SubmitResult has an empty rejection code if the transaction was accepted.
@@ -71,42 +77,64 @@ type SubmitResult struct {
 	Rejection struct{ Code, Field string }
 }
 
-// RelayUpload is one relay message that the checker uploaded itself, with the validator's answer.
+// RelayUpload is one relay message that the checker uploaded itself, with the endpoint's answer.
 type RelayUpload struct {
-	Validator      int
+	Endpoint       int
 	Forged         bool
 	Status, Reason string
 }
 
 // HeaderAnswer is a verified header in any answer.
 type HeaderAnswer struct {
-	Validator int
-	Height    uint64
-	Hash      wire.Hash
+	Endpoint int
+	Height   uint64
+	Hash     wire.Hash
 }
 
 // Tip is the latest height according to an answer to a request that lasted from Start to End.
 type Tip struct {
-	Validator  int
+	Endpoint   int
 	Start, End time.Time
 	Height     uint64
 }
 
 // BalanceAnswer is a verified answer of GetBalances.
 type BalanceAnswer struct {
-	Validator int
-	Height    uint64
-	Address   wire.Address
-	Balances  map[string]wire.Amount
+	Endpoint int
+	Height   uint64
+	Address  wire.Address
+	Balances map[string]wire.Amount
 }
 
 // Lookup is a verified answer of GetTransaction.
 type Lookup struct {
-	Validator int
-	ID        wire.Hash
-	// IncludedHeight is 0 if the validator found nothing from FirstHeight to LastHeight.
+	Endpoint int
+	ID       wire.Hash
+	// IncludedHeight is 0 if the endpoint found nothing from FirstHeight to LastHeight.
 	IncludedHeight, FirstHeight, LastHeight uint64
 	SignedNonInclusion                      bool
+}
+
+// ProofAnswer is a verified transfer proof from a gateway.
+type ProofAnswer struct {
+	wire.TransferProof
+	Endpoint, ByteCount int
+	// IsPushed distinguishes WatchTransaction from GetTransferProof.
+	IsPushed bool
+}
+
+// Statement is all pages of one GetStatement range, or the output of `proofrelay statement`.
+type Statement struct {
+	Address                 wire.Address
+	FirstHeight, LastHeight uint64
+	Rows                    []StatementRow
+}
+
+// StatementRow is one balance change.
+type StatementRow struct {
+	Height                    uint64
+	Kind, Denom, Change, Memo string
+	TransactionID             string `json:"transaction_id"`
 }
 
 // Deposit is one line of `proofrelay deposits --json`.
@@ -115,10 +143,10 @@ type Deposit struct {
 	Kind, Sender, Denom, Amount, Memo string
 }
 
-// Restart is the start of a new process of a validator, after the old one has exited.
+// Restart is the start of a new process of an endpoint, after the old one has exited.
 type Restart struct {
-	Validator int
-	Time      time.Time
+	Endpoint int
+	Time     time.Time
 	// DiskReplaced is set after a wipe or a rollback.
 	DiskReplaced bool
 }

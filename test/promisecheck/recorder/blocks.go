@@ -12,7 +12,7 @@ import (
 
 var allEventKinds = []int{
 	wire.EventIncluded, wire.EventBatchSent, wire.EventBatchReceived, wire.EventBatchSettled,
-	wire.EventReceiptsPruned, wire.EventSends, wire.EventSummary,
+	wire.EventReceiptsPruned, wire.EventSends, wire.EventSummary, wire.EventChannelsChanged, wire.EventValidatorFees,
 }
 
 type blockEvents struct {
@@ -21,30 +21,36 @@ type blockEvents struct {
 	Events []wire.Event
 }
 
-// verifyHeader verifies and records a header that validator served for height.
-func (l *ledger) verifyHeader(validator *cluster.Validator, encoded []byte, height uint64) (wire.Header, error) {
-	cacheKey := wire.ComputeHash(encoded)
-	cached, _ := l.verifiedHeaders.Load(cacheKey)
-	header, isCached := cached.(wire.Header)
-	if !isCached {
-		var err error
-		if header, err = wire.VerifyHeader(encoded, l.ID, l.Validators); err != nil {
-			return header, err
+// newHeaderVerifier returns a function that verifies and records the headers that endpoint serves.
+func (l *ledger) newHeaderVerifier(endpoint *cluster.Endpoint) wire.HeaderVerifier {
+	return func(encoded []byte) (wire.Header, error) {
+		cacheKey := wire.ComputeHash(encoded)
+		cached, _ := l.verifiedHeaders.Load(cacheKey)
+		header, isCached := cached.(wire.Header)
+		if !isCached {
+			var err error
+			if header, err = l.VerifyHeader(encoded); err != nil {
+				return header, err
+			}
+			l.verifiedHeaders.Store(cacheKey, header)
 		}
-		l.verifiedHeaders.Store(cacheKey, header)
+		answer := record.HeaderAnswer{Endpoint: endpoint.Index, Height: header.Height, Hash: header.Hash}
+		l.withLock(func() { l.Headers[answer] = true })
+		return header, nil
 	}
-	if header.Height != height {
-		return header, fmt.Errorf("an answer for height %d has the header of height %d", height, header.Height)
+}
+
+func (l *ledger) verifyHeaderOfHeight(endpoint *cluster.Endpoint, encoded []byte, height uint64) (wire.Header, error) {
+	header, err := l.newHeaderVerifier(endpoint)(encoded)
+	if err == nil && header.Height != height {
+		err = fmt.Errorf("an answer for height %d has the header of height %d", height, header.Height)
 	}
-	l.withLock(func() {
-		l.Headers[record.HeaderAnswer{Validator: validator.Index, Height: height, Hash: header.Hash}] = true
-	})
-	return header, nil
+	return header, err
 }
 
 // verifyBlock verifies all events, and decodes those that isSkipped does not select.
-func (l *ledger) verifyBlock(validator *cluster.Validator, answer blockEvents, isSkipped func(wire.Event) bool) (*wire.Block, error) {
-	header, err := l.verifyHeader(validator, answer.Header, answer.Height)
+func (l *ledger) verifyBlock(endpoint *cluster.Endpoint, answer blockEvents, isSkipped func(wire.Event) bool) (*wire.Block, error) {
+	header, err := l.verifyHeaderOfHeight(endpoint, answer.Header, answer.Height)
 	if err != nil {
 		return nil, err
 	}
@@ -55,10 +61,10 @@ func (l *ledger) verifyBlock(validator *cluster.Validator, answer blockEvents, i
 }
 
 // queryBlock returns a block with all of its events. It waits up to a second for a future height.
-func (l *ledger) queryBlock(ctx context.Context, validator *cluster.Validator, height uint64) (*wire.Block, error) {
+func (l *ledger) queryBlock(ctx context.Context, endpoint *cluster.Endpoint, height uint64) (*wire.Block, error) {
 	var response struct{ Blocks []blockEvents }
 	request := cluster.Request{"firstHeight": height, "maxBlocks": 1, "kinds": allEventKinds, "waitMs": 1000}
-	switch err := validator.CallMethod(ctx, "LedgerService/GetBlockEvents", request, &response); {
+	switch err := endpoint.CallMethod(ctx, "LedgerService/GetBlockEvents", request, &response); {
 	case err != nil:
 		return nil, err
 	case len(response.Blocks) == 0:
@@ -66,20 +72,20 @@ func (l *ledger) queryBlock(ctx context.Context, validator *cluster.Validator, h
 	case response.Blocks[0].Height != height:
 		return nil, fmt.Errorf("GetBlockEvents skipped from height %d to %d", height, response.Blocks[0].Height)
 	}
-	return l.verifyBlock(validator, response.Blocks[0], func(wire.Event) bool { return false })
+	return l.verifyBlock(endpoint, response.Blocks[0], func(wire.Event) bool { return false })
 }
 
-// followBlocks extends the recorded history. All validators are followed, and the first answer is kept.
-func (l *ledger) followBlocks(ctx context.Context, validator *cluster.Validator) error {
+// followBlocks extends the recorded history. All endpoints are followed, and the first answer is kept.
+func (l *ledger) followBlocks(ctx context.Context, endpoint *cluster.Endpoint) error {
 	for {
-		block, err := l.queryBlock(ctx, validator, l.getHeight()+1)
+		block, err := l.queryBlock(ctx, endpoint, l.getHeight()+1)
 		if err != nil {
 			return err
 		}
 		l.withLock(func() {
 			if block.Height == uint64(len(l.Blocks))+1 {
 				l.Blocks = append(l.Blocks, block)
-				l.addOrderedChannels(block)
+				l.addChannels(block)
 			}
 		})
 	}

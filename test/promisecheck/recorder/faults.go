@@ -12,7 +12,7 @@ import (
 	"github.com/proofrelay/proofrelay/test/promisecheck/record"
 )
 
-// injectFaults runs independent fault sequences on both ledgers and on the relayers.
+// injectFaults runs independent fault sequences on both ledgers, the gateways and the relayers.
 func (r *run) injectFaults(ctx context.Context) error {
 	ledgersDone := make(chan struct{})
 	return runConcurrently(ctx,
@@ -20,7 +20,48 @@ func (r *run) injectFaults(ctx context.Context) error {
 			defer close(ledgersDone)
 			return r.forEachLedger(ctx, (*ledger).injectFaults)
 		},
+		func(ctx context.Context) error { return r.injectGatewayFaults(ctx, ledgersDone) },
 		func(ctx context.Context) error { return r.injectRelayerFaults(ctx, ledgersDone) })
+}
+
+// injectGatewayFaults wipes and kills the second gateway. It only pauses the first, which must therefore
+// lose no submission.
+func (r *run) injectGatewayFaults(ctx context.Context, done <-chan struct{}) error {
+	random := rand.New(rand.NewPCG(r.Seed, uint64(len(r.ledgers))+1))
+	interval := max(r.BlockIntervals[0], r.BlockIntervals[1])
+	gateways := r.ledgers[0].gateways
+	for round := 0; ; round++ {
+		select {
+		case <-done:
+			return nil
+		case <-time.After(3*time.Second + drawDuration(random, 3*interval)):
+		}
+		duration := drawDuration(random, 2*interval)
+		action := []string{"wipe", "pause", "kill"}[round%3]
+		r.ledgers[0].addFault(action+" a gateway", 1, duration)
+		if action == "pause" {
+			pauseProcesses(ctx, listProcesses(gateways[:1]), duration)
+			continue
+		}
+		gateways[1].Kill()
+		sleepFor(ctx, duration)
+		if action == "wipe" {
+			if err := os.RemoveAll(gateways[1].GetDataDirectory()); err != nil {
+				return err
+			}
+		}
+		if err := r.restartGateway(1); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *run) restartGateway(index int) error {
+	for _, l := range r.ledgers {
+		restart := record.Restart{Endpoint: l.gateways[index].Index, Time: time.Now()}
+		l.withLock(func() { l.Restarts = append(l.Restarts, restart) })
+	}
+	return r.ledgers[0].gateways[index].Start()
 }
 
 // injectRelayerFaults alternately kills and pauses some or all relayers.
@@ -54,17 +95,17 @@ func (r *run) injectRelayerFaults(ctx context.Context, done <-chan struct{}) err
 // fault is one outage of validators.
 type fault struct {
 	name    string
-	targets []*cluster.Validator
+	targets []*cluster.Endpoint
 	isPause bool
 	// wiped and rolledBack are subsets of targets.
-	wiped, rolledBack []*cluster.Validator
+	wiped, rolledBack []*cluster.Endpoint
 }
 
 // listFaults returns each kind of fault once. Only a fixed minority ever loses its disk: more than that is
 // outside the trust model, and can need an operator.
 func (l *ledger) listFaults(random *rand.Rand) []fault {
 	count := l.getFaultTolerance()
-	drawMinority := func() []*cluster.Validator { return l.validators[random.IntN(len(l.validators)-count+1):][:count] }
+	drawMinority := func() []*cluster.Endpoint { return l.validators[random.IntN(len(l.validators)-count+1):][:count] }
 	lastMinority := l.validators[len(l.validators)-count:]
 	faults := []fault{
 		{name: "kill a minority of", targets: drawMinority()},
@@ -118,7 +159,7 @@ func (l *ledger) injectFault(ctx context.Context, next fault, random *rand.Rand)
 }
 
 // backUpDisks copies the directories of stopped validators, and waits until the copies are two blocks old.
-func (l *ledger) backUpDisks(ctx context.Context, validators []*cluster.Validator) error {
+func (l *ledger) backUpDisks(ctx context.Context, validators []*cluster.Endpoint) error {
 	killProcesses(listProcesses(validators))
 	for _, validator := range validators {
 		if err := os.CopyFS(getBackupDirectory(validator), os.DirFS(validator.GetDataDirectory())); err != nil {
@@ -132,7 +173,7 @@ func (l *ledger) backUpDisks(ctx context.Context, validators []*cluster.Validato
 	return l.waitForStatus(ctx, "two blocks after the backup", func(current status) bool { return current.Height >= height+2 })
 }
 
-func getBackupDirectory(validator *cluster.Validator) string {
+func getBackupDirectory(validator *cluster.Endpoint) string {
 	return validator.GetDataDirectory() + ".backup"
 }
 
@@ -148,7 +189,7 @@ func (l *ledger) restartValidators(ended fault) error {
 		err = errors.Join(err, os.RemoveAll(validator.GetDataDirectory()), os.Rename(getBackupDirectory(validator), validator.GetDataDirectory()))
 	}
 	for _, validator := range ended.targets {
-		restart := record.Restart{Validator: validator.Index, Time: time.Now(), DiskReplaced: isDiskReplaced[validator.Index]}
+		restart := record.Restart{Endpoint: validator.Index, Time: time.Now(), DiskReplaced: isDiskReplaced[validator.Index]}
 		l.withLock(func() { l.Restarts = append(l.Restarts, restart) })
 		err = errors.Join(err, validator.Start())
 	}
@@ -164,7 +205,7 @@ func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
 	return time.Duration(random.Int64N(int64(limit)))
 }
 
-func listProcesses(validators []*cluster.Validator) (processes []*cluster.Process) {
+func listProcesses(validators []*cluster.Endpoint) (processes []*cluster.Process) {
 	for _, validator := range validators {
 		processes = append(processes, validator.Process)
 	}

@@ -3,10 +3,13 @@ package recorder
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/proofrelay/proofrelay/test/promisecheck/cluster"
@@ -18,7 +21,7 @@ const statusSampleCount = 20
 
 func (r *run) queryFinalState(ctx context.Context) error {
 	r.Logger.Info("querying the final state")
-	for _, step := range []func(*ledger, context.Context) error{(*ledger).queryAllValidators, (*ledger).runFinalCommands, (*ledger).waitForFollowers} {
+	for _, step := range []func(*ledger, context.Context) error{(*ledger).queryAllEndpoints, (*ledger).runFinalCommands, (*ledger).waitForFollowers} {
 		if err := r.forEachLedger(ctx, step); err != nil {
 			return err
 		}
@@ -26,14 +29,14 @@ func (r *run) queryFinalState(ctx context.Context) error {
 	return nil
 }
 
-// queryAllValidators reads every balance and every retained block from every validator.
-func (l *ledger) queryAllValidators(ctx context.Context) error {
+// queryAllEndpoints reads every balance and every retained block from every endpoint.
+func (l *ledger) queryAllEndpoints(ctx context.Context) error {
 	var actions []func(context.Context) error
-	for _, validator := range l.validators {
+	for _, endpoint := range l.endpoints {
 		actions = append(actions, func(ctx context.Context) error {
 			return l.waitUntil(ctx, func() error {
-				err := l.queryValidator(ctx, validator)
-				l.checkAnswer(validator, err)
+				err := l.queryEndpoint(ctx, endpoint)
+				l.checkAnswer(endpoint, err)
 				return err
 			})
 		})
@@ -41,16 +44,17 @@ func (l *ledger) queryAllValidators(ctx context.Context) error {
 	return runConcurrently(ctx, actions...)
 }
 
-func (l *ledger) queryValidator(ctx context.Context, validator *cluster.Validator) error {
+func (l *ledger) queryEndpoint(ctx context.Context, endpoint *cluster.Endpoint) error {
 	for _, address := range l.addresses {
-		if err := l.queryBalances(ctx, validator, address); err != nil {
+		if err := l.queryBalances(ctx, endpoint, address); err != nil {
 			return err
 		}
 	}
 	for height := l.getHeight(); height > 0; height-- {
-		if _, err := l.queryBlock(ctx, validator, height); err != nil {
-			current, statusErr := l.queryStatus(ctx, validator)
-			if statusErr == nil && height < current.EarliestHeight && errors.Is(err, cluster.ErrNoAnswer) {
+		if _, err := l.queryBlock(ctx, endpoint, height); err != nil {
+			current, statusErr := l.queryStatus(ctx, endpoint)
+			// A gateway retains every block, and must refill a lost index.
+			if statusErr == nil && !l.IsGateway(endpoint.Index) && height < current.EarliestHeight && errors.Is(err, cluster.ErrNoAnswer) {
 				return nil
 			}
 			return err
@@ -78,9 +82,13 @@ func (l *ledger) waitForFollowers(ctx context.Context) error {
 func (l *ledger) runFinalCommands(parent context.Context) error {
 	ctx, cancel := context.WithTimeout(parent, l.run.ProgressTimeout)
 	defer cancel()
+	lastHeight := l.getHeight() - 1
 	err := l.readDeposits(ctx)
 	for _, id := range l.sampleFinishedTransactions() {
 		err = errors.Join(err, l.readStatus(ctx, id))
+	}
+	for _, address := range l.statementAddresses {
+		err = errors.Join(err, l.readStatement(ctx, address, lastHeight))
 	}
 	if l.index == 0 { // The audit covers both ledgers.
 		_, auditErr := l.run.cluster.RunCommand(ctx, "audit")
@@ -107,15 +115,46 @@ func (l *ledger) sampleFinishedTransactions() (ids []wire.Hash) {
 	return ids
 }
 
+// drawNetworkFlag makes a command use either the gateways or only the validators.
+func (l *ledger) drawNetworkFlag() string { return l.run.cluster.GetNetworkFlag(rand.IntN(2) == 0) }
+
+// readStatus records the state that `status` prints, and requires `verify` to read the same one from its proof.
 func (l *ledger) readStatus(ctx context.Context, id wire.Hash) error {
+	subject := id.String()
+	// Only the signed bytes can prove not_included.
+	if encoded := l.expiringEncodings[id]; encoded != nil {
+		subject = filepath.Join(l.run.Directory, l.ID+".tx")
+		if err := os.WriteFile(subject, base64.StdEncoding.AppendEncode(nil, encoded), 0o600); err != nil {
+			return err
+		}
+	}
+	state, err := l.readState(ctx, "status", subject, l.drawNetworkFlag())
+	if err != nil {
+		return err
+	}
+	l.withLock(func() { l.FinalStates[id] = state })
+	if state == "not_included" {
+		return nil
+	}
+	proofPath := filepath.Join(l.run.Directory, l.ID+".proof")
+	if _, err := l.readState(ctx, "status", subject, l.drawNetworkFlag(), "--proof", proofPath); err != nil {
+		return err
+	}
+	provenState, err := l.readState(ctx, "verify", proofPath)
+	if err == nil && provenState != state {
+		err = fmt.Errorf("verify printed state %s for %v, expected %s", provenState, id, state)
+	}
+	return errors.Join(err, os.Remove(proofPath))
+}
+
+func (l *ledger) readState(ctx context.Context, arguments ...string) (string, error) {
 	// The exit code is not 0 for a refunded or expired transaction.
-	output, err := l.run.cluster.RunCommand(ctx, "status", id.String(), "--json", "--ledger", l.ID, "--valid-until", fmt.Sprint(l.getValidUntilHeight(id)))
+	output, err := l.run.cluster.RunCommand(ctx, append(arguments, "--json")...)
 	var result struct{ State string }
 	if decodeErr := json.NewDecoder(bytes.NewReader(output)).Decode(&result); decodeErr != nil {
-		return errors.Join(err, decodeErr)
+		return "", errors.Join(err, decodeErr)
 	}
-	l.withLock(func() { l.FinalStates[id] = result.State })
-	return nil
+	return result.State, nil
 }
 
 // followDeposits runs the deposit stream and kills it at a random time.
@@ -130,6 +169,7 @@ func (l *ledger) followDeposits(ctx context.Context) {
 // readDeposits resumes the deposit stream from the cursor of its last complete line.
 func (l *ledger) readDeposits(ctx context.Context, flags ...string) error {
 	arguments := append([]string{"deposits", l.DepositAddress.FormatBech32(l.ID), "--json", "--cursor", l.depositCursor}, flags...)
+	arguments = append(arguments, l.drawNetworkFlag())
 	output, err := l.run.cluster.RunCommand(ctx, arguments...)
 	for line := range bytes.Lines(output[:bytes.LastIndexByte(output, '\n')+1]) {
 		var entry struct {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/big"
 	"slices"
 	"sync"
 	"time"
@@ -26,9 +27,12 @@ type ledger struct {
 	run          *run
 	index        int
 	counterparty *ledger
-	validators   []*cluster.Validator
+	// endpoints has the validators, then the gateways.
+	validators, gateways, endpoints []*cluster.Endpoint
 	// addresses has every account that can hold funds, and some that must not.
 	addresses []wire.Address
+	// statementAddresses has one account of each role.
+	statementAddresses []wire.Address
 	// verifiedHeaders maps the hash of an encoded header to its wire.Header.
 	verifiedHeaders sync.Map
 	depositCursor   string
@@ -38,21 +42,30 @@ type ledger struct {
 	*record.Ledger
 	// signedIDs lists all transactions, and expiringIDs those with a validity of a few blocks.
 	signedIDs, expiringIDs []wire.Hash
-	orderedChannels        []orderedChannel
+	channels               []openedChannel
+	// expiringEncodings has the signed bytes of expiringIDs.
+	expiringEncodings map[wire.Hash][]byte
+	// watchedStates has the latest state of each wallet that still waits.
+	watchedStates map[wire.Hash]string
 }
 
 func newLedger(r *run, index int) *ledger {
-	return &ledger{run: r, index: index, depositCursor: "1", Ledger: &record.Ledger{
+	recorded := &record.Ledger{
 		Genesis: record.Genesis{
-			ID: ledgerIDs[index], BlockInterval: r.BlockIntervals[index],
+			Ledger: wire.Ledger{ID: ledgerIDs[index]}, BlockInterval: r.BlockIntervals[index],
 			NativeDenom: nativeDenoms[index], VoucherDenom: ledgerIDs[1-index] + "/" + nativeDenoms[1-index],
+			ChannelDeposit:  wire.NewAmount(big.NewInt(cluster.ChannelDeposit)),
 			InitialBalances: buildInitialBalances(nativeDenoms[index]),
 		},
 		DepositAddress: fundedKeys[0].Address,
 		Transactions:   map[wire.Hash]*record.Transaction{},
 		Headers:        map[record.HeaderAnswer]bool{},
 		FinalStates:    map[wire.Hash]string{},
-	}}
+	}
+	return &ledger{
+		run: r, index: index, depositCursor: "1", Ledger: recorded,
+		expiringEncodings: map[wire.Hash][]byte{}, watchedStates: map[wire.Hash]string{},
+	}
 }
 
 // getFaultTolerance returns the largest number of validators that is less than a third.
@@ -61,6 +74,9 @@ func (l *ledger) getFaultTolerance() int { return (len(l.validators) - 1) / 3 }
 // startLedger gives a complete history to just enough validators for a final "not included".
 func (l *ledger) startLedger(ctx context.Context, feeReceivers []wire.Address) error {
 	l.validators, l.FeeReceivers = l.run.cluster.Validators[l.index], feeReceivers
+	l.gateways = l.run.cluster.Gateways[l.index]
+	l.endpoints = slices.Concat(l.validators, l.gateways)
+	l.statementAddresses = []wire.Address{l.DepositAddress, lowBalanceKeys[0].Address, feeReceivers[1], wire.DeriveAddress(l.Validators[0])}
 	l.addresses = append([]wire.Address{forgerAddress, unfundedKey.Address}, feeReceivers...)
 	for _, key := range slices.Concat(fundedKeys, lowBalanceKeys) {
 		l.addresses = append(l.addresses, key.Address)
@@ -97,10 +113,10 @@ func (l *ledger) addIncident(kind record.IncidentKind, err error) {
 	l.withLock(func() { l.Incidents = append(l.Incidents, record.Incident{Kind: kind, Detail: err.Error()}) })
 }
 
-// checkAnswer records the error of a query, unless a fault explains it. No validator of a run is Byzantine.
-func (l *ledger) checkAnswer(validator *cluster.Validator, err error) {
+// checkAnswer records the error of a query, unless a fault explains it. No endpoint of a run is Byzantine.
+func (l *ledger) checkAnswer(endpoint *cluster.Endpoint, err error) {
 	if err != nil && !errors.Is(err, cluster.ErrNoAnswer) {
-		l.addIncident(record.InvalidAnswer, fmt.Errorf("validator %d: %w", validator.Index, err))
+		l.addIncident(record.InvalidAnswer, fmt.Errorf("endpoint %d: %w", endpoint.Index, err))
 	}
 }
 

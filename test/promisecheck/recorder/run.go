@@ -1,7 +1,7 @@
 // Package recorder drives a network with load and faults, and records what its clients send and get back.
 //
-// A run has three phases: load, while each ledger and the relayers go through all of their faults; a drain
-// by one new relayer; and final queries to every validator. Every wait is for a condition, so a slow machine
+// A run has three phases: load, while each ledger, the gateways and the relayers go through their faults; a drain
+// by one new relayer; and final queries to every endpoint. Every wait is for a condition, so a slow machine
 // makes a run longer and does not change its verdict.
 package recorder
 
@@ -80,13 +80,13 @@ func (r *run) startNetwork(ctx context.Context) error {
 		name := fmt.Sprintf("relayer-%d", index)
 		address := wire.DeriveKey(name).Address
 		feeReceivers = append(feeReceivers, address)
-		r.relayers = append(r.relayers, r.cluster.AddRelayer(name, address))
+		r.relayers = append(r.relayers, r.cluster.AddRelayer(name, address, index%2 == 1))
 	}
 	r.relayers, r.finalRelayer = r.relayers[:r.RelayerCount], r.relayers[r.RelayerCount]
 	if err := r.forEachLedger(ctx, func(l *ledger, ctx context.Context) error { return l.startLedger(ctx, feeReceivers) }); err != nil {
 		return err
 	}
-	return startProcesses(r.relayers)
+	return errors.Join(startProcesses(listProcesses(kestrel.gateways)), startProcesses(r.relayers))
 }
 
 func (r *run) runPhases(ctx context.Context) error {
@@ -94,15 +94,18 @@ func (r *run) runPhases(ctx context.Context) error {
 	defer followers.stopTasks()
 	defer observers.stopTasks()
 	defer uploaders.stopTasks()
+	wallets := newTaskGroup(ctx)
+	defer wallets.stopTasks()
 	defer clients.stopTasks()
 	for _, l := range r.ledgers {
-		for _, validator := range l.validators {
-			followers.repeatTask(pollInterval, func(ctx context.Context) { l.checkAnswer(validator, l.followBlocks(ctx, validator)) })
-			l.startObservers(observers, validator)
+		for _, endpoint := range l.endpoints {
+			followers.repeatTask(pollInterval, func(ctx context.Context) { l.checkAnswer(endpoint, l.followBlocks(ctx, endpoint)) })
+			l.startObservers(observers, endpoint)
 		}
 		observers.repeatTask(pollInterval, l.followDeposits)
-		uploaders.repeatTask(l.BlockInterval/4, (&uploader{source: l, lastSuccessorIndexes: map[uint64]uint64{}}).uploadMessages)
+		uploaders.repeatTask(l.BlockInterval/4, (&uploader{source: l}).uploadMessages)
 		clients.repeatTask(requestInterval, func(context.Context) { l.startRequest(clients) })
+		clients.repeatTask(walletInterval, func(context.Context) { l.startWallet(wallets) })
 	}
 	if err := r.injectFaults(ctx); err != nil {
 		return err
@@ -116,6 +119,14 @@ func (r *run) runPhases(ctx context.Context) error {
 	clients.stopTasks()
 	r.Logger.Info("draining with one new relayer")
 	if err := r.finalRelayer.Start(); err != nil {
+		return err
+	}
+	if err := r.forEachLedger(ctx, (*ledger).waitForGatewayClients); err != nil {
+		return err
+	}
+	// A gateway resubmits what it has accepted, so a transaction that lacked funds could execute after the drain.
+	killProcesses(listProcesses(r.ledgers[0].gateways))
+	if err := errors.Join(r.restartGateway(0), r.restartGateway(1)); err != nil {
 		return err
 	}
 	// A ledger can still receive receipts until the other one has drained, hence the second pass.

@@ -48,7 +48,7 @@ func (l *ledger) buildRequest() submitRequest {
 	for range max(1, l.run.Rate/requestsPerSecond) {
 		request.addTransaction(l.signDraft(l.drawTransaction()))
 	}
-	if rand.N(l.BlockInterval) < 2*requestInterval { // About two per block.
+	if rand.N(l.BlockInterval) < 4*requestInterval { // About four per block.
 		request.addTransaction(l.signDraft(l.drawChannelChange()))
 	}
 	if rand.IntN(10) == 0 {
@@ -57,15 +57,15 @@ func (l *ledger) buildRequest() submitRequest {
 	return request
 }
 
-// submitRequest tries random validators until one answers. It records failed attempts too, since they may take effect.
+// submitRequest tries random endpoints until one answers. It records failed attempts too, since they may take effect.
 func (l *ledger) submitRequest(ctx context.Context, request submitRequest) {
 	for range maxSubmitAttempts {
 		var response struct{ Results []record.SubmitResult }
-		validator := pickElement(l.validators)
-		err := validator.CallMethod(ctx, "LedgerService/SubmitTransactions", cluster.Request{"transactions": request.transactions}, &response)
-		l.checkAnswer(validator, err)
+		endpoint := pickElement(l.endpoints)
+		err := endpoint.CallMethod(ctx, "LedgerService/SubmitTransactions", cluster.Request{"transactions": request.transactions}, &response)
+		l.checkAnswer(endpoint, err)
 		l.withLock(func() {
-			l.Submissions = append(l.Submissions, record.Submission{Validator: validator.Index, IDs: request.ids, Results: response.Results})
+			l.Submissions = append(l.Submissions, record.Submission{Endpoint: endpoint.Index, IDs: request.ids, Results: response.Results})
 		})
 		if err == nil || !sleepFor(ctx, rand.N(l.BlockInterval)) {
 			return

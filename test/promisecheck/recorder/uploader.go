@@ -16,8 +16,8 @@ const maxStoredMessages = 256
 type uploader struct {
 	source *ledger
 	stored []provenMessage
-	// lastSuccessorIndexes maps a channel ID to the last batch index that uploadOrderedSuccessors uploaded.
-	lastSuccessorIndexes map[uint64]uint64
+	// lastSuccessorIndex is the last batch index that uploadOrderedSuccessors uploaded.
+	lastSuccessorIndex uint64
 }
 
 type provenMessage struct {
@@ -27,13 +27,13 @@ type provenMessage struct {
 }
 
 type listedBatch struct {
-	ChannelID, BatchIndex uint64 `json:",string"`
+	StreamID, BatchIndex uint64 `json:",string"`
 }
 
 func (u *uploader) uploadMessages(ctx context.Context) {
 	var listing struct{ Batches []listedBatch }
-	validator := pickElement(u.source.validators)
-	u.source.checkAnswer(validator, validator.CallMethod(ctx, "RelayService/ListOutgoingBatches", cluster.Request{}, &listing))
+	endpoint := pickElement(u.source.validators)
+	u.source.checkAnswer(endpoint, endpoint.CallMethod(ctx, "RelayService/ListOutgoingBatches", cluster.Request{}, &listing))
 	u.uploadOrderedSuccessors(ctx, listing.Batches)
 	if len(listing.Batches) > 0 {
 		u.uploadBatchMessages(ctx, pickElement(listing.Batches))
@@ -43,13 +43,13 @@ func (u *uploader) uploadMessages(ctx context.Context) {
 	}
 }
 
-// uploadOrderedSuccessors uploads, once, each batch that follows an unsettled batch of its ordered channel.
-// batches is sorted by channel and index, and only channel 0 is unordered.
+// uploadOrderedSuccessors uploads, once, each batch that follows an unsettled batch of the ordered stream.
+// batches is sorted by stream and index.
 func (u *uploader) uploadOrderedSuccessors(ctx context.Context, batches []listedBatch) {
 	for index, batch := range batches {
-		isSuccessor := index > 0 && batch.ChannelID != 0 && batch.ChannelID == batches[index-1].ChannelID
-		if isSuccessor && batch.BatchIndex > u.lastSuccessorIndexes[batch.ChannelID] {
-			u.lastSuccessorIndexes[batch.ChannelID] = batch.BatchIndex
+		isSuccessor := index > 0 && batch.StreamID == wire.OrderedStreamID && batch.StreamID == batches[index-1].StreamID
+		if isSuccessor && batch.BatchIndex > u.lastSuccessorIndex {
+			u.lastSuccessorIndex = batch.BatchIndex
 			u.uploadBatchMessages(ctx, batch)
 		}
 	}
@@ -58,7 +58,7 @@ func (u *uploader) uploadOrderedSuccessors(ctx context.Context, batches []listed
 func (u *uploader) uploadBatchMessages(ctx context.Context, batch listedBatch) {
 	source, destination := u.source, u.source.counterparty
 	for kind, prover := range map[string]*ledger{"RECEIVE": source, "ACKNOWLEDGE": destination, "TIMEOUT": destination} {
-		key := cluster.Request{"kind": "RELAY_KIND_" + kind + "_BATCH", "channelId": batch.ChannelID, "index": batch.BatchIndex}
+		key := cluster.Request{"kind": "RELAY_KIND_" + kind + "_BATCH", "streamId": batch.StreamID, "index": batch.BatchIndex}
 		if message, isProven := prover.queryRelayMessage(ctx, key); isProven {
 			u.storeMessage(message)
 			message.uploadVariants(ctx)
@@ -79,13 +79,13 @@ func (l *ledger) queryRelayMessage(ctx context.Context, key cluster.Request) (pr
 		Header   []byte
 		Messages [][]byte
 	}
-	validator := pickElement(l.validators)
-	l.checkAnswer(validator, validator.CallMethod(ctx, "RelayService/GetRelayMessages", cluster.Request{"keys": []cluster.Request{key}}, &response))
+	endpoint := pickElement(l.endpoints)
+	l.checkAnswer(endpoint, endpoint.CallMethod(ctx, "RelayService/GetRelayMessages", cluster.Request{"keys": []cluster.Request{key}}, &response))
 	if len(response.Messages) == 0 || len(response.Messages[0]) == 0 {
 		return provenMessage{}, false
 	}
 	message, err := wire.DecodeRelayMessage(response.Messages[0])
-	l.checkAnswer(validator, err)
+	l.checkAnswer(endpoint, err)
 	return provenMessage{RelayMessage: message, header: response.Header, target: l.counterparty}, err == nil
 }
 
@@ -99,11 +99,12 @@ func (m provenMessage) uploadVariants(ctx context.Context) {
 
 func (m provenMessage) uploadEncoding(ctx context.Context, encoded []byte, isForged bool) {
 	var response struct{ MessageResults []record.RelayUpload }
-	validator := pickElement(m.target.validators)
+	endpoint := pickElement(m.target.validators)
 	request := cluster.Request{"headers": [][]byte{m.header}, "messages": [][]byte{encoded}}
-	m.target.checkAnswer(validator, validator.CallMethod(ctx, "RelayService/SubmitRelay", request, &response))
+	m.target.checkAnswer(endpoint, endpoint.CallMethod(ctx, "RelayService/SubmitRelay", request, &response))
 	for _, upload := range response.MessageResults {
-		upload.Validator, upload.Forged = validator.Index, isForged
+		upload.Endpoint = endpoint.Index
+		upload.Forged = isForged
 		m.target.withLock(func() { m.target.RelayUploads = append(m.target.RelayUploads, upload) })
 	}
 }

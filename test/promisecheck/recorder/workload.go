@@ -14,26 +14,26 @@ import (
 
 const (
 	maxValidity = 5 * time.Minute
-	// distantHeight is a timeout_height that no run reaches.
-	distantHeight = 1 << 40
+	// distantTimeout is longer than any run, and within the limit of 30 days.
+	distantTimeout = 29 * 24 * time.Hour
 )
 
 var memos = []string{"", "", "order 7", "ünïcode ✓", "<b>\"markup\"</b>\n\x1b[0m", strings.Repeat("m", 256)}
 
-type orderedChannel struct {
+type openedChannel struct {
 	id     uint64
 	opener wire.Key
 }
 
-// addOrderedChannels makes the channels that block opened available to the workload. The caller holds l.mutex.
-func (l *ledger) addOrderedChannels(block *wire.Block) {
+// addChannels makes the channels that block opened available to the workload. The caller holds l.mutex.
+func (l *ledger) addChannels(block *wire.Block) {
 	for _, inclusion := range block.Inclusions {
 		if inclusion.Kind != wire.KindOpenChannel {
 			continue
 		}
-		if opening := l.Transactions[inclusion.ID]; opening != nil && opening.Ordered {
+		if opening := l.Transactions[inclusion.ID]; opening != nil {
 			index := slices.IndexFunc(fundedKeys, func(key wire.Key) bool { return key.Address == opening.Sender })
-			l.orderedChannels = append(l.orderedChannels, orderedChannel{id: inclusion.Batch.ChannelID, opener: fundedKeys[index]})
+			l.channels = append(l.channels, openedChannel{id: inclusion.ChannelID, opener: fundedKeys[index]})
 		}
 	}
 }
@@ -52,9 +52,9 @@ func (l *ledger) drawTransaction() draft {
 	case percentile < 10:
 		d.TimeoutHeight = l.drawShortTimeout()
 	case percentile < 20:
-		l.selectOrderedChannel(&d)
+		l.selectChannel(&d)
 	case percentile < 25:
-		d.ValidUntilHeight, d.isExpiring = max(1, l.getHeight()+rand.Uint64N(3)), true
+		l.shortenValidity(&d)
 	case percentile < 26: // At or just past the longest validity; a resubmission can make it valid.
 		d.ValidUntilHeight = l.getHeight() + uint64(maxValidity/l.BlockInterval) + rand.Uint64N(5)
 	case percentile < 28:
@@ -67,6 +67,8 @@ func (l *ledger) drawTransaction() draft {
 		d.key = pickElement(lowBalanceKeys)
 	case percentile < 35:
 		l.addDefect(&d)
+	default:
+		d.IsAlwaysValid = d.Denom == l.NativeDenom
 	}
 	return d
 }
@@ -78,7 +80,8 @@ func (l *ledger) drawTransfer() draft {
 		denom = l.VoucherDenom
 	}
 	return draft{key: pickElement(fundedKeys), Transaction: record.Transaction{Transaction: wire.Transaction{
-		LedgerID: l.ID, Kind: wire.KindTransfer, TimeoutHeight: distantHeight,
+		NetworkID: l.NetworkID, LedgerID: l.ID, Kind: wire.KindTransfer,
+		TimeoutHeight:    uint64(distantTimeout / l.counterparty.BlockInterval),
 		ValidUntilHeight: l.getHeight() + uint64(maxValidity/2/l.BlockInterval),
 		Payment: wire.Payment{
 			Receiver: pickElement(fundedKeys).Address, Denom: denom, Memo: pickElement(memos),
@@ -92,13 +95,13 @@ func (l *ledger) drawShortTimeout() uint64 {
 	return max(1, l.counterparty.getHeight()+rand.Uint64N(4+uint64(l.BlockInterval/l.counterparty.BlockInterval)))
 }
 
-// selectOrderedChannel moves a transfer to a recent ordered channel, usually as its opener.
-func (l *ledger) selectOrderedChannel(d *draft) {
+// selectChannel moves a transfer to a recent channel, usually as its opener.
+func (l *ledger) selectChannel(d *draft) {
 	l.withLock(func() {
-		if len(l.orderedChannels) == 0 {
+		if len(l.channels) == 0 {
 			return
 		}
-		channel := pickRecentElement(l.orderedChannels, 4)
+		channel := pickRecentElement(l.channels, 6)
 		d.ChannelID = channel.id
 		if rand.IntN(10) > 0 {
 			d.key = channel.opener
@@ -106,17 +109,29 @@ func (l *ledger) selectOrderedChannel(d *draft) {
 	})
 }
 
-// drawChannelChange opens a channel, or sends a packet that will probably expire and close one.
+// drawChannelChange opens a channel, closes one, or sends a packet that will probably expire and close an ordered one.
 func (l *ledger) drawChannelChange() draft {
 	d := l.drawTransfer()
-	if rand.IntN(2) == 0 {
-		d.Kind, d.Ordered, d.Shared = wire.KindOpenChannel, true, rand.IntN(3) == 0
-		d.Payment = wire.Payment{Denom: d.Denom, Fee: d.Fee}
-	} else {
-		l.selectOrderedChannel(&d)
+	l.selectChannel(&d)
+	switch choice := rand.IntN(8); {
+	case choice < 3:
 		d.TimeoutHeight = l.drawShortTimeout()
+		return d
+	case choice < 4 && d.ChannelID != 0:
+		d.Kind = wire.KindCloseChannel
+	default:
+		d.Kind = wire.KindOpenChannel
+		d.Ordered = rand.IntN(4) > 0
+		d.Shared = d.Ordered && rand.IntN(3) == 0
+		d.key = pickElement(fundedKeys[:4]) // The first of these has its statements checked.
 	}
+	d.Payment = wire.Payment{Denom: d.Denom, Fee: d.Fee}
 	return d
+}
+
+func (l *ledger) shortenValidity(d *draft) {
+	d.ValidUntilHeight = max(1, l.getHeight()+rand.Uint64N(3))
+	d.isExpiring = true
 }
 
 // addDefect makes a transfer invalid at every height.
@@ -126,6 +141,8 @@ func (l *ledger) addDefect(d *draft) {
 		func() { d.ExpectedRejection = "malformed" },
 		func() { d.ExpectedRejection, d.key = "insufficient_funds", unfundedKey },
 		func() { d.ExpectedRejection, d.LedgerID = "wrong_ledger", l.counterparty.ID },
+		func() { d.ExpectedRejection, d.NetworkID = "wrong_network", wire.Hash{1} },
+		func() { d.ExpectedRejection, d.Memo = "invalid_field", "a\x00b" },
 		func() { d.ExpectedRejection, d.Denom = "unknown_denom", "unknown" },
 		func() { d.ExpectedRejection, d.Fee = "fee_too_low", wire.NewAmount(big.NewInt(cluster.MinimumFee-1)) },
 		func() { d.ExpectedRejection, d.Amount = "invalid_field", "" },
@@ -149,6 +166,7 @@ func (l *ledger) signDraft(d draft) (wire.Hash, []byte) {
 		l.signedIDs = append(l.signedIDs, id)
 		if d.isExpiring {
 			l.expiringIDs = append(l.expiringIDs, id)
+			l.expiringEncodings[id] = encoded
 		}
 	})
 	return id, encoded

@@ -23,29 +23,37 @@ func (l *ledger) checkSubmissions() {
 	}
 	for _, submission := range l.Submissions {
 		if len(submission.Results) == 0 || !l.assert(SubmitResultMatches, len(submission.Results) == len(submission.IDs),
-			"validator %d returned %d results for %d transactions", submission.Validator, len(submission.Results), len(submission.IDs)) {
+			"endpoint %d returned %d results for %d transactions", submission.Endpoint, len(submission.Results), len(submission.IDs)) {
 			continue
 		}
-		previousIndex := -1
+		minimumIndexes := map[wire.Address]int{}
 		for index, id := range submission.IDs {
 			result, executed := submission.Results[index], l.executions[id]
-			l.assert(SubmitResultMatches, isExpectedResult(result, id, l.Transactions[id].ExpectedRejection),
-				"validator %d answered %+v to %v: %+v", submission.Validator, result, id, l.Transactions[id])
+			l.assert(SubmitResultMatches, isExpectedResult(result, id, l.Transactions[id]),
+				"endpoint %d answered %+v to %v: %+v", submission.Endpoint, result, id, l.Transactions[id])
 			// Separate requests have no order, so a transaction that was submitted twice has none either.
 			if submissionCounts[id] == 1 && executed.height != 0 {
-				l.assert(RequestOrder, executed.index > previousIndex, "%v, at index %d of its request, was executed before its predecessor", id, index)
-				previousIndex = executed.index
+				var scope wire.Address
+				if l.IsGateway(submission.Endpoint) {
+					scope = l.Transactions[id].Sender // A gateway keeps only each sender's order.
+				}
+				l.assert(RequestOrder, executed.index >= minimumIndexes[scope], "%v, at index %d of its request, was executed before its predecessor", id, index)
+				minimumIndexes[scope] = executed.index + 1
 			}
 		}
 	}
 }
 
-func isExpectedResult(result record.SubmitResult, id wire.Hash, expectedRejection string) bool {
-	code := result.Rejection.Code
-	if code == "" {
-		return expectedRejection == "" && result.ID == id.String()
+func isExpectedResult(result record.SubmitResult, id wire.Hash, transaction *record.Transaction) bool {
+	switch code := result.Rejection.Code; code {
+	case "":
+		return transaction.ExpectedRejection == "" && result.ID == id.String()
+	case "overloaded":
+		return true
+	default:
+		isDocumented := code == transaction.ExpectedRejection || slices.Contains(stateRejections, code)
+		return isDocumented && result.Rejection.Field != "" && !transaction.IsAlwaysValid
 	}
-	return result.Rejection.Field != "" && (code == expectedRejection || slices.Contains(stateRejections, code))
 }
 
 func (l *ledger) checkLookups() {

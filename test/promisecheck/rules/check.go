@@ -15,6 +15,12 @@ type ledger struct {
 	executions   map[wire.Hash]execution
 	channels     map[uint64]*channel
 	batches      map[wire.BatchID]*batch
+	// lastBatches maps a stream ID to its newest batch.
+	lastBatches map[uint64]*batch
+	// nextOrderedIndex is the batch of the ordered stream that the counterparty must receive next.
+	nextOrderedIndex uint64
+	// changes has, by height, the expected balance changes of each address that a statement is about.
+	changes map[wire.Address]map[uint64][]balanceChange
 }
 
 // CheckRecord applies every rule.
@@ -28,7 +34,7 @@ func CheckRecord(run *record.Record) *Report {
 	// Each pass may use what the earlier passes found on both ledgers.
 	for _, runPass := range []func(*ledger){
 		(*ledger).checkExecutions, (*ledger).checkDeliveries, (*ledger).checkSettlements, (*ledger).checkOutcomes,
-		(*ledger).checkFunds, (*ledger).checkBacking,
+		(*ledger).checkChannels, (*ledger).checkFunds, (*ledger).checkBacking, (*ledger).checkProofs, (*ledger).checkStatements,
 		(*ledger).checkSubmissions, (*ledger).checkLookups, (*ledger).checkRelayUploads,
 		(*ledger).checkDeposits, (*ledger).checkFinalStates,
 		(*ledger).checkHistory, (*ledger).checkRestarts, (*ledger).checkIncidents,
@@ -70,10 +76,12 @@ func (l *ledger) countCase(name runCase, occurred bool) {
 
 func newLedger(recorded *record.Ledger, report *Report) *ledger {
 	return &ledger{
-		Ledger:     recorded,
-		report:     report,
-		executions: map[wire.Hash]execution{},
-		channels:   map[uint64]*channel{0: {}},
-		batches:    map[wire.BatchID]*batch{},
+		Ledger:      recorded,
+		report:      report,
+		executions:  map[wire.Hash]execution{},
+		channels:    map[uint64]*channel{0: {}},
+		batches:     map[wire.BatchID]*batch{},
+		lastBatches: map[uint64]*batch{},
+		changes:     map[wire.Address]map[uint64][]balanceChange{},
 	}
 }

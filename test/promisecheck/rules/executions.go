@@ -1,16 +1,14 @@
 package rules
 
 import (
+	"slices"
 	"time"
 
 	"github.com/proofrelay/proofrelay/test/promisecheck/record"
 	"github.com/proofrelay/proofrelay/test/promisecheck/wire"
 )
 
-const (
-	maxValidity     = 5 * time.Minute
-	maxBatchPackets = 1024
-)
+const maxValidity = 5 * time.Minute
 
 // execution locates an executed transaction. The zero value means that no block executed it.
 type execution struct {
@@ -20,29 +18,23 @@ type execution struct {
 	packet *packet
 }
 
-// channel is an outgoing channel, with the state of both of its ends.
-type channel struct {
-	ordered, shared              bool
-	opener                       wire.Address
-	nextSequence, nextBatchIndex uint64
-	nextCreditedSequence         uint64
-	// closedHeight is the source height of an ordered channel's first refund, or 0.
-	// closedAt is then the lowest refunded sequence.
-	closedHeight, closedAt uint64
-}
-
 // batch is an outgoing batch.
 type batch struct {
 	wire.Batch
-	channel *channel
-	states  []packet
+	states         []packet
+	deliveryHeight uint64
+	// hasEmptySettlement is set once a message has settled no packet, which must have deleted the batch.
+	hasEmptySettlement bool
 }
 
 // packet is the history of an outgoing packet.
 type packet struct {
-	transferCount          int
-	creditHeight           uint64
-	acknowledged, refunded bool
+	*wire.Packet
+	channel                        *channel
+	transferID                     wire.Hash
+	transferCount                  int
+	creditHeight, settlementHeight uint64
+	acknowledged, refunded         bool
 }
 
 // getWindowStart returns the lowest height that may execute transaction.
@@ -63,15 +55,28 @@ func (l *ledger) checkExecutions() {
 }
 
 func (l *ledger) addBatch(block *wire.Block, sent wire.Batch) {
-	channel := l.channels[sent.ChannelID]
-	if !l.assert(ChannelIsUsable, channel != nil && channel.ordered == sent.Ordered, "no earlier block opened the channel of batch %+v", sent.BatchHeader) {
-		return
+	expectedID := wire.BatchID{StreamID: wire.UnorderedStreamID}
+	if sent.Ordered {
+		expectedID.StreamID = wire.OrderedStreamID
+	}
+	if previous := l.lastBatches[expectedID.StreamID]; previous != nil {
+		expectedID.Index = previous.Index + 1
+		l.assert(BatchesAreShared, previous.SourceHeight < sent.SourceHeight || previous.PacketCount == wire.MaxBatchPackets,
+			"height %d sent batch %v after one with only %d packets", block.Height, sent.BatchID, previous.PacketCount)
 	}
 	l.assert(SendInSequence,
-		sent.Index == channel.nextBatchIndex && sent.FirstSequence == channel.nextSequence && sent.SourceHeight == block.Height && sent.PacketCount <= maxBatchPackets,
-		"height %d sent batch %+v, expected index %d and first sequence %d", block.Height, sent.BatchHeader, channel.nextBatchIndex, channel.nextSequence)
-	channel.nextBatchIndex, channel.nextSequence = sent.Index+1, sent.FirstSequence+sent.PacketCount
-	l.batches[sent.BatchID] = &batch{Batch: sent, channel: channel, states: make([]packet, len(sent.Packets))}
+		sent.BatchID == expectedID && sent.FirstSequence == 0 && sent.SourceHeight == block.Height && sent.PacketCount <= wire.MaxBatchPackets,
+		"height %d sent batch %+v, expected %+v", block.Height, sent.BatchHeader, expectedID)
+	added := &batch{Batch: sent, states: make([]packet, len(sent.Packets))}
+	for index := range sent.Packets {
+		added.states[index].Packet = &sent.Packets[index]
+		l.addPacket(added, &added.states[index])
+	}
+	l.countCase(caseSharedBatch, sent.Ordered && slices.ContainsFunc(added.states, func(state packet) bool {
+		return state.channel != added.states[0].channel
+	}))
+	l.batches[sent.BatchID] = added
+	l.lastBatches[expectedID.StreamID] = added
 }
 
 func (l *ledger) addExecution(block *wire.Block, inclusion wire.Inclusion) {
@@ -89,9 +94,9 @@ func (l *ledger) addExecution(block *wire.Block, inclusion wire.Inclusion) {
 	case wire.KindTransfer:
 		executed.packet = l.checkTransfer(block, inclusion, transaction)
 	case wire.KindOpenChannel:
-		channelID := inclusion.Batch.ChannelID
-		l.assert(SendInSequence, channelID == uint64(len(l.channels)), "%v opened channel %d, expected %d", id, channelID, len(l.channels))
-		l.channels[channelID] = &channel{ordered: transaction.Ordered, shared: transaction.Shared, opener: transaction.Sender}
+		l.openChannel(inclusion, transaction)
+	case wire.KindCloseChannel:
+		l.closeChannel(block.Height, transaction)
 	}
 	l.executions[id] = executed
 }
@@ -104,15 +109,22 @@ func (l *ledger) checkTransfer(block *wire.Block, inclusion wire.Inclusion, tran
 		"transfer %v has no packet at height %d", id, block.Height) {
 		return nil
 	}
-	expected := wire.Packet{Sender: transfer.Sender, Payment: transfer.Payment, TimeoutHeight: transfer.TimeoutHeight}
-	expected.Fee = wire.NewAmount(computeFeeShare(transfer.Fee))
-	actual := &sent.Packets[inclusion.PacketIndex]
-	l.assert(PacketIsAsSigned, *actual == expected && sent.ChannelID == transfer.ChannelID, "transfer %+v became packet %+v on channel %d", transfer, actual, sent.ChannelID)
-	l.assert(ExecuteOnlyValid, transfer.TimeoutHeight > block.ClientHeight,
-		"transfer %v has timeout_height %d at light client height %d", id, transfer.TimeoutHeight, block.ClientHeight)
-	l.assert(ChannelIsUsable, !sent.Ordered || sent.channel.shared || sent.channel.opener == transfer.Sender,
-		"transfer %v used another account's ordered channel %d", id, sent.ChannelID)
 	state := &sent.states[inclusion.PacketIndex]
+	expected := wire.Packet{
+		Sender: transfer.Sender, Payment: transfer.Payment, TimeoutHeight: transfer.TimeoutHeight,
+		ChannelID: transfer.ChannelID, Sequence: state.Sequence,
+	}
+	expected.Fee = wire.NewAmount(computeFeeShare(transfer.Fee))
+	l.assert(PacketIsAsSigned, *state.Packet == expected && inclusion.Fee == transfer.Fee,
+		"transfer %+v became packet %+v with a whole fee of %v", transfer, state.Packet, inclusion.Fee)
+	if block.Height > 1 {
+		clientHeight := l.Blocks[block.Height-2].ClientHeight
+		l.assert(ExecuteOnlyValid, transfer.TimeoutHeight > clientHeight,
+			"transfer %v has timeout_height %d at light client height %d", id, transfer.TimeoutHeight, clientHeight)
+	}
+	l.assert(ChannelIsUsable, !sent.Ordered || state.channel.opening.Shared || state.channel.opening.Sender == transfer.Sender,
+		"transfer %v used another account's ordered channel %d", id, state.ChannelID)
+	state.transferID = id
 	state.transferCount++
 	return state
 }

@@ -7,35 +7,54 @@ import (
 	"github.com/proofrelay/proofrelay/test/promisecheck/wire"
 )
 
-// token is the expected state of one denom on one ledger.
+// token is the expected state of one denom on one ledger, after the block at height.
 type token struct {
-	isNative                  bool
-	balances                  map[wire.Address]*big.Int
+	*ledger
+	denom                     string
+	height                    uint64
+	balances                  accountAmounts
 	total, escrowed, heldFees big.Int
+	// validatorFees is the sum of all validators' shares since genesis, and paidPerValidator what each has received.
+	validatorFees, paidPerValidator big.Int
 }
 
-func (t *token) getBalance(address wire.Address) *big.Int {
-	if t.balances[address] == nil {
-		t.balances[address] = new(big.Int)
+type accountAmounts map[wire.Address]*big.Int
+
+func (a accountAmounts) getAmount(address wire.Address) *big.Int {
+	if a[address] == nil {
+		a[address] = new(big.Int)
 	}
-	return t.balances[address]
+	return a[address]
 }
 
-// importFunds pays address by releasing escrow or by minting vouchers. A negative amount escrows or burns.
-func (t *token) importFunds(address wire.Address, amount *big.Int) {
-	addAmount(t.getBalance(address), amount)
-	if t.isNative {
-		t.escrowed.Sub(&t.escrowed, amount)
+// changeBalance applies what a statement must show as a row of the given kind. transactionID may be zero.
+func (t *token) changeBalance(address wire.Address, amount *big.Int, kind string, transactionID wire.Hash) {
+	addAmount(t.balances.getAmount(address), amount)
+	if byHeight := t.changes[address]; byHeight != nil {
+		byHeight[t.height] = append(byHeight[t.height], balanceChange{kind: kind, denom: t.denom, amount: amount, transactionID: transactionID})
+	}
+}
+
+// importFunds releases escrow or mints vouchers. A negative amount escrows or burns.
+func (t *token) importFunds(amount *big.Int) {
+	if t.denom == t.NativeDenom {
+		addAmount(&t.escrowed, negateAmount(amount))
 	} else {
 		addAmount(&t.total, amount)
 	}
 }
 
+func (t *token) payHeldFunds(address wire.Address, amount *big.Int, kind string) {
+	addAmount(&t.heldFees, negateAmount(amount))
+	t.changeBalance(address, amount, kind, wire.Hash{})
+}
+
 func addAmount(target, amount *big.Int) { target.Add(target, amount) }
 
-func moveAmount(source, target, amount *big.Int) {
-	source.Sub(source, amount)
-	addAmount(target, amount)
+func negateAmount(amount *big.Int) *big.Int { return new(big.Int).Neg(amount) }
+
+func sumAmounts(payment wire.Payment) *big.Int {
+	return new(big.Int).Add(payment.Amount.Int(), payment.Fee.Int())
 }
 
 func isEqual(actual wire.Amount, expected *big.Int) bool { return actual.Int().Cmp(expected) == 0 }
@@ -49,27 +68,33 @@ func (l *ledger) checkFunds() {
 	for _, answer := range l.Balances {
 		answers[answer.Height] = append(answers[answer.Height], answer)
 	}
+	for _, statement := range l.Statements {
+		l.changes[statement.Address] = map[uint64][]balanceChange{}
+	}
 	for denom, counterpartyDenom := range map[string]string{l.NativeDenom: l.counterparty.VoucherDenom, l.VoucherDenom: l.counterparty.NativeDenom} {
 		expected := l.buildGenesisToken(denom)
 		for _, block := range l.Blocks {
-			applyDeliveries(expected, counterpartyDenom, block)
-			l.applySettlements(expected, denom, block)
-			l.applyTransactions(expected, denom, block)
+			expected.height = block.Height
+			expected.applyTransactions(block)
+			expected.applyDeliveries(block, counterpartyDenom)
+			expected.applySettlements(block)
+			expected.returnDeposits(block)
+			expected.payValidators(block)
 			supply := block.Supplies[denom]
 			l.assert(SupplyMatches, isEqual(supply.Total, &expected.total) && isEqual(supply.Escrowed, &expected.escrowed) && isEqual(supply.HeldFees, &expected.heldFees),
 				"%s at height %d has %+v, expected %v, %v and %v", denom, block.Height, supply, &expected.total, &expected.escrowed, &expected.heldFees)
 			for _, answer := range answers[block.Height] {
-				balance := expected.getBalance(answer.Address)
+				balance := expected.balances.getAmount(answer.Address)
 				l.assert(BalanceMatches, isEqual(answer.Balances[denom], balance),
-					"validator %d showed %v %s for %v at height %d, expected %v", answer.Validator, answer.Balances[denom], denom, answer.Address, block.Height, balance)
+					"endpoint %d showed %v %s for %v at height %d, expected %v", answer.Endpoint, answer.Balances[denom], denom, answer.Address, block.Height, balance)
 			}
 		}
 	}
 }
 
 func (l *ledger) buildGenesisToken(denom string) *token {
-	genesis := &token{isNative: denom == l.NativeDenom, balances: map[wire.Address]*big.Int{}}
-	if genesis.isNative {
+	genesis := &token{ledger: l, denom: denom, balances: accountAmounts{}}
+	if denom == l.NativeDenom {
 		for address, amount := range l.InitialBalances {
 			genesis.balances[address] = amount.Int()
 			addAmount(&genesis.total, amount.Int())
@@ -78,62 +103,111 @@ func (l *ledger) buildGenesisToken(denom string) *token {
 	return genesis
 }
 
-func applyDeliveries(expected *token, packetDenom string, block *wire.Block) {
+func (t *token) applyDeliveries(block *wire.Block, packetDenom string) {
 	for _, delivery := range block.Deliveries {
-		for index, packet := range delivery.Packets {
+		sent := t.counterparty.batches[delivery.BatchID]
+		if sent == nil {
+			continue // RelayIsProven has reported it.
+		}
+		for index, packet := range sent.states {
 			if packet.Denom == packetDenom && delivery.Credited.HasBit(index) {
-				expected.importFunds(packet.Receiver, packet.Amount.Int())
-				expected.importFunds(delivery.FeeReceiver, packet.Fee.Int())
+				t.importFunds(sumAmounts(packet.Payment))
+				t.changeBalance(packet.Receiver, packet.Amount.Int(), rowDeposit, packet.transferID)
+				t.changeBalance(delivery.FeeReceiver, packet.Fee.Int(), "delivery_fee_income", wire.Hash{})
 			}
 		}
 	}
 }
 
-func (l *ledger) applySettlements(expected *token, denom string, block *wire.Block) {
+func (t *token) applySettlements(block *wire.Block) {
 	for _, settlement := range block.Settlements {
-		sent := l.batches[settlement.BatchID]
+		sent := t.batches[settlement.BatchID]
 		if sent == nil {
 			continue // RelayIsProven has reported it.
 		}
-		for index, packet := range sent.Packets {
+		for index, packet := range sent.states {
 			isRefunded := settlement.Refunded.HasBit(index)
-			if packet.Denom != denom || !isRefunded && !settlement.Acknowledged.HasBit(index) {
+			if packet.Denom != t.denom || !isRefunded && !settlement.Acknowledged.HasBit(index) {
 				continue
 			}
-			moveAmount(&expected.heldFees, expected.getBalance(settlement.FeeReceiver), packet.Fee.Int())
+			t.payHeldFunds(settlement.FeeReceiver, packet.Fee.Int(), "settlement_fee_income")
 			if isRefunded {
-				expected.importFunds(packet.Sender, new(big.Int).Add(packet.Amount.Int(), packet.Fee.Int()))
+				t.importFunds(sumAmounts(packet.Payment))
+				t.changeBalance(packet.Sender, sumAmounts(packet.Payment), "refund", packet.transferID)
 			}
 		}
 	}
 }
 
 // applyTransactions checks all costs before it applies any, because a block's credits are spendable only in the next.
-func (l *ledger) applyTransactions(expected *token, denom string, block *wire.Block) {
-	var transactions []*record.Transaction
-	costs := token{balances: map[wire.Address]*big.Int{}}
+func (t *token) applyTransactions(block *wire.Block) {
+	var ids []wire.Hash
+	costs := accountAmounts{}
 	for _, inclusion := range block.Inclusions {
-		if transaction := l.Transactions[inclusion.ID]; transaction != nil && transaction.Denom == denom {
-			transactions = append(transactions, transaction)
-			addAmount(costs.getBalance(transaction.Sender), new(big.Int).Add(transaction.Amount.Int(), transaction.Fee.Int()))
+		if transaction := t.Transactions[inclusion.ID]; transaction != nil && transaction.Denom == t.denom {
+			ids = append(ids, inclusion.ID)
+			addAmount(costs.getAmount(transaction.Sender), sumAmounts(transaction.Payment))
+			if transaction.Kind == wire.KindOpenChannel {
+				addAmount(costs.getAmount(transaction.Sender), t.ChannelDeposit.Int())
+			}
 		}
 	}
-	for sender, cost := range costs.balances {
-		balance := expected.getBalance(sender)
-		l.assert(NoOverdraft, cost.Cmp(balance) <= 0, "%v spent %v %s at height %d with a balance of %v", sender, cost, denom, block.Height, balance)
+	for sender, cost := range costs {
+		balance := t.balances.getAmount(sender)
+		t.assert(NoOverdraft, cost.Cmp(balance) <= 0, "%v spent %v %s at height %d with a balance of %v", sender, cost, t.denom, block.Height, balance)
 	}
-	for _, transaction := range transactions {
-		sender, proposer := expected.getBalance(transaction.Sender), expected.getBalance(block.Proposer)
-		moveAmount(sender, proposer, transaction.Fee.Int())
-		switch transaction.Kind {
-		case wire.KindSend:
-			moveAmount(sender, expected.getBalance(transaction.Receiver), transaction.Amount.Int())
-		case wire.KindTransfer:
-			share := computeFeeShare(transaction.Fee)
-			moveAmount(proposer, &expected.heldFees, share)
-			expected.importFunds(block.Proposer, new(big.Int).Neg(share))
-			expected.importFunds(transaction.Sender, new(big.Int).Neg(transaction.Amount.Int()))
+	for _, id := range ids {
+		t.applyTransaction(id, t.Transactions[id])
+	}
+}
+
+func (t *token) applyTransaction(id wire.Hash, transaction *record.Transaction) {
+	amount := transaction.Amount.Int()
+	fee := transaction.Fee.Int()
+	t.changeBalance(transaction.Sender, negateAmount(fee), "fee", id)
+	addAmount(&t.heldFees, fee)
+	addAmount(&t.validatorFees, fee)
+	switch transaction.Kind {
+	case wire.KindSend:
+		t.changeBalance(transaction.Sender, negateAmount(amount), rowWithdrawal, id)
+		t.changeBalance(transaction.Receiver, amount, rowDeposit, id)
+	case wire.KindTransfer:
+		t.changeBalance(transaction.Sender, negateAmount(amount), rowWithdrawal, id)
+		// The delivery share leaves with the amount, and the settlement share stays held for a relayer.
+		share := computeFeeShare(transaction.Fee)
+		t.importFunds(negateAmount(new(big.Int).Add(amount, share)))
+		addAmount(&t.heldFees, negateAmount(share))
+		addAmount(&t.validatorFees, negateAmount(new(big.Int).Add(share, share)))
+	case wire.KindOpenChannel:
+		t.changeBalance(transaction.Sender, negateAmount(t.ChannelDeposit.Int()), "channel_deposit", id)
+		addAmount(&t.heldFees, t.ChannelDeposit.Int())
+	}
+}
+
+func (t *token) returnDeposits(block *wire.Block) {
+	for _, change := range block.ChannelChanges {
+		if deleted := t.channels[change.ChannelID]; change.Kind == wire.ChannelDeleted && deleted != nil && deleted.opening.Denom == t.denom {
+			t.payHeldFunds(deleted.opening.Sender, t.ChannelDeposit.Int(), "channel_deposit_return")
 		}
+	}
+}
+
+// payValidators rounds down the sum since genesis, which equals carrying each block's fraction forward.
+func (t *token) payValidators(block *wire.Block) {
+	due := new(big.Int).Div(&t.validatorFees, big.NewInt(int64(len(t.Validators))))
+	due.Sub(due, &t.paidPerValidator)
+	addAmount(&t.paidPerValidator, due)
+	paid := accountAmounts{}
+	for _, fee := range block.ValidatorFees {
+		if fee.Denom == t.denom {
+			addAmount(paid.getAmount(fee.Receiver), fee.Amount.Int())
+		}
+	}
+	for index, key := range t.Validators {
+		address := wire.DeriveAddress(key)
+		t.assert(FeesAreSplit, paid.getAmount(address).Cmp(due) == 0,
+			"height %d paid validator %d %v %s, expected %v", block.Height, index, paid[address], t.denom, due)
+		t.payHeldFunds(address, due, "validator_fee_income")
 	}
 }
 

@@ -50,24 +50,32 @@ func (r *Report) String() string {
 type runCase string
 
 const (
-	caseSaved         runCase = "saved transfers"
-	caseAcknowledged  runCase = "acknowledged transfers"
-	caseRefunded      runCase = "refunded transfers"
-	caseReturned      runCase = "credited returns of vouchers"
-	caseOrderedCredit runCase = "credits on ordered channels"
-	caseOrderedRefund runCase = "refunds on ordered channels"
-	caseResubmitted   runCase = "executed transactions that were submitted more than once"
-	caseNonInclusion  runCase = "signed non-inclusion statements"
-	caseDepositSend   runCase = "sends to the deposit address from another account"
-	caseSelfSend      runCase = "sends from the deposit address to itself"
-	caseGenuineUpload runCase = "premature, duplicate or replayed relay messages"
-	caseInvalidProof  runCase = "forged relay messages rejected as invalid_proof"
-	caseFault         runCase = "faults"
-	caseReplacedDisk  runCase = "restarts with an empty or old disk"
+	caseSaved          runCase = "saved transfers"
+	caseAcknowledged   runCase = "acknowledged transfers"
+	caseRefunded       runCase = "refunded transfers"
+	caseReturned       runCase = "credited returns of vouchers"
+	caseOrderedCredit  runCase = "credits on ordered channels"
+	caseOrderedRefund  runCase = "refunds on ordered channels"
+	caseResubmitted    runCase = "executed transactions that were submitted more than once"
+	caseNonInclusion   runCase = "signed non-inclusion statements"
+	caseDepositSend    runCase = "sends to the deposit address from another account"
+	caseSelfSend       runCase = "sends from the deposit address to itself"
+	caseGenuineUpload  runCase = "premature, duplicate or replayed relay messages"
+	caseInvalidProof   runCase = "forged relay messages rejected as invalid_proof"
+	caseSharedBatch    runCase = "ordered batches with several channels"
+	caseClosed         runCase = "channels closed by their opener"
+	caseDeleted        runCase = "deleted channels"
+	casePushedCredit   runCase = "proofs of a credit that a gateway pushed"
+	caseRefundProof    runCase = "proofs of a refund"
+	caseStatementRow   runCase = "statement rows"
+	caseGatewayRestart runCase = "answers of a restarted gateway"
+	caseFault          runCase = "faults"
+	caseReplacedDisk   runCase = "restarts with an empty or old disk"
 )
 
 var requiredCases = []runCase{
 	caseSaved, caseAcknowledged, caseRefunded, caseReturned, caseOrderedCredit, caseOrderedRefund,
 	caseResubmitted, caseNonInclusion, caseDepositSend, caseSelfSend,
 	caseGenuineUpload, caseInvalidProof, caseFault, caseReplacedDisk,
+	caseSharedBatch, caseClosed, caseDeleted, casePushedCredit, caseRefundProof, caseStatementRow, caseGatewayRestart,
 }

@@ -4,7 +4,7 @@
 // comes from the transaction that the client signed and from docs/protocol.md.
 package rules
 
-// Rule names one check. docs/promise-checker.md states each.
+// Rule names one check. docs/promise-checker.md summarizes them.
 type Rule string
 
 // All lists every rule.
@@ -37,6 +37,10 @@ var (
 	ForgeryIsRejected   = defineRule("P5/forgery-is-rejected")
 	ClientIsSound       = defineRule("P5/light-client-is-sound")
 	ProgressResumes     = defineRule("P5/progress-resumes")
+	BatchesAreShared    = defineRule("channels/batches-are-shared")
+	CloseIsComplete     = defineRule("channels/close-is-complete")
+	DepositIsReturned   = defineRule("channels/deposit-is-returned")
+	FeesAreSplit        = defineRule("funds/fees-are-split")
 	BalanceMatches      = defineRule("funds/balance-matches")
 	NoOverdraft         = defineRule("funds/no-overdraft")
 	FeeReceiverIsNamed  = defineRule("funds/fee-receiver-is-named")
@@ -49,9 +53,11 @@ var (
 	DepositsAreComplete = defineRule("commands/deposits-are-complete")
 	StatusMatches       = defineRule("commands/status-matches")
 	CommandSucceeds     = defineRule("commands/command-succeeds")
-	SingleHistory       = defineRule("validators/single-history")
-	NoStaleAnswer       = defineRule("validators/no-stale-answer")
-	AnswerVerifies      = defineRule("validators/answer-verifies")
+	ProofMatches        = defineRule("gateways/proof-matches")
+	StatementMatches    = defineRule("gateways/statement-matches")
+	SingleHistory       = defineRule("endpoints/single-history")
+	NoStaleAnswer       = defineRule("endpoints/no-stale-answer")
+	AnswerVerifies      = defineRule("endpoints/answer-verifies")
 	NoConflictingVotes  = defineRule("validators/no-conflicting-votes")
 	NoBlockBurst        = defineRule("validators/no-block-burst")
 	NoUnexpectedExit    = defineRule("run/no-unexpected-exit")

@@ -31,22 +31,23 @@ func (l *ledger) checkRestarts() {
 		l.countCase(caseReplacedDisk, restart.DiskReplaced)
 		minimumHeight := l.computeMinimumHeight(restart)
 		for _, tip := range l.Tips {
-			if tip.Validator == restart.Validator && tip.Start.After(restart.Time) {
+			if tip.Endpoint == restart.Endpoint && tip.Start.After(restart.Time) {
+				l.countCase(caseGatewayRestart, l.IsGateway(tip.Endpoint))
 				l.assert(NoStaleAnswer, tip.Height >= minimumHeight, "answer at height %d after restart %+v, expected at least %d", tip.Height, restart, minimumHeight)
 			}
 		}
 	}
 }
 
-// computeMinimumHeight returns the lowest height at which a restarted validator may answer. If any validator
+// computeMinimumHeight returns the lowest height at which a restarted endpoint may answer. If any validator
 // had published height H, more than two thirds had stored H-1, so every quorum shows at least that. A validator
-// with its own disk also has every height that it published itself.
+// with its own disk also has every height that it published itself. A gateway does not sync its disk.
 func (l *ledger) computeMinimumHeight(restart record.Restart) uint64 {
 	var height uint64
 	for _, tip := range l.Tips {
 		switch {
 		case tip.Height == 0 || !tip.End.Before(restart.Time):
-		case tip.Validator == restart.Validator && !restart.DiskReplaced && !l.isDiskReplacedBetween(tip, restart):
+		case tip.Endpoint == restart.Endpoint && !l.IsGateway(tip.Endpoint) && !restart.DiskReplaced && !l.isDiskReplacedBetween(tip, restart):
 			height = max(height, tip.Height)
 		default:
 			height = max(height, tip.Height-1)
@@ -57,7 +58,7 @@ func (l *ledger) computeMinimumHeight(restart record.Restart) uint64 {
 
 func (l *ledger) isDiskReplacedBetween(tip record.Tip, restart record.Restart) bool {
 	for _, other := range l.Restarts {
-		if other.Validator == tip.Validator && other.DiskReplaced && other.Time.After(tip.Start) && other.Time.Before(restart.Time) {
+		if other.Endpoint == tip.Endpoint && other.DiskReplaced && other.Time.After(tip.Start) && other.Time.Before(restart.Time) {
 			return true
 		}
 	}

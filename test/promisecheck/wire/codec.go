@@ -99,6 +99,12 @@ func (r *reader) readAmount() Amount   { return Amount(r.readFixed(int(r.readUin
 func (r *reader) readHash() Hash       { return Hash(r.readFixed(len(Hash{}))) }
 func (r *reader) readAddress() Address { return Address(r.readFixed(len(Address{}))) }
 
+func (r *reader) readConstant(expected string) {
+	if actual := string(r.readFixed(len(expected))); actual != expected {
+		r.setError("found %q, expected %q", actual, expected)
+	}
+}
+
 // checkEnd returns the first error, or an error if input remains.
 func (r *reader) checkEnd() error {
 	if len(r.rest) > 0 {

@@ -1,7 +1,5 @@
 package wire
 
-import "fmt"
-
 // The kinds of events.
 const (
 	EventIncluded = 1 + iota
@@ -11,10 +9,29 @@ const (
 	EventReceiptsPruned
 	EventSends
 	EventSummary
+	EventChannelsChanged
+	EventValidatorFees
 )
 
+// The kinds of channel changes.
+const (
+	ChannelOpened = 1 + iota
+	ChannelClosed
+	ChannelDeleted
+	ChannelEndDeleted
+)
+
+// The streams of epoch 0.
+const (
+	UnorderedStreamID = 1<<34 + iota
+	OrderedStreamID
+)
+
+// MaxBatchPackets is the size of a full batch.
+const MaxBatchPackets = 1024
+
 // BatchID identifies a batch among those that one ledger sent.
-type BatchID struct{ ChannelID, Index uint64 }
+type BatchID struct{ StreamID, Index uint64 }
 
 // BatchHeader is what a commitment binds.
 type BatchHeader struct {
@@ -28,8 +45,11 @@ type BatchHeader struct {
 type Packet struct {
 	Sender Address
 	Payment
-	TimeoutHeight uint64
+	TimeoutHeight, ChannelID, Sequence uint64
 }
+
+// IsCloseMarker reports whether the packet ends an ordered channel instead of paying.
+func (p *Packet) IsCloseMarker() bool { return p.Amount == "" }
 
 // Bitmap has one bit per packet of a batch.
 type Bitmap []byte
@@ -43,6 +63,25 @@ type Inclusion struct {
 	Kind        uint8
 	Batch       BatchID
 	PacketIndex uint64
+	// Fee is set for a transfer, and ChannelID for OpenChannel and CloseChannel.
+	Fee       Amount
+	ChannelID uint64
+}
+
+// ChannelChange is what the checker uses of an entry of a channels_changed event.
+type ChannelChange struct {
+	Kind      uint8
+	ChannelID uint64
+	Opener    Address
+	Denom     string
+	Deposit   Amount
+}
+
+// ValidatorFee is an entry of a validator_fees_paid event.
+type ValidatorFee struct {
+	Receiver Address
+	Denom    string
+	Amount   Amount
 }
 
 // Batch is a batch_sent event.
@@ -77,103 +116,19 @@ type Supply struct{ Total, Escrowed, HeldFees Amount }
 // Block is a header with its decoded events.
 type Block struct {
 	Header
-	Inclusions   []Inclusion
-	Batches      []Batch
-	Deliveries   []Delivery
-	Settlements  []Settlement
-	ClientHeight uint64
-	ClientFrozen bool
-	Supplies     map[string]Supply
+	Inclusions     []Inclusion
+	Batches        []Batch
+	Deliveries     []Delivery
+	Settlements    []Settlement
+	ChannelChanges []ChannelChange
+	ValidatorFees  []ValidatorFee
+	ClientHeight   uint64
+	ClientFrozen   bool
+	Supplies       map[string]Supply
 }
 
 // Event is the JSON form of one leaf under events_root.
 type Event struct {
 	Kind           uint8
 	Body, BodyHash []byte
-}
-
-// ComputeEventsRoot returns the root that a header must have for events to be genuine and complete.
-func ComputeEventsRoot(events []Event) Hash {
-	leaves := make([][]byte, len(events))
-	for index, event := range events {
-		if len(event.Body) > 0 {
-			hash := ComputeHash(event.Body)
-			event.BodyHash = hash[:]
-		}
-		leaves[index] = append([]byte{event.Kind}, event.BodyHash...)
-	}
-	return computeMerkleRoot(leaves)
-}
-
-// DecodeBlock decodes events, all of which must have their bodies.
-func DecodeBlock(header Header, events []Event) (*Block, error) {
-	block := &Block{Header: header, Supplies: map[string]Supply{}}
-	for index, event := range events {
-		if err := block.addEvent(event); err != nil {
-			return nil, fmt.Errorf("height %d, event %d of kind %d: %w", header.Height, index, event.Kind, err)
-		}
-	}
-	return block, nil
-}
-
-func (b *Block) addEvent(event Event) error {
-	r := &reader{rest: event.Body}
-	switch event.Kind {
-	case EventIncluded:
-		for range r.readLength() {
-			b.Inclusions = append(b.Inclusions, Inclusion{ID: r.readHash(), Kind: r.readUint8(), Batch: r.readBatchID(), PacketIndex: r.readUint()})
-		}
-	case EventBatchSent:
-		header := r.readBatchHeader()
-		b.Batches = append(b.Batches, Batch{BatchHeader: header, Packets: r.readPackets(header)})
-	case EventBatchReceived:
-		relay := r.readRelay()
-		b.Deliveries = append(b.Deliveries, Delivery{Relay: relay, Credited: Bitmap(r.readString()), Packets: r.readPackets(relay.BatchHeader)})
-	case EventBatchSettled:
-		b.Settlements = append(b.Settlements, Settlement{Relay: r.readRelay(), Acknowledged: r.readBytes(), Refunded: r.readBytes()})
-	case EventSummary:
-		b.readSummary(r)
-	default: // Sends are checked against the signed transactions, and pruning by its final effect.
-		return nil
-	}
-	return r.checkEnd()
-}
-
-func (b *Block) readSummary(r *reader) {
-	r.readAddress() // The proposer is taken from the signed header instead.
-	b.ClientHeight, b.ClientFrozen = r.readUint(), r.readBool()
-	r.readHash() // client_validators_hash
-	r.readUint() // governance_sequence
-	for range r.readLength() {
-		denom := r.readString()
-		b.Supplies[denom] = Supply{Total: r.readAmount(), Escrowed: r.readAmount(), HeldFees: r.readAmount()}
-	}
-}
-
-func (r *reader) readBatchID() BatchID { return BatchID{ChannelID: r.readUint(), Index: r.readUint()} }
-
-func (r *reader) readBatchHeader() BatchHeader {
-	return BatchHeader{
-		BatchID: r.readBatchID(), Ordered: r.readBool(), SourceHeight: r.readUint(),
-		FirstSequence: r.readUint(), PacketCount: r.readUint(), PacketsRoot: r.readHash(),
-	}
-}
-
-func (r *reader) readRelay() Relay {
-	return Relay{BatchHeader: r.readBatchHeader(), ProofHeight: r.readUint(), FeeReceiver: r.readAddress()}
-}
-
-func (r *reader) readPackets(header BatchHeader) []Packet {
-	var packets []Packet
-	var leaves [][]byte
-	body := &reader{rest: r.readBytes()}
-	for len(body.rest) > 0 {
-		start := body.rest
-		packets = append(packets, Packet{Sender: body.readAddress(), Payment: body.readPayment(), TimeoutHeight: body.readUint()})
-		leaves = append(leaves, start[:len(start)-len(body.rest)])
-	}
-	if body.err != nil || uint64(len(packets)) != header.PacketCount || computeMerkleRoot(leaves) != header.PacketsRoot {
-		r.setError("the body of batch %v does not match its packet_count and packets_root", header.BatchID)
-	}
-	return packets
 }

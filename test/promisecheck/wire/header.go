@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/base64"
 	"fmt"
 	"slices"
 	"time"
@@ -24,42 +25,75 @@ type Header struct {
 	Height                   uint64
 	Time                     time.Time
 	Hash, ParentHash         Hash
-	Proposer                 Address
 	BalancesRoot, EventsRoot Hash
+	EntriesRoot              Hash
 }
 
-// VerifyHeader checks a signed header against a fixed set of validators with equal power.
-func VerifyHeader(encoded []byte, ledgerID string, validators []ed25519.PublicKey) (Header, error) {
+const (
+	trailerTag         = 0xfe
+	chainIDPrefixBytes = 6
+)
+
+// Ledger is what a client trusts: a ledger that started at version 2, with a fixed set of validators of equal power.
+type Ledger struct {
+	NetworkID  Hash
+	ID         string
+	Validators []ed25519.PublicKey
+}
+
+func (l Ledger) computeChainID() string {
+	hash := ComputeHash([]byte("PRC2"), l.NetworkID[:], appendString(nil, l.ID))
+	return l.ID[:min(len(l.ID), chainIDPrefixBytes)] + "." + base64.RawURLEncoding.EncodeToString(hash[:])
+}
+
+// VerifyHeader checks a signed header of the ledger.
+func (l Ledger) VerifyHeader(encoded []byte) (Header, error) {
 	r := &reader{rest: encoded}
-	fields, commit := r.parseProtobuf(r.readBytes()), r.parseProtobuf(r.readBytes())
+	fields := r.parseProtobuf(r.readBytes())
+	commit := r.parseProtobuf(r.readBytes())
 	timestamp := r.parseProtobuf(fields.getBytes(headerTime))
-	trailer := r.readFixed(97)
 	header := Header{
-		Height:       fields.varints[headerHeight],
-		Time:         time.Unix(int64(timestamp.varints[1]), int64(timestamp.varints[2])),
-		Hash:         hashHeaderFields(fields),
-		BalancesRoot: Hash(trailer[33:65]),
-		EventsRoot:   Hash(trailer[65:]),
+		Height: fields.varints[headerHeight],
+		Time:   time.Unix(int64(timestamp.varints[1]), int64(timestamp.varints[2])),
+		Hash:   hashHeaderFields(fields),
 	}
 	copy(header.ParentHash[:], r.parseProtobuf(fields.getBytes(headerLastBlockID)).getBytes(1))
-	copy(header.Proposer[:], fields.getBytes(headerProposer))
-	dataHash := r.readTrailerPath(ComputeHash(trailer))
+	dataHash := r.readTrailerPath(r.readTrailer(&header, l.NetworkID))
 	nextValidatorCount := r.readUint()
 	committedHash := r.parseProtobuf(commit.getBytes(3)).getBytes(1)
-	signerCount := r.countSigners(commit, ledgerID, validators)
+	signerCount := r.countSigners(commit, l.computeChainID(), l.Validators)
 	switch {
 	case r.checkEnd() != nil:
 		return Header{}, fmt.Errorf("header: %w", r.err)
-	case string(fields.getBytes(headerChainID)) != ledgerID || nextValidatorCount != 0:
-		return Header{}, fmt.Errorf("header %d is not from the genesis set of %s", header.Height, ledgerID)
+	case string(fields.getBytes(headerChainID)) != l.computeChainID() || nextValidatorCount != 0:
+		return Header{}, fmt.Errorf("header %d is not from the genesis set of %s", header.Height, l.ID)
 	case commit.varints[1] != header.Height || !bytes.Equal(committedHash, header.Hash[:]):
 		return Header{}, fmt.Errorf("header %d has the commit of another block", header.Height)
 	case !bytes.Equal(fields.getBytes(headerDataHash), dataHash[:]):
 		return Header{}, fmt.Errorf("header %d: the trailer is not under data_hash", header.Height)
-	case 3*signerCount <= 2*len(validators):
-		return Header{}, fmt.Errorf("header %d has %d valid signatures of %d", header.Height, signerCount, len(validators))
+	case 3*signerCount <= 2*len(l.Validators):
+		return Header{}, fmt.Errorf("header %d has %d valid signatures of %d", header.Height, signerCount, len(l.Validators))
 	}
 	return header, nil
+}
+
+// readTrailer sets the roots of header, and returns the hash of the trailer.
+func (r *reader) readTrailer(header *Header, expectedNetworkID Hash) Hash {
+	start := r.rest
+	tag := r.readUint8()
+	r.readHash() // protocol_root
+	header.BalancesRoot = r.readHash()
+	header.EventsRoot = r.readHash()
+	networkID := r.readHash()
+	header.EntriesRoot = r.readHash()
+	r.readHash() // set_chain_hash
+	r.readHash() // recovery_id
+	activationHeight := r.readUint()
+	r.readUint() // max_transactions_per_second
+	if tag != trailerTag || networkID != expectedNetworkID || activationHeight != 1 {
+		r.setError("trailer has tag %#x, network_id %v and activation_height %d", tag, networkID, activationHeight)
+	}
+	return ComputeHash(start[:len(start)-len(r.rest)])
 }
 
 func hashHeaderFields(fields protobufMessage) Hash {
@@ -86,7 +120,7 @@ func (r *reader) readTrailerPath(trailerHash Hash) Hash {
 	return node
 }
 
-func (r *reader) countSigners(commit protobufMessage, ledgerID string, validators []ed25519.PublicKey) int {
+func (r *reader) countSigners(commit protobufMessage, chainID string, validators []ed25519.PublicKey) int {
 	const precommit = 2
 	votes := map[string]protobufMessage{}
 	for _, encoded := range commit.bytes[4] {
@@ -99,7 +133,7 @@ func (r *reader) countSigners(commit protobufMessage, ledgerID string, validator
 		vote := votes[string(address[:])]
 		canonicalVote := slices.Concat(
 			encodeVarintField(1, precommit), encodeFixed64Field(2, commit.varints[1]), encodeFixed64Field(3, commit.varints[2]),
-			encodeBytesField(4, commit.getBytes(3)), encodeBytesField(5, vote.getBytes(3)), encodeBytesField(6, []byte(ledgerID)))
+			encodeBytesField(4, commit.getBytes(3)), encodeBytesField(5, vote.getBytes(3)), encodeBytesField(6, []byte(chainID)))
 		if ed25519.Verify(key, appendString(nil, string(canonicalVote)), vote.getBytes(4)) {
 			signerCount++
 		}

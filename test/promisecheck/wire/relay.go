@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 )
 
@@ -33,6 +34,7 @@ func DecodeRelayMessage(encoded []byte) (RelayMessage, error) {
 		r = &fromBatchID
 		r.readBatchHeader()
 	case relayAcknowledgeBatch:
+		r.readHash()
 		r.readBytes()
 	}
 	message.claim = claim[:len(claim)-len(r.rest)]
@@ -44,7 +46,7 @@ func DecodeRelayMessage(encoded []byte) (RelayMessage, error) {
 // Encode returns the message with feeReceiver in it.
 func (m RelayMessage) Encode(feeReceiver Address) []byte {
 	prefix := []byte{m.kind}
-	for _, value := range []uint64{m.height, m.batch.ChannelID, m.batch.Index} {
+	for _, value := range []uint64{m.height, m.batch.StreamID, m.batch.Index} {
 		prefix = binary.AppendUvarint(prefix, value)
 	}
 	return slices.Concat(prefix, m.claim, feeReceiver[:], m.proof)
@@ -58,7 +60,7 @@ func (m RelayMessage) ForgeClaim() (RelayMessage, bool) {
 		m.batch.Index += forgedIndexOffset
 	case relayAcknowledgeBatch:
 		m.claim = slices.Clone(m.claim)
-		m.claim[len(m.claim)-1] ^= 1
+		m.claim[rand.IntN(2)*(len(m.claim)-1)] ^= 1 // The first byte is in the commitment, and the last in the bitmap.
 	default:
 		return m, false
 	}

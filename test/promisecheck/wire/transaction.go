@@ -4,13 +4,15 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/binary"
+	"slices"
 )
 
 // The kinds of transactions that the checker signs.
 const (
-	KindTransfer    = 1
-	KindSend        = 2
-	KindOpenChannel = 3
+	KindTransfer     = 1
+	KindSend         = 2
+	KindOpenChannel  = 3
+	KindCloseChannel = 5
 )
 
 // Payment is the common part of a transfer, a send and a packet.
@@ -25,8 +27,9 @@ func (r *reader) readPayment() Payment {
 	return Payment{Receiver: r.readAddress(), Denom: r.readString(), Amount: r.readAmount(), Fee: r.readAmount(), Memo: r.readString()}
 }
 
-// Transaction has the fields of all kinds. Of Payment, OpenChannel uses only Denom and Fee.
+// Transaction has the fields of all kinds. Of Payment, OpenChannel and CloseChannel use only Denom and Fee.
 type Transaction struct {
+	NetworkID        Hash
 	LedgerID         string
 	ValidUntilHeight uint64
 	Kind             uint8
@@ -39,8 +42,8 @@ type Transaction struct {
 func (t Transaction) Sign(key Key) (Hash, []byte) {
 	var nonce [16]byte
 	_, _ = rand.Read(nonce[:]) // crypto/rand never fails.
-	signed := appendString([]byte("PRT1"), t.LedgerID)
-	signed = append(append(signed, key.Public...), nonce[:]...)
+	signed := appendString([]byte("PRT2"), t.LedgerID)
+	signed = slices.Concat(signed, key.Public, t.NetworkID[:], nonce[:])
 	signed = t.appendOperation(binary.AppendUvarint(signed, t.ValidUntilHeight))
 	return ComputeHash(signed), append(signed, ed25519.Sign(key.Private, signed)...)
 }
@@ -50,6 +53,10 @@ func (t Transaction) appendOperation(buffer []byte) []byte {
 	buffer = append(buffer, t.Kind)
 	if t.Kind == KindOpenChannel {
 		buffer = append(buffer, encodeBool(t.Ordered), encodeBool(t.Shared))
+		return appendString(appendString(buffer, t.Denom), string(t.Fee))
+	}
+	if t.Kind == KindCloseChannel {
+		buffer = binary.AppendUvarint(buffer, t.ChannelID)
 		return appendString(appendString(buffer, t.Denom), string(t.Fee))
 	}
 	buffer = append(buffer, t.Receiver[:]...)
@@ -70,7 +77,7 @@ func encodeBool(value bool) byte {
 }
 
 // EncodeNonInclusion returns the bytes that a validator signs to state that a range of blocks did not execute id.
-func EncodeNonInclusion(ledgerID string, id Hash, firstHeight, lastHeight uint64) []byte {
-	statement := append(appendString([]byte("PRN1"), ledgerID), id[:]...)
+func (l Ledger) EncodeNonInclusion(id Hash, firstHeight, lastHeight uint64) []byte {
+	statement := slices.Concat(appendString([]byte("PRN2"), l.ID), l.NetworkID[:], id[:])
 	return binary.AppendUvarint(binary.AppendUvarint(statement, firstHeight), lastHeight)
 }

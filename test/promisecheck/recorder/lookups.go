@@ -1,0 +1,99 @@
+package recorder
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/proofrelay/proofrelay/test/promisecheck/cluster"
+	"github.com/proofrelay/proofrelay/test/promisecheck/record"
+	"github.com/proofrelay/proofrelay/test/promisecheck/wire"
+)
+
+// withRandomTransaction prefers transactions near the end of their validity, where a wrong answer is most likely.
+func (l *ledger) withRandomTransaction(query func(context.Context, *cluster.Endpoint, wire.Hash) error) endpointQuery {
+	return func(ctx context.Context, endpoint *cluster.Endpoint) error {
+		var candidates []wire.Hash
+		l.withLock(func() {
+			if len(l.expiringIDs) > 0 {
+				candidates = []wire.Hash{pickElement(l.signedIDs), pickElement(l.expiringIDs), pickRecentElement(l.expiringIDs, l.run.Rate/5+1)}
+			}
+		})
+		if candidates == nil {
+			return nil
+		}
+		return query(ctx, endpoint, pickElement(candidates))
+	}
+}
+
+func (l *ledger) getValidUntilHeight(id wire.Hash) (height uint64) {
+	l.withLock(func() { height = l.Transactions[id].ValidUntilHeight })
+	return height
+}
+
+func (l *ledger) queryTransaction(ctx context.Context, endpoint *cluster.Endpoint, id wire.Hash) error {
+	var response struct {
+		heightRange
+		Block          *blockEvents
+		SearchedRanges []heightRange
+		NonInclusion   *validatorSignature
+	}
+	start, request := time.Now(), cluster.Request{"id": id.String(), "validUntilHeight": l.getValidUntilHeight(id)}
+	if err := endpoint.CallMethod(ctx, "LedgerService/GetTransaction", request, &response); err != nil {
+		return err
+	}
+	if response.Block == nil {
+		l.addTip(endpoint, start, response.LastHeight)
+		l.addAbsences(endpoint, id, append(response.SearchedRanges, response.heightRange))
+		if response.NonInclusion == nil {
+			return nil
+		}
+		return l.verifyNonInclusion(endpoint, id, response.heightRange, *response.NonInclusion)
+	}
+	block, err := l.verifyBlock(endpoint, *response.Block, func(event wire.Event) bool { return len(event.Body) == 0 })
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(block.Inclusions, func(inclusion wire.Inclusion) bool { return inclusion.ID == id }) {
+		return fmt.Errorf("GetTransaction returned height %d without the inclusion of %v", block.Height, id)
+	}
+	l.addLookup(record.Lookup{Endpoint: endpoint.Index, ID: id, IncludedHeight: block.Height})
+	return nil
+}
+
+type heightRange struct {
+	FirstHeight, LastHeight uint64 `json:",string"`
+}
+
+type validatorSignature struct {
+	PublicKey string
+	Signature []byte
+}
+
+func (l *ledger) addLookup(lookup record.Lookup) {
+	l.withLock(func() { l.Lookups = append(l.Lookups, lookup) })
+}
+
+// addAbsences records the unsigned claim that no block of ranges executed id.
+func (l *ledger) addAbsences(endpoint *cluster.Endpoint, id wire.Hash, ranges []heightRange) {
+	for _, searched := range slices.Compact(ranges) {
+		l.addLookup(record.Lookup{Endpoint: endpoint.Index, ID: id, FirstHeight: searched.FirstHeight, LastHeight: searched.LastHeight})
+	}
+}
+
+// verifyNonInclusion verifies and records a statement. A validator signs its own, and a gateway forwards any validator's.
+func (l *ledger) verifyNonInclusion(endpoint *cluster.Endpoint, id wire.Hash, searched heightRange, signed validatorSignature) error {
+	signerIndex := slices.IndexFunc(l.Validators, func(key ed25519.PublicKey) bool { return hex.EncodeToString(key) == signed.PublicKey })
+	statement := l.EncodeNonInclusion(id, searched.FirstHeight, searched.LastHeight)
+	isExpectedSigner := signerIndex == endpoint.Index || signerIndex >= 0 && l.IsGateway(endpoint.Index)
+	if !isExpectedSigner || !ed25519.Verify(l.Validators[signerIndex], statement, signed.Signature) {
+		return fmt.Errorf("the non-inclusion statement of %s for %v in %+v has an invalid signature", signed.PublicKey, id, searched)
+	}
+	l.addLookup(record.Lookup{
+		Endpoint: endpoint.Index, ID: id, FirstHeight: searched.FirstHeight, LastHeight: searched.LastHeight, SignedNonInclusion: true,
+	})
+	return nil
+}
