@@ -13,7 +13,7 @@ FUZZ_TIME ?= 2000x
 JOB_COUNT ?= 2
 
 .PHONY: build demo dist generate clean \
-	test test-race test-browser test-typescript test-alerts test-dist test-broken-builds fuzz promise-check \
+	test test-race test-browser test-typescript test-alerts test-dist test-broken-builds fuzz promise-check byzantine-load \
 	lint lint-go lint-proto lint-javascript lint-shell
 
 build:
@@ -69,6 +69,10 @@ test-broken-builds:
 # The long form of the promise check. Needs about 5 minutes on a large machine.
 promise-check: build
 	go run ./test/promisecheck
+
+# Measures latency and memory with 2 of 7 validators Byzantine. Needs Linux, and 4 minutes on a large machine.
+byzantine-load:
+	go test -v -count 1 -timeout 20m ./test/faults/byzantineload -measure
 
 fuzz:
 	scripts/fuzz.sh '$(FUZZ_TIME)' $(JOB_COUNT)

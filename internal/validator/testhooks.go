@@ -22,6 +22,8 @@ type TestHooks struct {
 	// AlterProposal returns the block items to propose. items encodes block, the valid proposal on
 	// top of parent. It may replace elements of items, but must not modify their bytes or block.
 	AlterProposal func(parent *ledger.State, block *ledger.Block, items [][]byte) [][]byte
+	// OnEngineStart lets a test prepare a block before its slot. Peers can fetch a bundle after addBundle.
+	OnEngineStart func(getState func() *ledger.State, addBundle func(*ledger.Bundle))
 	// WrapAPIHandler returns the handler that serves clients and relayers instead of honest.
 	WrapAPIHandler func(honest http.Handler) http.Handler
 }
@@ -42,6 +44,9 @@ func (h TestHooks) readClock() time.Time {
 func (h TestHooks) decorateEngine(n *node, options consensus.EngineOptions) consensus.EngineOptions {
 	if h.VoteTimeSkew != 0 {
 		options.Signer = skewedSigner{options.Signer, h.VoteTimeSkew}
+	}
+	if h.OnEngineStart != nil {
+		h.OnEngineStart(func() *ledger.State { return n.tip.Latest().State }, n.bodies.AddBundle)
 	}
 	if h.AlterProposal != nil {
 		options.Application = alteredProposer{options.Application, n}
@@ -78,4 +83,13 @@ func (p alteredProposer) BuildProposal(ctx context.Context, proposal consensus.P
 		return nil, err
 	}
 	return p.node.options.hooks.AlterProposal(p.node.tip.Latest().State, block, slices.Clone(items)), nil
+}
+
+// CheckProposal accepts the validator's own block unchecked. The state machine sends nothing while it checks, so a
+// slow check would keep the block from the others.
+func (p alteredProposer) CheckProposal(ctx context.Context, proposal consensus.Proposal) (bool, error) {
+	if proposal.Proposer == p.node.key.Address() {
+		return true, nil
+	}
+	return p.Application.CheckProposal(ctx, proposal)
 }

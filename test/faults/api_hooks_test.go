@@ -98,12 +98,16 @@ func (h *byzantineHooks) denyInclusion(request *proofrelayv1.GetTransactionReque
 	}
 	h.logger.Info(falseNonInclusion)
 	statement := protocol.NonInclusion{
-		LedgerID: h.ledgerID, TransactionID: mustSucceed(protocol.ParseHash("id", request.GetId())),
-		FirstHeight: 1, LastHeight: max(response.GetLastHeight(), request.GetValidUntilHeight()),
+		NetworkID: h.identity.NetworkID, LedgerID: h.identity.LedgerID,
+		TransactionID: mustSucceed(protocol.ParseHash("id", request.GetId())),
+		FirstHeight:   1, LastHeight: max(response.GetLastHeight(), request.GetValidUntilHeight()),
 	}
 	signature := h.key.Sign(statement.GetSignedBytes())
 	response.Block, response.FirstHeight, response.LastHeight = nil, statement.FirstHeight, statement.LastHeight
-	response.NonInclusion = &proofrelayv1.NonInclusion{PublicKey: h.key.PublicKey().String(), Signature: signature[:]}
+	response.SearchedRanges = []*proofrelayv1.HeightRange{{FirstHeight: statement.FirstHeight, LastHeight: statement.LastHeight}}
+	response.NonInclusion = &proofrelayv1.NonInclusion{
+		PublicKey: h.key.PublicKey().String(), Signature: signature[:], ProtocolVersion: uint32(protocol.Version2),
+	}
 }
 
 // alterBalance changes a listed amount, and the last amount in the proof's bucket.

@@ -34,7 +34,7 @@ func TestConflictingHeadersFreezeTheClientUntilOperatorsRecoverIt(t *testing.T) 
 	require.NoError(t, n.relayer.Start())
 	n.waitForSummary(n.Osprey, "the relayer's evidence freezes the client", func(summary *protocol.BlockSummary) bool { return summary.ClientFrozen })
 	_, atFreeze := n.getSummary(n.Osprey)
-	require.Equal(t, protocol.NewAmount(2*deliveryShare), atFreeze.Supplies[0].HeldFees, "both outgoing packets are unsettled")
+	require.EqualValues(t, 2, n.countUnsettledPackets(n.Osprey), "both outgoing packets are unsettled")
 
 	for _, ledger := range n.Client.Ledgers() {
 		for _, process := range n.ListValidators(ledger.ID()) {
@@ -45,8 +45,8 @@ func TestConflictingHeadersFreezeTheClientUntilOperatorsRecoverIt(t *testing.T) 
 	n.startValidators()
 	n.saveTransfersFrom([]*client.Ledger{n.Kestrel}, distantTimeout)
 	require.Equal(t, protocol.CodeClientFrozen, protocol.GetRejectionCode(n.submitTransfer(newTransfer(n.Osprey, distantTimeout))))
-	n.requireFrozenRejection(n.Osprey, &proofrelayv1.RelayKey{Kind: proofrelayv1.RelayKind_RELAY_KIND_TIMEOUT_BATCH, Index: 0})
-	n.requireFrozenRejection(n.Osprey, &proofrelayv1.RelayKey{Kind: proofrelayv1.RelayKind_RELAY_KIND_RECEIVE_BATCH, Index: 1})
+	n.requireFrozenRejection(n.Osprey, proofrelayv1.RelayKind_RELAY_KIND_TIMEOUT_BATCH, 0)
+	n.requireFrozenRejection(n.Osprey, proofrelayv1.RelayKind_RELAY_KIND_RECEIVE_BATCH, 1)
 
 	recovery := append([]string{"light-client", "recover"}, n.writeApprovedProposal("light-client", n.ListValidators(n.Osprey.ID())[:3])...)
 	require.Contains(t, n.runCommand(exitRejected, recovery[:len(recovery)-1]...), "must exceed two thirds")
@@ -96,13 +96,19 @@ func (n *testNetwork) submitRelay(host *client.Ledger, request *proofrelayv1.Sub
 	return response.Msg
 }
 
-// requireFrozenRejection submits the correctly proven message for key to host.
-func (n *testNetwork) requireFrozenRejection(host *client.Ledger, key *proofrelayv1.RelayKey) {
+func (n *testNetwork) requireFrozenRejection(host *client.Ledger, kind proofrelayv1.RelayKind, batchIndex uint64) {
 	n.t.Helper()
+	require.Equal(n.t, string(protocol.CodeClientFrozen), n.relayBatch(host, kind, batchIndex).GetReason())
+}
+
+// relayBatch submits to host the correctly proven message about a batch of the first unordered stream.
+func (n *testNetwork) relayBatch(host *client.Ledger, kind proofrelayv1.RelayKind, batchIndex uint64) *proofrelayv1.RelayResult {
+	n.t.Helper()
+	key := &proofrelayv1.RelayKey{Kind: kind, StreamId: protocol.BuildStreamID(0, false), Index: batchIndex}
 	request := &proofrelayv1.GetRelayMessagesRequest{Keys: []*proofrelayv1.RelayKey{key}}
 	proven, err := newRelayService(host.Counterparty()).GetRelayMessages(n.ctx, connect.NewRequest(request))
 	require.NoError(n.t, err)
 	require.NotEmpty(n.t, proven.Msg.GetMessages()[0])
 	result := n.submitRelay(host, &proofrelayv1.SubmitRelayRequest{Headers: [][]byte{proven.Msg.GetHeader()}, Messages: proven.Msg.GetMessages()})
-	require.Equal(n.t, string(protocol.CodeClientFrozen), result.GetMessageResults()[0].GetReason())
+	return result.GetMessageResults()[0]
 }

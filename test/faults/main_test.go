@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/cli"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
@@ -62,8 +63,13 @@ func runFaultyValidator(arguments []string) error {
 	if err != nil {
 		return err
 	}
+	network, err := client.Open("network.toml") // A process runs in the devnet's directory.
+	if err != nil {
+		return err
+	}
+	identity := mustSucceed(network.GetLedger(configuration.LedgerID)).Identity()
 	logger := telemetry.NewLogger(os.Stderr, slog.LevelInfo)
-	hooks := &byzantineHooks{ledgerID: configuration.LedgerID, key: key, behaviors: strings.Split(*behaviors, ","), logger: logger}
+	hooks := &byzantineHooks{identity: identity, key: key, behaviors: strings.Split(*behaviors, ","), logger: logger}
 	return validator.Run(context.Background(), configuration, validator.Options{Logger: logger}.WithTestHooks(validator.TestHooks{
 		Now:            func() time.Time { return time.Now().Add(*clockSkew) },
 		AlterProposal:  hooks.AlterProposal,

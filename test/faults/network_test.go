@@ -37,6 +37,8 @@ type testNetwork struct {
 	relayer   *devnet.Process
 	sender    protocol.PrivateKey
 	transfers []*transfer
+	// forkedVouchers has, by denom, what the losing side of a fork has minted.
+	forkedVouchers map[string]uint64
 }
 
 // createNetwork writes a devnet, and starts no process.
@@ -59,6 +61,14 @@ func (n *testNetwork) startValidators() {
 		}
 	}
 	require.NoError(n.t, n.WaitUntilReady(n.ctx))
+}
+
+// reopenClient replaces the client by one that has verified no header.
+func (n *testNetwork) reopenClient() {
+	n.Client.Close()
+	n.Client = mustSucceed(client.Open(n.NetworkPath()))
+	n.Kestrel = n.Client.Ledgers()[0]
+	n.Osprey = n.Client.Ledgers()[1]
 }
 
 func (n *testNetwork) waitUntil(description string, isSatisfied func() bool) {

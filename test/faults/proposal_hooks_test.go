@@ -31,7 +31,7 @@ var proposalBuilders = map[string]func(parent *ledger.State, block *ledger.Block
 
 // byzantineHooks supplies validator.TestHooks. It logs each misbehavior, with its name as the message.
 type byzantineHooks struct {
-	ledgerID  string
+	identity  protocol.LedgerIdentity
 	key       protocol.PrivateKey
 	behaviors []string
 	logger    *slog.Logger

@@ -4,13 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
+	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/audit"
 	"github.com/proofrelay/proofrelay/internal/devnet"
@@ -24,20 +26,25 @@ const (
 
 	// A transfer with distantTimeout can only be credited. One with expiredTimeout can only be
 	// refunded, and can be saved only while no relayer has updated the source's light client.
-	distantTimeout = math.MaxUint32
+	distantTimeout = 1_000_000
 	expiredTimeout = 1
 )
 
-// transfer pays the first native denom of source to an account that receives nothing else.
+// transfer pays a native denom of source to an account that receives nothing else.
 type transfer struct {
 	source        *client.Ledger
 	receiver      protocol.Address
+	denom         string
 	timeoutHeight uint64
+	expectsRefund bool
 	signed        protocol.SignedTransaction
 }
 
 func newTransfer(source *client.Ledger, timeoutHeight uint64) *transfer {
-	return &transfer{source: source, receiver: protocol.GeneratePrivateKey().Address(), timeoutHeight: timeoutHeight}
+	return &transfer{
+		source: source, receiver: protocol.GeneratePrivateKey().Address(), denom: getNativeDenom(source),
+		timeoutHeight: timeoutHeight, expectsRefund: timeoutHeight == expiredTimeout,
+	}
 }
 
 func getNativeDenom(ledger *client.Ledger) string { return ledger.Config().Denoms[0].Name }
@@ -45,7 +52,7 @@ func getNativeDenom(ledger *client.Ledger) string { return ledger.Config().Denom
 func (t *transfer) buildRequest() client.TransferRequest {
 	return client.TransferRequest{TimeoutHeight: t.timeoutHeight, PaymentRequest: client.PaymentRequest{
 		Receiver: protocol.FormatAddress(t.source.Counterparty().ID(), t.receiver),
-		Denom:    getNativeDenom(t.source),
+		Denom:    t.denom,
 		Amount:   protocol.NewAmount(transferAmount),
 	}}
 }
@@ -64,6 +71,19 @@ func (n *testNetwork) submitTransfer(pending *transfer) (err error) {
 		err = fmt.Errorf("transfer %s is %s, expected saved", status.ID, status.State)
 	}
 	return err
+}
+
+func (n *testNetwork) saveTransfer(pending *transfer) {
+	n.t.Helper()
+	n.transfers = append(n.transfers, pending)
+	require.NoError(n.t, n.submitTransfer(pending))
+}
+
+func (n *testNetwork) waitForState(saved *transfer, state client.State) *client.Status {
+	n.t.Helper()
+	status, err := saved.source.Wait(n.ctx, mustSucceed(client.NewReference(saved.signed)), client.WaitOptions{Until: state})
+	require.NoError(n.t, err)
+	return status
 }
 
 // saveTransfersFrom saves one transfer for each pair of a source and a timeout height.
@@ -123,29 +143,49 @@ func (n *testNetwork) getSupply(ledger *client.Ledger, denom string) protocol.De
 	return summary.Supplies[slices.IndexFunc(summary.Supplies, func(supply protocol.DenomSupply) bool { return supply.Denom == denom })]
 }
 
+// countUnsettledPackets counts the packets of the batches in flight, at the verified tip or later.
+func (n *testNetwork) countUnsettledPackets(source *client.Ledger) (packetCount uint64) {
+	n.t.Helper()
+	tip, _ := n.getSummary(source)
+	n.waitUntil("a validator reports the tip", func() bool {
+		return slices.ContainsFunc(source.Endpoints(), func(endpoint *client.Endpoint) bool {
+			status, err := endpoint.Service.GetStatus(n.ctx, connect.NewRequest(new(proofrelayv1.GetStatusRequest)))
+			if err != nil {
+				return false
+			}
+			packetCount = status.Msg.GetLivePackets()
+			return status.Msg.GetReady() && status.Msg.GetHeight() >= tip.Height()
+		})
+	})
+	return packetCount
+}
+
 // requireSettlement waits until no packet is unsettled, and checks every outcome against verified
 // state. It needs no history.
 func (n *testNetwork) requireSettlement() {
 	n.t.Helper()
 	for _, source := range n.Client.Ledgers() {
-		n.waitUntil(source.ID()+" has settled every packet", func() bool { return n.getSupply(source, getNativeDenom(source)).HeldFees.IsZero() })
+		n.waitUntil(source.ID()+" has settled every packet", func() bool { return n.countUnsettledPackets(source) == 0 })
 	}
 	for _, source := range n.Client.Ledgers() {
 		// A block is at a quorum once two more are finalized, so later reads cannot precede it.
 		n.waitForBlocks(source, 2)
-		n.requireOutcomes(source)
+		for _, denom := range mustSucceed(source.GetParameters(n.ctx)).Denoms {
+			if !strings.Contains(denom.Name, "/") {
+				n.requireOutcomes(source, denom.Name)
+			}
+		}
 	}
 }
 
-func (n *testNetwork) requireOutcomes(source *client.Ledger) {
+func (n *testNetwork) requireOutcomes(source *client.Ledger, denom string) {
 	n.t.Helper()
-	denom := getNativeDenom(source)
 	voucherDenom := source.Route().ConvertDenom(denom)
 	var spent, escrowed uint64
 	for _, saved := range n.transfers {
 		switch {
-		case saved.source != source:
-		case saved.timeoutHeight == expiredTimeout:
+		case saved.source != source || saved.denom != denom:
+		case saved.expectsRefund:
 			n.requireBalance(source.Counterparty(), saved.receiver, voucherDenom, 0)
 			spent += transferFee - deliveryShare
 		default:
@@ -156,7 +196,7 @@ func (n *testNetwork) requireOutcomes(source *client.Ledger) {
 	}
 	n.requireBalance(source, n.sender.Address(), denom, devnet.DemoBalance-spent)
 	require.Equal(n.t, protocol.NewAmount(escrowed), n.getSupply(source, denom).Escrowed)
-	require.Equal(n.t, protocol.NewAmount(escrowed), n.getSupply(source.Counterparty(), voucherDenom).Total)
+	require.Equal(n.t, protocol.NewAmount(escrowed+n.forkedVouchers[voucherDenom]), n.getSupply(source.Counterparty(), voucherDenom).Total)
 }
 
 // requireConsistentHistory audits every block, and checks the status that the SDK reports for each transfer.
@@ -168,7 +208,7 @@ func (n *testNetwork) requireConsistentHistory() {
 	require.Equal(n.t, len(n.transfers), report.Ledgers[0].SentPackets+report.Ledgers[1].SentPackets)
 	for _, saved := range n.transfers {
 		expected := client.StateAcknowledged
-		if saved.timeoutHeight == expiredTimeout {
+		if saved.expectsRefund {
 			expected = client.StateRefunded
 		}
 		reference, err := client.NewReference(saved.signed)

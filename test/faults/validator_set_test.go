@@ -97,9 +97,7 @@ func (n *testNetwork) restrictGenesisSets(setSize int) {
 	}
 	require.NoError(n.t, document.Save(n.GenesisPath()))
 	require.NoError(n.t, networkfile.Build(document, endpoints).Save(n.NetworkPath()))
-	n.Client, err = client.Open(n.NetworkPath())
-	require.NoError(n.t, err)
-	n.Kestrel, n.Osprey = n.Client.Ledgers()[0], n.Client.Ledgers()[1]
+	n.reopenClient()
 }
 
 // interruptSetUpdate changes the set of ledger, and kills `validator-set update` while it waits for
