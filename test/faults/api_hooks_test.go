@@ -39,7 +39,8 @@ func (h *byzantineHooks) WrapAPIHandler(honest http.Handler) http.Handler {
 			router.Handle(procedure, handler)
 		}
 	}
-	const submitProcedure, offerProcedure = proofrelayv1connect.LedgerServiceSubmitTransactionsProcedure, proofrelayv1connect.RelayServiceOfferRelayProcedure
+	const submitProcedure = proofrelayv1connect.LedgerServiceSubmitTransactionsProcedure
+	const offerProcedure = proofrelayv1connect.RelayServiceOfferRelayProcedure
 	mountHandler(droppedSubmission, submitProcedure, connect.NewUnaryHandlerSimple(submitProcedure, h.dropSubmission))
 	mountHandler(falseKnown, offerProcedure, connect.NewUnaryHandlerSimple(offerProcedure, h.answerKnown))
 	mountHandler(falseNonInclusion, proofrelayv1connect.LedgerServiceGetTransactionProcedure, rewriteResponses(honest, h.denyInclusion))
@@ -57,7 +58,8 @@ func rewriteResponses[Request, Response any](honest http.Handler, rewrite func(*
 		recorder := httptest.NewRecorder()
 		honest.ServeHTTP(recorder, httpRequest)
 		responseBody := recorder.Body.Bytes()
-		request, response := new(Request), new(Response)
+		request := new(Request)
+		response := new(Response)
 		if recorder.Code == http.StatusOK && proto.Unmarshal(requestBody.Bytes(), any(request).(proto.Message)) == nil &&
 			proto.Unmarshal(responseBody, any(response).(proto.Message)) == nil {
 			rewrite(request, response)
@@ -103,7 +105,9 @@ func (h *byzantineHooks) denyInclusion(request *proofrelayv1.GetTransactionReque
 		FirstHeight:   1, LastHeight: max(response.GetLastHeight(), request.GetValidUntilHeight()),
 	}
 	signature := h.key.Sign(statement.GetSignedBytes())
-	response.Block, response.FirstHeight, response.LastHeight = nil, statement.FirstHeight, statement.LastHeight
+	response.Block = nil
+	response.FirstHeight = statement.FirstHeight
+	response.LastHeight = statement.LastHeight
 	response.SearchedRanges = []*proofrelayv1.HeightRange{{FirstHeight: statement.FirstHeight, LastHeight: statement.LastHeight}}
 	response.NonInclusion = &proofrelayv1.NonInclusion{
 		PublicKey: h.key.PublicKey().String(), Signature: signature[:], ProtocolVersion: uint32(protocol.Version2),
@@ -122,6 +126,8 @@ func (h *byzantineHooks) alterBalance(_ *proofrelayv1.GetBalancesRequest, respon
 func (h *byzantineHooks) hideBatches(_ *proofrelayv1.ListOutgoingBatchesRequest, response *proofrelayv1.ListOutgoingBatchesResponse) {
 	if len(response.GetBatches()) > 0 {
 		h.logger.Info(hiddenBatches)
-		response.Batches, response.Streams, response.Next = nil, nil, nil
+		response.Batches = nil
+		response.Streams = nil
+		response.Next = nil
 	}
 }

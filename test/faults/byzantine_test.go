@@ -27,7 +27,8 @@ func TestByzantineProposerChangesNoOutcome(t *testing.T) {
 	// If Osprey's interval divided Kestrel's proposer cycle of 1.2 s, relay messages could miss every
 	// turn of the Byzantine validator.
 	n := createNetwork(t, func(options *devnet.Options) { options.Ledgers[1].BlockInterval = 500 * time.Millisecond })
-	byzantine, honest := n.ListValidators(n.Kestrel.ID())[0], n.ListValidators(n.Kestrel.ID())[1]
+	byzantine := n.ListValidators(n.Kestrel.ID())[0]
+	honest := n.ListValidators(n.Kestrel.ID())[1]
 	setBehaviors(byzantine, wrongRoot, forgedSignature, redundantRelay, censoredBlock, withheldBody)
 	n.startValidators()
 	n.saveTransfers(distantTimeout, expiredTimeout)

@@ -83,7 +83,8 @@ func forgeTransfer(parent *ledger.State, block *ledger.Block, _ [][]byte) [][]by
 		return nil
 	}
 	original := block.Bundles[0].Transactions[0].Encoded
-	forged, signature := mustSucceed(protocol.DecodeTransaction(original)), original.Signature()
+	forged := mustSucceed(protocol.DecodeTransaction(original))
+	signature := original.Signature()
 	forged.Operation.(*protocol.Transfer).Receiver = block.Proposer
 	return encodeBundles(parent, block.Proposer, true, prepareBundle(parent, append(forged.AppendSignedBytes(nil), signature[:]...)))
 }

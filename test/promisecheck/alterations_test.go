@@ -36,7 +36,8 @@ var alterations = map[rules.Rule]alteration{
 	}),
 	rules.ChannelIsUsable: alterTransactions(func(t *record.Transaction) {
 		if t.Kind == wire.KindOpenChannel {
-			t.Shared, t.Sender = false, wire.Address{}
+			t.Shared = false
+			t.Sender = wire.Address{}
 		}
 	}),
 

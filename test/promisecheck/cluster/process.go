@@ -28,11 +28,13 @@ func (p *Process) Start() error {
 	defer logFile.Close()
 	command := exec.Command(p.cluster.Binary, p.arguments...)
 	p.cluster.configureCommand(command)
-	command.Stdout, command.Stderr = logFile, logFile
+	command.Stdout = logFile
+	command.Stderr = logFile
 	if err := command.Start(); err != nil {
 		return err
 	}
-	p.running, p.exited = command.Process, make(chan struct{})
+	p.running = command.Process
+	p.exited = make(chan struct{})
 	p.isKilled.Store(false)
 	go func() {
 		defer close(p.exited)

@@ -74,7 +74,8 @@ func (r *run) injectRelayerFaults(ctx context.Context, done <-chan struct{}) err
 			return nil
 		case <-time.After(interval + drawDuration(random, 3*interval)):
 		}
-		targets, duration := r.relayers, drawDuration(random, 3*interval)
+		targets := r.relayers
+		duration := drawDuration(random, 3*interval)
 		if round%3 == 2 {
 			targets = targets[1:]
 		}

@@ -73,7 +73,8 @@ func (l *ledger) getFaultTolerance() int { return (len(l.validators) - 1) / 3 }
 
 // startLedger gives a complete history to just enough validators for a final "not included".
 func (l *ledger) startLedger(ctx context.Context, feeReceivers []wire.Address) error {
-	l.validators, l.FeeReceivers = l.run.cluster.Validators[l.index], feeReceivers
+	l.validators = l.run.cluster.Validators[l.index]
+	l.FeeReceivers = feeReceivers
 	l.gateways = l.run.cluster.Gateways[l.index]
 	l.endpoints = slices.Concat(l.validators, l.gateways)
 	l.statementAddresses = []wire.Address{l.DepositAddress, lowBalanceKeys[0].Address, feeReceivers[1], wire.DeriveAddress(l.Validators[0])}

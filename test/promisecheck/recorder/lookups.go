@@ -41,7 +41,8 @@ func (l *ledger) queryTransaction(ctx context.Context, endpoint *cluster.Endpoin
 		SearchedRanges []heightRange
 		NonInclusion   *validatorSignature
 	}
-	start, request := time.Now(), cluster.Request{"id": id.String(), "validUntilHeight": l.getValidUntilHeight(id)}
+	start := time.Now()
+	request := cluster.Request{"id": id.String(), "validUntilHeight": l.getValidUntilHeight(id)}
 	if err := endpoint.CallMethod(ctx, "LedgerService/GetTransaction", request, &response); err != nil {
 		return err
 	}

@@ -69,8 +69,10 @@ func RecordRun(ctx context.Context, options Options) (*record.Record, error) {
 }
 
 func (r *run) startNetwork(ctx context.Context) error {
-	kestrel, osprey := newLedger(r, 0), newLedger(r, 1)
-	kestrel.counterparty, osprey.counterparty = osprey, kestrel
+	kestrel := newLedger(r, 0)
+	osprey := newLedger(r, 1)
+	kestrel.counterparty = osprey
+	osprey.counterparty = kestrel
 	r.ledgers = [2]*ledger{kestrel, osprey}
 	if err := r.cluster.CreateNetwork(ctx, [2]*record.Genesis{&kestrel.Genesis, &osprey.Genesis}, r.ValidatorCount); err != nil {
 		return err
@@ -90,7 +92,10 @@ func (r *run) startNetwork(ctx context.Context) error {
 }
 
 func (r *run) runPhases(ctx context.Context) error {
-	followers, observers, uploaders, clients := newTaskGroup(ctx), newTaskGroup(ctx), newTaskGroup(ctx), newTaskGroup(ctx)
+	followers := newTaskGroup(ctx)
+	observers := newTaskGroup(ctx)
+	uploaders := newTaskGroup(ctx)
+	clients := newTaskGroup(ctx)
 	defer followers.stopTasks()
 	defer observers.stopTasks()
 	defer uploaders.stopTasks()

@@ -22,7 +22,8 @@ type submitRequest struct {
 }
 
 func (r *submitRequest) addTransaction(id wire.Hash, encoded []byte) {
-	r.ids, r.transactions = append(r.ids, id), append(r.transactions, encoded)
+	r.ids = append(r.ids, id)
+	r.transactions = append(r.transactions, encoded)
 }
 
 // startRequest submits new transactions without waiting for earlier requests. Some requests also go to a

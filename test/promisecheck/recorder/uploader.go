@@ -56,7 +56,8 @@ func (u *uploader) uploadOrderedSuccessors(ctx context.Context, batches []listed
 }
 
 func (u *uploader) uploadBatchMessages(ctx context.Context, batch listedBatch) {
-	source, destination := u.source, u.source.counterparty
+	source := u.source
+	destination := u.source.counterparty
 	for kind, prover := range map[string]*ledger{"RECEIVE": source, "ACKNOWLEDGE": destination, "TIMEOUT": destination} {
 		key := cluster.Request{"kind": "RELAY_KIND_" + kind + "_BATCH", "streamId": batch.StreamID, "index": batch.BatchIndex}
 		if message, isProven := prover.queryRelayMessage(ctx, key); isProven {

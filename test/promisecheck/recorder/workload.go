@@ -60,9 +60,12 @@ func (l *ledger) drawTransaction() draft {
 	case percentile < 28:
 		d.Kind = wire.KindSend
 	case percentile < 29: // To the deposit address, sometimes from itself.
-		d.Kind, d.Receiver, d.key = wire.KindSend, l.DepositAddress, pickElement(fundedKeys[:4])
+		d.Kind = wire.KindSend
+		d.Receiver = l.DepositAddress
+		d.key = pickElement(fundedKeys[:4])
 	case percentile < 30:
-		d.Kind, d.Receiver = wire.KindSend, pickElement(lowBalanceKeys).Address
+		d.Kind = wire.KindSend
+		d.Receiver = pickElement(lowBalanceKeys).Address
 	case percentile < 34:
 		d.key = pickElement(lowBalanceKeys)
 	case percentile < 35:

@@ -28,7 +28,8 @@ func (l *ledger) checkSubmissions() {
 		}
 		minimumIndexes := map[wire.Address]int{}
 		for index, id := range submission.IDs {
-			result, executed := submission.Results[index], l.executions[id]
+			result := submission.Results[index]
+			executed := l.executions[id]
 			l.assert(SubmitResultMatches, isExpectedResult(result, id, l.Transactions[id]),
 				"endpoint %d answered %+v to %v: %+v", submission.Endpoint, result, id, l.Transactions[id])
 			// Separate requests have no order, so a transaction that was submitted twice has none either.
@@ -58,7 +59,8 @@ func isExpectedResult(result record.SubmitResult, id wire.Hash, transaction *rec
 
 func (l *ledger) checkLookups() {
 	for _, lookup := range l.Lookups {
-		height, transaction := l.executions[lookup.ID].height, l.Transactions[lookup.ID]
+		height := l.executions[lookup.ID].height
+		transaction := l.Transactions[lookup.ID]
 		if lookup.IncludedHeight != 0 {
 			l.assert(SavedIsDurable, lookup.IncludedHeight == height, "answer %+v, but the history has the transaction at height %d", lookup, height)
 			continue

@@ -29,8 +29,10 @@ func CheckRecord(run *record.Record) *Report {
 	for _, rule := range All {
 		report.Results[rule] = &Result{}
 	}
-	first, second := newLedger(run.Ledgers[0], report), newLedger(run.Ledgers[1], report)
-	first.counterparty, second.counterparty = second, first
+	first := newLedger(run.Ledgers[0], report)
+	second := newLedger(run.Ledgers[1], report)
+	first.counterparty = second
+	second.counterparty = first
 	// Each pass may use what the earlier passes found on both ledgers.
 	for _, runPass := range []func(*ledger){
 		(*ledger).checkExecutions, (*ledger).checkDeliveries, (*ledger).checkSettlements, (*ledger).checkOutcomes,

@@ -80,7 +80,8 @@ func (l *ledger) addBatch(block *wire.Block, sent wire.Batch) {
 }
 
 func (l *ledger) addExecution(block *wire.Block, inclusion wire.Inclusion) {
-	id, transaction := inclusion.ID, l.Transactions[inclusion.ID]
+	id := inclusion.ID
+	transaction := l.Transactions[inclusion.ID]
 	if !l.assert(ExecuteOnlyValid, transaction != nil && transaction.ExpectedRejection == "" && transaction.Kind == inclusion.Kind,
 		"height %d executed the unknown or invalid transaction %v: %+v", block.Height, id, transaction) {
 		return
@@ -104,7 +105,8 @@ func (l *ledger) addExecution(block *wire.Block, inclusion wire.Inclusion) {
 // checkTransfer returns the packet of an executed transfer, or nil if it has none.
 func (l *ledger) checkTransfer(block *wire.Block, inclusion wire.Inclusion, transfer *record.Transaction) *packet {
 	l.countCase(caseSaved, true)
-	id, sent := inclusion.ID, l.batches[inclusion.Batch]
+	id := inclusion.ID
+	sent := l.batches[inclusion.Batch]
 	if !l.assert(PacketIsAsSigned, sent != nil && sent.SourceHeight == block.Height && inclusion.PacketIndex < uint64(len(sent.Packets)),
 		"transfer %v has no packet at height %d", id, block.Height) {
 		return nil

@@ -60,7 +60,8 @@ func (l *ledger) checkDelivery(height uint64, delivery wire.Delivery, sent *batc
 		if sent.Ordered {
 			l.assert(CreditInSequence, isInSequence, "height %d credited sequence %d of channel %d, expected %d", height, sequence, packet.ChannelID, state.channel.nextCreditedSequence)
 		}
-		state.creditHeight, state.channel.nextCreditedSequence = height, sequence+1
+		state.creditHeight = height
+		state.channel.nextCreditedSequence = sequence + 1
 		l.countCase(caseOrderedCredit, sent.Ordered)
 		l.countCase(caseReturned, packet.Denom == l.counterparty.VoucherDenom)
 	}
@@ -105,7 +106,9 @@ func (l *ledger) checkSettlement(height uint64, settlement wire.Settlement, sent
 }
 
 func (l *ledger) checkRefund(height, proofHeight uint64, sent *batch, index int) {
-	channel, sequence, timeoutHeight := sent.states[index].channel, sent.Packets[index].Sequence, sent.Packets[index].TimeoutHeight
+	channel := sent.states[index].channel
+	sequence := sent.Packets[index].Sequence
+	timeoutHeight := sent.Packets[index].TimeoutHeight
 	isAfterClose := channel.hasRefund && sequence >= channel.closedAt
 	l.assert(RefundAfterTimeout, proofHeight >= timeoutHeight || isAfterClose,
 		"height %d refunded packet %d of batch %v with timeout_height %d at proof height %d", height, index, sent.BatchID, timeoutHeight, proofHeight)

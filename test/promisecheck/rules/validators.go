@@ -14,7 +14,8 @@ func (l *ledger) checkHistory() {
 		l.assert(SingleHistory, answer.Height <= uint64(len(l.Blocks)) && l.Blocks[answer.Height-1].Hash == answer.Hash, "header %+v is not in the history", answer)
 	}
 	for index := 1; index < len(l.Blocks); index++ {
-		block, parent := l.Blocks[index], l.Blocks[index-1]
+		block := l.Blocks[index]
+		parent := l.Blocks[index-1]
 		l.assert(SingleHistory, block.ParentHash == parent.Hash, "block %d has parent %v, expected %v", block.Height, block.ParentHash, parent.Hash)
 		l.assert(ClientIsSound, !block.ClientFrozen && block.ClientHeight >= parent.ClientHeight,
 			"the light client at height %d has frozen=%t and went from height %d to %d", block.Height, block.ClientFrozen, parent.ClientHeight, block.ClientHeight)

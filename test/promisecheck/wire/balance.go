@@ -15,9 +15,11 @@ func VerifyBalances(proof []byte, root Hash, address Address, denoms []string) (
 	}
 	node := ComputeHash([]byte("proofrelay/balance-leaf/v1"), r.rest)
 	for level, sibling := range slices.Backward(siblings) {
-		left, right := node, sibling
+		left := node
+		right := sibling
 		if address[level/8]>>(7-level%8)&1 == 1 {
-			left, right = sibling, node
+			left = sibling
+			right = node
 		}
 		node = ComputeHash([]byte("proofrelay/balance-node/v1"), left[:], right[:])
 	}

@@ -29,7 +29,8 @@ func computeMerkleRoot(leaves [][]byte) Hash {
 		return ComputeHash([]byte{0}, leaves[0])
 	}
 	split := 1 << (bits.Len(uint(len(leaves)-1)) - 1)
-	left, right := computeMerkleRoot(leaves[:split]), computeMerkleRoot(leaves[split:])
+	left := computeMerkleRoot(leaves[:split])
+	right := computeMerkleRoot(leaves[split:])
 	return ComputeHash([]byte{1}, left[:], right[:])
 }
 

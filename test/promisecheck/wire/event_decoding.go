@@ -61,7 +61,8 @@ func (b *Block) addEvent(event Event) error {
 
 func (b *Block) readSummary(r *reader) {
 	r.readAddress() // proposer
-	b.ClientHeight, b.ClientFrozen = r.readUint(), r.readBool()
+	b.ClientHeight = r.readUint()
+	b.ClientFrozen = r.readBool()
 	r.readHash() // client_validators_hash
 	r.readUint() // governance_sequence
 	for range r.readLength() {

@@ -105,7 +105,9 @@ func TestAlteredBalanceProofIsRejected(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	packet, proof, root := block.Batches[0].Packets[0], vectors.BalanceProof.Proof, Hash(vectors.BalanceProof.Root)
+	packet := block.Batches[0].Packets[0]
+	proof := vectors.BalanceProof.Proof
+	root := Hash(vectors.BalanceProof.Root)
 	if address := packet.Receiver.FormatBech32("osprey"); address != vectors.BalanceProof.Address {
 		t.Fatalf("the receiver is %s, expected %s", address, vectors.BalanceProof.Address)
 	}
