@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"math"
 	"testing"
 	"time"
 
@@ -28,12 +29,17 @@ func TestThroughGateways(t *testing.T) {
 func (n *gatewayNetwork) testRequestCount(t *testing.T) {
 	// A late block or a stall of the test machine adds requests, so the cheapest of several wallets counts.
 	var methods []string
-	for attempt := 0; attempt < 30 && (methods == nil || len(methods) > 6); attempt++ {
+	connectionCount := math.MaxInt
+	for attempt := 0; attempt < 30 && (connectionCount > 2 || len(methods) > 6); attempt++ {
 		w := n.openWallet(t, nil)
 		w.payReceiver(t, n.key)
 		methods = w.listMethods()
+		w.mutex.Lock()
+		connectionCount = len(w.connections)
+		w.mutex.Unlock()
 	}
 	require.LessOrEqual(t, len(methods), 6, methods)
+	require.Equal(t, 2, connectionCount, "the balance must reuse the connection of the stream")
 	require.Contains(t, methods, "SubmitTransactions", "a second gateway must get the transfer before anything is overdue")
 }
 

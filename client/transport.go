@@ -119,14 +119,14 @@ func (s *connectionSet) trackDialer(dial DialFunc) DialFunc {
 	}
 }
 
-func (s *connectionSet) closeIdle() {
+func (s *connectionSet) closeIdle(keptHost string) {
 	if s.transport != nil {
-		s.transport.CloseIdleConnections()
+		s.transport.closeIdle(keptHost)
 	}
 }
 
 func (s *connectionSet) closeAll() {
-	s.closeIdle()
+	s.closeIdle("")
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.closeCount++

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"crypto/tls"
 	"net/http"
+	"sync"
 	"sync/atomic"
 )
 
@@ -12,23 +14,24 @@ const maxHTTP1Requests = 16
 // one or two requests per connection, for which the handshake and framing of HTTP/2 cost both sides more than
 // all other work. A client that lives longer needs the multiplexing.
 type protocolSelector struct {
-	http1, http2 *http.Transport
-	// remainingCount is the number of requests that may still use http1.
+	http2 *http.Transport
+	// remainingCount is the number of requests that may still use HTTP/1.1.
 	remainingCount atomic.Int64
+	// http1TLSConfig is a copy from before http2 added its protocol to the original.
+	http1TLSConfig *tls.Config
+
+	mutex sync.Mutex
+	// http1ByHost has a transport per host, because CloseIdleConnections also makes a transport close each
+	// connection that becomes idle later, such as that of a wallet's stream.
+	http1ByHost map[string]*http.Transport
 }
 
 func newProtocolSelector(http2 *http.Transport, hasGateways bool) *protocolSelector {
-	// Transport.Clone would copy a TLS configuration that offers HTTP/2.
-	http1 := &http.Transport{
-		DialContext:            http2.DialContext,
-		TLSClientConfig:        http2.TLSClientConfig.Clone(),
-		TLSHandshakeTimeout:    dialTimeout,
-		DisableCompression:     true,
-		MaxResponseHeaderBytes: maxResponseHeaderSize,
-		// HTTP/1.1 has no ping that would reveal a server that has silently gone.
-		IdleConnTimeout: pingInterval,
+	selector := &protocolSelector{
+		http2:          http2,
+		http1TLSConfig: http2.TLSClientConfig.Clone(),
+		http1ByHost:    make(map[string]*http.Transport),
 	}
-	selector := &protocolSelector{http1: http1, http2: http2}
 	if hasGateways {
 		selector.remainingCount.Store(maxHTTP1Requests)
 	}
@@ -38,13 +41,36 @@ func newProtocolSelector(http2 *http.Transport, hasGateways bool) *protocolSelec
 // RoundTrip implements http.RoundTripper.
 func (s *protocolSelector) RoundTrip(request *http.Request) (*http.Response, error) {
 	if s.remainingCount.Add(-1) >= 0 {
-		return s.http1.RoundTrip(request)
+		return s.getHTTP1Transport(request.URL.Host).RoundTrip(request)
 	}
 	return s.http2.RoundTrip(request)
 }
 
-// CloseIdleConnections is also what http.Client.CloseIdleConnections calls.
-func (s *protocolSelector) CloseIdleConnections() {
-	s.http1.CloseIdleConnections()
+func (s *protocolSelector) getHTTP1Transport(host string) *http.Transport {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.http1ByHost[host] == nil {
+		s.http1ByHost[host] = &http.Transport{
+			DialContext:            s.http2.DialContext,
+			TLSClientConfig:        s.http1TLSConfig.Clone(),
+			TLSHandshakeTimeout:    dialTimeout,
+			DisableCompression:     true,
+			MaxResponseHeaderBytes: maxResponseHeaderSize,
+			// HTTP/1.1 has no ping that would reveal a server that has silently gone.
+			IdleConnTimeout: pingInterval,
+		}
+	}
+	return s.http1ByHost[host]
+}
+
+// closeIdle closes the idle connections, except those of HTTP/1.1 to keptHost.
+func (s *protocolSelector) closeIdle(keptHost string) {
 	s.http2.CloseIdleConnections()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for host, transport := range s.http1ByHost {
+		if host != keptHost {
+			transport.CloseIdleConnections()
+		}
+	}
 }

@@ -93,7 +93,7 @@ func (w *waiter) followStream(ctx context.Context, gateway *Endpoint) error {
 		}
 		// The connection of an abandoned stream becomes idle only a moment after the next one has opened.
 		if messageCount <= 2 && (w.signed == nil || w.overdueCount+w.failureCount > 0) {
-			w.closeSpareConnections()
+			w.closeSpareConnections(gateway)
 		}
 		if !time.Now().Before(w.overdueTime) {
 			return errOverdue

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"net/url"
 	"slices"
 	"time"
 
@@ -51,15 +52,15 @@ func (w *waiter) startBackupSubmission(ctx context.Context, first *Endpoint) {
 			}
 		}
 		if first.IsGateway() {
-			w.closeSpareConnections()
+			w.closeSpareConnections(first)
 		}
 	})
 }
 
 // closeSpareConnections leaves a wallet with the connection of its stream, since idle ones are what limits the
 // number of waiting wallets per gateway. A client that waits for several transactions keeps all.
-func (w *waiter) closeSpareConnections() {
-	if w.ledger.client.waiterCount.Load() == 1 {
-		w.ledger.client.connections.closeIdle()
+func (w *waiter) closeSpareConnections(gateway *Endpoint) {
+	if parsed, err := url.Parse(gateway.URL); err == nil && w.ledger.client.waiterCount.Load() == 1 {
+		w.ledger.client.connections.closeIdle(parsed.Host)
 	}
 }
