@@ -50,7 +50,7 @@ test-race:
 test-browser:
 	go test -tags browser -run TestBrowser ./internal/explorer
 
-# Needs Node.js.
+# Needs Node.js and Chromium.
 test-typescript: node_modules
 	npm test
 

@@ -4,11 +4,11 @@ import globals from "globals";
 import typescript from "typescript-eslint";
 
 export default defineConfig(
-  { ignores: ["bin/", "devnet/", "dist/", "reports/"] },
+  { ignores: ["bin/", "devnet/", "**/dist/", "reports/"] },
   javascript.configs.recommended,
   { rules: { eqeqeq: "error", "no-var": "error", "prefer-const": "error" } },
   {
-    files: ["examples/typescript/**/*.ts"],
+    files: ["sdk/typescript/**/*.ts"],
     extends: [typescript.configs.strictTypeChecked],
     languageOptions: { parserOptions: { projectService: true } },
     rules: {

@@ -1,0 +1,33 @@
+/** A header, a proof or a response is malformed or does not verify. */
+export class InvalidProofError extends Error {
+  override name = "InvalidProofError";
+}
+
+/** Too few endpoints gave a valid answer. `errors` has the failure of each. A retry is always safe. */
+export class UnavailableError extends AggregateError {
+  override name = "UnavailableError";
+}
+
+/**
+ * An input is invalid, or a quorum of endpoints refuses a transaction. The latter has no proof: the transaction
+ * can still execute until it expires.
+ */
+export class RejectionError extends Error {
+  override name = "RejectionError";
+  /** A stable code, such as `insufficient_funds`. */
+  readonly code: string;
+
+  constructor(code: string, message: string) {
+    super(`${code}: ${message}`);
+    this.code = code;
+  }
+}
+
+/** Makes an endpoint's text safe to log. */
+export function sanitizeText(text: unknown): string {
+  return typeof text === "string" ? text.slice(0, 300).replace(/\p{C}/gu, "") : "";
+}
+
+export function toError(thrown: unknown): Error {
+  return thrown instanceof Error ? thrown : new Error(String(thrown));
+}

@@ -1,0 +1,106 @@
+// The network file: the only input that a client trusts.
+
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { base64urlnopad, hex } from "@scure/base";
+import { parse } from "smol-toml";
+import { computeHash, encodeString } from "./codec.ts";
+import { RejectionError, sanitizeText } from "./errors.ts";
+import { isValidSet, type Validator } from "./validators.ts";
+
+const MILLISECONDS_PER_UNIT: Record<string, number> = { ms: 1, s: 1000, m: 60_000, h: 3_600_000 };
+
+export interface Network {
+  /** Base URLs. They are not trusted. */
+  gateways: string[];
+  ledgers: [LedgerConfig, LedgerConfig];
+}
+
+export interface LedgerConfig {
+  id: string;
+  /** In hexadecimal. This and the two fields after it are the same for both ledgers. */
+  networkId: string;
+  genesisVersion: number;
+  genesisTimeMs: number;
+  blockIntervalMs: number;
+  /** Base URLs of validators. They are not trusted. */
+  endpoints: string[];
+  /** The set that is trusted at first. */
+  validators: Validator[];
+}
+
+type Table = Record<string, unknown>;
+
+/** Parses the contents of network.toml. */
+export function parseNetwork(text: string): Network {
+  const file: Table = parse(text.replace(/^\uFEFF/, ""));
+  requireKey(file.version !== 1, "version", "2; run `proofrelay network upgrade` to add the network ID");
+  requireKey(file.version === 2, "version", "2");
+  requireKey(file.genesis_version === 1 || file.genesis_version === 2, "genesis_version", "1 or 2");
+  requireKey(file.genesis_time instanceof Date, "genesis_time", "a date and time");
+  const identity = {
+    networkId: parseHexadecimal("network_id", file.network_id),
+    genesisVersion: file.genesis_version,
+    genesisTimeMs: file.genesis_time.getTime(),
+  };
+  const ledgers = parseList<Table>("ledgers", file.ledgers).map((table) => ({ ...identity, ...parseLedger(table) }));
+  requireKey(ledgers.length === 2 && ledgers[0].id !== ledgers[1].id, "ledgers", "2 entries with different IDs");
+  return { gateways: parseUrls("gateways", file.gateways), ledgers: [ledgers[0], ledgers[1]] };
+}
+
+function requireKey(isValid: boolean, key: string, expectation: string): asserts isValid {
+  if (!isValid) throw new RejectionError("invalid_field", `${key} of the network file: expected ${expectation}`);
+}
+
+function parseList<Element>(key: string, value: unknown = []): Element[] {
+  requireKey(Array.isArray(value), key, "a list");
+  return value as Element[];
+}
+
+function parseHexadecimal(key: string, value: unknown): string {
+  requireKey(typeof value === "string" && /^[0-9a-f]{64}$/i.test(value), key, "64 hexadecimal digits");
+  return value.toLowerCase();
+}
+
+function parseLedger(table: Table) {
+  const { id, block_interval: interval } = table;
+  requireKey(typeof id === "string" && /^[a-z][a-z0-9-]{0,31}$/.test(id), "id", "up to 32 lowercase letters, digits and hyphens");
+  requireKey(typeof interval === "string" && /^(\d+(\.\d+)?(ms|s|m|h))+$/.test(interval), "block_interval", 'a duration such as "2s"');
+  const blockIntervalMs = [...interval.matchAll(/([\d.]+)([a-z]+)/g)].reduce(
+    (sum, [, count, unit]) => sum + Math.round(Number(count) * MILLISECONDS_PER_UNIT[unit]),
+    0,
+  );
+  requireKey(blockIntervalMs > 0, "block_interval", "a positive duration");
+  const validators = parseList<Table>("validators", table.validators).map(({ public_key: publicKey, power }) => {
+    requireKey(typeof power === "number" && Number.isInteger(power), "power", "an integer");
+    return { publicKey: parseHexadecimal("public_key", publicKey), power: BigInt(power) };
+  });
+  requireKey(isValidSet(validators), "validators", "1 to 100 different keys, each with a power from 1 to 2^40");
+  return { id, blockIntervalMs, endpoints: parseUrls("endpoints", table.endpoints), validators };
+}
+
+/** Returns the URLs without a trailing slash. A repeated one would count twice toward a quorum. */
+export function parseUrls(key: string, value: unknown): string[] {
+  const urls = parseList<string>(key, value).map((text) => {
+    requireKey(/^https?:\/\//i.test(text) && URL.canParse(text), key, "http:// or https:// URLs");
+    return new URL(text).href.replace(/\/+$/, "");
+  });
+  requireKey(new Set(urls.map((url) => url.replace(/^https?/, ""))).size === urls.length, key, "each URL only once");
+  return urls;
+}
+
+/** Returns the ledger ledgerId, and then the other one. */
+export function selectRoute<Ledger extends { id: string }>([first, second]: Ledger[], ledgerId: string): [Ledger, Ledger] {
+  if (ledgerId === first.id) return [first, second];
+  if (ledgerId === second.id) return [second, first];
+  throw new RejectionError("wrong_ledger", `ledger is "${sanitizeText(ledgerId)}", expected ${first.id} or ${second.id}`);
+}
+
+export function computeChainId({ id, networkId, genesisVersion }: LedgerConfig): string {
+  if (genesisVersion === 1) return id;
+  return `${id.slice(0, 6)}.${base64urlnopad.encode(computeHash(utf8ToBytes("PRC2"), hex.decode(networkId), encodeString(id)))}`;
+}
+
+/** Returns the start of the first slot after timeMs, in Unix milliseconds. */
+export function getNextSlotTime({ genesisTimeMs, blockIntervalMs }: LedgerConfig, timeMs: number): number {
+  return genesisTimeMs + (Math.floor((timeMs - genesisTimeMs) / blockIntervalMs) + 1) * blockIntervalMs;
+}

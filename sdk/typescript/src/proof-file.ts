@@ -1,0 +1,42 @@
+import { decodeWhole } from "./codec.ts";
+import { decodeHeader, verifyHeader } from "./header.ts";
+import { type Network, selectRoute } from "./network.ts";
+import { KnownSets, MAX_SET_CHANGES, SetChain } from "./set-chain.ts";
+import type { Milestone, Status } from "./status.ts";
+import { readTransferProof } from "./transfer-proof.ts";
+import type { Validator } from "./validators.ts";
+
+/** The validator set that signed one block. */
+export interface SigningSet extends Milestone {
+  hash: string;
+  validators: Validator[];
+}
+
+export interface VerifiedProof extends Status {
+  /** An offline check cannot know whether these sets have since retired and leaked their keys. */
+  signers: SigningSet[];
+}
+
+/** Verifies a file of `proofrelay status ID --proof FILE` offline. The caller must check its ID or its payment. */
+export function verifyProofFile(network: Network, contents: Uint8Array): VerifiedProof {
+  const file = decodeWhole(contents, (reader) => {
+    const readChanges = () => reader.readList(MAX_SET_CHANGES, () => reader.readBytes());
+    reader.readFormat("PRF1");
+    return { ledgerId: reader.readString(), proof: reader.readBytes(), sourceChanges: readChanges(), destinationChanges: readChanges() };
+  });
+  const [source, destination] = selectRoute(network.ledgers, file.ledgerId);
+  const { status, headers } = readTransferProof(file.proof, { sourceId: source.id, destinationId: destination.id });
+  const signers = headers.map(({ ledgerId, header }) => {
+    const sets = new KnownSets(ledgerId === source.id ? source : destination);
+    const chain = new SetChain(sets);
+    for (const encodedChange of ledgerId === source.id ? file.sourceChanges : file.destinationChanges) {
+      const change = decodeHeader(encodedChange);
+      if (change.height <= header.height) chain.applyChange(change);
+    }
+    chain.requireComplete(header);
+    const set = sets.getSet(header.validatorsHash);
+    verifyHeader(header, sets.ledger, set);
+    return { ledgerId, height: header.height, hash: set.hash, validators: set.members };
+  });
+  return { ...status, signers };
+}

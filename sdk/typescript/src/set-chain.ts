@@ -1,0 +1,74 @@
+// The validator sets that follow from the network file's by signed changes.
+
+import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { computeHash, encodeUint, HASH_SIZE, requireEqual, requireValid } from "./codec.ts";
+import { type Header, verifyHeader } from "./header.ts";
+import type { LedgerConfig } from "./network.ts";
+import { ValidatorSet } from "./validators.ts";
+
+/** Bounds the chain that a party with retired keys can make a client follow and store. */
+export const MAX_SET_CHANGES = 1 << 14;
+
+/**
+ * Retired keys can sign changes too, so a known set is not yet a current one. In return, the sets have no order
+ * or end height that one endpoint's list of changes could corrupt for the others.
+ */
+export class KnownSets {
+  readonly ledger: LedgerConfig;
+  readonly #pinned: ValidatorSet;
+  readonly #later = new Map<string, ValidatorSet>();
+
+  constructor(ledger: LedgerConfig) {
+    this.ledger = ledger;
+    this.#pinned = new ValidatorSet(ledger.validators);
+  }
+
+  findSet(hash: string): ValidatorSet | undefined {
+    return hash === this.#pinned.hash ? this.#pinned : this.#later.get(hash);
+  }
+
+  getSet(hash: string): ValidatorSet {
+    const set = this.findSet(hash);
+    requireValid(set, `validator set ${hash} of ${this.ledger.id} does not follow from the one in the network file`);
+    return set;
+  }
+
+  addSet(set: ValidatorSet): void {
+    if (this.#later.size >= 2 * MAX_SET_CHANGES) this.#later.clear();
+    this.#later.set(set.hash, set);
+  }
+}
+
+/** Follows one party's list of a ledger's set changes, from the first one on. */
+export class SetChain {
+  /** The height of the last applied change. */
+  height = 0n;
+  readonly #sets: KnownSets;
+  #chainHash: Uint8Array = new Uint8Array(HASH_SIZE);
+  #changeCount = 0;
+
+  constructor(sets: KnownSets) {
+    this.#sets = sets;
+  }
+
+  applyChange(change: Header): void {
+    requireValid(change.height > this.height, `set change at height ${change.height} follows height ${this.height}`);
+    requireValid(++this.#changeCount <= MAX_SET_CHANGES, `there are more than ${MAX_SET_CHANGES} set changes`);
+    this.height = change.height;
+    if (change.trailer) {
+      this.#chainHash = computeHash(utf8ToBytes("PRS2"), this.#chainHash, encodeUint(change.height), change.encodedNextValidators);
+    }
+    this.requireComplete(change);
+    // A change from before the network file's set cannot be verified, but the chain hash of each later one covers it.
+    const signers = this.#sets.findSet(change.validatorsHash);
+    if (signers && !this.#sets.findSet(change.nextValidatorsHash)) {
+      verifyHeader(change, this.#sets.ledger, signers);
+      this.#sets.addSet(new ValidatorSet(change.nextValidators));
+    }
+  }
+
+  /** Throws unless the applied changes are exactly the version 2 changes up to header. */
+  requireComplete(header: Header): void {
+    requireEqual(`set_chain_hash at height ${header.height}`, header.trailer?.setChainHash ?? new Uint8Array(HASH_SIZE), this.#chainHash);
+  }
+}

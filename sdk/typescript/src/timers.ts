@@ -1,0 +1,34 @@
+/** Calls abort once signal aborts, unless the returned function was called before. */
+export function onAbort(signal: AbortSignal | undefined, abort: (reason: unknown) => void): () => void {
+  // AbortSignal.any would leak memory for a signal that outlives many calls.
+  const listener = () => abort(signal?.reason);
+  if (signal?.aborted) listener();
+  signal?.addEventListener("abort", listener);
+  return () => signal?.removeEventListener("abort", listener);
+}
+
+/** Resolves after durationMs, or throws the reason of signal. */
+export async function sleep(durationMs: number, signal?: AbortSignal): Promise<void> {
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  let removeListener: (() => void) | undefined;
+  await new Promise((resolve) => {
+    timer = setTimeout(resolve, durationMs);
+    removeListener = onAbort(signal, resolve);
+  });
+  clearTimeout(timer);
+  removeListener?.();
+  signal?.throwIfAborted();
+}
+
+/** Runs task with a signal that aborts with signal, or after timeoutMs. */
+export async function runWithTimeout<Value>(timeoutMs: number, signal: AbortSignal | undefined, task: (signal: AbortSignal) => Promise<Value>): Promise<Value> {
+  const controller = new AbortController();
+  const timer = setTimeout(() => controller.abort(new Error(`no result within ${timeoutMs} ms`)), timeoutMs);
+  const removeListener = onAbort(signal, (reason) => controller.abort(reason));
+  try {
+    return await task(controller.signal);
+  } finally {
+    clearTimeout(timer);
+    removeListener();
+  }
+}

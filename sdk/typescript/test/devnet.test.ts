@@ -1,0 +1,209 @@
+// Runs the output of `npm pack` against real validators, gateways and a relayer. The subtests share one devnet, and
+// the last two damage it.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { base64, hex } from "@scure/base";
+import { decodeHeader } from "../src/header.ts";
+import type { SignedTransaction, State } from "../src/index.ts";
+import { callUnary, parseBytes, parseFields } from "../src/transport.ts";
+import { runInBrowser } from "./browser.ts";
+import { type Faults, injectFaults, repeatChunk, streamUpdate } from "./faults.ts";
+import { forgeEmptyBalances, forgeNonInclusion } from "./forgery.ts";
+import { createProject, REPOSITORY_ROOT } from "./harness.ts";
+
+await test("the installed package on a devnet", { timeout: 900_000 }, async (context) => {
+  const project = await createProject(context, "--validators 4 --relayers 1 --gateways 4 --block-intervals 300ms,500ms");
+  const { sdk, runCommand, readFile } = project;
+  const { signal } = context;
+  const networkText = readFile("devnet/network.toml").toString();
+  const network = sdk.parseNetwork(networkText);
+  const readKey = (name: string) => sdk.parseKeyFile(readFile(`devnet/${name}.key`).toString());
+  const alice = readKey("keys/alice");
+  const aliceAddress = sdk.getAddress("kestrel", alice.publicKey);
+  const client = new sdk.Client(network);
+  const createPayment = (ledgerId = "osprey") => {
+    const receiver = sdk.getAddress(ledgerId, sdk.createSigner(sdk.generateSeed()).publicKey);
+    return { receiver, denom: "uusd", amount: 2_500_000n, memo: "\uFEFFcommande n° 7" };
+  };
+  const createFaultyClient = (faults: Faults, gateways = network.gateways) => {
+    const injection = injectFaults(faults);
+    return { injection, wallet: new sdk.Client({ ...network, gateways }, { fetch: injection.fetch, useValidators: false }) };
+  };
+  const callGateway = (path: string, request: Record<string, string>) => callUnary(`${network.gateways[0]}/${path}`, request, { fetch });
+  let paid: SignedTransaction;
+
+  await context.test("the README's example compiles and runs", async () => {
+    const readme = readFileSync(join(import.meta.dirname, "../README.md"), "utf8");
+    project.writeFile("example.ts", /```ts\n(.*?)```/s.exec(readme)?.[1] ?? "");
+    const modules = join(REPOSITORY_ROOT, "node_modules");
+    const flags = ["--strict", "--module", "nodenext", "--typeRoots", join(modules, "@types"), "--types", "node"];
+    await project.runProgram(join(modules, ".bin/tsc"), [...flags, "example.ts"]);
+    assert.equal(await project.runProgram(process.execPath, ["example.js"]), "credited 1500000n");
+  });
+
+  await context.test("a transfer that is submitted twice is credited once", async () => {
+    const payment = createPayment();
+    paid = await client.signTransfer(alice, payment);
+    const states: State[] = [];
+    const status = await client.submitAndWait(paid, { signal, onProgress: ({ state }) => states.push(state) });
+    assert.deepEqual(states.slice(-2), ["credited", "acknowledged"]);
+    assert.deepEqual(status.payment, { ...status.payment, ...payment, sender: aliceAddress, fee: 3n });
+    assert.deepEqual(await client.submitAndWait(paid, { signal }), status);
+    assert.deepEqual(await client.getStatus({ ledgerId: "kestrel", id: paid.id }), status);
+    assert.deepEqual((await client.getBalances(payment.receiver)).amounts, new Map([["kestrel/uusd", payment.amount]]));
+  });
+
+  await context.test("a send is executed, and an expired transfer is refunded", async () => {
+    assert.equal((await client.submitAndWait(await client.signSend(alice, createPayment("kestrel")), { signal })).state, "executed");
+    const relayer = project.processes.filter(({ name }) => name.startsWith("relayer"))[0];
+    process.kill(relayer.pid, "SIGSTOP");
+    let signed: SignedTransaction;
+    try {
+      const payment = createPayment();
+      signed = await client.signTransfer(alice, { ...payment, timeoutMs: 1000 });
+      const timeoutHeight = (await client.submitAndWait(signed, { signal, until: "saved" })).payment?.timeoutHeight ?? 0n;
+      while ((await client.getBalances(payment.receiver)).height < timeoutHeight) signal.throwIfAborted();
+    } finally {
+      process.kill(relayer.pid, "SIGCONT");
+    }
+    assert.equal((await client.wait(signed, { signal, until: "credited" })).state, "refunded");
+  });
+
+  await context.test("a rejection names its cause, and only signed bytes prove non-inclusion", async () => {
+    const underpaid = await client.signTransfer(alice, { ...createPayment(), fee: 1n });
+    await assert.rejects(client.submitAndWait(underpaid, { signal }), { name: "RejectionError", code: "fee_too_low" });
+    const misdescribed = { ...underpaid, validUntilHeight: 1n };
+    assert.equal((await client.getStatus(misdescribed)).state, "unknown");
+
+    const unsent = await client.signTransfer(alice, { ...createPayment(), validityMs: 1 });
+    assert.equal((await client.wait(unsent, { signal })).state, "not_included");
+    assert.equal((await client.submitAndWait(unsent, { signal })).state, "not_included");
+    assert.equal((await client.getStatus({ ledgerId: "kestrel", id: unsent.id })).state, "unknown");
+  });
+
+  await context.test("a page of another origin pays with a WebCrypto key", async (browserContext) => {
+    const result = await runInBrowser(browserContext, {
+      "/client.js": readFile("node_modules/@proofrelay/client/dist/bundle.js").toString(),
+      "/main.js": `
+        import { Client, getAddress, parseKeyFile, parseNetwork } from "/client.js";
+        const client = new Client(parseNetwork(${JSON.stringify(networkText)}));
+        const keys = await crypto.subtle.generateKey("Ed25519", false, ["sign"]);
+        const signer = {
+          publicKey: new Uint8Array(await crypto.subtle.exportKey("raw", keys.publicKey)),
+          sign: async (message) => new Uint8Array(await crypto.subtle.sign("Ed25519", keys.privateKey, message)),
+        };
+        const alice = parseKeyFile(${JSON.stringify(readFile("devnet/keys/alice.key").toString())});
+        await client.submitAndWait(await client.signSend(alice, { receiver: getAddress("kestrel", signer.publicKey), denom: "uusd", amount: 50n }));
+        const receiver = getAddress("osprey", signer.publicKey);
+        const status = await client.submitAndWait(await client.signTransfer(signer, { receiver, denom: "uusd", amount: 47n }), { until: "credited" });
+        export default status.state + " " + (await client.getBalances(receiver)).amounts.get("kestrel/uusd");`,
+    });
+    if (result !== undefined) assert.equal(result, "credited 47");
+  });
+
+  await context.test("a faulty gateway causes no false result", async (faultContext) => {
+    const otherUpdate = parseFields((await callGateway("proofrelay.v1.GatewayService/GetTransferProof", { id: paid.id })).status);
+    const cases: Record<string, [Faults, RegExp]> = {
+      "drops the submission": [streamUpdate({ state: "TRANSACTION_STATE_PENDING" }), /^/],
+      "invents a rejection": [
+        {
+          ...streamUpdate({ state: "TRANSACTION_STATE_REJECTED" }),
+          SubmitTransactions: () => Response.json({ results: [{ rejection: { code: "insufficient_funds" } }] }),
+        },
+        /^/,
+      ],
+      "sends no heartbeat": [streamUpdate({}, 3_600_000), /no answer within 1800 ms/],
+      "claims a refund without a proof": [streamUpdate({ state: "TRANSACTION_STATE_REFUNDED" }), /no proof/],
+      "claims non-inclusion without statements": [streamUpdate({ state: "TRANSACTION_STATE_NOT_INCLUDED" }), /a third/],
+      "proves another transfer": [streamUpdate(otherUpdate), /proof is of transaction/],
+      "sends an endless message": [{ WatchTransaction: (abort) => repeatChunk(new Uint8Array(1 << 18).fill(0xff), 1, abort) }, /exceeds/],
+    };
+    for (const [name, [faults, failurePattern]] of Object.entries(cases)) {
+      await faultContext.test(name, async () => {
+        const payment = createPayment();
+        const oldBalances = await callGateway("osprey/proofrelay.v1.LedgerService/GetBalances", { address: payment.receiver });
+        const signed = await client.signTransfer(alice, payment);
+        const { injection, wallet } = createFaultyClient(faults);
+        const failures: Error[] = [];
+        const status = await wallet.submitAndWait(signed, { signal, onFailure: (error) => failures.push(error) });
+        assert.deepEqual([status.id, status.state, status.payment?.receiver], [signed.id, "acknowledged", payment.receiver]);
+        assert.ok(injection.faultCount > 0);
+        assert.match(failures.join(), failurePattern);
+        const staleWallet = createFaultyClient({ GetBalances: () => Response.json(oldBalances) }).wallet;
+        assert.equal((await staleWallet.getBalances(payment.receiver)).amounts.get("kestrel/uusd"), payment.amount);
+      });
+    }
+  });
+
+  await context.test("queries fail over, and a signal ends a wait", async () => {
+    const hang = (abort: AbortSignal) => repeatChunk(Uint8Array.of(32), 3_600_000, abort);
+    for (const respond of [hang, () => new Response("null"), () => new Response("<html>", { status: 502 })]) {
+      const { wallet } = createFaultyClient({ GetTips: respond, GetBalances: respond, GetTransferProof: respond });
+      assert.ok((await wallet.getBalances(aliceAddress)).amounts.has("uusd"));
+    }
+    assert.equal((await createFaultyClient({ GetTransferProof: () => Response.json({}) }).wallet.getStatus(paid)).state, "acknowledged");
+    const lone = createFaultyClient({ GetBalances: () => Response.json({}) }, network.gateways.slice(0, 1)).wallet;
+    await assert.rejects(lone.getBalances(aliceAddress), sdk.UnavailableError);
+    await assert.rejects(client.wait({ ledgerId: "kestrel", id: "0".repeat(64) }, { signal: AbortSignal.timeout(100) }), { name: "TimeoutError" });
+  });
+
+  await context.test("a set change is followed, and its retired keys prove nothing", async () => {
+    const [kestrel] = network.ledgers;
+    const retired = [1, 2, 3].map((index) => readKey(`kestrel/validator/${index}/validator`));
+    const removals = retired.map(({ publicKey }) => `--remove ${hex.encode(publicKey)}`).join(" ");
+    await runCommand(`validator-set propose --ledger kestrel ${removals} --output change.toml`);
+    for (const index of [0, 1, 2]) await runCommand(`validator-set approve change.toml --key devnet/kestrel/validator/${index}/validator.key --output ${index}.approval`);
+    await runCommand("validator-set update change.toml 0.approval 1.approval 2.approval");
+
+    let verified;
+    do {
+      const { id } = await client.submitAndWait(await client.signTransfer(alice, createPayment()), { signal });
+      await runCommand(`status ${id} --proof ${id}.proof`);
+      verified = sdk.verifyProofFile(network, readFile(`${id}.proof`));
+      assert.equal(verified.id, id);
+    } while (verified.signers[0].validators.length !== 1);
+    assert.equal((await new sdk.Client(network).getStatus(paid)).state, "acknowledged");
+
+    const { header } = await callGateway("kestrel/proofrelay.v1.LedgerService/GetHeader", {});
+    const balances = await forgeEmptyBalances(kestrel, decodeHeader(parseBytes(header)), retired);
+    const createForger = (nonInclusion: object): Faults => ({
+      GetTips: () => Response.json({ tips: [{ ledgerId: "kestrel", header: balances.header }] }),
+      GetHeader: () => Response.json(balances),
+      GetBalances: () => Response.json(balances),
+      GetTransferProof: () => Response.json(nonInclusion),
+    });
+    const forger = createForger(await forgeNonInclusion(kestrel, paid.id, paid.validUntilHeight, retired));
+    assert.ok((await createFaultyClient(forger).wallet.getBalances(aliceAddress)).amounts.has("uusd"));
+    assert.equal((await createFaultyClient(forger).wallet.getStatus(paid)).state, "acknowledged");
+
+    // A client that knows no other endpoint accepts both, which shows that only the confirmation refused them.
+    const createLoneClient = (faults: Faults) => createFaultyClient(faults, network.gateways.slice(0, 1)).wallet;
+    assert.equal((await createLoneClient(forger).getBalances(aliceAddress)).amounts.size, 0);
+    assert.equal((await createLoneClient(forger).getStatus(paid)).state, "not_included");
+    const tooShort = await forgeNonInclusion(kestrel, paid.id, paid.validUntilHeight - 1n, retired);
+    await assert.rejects(createLoneClient(createForger(tooShort)).getStatus(paid), /validity window/);
+    const repeated = await forgeNonInclusion(kestrel, paid.id, paid.validUntilHeight, [retired[0], retired[0]]);
+    await assert.rejects(createLoneClient(createForger(repeated)).getStatus(paid), /a third/);
+  });
+
+  await context.test("a wait resumes when the process of its gateway is killed", async () => {
+    let watchedUrl = "";
+    const recordWatch: typeof fetch = (url, options) => {
+      if ((url as string).endsWith("WatchTransaction")) watchedUrl = new URL(url as string).origin;
+      return fetch(url, options);
+    };
+    const wallet = new sdk.Client(network, { fetch: recordWatch, useValidators: false });
+    const payment = createPayment();
+    const signed = await wallet.signTransfer(alice, payment);
+    const waiting = wallet.wait(signed, { signal });
+    await wallet.getBalances(payment.receiver);
+    const killedUrl = watchedUrl;
+    process.kill(project.processes.filter(({ name }) => name === `gateway/${network.gateways.indexOf(killedUrl)}`)[0].pid, "SIGKILL");
+    await callUnary(`${network.ledgers[0].endpoints[0]}/proofrelay.v1.LedgerService/SubmitTransactions`, { transactions: [base64.encode(signed.encoded)] }, { fetch });
+    assert.equal((await waiting).state, "acknowledged");
+    assert.notEqual(watchedUrl, killedUrl);
+  });
+});

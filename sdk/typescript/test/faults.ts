@@ -1,0 +1,42 @@
+// Replacements of fetch in which one gateway misbehaves.
+
+/** Maps a method's name to the faulty gateway's response. */
+export type Faults = Record<string, ((signal: AbortSignal) => Response | Promise<Response>) | undefined>;
+
+/** The faulty gateway is the one that the client contacts first, and so prefers. */
+export function injectFaults(faults: Faults) {
+  let faultyOrigin: string | undefined;
+  const injection = {
+    faultCount: 0,
+    fetch: async (url: RequestInfo | URL, options?: RequestInit) => {
+      const { origin, pathname } = new URL(url as string);
+      faultyOrigin ??= origin;
+      const respond = origin === faultyOrigin && faults[pathname.replace(/.*\//, "")];
+      if (!respond) return fetch(url, options);
+      injection.faultCount++;
+      return respond(options?.signal as AbortSignal);
+    },
+  };
+  return injection;
+}
+
+/** Returns a response that repeats chunk every intervalMs until signal aborts. */
+export function repeatChunk(chunk: Uint8Array, intervalMs: number, signal: AbortSignal): Response {
+  const start = (controller: ReadableStreamDefaultController<Uint8Array>) => {
+    controller.enqueue(chunk);
+    const timer = setInterval(() => controller.enqueue(chunk), intervalMs);
+    signal.addEventListener("abort", () => {
+      clearInterval(timer);
+      controller.error(signal.reason);
+    });
+  };
+  return new Response(new ReadableStream({ start }));
+}
+
+/** Returns the faults of a gateway whose stream only repeats update. */
+export function streamUpdate(update: object, intervalMs = 200): Faults {
+  const message = Buffer.from(JSON.stringify(update));
+  const envelope = Buffer.alloc(5);
+  envelope.writeUInt32BE(message.length, 1);
+  return { WatchTransaction: (signal) => repeatChunk(Uint8Array.from(Buffer.concat([envelope, message])), intervalMs, signal) };
+}

@@ -1,0 +1,184 @@
+// Checks the package against docs/test-vectors.json, without a network.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { ics23, tendermintSpec, verifyMembership, verifyNonMembership } from "@confio/ics23";
+import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+import { hex } from "@scure/base";
+import vectors from "../../../docs/test-vectors.json" with { type: "json" };
+import version1Vectors from "../../../internal/ledger/testdata/release-0.1.0-vectors.json" with { type: "json" };
+import { encodeBytes, encodeString } from "../src/codec.ts";
+import { decodeHeader, type Header, verifyHeader } from "../src/header.ts";
+import * as sdk from "../src/index.ts";
+import { parseAddress } from "../src/keys.ts";
+import { computeMerkleRoot, computePathRoot, hashLeaf } from "../src/merkle.ts";
+import { KnownSets, SetChain } from "../src/set-chain.ts";
+import { verifyBalances, verifyDenoms } from "../src/state.ts";
+import { ValidatorSet } from "../src/validators.ts";
+import { replaceVotes } from "./forgery.ts";
+
+const formatValidators = (validators: { public_key: string; power: number }[]) =>
+  validators.map(({ public_key: publicKey, power }) => `{ public_key = "${publicKey}", power = ${power} }`).join();
+const networkText = `version = 2
+network_id = "${vectors.network.network_id}"
+genesis_version = 2
+genesis_time = 2027-01-01T00:00:00Z
+gateways = ["http://127.0.0.1:1"]
+${vectors.network.ledgers.map(({ id, validators }) => `[[ledgers]]\nid = "${id}"\nblock_interval = "1m0.5s"\nvalidators = [${formatValidators(validators)}]`).join("\n")}`;
+const network = sdk.parseNetwork(networkText);
+const [kestrel, osprey] = network.ledgers;
+const signer = sdk.createSigner(hex.decode(vectors.transfer.seed));
+const payment = { receiver: vectors.transfer.receiver, denom: "uusd", amount: 2_500_000n, fee: 10n, memo: "order 7" };
+const transfer: sdk.UnsignedTransaction = {
+  ...payment,
+  ledgerId: "kestrel",
+  validUntilHeight: 150n,
+  transfer: { channelId: 0n, timeoutHeight: 1000n },
+  nonce: hex.decode("00000000000000010000000000000000"),
+};
+
+function buildProofFile(proof: string, ledgerId = "kestrel"): Uint8Array {
+  return concatBytes(utf8ToBytes("PRF1"), encodeString(ledgerId), encodeBytes(hex.decode(proof)), Uint8Array.of(0, 0));
+}
+
+function listMutations(encoded: Uint8Array): Uint8Array[] {
+  return [...encoded].map((byte, index) => encoded.with(index, byte ^ (1 << index % 8)));
+}
+
+await test("a network file loads as people save it, or names its invalid key", () => {
+  assert.equal(kestrel.blockIntervalMs, 60_500);
+  assert.deepEqual(sdk.parseNetwork(`\uFEFF${networkText.replaceAll("\n", "\r\n")}`), network);
+  assert.throws(() => sdk.parseNetwork(networkText.replace("version = 2", "version = 1")), /network upgrade/);
+  assert.throws(() => sdk.parseNetwork(networkText.replace(':1"', ':1", "HTTP://127.0.0.1:1/"')), /gateways .* only once/);
+  assert.throws(() => sdk.parseNetwork(networkText.replace("power = 10", "power = 0")), /validators/);
+});
+
+await test("a signed transfer equals the vector", async () => {
+  const signed = await sdk.signTransaction(network, signer, transfer);
+  assert.equal(signed.id, vectors.transfer.id);
+  assert.equal(hex.encode(signed.encoded), vectors.transfer.transaction);
+  assert.equal(sdk.getAddress("kestrel", signer.publicKey), vectors.transfer.sender);
+});
+
+await test("signing refuses an invalid receiver, amount or memo", async () => {
+  const signWith = (fields: Partial<sdk.UnsignedTransaction>) => sdk.signTransaction(network, signer, { ...transfer, ...fields });
+  await assert.rejects(signWith({ receiver: vectors.transfer.sender }), /prefix kestrel, expected osprey/);
+  await assert.rejects(signWith({ receiver: transfer.receiver.replace("3rv", "3rw") }), /checksum/);
+  await assert.rejects(signWith({ amount: -1n }), /amount is -1/);
+  await assert.rejects(signWith({ amount: 1n << 256n }), /does not fit/);
+  for (const memo of ["\0", "\ud800", "é".repeat(129)]) await assert.rejects(signWith({ memo }), /memo/);
+});
+
+await test("damaged bytes, or those of another network, are no transaction", () => {
+  const encoded = hex.decode(vectors.transfer.transaction);
+  for (const mutated of listMutations(encoded)) assert.throws(() => sdk.decodeTransaction(network, mutated), sdk.RejectionError);
+  const otherNetwork = sdk.parseNetwork(networkText.replace(vectors.network.network_id, "1".repeat(64)));
+  assert.throws(() => sdk.decodeTransaction(otherNetwork, encoded), { code: "wrong_network" });
+  assert.throws(() => sdk.verifyProofFile(otherNetwork, buildProofFile(vectors.transfer_proofs.saved)), /network_id/);
+});
+
+await test("each transfer proof shows its state and its payment", () => {
+  for (const state of ["saved", "credited", "acknowledged"] as const) {
+    const verified = sdk.verifyProofFile(network, buildProofFile(vectors.transfer_proofs[state]));
+    assert.deepEqual([verified.id, verified.state], [vectors.transfer.id, state]);
+    assert.deepEqual(verified.payment, { ...payment, ...transfer.transfer, sender: vectors.transfer.sender, sequence: 0n });
+  }
+  const send = sdk.verifyProofFile(network, buildProofFile(vectors.transfer_proofs.send));
+  assert.deepEqual([send.id, send.state, send.payment?.sender], [vectors.operations.send.id, "executed", vectors.transfer.sender]);
+  assert.throws(() => sdk.verifyProofFile(network, buildProofFile(vectors.transfer_proofs.saved, "osprey")), /does not follow/);
+});
+
+await test("no changed or missing byte of a proof gives another result", () => {
+  const file = buildProofFile(vectors.transfer_proofs.credited);
+  const expected = sdk.verifyProofFile(network, file);
+  let refusalCount = 0;
+  for (const [index, mutated] of listMutations(file).entries()) {
+    assert.throws(() => sdk.verifyProofFile(network, file.subarray(0, index)), sdk.InvalidProofError);
+    try {
+      // A commit has unsigned fields, such as its validators' addresses, that decide nothing.
+      assert.deepEqual(sdk.verifyProofFile(network, mutated), expected);
+    } catch (error) {
+      if (!(error instanceof sdk.InvalidProofError || error instanceof sdk.RejectionError)) throw error;
+      refusalCount++;
+    }
+  }
+  assert.ok(refusalCount > 0.9 * file.length);
+});
+
+await test("a Merkle path holds only at its own index", () => {
+  const listSiblings = (leaves: Uint8Array[], index: number): Uint8Array[] => {
+    if (leaves.length === 1) return [];
+    const left = leaves.slice(0, 2 ** Math.ceil(Math.log2(leaves.length) - 1));
+    const right = leaves.slice(left.length);
+    return index < left.length ? [...listSiblings(left, index), computeMerkleRoot(right)] : [...listSiblings(right, index - left.length), computeMerkleRoot(left)];
+  };
+  for (let leafCount = 1; leafCount <= 21; leafCount++) {
+    const leaves = Array.from({ length: leafCount }, (_, index) => Uint8Array.of(index));
+    for (const [index, leaf] of leaves.entries()) {
+      const checkAt = (claimedIndex: number) => {
+        const path = { index: BigInt(claimedIndex), leafCount: BigInt(leafCount), siblings: listSiblings(leaves, index) };
+        assert.deepEqual(computePathRoot(hashLeaf(leaf), path), computeMerkleRoot(leaves));
+      };
+      checkAt(index);
+      assert.throws(() => checkAt(index + 1));
+    }
+  }
+});
+
+await test("a header needs two thirds of its own ledger's set", () => {
+  const header = decodeHeader(hex.decode(vectors.source_block.header));
+  const signers = new ValidatorSet(kestrel.validators);
+  const absent = Uint8Array.of(8, 1);
+  assert.equal(verifyHeader(replaceVotes(header, (votes) => votes.fill(absent, 0, 1)), kestrel, signers).length, 3);
+  assert.throws(() => verifyHeader(replaceVotes(header, (votes) => votes.fill(absent, 0, 2)), kestrel, signers), /two thirds/);
+  assert.throws(() => verifyHeader(replaceVotes(header, (votes) => votes.fill(votes[0])), kestrel, signers), /index 1 is invalid/);
+  assert.throws(() => verifyHeader(header, osprey, signers), /chain_id/);
+  assert.throws(() => verifyHeader(header, kestrel, new ValidatorSet(kestrel.validators.slice(1))), /validators_hash/);
+  assert.throws(() => decodeHeader(hex.decode(`${vectors.source_block.header}00`)), /trailing bytes/);
+});
+
+await test("a version 1 header verifies only on a network that started at version 1", () => {
+  const { header, validators } = version1Vectors.source_block;
+  const signers = new ValidatorSet(validators.map(({ public_key: publicKey, power }) => ({ publicKey, power: BigInt(power) })));
+  assert.equal(verifyHeader(decodeHeader(hex.decode(header)), { ...kestrel, genesisVersion: 1 }, signers).length, 4);
+  assert.throws(() => verifyHeader(decodeHeader(hex.decode(header)), kestrel, signers), /never ran/);
+});
+
+await test("a set change can be neither omitted nor altered", () => {
+  const change = decodeHeader(hex.decode(vectors.set_change_block.header));
+  const sets = new KnownSets(kestrel);
+  const altered: Header = { ...change, nextValidators: osprey.validators };
+  assert.throws(() => new SetChain(sets).applyChange(altered), /next_validators/);
+  assert.throws(() => new SetChain(sets).requireComplete(change), /set_chain_hash/);
+  assert.equal(sets.findSet(change.nextValidatorsHash), undefined);
+  new SetChain(sets).applyChange(change);
+  assert.equal(sets.getSet(change.nextValidatorsHash).members.length, change.nextValidators.length);
+});
+
+await test("balances and denoms verify, and no changed byte does", () => {
+  const { parameters_proof: parameters, balance_proof: balance } = vectors;
+  const verifyParameters = (value: Uint8Array) => verifyDenoms(hex.decode(parameters.root), value, hex.decode(parameters.proof));
+  assert.deepEqual(verifyParameters(hex.decode(parameters.value)).map(({ name }) => name), ["ukes", "uusd", "osprey/uosp"]);
+  for (const mutated of listMutations(hex.decode(parameters.value))) assert.throws(() => verifyParameters(mutated), /protocol_root/);
+
+  const { address } = parseAddress(balance.address);
+  const root = hex.decode(balance.root);
+  const proof = hex.decode(balance.proof);
+  assert.deepEqual([...verifyBalances(root, address, proof).values()], balance.balances.map(({ amount }) => BigInt(amount)));
+  assert.throws(() => verifyBalances(root, address.with(0, address[0] ^ 0x80), proof), /balances_root/);
+  for (const mutated of listMutations(proof)) assert.throws(() => verifyBalances(root, address, mutated), sdk.InvalidProofError);
+});
+
+await test("amounts are formatted without rounding", () => {
+  const denom = { name: "uusd", symbol: "USD", decimals: 6 };
+  const amounts = [1_500_000n, -3n, 10n ** 30n + 1n].map((amount) => sdk.formatAmount(amount, denom));
+  assert.deepEqual(amounts, ["1.5 USD", "-0.000003 USD", `${10n ** 24n}.000001 USD`]);
+});
+
+await test("an independent ICS-23 library accepts the published state proofs", () => {
+  for (const vector of [vectors.commitment_proof, vectors.receipt_proof, vectors.absent_receipt_proof]) {
+    const claim = [ics23.CommitmentProof.decode(hex.decode(vector.proof)), tendermintSpec, hex.decode(vector.root), hex.decode(vector.key)] as const;
+    assert.equal(verifyMembership(...claim, hex.decode(vector.value)), vector.value !== "");
+    assert.equal(verifyNonMembership(...claim), vector.value === "");
+  }
+});
