@@ -200,7 +200,8 @@ func (a *application) showDevnet(ctx context.Context, network *devnet.Devnet) er
 		return err
 	}
 	result := devnetReport{Network: network.NetworkPath(), KeysDirectory: filepath.Dir(network.GetAccountKeyPath("alice")), Processes: processes}
-	if explorers := network.ListProcesses(devnet.RoleExplorer); len(explorers) > 0 {
+	explorers := append(network.ListProcesses(devnet.RoleExplorer), network.ListProcesses(devnet.RoleGateway)...)
+	if len(explorers) > 0 {
 		result.ExplorerURL = "http://" + explorers[0].APIAddress
 	}
 	if err := a.printReport(result); err != nil {

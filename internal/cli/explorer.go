@@ -4,40 +4,68 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
-	"github.com/proofrelay/proofrelay/internal/explorer"
+	"github.com/proofrelay/proofrelay/internal/gateway"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 func (a *application) newExplorerCommand() *cobra.Command {
-	var options explorer.Options
-	var listenAddress string
+	options := gateway.Options{ServesOnlyExplorer: true}
 	var logLevel slog.Level
 	command := &cobra.Command{
 		Use:   "explorer",
-		Short: "Serve a read-only web page of transfers, addresses, charts and supply",
+		Short: "Serve only a gateway's read-only web page of transfers, addresses, charts and supply",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if err := options.Validate(); err != nil {
-				return newUsageError("%w", err)
-			}
 			if options.Network, err = a.loadNetwork(); err != nil {
 				return err
 			}
-			listener, err := net.Listen("tcp", listenAddress)
+			if ledgers := options.Network.Ledgers; len(ledgers[0].Endpoints) == 0 || len(ledgers[1].Endpoints) == 0 {
+				options.Upstreams = options.Network.Gateways
+			}
+			listener, err := net.Listen("tcp", options.ListenAddress)
 			if err != nil {
-				return fmt.Errorf("--listen %q: %w", listenAddress, err)
+				return fmt.Errorf("--listen %q: %w", options.ListenAddress, err)
+			}
+			defer listener.Close()
+			if options.Directory == "" {
+				options.Directory, err = createExplorerCache(options)
+			}
+			// A service account may have no home directory.
+			if err != nil {
+				if options.Directory, err = os.MkdirTemp("", "proofrelay-explorer-"); err != nil {
+					return fmt.Errorf("no directory for the index; set --dir: %w", err)
+				}
+				defer os.RemoveAll(options.Directory)
 			}
 			options.Logger = telemetry.NewLogger(a.stderr, logLevel)
-			return explorer.Serve(command.Context(), listener, options)
+			options.Logger.Info("explorer started", "url", "http://"+listener.Addr().String(), "directory", options.Directory)
+			return gateway.Serve(command.Context(), listener, options)
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&listenAddress, "listen", explorer.DefaultAddress, "serve the page on `HOST:PORT`")
-	flags.DurationVar(&options.Backfill, "backfill", explorer.DefaultBackfill, "`DURATION` of history to read at startup")
-	flags.IntVar(&options.IndexSizeMiB, "index-size", explorer.DefaultIndexSizeMiB, "memory of the address index, in `MIB`")
+	flags.StringVar(&options.ListenAddress, "listen", "127.0.0.1:7080", "serve the page on `HOST:PORT`")
+	flags.StringVar(&options.Directory, "dir", "", "`DIRECTORY` of the index (default: under the user's cache directory)")
+	flags.DurationVar(&options.Retention, "retention", 0, "remove blocks older than `DURATION` (default: keep all)")
+	flags.Duration("backfill", 0, "has no effect: all retained history is read, and not only a `DURATION`")
+	flags.Int("index-size", 0, "has no effect: the index is on disk, and not in `MIB` of memory")
 	flags.TextVar(&logLevel, "log-level", new(slog.LevelInfo), "`LEVEL`: debug, info, warn or error")
 	return command
+}
+
+// createExplorerCache returns a directory that only an explorer of the same network and address uses. The
+// genesis time distinguishes network files that have no network ID.
+func createExplorerCache(options gateway.Options) (string, error) {
+	cacheDirectory, err := os.UserCacheDir()
+	if err != nil {
+		return "", err
+	}
+	key := protocol.HashBytes(fmt.Appendln(nil, options.Network.NetworkID, options.Network.GenesisTime.UnixNano(), options.ListenAddress))
+	directory := filepath.Join(cacheDirectory, "proofrelay", fmt.Sprintf("explorer-%x", key[:8]))
+	return directory, os.MkdirAll(directory, 0o700)
 }

@@ -240,11 +240,14 @@ func (l *layout) addRelayer(group string, index int, host string) (err error) {
 }
 
 func (l *layout) addExplorer() error {
-	if l.options.HasExplorer {
+	if l.options.hasExplorerProcess() {
 		address := l.allocateAddress("")
 		l.devnet.attachProcess(&Process{
 			Name: string(RoleExplorer), Role: RoleExplorer, APIAddress: address,
-			Arguments: []string{"explorer", "--network", networkFileName, "--listen", address},
+			Arguments: []string{
+				"explorer", "--network", networkFileName, "--listen", address,
+				"--dir", filepath.Join(string(RoleExplorer), dataDirectoryName),
+			},
 		})
 	}
 	return nil

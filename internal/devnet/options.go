@@ -58,7 +58,7 @@ type Options struct {
 	GatewayHosts []string
 	// RelayersUseGateways lists the gateways in each relayer's network.toml too.
 	RelayersUseGateways bool
-	// HasExplorer adds an explorer process on this machine.
+	// HasExplorer adds an explorer process on this machine, unless a gateway serves that page.
 	HasExplorer bool
 	// MinimumFee applies to every denom.
 	MinimumFee protocol.Amount
@@ -137,7 +137,7 @@ func (o *Options) CountPorts() int {
 	for _, relayerCount := range o.Relayers {
 		count += relayerCount
 	}
-	if o.HasExplorer {
+	if o.hasExplorerProcess() {
 		count++
 	}
 	return count
@@ -174,3 +174,5 @@ func (o *Options) validate() error {
 	}
 	return nil
 }
+
+func (o *Options) hasExplorerProcess() bool { return o.HasExplorer && o.GatewayCount == 0 }

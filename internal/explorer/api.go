@@ -1,144 +1,137 @@
 package explorer
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"math"
 	"net/http"
-	"strconv"
-	"sync"
 	"time"
 
-	"github.com/proofrelay/proofrelay/client"
-	"github.com/proofrelay/proofrelay/internal/explorer/activity"
+	"connectrpc.com/connect"
+
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/explorer/overview"
-	"github.com/proofrelay/proofrelay/internal/statusreport"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-const (
-	// overviewCacheDuration makes the cost of the overview independent of the number of viewers.
-	overviewCacheDuration = 500 * time.Millisecond
-	latestPaymentCount    = 8
-	defaultTimelineLimit  = 50
-	maxTimelineLimit      = 1000
-)
-
-// api implements the JSON endpoints.
-type api struct {
-	sdk     *client.Client
-	index   *activity.Index
-	tracker *overview.Tracker
-
-	cacheMutex     sync.Mutex
-	cachedOverview []byte
-	cacheExpiry    time.Time
-}
+// overviewCacheDuration keeps the reads of the index independent of the number of viewers.
+const overviewCacheDuration = 500 * time.Millisecond
 
 type overviewResponse struct {
 	overview.Report
-	Latest activity.Timeline `json:"latest"`
+	Warnings []warning `json:"warnings"`
+	Latest   timeline  `json:"latest"`
+	// encoded is this document in JSON, which all viewers share.
+	encoded json.RawMessage
+	expiry  time.Time
 }
 
-type addressResponse struct {
-	Address string `json:"address"`
-	Ledger  string `json:"ledger"`
-	// Balances is proven at BalancesHeight, unless BalancesError says why it is missing.
-	Balances       []protocol.Coin `json:"balances"`
-	BalancesHeight uint64          `json:"balances_height"`
-	BalancesError  string          `json:"balances_error,omitempty"`
-	activity.Timeline
+func (e *Explorer) getOverview(request *http.Request) (_ json.RawMessage, err error) {
+	e.overviewMutex.Lock()
+	defer e.overviewMutex.Unlock()
+	if e.cachedOverview != nil && time.Now().Before(e.cachedOverview.expiry) {
+		return e.cachedOverview.encoded, nil
+	}
+	response := &overviewResponse{Warnings: []warning{}}
+	var validators [2]protocol.ValidatorSet
+	for index, l := range e.ledgers {
+		if tip := l.Follower.GetTip(); tip.Height > 0 {
+			validators[index] = l.Source.GetValidators(tip.Header.Header)
+			l.refreshBacklogClaim(request.Context(), tip.Height)
+		}
+		warnings, err := l.listWarnings()
+		if err != nil {
+			return nil, err
+		}
+		response.Warnings = append(response.Warnings, warnings...)
+	}
+	response.Report = overview.BuildReport([2]*overview.Tracker{e.ledgers[0].tracker, e.ledgers[1].tracker}, validators, time.Now())
+	if response.Latest, err = e.listLatestPayments(); err != nil {
+		return nil, err
+	}
+	if response.encoded, err = json.Marshal(response); err != nil {
+		return nil, err
+	}
+	response.expiry = time.Now().Add(overviewCacheDuration)
+	e.cachedOverview = response
+	return response.encoded, nil
 }
 
-func (a *api) getOverview(*http.Request) ([]byte, error) {
-	a.cacheMutex.Lock()
-	defer a.cacheMutex.Unlock()
-	now := time.Now()
-	if now.Before(a.cacheExpiry) {
-		return a.cachedOverview, nil
+// errUnreachable replaces the error of an upstream query, which can name private addresses.
+var errUnreachable = errors.New("this server cannot reach the ledger")
+
+// queryUpstream calls query with a timeout, and not at all if the ledger is known to be unreachable.
+func queryUpstream[T any](ctx context.Context, l *ledger, query func(context.Context) (T, error)) (answer T, err error) {
+	if l.Follower.CheckCurrent() != nil {
+		return answer, errUnreachable
 	}
-	latest, err := a.index.ListLatest(latestPaymentCount)
-	if err != nil {
-		return nil, err
+	ctx, cancel := context.WithTimeout(ctx, upstreamTimeout)
+	defer cancel()
+	if answer, err = query(ctx); err != nil {
+		return answer, errUnreachable
 	}
-	encoded, err := json.Marshal(overviewResponse{Report: a.tracker.BuildReport(now), Latest: latest})
-	if err == nil {
-		a.cachedOverview, a.cacheExpiry = encoded, now.Add(overviewCacheDuration)
-	}
-	return encoded, err
+	return answer, nil
 }
 
-func (a *api) getTransaction(request *http.Request) ([]byte, error) {
-	id, err := protocol.ParseHash("id", request.PathValue("id"))
-	if err != nil {
-		return nil, err
+func (l *ledger) refreshBacklogClaim(ctx context.Context, tipHeight uint64) {
+	if l.getLatestRange().First <= 1 {
+		return
 	}
-	status, ledger, err := a.sdk.FindStatus(request.Context(), id)
-	if err != nil {
-		return nil, err
-	}
-	return json.Marshal(statusreport.NewTransaction(ledger, status))
+	_, _ = queryUpstream(ctx, l, func(ctx context.Context) (struct{}, error) {
+		status, err := l.Source.ForwardStatus(ctx, tipHeight)
+		l.tracker.AddBacklogClaim(overview.BacklogClaim{
+			Height:      status.GetHeight(),
+			PacketCount: int(min(status.GetLivePackets(), math.MaxInt32)),
+		})
+		return struct{}{}, err
+	})
 }
 
-func (a *api) getAddress(request *http.Request) ([]byte, error) {
-	ledgerID, address, err := protocol.ParseAnyAddress("address", request.PathValue("address"))
-	if err != nil {
-		return nil, err
+// listDenoms returns each ledger's denoms, by ledger ID.
+func (e *Explorer) listDenoms(request *http.Request) (map[string][]protocol.DenomParameters, error) {
+	denoms := make(map[string][]protocol.DenomParameters)
+	for _, l := range e.ledgers {
+		if parameters, err := queryUpstream(request.Context(), l, l.GetRecentParameters); err == nil {
+			l.denoms.Store(&parameters.Decoded.Denoms)
+		}
+		denoms[l.ID()] = *l.denoms.Load()
 	}
-	ledger, err := a.sdk.GetLedger(ledgerID)
-	if err != nil {
-		return nil, err
-	}
-	limit, err := parseLimit(request.URL.Query().Get("limit"))
-	if err != nil {
-		return nil, err
-	}
-	response := addressResponse{Address: protocol.FormatAddress(ledgerID, address), Ledger: ledgerID}
-	if response.Timeline, err = a.index.SearchAddress(ledgerID, address, limit); err != nil {
-		return nil, err
-	}
-	balances, err := ledger.GetBalances(request.Context(), address)
-	if err != nil {
-		response.BalancesError = err.Error()
-	}
-	response.Balances, response.BalancesHeight = append([]protocol.Coin{}, balances.Coins...), balances.Height
-	return json.Marshal(response)
+	return denoms, nil
 }
 
-func parseLimit(text string) (int, error) {
-	limit, err := strconv.Atoi(cmp.Or(text, strconv.Itoa(defaultTimelineLimit)))
-	if err != nil || limit < 1 || limit > maxTimelineLimit {
-		return 0, protocol.Rejectf(protocol.CodeInvalidField, "limit", text, "expected 1 to %d", maxTimelineLimit)
-	}
-	return limit, nil
+func serveDocument[T any](e *Explorer, buildDocument func(*http.Request) (T, error)) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		document, err := buildDocument(request)
+		body, isEncoded := any(document).(json.RawMessage)
+		if err == nil && !isEncoded {
+			body, err = json.Marshal(document)
+		}
+		if err == nil {
+			err = admission.ReserveResponseBytes(request.Context(), int64(len(body)))
+		}
+		admission.EndRead(request.Context())
+		writer.Header().Set("Content-Type", "application/json")
+		if err != nil {
+			statusCode, message := e.describeError(request, err)
+			writer.WriteHeader(statusCode)
+			body, _ = json.Marshal(map[string]string{"error": message}) // A string always encodes.
+		}
+		_, _ = writer.Write(body) // It fails only if the client has gone.
+	})
 }
 
-// jsonHandler serves a function that returns an encoded JSON document.
-type jsonHandler func(request *http.Request) ([]byte, error)
-
-func (h jsonHandler) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	switch body, err := h(request); {
-	case err == nil:
-		writeJSON(response, http.StatusOK, body)
-	case errors.Is(err, client.ErrUnavailable):
-		writeError(response, http.StatusServiceUnavailable, err.Error())
-	case errors.Is(err, context.DeadlineExceeded):
-		writeError(response, http.StatusServiceUnavailable, "the validators did not answer within "+lookupTimeout.String())
+func (e *Explorer) describeError(request *http.Request, err error) (statusCode int, message string) {
+	switch {
 	case protocol.GetRejectionCode(err) != "":
-		writeError(response, http.StatusBadRequest, err.Error())
+		return http.StatusBadRequest, err.Error()
+	case errors.Is(err, eventlog.ErrPruned):
+		return http.StatusGone, err.Error()
+	case connect.CodeOf(err) == connect.CodeResourceExhausted || request.Context().Err() != nil:
+		return http.StatusTooManyRequests, "this server is overloaded"
 	default:
-		writeError(response, http.StatusInternalServerError, err.Error())
+		e.logger.Error("explorer request failed", "pattern", request.Pattern, "error", err.Error())
+		return http.StatusInternalServerError, "this server cannot read its index"
 	}
-}
-
-func writeError(response http.ResponseWriter, statusCode int, message string) {
-	body, _ := json.Marshal(map[string]string{"error": message}) // A string always encodes.
-	writeJSON(response, statusCode, body)
-}
-
-func writeJSON(response http.ResponseWriter, statusCode int, body []byte) {
-	response.Header().Set("Content-Type", "application/json")
-	response.WriteHeader(statusCode)
-	_, _ = response.Write(body) // An error means that the client has disconnected.
 }

@@ -3,10 +3,12 @@
 package explorer
 
 import (
-	"context"
+	"encoding/json"
 	"fmt"
-	"os"
-	"os/exec"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"slices"
 	"strings"
 	"testing"
 
@@ -16,146 +18,194 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/devnet"
-	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
+	"github.com/proofrelay/proofrelay/internal/explorer/overview"
+	"github.com/proofrelay/proofrelay/internal/explorer/web"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
-const markupMemo = `<img src=x onerror="document.title='changed'"><script>document.title='changed'</script><b>&amp;</b>`
-
-// browserTab is a tab of headless Chromium.
-type browserTab struct {
-	t   *testing.T
-	ctx context.Context
-}
-
-func findBrowser(t *testing.T) string {
-	names := []string{"chromium", "chromium-browser", "google-chrome"}
-	for _, name := range names {
-		if path, err := exec.LookPath(name); err == nil {
-			return path
-		}
-	}
-	require.NotEqual(t, "true", os.Getenv("CI"), "none of %q is on PATH", names)
-	t.Skipf("none of %q is on PATH", names)
-	return ""
-}
-
-func openTab(t *testing.T) browserTab {
-	options := append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(findBrowser(t)), chromedp.DisableGPU, chromedp.StartTimeout(testTimeout),
-		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
-		chromedp.Flag("no-sandbox", os.Geteuid() == 0), // Chromium's sandbox does not start as root.
-	)
-	allocatorCtx, stopBrowser := chromedp.NewExecAllocator(t.Context(), options...)
-	t.Cleanup(stopBrowser)
-	ctx, closeTab := chromedp.NewContext(allocatorCtx)
-	t.Cleanup(closeTab)
-	return browserTab{t, ctx}
-}
-
-func (b browserTab) submitQuery(query string) {
-	b.t.Helper()
-	b.waitForValue(`document.getElementById("query").value = ""`, "")
-	require.NoError(b.t, chromedp.Do(b.ctx, chromedp.SendKeys(chromedp.CSS("#query"), query+kb.Enter)))
-}
-
-func (b browserTab) waitForResult(expression string, checkResult func(t *assert.CollectT, result string)) {
-	b.t.Helper()
-	require.EventuallyWithT(b.t, func(t *assert.CollectT) {
-		result, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("String("+expression+")"))
-		require.NoError(t, err)
-		checkResult(t, result)
-	}, testTimeout, testPollInterval, expression)
-}
-
-func (b browserTab) waitForValue(expression, expected string) {
-	b.t.Helper()
-	b.waitForResult(expression, func(t *assert.CollectT, result string) { assert.Equal(t, expected, result) })
-}
-
-// waitForText matches pattern against the rendered text of selector, with whitespace collapsed.
-func (b browserTab) waitForText(selector, pattern string) {
-	b.t.Helper()
-	expression := fmt.Sprintf(`[...document.querySelectorAll(%q)].map((element) => element.innerText).join(" ")`, selector)
-	b.waitForResult(expression, func(t *assert.CollectT, text string) {
-		assert.Regexp(t, pattern, strings.Join(strings.Fields(text), " "))
-	})
-}
-
-func (b browserTab) checkMemoIsText() {
-	b.t.Helper()
-	b.waitForValue(`document.querySelector(".memo")?.textContent`, markupMemo+`\u202e`)
-	b.waitForValue(`document.querySelectorAll("main :is(img, script, b)").length`, "0")
-	b.waitForValue(`document.title`, "proofrelay explorer")
-}
-
-// checkConsoleIsEmpty fails if browse causes an exception, a policy violation or a failed request.
-func (b browserTab) checkConsoleIsEmpty(browse func()) {
-	b.t.Helper()
-	messages := chromedp.Console(b.ctx)
-	browse()
-	b.waitForValue(`console.log("sentinel")`, "undefined")
-	for message, err := range messages {
-		require.NoError(b.t, err)
-		if message.Text == "sentinel" {
-			return
-		}
-		b.t.Errorf("unexpected console message: %s", message)
-	}
-}
-
 func TestBrowserFollowsTransfersToTheirOutcome(t *testing.T) {
+	t.Parallel()
 	tab := openTab(t)
-	network := devnettest.Create(t, func(options *devnet.Options) { options.SetValidatorCount(1) })
-	explorer := startExplorer(t, network)
+	n := startWithoutRelayers(t)
 	tab.checkConsoleIsEmpty(func() {
-		require.NoError(t, chromedp.Do(tab.ctx, chromedp.Navigate(explorer.url)))
-		tab.waitForText(".ledger", "kestrel waiting for a block")
-		startValidators(t, network)
-		expiredID := saveTransfer(t, network, "expired", 1)
-		deliveredID := saveTransfer(t, network, markupMemo+"\u202e", 0)
+		tab.openPage(n.url, 1280)
+		expiredID := n.saveExpiredTransfer()
+		deliveredID := n.executeOperations(n.newTransfer(markupMemo + "\u202e"))
 		tab.waitForText("[aria-label=Backlog] .legend", "kestrel → osprey 2 osprey → kestrel 0")
 		tab.checkMemoIsText()
-
 		tab.submitQuery(expiredID)
 		tab.waitForText(".detail", "waits for a relayer to prove the timeout")
-		tab.submitQuery(" 0x" + strings.ToUpper(deliveredID))
+		tab.submitQuery(deliveredID)
 		tab.waitForText(".detail", `waiting for a relayer to deliver it; refundable from osprey height \d+, about `)
-		require.NoError(t, network.StartHost(""))
+
+		n.startProcesses(devnet.RoleRelayer)
 		tab.waitForText(".timeline .complete", "^Saved kestrel height .* Credited osprey height .* Acknowledged kestrel height ")
+		tab.waitForText(".fields", `Amount 1,500,000 uusd \(1\.5 USD\) Fee 30 uusd \(0\.00003 USD\) Sender`)
+		tab.checkMemoIsText()
+		tab.clickElement(".fields a[title^=osprey1]")
+		tab.waitForText(".balances", `^1,000,000,000,000,000 uosp .* 1,500,000 kestrel/uusd \(1\.5 USD\)$`)
+		tab.waitForText(".coverage", `heights 1 to \d+ of kestrel and heights 1 to \d+ of osprey\.$`)
+		tab.waitForText("td .badge", "^acknowledged$")
 		tab.checkMemoIsText()
 
-		require.NoError(t, chromedp.Do(tab.ctx, chromedp.Click(chromedp.CSS(".fields a[title^=osprey1]"))))
-		tab.waitForText(".figures", "^uosp 1,000,000,000,000,000 kestrel/uusd 1,000$")
-		tab.waitForText(".coverage", `heights 1 to \d+ of kestrel and heights 1 to \d+ of osprey\.$`)
-		tab.waitForText("td .badge", "^acknowledged refunded$")
-		tab.checkMemoIsText()
 		tab.submitQuery(expiredID)
 		tab.waitForText(".timeline .complete strong", "^Saved Refunded$")
+		tab.waitForText(".fields", `Fee 30 uusd .* Returned 1,500,010 uusd .* Fee not returned 20 uusd `)
+		tab.submitQuery(n.sender)
+		tab.waitForText("td .badge", "^acknowledged refunded$")
+		tab.clickElement(".filters [aria-current=false]")
+		tab.waitForText("td .coin > span", `^\+1,500,010 uusd −30 uusd −1,500,000 uusd −30 uusd −1,500,000 uusd$`)
 
-		require.NoError(t, chromedp.Do(tab.ctx, chromedp.Click(chromedp.CSS(".brand"))))
-		tab.waitForText("[aria-label^=Escrow]", "uusd kestrel backed 1,010 1,010 0")
-		tab.waitForText("[aria-label^=Relayer] table", `Fees in uusd \S+ 0 2 20 .* Fees in kestrel/uusd \S+ 1 0 10$`)
+		tab.clickElement(".brand")
+		tab.waitForText("[aria-label^=Escrow]", `uusd kestrel backed 1,500,010 uusd \S+ USD\) 1,500,010 uusd \S+ USD\) 0 uusd`)
+		tab.waitForText("[aria-label^=Relayer] tbody", `^\S+ 0 2 20 uusd .* 1 0 10 kestrel/uusd `)
 		tab.waitForText("[aria-label='Validators of osprey'] tbody", `^osprey1\S+ 100% [1-9]`)
 		tab.waitForValue(`document.querySelectorAll(".chart:has(path[d^=M])").length`, "4")
-		killLedger(t, network, "osprey")
-		tab.waitForText("[aria-label=osprey]", "latest known block is .* old")
+		tab.waitForText(".ledger .badge, .warning", "^live live$")
+
+		n.killProcesses(n.ListProcesses(devnet.RoleRelayer)...)
+		n.executeOperations(n.newTransfer(""))
+		tab.waitForText(".warning", "relaying from kestrel to osprey is .* behind")
+		tab.waitForText("[aria-label=osprey] .badge", "^not relayed to$")
+		tab.waitForText("[aria-label=Latency] .legend", "^kestrel → osprey no recent data")
 	})
 }
 
-func TestBrowserReportsErrorsAndRefusesMarkup(t *testing.T) {
+func TestBrowserShowsFrozenStalledAndHungLedgers(t *testing.T) {
+	t.Parallel()
 	tab := openTab(t)
-	explorer := startExplorer(t, devnettest.Start(t, func(options *devnet.Options) { options.SetValidatorCount(1) }))
-	require.NoError(t, chromedp.Do(tab.ctx, chromedp.EmulateViewport(360, 740), chromedp.Navigate(explorer.url)))
-	tab.waitForText("[aria-label^=Escrow]", "backed")
-	tab.waitForValue(`document.documentElement.scrollWidth <= innerWidth`, "true")
+	n := startWithoutRelayers(t, func(options *devnet.Options) { options.Ledgers[1].ValidatorCount = 4 })
+	sendID := n.executeOperations(&protocol.Send{Payment: n.newTransfer("").Payment})
+	transferID := n.executeOperations(n.newTransfer(""))
+	tab.openPage(n.url, 1280)
+	checkCause := func(expectedBadge, detailPattern string) {
+		t.Helper()
+		tab.clickElement(".brand")
+		tab.waitForText("[aria-label=osprey] .card-heading .badge", "^"+expectedBadge+"$")
+		tab.submitQuery(transferID)
+		tab.waitForText(".detail", detailPattern)
+	}
+
+	n.executeGovernance(n.Osprey, &protocol.Governance{Action: protocol.ActionFreezeClient})
+	checkCause("frozen", "cannot be delivered now, because the light client on osprey is frozen")
+
+	validators := n.ListValidators("osprey")
+	n.killProcesses(validators[:2]...)
+	checkCause("stalled", `osprey is stalled, .*; refundable from osprey height 100000, which is \d+ blocks after it resumes\.$`)
+	tab.waitForText(".fields", "Timeout destination height 100,000$")
+
+	n.pauseProcesses(validators[2:]...)
+	checkCause("unreachable", `may have been credited: this server cannot get the latest blocks of osprey\.$`)
+	tab.waitForValue(fmt.Sprintf(`void Array.from({ length: 40 }, () => fetch("api/addresses/%s"))`, n.receiver), "undefined")
+	tab.submitQuery(sendID)
+	tab.waitForText(".badge", "^executed$")
+	tab.submitQuery(n.sender)
+	tab.waitForText(".balances", "999,999,996,999,940 uusd")
+	tab.submitQuery(n.receiver)
+	tab.waitForText(".warning", `: ledger osprey is unavailable to this server\.$`)
+	tab.waitForText("td .badge", "^undetermined$")
+}
+
+func TestBrowserKeepsFocusSelectionAndScrollOnABusyAddress(t *testing.T) {
+	t.Parallel()
+	tab := openTab(t)
+	n := startWithoutRelayers(t)
+	sendPayments := func(memo string, count int) {
+		n.executeOperations(slices.Repeat([]protocol.Operation{&protocol.Send{Payment: n.newTransfer(memo).Payment}}, count)...)
+	}
+	sendPayments("invoice 7", 1)
+	sendPayments("earlier", 59)
+	tab.openPage(n.url+"/#q="+n.sender, 1280)
+	tab.waitForText(".balances", "999,999,909,998,200 uusd")
+	tab.waitForText("td .memo", "^(earlier ?){50}$")
+	tab.waitForValue(`(() => {
+		const link = document.querySelector("tbody tr:nth-child(30) a");
+		getSelection().selectAllChildren(link.closest("tr").querySelector(".memo"));
+		link.focus();
+		const top = link.getBoundingClientRect().top;
+		window.describeLink = () => [document.activeElement === link, Math.round(link.getBoundingClientRect().top - top), getSelection()];
+		return scrollY > 0;
+	})()`, "true")
+
+	sendPayments("later", 60)
+	tab.waitForText(".balances", "999,999,819,996,400 uusd")
+	tab.waitForValue("describeLink()", "true,0,earlier")
+	tab.waitForValue("document.activeElement.click()", "undefined")
+	tab.waitForText(".timeline", "^Executed")
+	tab.waitForValue("history.back()", "undefined")
+	tab.waitForValue("describeLink()", "true,0,earlier")
+
+	tab.waitForValue("[document.activeElement.blur(), getSelection().empty()].length", "2")
+	tab.waitForText("td .memo", "^(later ?){50}$")
+	tab.clickElement("#older")
+	tab.waitForText("td .memo", "^(later ){10}(earlier ?){40}$")
+	tab.clickElement("#older")
+	tab.waitForText("td .memo, .paging", "^(earlier ){19}invoice 7 ← Newest$")
+	require.NoError(t, chromedp.Do(tab.ctx, chromedp.SendKeys(chromedp.CSS("#memo"), "invoice 7"+kb.Enter)))
+	tab.waitForText("td .memo, .paging", "^invoice 7$")
+}
+
+func TestBrowserFitsANarrowScreenAndAcceptsPastedText(t *testing.T) {
+	t.Parallel()
+	tab := openTab(t)
+	n := startWithoutRelayers(t)
+	n.startProcesses(devnet.RoleRelayer)
+	transfer := n.newTransfer(strings.Repeat("W", protocol.MaxMemoSize))
+	transfer.Amount = protocol.NewAmount(999_999_999_999_903)
+	id := n.executeOperations(transfer)
+	tab.openPage(n.url, 390)
+	tab.waitForText("[aria-label^=Latest]", "999,999,999,999,903 uusd .* acknowledged")
+	tab.checkNothingIsClipped()
 	_, err := chromedp.Run(tab.ctx, chromedp.Evaluate[string](`document.body.innerHTML = "<b>markup</b>"`))
 	require.ErrorContains(t, err, "TrustedHTML")
 
+	for text, expectedIdentifier := range map[string]string{
+		"https://explorer.example/#q=" + id:                        id,
+		"https://mail.example/?u=" + url.QueryEscape("/#q="+id):    id,
+		`"id": "` + id + `",`:                                      id,
+		"“ 0x" + strings.ToUpper(id) + "\u200b”":                   id,
+		"<https://explorer.example/#q=" + n.receiver + "&limit=5>": n.receiver,
+		"'" + strings.ToUpper(n.sender) + "'":                      n.sender,
+	} {
+		tab.submitQuery(id[1:])
+		tab.waitForText("#error", `^Invalid input: a transaction ID has 64 hexadecimal digits, but this has 63\.$`)
+		tab.submitQuery(text)
+		tab.waitForText("p.identifier", "^"+expectedIdentifier+"$")
+		tab.checkNothingIsClipped()
+	}
 	tab.submitQuery("<b>typo</b>")
-	tab.waitForText("#error", `^Invalid input: address "<b>typo</b>": not a bech32m address`)
+	tab.waitForText("#error", `^Invalid input: "<b>typo</b>" contains neither`)
 	tab.submitQuery(strings.Repeat("0", 64))
 	tab.waitForText(".badge", "^unknown$")
-	explorer.stopServer()
-	tab.waitForText("#error", "not up to date")
+	n.killProcesses(n.server)
+	tab.waitForText("#error", `not up to date, and retries by itself: this server does not answer\.$`)
 	tab.waitForText(".badge", "^unknown$")
+}
+
+func TestBrowserShowsPrunedAndUnbackedStates(t *testing.T) {
+	t.Parallel()
+	tab := openTab(t)
+	n := createNetwork(t, useExplorerCommand, configureShortHistory)
+	n.startProcesses(devnet.RoleValidator)
+	id := n.executeOperations(n.newTransfer("pruned"))
+	n.waitUntilNextBlocksArePruned()
+	n.startProcesses(devnet.RoleExplorer)
+	report := waitForDocument(n, "/api/overview", func(t *assert.CollectT, report overviewResponse) { assert.NotEmpty(t, report.Backing) })
+
+	tab.openPage(n.url+"/#q="+id, 1280)
+	tab.waitForText(".detail", `does not prove that it failed; blocks of kestrel below height \d+ are pruned`)
+	tab.submitQuery(n.sender)
+	tab.waitForText(".coverage", "Earlier blocks of kestrel are pruned")
+
+	// Honest validators never mint unbacked vouchers, so this document is edited. Package overview tests the verdict.
+	report.Backing[0].Verdict = overview.VerdictUnbacked
+	mux := http.NewServeMux()
+	mux.Handle("/", web.NewFileHandler())
+	mux.HandleFunc("/api/denoms", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "{}") })
+	mux.HandleFunc("/api/overview", func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(report) })
+	server := httptest.NewServer(web.AddSecurityHeaders(mux))
+	defer server.Close()
+	tab.openPage(server.URL, 1280)
+	tab.waitForText("[aria-label^=Escrow] .badge", "^unbacked backed")
+	tab.waitForText(".warning", "^Warning: the vouchers of "+report.Backing[0].Denom+" exceed their escrow on kestrel")
 }

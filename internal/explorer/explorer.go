@@ -1,82 +1,118 @@
-// Package explorer serves a read-only web page about a ledger pair.
+// Package explorer is a gateway's read-only web page, and the JSON documents behind it.
 //
-// One follower per ledger reads verified blocks through the SDK into an activity.Index and an
-// overview.Tracker. Transaction and balance lookups go to the validators, and are verified too. The
-// only unproven input is the backlog at the start of a history (backlog.go).
-//
-// The explorer holds no key, stores nothing, and bounds its memory. The page stays up while either
-// ledger is unreachable.
+// Transactions and addresses are read from the gateway's index, so they stay available while a ledger is not.
+// Only balances, denoms and the state of a channel need an upstream query, each with a short timeout. The
+// gateway's server applies all limits.
 package explorer
 
 import (
 	"context"
-	"fmt"
+	"errors"
+	"io"
+	"io/fs"
 	"log/slog"
-	"net"
+	"net/http"
+	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/proofrelay/proofrelay/client"
-	"github.com/proofrelay/proofrelay/internal/explorer/activity"
 	"github.com/proofrelay/proofrelay/internal/explorer/overview"
+	"github.com/proofrelay/proofrelay/internal/explorer/web"
+	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
+	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// Defaults of the command line.
 const (
-	DefaultAddress      = "127.0.0.1:7080"
-	DefaultBackfill     = overview.ChartWindow
-	DefaultIndexSizeMiB = 256
+	// countInterval is a timer, and not the arrival of a block, because that is when wallets need the CPU.
+	countInterval = 300 * time.Millisecond
+	// saveInterval bounds the blocks that are counted again after a crash.
+	saveInterval = 30 * time.Second
+	// upstreamTimeout bounds how long a ledger that has just stopped answering delays a document.
+	upstreamTimeout = 3 * time.Second
 )
 
-const maxIndexSizeMiB = 65536
+// Explorer serves the page of one gateway.
+type Explorer struct {
+	pair    mirror.Pair
+	ledgers [2]*ledger
+	logger  *slog.Logger
 
-// Options configures Serve.
-type Options struct {
-	Network *client.Network
-	// Backfill is how much history to read at startup, as far as the validators retain it.
-	Backfill time.Duration
-	// IndexSizeMiB bounds the address index.
-	IndexSizeMiB int
-	Logger       *slog.Logger
+	overviewMutex  sync.Mutex
+	cachedOverview *overviewResponse
 }
 
-// Validate checks the values that a user chooses.
-func (o *Options) Validate() error {
-	if o.Backfill < 0 {
-		return fmt.Errorf("backfill is %s, expected 0 or more", o.Backfill)
-	}
-	if o.IndexSizeMiB < 1 || o.IndexSizeMiB > maxIndexSizeMiB {
-		return fmt.Errorf("index size is %d MiB, expected 1 to %d", o.IndexSizeMiB, maxIndexSizeMiB)
-	}
-	return nil
+// ledger adds the page's own state to a gateway's view of a ledger.
+type ledger struct {
+	*mirror.Ledger
+	counterparty *ledger
+	tracker      *overview.Tracker
+	totalsPath   string
+	// denoms is the latest list that was obtained, so that symbols outlast an outage.
+	denoms atomic.Pointer[[]protocol.DenomParameters]
 }
 
-// Serve follows both ledgers and serves the page on listener, which it closes. It returns nil once
-// ctx ends.
-func Serve(ctx context.Context, listener net.Listener, options Options) error {
-	defer listener.Close()
-	if err := options.Validate(); err != nil {
-		return err
-	}
-	sdk, err := client.New(options.Network)
-	if err != nil {
-		return err
-	}
-	defer sdk.Close()
-	index := activity.NewIndex(sdk.Ledgers()[0].Route(), options.IndexSizeMiB<<20)
-	tracker := overview.NewTracker(options.Network, index)
-
-	var followers sync.WaitGroup
-	defer followers.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	for ledgerIndex, ledger := range sdk.Ledgers() {
-		reader := &follower{
-			ledger: ledger, ledgerIndex: ledgerIndex, backfill: options.Backfill,
-			index: index, tracker: tracker, logger: options.Logger.With("ledger", ledger.ID()),
+// New returns the explorer of pair. It keeps one file of totals per ledger in directory.
+func New(pair mirror.Pair, directory string, logger *slog.Logger) *Explorer {
+	e := &Explorer{pair: pair, logger: logger}
+	for index, mirrored := range pair {
+		l := &ledger{
+			Ledger:     mirrored,
+			tracker:    overview.NewTracker(mirrored.Index, mirrored.Source.Route(), mirrored.Source.Schedule().BlockInterval),
+			totalsPath: filepath.Join(directory, mirrored.ID()+".totals"),
 		}
-		followers.Go(func() { reader.run(ctx) })
+		l.denoms.Store(&[]protocol.DenomParameters{})
+		if err := l.tracker.LoadTotals(l.totalsPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			logger.Warn("the explorer's totals are recomputed from the index", "error", err.Error())
+		}
+		e.ledgers[index] = l
 	}
-	options.Logger.Info("explorer started", "url", "http://"+listener.Addr().String())
-	return serveHTTP(ctx, listener, newHandler(&api{sdk: sdk, index: index, tracker: tracker}))
+	e.ledgers[0].counterparty = e.ledgers[1]
+	e.ledgers[1].counterparty = e.ledgers[0]
+	return e
+}
+
+// Run keeps the totals up to date until ctx ends. It only logs failures, since wallets do not depend on it.
+func (e *Explorer) Run(ctx context.Context) {
+	var workers sync.WaitGroup
+	for _, l := range e.ledgers {
+		workers.Go(func() {
+			for ctx.Err() == nil {
+				if err := errors.Join(l.countBlocksFor(ctx, saveInterval), l.tracker.SaveTotals(l.totalsPath)); err != nil {
+					e.logger.Warn("cannot update the explorer's totals", "ledger", l.ID(), "error", err.Error())
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// countBlocksFor counts new blocks until duration has passed, and returns the error of its last attempt.
+func (l *ledger) countBlocksFor(ctx context.Context, duration time.Duration) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	for ctx.Err() == nil {
+		hasMore := false
+		// Until there is a tip, the follower does not know which heights it has yet to copy.
+		if l.Follower.GetTip().Height > 0 {
+			hasMore, err = l.tracker.CountBlocks(l.Follower.ListPendingHeights())
+		}
+		if !hasMore {
+			_ = poll.Sleep(ctx, countInterval)
+		}
+	}
+	return err
+}
+
+// NewHandler returns the handler of the page and its documents. Package admission must admit its requests.
+func (e *Explorer) NewHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /", web.NewFileHandler())
+	mux.Handle("GET /api/overview", serveDocument(e, e.getOverview))
+	mux.Handle("GET /api/denoms", serveDocument(e, e.listDenoms))
+	mux.Handle("GET /api/transactions/{id}", serveDocument(e, e.getTransaction))
+	mux.Handle("GET /api/addresses/{address}", serveDocument(e, e.getAddress))
+	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "ok\n") })
+	return web.AddSecurityHeaders(mux)
 }

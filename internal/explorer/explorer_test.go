@@ -1,116 +1,159 @@
 package explorer
 
 import (
-	"errors"
+	"fmt"
 	"net/http"
-	"syscall"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/devnet"
-	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
 	"github.com/proofrelay/proofrelay/internal/explorer/overview"
-	"github.com/proofrelay/proofrelay/internal/statusreport"
-	"github.com/proofrelay/proofrelay/internal/validator/config"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-func (e testExplorer) waitForBacklog(t *testing.T, expectedCount float64) {
-	t.Helper()
-	e.waitForOverview(t, func(t *assert.CollectT, report overviewResponse) {
+func (n *testNetwork) waitForBacklog(expectedCount float64) overviewResponse {
+	n.t.Helper()
+	return waitForDocument(n, "/api/overview", func(t *assert.CollectT, report overviewResponse) {
 		backlog := report.Ledgers[0].Outbound.Backlog
 		require.NotEmpty(t, backlog)
 		assert.InDelta(t, expectedCount, backlog[len(backlog)-1][1], 0)
 	})
 }
 
-func TestExplorerSurvivesOutagesAndAgreesWithTheLedgers(t *testing.T) {
-	network := devnettest.Create(t)
-	explorer := startExplorer(t, network)
-	assert.Zero(t, fetchJSON[overviewResponse](t, explorer.url+"/api/overview", http.StatusOK).Ledgers[0].Height)
-	fetchJSON[any](t, explorer.url+"/api/transactions/"+protocol.Hash{}.String(), http.StatusServiceUnavailable)
-
-	startValidators(t, network)
-	killLedger(t, network, "osprey")
-	id := saveTransfer(t, network, "order 7", 0)
-	explorer.waitForBacklog(t, 1)
-	transactionURL, addressURL := explorer.url+"/api/transactions/"+id, explorer.url+"/api/addresses/"+formatReceiver(t, network)
-	assert.Equal(t, client.StateSaved, fetchJSON[statusreport.Transaction](t, transactionURL, http.StatusOK).State)
-	account := fetchJSON[addressResponse](t, addressURL, http.StatusOK)
-	assert.Contains(t, account.BalancesError, "ledger osprey is unavailable")
-	require.Len(t, account.Payments, 1)
-	assert.Equal(t, id, account.Payments[0].ID.String())
-
-	require.NoError(t, network.StartHost(""))
-	explorer.waitForBacklog(t, 0)
-	explorer.waitForOverview(t, func(collector *assert.CollectT, report overviewResponse) {
-		moved := protocol.NewAmount(1010)
-		assert.Contains(collector, report.Backing, overview.Backing{Ledger: "kestrel", Denom: "uusd", Escrowed: moved, Vouchers: moved, Verdict: overview.VerdictBacked})
-		for _, ledger := range report.Ledgers {
-			require.Len(collector, ledger.Relayers, 1)
-			relayer := fetchJSON[addressResponse](collector, explorer.url+"/api/addresses/"+ledger.Relayers[0].Address, http.StatusOK)
-			assert.Equal(collector, relayer.Balances, ledger.Relayers[0].Fees)
+func (n *testNetwork) listAllPayments(address, parameters string) (payments []payment) {
+	n.t.Helper()
+	for cursor := ""; ; {
+		page := fetchJSON[addressResponse](n.t, n.url+"/api/addresses/"+address+"?cursor="+cursor+"&"+parameters, http.StatusOK)
+		payments = append(payments, page.Payments...)
+		if cursor = page.NextCursor; cursor == "" {
+			return payments
 		}
-	})
-	assert.Equal(t, client.StateAcknowledged, fetchJSON[addressResponse](t, addressURL, http.StatusOK).Payments[0].State)
-}
-
-func configureShortHistory(options *devnet.Options) {
-	options.SetValidatorCount(1)
-	options.Ledgers[0].BlockInterval = 100 * time.Millisecond
-	options.EditConfig = func(_ *devnet.Process, validator *config.Validator) {
-		validator.HistoryRetention.Duration = 2 * time.Second
 	}
 }
 
-// waitUntilNextBlocksArePruned returns a pruned height above the tip at the time of the call.
-func waitUntilNextBlocksArePruned(t *testing.T, ledger *client.Ledger) uint64 {
-	t.Helper()
-	tip, err := ledger.GetTip(t.Context())
-	require.NoError(t, err)
-	height := tip.Height() + 10
-	require.Eventually(t, func() bool {
-		_, err := ledger.GetHeader(t.Context(), height)
-		return errors.Is(err, client.ErrHistoryPruned)
-	}, testTimeout, testPollInterval)
-	return height
-}
-
-func TestExplorerStartsOnPrunedHistory(t *testing.T) {
+func TestHistoryAndEarningsAreWholeAfterACrash(t *testing.T) {
 	t.Parallel()
-	network := devnettest.Create(t, configureShortHistory)
-	startValidators(t, network)
-	saveTransfer(t, network, "pruned", 0)
-	prunedHeight := waitUntilNextBlocksArePruned(t, network.Kestrel)
+	const transferCount = 1050
+	n := startWithoutRelayers(t)
+	var transfers []protocol.Operation
+	for index := range transferCount {
+		transfers = append(transfers, n.newTransfer(fmt.Sprint("order ", index)))
+	}
+	n.executeOperations(transfers...)
+	n.waitForBacklog(transferCount)
+	incoming := fetchJSON[addressResponse](t, n.url+"/api/addresses/"+n.receiver, http.StatusOK)
+	assert.True(t, incoming.IncomingTruncated)
+	assert.Equal(t, client.StateSaved, incoming.Payments[0].State)
 
-	explorer := startExplorer(t, network)
-	explorer.waitForBacklog(t, 1)
-	account := fetchJSON[addressResponse](t, explorer.url+"/api/addresses/"+formatReceiver(t, network), http.StatusOK)
-	assert.Empty(t, account.Payments)
-	assert.Greater(t, account.Coverage[0].FirstHeight, prunedHeight)
-
-	require.NoError(t, network.StartHost(""))
-	explorer.waitForBacklog(t, 0)
-}
-
-func TestPausedExplorerSkipsBlocksThatWerePruned(t *testing.T) {
-	t.Parallel()
-	network := devnettest.Start(t, configureShortHistory, func(options *devnet.Options) { options.HasExplorer = true })
-	process := network.ListProcesses(devnet.RoleExplorer)[0]
-	explorer := testExplorer{url: "http://" + process.APIAddress}
-	explorer.waitForBacklog(t, 0)
-
-	require.NoError(t, process.Signal(syscall.SIGSTOP))
-	saveTransfer(t, network, "pruned", 0)
-	prunedHeight := waitUntilNextBlocksArePruned(t, network.Kestrel)
-	require.NoError(t, process.Signal(syscall.SIGCONT))
-	explorer.waitForOverview(t, func(t *assert.CollectT, report overviewResponse) {
-		assert.Greater(t, report.Ledgers[0].FirstHeight, prunedHeight)
-		assert.Greater(t, report.Latest.Coverage[0].FirstHeight, prunedHeight)
+	n.startProcesses(devnet.RoleRelayer)
+	n.waitForBacklog(0)
+	n.killProcesses(n.server)
+	n.startProcesses(devnet.RoleGateway)
+	waitForDocument(n, "/api/overview", func(t *assert.CollectT, report overviewResponse) {
+		moved := protocol.NewAmount(transferCount * 1_500_010)
+		assert.Contains(t, report.Backing, overview.Backing{Ledger: "kestrel", Denom: "uusd", Escrowed: moved, Vouchers: moved, Verdict: overview.VerdictBacked})
+		assert.Len(t, report.Latest.Payments, overview.LatestPaymentCount)
+		for _, ledger := range report.Ledgers {
+			assert.EqualValues(t, 1, ledger.FirstHeight)
+			require.Len(t, ledger.Relayers, 1)
+			assert.Equal(t, protocol.NewAmount(transferCount*10), ledger.Relayers[0].Fees[0].Amount)
+			relayer := fetchJSON[addressResponse](t, n.url+"/api/addresses/"+ledger.Relayers[0].Address, http.StatusOK)
+			assert.Equal(t, relayer.Balances, ledger.Relayers[0].Fees)
+			assert.EqualValues(t, 1, max(relayer.Coverage[0].FirstHeight, relayer.Coverage[1].FirstHeight))
+		}
 	})
-	explorer.waitForBacklog(t, 0)
+
+	sent := n.listAllPayments(n.sender, "limit=1000")
+	memos := make(map[string]bool)
+	for _, row := range sent {
+		memos[row.Memo] = true
+		require.Equal(t, client.StateAcknowledged, row.State)
+	}
+	assert.Len(t, sent, transferCount)
+	assert.Len(t, memos, transferCount)
+	assert.ElementsMatch(t, sent, n.listAllPayments(n.receiver, "limit=77"))
+	filtered := n.listAllPayments(n.sender, "limit=1&memo=order+7")
+	require.Len(t, filtered, 1)
+	assert.Equal(t, "order 7", filtered[0].Memo)
+}
+
+func TestWaitingTransferNamesItsCause(t *testing.T) {
+	t.Parallel()
+	n := startWithoutRelayers(t)
+	saveOrdered := func(channelID uint64, denom string, timeoutHeight uint64) string {
+		transfer := n.newTransfer("")
+		transfer.ChannelID = channelID
+		transfer.Denom = denom
+		transfer.TimeoutHeight = timeoutHeight
+		return n.executeOperations(transfer)
+	}
+	for range 3 {
+		n.executeOperations(&protocol.OpenChannel{Ordered: true, FeeDenom: "uusd", Fee: protocol.NewAmount(30)})
+	}
+
+	saveOrdered(1, "uusd", 1)
+	behindExpiredID := saveOrdered(1, "uusd", 100_000)
+	behindExpired := n.waitForDetail(behindExpiredID, "because sequence 0 of its ordered channel has expired, and waits for a relayer")
+	assert.True(t, behindExpired.Packet.Refundable)
+	assert.Zero(t, behindExpired.Packet.EstimatedTimeout)
+
+	saveOrdered(2, "uusd", 50_000)
+	n.waitForDetail(saveOrdered(2, "uusd", 100_000), "deliver it; refundable from osprey height 50000, about .*, if sequence 0 ")
+
+	paused := protocol.DenomParameters{Name: "kestrel/ukes", MinimumFee: protocol.NewAmount(3), Paused: true}
+	n.executeGovernance(n.Osprey, &protocol.Governance{Action: protocol.ActionUpdateDenom, Denom: paused})
+	declinedID := saveOrdered(3, "ukes", 60_000)
+	behindDeclinedID := saveOrdered(3, "uusd", 100_000)
+	n.startProcesses(devnet.RoleRelayer)
+	n.waitForDetail(declinedID, "osprey declined it, because its denom is paused.*; refundable from osprey height 60000")
+	n.waitForDetail(behindDeclinedID, "osprey declined an earlier transfer of its ordered channel; refundable from osprey height 60000")
+	assert.Equal(t, protocol.NewAmount(1_500_010), n.waitForDetail(behindExpiredID, "returned to the sender").Returned)
+}
+
+func TestPrunedOutcomeIsNotReportedAsUnpaid(t *testing.T) {
+	t.Parallel()
+	n := startWithoutRelayers(t, useExplorerCommand, configureShortHistory)
+	n.waitForBacklog(0)
+	indexedID := n.executeOperations(n.newTransfer("indexed"))
+	n.waitForDetail(indexedID, "^finalized")
+	n.killProcesses(n.server)
+	prunedID := n.executeOperations(n.newTransfer("pruned"))
+	prunedHeight := n.waitUntilNextBlocksArePruned()
+
+	n.startProcesses(devnet.RoleExplorer)
+	assert.Equal(t, client.StateUndetermined, n.waitForDetail(indexedID, `may have been credited: blocks of kestrel below height \d+ are pruned`).State)
+	assert.Equal(t, client.StateUnknown, n.waitForDetail(prunedID, `does not prove that it failed; blocks of kestrel below height \d+ are pruned`).State)
+	assert.Greater(t, n.waitForBacklog(2).Latest.Coverage[0].FirstHeight, prunedHeight)
+	n.startProcesses(devnet.RoleRelayer)
+	n.waitForBacklog(0)
+}
+
+func TestExplorerCommandIsReadOnlyAndStartsWithoutLedgers(t *testing.T) {
+	t.Parallel()
+	n := createNetwork(t, useExplorerCommand)
+	n.startProcesses(devnet.RoleExplorer)
+	n.waitForDetail(protocol.Hash{}.String(), "cannot get the latest blocks of kestrel; .* of osprey$")
+	assert.Len(t, fetchJSON[overviewResponse](t, n.url+"/api/overview", http.StatusOK).Warnings, 2)
+	addressURL := n.url + "/api/addresses/" + n.sender
+	assert.Equal(t, "ledger kestrel is unavailable to this server", fetchJSON[addressResponse](t, addressURL, http.StatusOK).BalancesError)
+
+	for url, expectedField := range map[string]string{
+		addressURL + "x":               "address",
+		addressURL + "?limit=1001":     "limit",
+		addressURL + "?cursor=x":       "cursor",
+		addressURL + "?view=x":         "view",
+		n.url + "/api/transactions/00": "id",
+	} {
+		assert.Contains(t, fetchJSON[map[string]string](t, url, http.StatusBadRequest)["error"], expectedField)
+	}
+
+	response, err := http.Post(n.url+"/v1/transactions", "application/json", strings.NewReader("{}"))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	assert.Equal(t, http.StatusMethodNotAllowed, response.StatusCode)
+	assert.Contains(t, response.Header.Get("Content-Security-Policy"), "default-src 'none'")
 }

@@ -3,10 +3,9 @@ package explorer
 import (
 	"context"
 	"encoding/json"
-	"log/slog"
-	"net"
+	"errors"
 	"net/http"
-	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,32 +15,83 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
+	"github.com/proofrelay/proofrelay/internal/validator/config"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const (
+	// testTimeout only ends a wait that would otherwise hang.
 	testTimeout      = 2 * time.Minute
 	testPollInterval = 100 * time.Millisecond
 )
 
-// testExplorer is a running explorer.
-type testExplorer struct {
-	url        string
-	stopServer func()
+// testNetwork is a devnet whose server, a gateway unless the options say otherwise, has the page at url.
+type testNetwork struct {
+	*devnettest.Network
+	t      *testing.T
+	server *devnet.Process
+	url    string
+	// sender is alice on kestrel, and receiver is bob on osprey.
+	sender   string
+	receiver string
 }
 
-func startExplorer(t *testing.T, network *devnettest.Network) testExplorer {
+// createNetwork starts no process.
+func createNetwork(t *testing.T, edits ...func(*devnet.Options)) *testNetwork {
 	t.Helper()
-	config, err := client.LoadNetwork(network.NetworkPath())
-	require.NoError(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	options := Options{Network: config, Backfill: DefaultBackfill, IndexSizeMiB: 1, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
-	ctx, cancel := context.WithCancel(t.Context())
-	var server sync.WaitGroup
-	server.Go(func() { assert.NoError(t, Serve(ctx, listener, options)) })
-	t.Cleanup(server.Wait)
-	return testExplorer{url: "http://" + listener.Addr().String(), stopServer: cancel}
+	n := &testNetwork{t: t, Network: devnettest.Create(t, func(options *devnet.Options) {
+		options.SetValidatorCount(1)
+		options.GatewayCount = 1
+		options.Relayers = map[string]int{devnet.HonestGroup: 1}
+		for _, edit := range edits {
+			edit(options)
+		}
+	})}
+	n.server = append(n.ListProcesses(devnet.RoleGateway), n.ListProcesses(devnet.RoleExplorer)...)[0]
+	n.url = "http://" + n.server.APIAddress
+	n.sender = protocol.FormatAddress("kestrel", n.LoadAccount(t, "alice").Address())
+	n.receiver = protocol.FormatAddress("osprey", n.LoadAccount(t, "bob").Address())
+	return n
+}
+
+// startWithoutRelayers returns once the server is current.
+func startWithoutRelayers(t *testing.T, edits ...func(*devnet.Options)) *testNetwork {
+	t.Helper()
+	n := createNetwork(t, edits...)
+	n.startProcesses(devnet.RoleValidator, n.server.Role)
+	require.NoError(t, n.WaitUntilReady(n.newContext()))
+	return n
+}
+
+func (n *testNetwork) newContext() context.Context {
+	ctx, cancel := context.WithTimeout(n.t.Context(), testTimeout)
+	n.t.Cleanup(cancel)
+	return ctx
+}
+
+func (n *testNetwork) startProcesses(roles ...devnet.Role) {
+	n.t.Helper()
+	for _, role := range roles {
+		for _, process := range n.ListProcesses(role) {
+			require.NoError(n.t, process.Start())
+		}
+	}
+}
+
+func (n *testNetwork) killProcesses(processes ...*devnet.Process) {
+	n.t.Helper()
+	for _, process := range processes {
+		require.NoError(n.t, process.Kill())
+	}
+}
+
+// pauseProcesses leaves their connections open and unanswered until the test ends.
+func (n *testNetwork) pauseProcesses(processes ...*devnet.Process) {
+	n.t.Helper()
+	for _, process := range processes {
+		require.NoError(n.t, process.Signal(syscall.SIGSTOP))
+	}
+	n.t.Cleanup(func() { n.killProcesses(processes...) })
 }
 
 func fetchJSON[T any](t require.TestingT, url string, expectedStatusCode int) (document T) {
@@ -53,47 +103,98 @@ func fetchJSON[T any](t require.TestingT, url string, expectedStatusCode int) (d
 	return document
 }
 
-func (e testExplorer) waitForOverview(t *testing.T, checkOverview func(*assert.CollectT, overviewResponse)) {
-	t.Helper()
-	require.EventuallyWithT(t, func(collector *assert.CollectT) {
-		checkOverview(collector, fetchJSON[overviewResponse](collector, e.url+"/api/overview", http.StatusOK))
+// waitForDocument returns the first document at path that passes checkDocument.
+func waitForDocument[T any](n *testNetwork, path string, checkDocument func(*assert.CollectT, T)) (document T) {
+	n.t.Helper()
+	require.EventuallyWithT(n.t, func(t *assert.CollectT) {
+		document = fetchJSON[T](t, n.url+path, http.StatusOK)
+		checkDocument(t, document)
+	}, testTimeout, testPollInterval, path)
+	return document
+}
+
+func (n *testNetwork) waitForDetail(id, pattern string) transactionResponse {
+	n.t.Helper()
+	return waitForDocument(n, "/api/transactions/"+id, func(t *assert.CollectT, transaction transactionResponse) {
+		assert.Regexp(t, pattern, transaction.Detail)
+	})
+}
+
+// newTransfer pays 1,500,000 uusd from alice to bob with a fee of 30.
+func (n *testNetwork) newTransfer(memo string) *protocol.Transfer {
+	return &protocol.Transfer{
+		Payment: protocol.Payment{
+			Receiver: n.LoadAccount(n.t, "bob").Address(), Denom: "uusd",
+			Amount: protocol.NewAmount(1_500_000), Fee: protocol.NewAmount(30), Memo: memo,
+		},
+		TimeoutHeight: 100_000,
+	}
+}
+
+// executeOperations returns the ID of the last of alice's operations, once kestrel has executed it.
+func (n *testNetwork) executeOperations(operations ...protocol.Operation) string {
+	n.t.Helper()
+	return n.executeOnLedger(n.Kestrel, operations...)
+}
+
+func (n *testNetwork) executeOnLedger(ledger *client.Ledger, operations ...protocol.Operation) string {
+	n.t.Helper()
+	ctx := n.newContext()
+	_, err := ledger.WaitForBlock(ctx, 0)
+	require.NoError(n.t, err)
+	key := n.LoadAccount(n.t, "alice")
+	transactions := make([]protocol.SignedTransaction, len(operations))
+	for index, operation := range operations {
+		transactions[index], err = ledger.SignOperation(ctx, key, operation, 0)
+		require.NoError(n.t, err)
+	}
+	rejections, err := ledger.Submit(ctx, transactions...)
+	require.NoError(n.t, errors.Join(append(rejections, err)...))
+	status, err := ledger.SubmitAndWait(ctx, transactions[len(transactions)-1], client.WaitOptions{Until: client.StateSaved})
+	require.NoError(n.t, err)
+	return status.ID.String()
+}
+
+func (n *testNetwork) saveExpiredTransfer() string {
+	n.t.Helper()
+	transfer := n.newTransfer("expired")
+	transfer.TimeoutHeight = 1
+	return n.executeOperations(transfer)
+}
+
+// executeGovernance executes the first governance operation of ledger.
+func (n *testNetwork) executeGovernance(ledger *client.Ledger, operation *protocol.Governance) {
+	n.t.Helper()
+	operation.NetworkID = ledger.Identity().NetworkID
+	for _, validator := range n.ListValidators(ledger.ID()) {
+		key := devnettest.LoadKey(n.t, validator.KeyPath())
+		operation.Approvals = append(operation.Approvals, operation.SignApproval(ledger.ID(), key))
+	}
+	n.executeOnLedger(ledger, operation)
+}
+
+func configureShortHistory(options *devnet.Options) {
+	options.Ledgers[0].BlockInterval = 100 * time.Millisecond
+	options.EditConfig = func(_ *devnet.Process, validator *config.Validator) {
+		validator.HistoryRetention.Duration = 2 * time.Second
+	}
+}
+
+// waitUntilNextBlocksArePruned returns a height above kestrel's tip that its validator has pruned.
+func (n *testNetwork) waitUntilNextBlocksArePruned() uint64 {
+	n.t.Helper()
+	tip, err := n.Kestrel.WaitForBlock(n.newContext(), 0)
+	require.NoError(n.t, err)
+	height := tip.Height() + 10
+	require.Eventually(n.t, func() bool {
+		_, err := n.Kestrel.GetHeader(n.t.Context(), height)
+		return errors.Is(err, client.ErrHistoryPruned)
 	}, testTimeout, testPollInterval)
+	return height
 }
 
-func formatReceiver(t *testing.T, network *devnettest.Network) string {
-	return protocol.FormatAddress("osprey", network.LoadAccount(t, "bob").Address())
-}
-
-// saveTransfer transfers 1,000 uusd from alice to bob with a fee of 30, and returns the ID once it
-// is saved. A timeoutHeight of 0 selects the default.
-func saveTransfer(t *testing.T, network *devnettest.Network, memo string, timeoutHeight uint64) string {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
-	payment := client.PaymentRequest{Receiver: formatReceiver(t, network), Denom: "uusd", Amount: protocol.NewAmount(1000), Fee: protocol.NewAmount(30), Memo: memo}
-	signed, err := network.Kestrel.SignTransfer(ctx, network.LoadAccount(t, "alice"), client.TransferRequest{PaymentRequest: payment, TimeoutHeight: timeoutHeight})
-	require.NoError(t, err)
-	_, err = network.Kestrel.SubmitAndWait(ctx, signed, client.WaitOptions{Until: client.StateSaved})
-	require.NoError(t, err)
-	return signed.ID().String()
-}
-
-// startValidators starts the validators that are not running, and no relayer.
-func startValidators(t *testing.T, network *devnettest.Network) {
-	t.Helper()
-	for _, process := range network.ListProcesses(devnet.RoleValidator) {
-		if !process.IsRunning() {
-			require.NoError(t, process.Start())
-		}
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
-	require.NoError(t, network.WaitUntilReady(ctx))
-}
-
-func killLedger(t *testing.T, network *devnettest.Network, ledgerID string) {
-	t.Helper()
-	for _, process := range network.ListValidators(ledgerID) {
-		require.NoError(t, process.Kill())
-	}
+// useExplorerCommand serves the page with `proofrelay explorer`.
+func useExplorerCommand(options *devnet.Options) {
+	options.GatewayCount = 0
+	options.HasExplorer = true
 }

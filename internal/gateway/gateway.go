@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"net/netip"
 	"slices"
 	"time"
@@ -49,9 +48,8 @@ type Options struct {
 	TLSKeyFile         string
 	// CORSOrigins are the origins whose pages may call the API. Empty allows every origin.
 	CORSOrigins []string
-	// NewWebPage, unless nil, returns the handler of every path that the API does not have. Its background
-	// work must end with ctx.
-	NewWebPage func(ctx context.Context, ledgers mirror.Pair) http.Handler
+	// ServesOnlyExplorer omits the API, so that nothing can be submitted through this process.
+	ServesOnlyExplorer bool
 	// Logger may be nil.
 	Logger *slog.Logger
 	// Registry, if set, receives the metrics instead of a new registry.

@@ -11,6 +11,7 @@ import (
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
+	"github.com/proofrelay/proofrelay/internal/explorer"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/gateway/relayproxy"
 	"github.com/proofrelay/proofrelay/internal/gateway/rest"
@@ -30,6 +31,15 @@ type routes struct {
 
 // buildHandler starts the background work of the handlers in group.
 func (r *routes) buildHandler(ctx context.Context, group *errgroup.Group) http.Handler {
+	page := explorer.New(r.ledgers, r.options.Directory, r.options.Logger)
+	group.Go(func() error {
+		page.Run(ctx)
+		return nil
+	})
+	if r.options.ServesOnlyExplorer {
+		return r.server.Admission.WrapHandler(lookupClass, page.NewHandler())
+	}
+
 	gatewayService := service.NewGateway(r.ledgers, r.server, r.registerer)
 	servicePath, serviceHandler := proofrelayv1connect.NewGatewayServiceHandler(gatewayService,
 		r.server.BuildHandlerOptions(maxRequestBytes, 1))
@@ -39,9 +49,7 @@ func (r *routes) buildHandler(ctx context.Context, group *errgroup.Group) http.H
 	handlers.Handle(servicePath, serviceHandler)
 	(&rest.API{Ledgers: r.ledgers, Service: gatewayService, Server: r.server}).RegisterRoutes(handlers)
 	handlers.HandleFunc("GET /readyz", r.serveReadiness)
-	if r.options.NewWebPage != nil {
-		handlers.Handle("/", r.options.NewWebPage(ctx, r.ledgers))
-	}
+	handlers.Handle("/", page.NewHandler())
 	router := http.NewServeMux()
 	mountClass := func(class admission.Class, patterns ...string) {
 		limited := r.server.Admission.WrapHandler(class, handlers)

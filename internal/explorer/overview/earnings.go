@@ -5,31 +5,34 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const (
-	// maxRelayers bounds the fee receivers of a ledger, since a relayer can name a new one each time.
-	maxRelayers       = 4096
+	// maxRelayers bounds the fee receivers of a ledger, since a relayer can name a new one each time. Past it, the
+	// less busy half is dropped, so new addresses cannot displace an established relayer's totals.
+	maxRelayers       = 8192
 	maxListedRelayers = 50
 )
 
 // Relayer is the work and the fees of one fee receiver on one ledger.
 type Relayer struct {
-	Address        string `json:"address"`
-	DeliveredCount int    `json:"delivered_count"`
-	SettledCount   int    `json:"settled_count"`
-	// UnknownFeeCount is how many settled packets are missing from Fees because their batch is unknown.
-	UnknownFeeCount int             `json:"unknown_fee_count"`
-	Fees            []protocol.Coin `json:"fees"`
+	Address string `json:"address"`
+	RelayerCounts
+	Fees []protocol.Coin `json:"fees"`
+}
+
+// RelayerCounts counts the packets for which a relayer was paid.
+type RelayerCounts struct {
+	DeliveredCount int `json:"delivered_count"`
+	SettledCount   int `json:"settled_count"`
+	// UnknownFeeCount is how many settled packets are missing from the fees because their batch is not indexed.
+	UnknownFeeCount int `json:"unknown_fee_count"`
 }
 
 type relayerTotals struct {
-	address                                       protocol.Address
-	deliveredCount, settledCount, unknownFeeCount int
-	fees                                          feeTotals
+	RelayerCounts
+	Fees feeTotals
 }
 
 // feeTotals maps a denom to an amount.
@@ -42,68 +45,56 @@ func (f feeTotals) addFee(denom string, fee protocol.Amount) {
 	}
 }
 
-// earnings holds the fee receivers that were paid most recently.
-type earnings struct {
-	relayers *simplelru.LRU[protocol.Address, *relayerTotals]
-}
-
-func newEarnings() *earnings {
-	relayers, _ := simplelru.NewLRU[protocol.Address, *relayerTotals](maxRelayers, nil) // fails only for a size below 1
-	return &earnings{relayers}
-}
-
-func (e *earnings) getTotals(address protocol.Address) *relayerTotals {
-	totals, ok := e.relayers.Get(address)
-	if !ok {
-		totals = &relayerTotals{address: address, fees: make(feeTotals)}
-		e.relayers.Add(address, totals)
-	}
-	return totals
-}
-
-func (e *earnings) addDelivery(event *protocol.BatchReceived, inbound protocol.Route) error {
-	sourceFees := make(feeTotals)
-	err := event.Batch.ScanPackets(event.Packets, func(index int, packet protocol.Packet, _ []byte) {
-		if event.Credited.IsSet(index) {
-			sourceFees.addFee(packet.Denom, packet.Fee)
-		}
-	})
-	totals := e.getTotals(event.FeeReceiver)
-	totals.deliveredCount += event.Credited.Count()
-	for sourceDenom, fee := range sourceFees {
-		totals.fees.addFee(inbound.ConvertDenom(sourceDenom), fee)
-	}
-	return err
-}
-
-func (e *earnings) addSettlement(event *protocol.BatchSettled, packets []byte) error {
-	totals, settledCount := e.getTotals(event.FeeReceiver), event.Acknowledged.Count()+event.Refunded.Count()
-	totals.settledCount += settledCount
-	if packets == nil {
-		totals.unknownFeeCount += settledCount
-		return nil
-	}
-	return event.Batch.ScanPackets(packets, func(index int, packet protocol.Packet, _ []byte) {
-		if event.Acknowledged.IsSet(index) || event.Refunded.IsSet(index) {
-			totals.fees.addFee(packet.Denom, packet.Fee) // The settlement share equals the delivery share.
+func (f feeTotals) addPacketFees(batch *protocol.BatchHeader, packets []byte, isPaid func(packetIndex int) bool) error {
+	return batch.ScanPackets(packets, func(index int, packet protocol.Packet, _ []byte) {
+		if isPaid(index) {
+			f.addFee(packet.Denom, packet.Fee)
 		}
 	})
 }
 
-// listRelayers returns the relayers with the most packets.
-func (e *earnings) listRelayers(ledgerID string) []Relayer {
-	ranked := e.relayers.Values()
-	slices.SortFunc(ranked, func(left, right *relayerTotals) int {
-		return cmp.Or(cmp.Compare(right.deliveredCount+right.settledCount, left.deliveredCount+left.settledCount), left.address.Compare(right.address))
+// earnings maps a fee receiver to its totals.
+type earnings map[protocol.Address]*relayerTotals
+
+func (e earnings) getTotals(address protocol.Address) *relayerTotals {
+	if e[address] == nil {
+		e[address] = &relayerTotals{Fees: feeTotals{}}
+	}
+	return e[address]
+}
+
+func (e earnings) addEarnings(added earnings) {
+	for address, addend := range added {
+		sum := e.getTotals(address)
+		sum.DeliveredCount += addend.DeliveredCount
+		sum.SettledCount += addend.SettledCount
+		sum.UnknownFeeCount += addend.UnknownFeeCount
+		for denom, fee := range addend.Fees {
+			sum.Fees.addFee(denom, fee)
+		}
+	}
+	if len(e) > maxRelayers {
+		for _, address := range e.rankAddresses()[maxRelayers/2:] {
+			delete(e, address)
+		}
+	}
+}
+
+// rankAddresses sorts the fee receivers by descending number of packets.
+func (e earnings) rankAddresses() []protocol.Address {
+	countPackets := func(address protocol.Address) int { return e[address].DeliveredCount + e[address].SettledCount }
+	return slices.SortedFunc(maps.Keys(e), func(left, right protocol.Address) int {
+		return cmp.Or(cmp.Compare(countPackets(right), countPackets(left)), left.Compare(right))
 	})
+}
+
+func (e earnings) listRelayers(ledgerID string) []Relayer {
 	relayers := []Relayer{}
-	for _, totals := range ranked[:min(len(ranked), maxListedRelayers)] {
-		relayer := Relayer{
-			Address: protocol.FormatAddress(ledgerID, totals.address), Fees: []protocol.Coin{},
-			DeliveredCount: totals.deliveredCount, SettledCount: totals.settledCount, UnknownFeeCount: totals.unknownFeeCount,
-		}
-		for _, denom := range slices.Sorted(maps.Keys(totals.fees)) {
-			relayer.Fees = append(relayer.Fees, protocol.Coin{Denom: denom, Amount: totals.fees[denom]})
+	for _, address := range e.rankAddresses()[:min(len(e), maxListedRelayers)] {
+		earned := e[address]
+		relayer := Relayer{Address: protocol.FormatAddress(ledgerID, address), RelayerCounts: earned.RelayerCounts, Fees: []protocol.Coin{}}
+		for _, denom := range slices.Sorted(maps.Keys(earned.Fees)) {
+			relayer.Fees = append(relayer.Fees, protocol.Coin{Denom: denom, Amount: earned.Fees[denom]})
 		}
 		relayers = append(relayers, relayer)
 	}

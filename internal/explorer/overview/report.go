@@ -14,13 +14,16 @@ type Report struct {
 	Backing []Backing `json:"backing"`
 }
 
-// Ledger describes the heights FirstHeight to Height of one ledger. Height is 0 before the first block.
+// Ledger describes one ledger, whose history has no gap from FirstHeight to Height. Height is 0 before the
+// first block.
 type Ledger struct {
 	ID                   string    `json:"id"`
 	BlockIntervalSeconds float64   `json:"block_interval_s"`
 	FirstHeight          uint64    `json:"first_height"`
 	Height               uint64    `json:"height"`
 	Time                 time.Time `json:"time"`
+	// CountedHeights names the blocks that Validators and Relayers cover.
+	CountedHeights string `json:"counted_heights"`
 	// ClientHeight and ClientFrozen describe this ledger's light client of the other ledger.
 	ClientHeight uint64 `json:"client_height"`
 	ClientFrozen bool   `json:"client_frozen"`
@@ -69,50 +72,62 @@ type Backing struct {
 	Verdict  Verdict         `json:"verdict"`
 }
 
-// BuildReport returns the current state, with charts of the ChartWindow that ends at now.
-func (t *Tracker) BuildReport(now time.Time) Report {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+// BuildReport returns the current state, with charts of the ChartWindow that ends at now. validators holds each
+// ledger's current set.
+func BuildReport(trackers [2]*Tracker, validators [2]protocol.ValidatorSet, now time.Time) Report {
+	for _, t := range trackers {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+	}
 	report := Report{Time: now.UTC(), Backing: []Backing{}}
-	for index, history := range t.ledgers {
-		counterparty, latest := t.ledgers[1-index], history.getLatest()
+	for index, t := range trackers {
+		counterparty := trackers[1-index]
 		report.Ledgers[index] = Ledger{
-			ID: history.route.SourceID, BlockIntervalSeconds: history.blockInterval.Seconds(),
-			FirstHeight: history.firstHeight, Height: latest.height, Time: latest.time,
-			ClientHeight: history.summary.ClientHeight, ClientFrozen: history.summary.ClientFrozen,
-			Outbound:   buildCharts(history, counterparty, now.Add(-ChartWindow)),
-			Validators: history.listValidators(),
-			Relayers:   history.earnings.listRelayers(history.route.SourceID), RelayerCount: history.earnings.relayers.Len(),
+			ID:                   t.route.SourceID,
+			BlockIntervalSeconds: t.blockInterval.Seconds(),
+			FirstHeight:          max(1, t.getLatestRange().First),
+			Height:               t.getLatest().Height,
+			CountedHeights:       t.Counted.String(),
+			Time:                 t.getLatest().Time,
+			ClientHeight:         t.Summary.ClientHeight,
+			ClientFrozen:         t.Summary.ClientFrozen,
+			Outbound:             buildCharts(t, counterparty, now.Add(-ChartWindow)),
+			Validators:           t.listValidators(validators[index]),
+			Relayers:             t.Relayers.listRelayers(t.route.SourceID),
+			RelayerCount:         len(t.Relayers),
 		}
-		report.Backing = append(report.Backing, compareBacking(history, counterparty)...)
+		report.Backing = append(report.Backing, compareBacking(t, counterparty)...)
 	}
 	return report
 }
 
-func (h *ledgerHistory) listValidators() []Validator {
-	validators := make([]Validator, len(h.validators))
-	for index, member := range h.validators {
+func (t *Tracker) listValidators(set protocol.ValidatorSet) []Validator {
+	validators := make([]Validator, len(set))
+	for index, member := range set {
 		address := member.PublicKey.Address()
 		validators[index] = Validator{
-			Address: protocol.FormatAddress(h.route.SourceID, address), PublicKey: member.PublicKey,
-			PowerShare: float64(member.Power) / float64(h.validators.TotalPower()), Proposals: h.proposals[address],
+			Address:    protocol.FormatAddress(t.route.SourceID, address),
+			PublicKey:  member.PublicKey,
+			PowerShare: float64(member.Power) / float64(set.TotalPower()),
+			Proposals:  t.Proposals[address],
 		}
 	}
 	return validators
 }
 
-func compareBacking(home, remote *ledgerHistory) (rows []Backing) {
-	isConsistentCut := home.summary.ClientHeight <= remote.getLatest().height && remote.summary.ClientHeight <= home.getLatest().height
-	for _, native := range home.summary.Supplies {
+func compareBacking(home, remote *Tracker) (rows []Backing) {
+	isConsistentCut := home.Summary.ClientHeight <= remote.getLatest().Height && remote.Summary.ClientHeight <= home.getLatest().Height
+	for _, native := range home.Summary.Supplies {
 		voucherDenom := protocol.FormatVoucherDenom(home.route.SourceID, native.Denom)
-		voucherIndex := slices.IndexFunc(remote.summary.Supplies, func(supply protocol.DenomSupply) bool { return supply.Denom == voucherDenom })
+		voucherIndex := slices.IndexFunc(remote.Summary.Supplies, func(supply protocol.DenomSupply) bool { return supply.Denom == voucherDenom })
 		if voucherIndex < 0 {
 			continue
 		}
-		row := Backing{Ledger: home.route.SourceID, Denom: native.Denom, Escrowed: native.Escrowed, Vouchers: remote.summary.Supplies[voucherIndex].Total}
+		row := Backing{Ledger: home.route.SourceID, Denom: native.Denom, Escrowed: native.Escrowed, Vouchers: remote.Summary.Supplies[voucherIndex].Total}
 		switch inFlight, isBacked := row.Escrowed.Sub(row.Vouchers); {
 		case isBacked:
-			row.Verdict, row.InFlight = VerdictBacked, inFlight
+			row.Verdict = VerdictBacked
+			row.InFlight = inFlight
 		case isConsistentCut:
 			row.Verdict = VerdictUnbacked
 		default:

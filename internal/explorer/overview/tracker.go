@@ -1,19 +1,21 @@
-// Package overview turns the verified blocks of a ledger pair into the explorer's charts and tables.
+// Package overview sums the blocks of a gateway's index into the start page's charts and tables.
 //
-// The two ledgers' blocks may be interleaved in any order: whatever relates them (latency, header
-// lag, backing) is computed when a Report is built. Memory is bounded by maxSamples blocks,
-// maxRelayers fee receivers and one validator set per ledger.
-//
-// A ledger is named by its index in the network file. All methods are safe for concurrent use.
+// The index gains blocks in any order, so every total is a commutative sum, and whatever relates two blocks
+// (rate, latency, header lag, backing) is computed when a Report is built. The totals are saved together with
+// the heights that they cover, so after a crash each block is still counted exactly once.
 package overview
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -21,145 +23,187 @@ const (
 	// ChartWindow is the period that the charts show.
 	ChartWindow = 10 * time.Minute
 	maxSamples  = 2048
+	// LatestPaymentCount is the number of payments that the start page lists.
+	LatestPaymentCount = 8
+	// maxBlocksPerPass bounds how long old blocks can delay the counting of a new one.
+	maxBlocksPerPass = 64
 )
 
-// PacketSource supplies the fees of settled packets, which a settlement event does not carry.
-type PacketSource interface {
-	// GetPackets returns the body of a batch that the ledger sent, or nil if it is unknown.
-	GetPackets(ledgerIndex int, id protocol.BatchID) []byte
+// BlockSource is the part of a gateway's index that a Tracker reads.
+type BlockSource interface {
+	GetRanges() eventlog.Ranges
+	ListEvents(height uint64) ([]eventlog.EventInfo, error)
+	ReadEvents(height uint64, kinds ...protocol.EventKind) (*lightclient.Header, []protocol.Event, error)
+	ReadSentBatch(height uint64, id protocol.BatchID) (*protocol.BatchSent, error)
 }
 
-// Tracker accumulates the blocks of both ledgers.
+// Tracker sums the blocks of one ledger. Only one goroutine may call CountBlocks; the other methods are safe
+// for concurrent use.
 type Tracker struct {
-	packetSource PacketSource
-
-	mutex   sync.Mutex
-	ledgers [2]*ledgerHistory
-}
-
-// ledgerHistory summarizes the consecutive blocks of one ledger from firstHeight on.
-type ledgerHistory struct {
+	source        BlockSource
 	route         protocol.Route
 	blockInterval time.Duration
-	firstHeight   uint64
-	// samples has the newest blocks. summary and validators belong to the last one.
-	samples    []blockSample
-	summary    protocol.BlockSummary
-	validators protocol.ValidatorSet
-	proposals  map[protocol.Address]Proposals
-	earnings   *earnings
-	// initialBacklog is the number of unsettled packets before firstHeight, or nil if unknown.
-	initialBacklog *int64
+
+	mutex sync.Mutex
+	totals
+	// backlogClaims has the last few claims, since the newest can be of a block that is not yet counted.
+	backlogClaims []BacklogClaim
+}
+
+// BacklogClaim is a validator's unproven count of the packets in unsettled batches at Height.
+type BacklogClaim struct {
+	Height      uint64
+	PacketCount int
+}
+
+// totals is the stored state of a Tracker.
+type totals struct {
+	Counted eventlog.Ranges
+	// Samples has the newest counted blocks, by ascending height. Summary belongs to the last one.
+	Samples []blockSample
+	Summary storedSummary
+	// PaymentHeights has the newest heights with a transfer or a send, in ascending order.
+	PaymentHeights []uint64
+	Proposals      map[protocol.Address]Proposals
+	Relayers       earnings
+	// Unsettled maps a batch to its transfers less its settled ones. It has no zero entry, and a negative one
+	// while a settlement is counted but its source block is not.
+	Unsettled map[Batch]int
+}
+
+// Batch locates a batch that the ledger sent.
+type Batch struct {
+	Height uint64
+	ID     protocol.BatchID
 }
 
 type blockSample struct {
-	height       uint64
-	time         time.Time
-	clientHeight uint64
-	savedCount   int
-	// backlogChange is the packets saved less those settled, from firstHeight through this block.
-	backlogChange int64
-	// creditCounts maps a source height to how many of its packets this block credited.
-	creditCounts map[uint64]int
+	Height       uint64
+	Time         time.Time
+	ClientHeight uint64
+	SavedCount   int
+	SettledCount int
+	// CreditCounts maps a source height to how many of its packets this block credited.
+	CreditCounts map[uint64]int
 }
 
-// NewTracker returns a tracker of network that has no blocks.
-func NewTracker(network *client.Network, packetSource PacketSource) *Tracker {
-	tracker := &Tracker{packetSource: packetSource}
-	for index, config := range network.Ledgers {
-		route := protocol.Route{SourceID: config.ID, DestinationID: network.Ledgers[1-index].ID}
-		tracker.ledgers[index] = newLedgerHistory(route, config.BlockInterval.Duration, 1)
-	}
-	return tracker
+func newTotals() totals {
+	return totals{Proposals: map[protocol.Address]Proposals{}, Relayers: earnings{}, Unsettled: map[Batch]int{}}
 }
 
-func newLedgerHistory(route protocol.Route, blockInterval time.Duration, firstHeight uint64) *ledgerHistory {
-	history := &ledgerHistory{
-		route: route, blockInterval: blockInterval, firstHeight: firstHeight,
-		proposals: make(map[protocol.Address]Proposals), earnings: newEarnings(),
-	}
-	if firstHeight == 1 {
-		history.initialBacklog = new(int64)
-	}
-	return history
+// NewTracker returns a tracker of the ledger route.SourceID that has counted no block.
+func NewTracker(source BlockSource, route protocol.Route, blockInterval time.Duration) *Tracker {
+	return &Tracker{source: source, route: route, blockInterval: blockInterval, totals: newTotals()}
 }
 
-// AddBlock adds a verified block that validators signed. One that does not follow the ledger's
-// previous block restarts that ledger's history.
-func (t *Tracker) AddBlock(ledgerIndex int, block *client.Block, validators protocol.ValidatorSet) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	history := t.ledgers[ledgerIndex]
-	if block.Height() != history.getLatest().height+1 {
-		history = newLedgerHistory(history.route, history.blockInterval, block.Height())
-		t.ledgers[ledgerIndex] = history
+// CountBlocks counts some of the source's new blocks, newest first, and reports whether more are ready. It
+// defers a block that settles a batch of pendingHeights, which the source still expects to get.
+func (t *Tracker) CountBlocks(pendingHeights eventlog.Ranges) (hasMore bool, err error) {
+	uncounted := t.source.GetRanges()
+	for _, heights := range t.Counted {
+		uncounted = uncounted.Subtract(heights)
 	}
-	sample := blockSample{
-		height: block.Height(), time: block.Header.CommitTime().UTC(),
-		backlogChange: history.getLatest().backlogChange, creditCounts: make(map[uint64]int),
-	}
-	for _, event := range block.Events {
-		if err := t.applyEvent(ledgerIndex, &sample, event); err != nil {
-			return fmt.Errorf("%s event of height %d: %w", event.Kind(), block.Height(), err)
+	blockCount := 0
+	for _, heights := range slices.Backward(uncounted) {
+		for height := heights.Last; height >= heights.First; height-- {
+			block, err := t.sumBlock(height, pendingHeights)
+			if errors.Is(err, eventlog.ErrPruned) {
+				continue
+			}
+			if err != nil {
+				return false, fmt.Errorf("count block %d of ledger %s: %w", height, t.route.SourceID, err)
+			}
+			t.addBlock(block)
+			if blockCount++; blockCount == maxBlocksPerPass {
+				return true, nil
+			}
 		}
 	}
-	history.samples = append(history.samples[max(0, len(history.samples)+1-maxSamples):], sample)
-	history.recordProposal(block.Height(), validators)
-	return nil
+	return false, nil
 }
 
-func (t *Tracker) applyEvent(ledgerIndex int, sample *blockSample, event protocol.Event) error {
-	history := t.ledgers[ledgerIndex]
-	switch event := event.(type) {
-	case *protocol.BatchSent:
-		sample.savedCount += event.Batch.PacketCount
-		sample.backlogChange += int64(event.Batch.PacketCount)
-	case *protocol.BatchReceived:
-		sample.creditCounts[event.Batch.SourceHeight] += event.Credited.Count()
-		return history.earnings.addDelivery(event, history.route.Reverse())
-	case *protocol.BatchSettled:
-		sample.backlogChange -= int64(event.Acknowledged.Count() + event.Refunded.Count())
-		return history.earnings.addSettlement(event, t.packetSource.GetPackets(ledgerIndex, event.Batch.BatchID))
-	case *protocol.BlockSummary:
-		history.summary, sample.clientHeight = *event, event.ClientHeight
-	}
-	return nil
-}
-
-// BoundBacklog states that the ledger had at most packetCount unsettled packets at height. A history
-// that starts after genesis charts its backlog from the tightest such bound, and not at all without
-// one. A height that is not among the newest added blocks is ignored.
-func (t *Tracker) BoundBacklog(ledgerIndex int, height uint64, packetCount int64) {
+func (t *Tracker) addBlock(block *blockTotals) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	history := t.ledgers[ledgerIndex]
-	sample, ok := history.findSample(height)
-	if bound := packetCount - sample.backlogChange; ok && (history.initialBacklog == nil || bound < *history.initialBacklog) {
-		history.initialBacklog = &bound
+	t.Counted = t.Counted.Union(eventlog.HeightRange{First: block.Height, Last: block.Height})
+	if block.Height > t.getLatest().Height {
+		t.Summary = storedSummary(block.summary)
 	}
+	sampleIndex, _ := t.searchSamples(block.Height)
+	t.Samples = keepLast(slices.Insert(t.Samples, sampleIndex, block.blockSample), maxSamples)
+	if block.hasPayments {
+		heightIndex, _ := slices.BinarySearch(t.PaymentHeights, block.Height)
+		t.PaymentHeights = keepLast(slices.Insert(t.PaymentHeights, heightIndex, block.Height), LatestPaymentCount)
+	}
+	proposals := t.Proposals[block.summary.Proposer]
+	t.Proposals[block.summary.Proposer] = Proposals{Count: proposals.Count + 1, LastHeight: max(proposals.LastHeight, block.Height)}
+	t.Relayers.addEarnings(block.relayers)
+	for batch, change := range block.unsettledChanges {
+		if t.Unsettled[batch] += change; t.Unsettled[batch] == 0 {
+			delete(t.Unsettled, batch)
+		}
+	}
+}
+
+func keepLast[E any](elements []E, count int) []E { return elements[max(0, len(elements)-count):] }
+
+// ListPaymentHeights returns the newest heights that have a transfer or a send, in ascending order.
+func (t *Tracker) ListPaymentHeights() []uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Clone(t.PaymentHeights)
+}
+
+// ListUnsettledBatches returns the batches that are known to have an unsettled transfer, newest first.
+func (t *Tracker) ListUnsettledBatches() []Batch {
+	t.mutex.Lock()
+	unsettled := t.selectUnsettled()
+	t.mutex.Unlock()
+	return slices.SortedFunc(maps.Keys(unsettled), func(left, right Batch) int {
+		return cmp.Or(cmp.Compare(right.Height, left.Height), cmp.Compare(right.ID.BatchIndex, left.ID.BatchIndex),
+			cmp.Compare(right.ID.StreamID, left.ID.StreamID))
+	})
+}
+
+// selectUnsettled omits the batches below a gap, since a block of the gap may have settled them.
+func (t *totals) selectUnsettled() map[Batch]int {
+	firstHeight := t.getLatestRange().First
+	selected := maps.Clone(t.Unsettled)
+	maps.DeleteFunc(selected, func(batch Batch, _ int) bool { return batch.Height < firstHeight })
+	return selected
+}
+
+func (t *totals) countUnsettled() (transferCount int) {
+	for _, count := range t.selectUnsettled() {
+		transferCount += count
+	}
+	return transferCount
+}
+
+// AddBacklogClaim anchors the backlog of a history with a gap. Events prove every change of the backlog, but
+// then not its initial value.
+func (t *Tracker) AddBacklogClaim(claim BacklogClaim) {
+	const maxClaims = 4
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.backlogClaims = keepLast(append(t.backlogClaims, claim), maxClaims)
 }
 
 // getLatest returns the zero sample before the first block.
-func (h *ledgerHistory) getLatest() blockSample {
-	if len(h.samples) == 0 {
+func (t *totals) getLatest() blockSample {
+	if len(t.Samples) == 0 {
 		return blockSample{}
 	}
-	return h.samples[len(h.samples)-1]
+	return t.Samples[len(t.Samples)-1]
 }
 
-func (h *ledgerHistory) findSample(height uint64) (blockSample, bool) {
-	if len(h.samples) == 0 || height < h.samples[0].height || height > h.getLatest().height {
-		return blockSample{}, false
-	}
-	return h.samples[height-h.samples[0].height], true
+func (t *totals) getLatestRange() eventlog.HeightRange {
+	heights, _ := t.Counted.FindRange(t.getLatest().Height)
+	return heights
 }
 
-func (h *ledgerHistory) recordProposal(height uint64, validators protocol.ValidatorSet) {
-	h.validators = validators
-	h.proposals[h.summary.Proposer] = Proposals{Count: h.proposals[h.summary.Proposer].Count + 1, LastHeight: height}
-	members := make(map[protocol.Address]bool, len(validators))
-	for _, validator := range validators {
-		members[validator.PublicKey.Address()] = true
-	}
-	maps.DeleteFunc(h.proposals, func(address protocol.Address, _ Proposals) bool { return !members[address] })
+func (t *totals) searchSamples(height uint64) (index int, isFound bool) {
+	return slices.BinarySearchFunc(t.Samples, height, func(sample blockSample, height uint64) int {
+		return cmp.Compare(sample.Height, height)
+	})
 }

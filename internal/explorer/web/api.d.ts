@@ -3,7 +3,7 @@
 /** A Unix time in milliseconds and a value. */
 export type Point = [number, number];
 
-export type State = "unknown" | "pending" | "not_included" | "executed" | "saved" | "credited" | "acknowledged" | "refunded";
+export type State = "unknown" | "pending" | "not_included" | "executed" | "saved" | "undetermined" | "credited" | "acknowledged" | "refunded";
 
 export interface Coin {
   denom: string;
@@ -13,6 +13,7 @@ export interface Coin {
 export interface Payment extends Coin {
   sender: string;
   receiver: string;
+  fee?: string;
   memo: string;
 }
 
@@ -23,10 +24,13 @@ export interface Milestone {
 }
 
 export interface Timeline {
-  payments: (Payment & Milestone & { id: string; state: State })[];
+  payments: (Payment & Milestone & { id?: string; state: State })[];
   truncated: boolean;
-  coverage: { ledger: string; first_height: number; last_height: number }[];
+  coverage: { ledger: string; first_height: number; last_height: number; copying: boolean }[];
 }
+
+/** The denoms of each ledger, by ledger ID. */
+export type Denoms = Record<string, { name: string; symbol: string; decimals: number }[] | undefined>;
 
 export type Charts = Record<"rate" | "latency_p50" | "latency_p99" | "header_lag" | "backlog", Point[]>;
 
@@ -44,6 +48,7 @@ export interface Ledger {
   first_height: number;
   height: number;
   time: string;
+  counted_heights: string;
   client_height: number;
   client_frozen: boolean;
   outbound: Charts;
@@ -56,6 +61,7 @@ export interface Overview {
   time: string;
   ledgers: Ledger[];
   backing: { ledger: string; denom: string; escrowed: string; vouchers: string; in_flight: string; verdict: "backed" | "unbacked" | "syncing" }[];
+  warnings: { ledger: string; kind: "unreachable" | "stalled" | "frozen" | "unrelayed"; message: string }[];
   latest: Timeline;
 }
 
@@ -65,6 +71,9 @@ export interface Account extends Timeline {
   balances: Coin[];
   balances_height: number;
   balances_error?: string;
+  incoming_truncated?: boolean;
+  changes?: (Coin & { time: string; kind: string; id?: string; debit: boolean; memo: string })[];
+  next_cursor?: string;
 }
 
 export interface Transaction {
@@ -75,6 +84,7 @@ export interface Transaction {
   kind?: string;
   channel_id?: number;
   payment?: Payment;
+  returned?: string;
   packet?: { sequence: number; batch_index: number; timeout_height: number; refundable: boolean; estimated_timeout?: string };
   included?: Milestone;
   credited?: Milestone;

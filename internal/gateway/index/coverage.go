@@ -118,12 +118,7 @@ func (x *Index) writeSettlement(batch disk.Batch, entry settlement) error {
 	if err != nil {
 		return err
 	}
-	source, err := x.loadDirectory(entry.sourceHeight)
-	if err != nil {
-		return err
-	}
-	position := eventlog.EventPosition{Height: entry.sourceHeight, EventIndex: source.findBatchSent(settled.Batch.BatchID)}
-	sent, err := readTypedEvent[*protocol.BatchSent](x, position)
+	sent, err := x.ReadSentBatch(entry.sourceHeight, settled.Batch.BatchID)
 	if err != nil {
 		return err
 	}

@@ -1,47 +1,89 @@
 // The page of one address.
 
-import { renderCard, renderDefinitions, renderNote, renderPayments } from "./components.js";
+import { renderCard, renderCoin, renderLink, renderMemo, renderNote, renderPayments, renderTable } from "./components.js";
 import { createElement } from "./dom.js";
-import { formatAmount, formatHeights, formatNumber } from "./format.js";
+import { formatHeights, formatNumber, formatTime } from "./format.js";
+import { buildFragment } from "./query.js";
 
 /** @import { Account } from "../api.js" */
 
-const MAX_TIMELINE_LIMIT = 1000;
-
-/** @param {Account} account */
-export function renderAccount(account) {
+/**
+ * @param {Account} account
+ * @param {URLSearchParams} parameters Those of the URL fragment.
+ */
+export function renderAccount(account, parameters) {
   const annotation = account.balances_error ? "" : `balances proven at height ${formatNumber(account.balances_height)}`;
   return [
     renderCard({ title: `Address on ${account.ledger}`, annotation, className: "wide" }, createElement("p", { class: "identifier" }, account.address), renderBalances(account)),
-    renderCard({ title: "Timeline", annotation: renderTruncation(account), className: "wide" }, renderCoverage(account), renderPayments(account, account.address)),
+    renderCard(
+      { title: "History", className: "wide" },
+      renderFilters(parameters),
+      renderCoverage(account),
+      account.changes ? renderChanges(account) : renderPayments(account, account.address),
+      renderPaging(account, parameters),
+    ),
   ];
 }
 
 /** @param {Account} account */
-function renderBalances({ balances, balances_error: error }) {
+function renderBalances({ ledger, balances, balances_error: error }) {
   if (error) {
-    return renderNote(`Balances are unknown: ${error}`);
+    return createElement("p", { class: "warning" }, `Balances are unknown and the history may be outdated: ${error}.`);
   }
-  return balances.length > 0 ? renderDefinitions("figures", balances.map((coin) => [coin.denom, formatAmount(coin.amount)])) : renderNote("Every balance is 0.");
+  const items = balances.map((coin) => createElement("li", { "data-key": coin.denom }, renderCoin(coin, ledger)));
+  return items.length > 0 ? createElement("ul", { class: "balances" }, ...items) : renderNote("Every balance is 0.");
+}
+
+/** @param {URLSearchParams} parameters */
+function renderFilters(parameters) {
+  /** @type {(view: string, label: string) => Element} */
+  const renderTab = (view, label) =>
+    createElement("a", { href: buildFragment(parameters, { view, cursor: "" }), "aria-current": String(view === (parameters.get("view") ?? "")) }, label);
+  const input = createElement("input", { id: "memo", type: "search", placeholder: "Exact memo", "aria-label": "Exact memo", value: parameters.get("memo") ?? "" });
+  const form = createElement("form", {}, input, createElement("button", {}, "Filter"));
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    location.hash = buildFragment(parameters, { memo: /** @type {HTMLInputElement} */ (input).value, cursor: "" });
+    // Going back restores this element, which must then show its own page's filter.
+    /** @type {HTMLFormElement} */ (form).reset();
+  });
+  return createElement("nav", { class: "filters" }, renderTab("", "Payments"), renderTab("changes", "All balance changes"), form);
 }
 
 /** @param {Account} account */
-function renderCoverage({ coverage }) {
+function renderChanges({ ledger, changes = [] }) {
+  return renderTable(changes, "No balance changes here.", (change) => `${change.time} ${change.kind} ${change.id}`, [
+    { title: "Time", renderCell: (change) => formatTime(change.time) },
+    { title: "Kind", renderCell: (change) => change.kind.replaceAll("_", " ") },
+    { title: "ID", renderCell: (change) => (change.id ? renderLink(change.id) : renderNote("–")) },
+    { title: "Change", isNumeric: true, renderCell: (change) => renderCoin(change, ledger, change.debit ? "−" : "+") },
+    { title: "Memo", renderCell: (change) => renderMemo(change.memo) },
+  ]);
+}
+
+/** @param {Account} account */
+function renderCoverage({ coverage, incoming_truncated: isIncomingTruncated }) {
   const ranges = coverage.map((range) => `${formatHeights(range.first_height, range.last_height)} of ${range.ledger}`);
-  const isComplete = coverage.every((range) => range.first_height === 1);
-  const caveat = isComplete ? "" : " Earlier payments are not listed here; look them up by ID.";
-  return createElement("p", { class: "coverage" }, `Covers payments saved at ${ranges.join(" and ")}.${caveat}`);
+  const caveats = coverage
+    .filter((range) => range.first_height > 1)
+    .map((range) => ` Earlier blocks of ${range.ledger} are ${range.copying ? "still being copied" : "pruned"}.`);
+  if (isIncomingTruncated) {
+    caveats.push(" More transfers may be on their way here; look them up by ID.");
+  }
+  return createElement("p", { class: "coverage" }, `Covers ${ranges.join(" and ")}.${caveats.join("")}`);
 }
 
-/** @param {Account} account */
-function renderTruncation({ address, payments, truncated }) {
-  if (!truncated) {
-    return "";
-  }
-  const description = `only the newest ${formatNumber(payments.length)}`;
-  if (payments.length >= MAX_TIMELINE_LIMIT) {
-    return description;
-  }
-  const href = `#${new URLSearchParams({ q: address, limit: String(MAX_TIMELINE_LIMIT) })}`;
-  return createElement("span", {}, `${description} · `, createElement("a", { href }, `show up to ${formatNumber(MAX_TIMELINE_LIMIT)}`));
+/**
+ * @param {Account} account
+ * @param {URLSearchParams} parameters
+ */
+function renderPaging({ next_cursor: nextCursor }, parameters) {
+  /** @type {(id: string, label: string, cursor: string) => Element} */
+  const renderPageLink = (id, label, cursor) => createElement("a", { id, "data-key": id, href: buildFragment(parameters, { cursor }) }, label);
+  return createElement(
+    "nav",
+    { class: "paging" },
+    parameters.has("cursor") ? renderPageLink("newest", "← Newest", "") : "",
+    nextCursor ? renderPageLink("older", "Older →", nextCursor) : "",
+  );
 }

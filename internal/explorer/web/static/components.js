@@ -1,9 +1,9 @@
 // Elements that several views share.
 
 import { createElement } from "./dom.js";
-import { abbreviateIdentifier, escapeControlCharacters, formatAmount, formatTime } from "./format.js";
+import { abbreviateIdentifier, escapeControlCharacters, formatAmount, formatDecimalAmount, formatTime } from "./format.js";
 
-/** @import { Coin, Timeline } from "../api.js" */
+/** @import { Coin, Denoms, Timeline } from "../api.js" */
 /** @import { Content } from "./dom.js" */
 
 /**
@@ -17,7 +17,7 @@ import { abbreviateIdentifier, escapeControlCharacters, formatAmount, formatTime
  */
 export function renderCard({ title, annotation = "", className = "" }, ...children) {
   const heading = createElement("div", { class: "card-heading" }, createElement("h2", {}, title), renderNote(annotation));
-  return createElement("section", { class: `card ${className}`, "aria-label": title }, heading, ...children);
+  return createElement("section", { class: `card ${className}`, "aria-label": title, "data-key": title }, heading, ...children);
 }
 
 /** @param {Content} content */
@@ -35,9 +35,26 @@ export function renderLink(identifier, label = abbreviateIdentifier(identifier))
   return createElement("a", { class: "identifier", href: `#${new URLSearchParams({ q: identifier })}`, title: identifier }, label);
 }
 
-/** @param {Coin} coin */
-export function renderCoin({ amount, denom }) {
-  return createElement("span", {}, `${formatAmount(amount)} `, renderNote(denom));
+/** @type {Denoms} */
+let knownDenoms = {};
+
+/** @param {Denoms} denoms The symbols and decimals that renderCoin uses from now on. */
+export function setDenoms(denoms) {
+  knownDenoms = denoms;
+}
+
+/**
+ * Shows base units and, if the denom has a symbol, the decimal amount beside them.
+ * @param {Coin} coin
+ * @param {string} ledgerId The ledger on which the denom has that name.
+ */
+export function renderCoin({ amount, denom }, ledgerId, sign = "") {
+  const coin = createElement("span", { class: "coin" }, createElement("span", {}, `${sign}${formatAmount(amount)} `, renderNote(denom)));
+  const unit = knownDenoms[ledgerId]?.find(({ name }) => name === denom);
+  if (unit?.symbol) {
+    coin.append(" ", createElement("bdi", { class: "note" }, `(${sign}${formatDecimalAmount(amount, unit.decimals)} ${unit.symbol})`));
+  }
+  return coin;
 }
 
 /** @param {string} memo */
@@ -58,18 +75,21 @@ export function renderDefinitions(className, entries) {
  * @template Row
  * @param {Row[]} rows
  * @param {string} emptyMessage
+ * @param {(row: Row) => string} getKey Identifies a row across refreshes.
  * @param {Column<Row>[]} columns
  */
-export function renderTable(rows, emptyMessage, columns) {
+export function renderTable(rows, emptyMessage, getKey, columns) {
   if (rows.length === 0) {
     return renderNote(emptyMessage);
   }
-  /** @type {(tagName: string, cells: Content[]) => Element} */
-  const renderRow = (tagName, cells) =>
-    createElement("tr", {}, ...cells.map((cell, index) => createElement(tagName, { class: columns[index].isNumeric ? "numeric" : "" }, cell)));
-  const head = createElement("thead", {}, renderRow("th", columns.map((column) => column.title)));
-  const body = createElement("tbody", {}, ...rows.map((row) => renderRow("td", columns.map((column) => column.renderCell(row)))));
-  return createElement("div", { class: "table" }, createElement("table", {}, head, body));
+  /** @type {(tagName: string, column: Column<Row>, content: Content) => Element} */
+  const renderCell = (tagName, { title, isNumeric }, content) =>
+    createElement(tagName, { class: isNumeric ? "numeric" : "", "data-title": title }, content);
+  /** @param {Row} row */
+  const renderRow = (row) =>
+    createElement("tr", { "data-key": getKey(row) }, ...columns.map((column) => renderCell("td", column, column.renderCell(row))));
+  const head = createElement("thead", {}, createElement("tr", {}, ...columns.map((column) => renderCell("th", column, column.title))));
+  return createElement("div", { class: "table" }, createElement("table", {}, head, createElement("tbody", {}, ...rows.map(renderRow))));
 }
 
 /**
@@ -79,12 +99,12 @@ export function renderTable(rows, emptyMessage, columns) {
 export function renderPayments({ payments }, currentAddress) {
   /** @param {string} address */
   const renderParty = (address) => (address === currentAddress ? renderNote("this address") : renderLink(address));
-  return renderTable(payments, "No payments in the indexed heights.", [
+  return renderTable(payments, "No payments here.", (payment) => payment.id ?? "", [
     { title: "Saved", renderCell: (payment) => formatTime(payment.time) },
-    { title: "ID", renderCell: (payment) => renderLink(payment.id) },
+    { title: "ID", renderCell: (payment) => (payment.id ? renderLink(payment.id) : renderNote("not indexed")) },
     { title: "Sender", renderCell: (payment) => renderParty(payment.sender) },
     { title: "Receiver", renderCell: (payment) => renderParty(payment.receiver) },
-    { title: "Amount", isNumeric: true, renderCell: renderCoin },
+    { title: "Amount", isNumeric: true, renderCell: (payment) => renderCoin(payment, payment.ledger) },
     { title: "Memo", renderCell: (payment) => renderMemo(payment.memo) },
     { title: "State", renderCell: (payment) => renderBadge(payment.state) },
   ]);

@@ -30,22 +30,71 @@ function fillElement(element, attributes, children) {
 }
 
 /**
- * Makes the children of parent equal to children. Unchanged nodes stay, so that a refresh preserves
- * focus, selection and scroll positions.
+ * Makes the children of parent equal to children, and keeps every node that has a counterpart, so that a refresh
+ * preserves focus, selection and scroll positions. Counterparts have the same name and data-key, in order.
  * @param {Node} parent
  * @param {Node[]} children
  */
 export function patchChildren(parent, children) {
-  const existingChildren = [...parent.childNodes];
-  children.forEach((child, index) => {
-    const existing = existingChildren.at(index);
-    if (!existing) {
-      parent.appendChild(child);
-    } else if (existing.cloneNode().isEqualNode(child.cloneNode())) {
-      patchChildren(existing, [...child.childNodes]);
-    } else {
-      existing.replaceWith(child);
+  const unmatched = indexByKey([...parent.childNodes]);
+  /** @type {Node[]} */
+  const patched = [];
+  for (const [key, child] of indexByKey(children)) {
+    const existing = unmatched.get(key);
+    unmatched.delete(key);
+    if (existing) {
+      patchNode(existing, child);
     }
-  });
-  existingChildren.slice(children.length).forEach((child) => child.remove());
+    patched.push(existing ?? child);
+  }
+  // New rows would push the row that the user is working with off the page, so only the cells change.
+  if (parent instanceof HTMLTableSectionElement && parent.toggleAttribute("data-paused", isInUse(parent))) {
+    return;
+  }
+  unmatched.forEach((child) => parent.removeChild(child));
+  let next = parent.firstChild;
+  for (const child of patched) {
+    if (child === next) {
+      next = next.nextSibling;
+    } else {
+      parent.insertBefore(child, next);
+    }
+  }
+}
+
+/** @param {Node[]} nodes */
+function indexByKey(nodes) {
+  /** @type {Map<string, number>} */
+  const counts = new Map();
+  return new Map(
+    nodes.map((node) => {
+      const key = `${node.nodeName} ${node instanceof Element ? node.getAttribute("data-key") : ""}`;
+      counts.set(key, (counts.get(key) ?? 0) + 1);
+      return [`${key} ${counts.get(key)}`, node];
+    }),
+  );
+}
+
+/**
+ * @param {Node} existing
+ * @param {Node} replacement
+ */
+function patchNode(existing, replacement) {
+  if (existing instanceof Element && replacement instanceof Element) {
+    existing.getAttributeNames().filter((name) => !replacement.hasAttribute(name)).forEach((name) => existing.removeAttribute(name));
+    for (const { name, value } of replacement.attributes) {
+      if (existing.getAttribute(name) !== value) {
+        existing.setAttribute(name, value);
+      }
+    }
+    patchChildren(existing, [...replacement.childNodes]);
+  } else if (existing.nodeValue !== replacement.nodeValue) {
+    existing.nodeValue = replacement.nodeValue;
+  }
+}
+
+/** @param {Element} element */
+function isInUse(element) {
+  const selection = getSelection();
+  return element.contains(document.activeElement) || Boolean(selection && !selection.isCollapsed && selection.containsNode(element, true));
 }

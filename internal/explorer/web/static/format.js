@@ -18,6 +18,17 @@ export function formatAmount(amount) {
   return numberFormat.format(BigInt(amount));
 }
 
+/**
+ * Returns amount in units of 10^decimals, without trailing zeros.
+ * @param {string} amount
+ * @param {number} decimals
+ */
+export function formatDecimalAmount(amount, decimals) {
+  const digits = amount.padStart(decimals + 1, "0");
+  const fraction = digits.slice(digits.length - decimals).replace(/0+$/, "");
+  return formatAmount(digits.slice(0, digits.length - decimals)) + (fraction && `.${fraction}`);
+}
+
 /** @param {string | number} time */
 export function formatTimeOfDay(time) {
   return new Date(time).toISOString().slice(11, 19);

@@ -1,15 +1,20 @@
 // Selects the view from the URL fragment (#q=ID or #q=ADDRESS) and keeps it up to date.
 
 import { renderAccount } from "./account.js";
-import { renderNote } from "./components.js";
+import { renderNote, setDenoms } from "./components.js";
 import { patchChildren } from "./dom.js";
+import { escapeControlCharacters } from "./format.js";
+import { switchView } from "./history.js";
 import { renderOverview } from "./overview.js";
+import { InputError, parseQuery } from "./query.js";
 import { renderTransaction } from "./transaction.js";
 
-/** @typedef {(signal: AbortSignal) => Promise<Node[]>} ViewLoader */
+/** @import { Account } from "../api.js" */
 
 const REFRESH_INTERVAL_MS = 2000;
-const REQUEST_TIMEOUT_MS = 30_000;
+const REQUEST_TIMEOUT_MS = 15_000;
+/** One request searches a limited part of a history, so a rare memo can take several. */
+const MAX_EMPTY_PAGES = 10;
 
 const viewElement = /** @type {HTMLElement} */ (document.getElementById("view"));
 const errorElement = /** @type {HTMLElement} */ (document.getElementById("error"));
@@ -18,52 +23,73 @@ const queryInput = /** @type {HTMLInputElement} */ (document.getElementById("que
 
 let navigationController = new AbortController();
 
-/** The server refused the input, so a retry cannot succeed. */
-class InputError extends Error {}
-
 /**
  * @param {string} path
  * @param {AbortSignal} signal
  */
 async function fetchJson(path, signal) {
-  const response = await fetch(path, { signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]) });
-  if (response.ok) {
-    return response.json();
+  const response = await fetch(path, { signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]) }).catch(() => undefined);
+  const body = await response?.json().catch(() => undefined);
+  if (response?.ok && body) {
+    return body;
   }
-  const { error } = await response.json().catch(() => ({ error: `HTTP status ${response.status}` }));
-  throw response.status < 500 && response.status !== 429 ? new InputError(error) : new Error(error);
+  const message = body?.error ?? (response?.status === 429 ? "this server is overloaded" : "this server does not answer");
+  throw response?.status === 400 ? new InputError(message) : new Error(message);
 }
 
-/** @type {(query: string, limit: string) => ViewLoader} */
-function selectViewLoader(query, limit) {
-  if (query === "") {
-    return (signal) => fetchJson("api/overview", signal).then(renderOverview);
+/**
+ * Returns the document at path, once the symbols of its denoms are known too.
+ * @type {typeof fetchJson}
+ */
+async function fetchDocument(path, signal) {
+  const [body, denoms] = await Promise.all([fetchJson(path, signal), fetchJson("api/denoms", signal)]);
+  setDenoms(denoms);
+  return body;
+}
+
+/** @type {(address: string, parameters: URLSearchParams, signal: AbortSignal) => Promise<Account>} */
+async function fetchAccount(address, parameters, signal) {
+  const query = new URLSearchParams([...parameters].filter(([name]) => name !== "q"));
+  for (let pageCount = 1; ; pageCount++) {
+    /** @type {Account} */
+    const account = await fetchDocument(`api/addresses/${address}?${query}`, signal);
+    if ((account.changes ?? account.payments).length > 0 || !account.next_cursor || pageCount === MAX_EMPTY_PAGES) {
+      return account;
+    }
+    query.set("cursor", account.next_cursor);
   }
-  const transactionId = /^(?:0x)?([0-9a-f]+)$/i.exec(query)?.[1];
-  if (transactionId) {
-    return (signal) => fetchJson(`api/transactions/${transactionId}`, signal).then(renderTransaction);
+}
+
+/** @type {(parameters: URLSearchParams, signal: AbortSignal) => Promise<Node[]>} */
+async function loadView(parameters, signal) {
+  const text = parameters.get("q")?.trim();
+  if (!text) {
+    return renderOverview(await fetchDocument("api/overview", signal));
   }
-  return (signal) => fetchJson(`api/addresses/${encodeURIComponent(query)}?${new URLSearchParams({ limit })}`, signal).then(renderAccount);
+  const { kind, identifier } = parseQuery(text);
+  return kind === "transactions"
+    ? renderTransaction(await fetchDocument(`api/transactions/${identifier}`, signal))
+    : renderAccount(await fetchAccount(identifier, parameters, signal), parameters);
 }
 
 /** @param {string} message An empty message hides the error. */
 function showError(message) {
-  patchChildren(errorElement, [new Text(message)]);
+  patchChildren(errorElement, [new Text(escapeControlCharacters(message))]);
   errorElement.hidden = message === "";
 }
 
 /**
  * Refreshes the view until signal aborts. A failure leaves the last contents in place.
- * @param {ViewLoader} loadView
+ * @param {URLSearchParams} parameters
  * @param {AbortSignal} signal
  */
-async function refreshView(loadView, signal) {
+async function refreshView(parameters, signal) {
   const placeholder = renderNote("Loading…");
-  viewElement.replaceChildren(placeholder);
   showError("");
+  switchView(viewElement, placeholder);
   while (!signal.aborted) {
     try {
-      const contents = await loadView(signal);
+      const contents = await loadView(parameters, signal);
       signal.throwIfAborted();
       patchChildren(viewElement, contents);
       showError("");
@@ -73,10 +99,10 @@ async function refreshView(loadView, signal) {
         return;
       }
       if (error instanceof InputError) {
-        showError(`Invalid input: ${error.message}`);
+        showError(`Invalid input: ${error.message}.`);
         return;
       }
-      showError(`This page is not up to date, and retries by itself. ${String(error)}`);
+      showError(`This page is not up to date, and retries by itself: ${/** @type {Error} */ (error).message}.`);
     }
     // A hidden tab gets no animation frames, so it stops polling.
     await new Promise((resolve) => setTimeout(() => requestAnimationFrame(resolve), REFRESH_INTERVAL_MS));
@@ -85,15 +111,21 @@ async function refreshView(loadView, signal) {
 
 function showCurrentLocation() {
   const parameters = new URLSearchParams(location.hash.slice(1));
-  queryInput.value = (parameters.get("q") ?? "").trim();
+  queryInput.value = parameters.get("q") ?? "";
   navigationController.abort();
   navigationController = new AbortController();
-  void refreshView(selectViewLoader(queryInput.value, parameters.get("limit") ?? ""), navigationController.signal);
+  void refreshView(parameters, navigationController.signal);
 }
 
 searchForm.addEventListener("submit", (event) => {
   event.preventDefault();
-  location.hash = new URLSearchParams({ q: queryInput.value.trim() }).toString();
+  let query = queryInput.value.trim();
+  try {
+    query = parseQuery(query).identifier;
+  } catch {
+    // The view of the new location shows the cause.
+  }
+  location.hash = new URLSearchParams({ q: query }).toString();
 });
 window.addEventListener("hashchange", showCurrentLocation);
 showCurrentLocation();

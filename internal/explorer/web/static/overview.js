@@ -1,17 +1,18 @@
 // The start page: both ledgers, charts, supply, validators and relayers.
 
 import { renderChart } from "./chart.js";
-import { renderBadge, renderCard, renderDefinitions, renderLink, renderNote, renderPayments, renderTable } from "./components.js";
+import { renderBadge, renderCard, renderCoin, renderDefinitions, renderLink, renderNote, renderPayments, renderTable } from "./components.js";
 import { createElement } from "./dom.js";
-import { formatAmount, formatDuration, formatHeights, formatNumber } from "./format.js";
+import { formatDuration, formatNumber } from "./format.js";
 
 /** @import { Charts, Ledger, Overview, Relayer } from "../api.js" */
 /** @import { Column } from "./components.js" */
 /** @typedef {{ title: string, annotation: string, unit: string, primary: keyof Charts, secondary?: keyof Charts }} ChartDefinition */
 
 const MIN_CHART_DURATION_MS = 60_000;
-/** A ledger is stale once its latest block is older than two block intervals plus this margin. */
+/** A value is no longer current once it is older than two intervals of the slower ledger plus this margin. */
 const STALE_MARGIN_MS = 5000;
+const WARNING_LABELS = { unreachable: "unreachable", stalled: "stalled", frozen: "frozen", unrelayed: "not relayed to" };
 
 /** @type {ChartDefinition[]} */
 const CHARTS = [
@@ -24,6 +25,7 @@ const CHARTS = [
 /** @param {Overview} overview */
 export function renderOverview(overview) {
   return [
+    ...renderWarnings(overview),
     ...overview.ledgers.map((_, ledgerIndex) => renderLedger(overview, ledgerIndex)),
     ...CHARTS.map((definition) => renderChartCard(overview, definition)),
     renderBacking(overview),
@@ -33,14 +35,22 @@ export function renderOverview(overview) {
   ];
 }
 
+/** @param {Overview} overview */
+function renderWarnings({ warnings, backing }) {
+  const violations = backing
+    .filter(({ verdict }) => verdict === "unbacked")
+    .map(({ denom, ledger }) => `the vouchers of ${denom} exceed their escrow on ${ledger}; run proofrelay audit`);
+  return [...violations, ...warnings.map(({ message }) => message)].map((message) => createElement("p", { class: "warning" }, `Warning: ${message}.`));
+}
+
 /**
  * @param {Overview} overview
  * @param {number} ledgerIndex
  */
-function renderLedger({ ledgers, time }, ledgerIndex) {
+function renderLedger({ ledgers, warnings }, ledgerIndex) {
   const ledger = ledgers[ledgerIndex];
   return renderCard(
-    { title: ledger.id, annotation: renderLiveness(ledger, Date.parse(time)), className: `ledger ledger-${ledgerIndex}` },
+    { title: ledger.id, annotation: renderHealth(ledger, warnings), className: `ledger ledger-${ledgerIndex}` },
     renderDefinitions("figures", [
       ["Height", formatNumber(ledger.height)],
       ["Block interval", formatDuration(1000 * ledger.block_interval_s)],
@@ -52,15 +62,14 @@ function renderLedger({ ledgers, time }, ledgerIndex) {
 
 /**
  * @param {Ledger} ledger
- * @param {number} serverTime
+ * @param {Overview["warnings"]} warnings
  */
-function renderLiveness(ledger, serverTime) {
+function renderHealth(ledger, warnings) {
   if (ledger.height === 0) {
     return renderBadge("syncing", "waiting for a block");
   }
-  const blockAge = serverTime - Date.parse(ledger.time);
-  const isStale = blockAge > 2000 * ledger.block_interval_s + STALE_MARGIN_MS;
-  return isStale ? renderBadge("stale", `latest known block is ${formatDuration(blockAge)} old`) : renderBadge("live");
+  const warning = warnings.find((candidate) => candidate.ledger === ledger.id);
+  return warning ? renderBadge("failure", WARNING_LABELS[warning.kind]) : renderBadge("live");
 }
 
 /**
@@ -68,9 +77,11 @@ function renderLiveness(ledger, serverTime) {
  * @param {ChartDefinition} definition
  */
 function renderChartCard(overview, { title, annotation, unit, primary, secondary }) {
+  const maxAge = 2000 * Math.max(...overview.ledgers.map((ledger) => ledger.block_interval_s)) + STALE_MARGIN_MS;
   const legend = overview.ledgers.map(({ id, outbound }, index) => {
     const latest = outbound[primary].at(-1);
-    const value = createElement("strong", {}, latest ? formatNumber(latest[1]) + unit : "no data");
+    const isCurrent = latest && Date.parse(overview.time) - latest[0] <= maxAge;
+    const value = createElement("strong", {}, isCurrent ? formatNumber(latest[1]) + unit : "no recent data");
     return createElement("span", { class: `ledger-${index}` }, renderNote(`${id} → ${overview.ledgers[1 - index].id}`), " ", value);
   });
   const seriesList = overview.ledgers.flatMap(({ outbound }, index) => [
@@ -89,15 +100,17 @@ function computeTimeRange({ ledgers, time }) {
 
 /** @param {Overview} overview */
 function renderBacking({ backing }) {
+  /** @type {(row: Overview["backing"][number], amount: string) => Element} */
+  const renderAmount = ({ denom, ledger }, amount) => renderCoin({ denom, amount }, ledger);
   return renderCard(
     { title: "Escrow against vouchers", annotation: "vouchers on one ledger must never exceed the escrow on the other", className: "wide" },
-    renderTable(backing, "Waiting for a block of each ledger.", [
+    renderTable(backing, "Waiting for a block of each ledger.", (row) => `${row.ledger} ${row.denom}`, [
       { title: "Denom", renderCell: (row) => createElement("strong", {}, row.denom) },
       { title: "Home ledger", renderCell: (row) => row.ledger },
       { title: "State", renderCell: (row) => renderBadge(row.verdict) },
-      { title: "Escrow", isNumeric: true, renderCell: (row) => formatAmount(row.escrowed) },
-      { title: "Vouchers", isNumeric: true, renderCell: (row) => formatAmount(row.vouchers) },
-      { title: "In flight", isNumeric: true, renderCell: (row) => (row.verdict === "backed" ? formatAmount(row.in_flight) : "–") },
+      { title: "Escrow", isNumeric: true, renderCell: (row) => renderAmount(row, row.escrowed) },
+      { title: "Vouchers", isNumeric: true, renderCell: (row) => renderAmount(row, row.vouchers) },
+      { title: "In flight", isNumeric: true, renderCell: (row) => (row.verdict === "backed" ? renderAmount(row, row.in_flight) : "–") },
     ]),
   );
 }
@@ -105,8 +118,8 @@ function renderBacking({ backing }) {
 /** @param {Ledger} ledger */
 function renderValidators(ledger) {
   return renderCard(
-    { title: `Validators of ${ledger.id}`, annotation: formatHeights(ledger.first_height, ledger.height) },
-    renderTable(ledger.validators, "Waiting for a block.", [
+    { title: `Validators of ${ledger.id}`, annotation: `heights ${ledger.counted_heights}` },
+    renderTable(ledger.validators, "Waiting for a block.", (validator) => validator.address, [
       { title: "Address", renderCell: (validator) => renderLink(validator.address) },
       { title: "Voting power", isNumeric: true, renderCell: (validator) => `${formatNumber(100 * validator.power_share)}%` },
       { title: "Blocks proposed", isNumeric: true, renderCell: (validator) => formatNumber(validator.proposed_count) },
@@ -119,27 +132,27 @@ function renderValidators(ledger) {
 function renderRelayers(ledger) {
   const truncation = ledger.relayer_count > ledger.relayers.length ? `top ${ledger.relayers.length} of ${formatNumber(ledger.relayer_count)}, ` : "";
   return renderCard(
-    { title: `Relayer earnings on ${ledger.id}`, annotation: truncation + formatHeights(ledger.first_height, ledger.height), className: "wide" },
-    renderTable(ledger.relayers, "No relayer was paid in these heights.", [
+    { title: `Relayer earnings on ${ledger.id}`, annotation: `${truncation}heights ${ledger.counted_heights}`, className: "wide" },
+    renderTable(ledger.relayers, "No relayer was paid in these heights.", (relayer) => relayer.address, [
       { title: "Fee receiver", renderCell: (relayer) => renderLink(relayer.address) },
       { title: "Delivered", isNumeric: true, renderCell: (relayer) => formatNumber(relayer.delivered_count) },
       { title: "Settled", isNumeric: true, renderCell: (relayer) => formatNumber(relayer.settled_count) },
-      ...listFeeColumns(ledger.relayers),
+      ...listFeeColumns(ledger),
     ]),
   );
 }
 
 /**
  * Returns a column per denom and, if any fee is missing, one that counts those settlements.
- * @param {Relayer[]} relayers
+ * @param {Ledger} ledger
  */
-function listFeeColumns(relayers) {
+function listFeeColumns({ id, relayers }) {
   const denoms = new Set(relayers.flatMap(({ fees }) => fees.map((fee) => fee.denom)));
   /** @type {Column<Relayer>[]} */
   const columns = [...denoms].sort().map((denom) => ({
     title: `Fees in ${denom}`,
     isNumeric: true,
-    renderCell: ({ fees }) => formatAmount(fees.find((fee) => fee.denom === denom)?.amount ?? "0"),
+    renderCell: ({ fees }) => renderCoin(fees.find((fee) => fee.denom === denom) ?? { denom, amount: "0" }, id),
   }));
   if (relayers.some((relayer) => relayer.unknown_fee_count > 0)) {
     columns.push({ title: "Settled with unknown fee", isNumeric: true, renderCell: (relayer) => formatNumber(relayer.unknown_fee_count) });

@@ -4,7 +4,7 @@ import { renderBadge, renderCard, renderCoin, renderDefinitions, renderLink, ren
 import { createElement } from "./dom.js";
 import { formatDuration, formatNumber, formatTime } from "./format.js";
 
-/** @import { Milestone, Transaction } from "../api.js" */
+/** @import { Milestone, Payment, Transaction } from "../api.js" */
 /** @import { Content } from "./dom.js" */
 
 /** @param {Transaction} transaction */
@@ -39,14 +39,14 @@ function renderSteps({ state, packet, credited, settled }, included) {
   }
   const saved = renderStep("Saved", included);
   if (state === "refunded" || packet.refundable) {
-    return [saved, renderStep("Refunded", settled, "Waits for a relayer to prove the timeout.")];
+    return [saved, renderStep("Refunded", settled, "No refund is proven yet.")];
   }
   return [
     saved,
-    state === "saved"
+    state === "saved" || state === "undetermined"
       ? renderStep("Credited", undefined, "No credit is proven yet.")
       : renderStep("Credited", credited, "Proven, but its block is pruned or unreachable.", true),
-    renderStep("Acknowledged", settled, `Waits for a relayer to prove the credit to ${included.ledger}.`),
+    renderStep("Acknowledged", settled, `No acknowledgement is proven on ${included.ledger} yet.`),
   ];
 }
 
@@ -60,12 +60,12 @@ function describeMilestone(milestone, included) {
 }
 
 /** @param {Transaction} transaction */
-function listFields({ kind = "", payment, packet, channel_id: channelId }) {
+function listFields({ kind = "", ledger = "", returned, payment, packet, channel_id: channelId }) {
   /** @type {[string, Content][]} */
   const fields = [["Kind", kind]];
   if (payment) {
     fields.push(
-      ["Amount", renderCoin(payment)],
+      ...listAmounts(payment, ledger, returned),
       ["Sender", renderLink(payment.sender, payment.sender)],
       ["Receiver", renderLink(payment.receiver, payment.receiver)],
       ["Memo", renderMemo(payment.memo)],
@@ -79,6 +79,25 @@ function listFields({ kind = "", payment, packet, channel_id: channelId }) {
     const height = Number.isSafeInteger(packet.timeout_height) ? formatNumber(packet.timeout_height) : "2⁵³ or more";
     const estimate = packet.estimated_timeout ? `, about ${formatTime(packet.estimated_timeout)}` : "";
     fields.push(["Sequence", `${formatNumber(packet.sequence)}, in batch ${formatNumber(packet.batch_index)}`], ["Timeout", `destination height ${height}${estimate}`]);
+  }
+  return fields;
+}
+
+/**
+ * @param {Payment} payment
+ * @param {string} ledgerId
+ * @param {string} [returned] What a refund paid back.
+ */
+function listAmounts({ denom, amount, fee }, ledgerId, returned) {
+  /** @param {string | bigint} units */
+  const renderAmount = (units) => renderCoin({ denom, amount: String(units) }, ledgerId);
+  /** @type {[string, Content][]} */
+  const fields = [["Amount", renderAmount(amount)], ["Fee", fee ? renderAmount(fee) : "not recorded in its block"]];
+  if (returned) {
+    fields.push(["Returned", renderAmount(returned)]);
+  }
+  if (returned && fee) {
+    fields.push(["Fee not returned", renderAmount(BigInt(amount) + BigInt(fee) - BigInt(returned))]);
   }
   return fields;
 }

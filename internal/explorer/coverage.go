@@ -1,0 +1,74 @@
+package explorer
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// coverage is the newest heights of a ledger that the index has without a gap. It is empty if FirstHeight
+// exceeds LastHeight.
+type coverage struct {
+	Ledger      string `json:"ledger"`
+	FirstHeight uint64 `json:"first_height"`
+	LastHeight  uint64 `json:"last_height"`
+	// IsCopying is set while the gateway copies earlier heights.
+	IsCopying bool `json:"copying"`
+}
+
+func (e *Explorer) describeCoverage() (described [2]coverage) {
+	for index, l := range e.ledgers {
+		heights := l.getLatestRange()
+		described[index] = coverage{Ledger: l.ID(), FirstHeight: heights.First, LastHeight: heights.Last, IsCopying: l.isCopying()}
+	}
+	return described
+}
+
+func (l *ledger) isCopying() bool { return len(l.Follower.ListPendingHeights()) > 0 }
+
+func (l *ledger) getLatestRange() eventlog.HeightRange {
+	ranges := l.Index.GetRanges()
+	if len(ranges) == 0 {
+		return eventlog.HeightRange{First: 1}
+	}
+	return ranges[len(ranges)-1]
+}
+
+func (l *ledger) describeMissingHistory() error {
+	if l.isCopying() {
+		return fmt.Errorf("this server is still copying blocks of %s below height %d", l.ID(), l.getLatestRange().First)
+	}
+	return fmt.Errorf("blocks of %s below height %d are pruned", l.ID(), l.getLatestRange().First)
+}
+
+// getFirstDeliverableHeight returns the counterparty's height from which no batch can have been received below
+// this ledger's latest range. A delivery needs a header at or above the batch's height.
+func (l *ledger) getFirstDeliverableHeight() uint64 {
+	firstHeight := l.getLatestRange().First
+	if firstHeight == 1 {
+		return 1
+	}
+	_, summaries, err := l.Index.ReadEvents(firstHeight, protocol.EventBlockSummary)
+	if err != nil || len(summaries) == 0 {
+		return math.MaxUint64
+	}
+	return summaries[0].(*protocol.BlockSummary).ClientHeight + 1
+}
+
+// checkOutcomeVisible returns nil if the indexes would have any credit or refund of a transfer that this ledger
+// saved at height. Otherwise the lack of one says nothing.
+func (l *ledger) checkOutcomeVisible(height uint64) error {
+	switch unreachable := l.counterparty.checkReachable(); {
+	case unreachable != nil:
+		return errors.New(unreachable.Message)
+	case height < l.getLatestRange().First:
+		return l.describeMissingHistory()
+	case height < l.counterparty.getFirstDeliverableHeight():
+		return l.counterparty.describeMissingHistory()
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,184 @@
+package explorer
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/explorer/overview"
+	"github.com/proofrelay/proofrelay/internal/gateway/index"
+	"github.com/proofrelay/proofrelay/internal/gateway/statement"
+	"github.com/proofrelay/proofrelay/internal/statusreport"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// payment is a transfer or a send. Its block and its denom are those of its source. If that block is not
+// indexed, it has no ID, and has the block of its credit.
+type payment struct {
+	ID    protocol.Hash `json:"id,omitzero"`
+	State client.State  `json:"state"`
+	statusreport.Milestone
+	statusreport.Payment
+}
+
+// timeline lists payments, newest first.
+type timeline struct {
+	Payments []payment `json:"payments"`
+	// Truncated is set if there may be older payments within Coverage.
+	Truncated bool        `json:"truncated"`
+	Coverage  [2]coverage `json:"coverage"`
+}
+
+// newPayment describes a packet that this ledger saved at height for destination.
+func (l *ledger) newPayment(height uint64, destination *ledger, packet *protocol.Packet) (payment, error) {
+	blockTime, err := l.Index.GetBlockTime(height)
+	return payment{
+		Milestone: statusreport.Milestone{Ledger: l.ID(), Height: height, Time: blockTime},
+		Payment: statusreport.Payment{
+			Sender:   protocol.FormatAddress(l.ID(), packet.Sender),
+			Receiver: protocol.FormatAddress(destination.ID(), packet.Receiver),
+			Coin:     protocol.Coin{Denom: packet.Denom, Amount: packet.Amount},
+			Memo:     packet.Memo,
+		},
+	}, err
+}
+
+func (e *Explorer) listLatestPayments() (timeline, error) {
+	payments := []payment{}
+	for _, l := range e.ledgers {
+		var latest []payment
+		for _, height := range slices.Backward(l.tracker.ListPaymentHeights()) {
+			added, err := l.listLastPayments(height, overview.LatestPaymentCount-len(latest))
+			if err != nil && !errors.Is(err, eventlog.ErrPruned) {
+				return timeline{}, err
+			}
+			latest = append(latest, added...)
+		}
+		payments = append(payments, latest...)
+	}
+	slices.SortStableFunc(payments, func(left, right payment) int { return right.Time.Compare(left.Time) })
+	return timeline{
+		Payments:  payments[:min(len(payments), overview.LatestPaymentCount)],
+		Truncated: len(payments) >= overview.LatestPaymentCount,
+		Coverage:  e.describeCoverage(),
+	}, nil
+}
+
+// listLastPayments returns up to limit payments of the block at height, from its end.
+func (l *ledger) listLastPayments(height uint64, limit int) (payments []payment, err error) {
+	if limit == 0 {
+		return nil, nil
+	}
+	_, events, err := l.Index.ReadEvents(height, protocol.EventTransactionsIncluded)
+	for _, event := range slices.Backward(events) {
+		for _, transaction := range slices.Backward(event.(*protocol.TransactionsIncluded).Transactions) {
+			destination := l
+			if transaction.Kind == protocol.OperationTransfer {
+				destination = l.counterparty
+			} else if transaction.Kind != protocol.OperationSend {
+				continue
+			}
+			status, _, err := l.readStatus(transaction.ID)
+			if status == nil {
+				return payments, err
+			}
+			described, err := l.newPayment(height, destination, &status.Packet)
+			described.ID = status.ID
+			described.State = status.State
+			if payments = append(payments, described); err != nil || len(payments) == limit {
+				return payments, err
+			}
+		}
+	}
+	return payments, err
+}
+
+// listIncomingTransfers returns up to limit unsettled transfers to the address of query that this ledger has not
+// credited. No balance change of that address names them yet. isTruncated is set if there may be more.
+func (l *ledger) listIncomingTransfers(query index.StatementQuery, limit int) (payments []payment, isTruncated bool, err error) {
+	source := l.counterparty
+	batches := source.tracker.ListUnsettledBatches()
+	for _, batch := range batches[:min(len(batches), maxScannedBatches)] {
+		added, err := source.listUncreditedTransfers(batch, query, limit+1-len(payments))
+		if err != nil && !errors.Is(err, eventlog.ErrPruned) {
+			return nil, false, err
+		}
+		if payments = append(payments, added...); len(payments) > limit {
+			return payments[:limit], true, nil
+		}
+	}
+	return payments, len(batches) > maxScannedBatches, nil
+}
+
+func (l *ledger) listUncreditedTransfers(batch overview.Batch, query index.StatementQuery, limit int) (payments []payment, err error) {
+	sent, err := l.Index.ReadSentBatch(batch.Height, batch.ID)
+	if err != nil || !bytes.Contains(sent.Packets, query.Address[:]) {
+		return nil, err
+	}
+	ids, err := l.Index.ListBatchTransactions(&sent.Batch)
+	if err != nil {
+		return nil, err
+	}
+	packets, err := l.listUncreditedPackets(sent, func(packet *protocol.Packet) bool {
+		return packet.Receiver == query.Address && (query.Memo == nil || packet.Memo == *query.Memo)
+	})
+	for _, packet := range slices.Backward(packets[max(0, len(packets)-limit):]) {
+		described, err := l.describeTransfer(ids[packet.index], batch.Height, &packet.Packet)
+		if err != nil {
+			return nil, err
+		}
+		payments = append(payments, described)
+	}
+	return payments, err
+}
+
+// describeTransfer returns the payment of the transfer id, which this ledger saved at height.
+func (l *ledger) describeTransfer(id protocol.Hash, height uint64, packet *protocol.Packet) (payment, error) {
+	described, err := l.newPayment(height, l.counterparty, packet)
+	if err != nil {
+		return described, err
+	}
+	described.ID = id
+	outcome, err := l.Index.FindSettlement(id)
+	if described.State = transferStates[outcome]; described.State != "" || err != nil {
+		return described, err
+	}
+	status, _, err := l.readStatus(id)
+	if status == nil {
+		return described, cmp.Or(err, eventlog.ErrPruned)
+	}
+	described.State = status.State
+	return described, nil
+}
+
+// convertPayment describes a withdrawal or a deposit of this ledger.
+func (l *ledger) convertPayment(row *index.Row) (payment, error) {
+	packet := &protocol.Packet{
+		Sender:  row.Address,
+		Payment: protocol.Payment{Receiver: row.Counterparty, Denom: row.Denom, Amount: row.Amount, Memo: row.Memo},
+	}
+	if row.Kind == statement.KindDeposit {
+		packet.Sender, packet.Receiver = packet.Receiver, packet.Sender
+	}
+	if !row.IsCrossLedger {
+		described, err := l.newPayment(row.Height, l, packet)
+		described.ID = row.TransactionID
+		described.State = client.StateExecuted
+		return described, err
+	}
+	if !row.HasOrigin() {
+		return l.describeTransfer(row.TransactionID, row.Height, packet)
+	}
+	packet.Denom = l.Source.Route().ConvertDenom(row.Denom)
+	described, err := l.counterparty.describeTransfer(row.TransactionID, row.Origin.SourceHeight, packet)
+	if errors.Is(err, eventlog.ErrPruned) {
+		described.State = client.StateCredited
+		described.Milestone = statusreport.Milestone{Ledger: l.ID(), Height: row.Height, Time: row.Time}
+		described.Denom = row.Denom
+		return described, nil
+	}
+	return described, err
+}

@@ -1,0 +1,128 @@
+package explorer
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
+	"github.com/proofrelay/proofrelay/internal/gateway/index"
+	"github.com/proofrelay/proofrelay/internal/statusreport"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+var transferStates = map[lightclient.Outcome]client.State{
+	lightclient.OutcomeIncluded:     client.StateSaved,
+	lightclient.OutcomeCredited:     client.StateCredited,
+	lightclient.OutcomeAcknowledged: client.StateAcknowledged,
+	lightclient.OutcomeRefunded:     client.StateRefunded,
+}
+
+type transactionResponse struct {
+	statusreport.Transaction
+	// Returned is what a refund paid back: the amount, and the share of the fee that a delivery would have earned.
+	Returned protocol.Amount `json:"returned,omitzero"`
+}
+
+func (e *Explorer) getTransaction(request *http.Request) (*transactionResponse, error) {
+	id, err := protocol.ParseHash("id", request.PathValue("id"))
+	if err != nil {
+		return nil, err
+	}
+	if err := admission.BeginRead(request.Context()); err != nil {
+		return nil, err
+	}
+	// The caveats come first, so that they name every block that the search did not see.
+	detail := "no block on this server has it, which does not prove that it failed" + e.describeSearchCaveats()
+	for _, l := range e.ledgers {
+		isPending, lastFailure := l.Submitter.GetStatus(id)
+		status, batch, err := l.readStatus(id)
+		switch {
+		case err != nil:
+			return nil, err
+		case status != nil:
+			return l.describeTransaction(request.Context(), status, batch)
+		case isPending:
+			return l.newResponse(&client.Status{ID: id, State: client.StatePending, LastFailure: lastFailure}), nil
+		}
+	}
+	return &transactionResponse{Transaction: statusreport.Transaction{ID: id, State: client.StateUnknown, Detail: detail}}, nil
+}
+
+func (e *Explorer) describeSearchCaveats() (caveats string) {
+	for _, l := range e.ledgers {
+		if unreachable := l.checkReachable(); unreachable != nil {
+			caveats += "; " + unreachable.Message
+		}
+		if l.getLatestRange().First > 1 {
+			caveats += "; " + l.describeMissingHistory().Error()
+		}
+	}
+	return caveats
+}
+
+// readStatus returns what the indexes have of the transaction id, and the batch of a transfer. status is nil if
+// no indexed block of this ledger executed it.
+func (l *ledger) readStatus(id protocol.Hash) (status *client.Status, batch *protocol.BatchHeader, err error) {
+	transaction, err := l.Index.GetTransaction(id)
+	if transaction == nil {
+		return nil, nil, err
+	}
+	if err := transaction.RefreshOutcome(); err != nil {
+		return nil, nil, err
+	}
+	details, err := transaction.ReadDetails()
+	if err != nil {
+		return nil, nil, err
+	}
+	status = &client.Status{
+		ID:          id,
+		State:       client.StateExecuted,
+		Kind:        details.Kind,
+		Packet:      details.Packet,
+		Fee:         details.Fee,
+		ChannelID:   cmp.Or(details.Packet.ChannelID, details.ChannelID),
+		BatchID:     details.BatchID,
+		PacketIndex: details.PacketIndex,
+		Sequence:    details.Packet.Sequence,
+		Ordered:     details.Batch.Ordered,
+		Included:    convertMilestone(details.Included),
+		Credited:    convertMilestone(details.Credited),
+		Settled:     convertMilestone(details.Settled),
+	}
+	if status.Kind == protocol.OperationTransfer {
+		status.State = transferStates[transaction.Outcome]
+	}
+	if status.State == client.StateSaved {
+		if status.Cause = l.checkOutcomeVisible(status.Included.Height); status.Cause != nil {
+			status.State = client.StateUndetermined
+		}
+	}
+	return status, &details.Batch, nil
+}
+
+func convertMilestone(milestone *index.Milestone) client.Milestone {
+	return client.Milestone(*cmp.Or(milestone, new(index.Milestone)))
+}
+
+func (l *ledger) newResponse(status *client.Status) *transactionResponse {
+	response := &transactionResponse{Transaction: *statusreport.NewTransaction(l.Source.Ledger, status)}
+	if status.State == client.StateRefunded {
+		response.Returned, _ = status.Packet.Amount.Add(status.Packet.Fee) // The sender once held this sum.
+	}
+	return response
+}
+
+// describeTransaction replaces "waiting for a relayer" wherever a relayer could not help.
+func (l *ledger) describeTransaction(ctx context.Context, status *client.Status, batch *protocol.BatchHeader) (*transactionResponse, error) {
+	if status.State == client.StateSaved {
+		return l.describeSavedTransfer(ctx, status, batch)
+	}
+	response := l.newResponse(status)
+	if fault := cmp.Or(l.checkAdvancing(), l.checkLightClient()); fault != nil && status.State == client.StateCredited {
+		response.Detail = "the receiver has the funds; no acknowledgement is known, because " + fault.Message
+	}
+	return response, nil
+}

@@ -1,0 +1,56 @@
+// Keeps the view of each recent history entry, so that Back and Forward restore its focus, selection and scroll.
+
+const MAX_SAVED_VIEWS = 16;
+
+/** @type {Map<number, () => void>} Maps the ID of a history entry to the function that restores its view. */
+const savedViews = new Map();
+let currentEntryId = NaN;
+/** @type {HTMLElement | undefined} Following a link clears document.activeElement before hashchange fires. */
+let activatedLink;
+
+document.addEventListener("click", ({ target }) => {
+  activatedLink = (target instanceof Element && target.closest("a")) || undefined;
+});
+history.scrollRestoration = "manual";
+
+/**
+ * Saves the contents of viewElement, and replaces them by those of the current history entry or, for a new
+ * entry, by placeholder.
+ * @param {HTMLElement} viewElement
+ * @param {Node} placeholder
+ */
+export function switchView(viewElement, placeholder) {
+  savedViews.delete(currentEntryId);
+  savedViews.set(currentEntryId, captureView(viewElement));
+  [...savedViews.keys()].slice(0, -MAX_SAVED_VIEWS).forEach((entryId) => savedViews.delete(entryId));
+  activatedLink = undefined;
+
+  // A counter would repeat the IDs of the entries from before a reload.
+  currentEntryId = history.state ?? Math.random();
+  history.replaceState(currentEntryId, "");
+  const restoreView = savedViews.get(currentEntryId);
+  if (restoreView) {
+    restoreView();
+  } else {
+    viewElement.replaceChildren(placeholder);
+    scrollTo(0, 0);
+  }
+}
+
+/** @param {HTMLElement} viewElement */
+function captureView(viewElement) {
+  const children = [...viewElement.childNodes];
+  const focused = activatedLink ?? document.activeElement;
+  const offsets = [document.documentElement, ...viewElement.querySelectorAll(".table")].map((element) => ({ element, top: element.scrollTop }));
+  const { anchorNode, anchorOffset, focusNode, focusOffset } = /** @type {Selection} */ (getSelection());
+  return () => {
+    viewElement.replaceChildren(...children);
+    if (anchorNode && focusNode && viewElement.contains(anchorNode)) {
+      getSelection()?.setBaseAndExtent(anchorNode, anchorOffset, focusNode, focusOffset);
+    }
+    if (focused instanceof HTMLElement) {
+      focused.focus({ preventScroll: true });
+    }
+    offsets.forEach(({ element, top }) => element.scrollTo({ top }));
+  };
+}
