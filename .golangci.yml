@@ -7,6 +7,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - errorlint
     - gocognit
     - gocritic
@@ -17,6 +18,77 @@ linters:
     - unparam
     - usestdlibvars
   settings:
+    # The layers of docs/architecture.md.
+    depguard:
+      rules:
+        verifiers:
+          list-mode: lax
+          files:
+            - "**/protocol/*.go"
+            - "**/lightclient/*.go"
+            - "**/internal/balanceleaf/*.go"
+            - "!$test"
+          allow:
+            - github.com/proofrelay/proofrelay/internal/balanceleaf
+            - github.com/proofrelay/proofrelay/protocol
+          deny:
+            - { pkg: github.com/proofrelay/proofrelay/, desc: verifiers import only encodings }
+            - { pkg: github.com/cometbft, desc: the core has no consensus engine }
+            - { pkg: net, desc: the core has no network }
+            - { pkg: os, desc: the core has no disk }
+        core:
+          list-mode: lax
+          files:
+            - "**/internal/ledger/**"
+            - "!**/ledgertest/**"
+            - "!$test"
+          allow:
+            - github.com/proofrelay/proofrelay/internal/balanceleaf
+            - github.com/proofrelay/proofrelay/internal/genesis$
+            - github.com/proofrelay/proofrelay/internal/hashindex
+            - github.com/proofrelay/proofrelay/internal/ledger
+            - github.com/proofrelay/proofrelay/internal/parallel
+            - github.com/proofrelay/proofrelay/lightclient
+            - github.com/proofrelay/proofrelay/protocol
+          deny:
+            - { pkg: github.com/proofrelay/proofrelay/, desc: the core imports only verifiers and the genesis }
+            - { pkg: github.com/cometbft, desc: the core has no consensus engine }
+            - { pkg: net, desc: the core has no network }
+            - { pkg: os, desc: the core has no disk }
+        below-sdk:
+          files:
+            - "**/internal/{apiserver,batchverify,endpoints,eventlog,fileio,keyfile,telemetry,validator}/**"
+            - "!$test"
+          deny:
+            - { pkg: github.com/proofrelay/proofrelay/client, desc: it is a higher layer }
+            - { pkg: github.com/proofrelay/proofrelay/internal/gateway, desc: it is a higher layer }
+            - { pkg: github.com/proofrelay/proofrelay/internal/relayer, desc: it is a higher layer }
+        outside-validator:
+          files:
+            - "**/client/*.go"
+            - "**/internal/{apiserver,audit,batchverify,endpoints,eventlog,explorer,fileio,gateway,relayer}/**"
+            - "!**/relayertest/**"
+            - "!$test"
+          deny:
+            - { pkg: github.com/proofrelay/proofrelay/internal/validator, desc: reach a validator through its API }
+        product:
+          files:
+            - "**/client/*.go"
+            - "**/cmd/proofrelay/*.go"
+            - "**/internal/**"
+            - "!**/internal/bench/**"
+            - "!$test"
+          deny:
+            - { pkg: github.com/proofrelay/proofrelay/internal/bench, desc: misbehavior and fault injection must not ship }
+        promise-checker:
+          list-mode: lax
+          files:
+            - "**/test/promisecheck/**"
+            - "!$test"
+          allow:
+            - github.com/proofrelay/proofrelay/test/promisecheck
+          deny:
+            - { pkg: github.com/proofrelay/proofrelay/, desc: the checker must be independent }
     gocognit:
       min-complexity: 30
     nolintlint:
