@@ -44,3 +44,24 @@ growth between cycles would shorten a block. One validator, `GOMAXPROCS=8`, 90,0
 | 100% | 853, 771, 902 | 108, 113, 111 | 2,194, 2,192, 2,073 |
 
 It cost 18% more memory and gained nothing measurable.
+
+## Executing during the slot
+
+With a preview, the work after the slot still grew with the block. Version 2 executes transactions before relay messages, so the next proposer
+can fix them early. It executes its pool's new bundles every quarter interval, at least once a second, and announces their digests. The others
+execute the same prefix, and use it only if the proposal starts with it. All announcements together must fit one block's limits, so a lie costs
+at most one more invalid block. Drafting stops at three quarters of a block, which leaves the rest to the pool's fair order.
+
+4+4 validators on a shared 32-core machine, 500,000 accounts, 25,000/s from Osprey for 24 s, so about 300,000 transactions per block. One commit
+was built with and without `draftProposals`, and each ran twice, alternately.
+
+| | Without | With |
+|---|---|---|
+| Osprey, slowest slot to commit | 284 ms, 268 ms | 42 ms, 67 ms |
+| Kestrel, slowest slot to commit | 158 ms, 166 ms | 176 ms, 188 ms |
+| CPU per transfer on an Osprey validator | 18 µs, 18 µs | 20 µs, 19 µs |
+| p99 until the credit | 14.01 s, 13.99 s | 14.04 s, 14.06 s |
+
+The source commits five times sooner, for 1 to 2 µs more per transfer. The credit gains nothing at this rate, because both builds reach Kestrel's
+next slot, and it was even 0.05 s later; we did not find out why Kestrel was slower. The change should pay where a block would otherwise miss that
+slot, as at 100,000/s, but that was not measured. Deliveries still execute after the destination's slot.
