@@ -43,7 +43,9 @@ func (n *node) openMesh() error {
 		},
 	}
 	for _, configured := range n.config.Peers {
-		meshConfig.Peers = append(meshConfig.Peers, peer.Endpoint{ID: peer.ID(configured.PublicKey), Address: configured.PeerAddress})
+		meshConfig.Peers = append(meshConfig.Peers, peer.Endpoint{
+			ID: peer.ID(configured.PublicKey), Address: configured.PeerAddress,
+		})
 	}
 	if n.mesh, err = peer.New(meshConfig); err != nil {
 		return err
@@ -58,7 +60,9 @@ func (n *node) openMesh() error {
 	n.monitor = peersync.NewMonitor(n.mesh, n.clock)
 	n.services = append(n.services, n.mesh.Run)
 	n.services = append(n.services, func(ctx context.Context) error {
-		return catchup.BackfillHistory(ctx, catchup.Options{Genesis: n.genesis, Mesh: n.mesh, Store: n.store, Logger: n.logger})
+		return catchup.BackfillHistory(ctx, catchup.Options{
+			Genesis: n.genesis, Mesh: n.mesh, Store: n.store, Logger: n.logger,
+		})
 	})
 	return nil
 }
@@ -67,7 +71,9 @@ func (n *node) openLedger() error {
 	n.tip = chain.NewTip()
 	parameters := ledger.NewParameters(n.genesis)
 	verifier := batchverify.New()
-	n.bodies = bodies.New(bodies.Options{Verifier: verifier, Parameters: parameters, Store: n.store, Mesh: n.mesh, Registerer: n.registry})
+	n.bodies = bodies.New(bodies.Options{
+		Verifier: verifier, Parameters: parameters, Store: n.store, Mesh: n.mesh, Registerer: n.registry,
+	})
 	n.mempool = mempool.New(mempool.Options{
 		Schedule: n.genesis.Schedule, Tip: n.tip, Mesh: n.mesh, Bodies: n.bodies, Verifier: verifier,
 		CounterpartySchedule: protocol.Schedule{
@@ -75,10 +81,13 @@ func (n *node) openLedger() error {
 		},
 		MaxRate: n.config.MaxTransactionsPerSecond, Now: n.clock.Now, Logger: n.logger, Registerer: n.registry,
 	})
-	n.relays = relaypool.New(relaypool.Options{Tip: n.tip, Mesh: n.mesh, Bodies: n.bodies, Logger: n.logger, Registerer: n.registry})
+	n.relays = relaypool.New(relaypool.Options{
+		Tip: n.tip, Mesh: n.mesh, Bodies: n.bodies, Logger: n.logger, Registerer: n.registry,
+	})
 	n.replica = replica.New(replica.Options{
-		Genesis: n.genesis, Parameters: parameters, Store: n.store, Tip: n.tip, Bodies: n.bodies, Mempool: n.mempool, RelayPool: n.relays,
-		Mesh: n.mesh, IsExpectedProposer: n.chain.IsExpectedProposer, Now: n.clock.Now,
+		Genesis: n.genesis, Parameters: parameters, Store: n.store, Tip: n.tip, Bodies: n.bodies, Mempool: n.mempool,
+		RelayPool: n.relays,
+		Mesh:      n.mesh, IsExpectedProposer: n.chain.IsExpectedProposer, Now: n.clock.Now,
 		Retention: n.config.HistoryRetention.Duration, Logger: n.logger, Registerer: n.registry,
 	})
 	n.services = append(n.services, n.mempool.Run, n.relays.Run, n.replica.Run)
@@ -90,7 +99,8 @@ func (n *node) openAPI() error {
 	server, err := rpc.NewServer(rpc.Options{
 		LedgerID: n.config.LedgerID, NetworkID: n.genesis.NetworkID, PrivateKey: n.key,
 		Tip: n.tip, Store: n.store, Mempool: n.mempool, RelayHandler: relayHandler,
-		TLSCertificateFile: n.config.TLSCertificateFile, TLSKeyFile: n.config.TLSKeyFile, Logger: n.logger, Registerer: n.registry,
+		TLSCertificateFile: n.config.TLSCertificateFile, TLSKeyFile: n.config.TLSKeyFile, Logger: n.logger,
+		Registerer: n.registry,
 	})
 	if err != nil {
 		return err
