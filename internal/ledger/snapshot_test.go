@@ -9,6 +9,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 func encodeSnapshot(t require.TestingT, state *ledger.State) []byte {
@@ -62,6 +63,19 @@ func TestChangingAnyByteOfSnapshotIsDetected(t *testing.T) {
 		}
 		require.ErrorContains(t, readSnapshot(append(snapshot, 0)), "expected the end of the snapshot")
 	})
+}
+
+// The tree panics on a write of a key that differs from a stored one only by trailing zeros.
+func TestSnapshotWithAnExtendedKeyIsRefused(t *testing.T) {
+	f := newFixture(t)
+	snapshot := encodeSnapshot(t, f.Kestrel.State())
+	for _, prefix := range []byte{protocol.KeyPrefixInternal, protocol.KeyPrefixChannelCounters} {
+		field := []byte{0, 0, 0, 1, prefix, 0, 0, 0}
+		require.Equal(t, 1, bytes.Count(snapshot, field))
+		forged := bytes.Replace(snapshot, field, []byte{0, 0, 0, 2, prefix, 0, 0, 0, 0}, 1)
+		_, err := ledger.ReadSnapshot(f.Kestrel.Parameters, bytes.NewReader(forged))
+		require.Error(t, err)
+	}
 }
 
 func TestSnapshotOfOtherLedgerIsRefused(t *testing.T) {

@@ -55,6 +55,10 @@ func ReadSnapshot(reader io.Reader, hostDigest protocol.Hash) (*State, error) {
 	if err := state.loadCounters(); err != nil {
 		return nil, err
 	}
+	// Commit writes this key, and would panic if the tree had an extension of it instead.
+	if _, found := state.provable.Get(internalKey); !found {
+		return nil, fmt.Errorf("protocol tree has no key %x", internalKey)
+	}
 	recomputed := state.Edit().Commit(hostDigest)
 	if recomputed.Root() != state.Root() {
 		return nil, fmt.Errorf("the internal digest under protocol root %s does not match the rest of the state", state.Root())

@@ -7,9 +7,12 @@ import (
 	"io"
 )
 
-// maxFieldSize bounds a key or value in a snapshot, and so what a decoder
-// allocates before it has read the bytes.
-const maxFieldSize = 1 << 20
+const (
+	// maxKeySize bounds the depth of a tree from a snapshot, and so the cost of each insertion.
+	maxKeySize = 32
+	// maxValueSize bounds what a decoder allocates before it has read the bytes.
+	maxValueSize = 1 << 20
+)
 
 // WriteSnapshot writes the entry count as a big-endian uint64, then each key and
 // encoded value in key order, prefixed with its length as a big-endian uint32.
@@ -53,14 +56,14 @@ func ReadSnapshot[V Value](reader io.Reader, decode func(key, encoded []byte) (V
 func DecodeBytes(_, encoded []byte) (Bytes, error) { return encoded, nil }
 
 func readEntry[V Value](reader io.Reader, previousKey []byte, decode func(key, encoded []byte) (V, error)) (entry[V], error) {
-	key, err := readField(reader)
+	key, err := readField(reader, maxKeySize)
 	if err != nil {
 		return entry[V]{}, err
 	}
 	if previousKey != nil && (bytes.Compare(key, previousKey) < 0 || bytes.HasPrefix(key, previousKey)) {
 		return entry[V]{}, fmt.Errorf("key %x after %x is not ascending and prefix-free", key, previousKey)
 	}
-	encoded, err := readField(reader)
+	encoded, err := readField(reader, maxValueSize)
 	if err != nil {
 		return entry[V]{}, err
 	}
@@ -72,13 +75,13 @@ func appendField(buffer, field []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(buffer, uint32(len(field))), field...)
 }
 
-func readField(reader io.Reader) ([]byte, error) {
+func readField(reader io.Reader, maxSize uint32) ([]byte, error) {
 	var size uint32
 	if err := binary.Read(reader, binary.BigEndian, &size); err != nil {
 		return nil, err
 	}
-	if size == 0 || size > maxFieldSize {
-		return nil, fmt.Errorf("field size %d is outside 1..%d", size, maxFieldSize)
+	if size == 0 || size > maxSize {
+		return nil, fmt.Errorf("field size %d is outside 1..%d", size, maxSize)
 	}
 	field := make([]byte, size)
 	_, err := io.ReadFull(reader, field)

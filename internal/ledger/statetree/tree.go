@@ -4,7 +4,7 @@
 // The structure is a crit-bit tree, so its shape and root depend only on the
 // current entries and never on the order of earlier writes. Invariants:
 //
-//   - Keys are non-empty and prefix-free: no key is a prefix of another.
+//   - Keys have 1 to 32 bytes and are prefix-free: no key is a prefix of another.
 //   - A Tree is immutable and safe for concurrent use. Writes go through an
 //     Editor, which copies the paths it changes and shares everything else.
 //   - A hashed node is never modified. An unhashed node belongs to exactly one

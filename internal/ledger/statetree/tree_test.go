@@ -125,6 +125,14 @@ func TestSnapshotRestoresTheRootAndLeavesLaterBytesUnread(t *testing.T) {
 	})
 }
 
+// Long keys would let a snapshot build a chain, whose insertions take quadratic time.
+func TestSnapshotWithALongKeyIsRefused(t *testing.T) {
+	var stream bytes.Buffer
+	require.NoError(t, buildTree(map[string]string{string(make([]byte, 33)): "x"}).WriteSnapshot(&stream))
+	_, err := statetree.ReadSnapshot(&stream, statetree.DecodeBytes)
+	require.ErrorContains(t, err, "field size 33")
+}
+
 func FuzzReadSnapshot(f *testing.F) {
 	var seed bytes.Buffer
 	require.NoError(f, buildTree(map[string]string{"a1": "x", "a2": "y", "b": "z"}).WriteSnapshot(&seed))
