@@ -15,7 +15,9 @@ package bodies
 import (
 	"cmp"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,6 +28,9 @@ import (
 	"github.com/proofrelay/proofrelay/internal/validator/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
+
+// windowSignaturesPerCore keeps every core of the verifier supplied with full batches.
+const windowSignaturesPerCore = 2048
 
 // Options holds the parameters of New.
 type Options struct {
@@ -44,6 +49,8 @@ type Cache struct {
 	mesh       *peer.Mesh
 	verifier   *batchverify.Verifier
 	metrics    *metrics
+	// verificationWindow is how many signatures of a proposal may wait for their results at once.
+	verificationWindow int
 
 	bundles     weakIndex[ledger.Bundle]
 	batchBodies weakIndex[ledger.BatchBody]
@@ -57,17 +64,29 @@ func New(options Options) *Cache {
 	cache := &Cache{
 		parameters: options.Parameters, store: options.Store, mesh: options.Mesh, verifier: cmp.Or(options.Verifier, batchverify.New()),
 	}
+	cache.verificationWindow = windowSignaturesPerCore * runtime.GOMAXPROCS(0)
 	cache.metrics = newMetrics(options.Registerer, cache.verifier)
 	options.Mesh.HandleRequest(peer.TypeBodyFetch, cache.serveFetch)
 	return cache
 }
 
-// Verification is the future result of the signature checks of one bundle.
-type Verification struct{ ticket batchverify.Ticket }
+// Verification is the future result of the signature checks of one bundle. The zero value is a success.
+type Verification struct {
+	// getTicket enqueues the signatures at its first call.
+	getTicket func() batchverify.Ticket
+}
+
+// start is idempotent.
+func (v Verification) start() (ticket batchverify.Ticket) {
+	if v.getTicket != nil {
+		ticket = v.getTicket()
+	}
+	return ticket
+}
 
 // Wait returns nil if every signature is valid.
 func (v Verification) Wait() error {
-	if index := slices.Index(v.ticket.Wait(), false); index >= 0 {
+	if index := slices.Index(v.start().Wait(), false); index >= 0 {
 		return fmt.Errorf("transaction %d of the bundle has an invalid signature", index)
 	}
 	return nil
@@ -76,9 +95,16 @@ func (v Verification) Wait() error {
 // VerifyBundle caches bundle and starts the verification of its signatures. If an equal bundle is
 // already cached, it returns that one, which the caller retains instead.
 func (c *Cache) VerifyBundle(bundle *ledger.Bundle) (*ledger.Bundle, Verification) {
-	return c.bundles.addIfAbsent(bundle.Reference, bundle, func() Verification {
-		return Verification{c.verifier.Enqueue(bundle.Transactions)}
-	})
+	cached, verification := c.addUnverifiedBundle(bundle)
+	verification.start()
+	return cached, verification
+}
+
+// addUnverifiedBundle is VerifyBundle without the start of the verification.
+func (c *Cache) addUnverifiedBundle(bundle *ledger.Bundle) (*ledger.Bundle, Verification) {
+	transactions := bundle.Transactions // The index must not hold a strong reference to bundle.
+	getTicket := sync.OnceValue(func() batchverify.Ticket { return c.verifier.Enqueue(transactions) })
+	return c.bundles.addIfAbsent(bundle.Reference, bundle, Verification{getTicket})
 }
 
 // AddBundle caches a bundle whose signatures are verified, and writes it to the store unsynced.

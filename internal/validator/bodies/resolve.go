@@ -147,7 +147,7 @@ func (r *resolution) prepareBody(target *lookup, body []byte, source string) (er
 		if r.signatureCount.Add(int64(target.bundle.SignatureCount())) > int64(r.maxSignatures) {
 			return fmt.Errorf("bundles have more than %d signatures", r.maxSignatures)
 		}
-		target.bundle, target.verification = r.VerifyBundle(target.bundle)
+		target.bundle, target.verification = r.addUnverifiedBundle(target.bundle)
 	}
 	return nil
 }
@@ -165,13 +165,32 @@ func (r *resolution) assembleBlock(items *ledger.BlockItems, byItem []*lookup) (
 	if err != nil {
 		return nil, err
 	}
-	for _, resolved := range byItem[len(items.Relays):] {
-		if err := resolved.verification.Wait(); err != nil {
-			return nil, fmt.Errorf("body %s: %w", resolved.reference.Digest, err)
-		}
+	bundles := byItem[len(items.Relays):]
+	if err := r.verifyBundles(bundles); err != nil {
+		return nil, err
+	}
+	for _, resolved := range bundles {
 		block.Bundles = append(block.Bundles, resolved.bundle)
 	}
 	return block, nil
+}
+
+// verifyBundles starts verifications only one window ahead of their results. A forged signature costs
+// several times as much as a valid one and the verifier cannot cancel its queue, so a whole block of
+// forgeries would delay the next proposal and all admission.
+func (r *resolution) verifyBundles(bundles []*lookup) error {
+	var startedCount, pendingSignatures int
+	for _, oldest := range bundles {
+		for ; startedCount < len(bundles) && pendingSignatures < r.verificationWindow; startedCount++ {
+			bundles[startedCount].verification.start()
+			pendingSignatures += bundles[startedCount].bundle.SignatureCount()
+		}
+		if err := oldest.verification.Wait(); err != nil {
+			return fmt.Errorf("body %s: %w", oldest.reference.Digest, err)
+		}
+		pendingSignatures -= oldest.bundle.SignatureCount()
+	}
+	return nil
 }
 
 // runAll calls work in parallel for each index below count, and returns the error of the lowest index.

@@ -242,3 +242,26 @@ func TestSignaturesBeyondTheLimitAreNotVerified(t *testing.T) {
 	require.Zero(t, f.local.verifier.Backlog())
 	require.Zero(t, f.local.verifier.VerifiedCount())
 }
+
+func TestVerificationOfAProposalStopsSoonAfterItsFirstForgery(t *testing.T) {
+	f := newFixture(t)
+	f.local.verificationWindow = 10
+	f.block.Bundles = nil
+	for range 100 {
+		forged := f.SignOperation(0, f.BuildTransfer(1))
+		forged[len(forged)-20] ^= 1
+		f.block.Bundles = append(f.block.Bundles, f.BuildBundle(forged))
+	}
+	valid := f.buildBundle(1)
+	f.block.Bundles = append(f.block.Bundles, valid)
+	_, err := f.resolveProposal(f.buildItems(true), time.Minute)
+	require.ErrorContains(t, err, "invalid signature")
+	require.Eventually(t, func() bool { return f.local.verifier.Backlog() == 0 }, time.Minute, time.Millisecond)
+	require.LessOrEqual(t, f.local.verifier.VerifiedCount(), uint64(10))
+
+	// The bundles that were left unverified still get their own results.
+	_, verification := f.local.VerifyBundle(f.block.Bundles[99])
+	require.Error(t, verification.Wait())
+	_, verification = f.local.VerifyBundle(valid)
+	require.NoError(t, verification.Wait())
+}

@@ -35,17 +35,16 @@ func (w *weakIndex[Body]) addVerified(reference protocol.BodyReference, body *Bo
 	w.setEntry(reference, body, Verification{})
 }
 
-// addIfAbsent returns the indexed body if there is one. Otherwise it calls startVerification and
-// indexes body.
+// addIfAbsent returns the indexed body if there is one. Otherwise it indexes body with verification.
 func (w *weakIndex[Body]) addIfAbsent(
-	reference protocol.BodyReference, body *Body, startVerification func() Verification,
+	reference protocol.BodyReference, body *Body, verification Verification,
 ) (*Body, Verification) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if existing := w.entries[reference].body.Value(); existing != nil {
 		body = existing
 	} else {
-		w.setEntry(reference, body, startVerification())
+		w.setEntry(reference, body, verification)
 	}
 	return body, w.entries[reference].verification
 }
