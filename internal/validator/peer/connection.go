@@ -131,7 +131,7 @@ func (c *connection) readFrames() error {
 // its response is queued, which bounds the memory that a peer that does not read can occupy.
 func (c *connection) serveRequest(request frame) {
 	isStarted := c.inboundRequests.TryGo(func() error {
-		payload, err := c.mesh.dispatchRequest(c.lifetime, c.remoteID, request)
+		payload, err := c.answerRequest(request)
 		return c.queue.push(c.lifetime, newReply(request, payload, err))
 	})
 	if !isStarted {
@@ -139,6 +139,14 @@ func (c *connection) serveRequest(request frame) {
 			c.cancel(errTooManyRequests)
 		}
 	}
+}
+
+// answerRequest refuses a type of another traffic class, which would multiply the peer's maxInboundRequests.
+func (c *connection) answerRequest(request frame) ([]byte, error) {
+	if typeSpecs[request.messageType].class != c.class {
+		return nil, fmt.Errorf("request type %s is not of traffic class %d", request.messageType, c.class)
+	}
+	return c.mesh.dispatchRequest(c.lifetime, c.remoteID, request)
 }
 
 func (c *connection) sendRequest(ctx context.Context, request frame) ([]byte, error) {

@@ -60,6 +60,24 @@ func TestVersion1HandshakeWorksOnlyUntilActivation(t *testing.T) {
 	require.ErrorContains(t, err, "no application protocol")
 }
 
+func TestRequestOnTheConnectionOfAnotherTrafficClassIsRefused(t *testing.T) {
+	const kindKeepalive, kindRequest, kindError = 0, 2, 4
+	dialer, listener := newConfigPair(t)
+	defer dialer.Listener.Close()
+	mesh, _ := startMesh(t, listener, peertest.GetEndpoint(dialer).ID)
+	mesh.HandleRequest(peer.TypeSnapshotChunk, echoRequest)
+	control, err := dialWithProtocols(t, dialer, "proofrelay-peer/1/kestrel")
+	require.NoError(t, err)
+	header := [14]byte{kindRequest, byte(peer.TypeSnapshotChunk)}
+	_, err = control.Write(header[:])
+	require.NoError(t, err)
+	for header[0] = kindKeepalive; header[0] == kindKeepalive; {
+		_, err = io.ReadFull(control, header[:])
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, kindError, header[0])
+}
+
 func TestSecondProcessIsRefusedWhileTheFirstAnswers(t *testing.T) {
 	firstConfig, listener := newConfigPair(t)
 	observer, _ := startMesh(t, listener, peertest.GetEndpoint(firstConfig).ID)
