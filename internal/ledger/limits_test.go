@@ -125,6 +125,30 @@ func TestDeclaredSizesAreCheckedBeforeAnyBodyIsFetched(t *testing.T) {
 	})
 }
 
+func TestLargeDeliveriesAreProvenBeforeAnyBodyIsFetched(t *testing.T) {
+	pair := ledgertest.NewPair(t, ledgertest.Options{})
+	host := pair.Kestrel
+	pair.Osprey.CommitTransactions(pair.Osprey.SignOperation(0, pair.Osprey.BuildTransfer(5)))
+	block := host.BuildRelayBlock(host.ListPendingRelays()...)
+	header := block.Relays[0].BuildItem(false)
+	delivery := block.Relays[1].BuildItem(false)
+	delivery.Reference.Size = 17 << 20
+	message := block.Relays[1].Message
+	message.Batch.BatchIndex++
+	forged := delivery
+	forged.Envelope = message.Encode()
+	checkDeliveries := func(relays ...protocol.BlockItem) error {
+		return host.State().CheckDeliveries(&ledger.BlockItems{Relays: relays})
+	}
+
+	require.NoError(t, checkDeliveries(header, delivery))
+	require.Equal(t, ledger.ReasonUnknownHeight, ledger.GetRelayReason(checkDeliveries(delivery)))
+	require.Equal(t, ledger.ReasonInvalidProof, ledger.GetRelayReason(checkDeliveries(header, delivery, forged)))
+	require.Equal(t, ledger.ReasonAlreadyReceived, ledger.GetRelayReason(checkDeliveries(header, delivery, delivery)))
+	host.CommitBlock(block)
+	require.Equal(t, ledger.ReasonAlreadyReceived, ledger.GetRelayReason(checkDeliveries(delivery)))
+}
+
 func TestDeliveryLaneFollowsTheCounterpartysRate(t *testing.T) {
 	f := newFixture(t)
 	limits := protocol.LedgerLimits{MaxTransactionsPerSecond: 300_000, ChannelDepositMultiplier: 1}

@@ -9,6 +9,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/validator/bodies"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/internal/validator/peersync"
+	"github.com/proofrelay/proofrelay/internal/validator/replica"
 	"github.com/proofrelay/proofrelay/lightclient"
 )
 
@@ -69,7 +70,8 @@ func (n *node) fetchAnchor(ctx context.Context) error {
 		return nil
 	}
 	source := sources[rand.N(len(sources))].PublicKey
-	anchor, err := peersync.Source{Mesh: n.mesh, Peer: peer.ID(source)}.FetchBlock(ctx, latest.Height)
+	anchor, err := peersync.Source{Mesh: n.mesh, Peer: peer.ID(source)}.FetchBlock(
+		ctx, latest.Height, replica.GetMaxBlockBytes(header.Trailer.Version()))
 	if err == nil {
 		err = n.chain.VerifyKnownAnchor(anchor, header)
 	}

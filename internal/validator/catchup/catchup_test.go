@@ -167,3 +167,10 @@ func TestMinorityCannotCauseASnapshot(t *testing.T) {
 		require.Equal(t, test.expectSnapshot, useSnapshot, name)
 	}
 }
+
+func TestMinorityCannotRaiseTheSnapshotLimit(t *testing.T) {
+	honest := peersync.Status{SnapshotBytes: 1 << 20}
+	inflated := peersync.Status{SnapshotBytes: 200 << 20}
+	responses := buildResponses(inflated, inflated, honest, honest, honest)
+	require.EqualValues(t, 18<<20, computeSnapshotLimit(responses, validatorCount))
+}

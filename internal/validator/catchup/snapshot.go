@@ -16,11 +16,12 @@ import (
 // snapshotDownload verifies a snapshot along a chain of trust: genesis, each validator set change,
 // the commit of the snapshot's block, that block's trailer, and the roots of the state.
 type snapshotDownload struct {
-	chain      *consensus.Chain
-	source     peersync.Source
-	height     uint64
-	byteCount  uint64
-	parameters *ledger.Parameters
+	chain         *consensus.Chain
+	source        peersync.Source
+	height        uint64
+	byteCount     uint64
+	parameters    *ledger.Parameters
+	maxBlockBytes int
 
 	// trusted signs the heights from trustedHeight up to the next change.
 	trusted       protocol.ValidatorSet
@@ -65,6 +66,7 @@ func (s *Syncer) newSnapshotDownload(response peersync.StatusResponse) (*snapsho
 		height:        response.SnapshotHeight,
 		byteCount:     response.SnapshotBytes,
 		parameters:    s.options.Replica.Parameters(),
+		maxBlockBytes: s.options.Replica.GetMaxBlockBytes(),
 		trusted:       s.options.Genesis.Host.Validators,
 		trustedHeight: 1,
 	}
@@ -124,7 +126,7 @@ func (d *snapshotDownload) fetchChanges(ctx context.Context) error {
 }
 
 func (d *snapshotDownload) fetchAnchor(ctx context.Context) (err error) {
-	if d.anchor, err = d.source.FetchBlock(ctx, d.height); err != nil {
+	if d.anchor, err = d.source.FetchBlock(ctx, d.height, d.maxBlockBytes); err != nil {
 		return err
 	}
 	decision, err := d.chain.VerifyAnchor(d.anchor, d.trusted)

@@ -101,11 +101,16 @@ func (s *Syncer) selectMethod(candidates peersync.StatusResponses, height uint64
 // computeSnapshotLimit bounds the memory that a false snapshot can occupy before it fails
 // verification, from the size that more than a third of the configured peers report at least.
 func computeSnapshotLimit(responses peersync.StatusResponses, peerCount int) uint64 {
-	const slackBytes = 256 << 20
+	// A false snapshot of tiny entries occupies many times its size, so the slack is small.
+	const slackBytes = 16 << 20
+	const unconfirmedLimit = 256 << 20
 	sizes := make([]uint64, max(len(responses), peerCount, 1))
 	for index, response := range responses {
 		sizes[index] = response.SnapshotBytes
 	}
 	slices.Sort(sizes)
-	return 2*sizes[len(sizes)-1-peerCount/3] + slackBytes
+	if confirmedSize := sizes[len(sizes)-1-peerCount/3]; confirmedSize > 0 {
+		return 2*confirmedSize + slackBytes
+	}
+	return unconfirmedLimit
 }

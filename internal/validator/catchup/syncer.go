@@ -104,7 +104,8 @@ func (s *Syncer) applyPendingBlock(ctx context.Context) (height uint64, canApply
 
 func (s *Syncer) syncBlocks(ctx context.Context, response peersync.StatusResponse, height uint64) error {
 	startedAt := time.Now()
-	for block, err := range s.getSource(response).FetchBlocks(ctx, height+1, response.Height-height) {
+	maxBlockBytes := s.options.Replica.GetMaxBlockBytes()
+	for block, err := range s.getSource(response).FetchBlocks(ctx, height+1, response.Height-height, maxBlockBytes) {
 		if err != nil {
 			return fmt.Errorf("%w: %w", errSourceFailed, err)
 		}

@@ -82,8 +82,10 @@ func (c *Chain) loadStores() (err error) {
 	if err != nil {
 		return err
 	}
-	if !bytes.Equal(state.AppHash, c.computeAppHash(state.NextValidators)) {
-		return fmt.Errorf("the data was not created from the genesis with hash %x", c.options.GenesisHash)
+	// Only the chain ID covers the fields that version 2 adds to the genesis.
+	if !bytes.Equal(state.AppHash, c.computeAppHash(state.NextValidators)) || state.ChainID != c.options.ChainID {
+		return fmt.Errorf("the data was not created from the genesis with hash %x and chain ID %q",
+			c.options.GenesisHash, c.options.ChainID)
 	}
 	if commit := c.blocks.Load().LoadSeenCommit(int64(c.LatestHeight())); commit != nil {
 		c.votes.addCommit(commit)

@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"os"
@@ -27,6 +28,7 @@ type chainFixture struct {
 	genesis     protocol.ValidatorSet
 	keys        map[string]types.PrivValidator
 	finalizeErr error
+	padding     []byte // of each block
 	log         *os.File
 }
 
@@ -70,7 +72,8 @@ func (f *chainFixture) buildNextBlock(chain *Chain) *CommittedBlock {
 	if state.LastBlockHeight > 0 {
 		lastCommit = chain.blocks.Load().LoadSeenCommit(state.LastBlockHeight)
 	}
-	block, err := state.MakeBlock(state.LastBlockHeight+1, types.Txs{{1}, {2}}, lastCommit, nil, state.Validators.GetProposer().Address)
+	items := types.Txs{{1}, append([]byte{2}, f.padding...)}
+	block, err := state.MakeBlock(state.LastBlockHeight+1, items, lastCommit, nil, state.Validators.GetProposer().Address)
 	require.NoError(f.t, err)
 	parts, err := block.MakePartSet(types.BlockPartSizeBytes)
 	require.NoError(f.t, err)
@@ -92,11 +95,42 @@ func (f *chainFixture) appendBlocks(chain *Chain, count int) *Chain {
 }
 
 func (f *chainFixture) transferBlock(chain *Chain, height uint64) *CommittedBlock {
-	encoded, err := chain.EncodeCommittedBlock(height)
+	encoded, err := chain.encodeCommittedBlock(height)
 	require.NoError(f.t, err)
 	decoded, err := DecodeCommittedBlock(encoded)
 	require.NoError(f.t, err)
 	return decoded
+}
+
+func TestRangeOfAStoredBlockIsReadWithoutTheRest(t *testing.T) {
+	f := newChainFixture(t)
+	f.padding = make([]byte, 4<<20)
+	_, _ = rand.Read(f.padding)
+	chain := f.appendBlocks(f.openChain(), 1)
+	require.True(t, bytes.Equal(f.padding, f.transferBlock(chain, 1).block.Txs[1][1:]))
+	encoded, err := chain.encodeCommittedBlock(1)
+	require.NoError(t, err)
+	buffer := make([]byte, 100_000)
+	for _, offset := range []int{0, 7, 1 << 20, len(encoded) - len(buffer)} {
+		alloctest.RequireAtMost(t, 1<<20, func() {
+			reader, err := chain.OpenCommittedBlock(1)
+			require.NoError(t, err)
+			_, err = reader.ReadAt(buffer, int64(offset))
+			require.NoError(t, err)
+		})
+		require.True(t, bytes.HasPrefix(encoded[offset:], buffer), "offset %d", offset)
+	}
+}
+
+func TestDataOfAnotherChainIDIsRefused(t *testing.T) {
+	options := newChainFixture(t).openChain().options
+	options.Directory = t.TempDir()
+	chain, err := OpenChain(options)
+	require.NoError(t, err)
+	require.NoError(t, chain.Close())
+	options.ChainID = "kestre.other"
+	_, err = OpenChain(options)
+	require.ErrorContains(t, err, "not created from the genesis")
 }
 
 func TestAnchorReproducesTheProposerSchedule(t *testing.T) {
@@ -113,7 +147,7 @@ func TestAnchorReproducesTheProposerSchedule(t *testing.T) {
 	}
 	f.appendBlocks(restored, 2*pruneInterval)
 	require.EqualValues(t, 2*pruneInterval-1, restored.EarliestHeight())
-	_, err = restored.EncodeCommittedBlock(restored.EarliestHeight() - 1)
+	_, err = restored.encodeCommittedBlock(restored.EarliestHeight() - 1)
 	require.Error(t, err)
 }
 
@@ -177,7 +211,7 @@ func TestConflictIsCountedOnce(t *testing.T) {
 func FuzzCommittedBlock(fuzzer *testing.F) {
 	f := newChainFixture(fuzzer)
 	chain := f.appendBlocks(f.openChain(), 3)
-	valid, err := chain.EncodeCommittedBlock(3)
+	valid, err := chain.encodeCommittedBlock(3)
 	require.NoError(fuzzer, err)
 	expected := f.transferBlock(chain, 3)
 	fuzzer.Add(valid)

@@ -7,7 +7,6 @@ import (
 
 	dbm "github.com/cometbft/cometbft-db"
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
-	"github.com/cometbft/cometbft/libs/protoio"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/store"
@@ -18,8 +17,12 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// MaxCommittedBlockBytes limits the encoding of a CommittedBlock.
-const MaxCommittedBlockBytes = types.MaxBlockSizeBytes + 1<<20
+const (
+	// MaxBlockBytes is CometBFT's own limit of a block.
+	MaxBlockBytes = types.MaxBlockSizeBytes
+	// MaxCommitOverheadBytes bounds what the encoding of a CommittedBlock adds to its block.
+	MaxCommitOverheadBytes = 1 << 20
+)
 
 // ErrInvalidBlock reports a fetched block that fails verification.
 var ErrInvalidBlock = errors.New("invalid block")
@@ -34,29 +37,7 @@ type CommittedBlock struct {
 	parts          *types.PartSet
 }
 
-// EncodeCommittedBlock returns the stored block at height as length-delimited protobuf messages.
-func (c *Chain) EncodeCommittedBlock(height uint64) (_ []byte, err error) {
-	defer recoverError(&err)
-	sets, err := c.database.Get(getValidatorSetsKey(int64(height)))
-	if err != nil {
-		return nil, err
-	}
-	blocks := c.blocks.Load()
-	commit := blocks.LoadSeenCommit(int64(height))
-	block := blocks.LoadBlockProto(int64(height))
-	if sets == nil || commit == nil || block == nil {
-		return nil, fmt.Errorf("no block is stored at height %d", height)
-	}
-	encoded := bytes.NewBuffer(sets)
-	writer := protoio.NewDelimitedWriter(encoded)
-	if _, err := writer.WriteMsg(commit.ToProto()); err != nil {
-		return nil, err
-	}
-	_, err = writer.WriteMsg(block)
-	return encoded.Bytes(), err
-}
-
-// DecodeCommittedBlock parses the result of Chain.EncodeCommittedBlock.
+// DecodeCommittedBlock parses the result of Chain.OpenCommittedBlock.
 func DecodeCommittedBlock(encoded []byte) (_ *CommittedBlock, err error) {
 	defer recoverError(&err)
 	var decoded CommittedBlock
@@ -132,7 +113,7 @@ func (b *CommittedBlock) buildDecision() Decision {
 
 // LoadDecision returns the stored block at height, for an application that has lost it.
 func (c *Chain) LoadDecision(height uint64) (Decision, error) {
-	encoded, err := c.EncodeCommittedBlock(height)
+	encoded, err := c.encodeCommittedBlock(height)
 	if err != nil {
 		return Decision{}, err
 	}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"crypto/rand"
 	"io"
+	"iter"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,6 +39,24 @@ func TestSnapshotStreamsInOrderAtChunkBoundaries(t *testing.T) {
 	}
 	_, err := io.ReadAll(source.OpenSnapshot(t.Context(), 0, 1))
 	require.ErrorContains(t, err, "snapshot_chunk")
+}
+
+func TestSourceOfEndlessBlocksSendsOnlyOneBeyondItsFirstChunk(t *testing.T) {
+	const maxChunkCount = 2
+	meshes := peertest.StartMeshes(t, 2)
+	chunk := make([]byte, chunkBytes)
+	var laterChunkCount atomic.Int64
+	meshes[1].HandleRequest(peer.TypeBlockChunk, func(_ context.Context, _ peer.ID, payload []byte) ([]byte, error) {
+		request, err := decodeChunkRequest(payload)
+		laterChunkCount.Add(int64(min(request.index, 1)))
+		return chunk, err
+	})
+	source := Source{Mesh: meshes[0], Peer: meshes[1].LocalID()}
+	getNext, stop := iter.Pull2(source.FetchBlocks(t.Context(), 1, 100, maxChunkCount*chunkBytes))
+	defer stop()
+	_, err, _ := getNext()
+	require.ErrorContains(t, err, "block at height 1 exceeds")
+	require.EqualValues(t, maxChunkCount, laterChunkCount.Load())
 }
 
 func FuzzDecodeStatus(f *testing.F) {

@@ -1,7 +1,6 @@
 package peersync
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"math"
@@ -73,11 +72,11 @@ func (s *Server) serveBlockChunk(_ context.Context, _ peer.ID, payload []byte) (
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := s.Chain.EncodeCommittedBlock(request.height)
+	block, err := s.Chain.OpenCommittedBlock(request.height)
 	if err != nil {
 		return nil, err
 	}
-	return readChunk(io.NewSectionReader(bytes.NewReader(encoded), 0, int64(len(encoded))), request.index)
+	return readChunk(block, request.index)
 }
 
 func (s *Server) serveSnapshotChunk(_ context.Context, _ peer.ID, payload []byte) ([]byte, error) {

@@ -42,26 +42,53 @@ func (s Source) fetchChunk(ctx context.Context, messageType peer.MessageType, re
 	return chunk, err
 }
 
-// FetchBlock downloads the committed block at height.
-func (s Source) FetchBlock(ctx context.Context, height uint64) (*consensus.CommittedBlock, error) {
-	var encoded []byte
-	for index := uint64(0); len(encoded) <= consensus.MaxCommittedBlockBytes; index++ {
-		chunk, err := s.fetchChunk(ctx, peer.TypeBlockChunk, chunkRequest{height, index})
+// FetchBlock downloads the committed block at height, which has at most maxBlockBytes.
+func (s Source) FetchBlock(ctx context.Context, height uint64, maxBlockBytes int) (*consensus.CommittedBlock, error) {
+	firstChunk, err := s.fetchChunk(ctx, peer.TypeBlockChunk, chunkRequest{height: height})
+	if err != nil {
+		return nil, err
+	}
+	return s.completeBlock(ctx, height, firstChunk, maxBlockBytes)
+}
+
+// completeBlock downloads what follows encoded, the first chunk of the block at height, and decodes the block.
+func (s Source) completeBlock(
+	ctx context.Context, height uint64, encoded []byte, maxBlockBytes int,
+) (*consensus.CommittedBlock, error) {
+	for index := 1; len(encoded) == index*chunkBytes; index++ {
+		chunk, err := s.fetchChunk(ctx, peer.TypeBlockChunk, chunkRequest{height, uint64(index)})
 		if err != nil {
 			return nil, err
 		}
-		if encoded = append(encoded, chunk...); len(chunk) < chunkBytes {
-			return consensus.DecodeCommittedBlock(encoded)
+		if len(encoded)+len(chunk) > maxBlockBytes+consensus.MaxCommitOverheadBytes {
+			return nil, fmt.Errorf("block at height %d exceeds %d bytes", height, maxBlockBytes)
 		}
+		encoded = append(encoded, chunk...)
 	}
-	return nil, fmt.Errorf("block at height %d exceeds %d bytes", height, consensus.MaxCommittedBlockBytes)
+	return consensus.DecodeCommittedBlock(encoded)
 }
 
-// FetchBlocks downloads count consecutive blocks, starting at firstHeight.
-func (s Source) FetchBlocks(ctx context.Context, firstHeight, count uint64) iter.Seq2[*consensus.CommittedBlock, error] {
-	return prefetchInOrder(ctx, count, func(ctx context.Context, index uint64) (*consensus.CommittedBlock, error) {
-		return s.FetchBlock(ctx, firstHeight+index)
+// FetchBlocks downloads count consecutive blocks, starting at firstHeight. It prefetches only first chunks,
+// which hold all of an ordinary block, so a source can keep just one large unverified block in memory.
+func (s Source) FetchBlocks(
+	ctx context.Context, firstHeight, count uint64, maxBlockBytes int,
+) iter.Seq2[*consensus.CommittedBlock, error] {
+	firstChunks := prefetchInOrder(ctx, count, func(ctx context.Context, index uint64) ([]byte, error) {
+		return s.fetchChunk(ctx, peer.TypeBlockChunk, chunkRequest{height: firstHeight + index})
 	})
+	return func(yield func(*consensus.CommittedBlock, error) bool) {
+		height := firstHeight
+		for firstChunk, err := range firstChunks {
+			var block *consensus.CommittedBlock
+			if err == nil {
+				block, err = s.completeBlock(ctx, height, firstChunk, maxBlockBytes)
+			}
+			if !yield(block, err) {
+				return
+			}
+			height++
+		}
+	}
 }
 
 // FetchValidatorSetChange downloads the encoded header of the first validator set change at or

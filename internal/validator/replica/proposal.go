@@ -59,10 +59,15 @@ func (r *Replica) BuildProposal(_ context.Context, proposal consensus.Proposal) 
 	return items, nil
 }
 
-// GetMaxBlockBytes returns the size limit of the next proposal. It is safe for concurrent use.
+// GetMaxBlockBytes returns a size limit of the next and all later blocks. It is safe for concurrent use.
 func (r *Replica) GetMaxBlockBytes() int {
-	if r.options.Tip.Latest().State.Version() == protocol.Version1 {
-		return consensus.MaxCommittedBlockBytes // Release 0.1.0 may propose its bodies inline.
+	return GetMaxBlockBytes(r.options.Tip.Latest().State.Version())
+}
+
+// GetMaxBlockBytes returns the size limit of a block of version.
+func GetMaxBlockBytes(version protocol.Version) int {
+	if version == protocol.Version1 {
+		return consensus.MaxBlockBytes // Release 0.1.0 may propose its bodies inline.
 	}
 	return maxBlockBytes
 }
@@ -119,6 +124,9 @@ type bodyResolver func(context.Context, *ledger.BlockItems, protocol.Address) (*
 
 func (r *Replica) newProposalResolver(parent *ledger.State) bodyResolver {
 	return func(ctx context.Context, items *ledger.BlockItems, proposer protocol.Address) (*ledger.Block, error) {
+		if err := parent.CheckDeliveries(items); err != nil {
+			return nil, err
+		}
 		return r.options.Bodies.ResolveProposal(ctx, items, proposer, parent.Limits().MaxSignatures)
 	}
 }
