@@ -85,9 +85,9 @@ func fillNewestGap(ctx context.Context, options Options, gaps eventlog.Ranges) (
 // Signatures alone would accept another history from the leaked keys of a retired validator set.
 type gapDownload struct {
 	genesis genesis.View
-	// changes are the validator set changes, newest first.
-	changes   []*lightclient.Header
-	remaining eventlog.HeightRange
+	// validatorSets holds the known sets by hash.
+	validatorSets map[protocol.Hash]protocol.ValidatorSet
+	remaining     eventlog.HeightRange
 	// expectedHash is the hash of the block at remaining.Last.
 	expectedHash protocol.Hash
 	// header, if set, is the verified header at remaining.Last, and events lacks some of its bodies.
@@ -108,12 +108,14 @@ func newGapDownload(options Options, gap eventlog.HeightRange) (*gapDownload, er
 		return nil, err
 	}
 	changes, err := options.Store.ListValidatorSetChanges(0, 0)
-	for _, change := range slices.Backward(changes) {
+	initial := options.Genesis.Host.Validators
+	download.validatorSets = map[protocol.Hash]protocol.ValidatorSet{lightclient.HashValidators(initial): initial}
+	for _, change := range changes {
 		header, err := lightclient.DecodeHeader(change.SignedHeader)
 		if err != nil {
 			return nil, err
 		}
-		download.changes = append(download.changes, header)
+		download.validatorSets[header.NextValidatorsHash()] = header.NextValidators
 	}
 	return download, err
 }
@@ -131,13 +133,27 @@ func getParentHash(header *lightclient.Header) (hash protocol.Hash) {
 	return hash
 }
 
-func (d *gapDownload) getValidators(height uint64) protocol.ValidatorSet {
-	for _, change := range d.changes {
-		if change.Height() < height {
-			return change.NextValidators
+// findValidators returns the set that header names. It asks source if no known change leads to that set: at
+// version 1, the source of a snapshot can omit a change that a later one reverted. The answer needs no
+// verification, because the hash in a verified header identifies the set.
+func (d *gapDownload) findValidators(
+	ctx context.Context, source peersync.Source, header *lightclient.Header,
+) (protocol.ValidatorSet, error) {
+	for fromHeight := uint64(1); d.validatorSets[header.ValidatorsHash()] == nil; {
+		encoded, err := source.FetchValidatorSetChange(ctx, fromHeight)
+		if err != nil {
+			return nil, err
 		}
+		change, err := lightclient.DecodeHeader(encoded)
+		if err != nil || change.Height() < fromHeight || change.Height() >= header.Height() {
+			return nil, fmt.Errorf("peer has no change to the validator set of height %d", header.Height())
+		}
+		if lightclient.HashValidators(change.NextValidators) == header.ValidatorsHash() {
+			d.validatorSets[header.ValidatorsHash()] = change.NextValidators
+		}
+		fromHeight = change.Height() + 1
 	}
-	return d.genesis.Host.Validators
+	return d.validatorSets[header.ValidatorsHash()], nil
 }
 
 // fetchBlocks extends the batch from source for one turn.
@@ -156,6 +172,7 @@ func (d *gapDownload) fetchBlocks(ctx context.Context, source peersync.Source) e
 			return err
 		}
 		block := store.Block{Height: height, Time: d.header.CommitTime(), SignedHeader: d.header.Encode()}
+		block.ChangesValidatorSet = d.header.ChangesValidators()
 		d.blocks = append(d.blocks, store.FetchedBlock{Block: block, Events: d.events})
 		for _, event := range d.events {
 			d.byteCount += protocol.HashSize + len(event.Body)
@@ -179,8 +196,12 @@ func (d *gapDownload) fetchEventList(ctx context.Context, source peersync.Source
 	if header.Hash() != d.expectedHash {
 		return fmt.Errorf("header for height %d has hash %s, expected %s", height, header.Hash(), d.expectedHash)
 	}
+	validators, err := d.findValidators(ctx, source, header)
+	if err != nil {
+		return err
+	}
 	// The hash covers neither the commit, which clients will verify, nor the path to the trailer.
-	if err := header.Verify(d.genesis.HostIdentity(), d.getValidators(height)); err != nil {
+	if err := header.Verify(d.genesis.HostIdentity(), validators); err != nil {
 		return err
 	}
 	if err := header.VerifyEvents(events); err != nil {

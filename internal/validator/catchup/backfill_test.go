@@ -26,8 +26,8 @@ func openTestStore(t *testing.T) *store.Store {
 
 // buildHistory returns a ledger that transfers amount and then replaces its validators twice, ending
 // with the original ones, and a store of its blocks. All such ledgers have the same genesis and keys.
-func buildHistory(t *testing.T, amount uint64) (*ledgertest.Pair, *store.Store) {
-	pair := ledgertest.NewPair(t, ledgertest.Options{})
+func buildHistory(t *testing.T, version protocol.Version, amount uint64) (*ledgertest.Pair, *store.Store) {
+	pair := ledgertest.NewPair(t, ledgertest.Options{Version: version})
 	ledger := pair.Kestrel
 	ledger.CommitTransactions(ledger.SignOperation(0, ledger.BuildTransfer(amount)))
 	for _, validators := range []protocol.ValidatorSet{ledger.DeriveValidators(4, 4), ledger.State().Validators()} {
@@ -45,18 +45,34 @@ func buildHistory(t *testing.T, amount uint64) (*ledgertest.Pair, *store.Store) 
 	return pair, storage
 }
 
-func TestGapIsFilledOnlyWithTheHistoryBelowTheLocalHeader(t *testing.T) {
-	pair, honest := buildHistory(t, 1)
-	_, forked := buildHistory(t, 2)
-	anchor, err := honest.GetBlock(honest.LatestHeight())
+// importLatestBlock returns the options of a validator that has restored a snapshot at the end of source.
+func importLatestBlock(
+	t *testing.T, pair *ledgertest.Pair, source *store.Store, changes []store.ValidatorSetChange, mesh *peer.Mesh,
+) Options {
+	anchor, err := source.GetBlock(source.LatestHeight())
 	require.NoError(t, err)
-	changes, err := honest.ListValidatorSetChanges(0, 0)
-	require.NoError(t, err)
-	meshes := peertest.StartMeshes(t, 4)
-	options := Options{Mesh: meshes[0], Store: openTestStore(t), Logger: slog.New(slog.DiscardHandler)}
+	options := Options{Mesh: mesh, Store: openTestStore(t), Logger: slog.New(slog.DiscardHandler)}
 	options.Genesis, err = pair.Genesis.GetView(pair.Kestrel.ID)
 	require.NoError(t, err)
 	require.NoError(t, options.Store.ImportSnapshot(anchor, changes, func(io.Writer) error { return nil }))
+	return options
+}
+
+func fillAllGaps(t *testing.T, options Options) {
+	for gaps := options.Store.ListHistoryGaps(); len(gaps) > 0; gaps = options.Store.ListHistoryGaps() {
+		hasProgressed, err := fillNewestGap(t.Context(), options, gaps)
+		require.NoError(t, err)
+		require.True(t, hasProgressed)
+	}
+}
+
+func TestGapIsFilledOnlyWithTheHistoryBelowTheLocalHeader(t *testing.T) {
+	pair, honest := buildHistory(t, protocol.Version2, 1)
+	_, forked := buildHistory(t, protocol.Version2, 2)
+	changes, err := honest.ListValidatorSetChanges(0, 0)
+	require.NoError(t, err)
+	meshes := peertest.StartMeshes(t, 4)
+	options := importLatestBlock(t, pair, honest, changes, meshes[0])
 
 	(&peersync.Server{Store: forked}).RegisterHandlers(meshes[1])
 	hasProgressed, err := fillNewestGap(t.Context(), options, options.Store.ListHistoryGaps())
@@ -70,12 +86,8 @@ func TestGapIsFilledOnlyWithTheHistoryBelowTheLocalHeader(t *testing.T) {
 	require.ErrorContains(t, forger.FetchEventBodies(t.Context(), 1, make([]protocol.EncodedEvent, 1)), "does not match its hash")
 
 	(&peersync.Server{Store: honest}).RegisterHandlers(meshes[3])
-	for gaps := options.Store.ListHistoryGaps(); len(gaps) > 0; gaps = options.Store.ListHistoryGaps() {
-		hasProgressed, err = fillNewestGap(t.Context(), options, gaps)
-		require.NoError(t, err)
-		require.True(t, hasProgressed)
-	}
-	for height := uint64(1); height <= anchor.Height; height++ {
+	fillAllGaps(t, options)
+	for height := uint64(1); height <= honest.LatestHeight(); height++ {
 		for eventIndex, event := range pair.Kestrel.GetBlock(height).Events {
 			bodies, err := options.Store.ReadEventBodies(height, []int{eventIndex})
 			require.NoError(t, err)
@@ -85,7 +97,7 @@ func TestGapIsFilledOnlyWithTheHistoryBelowTheLocalHeader(t *testing.T) {
 }
 
 func TestSnapshotSourceCannotOmitARevertedSetChange(t *testing.T) {
-	pair, _ := buildHistory(t, 1)
+	pair, _ := buildHistory(t, protocol.Version2, 1)
 	var download snapshotDownload
 	require.ErrorContains(t, download.checkSetChain(pair.Kestrel.GetBlock(pair.Kestrel.Height()).Header), "was omitted")
 	for height := uint64(1); height <= pair.Kestrel.Height(); height++ {
@@ -95,4 +107,20 @@ func TestSnapshotSourceCannotOmitARevertedSetChange(t *testing.T) {
 			download.followChange(header)
 		}
 	}
+}
+
+// Version 1 has no set chain, so there the omission shows only in the history.
+func TestBackfillRestoresTheSetChangesThatASnapshotSourceOmitted(t *testing.T) {
+	pair, honest := buildHistory(t, protocol.Version1, 1)
+	meshes := peertest.StartMeshes(t, 2)
+	(&peersync.Server{Store: honest}).RegisterHandlers(meshes[1])
+	options := importLatestBlock(t, pair, honest, nil, meshes[0])
+	fillAllGaps(t, options)
+
+	expected, err := honest.ListValidatorSetChanges(0, 0)
+	require.NoError(t, err)
+	restored, err := options.Store.ListValidatorSetChanges(0, 0)
+	require.NoError(t, err)
+	require.Len(t, restored, 2)
+	require.Equal(t, expected, restored)
 }

@@ -10,7 +10,7 @@ import (
 
 // FetchedBlock is the verified header and events of a block that this validator did not execute.
 type FetchedBlock struct {
-	// Block needs only Height, Time and SignedHeader.
+	// Block needs only Height, Time, SignedHeader and ChangesValidatorSet.
 	Block
 	Events []protocol.EncodedEvent
 }
