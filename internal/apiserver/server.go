@@ -72,7 +72,8 @@ func NewServer(options Options) (*Server, error) {
 // listener and all connections, and returns nil.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	s.httpServer.Handler = handler
-	listener = s.traffic.WrapListener(listener)
+	enableCorking(s.httpServer)
+	listener = corkingListener{s.traffic.WrapListener(listener)}
 	s.httpServer.BaseContext = func(net.Listener) context.Context { return ctx }
 	stopped := make(chan error, 1)
 	go func() {

@@ -28,7 +28,8 @@ type provableEvent struct {
 
 // loadEvent builds an event's trees once, however many wallets wait for it.
 func (x *Index) loadEvent(position eventlog.EventPosition) (*provableEvent, error) {
-	load, isCached := x.events.Get(position)
+	// Peek takes only a read lock, which thousands of wallets need at the same moment.
+	load, isCached := x.events.Peek(position)
 	if !isCached {
 		load = x.addEventLoader(position)
 	}

@@ -40,6 +40,7 @@ func NewGateway(ledgers mirror.Pair, server *apiserver.Server, registerer promet
 func (g *Gateway) GetTips(
 	ctx context.Context, request *connect.Request[proofrelayv1.GetTipsRequest],
 ) (*connect.Response[proofrelayv1.GetTipsResponse], error) {
+	apiserver.CorkResponse(ctx)
 	response := new(proofrelayv1.GetTipsResponse)
 	var failures error
 	for _, ledger := range g.ledgers {
@@ -157,7 +158,16 @@ func (g *Gateway) WatchTransaction(
 	stream *connect.ServerStream[proofrelayv1.WatchTransactionResponse],
 ) error {
 	DisableProxyBuffering(stream.ResponseHeader())
-	err := g.StreamUpdates(ctx, request.Msg, func(update Update) error { return stream.Send(update.WatchTransactionResponse) })
+	err := g.StreamUpdates(ctx, request.Msg, func(update Update) error {
+		apiserver.CorkResponse(ctx)
+		if err := stream.Send(update.WatchTransactionResponse); err != nil || update.isLast {
+			return err
+		}
+		if err := apiserver.UncorkResponse(ctx); err != nil {
+			return connect.NewError(connect.CodeCanceled, err)
+		}
+		return nil
+	})
 	return g.server.ConvertError(request.Spec().Procedure, err)
 }
 

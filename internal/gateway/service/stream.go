@@ -206,7 +206,9 @@ func (s *updateStream) sendChanges() (hasSent bool, err error) {
 	}
 	s.sentState = s.state
 	s.sentRejection = rejection
-	return true, s.send(s.describeState())
+	update := s.describeState()
+	update.isLast = s.isComplete()
+	return true, s.send(update)
 }
 
 // sendSkippedCredit gives the client the destination's block, which an acknowledgement does not name.

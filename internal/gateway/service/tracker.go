@@ -38,6 +38,8 @@ type Update struct {
 	// Ledger is nil if the transaction's ledger is not known, and Transaction unless a block executed it.
 	Ledger      *mirror.Ledger
 	Transaction *index.Transaction
+	// isLast is set if the stream ends after this update.
+	isLast bool
 }
 
 // tracker holds what is known of one transaction.
