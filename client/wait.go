@@ -203,6 +203,14 @@ func (w *waiter) recordStatus(status *Status) {
 			start = status.Included.Time
 		}
 		w.overdueTime = w.computeOverdueTime(start)
+		if isSaved(status) && !status.Refundable && len(w.ledger.gateways) > 0 {
+			// A block credits all its wallets at once, and a busy gateway reaches the youngest last. If they all
+			// left at the same deadline, their new connections would delay the rest. So a wallet waits longer
+			// while that keeps it within the latency of the oldest.
+			interval := w.ledger.counterparty.schedule.BlockInterval
+			slack := start.Add(interval).Sub(w.overdueTime)
+			w.overdueTime = w.overdueTime.Add(min(max(slack, 0), interval/4))
+		}
 		if minimumDelay := applyBackoff(retryInterval, w.overdueCount); time.Until(w.overdueTime) < minimumDelay {
 			w.overdueTime = time.Now().Add(minimumDelay)
 		}
