@@ -87,17 +87,18 @@ func (r *claimRegistry) findConfirmed(cutoff time.Time) (confirmed tipClaim, fou
 	return tipClaim{}, false
 }
 
-// findHighestClaim returns the highest height that is verified, or that any endpoint has claimed since cutoff.
-func (r *claimRegistry) findHighestClaim(cutoff time.Time) uint64 {
+// findHighestClaim returns the endpoint with the highest claim since cutoff, or nil, and the higher of its
+// height and the verified one.
+func (r *claimRegistry) findHighestClaim(cutoff time.Time) (height uint64, claimant *Endpoint) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	height := r.verifiedHeight
-	for _, claim := range r.claims {
-		if !claim.requestTime.Before(cutoff) {
-			height = max(height, claim.height)
+	for endpoint, claim := range r.claims {
+		if !claim.requestTime.Before(cutoff) && claim.height > height {
+			height = claim.height
+			claimant = endpoint
 		}
 	}
-	return height
+	return max(height, r.verifiedHeight), claimant
 }
 
 func (r *claimRegistry) recordVerifiedHeight(height uint64) {

@@ -20,7 +20,7 @@ const (
 var (
 	defaultTiming = endpoints.Timing{HedgeDelay: hedgeDelay, Timeout: requestTimeout}
 	// smallRequestTiming is for requests of a few kilobytes, which are cheap to repeat and delay a payment.
-	smallRequestTiming = endpoints.Timing{HedgeDelay: 400 * time.Millisecond, Timeout: requestTimeout}
+	smallRequestTiming = endpoints.Timing{HedgeDelay: 800 * time.Millisecond, Timeout: requestTimeout}
 )
 
 // request asks one endpoint and verifies its answer.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -46,10 +47,26 @@ type cachedTip struct {
 
 func (l *Ledger) getMaxTipAge() time.Duration { return min(maxTipAge, l.schedule.BlockInterval/4) }
 
-// getRecentTip returns a tip that is at most maxTipAge old, and not below any verified header.
+type callStartKey struct{}
+
+// withCallStart makes all steps of one call measure a tip's age from the start of that call. Otherwise a slow
+// answer would expire the previous step's tip, and a slow gateway would get several times the requests.
+func withCallStart(ctx context.Context) context.Context {
+	return context.WithValue(ctx, callStartKey{}, getCallStart(ctx))
+}
+
+func getCallStart(ctx context.Context) time.Time {
+	if start, ok := ctx.Value(callStartKey{}).(time.Time); ok {
+		return start
+	}
+	return time.Now()
+}
+
+// getRecentTip returns a tip that was at most maxTipAge old when the call began, and is not below any verified
+// header.
 func (l *Ledger) getRecentTip(ctx context.Context) (signingTip, error) {
 	cached := l.tipCache.latest.Load()
-	if cached != nil && time.Now().Before(cached.expiry) &&
+	if cached != nil && getCallStart(ctx).Before(cached.expiry) &&
 		(cached.err != nil || cached.tip.header.Height() >= l.claims.getVerifiedHeight()) {
 		return cached.tip, cached.err
 	}
@@ -86,24 +103,39 @@ func (l *Ledger) refreshTip(ctx context.Context) {
 	l.tipCache.latest.Store(&cachedTip{tip: tip, expiry: time.Now().Add(l.getMaxTipAge())})
 }
 
-// querySigningTip gives the result of queryLatest with one proof instead of a quorum's, whenever the rest of
-// the quorum claims no higher block.
-func (l *Ledger) querySigningTip(ctx context.Context) (signingTip, error) {
-	cutoff := time.Now().Add(-l.getMaxTipAge())
-	send := l.newSigningTipRequest(cutoff)
-	tip, err := queryAny(ctx, l, smallRequestTiming, send)
-	if err == nil {
-		_, err = l.confirmSigningState(ctx, cutoff)
+// querySigningTip gives the result of queryLatest with one proof instead of a quorum's. The rest of the quorum
+// only states its heights, and a second proof is needed only if one of those is higher.
+func (l *Ledger) querySigningTip(ctx context.Context) (tip signingTip, err error) {
+	cutoff := getCallStart(ctx).Add(-l.getMaxTipAge())
+	requestProof := l.newSigningTipRequest(cutoff)
+	requestClaim := l.newClaimRequest(cutoff)
+	prover := l.pool.ListInOrder(nil)[0]
+	send := func(ctx context.Context, endpoint *Endpoint) (signingTip, error) {
+		if endpoint == prover {
+			return requestProof(ctx, endpoint)
+		}
+		_, err := requestClaim(ctx, endpoint)
+		return signingTip{}, err
 	}
+	err = queryQuorum(ctx, l, awaitQuorum, send, func(answer signingTip) quorumAction {
+		if answer.header != nil {
+			tip = answer
+		}
+		return awaitQuorum
+	})
 	if err != nil {
 		return signingTip{}, err
 	}
-	if tip.header.Height() >= l.claims.findHighestClaim(cutoff) &&
-		l.confirmHeader(ctx, tip.endpoint, tip.header, cutoff) == nil {
+	height, claimant := l.claims.findHighestClaim(cutoff)
+	if claimant != nil && (tip.header == nil || tip.header.Height() < height) {
+		query := endpoints.Request[*Endpoint, signingTip]{Timing: smallRequestTiming, Preferred: claimant, Send: requestProof}
+		tip = queryInTurn(ctx, l, query).Value
+	}
+	if tip.header != nil && tip.header.Height() >= height && l.confirmHeader(ctx, tip.endpoint, tip.header, cutoff) == nil {
+		l.pool.Prefer(tip.endpoint)
 		return tip, nil
 	}
-	l.pool.Demote(tip.endpoint)
-	return queryLatest(ctx, l, send)
+	return queryLatest(ctx, l, requestProof)
 }
 
 func (l *Ledger) newSigningTipRequest(cutoff time.Time) request[signingTip] {

@@ -11,6 +11,7 @@ import (
 // BuildTransfer checks request against both ledgers' parameters and returns its operation. It refuses a denom
 // that the destination has not listed, since such a transfer could only wait for its refund.
 func (l *Ledger) BuildTransfer(ctx context.Context, request TransferRequest) (*protocol.Transfer, error) {
+	ctx = withCallStart(ctx)
 	payment, err := l.buildPayment(ctx, request.PaymentRequest, l.counterparty.ID())
 	if err != nil {
 		return nil, err

@@ -47,6 +47,7 @@ type TransferRequest struct {
 func (l *Ledger) SignTransfer(
 	ctx context.Context, key protocol.PrivateKey, request TransferRequest,
 ) (protocol.SignedTransaction, error) {
+	ctx = withCallStart(ctx)
 	transfer, err := l.BuildTransfer(ctx, request)
 	if err != nil {
 		return nil, err
@@ -58,6 +59,7 @@ func (l *Ledger) SignTransfer(
 func (l *Ledger) SignTransferWith(
 	ctx context.Context, signer crypto.Signer, request TransferRequest,
 ) (protocol.SignedTransaction, error) {
+	ctx = withCallStart(ctx)
 	transfer, err := l.BuildTransfer(ctx, request)
 	if err != nil {
 		return nil, err
@@ -69,6 +71,7 @@ func (l *Ledger) SignTransferWith(
 func (l *Ledger) SignSend(
 	ctx context.Context, key protocol.PrivateKey, request PaymentRequest,
 ) (protocol.SignedTransaction, error) {
+	ctx = withCallStart(ctx)
 	send, err := l.BuildSend(ctx, request)
 	if err != nil {
 		return nil, err
@@ -80,6 +83,7 @@ func (l *Ledger) SignSend(
 func (l *Ledger) SignSendWith(
 	ctx context.Context, signer crypto.Signer, request PaymentRequest,
 ) (protocol.SignedTransaction, error) {
+	ctx = withCallStart(ctx)
 	send, err := l.BuildSend(ctx, request)
 	if err != nil {
 		return nil, err

@@ -64,6 +64,8 @@ type waiter struct {
 	initialHeight uint64
 	// hasExpired is set once a verified header is above the reference's ValidUntilHeight.
 	hasExpired bool
+	// hasCheckedTimeout is set once a gateway's claim that the timeout has passed was put to a quorum.
+	hasCheckedTimeout bool
 
 	hasSubmitted     bool
 	backupSubmission sync.WaitGroup

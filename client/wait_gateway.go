@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,6 +17,9 @@ const heartbeatTimeout = 1800 * time.Millisecond
 
 // streamEndTimeout bounds the wait for the end of a stream after its last state.
 const streamEndTimeout = 100 * time.Millisecond
+
+// overdueCountPerQuorum is how many gateways in a row are overdue before a quorum is asked.
+const overdueCountPerQuorum = 4
 
 // Reasons for which a stream ends before the wait does.
 var (
@@ -43,10 +47,10 @@ func (w *waiter) watchGateway(ctx context.Context, gateway *Endpoint) (needsQuor
 		w.ledger.pool.Demote(gateway)
 		return true
 	case errors.Is(err, errOverdue):
-		// One late block must not make every waiting wallet ask a quorum, so another gateway is tried first.
+		// A quorum's answers have whole batches, so a late block must not make every waiting wallet ask for them.
 		w.ledger.pool.Demote(gateway)
 		w.overdueCount++
-		return w.overdueCount%2 == 0
+		return w.overdueCount%overdueCountPerQuorum == 0
 	default:
 		w.ledger.pool.Suspend(gateway, err)
 		w.failureCount++
@@ -54,6 +58,7 @@ func (w *waiter) watchGateway(ctx context.Context, gateway *Endpoint) (needsQuor
 			return false
 		}
 		// Every gateway has failed. A quorum also reveals a cause that no retry can fix.
+		_ = sleepFor(ctx, rand.N(applyBackoff(retryInterval, w.failureCount/len(w.ledger.gateways))))
 		return true
 	}
 }
@@ -124,6 +129,11 @@ func (w *waiter) buildWatchRequest() *proofrelayv1.WatchTransactionRequest {
 func (w *waiter) applyUpdate(
 	ctx context.Context, gateway *Endpoint, update *proofrelayv1.WatchTransactionResponse,
 ) error {
+	if isSaved(w.status) && !w.status.Refundable && !w.hasCheckedTimeout && len(update.GetProof()) == 0 &&
+		update.GetDestinationHeight() >= w.status.Packet.TimeoutHeight {
+		w.hasCheckedTimeout = true
+		return errUnprovenState
+	}
 	switch update.GetState() {
 	case proofrelayv1.TransactionState_TRANSACTION_STATE_UNSPECIFIED, proofrelayv1.TransactionState_TRANSACTION_STATE_UNKNOWN:
 		return nil
