@@ -85,3 +85,19 @@ into every header.
 
 Votes are still logged unverified, at most 500 a second per peer. Verifying them in the filter would double the signature checks of every
 height, and dropping them beyond a quota would risk liveness, since CometBFT sends each vote once.
+
+## What an independent review of version 2 found
+
+| Fault | Fix | Option not taken |
+|---|---|---|
+| A block of a multiple of 64 KiB, plus an empty last part, is a twin with the *same bytes*. Its receiver precommitted the original's block ID while it held the other parts. | The filter refuses an empty last part. | Computing the part set again would hash every block twice. |
+| A snapshot with key `0500` instead of `05` panicked its reader, which writes `05` before it compares the roots. Flipping single bytes never changes a key's length, so no test had found it. | The key must be present. Keys have at most 32 bytes, which also bounds the tree's depth. | Recovering from the panic would hide the next such bug. |
+| All signatures of a proposal were verified after the first forgery, each up to three times, in a queue shared with admission. | Verification runs 2,048 signatures per core ahead of its results. | Canceling queued work would leave cached bundles without a result, although an honest peer may send the same bundle. |
+| The delivery lane holds 369 MB by default, and bodies were fetched before any proof was checked. | Above 16 MiB, headers and proofs are checked first. | Doing so always would verify each header of an ordinary block twice. |
+| Each request for a 4 MiB chunk encoded the whole block, on any of six connections. A source could send four blocks of 101 MiB at once. | A chunk is read from its own parts, on its own traffic class. Only first chunks are prefetched, and a block has its version's limit. | |
+
+A false snapshot of tiny entries still takes several times its size in memory before its root fails. Its size is bounded by twice that of
+the honest ones. Verifying it in chunks would need a new format.
+
+Version 1 execution was compared once with release 0.1.0, from snapshots of random histories with governance, freezes and recoveries.
+Of 27,726 blocks, some with a deleted item or a flipped bit, both accepted the same 21,002, with equal trailers.

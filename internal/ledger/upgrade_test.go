@@ -78,9 +78,15 @@ func TestVersion1BlockCannotSkipWhatRelease010CannotDecode(t *testing.T) {
 	early.NetworkID = host.Parameters.NetworkID
 	unapproved := host.BuildUpgrade()
 	unapproved.Approvals = nil
+	lowFee := host.BuildTransfer(1)
+	lowFee.Fee = protocol.NewAmount(ledgertest.MinimumFee - 1)
+	unknownDenom := host.BuildTransfer(1)
+	unknownDenom.Denom = "ueur"
 	for code, transaction := range map[protocol.Code]protocol.SignedTransaction{
 		protocol.CodeUpgradePending: early.Sign(ledgertest.DeriveAccountKey(0)),
 		protocol.CodeUnauthorized:   host.SignOperation(0, unapproved),
+		protocol.CodeFeeTooLow:      host.SignOperation(0, lowFee),
+		protocol.CodeUnknownDenom:   host.SignOperation(0, unknownDenom),
 	} {
 		block := &ledger.Block{Bundles: []*ledger.Bundle{host.BuildBundle(signTransfer(host, 0), transaction)}}
 		_, err := host.State().Execute(block)
