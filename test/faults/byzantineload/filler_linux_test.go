@@ -54,7 +54,7 @@ func signFiller(parent *ledger.State) []*ledger.Bundle {
 	type signFunctions = []func() protocol.SignedTransaction
 	plan := append(slices.Repeat(signFunctions{s.signOpening}, maxCount/16), s.signFunding)
 	if len(parent.GetBalances(s.account.Address())) > 0 {
-		plan = append(plan, slices.Repeat(signFunctions{s.signMultisigTransfer}, maxCount/4/(len(s.members)-1))...)
+		plan = append(plan, slices.Repeat(signFunctions{s.signMultisigSend}, maxCount/4/(len(s.members)-1))...)
 	}
 	plan = append(plan, slices.Repeat(signFunctions{s.signTransfer}, maxCount*7/8-len(plan))...)
 
@@ -80,22 +80,23 @@ func (s *fillerSigner) buildTransaction(operation protocol.Operation) *protocol.
 	return transaction
 }
 
-// buildTransfer pays a new account.
-func (s *fillerSigner) buildTransfer() *protocol.Transaction {
+// buildPayment pays a new account.
+func (s *fillerSigner) buildPayment() protocol.Payment {
 	payment := protocol.Payment{
 		Denom: s.denom, Amount: protocol.NewAmount(1), Fee: protocol.NewAmount(fillerFee * protocol.MaxMultisigKeys),
 		Memo: strings.Repeat("m", fillerMemoBytes),
 	}
 	_, _ = rand.Read(payment.Receiver[:])
-	return s.buildTransaction(&protocol.Transfer{Payment: payment, TimeoutHeight: 10_000})
+	return payment
 }
 
 func (s *fillerSigner) signTransfer() protocol.SignedTransaction {
-	return s.buildTransfer().Sign(fillerKey)
+	return s.buildTransaction(&protocol.Transfer{Payment: s.buildPayment(), TimeoutHeight: 10_000}).Sign(fillerKey)
 }
 
-func (s *fillerSigner) signMultisigTransfer() protocol.SignedTransaction {
-	transaction := s.buildTransfer()
+// signMultisigSend makes no transfer, because the harness reports one of an unknown sender as a violation.
+func (s *fillerSigner) signMultisigSend() protocol.SignedTransaction {
+	transaction := s.buildTransaction(&protocol.Send{Payment: s.buildPayment()})
 	transaction.Multisig = s.account
 	signedBytes := transaction.AppendSignedBytes(nil)
 	var signatures []protocol.Approval
