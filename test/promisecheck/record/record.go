@@ -69,6 +69,7 @@ type Submission struct {
 	Endpoint int
 	IDs      []wire.Hash
 	Results  []SubmitResult
+	End      time.Time
 }
 
 // SubmitResult has an empty rejection code if the transaction was accepted.

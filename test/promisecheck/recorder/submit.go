@@ -66,7 +66,9 @@ func (l *ledger) submitRequest(ctx context.Context, request submitRequest) {
 		err := endpoint.CallMethod(ctx, "LedgerService/SubmitTransactions", cluster.Request{"transactions": request.transactions}, &response)
 		l.checkAnswer(endpoint, err)
 		l.withLock(func() {
-			l.Submissions = append(l.Submissions, record.Submission{Endpoint: endpoint.Index, IDs: request.ids, Results: response.Results})
+			l.Submissions = append(l.Submissions, record.Submission{
+				Endpoint: endpoint.Index, IDs: request.ids, Results: response.Results, End: time.Now(),
+			})
 		})
 		if err == nil || !sleepFor(ctx, rand.N(l.BlockInterval)) {
 			return

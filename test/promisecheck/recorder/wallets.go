@@ -78,7 +78,9 @@ func (l *ledger) watchTransaction(ctx context.Context, gateway *cluster.Endpoint
 			l.watchedStates[id] = update.getState()
 			if update.getState() == "rejected" {
 				results := []record.SubmitResult{{Rejection: update.Rejection}}
-				l.Submissions = append(l.Submissions, record.Submission{Endpoint: gateway.Index, IDs: []wire.Hash{id}, Results: results})
+				l.Submissions = append(l.Submissions, record.Submission{
+					Endpoint: gateway.Index, IDs: []wire.Hash{id}, Results: results, End: time.Now(),
+				})
 			}
 		})
 		return l.verifyUpdate(gateway, id, update, true)

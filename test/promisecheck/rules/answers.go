@@ -2,15 +2,16 @@ package rules
 
 import (
 	"slices"
+	"time"
 
 	"github.com/proofrelay/proofrelay/test/promisecheck/record"
 	"github.com/proofrelay/proofrelay/test/promisecheck/wire"
 )
 
-// stateRejections are the codes with which a validator may refuse a well-formed transaction. A resubmission
-// is accepted, so `duplicate` is not among them.
+// stateRejections are the codes, besides `expired`, with which a validator may refuse a well-formed transaction.
+// A resubmission is accepted, so `duplicate` is not among them.
 var stateRejections = []string{
-	"insufficient_funds", "expired", "validity_too_long", "timeout_passed", "unknown_channel", "channel_closed", "unauthorized",
+	"insufficient_funds", "validity_too_long", "timeout_passed", "unknown_channel", "channel_closed", "unauthorized",
 }
 
 func (l *ledger) checkSubmissions() {
@@ -30,7 +31,7 @@ func (l *ledger) checkSubmissions() {
 		for index, id := range submission.IDs {
 			result := submission.Results[index]
 			executed := l.executions[id]
-			l.assert(SubmitResultMatches, isExpectedResult(result, id, l.Transactions[id]),
+			l.assert(SubmitResultMatches, l.isExpectedResult(result, id, submission.End),
 				"endpoint %d answered %+v to %v: %+v", submission.Endpoint, result, id, l.Transactions[id])
 			// Separate requests have no order, so a transaction that was submitted twice has none either.
 			if submissionCounts[id] == 1 && executed.height != 0 {
@@ -45,10 +46,15 @@ func (l *ledger) checkSubmissions() {
 	}
 }
 
-func isExpectedResult(result record.SubmitResult, id wire.Hash, transaction *record.Transaction) bool {
+func (l *ledger) isExpectedResult(result record.SubmitResult, id wire.Hash, answerTime time.Time) bool {
+	transaction := l.Transactions[id]
 	switch code := result.Rejection.Code; code {
 	case "":
 		return transaction.ExpectedRejection == "" && result.ID == id.String()
+	case "expired":
+		// A header's time precedes its block's finalization.
+		lastHeight := transaction.ValidUntilHeight
+		return result.Rejection.Field != "" && lastHeight <= uint64(len(l.Blocks)) && l.Blocks[lastHeight-1].Time.Before(answerTime)
 	case "overloaded":
 		return true
 	default:
