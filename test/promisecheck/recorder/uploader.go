@@ -43,12 +43,12 @@ func (u *uploader) uploadMessages(ctx context.Context) {
 	}
 }
 
-// uploadOrderedSuccessors uploads, once, each batch that follows an unsettled batch of the ordered stream.
-// batches is sorted by stream and index.
+// uploadOrderedSuccessors uploads every second batch of the ordered stream, so that its predecessor is missing
+// while the relayers are down. batches is sorted by stream and index.
 func (u *uploader) uploadOrderedSuccessors(ctx context.Context, batches []listedBatch) {
 	for index, batch := range batches {
 		isSuccessor := index > 0 && batch.StreamID == wire.OrderedStreamID && batch.StreamID == batches[index-1].StreamID
-		if isSuccessor && batch.BatchIndex > u.lastSuccessorIndex {
+		if isSuccessor && batch.BatchIndex > u.lastSuccessorIndex+1 {
 			u.lastSuccessorIndex = batch.BatchIndex
 			u.uploadBatchMessages(ctx, batch)
 		}
