@@ -7,7 +7,8 @@ Scenario figures are single, shortened runs on 7+7 validators. The 32 cores were
 A packet of an ordered channel is refundable early once its channel has closed. Listing `closed_at` per
 channel, and the channel of each packet, would grow with the 100,000 channels that shared batches were built
 for. The validator folds both into one refund height per packet instead, which the existing run-length
-encoding carries. The relayer knows nothing about channels.
+encoding carries. The relayer knows nothing about channels. In 36 s of `ordered_customers`, at a load average of
+56, relaying took 60 bytes per transfer, and p99 was 14.67 s from Kestrel and 14.61 s from Osprey. That misses 14.5 s.
 
 A declined packet can keep its batch, and so every later receipt of its stream, for 30 days. After its first
 page of receipts, a relayer skips those of deleted batches. That first page is still read in every round.
@@ -46,5 +47,6 @@ A gateway forwards the first valid upload, so unlike a validator it lets an unre
 
 ## Sending bodies ahead of their proofs
 
-Not built. In the runs above and at 40,000/s, headers were never more than one block late, and the slowest
-transfer took 16.2 s, so no batch missed an Osprey slot. Higher rates and slow links were not measured.
+Not built, and not measured by itself. In the runs above and at 40,000/s, no header was more than one block
+late. Higher rates and slow
+links may differ.
