@@ -37,7 +37,7 @@ var defects = []defect{
 		original: "case batch.Settled.IsSet(index):", replacement: "",
 		panicFunction: "settleBatch"},
 	{name: "repeated_settlement", expectedRule: rules.SettleOnce, path: "internal/ledger/execute_relay.go",
-		original: "settlement.Refunded,\n\t})", replacement: "settlement.Refunded,\n\t})\n\te.relayEvents = append(e.relayEvents, e.relayEvents[len(e.relayEvents)-1])"},
+		original: "settlement.Refunded,\n\t})", replacement: "settlement.Refunded,\n\t})\n\te.events.relays = append(e.events.relays, e.events.relays[len(e.events.relays)-1])"},
 	{name: "no_order_check", expectedRule: rules.CreditInSequence, path: "internal/ledger/channel/receive.go",
 		original: "header.Ordered && !v.continuesChannel(", replacement: "false && !v.continuesChannel("},
 	{name: "no_stream_order_check", expectedRule: rules.CreditInSequence, path: "internal/ledger/channel/receive.go",
