@@ -26,8 +26,14 @@ A gateway stays with one validator. Spreading batches would give the ledger 21 s
 
 ## Order
 
-The promise checker found a reordering. In a request `a1, x, a2` whose `x` expires, a validator dropped `a1` as overtaken and kept
-`a2`, and the gateway's resubmission then executed `a1` second. The gateway now applies the validator's rule per sender.
+Failover and resubmission can break the order of one sender's request. The promise checker found it twice.
+
+1. In a request `a1, x, a2` whose `x` expired, a validator dropped `a1` as overtaken and kept `a2`, and the resubmission executed `a1`
+   second. Copying that rule into the gateway was the wrong fix: it left 19 of 1.04 million accepted transfers unexecuted. Validators
+   now know that `x` overtook nothing, and the copy is gone.
+2. 59 inversions remained. In those traced, `a1` failed at first and `a2` was accepted, after which the gateway offers `a1` again. Now
+   a validator that accepts part of a sender's request decides all of it, and such requests are not resent while a block is unseen.
+   The price is that one lying validator can reject part of a request with several transactions of one sender.
 
 ## Quotas
 
@@ -40,7 +46,8 @@ a valid payment, and a validator rejects an unfunded transaction before it verif
 
 ## Fault run
 
-A shortened wallet_faults.json on a shared 32-core machine: 7+7 validators, 4 gateways, 800 wallets/s for 84 s, with a gateway
-killed, one paused, one wiped and one cut off, and validators killed, paused and cut off. All 67,382 wallets completed, with none
-failed or retried. p99 was 16.4 s from Kestrel and 17.5 s from Osprey, and the maximum 19.0 s. One Osprey block was 5.07 s late while
-two validators were dead, which accounts for the whole excess of the maximum over 14 s, and hides the gateway's own part.
+wallet_faults.json at 600 wallets/s instead of 3,000, with every fault, on a shared 32-core machine at a load of about 50: all 144,480
+wallets completed, none failed or retried, p99 14.10 s from Kestrel and 14.05 s from Osprey, maximum 14.79 s.
+
+An earlier run with the faults compressed into 84 s had a maximum of 19.0 s. It paused a third validator while two restarted ones
+could not yet vote, so one Osprey block was 5.07 s late.

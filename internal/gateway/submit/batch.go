@@ -37,6 +37,9 @@ type request struct {
 type batch struct {
 	requests []*request
 	weight   int
+	// heightChanged is closed by the first block after sendTime.
+	sendTime      time.Time
+	heightChanged <-chan struct{}
 }
 
 func computeFlushDelay(schedule protocol.Schedule, now time.Time) time.Duration {
@@ -109,6 +112,8 @@ func (s *Submitter) flushBatch(lane netip.Addr, flushed *batch) {
 	}
 	s.mutex.Unlock()
 	s.removeForgeries(flushed)
+	flushed.sendTime = time.Now()
+	_, flushed.heightChanged = s.options.Chain.WatchHeight()
 	decisions, holder := s.sendTransactions(flushed.listTransactions(), nil)
 	s.recordDecisions(flushed, decisions)
 	s.resubmitBatch(flushed, holder)

@@ -6,6 +6,13 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
+// orderGroup identifies the transactions of one sender in one request, which must execute in order. So none of them
+// is ever offered to a validator once another is known to be pooled or executed without it.
+type orderGroup struct {
+	submission *Submission
+	sender     protocol.Address
+}
+
 // transaction is a decoded submission.
 type transaction struct {
 	id               protocol.Hash
@@ -16,6 +23,7 @@ type transaction struct {
 	governance    *protocol.Governance
 	clientAddress netip.Addr
 	resultIndex   int
+	group         orderGroup
 
 	// Once the transaction is pending, Submitter.mutex guards these.
 	isExecuted  bool

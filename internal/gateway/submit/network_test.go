@@ -32,6 +32,8 @@ const (
 	honest behavior = iota
 	dropping
 	rejecting
+	// rejectingFirst is honest but for the first transaction of a request, as a lagging validator can be.
+	rejectingFirst
 	paused
 )
 
@@ -96,11 +98,11 @@ func (v *fakeValidator) SubmitTransactions(
 		}
 		result := new(proofrelayv1.SubmitResult)
 		switch id := protocol.SignedTransaction(encoded).ID(); {
-		case v.behavior == rejecting:
+		case v.behavior == rejecting, v.behavior == rejectingFirst && len(response.Results) == 0:
 			result.Rejection = &proofrelayv1.Rejection{Code: string(protocol.CodeFeeTooLow)}
 		case n.refusals[decoded.Sender()] != "":
 			result.Rejection = &proofrelayv1.Rejection{Code: string(n.refusals[decoded.Sender()])}
-		case v.behavior == honest && !slices.Contains(n.pooled, id) && !slices.Contains(n.executed, id):
+		case v.behavior != dropping && !slices.Contains(n.pooled, id) && !slices.Contains(n.executed, id):
 			n.pooled = append(n.pooled, id)
 		}
 		response.Results = append(response.Results, result)

@@ -16,10 +16,9 @@ const confirmationDelay = 400 * time.Millisecond
 
 // resubmitBatch is stage 4. holder is the endpoint that accepted the batch.
 func (s *Submitter) resubmitBatch(accepted *batch, holder *client.Endpoint) {
-	if len(accepted.listTransactions()) == 0 || poll.Sleep(s.lifetime, confirmationDelay) != nil {
+	if len(accepted.listTransactions()) == 0 || s.waitForConfirmationTime(accepted) != nil {
 		return
 	}
-	s.removeExpired(s.listPending(accepted))
 	confirmer := s.resendTransactions(s.listPending(accepted), holder)
 	// No block of an earlier slot can be expected to have the transactions.
 	dueTime := s.options.Schedule.GetNextSlotTime(time.Now())
@@ -53,9 +52,21 @@ func (s *Submitter) resubmitBatch(accepted *batch, holder *client.Endpoint) {
 	}
 }
 
-func (s *Submitter) removeExpired(transactions []*transaction) {
-	height, _ := s.options.Chain.WatchHeight()
-	s.removeFinished(slices.DeleteFunc(transactions, func(candidate *transaction) bool { return candidate.validUntilHeight > height }))
+// waitForConfirmationTime waits for confirmationDelay. A batch with ordered transactions also waits for the block
+// of a slot that starts around that time: until the gateway has it, an orderGroup's first transaction may have failed
+// in it and its second been executed.
+func (s *Submitter) waitForConfirmationTime(accepted *batch) error {
+	slotTime := s.options.Schedule.GetNextSlotTime(accepted.sendTime)
+	delay := confirmationDelay
+	mayHaveOrder := slices.ContainsFunc(accepted.requests, func(r *request) bool { return len(r.transactions) > 1 })
+	if mayHaveOrder && time.Until(slotTime) < confirmationDelay+hedgeDelay {
+		select {
+		case <-accepted.heightChanged:
+		case <-s.lifetime.Done():
+		}
+		delay = max(delay, time.Until(slotTime)+confirmationDelay)
+	}
+	return poll.Sleep(s.lifetime, delay)
 }
 
 // removeFinished removes the expired transactions, and those that were executed before they became pending.
@@ -84,24 +95,16 @@ func (s *Submitter) listPending(accepted *batch) []*transaction {
 	)
 }
 
-// removeOvertaken keeps the promise that a request executes in order. A validator drops a transaction once a
-// later one of its request is executed or expired, but keeps those after that one. If these include one of the
-// same sender, sending the dropped transaction again would execute it second.
+// removeOvertaken removes each transaction after which its orderGroup has an executed one.
 func (s *Submitter) removeOvertaken(request *request) {
 	if len(request.transactions) < 2 {
 		return
 	}
-	// lastIndexes has each sender's last transaction that is executed or may still be.
-	lastIndexes := make(map[protocol.Address]int)
-	nextFinishedIndex := len(request.transactions)
-	for index, candidate := range slices.Backward(request.transactions) {
-		isPending := s.pending[candidate.id] == candidate
-		if isPending || candidate.isExecuted {
-			lastIndexes[candidate.sender] = max(lastIndexes[candidate.sender], index)
-		}
-		if !isPending {
-			nextFinishedIndex = index
-		} else if lastIndexes[candidate.sender] >= nextFinishedIndex {
+	hasExecuted := make(map[protocol.Address]bool)
+	for _, candidate := range slices.Backward(request.transactions) {
+		if candidate.isExecuted {
+			hasExecuted[candidate.sender] = true
+		} else if hasExecuted[candidate.sender] {
 			s.removePending(candidate)
 		}
 	}
@@ -114,8 +117,15 @@ func (s *Submitter) resendTransactions(transactions []*transaction, avoided *cli
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
-	for sent, result := range decisions {
-		if result.RetryDelay > 0 {
+	hasAcceptedSuccessor := make(map[orderGroup]bool)
+	for _, sent := range slices.Backward(transactions) {
+		result, isDecided := decisions[sent]
+		if isDecided && result.Rejection == nil {
+			hasAcceptedSuccessor[sent.group] = true
+		} else if hasAcceptedSuccessor[sent.group] {
+			s.removePending(sent)
+		}
+		if !isDecided || result.RetryDelay > 0 {
 			continue
 		}
 		if sent.lastFailure = result.Rejection; result.Rejection == nil {

@@ -92,25 +92,31 @@ func (t *tally) isDecided(sent *transaction) bool {
 	return isDecided
 }
 
+// addAnswer lets an endpoint that accepts part of an orderGroup decide all of it. Another endpoint would put the rest
+// in its own bundle, and bundles have no order.
 func (t *tally) addAnswer(added answer) (hasAccepted bool) {
+	acceptedGroups := make(map[orderGroup]bool)
 	for index, sent := range added.transactions {
-		result := added.results[index]
-		switch {
-		case t.isDecided(sent):
-			continue
-		case result.Rejection == nil:
-			hasAccepted = true
-		case result.RetryDelay > 0:
-			t.overloadCounts[sent]++
-		default:
-			t.rejectionCounts[sent]++
+		if added.results[index].Rejection == nil && !t.isDecided(sent) {
+			acceptedGroups[sent.group] = true
 		}
-		if result.Rejection == nil || t.overloadCounts[sent] == t.requiredOverloads ||
-			t.rejectionCounts[sent] == t.requiredRejections {
+	}
+	for index, sent := range added.transactions {
+		if result := added.results[index]; !t.isDecided(sent) && (acceptedGroups[sent.group] || t.addRefusal(sent, result)) {
 			t.decisions[sent] = result
 		}
 	}
-	return hasAccepted
+	return len(acceptedGroups) > 0
+}
+
+// addRefusal reports whether enough endpoints have now refused sent.
+func (t *tally) addRefusal(sent *transaction, result Result) bool {
+	if result.RetryDelay > 0 {
+		t.overloadCounts[sent]++
+		return t.overloadCounts[sent] == t.requiredOverloads
+	}
+	t.rejectionCounts[sent]++
+	return t.rejectionCounts[sent] == t.requiredRejections
 }
 
 func submitToEndpoint(ctx context.Context, endpoint *client.Endpoint, transactions []*transaction) (answer, error) {

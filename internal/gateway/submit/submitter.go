@@ -134,6 +134,7 @@ func (s *Submitter) Submit(clientAddress netip.Addr, encoded [][]byte) *Submissi
 		if err == nil && !checked.isExecuted {
 			checked.clientAddress = clientAddress
 			checked.resultIndex = index
+			checked.group = orderGroup{submission: submission, sender: checked.sender}
 			request.transactions = append(request.transactions, checked)
 		}
 	}

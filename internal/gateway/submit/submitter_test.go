@@ -3,6 +3,7 @@ package submit
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -78,15 +79,37 @@ func TestResubmissionKeepsTheOrderOfASendersRequest(t *testing.T) {
 	})
 }
 
-func TestExpiredTransactionWithinARequestDoesNotReorderASender(t *testing.T) {
+func TestAnotherSendersExpiryDropsNothing(t *testing.T) {
 	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
 		first := signSend(0)
-		otherSender := signSend(1)
 		expiring := signSend(2, func(edited *protocol.Transaction) { edited.ValidUntilHeight = 1 })
 		last := signSend(0)
-		n.submitForCodes(walletAddress, first, otherSender, expiring, last)
-		n.commitBlock(first.ID(), otherSender.ID(), expiring.ID(), last.ID())
-		require.Equal(t, []protocol.Hash{otherSender.ID(), last.ID()}, n.pooled)
+		n.submitForCodes(walletAddress, first, expiring, last)
+		n.commitBlock(first.ID(), expiring.ID(), last.ID())
+		require.Equal(t, []protocol.Hash{first.ID(), last.ID()}, n.pooled)
+	})
+}
+
+func TestTransactionIsNotOfferedAgainOnceItsSuccessorIsPooledWithoutIt(t *testing.T) {
+	for _, behaviors := range [][]behavior{{rejectingFirst}, {dropping, rejectingFirst}} {
+		runWithNetwork(t, behaviors, func(t *testing.T, n *fakeNetwork) {
+			second := signSend(0)
+			n.submitForCodes(walletAddress, signSend(0), second)
+			n.commitBlock(second.ID())
+			n.commitBlock()
+			require.Equal(t, []protocol.Hash{second.ID()}, n.executed)
+			n.requireNothingHeld()
+		})
+	}
+}
+
+func TestOrderedTransactionsAreNotResentWhileABlockIsUnseen(t *testing.T) {
+	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
+		time.Sleep(n.options.Schedule.BlockInterval - confirmationDelay/2)
+		n.submitForCodes(walletAddress, signSends(0, 2)...)
+		time.Sleep(5 * time.Second)
+		synctest.Wait()
+		require.Len(t, n.requestSizes, 1)
 	})
 }
 
