@@ -7,6 +7,8 @@ transfers per second, and stay in bounded memory.
 
 ## Address index
 
+This is the index of release 0.1.0 (commit d6c8133). [The gateway's](#on-the-gateways-index) has replaced it.
+
 | Option | Result |
 |---|---|
 | A map from address to decoded payments | Not built. It costs two map writes and several allocations for each transfer, and the same again at eviction. |
@@ -42,3 +44,26 @@ page says `unbacked` only if neither light client is ahead of the block that the
 - The page first said that header lag grows on an idle network. An idle devnet showed 0 or 1: relayers send headers
   without traffic too.
 - The first relayer table had all fees in one cell. With four denoms it could not be read; it now has a column per denom.
+
+## On the gateway's index
+
+The in-memory index lost an address's rows and the relayers' earnings at each restart. The gateway already had a durable
+index, a follower, limits and a server, so the explorer's own were deleted. Only the start page's totals needed a design.
+
+| Option | Result |
+|---|---|
+| Recount the index at each start | Not built. It grows with the history, and `--retention` would shrink the earnings. |
+| Add to the totals in the index's write path | Not built. Those writes are idempotent and may repeat; sums are not, and wallets wait for that path. |
+| A timer reads new blocks into commutative sums, which are saved every 30 s with the heights that they cover | Chosen. A crash recounts only the tail, and the backfill's order does not matter. |
+
+Counting a transfer's send, credit and settlement takes 684 to 702 ns (`go test -bench . ./internal/explorer/overview`, three
+runs on a heavily loaded, shared 32-core AMD EPYC). That is 0.14% of a gateway's budget of 500 µs per wallet.
+
+The gateway's transaction lookup builds Merkle trees, and a page of rows would evict those that wallets wait for. A settled
+row therefore reads only its small settlement event.
+
+With 2 s and 12 s blocks, the warnings came 16 s (Kestrel) and 30 s (Osprey) after all relayers were killed, in one run.
+They count the destination's block times, so a stalled ledger is not blamed on relayers.
+
+One wrong guess: a validator's backlog count was first used only if its height was the latest counted one. With 100 ms
+blocks it ran ahead, so the backlog read 0. The last four counts are now kept, and without one there is no chart.
