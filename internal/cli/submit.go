@@ -99,7 +99,9 @@ func (a *application) submitTransaction(
 	if wait.until == "" {
 		status, err = submitOnce(ctx, ledger, signed)
 	} else {
+		// If the process is killed while it waits, only the reference can prove not_included.
 		a.printProgress("Transaction %s", reference.ID)
+		a.printProgress("Reference %s", reference.String())
 		err = wait.runWithTimeout(ctx, func(ctx context.Context) (err error) {
 			status, err = ledger.SubmitAndWait(ctx, signed, a.newWaitOptions(ledger, wait.until))
 			return err
