@@ -15,7 +15,7 @@ costs, by calculation; only the chosen ones were built.
 | slow transfers | one deadline per request | it must allow a block's 100 MB of events, and so allows a slow sender minutes | a deadline for each 64 KiB |
 | isolation | one budget | relayers could starve user submissions | five budgets, by method |
 
-`internal/rpc/admission/admission_test.go` runs a connection flood, a request flood, stalled uploads
+`internal/apiserver/admission/admission_test.go` runs a connection flood, a request flood, stalled uploads
 and stalled downloads over real sockets, and checks that another client at the same address is served.
 
 ## What it costs

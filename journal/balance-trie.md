@@ -6,7 +6,7 @@ A validator must hold 5 million accounts within 1.5 GB, prove a balance or its a
 transfers in one block. It executes proposals that may be abandoned, while queries and the checkpoint writer read older
 states.
 
-All figures are from `go test ./internal/bank -run '^$' -bench . -cpu 8` on a shared 32-core AMD EPYC machine. Other
+All figures are from `go test ./internal/ledger/bank -run '^$' -bench . -cpu 8` on a shared 32-core AMD EPYC machine. Other
 jobs were running (load average 25 to 125), so trust the ratios more than the times. Ranges cover three alternating
 runs. A payment is one debit and one credit.
 

@@ -16,7 +16,7 @@ Both are built. `block_bodies` selects what a proposer emits, and every validato
 
 ## Measurement
 
-`scenarios/bodies_compact.json` and `bodies_inline.json` at `bfe37ed`, one run each: 21+21 validators on separate 2-core machines in three sites with
+The scenarios `bodies_compact` and `bodies_inline` at `bfe37ed`, one run each: 21+21 validators on separate 2-core machines in three sites with
 80 ms round trips, and 3,000/s in both directions at once. One validator of each ledger is killed halfway.
 
 | | `inline` | `compact` |

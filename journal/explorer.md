@@ -16,7 +16,7 @@ This is the index of release 0.1.0 (commit d6c8133). [The gateway's](#on-the-gat
 | Keep the encoded batches, and scan them for the address's 20 bytes | Chosen. A write is one copy, and eviction drops whole blocks, so the covered heights are exact. |
 
 256 MiB holds 3,024,896 payments without memos, 89 bytes each. A search for an absent address scans all of them in 22.1
-to 22.6 ms (`go test -bench . ./internal/explorer/activity`, three runs on a busy 32-core AMD EPYC).
+to 22.6 ms (the benchmark of package `activity` in release 0.1.0, three runs on a busy 32-core AMD EPYC).
 
 In a run of 30,000/s from Kestrel and 3,000/s from Osprey, the explorer used 3.6 s of CPU for 2,508,681 transfers and
 at most 474 MiB, and was at Kestrel's tip in all 20 samples. Its relayer tables added up to exactly the harness's count

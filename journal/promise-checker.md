@@ -23,7 +23,7 @@ signing, header verification and fee accounting agreed with the ledgers on every
 | Promise | Checker rule | Elsewhere |
 |---|---|---|
 | P1: saved survives kills, wipes and rollbacks; one relayer finishes it | `P1/*` | |
-| P1 across power loss, I/O errors and a full disk | | `internal/store`, `internal/bodies`, `test/faults` |
+| P1 across power loss, I/O errors and a full disk | | `internal/validator/store`, `internal/validator/bodies`, `test/faults` |
 | P1 after a replaced set and pruned history; the light client never expires | | `test/faults` |
 | P2, the settlement rule, whole batches, `pruned_below` | `P2/*` | |
 | P3; escrow, burn and held fees | `P3/*` | |
@@ -41,9 +41,9 @@ signing, header verification and fee accounting agreed with the ledgers on every
 | No burst of blocks after a stall | `validators/no-block-burst` | |
 | Set changes, freezing, recovery, governance quorums | | `internal/ledger`, `test/faults` |
 | A Byzantine proposer or clock skew changes no outcome | | `test/faults` |
-| Lane order and reserved space; unfunded transactions fill nothing; overload is retryable | | `internal/ledger`, `internal/mempool` |
-| Relay pool: bounded withholding, fair verification, headers in the same block | | `internal/relaypool` |
-| API size, rate and memory limits | | `internal/rpc` |
+| Lane order and reserved space; unfunded transactions fill nothing; overload is retryable | | `internal/ledger`, `internal/validator/mempool` |
+| Relay pool: bounded withholding, fair verification, headers in the same block | | `internal/validator/relaypool` |
+| API size, rate and memory limits | | `internal/apiserver` |
 | Latency, throughput and flat growth | | `scenarios/` |
 
 No automated test was found for these: power loss of a whole validator process, as opposed to its store (the consensus log and the

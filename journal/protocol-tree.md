@@ -16,7 +16,7 @@ ICS-23 verifiers accept its proofs. A sparse Merkle tree over hashed keys (`ics2
 order, and with it the prefix scan that lists batches without visiting idle channels.
 
 Three alternating runs on a shared 32-core AMD EPYC machine with a load average above 60. The crit-bit rows are from
-`go test ./internal/statetree -run '^$' -bench . -cpu 8`. IAVL v1.2.9 ran the same operations, with `SaveVersion` on its
+`go test ./internal/ledger/statetree -run '^$' -bench . -cpu 8`. IAVL v1.2.9 ran the same operations, with `SaveVersion` on its
 in-memory database, in a program outside this repository. Proofs alternate between membership and non-membership.
 
 | Tree | Keys | Block of 100 inserts and 100 deletes | Proof | Mean proof size |

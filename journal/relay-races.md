@@ -61,7 +61,7 @@ have a separate capacity (`TestWaitingBatchesCannotExcludeTheirPredecessor`).
 ## Reaching the proposer in time
 
 At 30,000 transfers/s an Osprey block makes about 360 batches, 20 MB, which must be in the next Kestrel
-proposer's pool within about half a second. `go test ./internal/relaypool -bench Dissemination` uploads
+proposer's pool within about half a second. `go test ./internal/validator/relaypool -bench Dissemination` uploads
 them to one of 7 pools in one process, connected by TLS on loopback, and waits until all hold them. It
 leaves out the relayer's download and the store. The variants ran alternately, 10 iterations each time.
 

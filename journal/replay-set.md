@@ -21,7 +21,7 @@ A bucket of 1.2 million IDs takes 23 bytes per ID, none of which the garbage col
 ## Changes
 
 Recording the IDs was the longest sequential step of a large block. The table has six alternating runs of
-`go test ./internal/replayset -run '^$' -bench . -cpu 8`, which adds and commits 1.2 million IDs, on a shared 32-core AMD
+`go test ./internal/ledger/replayset -run '^$' -bench . -cpu 8`, which adds and commits 1.2 million IDs, on a shared 32-core AMD
 EPYC machine with a load average of 24 to 67.
 
 | Version | Runs (ms) | Median |

@@ -8,7 +8,7 @@ of it for the signature, and in local runs 14 to 42 validators share one disk. T
 everything in Pebble. Both bodies and IDs have random keys, which is the worst case for compaction, and
 both expire in height order, which a tree sorted by those keys cannot exploit.
 
-All figures are from `internal/store/benchmark_linux_test.go`, which keeps the rejected designs as
+All figures are from `internal/validator/store/benchmark_linux_test.go`, which keeps the rejected designs as
 cases. The machine (32-core AMD EPYC) had a load average near 20 from other work, so CPU time and
 bytes are more reliable than wall time. The cases ran one after the other, not alternately.
 
