@@ -66,7 +66,7 @@ linters:
         outside-validator:
           files:
             - "**/client/*.go"
-            - "**/internal/{apiserver,audit,batchverify,endpoints,eventlog,explorer,fileio,gateway,relayer}/**"
+            - "**/internal/{apiserver,audit,batchverify,endpoints,eventlog,explorer,fileio,gateway,keyfile,relayer,telemetry}/**"
             - "!**/relayertest/**"
             - "!$test"
           deny:

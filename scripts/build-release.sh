@@ -13,7 +13,7 @@ for platform in "$@"; do
   mkdir -p "dist/$name"
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} \
     go build -trimpath -ldflags "-s $linker_flags" -o "dist/$name/" ./cmd/...
-  cp -R README.md deploy docs proto scenarios "dist/$name"
+  cp -R README.md CHANGELOG.md deploy docs proto scenarios "dist/$name"
   tar -C dist -czf "dist/$name.tar.gz" "$name"
   rm -r "dist/$name"
 done
