@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"runtime"
 	"slices"
 	"strings"
@@ -31,29 +32,50 @@ func buildShapedBlock(source *ledgertest.Ledger, count int, buildOperation func(
 	return buildBlock(source, slices.Collect(slices.Chunk(transactions, benchmarkBundleSize))...)
 }
 
-// BenchmarkOrderedChannels measures 12 seconds at 3,000 transfers per second over 20,000 ordered channels.
+// BenchmarkOrderedChannels measures one block of each ledger at 3,000 transfers per second, on channel 0 and
+// spread at random over 100,000 ordered channels.
 func BenchmarkOrderedChannels(b *testing.B) {
-	const channelCount = 20_000
-	const transferCount = 36_000
-	source := newShapePair(b).Osprey
-	destination := source.Counterparty
-	source.CommitBlock(buildShapedBlock(source, channelCount, func(uint64) protocol.Operation { return buildOpenChannel(source) }))
+	for _, transferCount := range []int{6_000, 36_000} {
+		for _, channelCount := range []int{0, 100_000} {
+			b.Run(fmt.Sprintf("transfers=%d/channels=%d", transferCount, channelCount), func(b *testing.B) {
+				benchmarkChannelStages(b, transferCount, channelCount)
+			})
+		}
+	}
+}
+
+func benchmarkChannelStages(b *testing.B, transferCount, channelCount int) {
+	pair := newShapePair(b)
+	source := pair.Osprey
+	destination := pair.Kestrel
+	const openingsPerBlock = 25_000
+	for range channelCount / openingsPerBlock {
+		source.CommitBlock(buildShapedBlock(source, openingsPerBlock, func(uint64) protocol.Operation { return buildOpenChannel(source) }))
+	}
+	// Each channel has an earlier transfer, so the destination has its end.
+	source.CommitBlock(buildShapedBlock(source, channelCount, func(index uint64) protocol.Operation {
+		transfer := source.BuildTransfer(1)
+		transfer.ChannelID = 1 + index
+		return transfer
+	}))
+	destination.CommitBlock(buildStreamDeliveries(destination))
+	pair.RelayUntilIdle()
+
 	measureBlock := func(name string, host *ledgertest.Ledger, block *ledger.Block) {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				_, err := host.State().Execute(block)
-				require.NoError(b, err)
-			}
+		measureTransfers(b, name, transferCount, func(b *testing.B) {
+			_, err := host.State().Execute(block)
+			require.NoError(b, err)
 		})
 		host.CommitBlock(block)
 	}
-	transfers := buildShapedBlock(source, transferCount, func(index uint64) protocol.Operation {
+	measureBlock("send", source, buildShapedBlock(source, transferCount, func(index uint64) protocol.Operation {
 		transfer := source.BuildTransfer(1)
-		transfer.ChannelID = 1 + index*7919%channelCount
+		if channelCount > 0 {
+			ownedIndex := benchmarkRandom.Uint64N(uint64(channelCount / shapeSenderCount))
+			transfer.ChannelID = 1 + ownedIndex*shapeSenderCount + index%shapeSenderCount
+		}
 		return transfer
-	})
-	measureFinish(b, source.State(), transfers)
-	measureBlock("send", source, transfers)
+	}))
 	measureBlock("deliver", destination, buildStreamDeliveries(destination))
 	measureBlock("acknowledge", source, source.BuildRelayBlock(source.ListPendingRelays()...))
 }

@@ -154,6 +154,10 @@ func measureFinish(b *testing.B, state *ledger.State, block *ledger.Block) {
 }
 
 func measureStage(b *testing.B, name string, runStage func(b *testing.B)) {
+	measureTransfers(b, name, benchmarkTransferCount, runStage)
+}
+
+func measureTransfers(b *testing.B, name string, transfersPerRun int, runStage func(b *testing.B)) {
 	b.Run(name, func(b *testing.B) {
 		runStage(b) // Verifies proofs and headers, as a relay pool does before a block.
 		runtime.GC()
@@ -162,7 +166,7 @@ func measureStage(b *testing.B, name string, runStage func(b *testing.B)) {
 		for b.Loop() {
 			runStage(b)
 		}
-		transferCount := float64(b.N * benchmarkTransferCount)
+		transferCount := float64(b.N * transfersPerRun)
 		b.ReportMetric(float64(b.Elapsed())/transferCount, "wall-ns/transfer")
 		b.ReportMetric(float64(getCPUTime(b)-startCPUTime)/transferCount, "cpu-ns/transfer")
 	})
