@@ -28,8 +28,7 @@ type record struct {
 	hasDeferredMarker bool
 }
 
-// Encode implements statetree.Value.
-func (r record) Encode() []byte {
+func (r *record) encode() []byte {
 	buffer := protocol.AppendBool(protocol.AppendBool(make([]byte, 0, 48), r.Ordered), r.Shared)
 	buffer = append(buffer, r.Opener[:]...)
 	if !r.isVersion2 {
@@ -40,7 +39,7 @@ func (r record) Encode() []byte {
 	return protocol.AppendBool(protocol.AppendBool(buffer, r.hasVersion1Packets), r.hasDeferredMarker)
 }
 
-func decodeRecord(_, encoded []byte) (record, error) {
+func decodeRecord(encoded []byte) (record, error) {
 	reader := protocol.NewReader(encoded)
 	var decoded record
 	decoded.Ordered = reader.ReadBool("ordered")
@@ -118,15 +117,16 @@ func (v View) GetChannel(channelID uint64) (channel Channel, found bool) {
 		return *changed, true
 	}
 	key := buildRecordKey(channelID)
-	stored, found := v.recordEntries.Get(key)
+	encoded, found := v.recordEntries.Get(key)
 	if !found {
 		return Channel{}, false
 	}
+	stored, _ := decodeRecord(encoded) // Every record was encoded here or passed validateRecord.
 	if !stored.isVersion2 {
 		return v.loadVersion1Channel(channelID, stored), true
 	}
 	key[0] = protocol.KeyPrefixChannel // Admission calls this for every transfer, so it reuses the key.
-	encoded, _ := v.provableEntries.Get(key)
+	encoded, _ = v.provableEntries.Get(key)
 	state, _ := protocol.DecodeChannelState(encoded) // Only storeChannel writes this key.
 	return Channel{ID: channelID, record: stored, NextSequence: state.NextSequence, ClosedAt: state.ClosedAt}, true
 }
@@ -150,7 +150,7 @@ func (e *Editor) editChannel(channelID uint64) *Channel {
 }
 
 func (e *Editor) storeChannel(channel *Channel) {
-	e.records.Set(buildRecordKey(channel.ID), channel.record)
+	e.records.Set(buildRecordKey(channel.ID), channel.encode())
 	state := protocol.ChannelState{NextSequence: channel.NextSequence, ClosedAt: channel.ClosedAt}
 	e.provable.Set(protocol.BuildChannelKey(channel.ID), state.Encode())
 }

@@ -61,8 +61,8 @@ func (v View) NeedsReceipt(streamID uint64) bool {
 func (e *Editor) startEpoch(epoch uint64) {
 	retiredStreamID := protocol.BuildStreamID(e.counters.epoch, true)
 	e.counters.epoch = epoch
-	for key, stored := range e.records.All() {
-		if stored.Ordered {
+	for key, encoded := range e.records.All() {
+		if stored, _ := decodeRecord(encoded); stored.Ordered {
 			channel := e.editChannel(binary.BigEndian.Uint64(key[1:]))
 			channel.hasDeferredMarker = true
 			e.closeChannelAt(channel, channel.NextSequence, Cause{})

@@ -36,7 +36,7 @@ func ReadSnapshot(reader io.Reader, hostDigest protocol.Hash) (*State, error) {
 	if state.provable, err = statetree.ReadSnapshot(reader, statetree.DecodeBytes); err != nil {
 		return nil, fmt.Errorf("protocol tree: %w", err)
 	}
-	if state.records, err = statetree.ReadSnapshot(reader, decodeRecord); err != nil {
+	if state.records, err = statetree.ReadSnapshot(reader, validateRecord); err != nil {
 		return nil, fmt.Errorf("channels: %w", err)
 	}
 	if state.batches, err = statetree.ReadSnapshot(reader, decodeBatch); err != nil {
@@ -64,6 +64,11 @@ func ReadSnapshot(reader io.Reader, hostDigest protocol.Hash) (*State, error) {
 		return nil, fmt.Errorf("the internal digest under protocol root %s does not match the rest of the state", state.Root())
 	}
 	return recomputed, nil
+}
+
+func validateRecord(_, encoded []byte) (statetree.Bytes, error) {
+	_, err := decodeRecord(encoded)
+	return encoded, err
 }
 
 // decodeBatch returns a batch that lacks the fields that readBody sets.

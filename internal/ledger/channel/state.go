@@ -28,7 +28,7 @@ type getter[V any] interface {
 // View implements the read operations that State and Editor share.
 type View struct {
 	provableEntries getter[statetree.Bytes]
-	recordEntries   getter[record]
+	recordEntries   getter[statetree.Bytes]
 	batchEntries    getter[*Batch]
 	counters        *counters
 	// changedChannels overrides the trees, by channel ID. It is nil in a State.
@@ -45,7 +45,7 @@ func (v View) GetEntry(key []byte) []byte {
 type State struct {
 	View
 	provable statetree.Tree[statetree.Bytes] // the protocol tree
-	records  statetree.Tree[record]          // by buildRecordKey
+	records  statetree.Tree[statetree.Bytes] // by buildRecordKey
 	batches  statetree.Tree[*Batch]          // by commitment key
 	counts   LiveCounts
 }
@@ -119,7 +119,7 @@ func (s *State) Receipts(start protocol.BatchID) iter.Seq2[protocol.BatchID, pro
 type Editor struct {
 	View
 	provable *statetree.Editor[statetree.Bytes]
-	records  *statetree.Editor[record]
+	records  *statetree.Editor[statetree.Bytes]
 	batches  *statetree.Editor[*Batch]
 	counts   LiveCounts
 	unsealed map[uint64][]*unsealedBatch // by stream ID

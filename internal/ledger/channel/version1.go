@@ -6,8 +6,7 @@ import "github.com/proofrelay/proofrelay/protocol"
 // channel's sequences. This file maps that layout to the one set of packet rules, and migrates it.
 
 func (e *Editor) openVersion1Channel(channel *Channel) {
-	channel.Deposit = protocol.Coin{} // The record must equal one from a snapshot, which has no denom.
-	e.records.Set(buildRecordKey(channel.ID), channel.record)
+	e.records.Set(buildRecordKey(channel.ID), channel.encode())
 	e.storeSendState(channel.ID, protocol.SendState{ClosedAt: protocol.NeverClosed})
 }
 

@@ -3,10 +3,16 @@ package statetree
 import (
 	"bytes"
 	"fmt"
+	"slices"
+
+	"github.com/proofrelay/proofrelay/internal/parallel"
 )
 
-// Editor accumulates writes on top of a Tree, and its reads see them. It is not
-// safe for concurrent use. Dropping it leaves no trace in the tree it came from.
+// pagesPerHashTask makes a task long enough to be worth another goroutine.
+const pagesPerHashTask = 256
+
+// Editor accumulates writes on top of a Tree, and its reads see them. Bytes that it returns are valid until
+// its next write. It is not safe for concurrent use. Dropping it leaves no trace in the tree it came from.
 type Editor[V Value] struct{ view[V] }
 
 // Edit returns an Editor whose contents start as those of t.
@@ -16,28 +22,45 @@ func (t Tree[V]) Edit() *Editor[V] { return &Editor[V]{t.view} }
 // The Editor stays usable, and later writes do not affect the returned Tree.
 func (e *Editor[V]) Commit() Tree[V] {
 	if e.root != nil {
+		tasks := slices.Collect(slices.Chunk(e.root.appendUnhashedLeaves(nil), pagesPerHashTask))
+		parallel.ForEach(len(tasks), func(index int) {
+			for _, leaf := range tasks[index] {
+				leaf.computeHashes()
+			}
+		})
 		e.root.computeHashes()
 	}
 	return Tree[V]{e.view}
 }
 
-// Set stores value under a copy of key. Keys come from the program, so a key
-// that the tree cannot tell apart from a stored one is a bug, and Set panics.
+// Set stores value under a copy of key. Keys come from the program, so one
+// that breaks the package's invariants is a bug, and Set panics.
 func (e *Editor[V]) Set(key []byte, value V) {
-	leaf := &node[V]{entry: &entry[V]{key: bytes.Clone(key), value: value}}
-	if e.root == nil {
-		e.root = leaf
-		e.entryCount = 1
-		return
+	encoded := value.Encode()
+	criticalBit := 0
+	isNew := true
+	if e.root != nil {
+		closest := e.root.findClosest(key)
+		if other := closest.getAnyKey(); other[0] == key[0] && len(other) != len(key) {
+			panic(fmt.Sprintf("statetree: keys with first byte %#x have sizes %d and %d", key[0], len(other), len(key)))
+		}
+		isNew = !closest.hasKey(key)
+		if !isNew && closest.values == nil && bytes.Equal(closest.getEncoded(getSlot(key)), encoded) {
+			return
+		}
+		criticalBit = noCriticalBit
+		if !closest.coversKey(key) {
+			criticalBit = findCriticalBit(closest.getAnyKey(), key)
+		}
 	}
-	closest := e.root.findClosest(key).key
-	criticalBit := findCriticalBit(closest, key)
-	if criticalBit != noCriticalBit {
+	if isNew {
 		e.entryCount++
-	} else if len(closest) != len(key) {
-		panic(fmt.Sprintf("statetree: keys %x and %x are not prefix-free", closest, leaf.entry.key))
 	}
-	e.root = e.root.insertLeaf(leaf, criticalBit)
+	link := e.editPath(key, criticalBit)
+	if criticalBit != noCriticalBit {
+		link = insertLeaf(link, key, criticalBit)
+	}
+	editNode(link).page.setSlot(getSlot(key), value, encoded)
 }
 
 // Delete removes key and reports whether it was present.
@@ -45,44 +68,58 @@ func (e *Editor[V]) Delete(key []byte) bool {
 	if _, found := e.Get(key); !found {
 		return false
 	}
-	e.root = e.root.removeLeaf(key)
+	removeEntry(&e.root, key)
 	e.entryCount--
 	return true
 }
 
-func (n *node[V]) insertLeaf(leaf *node[V], criticalBit int) *node[V] {
-	key := leaf.entry.key
-	if n.branchesBefore(criticalBit) {
-		side := n.selectSide(key)
-		return n.replaceChild(side, n.children[side].insertLeaf(leaf, criticalBit))
+// editPath takes ownership of the nodes on the path of key that branch before bitIndex, and returns the link to
+// the next node.
+func (e *Editor[V]) editPath(key []byte, bitIndex int) **node[V] {
+	link := &e.root
+	for *link != nil && (*link).branchesBefore(bitIndex) {
+		owned := editNode(link)
+		link = &owned.children[owned.selectSide(key)]
 	}
-	if criticalBit == noCriticalBit {
-		return leaf
-	}
-	parent := &node[V]{criticalBit: int32(criticalBit)}
-	side := parent.selectSide(key)
-	parent.children[side], parent.children[1-side] = leaf, n
-	return parent
+	return link
 }
 
-// removeLeaf requires that key is present below n.
-func (n *node[V]) removeLeaf(key []byte) *node[V] {
-	if n.entry != nil {
-		return nil
+// editNode returns the node at link, after replacing it with a copy unless the editor owns it.
+func editNode[V Value](link **node[V]) *node[V] {
+	if shared := *link; shared.hashed {
+		*link = &node[V]{children: shared.children, criticalBit: shared.criticalBit}
+		if shared.page != nil {
+			(*link).page = shared.page.clone()
+		}
 	}
-	side := n.selectSide(key)
-	child := n.children[side].removeLeaf(key)
-	if child == nil {
-		return n.children[1-side]
-	}
-	return n.replaceChild(side, child)
+	return *link
 }
 
-// replaceChild modifies n in place if the editor owns it, and a copy otherwise.
-func (n *node[V]) replaceChild(side int, child *node[V]) *node[V] {
-	if n.hashed {
-		n = &node[V]{children: n.children, criticalBit: n.criticalBit}
+// insertLeaf adds an empty page for key as the sibling of the subtree at link, and returns the link to it.
+func insertLeaf[V Value](link **node[V], key []byte, criticalBit int) **node[V] {
+	if sibling := *link; sibling != nil {
+		parent := &node[V]{criticalBit: int32(criticalBit)}
+		side := parent.selectSide(key)
+		parent.children[1-side] = sibling
+		*link = parent
+		link = &parent.children[side]
 	}
-	n.children[side] = child
-	return n
+	*link = &node[V]{page: newPage[V](key)}
+	return link
+}
+
+// removeEntry requires that key is present below link.
+func removeEntry[V Value](link **node[V], key []byte) {
+	owned := editNode(link)
+	if owned.page != nil {
+		var zero V
+		if owned.page.setSlot(getSlot(key), zero, nil); !owned.page.hasEntries(0, slotCount) {
+			*link = nil
+		}
+		return
+	}
+	side := owned.selectSide(key)
+	if removeEntry(&owned.children[side], key); owned.children[side] == nil {
+		*link = owned.children[1-side]
+	}
 }

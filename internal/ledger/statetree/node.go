@@ -3,7 +3,6 @@ package statetree
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"math"
 	"math/bits"
 )
@@ -17,16 +16,11 @@ const (
 // noCriticalBit is the critical bit of two keys that are equal after zero padding.
 const noCriticalBit = math.MaxInt
 
-type entry[V Value] struct {
-	key   []byte
-	value V
-}
-
-// node is a leaf if entry is set. Otherwise it has two children, all keys below
+// node is a leaf if page is set. Otherwise it has two children, all keys below
 // it agree on the bits before criticalBit, and that bit selects the child.
 type node[V Value] struct {
 	children    [2]*node[V]
-	entry       *entry[V]
+	page        *page[V]
 	criticalBit int32
 	hashed      bool
 	hash        [32]byte
@@ -34,7 +28,7 @@ type node[V Value] struct {
 
 // getBit returns the bit of key at index, most significant first, or 0 past its end.
 func getBit(key []byte, index int) int {
-	return int(getByte(key, index/8) >> (7 - index%8) & 1)
+	return int(getByte(key, index>>3) >> (7 - index&7) & 1)
 }
 
 func getByte(key []byte, index int) byte {
@@ -58,33 +52,31 @@ func (n *node[V]) selectSide(key []byte) int { return getBit(key, int(n.critical
 
 // branchesBefore reports whether n is an inner node that tests a bit before bitIndex.
 func (n *node[V]) branchesBefore(bitIndex int) bool {
-	return n.entry == nil && int(n.criticalBit) < bitIndex
+	return n.page == nil && int(n.criticalBit) < bitIndex
 }
 
-// findClosest returns an entry that shares the longest bit prefix with key.
-func (n *node[V]) findClosest(key []byte) *entry[V] {
-	for n.entry == nil {
+// findClosest returns the page that covers key, or else one that shares the longest bit prefix with it.
+func (n *node[V]) findClosest(key []byte) *page[V] {
+	for n.page == nil {
 		n = n.children[n.selectSide(key)]
 	}
-	return n.entry
+	return n.page
 }
 
-// findOutermost returns the first (side 0) or last (side 1) entry below n.
-func (n *node[V]) findOutermost(side int) *entry[V] {
-	for n.entry == nil {
-		n = n.children[side]
+func (n *node[V]) findLastPage() *page[V] {
+	for n.page == nil {
+		n = n.children[1]
 	}
-	return n.entry
+	return n.page
 }
 
-// splitAt partitions the tree at key. below is the subtree that ends with the
-// greatest smaller key, or nil. above holds all other keys >= key, as disjoint
-// subtrees in descending order.
+// splitAt partitions the tree between two pages. above holds all keys >= key, as disjoint subtrees in descending
+// order, and only its lowest page can also have smaller keys. below is the subtree that precedes it, or nil.
 func (n *node[V]) splitAt(key []byte) (below *node[V], above []*node[V]) {
 	if n == nil {
 		return nil, nil
 	}
-	closest := n.findClosest(key).key
+	closest := n.findClosest(key).getAnyKey()
 	criticalBit := findCriticalBit(closest, key)
 	for n.branchesBefore(criticalBit) {
 		side := n.selectSide(key)
@@ -95,16 +87,16 @@ func (n *node[V]) splitAt(key []byte) (below *node[V], above []*node[V]) {
 		}
 		n = n.children[side]
 	}
-	if bytes.Compare(closest, key) < 0 {
+	if n.page == nil && bytes.Compare(closest, key) < 0 {
 		return n, above
 	}
 	return below, append(above, n)
 }
 
 // visitEntries calls visit in key order and reports whether it always returned true.
-func (n *node[V]) visitEntries(visit func(*entry[V]) bool) bool {
-	if n.entry != nil {
-		return visit(n.entry)
+func (n *node[V]) visitEntries(visit func(key []byte, value V) bool) bool {
+	if n.page != nil {
+		return n.page.visitEntries(visit)
 	}
 	return n.children[0].visitEntries(visit) && n.children[1].visitEntries(visit)
 }
@@ -114,22 +106,30 @@ func (n *node[V]) computeHashes() {
 	if n.hashed {
 		return
 	}
-	preimage := make([]byte, 0, 128)
-	if n.entry != nil {
-		valueHash := sha256.Sum256(n.entry.value.Encode())
-		preimage = append(preimage, leafPrefix)
-		preimage = appendWithLength(appendWithLength(preimage, n.entry.key), valueHash[:])
+	if n.page != nil {
+		n.hash = n.page.updateHashes()
 	} else {
-		preimage = append(preimage, innerPrefix)
-		for _, child := range n.children {
-			child.computeHashes()
-			preimage = append(preimage, child.hash[:]...)
-		}
+		n.children[0].computeHashes()
+		n.children[1].computeHashes()
+		n.hash = hashChildren(n.children[0].hash, n.children[1].hash)
 	}
-	n.hash = sha256.Sum256(preimage)
 	n.hashed = true
 }
 
-func appendWithLength(buffer, data []byte) []byte {
-	return append(binary.AppendUvarint(buffer, uint64(len(data))), data...)
+func hashChildren(left, right [32]byte) [32]byte {
+	preimage := [1 + 2*sha256.Size]byte{innerPrefix}
+	copy(preimage[1:], left[:])
+	copy(preimage[1+sha256.Size:], right[:])
+	return sha256.Sum256(preimage[:])
+}
+
+func (n *node[V]) appendUnhashedLeaves(leaves []*node[V]) []*node[V] {
+	switch {
+	case n.hashed:
+		return leaves
+	case n.page != nil:
+		return append(leaves, n)
+	default:
+		return n.children[1].appendUnhashedLeaves(n.children[0].appendUnhashedLeaves(leaves))
+	}
 }

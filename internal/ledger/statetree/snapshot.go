@@ -42,12 +42,12 @@ func ReadSnapshot[V Value](reader io.Reader, decode func(key, encoded []byte) (V
 	editor := Tree[V]{}.Edit()
 	var previousKey []byte
 	for index := range entryCount {
-		decoded, err := readEntry(reader, previousKey, decode)
+		key, value, err := readEntry(reader, previousKey, decode)
 		if err != nil {
 			return Tree[V]{}, fmt.Errorf("read tree entry %d: %w", index, err)
 		}
-		editor.Set(decoded.key, decoded.value)
-		previousKey = decoded.key
+		editor.Set(key, value)
+		previousKey = key
 	}
 	return editor.Commit(), nil
 }
@@ -55,20 +55,20 @@ func ReadSnapshot[V Value](reader io.Reader, decode func(key, encoded []byte) (V
 // DecodeBytes is the decode argument of ReadSnapshot for a Tree[Bytes].
 func DecodeBytes(_, encoded []byte) (Bytes, error) { return encoded, nil }
 
-func readEntry[V Value](reader io.Reader, previousKey []byte, decode func(key, encoded []byte) (V, error)) (entry[V], error) {
-	key, err := readField(reader, maxKeySize)
+func readEntry[V Value](reader io.Reader, previousKey []byte, decode func(key, encoded []byte) (V, error)) (key []byte, value V, err error) {
+	key, err = readField(reader, maxKeySize)
 	if err != nil {
-		return entry[V]{}, err
+		return nil, value, err
 	}
-	if previousKey != nil && (bytes.Compare(key, previousKey) < 0 || bytes.HasPrefix(key, previousKey)) {
-		return entry[V]{}, fmt.Errorf("key %x after %x is not ascending and prefix-free", key, previousKey)
+	if previousKey != nil && (bytes.Compare(key, previousKey) <= 0 || (key[0] == previousKey[0] && len(key) != len(previousKey))) {
+		return nil, value, fmt.Errorf("key %x after %x is not ascending, or has the same first byte and another size", key, previousKey)
 	}
 	encoded, err := readField(reader, maxValueSize)
 	if err != nil {
-		return entry[V]{}, err
+		return nil, value, err
 	}
-	value, err := decode(key, encoded)
-	return entry[V]{key: key, value: value}, err
+	value, err = decode(key, encoded)
+	return key, value, err
 }
 
 func appendField(buffer, field []byte) []byte {

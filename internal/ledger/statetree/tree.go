@@ -4,7 +4,7 @@
 // The structure is a crit-bit tree, so its shape and root depend only on the
 // current entries and never on the order of earlier writes. Invariants:
 //
-//   - Keys have 1 to 32 bytes and are prefix-free: no key is a prefix of another.
+//   - Keys have 1 to 32 bytes and a key's first byte determines its size.
 //   - A Tree is immutable and safe for concurrent use. Writes go through an
 //     Editor, which copies the paths it changes and shares everything else.
 //   - A hashed node is never modified. An unhashed node belongs to exactly one
@@ -57,13 +57,13 @@ func (v view[V]) Get(key []byte) (value V, found bool) {
 		return value, false
 	}
 	closest := v.root.findClosest(key)
-	if !bytes.Equal(closest.key, key) {
+	if !closest.hasKey(key) {
 		return value, false
 	}
-	return closest.value, true
+	return closest.getValue(getSlot(key)), true
 }
 
-// All iterates over every entry in key order. Callers must not modify the keys.
+// All iterates over every entry in key order.
 func (v view[V]) All() iter.Seq2[[]byte, V] { return v.Range(nil, nil) }
 
 // Range iterates in key order over the entries with start <= key < end. A nil
@@ -79,7 +79,9 @@ func (v view[V]) Prefix(prefix []byte) iter.Seq2[[]byte, V] {
 
 func (v view[V]) iterateWhile(start []byte, inRange func(key []byte) bool) iter.Seq2[[]byte, V] {
 	return func(yield func([]byte, V) bool) {
-		visit := func(e *entry[V]) bool { return inRange(e.key) && yield(e.key, e.value) }
+		visit := func(key []byte, value V) bool {
+			return bytes.Compare(key, start) < 0 || (inRange(key) && yield(key, value))
+		}
 		_, above := v.root.splitAt(start)
 		for index := len(above) - 1; index >= 0; index-- {
 			if !above[index].visitEntries(visit) {

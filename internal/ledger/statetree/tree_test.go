@@ -2,6 +2,8 @@ package statetree_test
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"iter"
 	"maps"
 	"slices"
@@ -17,7 +19,7 @@ import (
 
 type byteTree = statetree.Tree[statetree.Bytes]
 
-var byteGenerator = rapid.SampledFrom([]byte{0, 1, 2, 3, 0x80, 0xff})
+var byteGenerator = rapid.SampledFrom([]byte{0, 1, 2, 3, 6, 0x0f, 0x10, 0x80, 0xff})
 
 // keyGenerator draws prefix-free keys: the first byte is the number of bytes that follow.
 var keyGenerator = rapid.Map(rapid.SliceOfN(byteGenerator, 0, 3), func(suffix []byte) string {
@@ -48,6 +50,25 @@ func filterKeys(model map[string]string, keep func(key string) bool) (keys []str
 		}
 	}
 	return keys
+}
+
+// computeReferenceRoot hashes the crit-bit tree of sortedKeys from its definition, with one leaf per key.
+func computeReferenceRoot(model map[string]string, sortedKeys []string) [32]byte {
+	if len(sortedKeys) == 0 {
+		return [32]byte{}
+	}
+	if key := sortedKeys[0]; len(sortedKeys) == 1 {
+		valueHash := sha256.Sum256([]byte(model[key]))
+		return sha256.Sum256(slices.Concat([]byte{0, byte(len(key))}, []byte(key), []byte{32}, valueHash[:]))
+	}
+	for bitIndex := 0; ; bitIndex++ {
+		split := slices.IndexFunc(sortedKeys, func(key string) bool { return key[bitIndex/8]&(0x80>>(bitIndex%8)) != 0 })
+		if split > 0 {
+			left := computeReferenceRoot(model, sortedKeys[:split])
+			right := computeReferenceRoot(model, sortedKeys[split:])
+			return sha256.Sum256(slices.Concat([]byte{1}, left[:], right[:]))
+		}
+	}
 }
 
 func TestEveryVersionKeepsItsContentsAndAHistoryIndependentRoot(t *testing.T) {
@@ -83,7 +104,7 @@ func TestEveryVersionKeepsItsContentsAndAHistoryIndependentRoot(t *testing.T) {
 			}
 			require.Equal(t, models[index], actual)
 			require.Len(t, actual, tree.Len())
-			require.Equal(t, buildTree(actual).Root(), tree.Root())
+			require.Equal(t, computeReferenceRoot(actual, slices.Sorted(maps.Keys(actual))), tree.Root())
 		}
 	})
 }
@@ -126,11 +147,29 @@ func TestSnapshotRestoresTheRootAndLeavesLaterBytesUnread(t *testing.T) {
 }
 
 // Long keys would let a snapshot build a chain, whose insertions take quadratic time.
-func TestSnapshotWithALongKeyIsRefused(t *testing.T) {
-	var stream bytes.Buffer
-	require.NoError(t, buildTree(map[string]string{string(make([]byte, 33)): "x"}).WriteSnapshot(&stream))
-	_, err := statetree.ReadSnapshot(&stream, statetree.DecodeBytes)
-	require.ErrorContains(t, err, "field size 33")
+func TestSnapshotWithAnInvalidKeySizeIsRefused(t *testing.T) {
+	for key, expectedError := range map[string]string{strings.Repeat("b", 33): "field size 33", "a2x": "another size"} {
+		stream := binary.BigEndian.AppendUint64(nil, 2)
+		for _, field := range []string{"a1", "value", key, "value"} {
+			stream = append(binary.BigEndian.AppendUint32(stream, uint32(len(field))), field...)
+		}
+		_, err := statetree.ReadSnapshot(bytes.NewReader(stream), statetree.DecodeBytes)
+		require.ErrorContains(t, err, expectedError)
+	}
+}
+
+func TestConsecutiveKeysShareTheirAllocations(t *testing.T) {
+	const keyCount = 100_000
+	const maxBytesPerKey = 80
+	alloctest.RequireAtMost(t, keyCount*maxBytesPerKey, func() {
+		editor := byteTree{}.Edit()
+		key := make([]byte, 9)
+		for index := range uint64(keyCount) {
+			binary.BigEndian.PutUint64(key[1:], index)
+			editor.Set(key, commitmentValue[:8])
+		}
+		require.Equal(t, keyCount, editor.Commit().Len())
+	})
 }
 
 func FuzzReadSnapshot(f *testing.F) {
