@@ -22,6 +22,8 @@ const (
 	earlyProposalTolerance = 100 * time.Millisecond
 	// minProposeTimeout covers a proposer's syncs and the network. The pending work adds to it.
 	minProposeTimeout = time.Second
+	// maxTimeoutDoublings bounds the cost of a proposer that withholds its block in a late round.
+	maxTimeoutDoublings = 4
 	// probeLead is how long before its slot a proposer is first pinged.
 	probeLead = time.Second
 )
@@ -110,18 +112,26 @@ func (p *pacer) getRemainingTime(pending timeout, elapsed time.Duration) time.Du
 		return min(current.slot.Sub(p.clock.Now()), p.schedule.BlockInterval+earlyProposalTolerance-elapsed)
 	}
 	p.recordActivity(pending.Height)
-	// After every validator has had a turn, full timeouts apply, so that a wrong opinion about
-	// proposers cannot prevent progress.
-	if pending.Step == cstypes.RoundStepPrevoteWait || int(pending.Round) >= current.validators.Size() {
+	if pending.Step == cstypes.RoundStepPrevoteWait {
 		return pending.Duration - elapsed
 	}
-	if !p.isPresent(current.getProposer(pending.Round), pending.Height) {
+	isProposerPresent := p.isPresent(current.getProposer(pending.Round), pending.Height)
+	// After every validator has had a turn, full timeouts apply, so that a wrong opinion about
+	// proposers cannot prevent progress.
+	if extraRoundCount := int(pending.Round) - current.validators.Size(); extraRoundCount >= 0 {
+		if pending.Step == cstypes.RoundStepPropose && isProposerPresent {
+			// Each failed round adds to the pools, so a proposal's duration can outgrow a linear timeout forever.
+			return pending.Duration<<min(extraRoundCount, maxTimeoutDoublings) - elapsed
+		}
+		return pending.Duration - elapsed
+	}
+	if !isProposerPresent {
 		return absentProposerTimeout - elapsed
 	}
 	if pending.Step == cstypes.RoundStepPropose {
 		// A proposer that answers pings but withholds its block costs only this much. Every second round
 		// doubles it, so an estimate that is too low costs a few rounds.
-		fitted := (minProposeTimeout + current.getProposalTime()) << min(pending.Round/2, 4)
+		fitted := (minProposeTimeout + current.getProposalTime()) << min(pending.Round/2, maxTimeoutDoublings)
 		return min(fitted, pending.Duration) - elapsed
 	}
 	return pending.Duration - elapsed

@@ -120,6 +120,16 @@ func TestProposeTimeoutFitsThePendingWork(t *testing.T) {
 	})
 }
 
+func TestProposeTimeoutDoublesAfterEveryValidatorHasFailed(t *testing.T) {
+	runPacingTest(t, func(t *testing.T, f *pacingFixture) {
+		for index, expectedSeconds := range []int64{3, 6, 12, 24, 48, 48} {
+			require.Equal(t, expectedSeconds*1000, f.measureRound(int32(f.validators.Size()+index)).Milliseconds())
+		}
+		f.isProposerAbsent.Store(true)
+		require.Equal(t, 3*time.Second, f.measureRound(10))
+	})
+}
+
 func TestPingTimeoutFollowsTheRoundTrip(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		answers := make(chan error)
