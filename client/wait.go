@@ -135,10 +135,10 @@ func (w *waiter) computeOverdueTime(start time.Time) time.Time {
 	return w.selectNextLedger().schedule.GetNextSlotTime(start).Add(applyBackoff(overdueDelay, w.overdueCount))
 }
 
-// applyBackoff doubles timeout, up to 16 times its value, for each expiry after the first. One expiry suggests a
+// applyBackoff doubles timeout, up to 32 times its value, for each expiry after the first. One expiry suggests a
 // faulty endpoint. More suggest an overload, in which abandoning nearly finished requests would stop all progress.
 func applyBackoff(timeout time.Duration, expiryCount int) time.Duration {
-	const maxDoublingCount = 4
+	const maxDoublingCount = 5
 	return timeout << min(max(expiryCount-1, 0), maxDoublingCount)
 }
 

@@ -50,6 +50,10 @@ func (w *waiter) watchGateway(ctx context.Context, gateway *Endpoint) (needsQuor
 		// A quorum's answers have whole batches, so a late block must not make every waiting wallet ask for them.
 		w.ledger.pool.Demote(gateway)
 		w.overdueCount++
+		if w.isIncluded() {
+			// All wallets get here when relaying stops, and a quorum cannot advance a saved transfer.
+			return w.overdueCount%(2*overdueCountPerQuorum) == 0
+		}
 		return w.overdueCount%overdueCountPerQuorum == 0
 	default:
 		w.ledger.pool.Suspend(gateway, err)
