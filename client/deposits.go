@@ -14,11 +14,15 @@ import (
 
 // Cursor is a position in the deposits of one address, or of any AddressSet, on one ledger: the next deposit is
 // number Index of block Height, counted from 0. The zero Cursor is the start of the ledger. The text form
-// is "HEIGHT:INDEX".
+// is "HEIGHT:INDEX". Within a block, the Index of an AddressSet starts at 1,000,000,000.
 type Cursor struct {
 	Height uint64
 	Index  uint64
 }
+
+// firstSetIndex exceeds the deposits of any block, so an Index shows how its follower counted. Resuming with
+// the other count would repeat or skip deposits.
+const firstSetIndex = 1_000_000_000
 
 // ParseCursor parses "HEIGHT:INDEX", or "HEIGHT" for the start of that block.
 func ParseCursor(text string) (Cursor, error) {
@@ -108,10 +112,28 @@ type depositFilter struct {
 	countsAllDeposits bool
 }
 
+func (f depositFilter) checkCursor(cursor Cursor) error {
+	isOfSet := cursor.Index >= firstSetIndex
+	switch {
+	case cursor.Index == 0 || isOfSet == f.countsAllDeposits:
+		return nil
+	case isOfSet:
+		return protocol.Rejectf(protocol.CodeInvalidField, "cursor", cursor,
+			"is of a set of addresses; finish its block with that set")
+	default:
+		return protocol.Rejectf(protocol.CodeInvalidField, "cursor", cursor,
+			"is of one address; finish its block with that address")
+	}
+}
+
 func (l *Ledger) followDeposits(
 	ctx context.Context, cursor Cursor, filter depositFilter,
 ) iter.Seq2[DepositPage, error] {
 	return func(yield func(DepositPage, error) bool) {
+		if err := filter.checkCursor(cursor); err != nil {
+			yield(DepositPage{}, err)
+			return
+		}
 		resolver := sourceResolver{source: l.counterparty}
 		for block, err := range l.FollowEvents(ctx, cursor.Height, protocol.EventBatchReceived, protocol.EventSendsExecuted) {
 			builder := depositPageBuilder{ledger: l, filter: filter, start: cursor}
@@ -148,6 +170,9 @@ type depositPageBuilder struct {
 func (b *depositPageBuilder) addBlock(block *Block) error {
 	b.page = DepositPage{Height: block.Height(), Cursor: Cursor{Height: block.Height() + 1}}
 	b.blockTime = block.Header.CommitTime()
+	if b.filter.countsAllDeposits {
+		b.depositCount = firstSetIndex
+	}
 	for _, event := range block.Events {
 		switch event := event.(type) {
 		case *protocol.BatchReceived:

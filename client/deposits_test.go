@@ -196,9 +196,30 @@ func TestCursorOfAnAddressSetSurvivesAChangeOfTheSet(t *testing.T) {
 		return positions
 	}
 	receivers := client.NewAddressSet(senderKey.Address())
-	require.Equal(t, []string{"1:2 sequence 2"}, listFirstPage(receivers, client.Cursor{}))
+	require.Equal(t, []string{"1:1000000002 sequence 2"}, listFirstPage(receivers, client.Cursor{}))
 	receivers.Add(receiver)
-	require.Equal(t, []string{"1:3 sequence 3"}, listFirstPage(receivers, client.Cursor{Height: 1, Index: 2}))
+	cursor := client.Cursor{Height: 1, Index: 1_000_000_002}
+	require.Equal(t, []string{"1:1000000003 sequence 3"}, listFirstPage(receivers, cursor))
+}
+
+func TestCursorOfTheOtherFollowerIsRefused(t *testing.T) {
+	n := startNetwork(t)
+	expected := n.commitDeposits()
+	n.publishBlocks()
+	receivers := client.NewAddressSet(receiver)
+	for _, err := range n.kestrel.sdk.FollowDepositsToSet(n.ctx, receivers, expected[1].Cursor) {
+		require.ErrorContains(t, err, "is of one address")
+		break
+	}
+	for page, err := range n.kestrel.sdk.FollowDepositsToSet(n.ctx, receivers, client.Cursor{}) {
+		require.NoError(t, err)
+		_, err = collectDeposits(n.ctx, n.kestrel, page.Deposits[0].Cursor)
+		require.ErrorContains(t, err, "is of a set of addresses")
+		deposits, err := collectDeposits(n.ctx, n.kestrel, page.Cursor)
+		require.NoError(t, err)
+		require.Equal(t, expected[2:], deposits)
+		break
+	}
 }
 
 func TestUnreachableSourceCostsDepositsOnlyTheirTransactionIDs(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"iter"
 	"math"
 	"time"
 
@@ -70,11 +71,11 @@ func (a *application) newDepositsCommand() *cobra.Command {
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			ledger, addresses, err := a.openDepositAccounts(arguments, addressesPath)
+			ledger, followDeposits, err := a.openDepositAccounts(arguments, addressesPath)
 			if err != nil {
 				return err
 			}
-			return a.showDeposits(command.Context(), ledger, addresses, cursorText, follow)
+			return a.showDeposits(command.Context(), ledger, followDeposits, cursorText, follow)
 		},
 	}
 	addAddressesFlag(command, &addressesPath)
@@ -84,21 +85,28 @@ func (a *application) newDepositsCommand() *cobra.Command {
 	return command
 }
 
+type depositFollower func(context.Context, client.Cursor) iter.Seq2[client.DepositPage, error]
+
 func (a *application) openDepositAccounts(
 	arguments []string, addressesPath string,
-) (*client.Ledger, []protocol.Address, error) {
+) (*client.Ledger, depositFollower, error) {
 	if (addressesPath == "") == (len(arguments) == 0) {
 		return nil, nil, newUsageError("deposits needs either ADDRESS or --addresses")
 	}
 	if addressesPath != "" {
-		return a.openAccountList(addressesPath)
+		ledger, addresses, err := a.openAccountList(addressesPath)
+		return ledger, func(ctx context.Context, cursor client.Cursor) iter.Seq2[client.DepositPage, error] {
+			return ledger.FollowDepositsToSet(ctx, client.NewAddressSet(addresses...), cursor)
+		}, err
 	}
 	ledger, address, err := a.openAccount(arguments[0])
-	return ledger, []protocol.Address{address}, err
+	return ledger, func(ctx context.Context, cursor client.Cursor) iter.Seq2[client.DepositPage, error] {
+		return ledger.FollowDeposits(ctx, address, cursor)
+	}, err
 }
 
 func (a *application) showDeposits(
-	ctx context.Context, ledger *client.Ledger, addresses []protocol.Address, cursorText string, follow bool,
+	ctx context.Context, ledger *client.Ledger, followDeposits depositFollower, cursorText string, follow bool,
 ) error {
 	cursor, lastHeight, err := resolveDepositRange(ctx, ledger, cursorText, follow)
 	if err != nil {
@@ -108,7 +116,7 @@ func (a *application) showDeposits(
 		return a.printReport(depositRecord{Cursor: cursor})
 	}
 	var denoms denomTable
-	for page, err := range ledger.FollowDepositsToSet(ctx, client.NewAddressSet(addresses...), cursor) {
+	for page, err := range followDeposits(ctx, cursor) {
 		if err != nil {
 			return err
 		}
