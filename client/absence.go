@@ -43,6 +43,8 @@ type absenceTally struct {
 	// tip names the set whose statements count. It is fetched when the first one arrives.
 	tip    *lightclient.Header
 	tipErr error
+	// validators is kept here because the Ledger can evict it, and any power exceeds a third of an empty set.
+	validators protocol.ValidatorSet
 }
 
 func newAbsenceTally(ledger *Ledger, reference Reference) *absenceTally {
@@ -104,6 +106,9 @@ func (t *absenceTally) addAnswer(ctx context.Context, answer transactionAnswer) 
 		tip, err := t.ledger.getRecentTip(ctx)
 		t.tip = tip.header
 		t.tipErr = err
+		if err == nil {
+			t.validators = t.ledger.GetValidators(tip.header)
+		}
 	}
 	for _, statement := range answer.statements {
 		t.addStatement(statement)
@@ -134,7 +139,7 @@ func (t *absenceTally) addStatement(message *proofrelayv1.NonInclusionStatement)
 		FirstHeight:   message.GetFirstHeight(),
 		LastHeight:    message.GetLastHeight(),
 	}
-	power := t.ledger.GetValidators(t.tip).GetPower(signer)
+	power := t.validators.GetPower(signer)
 	if power > 0 && signer.Verify(statement.GetSignedBytes(), protocol.Signature(signature)) {
 		t.signers[signer] = true
 		t.signedPower += power
@@ -143,7 +148,7 @@ func (t *absenceTally) addStatement(message *proofrelayv1.NonInclusionStatement)
 
 // isFinal reports whether the signers hold more than a third of the current voting power.
 func (t *absenceTally) isFinal() bool {
-	return t.signedPower > 0 && t.ledger.GetValidators(t.tip).ExceedsOneThird(t.signedPower)
+	return t.signedPower > 0 && t.validators.ExceedsOneThird(t.signedPower)
 }
 
 // countHistories divides the endpoints by whether they claim to have all blocks of the validity window.

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 	"time"
@@ -176,4 +177,51 @@ func FuzzParseReference(f *testing.F) {
 			require.Equal(t, seed, reference)
 		}
 	})
+}
+
+func TestDamagedCopyOfAPaidTransferIsNeverNotIncluded(t *testing.T) {
+	n := startNetwork(t)
+	signed := n.signTransfer(7, func(transfer *protocol.Transfer) { transfer.Memo = "order 7" })
+	n.Kestrel.CommitTransactions(signed)
+	n.Kestrel.CommitEmptyBlocks(int(n.Kestrel.Parameters.MaxValidityBlocks))
+	n.publishBlocks()
+	damaged := bytes.Replace(signed, []byte("order 7"), []byte("order 8"), 1)
+
+	_, err := client.NewReference(damaged)
+	require.Equal(t, protocol.CodeInvalidSignature, protocol.GetRejectionCode(err))
+	status, err := n.kestrel.sdk.SubmitAndWait(n.ctx, damaged, client.WaitOptions{})
+	require.Equal(t, protocol.CodeInvalidSignature, protocol.GetRejectionCode(err))
+	require.NotEqual(t, client.StateNotIncluded, status.State)
+}
+
+func TestResubmissionOfAPrunedTransactionIsNotReportedAsRejected(t *testing.T) {
+	n := startNetwork(t)
+	signed := n.signTransfer(7)
+	n.Kestrel.CommitTransactions(signed)
+	n.Kestrel.CommitEmptyBlocks(2)
+	pruneHistory(n.kestrel.validators, 2)
+	n.publishBlocks()
+	for _, code := range []protocol.Code{protocol.CodeWrongSequence, protocol.CodeObsoleteVersion} {
+		injectFault(n.kestrel.validators, rejectSubmissions(code, "is used"))
+		_, err := n.kestrel.sdk.SubmitAndWait(n.ctx, signed, client.WaitOptions{})
+		require.ErrorIs(t, err, client.ErrHistoryPruned, code)
+	}
+}
+
+func TestOneStatementDoesNotSufficeAfterTheCurrentSetIsEvicted(t *testing.T) {
+	n := startNetwork(t)
+	reference := n.expireTransfer()
+	n.replaceValidators(3) // Only validator 3 stays.
+	n.publishBlocks()
+	injectFault(n.kestrel.validators[:1], serveStatement(n.kestrel.validators[3].key, protocol.NonInclusion{
+		NetworkID: n.config.NetworkID, LedgerID: "kestrel", TransactionID: reference.ID,
+		FirstHeight: 1, LastHeight: n.Kestrel.Height(),
+	}))
+	injectFault(n.kestrel.validators[1:], editResponses(func(response *proofrelayv1.GetTransactionResponse) {
+		time.Sleep(200 * time.Millisecond)
+		response.NonInclusion = nil
+		n.kestrel.sdk.EvictLearnedSets()
+	}))
+
+	require.Equal(t, client.StateUnknown, n.getStatus(reference).State)
 }

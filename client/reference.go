@@ -18,8 +18,29 @@ type Reference struct {
 	signedBytes string
 }
 
-// NewReference returns the Reference of a signed transaction.
+// NewReference returns the Reference of a signed transaction, whose signatures it verifies.
 func NewReference(signed protocol.SignedTransaction) (Reference, error) {
+	reference, err := decodeReference(signed)
+	if err == nil {
+		err = checkSignatures(signed)
+	}
+	if err != nil {
+		return Reference{}, err
+	}
+	return reference, nil
+}
+
+// checkSignatures detects damage to a decodable transaction. A damaged copy has another ID, which is provably
+// not included even if the original was paid.
+func checkSignatures(signed protocol.SignedTransaction) error {
+	if !signed.VerifySignatures() {
+		return protocol.Rejectf(protocol.CodeInvalidSignature, "signature", "",
+			"does not match the transaction; if this is a damaged copy, the original may have been executed")
+	}
+	return nil
+}
+
+func decodeReference(signed protocol.SignedTransaction) (Reference, error) {
 	transaction, err := protocol.DecodeTransaction(signed)
 	if err != nil {
 		return Reference{}, err

@@ -31,7 +31,7 @@ type WaitOptions struct {
 func (l *Ledger) SubmitAndWait(
 	ctx context.Context, signed protocol.SignedTransaction, options WaitOptions,
 ) (*Status, error) {
-	reference, err := NewReference(signed)
+	reference, err := decodeReference(signed)
 	if err != nil {
 		return nil, err
 	}
@@ -144,6 +144,12 @@ func applyBackoff(timeout time.Duration, expiryCount int) time.Duration {
 
 // queryStatus resubmits the transaction if necessary, and records the status that a quorum gives.
 func (w *waiter) queryStatus(ctx context.Context) error {
+	// Only this query can give StateNotIncluded, so a wait that goes as expected verifies no signature.
+	if w.signed != nil && !w.isIncluded() {
+		if err := checkSignatures(w.signed); err != nil {
+			return err
+		}
+	}
 	var submitErr, err error
 	status := new(*w.status)
 	switch {
@@ -165,6 +171,8 @@ func (w *waiter) queryStatus(ctx context.Context) error {
 		return status.Cause
 	case w.isIncluded() || w.isDone():
 		return nil
+	case status.Cause != nil && mayFollowExecution(submitErr):
+		return status.Cause
 	case submitErr != nil && protocol.GetRejectionCode(submitErr) != protocol.CodeExpired:
 		return submitErr
 	default:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const (
@@ -63,4 +64,11 @@ func (w *waiter) closeSpareConnections(gateway *Endpoint) {
 	if parsed, err := url.Parse(gateway.URL); err == nil && w.ledger.client.waiterCount.Load() == 1 {
 		w.ledger.client.connections.closeIdle(parsed.Host)
 	}
+}
+
+// mayFollowExecution reports whether validators also give rejection for an unexpired transaction that they
+// have executed.
+func mayFollowExecution(rejection error) bool {
+	code := protocol.GetRejectionCode(rejection)
+	return code == protocol.CodeWrongSequence || code == protocol.CodeObsoleteVersion
 }
