@@ -22,6 +22,8 @@ func TestThroughGateways(t *testing.T) {
 	t.Run("a faulty gateway changes no result", n.testFaultyGateway)
 	t.Run("an old balance loses", n.testOldBalance)
 	t.Run("a statement reconciles despite a lying gateway", n.testStatement)
+	t.Run("one of two gateways cannot falsify a statement", n.testStatementOfTwoGateways)
+	t.Run("the only gateway's malformed rows are refused", n.testMalformedStatementRows)
 	t.Run("a rejected transfer ends as not included", n.testNotIncluded)
 	t.Run("a waiting wallet holds one connection", n.testConnectionCount)
 }

@@ -30,7 +30,7 @@ type StatementRequest struct {
 
 // Statement describes all changes of one account's balances from FirstHeight to LastHeight. Opening plus the
 // rows equals Closing. Both are computed backward from the balances that a header proves at ProvenHeight, so
-// Closing itself is proven if that is LastHeight. More than a third of the gateways agree on each row.
+// Closing itself is proven if that is LastHeight. A quorum of gateways agrees on each row.
 type Statement struct {
 	FirstHeight  uint64
 	LastHeight   uint64

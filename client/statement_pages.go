@@ -23,7 +23,7 @@ const (
 )
 
 // resolveRange sets FirstHeight and LastHeight. Where request does not give a height, it takes the widest bound
-// that more than a third of the gateways reach.
+// that a quorum of gateways reaches.
 func (s *Statement) resolveRange(ctx context.Context, request StatementRequest, activationHeight uint64) error {
 	if request.Opening != nil {
 		request.FirstHeight = request.Opening.Height + 1
@@ -61,7 +61,7 @@ func (s *Statement) resolveRange(ctx context.Context, request StatementRequest, 
 		firstHeights = append(firstHeights, answer.Value.GetFirstHeight())
 		lastHeights = append(lastHeights, answer.Value.GetLastHeight())
 	}
-	quorumCount := endpoints.CountOverOneThird(len(s.ledger.gateways))
+	quorumCount := s.ledger.countGatewayQuorum()
 	if len(firstHeights) < quorumCount {
 		return unavailable.selectStatementError(ctx)
 	}
@@ -70,16 +70,18 @@ func (s *Statement) resolveRange(ctx context.Context, request StatementRequest, 
 	if s.FirstHeight == 0 && request.StartTime.IsZero() && activationHeight <= s.LastHeight {
 		s.FirstHeight = activationHeight
 	}
-	s.LastHeight = min(s.LastHeight, lastHeights[len(lastHeights)-quorumCount])
+	if !request.EndTime.IsZero() {
+		s.LastHeight = min(s.LastHeight, lastHeights[len(lastHeights)-quorumCount])
+	}
 	s.FirstHeight = min(max(s.FirstHeight, firstHeights[quorumCount-1], 1), s.LastHeight+1)
-	return nil
+	return s.checkRange(ctx, request)
 }
 
 // selectStatementError is ErrHistoryPruned if too many gateways lack the range for a quorum to remain.
 func (e *unavailableError) selectStatementError(ctx context.Context) error {
 	gatewayCount := len(e.ledger.gateways)
 	pruned, failure := e.countFailures(isOutOfRange)
-	if gatewayCount-pruned.gatewayCount < endpoints.CountOverOneThird(gatewayCount) {
+	if gatewayCount-pruned.gatewayCount < e.ledger.countGatewayQuorum() {
 		return fmt.Errorf("%w: %.400q", ErrHistoryPruned, failure.Error())
 	}
 	return e.selectError(ctx)
@@ -101,6 +103,7 @@ func (l *Ledger) listStatementRows(
 	ctx context.Context, address protocol.Address, firstHeight, lastHeight uint64,
 ) iter.Seq2[StatementRow, error] {
 	return func(yield func(StatementRow, error) bool) {
+		ctx := withCallStart(ctx) // All pages share one query of the parameters.
 		var page statementPage
 		for hasPage := firstHeight <= lastHeight; hasPage; hasPage = page.nextCursor != "" {
 			query := l.newStatementQuery(address, firstHeight, lastHeight)
@@ -127,20 +130,29 @@ type statementPage struct {
 	nextCursor string
 }
 
-// queryStatementPage returns a page on which more than a third of the gateways agree. If they agree on all but
+// queryStatementPage returns a page on which a quorum of gateways agrees. If they agree on all but
 // some transaction IDs, because they have indexed different parts of the other ledger, it omits those.
 func (l *Ledger) queryStatementPage(
 	ctx context.Context, query *proofrelayv1.GetStatementRequest,
 ) (statementPage, error) {
+	parameters, err := l.GetParameters(ctx)
+	if err != nil {
+		return statementPage{}, err
+	}
 	send := func(ctx context.Context, gateway *Endpoint) (statementPage, error) {
 		response, err := getStatementMethod.callAt(ctx, gateway, query)
 		if err != nil {
 			return statementPage{}, err
 		}
+		for _, row := range response.GetRows() {
+			if err := checkStatementRow(row, query, parameters); err != nil {
+				return statementPage{}, err
+			}
+		}
 		return convertStatementPage(response)
 	}
 	timing := defaultTiming
-	timing.InitialCount = endpoints.CountOverOneThird(len(l.gateways))
+	timing.InitialCount = l.countGatewayQuorum()
 	unavailable := &unavailableError{ledger: l}
 	var pages []statementPage
 	findAgreeing := func(page statementPage, isSameRow func(left, right StatementRow) bool) []statementPage {
