@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
@@ -68,6 +69,16 @@ func (a *application) newPayoutCommand() *cobra.Command {
 	addTransferTimeoutFlag(command, &options.Timeout)
 	command.Flags().StringVar(&options.JournalPath, "journal", "",
 		"`FILE` that records what is signed and paid (default: FILE.journal)")
+	command.Flags().Func("history",
+		"`MODE` for rows that the ledger has paid and the journal lacks: check (the default) refuses, recover or ignore",
+		func(text string) error {
+			options.History = payout.HistoryMode(normalizeName(text))
+			modes := []payout.HistoryMode{payout.HistoryCheck, payout.HistoryRecover, payout.HistoryIgnore}
+			if !slices.Contains(modes, options.History) {
+				return errors.New("expected check, recover or ignore")
+			}
+			return nil
+		})
 	return command
 }
 

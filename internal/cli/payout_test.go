@@ -22,7 +22,10 @@ func TestPayoutPaysEachRowOnceAcrossKills(t *testing.T) {
 	const rowCount = 20_000
 	const killCount = 8
 	const validity = 6 * time.Second
-	network := devnettest.Start(t, func(options *devnet.Options) { options.SetValidatorCount(1) })
+	network := devnettest.Start(t, func(options *devnet.Options) {
+		options.SetValidatorCount(1)
+		options.GatewayCount = 1
+	})
 	receivers := map[*client.Ledger][]protocol.Address{}
 	var rows strings.Builder
 	rows.WriteString("id,receiver,amount,denom\n")

@@ -11,6 +11,7 @@ import (
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 
+	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -52,6 +53,8 @@ type Entry struct {
 	Failure error `json:"-"`
 
 	key string
+	// reference saves a signature check per round.
+	reference client.Reference
 }
 
 func (e *Entry) isInFlight() bool { return e.State == StateSigned || e.State == StateSaved }

@@ -24,6 +24,7 @@ type Options struct {
 	Ledger      *client.Ledger
 	Key         protocol.PrivateKey
 	JournalPath string
+	History     HistoryMode
 	// Validity and Timeout are those of client.TransferRequest.
 	Validity, Timeout time.Duration
 	// OnProgress receives every entry before the first round and after each, with the outage that ended the
@@ -52,6 +53,9 @@ func Run(ctx context.Context, withdrawals []Withdrawal, options Options) (_ []*E
 	defer func() { err = errors.Join(err, p.journal.database.Close()) }()
 	if p.entries, err = p.journal.loadEntries(withdrawals); err != nil {
 		return nil, fmt.Errorf("journal %s: %w", p.JournalPath, err)
+	}
+	if err := p.reconcileWithHistory(ctx); err != nil {
+		return nil, err
 	}
 	if err := p.checkFunds(ctx); err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/proofrelay/proofrelay/client"
@@ -56,7 +57,7 @@ func (p *payer) signAndStore(ctx context.Context) (signErr error) {
 	capacity := max(0, limit-len(p.selectEntries(StateSigned)))
 	var signed []*Entry
 	for _, entry := range unsigned[:min(len(unsigned), capacity)] {
-		if entry.Transaction, signErr = p.signWithdrawal(ctx, entry.Withdrawal); signErr != nil {
+		if entry.Transaction, signErr = p.signEntry(ctx, entry); signErr != nil {
 			break
 		}
 		entry.State = StateSigned
@@ -64,6 +65,20 @@ func (p *payer) signAndStore(ctx context.Context) (signErr error) {
 	}
 	// A failure to store ends the run, so nothing in StateSigned is ever submitted without being stored.
 	return cmp.Or(p.journal.storeEntries(signed), signErr)
+}
+
+// signEntry replaces the SDK's random nonce. The first signature never leaves this function.
+func (p *payer) signEntry(ctx context.Context, entry *Entry) (protocol.SignedTransaction, error) {
+	signed, err := p.signWithdrawal(ctx, entry.Withdrawal)
+	if err != nil {
+		return nil, err
+	}
+	transaction, err := protocol.DecodeTransaction(signed)
+	if err != nil {
+		return nil, err
+	}
+	transaction.Nonce = entry.deriveNonce()
+	return transaction.Sign(p.Key), nil
 }
 
 func (p *payer) signWithdrawal(ctx context.Context, withdrawal Withdrawal) (protocol.SignedTransaction, error) {
@@ -97,9 +112,12 @@ func (p *payer) storeStatuses(ctx context.Context, tipHeight uint64, rejections 
 	entries := p.selectEntries(StateSigned, StateSaved)
 	references := make([]client.Reference, len(entries))
 	for index, entry := range entries {
-		if references[index], err = client.NewReference(entry.Transaction); err != nil {
-			return err
+		if entry.reference.ID != entry.Transaction.ID() {
+			if entry.reference, err = client.NewReference(entry.Transaction); err != nil {
+				return fmt.Errorf("transaction of id %q: %w", entry.ID, err)
+			}
 		}
+		references[index] = entry.reference
 	}
 	statuses, err := p.Ledger.GetStatuses(ctx, references)
 	if err != nil {
