@@ -76,7 +76,7 @@ func (n *Network) Validate() error {
 		return err
 	}
 	for index := range n.Ledgers {
-		if err := n.Ledgers[index].Validators.ValidateKeys(); err != nil {
+		if err := n.Ledgers[index].Validators.ValidateKeys(n.GenesisVersion); err != nil {
 			return fmt.Errorf("ledgers[%d]: %w", index, err)
 		}
 	}

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,4 +41,21 @@ func TestInvalidNetworkNamesTheKey(t *testing.T) {
 		_, err = client.New(network)
 		require.ErrorContains(t, err, expectedError)
 	}
+}
+
+func TestOnlyANetworkFromVersion1MayPinAKeyThatIsNotACurvePoint(t *testing.T) {
+	network := startNetwork(t).config
+	validators := slices.Clone(network.Ledgers[0].Validators)
+	validators[0].PublicKey = protocol.PublicKey{2}
+	network.Ledgers[0].Validators = validators
+	require.ErrorContains(t, network.Validate(), "is not an Ed25519 public key")
+
+	networkID := network.NetworkID
+	network.Version = 1
+	network.NetworkID = protocol.Hash{}
+	network.GenesisVersion = 0
+	require.NoError(t, network.Validate())
+	require.NoError(t, network.AddNetworkID(networkID, protocol.Version1))
+	validators[0].PublicKey = protocol.PublicKey{1}
+	require.ErrorContains(t, network.Validate(), "small order")
 }

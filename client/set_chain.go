@@ -35,7 +35,9 @@ type knownSets struct {
 
 func newKnownSets(identity protocol.LedgerIdentity, pinned protocol.ValidatorSet) *knownSets {
 	later, _ := lru.New[protocol.Hash, protocol.ValidatorSet](2 * maxSetChanges) // The capacity is valid.
-	hashPinned := func() (protocol.Hash, error) { return lightclient.HashValidators(pinned), pinned.ValidateKeys() }
+	hashPinned := func() (protocol.Hash, error) {
+		return lightclient.HashValidators(pinned), pinned.ValidateKeys(identity.GenesisVersion)
+	}
 	return &knownSets{identity: identity, pinned: pinned, hashPinned: sync.OnceValues(hashPinned), later: later}
 }
 

@@ -78,7 +78,7 @@ func (g *Governance) Validate() error {
 		if err := g.Validators.Validate(); err != nil || selectVersion(g.NetworkID) == Version1 {
 			return err
 		}
-		return g.Validators.ValidateKeys()
+		return g.Validators.ValidateKeys(LatestVersion)
 	case ActionUpgrade:
 		if g.Version < Version2 {
 			return Rejectf(CodeInvalidField, "version", g.Version, "expected at least %d", Version2)

@@ -40,9 +40,16 @@ func (k PublicKey) Address() Address {
 
 // Validate refuses a key that is not a curve point, or that has small order: under ZIP-215 anyone can
 // sign for such a key.
-func (k PublicKey) Validate() error {
+func (k PublicKey) Validate() error { return k.validateAt(LatestVersion) }
+
+// validateAt accepts, for version 1, a key that is not a curve point. Release 0.1.0 did, a genesis cannot be
+// edited, and nobody can sign for such a key.
+func (k PublicKey) validateAt(version Version) error {
 	var point curve.EdwardsPoint
 	if _, err := point.SetCompressedY((*curve.CompressedEdwardsY)(&k)); err != nil {
+		if version <= Version1 {
+			return nil
+		}
 		return Rejectf(CodeInvalidField, "public_key", k, "is not an Ed25519 public key")
 	}
 	if point.IsSmallOrder() {

@@ -22,11 +22,16 @@ type ValidatorSet []Validator
 
 // NewValidatorSet returns a sorted copy of validators, or the reason that they are not a valid set.
 func NewValidatorSet(validators []Validator) (ValidatorSet, error) {
+	return NewValidatorSetAt(LatestVersion, validators)
+}
+
+// NewValidatorSetAt is NewValidatorSet for a set that entered the system at version.
+func NewValidatorSetAt(version Version, validators []Validator) (ValidatorSet, error) {
 	set := ValidatorSet(slices.SortedFunc(slices.Values(validators), compareValidators))
 	if err := set.Validate(); err != nil {
 		return set, err
 	}
-	return set, set.ValidateKeys()
+	return set, set.ValidateKeys(version)
 }
 
 func compareValidators(left, right Validator) int {
@@ -52,11 +57,11 @@ func (s ValidatorSet) Validate() error {
 	return nil
 }
 
-// ValidateKeys calls PublicKey.Validate on each member. It costs a point decompression per key, so it is
+// ValidateKeys checks each member's key by the rules of version. It costs a point decompression per key, so it is
 // for a set that enters the system and not for one in a header.
-func (s ValidatorSet) ValidateKeys() error {
+func (s ValidatorSet) ValidateKeys(version Version) error {
 	for _, validator := range s {
-		if err := validator.PublicKey.Validate(); err != nil {
+		if err := validator.PublicKey.validateAt(version); err != nil {
 			return err
 		}
 	}

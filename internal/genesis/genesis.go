@@ -144,7 +144,7 @@ func (l *Ledger) validate(version protocol.Version) (err error) {
 		}
 		seen[denom.Name] = true
 	}
-	l.Validators, err = protocol.NewValidatorSet(l.Validators)
+	l.Validators, err = protocol.NewValidatorSetAt(version, l.Validators)
 	return err
 }
 
