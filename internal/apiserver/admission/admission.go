@@ -138,7 +138,8 @@ func (c *Controller) WrapHandler(class Class, next http.Handler) http.Handler {
 		identity := caller.FromContext(ctx)
 		forwardedAddress, isForwarded := caller.FindForwardedAddress(request, c.limits.TrustedProxies)
 		if isForwarded {
-			identity.Address = forwardedAddress
+			// A proxy may carry each request on another connection, and a relayer's upload must match its offer.
+			identity = caller.Identity{Address: forwardedAddress}
 			ctx = caller.NewContext(ctx, identity)
 		}
 		exchange := newExchange(writer, request, c, class)

@@ -2,6 +2,7 @@ package relayproxy
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -9,6 +10,7 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/relayer/plan"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -92,4 +94,21 @@ func (t *forwardedTable) answerOffers(sender *senders.Sender, offers []relayapi.
 		}
 	}
 	return answers
+}
+
+// deferUnrequested returns the candidates that are still needed after the relayers that offer first have had
+// one round. A validator lets a requested upload take the fee from an unrequested one, but everything that the
+// gateway forwards counts as requested there.
+func (u *upload) deferUnrequested(ctx context.Context, candidates []*uploadItem) []*uploadItem {
+	claimsUnrequestedFee := func(candidate *uploadItem) bool {
+		kind := candidate.message.Kind
+		paysFee := kind == protocol.RelayReceiveBatch || kind == protocol.RelayAcknowledgeBatch ||
+			kind == protocol.RelayTimeoutBatch
+		return paysFee && !candidate.isRequested
+	}
+	if u.hasInvalidItem || !slices.ContainsFunc(candidates, claimsUnrequestedFee) {
+		return candidates
+	}
+	_ = poll.Sleep(ctx, u.proxy.refreshInterval) // Nothing is forwarded once ctx has ended.
+	return slices.DeleteFunc(candidates, u.answerFromTable)
 }

@@ -3,6 +3,7 @@ package relayproxy_test
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -17,11 +18,15 @@ import (
 	"github.com/proofrelay/proofrelay/internal/bench/misbehavior"
 	"github.com/proofrelay/proofrelay/internal/gateway/relayproxy"
 	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/relayer"
 	"github.com/proofrelay/proofrelay/internal/relayer/relayertest"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const period = 12 * time.Second
+
+var misbehavingReceiver = protocol.Address{0xba, 0xd}
 
 // startRelayers starts a gateway and, behind it, honestCount relayers and one of each of behaviors.
 func startRelayers(t *testing.T, network *relayertest.Network, honestCount int, behaviors ...string) {
@@ -37,6 +42,7 @@ func startRelayers(t *testing.T, network *relayertest.Network, honestCount int, 
 			if index < honestCount {
 				return relayer.Run(ctx, connected)
 			}
+			connected.FeeReceivers = map[string]protocol.Address{"kestrel": misbehavingReceiver, "osprey": misbehavingReceiver}
 			return misbehavior.Run(ctx, behaviors[index-honestCount], connected)
 		})
 	}
@@ -118,6 +124,22 @@ func TestFaultyValidatorCostsNoSlot(t *testing.T) {
 				startRelayers(t, network, 2)
 				require.Zero(t, countLateTransfers(t, network, 15))
 			})
+		})
+	}
+}
+
+func TestUnrequestedUploadEarnsOnlyWithoutARequestedOne(t *testing.T) {
+	for _, honestCount := range []int{0, 1} {
+		synctest.Test(t, func(t *testing.T) {
+			network := relayertest.NewNetwork(t)
+			// With a latency, every relayer waits for the same upstream download, and the uploads then race.
+			network.SetInterceptor(func(ctx context.Context, _ proto.Message) { _ = poll.Sleep(ctx, 60*time.Millisecond) })
+			startRelayers(t, network, honestCount, slices.Repeat([]string{"duplicate"}, 4)...)
+			countLateTransfers(t, network, 3)
+			income := network.Osprey.GetBalance(misbehavingReceiver, "kestrel/ukes")
+			require.Equal(t, honestCount > 0, income == 0, "delivery fees are %d", income)
+			income = network.Kestrel.GetBalance(misbehavingReceiver, "ukes")
+			require.Equal(t, honestCount > 0, income == 0, "settlement fees are %d", income)
 		})
 	}
 }

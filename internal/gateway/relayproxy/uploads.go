@@ -50,7 +50,7 @@ func (p *Proxy) SubmitRelay(ctx context.Context, request *connect.Request[proofr
 	}
 	candidates := received.verifyHeaders(ctx, request.Msg.Headers)
 	candidates = append(candidates, received.verifyMessages(ctx, request.Msg.Messages)...)
-	received.forwardCandidates(ctx, candidates)
+	received.forwardCandidates(ctx, received.deferUnrequested(ctx, candidates))
 	response := &proofrelayv1.SubmitRelayResponse{
 		HeaderResults:  p.listResults(received.headers),
 		MessageResults: p.listResults(received.messages),
