@@ -115,6 +115,7 @@ func (s *Submitter) flushBatch(lane netip.Addr, flushed *batch) {
 	flushed.sendTime = time.Now()
 	_, flushed.heightChanged = s.options.Chain.WatchHeight()
 	decisions, holder := s.sendTransactions(flushed.listTransactions(), nil)
+	s.acceptExecuted(flushed, decisions)
 	s.recordDecisions(flushed, decisions)
 	s.resubmitBatch(flushed, holder)
 }

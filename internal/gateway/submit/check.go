@@ -2,6 +2,7 @@ package submit
 
 import (
 	"net/netip"
+	"slices"
 
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -85,4 +86,15 @@ func (s *Submitter) verifyApprovals(governance *protocol.Governance) error {
 		}
 	}
 	return nil
+}
+
+// acceptExecuted removes the rejected transactions that a block has executed, which leaves them accepted.
+// Validators cannot tell a used account sequence, or an obsolete version, from a duplicate.
+func (s *Submitter) acceptExecuted(flushed *batch, decisions map[*transaction]Result) {
+	for _, request := range flushed.requests {
+		request.transactions = slices.DeleteFunc(request.transactions, func(sent *transaction) bool {
+			result := decisions[sent]
+			return result.Rejection != nil && result.RetryDelay == 0 && s.options.Chain.HasTransaction(sent.id)
+		})
+	}
 }

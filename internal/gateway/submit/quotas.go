@@ -98,11 +98,15 @@ type quotas struct {
 	pendingBySender fairShares[protocol.Address]
 	clientPenalties penalties[netip.Addr]
 	senderPenalties penalties[protocol.Address]
+	// chargedIDs has the latest rejected transactions. Anyone can replay one, so its sender pays only once.
+	chargedIDs *simplelru.LRU[protocol.Hash, struct{}]
 }
 
 func newQuotas() *quotas {
+	chargedIDs, _ := simplelru.NewLRU[protocol.Hash, struct{}](maxPenalizedKeys, nil) // The size is positive.
 	return &quotas{
-		undecided: newFairShares[netip.Addr](undecidedCapacity),
+		chargedIDs: chargedIDs,
+		undecided:  newFairShares[netip.Addr](undecidedCapacity),
 		// The larger capacity refuses a heavy sender before the other senders behind its address.
 		pendingByClient: newFairShares[netip.Addr](pendingCapacity + pendingCapacity/4),
 		pendingBySender: newFairShares[protocol.Address](pendingCapacity),
@@ -158,6 +162,10 @@ func (q *quotas) chargeRefusal(refused *transaction, result Result, now time.Tim
 			sharedFailurePenalty*time.Duration(computeWeight(refused.encoded)),
 			now,
 		)
+		wasCharged := q.chargedIDs.Contains(refused.id)
+		if q.chargedIDs.Add(refused.id, struct{}{}); wasCharged {
+			return
+		}
 	}
 	// Overload is not the sender's fault, so it never costs more than the delay that the validators asked for.
 	if result.RetryDelay == 0 || q.senderPenalties.getRetryDelay(refused.sender, now) < result.RetryDelay {

@@ -215,3 +215,24 @@ func TestFairSharesRefuseTheHeaviestKeysFirst(t *testing.T) {
 	}
 	require.True(t, shares.hasCapacity(heavyKeyCount, 100))
 }
+
+func TestReplaysOfARejectedTransactionDoNotBlockItsSender(t *testing.T) {
+	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
+		n.refuseAccount0(protocol.CodeTimeoutPassed)
+		n.submitForCodes(abuserAddress, slices.Repeat([][]byte{signSend(0)}, 4000)...)
+		n.refuseAccount0("")
+		require.Equal(t, oneAccepted, n.submitForCodes(walletAddress, signSend(0)))
+	})
+}
+
+func TestExecutedTransactionsAreAcceptedAlthoughValidatorsRejectThem(t *testing.T) {
+	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
+		executed := signSends(0, 2100)
+		n.submitForCodes(walletAddress, executed...)
+		n.commitBlock()
+		n.refuseAccount0(protocol.CodeWrongSequence)
+		require.Equal(t, oneAccepted, slices.Compact(n.submitForCodes(abuserAddress, executed...)))
+		require.Equal(t, []protocol.Code{protocol.CodeWrongSequence}, n.submitForCodes(walletAddress, signSend(0)))
+		n.requireNothingHeld()
+	})
+}

@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"connectrpc.com/connect"
@@ -9,6 +10,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -125,8 +127,20 @@ func waitForEndpoint(ctx context.Context, endpoint *client.Endpoint, height uint
 func (s *Source) ForwardBlock(
 	ctx context.Context, query *proofrelayv1.GetBlockRequest, tipHeight uint64,
 ) (*proofrelayv1.GetBlockResponse, error) {
-	return forwardQuery(ctx, s, buildQuestionKey("GetBlock", query, tipHeight),
-		func(ctx context.Context, endpoint *client.Endpoint) (*proofrelayv1.GetBlockResponse, error) {
-			return unwrapResponse(endpoint.BlockService.GetBlock(ctx, connect.NewRequest(query)))
-		})
+	question := buildQuestionKey("GetBlock", query, tipHeight)
+	send := func(ctx context.Context, endpoint *client.Endpoint) (*proofrelayv1.GetBlockResponse, error) {
+		return unwrapResponse(endpoint.BlockService.GetBlock(ctx, connect.NewRequest(query)))
+	}
+	// These answers are small, and a relayer's fork detection must not wait behind another client's blocks.
+	if query.GetHeadersOnly() {
+		return forwardQuery(ctx, s, question, send)
+	}
+	return shareAnswer(ctx, s, question, func(ctx context.Context) (*proofrelayv1.GetBlockResponse, int, error) {
+		if s.blockSlot.Acquire(ctx, 1) != nil {
+			return nil, 0, admission.NewRetryError(errors.New("too many GetBlock requests are waiting"), quotaRetryDelay)
+		}
+		defer s.blockSlot.Release(1)
+		block, err := callUpstream(ctx, s, question.method, send)
+		return block, proto.Size(block), err
+	})
 }

@@ -101,7 +101,9 @@ func (r *sharedRequests) joinQuestion(key questionKey, clientAddress netip.Addr)
 	}
 	// The emptier the total quota, the less of its own a client may have used, so the heaviest is refused first.
 	usedFraction := 1 - quota.Tokens()/float64(quota.Burst())
-	if usedFraction > r.totalQuota.Tokens()/float64(r.totalQuota.Burst()) || !quota.Allow() || !r.totalQuota.Allow() {
+	freeFraction := r.totalQuota.Tokens() / float64(r.totalQuota.Burst())
+	// The gateway's own question has no address. Every wallet needs its answer, so no flood may refuse it.
+	if clientAddress.IsValid() && (usedFraction > freeFraction || !quota.Allow() || !r.totalQuota.Allow()) {
 		cause := fmt.Errorf(
 			"uncached %s queries exceed %d/s per address or %d/s in total",
 			key.method,

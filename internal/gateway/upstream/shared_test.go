@@ -6,12 +6,20 @@ import (
 	"net/netip"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
 )
 
 func TestIdenticalQuestionsShareOneFetchThatNoCallerCanCancel(t *testing.T) {
@@ -60,5 +68,54 @@ func TestFloodsOfDistinctQuestionsLeaveQuotaForALightClient(t *testing.T) {
 		require.InDelta(t, 1.5*totalQueryRate, admittedCount, totalQueryRate/2)
 		_, _, err := shared.joinQuestion(questionKey{}, netip.AddrFrom4([4]byte{1}))
 		require.NoError(t, err)
+	})
+}
+
+func TestExhaustedTotalQuotaDoesNotRefuseTheGatewaysOwnQuestion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared := newSharedRequests()
+		for index := range 2 * totalQueryRate {
+			address := netip.AddrFrom4([4]byte{2: byte(index >> 8), 3: byte(index)})
+			_, _, err := shared.joinQuestion(questionKey{arguments: strconv.Itoa(index)}, address)
+			require.NoError(t, err)
+		}
+		_, _, err := shared.joinQuestion(questionKey{}, netip.AddrFrom4([4]byte{1}))
+		require.Error(t, err)
+		_, _, err = shared.joinQuestion(questionKey{}, netip.Addr{})
+		require.NoError(t, err)
+	})
+}
+
+// slowBlockService counts the concurrent GetBlock requests.
+type slowBlockService struct {
+	proofrelayv1connect.LedgerServiceClient
+	runningCount atomic.Int32
+}
+
+func (s *slowBlockService) GetBlock(
+	context.Context, *connect.Request[proofrelayv1.GetBlockRequest],
+) (*connect.Response[proofrelayv1.GetBlockResponse], error) {
+	s.runningCount.Add(1)
+	defer s.runningCount.Add(-1)
+	time.Sleep(10 * time.Millisecond)
+	return connect.NewResponse(new(proofrelayv1.GetBlockResponse)), nil
+}
+
+func TestOneClientCannotStartManyBlockDownloads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := new(slowBlockService)
+		source := NewSource(t.Context(), new(client.Ledger), nil)
+		source.pool = endpoints.NewPool([]*client.Endpoint{{BlockService: service}}, endpoints.Options[*client.Endpoint]{})
+		ctx := caller.NewContext(t.Context(), caller.Identity{Address: netip.AddrFrom4([4]byte{1})})
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		for height := range uint64(clientQueryRate) {
+			callers.Go(func() {
+				_, err := source.ForwardBlock(ctx, &proofrelayv1.GetBlockRequest{Height: height}, 0)
+				assert.NoError(t, err)
+			})
+		}
+		synctest.Wait()
+		require.EqualValues(t, 1, service.runningCount.Load())
 	})
 }

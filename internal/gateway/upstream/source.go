@@ -12,6 +12,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
@@ -38,15 +39,18 @@ type Source struct {
 	shared        *sharedRequests
 	balances      balanceQueue
 	requestCounts *prometheus.CounterVec
+	// blockSlot admits one download of a whole block at a time, since its size is known only afterwards.
+	blockSlot *semaphore.Weighted
 }
 
 // NewSource returns a Source that reads from the endpoints of ledger until lifetime ends.
 func NewSource(lifetime context.Context, ledger *client.Ledger, registerer prometheus.Registerer) *Source {
 	s := &Source{
-		Ledger:   ledger,
-		lifetime: lifetime,
-		pool:     endpoints.NewPool(ledger.Endpoints(), endpoints.Options[*client.Endpoint]{StableOrder: true}),
-		shared:   newSharedRequests(),
+		Ledger:    ledger,
+		lifetime:  lifetime,
+		pool:      endpoints.NewPool(ledger.Endpoints(), endpoints.Options[*client.Endpoint]{StableOrder: true}),
+		shared:    newSharedRequests(),
+		blockSlot: semaphore.NewWeighted(1),
 		requestCounts: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "proofrelay_gateway_upstream_queries_total",
 			Help: "Queries that the gateway sent upstream for its clients, after merging.",
