@@ -9,6 +9,7 @@ import (
 	"github.com/cometbft/cometbft/crypto/merkle"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -140,6 +141,10 @@ func FuzzParseText(f *testing.F) {
 	f.Add(protocol.FormatAddress("kestrel", protocol.Address{1}))
 	f.Add(" 00120 ")
 	f.Fuzz(func(t *testing.T, text string) {
+		alloctest.RequireBounded(t, len(text), func() {
+			_, _, _ = protocol.ParseAnyAddress("address", text)
+			_, _ = protocol.ParseAmount("amount", text)
+		})
 		normalized := strings.ToLower(strings.TrimSpace(text))
 		if ledgerID, address, err := protocol.ParseAnyAddress("address", text); err == nil {
 			require.Equal(t, normalized, protocol.FormatAddress(ledgerID, address))

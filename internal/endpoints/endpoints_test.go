@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
 // sendByName behaves as the prefix of the endpoint's name says, and answers with that prefix.
@@ -140,4 +141,31 @@ func TestAcquireSelectsTheLeastLoadedEndpoint(t *testing.T) {
 	requireAcquired("first", "first")
 	pool.SuspendFor("first", time.Hour)
 	requireAcquired("")
+}
+
+func TestHedgingStopsWhenEveryEndpointIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := newOrderedPool(endpoints.Options[string]{}, "first", "second", "third", "fourth")
+		var attemptCount atomic.Int64
+		slow := endpoints.Request[string, string]{Timing: endpoints.Timing{Latency: new(endpoints.Latency)}}
+		slow.Send = func(ctx context.Context, _ string) (string, error) {
+			attemptCount.Add(1)
+			return "", poll.Sleep(ctx, 5*time.Second)
+		}
+		for range 4 {
+			attemptCount.Store(0)
+			_, _, err := endpoints.Call(t.Context(), pool, slow)
+			require.NoError(t, err)
+		}
+		require.EqualValues(t, 1, attemptCount.Load())
+	})
+}
+
+func TestUnavailableHeightSuspendsNoEndpoint(t *testing.T) {
+	pool := newOrderedPool(endpoints.Options[string]{}, "lagging")
+	failure := connect.NewWireError(connect.CodeUnavailable, errors.New("future height"))
+	send := func(context.Context, string) (string, error) { return "", failure }
+	_, _, err := endpoints.Call(t.Context(), pool, endpoints.Request[string, string]{Send: send})
+	require.ErrorIs(t, err, failure)
+	require.False(t, pool.IsSuspended("lagging"))
 }

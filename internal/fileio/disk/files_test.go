@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 )
 
 // newFileDisk returns a Disk in memory that has no database.
@@ -77,23 +79,27 @@ func FuzzDamagedFilesAreDetected(f *testing.F) {
 		d, payload := newFileDisk(), generatePayload(5000)
 		writePages(t, d, payload)
 		damageFile(t, d, offset, truncate)
-		file, err := d.OpenPageFile("file")
-		if err == nil {
-			_, err = file.ReadAt(make([]byte, len(payload)), 0)
-		}
-		require.ErrorIs(t, err, ErrCorrupt)
+		alloctest.RequireBounded(t, len(payload), func() {
+			file, err := d.OpenPageFile("file")
+			if err == nil {
+				_, err = file.ReadAt(make([]byte, len(payload)), 0)
+			}
+			require.ErrorIs(t, err, ErrCorrupt)
+		})
 
 		writer, err := d.CreateRecordFile("file")
 		require.NoError(t, err)
 		record := writer.Append([32]byte{1}, payload)
 		require.NoError(t, writer.Close())
 		damageFile(t, d, offset, truncate)
-		require.ErrorIs(t, d.ReadRecordFile("file", func(reader *RecordReader) error {
-			_, err := reader.ListRecords()
-			require.NoError(t, err)
-			_, err = reader.ReadPayload(record)
-			return err
-		}), ErrCorrupt)
+		alloctest.RequireBounded(t, len(payload), func() {
+			require.ErrorIs(t, d.ReadRecordFile("file", func(reader *RecordReader) error {
+				_, err := reader.ListRecords()
+				require.NoError(t, err)
+				_, err = reader.ReadPayload(record)
+				return err
+			}), ErrCorrupt)
+		})
 		require.NoError(t, d.Err())
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 	"github.com/proofrelay/proofrelay/internal/relayer/plan"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -30,15 +31,20 @@ func FuzzReadListing(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		getID := func(id protocol.BatchID) protocol.BatchID { return id }
-		listing, err := readListing(protocol.BatchID{}, getID, func(*proofrelayv1.BatchPosition) (result page[protocol.BatchID], _ error) {
-			if len(input) > 0 {
-				result.entries = []protocol.BatchID{{BatchIndex: uint64(input[0])}}
-			}
-			if len(input) > 1 {
-				result.end = decodeNext(&proofrelayv1.BatchPosition{BatchIndex: uint64(input[1])})
-				input = input[2:]
-			}
-			return result, nil
+		var listing plan.Listing[protocol.BatchID]
+		var err error
+		alloctest.RequireBounded(t, len(input), func() {
+			input := input
+			listing, err = readListing(protocol.BatchID{}, getID, func(*proofrelayv1.BatchPosition) (result page[protocol.BatchID], _ error) {
+				if len(input) > 0 {
+					result.entries = []protocol.BatchID{{BatchIndex: uint64(input[0])}}
+				}
+				if len(input) > 1 {
+					result.end = decodeNext(&proofrelayv1.BatchPosition{BatchIndex: uint64(input[1])})
+					input = input[2:]
+				}
+				return result, nil
+			})
 		})
 		if err == nil {
 			positions := append(slices.Clone(listing.Entries), listing.End)

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -172,7 +173,9 @@ func FuzzNewBatch(f *testing.F) {
 		if proto.Unmarshal(encoded, listed) != nil {
 			return
 		}
-		if batch, err := NewBatch(listed, &proofrelayv1.SendWatermark{Ordered: isOrdered, ClosedAt: closedAt}); err == nil {
+		watermark := &proofrelayv1.SendWatermark{Ordered: isOrdered, ClosedAt: closedAt}
+		alloctest.RequireBounded(t, len(encoded), func() { _, _ = NewBatch(listed, watermark) })
+		if batch, err := NewBatch(listed, watermark); err == nil {
 			require.Equal(t, batch.PacketCount, batch.CountExpired(protocol.NeverClosed))
 			require.LessOrEqual(t, batch.computeProgress(new(Receipt), closedAt), batch.PacketCount)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -20,6 +21,7 @@ func buildDelivery(t testing.TB) (valid []byte, checkMessage func(t *testing.T, 
 	_, err := verifyMessage(valid, key, header, route)
 	require.NoError(t, err)
 	return valid, func(t *testing.T, encoded []byte) {
+		alloctest.RequireBounded(t, len(encoded), func() { _, _ = verifyMessage(encoded, key, header, route) })
 		if message, err := verifyMessage(encoded, key, header, route); err == nil {
 			message.FeeReceiver = relay.Message.FeeReceiver
 			require.Equal(t, valid, message.Encode())

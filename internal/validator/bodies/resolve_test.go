@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
@@ -224,10 +225,17 @@ func FuzzFetchMessages(fuzzer *testing.F) {
 	fuzzer.Add(protocol.AppendBytes(nil, f.block.Bundles[1].Body))
 	fuzzer.Fuzz(func(t *testing.T, message []byte) {
 		served, _ := f.proposer.serveFetch(t.Context(), peer.ID{}, message)
+		alloctest.RequireBounded(t, len(message)+len(served), func() {
+			_, _ = f.proposer.serveFetch(t.Context(), peer.ID{}, message)
+		})
 		for _, response := range [][]byte{message, served} {
-			target := &lookup{lookupKey: lookupKey{protocol.ItemBundle, expected.Reference}}
-			task := &fetchTask{resolution: &resolution{Cache: f.local, isFinalized: true}, missing: []*lookup{target}}
-			require.NoError(t, task.acceptResponse(response))
+			var target *lookup
+			var task *fetchTask
+			alloctest.RequireBounded(t, len(response), func() {
+				target = &lookup{lookupKey: lookupKey{protocol.ItemBundle, expected.Reference}}
+				task = &fetchTask{resolution: &resolution{Cache: f.local, isFinalized: true}, missing: []*lookup{target}}
+				require.NoError(t, task.acceptResponse(response))
+			})
 			if len(task.missing) == 0 {
 				require.Equal(t, expected.Body, target.bundle.Body)
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/internal/validator/peer/peertest"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -143,11 +144,17 @@ func FuzzUntrustedInput(f *testing.F) {
 	f.Add(corruptSignature(transfers[1]))
 	f.Add(encodeBundleMessage(protocol.Bitmap{0b10}, protocol.EncodeBundle(transfers)))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		pool, input := New(c.pools[0].options), slices.Clone(input)
-		if results, err := pool.Submit(testAddress, [][]byte{input}); err == nil && results[0].Rejection != nil {
-			require.NotEmpty(t, protocol.GetRejectionCode(results[0].Rejection))
-		}
-		deliverMessage(pool, peer.ID{1}, input)
+		// A pool ignores a repeated input, so each attempt needs a new one, whose size the bound includes.
+		const emptyPoolBytes = 1 << 20
+		var pool *Pool
+		alloctest.RequireAtMost(t, emptyPoolBytes+alloctest.DefaultBytesPerInputByte*len(input), func() {
+			pool = New(c.pools[0].options)
+			input := slices.Clone(input)
+			if results, err := pool.Submit(testAddress, [][]byte{input}); err == nil && results[0].Rejection != nil {
+				require.NotEmpty(t, protocol.GetRejectionCode(results[0].Rejection))
+			}
+			deliverMessage(pool, peer.ID{1}, input)
+		})
 		for _, encoded := range listPooled(pool) {
 			signed := protocol.SignedTransaction(encoded)
 			require.True(t, signed.VerifySignatures())

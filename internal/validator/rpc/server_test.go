@@ -19,6 +19,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -121,15 +122,19 @@ func FuzzRequestNeverCausesAnInternalError(f *testing.F) {
 		f.Add(uint8(index), false, []byte("\x08\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"))
 	}
 	f.Fuzz(func(t *testing.T, procedureIndex uint8, isJSON bool, body []byte) {
-		request, err := http.NewRequest(http.MethodPost, "http://"+node.address+procedures[int(procedureIndex)%len(procedures)], bytes.NewReader(body))
-		require.NoError(t, err)
-		request.Header.Set("Connect-Timeout-Ms", "50")
-		request.Header.Set("Content-Type", map[bool]string{true: "application/json", false: "application/proto"}[isJSON])
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(t, err)
-		defer response.Body.Close()
-		var responseBody bytes.Buffer
-		_, _ = responseBody.ReadFrom(response.Body)
-		require.NotEqual(t, http.StatusInternalServerError, response.StatusCode, responseBody.String())
+		// The bound includes the HTTP client, the server and the response.
+		const exchangeBytes = 256 << 10
+		alloctest.RequireAtMost(t, exchangeBytes+alloctest.DefaultBytesPerInputByte*len(body), func() {
+			request, err := http.NewRequest(http.MethodPost, "http://"+node.address+procedures[int(procedureIndex)%len(procedures)], bytes.NewReader(body))
+			require.NoError(t, err)
+			request.Header.Set("Connect-Timeout-Ms", "50")
+			request.Header.Set("Content-Type", map[bool]string{true: "application/json", false: "application/proto"}[isJSON])
+			response, err := http.DefaultClient.Do(request)
+			require.NoError(t, err)
+			defer response.Body.Close()
+			var responseBody bytes.Buffer
+			_, _ = responseBody.ReadFrom(response.Body)
+			require.NotEqual(t, http.StatusInternalServerError, response.StatusCode, responseBody.String())
+		})
 	})
 }
