@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -211,9 +212,12 @@ func TestResubmissionOfAPrunedTransactionIsNotReportedAsRejected(t *testing.T) {
 func TestOneStatementDoesNotSufficeAfterTheCurrentSetIsEvicted(t *testing.T) {
 	n := startNetwork(t)
 	reference := n.expireTransfer()
-	n.replaceValidators(3) // Only validator 3 stays.
+	n.replaceValidators(3)
 	n.publishBlocks()
-	injectFault(n.kestrel.validators[:1], serveStatement(n.kestrel.validators[3].key, protocol.NonInclusion{
+	remainingIndex := slices.IndexFunc(n.kestrel.validators, func(validator *testValidator) bool {
+		return n.Kestrel.State().Validators().GetPower(validator.key.PublicKey()) > 0
+	})
+	injectFault(n.kestrel.validators[:1], serveStatement(n.kestrel.validators[remainingIndex].key, protocol.NonInclusion{
 		NetworkID: n.config.NetworkID, LedgerID: "kestrel", TransactionID: reference.ID,
 		FirstHeight: 1, LastHeight: n.Kestrel.Height(),
 	}))
