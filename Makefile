@@ -12,7 +12,7 @@ FUZZ_TIME ?= 2000x
 # JOB_COUNT is how many fuzz targets or broken builds run at once.
 JOB_COUNT ?= 2
 
-.PHONY: build demo dist generate clean \
+.PHONY: build compile-tests demo dist generate clean \
 	test test-race test-browser test-typescript test-alerts test-dist test-broken-builds fuzz promise-check byzantine-load \
 	lint lint-go lint-proto lint-javascript lint-shell
 
@@ -32,6 +32,11 @@ generate:
 
 clean:
 	rm -rf bin dist reports
+
+# Fills the build cache, so that compilers do not compete with the tests' ledgers. Needs a C compiler.
+compile-tests:
+	go list -deps -test -export ./... >/dev/null
+	go list -deps -test -export -race ./... >/dev/null
 
 test:
 	go test -timeout 40m ./...
@@ -83,9 +88,11 @@ lint-go:
 	go mod tidy -diff
 	$(GOLANGCI_LINT) run ./...
 
-lint-proto: generate
+# Generates into a temporary directory, because other targets may be compiling api/.
+lint-proto:
 	$(BUF) lint
-	@test -z "$$(git status --porcelain -- api)" || { echo 'api/ differs from the generated code; commit it' >&2; exit 1; }
+	output_directory=$$(mktemp -d) && trap 'rm -r "$$output_directory"' EXIT && \
+		$(BUF) generate --output "$$output_directory" && diff -r api "$$output_directory/api"
 
 # Needs Node.js.
 lint-javascript: node_modules
