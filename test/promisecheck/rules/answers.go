@@ -52,9 +52,11 @@ func (l *ledger) isExpectedResult(result record.SubmitResult, id wire.Hash, answ
 	case "":
 		return transaction.ExpectedRejection == "" && result.ID == id.String()
 	case "expired":
-		// A header's time precedes its block's finalization.
+		// A header's time precedes its block's finalization. Height 0 has no block, and has always passed.
 		lastHeight := transaction.ValidUntilHeight
-		return result.Rejection.Field != "" && lastHeight <= uint64(len(l.Blocks)) && l.Blocks[lastHeight-1].Time.Before(answerTime)
+		hasExpired := lastHeight == 0 ||
+			lastHeight <= uint64(len(l.Blocks)) && l.Blocks[lastHeight-1].Time.Before(answerTime)
+		return result.Rejection.Field != "" && hasExpired
 	case "overloaded":
 		return true
 	default:
