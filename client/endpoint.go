@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -105,7 +106,9 @@ func (m method[Request, Response]) newClient(endpoint *Endpoint) *connect.Client
 	if m.isGatewayMethod {
 		url = endpoint.gatewayURL + "/" + proofrelayv1connect.GatewayServiceName + "/" + m.name
 	}
-	return connect.NewClient[Request, Response](apicodec.LimitErrors(endpoint.callClient), url, apicodec.WithClientCodec(m.maxSize))
+	// An Endpoint that the caller built has only HTTPClient.
+	httpClient := apicodec.LimitErrors(cmp.Or(endpoint.callClient, endpoint.HTTPClient))
+	return connect.NewClient[Request, Response](httpClient, url, apicodec.WithClientCodec(m.maxSize))
 }
 
 func (m method[Request, Response]) callAt(
