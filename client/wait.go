@@ -35,19 +35,20 @@ func (l *Ledger) SubmitAndWait(
 	if err != nil {
 		return nil, err
 	}
-	return (&waiter{ledger: l, reference: reference, options: options, signed: signed}).run(ctx)
+	return (&waiter{startTime: time.Now(), ledger: l, reference: reference, options: options, signed: signed}).run(ctx)
 }
 
 // Wait returns once the transaction has reached options.Until or a final state, which the caller
 // must check. It waits through stalls and outages. It returns the last known status with an error if
 // ctx ends, or with ErrHistoryPruned if the transaction's outcome is no longer retained.
 func (l *Ledger) Wait(ctx context.Context, reference Reference, options WaitOptions) (*Status, error) {
-	return (&waiter{ledger: l, reference: reference, options: options}).run(ctx)
+	return (&waiter{startTime: time.Now(), ledger: l, reference: reference, options: options}).run(ctx)
 }
 
 // waiter follows one transaction. Progress has a proof, so it watches a single endpoint, and moves to another
 // when the slot schedule says that progress is overdue. Only to explain a lack of progress does it ask a quorum.
 type waiter struct {
+	startTime time.Time
 	ledger    *Ledger
 	reference Reference
 	options   WaitOptions
@@ -217,9 +218,9 @@ func (w *waiter) recordStatus(status *Status) {
 			// A block credits all its wallets at once, and a busy gateway reaches the youngest last. If they all
 			// left at the same deadline, their new connections would delay the rest. So a wallet waits longer
 			// while that keeps it within the latency of the oldest.
-			interval := w.ledger.counterparty.schedule.BlockInterval
-			slack := start.Add(interval).Sub(w.overdueTime)
-			w.overdueTime = w.overdueTime.Add(min(max(slack, 0), interval/4))
+			maxLatency := w.ledger.schedule.BlockInterval + w.ledger.counterparty.schedule.BlockInterval
+			slack := w.startTime.Add(maxLatency).Sub(w.overdueTime)
+			w.overdueTime = w.overdueTime.Add(min(max(slack, 0), maxLatency/4))
 		}
 		if minimumDelay := applyBackoff(retryInterval, w.overdueCount); time.Until(w.overdueTime) < minimumDelay {
 			w.overdueTime = time.Now().Add(minimumDelay)

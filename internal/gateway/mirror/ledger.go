@@ -59,7 +59,7 @@ func NewPair(lifetime context.Context, options Options) (pair Pair) {
 			Source: l.Source,
 			Index:  l.Index,
 			Observer: follow.Observer{
-				OnOutcomes: func(block *index.Block) { l.Hub.NotifyOutcomes(block.Events) },
+				OnOutcomes: l.announceOutcomes,
 				OnIndexed:  l.announceExecutions,
 			},
 			Retention:  options.Retention,
@@ -126,6 +126,12 @@ func (l *Ledger) WatchHeight() (uint64, <-chan struct{}) {
 
 // HasTransaction implements submit.Chain.
 func (l *Ledger) HasTransaction(id protocol.Hash) bool { return l.Index.HasTransaction(id) }
+
+func (l *Ledger) announceOutcomes(block *index.Block) {
+	// The slower ledger's interval is the spread of the wallets' ages.
+	interval := max(l.Source.Schedule().BlockInterval, l.Counterparty.Source.Schedule().BlockInterval)
+	go l.Hub.NotifyOutcomes(block.Events, interval/6)
+}
 
 func (l *Ledger) announceExecutions(block *index.Block) {
 	for _, event := range block.Events {

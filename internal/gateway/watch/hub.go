@@ -4,9 +4,13 @@ package watch
 
 import (
 	"sync"
+	"time"
 
 	"github.com/proofrelay/proofrelay/protocol"
 )
+
+// minCreditRate is the fewest wallets per second that hear of a block's credits.
+const minCreditRate = 5000
 
 // Signal holds a value if something that its owner subscribed to has occurred. It carries no data: the
 // owner reads the index, so a wakeup can be spurious or merged with another without harm.
@@ -59,7 +63,7 @@ func (t *Topics[K]) removeSubscription(key K, removed *subscription) {
 	}
 }
 
-func (t *Topics[K]) notifySubscribers(key K) {
+func (t *Topics[K]) notifySubscribers(key K) (subscriberCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for subscriber := t.heads[key]; subscriber != nil; subscriber = subscriber.next {
@@ -67,7 +71,9 @@ func (t *Topics[K]) notifySubscribers(key K) {
 		case subscriber.signal <- struct{}{}:
 		default:
 		}
+		subscriberCount++
 	}
+	return subscriberCount
 }
 
 // Hub holds the subscriptions to one ledger's blocks.
@@ -79,15 +85,27 @@ type Hub struct {
 	Settlements Topics[protocol.BatchID]
 }
 
-// NotifyOutcomes wakes the subscribers of the batches that events deliver or settle.
-func (h *Hub) NotifyOutcomes(events []protocol.Event) {
+// NotifyOutcomes wakes the subscribers of the batches that events deliver or settle. It sleeps for at most
+// maxDuration in all.
+//
+// A block credits a whole interval's wallets, and each then reads a balance. Woken together, they share the
+// processors and all finish late, also those that have waited longest. A block lists the oldest batch first, so
+// pacing serves those at once, and delays only wallets that have seconds to spare.
+func (h *Hub) NotifyOutcomes(events []protocol.Event, maxDuration time.Duration) {
+	var delivered []protocol.BatchID
 	for _, event := range events {
 		switch event := event.(type) {
 		case *protocol.BatchReceived:
-			h.Deliveries.notifySubscribers(event.Batch.BatchID)
+			delivered = append(delivered, event.Batch.BatchID)
 		case *protocol.BatchSettled:
 			h.Settlements.notifySubscribers(event.Batch.BatchID)
 		}
+	}
+	dueTime := time.Now()
+	for _, id := range delivered {
+		time.Sleep(time.Until(dueTime))
+		pause := time.Duration(h.Deliveries.notifySubscribers(id)) * time.Second / minCreditRate
+		dueTime = dueTime.Add(min(pause, maxDuration/time.Duration(len(delivered))))
 	}
 }
 

@@ -2,10 +2,39 @@ package watch
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/proofrelay/proofrelay/protocol"
 )
+
+func TestCreditsArePacedOldestFirstWithinTheDeadline(t *testing.T) {
+	for subscriberCount, expectedDelay := range map[int]time.Duration{
+		0:                  0,
+		minCreditRate / 10: 100 * time.Millisecond,
+		minCreditRate * 5:  time.Second,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var hub Hub
+			oldest := NewSignal()
+			for range subscriberCount {
+				hub.Deliveries.Subscribe(protocol.BatchID{}, oldest)
+			}
+			second := protocol.BatchHeader{BatchID: protocol.BatchID{BatchIndex: 1}}
+			youngest := NewSignal()
+			hub.Deliveries.Subscribe(second.BatchID, youngest)
+			start := time.Now()
+			go hub.NotifyOutcomes([]protocol.Event{new(protocol.BatchReceived), &protocol.BatchReceived{Batch: second}}, 2*time.Second)
+			synctest.Wait()
+			require.Len(t, oldest, min(subscriberCount, 1))
+			<-youngest
+			require.Equal(t, expectedDelay, time.Since(start))
+		})
+	}
+}
 
 func TestNotificationReachesExactlyTheCurrentSubscribersOfItsKey(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
