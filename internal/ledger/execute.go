@@ -54,7 +54,7 @@ func (x *Execution) addBundles(bundles []*Bundle) error {
 }
 
 func (x *Execution) applyBundles(bundles []*Bundle) error {
-	for _, outcome := range x.block.applyBundles(bundles) {
+	for _, outcome := range x.block.applyBundles(bundles, true) {
 		if err := x.block.includeOutcome(outcome); err != nil {
 			return err
 		}

@@ -44,7 +44,11 @@ func (o bundleOutcome) iterateSuccesses(yield func(*Transaction) bool) {
 
 // applyBundles executes bundles. Dividing a block's bundles over several calls changes no result, and neither
 // does removing transactions that fail.
-func (e *execution) applyBundles(bundles []*Bundle) []bundleOutcome {
+//
+// With stopsAtSkipLimit it returns at the first failure that makes the block invalid, with an incomplete last outcome
+// that includeOutcome refuses. The second pass verifies approvals serially, so an invalid block would otherwise
+// cost far more than a valid one can.
+func (e *execution) applyBundles(bundles []*Bundle, stopsAtSkipLimit bool) []bundleOutcome {
 	outcomes := make([]bundleOutcome, len(bundles))
 	for index, bundle := range bundles {
 		outcomes[index] = bundleOutcome{Bundle: bundle, failures: make([]error, len(bundle.Transactions))}
@@ -54,8 +58,12 @@ func (e *execution) applyBundles(bundles []*Bundle) []bundleOutcome {
 		e.reserveCharges(bundles)
 		e.chargeInParallel(outcomes)
 	}
+	// This counts the rest of the current bundle as executed. A later failure only adds to the skipped load and
+	// lowers its limit, so stopping refuses no block that includeOutcome would accept.
+	optimisticLoad := e.load
 	for outcomeIndex := range outcomes {
 		outcome := &outcomes[outcomeIndex]
+		optimisticLoad.executed.addLoad(outcome.load, 1)
 		for index, failure := range outcome.failures {
 			if isSerial {
 				failure = e.chargeTransaction(&e.shards[outcome.shardIndexes[index]], &outcome.Transactions[index])
@@ -63,9 +71,14 @@ func (e *execution) applyBundles(bundles []*Bundle) []bundleOutcome {
 			if failure == nil {
 				failure = e.recordTransaction(&outcome.Transactions[index])
 			}
-			if failure != nil {
-				outcome.failures[index] = failure
-				outcome.failureCount++
+			if failure == nil {
+				continue
+			}
+			outcome.failures[index] = failure
+			outcome.failureCount++
+			optimisticLoad.markSkipped(&outcome.Transactions[index])
+			if stopsAtSkipLimit && e.limits.exceedsSkipLimit(&optimisticLoad) {
+				return outcomes[:outcomeIndex+1]
 			}
 		}
 	}

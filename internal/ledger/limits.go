@@ -178,9 +178,24 @@ type blockLoad struct {
 func (b *blockLoad) addOutcome(outcome bundleOutcome) {
 	b.executed.addLoad(outcome.load, 1)
 	for _, transaction := range outcome.iterateFailures {
-		b.executed.addLoad(transaction.getLoad(), -1)
-		b.skipped.addLoad(transaction.getLoad(), 1)
+		b.markSkipped(transaction)
 	}
+}
+
+// markSkipped moves transaction from the executed load to the skipped load.
+func (b *blockLoad) markSkipped(transaction *Transaction) {
+	b.executed.addLoad(transaction.getLoad(), -1)
+	b.skipped.addLoad(transaction.getLoad(), 1)
+}
+
+func (l *BlockLimits) computeSkipLimit(executed *load) (maxBytes, maxSignatures int) {
+	return l.freeSkippedBytes + executed.byteCount/executedPerSkipped,
+		l.freeSkippedSignatures + executed.signatureCount/executedPerSkipped
+}
+
+func (l *BlockLimits) exceedsSkipLimit(used *blockLoad) bool {
+	maxBytes, maxSignatures := l.computeSkipLimit(&used.executed)
+	return used.skipped.byteCount > maxBytes || used.skipped.signatureCount > maxSignatures
 }
 
 // checkLoad must pass after each bundle, so a validator can refuse a block at the first one that exceeds a limit.
@@ -188,9 +203,8 @@ func (l *BlockLimits) checkLoad(used *blockLoad) error {
 	if resource := l.findExceededResource(&used.executed); resource >= 0 {
 		return fmt.Errorf("it executes more than %d %s", l.maxExecuted[resource], resourceNames[resource])
 	}
-	maxBytes := l.freeSkippedBytes + used.executed.byteCount/executedPerSkipped
-	maxSignatures := l.freeSkippedSignatures + used.executed.signatureCount/executedPerSkipped
-	if used.skipped.byteCount > maxBytes || used.skipped.signatureCount > maxSignatures {
+	if l.exceedsSkipLimit(used) {
+		maxBytes, maxSignatures := l.computeSkipLimit(&used.executed)
 		return fmt.Errorf("its skipped transactions have %d bytes and %d signatures, expected at most %d and %d",
 			used.skipped.byteCount, used.skipped.signatureCount, maxBytes, maxSignatures)
 	}

@@ -105,6 +105,22 @@ func TestForgedApprovalsCountAsSkippedSignatures(t *testing.T) {
 	require.ErrorContains(t, err, "303 signatures, expected at most 32768 and 256")
 }
 
+func TestInvalidBlockStopsVerifyingApprovalsAtTheSkipLimit(t *testing.T) {
+	host := newFixture(t).Kestrel
+	forged := host.Approve(&protocol.Governance{Action: protocol.ActionFreezeClient})
+	forged.Approvals[len(forged.Approvals)-1].Signature[0] ^= 1
+	const operationCount = 900
+	block := buildBlock(host, signRepeatedly(operationCount, func() protocol.SignedTransaction {
+		return host.SignOperation(0, forged)
+	}))
+	_, err := host.State().Execute(block)
+	require.ErrorContains(t, err, "its skipped transactions have")
+	// A block may skip 256 signatures, and one for every 8 that it executes.
+	maxVerifiedCount := 256/(1+len(forged.Approvals)) + operationCount/9 + 1
+	require.Positive(t, block.CountApprovalChecks())
+	require.LessOrEqual(t, block.CountApprovalChecks(), maxVerifiedCount)
+}
+
 func TestDeclaredSizesAreCheckedBeforeAnyBodyIsFetched(t *testing.T) {
 	runOnBothVersions(t, func(t *testing.T, f fixture) {
 		limits := f.Kestrel.State().Limits()

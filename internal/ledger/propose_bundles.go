@@ -18,7 +18,7 @@ func (b *ProposalBuilder) executeCandidates(candidates []*Bundle) (consumedCount
 			round = b.selectTransactions(remaining[0])
 			consumedCount++
 		}
-		for _, outcome := range b.block.applyBundles(round) {
+		for _, outcome := range b.block.applyBundles(round, false) {
 			b.addOutcome(outcome, isRepacked)
 		}
 	}
