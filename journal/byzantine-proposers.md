@@ -96,8 +96,10 @@ height, and dropping them beyond a quota would risk liveness, since CometBFT sen
 | The delivery lane holds 369 MB by default, and bodies were fetched before any proof was checked. | Above 16 MiB, headers and proofs are checked first. | Doing so always would verify each header of an ordinary block twice. |
 | Each request for a 4 MiB chunk encoded the whole block, on any of six connections. A source could send four blocks of 101 MiB at once. | A chunk is read from its own parts, on its own traffic class. Only first chunks are prefetched, and a block has its version's limit. | |
 
-A false snapshot of tiny entries still takes several times its size in memory before its root fails. Its size is bounded by twice that of
-the honest ones. Verifying it in chunks would need a new format.
+A false snapshot of tiny entries took about 16 times its size in memory before its root failed. A restoring validator now hashes the
+three trees as a stream, keeps only their bytes, and builds them once the root matches. That costs a second, serial hash of each entry, for
+a peer's snapshot only. Replay buckets are bounded by the validity window. A digest that a third of the peers report was not taken, because
+validators write their snapshots at different heights. Verifying in chunks would need a new format.
 
 Version 1 execution was compared once with release 0.1.0, from snapshots of random histories with governance, freezes and recoveries.
 Of 27,726 blocks, some with a deleted item or a flipped bit, both accepted the same 21,002, with equal trailers.

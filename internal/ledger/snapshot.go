@@ -62,17 +62,35 @@ func (m *metadata) getSnapshotVersion() uint32 {
 }
 
 // ReadSnapshot reads a snapshot up to the end of reader, and recomputes both roots from its
-// contents. It detects corruption by itself. A snapshot from an untrusted source must also pass
-// VerifyTrailer, with the trailer of a verified header, before any other use.
+// contents. It detects corruption by itself. A snapshot from a peer needs ReadUntrustedSnapshot.
 func ReadSnapshot(parameters *Parameters, reader io.Reader) (*State, error) {
-	state, err := readSnapshot(parameters, bufio.NewReaderSize(reader, snapshotBufferSize))
+	state, err := readSnapshot(parameters, bufio.NewReaderSize(reader, snapshotBufferSize), channel.ReadSnapshot)
 	if err != nil {
 		return nil, fmt.Errorf("read snapshot: %w", err)
 	}
 	return state, nil
 }
 
-func readSnapshot(parameters *Parameters, reader *bufio.Reader) (*State, error) {
+// ReadUntrustedSnapshot is ReadSnapshot for the state under trailer, which must be that of a verified header. It
+// hashes the trees once more, before it builds them, so a false snapshot occupies a small multiple of its size.
+func ReadUntrustedSnapshot(parameters *Parameters, reader io.Reader, trailer protocol.Trailer) (*State, error) {
+	readChannels := func(section io.Reader, hostDigest protocol.Hash) (*channel.State, error) {
+		verified, err := channel.VerifySnapshotTrees(section, hostDigest, trailer.ProtocolRoot)
+		if err != nil {
+			return nil, err
+		}
+		return channel.ReadSnapshot(verified, hostDigest)
+	}
+	state, err := readSnapshot(parameters, bufio.NewReaderSize(reader, snapshotBufferSize), readChannels)
+	if err != nil {
+		return nil, fmt.Errorf("read snapshot: %w", err)
+	}
+	return state, state.VerifyTrailer(trailer)
+}
+
+func readSnapshot(
+	parameters *Parameters, reader *bufio.Reader, readChannels func(io.Reader, protocol.Hash) (*channel.State, error),
+) (*State, error) {
 	header, encodedMetadata, err := readSnapshotHeader(reader)
 	if err != nil {
 		return nil, err
@@ -87,10 +105,10 @@ func readSnapshot(parameters *Parameters, reader *bufio.Reader) (*State, error) 
 	if state.balances, err = bank.ReadSnapshot(reader, len(state.denomStates)); err != nil {
 		return nil, err
 	}
-	if state.replayIDs, err = replayset.ReadSnapshot(reader); err != nil {
+	if state.replayIDs, err = replayset.ReadSnapshot(reader, parameters.MaxValidityBlocks); err != nil {
 		return nil, err
 	}
-	if state.channels, err = channel.ReadSnapshot(reader, state.computeHostDigest()); err != nil {
+	if state.channels, err = readChannels(reader, state.computeHostDigest()); err != nil {
 		return nil, err
 	}
 	if _, err := reader.ReadByte(); !errors.Is(err, io.EOF) {

@@ -2,13 +2,16 @@ package ledger_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/ledger/statetree"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -35,7 +38,7 @@ func requireEverySnapshotContinues(t *testing.T, host *ledgertest.Ledger) {
 	for height := range host.Height() {
 		original := host.GetBlock(height).State
 		next := host.GetBlock(height + 1)
-		restored, err := ledger.ReadSnapshot(host.Parameters, bytes.NewReader(encodeSnapshot(t, original)))
+		restored, err := ledger.ReadUntrustedSnapshot(host.Parameters, bytes.NewReader(encodeSnapshot(t, original)), buildRoots(original))
 		require.NoError(t, err)
 		require.Equal(t, original.Channels().LiveCounts(), restored.Channels().LiveCounts())
 		require.Error(t, restored.VerifyTrailer(next.Trailer))
@@ -75,6 +78,35 @@ func TestSnapshotWithAnExtendedKeyIsRefused(t *testing.T) {
 		forged := bytes.Replace(snapshot, field, []byte{0, 0, 0, 2, prefix, 0, 0, 0, 0}, 1)
 		_, err := ledger.ReadSnapshot(f.Kestrel.Parameters, bytes.NewReader(forged))
 		require.Error(t, err)
+	}
+}
+
+func buildRoots(state *ledger.State) protocol.Trailer {
+	return protocol.Trailer{ProtocolRoot: state.ProtocolRoot(), BalancesRoot: state.BalancesRoot()}
+}
+
+func TestFalseSnapshotOfTinyEntriesIsRefusedBeforeItsTreesAreBuilt(t *testing.T) {
+	f := newFixture(t)
+	state := f.Kestrel.State()
+	snapshot := encodeSnapshot(t, state)
+	var unreadTrees bytes.Buffer
+	require.NoError(t, state.Channels().WriteSnapshot(&unreadTrees))
+
+	const entryCount = 100_000
+	falseTree := binary.BigEndian.AppendUint64(nil, entryCount)
+	for index := range uint32(entryCount) {
+		falseTree = binary.BigEndian.AppendUint32(append(falseTree, 0, 0, 0, 4), index<<8)
+		falseTree = append(falseTree, 0, 0, 0, 1, 1)
+	}
+	for _, expectedError := range []string{"protocol_root", "internal digest", "internal digest"} {
+		forged := append(bytes.Clone(snapshot[:len(snapshot)-unreadTrees.Len()]), falseTree...)
+		_, err := statetree.ReadSnapshot(&unreadTrees, statetree.DecodeBytes)
+		require.NoError(t, err)
+		forged = append(forged, unreadTrees.Bytes()...)
+		alloctest.RequireAtMost(t, 4<<20+3*len(forged), func() {
+			_, err = ledger.ReadUntrustedSnapshot(f.Kestrel.Parameters, bytes.NewReader(forged), buildRoots(state))
+		})
+		require.ErrorContains(t, err, expectedError)
 	}
 }
 

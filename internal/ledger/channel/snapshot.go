@@ -61,7 +61,7 @@ func ReadSnapshot(reader io.Reader, hostDigest protocol.Hash) (*State, error) {
 	}
 	recomputed := state.Edit().Commit(hostDigest)
 	if recomputed.Root() != state.Root() {
-		return nil, fmt.Errorf("the internal digest under protocol root %s does not match the rest of the state", state.Root())
+		return nil, newDigestMismatchError(state.Root())
 	}
 	return recomputed, nil
 }

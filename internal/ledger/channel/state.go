@@ -166,9 +166,7 @@ func (e *Editor) Commit(hostDigest protocol.Hash) *State {
 	if e.counters.isVersion2 {
 		e.provable.Set(countersKey, e.counters.encode())
 	}
-	recordsRoot := state.records.Root()
-	batchesRoot := state.batches.Root()
-	digest := protocol.HashBytes(slices.Concat([]byte("PRC1"), recordsRoot[:], batchesRoot[:], hostDigest[:]))
+	digest := computeInternalDigest(state.records.Root(), state.batches.Root(), hostDigest)
 	e.provable.Set(internalKey, digest[:])
 	state.provable = e.provable.Commit()
 	state.View = View{
@@ -178,4 +176,9 @@ func (e *Editor) Commit(hostDigest protocol.Hash) *State {
 		counters:        new(*e.counters),
 	}
 	return state
+}
+
+// computeInternalDigest returns the value of internalKey, through which the protocol root covers all other state.
+func computeInternalDigest(recordsRoot, batchesRoot, hostDigest protocol.Hash) protocol.Hash {
+	return protocol.HashBytes(slices.Concat([]byte("PRC1"), recordsRoot[:], batchesRoot[:], hostDigest[:]))
 }

@@ -70,7 +70,7 @@ func restoreSet(t require.TestingT, set Set) Set {
 	var stream bytes.Buffer
 	require.NoError(t, set.WriteSnapshot(&stream))
 	stream.WriteString("next section")
-	restored, err := ReadSnapshot(&stream)
+	restored, err := ReadSnapshot(&stream, maxBucketCount)
 	require.NoError(t, err)
 	require.Equal(t, set.Digest(), restored.Digest())
 	require.Equal(t, "next section", stream.String())
@@ -96,6 +96,17 @@ func TestRunCountIsLogarithmicInTheNumberOfBlocks(t *testing.T) {
 	require.Equal(t, 1000, restoreSet(t, set).Len())
 }
 
+const maxBucketCount = 150
+
+func TestSnapshotWithTooManyBucketsIsRefused(t *testing.T) {
+	var snapshot bytes.Buffer
+	require.NoError(t, addIDs(addIDs(Set{}, 9, 1, 2), 12, 3).WriteSnapshot(&snapshot))
+	_, err := ReadSnapshot(bytes.NewReader(snapshot.Bytes()), 2)
+	require.NoError(t, err)
+	_, err = ReadSnapshot(&snapshot, 1)
+	require.ErrorContains(t, err, "replay bucket count 2 exceeds the limit of 1")
+}
+
 func FuzzReadSnapshot(f *testing.F) {
 	var seed bytes.Buffer
 	require.NoError(f, addIDs(addIDs(Set{}, 9, 1, 2), 12, 3).WriteSnapshot(&seed))
@@ -105,10 +116,10 @@ func FuzzReadSnapshot(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		const bufferBytes = 2 << 20
 		alloctest.RequireAtMost(t, bufferBytes+alloctest.DefaultBytesPerInputByte*len(encoded), func() {
-			_, _ = ReadSnapshot(bytes.NewReader(encoded))
+			_, _ = ReadSnapshot(bytes.NewReader(encoded), maxBucketCount)
 		})
 		reader := bytes.NewReader(encoded)
-		set, err := ReadSnapshot(reader)
+		set, err := ReadSnapshot(reader, maxBucketCount)
 		if err != nil {
 			return
 		}

@@ -42,11 +42,15 @@ func writeBucket(writer io.Writer, height uint64, bucket *bucket) error {
 }
 
 // ReadSnapshot consumes exactly the bytes that WriteSnapshot wrote. The caller
-// authenticates the result by comparing its digest with a trusted one.
-func ReadSnapshot(reader io.Reader) (Set, error) {
+// authenticates the result by comparing its digest with a trusted one. maxBucketCount
+// bounds the memory until then: a bucket of one ID is far larger than its encoding.
+func ReadSnapshot(reader io.Reader, maxBucketCount uint64) (Set, error) {
 	var bucketCount, previousHeight uint64
 	if err := binary.Read(reader, binary.BigEndian, &bucketCount); err != nil {
 		return Set{}, fmt.Errorf("read replay bucket count: %w", err)
+	}
+	if bucketCount > maxBucketCount {
+		return Set{}, fmt.Errorf("replay bucket count %d exceeds the limit of %d", bucketCount, maxBucketCount)
 	}
 	buckets := map[uint64]*bucket{}
 	for index := range bucketCount {

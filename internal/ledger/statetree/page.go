@@ -138,9 +138,13 @@ func (p *page[V]) hashSlots(firstSlot, count int) [32]byte {
 }
 
 func (p *page[V]) hashEntry(slot int) [32]byte {
-	valueHash := sha256.Sum256(p.getEncoded(slot))
+	return hashLeaf(p.appendKey(make([]byte, 0, maxKeySize), slot), p.getEncoded(slot))
+}
+
+func hashLeaf(key, encoded []byte) [32]byte {
+	valueHash := sha256.Sum256(encoded)
 	// Both lengths are below 128, so each is its own uvarint.
-	preimage := append(make([]byte, 0, 3+maxKeySize+sha256.Size), leafPrefix, p.keySize)
-	preimage = append(p.appendKey(preimage, slot), sha256.Size)
+	preimage := append(make([]byte, 0, 3+maxKeySize+sha256.Size), leafPrefix, byte(len(key)))
+	preimage = append(append(preimage, key...), sha256.Size)
 	return sha256.Sum256(append(preimage, valueHash[:]...))
 }

@@ -35,21 +35,61 @@ func (t Tree[V]) WriteSnapshot(writer io.Writer) error {
 // builds each value and may keep its arguments. The caller authenticates the
 // result by comparing its root with a trusted one.
 func ReadSnapshot[V Value](reader io.Reader, decode func(key, encoded []byte) (V, error)) (Tree[V], error) {
+	editor := Tree[V]{}.Edit()
+	if err := scanSnapshot(reader, decode, editor.Set); err != nil {
+		return Tree[V]{}, err
+	}
+	return editor.Commit(), nil
+}
+
+// HashSnapshot returns the root of the tree that ReadSnapshot would build from the same bytes, with one hash of
+// memory per level. It passes each entry to visit.
+func HashSnapshot(reader io.Reader, visit func(key, encoded []byte)) ([32]byte, error) {
+	// path holds the inner nodes above the latest entry whose right subtree is incomplete, from the top.
+	type openNode struct {
+		criticalBit int
+		leftHash    [32]byte
+	}
+	var path []openNode
+	var previousKey []byte
+	var hash [32]byte
+	closeNodesBelow := func(criticalBit int) {
+		for len(path) > 0 && path[len(path)-1].criticalBit >= criticalBit {
+			hash = hashChildren(path[len(path)-1].leftHash, hash)
+			path = path[:len(path)-1]
+		}
+	}
+	err := scanSnapshot(reader, DecodeBytes, func(key []byte, encoded Bytes) {
+		if previousKey != nil {
+			criticalBit := findCriticalBit(previousKey, key)
+			closeNodesBelow(criticalBit)
+			path = append(path, openNode{criticalBit: criticalBit, leftHash: hash})
+		}
+		hash = hashLeaf(key, encoded)
+		previousKey = key
+		visit(key, encoded)
+	})
+	closeNodesBelow(0)
+	return hash, err
+}
+
+func scanSnapshot[V Value](
+	reader io.Reader, decode func(key, encoded []byte) (V, error), visit func(key []byte, value V),
+) error {
 	var entryCount uint64
 	if err := binary.Read(reader, binary.BigEndian, &entryCount); err != nil {
-		return Tree[V]{}, fmt.Errorf("read tree entry count: %w", err)
+		return fmt.Errorf("read tree entry count: %w", err)
 	}
-	editor := Tree[V]{}.Edit()
 	var previousKey []byte
 	for index := range entryCount {
 		key, value, err := readEntry(reader, previousKey, decode)
 		if err != nil {
-			return Tree[V]{}, fmt.Errorf("read tree entry %d: %w", index, err)
+			return fmt.Errorf("read tree entry %d: %w", index, err)
 		}
-		editor.Set(key, value)
+		visit(key, value)
 		previousKey = key
 	}
-	return editor.Commit(), nil
+	return nil
 }
 
 // DecodeBytes is the decode argument of ReadSnapshot for a Tree[Bytes].

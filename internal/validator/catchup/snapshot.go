@@ -148,8 +148,6 @@ func (d *snapshotDownload) fetchAnchor(ctx context.Context) (err error) {
 func (d *snapshotDownload) fetchState(ctx context.Context) (err error) {
 	reader := d.source.OpenSnapshot(ctx, d.height, d.byteCount)
 	defer reader.Close()
-	if d.state, err = ledger.ReadSnapshot(d.parameters, reader); err != nil {
-		return err
-	}
-	return d.state.VerifyTrailer(d.header.Trailer)
+	d.state, err = ledger.ReadUntrustedSnapshot(d.parameters, reader, d.header.Trailer)
+	return err
 }

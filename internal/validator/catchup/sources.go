@@ -101,7 +101,6 @@ func (s *Syncer) selectMethod(candidates peersync.StatusResponses, height uint64
 // computeSnapshotLimit bounds the memory that a false snapshot can occupy before it fails
 // verification, from the size that more than a third of the configured peers report at least.
 func computeSnapshotLimit(responses peersync.StatusResponses, peerCount int) uint64 {
-	// A false snapshot of tiny entries occupies many times its size, so the slack is small.
 	const slackBytes = 16 << 20
 	const unconfirmedLimit = 256 << 20
 	sizes := make([]uint64, max(len(responses), peerCount, 1))
