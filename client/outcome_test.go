@@ -20,7 +20,7 @@ func (n *testNetwork) requireUndetermined(reference client.Reference, expectedCa
 	require.ErrorIs(n.t, status.Cause, expectedCause)
 	require.False(n.t, status.Refundable)
 	require.Zero(n.t, status.DestinationHeight)
-	require.Contains(n.t, statusreport.DescribeStatus(n.kestrel.sdk, status), "cannot be determined")
+	require.Contains(n.t, statusreport.DescribeStatus(n.kestrel.sdk, status, statusreport.Conditions{}), "cannot be determined")
 }
 
 // pruneAllButOneValidator leaves the blocks so far only on Kestrel's last validator, which it returns.

@@ -146,7 +146,8 @@ func (a *application) showTransaction(
 	if err == nil && options.proofPath != "" && search.status.Included.Height == 0 {
 		err = &exitError{exitUnavailable, errors.New("a pending transaction has no proof yet; add --wait")}
 	}
-	return errors.Join(err, a.printTransaction(ctx, search.ledger, newTransactionReport(search.ledger, search.status)))
+	report := queryTransactionReport(ctx, search.ledger, search.status)
+	return errors.Join(err, a.printTransaction(ctx, search.ledger, report))
 }
 
 func (a *application) followTransaction(ctx context.Context, search *transactionSearch, options *statusFlags) error {

@@ -107,7 +107,7 @@ func (a *application) submitTransaction(
 			return err
 		})
 	}
-	result := newTransactionReport(ledger, cmp.Or(status, &client.Status{ID: reference.ID, State: client.StateUnknown}))
+	result := queryTransactionReport(ctx, ledger, cmp.Or(status, &client.Status{ID: reference.ID, State: client.StateUnknown}))
 	result.setReference(reference)
 	if err == nil {
 		err = checkOutcome(status)

@@ -19,7 +19,13 @@ type transactionReport struct {
 }
 
 func newTransactionReport(ledger *client.Ledger, status *client.Status) *transactionReport {
-	return &transactionReport{Transaction: statusreport.NewTransaction(ledger, status)}
+	return &transactionReport{Transaction: statusreport.NewTransaction(ledger, status, statusreport.Conditions{})}
+}
+
+// queryTransactionReport also asks the ledgers why an unsettled transfer waits.
+func queryTransactionReport(ctx context.Context, ledger *client.Ledger, status *client.Status) *transactionReport {
+	conditions := statusreport.Conditions{RouteHealth: statusreport.QueryRouteHealth(ctx, ledger, status)}
+	return &transactionReport{Transaction: statusreport.NewTransaction(ledger, status, conditions)}
 }
 
 func (r *transactionReport) setReference(reference client.Reference) {

@@ -71,6 +71,6 @@ func (p *printer) newWaitOptions(ledger *client.Ledger, until client.State) clie
 		}
 		wasPending = isPending
 		p.printProgress("%6.1fs  %-12s  %s",
-			time.Since(start).Seconds(), status.State, statusreport.DescribeStatus(ledger, status))
+			time.Since(start).Seconds(), status.State, statusreport.DescribeStatus(ledger, status, statusreport.Conditions{}))
 	}}
 }

@@ -45,7 +45,8 @@ func (e *Explorer) getTransaction(request *http.Request) (*transactionResponse, 
 		case status != nil:
 			return l.describeTransaction(request.Context(), status, batch)
 		case isPending:
-			return l.newResponse(&client.Status{ID: id, State: client.StatePending, LastFailure: lastFailure}), nil
+			pending := &client.Status{ID: id, State: client.StatePending, LastFailure: lastFailure}
+			return l.newResponse(pending, statusreport.Conditions{}), nil
 		}
 	}
 	return &transactionResponse{Transaction: statusreport.Transaction{ID: id, State: client.StateUnknown, Detail: detail}}, nil
@@ -107,8 +108,8 @@ func convertMilestone(milestone *index.Milestone) client.Milestone {
 	return client.Milestone(*cmp.Or(milestone, new(index.Milestone)))
 }
 
-func (l *ledger) newResponse(status *client.Status) *transactionResponse {
-	response := &transactionResponse{Transaction: *statusreport.NewTransaction(l.Source.Ledger, status)}
+func (l *ledger) newResponse(status *client.Status, conditions statusreport.Conditions) *transactionResponse {
+	response := &transactionResponse{Transaction: *statusreport.NewTransaction(l.Source.Ledger, status, conditions)}
 	if status.State == client.StateRefunded {
 		response.Returned, _ = status.Packet.Amount.Add(status.Packet.Fee) // The sender once held this sum.
 	}
@@ -120,9 +121,6 @@ func (l *ledger) describeTransaction(ctx context.Context, status *client.Status,
 	if status.State == client.StateSaved {
 		return l.describeSavedTransfer(ctx, status, batch)
 	}
-	response := l.newResponse(status)
-	if fault := cmp.Or(l.checkAdvancing(), l.checkLightClient()); fault != nil && status.State == client.StateCredited {
-		response.Detail = "the receiver has the funds; no acknowledgement is known, because " + fault.Message
-	}
-	return response, nil
+	health := statusreport.RouteHealth{Source: l.getHealth()}
+	return l.newResponse(status, statusreport.Conditions{RouteHealth: health}), nil
 }

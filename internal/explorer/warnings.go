@@ -6,15 +6,12 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/statusreport"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-const (
-	// overdueMargin is how long after two block intervals a block or a delivery counts as overdue.
-	overdueMargin = 5 * time.Second
-	// maxCheckedBatches bounds the index lookups of one search for undelivered batches.
-	maxCheckedBatches = 4096
-)
+// maxCheckedBatches bounds the index lookups of one search for undelivered batches.
+const maxCheckedBatches = 4096
 
 // warning is one reason for which transfers to or from Ledger do not advance.
 type warning struct {
@@ -28,8 +25,14 @@ func (l *ledger) newWarning(kind, format string, arguments ...any) *warning {
 	return &warning{Ledger: l.ID(), Kind: kind, Message: fmt.Sprintf(format, arguments...)}
 }
 
-func (l *ledger) getOverdueDuration() time.Duration {
-	return 2*l.Source.Schedule().BlockInterval + overdueMargin
+func (l *ledger) getHealth() (health statusreport.Health) {
+	if stall := l.checkAdvancing(); stall != nil {
+		health.Stall = stall.Message
+	}
+	if freeze := l.checkLightClient(); freeze != nil {
+		health.Freeze = freeze.Message
+	}
+	return health
 }
 
 // checkReachable, like the other checks, returns nil if it finds no fault.
@@ -49,18 +52,17 @@ func (l *ledger) checkAdvancing() *warning {
 	if tip := l.Follower.GetTip(); tip.Height > 0 {
 		blockTime = tip.Header.CommitTime()
 	}
-	if age := time.Since(blockTime); age > l.getOverdueDuration() {
-		return l.newWarning("stalled", "%s is stalled, and has finalized no block for %s", l.ID(), age.Round(time.Second))
+	if stall := statusreport.DescribeStall(l.Source.Ledger, blockTime); stall != "" {
+		return l.newWarning("stalled", "%s", stall)
 	}
 	return nil
 }
 
 func (l *ledger) checkLightClient() *warning {
-	if summary := l.Follower.GetTip().Summary; summary == nil || !summary.ClientFrozen {
-		return nil
+	if freeze := statusreport.DescribeFreeze(l.Source.Ledger, l.Follower.GetTip().Summary); freeze != "" {
+		return l.newWarning("frozen", "%s", freeze)
 	}
-	return l.newWarning("frozen", "the light client on %s is frozen, and accepts no proof from %s until governance recovers it",
-		l.ID(), l.counterparty.ID())
+	return nil
 }
 
 func (l *ledger) listWarnings() (warnings []warning, err error) {
@@ -103,7 +105,7 @@ func (l *ledger) checkRelaying() (*warning, error) {
 	if errors.Is(err, eventlog.ErrPruned) {
 		return nil, nil // The source has no block that waits.
 	}
-	if err != nil || tip.Header.CommitTime().Sub(oldestTime) <= l.getOverdueDuration() {
+	if err != nil || tip.Header.CommitTime().Sub(oldestTime) <= statusreport.GetOverdueDuration(l.Source.Ledger) {
 		return nil, err
 	}
 	return l.newWarning("unrelayed", "relaying from %s to %s is %s behind, so transfers wait until a relayer catches up",

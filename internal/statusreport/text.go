@@ -2,14 +2,13 @@ package statusreport
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/proofrelay/proofrelay/client"
 )
 
 // DescribeStatus says where a transaction is and what it waits for. ledger may be nil in
 // client.StateUnknown.
-func DescribeStatus(ledger *client.Ledger, status *client.Status) string {
+func DescribeStatus(ledger *client.Ledger, status *client.Status, conditions Conditions) string {
 	switch status.State {
 	case client.StatePending:
 		return fmt.Sprintf("in a validator's pool, waiting for a block of %s", ledger.ID()) + describeCaveats(status)
@@ -18,11 +17,15 @@ func DescribeStatus(ledger *client.Ledger, status *client.Status) string {
 	case client.StateExecuted:
 		return fmt.Sprintf("finalized at %s height %d", ledger.ID(), status.Included.Height)
 	case client.StateSaved:
-		return fmt.Sprintf("finalized at %s height %d; %s", ledger.ID(), status.Included.Height, describeDelivery(ledger.Counterparty(), status))
+		waiting := waitingTransfer{Conditions: conditions, destination: ledger.Counterparty(), status: status}
+		return fmt.Sprintf("finalized at %s height %d; %s", ledger.ID(), status.Included.Height, waiting.describeWait())
 	case client.StateUndetermined:
 		return fmt.Sprintf("finalized at %s height %d; its outcome cannot be determined, and it may have been credited: %v",
 			ledger.ID(), status.Included.Height, status.Cause)
 	case client.StateCredited:
+		if fault := conditions.Source.describeFault(); fault != "" {
+			return "the receiver has the funds; no acknowledgement is known, because " + fault
+		}
 		return fmt.Sprintf("the receiver has %s %s on %s; waiting for a relayer to acknowledge it",
 			status.Packet.Amount, ledger.Route().ConvertDenom(status.Packet.Denom), ledger.Counterparty().ID())
 	case client.StateAcknowledged:
@@ -42,23 +45,6 @@ func describeHeight(milestone client.Milestone) string {
 		return "height unknown (the block is pruned)"
 	}
 	return fmt.Sprint("height ", milestone.Height)
-}
-
-func describeDelivery(destination *client.Ledger, status *client.Status) string {
-	if status.Refundable {
-		return "it can no longer be credited, and waits for a relayer to prove the timeout"
-	}
-	timeout := fmt.Sprintf("refundable from %s height %d", destination.ID(), status.Packet.TimeoutHeight)
-	if status.DestinationHeight == 0 {
-		return "if not credited, it is " + timeout
-	}
-	if estimate := estimateTimeout(destination, status); !estimate.IsZero() {
-		timeout += ", about " + estimate.Format(time.RFC3339)
-	}
-	if status.Declined {
-		return destination.ID() + " took its batch without crediting it; " + timeout
-	}
-	return "waiting for a relayer to deliver it; " + timeout
 }
 
 func describeCaveats(status *client.Status) (caveats string) {

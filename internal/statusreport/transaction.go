@@ -55,8 +55,8 @@ type Milestone struct {
 }
 
 // NewTransaction accepts a nil ledger for a transaction that neither ledger knows.
-func NewTransaction(ledger *client.Ledger, status *client.Status) *Transaction {
-	result := &Transaction{ID: status.ID, State: status.State, Detail: DescribeStatus(ledger, status)}
+func NewTransaction(ledger *client.Ledger, status *client.Status, conditions Conditions) *Transaction {
+	result := &Transaction{ID: status.ID, State: status.State, Detail: DescribeStatus(ledger, status, conditions)}
 	if ledger != nil {
 		result.Ledger = ledger.ID()
 	}
@@ -71,13 +71,14 @@ func NewTransaction(ledger *client.Ledger, status *client.Status) *Transaction {
 	case protocol.OperationTransfer:
 		result.ChannelID = &status.ChannelID
 		result.Payment = newPayment(ledger, ledger.Counterparty(), status)
+		waiting := waitingTransfer{Conditions: conditions, destination: ledger.Counterparty(), status: status}
 		result.Packet = &Packet{
 			Sequence:         status.Sequence,
 			StreamID:         status.StreamID,
 			BatchIndex:       status.BatchIndex,
 			TimeoutHeight:    status.Packet.TimeoutHeight,
 			Refundable:       status.Refundable,
-			EstimatedTimeout: estimateTimeout(ledger.Counterparty(), status),
+			EstimatedTimeout: waiting.estimateOwnTimeout(),
 		}
 	case protocol.OperationSend:
 		result.Payment = newPayment(ledger, ledger, status)
@@ -111,7 +112,8 @@ func estimateTimeout(destination *client.Ledger, status *client.Status) time.Tim
 	if status.DestinationHeight == 0 || status.Refundable {
 		return time.Time{}
 	}
-	schedule, blockCount := destination.Schedule(), status.Packet.TimeoutHeight-status.DestinationHeight
+	schedule := destination.Schedule()
+	blockCount := status.Packet.TimeoutHeight - status.DestinationHeight
 	if blockCount > uint64(math.MaxInt64/schedule.BlockInterval) {
 		return time.Time{}
 	}

@@ -1,0 +1,78 @@
+package statusreport
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// overdueMargin is how long after two block intervals a block or a delivery counts as overdue.
+const overdueMargin = 5 * time.Second
+
+// Health holds the reasons for which a ledger accepts no relay message. The zero value has none.
+type Health struct {
+	// Stall says why the ledger is not known to finalize blocks.
+	Stall string
+	// Freeze says that its light client is frozen.
+	Freeze string
+}
+
+func (h Health) describeFault() string { return cmp.Or(h.Stall, h.Freeze) }
+
+// RouteHealth is the health of both ledgers of a transfer.
+type RouteHealth struct {
+	Source      Health
+	Destination Health
+}
+
+// QueryRouteHealth asks ledger and its counterparty, unless the description of status does not depend on them.
+func QueryRouteHealth(ctx context.Context, ledger *client.Ledger, status *client.Status) (health RouteHealth) {
+	isSaved := status.State == client.StateSaved
+	isUndelivered := isSaved && !status.Refundable && status.DestinationHeight != 0
+	if isUndelivered {
+		health.Destination = queryHealth(ctx, ledger.Counterparty())
+	}
+	if isUndelivered || (isSaved && status.Refundable) || status.State == client.StateCredited {
+		health.Source = queryHealth(ctx, ledger)
+	}
+	return health
+}
+
+func queryHealth(ctx context.Context, ledger *client.Ledger) Health {
+	header, summary, err := ledger.GetSummary(ctx)
+	switch {
+	case err == nil:
+		return Health{Stall: DescribeStall(ledger, header.CommitTime()), Freeze: DescribeFreeze(ledger, summary)}
+	case ctx.Err() != nil:
+		return Health{} // A canceled query says nothing about the ledger.
+	default:
+		return Health{Stall: fmt.Sprintf("the latest block of %s is unavailable", ledger.ID())}
+	}
+}
+
+// GetOverdueDuration returns the age from which the next block of ledger, or a delivery to it, is overdue.
+func GetOverdueDuration(ledger *client.Ledger) time.Duration {
+	return 2*ledger.Schedule().BlockInterval + overdueMargin
+}
+
+// DescribeStall returns "" unless the block after that of latestBlockTime is overdue.
+func DescribeStall(ledger *client.Ledger, latestBlockTime time.Time) string {
+	age := time.Since(latestBlockTime)
+	if age <= GetOverdueDuration(ledger) {
+		return ""
+	}
+	return fmt.Sprintf("%s is stalled, and has finalized no block for %s", ledger.ID(), age.Round(time.Second))
+}
+
+// DescribeFreeze returns "" unless summary, which may be nil, reports a frozen light client.
+func DescribeFreeze(ledger *client.Ledger, summary *protocol.BlockSummary) string {
+	if summary == nil || !summary.ClientFrozen {
+		return ""
+	}
+	return fmt.Sprintf("the light client on %s is frozen, and accepts no proof from %s until governance recovers it",
+		ledger.ID(), ledger.Counterparty().ID())
+}

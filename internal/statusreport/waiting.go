@@ -1,0 +1,116 @@
+package statusreport
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// Conditions is what a caller knows beyond the client.Status of a transfer. The zero value is valid.
+type Conditions struct {
+	RouteHealth
+	// Channel is nil unless the caller has read the earlier packets of the transfer's ordered channel.
+	Channel *ChannelScan
+}
+
+// ChannelScan summarizes the uncredited packets before a transfer in its ordered channel.
+type ChannelScan struct {
+	// Deciding is the packet whose timeout first makes the transfer refundable: its own, or an earlier one.
+	// IsExact is false if some earlier packets could not be read.
+	Deciding protocol.Packet
+	IsExact  bool
+	// IsBlocked is set if an earlier packet was declined, and IsClosed if one was refunded.
+	IsBlocked bool
+	IsClosed  bool
+}
+
+// waitingTransfer is what decides the next step of a saved transfer.
+type waitingTransfer struct {
+	Conditions
+	destination *client.Ledger
+	status      *client.Status
+}
+
+func (w waitingTransfer) describeWait() string {
+	switch {
+	case w.status.Refundable:
+		return w.describeExpiry() + ", and " + w.describeRefundWait()
+	case w.status.DestinationHeight == 0 && w.Destination == Health{}:
+		return "if not credited, it is " + w.describeRefundTime()
+	default:
+		return w.describeDeliveryWait() + "; " + w.describeRefundTime()
+	}
+}
+
+func (w waitingTransfer) describeDeliveryWait() string {
+	switch fault := w.Destination.describeFault(); {
+	case w.Channel != nil && w.Channel.IsBlocked:
+		return fmt.Sprintf("it can no longer be credited, because %s declined an earlier transfer of its ordered channel",
+			w.destination.ID())
+	case w.status.Declined && w.status.Ordered && w.Channel == nil:
+		return w.destination.ID() + " took its batch without crediting it" // The cause may be an earlier packet.
+	case w.status.Declined:
+		return w.destination.ID() + " declined it, because its denom is paused, not listed or over a flow limit there"
+	case fault != "":
+		return "it cannot be delivered now, because " + fault
+	default:
+		return "waiting for a relayer to deliver it"
+	}
+}
+
+func (w waitingTransfer) describeExpiry() string {
+	switch {
+	case w.Channel == nil || w.status.DestinationHeight >= w.status.Packet.TimeoutHeight:
+		return "it can no longer be credited"
+	case w.Channel.IsClosed:
+		return "it can no longer be credited, because the refund of an earlier transfer closed its ordered channel"
+	default:
+		return fmt.Sprintf("it can no longer be credited, because sequence %d of its ordered channel has expired",
+			w.Channel.Deciding.Sequence)
+	}
+}
+
+func (w waitingTransfer) describeRefundWait() string {
+	if fault := w.Source.describeFault(); fault != "" {
+		return "no refund is known, because " + fault
+	}
+	return "waits for a relayer to prove the timeout"
+}
+
+func (w waitingTransfer) isDecidedByEarlierPacket() bool {
+	return w.Channel != nil && w.Channel.Deciding.Sequence != w.status.Sequence
+}
+
+func (w waitingTransfer) describeRefundTime() string {
+	deciding := *w.status
+	if w.Channel != nil {
+		deciding.Packet = w.Channel.Deciding
+	}
+	timeoutHeight := deciding.Packet.TimeoutHeight
+	text := fmt.Sprintf("refundable from %s height %d", w.destination.ID(), timeoutHeight)
+	if w.Destination.Stall != "" {
+		text += fmt.Sprintf(", which is %d blocks after it resumes", timeoutHeight-w.status.DestinationHeight)
+	} else if estimate := estimateTimeout(w.destination, &deciding); !estimate.IsZero() {
+		text += ", about " + estimate.Format(time.RFC3339)
+	}
+	if w.isDecidedByEarlierPacket() {
+		text += fmt.Sprintf(", if sequence %d of its ordered channel expires then", deciding.Packet.Sequence)
+	}
+	if w.Channel != nil && !w.Channel.IsExact {
+		text += ", or sooner if an earlier transfer of its ordered channel expires"
+	}
+	if w.Source.Freeze != "" {
+		text += "; however, " + w.Source.Freeze
+	}
+	return text
+}
+
+// estimateOwnTimeout returns the zero time if the transfer's own timeout height does not predict its refund.
+func (w waitingTransfer) estimateOwnTimeout() time.Time {
+	if w.Destination.Stall != "" || w.isDecidedByEarlierPacket() {
+		return time.Time{}
+	}
+	return estimateTimeout(w.destination, w.status)
+}
