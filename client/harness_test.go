@@ -169,7 +169,7 @@ func startValidator(t testing.TB, source *ledgertest.Ledger, key protocol.Privat
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	v := &testValidator{t: t, ledger: source, key: key, address: listener.Addr().String(), store: storage, tip: chain.NewTip()}
-	v.tip.Publish(&chain.Block{State: source.GetBlock(0).State})
+	v.tip.Publish(&chain.PublishedBlock{State: source.GetBlock(0).State})
 	v.tip.SetReady(true)
 	server, err := rpc.NewServer(rpc.Options{
 		LedgerID: source.ID, PrivateKey: key, Tip: v.tip, Store: storage, Mempool: v, RelayHandler: http.NotFoundHandler(),
@@ -190,18 +190,18 @@ func (v *testValidator) publishBlocks() {
 	for height := v.store.LatestHeight() + 1; height <= v.ledger.Height(); height++ {
 		block := v.ledger.GetBlock(height)
 		header := block.Header.Encode()
-		require.NoError(v.t, v.store.AppendBlock(&store.Block{
+		require.NoError(v.t, v.store.AppendBlock(&store.LoggedBlock{
 			Height: height, Items: block.Items, SignedHeader: header, ChangesValidatorSet: block.Header.ChangesValidators(),
 		}))
 		require.NoError(v.t, v.store.AppendEvents(height, block.Events))
-		v.tip.Publish(&chain.Block{Height: height, SignedHeader: header, State: block.State})
+		v.tip.Publish(&chain.PublishedBlock{Height: height, SignedHeader: header, State: block.State})
 	}
 }
 
 // pruneHistory makes the history of validators, which have no block yet, start after height.
 func pruneHistory(validators []*testValidator, height uint64) {
 	for _, v := range validators {
-		require.NoError(v.t, v.store.ImportSnapshot(&store.Block{Height: height}, nil, func(io.Writer) error { return nil }))
+		require.NoError(v.t, v.store.ImportSnapshot(&store.LoggedBlock{Height: height}, nil, func(io.Writer) error { return nil }))
 	}
 }
 

@@ -118,7 +118,7 @@ func (m *measurement) startObservers(ctx context.Context, abort context.CancelCa
 	m.follower = follower.New(m.ledgers)
 	m.tracker = tracker.New(&m.violations, m.isOnlySender, slices.Collect(maps.Keys(reserved))...)
 	m.wallets = wallet.NewPool(m.tracker, abort)
-	m.follower.AddConsumer(func(ctx context.Context, block *follower.Block) error {
+	m.follower.AddConsumer(func(ctx context.Context, block *follower.ObservedBlock) error {
 		if err := m.wallets.Synchronize(ctx); err != nil {
 			return err
 		}
@@ -130,7 +130,7 @@ func (m *measurement) startObservers(ctx context.Context, abort context.CancelCa
 	})
 	if m.isFirstShard() {
 		m.auditor = audit.NewChecker(audit.Start{LedgerID: m.ledgers[0].ID()}, audit.Start{LedgerID: m.ledgers[1].ID()})
-		m.follower.AddConsumer(func(_ context.Context, block *follower.Block) error {
+		m.follower.AddConsumer(func(_ context.Context, block *follower.ObservedBlock) error {
 			return m.auditor.AddBlock(m.ledgers[block.LedgerIndex].ID(), block.Height(), block.Events)
 		})
 		m.balances = balancecheck.New(m.selectBalanceSample(reserved), m.fee, &m.violations)

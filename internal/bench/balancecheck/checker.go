@@ -70,7 +70,7 @@ func New(sample Sample, fee protocol.Amount, violations *violation.Log) *Checker
 }
 
 // ConsumeBlock is a follower.Consumer.
-func (c *Checker) ConsumeBlock(_ context.Context, block *follower.Block) (err error) {
+func (c *Checker) ConsumeBlock(_ context.Context, block *follower.ObservedBlock) (err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	host := &c.ledgers[block.LedgerIndex]

@@ -2,7 +2,7 @@
 // several consumers.
 //
 // Invariants:
-//   - Block.SeenAt is taken on arrival, so the harness's own bookkeeping adds nothing to a latency.
+//   - ObservedBlock.SeenAt is taken on arrival, so the harness's own bookkeeping adds nothing to a latency.
 //   - Consumers get blocks in causal order: a block comes after every counterparty block that its
 //     light client has verified. A batch is therefore sent, then received, then settled.
 package follower
@@ -24,8 +24,8 @@ import (
 // queueLength bounds the blocks that wait for ordering, and for each consumer.
 const queueLength = 64
 
-// Block is a verified block with all its events. Consumers share it and must not modify it.
-type Block struct {
+// ObservedBlock is a verified block with all its events. Consumers share it and must not modify it.
+type ObservedBlock struct {
 	*client.Block
 	LedgerIndex int
 	Summary     *protocol.BlockSummary
@@ -37,7 +37,7 @@ type Block struct {
 
 // ListChannelsClosedByRefund returns the ordered channels that the block closed without a request of their
 // opener. A version 1 channel is listed at each of its refunds.
-func (b *Block) ListChannelsClosedByRefund() (channelIDs []uint64) {
+func (b *ObservedBlock) ListChannelsClosedByRefund() (channelIDs []uint64) {
 	for _, event := range b.Events {
 		switch event := event.(type) {
 		case *protocol.BatchSettled:
@@ -56,7 +56,7 @@ func (b *Block) ListChannelsClosedByRefund() (channelIDs []uint64) {
 }
 
 // Consumer processes one block. Each consumer runs on its own goroutine.
-type Consumer func(ctx context.Context, block *Block) error
+type Consumer func(ctx context.Context, block *ObservedBlock) error
 
 // Tip is the latest block that has arrived from one ledger.
 type Tip struct {
@@ -75,7 +75,7 @@ type Follower struct {
 
 type subscription struct {
 	consume         Consumer
-	blocks          chan *Block
+	blocks          chan *ObservedBlock
 	consumedHeights [2]atomic.Uint64
 }
 
@@ -90,7 +90,7 @@ func New(ledgers [2]*client.Ledger) *Follower {
 
 // AddConsumer registers consume. It must be called before Run.
 func (f *Follower) AddConsumer(consume Consumer) {
-	f.subscriptions = append(f.subscriptions, &subscription{consume: consume, blocks: make(chan *Block, queueLength)})
+	f.subscriptions = append(f.subscriptions, &subscription{consume: consume, blocks: make(chan *ObservedBlock, queueLength)})
 }
 
 // GetTip returns the latest block of a ledger, which consumers may not have processed yet.
@@ -109,7 +109,7 @@ func (f *Follower) HasConsumed(ledgerIndex int, height uint64) bool {
 // Run follows both ledgers until ctx ends or a consumer fails.
 func (f *Follower) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	arrivals := [2]chan *Block{make(chan *Block, queueLength), make(chan *Block, queueLength)}
+	arrivals := [2]chan *ObservedBlock{make(chan *ObservedBlock, queueLength), make(chan *ObservedBlock, queueLength)}
 	for ledgerIndex := range f.ledgers {
 		group.Go(func() error { return f.downloadBlocks(ctx, ledgerIndex, arrivals[ledgerIndex]) })
 	}
@@ -120,13 +120,13 @@ func (f *Follower) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (f *Follower) downloadBlocks(ctx context.Context, ledgerIndex int, arrivals chan<- *Block) error {
+func (f *Follower) downloadBlocks(ctx context.Context, ledgerIndex int, arrivals chan<- *ObservedBlock) error {
 	ledger := f.ledgers[ledgerIndex]
 	for verified, err := range ledger.FollowEvents(ctx, 1, protocol.ListEventKinds()...) {
 		if err != nil {
 			return fmt.Errorf("follow ledger %s: %w", ledger.ID(), err)
 		}
-		block := &Block{Block: verified, LedgerIndex: ledgerIndex, SeenAt: time.Now(), CommitTime: verified.Header.CommitTime()}
+		block := &ObservedBlock{Block: verified, LedgerIndex: ledgerIndex, SeenAt: time.Now(), CommitTime: verified.Header.CommitTime()}
 		if block.Summary, err = audit.GetSummary(ledger.ID(), block.Height(), block.Events); err != nil {
 			return err
 		}
@@ -136,7 +136,7 @@ func (f *Follower) downloadBlocks(ctx context.Context, ledgerIndex int, arrivals
 	return nil
 }
 
-func enqueueBlock(ctx context.Context, queue chan<- *Block, block *Block) {
+func enqueueBlock(ctx context.Context, queue chan<- *ObservedBlock, block *ObservedBlock) {
 	select {
 	case queue <- block:
 	case <-ctx.Done():
@@ -144,8 +144,8 @@ func enqueueBlock(ctx context.Context, queue chan<- *Block, block *Block) {
 }
 
 // orderBlocks merges the two ledgers' blocks into causal order.
-func (f *Follower) orderBlocks(ctx context.Context, arrivals [2]chan *Block) error {
-	var merger causal.Merger[*Block]
+func (f *Follower) orderBlocks(ctx context.Context, arrivals [2]chan *ObservedBlock) error {
+	var merger causal.Merger[*ObservedBlock]
 	for {
 		// A ledger whose block waits is not read, so the queues of arrivals bound the memory.
 		sources := arrivals
@@ -154,14 +154,14 @@ func (f *Follower) orderBlocks(ctx context.Context, arrivals [2]chan *Block) err
 				sources[index] = nil
 			}
 		}
-		var block *Block
+		var block *ObservedBlock
 		select {
 		case block = <-sources[0]:
 		case block = <-sources[1]:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		merger.Add(causal.Entry[*Block]{
+		merger.Add(causal.Entry[*ObservedBlock]{
 			LedgerIndex: block.LedgerIndex, Height: block.Height(), ClientHeight: block.Summary.ClientHeight, Value: block,
 		})
 		for entry := range merger.TakeReady { //nolint:errcheck // The audit, a consumer, reports a cycle as a violation.

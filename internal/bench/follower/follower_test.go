@@ -17,16 +17,16 @@ func TestBlockWaitsForTheCounterpartyBlocksThatItsLightClientVerified(t *testing
 	synctest.Test(t, func(t *testing.T) {
 		follower := New([2]*client.Ledger{})
 		var consumed []string
-		follower.AddConsumer(func(_ context.Context, block *Block) error {
+		follower.AddConsumer(func(_ context.Context, block *ObservedBlock) error {
 			consumed = append(consumed, fmt.Sprintf("%d/%d", block.LedgerIndex, block.Height()))
 			return nil
 		})
-		arrivals := [2]chan *Block{make(chan *Block, queueLength), make(chan *Block, queueLength)}
+		arrivals := [2]chan *ObservedBlock{make(chan *ObservedBlock, queueLength), make(chan *ObservedBlock, queueLength)}
 		go func() { _ = follower.orderBlocks(t.Context(), arrivals) }()
 		go func() { _ = follower.subscriptions[0].consumeBlocks(t.Context()) }()
 		sendBlock := func(ledgerIndex int, height int64, clientHeight uint64) {
 			header := &lightclient.Header{Consensus: lightclient.ConsensusHeader{Height: uint64(height)}}
-			arrivals[ledgerIndex] <- &Block{Block: &client.Block{Header: header}, LedgerIndex: ledgerIndex, Summary: &protocol.BlockSummary{ClientHeight: clientHeight}}
+			arrivals[ledgerIndex] <- &ObservedBlock{Block: &client.Block{Header: header}, LedgerIndex: ledgerIndex, Summary: &protocol.BlockSummary{ClientHeight: clientHeight}}
 			synctest.Wait()
 		}
 

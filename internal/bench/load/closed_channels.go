@@ -110,7 +110,7 @@ func (c *channelCloser) predictTimeoutHeight(now time.Time) uint64 {
 	return c.operations.signer.getDestinationTip().Height + slotCount + 1
 }
 
-func (c *channelCloser) consumeBlock(block *follower.Block) (err error) {
+func (c *channelCloser) consumeBlock(block *follower.ObservedBlock) (err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.channels) == 0 {

@@ -88,7 +88,7 @@ func (d *direction) waitForOperations(ctx context.Context) error {
 	return nil
 }
 
-func (g *Generator) consumeBlock(_ context.Context, block *follower.Block) error {
+func (g *Generator) consumeBlock(_ context.Context, block *follower.ObservedBlock) error {
 	source := g.directions[block.LedgerIndex]
 	source.operations.consumeBlock(block)
 	return source.closer.consumeBlock(block)

@@ -152,7 +152,7 @@ func (q *operationQueue) takeOperation(id protocol.Hash) *channelOperation {
 	return pending
 }
 
-func (q *operationQueue) consumeBlock(block *follower.Block) {
+func (q *operationQueue) consumeBlock(block *follower.ObservedBlock) {
 	for _, event := range block.Events {
 		inclusions, ok := event.(*protocol.TransactionsIncluded)
 		for index := 0; ok && index < len(inclusions.Transactions); index++ {

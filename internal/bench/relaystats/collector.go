@@ -48,7 +48,7 @@ func NewCollector(ledgers [2]*client.Ledger) *Collector {
 }
 
 // ConsumeBlock is a follower.Consumer.
-func (c *Collector) ConsumeBlock(_ context.Context, block *follower.Block) error {
+func (c *Collector) ConsumeBlock(_ context.Context, block *follower.ObservedBlock) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	host := &c.ledgers[block.LedgerIndex]

@@ -61,7 +61,7 @@ func (d *direction) describeBatch(id protocol.BatchID) string {
 }
 
 // applySent checks that each committed packet is the one that its sender signed.
-func (t *Tracker) applySent(source *direction, block *follower.Block, event *protocol.BatchSent) {
+func (t *Tracker) applySent(source *direction, block *follower.ObservedBlock, event *protocol.BatchSent) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	id := event.Batch.BatchID
@@ -98,7 +98,7 @@ type transition struct {
 }
 
 // applyTransition calls visit for each tracked packet that makes change legally.
-func (t *Tracker) applyTransition(source *direction, block *follower.Block, change transition, visit func(*Record, *GroupResult)) {
+func (t *Tracker) applyTransition(source *direction, block *follower.ObservedBlock, change transition, visit func(*Record, *GroupResult)) {
 	tracked := source.batches[change.batchID]
 	for index := range tracked.packets {
 		entry := &tracked.packets[index]
@@ -115,7 +115,7 @@ func (t *Tracker) applyTransition(source *direction, block *follower.Block, chan
 }
 
 // findSentBatch returns the tracked batch that block has credited or settled, as action says, or nil.
-func (t *Tracker) findSentBatch(source *direction, block *follower.Block, id protocol.BatchID, action string) *batch {
+func (t *Tracker) findSentBatch(source *direction, block *follower.ObservedBlock, id protocol.BatchID, action string) *batch {
 	tracked := source.batches[id]
 	if tracked == nil && t.isOnlySender && !source.mixedBatches[id] {
 		t.violations.Addf("P2", "%s was %s at height %d, but was never sent or is already settled", source.describeBatch(id), action, block.Height())
@@ -123,7 +123,7 @@ func (t *Tracker) findSentBatch(source *direction, block *follower.Block, id pro
 	return tracked
 }
 
-func (t *Tracker) applyReceived(source *direction, block *follower.Block, event *protocol.BatchReceived) {
+func (t *Tracker) applyReceived(source *direction, block *follower.ObservedBlock, event *protocol.BatchReceived) {
 	if event.Credited.Count() == 0 {
 		return // An ordered stream takes a batch also after all of its packets are refunded.
 	}
@@ -150,7 +150,7 @@ func (t *Tracker) applyReceived(source *direction, block *follower.Block, event 
 	})
 }
 
-func (t *Tracker) applySettled(source *direction, block *follower.Block, event *protocol.BatchSettled) {
+func (t *Tracker) applySettled(source *direction, block *follower.ObservedBlock, event *protocol.BatchSettled) {
 	if event.Acknowledged.Count()+event.Refunded.Count() == 0 {
 		return // This is the proof of an empty receipt.
 	}

@@ -171,7 +171,7 @@ func (t *Tracker) replaceObsolete(submission *Submission) {
 }
 
 // applyInclusions marks transfers as saved, and raises newestAcceptance to their delivery times.
-func (t *Tracker) applyInclusions(source *direction, block *follower.Block, event *protocol.TransactionsIncluded, newestAcceptance *time.Time) {
+func (t *Tracker) applyInclusions(source *direction, block *follower.ObservedBlock, event *protocol.TransactionsIncluded, newestAcceptance *time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for index := range event.Transactions {
@@ -197,7 +197,7 @@ func (t *Tracker) applyInclusions(source *direction, block *follower.Block, even
 // sweepSubmissions finalizes the rejections that block makes final, and reports the submissions that
 // it should have included. A block that is merely full includes the oldest submissions first, so it
 // causes no resubmission.
-func (t *Tracker) sweepSubmissions(source *direction, block *follower.Block, newestAcceptance time.Time) {
+func (t *Tracker) sweepSubmissions(source *direction, block *follower.ObservedBlock, newestAcceptance time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	overdueBefore := block.CommitTime.Add(-proposalMargin)
@@ -227,7 +227,7 @@ func (s *Submission) wasDeliveredBefore(instant time.Time) bool {
 }
 
 // finalizeRejections rejects the transfers of submission that no block after block can execute.
-func (t *Tracker) finalizeRejections(submission *Submission, block *follower.Block) (hasDeliverable bool) {
+func (t *Tracker) finalizeRejections(submission *Submission, block *follower.ObservedBlock) (hasDeliverable bool) {
 	isExpired := block.Height() >= submission.ValidUntilHeight
 	// A block committed after a rejection is at least as high as the state that caused it.
 	followsRejections := submission.wasDeliveredBefore(block.CommitTime)

@@ -142,7 +142,7 @@ func (t *Tracker) getGroup(sourceIndex int, record *Record) *GroupResult {
 }
 
 // ConsumeBlock is a follower.Consumer.
-func (t *Tracker) ConsumeBlock(_ context.Context, block *follower.Block) error {
+func (t *Tracker) ConsumeBlock(_ context.Context, block *follower.ObservedBlock) error {
 	outgoing := &t.directions[block.LedgerIndex]
 	incoming := &t.directions[1-block.LedgerIndex]
 	// Inclusions come first, because they tie transfers to the packets of this block's batches.
@@ -167,7 +167,7 @@ func (t *Tracker) ConsumeBlock(_ context.Context, block *follower.Block) error {
 	return nil
 }
 
-func (t *Tracker) reportClosedChannels(block *follower.Block) {
+func (t *Tracker) reportClosedChannels(block *follower.ObservedBlock) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.listener == nil {

@@ -34,9 +34,9 @@ const maxCatchUpBlocks = 16
 // concurrently and out of order, and may repeat a block.
 type Observer struct {
 	// OnOutcomes is called once the block's credits and settlements can be proven.
-	OnOutcomes func(block *index.Block)
+	OnOutcomes func(block *index.VerifiedBlock)
 	// OnIndexed is called once every query sees the block.
-	OnIndexed func(block *index.Block)
+	OnIndexed func(block *index.VerifiedBlock)
 }
 
 // Options configures a Follower.
@@ -152,7 +152,7 @@ func (f *Follower) logDownloadFailure(height uint64, err error) {
 }
 
 // publishBlock indexes block and makes it the tip, unless another poller was faster.
-func (f *Follower) publishBlock(block *index.Block, setChanges []*upstream.Header) error {
+func (f *Follower) publishBlock(block *index.VerifiedBlock, setChanges []*upstream.Header) error {
 	f.tipMutex.Lock()
 	defer f.tipMutex.Unlock()
 	previous := f.GetTip()
@@ -162,7 +162,7 @@ func (f *Follower) publishBlock(block *index.Block, setChanges []*upstream.Heade
 	f.isIndexing.Store(true)
 	defer f.isIndexing.Store(false)
 	f.Source.RecordTip(block)
-	if err := f.indexBlocks([]*index.Block{block}); err != nil {
+	if err := f.indexBlocks([]*index.VerifiedBlock{block}); err != nil {
 		return err
 	}
 	tip := &Tip{
@@ -183,7 +183,7 @@ func (f *Follower) publishBlock(block *index.Block, setChanges []*upstream.Heade
 	return nil
 }
 
-func (f *Follower) indexBlocks(blocks []*index.Block) error {
+func (f *Follower) indexBlocks(blocks []*index.VerifiedBlock) error {
 	err := f.Index.AddBlocks(blocks, func() {
 		for _, block := range blocks {
 			f.Observer.OnOutcomes(block)

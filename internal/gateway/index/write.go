@@ -12,8 +12,8 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// Block is a verified block with all its events. It is immutable.
-type Block struct {
+// VerifiedBlock is a verified block with all its events. It is immutable.
+type VerifiedBlock struct {
 	Header        *lightclient.Header
 	EncodedHeader []byte
 	Events        []protocol.Event
@@ -24,8 +24,8 @@ type Block struct {
 }
 
 // NewBlock decodes events, which the caller has verified to be all those of header, with their bodies.
-func NewBlock(header *lightclient.Header, events []protocol.EncodedEvent) (*Block, error) {
-	block := &Block{
+func NewBlock(header *lightclient.Header, events []protocol.EncodedEvent) (*VerifiedBlock, error) {
+	block := &VerifiedBlock{
 		Header:        header,
 		EncodedHeader: header.Encode(),
 		Events:        make([]protocol.Event, len(events)),
@@ -46,11 +46,11 @@ func NewBlock(header *lightclient.Header, events []protocol.EncodedEvent) (*Bloc
 }
 
 // Height returns the block's height.
-func (b *Block) Height() uint64 { return b.Header.Height() }
+func (b *VerifiedBlock) Height() uint64 { return b.Header.Height() }
 
 // AddBlocks indexes one or more blocks of consecutive heights. It calls onOutcomesStored as soon as their
 // credits and settlements can be proven, which takes a few keys per batch. The keys per transfer follow.
-func (x *Index) AddBlocks(blocks []*Block, onOutcomesStored func()) error {
+func (x *Index) AddBlocks(blocks []*VerifiedBlock, onOutcomesStored func()) error {
 	err := x.writeInParallel(len(blocks), func(index int, batch disk.Batch) error {
 		writeEvents(batch, blocks[index])
 		return nil
@@ -102,7 +102,7 @@ func (x *Index) writeInParallel(count int, fillBatch func(index int, batch disk.
 	})
 }
 
-func writeEvents(batch disk.Batch, block *Block) {
+func writeEvents(batch disk.Batch, block *VerifiedBlock) {
 	height := block.Height()
 	infos := eventlog.DescribeEvents(block.encodedEvents)
 	for eventIndex, info := range infos {
@@ -132,7 +132,7 @@ type sentBatch struct {
 	transactions []*protocol.IncludedTransaction
 }
 
-func joinPayments(block *Block) *blockPayments {
+func joinPayments(block *VerifiedBlock) *blockPayments {
 	payments := &blockPayments{batches: map[protocol.BatchID]sentBatch{}, sends: map[protocol.Hash]entryPosition{}}
 	var inclusions []*protocol.TransactionsIncluded
 	for eventIndex, event := range block.Events {

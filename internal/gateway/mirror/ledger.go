@@ -127,13 +127,13 @@ func (l *Ledger) WatchHeight() (uint64, <-chan struct{}) {
 // HasTransaction implements submit.Chain.
 func (l *Ledger) HasTransaction(id protocol.Hash) bool { return l.Index.HasTransaction(id) }
 
-func (l *Ledger) announceOutcomes(block *index.Block) {
+func (l *Ledger) announceOutcomes(block *index.VerifiedBlock) {
 	// The slower ledger's interval is the spread of the wallets' ages.
 	interval := max(l.Source.Schedule().BlockInterval, l.Counterparty.Source.Schedule().BlockInterval)
 	go l.Hub.NotifyOutcomes(block.Events, interval/6)
 }
 
-func (l *Ledger) announceExecutions(block *index.Block) {
+func (l *Ledger) announceExecutions(block *index.VerifiedBlock) {
 	for _, event := range block.Events {
 		if included, ok := event.(*protocol.TransactionsIncluded); ok {
 			l.Submitter.RemoveExecuted(included)

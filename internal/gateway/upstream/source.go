@@ -91,7 +91,7 @@ func (s *Source) trimSignatures(verified *lightclient.Header) *lightclient.Heade
 }
 
 // RecordTip saves the verification of a block's header for the proofs that name its height.
-func (s *Source) RecordTip(block *index.Block) {
+func (s *Source) RecordTip(block *index.VerifiedBlock) {
 	tip := &Header{Header: block.Header, Encoded: block.EncodedHeader}
 	s.headers.Add(block.Height(), tip)
 	s.tip.Store(tip)
@@ -113,12 +113,12 @@ func (s *Source) GetTipHeight() uint64 {
 // preferred may be nil.
 func (s *Source) DownloadBlocks(
 	ctx context.Context, preferred *client.Endpoint, firstHeight uint64, maxBlocks int,
-) ([]*index.Block, error) {
+) ([]*index.VerifiedBlock, error) {
 	page, err := s.GetEncodedBlocks(ctx, preferred, firstHeight, maxBlocks)
 	if err != nil {
 		return nil, err
 	}
-	blocks := make([]*index.Block, min(len(page), maxBlocks))
+	blocks := make([]*index.VerifiedBlock, min(len(page), maxBlocks))
 	for position := range blocks {
 		if blocks[position], err = index.NewBlock(s.trimSignatures(page[position].Header), page[position].Events); err != nil {
 			return nil, err

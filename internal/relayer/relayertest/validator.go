@@ -46,7 +46,7 @@ func (discardedBodies) AddBatchBody(*ledger.BatchBody) {}
 
 func (l *Ledger) addValidator() *Validator {
 	validator := &Validator{url: fmt.Sprintf("http://%s-%d.invalid", l.ID, len(l.Validators)), tip: chain.NewTip()}
-	validator.tip.Publish(&chain.Block{State: l.State()})
+	validator.tip.Publish(&chain.PublishedBlock{State: l.State()})
 	validator.tip.SetReady(true)
 	validator.pool = relaypool.New(relaypool.Options{Tip: validator.tip, Bodies: discardedBodies{}})
 	mux := http.NewServeMux()
@@ -59,7 +59,7 @@ func (l *Ledger) addValidator() *Validator {
 
 func (v *Validator) publishBlock(block *ledgertest.FinalizedBlock) {
 	if !v.IsPartitioned {
-		v.tip.Publish(&chain.Block{Height: block.Header.Height(), Time: time.Now(), SignedHeader: block.Header.Encode(), State: block.State})
+		v.tip.Publish(&chain.PublishedBlock{Height: block.Header.Height(), Time: time.Now(), SignedHeader: block.Header.Encode(), State: block.State})
 	}
 }
 

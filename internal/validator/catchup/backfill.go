@@ -171,9 +171,9 @@ func (d *gapDownload) fetchBlocks(ctx context.Context, source peersync.Source) e
 		if err := source.FetchEventBodies(ctx, height, d.events); err != nil {
 			return err
 		}
-		block := store.Block{Height: height, Time: d.header.CommitTime(), SignedHeader: d.header.Encode()}
+		block := store.LoggedBlock{Height: height, Time: d.header.CommitTime(), SignedHeader: d.header.Encode()}
 		block.ChangesValidatorSet = d.header.ChangesValidators()
-		d.blocks = append(d.blocks, store.FetchedBlock{Block: block, Events: d.events})
+		d.blocks = append(d.blocks, store.FetchedBlock{LoggedBlock: block, Events: d.events})
 		for _, event := range d.events {
 			d.byteCount += protocol.HashSize + len(event.Body)
 		}

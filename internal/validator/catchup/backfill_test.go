@@ -37,7 +37,7 @@ func buildHistory(t *testing.T, version protocol.Version, amount uint64) (*ledge
 	storage := openTestStore(t)
 	for height := uint64(1); height <= ledger.Height(); height++ {
 		block := ledger.GetBlock(height)
-		require.NoError(t, storage.AppendBlock(&store.Block{
+		require.NoError(t, storage.AppendBlock(&store.LoggedBlock{
 			Height: height, SignedHeader: block.Header.Encode(), ChangesValidatorSet: block.Header.ChangesValidators(),
 		}))
 		require.NoError(t, storage.AppendEvents(height, block.Events))

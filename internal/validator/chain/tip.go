@@ -18,8 +18,8 @@ import (
 // one keeps its version of the state in memory.
 const RecentBlockCount = 3
 
-// Block is a finalized, durable height and the state after it.
-type Block struct {
+// PublishedBlock is a finalized, durable height and the state after it.
+type PublishedBlock struct {
 	Height uint64
 	Time   time.Time
 	// SignedHeader is the encoded light client header. It is empty for the genesis state (height 0).
@@ -34,7 +34,7 @@ type Tip struct {
 	healthFailure atomic.Pointer[error]
 
 	mutex   sync.RWMutex
-	recent  [RecentBlockCount]*Block // newest first
+	recent  [RecentBlockCount]*PublishedBlock // newest first
 	changed chan struct{}
 }
 
@@ -45,7 +45,7 @@ func NewTip() *Tip {
 
 // Publish makes block the latest one and wakes all waiters. It ignores a block whose height is not
 // above the latest.
-func (t *Tip) Publish(block *Block) {
+func (t *Tip) Publish(block *PublishedBlock) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if latest := t.recent[0]; latest != nil && block.Height <= latest.Height {
@@ -58,21 +58,21 @@ func (t *Tip) Publish(block *Block) {
 }
 
 // Latest returns the latest block, or nil before the first Publish.
-func (t *Tip) Latest() *Block {
+func (t *Tip) Latest() *PublishedBlock {
 	block, _ := t.WatchLatest()
 	return block
 }
 
 // WatchLatest returns the latest block (nil before the first Publish) and a channel that the next
 // Publish closes.
-func (t *Tip) WatchLatest() (*Block, <-chan struct{}) {
+func (t *Tip) WatchLatest() (*PublishedBlock, <-chan struct{}) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.recent[0], t.changed
 }
 
 // FindBlock returns the block at height, or nil if it is not among the recent ones.
-func (t *Tip) FindBlock(height uint64) *Block {
+func (t *Tip) FindBlock(height uint64) *PublishedBlock {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for _, block := range t.recent {
@@ -84,7 +84,7 @@ func (t *Tip) FindBlock(height uint64) *Block {
 }
 
 // WaitForHeight blocks until a height of at least height is published, and returns the latest block.
-func (t *Tip) WaitForHeight(ctx context.Context, height uint64) (*Block, error) {
+func (t *Tip) WaitForHeight(ctx context.Context, height uint64) (*PublishedBlock, error) {
 	for {
 		block, changed := t.WatchLatest()
 		if block != nil && block.Height >= height {

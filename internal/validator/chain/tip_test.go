@@ -14,7 +14,7 @@ func TestTipRetainsOnlyRecentIncreasingHeights(t *testing.T) {
 	tip.SetReady(true)
 	require.False(t, tip.IsReady(), "a tip without a block cannot answer")
 	for _, height := range []uint64{0, 1, 2, 3, 2, 4} {
-		tip.Publish(&Block{Height: height})
+		tip.Publish(&PublishedBlock{Height: height})
 	}
 	require.True(t, tip.IsReady())
 	require.Equal(t, uint64(4), tip.Latest().Height)
@@ -25,8 +25,8 @@ func TestTipRetainsOnlyRecentIncreasingHeights(t *testing.T) {
 func TestWaitForHeightEndsOnPublishOrTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tip := NewTip()
-		time.AfterFunc(time.Second, func() { tip.Publish(&Block{Height: 1}) })
-		time.AfterFunc(2*time.Second, func() { tip.Publish(&Block{Height: 3}) })
+		time.AfterFunc(time.Second, func() { tip.Publish(&PublishedBlock{Height: 1}) })
+		time.AfterFunc(2*time.Second, func() { tip.Publish(&PublishedBlock{Height: 3}) })
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		block, err := tip.WaitForHeight(ctx, 2)

@@ -46,7 +46,7 @@ func newClusterOf(t testing.TB, host *ledgertest.Ledger, poolCount, maxRate int)
 		t.Cleanup(func() { require.NoError(t, bodyStore.Close()) })
 		verifier := batchverify.New()
 		tip := chain.NewTip()
-		tip.Publish(&chain.Block{State: c.State()})
+		tip.Publish(&chain.PublishedBlock{State: c.State()})
 		tip.SetReady(true)
 		c.pools = append(c.pools, New(Options{
 			Schedule:             protocol.Schedule{GenesisTime: time.Now(), BlockInterval: 2 * time.Second},
@@ -90,7 +90,7 @@ func (c *cluster) finalizeBlock(candidates ...*ledger.Bundle) *ledgertest.Finali
 	block, _ := c.CommitProposal(&ledger.Block{Bundles: candidates}, ledger.ProposalOptions{})
 	for _, pool := range c.pools {
 		pool.RemoveFinalized(block.Block, block.Result)
-		pool.options.Tip.Publish(&chain.Block{Height: c.Height(), State: block.State})
+		pool.options.Tip.Publish(&chain.PublishedBlock{Height: c.Height(), State: block.State})
 	}
 	return block
 }

@@ -14,7 +14,7 @@ import (
 // restoreSnapshotAfter commits a proposal of candidates, and gives pool only the resulting state.
 func (c *cluster) restoreSnapshotAfter(pool *Pool, candidates ...*ledger.Bundle) {
 	block, _ := c.CommitProposal(&ledger.Block{Bundles: candidates}, ledger.ProposalOptions{})
-	pool.options.Tip.Publish(&chain.Block{Height: c.Height(), State: block.State})
+	pool.options.Tip.Publish(&chain.PublishedBlock{Height: c.Height(), State: block.State})
 }
 
 func TestRestoredValidatorKeepsTheOrderOfItsOwnRequest(t *testing.T) {

@@ -23,7 +23,7 @@ func stopClock(pool *Pool) *Pool {
 
 func (c *cluster) publishState() {
 	for _, pool := range c.pools {
-		pool.options.Tip.Publish(&chain.Block{Height: c.Height(), State: c.State()})
+		pool.options.Tip.Publish(&chain.PublishedBlock{Height: c.Height(), State: c.State()})
 	}
 }
 

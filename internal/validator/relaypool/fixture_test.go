@@ -49,7 +49,7 @@ func newFixture(t testing.TB) *fixture {
 }
 
 func (f *fixture) publishTip() {
-	f.tip.Publish(&chain.Block{Height: f.host.Height(), State: f.host.State()})
+	f.tip.Publish(&chain.PublishedBlock{Height: f.host.Height(), State: f.host.State()})
 }
 
 // commitCandidates proposes a host block from the pool, and returns its relay messages' keys.

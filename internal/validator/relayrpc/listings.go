@@ -37,7 +37,7 @@ func (s *service) ListOutgoingBatches(_ context.Context, request *connect.Reques
 	return connect.NewResponse(page), err
 }
 
-func buildBatchPage(block *chain.Block, key pageKey) *proofrelayv1.ListOutgoingBatchesResponse {
+func buildBatchPage(block *chain.PublishedBlock, key pageKey) *proofrelayv1.ListOutgoingBatchesResponse {
 	channels := block.State.Channels()
 	page := &proofrelayv1.ListOutgoingBatchesResponse{Height: block.Height}
 	runCount := 0
@@ -76,7 +76,7 @@ func (s *service) ListReceipts(_ context.Context, request *connect.Request[proof
 	return connect.NewResponse(page), err
 }
 
-func buildReceiptPage(block *chain.Block, key pageKey) *proofrelayv1.ListReceiptsResponse {
+func buildReceiptPage(block *chain.PublishedBlock, key pageKey) *proofrelayv1.ListReceiptsResponse {
 	channels := block.State.Channels()
 	page := &proofrelayv1.ListReceiptsResponse{Height: block.Height}
 	for id, receipt := range channels.Receipts(key.start) {

@@ -44,7 +44,7 @@ func NewHandler(options Options) (path string, handler http.Handler) {
 }
 
 // findBlock returns the block at height, or the latest one for height 0.
-func (s *service) findBlock(height uint64) (*chain.Block, error) {
+func (s *service) findBlock(height uint64) (*chain.PublishedBlock, error) {
 	latest := s.tip.Latest()
 	if !s.tip.IsReady() || latest == nil || latest.Height == 0 {
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the validator has not caught up with its ledger"))

@@ -68,7 +68,7 @@ func (v *testValidator) commitBlock(timeoutHeights ...uint64) {
 		candidates.Bundles = append(candidates.Bundles, v.ledger.BuildBundle(v.ledger.SignOperation(0, transfer)))
 	}
 	block, _ := v.ledger.CommitProposal(candidates, ledger.ProposalOptions{MaxBytes: 64 << 20})
-	v.tip.Publish(&chain.Block{Height: v.ledger.Height(), State: block.State, SignedHeader: block.Header.Encode()})
+	v.tip.Publish(&chain.PublishedBlock{Height: v.ledger.Height(), State: block.State, SignedHeader: block.Header.Encode()})
 }
 
 func callMethod[Request, Response any](t *testing.T, method func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request) *Response {

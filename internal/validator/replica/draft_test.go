@@ -59,7 +59,7 @@ func (f *draftFixture) newReplica(mesh *peer.Mesh) *Replica {
 		Logger:             slog.New(slog.DiscardHandler),
 		Registerer:         prometheus.NewRegistry(),
 	})
-	created.publishState(&store.Block{Height: f.Height()}, f.State())
+	created.publishState(&store.LoggedBlock{Height: f.Height()}, f.State())
 	return created
 }
 

@@ -133,7 +133,7 @@ func collectVersions(gauges gaugeWriter, state *ledger.State) {
 }
 
 // getBlockAge is negative before the genesis time.
-func (c *stateCollector) getBlockAge(latest *chain.Block) time.Duration {
+func (c *stateCollector) getBlockAge(latest *chain.PublishedBlock) time.Duration {
 	if latest.Height == 0 {
 		return c.now().Sub(latest.Time)
 	}

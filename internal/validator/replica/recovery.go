@@ -53,7 +53,7 @@ func (r *Replica) loadBaseState() error {
 	}
 	state, err := ledger.NewGenesisState(r.options.Parameters, r.options.Genesis.Host.ScanAccounts)
 	if err == nil {
-		r.publishState(&store.Block{Time: r.options.Genesis.Schedule.GenesisTime}, state)
+		r.publishState(&store.LoggedBlock{Time: r.options.Genesis.Schedule.GenesisTime}, state)
 	}
 	return err
 }
@@ -100,7 +100,7 @@ func (r *Replica) replayBlock(ctx context.Context, height uint64) error {
 func (r *Replica) InstallSnapshot(
 	state *ledger.State, header *lightclient.Header, changes []store.ValidatorSetChange,
 ) error {
-	logged := &store.Block{Height: header.Height(), Time: header.CommitTime(), SignedHeader: header.Encode()}
+	logged := &store.LoggedBlock{Height: header.Height(), Time: header.CommitTime(), SignedHeader: header.Encode()}
 	err := r.checkpoints.replaceCheckpoints(func() error {
 		return r.options.Store.ImportSnapshot(logged, changes, state.WriteSnapshot)
 	})

@@ -163,7 +163,7 @@ func (r *Replica) commitBlock(decision consensus.Decision, executed *execution) 
 	if err != nil {
 		return err
 	}
-	logged := &store.Block{
+	logged := &store.LoggedBlock{
 		Height:              decision.Height,
 		Time:                header.CommitTime(),
 		Proposer:            decision.Proposer[:],
@@ -181,7 +181,7 @@ func (r *Replica) commitBlock(decision consensus.Decision, executed *execution) 
 }
 
 // publishBlock advances to a block that is durable in the log.
-func (r *Replica) publishBlock(logged *store.Block, executed *execution) error {
+func (r *Replica) publishBlock(logged *store.LoggedBlock, executed *execution) error {
 	if err := r.options.Store.AppendEvents(logged.Height, executed.result.Events); err != nil {
 		return err
 	}
@@ -192,7 +192,7 @@ func (r *Replica) publishBlock(logged *store.Block, executed *execution) error {
 	return nil
 }
 
-func (r *Replica) publishState(logged *store.Block, state *ledger.State) {
+func (r *Replica) publishState(logged *store.LoggedBlock, state *ledger.State) {
 	r.state = state
 	r.executions = nil
 	r.fetchTimeoutCount = 0
@@ -202,7 +202,7 @@ func (r *Replica) publishState(logged *store.Block, state *ledger.State) {
 		obsolete.cancel()
 	}
 	r.metrics.state.latestCommit.Store(observeCommit(logged.Time))
-	r.options.Tip.Publish(&chain.Block{
+	r.options.Tip.Publish(&chain.PublishedBlock{
 		Height: logged.Height, Time: logged.Time, SignedHeader: logged.SignedHeader, State: state,
 	})
 }

@@ -29,13 +29,13 @@ const (
 // statePins keeps the blocks whose state clients are paging through.
 type statePins struct {
 	mutex       sync.Mutex
-	blocks      []*chain.Block // oldest first
+	blocks      []*chain.PublishedBlock // oldest first
 	lastPinTime time.Time
 }
 
 // pinLatest returns the latest block, pinned for at least pinLifetime-pinInterval. It waits for up
 // to pinInterval rather than return an older block.
-func (p *statePins) pinLatest(ctx context.Context, tip *chain.Tip) (*chain.Block, error) {
+func (p *statePins) pinLatest(ctx context.Context, tip *chain.Tip) (*chain.PublishedBlock, error) {
 	minHeight := tip.Latest().Height
 	for {
 		block, delay := p.tryPin(tip, minHeight)
@@ -50,7 +50,7 @@ func (p *statePins) pinLatest(ctx context.Context, tip *chain.Tip) (*chain.Block
 	}
 }
 
-func (p *statePins) tryPin(tip *chain.Tip, minHeight uint64) (pinned *chain.Block, retryDelay time.Duration) {
+func (p *statePins) tryPin(tip *chain.Tip, minHeight uint64) (pinned *chain.PublishedBlock, retryDelay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if retryDelay = pinInterval - time.Since(p.lastPinTime); retryDelay <= 0 {
@@ -70,7 +70,7 @@ func (p *statePins) removeOldest() {
 	p.blocks = slices.Delete(p.blocks, 0, 1)
 }
 
-func (p *statePins) findBlock(height uint64) *chain.Block {
+func (p *statePins) findBlock(height uint64) *chain.PublishedBlock {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, block := range p.blocks {
@@ -81,7 +81,7 @@ func (p *statePins) findBlock(height uint64) *chain.Block {
 	return nil
 }
 
-func (s *ledgerService) selectStateBlock(ctx context.Context, height uint64) (*chain.Block, error) {
+func (s *ledgerService) selectStateBlock(ctx context.Context, height uint64) (*chain.PublishedBlock, error) {
 	if err := s.CheckFinalized(max(height, 1)); err != nil {
 		return nil, err
 	}

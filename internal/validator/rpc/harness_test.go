@@ -65,7 +65,7 @@ func startNode(t testing.TB, ledger *ledgertest.Ledger, configure ...func(*Optio
 	storage, err := store.Open(store.Options{Directory: "data", FS: vfs.NewMem(), BlockInterval: time.Second})
 	require.NoError(t, err)
 	tip := chain.NewTip()
-	tip.Publish(&chain.Block{State: ledger.GetBlock(0).State})
+	tip.Publish(&chain.PublishedBlock{State: ledger.GetBlock(0).State})
 	tip.SetReady(true)
 	_, relayHandler := proofrelayv1connect.NewRelayServiceHandler(proofrelayv1connect.UnimplementedRelayServiceHandler{})
 	node := &testNode{t: t, ledger: ledger, Options: Options{
@@ -117,16 +117,16 @@ func (n *testNode) publishBlocks() {
 func (n *testNode) publishBlock(height uint64) {
 	block := n.ledger.GetBlock(height)
 	header := block.Header.Encode()
-	require.NoError(n.t, n.Store.AppendBlock(&store.Block{
+	require.NoError(n.t, n.Store.AppendBlock(&store.LoggedBlock{
 		Height: height, Items: block.Items, SignedHeader: header, ChangesValidatorSet: block.Header.ChangesValidators(),
 	}))
 	require.NoError(n.t, n.Store.AppendEvents(height, block.Events))
-	n.Tip.Publish(&chain.Block{Height: height, SignedHeader: header, State: block.State})
+	n.Tip.Publish(&chain.PublishedBlock{Height: height, SignedHeader: header, State: block.State})
 }
 
 // skipHistory makes the node's history start after height, as a snapshot does.
 func (n *testNode) skipHistory(height uint64) {
-	require.NoError(n.t, n.Store.ImportSnapshot(&store.Block{Height: height}, nil, func(io.Writer) error { return nil }))
+	require.NoError(n.t, n.Store.ImportSnapshot(&store.LoggedBlock{Height: height}, nil, func(io.Writer) error { return nil }))
 }
 
 // postJSON makes a request as curl does, over HTTP/1.1.

@@ -161,7 +161,7 @@ func TestPinsAreCurrentBoundedAndExpire(t *testing.T) {
 		var pins statePins
 		tip := chain.NewTip()
 		for height := range uint64(100) {
-			tip.Publish(&chain.Block{Height: height})
+			tip.Publish(&chain.PublishedBlock{Height: height})
 			pinned, err := pins.pinLatest(t.Context(), tip)
 			require.NoError(t, err)
 			require.Equal(t, height, pinned.Height)

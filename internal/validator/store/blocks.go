@@ -10,8 +10,8 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// Block is an entry of the block log: what is needed to execute a finalized block again and to prove it.
-type Block struct {
+// LoggedBlock is an entry of the block log: what is needed to execute a finalized block again and to prove it.
+type LoggedBlock struct {
 	Height   uint64
 	Time     time.Time
 	Proposer []byte
@@ -38,7 +38,7 @@ func (s *Store) LatestHeight() uint64 { return s.latestHeight.Load() }
 func (s *Store) EarliestHeight() uint64 { return s.earliestHeight.Load() }
 
 // AppendBlock syncs the bodies of the next block, and then adds it to the log in one synced write.
-func (s *Store) AppendBlock(block *Block) error {
+func (s *Store) AppendBlock(block *LoggedBlock) error {
 	defer s.metrics.blockAppend.ObserveSince(time.Now())
 	return s.runOperation(func() error {
 		s.appendMutex.Lock()
@@ -65,7 +65,7 @@ func (s *Store) setLatestHeight(height uint64) {
 	s.triggerMaintenance()
 }
 
-func addBlock(batch disk.Batch, block *Block) {
+func addBlock(batch disk.Batch, block *LoggedBlock) {
 	batch.Set(disk.TableBlock.EncodeKey(block.Height), encodeBlock(block))
 	if block.ChangesValidatorSet {
 		batch.Set(disk.TableValidatorSetChange.EncodeKey(block.Height), block.SignedHeader)
@@ -74,7 +74,7 @@ func addBlock(batch disk.Batch, block *Block) {
 
 // GetBlock returns the block at height, ErrNotFound above LatestHeight, or else ErrPruned. A block that
 // came from a snapshot or from FillHistoryGap has no items.
-func (s *Store) GetBlock(height uint64) (block *Block, err error) {
+func (s *Store) GetBlock(height uint64) (block *LoggedBlock, err error) {
 	err = s.runOperation(func() error {
 		// The database exposes a write before its fsync has finished, so the height is checked first.
 		if latestHeight := s.LatestHeight(); height > latestHeight {
@@ -116,7 +116,7 @@ func (s *Store) ListValidatorSetChanges(fromHeight uint64, limit int) (changes [
 	return changes, err
 }
 
-func encodeBlock(block *Block) []byte {
+func encodeBlock(block *LoggedBlock) []byte {
 	buffer := protocol.AppendUvarint(nil, uint64(block.Time.Unix()))
 	buffer = protocol.AppendUvarint(buffer, uint64(block.Time.Nanosecond()))
 	buffer = protocol.AppendBytes(buffer, block.Proposer)
@@ -130,9 +130,9 @@ func encodeBlock(block *Block) []byte {
 	return buffer
 }
 
-func decodeBlock(height uint64, encoded []byte) (*Block, error) {
+func decodeBlock(height uint64, encoded []byte) (*LoggedBlock, error) {
 	reader := protocol.NewReader(encoded)
-	block := &Block{
+	block := &LoggedBlock{
 		Height:   height,
 		Time:     time.Unix(int64(reader.ReadUvarint("seconds")), int64(reader.ReadUvarint("nanoseconds"))).UTC(),
 		Proposer: reader.ReadBytes("proposer", len(encoded)),

@@ -81,7 +81,7 @@ func (s *Store) OpenCheckpoint(height uint64) (checkpoint *Checkpoint, err error
 // ImportSnapshot atomically continues the log at a verified snapshot above
 // LatestHeight. block needs only Height, Time and SignedHeader, changes are the validator set changes
 // up to it, and write writes the state. It deletes no block and no event.
-func (s *Store) ImportSnapshot(block *Block, changes []ValidatorSetChange, write func(io.Writer) error) error {
+func (s *Store) ImportSnapshot(block *LoggedBlock, changes []ValidatorSetChange, write func(io.Writer) error) error {
 	return s.runOperation(func() error {
 		s.maintenanceMutex.Lock()
 		defer s.maintenanceMutex.Unlock()

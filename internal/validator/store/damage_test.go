@@ -153,7 +153,7 @@ func TestStartUpReadsEachSegmentOnceAndNoBodyLocation(t *testing.T) {
 			require.NoError(t, s.PutBody(digest, body))
 			digests = append(digests, digest)
 		}
-		require.NoError(t, s.AppendBlock(&Block{Height: height, BodyDigests: digests[len(digests)-bodiesPerBlock:]}))
+		require.NoError(t, s.AppendBlock(&LoggedBlock{Height: height, BodyDigests: digests[len(digests)-bodiesPerBlock:]}))
 	}
 	require.NoError(t, errors.Join(s.runMaintenance(), s.Close()))
 

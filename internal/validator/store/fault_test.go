@@ -143,7 +143,7 @@ func TestFailedWriteDuringDatabaseRotationAndFlushStopsCleanly(t *testing.T) {
 		s := openStore(t, buildOptions(errorfs.Wrap(memory, injector), 0))
 		injector.On()
 		for height := uint64(1); height <= 12 && s.Err() == nil; height++ {
-			_ = s.AppendBlock(&Block{Height: height, Items: items}) // A failure is sticky.
+			_ = s.AppendBlock(&LoggedBlock{Height: height, Items: items}) // A failure is sticky.
 		}
 		closeErr := s.Close()
 		if writeCount.Load() < failureIndex {

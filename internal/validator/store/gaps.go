@@ -10,8 +10,8 @@ import (
 
 // FetchedBlock is the verified header and events of a block that this validator did not execute.
 type FetchedBlock struct {
-	// Block needs only Height, Time, SignedHeader and ChangesValidatorSet.
-	Block
+	// LoggedBlock needs only Height, Time, SignedHeader and ChangesValidatorSet.
+	LoggedBlock
 	Events []protocol.EncodedEvent
 }
 
@@ -43,7 +43,7 @@ func (s *Store) FillHistoryGap(blocks []FetchedBlock) error {
 			events[index] = block.Events
 			// An existing entry may have items, which a replay needs. Other errors are sticky.
 			if _, err := s.disk.Get(disk.TableBlock.EncodeKey(block.Height)); errors.Is(err, ErrNotFound) {
-				addBlock(batch, &block.Block)
+				addBlock(batch, &block.LoggedBlock)
 			}
 		}
 		if err := s.history.Fill(batch, blocks[0].Height, events); err != nil {

@@ -39,8 +39,8 @@ func buildBody(label string, height uint64) (protocol.Hash, []byte) {
 	return protocol.HashBytes(body), body
 }
 
-func buildBlock(height uint64) *Block {
-	return &Block{
+func buildBlock(height uint64) *LoggedBlock {
+	return &LoggedBlock{
 		Height:              height,
 		Time:                time.Unix(1_800_000_000+int64(height), 123).UTC(),
 		Proposer:            []byte{byte(height)},
@@ -50,8 +50,8 @@ func buildBlock(height uint64) *Block {
 	}
 }
 
-func buildHeaderOnlyBlock(height uint64) *Block {
-	return &Block{Height: height, SignedHeader: buildBlock(height).SignedHeader}
+func buildHeaderOnlyBlock(height uint64) *LoggedBlock {
+	return &LoggedBlock{Height: height, SignedHeader: buildBlock(height).SignedHeader}
 }
 
 func buildTransactionID(height uint64, index int) protocol.Hash {

@@ -12,9 +12,9 @@ import (
 )
 
 // NewBlock returns a block that was committed and seen at instant.
-func NewBlock(ledgerIndex int, height uint64, instant time.Time, events ...protocol.Event) *follower.Block {
+func NewBlock(ledgerIndex int, height uint64, instant time.Time, events ...protocol.Event) *follower.ObservedBlock {
 	header := &lightclient.Header{Consensus: lightclient.ConsensusHeader{Height: height}}
-	return &follower.Block{
+	return &follower.ObservedBlock{
 		Block:       &client.Block{Header: header, Events: events},
 		LedgerIndex: ledgerIndex, Summary: new(protocol.BlockSummary), SeenAt: instant, CommitTime: instant,
 	}
