@@ -43,8 +43,8 @@ type batch struct {
 	done    chan struct{}
 }
 
-// Ticket is the future result of one call of Enqueue. The zero value has no transactions.
-type Ticket struct{ spans []span }
+// VerificationFuture is the result of one call of Enqueue. The zero value has no transactions.
+type VerificationFuture struct{ spans []span }
 
 // span is the index range [start, end) of a batch.
 type span struct {
@@ -58,7 +58,7 @@ func New() *Verifier {
 }
 
 // Enqueue starts the verification of transactions and does not block. The caller bounds the backlog.
-func (v *Verifier) Enqueue(transactions []ledger.Transaction) (ticket Ticket) {
+func (v *Verifier) Enqueue(transactions []ledger.Transaction) (future VerificationFuture) {
 	v.backlog.Add(int64(len(transactions)))
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
@@ -70,12 +70,12 @@ func (v *Verifier) Enqueue(transactions []ledger.Transaction) (ticket Ticket) {
 			open.transactions = append(open.transactions, transactions[index].Encoded)
 		}
 		transactions = transactions[count:]
-		ticket.spans = append(ticket.spans, span{batch: open, start: start, end: start + count})
+		future.spans = append(future.spans, span{batch: open, start: start, end: start + count})
 		if start+count == maxBatchSize {
 			v.markDue(open)
 		}
 	}
-	return ticket
+	return future
 }
 
 // Backlog returns the number of signatures that are queued or being verified.
@@ -85,8 +85,8 @@ func (v *Verifier) Backlog() int { return int(v.backlog.Load()) }
 func (v *Verifier) VerifiedCount() uint64 { return v.verifiedCount.Load() }
 
 // Wait returns, for each enqueued transaction in order, whether its signature is valid.
-func (t Ticket) Wait() (isValid []bool) {
-	for _, part := range t.spans {
+func (f VerificationFuture) Wait() (isValid []bool) {
+	for _, part := range f.spans {
 		<-part.batch.done
 		isValid = append(isValid, part.batch.isValid[part.start:part.end]...)
 	}
@@ -120,7 +120,7 @@ func (v *Verifier) markDue(due *batch) {
 func (v *Verifier) runWorker() {
 	for next := v.takeDueBatch(); next != nil; next = v.takeDueBatch() {
 		next.isValid = verifySignatures(next.transactions)
-		next.transactions = nil // A retained Ticket must not retain other callers' bytes.
+		next.transactions = nil // A retained VerificationFuture must not retain other callers' bytes.
 		v.backlog.Add(-int64(len(next.isValid)))
 		v.verifiedCount.Add(uint64(len(next.isValid)))
 		close(next.done)

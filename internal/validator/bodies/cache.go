@@ -70,18 +70,18 @@ func New(options Options) *Cache {
 	return cache
 }
 
-// Verification is the future result of the signature checks of one bundle. The zero value is a success.
+// Verification is the result of the signature checks of one bundle. The zero value is a success.
 type Verification struct {
-	// getTicket enqueues the signatures at its first call.
-	getTicket func() batchverify.Ticket
+	// getFuture enqueues the signatures at its first call.
+	getFuture func() batchverify.VerificationFuture
 }
 
 // start is idempotent.
-func (v Verification) start() (ticket batchverify.Ticket) {
-	if v.getTicket != nil {
-		ticket = v.getTicket()
+func (v Verification) start() (future batchverify.VerificationFuture) {
+	if v.getFuture != nil {
+		future = v.getFuture()
 	}
-	return ticket
+	return future
 }
 
 // Wait returns nil if every signature is valid.
@@ -103,8 +103,8 @@ func (c *Cache) VerifyBundle(bundle *ledger.Bundle) (*ledger.Bundle, Verificatio
 // addUnverifiedBundle is VerifyBundle without the start of the verification.
 func (c *Cache) addUnverifiedBundle(bundle *ledger.Bundle) (*ledger.Bundle, Verification) {
 	transactions := bundle.Transactions // The index must not hold a strong reference to bundle.
-	getTicket := sync.OnceValue(func() batchverify.Ticket { return c.verifier.Enqueue(transactions) })
-	return c.bundles.addIfAbsent(bundle.Reference, bundle, Verification{getTicket})
+	getFuture := sync.OnceValue(func() batchverify.VerificationFuture { return c.verifier.Enqueue(transactions) })
+	return c.bundles.addIfAbsent(bundle.Reference, bundle, Verification{getFuture})
 }
 
 // AddBundle caches a bundle whose signatures are verified, and writes it to the store unsynced.
