@@ -17,7 +17,7 @@ func buildTask(kind protocol.RelayKind, batchIndex, batchHeight uint64, progress
 	return plan.NewBatchTask(kind, &plan.Batch{BatchID: protocol.BatchID{BatchIndex: batchIndex}, SourceHeight: batchHeight, BodySize: 60_000}, progress)
 }
 
-func TestStalledBacklogIsBoundedAndBlocksNoOtherLane(t *testing.T) {
+func TestStalledBacklogIsBoundedAndBlocksNoOtherQueue(t *testing.T) {
 	var tasks []plan.Task
 	for batchIndex := range uint64(5000) {
 		tasks = append(tasks, buildTask(protocol.RelayReceiveBatch, batchIndex, 1, 0))

@@ -5,7 +5,7 @@
 //   - At the connection limit, a new connection evicts the least recently useful one.
 //   - Every connection has a request rate that other connections cannot use up.
 //   - Memory is charged for bytes that have arrived, never for an announced length, and a full
-//     budget aborts the slowest transfers before it refuses a new one.
+//     budget aborts the slowest requests before it refuses a new one.
 //   - Reads of stored data queue per address, and each address pays for its own bytes in waiting time.
 package admission
 
@@ -39,7 +39,7 @@ type Limits struct {
 	AddressRequestRate int
 	// ProgressTimeout is the time allowed for each 64 KiB of a request or response body.
 	ProgressTimeout time.Duration
-	// MinEvictionAge is how long a transfer is safe from eviction by requests of the same address.
+	// MinEvictionAge is how long a request is safe from eviction by others of the same address.
 	MinEvictionAge time.Duration
 	// MaxConcurrentReads bounds the cores that reads of stored data take. One address gets half of it.
 	MaxConcurrentReads int
@@ -147,7 +147,7 @@ func (c *Controller) WrapHandler(class Class, next http.Handler) http.Handler {
 		exchange.lease = budget.NewLease(identity.Address, 0, func() {
 			cancel(NewRetryError(errMemoryExhausted, retryDelay))
 			if !exchange.isWaiting.Load() {
-				exchange.abortTransfer()
+				exchange.abortStream()
 			}
 		})
 		defer exchange.lease.Release()

@@ -124,7 +124,7 @@ func (slowReader) Read([]byte) (int, error) {
 	return 1, nil
 }
 
-func TestSlowTransfersTimeOut(t *testing.T) {
+func TestSlowBodiesTimeOut(t *testing.T) {
 	s := startServer(t, func(limits *Limits) { limits.ProgressTimeout = time.Second })
 	stalledUpload := s.sendHeaders("/", 100)
 	s.sendHeaders("/download", 0)

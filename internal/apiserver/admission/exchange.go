@@ -16,11 +16,11 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver/membudget"
 )
 
-// progressBytes is the amount of a body that must be transferred within Limits.ProgressTimeout.
+// progressBytes is the amount of a body that must be read or written within Limits.ProgressTimeout.
 const progressBytes = 64 << 10
 
 // exchange wraps the body and the response writer of one request. It enforces the progress timeout
-// and charges the transferred bytes to the request's lease.
+// and charges their bytes to the request's lease.
 type exchange struct {
 	http.ResponseWriter
 	body       io.ReadCloser
@@ -84,7 +84,7 @@ func (e *exchange) recordUse() {
 	}
 }
 
-func (e *exchange) abortTransfer() {
+func (e *exchange) abortStream() {
 	e.failed.Store(true)
 	expired := time.Unix(1, 0)
 	_ = e.deadlines.SetReadDeadline(expired)
@@ -131,7 +131,7 @@ func (e *exchange) chargeUpload(byteCount int64) error {
 	return e.reserveBytes(byteCount)
 }
 
-// finishUpload ends the transfer of the request body, and returns the error to report for cause.
+// finishUpload ends the reading of the request body, and returns the error to report for cause.
 func (e *exchange) finishUpload(cause error) error {
 	e.lease.SetEvictable(false)
 	if errors.Is(cause, io.EOF) {
@@ -165,7 +165,7 @@ func (e *exchange) chargeDownload(byteCount int64) error {
 func (e *exchange) Write(data []byte) (written int, err error) {
 	e.endRead()
 	if err := e.chargeDownload(int64(len(data))); err != nil {
-		e.abortTransfer() // The status may have been sent, so only a reset can signal the failure.
+		e.abortStream() // The status may have been sent, so only a reset can signal the failure.
 		return 0, err
 	}
 	e.lease.SetEvictable(true)

@@ -15,7 +15,7 @@ import (
 const (
 	// maxBatchWeight keeps a batch within one bundle, and its verification within a few milliseconds.
 	maxBatchWeight = 2048
-	// A lane waits for a quarter of the time until flushLead before the next slot, within these bounds. A
+	// A queue waits for a quarter of the time until flushLead before the next slot, within these bounds. A
 	// validator needs flushLead to verify and broadcast its last bundle.
 	minFlushDelay = 2 * time.Millisecond
 	maxFlushDelay = 50 * time.Millisecond
@@ -64,15 +64,15 @@ func (s *Submitter) enqueueRequest(added *request) {
 		s.finishRequest(added)
 		return
 	}
-	var lane netip.Addr
+	var queueKey netip.Addr
 	if s.quotas.isHeavy(added, now) {
-		lane = added.clientAddress
+		queueKey = added.clientAddress
 	}
-	open := s.lanes[lane]
+	open := s.openBatches[queueKey]
 	if open == nil || open.weight+added.weight > maxBatchWeight {
 		open = new(batch)
-		s.lanes[lane] = open
-		time.AfterFunc(computeFlushDelay(s.options.Schedule, now), func() { s.flushBatch(lane, open) })
+		s.openBatches[queueKey] = open
+		time.AfterFunc(computeFlushDelay(s.options.Schedule, now), func() { s.flushBatch(queueKey, open) })
 	}
 	open.requests = append(open.requests, added)
 	open.weight += added.weight
@@ -105,10 +105,10 @@ func (s *Submitter) finishRequest(finished *request) {
 }
 
 // flushBatch takes a batch through stages 2 to 4.
-func (s *Submitter) flushBatch(lane netip.Addr, flushed *batch) {
+func (s *Submitter) flushBatch(queueKey netip.Addr, flushed *batch) {
 	s.mutex.Lock()
-	if s.lanes[lane] == flushed {
-		delete(s.lanes, lane)
+	if s.openBatches[queueKey] == flushed {
+		delete(s.openBatches, queueKey)
 	}
 	s.mutex.Unlock()
 	s.removeForgeries(flushed)

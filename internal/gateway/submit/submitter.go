@@ -3,7 +3,7 @@
 // A transaction passes four stages:
 //
 //  1. Submit checks what needs no state, and applies the quotas.
-//  2. Its lane is flushed as a batch, whose signatures are verified together. Light senders share one lane,
+//  2. Its queue is flushed as a batch, whose signatures are verified together. Light senders share one queue,
 //     and each heavy client has its own, so a flood never shares a request with a wallet.
 //  3. The batch goes to one endpoint after another, until each transaction is accepted or several refuse it.
 //     The client gets that answer.
@@ -53,8 +53,8 @@ type Submitter struct {
 	resentCount  prometheus.Counter
 
 	mutex sync.Mutex
-	// lanes holds the batches that are not yet flushed. The zero address is the lane of light senders.
-	lanes map[netip.Addr]*batch
+	// openBatches holds the batches that are not yet flushed. The zero address is the queue of light senders.
+	openBatches map[netip.Addr]*batch
 	// pending holds the transactions that an endpoint accepted, until stage 4 ends.
 	pending map[protocol.Hash]*transaction
 	quotas  *quotas
@@ -67,10 +67,10 @@ func New(lifetime context.Context, options Options) *Submitter {
 		options:  options,
 		lifetime: lifetime,
 		// Staying with one validator gives the ledger few, large bundles.
-		pool:    endpoints.NewPool(options.Endpoints, endpoints.Options[*client.Endpoint]{StableOrder: true}),
-		lanes:   map[netip.Addr]*batch{},
-		pending: map[protocol.Hash]*transaction{},
-		quotas:  newQuotas(),
+		pool:        endpoints.NewPool(options.Endpoints, endpoints.Options[*client.Endpoint]{StableOrder: true}),
+		openBatches: map[netip.Addr]*batch{},
+		pending:     map[protocol.Hash]*transaction{},
+		quotas:      newQuotas(),
 		resultCounts: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "proofrelay_gateway_submissions_total",
 			Help: "Submitted transactions, by result: accepted, unavailable, overloaded or rejected.",
