@@ -92,9 +92,7 @@ type setChain struct {
 // applyChange learns the next set of change if a known set signed it. A change from before the pinned set
 // cannot be verified by itself, but the SetChainHash of each later one covers it.
 func (c *setChain) applyChange(change *lightclient.Header) error {
-	if change.Trailer.Version() != protocol.Version1 {
-		c.chainHash = protocol.ExtendSetChain(c.chainHash, change.Height(), change.NextValidators)
-	}
+	c.chainHash = change.ExtendSetChain(c.chainHash)
 	if err := c.checkComplete(change); err != nil {
 		return err
 	}

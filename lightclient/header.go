@@ -113,6 +113,15 @@ func (h *Header) NextValidatorsHash() protocol.Hash {
 // ChangesValidators reports whether this is the last height of its validator set.
 func (h *Header) ChangesValidators() bool { return h.ValidatorsHash() != h.NextValidatorsHash() }
 
+// ExtendSetChain returns the Trailer.SetChainHash of h, a validator set change, if previous is that of the change
+// before it. A change of protocol version 1 is not part of the chain.
+func (h *Header) ExtendSetChain(previous protocol.Hash) protocol.Hash {
+	if h.Trailer.Version() == protocol.Version1 {
+		return previous
+	}
+	return protocol.ExtendSetChain(previous, h.Height(), h.NextValidators)
+}
+
 func convertHash(digest []byte) (hash protocol.Hash) {
 	copy(hash[:], digest)
 	return hash

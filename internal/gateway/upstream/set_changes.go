@@ -35,9 +35,7 @@ func (s *Source) DownloadSetChanges(ctx context.Context, tip *lightclient.Header
 			}
 			for _, change := range changes {
 				digest = protocol.HashChildren(digest, change.Hash())
-				if change.Trailer.Version() > protocol.Version1 {
-					chainHash = protocol.ExtendSetChain(chainHash, change.Height(), change.NextValidators)
-				}
+				chainHash = change.ExtendSetChain(chainHash)
 			}
 			if chainHash != tip.Trailer.SetChainHash {
 				return digest, errors.New("the set changes do not match set_chain_hash")

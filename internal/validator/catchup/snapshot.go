@@ -93,8 +93,8 @@ func (d *snapshotDownload) followChange(verified *lightclient.Header) {
 // that a later one reverted, and this validator could then never serve it.
 func (d *snapshotDownload) checkSetChain(verified *lightclient.Header) error {
 	expected := d.setChainHash
-	if verified.ChangesValidators() && verified.Trailer.Version() >= protocol.Version2 {
-		expected = protocol.ExtendSetChain(expected, verified.Height(), verified.NextValidators)
+	if verified.ChangesValidators() {
+		expected = verified.ExtendSetChain(expected)
 	}
 	if verified.Trailer.SetChainHash != expected {
 		return fmt.Errorf("a validator set change below height %d was omitted", verified.Height())
