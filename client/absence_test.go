@@ -30,7 +30,9 @@ func (n *testNetwork) expireTransfer() client.Reference {
 func serveStatement(key protocol.PrivateKey, statement protocol.NonInclusion) fault {
 	signature := key.Sign(statement.GetSignedBytes())
 	return editResponses(func(response *proofrelayv1.GetTransactionResponse) {
-		response.Block, response.FirstHeight, response.LastHeight = nil, statement.FirstHeight, statement.LastHeight
+		response.Block = nil
+		response.FirstHeight = statement.FirstHeight
+		response.LastHeight = statement.LastHeight
 		response.NonInclusion = &proofrelayv1.NonInclusion{PublicKey: key.PublicKey().String(), Signature: signature[:]}
 	})
 }

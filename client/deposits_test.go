@@ -30,7 +30,9 @@ func collectDeposits(
 // commitDeposits commits three Kestrel blocks, which also hold payments that are not deposits to
 // receiver, and returns those that are.
 func (n *testNetwork) commitDeposits() []client.Deposit {
-	credited, expired, unrelated := n.Osprey.BuildTransfer(1), n.Osprey.BuildTransfer(2), n.Osprey.BuildTransfer(3)
+	credited := n.Osprey.BuildTransfer(1)
+	expired := n.Osprey.BuildTransfer(2)
+	unrelated := n.Osprey.BuildTransfer(3)
 	credited.Memo, expired.TimeoutHeight, unrelated.Receiver = "customer 7", 1, senderKey.Address()
 	transfers := []protocol.SignedTransaction{
 		n.Osprey.SignOperation(0, credited), n.Osprey.SignOperation(0, expired),
@@ -40,7 +42,9 @@ func (n *testNetwork) commitDeposits() []client.Deposit {
 	n.RelayOnce()
 
 	send := &protocol.Send{Payment: n.Kestrel.BuildTransfer(4).Payment}
-	fromOther, fromReceiver, unfunded := n.Kestrel.SignOperation(0, send), n.Kestrel.SignOperation(1, send), n.Kestrel.SignOperation(99, send)
+	fromOther := n.Kestrel.SignOperation(0, send)
+	fromReceiver := n.Kestrel.SignOperation(1, send)
+	unfunded := n.Kestrel.SignOperation(99, send)
 	n.Kestrel.CommitTransactions(fromReceiver, unfunded, fromOther)
 	n.Kestrel.CommitEmptyBlocks(1)
 
@@ -118,7 +122,8 @@ func TestOneHonestValidatorSufficesForCompleteDeposits(t *testing.T) {
 
 func removeBody(event *proofrelayv1.Event) *proofrelayv1.Event {
 	bodyHash := protocol.HashBytes(event.GetBody())
-	event.Body, event.BodyHash = nil, bodyHash[:]
+	event.Body = nil
+	event.BodyHash = bodyHash[:]
 	return event
 }
 

@@ -42,7 +42,8 @@ func corruptField(name string) fault {
 
 // requireCorrectAnswers checks every kind of query after the acknowledgement of a transfer of 7.
 func requireCorrectAnswers(n *testNetwork, reference client.Reference) {
-	t, ctx := n.t, n.ctx
+	t := n.t
+	ctx := n.ctx
 	n.openClient()
 	status := n.getStatus(reference)
 	require.Equal(t, client.StateAcknowledged, status.State)

@@ -75,7 +75,8 @@ func TestForgedStateIsRefusedEvenFromEveryValidator(t *testing.T) {
 	require.NoError(t, err)
 	for _, proof := range [][]byte{oldAbsence, otherAbsence, nil} {
 		injectFault(n.kestrel.validators, editResponses(func(response *proofrelayv1.GetStateProofResponse) {
-			response.Value, response.Proof = nil, proof
+			response.Value = nil
+			response.Proof = proof
 		}))
 		_, err = n.kestrel.sdk.GetStateEntry(n.ctx, key)
 		require.ErrorIs(t, err, client.ErrUnavailable)
@@ -87,7 +88,8 @@ func TestUnprovenResponseFieldsAreIgnored(t *testing.T) {
 	n.Kestrel.CommitEmptyBlocks(1)
 	n.publishBlocks()
 	injectFault(n.kestrel.validators, editResponses(func(response *proofrelayv1.GetBalancesResponse) {
-		response.Height, response.Balances = 99, []*proofrelayv1.Coin{{Denom: "ukes", Amount: "5"}}
+		response.Height = 99
+		response.Balances = []*proofrelayv1.Coin{{Denom: "ukes", Amount: "5"}}
 	}))
 
 	balances, err := n.kestrel.sdk.GetBalances(n.ctx, protocol.Address{1})

@@ -100,7 +100,8 @@ func TestTransfersShareTheRequestsOfTheirBatch(t *testing.T) {
 func TestBatchSettledInMoreBlocksThanOneResponseHolds(t *testing.T) {
 	const refundCount = 66
 	n := startNetwork(t)
-	transactions, expected := []protocol.SignedTransaction{n.signTransfer(1)}, []client.State{client.StateSaved}
+	transactions := []protocol.SignedTransaction{n.signTransfer(1)}
+	expected := []client.State{client.StateSaved}
 	for height := range uint64(refundCount) {
 		transactions, expected = append(transactions, n.signTransfer(1, setTimeoutHeight(height+1))), append(expected, client.StateRefunded)
 	}
@@ -115,11 +116,13 @@ func TestBatchSettledInMoreBlocksThanOneResponseHolds(t *testing.T) {
 
 func TestGenuineProofsOfAnotherTransferAreRefused(t *testing.T) {
 	n := startNetwork(t)
-	refunded, credited := n.commitTransfer(7, setTimeoutHeight(1)), n.commitTransfer(8)
+	refunded := n.commitTransfer(7, setTimeoutHeight(1))
+	credited := n.commitTransfer(8)
 	n.RelayUntilIdle()
 	saved := n.commitTransfer(9)
 	n.publishBlocks()
-	source, destination := n.kestrel.sdk.Endpoints()[0].Service, n.osprey.sdk.Endpoints()[0].Service
+	source := n.kestrel.sdk.Endpoints()[0].Service
+	destination := n.osprey.sdk.Endpoints()[0].Service
 	inclusion, err := source.GetTransaction(n.ctx, connect.NewRequest(&proofrelayv1.GetTransactionRequest{Id: refunded.ID.String()}))
 	require.NoError(t, err)
 	refund, err := source.GetBatchEvents(n.ctx, connect.NewRequest(&proofrelayv1.GetBatchEventsRequest{StreamId: streamID}))

@@ -42,7 +42,8 @@ func TestOneByzantineValidatorChoosesNeitherARejectionNorItsCode(t *testing.T) {
 	n := startNetwork(t)
 	injectFault(n.kestrel.validators[:1], rejectSubmissions(protocol.CodeExpired, ""))
 	injectFault(n.kestrel.validators[1:], delayResponses(50*time.Millisecond))
-	valid, unfunded := n.signTransfer(1), n.signTransfer(ledgertest.InitialBalance)
+	valid := n.signTransfer(1)
+	unfunded := n.signTransfer(ledgertest.InitialBalance)
 
 	rejections, err := n.kestrel.sdk.Submit(n.ctx, valid, unfunded)
 	require.NoError(t, err)

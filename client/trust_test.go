@@ -64,9 +64,11 @@ func TestRunningClientFollowsASetChangeButNotAForgedOne(t *testing.T) {
 	n.replaceValidators(4)
 	n.publishBlocks()
 
-	change, tip := n.Kestrel.GetHeaderTemplate(3), n.Kestrel.GetHeaderTemplate(4)
+	change := n.Kestrel.GetHeaderTemplate(3)
+	tip := n.Kestrel.GetHeaderTemplate(4)
 	tip.Validators = n.Kestrel.DeriveValidators(20, 4)
-	change.NextValidators, change.SignerCount = tip.Validators, 1
+	change.NextValidators = tip.Validators
+	change.SignerCount = 1
 	injectFault(n.kestrel.validators[:1], serveFork(n, tip, change))
 	requireGenuineHeader(n, 4)
 }
@@ -82,7 +84,8 @@ func TestRetiredKeysDoNotDeceiveANewClient(t *testing.T) {
 	injectFault(n.kestrel.validators[:1], serveFork(n, signedByRetired))
 	requireGenuineHeader(n, 3)
 
-	change, tip := n.Kestrel.GetHeaderTemplate(2), n.Kestrel.GetHeaderTemplate(3)
+	change := n.Kestrel.GetHeaderTemplate(2)
+	tip := n.Kestrel.GetHeaderTemplate(3)
 	tip.Validators = n.Kestrel.DeriveValidators(20, 4)
 	change.NextValidators = tip.Validators
 	injectFault(n.kestrel.validators[:1], serveFork(n, tip, change))

@@ -74,7 +74,8 @@ func TestSubmitAndWaitResubmitsWhatAValidatorDropped(t *testing.T) {
 
 func TestSubmitAndWaitReportsTheOutcomeOfAnEarlierSubmission(t *testing.T) {
 	n := startNetwork(t)
-	included, unfunded := n.signTransfer(7), n.signTransfer(ledgertest.InitialBalance)
+	included := n.signTransfer(7)
+	unfunded := n.signTransfer(ledgertest.InitialBalance)
 	n.Kestrel.CommitTransactions(included)
 	n.RelayUntilIdle()
 	n.publishBlocks()

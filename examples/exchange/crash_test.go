@@ -100,7 +100,8 @@ func testRandomKills(t *testing.T, databasePath string) {
 func startCrashTest(t *testing.T, databasePath string) *crashTest {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	t.Cleanup(cancel)
-	directory, key := t.TempDir(), protocol.GeneratePrivateKey()
+	directory := t.TempDir()
+	key := protocol.GeneratePrivateKey()
 	c := &crashTest{
 		Network: devnettest.Start(t), t: t, ctx: ctx, hotWallet: key.Address(),
 		keyPath: filepath.Join(directory, "hot.key"), databasePath: databasePath,
@@ -185,7 +186,8 @@ func (c *crashTest) addDeposits(source *client.Ledger) {
 		if source == c.Kestrel {
 			transactions[index], err = source.SignSend(c.ctx, key, payment)
 		} else {
-			payment.Denom, account = "uosp", "osprey/uosp "+payment.Memo
+			payment.Denom = "uosp"
+			account = "osprey/uosp " + payment.Memo
 			transactions[index], err = source.SignTransfer(c.ctx, key, client.TransferRequest{PaymentRequest: payment})
 		}
 		require.NoError(c.t, err)

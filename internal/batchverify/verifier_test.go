@@ -38,7 +38,8 @@ func verifyIndividually(transactions []protocol.SignedTransaction) (isValid []bo
 }
 
 func TestConcurrentCallersGetTheirOwnResults(t *testing.T) {
-	verifier, totalCount := New(), 0
+	verifier := New()
+	totalCount := 0
 	var group sync.WaitGroup
 	defer func() {
 		group.Wait()
@@ -140,7 +141,8 @@ func addGroupOrder(signature protocol.Signature) []byte {
 	carry := 0
 	for index, digit := range order {
 		carry += int(signature[32+index]) + int(digit)
-		signature[32+index], carry = byte(carry), carry>>8
+		signature[32+index] = byte(carry)
+		carry = carry >> 8
 	}
 	return signature[:]
 }

@@ -27,7 +27,8 @@ type devnetFlags struct {
 var devnetFlagNames = []string{"validators", "relayers", "gateways", "base-port", "block-intervals", "explorer"}
 
 func (f *devnetFlags) addFlags(command *cobra.Command, defaultBasePort int) {
-	ledgers, flags := devnet.NewOptions("").Ledgers, command.Flags()
+	ledgers := devnet.NewOptions("").Ledgers
+	flags := command.Flags()
 	flags.IntVar(&f.validatorCount, "validators", devnet.DefaultValidatorCount, "`COUNT` of validators per ledger")
 	flags.IntVar(&f.relayerCount, "relayers", devnet.DefaultRelayerCount, "`COUNT` of relayers")
 	flags.IntVar(&f.gatewayCount, "gateways", 1, "`COUNT` of gateways")

@@ -77,7 +77,8 @@ func TestDerivedKeysGiveAnIdenticalGenesis(t *testing.T) {
 		require.NoError(t, err)
 		return contents
 	}
-	first, second := readGenesis(), readGenesis()
+	first := readGenesis()
+	second := readGenesis()
 	require.Equal(t, first, second)
 }
 

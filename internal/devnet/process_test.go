@@ -25,7 +25,8 @@ func createScriptDevnet(t *testing.T, script string) *Devnet {
 		options.BasePort = basePort
 	})
 	for _, process := range devnet.Processes {
-		process.Executable, process.Arguments = "sh", []string{"-c", script}
+		process.Executable = "sh"
+		process.Arguments = []string{"-c", script}
 	}
 	require.NoError(t, devnet.Save())
 	t.Cleanup(func() { require.NoError(t, devnet.Down()) })
@@ -49,7 +50,8 @@ func TestAnotherHandleStopsPausedProcesses(t *testing.T) {
 
 func TestStalePIDFileNamesNoProcess(t *testing.T) {
 	devnet := createScriptDevnet(t, "exec sleep 600")
-	crashed, other := devnet.Processes[0], devnet.Processes[1]
+	crashed := devnet.Processes[0]
+	other := devnet.Processes[1]
 	require.NoError(t, other.Start())
 	require.NoError(t, os.WriteFile(crashed.getPIDPath(), []byte(strconv.Itoa(other.PID())), 0o644))
 

@@ -25,7 +25,8 @@ func answerKnown(_ context.Context, response proto.Message) {
 func postponeOffers(_ context.Context, response proto.Message) {
 	if offer, ok := response.(*proofrelayv1.OfferRelayResponse); ok {
 		for _, answer := range offer.Answers {
-			answer.Status, answer.RetryAfterMs = proofrelayv1.OfferStatus_OFFER_STATUS_RETRY_AFTER, 3_600_000
+			answer.Status = proofrelayv1.OfferStatus_OFFER_STATUS_RETRY_AFTER
+			answer.RetryAfterMs = 3_600_000
 		}
 	}
 }

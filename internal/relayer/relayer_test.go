@@ -184,7 +184,8 @@ func TestBacklogLargerThanOneListingIsSettled(t *testing.T) {
 }
 
 func startOnce(t *testing.T, network *relayertest.Network) <-chan error {
-	options, result := network.BuildOptions(), make(chan error, 1)
+	options := network.BuildOptions()
+	result := make(chan error, 1)
 	options.Once = true
 	go func() { result <- relayer.Run(t.Context(), options) }()
 	return result
@@ -222,7 +223,8 @@ func TestOnceFailsWhenALightClientIsFrozen(t *testing.T) {
 
 func TestFeeReceiversNeedOneAddressPerLedger(t *testing.T) {
 	network := relayertest.NewNetwork(t).BuildOptions().Network
-	kestrel, osprey := protocol.FormatAddress("kestrel", protocol.Address{1}), protocol.FormatAddress("osprey", protocol.Address{2})
+	kestrel := protocol.FormatAddress("kestrel", protocol.Address{1})
+	osprey := protocol.FormatAddress("osprey", protocol.Address{2})
 	feeReceivers, err := relayer.ParseFeeReceivers(network, []string{osprey, kestrel})
 	require.NoError(t, err)
 	require.Equal(t, map[string]protocol.Address{"kestrel": {1}, "osprey": {2}}, feeReceivers)

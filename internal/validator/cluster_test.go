@@ -188,7 +188,8 @@ func startNodes(nodes ...*testNode) {
 	for _, node := range nodes {
 		ctx, cancel := context.WithCancel(context.Background())
 		result := make(chan error, 1)
-		node.cancel, node.result = cancel, result
+		node.cancel = cancel
+		node.result = result
 		node.log.startSection()
 		go func() { result <- validator.Run(ctx, node.config, node.options.WithTestHooks(node.hooks)) }()
 	}

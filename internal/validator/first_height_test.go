@@ -15,12 +15,16 @@ import (
 // isolateVotes keeps the votes of node from all peers, while its peer mesh works. It redirects both
 // directions to a node that the test never starts.
 func (c *cluster) isolateVotes(node, absent *testNode) (restore func()) {
-	address, peers := node.config.ConsensusAddress, slices.Clone(node.config.Peers)
+	address := node.config.ConsensusAddress
+	peers := slices.Clone(node.config.Peers)
 	node.config.ConsensusAddress = absent.config.MetricsAddress
 	for index := range node.config.Peers {
 		node.config.Peers[index].ConsensusAddress = absent.config.ConsensusAddress
 	}
-	return func() { node.config.ConsensusAddress, node.config.Peers = address, peers }
+	return func() {
+		node.config.ConsensusAddress = address
+		node.config.Peers = peers
+	}
 }
 
 // waitForVote waits until the signing state of n holds a vote at height.
@@ -88,9 +92,11 @@ func TestValidatorWipedAtHeightOneDoesNotSignAgain(t *testing.T) {
 func TestNewValidatorWipedAtItsFirstHeightDoesNotSignAgain(t *testing.T) {
 	t.Parallel()
 	options := defaultCluster
-	options.validatorCount, options.spareCount = 2, 2
+	options.validatorCount = 2
+	options.spareCount = 2
 	c := createCluster(t, options)
-	members, node := c.nodes[:2], c.nodes[2]
+	members := c.nodes[:2]
+	node := c.nodes[2]
 	startNodes(members...)
 	waitForHeight(1, members...)
 	firstHeight := c.updateValidators(members, c.nodes[:3]) + 2

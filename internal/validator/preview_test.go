@@ -24,7 +24,8 @@ func (p *wrongTrailerProposer) AlterProposal(_ *ledger.State, block *ledger.Bloc
 func TestPreviewIsAdoptedOnlyWithTheRightTrailer(t *testing.T) {
 	t.Parallel()
 	c := createCluster(t, defaultCluster)
-	proposer, honest := new(wrongTrailerProposer), c.nodes[1]
+	proposer := new(wrongTrailerProposer)
+	honest := c.nodes[1]
 	c.nodes[0].hooks.AlterProposal = proposer.AlterProposal
 	startNodes(c.nodes...)
 	waitForHeight(2, c.nodes...)

@@ -99,9 +99,11 @@ func TestValidatorBehindPruningRestoresSnapshot(t *testing.T) {
 func TestWipedValidatorFollowsReplacementOfTheWholeSet(t *testing.T) {
 	t.Parallel()
 	options := pruningCluster
-	options.validatorCount, options.spareCount = 2, 4
+	options.validatorCount = 2
+	options.spareCount = 4
 	c := startCluster(t, options)
-	retired, current := c.nodes[:2], c.nodes[2:]
+	retired := c.nodes[:2]
+	current := c.nodes[2:]
 	height := c.updateValidators(retired, current)
 	waitForHeight(height+2, current...)
 	stopNodes(retired...)
@@ -118,7 +120,8 @@ func TestWipedValidatorFollowsReplacementOfTheWholeSet(t *testing.T) {
 func TestNeededValidatorWithOldDiskWaitsForOthers(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, defaultCluster)
-	node, backup := c.nodes[0], filepath.Join(t.TempDir(), "backup")
+	node := c.nodes[0]
+	backup := filepath.Join(t.TempDir(), "backup")
 	stopNodes(node)
 	require.NoError(t, os.CopyFS(backup, os.DirFS(node.config.DataDirectory)))
 	startNodes(node)

@@ -36,7 +36,8 @@ var (
 )
 
 func TestRulesAndDocsNameExactlyTheExportedMetrics(t *testing.T) {
-	ruleNames, documentedNames := listNamesInFiles(t, "../../deploy/prometheus/*.yml"), listNamesInFiles(t, "../../docs/*.md")
+	ruleNames := listNamesInFiles(t, "../../deploy/prometheus/*.yml")
+	documentedNames := listNamesInFiles(t, "../../docs/*.md")
 	registries := startNetwork(t)
 	// Some metrics appear only once a validator has loaded its state.
 	require.EventuallyWithT(t, func(t *assert.CollectT) {

@@ -21,9 +21,12 @@ var alterations = map[rules.Rule]alteration{
 	rules.CreditBeforeTimeout: setPacketTimeouts(1),
 	rules.CreditWholeBatch:    alterDeliveries(func(d *wire.Delivery) { d.Credited[0] &^= 1 }),
 	rules.SettleOnce:          repeatSettlementsInLastBlock,
-	rules.AcknowledgeCredited: alterSettlements(func(s *wire.Settlement) { s.Acknowledged, s.Refunded = s.Refunded, nil }),
-	rules.NeverBoth:           alterSettlements(func(s *wire.Settlement) { s.Acknowledged, s.Refunded = nil, s.Acknowledged }),
-	rules.RefundAfterTimeout:  setPacketTimeouts(1 << 50),
+	rules.AcknowledgeCredited: alterSettlements(func(s *wire.Settlement) {
+		s.Acknowledged = s.Refunded
+		s.Refunded = nil
+	}),
+	rules.NeverBoth:          alterSettlements(func(s *wire.Settlement) { s.Acknowledged, s.Refunded = nil, s.Acknowledged }),
+	rules.RefundAfterTimeout: setPacketTimeouts(1 << 50),
 
 	rules.VouchersAreBacked: alterFinalSupply(func(s *wire.Supply) { s.Escrowed = s.Escrowed[1:] }),
 	rules.SupplyMatches:     alterFinalSupply(func(s *wire.Supply) { s.HeldFees += "\x01" }),

@@ -102,8 +102,13 @@ func TestConnectionFloodEvictsItselfAndAdmitsNewClients(t *testing.T) {
 }
 
 func TestRequestFloodDoesNotUseTheRateOfAnotherConnection(t *testing.T) {
-	s := startServer(t, func(limits *Limits) { limits.ConnectionRequestRate, limits.AddressRequestRate = 2, 3 })
-	flooder, status, body := s.newClient(), http.StatusOK, ""
+	s := startServer(t, func(limits *Limits) {
+		limits.ConnectionRequestRate = 2
+		limits.AddressRequestRate = 3
+	})
+	flooder := s.newClient()
+	status := http.StatusOK
+	body := ""
 	for status == http.StatusOK {
 		status, body = s.postBody(flooder, "/", nil)
 	}
@@ -159,12 +164,14 @@ func TestStalledDownloadsCannotHoldTheMemoryBudget(t *testing.T) {
 	}
 	_, body := s.postBody(s.newClient(), "/download", nil)
 	require.Equal(t, 64<<20, len(body))
-	first, second := <-s.results, <-s.results
+	first := <-s.results
+	second := <-s.results
 	require.True(t, first != nil || second != nil, "a stalled download must have been aborted")
 }
 
 func TestEvictionIsChargedToTheAddressThatUsesMore(t *testing.T) {
-	heavy, light := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
+	heavy := netip.MustParseAddr("192.0.2.1")
+	light := netip.MustParseAddr("192.0.2.2")
 	for name, test := range map[string]struct {
 		minEvictionAge  time.Duration
 		requester       netip.Addr

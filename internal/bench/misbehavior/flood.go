@@ -28,7 +28,8 @@ func newDuplicateStep(a *actor) step {
 	var requests []*proofrelayv1.SubmitRelayRequest
 	return func(ctx context.Context, view observer.View) {
 		if proofHeight != view.Counterparty.Height {
-			proofHeight, requests = view.Counterparty.Height, nil
+			proofHeight = view.Counterparty.Height
+			requests = nil
 			tasks := view.ListTasks()
 			for _, payload := range a.downloadTasks(ctx, view, tasks[:min(len(tasks), maxTaskCount)]) {
 				requests = append(requests, payload.BuildRequest())

@@ -38,7 +38,8 @@ func (a *archive) recordSample(ctx context.Context, view observer.View) {
 // listFinished returns the payloads whose batches the source has fully acknowledged or refunded.
 func (a *archive) listFinished(view observer.View) []transport.Payload {
 	return slices.DeleteFunc(slices.Clone(a.payloads), func(payload transport.Payload) bool {
-		message, route := payload.Messages[0], view.Outbound
+		message := payload.Messages[0]
+		route := view.Outbound
 		if message.Kind == protocol.RelayReceiveBatch {
 			route = view.Inbound
 		}

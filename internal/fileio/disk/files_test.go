@@ -57,12 +57,14 @@ func FuzzPageFileReadsAnyRange(f *testing.F) {
 		f.Add(size, uint16(PagePayloadSize), uint16(0))
 	}
 	f.Fuzz(func(t *testing.T, size, offset, length uint16) {
-		d, payload := newFileDisk(), generatePayload(int(size))
+		d := newFileDisk()
+		payload := generatePayload(int(size))
 		writePages(t, d, payload)
 		file, err := d.OpenPageFile("file")
 		require.NoError(t, err)
 		require.Equal(t, int64(size), file.Size())
-		expected, actual := make([]byte, length), make([]byte, length)
+		expected := make([]byte, length)
+		actual := make([]byte, length)
 		expectedCount, expectedErr := bytes.NewReader(payload).ReadAt(expected, int64(offset))
 		count, err := file.ReadAt(actual, int64(offset))
 		require.Equal(t, expectedErr, err)
@@ -76,7 +78,8 @@ func FuzzDamagedFilesAreDetected(f *testing.F) {
 		f.Add(offset, true)
 	}
 	f.Fuzz(func(t *testing.T, offset uint16, truncate bool) {
-		d, payload := newFileDisk(), generatePayload(5000)
+		d := newFileDisk()
+		payload := generatePayload(5000)
 		writePages(t, d, payload)
 		damageFile(t, d, offset, truncate)
 		alloctest.RequireBounded(t, len(payload), func() {

@@ -19,7 +19,8 @@ func openPebble(directory string, options *pebble.Options, onFailure func(error)
 	finished := make(chan struct{})
 	finishOpen := func(opened *pebble.DB, err error) {
 		once.Do(func() {
-			database, failure = opened, err
+			database = opened
+			failure = err
 			close(finished)
 		})
 	}

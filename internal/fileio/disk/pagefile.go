@@ -55,7 +55,8 @@ type pageWriter struct {
 func (w *pageWriter) Write(data []byte) (int, error) {
 	for remaining := data; len(remaining) > 0; {
 		length := min(len(remaining), PagePayloadSize-len(w.page))
-		w.page, remaining = append(w.page, remaining[:length]...), remaining[length:]
+		w.page = append(w.page, remaining[:length]...)
+		remaining = remaining[length:]
 		if len(w.page) == PagePayloadSize {
 			if err := w.flushPage(); err != nil {
 				return 0, err
@@ -131,19 +132,22 @@ func (f *PageFile) ReadAt(output []byte, offset int64) (int, error) {
 		return 0, io.EOF
 	}
 	end := min(offset+int64(len(output)), f.payloadSize)
-	firstPage, endPage := offset/PagePayloadSize, (end+PagePayloadSize-1)/PagePayloadSize
+	firstPage := offset / PagePayloadSize
+	endPage := (end + PagePayloadSize - 1) / PagePayloadSize
 	pages := make([]byte, min(endPage*pageSize, f.pagesSize)-firstPage*pageSize)
 	if _, err := f.file.ReadAt(pages, firstPage*pageSize); err != nil {
 		return 0, f.disk.RecordFailure(err)
 	}
-	copied, pageOffset := 0, offset%PagePayloadSize
+	copied := 0
+	pageOffset := offset % PagePayloadSize
 	for pageIndex := firstPage; pageIndex < endPage; pageIndex++ {
 		payload := pages[:min(len(pages), pageSize)-crc32.Size]
 		if binary.BigEndian.Uint32(pages[len(payload):]) != crc32.Update(uint32(pageIndex), checksumTable, payload) {
 			return copied, fmt.Errorf("%w: checksum mismatch in page %d of %s", ErrCorrupt, pageIndex, f.name)
 		}
 		copied += copy(output[copied:], payload[pageOffset:])
-		pages, pageOffset = pages[len(payload)+crc32.Size:], 0
+		pages = pages[len(payload)+crc32.Size:]
+		pageOffset = 0
 	}
 	if copied < len(output) {
 		return copied, io.EOF

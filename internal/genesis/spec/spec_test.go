@@ -87,7 +87,9 @@ func buildTestNetwork(t *testing.T) *Network {
 }
 
 func TestOutputIsReproducibleAndConfigurationsListEveryPeer(t *testing.T) {
-	network, first, second := buildTestNetwork(t), filepath.Join(t.TempDir(), "first"), filepath.Join(t.TempDir(),
+	network := buildTestNetwork(t)
+	first := filepath.Join(t.TempDir(), "first")
+	second := filepath.Join(t.TempDir(),
 		"second")
 	summary, err := network.WriteFiles(first)
 	require.NoError(t, err)
@@ -137,7 +139,8 @@ func TestInvalidValidatorEntryIsNamed(t *testing.T) {
 }
 
 func TestGenesisTimeNeedsAnOffset(t *testing.T) {
-	network, path := buildTestNetwork(t), filepath.Join(t.TempDir(), "spec.toml")
+	network := buildTestNetwork(t)
+	path := filepath.Join(t.TempDir(), "spec.toml")
 	network.GenesisTime = time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
 	require.NoError(t, tomlfile.Save(path, network))
 	text, err := os.ReadFile(path)

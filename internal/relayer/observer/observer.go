@@ -178,7 +178,8 @@ func (o *Observer) waitForBlock(ctx context.Context, previous *Snapshot) (*proof
 // before it for messages to that ledger, and after it for messages from it. There, three validators
 // are asked per fast interval. Otherwise the next is asked only once a block is overdue.
 func getPollDuration(own, counterparty protocol.Schedule, now time.Time) time.Duration {
-	fast, slow := own, counterparty
+	fast := own
+	slow := counterparty
 	if fast.BlockInterval > slow.BlockInterval {
 		fast, slow = slow, fast
 	}
@@ -211,7 +212,8 @@ func (o *Observer) publishSnapshot(snapshot *Snapshot) {
 	defer o.publishMutex.Unlock()
 	o.latest.Store(snapshot)
 	for _, side := range []*Observer{o, o.counterparty} {
-		source, destination := side.latest.Load(), side.counterparty.latest.Load()
+		source := side.latest.Load()
+		destination := side.counterparty.latest.Load()
 		if source != nil && destination != nil && source.Batches.Start == destination.Receipts.Start {
 			side.route.Store(&plan.Route{Batches: source.Batches, Receipts: destination.Receipts, DestinationHeight: destination.Height})
 		}

@@ -155,7 +155,8 @@ func TestAbsenceOutsideAListingMeansNothing(t *testing.T) {
 	require.Empty(t, route.ListSettlements())
 
 	route = buildRoute(nil, buildReceipt(0, 4, 1), buildReceipt(2, 0, 1))
-	route.Batches.Start, route.Batches.End = protocol.BatchID{BatchIndex: 3}, protocol.BatchID{StreamID: 2}
+	route.Batches.Start = protocol.BatchID{BatchIndex: 3}
+	route.Batches.End = protocol.BatchID{StreamID: 2}
 	require.Empty(t, route.ListPrunings())
 }
 

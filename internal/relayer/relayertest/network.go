@@ -137,7 +137,8 @@ func (l *Ledger) SubmitOperations(operations ...protocol.Operation) {
 // proposeBlock commits the submitted transactions and the contents of all connected relay pools.
 func (l *Ledger) proposeBlock() {
 	candidates := l.pending
-	l.pending, candidates.Proposer = ledger.Block{}, ledgertest.ProposerAddress
+	l.pending = ledger.Block{}
+	candidates.Proposer = ledgertest.ProposerAddress
 	for _, validator := range l.Validators {
 		if !validator.IsPartitioned {
 			candidates.Relays = append(candidates.Relays, validator.pool.ListCandidates(l.State())...)

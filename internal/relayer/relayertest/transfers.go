@@ -14,7 +14,8 @@ func (l *Ledger) SubmitTransfers(channelID uint64, timeoutHeights ...uint64) {
 	var operations []protocol.Operation
 	for _, timeoutHeight := range timeoutHeights {
 		transfer := l.BuildTransfer(1)
-		transfer.ChannelID, transfer.TimeoutHeight = channelID, timeoutHeight
+		transfer.ChannelID = channelID
+		transfer.TimeoutHeight = timeoutHeight
 		operations = append(operations, transfer)
 	}
 	l.SubmitOperations(operations...)

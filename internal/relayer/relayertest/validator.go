@@ -69,7 +69,8 @@ func (v *Validator) SetInterceptor(intercept Interceptor) { v.interceptor.Store(
 func (v *Validator) interceptResponses(next http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		next.ServeHTTP(writer, request)
-		recorder, intercept := writer.(*httptest.ResponseRecorder), v.interceptor.Load()
+		recorder := writer.(*httptest.ResponseRecorder)
+		intercept := v.interceptor.Load()
 		if intercept == nil || recorder.Code != http.StatusOK {
 			return
 		}

@@ -15,7 +15,8 @@ import (
 func buildDelivery(t testing.TB) (valid []byte, checkMessage func(t *testing.T, encoded []byte)) {
 	pair := ledgertest.NewPair(t, ledgertest.Options{})
 	header := pair.Kestrel.CommitTransactions(pair.Kestrel.SignOperation(0, pair.Kestrel.BuildTransfer(5))).Header
-	key, route := protocol.RelayKey{Kind: protocol.RelayReceiveBatch, StreamID: protocol.FirstSharedStreamID}, pair.Osprey.Parameters.Inbound()
+	key := protocol.RelayKey{Kind: protocol.RelayReceiveBatch, StreamID: protocol.FirstSharedStreamID}
+	route := pair.Osprey.Parameters.Inbound()
 	relay := pair.Osprey.FetchRelay(key, 1)
 	valid = (&Message{RelayMessage: relay.Message, Body: relay.Body.Encoded}).Encode()
 	_, err := verifyMessage(valid, key, header, route)

@@ -53,7 +53,8 @@ func Upload(ctx context.Context, endpoint *upstream.Endpoint, request *proofrela
 	if err != nil {
 		return nil, err
 	}
-	headerCount, messageCount := len(response.Msg.GetHeaderResults()), len(response.Msg.GetMessageResults())
+	headerCount := len(response.Msg.GetHeaderResults())
+	messageCount := len(response.Msg.GetMessageResults())
 	if headerCount != len(request.GetHeaders()) || messageCount != len(request.GetMessages()) {
 		return nil, fmt.Errorf("response has %d header_results and %d message_results, expected %d and %d",
 			headerCount, messageCount, len(request.GetHeaders()), len(request.GetMessages()))

@@ -74,7 +74,8 @@ func TestSignerIsNeededOnlyWithoutAProgressingQuorum(t *testing.T) {
 }
 
 func TestSigningStateIsTheFirstOnlyIfAQuorumRecordedIt(t *testing.T) {
-	current, earlier := peersync.Status{RequesterStateID: localStateID}, peersync.Status{RequesterStateID: protocol.Hash{2}}
+	current := peersync.Status{RequesterStateID: localStateID}
+	earlier := peersync.Status{RequesterStateID: protocol.Hash{2}}
 	for name, test := range map[string]struct {
 		quorum                      QuorumStatus
 		expectRecorded, expectFirst bool

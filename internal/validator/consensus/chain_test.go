@@ -135,7 +135,8 @@ func TestDataOfAnotherChainIDIsRefused(t *testing.T) {
 
 func TestAnchorReproducesTheProposerSchedule(t *testing.T) {
 	f := newChainFixture(t)
-	source, restored := f.appendBlocks(f.openChain(), 8), f.appendBlocks(f.openChain(), 1)
+	source := f.appendBlocks(f.openChain(), 8)
+	restored := f.appendBlocks(f.openChain(), 1)
 	anchor := f.transferBlock(source, 5)
 	decision, err := restored.VerifyAnchor(anchor, f.getMembers(3))
 	require.NoError(t, err)
@@ -153,7 +154,8 @@ func TestAnchorReproducesTheProposerSchedule(t *testing.T) {
 
 func TestAlteredAnchorIsRejected(t *testing.T) {
 	f := newChainFixture(t)
-	source, other := f.appendBlocks(f.openChain(), 5), newChainFixture(t)
+	source := f.appendBlocks(f.openChain(), 5)
+	other := newChainFixture(t)
 	foreign := other.transferBlock(other.appendBlocks(other.openChain(), 5), 5)
 	for name, alter := range map[string]func(*CommittedBlock){
 		"proposer priority": func(b *CommittedBlock) { b.nextValidators.Validators[0].ProposerPriority++ },
@@ -174,7 +176,8 @@ func TestAlteredAnchorIsRejected(t *testing.T) {
 
 func TestUnverifiedBlockIsNotStored(t *testing.T) {
 	f := newChainFixture(t)
-	source, target := f.appendBlocks(f.openChain(), 2), f.openChain()
+	source := f.appendBlocks(f.openChain(), 2)
+	target := f.openChain()
 	forged := f.transferBlock(source, 1)
 	forged.commit.Signatures[0].Signature[0] ^= 1
 	for _, block := range []*CommittedBlock{forged, f.transferBlock(source, 2)} {

@@ -18,7 +18,8 @@ func TestConnectionMissingFromThePeerSetIsReplaced(t *testing.T) {
 	chain := f.openChain()
 	state, err := chain.loadState()
 	require.NoError(t, err)
-	listener, member := state.Validators.Validators[0], state.Validators.Validators[1]
+	listener := state.Validators.Validators[0]
+	member := state.Validators.Validators[1]
 	options := f.buildNetworkOptions(listener)
 	f.startEngine(chain, options)
 	peers, connection := f.connectAs(member, chain, Endpoint{PublicKey: listener.PubKey.Bytes(), Address: options.ListenAddress})
@@ -35,7 +36,8 @@ func TestPrevotesThatPrecedeThePrevoteStepLeadToAPrecommit(t *testing.T) {
 	state, err := chain.loadState()
 	require.NoError(t, err)
 	// The proposer of round 1 is neither of these, so that round's propose step times out.
-	voter, member := state.Validators.GetProposer(), state.Validators.CopyIncrementProposerPriority(2).GetProposer()
+	voter := state.Validators.GetProposer()
+	member := state.Validators.CopyIncrementProposerPriority(2).GetProposer()
 	options := f.buildNetworkOptions(voter)
 	f.startEngine(chain, options)
 	_, connection := f.connectAs(member, chain, Endpoint{PublicKey: voter.PubKey.Bytes(), Address: options.ListenAddress})

@@ -29,7 +29,8 @@ func newVoteSigner(directory walDirectory, onFailure func(error)) voteSigner {
 
 func TestMessagesBeforeAVoteSurviveAPowerLossAfterRotation(t *testing.T) {
 	// durable has hard links to the files that the directory had at its latest sync.
-	path, durable := filepath.Join(t.TempDir(), "wal"), writeAheadLog{filepath.Join(t.TempDir(), "wal")}
+	path := filepath.Join(t.TempDir(), "wal")
+	durable := writeAheadLog{filepath.Join(t.TempDir(), "wal")}
 	var syncCount int
 	voter := newVoteSigner(walDirectory{headPath: path, syncParent: func(string) error {
 		syncCount++

@@ -22,10 +22,13 @@ func TestFullBacklogRefusesOnlyTheAddressesThatFillIt(t *testing.T) {
 		"other addresses at the memory bound": {otherWeights: []int{maxTotalSignatureBacklog}, isFull: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			backlog, address, totalWeight := newClientBacklog(), testAddress, test.peerWeight
+			backlog := newClientBacklog()
+			address := testAddress
+			totalWeight := test.peerWeight
 			for _, weight := range append([]int{test.ownWeight}, test.otherWeights...) {
 				backlog.addWeight(address, weight)
-				address, totalWeight = address.Next(), totalWeight+weight
+				address = address.Next()
+				totalWeight = totalWeight + weight
 			}
 			require.Equal(t, test.isFull, backlog.getOccupancy(time.Now(), testAddress, totalWeight) >= 1)
 		})
@@ -33,7 +36,8 @@ func TestFullBacklogRefusesOnlyTheAddressesThatFillIt(t *testing.T) {
 }
 
 func TestLoweredQuotaHasAMinimumAndRecovers(t *testing.T) {
-	backlog, now := newClientBacklog(), time.Now()
+	backlog := newClientBacklog()
+	now := time.Now()
 	backlog.lowerQuota(now, testAddress, 10, 1)
 	require.Equal(t, maxSignatureBacklog-10, backlog.getQuota(now, testAddress))
 	for range 100 {
@@ -49,7 +53,8 @@ func TestLoweredQuotaHasAMinimumAndRecovers(t *testing.T) {
 
 func TestInvalidSignatureLowersTheQuotaAndCountsAsMoreWork(t *testing.T) {
 	c := newCluster(t, 1, 0)
-	pool, transfers := c.pools[0], c.signTransfers(0, 4, 1)
+	pool := c.pools[0]
+	transfers := c.signTransfers(0, 4, 1)
 	c.requireAccepted(pool, transfers[0], transfers[1])
 	require.Empty(t, pool.limits.clients.quotas.Keys())
 	require.EqualValues(t, 2, pool.countVerificationWork())
@@ -62,7 +67,8 @@ func TestInvalidSignatureLowersTheQuotaAndCountsAsMoreWork(t *testing.T) {
 
 func TestUnverifiedRequestsOfOneAddressDoNotFillThePoolForOthers(t *testing.T) {
 	c := newCluster(t, 1, 5000)
-	pool, floodingAddress := c.pools[0], testAddress.Next()
+	pool := c.pools[0]
+	floodingAddress := testAddress.Next()
 	request, err := newSubmission(floodingAddress, make([][]byte, 4096))
 	for err == nil {
 		_, err = pool.beginSubmission(new(*request))

@@ -42,7 +42,8 @@ func TestFlushesConvergeOnTheSlot(t *testing.T) {
 
 func TestBundleThatBlocksLeaveOutIsSentAgain(t *testing.T) {
 	c := newCluster(t, 2, 0)
-	sender, receiver := c.pools[0], c.pools[1]
+	sender := c.pools[0]
+	receiver := c.pools[1]
 	setCapacity := func(capacity int) {
 		receiver.lockAtTip()
 		defer receiver.mutex.Unlock()
@@ -74,7 +75,8 @@ func TestResubmissionForwardsABundleThatReachedOnlyOneValidator(t *testing.T) {
 
 func TestReconnectedPeerGetsTheBundlesThatItMissed(t *testing.T) {
 	c := newCluster(t, 2, 0)
-	senderMesh, receiverMesh := c.pools[0].options.Mesh, c.pools[1].options.Mesh
+	senderMesh := c.pools[0].options.Mesh
+	receiverMesh := c.pools[1].options.Mesh
 	senderMesh.SetValidators(nil)
 	peertest.WaitForPeerCount(t, receiverMesh, 0)
 	c.requireAccepted(c.pools[0], c.signTransfers(0, 3, 1)...)
@@ -85,7 +87,8 @@ func TestReconnectedPeerGetsTheBundlesThatItMissed(t *testing.T) {
 
 func TestSameRequestAtTwoValidatorsIsProposedOnce(t *testing.T) {
 	c := newCluster(t, 1, 0)
-	pool, transfers := c.pools[0], c.signTransfers(0, 3, 1)
+	pool := c.pools[0]
+	transfers := c.signTransfers(0, 3, 1)
 	c.requireAccepted(pool, transfers...)
 	deliverBundle(pool, peer.ID{1}, protocol.EncodeBundle(transfers))
 	deliverBundle(pool, peer.ID{2}, protocol.EncodeBundle(transfers[1:]))
@@ -106,7 +109,8 @@ func TestCandidatesAlternateBetweenOrigins(t *testing.T) {
 
 func TestInvalidBundleBansOnlyItsSender(t *testing.T) {
 	c := newCluster(t, 1, 0)
-	pool, transfers := c.pools[0], c.signTransfers(0, 2, 1)
+	pool := c.pools[0]
+	transfers := c.signTransfers(0, 2, 1)
 	for index, invalid := range [][]byte{[]byte("malformed"), corruptSignature(transfers[1])} {
 		sender := peer.ID{byte(index)}
 		deliverBundle(pool, sender, protocol.EncodeBundle([][]byte{transfers[0], invalid}))
@@ -120,8 +124,10 @@ func TestInvalidBundleBansOnlyItsSender(t *testing.T) {
 func TestPeerCannotFillThePoolOrABlockWithUnfundedTransactions(t *testing.T) {
 	const bundleSize = maxPooledFailedWeight
 	c := newCluster(t, 1, 0)
-	pool, sender := c.pools[0], peer.ID{1}
-	unfunded, funded := c.signTransfers(100, bundleSize-1, 1), c.signTransfers(0, 20, 1)
+	pool := c.pools[0]
+	sender := peer.ID{1}
+	unfunded := c.signTransfers(100, bundleSize-1, 1)
+	funded := c.signTransfers(0, 20, 1)
 	for _, transfer := range funded {
 		deliverBundle(pool, sender, protocol.EncodeBundle(append(slices.Clip(unfunded), transfer)))
 	}

@@ -22,7 +22,8 @@ func TestFailedTransactionIsNotProposedAfterTheRestOfItsRequest(t *testing.T) {
 	for name, failureCount := range map[string]int{"included bundle": 1, "repacked bundle": 2} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1, 0)
-			pool, request := c.pools[0], append(c.signTransfers(0, failureCount, 1), c.signTransfers(1, 1, 1)...)
+			pool := c.pools[0]
+			request := append(c.signTransfers(0, failureCount, 1), c.signTransfers(1, 1, 1)...)
 			c.requireAccepted(pool, request...)
 			require.Equal(t, 3, c.finalizeBlock(c.buildCompetingBundle(), pool.ListCandidates()[0]).Counts.Transactions)
 			require.Zero(t, len(pool.ListCandidates()), "bundles after the block")
@@ -38,7 +39,8 @@ func TestFailedTransactionIsNotProposedAfterTheRestOfItsRequest(t *testing.T) {
 
 func TestProposerCannotEvictABundleByIncludingPartOfIt(t *testing.T) {
 	c := newCluster(t, 1, 0)
-	pool, request := c.pools[0], c.signTransfers(0, 5, 1)
+	pool := c.pools[0]
+	request := c.signTransfers(0, 5, 1)
 	c.requireAccepted(pool, request...)
 	c.finalizeBlock(c.BuildBundle(request[0]))
 	require.Equal(t, 4, c.finalizeBlock(pool.ListCandidates()...).Counts.Transactions)

@@ -46,7 +46,8 @@ func (p *Pool) sampleLoad(ctx context.Context) {
 }
 
 func (p *Pool) readLoad() (*loadReading, error) {
-	now, work := time.Now(), p.countVerificationWork()
+	now := time.Now()
+	work := p.countVerificationWork()
 	cpu, err := cpuload.ReadCounters(procMountPoint, now)
 	if err != nil {
 		return nil, err

@@ -13,7 +13,8 @@ import (
 
 func TestSaturatedCPULimitsWhatClientsAndPeersAdmitTogether(t *testing.T) {
 	c := newCluster(t, 1, 0)
-	pool, now := c.pools[0], time.Now()
+	pool := c.pools[0]
+	now := time.Now()
 	pool.limits.now = func() time.Time { return now }
 	deliverBundle(pool, peer.ID{1}, protocol.EncodeBundle(c.signTransfers(0, 1, 1)))
 	require.InDelta(t, 40_000, pool.getRateLimit(), 0)

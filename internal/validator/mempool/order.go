@@ -26,7 +26,8 @@ func (e *entry) markOvertaken(checks []stateCheck) {
 		if check.isExecutedOrExpired() && !e.expiredUnexecuted.IsSet(index) {
 			hasFinalSuccessor = true
 		} else if hasFinalSuccessor {
-			check.isOvertaken, hasOvertaken = true, true
+			check.isOvertaken = true
+			hasOvertaken = true
 		}
 		if hasFinalSuccessor {
 			excluded.Set(index)

@@ -22,7 +22,8 @@ func TestRestoredValidatorKeepsTheOrderOfItsOwnRequest(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1, 0)
 			successor := protocol.Transaction{NetworkID: c.GetSigningNetworkID(), LedgerID: c.Parameters.LedgerID, ValidUntilHeight: c.Height() + validityBlocks, Operation: c.BuildTransfer(1)}
-			pool, request := c.pools[0], append(c.signTransfers(0, 1, 1), successor.Sign(ledgertest.DeriveAccountKey(1)))
+			pool := c.pools[0]
+			request := append(c.signTransfers(0, 1, 1), successor.Sign(ledgertest.DeriveAccountKey(1)))
 			c.requireAccepted(pool, request...)
 			c.restoreSnapshotAfter(pool, c.buildCompetingBundle(), pool.ListCandidates()[0])
 			require.Empty(t, listPooled(pool))
@@ -35,7 +36,8 @@ func TestRestoredValidatorKeepsTheOrderOfItsOwnRequest(t *testing.T) {
 
 func TestRestoredValidatorKeepsTheOrderOfALaggingPeersRequest(t *testing.T) {
 	c := newCluster(t, 2, 0)
-	lagging, restored := c.pools[0], c.pools[1]
+	lagging := c.pools[0]
+	restored := c.pools[1]
 	request := append(c.signTransfers(0, 1, 1), c.signTransfers(1, 1, 1)...)
 	c.requireAccepted(lagging, request...)
 	c.restoreSnapshotAfter(restored, c.buildCompetingBundle(), c.BuildBundle(request[0], request[1]))
@@ -65,7 +67,8 @@ func TestExecutedTransactionExcludesOnlyItsPredecessorsInTheRequest(t *testing.T
 
 func TestOvertakenTransactionExcludesNoLaterRequestOfTheOpenBundle(t *testing.T) {
 	c := newCluster(t, 1, 0)
-	pool, transfers := c.pools[0], c.signTransfers(0, 3, 1)
+	pool := c.pools[0]
+	transfers := c.signTransfers(0, 3, 1)
 	c.requireAccepted(pool, transfers[:2]...)
 	c.finalizeBlock(c.BuildBundle(transfers[1]))
 	c.requireAccepted(pool, transfers[2])

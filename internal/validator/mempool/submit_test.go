@@ -38,7 +38,8 @@ func TestEachTransactionOfARequestGetsItsOwnResult(t *testing.T) {
 
 func TestPendingDebitsAreReservedAcrossBlocks(t *testing.T) {
 	c := newCluster(t, 1, 0)
-	pool, transfers := c.pools[0], c.signTransfers(0, 3, ledgertest.InitialBalance/2-ledgertest.MinimumFee)
+	pool := c.pools[0]
+	transfers := c.signTransfers(0, 3, ledgertest.InitialBalance/2-ledgertest.MinimumFee)
 	expected := []protocol.Code{"", "", protocol.CodeInsufficientFunds}
 	require.Equal(t, expected, c.submit(pool, transfers...))
 	c.finalizeBlock()
@@ -49,7 +50,8 @@ func TestPendingDebitsAreReservedAcrossBlocks(t *testing.T) {
 func TestFundsAreSpendableAsSoonAsTheirBlockIsPublished(t *testing.T) {
 	const newAccountIndex = 100
 	c := newCluster(t, 1, 0)
-	pool, spending := c.pools[0], c.signTransfers(newAccountIndex, 1, 10)
+	pool := c.pools[0]
+	spending := c.signTransfers(newAccountIndex, 1, 10)
 	require.Equal(t, []protocol.Code{protocol.CodeInsufficientFunds}, c.submit(pool, spending...))
 	payment := c.BuildTransfer(100).Payment
 	payment.Receiver = ledgertest.DeriveAccountKey(newAccountIndex).Address()
@@ -59,7 +61,8 @@ func TestFundsAreSpendableAsSoonAsTheirBlockIsPublished(t *testing.T) {
 
 func TestForgeryReservesNeitherIDNorFunds(t *testing.T) {
 	c := newCluster(t, 1, 0)
-	pool, transfer := c.pools[0], c.signTransfers(0, 1, wholeBalance)
+	pool := c.pools[0]
+	transfer := c.signTransfers(0, 1, wholeBalance)
 	forged := corruptSignature(transfer[0])
 	require.Equal(t, []protocol.Code{protocol.CodeInvalidSignature}, c.submit(pool, forged))
 	deliverBundle(pool, peer.ID{1}, protocol.EncodeBundle([][]byte{forged}))
@@ -69,7 +72,8 @@ func TestForgeryReservesNeitherIDNorFunds(t *testing.T) {
 
 func TestResubmissionIsIdempotent(t *testing.T) {
 	c := newCluster(t, 1, 0)
-	pool, transfer := c.pools[0], c.signTransfers(0, 1, wholeBalance)[0]
+	pool := c.pools[0]
+	transfer := c.signTransfers(0, 1, wholeBalance)[0]
 	id := protocol.SignedTransaction(transfer).ID()
 	c.requireAccepted(pool, transfer, transfer)
 	pool.flushBundles()
@@ -85,7 +89,8 @@ func TestResubmissionIsIdempotent(t *testing.T) {
 
 func TestTransactionThatCanNoLongerExecuteIsEvictedWithItsReason(t *testing.T) {
 	c := newCluster(t, 1, 0)
-	pool, conflicting := c.pools[0], c.signTransfers(0, 2, wholeBalance)
+	pool := c.pools[0]
+	conflicting := c.signTransfers(0, 2, wholeBalance)
 	unsigned := c.BuildTransaction(c.BuildTransfer(1))
 	unsigned.ValidUntilHeight = 1
 	expiring := unsigned.Sign(ledgertest.DeriveAccountKey(1))
@@ -126,7 +131,8 @@ func TestBurstFromOneSenderIsAdmittedAndRequestsAreNotSplit(t *testing.T) {
 
 func TestLargestRequestGetsItsOwnBundleAndALargerOneIsRefused(t *testing.T) {
 	c := newCluster(t, 1, 0)
-	pool, transfers := c.pools[0], c.signTransfers(0, protocol.MaxBundleTransactions+1, 1)
+	pool := c.pools[0]
+	transfers := c.signTransfers(0, protocol.MaxBundleTransactions+1, 1)
 	_, err := pool.Submit(testAddress, transfers)
 	require.ErrorContains(t, err, "4097")
 	c.requireAccepted(pool, transfers[0])

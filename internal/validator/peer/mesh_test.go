@@ -91,7 +91,8 @@ func TestConcurrentRequestsGetTheirOwnResponses(t *testing.T) {
 
 func TestRequestErrors(t *testing.T) {
 	meshes := peertest.StartMeshes(t, 2)
-	client, serverID := meshes[0], meshes[1].LocalID()
+	client := meshes[0]
+	serverID := meshes[1].LocalID()
 	meshes[1].HandleRequest(peer.TypeBodyFetch, func(context.Context, peer.ID, []byte) ([]byte, error) {
 		return nil, errors.New("first\nsecond")
 	})
@@ -136,7 +137,9 @@ func TestPendingRequestEndsWithItsContextOrConnection(t *testing.T) {
 
 func TestStalledReaderBlocksNeitherOtherPeersNorSmallMessages(t *testing.T) {
 	meshes := peertest.StartMeshes(t, 3)
-	sender, stalled, healthy := meshes[0], meshes[1], meshes[2]
+	sender := meshes[0]
+	stalled := meshes[1]
+	healthy := meshes[2]
 	stalled.HandleMessage(peer.TypeBundle, func(peer.ID, []byte) { <-t.Context().Done() })
 	stalled.HandleRequest(peer.TypeTipQuery, echoRequest)
 	received := make(chan struct{}, 1)

@@ -130,7 +130,8 @@ func prefetchInOrder[T any](ctx context.Context, count uint64, fetch func(contex
 		var pending []chan result
 		for nextIndex := uint64(0); nextIndex < count || len(pending) > 0; pending = pending[1:] {
 			for ; nextIndex < count && len(pending) < prefetchCount; nextIndex++ {
-				index, finished := nextIndex, make(chan result, 1)
+				index := nextIndex
+				finished := make(chan result, 1)
 				pending = append(pending, finished)
 				go func() {
 					value, err := fetch(ctx, index)

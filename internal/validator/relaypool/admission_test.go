@@ -36,12 +36,15 @@ func TestInvalidMessageOccupiesNoKeyAndCostsPriority(t *testing.T) {
 		"altered receiver": {func(_ *protocol.RelayMessage, i *protocol.BlockItem) { i.Body[protocol.AddressSize] ^= 1 }, "body_mismatch"},
 		"dropped packet":   {func(_ *protocol.RelayMessage, i *protocol.BlockItem) { i.Body = i.Body[:len(i.Body)/2] }, "body_mismatch"},
 		"body by digest": {func(_ *protocol.RelayMessage, i *protocol.BlockItem) {
-			i.Reference, i.Body = protocol.NewBodyReference(i.Body), nil
+			i.Reference = protocol.NewBodyReference(i.Body)
+			i.Body = nil
 		}, "malformed"},
 	}
 	for name, testCase := range cases {
 		t.Run(name, func(t *testing.T) {
-			f, hostile, key := newFixture(t), newSender(), buildReceiveKey(0, 0)
+			f := newFixture(t)
+			hostile := newSender()
+			key := buildReceiveKey(0, 0)
 			sendPackets(f.remote, 0, distantTimeout, distantTimeout)
 			upload := f.buildUpload(hostile, f.fetchRelay(key))
 			item, message, err := relayapi.DecodeMessage(upload.Messages[0])
@@ -70,9 +73,11 @@ func TestDuplicateIsRefusedBeforeItsBodyIsParsed(t *testing.T) {
 }
 
 func TestRequestedUploadTakesTheFeeFromUnrequestedOne(t *testing.T) {
-	f, key := newFixture(t), buildReceiveKey(0, 0)
+	f := newFixture(t)
+	key := buildReceiveKey(0, 0)
 	sendPackets(f.remote, 0, distantTimeout)
-	honestRelay, honest := f.fetchRelay(key), newSender()
+	honestRelay := f.fetchRelay(key)
+	honest := newSender()
 	message := honestRelay.Message
 	message.FeeReceiver = protocol.Address{0xf1}
 	floodedRelay := f.host.PrepareRelay(message, honestRelay.Body.Encoded)
@@ -89,7 +94,8 @@ func TestRequestedUploadTakesTheFeeFromUnrequestedOne(t *testing.T) {
 }
 
 func TestOnlyMoreRefundsReplaceATimeout(t *testing.T) {
-	f, key := newFixture(t), protocol.RelayKey{Kind: protocol.RelayTimeoutBatch, StreamID: protocol.FirstSharedStreamID}
+	f := newFixture(t)
+	key := protocol.RelayKey{Kind: protocol.RelayTimeoutBatch, StreamID: protocol.FirstSharedStreamID}
 	sendPackets(f.host, 0, 3, 4, 5)
 	f.publishTip()
 	f.remote.CommitEmptyBlocks(4)
@@ -120,7 +126,8 @@ func TestOldTimeoutDoesNotDisplaceAcknowledgement(t *testing.T) {
 }
 
 func TestHigherWatermarkReplacesPruning(t *testing.T) {
-	f, key := newFixture(t), protocol.RelayKey{Kind: protocol.RelayPruneReceipts, StreamID: protocol.FirstSharedStreamID}
+	f := newFixture(t)
+	key := protocol.RelayKey{Kind: protocol.RelayPruneReceipts, StreamID: protocol.FirstSharedStreamID}
 	for batchIndex := range uint64(2) {
 		sendPackets(f.remote, 0, distantTimeout)
 		f.host.CommitRelays(f.fetchRelay(buildReceiveKey(0, batchIndex)))
@@ -162,7 +169,8 @@ func TestBatchWithoutPredecessorIsEvicted(t *testing.T) {
 
 func TestFullPoolAsksForRetryUntilABlockDrainsIt(t *testing.T) {
 	f := newFixture(t)
-	f.pool.messages.limits[deliverySection].packetCount, f.pool.messages.recentReserve = 1, usage{}
+	f.pool.messages.limits[deliverySection].packetCount = 1
+	f.pool.messages.recentReserve = usage{}
 	sendPackets(f.remote, 0, distantTimeout, distantTimeout)
 	sendPackets(f.remote, 0, distantTimeout)
 	second := f.fetchRelay(buildReceiveKey(0, 1))

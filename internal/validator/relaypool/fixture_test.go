@@ -65,7 +65,8 @@ func sendPackets(source *ledgertest.Ledger, channelID uint64, timeoutHeights ...
 	var transactions []protocol.SignedTransaction
 	for _, timeoutHeight := range timeoutHeights {
 		transfer := source.BuildTransfer(10)
-		transfer.ChannelID, transfer.TimeoutHeight = channelID, timeoutHeight
+		transfer.ChannelID = channelID
+		transfer.TimeoutHeight = timeoutHeight
 		transactions = append(transactions, source.SignOperation(0, transfer))
 	}
 	source.CommitTransactions(transactions...)

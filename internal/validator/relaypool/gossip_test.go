@@ -58,7 +58,8 @@ func TestPeersPullMessagesWithTheirHeadersOnce(t *testing.T) {
 }
 
 func TestReplacementReachesPeers(t *testing.T) {
-	f, key := newFixture(t), buildReceiveKey(0, 0)
+	f := newFixture(t)
+	key := buildReceiveKey(0, 0)
 	pools, _ := f.startPools(peertest.StartMeshes(t, 2)...)
 	sendPackets(f.remote, 0, distantTimeout)
 	f.requireOutcome(accepted, f.fetchRelay(key))
@@ -72,7 +73,8 @@ func TestReplacementReachesPeers(t *testing.T) {
 }
 
 func TestLostAnnouncementIsRepeatedAfterABlock(t *testing.T) {
-	f, meshes := newFixture(t), peertest.StartMeshes(t, 2)
+	f := newFixture(t)
+	meshes := peertest.StartMeshes(t, 2)
 	discarded := make(chan struct{}, 1)
 	meshes[1].HandleMessage(peer.TypeRelayAnnouncement, func(peer.ID, []byte) { sendSignal(discarded) })
 	f.startPools(meshes[0])
@@ -94,7 +96,9 @@ func TestByzantineAnnouncerDoesNotBlockAKey(t *testing.T) {
 		"is forged": func(context.Context) []byte { return []byte{0, 1, 1, 0xee} },
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, meshes, asked := newFixture(t), peertest.StartMeshes(t, 3), make(chan struct{}, 1)
+			f := newFixture(t)
+			meshes := peertest.StartMeshes(t, 3)
+			asked := make(chan struct{}, 1)
 			pools, _ := f.startPools(meshes[:2]...)
 			sendPackets(f.remote, 0, distantTimeout)
 			relay := f.fetchRelay(buildReceiveKey(0, 0))
@@ -116,7 +120,8 @@ func TestByzantineAnnouncerDoesNotBlockAKey(t *testing.T) {
 // until every pool holds them.
 func BenchmarkDissemination(b *testing.B) {
 	const batchCount, batchesPerUpload = 360, 30
-	f, meshes := newFixture(b), peertest.StartMeshes(b, 7)
+	f := newFixture(b)
+	meshes := peertest.StartMeshes(b, 7)
 	for range batchCount / 4 {
 		sendPackets(f.remote, 0, slices.Repeat([]uint64{distantTimeout}, 4*protocol.MaxBatchPackets)...)
 	}

@@ -34,7 +34,8 @@ func (l headerList) findHeight(height uint64) *ledger.Relay {
 
 // getTrustedSet returns the set that the client will trust at height, after the pooled set changes.
 func (p *Pool) getTrustedSet(height uint64) (protocol.ValidatorSet, protocol.Hash) {
-	set, hash := p.state.Client().Validators(), p.state.Client().ValidatorsHash()
+	set := p.state.Client().Validators()
+	hash := p.state.Client().ValidatorsHash()
 	for _, pooled := range p.headers {
 		if pooled.Message.Height < height && p.changesTrustedSet(pooled) {
 			set, hash = pooled.Header().NextValidators, pooled.Header().NextValidatorsHash()

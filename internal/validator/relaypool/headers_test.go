@@ -93,7 +93,8 @@ func TestForgedHeaderOccupiesNoHeight(t *testing.T) {
 
 func TestChainOfSetChangesLandsInOneBlock(t *testing.T) {
 	f := newFixture(t)
-	first, second := f.replaceValidators(10), f.replaceValidators(20)
+	first := f.replaceValidators(10)
+	second := f.replaceValidators(20)
 	sendPackets(f.remote, 0, distantTimeout)
 	relay := f.fetchRelay(buildReceiveKey(0, 0))
 
@@ -106,7 +107,8 @@ func TestChainOfSetChangesLandsInOneBlock(t *testing.T) {
 func TestEvidenceFreezesTheClientAndEmptiesThePool(t *testing.T) {
 	f := newFixture(t)
 	sendPackets(f.remote, 0, distantTimeout)
-	relay, header := f.fetchRelay(buildReceiveKey(0, 0)), f.remote.GetBlock(2).Header
+	relay := f.fetchRelay(buildReceiveKey(0, 0))
+	header := f.remote.GetBlock(2).Header
 	f.requireOutcome(accepted, relay)
 	f.requireOutcome("invalid_evidence", f.host.PrepareEvidence(header, header))
 

@@ -87,7 +87,8 @@ func (t *messageTable) setLimits(block ledger.BlockLimits) {
 
 // isFull reports whether target has reached its limits plus reserve.
 func (t *messageTable) isFull(target section, reserve usage) bool {
-	used, limit := t.usages[target], t.limits[target]
+	used := t.usages[target]
+	limit := t.limits[target]
 	return used.messageCount >= limit.messageCount+reserve.messageCount ||
 		used.packetCount > limit.packetCount+reserve.packetCount ||
 		used.byteCount >= limit.byteCount+reserve.byteCount

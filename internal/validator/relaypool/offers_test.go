@@ -14,7 +14,9 @@ import (
 
 func TestOneOfManyHonestRelayersIsAskedToUpload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, key, first := newFixture(t), buildReceiveKey(0, 0), newSender()
+		f := newFixture(t)
+		key := buildReceiveKey(0, 0)
+		first := newSender()
 		sendPackets(f.remote, 0, distantTimeout)
 		require.True(t, f.offerKey(first, key, 0).IsMissing)
 		for range 39 {
@@ -27,7 +29,10 @@ func TestOneOfManyHonestRelayersIsAskedToUpload(t *testing.T) {
 
 func TestWithholdingDelayIsBoundedForAnyNumberOfIdentities(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, key, honest, start := newFixture(t), buildReceiveKey(0, 0), newSender(), time.Now()
+		f := newFixture(t)
+		key := buildReceiveKey(0, 0)
+		honest := newSender()
+		start := time.Now()
 		for answer := (relayapi.Answer{}); !answer.IsMissing; time.Sleep(answer.RetryAfter) {
 			require.LessOrEqual(t, time.Since(start), senders.MaxOfferDelay)
 			for range 100 {
@@ -40,7 +45,8 @@ func TestWithholdingDelayIsBoundedForAnyNumberOfIdentities(t *testing.T) {
 
 func TestKnownWithholderDelaysNobody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, withholder := newFixture(t), newSender()
+		f := newFixture(t)
+		withholder := newSender()
 		f.offerKey(withholder, buildReceiveKey(0, 0), 0)
 		time.Sleep(2 * time.Second)
 		f.offerKey(withholder, buildReceiveKey(0, 1), 0)
@@ -49,7 +55,8 @@ func TestKnownWithholderDelaysNobody(t *testing.T) {
 }
 
 func TestUnrelatedOfferDoesNotExemptAFloodFromThrottling(t *testing.T) {
-	f, flooder := newFixture(t), newSender()
+	f := newFixture(t)
+	flooder := newSender()
 	sendPackets(f.remote, 0, distantTimeout)
 	relay := f.fetchRelay(buildReceiveKey(0, 0))
 	f.requireOutcome(accepted, relay)

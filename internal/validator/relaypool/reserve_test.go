@@ -15,7 +15,8 @@ import (
 func limitDeliveries(pool *Pool) {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
-	pool.messages.limits[deliverySection].messageCount, pool.messages.recentReserve.messageCount = 1, 1
+	pool.messages.limits[deliverySection].messageCount = 1
+	pool.messages.recentReserve.messageCount = 1
 }
 
 // sendOldAndRecentBatches returns two deliveries of each age.
@@ -39,7 +40,9 @@ func (f *fixture) offerDelivery(sender *senders.Sender, relay *ledger.Relay, sou
 }
 
 func TestOnlyRecentBatchesUseTheBoundedReserve(t *testing.T) {
-	f, sender, retry := newFixture(t), newSender(), relayapi.Answer{RetryAfter: relayapi.FullPoolRetryDelay}
+	f := newFixture(t)
+	sender := newSender()
+	retry := relayapi.Answer{RetryAfter: relayapi.FullPoolRetryDelay}
 	limitDeliveries(f.pool)
 	old, recent := f.sendOldAndRecentBatches()
 	f.requireOutcome(accepted, old[0])

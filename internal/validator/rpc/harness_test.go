@@ -96,7 +96,8 @@ func (n *testNode) startServer() {
 		require.NoError(n.t, <-stopped)
 		require.NoError(n.t, n.Store.Close())
 	})
-	n.address, n.stop = listener.Addr().String(), cancel
+	n.address = listener.Addr().String()
+	n.stop = cancel
 	n.service = proofrelayv1connect.NewLedgerServiceClient(newCleartextHTTP2Client(n.t), "http://"+n.address, connect.WithGRPC())
 }
 

@@ -100,7 +100,10 @@ func TestTLS(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, slices.Concat(
 		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: issuer.Certificate().Raw}),
 		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})), 0o600))
-	node := startKestrelNode(t, func(options *Options) { options.TLSCertificateFile, options.TLSKeyFile = path, path })
+	node := startKestrelNode(t, func(options *Options) {
+		options.TLSCertificateFile = path
+		options.TLSKeyFile = path
+	})
 	service := proofrelayv1connect.NewLedgerServiceClient(issuer.Client(), "https://"+node.address, connect.WithGRPC())
 	require.True(t, callMethod(t, service.GetStatus, &proofrelayv1.GetStatusRequest{}).GetReady())
 }
@@ -112,7 +115,8 @@ func TestShutdownEndsLongPollsAsUnavailable(t *testing.T) {
 }
 
 func FuzzRequestNeverCausesAnInternalError(f *testing.F) {
-	node, procedures := startKestrelNode(f), listLedgerProcedures()
+	node := startKestrelNode(f)
+	procedures := listLedgerProcedures()
 	transfer := node.ledger.SignOperation(0, node.ledger.BuildTransfer(1))
 	node.ledger.CommitTransactions(transfer)
 	node.publishBlocks()

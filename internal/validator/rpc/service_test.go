@@ -18,9 +18,11 @@ import (
 
 func TestEveryStepOfATransferIsProven(t *testing.T) {
 	pair := ledgertest.NewPair(t, ledgertest.Options{})
-	source, destination := startNode(t, pair.Kestrel), startNode(t, pair.Osprey)
+	source := startNode(t, pair.Kestrel)
+	destination := startNode(t, pair.Osprey)
 	operation := pair.Kestrel.BuildTransfer(500)
-	transfer, send := pair.Kestrel.SignOperation(0, operation), pair.Kestrel.SignOperation(0, &protocol.Send{Payment: operation.Payment})
+	transfer := pair.Kestrel.SignOperation(0, operation)
+	send := pair.Kestrel.SignOperation(0, &protocol.Send{Payment: operation.Payment})
 	pair.Kestrel.CommitTransactions(transfer, send)
 	pair.RelayUntilIdle()
 	source.publishBlocks()
@@ -66,7 +68,8 @@ func TestNonInclusionIsSignedOnlyIfHistoryCoversTheValidityWindow(t *testing.T) 
 	ledger := ledgertest.NewPair(t, ledgertest.Options{}).Osprey
 	window := ledger.Parameters.MaxValidityBlocks
 	ledger.CommitEmptyBlocks(int(window) + 10)
-	complete, partial := startNode(t, ledger), startNode(t, ledger)
+	complete := startNode(t, ledger)
+	partial := startNode(t, ledger)
 	partial.skipHistory(4)
 	complete.publishBlocks()
 	partial.publishBlocks()
@@ -139,7 +142,8 @@ func TestChannelsAndValidatorSetChangesAreListed(t *testing.T) {
 func TestErrorsNameTheFieldAndValue(t *testing.T) {
 	ledger := ledgertest.NewPair(t, ledgertest.Options{}).Kestrel
 	node := startNode(t, ledger)
-	service, invalid := node.service, connect.CodeInvalidArgument
+	service := node.service
+	invalid := connect.CodeInvalidArgument
 	requireFailure(t, service.GetHeader, &proofrelayv1.GetHeaderRequest{}, connect.CodeUnavailable, "latest height is 0")
 	ledger.CommitEmptyBlocks(9)
 	node.skipHistory(4)
@@ -163,7 +167,8 @@ func TestErrorsNameTheFieldAndValue(t *testing.T) {
 
 func TestSubmitReportsEachTransactionAndOverload(t *testing.T) {
 	ledger := ledgertest.NewPair(t, ledgertest.Options{}).Kestrel
-	valid, invalidText := ledger.SignOperation(0, ledger.BuildTransfer(1)), ledger.BuildTransfer(1)
+	valid := ledger.SignOperation(0, ledger.BuildTransfer(1))
+	invalidText := ledger.BuildTransfer(1)
 	invalidText.Denom = "\xff\xfe"
 	request := &proofrelayv1.SubmitTransactionsRequest{Transactions: [][]byte{valid, ledger.SignOperation(0, invalidText), {1}}}
 	results := callMethod(t, startNode(t, ledger).service.SubmitTransactions, request).GetResults()

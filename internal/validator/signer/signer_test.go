@@ -97,7 +97,8 @@ func TestPolicySignsNothingThroughTipPlusTwo(t *testing.T) {
 }
 
 func TestPolicyResumesOnlyANeededSignerWithUsableState(t *testing.T) {
-	prevote, precommit := Position{11, 0, StepPrevote}, Position{11, 0, StepPrecommit}
+	prevote := Position{11, 0, StepPrevote}
+	precommit := Position{11, 0, StepPrecommit}
 	for name, test := range map[string]struct {
 		local          Position
 		observation    Observation

@@ -36,7 +36,8 @@ func BenchmarkBodies(b *testing.B) {
 	const bodyCount, bodySize = 700, 48 << 10
 	for _, design := range []string{"segments", "pebble"} {
 		b.Run(design, func(b *testing.B) {
-			s, random := openBenchmarkStore(b), rand.NewChaCha8([32]byte{})
+			s := openBenchmarkStore(b)
+			random := rand.NewChaCha8([32]byte{})
 			body := make([]byte, bodySize)
 			_, _ = random.Read(body)
 			b.SetBytes(bodyCount * bodySize)
@@ -111,7 +112,8 @@ func BenchmarkHistory(b *testing.B) {
 						appendHistoryBlock(b, s, events[index])
 						continue
 					}
-					batch, value := s.disk.NewBatch(), disk.AppendIntegers(nil, uint64(index))
+					batch := s.disk.NewBatch()
+					value := disk.AppendIntegers(nil, uint64(index))
 					for idIndex := range ids[index] {
 						batch.Set(ids[index][idIndex][:], value)
 					}
@@ -131,7 +133,8 @@ func BenchmarkHistory(b *testing.B) {
 
 // BenchmarkFindTransaction searches 14 million transfers: 7 days at 2 million a day, flushed every 10 minutes.
 func BenchmarkFindTransaction(b *testing.B) {
-	s, random := openBenchmarkStore(b), rand.NewChaCha8([32]byte{})
+	s := openBenchmarkStore(b)
+	random := rand.NewChaCha8([32]byte{})
 	var sampleIDs []protocol.Hash
 	for range 7 * 24 * 6 {
 		events, ids := generateEvents(random, 14)

@@ -104,7 +104,8 @@ func (s *Store) GetSignedHeader(height uint64) ([]byte, error) {
 // ListValidatorSetChanges returns up to limit changes at or above fromHeight, in ascending order of
 // height. A limit of 0 returns all of them.
 func (s *Store) ListValidatorSetChanges(fromHeight uint64, limit int) (changes []ValidatorSetChange, err error) {
-	table, endHeight := disk.TableValidatorSetChange, s.LatestHeight()+1
+	table := disk.TableValidatorSetChange
+	endHeight := s.LatestHeight() + 1
 	err = s.runOperation(func() error {
 		return s.disk.Scan(table.EncodeKey(min(fromHeight, endHeight)), table.EncodeKey(endHeight), func(key, value []byte) (bool, error) {
 			change := ValidatorSetChange{SignedHeader: bytes.Clone(value)}

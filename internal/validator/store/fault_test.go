@@ -27,7 +27,10 @@ func runFaultWorkload(s *Store, confirm func(func(*confirmedState))) error {
 			if err := s.ImportSnapshot(buildHeaderOnlyBlock(height), nil, newStateWriter(height)); err != nil {
 				return err
 			}
-			confirm(func(state *confirmedState) { state.blockHeight, state.checkpointHeight = height, height })
+			confirm(func(state *confirmedState) {
+				state.blockHeight = height
+				state.checkpointHeight = height
+			})
 		} else if err := finalizeBlock(s, height, confirm); err != nil {
 			return err
 		}
@@ -67,7 +70,8 @@ func TestPowerLossBeforeAnyWriteLosesNothingConfirmed(t *testing.T) {
 		confirmed confirmedState
 		images    []crashImage
 	)
-	memory, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+	memory := vfs.NewCrashableMem()
+	random := rand.New(rand.NewPCG(1, 2))
 	captureImages := errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			mutex.Lock()

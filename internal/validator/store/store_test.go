@@ -137,7 +137,8 @@ func TestBodyFinalizedTwiceSurvivesPruningOfItsFirstBlock(t *testing.T) {
 func TestTransactionIDsWithOneIndexKeyAreDistinguished(t *testing.T) {
 	s := openStore(t, buildOptions(vfs.NewMem(), 0))
 	finalizeBlocks(t, s, 1)
-	sendID, absentID := buildTransactionID(1, 0), buildTransactionID(1, 0)
+	sendID := buildTransactionID(1, 0)
+	absentID := buildTransactionID(1, 0)
 	sendID[31]++
 	absentID[31]--
 	require.NoError(t, s.AppendBlock(buildBlock(2)))

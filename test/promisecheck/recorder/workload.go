@@ -142,13 +142,31 @@ func (l *ledger) addDefect(d *draft) {
 	pickElement([]func(){
 		func() { d.ExpectedRejection = "invalid_signature" },
 		func() { d.ExpectedRejection = "malformed" },
-		func() { d.ExpectedRejection, d.key = "insufficient_funds", unfundedKey },
-		func() { d.ExpectedRejection, d.LedgerID = "wrong_ledger", l.counterparty.ID },
-		func() { d.ExpectedRejection, d.NetworkID = "wrong_network", wire.Hash{1} },
-		func() { d.ExpectedRejection, d.Memo = "invalid_field", "a\x00b" },
-		func() { d.ExpectedRejection, d.Denom = "unknown_denom", "unknown" },
+		func() {
+			d.ExpectedRejection = "insufficient_funds"
+			d.key = unfundedKey
+		},
+		func() {
+			d.ExpectedRejection = "wrong_ledger"
+			d.LedgerID = l.counterparty.ID
+		},
+		func() {
+			d.ExpectedRejection = "wrong_network"
+			d.NetworkID = wire.Hash{1}
+		},
+		func() {
+			d.ExpectedRejection = "invalid_field"
+			d.Memo = "a\x00b"
+		},
+		func() {
+			d.ExpectedRejection = "unknown_denom"
+			d.Denom = "unknown"
+		},
 		func() { d.ExpectedRejection, d.Fee = "fee_too_low", wire.NewAmount(big.NewInt(cluster.MinimumFee-1)) },
-		func() { d.ExpectedRejection, d.Amount = "invalid_field", "" },
+		func() {
+			d.ExpectedRejection = "invalid_field"
+			d.Amount = ""
+		},
 		func() { d.ExpectedRejection, d.Amount = "invalid_field", wire.Amount(strings.Repeat("\xff", 32)) },
 	})()
 }

@@ -72,7 +72,8 @@ func TestCanceledTaskDoesNotRunOrKeepSlot(t *testing.T) {
 
 func TestLowPriorityHoldsOneSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue, started := NewQueue(4), make(chan struct{}, 4)
+		queue := NewQueue(4)
+		started := make(chan struct{}, 4)
 		for connectionID := range uint64(4) {
 			go func() {
 				_ = queue.RunTask(t.Context(), newTestSender(1, connectionID, PriorityLow), PriorityLow, func() {

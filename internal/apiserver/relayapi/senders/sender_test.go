@@ -29,7 +29,8 @@ func newTestSender(addressByte byte, connectionID uint64, priority Priority) *Se
 func TestPenaltyAppliesToOneConnectionAndExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		registry := NewRegistry()
-		hostile, honest := registry.GetSender(ID{ConnectionID: 1}), registry.GetSender(ID{ConnectionID: 2})
+		hostile := registry.GetSender(ID{ConnectionID: 1})
+		honest := registry.GetSender(ID{ConnectionID: 2})
 		for _, sender := range []*Sender{hostile, honest} {
 			require.Equal(t, PriorityLow, sender.GetPriority())
 			sender.RecordRequest(buildKey(0))

@@ -25,7 +25,8 @@ func TestFullBudgetAbortsOnlyInferiorUploads(t *testing.T) {
 	for name, testCase := range cases {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				budget, isAborted := NewUploadBudget(1<<20), false
+				budget := NewUploadBudget(1 << 20)
+				isAborted := false
 				holder, err := budget.StartUpload(t.Context(), newTestSender(1, 1, testCase.holder), func() { isAborted = true })
 				require.NoError(t, err)
 				require.NoError(t, holder.ChargeBytes(800<<10))
@@ -48,7 +49,9 @@ func TestFullBudgetAbortsOnlyInferiorUploads(t *testing.T) {
 
 func TestUnrequestedBandwidthIsLimitedAcrossReconnects(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget, start, admittedBytes := NewUploadBudget(64<<20), time.Now(), 0
+		budget := NewUploadBudget(64 << 20)
+		start := time.Now()
+		admittedBytes := 0
 		for connectionID := uint64(0); time.Since(start) < 400*time.Second; connectionID++ {
 			if upload, err := budget.StartUpload(t.Context(), newTestSender(1, connectionID, PriorityLow), nil); err == nil {
 				require.NoError(t, upload.ChargeBytes(8<<20))

@@ -20,7 +20,8 @@ func buildIndex(t *testing.T, runCount uint64, generateKey func(*rand.Rand) uint
 	t.Cleanup(func() { require.NoError(t, d.Close()) })
 	index, err := Open(d, 0)
 	require.NoError(t, err)
-	random, expected := rand.New(rand.NewPCG(1, 2)), map[uint64][]Entry{}
+	random := rand.New(rand.NewPCG(1, 2))
+	expected := map[uint64][]Entry{}
 	for height := uint64(1); height <= runCount; height++ {
 		entries := make([]Entry, 1+random.IntN(1500))
 		for eventIndex := range entries {

@@ -65,8 +65,10 @@ func readEntries(file *disk.PageFile, start, count int64) ([]Entry, error) {
 // appendRunMatches appends the entries of file that have key, using interpolation search.
 func appendRunMatches(matches []Entry, file *disk.PageFile, key uint64) ([]Entry, error) {
 	// Entries before low have a smaller key. Entries from high on do not.
-	low, high := int64(0), file.Size()/entrySize
-	lowKey, highKey := uint64(0), uint64(math.MaxUint64)
+	low := int64(0)
+	high := file.Size() / entrySize
+	lowKey := uint64(0)
+	highKey := uint64(math.MaxUint64)
 	for step := 0; high-low > probeEntryCount; step++ {
 		fraction := 0.5
 		if step < maxInterpolationCount && highKey > lowKey {
@@ -79,13 +81,16 @@ func appendRunMatches(matches []Entry, file *disk.PageFile, key uint64) ([]Entry
 		}
 		switch firstKey, lastKey := entries[0].Key, entries[len(entries)-1].Key; {
 		case lastKey < key:
-			low, lowKey = start+probeEntryCount, lastKey
+			low = start + probeEntryCount
+			lowKey = lastKey
 		case firstKey >= key:
-			high, highKey = start, firstKey
+			high = start
+			highKey = firstKey
 		case lastKey > key:
 			return appendMatches(matches, entries, key), nil
 		default:
-			low, high = start, start+probeEntryCount
+			low = start
+			high = start + probeEntryCount
 		}
 	}
 	for ; ; low += probeEntryCount {
