@@ -188,6 +188,9 @@ func FuzzReadSnapshot(f *testing.F) {
 		if err != nil {
 			return
 		}
+		root, err := statetree.HashSnapshot(bytes.NewReader(encoded), func(_, _ []byte) {})
+		require.NoError(t, err)
+		require.Equal(t, tree.Root(), root)
 		var rewritten bytes.Buffer
 		require.NoError(t, tree.WriteSnapshot(&rewritten))
 		require.Equal(t, encoded[:len(encoded)-reader.Len()], rewritten.Bytes())
