@@ -142,7 +142,7 @@ func addGroupOrder(signature protocol.Signature) []byte {
 	for index, digit := range order {
 		carry += int(signature[32+index]) + int(digit)
 		signature[32+index] = byte(carry)
-		carry = carry >> 8
+		carry >>= 8
 	}
 	return signature[:]
 }

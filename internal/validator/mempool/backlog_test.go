@@ -28,7 +28,7 @@ func TestFullBacklogRefusesOnlyTheAddressesThatFillIt(t *testing.T) {
 			for _, weight := range append([]int{test.ownWeight}, test.otherWeights...) {
 				backlog.addWeight(address, weight)
 				address = address.Next()
-				totalWeight = totalWeight + weight
+				totalWeight += weight
 			}
 			require.Equal(t, test.isFull, backlog.getOccupancy(time.Now(), testAddress, totalWeight) >= 1)
 		})
