@@ -29,6 +29,13 @@ type BatchBody struct {
 	denoms []denomName
 	// sharedPacketCount is the number of packets in the encoding of a shared stream.
 	sharedPacketCount int
+
+	// totals has the sums of the payments, by index in denoms. It is nil if a sum overflows.
+	totals []incomingPayment
+	// shardOrder has the packet indexes by the shard of their receivers. Those of shard i are from
+	// shardBounds[i] to shardBounds[i+1].
+	shardOrder  []uint16
+	shardBounds [shardCount + 1]uint16
 }
 
 // incomingPayment has no pointer, so the garbage collector does not scan a pool of bodies.
@@ -58,6 +65,8 @@ func (p *Parameters) PrepareBatchBody(encoded []byte) (*BatchBody, error) {
 	}
 	body.Reference = protocol.NewBodyReference(encoded)
 	body.packetsRoot = protocol.ComputeMerkleRoot(leafHashes)
+	body.sumPayments()
+	body.orderByShard()
 	return body, nil
 }
 

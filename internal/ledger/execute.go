@@ -17,7 +17,7 @@ func (s *State) Execute(block *Block) (*Result, error) {
 }
 
 // Execution is Execute in steps, for a block whose bundles become known during its slot. How they are divided
-// among calls, and whether HashChanges is called, changes no result. It is not safe for concurrent use, and
+// among calls, and whether hashing is done early, changes no result. It is not safe for concurrent use, and
 // must not be used after an error or after Finish.
 type Execution struct {
 	block *execution
@@ -65,6 +65,9 @@ func (x *Execution) applyBundles(bundles []*Bundle) error {
 // HashChanges does now the hashing that the bundles so far would add to Finish. Each call rehashes the top of
 // the balance trie, so it pays off once, shortly before Finish.
 func (x *Execution) HashChanges() { x.block.hashChanges() }
+
+// HashAppended is HashChanges without the balances. It repeats no work, so it may follow every AddBundles.
+func (x *Execution) HashAppended() { x.block.hashAppended() }
 
 // Finish executes the block's relay messages and returns its result. An error means that the block is invalid.
 func (x *Execution) Finish(proposer protocol.Address, relays []*Relay) (*Result, error) {

@@ -17,14 +17,17 @@ type execution struct {
 	limits   BlockLimits
 	load     blockLoad
 
-	balances  *bank.Editor
-	channels  *channel.Editor
-	replayIDs replayset.Set
-	shards    [shardCount]shard
+	balances   *bank.Editor
+	channels   *channel.Editor
+	replayIDs  replayset.Set
+	shards     [shardCount]shard
+	deliveries []queuedDelivery
 	// payouts is the reused memory of one delivery.
 	payouts []payout
 	// unhashedOutcomes have executed transactions that replayIDs lacks.
 	unhashedOutcomes []bundleOutcome
+	// hashedCount is counts.Transactions at the latest hashChanges.
+	hashedCount int
 
 	// These take effect after the block's transactions, which thus all see the same rules.
 	closingTransactions    []*Transaction
@@ -76,9 +79,21 @@ func (e *execution) commitReplayIDs() {
 	e.replayIDs = editor.Commit(e.height)
 }
 
-func (e *execution) hashChanges() {
+func (e *execution) hashFullEvents() { e.events.hashFullEvents(e.channels.BuildFullBatches(e.height)) }
+
+func (e *execution) hashAppended() {
 	if len(e.unhashedOutcomes) > 0 {
-		e.balances = e.hashState(func() { e.events.hashFullEvents(e.channels.BuildFullBatches(e.height)) }).Edit()
+		var commit sync.WaitGroup
+		commit.Go(e.commitReplayIDs)
+		e.hashFullEvents()
+		commit.Wait()
+	}
+}
+
+func (e *execution) hashChanges() {
+	if e.counts.Transactions > e.hashedCount {
+		e.hashedCount = e.counts.Transactions
+		e.balances = e.hashState(e.hashFullEvents).Edit()
 	}
 }
 

@@ -55,29 +55,31 @@ func (e *execution) receiveBatch(relay *Relay) error {
 	if e.table.hasFlowLimits {
 		denomStates = slices.Clone(denomStates) // A message that freezes the client must count no flow.
 	}
-	payouts := e.payouts[:0]
+	isClosed := func(denom bank.DenomIndex) bool { return denom == unlistedDenom || e.table.Denoms[denom].Paused }
+	admitsAll := !e.table.hasFlowLimits && !slices.ContainsFunc(denoms, isClosed)
 	delivery, err := e.channels.PlanDelivery(relay.getIncomingBatch(), e.height, func(index int) bool {
-		payment := &body.payments[index]
-		key := bank.Key{Address: payment.receiver, Denom: denoms[payment.denomOffset]}
-		isAdmitted := key.Denom != unlistedDenom && admitPayment(&e.table.Denoms[key.Denom], &denomStates[key.Denom].flow, payment)
-		if isAdmitted {
-			payouts = append(payouts, payout{key: key, amount: &payment.amount, fee: &payment.fee})
+		if admitsAll {
+			return true
 		}
-		return isAdmitted
+		payment := &body.payments[index]
+		denom := denoms[payment.denomOffset]
+		return denom != unlistedDenom && admitPayment(&e.table.Denoms[denom], &denomStates[denom].flow, payment)
 	})
-	e.payouts = payouts
 	if err != nil {
 		return err
 	}
+	queued := queuedDelivery{body: body, denoms: denoms, credited: delivery.Credited}
+	e.payouts = queued.appendPayouts(e.payouts[:0])
 	// A version 1 stream has only the denoms of the genesis, so another shows a Byzantine counterparty.
 	hasForgedDenom := !protocol.IsSharedStream(message.Batch.StreamID) && slices.Contains(denoms, unlistedDenom)
-	if hasForgedDenom || !e.releasePayouts(payouts, message.FeeReceiver) {
+	if hasForgedDenom || !e.releasePayouts(e.payouts, message.FeeReceiver) {
 		e.client = e.client.Freeze()
 		return nil
 	}
 	e.denomStates = denomStates
 	e.channels.ApplyDelivery(e.parameters.Inbound(), delivery)
-	e.counts.CreditedPackets += len(payouts)
+	e.queueDelivery(queued)
+	e.counts.CreditedPackets += delivery.Credited.Count()
 	e.events.relays = append(e.events.relays, &protocol.BatchReceived{
 		Batch:       message.Batch,
 		ProofHeight: message.Height,
@@ -112,6 +114,7 @@ func (e *execution) settleBatch(message *protocol.RelayMessage) error {
 		return nil
 	}
 	for _, refund := range tally.refunds {
+		e.queueCredit(refund.key, refund.amount)
 		e.denomStates[refund.key.Denom].flow.undoOutflow(settlement.Batch.SourceHeight, *refund.amount)
 	}
 	for _, sum := range tally.acknowledged {

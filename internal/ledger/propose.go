@@ -74,6 +74,9 @@ func (b *ProposalBuilder) AddBundles(candidates []*Bundle) (included []*Bundle, 
 // HashChanges is like Execution.HashChanges.
 func (b *ProposalBuilder) HashChanges() { b.block.hashChanges() }
 
+// HashAppended is like Execution.HashAppended.
+func (b *ProposalBuilder) HashAppended() { b.block.hashAppended() }
+
 // Complete calls ProposalOptions.OnPlan, adds the remaining candidates, and returns the block.
 func (b *ProposalBuilder) Complete(candidates *Block) *Proposal {
 	if options := b.budget.options; options.OnPlan != nil {

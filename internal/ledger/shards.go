@@ -28,6 +28,8 @@ type credit struct {
 type shard struct {
 	credits []credit
 	charges []charge
+	// deliveredCount is the number of packets of execution.deliveries that belong to this shard.
+	deliveredCount int
 
 	// chargedIDs detects a transaction that is repeated within the block: it has the same sender.
 	chargedIDs hashindex.Index[[idPrefixSize]byte]
@@ -53,14 +55,17 @@ func (e *execution) queueCredit(key bank.Key, amount *protocol.Amount) {
 
 // runShards runs and empties the queues of every shard: first the credits, then the charges.
 func (e *execution) runShards() {
-	var busy []*shard
+	var busyIndexes []int
 	for index := range e.shards {
-		if shard := &e.shards[index]; len(shard.credits)+len(shard.charges) > 0 {
-			busy = append(busy, shard)
+		if shard := &e.shards[index]; shard.deliveredCount+len(shard.credits)+len(shard.charges) > 0 {
+			busyIndexes = append(busyIndexes, index)
 		}
 	}
-	parallel.ForEach(len(busy), func(index int) {
-		shard := busy[index]
+	parallel.ForEach(len(busyIndexes), func(index int) {
+		shard := &e.shards[busyIndexes[index]]
+		for deliveryIndex := range e.deliveries {
+			e.deliveries[deliveryIndex].creditShard(e.balances, busyIndexes[index])
+		}
 		for _, credit := range shard.credits {
 			e.balances.Credit(credit.key, *credit.amount)
 		}
@@ -72,5 +77,7 @@ func (e *execution) runShards() {
 		}
 		shard.credits = nil
 		shard.charges = nil
+		shard.deliveredCount = 0
 	})
+	e.deliveries = nil
 }

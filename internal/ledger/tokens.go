@@ -56,8 +56,9 @@ func (e *execution) planRelease(sum denomSum) (totals bank.Totals, ok bool) {
 	return totals, ok
 }
 
-// releasePayouts queues the credits of all payouts or of none. It returns false if they exceed the
-// escrow or overflow a voucher supply, which only a Byzantine counterparty can cause.
+// releasePayouts releases the tokens of all payouts or of none, and pays their fees. The caller queues the
+// credits. It returns false if they exceed the escrow or overflow a voucher supply, which only a Byzantine
+// counterparty can cause.
 func (e *execution) releasePayouts(payouts []payout, feeReceiver protocol.Address) bool {
 	var released, fees denomSums
 	for index := range payouts {
@@ -81,9 +82,6 @@ func (e *execution) releasePayouts(payouts []payout, feeReceiver protocol.Addres
 	}
 	for _, sum := range released {
 		*e.balances.Totals(sum.denom), _ = e.planRelease(sum)
-	}
-	for index := range payouts {
-		e.queueCredit(payouts[index].key, payouts[index].amount)
 	}
 	for _, fee := range fees {
 		e.creditAccount(feeReceiver, fee.denom, fee.amount)

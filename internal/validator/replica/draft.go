@@ -21,14 +21,29 @@ type draft struct {
 	parent  *ledger.State
 	builder *ledger.ProposalBuilder
 	// consumed holds the digests of the candidates that builder has executed.
-	consumed      map[protocol.Hash]bool
-	includedCount int
+	consumed map[protocol.Hash]bool
+	// includedCount counts the bundles of the block, and transactionCount their transactions.
+	includedCount    int
+	transactionCount int
 }
 
 func (d *draft) omitConsumed(candidates []*ledger.Bundle) []*ledger.Bundle {
 	return slices.DeleteFunc(candidates, func(bundle *ledger.Bundle) bool {
 		return d.consumed[bundle.Reference.Digest]
 	})
+}
+
+// limitCandidates returns the first candidates with which the draft fills at most three quarters of a block.
+// The rest is left to the pool's fair order at the slot, so that an early flood cannot keep later transactions
+// out. A backlog must not stop the drafting, because the fullest blocks need it most.
+func (d *draft) limitCandidates(candidates []*ledger.Bundle) []*ledger.Bundle {
+	remainingCount := d.parent.Limits().MaxTransactions*3/4 - d.transactionCount
+	for index, candidate := range candidates {
+		if remainingCount -= len(candidate.Transactions); remainingCount < 0 {
+			return candidates[:index]
+		}
+	}
+	return candidates
 }
 
 // draftSlot passes a draft from draftProposals to BuildProposal.
@@ -93,18 +108,8 @@ func (r *Replica) extendDraft(parent *ledger.State, isLastStep bool) {
 		parent.Height() < r.drafts.closedHeight {
 		return
 	}
-	candidates := r.options.Mempool.ListCandidates()
-	// A draft takes bundles in order of arrival. The last quarter of a block is left to the pool's fair
-	// order at the slot, so that an early flood cannot keep later transactions out.
-	var transactionCount int
-	for _, candidate := range candidates {
-		transactionCount += len(candidate.Transactions)
-	}
-	if transactionCount > parent.Limits().MaxTransactions*3/4 {
-		return
-	}
 	current := r.drafts.openDraft(parent)
-	candidates = current.omitConsumed(candidates)
+	candidates := current.limitCandidates(current.omitConsumed(r.options.Mempool.ListCandidates()))
 	included, consumedCount := current.builder.AddBundles(candidates)
 	for _, consumed := range candidates[:consumedCount] {
 		current.consumed[consumed.Reference.Digest] = true
@@ -114,6 +119,7 @@ func (r *Replica) extendDraft(parent *ledger.State, isLastStep bool) {
 		if !current.consumed[bundle.Reference.Digest] {
 			r.options.Bodies.AddBundle(bundle) // It is repacked, so peers will fetch it.
 		}
+		current.transactionCount += len(bundle.Transactions)
 		order.references = append(order.references, bundle.Reference)
 	}
 	current.includedCount += len(included)
@@ -123,5 +129,7 @@ func (r *Replica) extendDraft(parent *ledger.State, isLastStep bool) {
 	r.options.Mesh.Broadcast(peer.TypeBundleOrder, order.encode())
 	if isLastStep {
 		current.builder.HashChanges()
+	} else {
+		current.builder.HashAppended()
 	}
 }

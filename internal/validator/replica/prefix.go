@@ -172,6 +172,8 @@ func (p *prefixExecution) executeBundles(bundles []*ledger.Bundle, isLast bool) 
 	p.executed = append(p.executed, bundles...)
 	if isLast {
 		p.execution.HashChanges()
+	} else {
+		p.execution.HashAppended()
 	}
 	return nil
 }
