@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -10,6 +11,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/parallel"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -19,6 +21,8 @@ const (
 	bodiesPerRequest = 16
 	// bodyDownloadCount is the number of concurrent GetEventBodies requests for one block.
 	bodyDownloadCount = 16
+	// eventsPerTask is the least decoding work that is worth a goroutine.
+	eventsPerTask = 32
 )
 
 // EncodedBlock is a verified header with all the events of its block, each with a body or only its hash.
@@ -74,16 +78,22 @@ func (b *EncodedBlock) selectKinds(kinds []protocol.EventKind) {
 
 // decode returns the block with the events that have a body.
 func (b *EncodedBlock) decode() (*Block, error) {
+	present := slices.DeleteFunc(slices.Clone(b.Events), func(event protocol.EncodedEvent) bool {
+		return event.Body == nil
+	})
 	block := &Block{Header: b.Header}
-	for _, encoded := range b.Events {
-		if encoded.Body == nil {
-			continue
+	if len(present) == 0 {
+		return block, nil
+	}
+	block.Events = make([]protocol.Event, len(present))
+	failures := make([]error, len(present))
+	parallel.ForEach((len(present)+eventsPerTask-1)/eventsPerTask, func(task int) {
+		for index := task * eventsPerTask; index < min(len(present), (task+1)*eventsPerTask); index++ {
+			block.Events[index], failures[index] = protocol.DecodeEvent(present[index].Kind, present[index].Body)
 		}
-		event, err := protocol.DecodeEvent(encoded.Kind, encoded.Body)
-		if err != nil {
-			return nil, err
-		}
-		block.Events = append(block.Events, event)
+	})
+	if err := cmp.Or(failures...); err != nil {
+		return nil, err
 	}
 	return block, nil
 }
