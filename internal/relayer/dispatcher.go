@@ -28,7 +28,7 @@ func (d *dispatcher) run(ctx context.Context) {
 	for {
 		chunks, retryTime := d.queue.takeChunks(time.Now())
 		for _, started := range chunks {
-			view, target := d.view, d.target
+			view, target := d.selectEndpoints(started)
 			uploads.Go(func() {
 				started.outcomes = d.sender.sendTasks(ctx, view, target, started.tasks)
 				select {
@@ -51,6 +51,19 @@ func (d *dispatcher) run(ctx context.Context) {
 		case <-retryTimer:
 		}
 	}
+}
+
+// selectEndpoints returns the view from which to download started, and the validator to offer it to.
+func (d *dispatcher) selectEndpoints(started *chunk) (observer.View, *upstream.Endpoint) {
+	if started.stripe == noStripe {
+		return d.view, d.target
+	}
+	sources := d.host.Counterparty().Pool.Endpoints
+	snapshot := *d.view.Counterparty
+	snapshot.Endpoint = sources[started.stripe%len(sources)]
+	view := d.view
+	view.Counterparty = &snapshot
+	return view, d.host.Pool.Endpoints[started.stripe%len(d.host.Pool.Endpoints)]
 }
 
 // updatePlan replaces the queue's tasks. Each snapshot of the counterparty starts a round with

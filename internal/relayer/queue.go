@@ -1,7 +1,7 @@
 package relayer
 
 import (
-	"math/rand/v2"
+	"math"
 	"slices"
 	"time"
 
@@ -31,6 +31,15 @@ const (
 	recentBlockCount = 2
 	// recheckSize is the size that a task counts for in classRecheck: 1,024 tasks fill a chunk.
 	recheckSize = transport.MaxChunkSize / 1024
+
+	// New deliveries of more than minStripedSize are first offered in stripes of stripeBatchCount batches,
+	// and all relayers offer a stripe to the same validator. That validator asks only one of them for it, so
+	// they share a large block without duplicates, oldest transfers first, over all connections.
+	minStripedSize   = 4 * transport.MaxChunkSize
+	stripeBatchCount = 16
+	// stripeRecheckDelay later, a task is offered to the round's own target too, so that a faulty validator
+	// cannot hold back its stripes.
+	stripeRecheckDelay = 750 * time.Millisecond
 )
 
 // classConcurrency is the most chunks in flight per class. It bounds the memory of message bodies.
@@ -44,14 +53,29 @@ type queuedTask struct {
 	// isOffered means that the task needs no further offer in the current round.
 	isOffered bool
 	retryTime time.Time
+	// isStriped holds until the first offer of a task of a large block.
+	isStriped bool
+	// recheckTime is the earliest time of the offer after that one. Unlike retryTime, it outlasts a round.
+	recheckTime time.Time
+}
+
+// noStripe marks a chunk for the round's own target.
+const noStripe = -1
+
+func (t *queuedTask) getStripe() int {
+	if !t.isStriped {
+		return noStripe
+	}
+	return int(t.Key.Index / stripeBatchCount % math.MaxInt32)
 }
 
 // chunk holds tasks that are offered together.
 type chunk struct {
-	class taskClass
-	round uint64
-	tasks []plan.Task
-	size  int
+	class  taskClass
+	round  uint64
+	stripe int
+	tasks  []plan.Task
+	size   int
 	// outcomes is set by the chunkSender. A task without an entry has the zero outcome.
 	outcomes outcomes
 }
@@ -79,14 +103,20 @@ func newTaskQueue() *taskQueue { return &taskQueue{inFlight: make(map[protocol.R
 // replaceTasks installs a plan, most urgent task first. sourceHeight is the counterparty's height.
 func (q *taskQueue) replaceTasks(tasks []plan.Task, sourceHeight uint64) {
 	tasksByKey := make(map[protocol.RelayKey]*queuedTask, len(tasks))
-	var recent, others []*queuedTask
+	var recent, others, added []*queuedTask
+	var addedSize int
 	for _, task := range tasks {
 		queued := q.tasksByKey[task.Key]
+		class := selectClass(task, sourceHeight)
 		if queued == nil || queued.Progress != task.Progress {
 			queued = new(queuedTask)
+			if class == classRecent && task.Key.Kind == protocol.RelayReceiveBatch {
+				added = append(added, queued)
+				addedSize += transport.EstimateSize(task)
+			}
 		}
 		queued.Task = task
-		queued.class = selectClass(task, sourceHeight)
+		queued.class = class
 		tasksByKey[task.Key] = queued
 		if queued.class == classRecent {
 			recent = append(recent, queued)
@@ -94,9 +124,10 @@ func (q *taskQueue) replaceTasks(tasks []plan.Task, sourceHeight uint64) {
 			others = append(others, queued)
 		}
 	}
-	// Competing relayers start at different batches of a large block, and so share its transfer.
-	offset := rand.IntN(len(recent) + 1)
-	q.tasks = slices.Concat(recent[offset:], recent[:offset], others)
+	for _, queued := range added {
+		queued.isStriped = addedSize > minStripedSize
+	}
+	q.tasks = slices.Concat(recent, others)
 	q.tasksByKey = tasksByKey
 }
 
@@ -118,7 +149,18 @@ func (q *taskQueue) startRound() {
 	q.round++
 	for _, task := range q.tasks {
 		task.isOffered = false
-		task.retryTime = time.Time{}
+		task.retryTime = task.recheckTime
+	}
+}
+
+// iterateTasks yields the striped tasks first, because a repeated offer is likely to cause a duplicate upload.
+func (q *taskQueue) iterateTasks(yield func(*queuedTask) bool) {
+	for _, isStriped := range []bool{true, false} {
+		for _, task := range q.tasks {
+			if task.isStriped == isStriped && !yield(task) {
+				return
+			}
+		}
 	}
 }
 
@@ -126,7 +168,7 @@ func (q *taskQueue) startRound() {
 // becomes due, which is zero if there is none. Each chunk must be passed to finishChunk.
 func (q *taskQueue) takeChunks(now time.Time) (chunks []*chunk, retryTime time.Time) {
 	var openChunks [classCount]*chunk
-	for _, task := range q.tasks {
+	for task := range q.iterateTasks {
 		if task.isOffered || q.inFlight[task.Key] {
 			continue
 		}
@@ -143,12 +185,12 @@ func (q *taskQueue) takeChunks(now time.Time) (chunks []*chunk, retryTime time.T
 			size = recheckSize
 		}
 		open := openChunks[class]
-		if open == nil || open.size+size > transport.MaxChunkSize {
+		if open == nil || open.size+size > transport.MaxChunkSize || open.stripe != task.getStripe() {
 			if q.chunkCounts[class] == classConcurrency[class] {
 				continue
 			}
 			q.chunkCounts[class]++
-			open = &chunk{class: class, round: q.round}
+			open = &chunk{class: class, round: q.round, stripe: task.getStripe()}
 			openChunks[class] = open
 			chunks = append(chunks, open)
 		}
@@ -170,7 +212,11 @@ func (q *taskQueue) finishChunk(finished *chunk, now time.Time) {
 		}
 		result := finished.outcomes[task.Key]
 		queued.isPooled = result.isPooled
-		if finished.round == q.round {
+		if queued.isStriped {
+			queued.isStriped = false
+			queued.recheckTime = now.Add(stripeRecheckDelay)
+			queued.retryTime = queued.recheckTime
+		} else if finished.round == q.round {
 			queued.isOffered = result.retryDelay == 0
 			queued.retryTime = now.Add(result.retryDelay)
 		}

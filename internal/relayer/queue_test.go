@@ -64,3 +64,32 @@ func TestTaskIsOfferedAgainAfterItsDelayANewRoundOrMoreProgress(t *testing.T) {
 	queue.replaceTasks([]plan.Task{task}, sourceHeight)
 	sendTask(classSettlement, outcome{})
 }
+
+func TestLargeBlockIsOfferedInStripesOldestFirstAndThenToTheOwnTarget(t *testing.T) {
+	const stripeCount = 20
+	var tasks []plan.Task
+	for batchIndex := range uint64(stripeCount * stripeBatchCount) {
+		tasks = append(tasks, buildTask(protocol.RelayReceiveBatch, batchIndex, sourceHeight, 0))
+	}
+	queue := newTaskQueue()
+	queue.replaceTasks(tasks, sourceHeight)
+	now := time.Now()
+	var offered []plan.Task
+	for chunks, _ := queue.takeChunks(now); len(chunks) > 0; chunks, _ = queue.takeChunks(now) {
+		for _, started := range chunks {
+			require.Equal(t, len(offered)/stripeBatchCount, started.stripe)
+			offered = append(offered, started.tasks...)
+			started.outcomes = outcomes{}
+			for _, task := range started.tasks {
+				started.outcomes[task.Key] = outcome{isPooled: true}
+			}
+			queue.finishChunk(started, now)
+		}
+	}
+	require.Equal(t, tasks, offered)
+
+	rechecks, _ := queue.takeChunks(now.Add(stripeRecheckDelay))
+	require.Len(t, rechecks, 1)
+	require.Equal(t, noStripe, rechecks[0].stripe)
+	require.Equal(t, tasks, rechecks[0].tasks)
+}
