@@ -19,17 +19,33 @@ const (
 	maxGCPercent      = 400
 )
 
+// Under a heavy load, that headroom lasts a fraction of a second. It then grows to what the latest
+// allocationWindow allocated in a quarter of its length, up to 100% and to a heap of loadedHeapBytes.
+const (
+	tuningInterval   = 250 * time.Millisecond
+	allocationWindow = 16 * time.Second
+	loadedHeapBytes  = 2000 << 20
+)
+
 // tuneGarbageCollector follows the live heap until ctx ends. Setting GOGC disables it.
-func tuneGarbageCollector(ctx context.Context) error {
+func (n *node) tuneGarbageCollector(ctx context.Context) error {
 	if os.Getenv("GOGC") != "" {
 		return nil
 	}
-	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	var allocationTotals []uint64
 	var appliedPercent int
-	return poll.RepeatStep(ctx, 250*time.Millisecond, func() (bool, error) {
-		metrics.Read(liveHeap)
+	return poll.RepeatStep(ctx, tuningInterval, func() (bool, error) {
+		metrics.Read(samples)
+		if !n.tip.IsReady() {
+			allocationTotals = nil // Loading the state is not load.
+		} else if len(allocationTotals) > int(allocationWindow/tuningInterval) {
+			allocationTotals = allocationTotals[1:]
+		}
+		allocationTotals = append(allocationTotals, samples[1].Value.Uint64())
+		allocatedBytes := samples[1].Value.Uint64() - allocationTotals[0]
 		// SetGCPercent stops the world, so it is called only for a change.
-		if percent := computeGCPercent(liveHeap[0].Value.Uint64()); percent != appliedPercent {
+		if percent := computeGCPercent(samples[0].Value.Uint64(), allocatedBytes); percent != appliedPercent {
 			debug.SetGCPercent(percent)
 			appliedPercent = percent
 		}
@@ -37,6 +53,8 @@ func tuneGarbageCollector(ctx context.Context) error {
 	})
 }
 
-func computeGCPercent(liveBytes uint64) int {
-	return int(min(max(100*heapHeadroomBytes/max(liveBytes, 1), minGCPercent), maxGCPercent))
+func computeGCPercent(liveBytes, allocatedBytes uint64) int {
+	loadedHeadroomBytes := min(allocatedBytes/4, liveBytes, loadedHeapBytes-min(liveBytes, loadedHeapBytes))
+	headroomBytes := max(heapHeadroomBytes, loadedHeadroomBytes)
+	return int(min(max(100*headroomBytes/max(liveBytes, 1), minGCPercent), maxGCPercent))
 }

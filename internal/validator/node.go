@@ -74,7 +74,7 @@ func (n *node) openComponents() error {
 			return err
 		}
 	}
-	n.services = append(n.services, n.followLedger, n.followVersion, tuneGarbageCollector)
+	n.services = append(n.services, n.followLedger, n.followVersion, n.tuneGarbageCollector)
 	return nil
 }
 
