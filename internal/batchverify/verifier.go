@@ -7,6 +7,7 @@ package batchverify
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,6 +67,7 @@ func (v *Verifier) Enqueue(transactions []ledger.Transaction) (future Verificati
 		open := v.getOpenBatch()
 		start := len(open.transactions)
 		count := min(len(transactions), maxBatchSize-start)
+		open.transactions = slices.Grow(open.transactions, count)
 		for index := range count {
 			open.transactions = append(open.transactions, transactions[index].Encoded)
 		}

@@ -123,6 +123,10 @@ func (p *Pool) lockAtTip() {
 func (p *Pool) rebuildReservations(state *ledger.State) {
 	previous := p.reservations
 	p.reservations = &reservations{state: state, limits: state.Limits(), contested: make(map[protocol.Address]bool)}
+	if previous != nil {
+		p.reservations.holders.reserveLike(&previous.holders)
+		p.reservations.available.reserveLike(&previous.available)
+	}
 	p.updateRates()
 	p.limits.senderFailures.AdvanceTime(p.limits.now())
 	var remaining []*entry

@@ -29,3 +29,7 @@ func (t *table[Key, Value]) set(key Key, value Value) *Value {
 	t.values[index] = value
 	return &t.values[index]
 }
+
+// reserveLike makes room for as many keys as other has. Growing a large table would hold Pool.mutex for
+// hundreds of milliseconds.
+func (t *table[Key, Value]) reserveLike(other *table[Key, Value]) { t.keys.Reserve(other.keys.Len()) }
