@@ -84,9 +84,12 @@ func sumValidatorFees(host *ledgertest.Ledger) uint64 {
 // executeInSteps executes block one bundle at a time, and hashes after each.
 func executeInSteps(t require.TestingT, parent *ledger.State, block *ledger.Block) *ledger.Result {
 	execution := parent.StartExecution()
-	for _, bundle := range block.Bundles {
+	for index, bundle := range block.Bundles {
 		require.NoError(t, execution.AddBundles([]*ledger.Bundle{bundle}))
-		execution.HashChanges()
+		execution.HashAppended()
+		if index%2 == 0 {
+			execution.HashChanges()
+		}
 	}
 	result, err := execution.Finish(block.Proposer, block.Relays)
 	require.NoError(t, err)

@@ -21,6 +21,8 @@ type blockHistory struct {
 	slotTime   time.Time
 	commitTime time.Time
 	wasFull    bool
+	// fullHeight is the height of the latest full block.
+	fullHeight uint64
 	// countSinceHeader counts the transactions since headerTime, the commit of the latest block that had a
 	// new counterparty header.
 	countSinceHeader int
@@ -44,6 +46,9 @@ func (p *Pool) sampleBlock(block *ledger.Block) {
 	history.commitTime = now
 	history.slotTime = schedule.GetSlotTime(schedule.GetSlot(now))
 	history.wasFull = count+targetBundleWeight > p.reservations.limits.MaxTransactions && p.transactionCount > count+targetBundleWeight
+	if history.wasFull {
+		history.fullHeight = parent.Height() + 1
+	}
 	history.countSinceHeader += count
 	if previousCommitTime.IsZero() || !p.options.Tip.IsReady() {
 		return // A replayed or downloaded block says nothing about the load.

@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -77,15 +78,34 @@ func (p *Pool) flushBundles() {
 	p.storeBundles(sealed)
 }
 
+// measureSendDelay returns the longest time for which bundles have waited to be sent to more than a third of
+// the voting power. Faulty validators that do not read cannot raise it.
+func (p *Pool) measureSendDelay() time.Duration {
+	validators := p.options.Tip.Latest().State.Validators()
+	powerByDelay := make(map[time.Duration]uint64)
+	for _, validator := range validators {
+		powerByDelay[p.options.Mesh.GetSendDelay(peer.ID(validator.PublicKey), peer.TypeBundle)] += validator.Power
+	}
+	var power uint64
+	for _, delay := range slices.Backward(slices.Sorted(maps.Keys(powerByDelay))) {
+		if power += powerByDelay[delay]; validators.ExceedsOneThird(power) {
+			return delay
+		}
+	}
+	return 0
+}
+
 // needsResend reports whether some validators may lack pooled. It requires p.mutex.
 func (p *Pool) needsResend(pooled *entry, connected []peer.ID) bool {
-	missedBlockCount := p.reservations.state.Height() - pooled.sentHeight
+	// A full block omits bundles that every validator has. Resending a backlog would deepen the overload.
+	height := p.reservations.state.Height()
+	missedBlockCount := height - min(height, max(pooled.sentHeight, p.limits.blocks.fullHeight))
 	if pooled.wasBroadcast || missedBlockCount >= resendBlockCount {
 		return missedBlockCount >= resendBlockCount
 	}
 	// The bundle's origin may have failed before it reached the other validators.
 	latest := &p.limits.blocks
-	wasOmitted := missedBlockCount > 0 && !latest.wasFull && latest.slotTime.Sub(pooled.sentTime) > propagationAllowance
+	wasOmitted := missedBlockCount > 0 && latest.slotTime.Sub(pooled.sentTime) > propagationAllowance
 	return wasOmitted || !slices.Contains(connected, pooled.sender.id)
 }
 

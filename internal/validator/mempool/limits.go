@@ -19,8 +19,14 @@ const (
 	// consensusAllowance is how long after its slot a block may be finalized before a pool that is
 	// filled at the maximum rate reaches its capacity.
 	consensusAllowance = 4 * time.Second
+	// maxBacklog bounds the weight of that allowance. What a block leaves in the pool is checked again while
+	// admission and the next proposal wait.
+	maxBacklog = 200_000
 	// drainingRateFraction applies after a full block. At the whole rate, its backlog would never drain.
 	drainingRateFraction = 0.875
+	// maxSendDelay is how long bundles may wait for the network before heavy senders are refused. Light ones
+	// get twice that. A bundle that a full send queue drops would have to be fetched after the slot.
+	maxSendDelay = 150 * time.Millisecond
 	// maxOriginBundles bounds the queue of one origin.
 	maxOriginBundles = 8192
 	// minRetryDelay is the least OverloadError.RetryAfter.
@@ -34,7 +40,7 @@ const (
 // OverloadError refuses a whole request, or the transactions of one sender in it.
 type OverloadError struct {
 	// Limit names the exhausted resource: "capacity", "rate", "cpu", "block_delay", "signature_backlog",
-	// "sender_share", "sender_failures", "invalid_signatures" or "approvals".
+	// "dissemination", "sender_share", "sender_failures", "invalid_signatures" or "approvals".
 	Limit      string
 	RetryAfter time.Duration
 }
@@ -51,6 +57,9 @@ func (e *OverloadError) Error() string {
 type limits struct {
 	// capacity bounds the pool for heavy senders. Light ones may add a quarter.
 	capacity int
+	// loadedCapacity is the capacity at the limit that late blocks have set, or 0. It stops admission until
+	// their backlog has drained.
+	loadedCapacity int
 	// maximumRate is the ledger's. rate is the lowest of all rate limits, and rateName its OverloadError.Limit.
 	maximumRate float64
 	rate        float64
@@ -81,10 +90,11 @@ func newLimits() limits {
 }
 
 func (l *limits) getCapacity(level shedding.Level) int {
+	capacity := min(l.capacity, cmp.Or(l.loadedCapacity, l.capacity))
 	if level.IsHeavy() {
-		return l.capacity
+		return capacity
 	}
-	return l.capacity + l.capacity/4
+	return capacity + capacity/4
 }
 
 // getPeerCapacity exceeds getCapacity, because validators reach it at slightly different times.
@@ -105,7 +115,15 @@ func (p *Pool) updateRates() {
 	l.rateName = "rate"
 	l.lowerRate("rate", float64(p.options.MaxRate))
 	leastBurst := min(minBurst, l.maximumRate*consensusAllowance.Seconds())
-	l.capacity = int(max(leastBurst, l.rate*(p.options.Schedule.BlockInterval+consensusAllowance).Seconds()))
+	computeCapacity := func(rate float64) int {
+		backlog := min(rate*consensusAllowance.Seconds(), maxBacklog)
+		return int(max(leastBurst, rate*p.options.Schedule.BlockInterval.Seconds()+backlog))
+	}
+	l.capacity = computeCapacity(l.rate)
+	l.loadedCapacity = 0
+	if limit := l.blockDelay.GetLimit(); limit > 0 {
+		l.loadedCapacity = computeCapacity(limit)
+	}
 	if l.blocks.wasFull {
 		l.lowerRate("rate", drainingRateFraction*l.maximumRate)
 	}
@@ -137,6 +155,9 @@ func (p *Pool) checkOverload(request *submission, meter *shedding.Meter, level s
 	if delay := meter.GetRetryDelay(level); delay > 0 {
 		l.recordRateRefusal()
 		return newOverloadError(l.rateName, delay)
+	}
+	if request.sendDelay > 2*maxSendDelay || (level.IsHeavy() && request.sendDelay > maxSendDelay) {
+		return newOverloadError("dissemination", 0)
 	}
 	if delay := meter.GetShareDelay(level); delay > 0 {
 		return newOverloadError("sender_share", delay)

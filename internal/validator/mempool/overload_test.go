@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -131,15 +132,20 @@ func TestPoolFollowsTheActivationOfVersion2(t *testing.T) {
 	require.Equal(t, 1, c.finalizeBlock(pool.ListCandidates()...).Counts.Transactions)
 }
 
-func TestValidatorWithoutAQuorumOfPeersAdmitsNothing(t *testing.T) {
-	c := newCluster(t, 2, 0)
+// electPools makes the pools the validator set, with equal power.
+func (c *cluster) electPools() {
 	var validators protocol.ValidatorSet
 	for _, pool := range c.pools {
 		validators = append(validators, protocol.Validator{PublicKey: protocol.PublicKey(pool.options.Mesh.LocalID()), Power: 1})
 	}
 	slices.SortFunc(validators, func(left, right protocol.Validator) int { return slices.Compare(left.PublicKey[:], right.PublicKey[:]) })
 	update := c.SignOperation(0, c.BuildGovernance(protocol.ActionUpdateValidators, validators, 0))
-	require.Equal(t, 1, c.finalizeBlock(c.BuildBundle(update)).Counts.Transactions)
+	require.Equal(c.t, 1, c.finalizeBlock(c.BuildBundle(update)).Counts.Transactions)
+}
+
+func TestValidatorWithoutAQuorumOfPeersAdmitsNothing(t *testing.T) {
+	c := newCluster(t, 2, 0)
+	c.electPools()
 	pool := c.pools[0]
 	c.requireAccepted(pool, c.signTransfers(0, 1, 1)...)
 
@@ -224,4 +230,48 @@ func TestTransactionOfAMultisigAccountWeighsItsSignatures(t *testing.T) {
 	require.NoError(t, err)
 	c.requireAccepted(c.pools[0], signed)
 	require.GreaterOrEqual(t, c.pools[0].open.weight, 3)
+}
+
+func TestBundlesThatWaitForTheNetworkStopAdmission(t *testing.T) {
+	c := newCluster(t, 4, 0)
+	c.electPools()
+	pool := c.pools[0]
+	resumed, resume := context.WithCancel(t.Context())
+	defer resume()
+	stallPeer := func(stalled *peer.Mesh) {
+		stalled.HandleMessage(peer.TypeBundle, func(peer.ID, []byte) { <-resumed.Done() })
+		payload := make([]byte, 1<<20)
+		require.Eventually(t, func() bool {
+			isFull := pool.options.Mesh.Send(stalled.LocalID(), peer.TypeBundle, payload) != nil
+			return isFull && pool.options.Mesh.GetSendDelay(stalled.LocalID(), peer.TypeBundle) > 2*maxSendDelay
+		}, time.Minute, time.Millisecond)
+	}
+	stallPeer(c.pools[1].options.Mesh)
+	c.requireAccepted(pool, c.signTransfers(0, 1, 1)...)
+	stallPeer(c.pools[2].options.Mesh)
+	c.requireRefused(pool, "dissemination", c.signTransfers(0, 1, 1)...)
+	resume()
+	require.Eventually(t, func() bool { return pool.measureSendDelay() == 0 }, time.Minute, time.Millisecond)
+	c.requireAccepted(pool, c.signTransfers(0, 1, 1)...)
+}
+
+func TestBacklogBehindFullBlocksIsNotSentAgain(t *testing.T) {
+	limits := protocol.NewDefaultLimits()
+	limits.MaxTransactionsPerSecond = 1000
+	c := newClusterOf(t, ledgertest.NewPair(t, ledgertest.Options{Limits: &limits}).Kestrel, 1, 0)
+	pool := c.pools[0]
+	blockSize := c.State().Limits().MaxTransactions
+	c.requireAccepted(pool, c.signTransfers(0, blockSize+targetBundleWeight+1, 1)...)
+	pool.flushBundles()
+	for range resendBlockCount {
+		full, err := c.Parameters.PrepareBundle(protocol.EncodeBundle(c.signTransfers(1, blockSize, 1)))
+		require.NoError(t, err)
+		c.finalizeBlock(full)
+		pool.flushBundles()
+	}
+	for _, expectedResendCount := range []int{0, 0, 1} {
+		pool.flushBundles()
+		require.Equal(t, expectedResendCount, readCounter(t, pool.metrics.bundles.WithLabelValues("resent")))
+		c.finalizeBlock()
+	}
 }

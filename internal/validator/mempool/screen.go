@@ -15,6 +15,7 @@ func (p *Pool) beginSubmission(request *submission) (*ledger.State, error) {
 	if err := p.checkReady(); err != nil {
 		return nil, err
 	}
+	request.sendDelay = p.measureSendDelay()
 	p.lockAtTip()
 	defer p.mutex.Unlock()
 	if p.isDraining {

@@ -40,6 +40,8 @@ type submission struct {
 	// backlogWeight is what the request counts toward the signature backlog.
 	backlogWeight       int
 	isBacklogNearlyFull bool
+	// sendDelay is the result of Pool.measureSendDelay at the arrival of the request.
+	sendDelay time.Duration
 }
 
 // Submit admits signed transactions, which the caller must not modify afterwards, and returns one

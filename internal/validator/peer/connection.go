@@ -83,7 +83,9 @@ func (c *connection) writeFrames() error {
 	for {
 		outgoing := frame{kind: kindKeepalive}
 		select {
-		case outgoing = <-c.queue.frames:
+		case queued := <-c.queue.frames:
+			outgoing = queued.frame
+			c.queue.oldestQueueTime.Store(new(queued.queueTime))
 			hasWritten = true
 		case <-keepalive.C:
 			keepalive.Reset(poll.GetTimeToNextTick(keepaliveInterval))
@@ -101,6 +103,7 @@ func (c *connection) writeFrames() error {
 		if err != nil {
 			return err
 		}
+		c.queue.oldestQueueTime.Store(nil)
 		c.queue.releaseBytes(outgoing)
 		c.mesh.metrics.countFrame(outgoing, "out")
 	}

@@ -2,6 +2,8 @@ package peer
 
 import (
 	"context"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -13,12 +15,23 @@ const (
 
 // sendQueue is a connection's FIFO of unwritten frames, bounded in count and in payload bytes.
 type sendQueue struct {
-	frames chan frame
+	frames chan queuedFrame
 	bytes  *semaphore.Weighted
+	// oldestQueueTime is that of the frame that is being written, or nil.
+	oldestQueueTime *atomic.Pointer[time.Time]
+}
+
+type queuedFrame struct {
+	frame
+	queueTime time.Time
 }
 
 func newSendQueue() sendQueue {
-	return sendQueue{frames: make(chan frame, maxQueuedFrames), bytes: semaphore.NewWeighted(maxQueuedBytes)}
+	return sendQueue{
+		frames:          make(chan queuedFrame, maxQueuedFrames),
+		bytes:           semaphore.NewWeighted(maxQueuedBytes),
+		oldestQueueTime: new(atomic.Pointer[time.Time]),
+	}
 }
 
 // tryPush appends outgoing, or returns ErrQueueFull.
@@ -27,7 +40,7 @@ func (q sendQueue) tryPush(outgoing frame) error {
 		return ErrQueueFull
 	}
 	select {
-	case q.frames <- outgoing:
+	case q.frames <- queuedFrame{outgoing, time.Now()}:
 		return nil
 	default:
 		q.releaseBytes(outgoing)
@@ -41,7 +54,7 @@ func (q sendQueue) push(ctx context.Context, outgoing frame) error {
 		return context.Cause(ctx)
 	}
 	select {
-	case q.frames <- outgoing:
+	case q.frames <- queuedFrame{outgoing, time.Now()}:
 		return nil
 	case <-ctx.Done():
 		q.releaseBytes(outgoing)
@@ -51,3 +64,14 @@ func (q sendQueue) push(ctx context.Context, outgoing frame) error {
 
 // releaseBytes returns the capacity of a frame that has left the queue.
 func (q sendQueue) releaseBytes(outgoing frame) { q.bytes.Release(int64(len(outgoing.payload))) }
+
+// GetSendDelay returns how long the oldest unwritten frame has waited on the connection that carries
+// messageType to a peer. It is 0 if there is no such frame or connection.
+func (m *Mesh) GetSendDelay(to ID, messageType MessageType) time.Duration {
+	if sending := m.findConnection(to, typeSpecs[messageType].class); sending != nil {
+		if queueTime := sending.queue.oldestQueueTime.Load(); queueTime != nil {
+			return time.Since(*queueTime)
+		}
+	}
+	return 0
+}

@@ -40,7 +40,8 @@ type emptyRelayPool struct{}
 func (emptyRelayPool) ListCandidates(*ledger.State) []*ledger.Relay { return nil }
 
 func newDraftFixture(t *testing.T) *draftFixture {
-	f := &draftFixture{Ledger: ledgertest.NewPair(t, ledgertest.Options{}).Kestrel, t: t}
+	limits := protocol.LedgerLimits{MaxTransactionsPerSecond: 100, ChannelDepositMultiplier: 1}
+	f := &draftFixture{Ledger: ledgertest.NewPair(t, ledgertest.Options{Limits: &limits}).Kestrel, t: t}
 	meshes := peertest.StartMeshes(t, 2)
 	f.proposer = f.newReplica(meshes[0])
 	f.follower = f.newReplica(meshes[1])
@@ -111,6 +112,17 @@ func TestBundlesExecuteDuringTheSlot(t *testing.T) {
 	f.runDraftStep(true)
 	f.addBundle(4)
 	f.requireAcceptedProposal(4, 2)
+}
+
+func TestBacklogIsDraftedUpToThreeQuartersOfABlock(t *testing.T) {
+	f := newDraftFixture(t)
+	blockSize := f.State().Limits().MaxTransactions
+	for range 6 {
+		f.addBundle(slices.Repeat([]uint64{1}, blockSize/4)...)
+	}
+	f.runDraftStep(false)
+	f.runDraftStep(true)
+	f.requireAcceptedProposal(blockSize, 3)
 }
 
 func TestFalseBundleOrderChangesNoResult(t *testing.T) {
