@@ -70,7 +70,10 @@ func (e *execution) runShards() {
 			e.balances.Credit(credit.key, *credit.amount)
 		}
 		shard.chargedIDs.Reserve(len(shard.charges))
-		for _, charge := range shard.charges {
+		for chargeIndex, charge := range shard.charges {
+			e.base.PrefetchSenders(chargeIndex, len(shard.charges), func(index int) *Transaction {
+				return shard.charges[index].transaction
+			})
 			if err := e.chargeTransaction(shard, charge.transaction); err != nil {
 				*charge.failure = err
 			}
@@ -80,4 +83,19 @@ func (e *execution) runShards() {
 		shard.deliveredCount = 0
 	})
 	e.deliveries = nil
+}
+
+// PrefetchSenders speeds up a loop that reads the senders' balances of count transactions, and that calls it
+// before each index. getTransaction may return nil for a balance that the loop does not read.
+func (s *State) PrefetchSenders(index, count int, getTransaction func(index int) *Transaction) {
+	if index%bank.PrefetchCount != 0 {
+		return
+	}
+	senders := make([]*protocol.Address, 0, bank.PrefetchCount)
+	for end := min(index+bank.PrefetchCount, count); index < end; index++ {
+		if transaction := getTransaction(index); transaction != nil {
+			senders = append(senders, &transaction.Sender)
+		}
+	}
+	s.balances.PrefetchBalances(senders)
 }

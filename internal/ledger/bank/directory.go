@@ -74,12 +74,17 @@ func fillEntries(target, old pageRange) {
 	}
 }
 
+// findSubtree returns the node of address at depth 2*shardDepth, or its leaf above that.
+func (d *directory) findSubtree(address *protocol.Address) *node {
+	if page := d.pages[address[0]]; page != nil {
+		return page[address[1]]
+	}
+	return d.shards[address[0]]
+}
+
 // findRecord returns nil for an unknown address.
 func (d *directory) findRecord(address *protocol.Address) balanceleaf.Record {
-	current := d.shards[address[0]]
-	if page := d.pages[address[0]]; page != nil {
-		current = page[address[1]]
-	}
+	current := d.findSubtree(address)
 	for depth := 2 * shardDepth; !current.isLeaf(); depth++ {
 		current = &current.children[balanceleaf.SelectSide(address, depth)]
 	}

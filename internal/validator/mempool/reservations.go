@@ -64,7 +64,14 @@ func checkState(state *ledger.State, transaction *ledger.Transaction, isBalanceK
 
 func checkAll(state *ledger.State, transactions []ledger.Transaction, isBalanceKnown []bool) []stateCheck {
 	checks := make([]stateCheck, len(transactions))
+	getUnknown := func(index int) *ledger.Transaction {
+		if isBalanceKnown[index] {
+			return nil
+		}
+		return &transactions[index]
+	}
 	for index := range transactions {
+		state.PrefetchSenders(index, len(transactions), getUnknown)
 		checks[index] = checkState(state, &transactions[index], isBalanceKnown[index])
 	}
 	return checks
