@@ -99,11 +99,11 @@ func (c *connection) writeFrames() error {
 		err := writeFrame(writer, outgoing)
 		if err == nil && len(c.queue.frames) == 0 {
 			err = writer.Flush()
+			c.queue.oldestQueueTime.Store(nil)
 		}
 		if err != nil {
 			return err
 		}
-		c.queue.oldestQueueTime.Store(nil)
 		c.queue.releaseBytes(outgoing)
 		c.mesh.metrics.countFrame(outgoing, "out")
 	}
