@@ -119,3 +119,23 @@ func runBlocks(b *testing.B, state bank.State, senders, receivers [][]bank.Key) 
 	}
 	b.ReportMetric(float64(commitTime)/float64(b.N), "commit-ns/op")
 }
+
+func BenchmarkPrefetchBalances(b *testing.B) {
+	state := buildLargeState(b)
+	addresses := slices.Clone(listSortedAddresses())
+	rand.Shuffle(len(addresses), func(left, right int) { addresses[left], addresses[right] = addresses[right], addresses[left] })
+	for _, prefetchedCount := range []int{0, bank.PrefetchCount} {
+		b.Run(fmt.Sprint(prefetchedCount, " of ", bank.PrefetchCount), func(b *testing.B) {
+			var group [bank.PrefetchCount]*protocol.Address
+			for start := 0; b.Loop(); start += len(group) {
+				for index := range group {
+					group[index] = &addresses[(start+index)%len(addresses)]
+				}
+				state.PrefetchBalances(group[:prefetchedCount])
+				for _, address := range group {
+					state.GetBalance(bank.Key{Address: *address})
+				}
+			}
+		})
+	}
+}
