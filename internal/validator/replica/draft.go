@@ -16,6 +16,10 @@ import (
 // maxDraftLead. The earlier steps are twice that far apart.
 const maxDraftLead = 500 * time.Millisecond
 
+// maxStepTransactions bounds one step, and a proposal without a draft. It exceeds a full block at the default
+// rate. After a failed round, a proposer that took the whole pool would time out too, with a larger block.
+const maxStepTransactions = 500_000
+
 // draft is the local validator's next proposal, to which it adds bundles during the slot.
 type draft struct {
 	parent  *ledger.State
@@ -33,11 +37,24 @@ func (d *draft) omitConsumed(candidates []*ledger.Bundle) []*ledger.Bundle {
 	})
 }
 
-// limitCandidates returns the first candidates with which the draft fills at most three quarters of a block.
+// selectForStep returns the first candidates with which the draft fills at most three quarters of a block.
 // The rest is left to the pool's fair order at the slot, so that an early flood cannot keep later transactions
 // out. A backlog must not stop the drafting, because the fullest blocks need it most.
-func (d *draft) limitCandidates(candidates []*ledger.Bundle) []*ledger.Bundle {
+func (d *draft) selectForStep(candidates []*ledger.Bundle) []*ledger.Bundle {
 	remainingCount := d.parent.Limits().MaxTransactions*3/4 - d.transactionCount
+	return limitTransactions(d.omitConsumed(candidates), min(remainingCount, maxStepTransactions))
+}
+
+// selectForSlot returns the candidates that complete the proposal.
+func (d *draft) selectForSlot(candidates []*ledger.Bundle) []*ledger.Bundle {
+	if d.parent.Version() == protocol.Version1 {
+		return candidates
+	}
+	return limitTransactions(d.omitConsumed(candidates), max(d.transactionCount/2, maxStepTransactions))
+}
+
+// limitTransactions returns the longest prefix of candidates that has at most remainingCount transactions.
+func limitTransactions(candidates []*ledger.Bundle, remainingCount int) []*ledger.Bundle {
 	for index, candidate := range candidates {
 		if remainingCount -= len(candidate.Transactions); remainingCount < 0 {
 			return candidates[:index]
@@ -109,7 +126,7 @@ func (r *Replica) extendDraft(parent *ledger.State, isLastStep bool) {
 		return
 	}
 	current := r.drafts.openDraft(parent)
-	candidates := current.limitCandidates(current.omitConsumed(r.options.Mempool.ListCandidates()))
+	candidates := current.selectForStep(r.options.Mempool.ListCandidates())
 	included, consumedCount := current.builder.AddBundles(candidates)
 	for _, consumed := range candidates[:consumedCount] {
 		current.consumed[consumed.Reference.Digest] = true

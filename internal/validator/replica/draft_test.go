@@ -125,6 +125,14 @@ func TestBacklogIsDraftedUpToThreeQuartersOfABlock(t *testing.T) {
 	f.requireAcceptedProposal(blockSize, 3)
 }
 
+func TestWorkAtTheSlotIsBoundedByTheDraft(t *testing.T) {
+	bundle := &ledger.Bundle{Transactions: make([]ledger.Transaction, 1000)}
+	pooled := slices.Repeat([]*ledger.Bundle{bundle}, 5000)
+	parent := newDraftFixture(t).State()
+	require.Len(t, (&draft{parent: parent}).selectForSlot(pooled), 500)
+	require.Len(t, (&draft{parent: parent, transactionCount: 3_000_000}).selectForSlot(pooled), 1500)
+}
+
 func TestFalseBundleOrderChangesNoResult(t *testing.T) {
 	f := newDraftFixture(t)
 	f.addBundle(1)

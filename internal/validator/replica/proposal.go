@@ -48,7 +48,7 @@ func (r *Replica) BuildProposal(_ context.Context, proposal consensus.Proposal) 
 	built := started.builder.Complete(&ledger.Block{
 		Proposer: proposal.Proposer,
 		Relays:   r.options.RelayPool.ListCandidates(r.state),
-		Bundles:  started.omitConsumed(r.options.Mempool.ListCandidates()),
+		Bundles:  started.selectForSlot(r.options.Mempool.ListCandidates()),
 	})
 	// No peer has these bodies, so each will ask for them as soon as it has the proposal.
 	for _, repacked := range built.RepackedBundles {
