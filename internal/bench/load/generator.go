@@ -156,7 +156,7 @@ func (g *Generator) offerTransfers(transfers []assignedTransfer) {
 		g.startDelivery(submission)
 	}
 	sentOffset := time.Since(g.start)
-	g.statistics.update(func(statistics *Statistics) {
+	g.statistics.updateStatistics(func(statistics *Statistics) {
 		for index := range transfers {
 			statistics.Lag.Record(sentOffset - transfers[index].Offset)
 		}
@@ -169,7 +169,7 @@ func (g *Generator) startDelivery(submission *tracker.Submission) {
 
 // HandleObsolete implements tracker.Listener.
 func (g *Generator) HandleObsolete(sourceIndex int, transfers []tracker.Transfer) {
-	g.statistics.update(func(statistics *Statistics) { statistics.SignedAgain += uint64(len(transfers)) })
+	g.statistics.updateStatistics(func(statistics *Statistics) { statistics.SignedAgain += uint64(len(transfers)) })
 	g.deliveries.Go(func() {
 		submission := g.directions[sourceIndex].signer.signAgain(transfers)
 		g.options.Tracker.AddReplacement(submission)
@@ -179,7 +179,7 @@ func (g *Generator) HandleObsolete(sourceIndex int, transfers []tracker.Transfer
 
 // HandleOverdue implements tracker.Listener.
 func (g *Generator) HandleOverdue(submission *tracker.Submission) {
-	g.statistics.update(func(statistics *Statistics) { statistics.ResubmittedRequests++ })
+	g.statistics.updateStatistics(func(statistics *Statistics) { statistics.ResubmittedRequests++ })
 	g.startDelivery(submission)
 }
 

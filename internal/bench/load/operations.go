@@ -43,7 +43,7 @@ type operationQueue struct {
 	signed   map[protocol.Hash]*channelOperation
 }
 
-func (q *operationQueue) add(operation *channelOperation) {
+func (q *operationQueue) addOperation(operation *channelOperation) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.unsigned = append(q.unsigned, operation)
@@ -56,7 +56,7 @@ func (q *operationQueue) openChannel(owner uint64, onOpened func(channelID uint6
 		owner = accounts.ChannelOpenerIndex
 	}
 	denom := q.ledger.Config().Denoms[0]
-	q.add(&channelOperation{sender: owner, onExecuted: onOpened, operation: &protocol.OpenChannel{
+	q.addOperation(&channelOperation{sender: owner, onExecuted: onOpened, operation: &protocol.OpenChannel{
 		Ordered: true, Shared: owner == accounts.ChannelOpenerIndex, FeeDenom: denom.Name, Fee: denom.MinimumFee,
 	}})
 }
@@ -64,7 +64,7 @@ func (q *operationQueue) openChannel(owner uint64, onOpened func(channelID uint6
 // closeChannel closes a channel of owner once the source has reached height.
 func (q *operationQueue) closeChannel(owner, channelID, height uint64) {
 	denom := q.ledger.Config().Denoms[0]
-	q.add(&channelOperation{
+	q.addOperation(&channelOperation{
 		sender: owner, submitHeight: height, onExecuted: func(uint64) {},
 		operation: &protocol.CloseChannel{ChannelID: channelID, FeeDenom: denom.Name, Fee: denom.MinimumFee},
 	})

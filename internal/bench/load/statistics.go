@@ -38,7 +38,7 @@ type statisticsRecorder struct {
 	value Statistics
 }
 
-func (r *statisticsRecorder) update(edit func(statistics *Statistics)) {
+func (r *statisticsRecorder) updateStatistics(edit func(statistics *Statistics)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	edit(&r.value)

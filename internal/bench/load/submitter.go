@@ -107,7 +107,7 @@ func (s *submitter) sendRequest(ctx context.Context, index int, transfers []*tra
 	rejections, err := s.endpoints.endpoints[index].Submit(requestCtx, transactions)
 	latency := time.Since(start)
 	var suspension time.Duration
-	s.statistics.update(func(statistics *Statistics) {
+	s.statistics.updateStatistics(func(statistics *Statistics) {
 		switch {
 		case err == nil:
 			statistics.RequestLatency.Record(latency)
@@ -156,6 +156,6 @@ func (s *submitter) recordResults(current *delivery, transfers []*tracker.Transf
 	if !slices.ContainsFunc(rejections, isUpgradeRefusal) {
 		return remaining, confirmationDelay
 	}
-	s.statistics.update(func(statistics *Statistics) { statistics.recordUpgradeRefusal(current.sourceIndex, time.Now()) })
+	s.statistics.updateStatistics(func(statistics *Statistics) { statistics.recordUpgradeRefusal(current.sourceIndex, time.Now()) })
 	return remaining, upgradeDelay
 }

@@ -90,7 +90,7 @@ func (r *Report) summarizeTransfers(addLine func(string, ...any)) {
 		generator.Lag.P99, generator.RequestLatency.P99, generator.CPUSeconds, generator.PeakResidentBytes/bytesPerMegabyte,
 		generator.OverloadLatency.Count, generator.FailedRequests, generator.ResubmittedRequests)
 	if r.Wallet != nil {
-		r.Wallet.summarize(addLine)
+		r.Wallet.addSummaryLines(addLine)
 	}
 	if upgrade := r.Upgrade; upgrade != nil {
 		addLine("upgrade: activation height %s; seconds of refusals %s; %d transfers signed again",

@@ -35,7 +35,7 @@ func (o *outline) normalizeScalars() (normalized []byte, _ error) {
 	text := o.parser.Data()
 	var offset uint32
 	for _, value := range o.scalars {
-		replacement, err := value.normalize()
+		replacement, err := value.normalizeText()
 		if err != nil {
 			return nil, fmt.Errorf("line %d: key %q: %w", o.getLine(value.keyPosition), value.path, err)
 		}
@@ -47,8 +47,8 @@ func (o *outline) normalizeScalars() (normalized []byte, _ error) {
 	return append(normalized, text[offset:]...), nil
 }
 
-// normalize returns the TOML text that replaces s, or "" to keep it.
-func (s scalar) normalize() (string, error) {
+// normalizeText returns the TOML text that replaces s, or "" to keep it.
+func (s scalar) normalizeText() (string, error) {
 	value := reflect.New(s.goType)
 	unmarshaler, isText := value.Interface().(encoding.TextUnmarshaler)
 	switch {

@@ -76,8 +76,8 @@ type Verification struct {
 	getFuture func() batchverify.VerificationFuture
 }
 
-// start is idempotent.
-func (v Verification) start() (future batchverify.VerificationFuture) {
+// enqueueSignatures is idempotent.
+func (v Verification) enqueueSignatures() (future batchverify.VerificationFuture) {
 	if v.getFuture != nil {
 		future = v.getFuture()
 	}
@@ -86,7 +86,7 @@ func (v Verification) start() (future batchverify.VerificationFuture) {
 
 // Wait returns nil if every signature is valid.
 func (v Verification) Wait() error {
-	if index := slices.Index(v.start().Wait(), false); index >= 0 {
+	if index := slices.Index(v.enqueueSignatures().Wait(), false); index >= 0 {
 		return fmt.Errorf("transaction %d of the bundle has an invalid signature", index)
 	}
 	return nil
@@ -96,7 +96,7 @@ func (v Verification) Wait() error {
 // already cached, it returns that one, which the caller retains instead.
 func (c *Cache) VerifyBundle(bundle *ledger.Bundle) (*ledger.Bundle, Verification) {
 	cached, verification := c.addUnverifiedBundle(bundle)
-	verification.start()
+	verification.enqueueSignatures()
 	return cached, verification
 }
 
@@ -121,7 +121,7 @@ func (c *Cache) AddBatchBody(body *ledger.BatchBody) {
 
 // FindBatchBody returns the cached batch body with the given reference, or nil.
 func (c *Cache) FindBatchBody(reference protocol.BodyReference) *ledger.BatchBody {
-	body, _ := c.batchBodies.find(reference)
+	body, _ := c.batchBodies.findBody(reference)
 	return body
 }
 

@@ -122,7 +122,7 @@ func (r *resolution) findLocally(target *lookup) error {
 
 func (r *resolution) findInMemory(target *lookup) (found bool) {
 	if target.kind == protocol.ItemBundle {
-		target.bundle, target.verification = r.bundles.find(target.reference)
+		target.bundle, target.verification = r.bundles.findBody(target.reference)
 	} else {
 		target.batchBody = r.FindBatchBody(target.reference)
 	}
@@ -182,7 +182,7 @@ func (r *resolution) verifyBundles(bundles []*lookup) error {
 	var startedCount, pendingSignatures int
 	for _, oldest := range bundles {
 		for ; startedCount < len(bundles) && pendingSignatures < r.verificationWindow; startedCount++ {
-			bundles[startedCount].verification.start()
+			bundles[startedCount].verification.enqueueSignatures()
 			pendingSignatures += bundles[startedCount].bundle.SignatureCount()
 		}
 		if err := oldest.verification.Wait(); err != nil {

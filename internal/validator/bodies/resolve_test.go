@@ -212,7 +212,7 @@ func TestCacheRetainsOnlyBodiesThatAreInUse(t *testing.T) {
 		defer f.local.bundles.mutex.Unlock()
 		return len(f.local.bundles.entries) == 1
 	}, time.Minute, 10*time.Millisecond)
-	found, _ := f.local.bundles.find(f.block.Bundles[0].Reference)
+	found, _ := f.local.bundles.findBody(f.block.Bundles[0].Reference)
 	require.Same(t, f.block.Bundles[0], found)
 }
 

@@ -20,8 +20,8 @@ type weakEntry[Body any] struct {
 	verification Verification
 }
 
-// find returns the body with the given reference, or nil.
-func (w *weakIndex[Body]) find(reference protocol.BodyReference) (*Body, Verification) {
+// findBody returns the body with the given reference, or nil.
+func (w *weakIndex[Body]) findBody(reference protocol.BodyReference) (*Body, Verification) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	entry := w.entries[reference]
