@@ -100,6 +100,10 @@ A false snapshot of tiny entries took about 16 times its size in memory before i
 three trees as a stream, keeps only their bytes, and builds them once the root matches. That costs a second, serial hash of each entry, for
 a peer's snapshot only. Replay buckets are bounded by the validity window. A digest that a third of the peers report was not taken, because
 validators write their snapshots at different heights. Verifying in chunks would need a new format.
+A false tree of 1.3 MB allocated 49 MB without this; its test now allows three times the size, plus 4 MiB of buffers.
+
+An invalid block had all its governance operations verified before the limit on skipped transactions applied. Execution now stops at the
+first failure that exceeds the limit even if the rest of its bundle succeeds: after at most 152 of 900 forged operations in the test.
 
 Version 1 execution was compared once with release 0.1.0, from snapshots of random histories with governance, freezes and recoveries.
 Of 27,726 blocks, some with a deleted item or a flipped bit, both accepted the same 21,002, with equal trailers.
