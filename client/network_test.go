@@ -1,6 +1,10 @@
 package client_test
 
 import (
+	"encoding/pem"
+	"net/http"
+	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -58,4 +62,23 @@ func TestOnlyANetworkFromVersion1MayPinAKeyThatIsNotACurvePoint(t *testing.T) {
 	require.NoError(t, network.AddNetworkID(networkID, protocol.Version1))
 	validators[0].PublicKey = protocol.PublicKey{1}
 	require.ErrorContains(t, network.Validate(), "small order")
+}
+
+func TestEncryptedGatewayNeedsNoHTTP2(t *testing.T) {
+	for _, expectedProtocol := range []string{"HTTP/1.1", "HTTP/2.0"} {
+		server := httptest.NewUnstartedServer(http.NotFoundHandler())
+		server.EnableHTTP2 = expectedProtocol == "HTTP/2.0"
+		server.StartTLS()
+		t.Cleanup(server.Close)
+		path := filepath.Join(t.TempDir(), "authority.pem")
+		certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
+		require.NoError(t, os.WriteFile(path, certificate, 0o600))
+
+		httpClient, err := client.NewHTTPClient(&client.Network{Gateways: []string{server.URL}, CertificateAuthorityFile: path})
+		require.NoError(t, err)
+		response, err := httpClient.Get(server.URL)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, expectedProtocol, response.Proto)
+	}
 }

@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -38,6 +40,10 @@ func NewHTTPClient(network *Network) (*http.Client, error) {
 	}
 	transport.Protocols.SetHTTP2(true)
 	transport.Protocols.SetUnencryptedHTTP2(true)
+	// A gateway may be behind a proxy without HTTP/2. TLS negotiates that, but allowing HTTP/1.1 also selects it
+	// for every http URL.
+	isUnencrypted := func(url string) bool { return !strings.HasPrefix(strings.ToLower(url), "https:") }
+	transport.Protocols.SetHTTP1(len(network.Gateways) > 0 && !slices.ContainsFunc(network.Gateways, isUnencrypted))
 	if path := network.CertificateAuthorityFile; path != "" {
 		certificates, err := os.ReadFile(path)
 		if err != nil {
