@@ -87,7 +87,7 @@ func (e *Editor[V]) editPath(key []byte, bitIndex int) **node[V] {
 // editNode returns the node at link, after replacing it with a copy unless the editor owns it.
 func editNode[V Value](link **node[V]) *node[V] {
 	if shared := *link; shared.hashed {
-		*link = &node[V]{children: shared.children, criticalBit: shared.criticalBit}
+		*link = &node[V]{children: shared.children, criticalBit: shared.criticalBit, needsDirectory: shared.needsDirectory}
 		if shared.page != nil {
 			(*link).page = shared.page.clone()
 		}
@@ -98,7 +98,7 @@ func editNode[V Value](link **node[V]) *node[V] {
 // insertLeaf adds an empty page for key as the sibling of the subtree at link, and returns the link to it.
 func insertLeaf[V Value](link **node[V], key []byte, criticalBit int) **node[V] {
 	if sibling := *link; sibling != nil {
-		parent := &node[V]{criticalBit: int32(criticalBit)}
+		parent := &node[V]{criticalBit: int32(criticalBit), needsDirectory: criticalBit == 8*len(key)-slotBits-directoryBits}
 		side := parent.selectSide(key)
 		parent.children[1-side] = sibling
 		*link = parent

@@ -16,14 +16,24 @@ const (
 // noCriticalBit is the critical bit of two keys that are equal after zero padding.
 const noCriticalBit = math.MaxInt
 
+// directoryBits is the number of levels above the pages that a lookup skips. Those levels have most of the nodes,
+// so each would be a cache miss.
+const directoryBits = 6
+
+// directory has the pages below a node, by the directoryBits key bits that start at its criticalBit.
+type directory[V Value] [1 << directoryBits]*page[V]
+
 // node is a leaf if page is set. Otherwise it has two children, all keys below
 // it agree on the bits before criticalBit, and that bit selects the child.
 type node[V Value] struct {
-	children    [2]*node[V]
-	page        *page[V]
-	criticalBit int32
-	hashed      bool
-	hash        [32]byte
+	children [2]*node[V]
+	page     *page[V]
+	// directory is set in a hashed node whose criticalBit is directoryBits before the slot bits of its keys.
+	directory      *directory[V]
+	criticalBit    int32
+	needsDirectory bool
+	hashed         bool
+	hash           [32]byte
 }
 
 // getBit returns the bit of key at index, most significant first, or 0 past its end.
@@ -58,9 +68,28 @@ func (n *node[V]) branchesBefore(bitIndex int) bool {
 // findClosest returns the page that covers key, or else one that shares the longest bit prefix with it.
 func (n *node[V]) findClosest(key []byte) *page[V] {
 	for n.page == nil {
+		if n.directory != nil {
+			if listed := n.directory[n.getDirectoryIndex(key)]; listed != nil {
+				return listed
+			}
+		}
 		n = n.children[n.selectSide(key)]
 	}
 	return n.page
+}
+
+func (n *node[V]) getDirectoryIndex(key []byte) int {
+	firstByte := int(n.criticalBit) / 8
+	return (int(getByte(key, firstByte))<<8 | int(getByte(key, firstByte+1))) >> slotBits % (1 << directoryBits)
+}
+
+func (n *node[V]) addToDirectory(descendant *node[V]) {
+	if descendant.page != nil {
+		n.directory[n.getDirectoryIndex(descendant.page.getAnyKey())] = descendant.page
+		return
+	}
+	n.addToDirectory(descendant.children[0])
+	n.addToDirectory(descendant.children[1])
 }
 
 func (n *node[V]) findLastPage() *page[V] {
@@ -112,6 +141,10 @@ func (n *node[V]) computeHashes() {
 		n.children[0].computeHashes()
 		n.children[1].computeHashes()
 		n.hash = hashChildren(n.children[0].hash, n.children[1].hash)
+	}
+	if n.needsDirectory {
+		n.directory = new(directory[V])
+		n.addToDirectory(n)
 	}
 	n.hashed = true
 }
