@@ -131,12 +131,6 @@ func (v View) GetChannel(channelID uint64) (channel Channel, found bool) {
 	return Channel{ID: channelID, record: stored, NextSequence: state.NextSequence, ClosedAt: state.ClosedAt}, true
 }
 
-// GetClosedAt returns the ClosedAt of a channel, which is 0 if it does not exist.
-func (v View) GetClosedAt(channelID uint64) uint64 {
-	channel, _ := v.GetChannel(channelID)
-	return channel.ClosedAt
-}
-
 // editChannel returns the copy of an existing channel that FinishChannels stores. A block thus writes each
 // channel to the trees once, however many of its packets it sends or settles.
 func (e *Editor) editChannel(channelID uint64) *Channel {
@@ -151,6 +145,9 @@ func (e *Editor) editChannel(channelID uint64) *Channel {
 
 func (e *Editor) storeChannel(channel *Channel) {
 	e.records.Set(buildRecordKey(channel.ID), channel.encode())
+	if channel.IsClosed() {
+		e.closed.Set(protocol.BuildChannelKey(channel.ID), closedValue)
+	}
 	state := protocol.ChannelState{NextSequence: channel.NextSequence, ClosedAt: channel.ClosedAt}
 	e.provable.Set(protocol.BuildChannelKey(channel.ID), state.Encode())
 }

@@ -87,6 +87,7 @@ func (e *Editor) deleteChannel(channel *Channel) {
 	}
 	e.records.Delete(buildRecordKey(channel.ID))
 	e.provable.Delete(protocol.BuildChannelKey(channel.ID))
+	e.closed.Delete(protocol.BuildChannelKey(channel.ID))
 	change := e.recordChange(protocol.ChannelDeleted, channel, Cause{})
 	change.Denom = channel.Deposit.Denom
 	change.Deposit = channel.Deposit.Amount

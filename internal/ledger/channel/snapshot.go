@@ -59,6 +59,7 @@ func ReadSnapshot(reader io.Reader, hostDigest protocol.Hash) (*State, error) {
 	if _, found := state.provable.Get(internalKey); !found {
 		return nil, fmt.Errorf("protocol tree has no key %x", internalKey)
 	}
+	state.rebuildClosedIndex()
 	recomputed := state.Edit().Commit(hostDigest)
 	if recomputed.Root() != state.Root() {
 		return nil, newDigestMismatchError(state.Root())

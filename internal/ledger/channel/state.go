@@ -30,6 +30,7 @@ type View struct {
 	provableEntries getter[statetree.Bytes]
 	recordEntries   getter[statetree.Bytes]
 	batchEntries    getter[*Batch]
+	closedEntries   getter[statetree.Bytes]
 	counters        *counters
 	// changedChannels overrides the trees, by channel ID. It is nil in a State.
 	changedChannels map[uint64]*Channel
@@ -47,6 +48,7 @@ type State struct {
 	provable statetree.Tree[statetree.Bytes] // the protocol tree
 	records  statetree.Tree[statetree.Bytes] // by buildRecordKey
 	batches  statetree.Tree[*Batch]          // by commitment key
+	closed   statetree.Tree[statetree.Bytes] // by channel key; see GetClosedAt
 	counts   LiveCounts
 }
 
@@ -121,6 +123,7 @@ type Editor struct {
 	provable *statetree.Editor[statetree.Bytes]
 	records  *statetree.Editor[statetree.Bytes]
 	batches  *statetree.Editor[*Batch]
+	closed   *statetree.Editor[statetree.Bytes]
 	counts   LiveCounts
 	unsealed map[uint64][]*unsealedBatch // by stream ID
 	changes  []protocol.ChannelChange
@@ -139,6 +142,7 @@ func (s *State) Edit() *Editor {
 		provable: s.provable.Edit(),
 		records:  s.records.Edit(),
 		batches:  s.batches.Edit(),
+		closed:   s.closed.Edit(),
 		counts:   s.counts,
 		unsealed: map[uint64][]*unsealedBatch{},
 	}
@@ -146,6 +150,7 @@ func (s *State) Edit() *Editor {
 		provableEntries: editor.provable,
 		recordEntries:   editor.records,
 		batchEntries:    editor.batches,
+		closedEntries:   editor.closed,
 		counters:        new(*s.counters),
 		changedChannels: map[uint64]*Channel{},
 	}
@@ -161,7 +166,7 @@ func (e *Editor) Commit(hostDigest protocol.Hash) *State {
 	// The protocol tree needs the roots of the other two, but all its other paths can be hashed meanwhile.
 	var hashing sync.WaitGroup
 	hashing.Go(func() { e.provable.Commit() })
-	state := &State{records: e.records.Commit(), batches: e.batches.Commit(), counts: e.counts}
+	state := &State{records: e.records.Commit(), batches: e.batches.Commit(), closed: e.closed.Commit(), counts: e.counts}
 	hashing.Wait()
 	if e.counters.isVersion2 {
 		e.provable.Set(countersKey, e.counters.encode())
@@ -173,6 +178,7 @@ func (e *Editor) Commit(hostDigest protocol.Hash) *State {
 		provableEntries: &state.provable,
 		recordEntries:   &state.records,
 		batchEntries:    &state.batches,
+		closedEntries:   &state.closed,
 		counters:        new(*e.counters),
 	}
 	return state
