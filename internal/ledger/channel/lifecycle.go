@@ -78,6 +78,7 @@ func (e *Editor) FinishChannels(epoch uint64) []protocol.ChannelChange {
 		}
 	}
 	clear(e.changedChannels)
+	e.storeChannelEnds()
 	return e.changes
 }
 

@@ -91,7 +91,10 @@ func (v View) PlanDelivery(batch Incoming, blockHeight uint64, admitPacket func(
 	if !protocol.IsSharedStream(header.StreamID) {
 		batch.Runs = listVersion1Runs(header)
 	}
-	delivery := Delivery{Credited: protocol.NewBitmap(header.PacketCount), batch: batch, nextSequences: map[uint64]uint64{}}
+	delivery := Delivery{Credited: protocol.NewBitmap(header.PacketCount), batch: batch}
+	if header.Ordered {
+		delivery.nextSequences = make(map[uint64]uint64, len(batch.Runs))
+	}
 	for firstIndex, run := range iterateRuns(batch.Runs) {
 		if run.IsMarker || (header.Ordered && !v.continuesChannel(&delivery, run)) {
 			continue
@@ -133,6 +136,9 @@ func (v View) continuesChannel(delivery *Delivery, run Run) bool {
 // GetChannelEnd returns the destination's end of an ordered channel. It exists from the first credit in a
 // shared stream until the channel's marker.
 func (v View) GetChannelEnd(channelID uint64) (end protocol.ChannelEnd, found bool) {
+	if changed, isChanged := v.changedEnds[channelID]; isChanged {
+		return changed, changed != protocol.ChannelEnd{}
+	}
 	encoded, found := v.provableEntries.Get(protocol.BuildChannelEndKey(channelID))
 	if found {
 		end, _ = protocol.DecodeChannelEnd(encoded) // Only storeChannelEnds writes this key.
@@ -146,7 +152,7 @@ func (e *Editor) ApplyDelivery(inbound protocol.Route, delivery Delivery) {
 	state, _ := e.GetReceiveState(header.StreamID)
 	if protocol.IsOrderedSharedStream(header.StreamID) {
 		state.NextSequence++
-		e.storeChannelEnds(&delivery)
+		e.advanceChannelEnds(&delivery)
 	} else if header.Ordered {
 		state.NextSequence += uint64(delivery.Credited.Count())
 	}
@@ -156,17 +162,27 @@ func (e *Editor) ApplyDelivery(inbound protocol.Route, delivery Delivery) {
 	e.counts.Receipts++
 }
 
-// storeChannelEnds applies the markers last: no packet of a channel follows its marker in a stream.
-func (e *Editor) storeChannelEnds(delivery *Delivery) {
-	// Neighboring keys share their paths, so writing in order avoids most cache misses.
-	for _, channelID := range slices.Sorted(maps.Keys(delivery.nextSequences)) {
-		end := protocol.ChannelEnd{StreamID: delivery.batch.Header.StreamID, NextSequence: delivery.nextSequences[channelID]}
-		e.provable.Set(protocol.BuildChannelEndKey(channelID), end.Encode())
+// advanceChannelEnds applies the markers last: no packet of a channel follows its marker in a stream.
+func (e *Editor) advanceChannelEnds(delivery *Delivery) {
+	for channelID, nextSequence := range delivery.nextSequences {
+		e.changedEnds[channelID] = protocol.ChannelEnd{StreamID: delivery.batch.Header.StreamID, NextSequence: nextSequence}
 	}
 	for _, run := range delivery.batch.Runs {
 		if run.IsMarker {
-			e.provable.Delete(protocol.BuildChannelEndKey(run.ChannelID))
+			e.changedEnds[run.ChannelID] = protocol.ChannelEnd{}
 			e.changes = append(e.changes, protocol.ChannelChange{Kind: protocol.ChannelEndDeleted, ChannelID: run.ChannelID})
 		}
 	}
+}
+
+func (e *Editor) storeChannelEnds() {
+	// Neighboring keys share their paths, so writing in order avoids most cache misses.
+	for _, channelID := range slices.Sorted(maps.Keys(e.changedEnds)) {
+		if end, found := e.GetChannelEnd(channelID); found {
+			e.provable.Set(protocol.BuildChannelEndKey(channelID), end.Encode())
+		} else {
+			e.provable.Delete(protocol.BuildChannelEndKey(channelID))
+		}
+	}
+	clear(e.changedEnds)
 }

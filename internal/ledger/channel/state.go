@@ -34,6 +34,8 @@ type View struct {
 	counters        *counters
 	// changedChannels overrides the trees, by channel ID. It is nil in a State.
 	changedChannels map[uint64]*Channel
+	// changedEnds does the same for the destination's ends. A deleted one is zero.
+	changedEnds map[uint64]protocol.ChannelEnd
 }
 
 // GetEntry returns the value of key in the protocol tree, or nil.
@@ -153,6 +155,7 @@ func (s *State) Edit() *Editor {
 		closedEntries:   editor.closed,
 		counters:        new(*s.counters),
 		changedChannels: map[uint64]*Channel{},
+		changedEnds:     map[uint64]protocol.ChannelEnd{},
 	}
 	return editor
 }
