@@ -93,7 +93,10 @@ func (e *execution) hashAppended() {
 func (e *execution) hashChanges() {
 	if e.counts.Transactions > e.hashedCount {
 		e.hashedCount = e.counts.Transactions
-		e.balances = e.hashState(e.hashFullEvents).Edit()
+		e.balances = e.hashState(func() {
+			e.hashFullEvents()
+			e.channels.HashChannels()
+		}).Edit()
 	}
 }
 

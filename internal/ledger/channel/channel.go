@@ -1,6 +1,11 @@
 package channel
 
-import "github.com/proofrelay/proofrelay/protocol"
+import (
+	"maps"
+	"slices"
+
+	"github.com/proofrelay/proofrelay/protocol"
+)
 
 // Settings are the properties of an outgoing channel that never change.
 type Settings struct {
@@ -148,6 +153,22 @@ func (e *Editor) storeChannel(channel *Channel) {
 	if channel.IsClosed() {
 		e.closed.Set(protocol.BuildChannelKey(channel.ID), closedValue)
 	}
+	e.storeChannelState(channel)
+}
+
+// HashChannels writes and hashes ahead of Commit the sequences of the channels changed so far. It changes no
+// result. It leaves out the records, because the block's settlements change most of their pages again.
+func (e *Editor) HashChannels() {
+	if !e.counters.isVersion2 {
+		return
+	}
+	for _, channelID := range slices.Sorted(maps.Keys(e.changedChannels)) {
+		e.storeChannelState(e.changedChannels[channelID])
+	}
+	e.provable.Commit()
+}
+
+func (e *Editor) storeChannelState(channel *Channel) {
 	state := protocol.ChannelState{NextSequence: channel.NextSequence, ClosedAt: channel.ClosedAt}
 	e.provable.Set(protocol.BuildChannelKey(channel.ID), state.Encode())
 }
