@@ -70,6 +70,9 @@ func (p *Parameters) PrepareBatchBody(encoded []byte) (*BatchBody, error) {
 	return body, nil
 }
 
+// ChannelRunCount returns the number of runs of adjacent packets of one channel.
+func (b *BatchBody) ChannelRunCount() int { return len(b.layout.Runs) }
+
 func (b *BatchBody) addPacket(packet *protocol.Packet) {
 	if packet.InSharedStream {
 		b.sharedPacketCount++

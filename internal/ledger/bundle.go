@@ -13,6 +13,8 @@ type Bundle struct {
 	Reference protocol.BodyReference
 	// Transactions alias Body.
 	Transactions []Transaction
+	// ChannelUseCount is the number of transactions on a channel other than channel 0.
+	ChannelUseCount int
 
 	load            load
 	governanceCount int
@@ -70,6 +72,9 @@ func assembleBundle(body []byte, transactions []Transaction) *Bundle {
 		bundle.shardIndexes[index] = shardIndex
 		bundle.shardSizes[shardIndex]++
 		bundle.load.addLoad(transactions[index].getLoad(), 1)
+		if transactions[index].channelID != 0 {
+			bundle.ChannelUseCount++
+		}
 		if transactions[index].Kind == protocol.OperationGovernance {
 			bundle.governanceCount++
 		}

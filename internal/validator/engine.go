@@ -14,6 +14,9 @@ import (
 // suggested machine.
 const slowOperationTime = 10 * time.Microsecond
 
+// operationsPerChannel is the cost of loading and rehashing a channel's state (journal/channel-state.md).
+const operationsPerChannel = 3
+
 func (n *node) buildEngineOptions() consensus.EngineOptions {
 	traffic := telemetry.NewTraffic(n.registry, "consensus")
 	network := consensus.NetworkOptions{
@@ -46,14 +49,14 @@ func (n *node) buildEngineOptions() consensus.EngineOptions {
 func (n *node) estimateProposalTime() time.Duration {
 	var operationCount int
 	for _, bundle := range n.mempool.ListCandidates() {
-		operationCount += len(bundle.Transactions)
+		operationCount += len(bundle.Transactions) + operationsPerChannel*bundle.ChannelUseCount
 	}
 	state := n.tip.Latest().State
 	for _, relay := range n.relays.ListCandidates(state) {
 		if relay.Body != nil {
-			operationCount += relay.Message.Batch.PacketCount
+			operationCount += relay.Message.Batch.PacketCount + operationsPerChannel*relay.Body.ChannelRunCount()
 		} else if settled, isFound := state.Channels().GetBatch(relay.Message.Batch.BatchID); isFound {
-			operationCount += settled.PacketCount
+			operationCount += settled.PacketCount + operationsPerChannel*len(settled.Runs)
 		}
 	}
 	return time.Duration(operationCount) * slowOperationTime
