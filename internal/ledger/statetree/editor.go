@@ -98,7 +98,9 @@ func editNode[V Value](link **node[V]) *node[V] {
 // insertLeaf adds an empty page for key as the sibling of the subtree at link, and returns the link to it.
 func insertLeaf[V Value](link **node[V], key []byte, criticalBit int) **node[V] {
 	if sibling := *link; sibling != nil {
-		parent := &node[V]{criticalBit: int32(criticalBit), needsDirectory: criticalBit == 8*len(key)-slotBits-directoryBits}
+		parent := &node[V]{criticalBit: int32(criticalBit)}
+		// Only below the first byte do all keys of a subtree have the same size.
+		parent.needsDirectory = criticalBit >= 8 && criticalBit == 8*len(key)-slotBits-directoryBits
 		side := parent.selectSide(key)
 		parent.children[1-side] = sibling
 		*link = parent

@@ -124,6 +124,18 @@ func TestRangeAndPrefixAcceptArbitraryBounds(t *testing.T) {
 	})
 }
 
+func TestLookupDistinguishesLongKeysBelowTheParentOfAShortKey(t *testing.T) {
+	keys := [][]byte{{3, 0, 0, 0}, {3, 0, 0x80, 0}, {1, 0}}
+	editor := byteTree{}.Edit()
+	for _, key := range keys {
+		editor.Set(key, key)
+	}
+	for _, key := range keys {
+		value, _ := editor.Commit().Get(key)
+		require.EqualValues(t, key, value)
+	}
+}
+
 func TestSetPanicsOnKeysThatDifferOnlyByTrailingZeros(t *testing.T) {
 	editor := buildTree(map[string]string{"\x01": "value"}).Edit()
 	require.Panics(t, func() { editor.Set([]byte{1, 0}, statetree.Bytes("value")) })
