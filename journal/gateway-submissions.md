@@ -26,7 +26,7 @@ A gateway stays with one validator. Spreading batches would give the ledger 21 s
 
 ## Order
 
-Failover and resubmission can break the order of one sender's request. The promise checker found it twice.
+Failover and resubmission can break the order of one sender's request. The promise checker found it three times.
 
 1. In a request `a1, x, a2` whose `x` expired, a validator dropped `a1` as overtaken and kept `a2`, and the resubmission executed `a1`
    second. Copying that rule into the gateway was the wrong fix: it left 19 of 1.04 million accepted transfers unexecuted. Validators
@@ -34,6 +34,8 @@ Failover and resubmission can break the order of one sender's request. The promi
 2. 59 inversions remained. In those traced, `a1` failed at first and `a2` was accepted, after which the gateway offers `a1` again. Now
    a validator that accepts part of a sender's request decides all of it, and such requests are not resent while a block is unseen.
    The price is that one lying validator can reject part of a request with several transactions of one sender.
+3. On a machine at a load of 200, 338 of 685,689 were inverted, in runs around one block. A validator that receives the bundle after
+   `x` expired still cannot know that it overtook nothing. It now drops `a2` with `a1`, so the resubmission bundles both in order.
 
 ## Quotas
 

@@ -14,7 +14,8 @@ import (
 // request. The rule reads only the state, so it holds for a validator that never saw the block.
 // One that saw a transaction expire unexecuted knows that it overtakes nothing.
 var errOvertaken = &protocol.Rejection{
-	Code: protocol.CodeInvalidField, Field: "transactions", Reason: "a later transaction of the same request is already executed or expired",
+	Code: protocol.CodeInvalidField, Field: "transactions",
+	Reason: "executing it could break the order of its request, of which a part is executed or expired",
 }
 
 // markOvertaken sets isOvertaken in checks, which must describe one state, and updates e.excluded.
@@ -23,6 +24,7 @@ func (e *entry) markOvertaken(checks []stateCheck) {
 	var hasFinalSuccessor, hasOvertaken bool
 	for index := len(checks) - 1; index >= 0; index-- {
 		check := &checks[index]
+		check.isOvertaken = false // An arrival's checks are marked twice.
 		if check.isExecutedOrExpired() && !e.expiredUnexecuted.IsSet(index) {
 			hasFinalSuccessor = true
 		} else if hasFinalSuccessor {
@@ -34,8 +36,32 @@ func (e *entry) markOvertaken(checks []stateCheck) {
 		}
 		hasFinalSuccessor = hasFinalSuccessor && e.continuations.IsSet(index)
 	}
-	if hasOvertaken {
+	if hasOvertaken || e.excluded != nil {
 		e.excluded = excluded
+		e.excludeSuccessors(checks)
+	}
+}
+
+// excludeSuccessors extends the exclusion of an overtaken transaction to its sender's later ones in the request.
+// If those stayed pooled, a resubmission of the request would put only the overtaken one in a new bundle, which
+// could execute after them.
+func (e *entry) excludeSuccessors(checks []stateCheck) {
+	var overtakenSenders map[protocol.Address]bool
+	for index := range checks {
+		if index == 0 || !e.continuations.IsSet(index) && len(overtakenSenders) > 0 {
+			overtakenSenders = make(map[protocol.Address]bool)
+		}
+		check := &checks[index]
+		sender := e.transactions[index].Sender
+		switch {
+		case check.isOvertaken:
+			overtakenSenders[sender] = true
+		case check.rejection != nil && isDuplicate(check.rejection):
+			delete(overtakenSenders, sender) // No resubmission can precede an executed transaction.
+		case overtakenSenders[sender] && !check.isExecutedOrExpired():
+			check.isOvertaken = true
+			e.excluded.Set(index)
+		}
 	}
 }
 

@@ -74,3 +74,36 @@ func TestOvertakenTransactionExcludesNoLaterRequestOfTheOpenBundle(t *testing.T)
 	c.requireAccepted(pool, transfers[2])
 	require.Equal(t, transfers[2:], listPooled(pool))
 }
+
+// receiveExpiredRequest gives c.pools[1] a request with an expired transaction between the two of ordered. That
+// pool cannot tell whether the expired one was executed.
+func (c *cluster) receiveExpiredRequest() (ordered [][]byte, unrelated []byte) {
+	ordered = c.signTransfers(0, 2, 1)
+	unrelated = c.signTransfers(1, 1, 1)[0]
+	expiring := protocol.Transaction{
+		NetworkID: c.GetSigningNetworkID(), LedgerID: c.Parameters.LedgerID,
+		ValidUntilHeight: c.Height() + 1, Operation: c.BuildTransfer(1),
+	}
+	request := [][]byte{ordered[0], expiring.Sign(ledgertest.DeriveAccountKey(1)), ordered[1], unrelated}
+	c.requireAccepted(c.pools[0], request...)
+	c.restoreSnapshotAfter(c.pools[1])
+	c.pools[0].flushBundles()
+	c.waitForCount(c.pools[1], len(request))
+	return ordered, unrelated
+}
+
+func TestResubmissionKeepsASendersOrderAroundAnExpiredTransaction(t *testing.T) {
+	c := newCluster(t, 2, 0)
+	ordered, unrelated := c.receiveExpiredRequest()
+	require.Equal(t, [][]byte{unrelated}, listPooled(c.pools[1]))
+
+	c.requireAccepted(c.pools[1], ordered[0], ordered[1], unrelated)
+	require.Equal(t, [][]byte{ordered[0], ordered[1], unrelated}, listPooled(c.pools[1]))
+}
+
+func TestSuccessorIsProposedOnceItsOvertakenPredecessorIsExecuted(t *testing.T) {
+	c := newCluster(t, 2, 0)
+	ordered, unrelated := c.receiveExpiredRequest()
+	c.restoreSnapshotAfter(c.pools[1], c.BuildBundle(ordered[0]))
+	require.Equal(t, [][]byte{ordered[1], unrelated}, listPooled(c.pools[1]))
+}
