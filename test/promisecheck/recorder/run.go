@@ -122,6 +122,9 @@ func (r *run) runPhases(ctx context.Context) error {
 		return err
 	}
 	clients.stopTasks()
+	if err := r.forEachLedger(ctx, (*ledger).skipOrderedBatch); err != nil {
+		return err
+	}
 	r.Logger.Info("draining with one new relayer")
 	if err := r.finalRelayer.Start(); err != nil {
 		return err

@@ -58,9 +58,9 @@ func (u *uploader) uploadOrderedSuccessors(ctx context.Context, batches []listed
 func (u *uploader) uploadBatchMessages(ctx context.Context, batch listedBatch) {
 	source := u.source
 	destination := u.source.counterparty
+	id := wire.BatchID{StreamID: batch.StreamID, Index: batch.BatchIndex}
 	for kind, prover := range map[string]*ledger{"RECEIVE": source, "ACKNOWLEDGE": destination, "TIMEOUT": destination} {
-		key := cluster.Request{"kind": "RELAY_KIND_" + kind + "_BATCH", "streamId": batch.StreamID, "index": batch.BatchIndex}
-		if message, isProven := prover.queryRelayMessage(ctx, key); isProven {
+		if message, isProven := prover.queryRelayMessage(ctx, kind, id); isProven {
 			u.storeMessage(message)
 			message.uploadVariants(ctx)
 		}
@@ -75,7 +75,8 @@ func (u *uploader) storeMessage(message provenMessage) {
 	}
 }
 
-func (l *ledger) queryRelayMessage(ctx context.Context, key cluster.Request) (provenMessage, bool) {
+func (l *ledger) queryRelayMessage(ctx context.Context, kind string, id wire.BatchID) (provenMessage, bool) {
+	key := cluster.Request{"kind": "RELAY_KIND_" + kind + "_BATCH", "streamId": id.StreamID, "index": id.Index}
 	var response struct {
 		Header   []byte
 		Messages [][]byte
