@@ -34,7 +34,10 @@ type sourceResolver struct {
 	retryTime time.Time
 }
 
-func (r *sourceResolver) addTransactionIDs(ctx context.Context, deposits []Deposit, batches []depositBatch) {
+// idSetter receives the transaction ID for a value of depositBatch.depositIndexes.
+type idSetter func(depositIndex int, id protocol.Hash)
+
+func (r *sourceResolver) addTransactionIDs(ctx context.Context, batches []depositBatch, setID idSetter) {
 	slices.SortFunc(batches, func(left, right depositBatch) int {
 		return cmp.Compare(left.event.Batch.SourceHeight, right.event.Batch.SourceHeight)
 	})
@@ -45,7 +48,7 @@ func (r *sourceResolver) addTransactionIDs(ctx context.Context, deposits []Depos
 			count++
 		}
 		if block := r.getBlock(ctx, height, batches[len(batches)-1].event.Batch.SourceHeight); block != nil {
-			copyTransactionIDs(block, deposits, batches[:count])
+			copyTransactionIDs(block, batches[:count], setID)
 		}
 		batches = batches[count:]
 	}
@@ -80,7 +83,7 @@ func (r *sourceResolver) getBlock(ctx context.Context, height, lastHeight uint64
 }
 
 // copyTransactionIDs sets the IDs of the deposits of batches that block sent.
-func copyTransactionIDs(block *EncodedBlock, deposits []Deposit, batches []depositBatch) {
+func copyTransactionIDs(block *EncodedBlock, batches []depositBatch, setID idSetter) {
 	depositIndexes := make(map[protocol.BatchID]map[int]int)
 	for _, batch := range batches {
 		// After a fork, the source can hold another batch with the same ID and height.
@@ -100,7 +103,7 @@ func copyTransactionIDs(block *EncodedBlock, deposits []Deposit, batches []depos
 		for _, entry := range event.Transactions {
 			if index, found := depositIndexes[entry.BatchID][entry.PacketIndex]; found &&
 				entry.Kind == protocol.OperationTransfer {
-				deposits[index].TransactionID = entry.ID
+				setID(index, entry.ID)
 			}
 		}
 	}

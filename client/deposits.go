@@ -141,7 +141,9 @@ func (l *Ledger) followDeposits(
 				err = builder.addBlock(block)
 			}
 			if err == nil && len(builder.batches) > 0 {
-				resolver.addTransactionIDs(ctx, builder.page.Deposits, builder.batches)
+				resolver.addTransactionIDs(ctx, builder.batches, func(index int, id protocol.Hash) {
+					builder.page.Deposits[index].TransactionID = id
+				})
 				err = ctx.Err()
 			}
 			if err != nil {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"iter"
 	"slices"
 
 	"github.com/proofrelay/proofrelay/lightclient"
@@ -33,3 +34,10 @@ func (c *Client) UseOnlyHTTP2() { c.connections.transport.remainingCount.Store(0
 
 // EvictLearnedSets has the effect of the long chains of set changes that retired keys can sign.
 func (l *Ledger) EvictLearnedSets() { l.sets.later.Purge() }
+
+// ListStatementRows is the rows of GetStatement, for a network without gateways.
+func (l *Ledger) ListStatementRows(
+	ctx context.Context, address protocol.Address, firstHeight, lastHeight uint64,
+) iter.Seq2[StatementRow, error] {
+	return l.listStatementRows(ctx, address, firstHeight, lastHeight)
+}

@@ -23,7 +23,7 @@ func TestThroughGateways(t *testing.T) {
 	t.Run("an old balance loses", n.testOldBalance)
 	t.Run("a statement reconciles despite a lying gateway", n.testStatement)
 	t.Run("one of two gateways cannot falsify a statement", n.testStatementOfTwoGateways)
-	t.Run("the only gateway's malformed rows are refused", n.testMalformedStatementRows)
+	t.Run("the only gateway cannot falsify a statement", n.testStatementOfOneGateway)
 	t.Run("a rejected transfer ends as not included", n.testNotIncluded)
 	t.Run("a waiting wallet holds one connection", n.testConnectionCount)
 }

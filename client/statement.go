@@ -30,7 +30,7 @@ type StatementRequest struct {
 
 // Statement describes all changes of one account's balances from FirstHeight to LastHeight. Opening plus the
 // rows equals Closing. Both are computed backward from the balances that a header proves at ProvenHeight, so
-// Closing itself is proven if that is LastHeight. A quorum of gateways agrees on each row.
+// Closing itself is proven if that is LastHeight. Each row is derived from the verified events of its block.
 type Statement struct {
 	FirstHeight  uint64
 	LastHeight   uint64
@@ -42,6 +42,9 @@ type Statement struct {
 	// OmitsVersion1Fees is set if the range starts in blocks of protocol version 1, which do not record all fees.
 	// Opening is then unknown and nil. So is Closing if such blocks lie between LastHeight and ProvenHeight.
 	OmitsVersion1Fees bool
+	// OmitsPrunedBlocks is set if the request has an open start, and the endpoints claim to lack blocks before
+	// FirstHeight. Whether those have rows cannot be determined.
+	OmitsPrunedBlocks bool
 
 	ledger  *Ledger
 	address protocol.Address
@@ -61,7 +64,7 @@ type StatementRow struct {
 	// Change is in base units, and negative for a debit.
 	Change *big.Int
 	// TransactionID is a transaction of TransactionLedgerID. Both are zero for fee income, and for a cross-ledger
-	// deposit whose source block the gateways have not indexed.
+	// deposit whose source block no endpoint serves.
 	TransactionID       protocol.Hash
 	TransactionLedgerID string
 	// Counterparty is the other party of a payment, as an address of its own ledger.
@@ -72,6 +75,9 @@ type StatementRow struct {
 
 // GetStatement returns the statement of address. It needs a gateway. An open start selects the first height
 // of protocol version 2 that the gateways have indexed, and an open end the latest one.
+//
+// With two or more gateways it downloads the blocks in which a quorum of them has rows. With one, it downloads
+// every block from the start of the range to the tip.
 func (l *Ledger) GetStatement(
 	ctx context.Context, address protocol.Address, request StatementRequest,
 ) (*Statement, error) {

@@ -167,6 +167,10 @@ func writeStatementRows(ctx context.Context, statement *client.Statement, writeR
 			return err
 		}
 	}
+	if statement.OmitsPrunedBlocks {
+		return &exitError{exitUndetermined, fmt.Errorf("the rows before height %[1]d cannot be determined: the endpoints "+
+			"lack those blocks; pass --from %[1]d to exclude them", statement.FirstHeight)}
+	}
 	if statement.OmitsVersion1Fees {
 		return &exitError{exitUndetermined, fmt.Errorf("the fees and balances cannot be determined: height %d is of protocol "+
 			"version 1, which does not record every fee; the other rows are complete", statement.FirstHeight)}

@@ -12,7 +12,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
-	"github.com/proofrelay/proofrelay/internal/gateway/statement"
+	"github.com/proofrelay/proofrelay/internal/statement"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/explorer/overview"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
-	"github.com/proofrelay/proofrelay/internal/gateway/statement"
+	"github.com/proofrelay/proofrelay/internal/statement"
 	"github.com/proofrelay/proofrelay/internal/statusreport"
 	"github.com/proofrelay/proofrelay/protocol"
 )

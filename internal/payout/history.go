@@ -20,9 +20,10 @@ type HistoryMode string
 
 // History modes. The zero value is HistoryCheck.
 const (
-	// HistoryCheck refuses the run if there are any, or if the journal is new and the history is incomplete.
+	// HistoryCheck refuses the run if there are any, or if the history is incomplete.
 	HistoryCheck HistoryMode = "check"
-	// HistoryRecover adds those of the retained history to the journal.
+	// HistoryRecover adds those of the retained history to the journal. It pays the other withdrawals only if
+	// the history is complete.
 	HistoryRecover HistoryMode = "recover"
 	// HistoryIgnore pays those withdrawals again.
 	HistoryIgnore HistoryMode = "ignore"
@@ -42,20 +43,18 @@ func (p *payer) reconcileWithHistory(ctx context.Context) error {
 		return nil
 	}
 	found, err := p.findEarlierPayments(ctx, unsigned)
-	isJournalKnown := len(unsigned) < len(p.entries) && p.History != HistoryRecover
-	lacksHistory := errors.Is(err, client.ErrNoGateway) || errors.Is(err, client.ErrHistoryPruned)
-	switch {
-	case len(found) > 0 && p.History != HistoryRecover:
+	if len(found) > 0 && p.History != HistoryRecover {
 		return protocol.Rejectf(protocol.CodeDuplicate, "id", found[0].ID,
 			"and %d more rows were already paid, but journal %s lacks them; nothing was signed: "+
 				"pass --history recover to record those payments, or give new payments new ids",
 			len(found)-1, p.JournalPath)
-	case err == nil || (lacksHistory && isJournalKnown) ||
-		(errors.Is(err, errPartialHistory) && p.History == HistoryRecover):
-		return p.journal.storeEntries(found)
-	default:
-		return fmt.Errorf("cannot search for earlier payments of these rows; if there are none, pass --history ignore: %w", err)
 	}
+	if storeErr := p.journal.storeEntries(found); storeErr != nil || err == nil || len(found) == len(unsigned) {
+		return storeErr
+	}
+	// A gateway can falsely claim to lack the block of a payment, and a journal with entries can be an old copy.
+	return fmt.Errorf("cannot search for earlier payments of %d rows; if there are none, pass --history ignore: %w",
+		len(unsigned)-len(found), err)
 }
 
 var errPartialHistory = fmt.Errorf("%w: the gateways lack the first blocks", client.ErrHistoryPruned)

@@ -11,8 +11,8 @@ import (
 	"github.com/proofrelay/proofrelay/internal/alloctest"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
-	"github.com/proofrelay/proofrelay/internal/gateway/statement"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/statement"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )

@@ -12,7 +12,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
-	"github.com/proofrelay/proofrelay/internal/gateway/statement"
+	"github.com/proofrelay/proofrelay/internal/statement"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

@@ -10,8 +10,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/proofrelay/proofrelay/internal/eventlog"
-	"github.com/proofrelay/proofrelay/internal/gateway/statement"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/statement"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 

@@ -6,8 +6,8 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
-	"github.com/proofrelay/proofrelay/internal/gateway/statement"
 	"github.com/proofrelay/proofrelay/internal/parallel"
+	"github.com/proofrelay/proofrelay/internal/statement"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -122,38 +122,25 @@ func writeEvents(batch disk.Batch, block *VerifiedBlock) {
 
 // blockPayments joins the transactions of a block with their packets and sends.
 type blockPayments struct {
-	batches map[protocol.BatchID]sentBatch
-	sends   map[protocol.Hash]entryPosition
-}
-
-type sentBatch struct {
-	eventIndex int
-	// transactions has one element per packet, which is nil for a close marker.
-	transactions []*protocol.IncludedTransaction
+	// batchEventIndexes locates each BatchSent.
+	batchEventIndexes map[protocol.BatchID]int
+	transfers         map[protocol.BatchID]statement.Transfers
+	sends             map[protocol.Hash]entryPosition
 }
 
 func joinPayments(block *VerifiedBlock) *blockPayments {
-	payments := &blockPayments{batches: map[protocol.BatchID]sentBatch{}, sends: map[protocol.Hash]entryPosition{}}
-	var inclusions []*protocol.TransactionsIncluded
+	payments := &blockPayments{
+		batchEventIndexes: map[protocol.BatchID]int{},
+		transfers:         statement.JoinTransfers(block.Events),
+		sends:             map[protocol.Hash]entryPosition{},
+	}
 	for eventIndex, event := range block.Events {
 		switch event := event.(type) {
 		case *protocol.BatchSent:
-			transactions := make([]*protocol.IncludedTransaction, event.Batch.PacketCount)
-			payments.batches[event.Batch.BatchID] = sentBatch{eventIndex: eventIndex, transactions: transactions}
+			payments.batchEventIndexes[event.Batch.BatchID] = eventIndex
 		case *protocol.SendsExecuted:
 			for entryIndex := range event.Sends {
 				payments.sends[event.Sends[entryIndex].ID] = entryPosition{eventIndex: eventIndex, entryIndex: entryIndex}
-			}
-		case *protocol.TransactionsIncluded:
-			inclusions = append(inclusions, event)
-		}
-	}
-	for _, included := range inclusions {
-		for index := range included.Transactions {
-			transaction := &included.Transactions[index]
-			transactions := payments.batches[transaction.BatchID].transactions
-			if transaction.Kind == protocol.OperationTransfer && transaction.PacketIndex < len(transactions) {
-				transactions[transaction.PacketIndex] = transaction
 			}
 		}
 	}
@@ -169,15 +156,9 @@ func (p *blockPayments) writeEntries(
 	case *protocol.TransactionsIncluded:
 		p.writeLocations(batch, position, event)
 	case *protocol.BatchSent:
-		transactions := p.batches[event.Batch.BatchID].transactions
-		transactionIDs := make([]byte, len(transactions)*protocol.HashSize)
-		for index, transaction := range transactions {
-			if transaction != nil {
-				copy(transactionIDs[index*protocol.HashSize:], transaction.ID[:])
-			}
-		}
-		batch.Set(encodeBatchKey(position.Height, statement.ComputeBatchDigest(&event.Batch)), transactionIDs)
-		return statement.VisitSent(event, transactions, writeChange)
+		transfers := p.transfers[event.Batch.BatchID]
+		batch.Set(encodeBatchKey(position.Height, statement.ComputeBatchDigest(&event.Batch)), transfers.ConcatenateIDs())
+		return statement.VisitSent(event, transfers, writeChange)
 	case *protocol.BatchReceived:
 		return statement.VisitReceived(event, inbound, writeChange)
 	default:
@@ -201,7 +182,7 @@ func (p *blockPayments) writeLocations(
 		}
 		if transaction.Kind == protocol.OperationTransfer {
 			location.payment = entryPosition{
-				eventIndex: p.batches[transaction.BatchID].eventIndex,
+				eventIndex: p.batchEventIndexes[transaction.BatchID],
 				entryIndex: transaction.PacketIndex,
 			}
 		}

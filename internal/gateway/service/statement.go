@@ -14,8 +14,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
-	"github.com/proofrelay/proofrelay/internal/gateway/statement"
-	"github.com/proofrelay/proofrelay/protocol"
+	"github.com/proofrelay/proofrelay/internal/statement"
 )
 
 const (
@@ -105,15 +104,8 @@ func admitStatement(ctx context.Context, rowCount int, includesProofs bool) erro
 func convertRow(own *index.Index, row *index.Row, includesProof bool) (converted *proofrelayv1.StatementRow, err error) {
 	converted = &proofrelayv1.StatementRow{
 		Height: row.Height, TimeMs: row.Time.UnixMilli(), Kind: row.Kind.String(),
-		Denom: row.Denom, Change: row.Amount.String(), Memo: row.Memo,
-	}
-	if row.Kind.IsDebit() {
-		converted.Change = "-" + converted.Change
-	}
-	if row.IsCrossLedger {
-		converted.Counterparty = protocol.FormatAddress(own.Counterparty().LedgerID(), row.Counterparty)
-	} else if row.IsPayment() {
-		converted.Counterparty = protocol.FormatAddress(own.LedgerID(), row.Counterparty)
+		Denom: row.Denom, Change: row.FormatSignedAmount(), Memo: row.Memo,
+		Counterparty: row.FormatCounterparty(own.LedgerID(), own.Counterparty().LedgerID()),
 	}
 	if row.TransactionID.IsZero() {
 		return converted, nil

@@ -10,9 +10,8 @@ import (
 // Visitor receives a change, which is valid only during the call.
 type Visitor func(change *Change)
 
-// VisitSent visits the withdrawals of a batch. transactions[i] is the transfer of packet i, and nil for a
-// close marker.
-func VisitSent(sent *protocol.BatchSent, transactions []*protocol.IncludedTransaction, visit Visitor) error {
+// VisitSent visits the withdrawals of a batch.
+func VisitSent(sent *protocol.BatchSent, transactions Transfers, visit Visitor) error {
 	var change Change
 	return sent.Batch.ScanPackets(sent.Packets, func(index int, packet protocol.Packet, _ []byte) {
 		if transaction := transactions[index]; transaction != nil {

@@ -1,4 +1,5 @@
-// Package statement derives every balance change of a ledger from its events. It does no I/O.
+// Package statement derives every balance change of a ledger from its events. It does no I/O. A gateway's index
+// and the SDK share it, so that their rows are equal.
 package statement
 
 import (
@@ -82,6 +83,26 @@ func (c *Change) IsPayment() bool {
 
 // HasOrigin reports whether a transaction of the other ledger caused c.
 func (c *Change) HasOrigin() bool { return c.Kind == KindDeposit && c.IsCrossLedger }
+
+// FormatSignedAmount returns Amount in decimal, negative for a debit.
+func (c *Change) FormatSignedAmount() string {
+	if c.Kind.IsDebit() {
+		return "-" + c.Amount.String()
+	}
+	return c.Amount.String()
+}
+
+// FormatCounterparty returns the other party of a payment on ledgerID as an address of its own ledger, or "".
+func (c *Change) FormatCounterparty(ledgerID, otherLedgerID string) string {
+	switch {
+	case c.IsCrossLedger:
+		return protocol.FormatAddress(otherLedgerID, c.Counterparty)
+	case c.IsPayment():
+		return protocol.FormatAddress(ledgerID, c.Counterparty)
+	default:
+		return ""
+	}
+}
 
 // AppendDetails appends the fields of c other than those that identify it.
 func (c *Change) AppendDetails(buffer []byte) []byte {

@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// blockSelector downloads the blocks of a range that can have rows of an address. No proof shows that an index
+// is complete, so it skips a block only if a quorum of at least two gateways has no row there.
+type blockSelector struct {
+	ledger     *Ledger
+	address    protocol.Address
+	nextHeight uint64
+	lastHeight uint64
+	// page holds the confirmed heights from nextHeight on.
+	page heightPage
+}
+
+// heightPage is all that the client uses of a page of a gateway's rows.
+type heightPage struct {
+	// heights is strictly ascending.
+	heights []uint64
+	isLast  bool
+}
+
+// downloadNextBlocks advances nextHeight, past lastHeight if no block remains.
+func (s *blockSelector) downloadNextBlocks(ctx context.Context) (blocks []*EncodedBlock, err error) {
+	if !s.ledger.canCompareIndexes() {
+		blocks, err = s.ledger.downloadFinalizedBlocks(ctx, s.nextHeight, s.lastHeight-s.nextHeight+1, statementKinds)
+		s.nextHeight += uint64(len(blocks))
+		return blocks, err
+	}
+	if len(s.page.heights) == 0 && !s.page.isLast {
+		err = retryOnOverload(ctx, func() (err error) {
+			s.page, err = s.ledger.queryHeightPage(ctx, s.ledger.newStatementQuery(s.address, s.nextHeight, s.lastHeight))
+			return err
+		})
+	}
+	heights := s.page.heights
+	if err != nil || len(heights) == 0 {
+		s.nextHeight = s.lastHeight + 1
+		return nil, err
+	}
+	consecutiveCount := uint64(1)
+	for consecutiveCount < uint64(len(heights)) && heights[consecutiveCount] == heights[0]+consecutiveCount {
+		consecutiveCount++
+	}
+	blocks, err = s.ledger.downloadFinalizedBlocks(ctx, heights[0], consecutiveCount, statementKinds)
+	s.nextHeight = heights[0] + uint64(len(blocks))
+	s.page.heights = heights[len(blocks):]
+	return blocks, err
+}
+
+// queryHeightPage returns a page on which a quorum of gateways agrees.
+func (l *Ledger) queryHeightPage(ctx context.Context, query *proofrelayv1.GetStatementRequest) (heightPage, error) {
+	send := func(ctx context.Context, gateway *Endpoint) (heightPage, error) {
+		response, err := getStatementMethod.callAt(ctx, gateway, query)
+		if err != nil {
+			return heightPage{}, err
+		}
+		return newHeightPage(query, response)
+	}
+	timing := defaultTiming
+	timing.InitialCount = l.countGatewayQuorum()
+	unavailable := &unavailableError{ledger: l}
+	var pages []heightPage
+	for answer := range endpoints.Ask(ctx, l.listGatewaysInOrder(), timing, send) {
+		if answer.Err != nil {
+			unavailable.addFailure(answer.Endpoint, answer.Err)
+			continue
+		}
+		pages = append(pages, answer.Value)
+		agreeing := slices.DeleteFunc(slices.Clone(pages), func(other heightPage) bool {
+			return other.isLast != answer.Value.isLast || !slices.Equal(other.heights, answer.Value.heights)
+		})
+		if len(agreeing) >= timing.InitialCount {
+			return answer.Value, nil
+		}
+	}
+	if len(pages) >= timing.InitialCount && ctx.Err() == nil {
+		return heightPage{}, fmt.Errorf("%w: %d gateways disagree about the statement", ErrUnavailable, len(pages))
+	}
+	return heightPage{}, unavailable.selectStatementError(ctx)
+}
+
+func newHeightPage(query *proofrelayv1.GetStatementRequest, response *proofrelayv1.GetStatementResponse) (heightPage, error) {
+	page := heightPage{isLast: response.GetNextCursor() == ""}
+	switch rowCount := len(response.GetRows()); {
+	case rowCount > statementPageLength:
+		return page, fmt.Errorf("page has %d rows, expected at most %d", rowCount, statementPageLength)
+	case rowCount == 0 && !page.isLast:
+		return page, errors.New("page has a next_cursor but no rows")
+	}
+	minHeight := query.GetFirstHeight()
+	for _, row := range response.GetRows() {
+		if row.GetHeight() < minHeight || row.GetHeight() > query.GetLastHeight() {
+			return page, fmt.Errorf("row has height %d, expected %d to %d", row.GetHeight(), minHeight, query.GetLastHeight())
+		}
+		minHeight = row.GetHeight()
+		page.heights = append(page.heights, minHeight)
+	}
+	page.heights = slices.Compact(page.heights)
+	return page, nil
+}
