@@ -67,10 +67,15 @@ func (r *sourceResolver) getBlock(ctx context.Context, height, lastHeight uint64
 	ctx, cancel := context.WithTimeout(ctx, sourceLookupTimeout)
 	defer cancel()
 	start := time.Now()
-	blocks, err := r.source.downloadEncodedBlocks(ctx, pageQuery{
+	query := pageQuery{
 		firstHeight: height,
 		maxBlocks:   int(min(lastHeight-height+1, apilimits.MaxBlocksPerPage)),
 		kinds:       []protocol.EventKind{protocol.EventTransactionsIncluded},
+	}
+	var blocks []*EncodedBlock
+	err := retryOnOverload(ctx, func() (err error) {
+		blocks, err = r.source.downloadEncodedBlocks(ctx, query)
+		return err
 	})
 	if err != nil {
 		if !errors.Is(err, ErrHistoryPruned) && time.Since(start) > hedgeDelay {

@@ -17,5 +17,5 @@ the transaction ID is exact. A match refuses the run and is not counted as paid,
 the IDs and the amounts.
 
 **Limits.** The search waits two blocks and reads the sender's whole statement. It does not see a transaction that is
-still in a pool after that, and a client's only gateway can hide a row. Its cost is quadratic in the number of rows that
+still in a pool after that. Its cost is quadratic in the number of rows that
 have the same receiver, amount and memo.
