@@ -64,7 +64,7 @@ func NewHTTPClient(network *Network) (*http.Client, error) {
 type connectionSet struct {
 	httpClient *http.Client
 	// callClient carries the SDK's own calls. It differs from httpClient so that a caller who takes that one
-	// gets an HTTP/2 *http.Transport, whose single connection identifies a relayer.
+	// gets HTTP/2 at once, whose single connection identifies a relayer.
 	callClient *http.Client
 	// transport is nil if the caller owns httpClient.
 	transport *protocolSelector
@@ -90,6 +90,7 @@ func newConnectionSet(network *Network, settings options) (*connectionSet, error
 	}
 	transport.DialContext = set.trackDialer(transport.DialContext)
 	set.transport = newProtocolSelector(transport, len(network.Gateways) > 0)
+	httpClient.Transport = &set.transport.longLived
 	set.callClient = &http.Client{Transport: set, CheckRedirect: httpClient.CheckRedirect}
 	if settings.wrapTransport != nil {
 		httpClient.Transport = settings.wrapTransport(set.transport)
@@ -99,7 +100,7 @@ func newConnectionSet(network *Network, settings options) (*connectionSet, error
 
 // RoundTrip implements http.RoundTripper. A transport that the caller has installed gets every request.
 func (s *connectionSet) RoundTrip(request *http.Request) (*http.Response, error) {
-	if own, _ := s.httpClient.Transport.(*http.Transport); own == s.transport.http2 {
+	if own, _ := s.httpClient.Transport.(*fallbackTransport); own == &s.transport.longLived {
 		return s.transport.RoundTrip(request)
 	}
 	return s.httpClient.Transport.RoundTrip(request)

@@ -14,7 +14,10 @@ const maxHTTP1Requests = 16
 // one or two requests per connection, for which the handshake and framing of HTTP/2 cost both sides more than
 // all other work. A client that lives longer needs the multiplexing.
 type protocolSelector struct {
-	http2 *http.Transport
+	http2       *http.Transport
+	hasGateways bool
+	// longLived carries the requests after the first ones.
+	longLived fallbackTransport
 	// remainingCount is the number of requests that may still use HTTP/1.1.
 	remainingCount atomic.Int64
 	// http1TLSConfig is a copy from before http2 added its protocol to the original.
@@ -29,9 +32,11 @@ type protocolSelector struct {
 func newProtocolSelector(http2 *http.Transport, hasGateways bool) *protocolSelector {
 	selector := &protocolSelector{
 		http2:          http2,
+		hasGateways:    hasGateways,
 		http1TLSConfig: http2.TLSClientConfig.Clone(),
 		http1ByHost:    make(map[string]*http.Transport),
 	}
+	selector.longLived.selector = selector
 	if hasGateways {
 		selector.remainingCount.Store(maxHTTP1Requests)
 	}
@@ -43,7 +48,7 @@ func (s *protocolSelector) RoundTrip(request *http.Request) (*http.Response, err
 	if s.remainingCount.Add(-1) >= 0 {
 		return s.getHTTP1Transport(request.URL.Host).RoundTrip(request)
 	}
-	return s.http2.RoundTrip(request)
+	return s.longLived.RoundTrip(request)
 }
 
 func (s *protocolSelector) getHTTP1Transport(host string) *http.Transport {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
@@ -73,6 +74,17 @@ func (d *gatewayDevnet) testNginx(t *testing.T) {
 	}
 	require.NoError(t, stream.Err())
 	require.Equal(t, protocol.NewAmount(1000), verifyTransferProof(t, d.file, proof).Packet.Amount)
+
+	// This proxy has no HTTP/2, which a relayer uses at once and the SDK after its first 16 requests.
+	wallet := d.openWallet(t, proxied.url)
+	_, err := wallet.Endpoints()[0].Service.GetStatus(ctx, connect.NewRequest(new(proofrelayv1.GetStatusRequest)))
+	require.NoError(t, err)
+	wallet = d.openWallet(t, proxied.url)
+	for range 20 {
+		_, err := wallet.GetBalances(ctx, d.alice.Address())
+		require.NoError(t, err)
+	}
+	d.completeTransfer(ctx, t, wallet)
 }
 
 func TestPreflightAllowsTheConfiguredOrigins(t *testing.T) {
