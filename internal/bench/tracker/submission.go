@@ -149,7 +149,11 @@ func (t *Tracker) finalizeRejection(transfer *Transfer, defaultReason protocol.C
 func (t *Tracker) countRejection(sourceIndex int, record *Record, reason protocol.Code) {
 	t.getGroup(sourceIndex, record).Rejected++
 	t.rejectedByReason[string(reason)]++
-	t.recordOutcome(record, Outcome{Kind: OutcomeNotIncluded})
+	// A block that the tracker has not applied may have executed an unresolved transfer, so a wallet that
+	// verified its credit contradicts nothing.
+	if reason != ReasonUnresolved {
+		t.recordOutcome(record, Outcome{Kind: OutcomeNotIncluded})
+	}
 }
 
 // replaceObsolete ends a version 1 submission at a version 2 block. Signing its transfers again is safe,

@@ -95,3 +95,16 @@ func TestVersion1TransfersAreSignedAgainOnlyOnceNoBlockCanExecuteThem(t *testing
 	f.AddReplacement(&Submission{Transfers: f.obsolete})
 	require.Equal(t, Counts{Offered: 2, Saved: 1}, f.GetTotals())
 }
+
+func TestCreditInABlockThatTheTrackerHasNotAppliedFailsButIsNoViolation(t *testing.T) {
+	for height, expectedViolations := range map[uint64]uint64{validUntilHeight - 1: 0, validUntilHeight: 1} {
+		f := newWalletFixture(t)
+		for range height {
+			f.commitBlock(sourceIndex, 4)
+		}
+		f.RecordWalletResult(1, WalletResult{Outcome: Outcome{Kind: OutcomeCredited, Height: 9}, VerifiedAt: getTime(20)})
+		require.EqualValues(t, 2, f.Finish(getTime(60)).Wallets.Failed)
+		_, violationCount := f.violations.List()
+		require.Equal(t, expectedViolations, violationCount)
+	}
+}
