@@ -130,7 +130,7 @@ func (l *Ledger) HasTransaction(id protocol.Hash) bool { return l.Index.HasTrans
 func (l *Ledger) announceOutcomes(block *index.VerifiedBlock) {
 	// The slower ledger's interval is the spread of the wallets' ages.
 	interval := max(l.Source.Schedule().BlockInterval, l.Counterparty.Source.Schedule().BlockInterval)
-	go l.Hub.NotifyOutcomes(block.Events, interval/6)
+	go l.Hub.NotifyOutcomes(block.Events, interval/4)
 }
 
 func (l *Ledger) announceExecutions(block *index.VerifiedBlock) {

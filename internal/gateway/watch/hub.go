@@ -10,7 +10,7 @@ import (
 )
 
 // minCreditRate is the fewest wallets per second that hear of a block's credits.
-const minCreditRate = 5000
+const minCreditRate = 3000
 
 // Signal holds a value if something that its owner subscribed to has occurred. It carries no data: the
 // owner reads the index, so a wakeup can be spurious or merged with another without harm.
