@@ -15,6 +15,13 @@ const (
 	maxTargetDelay = 2 * time.Second
 )
 
+// Admission aims at targetBlockFill of the next block, because bundles in transit are not yet counted. It
+// stays above minFillRateFraction of the ledger's rate, which the lightest senders get.
+const (
+	targetBlockFill     = 0.95
+	minFillRateFraction = 0.25
+)
+
 // blockHistory is what the next saturation.BlockSample needs of the earlier blocks.
 type blockHistory struct {
 	// slotTime and commitTime describe the latest block, on the ledger's clock.
@@ -56,8 +63,7 @@ func (p *Pool) sampleBlock(block *ledger.Block) {
 	if dueTime := schedule.GetNextSlotTime(previousCommitTime); dueTime.Before(history.slotTime) {
 		history.slotTime = dueTime
 	}
-	scale := p.limits.maximumRate / float64(protocol.NewDefaultLimits().MaxTransactionsPerSecond)
-	targetDelay := min(time.Duration(max(scale, 1)*float64(minTargetDelay)), maxTargetDelay)
+	targetDelay := p.limits.getTargetDelay()
 	p.limits.blockDelay.AddSample(saturation.BlockSample{
 		Rate:         float64(count) / max(now.Sub(previousCommitTime), schedule.BlockInterval).Seconds(),
 		Delay:        now.Sub(history.slotTime),
@@ -76,6 +82,30 @@ func (p *Pool) sampleBlock(block *ledger.Block) {
 		history.countSinceHeader = 0
 		history.headerTime = now
 	}
+}
+
+func (l *limits) getTargetDelay() time.Duration {
+	scale := l.maximumRate / float64(protocol.NewDefaultLimits().MaxTransactionsPerSecond)
+	return min(time.Duration(max(scale, 1)*float64(minTargetDelay)), maxTargetDelay)
+}
+
+// computeFillRate returns the rate at which the pool fills the next block by its slot, because what does not
+// fit would wait a whole further interval. While a block is being decided it returns 0, and the lowest rate
+// once that block is late. It requires p.mutex.
+func (p *Pool) computeFillRate() float64 {
+	if p.limits.blocks.commitTime.IsZero() {
+		return 0
+	}
+	untilSlot := p.options.Schedule.GetNextSlotTime(p.limits.blocks.commitTime).Sub(p.options.Now())
+	minRate := minFillRateFraction * p.limits.maximumRate
+	if -untilSlot > p.limits.getTargetDelay() {
+		return minRate
+	}
+	if untilSlot <= 0 {
+		return 0
+	}
+	freeWeight := targetBlockFill*float64(p.reservations.limits.MaxTransactions) - float64(p.weight)
+	return max(freeWeight/untilSlot.Seconds(), minRate)
 }
 
 // findNewestCommitTime returns the commit time of the newest counterparty header in block, or zero if

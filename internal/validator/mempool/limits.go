@@ -127,6 +127,7 @@ func (p *Pool) updateRates() {
 	if l.blocks.wasFull {
 		l.lowerRate("rate", drainingRateFraction*l.maximumRate)
 	}
+	l.lowerRate("rate", p.computeFillRate())
 	l.lowerRate("cpu", l.cpu.GetLimit())
 	l.lowerRate("block_delay", l.blockDelay.GetLimit())
 	l.lowerRate("block_delay", l.counterpartyDelay.GetLimit())
@@ -149,6 +150,7 @@ func (p *Pool) checkOverload(request *submission, meter *shedding.Meter, level s
 	l := &p.limits
 	// The unverified requests of other addresses do not count, because invalid ones cost nothing.
 	if p.weight+l.clients.weights[request.clientAddress] >= l.getCapacity(level) || len(p.local.entries) >= maxOriginBundles {
+		l.blockDelay.RecordRefusal()
 		now := p.options.Now()
 		return newOverloadError("capacity", p.options.Schedule.GetNextSlotTime(now).Sub(now))
 	}
@@ -157,6 +159,7 @@ func (p *Pool) checkOverload(request *submission, meter *shedding.Meter, level s
 		return newOverloadError(l.rateName, delay)
 	}
 	if request.sendDelay > 2*maxSendDelay || (level.IsHeavy() && request.sendDelay > maxSendDelay) {
+		l.blockDelay.RecordRefusal()
 		return newOverloadError("dissemination", 0)
 	}
 	if delay := meter.GetShareDelay(level); delay > 0 {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/internal/validator/chain"
+	"github.com/proofrelay/proofrelay/internal/validator/mempool/saturation"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/internal/validator/peer/peertest"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -273,5 +274,24 @@ func TestBacklogBehindFullBlocksIsNotSentAgain(t *testing.T) {
 		pool.flushBundles()
 		require.Equal(t, expectedResendCount, readCounter(t, pool.metrics.bundles.WithLabelValues("resent")))
 		c.finalizeBlock()
+	}
+}
+
+func TestRateFallsToWhatTheNextBlockHasLeft(t *testing.T) {
+	limits := protocol.NewDefaultLimits()
+	limits.MaxTransactionsPerSecond = 500
+	c := newClusterOf(t, ledgertest.NewPair(t, ledgertest.Options{Limits: &limits}).Kestrel, 1, 0)
+	pool := c.pools[0]
+	now := pool.options.Schedule.GetSlotTime(1)
+	pool.options.Now = func() time.Time { return now }
+	require.InDelta(t, 500, pool.getRateLimit(), 0)
+	c.finalizeBlock()
+	c.requireAccepted(pool, c.signTransfers(0, 650, 1)...)
+	pool.flushBundles()
+	// 300 of 950 are left, for 1.5, 1 and 0.5 s. The block is then in progress, and finally late.
+	for _, expectedRate := range []float64{200, 300, 500, 500, 500, 125} {
+		now = now.Add(500 * time.Millisecond)
+		pool.addLoadSample(saturation.Sample{})
+		require.InDelta(t, expectedRate, pool.getRateLimit(), 0.01)
 	}
 }

@@ -53,7 +53,9 @@ func (l *DelayLimiter) AddSample(sample BlockSample) {
 	}
 	l.estimates = appendToWindow(l.estimates, sample.Rate*target/delay.Seconds(), sample.WindowLength)
 	l.limit = max(minDelayLimit, slices.Max(l.estimates))
-	if l.limit >= sample.Rate && !l.hasRefusals {
+	// A stall lowers sample.Rate too, which must not read as the end of the overload.
+	isLateAndLarge := delay.Seconds() > target && sample.Rate*delay.Seconds() >= minDelayLimit
+	if l.limit >= sample.Rate && !l.hasRefusals && !isLateAndLarge {
 		l.limit = 0
 	}
 	l.hasRefusals = false

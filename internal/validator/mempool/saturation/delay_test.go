@@ -54,3 +54,10 @@ func TestDelayThatRefusalsCannotReduceRefusesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestStallAfterALateBlockKeepsTheLimit(t *testing.T) {
+	var limiter DelayLimiter
+	limiter.AddSample(BlockSample{Rate: 40_000, Delay: 2 * time.Second, TargetDelay: time.Second, WindowLength: 3})
+	limiter.AddSample(BlockSample{Rate: 8000, Delay: 8 * time.Second, TargetDelay: time.Second, WindowLength: 3})
+	require.InDelta(t, 20_000, limiter.GetLimit(), 0)
+}
