@@ -3,6 +3,7 @@ package customer
 import (
 	"context"
 	"net/http"
+	"runtime"
 	"slices"
 	"time"
 
@@ -20,6 +21,10 @@ const (
 	// maxRequestsInFlight covers requestTimeout, so that an endpoint that hangs does not lower the rate.
 	maxRequestsInFlight = int(requestTimeout / requestInterval)
 )
+
+// signingSemaphore keeps a customer that cannot sign at its rate from starving its own connections. With
+// hundreds of goroutines signing, every request would time out before it is sent.
+var signingSemaphore = make(chan struct{}, runtime.GOMAXPROCS(0))
 
 // actor has the operations from which behaviors are built, for one ledger.
 type actor struct {
@@ -56,9 +61,11 @@ func (a *actor) signOperation(operation protocol.Operation) []byte {
 // submitRequest sends transactionCount results of build to endpoint, and returns its rejections, if it answered.
 func (a *actor) submitRequest(ctx context.Context, endpoint *client.Endpoint, transactionCount int, build func() []byte) []error {
 	transactions := make([][]byte, transactionCount)
+	signingSemaphore <- struct{}{}
 	for index := range transactions {
 		transactions[index] = build()
 	}
+	<-signingSemaphore
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var allRejections []error
