@@ -57,7 +57,7 @@ linters:
             - { pkg: os, desc: the core has no disk }
         below-sdk:
           files:
-            - "**/internal/{apiserver,batchverify,endpoints,eventlog,fileio,keyfile,telemetry,validator}/**"
+            - "**/internal/{apiserver,batchverify,endpoints,eventlog,fileio,gctuner,keyfile,telemetry,validator}/**"
             - "!$test"
           deny:
             - { pkg: github.com/proofrelay/proofrelay/client, desc: it is a higher layer }

@@ -26,6 +26,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
+	"github.com/proofrelay/proofrelay/internal/gctuner"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -143,6 +144,10 @@ func runServices(ctx context.Context, listener net.Listener, options Options, mi
 	handler := routes.buildHandler(ctx, group)
 	group.Go(func() error { return ledgers.Run(ctx) })
 	group.Go(func() error { return server.Serve(ctx, listener, handler) })
+	group.Go(func() error {
+		gctuner.Run(ctx, func() bool { return ledgers.CheckCurrent() == nil })
+		return nil
+	})
 	if metricsListener != nil {
 		group.Go(func() error { return telemetry.ServeMetrics(ctx, metricsListener, registry, ledgers.CheckCurrent) })
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/proofrelay/proofrelay/internal/gctuner"
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/keyfile"
 	"github.com/proofrelay/proofrelay/internal/validator/bodies"
@@ -74,7 +75,10 @@ func (n *node) openComponents() error {
 			return err
 		}
 	}
-	n.services = append(n.services, n.followLedger, n.followVersion, n.tuneGarbageCollector)
+	n.services = append(n.services, n.followLedger, n.followVersion, func(ctx context.Context) error {
+		gctuner.Run(ctx, n.tip.IsReady)
+		return nil
+	})
 	return nil
 }
 

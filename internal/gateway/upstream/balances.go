@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// balanceDelay is how long a read waits for others to share its request.
-	balanceDelay = 10 * time.Millisecond
+	// balanceInterval is the least time between two requests that are not full. Reads in between share one, so
+	// the validators' cost does not grow with the number of wallets, and a read on an idle gateway does not wait.
+	balanceInterval = 50 * time.Millisecond
 	// maxCoalescedAddresses keeps an answer near 1 MB, which arrives well within the hedge delay.
 	maxCoalescedAddresses = 1024
 )
@@ -50,6 +51,8 @@ type balanceQueue struct {
 	mutex sync.Mutex
 	// open is the batch that still takes addresses, or nil.
 	open *balanceBatch
+	// sendTime is when the newest batch is, or was, due.
+	sendTime time.Time
 }
 
 // ProveBalances returns the balances of address at minHeight or later.
@@ -77,7 +80,9 @@ func (s *Source) enqueueAddress(address protocol.Address, minHeight uint64) (bat
 	if batch == nil || len(batch.addresses) == maxCoalescedAddresses {
 		batch = &balanceBatch{done: make(chan struct{})}
 		s.balances.open = batch
-		time.AfterFunc(balanceDelay, func() { s.sendBalanceBatch(batch) })
+		delay := min(max(time.Until(s.balances.sendTime)+balanceInterval, 0), balanceInterval)
+		s.balances.sendTime = time.Now().Add(delay)
+		time.AfterFunc(delay, func() { s.sendBalanceBatch(batch) })
 	}
 	batch.addresses = append(batch.addresses, address[:])
 	batch.minHeight = max(batch.minHeight, minHeight)

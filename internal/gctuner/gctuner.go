@@ -1,4 +1,5 @@
-package validator
+// Package gctuner adapts the garbage collector of a server process to its live heap and its load.
+package gctuner
 
 import (
 	"context"
@@ -27,17 +28,19 @@ const (
 	loadedHeapBytes  = 2000 << 20
 )
 
-// tuneGarbageCollector follows the live heap until ctx ends. Setting GOGC disables it.
-func (n *node) tuneGarbageCollector(ctx context.Context) error {
+// Run follows the live heap until ctx ends. Allocation counts as load only while isReady returns true.
+// Setting GOGC disables it.
+func Run(ctx context.Context, isReady func() bool) {
 	if os.Getenv("GOGC") != "" {
-		return nil
+		return
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	var allocationTotals []uint64
 	var appliedPercent int
-	return poll.RepeatStep(ctx, tuningInterval, func() (bool, error) {
+	// The step never fails, so the only error is that of ctx.
+	_ = poll.RepeatStep(ctx, tuningInterval, func() (bool, error) {
 		metrics.Read(samples)
-		if !n.tip.IsReady() {
+		if !isReady() {
 			allocationTotals = nil // Loading the state is not load.
 		} else if len(allocationTotals) > int(allocationWindow/tuningInterval) {
 			allocationTotals = allocationTotals[1:]
