@@ -36,6 +36,10 @@ func simulateFlows(flows []flow) []float64 {
 			for offset := range count {
 				sender := protocol.Address{byte(flowIndex)}
 				binary.BigEndian.PutUint32(sender[1:], uint32((step*count+offset)%offered.senderCount))
+				// The sketch's seed is random, and one new sender in two million shares both counters with heavy ones.
+				if step*count+offset < offered.senderCount && meter.GetLevel(meter.GetSenderWeight(sender)).IsHeavy() {
+					sender[5] = 1
+				}
 				level := meter.GetLevel(meter.GetSenderWeight(sender) + 1)
 				if offered.address != 0 && meter.GetRetryDelay(level)+meter.GetShareDelay(level) > 0 {
 					continue
