@@ -80,9 +80,10 @@ func scanSnapshot[V Value](
 	if err := binary.Read(reader, binary.BigEndian, &entryCount); err != nil {
 		return fmt.Errorf("read tree entry count: %w", err)
 	}
+	fields := &fieldReader{Reader: reader}
 	var previousKey []byte
 	for index := range entryCount {
-		key, value, err := readEntry(reader, previousKey, decode)
+		key, value, err := readEntry(fields, previousKey, decode)
 		if err != nil {
 			return fmt.Errorf("read tree entry %d: %w", index, err)
 		}
@@ -95,7 +96,7 @@ func scanSnapshot[V Value](
 // DecodeBytes is the decode argument of ReadSnapshot for a Tree[Bytes].
 func DecodeBytes(_, encoded []byte) (Bytes, error) { return encoded, nil }
 
-func readEntry[V Value](reader io.Reader, previousKey []byte, decode func(key, encoded []byte) (V, error)) (key []byte, value V, err error) {
+func readEntry[V Value](reader *fieldReader, previousKey []byte, decode func(key, encoded []byte) (V, error)) (key []byte, value V, err error) {
 	key, err = readField(reader, maxKeySize)
 	if err != nil {
 		return nil, value, err
@@ -115,11 +116,17 @@ func appendField(buffer, field []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(buffer, uint32(len(field))), field...)
 }
 
-func readField(reader io.Reader, maxSize uint32) ([]byte, error) {
-	var size uint32
-	if err := binary.Read(reader, binary.BigEndian, &size); err != nil {
+// fieldReader holds the buffer for each field's size, which io.Reader would otherwise force onto the heap every time.
+type fieldReader struct {
+	io.Reader
+	sizeBuffer [4]byte
+}
+
+func readField(reader *fieldReader, maxSize uint32) ([]byte, error) {
+	if _, err := io.ReadFull(reader, reader.sizeBuffer[:]); err != nil {
 		return nil, err
 	}
+	size := binary.BigEndian.Uint32(reader.sizeBuffer[:])
 	if size == 0 || size > maxSize {
 		return nil, fmt.Errorf("field size %d is outside 1..%d", size, maxSize)
 	}
