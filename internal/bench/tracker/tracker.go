@@ -103,6 +103,8 @@ type direction struct {
 	// mixedBatches holds the batches with a close marker or a packet of Tracker.otherSenders. Their events
 	// may continue after the last tracked packet is settled.
 	mixedBatches map[protocol.BatchID]bool
+	// appliedHeight is the source ledger's latest block of which every event is applied.
+	appliedHeight uint64
 }
 
 func (d *direction) getSourceID() string { return scenario.Ledgers[d.sourceIndex].ID }
@@ -164,6 +166,9 @@ func (t *Tracker) ConsumeBlock(_ context.Context, block *follower.ObservedBlock)
 		}
 	}
 	t.reportClosedChannels(block)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	outgoing.appliedHeight = block.Height()
 	return nil
 }
 

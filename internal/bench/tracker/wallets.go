@@ -183,9 +183,25 @@ func (t *Tracker) failRemainingWallets() {
 	for _, tracked := range t.wallets {
 		if tracked.transfer == nil {
 			t.countRejection(tracked.sourceIndex, &tracked.record, ReasonUnresolved)
+		} else if tracked.result != nil {
+			t.checkUnconfirmedOutcome(tracked)
 		}
 		t.countFailedWallet(fmt.Sprintf("the wallet of offset %s had the result %+v and the outcome %+v when the drain ended",
 			tracked.record.Offset, tracked.result, tracked.outcome))
 	}
 	clear(t.wallets)
+}
+
+// checkUnconfirmedOutcome reports a verified outcome whose block is applied and lacks it. Blocks arrive in causal
+// order, so a lag on the other ledger cannot explain that.
+func (t *Tracker) checkUnconfirmedOutcome(tracked *wallet) {
+	claimed := tracked.result.Outcome
+	ledgerIndex := tracked.sourceIndex
+	if claimed.Kind == OutcomeCredited {
+		ledgerIndex = 1 - ledgerIndex
+	}
+	if claimed.Height != 0 && claimed.Height <= t.directions[ledgerIndex].appliedHeight {
+		t.violations.Addf("P5", "a wallet verified that transfer %s was %s at height %d, but that block lacks the outcome",
+			tracked.transfer.ID, claimed.Kind, claimed.Height)
+	}
 }

@@ -108,3 +108,21 @@ func TestCreditInABlockThatTheTrackerHasNotAppliedFailsButIsNoViolation(t *testi
 		require.Equal(t, expectedViolations, violationCount)
 	}
 }
+
+func TestOutcomeThatItsAppliedBlockLacksIsAViolation(t *testing.T) {
+	for kind, ledgerIndex := range map[OutcomeKind]int{OutcomeCredited: destinationIndex, OutcomeRefunded: sourceIndex} {
+		for _, isSaved := range []bool{false, true} {
+			f := newWalletFixture(t)
+			if isSaved {
+				f.saveBatch(2)
+			}
+			f.commitBlock(ledgerIndex, 4)
+			appliedHeight := f.heights[ledgerIndex]
+			f.RecordWalletResult(1, WalletResult{Outcome: Outcome{kind, appliedHeight}, VerifiedAt: getTime(20)})
+			f.RecordWalletResult(2, WalletResult{Outcome: Outcome{kind, appliedHeight + 1}, VerifiedAt: getTime(20)})
+			require.EqualValues(t, 2, f.Finish(getTime(60)).Wallets.Failed)
+			_, violationCount := f.violations.List()
+			require.EqualValues(t, 1, violationCount, "kind %s, isSaved %t", kind, isSaved)
+		}
+	}
+}
