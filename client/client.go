@@ -46,6 +46,7 @@ type Ledger struct {
 	sets     *knownSets
 	claims   *claimRegistry
 	tipCache tipCache
+	backoff  quorumBackoff
 	// watchedGateway is where the latest wait ended, until GetBalances has used its connection.
 	watchedGateway atomic.Pointer[Endpoint]
 }

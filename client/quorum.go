@@ -75,6 +75,12 @@ func (l *Ledger) countAwaitedAnswers(action quorumAction) int {
 func queryQuorum[T any](
 	ctx context.Context, l *Ledger, action quorumAction, send request[T], visit func(T) quorumAction,
 ) error {
+	return l.runWithBackoff(ctx, func() error { return collectQuorum(ctx, l, action, send, visit) })
+}
+
+func collectQuorum[T any](
+	ctx context.Context, l *Ledger, action quorumAction, send request[T], visit func(T) quorumAction,
+) error {
 	requestsCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	query := endpoints.Request[*Endpoint, T]{Timing: smallRequestTiming, Send: send}

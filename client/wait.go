@@ -61,6 +61,8 @@ type waiter struct {
 	// overdueCount and failureCount count the watches that ended so.
 	overdueCount int
 	failureCount int
+	// overloadCount counts the refusals and missed heartbeats since the latest working stream.
+	overloadCount int
 	// initialHeight is the ledger's verified height when the wait began.
 	initialHeight uint64
 	// hasExpired is set once a verified header is above the reference's ValidUntilHeight.
@@ -133,14 +135,11 @@ func (w *waiter) computeOverdueTime(start time.Time) time.Time {
 	if !w.isIncluded() {
 		start = start.Add(submissionLeadTime)
 	}
-	return w.selectNextLedger().schedule.GetNextSlotTime(start).Add(applyBackoff(overdueDelay, w.overdueCount))
-}
-
-// applyBackoff doubles timeout, up to 32 times its value, for each expiry after the first. One expiry suggests a
-// faulty endpoint. More suggest an overload, in which abandoning nearly finished requests would stop all progress.
-func applyBackoff(timeout time.Duration, expiryCount int) time.Duration {
-	const maxDoublingCount = 5
-	return timeout << min(max(expiryCount-1, 0), maxDoublingCount)
+	delay := applyBackoff(overdueDelay, w.overdueCount)
+	if w.isIncluded() && w.ledger.pool.ListInOrder(nil)[0].IsGateway() {
+		delay = computeRelayOverdueDelay(w.overdueCount)
+	}
+	return w.selectNextLedger().schedule.GetNextSlotTime(start).Add(delay)
 }
 
 // queryStatus resubmits the transaction if necessary, and records the status that a quorum gives.

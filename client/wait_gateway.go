@@ -12,14 +12,14 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 )
 
-// heartbeatTimeout ends a stream that has missed a heartbeat, which is due every second.
-const heartbeatTimeout = 1800 * time.Millisecond
-
 // streamEndTimeout bounds the wait for the end of a stream after its last state.
 const streamEndTimeout = 100 * time.Millisecond
 
 // overdueCountPerQuorum is how many gateways in a row are overdue before a quorum is asked.
 const overdueCountPerQuorum = 4
+
+// relayOverdueCountPerQuorum replaces it for an included transfer, and takes about two minutes.
+const relayOverdueCountPerQuorum = 6
 
 // Reasons for which a stream ends before the wait does.
 var (
@@ -52,12 +52,12 @@ func (w *waiter) watchGateway(ctx context.Context, gateway *Endpoint) (needsQuor
 		w.overdueCount++
 		if w.isIncluded() {
 			// All wallets get here when relaying stops, and a quorum cannot advance a saved transfer.
-			return w.overdueCount%(2*overdueCountPerQuorum) == 0
+			return w.overdueCount%relayOverdueCountPerQuorum == 0
 		}
 		return w.overdueCount%overdueCountPerQuorum == 0
 	default:
 		w.ledger.pool.Suspend(gateway, err)
-		w.failureCount++
+		_ = sleepFor(ctx, w.recordStreamFailure(err))
 		if w.failureCount%len(w.ledger.gateways) != 0 {
 			return false
 		}
@@ -71,8 +71,7 @@ func (w *waiter) watchGateway(ctx context.Context, gateway *Endpoint) (needsQuor
 func (w *waiter) followStream(ctx context.Context, gateway *Endpoint) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silenceTimeout := applyBackoff(heartbeatTimeout, w.failureCount)
-	heartbeatTimer := time.AfterFunc(silenceTimeout, func() { cancel(errNoHeartbeat) })
+	heartbeatTimer := time.AfterFunc(computeSilenceTimeout(0, w.failureCount), func() { cancel(errNoHeartbeat) })
 	defer heartbeatTimer.Stop()
 	overdueTimer := time.AfterFunc(time.Until(w.overdueTime), func() { cancel(errOverdue) })
 	defer overdueTimer.Stop()
@@ -107,7 +106,10 @@ func (w *waiter) followStream(ctx context.Context, gateway *Endpoint) error {
 		if !time.Now().Before(w.overdueTime) {
 			return errOverdue
 		}
-		heartbeatTimer.Reset(silenceTimeout)
+		if messageCount > 1 {
+			w.overloadCount = 0
+		}
+		heartbeatTimer.Reset(computeSilenceTimeout(stream.Msg().GetHeartbeatIntervalMs(), w.failureCount))
 		overdueTimer.Reset(time.Until(w.overdueTime))
 	}
 	return cmp.Or(context.Cause(ctx), stream.Err(), errStreamEnded)
@@ -118,6 +120,8 @@ func (w *waiter) buildWatchRequest() *proofrelayv1.WatchTransactionRequest {
 		LedgerId:   w.ledger.ID(),
 		KnownState: streamStates[w.status.State],
 		Until:      streamStates[w.options.Until],
+
+		MaxHeartbeatIntervalMs: uint32(maxHeartbeatInterval.Milliseconds()),
 	}
 	if w.signed != nil && !w.isIncluded() {
 		request.Transaction = w.signed

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/net/http2"
 	"golang.org/x/time/rate"
 
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
@@ -29,6 +30,8 @@ type Options struct {
 	// TLSCertificateFile and TLSKeyFile, if set, enable TLS.
 	TLSCertificateFile string
 	TLSKeyFile         string
+	// HasIdleStreams tunes HTTP/2 for connections whose streams mostly wait.
+	HasIdleStreams bool
 	// Logger and Registerer may be nil.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -42,6 +45,7 @@ type Server struct {
 	logger     *slog.Logger
 	logLimiter rate.Sometimes
 	httpServer *http.Server
+	usesTLS    bool
 	traffic    telemetry.Traffic
 }
 
@@ -59,11 +63,20 @@ func NewServer(options Options) (*Server, error) {
 		}
 		httpServer.TLSConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
 	}
+	if options.HasIdleStreams {
+		// The scheduler of net/http visits every open stream for each frame. This one visits only those with data.
+		//nolint:staticcheck // net/http has no replacement for the deprecated choice of a scheduler.
+		err := http2.ConfigureServer(httpServer, &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler})
+		if err != nil {
+			return nil, fmt.Errorf("configure HTTP/2: %w", err)
+		}
+	}
 	return &Server{
 		Admission:  controller,
 		logger:     options.Logger,
 		logLimiter: rate.Sometimes{Interval: 10 * time.Second},
 		httpServer: httpServer,
+		usesTLS:    options.TLSCertificateFile != "",
 		traffic:    telemetry.NewTraffic(options.Registerer, "api"),
 	}, nil
 }
@@ -77,7 +90,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.
 	s.httpServer.BaseContext = func(net.Listener) context.Context { return ctx }
 	stopped := make(chan error, 1)
 	go func() {
-		if s.httpServer.TLSConfig != nil {
+		if s.usesTLS {
 			stopped <- s.httpServer.ServeTLS(listener, "", "")
 		} else {
 			stopped <- s.httpServer.Serve(listener)

@@ -123,6 +123,7 @@ func runServices(ctx context.Context, listener net.Listener, options Options, mi
 	registry := cmp.Or(options.Registry, telemetry.NewRegistry())
 	server, err := apiserver.NewServer(apiserver.Options{
 		Limits:             buildLimits(options.TrustedProxies),
+		HasIdleStreams:     true,
 		TLSCertificateFile: options.TLSCertificateFile,
 		TLSKeyFile:         options.TLSKeyFile,
 		Logger:             options.Logger,

@@ -296,9 +296,11 @@ type WatchTransactionRequest struct {
 	// Goes with valid_until_height, as in GetTransactionRequest.
 	FirstValidHeight uint64 `protobuf:"varint,6,opt,name=first_valid_height,json=firstValidHeight,proto3" json:"first_valid_height,omitempty"`
 	// The caller already has this state, so only later ones are sent.
-	KnownState    TransactionState `protobuf:"varint,7,opt,name=known_state,json=knownState,proto3,enum=proofrelay.v1.TransactionState" json:"known_state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KnownState TransactionState `protobuf:"varint,7,opt,name=known_state,json=knownState,proto3,enum=proofrelay.v1.TransactionState" json:"known_state,omitempty"`
+	// Lets a gateway with many streams send heartbeats this far apart, instead of every second.
+	MaxHeartbeatIntervalMs uint32 `protobuf:"varint,8,opt,name=max_heartbeat_interval_ms,json=maxHeartbeatIntervalMs,proto3" json:"max_heartbeat_interval_ms,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *WatchTransactionRequest) Reset() {
@@ -380,6 +382,13 @@ func (x *WatchTransactionRequest) GetKnownState() TransactionState {
 	return TransactionState_TRANSACTION_STATE_UNSPECIFIED
 }
 
+func (x *WatchTransactionRequest) GetMaxHeartbeatIntervalMs() uint32 {
+	if x != nil {
+		return x.MaxHeartbeatIntervalMs
+	}
+	return 0
+}
+
 type WatchTransactionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State TransactionState       `protobuf:"varint,1,opt,name=state,proto3,enum=proofrelay.v1.TransactionState" json:"state,omitempty"`
@@ -394,8 +403,10 @@ type WatchTransactionResponse struct {
 	// The gateway's latest heights, without proof.
 	SourceHeight      uint64 `protobuf:"varint,6,opt,name=source_height,json=sourceHeight,proto3" json:"source_height,omitempty"`
 	DestinationHeight uint64 `protobuf:"varint,7,opt,name=destination_height,json=destinationHeight,proto3" json:"destination_height,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The next message is due within this time. 0 means one second.
+	HeartbeatIntervalMs uint32 `protobuf:"varint,8,opt,name=heartbeat_interval_ms,json=heartbeatIntervalMs,proto3" json:"heartbeat_interval_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *WatchTransactionResponse) Reset() {
@@ -473,6 +484,13 @@ func (x *WatchTransactionResponse) GetSourceHeight() uint64 {
 func (x *WatchTransactionResponse) GetDestinationHeight() uint64 {
 	if x != nil {
 		return x.DestinationHeight
+	}
+	return 0
+}
+
+func (x *WatchTransactionResponse) GetHeartbeatIntervalMs() uint32 {
+	if x != nil {
+		return x.HeartbeatIntervalMs
 	}
 	return 0
 }
@@ -1162,7 +1180,7 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\x10parameters_proof\x18\x04 \x01(\fR\x0fparametersProof\x12\x16\n" +
 	"\x06height\x18\x05 \x01(\x04R\x06height\x120\n" +
 	"\x14next_validators_hash\x18\x06 \x01(\fR\x12nextValidatorsHash\x12+\n" +
-	"\x11activation_height\x18\a \x01(\x04R\x10activationHeight\"\xbd\x02\n" +
+	"\x11activation_height\x18\a \x01(\x04R\x10activationHeight\"\xf8\x02\n" +
 	"\x17WatchTransactionRequest\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\fR\vtransaction\x12\x0e\n" +
@@ -1171,7 +1189,8 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\x05until\x18\x05 \x01(\x0e2\x1f.proofrelay.v1.TransactionStateR\x05until\x12,\n" +
 	"\x12first_valid_height\x18\x06 \x01(\x04R\x10firstValidHeight\x12@\n" +
 	"\vknown_state\x18\a \x01(\x0e2\x1f.proofrelay.v1.TransactionStateR\n" +
-	"knownState\"\xd1\x02\n" +
+	"knownState\x129\n" +
+	"\x19max_heartbeat_interval_ms\x18\b \x01(\rR\x16maxHeartbeatIntervalMs\"\x85\x03\n" +
 	"\x18WatchTransactionResponse\x125\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1f.proofrelay.v1.TransactionStateR\x05state\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x126\n" +
@@ -1181,7 +1200,8 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"statements\x12\x16\n" +
 	"\x06header\x18\x05 \x01(\fR\x06header\x12#\n" +
 	"\rsource_height\x18\x06 \x01(\x04R\fsourceHeight\x12-\n" +
-	"\x12destination_height\x18\a \x01(\x04R\x11destinationHeight\"\x96\x01\n" +
+	"\x12destination_height\x18\a \x01(\x04R\x11destinationHeight\x122\n" +
+	"\x15heartbeat_interval_ms\x18\b \x01(\rR\x13heartbeatIntervalMs\"\x96\x01\n" +
 	"\x15NonInclusionStatement\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1f\n" +
 	"\vlast_height\x18\x02 \x01(\x04R\n" +

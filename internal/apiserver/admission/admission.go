@@ -13,8 +13,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"net/http"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -29,6 +31,12 @@ import (
 
 // retryDelay is the delay that a refusal suggests.
 const retryDelay = 100 * time.Millisecond
+
+// maxQueueLength bounds the requests that wait for the locks of admission, where no budget counts them yet. The
+// garbage collector of Go 1.26 takes quadratic time in the number of goroutines that wait for one mutex.
+const maxQueueLength = 4096
+
+var errQueueFull = fmt.Errorf("the server is saturated: %d requests are waiting for admission", maxQueueLength)
 
 // Limits are the limits of a Controller. Each request rate allows a burst of two seconds' worth.
 type Limits struct {
@@ -67,21 +75,30 @@ var DefaultLimits = Limits{
 type Controller struct {
 	limits      Limits
 	connections connectionTable
-	quotas      *lru.Cache[netip.Addr, *addressQuota]
+	quotas      [quotaShardCount]*lru.Cache[netip.Addr, *addressQuota]
+	quotaSeed   maphash.Seed
 	readSlots   *semaphore.Weighted
 	errorWriter *connect.ErrorWriter
 	refusals    *prometheus.CounterVec
+
+	queueLength   atomic.Int64
+	queueRefusals prometheus.Counter
 }
 
 // NewController returns a Controller. registerer may be nil.
 func NewController(limits Limits, registerer prometheus.Registerer) *Controller {
 	c := &Controller{limits: limits, connections: newConnectionTable(), errorWriter: connect.NewErrorWriter()}
-	c.quotas, _ = lru.New[netip.Addr, *addressQuota](maxAddressQuotas) // fails only for a size that is not positive
+	c.quotaSeed = maphash.MakeSeed()
+	for index := range c.quotas {
+		// New fails only for a size that is not positive.
+		c.quotas[index], _ = lru.New[netip.Addr, *addressQuota](maxAddressQuotas / quotaShardCount)
+	}
 	c.readSlots = semaphore.NewWeighted(int64(limits.MaxConcurrentReads))
 	c.refusals = promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "proofrelay_api_limit_hits_total",
 		Help: "Connections and requests that an API limit refused or aborted.",
 	}, []string{"limit"})
+	c.queueRefusals = c.refusals.WithLabelValues("admission_queue")
 	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "proofrelay_api_connections",
 		Help: "Open API connections.",
@@ -132,6 +149,12 @@ type Class struct {
 func (c *Controller) WrapHandler(class Class, next http.Handler) http.Handler {
 	budget := c.newBudget(class)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if c.queueLength.Add(1) > maxQueueLength {
+			c.queueLength.Add(-1)
+			c.queueRefusals.Inc()
+			_ = c.errorWriter.Write(writer, request, connect.NewError(connect.CodeUnavailable, errQueueFull))
+			return
+		}
 		ctx, cancel := context.WithCancelCause(request.Context())
 		defer cancel(nil)
 		connection := getConnection(ctx)
@@ -160,6 +183,7 @@ func (c *Controller) WrapHandler(class Class, next http.Handler) http.Handler {
 		if err == nil {
 			err = exchange.reserveBytes(requestOverheadBytes)
 		}
+		c.queueLength.Add(-1)
 		if err != nil {
 			_ = c.errorWriter.Write(writer, request, err)
 			return

@@ -195,3 +195,16 @@ func TestEvictionIsChargedToTheAddressThatUsesMore(t *testing.T) {
 		require.Equal(t, test.expectedVictims, victims, name)
 	}
 }
+
+func TestFullAdmissionQueueRefusesRequestsUntilItShrinks(t *testing.T) {
+	s := startServer(t, func(*Limits) {})
+	client := s.newClient()
+	s.queueLength.Store(maxQueueLength)
+	status, body := s.postBody(client, "/", http.NoBody)
+	require.Equal(t, http.StatusServiceUnavailable, status, body)
+	s.queueLength.Add(-1)
+	for range 3 {
+		status, body = s.postBody(client, "/", http.NoBody)
+		require.Equal(t, http.StatusOK, status, body)
+	}
+}

@@ -40,6 +40,8 @@ type exchange struct {
 	readErr error
 	// bytesUntilProgress is what remains to be read before the read deadline is extended.
 	bytesUntilProgress int
+	// writeDeadline is the latest one that Write or Flush has set.
+	writeDeadline time.Time
 	// prepaidBytes is the part of the lease that Write may use without a further charge.
 	prepaidBytes int64
 	// responseBytes is the sum of ReserveResponseBytes, each byte of which is in memory copyCount times.
@@ -170,9 +172,7 @@ func (e *exchange) Write(data []byte) (written int, err error) {
 	}
 	e.lease.SetEvictable(true)
 	for chunk := range slices.Chunk(data, progressBytes) {
-		if !e.failed.Load() {
-			_ = e.deadlines.SetWriteDeadline(e.computeDeadline())
-		}
+		e.extendWriteDeadline()
 		count, err := e.ResponseWriter.Write(chunk)
 		if written += count; err != nil {
 			e.failed.Store(true)
@@ -182,10 +182,21 @@ func (e *exchange) Write(data []byte) (written int, err error) {
 	return written, nil
 }
 
+// extendWriteDeadline skips an extension of under 1%, because with HTTP/2 each one is a message to the
+// connection's goroutine.
+func (e *exchange) extendWriteDeadline() {
+	deadline := e.computeDeadline()
+	if !e.failed.Load() && deadline.Sub(e.writeDeadline) > e.controller.limits.ProgressTimeout/100 {
+		e.writeDeadline = deadline
+		_ = e.deadlines.SetWriteDeadline(deadline)
+	}
+}
+
 // Flush implements http.Flusher, which gRPC requires.
 func (e *exchange) Flush() {
 	if e.deadlines.Flush() == nil && e.class.IsStream && !e.failed.Load() {
-		_ = e.deadlines.SetWriteDeadline(time.Time{})
+		e.writeDeadline = time.Time{}
+		_ = e.deadlines.SetWriteDeadline(e.writeDeadline)
 		e.recordUse()
 	}
 }

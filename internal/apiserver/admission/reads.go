@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"fmt"
+	"hash/maphash"
 	"net/netip"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 const (
 	// maxAddressQuotas is the number of addresses whose quota outlives their connections.
 	maxAddressQuotas = 1 << 16
+	// quotaShardCount spreads the lock that every request takes, and that a new address holds while it allocates.
+	quotaShardCount  = 64
 	readBurstSeconds = 4
 	// A response is in memory as loaded and as encoded. JSON adds base64 text and a growing buffer.
 	binaryCopyCount = 2
@@ -34,7 +37,8 @@ type addressQuota struct {
 }
 
 func (c *Controller) getQuota(address netip.Addr) *addressQuota {
-	if quota, isFound := c.quotas.Get(address); isFound {
+	shard := c.quotas[maphash.Comparable(c.quotaSeed, address)%quotaShardCount]
+	if quota, isFound := shard.Get(address); isFound {
 		return quota
 	}
 	bytesPerSecond := c.limits.AddressReadBytesPerSecond
@@ -43,7 +47,7 @@ func (c *Controller) getQuota(address netip.Addr) *addressQuota {
 		readSlots: semaphore.NewWeighted(int64(max(1, c.limits.MaxConcurrentReads/2))),
 		readBytes: rate.NewLimiter(rate.Limit(bytesPerSecond), readBurstSeconds*bytesPerSecond),
 	}
-	if previous, isFound, _ := c.quotas.PeekOrAdd(address, quota); isFound {
+	if previous, isFound, _ := shard.PeekOrAdd(address, quota); isFound {
 		return previous
 	}
 	return quota

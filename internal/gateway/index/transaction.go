@@ -83,6 +83,9 @@ func (x *Index) FindTransaction(id protocol.Hash) (*eventlog.Execution, eventlog
 	return execution, searched, nil
 }
 
+// Height returns the block that executed the transaction.
+func (t *Transaction) Height() uint64 { return t.location.height }
+
 // BatchID returns the batch of a transfer.
 func (t *Transaction) BatchID() protocol.BatchID { return t.payment.batch.BatchID }
 

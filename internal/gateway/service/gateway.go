@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,26 +15,35 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/historyapi"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
+	"github.com/proofrelay/proofrelay/internal/gateway/saturation"
 	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
 )
 
 // Gateway implements proofrelay.v1.GatewayService.
 type Gateway struct {
-	ledgers    mirror.Pair
-	server     *apiserver.Server
-	watchCount prometheus.Gauge
+	ledgers        mirror.Pair
+	server         *apiserver.Server
+	saturation     *saturation.Monitor
+	watchCount     atomic.Int64
+	refusedWatches prometheus.Counter
 }
 
 // NewGateway returns the service that server serves for ledgers.
 func NewGateway(ledgers mirror.Pair, server *apiserver.Server, registerer prometheus.Registerer) *Gateway {
-	return &Gateway{
-		ledgers: ledgers,
-		server:  server,
-		watchCount: promauto.With(registerer).NewGauge(prometheus.GaugeOpts{
-			Name: "proofrelay_gateway_watches",
-			Help: "Clients that wait for a transaction.",
+	g := &Gateway{
+		ledgers:    ledgers,
+		server:     server,
+		saturation: ledgers.GetSaturation(),
+		refusedWatches: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
+			Name: "proofrelay_gateway_refused_watches_total",
+			Help: "Watches that were refused because the processors were saturated.",
 		}),
 	}
+	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "proofrelay_gateway_watches",
+		Help: "Clients that wait for a transaction.",
+	}, func() float64 { return float64(g.watchCount.Load()) })
+	return g
 }
 
 // GetTips implements GatewayService.

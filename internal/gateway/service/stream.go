@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,23 +18,24 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-const (
-	heartbeatInterval = time.Second
-	// nonInclusionTimeout bounds the delay of a heartbeat. The validators' answers are kept for the next one.
-	nonInclusionTimeout = 300 * time.Millisecond
-)
+// nonInclusionTimeout bounds the delay of a heartbeat. The validators' answers are kept for the next one.
+const nonInclusionTimeout = 300 * time.Millisecond
 
 // updateStream is one client's watch of one transaction.
 type updateStream struct {
 	tracker
-	send   func(Update) error
-	signal watch.Signal
+	gateway *Gateway
+	send    func(Update) error
+	signal  watch.Signal
 	// submission is nil unless the stream submitted the transaction and has not yet read the result.
 	submission *submit.Submission
 	// sentState is the latest state that the client has, and sentRejection the reason that came with it.
 	sentState     proofrelayv1.TransactionState
 	sentRejection protocol.Code
 	untilState    proofrelayv1.TransactionState
+	// heartbeatInterval is what the latest message announced, and acceptedInterval the client's bound for it.
+	heartbeatInterval time.Duration
+	acceptedInterval  time.Duration
 }
 
 // StreamUpdates is WatchTransaction for any transport.
@@ -46,25 +48,33 @@ func (g *Gateway) StreamUpdates(
 	if err != nil {
 		return err
 	}
+	if err := g.admitWatch(); err != nil {
+		return err
+	}
 	s := &updateStream{
 		tracker:    tracker{ledger: ledger},
+		gateway:    g,
 		send:       send,
 		signal:     watch.NewSignal(),
 		sentState:  query.GetKnownState(),
 		untilState: cmp.Or(query.GetUntil(), stateRefunded),
+
+		heartbeatInterval: minHeartbeatInterval,
+		acceptedInterval:  time.Duration(query.GetMaxHeartbeatIntervalMs()) * time.Millisecond,
 	}
 	if s.reference, err = identifyTransaction(query, ledger.Source.Schedule()); err != nil {
 		return err
 	}
-	g.watchCount.Inc()
-	defer g.watchCount.Dec()
+	g.watchCount.Add(1)
+	defer g.watchCount.Add(-1)
 	if err := s.streamUntilExecuted(ctx, query.GetTransaction()); err != nil || s.isComplete() {
 		return err
 	}
 	// The transaction is a transfer in flight. Its outcome may have arrived before these subscriptions.
 	batchID := s.transaction.BatchID()
-	defer ledger.Counterparty.Hub.Deliveries.Subscribe(batchID, s.signal)()
-	defer ledger.Hub.Settlements.Subscribe(batchID, s.signal)()
+	savedTime := s.estimateSavedTime()
+	defer ledger.Counterparty.Hub.Deliveries.SubscribeSince(batchID, s.signal, savedTime)()
+	defer ledger.Hub.Settlements.SubscribeSince(batchID, s.signal, savedTime)()
 	if err := s.refreshState(); err != nil {
 		return err
 	}
@@ -103,6 +113,11 @@ func (s *updateStream) streamUntilExecuted(ctx context.Context, signed []byte) e
 			return err
 		}
 	}
+	if s.sentState == stateSaved && s.state > stateSaved {
+		if err := s.waitForPacer(ctx); err != nil {
+			return err
+		}
+	}
 	if len(signed) > 0 && s.state <= statePending {
 		s.submission = s.ledger.Submitter.Submit(caller.FromContext(ctx).Address, [][]byte{signed})
 		s.sentState = max(s.sentState, stateUnknown)
@@ -113,18 +128,18 @@ func (s *updateStream) streamUntilExecuted(ctx context.Context, signed []byte) e
 
 // streamUntil sends each new state, and heartbeats in between, until isDone.
 func (s *updateStream) streamUntil(ctx context.Context, isHeartbeatDue bool, isDone func() bool) error {
-	heartbeat := time.NewTimer(heartbeatInterval)
+	heartbeat := time.NewTimer(s.heartbeatInterval)
 	defer heartbeat.Stop()
 	for {
 		hasSent, err := s.sendChanges()
 		if err == nil && !hasSent && isHeartbeatDue {
-			err = s.send(s.describeHeartbeat())
+			err = s.sendUpdate(s.describeHeartbeat())
 		}
 		if err != nil || isDone() {
 			return err
 		}
 		if hasSent || isHeartbeatDue {
-			heartbeat.Reset(heartbeatInterval)
+			heartbeat.Reset(s.heartbeatInterval)
 		}
 		var submitted <-chan struct{}
 		if s.submission != nil {
@@ -148,14 +163,26 @@ func (s *updateStream) streamUntil(ctx context.Context, isHeartbeatDue bool, isD
 	}
 }
 
+// sendUpdate announces with update when the next message is due.
+func (s *updateStream) sendUpdate(update Update) error {
+	s.heartbeatInterval = computeHeartbeatInterval(s.gateway.watchCount.Load(), s.acceptedInterval)
+	if s.heartbeatInterval > minHeartbeatInterval {
+		// A block wakes its streams together. Jitter keeps their heartbeats from repeating that burst.
+		s.heartbeatInterval -= rand.N((s.heartbeatInterval-minHeartbeatInterval)/2 + 1)
+		update.HeartbeatIntervalMs = uint32(s.heartbeatInterval.Milliseconds())
+	}
+	return s.send(update)
+}
+
 // checkProgress fails if the ledger that decides the next state is lost, so that the client moves to
-// another gateway instead of trusting heartbeats.
+// another gateway instead of trusting heartbeats. A gateway that lags because it is saturated keeps its streams,
+// since they would saturate the next one.
 func (s *updateStream) checkProgress(ctx context.Context) error {
 	deciding := s.ledger
 	if s.state == stateSaved {
 		deciding = s.ledger.Counterparty
 	}
-	if err := deciding.Follower.CheckCurrent(); err != nil {
+	if err := deciding.Follower.CheckCurrent(); err != nil && !s.gateway.saturation.IsSaturated() {
 		return connect.NewError(connect.CodeUnavailable, err)
 	}
 	if s.transaction != nil {
@@ -208,7 +235,7 @@ func (s *updateStream) sendChanges() (hasSent bool, err error) {
 	s.sentRejection = rejection
 	update := s.describeState()
 	update.isLast = s.isComplete()
-	return true, s.send(update)
+	return true, s.sendUpdate(update)
 }
 
 // sendSkippedCredit gives the client the destination's block, which an acknowledgement does not name.
@@ -217,5 +244,5 @@ func (s *updateStream) sendSkippedCredit() error {
 	if err := credit.transaction.SelectCredit(); err != nil || credit.transaction.Outcome != lightclient.OutcomeCredited {
 		return err
 	}
-	return s.send(credit.describeState())
+	return s.sendUpdate(credit.describeState())
 }

@@ -23,6 +23,8 @@ func NewSignal() Signal { return make(Signal, 1) }
 type subscription struct {
 	signal         Signal
 	previous, next *subscription
+	// startTime is when the subscriber's wait began, or zero.
+	startTime time.Time
 }
 
 // Topics maps keys to their subscribers. The zero value is ready for concurrent use.
@@ -34,12 +36,17 @@ type Topics[K comparable] struct {
 // Subscribe makes each occurrence of key fill signal, until unsubscribe is called, once. To miss nothing,
 // the caller subscribes first and then reads the index.
 func (t *Topics[K]) Subscribe(key K, signal Signal) (unsubscribe func()) {
+	return t.SubscribeSince(key, signal, time.Time{})
+}
+
+// SubscribeSince is Subscribe for a client that has waited since startTime, possibly at other gateways.
+func (t *Topics[K]) SubscribeSince(key K, signal Signal, startTime time.Time) (unsubscribe func()) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.heads == nil {
 		t.heads = make(map[K]*subscription)
 	}
-	added := &subscription{signal: signal, next: t.heads[key]}
+	added := &subscription{signal: signal, startTime: startTime, next: t.heads[key]}
 	if added.next != nil {
 		added.next.previous = added
 	}
@@ -63,7 +70,7 @@ func (t *Topics[K]) removeSubscription(key K, removed *subscription) {
 	}
 }
 
-func (t *Topics[K]) notifySubscribers(key K) (subscriberCount int) {
+func (t *Topics[K]) notifySubscribers(key K) (subscriberCount int, startTime time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for subscriber := t.heads[key]; subscriber != nil; subscriber = subscriber.next {
@@ -72,8 +79,9 @@ func (t *Topics[K]) notifySubscribers(key K) (subscriberCount int) {
 		default:
 		}
 		subscriberCount++
+		startTime = subscriber.startTime
 	}
-	return subscriberCount
+	return subscriberCount, startTime
 }
 
 // Hub holds the subscriptions to one ledger's blocks.
@@ -86,25 +94,36 @@ type Hub struct {
 }
 
 // NotifyOutcomes wakes the subscribers of the batches that events deliver or settle. It sleeps for at most
-// maxDuration in all.
+// maxDuration in all, unless pacer requires more.
 //
 // A block credits a whole interval's wallets, and each then reads a balance. Woken together, they share the
 // processors and all finish late, also those that have waited longest. A block lists the oldest batch first, so
 // pacing serves those at once, and delays only wallets that have seconds to spare.
-func (h *Hub) NotifyOutcomes(events []protocol.Event, maxDuration time.Duration) {
-	var delivered []protocol.BatchID
+func (h *Hub) NotifyOutcomes(events []protocol.Event, maxDuration time.Duration, pacer *Pacer) {
+	var delivered, settled []protocol.BatchID
 	for _, event := range events {
 		switch event := event.(type) {
 		case *protocol.BatchReceived:
 			delivered = append(delivered, event.Batch.BatchID)
 		case *protocol.BatchSettled:
-			h.Settlements.notifySubscribers(event.Batch.BatchID)
+			settled = append(settled, event.Batch.BatchID)
 		}
 	}
+	// The settlements of a backlog follow its deliveries within seconds, and wake the same wallets.
+	var settlements sync.WaitGroup
+	defer settlements.Wait()
+	settlements.Go(func() {
+		for _, id := range settled {
+			walletCount, startTime := h.Settlements.notifySubscribers(id)
+			time.Sleep(time.Until(pacer.chargeCredits(walletCount, startTime, time.Now())))
+		}
+	})
 	dueTime := time.Now()
 	for _, id := range delivered {
 		time.Sleep(time.Until(dueTime))
-		pause := time.Duration(h.Deliveries.notifySubscribers(id)) * time.Second / minCreditRate
+		walletCount, startTime := h.Deliveries.notifySubscribers(id)
+		time.Sleep(time.Until(pacer.chargeCredits(walletCount, startTime, time.Now())))
+		pause := time.Duration(walletCount) * time.Second / minCreditRate
 		dueTime = dueTime.Add(min(pause, maxDuration/time.Duration(len(delivered))))
 	}
 }

@@ -1,6 +1,8 @@
 package watch
 
 import (
+	"math"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/proofrelay/proofrelay/internal/gateway/saturation"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -27,11 +30,33 @@ func TestCreditsArePacedOldestFirstWithinTheDeadline(t *testing.T) {
 			youngest := NewSignal()
 			hub.Deliveries.Subscribe(second.BatchID, youngest)
 			start := time.Now()
-			go hub.NotifyOutcomes([]protocol.Event{new(protocol.BatchReceived), &protocol.BatchReceived{Batch: second}}, 2*time.Second)
+			events := []protocol.Event{new(protocol.BatchReceived), &protocol.BatchReceived{Batch: second}}
+			go hub.NotifyOutcomes(events, 2*time.Second, &Pacer{Saturation: new(saturation.Monitor), ProcessorCount: 32})
 			synctest.Wait()
 			require.Len(t, oldest, min(subscriberCount, 1))
 			<-youngest
 			require.Equal(t, expectedDelay, time.Since(start))
+		})
+	}
+}
+
+func TestConcurrentBlocksShareOneCreditRateThatFallsWhileBusy(t *testing.T) {
+	for queueLength, expectedDuration := range map[int]time.Duration{0: 10 * time.Second, math.MaxInt: 50 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			pacer := &Pacer{Saturation: new(saturation.Monitor), ProcessorCount: 10}
+			pacer.Saturation.RecordSample(queueLength, start.Add(-time.Second))
+			pacer.Saturation.RecordSample(queueLength, start)
+			var group sync.WaitGroup
+			for range 10 {
+				var hub Hub
+				for range 1000 {
+					hub.Deliveries.SubscribeSince(protocol.BatchID{}, NewSignal(), start.Add(-time.Minute))
+				}
+				group.Go(func() { hub.NotifyOutcomes([]protocol.Event{new(protocol.BatchReceived)}, time.Second, pacer) })
+			}
+			group.Wait()
+			require.InEpsilon(t, expectedDuration, time.Since(start), 0.01)
 		})
 	}
 }
@@ -59,5 +84,21 @@ func TestNotificationReachesExactlyTheCurrentSubscribersOfItsKey(t *testing.T) {
 			}
 		}
 		require.Empty(t, topics.heads)
+	})
+}
+
+func TestOnlyLateWalletsArePacedWhenTheyReconnect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := &Pacer{Saturation: new(saturation.Monitor), ProcessorCount: 8}
+		startTime := time.Now().Add(-time.Minute)
+		allowedCount := 0
+		for range 100_000 {
+			if pacer.AllowCredit(startTime) {
+				allowedCount++
+			}
+			require.True(t, pacer.AllowCredit(time.Now().Add(-15*time.Second)))
+			time.Sleep(500 * time.Microsecond)
+		}
+		require.InEpsilon(t, 800*50, allowedCount, 0.02)
 	})
 }

@@ -57,7 +57,8 @@ type GatewayServiceClient interface {
 	// WatchTransaction optionally submits a transaction, and then pushes each new state, with a heartbeat
 	// at once and every second. It may skip states. Repeating the call, at any gateway, is always safe. It
 	// ends with `unavailable` when the gateway loses the ledger that the next state depends on, and with
-	// `resource_exhausted` and a RetryDelay detail when a quota refuses the submission.
+	// `resource_exhausted` and a RetryDelay detail when a quota refuses the submission, or when the gateway
+	// is saturated.
 	WatchTransaction(context.Context, *connect.Request[v1.WatchTransactionRequest]) (*connect.ServerStreamForClient[v1.WatchTransactionResponse], error)
 	// GetTransferProof returns the most advanced state of any indexed transaction.
 	GetTransferProof(context.Context, *connect.Request[v1.GetTransferProofRequest]) (*connect.Response[v1.GetTransferProofResponse], error)
@@ -154,7 +155,8 @@ type GatewayServiceHandler interface {
 	// WatchTransaction optionally submits a transaction, and then pushes each new state, with a heartbeat
 	// at once and every second. It may skip states. Repeating the call, at any gateway, is always safe. It
 	// ends with `unavailable` when the gateway loses the ledger that the next state depends on, and with
-	// `resource_exhausted` and a RetryDelay detail when a quota refuses the submission.
+	// `resource_exhausted` and a RetryDelay detail when a quota refuses the submission, or when the gateway
+	// is saturated.
 	WatchTransaction(context.Context, *connect.Request[v1.WatchTransactionRequest], *connect.ServerStream[v1.WatchTransactionResponse]) error
 	// GetTransferProof returns the most advanced state of any indexed transaction.
 	GetTransferProof(context.Context, *connect.Request[v1.GetTransferProofRequest]) (*connect.Response[v1.GetTransferProofResponse], error)
