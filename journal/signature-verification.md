@@ -22,14 +22,32 @@ multiplication 24%.
 - **Merging a signer's terms** gains another 13 to 19% at 1,024. It was expected to help small batches
   too and does not: it is 2 to 10% slower at 16 and 64. In the whole-pool benchmarks
   (`BenchmarkSubmit`, `BenchmarkReceive`) the difference was within the noise: 20-31 µs before and
-  17-31 µs after. It is kept because batches are large exactly when CPU is scarce. The cost is 70 lines
-  that must agree with ZIP-215, so they are fuzzed against single verification and tested with every
-  small-order encoding.
+  17-31 µs after. Release 0.1.0 (`d6c8133`) has it. It was then deleted, because 70 lines that must agree
+  with ZIP-215 bought no gain outside the noise.
 - **Batches of 4,096** would gain 2 µs more, but take 60 ms on one core, which a bundle sent just before
   a slot cannot afford.
 
-## Headroom
+## AVX-512 IFMA: built, measured and removed
 
-The library's field arithmetic is scalar for decompression and AVX2 for the multiplication. An AVX-512
-IFMA implementation could process eight points at once. It was not tried: it would be new assembly on
-which consensus depends, and the validator is already well under its target of 60 µs.
+No maintained Go library has ZIP-215 batches on IFMA, so one was written: 858 lines of generated assembly and about 750 of Go.
+Commit `3f7dbea` is the last that has it. Decompression held one point per lane. The multiscalar multiplication was
+Pippenger's method with one window of the scalar per lane, so that no two lanes wrote one bucket, and buckets moved by 8 by 8
+transposes instead of gathers. The library decided every failed batch. Tests compared it with the library on every small-order and
+non-canonical encoding, at the limb bounds and by fuzzing, and a line-by-line review found nothing.
+
+The rule, set beforehand, was to keep assembly on which consensus depends only if it halves a validator's CPU.
+
+| Measurement | Library | IFMA | Ratio |
+|---|---|---|---|
+| µs per signature in batches of 1,024, three alternating runs on a busy machine | 11.9 to 18.7 | 2.6 to 4.2 | 0.22 to 0.24 |
+| The same in batches of 64 | 17.8 to 26.5 | 4.5 to 6.9 | 0.24 to 0.29 |
+| µs per transfer on a Kestrel validator at 20,000/s, all on one 8-core machine, three alternating runs | 33.8 to 36.3 | 20.0 to 21.9 | 0.59 to 0.62 |
+| The same in `ceiling_100k` on separate machines, Kestrel / Osprey, one run each | 36.6 / 40.7 | 22.5 / 24.1 | 0.61 / 0.59 |
+| p99 of that run (s) | 14.89 / 14.91 | 14.76 / 14.78 | |
+
+It saves 40%, not half, because the work besides the signature is 17 µs. It was therefore removed. That costs capacity:
+180,000/s held a p99 of 16 s with it ([capacity.md](capacity.md)), and without it needs 7 of 8 cores. It would meet the rule if that
+other work fell to about 9 µs. Reverting the commit "Remove the AVX-512 IFMA verifier" restores it.
+
+Within the verifier, scalars from filippo.io/edwards25519 in place of curve25519-voi's were faster in two of three runs (2.6 and
+3.1 µs against 3.3 and 3.6) and slower in one.
