@@ -44,6 +44,12 @@ The target is p99 14.8 s.
   the next block has left, and falls to a quarter while a block is late.
 - The delay limit turned itself off during a stall, because a stall lowers the measured rate. It now stays while a large block is late.
 
+## A target that refused a sustainable rate
+
+The delay limit first aimed at 500 ms from slot to commit. In `growth_channels`, Osprey needs most of that for Kestrel's deliveries
+and the channel changes, so the limit held its own admission near 10,000/s of the 20,000/s offered. 13.9 of 60 million transfers
+expired unsaved, to gain a fraction of a second for the others. The target is now at least 1 s. The table above predates that.
+
 ## What remains
 
 **The target is missed when the disk or the network is the limit.** The delay limit learns only from a finished block, and by then Osprey has admitted 12 s of load, whose events

@@ -8,11 +8,13 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// The acceptable time from a slot to its commit is minTargetDelay at the default
-// max_transactions_per_second. It grows with that parameter, by which governance asks for larger blocks.
+// The acceptable time from a slot to its commit grows with max_transactions_per_second, by which governance
+// asks for larger blocks: targetDelayStep per multiple of the default. It is at least minTargetDelay, because
+// deliveries cause much of a block's delay, and a lower target refuses rates that the ledger sustains.
 const (
-	minTargetDelay = 500 * time.Millisecond
-	maxTargetDelay = 2 * time.Second
+	targetDelayStep = 500 * time.Millisecond
+	minTargetDelay  = time.Second
+	maxTargetDelay  = 2 * time.Second
 )
 
 // Admission aims at targetBlockFill of the next block, because bundles in transit are not yet counted. It
@@ -86,7 +88,7 @@ func (p *Pool) sampleBlock(block *ledger.Block) {
 
 func (l *limits) getTargetDelay() time.Duration {
 	scale := l.maximumRate / float64(protocol.NewDefaultLimits().MaxTransactionsPerSecond)
-	return min(time.Duration(max(scale, 1)*float64(minTargetDelay)), maxTargetDelay)
+	return min(max(time.Duration(scale*float64(targetDelayStep)), minTargetDelay), maxTargetDelay)
 }
 
 // computeFillRate returns the rate at which the pool fills the next block by its slot, because what does not

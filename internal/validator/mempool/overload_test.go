@@ -166,20 +166,23 @@ func TestStoppingValidatorSendsItsOpenBundle(t *testing.T) {
 	require.ErrorIs(t, err, ErrNotReady)
 }
 
-func TestLateBlockLowersTheRate(t *testing.T) {
-	c := newCluster(t, 1, 0)
-	pool := c.pools[0]
-	pool.options.Schedule.BlockInterval = 100 * time.Millisecond
-	now := pool.options.Schedule.GetSlotTime(1)
-	pool.options.Now = func() time.Time { return now }
-	require.InDelta(t, 40_000, pool.getRateLimit(), 0)
-	c.finalizeBlock()
-	for range 2 {
-		c.requireAccepted(pool, c.signTransfers(0, 3500, 1)...)
+func TestOnlyABlockThatIsOverASecondLateLowersTheRate(t *testing.T) {
+	// Each block has 10,000 transactions per second, and commits 0.6 or 1.3 s after its slot.
+	for requestCount, expectedRate := range map[int]float64{2: 40_000, 4: 10_000 / 1.3} {
+		c := newCluster(t, 1, 0)
+		pool := c.pools[0]
+		pool.options.Schedule.BlockInterval = 100 * time.Millisecond
+		now := pool.options.Schedule.GetSlotTime(1)
+		pool.options.Now = func() time.Time { return now }
+		require.InDelta(t, 40_000, pool.getRateLimit(), 0)
+		c.finalizeBlock()
+		for range requestCount {
+			c.requireAccepted(pool, c.signTransfers(0, 3500, 1)...)
+		}
+		now = now.Add(time.Duration(requestCount) * 350 * time.Millisecond)
+		c.finalizeBlock(pool.ListCandidates()...)
+		require.InDelta(t, expectedRate, pool.getRateLimit(), 1)
 	}
-	now = now.Add(700 * time.Millisecond)
-	c.finalizeBlock(pool.ListCandidates()...)
-	require.InDelta(t, 10_000*500/600, pool.getRateLimit(), 1)
 }
 
 func TestTransactionThatExpiresInThePoolOvertakesNothing(t *testing.T) {
@@ -289,7 +292,7 @@ func TestRateFallsToWhatTheNextBlockHasLeft(t *testing.T) {
 	c.requireAccepted(pool, c.signTransfers(0, 650, 1)...)
 	pool.flushBundles()
 	// 300 of 950 are left, for 1.5, 1 and 0.5 s. The block is then in progress, and finally late.
-	for _, expectedRate := range []float64{200, 300, 500, 500, 500, 125} {
+	for _, expectedRate := range []float64{200, 300, 500, 500, 500, 500, 125} {
 		now = now.Add(500 * time.Millisecond)
 		pool.addLoadSample(saturation.Sample{})
 		require.InDelta(t, expectedRate, pool.getRateLimit(), 0.01)
