@@ -43,13 +43,13 @@ test:
 
 # Go 1.26 runs all timers of a synctest bubble in one race detector context, and can crash when two
 # threads do so at once. Packages that use synctest therefore run on one thread, where races are
-# still detected.
+# still detected. -cpu does not lower -parallel, whose default would put one test per core on that thread.
 SYNCTEST_PACKAGES = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/testing\/synctest/ {print $$1}')
 
 # Needs a C compiler.
 test-race:
 	@go test -race -short -timeout 20m $(filter-out $(SYNCTEST_PACKAGES),$(shell go list ./...))
-	@go test -race -short -timeout 20m -cpu 1 $(SYNCTEST_PACKAGES)
+	@go test -race -short -timeout 20m -cpu 1 -parallel 1 $(SYNCTEST_PACKAGES)
 
 # Needs Chromium.
 test-browser:
