@@ -7,7 +7,7 @@ full bodies, and the proposer executes a block before the other validators start
 
 One run each of `proofrelay-bench run --scenario scenarios/NAME.json`, on a 32-core AMD EPYC machine. Compilers, fuzzers and
 other devnets shared the machine (load average 160 to 230), so these are upper bounds. The alternating runs in
-[docs/performance.md](../docs/performance.md) measure this commit on an idle machine.
+[release-comparison.md](release-comparison.md) measure this commit on an idle machine.
 
 | | `smoke` | `peak` |
 |---|---|---|

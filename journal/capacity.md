@@ -9,6 +9,8 @@ Every run has 7+7 validators on separate 8-core AMD EPYC virtual machines, 8 rel
 accounts. Traffic passes through tunnels that use the same cores. Each figure is from one run, and runs did not alternate. A pair
 means from Kestrel / from Osprey. [overload-collapse.md](overload-collapse.md) has the runs at 300,000/s.
 
+These runs used the IFMA signature verifier, which was [later removed](signature-verification.md).
+
 ## Runs
 
 | Rate, duration per direction | Code | p99 (s) | CPU (µs) | Osprey slot to commit, p99 | Relay ingress ratio |

@@ -35,3 +35,13 @@ credited and acknowledged, with no violation or double sign, and p99 was 36 s.
 
 They ran a third time on `7631e59`, after the signing state and the directory syncs had changed: 719,710 of 719,710, with no violation or
 double sign, and p99 38 s.
+
+## Power loss during the upgrade
+
+7+7 validators and 4 gateways in three sites started at version 1, under 2,800 batched transfers and 200 wallets a second. Kestrel
+lost power between the two activations, then a gateway, then both ledgers, then Osprey again. All 466,501 saved transfers were
+credited. Refusals lasted 52 s on Kestrel and 12 s on Osprey, and 1,426 wallets were refused with `obsolete_version`.
+
+The first attempt looked like a stalled ledger, but both ledgers had upgraded and were running. Its one 4-core load machine was
+saturated by the wallets, and the tracker waits for them. Six 8-core machines carried the same load.
+A run with 1,000 wallets a second per machine collapsed for a similar reason: 49,000 sockets in TIME_WAIT, with 16,384 ports.

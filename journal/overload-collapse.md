@@ -48,7 +48,8 @@ The target is p99 14.8 s.
 
 The delay limit first aimed at 500 ms from slot to commit. In `growth_channels`, Osprey needs most of that for Kestrel's deliveries
 and the channel changes, so the limit held its own admission near 10,000/s of the 20,000/s offered. 13.9 of 60 million transfers
-expired unsaved, to gain a fraction of a second for the others. The target is now at least 1 s. The table above predates that.
+expired unsaved, to gain a fraction of a second for the others. The target is now at least 1 s. With it the same run saved all 60 million at a p99 of
+14.79 s, and `overload_default` kept 14.40 s. The table above predates that.
 
 ## What remains
 
