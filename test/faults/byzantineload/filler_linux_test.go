@@ -90,8 +90,11 @@ func (s *fillerSigner) buildPayment() protocol.Payment {
 	return payment
 }
 
+// signTransfer pays the scenario's fee, which the harness's balance check assumes for every transfer.
 func (s *fillerSigner) signTransfer() protocol.SignedTransaction {
-	return s.buildTransaction(&protocol.Transfer{Payment: s.buildPayment(), TimeoutHeight: 10_000}).Sign(fillerKey)
+	payment := s.buildPayment()
+	payment.Fee = protocol.NewAmount(fillerFee)
+	return s.buildTransaction(&protocol.Transfer{Payment: payment, TimeoutHeight: 10_000}).Sign(fillerKey)
 }
 
 // signMultisigSend makes no transfer, because the harness reports one of an unknown sender as a violation.
