@@ -2,6 +2,9 @@ package gateway
 
 import (
 	"context"
+	"io"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -110,6 +113,35 @@ func TestGatewayPushesProofsPastPausedAndLyingValidators(t *testing.T) {
 	late := g.openStream(ctx, t, &proofrelayv1.WatchTransactionRequest{Id: id})
 	requireNextState(t, late, "CREDITED")
 	requireNextState(t, late, "ACKNOWLEDGED")
+}
+
+func TestGatewayIsNotReadyBeforeItsFirstBlock(t *testing.T) {
+	t.Parallel()
+	ctx := newTestContext(t)
+	network := startFakeNetwork(t, smallBlocks, 0)
+	g := startGateway(t, Options{Network: network.file})
+	getReadiness := func() (statusCode int, reason string) {
+		response, err := http.Get(g.url + "/readyz")
+		require.NoError(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		return response.StatusCode, string(body)
+	}
+	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool {
+		statusCode, reason := getReadiness()
+		require.Equal(t, http.StatusServiceUnavailable, statusCode)
+		return strings.Count(reason, "has no block") == 2
+	}))
+
+	network.setHeights(1, 1)
+	require.NoError(t, poll.WaitUntil(ctx, time.Millisecond, func() bool {
+		statusCode, _ := getReadiness()
+		return statusCode == http.StatusOK
+	}))
+	response, err := g.GetTips(ctx, connect.NewRequest(&proofrelayv1.GetTipsRequest{OmitProofs: true}))
+	require.NoError(t, err)
+	require.Len(t, response.Msg.GetTips(), 2)
 }
 
 func TestGatewayThatIsCutOffEndsItsStreamsAndLaterFillsTheGap(t *testing.T) {

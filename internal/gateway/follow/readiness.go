@@ -23,9 +23,28 @@ const (
 // endpointReport is what one endpoint's answers to WaitForBlock have shown.
 type endpointReport struct {
 	answeredAt time.Time
-	// confirmedAt is the time of the last answer that had no block above the gateway's tip.
-	confirmedAt    time.Time
+	// confirmedAt is the time of a recent answer whose height the gateway's tip has reached.
+	confirmedAt time.Time
+	// pendingHeight and pendingAt are of the oldest later answer. pendingHeight is 0 if there is none.
+	pendingHeight  uint64
+	pendingAt      time.Time
 	recoveryHeight uint64
+}
+
+// recordHeight also confirms an earlier answer. With a block interval below pollDuration, every answer announces a
+// block above the tip, although the gateway does not lag.
+func (r *endpointReport) recordHeight(height, tipHeight uint64, now time.Time) {
+	if r.pendingHeight != 0 && r.pendingHeight <= tipHeight {
+		r.confirmedAt = r.pendingAt
+		r.pendingHeight = 0
+	}
+	if height <= tipHeight {
+		r.confirmedAt = now
+		r.pendingHeight = 0
+	} else if r.pendingHeight == 0 || height < r.pendingHeight {
+		r.pendingHeight = height
+		r.pendingAt = now
+	}
 }
 
 // reportTable combines the endpoints' reports, so that no single endpoint decides.
@@ -55,9 +74,7 @@ func (t *reportTable) addReport(
 	added := t.reports[endpoint]
 	added.answeredAt = now
 	added.recoveryHeight = answer.GetLightClient().GetRecoveryHeight()
-	if answer.GetHeight() <= tipHeight {
-		added.confirmedAt = now
-	}
+	added.recordHeight(answer.GetHeight(), tipHeight, now)
 	t.reports[endpoint] = added
 
 	var confirmations []time.Time
@@ -93,6 +110,9 @@ func (f *Follower) CheckCurrent() error {
 	switch {
 	case time.Since(combined.answeredAt) > contactTimeout:
 		return fmt.Errorf("the gateway has had no answer from ledger %s within %s", f.Source.ID(), contactTimeout)
+	case tip.Height == 0:
+		// Every answer about state needs a header, also while the ledger itself has no block.
+		return fmt.Errorf("the gateway has no block of ledger %s yet", f.Source.ID())
 	case time.Since(combined.confirmedAt) > confirmationTimeout && f.isOverdue(tip):
 		return fmt.Errorf("the gateway is catching up with ledger %s from height %d", f.Source.ID(), tip.Height)
 	default:

@@ -29,3 +29,18 @@ func TestOneEndpointNeitherConfirmsATipNorSetsTheRecoveryHeight(t *testing.T) {
 	require.Equal(t, now, combined.confirmedAt)
 	require.EqualValues(t, 3, combined.recoveryHeight)
 }
+
+func TestReachingAnAnnouncedHeightConfirmsTheTip(t *testing.T) {
+	const blockInterval = 200 * time.Millisecond
+	start := time.Now()
+	getBlockTime := func(height uint64) time.Time { return start.Add(time.Duration(height) * blockInterval) }
+	var report endpointReport
+	for height := uint64(2); height <= 100; height++ {
+		report.recordHeight(height, height-1, getBlockTime(height))
+	}
+	require.Equal(t, getBlockTime(99), report.confirmedAt)
+	for height := uint64(101); height <= 200; height++ {
+		report.recordHeight(height, 100, getBlockTime(height))
+	}
+	require.Equal(t, getBlockTime(100), report.confirmedAt, "a tip that stops advancing gets no later confirmation")
+}

@@ -49,13 +49,14 @@ func (s *Ledger) describeCurrentLedger(ctx context.Context) (*proofrelayv1.GetSt
 	status.Height = tip.Height
 	status.EarliestHeight = last.First
 	status.RetainedRanges = ranges
-	if tip.Summary != nil {
-		status.LightClient = s.describeLightClient(tip)
-	}
+	status.LightClient = s.describeLightClient(tip)
 	return status, nil
 }
 
 func (s *Ledger) describeLightClient(tip *follow.Tip) *proofrelayv1.LightClientState {
+	if tip.Summary == nil {
+		return nil
+	}
 	return &proofrelayv1.LightClientState{
 		LatestHeight:   tip.Summary.ClientHeight,
 		Frozen:         tip.Summary.ClientFrozen,
@@ -73,14 +74,9 @@ func (s *Ledger) WaitForBlock(
 	if _, err := s.WaitForHeight(ctx, max(afterHeight, afterHeight+1), request.Msg.GetWaitMs()); err != nil {
 		return nil, err
 	}
-	if tip := s.ledger.Follower.GetTip(); tip.Summary != nil {
-		return connect.NewResponse(
-			&proofrelayv1.WaitForBlockResponse{Height: tip.Height, LightClient: s.describeLightClient(tip)},
-		), nil
-	}
-	// Before the first block there is no summary.
-	status, err := s.ledger.Source.ForwardStatus(ctx, 0)
-	return connect.NewResponse(&proofrelayv1.WaitForBlockResponse{LightClient: status.GetLightClient()}), err
+	tip := s.ledger.Follower.GetTip()
+	response := &proofrelayv1.WaitForBlockResponse{Height: tip.Height, LightClient: s.describeLightClient(tip)}
+	return connect.NewResponse(response), nil
 }
 
 // GetBalances implements LedgerService.
