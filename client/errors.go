@@ -68,7 +68,9 @@ func (e *unavailableError) Error() string {
 		e.ledger.ID(), len(e.failures), e.failures[0].err.Error())
 }
 
-func (e *unavailableError) Is(target error) bool { return target == ErrUnavailable }
+func (e *unavailableError) Is(target error) bool {
+	return target == ErrUnavailable || (target == errLagging && slices.ContainsFunc(e.failures, endpointFailure.isLagging))
+}
 
 // countFailures returns the endpoints whose failure satisfies matches, and the last such failure.
 func (e *unavailableError) countFailures(matches func(failure error) bool) (tally endpointTally, last error) {

@@ -38,15 +38,21 @@ func queryAny[T any](ctx context.Context, l *Ledger, timing endpoints.Timing, se
 // queryInTurn is queryAny without a change of the preference.
 func queryInTurn[T any](
 	ctx context.Context, l *Ledger, query endpoints.Request[*Endpoint, T],
-) endpoints.Response[*Endpoint, T] {
-	unavailable := &unavailableError{ledger: l}
-	for answer := range endpoints.AskPool(ctx, l.pool, query) {
-		if answer.Err == nil {
-			return answer
+) (answer endpoints.Response[*Endpoint, T]) {
+	err := retryOnLag(ctx, func() error {
+		unavailable := &unavailableError{ledger: l}
+		for answer = range endpoints.AskPool(ctx, l.pool, query) {
+			if answer.Err == nil {
+				return nil
+			}
+			unavailable.addFailure(answer.Endpoint, answer.Err)
 		}
-		unavailable.addFailure(answer.Endpoint, answer.Err)
+		return unavailable.selectError(ctx)
+	})
+	if err != nil {
+		return endpoints.Response[*Endpoint, T]{Err: err}
 	}
-	return endpoints.Response[*Endpoint, T]{Err: unavailable.selectError(ctx)}
+	return answer
 }
 
 // rotateEndpoint makes later requests start with another endpoint. Repeated calls reach each one in turn.

@@ -4,15 +4,18 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"path"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -182,4 +185,19 @@ func replayFirstResponse[R proto.Message]() gatewayFault {
 		proto.Reset(response)
 		proto.Merge(response, first)
 	})
+}
+
+// refuseFirstRequests answers the first request of each URL path as a gateway that is not current does.
+func refuseFirstRequests() gatewayFault {
+	var refusedPaths sync.Map
+	return func(request *http.Request, honest http.RoundTripper) (*http.Response, error) {
+		if _, wasRefused := refusedPaths.LoadOrStore(request.URL.Path, true); wasRefused {
+			return honest.RoundTrip(request)
+		}
+		_ = request.Body.Close()
+		recorder := httptest.NewRecorder()
+		failure := connect.NewError(connect.CodeUnavailable, errors.New("the gateway is catching up"))
+		err := connect.NewErrorWriter().Write(recorder, request, failure)
+		return recorder.Result(), err
+	}
 }

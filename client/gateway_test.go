@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"math"
+	"sync"
 	"testing"
 	"time"
 
@@ -20,6 +21,7 @@ func TestThroughGateways(t *testing.T) {
 	n := startGatewayNetwork(t)
 	t.Run("a wallet makes at most 6 requests", n.testRequestCount)
 	t.Run("a faulty gateway changes no result", n.testFaultyGateway)
+	t.Run("no call fails while the only gateway lags for a moment", n.testLaggingGateway)
 	t.Run("an old balance loses", n.testOldBalance)
 	t.Run("a statement reconciles despite a lying gateway", n.testStatement)
 	t.Run("one of two gateways cannot falsify a statement", n.testStatementOfTwoGateways)
@@ -70,6 +72,23 @@ func (n *gatewayNetwork) testFaultyGateway(t *testing.T) {
 			n.openWallet(t, injected).payReceiver(t, n.key)
 		})
 	}
+}
+
+func (n *gatewayNetwork) testLaggingGateway(t *testing.T) {
+	single := n.selectGateways(1)
+	var once sync.Once
+	omitSourceTipOnce := editGatewayResponses(func(response *proofrelayv1.GetTipsResponse) {
+		once.Do(func() { response.Tips = response.Tips[1:] })
+	})
+	single.openWallet(t, omitSourceTipOnce).signTransfer(t, n.key, 0)
+
+	w := single.openWallet(t, refuseFirstRequests())
+	status := w.payReceiver(t, n.key)
+	_, err := w.source.GetProof(w.ctx, client.Reference{ID: status.ID})
+	require.NoError(t, err)
+	statement, err := w.source.Counterparty().GetStatement(w.ctx, w.receiver, client.StatementRequest{})
+	require.NoError(t, err)
+	require.Equal(t, 1, statement.RowCount)
 }
 
 func (n *gatewayNetwork) testOldBalance(t *testing.T) {

@@ -8,9 +8,6 @@ import (
 	"github.com/proofrelay/proofrelay/lightclient"
 )
 
-// maxStaleRounds is how often a query is repeated while endpoints are behind a verified header or disagree.
-const maxStaleRounds = 5
-
 // latestAnswer is a value that one endpoint proved under its latest header. The header's signatures are
 // valid, but it is not yet confirmed.
 type latestAnswer[T any] struct {
@@ -50,16 +47,13 @@ func queryLatest[T any](ctx context.Context, l *Ledger, send request[latestAnswe
 		}
 		return answer, err
 	}
-	for range maxStaleRounds {
+	err = retryOnLag(ctx, func() (err error) {
 		if latest, err = queryHighest(ctx, l, minimumHeight, sendAndConfirm); err != nil || latest.header != nil {
-			return latest, err
+			return err
 		}
-		if err := sleepFor(ctx, retryInterval); err != nil {
-			return latest, err
-		}
-	}
-	return latest, fmt.Errorf("%w: the endpoints of %s are below the verified height %d",
-		ErrUnavailable, l.ID(), minimumHeight)
+		return fmt.Errorf("%w: the endpoints of %s are below the verified height %d", errLagging, l.ID(), minimumHeight)
+	})
+	return latest, err
 }
 
 // queryHighest returns the zero answer if none reaches minimumHeight.

@@ -64,7 +64,20 @@ func getCallStart(ctx context.Context) time.Time {
 
 // getRecentTip returns a tip that was at most maxTipAge old when the call began, and is not below any verified
 // header.
-func (l *Ledger) getRecentTip(ctx context.Context) (signingTip, error) {
+func (l *Ledger) getRecentTip(ctx context.Context) (tip signingTip, err error) {
+	attemptCtx := ctx
+	err = retryOnLag(ctx, func() (err error) {
+		tip, err = l.getCachedTip(attemptCtx)
+		// A cached failure never expires relative to the start of the call.
+		attemptCtx = context.WithValue(ctx, callStartKey{}, nil)
+		return err
+	})
+	return tip, err
+}
+
+// getCachedTip refreshes an expired cache entry with a single attempt, because some of the callers that share it
+// have a fallback and must not wait for retries.
+func (l *Ledger) getCachedTip(ctx context.Context) (signingTip, error) {
 	cached := l.tipCache.latest.Load()
 	if cached != nil && getCallStart(ctx).Before(cached.expiry) &&
 		(cached.err != nil || cached.tip.header.Height() >= l.claims.getVerifiedHeight()) {
@@ -72,7 +85,7 @@ func (l *Ledger) getRecentTip(ctx context.Context) (signingTip, error) {
 	}
 	// Concurrent callers share the query, so it must outlive the context of any one of them.
 	refreshed := l.tipCache.queries.DoChan("", func() (any, error) {
-		l.refreshTip(context.WithoutCancel(ctx))
+		l.refreshTip(disableLagRetry(context.WithoutCancel(ctx)))
 		return nil, nil
 	})
 	select {

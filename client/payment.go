@@ -82,9 +82,12 @@ func findMinimumFee(ledgerID string, parameters *protocol.LedgerParameters, deno
 // checkDenomIsListed accepts a denom that was listed earlier while the ledger is unreachable, because no denom
 // is ever removed.
 func (l *Ledger) checkDenomIsListed(ctx context.Context, denom string) error {
+	wasListed := cmp.Or(l.tipCache.provenParameters.Load(), l.config.buildParameters()).FindDenom(denom) != nil
+	if wasListed {
+		ctx = disableLagRetry(ctx)
+	}
 	_, err := l.GetMinimumFee(ctx, denom)
-	if errors.Is(err, ErrUnavailable) &&
-		cmp.Or(l.tipCache.provenParameters.Load(), l.config.buildParameters()).FindDenom(denom) != nil {
+	if wasListed && errors.Is(err, ErrUnavailable) {
 		return nil
 	}
 	return err

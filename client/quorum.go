@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/endpoints"
@@ -75,11 +76,22 @@ func (l *Ledger) countAwaitedAnswers(action quorumAction) int {
 func queryQuorum[T any](
 	ctx context.Context, l *Ledger, action quorumAction, send request[T], visit func(T) quorumAction,
 ) error {
-	return l.runWithBackoff(ctx, func() error { return collectQuorum(ctx, l, action, send, visit) })
+	// Some callers count answers, so a retry must not show them an endpoint twice.
+	var visited []*Endpoint
+	visitOnce := func(endpoint *Endpoint, value T) quorumAction {
+		if !slices.Contains(visited, endpoint) {
+			visited = append(visited, endpoint)
+			action = visit(value)
+		}
+		return action
+	}
+	return retryOnLag(ctx, func() error {
+		return l.runWithBackoff(ctx, func() error { return collectQuorum(ctx, l, action, send, visitOnce) })
+	})
 }
 
 func collectQuorum[T any](
-	ctx context.Context, l *Ledger, action quorumAction, send request[T], visit func(T) quorumAction,
+	ctx context.Context, l *Ledger, action quorumAction, send request[T], visit func(*Endpoint, T) quorumAction,
 ) error {
 	requestsCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -96,7 +108,7 @@ func collectQuorum[T any](
 			continue
 		}
 		answered = answered.addEndpoint(answer.Endpoint)
-		action = visit(answer.Value)
+		action = visit(answer.Endpoint, answer.Value)
 		if action == stopWaiting {
 			return nil
 		}

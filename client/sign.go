@@ -162,7 +162,7 @@ func (l *Ledger) ComputeTimeoutHeight(ctx context.Context, timeout time.Duration
 	if timeout <= 0 {
 		return 0, protocol.Rejectf(protocol.CodeInvalidField, "timeout", timeout, "must be positive")
 	}
-	tip, err := l.getRecentTip(ctx)
+	tip, err := l.getRecentTip(disableLagRetry(ctx))
 	height := l.schedule.GetSlot(time.Now())
 	if err == nil {
 		height = tip.header.Height()

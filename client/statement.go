@@ -93,7 +93,8 @@ func (l *Ledger) GetStatement(
 		return nil, err
 	}
 	statement := &Statement{ProvenHeight: proven.Height, ledger: l, address: address}
-	if err := statement.resolveRange(ctx, request, current.activationHeight); err != nil {
+	err = retryOnLag(ctx, func() error { return statement.resolveRange(ctx, request, current.activationHeight) })
+	if err != nil {
 		return nil, err
 	}
 	hasAllFeesFrom := func(height uint64) bool {

@@ -37,10 +37,11 @@ func (s *blockSelector) downloadNextBlocks(ctx context.Context) (blocks []*Encod
 		return blocks, err
 	}
 	if len(s.page.heights) == 0 && !s.page.isLast {
-		err = retryOnOverload(ctx, func() (err error) {
+		queryPage := func() (err error) {
 			s.page, err = s.ledger.queryHeightPage(ctx, s.ledger.newStatementQuery(s.address, s.nextHeight, s.lastHeight))
 			return err
-		})
+		}
+		err = retryOnOverload(ctx, func() error { return retryOnLag(ctx, queryPage) })
 	}
 	heights := s.page.heights
 	if err != nil || len(heights) == 0 {

@@ -189,7 +189,7 @@ func (l *Ledger) confirmSigningState(ctx context.Context, cutoff time.Time) (tip
 	case <-ctx.Done():
 		return confirmed, ctx.Err()
 	}
-	for range maxStaleRounds {
+	err := retryOnLag(ctx, func() error {
 		err := queryQuorum(ctx, l, awaitQuorum, l.newClaimRequest(cutoff), func(struct{}) quorumAction {
 			if confirmed, found = l.claims.findConfirmed(cutoff); found {
 				return stopWaiting
@@ -197,15 +197,12 @@ func (l *Ledger) confirmSigningState(ctx context.Context, cutoff time.Time) (tip
 			return awaitAll
 		})
 		if err != nil || found {
-			return confirmed, err
-		}
-		if err := sleepFor(ctx, retryInterval); err != nil {
-			return confirmed, err
+			return err
 		}
 		cutoff = time.Now()
-	}
-	return confirmed, fmt.Errorf("%w: the endpoints of %s disagree about its current validator set",
-		ErrUnavailable, l.ID())
+		return fmt.Errorf("%w: the endpoints of %s disagree about its current validator set", errLagging, l.ID())
+	})
+	return confirmed, err
 }
 
 // newClaimRequest returns a request that ensures that l.claims has a claim of its endpoint since cutoff.
