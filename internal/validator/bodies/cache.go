@@ -97,6 +97,7 @@ func (v Verification) Wait() error {
 func (c *Cache) VerifyBundle(bundle *ledger.Bundle) (*ledger.Bundle, Verification) {
 	cached, verification := c.addUnverifiedBundle(bundle)
 	verification.enqueueSignatures()
+	c.bundles.markPooled(cached.Reference)
 	return cached, verification
 }
 
@@ -112,6 +113,9 @@ func (c *Cache) AddBundle(bundle *ledger.Bundle) {
 	c.bundles.addVerified(bundle.Reference, bundle)
 	c.writeAhead(bundle.Reference, bundle.Body)
 }
+
+// IsPooled reports whether VerifyBundle or AddBundle has cached the bundle with the given reference.
+func (c *Cache) IsPooled(reference protocol.BodyReference) bool { return c.bundles.isPooled(reference) }
 
 // AddBatchBody caches the body of a proven batch, and writes it to the store unsynced.
 func (c *Cache) AddBatchBody(body *ledger.BatchBody) {

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/batchverify"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/internal/validator/bodies"
@@ -30,6 +31,7 @@ type draftFixture struct {
 	proposer *Replica
 	follower *Replica
 	pooled   []*ledger.Bundle
+	verifier *batchverify.Verifier
 }
 
 func (f *draftFixture) ListCandidates() []*ledger.Bundle            { return slices.Clone(f.pooled) }
@@ -41,7 +43,8 @@ func (emptyRelayPool) ListCandidates(*ledger.State) []*ledger.Relay { return nil
 
 func newDraftFixture(t *testing.T) *draftFixture {
 	limits := protocol.LedgerLimits{MaxTransactionsPerSecond: 100, ChannelDepositMultiplier: 1}
-	f := &draftFixture{Ledger: ledgertest.NewPair(t, ledgertest.Options{Limits: &limits}).Kestrel, t: t}
+	pair := ledgertest.NewPair(t, ledgertest.Options{Limits: &limits, ValidatorCount: 7})
+	f := &draftFixture{Ledger: pair.Kestrel, t: t, verifier: batchverify.New()}
 	meshes := peertest.StartMeshes(t, 2)
 	f.proposer = f.newReplica(meshes[0])
 	f.follower = f.newReplica(meshes[1])
@@ -54,8 +57,10 @@ func (f *draftFixture) newReplica(mesh *peer.Mesh) *Replica {
 	f.t.Cleanup(func() { require.NoError(f.t, blockStore.Close()) })
 	created := New(Options{
 		Parameters: f.Parameters, Store: blockStore, Tip: chain.NewTip(), Mesh: mesh, Mempool: f,
-		RelayPool:          emptyRelayPool{},
-		Bodies:             bodies.New(bodies.Options{Parameters: f.Parameters, Store: blockStore, Mesh: mesh}),
+		RelayPool: emptyRelayPool{},
+		Bodies: bodies.New(bodies.Options{
+			Parameters: f.Parameters, Store: blockStore, Mesh: mesh, Verifier: f.verifier,
+		}),
 		IsExpectedProposer: func(protocol.PublicKey) bool { return true },
 		Logger:             slog.New(slog.DiscardHandler),
 		Registerer:         prometheus.NewRegistry(),

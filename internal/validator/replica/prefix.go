@@ -1,8 +1,8 @@
 package replica
 
 import (
+	"cmp"
 	"context"
-	"slices"
 	"sync"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
@@ -139,21 +139,35 @@ func (r *Replica) extendPrefix(prefix *prefixExecution) (isComplete bool, err er
 	if len(announced) == len(prefix.executed) && !isComplete {
 		return false, nil
 	}
-	limits := prefix.parent.Limits()
-	if err := limits.CheckItems(&ledger.BlockItems{Bundles: announced}); err != nil {
+	if err := prefix.parent.Limits().CheckItems(&ledger.BlockItems{Bundles: announced}); err != nil {
 		return false, err
 	}
+	// No pool writes the bodies of a long announcement, so each step's are synced during the next step.
+	waitForSync := func() error { return nil }
+	for {
+		remaining := announced[len(prefix.executed):]
+		step := r.selectForPrefixStep(remaining)
+		isFinalStep := len(step) == len(remaining)
+		stepErr := r.executePrefixStep(prefix, step, isFinalStep && isComplete)
+		if err := cmp.Or(stepErr, waitForSync()); err != nil || isFinalStep {
+			return isComplete, err
+		}
+		waitForSync = r.startBodySync(&ledger.Block{Bundles: prefix.executed[len(prefix.executed)-len(step):]})
+	}
+}
+
+func (r *Replica) executePrefixStep(prefix *prefixExecution, bundles []protocol.BlockItem, isLast bool) error {
+	maxSignatures := prefix.parent.Limits().MaxSignatures
 	for _, bundle := range prefix.executed {
-		limits.MaxSignatures -= bundle.SignatureCount()
+		maxSignatures -= bundle.SignatureCount()
 	}
-	ctx, cancel := context.WithTimeout(prefix.lifetime, proposalFetchTimeout)
-	defer cancel()
-	added := &ledger.BlockItems{Bundles: announced[len(prefix.executed):]}
-	resolved, err := r.options.Bodies.ResolveProposal(ctx, added, prefix.proposer, limits.MaxSignatures)
+	// No vote waits for this fetch, so it needs no timeout.
+	resolved, err := r.options.Bodies.ResolveProposal(prefix.lifetime, &ledger.BlockItems{Bundles: bundles},
+		prefix.proposer, maxSignatures)
 	if err != nil {
-		return false, err
+		return err
 	}
-	return isComplete, prefix.executeBundles(resolved.Bundles, isComplete)
+	return prefix.executeBundles(resolved.Bundles, isLast)
 }
 
 func (p *prefixExecution) executeBundles(bundles []*ledger.Bundle, isLast bool) error {
@@ -178,21 +192,48 @@ func (p *prefixExecution) executeBundles(bundles []*ledger.Bundle, isLast bool) 
 	return nil
 }
 
+// isFor reports whether p belongs to a proposal of proposer on top of parent. p may be nil.
+func (p *prefixExecution) isFor(parent *ledger.State, proposer protocol.Address) bool {
+	return p != nil && p.parent == parent && p.proposer == proposer
+}
+
+// countExecuted returns the bundleCount that takeExecution would return for a block of bundles. p may be nil.
+func (p *prefixExecution) countExecuted(
+	parent *ledger.State, proposer protocol.Address, bundles []protocol.BlockItem,
+) int {
+	if !p.isFor(parent, proposer) {
+		return 0
+	}
+	p.executionMutex.Lock()
+	defer p.executionMutex.Unlock()
+	if !p.isPrefixOf(len(bundles), func(index int) protocol.BodyReference { return bundles[index].Reference }) {
+		return 0
+	}
+	return len(p.executed)
+}
+
+// isPrefixOf reports whether the execution is usable for a block with the given bundles. It requires p.executionMutex.
+func (p *prefixExecution) isPrefixOf(bundleCount int, getReference func(index int) protocol.BodyReference) bool {
+	for index, bundle := range p.executed {
+		if index == bundleCount || bundle.Reference != getReference(index) {
+			return false
+		}
+	}
+	return p.lifetime.Err() == nil
+}
+
 // takeExecution returns an execution of the first bundleCount bundles of block, or nil. p may be nil.
 func (p *prefixExecution) takeExecution(
 	parent *ledger.State, block *ledger.Block,
 ) (_ *ledger.Execution, bundleCount int) {
-	if p == nil || p.parent != parent || p.proposer != block.Proposer {
+	if !p.isFor(parent, block.Proposer) {
 		return nil, 0
 	}
 	p.executionMutex.Lock()
 	defer p.executionMutex.Unlock()
 	defer p.cancel()
-	bundleCount = len(p.executed)
-	isSameBundle := func(left, right *ledger.Bundle) bool { return left.Reference == right.Reference }
-	if p.lifetime.Err() != nil || bundleCount > len(block.Bundles) ||
-		!slices.EqualFunc(p.executed, block.Bundles[:bundleCount], isSameBundle) {
+	if !p.isPrefixOf(len(block.Bundles), func(index int) protocol.BodyReference { return block.Bundles[index].Reference }) {
 		return nil, 0
 	}
-	return p.execution, bundleCount
+	return p.execution, len(p.executed)
 }

@@ -83,10 +83,8 @@ func (r *Replica) executePreviews(ctx context.Context) error {
 // executePreview returns only I/O errors. The check of the proposal reports any other.
 func (r *Replica) executePreview(ctx context.Context, received *preview) (err error) {
 	defer close(received.finished)
-	ctx, cancel := context.WithTimeout(ctx, proposalFetchTimeout)
-	defer cancel()
 	if resolved, rejection := resolveItems(ctx, received.parent, received.proposal,
-		r.newProposalResolver(received.parent)); rejection == nil {
+		r.newProposalResolver(received.parent, proposalFailures{})); rejection == nil {
 		waitForSync := r.startBodySync(resolved.block)
 		if result, rejection := r.computeResult(received.parent, resolved.block); rejection == nil {
 			received.block = resolved.block

@@ -24,9 +24,6 @@ const (
 	maxItemBytes = maxBlockBytes - 1<<20
 	// maxCachedExecutions bounds the memory of a height with many rounds.
 	maxCachedExecutions = 3
-	// A proposer that withholds a body loses its round after proposalFetchTimeout. Each such round
-	// extends the timeout for the next, so that a slow network still reaches a decision.
-	proposalFetchTimeout = 2 * time.Second
 )
 
 // execution is a proposal on top of the replica's state. result is nil until it is executed.
@@ -88,6 +85,9 @@ func (r *Replica) CheckProposal(ctx context.Context, proposal consensus.Proposal
 		}
 	}
 	if rejection != nil {
+		if prefix := r.prefix.Load(); prefix != nil {
+			prefix.cancel() // The next round needs the CPU.
+		}
 		r.metrics.rejectedProposals.Inc()
 		r.options.Logger.Warn("rejected proposal", "height", proposal.Height,
 			"proposer", fmt.Sprintf("%X", proposal.Proposer[:]), "reason", rejection)
@@ -111,22 +111,30 @@ func (r *Replica) resolveProposal(ctx context.Context, proposal consensus.Propos
 	if cached := r.findExecution(proposal); cached != nil {
 		return cached, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(1+r.fetchTimeoutCount)*proposalFetchTimeout)
-	defer cancel()
-	resolved, err := resolveItems(ctx, r.state, proposal, r.newProposalResolver(r.state))
-	if errors.Is(err, bodies.ErrUnavailable) {
-		r.fetchTimeoutCount++
+	resolved, err := resolveItems(ctx, r.state, proposal, r.newProposalResolver(r.state, r.failures))
+	switch {
+	case errors.Is(err, bodies.ErrUnavailable):
+		r.failures.fetchTimeoutCount++
+	case errors.Is(err, errUnexpectedBundles):
+		r.failures.unexpectedCount++
 	}
 	return resolved, err
 }
 
 type bodyResolver func(context.Context, *ledger.BlockItems, protocol.Address) (*ledger.Block, error)
 
-func (r *Replica) newProposalResolver(parent *ledger.State) bodyResolver {
+func (r *Replica) newProposalResolver(parent *ledger.State, failures proposalFailures) bodyResolver {
 	return func(ctx context.Context, items *ledger.BlockItems, proposer protocol.Address) (*ledger.Block, error) {
 		if err := parent.CheckDeliveries(items); err != nil {
 			return nil, err
 		}
+		if failures.limitsUnexpectedBundles(parent) {
+			if err := r.checkUnexpectedBundles(parent, items.Bundles, proposer); err != nil {
+				return nil, err
+			}
+		}
+		ctx, cancel := context.WithTimeout(ctx, failures.computeFetchTimeout(items))
+		defer cancel()
 		return r.options.Bodies.ResolveProposal(ctx, items, proposer, parent.Limits().MaxSignatures)
 	}
 }

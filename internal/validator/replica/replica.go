@@ -20,6 +20,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -85,17 +86,19 @@ type Replica struct {
 	// prefix is the latest accepted bundle order, or nil. prefixUpdates wakes executeBundleOrders.
 	prefix        atomic.Pointer[prefixExecution]
 	prefixUpdates chan struct{}
+	// maxUnexpectedBytes is the limit of budget.go for a proposal without pooled bundles.
+	maxUnexpectedBytes int
 
 	state *ledger.State
 	// executions holds the latest valid proposals for the next height, oldest first.
 	executions []*execution
-	// fetchTimeoutCount counts the proposals for the next height whose bodies did not arrive in time.
-	fetchTimeoutCount int
+	failures   proposalFailures
 }
 
 // New returns a replica without a state, and registers its handlers on options.Mesh.
 func New(options Options) *Replica {
 	r := &Replica{options: options, metrics: newMetrics(options), checkpoints: newCheckpointer(options)}
+	r.maxUnexpectedBytes = unexpectedBytesPerCore * runtime.GOMAXPROCS(0)
 	r.previews.requests = make(chan *preview)
 	r.drafts.options = ledger.ProposalOptions{MaxBytes: maxItemBytes, OnPlan: r.broadcastPreview}
 	r.prefixUpdates = make(chan struct{}, 1)
@@ -195,7 +198,7 @@ func (r *Replica) publishBlock(logged *store.LoggedBlock, executed *execution) e
 func (r *Replica) publishState(logged *store.LoggedBlock, state *ledger.State) {
 	r.state = state
 	r.executions = nil
-	r.fetchTimeoutCount = 0
+	r.failures = proposalFailures{}
 	r.previews.clearPreview()
 	r.drafts.discardThrough(state.Height())
 	if obsolete := r.prefix.Swap(nil); obsolete != nil {

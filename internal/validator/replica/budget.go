@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// This file bounds the time that a proposer can make a validator spend after the slot.
+//
+// An honest proposal consists of bundles that every pool has verified, or that the proposer has announced
+// during the slot. Any other bundle is unexpected. A valid block of those takes 2 cores about one block
+// interval to verify, so a validator prevotes nil before it fetches them. That is no validity rule: a nil
+// prevote is always safe, and a block that the others commit is applied (journal/proposal-budget.md).
+const (
+	// unexpectedBytesPerCore takes at most about 1 s to verify, with a signature in every 100 bytes.
+	unexpectedBytesPerCore = 4 << 20
+	// expectedPerUnexpectedByte raises the limit with the load, because more bundles are then in transit.
+	expectedPerUnexpectedByte = 4
+
+	// A proposer that withholds a body loses its round after minFetchTimeout, plus fetchTimePerByte for
+	// each byte of the block's bodies.
+	minFetchTimeout  = time.Second
+	fetchTimePerByte = 10 * time.Nanosecond
+)
+
+var errUnexpectedBundles = errors.New("too many bundles were neither pooled nor announced in time")
+
+// proposalFailures counts the proposals for the next height that were rejected although they may be valid.
+// Both counts relax a limit, so that a slow or restarted validator still reaches a decision.
+type proposalFailures struct {
+	fetchTimeoutCount int
+	unexpectedCount   int
+}
+
+func (f proposalFailures) computeFetchTimeout(items *ledger.BlockItems) time.Duration {
+	timeout := minFetchTimeout + time.Duration(sumBodySizes(items.Relays)+sumBodySizes(items.Bundles))*fetchTimePerByte
+	return time.Duration(1+f.fetchTimeoutCount) * timeout
+}
+
+// limitsUnexpectedBundles is true until as many rounds have failed as there can be Byzantine proposers.
+func (f proposalFailures) limitsUnexpectedBundles(parent *ledger.State) bool {
+	return f.unexpectedCount < (len(parent.Validators())-1)/3
+}
+
+func sumBodySizes(items []protocol.BlockItem) (byteCount int) {
+	for _, item := range items {
+		byteCount += item.Reference.Size
+	}
+	return byteCount
+}
+
+func (r *Replica) sumUnpooledSizes(bundles []protocol.BlockItem) int {
+	return sumBodySizes(slices.DeleteFunc(slices.Clone(bundles), func(item protocol.BlockItem) bool {
+		return r.options.Bodies.IsPooled(item.Reference)
+	}))
+}
+
+// checkUnexpectedBundles judges by the sizes that the items declare.
+func (r *Replica) checkUnexpectedBundles(
+	parent *ledger.State, bundles []protocol.BlockItem, proposer protocol.Address,
+) error {
+	unexpectedBytes := r.sumUnpooledSizes(bundles)
+	// Only pooled bundles raise the limit, because the proposer alone decides what it announces.
+	maxBytes := r.maxUnexpectedBytes + (sumBodySizes(bundles)-unexpectedBytes)/expectedPerUnexpectedByte
+	if unexpectedBytes > maxBytes {
+		unexpectedBytes = r.sumUnpooledSizes(bundles[r.prefix.Load().countExecuted(parent, proposer, bundles):])
+	}
+	if unexpectedBytes > maxBytes {
+		return fmt.Errorf("%w: they have %d bytes, expected at most %d", errUnexpectedBundles, unexpectedBytes, maxBytes)
+	}
+	return nil
+}
+
+// selectForPrefixStep returns the first bundles whose unpooled part reaches half the limit, or all of them.
+// Work on an announcement then counts as it progresses, and ends soon after the proposal is rejected.
+func (r *Replica) selectForPrefixStep(bundles []protocol.BlockItem) []protocol.BlockItem {
+	remainingBytes := r.maxUnexpectedBytes / 2
+	for index := range bundles {
+		if remainingBytes -= r.sumUnpooledSizes(bundles[index : index+1]); remainingBytes <= 0 {
+			return bundles[:index+1]
+		}
+	}
+	return bundles
+}

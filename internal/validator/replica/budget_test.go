@@ -1,0 +1,114 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/validator/consensus"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// newBudgetFixture pools bundleCount bundles of equal size at the proposer. The follower's limit is two of them.
+func newBudgetFixture(t *testing.T, bundleCount int) *draftFixture {
+	f := newDraftFixture(t)
+	for range bundleCount {
+		f.addBundle(1)
+	}
+	f.follower.maxUnexpectedBytes = 2 * f.pooled[0].Reference.Size
+	return f
+}
+
+// buildUnannouncedProposal returns a valid proposal of bundles, and sends no hint.
+func (f *draftFixture) buildUnannouncedProposal(bundles []*ledger.Bundle) consensus.Proposal {
+	block := &ledger.Block{Proposer: protocol.PublicKey(f.proposer.options.Mesh.LocalID()).Address(), Bundles: bundles}
+	result, err := f.State().Execute(block)
+	require.NoError(f.t, err)
+	return consensus.Proposal{
+		Height: f.Height() + 1, Proposer: block.Proposer, Items: block.EncodeItems(result.Trailer, false),
+	}
+}
+
+func (f *draftFixture) isAccepted(bundles []*ledger.Bundle) bool {
+	isValid, err := f.follower.CheckProposal(f.t.Context(), f.buildUnannouncedProposal(bundles))
+	require.NoError(f.t, err)
+	return isValid
+}
+
+func TestUnexpectedBundlesAreAcceptedUpToTheLimit(t *testing.T) {
+	f := newBudgetFixture(t, 2)
+	require.True(t, f.isAccepted(f.pooled))
+	require.EqualValues(t, 2, f.verifier.VerifiedCount())
+}
+
+func TestUnexpectedBundlesAreNotVerifiedUntilEveryByzantineProposerHadARound(t *testing.T) {
+	f := newBudgetFixture(t, 3)
+	require.Len(t, f.State().Validators(), 7)
+	require.False(t, f.isAccepted(f.pooled))
+	require.False(t, f.isAccepted(f.pooled))
+	require.Zero(t, f.verifier.VerifiedCount())
+	require.True(t, f.isAccepted(f.pooled))
+}
+
+func TestRejectedBlockIsExecutedIfTheOthersCommitIt(t *testing.T) {
+	f := newBudgetFixture(t, 3)
+	require.False(t, f.isAccepted(f.pooled))
+	executed, err := f.follower.executeDecision(t.Context(), f.buildUnannouncedProposal(f.pooled))
+	require.NoError(t, err)
+	require.Equal(t, 3, executed.result.Counts.Transactions)
+}
+
+func TestPreviewHasTheLimitOfAProposal(t *testing.T) {
+	f := newBudgetFixture(t, 3)
+	received := &preview{proposal: f.buildUnannouncedProposal(f.pooled), parent: f.State(), finished: make(chan struct{})}
+	require.NoError(t, f.follower.executePreview(t.Context(), received))
+	require.Nil(t, received.result)
+	require.Zero(t, f.verifier.VerifiedCount())
+}
+
+func TestPooledBundlesRaiseTheLimitByAQuarter(t *testing.T) {
+	for bundleCount, isExpectedAccepted := range map[int]bool{7: true, 8: false} {
+		f := newBudgetFixture(t, bundleCount)
+		for _, bundle := range f.pooled[:2] {
+			f.follower.options.Bodies.AddBundle(bundle)
+		}
+		for _, bundle := range f.pooled[2:4] {
+			f.follower.options.Bodies.VerifyBundle(bundle)
+		}
+		require.Equal(t, isExpectedAccepted, f.isAccepted(f.pooled), "%d bundles", bundleCount)
+	}
+}
+
+func TestAnnouncedBundlesAreExpectedOnlyIfExecutedInThatOrder(t *testing.T) {
+	t.Run("executed", func(t *testing.T) {
+		f := newBudgetFixture(t, 8)
+		f.runDraftStep(true)
+		f.requireAcceptedProposal(8, 8)
+	})
+	t.Run("reordered", func(t *testing.T) {
+		f := newBudgetFixture(t, 8)
+		f.runDraftStep(true)
+		slices.Reverse(f.pooled)
+		require.False(t, f.isAccepted(f.pooled))
+	})
+	t.Run("announced too late", func(t *testing.T) {
+		f := newBudgetFixture(t, 8)
+		f.proposer.extendDraft(f.State(), true)
+		<-f.follower.prefixUpdates
+		require.False(t, f.isAccepted(f.pooled))
+		_, err := f.follower.extendPrefix(f.follower.prefix.Load())
+		require.Error(t, err)
+		require.Zero(t, f.verifier.VerifiedCount())
+	})
+}
+
+func TestFetchTimeoutGrowsWithTheBlockAndWithEachExpiry(t *testing.T) {
+	bodies := []protocol.BlockItem{{Reference: protocol.BodyReference{Size: 100e6}}}
+	items := &ledger.BlockItems{Relays: bodies, Bundles: bodies}
+	require.Equal(t, time.Second, proposalFailures{}.computeFetchTimeout(&ledger.BlockItems{}))
+	require.Equal(t, 3*time.Second, proposalFailures{}.computeFetchTimeout(items))
+	require.Equal(t, 9*time.Second, proposalFailures{fetchTimeoutCount: 2}.computeFetchTimeout(items))
+}
