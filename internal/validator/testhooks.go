@@ -10,6 +10,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
 )
 
 // TestHooks makes a validator faulty, to test the others. Every field is optional. The hooks decorate
@@ -23,7 +24,7 @@ type TestHooks struct {
 	// top of parent. It may replace elements of items, but must not modify their bytes or block.
 	AlterProposal func(parent *ledger.State, block *ledger.Block, items [][]byte) [][]byte
 	// OnEngineStart lets a test prepare a block before its slot. Peers can fetch a bundle after addBundle.
-	OnEngineStart func(getState func() *ledger.State, addBundle func(*ledger.Bundle))
+	OnEngineStart func(getState func() *ledger.State, addBundle func(*ledger.Bundle), mesh *peer.Mesh)
 	// WrapAPIHandler returns the handler that serves clients and relayers instead of honest.
 	WrapAPIHandler func(honest http.Handler) http.Handler
 }
@@ -46,7 +47,7 @@ func (h TestHooks) decorateEngine(n *node, options consensus.EngineOptions) cons
 		options.Signer = skewedSigner{options.Signer, h.VoteTimeSkew}
 	}
 	if h.OnEngineStart != nil {
-		h.OnEngineStart(func() *ledger.State { return n.tip.Latest().State }, n.bodies.AddBundle)
+		h.OnEngineStart(func() *ledger.State { return n.tip.Latest().State }, n.bodies.AddBundle, n.mesh)
 	}
 	if h.AlterProposal != nil {
 		options.Application = alteredProposer{options.Application, n}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // The kinds of proposals. Each is also the message of its log line.
@@ -19,18 +21,44 @@ const (
 	fullInvalidBlock = "full_invalid_block"
 	// largestBlock has nearly the largest consensus encoding, and far more items than a block may have.
 	largestBlock = "largest_block"
+	// announcedValidBlock and announcedInvalidBlock announce their filler as early as possible.
+	announcedValidBlock   = "announced_valid_block"
+	announcedInvalidBlock = "announced_invalid_block"
+	// tolerableInvalidBlock has the densest signatures in as many bytes as 2 cores accept unannounced.
+	tolerableInvalidBlock = "tolerable_invalid_block"
+	// withheldBodyBlock names bundles for which every request gets an oversized answer.
+	withheldBodyBlock = "withheld_body_block"
 )
 
-var blockKinds = []string{fullValidBlock, fullInvalidBlock, largestBlock}
+// attack is the kinds that each Byzantine validator proposes in turn.
+type attack struct {
+	blockKinds []string
+	// expectedLogText shows that the attack has reached an honest validator.
+	expectedLogText string
+}
+
+var attacks = map[string]attack{
+	"unannounced":       {[]string{fullValidBlock, fullInvalidBlock, largestBlock}, "neither pooled nor announced"},
+	"announced_valid":   {[]string{announcedValidBlock}, fillerCommitted},
+	"announced_invalid": {[]string{announcedInvalidBlock}, "but execution gives"},
+	"tolerable_invalid": {[]string{tolerableInvalidBlock}, "but execution gives"},
+	"withheld":          {[]string{withheldBodyBlock}, "body is unavailable"},
+}
+
+const (
+	fillerCommitted = "filler_committed"
+	tolerableBytes  = 8 << 20
+)
 
 // stopFileName, in the devnet's directory, ends the altered proposals, so that the harness can drain.
 const stopFileName = "stop-byzantine-proposals"
 
 type byzantineProposer struct {
-	logger    *slog.Logger
-	kindIndex int
-	startOnce sync.Once
-	prepared  atomic.Pointer[preparedBlock]
+	logger     *slog.Logger
+	blockKinds []string
+	kindIndex  int
+	startOnce  sync.Once
+	prepared   atomic.Pointer[preparedBlock]
 	// isFillerUsed is set once peers have seen the filler, and may have cached its signatures.
 	isFillerUsed atomic.Bool
 }
@@ -42,8 +70,8 @@ type preparedBlock struct {
 	execution *ledger.Execution
 }
 
-func (p *byzantineProposer) startPreparing(getState func() *ledger.State, addBundle func(*ledger.Bundle)) {
-	p.startOnce.Do(func() { go p.prepareBlocks(getState, addBundle) })
+func (p *byzantineProposer) startPreparing(getState func() *ledger.State, addBundle func(*ledger.Bundle), mesh *peer.Mesh) {
+	p.startOnce.Do(func() { go p.prepareBlocks(getState, addBundle, mesh) })
 }
 
 func isStopped() bool {
@@ -52,27 +80,64 @@ func isStopped() bool {
 }
 
 // prepareBlocks works before each slot, because the others would not wait for a proposer that started in it.
-func (p *byzantineProposer) prepareBlocks(getState func() *ledger.State, addBundle func(*ledger.Bundle)) {
-	var filler []*ledger.Bundle
+func (p *byzantineProposer) prepareBlocks(getState func() *ledger.State, addBundle func(*ledger.Bundle), mesh *peer.Mesh) {
+	var filler, proposedFiller []*ledger.Bundle
 	var previous *ledger.State
 	for ; !isStopped(); time.Sleep(20 * time.Millisecond) {
 		if p.isFillerUsed.Swap(false) || filler == nil {
-			filler = signFiller(getState())
+			proposedFiller = filler
+			filler = p.selectFiller(signFiller(getState()))
 		}
 		parent := getState()
 		if parent == previous {
 			continue
 		}
 		previous = parent
+		if proposedFiller != nil {
+			if first := proposedFiller[0].Transactions[0]; parent.HasExecuted(first.ID, first.ValidUntilHeight) {
+				p.logger.Info(fillerCommitted, "height", parent.Height())
+				proposedFiller = nil
+			}
+		}
+		for _, bundle := range filler {
+			addBundle(bundle)
+		}
+		if kind := p.blockKinds[0]; kind == announcedValidBlock || kind == announcedInvalidBlock {
+			go announceBundles(mesh, parent.Height()+1, filler)
+		}
 		execution := parent.StartExecution()
 		if err := execution.AddBundles(filler); err != nil {
 			panic(err)
 		}
 		execution.HashChanges()
-		for _, bundle := range filler {
-			addBundle(bundle)
-		}
 		p.prepared.Store(&preparedBlock{parent: parent, filler: filler, execution: execution})
+	}
+}
+
+func (p *byzantineProposer) selectFiller(filler []*ledger.Bundle) []*ledger.Bundle {
+	if p.blockKinds[0] != tolerableInvalidBlock {
+		return filler
+	}
+	slices.SortStableFunc(filler, func(left, right *ledger.Bundle) int {
+		return len(left.Body)/left.SignatureCount() - len(right.Body)/right.SignatureCount()
+	})
+	remainingBytes := tolerableBytes
+	return slices.DeleteFunc(filler, func(bundle *ledger.Bundle) bool {
+		remainingBytes -= len(bundle.Body)
+		return remainingBytes < 0
+	})
+}
+
+// announceBundles repeats its order, because a peer ignores it until it has finalized the previous height.
+func announceBundles(mesh *peer.Mesh, height uint64, bundles []*ledger.Bundle) {
+	order := protocol.AppendBool(protocol.AppendUvarint(protocol.AppendUvarint(nil, height), 0), false)
+	order = protocol.AppendUvarint(order, uint64(len(bundles)))
+	for _, bundle := range bundles {
+		order = protocol.AppendUvarint(append(order, bundle.Reference.Digest[:]...), uint64(bundle.Reference.Size))
+	}
+	for range 10 {
+		mesh.Broadcast(peer.TypeBundleOrder, order)
+		time.Sleep(50 * time.Millisecond)
 	}
 }
 
@@ -80,7 +145,7 @@ func (p *byzantineProposer) alterProposal(parent *ledger.State, honest *ledger.B
 	if isStopped() {
 		return items
 	}
-	kind := blockKinds[p.kindIndex%len(blockKinds)]
+	kind := p.blockKinds[p.kindIndex%len(p.blockKinds)]
 	altered := p.buildItems(kind, parent, honest)
 	if altered == nil {
 		return items
@@ -95,6 +160,14 @@ func (p *byzantineProposer) buildItems(kind string, parent *ledger.State, honest
 	if kind == largestBlock {
 		return append(make([][]byte, 4*ledger.MaxBlockItems), make([]byte, 14<<20))
 	}
+	if kind == withheldBodyBlock {
+		block := &ledger.Block{Relays: honest.Relays, Bundles: honest.Bundles}
+		for index := range byte(tolerableBytes >> 20) {
+			reference := protocol.BodyReference{Digest: protocol.Hash{index}, Size: 1 << 20}
+			block.Bundles = append(block.Bundles, &ledger.Bundle{Reference: reference})
+		}
+		return block.EncodeItems(protocol.Trailer{}, false)
+	}
 	prepared := p.prepared.Swap(nil)
 	if prepared == nil || prepared.parent != parent || prepared.execution.AddBundles(honest.Bundles) != nil {
 		return nil
@@ -105,7 +178,7 @@ func (p *byzantineProposer) buildItems(kind string, parent *ledger.State, honest
 	}
 	p.isFillerUsed.Store(true)
 	trailer := result.Trailer
-	if kind == fullInvalidBlock {
+	if kind != fullValidBlock && kind != announcedValidBlock {
 		trailer.EntriesRoot[0] ^= 1
 	}
 	block := &ledger.Block{Relays: honest.Relays, Bundles: slices.Concat(prepared.filler, honest.Bundles)}

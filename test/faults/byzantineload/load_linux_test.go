@@ -5,9 +5,11 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -35,19 +37,22 @@ var (
 // loadDuration is that of testdata/scenario.json.
 const loadDuration = 168 * time.Second
 
-// expectedLogTexts show in each ledger's logs that every attack reached an honest process.
-var expectedLogTexts = []string{
-	fullValidBlock, fullInvalidBlock, largestBlock, oversizedAnswer,
-	"but execution gives", "wrong signature",
-}
-
-// Without -measure, this only checks that the twin's overlay still applies to the source.
+// Without -measure, this only checks that the Byzantine validator's overlay still applies to the source.
 // The latency is a target of the scenario, so a miss is printed and fails nothing.
 func TestHonestProcessesStayWithinTheirMemoryLimits(t *testing.T) {
 	overlayPath, err := overlay.Write(t.TempDir(), overlay.Edit{
 		Path:     "../../../internal/validator/consensus/push.go",
 		Original: "e.pushProposal(round, ", Replacement: "e.pushProposal(e.selectProposal(round, peer), ",
 		AddedFile: "testdata/twin.go",
+	}, overlay.Edit{
+		Path:     "../../../internal/validator/bodies/cache.go",
+		Original: "cache.serveFetch", Replacement: "cache.serveOversizedFetch", AddedFile: "testdata/oversized_fetch.go",
+	}, overlay.Edit{ // The hints of its honest proposal would replace those of the altered one.
+		Path:     "../../../internal/validator/replica/replica.go",
+		Original: ", OnPlan: r.broadcastPreview",
+	}, overlay.Edit{
+		Path:     "../../../internal/validator/replica/draft.go",
+		Original: "r.options.Mesh.Broadcast(peer.TypeBundleOrder, order.encode())", Replacement: "_ = peer.TypeBundleOrder",
 	})
 	require.NoError(t, err)
 	if !*isMeasuring {
@@ -57,11 +62,24 @@ func TestHonestProcessesStayWithinTheirMemoryLimits(t *testing.T) {
 	t.Setenv("CGO_ENABLED", "0")
 	t.Setenv(productVariable, devnettest.BuildCommand(t, "proofrelay"))
 	t.Setenv(validatorCoresVariable, fmt.Sprint(*validatorCoreCount))
-	m := &measurement{t: t, executable: filepath.Join(t.TempDir(), "byzantine")}
-	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", m.executable).CombinedOutput()
+	executable := filepath.Join(t.TempDir(), "byzantine")
+	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", executable).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 
-	m.runScenario()
+	for _, name := range slices.Sorted(maps.Keys(attacks)) {
+		t.Run(name, func(t *testing.T) {
+			t.Setenv(attackVariable, name)
+			m := &measurement{t: t, executable: executable}
+			m.runScenario()
+			m.checkLogs(append([]string{oversizedAnswer, "wrong signature", attacks[name].expectedLogText},
+				attacks[name].blockKinds...))
+		})
+	}
+}
+
+// checkLogs checks on each ledger that every attack has reached an honest process.
+func (m *measurement) checkLogs(expectedLogTexts []string) {
+	t := m.t
 	for _, ledger := range scenario.Ledgers {
 		var logs []byte
 		for _, process := range m.network.ListValidators(ledger.ID) {

@@ -20,6 +20,7 @@ import (
 // The environment of the child processes.
 const (
 	productVariable        = "PROOFRELAY_LOAD_PRODUCT"
+	attackVariable         = "PROOFRELAY_LOAD_ATTACK"
 	validatorCoresVariable = "PROOFRELAY_LOAD_VALIDATOR_CORES"
 )
 
@@ -63,7 +64,7 @@ func runByzantineValidator(configPath string, kindIndex int) error {
 		return err
 	}
 	logger := telemetry.NewLogger(os.Stderr, slog.LevelInfo)
-	proposer := &byzantineProposer{logger: logger, kindIndex: kindIndex}
+	proposer := &byzantineProposer{logger: logger, blockKinds: attacks[os.Getenv(attackVariable)].blockKinds, kindIndex: kindIndex}
 	return validator.Run(context.Background(), configuration, validator.Options{Logger: logger}.WithTestHooks(validator.TestHooks{
 		OnEngineStart:  proposer.startPreparing,
 		AlterProposal:  proposer.alterProposal,

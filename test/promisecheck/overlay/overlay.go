@@ -19,21 +19,30 @@ type Edit struct {
 	AddedFile string
 }
 
-// Write stores edit in directory, and returns the value for -overlay.
-func Write(directory string, edit Edit) (string, error) {
-	source, err := os.ReadFile(edit.Path)
-	if err != nil {
-		return "", err
+// Write stores edits, which have distinct paths, in directory, and returns the value for -overlay.
+func Write(directory string, edits ...Edit) (string, error) {
+	replacements := map[string]string{}
+	for index, edit := range edits {
+		replacements[edit.Path] = filepath.Join(directory, fmt.Sprintf("edited%d.go", index))
+		if err := edit.writeResult(replacements[edit.Path]); err != nil {
+			return "", err
+		}
+		if edit.AddedFile != "" {
+			replacements[filepath.Join(filepath.Dir(edit.Path), filepath.Base(edit.AddedFile))] = edit.AddedFile
+		}
 	}
-	if count := strings.Count(string(source), edit.Original); count != 1 {
-		return "", fmt.Errorf("%s has %d occurrences of %q, expected 1; update the edit", edit.Path, count, edit.Original)
-	}
-	replacements := map[string]string{edit.Path: filepath.Join(directory, "edited.go")}
-	if edit.AddedFile != "" {
-		replacements[filepath.Join(filepath.Dir(edit.Path), filepath.Base(edit.AddedFile))] = edit.AddedFile
-	}
-	edited := strings.Replace(string(source), edit.Original, edit.Replacement, 1)
 	encoded, err := json.Marshal(map[string]any{"Replace": replacements})
 	path := filepath.Join(directory, "overlay.json")
-	return path, errors.Join(err, os.WriteFile(replacements[edit.Path], []byte(edited), 0o600), os.WriteFile(path, encoded, 0o600))
+	return path, errors.Join(err, os.WriteFile(path, encoded, 0o600))
+}
+
+func (e Edit) writeResult(outputPath string) error {
+	source, err := os.ReadFile(e.Path)
+	if err != nil {
+		return err
+	}
+	if count := strings.Count(string(source), e.Original); count != 1 {
+		return fmt.Errorf("%s has %d occurrences of %q, expected 1; update the edit", e.Path, count, e.Original)
+	}
+	return os.WriteFile(outputPath, []byte(strings.Replace(string(source), e.Original, e.Replacement, 1)), 0o600)
 }
