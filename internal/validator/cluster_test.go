@@ -22,6 +22,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 	"github.com/proofrelay/proofrelay/internal/validator"
 	"github.com/proofrelay/proofrelay/internal/validator/config"
+	"github.com/proofrelay/proofrelay/internal/validator/validatortest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -60,7 +61,7 @@ type testNode struct {
 	config  *config.Validator
 	key     protocol.PrivateKey
 	options validator.Options
-	hooks   validator.TestHooks
+	hooks   validatortest.Hooks
 	log     logBuffer
 	cancel  context.CancelFunc
 	result  chan error
@@ -191,7 +192,9 @@ func startNodes(nodes ...*testNode) {
 		node.cancel = cancel
 		node.result = result
 		node.log.startSection()
-		go func() { result <- validator.Run(ctx, node.config, node.options.WithTestHooks(node.hooks)) }()
+		options := node.options
+		options.Decorator = node.hooks
+		go func() { result <- validator.Run(ctx, node.config, options) }()
 	}
 }
 

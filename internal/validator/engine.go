@@ -28,7 +28,7 @@ func (n *node) buildEngineOptions() consensus.EngineOptions {
 			PublicKey: configured.PublicKey[:], Address: configured.ConsensusAddress,
 		})
 	}
-	return n.options.hooks.decorateEngine(n, consensus.EngineOptions{
+	return n.options.Decorator.DecorateEngine(consensus.EngineOptions{
 		Application:  n.replica,
 		Signer:       n.signer,
 		Network:      network,
@@ -41,7 +41,7 @@ func (n *node) buildEngineOptions() consensus.EngineOptions {
 		GetMaxBlockBytes:     n.replica.GetMaxBlockBytes,
 		EstimateProposalTime: n.estimateProposalTime,
 		OnDecision:           telemetry.NewStage(n.registry, "slot_to_decision").Observe,
-	})
+	}, Components{Tip: n.tip, Bodies: n.bodies, Mesh: n.mesh})
 }
 
 // estimateProposalTime judges by the local pools, which hold nearly what the proposer's do, and which

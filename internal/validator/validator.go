@@ -39,8 +39,8 @@ type Options struct {
 	// signing state, if the ledger is stalled there and needs this validator. The validator may then
 	// double-sign at that height; docs/validator.md says when that is acceptable.
 	ResumeSigningHeight uint64
-
-	hooks TestHooks
+	// Decorator is optional. No flag or configuration key sets it.
+	Decorator Decorator
 }
 
 // handOverTimeout limits the wait of a graceful stop for peers to receive its transactions.
@@ -54,12 +54,15 @@ func Run(ctx context.Context, configuration *config.Validator, options Options) 
 	// The services outlive ctx, because a graceful stop still needs the peer mesh.
 	runCtx, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
+	if options.Decorator == nil {
+		options.Decorator = identityDecorator{}
+	}
 	n := &node{
 		config:   configuration,
 		options:  options,
 		logger:   cmp.Or(options.Logger, telemetry.NewLogger(os.Stderr, configuration.LogLevel)),
 		registry: cmp.Or(options.Registry, telemetry.NewRegistry()),
-		clock:    ledgerclock.New(options.hooks.readClock),
+		clock:    ledgerclock.New(options.Decorator.ReadClock),
 		stop:     stop,
 	}
 	if err := n.openComponents(); err != nil {

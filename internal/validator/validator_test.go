@@ -16,6 +16,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/validator"
+	"github.com/proofrelay/proofrelay/internal/validator/validatortest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -143,7 +144,7 @@ func TestInvalidProposalsAreNeverFinalized(t *testing.T) {
 	t.Parallel()
 	c := createCluster(t, defaultCluster)
 	proposer := &invalidProposer{t: t, sender: c.sender}
-	c.nodes[0].hooks = validator.TestHooks{AlterProposal: proposer.AlterProposal, WrapAPIHandler: proposer.WrapAPIHandler}
+	c.nodes[0].hooks = validatortest.Hooks{AlterProposal: proposer.AlterProposal, WrapAPIHandler: proposer.WrapAPIHandler}
 	startNodes(c.nodes...)
 	honest := c.nodes[1]
 	require.Eventually(t, func() bool {

@@ -105,9 +105,7 @@ func (n *node) openAPI() error {
 	if err != nil {
 		return err
 	}
-	if wrap := n.options.hooks.WrapAPIHandler; wrap != nil {
-		server.Handler = wrap(server.Handler)
-	}
+	server.Handler = n.options.Decorator.DecorateAPIHandler(server.Handler)
 	listener, err := n.openListener("api_address", n.config.APIAddress)
 	if err == nil {
 		n.services = append(n.services, func(ctx context.Context) error { return server.Serve(ctx, listener) })

@@ -24,6 +24,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 	"github.com/proofrelay/proofrelay/internal/validator"
 	"github.com/proofrelay/proofrelay/internal/validator/config"
+	"github.com/proofrelay/proofrelay/internal/validator/validatortest"
 )
 
 const (
@@ -70,11 +71,11 @@ func runFaultyValidator(arguments []string) error {
 	identity := mustSucceed(network.GetLedger(configuration.LedgerID)).Identity()
 	logger := telemetry.NewLogger(os.Stderr, slog.LevelInfo)
 	hooks := &byzantineHooks{identity: identity, key: key, behaviors: strings.Split(*behaviors, ","), logger: logger}
-	return validator.Run(context.Background(), configuration, validator.Options{Logger: logger}.WithTestHooks(validator.TestHooks{
+	return validator.Run(context.Background(), configuration, validator.Options{Logger: logger, Decorator: validatortest.Hooks{
 		Now:            func() time.Time { return time.Now().Add(*clockSkew) },
 		AlterProposal:  hooks.AlterProposal,
 		WrapAPIHandler: hooks.WrapAPIHandler,
-	}))
+	}})
 }
 
 // setBehaviors makes a validator misbehave from its next start. With no behaviors it is honest.

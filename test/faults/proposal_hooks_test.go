@@ -29,7 +29,7 @@ var proposalBuilders = map[string]func(parent *ledger.State, block *ledger.Block
 	censoredBlock:   dropTransactions,
 }
 
-// byzantineHooks supplies validator.TestHooks. It logs each misbehavior, with its name as the message.
+// byzantineHooks supplies validatortest.Hooks. It logs each misbehavior, with its name as the message.
 type byzantineHooks struct {
 	identity  protocol.LedgerIdentity
 	key       protocol.PrivateKey

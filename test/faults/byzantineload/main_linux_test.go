@@ -15,6 +15,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 	"github.com/proofrelay/proofrelay/internal/validator"
 	"github.com/proofrelay/proofrelay/internal/validator/config"
+	"github.com/proofrelay/proofrelay/internal/validator/validatortest"
 )
 
 // The environment of the child processes.
@@ -65,9 +66,9 @@ func runByzantineValidator(configPath string, kindIndex int) error {
 	}
 	logger := telemetry.NewLogger(os.Stderr, slog.LevelInfo)
 	proposer := &byzantineProposer{logger: logger, blockKinds: attacks[os.Getenv(attackVariable)].blockKinds, kindIndex: kindIndex}
-	return validator.Run(context.Background(), configuration, validator.Options{Logger: logger}.WithTestHooks(validator.TestHooks{
+	return validator.Run(context.Background(), configuration, validator.Options{Logger: logger, Decorator: validatortest.Hooks{
 		OnEngineStart:  proposer.startPreparing,
 		AlterProposal:  proposer.alterProposal,
 		WrapAPIHandler: newAnswerInflater(logger).wrapHandler,
-	}))
+	}})
 }

@@ -1,4 +1,5 @@
-package validator
+// Package validatortest makes a validator faulty, to test the others.
+package validatortest
 
 import (
 	"context"
@@ -9,13 +10,14 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/validator"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// TestHooks makes a validator faulty, to test the others. Every field is optional. The hooks decorate
-// the components from outside, so that none of those contains code for tests.
-type TestHooks struct {
+// Hooks is a validator.Decorator. Every field is optional.
+type Hooks struct {
 	// Now replaces the local clock.
 	Now func() time.Time
 	// VoteTimeSkew is added to the timestamp of every vote.
@@ -29,28 +31,32 @@ type TestHooks struct {
 	WrapAPIHandler func(honest http.Handler) http.Handler
 }
 
-// WithTestHooks returns o with hooks. No flag or configuration key leads here.
-func (o Options) WithTestHooks(hooks TestHooks) Options {
-	o.hooks = hooks
-	return o
-}
-
-func (h TestHooks) readClock() time.Time {
+// ReadClock implements validator.Decorator.
+func (h Hooks) ReadClock() time.Time {
 	if h.Now != nil {
 		return h.Now()
 	}
 	return time.Now()
 }
 
-func (h TestHooks) decorateEngine(n *node, options consensus.EngineOptions) consensus.EngineOptions {
+// DecorateAPIHandler implements validator.Decorator.
+func (h Hooks) DecorateAPIHandler(honest http.Handler) http.Handler {
+	if h.WrapAPIHandler != nil {
+		return h.WrapAPIHandler(honest)
+	}
+	return honest
+}
+
+// DecorateEngine implements validator.Decorator.
+func (h Hooks) DecorateEngine(options consensus.EngineOptions, node validator.Components) consensus.EngineOptions {
 	if h.VoteTimeSkew != 0 {
 		options.Signer = skewedSigner{options.Signer, h.VoteTimeSkew}
 	}
 	if h.OnEngineStart != nil {
-		h.OnEngineStart(func() *ledger.State { return n.tip.Latest().State }, n.bodies.AddBundle, n.mesh)
+		h.OnEngineStart(func() *ledger.State { return node.Tip.Latest().State }, node.Bodies.AddBundle, node.Mesh)
 	}
 	if h.AlterProposal != nil {
-		options.Application = alteredProposer{options.Application, n}
+		options.Application = alteredProposer{options.Application, h, node}
 	}
 	return options
 }
@@ -67,7 +73,8 @@ func (s skewedSigner) SignVote(chainID string, vote *cmtproto.Vote) error {
 
 type alteredProposer struct {
 	consensus.Application
-	node *node
+	hooks Hooks
+	node  validator.Components
 }
 
 func (p alteredProposer) BuildProposal(ctx context.Context, proposal consensus.Proposal) ([][]byte, error) {
@@ -79,17 +86,17 @@ func (p alteredProposer) BuildProposal(ctx context.Context, proposal consensus.P
 	if err != nil {
 		return nil, err
 	}
-	block, err := p.node.bodies.ResolveFinalized(ctx, decoded, proposal.Proposer)
+	block, err := p.node.Bodies.ResolveFinalized(ctx, decoded, proposal.Proposer)
 	if err != nil {
 		return nil, err
 	}
-	return p.node.options.hooks.AlterProposal(p.node.tip.Latest().State, block, slices.Clone(items)), nil
+	return p.hooks.AlterProposal(p.node.Tip.Latest().State, block, slices.Clone(items)), nil
 }
 
 // CheckProposal accepts the validator's own block unchecked. The state machine sends nothing while it checks, so a
 // slow check would keep the block from the others.
 func (p alteredProposer) CheckProposal(ctx context.Context, proposal consensus.Proposal) (bool, error) {
-	if proposal.Proposer == p.node.key.Address() {
+	if proposal.Proposer == protocol.PublicKey(p.node.Mesh.LocalID()).Address() {
 		return true, nil
 	}
 	return p.Application.CheckProposal(ctx, proposal)
