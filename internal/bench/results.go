@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -51,6 +52,13 @@ func (m *measurement) recordTransfers(outcome tracker.Result) {
 	}
 	result.RejectedByReason = outcome.RejectedByReason
 	result.Recovery = report.Round(outcome.Recovery.Seconds())
+	var faultEnds []time.Duration
+	for _, fault := range m.plan.Scenario.Faults {
+		faultEnds = append(faultEnds, (fault.At + fault.Duration).Duration())
+	}
+	for faultEnd, recovery := range outcome.ComputeSlowCreditRecovery(faultEnds) {
+		result.AddSlowCreditRecovery(strconv.Itoa(int(faultEnd.Seconds())), report.Round(recovery.Seconds()))
+	}
 	result.OfferedRate = report.Divide(float64(result.Offered), m.plan.Workload.Duration.Seconds())
 	result.SavedRate = report.Divide(float64(result.Saved), m.plan.Workload.Duration.Seconds())
 	if count := outcome.RejectedByReason[string(tracker.ReasonUnresolved)]; count > 0 {

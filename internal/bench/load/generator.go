@@ -88,6 +88,9 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	defer g.stopOperations()
 	g.start = start
 	g.options.Tracker.Start(start, start.Add(g.options.Scenario.GetFaultsEnd()), g)
+	for sourceIndex, source := range g.directions {
+		g.deliveries.Go(func() { source.submitter.resubmitAfterOutages(g.deliveryCtx, sourceIndex) })
+	}
 	if err := g.offerWorkload(ctx); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/bench/tracker"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
@@ -71,6 +72,18 @@ func (s *submitter) deliverSubmission(ctx context.Context, submission *tracker.S
 		if len(transfers) > 0 && poll.Sleep(ctx, delay) != nil {
 			return
 		}
+	}
+}
+
+// resubmitAfterOutages runs until ctx ends. Endpoints that all restart lose what they have accepted, and like
+// the SDK, the load does not wait for a block to show that.
+func (s *submitter) resubmitAfterOutages(ctx context.Context, sourceIndex int) {
+	probe := func(ctx context.Context, endpoint *client.Endpoint) (struct{}, error) {
+		_, err := endpoint.Service.WaitForBlock(ctx, connect.NewRequest(new(proofrelayv1.WaitForBlockRequest)))
+		return struct{}{}, err
+	}
+	for startTime := range endpoints.WatchOutages(ctx, s.endpoints.endpoints, probe) {
+		s.tracker.ResubmitDelivered(sourceIndex, startTime.Add(requestTimeout))
 	}
 }
 

@@ -15,6 +15,14 @@ func (c *Counts) Add(other Counts) {
 	c.Pending += other.Pending
 }
 
+// AddSlowCreditRecovery raises the entry faultEnd of r.SlowCreditRecovery to seconds.
+func (r *Report) AddSlowCreditRecovery(faultEnd string, seconds float64) {
+	if r.SlowCreditRecovery == nil {
+		r.SlowCreditRecovery = make(map[string]float64)
+	}
+	r.SlowCreditRecovery[faultEnd] = max(r.SlowCreditRecovery[faultEnd], seconds)
+}
+
 // MergeShards combines the reports of all shards of one run, in any order. The figures about the
 // whole network come from shard 0, whose report it modifies and returns.
 func MergeShards(shards []*Report) (*Report, error) {
@@ -50,6 +58,9 @@ func (r *Report) addShard(shard *Report) {
 	r.SavedRate = Round(r.SavedRate + shard.SavedRate)
 	r.Recovery = max(r.Recovery, shard.Recovery)
 	r.LiveProtocolEntries = max(r.LiveProtocolEntries, shard.LiveProtocolEntries)
+	for faultEnd, seconds := range shard.SlowCreditRecovery {
+		r.AddSlowCreditRecovery(faultEnd, seconds)
+	}
 	for reason, count := range shard.RejectedByReason {
 		r.RejectedByReason[reason] += count
 	}

@@ -51,6 +51,8 @@ type Report struct {
 	Phases           map[string]*Phase   `json:"phases,omitempty" keys:"phase"`
 	Recovery         float64             `json:"recovery_s"`
 	LoadGenerator    LoadGenerator       `json:"load_generator"`
+	// SlowCreditRecovery is indexed by the offset of a fault's end, in whole seconds.
+	SlowCreditRecovery map[string]float64 `json:"slow_credit_recovery_s,omitempty"`
 	// Wallet is set if the load has wallets, and Upgrade if the network starts at version 1.
 	Wallet  *Wallet  `json:"wallet,omitempty"`
 	Upgrade *Upgrade `json:"upgrade,omitempty"`

@@ -76,6 +76,7 @@ func TestShardsMergeExactlyThroughFiles(t *testing.T) {
 		shard := New()
 		shard.Shard = &Shard{Index: index, Count: 2}
 		shard.Recovery = float64(index)
+		shard.AddSlowCreditRecovery("20", float64(5-index))
 		shard.ViolationCount = uint64(index)
 		shard.Counts = Counts{Offered: samples.Count(), Saved: samples.Count(), Credited: samples.Count()}
 		GetOrCreate(shard.CreditLatency, "kestrel").AddSamples(samples)
@@ -94,6 +95,7 @@ func TestShardsMergeExactlyThroughFiles(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, Counts{Offered: 100, Saved: 100, Credited: 100}, merged.Counts)
 	require.EqualValues(t, 1, merged.ViolationCount)
+	require.Equal(t, map[string]float64{"20": 5}, merged.SlowCreditRecovery)
 	latency := merged.CreditLatency["kestrel"]
 	require.Equal(t, []float64{0.01, 0.5, 0.9, 1}, []float64{latency.P50, latency.P99, latency.Max, merged.Recovery})
 }

@@ -140,7 +140,7 @@ func (t *Tracker) applyReceived(source *direction, block *follower.ObservedBlock
 	seenOffset := block.SeenAt.Sub(t.start)
 	t.applyTransition(source, block, transition{id, event.Credited, stateSaved, stateCredited}, func(record *Record, group *GroupResult) {
 		if record.walletID == 0 {
-			group.CreditLatency.Record(seenOffset - record.Offset)
+			t.recordCredit(group, record, seenOffset)
 		}
 		t.recordOutcome(record, Outcome{Kind: OutcomeCredited, Height: block.Height()})
 		t.recordRecovery(tracked, block.SeenAt)
@@ -174,6 +174,15 @@ func (t *Tracker) applySettled(source *direction, block *follower.ObservedBlock,
 
 	if tracked.unsettledCount == 0 {
 		delete(source.batches, id)
+	}
+}
+
+// recordCredit notes that the sender of record verified its credit at creditOffset.
+func (t *Tracker) recordCredit(group *GroupResult, record *Record, creditOffset time.Duration) {
+	latency := creditOffset - record.Offset
+	group.CreditLatency.Record(latency)
+	if latency > slowCreditLatency {
+		t.slowCreditOffsets[creditOffset.Round(slowCreditResolution)] = struct{}{}
 	}
 }
 

@@ -1,9 +1,16 @@
 package tracker
 
 import (
+	"slices"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/bench/histogram"
+)
+
+const (
+	// A credit that takes longer than slowCreditLatency has missed a slot at the default block intervals.
+	slowCreditLatency    = 16 * time.Second
+	slowCreditResolution = 10 * time.Millisecond
 )
 
 // Counts holds the number of transfers in each state.
@@ -47,4 +54,22 @@ type Result struct {
 	// Recovery runs from the end of the last fault until every transfer saved before it was
 	// credited or refunded.
 	Recovery time.Duration
+	// SlowCreditOffsets holds the offsets of the credits that took over slowCreditLatency, in ascending order.
+	SlowCreditOffsets []time.Duration
+}
+
+// ComputeSlowCreditRecovery returns, for each offset in faultEnds, the time until the last slow credit that
+// precedes the next one of them, or 0 without such a credit.
+func (r Result) ComputeSlowCreditRecovery(faultEnds []time.Duration) map[time.Duration]time.Duration {
+	faultEnds = slices.Sorted(slices.Values(faultEnds))
+	recovery := make(map[time.Duration]time.Duration)
+	for _, faultEnd := range faultEnds {
+		recovery[faultEnd] = 0
+	}
+	for _, offset := range r.SlowCreditOffsets {
+		if index, _ := slices.BinarySearch(faultEnds, offset); index > 0 {
+			recovery[faultEnds[index-1]] = offset - faultEnds[index-1]
+		}
+	}
+	return recovery
 }

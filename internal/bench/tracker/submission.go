@@ -226,6 +226,18 @@ func (t *Tracker) sweepSubmissions(source *direction, block *follower.ObservedBl
 	})
 }
 
+// ResubmitDelivered reports every unsaved submission of the ledger sourceIndex that was delivered before cutoff.
+func (t *Tracker) ResubmitDelivered(sourceIndex int, cutoff time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, submission := range t.directions[sourceIndex].submissions {
+		if submission.unresolvedCount > 0 && submission.wasDeliveredBefore(cutoff) {
+			submission.deliveredAt = time.Time{}
+			t.listener.HandleOverdue(submission)
+		}
+	}
+}
+
 func (s *Submission) wasDeliveredBefore(instant time.Time) bool {
 	return !s.deliveredAt.IsZero() && s.deliveredAt.Before(instant)
 }

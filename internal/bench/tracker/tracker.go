@@ -75,13 +75,14 @@ type Tracker struct {
 	violations *violation.Log
 
 	// mutex is held for at most one event, so a large block does not stall submissions.
-	mutex            sync.Mutex
-	listener         Listener
-	start, faultsEnd time.Time
-	directions       [2]direction
-	groups           map[Group]*GroupResult
-	rejectedByReason map[string]uint64
-	recovery         time.Duration
+	mutex             sync.Mutex
+	listener          Listener
+	start, faultsEnd  time.Time
+	directions        [2]direction
+	groups            map[Group]*GroupResult
+	rejectedByReason  map[string]uint64
+	recovery          time.Duration
+	slowCreditOffsets map[time.Duration]struct{}
 	// isOnlySender makes a transfer that this tracker does not expect a violation, unless its sender is one
 	// of otherSenders.
 	isOnlySender bool
@@ -114,6 +115,7 @@ func New(violations *violation.Log, isOnlySender bool, otherSenders ...protocol.
 	tracker := &Tracker{
 		violations: violations, isOnlySender: isOnlySender, otherSenders: otherSenders,
 		groups: map[Group]*GroupResult{}, rejectedByReason: map[string]uint64{}, wallets: map[uint64]*wallet{},
+		slowCreditOffsets: map[time.Duration]struct{}{},
 	}
 	for index := range tracker.directions {
 		tracker.directions[index] = direction{
@@ -219,7 +221,7 @@ func (t *Tracker) Finish(end time.Time) Result {
 	t.failRemainingWallets()
 	result := Result{
 		Groups: map[Group]GroupResult{}, RejectedByReason: maps.Clone(t.rejectedByReason),
-		Recovery: t.recovery, Wallets: t.walletCounts,
+		Recovery: t.recovery, Wallets: t.walletCounts, SlowCreditOffsets: slices.Sorted(maps.Keys(t.slowCreditOffsets)),
 	}
 	for key, group := range t.groups {
 		result.Groups[key] = GroupResult{Counts: group.Counts, SaveLatency: slices.Clone(group.SaveLatency), CreditLatency: slices.Clone(group.CreditLatency)}

@@ -127,6 +127,28 @@ func TestRecoveryCoversOnlyTransfersSavedBeforeTheFaultsEnded(t *testing.T) {
 	}
 }
 
+func TestSlowCreditCountsFromTheLatestFaultEndBeforeIt(t *testing.T) {
+	f := newFixture(t)
+	f.saveBatch(2)
+	f.creditBatch(0b01)
+	packets := followertest.EncodePackets(f.packets...)
+	f.commitBlock(destinationIndex, 24, &protocol.BatchReceived{Batch: batchHeader, Credited: protocol.Bitmap{0b10}, Packets: packets})
+	expected := map[time.Duration]time.Duration{5 * time.Second: 0, 20 * time.Second: 4 * time.Second, 30 * time.Second: 0}
+	faultEnds := []time.Duration{30 * time.Second, 20 * time.Second, 5 * time.Second, 20 * time.Second}
+	require.Equal(t, expected, f.Finish(getTime(60)).ComputeSlowCreditRecovery(faultEnds))
+}
+
+func TestOutageResubmitsOnlyWhatWasDeliveredBeforeIt(t *testing.T) {
+	f := newFixture(t)
+	f.acceptSubmission(f.submission, 1)
+	f.acceptSubmission(f.addSubmission(), 9)
+	f.addSubmission()
+	for range 2 {
+		f.ResubmitDelivered(sourceIndex, getTime(5))
+		require.Equal(t, []*Submission{f.submission}, f.overdue)
+	}
+}
+
 func TestWrongOutcomeIsAViolation(t *testing.T) {
 	for expected, commitBlocks := range map[string]func(f *fixture){
 		"differs from the signed transfer":         func(f *fixture) { f.packets[1].Receiver[0]++; f.saveBatch(2) },

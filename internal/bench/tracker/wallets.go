@@ -124,8 +124,7 @@ func (t *Tracker) RecordWalletResult(walletID uint64, result WalletResult) {
 		t.walletCounts.Retried++
 	}
 	if result.Outcome.Kind == OutcomeCredited {
-		latency := result.VerifiedAt.Sub(t.start) - tracked.record.Offset
-		t.getGroup(tracked.sourceIndex, &tracked.record).CreditLatency.Record(latency)
+		t.recordCredit(t.getGroup(tracked.sourceIndex, &tracked.record), &tracked.record, result.VerifiedAt.Sub(t.start))
 	}
 	reason := cmp.Or(result.Rejection, ReasonWalletError)
 	if tracked.transfer == nil {

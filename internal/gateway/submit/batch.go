@@ -40,6 +40,8 @@ type batch struct {
 	// heightChanged is closed by the first block after sendTime.
 	sendTime      time.Time
 	heightChanged <-chan struct{}
+	// outage is the first that has not ended since the batch was last sent.
+	outage *outage
 }
 
 func computeFlushDelay(schedule protocol.Schedule, now time.Time) time.Duration {
@@ -113,6 +115,7 @@ func (s *Submitter) flushBatch(queueKey netip.Addr, flushed *batch) {
 	s.mutex.Unlock()
 	s.removeForgeries(flushed)
 	flushed.sendTime = time.Now()
+	flushed.outage = s.outage.Load()
 	_, flushed.heightChanged = s.options.Chain.WatchHeight()
 	decisions, holder := s.sendTransactions(flushed.listTransactions(), nil)
 	s.acceptExecuted(flushed, decisions)

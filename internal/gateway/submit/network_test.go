@@ -24,6 +24,7 @@ var (
 	testIdentity  = protocol.LedgerIdentity{NetworkID: protocol.Hash{1}, LedgerID: "osprey"}
 	walletAddress = netip.MustParseAddr("192.0.2.1")
 	abuserAddress = netip.MustParseAddr("192.0.2.2")
+	errRestarting = connect.NewError(connect.CodeUnavailable, nil)
 )
 
 type behavior int
@@ -51,6 +52,9 @@ type fakeNetwork struct {
 	refusals map[protocol.Address]protocol.Code
 	// requestSizes has the transaction count of each request to any validator.
 	requestSizes []int
+	// After a restart, validators answer from answerTime on, and admit transactions from readyTime on.
+	answerTime time.Time
+	readyTime  time.Time
 }
 
 type fakeValidator struct {
@@ -89,6 +93,9 @@ func (v *fakeValidator) SubmitTransactions(
 	n := v.network
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
+	if time.Now().Before(n.readyTime) {
+		return nil, errRestarting
+	}
 	n.requestSizes = append(n.requestSizes, len(request.Msg.GetTransactions()))
 	response := new(proofrelayv1.SubmitTransactionsResponse)
 	for _, encoded := range request.Msg.GetTransactions() {
@@ -108,6 +115,27 @@ func (v *fakeValidator) SubmitTransactions(
 		response.Results = append(response.Results, result)
 	}
 	return connect.NewResponse(response), nil
+}
+
+func (v *fakeValidator) WaitForBlock(
+	context.Context, *connect.Request[proofrelayv1.WaitForBlockRequest],
+) (*connect.Response[proofrelayv1.WaitForBlockResponse], error) {
+	n := v.network
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	if time.Now().Before(n.answerTime) {
+		return nil, errRestarting
+	}
+	return connect.NewResponse(&proofrelayv1.WaitForBlockResponse{Height: n.height}), nil
+}
+
+// restartValidators empties the pool. The validators admit transactions again one second before the next slot.
+func (n *fakeNetwork) restartValidators() {
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	n.pooled = nil
+	n.readyTime = n.options.Schedule.GetNextSlotTime(time.Now()).Add(-time.Second)
+	n.answerTime = n.readyTime.Add(-2 * time.Second)
 }
 
 func (n *fakeNetwork) WatchHeight() (uint64, <-chan struct{}) {

@@ -19,16 +19,29 @@ func (s *Submitter) resubmitBatch(accepted *batch, holder *client.Endpoint) {
 	if len(accepted.listTransactions()) == 0 || s.waitForConfirmationTime(accepted) != nil {
 		return
 	}
-	confirmer := s.resendTransactions(s.listPending(accepted), holder)
+	confirmer, _ := s.resendTransactions(s.listPending(accepted), holder)
 	// No block of an earlier slot can be expected to have the transactions.
 	dueTime := s.options.Schedule.GetNextSlotTime(time.Now())
-	for {
+	// proposalTime is the first slot after sendTime whose block the gateway lacks.
+	proposalTime := s.options.Schedule.GetNextSlotTime(accepted.sendTime)
+	for watched := accepted.heightChanged; ; {
 		_, changed := s.options.Chain.WatchHeight()
 		if len(s.listPending(accepted)) == 0 {
 			return
 		}
+		if changed != watched {
+			watched = changed
+			proposalTime = s.options.Schedule.GetNextSlotTime(time.Now())
+		}
 		select {
 		case <-changed:
+		case <-accepted.outage.ended:
+			mayBeProposed := proposalTime.Before(accepted.outage.startTime)
+			accepted.outage = s.outage.Load()
+			s.restoreBatch(accepted, mayBeProposed, changed)
+			if _, latest := s.options.Chain.WatchHeight(); latest == changed {
+				continue
+			}
 		case <-s.lifetime.Done():
 			return
 		}
@@ -48,7 +61,7 @@ func (s *Submitter) resubmitBatch(accepted *batch, holder *client.Endpoint) {
 			}
 		}
 		holder = nil
-		confirmer = s.resendTransactions(missed, nil)
+		confirmer, _ = s.resendTransactions(missed, nil)
 	}
 }
 
@@ -110,9 +123,12 @@ func (s *Submitter) removeOvertaken(request *request) {
 	}
 }
 
-// resendTransactions returns the endpoint that accepted them, or nil. A transaction that validators now
-// reject stays pending, because its funds may return, unless its sender has too many failures.
-func (s *Submitter) resendTransactions(transactions []*transaction, avoided *client.Endpoint) *client.Endpoint {
+// resendTransactions returns the endpoint that accepted them, or nil, and those that may be sent again because they
+// were neither accepted nor rejected. A transaction that validators now reject stays pending, because its funds may
+// return, unless its sender has too many failures.
+func (s *Submitter) resendTransactions(
+	transactions []*transaction, avoided *client.Endpoint,
+) (holder *client.Endpoint, retryable []*transaction) {
 	decisions, holder := s.sendTransactions(transactions, avoided)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -126,6 +142,9 @@ func (s *Submitter) resendTransactions(transactions []*transaction, avoided *cli
 			s.removePending(sent)
 		}
 		if !isDecided || result.RetryDelay > 0 {
+			if s.pending[sent.id] == sent {
+				retryable = append(retryable, sent)
+			}
 			continue
 		}
 		if sent.lastFailure = result.Rejection; result.Rejection == nil {
@@ -136,5 +155,7 @@ func (s *Submitter) resendTransactions(transactions []*transaction, avoided *cli
 			s.removePending(sent)
 		}
 	}
-	return holder
+	slices.Reverse(retryable)
+	// The rest of a partly accepted orderGroup would get its own bundle, and bundles have no order.
+	return holder, slices.DeleteFunc(retryable, func(sent *transaction) bool { return hasAcceptedSuccessor[sent.group] })
 }

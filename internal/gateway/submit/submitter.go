@@ -8,17 +8,19 @@
 //  3. The batch goes to one endpoint after another, until each transaction is accepted or several refuse it.
 //     The client gets that answer.
 //  4. The accepted transactions go to a second endpoint shortly afterwards, and to another after each block
-//     that lacks them, until they are executed or expired.
+//     that lacks them and after each outage, until they are executed or expired.
 package submit
 
 import (
 	"context"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/batchverify"
@@ -46,11 +48,13 @@ type Options struct {
 
 // Submitter is safe for concurrent use.
 type Submitter struct {
-	options      Options
-	lifetime     context.Context
-	pool         *endpoints.Pool[*client.Endpoint]
-	resultCounts *prometheus.CounterVec
-	resentCount  prometheus.Counter
+	options         Options
+	lifetime        context.Context
+	pool            *endpoints.Pool[*client.Endpoint]
+	resultCounts    *prometheus.CounterVec
+	resentCount     prometheus.Counter
+	outage          atomic.Pointer[outage]
+	restoreRequests *semaphore.Weighted
 
 	mutex sync.Mutex
 	// openBatches holds the batches that are not yet flushed. The zero address is the queue of light senders.
@@ -67,17 +71,18 @@ func New(lifetime context.Context, options Options) *Submitter {
 		options:  options,
 		lifetime: lifetime,
 		// Staying with one validator gives the ledger few, large bundles.
-		pool:        endpoints.NewPool(options.Endpoints, endpoints.Options[*client.Endpoint]{StableOrder: true}),
-		openBatches: map[netip.Addr]*batch{},
-		pending:     map[protocol.Hash]*transaction{},
-		quotas:      newQuotas(),
+		pool:            endpoints.NewPool(options.Endpoints, endpoints.Options[*client.Endpoint]{StableOrder: true}),
+		openBatches:     map[netip.Addr]*batch{},
+		pending:         map[protocol.Hash]*transaction{},
+		quotas:          newQuotas(),
+		restoreRequests: semaphore.NewWeighted(maxRestoreRequests),
 		resultCounts: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "proofrelay_gateway_submissions_total",
 			Help: "Submitted transactions, by result: accepted, unavailable, overloaded or rejected.",
 		}, []string{"result"}),
 		resentCount: factory.NewCounter(prometheus.CounterOpts{
 			Name: "proofrelay_gateway_resubmissions_total",
-			Help: "Transactions that were sent again because a block lacked them.",
+			Help: "Transactions that were sent again because a block lacked them, or after an outage.",
 		}),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
@@ -88,6 +93,8 @@ func New(lifetime context.Context, options Options) *Submitter {
 		defer s.mutex.Unlock()
 		return float64(len(s.pending))
 	})
+	s.outage.Store(newOutage())
+	go s.watchOutages()
 	return s
 }
 
