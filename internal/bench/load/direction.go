@@ -19,6 +19,7 @@ type direction struct {
 	operations *operationQueue
 	channels   *orderedChannels
 	closer     *channelCloser
+	backlog    requestBacklog
 }
 
 func (g *Generator) newDirection(sourceIndex int) *direction {

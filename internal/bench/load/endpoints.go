@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/proofrelay/proofrelay/client"
@@ -23,6 +24,8 @@ type endpointPool struct {
 	indexes   *endpoints.Pool[int]
 	// permits serves waiting requests in arrival order.
 	permits *semaphore.Weighted
+	// waitingCount is the number of requests that wait for a permit.
+	waitingCount atomic.Int64
 }
 
 func newEndpointPool(all []*client.Endpoint) *endpointPool {
@@ -40,7 +43,12 @@ func newEndpointPool(all []*client.Endpoint) *endpointPool {
 // acquireEndpoint waits for an endpoint that is not suspended. It returns one of avoidedIndexes only
 // if there is no other.
 func (p *endpointPool) acquireEndpoint(ctx context.Context, avoidedIndexes []int) (index int, err error) {
-	if err := p.permits.Acquire(ctx, 1); err != nil {
+	if ctx.Err() != nil || !p.permits.TryAcquire(1) {
+		p.waitingCount.Add(1)
+		err = p.permits.Acquire(ctx, 1)
+		p.waitingCount.Add(-1)
+	}
+	if err != nil {
 		return noEndpoint, err
 	}
 	err = poll.WaitUntil(ctx, endpointPollInterval, func() (ok bool) {

@@ -66,7 +66,7 @@ type Generator struct {
 	// operationCtx ends with Run, so that no channel opens or closes during the drain.
 	operationCtx   context.Context
 	stopOperations context.CancelFunc
-	// delayedOffers runs the offers of transfers that had to wait for a channel.
+	// delayedOffers runs the offers of transfers that had to wait for a channel or an endpoint.
 	delayedOffers sync.WaitGroup
 }
 
@@ -154,9 +154,7 @@ func (g *Generator) offerTransfers(transfers []assignedTransfer) {
 		}
 	}
 	if len(batched) > 0 {
-		submission := source.signer.signTransfers(batched)
-		g.options.Tracker.Add(submission)
-		g.startDelivery(submission)
+		g.submitTransfers(source, batched)
 	}
 	sentOffset := time.Since(g.start)
 	g.statistics.updateStatistics(func(statistics *Statistics) {

@@ -18,9 +18,10 @@ import (
 
 const (
 	requestTimeout = 3 * time.Second
-	// failureSuspension keeps requests away from a validator after a failure, and overloadSuspension
-	// after a refusal that names no retry delay.
-	failureSuspension  = time.Second
+	// A failure keeps requests away from a validator for as long as it took, within these bounds.
+	minFailureSuspension = 250 * time.Millisecond
+	maxFailureSuspension = time.Second
+	// overloadSuspension follows a refusal that names no retry delay.
 	overloadSuspension = 100 * time.Millisecond
 	// confirmationDelay precedes the next attempt after a rejection. The validator may not yet have
 	// published the block in which the client saw the sender's funds or the channel.
@@ -132,7 +133,7 @@ func (s *submitter) sendRequest(ctx context.Context, index int, transfers []*tra
 		case ctx.Err() == nil:
 			statistics.FailedRequests++
 			statistics.LastError = err.Error()
-			suspension = failureSuspension
+			suspension = min(max(latency, minFailureSuspension), maxFailureSuspension)
 		}
 	})
 	s.endpoints.releaseEndpoint(index, suspension)
