@@ -30,7 +30,7 @@ func (l *Ledger) UseFileOrder() {
 }
 
 // UseOnlyHTTP2 skips the first requests' use of HTTP/1.1.
-func (c *Client) UseOnlyHTTP2() { c.connections.transport.remainingCount.Store(0) }
+func (c *Client) UseOnlyHTTP2() { c.connections.transport.requestCount.Store(maxHTTP1Requests) }
 
 // EvictLearnedSets has the effect of the long chains of set changes that retired keys can sign.
 func (l *Ledger) EvictLearnedSets() { l.sets.later.Purge() }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -64,21 +65,34 @@ func TestOnlyANetworkFromVersion1MayPinAKeyThatIsNotACurvePoint(t *testing.T) {
 	require.ErrorContains(t, network.Validate(), "small order")
 }
 
-func TestEncryptedGatewayNeedsNoHTTP2(t *testing.T) {
-	for _, expectedProtocol := range []string{"HTTP/1.1", "HTTP/2.0"} {
-		server := httptest.NewUnstartedServer(http.NotFoundHandler())
-		server.EnableHTTP2 = expectedProtocol == "HTTP/2.0"
-		server.StartTLS()
-		t.Cleanup(server.Close)
-		path := filepath.Join(t.TempDir(), "authority.pem")
-		certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
-		require.NoError(t, os.WriteFile(path, certificate, 0o600))
+func TestHTTPVersionIsSelectedPerGateway(t *testing.T) {
+	network := &client.Network{CertificateAuthorityFile: filepath.Join(t.TempDir(), "authority.pem")}
+	expectedProtocols := make(map[string]string)
+	for expectedProtocol, hasHTTP2 := range map[string]bool{"HTTP/1.1": false, "HTTP/2.0": true} {
+		encrypted := httptest.NewUnstartedServer(http.NotFoundHandler())
+		encrypted.EnableHTTP2 = hasHTTP2
+		encrypted.StartTLS()
+		certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encrypted.Certificate().Raw})
+		require.NoError(t, os.WriteFile(network.CertificateAuthorityFile, certificate, 0o600))
 
-		httpClient, err := client.NewHTTPClient(&client.Network{Gateways: []string{server.URL}, CertificateAuthorityFile: path})
-		require.NoError(t, err)
-		response, err := httpClient.Get(server.URL)
+		unencrypted := httptest.NewUnstartedServer(http.NotFoundHandler())
+		unencrypted.Config.Protocols = new(http.Protocols)
+		unencrypted.Config.Protocols.SetHTTP1(true)
+		unencrypted.Config.Protocols.SetUnencryptedHTTP2(hasHTTP2)
+		unencrypted.Start()
+		for _, server := range []*httptest.Server{encrypted, unencrypted} {
+			t.Cleanup(server.Close)
+			network.Gateways = append(network.Gateways, server.URL)
+			expectedProtocols[server.URL] = expectedProtocol
+		}
+	}
+	httpClient, err := client.NewHTTPClient(network)
+	require.NoError(t, err)
+	defer httpClient.CloseIdleConnections()
+	for _, url := range slices.Repeat(network.Gateways, 2) {
+		response, err := httpClient.Post(url, "application/json", strings.NewReader("{}"))
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
-		require.Equal(t, expectedProtocol, response.Proto)
+		require.Equal(t, expectedProtocols[url], response.Proto, url)
 	}
 }

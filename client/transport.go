@@ -8,55 +8,47 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 )
 
-const (
-	dialTimeout = 5 * time.Second
-	// pingInterval and pingTimeout close a connection whose server has silently gone.
-	pingInterval = 15 * time.Second
-	pingTimeout  = 10 * time.Second
-	maxFrameSize = 1 << 20
-	// maxResponseHeaderSize replaces the 10 MiB that net/http accepts.
-	maxResponseHeaderSize = 64 << 10
-)
+const dialTimeout = 5 * time.Second
 
-// NewHTTPClient returns an HTTP/2 client for the endpoints of network, with its own connections.
+// NewHTTPClient returns a client for the endpoints of network, with its own connections. It uses HTTP/2, except
+// with a gateway that lacks it.
 func NewHTTPClient(network *Network) (*http.Client, error) {
-	transport := &http.Transport{
-		DialContext:            (&net.Dialer{Timeout: dialTimeout}).DialContext,
-		TLSHandshakeTimeout:    dialTimeout,
-		DisableCompression:     true,
-		MaxResponseHeaderBytes: maxResponseHeaderSize,
-		Protocols:              new(http.Protocols),
-		HTTP2: &http.HTTP2Config{
-			SendPingTimeout:  pingInterval,
-			PingTimeout:      pingTimeout,
-			MaxReadFrameSize: maxFrameSize,
-		},
+	selector, err := newProtocolSelector(network)
+	if err != nil {
+		return nil, err
 	}
-	transport.Protocols.SetHTTP2(true)
-	transport.Protocols.SetUnencryptedHTTP2(true)
-	// A gateway may be behind a proxy without HTTP/2. TLS negotiates that, but allowing HTTP/1.1 also selects it
-	// for every http URL.
-	isUnencrypted := func(url string) bool { return !strings.HasPrefix(strings.ToLower(url), "https:") }
-	transport.Protocols.SetHTTP1(len(network.Gateways) > 0 && !slices.ContainsFunc(network.Gateways, isUnencrypted))
+	httpClient := &http.Client{Transport: selector, CheckRedirect: refuseRedirect}
+	if !selector.hasGateways {
+		// This is the selector's only transport, and callers can configure it as an *http.Transport.
+		httpClient.Transport = selector.getTransport(versionHTTP2, "")
+	}
+	return httpClient, nil
+}
+
+// refuseRedirect keeps a server from aiming requests at hosts in the caller's private network.
+func refuseRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+
+func newProtocolSelector(network *Network) (*protocolSelector, error) {
+	selector := &protocolSelector{
+		dial:        (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		hasGateways: len(network.Gateways) > 0,
+		transports:  make(map[transportKey]*http.Transport),
+	}
 	if path := network.CertificateAuthorityFile; path != "" {
 		certificates, err := os.ReadFile(path)
 		if err != nil {
 			return nil, fmt.Errorf("certificate_authority_file: %w", err)
 		}
-		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(certificates) {
+		selector.tlsConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !selector.tlsConfig.RootCAs.AppendCertsFromPEM(certificates) {
 			return nil, fmt.Errorf("certificate_authority_file %q holds no PEM certificate", path)
 		}
 	}
-	// A redirect would let a server aim requests at hosts in the caller's private network.
-	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &http.Client{Transport: transport, CheckRedirect: refuseRedirect}, nil
+	return selector, nil
 }
 
 // connectionSet tracks the connections of one Client. http.Transport alone cannot close them all: one whose
@@ -67,7 +59,7 @@ type connectionSet struct {
 	// gets HTTP/2 at once, whose single connection identifies a relayer.
 	callClient *http.Client
 	// transport is nil if the caller owns httpClient.
-	transport *protocolSelector
+	transport *callTransport
 
 	mutex sync.Mutex
 	open  map[net.Conn]struct{}
@@ -79,28 +71,26 @@ func newConnectionSet(network *Network, settings options) (*connectionSet, error
 	if settings.httpClient != nil {
 		return &connectionSet{httpClient: settings.httpClient, callClient: settings.httpClient}, nil
 	}
-	httpClient, err := NewHTTPClient(network)
+	selector, err := newProtocolSelector(network)
 	if err != nil {
 		return nil, err
 	}
-	transport := httpClient.Transport.(*http.Transport)
-	set := &connectionSet{httpClient: httpClient, open: make(map[net.Conn]struct{})}
+	set := &connectionSet{transport: &callTransport{selector: selector}, open: make(map[net.Conn]struct{})}
 	if settings.dial != nil {
-		transport.DialContext = settings.dial
+		selector.dial = settings.dial
 	}
-	transport.DialContext = set.trackDialer(transport.DialContext)
-	set.transport = newProtocolSelector(transport, len(network.Gateways) > 0)
-	httpClient.Transport = &set.transport.longLived
-	set.callClient = &http.Client{Transport: set, CheckRedirect: httpClient.CheckRedirect}
+	selector.dial = set.trackDialer(selector.dial)
+	set.httpClient = &http.Client{Transport: selector, CheckRedirect: refuseRedirect}
+	set.callClient = &http.Client{Transport: set, CheckRedirect: refuseRedirect}
 	if settings.wrapTransport != nil {
-		httpClient.Transport = settings.wrapTransport(set.transport)
+		set.httpClient.Transport = settings.wrapTransport(set.transport)
 	}
 	return set, nil
 }
 
 // RoundTrip implements http.RoundTripper. A transport that the caller has installed gets every request.
 func (s *connectionSet) RoundTrip(request *http.Request) (*http.Response, error) {
-	if own, _ := s.httpClient.Transport.(*fallbackTransport); own == &s.transport.longLived {
+	if own, _ := s.httpClient.Transport.(*protocolSelector); own == s.transport.selector {
 		return s.transport.RoundTrip(request)
 	}
 	return s.httpClient.Transport.RoundTrip(request)
@@ -128,7 +118,7 @@ func (s *connectionSet) trackDialer(dial DialFunc) DialFunc {
 
 func (s *connectionSet) closeIdle(keptHost string) {
 	if s.transport != nil {
-		s.transport.closeIdle(keptHost)
+		s.transport.selector.closeIdle(keptHost)
 	}
 }
 

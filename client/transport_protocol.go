@@ -2,80 +2,166 @@ package client
 
 import (
 	"crypto/tls"
+	"errors"
+	"net"
 	"net/http"
+	"net/url"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
-// maxHTTP1Requests covers one transfer through gateways, with a few failovers.
-const maxHTTP1Requests = 16
+const (
+	// maxHTTP1Requests covers one transfer through gateways, with a few failovers.
+	maxHTTP1Requests = 16
+	// pingInterval and pingTimeout close a connection whose server has silently gone.
+	pingInterval = 15 * time.Second
+	pingTimeout  = 10 * time.Second
+	maxFrameSize = 1 << 20
+	// maxResponseHeaderSize replaces the 10 MiB that net/http accepts.
+	maxResponseHeaderSize = 64 << 10
+)
 
-// protocolSelector sends a client's first requests over HTTP/1.1, and later ones over HTTP/2. A wallet makes
-// one or two requests per connection, for which the handshake and framing of HTTP/2 cost both sides more than
-// all other work. A client that lives longer needs the multiplexing.
+type httpVersion int
+
+const (
+	versionHTTP2 httpVersion = iota
+	versionHTTP1
+	// versionNegotiated leaves the choice to the TLS handshake.
+	versionNegotiated
+)
+
+// protocolSelector is the http.RoundTripper that chooses the HTTP version of every request of a client.
 type protocolSelector struct {
-	http2       *http.Transport
+	dial        DialFunc
+	tlsConfig   *tls.Config
 	hasGateways bool
-	// longLived carries the requests after the first ones.
-	longLived fallbackTransport
-	// remainingCount is the number of requests that may still use HTTP/1.1.
-	remainingCount atomic.Int64
-	// http1TLSConfig is a copy from before http2 added its protocol to the original.
-	http1TLSConfig *tls.Config
 
-	mutex sync.Mutex
-	// http1ByHost has a transport per host, because CloseIdleConnections also makes a transport close each
-	// connection that becomes idle later, such as that of a wallet's stream.
-	http1ByHost map[string]*http.Transport
+	// detectedVersions maps an unencrypted host to the httpVersion in which it first answered.
+	detectedVersions sync.Map
+	mutex            sync.Mutex
+	transports       map[transportKey]*http.Transport
 }
 
-func newProtocolSelector(http2 *http.Transport, hasGateways bool) *protocolSelector {
-	selector := &protocolSelector{
-		http2:          http2,
-		hasGateways:    hasGateways,
-		http1TLSConfig: http2.TLSClientConfig.Clone(),
-		http1ByHost:    make(map[string]*http.Transport),
-	}
-	selector.longLived.selector = selector
-	if hasGateways {
-		selector.remainingCount.Store(maxHTTP1Requests)
-	}
-	return selector
+// transportKey has a host only for HTTP/1.1, in which CloseIdleConnections also makes a transport close each
+// connection that becomes idle later, such as that of a wallet's stream.
+type transportKey struct {
+	version httpVersion
+	host    string
 }
 
-// RoundTrip implements http.RoundTripper.
+// selectVersion returns the version for target. isTentative means that the server may not support it.
+func (s *protocolSelector) selectVersion(target *url.URL, isShortLived bool) (version httpVersion, isTentative bool) {
+	switch {
+	case !s.hasGateways:
+		return versionHTTP2, false
+	case isShortLived:
+		// A wallet makes one or two requests per connection, for which the handshake and framing of HTTP/2 cost
+		// both sides more than all other work.
+		return versionHTTP1, false
+	case target.Scheme == "https":
+		// A gateway may be behind a proxy without HTTP/2.
+		return versionNegotiated, false
+	}
+	if detected, found := s.detectedVersions.Load(target.Host); found {
+		return detected.(httpVersion), false
+	}
+	return versionHTTP2, true
+}
+
+// RoundTrip implements http.RoundTripper for a long-lived client, which needs multiplexing.
 func (s *protocolSelector) RoundTrip(request *http.Request) (*http.Response, error) {
-	if s.remainingCount.Add(-1) >= 0 {
-		return s.getHTTP1Transport(request.URL.Host).RoundTrip(request)
-	}
-	return s.longLived.RoundTrip(request)
+	return s.sendRequest(request, false)
 }
 
-func (s *protocolSelector) getHTTP1Transport(host string) *http.Transport {
+// sendRequest may send request twice, which is safe because every method of the API is idempotent.
+func (s *protocolSelector) sendRequest(request *http.Request, isShortLived bool) (*http.Response, error) {
+	host := request.URL.Host
+	version, isTentative := s.selectVersion(request.URL, isShortLived)
+	response, err := s.getTransport(version, host).RoundTrip(request)
+	if isTentative && err != nil && mayBeProtocolMismatch(request, err) {
+		version = versionHTTP1
+		response, err = resendRequest(s.getTransport(version, host), request)
+	}
+	if isTentative && err == nil {
+		s.detectedVersions.Store(host, version)
+	}
+	return response, err
+}
+
+// mayBeProtocolMismatch reports whether the server accepted the connection and then failed.
+func mayBeProtocolMismatch(request *http.Request, err error) bool {
+	operationErr, isOperationErr := errors.AsType[*net.OpError](err)
+	isDialFailure := isOperationErr && operationErr.Op == "dial"
+	return request.Context().Err() == nil && request.GetBody != nil && !isDialFailure
+}
+
+func resendRequest(transport *http.Transport, request *http.Request) (_ *http.Response, err error) {
+	repeated := request.Clone(request.Context())
+	if repeated.Body, err = request.GetBody(); err != nil {
+		return nil, err
+	}
+	return transport.RoundTrip(repeated)
+}
+
+func (s *protocolSelector) getTransport(version httpVersion, host string) *http.Transport {
+	key := transportKey{version: version}
+	if version == versionHTTP1 {
+		key.host = host
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.http1ByHost[host] == nil {
-		s.http1ByHost[host] = &http.Transport{
-			DialContext:            s.http2.DialContext,
-			TLSClientConfig:        s.http1TLSConfig.Clone(),
-			TLSHandshakeTimeout:    dialTimeout,
-			DisableCompression:     true,
-			MaxResponseHeaderBytes: maxResponseHeaderSize,
-			// HTTP/1.1 has no ping that would reveal a server that has silently gone.
-			IdleConnTimeout: pingInterval,
-		}
+	if s.transports[key] == nil {
+		s.transports[key] = s.newTransport(version)
 	}
-	return s.http1ByHost[host]
+	return s.transports[key]
 }
+
+func (s *protocolSelector) newTransport(version httpVersion) *http.Transport {
+	transport := &http.Transport{
+		DialContext:            s.dial,
+		TLSClientConfig:        s.tlsConfig.Clone(),
+		TLSHandshakeTimeout:    dialTimeout,
+		DisableCompression:     true,
+		MaxResponseHeaderBytes: maxResponseHeaderSize,
+		Protocols:              new(http.Protocols),
+		HTTP2: &http.HTTP2Config{
+			SendPingTimeout:  pingInterval,
+			PingTimeout:      pingTimeout,
+			MaxReadFrameSize: maxFrameSize,
+		},
+	}
+	transport.Protocols.SetHTTP1(version != versionHTTP2)
+	transport.Protocols.SetHTTP2(version != versionHTTP1)
+	transport.Protocols.SetUnencryptedHTTP2(version == versionHTTP2)
+	if version == versionHTTP1 {
+		// HTTP/1.1 has no ping that would reveal a server that has silently gone.
+		transport.IdleConnTimeout = pingInterval
+	}
+	return transport
+}
+
+// CloseIdleConnections serves the method of that name of http.Client.
+func (s *protocolSelector) CloseIdleConnections() { s.closeIdle("") }
 
 // closeIdle closes the idle connections, except those of HTTP/1.1 to keptHost.
 func (s *protocolSelector) closeIdle(keptHost string) {
-	s.http2.CloseIdleConnections()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for host, transport := range s.http1ByHost {
-		if host != keptHost {
+	for key, transport := range s.transports {
+		if key != (transportKey{version: versionHTTP1, host: keptHost}) {
 			transport.CloseIdleConnections()
 		}
 	}
+}
+
+// callTransport treats a client as short-lived for its first maxHTTP1Requests requests.
+type callTransport struct {
+	selector     *protocolSelector
+	requestCount atomic.Int64
+}
+
+// RoundTrip implements http.RoundTripper.
+func (t *callTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	return t.selector.sendRequest(request, t.requestCount.Add(1) <= maxHTTP1Requests)
 }

@@ -99,7 +99,7 @@ func LoadPublicNetwork(path string) (*client.Network, error) {
 // NewTransport returns the SDK's HTTP/2 transport for network, for a caller that must configure it. The
 // transport of a client.Client is private.
 func NewTransport(network *client.Network) (*http.Transport, error) {
-	httpClient, err := client.NewHTTPClient(network)
+	httpClient, err := client.NewHTTPClient(&client.Network{CertificateAuthorityFile: network.CertificateAuthorityFile})
 	if err != nil {
 		return nil, err
 	}
