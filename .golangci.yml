@@ -57,7 +57,7 @@ linters:
             - { pkg: os, desc: the core has no disk }
         below-sdk:
           files:
-            - "**/internal/{apiserver,batchverify,endpoints,eventlog,fileio,gctuner,keyfile,telemetry,validator}/**"
+            - "**/internal/{apiserver,batchverify,endpoints,eventlog,fileio,gctuner,keyfile,proofbuilder,telemetry,validator}/**"
             - "!$test"
           deny:
             - { pkg: github.com/proofrelay/proofrelay/client, desc: it is a higher layer }
@@ -66,7 +66,7 @@ linters:
         outside-validator:
           files:
             - "**/client/*.go"
-            - "**/internal/{apiserver,audit,batchverify,endpoints,eventlog,explorer,fileio,gateway,keyfile,relayer,telemetry}/**"
+            - "**/internal/{apiserver,audit,batchverify,endpoints,eventlog,explorer,fileio,gateway,keyfile,proofbuilder,relayer,telemetry}/**"
             - "!**/relayertest/**"
             - "!$test"
           deny:

@@ -1,12 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/proofbuilder"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -114,23 +116,13 @@ func (l *Ledger) buildTransferProof(ctx context.Context, status *Status) (*light
 	if err != nil {
 		return nil, err
 	}
-	inclusion := block.proveEntry(protocol.EventTransactionsIncluded, status)
-	batchEntry := block.proveEntry(protocol.EventBatchSent, status)
-	if inclusion == nil || (status.Kind == protocol.OperationTransfer && batchEntry == nil) {
-		return nil, fmt.Errorf("the validators of %s signed two different blocks at height %d", l.ID(), block.Height())
+	inclusion, inclusionErr := block.findLeaf(status, protocol.EventTransactionsIncluded)
+	payment, paymentErr := block.findLeaf(status, protocol.EventBatchSent, protocol.EventSendsExecuted)
+	if err := cmp.Or(inclusionErr, paymentErr); err != nil {
+		return nil, err
 	}
-	proof := &lightclient.TransferProof{Header: block.encodedHeader, Inclusion: *inclusion}
-	switch status.Kind {
-	case protocol.OperationSend:
-		proof.Payment = block.proveEntry(protocol.EventSendsExecuted, status)
-	case protocol.OperationTransfer:
-		proof.Payment = batchEntry
-		sent := block.Events[proof.Payment.EventPath.Index].(*protocol.BatchSent)
-		packets, err := sent.Batch.BuildPacketTree(sent.Packets)
-		if err != nil {
-			return nil, err
-		}
-		proof.Packet = packets.ProveLeaf(status.PacketIndex)
+	if inclusion.Trees == nil || (status.Kind == protocol.OperationTransfer && payment.Trees == nil) {
+		return nil, fmt.Errorf("the validators of %s signed two different blocks at height %d", l.ID(), block.Height())
 	}
 	outcomeKind := protocol.EventBatchSettled
 	switch {
@@ -140,14 +132,13 @@ func (l *Ledger) buildTransferProof(ctx context.Context, status *Status) (*light
 		outcomeKind = protocol.EventBatchReceived
 		block, err = l.counterparty.downloadProvableBlock(ctx, status.Credited.Height)
 	default:
-		return proof, nil
+		return proofbuilder.BuildTransferProof(inclusion, payment, nil), nil
 	}
 	if err != nil {
 		return nil, err
 	}
-	proof.OutcomeHeader = block.encodedHeader
-	proof.Outcome = block.proveEntry(outcomeKind, status)
-	return proof, nil
+	outcome, err := block.findLeaf(status, outcomeKind)
+	return proofbuilder.BuildTransferProof(inclusion, payment, outcome.Trees), err
 }
 
 // provableBlock is a verified version 2 block with all its events.
@@ -177,22 +168,22 @@ func (l *Ledger) downloadProvableBlock(ctx context.Context, height uint64) (*pro
 	}, nil
 }
 
-// proveEntry returns the entry about status in an event of kind, or nil.
-func (b *provableBlock) proveEntry(kind protocol.EventKind, status *Status) *protocol.EntryProof {
+// findLeaf returns the leaf about status in an event of one of kinds, or the zero Leaf.
+func (b *provableBlock) findLeaf(status *Status, kinds ...protocol.EventKind) (proofbuilder.Leaf, error) {
 	for eventIndex, event := range b.Events {
-		if event.Kind() != kind {
+		if !slices.Contains(kinds, event.Kind()) {
 			continue
 		}
-		if entryIndex := findEntry(event, status); entryIndex >= 0 {
-			entry := protocol.BuildEntryTree(event).ProveLeaf(entryIndex)
-			return &protocol.EntryProof{Kind: kind, Entry: entry, EventPath: b.eventTree.BuildPath(eventIndex)}
+		if leafIndex := findLeafIndex(event, status); leafIndex >= 0 {
+			trees, err := proofbuilder.BuildEventTrees(event, b.eventTree.BuildPath(eventIndex), b.encodedHeader)
+			return proofbuilder.Leaf{Trees: trees, Index: leafIndex}, err
 		}
 	}
-	return nil
+	return proofbuilder.Leaf{}, nil
 }
 
-// findEntry returns the index of the entry of event that is about status, or -1.
-func findEntry(event protocol.Event, status *Status) int {
+// findLeafIndex returns the proofbuilder.Leaf.Index of status in event, or -1.
+func findLeafIndex(event protocol.Event, status *Status) int {
 	var isOnlyEntry bool
 	switch event := event.(type) {
 	case *protocol.TransactionsIncluded:
@@ -200,7 +191,9 @@ func findEntry(event protocol.Event, status *Status) int {
 	case *protocol.SendsExecuted:
 		return slices.IndexFunc(event.Sends, func(send protocol.ExecutedSend) bool { return send.ID == status.ID })
 	case *protocol.BatchSent:
-		isOnlyEntry = event.Batch == status.batch
+		if event.Batch == status.batch {
+			return status.PacketIndex
+		}
 	case *protocol.BatchReceived:
 		isOnlyEntry = event.Batch == status.batch
 	case *protocol.BatchSettled:

@@ -51,7 +51,7 @@ func (t *Transaction) readPayment(details *Details) (err error) {
 	switch entryIndex := t.location.payment.entryIndex; t.Kind {
 	case protocol.OperationTransfer:
 		details.Batch = t.payment.batch
-		details.Packet, err = details.Batch.VerifyPacket(entryIndex, t.payment.packets.ProveLeaf(entryIndex))
+		details.Packet, err = details.Batch.VerifyPacket(entryIndex, t.payment.trees.Packets.ProveLeaf(entryIndex))
 	case protocol.OperationSend:
 		executed, err := readTypedEvent[*protocol.SendsExecuted](t.index, t.payment.position)
 		if err != nil {

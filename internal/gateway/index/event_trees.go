@@ -7,6 +7,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
+	"github.com/proofrelay/proofrelay/internal/proofbuilder"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -14,12 +15,9 @@ import (
 // provableEvent is a stored event with the trees that prove its entries. It is immutable, and has no
 // decoded list, because thousands of them are cached.
 type provableEvent struct {
-	block     *directory
-	position  eventlog.EventPosition
-	eventPath protocol.MerklePath
-	entries   *protocol.LeafTree
-	// packets is set for a BatchSent.
-	packets *protocol.LeafTree
+	block    *directory
+	position eventlog.EventPosition
+	trees    *proofbuilder.EventTrees
 	// batch is set for the three batch events, and the bitmaps for those that have them.
 	batch                            protocol.BatchHeader
 	credited, acknowledged, refunded protocol.Bitmap
@@ -60,14 +58,15 @@ func (x *Index) buildEvent(position eventlog.EventPosition) (*provableEvent, err
 	if err != nil {
 		return nil, err
 	}
-	built := &provableEvent{block: block, position: position, entries: protocol.BuildEntryTree(event)}
+	var eventPath protocol.MerklePath
 	if block.hasEntryTree {
-		built.eventPath = block.entryTree.BuildPath(position.EventIndex)
+		eventPath = block.entryTree.BuildPath(position.EventIndex)
 	}
+	built := &provableEvent{block: block, position: position}
+	built.trees, err = proofbuilder.BuildEventTrees(event, eventPath, block.header)
 	switch event := event.(type) {
 	case *protocol.BatchSent:
 		built.batch = event.Batch
-		built.packets, err = event.Batch.BuildPacketTree(event.Packets)
 	case *protocol.BatchReceived:
 		built.batch = event.Batch
 		built.feeReceiver = event.FeeReceiver
@@ -81,9 +80,12 @@ func (x *Index) buildEvent(position eventlog.EventPosition) (*provableEvent, err
 	return built, err
 }
 
-func (e *provableEvent) proveEntry(entryIndex int) *protocol.EntryProof {
-	kind := e.block.events[e.position.EventIndex].Kind
-	return &protocol.EntryProof{Kind: kind, Entry: e.entries.ProveLeaf(entryIndex), EventPath: e.eventPath}
+// getTrees returns nil if e is nil.
+func (e *provableEvent) getTrees() *proofbuilder.EventTrees {
+	if e == nil {
+		return nil
+	}
+	return e.trees
 }
 
 // getOutcome returns what the event did with a packet of its batch, or OutcomeIncluded for nothing.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
+	"github.com/proofrelay/proofrelay/internal/proofbuilder"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -51,7 +52,7 @@ func (x *Index) loadTransaction(id protocol.Hash) (*Transaction, error) {
 		return nil, err
 	}
 	// In both protocol versions an entry starts with the ID and the operation kind.
-	entry := t.inclusion.entries.ProveLeaf(t.location.inclusion.entryIndex).Leaf
+	entry := t.inclusion.trees.Entries.ProveLeaf(t.location.inclusion.entryIndex).Leaf
 	if protocol.Hash(entry) != id {
 		return nil, disk.ErrNotFound
 	}
@@ -152,20 +153,7 @@ func (t *Transaction) EncodeProof() []byte {
 	if !t.inclusion.block.hasEntryTree || (t.outcome != nil && !t.outcome.block.hasEntryTree) {
 		return nil
 	}
-	proof := lightclient.TransferProof{
-		Header:    t.inclusion.block.header,
-		Inclusion: *t.inclusion.proveEntry(t.location.inclusion.entryIndex),
-	}
-	switch t.Kind {
-	case protocol.OperationSend:
-		proof.Payment = t.payment.proveEntry(t.location.payment.entryIndex)
-	case protocol.OperationTransfer:
-		proof.Payment = t.payment.proveEntry(0)
-		proof.Packet = t.payment.packets.ProveLeaf(t.location.payment.entryIndex)
-	}
-	if t.outcome != nil {
-		proof.Outcome = t.outcome.proveEntry(0)
-		proof.OutcomeHeader = t.outcome.block.header
-	}
-	return proof.Encode()
+	inclusion := proofbuilder.Leaf{Trees: t.inclusion.trees, Index: t.location.inclusion.entryIndex}
+	payment := proofbuilder.Leaf{Trees: t.payment.getTrees(), Index: t.location.payment.entryIndex}
+	return proofbuilder.BuildTransferProof(inclusion, payment, t.outcome.getTrees()).Encode()
 }
