@@ -3,28 +3,67 @@ package client
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
+
+	"github.com/proofrelay/proofrelay/internal/endpoints"
 )
 
-// maxQuorumDelay is the longest mean delay between failed quorum queries.
-const maxQuorumDelay = 32 * time.Second
+const (
+	// maxQuorumDelay is the longest mean delay between failed quorum queries.
+	maxQuorumDelay = 32 * time.Second
+	// probeInterval is the mean delay between the probes that can end a longer one.
+	probeInterval = 2 * time.Second
+	// probeTimeout is short, so that an overloaded gateway does not count as recovered.
+	probeTimeout = time.Second
+)
 
 // quorumBackoff spaces a ledger's quorum queries while they fail. A failed query has asked every gateway, so
 // wallets that repeat theirs at a fixed interval keep the gateways overloaded forever. The delay is half of the
-// time that the failures have taken, so a short outage ends with a short delay.
+// time that the failures have taken. A probe, which is one small request, ends it when the outage ends.
 type quorumBackoff struct {
 	mutex          sync.Mutex
 	outageDuration time.Duration
 	retryTime      time.Time
+	probeTime      time.Time
 }
 
-func (b *quorumBackoff) getDelay(now time.Time) time.Duration {
+// waitForRetry returns at retryTime, or once probe succeeds. Concurrent callers share the probes.
+func (b *quorumBackoff) waitForRetry(ctx context.Context, probe func(context.Context) bool) error {
+	for {
+		delay, isProbeDue := b.claimProbe(time.Now())
+		if delay <= 0 {
+			return nil
+		}
+		if isProbeDue && probe(ctx) {
+			b.endDelay()
+			return nil
+		}
+		if err := sleepFor(ctx, min(delay, retryInterval)); err != nil {
+			return err
+		}
+	}
+}
+
+// claimProbe returns the time until retryTime, and whether the caller must send the next probe.
+func (b *quorumBackoff) claimProbe(now time.Time) (delay time.Duration, isProbeDue bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return max(b.retryTime.Sub(now), 0)
+	if isProbeDue = !now.Before(b.probeTime); isProbeDue {
+		b.probeTime = now.Add(applyJitter(probeInterval))
+	}
+	return b.retryTime.Sub(now), isProbeDue
+}
+
+// endDelay keeps outageDuration, since one gateway's answer does not show that a quorum has recovered.
+func (b *quorumBackoff) endDelay() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.retryTime = time.Time{}
 }
 
 func (b *quorumBackoff) recordSuccess() {
@@ -45,6 +84,7 @@ func (b *quorumBackoff) recordFailure(start, end time.Time) {
 	delay := min(b.outageDuration/2, maxQuorumDelay)
 	b.outageDuration += delay
 	b.retryTime = end.Add(applyJitter(delay))
+	b.probeTime = end.Add(applyJitter(probeInterval))
 }
 
 // runWithBackoff runs a quorum query. A client that knows validators has no backoff, because overloaded gateways
@@ -53,10 +93,8 @@ func (l *Ledger) runWithBackoff(ctx context.Context, query func() error) error {
 	if len(l.validators) > 0 {
 		return query()
 	}
-	if delay := l.backoff.getDelay(time.Now()); delay > 0 {
-		if err := sleepFor(ctx, delay); err != nil {
-			return err
-		}
+	if err := l.backoff.waitForRetry(ctx, l.probeGateway); err != nil {
+		return err
 	}
 	start := time.Now()
 	err := query()
@@ -66,6 +104,20 @@ func (l *Ledger) runWithBackoff(ctx context.Context, query func() error) error {
 		l.backoff.recordFailure(start, time.Now())
 	}
 	return err
+}
+
+// probeGateway reports whether the first gateway that answers is current. It starts with a random one.
+func (l *Ledger) probeGateway(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	firstIndex := rand.N(len(l.gateways))
+	order := slices.Concat(l.gateways[firstIndex:], l.gateways[:firstIndex])
+	for answer := range endpoints.Ask(ctx, order, endpoints.Timing{HedgeDelay: requestTimeout}, l.newClaimRequest(time.Now())) {
+		if answer.Err == nil || connect.IsWireError(answer.Err) {
+			return answer.Err == nil
+		}
+	}
+	return false
 }
 
 // isOutage reports whether a quorum failed for a reason that is not specific to the query, as a quota or a
