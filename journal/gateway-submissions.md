@@ -37,6 +37,18 @@ Failover and resubmission can break the order of one sender's request. The promi
 3. On a machine at a load of 200, 338 of 685,689 were inverted, in runs around one block. A validator that receives the bundle after
    `x` expired still cannot know that it overtook nothing. It now drops `a2` with `a1`, so the resubmission bundles both in order.
 
+A fourth case was found by reading and reproduced in a unit test. A resubmission pooled `a1` and refused `a2`. If the next block lacked
+`a1`, both were sent again, and `a2` got a bundle of its own. It is now held back while `a1` may be pooled.
+
+One case remains, known only from reading. The first validator bundles `a1, a2`. The second lacks that bundle after 400 ms, rejects `a1`
+and bundles `a2`. A proposer with both bundles can execute `a2` first. No option was built:
+
+| Option | Drawback |
+|---|---|
+| Resend only a request's first transaction | A lost request needs two more slots. |
+| A request flag that stops a sender at its first rejection | It narrows the window to one block and does not close it. |
+| Proposers repack overlapping bundles | A peer could force the repacking, and so the download, of every bundle. |
+
 ## Quotas
 
 Fixed rates per address were rejected: an exchange legitimately sends 40,000/s from one address. Each capacity is divided by

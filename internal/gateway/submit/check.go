@@ -29,6 +29,8 @@ type transaction struct {
 	// Once the transaction is pending, Submitter.mutex guards these.
 	isExecuted  bool
 	lastFailure error
+	// isSeparated means that a validator refused the transaction and accepted an earlier one of its orderGroup.
+	isSeparated bool
 }
 
 // checkTransaction applies only rules that a newer block cannot reverse. Fees, funds and channels are left

@@ -35,6 +35,8 @@ const (
 	rejecting
 	// rejectingFirst is honest but for the first transaction of a request, as a lagging validator can be.
 	rejectingFirst
+	// rejectingLast is the same for the last one.
+	rejectingLast
 	paused
 )
 
@@ -105,7 +107,8 @@ func (v *fakeValidator) SubmitTransactions(
 		}
 		result := new(proofrelayv1.SubmitResult)
 		switch id := protocol.SignedTransaction(encoded).ID(); {
-		case v.behavior == rejecting, v.behavior == rejectingFirst && len(response.Results) == 0:
+		case v.behavior == rejecting, v.behavior == rejectingFirst && len(response.Results) == 0,
+			v.behavior == rejectingLast && len(response.Results) == len(request.Msg.GetTransactions())-1:
 			result.Rejection = &proofrelayv1.Rejection{Code: string(protocol.CodeFeeTooLow)}
 		case n.refusals[decoded.Sender()] != "":
 			result.Rejection = &proofrelayv1.Rejection{Code: string(n.refusals[decoded.Sender()])}

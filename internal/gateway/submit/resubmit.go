@@ -129,9 +129,11 @@ func (s *Submitter) removeOvertaken(request *request) {
 func (s *Submitter) resendTransactions(
 	transactions []*transaction, avoided *client.Endpoint,
 ) (holder *client.Endpoint, retryable []*transaction) {
+	transactions = s.omitSeparated(transactions)
 	decisions, holder := s.sendTransactions(transactions, avoided)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	markSeparated(transactions, decisions)
 	now := time.Now()
 	hasAcceptedSuccessor := make(map[orderGroup]bool)
 	for _, sent := range slices.Backward(transactions) {

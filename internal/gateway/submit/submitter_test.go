@@ -103,6 +103,22 @@ func TestTransactionIsNotOfferedAgainOnceItsSuccessorIsPooledWithoutIt(t *testin
 	}
 }
 
+func TestRefusedTransactionIsNotOfferedAgainWhileItsPredecessorIsPooledWithoutIt(t *testing.T) {
+	runWithNetwork(t, []behavior{dropping, rejectingLast}, func(t *testing.T, n *fakeNetwork) {
+		first := signSend(0)
+		second := signSend(0)
+		n.submitForCodes(walletAddress, first, second)
+		// A full block leaves the bundle of first in the pools. A validator would put second in another one, and
+		// bundles have no order.
+		n.commitBlock(first.ID())
+		require.Equal(t, []protocol.Hash{first.ID()}, n.pooled)
+		n.commitBlock()
+		n.commitBlock()
+		require.Equal(t, []protocol.Hash{first.ID(), second.ID()}, n.executed)
+		n.requireNothingHeld()
+	})
+}
+
 func TestOrderedTransactionsAreNotResentWhileABlockIsUnseen(t *testing.T) {
 	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
 		time.Sleep(n.options.Schedule.BlockInterval - confirmationDelay/2)
