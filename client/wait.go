@@ -61,6 +61,8 @@ type waiter struct {
 	// overdueCount and failureCount count the watches that ended so.
 	overdueCount int
 	failureCount int
+	// recheck tracks the second gateway of the current state.
+	recheck recheckPhase
 	// overloadCount counts the refusals and missed heartbeats since the latest working stream.
 	overloadCount int
 	// initialHeight is the ledger's verified height when the wait began.
@@ -207,6 +209,7 @@ func (w *waiter) recordStatus(status *Status) {
 		return
 	}
 	if w.isIncluded() {
+		w.recheck = recheckUnused
 		// Counting from the block, an endpoint cannot postpone the expectation by reporting that block late.
 		start := time.Now()
 		if isSaved(status) && !status.Refundable && status.Included.Time.Before(start) {

@@ -21,6 +21,20 @@ const overdueCountPerQuorum = 4
 // relayOverdueCountPerQuorum replaces it for an included transfer, and takes about two minutes.
 const relayOverdueCountPerQuorum = 6
 
+// recheckDelay is the mean time that the second gateway gets, from its first message, to show an overdue state.
+const recheckDelay = time.Second
+
+// recheckPhase keeps a wait from depending on one gateway for a whole further slot. The gateway that missed the
+// deadline may only have been slow, and the next one may withhold the state. A third one is asked once per state, so
+// that a real delay adds one request.
+type recheckPhase int
+
+const (
+	recheckUnused recheckPhase = iota
+	recheckRunning
+	recheckFinished
+)
+
 // Reasons for which a stream ends before the wait does.
 var (
 	errOverdue       = errors.New("the next state is overdue")
@@ -49,6 +63,13 @@ func (w *waiter) watchGateway(ctx context.Context, gateway *Endpoint) (needsQuor
 	case errors.Is(err, errOverdue):
 		// A quorum's answers have whole batches, so a late block must not make every waiting wallet ask for them.
 		w.ledger.pool.Demote(gateway)
+		if w.recheck == recheckRunning {
+			w.recheck = recheckFinished
+			return false
+		}
+		if w.recheck == recheckUnused && len(w.ledger.gateways) > 1 {
+			w.recheck = recheckRunning
+		}
 		w.overdueCount++
 		if w.isIncluded() {
 			// All wallets get here when relaying stops, and a quorum cannot advance a saved transfer.
@@ -108,6 +129,8 @@ func (w *waiter) followStream(ctx context.Context, gateway *Endpoint) error {
 		}
 		if messageCount > 1 {
 			w.overloadCount = 0
+		} else if delay := applyJitter(recheckDelay); w.recheck == recheckRunning && delay < time.Until(w.overdueTime) {
+			w.overdueTime = time.Now().Add(delay)
 		}
 		heartbeatTimer.Reset(computeSilenceTimeout(stream.Msg().GetHeartbeatIntervalMs(), w.failureCount))
 		overdueTimer.Reset(time.Until(w.overdueTime))
