@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,6 +22,9 @@ import (
 //     packet can have been refunded, and for that a quorum with the whole history must show no settlement.
 //
 // When neither applies, the transfer is in StateUndetermined.
+
+// minPrunedAge is the age of a transfer below which a missing block indicates a lag, and not pruning.
+const minPrunedAge = time.Minute
 
 // batchStatuses holds one or more included transfers of the same batch.
 type batchStatuses []*Status
@@ -60,7 +64,28 @@ func (l *Ledger) refreshBatch(ctx context.Context, batch batchStatuses) error {
 			status.setUndetermined(destinationErr)
 		}
 	}
+	if destinationErr == nil {
+		l.counterparty.addCreditBlock(ctx, batch)
+	}
 	return nil
+}
+
+// addCreditBlock looks in this ledger for the block of a credit that a receipt or an acknowledgement has proven. That
+// block may be newer than an earlier search, or than the endpoints' tips. It is optional, so failures are ignored.
+func (l *Ledger) addCreditBlock(ctx context.Context, batch batchStatuses) {
+	lacksBlock := func(status *Status) bool {
+		return status.Credited.Height == 0 && (status.State == StateCredited || status.State == StateAcknowledged)
+	}
+	if !slices.ContainsFunc(batch, lacksBlock) {
+		return
+	}
+	_ = retryOnLag(ctx, func() error {
+		err := l.searchCredits(ctx, batch, awaitQuorum)
+		if err == nil && slices.ContainsFunc(batch, lacksBlock) && time.Since(batch[0].Included.Time) < minPrunedAge {
+			return errLagging
+		}
+		return err
+	})
 }
 
 // addCredits reads this ledger, which is the destination of batch.

@@ -1,10 +1,13 @@
 package client_test
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
@@ -32,6 +35,22 @@ func (n *testNetwork) pruneAllButOneValidator() (archive []*testValidator) {
 }
 
 var hideBatchEvents = editResponses(func(response *proofrelayv1.GetBatchEventsResponse) { response.Blocks = nil })
+
+func TestCreditThatArrivesDuringAQueryHasItsBlock(t *testing.T) {
+	n := startNetwork(t)
+	reference := n.commitTransfer(7)
+	n.RelayOnce()
+	n.publishBlocks()
+	var wasReceiptRead atomic.Bool
+	injectFault(n.osprey.validators, func(ctx context.Context, response proto.Message) error {
+		if _, isReceipt := response.(*proofrelayv1.GetStateProofResponse); isReceipt || wasReceiptRead.Load() {
+			wasReceiptRead.Store(true)
+			return nil
+		}
+		return hideBatchEvents(ctx, response)
+	})
+	require.NotZero(t, n.getStatus(reference).Credited.Height)
+}
 
 func TestPrunedOutcomeIsNeverSavedOrRefundable(t *testing.T) {
 	n := startNetwork(t)

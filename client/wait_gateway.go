@@ -185,10 +185,7 @@ func (w *waiter) applyUpdate(
 	if status := newProvenStatus(proven.ProvenTransfer); !w.status.State.HasReached(status.State) {
 		if status.State == StateAcknowledged {
 			status.Credited = w.status.Credited
-		}
-		if status.State == StateAcknowledged && status.Credited.Height == 0 {
-			// The stream skipped the credit. Its block is optional, since the acknowledgement proves the outcome.
-			_ = w.ledger.counterparty.searchCredits(ctx, batchStatuses{status}, awaitQuorum)
+			w.ledger.counterparty.addCreditBlock(ctx, batchStatuses{status})
 		}
 		w.recordStatus(status)
 	}
