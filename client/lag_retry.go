@@ -29,6 +29,8 @@ func disableLagRetry(ctx context.Context) context.Context {
 	return context.WithValue(ctx, lagRetryDisabledKey{}, true)
 }
 
+func isLagRetryDisabled(ctx context.Context) bool { return ctx.Value(lagRetryDisabledKey{}) != nil }
+
 // retryOnLag repeats query while it fails with errLagging. The time counts from the start of the first attempt, so
 // nested calls do not multiply it.
 func retryOnLag(ctx context.Context, query func() error) error {
@@ -36,7 +38,7 @@ func retryOnLag(ctx context.Context, query func() error) error {
 	for failureCount := 1; ; failureCount++ {
 		err := query()
 		remaining := time.Until(deadline)
-		if !errors.Is(err, errLagging) || remaining <= 0 || ctx.Value(lagRetryDisabledKey{}) != nil {
+		if !errors.Is(err, errLagging) || remaining <= 0 || isLagRetryDisabled(ctx) {
 			return err
 		}
 		if err := sleepFor(ctx, min(applyJitter(applyBackoff(retryInterval, failureCount)), remaining)); err != nil {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -30,9 +31,11 @@ type quorumBackoff struct {
 	outageDuration time.Duration
 	retryTime      time.Time
 	probeTime      time.Time
+	lastFailure    error
 }
 
-// waitForRetry returns at retryTime, or once probe succeeds. Concurrent callers share the probes.
+// waitForRetry returns at retryTime, or once probe succeeds. Concurrent callers share the probes. A caller that
+// has disabled retries gets the last failure instead of waiting.
 func (b *quorumBackoff) waitForRetry(ctx context.Context, probe func(context.Context) bool) error {
 	for {
 		delay, isProbeDue := b.claimProbe(time.Now())
@@ -42,6 +45,9 @@ func (b *quorumBackoff) waitForRetry(ctx context.Context, probe func(context.Con
 		if isProbeDue && probe(ctx) {
 			b.endDelay()
 			return nil
+		}
+		if isLagRetryDisabled(ctx) {
+			return b.describeOutage()
 		}
 		if err := sleepFor(ctx, min(delay, retryInterval)); err != nil {
 			return err
@@ -59,6 +65,12 @@ func (b *quorumBackoff) claimProbe(now time.Time) (delay time.Duration, isProbeD
 	return b.retryTime.Sub(now), isProbeDue
 }
 
+func (b *quorumBackoff) describeOutage() error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return fmt.Errorf("%w: queries are delayed after the failure %.500q", errLagging, b.lastFailure.Error())
+}
+
 // endDelay keeps outageDuration, since one gateway's answer does not show that a quorum has recovered.
 func (b *quorumBackoff) endDelay() {
 	b.mutex.Lock()
@@ -74,7 +86,7 @@ func (b *quorumBackoff) recordSuccess() {
 }
 
 // recordFailure counts concurrent queries once.
-func (b *quorumBackoff) recordFailure(start, end time.Time) {
+func (b *quorumBackoff) recordFailure(failure error, start, end time.Time) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if start.Before(b.retryTime) {
@@ -84,6 +96,7 @@ func (b *quorumBackoff) recordFailure(start, end time.Time) {
 	delay := min(b.outageDuration/2, maxQuorumDelay)
 	b.outageDuration += delay
 	b.retryTime = end.Add(applyJitter(delay))
+	b.lastFailure = failure
 	b.probeTime = end.Add(applyJitter(probeInterval))
 }
 
@@ -101,7 +114,7 @@ func (l *Ledger) runWithBackoff(ctx context.Context, query func() error) error {
 	if err == nil {
 		l.backoff.recordSuccess()
 	} else if time.Since(start) >= hedgeDelay || isOutage(err) {
-		l.backoff.recordFailure(start, time.Now())
+		l.backoff.recordFailure(err, start, time.Now())
 	}
 	return err
 }

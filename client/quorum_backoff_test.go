@@ -65,7 +65,17 @@ func TestConcurrentQuorumFailuresCountOnce(t *testing.T) {
 	var backoff quorumBackoff
 	now := time.Now()
 	for range 100 {
-		backoff.recordFailure(now, now)
+		backoff.recordFailure(context.DeadlineExceeded, now, now)
 	}
 	require.InEpsilon(t, 0.5, backoff.retryTime.Sub(now).Seconds(), 0.5)
+}
+
+func TestCallerWithAFallbackDoesNotWaitForTheBackoff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var backoff quorumBackoff
+		start := time.Now()
+		backoff.recordFailure(context.DeadlineExceeded, start, start)
+		require.ErrorIs(t, backoff.waitForRetry(disableLagRetry(t.Context()), nil), ErrUnavailable)
+		require.Zero(t, time.Since(start))
+	})
 }
