@@ -299,8 +299,10 @@ type WatchTransactionRequest struct {
 	KnownState TransactionState `protobuf:"varint,7,opt,name=known_state,json=knownState,proto3,enum=proofrelay.v1.TransactionState" json:"known_state,omitempty"`
 	// Lets a gateway with many streams send heartbeats this far apart, instead of every second.
 	MaxHeartbeatIntervalMs uint32 `protobuf:"varint,8,opt,name=max_heartbeat_interval_ms,json=maxHeartbeatIntervalMs,proto3" json:"max_heartbeat_interval_ms,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// How long the caller has waited before this request. A block's credits go to the longest waits first.
+	WaitedMs      uint64 `protobuf:"varint,9,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchTransactionRequest) Reset() {
@@ -385,6 +387,13 @@ func (x *WatchTransactionRequest) GetKnownState() TransactionState {
 func (x *WatchTransactionRequest) GetMaxHeartbeatIntervalMs() uint32 {
 	if x != nil {
 		return x.MaxHeartbeatIntervalMs
+	}
+	return 0
+}
+
+func (x *WatchTransactionRequest) GetWaitedMs() uint64 {
+	if x != nil {
+		return x.WaitedMs
 	}
 	return 0
 }
@@ -1180,7 +1189,7 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\x10parameters_proof\x18\x04 \x01(\fR\x0fparametersProof\x12\x16\n" +
 	"\x06height\x18\x05 \x01(\x04R\x06height\x120\n" +
 	"\x14next_validators_hash\x18\x06 \x01(\fR\x12nextValidatorsHash\x12+\n" +
-	"\x11activation_height\x18\a \x01(\x04R\x10activationHeight\"\xf8\x02\n" +
+	"\x11activation_height\x18\a \x01(\x04R\x10activationHeight\"\x95\x03\n" +
 	"\x17WatchTransactionRequest\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\fR\vtransaction\x12\x0e\n" +
@@ -1190,7 +1199,8 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\x12first_valid_height\x18\x06 \x01(\x04R\x10firstValidHeight\x12@\n" +
 	"\vknown_state\x18\a \x01(\x0e2\x1f.proofrelay.v1.TransactionStateR\n" +
 	"knownState\x129\n" +
-	"\x19max_heartbeat_interval_ms\x18\b \x01(\rR\x16maxHeartbeatIntervalMs\"\x85\x03\n" +
+	"\x19max_heartbeat_interval_ms\x18\b \x01(\rR\x16maxHeartbeatIntervalMs\x12\x1b\n" +
+	"\twaited_ms\x18\t \x01(\x04R\bwaitedMs\"\x85\x03\n" +
 	"\x18WatchTransactionResponse\x125\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1f.proofrelay.v1.TransactionStateR\x05state\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x126\n" +

@@ -21,6 +21,9 @@ import (
 // nonInclusionTimeout bounds the delay of a heartbeat. The validators' answers are kept for the next one.
 const nonInclusionTimeout = 300 * time.Millisecond
 
+// maxWaitedMs keeps a claimed wait from overflowing a time.Duration.
+const maxWaitedMs = 3_600_000
+
 // updateStream is one client's watch of one transaction.
 type updateStream struct {
 	tracker
@@ -65,6 +68,7 @@ func (g *Gateway) StreamUpdates(
 	if s.reference, err = identifyTransaction(query, ledger.Source.Schedule()); err != nil {
 		return err
 	}
+	waitStart := time.Now().Add(-time.Duration(min(query.GetWaitedMs(), maxWaitedMs)) * time.Millisecond)
 	g.watchCount.Add(1)
 	defer g.watchCount.Add(-1)
 	if err := s.streamUntilExecuted(ctx, query.GetTransaction()); err != nil || s.isComplete() {
@@ -72,9 +76,9 @@ func (g *Gateway) StreamUpdates(
 	}
 	// The transaction is a transfer in flight. Its outcome may have arrived before these subscriptions.
 	batchID := s.transaction.BatchID()
-	savedTime := s.estimateSavedTime()
-	defer ledger.Counterparty.Hub.Deliveries.SubscribeSince(batchID, s.signal, savedTime)()
-	defer ledger.Hub.Settlements.SubscribeSince(batchID, s.signal, savedTime)()
+	times := watch.WaitTimes{Start: waitStart, Saved: s.estimateSavedTime()}
+	defer ledger.Counterparty.Hub.Deliveries.SubscribeSince(batchID, s.signal, times)()
+	defer ledger.Hub.Settlements.SubscribeSince(batchID, s.signal, times)()
 	if err := s.refreshState(); err != nil {
 		return err
 	}

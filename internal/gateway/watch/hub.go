@@ -3,6 +3,7 @@
 package watch
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 
 // minCreditRate is the fewest wallets per second that hear of a block's credits.
 const minCreditRate = 3000
+
+// wakeupGroupSize is the number of wallets that hear of their credits at the same instant.
+const wakeupGroupSize = 100
 
 // Signal holds a value if something that its owner subscribed to has occurred. It carries no data: the
 // owner reads the index, so a wakeup can be spurious or merged with another without harm.
@@ -23,8 +27,16 @@ func NewSignal() Signal { return make(Signal, 1) }
 type subscription struct {
 	signal         Signal
 	previous, next *subscription
-	// startTime is when the subscriber's wait began, or zero.
-	startTime time.Time
+	times          WaitTimes
+	isRemoved      bool
+}
+
+// WaitTimes describes a wait that may have begun at other gateways.
+type WaitTimes struct {
+	// Start is the client's claim, and so decides only the order of wakeups.
+	Start time.Time
+	// Saved is when the transfer was saved.
+	Saved time.Time
 }
 
 // Topics maps keys to their subscribers. The zero value is ready for concurrent use.
@@ -36,17 +48,17 @@ type Topics[K comparable] struct {
 // Subscribe makes each occurrence of key fill signal, until unsubscribe is called, once. To miss nothing,
 // the caller subscribes first and then reads the index.
 func (t *Topics[K]) Subscribe(key K, signal Signal) (unsubscribe func()) {
-	return t.SubscribeSince(key, signal, time.Time{})
+	return t.SubscribeSince(key, signal, WaitTimes{})
 }
 
-// SubscribeSince is Subscribe for a client that has waited since startTime, possibly at other gateways.
-func (t *Topics[K]) SubscribeSince(key K, signal Signal, startTime time.Time) (unsubscribe func()) {
+// SubscribeSince is Subscribe for a client that waits for the outcome of a saved transfer.
+func (t *Topics[K]) SubscribeSince(key K, signal Signal, times WaitTimes) (unsubscribe func()) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.heads == nil {
 		t.heads = make(map[K]*subscription)
 	}
-	added := &subscription{signal: signal, startTime: startTime, next: t.heads[key]}
+	added := &subscription{signal: signal, times: times, next: t.heads[key]}
 	if added.next != nil {
 		added.next.previous = added
 	}
@@ -57,6 +69,7 @@ func (t *Topics[K]) SubscribeSince(key K, signal Signal, startTime time.Time) (u
 func (t *Topics[K]) removeSubscription(key K, removed *subscription) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	removed.isRemoved = true
 	if removed.next != nil {
 		removed.next.previous = removed.previous
 	}
@@ -70,18 +83,58 @@ func (t *Topics[K]) removeSubscription(key K, removed *subscription) {
 	}
 }
 
-func (t *Topics[K]) notifySubscribers(key K) (subscriberCount int, startTime time.Time) {
+func (s Signal) wakeOwner() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (t *Topics[K]) visitSubscribers(key K, visit func(*subscription)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for subscriber := t.heads[key]; subscriber != nil; subscriber = subscriber.next {
-		select {
-		case subscriber.signal <- struct{}{}:
-		default:
-		}
-		subscriberCount++
-		startTime = subscriber.startTime
+		visit(subscriber)
 	}
-	return subscriberCount, startTime
+}
+
+func (t *Topics[K]) notifySubscribers(key K) {
+	t.visitSubscribers(key, func(subscriber *subscription) { subscriber.signal.wakeOwner() })
+}
+
+// notifyOldestFirst wakes the subscribers of keys. It sleeps for at most maxDuration in all, unless pacer requires more.
+func (t *Topics[K]) notifyOldestFirst(keys []K, maxDuration time.Duration, pacer *Pacer) {
+	var subscribers []*subscription
+	for _, key := range keys {
+		t.visitSubscribers(key, func(subscriber *subscription) { subscribers = append(subscribers, subscriber) })
+	}
+	slices.SortFunc(subscribers, func(left, right *subscription) int { return left.times.Start.Compare(right.times.Start) })
+	pausePerWallet := min(time.Second/minCreditRate, maxDuration/time.Duration(max(len(subscribers), 1)))
+	dueTime := time.Now()
+	for group := range slices.Chunk(subscribers, wakeupGroupSize) {
+		time.Sleep(time.Until(dueTime))
+		walletCount, resumeTime := t.notifyGroup(group, pacer)
+		time.Sleep(time.Until(resumeTime))
+		dueTime = dueTime.Add(time.Duration(walletCount) * pausePerWallet)
+	}
+}
+
+// notifyGroup wakes the subscribers of group that remain, and returns when pacer allows the next group.
+func (t *Topics[K]) notifyGroup(group []*subscription, pacer *Pacer) (walletCount int, resumeTime time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	for _, subscriber := range group {
+		if subscriber.isRemoved {
+			continue
+		}
+		subscriber.signal.wakeOwner()
+		walletCount++
+		if chargedTime := pacer.chargeCredit(subscriber.times.Saved, now); chargedTime.After(resumeTime) {
+			resumeTime = chargedTime
+		}
+	}
+	return walletCount, resumeTime
 }
 
 // Hub holds the subscriptions to one ledger's blocks.
@@ -97,8 +150,8 @@ type Hub struct {
 // maxDuration in all, unless pacer requires more.
 //
 // A block credits a whole interval's wallets, and each then reads a balance. Woken together, they share the
-// processors and all finish late, also those that have waited longest. A block lists the oldest batch first, so
-// pacing serves those at once, and delays only wallets that have seconds to spare.
+// processors and all finish late, also those that have waited longest. Pacing serves those at once, and delays
+// only wallets that have seconds to spare. The order of the block would not do, since it interleaves validators' queues.
 func (h *Hub) NotifyOutcomes(events []protocol.Event, maxDuration time.Duration, pacer *Pacer) {
 	var delivered, settled []protocol.BatchID
 	for _, event := range events {
@@ -112,20 +165,8 @@ func (h *Hub) NotifyOutcomes(events []protocol.Event, maxDuration time.Duration,
 	// The settlements of a backlog follow its deliveries within seconds, and wake the same wallets.
 	var settlements sync.WaitGroup
 	defer settlements.Wait()
-	settlements.Go(func() {
-		for _, id := range settled {
-			walletCount, startTime := h.Settlements.notifySubscribers(id)
-			time.Sleep(time.Until(pacer.chargeCredits(walletCount, startTime, time.Now())))
-		}
-	})
-	dueTime := time.Now()
-	for _, id := range delivered {
-		time.Sleep(time.Until(dueTime))
-		walletCount, startTime := h.Deliveries.notifySubscribers(id)
-		time.Sleep(time.Until(pacer.chargeCredits(walletCount, startTime, time.Now())))
-		pause := time.Duration(walletCount) * time.Second / minCreditRate
-		dueTime = dueTime.Add(min(pause, maxDuration/time.Duration(len(delivered))))
-	}
+	settlements.Go(func() { h.Settlements.notifyOldestFirst(settled, 0, pacer) })
+	h.Deliveries.notifyOldestFirst(delivered, maxDuration, pacer)
 }
 
 // NotifyExecutions wakes the subscribers of the transactions of included.

@@ -15,27 +15,30 @@ import (
 )
 
 func TestCreditsArePacedOldestFirstWithinTheDeadline(t *testing.T) {
-	for subscriberCount, expectedDelay := range map[int]time.Duration{
+	for olderCount, expectedDelay := range map[int]time.Duration{
 		0:                  0,
 		minCreditRate / 10: 100 * time.Millisecond,
-		minCreditRate * 5:  time.Second,
+		minCreditRate * 5:  2 * time.Second,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var hub Hub
-			oldest := NewSignal()
-			for range subscriberCount {
-				hub.Deliveries.Subscribe(protocol.BatchID{}, oldest)
-			}
-			second := protocol.BatchHeader{BatchID: protocol.BatchID{BatchIndex: 1}}
-			youngest := NewSignal()
-			hub.Deliveries.Subscribe(second.BatchID, youngest)
 			start := time.Now()
+			youngest := NewSignal()
+			hub.Deliveries.SubscribeSince(protocol.BatchID{}, youngest, WaitTimes{Start: start})
+			// The block lists the longer waits last.
+			second := protocol.BatchHeader{BatchID: protocol.BatchID{BatchIndex: 1}}
+			var oldest Signal
+			for index := range olderCount {
+				oldest = NewSignal()
+				hub.Deliveries.SubscribeSince(second.BatchID, oldest, WaitTimes{Start: start.Add(-time.Duration(index + 1))})
+			}
 			events := []protocol.Event{new(protocol.BatchReceived), &protocol.BatchReceived{Batch: second}}
 			go hub.NotifyOutcomes(events, 2*time.Second, &Pacer{Saturation: new(saturation.Monitor), ProcessorCount: 32})
 			synctest.Wait()
-			require.Len(t, oldest, min(subscriberCount, 1))
+			require.Len(t, oldest, min(olderCount, 1))
 			<-youngest
-			require.Equal(t, expectedDelay, time.Since(start))
+			require.LessOrEqual(t, time.Since(start), expectedDelay)
+			require.GreaterOrEqual(t, time.Since(start), expectedDelay*99/100)
 		})
 	}
 }
@@ -51,7 +54,7 @@ func TestConcurrentBlocksShareOneCreditRateThatFallsWhileBusy(t *testing.T) {
 			for range 10 {
 				var hub Hub
 				for range 1000 {
-					hub.Deliveries.SubscribeSince(protocol.BatchID{}, NewSignal(), start.Add(-time.Minute))
+					hub.Deliveries.SubscribeSince(protocol.BatchID{}, NewSignal(), WaitTimes{Saved: start.Add(-time.Minute)})
 				}
 				group.Go(func() { hub.NotifyOutcomes([]protocol.Event{new(protocol.BatchReceived)}, time.Second, pacer) })
 			}

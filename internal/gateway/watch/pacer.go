@@ -45,14 +45,14 @@ func (p *Pacer) AllowCredit(startTime time.Time) bool {
 	isAllowed := p.dueTime.Sub(now) < maxReconnectionBacklog
 	p.mutex.Unlock()
 	if isAllowed {
-		p.chargeCredits(1, startTime, now)
+		p.chargeCredit(startTime, now)
 	}
 	return isAllowed
 }
 
-// chargeCredits returns when the caller may wake more wallets, after it has woken walletCount at now.
-// Those have waited since startTime, if that is not zero.
-func (p *Pacer) chargeCredits(walletCount int, startTime, now time.Time) time.Time {
+// chargeCredit returns when the caller may wake more wallets, after it has woken one at now that has waited since
+// startTime, if that is not zero.
+func (p *Pacer) chargeCredit(startTime, now time.Time) time.Time {
 	if !isLate(startTime, now) {
 		return now
 	}
@@ -65,6 +65,6 @@ func (p *Pacer) chargeCredits(walletCount int, startTime, now time.Time) time.Ti
 	if earliest := now.Add(-burstDuration); p.dueTime.Before(earliest) {
 		p.dueTime = earliest
 	}
-	p.dueTime = p.dueTime.Add(time.Duration(walletCount) * time.Second / time.Duration(rate*p.ProcessorCount))
+	p.dueTime = p.dueTime.Add(time.Second / time.Duration(rate*p.ProcessorCount))
 	return p.dueTime
 }
