@@ -3,7 +3,6 @@ package client_test
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -23,7 +22,6 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
-	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -143,16 +141,7 @@ func replaceStream(update *proofrelayv1.WatchTransactionResponse) gatewayFault {
 		if path.Base(request.URL.Path) != "WatchTransaction" {
 			return honest.RoundTrip(request)
 		}
-		encoded, err := proto.Marshal(update)
-		envelope := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(encoded))), encoded...)
-		reader, writer := io.Pipe()
-		context.AfterFunc(request.Context(), func() { writer.CloseWithError(context.Canceled) })
-		go func() {
-			for update != nil && poll.Sleep(request.Context(), 100*time.Millisecond) == nil {
-				_, _ = writer.Write(envelope)
-			}
-		}()
-		return newResponse(request, reader), err
+		return streamUpdates(request, func() *proofrelayv1.WatchTransactionResponse { return update }), nil
 	}
 }
 

@@ -61,8 +61,10 @@ type waiter struct {
 	// overdueCount and failureCount count the watches that ended so.
 	overdueCount int
 	failureCount int
-	// recheck tracks the second gateway of the current state.
-	recheck recheckPhase
+	// standby is a stream that has missed a deadline and is still read, or nil.
+	standby *gatewayStream
+	// idleCheckCount is the number of further messages after which idle connections are closed.
+	idleCheckCount int
 	// overloadCount counts the refusals and missed heartbeats since the latest working stream.
 	overloadCount int
 	// initialHeight is the ledger's verified height when the wait began.
@@ -209,7 +211,6 @@ func (w *waiter) recordStatus(status *Status) {
 		return
 	}
 	if w.isIncluded() {
-		w.recheck = recheckUnused
 		// Counting from the block, an endpoint cannot postpone the expectation by reporting that block late.
 		start := time.Now()
 		if isSaved(status) && !status.Refundable && status.Included.Time.Before(start) {

@@ -7,33 +7,17 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"connectrpc.com/connect"
-
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 )
 
-// streamEndTimeout bounds the wait for the end of a stream after its last state.
-const streamEndTimeout = 100 * time.Millisecond
+// idleChecksPerStream is 2 because the connection of a canceled stream becomes idle only a moment later.
+const idleChecksPerStream = 2
 
 // overdueCountPerQuorum is how many gateways in a row are overdue before a quorum is asked.
 const overdueCountPerQuorum = 4
 
 // relayOverdueCountPerQuorum replaces it for an included transfer, and takes about two minutes.
 const relayOverdueCountPerQuorum = 6
-
-// recheckDelay is the mean time that the second gateway gets, from its first message, to show an overdue state.
-const recheckDelay = time.Second
-
-// recheckPhase keeps a wait from depending on one gateway for a whole further slot. The gateway that missed the
-// deadline may only have been slow, and the next one may withhold the state. A third one is asked once per state, so
-// that a real delay adds one request.
-type recheckPhase int
-
-const (
-	recheckUnused recheckPhase = iota
-	recheckRunning
-	recheckFinished
-)
 
 // Reasons for which a stream ends before the wait does.
 var (
@@ -54,7 +38,21 @@ func (w *waiter) watchGateway(ctx context.Context, gateway *Endpoint) (needsQuor
 	if w.signed != nil && !w.isIncluded() {
 		w.startBackupSubmission(ctx, gateway)
 	}
-	switch err := w.followStream(ctx, gateway); {
+	if w.signed == nil || w.overdueCount+w.failureCount > 0 {
+		w.idleCheckCount = idleChecksPerStream
+	}
+	stream, err := w.followStream(ctx, openStream(ctx, gateway, w.buildWatchRequest()))
+	if errors.Is(err, errOverdue) || errors.Is(err, errNoHeartbeat) {
+		w.keepAsStandby(stream)
+	} else {
+		stream.cancel()
+	}
+	return w.recordStreamEnd(ctx, stream.gateway, err)
+}
+
+// recordStreamEnd moves the wait away from gateway unless err is nil.
+func (w *waiter) recordStreamEnd(ctx context.Context, gateway *Endpoint, err error) (needsQuorum bool) {
+	switch {
 	case err == nil || ctx.Err() != nil:
 		return false
 	case errors.Is(err, errUnprovenState):
@@ -63,13 +61,6 @@ func (w *waiter) watchGateway(ctx context.Context, gateway *Endpoint) (needsQuor
 	case errors.Is(err, errOverdue):
 		// A quorum's answers have whole batches, so a late block must not make every waiting wallet ask for them.
 		w.ledger.pool.Demote(gateway)
-		if w.recheck == recheckRunning {
-			w.recheck = recheckFinished
-			return false
-		}
-		if w.recheck == recheckUnused && len(w.ledger.gateways) > 1 {
-			w.recheck = recheckRunning
-		}
 		w.overdueCount++
 		if w.isIncluded() {
 			// All wallets get here when relaying stops, and a quorum cannot advance a saved transfer.
@@ -88,54 +79,78 @@ func (w *waiter) watchGateway(ctx context.Context, gateway *Endpoint) (needsQuor
 	}
 }
 
-// followStream records each proven state until the wait is done, or returns why the stream ended earlier.
-func (w *waiter) followStream(ctx context.Context, gateway *Endpoint) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	heartbeatTimer := time.AfterFunc(computeSilenceTimeout(0, w.failureCount), func() { cancel(errNoHeartbeat) })
-	defer heartbeatTimer.Stop()
-	overdueTimer := time.AfterFunc(time.Until(w.overdueTime), func() { cancel(errOverdue) })
-	defer overdueTimer.Stop()
-
-	stream, err := watchMethod.newClient(gateway).CallServerStream(ctx, connect.NewRequest(w.buildWatchRequest()))
-	if err != nil {
-		return cmp.Or(context.Cause(ctx), err)
-	}
-	defer func() {
-		cancel(nil) // Close would otherwise read until the gateway ends the stream.
-		_ = stream.Close()
-	}()
-	for messageCount := 1; stream.Receive(); messageCount++ {
-		heartbeatTimer.Reset(requestTimeout)
-		overdueTimer.Reset(max(time.Until(w.overdueTime), overdueDelay))
-		if err := w.applyUpdate(ctx, gateway, stream.Msg()); err != nil {
-			return cmp.Or(context.Cause(ctx), err)
+// followStream records each proven state until the wait is done, or returns why the stream ended earlier. The standby
+// replaces stream if it proves the next state first. The result is the stream that was followed last.
+func (w *waiter) followStream(ctx context.Context, stream *gatewayStream) (*gatewayStream, error) {
+	heartbeatTimer := time.NewTimer(computeSilenceTimeout(0, w.failureCount))
+	overdueTimer := time.NewTimer(time.Until(w.overdueTime))
+	for {
+		var standbyUpdates <-chan *proofrelayv1.WatchTransactionResponse
+		if w.standby != nil {
+			standbyUpdates = w.standby.updates
+		}
+		var update *proofrelayv1.WatchTransactionResponse
+		select {
+		case <-ctx.Done():
+			return stream, ctx.Err()
+		case <-heartbeatTimer.C:
+			return stream, errNoHeartbeat
+		case <-overdueTimer.C:
+			return stream, errOverdue
+		case update = <-standbyUpdates:
+			if !w.applyStandbyUpdate(ctx, update) {
+				continue
+			}
+			stream.cancel()
+			stream = w.standby
+			stream.standbyTimer.Stop()
+			w.standby = nil
+			w.idleCheckCount = idleChecksPerStream
+		case update = <-stream.updates:
+			if update == nil {
+				return stream, stream.err
+			}
+			previous := w.status
+			if err := w.applyUpdate(ctx, stream.gateway, update); err != nil {
+				return stream, err
+			}
+			if len(update.GetProof()) > 0 && w.status != previous {
+				w.closeStandby()
+			}
 		}
 		if w.isDone() {
-			// HTTP/1.1 keeps the connection only if the response is read to its end.
-			heartbeatTimer.Reset(streamEndTimeout)
-			stream.Receive()
-			_ = stream.Close()
-			w.ledger.watchedGateway.Store(gateway)
-			w.ledger.counterparty.watchedGateway.Store(gateway.sibling)
-			return nil
+			stream.waitForEnd()
+			w.ledger.watchedGateway.Store(stream.gateway)
+			w.ledger.counterparty.watchedGateway.Store(stream.gateway.sibling)
+			return stream, nil
 		}
-		// The connection of an abandoned stream becomes idle only a moment after the next one has opened.
-		if messageCount <= 2 && (w.signed == nil || w.overdueCount+w.failureCount > 0) {
-			w.closeSpareConnections(gateway)
-		}
-		if !time.Now().Before(w.overdueTime) {
-			return errOverdue
-		}
-		if messageCount > 1 {
-			w.overloadCount = 0
-		} else if delay := applyJitter(recheckDelay); w.recheck == recheckRunning && delay < time.Until(w.overdueTime) {
-			w.overdueTime = time.Now().Add(delay)
-		}
-		heartbeatTimer.Reset(computeSilenceTimeout(stream.Msg().GetHeartbeatIntervalMs(), w.failureCount))
+		w.recordMessage(stream)
+		heartbeatTimer.Reset(computeSilenceTimeout(update.GetHeartbeatIntervalMs(), w.failureCount))
 		overdueTimer.Reset(time.Until(w.overdueTime))
 	}
-	return cmp.Or(context.Cause(ctx), stream.Err(), errStreamEnded)
+}
+
+// applyStandbyUpdate reports whether update, which is nil at the end of the stream, proved a new state.
+func (w *waiter) applyStandbyUpdate(ctx context.Context, update *proofrelayv1.WatchTransactionResponse) bool {
+	if update != nil && len(update.GetProof()) == 0 {
+		return false
+	}
+	previous := w.status
+	if update != nil && w.applyUpdate(ctx, w.standby.gateway, update) == nil && w.status != previous {
+		return true
+	}
+	w.closeStandby()
+	return false
+}
+
+func (w *waiter) recordMessage(stream *gatewayStream) {
+	if stream.messageCount++; stream.messageCount > 1 {
+		w.overloadCount = 0
+	}
+	if w.idleCheckCount > 0 {
+		w.idleCheckCount--
+		w.closeSpareConnections(stream.gateway)
+	}
 }
 
 func (w *waiter) buildWatchRequest() *proofrelayv1.WatchTransactionRequest {
@@ -145,6 +160,7 @@ func (w *waiter) buildWatchRequest() *proofrelayv1.WatchTransactionRequest {
 		Until:      streamStates[w.options.Until],
 
 		MaxHeartbeatIntervalMs: uint32(maxHeartbeatInterval.Milliseconds()),
+		WaitedMs:               uint64(time.Since(w.startTime).Milliseconds()),
 	}
 	if w.signed != nil && !w.isIncluded() {
 		request.Transaction = w.signed
@@ -178,9 +194,13 @@ func (w *waiter) applyUpdate(
 	if len(update.GetProof()) == 0 {
 		return errUnprovenState
 	}
+	// The gateway must not hold the wait by serving set changes slowly.
+	timeout := min(max(time.Until(w.overdueTime), overdueDelay), requestTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errOverdue)
+	defer cancel()
 	proven, err := w.ledger.verifyTransferProof(ctx, gateway, w.reference.ID, update.GetProof())
 	if err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	if status := newProvenStatus(proven.ProvenTransfer); !w.status.State.HasReached(status.State) {
 		if status.State == StateAcknowledged {
