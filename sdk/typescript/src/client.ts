@@ -76,23 +76,25 @@ export class Client {
 
   /** Returns the proven denoms of a ledger, with their minimum fees. */
   async getDenoms(ledgerId: string, { signal }: CallOptions = {}): Promise<Denom[]> {
-    return (await selectRoute(this.#ledgers, ledgerId)[0].getTip(signal)).value;
+    return (await selectRoute(this.#ledgers, ledgerId)[0].getTip({ signal })).value;
   }
 
   /** Returns proven balances that reflect every transfer that this client has seen. */
   async getBalances(addressText: string, { signal }: CallOptions = {}): Promise<Balances> {
     const { ledgerId, address } = parseAddress(addressText);
     const [ledger] = selectRoute(this.#ledgers, ledgerId);
+    const onlyGateway = ledger.watchedGateway;
+    ledger.watchedGateway = undefined;
     const { height, value } = await ledger.queryLatest(
       (endpoint, minHeight, requestSignal) => {
         const request = { address: formatAddress(ledgerId, address), minHeight: String(minHeight) };
         return endpoint.callLedger(ledgerId, "GetBalances", request, { signal: requestSignal });
       },
       ({ trailer }, response) => verifyBalances(trailer.balancesRoot, address, parseBytes(response.proof)),
-      signal,
+      { signal, onlyGateway },
     );
     const lastIndex = Math.max(...value.keys());
-    if (lastIndex >= ledger.denoms.length) await ledger.getTip(signal);
+    if (lastIndex >= ledger.denoms.length) await ledger.getTip({ signal });
     requireValid(lastIndex < ledger.denoms.length, `denom index ${lastIndex} is not among the denoms of ${ledgerId}`);
     return { height, amounts: new Map([...value].map(([denomIndex, amount]) => [ledger.denoms[denomIndex].name, amount])) };
   }
@@ -151,7 +153,7 @@ function countBlocks({ config }: Ledger, field: string, durationMs: number, maxD
 async function buildPayment(source: Ledger, request: PaymentRequest, signal?: AbortSignal): Promise<UnsignedTransaction> {
   const { receiver, denom, amount, memo } = request;
   const validityBlocks = countBlocks(source, "validityMs", request.validityMs ?? DEFAULT_VALIDITY_MS, MAX_VALIDITY_MS);
-  const tip = await source.getTip(signal);
+  const tip = await source.getTip({ signal });
   const listed = tip.value.find(({ name }) => name === denom);
   if (!listed) {
     const names = tip.value.map(({ name }) => name).join(", ");
@@ -163,7 +165,7 @@ async function buildPayment(source: Ledger, request: PaymentRequest, signal?: Ab
 /** Returns the verified tip's height or, while the ledger is unreachable, the current slot, which is never lower. */
 async function estimateHeight(ledger: Ledger, signal?: AbortSignal): Promise<bigint> {
   try {
-    return (await ledger.getTip(signal)).height;
+    return (await ledger.getTip({ signal, hasFallback: true })).height;
   } catch (error) {
     if (!(error instanceof UnavailableError)) throw error;
     return BigInt(Math.max(0, Math.floor((Date.now() - ledger.config.genesisTimeMs) / ledger.config.blockIntervalMs)));

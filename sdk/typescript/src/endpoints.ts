@@ -1,15 +1,16 @@
 // Failover and quorums over untrusted gateways and validators.
 
 import { base64 } from "@scure/base";
-import { toError, UnavailableError } from "./errors.ts";
+import { applyBackoff, QueryBackoff, retryOnLag, type RetryOptions } from "./backoff.ts";
+import { LagError, toError, UnavailableError } from "./errors.ts";
 import { PARAMETERS_KEY } from "./state.ts";
-import { onAbort } from "./timers.ts";
+import { onAbort, runWithTimeout } from "./timers.ts";
 import { callStream, callUnary, type Fields, parseFields, parseList, type RequestOptions } from "./transport.ts";
 
 /** After this long without enough answers, one more endpoint is asked. */
 const HEDGE_DELAY_MS = 500;
-/** A heartbeat is due every second. */
-const HEARTBEAT_TIMEOUT_MS = 1800;
+/** It is short, so that an overloaded gateway does not count as recovered. */
+const PROBE_TIMEOUT_MS = 1000;
 
 let demotionCount = 0;
 
@@ -41,8 +42,8 @@ export class Endpoint {
     return callUnary(`${this.url}/proofrelay.v1.GatewayService/${method}`, request, { fetch: this.#fetch, signal });
   }
 
-  watchTransaction(request: Fields, signal?: AbortSignal): AsyncGenerator<Fields> {
-    return callStream(`${this.url}/proofrelay.v1.GatewayService/WatchTransaction`, request, HEARTBEAT_TIMEOUT_MS, { fetch: this.#fetch, signal });
+  watchTransaction(request: Fields, getTimeoutMs: () => number, signal?: AbortSignal): AsyncGenerator<Fields> {
+    return callStream(`${this.url}/proofrelay.v1.GatewayService/WatchTransaction`, request, getTimeoutMs, { fetch: this.#fetch, signal });
   }
 
   /** Returns an unverified LedgerTip that was requested at most maxAgeMs ago. One request to a gateway serves both ledgers. */
@@ -57,9 +58,7 @@ export class Endpoint {
     try {
       const response = await this.#tips.response;
       if (!this.isGateway) return { header: response.header, parameters: response.value, parametersProof: response.proof };
-      const tip = parseList(response.tips, 2).map((entry) => parseFields(entry)).find((entry) => entry.ledgerId === ledgerId);
-      if (tip) return tip;
-      throw new Error(`the gateway is not current on ${ledgerId}`);
+      return findTip(response, ledgerId);
     } catch (error) {
       this.#tips = undefined;
       throw error;
@@ -67,12 +66,18 @@ export class Endpoint {
   }
 }
 
+function findTip(response: Fields, ledgerId: string): Fields {
+  const tip = parseList(response.tips, 2).map((entry) => parseFields(entry)).find((entry) => entry.ledgerId === ledgerId);
+  if (tip) return tip;
+  throw new LagError(`the gateway is not current on ${ledgerId}`);
+}
+
 export interface Answer<Value> {
   endpoint: Endpoint;
   value: Value;
 }
 
-export interface Query<Value, Result> {
+export interface Query<Value, Result> extends RetryOptions {
   /** Completes "too few endpoints of LEDGER ...". */
   goal: string;
   /** How many endpoints are asked at once. */
@@ -80,7 +85,6 @@ export interface Query<Value, Result> {
   send: (endpoint: Endpoint, signal: AbortSignal) => Promise<Value>;
   /** Returns undefined to get more answers. isLast is set if no more will come. */
   selectResult: (answers: Answer<Value>[], isLast: boolean) => Result | undefined;
-  signal?: AbortSignal;
 }
 
 /** The endpoints of one ledger. */
@@ -88,6 +92,7 @@ export class EndpointPool {
   readonly #ledgerId: string;
   readonly #gateways: Endpoint[];
   readonly #validators: Endpoint[];
+  readonly #backoff = new QueryBackoff(() => this.#probeGateway());
 
   constructor(ledgerId: string, gateways: Endpoint[], validators: Endpoint[]) {
     this.#ledgerId = ledgerId;
@@ -125,8 +130,27 @@ export class EndpointPool {
     return this.runQuery({ goal, initialCount: this.quorumSize, send, selectResult, signal });
   }
 
+  /** A pool with validators has no backoff, because overloaded gateways do not make its queries fail. */
+  runQuery<Value, Result>(query: Query<Value, Result>, endpoints = this.listEndpoints()): Promise<Result> {
+    const askEndpoints = () => this.#askEndpoints(query, endpoints);
+    const runAttempt = this.#validators.length > 0 ? askEndpoints : () => this.#backoff.runQuery(askEndpoints, query);
+    return query.hasFallback ? runAttempt() : retryOnLag(runAttempt, query.signal);
+  }
+
+  /** Reports whether the first gateway is current. Each failure moves to the next. */
+  async #probeGateway(): Promise<boolean> {
+    const [gateway] = this.listGateways();
+    try {
+      findTip(await runWithTimeout(PROBE_TIMEOUT_MS, undefined, (signal) => gateway.callGateway("GetTips", { omitProofs: true }, signal)), this.#ledgerId);
+      return true;
+    } catch {
+      gateway.demote();
+      return false;
+    }
+  }
+
   /** Asks one more of endpoints whenever one fails, all have answered, or the answers are slow. */
-  async runQuery<Value, Result>(query: Query<Value, Result>, endpoints = this.listEndpoints()): Promise<Result> {
+  async #askEndpoints<Value, Result>(query: Query<Value, Result>, endpoints: Endpoint[]): Promise<Result> {
     const unasked = [...endpoints];
     const inFlight = new Map<Endpoint, AbortController>();
     const answers: Answer<Value>[] = [];
@@ -148,10 +172,12 @@ export class EndpointPool {
       inFlight.delete(endpoint);
       wakeLoop();
     };
-    const hedgeTimer = setInterval(() => {
+    const hedgeRequests = (hedgeCount: number) => {
       inFlight.forEach((_, endpoint) => endpoint.demote());
       void askNext();
-    }, HEDGE_DELAY_MS);
+      hedgeTimer = setTimeout(() => hedgeRequests(hedgeCount + 1), applyBackoff(HEDGE_DELAY_MS, hedgeCount));
+    };
+    let hedgeTimer = setTimeout(() => hedgeRequests(1), HEDGE_DELAY_MS);
     const removeListener = onAbort(query.signal, () => wakeLoop());
     try {
       for (let askCount = query.initialCount; ; askCount = inFlight.size === 0 ? 1 : 0) {
@@ -169,7 +195,7 @@ export class EndpointPool {
         });
       }
     } finally {
-      clearInterval(hedgeTimer);
+      clearTimeout(hedgeTimer);
       removeListener();
       inFlight.forEach((controller) => controller.abort());
     }

@@ -8,6 +8,15 @@ export class UnavailableError extends AggregateError {
   override name = "UnavailableError";
 }
 
+/** An endpoint answers, but lacks a block that it normally gets within moments. */
+export class LagError extends Error {}
+
+/** Reports whether a LagError is among the causes of error. */
+export function isLagging(error: unknown): boolean {
+  if (error instanceof UnavailableError) return error.errors.some(isLagging);
+  return error instanceof LagError || (error instanceof Error && isLagging(error.cause));
+}
+
 /**
  * An input is invalid, or a quorum of endpoints refuses a transaction. The latter has no proof: the transaction
  * can still execute until it expires.

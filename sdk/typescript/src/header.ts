@@ -13,6 +13,7 @@ const HEADER = { version: 1, chainId: 2, height: 3, time: 4, lastBlockId: 5, dat
 const HEADER_BYTES_FIELDS = [6, 7, 8, 9, 10, 11, 12, 13, 14];
 const COMMIT = { height: 1, round: 2, blockId: 3, signatures: 4 };
 const COMMIT_SIGNATURE = { flag: 1, timestamp: 3, signature: 4 };
+const TIMESTAMP = { seconds: 1, nanoseconds: 2 };
 const FLAG_PRESENT = 2n;
 const VOTE_TYPE_PRECOMMIT = 2n;
 const TRAILER_TAG_VERSION_1 = 0xff;
@@ -102,6 +103,17 @@ export function computeBlockHash({ consensus, height }: Header): Uint8Array {
     consensus.getBytes(HEADER.lastBlockId),
     ...HEADER_BYTES_FIELDS.map((fieldNumber) => encodeBytesField(1, consensus.getBytes(fieldNumber))),
   ]);
+}
+
+/** Returns the median time of the votes of a verified header, in Unix milliseconds. */
+export function getCommitTime({ commit }: Header): number {
+  const times = commit
+    .listBytes(COMMIT.signatures)
+    .map((entry) => new Message(entry))
+    .filter((entry) => entry.getInteger(COMMIT_SIGNATURE.flag) === FLAG_PRESENT)
+    .map((entry) => new Message(entry.getBytes(COMMIT_SIGNATURE.timestamp)))
+    .map((timestamp) => Number(timestamp.getInteger(TIMESTAMP.seconds)) * 1e3 + Number(timestamp.getInteger(TIMESTAMP.nanoseconds)) / 1e6);
+  return times.toSorted((first, second) => first - second)[times.length >> 1];
 }
 
 /** Throws unless more than two thirds of signers finalized header on ledger. Returns the public keys that voted. */

@@ -6,14 +6,15 @@
 //     that, a quorum must serve the same block.
 
 import { hex } from "@scure/base";
+import { retryOnLag, type RetryOptions } from "./backoff.ts";
 import { MAX_HEADER_SIZE, requireValid } from "./codec.ts";
 import type { Endpoint, EndpointPool } from "./endpoints.ts";
-import { UnavailableError } from "./errors.ts";
-import { computeBlockHash, decodeHeader, requireVersion2, type TrustedHeader, verifyHeader } from "./header.ts";
-import type { LedgerConfig } from "./network.ts";
+import { LagError, UnavailableError } from "./errors.ts";
+import { computeBlockHash, decodeHeader, getCommitTime, requireVersion2, type TrustedHeader, verifyHeader } from "./header.ts";
+import { getNextSlotTime, type LedgerConfig } from "./network.ts";
 import { KnownSets, SetChain } from "./set-chain.ts";
 import { type Denom, verifyDenoms } from "./state.ts";
-import { sleep } from "./timers.ts";
+import { runWithTimeout } from "./timers.ts";
 import { type Fields, parseBytes, parseList } from "./transport.ts";
 import type { ValidatorSet } from "./validators.ts";
 
@@ -22,9 +23,8 @@ const CONFIRMATION_LIFETIME_MS = 30_000;
 /** Lets a burst of signing share one request. */
 const MAX_TIP_AGE_MS = 500;
 const MAX_CHANGES_PER_PAGE = 64;
-/** A query is repeated this often while its answers are below a verified height. */
-const MAX_STALE_ROUNDS = 5;
-const STALE_RETRY_DELAY_MS = 200;
+/** A gateway is busiest just after it has pushed a block's credits. */
+const WATCHED_GATEWAY_TIMEOUT_MS = 3000;
 
 /** The verified view of one ledger. */
 export class Ledger {
@@ -33,7 +33,11 @@ export class Ledger {
   readonly pool: EndpointPool;
   /** The latest proven list. Denoms are only appended, so its names stay valid. */
   denoms: Denom[] = [];
+  /** Where the latest wait ended, until a query has used it. */
+  watchedGateway?: Endpoint;
   readonly #sets: KnownSets;
+  /** When a quorum was last asked for its latest state. */
+  #quorumTime = -Infinity;
   #verifiedHeight = 0n;
 
   constructor(config: LedgerConfig, pool: EndpointPool) {
@@ -79,12 +83,12 @@ export class Ledger {
     return this.#sets.getSet(hash);
   }
 
-  async getTip(signal?: AbortSignal): Promise<{ height: bigint; value: Denom[] }> {
+  async getTip(options: RetryOptions): Promise<{ height: bigint; value: Denom[] }> {
     const maxAgeMs = Math.min(MAX_TIP_AGE_MS, this.config.blockIntervalMs / 4);
     const tip = await this.queryLatest(
       (endpoint) => endpoint.getTip(this.id, maxAgeMs),
       ({ trailer }, response) => verifyDenoms(trailer.protocolRoot, parseBytes(response.parameters), parseBytes(response.parametersProof)),
-      signal,
+      options,
     );
     if (tip.value.length > this.denoms.length) this.denoms = structuredClone(tip.value);
     return tip;
@@ -94,11 +98,14 @@ export class Ledger {
    * Returns the highest of a quorum's proven answers. A proof shows that an answer was true at its height, but not
    * that the height is recent. The result is never below a header that was verified before the call, so a balance
    * reflects every transfer that the caller has seen.
+   *
+   * The answer of onlyGateway suffices if its block is of the current slot, since the schedule rules out a newer one.
+   * With a wrong clock, it is still at least as high as what a quorum gave within CONFIRMATION_LIFETIME_MS.
    */
   async queryLatest<Value>(
     request: (endpoint: Endpoint, minHeight: bigint, signal: AbortSignal) => Promise<Fields>,
     verifyValue: (header: TrustedHeader, response: Fields) => Value,
-    signal?: AbortSignal,
+    { onlyGateway, ...options }: RetryOptions & { onlyGateway?: Endpoint },
   ): Promise<{ height: bigint; value: Value }> {
     const minHeight = this.#verifiedHeight;
     const send = async (endpoint: Endpoint, requestSignal: AbortSignal) => {
@@ -107,10 +114,17 @@ export class Ledger {
       requireVersion2(header);
       const value = verifyValue(header, response);
       await this.authenticateHeader(endpoint, header, requestSignal);
-      return { height: header.height, value };
+      return { height: header.height, value, header };
     };
-    for (let round = 0; round < MAX_STALE_ROUNDS; round++) {
+    const startTime = Date.now();
+    if (onlyGateway && Math.abs(startTime - this.#quorumTime) < CONFIRMATION_LIFETIME_MS) {
+      const answer = await runWithTimeout(WATCHED_GATEWAY_TIMEOUT_MS, options.signal, (signal) => send(onlyGateway, signal)).catch(() => undefined);
+      const isOfCurrentSlot = answer && getNextSlotTime(this.config, getCommitTime(answer.header)) === getNextSlotTime(this.config, startTime);
+      if (isOfCurrentSlot && answer.height >= minHeight) return answer;
+    }
+    const queryQuorum = async () => {
       const highest = await this.pool.runQuery({
+        ...options,
         goal: "proved its latest state",
         initialCount: this.pool.quorumSize,
         send,
@@ -118,11 +132,14 @@ export class Ledger {
           const { value } = answers.reduce((first, second) => (second.value.height > first.value.height ? second : first));
           return this.pool.isQuorum(answers) && (value.height >= minHeight || isLast) ? value : undefined;
         },
-        signal,
       });
-      if (highest.height >= minHeight) return highest;
-      await sleep(STALE_RETRY_DELAY_MS, signal);
-    }
-    throw new UnavailableError([], `the endpoints of ${this.id} are below the verified height ${minHeight}`);
+      if (highest.height < minHeight) {
+        const message = `the endpoints of ${this.id} are below the verified height ${minHeight}`;
+        throw new UnavailableError([new LagError(message)], message);
+      }
+      this.#quorumTime = startTime;
+      return highest;
+    };
+    return options.hasFallback ? queryQuorum() : retryOnLag(queryQuorum, options.signal);
   }
 }

@@ -3,7 +3,7 @@
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { base64 } from "@scure/base";
 import { requireValid } from "./codec.ts";
-import { sanitizeText } from "./errors.ts";
+import { LagError, sanitizeText } from "./errors.ts";
 import { onAbort } from "./timers.ts";
 
 const REQUEST_TIMEOUT_MS = 5000;
@@ -12,6 +12,7 @@ const MAX_RESPONSE_SIZE = 512 << 10;
 /** An envelope is one byte of flags and a 4-byte big-endian size. */
 const ENVELOPE_SIZE = 5;
 const FLAG_END_STREAM = 2;
+const STATUS_UNAVAILABLE = 503;
 
 /** A JSON message from an untrusted party. A field with a zero value is absent. */
 export type Fields = Record<string, unknown>;
@@ -123,11 +124,12 @@ export async function callUnary(url: string, request: Fields, options: RequestOp
     exchange.close();
   }
   if (exchange.status === 200) return decodeJson(exchange.buffered);
-  throw new Error(`HTTP status ${exchange.status}: ${sanitizeText(new TextDecoder().decode(exchange.buffered))}`);
+  const message = `HTTP status ${exchange.status}: ${sanitizeText(new TextDecoder().decode(exchange.buffered))}`;
+  throw exchange.status === STATUS_UNAVAILABLE ? new LagError(message) : new Error(message);
 }
 
-/** Yields the messages of a server stream. It fails if one does not begin within messageTimeoutMs. */
-export async function* callStream(url: string, request: Fields, messageTimeoutMs: number, options: RequestOptions): AsyncGenerator<Fields> {
+/** Yields the messages of a server stream. It fails if one does not begin within the result of getTimeoutMs. */
+export async function* callStream(url: string, request: Fields, getTimeoutMs: () => number, options: RequestOptions): AsyncGenerator<Fields> {
   const body = concatBytes(new Uint8Array(ENVELOPE_SIZE), utf8ToBytes(JSON.stringify(request)));
   new DataView(body.buffer).setUint32(1, body.length - ENVELOPE_SIZE);
   const exchange = new Exchange(url, "application/connect+json", body, options);
@@ -141,8 +143,8 @@ export async function* callStream(url: string, request: Fields, messageTimeoutMs
   };
   try {
     for (;;) {
-      const envelope = await readPart(ENVELOPE_SIZE, messageTimeoutMs);
-      const message = decodeJson(await readPart(new DataView(envelope.buffer).getUint32(1), messageTimeoutMs));
+      const envelope = await readPart(ENVELOPE_SIZE, getTimeoutMs());
+      const message = decodeJson(await readPart(new DataView(envelope.buffer).getUint32(1), getTimeoutMs()));
       if (envelope[0] !== FLAG_END_STREAM) yield message;
       else if (message.error) throw new Error(describeFailure(parseFields(message.error)));
       else return;

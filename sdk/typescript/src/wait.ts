@@ -2,13 +2,14 @@
 // heartbeat, or shows no progress by the time that the slot schedule expects it.
 
 import { base64 } from "@scure/base";
+import { applyBackoff, applyJitter, RETRY_INTERVAL_MS } from "./backoff.ts";
 import type { Endpoint } from "./endpoints.ts";
 import { RejectionError, sanitizeText, toError } from "./errors.ts";
 import { formatState, type Lookup } from "./lookup.ts";
 import { getNextSlotTime } from "./network.ts";
 import { hasReached, type Status } from "./status.ts";
-import { runWithTimeout, sleep } from "./timers.ts";
-import { parseFields, parseList } from "./transport.ts";
+import { onAbort, runWithTimeout, sleep } from "./timers.ts";
+import { type Fields, parseFields, parseList } from "./transport.ts";
 
 /** How long after its slot a block's result may arrive. It bounds the delay that withholding one can cause. */
 const OVERDUE_DELAY_MS = 1000;
@@ -16,8 +17,13 @@ const OVERDUE_DELAY_MS = 1000;
 const SUBMISSION_LEAD_TIME_MS = 300;
 /** Lets the first submission spread among the validators, which then drop the second without verifying it. */
 const BACKUP_DELAY_MS = 700;
-/** The mean pause after every gateway has failed. */
-const RETRY_DELAY_MS = 500;
+/** The mean time that the second gateway gets, from its first message, to show an overdue state. */
+const RECHECK_DELAY_MS = 1000;
+/** A gateway may announce any heartbeat interval within these bounds. The overdue time bounds the effect of a false one. */
+const MIN_HEARTBEAT_INTERVAL_MS = 1000;
+const MAX_HEARTBEAT_INTERVAL_MS = 15_000;
+/** A stream fails after this many heartbeat intervals of silence. */
+const MAX_SILENT_INTERVALS = 1.8;
 /** Bounds how long a gateway can hold a wait by serving set changes slowly. Verified ones are kept. */
 const VERIFICATION_TIMEOUT_MS = 10_000;
 /** These do not end a wait. An expired transaction is still proven to be executed or not included. */
@@ -38,7 +44,15 @@ export class Waiter {
   readonly #options: WaitOptions;
   /** The transaction in base64, unless the waiter only observes. */
   readonly #transaction?: string;
+  readonly #startTime = Date.now();
   #status: Status;
+  /** These count the streams that ended so. */
+  #overdueCount = 0;
+  #failureCount = 0;
+  /** The failures since the latest stream that gave two messages. */
+  #recentFailureCount = 0;
+  /** A gateway that missed a deadline may only have been slow, and the next may withhold the state. So a third is asked, once per state. */
+  #recheck: "unused" | "running" | "finished" = "unused";
 
   constructor(lookup: Lookup, options: WaitOptions, encoded?: Uint8Array) {
     if (![undefined, "saved", "credited"].includes(options.until)) {
@@ -66,15 +80,21 @@ export class Waiter {
 
   async *#followGateways(): AsyncGenerator<Status> {
     const { signal, onFailure } = this.#options;
-    for (let failureCount = 0; ; ) {
+    for (;;) {
       const gateways = this.#lookup.source.pool.listGateways();
       try {
         yield* this.#followStream(gateways[0]);
+        if (this.#recheck !== "running") this.#overdueCount++;
+        this.#recheck = this.#recheck === "unused" && gateways.length > 1 ? "running" : "finished";
       } catch (error) {
         signal?.throwIfAborted();
         if (error instanceof RejectionError) throw error;
         onFailure?.(toError(error), gateways[0].url);
-        if (++failureCount % gateways.length === 0) await sleep(RETRY_DELAY_MS * (0.5 + Math.random()), signal);
+        this.#failureCount++;
+        // The first failure costs no time, because it may be one gateway's fault.
+        if (++this.#recentFailureCount > 1 || this.#failureCount > gateways.length) {
+          await sleep(applyJitter(applyBackoff(RETRY_INTERVAL_MS, this.#recentFailureCount - 1)), signal);
+        }
       }
       gateways[0].demote();
     }
@@ -89,27 +109,67 @@ export class Waiter {
       transaction: included ? undefined : this.#transaction,
       knownState: included && formatState(state),
       until: until && formatState(until),
+      maxHeartbeatIntervalMs: MAX_HEARTBEAT_INTERVAL_MS,
+      waitedMs: Math.max(Date.now() - this.#startTime, 0),
     };
+    let intervalMs = 0;
+    const getTimeoutMs = () => MAX_SILENT_INTERVALS * Math.max(intervalMs, applyBackoff(MIN_HEARTBEAT_INTERVAL_MS, this.#failureCount));
+    const stream = new AbortController();
+    const removeListener = onAbort(signal, (reason) => stream.abort(reason));
     let overdueTime = this.#computeOverdueTime();
-    for await (const update of gateway.watchTransaction(request, signal)) {
-      const isRejected = update.state === formatState("rejected");
-      const status = await runWithTimeout(VERIFICATION_TIMEOUT_MS, signal, (stepSignal) =>
-        isRejected ? this.#resolveRejection(stepSignal) : this.#lookup.verifyUpdate(gateway, update, stepSignal),
-      );
-      if (!hasReached(this.#status.state, status.state)) {
-        this.#status = status;
-        overdueTime = this.#computeOverdueTime();
-        yield status;
-      } else if (Date.now() >= overdueTime) {
-        return;
+    let overdueTimer: ReturnType<typeof setTimeout> | undefined;
+    let messageCount = 0;
+    try {
+      for await (const update of gateway.watchTransaction(request, getTimeoutMs, stream.signal)) {
+        clearTimeout(overdueTimer);
+        const hasAdvanced = await this.#applyUpdate(gateway, update);
+        if (++messageCount > 1) this.#recentFailureCount = 0;
+        if (hasAdvanced) {
+          overdueTime = this.#computeOverdueTime();
+          yield this.#status;
+        }
+        if (messageCount === 1 && this.#recheck === "running") overdueTime = Math.min(overdueTime, Date.now() + applyJitter(RECHECK_DELAY_MS));
+        if (Date.now() >= overdueTime) return;
+        intervalMs = typeof update.heartbeatIntervalMs === "number" ? Math.min(update.heartbeatIntervalMs, MAX_HEARTBEAT_INTERVAL_MS) : 0;
+        // With the usual interval, the first heartbeat after overdueTime ends the stream, which spreads the reconnections.
+        if (intervalMs > MIN_HEARTBEAT_INTERVAL_MS) {
+          overdueTimer = setTimeout(() => stream.abort(), overdueTime - Date.now() + applyJitter(OVERDUE_DELAY_MS));
+        }
       }
+    } catch (error) {
+      if (stream.signal.aborted && !signal?.aborted) return;
+      throw error;
+    } finally {
+      clearTimeout(overdueTimer);
+      removeListener();
     }
     throw new Error("the stream ended before the awaited state");
   }
 
+  /** Reports whether update has advanced the status. */
+  async #applyUpdate(gateway: Endpoint, update: Fields): Promise<boolean> {
+    const isRejected = update.state === formatState("rejected");
+    const status = await runWithTimeout(VERIFICATION_TIMEOUT_MS, this.#options.signal, (stepSignal) =>
+      isRejected ? this.#resolveRejection(stepSignal) : this.#lookup.verifyUpdate(gateway, update, stepSignal),
+    );
+    if (hasReached(this.#status.state, status.state)) return false;
+    this.#status = status;
+    if (status.included) {
+      this.#recheck = "unused";
+      this.#lookup.source.watchedGateway = gateway;
+      this.#lookup.destination.watchedGateway = gateway;
+    }
+    return true;
+  }
+
   #computeOverdueTime(): number {
     const deciding = this.#status.state === "saved" ? this.#lookup.destination : this.#lookup.source;
-    return getNextSlotTime(deciding.config, Date.now() + SUBMISSION_LEAD_TIME_MS) + OVERDUE_DELAY_MS;
+    // When relaying stops, every waiting wallet counts from the same slot.
+    const mayRelayingBeStopped = this.#status.included && this.#overdueCount > 0;
+    const delayMs = mayRelayingBeStopped
+      ? applyJitter(applyBackoff(OVERDUE_DELAY_MS, 2 * this.#overdueCount + 1))
+      : applyBackoff(OVERDUE_DELAY_MS, this.#overdueCount);
+    return getNextSlotTime(deciding.config, Date.now() + SUBMISSION_LEAD_TIME_MS) + delayMs;
   }
 
   /** Throws a rejection only if a quorum gives it, so that one gateway cannot censor the transaction. */

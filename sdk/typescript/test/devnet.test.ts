@@ -56,6 +56,42 @@ await test("the installed package on a devnet", { timeout: 900_000 }, async (con
     assert.deepEqual((await client.getBalances(payment.receiver)).amounts, new Map([["kestrel/uusd", payment.amount]]));
   });
 
+  await context.test("a wallet makes at most 6 requests", async () => {
+    for (const [gatewayCount, maxRequestCount] of [[1, 6], [4, 5]]) {
+      // A late block or a stall of the test machine adds requests, so the cheapest of several wallets counts.
+      let requestCount = Infinity;
+      const countRequest: typeof fetch = (url, options) => {
+        requestCount++;
+        return fetch(url, options);
+      };
+      for (let attempt = 0; attempt < 30 && requestCount > maxRequestCount; attempt++) {
+        // The backup submission is counted in advance, since a block that comes first would save it.
+        requestCount = 1;
+        const fetchFunction: typeof fetch = (url, options) => ((url as string).endsWith("SubmitTransactions") ? fetch : countRequest)(url, options);
+        const wallet = new sdk.Client({ ...network, gateways: network.gateways.slice(0, gatewayCount) }, { fetch: fetchFunction });
+        const payment = createPayment();
+        await wallet.submitAndWait(await wallet.signTransfer(alice, payment), { signal, until: "credited" });
+        assert.equal((await wallet.getBalances(payment.receiver)).amounts.get("kestrel/uusd"), payment.amount);
+      }
+      assert.ok(requestCount <= maxRequestCount, `${requestCount} requests with ${gatewayCount} gateways`);
+    }
+  });
+
+  await context.test("a query succeeds although the only gateway lags for a moment", async () => {
+    const faults: Faults = {};
+    const respondOnce = (method: string, response: Response) => {
+      faults[method] = () => {
+        faults[method] = undefined;
+        return response;
+      };
+    };
+    respondOnce("GetTips", Response.json({ tips: [{ ledgerId: "osprey" }] }));
+    respondOnce("GetBalances", Response.json({ code: "unavailable" }, { status: 503 }));
+    const { injection, wallet } = createFaultyClient(faults, network.gateways.slice(0, 1));
+    assert.ok((await wallet.getBalances(aliceAddress)).amounts.has("uusd"));
+    assert.equal(injection.faultCount, 2);
+  });
+
   await context.test("a send is executed, and an expired transfer is refunded", async () => {
     assert.equal((await client.submitAndWait(await client.signSend(alice, createPayment("kestrel")), { signal })).state, "executed");
     const relayer = project.processes.filter(({ name }) => name.startsWith("relayer"))[0];
