@@ -41,7 +41,8 @@ func retryOnLag(ctx context.Context, query func() error) error {
 		if !errors.Is(err, errLagging) || remaining <= 0 || isLagRetryDisabled(ctx) {
 			return err
 		}
-		if err := sleepFor(ctx, min(applyJitter(applyBackoff(retryInterval, failureCount)), remaining)); err != nil {
+		delay := applyJitter(min(applyBackoff(retryInterval, failureCount), probeInterval))
+		if err := sleepFor(ctx, min(delay, remaining)); err != nil {
 			return err
 		}
 	}

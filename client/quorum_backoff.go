@@ -17,8 +17,8 @@ import (
 const (
 	// maxQuorumDelay is the longest mean delay between failed quorum queries.
 	maxQuorumDelay = 32 * time.Second
-	// probeInterval is the mean delay between the probes that can end a longer one.
-	probeInterval = 2 * time.Second
+	// probeInterval is the mean delay between the probes that can end a longer one, if they are answered at once.
+	probeInterval = time.Second
 	// probeTimeout is short, so that an overloaded gateway does not count as recovered.
 	probeTimeout = time.Second
 )
@@ -42,8 +42,7 @@ func (b *quorumBackoff) waitForRetry(ctx context.Context, probe func(context.Con
 		if delay <= 0 {
 			return nil
 		}
-		if isProbeDue && probe(ctx) {
-			b.endDelay()
+		if isProbeDue && b.runProbe(ctx, probe) {
 			return nil
 		}
 		if isLagRetryDisabled(ctx) {
@@ -60,7 +59,7 @@ func (b *quorumBackoff) claimProbe(now time.Time) (delay time.Duration, isProbeD
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if isProbeDue = !now.Before(b.probeTime); isProbeDue {
-		b.probeTime = now.Add(applyJitter(probeInterval))
+		b.probeTime = now.Add(probeTimeout + probeInterval)
 	}
 	return b.retryTime.Sub(now), isProbeDue
 }
@@ -71,11 +70,18 @@ func (b *quorumBackoff) describeOutage() error {
 	return fmt.Errorf("%w: queries are delayed after the failure %.500q", errLagging, b.lastFailure.Error())
 }
 
-// endDelay keeps outageDuration, since one gateway's answer does not show that a quorum has recovered.
-func (b *quorumBackoff) endDelay() {
+// runProbe keeps outageDuration, since one gateway's answer does not show that a quorum has recovered. A slow failure
+// suggests an overload, and so delays the next probe.
+func (b *quorumBackoff) runProbe(ctx context.Context, probe func(context.Context) bool) (hasSucceeded bool) {
+	start := time.Now()
+	hasSucceeded = probe(ctx)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.retryTime = time.Time{}
+	b.probeTime = time.Now().Add(applyJitter(probeInterval + time.Since(start)))
+	if hasSucceeded {
+		b.retryTime = time.Time{}
+	}
+	return hasSucceeded
 }
 
 func (b *quorumBackoff) recordSuccess() {

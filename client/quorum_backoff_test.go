@@ -55,8 +55,8 @@ func TestQuorumQueriesSlowDownDuringAnOutageAndNotAfterIt(t *testing.T) {
 			require.LessOrEqual(t, time.Until(ledger.backoff.retryTime), min(2*time.Since(start), 48*time.Second))
 		}
 		require.Less(t, failureCount, 45)
-		require.Less(t, gateway.requestCount.Load(), int64(330))
-		require.Less(t, time.Since(gateway.recoveryTime), 3500*time.Millisecond)
+		require.Less(t, gateway.requestCount.Load(), int64(230))
+		require.Less(t, time.Since(gateway.recoveryTime), 4500*time.Millisecond)
 		require.Zero(t, ledger.backoff.retryTime)
 	})
 }

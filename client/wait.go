@@ -98,7 +98,7 @@ func (w *waiter) run(ctx context.Context) (*Status, error) {
 			lastQueryTime = time.Now()
 			err = w.queryStatus(ctx)
 			if needsQuorum = errors.Is(err, ErrUnavailable) && !w.isDone(); needsQuorum {
-				err = sleepFor(ctx, hedgeDelay)
+				err = sleepFor(ctx, hedgeDelay-time.Since(lastQueryTime))
 			}
 		} else {
 			needsQuorum = w.watchEndpoint(ctx)
