@@ -45,6 +45,10 @@ func (g *Gateway) GetStatement(
 		Limit:      int(cmp.Or(message.GetLimit(), defaultStatementRows)),
 		Cursor:     message.GetCursor(),
 	}
+	if query.Heights.Last == 0 {
+		// A wallet hears of its credit before the block's rows are indexed.
+		_ = ledger.WaitForIndex(ctx, ledger.Source.GetTipHeight())
+	}
 	if err := ledger.WaitForIndex(ctx, query.Heights.Last); err != nil {
 		return nil, err
 	}
