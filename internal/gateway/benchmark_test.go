@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"flag"
 	"io/fs"
 	"math/rand/v2"
+	"net"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -17,14 +19,15 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-var historyTransfers = flag.Uint64(
-	"transfers",
-	1_000_000,
-	"transfers in BenchmarkHistory, which needs about 1 kB of disk for each",
+var (
+	historyTransfers = flag.Uint64("transfers", 1_000_000, "transfers in the history, at 600 B of disk per gateway")
+	historyDirectory = flag.String("directory", "", "empty data directory of the measured or served gateway")
+	historyAddress   = flag.String("listen", "", "address at which BenchmarkHistory only serves the history, until it is killed")
+	historyUpstream  = flag.String("upstream", "", "URL of a process with -listen and the same -transfers")
 )
 
 // BenchmarkHistory copies a history from one gateway to a new one, and at once queries the new one over HTTP,
-// while its compactions still run. Run it with -benchtime 1x.
+// while its compactions still run. Run it with -benchtime 1x. -listen and -upstream put them on two machines.
 func BenchmarkHistory(b *testing.B) {
 	shape := syntheticShape{batchesPerBlock: 6, packetsPerBatch: 1000}
 	transfersPerBlock := uint64(shape.batchesPerBlock * shape.packetsPerBatch)
@@ -32,17 +35,28 @@ func BenchmarkHistory(b *testing.B) {
 	transferCount := lastHeight * transfersPerBlock
 	isComplete := isCurrentWith(eventlog.HeightRange{First: 1, Last: lastHeight})
 	network := startFakeNetwork(b, shape, lastHeight)
-	original := startGateway(b, Options{Network: network.file})
+	directory := cmp.Or(*historyDirectory, b.TempDir())
+	if *historyAddress != "" {
+		listener, err := net.Listen("tcp", *historyAddress)
+		require.NoError(b, err)
+		require.NoError(b, Serve(b.Context(), listener, Options{Network: network.file, Directory: directory}))
+		return
+	}
+	original := connectGateway(*historyUpstream)
+	if *historyUpstream == "" {
+		original = startGateway(b, Options{Network: network.file})
+	}
 	original.waitForCoverage(b.Context(), b, isComplete)
+	// The validators keep only the tip, so that every other block comes from the original gateway.
+	network.setHeights(lastHeight, lastHeight)
 
 	var copied *testGateway
-	var directory string
 	for b.Loop() {
-		directory = b.TempDir()
+		require.Nil(b, copied, "expected -benchtime 1x")
 		copied = startGateway(b, Options{Network: network.file, Directory: directory, Upstreams: []string{original.url}})
 		copied.waitForCoverage(b.Context(), b, isComplete)
 	}
-	b.ReportMetric(float64(transferCount)*float64(b.N)/b.Elapsed().Seconds(), "transfers/s")
+	b.ReportMetric(float64(transferCount)/b.Elapsed().Seconds(), "transfers/s")
 
 	var lookups, pages []time.Duration
 	for range 2000 {
@@ -63,9 +77,10 @@ func BenchmarkHistory(b *testing.B) {
 		require.Equal(b, query.GetFirstHeight(), page.Msg.GetRows()[0].GetHeight())
 		require.NotEmpty(b, page.Msg.GetRows()[0].GetTransactionId())
 	}
-	for unit, durations := range map[string][]time.Duration{"lookup-p99-ms": lookups, "page-p99-ms": pages} {
+	for query, durations := range map[string][]time.Duration{"lookup": lookups, "page": pages} {
 		slices.Sort(durations)
-		b.ReportMetric(durations[len(durations)*99/100].Seconds()*1000, unit)
+		b.ReportMetric(durations[len(durations)/2].Seconds()*1000, query+"-p50-ms")
+		b.ReportMetric(durations[len(durations)*99/100].Seconds()*1000, query+"-p99-ms")
 	}
 	b.ReportMetric(float64(sumFileSizes(directory))/float64(transferCount), "disk-B/transfer")
 }

@@ -57,13 +57,14 @@ type testGateway struct {
 
 func startGateway(t testing.TB, options Options) *testGateway {
 	options.Directory = cmp.Or(options.Directory, t.TempDir())
-	g := new(testGateway)
-	g.url, g.stop = startServer(
-		t,
-		func(ctx context.Context, listener net.Listener) error { return Serve(ctx, listener, options) },
-	)
-	g.GatewayServiceClient = proofrelayv1connect.NewGatewayServiceClient(http.DefaultClient, g.url)
+	url, stop := startServer(t, func(ctx context.Context, listener net.Listener) error { return Serve(ctx, listener, options) })
+	g := connectGateway(url)
+	g.stop = stop
 	return g
+}
+
+func connectGateway(url string) *testGateway {
+	return &testGateway{GatewayServiceClient: proofrelayv1connect.NewGatewayServiceClient(http.DefaultClient, url), url: url}
 }
 
 func (g *testGateway) getKestrelService() proofrelayv1connect.LedgerServiceClient {
