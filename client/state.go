@@ -75,17 +75,26 @@ func (l *Ledger) GetSummary(ctx context.Context) (*lightclient.Header, *protocol
 	if err != nil {
 		return nil, nil, err
 	}
-	page, err := l.downloadEventPage(ctx, pageQuery{
-		firstHeight: tip.Height(),
-		maxBlocks:   1,
-		kinds:       []protocol.EventKind{protocol.EventBlockSummary},
-	})
+	_, summary, err := l.getSummaryAt(ctx, tip.Height())
 	if err != nil {
 		return nil, nil, err
 	}
-	summaries := selectEvents[*protocol.BlockSummary](page.blocks[0])
-	if len(summaries) == 0 {
-		return nil, nil, fmt.Errorf("block %d of ledger %s has no summary event", tip.Height(), l.ID())
+	return tip, summary, nil
+}
+
+// getSummaryAt returns the header and the summary of a height that is known to be finalized.
+func (l *Ledger) getSummaryAt(ctx context.Context, height uint64) (*lightclient.Header, *protocol.BlockSummary, error) {
+	blocks, err := l.downloadFinalizedBlocks(ctx, height, 1, []protocol.EventKind{protocol.EventBlockSummary})
+	if err != nil {
+		return nil, nil, err
 	}
-	return tip, summaries[0], nil
+	block, err := blocks[0].decode()
+	if err != nil {
+		return nil, nil, err
+	}
+	summaries := selectEvents[*protocol.BlockSummary](block)
+	if len(summaries) == 0 {
+		return nil, nil, fmt.Errorf("block %d of ledger %s has no summary event", height, l.ID())
+	}
+	return block.Header, summaries[0], nil
 }
