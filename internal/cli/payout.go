@@ -65,8 +65,6 @@ func (a *application) newPayoutCommand() *cobra.Command {
 	options.wait.addTimeoutFlag(command)
 	a.addLedgerFlag(command, &options.ledgerID,
 		"`ID` of the paying ledger (default: the ledger that has the first row's denom)")
-	addValidityFlag(command, &options.Validity)
-	addTransferTimeoutFlag(command, &options.Timeout)
 	command.Flags().StringVar(&options.JournalPath, "journal", "",
 		"`FILE` that records what is signed and paid (default: FILE.journal)")
 	command.Flags().Func("history",

@@ -15,13 +15,23 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
+	"github.com/proofrelay/proofrelay/internal/payout"
 	"github.com/proofrelay/proofrelay/protocol"
 )
+
+func TestRefundedRowIsListedAndSetsTheExitCode(t *testing.T) {
+	entry := &payout.Entry{Withdrawal: payout.Withdrawal{ID: "9"}, State: payout.StateRefunded}
+	var failure *exitError
+	require.ErrorAs(t, checkPayoutOutcome([]*payout.Entry{{State: payout.StatePaid}, entry}), &failure)
+	require.EqualValues(t, 5, failure.code)
+	var output strings.Builder
+	payoutReport{Withdrawals: []withdrawalReport{newWithdrawalReport(entry)}}.writeText(&output)
+	require.Contains(t, output.String(), "id \"9\"\trefunded")
+}
 
 func TestPayoutPaysEachRowOnceAcrossKills(t *testing.T) {
 	const rowCount = 20_000
 	const killCount = 8
-	const validity = 6 * time.Second
 	network := devnettest.Start(t, func(options *devnet.Options) {
 		options.SetValidatorCount(1)
 		options.GatewayCount = 1
@@ -40,15 +50,15 @@ func TestPayoutPaysEachRowOnceAcrossKills(t *testing.T) {
 	}
 	path := filepath.Join(t.TempDir(), "withdrawals.csv")
 	require.NoError(t, os.WriteFile(path, []byte(rows.String()), 0o600))
-	newCommand := func(flags ...string) *exec.Cmd {
+	newCommand := func() *exec.Cmd {
 		arguments := []string{"payout", path, "--network", network.NetworkPath(), "--key", network.GetAccountKeyPath("alice")}
-		return exec.CommandContext(t.Context(), network.Executable, append(arguments, flags...)...)
+		return exec.CommandContext(t.Context(), network.Executable, arguments...)
 	}
 
 	// The growing delay after the first progress line spreads the kills over signing, storing, submitting and
 	// querying. The result must not depend on where they land.
 	for index := range killCount {
-		command := newCommand("--validity", validity.String())
+		command := newCommand()
 		progress, err := command.StderrPipe()
 		require.NoError(t, err)
 		require.NoError(t, command.Start())

@@ -1,7 +1,6 @@
 package payout
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,27 +24,52 @@ const (
 	// HistoryRecover adds those of the retained history to the journal. It pays the other withdrawals only if
 	// the history is complete.
 	HistoryRecover HistoryMode = "recover"
-	// HistoryIgnore pays those withdrawals again.
+	// HistoryIgnore does not search, and so repeats those of earlier signing windows.
 	HistoryIgnore HistoryMode = "ignore"
 )
 
-// poolBlockCount is how many blocks an earlier run's submitted transactions get before the search.
-const poolBlockCount = 2
-
-func (e *Entry) deriveNonce() protocol.Nonce {
-	digest := protocol.HashBytes([]byte("proofrelay/payout-nonce/v1/" + e.key))
-	return protocol.Nonce(digest[:])
+// senderHistory is what a run has read of the sender's statement.
+type senderHistory struct {
+	// nextHeight is the first height that has not been read.
+	nextHeight uint64
+	// pruningErr is set if blocks below nextHeight were unavailable.
+	pruningErr error
+	// transactionIDs has a key for each payment that the run may have to sign, without its withdrawal ID.
+	transactionIDs map[Withdrawal][]protocol.Hash
 }
 
-func (p *payer) reconcileWithHistory(ctx context.Context) error {
+// initializeHistory refuses protocol version 1. No block before an upgrade can then hold a payment of this
+// package, so a search is complete without those blocks, which validators may have pruned before any gateway ran.
+func (p *payer) initializeHistory(ctx context.Context) error {
+	p.history.transactionIDs = make(map[Withdrawal][]protocol.Hash)
+	for _, entry := range p.selectEntries(StateUnsigned, StateSigned) {
+		p.history.transactionIDs[entry.omitID()] = nil
+	}
+	if len(p.history.transactionIDs) == 0 {
+		return nil
+	}
+	tip, err := p.Ledger.GetTip(ctx)
+	if err != nil {
+		return err
+	}
+	if tip.Trailer.Version() == protocol.Version1 {
+		return protocol.Rejectf(protocol.CodeUpgradePending, "ledger", p.Ledger.ID(),
+			"runs protocol version 1, but payout needs version 2")
+	}
+	p.history.nextHeight = max(tip.Trailer.ActivationHeight, 1)
+	return nil
+}
+
+// reconcileWithHistory returns nil only if no block up to lastHeight paid an entry that is still unsigned.
+func (p *payer) reconcileWithHistory(ctx context.Context, lastHeight uint64) error {
 	unsigned := p.selectEntries(StateUnsigned)
 	if p.History == HistoryIgnore || len(unsigned) == 0 {
 		return nil
 	}
-	found, err := p.findEarlierPayments(ctx, unsigned)
+	found, err := p.findEarlierPayments(ctx, unsigned, lastHeight)
 	if len(found) > 0 && p.History != HistoryRecover {
 		return protocol.Rejectf(protocol.CodeDuplicate, "id", found[0].ID,
-			"and %d more rows were already paid, but journal %s lacks them; nothing was signed: "+
+			"and %d more rows were already paid, but journal %s lacks them: "+
 				"pass --history recover to record those payments, or give new payments new ids",
 			len(found)-1, p.JournalPath)
 	}
@@ -53,41 +77,32 @@ func (p *payer) reconcileWithHistory(ctx context.Context) error {
 		return storeErr
 	}
 	// A gateway can falsely claim to lack the block of a payment, and a journal with entries can be an old copy.
-	return fmt.Errorf("cannot search for earlier payments of %d rows; if there are none, pass --history ignore: %w",
+	return fmt.Errorf("whether %d rows were already paid cannot be determined; if none was, pass --history ignore: %w",
 		len(unsigned)-len(found), err)
 }
 
-var errPartialHistory = fmt.Errorf("%w: the gateways lack the first blocks", client.ErrHistoryPruned)
-
 // findEarlierPayments updates and returns those of unsigned that a block has executed. Its result is also valid
-// with errPartialHistory.
-func (p *payer) findEarlierPayments(ctx context.Context, unsigned []*Entry) (found []*Entry, err error) {
-	statement, isComplete, err := p.getSenderStatement(ctx)
-	if err != nil {
-		return nil, err
-	}
-	entriesByPayment := make(map[Withdrawal][]*Entry)
-	for _, entry := range unsigned {
-		entriesByPayment[entry.omitID()] = append(entriesByPayment[entry.omitID()], entry)
-	}
-	var references []client.Reference
-	var candidates [][]*Entry
-	for row, err := range statement.Rows(ctx) {
-		if err != nil {
+// with senderHistory.pruningErr.
+func (p *payer) findEarlierPayments(ctx context.Context, unsigned []*Entry, lastHeight uint64) (found []*Entry, err error) {
+	for p.history.nextHeight <= lastHeight {
+		if err := p.extendHistory(ctx); err != nil {
 			return nil, err
 		}
-		if entries := entriesByPayment[convertRow(row)]; row.Kind == "withdrawal" && entries != nil {
-			references = append(references, client.Reference{ID: row.TransactionID})
-			candidates = append(candidates, entries)
-		}
 	}
+	references, candidates := p.listCandidates(unsigned)
 	statuses, err := p.Ledger.GetStatuses(ctx, references)
 	if err != nil {
 		return nil, err
 	}
+	// This precedes any update, because a refund must not be stored without the later payment of the same entry.
+	for _, status := range statuses {
+		if status.Included.Height == 0 {
+			return nil, fmt.Errorf("%w: no endpoint proves transaction %s", client.ErrUnavailable, status.ID)
+		}
+	}
 	for index, status := range statuses {
-		if status.Included.Height == 0 || ctx.Err() != nil {
-			return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w: no endpoint proves transaction %s", client.ErrUnavailable, status.ID))
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
 		}
 		if entry, signed := p.rebuildTransaction(status, candidates[index]); entry != nil {
 			// A withdrawal that was refunded and then paid with HistoryIgnore is paid.
@@ -100,27 +115,65 @@ func (p *payer) findEarlierPayments(ctx context.Context, unsigned []*Entry) (fou
 			entry.applyStatus(status, false, nil)
 		}
 	}
-	if !isComplete {
-		return found, errPartialHistory
+	for _, entry := range unsigned {
+		entry.comparedCount = len(p.history.transactionIDs[entry.omitID()])
 	}
-	return found, nil
+	return found, p.history.pruningErr
 }
 
-// getSenderStatement returns the longest statement that the gateways have. isComplete means that it has at
-// least every block of protocol version 2.
-func (p *payer) getSenderStatement(ctx context.Context) (statement *client.Statement, isComplete bool, err error) {
-	tip, err := p.Ledger.GetTip(ctx)
-	for blockCount := 0; blockCount < poolBlockCount && err == nil; blockCount++ {
-		tip, err = p.Ledger.WaitForBlock(ctx, tip.Height())
+// listCandidates returns the sender's transactions that may have paid one of unsigned, and those entries for each.
+func (p *payer) listCandidates(unsigned []*Entry) (references []client.Reference, candidates [][]*Entry) {
+	entriesByPayment := make(map[Withdrawal][]*Entry)
+	for _, entry := range unsigned {
+		if payment := entry.omitID(); entry.comparedCount < len(p.history.transactionIDs[payment]) {
+			entriesByPayment[payment] = append(entriesByPayment[payment], entry)
+		}
+	}
+	if len(entriesByPayment) == 0 {
+		return nil, nil
+	}
+	isInJournal := make(map[protocol.Hash]bool)
+	for _, entry := range p.entries {
+		if entry.Transaction != nil {
+			isInJournal[entry.Transaction.ID()] = true
+		}
+	}
+	for payment, entries := range entriesByPayment {
+		for _, id := range p.history.transactionIDs[payment] {
+			if !isInJournal[id] {
+				references = append(references, client.Reference{ID: id})
+				candidates = append(candidates, entries)
+			}
+		}
+	}
+	return references, candidates
+}
+
+// extendHistory reads the sender's statement from nextHeight, or the first retained block, to the tip.
+func (p *payer) extendHistory(ctx context.Context) error {
+	sender := p.Key.Address()
+	statement, err := p.Ledger.GetStatement(ctx, sender, client.StatementRequest{FirstHeight: p.history.nextHeight})
+	if errors.Is(err, client.ErrHistoryPruned) {
+		statement, err = p.Ledger.GetStatement(ctx, sender, client.StatementRequest{})
 	}
 	if err != nil {
-		return nil, false, err
+		return err
 	}
-	statement, err = p.Ledger.GetStatement(ctx, p.Key.Address(), client.StatementRequest{FirstHeight: 1})
-	if errors.Is(err, client.ErrHistoryPruned) {
-		statement, err = p.Ledger.GetStatement(ctx, p.Key.Address(), client.StatementRequest{})
+	if statement.FirstHeight > p.history.nextHeight {
+		p.history.pruningErr = fmt.Errorf("%w: the gateways lack heights %d to %d",
+			client.ErrHistoryPruned, p.history.nextHeight, statement.FirstHeight-1)
 	}
-	return statement, err == nil && statement.FirstHeight <= max(tip.Trailer.ActivationHeight, 1), err
+	for row, err := range statement.Rows(ctx) {
+		if err != nil {
+			return err
+		}
+		payment := convertRow(row)
+		if ids, ok := p.history.transactionIDs[payment]; ok && row.Kind == "withdrawal" {
+			p.history.transactionIDs[payment] = append(ids, row.TransactionID)
+		}
+	}
+	p.history.nextHeight = statement.LastHeight + 1
+	return nil
 }
 
 // convertRow returns what a debit paid. The amount of any other row is zero, which no withdrawal has.
@@ -134,29 +187,22 @@ func convertRow(row client.StatementRow) Withdrawal {
 func (p *payer) rebuildTransaction(included *client.Status, candidates []*Entry) (*Entry, protocol.SignedTransaction) {
 	payment := included.Packet.Payment
 	payment.Fee = included.Fee
-	if included.Kind == protocol.OperationTransfer && !protocol.IsSharedStream(included.StreamID) {
-		// Version 1 records only a share of the fee, but its minimum fees never change.
-		payment.Fee, _ = p.Ledger.Config().GetMinimumFee(payment.Denom)
-	}
 	transaction := protocol.Transaction{
-		LedgerID: p.Ledger.ID(), Signer: p.Key.PublicKey(), Operation: &protocol.Send{Payment: payment},
+		NetworkID: p.Ledger.Identity().NetworkID,
+		LedgerID:  p.Ledger.ID(),
+		Signer:    p.Key.PublicKey(),
+		Operation: &protocol.Send{Payment: payment},
 	}
 	if included.Kind == protocol.OperationTransfer {
 		transaction.Operation = &protocol.Transfer{Payment: payment, TimeoutHeight: included.Packet.TimeoutHeight}
 	}
-	networkIDs := []protocol.Hash{p.Ledger.Identity().NetworkID}
-	if p.Ledger.Identity().GenesisVersion == protocol.Version1 {
-		networkIDs = append(networkIDs, protocol.Hash{})
-	}
 	var signedBytes []byte
 	for _, entry := range candidates {
-		transaction.Nonce = entry.deriveNonce()
-		for _, transaction.NetworkID = range networkIDs {
-			for offset := range protocol.GetMaxValidityBlocks(p.Ledger.Schedule().BlockInterval) + 1 {
-				transaction.ValidUntilHeight = included.Included.Height + offset
-				if signedBytes = transaction.AppendSignedBytes(signedBytes[:0]); protocol.HashBytes(signedBytes) == included.ID {
-					return entry, transaction.Sign(p.Key)
-				}
+		transaction.Nonce = client.DerivePaymentNonce(entry.key)
+		for offset := range protocol.GetMaxValidityBlocks(p.Ledger.Schedule().BlockInterval) + 1 {
+			transaction.ValidUntilHeight = included.Included.Height + offset
+			if signedBytes = transaction.AppendSignedBytes(signedBytes[:0]); protocol.HashBytes(signedBytes) == included.ID {
+				return entry, transaction.Sign(p.Key)
 			}
 		}
 	}

@@ -17,8 +17,6 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
-	"github.com/proofrelay/proofrelay/internal/devnet"
-	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -59,10 +57,7 @@ func (o omittingTransport) RoundTrip(request *http.Request) (*http.Response, err
 }
 
 func TestOnlyGatewayCannotCauseASecondPayment(t *testing.T) {
-	network := devnettest.Start(t, func(options *devnet.Options) {
-		options.SetValidatorCount(1)
-		options.GatewayCount = 1
-	})
+	network := startNetwork(t)
 	config, err := client.LoadNetwork(network.NetworkPath())
 	require.NoError(t, err)
 	config.Ledgers[0].Endpoints = nil
@@ -91,9 +86,9 @@ func TestOnlyGatewayCannotCauseASecondPayment(t *testing.T) {
 		journal       []byte
 		expectedError string
 	}{
-		"omitted rows":                 {1, HistoryCheck, nil, "already paid"},
-		"false pruning, recovery":      {tip.Height() + 1, HistoryRecover, nil, "cannot search"},
-		"false pruning, older journal": {tip.Height() + 1, HistoryCheck, oldJournal, "cannot search"},
+		"omitted rows":                 {1, HistoryCheck, nil, "already paid, but journal"},
+		"false pruning, recovery":      {tip.Height() + 1, HistoryRecover, nil, "cannot be determined"},
+		"false pruning, older journal": {tip.Height() + 1, HistoryCheck, oldJournal, "cannot be determined"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			opened, err := client.New(config, client.WithTransportWrapper(func(honest http.RoundTripper) http.RoundTripper {

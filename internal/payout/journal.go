@@ -55,6 +55,8 @@ type Entry struct {
 	key string
 	// reference saves a signature check per round.
 	reference client.Reference
+	// comparedCount is how many equal payments of the sender's history have been compared with the entry.
+	comparedCount int
 }
 
 func (e *Entry) isInFlight() bool { return e.State == StateSigned || e.State == StateSaved }
@@ -84,7 +86,7 @@ func openJournal(path string, networkID protocol.Hash, sender string) (*journal,
 		}
 		return metadata.Put(ownerKey, []byte(owner))
 	})
-	// bbolt does not sync the directory. A power loss could then remove the file, and every row would be paid again.
+	// bbolt does not sync the directory. A power loss could then remove the file.
 	if err = errors.Join(err, durablefile.SyncParent(path)); err != nil {
 		return nil, errors.Join(err, database.Close())
 	}

@@ -4,6 +4,9 @@
 // Two rules give that. A signed transaction is synced to the journal before it is submitted, so the
 // journal knows every transaction that can pay. It is replaced only after a proof that it never will.
 // A rejection, a timeout and an unknown status are no such proof.
+//
+// The journal itself can be lost or old. Rows are therefore signed only in a client.SigningWindow, after a search
+// of all earlier blocks.
 package payout
 
 import (
@@ -25,8 +28,8 @@ type Options struct {
 	Key         protocol.PrivateKey
 	JournalPath string
 	History     HistoryMode
-	// Validity and Timeout are those of client.TransferRequest.
-	Validity, Timeout time.Duration
+	// Window must be equal in all runs for one sender, so the command has no flag for it.
+	Window client.WindowOptions
 	// OnProgress receives every entry before the first round and after each, with the outage that ended the
 	// round early, or nil.
 	OnProgress func(entries []*Entry, outage error)
@@ -37,6 +40,7 @@ type payer struct {
 	Options
 	journal *journal
 	entries []*Entry
+	history senderHistory
 }
 
 // Run returns one entry per withdrawal once each is final or has a Failure. It waits through outages. After
@@ -54,7 +58,10 @@ func Run(ctx context.Context, withdrawals []Withdrawal, options Options) (_ []*E
 	if p.entries, err = p.journal.loadEntries(withdrawals); err != nil {
 		return nil, fmt.Errorf("journal %s: %w", p.JournalPath, err)
 	}
-	if err := p.reconcileWithHistory(ctx); err != nil {
+	if err := p.initializeHistory(ctx); err != nil {
+		return nil, err
+	}
+	if err := p.reconcileWithHistory(ctx, p.history.nextHeight); err != nil {
 		return nil, err
 	}
 	if err := p.checkFunds(ctx); err != nil {

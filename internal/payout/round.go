@@ -36,8 +36,9 @@ func (p *payer) selectEntries(states ...State) (selected []*Entry) {
 
 // runRound depends only on what the journal has, so the first round after a crash is like any other.
 func (p *payer) runRound(ctx context.Context) error {
-	if err := p.signAndStore(ctx); err != nil {
-		return err
+	signErr := p.signAndStore(ctx)
+	if signErr != nil && !errors.Is(signErr, client.ErrUnavailable) {
+		return signErr
 	}
 	// An overloaded ledger refuses submissions, but still answers about the earlier ones.
 	rejections, submitErr := p.submitSigned(ctx)
@@ -48,16 +49,26 @@ func (p *payer) runRound(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(p.storeStatuses(ctx, tip.Height(), rejections), submitErr)
+	return cmp.Or(p.storeStatuses(ctx, tip.Height(), rejections), submitErr, signErr)
 }
 
 func (p *payer) signAndStore(ctx context.Context) (signErr error) {
-	unsigned := p.selectEntries(StateUnsigned)
 	limit := min(maxSignedCount, int(maxSignedPerSecond*p.Ledger.Schedule().BlockInterval.Seconds()))
-	capacity := max(0, limit-len(p.selectEntries(StateSigned)))
+	capacity := limit - len(p.selectEntries(StateSigned))
+	if capacity <= 0 || len(p.selectEntries(StateUnsigned)) == 0 {
+		return nil
+	}
+	window, err := p.Ledger.GetSigningWindow(ctx, p.Window)
+	if err == nil {
+		err = p.reconcileWithHistory(ctx, window.StartHeight)
+	}
+	if err != nil {
+		return err
+	}
+	unsigned := p.selectEntries(StateUnsigned)
 	var signed []*Entry
 	for _, entry := range unsigned[:min(len(unsigned), capacity)] {
-		if entry.Transaction, signErr = p.signEntry(ctx, entry); signErr != nil {
+		if entry.Transaction, signErr = p.signEntry(ctx, window, entry); signErr != nil {
 			break
 		}
 		entry.State = StateSigned
@@ -67,28 +78,19 @@ func (p *payer) signAndStore(ctx context.Context) (signErr error) {
 	return cmp.Or(p.journal.storeEntries(signed), signErr)
 }
 
-// signEntry replaces the SDK's random nonce. The first signature never leaves this function.
-func (p *payer) signEntry(ctx context.Context, entry *Entry) (protocol.SignedTransaction, error) {
-	signed, err := p.signWithdrawal(ctx, entry.Withdrawal)
+func (p *payer) signEntry(
+	ctx context.Context, window *client.SigningWindow, entry *Entry,
+) (protocol.SignedTransaction, error) {
+	request := client.PaymentRequest{Receiver: entry.Receiver, Denom: entry.Denom, Amount: entry.Amount, Memo: entry.Memo}
+	buildTransaction := window.BuildTransfer
+	if _, err := protocol.ParseAddress("receiver", p.Ledger.ID(), entry.Receiver); err == nil {
+		buildTransaction = window.BuildSend
+	}
+	transaction, err := buildTransaction(ctx, entry.key, request)
 	if err != nil {
 		return nil, err
 	}
-	transaction, err := protocol.DecodeTransaction(signed)
-	if err != nil {
-		return nil, err
-	}
-	transaction.Nonce = entry.deriveNonce()
 	return transaction.Sign(p.Key), nil
-}
-
-func (p *payer) signWithdrawal(ctx context.Context, withdrawal Withdrawal) (protocol.SignedTransaction, error) {
-	request := client.PaymentRequest{
-		Receiver: withdrawal.Receiver, Denom: withdrawal.Denom, Amount: withdrawal.Amount, Memo: withdrawal.Memo, Validity: p.Validity,
-	}
-	if _, err := protocol.ParseAddress("receiver", p.Ledger.ID(), withdrawal.Receiver); err == nil {
-		return p.Ledger.SignSend(ctx, p.Key, request)
-	}
-	return p.Ledger.SignTransfer(ctx, p.Key, client.TransferRequest{PaymentRequest: request, Timeout: p.Timeout})
 }
 
 // submitSigned returns the rejections that waiting does not resolve.
