@@ -49,6 +49,8 @@ type crashTest struct {
 	ctx                   context.Context
 	keyPath, databasePath string
 	hotWallet             protocol.Address
+	// windowOptions are those of openPayer.
+	windowOptions client.WindowOptions
 
 	// requests holds every withdrawal so far. Each run gets all of them again.
 	requests         bytes.Buffer
@@ -71,8 +73,11 @@ func testRandomKills(t *testing.T, databasePath string) {
 
 	// It now has funds, but with no relayer the withdrawals time out.
 	c.addDeposits(c.Kestrel)
-	c.killUntil(func(contents report) bool { return contents.Open["withdrawal 1"].IsSaved })
-	c.waitForBlocks(c.Osprey, withdrawalTimeout)
+	saved := c.killUntil(func(contents report) bool { return contents.Open["withdrawal 1"].IsSaved })
+	transaction, err := protocol.DecodeTransaction(saved.Open["withdrawal 1"].Transaction)
+	require.NoError(t, err)
+	_, err = c.Osprey.WaitForBlock(c.ctx, transaction.Operation.(*protocol.Transfer).TimeoutHeight)
+	require.NoError(t, err)
 
 	require.NoError(t, relayer.Start())
 	for range 50 {
@@ -87,6 +92,12 @@ func testRandomKills(t *testing.T, databasePath string) {
 		return len(contents.Closed) == len(c.expectedPayments) && contents.Cursor.Height > lastDepositHeight
 	})
 	require.Equal(t, c.expectedCredits, contents.Credits)
+
+	// A new database must tell the refunded transfers from their replacements.
+	recovered := c.openPayer(nil)
+	recovered.key = devnettest.LoadKey(t, c.keyPath)
+	recovered.windowOptions = client.WindowOptions{Validity: withdrawalValidity, Timeout: withdrawalTimeout}
+	require.Equal(t, map[string]int{outcomePaid: len(c.expectedPayments)}, c.closeWithdrawals(recovered))
 	require.Equal(t, c.expectedPayments, c.collectPayments())
 	for id, closed := range contents.Closed {
 		require.Equal(t, outcomePaid, closed.Outcome, id)
@@ -97,13 +108,13 @@ func testRandomKills(t *testing.T, databasePath string) {
 		len(c.deposits[c.Kestrel])+len(c.deposits[c.Osprey]), len(contents.Closed), refundCount, countFailures(contents.Closed, client.StateNotIncluded))
 }
 
-func startCrashTest(t *testing.T, databasePath string) *crashTest {
+func startCrashTest(t *testing.T, databasePath string, edits ...func(*devnet.Options)) *crashTest {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	t.Cleanup(cancel)
 	directory := t.TempDir()
 	key := protocol.GeneratePrivateKey()
 	c := &crashTest{
-		Network: devnettest.Start(t), t: t, ctx: ctx, hotWallet: key.Address(),
+		Network: devnettest.Start(t, edits...), t: t, ctx: ctx, hotWallet: key.Address(),
 		keyPath: filepath.Join(directory, "hot.key"), databasePath: databasePath,
 		expectedPayments: map[string][]protocol.Amount{}, expectedCredits: map[string]protocol.Amount{},
 		deposits: map[*client.Ledger][]client.Reference{},

@@ -37,19 +37,25 @@ func openDatabase(location string) (database, error) {
 type table[V any] string
 
 const (
-	// cursors has the keys depositCursorKey and startCursorKey.
+	// cursors has the keys depositCursorKey, transferCursorKey and startCursorKey.
 	cursors table[client.Cursor] = "v1/cursors"
 	// credits holds the sum of the deposits for each "DENOM MEMO". The memo names the customer.
 	credits           table[protocol.Amount] = "v1/credits"
 	openWithdrawals   table[*withdrawal]     = "v1/open_withdrawals"
 	closedWithdrawals table[*withdrawal]     = "v1/closed_withdrawals"
+	// sentTransfers holds the hot wallet's executed transfers by memo, in the order of their execution.
+	sentTransfers table[[]sentTransfer] = "v1/sent_transfers"
 
 	depositCursorKey = "deposits"
+	// transferCursorKey holds the first height that sentTransfers does not cover.
+	transferCursorKey = "transfers"
 	// startCursorKey is set if the database began on a network that had already pruned its first blocks.
 	startCursorKey = "start"
 )
 
-var tableNames = []string{string(cursors), string(credits), string(openWithdrawals), string(closedWithdrawals)}
+var tableNames = []string{
+	string(cursors), string(credits), string(openWithdrawals), string(closedWithdrawals), string(sentTransfers),
+}
 
 // getValue returns the zero value if key is absent.
 func (t table[V]) getValue(tx transaction, key string) (value V, err error) {
@@ -57,6 +63,15 @@ func (t table[V]) getValue(tx transaction, key string) (value V, err error) {
 	if err == nil && encoded != nil {
 		err = json.Unmarshal(encoded, &value)
 	}
+	return value, err
+}
+
+// readValue is getValue in a transaction of its own.
+func (t table[V]) readValue(db database, key string) (value V, err error) {
+	err = db.runRead(func(tx transaction) error {
+		value, err = t.getValue(tx, key)
+		return err
+	})
 	return value, err
 }
 

@@ -33,8 +33,7 @@ func createDatabaseFile(path string) error {
 }
 
 func openBoltDatabase(path string) (database, error) {
-	// bbolt does not sync the directory. A power loss could then remove the file, and every withdrawal
-	// would be paid again.
+	// bbolt does not sync the directory. A power loss could then remove the file.
 	directory, err := os.Open(filepath.Dir(path))
 	if err == nil {
 		err = errors.Join(createDatabaseFile(path), directory.Sync(), directory.Close())

@@ -18,11 +18,7 @@ const idleCursorInterval = time.Second
 // creditDeposits returns when ctx ends, or with client.ErrHistoryPruned if the process was stopped for
 // longer than the validators retain blocks.
 func creditDeposits(ctx context.Context, db database, ledger *client.Ledger, address protocol.Address) error {
-	var cursor client.Cursor
-	err := db.runRead(func(tx transaction) (err error) {
-		cursor, err = cursors.getValue(tx, depositCursorKey)
-		return err
-	})
+	cursor, err := cursors.readValue(db, depositCursorKey)
 	if err != nil {
 		return err
 	}

@@ -50,18 +50,23 @@ func startPrunedProxy(t *testing.T, validator *client.Endpoint, firstHeight uint
 	return server.URL
 }
 
+func (c *crashTest) connectToPrunedKestrel(firstHeight uint64) *client.Ledger {
+	network, err := client.LoadNetwork(c.NetworkPath())
+	require.NoError(c.t, err)
+	network.Gateways = nil
+	for index, validator := range c.Kestrel.ValidatorEndpoints() {
+		network.Ledgers[0].Endpoints[index] = startPrunedProxy(c.t, validator, firstHeight)
+	}
+	sdk, err := client.New(network, client.WithHTTPClient(http.DefaultClient))
+	require.NoError(c.t, err)
+	return sdk.Ledgers()[0]
+}
+
 func TestOnlyANewDatabaseSkipsPrunedBlocks(t *testing.T) {
 	c := startCrashTest(t, filepath.Join(t.TempDir(), "exchange.db"))
 	firstHeight := c.waitForBlocks(c.Kestrel, time.Second)
 	c.addDeposits(c.Kestrel)
-	network, err := client.LoadNetwork(c.NetworkPath())
-	require.NoError(t, err)
-	network.Gateways = nil
-	for index, validator := range c.Kestrel.ValidatorEndpoints() {
-		network.Ledgers[0].Endpoints[index] = startPrunedProxy(t, validator, firstHeight)
-	}
-	sdk, err := client.New(network, client.WithHTTPClient(http.DefaultClient))
-	require.NoError(t, err)
+	pruned := c.connectToPrunedKestrel(firstHeight)
 	db, err := openDatabase(c.databasePath)
 	require.NoError(t, err)
 	defer db.Close()
@@ -69,7 +74,7 @@ func TestOnlyANewDatabaseSkipsPrunedBlocks(t *testing.T) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	results := make(chan error, 1)
-	go func() { results <- creditDeposits(ctx, db, sdk.Ledgers()[0], c.hotWallet) }()
+	go func() { results <- creditDeposits(ctx, db, pruned, c.hotWallet) }()
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		contents, err := buildReport(db)
 		require.NoError(t, err)
@@ -80,5 +85,5 @@ func TestOnlyANewDatabaseSkipsPrunedBlocks(t *testing.T) {
 	require.ErrorIs(t, <-results, context.Canceled)
 
 	require.NoError(t, db.runUpdate(func(tx transaction) error { return cursors.putValue(tx, depositCursorKey, client.Cursor{Height: 2}) }))
-	require.ErrorIs(t, creditDeposits(c.ctx, db, sdk.Ledgers()[0], c.hotWallet), client.ErrHistoryPruned)
+	require.ErrorIs(t, creditDeposits(c.ctx, db, pruned, c.hotWallet), client.ErrHistoryPruned)
 }

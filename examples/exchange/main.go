@@ -1,8 +1,9 @@
 // Command exchange shows how to credit deposits and pay withdrawals exactly once, although the
 // process can be killed at any instruction. docs/exchange.md explains it.
 //
-// It keeps two rules. A deposit and its cursor are stored in one database transaction. A signed
-// withdrawal is stored before it is submitted, and replaced only after it has provably failed.
+// It keeps three rules. A deposit and its cursor are stored in one database transaction. A signed
+// withdrawal is stored before it is submitted, and replaced only after it has provably failed. And because the
+// database can be lost, a withdrawal is signed only in a client.SigningWindow, after a search of the earlier blocks.
 //
 // Standard input carries approved withdrawals as JSON objects. A repeated request is ignored, and a known id
 // with another payment is an error.
@@ -19,7 +20,6 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,7 +28,8 @@ import (
 
 type options struct {
 	networkPath, ledgerID, keyPath, databasePath string
-	validity, timeout                            time.Duration
+	window                                       client.WindowOptions
+	firstWithdrawalHeight                        uint64
 	printsReport                                 bool
 }
 
@@ -38,8 +39,10 @@ func main() {
 	flag.StringVar(&o.ledgerID, "ledger", "kestrel", "the `ID` of the ledger that holds the hot wallet")
 	flag.StringVar(&o.keyPath, "key", "hot.key", "the hot wallet's key `file`; its passphrase is $PROOFRELAY_PASSPHRASE")
 	flag.StringVar(&o.databasePath, "database", "exchange.db", "the database: a file or a postgres:// `URL`")
-	flag.DurationVar(&o.validity, "validity", client.DefaultValidity, "how long a block can include a withdrawal")
-	flag.DurationVar(&o.timeout, "timeout", client.DefaultTimeout, "when an uncredited withdrawal becomes refundable")
+	flag.DurationVar(&o.window.Validity, "validity", client.DefaultValidity, "how long a block can include a withdrawal, at most")
+	flag.DurationVar(&o.window.Timeout, "timeout", client.DefaultTimeout, "when an uncredited withdrawal becomes refundable")
+	flag.Uint64Var(&o.firstWithdrawalHeight, "first-withdrawal-height", 1,
+		"a `height` below which the hot wallet paid no withdrawal that the database lacks")
 	flag.BoolVar(&o.printsReport, "report", false, "print the database as JSON and exit")
 	flag.Parse()
 
@@ -80,11 +83,14 @@ func runExchange(ctx context.Context, o options) error {
 		return err
 	}
 
+	if err := initializeTransferCursor(db, o.firstWithdrawalHeight); err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return creditDeposits(ctx, db, ledger, key.Address()) })
 	group.Go(func() error { return acceptRequests(ctx, db, os.Stdin) })
 	group.Go(func() error {
-		return (&payer{db: db, ledger: ledger, key: key, validity: o.validity, timeout: o.timeout}).payWithdrawals(ctx)
+		return (&payer{db: db, ledger: ledger, key: key, windowOptions: o.window}).payWithdrawals(ctx)
 	})
 	return group.Wait()
 }

@@ -178,7 +178,8 @@ func (n *oldNetwork) requireExchangeResumes() {
 	var report exchangeReport
 	for duration := time.Second; len(report.Closed) < 3 || slices.Contains(slices.Collect(maps.Values(report.Credits)), "5000"); duration *= 2 {
 		require.Less(t, duration, commandTimeout, "%+v", report)
-		command := n.newCommand(executable, "-network", n.NetworkPath())
+		// The upgrade has closed the current signing window, whose length is -validity.
+		command := n.newCommand(executable, "-network", n.NetworkPath(), "-validity", "10s")
 		command.Stdin = strings.NewReader(requests.String())
 		command.Stderr = t.Output()
 		require.NoError(t, command.Start())
