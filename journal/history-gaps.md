@@ -21,8 +21,13 @@ These were compared by reasoning; only the chosen one was built.
 | Fetch events over the mesh, verify signatures | The leaked keys of a retired set could supply another history. A test builds that fork. |
 | **Fetch over the mesh, follow block hashes down from a stored header** | Chosen. The commit is verified too, because clients will verify it. |
 
-The cost of the hash chain: a gap closes only from its end, so a height that no peer has hides those below it. The
-download is sequential, with two round trips per block. Fetched blocks have no items, so `GetBlock` does not serve them.
+A height that no peer has breaks the hash chain, and at first hid all those below it. The validator now asks each peer for its
+ranges, and continues from a range's last header if more than a third of the current power signed it or serves it. Version 1
+signatures do not count, because they name no network. Stored validator set changes were tried as a third anchor and removed:
+the set chain does not cover their block hashes. What stays missing is a range that a retired set signed and at most a
+third serves, which nothing distinguishes from a forgery.
+
+The download is sequential, with two round trips per block. Fetched blocks have no items, so `GetBlock` does not serve them.
 A 0.1.0 peer has no such request, so its snapshot is used only where block sync is impossible.
 
 A snapshot needs more than a third of the nodes or of the power. Power alone would strand a wiped validator after the

@@ -33,12 +33,14 @@ const (
 	TypeBundleOrder
 )
 
-// Requests for the history of a finalized block.
+// Requests for the history of finalized blocks.
 const (
 	// TypeEventList requests a block's signed header and the hashes of its events.
 	TypeEventList MessageType = iota + 20
 	// TypeEventBodies requests consecutive event bodies of a block.
 	TypeEventBodies
+	// TypeHistoryRanges requests the heights whose events a validator has.
+	TypeHistoryRanges
 )
 
 // trafficClass identifies one of the connections between two peers. Separate TCP connections keep a small
@@ -78,6 +80,7 @@ var typeSpecs = map[MessageType]typeSpec{
 	TypeProposalPreview:   {"proposal_preview", classFetch, 16 * mebibyte, 0},
 	TypeEventList:         {"event_list", classFetch, kibibyte, 16 * mebibyte},
 	TypeEventBodies:       {"event_bodies", classFetch, kibibyte, 16 * mebibyte},
+	TypeHistoryRanges:     {"history_ranges", classFetch, kibibyte, 64 * kibibyte},
 	TypeBundleOrder:       {"bundle_order", classBundles, 2 * mebibyte, 0},
 	TypeSnapshotChunk:     {"snapshot_chunk", classFetch, 64 * kibibyte, 16 * mebibyte},
 }

@@ -6,12 +6,56 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // eventLeafSize is the size of an event's kind and body hash.
 const eventLeafSize = 1 + protocol.HashSize
+
+// maxHistoryRanges keeps an answer within the limit of peer.TypeHistoryRanges.
+const maxHistoryRanges = 2048
+
+func (s *Server) serveHistoryRanges(context.Context, peer.ID, []byte) ([]byte, error) {
+	retained := s.Store.GetHistoryRanges()
+	return encodeHistoryRanges(retained[max(len(retained)-maxHistoryRanges, 0):]), nil
+}
+
+func encodeHistoryRanges(retained eventlog.Ranges) []byte {
+	encoded := protocol.AppendUvarint(nil, uint64(len(retained)))
+	for _, heights := range retained {
+		encoded = protocol.AppendUvarint(protocol.AppendUvarint(encoded, heights.First), heights.Last)
+	}
+	return encoded
+}
+
+func decodeHistoryRanges(encoded []byte) (eventlog.Ranges, error) {
+	const minRangeSize = 2
+	reader := protocol.NewReader(encoded)
+	retained := make(eventlog.Ranges, reader.ReadListCount("ranges", maxHistoryRanges, minRangeSize))
+	for index := range retained {
+		heights := eventlog.HeightRange{First: reader.ReadUvarint("first_height"), Last: reader.ReadUvarint("last_height")}
+		if heights.First == 0 || heights.IsEmpty() || (index > 0 && heights.First-1 <= retained[index-1].Last) {
+			reader.Failf("ranges", "has heights %d to %d, expected ascending, separate ranges", heights.First, heights.Last)
+			break
+		}
+		retained[index] = heights
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, err
+	}
+	return retained, nil
+}
+
+// FetchHistoryRanges downloads the heights whose events the peer claims to have.
+func (s Source) FetchHistoryRanges(ctx context.Context) (eventlog.Ranges, error) {
+	response, err := s.sendRequest(ctx, peer.TypeHistoryRanges, chunkRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return decodeHistoryRanges(response)
+}
 
 // serveEventList returns the signed header at the requested height, and its events without bodies.
 func (s *Server) serveEventList(_ context.Context, _ peer.ID, payload []byte) ([]byte, error) {

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/alloctest"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/internal/validator/peer/peertest"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -89,6 +90,21 @@ func FuzzChunkRequest(f *testing.F) {
 			chunk, err := readChunk(io.NewSectionReader(bytes.NewReader([]byte{1}), 0, 1), request.index)
 			require.NoError(t, err)
 			require.Equal(t, request.index == 0, len(chunk) == 1)
+		}
+	})
+}
+
+func FuzzDecodeHistoryRanges(f *testing.F) {
+	f.Add(encodeHistoryRanges(eventlog.Ranges{{First: 1, Last: 4}, {First: 6, Last: 6}}))
+	f.Add(encodeHistoryRanges(eventlog.Ranges{{First: 6, Last: 9}, {First: 1, Last: 7}}))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		alloctest.RequireBounded(t, len(encoded), func() { _, _ = decodeHistoryRanges(encoded) })
+		if decoded, err := decodeHistoryRanges(encoded); err == nil {
+			var normalized eventlog.Ranges
+			for _, heights := range decoded {
+				normalized = normalized.Union(heights)
+			}
+			require.Equal(t, encoded, encodeHistoryRanges(normalized))
 		}
 	})
 }

@@ -33,6 +33,7 @@ func (s *Server) RegisterHandlers(mesh *peer.Mesh) {
 	mesh.HandleRequest(peer.TypeSnapshotChunk, s.serveSnapshotChunk)
 	mesh.HandleRequest(peer.TypeEventList, s.serveEventList)
 	mesh.HandleRequest(peer.TypeEventBodies, s.serveEventBodies)
+	mesh.HandleRequest(peer.TypeHistoryRanges, s.serveHistoryRanges)
 	mesh.HandleRequest(peer.TypeHeaderFetch, s.serveValidatorSetChange)
 }
 

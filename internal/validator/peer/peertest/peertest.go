@@ -15,8 +15,8 @@ import (
 )
 
 // StartMeshes returns count running meshes, once each is connected to all others. They stop when
-// the test ends.
-func StartMeshes(t testing.TB, count int) []*peer.Mesh {
+// the test ends. The first ones use keys, and the others new keys.
+func StartMeshes(t testing.TB, count int, keys ...ed25519.PrivateKey) []*peer.Mesh {
 	t.Helper()
 	var group sync.WaitGroup
 	t.Cleanup(group.Wait)
@@ -25,6 +25,9 @@ func StartMeshes(t testing.TB, count int) []*peer.Mesh {
 	var ids []peer.ID
 	for index := range meshes {
 		config := NewConfig(t)
+		if index < len(keys) {
+			config.PrivateKey = keys[index]
+		}
 		config.Peers = endpoints
 		mesh, err := peer.New(config)
 		require.NoError(t, err)
