@@ -106,6 +106,21 @@ func TestBrowserShowsFrozenStalledAndHungLedgers(t *testing.T) {
 	tab.waitForText("td .badge", "^undetermined$")
 }
 
+func TestBrowserNamesTheExpiredPacketThatClosedAnOrderedChannel(t *testing.T) {
+	t.Parallel()
+	tab := openTab(t)
+	n := startWithoutRelayers(t)
+	tab.openPage(n.url, 1280)
+	n.openOrderedChannel()
+	n.saveOnChannel(1, "uusd", 1)
+	tab.submitQuery(n.saveOnChannel(1, "uusd", 100_000))
+	tab.waitForText(".detail", `because sequence 0 of its ordered channel has expired, and waits for a relayer[a-z ]*\.$`)
+	tab.waitForText(".fields", "Timeout destination height 100,000$")
+
+	n.startProcesses(devnet.RoleRelayer)
+	tab.waitForText(".timeline .complete strong", "^Saved Refunded$")
+}
+
 func TestBrowserKeepsFocusSelectionAndScrollOnABusyAddress(t *testing.T) {
 	t.Parallel()
 	tab := openTab(t)

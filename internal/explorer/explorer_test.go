@@ -1,7 +1,6 @@
 package explorer
 
 import (
-	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -39,11 +38,7 @@ func TestHistoryAndEarningsAreWholeAfterACrash(t *testing.T) {
 	t.Parallel()
 	const transferCount = 1050
 	n := startWithoutRelayers(t)
-	var transfers []protocol.Operation
-	for index := range transferCount {
-		transfers = append(transfers, n.newTransfer(fmt.Sprint("order ", index)))
-	}
-	n.executeOperations(transfers...)
+	n.saveNumberedTransfers(transferCount)
 	n.waitForBacklog(transferCount)
 	incoming := fetchJSON[addressResponse](t, n.url+"/api/addresses/"+n.receiver, http.StatusOK)
 	assert.True(t, incoming.IncomingTruncated)
@@ -84,30 +79,23 @@ func TestHistoryAndEarningsAreWholeAfterACrash(t *testing.T) {
 func TestWaitingTransferNamesItsCause(t *testing.T) {
 	t.Parallel()
 	n := startWithoutRelayers(t)
-	saveOrdered := func(channelID uint64, denom string, timeoutHeight uint64) string {
-		transfer := n.newTransfer("")
-		transfer.ChannelID = channelID
-		transfer.Denom = denom
-		transfer.TimeoutHeight = timeoutHeight
-		return n.executeOperations(transfer)
-	}
 	for range 3 {
-		n.executeOperations(&protocol.OpenChannel{Ordered: true, FeeDenom: "uusd", Fee: protocol.NewAmount(30)})
+		n.openOrderedChannel()
 	}
 
-	saveOrdered(1, "uusd", 1)
-	behindExpiredID := saveOrdered(1, "uusd", 100_000)
+	n.saveOnChannel(1, "uusd", 1)
+	behindExpiredID := n.saveOnChannel(1, "uusd", 100_000)
 	behindExpired := n.waitForDetail(behindExpiredID, "because sequence 0 of its ordered channel has expired, and waits for a relayer")
 	assert.True(t, behindExpired.Packet.Refundable)
 	assert.Zero(t, behindExpired.Packet.EstimatedTimeout)
 
-	saveOrdered(2, "uusd", 50_000)
-	n.waitForDetail(saveOrdered(2, "uusd", 100_000), "deliver it; refundable from osprey height 50000, about .*, if sequence 0 ")
+	n.saveOnChannel(2, "uusd", 50_000)
+	n.waitForDetail(n.saveOnChannel(2, "uusd", 100_000), "deliver it; refundable from osprey height 50000, about .*, if sequence 0 ")
 
 	paused := protocol.DenomParameters{Name: "kestrel/ukes", MinimumFee: protocol.NewAmount(3), Paused: true}
 	n.executeGovernance(n.Osprey, &protocol.Governance{Action: protocol.ActionUpdateDenom, Denom: paused})
-	declinedID := saveOrdered(3, "ukes", 60_000)
-	behindDeclinedID := saveOrdered(3, "uusd", 100_000)
+	declinedID := n.saveOnChannel(3, "ukes", 60_000)
+	behindDeclinedID := n.saveOnChannel(3, "uusd", 100_000)
 	n.startProcesses(devnet.RoleRelayer)
 	n.waitForDetail(declinedID, "osprey declined it, because its denom is paused.*; refundable from osprey height 60000")
 	n.waitForDetail(behindDeclinedID, "osprey declined an earlier transfer of its ordered channel; refundable from osprey height 60000")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"syscall"
 	"testing"
@@ -159,6 +160,30 @@ func (n *testNetwork) saveExpiredTransfer() string {
 	n.t.Helper()
 	transfer := n.newTransfer("expired")
 	transfer.TimeoutHeight = 1
+	return n.executeOperations(transfer)
+}
+
+// saveNumberedTransfers uses the memos "order 0", "order 1" and so on.
+func (n *testNetwork) saveNumberedTransfers(count int) {
+	n.t.Helper()
+	transfers := make([]protocol.Operation, count)
+	for index := range transfers {
+		transfers[index] = n.newTransfer(fmt.Sprint("order ", index))
+	}
+	n.executeOperations(transfers...)
+}
+
+func (n *testNetwork) openOrderedChannel() {
+	n.t.Helper()
+	n.executeOperations(&protocol.OpenChannel{Ordered: true, FeeDenom: "uusd", Fee: protocol.NewAmount(30)})
+}
+
+func (n *testNetwork) saveOnChannel(channelID uint64, denom string, timeoutHeight uint64) string {
+	n.t.Helper()
+	transfer := n.newTransfer("")
+	transfer.ChannelID = channelID
+	transfer.Denom = denom
+	transfer.TimeoutHeight = timeoutHeight
 	return n.executeOperations(transfer)
 }
 
