@@ -215,29 +215,36 @@ func (q *StatementQuery) selectChanges(key, value []byte) ([]statement.Change, e
 	return changes, nil
 }
 
-// completeRows sets each row's time, and the transaction ID of each cross-ledger deposit.
-func (x *Index) completeRows(rows []Row) (err error) {
-	var stamp blockStamp
-	var loadedBatch statement.BatchDigest
+// completeRows sets each row's time, and the transaction ID of each cross-ledger deposit. A row can take two random
+// reads, so a page that waited for them in turn would be slow once the index exceeds the page cache.
+func (x *Index) completeRows(rows []Row) error {
+	var groups [][]Row
+	start := 0
+	for end := 1; end <= len(rows); end++ {
+		if end == len(rows) || rows[end].Height != rows[start].Height || rows[end].Origin.Batch != rows[start].Origin.Batch {
+			groups = append(groups, rows[start:end])
+			start = end
+		}
+	}
+	return runInParallel(len(groups), func(index int) error { return x.completeRowGroup(groups[index]) })
+}
+
+// completeRowGroup is completeRows for rows that share their height and Origin.Batch.
+func (x *Index) completeRowGroup(rows []Row) error {
+	stamp, err := x.readStamp(rows[0].Height)
+	if err != nil {
+		return err
+	}
 	var transactionIDs []byte
+	if origin := rows[0].Origin; rows[0].HasOrigin() {
+		transactionIDs, err = x.counterparty.disk.Get(encodeBatchKey(origin.SourceHeight, origin.Batch))
+		if err != nil && !errors.Is(err, disk.ErrNotFound) {
+			return err
+		}
+	}
 	for index := range rows {
 		row := &rows[index]
-		if index == 0 || row.Height != rows[index-1].Height {
-			if stamp, err = x.readStamp(row.Height); err != nil {
-				return err
-			}
-		}
 		row.Time = stamp.time
-		if !row.HasOrigin() {
-			continue
-		}
-		if row.Origin.Batch != loadedBatch {
-			loadedBatch = row.Origin.Batch
-			transactionIDs, err = x.counterparty.disk.Get(encodeBatchKey(row.Origin.SourceHeight, loadedBatch))
-			if err != nil && !errors.Is(err, disk.ErrNotFound) {
-				return err
-			}
-		}
 		if offset := row.Origin.PacketIndex * protocol.HashSize; offset < len(transactionIDs) {
 			row.TransactionID = protocol.Hash(transactionIDs[offset:])
 		}
