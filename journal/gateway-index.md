@@ -33,5 +33,21 @@ gateways are in one process, the data fits the page cache, and queries go over H
 | 3 million | 445,000 | 5.1 ms | 3.3 ms | 610 B |
 | 12 million | 308,000 | 4.0 ms | 2.7 ms | 606 B |
 
-60 million were not run: the two gateways would need 73 GB. The copy rate falls with size. At 3 million, half of the CPU goes to
-inserting random keys into Pebble's skip list, so sorting pages and ingesting them as tables is the next step if it is needed.
+At 3 million, half of the CPU goes to inserting random keys into Pebble's skip list, so sorting pages and ingesting them as tables is
+the next step if it is needed.
+
+### 60 million transfers
+
+The same benchmark with `-listen` and `-upstream`, on two separate machines with 8 AMD EPYC cores and 32 GiB each, one run per row.
+Their disks had 24 GB free, and a gateway takes 29 GB after the copy and up to 35 GB during it. **One ledger's index was therefore in a
+tmpfs**, which also left less page cache than the other index needs. Both indexes on one disk were not measured.
+
+| Index on disk | A page's joins | Copied per second | Lookup p99 | Page p50 | Page p99 |
+|---|---|---|---|---|---|
+| The source's | In turn | 242,000 | 8.3 ms | 3.8 ms | 13.2 ms |
+| The destination's | In turn | 297,000 | 8.4 ms | 8.3 ms | **25.1 ms** |
+| The destination's | Parallel | 350,000 | 8.1 ms | 5.6 ms | 15.3 ms |
+| The source's | Parallel | 302,000 | 7.6 ms | 1.9 ms | 5.9 ms |
+
+A page lists deposits on the destination, and reads each row's block time there and its transaction ID on the source. Those reads
+now run in parallel. That does not affect the copy, whose first run overlapped the serving gateway's own compactions.
