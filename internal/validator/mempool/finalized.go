@@ -2,7 +2,6 @@ package mempool
 
 import (
 	"github.com/proofrelay/proofrelay/internal/ledger"
-	"github.com/proofrelay/proofrelay/internal/ledger/bank"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -63,7 +62,11 @@ func (p *Pool) removeRepackedEntries(block *ledger.Block, state *ledger.State, f
 	if len(overlapping) == 0 {
 		return
 	}
-	balances := computeRemainingBalances(p.options.Tip.Latest().State, block, overlapping)
+	var bundles []*ledger.Bundle
+	for _, pooled := range overlapping {
+		bundles = append(bundles, pooled.bundle)
+	}
+	balances := p.options.Tip.Latest().State.ComputeRemainingBalances(block, bundles)
 	findFailure := func(transaction *ledger.Transaction) error {
 		if err := state.CheckTransactionRules(transaction); err != nil {
 			return err
@@ -101,27 +104,4 @@ func (e *entry) hasTransaction(isMatch func(*ledger.Transaction) bool) bool {
 		}
 	}
 	return false
-}
-
-// computeRemainingBalances returns a lower bound of what each sender in entries could still have spent
-// at the end of block.
-func computeRemainingBalances(parent *ledger.State, block *ledger.Block, entries []*entry) map[bank.Key]protocol.Amount {
-	balances := make(map[bank.Key]protocol.Amount)
-	for _, pooled := range entries {
-		for index := range pooled.transactions {
-			key := parent.GetDebitKey(&pooled.transactions[index])
-			balances[key] = parent.GetBalance(key.Address, key.Denom)
-		}
-	}
-	for _, bundle := range block.Bundles {
-		for index := range bundle.Transactions {
-			transaction := &bundle.Transactions[index]
-			if remaining, ok := balances[parent.GetDebitKey(transaction)].Sub(parent.GetCost(transaction)); ok {
-				balances[parent.GetDebitKey(transaction)] = remaining
-			} else {
-				delete(balances, parent.GetDebitKey(transaction))
-			}
-		}
-	}
-	return balances
 }

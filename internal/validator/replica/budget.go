@@ -31,10 +31,11 @@ const (
 var errUnexpectedBundles = errors.New("too many bundles were neither pooled nor announced in time")
 
 // proposalFailures counts the proposals for the next height that were rejected although they may be valid.
-// Both counts relax a limit, so that a slow or restarted validator still reaches a decision.
+// Each count relaxes a limit, so that a slow or restarted validator still reaches a decision.
 type proposalFailures struct {
 	fetchTimeoutCount int
 	unexpectedCount   int
+	omissionCount     int
 }
 
 func (f proposalFailures) computeFetchTimeout(items *ledger.BlockItems) time.Duration {
@@ -44,8 +45,11 @@ func (f proposalFailures) computeFetchTimeout(items *ledger.BlockItems) time.Dur
 
 // limitsUnexpectedBundles is true until as many rounds have failed as there can be Byzantine proposers.
 func (f proposalFailures) limitsUnexpectedBundles(parent *ledger.State) bool {
-	return f.unexpectedCount < (len(parent.Validators())-1)/3
+	return f.unexpectedCount < countByzantineProposers(parent)
 }
+
+// countByzantineProposers assumes equal voting power. It decides only how many rounds a limit lasts.
+func countByzantineProposers(parent *ledger.State) int { return (len(parent.Validators()) - 1) / 3 }
 
 func sumBodySizes(items []protocol.BlockItem) (byteCount int) {
 	for _, item := range items {

@@ -27,19 +27,20 @@ import (
 // draftFixture has two replicas, whose background steps the test runs by itself. It is their mempool.
 type draftFixture struct {
 	*ledgertest.Ledger
-	t        *testing.T
-	proposer *Replica
-	follower *Replica
-	pooled   []*ledger.Bundle
-	verifier *batchverify.Verifier
+	t         *testing.T
+	proposer  *Replica
+	follower  *Replica
+	pooled    []*ledger.Bundle
+	relayPool fixedRelayPool
+	verifier  *batchverify.Verifier
 }
 
 func (f *draftFixture) ListCandidates() []*ledger.Bundle            { return slices.Clone(f.pooled) }
 func (*draftFixture) RemoveFinalized(*ledger.Block, *ledger.Result) {}
 
-type emptyRelayPool struct{}
+type fixedRelayPool struct{ relays []*ledger.Relay }
 
-func (emptyRelayPool) ListCandidates(*ledger.State) []*ledger.Relay { return nil }
+func (p *fixedRelayPool) ListCandidates(*ledger.State) []*ledger.Relay { return p.relays }
 
 func newDraftFixture(t *testing.T) *draftFixture {
 	limits := protocol.LedgerLimits{MaxTransactionsPerSecond: 100, ChannelDepositMultiplier: 1}
@@ -57,7 +58,7 @@ func (f *draftFixture) newReplica(mesh *peer.Mesh) *Replica {
 	f.t.Cleanup(func() { require.NoError(f.t, blockStore.Close()) })
 	created := New(Options{
 		Parameters: f.Parameters, Store: blockStore, Tip: chain.NewTip(), Mesh: mesh, Mempool: f,
-		RelayPool: emptyRelayPool{},
+		RelayPool: &f.relayPool,
 		Bodies: bodies.New(bodies.Options{
 			Parameters: f.Parameters, Store: blockStore, Mesh: mesh, Verifier: f.verifier,
 		}),

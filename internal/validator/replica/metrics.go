@@ -38,7 +38,7 @@ func newMetrics(options Options) *metrics {
 		commit:    telemetry.NewStage(options.Registerer, "commit"),
 		rejectedProposals: factory.NewCounter(prometheus.CounterOpts{
 			Name: "proofrelay_rejected_proposals_total",
-			Help: "Proposals that were invalid, or whose bodies did not arrive in time.",
+			Help: "Proposals that were invalid or omitted pooled transfers, or whose bodies did not arrive in time.",
 		}),
 		adoptedPreviews: factory.NewCounter(prometheus.CounterOpts{
 			Name: "proofrelay_adopted_previews_total",

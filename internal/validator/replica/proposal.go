@@ -84,6 +84,9 @@ func (r *Replica) CheckProposal(ctx context.Context, proposal consensus.Proposal
 			return false, err
 		}
 	}
+	if rejection == nil {
+		rejection = r.checkOmissions(checked)
+	}
 	if rejection != nil {
 		if prefix := r.prefix.Load(); prefix != nil {
 			prefix.cancel() // The next round needs the CPU.

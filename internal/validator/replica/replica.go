@@ -86,6 +86,7 @@ type Replica struct {
 	// prefix is the latest accepted bundle order, or nil. prefixUpdates wakes executeBundleOrders.
 	prefix        atomic.Pointer[prefixExecution]
 	prefixUpdates chan struct{}
+	due           atomic.Pointer[dueWork]
 	// maxUnexpectedBytes is the limit of budget.go for a proposal without pooled bundles.
 	maxUnexpectedBytes int
 
@@ -111,7 +112,7 @@ func New(options Options) *Replica {
 func (r *Replica) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, runTask := range []func(context.Context) error{
-		r.writeCheckpoints, r.executePreviews, r.draftProposals, r.executeBundleOrders,
+		r.writeCheckpoints, r.executePreviews, r.draftProposals, r.executeBundleOrders, r.trackDueWork,
 	} {
 		group.Go(func() error { return runTask(ctx) })
 	}
@@ -199,6 +200,7 @@ func (r *Replica) publishState(logged *store.LoggedBlock, state *ledger.State) {
 	r.state = state
 	r.executions = nil
 	r.failures = proposalFailures{}
+	r.due.Store(nil)
 	r.previews.clearPreview()
 	r.drafts.discardThrough(state.Height())
 	if obsolete := r.prefix.Swap(nil); obsolete != nil {

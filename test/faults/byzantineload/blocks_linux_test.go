@@ -13,43 +13,6 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// The kinds of proposals. Each is also the message of its log line.
-const (
-	// fullValidBlock has everything that an honest block would, and fills the rest of every limit.
-	fullValidBlock = "full_valid_block"
-	// fullInvalidBlock is a fullValidBlock with a wrong root, which shows only after all verification and execution.
-	fullInvalidBlock = "full_invalid_block"
-	// largestBlock has nearly the largest consensus encoding, and far more items than a block may have.
-	largestBlock = "largest_block"
-	// announcedValidBlock and announcedInvalidBlock announce their filler as early as possible.
-	announcedValidBlock   = "announced_valid_block"
-	announcedInvalidBlock = "announced_invalid_block"
-	// tolerableInvalidBlock has the densest signatures in as many bytes as 2 cores accept unannounced.
-	tolerableInvalidBlock = "tolerable_invalid_block"
-	// withheldBodyBlock names bundles for which every request gets an oversized answer.
-	withheldBodyBlock = "withheld_body_block"
-)
-
-// attack is the kinds that each Byzantine validator proposes in turn.
-type attack struct {
-	blockKinds []string
-	// expectedLogText shows that the attack has reached an honest validator.
-	expectedLogText string
-}
-
-var attacks = map[string]attack{
-	"unannounced":       {[]string{fullValidBlock, fullInvalidBlock, largestBlock}, "neither pooled nor announced"},
-	"announced_valid":   {[]string{announcedValidBlock}, fillerCommitted},
-	"announced_invalid": {[]string{announcedInvalidBlock}, "but execution gives"},
-	"tolerable_invalid": {[]string{tolerableInvalidBlock}, "but execution gives"},
-	"withheld":          {[]string{withheldBodyBlock}, "body is unavailable"},
-}
-
-const (
-	fillerCommitted = "filler_committed"
-	tolerableBytes  = 8 << 20
-)
-
 // stopFileName, in the devnet's directory, ends the altered proposals, so that the harness can drain.
 const stopFileName = "stop-byzantine-proposals"
 
@@ -159,6 +122,10 @@ func (p *byzantineProposer) alterProposal(parent *ledger.State, honest *ledger.B
 func (p *byzantineProposer) buildItems(kind string, parent *ledger.State, honest *ledger.Block) [][]byte {
 	if kind == largestBlock {
 		return append(make([][]byte, 4*ledger.MaxBlockItems), make([]byte, 14<<20))
+	}
+	if kind == emptyBlock {
+		block := &ledger.Block{Proposer: honest.Proposer}
+		return block.EncodeItems(mustSucceed(parent.Execute(block)).Trailer, false)
 	}
 	if kind == withheldBodyBlock {
 		block := &ledger.Block{Relays: honest.Relays, Bundles: honest.Bundles}
