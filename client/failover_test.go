@@ -210,12 +210,14 @@ func TestResponseOfEmptyListElementsIsRefusedBeforeDecoding(t *testing.T) {
 }
 
 func TestOneOversizedAnswerDoesNotFailTheOtherStatuses(t *testing.T) {
-	n := startNetwork(t)
+	// Beside the parallel tests, a busy machine does not copy the large responses within the request timeout.
+	n := startNetworkOfSize(t, 4)
+	oversizedBody := make([]byte, 17<<20)
 	references := []client.Reference{n.commitTransfer(7), n.commitTransfer(8)}
 	n.publishFirstBlocks()
 	injectFault(n.kestrel.validators, editResponses(func(response *proofrelayv1.GetTransactionResponse) {
 		if response.GetBlock().GetHeight() == 2 {
-			response.Block.Events[0].Body = make([]byte, 17<<20)
+			response.Block.Events[0].Body = oversizedBody
 		}
 	}))
 
