@@ -114,15 +114,21 @@ func TestRequestsStayWithTheValidatorThatAnswered(t *testing.T) {
 	n := startNetwork(t)
 	n.Kestrel.CommitEmptyBlocks(1)
 	n.publishBlocks()
-	failing := n.kestrel.validators[:2]
-	injectFault(failing, failWithCode(connect.CodeUnavailable))
+	// A canceled request of the first call can arrive during the second, so the context identifies the call.
+	type secondCallKey struct{}
+	var secondCallCount atomic.Int32
+	injectFault(n.kestrel.validators[:2], func(ctx context.Context, response proto.Message) error {
+		if ctx.Value(secondCallKey{}) != nil {
+			secondCallCount.Add(1)
+		}
+		return failWithCode(connect.CodeUnavailable)(ctx, response)
+	})
 
 	_, err := n.kestrel.sdk.GetHeader(n.ctx, 1)
 	require.NoError(t, err)
-	requestCount := countRequests(failing)
-	_, err = n.kestrel.sdk.GetHeader(n.ctx, 1)
+	_, err = n.kestrel.sdk.GetHeader(context.WithValue(n.ctx, secondCallKey{}, true), 1)
 	require.NoError(t, err)
-	require.Equal(t, requestCount, countRequests(failing))
+	require.Zero(t, secondCallCount.Load())
 }
 
 func TestOneValidatorCannotEstablishFreshnessOrAbsence(t *testing.T) {
