@@ -70,6 +70,10 @@ func (w *waiter) recordStreamEnd(ctx context.Context, gateway *Endpoint, err err
 	default:
 		w.ledger.pool.Suspend(gateway, err)
 		_ = sleepFor(ctx, w.recordStreamFailure(err))
+		// All wallets of a failed gateway move at once, so the next one needs time to answer.
+		if remaining := time.Until(w.overdueTime); remaining > 0 && remaining < overdueDelay {
+			w.overdueTime = time.Now().Add(overdueDelay)
+		}
 		if w.failureCount%len(w.ledger.gateways) != 0 {
 			return false
 		}

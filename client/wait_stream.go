@@ -68,12 +68,14 @@ func (s *gatewayStream) waitForEnd() {
 }
 
 // keepAsStandby keeps reading stream beside the next one. A gateway that misses a deadline is usually about to
-// deliver, whereas the next one may be paused or withhold the state.
+// deliver, whereas the next one may be paused or withhold the state. Of two such streams the older is kept,
+// unless only the newer has answered.
 func (w *waiter) keepAsStandby(stream *gatewayStream) {
-	if w.standby != nil || stream.messageCount == 0 {
+	if w.standby != nil && (w.standby.messageCount > 0 || stream.messageCount == 0) {
 		stream.cancel()
 		return
 	}
+	w.closeStandby()
 	stream.standbyTimer = time.AfterFunc(standbyDuration, stream.cancel)
 	w.standby = stream
 }
