@@ -55,7 +55,7 @@ Five mechanisms each turned slowness into more work.
 The changes were not measured separately. The last two rows had 12 load machines instead of 10, which saturated in the
 second row. A gateway peaked at 4.4 GB. Pacing every credit, and not only late ones, did not change the p99 at 10,000/s.
 
-The TypeScript client has none of the backoff, and gets a heartbeat every second. A Go client that lists validators does not
+The TypeScript client got the same backoff later, and was not in these runs. A Go client that lists validators does not
 delay its quorum queries. After two to three minutes without relaying, every wallet asks a quorum; no pause was that long.
 
 The first row also reported 751 violations. Each listed one was a verified credit of a transfer that the lagging harness still
