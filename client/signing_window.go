@@ -165,7 +165,10 @@ func (w *SigningWindow) computeTimeoutHeight(ctx context.Context) (uint64, error
 	clientTime := destination.schedule.GenesisTime
 	if w.summary.ClientHeight > 0 {
 		header, err := destination.GetHeader(ctx, w.summary.ClientHeight)
-		if err != nil {
+		if errors.Is(err, ErrHistoryPruned) {
+			return 0, fmt.Errorf("%w: signing transfers needs a relayer, because the light client on %s was at pruned height %d",
+				ErrUnavailable, w.ledger.ID(), w.summary.ClientHeight)
+		} else if err != nil {
 			return 0, err
 		}
 		clientTime = header.Time()

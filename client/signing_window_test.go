@@ -99,3 +99,32 @@ func TestStallThatUsesUpTheTimeoutClosesTheSigningWindow(t *testing.T) {
 	n.commitRestOfFirstWindow()
 	n.mustSignInWindow("17")
 }
+
+func TestPrunedBlocksOnlyDelaySigning(t *testing.T) {
+	n := startNetwork(t)
+	n.Osprey.CommitEmptyBlocks(1)
+	n.Kestrel.CommitLatestHeader()
+	pruneHistory(n.kestrel.validators, 1)
+	n.publishFirstBlocks()
+	_, err := n.signInWindow("17")
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	require.ErrorContains(t, err, "the endpoints lack blocks")
+
+	n.commitRestOfFirstWindow()
+	n.mustSignInWindow("17")
+}
+
+func TestPrunedLightClientHeightOnlyDelaysSigning(t *testing.T) {
+	n := startNetwork(t)
+	n.Osprey.CommitEmptyBlocks(1)
+	n.Kestrel.CommitLatestHeader()
+	n.Osprey.CommitEmptyBlocks(2)
+	pruneHistory(n.osprey.validators, 2)
+	_, err := n.signInWindow("17")
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	require.ErrorContains(t, err, "needs a relayer")
+
+	n.Kestrel.CommitLatestHeader()
+	n.commitRestOfFirstWindow()
+	n.mustSignInWindow("17")
+}
