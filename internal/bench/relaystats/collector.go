@@ -56,7 +56,7 @@ func (c *Collector) ConsumeBlock(_ context.Context, block *follower.ObservedBloc
 	slotTime := host.history.addBlock(host.ledger.Schedule(), block.CommitTime, block.Summary.ClientHeight)
 	host.slotToCommit.Record(block.CommitTime.Sub(slotTime))
 	host.commitToClient.Record(block.SeenAt.Sub(block.CommitTime))
-	host.uninspected = append(host.uninspected, blockEffects{height: block.Height(), counts: countEffects(block.Events)})
+	host.uninspected = append(host.uninspected, blockEffects{header: block.Header, counts: countEffects(block.Events)})
 	noteNeededHeader := func(height uint64) {
 		c.maxHeaderDelay = max(c.maxHeaderDelay, host.history.countHeaderDelay(counterparty.history, height))
 	}

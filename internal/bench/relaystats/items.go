@@ -1,15 +1,18 @@
 package relaystats
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
+	cmttypes "github.com/cometbft/cometbft/types"
 	"golang.org/x/sync/errgroup"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -21,8 +24,15 @@ const (
 // blockEffects counts the state changes of one block, by the key of the relay message that makes
 // them. Both settlement kinds count as RelayAcknowledgeBatch, because their events are alike.
 type blockEffects struct {
-	height uint64
+	header *lightclient.Header
 	counts map[protocol.RelayKey]int
+}
+
+// matchesItems reports whether an endpoint's answer has the items of the block. A version 1 header may commit
+// to inline bodies, which no answer has.
+func (e blockEffects) matchesItems(items [][]byte) bool {
+	return e.header.Trailer.Version() == protocol.Version1 ||
+		bytes.Equal(cmttypes.ToTxs(items).Hash(), e.header.Consensus.DataHash)
 }
 
 func countEffects(events []protocol.Event) map[protocol.RelayKey]int {
@@ -106,28 +116,30 @@ func (c *Collector) inspectLedger(ctx context.Context, state *ledgerState) error
 		var effects blockEffects
 		var block *connect.Response[proofrelayv1.GetBlockResponse]
 		err := poll.WaitUntil(ctx, inspectionInterval, func() bool {
-			if effects = c.peekUninspected(state); effects.height == 0 {
+			if effects = c.peekUninspected(state); effects.header == nil {
 				return false
 			}
 			requestCtx, cancel := context.WithTimeout(ctx, downloadTimeout)
 			defer cancel()
+			request := connect.NewRequest(&proofrelayv1.GetBlockRequest{Height: effects.header.Height()})
 			var err error
-			block, err = endpoints[endpointIndex].BlockService.GetBlock(requestCtx, connect.NewRequest(&proofrelayv1.GetBlockRequest{Height: effects.height}))
-			if err != nil {
+			block, err = endpoints[endpointIndex].BlockService.GetBlock(requestCtx, request)
+			isVerified := err == nil && effects.matchesItems(block.Msg.GetItems())
+			if !isVerified {
 				endpointIndex = (endpointIndex + 1) % len(endpoints)
 			}
-			return err == nil
+			return isVerified
 		})
-		if err == nil {
-			err = c.addItems(state, block.Msg, effects)
-		}
 		if err != nil {
-			return fmt.Errorf("items of block %d of ledger %s: %w", effects.height, state.ledger.ID(), err)
+			return fmt.Errorf("download the blocks of ledger %s: %w", state.ledger.ID(), err)
+		}
+		if err := c.addItems(state, block.Msg, effects); err != nil {
+			return fmt.Errorf("items of block %d of ledger %s: %w", effects.header.Height(), state.ledger.ID(), err)
 		}
 	}
 }
 
-// peekUninspected returns the oldest queued block, or one with height 0.
+// peekUninspected returns the oldest queued block, or one without a header.
 func (c *Collector) peekUninspected(state *ledgerState) blockEffects {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

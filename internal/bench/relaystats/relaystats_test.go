@@ -8,6 +8,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/bench/report"
 	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -67,4 +68,13 @@ func TestFeesAreAttributedToRelayersAndBehaviors(t *testing.T) {
 	fees := summarizeFees(paidPackets, protocol.NewAmount(7), relayers)
 	require.Equal(t, map[string]float64{"relayer/honest/0": 80, "relayer/honest/1": 0, "relayer/duplicate/0": 20}, fees.ByRelayer)
 	require.Equal(t, &report.BehaviorFees{RelayerCount: 1, Total: 20, Mean: 20, Max: 20, RatioToHonest: new(0.5)}, fees.ByBehavior["duplicate"])
+}
+
+func TestItemsOfALyingEndpointAreNotCounted(t *testing.T) {
+	host := ledgertest.NewPair(t, ledgertest.Options{}).Kestrel
+	block := host.CommitTransactions(host.SignOperation(0, host.BuildTransfer(1)))
+	effects := blockEffects{header: host.SignHeader(host.GetHeaderTemplate(host.Height()))}
+	require.True(t, effects.matchesItems(block.Items))
+	require.False(t, effects.matchesItems(block.Items[1:]))
+	require.False(t, effects.matchesItems(make([][]byte, 2)))
 }
