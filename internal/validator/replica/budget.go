@@ -44,8 +44,9 @@ func (f proposalFailures) computeFetchTimeout(items *ledger.BlockItems) time.Dur
 }
 
 // limitsUnexpectedBundles is true until as many rounds have failed as there can be Byzantine proposers.
+// A version 1 proposer announces nothing, and may send pooled bodies inline.
 func (f proposalFailures) limitsUnexpectedBundles(parent *ledger.State) bool {
-	return f.unexpectedCount < countByzantineProposers(parent)
+	return parent.Version() != protocol.Version1 && f.unexpectedCount < countByzantineProposers(parent)
 }
 
 // countByzantineProposers assumes equal voting power. It decides only how many rounds a limit lasts.
@@ -53,7 +54,7 @@ func countByzantineProposers(parent *ledger.State) int { return (len(parent.Vali
 
 func sumBodySizes(items []protocol.BlockItem) (byteCount int) {
 	for _, item := range items {
-		byteCount += item.Reference.Size
+		byteCount += len(item.Body) + item.Reference.Size
 	}
 	return byteCount
 }

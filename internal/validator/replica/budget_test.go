@@ -61,6 +61,13 @@ func TestRejectedBlockIsExecutedIfTheOthersCommitIt(t *testing.T) {
 	require.Equal(t, 3, executed.result.Counts.Transactions)
 }
 
+func TestInlineBundlesAreUnexpected(t *testing.T) {
+	f := newBudgetFixture(t, 3)
+	items := (&ledger.Block{Bundles: f.pooled}).EncodeItems(protocol.Trailer{}, true)
+	_, err := f.follower.resolveProposal(t.Context(), consensus.Proposal{Height: f.Height() + 1, Items: items})
+	require.ErrorIs(t, err, errUnexpectedBundles)
+}
+
 func TestPreviewHasTheLimitOfAProposal(t *testing.T) {
 	f := newBudgetFixture(t, 3)
 	received := &preview{proposal: f.buildUnannouncedProposal(f.pooled), parent: f.State(), finished: make(chan struct{})}
