@@ -47,7 +47,9 @@ func (r *Replica) trackDueWork(ctx context.Context) error {
 		if err := poll.Sleep(ctx, schedule.GetNextSlotTime(earliestSlot).Sub(earliestSlot)); err != nil {
 			return err
 		}
-		r.recordDueWork(r.options.Tip.Latest().State)
+		if latest := r.options.Tip.Latest(); latest != nil { // It is nil until RecoverState has loaded a state.
+			r.recordDueWork(latest.State)
+		}
 	}
 }
 
