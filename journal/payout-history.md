@@ -45,6 +45,9 @@ needed care:
 - The minimum fee can change, and no endpoint proves an old state. Any governance operation therefore closes the rest of its window.
 - The window's length and the timeout must be equal in all runs, so `payout` lost `--validity` and `--timeout`.
 
+With default intervals on a shared machine, a first run of one send fell from 6.0 to 2.0 s (three alternating pairs), and 20,000
+transfers took 12.2 s. A run that starts in a window's last two blocks waits for the next.
+
 ## Blocks before an upgrade
 
 Validators usually prune those before the first gateway runs, so requiring them would refuse every payout on an upgraded network.
