@@ -76,9 +76,12 @@ func (s *submitter) deliverSubmission(ctx context.Context, submission *tracker.S
 	}
 }
 
-// resubmitAfterOutages runs until ctx ends. Endpoints that all restart lose what they have accepted, and like
-// the SDK, the load does not wait for a block to show that.
+// resubmitAfterOutages runs until ctx ends. Validators that all restart lose what they have accepted, and like
+// the SDK, the load does not wait for a block to show that. Gateways resubmit by themselves.
 func (s *submitter) resubmitAfterOutages(ctx context.Context, sourceIndex int) {
+	if slices.ContainsFunc(s.endpoints.endpoints, (*client.Endpoint).IsGateway) {
+		return
+	}
 	probe := func(ctx context.Context, endpoint *client.Endpoint) (struct{}, error) {
 		_, err := endpoint.Service.WaitForBlock(ctx, connect.NewRequest(new(proofrelayv1.WaitForBlockRequest)))
 		return struct{}{}, err
