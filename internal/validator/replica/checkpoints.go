@@ -6,9 +6,12 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/validator/store"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // A checkpoint is due when the log since the last one holds as many operations (transactions,
@@ -57,8 +60,7 @@ func (c *checkpointer) recordBlock(result *ledger.Result) {
 	c.blockCount++
 	c.operationCount += blockOperations + counts.Transactions + len(result.Skipped) + counts.CreditedPackets +
 		counts.AcknowledgedPackets + counts.RefundedPackets
-	entryCount := state.AccountCount() + state.ReplayIDCount() + state.Channels().LiveCounts().Packets
-	maxOperationCount := min(max(entryCount, minCheckpointOperations), maxCheckpointOperations)
+	maxOperationCount := min(max(countEntries(state), minCheckpointOperations), maxCheckpointOperations)
 	if float64(c.operationCount) < c.dueFraction*float64(maxOperationCount) &&
 		float64(c.blockCount) < c.dueFraction*float64(c.maxBlockCount) {
 		return
@@ -68,6 +70,21 @@ func (c *checkpointer) recordBlock(result *ledger.Result) {
 		c.resetCounts()
 	default:
 	}
+}
+
+func countEntries(state *ledger.State) int {
+	return state.AccountCount() + state.ReplayIDCount() + state.Channels().LiveCounts().Packets
+}
+
+// computeCheckpointDelay moves the start of a large checkpoint to the second quarter of a slot of the slower ledger.
+// The slowest credits depend on the blocks around that slot's start, whose syncs would wait behind its writes.
+func computeCheckpointDelay(slower protocol.Schedule, entryCount int, now time.Time) time.Duration {
+	quarter := slower.BlockInterval / 4
+	delay := slower.GetNextSlotTime(now.Add(-quarter)).Add(quarter).Sub(now)
+	if entryCount < minCheckpointOperations || delay > 3*quarter {
+		return 0
+	}
+	return delay
 }
 
 // replaceCheckpoints calls importSnapshot while no checkpoint is being written.
@@ -91,9 +108,15 @@ func (c *checkpointer) writeCheckpoint(ctx context.Context, state *ledger.State)
 
 // writeCheckpoints writes checkpoints as they become due, until ctx ends.
 func (r *Replica) writeCheckpoints(ctx context.Context) error {
+	slower := r.options.Genesis.Schedule
+	slower.BlockInterval = max(slower.BlockInterval, r.options.Genesis.Counterparty.BlockInterval.Duration)
 	for {
 		select {
 		case state := <-r.checkpoints.requests:
+			_ = poll.Sleep(ctx, computeCheckpointDelay(slower, countEntries(state), r.options.Now()))
+			if ctx.Err() != nil {
+				continue
+			}
 			if err := r.checkpoints.writeCheckpoint(ctx, state); err != nil {
 				return err
 			}
