@@ -53,6 +53,6 @@ expired unsaved, to gain a fraction of a second for the others. The target is no
 
 ## What remains
 
-**The target is missed when the disk or the network is the limit.** The delay limit learns only from a finished block, and by then Osprey has admitted 12 s of load, whose events
+The target was missed when the disk or the network was the limit, until [bandwidth-limits.md](bandwidth-limits.md). The delay limit learns only from a finished block, and by then Osprey has admitted 12 s of load, whose events
 and batches arrive as one burst. On a slow link an upload also outlasts the offer window of 150 ms: one validator received 2,247 duplicate messages in the first
 network run. Not tried: offer windows that grow with the size of a message, a slow start of the admitted rate, and a signal from the disk's write latency.

@@ -79,6 +79,7 @@ func (n *node) openLedger() error {
 		CounterpartySchedule: protocol.Schedule{
 			GenesisTime: n.genesis.Schedule.GenesisTime, BlockInterval: n.genesis.Counterparty.BlockInterval.Duration,
 		},
+		WriteDiskProbe: n.store.WriteProbe, SendPadding: n.mesh.SendPadding,
 		MaxRate: n.config.MaxTransactionsPerSecond, Now: n.clock.Now, Logger: n.logger, Registerer: n.registry,
 	})
 	n.relays = relaypool.New(relaypool.Options{

@@ -106,3 +106,15 @@ func FuzzDamagedFilesAreDetected(f *testing.F) {
 		require.NoError(t, d.Err())
 	})
 }
+
+func TestProbeLeavesNoFileAndNoStickyError(t *testing.T) {
+	d := newFileDisk()
+	require.Error(t, d.WriteProbe("probes", 100_000))
+	require.NoError(t, d.Err())
+
+	require.NoError(t, d.fs.MkdirAll("/probes", 0o700))
+	require.NoError(t, d.WriteProbe("probes", 100_000))
+	names, err := d.fs.List("/probes")
+	require.NoError(t, err)
+	require.Empty(t, names)
+}

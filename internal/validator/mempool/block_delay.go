@@ -32,6 +32,8 @@ type blockHistory struct {
 	wasFull    bool
 	// fullHeight is the height of the latest full block.
 	fullHeight uint64
+	// countInSlowerSlot counts the transactions that were committed in the slower ledger's slot of commitTime.
+	countInSlowerSlot int
 	// countSinceHeader counts the transactions since headerTime, the commit of the latest block that had a
 	// new counterparty header.
 	countSinceHeader int
@@ -58,6 +60,10 @@ func (p *Pool) sampleBlock(block *ledger.Block) {
 	if history.wasFull {
 		history.fullHeight = parent.Height() + 1
 	}
+	if slower := p.getSlowerSchedule(); slower.GetSlot(now) != slower.GetSlot(previousCommitTime) {
+		history.countInSlowerSlot = 0
+	}
+	history.countInSlowerSlot += count
 	history.countSinceHeader += count
 	if previousCommitTime.IsZero() || !p.options.Tip.IsReady() {
 		return // A replayed or downloaded block says nothing about the load.
@@ -87,8 +93,12 @@ func (p *Pool) sampleBlock(block *ledger.Block) {
 }
 
 func (l *limits) getTargetDelay() time.Duration {
-	scale := l.maximumRate / float64(protocol.NewDefaultLimits().MaxTransactionsPerSecond)
-	return min(max(time.Duration(scale*float64(targetDelayStep)), minTargetDelay), maxTargetDelay)
+	return min(max(time.Duration(getRateScale(l.maximumRate)*float64(targetDelayStep)), minTargetDelay), maxTargetDelay)
+}
+
+// getRateScale returns maximumRate as a multiple of its default, and at least 1.
+func getRateScale(maximumRate float64) float64 {
+	return max(1, maximumRate/float64(protocol.NewDefaultLimits().MaxTransactionsPerSecond))
 }
 
 // computeFillRate returns the rate at which the pool fills the next block by its slot, because what does not

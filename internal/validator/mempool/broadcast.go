@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -28,12 +29,15 @@ const (
 	propagationAllowance = 500 * time.Millisecond
 )
 
-// Run seals and broadcasts bundles on schedule, and samples the CPU load, until ctx ends. It always
+// Run seals and broadcasts bundles on schedule, and samples the load, until ctx ends. It always
 // returns nil.
 func (p *Pool) Run(ctx context.Context) error {
 	var sampling sync.WaitGroup
 	defer sampling.Wait()
 	sampling.Go(func() { p.sampleLoad(ctx) })
+	for _, limit := range p.limits.bandwidths {
+		sampling.Go(func() { p.maintainBandwidthLimit(ctx, limit) })
+	}
 	for {
 		select {
 		case <-time.After(getFlushDelay(p.options.Schedule, p.options.Now())):
@@ -81,18 +85,24 @@ func (p *Pool) flushBundles() {
 // measureSendDelay returns the longest time for which bundles have waited to be sent to more than a third of
 // the voting power. Faulty validators that do not read cannot raise it.
 func (p *Pool) measureSendDelay() time.Duration {
-	validators := p.options.Tip.Latest().State.Validators()
-	powerByDelay := make(map[time.Duration]uint64)
+	return findOneThirdMaximum(p.options.Tip.Latest().State.Validators(), func(id peer.ID) time.Duration {
+		return p.options.Mesh.GetSendDelay(id, peer.TypeBundle)
+	})
+}
+
+// findOneThirdMaximum returns the highest value that more than a third of the voting power reach.
+func findOneThirdMaximum[T cmp.Ordered](validators protocol.ValidatorSet, getValue func(peer.ID) T) (maximum T) {
+	powerByValue := make(map[T]uint64)
 	for _, validator := range validators {
-		powerByDelay[p.options.Mesh.GetSendDelay(peer.ID(validator.PublicKey), peer.TypeBundle)] += validator.Power
+		powerByValue[getValue(peer.ID(validator.PublicKey))] += validator.Power
 	}
 	var power uint64
-	for _, delay := range slices.Backward(slices.Sorted(maps.Keys(powerByDelay))) {
-		if power += powerByDelay[delay]; validators.ExceedsOneThird(power) {
-			return delay
+	for _, maximum = range slices.Backward(slices.Sorted(maps.Keys(powerByValue))) {
+		if power += powerByValue[maximum]; validators.ExceedsOneThird(power) {
+			break
 		}
 	}
-	return 0
+	return maximum
 }
 
 // needsResend reports whether some validators may lack pooled. It requires p.mutex.

@@ -39,8 +39,8 @@ const (
 
 // OverloadError refuses a whole request, or the transactions of one sender in it.
 type OverloadError struct {
-	// Limit names the exhausted resource: "capacity", "rate", "cpu", "block_delay", "signature_backlog",
-	// "dissemination", "sender_share", "sender_failures", "invalid_signatures" or "approvals".
+	// Limit names the exhausted resource: "capacity", "rate", "cpu", "disk", "network", "peers", "block_delay",
+	// "signature_backlog", "dissemination", "sender_share", "sender_failures", "invalid_signatures" or "approvals".
 	Limit      string
 	RetryAfter time.Duration
 }
@@ -73,6 +73,7 @@ type limits struct {
 	blockDelay        saturation.DelayLimiter
 	counterpartyDelay saturation.DelayLimiter
 	blocks            blockHistory
+	bandwidths        []*bandwidthLimit
 
 	senderFailures *shedding.Sketch[protocol.Address]
 	clients        clientBacklog
@@ -128,11 +129,11 @@ func (p *Pool) updateRates() {
 		l.lowerRate("rate", drainingRateFraction*l.maximumRate)
 	}
 	l.lowerRate("rate", p.computeFillRate())
-	l.lowerRate("cpu", l.cpu.GetLimit())
+	burst := p.applyResourceLimits(leastBurst)
 	l.lowerRate("block_delay", l.blockDelay.GetLimit())
 	l.lowerRate("block_delay", l.counterpartyDelay.GetLimit())
 	l.shares.SetRates(l.now(), shedding.Rates{
-		Maximum: l.maximumRate, Current: l.rate, Burst: max(leastBurst, l.rate), ValidatorCount: len(state.Validators()),
+		Maximum: l.maximumRate, Current: l.rate, Burst: max(burst, l.rate), ValidatorCount: len(state.Validators()),
 	})
 }
 

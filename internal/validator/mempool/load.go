@@ -66,6 +66,7 @@ func (p *Pool) addLoadSample(sample saturation.Sample) {
 	p.limits.hasRefusals = false
 	p.limits.cpu.AddSample(p.limits.now(), sample)
 	p.updateRates()
+	p.announceResourceLimit()
 }
 
 func (p *Pool) getRateLimit() float64 {

@@ -25,7 +25,7 @@ func newMetrics(registerer prometheus.Registerer, pool *Pool) *metrics {
 	}, func() float64 { return float64(pool.CountTransactions()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "proofrelay_mempool_rate_limit",
-		Help: "Ledger-wide transactions per second above which requests are refused. It falls when the CPU is saturated or large blocks are late.",
+		Help: "Ledger-wide transactions per second above which requests are refused. It falls when CPU, disk or network sustain less, or large blocks are late.",
 	}, pool.getRateLimit)
 	return &metrics{
 		admission:     telemetry.NewStage(registerer, "admission"),

@@ -25,6 +25,7 @@ package mempool
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"sync"
@@ -57,6 +58,9 @@ type Options struct {
 
 	// MaxRate, if positive, lowers the ledger's max_transactions_per_second for this validator.
 	MaxRate int
+	// WriteDiskProbe and SendPadding, if set, measure the bandwidths that limit the rate.
+	WriteDiskProbe func(byteCount int) error
+	SendPadding    func(ctx context.Context, to peer.ID, byteCount int) error
 	// Now is the clock on which slots start. nil means time.Now.
 	Now func() time.Time
 	// Logger and Registerer are optional.
@@ -90,7 +94,7 @@ type Pool struct {
 	finalizedDigests *simplelru.LRU[protocol.Hash, struct{}]
 }
 
-// New returns an empty pool, and registers its handler of peer.TypeBundle on options.Mesh.
+// New returns an empty pool, and registers its handlers on options.Mesh.
 func New(options Options) *Pool {
 	if options.Now == nil {
 		options.Now = time.Now
@@ -104,9 +108,11 @@ func New(options Options) *Pool {
 	}
 	pool.failures, _ = simplelru.NewLRU[protocol.Hash, error](maxRecentFailures, nil) // The size is positive.
 	pool.finalizedDigests, _ = simplelru.NewLRU[protocol.Hash, struct{}](maxFinalizedDigests, nil)
+	pool.limits.bandwidths = pool.newBandwidthLimits()
 	pool.local = pool.getOrigin(options.Mesh.LocalID())
 	pool.metrics = newMetrics(options.Registerer, pool)
 	options.Mesh.HandleMessage(peer.TypeBundle, pool.receiveBundle)
+	options.Mesh.HandleMessage(peer.TypeResourceLimit, pool.receiveResourceLimit)
 	options.Mesh.OnConnect(pool.sendLocalBundles)
 	return pool
 }

@@ -38,6 +38,7 @@ type origin struct {
 	failedWeight    int
 	discardedWeight int
 	bannedUntil     time.Time
+	announced       announcement
 }
 
 // getOrigin returns the origin of the validator id, which it creates if needed. It requires p.mutex.

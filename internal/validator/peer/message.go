@@ -43,6 +43,14 @@ const (
 	TypeHistoryRanges
 )
 
+// One-way messages of the overload control.
+const (
+	// TypePadding measures the bandwidth. Its receiver discards it.
+	TypePadding MessageType = iota + 30
+	// TypeResourceLimit carries the transactions per second that the sender's machine sustains.
+	TypeResourceLimit
+)
+
 // trafficClass identifies one of the connections between two peers. Separate TCP connections keep a small
 // message from waiting behind bulk data, in the send queue and in the kernel's buffers alike.
 type trafficClass uint8
@@ -71,6 +79,8 @@ type typeSpec struct {
 
 var typeSpecs = map[MessageType]typeSpec{
 	TypeBundle:            {"bundle", classBundles, 8 * mebibyte, 0},
+	TypePadding:           {"padding", classFetch, maxPaddingBytes, 0},
+	TypeResourceLimit:     {"resource_limit", classControl, 4, 0},
 	TypeBodyFetch:         {"body_fetch", classFetch, 64 * kibibyte, 16 * mebibyte},
 	TypeRelayAnnouncement: {"relay_announcement", classControl, mebibyte, 0},
 	TypeRelayFetch:        {"relay_fetch", classFetch, mebibyte, 16 * mebibyte},

@@ -160,6 +160,11 @@ func (s *Store) Failed() <-chan struct{} { return s.disk.Failed() }
 // Err returns the first I/O error, or nil.
 func (s *Store) Err() error { return s.AddRecoveryStep(s.disk.Err()) }
 
+// WriteProbe returns once byteCount bytes have been synced to a temporary file.
+func (s *Store) WriteProbe(byteCount int) error {
+	return s.runOperation(func() error { return s.disk.WriteProbe(checkpointDirectory, byteCount) })
+}
+
 // runOperation calls operation unless the store is closed or has failed. Close waits for it.
 func (s *Store) runOperation(operation func() error) error {
 	s.closeMutex.RLock()

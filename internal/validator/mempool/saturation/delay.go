@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// minDelayLimit is the lowest limit that late blocks can cause, in transactions per second. A block
+	// MinDelayLimit is the lowest limit that late blocks can cause, in transactions per second. A block
 	// below this rate is not late because of its size.
-	minDelayLimit = 5000
+	MinDelayLimit = 5000
 	// The target is at least baselineFactor times the delay of the fastest recent small block, which no
 	// refusal can reduce.
 	baselineFactor      = 1.5
@@ -44,7 +44,7 @@ func (l *DelayLimiter) RecordRefusal() { l.hasRefusals = l.limit > 0 }
 // AddSample updates the limit.
 func (l *DelayLimiter) AddSample(sample BlockSample) {
 	delay := max(sample.Delay, time.Millisecond)
-	if sample.Rate < minDelayLimit {
+	if sample.Rate < MinDelayLimit {
 		l.baselineDelays = appendToWindow(l.baselineDelays, delay, baselineSampleCount)
 	}
 	target := sample.TargetDelay.Seconds()
@@ -52,9 +52,9 @@ func (l *DelayLimiter) AddSample(sample BlockSample) {
 		target = max(target, baselineFactor*slices.Min(l.baselineDelays).Seconds())
 	}
 	l.estimates = appendToWindow(l.estimates, sample.Rate*target/delay.Seconds(), sample.WindowLength)
-	l.limit = max(minDelayLimit, slices.Max(l.estimates))
+	l.limit = max(MinDelayLimit, slices.Max(l.estimates))
 	// A stall lowers sample.Rate too, which must not read as the end of the overload.
-	isLateAndLarge := delay.Seconds() > target && sample.Rate*delay.Seconds() >= minDelayLimit
+	isLateAndLarge := delay.Seconds() > target && sample.Rate*delay.Seconds() >= MinDelayLimit
 	if l.limit >= sample.Rate && !l.hasRefusals && !isLateAndLarge {
 		l.limit = 0
 	}

@@ -1,6 +1,6 @@
 // Package saturation computes the transaction rate that an overloaded validator sustains. Limiter reads
-// the CPU, which shows an overload before its first block. DelayLimiter reads the blocks, which also show
-// a slow disk or network.
+// the CPU, which shows an overload before its first block. MeasureBandwidth does so for a disk or a network.
+// DelayLimiter reads the blocks, which show every cause, but only afterwards.
 //
 // Verification is spread over the block interval, but execution and relay must fit in about 2 s of it.
 // A machine therefore verifies, without any queue, twice the rate at which its blocks are on time,
