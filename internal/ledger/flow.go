@@ -81,25 +81,29 @@ func (e *execution) advanceFlowWindows() {
 	}
 }
 
+func (m *metadata) hasOutflowLimit(transaction *Transaction) bool {
+	denom := m.GetDebitKey(transaction).Denom
+	return transaction.Kind == protocol.OperationTransfer && denom != unlistedDenom &&
+		!m.table.Denoms[denom].FlowLimit.MaxOutflow.IsZero()
+}
+
 // canExceedOutflow reports whether bundles would exceed an outflow limit if all their transfers succeeded.
-func (e *execution) canExceedOutflow(bundles []*Bundle) bool {
-	if !e.table.hasFlowLimits {
+func (m *metadata) canExceedOutflow(bundles []*Bundle) bool {
+	if !m.table.hasFlowLimits {
 		return false
 	}
 	var outflows denomSums
 	for _, bundle := range bundles {
 		for index := range bundle.Transactions {
 			transaction := &bundle.Transactions[index]
-			denom := e.GetDebitKey(transaction).Denom
-			isLimited := transaction.Kind == protocol.OperationTransfer && denom != unlistedDenom &&
-				!e.table.Denoms[denom].FlowLimit.MaxOutflow.IsZero()
-			if isLimited && !outflows.addAmount(denom, transaction.getOutflow()) {
+			if m.hasOutflowLimit(transaction) &&
+				!outflows.addAmount(m.GetDebitKey(transaction).Denom, transaction.getOutflow()) {
 				return true
 			}
 		}
 	}
 	for _, sum := range outflows {
-		if !e.denomStates[sum.denom].flow.allowsOutflow(&e.table.Denoms[sum.denom].FlowLimit, sum.amount) {
+		if !m.denomStates[sum.denom].flow.allowsOutflow(&m.table.Denoms[sum.denom].FlowLimit, sum.amount) {
 			return true
 		}
 	}

@@ -56,10 +56,15 @@ func (s *State) CountOmittedTransactions(block *Block, child *State, candidates 
 		return 0
 	}
 	balances := s.ComputeRemainingBalances(block, absent)
+	// A credit or a new window can make child allow a transfer that exceeded an outflow limit within block.
+	isOutflowContended := s.canExceedOutflow(slices.Concat(block.Bundles, absent))
 	isCounted := make(map[protocol.Hash]bool)
 	for _, bundle := range absent {
 		for index := range bundle.Transactions {
 			transaction := &bundle.Transactions[index]
+			if isOutflowContended && s.hasOutflowLimit(transaction) {
+				continue
+			}
 			if !isCounted[transaction.ID] && child.CheckTransactionRules(transaction) == nil &&
 				s.CheckTransactionRules(transaction) == nil && s.debitBalance(balances, transaction) {
 				isCounted[transaction.ID] = true
@@ -70,16 +75,15 @@ func (s *State) CountOmittedTransactions(block *Block, child *State, candidates 
 }
 
 // CountOmittedPackets is CountOmittedTransactions for the packets of the deliveries among candidates, whose
-// proofs the caller has verified.
-func (s *State) CountOmittedPackets(block *Block, child *State, candidates []*Relay) (omittedCount int) {
-	var deliveredPackets, deliveredBytes int
+// proofs the caller has verified. options are those of an honest proposer.
+func (s *State) CountOmittedPackets(
+	block *Block, child *State, candidates []*Relay, options ProposalOptions,
+) (omittedCount int) {
+	budget := newProposalBudget(options, new(s.Limits()))
 	for _, relay := range block.Relays {
-		if relay.Body != nil {
-			deliveredPackets += relay.Message.Batch.PacketCount
-			deliveredBytes += len(relay.Body.Encoded)
-		}
+		budget.reserveCapacity(newItemCost(s.weighRelay(relay), len(relay.Envelope)))
 	}
-	if limits := s.Limits(); 2*deliveredPackets > limits.MaxDeliveredPackets || 2*deliveredBytes > limits.MaxDeliveryBytes {
+	if budget.hasFilledShare(deliveryLane, 2) {
 		return 0
 	}
 	for _, relay := range candidates {

@@ -46,3 +46,36 @@ func TestOnlyTransactionsThatCouldNotHaveFailedCountAsOmitted(t *testing.T) {
 		require.Equal(t, testCase.expectedCount, host.State().CountOmittedTransactions(block, result.State, candidates), name)
 	}
 }
+
+func TestTransferOverTheOutflowLimitDoesNotCountAsOmitted(t *testing.T) {
+	host := newFixture(t).Kestrel
+	setFlowLimit(host, nativeDenom, transferFlow, 0)
+	// The child starts a new window, so each transfer alone is valid in both states.
+	host.CommitEmptyBlocks(kestrelWindowBlocks - 1)
+	candidates := []*ledger.Bundle{host.BuildBundle(signTransfer(host, 0)), host.BuildBundle(signTransfer(host, 0))}
+	parent := host.State()
+	honest := parent.Propose(&ledger.Block{Bundles: candidates}, ledger.ProposalOptions{})
+	require.Equal(t, candidates[:1], honest.Block.Bundles)
+	require.Zero(t, parent.CountOmittedTransactions(honest.Block, honest.Result.State, candidates))
+	empty := parent.Propose(new(ledger.Block), ledger.ProposalOptions{})
+	require.Equal(t, 1, parent.CountOmittedTransactions(empty.Block, empty.Result.State, candidates[:1]))
+}
+
+func TestLaneFullOfSmallBatchesOmitsNoPacket(t *testing.T) {
+	const batchCount = 16
+	f := newFixture(t)
+	for range batchCount {
+		f.sendBatch(0, distantTimeout)
+	}
+	candidates := f.Osprey.BuildRelayBlock(f.Osprey.ListPendingRelays()...)
+	for _, delivery := range candidates.Relays[1:] {
+		delivery.Envelope = append(delivery.Envelope, make([]byte, paddedEnvelopeSize)...)
+	}
+	parent := f.Osprey.State()
+	options := ledger.ProposalOptions{MaxBytes: batchCount * paddedEnvelopeSize}
+	honest := parent.Propose(candidates, options)
+	require.Less(t, honest.Result.Counts.CreditedPackets, batchCount/2)
+	require.Zero(t, parent.CountOmittedPackets(honest.Block, honest.Result.State, candidates.Relays, options))
+	empty := parent.Propose(new(ledger.Block), options)
+	require.Equal(t, batchCount, parent.CountOmittedPackets(empty.Block, empty.Result.State, candidates.Relays, options))
+}

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"math"
 	"slices"
 
 	"github.com/proofrelay/proofrelay/protocol"
@@ -47,9 +46,6 @@ type ProposalBuilder struct {
 
 // StartProposal starts the next block, for which CheckVersion must pass.
 func (s *State) StartProposal(options ProposalOptions) *ProposalBuilder {
-	if options.MaxBytes <= 0 {
-		options.MaxBytes = math.MaxInt64
-	}
 	block := s.startBlock()
 	return &ProposalBuilder{
 		block:           block,

@@ -1,5 +1,7 @@
 package ledger
 
+import "math"
+
 const (
 	// itemOverhead bounds the bytes of an item beyond its envelope, including the
 	// framing that consensus adds.
@@ -26,6 +28,9 @@ type proposalBudget struct {
 }
 
 func newProposalBudget(options ProposalOptions, limits *BlockLimits) proposalBudget {
+	if options.MaxBytes <= 0 {
+		options.MaxBytes = math.MaxInt64
+	}
 	return proposalBudget{options: options, usage: blockUsage{limits: limits}, remainingBytes: options.MaxBytes - trailerBytes}
 }
 

@@ -16,6 +16,7 @@ import (
 // during the slot. Any other bundle is unexpected. A valid block of those takes 2 cores about one block
 // interval to verify, so a validator prevotes nil before it fetches them. That is no validity rule: a nil
 // prevote is always safe, and a block that the others commit is applied (journal/proposal-budget.md).
+// A peer that sends its bundles late and only to honest proposers can cost them their rounds, until the limit ends.
 const (
 	// unexpectedBytesPerCore takes at most about 1 s to verify, with a signature in every 100 bytes.
 	unexpectedBytesPerCore = 4 << 20
@@ -30,12 +31,12 @@ const (
 
 var errUnexpectedBundles = errors.New("too many bundles were neither pooled nor announced in time")
 
-// proposalFailures counts the proposals for the next height that were rejected although they may be valid.
+// proposalFailures counts the earlier proposals for the next height, none of which was committed.
 // Each count relaxes a limit, so that a slow or restarted validator still reaches a decision.
 type proposalFailures struct {
 	fetchTimeoutCount int
-	unexpectedCount   int
-	omissionCount     int
+	// checkedCount includes the accepted ones, so that a limit ends in the same round at all validators.
+	checkedCount int
 }
 
 func (f proposalFailures) computeFetchTimeout(items *ledger.BlockItems) time.Duration {
@@ -46,7 +47,7 @@ func (f proposalFailures) computeFetchTimeout(items *ledger.BlockItems) time.Dur
 // limitsUnexpectedBundles is true until as many rounds have failed as there can be Byzantine proposers.
 // A version 1 proposer announces nothing, and may send pooled bodies inline.
 func (f proposalFailures) limitsUnexpectedBundles(parent *ledger.State) bool {
-	return parent.Version() != protocol.Version1 && f.unexpectedCount < countByzantineProposers(parent)
+	return parent.Version() != protocol.Version1 && f.checkedCount < countByzantineProposers(parent)
 }
 
 // countByzantineProposers assumes equal voting power. It decides only how many rounds a limit lasts.
@@ -65,13 +66,25 @@ func (r *Replica) sumUnpooledSizes(bundles []protocol.BlockItem) int {
 	}))
 }
 
+// sumDistinctPooledSizes counts a repeated bundle once, because only the execution would refuse the repetitions.
+func (r *Replica) sumDistinctPooledSizes(bundles []protocol.BlockItem) (byteCount int) {
+	isCounted := make(map[protocol.BodyReference]bool, len(bundles))
+	for _, item := range bundles {
+		if !isCounted[item.Reference] && r.options.Bodies.IsPooled(item.Reference) {
+			isCounted[item.Reference] = true
+			byteCount += item.Reference.Size
+		}
+	}
+	return byteCount
+}
+
 // checkUnexpectedBundles judges by the sizes that the items declare.
 func (r *Replica) checkUnexpectedBundles(
 	parent *ledger.State, bundles []protocol.BlockItem, proposer protocol.Address,
 ) error {
 	unexpectedBytes := r.sumUnpooledSizes(bundles)
 	// Only pooled bundles raise the limit, because the proposer alone decides what it announces.
-	maxBytes := r.maxUnexpectedBytes + (sumBodySizes(bundles)-unexpectedBytes)/expectedPerUnexpectedByte
+	maxBytes := r.maxUnexpectedBytes + r.sumDistinctPooledSizes(bundles)/expectedPerUnexpectedByte
 	if unexpectedBytes > maxBytes {
 		unexpectedBytes = r.sumUnpooledSizes(bundles[r.prefix.Load().countExecuted(parent, proposer, bundles):])
 	}

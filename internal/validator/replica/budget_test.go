@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -118,4 +120,50 @@ func TestFetchTimeoutGrowsWithTheBlockAndWithEachExpiry(t *testing.T) {
 	require.Equal(t, time.Second, proposalFailures{}.computeFetchTimeout(&ledger.BlockItems{}))
 	require.Equal(t, 3*time.Second, proposalFailures{}.computeFetchTimeout(items))
 	require.Equal(t, 9*time.Second, proposalFailures{fetchTimeoutCount: 2}.computeFetchTimeout(items))
+}
+
+func TestRepeatedPooledBundleRaisesTheLimitOnce(t *testing.T) {
+	f := newBudgetFixture(t, 4)
+	f.follower.options.Bodies.AddBundle(f.pooled[0])
+	block := &ledger.Block{Bundles: append(slices.Repeat(f.pooled[:1], 8), f.pooled[1:]...)}
+	items := block.EncodeItems(protocol.Trailer{}, false)
+	_, err := f.follower.resolveProposal(t.Context(), consensus.Proposal{Height: f.Height() + 1, Items: items})
+	require.ErrorIs(t, err, errUnexpectedBundles)
+}
+
+// If every vote is needed, validators that reject in different rounds would add up their limits.
+func TestAcceptedProposalsOfFailedRoundsAlsoEndTheLimits(t *testing.T) {
+	t.Run("unexpected bundles", func(t *testing.T) {
+		f := newBudgetFixture(t, 3)
+		require.True(t, f.isAccepted(nil))
+		require.False(t, f.isAccepted(f.pooled))
+		require.True(t, f.isAccepted(f.pooled))
+	})
+	t.Run("omissions", func(t *testing.T) {
+		f := newOmissionFixture(t)
+		require.True(t, f.isAccepted(f.pooled))
+		require.False(t, f.isAccepted(nil))
+		require.True(t, f.isAccepted(nil))
+	})
+}
+
+func TestShutdownEndsTheFetchOfAWithheldAnnouncement(t *testing.T) {
+	f := newDraftFixture(t)
+	f.proposer.options.Mesh.Broadcast(peer.TypeBundleOrder, bundleOrder{
+		height: f.Height() + 1, references: []protocol.BodyReference{{Size: 1}},
+	}.encode())
+	<-f.follower.prefixUpdates
+	ctx, cancel := context.WithCancel(t.Context())
+	results := make(chan error, 1)
+	go func() { results <- f.follower.executeBundleOrders(ctx) }()
+	// The second send returns once executeBundleOrders has received the first.
+	f.follower.prefixUpdates <- struct{}{}
+	f.follower.prefixUpdates <- struct{}{}
+	cancel()
+	select {
+	case err := <-results:
+		require.NoError(t, err)
+	case <-time.After(time.Minute):
+		require.Fail(t, "executeBundleOrders did not return after the end of its context")
+	}
 }

@@ -71,19 +71,18 @@ func (r *Replica) recordDueWork(parent *ledger.State) {
 	r.due.Store(due)
 }
 
-// checkOmissions judges a valid proposal, and counts its rejection.
+// checkOmissions judges a valid proposal.
 func (r *Replica) checkOmissions(executed *execution) error {
 	due := r.due.Load()
 	if due == nil || due.parent != r.state ||
-		r.failures.omissionCount >= min(countByzantineProposers(r.state), maxOmissionRejections) {
+		r.failures.checkedCount >= min(countByzantineProposers(r.state), maxOmissionRejections) {
 		return nil
 	}
 	transactionCount := r.state.CountOmittedTransactions(executed.block, executed.result.State, due.bundles)
-	packetCount := r.state.CountOmittedPackets(executed.block, executed.result.State, due.relays)
+	packetCount := r.state.CountOmittedPackets(executed.block, executed.result.State, due.relays, r.drafts.options)
 	if duePerOmitted*transactionCount <= due.transactionCount && duePerOmitted*packetCount <= due.packetCount {
 		return nil
 	}
-	r.failures.omissionCount++
 	return fmt.Errorf("%w: %d of %d transactions, and %d of %d packets", errOmission,
 		transactionCount, due.transactionCount, packetCount, due.packetCount)
 }

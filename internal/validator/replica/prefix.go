@@ -124,7 +124,10 @@ func (r *Replica) executeBundleOrders(ctx context.Context) error {
 		}
 		// The check of the proposal reports an error again, if the proposal repeats the mistake.
 		if prefix := r.prefix.Load(); prefix != nil && !prefix.isFinished {
+			// The fetch of a withheld body ends only with prefix.lifetime.
+			stopWatching := context.AfterFunc(ctx, prefix.cancel)
 			isComplete, err := r.extendPrefix(prefix)
+			stopWatching()
 			prefix.isFinished = isComplete || err != nil
 		}
 	}

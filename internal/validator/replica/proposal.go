@@ -87,6 +87,7 @@ func (r *Replica) CheckProposal(ctx context.Context, proposal consensus.Proposal
 	if rejection == nil {
 		rejection = r.checkOmissions(checked)
 	}
+	r.failures.checkedCount++
 	if rejection != nil {
 		if prefix := r.prefix.Load(); prefix != nil {
 			prefix.cancel() // The next round needs the CPU.
@@ -115,11 +116,8 @@ func (r *Replica) resolveProposal(ctx context.Context, proposal consensus.Propos
 		return cached, nil
 	}
 	resolved, err := resolveItems(ctx, r.state, proposal, r.newProposalResolver(r.state, r.failures))
-	switch {
-	case errors.Is(err, bodies.ErrUnavailable):
+	if errors.Is(err, bodies.ErrUnavailable) {
 		r.failures.fetchTimeoutCount++
-	case errors.Is(err, errUnexpectedBundles):
-		r.failures.unexpectedCount++
 	}
 	return resolved, err
 }
