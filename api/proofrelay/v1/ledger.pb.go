@@ -2045,7 +2045,9 @@ type GetBalanceProofsRequest struct {
 	Addresses [][]byte `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// 0 selects the latest height, which this validator then keeps for at least 20 seconds. Later pages
 	// name that height. One that is no longer kept gives `out_of_range`.
-	Height        uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	// No later page follows, so the latest height is not kept. Keeping one can delay the answer by 3 seconds.
+	SinglePage    bool `protobuf:"varint,3,opt,name=single_page,json=singlePage,proto3" json:"single_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2092,6 +2094,13 @@ func (x *GetBalanceProofsRequest) GetHeight() uint64 {
 		return x.Height
 	}
 	return 0
+}
+
+func (x *GetBalanceProofsRequest) GetSinglePage() bool {
+	if x != nil {
+		return x.SinglePage
+	}
+	return false
 }
 
 type GetBalanceProofsResponse struct {
@@ -2650,10 +2659,12 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12/\n" +
 	"\bbalances\x18\x02 \x03(\v2\x13.proofrelay.v1.CoinR\bbalances\x12\x16\n" +
 	"\x06header\x18\x03 \x01(\fR\x06header\x12\x14\n" +
-	"\x05proof\x18\x04 \x01(\fR\x05proof\"O\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\"p\n" +
 	"\x17GetBalanceProofsRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\fR\taddresses\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\"b\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1f\n" +
+	"\vsingle_page\x18\x03 \x01(\bR\n" +
+	"singlePage\"b\n" +
 	"\x18GetBalanceProofsResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06header\x18\x02 \x01(\fR\x06header\x12\x16\n" +

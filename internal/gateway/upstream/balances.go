@@ -97,7 +97,7 @@ func (s *Source) sendBalanceBatch(batch *balanceBatch) {
 	s.balances.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(s.lifetime, requestTimeout)
 	defer cancel()
-	query := &proofrelayv1.GetBalanceProofsRequest{Addresses: batch.addresses}
+	query := &proofrelayv1.GetBalanceProofsRequest{Addresses: batch.addresses, SinglePage: true}
 	batch.page, batch.err = callUpstream(ctx, s, "GetBalances", s.newBalancesRequest(query, batch.minHeight))
 	close(batch.done)
 }

@@ -81,9 +81,15 @@ func (p *statePins) findBlock(height uint64) *chain.PublishedBlock {
 	return nil
 }
 
-func (s *ledgerService) selectStateBlock(ctx context.Context, height uint64) (*chain.PublishedBlock, error) {
+func (s *ledgerService) selectStateBlock(
+	ctx context.Context, query *proofrelayv1.GetBalanceProofsRequest,
+) (*chain.PublishedBlock, error) {
+	height := query.GetHeight()
 	if err := s.CheckFinalized(max(height, 1)); err != nil {
 		return nil, err
+	}
+	if height == 0 && query.GetSinglePage() {
+		return s.Tip.Latest(), nil
 	}
 	if height == 0 {
 		return s.pins.pinLatest(ctx, s.Tip)
@@ -105,7 +111,7 @@ func (s *ledgerService) GetBalanceProofs(ctx context.Context, request *connect.R
 			return nil, protocol.Rejectf(protocol.CodeInvalidField, field, "", "has %d bytes, expected %d", len(address), expected)
 		}
 	}
-	block, err := s.selectStateBlock(ctx, request.Msg.GetHeight())
+	block, err := s.selectStateBlock(ctx, request.Msg)
 	if err != nil {
 		return nil, err
 	}

@@ -156,6 +156,19 @@ func TestBalanceProofsStayAtThePinnedHeight(t *testing.T) {
 	requireFailure(t, node.service.GetBalanceProofs, &proofrelayv1.GetBalanceProofsRequest{Addresses: [][]byte{{1}}}, connect.CodeInvalidArgument, "addresses[0]")
 }
 
+func TestSinglePageOfBalanceProofsTakesNoPin(t *testing.T) {
+	ledger := ledgertest.NewPair(t, ledgertest.Options{}).Kestrel
+	node := startNode(t, ledger)
+	for range chain.RecentBlockCount + 1 {
+		ledger.CommitEmptyBlocks(1)
+		node.publishBlocks()
+		page := callMethod(t, node.service.GetBalanceProofs, &proofrelayv1.GetBalanceProofsRequest{SinglePage: true})
+		require.Equal(t, ledger.Height(), page.GetHeight())
+	}
+	requireFailure(t, node.service.GetBalanceProofs, &proofrelayv1.GetBalanceProofsRequest{Height: 1},
+		connect.CodeOutOfRange, "start again")
+}
+
 func TestPinsAreCurrentBoundedAndExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var pins statePins
