@@ -49,7 +49,8 @@ The lower target was dropped. In that run Osprey's first block was admitted in f
 
 ## Sustainable rates
 
-Nothing was refused at 16,000/s across three sites with 80 ms round trips, in `short/growth`, or of the honest load of `short/hostile_customers`.
+Nothing was refused at 30,000/s (14.56 / 14.29 s), at 16,000/s across three sites with 80 ms round trips, in `short/growth`, or of the honest load of
+`short/hostile_customers`. With one of 4+4 validators on a machine with both limits, at 16,000/s, only that machine refused.
 
 ## What remains
 
