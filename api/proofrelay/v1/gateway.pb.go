@@ -297,7 +297,7 @@ type WatchTransactionRequest struct {
 	FirstValidHeight uint64 `protobuf:"varint,6,opt,name=first_valid_height,json=firstValidHeight,proto3" json:"first_valid_height,omitempty"`
 	// The caller already has this state, so only later ones are sent.
 	KnownState TransactionState `protobuf:"varint,7,opt,name=known_state,json=knownState,proto3,enum=proofrelay.v1.TransactionState" json:"known_state,omitempty"`
-	// Lets a gateway send heartbeats this far apart, instead of every second, while it is busy or no block is due.
+	// Lets a gateway with many streams send heartbeats this far apart, instead of every second.
 	MaxHeartbeatIntervalMs uint32 `protobuf:"varint,8,opt,name=max_heartbeat_interval_ms,json=maxHeartbeatIntervalMs,proto3" json:"max_heartbeat_interval_ms,omitempty"`
 	// How long the caller has waited before this request. A block's credits go to the longest waits first.
 	WaitedMs      uint64 `protobuf:"varint,9,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`

@@ -37,12 +37,6 @@ func computeHeartbeatInterval(watchCount int64, acceptedInterval time.Duration) 
 	return max(min(interval, acceptedInterval, maxHeartbeatInterval), minHeartbeatInterval)
 }
 
-// computeIdleInterval spaces the heartbeats of a stream whose state cannot change for timeUntilSlot. A client leaves
-// after less than two intervals of silence, so it still has a second to reach another gateway before that slot.
-func computeIdleInterval(timeUntilSlot, acceptedInterval time.Duration) time.Duration {
-	return min((timeUntilSlot-time.Second)/2, acceptedInterval, maxHeartbeatInterval)
-}
-
 // estimateSavedTime is late by at most one block interval, unless the ledger has stalled.
 func (s *updateStream) estimateSavedTime() time.Time {
 	blockCount := max(s.ledger.Follower.GetTip().Height, s.transaction.Height()) - s.transaction.Height()

@@ -47,14 +47,3 @@ func TestWatchIsRefusedOnlyWhileTheRunQueueDoesNotDrain(t *testing.T) {
 	require.NoError(t, admitAfterSample(100, 2*time.Second))
 	require.NoError(t, admitAfterSample(math.MaxInt, 3*time.Second))
 }
-
-func TestIdleStreamGetsFewHeartbeatsAndItsSilenceShowsBeforeTheSlot(t *testing.T) {
-	heartbeatCount := 0
-	for timeUntilSlot := 12 * time.Second; timeUntilSlot > 3*time.Second; heartbeatCount++ {
-		interval := computeIdleInterval(timeUntilSlot, maxHeartbeatInterval)
-		require.Less(t, interval*18/10, timeUntilSlot-time.Second)
-		timeUntilSlot -= interval
-	}
-	require.Equal(t, 3, heartbeatCount)
-	require.Zero(t, computeIdleInterval(12*time.Second, 0), "a client must opt in")
-}

@@ -11,7 +11,6 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
-	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/gateway/submit"
 	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
 	"github.com/proofrelay/proofrelay/internal/gateway/watch"
@@ -174,28 +173,20 @@ func (s *updateStream) sendUpdate(update Update) error {
 	if s.heartbeatInterval > minHeartbeatInterval {
 		// A block wakes its streams together. Jitter keeps their heartbeats from repeating that burst.
 		s.heartbeatInterval -= rand.N((s.heartbeatInterval-minHeartbeatInterval)/2 + 1)
-	}
-	timeUntilSlot := time.Until(s.selectDecidingLedger().Source.Schedule().GetNextSlotTime(time.Now()))
-	s.heartbeatInterval = max(s.heartbeatInterval, computeIdleInterval(timeUntilSlot, s.acceptedInterval))
-	if s.heartbeatInterval > minHeartbeatInterval {
 		update.HeartbeatIntervalMs = uint32(s.heartbeatInterval.Milliseconds())
 	}
 	return s.send(update)
-}
-
-// selectDecidingLedger returns the ledger whose block is expected to change the state next.
-func (s *updateStream) selectDecidingLedger() *mirror.Ledger {
-	if s.state == stateSaved {
-		return s.ledger.Counterparty
-	}
-	return s.ledger
 }
 
 // checkProgress fails if the ledger that decides the next state is lost, so that the client moves to
 // another gateway instead of trusting heartbeats. A gateway that lags because it is saturated keeps its streams,
 // since they would saturate the next one.
 func (s *updateStream) checkProgress(ctx context.Context) error {
-	if err := s.selectDecidingLedger().Follower.CheckCurrent(); err != nil && !s.gateway.saturation.IsSaturated() {
+	deciding := s.ledger
+	if s.state == stateSaved {
+		deciding = s.ledger.Counterparty
+	}
+	if err := deciding.Follower.CheckCurrent(); err != nil && !s.gateway.saturation.IsSaturated() {
 		return connect.NewError(connect.CodeUnavailable, err)
 	}
 	if s.transaction != nil {
