@@ -54,7 +54,16 @@ At the end, p99 from Osprey is 13.96 to 14.17 s, and a wallet makes 5.2 to 5.4 r
 
 Keeping the balance trie would need a snapshot, which the public API does not have. Reads are merged for 10 ms into one bulk
 request instead. A source validator spends 80 µs (Kestrel) and 73 µs (Osprey) per wallet, against 60 and 47 with the batching client
-on the shared machine. That is above the target of 1.2 times, and was not profiled.
+on the shared machine. That was above the target of 1.2 times.
+
+With requests 50 ms apart, one pair of runs of 60 s per direction on one shared machine gave 70 and 64 µs against 75 and 75. Gateways
+also filter the relayers' duplicates, which the batching scenario sends to validators.
+
+## Fewer heartbeats
+
+Stream messages are the largest item of the profile, at 18%, and two thirds of that is heartbeats. Spacing them by half of the time until
+the next slot gave 2,275 µs per wallet against 2,380, in one pair of runs of 36 s per direction. That run's p99 was 14.67 s against
+14.23 s, possibly through other work on the machine. The change was reverted.
 
 ## Other runs
 

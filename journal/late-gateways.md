@@ -37,8 +37,8 @@ Pairs are from Kestrel and from Osprey, in seconds.
 | | after | 14.35, 14.33 | 14.71, 14.79 | 15.43, 15.56 |
 | wallet_faults | before | 14.82, 14.91 | 16.44, 16.77 | 22.52, 20.82 |
 | | after | 14.71, 14.60 | 15.87, 15.42 | 18.61, 16.72 |
-| | final, on 32 cores | 14.46, 14.20 | 15.04, 14.89 | 16.34, 15.17 |
+| | later, on 32 cores | 14.46, 14.20 | 15.04, 14.89 | 16.34, 15.17 |
 
 The 18.61 s followed the death of a gateway just after an Osprey slot. Its wallets canceled their next stream before the busy gateway
-had answered. The final code gives that stream a second and keeps reading it afterwards. It also has fewer heartbeats and had more
-cores, so the last row does not isolate that change. Its slowest wallet met the third cause and then that death.
+had answered. The SDK now gives that stream a second and keeps reading it afterwards. The last row does not isolate that change: it also
+had more cores, and the spaced heartbeats that were then reverted (gateway-wallet-cost.md). Its slowest wallet met the third cause and then that death.
