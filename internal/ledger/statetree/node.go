@@ -2,9 +2,10 @@ package statetree
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"math"
 	"math/bits"
+
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // Hash domain prefixes of ics23.TendermintSpec.
@@ -140,20 +141,13 @@ func (n *node[V]) computeHashes() {
 	} else {
 		n.children[0].computeHashes()
 		n.children[1].computeHashes()
-		n.hash = hashChildren(n.children[0].hash, n.children[1].hash)
+		n.hash = protocol.HashChildren(n.children[0].hash, n.children[1].hash)
 	}
 	if n.needsDirectory {
 		n.directory = new(directory[V])
 		n.addToDirectory(n)
 	}
 	n.hashed = true
-}
-
-func hashChildren(left, right [32]byte) [32]byte {
-	preimage := [1 + 2*sha256.Size]byte{innerPrefix}
-	copy(preimage[1:], left[:])
-	copy(preimage[1+sha256.Size:], right[:])
-	return sha256.Sum256(preimage[:])
 }
 
 func (n *node[V]) appendUnhashedLeaves(leaves []*node[V]) []*node[V] {

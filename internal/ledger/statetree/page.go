@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"slices"
+
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // A page holds the keys that differ only in their last slotBits bits. It keeps one hash per group of slots, and
@@ -133,7 +135,7 @@ func (p *page[V]) hashSlots(firstSlot, count int) [32]byte {
 	case !p.hasEntries(firstSlot+half, half):
 		return p.hashSlots(firstSlot, half)
 	default:
-		return hashChildren(p.hashSlots(firstSlot, half), p.hashSlots(firstSlot+half, half))
+		return protocol.HashChildren(p.hashSlots(firstSlot, half), p.hashSlots(firstSlot+half, half))
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const (
@@ -55,7 +57,7 @@ func HashSnapshot(reader io.Reader, visit func(key, encoded []byte)) ([32]byte, 
 	var hash [32]byte
 	closeNodesBelow := func(criticalBit int) {
 		for len(path) > 0 && path[len(path)-1].criticalBit >= criticalBit {
-			hash = hashChildren(path[len(path)-1].leftHash, hash)
+			hash = protocol.HashChildren(path[len(path)-1].leftHash, hash)
 			path = path[:len(path)-1]
 		}
 	}
