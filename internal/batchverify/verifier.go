@@ -17,8 +17,11 @@ import (
 )
 
 const (
-	// maxBatchSize is where the cost per signature stops falling noticeably.
-	maxBatchSize = 1024
+	// fullBatchSize is where the cost per signature stops falling noticeably.
+	fullBatchSize = 1024
+	// One call of Enqueue may extend a batch to maxBatchSize. A bundle under load is slightly larger than
+	// fullBatchSize, and its remainder would otherwise form a small, expensive batch.
+	maxBatchSize = 2 * fullBatchSize
 	// coalescingDelay is the longest time that a signature waits for others to share its batch.
 	coalescingDelay = 4 * time.Millisecond
 )
@@ -66,14 +69,17 @@ func (v *Verifier) Enqueue(transactions []ledger.Transaction) (future Verificati
 	for len(transactions) > 0 {
 		open := v.getOpenBatch()
 		start := len(open.transactions)
-		count := min(len(transactions), maxBatchSize-start)
+		count := len(transactions)
+		if start+count > maxBatchSize {
+			count = fullBatchSize - start
+		}
 		open.transactions = slices.Grow(open.transactions, count)
 		for index := range count {
 			open.transactions = append(open.transactions, transactions[index].Encoded)
 		}
 		transactions = transactions[count:]
 		future.spans = append(future.spans, span{batch: open, start: start, end: start + count})
-		if start+count == maxBatchSize {
+		if start+count >= fullBatchSize {
 			v.markDue(open)
 		}
 	}
@@ -97,7 +103,7 @@ func (f VerificationFuture) Wait() (isValid []bool) {
 
 // getOpenBatch returns a queued batch that is not full. The caller holds v.mutex.
 func (v *Verifier) getOpenBatch() *batch {
-	if count := len(v.queue); count > 0 && len(v.queue[count-1].transactions) < maxBatchSize {
+	if count := len(v.queue); count > 0 && len(v.queue[count-1].transactions) < fullBatchSize {
 		return v.queue[count-1]
 	}
 	open := &batch{done: make(chan struct{})}

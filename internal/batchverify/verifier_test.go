@@ -47,7 +47,7 @@ func TestConcurrentCallersGetTheirOwnResults(t *testing.T) {
 	}()
 	start := make(chan struct{})
 	defer close(start)
-	for callerIndex, count := range []int{0, 1, 1, 1, 2, 7, 300, maxBatchSize, 2*maxBatchSize + 5} {
+	for callerIndex, count := range []int{0, 1, 1, 1, 2, 7, 300, fullBatchSize, maxBatchSize + 5} {
 		var transactions []ledger.Transaction
 		var expected []bool
 		for index, signed := range signTransactions(count) {
@@ -62,6 +62,22 @@ func TestConcurrentCallersGetTheirOwnResults(t *testing.T) {
 			<-start
 			assert.Equal(t, expected, verifier.Enqueue(transactions).Wait())
 		})
+	}
+}
+
+func TestRemainderOfALargeCallJoinsItsLastFullBatch(t *testing.T) {
+	transaction := ledger.Transaction{Encoded: signTransactions(1)[0]}
+	for count, expectedSizes := range map[int][]int{
+		fullBatchSize + 5: {fullBatchSize + 5},
+		maxBatchSize + 5:  {fullBatchSize, fullBatchSize + 5},
+	} {
+		future := New().Enqueue(slices.Repeat([]ledger.Transaction{transaction}, count))
+		require.Equal(t, slices.Repeat([]bool{true}, count), future.Wait())
+		var batchSizes []int
+		for _, part := range future.spans {
+			batchSizes = append(batchSizes, len(part.batch.isValid))
+		}
+		require.Equal(t, expectedSizes, batchSizes)
 	}
 }
 
@@ -174,6 +190,22 @@ func BenchmarkVerifySignatures(b *testing.B) {
 				for batch := range slices.Chunk(transactions, batchSize) {
 					require.True(b, checkBatchEquation(batch))
 				}
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(transactions)), "ns/signature")
+		})
+	}
+}
+
+func BenchmarkBatchWithForgeries(b *testing.B) {
+	for _, forgeryCount := range []int{1, 4, 16, 64} {
+		transactions := signTransactions(fullBatchSize)
+		for index := range forgeryCount {
+			_, signature := transactions[index*fullBatchSize/forgeryCount].GetSignature(0)
+			signature[40] ^= 1
+		}
+		b.Run(fmt.Sprint(forgeryCount), func(b *testing.B) {
+			for b.Loop() {
+				verifySignatures(transactions)
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(transactions)), "ns/signature")
 		})
