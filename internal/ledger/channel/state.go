@@ -52,6 +52,16 @@ type State struct {
 	batches  statetree.Tree[*Batch]          // by commitment key
 	closed   statetree.Tree[statetree.Bytes] // by channel key; see GetClosedAt
 	counts   LiveCounts
+	// defaultChannel is the decoded channel 0, which admission reads for most transfers. It may be nil.
+	defaultChannel *Channel
+}
+
+// GetChannel is View.GetChannel without a search for channel 0.
+func (s *State) GetChannel(channelID uint64) (channel Channel, found bool) {
+	if channelID == 0 && s.defaultChannel != nil {
+		return *s.defaultChannel, true
+	}
+	return s.View.GetChannel(channelID)
 }
 
 // Root returns the root of the protocol tree.
@@ -183,6 +193,9 @@ func (e *Editor) Commit(hostDigest protocol.Hash) *State {
 		batchEntries:    &state.batches,
 		closedEntries:   &state.closed,
 		counters:        new(*e.counters),
+	}
+	if channel, found := state.View.GetChannel(0); found {
+		state.defaultChannel = &channel
 	}
 	return state
 }
