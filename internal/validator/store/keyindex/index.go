@@ -85,10 +85,6 @@ func Open(d *disk.Disk, lastHeight uint64) (*Index, error) {
 	return index, d.SyncDirectory(runDirectory)
 }
 
-func sortEntries(entries []Entry) {
-	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Key, b.Key) })
-}
-
 // Add takes ownership of the entries of the block at height and makes them visible to Find. Between
 // two calls of Flush, heights are consecutive.
 func (x *Index) Add(height uint64, entries []Entry) {
