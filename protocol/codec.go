@@ -136,6 +136,13 @@ func (r *Reader) ReadString(field string, maxLength int) string {
 	return string(r.ReadBytes(field, maxLength))
 }
 
+// updateString is ReadString into *value. It does not allocate if *value already has the same content.
+func (r *Reader) updateString(value *string, field string, maxLength int) {
+	if encoded := r.ReadBytes(field, maxLength); string(encoded) != *value {
+		*value = string(encoded)
+	}
+}
+
 // ReadHash reads a 32-byte hash.
 func (r *Reader) ReadHash(field string) (hash Hash) {
 	copy(hash[:], r.ReadFixed(field, HashSize))

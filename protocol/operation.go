@@ -40,14 +40,16 @@ type Operation interface {
 	appendFields(buffer []byte) []byte
 }
 
-func readOperation(reader *Reader, networkID Hash) Operation {
+func (d *TransactionDecoder) readOperation(reader *Reader, networkID Hash) Operation {
 	switch kind := OperationKind(reader.ReadUint8("operation")); kind {
 	case OperationTransfer:
-		return &Transfer{
-			Payment:       readPayment(reader),
-			ChannelID:     reader.ReadUvarint("channel_id"),
-			TimeoutHeight: reader.ReadUvarint("timeout_height"),
+		if d.transfer == nil {
+			d.transfer = new(Transfer)
 		}
+		d.transfer.readFields(reader)
+		d.transfer.ChannelID = reader.ReadUvarint("channel_id")
+		d.transfer.TimeoutHeight = reader.ReadUvarint("timeout_height")
+		return d.transfer
 	case OperationSend:
 		return &Send{Payment: readPayment(reader)}
 	case OperationOpenChannel:
@@ -116,14 +118,17 @@ func (p *Payment) appendFields(buffer []byte) []byte {
 	return AppendBytes(buffer, p.Memo)
 }
 
-func readPayment(reader *Reader) Payment {
-	return Payment{
-		Receiver: reader.ReadAddress("receiver"),
-		Denom:    reader.ReadString("denom", MaxDenomLength),
-		Amount:   reader.ReadAmount("amount"),
-		Fee:      reader.ReadAmount("fee"),
-		Memo:     reader.ReadString("memo", MaxMemoSize),
-	}
+func readPayment(reader *Reader) (payment Payment) {
+	payment.readFields(reader)
+	return payment
+}
+
+func (p *Payment) readFields(reader *Reader) {
+	p.Receiver = reader.ReadAddress("receiver")
+	reader.updateString(&p.Denom, "denom", MaxDenomLength)
+	p.Amount = reader.ReadAmount("amount")
+	p.Fee = reader.ReadAmount("fee")
+	p.Memo = reader.ReadString("memo", MaxMemoSize)
 }
 
 // Transfer pays an account of the other ledger.

@@ -136,8 +136,20 @@ func (t *Transaction) AppendSignedBytes(buffer []byte) []byte {
 // DecodeTransaction parses a signed transaction. It verifies neither the signatures nor the rules
 // of Operation.Validate.
 func DecodeTransaction(encoded []byte) (Transaction, error) {
+	return new(TransactionDecoder).Decode(encoded)
+}
+
+// TransactionDecoder decodes a series of transactions. A transfer without a memo allocates nothing if the
+// previous one had its ledger ID and denom. The zero value is ready for use.
+type TransactionDecoder struct {
+	ledgerID string
+	transfer *Transfer
+}
+
+// Decode is DecodeTransaction, except that the next call overwrites an Operation that is a *Transfer.
+func (d *TransactionDecoder) Decode(encoded []byte) (Transaction, error) {
 	reader := NewReader(encoded)
-	transaction := reader.readSignedBytes()
+	transaction := reader.readSignedBytes(d)
 	if transaction.Multisig != nil {
 		reader.readMultisigSignatures(transaction.Multisig)
 	} else {
@@ -152,14 +164,14 @@ func DecodeTransaction(encoded []byte) (Transaction, error) {
 // DecodeUnsignedTransaction parses the result of Transaction.AppendSignedBytes, whose hash is the ID.
 func DecodeUnsignedTransaction(signedBytes []byte) (Transaction, error) {
 	reader := NewReader(signedBytes)
-	transaction := reader.readSignedBytes()
+	transaction := reader.readSignedBytes(new(TransactionDecoder))
 	if err := reader.Finish(); err != nil {
 		return Transaction{}, err
 	}
 	return transaction, nil
 }
 
-func (r *Reader) readSignedBytes() Transaction {
+func (r *Reader) readSignedBytes(decoder *TransactionDecoder) Transaction {
 	if r.Len() > MaxTransactionSize {
 		r.Failf("transaction", "%d bytes exceed the limit of %d", r.Len(), MaxTransactionSize)
 	}
@@ -169,7 +181,8 @@ func (r *Reader) readSignedBytes() Transaction {
 	if !isVersion1 && !isMultisig && string(domain) != version2Domain {
 		r.Failf("format", "transaction starts with %q, expected %q or %q", domain, version2Domain, multisigDomain)
 	}
-	transaction := Transaction{LedgerID: r.ReadString("ledger_id", MaxLedgerIDLength)}
+	r.updateString(&decoder.ledgerID, "ledger_id", MaxLedgerIDLength)
+	transaction := Transaction{LedgerID: decoder.ledgerID}
 	if isMultisig {
 		transaction.Multisig = r.readMultisigAccount()
 	} else {
@@ -183,7 +196,7 @@ func (r *Reader) readSignedBytes() Transaction {
 	}
 	copy(transaction.Nonce[:], r.ReadFixed("nonce", NonceSize))
 	transaction.ValidUntilHeight = r.ReadUvarint("valid_until_height")
-	transaction.Operation = readOperation(r, transaction.NetworkID)
+	transaction.Operation = decoder.readOperation(r, transaction.NetworkID)
 	return transaction
 }
 

@@ -32,8 +32,9 @@ func (p *Parameters) PrepareBundle(body []byte) (*Bundle, error) {
 	}
 	// A valid transaction has a signature, so a body of empty ones allocates nothing here.
 	transactions := make([]Transaction, 0, min(len(encodedTransactions), len(body)/protocol.SignatureSize))
+	var parser transactionParser
 	for index, encoded := range encodedTransactions {
-		transaction, err := p.PrepareTransaction(encoded)
+		transaction, err := p.prepareTransaction(&parser, encoded)
 		if err != nil {
 			return nil, fmt.Errorf("transaction %d of the bundle: %w", index, err)
 		}

@@ -30,6 +30,7 @@ type Transaction struct {
 
 // transactionDetails is kept for an OpenChannel, a Governance and a transaction of a k-of-n account.
 type transactionDetails struct {
+	// operation is nil for a Transfer, whose memory the decoder reuses.
 	operation        protocol.Operation
 	sequence         *protocol.AccountSequence
 	firstValidHeight uint64
@@ -41,7 +42,25 @@ type transactionDetails struct {
 // PrepareTransaction parses and validates a signed transaction. The result aliases encoded. A
 // failure is a *protocol.Rejection, and means that no state of this ledger could execute it.
 func (p *Parameters) PrepareTransaction(encoded []byte) (Transaction, error) {
-	decoded, err := protocol.DecodeTransaction(encoded)
+	return p.prepareTransaction(new(transactionParser), encoded)
+}
+
+// transactionParser holds what the consecutive transactions of a bundle usually share.
+type transactionParser struct {
+	decoder protocol.TransactionDecoder
+	// denom is that of the previous transaction, or zero.
+	denom denomName
+}
+
+func (p *transactionParser) internDenom(denom string) denomName {
+	if p.denom == (denomName{}) || p.denom.Value() != denom {
+		p.denom = unique.Make(denom)
+	}
+	return p.denom
+}
+
+func (p *Parameters) prepareTransaction(parser *transactionParser, encoded []byte) (Transaction, error) {
+	decoded, err := parser.decoder.Decode(encoded)
 	if err == nil {
 		err = p.validateTransaction(&decoded)
 	}
@@ -59,26 +78,28 @@ func (p *Parameters) PrepareTransaction(encoded []byte) (Transaction, error) {
 	needsDetails := decoded.Multisig != nil
 	switch operation := decoded.Operation.(type) {
 	case *protocol.Transfer:
-		transaction.setCost(operation.Denom, operation.Amount, operation.Fee)
+		transaction.setCost(parser.internDenom(operation.Denom), operation.Amount, operation.Fee)
 		transaction.channelID = operation.ChannelID
 		transaction.timeoutHeight = operation.TimeoutHeight
 	case *protocol.Send:
-		transaction.setCost(operation.Denom, operation.Amount, operation.Fee)
+		transaction.setCost(parser.internDenom(operation.Denom), operation.Amount, operation.Fee)
 	case *protocol.CloseChannel:
-		transaction.setCost(operation.FeeDenom, protocol.Amount{}, operation.Fee)
+		transaction.setCost(parser.internDenom(operation.FeeDenom), protocol.Amount{}, operation.Fee)
 		transaction.channelID = operation.ChannelID
 	case *protocol.OpenChannel:
-		transaction.setCost(operation.FeeDenom, protocol.Amount{}, operation.Fee)
+		transaction.setCost(parser.internDenom(operation.FeeDenom), protocol.Amount{}, operation.Fee)
 		needsDetails = true
 	default:
 		needsDetails = true
 	}
 	if needsDetails {
 		transaction.details = &transactionDetails{
-			operation:            decoded.Operation,
 			sequence:             decoded.Sequence,
 			firstValidHeight:     decoded.GetFirstValidHeight(p.view.Schedule.BlockInterval),
 			senderSignatureCount: transaction.Encoded.SignatureCount(),
+		}
+		if transaction.Kind != protocol.OperationTransfer {
+			transaction.details.operation = decoded.Operation
 		}
 	}
 	return transaction, nil
@@ -120,8 +141,8 @@ func (p *Parameters) checkNetwork(networkID protocol.Hash) error {
 	return nil
 }
 
-func (t *Transaction) setCost(denom string, amount, fee protocol.Amount) {
-	t.denom = unique.Make(denom)
+func (t *Transaction) setCost(denom denomName, amount, fee protocol.Amount) {
+	t.denom = denom
 	t.fee = fee
 	t.Cost, _ = amount.Add(fee) // Payment.Validate excludes an overflow.
 }
