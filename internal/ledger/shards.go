@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"runtime"
 	"slices"
 
 	"github.com/proofrelay/proofrelay/internal/hashindex"
@@ -92,10 +93,14 @@ func (s *State) PrefetchSenders(index, count int, getTransaction func(index int)
 		return
 	}
 	senders := make([]*protocol.Address, 0, bank.PrefetchCount)
+	var sum uint64
 	for end := min(index+bank.PrefetchCount, count); index < end; index++ {
 		if transaction := getTransaction(index); transaction != nil {
 			senders = append(senders, &transaction.Sender)
+			// A Transaction spans three cache lines, and those of one shard are not adjacent.
+			sum += uint64(transaction.ID[0]) + uint64(transaction.Kind) + transaction.timeoutHeight
 		}
 	}
+	runtime.KeepAlive(sum)
 	s.balances.PrefetchBalances(senders)
 }

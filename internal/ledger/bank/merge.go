@@ -15,6 +15,8 @@ const minUpdatesPerWorker = 512
 type merger struct {
 	records  balanceleaf.Bucket
 	balances []Balance
+	// isPrefetched is set below a subtree for which prefetchUpdates has run.
+	isPrefetched bool
 }
 
 // mergeSubtree returns subtree, which is at depth, with updates applied.
@@ -24,6 +26,9 @@ func (m *merger) mergeSubtree(subtree *node, updates []update, depth int) node {
 	}
 	if subtree.isLeaf() {
 		return m.mergeLeaf(subtree, updates, depth)
+	}
+	if !m.isPrefetched && len(updates) <= PrefetchCount {
+		return m.mergeWithPrefetch(subtree, updates, depth)
 	}
 	split := sort.Search(len(updates), func(index int) bool {
 		return balanceleaf.SelectSide(&updates[index].key.Address, depth) == 1
@@ -35,6 +40,14 @@ func (m *merger) mergeSubtree(subtree *node, updates []update, depth int) node {
 		m.mergeSubtree(&subtree.children[0], updates[:split], depth+1),
 		m.mergeSubtree(&subtree.children[1], updates[split:], depth+1),
 	)
+}
+
+func (m *merger) mergeWithPrefetch(subtree *node, updates []update, depth int) node {
+	prefetchUpdates(subtree, updates, depth)
+	m.isPrefetched = true
+	merged := m.mergeSubtree(subtree, updates, depth)
+	m.isPrefetched = false
+	return merged
 }
 
 func (m *merger) mergeConcurrently(parent *node, leftUpdates, rightUpdates []update, depth int) node {

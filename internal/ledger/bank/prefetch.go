@@ -20,7 +20,23 @@ func (s State) PrefetchBalances(addresses []*protocol.Address) {
 	for index, address := range addresses {
 		nodes[index] = s.directory.findSubtree(address)
 	}
-	for depth, hasInnerNode := 2*shardDepth, true; hasInnerNode; depth++ {
+	prefetchPaths(nodes[:len(addresses)], addresses, 2*shardDepth)
+}
+
+// prefetchUpdates loads what merging at most PrefetchCount updates into subtree, which is at depth, reads.
+func prefetchUpdates(subtree *node, updates []update, depth int) {
+	var nodes [PrefetchCount]*node
+	var addresses [PrefetchCount]*protocol.Address
+	for index := range updates {
+		nodes[index] = subtree
+		addresses[index] = &updates[index].key.Address
+	}
+	prefetchPaths(nodes[:len(updates)], addresses[:len(updates)], depth)
+}
+
+// prefetchPaths descends from nodes[i], which is at depth, to the leaf of addresses[i]. It overwrites nodes.
+func prefetchPaths(nodes []*node, addresses []*protocol.Address, depth int) {
+	for hasInnerNode := true; hasInnerNode; depth++ {
 		hasInnerNode = false
 		for index, address := range addresses {
 			if !nodes[index].isLeaf() {
@@ -30,7 +46,7 @@ func (s State) PrefetchBalances(addresses []*protocol.Address) {
 		}
 	}
 	var sum byte
-	for _, leaf := range nodes[:len(addresses)] {
+	for _, leaf := range nodes {
 		for offset := 0; offset < len(leaf.records); offset += cacheLineSize {
 			sum += leaf.records[offset]
 		}
