@@ -8,13 +8,18 @@ package hashindex
 import (
 	"hash/maphash"
 	"math/bits"
+	"runtime"
 	"slices"
 	"sync/atomic"
 
 	"github.com/proofrelay/proofrelay/internal/parallel"
 )
 
-const minSlotCount = 8
+const (
+	minSlotCount = 8
+	// A table below minPrefetchSlotCount stays in the processor's cache.
+	minPrefetchSlotCount = 1 << 14
+)
 
 // seed is random per process, so that senders cannot choose colliding keys. It
 // affects only the slot layout, which no result depends on.
@@ -74,6 +79,26 @@ func (x *Index[K]) Find(key K) (index int, found bool) {
 		return int(slot^tag) - 1, true
 	}
 	return 0, false
+}
+
+// Prefetch loads the first slots of keyCount keys into the processor's cache. Their cache misses overlap,
+// which those of consecutive calls of Find or Insert do not.
+func (x *Index[K]) Prefetch(keyCount int, getKey func(index int) K) {
+	if len(x.slots) < minPrefetchSlotCount {
+		return
+	}
+	var buffer [64]uint32
+	var sum uint32
+	for start := 0; start < keyCount; start += len(buffer) {
+		positions := buffer[:min(len(buffer), keyCount-start)]
+		for index := range positions {
+			positions[index], _ = hashKey(getKey(start+index), uint32(len(x.slots)-1))
+		}
+		for _, position := range positions {
+			sum += x.slots[position]
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 // Insert returns the index of key, appending it first if it is new.

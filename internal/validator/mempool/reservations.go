@@ -43,6 +43,12 @@ func (r *reservations) findHolder(id protocol.Hash) *entry {
 	return nil
 }
 
+// prefetchSlots speeds up a loop that looks up or reserves transactions.
+func (r *reservations) prefetchSlots(transactions []ledger.Transaction) {
+	r.holders.keys.Prefetch(len(transactions), func(index int) shortID { return shortID(transactions[index].ID[:]) })
+	r.available.keys.Prefetch(len(transactions), func(index int) bank.Key { return r.state.GetDebitKey(&transactions[index]) })
+}
+
 // stateCheck is what one state says about one transaction. Reading it is the expensive part of a
 // reservation, and needs no lock.
 type stateCheck struct {
@@ -188,6 +194,7 @@ func (p *Pool) reserveEntry(holder *entry, checks []stateCheck, previous *reserv
 		p.reservations.refreshCheck(&holder.transactions[index], &checks[index])
 	}
 	holder.markOvertaken(checks)
+	p.reservations.prefetchSlots(holder.transactions)
 	for index := range holder.transactions {
 		transaction := &holder.transactions[index]
 		if err := p.reservations.reserveTransaction(holder, transaction, checks[index]); err != nil {

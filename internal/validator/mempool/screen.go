@@ -86,6 +86,7 @@ func (p *Pool) screenTransactions(request *submission) {
 	p.lockAtTip()
 	defer p.mutex.Unlock()
 	p.setBacklogWeight(request, 0)
+	p.reservations.prefetchSlots(request.transactions)
 	request.filterTransactions(func(transaction *ledger.Transaction, _ *Result) bool {
 		holder := p.reservations.findHolder(transaction.ID)
 		if holder != nil {

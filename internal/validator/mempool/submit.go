@@ -137,9 +137,11 @@ func (s *submission) filterTransactions(isKept func(*ledger.Transaction, *Result
 
 // checkTransactions runs the checks that are much cheaper than that of a signature.
 func (s *submission) checkTransactions(state *ledger.State) {
-	s.checks = make([]stateCheck, 0, len(s.transactions))
+	remaining := checkAll(state, s.transactions, make([]bool, len(s.transactions)))
+	s.checks = remaining[:0]
 	s.filterTransactions(func(transaction *ledger.Transaction, result *Result) bool {
-		check := checkState(state, transaction, false)
+		check := remaining[0]
+		remaining = remaining[1:]
 		err := check.rejection
 		if err == nil {
 			err = state.CheckFunds(transaction, check.balance)
@@ -172,6 +174,7 @@ func (p *Pool) finishSubmission(request *submission, hasValidSignature []bool) (
 	meter := p.limits.shares.MeterRequest(p.limits.now(), request.clientAddress)
 	firstIndex := len(p.open.transactions)
 	invalidWeight := 0
+	p.reservations.prefetchSlots(request.transactions)
 	for index, resultIndex := range request.resultIndexes {
 		transaction, result := &request.transactions[index], &request.results[resultIndex]
 		if hasValidSignature[index] {

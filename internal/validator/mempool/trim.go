@@ -54,6 +54,7 @@ func (p *Pool) lookUpReservations(transactions []ledger.Transaction) (state *led
 	p.lockAtTip()
 	defer p.mutex.Unlock()
 	state = p.reservations.state
+	p.reservations.prefetchSlots(transactions)
 	for index := range transactions {
 		transaction := &transactions[index]
 		if available := p.reservations.available.find(state.GetDebitKey(transaction)); available != nil {
