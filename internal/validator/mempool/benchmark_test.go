@@ -80,7 +80,7 @@ func BenchmarkReservations(b *testing.B) {
 	for index := range addresses {
 		_, _ = random.Read(addresses[index][:])
 	}
-	c := newClusterOf(b, ledgertest.NewPair(b, ledgertest.Options{ExtraAddresses: addresses}).Kestrel, 1, unlimitedRate)
+	c := newClusterOf(b, ledgertest.NewPair(b, ledgertest.Options{Limits: &highestLimits, ExtraAddresses: addresses}).Kestrel, 1, unlimitedRate)
 	senders := rand.NewZipf(rand.New(random), 1.05, 1, accountCount-1)
 	template := c.BuildBundle(c.SignOperation(0, c.BuildTransfer(1)))
 	bundles := make([]ledger.Bundle, bundleCount)
