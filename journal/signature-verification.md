@@ -51,3 +51,17 @@ other work fell to about 9 µs. Reverting the commit "Remove the AVX-512 IFMA ve
 
 Within the verifier, scalars from filippo.io/edwards25519 in place of curve25519-voi's were faster in two of three runs (2.6 and
 3.1 µs against 3.3 and 3.6) and slower in one.
+
+## IFMA measured again
+
+After the changes in [validator-cpu.md](validator-cpu.md), one commit ran with and without the verifier, alternating. The load was
+`ceiling_one_machine.json` with 24 s per direction, on a shared 32-core AMD EPYC machine. Pairs of figures are Kestrel / Osprey.
+
+| Pair | Library (µs) | IFMA (µs) | Ratio | Library p99 (s) | IFMA p99 (s) |
+|---|---|---|---|---|---|
+| 1 | 24.8 / 25.4 | 12.6 / 12.7 | 0.508 / 0.501 | 15.27 / 14.32 | 14.79 / 14.42 |
+| 2 | 22.1 / 23.8 | 13.7 / 13.4 | 0.619 / 0.563 | 14.96 / 14.66 | 15.05 / 14.31 |
+| 3 | 23.8 / 24.5 | 13.2 / 14.4 | 0.554 / 0.585 | 14.95 / 14.28 | 14.76 / 14.32 |
+
+The median ratio is above 0.50, so the verifier stays out. In these runs it had one term per distinct signer and summed scalars with
+`math/big`. That passed its differential tests, and its gain in the benchmark was within the noise.
