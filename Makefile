@@ -75,9 +75,10 @@ test-broken-builds:
 promise-check: build
 	go run ./test/promisecheck
 
-# Measures latency and memory with 2 of 7 validators Byzantine. Needs Linux, and 4 minutes on a large machine.
+# Measures latency and memory with 2 of 7 validators Byzantine. Needs Linux, 30 GB of disk, and 25 minutes
+# on a large machine.
 byzantine-load:
-	go test -v -count 1 -timeout 20m ./test/faults/byzantineload -measure
+	go test -v -count 1 -timeout 60m ./test/faults/byzantineload -measure
 
 fuzz:
 	scripts/fuzz.sh '$(FUZZ_TIME)' $(JOB_COUNT)
