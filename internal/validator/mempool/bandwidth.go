@@ -29,6 +29,11 @@ const (
 	measurementLifetime = 5 * time.Minute
 	measurementTimeout  = 5 * time.Second
 	loadCheckInterval   = 250 * time.Millisecond
+
+	// A limit of at least minHeadroom times the committed rate refused nothing. A later measurement then leaves
+	// up to keptHeadroom times that rate.
+	minHeadroom  = 1.1
+	keptHeadroom = 1.25
 )
 
 var errNoQuorum = errors.New("at most two thirds of the voting power answered")
@@ -44,6 +49,9 @@ type bandwidthLimit struct {
 	// other work can only lower one.
 	bandwidths      [2]float64
 	measurementTime time.Time
+	// minRate overrides a lower measurement. earlierRate was in force before the latest measurement. Pool.mutex guards both.
+	minRate     float64
+	earlierRate float64
 }
 
 func (p *Pool) newBandwidthLimits() (limits []*bandwidthLimit) {
@@ -67,7 +75,7 @@ func (l *bandwidthLimit) getRate(maximumRate float64) float64 {
 	if bandwidth == 0 {
 		return maximumRate
 	}
-	return max(saturation.MinDelayLimit, getRateScale(maximumRate)*bandwidth/l.bandwidthPerTransaction)
+	return max(saturation.MinDelayLimit, l.minRate, getRateScale(maximumRate)*bandwidth/l.bandwidthPerTransaction)
 }
 
 // maintainBandwidthLimit keeps the measurements of limit recent while the load is high, until ctx ends.
@@ -121,6 +129,7 @@ func (p *Pool) measureBandwidth(ctx context.Context, limit *bandwidthLimit, keep
 	}
 	p.lockAtTip()
 	defer p.mutex.Unlock()
+	p.updateMinRate(limit)
 	previous := limit.bandwidths[0]
 	limit.bandwidths = [...]float64{bandwidth, 0}
 	isLimiting = limit.getRate(p.limits.maximumRate) < p.limits.maximumRate
@@ -130,6 +139,22 @@ func (p *Pool) measureBandwidth(ctx context.Context, limit *bandwidthLimit, keep
 	p.updateRates()
 	p.announceResourceLimit()
 	return isLimiting
+}
+
+// updateMinRate keeps the next measurement from refusing a load whose blocks are on time, because a probe gets only
+// what that load and the other validators' probes leave. It never raises a limit. It requires p.mutex.
+func (p *Pool) updateMinRate(limit *bandwidthLimit) {
+	l := &p.limits
+	committedCount := max(l.blocks.countInSlowerSlot, l.blocks.countInPreviousSlowerSlot)
+	committedRate := float64(committedCount) / p.getSlowerSchedule().BlockInterval.Seconds()
+	currentRate := min(limit.getRate(l.maximumRate), p.findQuorumRate())
+	// Those blocks were admitted under either rate.
+	hadHeadroom := min(currentRate, limit.earlierRate) >= minHeadroom*committedRate
+	limit.earlierRate = currentRate
+	limit.minRate = 0
+	if hadHeadroom && l.blockDelay.GetLimit() == 0 && l.counterpartyDelay.GetLimit() == 0 {
+		limit.minRate = min(keptHeadroom*committedRate, currentRate)
+	}
 }
 
 // sendPadding divides byteCount among the connected validators.

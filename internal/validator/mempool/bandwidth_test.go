@@ -49,6 +49,12 @@ func (f *diskFixture) applyLoad(rate uint64, duration time.Duration) {
 	}
 }
 
+func (f *diskFixture) setCommittedRate(rate int) {
+	f.lockAtTip()
+	defer f.mutex.Unlock()
+	f.limits.blocks.countInPreviousSlowerSlot = rate * int(f.options.Schedule.BlockInterval.Seconds())
+}
+
 func TestSlowDiskLimitsTheRateBeforeAnyBlock(t *testing.T) {
 	runWithDisk(t, 10_000, func(t *testing.T, f *diskFixture) {
 		f.applyLoad(3000, 5*time.Second)
@@ -82,6 +88,34 @@ func TestOneStalledProbeLimitsTheRateForLessThanTheBurst(t *testing.T) {
 			}
 		}
 		require.Less(t, limitedDuration, 250*time.Millisecond)
+	})
+}
+
+func TestLowMeasurementsRefuseASustainedRateOnlyAfterALateBlock(t *testing.T) {
+	runWithDisk(t, 100_000, func(t *testing.T, f *diskFixture) {
+		f.applyLoad(30_000, time.Second)
+		f.setCommittedRate(30_000)
+		f.sustainedRate.Store(10_000)
+		f.applyLoad(30_000, measurementLifetime/2+time.Minute)
+		require.InDelta(t, keptHeadroom*30_000, f.getRateLimit(), 1)
+
+		f.lockAtTip()
+		f.limits.blockDelay.AddSample(saturation.BlockSample{
+			Rate: 30_000, Delay: 2 * time.Second, TargetDelay: time.Second, WindowLength: 1,
+		})
+		f.mutex.Unlock()
+		f.applyLoad(30_000, 13*time.Second)
+		require.InDelta(t, 10_000, f.getRateLimit(), 1)
+	})
+}
+
+func TestMeasurementsLowerALimitThatTheLoadExhausts(t *testing.T) {
+	runWithDisk(t, 20_000, func(t *testing.T, f *diskFixture) {
+		f.applyLoad(30_000, 2*time.Second)
+		f.setCommittedRate(19_000)
+		f.sustainedRate.Store(10_000)
+		f.applyLoad(30_000, 36*time.Second)
+		require.InDelta(t, 10_000, f.getRateLimit(), 1)
 	})
 }
 

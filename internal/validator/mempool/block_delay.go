@@ -33,7 +33,8 @@ type blockHistory struct {
 	// fullHeight is the height of the latest full block.
 	fullHeight uint64
 	// countInSlowerSlot counts the transactions that were committed in the slower ledger's slot of commitTime.
-	countInSlowerSlot int
+	countInSlowerSlot         int
+	countInPreviousSlowerSlot int
 	// countSinceHeader counts the transactions since headerTime, the commit of the latest block that had a
 	// new counterparty header.
 	countSinceHeader int
@@ -61,6 +62,7 @@ func (p *Pool) sampleBlock(block *ledger.Block) {
 		history.fullHeight = parent.Height() + 1
 	}
 	if slower := p.getSlowerSchedule(); slower.GetSlot(now) != slower.GetSlot(previousCommitTime) {
+		history.countInPreviousSlowerSlot = history.countInSlowerSlot
 		history.countInSlowerSlot = 0
 	}
 	history.countInSlowerSlot += count

@@ -66,5 +66,6 @@ func TestFasterLedgerMakesUpForAnExcessBeforeTheSlotThatDeliversIt(t *testing.T)
 	commitAt(22)
 	require.InDelta(t, 120_000/12, pool.computeCompensatedRate(10_000), 0)
 	commitAt(24)
+	require.Equal(t, 180, pool.limits.blocks.countInPreviousSlowerSlot)
 	require.InDelta(t, (120_000-60)/10, pool.computeCompensatedRate(10_000), 0)
 }
