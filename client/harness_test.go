@@ -205,7 +205,9 @@ func pruneHistory(validators []*testValidator, height uint64) {
 	}
 }
 
-func (v *testValidator) Submit(_ netip.Addr, transactions [][]byte) (results []mempool.Result, err error) {
+func (v *testValidator) SubmitUpToHeight(
+	_ netip.Addr, transactions [][]byte, _ uint64,
+) (results []mempool.Result, err error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	state := v.tip.Latest().State

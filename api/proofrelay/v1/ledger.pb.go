@@ -853,7 +853,11 @@ func (x *WaitForBlockResponse) GetLightClient() *LightClientState {
 type SubmitTransactionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 4,096 transactions that fit a bundle of 3 MiB.
-	Transactions  [][]byte `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	Transactions [][]byte `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	// A validator above this height admits nothing and answers "unavailable". A resubmission sets it to the last
+	// block that the caller has read, because a later one may have skipped a transaction and executed its successor.
+	// Gateways ignore it.
+	MaxHeight     *uint64 `protobuf:"varint,2,opt,name=max_height,json=maxHeight,proto3,oneof" json:"max_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -893,6 +897,13 @@ func (x *SubmitTransactionsRequest) GetTransactions() [][]byte {
 		return x.Transactions
 	}
 	return nil
+}
+
+func (x *SubmitTransactionsRequest) GetMaxHeight() uint64 {
+	if x != nil && x.MaxHeight != nil {
+		return *x.MaxHeight
+	}
+	return 0
 }
 
 type SubmitTransactionsResponse struct {
@@ -2578,9 +2589,12 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"r\n" +
 	"\x14WaitForBlockResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12B\n" +
-	"\flight_client\x18\x02 \x01(\v2\x1f.proofrelay.v1.LightClientStateR\vlightClient\"?\n" +
+	"\flight_client\x18\x02 \x01(\v2\x1f.proofrelay.v1.LightClientStateR\vlightClient\"r\n" +
 	"\x19SubmitTransactionsRequest\x12\"\n" +
-	"\ftransactions\x18\x01 \x03(\fR\ftransactions\"S\n" +
+	"\ftransactions\x18\x01 \x03(\fR\ftransactions\x12\"\n" +
+	"\n" +
+	"max_height\x18\x02 \x01(\x04H\x00R\tmaxHeight\x88\x01\x01B\r\n" +
+	"\v_max_height\"S\n" +
 	"\x1aSubmitTransactionsResponse\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.proofrelay.v1.SubmitResultR\aresults\"|\n" +
 	"\fSubmitResult\x12\x0e\n" +
@@ -2827,6 +2841,7 @@ func file_proofrelay_v1_ledger_proto_init() {
 	if File_proofrelay_v1_ledger_proto != nil {
 		return
 	}
+	file_proofrelay_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
 	file_proofrelay_v1_ledger_proto_msgTypes[18].OneofWrappers = []any{}
 	file_proofrelay_v1_ledger_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}

@@ -117,7 +117,7 @@ func (s *Submitter) flushBatch(queueKey netip.Addr, flushed *batch) {
 	flushed.sendTime = time.Now()
 	flushed.outage = s.outage.Load()
 	_, flushed.heightChanged = s.options.Chain.WatchHeight()
-	decisions, holder := s.sendTransactions(flushed.listTransactions(), nil)
+	decisions, holder := s.sendTransactions(flushed.listTransactions(), nil, nil)
 	s.acceptExecuted(flushed, decisions)
 	s.recordDecisions(flushed, decisions)
 	s.resubmitBatch(flushed, holder)

@@ -50,6 +50,10 @@ type fakeNetwork struct {
 	changed    chan struct{}
 	pooled     []protocol.Hash
 	executed   []protocol.Hash
+	// unseenBlockCount is the number of blocks by which the validators are ahead of height.
+	unseenBlockCount uint64
+	// deliveredCount is the length of the prefix of executed that the submitter has seen.
+	deliveredCount int
 	// refusals holds the code with which honest validators refuse a sender.
 	refusals map[protocol.Address]protocol.Code
 	// requestSizes has the transaction count of each request to any validator.
@@ -97,6 +101,9 @@ func (v *fakeValidator) SubmitTransactions(
 	defer n.stateMutex.Unlock()
 	if time.Now().Before(n.readyTime) {
 		return nil, errRestarting
+	}
+	if request.Msg.MaxHeight != nil && n.height+n.unseenBlockCount > request.Msg.GetMaxHeight() {
+		return nil, connect.NewError(connect.CodeUnavailable, nil)
 	}
 	n.requestSizes = append(n.requestSizes, len(request.Msg.GetTransactions()))
 	response := new(proofrelayv1.SubmitTransactionsResponse)
@@ -150,13 +157,19 @@ func (n *fakeNetwork) WatchHeight() (uint64, <-chan struct{}) {
 func (n *fakeNetwork) HasTransaction(id protocol.Hash) bool {
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
-	return slices.Contains(n.executed, id)
+	return slices.Contains(n.executed[:n.deliveredCount], id)
 }
 
 // commitBlock executes the pool at the next slot, except for lost, and waits for the submitter's reaction.
 func (n *fakeNetwork) commitBlock(lost ...protocol.Hash) {
 	time.Sleep(time.Until(n.options.Schedule.GetNextSlotTime(time.Now())))
+	n.deliverBlock(n.executePool(lost...))
+}
+
+// executePool finalizes a block that the submitter does not see until deliverBlock.
+func (n *fakeNetwork) executePool(lost ...protocol.Hash) *protocol.TransactionsIncluded {
 	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
 	included := new(protocol.TransactionsIncluded)
 	for _, id := range n.pooled {
 		if !slices.Contains(lost, id) {
@@ -165,6 +178,14 @@ func (n *fakeNetwork) commitBlock(lost ...protocol.Hash) {
 		}
 	}
 	n.pooled = nil
+	n.unseenBlockCount++
+	return included
+}
+
+func (n *fakeNetwork) deliverBlock(included *protocol.TransactionsIncluded) {
+	n.stateMutex.Lock()
+	n.unseenBlockCount--
+	n.deliveredCount += len(included.Transactions)
 	n.height++
 	n.RemoveExecuted(included)
 	close(n.changed)

@@ -2,6 +2,24 @@ package submit
 
 import "slices"
 
+func countByGroup(transactions []*transaction) map[orderGroup]int {
+	groupSizes := make(map[orderGroup]int, len(transactions))
+	for _, member := range transactions {
+		groupSizes[member.group]++
+	}
+	return groupSizes
+}
+
+// selectMaxHeight returns the max_height of a resubmission, or nil if transactions have no order. A block above
+// knownHeight may have skipped an orderGroup's first transaction and executed its second. Only the validator can
+// exclude such a block, because the gateway may lag, or be paused just before it sends.
+func selectMaxHeight(transactions []*transaction, knownHeight uint64) *uint64 {
+	if len(countByGroup(transactions)) == len(transactions) {
+		return nil
+	}
+	return &knownHeight
+}
+
 // markSeparated sets isSeparated of the transactions of one resubmission. The caller holds s.mutex.
 func markSeparated(transactions []*transaction, decisions map[*transaction]Result) {
 	hasAcceptedPredecessor := make(map[orderGroup]bool)

@@ -53,12 +53,10 @@ func (s *Submitter) watchOutages() {
 // closed. mayBeProposed means that a block from before the outage may still be finalized with some of them. If the
 // first of an orderGroup fails in that block, a resubmission could execute it after the second.
 func (s *Submitter) restoreBatch(accepted *batch, mayBeProposed bool, heightChanged <-chan struct{}) {
+	knownHeight, _ := s.options.Chain.WatchHeight()
 	remaining := s.listPending(accepted)
 	if mayBeProposed {
-		groupSizes := make(map[orderGroup]int)
-		for _, pending := range remaining {
-			groupSizes[pending.group]++
-		}
+		groupSizes := countByGroup(remaining)
 		remaining = slices.DeleteFunc(remaining, func(pending *transaction) bool { return groupSizes[pending.group] > 1 })
 	}
 	if s.restoreRequests.Acquire(s.lifetime, 1) != nil {
@@ -72,7 +70,7 @@ func (s *Submitter) restoreBatch(accepted *batch, mayBeProposed bool, heightChan
 		default:
 		}
 		sentCount := len(remaining)
-		_, remaining = s.resendTransactions(remaining, nil)
+		_, remaining = s.resendTransactions(remaining, nil, knownHeight)
 		s.resentCount.Add(float64(sentCount - len(remaining)))
 	}
 }

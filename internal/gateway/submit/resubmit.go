@@ -19,7 +19,8 @@ func (s *Submitter) resubmitBatch(accepted *batch, holder *client.Endpoint) {
 	if len(accepted.listTransactions()) == 0 || s.waitForConfirmationTime(accepted) != nil {
 		return
 	}
-	confirmer, _ := s.resendTransactions(s.listPending(accepted), holder)
+	knownHeight, _ := s.options.Chain.WatchHeight()
+	confirmer, _ := s.resendTransactions(s.listPending(accepted), holder, knownHeight)
 	// No block of an earlier slot can be expected to have the transactions.
 	dueTime := s.options.Schedule.GetNextSlotTime(time.Now())
 	// proposalTime is the first slot after sendTime whose block the gateway lacks.
@@ -49,6 +50,7 @@ func (s *Submitter) resubmitBatch(accepted *batch, holder *client.Endpoint) {
 			continue
 		}
 		s.removeFinished(s.listPending(accepted))
+		knownHeight, _ = s.options.Chain.WatchHeight()
 		missed := s.listPending(accepted)
 		s.resentCount.Add(float64(len(missed)))
 		if len(missed) == 0 {
@@ -61,13 +63,13 @@ func (s *Submitter) resubmitBatch(accepted *batch, holder *client.Endpoint) {
 			}
 		}
 		holder = nil
-		confirmer, _ = s.resendTransactions(missed, nil)
+		confirmer, _ = s.resendTransactions(missed, nil, knownHeight)
 	}
 }
 
 // waitForConfirmationTime waits for confirmationDelay. A batch with ordered transactions also waits for the block
-// of a slot that starts around that time: until the gateway has it, an orderGroup's first transaction may have failed
-// in it and its second been executed.
+// of a slot that starts around that time, because validators refuse the batch while the gateway lacks one of their
+// blocks (selectMaxHeight).
 func (s *Submitter) waitForConfirmationTime(accepted *batch) error {
 	slotTime := s.options.Schedule.GetNextSlotTime(accepted.sendTime)
 	delay := confirmationDelay
@@ -125,12 +127,12 @@ func (s *Submitter) removeOvertaken(request *request) {
 
 // resendTransactions returns the endpoint that accepted them, or nil, and those that may be sent again because they
 // were neither accepted nor rejected. A transaction that validators now reject stays pending, because its funds may
-// return, unless its sender has too many failures.
+// return, unless its sender has too many failures. knownHeight must be read before transactions are listed.
 func (s *Submitter) resendTransactions(
-	transactions []*transaction, avoided *client.Endpoint,
+	transactions []*transaction, avoided *client.Endpoint, knownHeight uint64,
 ) (holder *client.Endpoint, retryable []*transaction) {
 	transactions = s.omitSeparated(transactions)
-	decisions, holder := s.sendTransactions(transactions, avoided)
+	decisions, holder := s.sendTransactions(transactions, avoided, selectMaxHeight(transactions, knownHeight))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	markSeparated(transactions, decisions)

@@ -32,8 +32,9 @@ type answer struct {
 // sendTransactions asks one endpoint after another, and avoided last, until each transaction is accepted or
 // refused. A refusal counts once more than a third of the endpoints, and at least two, gave one. A
 // transaction without either is absent from decisions. holder is the first endpoint that accepted any.
+// maxHeight, if not nil, makes the validators above that height fail the request.
 func (s *Submitter) sendTransactions(
-	transactions []*transaction, avoided *client.Endpoint,
+	transactions []*transaction, avoided *client.Endpoint, maxHeight *uint64,
 ) (decisions map[*transaction]Result, holder *client.Endpoint) {
 	if len(transactions) == 0 {
 		return nil, nil
@@ -43,7 +44,7 @@ func (s *Submitter) sendTransactions(
 	var undecided atomic.Pointer[[]*transaction]
 	undecided.Store(&transactions)
 	send := func(ctx context.Context, endpoint *client.Endpoint) (answer, error) {
-		return submitToEndpoint(ctx, endpoint, *undecided.Load())
+		return submitToEndpoint(ctx, endpoint, *undecided.Load(), maxHeight)
 	}
 	order := s.pool.ListInOrder(nil)
 	if index := slices.Index(order, avoided); index >= 0 {
@@ -119,8 +120,10 @@ func (t *tally) addRefusal(sent *transaction, result Result) bool {
 	return t.rejectionCounts[sent] == t.requiredRejections
 }
 
-func submitToEndpoint(ctx context.Context, endpoint *client.Endpoint, transactions []*transaction) (answer, error) {
-	query := &proofrelayv1.SubmitTransactionsRequest{Transactions: make([][]byte, len(transactions))}
+func submitToEndpoint(
+	ctx context.Context, endpoint *client.Endpoint, transactions []*transaction, maxHeight *uint64,
+) (answer, error) {
+	query := &proofrelayv1.SubmitTransactionsRequest{Transactions: make([][]byte, len(transactions)), MaxHeight: maxHeight}
 	for index, sent := range transactions {
 		query.Transactions[index] = sent.encoded
 	}

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"fmt"
+	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -13,7 +15,7 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// ErrNotReady means that the validator is behind its ledger, cut off from a quorum, or stopping.
+// ErrNotReady means that the validator is behind its ledger, cut off from a quorum, stopping, or above maxHeight.
 var ErrNotReady = errors.New("the validator admits no transactions")
 
 // Result is the outcome of one submitted transaction.
@@ -48,6 +50,13 @@ type submission struct {
 // result for each. Submitting a transaction again is safe. An error refuses the whole request: it is
 // an *OverloadError, ErrNotReady, or a *protocol.Rejection if the request does not fit one bundle.
 func (p *Pool) Submit(clientAddress netip.Addr, encodedTransactions [][]byte) ([]Result, error) {
+	return p.SubmitUpToHeight(clientAddress, encodedTransactions, math.MaxUint64)
+}
+
+// SubmitUpToHeight is Submit, but admits nothing and returns ErrNotReady if the tip is above maxHeight.
+func (p *Pool) SubmitUpToHeight(
+	clientAddress netip.Addr, encodedTransactions [][]byte, maxHeight uint64,
+) ([]Result, error) {
 	startTime := time.Now()
 	request, err := newSubmission(clientAddress, encodedTransactions)
 	if err != nil {
@@ -61,7 +70,11 @@ func (p *Pool) Submit(clientAddress netip.Addr, encodedTransactions [][]byte) ([
 	p.screenTransactions(request)
 	request.checkTransactions(state)
 	hasValidSignature := p.options.Verifier.Enqueue(request.transactions).Wait()
-	p.storeBundles(p.finishSubmission(request, hasValidSignature))
+	sealed, err := p.finishSubmission(request, hasValidSignature, maxHeight)
+	if err != nil {
+		return nil, err
+	}
+	p.storeBundles(sealed)
 	p.metrics.countResults(request.results)
 	p.metrics.admission.ObserveSince(startTime)
 	return request.buildResults()
@@ -165,9 +178,16 @@ func findID(encoded protocol.SignedTransaction) protocol.Hash {
 
 // finishSubmission adds the valid transactions of request to one bundle. It returns the bundles that
 // it sealed.
-func (p *Pool) finishSubmission(request *submission, hasValidSignature []bool) (sealed []*ledger.Bundle) {
+func (p *Pool) finishSubmission(
+	request *submission, hasValidSignature []bool, maxHeight uint64,
+) (sealed []*ledger.Bundle, err error) {
 	p.lockAtTip()
 	defer p.mutex.Unlock()
+	defer p.setBacklogWeight(request, 0)
+	// Any earlier check would miss a block that is finalized during the verification.
+	if height := p.reservations.state.Height(); height > maxHeight {
+		return nil, fmt.Errorf("%w: its height %d is above max_height %d", ErrNotReady, height, maxHeight)
+	}
 	if !fitsBundle(len(p.open.transactions)+len(request.transactions), p.open.byteCount+request.byteCount) {
 		sealed = p.sealOpenBundle(sealed)
 	}
@@ -190,11 +210,10 @@ func (p *Pool) finishSubmission(request *submission, hasValidSignature []bool) (
 		p.limits.clients.lowerQuota(p.limits.now(), request.clientAddress, request.backlogWeight, invalidWeight)
 		p.fallbackWork.Add(uint64(fallbackWorkPerRequest + fallbackWorkPerTransaction*request.backlogWeight))
 	}
-	p.setBacklogWeight(request, 0)
 	if p.open.weight >= targetBundleWeight {
 		sealed = p.sealOpenBundle(sealed)
 	}
-	return sealed
+	return sealed, nil
 }
 
 func rejectSignature(encoded protocol.SignedTransaction) error {

@@ -36,6 +36,20 @@ func TestEachTransactionOfARequestGetsItsOwnResult(t *testing.T) {
 	require.EqualValues(t, 3, c.pools[0].options.Verifier.VerifiedCount(), "cheap checks precede signatures")
 }
 
+func TestRequestIsRefusedAboveItsMaxHeight(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	pool := c.pools[0]
+	transfers := c.signTransfers(0, 2, 10)
+	maxHeight := c.State().Height()
+	c.finalizeBlock(c.BuildBundle(transfers[1]))
+	_, err := pool.SubmitUpToHeight(testAddress, transfers, maxHeight)
+	require.ErrorIs(t, err, ErrNotReady)
+	require.Empty(t, listPooled(pool))
+	_, err = pool.SubmitUpToHeight(testAddress, transfers, maxHeight+1)
+	require.NoError(t, err)
+	require.Equal(t, transfers[:1], listPooled(pool))
+}
+
 func TestPendingDebitsAreReservedAcrossBlocks(t *testing.T) {
 	c := newCluster(t, 1, 0)
 	pool := c.pools[0]

@@ -31,11 +31,16 @@ type fakeMempool struct {
 	refusal error
 }
 
-func (m *fakeMempool) Submit(clientAddress netip.Addr, transactions [][]byte) (results []mempool.Result, err error) {
+func (m *fakeMempool) SubmitUpToHeight(
+	clientAddress netip.Addr, transactions [][]byte, maxHeight uint64,
+) (results []mempool.Result, err error) {
 	if !clientAddress.IsLoopback() {
 		return nil, fmt.Errorf("clientAddress is %s, expected a loopback address", clientAddress)
 	}
 	state := m.tip.Latest().State
+	if state.Height() > maxHeight {
+		return nil, mempool.ErrNotReady
+	}
 	for _, encoded := range transactions {
 		transaction, err := state.Parameters().PrepareTransaction(encoded)
 		if err == nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"net/netip"
 
 	"connectrpc.com/connect"
@@ -20,13 +21,17 @@ import (
 
 // Mempool is the part of *mempool.Pool that the API uses.
 type Mempool interface {
-	Submit(clientAddress netip.Addr, transactions [][]byte) ([]mempool.Result, error)
+	SubmitUpToHeight(clientAddress netip.Addr, transactions [][]byte, maxHeight uint64) ([]mempool.Result, error)
 	GetStatus(id protocol.Hash) mempool.Status
 	CountTransactions() int
 }
 
 func (s *ledgerService) SubmitTransactions(ctx context.Context, request *connect.Request[proofrelayv1.SubmitTransactionsRequest]) (*connect.Response[proofrelayv1.SubmitTransactionsResponse], error) {
-	results, err := s.Mempool.Submit(caller.FromContext(ctx).Address, request.Msg.GetTransactions())
+	maxHeight := uint64(math.MaxUint64)
+	if request.Msg.MaxHeight != nil {
+		maxHeight = request.Msg.GetMaxHeight()
+	}
+	results, err := s.Mempool.SubmitUpToHeight(caller.FromContext(ctx).Address, request.Msg.GetTransactions(), maxHeight)
 	if overload, ok := errors.AsType[*mempool.OverloadError](err); ok {
 		return nil, admission.NewRetryError(err, overload.RetryAfter)
 	}
