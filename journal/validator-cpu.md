@@ -15,7 +15,7 @@ two after all changes, one of them with huge pages, and they did not alternate. 
 
 | Change | Profile before | Profile after | Benchmark |
 |---|---|---|---|
-| A loaded heap may triple, within the same 2 GB | 1.46, 1.52 | 0.92, 1.03 | |
+| A loaded heap may triple, within the same 2 GB | 1.46, 1.52 | 0.92, 1.03 | Reverted: `hostile_customers` took 2.38 GB with it, above its bound of 2 GB, and 1.07 GB without. |
 | Prefetch trie paths in a commit | 1.34, 1.15 | 0.88, 0.90 | `BenchmarkBlock/zipf/send`: within the noise |
 | Prefetch a shard's transactions | 1.04, 1.18 | 0.92, 1.00 | the same |
 | Decode channel 0 once per state | 0.33, 0.46 | 0.19, 0.15 | `admit`: 0.96 to 0.82 µs |

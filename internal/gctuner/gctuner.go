@@ -21,7 +21,7 @@ const (
 )
 
 // Under a heavy load, that headroom lasts a fraction of a second. It then grows to what the latest
-// allocationWindow allocated in half of its length, up to 200% and to a heap of loadedHeapBytes.
+// allocationWindow allocated in a quarter of its length, up to 100% and to a heap of loadedHeapBytes.
 const (
 	tuningInterval   = 250 * time.Millisecond
 	allocationWindow = 16 * time.Second
@@ -57,7 +57,7 @@ func Run(ctx context.Context, isReady func() bool) {
 }
 
 func computeGCPercent(liveBytes, allocatedBytes uint64) int {
-	loadedHeadroomBytes := min(allocatedBytes/2, 2*liveBytes, loadedHeapBytes-min(liveBytes, loadedHeapBytes))
+	loadedHeadroomBytes := min(allocatedBytes/4, liveBytes, loadedHeapBytes-min(liveBytes, loadedHeapBytes))
 	headroomBytes := max(heapHeadroomBytes, loadedHeadroomBytes)
 	return int(min(max(100*headroomBytes/max(liveBytes, 1), minGCPercent), maxGCPercent))
 }

@@ -13,9 +13,8 @@ func TestGCPercentKeepsAFixedHeadroomWithinBounds(t *testing.T) {
 }
 
 func TestGCPercentRisesWithTheAllocationRateWithinTheLoadedHeap(t *testing.T) {
-	require.Equal(t, 75, computeGCPercent(800<<20, 1200<<20))
-	require.Equal(t, 200, computeGCPercent(500<<20, 1<<40))
-	require.Equal(t, 150, computeGCPercent(800<<20, 1<<40))
+	require.Equal(t, 75, computeGCPercent(800<<20, 2400<<20))
+	require.Equal(t, 100, computeGCPercent(800<<20, 1<<40))
 	require.Equal(t, 60, computeGCPercent(1250<<20, 1<<40))
 	require.Equal(t, minGCPercent, computeGCPercent(2*loadedHeapBytes, 1<<40))
 }
