@@ -53,10 +53,14 @@ type unavailableError struct {
 type endpointFailure struct {
 	endpoint *Endpoint
 	err      error
+	// isOverloaded is computed once, because goroutines share failures and connect.Error.Meta writes to its receiver.
+	isOverloaded bool
 }
 
 func (e *unavailableError) addFailure(endpoint *Endpoint, err error) {
-	e.failures = append(e.failures, endpointFailure{endpoint: endpoint, err: fmt.Errorf("%s: %w", endpoint.URL, err)})
+	e.failures = append(e.failures, endpointFailure{
+		endpoint: endpoint, err: fmt.Errorf("%s: %w", endpoint.URL, err), isOverloaded: hasOverloadRefusal(err),
+	})
 }
 
 func (e *unavailableError) Error() string {

@@ -15,9 +15,12 @@ const lagTimeout = 5 * time.Second
 // errLagging is the ErrUnavailable of endpoints that answer, but lack a block that they normally get within moments.
 var errLagging = fmt.Errorf("%w", ErrUnavailable)
 
-// isLagging includes every `unavailable` that a gateway sent. It gives that code while it starts, copies history or
-// has lost its validators, and reveals neither which applies nor for how long.
+// isLagging includes every `unavailable` that a gateway sent, except for overload. It gives that code while it starts,
+// copies history or has lost its validators, and reveals neither which applies nor for how long.
 func (f endpointFailure) isLagging() bool {
+	if f.isOverloaded {
+		return false
+	}
 	return errors.Is(f.err, errLagging) ||
 		(f.endpoint.IsGateway() && connect.IsWireError(f.err) && connect.CodeOf(f.err) == connect.CodeUnavailable)
 }

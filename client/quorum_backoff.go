@@ -32,11 +32,14 @@ type quorumBackoff struct {
 	retryTime      time.Time
 	probeTime      time.Time
 	lastFailure    error
+	// isOverloaded means that a gateway has refused a query or a probe for overload since the last success. It
+	// disables probes: a refusal costs about as much as an answer, so those of all wallets would sustain the overload.
+	isOverloaded bool
 }
 
 // waitForRetry returns at retryTime, or once probe succeeds. Concurrent callers share the probes. A caller that
 // has disabled retries gets the last failure instead of waiting.
-func (b *quorumBackoff) waitForRetry(ctx context.Context, probe func(context.Context) bool) error {
+func (b *quorumBackoff) waitForRetry(ctx context.Context, probe func(context.Context) error) error {
 	for {
 		delay, isProbeDue := b.claimProbe(time.Now())
 		if delay <= 0 {
@@ -58,7 +61,7 @@ func (b *quorumBackoff) waitForRetry(ctx context.Context, probe func(context.Con
 func (b *quorumBackoff) claimProbe(now time.Time) (delay time.Duration, isProbeDue bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if isProbeDue = !now.Before(b.probeTime); isProbeDue {
+	if isProbeDue = !b.isOverloaded && !now.Before(b.probeTime); isProbeDue {
 		b.probeTime = now.Add(probeTimeout + probeInterval)
 	}
 	return b.retryTime.Sub(now), isProbeDue
@@ -72,22 +75,24 @@ func (b *quorumBackoff) describeOutage() error {
 
 // runProbe keeps outageDuration, since one gateway's answer does not show that a quorum has recovered. A slow failure
 // suggests an overload, and so delays the next probe.
-func (b *quorumBackoff) runProbe(ctx context.Context, probe func(context.Context) bool) (hasSucceeded bool) {
+func (b *quorumBackoff) runProbe(ctx context.Context, probe func(context.Context) error) (hasSucceeded bool) {
 	start := time.Now()
-	hasSucceeded = probe(ctx)
+	err := probe(ctx)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.probeTime = time.Now().Add(applyJitter(probeInterval + time.Since(start)))
-	if hasSucceeded {
+	b.isOverloaded = b.isOverloaded || hasOverloadRefusal(err)
+	if err == nil {
 		b.retryTime = time.Time{}
 	}
-	return hasSucceeded
+	return err == nil
 }
 
 func (b *quorumBackoff) recordSuccess() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.outageDuration = 0
+	b.isOverloaded = false
 	b.retryTime = time.Time{}
 }
 
@@ -103,6 +108,7 @@ func (b *quorumBackoff) recordFailure(failure error, start, end time.Time) {
 	b.outageDuration += delay
 	b.retryTime = end.Add(applyJitter(delay))
 	b.lastFailure = failure
+	b.isOverloaded = b.isOverloaded || hasOverloadRefusal(failure)
 	b.probeTime = end.Add(applyJitter(probeInterval))
 }
 
@@ -125,18 +131,28 @@ func (l *Ledger) runWithBackoff(ctx context.Context, query func() error) error {
 	return err
 }
 
-// probeGateway reports whether the first gateway that answers is current. It starts with a random one.
-func (l *Ledger) probeGateway(ctx context.Context) bool {
+// probeGateway returns nil if the first gateway that answers is current. It starts with a random one.
+func (l *Ledger) probeGateway(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	firstIndex := rand.N(len(l.gateways))
 	order := slices.Concat(l.gateways[firstIndex:], l.gateways[:firstIndex])
 	for answer := range endpoints.Ask(ctx, order, endpoints.Timing{HedgeDelay: requestTimeout}, l.newClaimRequest(time.Now())) {
 		if answer.Err == nil || connect.IsWireError(answer.Err) {
-			return answer.Err == nil
+			return answer.Err
 		}
 	}
-	return false
+	return ErrUnavailable
+}
+
+// hasOverloadRefusal reports whether err, or the failure of any endpoint in it, asks for a delay.
+func hasOverloadRefusal(err error) bool {
+	if unavailable, ok := errors.AsType[*unavailableError](err); ok {
+		return slices.ContainsFunc(unavailable.failures, func(failure endpointFailure) bool { return failure.isOverloaded })
+	}
+	_, hasRetryDelay := GetRetryDelay(err)
+	connectErr, isConnectErr := errors.AsType[*connect.Error](err)
+	return hasRetryDelay || (isConnectErr && connectErr.Meta().Get("Retry-After") != "")
 }
 
 // isOutage reports whether a quorum failed for a reason that is not specific to the query, as a quota or a

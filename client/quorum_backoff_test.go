@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 )
 
 // recoveringGateway is an http.RoundTripper that answers GetTips from recoveryTime on.
@@ -33,16 +35,42 @@ func (g *recoveringGateway) RoundTrip(request *http.Request) (*http.Response, er
 	return &http.Response{StatusCode: http.StatusOK, Header: request.Header, Body: io.NopCloser(bytes.NewReader(encoded))}, err
 }
 
+// saturatedGateway is an http.RoundTripper whose admission queue is full.
+type saturatedGateway struct{}
+
+func (saturatedGateway) RoundTrip(request *http.Request) (*http.Response, error) {
+	return &http.Response{
+		StatusCode: http.StatusServiceUnavailable,
+		Header:     http.Header{"Content-Type": {"application/json"}, "Retry-After": {"1"}},
+		Body:       io.NopCloser(bytes.NewBufferString(`{"code":"unavailable"}`)),
+	}, request.Body.Close()
+}
+
+func newLedgerWithGateway(gateway http.RoundTripper) *Ledger {
+	return &Ledger{
+		config:       LedgerConfig{ID: "kestrel"},
+		counterparty: new(Ledger),
+		gateways:     []*Endpoint{{gatewayURL: "http://gateway.invalid", HTTPClient: &http.Client{Transport: gateway}}},
+		claims:       newClaimRegistry(nil),
+	}
+}
+
+func TestFullAdmissionQueueCountsAsOverloadAndNotAsLag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ledger := newLedgerWithGateway(saturatedGateway{})
+		err := ledger.probeGateway(t.Context())
+		require.True(t, hasOverloadRefusal(err))
+		unavailable := &unavailableError{ledger: ledger}
+		unavailable.addFailure(ledger.gateways[0], err)
+		require.NotErrorIs(t, unavailable, errLagging)
+	})
+}
+
 func TestQuorumQueriesSlowDownDuringAnOutageAndNotAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
 		gateway := &recoveringGateway{recoveryTime: start.Add(10 * time.Minute)}
-		ledger := &Ledger{
-			config:       LedgerConfig{ID: "kestrel"},
-			counterparty: new(Ledger),
-			gateways:     []*Endpoint{{gatewayURL: "http://gateway.invalid", HTTPClient: &http.Client{Transport: gateway}}},
-			claims:       newClaimRegistry(nil),
-		}
+		ledger := newLedgerWithGateway(gateway)
 		query := func() error {
 			if !time.Now().Before(gateway.recoveryTime) {
 				return nil
@@ -58,6 +86,28 @@ func TestQuorumQueriesSlowDownDuringAnOutageAndNotAfterIt(t *testing.T) {
 		require.Less(t, gateway.requestCount.Load(), int64(230))
 		require.Less(t, time.Since(gateway.recoveryTime), 4500*time.Millisecond)
 		require.Zero(t, ledger.backoff.retryTime)
+	})
+}
+
+func TestOverloadRefusalDisablesProbesUntilAQuerySucceeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		refusal := admission.NewRetryError(errors.New("the gateway is saturated"), time.Second)
+		refusedQuery := new(unavailableError)
+		refusedQuery.addFailure(new(Endpoint), refusal)
+		refusedQuery.addFailure(new(Endpoint), context.DeadlineExceeded)
+		var backoff quorumBackoff
+		countProbes := func(queryErr, probeErr error) (probeCount int) {
+			backoff.recordFailure(queryErr, time.Now(), time.Now().Add(time.Minute))
+			require.NoError(t, backoff.waitForRetry(t.Context(), func(context.Context) error {
+				probeCount++
+				return probeErr
+			}))
+			return probeCount
+		}
+		require.Zero(t, countProbes(refusedQuery, nil))
+		require.Zero(t, countProbes(context.DeadlineExceeded, nil))
+		backoff.recordSuccess()
+		require.Equal(t, 1, countProbes(context.DeadlineExceeded, refusal))
 	})
 }
 

@@ -152,6 +152,8 @@ func (c *Controller) WrapHandler(class Class, next http.Handler) http.Handler {
 		if c.queueLength.Add(1) > maxQueueLength {
 			c.queueLength.Add(-1)
 			c.queueRefusals.Inc()
+			// The header distinguishes an overload from a lag or an outage, during which clients retry every second.
+			writer.Header().Set("Retry-After", "1")
 			_ = c.errorWriter.Write(writer, request, connect.NewError(connect.CodeUnavailable, errQueueFull))
 			return
 		}

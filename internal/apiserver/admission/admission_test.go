@@ -208,3 +208,13 @@ func TestFullAdmissionQueueRefusesRequestsUntilItShrinks(t *testing.T) {
 		require.Equal(t, http.StatusOK, status, body)
 	}
 }
+
+func TestFullQueueAnswersWithRetryAfter(t *testing.T) {
+	s := startServer(t, func(*Limits) {})
+	s.queueLength.Store(maxQueueLength)
+	response, err := s.newClient().Post("http://"+s.address, "application/json", http.NoBody)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+	require.Equal(t, "1", response.Header.Get("Retry-After"))
+}
