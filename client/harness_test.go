@@ -205,8 +205,8 @@ func pruneHistory(validators []*testValidator, height uint64) {
 	}
 }
 
-func (v *testValidator) SubmitUpToHeight(
-	_ netip.Addr, transactions [][]byte, _ uint64,
+func (v *testValidator) SubmitWithConditions(
+	_ netip.Addr, transactions [][]byte, _ mempool.Conditions,
 ) (results []mempool.Result, err error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()

@@ -19,3 +19,22 @@ which peers fetch like a repacked one. A peer that sends false boundaries can ch
 
 The replay set forgets an ID when it expires, so an expired successor counts as executed. The price is that a transaction is also dropped
 when a later one of its request expires unexecuted. Submitting it again succeeds.
+
+## One request at several validators
+
+The long promise check found two violations, both through a gateway.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| 1 of 647,077 | A paused gateway resent a request before it had the block that skipped one transaction and executed the next. | A resubmission carries `max_height`. |
+| 1 of 700,735 | With all validators paused, a gateway hedged a request. One validator rejected a transaction, another pooled it, and it executed after its successors in the same block. | The last two options below. |
+
+| Option | Result |
+|---|---|
+| Do not hedge a sender's group | Not built. A paused validator would fail the request, and the confirmation at a second validator has the same race. |
+| Exclude a transaction whose successor is in an earlier candidate | Not built. A draft may already have executed a bundle that is listed later. |
+| Exclude a group if another bundle has reserved part of it in a different group | Chosen. Identical groups and single transactions are not repacked. |
+| With `keep_sender_order`, refuse the rest of a partly pooled or overtaken group | Chosen. Admission omits duplicates, so the rest would form a bundle that no proposer can relate to the first. |
+
+One case remains. Of a request `a b c`, one validator may accept `a c` while another concurrently accepts `a b`. No bundle
+records that `b` precedes `c`. Closing it needs the IDs of rejected transactions in the bundle message.

@@ -857,9 +857,13 @@ type SubmitTransactionsRequest struct {
 	// A validator above this height admits nothing and answers "unavailable". A resubmission sets it to the last
 	// block that the caller has read, because a later one may have skipped a transaction and executed its successor.
 	// Gateways ignore it.
-	MaxHeight     *uint64 `protobuf:"varint,2,opt,name=max_height,json=maxHeight,proto3,oneof" json:"max_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxHeight *uint64 `protobuf:"varint,2,opt,name=max_height,json=maxHeight,proto3,oneof" json:"max_height,omitempty"`
+	// Set by a caller that may send this request to several validators. A new transaction is then refused as
+	// "overloaded" if the request has a pooled one of its sender, or a later one of its sender that is executed.
+	// Gateways ignore it.
+	KeepSenderOrder bool `protobuf:"varint,3,opt,name=keep_sender_order,json=keepSenderOrder,proto3" json:"keep_sender_order,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SubmitTransactionsRequest) Reset() {
@@ -904,6 +908,13 @@ func (x *SubmitTransactionsRequest) GetMaxHeight() uint64 {
 		return *x.MaxHeight
 	}
 	return 0
+}
+
+func (x *SubmitTransactionsRequest) GetKeepSenderOrder() bool {
+	if x != nil {
+		return x.KeepSenderOrder
+	}
+	return false
 }
 
 type SubmitTransactionsResponse struct {
@@ -2589,11 +2600,12 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"r\n" +
 	"\x14WaitForBlockResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12B\n" +
-	"\flight_client\x18\x02 \x01(\v2\x1f.proofrelay.v1.LightClientStateR\vlightClient\"r\n" +
+	"\flight_client\x18\x02 \x01(\v2\x1f.proofrelay.v1.LightClientStateR\vlightClient\"\x9e\x01\n" +
 	"\x19SubmitTransactionsRequest\x12\"\n" +
 	"\ftransactions\x18\x01 \x03(\fR\ftransactions\x12\"\n" +
 	"\n" +
-	"max_height\x18\x02 \x01(\x04H\x00R\tmaxHeight\x88\x01\x01B\r\n" +
+	"max_height\x18\x02 \x01(\x04H\x00R\tmaxHeight\x88\x01\x01\x12*\n" +
+	"\x11keep_sender_order\x18\x03 \x01(\bR\x0fkeepSenderOrderB\r\n" +
 	"\v_max_height\"S\n" +
 	"\x1aSubmitTransactionsResponse\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.proofrelay.v1.SubmitResultR\aresults\"|\n" +

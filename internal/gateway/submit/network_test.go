@@ -58,6 +58,8 @@ type fakeNetwork struct {
 	refusals map[protocol.Address]protocol.Code
 	// requestSizes has the transaction count of each request to any validator.
 	requestSizes []int
+	// orderedRequestCount counts the requests with keep_sender_order.
+	orderedRequestCount int
 	// After a restart, validators answer from answerTime on, and admit transactions from readyTime on.
 	answerTime time.Time
 	readyTime  time.Time
@@ -106,6 +108,9 @@ func (v *fakeValidator) SubmitTransactions(
 		return nil, connect.NewError(connect.CodeUnavailable, nil)
 	}
 	n.requestSizes = append(n.requestSizes, len(request.Msg.GetTransactions()))
+	if request.Msg.GetKeepSenderOrder() {
+		n.orderedRequestCount++
+	}
 	response := new(proofrelayv1.SubmitTransactionsResponse)
 	for _, encoded := range request.Msg.GetTransactions() {
 		decoded, err := protocol.DecodeTransaction(encoded)

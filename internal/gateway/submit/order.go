@@ -10,11 +10,16 @@ func countByGroup(transactions []*transaction) map[orderGroup]int {
 	return groupSizes
 }
 
+// hasOrder reports whether any orderGroup has several of transactions.
+func hasOrder(transactions []*transaction) bool {
+	return len(countByGroup(transactions)) < len(transactions)
+}
+
 // selectMaxHeight returns the max_height of a resubmission, or nil if transactions have no order. A block above
 // knownHeight may have skipped an orderGroup's first transaction and executed its second. Only the validator can
 // exclude such a block, because the gateway may lag, or be paused just before it sends.
 func selectMaxHeight(transactions []*transaction, knownHeight uint64) *uint64 {
-	if len(countByGroup(transactions)) == len(transactions) {
+	if !hasOrder(transactions) {
 		return nil
 	}
 	return &knownHeight

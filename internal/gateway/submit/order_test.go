@@ -48,3 +48,14 @@ func TestUnorderedTransactionsAreConfirmedDespiteAnUnseenBlock(t *testing.T) {
 		require.Len(t, n.executePool().Transactions, 2)
 	})
 }
+
+func TestOnlyOrderedRequestsSetKeepSenderOrder(t *testing.T) {
+	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
+		n.submitForCodes(walletAddress, signSend(0), signSend(1))
+		n.commitBlock()
+		require.Zero(t, n.orderedRequestCount)
+		n.submitForCodes(walletAddress, signSends(0, 2)...)
+		n.commitBlock()
+		require.Equal(t, 2, n.orderedRequestCount, "the batch is sent once and confirmed once")
+	})
+}

@@ -123,7 +123,9 @@ func (t *tally) addRefusal(sent *transaction, result Result) bool {
 func submitToEndpoint(
 	ctx context.Context, endpoint *client.Endpoint, transactions []*transaction, maxHeight *uint64,
 ) (answer, error) {
-	query := &proofrelayv1.SubmitTransactionsRequest{Transactions: make([][]byte, len(transactions)), MaxHeight: maxHeight}
+	query := &proofrelayv1.SubmitTransactionsRequest{
+		Transactions: make([][]byte, len(transactions)), MaxHeight: maxHeight, KeepSenderOrder: hasOrder(transactions),
+	}
 	for index, sent := range transactions {
 		query.Transactions[index] = sent.encoded
 	}

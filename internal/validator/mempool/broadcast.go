@@ -154,6 +154,10 @@ func (p *Pool) sealOpenBundle(sealed []*ledger.Bundle) []*ledger.Bundle {
 		identical.hasLocalClient = true
 		identical.wasBroadcast = true
 		bundle = identical.bundle
+		// identical replaces closed, so it must not exclude a group for a conflict with closed.
+		if closed.hasTransaction(func(held *ledger.Transaction) bool { return p.reservations.findHolder(held.ID) == closed }) {
+			identical.excluded = closed.excluded
+		}
 	} else {
 		p.addEntry(p.local, closed)
 	}

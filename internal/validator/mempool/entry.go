@@ -13,7 +13,9 @@ type entry struct {
 	transactions []ledger.Transaction
 	// continuations marks each transaction that arrived in the same request as the previous one.
 	continuations protocol.Bitmap
-	// excluded is nil unless a transaction is overtaken. It then marks those that must not be proposed,
+	// groups caches the result of getGroup for each transaction.
+	groups map[protocol.Hash]*senderGroup
+	// excluded is nil unless a transaction is overtaken or conflicting. It then marks those that must not be proposed,
 	// and does not cover what is appended to an open entry afterwards.
 	excluded protocol.Bitmap
 	// expiredUnexecuted marks the transactions that this validator saw expire without being executed.
@@ -39,6 +41,7 @@ type entry struct {
 
 func (e *entry) setBundle(limits ledger.BlockLimits, bundle *ledger.Bundle) {
 	e.bundle = bundle
+	e.groups = nil
 	e.transactions = bundle.Transactions
 	e.byteCount = len(bundle.Body)
 	e.weight = 0

@@ -40,7 +40,8 @@ const (
 // OverloadError refuses a whole request, or the transactions of one sender in it.
 type OverloadError struct {
 	// Limit names the exhausted resource: "capacity", "rate", "cpu", "disk", "network", "peers", "block_delay",
-	// "signature_backlog", "dissemination", "sender_share", "sender_failures", "invalid_signatures" or "approvals".
+	// "signature_backlog", "dissemination", "sender_share", "sender_failures", "sender_order",
+	// "invalid_signatures" or "approvals".
 	Limit      string
 	RetryAfter time.Duration
 }

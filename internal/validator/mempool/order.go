@@ -15,7 +15,7 @@ import (
 // One that saw a transaction expire unexecuted knows that it overtakes nothing.
 var errOvertaken = &protocol.Rejection{
 	Code: protocol.CodeInvalidField, Field: "transactions",
-	Reason: "executing it could break the order of its request, of which a part is executed or expired",
+	Reason: "executing it could break the order of its request, of which a part is executed, expired or in another bundle",
 }
 
 // markOvertaken sets isOvertaken in checks, which must describe one state, and updates e.excluded.
@@ -116,6 +116,7 @@ func (e *entry) buildCandidate() *ledger.Bundle {
 
 // recordRequest marks the transactions from firstIndex to the end as one request.
 func (e *entry) recordRequest(firstIndex int) {
+	e.groups = nil
 	for index := firstIndex + 1; index < len(e.transactions); index++ {
 		for index/8 >= len(e.continuations) {
 			e.continuations = append(e.continuations, 0)

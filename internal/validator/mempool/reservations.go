@@ -195,6 +195,7 @@ func (p *Pool) reserveEntry(holder *entry, checks []stateCheck, previous *reserv
 	}
 	holder.markOvertaken(checks)
 	p.reservations.prefetchSlots(holder.transactions)
+	holder.excludeConflicting(checks, p.reservations.findConflicting(holder))
 	for index := range holder.transactions {
 		transaction := &holder.transactions[index]
 		if err := p.reservations.reserveTransaction(holder, transaction, checks[index]); err != nil {

@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -15,7 +14,7 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// ErrNotReady means that the validator is behind its ledger, cut off from a quorum, stopping, or above maxHeight.
+// ErrNotReady means that the validator is behind its ledger, cut off from a quorum, stopping, or above MaxHeight.
 var ErrNotReady = errors.New("the validator admits no transactions")
 
 // Result is the outcome of one submitted transaction.
@@ -39,6 +38,8 @@ type submission struct {
 	transactions  []ledger.Transaction
 	checks        []stateCheck
 	resultIndexes []int
+	// ordered has all parsed transactions if Conditions.KeepSenderOrder is set, including pooled and executed ones.
+	ordered []ledger.Transaction
 	// backlogWeight is what the request counts toward the signature backlog.
 	backlogWeight       int
 	isBacklogNearlyFull bool
@@ -50,12 +51,20 @@ type submission struct {
 // result for each. Submitting a transaction again is safe. An error refuses the whole request: it is
 // an *OverloadError, ErrNotReady, or a *protocol.Rejection if the request does not fit one bundle.
 func (p *Pool) Submit(clientAddress netip.Addr, encodedTransactions [][]byte) ([]Result, error) {
-	return p.SubmitUpToHeight(clientAddress, encodedTransactions, math.MaxUint64)
+	return p.SubmitWithConditions(clientAddress, encodedTransactions, Conditions{})
 }
 
-// SubmitUpToHeight is Submit, but admits nothing and returns ErrNotReady if the tip is above maxHeight.
-func (p *Pool) SubmitUpToHeight(
-	clientAddress netip.Addr, encodedTransactions [][]byte, maxHeight uint64,
+// Conditions restricts the admission of a request that other validators may also receive.
+type Conditions struct {
+	// MaxHeight, if not nil, fails the request with ErrNotReady if the tip is above it.
+	MaxHeight *uint64
+	// KeepSenderOrder refuses the transactions that a new bundle could execute out of their sender's order.
+	KeepSenderOrder bool
+}
+
+// SubmitWithConditions is Submit, restricted by conditions.
+func (p *Pool) SubmitWithConditions(
+	clientAddress netip.Addr, encodedTransactions [][]byte, conditions Conditions,
 ) ([]Result, error) {
 	startTime := time.Now()
 	request, err := newSubmission(clientAddress, encodedTransactions)
@@ -67,10 +76,13 @@ func (p *Pool) SubmitUpToHeight(
 		return nil, err
 	}
 	request.parseTransactions(state, encodedTransactions)
+	if conditions.KeepSenderOrder {
+		request.ordered = slices.Clone(request.transactions)
+	}
 	p.screenTransactions(request)
 	request.checkTransactions(state)
 	hasValidSignature := p.options.Verifier.Enqueue(request.transactions).Wait()
-	sealed, err := p.finishSubmission(request, hasValidSignature, maxHeight)
+	sealed, err := p.finishSubmission(request, hasValidSignature, conditions.MaxHeight)
 	if err != nil {
 		return nil, err
 	}
@@ -179,14 +191,14 @@ func findID(encoded protocol.SignedTransaction) protocol.Hash {
 // finishSubmission adds the valid transactions of request to one bundle. It returns the bundles that
 // it sealed.
 func (p *Pool) finishSubmission(
-	request *submission, hasValidSignature []bool, maxHeight uint64,
+	request *submission, hasValidSignature []bool, maxHeight *uint64,
 ) (sealed []*ledger.Bundle, err error) {
 	p.lockAtTip()
 	defer p.mutex.Unlock()
 	defer p.setBacklogWeight(request, 0)
 	// Any earlier check would miss a block that is finalized during the verification.
-	if height := p.reservations.state.Height(); height > maxHeight {
-		return nil, fmt.Errorf("%w: its height %d is above max_height %d", ErrNotReady, height, maxHeight)
+	if height := p.reservations.state.Height(); maxHeight != nil && height > *maxHeight {
+		return nil, fmt.Errorf("%w: its height %d is above max_height %d", ErrNotReady, height, *maxHeight)
 	}
 	if !fitsBundle(len(p.open.transactions)+len(request.transactions), p.open.byteCount+request.byteCount) {
 		sealed = p.sealOpenBundle(sealed)
@@ -194,14 +206,18 @@ func (p *Pool) finishSubmission(
 	meter := p.limits.shares.MeterRequest(p.limits.now(), request.clientAddress)
 	firstIndex := len(p.open.transactions)
 	invalidWeight := 0
+	isSeparated := p.reservations.findSeparated(request.ordered)
 	p.reservations.prefetchSlots(request.transactions)
 	for index, resultIndex := range request.resultIndexes {
 		transaction, result := &request.transactions[index], &request.results[resultIndex]
-		if hasValidSignature[index] {
-			result.Rejection = p.addTransaction(transaction, request.checks[index], &meter)
-		} else {
+		switch {
+		case !hasValidSignature[index]:
 			result.Rejection = rejectSignature(transaction.Encoded)
 			invalidWeight += transaction.SignatureCount()
+		case isSeparated[transaction.ID]:
+			result.overload = newOverloadError("sender_order", p.options.Schedule.BlockInterval)
+		default:
+			result.Rejection = p.addTransaction(transaction, request.checks[index], &meter)
 		}
 	}
 	p.open.recordRequest(firstIndex)

@@ -42,10 +42,10 @@ func TestRequestIsRefusedAboveItsMaxHeight(t *testing.T) {
 	transfers := c.signTransfers(0, 2, 10)
 	maxHeight := c.State().Height()
 	c.finalizeBlock(c.BuildBundle(transfers[1]))
-	_, err := pool.SubmitUpToHeight(testAddress, transfers, maxHeight)
+	_, err := pool.SubmitWithConditions(testAddress, transfers, Conditions{MaxHeight: &maxHeight})
 	require.ErrorIs(t, err, ErrNotReady)
 	require.Empty(t, listPooled(pool))
-	_, err = pool.SubmitUpToHeight(testAddress, transfers, maxHeight+1)
+	_, err = pool.SubmitWithConditions(testAddress, transfers, Conditions{MaxHeight: new(maxHeight + 1)})
 	require.NoError(t, err)
 	require.Equal(t, transfers[:1], listPooled(pool))
 }

@@ -11,7 +11,7 @@ import (
 // trims the bundle before any signature is verified. It returns false if no transaction is left.
 func (p *Pool) checkArrival(pending *arrival) bool {
 	received := pending.entry
-	state, isBalanceKnown, isFailing := p.lookUpReservations(received.transactions)
+	state, isBalanceKnown, isFailing := p.lookUpReservations(received)
 	limits := state.Limits()
 	checks := checkAll(state, received.transactions, isBalanceKnown)
 	pending.checks = checks
@@ -47,8 +47,9 @@ func (p *Pool) checkArrival(pending *arrival) bool {
 }
 
 // lookUpReservations returns the state of the reservations and, for each transaction, whether they have its
-// sender's balance, and whether it is already pooled or costs more than that balance has left.
-func (p *Pool) lookUpReservations(transactions []ledger.Transaction) (state *ledger.State, isBalanceKnown, isFailing []bool) {
+// sender's balance, and whether it is already pooled, is conflicting or costs more than that balance has left.
+func (p *Pool) lookUpReservations(received *entry) (state *ledger.State, isBalanceKnown, isFailing []bool) {
+	transactions := received.transactions
 	isBalanceKnown = make([]bool, len(transactions))
 	isFailing = make([]bool, len(transactions))
 	p.lockAtTip()
@@ -61,6 +62,9 @@ func (p *Pool) lookUpReservations(transactions []ledger.Transaction) (state *led
 			isBalanceKnown[index] = true
 			isFailing[index] = available.Cmp(transaction.Cost) < 0 || p.reservations.findHolder(transaction.ID) != nil
 		}
+	}
+	for _, index := range p.reservations.findConflicting(received) {
+		isFailing[index] = true
 	}
 	return state, isBalanceKnown, isFailing
 }

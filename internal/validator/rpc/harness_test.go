@@ -31,14 +31,14 @@ type fakeMempool struct {
 	refusal error
 }
 
-func (m *fakeMempool) SubmitUpToHeight(
-	clientAddress netip.Addr, transactions [][]byte, maxHeight uint64,
+func (m *fakeMempool) SubmitWithConditions(
+	clientAddress netip.Addr, transactions [][]byte, conditions mempool.Conditions,
 ) (results []mempool.Result, err error) {
 	if !clientAddress.IsLoopback() {
 		return nil, fmt.Errorf("clientAddress is %s, expected a loopback address", clientAddress)
 	}
 	state := m.tip.Latest().State
-	if state.Height() > maxHeight {
+	if conditions.MaxHeight != nil && state.Height() > *conditions.MaxHeight {
 		return nil, mempool.ErrNotReady
 	}
 	for _, encoded := range transactions {

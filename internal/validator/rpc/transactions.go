@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"net/netip"
 
 	"connectrpc.com/connect"
@@ -21,17 +20,16 @@ import (
 
 // Mempool is the part of *mempool.Pool that the API uses.
 type Mempool interface {
-	SubmitUpToHeight(clientAddress netip.Addr, transactions [][]byte, maxHeight uint64) ([]mempool.Result, error)
+	SubmitWithConditions(
+		clientAddress netip.Addr, transactions [][]byte, conditions mempool.Conditions,
+	) ([]mempool.Result, error)
 	GetStatus(id protocol.Hash) mempool.Status
 	CountTransactions() int
 }
 
 func (s *ledgerService) SubmitTransactions(ctx context.Context, request *connect.Request[proofrelayv1.SubmitTransactionsRequest]) (*connect.Response[proofrelayv1.SubmitTransactionsResponse], error) {
-	maxHeight := uint64(math.MaxUint64)
-	if request.Msg.MaxHeight != nil {
-		maxHeight = request.Msg.GetMaxHeight()
-	}
-	results, err := s.Mempool.SubmitUpToHeight(caller.FromContext(ctx).Address, request.Msg.GetTransactions(), maxHeight)
+	conditions := mempool.Conditions{MaxHeight: request.Msg.MaxHeight, KeepSenderOrder: request.Msg.GetKeepSenderOrder()}
+	results, err := s.Mempool.SubmitWithConditions(caller.FromContext(ctx).Address, request.Msg.GetTransactions(), conditions)
 	if overload, ok := errors.AsType[*mempool.OverloadError](err); ok {
 		return nil, admission.NewRetryError(err, overload.RetryAfter)
 	}
