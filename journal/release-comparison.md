@@ -28,3 +28,26 @@ library, as in today's code. The first two machines were not checked.
 
 The increase was not attributed. Candidates are the deleted merging of a signer's terms, the second event tree, and execution
 during the slot, which were measured by themselves at about 2 to 3, 1, and 1 to 2 µs.
+
+## After the work on CPU
+
+The same method on a noisy machine, `d6c8133` against `1199a6d`. The latter still had the larger heap that was then reverted.
+
+| | Old | New | Ratio |
+|---|---|---|---|
+| p99 (s) | 15.65 (14.36 to 17.07) | 14.48 (14.22 to 14.52) | 0.93 |
+| CPU per transfer (µs) | 37 (29 to 42) | 42 (34 to 42) | 1.14 |
+
+## At the CPU limit
+
+One run of `ceiling_one_machine` saved only 60,000/s, at 36 µs per transfer instead of 24, and had p99 78 / 86 s. We suspected the new
+bandwidth limits. `1a4dd8b`, which lacks them, then alternated with `52c16ec` on another machine, with 100,000/s from Kestrel for 24 s.
+
+| Pair | Old p99 (s) | New p99 (s) |
+|---|---|---|
+| 1, with much waiting for the host's cores | 32.1 | 53.4 |
+| 2 | 15.2 | 19.9 |
+| 3 | 19.4 | 20.0 |
+
+Both commits reached the `cpu` limit in every run, and no sampled refusal named the disk or the network. The new one was slower in each pair, probably
+because all validators now apply the announced limit. That shortens the latency of saved transfers, and lengthens that of a client that retries.
