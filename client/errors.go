@@ -73,7 +73,11 @@ func (e *unavailableError) Error() string {
 }
 
 func (e *unavailableError) Is(target error) bool {
-	return target == ErrUnavailable || (target == errLagging && slices.ContainsFunc(e.failures, endpointFailure.isLagging))
+	if target == errLagging {
+		// Overloaded gateways lag too, and a retry asks all of them again.
+		return slices.ContainsFunc(e.failures, endpointFailure.isLagging) && !hasOverloadRefusal(e)
+	}
+	return target == ErrUnavailable
 }
 
 // countFailures returns the endpoints whose failure satisfies matches, and the last such failure.

@@ -34,6 +34,16 @@ func disableLagRetry(ctx context.Context) context.Context {
 
 func isLagRetryDisabled(ctx context.Context) bool { return ctx.Value(lagRetryDisabledKey{}) != nil }
 
+type relayWaitKey struct{}
+
+// markRelayWait marks the queries of a wait for an included transfer. All wallets accumulate in that state while
+// relaying is stopped, so these queries send no probes and are not repeated after a gateway's `unavailable`.
+func markRelayWait(ctx context.Context) context.Context {
+	return context.WithValue(ctx, relayWaitKey{}, true)
+}
+
+func isRelayWait(ctx context.Context) bool { return ctx.Value(relayWaitKey{}) != nil }
+
 // retryOnLag repeats query while it fails with errLagging. The time counts from the start of the first attempt, so
 // nested calls do not multiply it.
 func retryOnLag(ctx context.Context, query func() error) error {
@@ -42,6 +52,9 @@ func retryOnLag(ctx context.Context, query func() error) error {
 		err := query()
 		remaining := time.Until(deadline)
 		if !errors.Is(err, errLagging) || remaining <= 0 || isLagRetryDisabled(ctx) {
+			return err
+		}
+		if _, haveEndpointsFailed := errors.AsType[*unavailableError](err); haveEndpointsFailed && isRelayWait(ctx) {
 			return err
 		}
 		delay := applyJitter(min(applyBackoff(retryInterval, failureCount), probeInterval))

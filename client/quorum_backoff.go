@@ -17,7 +17,7 @@ import (
 const (
 	// maxQuorumDelay is the longest mean delay between failed quorum queries.
 	maxQuorumDelay = 32 * time.Second
-	// probeInterval is the mean delay between the probes that can end a longer one, if they are answered at once.
+	// probeInterval is the mean delay between the probes that can end a longer one.
 	probeInterval = time.Second
 	// probeTimeout is short, so that an overloaded gateway does not count as recovered.
 	probeTimeout = time.Second
@@ -35,13 +35,16 @@ type quorumBackoff struct {
 	// isOverloaded means that a gateway has refused a query or a probe for overload since the last success. It
 	// disables probes: a refusal costs about as much as an answer, so those of all wallets would sustain the overload.
 	isOverloaded bool
+	// isSlow means that the latest query or probe took probeTimeout to fail, as during an overload. It disables probes
+	// until the next query.
+	isSlow bool
 }
 
-// waitForRetry returns at retryTime, or once probe succeeds. Concurrent callers share the probes. A caller that
-// has disabled retries gets the last failure instead of waiting.
+// waitForRetry returns at retryTime, or once probe, which may be nil, succeeds. Concurrent callers share the probes.
+// A caller that has disabled retries gets the last failure instead of waiting.
 func (b *quorumBackoff) waitForRetry(ctx context.Context, probe func(context.Context) error) error {
 	for {
-		delay, isProbeDue := b.claimProbe(time.Now())
+		delay, isProbeDue := b.claimProbe(time.Now(), probe != nil)
 		if delay <= 0 {
 			return nil
 		}
@@ -58,10 +61,10 @@ func (b *quorumBackoff) waitForRetry(ctx context.Context, probe func(context.Con
 }
 
 // claimProbe returns the time until retryTime, and whether the caller must send the next probe.
-func (b *quorumBackoff) claimProbe(now time.Time) (delay time.Duration, isProbeDue bool) {
+func (b *quorumBackoff) claimProbe(now time.Time, canProbe bool) (delay time.Duration, isProbeDue bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if isProbeDue = !b.isOverloaded && !now.Before(b.probeTime); isProbeDue {
+	if isProbeDue = canProbe && !b.isOverloaded && !b.isSlow && !now.Before(b.probeTime); isProbeDue {
 		b.probeTime = now.Add(probeTimeout + probeInterval)
 	}
 	return b.retryTime.Sub(now), isProbeDue
@@ -73,14 +76,14 @@ func (b *quorumBackoff) describeOutage() error {
 	return fmt.Errorf("%w: queries are delayed after the failure %.500q", errLagging, b.lastFailure.Error())
 }
 
-// runProbe keeps outageDuration, since one gateway's answer does not show that a quorum has recovered. A slow failure
-// suggests an overload, and so delays the next probe.
+// runProbe keeps outageDuration, since one gateway's answer does not show that a quorum has recovered.
 func (b *quorumBackoff) runProbe(ctx context.Context, probe func(context.Context) error) (hasSucceeded bool) {
 	start := time.Now()
 	err := probe(ctx)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.probeTime = time.Now().Add(applyJitter(probeInterval + time.Since(start)))
+	b.probeTime = time.Now().Add(applyJitter(probeInterval))
+	b.isSlow = time.Since(start) >= probeTimeout
 	b.isOverloaded = b.isOverloaded || hasOverloadRefusal(err)
 	if err == nil {
 		b.retryTime = time.Time{}
@@ -108,6 +111,7 @@ func (b *quorumBackoff) recordFailure(failure error, start, end time.Time) {
 	b.outageDuration += delay
 	b.retryTime = end.Add(applyJitter(delay))
 	b.lastFailure = failure
+	b.isSlow = end.Sub(start) >= probeTimeout
 	b.isOverloaded = b.isOverloaded || hasOverloadRefusal(failure)
 	b.probeTime = end.Add(applyJitter(probeInterval))
 }
@@ -118,7 +122,11 @@ func (l *Ledger) runWithBackoff(ctx context.Context, query func() error) error {
 	if len(l.validators) > 0 {
 		return query()
 	}
-	if err := l.backoff.waitForRetry(ctx, l.probeGateway); err != nil {
+	probe := l.probeGateway
+	if isRelayWait(ctx) {
+		probe = nil
+	}
+	if err := l.backoff.waitForRetry(ctx, probe); err != nil {
 		return err
 	}
 	start := time.Now()

@@ -7,10 +7,12 @@ import (
 	"io"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -28,8 +30,7 @@ func (g *recoveringGateway) RoundTrip(request *http.Request) (*http.Response, er
 	_ = request.Body.Close()
 	g.requestCount.Add(1)
 	if time.Now().Before(g.recoveryTime) {
-		<-request.Context().Done()
-		return nil, request.Context().Err()
+		return nil, syscall.ECONNREFUSED
 	}
 	encoded, err := proto.Marshal(&proofrelayv1.GetTipsResponse{Tips: []*proofrelayv1.LedgerTip{{LedgerId: "kestrel"}}})
 	return &http.Response{StatusCode: http.StatusOK, Header: request.Header, Body: io.NopCloser(bytes.NewReader(encoded))}, err
@@ -75,17 +76,36 @@ func TestQuorumQueriesSlowDownDuringAnOutageAndNotAfterIt(t *testing.T) {
 			if !time.Now().Before(gateway.recoveryTime) {
 				return nil
 			}
-			time.Sleep(time.Second)
-			return context.DeadlineExceeded
+			time.Sleep(probeTimeout - time.Millisecond)
+			unavailable := &unavailableError{ledger: ledger}
+			unavailable.addFailure(ledger.gateways[0], connect.NewError(connect.CodeUnavailable, syscall.ECONNREFUSED))
+			return unavailable
 		}
 		failureCount := 0
 		for ; ledger.runWithBackoff(t.Context(), query) != nil; failureCount++ {
 			require.LessOrEqual(t, time.Until(ledger.backoff.retryTime), min(2*time.Since(start), 48*time.Second))
 		}
 		require.Less(t, failureCount, 45)
-		require.Less(t, gateway.requestCount.Load(), int64(230))
+		require.Less(t, gateway.requestCount.Load(), int64(10*time.Minute/probeInterval))
 		require.Less(t, time.Since(gateway.recoveryTime), 4500*time.Millisecond)
 		require.Zero(t, ledger.backoff.retryTime)
+	})
+}
+
+func TestQuorumQueriesThatTimeOutSlowDownWithoutProbes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway := new(recoveringGateway)
+		ledger := newLedgerWithGateway(gateway)
+		queryCount := 0
+		for start := time.Now(); time.Since(start) < 10*time.Minute; queryCount++ {
+			require.Error(t, ledger.runWithBackoff(t.Context(), func() error {
+				time.Sleep(time.Second)
+				return context.DeadlineExceeded
+			}))
+			require.LessOrEqual(t, time.Until(ledger.backoff.retryTime), min(2*time.Since(start), 48*time.Second))
+		}
+		require.Less(t, queryCount, 45)
+		require.Zero(t, gateway.requestCount.Load())
 	})
 }
 
@@ -97,7 +117,8 @@ func TestOverloadRefusalDisablesProbesUntilAQuerySucceeds(t *testing.T) {
 		refusedQuery.addFailure(new(Endpoint), context.DeadlineExceeded)
 		var backoff quorumBackoff
 		countProbes := func(queryErr, probeErr error) (probeCount int) {
-			backoff.recordFailure(queryErr, time.Now(), time.Now().Add(time.Minute))
+			backoff.outageDuration = time.Minute
+			backoff.recordFailure(queryErr, time.Now(), time.Now())
 			require.NoError(t, backoff.waitForRetry(t.Context(), func(context.Context) error {
 				probeCount++
 				return probeErr

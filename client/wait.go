@@ -98,7 +98,9 @@ func (w *waiter) run(ctx context.Context) (*Status, error) {
 			lastQueryTime = time.Now()
 			err = w.queryStatus(ctx)
 			if needsQuorum = errors.Is(err, ErrUnavailable) && !w.isDone(); needsQuorum {
-				err = sleepFor(ctx, hedgeDelay-time.Since(lastQueryTime))
+				var delay time.Duration
+				delay, needsQuorum = w.recordQueryFailure(err, time.Since(lastQueryTime))
+				err = sleepFor(ctx, delay)
 			}
 		} else {
 			needsQuorum = w.watchEndpoint(ctx)
@@ -158,7 +160,7 @@ func (w *waiter) queryStatus(ctx context.Context) error {
 	status := new(*w.status)
 	switch {
 	case w.isIncluded():
-		err = w.ledger.refreshBatch(ctx, batchStatuses{status})
+		err = w.ledger.refreshBatch(markRelayWait(ctx), batchStatuses{status})
 	case w.options.Until == StateSaved:
 		submitErr = w.submitTransaction(ctx)
 		status, err = w.ledger.GetInclusion(ctx, w.reference)

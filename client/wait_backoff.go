@@ -15,6 +15,8 @@ const (
 	heartbeatTimeout = 1800 * time.Millisecond
 	// maxWatchRetryDelay bounds the delay that a gateway can ask for, before backoff.
 	maxWatchRetryDelay = time.Second
+	// maxResubmissionDelay bounds the mean backoff of a transaction that can still expire.
+	maxResubmissionDelay = 4 * time.Second
 )
 
 // applyBackoff doubles timeout, up to 32 times its value, for each expiry after the first. One expiry suggests a
@@ -44,16 +46,42 @@ func computeRelayOverdueDelay(overdueCount int) time.Duration {
 	return applyJitter(applyBackoff(overdueDelay, 2*overdueCount+1))
 }
 
+func isStreamOverload(err error) bool {
+	return hasOverloadRefusal(err) || errors.Is(err, errNoHeartbeat)
+}
+
+// recordQueryFailure returns how long to wait after a status query that took queryDuration to fail with err, and
+// whether to repeat it then. A failed query has asked every gateway, whereas a stream is one request.
+func (w *waiter) recordQueryFailure(err error, queryDuration time.Duration) (delay time.Duration, needsQuorum bool) {
+	isOverloaded := len(w.ledger.validators) == 0 && hasOverloadRefusal(err)
+	switch {
+	case isOverloaded && w.isIncluded():
+		w.overloadCount++
+		w.hasCheckedTimeout = false
+		return applyJitter(applyBackoff(hedgeDelay, w.overloadCount)), false
+	case isOverloaded:
+		w.overloadCount++
+		return applyJitter(min(applyBackoff(hedgeDelay, w.overloadCount), maxResubmissionDelay)), true
+	case !w.isIncluded() && errors.Is(err, errLagging):
+		return hedgeDelay - queryDuration, true
+	default:
+		return hedgeDelay, true
+	}
+}
+
 // recordStreamFailure returns how long to wait before the next stream. The first sign of an overload costs no
 // time, because it may be one gateway's fault or lie.
 func (w *waiter) recordStreamFailure(err error) time.Duration {
 	w.failureCount++
-	delay, isRefused := GetRetryDelay(err)
-	if !isRefused && !errors.Is(err, errNoHeartbeat) {
+	if !isStreamOverload(err) {
 		return 0
 	}
 	if w.overloadCount++; w.overloadCount == 1 {
 		return 0
+	}
+	delay, _ := GetRetryDelay(err)
+	if delay == 0 && hasOverloadRefusal(err) {
+		delay = maxWatchRetryDelay
 	}
 	return applyJitter(applyBackoff(min(max(delay, retryInterval), maxWatchRetryDelay), w.overloadCount-1))
 }

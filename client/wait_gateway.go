@@ -42,7 +42,8 @@ func (w *waiter) watchGateway(ctx context.Context, gateway *Endpoint) (needsQuor
 		w.idleCheckCount = idleChecksPerStream
 	}
 	stream, err := w.followStream(ctx, openStream(ctx, gateway, w.buildWatchRequest()))
-	if errors.Is(err, errOverdue) || errors.Is(err, errNoHeartbeat) {
+	// A relayer outage or an overload makes all wallets miss their deadlines, and standbys would double the watches.
+	if (errors.Is(err, errOverdue) || errors.Is(err, errNoHeartbeat)) && !w.isIncluded() && w.overloadCount == 0 {
 		w.keepAsStandby(stream)
 	} else {
 		stream.cancel()
@@ -75,6 +76,10 @@ func (w *waiter) recordStreamEnd(ctx context.Context, gateway *Endpoint, err err
 			w.overdueTime = time.Now().Add(overdueDelay)
 		}
 		if w.failureCount%len(w.ledger.gateways) != 0 {
+			return false
+		}
+		if w.isIncluded() && len(w.ledger.validators) == 0 && hasOverloadRefusal(err) {
+			// A quorum would be the same overloaded gateways, and its answers have whole batches.
 			return false
 		}
 		// Every gateway has failed. A quorum also reveals a cause that no retry can fix.
@@ -199,9 +204,16 @@ func (w *waiter) applyUpdate(
 		return errUnprovenState
 	}
 	// The gateway must not hold the wait by serving set changes slowly.
-	timeout := min(max(time.Until(w.overdueTime), overdueDelay), requestTimeout)
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errOverdue)
+	timeout, cause := max(time.Until(w.overdueTime), overdueDelay), errOverdue
+	if timeout > requestTimeout {
+		// Unlike errOverdue, this cause counts as an overload and delays the next stream.
+		timeout, cause = requestTimeout, errNoHeartbeat
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, cause)
 	defer cancel()
+	if w.isIncluded() {
+		ctx = markRelayWait(ctx)
+	}
 	proven, err := w.ledger.verifyTransferProof(ctx, gateway, w.reference.ID, update.GetProof())
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
@@ -209,9 +221,19 @@ func (w *waiter) applyUpdate(
 	if status := newProvenStatus(proven.ProvenTransfer); !w.status.State.HasReached(status.State) {
 		if status.State == StateAcknowledged {
 			status.Credited = w.status.Credited
-			w.ledger.counterparty.addCreditBlock(ctx, batchStatuses{status})
+			w.addSkippedCredit(ctx, status)
 		}
 		w.recordStatus(status)
 	}
 	return nil
+}
+
+// addSkippedCredit looks for the optional block of a credit that the stream skipped. The answers have whole batches,
+// so a wait that has seen a delay or a failure asks only once.
+func (w *waiter) addSkippedCredit(ctx context.Context, status *Status) {
+	if w.overdueCount+w.failureCount == 0 {
+		w.ledger.counterparty.addCreditBlock(ctx, batchStatuses{status})
+	} else if status.Credited.Height == 0 {
+		_ = w.ledger.counterparty.searchCredits(ctx, batchStatuses{status}, awaitQuorum)
+	}
 }

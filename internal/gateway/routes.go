@@ -15,6 +15,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/gateway/relayproxy"
 	"github.com/proofrelay/proofrelay/internal/gateway/rest"
+	"github.com/proofrelay/proofrelay/internal/gateway/saturation"
 	"github.com/proofrelay/proofrelay/internal/gateway/service"
 )
 
@@ -70,7 +71,18 @@ func (r *routes) buildHandler(ctx context.Context, group *errgroup.Group) http.H
 		AllowedHeaders: []string{"*"},
 		ExposedHeaders: []string{"Retry-After", "Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin"},
 		MaxAge:         preflightCacheSeconds,
-	}).Handler(router)
+	}).Handler(announceSaturation(r.ledgers.GetSaturation(), router))
+}
+
+// announceSaturation adds Retry-After to every response while monitor reports saturation. A saturated gateway also
+// lags, and clients repeat an `unavailable` without that header every second.
+func announceSaturation(monitor *saturation.Monitor, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if monitor.IsSaturated() {
+			writer.Header().Set("Retry-After", "1")
+		}
+		next.ServeHTTP(writer, request)
+	})
 }
 
 func (r *routes) buildLedgerHandler(ctx context.Context, group *errgroup.Group, ledger *mirror.Ledger) http.Handler {
