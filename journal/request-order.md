@@ -38,3 +38,8 @@ The long promise check found two violations, both through a gateway.
 
 One case remains. Of a request `a b c`, one validator may accept `a c` while another concurrently accepts `a b`. No bundle
 records that `b` precedes `c`. Closing it needs the IDs of rejected transactions in the bundle message.
+
+## Long checks after these fixes
+
+Seven runs of the long promise check used `599f3ac`, each on one 8-core machine. Five passed, and an outer timeout of 380 s ended one during its faults.
+One reported a violation at about that timeout. Its record was deleted unread, so the rule and the cause are unknown.
