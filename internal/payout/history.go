@@ -81,8 +81,8 @@ func (p *payer) reconcileWithHistory(ctx context.Context, lastHeight uint64) err
 		len(unsigned)-len(found), err)
 }
 
-// findEarlierPayments updates and returns those of unsigned that a block has executed. Its result is also valid
-// with senderHistory.pruningErr.
+// findEarlierPayments updates and returns those of unsigned that a block has executed, in the same order. Its
+// result is also valid with senderHistory.pruningErr.
 func (p *payer) findEarlierPayments(ctx context.Context, unsigned []*Entry, lastHeight uint64) (found []*Entry, err error) {
 	for p.history.nextHeight <= lastHeight {
 		if err := p.extendHistory(ctx); err != nil {
@@ -100,6 +100,7 @@ func (p *payer) findEarlierPayments(ctx context.Context, unsigned []*Entry, last
 			return nil, fmt.Errorf("%w: no endpoint proves transaction %s", client.ErrUnavailable, status.ID)
 		}
 	}
+	isFound := make(map[*Entry]bool)
 	for index, status := range statuses {
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
@@ -107,7 +108,7 @@ func (p *payer) findEarlierPayments(ctx context.Context, unsigned []*Entry, last
 		if entry, signed := p.rebuildTransaction(status, candidates[index]); entry != nil {
 			// A withdrawal that was refunded and then paid with HistoryIgnore is paid.
 			if entry.State == StateUnsigned {
-				found = append(found, entry)
+				isFound[entry] = true
 			} else if entry.State != StateRefunded {
 				continue
 			}
@@ -117,6 +118,9 @@ func (p *payer) findEarlierPayments(ctx context.Context, unsigned []*Entry, last
 	}
 	for _, entry := range unsigned {
 		entry.comparedCount = len(p.history.transactionIDs[entry.omitID()])
+		if isFound[entry] {
+			found = append(found, entry)
+		}
 	}
 	return found, p.history.pruningErr
 }
