@@ -18,6 +18,7 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // streamUpdates answers request with the result of getUpdate every 100 ms, unless that is nil.
@@ -35,16 +36,22 @@ func streamUpdates(request *http.Request, getUpdate func() *proofrelayv1.WatchTr
 	return newResponse(request, reader)
 }
 
-func TestLateGatewayStillDeliversWhileTheNextOneWithholds(t *testing.T) {
-	type update = proofrelayv1.WatchTransactionResponse
-	n := startNetwork(t)
-	signed := n.signTransfer(7)
+// commitProvenTransfer returns a saved transfer, its encoded proof, and the GetTips answer that confirms it.
+func (n *testNetwork) commitProvenTransfer(t *testing.T) (signed protocol.SignedTransaction, proof, encodedTips []byte) {
+	signed = n.signTransfer(7)
 	n.Osprey.CommitEmptyBlocks(1)
-	proof := n.getProof(n.commitTogether(signed)[0]).Transfer.Encode()
+	proof = n.getProof(n.commitTogether(signed)[0]).Transfer.Encode()
 	validatorsHash := n.Kestrel.GetBlock(1).Header.NextValidatorsHash()
 	tip := &proofrelayv1.LedgerTip{LedgerId: "kestrel", Height: 1, NextValidatorsHash: validatorsHash[:]}
 	encodedTips, err := proto.Marshal(&proofrelayv1.GetTipsResponse{Tips: []*proofrelayv1.LedgerTip{tip}})
 	require.NoError(t, err)
+	return signed, proof, encodedTips
+}
+
+func TestLateGatewayStillDeliversWhileTheNextOneWithholds(t *testing.T) {
+	type update = proofrelayv1.WatchTransactionResponse
+	n := startNetwork(t)
+	signed, proof, encodedTips := n.commitProvenTransfer(t)
 	n.config.Gateways = []string{"http://first.invalid", "http://second.invalid"}
 	n.config.Ledgers[0].Endpoints = nil
 

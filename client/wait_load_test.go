@@ -105,13 +105,7 @@ func withholdResponse(request *http.Request) (*http.Response, error) {
 
 func TestSavedTransferHasOneStreamAndBoundedRequests(t *testing.T) {
 	n := startNetwork(t)
-	signed := n.signTransfer(7)
-	n.Osprey.CommitEmptyBlocks(1)
-	proof := n.getProof(n.commitTogether(signed)[0]).Transfer.Encode()
-	validatorsHash := n.Kestrel.GetBlock(1).Header.NextValidatorsHash()
-	tip := &proofrelayv1.LedgerTip{LedgerId: "kestrel", Height: 1, NextValidatorsHash: validatorsHash[:]}
-	encodedTips, err := proto.Marshal(&proofrelayv1.GetTipsResponse{Tips: []*proofrelayv1.LedgerTip{tip}})
-	require.NoError(t, err)
+	signed, proof, encodedTips := n.commitProvenTransfer(t)
 	for index := range 8 {
 		n.config.Gateways = append(n.config.Gateways, fmt.Sprintf("http://gateway%d.invalid", index))
 	}
