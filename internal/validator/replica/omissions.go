@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -24,8 +23,6 @@ const (
 	// maxOmissionRejections bounds the rounds that a peer wastes by sending its bundles to all but the proposer.
 	maxOmissionRejections = 2
 )
-
-var errOmission = errors.New("block omits too much of what was pooled before its slot")
 
 // dueWork is what the pools held dueLead before a slot.
 type dueWork struct {
@@ -83,6 +80,6 @@ func (r *Replica) checkOmissions(executed *execution) error {
 	if duePerOmitted*transactionCount <= due.transactionCount && duePerOmitted*packetCount <= due.packetCount {
 		return nil
 	}
-	return fmt.Errorf("%w: %d of %d transactions, and %d of %d packets", errOmission,
+	return fmt.Errorf("block omits too much of what was pooled before its slot: %d of %d transactions, and %d of %d packets",
 		transactionCount, due.transactionCount, packetCount, due.packetCount)
 }
