@@ -27,9 +27,11 @@ linters:
             - "**/protocol/*.go"
             - "**/lightclient/*.go"
             - "**/internal/balanceleaf/*.go"
+            - "**/internal/batchhash/*.go"
             - "!$test"
           allow:
             - github.com/proofrelay/proofrelay/internal/balanceleaf
+            - github.com/proofrelay/proofrelay/internal/batchhash
             - github.com/proofrelay/proofrelay/protocol
           deny:
             - { pkg: github.com/proofrelay/proofrelay/, desc: verifiers import only encodings }
@@ -44,6 +46,7 @@ linters:
             - "!$test"
           allow:
             - github.com/proofrelay/proofrelay/internal/balanceleaf
+            - github.com/proofrelay/proofrelay/internal/batchhash
             - github.com/proofrelay/proofrelay/internal/genesis$
             - github.com/proofrelay/proofrelay/internal/hashindex
             - github.com/proofrelay/proofrelay/internal/ledger
@@ -57,23 +60,28 @@ linters:
             - { pkg: os, desc: the core has no disk }
         below-sdk:
           files:
+            - "**/internal/{alloctest,cometconvert,decimal,genesis,hashindex,parallel,poll,statement,trust}/**"
+            - "!**/internal/genesis/{launch,networkfile,spec}/**"
             - "**/internal/{apiserver,batchverify,endpoints,eventlog,fileio,gctuner,keyfile,proofbuilder,telemetry,validator}/**"
             - "!$test"
           deny:
             - { pkg: github.com/proofrelay/proofrelay/client, desc: it is a higher layer }
+            - { pkg: github.com/proofrelay/proofrelay/payout, desc: it is a higher layer }
             - { pkg: github.com/proofrelay/proofrelay/internal/gateway, desc: it is a higher layer }
             - { pkg: github.com/proofrelay/proofrelay/internal/relayer, desc: it is a higher layer }
         outside-validator:
           files:
-            - "**/client/*.go"
-            - "**/internal/{apiserver,audit,batchverify,endpoints,eventlog,explorer,fileio,gateway,keyfile,proofbuilder,relayer,telemetry}/**"
+            - "**/{client,payout}/**"
+            - "**/internal/{alloctest,cometconvert,decimal,genesis,hashindex,parallel,poll,statement,trust}/**"
+            - "!**/internal/genesis/{launch,spec}/**"
+            - "**/internal/{apiserver,audit,batchverify,endpoints,eventlog,explorer,fileio,gateway,gctuner,keyfile,proofbuilder,relayer,telemetry}/**"
             - "!**/relayertest/**"
             - "!$test"
           deny:
             - { pkg: github.com/proofrelay/proofrelay/internal/validator, desc: reach a validator through its API }
         product:
           files:
-            - "**/client/*.go"
+            - "**/{client,examples,payout}/**"
             - "**/cmd/proofrelay/*.go"
             - "**/internal/**"
             - "!**/internal/bench/**"

@@ -3,8 +3,7 @@
 GOLANGCI_LINT ?= go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.16.0
 BUF ?= go run github.com/bufbuild/buf/cmd/buf@v1.76.0
 
-VERSION ?= $(shell git describe --always --dirty --match 'v*' 2>/dev/null || echo development)
-LDFLAGS := -X github.com/proofrelay/proofrelay/internal/telemetry.version=$(VERSION)
+VERSION := $(shell sed -n 's/^const version = "\(.*\)"$$/\1/p' internal/telemetry/telemetry.go)
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 
 # FUZZ_TIME applies to each fuzz target. It is an iteration count, or a duration such as 10m.
@@ -13,19 +12,19 @@ FUZZ_TIME ?= 2000x
 JOB_COUNT ?= 2
 
 .PHONY: build compile-tests demo dist generate clean \
-	test test-race test-browser test-typescript test-alerts test-dist test-broken-builds fuzz promise-check byzantine-load \
+	test test-race test-ifma test-browser test-typescript test-alerts test-dist test-broken-builds fuzz promise-check byzantine-load \
 	lint lint-go lint-proto lint-javascript lint-shell
 
 build:
-	go build -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
+	go build -o bin/ ./cmd/...
 
 # The demo has almost no load, so its binary is built without optimization, which compiles faster.
 demo:
-	go build -gcflags 'all=-N -l -dwarf=false' -ldflags '-w $(LDFLAGS)' -o bin/demo/ ./cmd/proofrelay
+	go build -gcflags 'all=-N -l -dwarf=false' -ldflags -w -o bin/demo/ ./cmd/proofrelay
 	bin/demo/proofrelay demo
 
 dist:
-	scripts/build-release.sh '$(VERSION)' '$(LDFLAGS)' $(PLATFORMS)
+	scripts/build-release.sh '$(VERSION)' $(PLATFORMS)
 
 generate:
 	$(BUF) generate
@@ -50,6 +49,10 @@ SYNCTEST_PACKAGES = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTes
 test-race:
 	@go test -race -short -timeout 20m $(filter-out $(SYNCTEST_PACKAGES),$(shell go list ./...))
 	@go test -race -short -timeout 20m -cpu 1 -parallel 1 $(SYNCTEST_PACKAGES)
+
+# Compares the AVX-512 signature verifier and hashes with the libraries. -v shows the skips on a processor that lacks IFMA.
+test-ifma:
+	go test -count 1 -v ./internal/batchverify/... ./internal/batchhash
 
 # Needs Chromium.
 test-browser:

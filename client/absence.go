@@ -5,9 +5,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -29,145 +30,123 @@ func hasSearched(response searchResponse, firstHeight, lastHeight uint64) bool {
 // absenceTally collects the answers of endpoints that did not find a transaction in a block.
 type absenceTally struct {
 	ledger *Ledger
-	id     protocol.Hash
-	// Only a block from firstHeight to lastHeight can execute the transaction. Unless isWindowKnown, they
-	// span every height.
-	firstHeight   uint64
-	lastHeight    uint64
+	// attestations.Required has the only heights that can execute the transaction. Unless isWindowKnown, that is
+	// every height.
+	attestations  trust.AttestationTally
 	isWindowKnown bool
+	// waitDuration lets an endpoint reach the end of the window, if that is a block which may be only moments old.
+	waitDuration time.Duration
 
 	answers map[*Endpoint]*proofrelayv1.GetTransactionResponse
-	// signers holds each current validator that signed a statement for the whole validity window.
-	signers     map[protocol.PublicKey]bool
-	signedPower uint64
-	// tip names the set whose statements count. It is fetched when the first one arrives.
-	tip    *lightclient.Header
-	tipErr error
-	// validators is kept here because the Ledger can evict it, and any power exceeds a third of an empty set.
-	validators protocol.ValidatorSet
+	// confirmationErr is why the set whose attestations count could not be confirmed.
+	confirmationErr error
 }
 
 func newAbsenceTally(ledger *Ledger, reference Reference) *absenceTally {
-	tally := &absenceTally{
-		ledger:      ledger,
-		id:          reference.ID,
-		firstHeight: 1,
-		lastHeight:  math.MaxUint64,
-		answers:     make(map[*Endpoint]*proofrelayv1.GetTransactionResponse),
-		signers:     make(map[protocol.PublicKey]bool),
-	}
+	tally := &absenceTally{ledger: ledger, answers: make(map[*Endpoint]*proofrelayv1.GetTransactionResponse)}
+	required := protocol.NonInclusion{LedgerID: ledger.ID(), TransactionID: reference.ID, FirstHeight: 1, LastHeight: math.MaxUint64}
 	if transaction := reference.decodeTransaction(); transaction != nil {
-		tally.firstHeight = transaction.GetFirstValidHeight(ledger.schedule.BlockInterval)
-		tally.lastHeight = transaction.ValidUntilHeight
+		required.FirstHeight = transaction.GetFirstValidHeight(ledger.schedule.BlockInterval)
+		required.LastHeight = transaction.ValidUntilHeight
 		tally.isWindowKnown = true
 	}
+	tally.attestations.Required = required
 	return tally
 }
 
+// endWindowAt records that no block above the finalized height can execute the transaction.
+func (t *absenceTally) endWindowAt(height uint64) {
+	required := &t.attestations.Required
+	required.FirstHeight = min(required.FirstHeight, height)
+	required.LastHeight = min(required.LastHeight, height)
+	t.waitDuration = quorumGracePeriod
+}
+
 func (t *absenceTally) buildQuery() *proofrelayv1.GetTransactionRequest {
-	query := &proofrelayv1.GetTransactionRequest{Id: t.id.String()}
+	required := &t.attestations.Required
+	query := &proofrelayv1.GetTransactionRequest{Id: required.TransactionID.String(), WaitMs: uint32(t.waitDuration.Milliseconds())}
 	if t.isWindowKnown {
-		query.FirstValidHeight = t.firstHeight
-		query.ValidUntilHeight = t.lastHeight
+		query.FirstValidHeight = required.FirstHeight
+		query.ValidUntilHeight = required.LastHeight
 	}
 	return query
 }
 
-// listStatements returns the unverified statements of an endpoint that gave answer to query. A gateway
+// listAttestations returns the unverified attestations of an endpoint that gave answer to query. A gateway
 // forwards those of several validators.
-func (l *Ledger) listStatements(
+func (l *Ledger) listAttestations(
 	ctx context.Context, query *proofrelayv1.GetTransactionRequest, answer transactionAnswer,
-) ([]*proofrelayv1.NonInclusionStatement, error) {
-	message := answer.message
-	if answer.endpoint.IsGateway() && query.GetValidUntilHeight() != 0 &&
-		message.GetLastHeight() >= query.GetValidUntilHeight() {
-		forwarded, err := getTransferProofMethod.callAt(ctx, answer.endpoint, &proofrelayv1.GetTransferProofRequest{
-			LedgerId:         l.ID(),
-			Id:               query.GetId(),
-			FirstValidHeight: query.GetFirstValidHeight(),
-			ValidUntilHeight: query.GetValidUntilHeight(),
-		})
-		statements := forwarded.GetStatus().GetStatements()
-		return statements[:min(len(statements), protocol.MaxValidators)], err
+) ([]*trust.Attestation, error) {
+	validUntilHeight := query.GetValidUntilHeight()
+	if !answer.endpoint.IsGateway() || validUntilHeight == 0 || answer.message.GetLastHeight() < validUntilHeight {
+		return trust.ListAttestations(answer.message), nil
 	}
-	if message.GetNonInclusion() == nil {
-		return nil, nil
-	}
-	return []*proofrelayv1.NonInclusionStatement{
-		{FirstHeight: message.GetFirstHeight(), LastHeight: message.GetLastHeight(), Signature: message.GetNonInclusion()},
-	}, nil
+	forwarded, err := getTransferProofMethod.callAt(ctx, answer.endpoint, &proofrelayv1.GetTransferProofRequest{
+		LedgerId:         l.ID(),
+		Id:               query.GetId(),
+		FirstValidHeight: query.GetFirstValidHeight(),
+		ValidUntilHeight: validUntilHeight,
+	})
+	return forwarded.GetStatus().GetStatements(), err
 }
 
 // addAnswer asks for every endpoint's answer if a slow one could decide the result, by its voting
 // power or by its longer history.
-func (t *absenceTally) addAnswer(ctx context.Context, answer transactionAnswer) quorumAction {
+func (t *absenceTally) addAnswer(ctx context.Context, answer transactionAnswer, cutoff time.Time) quorumAction {
 	t.answers[answer.endpoint] = answer.message
-	if len(answer.statements) > 0 && t.tip == nil && t.tipErr == nil {
-		tip, err := t.ledger.getRecentTip(ctx)
-		t.tip = tip.header
-		t.tipErr = err
-		if err == nil {
-			t.validators = t.ledger.GetValidators(tip.header)
-		}
+	if t.isWindowKnown && len(answer.attestations) > 0 && t.attestations.Validators == nil && t.confirmationErr == nil {
+		t.confirmationErr = t.confirmValidators(ctx, answer.endpoint, cutoff)
 	}
-	for _, statement := range answer.statements {
-		t.addStatement(statement)
-	}
+	t.attestations.Add(answer.attestations)
 	switch _, pruned := t.countHistories(); {
-	case t.isFinal():
+	case t.attestations.IsComplete():
 		return stopWaiting
-	case len(t.signers) > 0 || pruned.countAll() > 0:
+	case len(t.attestations.Counted) > 0 || pruned.CountParties() > 0:
 		return awaitAll
 	default:
 		return awaitTwoThirds
 	}
 }
 
-// addStatement counts the signer of message if it is a current validator and covers the whole validity window.
-func (t *absenceTally) addStatement(message *proofrelayv1.NonInclusionStatement) {
-	signature := message.GetSignature().GetSignature()
-	signer, err := protocol.ParsePublicKey("public_key", message.GetSignature().GetPublicKey())
-	coversWindow := t.isWindowKnown && message.GetFirstHeight() <= t.firstHeight &&
-		message.GetLastHeight() >= t.lastHeight
-	if err != nil || t.tip == nil || t.signers[signer] || !coversWindow || len(signature) != protocol.SignatureSize {
-		return
+// confirmValidators sets the validators whose attestations count, once a confirmed header has reached the end of
+// the window. A third of a retired set's keys can sign attestations but no such header, so stale claims about the
+// current set do not suffice for a forgery.
+func (t *absenceTally) confirmValidators(ctx context.Context, endpoint *Endpoint, cutoff time.Time) error {
+	tracker := t.ledger.tracker
+	if lastHeight := t.attestations.Required.LastHeight; tracker.GetVerifiedHeight() < lastHeight {
+		if tip, err := t.ledger.GetTip(ctx); err != nil || tip.Height() < lastHeight {
+			return err
+		}
 	}
-	statement := protocol.NonInclusion{
-		NetworkID:     t.tip.Trailer.NetworkID,
-		LedgerID:      t.ledger.ID(),
-		TransactionID: t.id,
-		FirstHeight:   message.GetFirstHeight(),
-		LastHeight:    message.GetLastHeight(),
+	current, err := t.ledger.confirmSigningState(ctx, cutoff)
+	if err != nil {
+		return err
 	}
-	power := t.validators.GetPower(signer)
-	if power > 0 && signer.Verify(statement.GetSignedBytes(), protocol.Signature(signature)) {
-		t.signers[signer] = true
-		t.signedPower += power
+	if current.ActivationHeight != 0 {
+		t.attestations.Required.NetworkID = t.ledger.identity.NetworkID
 	}
-}
-
-// isFinal reports whether the signers hold more than a third of the current voting power.
-func (t *absenceTally) isFinal() bool {
-	return t.signedPower > 0 && t.validators.ExceedsOneThird(t.signedPower)
+	// If endpoint withholds the set changes, the next one with attestations supplies them.
+	t.attestations.Validators, _ = tracker.ResolveSet(current.ValidatorsHash, listSetChanges(ctx, endpoint))
+	return nil
 }
 
 // countHistories divides the endpoints by whether they claim to have all blocks of the validity window.
-func (t *absenceTally) countHistories() (complete, pruned endpointTally) {
+func (t *absenceTally) countHistories() (complete, pruned trust.Tally) {
 	for endpoint, message := range t.answers {
-		if hasSearched(message, t.firstHeight, t.lastHeight) {
-			complete = complete.addEndpoint(endpoint)
+		if hasSearched(message, t.attestations.Required.FirstHeight, t.attestations.Required.LastHeight) {
+			complete.Add(endpoint.party)
 		} else {
-			pruned = pruned.addEndpoint(endpoint)
+			pruned.Add(endpoint.party)
 		}
 	}
 	return complete, pruned
 }
 
 func (t *absenceTally) buildStatus() (*Status, error) {
-	if t.tipErr != nil {
-		return nil, t.tipErr
+	if t.confirmationErr != nil {
+		return nil, t.confirmationErr
 	}
-	status := &Status{ID: t.id, State: StateUnknown}
+	status := &Status{ID: t.attestations.Required.TransactionID, State: StateUnknown}
 	for _, message := range t.answers {
 		if message.GetPooled() {
 			status.State = StatePending
@@ -176,12 +155,12 @@ func (t *absenceTally) buildStatus() (*Status, error) {
 			status.LastFailure = failure
 		}
 	}
-	if t.isFinal() {
+	if t.attestations.IsComplete() {
 		status.State = StateNotIncluded
 	} else if complete, pruned := t.countHistories(); t.ledger.isQuorum(pruned) && !t.ledger.isQuorum(complete) {
 		status.HistoryIncomplete = true
 		status.Cause = fmt.Errorf("%w: the endpoints of %s lack blocks from height %d on",
-			ErrHistoryPruned, t.ledger.ID(), t.firstHeight)
+			ErrHistoryPruned, t.ledger.ID(), t.attestations.Required.FirstHeight)
 	}
 	return status, nil
 }

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"bytes"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -26,13 +25,13 @@ func (n *testNetwork) expireTransfer() client.Reference {
 	return reference
 }
 
-// serveStatement returns a fault that answers GetTransaction with statement, signed by key.
-func serveStatement(key protocol.PrivateKey, statement protocol.NonInclusion) fault {
-	signature := key.Sign(statement.GetSignedBytes())
+// serveAttestation returns a fault that answers GetTransaction with attestation, signed by key.
+func serveAttestation(key protocol.PrivateKey, attestation protocol.NonInclusion) fault {
+	signature := key.Sign(attestation.GetSignedBytes())
 	return editResponses(func(response *proofrelayv1.GetTransactionResponse) {
 		response.Block = nil
-		response.FirstHeight = statement.FirstHeight
-		response.LastHeight = statement.LastHeight
+		response.FirstHeight = attestation.FirstHeight
+		response.LastHeight = attestation.LastHeight
 		response.NonInclusion = &proofrelayv1.NonInclusion{PublicKey: key.PublicKey().String(), Signature: signature[:]}
 	})
 }
@@ -53,37 +52,37 @@ func TestNotIncludedOnlyOnceTheWindowIsFinalized(t *testing.T) {
 	require.Equal(t, protocol.CodeWrongLedger, protocol.GetRejectionCode(err))
 }
 
-func TestNotIncludedNeedsValidStatementsOfMoreThanAThird(t *testing.T) {
+func TestNotIncludedNeedsValidAttestationsOfMoreThanAThird(t *testing.T) {
 	n := startNetwork(t)
 	reference := n.expireTransfer()
 	n.publishBlocks()
 	validators := n.kestrel.validators
 	injectFault(validators[2:], editResponses(func(response *proofrelayv1.GetTransactionResponse) { response.NonInclusion = nil }))
 
-	// Validator 0 signs a valid statement, so the one of validator 1 decides.
-	type signedStatement struct {
+	// Validator 0 signs a valid attestation, so the one of validator 1 decides.
+	type signedAttestation struct {
 		protocol.NonInclusion
 		key protocol.PrivateKey
 	}
-	getState := func(edit func(*signedStatement)) client.State {
-		statement := signedStatement{
+	getState := func(edit func(*signedAttestation)) client.State {
+		attestation := signedAttestation{
 			protocol.NonInclusion{NetworkID: n.config.NetworkID, LedgerID: "kestrel", TransactionID: reference.ID, FirstHeight: 10, LastHeight: reference.ValidUntilHeight},
 			validators[1].key,
 		}
-		edit(&statement)
-		injectFault(validators[1:2], serveStatement(statement.key, statement.NonInclusion))
+		edit(&attestation)
+		injectFault(validators[1:2], serveAttestation(attestation.key, attestation.NonInclusion))
 		return n.getStatus(reference).State
 	}
-	require.Equal(t, client.StateNotIncluded, getState(func(*signedStatement) {}))
-	for name, edit := range map[string]func(*signedStatement){
-		"repeated signer":        func(s *signedStatement) { s.key = validators[0].key },
-		"signer outside the set": func(s *signedStatement) { s.key = n.osprey.validators[0].key },
-		"window starts late":     func(s *signedStatement) { s.FirstHeight++ },
-		"window ends early":      func(s *signedStatement) { s.LastHeight-- },
-		"other ledger":           func(s *signedStatement) { s.LedgerID = "osprey" },
-		"other network":          func(s *signedStatement) { s.NetworkID[0]++ },
-		"version 1":              func(s *signedStatement) { s.NetworkID = protocol.Hash{} },
-		"other transaction":      func(s *signedStatement) { s.TransactionID[0]++ },
+	require.Equal(t, client.StateNotIncluded, getState(func(*signedAttestation) {}))
+	for name, edit := range map[string]func(*signedAttestation){
+		"repeated signer":        func(s *signedAttestation) { s.key = validators[0].key },
+		"signer outside the set": func(s *signedAttestation) { s.key = n.osprey.validators[0].key },
+		"window starts late":     func(s *signedAttestation) { s.FirstHeight++ },
+		"window ends early":      func(s *signedAttestation) { s.LastHeight-- },
+		"other ledger":           func(s *signedAttestation) { s.LedgerID = "osprey" },
+		"other network":          func(s *signedAttestation) { s.NetworkID[0]++ },
+		"version 1":              func(s *signedAttestation) { s.NetworkID = protocol.Hash{} },
+		"other transaction":      func(s *signedAttestation) { s.TransactionID[0]++ },
 	} {
 		require.Equal(t, client.StateUnknown, getState(edit), name)
 	}
@@ -95,14 +94,14 @@ func TestOneByzantineValidatorCannotDenyAnIncludedTransfer(t *testing.T) {
 	n.Osprey.CommitEmptyBlocks(1)
 	n.Kestrel.CommitEmptyBlocks(int(reference.ValidUntilHeight))
 	n.publishBlocks()
-	statement := protocol.NonInclusion{NetworkID: n.config.NetworkID, LedgerID: "kestrel", TransactionID: reference.ID, FirstHeight: 1, LastHeight: n.Kestrel.Height()}
-	injectFault(n.kestrel.validators[:1], serveStatement(n.kestrel.validators[0].key, statement))
+	attestation := protocol.NonInclusion{NetworkID: n.config.NetworkID, LedgerID: "kestrel", TransactionID: reference.ID, FirstHeight: 1, LastHeight: n.Kestrel.Height()}
+	injectFault(n.kestrel.validators[:1], serveAttestation(n.kestrel.validators[0].key, attestation))
 	injectFault(n.kestrel.validators[1:], delayResponses(50*time.Millisecond))
 
 	require.Equal(t, client.StateSaved, n.getStatus(reference).State)
 }
 
-func TestStatementsOfRetiredValidatorsDoNotCount(t *testing.T) {
+func TestAttestationsOfRetiredValidatorsDoNotCount(t *testing.T) {
 	n := startNetwork(t)
 	reference := n.expireTransfer()
 	n.replaceValidators(3)
@@ -211,23 +210,27 @@ func TestResubmissionOfAPrunedTransactionIsNotReportedAsRejected(t *testing.T) {
 	}
 }
 
-func TestOneStatementDoesNotSufficeAfterTheCurrentSetIsEvicted(t *testing.T) {
+func TestTransactionWhoseSequenceAnotherHasUsedIsNotIncluded(t *testing.T) {
 	n := startNetwork(t)
-	reference := n.expireTransfer()
-	n.replaceValidators(3)
-	n.publishBlocks()
-	remainingIndex := slices.IndexFunc(n.kestrel.validators, func(validator *testValidator) bool {
-		return n.Kestrel.State().Validators().GetPower(validator.key.PublicKey()) > 0
-	})
-	injectFault(n.kestrel.validators[:1], serveStatement(n.kestrel.validators[remainingIndex].key, protocol.NonInclusion{
-		NetworkID: n.config.NetworkID, LedgerID: "kestrel", TransactionID: reference.ID,
-		FirstHeight: 1, LastHeight: n.Kestrel.Height(),
-	}))
-	injectFault(n.kestrel.validators[1:], editResponses(func(response *proofrelayv1.GetTransactionResponse) {
-		time.Sleep(200 * time.Millisecond)
-		response.NonInclusion = nil
-		n.kestrel.sdk.EvictLearnedSets()
-	}))
+	n.publishFirstBlocks()
+	signWithSequence := func(sequence uint64) protocol.SignedTransaction {
+		request := newTransferRequest()
+		request.Sequence = &sequence
+		signed, err := n.kestrel.sdk.SignTransfer(n.ctx, senderKey, request)
+		require.NoError(t, err)
+		return signed
+	}
+	executed := signWithSequence(0)
+	replaced := n.newReference(signWithSequence(0))
+	next := n.newReference(signWithSequence(1))
+	require.Equal(t, client.StateUnknown, n.getStatus(replaced).State)
 
-	require.Equal(t, client.StateUnknown, n.getStatus(reference).State)
+	n.commitTogether(executed)
+	n.publishBlocks()
+	require.Equal(t, client.StateNotIncluded, n.getStatus(replaced).State)
+	require.Equal(t, client.StateUnknown, n.getStatus(next).State)
+
+	// A used sequence does not show which transaction used it.
+	injectFault(n.kestrel.validators, editResponses(func(response *proofrelayv1.GetTransactionResponse) { response.Block = nil }))
+	require.Equal(t, client.StateUnknown, n.getStatus(n.newReference(executed)).State)
 }

@@ -44,15 +44,15 @@ func (b Balances) GetAmount(denom string) protocol.Amount {
 type provenBalances = latestAnswer[[]lightclient.Balance]
 
 // GetBalances returns the verified balances of address at the highest height that a quorum reports or, after
-// a wait at a gateway, at the block of the current slot.
+// a wait at a gateway, at the latest block that is due.
 func (l *Ledger) GetBalances(ctx context.Context, address protocol.Address) (_ Balances, err error) {
 	query := &proofrelayv1.GetBalancesRequest{
 		Address:   protocol.FormatAddress(l.ID(), address),
-		MinHeight: l.claims.getVerifiedHeight(),
+		MinHeight: l.tracker.GetVerifiedHeight(),
 	}
 	send := func(ctx context.Context, endpoint *Endpoint) (answer provenBalances, err error) {
 		requestTime := time.Now()
-		response, err := getBalancesMethod.callAt(ctx, endpoint, query)
+		response, err := endpoint.getBalances(ctx, query)
 		if err == nil {
 			answer, err = newLatestAnswer[[]lightclient.Balance](ctx, l, endpoint, requestTime, response.GetHeader())
 		}
@@ -61,36 +61,11 @@ func (l *Ledger) GetBalances(ctx context.Context, address protocol.Address) (_ B
 		}
 		return answer, err
 	}
-	latest, isCurrent := l.queryWatchedGateway(ctx, send)
-	if !isCurrent {
-		if latest, err = queryLatest(ctx, l, send); err != nil {
-			return Balances{}, err
-		}
+	latest, err := queryLatestAfterWait(ctx, l, send)
+	if err != nil {
+		return Balances{}, err
 	}
 	return l.nameBalances(ctx, latest.header, latest.value)
-}
-
-// queryWatchedGateway asks only the gateway at which a wait has just ended, on the connection of that wait. All
-// wallets of one block read their balances at once, and a new connection each would overflow the gateways'
-// accept queues. No quorum is needed if the block is of the current slot, since the schedule rules out a newer
-// one. With a wrong clock, the answer is still at least as high as what a quorum claimed within
-// ConfirmationLifetime.
-func (l *Ledger) queryWatchedGateway(
-	ctx context.Context, send request[provenBalances],
-) (answer provenBalances, isCurrent bool) {
-	gateway := l.watchedGateway.Swap(nil)
-	confirmed, isConfirmed := l.claims.findConfirmed(getReuseCutoff())
-	if gateway == nil || !isConfirmed {
-		return answer, false
-	}
-	minimumHeight := max(confirmed.height, l.claims.getVerifiedHeight())
-	slot := l.schedule.GetSlot(time.Now())
-	ctx, cancel := context.WithTimeout(ctx, fullGracePeriod)
-	defer cancel()
-	answer, err := send(ctx, gateway)
-	return answer, err == nil && answer.header.Height() >= minimumHeight &&
-		l.schedule.GetSlot(answer.header.CommitTime()) == slot &&
-		l.confirmHeader(ctx, gateway, answer.header, getReuseCutoff()) == nil
 }
 
 // nameBalances replaces the denom indexes of balances, which header proves, by names.
@@ -98,7 +73,7 @@ func (l *Ledger) nameBalances(
 	ctx context.Context, header *lightclient.Header, proven []lightclient.Balance,
 ) (_ Balances, err error) {
 	balances := Balances{Height: header.Height()}
-	parameters := l.tipCache.provenParameters.Load()
+	parameters := l.findProvenParameters(ctx)
 	if parameters == nil && header.Trailer.Version() == protocol.Version1 {
 		parameters = l.config.buildParameters()
 	}
@@ -123,16 +98,31 @@ func (l *Ledger) GetManyBalances(ctx context.Context, addresses []protocol.Addre
 	if len(addresses) == 0 {
 		return nil, nil
 	}
+	snapshot, err := l.queryBalanceSnapshot(ctx, addresses, false)
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.balances, nil
+}
+
+// balanceSnapshot has the balances of a list of addresses under one header, and optionally their proofs.
+type balanceSnapshot struct {
+	header   *lightclient.Header
+	balances []Balances
+	proofs   [][]byte
+}
+
+func (l *Ledger) queryBalanceSnapshot(ctx context.Context, addresses []protocol.Address, keepsProofs bool) (*balanceSnapshot, error) {
 	tip, err := queryLatest(ctx, l, l.requestTip)
 	if err != nil {
 		return nil, err
 	}
 	// Only the endpoint that chose a height keeps its state, so an attempt gets all pages from one endpoint.
-	query := endpoints.Request[*Endpoint, []Balances]{
+	query := endpoints.Request[*Endpoint, *balanceSnapshot]{
 		Timing:    endpoints.Timing{HedgeDelay: hedgeDelay, Size: len(addresses) * balanceProofSize / balanceDownloadCount},
 		Preferred: tip.endpoint,
-		Send: func(ctx context.Context, endpoint *Endpoint) ([]Balances, error) {
-			return l.downloadBalances(ctx, endpoint, tip.header.Height(), addresses)
+		Send: func(ctx context.Context, endpoint *Endpoint) (*balanceSnapshot, error) {
+			return l.downloadBalances(ctx, endpoint, tip.header.Height(), addresses, keepsProofs)
 		},
 	}
 	query.Timeout = requestTimeout + time.Duration(len(addresses))*time.Second/balancePageLength
@@ -141,8 +131,8 @@ func (l *Ledger) GetManyBalances(ctx context.Context, addresses []protocol.Addre
 }
 
 func (l *Ledger) downloadBalances(
-	ctx context.Context, endpoint *Endpoint, minimumHeight uint64, addresses []protocol.Address,
-) ([]Balances, error) {
+	ctx context.Context, endpoint *Endpoint, minimumHeight uint64, addresses []protocol.Address, keepsProofs bool,
+) (*balanceSnapshot, error) {
 	first, err := downloadBalanceProofs(ctx, endpoint, 0, addresses[:1])
 	if err != nil {
 		return nil, err
@@ -154,23 +144,29 @@ func (l *Ledger) downloadBalances(
 	if header.Height() < minimumHeight {
 		return nil, fmt.Errorf("balances are of height %d, expected at least %d", header.Height(), minimumHeight)
 	}
-	balances := make([]Balances, len(addresses))
+	snapshot := &balanceSnapshot{header: header, balances: make([]Balances, len(addresses))}
+	if keepsProofs {
+		snapshot.proofs = make([][]byte, len(addresses))
+	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(balanceDownloadCount)
 	for start := 0; start < len(addresses) && groupCtx.Err() == nil; start += balancePageLength {
 		group.Go(func() error {
 			page := addresses[start:min(start+balancePageLength, len(addresses))]
 			response, err := downloadBalanceProofs(groupCtx, endpoint, header.Height(), page)
+			if keepsProofs && err == nil {
+				copy(snapshot.proofs[start:], response.GetProofs())
+			}
 			for index := 0; index < len(page) && err == nil; index++ {
 				var proven []lightclient.Balance
 				if proven, err = lightclient.VerifyBalances(header.Trailer.BalancesRoot, page[index], response.GetProofs()[index]); err == nil {
-					balances[start+index], err = l.nameBalances(groupCtx, header, proven)
+					snapshot.balances[start+index], err = l.nameBalances(groupCtx, header, proven)
 				}
 			}
 			return err
 		})
 	}
-	return balances, errors.Join(group.Wait(), ctx.Err())
+	return snapshot, errors.Join(group.Wait(), ctx.Err())
 }
 
 // downloadBalanceProofs returns one unverified proof per address. It waits whenever a quota asks for that.
@@ -183,7 +179,7 @@ func downloadBalanceProofs(
 	}
 	for {
 		response, err := getBalanceProofsMethod.callAt(ctx, endpoint, query)
-		if delay, ok := GetRetryDelay(err); ok && sleepFor(ctx, max(delay, retryInterval)) == nil {
+		if delay, ok := GetRetryDelay(err); ok && sleepFor(ctx, max(delay, endpoints.MinBackoff)) == nil {
 			continue
 		}
 		if err == nil && len(response.GetProofs()) != len(addresses) {

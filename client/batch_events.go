@@ -10,6 +10,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
+	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -25,10 +26,8 @@ type batchEvents struct {
 
 // buildQuery selects the batch's delivery on the destination if incoming is set, and otherwise its settlements.
 func (b batchStatuses) buildQuery(incoming bool) *proofrelayv1.GetBatchEventsRequest {
-	// A validator of release 0.1.0 reads only ChannelId, which is the stream of its batches.
 	query := &proofrelayv1.GetBatchEventsRequest{
 		StreamId:   b[0].StreamID,
-		ChannelId:  b[0].StreamID,
 		BatchIndex: b[0].BatchIndex,
 		Incoming:   incoming,
 	}
@@ -48,6 +47,7 @@ func (b batchStatuses) applyEvents(answer batchEvents) {
 				if event.Batch == b[0].batch {
 					milestone.FeeReceiver = event.FeeReceiver
 					b.applyReceipt(event.Credited, milestone)
+					b.recordDeclines(event, block.Header)
 				}
 			case *protocol.BatchSettled:
 				if event.Batch == b[0].batch {
@@ -76,7 +76,7 @@ func (l *Ledger) searchSettlements(
 	ctx context.Context, batch batchStatuses, action quorumAction,
 ) (isHistoryComplete bool, err error) {
 	var isTruncated bool
-	var complete endpointTally
+	var complete trust.Tally
 	isCounted := make(map[*Endpoint]bool)
 	send := l.newBatchEventsRequest(batch.buildQuery(false), batch[0].Included.Height)
 	err = searchProof(ctx, l, send, func(answer batchEvents) quorumAction {
@@ -84,7 +84,7 @@ func (l *Ledger) searchSettlements(
 		isTruncated = isTruncated || answer.isTruncated
 		if answer.hasWholeHistory && !isCounted[answer.endpoint] {
 			isCounted[answer.endpoint] = true
-			complete = complete.addEndpoint(answer.endpoint)
+			complete.Add(answer.endpoint.party)
 		}
 		if !slices.ContainsFunc(batch, isUnsettled) {
 			return stopWaiting

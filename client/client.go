@@ -2,7 +2,7 @@
 //
 // It trusts the validator sets in a Network and no single validator or gateway. Every positive result (saved,
 // credited, refunded, a balance, a deposit) is proven against a verified header. The one final
-// negative result, StateNotIncluded, needs signed statements from more than a third of the voting
+// negative result, StateNotIncluded, needs signed attestations from more than a third of the voting
 // power. An endpoint that is down, slow or lying costs time only: requests move on to the others.
 //
 // All methods are safe for concurrent use.
@@ -15,16 +15,19 @@ import (
 	"sync/atomic"
 
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // Client reaches both ledgers of a network.
 type Client struct {
 	ledgers     [2]*Ledger
-	connections *connectionSet
+	connections *connections
 	headerCache *HeaderCache
-	// waiterCount is the number of running Wait and SubmitAndWait calls.
-	waiterCount atomic.Int64
+	// operatorIndexes is the result of Network.MapOperatorKeys, or nil if those keys cannot replace a connection.
+	operatorIndexes map[protocol.PublicKey]int
+	// onRequest may be nil.
+	onRequest func(method string)
 }
 
 // Ledger reaches one ledger.
@@ -35,18 +38,23 @@ type Ledger struct {
 	schedule     protocol.Schedule
 	counterparty *Ledger
 
+	roster trust.Roster
+	// gateways has one endpoint for each process of each operator.
 	gateways   []*Endpoint
 	validators []*Endpoint
 	// pool has both. If there are gateways, validators only complete a quorum or replace gateways that fail.
-	pool           *endpoints.Pool[*Endpoint]
-	createServices sync.Once
-	lastSubmitSlot atomic.Uint64
-	pageLatency    endpoints.Latency
+	pool            *endpoints.Pool[*Endpoint]
+	createServices  sync.Once
+	lastSubmitSlot  atomic.Uint64
+	pageLatency     endpoints.Latency
+	retryBudget     *endpoints.RetryBudget
+	overloadBackoff endpoints.Backoff
 
-	sets     *knownSets
-	claims   *claimRegistry
+	tracker *trust.Tracker
+	// confirmationSlot admits one goroutine at a time to ask for new claims, so that the others can use its answers.
+	confirmationSlot chan struct{}
+
 	tipCache tipCache
-	backoff  quorumBackoff
 	// watchedGateway is where the latest wait ended, until GetBalances has used its connection.
 	watchedGateway atomic.Pointer[Endpoint]
 }
@@ -63,11 +71,12 @@ func New(network *Network, clientOptions ...Option) (*Client, error) {
 	if settings.headerCache == nil {
 		settings.headerCache = NewHeaderCache()
 	}
-	connections, err := newConnectionSet(network, settings)
+	connections, err := newConnections(network, settings)
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{connections: connections, headerCache: settings.headerCache}
+	client := &Client{connections: connections, headerCache: settings.headerCache, onRequest: settings.onRequest}
+	client.operatorIndexes = network.selectUsableKeys()
 	for index, config := range network.Ledgers {
 		client.ledgers[index] = client.newLedger(network, config)
 	}
@@ -91,22 +100,35 @@ func (c *Client) newLedger(network *Network, config LedgerConfig) *Ledger {
 		config:   config,
 		identity: identity,
 		schedule: protocol.Schedule{GenesisTime: network.GenesisTime, BlockInterval: config.BlockInterval.Duration},
-		sets:     newKnownSets(identity, config.Validators),
+
+		confirmationSlot: make(chan struct{}, 1),
 	}
-	ledger.claims = newClaimRegistry(ledger.isQuorum)
-	newEndpoint := func(url, gatewayURL string) *Endpoint {
-		return &Endpoint{URL: url, HTTPClient: c.connections.httpClient, callClient: c.connections.callClient, gatewayURL: gatewayURL}
+	ledger.roster = trust.Roster{
+		ValidatorCount: len(config.Endpoints), OperatorCount: len(network.Gateways), HasSingleMember: len(config.Validators) == 1,
 	}
-	for _, url := range network.Gateways {
-		url = strings.TrimRight(url, "/")
-		ledger.gateways = append(ledger.gateways, newEndpoint(url+"/"+config.ID, url))
+	ledger.tracker = trust.NewTracker(identity, config.Validators, ledger.roster)
+	newEndpoint := func(url, gatewayURL string, partyIndex int) *Endpoint {
+		return &Endpoint{
+			URL: url, HTTPClient: c.connections.httpClient, onRequest: c.onRequest, gatewayURL: gatewayURL,
+			party: trust.Party{IsOperator: gatewayURL != "", Index: partyIndex},
+		}
 	}
-	for _, url := range config.Endpoints {
-		ledger.validators = append(ledger.validators, newEndpoint(strings.TrimRight(url, "/"), ""))
+	for operatorIndex, urls := range network.ListGatewayOperators() {
+		for _, url := range urls {
+			url = strings.TrimRight(url, "/")
+			gateway := newEndpoint(url+"/"+config.ID, url, operatorIndex)
+			gateway.socket = c.connections.addSocket(url)
+			ledger.gateways = append(ledger.gateways, gateway)
+		}
 	}
+	for validatorIndex, url := range config.Endpoints {
+		ledger.validators = append(ledger.validators, newEndpoint(strings.TrimRight(url, "/"), "", validatorIndex))
+	}
+	ledger.retryBudget = endpoints.NewRetryBudget(ledger.roster.CountParties())
 	ledger.pool = endpoints.NewPool(slices.Concat(ledger.gateways, ledger.validators), endpoints.Options[*Endpoint]{
 		StableOrder: true,
 		IsFallback:  func(endpoint *Endpoint) bool { return !endpoint.IsGateway() },
+		GetGroup:    func(endpoint *Endpoint) any { return endpoint.party },
 		OnSuspend: func(endpoint *Endpoint, reason error) {
 			if endpoint.IsGateway() {
 				ledger.counterparty.pool.Suspend(endpoint.sibling, reason)
@@ -124,9 +146,6 @@ func Open(path string, options ...Option) (*Client, error) {
 	}
 	return New(network, options...)
 }
-
-// Close closes all connections. A later call opens new ones.
-func (c *Client) Close() { c.connections.closeAll() }
 
 // Ledgers returns both ledgers, in the order of the network file.
 func (c *Client) Ledgers() [2]*Ledger { return c.ledgers }

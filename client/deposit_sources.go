@@ -72,11 +72,7 @@ func (r *sourceResolver) getBlock(ctx context.Context, height, lastHeight uint64
 		maxBlocks:   int(min(lastHeight-height+1, apilimits.MaxBlocksPerPage)),
 		kinds:       []protocol.EventKind{protocol.EventTransactionsIncluded},
 	}
-	var blocks []*EncodedBlock
-	err := retryOnOverload(ctx, func() (err error) {
-		blocks, err = r.source.downloadEncodedBlocks(ctx, query)
-		return err
-	})
+	blocks, err := r.source.downloadEncodedBlocks(ctx, query)
 	if err != nil {
 		if !errors.Is(err, ErrHistoryPruned) && time.Since(start) > hedgeDelay {
 			r.retryTime = time.Now().Add(sourceRetryInterval)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -13,14 +12,15 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
+	"github.com/proofrelay/proofrelay/client/internal/transport"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apicodec"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
+	"github.com/proofrelay/proofrelay/internal/trust"
 )
 
 // These bound what a lying endpoint can make the client buffer for one request.
 const (
-	// maxProofResponseSize fits two headers of the largest validator set, with their proofs.
-	maxProofResponseSize = 256 << 10
+	maxProofResponseSize = transport.MaxProofResponseSize
 	maxResponseSize      = 16 << 20
 	// maxBlockResponseSize is for pages of whole blocks.
 	maxBlockResponseSize = apilimits.MaxResponseBytes
@@ -30,23 +30,33 @@ const (
 type Endpoint struct {
 	URL        string
 	HTTPClient *http.Client
-	callClient *http.Client
 	Service    proofrelayv1connect.LedgerServiceClient
 	// BlockService differs from Service only in its response size limit, which fits any block.
 	BlockService proofrelayv1connect.LedgerServiceClient
 
-	// gatewayURL is the base URL of a gateway, and sibling is its endpoint for the other ledger. Both are zero
-	// for a validator.
+	// party is what the endpoint's answers count as in a quorum. The processes of one gateway operator share it.
+	party trust.Party
+	// gatewayURL is the base URL of a gateway, and sibling is its endpoint for the other ledger. They and socket are
+	// zero for a validator.
 	gatewayURL string
 	sibling    *Endpoint
+	socket     *transport.Socket
 	// prefetchedTip is what the sibling's latest GetTips request returned about this ledger.
 	prefetchedTip atomic.Pointer[tipAnswer]
+	// onRequest may be nil.
+	onRequest func(method string)
 }
 
 func (e *Endpoint) String() string { return e.URL }
 
 // IsGateway reports whether a gateway serves e.
 func (e *Endpoint) IsGateway() bool { return e.gatewayURL != "" }
+
+func (e *Endpoint) reportRequest(methodName string) {
+	if e.onRequest != nil {
+		e.onRequest(methodName)
+	}
+}
 
 // createServices sets the generated clients. They prepare every method, which would be most of the CPU time
 // of a short-lived Client, so the SDK itself uses method values.
@@ -101,14 +111,14 @@ var (
 		name: "WatchTransaction", isGatewayMethod: true, maxSize: maxProofResponseSize}
 )
 
+// newClient returns the client for one request.
 func (m method[Request, Response]) newClient(endpoint *Endpoint) *connect.Client[Request, Response] {
 	url := endpoint.URL + "/" + proofrelayv1connect.LedgerServiceName + "/" + m.name
 	if m.isGatewayMethod {
 		url = endpoint.gatewayURL + "/" + proofrelayv1connect.GatewayServiceName + "/" + m.name
 	}
-	// An Endpoint that the caller built has only HTTPClient.
-	httpClient := apicodec.LimitErrors(cmp.Or(endpoint.callClient, endpoint.HTTPClient))
-	return connect.NewClient[Request, Response](httpClient, url, apicodec.WithClientCodec(m.maxSize))
+	endpoint.reportRequest(m.name)
+	return connect.NewClient[Request, Response](apicodec.LimitErrors(endpoint.HTTPClient), url, apicodec.WithClientCodec(m.maxSize))
 }
 
 func (m method[Request, Response]) callAt(

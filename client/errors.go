@@ -4,11 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"os"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/proofrelay/proofrelay/client/internal/transport"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -17,10 +22,13 @@ var (
 	// ErrUnavailable means that too few endpoints gave a usable answer, or that the ledger refuses a
 	// transaction only for now, during an overload or a protocol upgrade. The call may be retried.
 	ErrUnavailable = errors.New("ledger is unavailable")
+	// ErrOverloaded is the ErrUnavailable of endpoints that refuse work for now. If signing fails with it, no
+	// transaction exists. Retry after a growing delay.
+	ErrOverloaded = fmt.Errorf("%w because of an overload", ErrUnavailable)
 	// ErrHistoryPruned means that the endpoints no longer retain the requested blocks.
 	ErrHistoryPruned = errors.New("height is older than the retained history")
 	// ErrNetworkFileOutdated means that a network file of release 0.1.0 met protocol version 2.
-	ErrNetworkFileOutdated = errors.New("the network file has no network_id: run `proofrelay network upgrade`")
+	ErrNetworkFileOutdated = trust.ErrNetworkFileOutdated
 	// ErrIncompleteReference ends a wait for an expired transaction of which only the ID is known.
 	ErrIncompleteReference = errors.New("an ID alone cannot prove non-inclusion: use the signed transaction or its reference")
 	// ErrNoProof means that no block of protocol version 2 is known to have executed a transaction.
@@ -28,6 +36,9 @@ var (
 	// ErrNoGateway means that a call needs a gateway's index, and the network file lists no gateway.
 	ErrNoGateway = errors.New("the network file lists no gateways")
 )
+
+// errLagging is the ErrUnavailable of endpoints that answer, but lack a block that they normally get within moments.
+var errLagging = fmt.Errorf("%w", ErrUnavailable)
 
 // retryableRejection is a *protocol.Rejection that is also ErrUnavailable.
 type retryableRejection struct{ error }
@@ -48,18 +59,48 @@ func markRetryable(rejection error) error {
 type unavailableError struct {
 	ledger   *Ledger
 	failures []endpointFailure
+	// hasAnswer means that some endpoints answered, but not a quorum.
+	hasAnswer bool
 }
 
 type endpointFailure struct {
 	endpoint *Endpoint
 	err      error
-	// isOverloaded is computed once, because goroutines share failures and connect.Error.Meta writes to its receiver.
-	isOverloaded bool
+	// isSaturated is computed once, because goroutines share failures and connect.Error.Meta writes to its receiver.
+	isSaturated bool
+}
+
+func (f endpointFailure) isOverloaded() bool {
+	_, hasRetryDelay := GetRetryDelay(f.err)
+	return f.isSaturated || hasRetryDelay
+}
+
+// isLagging includes every `unavailable` that a gateway sent. It gives that code while it starts, copies history or
+// has lost its validators, and reveals neither which applies nor for how long.
+func (f endpointFailure) isLagging() bool {
+	return errors.Is(f.err, errLagging) ||
+		(f.endpoint.IsGateway() && connect.IsWireError(f.err) && connect.CodeOf(f.err) == connect.CodeUnavailable)
+}
+
+// isSaturation reports whether endpoint refused a request whatever its kind, unlike a quota. A gateway whose network
+// is saturated cannot even refuse, so a timeout counts too.
+func isSaturation(endpoint *Endpoint, err error) bool {
+	connectErr, isConnectErr := errors.AsType[*connect.Error](err)
+	isTimeout := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)
+	return (endpoint.IsGateway() && (isTimeout || errors.Is(err, transport.ErrRefused))) ||
+		(isConnectErr && connectErr.Meta().Get("Retry-After") != "")
+}
+
+func isOverloadRefusal(endpoint *Endpoint, err error) bool {
+	return endpointFailure{err: err, isSaturated: isSaturation(endpoint, err)}.isOverloaded()
 }
 
 func (e *unavailableError) addFailure(endpoint *Endpoint, err error) {
+	if errors.Is(err, endpoints.ErrSkipped) {
+		return
+	}
 	e.failures = append(e.failures, endpointFailure{
-		endpoint: endpoint, err: fmt.Errorf("%s: %w", endpoint.URL, err), isOverloaded: hasOverloadRefusal(err),
+		endpoint: endpoint, err: fmt.Errorf("%s: %w", endpoint.URL, err), isSaturated: isSaturation(endpoint, err),
 	})
 }
 
@@ -73,18 +114,32 @@ func (e *unavailableError) Error() string {
 }
 
 func (e *unavailableError) Is(target error) bool {
-	if target == errLagging {
-		// Overloaded gateways lag too, and a retry asks all of them again.
-		return slices.ContainsFunc(e.failures, endpointFailure.isLagging) && !hasOverloadRefusal(e)
+	isOverloaded := slices.ContainsFunc(e.failures, endpointFailure.isOverloaded)
+	switch {
+	case target == errLagging && isOverloaded:
+		// A retry adds to an overload. It is worth that only for a wallet that one gateway has already accepted.
+		return e.hasAnswer
+	case target == errLagging:
+		return slices.ContainsFunc(e.failures, endpointFailure.isLagging)
+	default:
+		return target == ErrUnavailable || (target == ErrOverloaded && isOverloaded)
 	}
-	return target == ErrUnavailable
+}
+
+// indicatesSaturation reports whether a query that took duration to fail with e met a saturated endpoint, or only
+// silent ones.
+func (e *unavailableError) indicatesSaturation(duration time.Duration) bool {
+	isSaturated := func(failure endpointFailure) bool { return failure.isSaturated }
+	isResponse := func(failure endpointFailure) bool { return connect.IsWireError(failure.err) }
+	return slices.ContainsFunc(e.failures, isSaturated) ||
+		(!e.hasAnswer && duration >= hedgeDelay && !slices.ContainsFunc(e.failures, isResponse))
 }
 
 // countFailures returns the endpoints whose failure satisfies matches, and the last such failure.
-func (e *unavailableError) countFailures(matches func(failure error) bool) (tally endpointTally, last error) {
+func (e *unavailableError) countFailures(matches func(failure error) bool) (tally trust.Tally, last error) {
 	for _, failure := range e.failures {
 		if matches(failure.err) {
-			tally = tally.addEndpoint(failure.endpoint)
+			tally.Add(failure.endpoint.party)
 			last = failure.err
 		}
 	}
@@ -102,7 +157,7 @@ func (e *unavailableError) selectError(ctx context.Context) error {
 			errors.Is(failure, lightclient.ErrWrongNetwork) ||
 			errors.Is(failure, ErrNetworkFileOutdated)
 	})
-	if 2*tally.countAll() > len(e.ledger.gateways)+len(e.ledger.validators) {
+	if 2*tally.CountParties() > e.ledger.roster.CountParties() {
 		return mismatch
 	}
 	return e
@@ -117,7 +172,7 @@ func (l *Ledger) detectPruning(err error, height uint64) error {
 	}
 	pruned, _ := unavailable.countFailures(isOutOfRange)
 	isMajority := func(count, totalCount int) bool { return totalCount == 0 || 2*count > totalCount }
-	if isMajority(pruned.gatewayCount, len(l.gateways)) && isMajority(pruned.validatorCount, len(l.validators)) {
+	if isMajority(pruned.OperatorCount, l.roster.OperatorCount) && isMajority(pruned.ValidatorCount, l.roster.ValidatorCount) {
 		return fmt.Errorf("%w: no endpoint of ledger %s serves height %d", ErrHistoryPruned, l.ID(), height)
 	}
 	return err
@@ -138,29 +193,20 @@ func (l *Ledger) isOversized(err error) bool {
 	return l.isQuorum(oversized)
 }
 
-// retryOnOverload repeats query, for up to requestTimeout, while it fails and a quorum asks for a delay. It
-// waits for the shortest, which no dishonest minority can raise.
-func retryOnOverload(ctx context.Context, query func() error) error {
-	deadline := time.Now().Add(requestTimeout)
-	for {
-		err := query()
-		unavailable, ok := errors.AsType[*unavailableError](err)
-		if !ok {
-			return err
-		}
-		var delays []time.Duration
-		overloaded, _ := unavailable.countFailures(func(failure error) bool {
-			delay, ok := GetRetryDelay(failure)
-			if ok {
-				delays = append(delays, max(delay, retryInterval))
-			}
-			return ok
-		})
-		if !unavailable.ledger.isQuorum(overloaded) || slices.Min(delays) > time.Until(deadline) {
-			return err
-		}
-		if err := sleepFor(ctx, slices.Min(delays)); err != nil {
-			return err
-		}
+// getRequestedDelay returns the shortest delay that the endpoints in err ask for, if they are a quorum. No dishonest
+// minority can raise it.
+func getRequestedDelay(err error) (_ time.Duration, isRequested bool) {
+	unavailable, ok := errors.AsType[*unavailableError](err)
+	if !ok {
+		return 0, false
 	}
+	shortest := time.Duration(math.MaxInt64)
+	requesters, _ := unavailable.countFailures(func(failure error) bool {
+		delay, ok := GetRetryDelay(failure)
+		if ok {
+			shortest = min(shortest, delay)
+		}
+		return ok
+	})
+	return shortest, unavailable.ledger.isQuorum(requesters)
 }

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -37,7 +38,7 @@ func (l *Ledger) FollowEvents(
 		for nextHeight := max(firstHeight, 1); ; {
 			page, err := l.downloadEventPage(ctx, pageQuery{firstHeight: nextHeight, kinds: kinds, isFollowing: true})
 			if errors.Is(err, ErrUnavailable) {
-				err = sleepFor(ctx, retryInterval)
+				err = sleepFor(ctx, endpoints.MinBackoff)
 			}
 			if err != nil {
 				yield(nil, err)

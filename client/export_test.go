@@ -29,15 +29,14 @@ func (l *Ledger) UseFileOrder() {
 	}
 }
 
-// UseOnlyHTTP2 skips the first requests' use of HTTP/1.1.
-func (c *Client) UseOnlyHTTP2() { c.connections.transport.requestCount.Store(maxHTTP1Requests) }
-
-// EvictLearnedSets has the effect of the long chains of set changes that retired keys can sign.
-func (l *Ledger) EvictLearnedSets() { l.sets.later.Purge() }
-
 // ListStatementRows is the rows of GetStatement, for a network without gateways.
 func (l *Ledger) ListStatementRows(
 	ctx context.Context, address protocol.Address, firstHeight, lastHeight uint64,
 ) iter.Seq2[StatementRow, error] {
-	return l.listStatementRows(ctx, address, firstHeight, lastHeight)
+	return (&Statement{ledger: l, addresses: []protocol.Address{address}}).listRows(ctx, firstHeight, lastHeight)
+}
+
+// AddConfirmedDenom makes the window's parameters list a denom that the signing tip lacks.
+func (w *SigningWindow) AddConfirmedDenom(name string) {
+	w.parameters = &protocol.LedgerParameters{Denoms: append(slices.Clone(w.parameters.Denoms), protocol.DenomParameters{Name: name})}
 }

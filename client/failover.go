@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/endpoints"
-	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
 const (
@@ -13,14 +12,13 @@ const (
 	requestTimeout = 10 * time.Second
 	// hedgeDelay is how long a request runs alone before the next endpoint is asked too.
 	hedgeDelay = time.Second
-	// retryInterval separates rounds in which every endpoint failed.
-	retryInterval = 250 * time.Millisecond
 )
 
 var (
 	defaultTiming = endpoints.Timing{HedgeDelay: hedgeDelay, Timeout: requestTimeout}
-	// smallRequestTiming is for requests of a few kilobytes, which are cheap to repeat and delay a payment.
-	smallRequestTiming = endpoints.Timing{HedgeDelay: 800 * time.Millisecond, Timeout: requestTimeout}
+	// smallRequestTiming is for requests of a few kilobytes, which are cheap to repeat and delay a payment. Its
+	// hedge delay lets a wallet that starts a second before a slot pass a paused gateway in time.
+	smallRequestTiming = endpoints.Timing{HedgeDelay: hedgeDelay / 2, Timeout: requestTimeout}
 )
 
 // request asks one endpoint and verifies its answer.
@@ -39,7 +37,13 @@ func queryAny[T any](ctx context.Context, l *Ledger, timing endpoints.Timing, se
 func queryInTurn[T any](
 	ctx context.Context, l *Ledger, query endpoints.Request[*Endpoint, T],
 ) (answer endpoints.Response[*Endpoint, T]) {
-	err := retryOnLag(ctx, func() error {
+	// A stalled ledger makes every long poll late, which must not use up the budget of the other requests.
+	if query.PollDuration == 0 {
+		query.Budget = l.retryBudget
+	}
+	send := skipUnreachable(query.Send)
+	err := retryQuery(ctx, func() error {
+		query.Send = limitDials(l, 1, send)
 		unavailable := &unavailableError{ledger: l}
 		for answer = range endpoints.AskPool(ctx, l.pool, query) {
 			if answer.Err == nil {
@@ -57,9 +61,3 @@ func queryInTurn[T any](
 
 // rotateEndpoint makes later requests start with another endpoint. Repeated calls reach each one in turn.
 func (l *Ledger) rotateEndpoint() { l.pool.Demote(l.pool.ListInOrder(nil)[0]) }
-
-// sleepFor is poll.Sleep, but returns ctx.Err() instead of the cause, so that callers can match context.Canceled.
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	_ = poll.Sleep(ctx, duration)
-	return ctx.Err()
-}

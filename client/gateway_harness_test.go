@@ -18,7 +18,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
@@ -56,7 +55,8 @@ type testWallet struct {
 	connections []net.Conn
 }
 
-// gatewayFault answers a request to gateway 0, possibly by forwarding it to honest.
+// gatewayFault answers a request to gateway 0, possibly by forwarding it to honest. That gateway then appears to
+// be behind a proxy without WebSockets.
 type gatewayFault func(request *http.Request, honest http.RoundTripper) (*http.Response, error)
 
 func (n *gatewayNetwork) openWallet(t *testing.T, injected gatewayFault) *testWallet {
@@ -77,10 +77,14 @@ func (n *gatewayNetwork) openWallet(t *testing.T, injected gatewayFault) *testWa
 			w.mutex.Lock()
 			w.methods = append(w.methods, path.Base(request.URL.Path))
 			w.mutex.Unlock()
-			if injected != nil && "http://"+request.URL.Host == n.config.Gateways[0] {
+			switch {
+			case injected == nil || "http://"+request.URL.Host != n.config.Gateways[0]:
+				return honest.RoundTrip(request)
+			case request.Header.Get("Upgrade") != "":
+				return &http.Response{StatusCode: http.StatusBadRequest, Body: http.NoBody}, nil
+			default:
 				return injected(request, honest)
 			}
-			return honest.RoundTrip(request)
 		})
 	}
 	var err error
@@ -133,16 +137,6 @@ func (w *testWallet) payReceiver(t *testing.T, key protocol.PrivateKey) *client.
 	require.NoError(t, err)
 	require.Equal(t, protocol.NewAmount(7), balances.GetAmount("kestrel/uusd"))
 	return status
-}
-
-// replaceStream never submits the transaction, and repeats update forever. With nil it stays silent.
-func replaceStream(update *proofrelayv1.WatchTransactionResponse) gatewayFault {
-	return func(request *http.Request, honest http.RoundTripper) (*http.Response, error) {
-		if path.Base(request.URL.Path) != "WatchTransaction" {
-			return honest.RoundTrip(request)
-		}
-		return streamUpdates(request, func() *proofrelayv1.WatchTransactionResponse { return update }), nil
-	}
 }
 
 // editGatewayResponses edits the successful responses of type R.

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"math"
 	"sync"
 	"testing"
 	"time"
@@ -19,8 +18,7 @@ import (
 func TestThroughGateways(t *testing.T) {
 	t.Parallel()
 	n := startGatewayNetwork(t)
-	t.Run("a wallet makes at most 6 requests", n.testRequestCount)
-	t.Run("a faulty gateway changes no result", n.testFaultyGateway)
+	t.Run("old tips change no result", n.testOldTips)
 	t.Run("no call fails while the only gateway lags for a moment", n.testLaggingGateway)
 	t.Run("an old balance loses", n.testOldBalance)
 	t.Run("a statement reconciles despite a lying gateway", n.testStatement)
@@ -30,48 +28,15 @@ func TestThroughGateways(t *testing.T) {
 	t.Run("a waiting wallet holds one connection", n.testConnectionCount)
 }
 
-func (n *gatewayNetwork) testRequestCount(t *testing.T) {
-	// A late block or a stall of the test machine adds requests, so the cheapest of several wallets counts.
-	var methods []string
-	connectionCount := math.MaxInt
-	for attempt := 0; attempt < 30 && (connectionCount > 2 || len(methods) > 6); attempt++ {
-		w := n.openWallet(t, nil)
-		w.payReceiver(t, n.key)
-		methods = w.listMethods()
-		w.mutex.Lock()
-		connectionCount = len(w.connections)
-		w.mutex.Unlock()
-	}
-	require.LessOrEqual(t, len(methods), 6, methods)
-	require.Equal(t, 2, connectionCount, "the balance must reuse the connection of the stream")
-	require.Contains(t, methods, "SubmitTransactions", "a second gateway must get the transfer before anything is overdue")
-}
-
-func (n *gatewayNetwork) testFaultyGateway(t *testing.T) {
+func (n *gatewayNetwork) testOldTips(t *testing.T) {
 	serveOldTips := replayFirstResponse[*proofrelayv1.GetTipsResponse]()
 	earlier := n.openWallet(t, serveOldTips)
 	status := earlier.payReceiver(t, n.key)
-	otherProof, err := earlier.source.GetProof(earlier.ctx, client.Reference{ID: status.ID})
+	proof, err := earlier.source.GetProof(earlier.ctx, client.Reference{ID: status.ID})
 	require.NoError(t, err)
 	require.NotContains(t, earlier.listMethods(), "GetBlockEvents")
-	require.True(t, verifyProofFile(t, n.config, otherProof.Encode()).Status.State.HasReached(client.StateCredited))
-
-	type update = proofrelayv1.WatchTransactionResponse
-	const credited = proofrelayv1.TransactionState_TRANSACTION_STATE_CREDITED
-	for name, injected := range map[string]gatewayFault{
-		"silence":             replaceStream(nil),
-		"only heartbeats":     replaceStream(&update{}),
-		"false rejection":     replaceStream(&update{State: proofrelayv1.TransactionState_TRANSACTION_STATE_REJECTED}),
-		"false non-inclusion": replaceStream(&update{State: proofrelayv1.TransactionState_TRANSACTION_STATE_NOT_INCLUDED}),
-		"unproven credit":     replaceStream(&update{State: credited}),
-		"another's credit":    replaceStream(&update{State: credited, Proof: otherProof.Transfer.Encode()}),
-		"old tips":            serveOldTips,
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			n.openWallet(t, injected).payReceiver(t, n.key)
-		})
-	}
+	require.True(t, verifyProofFile(t, n.config, proof.Encode()).Status.State.HasReached(client.StateCredited))
+	n.openWallet(t, serveOldTips).payReceiver(t, n.key)
 }
 
 func (n *gatewayNetwork) testLaggingGateway(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
@@ -172,7 +173,8 @@ func startValidator(t testing.TB, source *ledgertest.Ledger, key protocol.Privat
 	v.tip.Publish(&chain.PublishedBlock{State: source.GetBlock(0).State})
 	v.tip.SetReady(true)
 	server, err := rpc.NewServer(rpc.Options{
-		LedgerID: source.ID, PrivateKey: key, Tip: v.tip, Store: storage, Mempool: v, RelayHandler: http.NotFoundHandler(),
+		LedgerID: source.ID, PrivateKey: key, Tip: v.tip, Store: storage, Mempool: v,
+		NewRelayHandler: func(proofrelayv1connect.LedgerServiceHandler) http.Handler { return http.NotFoundHandler() },
 	})
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -205,9 +207,7 @@ func pruneHistory(validators []*testValidator, height uint64) {
 	}
 }
 
-func (v *testValidator) SubmitWithConditions(
-	_ netip.Addr, transactions [][]byte, _ mempool.Conditions,
-) (results []mempool.Result, err error) {
+func (v *testValidator) Submit(_ netip.Addr, transactions [][]byte) (results []mempool.Result, err error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	state := v.tip.Latest().State

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -29,12 +31,15 @@ func (l *Ledger) GetInclusion(ctx context.Context, reference Reference) (*Status
 // then need no request of their own.
 type inclusionSearch struct {
 	ledger *Ledger
+	// startTime is the cutoff of claims, so that one new confirmation serves all attestations.
+	startTime time.Time
 	// proven has a fixed key per transaction. Its value is set once a proof lists that transaction.
 	proven map[protocol.Hash]*atomic.Pointer[Status]
 }
 
 func newInclusionSearch(ledger *Ledger, references []Reference) inclusionSearch {
-	search := inclusionSearch{ledger: ledger, proven: make(map[protocol.Hash]*atomic.Pointer[Status], len(references))}
+	search := inclusionSearch{ledger: ledger, startTime: time.Now()}
+	search.proven = make(map[protocol.Hash]*atomic.Pointer[Status], len(references))
 	for _, reference := range references {
 		search.proven[reference.ID] = new(atomic.Pointer[Status])
 	}
@@ -65,23 +70,39 @@ func (l *Ledger) getInclusions(ctx context.Context, references []Reference) ([]*
 
 // findTransaction returns a status that the caller may modify.
 func (s inclusionSearch) findTransaction(ctx context.Context, reference Reference) (*Status, error) {
-	proven := s.proven[reference.ID]
-	if status := proven.Load(); status != nil {
+	if status := s.proven[reference.ID].Load(); status != nil {
 		return new(*status), nil
 	}
+	status, err := s.searchEndpoints(ctx, reference.ID, newAbsenceTally(s.ledger, reference))
+	transaction := reference.decodeTransaction()
+	if err != nil || status.Included.Height != 0 || status.State.IsFinal() || transaction == nil || transaction.Sequence == nil {
+		return status, err
+	}
+	// Once the account has used the transaction's sequence, no later block can execute it. An earlier one may
+	// have, so those still need attestations.
+	nextSequence, err := s.ledger.GetAccountSequence(ctx, transaction.Sender())
+	if err != nil || nextSequence <= transaction.Sequence.Number {
+		return status, err
+	}
 	absences := newAbsenceTally(s.ledger, reference)
-	err := searchProof(ctx, s.ledger, s.newRequest(reference.ID, absences.buildQuery()), func(answer transactionAnswer) quorumAction {
+	absences.endWindowAt(s.ledger.tracker.GetVerifiedHeight())
+	return s.searchEndpoints(ctx, reference.ID, absences)
+}
+
+func (s inclusionSearch) searchEndpoints(ctx context.Context, id protocol.Hash, absences *absenceTally) (*Status, error) {
+	proven := s.proven[id]
+	err := searchProof(ctx, s.ledger, s.newRequest(id, absences.buildQuery()), func(answer transactionAnswer) quorumAction {
 		if proven.Load() != nil {
 			return stopWaiting
 		}
-		return absences.addAnswer(ctx, answer)
+		return absences.addAnswer(ctx, answer, s.startTime)
 	})
 	if status := proven.Load(); status != nil {
 		return new(*status), nil
 	}
 	if s.ledger.isOversized(err) {
 		// That concerns this transaction's block alone, and must not hide the statuses of the others.
-		return &Status{ID: reference.ID, State: StateUnknown, Cause: err}, nil
+		return &Status{ID: id, State: StateUnknown, Cause: err}, nil
 	}
 	if err != nil {
 		return nil, err
@@ -90,9 +111,9 @@ func (s inclusionSearch) findTransaction(ctx context.Context, reference Referenc
 }
 
 type transactionAnswer struct {
-	endpoint   *Endpoint
-	message    *proofrelayv1.GetTransactionResponse
-	statements []*proofrelayv1.NonInclusionStatement
+	endpoint     *Endpoint
+	message      *proofrelayv1.GetTransactionResponse
+	attestations []*trust.Attestation
 }
 
 // newRequest returns a request that records what its answer proves in s.proven.
@@ -106,7 +127,7 @@ func (s inclusionSearch) newRequest(
 		}
 		answer := transactionAnswer{endpoint: endpoint, message: response}
 		if response.GetBlock() == nil {
-			answer.statements, err = s.ledger.listStatements(ctx, query, answer)
+			answer.attestations, err = s.ledger.listAttestations(ctx, query, answer)
 			return answer, err
 		}
 		block, err := s.ledger.verifyBlock(ctx, endpoint, response.GetBlock())

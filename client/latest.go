@@ -1,10 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"time"
 
+	"github.com/proofrelay/proofrelay/client/internal/wait"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/lightclient"
 )
 
@@ -14,6 +19,8 @@ type latestAnswer[T any] struct {
 	endpoint *Endpoint
 	header   *lightclient.Header
 	value    T
+	// hasRelayedQuorum is the result of Ledger.hasRelayedQuorum, for an answer to GetTips.
+	hasRelayedQuorum bool
 }
 
 // newLatestAnswer checks the signatures of the header with which endpoint answered a request sent at
@@ -24,7 +31,7 @@ func newLatestAnswer[T any](
 ) (latestAnswer[T], error) {
 	header, err := l.verifySignatures(ctx, endpoint, encoded)
 	if err == nil {
-		l.claims.recordClaim(endpoint, newTipClaim(header, requestTime))
+		l.tracker.RecordClaim(endpoint.party, trust.NewClaim(header, requestTime))
 	}
 	return latestAnswer[T]{endpoint: endpoint, header: header}, err
 }
@@ -33,7 +40,7 @@ func newLatestAnswer[T any](
 // height, but not that the height is recent. The result is never below a header that the client
 // verified before the call, so a balance reflects every transfer that the caller has seen.
 func queryLatest[T any](ctx context.Context, l *Ledger, send request[latestAnswer[T]]) (latestAnswer[T], error) {
-	minimumHeight := max(l.claims.getVerifiedHeight(), 1)
+	minimumHeight := max(l.tracker.GetVerifiedHeight(), 1)
 	latest, err := queryHighest(ctx, l, minimumHeight, send)
 	if err != nil || (latest.header != nil &&
 		l.confirmHeader(ctx, latest.endpoint, latest.header, getReuseCutoff()) == nil) {
@@ -47,7 +54,7 @@ func queryLatest[T any](ctx context.Context, l *Ledger, send request[latestAnswe
 		}
 		return answer, err
 	}
-	err = retryOnLag(ctx, func() (err error) {
+	err = retryQuery(ctx, func() (err error) {
 		if latest, err = queryHighest(ctx, l, minimumHeight, sendAndConfirm); err != nil || latest.header != nil {
 			return err
 		}
@@ -75,4 +82,53 @@ func queryHighest[T any](
 		return latestAnswer[T]{}, err
 	}
 	return highest, nil
+}
+
+// queryLatestAfterWait is queryLatest, but first asks only the gateway at which a wait has just ended. All wallets of
+// one block read their balances at once, and an overloaded gateway would refuse their new connections. So a late
+// answer starts the quorum query, but still counts.
+func queryLatestAfterWait[T any](ctx context.Context, l *Ledger, send request[latestAnswer[T]]) (_ latestAnswer[T], err error) {
+	watched := l.watchedGateway.Swap(nil)
+	if watched == nil {
+		return queryLatest(ctx, l, send)
+	}
+	runQuery := func(ctx context.Context, asksQuorum bool) (latestAnswer[T], error) {
+		if asksQuorum {
+			return queryLatest(ctx, l, send)
+		}
+		return queryDueBlock(ctx, l, watched, send)
+	}
+	timing := endpoints.Timing{HedgeDelay: fullGracePeriod, Timeout: math.MaxInt64}
+	for answer := range endpoints.Ask(ctx, []bool{false, true}, timing, runQuery) {
+		if answer.Err == nil {
+			return answer.Value, nil
+		}
+		if askedQuorum := answer.Endpoint; askedQuorum {
+			err = answer.Err
+		}
+	}
+	return latestAnswer[T]{}, cmp.Or(ctx.Err(), err)
+}
+
+// queryDueBlock returns the answer of gateway if its block is of the latest slot whose block is due. That needs no
+// quorum, since the schedule rules out a newer one. With a wrong clock, the answer is still at least as high as what a
+// quorum claimed within ConfirmationLifetime.
+func queryDueBlock[T any](
+	ctx context.Context, l *Ledger, gateway *Endpoint, send request[latestAnswer[T]],
+) (answer latestAnswer[T], err error) {
+	confirmed, isConfirmed := l.tracker.FindConfirmed(getReuseCutoff())
+	if !isConfirmed {
+		return answer, endpoints.ErrSkipped
+	}
+	minimumHeight := max(confirmed.Height, l.tracker.GetVerifiedHeight())
+	slot := l.schedule.GetSlot(time.Now().Add(-min(wait.OverdueDelay, l.schedule.BlockInterval/2)))
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if answer, err = send(ctx, gateway); err != nil {
+		return answer, err
+	}
+	if answer.header.Height() < minimumHeight || l.schedule.GetSlot(answer.header.CommitTime()) < slot {
+		return answer, errLagging
+	}
+	return answer, l.confirmHeader(ctx, gateway, answer.header, getReuseCutoff())
 }

@@ -26,7 +26,7 @@ type MultisigOptions struct {
 }
 
 // BuildMultisigTransaction returns an unsigned transaction of a k-of-n account. Such an account pays the
-// minimum fee once per signature, so it first raises a lower fee of operation to that.
+// minimum fee once per signature, so it first raises a lower fee of operation to that. A transfer must pass CheckTransfer.
 //
 // The remaining steps need no network: pass AppendSignedBytes of the result to each signer, who calls
 // protocol.DecodeUnsignedTransaction and SignPartial, and then call CombineSignatures.
@@ -41,30 +41,32 @@ func (l *Ledger) BuildMultisigTransaction(
 		return nil, err
 	}
 	if tip.header.Trailer.Version() == protocol.Version1 {
-		return nil, l.newVersion2RequiredError("a k-of-n account")
+		return nil, l.newUpgradeRequiredError("a k-of-n account")
 	}
 	if err := l.raiseFee(tip.value, operation, account.Threshold); err != nil {
 		return nil, err
 	}
-	var sequence *protocol.AccountSequence
-	validity := cmp.Or(options.Validity, DefaultValidity)
-	maxValidity := protocol.MaxValidity
-	if options.Sequenced || options.SequenceNumber != nil {
-		validity = cmp.Or(options.Validity, DefaultSequencedValidity)
-		maxValidity = protocol.MaxSequencedValidity
-		sequence = &protocol.AccountSequence{ValidFromHeight: tip.header.Height()}
-		if options.SequenceNumber != nil {
-			sequence.Number = *options.SequenceNumber
-		} else if sequence.Number, err = l.GetAccountSequence(ctx, account.Address()); err != nil {
+	if transfer, isTransfer := operation.(*protocol.Transfer); isTransfer {
+		if err := l.CheckTransfer(ctx, transfer.Payment); err != nil {
 			return nil, err
 		}
 	}
-	transaction, err := l.buildTransaction(ctx, operation, validity, maxValidity)
+	validity := validityWindow{duration: options.Validity, sequence: options.SequenceNumber}
+	if options.Sequenced && validity.sequence == nil {
+		next, err := l.GetAccountSequence(ctx, account.Address())
+		if err != nil {
+			return nil, err
+		}
+		validity.sequence = &next
+	}
+	if validity.sequence != nil {
+		validity.duration = cmp.Or(options.Validity, DefaultSequencedValidity)
+	}
+	transaction, err := l.buildTransaction(ctx, operation, validity)
 	if err != nil {
 		return nil, err
 	}
 	transaction.Multisig = account
-	transaction.Sequence = sequence
 	return transaction, nil
 }
 

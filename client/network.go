@@ -29,11 +29,14 @@ type Network struct {
 	// GenesisVersion is the protocol version at which the network started.
 	GenesisVersion protocol.Version `toml:"genesis_version,omitzero"`
 	GenesisTime    time.Time        `toml:"genesis_time"`
-	// Gateways are the base URLs of gateways. Each serves both ledgers.
+	// Gateways has one entry per gateway operator: the base URLs of its processes, separated by spaces or commas.
+	// Each process serves both ledgers. Quorums count entries.
 	Gateways []string `toml:"gateways,multiline,omitempty"`
 	// CertificateAuthorityFile holds PEM certificates that replace the system's roots for https
 	// endpoints. LoadNetwork resolves it against the directory of network.toml.
 	CertificateAuthorityFile string `toml:"certificate_authority_file,omitempty"`
+	// GatewayKeys are optional. With them, a wallet needs a connection to only one gateway.
+	GatewayKeys []GatewayKey `toml:"gateway_keys,omitempty"`
 	// Ledgers has exactly two entries.
 	Ledgers []LedgerConfig `toml:"ledgers"`
 }
@@ -75,6 +78,11 @@ func (n *Network) Validate() error {
 	if err := n.validateStructure(); err != nil {
 		return err
 	}
+	for index, key := range n.GatewayKeys {
+		if err := key.PublicKey.Validate(); err != nil {
+			return fmt.Errorf("gateway_keys[%d]: %w", index, err)
+		}
+	}
 	for index := range n.Ledgers {
 		if err := n.Ledgers[index].Validators.ValidateKeys(n.GenesisVersion); err != nil {
 			return fmt.Errorf("ledgers[%d]: %w", index, err)
@@ -103,7 +111,13 @@ func (n *Network) validateIdentity() error {
 // validateStructure is Validate without the costly check of the validators' keys, which knownSets makes
 // before it first uses them.
 func (n *Network) validateStructure() error {
-	if err := cmp.Or(n.validateIdentity(), validateURLs("gateways", n.Gateways)); err != nil {
+	if err := cmp.Or(n.validateIdentity(), validateURLs("gateways", n.ListGatewayURLs())); err != nil {
+		return err
+	}
+	if index := slices.IndexFunc(n.ListGatewayOperators(), func(urls []string) bool { return len(urls) == 0 }); index >= 0 {
+		return fmt.Errorf("gateways[%d] has no URL", index)
+	}
+	if _, err := n.MapOperatorKeys(); err != nil {
 		return err
 	}
 	if n.GenesisTime.IsZero() {
@@ -161,6 +175,18 @@ func validateURLs(key string, urls []string) error {
 	}
 	return nil
 }
+
+// ListGatewayOperators returns the process URLs of each entry of n.Gateways.
+func (n *Network) ListGatewayOperators() [][]string {
+	operators := make([][]string, len(n.Gateways))
+	for index, entry := range n.Gateways {
+		operators[index] = strings.Fields(strings.ReplaceAll(entry, ",", " "))
+	}
+	return operators
+}
+
+// ListGatewayURLs returns the URL of every gateway process.
+func (n *Network) ListGatewayURLs() []string { return slices.Concat(n.ListGatewayOperators()...) }
 
 // GetLedger returns the entry of ledgerID.
 func (n *Network) GetLedger(ledgerID string) (*LedgerConfig, error) {

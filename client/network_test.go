@@ -31,6 +31,10 @@ func TestInvalidNetworkNamesTheKey(t *testing.T) {
 		"gateways has": func(network *client.Network) {
 			network.Gateways = []string{"http://127.0.0.1:1", "http://127.0.0.1:1/"}
 		},
+		`"http://b:1" more than once`: func(network *client.Network) {
+			network.Gateways = []string{"http://a:1, http://b:1", "http://b:1"}
+		},
+		"gateways[1] has no URL":     func(network *client.Network) { network.Gateways = []string{"http://a:1", " "} },
 		"endpoints must not be":      func(network *client.Network) { network.Ledgers[0].Endpoints = nil },
 		"different IDs":              func(network *client.Network) { network.Ledgers[1].ID = "kestrel" },
 		"ledgers[1]: block_interval": func(network *client.Network) { network.Ledgers[1].BlockInterval.Duration = 0 },

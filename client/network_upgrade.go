@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -63,11 +64,13 @@ func (l *Ledger) queryNetworkID(ctx context.Context) (networkID protocol.Hash, e
 		header, err := downloadHeader(ctx, endpoint, 0)
 		return latestAnswer[struct{}]{endpoint: endpoint, header: header}, err
 	}
-	tallies := make(map[protocol.Hash]endpointTally)
+	tallies := make(map[protocol.Hash]trust.Tally)
 	err = queryQuorum(ctx, l, awaitAll, send, func(answer latestAnswer[struct{}]) quorumAction {
 		claimed := answer.header.Trailer.NetworkID
-		tallies[claimed] = tallies[claimed].addEndpoint(answer.endpoint)
-		if claimed.IsZero() || !l.isQuorum(tallies[claimed]) {
+		tally := tallies[claimed]
+		tally.Add(answer.endpoint.party)
+		tallies[claimed] = tally
+		if claimed.IsZero() || !l.isQuorum(tally) {
 			return awaitAll
 		}
 		networkID = claimed

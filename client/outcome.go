@@ -16,8 +16,9 @@ import (
 // A credit or a settlement has a proof, but "still saved" is a claim that neither has happened. Missing events
 // cannot show that, since an endpoint may have pruned them, so it rests on state:
 //
-//   - The destination deletes a receipt only after the source has deleted the batch's commitment. If the
-//     commitment is still there after the receipt was read, that receipt, or its absence, is therefore exact.
+//   - The destination deletes a receipt only after the source has deleted the batch's commitment. A missing
+//     receipt therefore shows "not credited" only if the commitment is there at a source height that the
+//     destination had not yet passed. The order of two requests does not show that: an endpoint can serve old state.
 //   - The source deletes the commitment when every packet is settled. While it is there, only a refundable
 //     packet can have been refunded, and for that a quorum with the whole history must show no settlement.
 //
@@ -47,14 +48,15 @@ func (l *Ledger) refreshBatch(ctx context.Context, batch batchStatuses) error {
 			status.setState(StateSaved)
 		}
 	}
+	var minSourceHeight uint64
 	var destinationErr error
 	if batch[0].Credited.Height == 0 {
-		destinationErr = l.counterparty.addCredits(ctx, batch)
+		minSourceHeight, destinationErr = l.counterparty.addCredits(ctx, batch)
 		if destinationErr != nil && !errors.Is(destinationErr, ErrUnavailable) {
 			return destinationErr
 		}
 	}
-	err := l.addSourceState(ctx, batch)
+	err := l.addSourceState(ctx, batch, minSourceHeight)
 	// A proven credit stands while the source is unreachable.
 	if err != nil && (slices.ContainsFunc(batch, isSaved) || !errors.Is(err, ErrUnavailable)) {
 		return err
@@ -79,7 +81,7 @@ func (l *Ledger) addCreditBlock(ctx context.Context, batch batchStatuses) {
 	if !slices.ContainsFunc(batch, lacksBlock) {
 		return
 	}
-	_ = retryOnLag(ctx, func() error {
+	_ = retryQuery(ctx, func() error {
 		err := l.searchCredits(ctx, batch, awaitQuorum)
 		if err == nil && slices.ContainsFunc(batch, lacksBlock) && time.Since(batch[0].Included.Time) < minPrunedAge {
 			return errLagging
@@ -88,19 +90,29 @@ func (l *Ledger) addCreditBlock(ctx context.Context, batch batchStatuses) {
 	})
 }
 
-// addCredits reads this ledger, which is the destination of batch.
-func (l *Ledger) addCredits(ctx context.Context, batch batchStatuses) error {
+// addCredits reads this ledger, which is the destination of batch. If it has no receipt, the result is the highest
+// source height that it had verified by then.
+func (l *Ledger) addCredits(ctx context.Context, batch batchStatuses) (sourceHeight uint64, err error) {
 	if err := l.searchCredits(ctx, batch, awaitQuorum); err != nil || !slices.ContainsFunc(batch, isSaved) {
-		return err
+		return 0, err
+	}
+	if err := l.addDeclines(ctx, batch); err != nil {
+		return 0, err
 	}
 	entry, err := l.GetStateEntry(ctx, protocol.BuildReceiptKey(batch[0].BatchID))
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if entry.Value != nil {
+	if entry.Value == nil {
+		_, summary, err := l.getSummaryAt(ctx, entry.Height)
+		if err != nil {
+			return 0, err
+		}
+		sourceHeight = summary.ClientHeight
+	} else {
 		receipt, err := protocol.DecodeReceipt(batch[0].StreamID, entry.Value)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		// After a fork the receipt can answer another batch with the same ID. It then credits nothing of this one.
 		if protocol.IsSharedStream(batch[0].StreamID) &&
@@ -115,7 +127,7 @@ func (l *Ledger) addCredits(ctx context.Context, batch batchStatuses) error {
 			status.Refundable = entry.Height >= status.Packet.TimeoutHeight
 		}
 	}
-	return nil
+	return sourceHeight, nil
 }
 
 func (b batchStatuses) applyReceipt(credited protocol.Bitmap, milestone Milestone) {
@@ -144,8 +156,8 @@ func (b batchStatuses) applySettlement(settled *protocol.BatchSettled, milestone
 	}
 }
 
-// addSourceState must run after addCredits.
-func (l *Ledger) addSourceState(ctx context.Context, batch batchStatuses) error {
+// addSourceState must run after addCredits, which gives minHeight.
+func (l *Ledger) addSourceState(ctx context.Context, batch batchStatuses, minHeight uint64) error {
 	isHistoryComplete, err := l.searchSettlements(ctx, batch, awaitQuorum)
 	if err != nil || !slices.ContainsFunc(batch, isUnsettled) || (isHistoryComplete &&
 		!slices.ContainsFunc(batch, isSaved)) {
@@ -162,7 +174,10 @@ func (l *Ledger) addSourceState(ctx context.Context, batch batchStatuses) error 
 		return l.resolveDeletedBatch(ctx, batch)
 	}
 	for _, status := range batch {
-		if status.Refundable && !isHistoryComplete {
+		if isSaved(status) && commitment.Height < minHeight {
+			status.setUndetermined(fmt.Errorf("%w: the endpoints of %s are at height %d, but %s has verified height %d",
+				ErrUnavailable, l.ID(), commitment.Height, l.counterparty.ID(), minHeight))
+		} else if status.Refundable && !isHistoryComplete {
 			status.setUndetermined(l.newPrunedSettlementError(status))
 		}
 	}

@@ -23,11 +23,24 @@ const maxTipAge = 500 * time.Millisecond
 // signingTip is a latest header with the parameters that it proves.
 type signingTip = latestAnswer[*protocol.LedgerParameters]
 
+// tipPurpose says which evidence a tip needs.
+type tipPurpose string
+
+const (
+	// forResult needs the claims of a quorum.
+	forResult tipPurpose = "result"
+	// forSigning also accepts the confirmations that one gateway relays with its tips.
+	forSigning tipPurpose = "signing"
+)
+
 // GetParameters returns the ledger's limits, denoms and minimum fees, proven at its tip as of at most half a
 // second ago. At protocol version 1 they come from the network file. The caller must not modify them.
 func (l *Ledger) GetParameters(ctx context.Context) (*protocol.LedgerParameters, error) {
 	tip, err := l.getRecentTip(ctx)
-	return tip.value, err
+	if err != nil {
+		return nil, err
+	}
+	return tip.value, nil
 }
 
 // tipCache holds the latest result of a tip query, a failure included, so that signing stays fast
@@ -40,9 +53,13 @@ type tipCache struct {
 }
 
 type cachedTip struct {
-	tip    signingTip
-	err    error
-	expiry time.Time
+	tip signingTip
+	err error
+	// purpose is forSigning if the tip has only relayed confirmations.
+	purpose tipPurpose
+	expiry  time.Time
+	// retryTime replaces expiry for a caller that has no fallback for err.
+	retryTime time.Time
 }
 
 func (l *Ledger) getMaxTipAge() time.Duration { return min(maxTipAge, l.schedule.BlockInterval/4) }
@@ -64,10 +81,27 @@ func getCallStart(ctx context.Context) time.Time {
 
 // getRecentTip returns a tip that was at most maxTipAge old when the call began, and is not below any verified
 // header.
-func (l *Ledger) getRecentTip(ctx context.Context) (tip signingTip, err error) {
+func (l *Ledger) getRecentTip(ctx context.Context) (signingTip, error) {
+	return l.retryTipQuery(ctx, forResult, func(_ signingTip, err error) bool { return err == nil })
+}
+
+// getSigningTip is getRecentTip, but also accepts an unconfirmed tip, so that one reachable endpoint suffices to
+// sign. An overload is the exception: a wallet must not submit unless it can also confirm the result.
+func (l *Ledger) getSigningTip(ctx context.Context) (signingTip, error) {
+	isUsable := func(tip signingTip, err error) bool {
+		return err == nil || (tip.header != nil && errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrOverloaded))
+	}
+	return l.retryTipQuery(ctx, forSigning, isUsable)
+}
+
+func (l *Ledger) retryTipQuery(
+	ctx context.Context, purpose tipPurpose, isUsable func(signingTip, error) bool,
+) (tip signingTip, err error) {
 	attemptCtx := ctx
-	err = retryOnLag(ctx, func() (err error) {
-		tip, err = l.getCachedTip(attemptCtx)
+	err = retryQuery(ctx, func() (err error) {
+		if tip, err = l.getUsableTip(attemptCtx, purpose, isUsable); isUsable(tip, err) {
+			return nil
+		}
 		// A cached failure never expires relative to the start of the call.
 		attemptCtx = context.WithValue(ctx, callStartKey{}, nil)
 		return err
@@ -75,80 +109,121 @@ func (l *Ledger) getRecentTip(ctx context.Context) (tip signingTip, err error) {
 	return tip, err
 }
 
-// getCachedTip refreshes an expired cache entry with a single attempt, because some of the callers that share it
-// have a fallback and must not wait for retries.
+// getCachedTip is for callers that have a fallback for any failure.
 func (l *Ledger) getCachedTip(ctx context.Context) (signingTip, error) {
+	return l.getUsableTip(ctx, forSigning, func(signingTip, error) bool { return true })
+}
+
+// getUsableTip refreshes an expired cache entry with a single attempt, because some of the callers that share it
+// have a fallback and must not wait for retries.
+func (l *Ledger) getUsableTip(
+	ctx context.Context, purpose tipPurpose, isUsable func(signingTip, error) bool,
+) (signingTip, error) {
+	if l.client.operatorIndexes == nil {
+		purpose = forResult
+	}
 	cached := l.tipCache.latest.Load()
-	if cached != nil && getCallStart(ctx).Before(cached.expiry) &&
-		(cached.err != nil || cached.tip.header.Height() >= l.claims.getVerifiedHeight()) {
+	if cached != nil && getCallStart(ctx).Before(cached.expiry) && (purpose == forSigning || cached.purpose != forSigning) &&
+		(isUsable(cached.tip, cached.err) || getCallStart(ctx).Before(cached.retryTime)) &&
+		(cached.err != nil || cached.tip.header.Height() >= l.tracker.GetVerifiedHeight()) {
 		return cached.tip, cached.err
 	}
 	// Concurrent callers share the query, so it must outlive the context of any one of them.
-	refreshed := l.tipCache.queries.DoChan("", func() (any, error) {
-		l.refreshTip(disableLagRetry(context.WithoutCancel(ctx)))
-		return nil, nil
+	refreshed := l.tipCache.queries.DoChan(string(purpose), func() (any, error) {
+		entry := l.queryCacheEntry(context.WithoutCancel(ctx), purpose)
+		l.tipCache.latest.Store(entry)
+		return entry, nil
 	})
 	select {
 	case <-ctx.Done():
 		return signingTip{}, ctx.Err()
-	case <-refreshed:
-		cached = l.tipCache.latest.Load()
+	case result := <-refreshed:
+		cached = result.Val.(*cachedTip)
 		return cached.tip, cached.err
 	}
 }
 
-func (l *Ledger) refreshTip(ctx context.Context) {
+// hasKnownOutage reports whether the latest tip query failed, for a reason other than an overload.
+func (l *Ledger) hasKnownOutage() bool {
+	cached := l.tipCache.latest.Load()
+	return cached != nil && cached.err != nil && !errors.Is(cached.err, ErrOverloaded)
+}
+
+func (l *Ledger) queryCacheEntry(ctx context.Context, purpose tipPurpose) *cachedTip {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	start := time.Now()
-	tip, err := l.querySigningTip(ctx)
+	tip, purpose, err := l.querySigningTip(ctx, purpose)
 	if errors.Is(err, context.DeadlineExceeded) {
-		err = fmt.Errorf("%w: too few endpoints of %s answered within %s", ErrUnavailable, l.ID(), requestTimeout)
+		cause := ErrUnavailable
+		if len(l.validators) == 0 {
+			cause = ErrOverloaded
+		}
+		err = fmt.Errorf("%w: too few endpoints of %s answered within %s", cause, l.ID(), requestTimeout)
 	}
 	if err != nil {
 		// A failure that took a timeout to detect is cached for as long again.
-		l.tipCache.latest.Store(&cachedTip{err: err, expiry: time.Now().Add(max(time.Since(start), maxTipAge))})
-		return
+		return &cachedTip{
+			tip: tip, err: err, expiry: time.Now().Add(max(time.Since(start), maxTipAge)), retryTime: time.Now().Add(maxTipAge),
+		}
 	}
-	if tip.header.Trailer.Version() != protocol.Version1 {
+	if purpose == forResult && tip.header.Trailer.Version() != protocol.Version1 {
 		l.tipCache.provenParameters.Store(tip.value)
 	}
-	l.tipCache.latest.Store(&cachedTip{tip: tip, expiry: time.Now().Add(l.getMaxTipAge())})
+	return &cachedTip{tip: tip, purpose: purpose, expiry: time.Now().Add(l.getMaxTipAge())}
 }
 
 // querySigningTip gives the result of queryLatest with one proof instead of a quorum's. The rest of the quorum
-// only states its heights, and a second proof is needed only if one of those is higher.
-func (l *Ledger) querySigningTip(ctx context.Context) (tip signingTip, err error) {
+// only states its heights, and a second proof is needed only if one of those is higher. Without a quorum, the
+// error comes with the unconfirmed tip, if there is one. The second result is the purpose that the tip can serve.
+func (l *Ledger) querySigningTip(ctx context.Context, purpose tipPurpose) (tip signingTip, _ tipPurpose, err error) {
 	cutoff := getCallStart(ctx).Add(-l.getMaxTipAge())
 	requestProof := l.newSigningTipRequest(cutoff)
 	requestClaim := l.newClaimRequest(cutoff)
 	prover := l.pool.ListInOrder(nil)[0]
 	send := func(ctx context.Context, endpoint *Endpoint) (signingTip, error) {
-		if endpoint == prover {
+		if endpoint == prover || (purpose == forSigning && endpoint.IsGateway()) {
 			return requestProof(ctx, endpoint)
 		}
 		_, err := requestClaim(ctx, endpoint)
 		return signingTip{}, err
 	}
-	err = queryQuorum(ctx, l, awaitQuorum, send, func(answer signingTip) quorumAction {
+	action := awaitQuorum
+	if purpose == forSigning && prover.IsGateway() {
+		action = awaitSerialQuorum
+	}
+	err = collectQuorum(ctx, l, action, send, func(endpoint *Endpoint, answer signingTip) quorumAction {
+		l.pool.Prefer(endpoint) // The submission and its copy then use these connections.
 		if answer.header != nil {
 			tip = answer
 		}
-		return awaitQuorum
+		if purpose == forSigning && answer.hasRelayedQuorum {
+			action = stopWaiting
+		}
+		return action
 	})
-	if err != nil {
-		return signingTip{}, err
+	if action == stopWaiting {
+		return tip, forSigning, nil
 	}
-	height, claimant := l.claims.findHighestClaim(cutoff)
+	height, claimant := l.findHighestClaim(cutoff)
+	if claimant != nil && claimant.IsGateway() {
+		// A gateway has the proof of a block's parameters only a moment after the block. Insisting on it would add
+		// three requests to each wallet just when the gateways push that block's results.
+		height = max(height-1, l.tracker.GetVerifiedHeight())
+	}
 	if claimant != nil && (tip.header == nil || tip.header.Height() < height) {
 		query := endpoints.Request[*Endpoint, signingTip]{Timing: smallRequestTiming, Preferred: claimant, Send: requestProof}
 		tip = queryInTurn(ctx, l, query).Value
 	}
+	if err != nil {
+		return tip, forResult, err
+	}
 	if tip.header != nil && tip.header.Height() >= height && l.confirmHeader(ctx, tip.endpoint, tip.header, cutoff) == nil {
 		l.pool.Prefer(tip.endpoint)
-		return tip, nil
+		return tip, forResult, nil
 	}
-	return queryLatest(ctx, l, requestProof)
+	tip, err = queryLatest(ctx, l, requestProof)
+	return tip, forResult, err
 }
 
 func (l *Ledger) newSigningTipRequest(cutoff time.Time) request[signingTip] {
@@ -165,6 +240,7 @@ func (l *Ledger) newSigningTipRequest(cutoff time.Time) request[signingTip] {
 			tip.value = l.config.buildParameters()
 			return tip, nil
 		}
+		tip.hasRelayedQuorum = l.hasRelayedQuorum(endpoint, tip.header, answer.confirmations)
 		if tip.value, err = protocol.DecodeLedgerParameters(answer.GetParameters()); err != nil {
 			return tip, err
 		}
@@ -177,13 +253,8 @@ func (l *Ledger) newSigningTipRequest(cutoff time.Time) request[signingTip] {
 type tipAnswer struct {
 	*proofrelayv1.LedgerTip
 	requestTime time.Time
-}
-
-func (a *tipAnswer) buildClaim() tipClaim {
-	claim := tipClaim{height: a.GetHeight(), requestTime: a.requestTime}
-	claim.activationHeight = a.GetActivationHeight()
-	copy(claim.validatorsHash[:], a.GetNextValidatorsHash())
-	return claim
+	// confirmations have valid signatures, and any age.
+	confirmations operatorConfirmations
 }
 
 func (l *Ledger) downloadTip(ctx context.Context, endpoint *Endpoint, cutoff time.Time) (*tipAnswer, error) {
@@ -205,16 +276,17 @@ func (l *Ledger) downloadGatewayTip(
 		return prefetched, nil
 	}
 	requestTime := time.Now()
-	answer, err := getTipsMethod.callAt(ctx, gateway, &proofrelayv1.GetTipsRequest{OmitProofs: omitProofs})
+	answer, err := gateway.getTips(ctx, &proofrelayv1.GetTipsRequest{OmitProofs: omitProofs})
 	if err != nil {
 		return nil, err
 	}
+	confirmations := l.verifyConfirmations(answer.GetConfirmations(), protocol.ComputeMerkleRoot(nil))
 	findTip := func(ledger *Ledger) *tipAnswer {
 		index := slices.IndexFunc(answer.GetTips(), func(tip *proofrelayv1.LedgerTip) bool { return tip.GetLedgerId() == ledger.ID() })
 		if index < 0 {
 			return nil
 		}
-		return &tipAnswer{LedgerTip: answer.GetTips()[index], requestTime: requestTime}
+		return &tipAnswer{LedgerTip: answer.GetTips()[index], requestTime: requestTime, confirmations: confirmations}
 	}
 	if other := findTip(l.counterparty); other != nil {
 		gateway.sibling.prefetchedTip.Store(other)

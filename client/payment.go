@@ -3,20 +3,19 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// BuildTransfer checks request against both ledgers' parameters and returns its operation. It refuses a denom
-// that the destination has not listed, since such a transfer could only wait for its refund.
+// BuildTransfer checks request against both ledgers' parameters and returns its operation. It refuses a transfer
+// that the destination's parameters would decline, which could only wait for its refund. See also CheckTransfer.
 func (l *Ledger) BuildTransfer(ctx context.Context, request TransferRequest) (*protocol.Transfer, error) {
 	ctx = withCallStart(ctx)
 	payment, err := l.buildPayment(ctx, request.PaymentRequest, l.counterparty.ID())
 	if err != nil {
 		return nil, err
 	}
-	if err := l.counterparty.checkDenomIsListed(ctx, l.Route().ConvertDenom(payment.Denom)); err != nil {
+	if _, err := l.counterparty.checkInbound(ctx, &payment); err != nil {
 		return nil, err
 	}
 	transfer := &protocol.Transfer{Payment: payment, ChannelID: request.ChannelID, TimeoutHeight: request.TimeoutHeight}
@@ -46,7 +45,7 @@ func (l *Ledger) buildPayment(
 	if err := cmp.Or(err, payment.Validate(), payment.ValidateMemoCharacters()); err != nil {
 		return payment, err
 	}
-	minimumFee, err := l.GetMinimumFee(ctx, request.Denom)
+	minimumFee, err := l.getSigningFee(ctx, &request)
 	if err != nil {
 		return payment, err
 	}
@@ -79,16 +78,27 @@ func findMinimumFee(ledgerID string, parameters *protocol.LedgerParameters, deno
 		ledgerID, names)
 }
 
-// checkDenomIsListed accepts a denom that was listed earlier while the ledger is unreachable, because no denom
-// is ever removed.
-func (l *Ledger) checkDenomIsListed(ctx context.Context, denom string) error {
-	wasListed := cmp.Or(l.tipCache.provenParameters.Load(), l.config.buildParameters()).FindDenom(denom) != nil
-	if wasListed {
-		ctx = disableLagRetry(ctx)
+// getSigningFee is GetMinimumFee at the tip for which request is signed. Retired keys can forge that tip, and any
+// relayer can collect the fee, so only a confirmed tip raises the default fee above the last known minimum.
+func (l *Ledger) getSigningFee(ctx context.Context, request *PaymentRequest) (protocol.Amount, error) {
+	tip, err := l.getSigningTip(ctx)
+	if err != nil {
+		return protocol.Amount{}, err
 	}
-	_, err := l.GetMinimumFee(ctx, denom)
-	if wasListed && errors.Is(err, ErrUnavailable) {
-		return nil
+	fee, err := findMinimumFee(l.ID(), tip.value, request.Denom)
+	if err != nil || !request.Fee.IsZero() {
+		return fee, err
 	}
-	return err
+	if known := l.findKnownDenom(request.Denom); known == nil || fee.Cmp(known.MinimumFee) > 0 {
+		return l.GetMinimumFee(ctx, request.Denom)
+	}
+	return fee, nil
+}
+
+// findKnownDenom returns the last confirmed parameters of the denom name, or else those of the network file, or nil.
+func (l *Ledger) findKnownDenom(name string) *protocol.DenomParameters {
+	if proven := l.tipCache.provenParameters.Load(); proven != nil {
+		return proven.FindDenom(name)
+	}
+	return l.config.buildParameters().FindDenom(name)
 }

@@ -1,10 +1,10 @@
 package client
 
 import (
-	"cmp"
 	"fmt"
 	"net/http"
 
+	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -47,16 +47,10 @@ func DecodeProof(encoded []byte) (*Proof, error) {
 	if len(encoded) > MaxProofFileSize {
 		reader.Failf("proof", "%d bytes exceed the limit of %d", len(encoded), MaxProofFileSize)
 	}
-	readChanges := func(field string) (changes [][]byte) {
-		for range reader.ReadListCount(field, maxSetChanges, protocol.HashSize) {
-			changes = append(changes, reader.ReadBytes(field, protocol.MaxHeaderSize))
-		}
-		return changes
-	}
 	proof := &Proof{LedgerID: reader.ReadString("ledger_id", protocol.MaxLedgerIDLength)}
 	transfer := reader.ReadBytes("transfer_proof", lightclient.MaxTransferProofSize)
-	proof.SourceChanges = readChanges("source_changes")
-	proof.DestinationChanges = readChanges("destination_changes")
+	proof.SourceChanges = readSetChanges(reader, "source_changes")
+	proof.DestinationChanges = readSetChanges(reader, "destination_changes")
 	err := reader.Finish()
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", lightclient.ErrInvalidProof, err)
@@ -65,6 +59,13 @@ func DecodeProof(encoded []byte) (*Proof, error) {
 		return nil, err
 	}
 	return proof, nil
+}
+
+func readSetChanges(reader *protocol.Reader, field string) (changes [][]byte) {
+	for range reader.ReadListCount(field, trust.MaxSetChanges, protocol.HashSize) {
+		changes = append(changes, reader.ReadBytes(field, protocol.MaxHeaderSize))
+	}
+	return changes
 }
 
 // VerifiedProof is the content of a Proof.
@@ -87,69 +88,45 @@ type SigningSet struct {
 
 // Verify checks p against network, which must pin the sets that signed it or earlier ones. It opens no connection.
 func (p *Proof) Verify(network *Network) (*VerifiedProof, error) {
-	offline, err := New(network, WithHTTPClient(new(http.Client)))
-	if err != nil {
-		return nil, err
-	}
-	source, err := offline.GetLedger(p.LedgerID)
+	source, err := openOfflineLedger(network, p.LedgerID)
 	if err != nil {
 		return nil, err
 	}
 	verified := &VerifiedProof{LedgerID: p.LedgerID}
-	newVerifier := func(ledger *Ledger, changes [][]byte) lightclient.HeaderVerifier {
-		return func(encoded []byte) (*lightclient.Header, error) {
-			header, err := verifyOffline(ledger.sets, changes, encoded)
-			if err != nil {
-				return nil, err
-			}
-			verified.Signers = append(verified.Signers, SigningSet{
-				LedgerID:   ledger.ID(),
-				Height:     header.Height(),
-				Hash:       header.ValidatorsHash(),
-				Validators: ledger.GetValidators(header),
-			})
-			return header, nil
-		}
-	}
 	proven, err := p.Transfer.Verify(lightclient.HeaderVerifiers{
-		Source:      newVerifier(source, p.SourceChanges),
-		Destination: newVerifier(source.counterparty, p.DestinationChanges),
+		Source:      source.newOfflineVerifier(p.SourceChanges, &verified.Signers),
+		Destination: source.counterparty.newOfflineVerifier(p.DestinationChanges, &verified.Signers),
 	})
 	if err != nil {
 		return nil, err
 	}
-	verified.Status = newProvenStatus(proven)
+	verified.Status = source.newProvenStatus(proven)
 	return verified, nil
 }
 
-// verifyOffline verifies a header with those of changes that are not above it.
-func verifyOffline(sets *knownSets, changes [][]byte, encoded []byte) (*lightclient.Header, error) {
-	header, err := lightclient.DecodeHeader(encoded)
+func openOfflineLedger(network *Network, ledgerID string) (*Ledger, error) {
+	offline, err := New(network, WithHTTPClient(new(http.Client)))
 	if err != nil {
 		return nil, err
 	}
-	chain := setChain{sets: sets}
-	for _, encodedChange := range changes {
-		change, err := lightclient.DecodeHeader(encodedChange)
-		if err == nil && change.Height() <= header.Height() {
-			err = chain.applyChange(change)
-		}
+	return offline.GetLedger(ledgerID)
+}
+
+// newOfflineVerifier returns a verifier that follows changes, and appends the set of each header to signers.
+func (l *Ledger) newOfflineVerifier(changes [][]byte, signers *[]SigningSet) lightclient.HeaderVerifier {
+	return func(encoded []byte) (*lightclient.Header, error) {
+		header, validators, err := trust.VerifyOffline(l.identity, l.config.Validators, changes, encoded)
 		if err != nil {
 			return nil, err
 		}
+		*signers = append(*signers,
+			SigningSet{LedgerID: l.ID(), Height: header.Height(), Hash: header.ValidatorsHash(), Validators: validators})
+		return header, nil
 	}
-	if err := cmp.Or(sets.checkNetworkID(header), chain.checkComplete(header)); err != nil {
-		return nil, err
-	}
-	signers := sets.findSet(header.ValidatorsHash())
-	if signers == nil {
-		return nil, sets.newUnknownSetError(header.ValidatorsHash())
-	}
-	return header, header.Verify(sets.identity, signers)
 }
 
 // newProvenStatus converts the content of a transfer proof.
-func newProvenStatus(proven *lightclient.ProvenTransfer) *Status {
+func (l *Ledger) newProvenStatus(proven *lightclient.ProvenTransfer) *Status {
 	status := newIncludedStatus(proven.Transaction, newMilestone(proven.Header))
 	switch status.Kind {
 	case protocol.OperationTransfer:
@@ -157,6 +134,9 @@ func newProvenStatus(proven *lightclient.ProvenTransfer) *Status {
 	case protocol.OperationSend:
 		status.Packet = proven.Packet
 		status.Fee = proven.Packet.Fee
+	}
+	if proven.Decline != nil {
+		l.counterparty.setDecline(status, proven.Decline)
 	}
 	if proven.Outcome == lightclient.OutcomeIncluded {
 		return status
@@ -171,7 +151,7 @@ func newProvenStatus(proven *lightclient.ProvenTransfer) *Status {
 		status.State = StateAcknowledged
 		status.Settled = milestone
 	default:
-		status.State = StateRefunded
+		status.setState(StateRefunded)
 		status.Settled = milestone
 	}
 	return status

@@ -9,6 +9,7 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/proofbuilder"
+	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -29,11 +30,14 @@ func (l *Ledger) GetProof(ctx context.Context, reference Reference) (*Proof, err
 			return nil, err
 		}
 	}
-	lastSourceHeader := proof.Transfer.Header
-	if outcome := proof.Transfer.Outcome; outcome != nil && outcome.Kind == protocol.EventBatchSettled {
-		lastSourceHeader = proof.Transfer.OutcomeHeader
-	} else if outcome != nil {
-		if proof.DestinationChanges, err = l.counterparty.downloadSetChanges(ctx, proof.Transfer.OutcomeHeader); err != nil {
+	if status.Decline != nil && proof.Transfer.Decline == nil {
+		if proof.Transfer.Decline, err = l.counterparty.buildDeclineProof(ctx, status); err != nil {
+			return nil, err
+		}
+	}
+	lastSourceHeader, lastDestinationHeader := findLastHeaders(proof.Transfer)
+	if lastDestinationHeader != nil {
+		if proof.DestinationChanges, err = l.counterparty.downloadSetChanges(ctx, lastDestinationHeader); err != nil {
 			return nil, err
 		}
 	}
@@ -43,10 +47,33 @@ func (l *Ledger) GetProof(ctx context.Context, reference Reference) (*Proof, err
 	return proof, nil
 }
 
+// findLastHeaders returns the highest encoded header of each ledger in proof. destination may be nil.
+func findLastHeaders(proof *lightclient.TransferProof) (source, destination []byte) {
+	source = proof.Header
+	if proof.Outcome != nil && proof.Outcome.Kind == protocol.EventBatchSettled {
+		source = proof.OutcomeHeader
+	} else {
+		destination = proof.OutcomeHeader
+	}
+	switch decline := proof.Decline; {
+	case decline == nil:
+		return source, destination
+	case len(decline.History) == 0:
+		return source, decline.Header
+	default:
+		return source, decline.HistoryHeader
+	}
+}
+
 // verifiedTransfer is a transfer proof with its content.
 type verifiedTransfer struct {
 	*lightclient.ProvenTransfer
 	proof *lightclient.TransferProof
+}
+
+// joinProofs returns the encoded transfer proof of update, with its decline proof if it has one.
+func joinProofs(update *proofrelayv1.WatchTransactionResponse) []byte {
+	return append(slices.Clip(update.GetProof()), update.GetDeclineProof()...)
 }
 
 // verifyTransferProof verifies a proof of transaction id that gateway supplied.
@@ -78,11 +105,11 @@ func (l *Ledger) downloadTransferProof(ctx context.Context, status *Status) *lig
 		if err != nil {
 			return verifiedTransfer{}, err
 		}
-		return l.verifyTransferProof(ctx, gateway, status.ID, response.GetStatus().GetProof())
+		return l.verifyTransferProof(ctx, gateway, status.ID, joinProofs(response.GetStatus()))
 	}
 	for answer := range endpoints.Ask(ctx, l.listGatewaysInOrder(), defaultTiming, send) {
 		if answer.Err == nil && (status.State == StateUndetermined ||
-			newProvenStatus(answer.Value.ProvenTransfer).State.HasReached(status.State)) {
+			l.newProvenStatus(answer.Value.ProvenTransfer).State.HasReached(status.State)) {
 			return answer.Value.proof
 		}
 	}
@@ -105,7 +132,7 @@ func (l *Ledger) downloadSetChanges(ctx context.Context, encodedHeader []byte) (
 			}
 			changes = append(changes, change.Encode())
 		}
-		_, err = verifyOffline(newKnownSets(l.identity, l.config.Validators), changes, encodedHeader)
+		_, _, err = trust.VerifyOffline(l.identity, l.config.Validators, changes, encodedHeader)
 		return changes, err
 	})
 }

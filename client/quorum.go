@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/trust"
 )
 
 const (
@@ -21,53 +22,36 @@ const (
 type quorumAction int
 
 const (
-	awaitQuorum quorumAction = iota
+	// awaitSerialQuorum asks one endpoint at a time, for a caller that expects to stop after the first answer.
+	awaitSerialQuorum quorumAction = iota - 1
+	awaitQuorum
 	awaitTwoThirds
 	awaitAll
 	stopWaiting
 )
 
-// endpointTally counts distinct endpoints.
-type endpointTally struct {
-	gatewayCount   int
-	validatorCount int
-}
+// isQuorum reports whether tally is assumed to include an honest party.
+func (l *Ledger) isQuorum(tally trust.Tally) bool { return l.roster.IsQuorum(tally) }
 
-func (t endpointTally) addEndpoint(endpoint *Endpoint) endpointTally {
-	if endpoint.IsGateway() {
-		t.gatewayCount++
-	} else {
-		t.validatorCount++
-	}
-	return t
-}
-
-func (t endpointTally) countAll() int { return t.gatewayCount + t.validatorCount }
-
-// isQuorum reports whether tally is assumed to include an honest endpoint: it has more than a third of the
-// gateways or of the validators, and is not a single endpoint unless the client knows no other.
-func (l *Ledger) isQuorum(tally endpointTally) bool {
-	exceedsOneThird := tally.gatewayCount >= endpoints.CountOverOneThird(len(l.gateways)) ||
-		tally.validatorCount >= endpoints.CountOverOneThird(len(l.validators))
-	return exceedsOneThird && tally.countAll() >= min(2, len(l.gateways)+len(l.validators))
-}
-
-// countAwaitedAnswers returns how many answers satisfy action if the first endpoints of the pool give them.
+// countAwaitedAnswers returns how many parties satisfy action if the first endpoints of the pool answer.
 func (l *Ledger) countAwaitedAnswers(action quorumAction) int {
-	totalCount := len(l.gateways) + len(l.validators)
-	primaryCount := len(l.listPrimaryEndpoints())
-	minimumCount := 2
-	if len(l.gateways) == 0 {
-		minimumCount = minValidatorSample
+	if action == awaitSerialQuorum {
+		return 1
 	}
-	switch action {
-	case awaitQuorum:
-		return min(totalCount, max(minimumCount, endpoints.CountOverOneThird(primaryCount)))
-	case awaitTwoThirds:
-		return min(totalCount, max(minimumCount, 2*primaryCount/3+1))
-	default:
-		return totalCount
+	if action >= awaitAll {
+		return l.roster.CountParties()
 	}
+	countOfKind := func(listedCount int) int {
+		if action == awaitTwoThirds {
+			return 2*listedCount/3 + 1
+		}
+		return trust.ComputeQuorumSize(listedCount)
+	}
+	if l.roster.OperatorCount > 1 {
+		return countOfKind(l.roster.OperatorCount)
+	}
+	// A single operator is asked first, but the quorum is then one of validators.
+	return min(l.roster.CountParties(), max(minValidatorSample, l.roster.OperatorCount+countOfKind(l.roster.ValidatorCount)))
 }
 
 // queryQuorum asks as many endpoints as action needs, and passes each successful answer to visit, whose
@@ -85,20 +69,29 @@ func queryQuorum[T any](
 		}
 		return action
 	}
-	return retryOnLag(ctx, func() error {
-		return l.runWithBackoff(ctx, func() error { return collectQuorum(ctx, l, action, send, visitOnce) })
-	})
+	send = skipUnreachable(send)
+	return retryQuery(ctx, func() error { return collectQuorum(ctx, l, action, send, visitOnce) })
 }
 
+// collectQuorum is one attempt of queryQuorum.
 func collectQuorum[T any](
 	ctx context.Context, l *Ledger, action quorumAction, send request[T], visit func(*Endpoint, T) quorumAction,
 ) error {
+	if err := l.checkOverloadBackoff(); err != nil {
+		return err
+	}
+	start := time.Now()
 	requestsCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	query := endpoints.Request[*Endpoint, T]{Timing: smallRequestTiming, Send: send}
+	query := endpoints.Request[*Endpoint, T]{Timing: smallRequestTiming}
 	query.InitialCount = l.countAwaitedAnswers(action)
+	query.Send = limitDials(l, query.InitialCount, send)
+	if l.overloadBackoff.IsFailing() {
+		query.InitialCount = 1
+	}
+	query.Budget = l.retryBudget
 	unavailable := &unavailableError{ledger: l}
-	var answered endpointTally
+	var answered trust.Tally
 	var quorumTime time.Time
 	graceTimer := time.AfterFunc(2*requestTimeout, cancel)
 	defer graceTimer.Stop()
@@ -107,15 +100,19 @@ func collectQuorum[T any](
 			unavailable.addFailure(answer.Endpoint, answer.Err)
 			continue
 		}
-		answered = answered.addEndpoint(answer.Endpoint)
+		unavailable.hasAnswer = true
+		answered.Add(answer.Endpoint.party)
 		action = visit(answer.Endpoint, answer.Value)
+		if action == stopWaiting || l.isQuorum(answered) {
+			l.overloadBackoff.RecordSuccess()
+		}
 		if action == stopWaiting {
 			return nil
 		}
 		if !l.isQuorum(answered) {
 			continue
 		}
-		if answered.countAll() >= l.countAwaitedAnswers(action) {
+		if answered.CountParties() >= l.countAwaitedAnswers(action) {
 			return nil
 		}
 		if quorumTime.IsZero() {
@@ -130,20 +127,24 @@ func collectQuorum[T any](
 	if l.isQuorum(answered) {
 		return ctx.Err()
 	}
+	// Saturated gateways do not fail the queries of a client that knows validators. A wallet that has submitted is
+	// finished first, and its wait spaces the attempts.
+	isAccepted := unavailable.hasAnswer && l.client.connections.waitCount.Load() > 0
+	if len(l.validators) == 0 && !isAccepted && unavailable.indicatesSaturation(time.Since(start)) {
+		l.overloadBackoff.RecordFailure(endpoints.MaxOverloadBackoff)
+	}
 	return unavailable.selectError(ctx)
 }
 
 // searchProof looks for answers that prove something. It asks one endpoint first, since that usually
 // suffices, and then a quorum, since absence has no proof. visit can see one endpoint several times.
 func searchProof[T any](ctx context.Context, l *Ledger, send request[T], visit func(T) quorumAction) error {
-	return retryOnOverload(ctx, func() error {
-		value, err := queryAny(ctx, l, defaultTiming, send)
-		if err != nil {
-			return err
-		}
-		if action := visit(value); action != stopWaiting {
-			return queryQuorum(ctx, l, action, send, visit)
-		}
-		return nil
-	})
+	value, err := queryAny(ctx, l, defaultTiming, send)
+	if err != nil {
+		return err
+	}
+	if action := visit(value); action != stopWaiting {
+		return queryQuorum(ctx, l, action, send, visit)
+	}
+	return nil
 }

@@ -97,6 +97,12 @@ func (r Reference) decodeTransaction() *protocol.Transaction {
 	return &transaction
 }
 
+// DecodeReference returns the transaction of reference, or nil if that has only an ID. It fails if the transaction
+// was signed for another ledger or network.
+func (l *Ledger) DecodeReference(reference Reference) (*protocol.Transaction, error) {
+	return reference.decodeTransaction(), l.checkReference(reference)
+}
+
 // checkReference fails if reference was signed for another ledger or network, where it may have been executed.
 func (l *Ledger) checkReference(reference Reference) error {
 	switch transaction := reference.decodeTransaction(); {

@@ -28,8 +28,24 @@ type PaymentRequest struct {
 	// Fee is paid on top of Amount. Zero selects the denom's minimum fee.
 	Fee  protocol.Amount
 	Memo string
-	// Validity is at most protocol.MaxValidity. Zero selects DefaultValidity.
+	// Validity is at most protocol.MaxValidity, or protocol.MaxSequencedValidity with a Sequence. Zero selects
+	// DefaultValidity.
 	Validity time.Duration
+	// Sequence, if set, fixes the payment's position among the sender's sequenced transactions: it executes only
+	// after every lower number, and at most one transaction executes per number. GetAccountSequence returns the
+	// next one. It needs protocol version 3.
+	Sequence *uint64
+}
+
+// validityWindow says when a transaction can execute.
+type validityWindow struct {
+	// duration is zero for DefaultValidity.
+	duration time.Duration
+	sequence *uint64
+}
+
+func (r *PaymentRequest) getValidity() validityWindow {
+	return validityWindow{duration: r.Validity, sequence: r.Sequence}
 }
 
 // TransferRequest describes a payment to the other ledger.
@@ -52,7 +68,7 @@ func (l *Ledger) SignTransfer(
 	if err != nil {
 		return nil, err
 	}
-	return l.SignOperation(ctx, key, transfer, request.Validity)
+	return l.signWithKey(ctx, key, transfer, request.getValidity())
 }
 
 // SignTransferWith is SignTransfer for any Ed25519 signer, such as a key in a hardware security module.
@@ -64,7 +80,7 @@ func (l *Ledger) SignTransferWith(
 	if err != nil {
 		return nil, err
 	}
-	return l.SignOperationWith(ctx, signer, transfer, request.Validity)
+	return l.signWithSigner(ctx, signer, transfer, request.getValidity())
 }
 
 // SignSend signs a payment within this ledger. It submits nothing.
@@ -76,7 +92,7 @@ func (l *Ledger) SignSend(
 	if err != nil {
 		return nil, err
 	}
-	return l.SignOperation(ctx, key, send, request.Validity)
+	return l.signWithKey(ctx, key, send, request.getValidity())
 }
 
 // SignSendWith is SignSend for any Ed25519 signer.
@@ -88,7 +104,7 @@ func (l *Ledger) SignSendWith(
 	if err != nil {
 		return nil, err
 	}
-	return l.SignOperationWith(ctx, signer, send, request.Validity)
+	return l.signWithSigner(ctx, signer, send, request.getValidity())
 }
 
 // SignOperation signs any operation with a random nonce, for the protocol version of the verified tip. A zero
@@ -96,7 +112,13 @@ func (l *Ledger) SignSendWith(
 func (l *Ledger) SignOperation(
 	ctx context.Context, key protocol.PrivateKey, operation protocol.Operation, validity time.Duration,
 ) (protocol.SignedTransaction, error) {
-	transaction, err := l.buildTransaction(ctx, operation, cmp.Or(validity, DefaultValidity), protocol.MaxValidity)
+	return l.signWithKey(ctx, key, operation, validityWindow{duration: validity})
+}
+
+func (l *Ledger) signWithKey(
+	ctx context.Context, key protocol.PrivateKey, operation protocol.Operation, validity validityWindow,
+) (protocol.SignedTransaction, error) {
+	transaction, err := l.buildTransaction(ctx, operation, validity)
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +129,13 @@ func (l *Ledger) SignOperation(
 func (l *Ledger) SignOperationWith(
 	ctx context.Context, signer crypto.Signer, operation protocol.Operation, validity time.Duration,
 ) (protocol.SignedTransaction, error) {
-	transaction, err := l.buildTransaction(ctx, operation, cmp.Or(validity, DefaultValidity), protocol.MaxValidity)
+	return l.signWithSigner(ctx, signer, operation, validityWindow{duration: validity})
+}
+
+func (l *Ledger) signWithSigner(
+	ctx context.Context, signer crypto.Signer, operation protocol.Operation, validity validityWindow,
+) (protocol.SignedTransaction, error) {
+	transaction, err := l.buildTransaction(ctx, operation, validity)
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +145,7 @@ func (l *Ledger) SignOperationWith(
 // GetSigningNetworkID returns the network ID that a transaction or a governance approval must name now. It is
 // zero while the ledger runs protocol version 1.
 func (l *Ledger) GetSigningNetworkID(ctx context.Context) (protocol.Hash, error) {
-	tip, err := l.getRecentTip(ctx)
+	tip, err := l.getSigningTip(ctx)
 	if err != nil {
 		return protocol.Hash{}, err
 	}
@@ -125,34 +153,49 @@ func (l *Ledger) GetSigningNetworkID(ctx context.Context) (protocol.Hash, error)
 }
 
 func (l *Ledger) buildTransaction(
-	ctx context.Context, operation protocol.Operation, validity, maxValidity time.Duration,
+	ctx context.Context, operation protocol.Operation, validity validityWindow,
 ) (*protocol.Transaction, error) {
-	if validity < 0 || validity > maxValidity {
-		return nil, protocol.Rejectf(protocol.CodeInvalidField, "validity", validity, "expected 0 to %s", maxValidity)
+	duration := cmp.Or(validity.duration, DefaultValidity)
+	maxDuration := protocol.MaxValidity
+	if validity.sequence != nil {
+		maxDuration = protocol.MaxSequencedValidity
 	}
-	if err := operation.Validate(); err != nil {
+	blockCount, err := l.countValidityBlocks(duration, maxDuration)
+	if err := cmp.Or(err, operation.Validate()); err != nil {
 		return nil, err
 	}
-	tip, err := l.getRecentTip(ctx)
+	tip, err := l.getSigningTip(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if operation.Kind() == protocol.OperationCloseChannel && tip.header.Trailer.Version() == protocol.Version1 {
-		return nil, l.newVersion2RequiredError("closing a channel")
+	isVersion1 := tip.header.Trailer.Version() == protocol.Version1
+	if isVersion1 && (operation.Kind() == protocol.OperationCloseChannel || validity.sequence != nil) {
+		return nil, l.newUpgradeRequiredError("closing a channel or using an account sequence")
 	}
-	blockCount := min(l.schedule.CountBlocks(validity), uint64(maxValidity/l.schedule.BlockInterval))
-	return &protocol.Transaction{
+	transaction := &protocol.Transaction{
 		NetworkID:        tip.header.Trailer.NetworkID,
 		LedgerID:         l.ID(),
 		Nonce:            protocol.GenerateNonce(),
 		ValidUntilHeight: tip.header.Height() + blockCount,
 		Operation:        operation,
-	}, nil
+	}
+	if validity.sequence != nil {
+		transaction.Sequence = &protocol.AccountSequence{Number: *validity.sequence, ValidFromHeight: tip.header.Height()}
+	}
+	return transaction, nil
 }
 
-func (l *Ledger) newVersion2RequiredError(feature string) error {
+// countValidityBlocks rounds validity up to whole blocks, but not beyond maxValidity.
+func (l *Ledger) countValidityBlocks(validity, maxValidity time.Duration) (uint64, error) {
+	if validity <= 0 || validity > maxValidity {
+		return 0, protocol.Rejectf(protocol.CodeInvalidField, "validity", validity, "expected a positive duration of at most %s", maxValidity)
+	}
+	return min(l.schedule.CountBlocks(validity), uint64(maxValidity/l.schedule.BlockInterval)), nil
+}
+
+func (l *Ledger) newUpgradeRequiredError(feature string) error {
 	return markRetryable(protocol.Rejectf(protocol.CodeUpgradePending, "ledger", l.ID(),
-		"runs protocol version 1, but %s needs version 2", feature))
+		"runs protocol version 1, but %s needs a later one", feature))
 }
 
 // ComputeTimeoutHeight returns the timeout_height that gives a packet at least timeout to be credited
@@ -162,7 +205,7 @@ func (l *Ledger) ComputeTimeoutHeight(ctx context.Context, timeout time.Duration
 	if timeout <= 0 {
 		return 0, protocol.Rejectf(protocol.CodeInvalidField, "timeout", timeout, "must be positive")
 	}
-	tip, err := l.getRecentTip(disableLagRetry(ctx))
+	tip, err := l.getCachedTip(ctx)
 	height := l.schedule.GetSlot(time.Now())
 	if err == nil {
 		height = tip.header.Height()

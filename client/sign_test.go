@@ -58,6 +58,10 @@ func TestTimeoutCountsFromTheSlotWhileTheDestinationIsUnreachable(t *testing.T) 
 
 	payment := client.PaymentRequest{Receiver: protocol.FormatAddress("osprey", receiver), Denom: "uosp", Amount: protocol.NewAmount(7)}
 	_, err := n.osprey.sdk.SignSend(n.ctx, senderKey, payment)
+	require.NoError(t, err, "the tip of one validator suffices to sign")
+	injectFault(n.osprey.validators, failWithCode(connect.CodeUnavailable))
+	n.openClient()
+	_, err = n.osprey.sdk.SignSend(n.ctx, senderKey, payment)
 	require.ErrorIs(t, err, client.ErrUnavailable, "valid_until_height has no such fallback")
 }
 
@@ -82,6 +86,26 @@ func TestSigningNamesTheInvalidField(t *testing.T) {
 	}
 }
 
+func TestSigningRefusesATransferThatTheDestinationWouldDecline(t *testing.T) {
+	n := startNetwork(t)
+	request := newTransferRequest()
+	inflow, _ := request.Amount.Add(protocol.NewAmount(1))
+	signWith := func(isPaused bool, maxInflow protocol.Amount) error {
+		n.Osprey.UpdateDenom("kestrel/"+request.Denom, func(denom *protocol.DenomParameters) {
+			denom.Paused = isPaused
+			denom.FlowLimit = protocol.FlowLimit{WindowSeconds: 60, MaxInflow: maxInflow}
+		})
+		n.Kestrel.CommitEmptyBlocks(1)
+		n.publishBlocks()
+		n.openClient()
+		_, err := n.kestrel.sdk.SignTransfer(n.ctx, senderKey, request)
+		return err
+	}
+	require.Equal(t, protocol.CodeDenomPaused, protocol.GetRejectionCode(signWith(true, inflow)))
+	require.Equal(t, protocol.CodeFlowLimitExceeded, protocol.GetRejectionCode(signWith(false, request.Amount)))
+	require.NoError(t, signWith(false, inflow))
+}
+
 func TestSigningAndBalancesUseTheProvenDenoms(t *testing.T) {
 	n := startNetwork(t)
 	n.Kestrel.CommitGovernance(protocol.Governance{
@@ -97,7 +121,7 @@ func TestSigningAndBalancesUseTheProvenDenoms(t *testing.T) {
 	request := newTransferRequest()
 	request.Denom = "ueur"
 	_, err = n.kestrel.sdk.SignTransfer(n.ctx, senderKey, request)
-	require.ErrorContains(t, err, `denom "kestrel/ueur": ledger osprey has only`)
+	require.ErrorContains(t, err, `denom "kestrel/ueur": ledger osprey has not listed it`)
 
 	n.Osprey.CommitGovernance(protocol.Governance{
 		Action: protocol.ActionListDenom, Denom: protocol.DenomParameters{Name: "kestrel/ueur", MinimumFee: protocol.NewAmount(3)},

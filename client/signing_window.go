@@ -14,6 +14,9 @@ import (
 // minWindowRemainder is the time that signing and submitting get before a window's last block.
 const minWindowRemainder = 4 * time.Second
 
+// inclusionBlockCount is one block for a payment, and one for a transaction that must execute before it.
+const inclusionBlockCount = 2
+
 // WindowOptions must be equal in all processes that can sign one payment.
 type WindowOptions struct {
 	// Validity is the length of a window, at most protocol.MaxValidity. Zero selects DefaultValidity.
@@ -56,16 +59,16 @@ func (l *Ledger) GetSigningWindow(ctx context.Context, options WindowOptions) (*
 	if options.Timeout < 0 {
 		return nil, protocol.Rejectf(protocol.CodeInvalidField, "timeout", options.Timeout, "must be positive")
 	}
-	blockCount := min(l.schedule.CountBlocks(options.Validity), protocol.GetMaxValidityBlocks(l.schedule.BlockInterval))
-	minRemainingCount := min(l.schedule.CountBlocks(minWindowRemainder)+1, blockCount/2)
+	blockCount := l.countWindowBlocks(options)
+	minRemainingCount := min(l.schedule.CountBlocks(minWindowRemainder)+inclusionBlockCount, blockCount/2)
 	for {
 		tip, err := l.getRecentTip(ctx)
 		if err != nil {
 			return nil, err
 		}
 		height := tip.header.Height()
-		w := &SigningWindow{StartHeight: height - (height-1)%blockCount, ledger: l, options: options, parameters: tip.value}
-		w.ValidUntilHeight = w.StartHeight + blockCount
+		w := &SigningWindow{ValidUntilHeight: l.ComputeWindowEnd(height+1, options), ledger: l, options: options, parameters: tip.value}
+		w.StartHeight = l.ComputeWindowStart(height+1, options)
 		if w.ValidUntilHeight-height >= minRemainingCount {
 			if err := w.loadStartBlock(ctx); err != nil {
 				return nil, err
@@ -76,6 +79,23 @@ func (l *Ledger) GetSigningWindow(ctx context.Context, options WindowOptions) (*
 			return nil, err
 		}
 	}
+}
+
+func (l *Ledger) countWindowBlocks(options WindowOptions) uint64 {
+	blockCount := l.schedule.CountBlocks(cmp.Or(options.Validity, DefaultValidity))
+	return min(blockCount, protocol.GetMaxValidityBlocks(l.schedule.BlockInterval))
+}
+
+// ComputeWindowEnd returns the ValidUntilHeight of the only window whose transactions the block at height can execute.
+func (l *Ledger) ComputeWindowEnd(height uint64, options WindowOptions) uint64 {
+	blockCount := l.countWindowBlocks(options)
+	return (height+blockCount-2)/blockCount*blockCount + 1
+}
+
+// ComputeWindowStart returns the StartHeight of the window that ComputeWindowEnd selects.
+func (l *Ledger) ComputeWindowStart(height uint64, options WindowOptions) uint64 {
+	end := l.ComputeWindowEnd(height, options)
+	return end - min(end, l.countWindowBlocks(options))
 }
 
 // loadStartBlock also proves that w.parameters are those of StartHeight. No endpoint proves an old state, but
@@ -116,7 +136,7 @@ func (w *SigningWindow) BuildSend(ctx context.Context, paymentID string, request
 		err = w.checkFee(request, send.Fee)
 	}
 	if err != nil {
-		return nil, err
+		return nil, w.confirmRefusal(ctx, err, request.Denom, false)
 	}
 	return w.buildTransaction(paymentID, send), nil
 }
@@ -135,9 +155,21 @@ func (w *SigningWindow) BuildTransfer(
 		err = w.checkFee(request, transfer.Fee)
 	}
 	if err != nil {
-		return nil, err
+		return nil, w.confirmRefusal(ctx, err, request.Denom, true)
 	}
 	return w.buildTransaction(paymentID, transfer), nil
+}
+
+// confirmRefusal reports an unknown denom only if confirmed parameters lack it. Signing may read one endpoint's tip,
+// and a payer gives up on such a payment.
+func (w *SigningWindow) confirmRefusal(ctx context.Context, refusal error, denom string, isTransfer bool) (err error) {
+	if protocol.GetRejectionCode(refusal) != protocol.CodeUnknownDenom || w.parameters.FindDenom(denom) == nil {
+		return refusal
+	}
+	if isTransfer {
+		_, err = w.ledger.counterparty.GetMinimumFee(ctx, w.ledger.Route().ConvertDenom(denom))
+	}
+	return cmp.Or(err, fmt.Errorf("%w: the endpoints disagree about denom %q", ErrUnavailable, denom))
 }
 
 // checkFee fails if fee is a minimum fee of the current tip that differs from the window's.

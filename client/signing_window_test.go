@@ -128,3 +128,17 @@ func TestPrunedLightClientHeightOnlyDelaysSigning(t *testing.T) {
 	n.commitRestOfFirstWindow()
 	n.mustSignInWindow("17")
 }
+
+func TestWindowRefusesADenomOnlyByConfirmedParameters(t *testing.T) {
+	n := startNetwork(t)
+	n.commitTogether(n.signTransfer(7))
+	n.publishBlocks()
+	window, err := n.kestrel.sdk.GetSigningWindow(n.ctx, client.WindowOptions{})
+	require.NoError(t, err)
+	request := client.PaymentRequest{Receiver: protocol.FormatAddress("kestrel", receiver), Denom: "ueur", Amount: protocol.NewAmount(1)}
+	_, err = window.BuildSend(n.ctx, "1", request)
+	require.Equal(t, protocol.CodeUnknownDenom, protocol.GetRejectionCode(err))
+	window.AddConfirmedDenom("ueur")
+	_, err = window.BuildSend(n.ctx, "1", request)
+	require.ErrorIs(t, err, client.ErrUnavailable)
+}

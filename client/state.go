@@ -17,6 +17,11 @@ type StateEntry struct {
 	Value []byte
 }
 
+// provenValue is a value with its membership proof. Both are nil for an absent key.
+type provenValue struct {
+	encoded, proof []byte
+}
+
 // GetStateEntry returns the verified value of key at the highest height that a quorum reports. The
 // protocol package builds the keys.
 func (l *Ledger) GetStateEntry(ctx context.Context, key []byte) (StateEntry, error) {
@@ -24,23 +29,23 @@ func (l *Ledger) GetStateEntry(ctx context.Context, key []byte) (StateEntry, err
 	if err != nil {
 		return StateEntry{}, err
 	}
-	return StateEntry{Height: latest.header.Height(), Value: latest.value}, nil
+	return StateEntry{Height: latest.header.Height(), Value: latest.value.encoded}, nil
 }
 
-func (l *Ledger) queryStateEntry(ctx context.Context, key []byte) (latestAnswer[[]byte], error) {
-	return queryLatest(ctx, l, func(ctx context.Context, endpoint *Endpoint) (answer latestAnswer[[]byte], err error) {
+func (l *Ledger) queryStateEntry(ctx context.Context, key []byte) (latestAnswer[provenValue], error) {
+	return queryLatest(ctx, l, func(ctx context.Context, endpoint *Endpoint) (answer latestAnswer[provenValue], err error) {
 		requestTime := time.Now()
 		response, err := getStateProofMethod.callAt(ctx, endpoint, &proofrelayv1.GetStateProofRequest{Key: key})
 		if err == nil {
-			answer, err = newLatestAnswer[[]byte](ctx, l, endpoint, requestTime, response.GetHeader())
+			answer, err = newLatestAnswer[provenValue](ctx, l, endpoint, requestTime, response.GetHeader())
 		}
 		if err != nil {
 			return answer, err
 		}
 		if len(response.GetValue()) > 0 {
-			answer.value = response.GetValue()
+			answer.value = provenValue{encoded: response.GetValue(), proof: response.GetProof()}
 		}
-		entry := lightclient.Entry{Key: key, Value: answer.value}
+		entry := lightclient.Entry{Key: key, Value: answer.value.encoded}
 		return answer, lightclient.VerifyEntry(answer.header.Trailer.ProtocolRoot, entry, response.GetProof())
 	})
 }
@@ -54,17 +59,17 @@ func (l *Ledger) GetChannelState(
 	if err != nil {
 		return state, false, err
 	}
-	if entry.value != nil {
-		state, err = protocol.DecodeChannelState(entry.value)
+	if entry.value.encoded != nil {
+		state, err = protocol.DecodeChannelState(entry.value.encoded)
 		return state, err == nil, err
 	}
 	if entry.header.Trailer.Version() != protocol.Version1 {
 		return state, false, nil
 	}
-	if entry, err = l.queryStateEntry(ctx, protocol.BuildSendStateKey(channelID)); err != nil || entry.value == nil {
+	if entry, err = l.queryStateEntry(ctx, protocol.BuildSendStateKey(channelID)); err != nil || entry.value.encoded == nil {
 		return state, false, err
 	}
-	sendState, err := protocol.DecodeSendState(entry.value)
+	sendState, err := protocol.DecodeSendState(entry.value.encoded)
 	return protocol.ChannelState{NextSequence: sendState.NextSequence, ClosedAt: sendState.ClosedAt}, err == nil, err
 }
 

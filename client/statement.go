@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"maps"
 	"math/big"
 	"slices"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/statement"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -26,19 +26,37 @@ type StatementRequest struct {
 	// Opening is an earlier result of GetBalances. If set, it replaces FirstHeight and StartTime, and GetStatement
 	// fails unless the rows lead exactly from these balances to the proven ones.
 	Opening *Balances
+	// TrustIndex selects CompletenessGateway for one address. It downloads kilobytes per row instead of blocks.
+	TrustIndex bool
 }
 
-// Statement describes all changes of one account's balances from FirstHeight to LastHeight. Opening plus the
+// Completeness is the evidence that a statement lacks no row. Its opening balance has no other.
+type Completeness string
+
+// Kinds of Completeness. With each, every listed row is proven.
+const (
+	// CompletenessProven means that every block was read.
+	CompletenessProven Completeness = "proven"
+	// CompletenessQuorum means that a block was skipped only if a quorum of gateway operators has no row in it.
+	CompletenessQuorum Completeness = "quorum"
+	// CompletenessGateway means that one gateway chose the rows, and their order within a block.
+	CompletenessGateway Completeness = "gateway"
+)
+
+// Statement describes all changes of accounts' balances from FirstHeight to LastHeight. Opening plus the
 // rows equals Closing. Both are computed backward from the balances that a header proves at ProvenHeight, so
 // Closing itself is proven if that is LastHeight. Each row is derived from the verified events of its block.
 type Statement struct {
 	FirstHeight  uint64
 	LastHeight   uint64
 	ProvenHeight uint64
-	// Opening and Closing have the nonzero balances, sorted by denom.
-	Opening  []protocol.Coin
-	Closing  []protocol.Coin
-	RowCount int
+	Completeness Completeness
+	// Opening and Closing have the nonzero totals of all accounts, sorted by denom.
+	Opening []protocol.Coin
+	Closing []protocol.Coin
+	// AccountOpenings has the part of Opening of each account that held anything.
+	AccountOpenings map[protocol.Address][]protocol.Coin
+	RowCount        int
 	// OmitsVersion1Fees is set if the range starts in blocks of protocol version 1, which do not record all fees.
 	// Opening is then unknown and nil. So is Closing if such blocks lie between LastHeight and ProvenHeight.
 	OmitsVersion1Fees bool
@@ -46,16 +64,18 @@ type Statement struct {
 	// FirstHeight. Whether those have rows cannot be determined.
 	OmitsPrunedBlocks bool
 
-	ledger  *Ledger
-	address protocol.Address
+	ledger    *Ledger
+	addresses []protocol.Address
 	// cachedRows has the first maxCachedStatementRows rows.
 	cachedRows []StatementRow
 }
 
 // StatementRow is one change of one balance.
 type StatementRow struct {
-	Height uint64
-	// Time is when the validators voted for the block.
+	Address protocol.Address
+	Height  uint64
+	// Time is when the validators voted for the block, as the next header records it. For the latest block, it is
+	// one endpoint's view of those votes.
 	Time time.Time
 	// Kind is deposit, withdrawal, fee, refund, delivery_fee_income, settlement_fee_income, validator_fee_income,
 	// channel_deposit, channel_deposit_return or listed_supply.
@@ -74,69 +94,123 @@ type StatementRow struct {
 }
 
 // GetStatement returns the statement of address. It needs a gateway. An open start selects the first height
-// of protocol version 2 that the gateways have indexed, and an open end the latest one.
+// of protocol version 2 that the gateways have indexed, and an open end the latest one. A range that ends in the
+// future is rejected. For a time that has just passed, it waits for up to two blocks.
 //
-// With two or more gateways it downloads the blocks in which a quorum of them has rows. With one, it downloads
-// every block from the start of the range to the tip.
+// It downloads the blocks in which a quorum of two or more gateway operators has rows. Without such a quorum, it
+// downloads every block from the start of the range to the tip.
 func (l *Ledger) GetStatement(
 	ctx context.Context, address protocol.Address, request StatementRequest,
 ) (*Statement, error) {
 	if len(l.gateways) == 0 {
 		return nil, fmt.Errorf("a statement needs a gateway's index, but %w", ErrNoGateway)
 	}
-	proven, err := l.GetBalances(ctx, address)
+	return l.GetCombinedStatement(ctx, []protocol.Address{address}, request)
+}
+
+// GetCombinedStatement is GetStatement for distinct addresses. For two or more it reads every block once, however
+// many there are, and needs no gateway. request.Opening then has their totals.
+func (l *Ledger) GetCombinedStatement(
+	ctx context.Context, addresses []protocol.Address, request StatementRequest,
+) (*Statement, error) {
+	result := &Statement{Completeness: CompletenessProven, ledger: l, addresses: slices.Clone(addresses)}
+	switch {
+	case len(addresses) == 0:
+		return nil, protocol.Rejectf(protocol.CodeInvalidField, "addresses", "", "expected at least one")
+	case len(addresses) == 1 && request.TrustIndex && l.roster.OperatorCount > 0:
+		result.Completeness = CompletenessGateway
+	case len(addresses) == 1 && l.roster.OperatorCount > 1:
+		result.Completeness = CompletenessQuorum
+	}
+	selected, err := request.selectRange()
 	if err != nil {
 		return nil, err
+	}
+	minHeight, err := l.waitForRangeEnd(ctx, selected)
+	if err != nil {
+		return nil, err
+	}
+	balances, err := result.queryProvenBalances(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if result.ProvenHeight < minHeight {
+		return nil, fmt.Errorf("%w: the balances have height %d, expected at least %d", ErrUnavailable, result.ProvenHeight, minHeight)
 	}
 	current, err := l.confirmSigningState(ctx, getReuseCutoff())
 	if err != nil {
 		return nil, err
 	}
-	statement := &Statement{ProvenHeight: proven.Height, ledger: l, address: address}
-	err = retryOnLag(ctx, func() error { return statement.resolveRange(ctx, request, current.activationHeight) })
+	if err := result.resolveRange(ctx, selected, current.ActivationHeight); err != nil {
+		return nil, err
+	}
+	if err := result.revertRows(ctx, balances, current.ActivationHeight); err != nil {
+		return nil, err
+	}
+	if err := result.setOpening(balances, request.Opening); err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+// queryProvenBalances also sets ProvenHeight.
+func (s *Statement) queryProvenBalances(ctx context.Context) (_ statement.AccountBalances, err error) {
+	proven := make([]Balances, 1)
+	// GetManyBalances makes an endpoint keep a state, which can take seconds.
+	if len(s.addresses) == 1 {
+		proven[0], err = s.ledger.GetBalances(ctx, s.addresses[0])
+	} else {
+		proven, err = s.ledger.GetManyBalances(ctx, s.addresses)
+	}
 	if err != nil {
 		return nil, err
 	}
-	hasAllFeesFrom := func(height uint64) bool {
-		return height > proven.Height || (current.activationHeight != 0 && height >= current.activationHeight)
+	s.ProvenHeight = proven[0].Height
+	balances := make(statement.AccountBalances, len(proven))
+	for index, address := range s.addresses {
+		balances[address] = statement.NewBalances(proven[index].Coins)
 	}
-	balances := newRunningBalances(proven.Coins)
-	for row, err := range l.listStatementRows(ctx, address, statement.LastHeight+1, proven.Height) {
-		if err != nil {
-			return nil, err
-		}
-		balances.revertRow(row)
-	}
-	if hasAllFeesFrom(statement.LastHeight + 1) {
-		if statement.Closing, err = balances.listCoins(); err != nil {
-			return nil, err
-		}
-	}
-	for row, err := range l.listStatementRows(ctx, address, statement.FirstHeight, statement.LastHeight) {
-		if err != nil {
-			return nil, err
-		}
-		balances.revertRow(row)
-		if statement.RowCount++; statement.RowCount <= maxCachedStatementRows {
-			statement.cachedRows = append(statement.cachedRows, row)
-		}
-	}
-	statement.OmitsVersion1Fees = !hasAllFeesFrom(statement.FirstHeight)
-	if err := statement.setOpening(balances, request.Opening); err != nil {
-		return nil, err
-	}
-	return statement, nil
+	return balances, nil
 }
 
-// setOpening fails if balances differ from expected, which may be nil.
-func (s *Statement) setOpening(balances runningBalances, expected *Balances) (err error) {
+// revertRows takes balances from ProvenHeight back to before FirstHeight, and sets Closing on the way.
+func (s *Statement) revertRows(ctx context.Context, balances statement.AccountBalances, activationHeight uint64) (err error) {
+	hasAllFeesFrom := func(height uint64) bool {
+		return height > s.ProvenHeight || (activationHeight != 0 && height >= activationHeight)
+	}
+	for row, err := range s.listRows(ctx, s.LastHeight+1, s.ProvenHeight) {
+		if err != nil {
+			return err
+		}
+		balances[row.Address].RevertChange(row.Denom, row.Change)
+	}
+	if hasAllFeesFrom(s.LastHeight + 1) {
+		if s.Closing, _, err = balances.ListCoins(); err != nil {
+			return err
+		}
+	}
+	for row, err := range s.listRows(ctx, s.FirstHeight, s.LastHeight) {
+		if err != nil {
+			return err
+		}
+		balances[row.Address].RevertChange(row.Denom, row.Change)
+		if s.RowCount++; s.RowCount <= maxCachedStatementRows {
+			s.cachedRows = append(s.cachedRows, row)
+		}
+	}
+	s.OmitsVersion1Fees = !hasAllFeesFrom(s.FirstHeight)
+	return nil
+}
+
+// setOpening fails if the totals of balances differ from expected, which may be nil.
+func (s *Statement) setOpening(balances statement.AccountBalances, expected *Balances) (err error) {
 	if s.OmitsVersion1Fees && expected == nil {
 		return nil
 	}
-	if s.Opening, err = balances.listCoins(); err != nil || expected == nil {
+	if s.Opening, s.AccountOpenings, err = balances.ListCoins(); err != nil || expected == nil {
 		return err
 	}
-	expectedCoins, err := newRunningBalances(expected.Coins).listCoins()
+	expectedCoins, err := statement.NewBalances(expected.Coins).ListCoins()
 	if err == nil && !slices.Equal(s.Opening, expectedCoins) {
 		err = fmt.Errorf("the gateways' rows lead back to %v at height %d, expected %v",
 			s.Opening, expected.Height, expectedCoins)
@@ -147,7 +221,7 @@ func (s *Statement) setOpening(balances runningBalances, expected *Balances) (er
 // Rows yields the rows in the order of their execution, one page in memory at a time. An error ends it.
 func (s *Statement) Rows(ctx context.Context) iter.Seq2[StatementRow, error] {
 	if len(s.cachedRows) < s.RowCount {
-		return s.ledger.listStatementRows(ctx, s.address, s.FirstHeight, s.LastHeight)
+		return s.listRows(ctx, s.FirstHeight, s.LastHeight)
 	}
 	return func(yield func(StatementRow, error) bool) {
 		for _, row := range s.cachedRows {
@@ -156,35 +230,4 @@ func (s *Statement) Rows(ctx context.Context) iter.Seq2[StatementRow, error] {
 			}
 		}
 	}
-}
-
-// runningBalances maps denoms to amounts, which are negative only if rows are wrong.
-type runningBalances map[string]*big.Int
-
-func newRunningBalances(coins []protocol.Coin) runningBalances {
-	balances := make(runningBalances)
-	for _, coin := range coins {
-		balances[coin.Denom], _ = new(big.Int).SetString(coin.Amount.String(), 10)
-	}
-	return balances
-}
-
-func (b runningBalances) revertRow(row StatementRow) {
-	if b[row.Denom] == nil {
-		b[row.Denom] = new(big.Int)
-	}
-	b[row.Denom].Sub(b[row.Denom], row.Change)
-}
-
-func (b runningBalances) listCoins() (coins []protocol.Coin, err error) {
-	for _, denom := range slices.Sorted(maps.Keys(b)) {
-		var amount protocol.Amount
-		if err := amount.UnmarshalText([]byte(b[denom].String())); err != nil {
-			return nil, fmt.Errorf("the gateways' rows imply a balance of %s %q", b[denom], denom)
-		}
-		if !amount.IsZero() {
-			coins = append(coins, protocol.Coin{Denom: denom, Amount: amount})
-		}
-	}
-	return coins, nil
 }

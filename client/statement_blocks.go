@@ -8,16 +8,21 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
+const statementPageLength = 1000
+
 // blockSelector downloads the blocks of a range that can have rows of an address. No proof shows that an index
-// is complete, so it skips a block only if a quorum of at least two gateways has no row there.
+// is complete, so it skips a block only if a quorum of at least two operators has no row there.
 type blockSelector struct {
 	ledger     *Ledger
 	address    protocol.Address
 	nextHeight uint64
 	lastHeight uint64
+	// usesIndexes is cleared for good once the operators give no quorum, so that a lost one delays only one page.
+	usesIndexes bool
 	// page holds the confirmed heights from nextHeight on.
 	page heightPage
 }
@@ -31,17 +36,19 @@ type heightPage struct {
 
 // downloadNextBlocks advances nextHeight, past lastHeight if no block remains.
 func (s *blockSelector) downloadNextBlocks(ctx context.Context) (blocks []*EncodedBlock, err error) {
-	if !s.ledger.canCompareIndexes() {
-		blocks, err = s.ledger.downloadFinalizedBlocks(ctx, s.nextHeight, s.lastHeight-s.nextHeight+1, statementKinds)
-		s.nextHeight += uint64(len(blocks))
-		return blocks, err
-	}
-	if len(s.page.heights) == 0 && !s.page.isLast {
+	if s.usesIndexes && len(s.page.heights) == 0 && !s.page.isLast {
 		queryPage := func() (err error) {
 			s.page, err = s.ledger.queryHeightPage(ctx, s.ledger.newStatementQuery(s.address, s.nextHeight, s.lastHeight))
 			return err
 		}
-		err = retryOnOverload(ctx, func() error { return retryOnLag(ctx, queryPage) })
+		err = retryQuery(ctx, queryPage)
+		// Without validators, a scan would only add load to the same gateways.
+		s.usesIndexes = err == nil || s.ledger.roster.ValidatorCount == 0
+	}
+	if !s.usesIndexes {
+		blocks, err = s.ledger.downloadFinalizedBlocks(ctx, s.nextHeight, s.lastHeight-s.nextHeight+1, statementKinds)
+		s.nextHeight += uint64(len(blocks))
+		return blocks, err
 	}
 	heights := s.page.heights
 	if err != nil || len(heights) == 0 {
@@ -68,26 +75,37 @@ func (l *Ledger) queryHeightPage(ctx context.Context, query *proofrelayv1.GetSta
 		return newHeightPage(query, response)
 	}
 	timing := defaultTiming
-	timing.InitialCount = l.countGatewayQuorum()
+	timing.InitialCount = trust.ComputeQuorumSize(l.roster.OperatorCount)
 	unavailable := &unavailableError{ledger: l}
-	var pages []heightPage
+	tallies := make(map[string]trust.Tally)
 	for answer := range endpoints.Ask(ctx, l.listGatewaysInOrder(), timing, send) {
 		if answer.Err != nil {
 			unavailable.addFailure(answer.Endpoint, answer.Err)
 			continue
 		}
-		pages = append(pages, answer.Value)
-		agreeing := slices.DeleteFunc(slices.Clone(pages), func(other heightPage) bool {
-			return other.isLast != answer.Value.isLast || !slices.Equal(other.heights, answer.Value.heights)
-		})
-		if len(agreeing) >= timing.InitialCount {
+		pageKey := fmt.Sprint(answer.Value)
+		tally := tallies[pageKey]
+		if tally.Add(answer.Endpoint.party); l.roster.IsQuorum(tally) {
 			return answer.Value, nil
 		}
+		tallies[pageKey] = tally
 	}
-	if len(pages) >= timing.InitialCount && ctx.Err() == nil {
-		return heightPage{}, fmt.Errorf("%w: %d gateways disagree about the statement", ErrUnavailable, len(pages))
+	if pruned, failure := unavailable.countFailures(isOutOfRange); l.roster.OperatorCount-pruned.OperatorCount < timing.InitialCount {
+		return heightPage{}, fmt.Errorf("%w: %.400q", ErrHistoryPruned, failure.Error())
 	}
-	return heightPage{}, unavailable.selectStatementError(ctx)
+	if len(tallies) > 1 && ctx.Err() == nil {
+		return heightPage{}, fmt.Errorf("%w: the gateways disagree about the statement", ErrUnavailable)
+	}
+	return heightPage{}, unavailable.selectError(ctx)
+}
+
+func (l *Ledger) newStatementQuery(address protocol.Address, firstHeight, lastHeight uint64) *proofrelayv1.GetStatementRequest {
+	return &proofrelayv1.GetStatementRequest{
+		Address:     protocol.FormatAddress(l.ID(), address),
+		FirstHeight: firstHeight,
+		LastHeight:  lastHeight,
+		Limit:       statementPageLength,
+	}
 }
 
 func newHeightPage(query *proofrelayv1.GetStatementRequest, response *proofrelayv1.GetStatementResponse) (heightPage, error) {

@@ -2,19 +2,23 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"math/big"
 	"slices"
+	"sort"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/statement"
+	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
+
+const maxConcurrentHeaderQueries = 4
 
 var (
 	// sentBatchKinds are the events that describe a block's transfers.
@@ -23,25 +27,28 @@ var (
 	statementKinds = protocol.ListEventKinds()
 )
 
-// listStatementRows yields the rows of a range, which may be empty, derived from verified events. An error
-// ends it.
-func (l *Ledger) listStatementRows(
-	ctx context.Context, address protocol.Address, firstHeight, lastHeight uint64,
-) iter.Seq2[StatementRow, error] {
+// listRows yields the verified rows of a range, which may be empty. An error ends it.
+func (s *Statement) listRows(ctx context.Context, firstHeight, lastHeight uint64) iter.Seq2[StatementRow, error] {
 	return func(yield func(StatementRow, error) bool) {
-		deriver := rowDeriver{ledger: l, address: address, resolver: sourceResolver{source: l.counterparty}}
-		selector := blockSelector{ledger: l, address: address, nextHeight: firstHeight, lastHeight: lastHeight}
-		for selector.nextHeight <= lastHeight {
-			blocks, err := selector.downloadNextBlocks(ctx)
-			var rows []StatementRow
-			for index := 0; index < len(blocks) && err == nil; index++ {
-				rows, err = deriver.appendRows(ctx, rows, blocks[index])
+		l := s.ledger
+		deriver := newRowDeriver(l, s.addresses)
+		selector := blockSelector{ledger: l, address: s.addresses[0], nextHeight: firstHeight, lastHeight: lastHeight}
+		selector.usesIndexes = s.Completeness == CompletenessQuorum
+		for page := (rowPage{nextHeight: firstHeight}); page.nextHeight <= lastHeight; {
+			var err error
+			if s.Completeness == CompletenessGateway {
+				page, err = deriver.queryIndexedRows(ctx, s.addresses[0], page.nextHeight, lastHeight)
+			} else {
+				page, err = deriver.deriveNextRows(ctx, &selector)
+			}
+			if err == nil {
+				err = s.setRowTimes(ctx, page)
 			}
 			if err != nil {
 				yield(StatementRow{}, err)
 				return
 			}
-			for _, row := range rows {
+			for _, row := range page.rows {
 				if !yield(row, nil) {
 					return
 				}
@@ -50,36 +57,73 @@ func (l *Ledger) listStatementRows(
 	}
 }
 
+// setRowTimes gives each row below ProvenHeight the time by which statement.Range selects its block.
+func (s *Statement) setRowTimes(ctx context.Context, page rowPage) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentHeaderQueries)
+	for remaining := page.rows; len(remaining) > 0 && remaining[0].Height < s.ProvenHeight; {
+		nextHeight := remaining[0].Height + 1
+		rows := remaining[:sort.Search(len(remaining), func(index int) bool { return remaining[index].Height >= nextHeight })]
+		remaining = remaining[len(rows):]
+		group.Go(func() (err error) {
+			header := page.headers[nextHeight]
+			if header == nil {
+				if header, err = s.ledger.GetHeader(ctx, nextHeight); err != nil {
+					return err
+				}
+			}
+			for index := range rows {
+				rows[index].Time = header.Time().Truncate(time.Millisecond).UTC()
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
 // downloadFinalizedBlocks returns 1 to maxBlocks blocks from firstHeight on, which is known to be finalized.
 func (l *Ledger) downloadFinalizedBlocks(
 	ctx context.Context, firstHeight, maxBlocks uint64, kinds []protocol.EventKind,
 ) (blocks []*EncodedBlock, err error) {
 	query := pageQuery{firstHeight: firstHeight, maxBlocks: int(min(maxBlocks, apilimits.MaxBlocksPerPage)), kinds: kinds}
-	downloadPage := func() (err error) {
-		blocks, err = l.downloadEncodedBlocks(ctx, query)
-		return err
-	}
-	if err = retryOnOverload(ctx, downloadPage); errors.Is(err, ErrUnavailable) {
+	if blocks, err = l.downloadEncodedBlocks(ctx, query); errors.Is(err, ErrUnavailable) {
 		// A gateway can prove a balance at a height that it has not indexed yet.
 		query.isFollowing = true
-		err = downloadPage()
+		blocks, err = l.downloadEncodedBlocks(ctx, query)
 	}
 	return blocks, err
 }
 
-// rowDeriver derives the rows of one address from verified blocks.
+// rowDeriver derives the rows of addresses from verified blocks and proofs.
 type rowDeriver struct {
-	ledger   *Ledger
-	address  protocol.Address
-	resolver sourceResolver
-	// sentBlock sent the batch of the latest settlement, and sentTransfers are its transfers.
-	sentBlock     *Block
-	sentTransfers map[protocol.BatchID]statement.Transfers
+	ledger    *Ledger
+	addresses []protocol.Address
+	scanner   statement.Scanner
+	resolver  sourceResolver
 }
 
-// mayChangeBalance is false for an event that neither names the address nor can refund it.
+func newRowDeriver(ledger *Ledger, addresses []protocol.Address) *rowDeriver {
+	isListed := make(map[protocol.Address]bool, len(addresses))
+	for _, address := range addresses {
+		isListed[address] = true
+	}
+	scanner := statement.Scanner{IncomingRoute: ledger.counterparty.Route(), IsListed: isListed, LoadSentEvents: ledger.downloadSentEvents}
+	return &rowDeriver{ledger: ledger, addresses: addresses, scanner: scanner, resolver: sourceResolver{source: ledger.counterparty}}
+}
+
+func (d *rowDeriver) deriveNextRows(ctx context.Context, selector *blockSelector) (rowPage, error) {
+	blocks, err := selector.downloadNextBlocks(ctx)
+	page := rowPage{nextHeight: selector.nextHeight, headers: make(map[uint64]*lightclient.Header)}
+	for index := 0; index < len(blocks) && err == nil; index++ {
+		page.headers[blocks[index].Header.Height()] = blocks[index].Header
+		page.rows, err = d.appendRows(ctx, page.rows, blocks[index])
+	}
+	return page, err
+}
+
+// mayChangeBalance is false for an event that neither names the only address nor can refund it.
 func (d *rowDeriver) mayChangeBalance(event protocol.EncodedEvent) bool {
-	return event.Kind == protocol.EventBatchSettled || bytes.Contains(event.Body, d.address[:])
+	return event.Kind == protocol.EventBatchSettled || len(d.addresses) > 1 || bytes.Contains(event.Body, d.addresses[0][:])
 }
 
 func (d *rowDeriver) appendRows(ctx context.Context, rows []StatementRow, encoded *EncodedBlock) ([]StatementRow, error) {
@@ -91,10 +135,10 @@ func (d *rowDeriver) appendRows(ctx context.Context, rows []StatementRow, encode
 		return nil, err
 	}
 	transfers := statement.JoinTransfers(block.Events)
-	commitTime := block.Header.CommitTime().Truncate(time.Millisecond).UTC()
+	commitTime := block.Header.CommitTime()
 	var batches []depositBatch
 	for _, event := range block.Events {
-		changes, err := d.listChanges(ctx, event, transfers)
+		changes, err := d.scanner.ListChanges(ctx, event, transfers)
 		if err != nil {
 			return nil, err
 		}
@@ -118,58 +162,22 @@ func (d *rowDeriver) appendRows(ctx context.Context, rows []StatementRow, encode
 	return rows, ctx.Err()
 }
 
-// listChanges returns the address's changes by one event, in the order of a gateway's index.
-func (d *rowDeriver) listChanges(
-	ctx context.Context, event protocol.Event, transfers map[protocol.BatchID]statement.Transfers,
-) (changes []statement.Change, err error) {
-	addChange := func(change *statement.Change) {
-		if change.Address == d.address {
-			changes = append(changes, *change)
-		}
+func (l *Ledger) downloadSentEvents(ctx context.Context, height uint64) ([]protocol.Event, error) {
+	blocks, err := l.downloadFinalizedBlocks(ctx, height, 1, sentBatchKinds)
+	if err != nil {
+		return nil, err
 	}
-	switch event := event.(type) {
-	case *protocol.BatchSent:
-		err = statement.VisitSent(event, transfers[event.Batch.BatchID], addChange)
-	case *protocol.BatchReceived:
-		err = statement.VisitReceived(event, d.ledger.counterparty.Route(), addChange)
-	case *protocol.BatchSettled:
-		err = d.visitSettlement(ctx, event, addChange)
-	default:
-		statement.VisitLocal(event, addChange)
+	block, err := blocks[0].decode()
+	if err != nil {
+		return nil, err
 	}
-	slices.SortStableFunc(changes, func(left, right statement.Change) int {
-		return cmp.Or(cmp.Compare(left.EntryIndex, right.EntryIndex), cmp.Compare(left.Kind, right.Kind))
-	})
-	return changes, err
-}
-
-// visitSettlement downloads the settled batch if it can matter, because a settlement names no sender or amount.
-func (d *rowDeriver) visitSettlement(ctx context.Context, settled *protocol.BatchSettled, visit statement.Visitor) error {
-	if settled.FeeReceiver != d.address && settled.Refunded.Count() == 0 {
-		return nil
-	}
-	if height := settled.Batch.SourceHeight; d.sentBlock == nil || d.sentBlock.Height() != height {
-		blocks, err := d.ledger.downloadFinalizedBlocks(ctx, height, 1, sentBatchKinds)
-		if err != nil {
-			return err
-		}
-		if d.sentBlock, err = blocks[0].decode(); err != nil {
-			return err
-		}
-		d.sentTransfers = statement.JoinTransfers(d.sentBlock.Events)
-	}
-	for _, sent := range selectEvents[*protocol.BatchSent](d.sentBlock) {
-		if sent.Batch == settled.Batch {
-			return statement.VisitSettled(settled, sent, d.sentTransfers[sent.Batch.BatchID].ConcatenateIDs(), visit)
-		}
-	}
-	return fmt.Errorf("height %d did not send the settled batch %v", settled.Batch.SourceHeight, settled.Batch.BatchID)
+	return block.Events, nil
 }
 
 func (d *rowDeriver) convertChange(change *statement.Change, height uint64, commitTime time.Time) StatementRow {
 	row := StatementRow{
-		Height: height, Time: commitTime, Kind: change.Kind.String(), Denom: change.Denom,
-		TransactionID: change.TransactionID, Memo: change.Memo,
+		Address: change.Address, Height: height, Time: commitTime.Truncate(time.Millisecond).UTC(),
+		Kind: change.Kind.String(), Denom: change.Denom, TransactionID: change.TransactionID, Memo: change.Memo,
 		Counterparty: change.FormatCounterparty(d.ledger.ID(), d.ledger.counterparty.ID()),
 	}
 	row.Change, _ = new(big.Int).SetString(change.FormatSignedAmount(), 10)

@@ -1,6 +1,9 @@
 package client_test
 
 import (
+	"context"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,15 +34,9 @@ func (n *gatewayNetwork) testStatementOfTwoGateways(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 1, statement.RowCount)
 
-	for name, edit := range map[string]func(*statementResponse){
-		"omitted row": func(response *statementResponse) { response.Rows = nil },
-		"late start":  func(response *statementResponse) { response.FirstHeight = credit.Height + 1 },
-		"early end":   func(response *statementResponse) { response.LastHeight = credit.Height - 1 },
-	} {
-		w := n.openWallet(t, editGatewayResponses(edit))
-		_, err := w.source.Counterparty().GetStatement(w.ctx, honest.receiver, period)
-		require.ErrorIs(t, err, client.ErrUnavailable, name)
-	}
+	w := n.openWallet(t, editGatewayResponses(func(response *statementResponse) { response.Rows = nil }))
+	_, err = w.source.Counterparty().GetStatement(w.ctx, honest.receiver, period)
+	require.ErrorIs(t, err, client.ErrUnavailable)
 }
 
 func (w *testWallet) listStatementRows(
@@ -94,6 +91,41 @@ func (n *gatewayNetwork) testStatementOfOneGateway(t *testing.T) {
 			require.Equal(t, expected, w.listStatementRows(t, w.source, n.key.Address(), status.Included.Height))
 		})
 	}
+	t.Run("a trusted index can only omit rows", func(t *testing.T) {
+		// Other subtests share the account, so only this block has a known number of rows.
+		expected := expected[len(expected)-2:]
+		var blockCount atomic.Int64
+		listIndexedRows := func(fault gatewayFault) (rows []client.StatementRow) {
+			w := n.openWallet(t, fault)
+			request := client.StatementRequest{FirstHeight: status.Included.Height, LastHeight: status.Included.Height, TrustIndex: true}
+			statement, err := w.source.GetStatement(w.ctx, n.key.Address(), request)
+			require.NoError(t, err)
+			require.Equal(t, client.CompletenessGateway, statement.Completeness)
+			for row, err := range statement.Rows(w.ctx) {
+				require.NoError(t, err)
+				// A proof has fewer votes than a block, which changes their median time.
+				require.WithinDuration(t, expected[len(rows)].Time, row.Time, time.Minute)
+				row.Time = expected[len(rows)].Time
+				rows = append(rows, row)
+			}
+			return rows
+		}
+		require.Equal(t, expected, listIndexedRows(editGatewayResponses(func(*proofrelayv1.GetBlockEventsResponse) { blockCount.Add(1) })))
+		require.Zero(t, blockCount.Load())
+		for name, edit := range map[string]func(*statementResponse){
+			"amount":   func(response *statementResponse) { response.Rows[0].Change = "-1" },
+			"kind":     func(response *statementResponse) { response.Rows[0].Kind = "refund" },
+			"proof":    func(response *statementResponse) { response.Rows[0].Proof = nil },
+			"ledger":   func(response *statementResponse) { response.Rows[0].TransactionLedgerId = "osprey" },
+			"repeated": func(response *statementResponse) { response.Rows = slices.Insert(response.Rows, 0, response.Rows[0]) },
+		} {
+			require.Equal(t, expected, listIndexedRows(editGatewayResponses(func(response *statementResponse) {
+				if len(response.GetRows()) > 0 {
+					edit(response)
+				}
+			})), name)
+		}
+	})
 	t.Run("omitted events", func(t *testing.T) {
 		w := n.openWallet(t, editGatewayResponses(func(response *proofrelayv1.GetBlockEventsResponse) {
 			for _, block := range response.GetBlocks() {
@@ -131,4 +163,69 @@ func TestStatementRowsOfASettlementExplainEachBalance(t *testing.T) {
 	require.Equal(t, references[1].ID, rowsByKind["refund"].TransactionID)
 	require.EqualValues(t, 7, rowsByKind["deposit"].Change.Uint64())
 	require.Equal(t, references[0].ID, rowsByKind["deposit"].TransactionID)
+}
+
+// startStatementNetwork commits a deposit in each of the heights 1 to 5. Its gateways answer every GetStatement with
+// response, or fail if that is nil.
+func startStatementNetwork(t *testing.T, gatewayCount int, response *statementResponse) *testNetwork {
+	n := startNetworkOfSize(t, 4)
+	for range 5 {
+		commitDeposit(n.Kestrel)
+	}
+	n.publishFirstBlocks()
+	gateways := make([]*mockGateway, gatewayCount)
+	for index := range gateways {
+		gateways[index] = n.startMockGateway()
+		gateways[index].statement = response
+		publishBlocksTo(gateways[index].listServers())
+	}
+	n.openGatewayClient(gateways...)
+	return n
+}
+
+func TestGatewayCannotChangeAStatementsPeriod(t *testing.T) {
+	for _, response := range []*statementResponse{{FirstHeight: 1, LastHeight: 5}, {FirstHeight: 3, LastHeight: 2}} {
+		n := startStatementNetwork(t, 1, response)
+		// Each served commit is a second older than the one that the next header records.
+		period := client.StatementRequest{StartTime: n.Kestrel.GetBlock(3).Header.Time(), EndTime: n.Kestrel.GetBlock(5).Header.Time()}
+		statement, err := n.kestrel.sdk.GetStatement(n.ctx, receiver, period)
+		require.NoError(t, err)
+		require.Equal(t, []uint64{2, 3}, []uint64{statement.FirstHeight, statement.LastHeight})
+		require.Equal(t, 2, statement.RowCount)
+		for row, err := range statement.Rows(n.ctx) {
+			require.NoError(t, err)
+			require.WithinDuration(t, n.Kestrel.GetBlock(row.Height+1).Header.Time(), row.Time, 0)
+		}
+	}
+}
+
+func TestValidatorsSupplyAStatementWithoutAQuorumOfOperators(t *testing.T) {
+	n := startStatementNetwork(t, 2, nil)
+	statement, err := n.kestrel.sdk.GetStatement(n.ctx, receiver, client.StatementRequest{})
+	require.NoError(t, err)
+	require.Equal(t, 5, statement.RowCount)
+	require.False(t, statement.OmitsPrunedBlocks)
+}
+
+func TestStatementOfAnUnfinishedOrImpossibleRangeIsRefused(t *testing.T) {
+	n := startStatementNetwork(t, 1, &statementResponse{FirstHeight: 1, LastHeight: 6})
+	getTime := func(height uint64) time.Time { return n.Kestrel.GetBlock(height).Header.CommitTime() }
+	for _, request := range []client.StatementRequest{
+		{EndTime: time.Now().Add(time.Hour)},
+		{LastHeight: 7},
+		{FirstHeight: 8},
+		{FirstHeight: 3, LastHeight: 2},
+		{StartTime: getTime(4), EndTime: getTime(2)},
+		{StartTime: getTime(5), LastHeight: 2},
+		{FirstHeight: 5, EndTime: getTime(2)},
+	} {
+		_, err := n.kestrel.sdk.GetStatement(n.ctx, receiver, request)
+		require.Equal(t, protocol.CodeInvalidField, protocol.GetRejectionCode(err), "%+v", request)
+	}
+
+	// The endpoints may lag, so a range that ends after their latest block waits for the next one.
+	ctx, cancel := context.WithTimeout(n.ctx, 500*time.Millisecond)
+	defer cancel()
+	_, err := n.kestrel.sdk.GetStatement(ctx, receiver, client.StatementRequest{EndTime: getTime(6).Add(time.Second)})
+	require.ErrorIs(t, err, context.DeadlineExceeded)
 }

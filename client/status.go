@@ -102,6 +102,11 @@ type Status struct {
 	DestinationHeight uint64
 	// Declined is set in StateSaved if the destination took the transfer's batch without crediting it.
 	Declined bool
+	// Decline has the cause and the refund time if the destination did that before the transfer's timeout. It stays
+	// set in StateRefunded. It is nil if the destination's block is pruned or unreachable.
+	Decline *protocol.Decline
+	// declineHeader is that of the same block.
+	declineHeader *lightclient.Header
 	// Refundable is set in StateSaved if the transfer now waits only for a relayer to prove its
 	// timeout, or that of an earlier packet of its ordered channel.
 	Refundable bool

@@ -30,13 +30,10 @@ func (l *Ledger) Submit(
 	for len(transactions) > 0 {
 		chunk := takeRequestChunk(transactions)
 		transactions = transactions[len(chunk):]
-		var results []error
-		err := retryOnOverload(ctx, func() (err error) {
-			if results, err = queryAny(ctx, l, defaultTiming, newSubmitRequest(chunk)); err != nil {
-				return err
-			}
-			return l.confirmRejections(ctx, chunk, results)
-		})
+		results, err := queryAny(ctx, l, defaultTiming, newSubmitRequest(chunk))
+		if err == nil {
+			err = l.confirmRejections(ctx, chunk, results)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -83,13 +80,8 @@ func (l *Ledger) confirmRejections(ctx context.Context, transactions [][]byte, r
 	if err != nil {
 		return err
 	}
-	wasOverruled := false
 	for index, resultIndex := range resultIndexes {
 		results[resultIndex] = selectResult(answers[index])
-		wasOverruled = wasOverruled || results[resultIndex] == nil
-	}
-	if wasOverruled {
-		l.rotateEndpoint()
 	}
 	return nil
 }

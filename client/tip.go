@@ -9,7 +9,9 @@ import (
 	"time"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/client/internal/wait"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/lightclient"
 )
 
@@ -65,11 +67,12 @@ func (l *Ledger) WaitForBlock(ctx context.Context, afterHeight uint64) (*lightcl
 		}
 		return header, err
 	}
+	var backoff endpoints.Backoff
 	for {
 		if header, err := queryAny(ctx, l, l.getNextBlockTiming(), send); !errors.Is(err, ErrUnavailable) {
 			return header, err
 		}
-		if err := sleepFor(ctx, retryInterval); err != nil {
+		if err := sleepFor(ctx, backoff.RecordFailure(endpoints.MaxOutageBackoff)); err != nil {
 			return nil, err
 		}
 	}
@@ -79,7 +82,7 @@ func (l *Ledger) WaitForBlock(ctx context.Context, afterHeight uint64) (*lightcl
 func (l *Ledger) getNextBlockTiming() endpoints.Timing {
 	return endpoints.Timing{
 		PollDuration: time.Until(l.schedule.GetNextSlotTime(time.Now())),
-		HedgeDelay:   overdueDelay,
+		HedgeDelay:   wait.OverdueDelay,
 		Timeout:      longPollDuration + 4*requestTimeout,
 	}
 }
@@ -87,25 +90,40 @@ func (l *Ledger) getNextBlockTiming() endpoints.Timing {
 // GetEarliestHeight returns the lowest height from which a quorum claims to have every block. It has no proof,
 // and rises as the endpoints prune.
 func (l *Ledger) GetEarliestHeight(ctx context.Context) (uint64, error) {
-	type claim = latestAnswer[uint64]
-	send := func(ctx context.Context, endpoint *Endpoint) (claim, error) {
+	send := func(ctx context.Context, endpoint *Endpoint) (heightClaim, error) {
 		response, err := getStatusMethod.callAt(ctx, endpoint, new(proofrelayv1.GetStatusRequest))
 		if err == nil && !response.GetReady() {
 			err = errors.New("the endpoint is not ready")
 		}
-		return claim{endpoint: endpoint, value: max(response.GetEarliestHeight(), 1)}, err
+		return heightClaim{endpoint: endpoint, height: max(response.GetEarliestHeight(), 1)}, err
 	}
-	var claims []claim
-	err := queryQuorum(ctx, l, awaitAll, send, func(answer claim) quorumAction {
+	var claims []heightClaim
+	err := queryQuorum(ctx, l, awaitAll, send, func(answer heightClaim) quorumAction {
 		claims = append(claims, answer)
 		return awaitAll
 	})
-	slices.SortFunc(claims, func(left, right claim) int { return cmp.Compare(left.value, right.value) })
-	var tally endpointTally
-	for _, answer := range claims {
-		if tally = tally.addEndpoint(answer.endpoint); l.isQuorum(tally) {
-			return answer.value, err
+	if err != nil {
+		return 0, err
+	}
+	height, _ := l.selectEarliestHeight(claims)
+	return height, nil
+}
+
+// heightClaim is the unproven height from which an endpoint has every block.
+type heightClaim struct {
+	endpoint *Endpoint
+	height   uint64
+}
+
+// selectEarliestHeight returns the lowest height that a quorum has or, without a quorum, that all of claims have.
+func (l *Ledger) selectEarliestHeight(claims []heightClaim) (height uint64, hasQuorum bool) {
+	slices.SortFunc(claims, func(left, right heightClaim) int { return cmp.Compare(left.height, right.height) })
+	var tally trust.Tally
+	for _, claim := range claims {
+		height = claim.height
+		if tally.Add(claim.endpoint.party); l.roster.IsQuorum(tally) {
+			return height, true
 		}
 	}
-	return 0, err
+	return height, false
 }

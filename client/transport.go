@@ -1,149 +1,106 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
-	"sync"
-	"time"
-)
+	"sync/atomic"
 
-const dialTimeout = 5 * time.Second
+	"github.com/proofrelay/proofrelay/client/internal/transport"
+)
 
 // NewHTTPClient returns a client for the endpoints of network, with its own connections. It uses HTTP/2, except
 // with a gateway that lacks it.
 func NewHTTPClient(network *Network) (*http.Client, error) {
-	selector, err := newProtocolSelector(network)
+	opened, err := newConnections(network, options{})
 	if err != nil {
 		return nil, err
 	}
-	httpClient := &http.Client{Transport: selector, CheckRedirect: refuseRedirect}
-	if !selector.hasGateways {
-		// This is the selector's only transport, and callers can configure it as an *http.Transport.
-		httpClient.Transport = selector.getTransport(versionHTTP2, "")
+	if len(network.Gateways) == 0 {
+		// Callers can configure this one as an *http.Transport.
+		opened.httpClient.Transport = opened.transport.GetHTTP2Transport()
 	}
-	return httpClient, nil
+	return opened.httpClient, nil
+}
+
+// connections holds those of one Client.
+type connections struct {
+	httpClient *http.Client
+	// transport has no connections if the caller has supplied httpClient.
+	transport *transport.HTTP
+	// sockets has a fixed entry for the base URL of each gateway.
+	sockets map[string]*transport.Socket
+
+	waitCount atomic.Int64
+	// isOnline is set by Client.Connect.
+	isOnline atomic.Bool
+}
+
+func newConnections(network *Network, settings options) (*connections, error) {
+	tlsConfig := settings.tlsConfig
+	if path := network.CertificateAuthorityFile; path != "" && tlsConfig == nil && settings.httpClient == nil {
+		certificates, err := os.ReadFile(path)
+		if err != nil {
+			return nil, fmt.Errorf("certificate_authority_file: %w", err)
+		}
+		tlsConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !tlsConfig.RootCAs.AppendCertsFromPEM(certificates) {
+			return nil, fmt.Errorf("certificate_authority_file %q holds no PEM certificate", path)
+		}
+	}
+	base := transport.NewHTTP(settings.dial, tlsConfig, len(network.Gateways) > 0)
+	httpClient := &http.Client{Transport: base, CheckRedirect: refuseRedirect}
+	if settings.wrapTransport != nil {
+		httpClient.Transport = settings.wrapTransport(base)
+	}
+	return &connections{
+		httpClient: cmp.Or(settings.httpClient, httpClient),
+		transport:  base,
+		sockets:    make(map[string]*transport.Socket),
+	}, nil
 }
 
 // refuseRedirect keeps a server from aiming requests at hosts in the caller's private network.
 func refuseRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 
-func newProtocolSelector(network *Network) (*protocolSelector, error) {
-	selector := &protocolSelector{
-		dial:        (&net.Dialer{Timeout: dialTimeout}).DialContext,
-		hasGateways: len(network.Gateways) > 0,
-		transports:  make(map[transportKey]*http.Transport),
+// addSocket returns the socket that both ledgers share. Only New calls it.
+func (c *connections) addSocket(gatewayURL string) *transport.Socket {
+	if c.sockets[gatewayURL] == nil {
+		c.sockets[gatewayURL] = &transport.Socket{GatewayURL: gatewayURL, HTTPClient: c.httpClient}
 	}
-	if path := network.CertificateAuthorityFile; path != "" {
-		certificates, err := os.ReadFile(path)
-		if err != nil {
-			return nil, fmt.Errorf("certificate_authority_file: %w", err)
+	return c.sockets[gatewayURL]
+}
+
+// closeSpare leaves a new wallet with the connection of its watch, since connections limit the number of waiting
+// wallets per gateway. A client that waits repeatedly keeps the others, because it would open them again.
+func (c *connections) closeSpare(watched *Endpoint) {
+	if !watched.IsGateway() || c.isOnline.Load() || c.waitCount.Load() > 1 {
+		return
+	}
+	for _, socket := range c.sockets {
+		if socket != watched.socket {
+			socket.CloseIfIdle()
 		}
-		selector.tlsConfig = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !selector.tlsConfig.RootCAs.AppendCertsFromPEM(certificates) {
-			return nil, fmt.Errorf("certificate_authority_file %q holds no PEM certificate", path)
-		}
 	}
-	return selector, nil
+	c.transport.CloseIdleConnections()
 }
 
-// connectionSet tracks the connections of one Client. http.Transport alone cannot close them all: one whose
-// request was just canceled is not yet idle, and would stay open forever.
-type connectionSet struct {
-	httpClient *http.Client
-	// callClient carries the SDK's own calls. It differs from httpClient so that a caller who takes that one
-	// gets HTTP/2 at once, whose single connection identifies a relayer.
-	callClient *http.Client
-	// transport is nil if the caller owns httpClient.
-	transport *callTransport
-
-	mutex sync.Mutex
-	open  map[net.Conn]struct{}
-	// closeCount lets a dial notice that closeAll ran meanwhile.
-	closeCount int
+// Connect opens the connections that a transfer needs, and keeps them until Close. It is optional: it saves the
+// handshakes of the first transfer. Its error matches ErrOverloaded if the gateways refuse new wallets.
+func (c *Client) Connect(ctx context.Context) error {
+	c.connections.isOnline.Store(true)
+	_, err := c.ledgers[0].retryTipQuery(ctx, forSigning, func(_ signingTip, err error) bool { return err == nil })
+	return err
 }
 
-func newConnectionSet(network *Network, settings options) (*connectionSet, error) {
-	if settings.httpClient != nil {
-		return &connectionSet{httpClient: settings.httpClient, callClient: settings.httpClient}, nil
+// Close closes all connections. A later call opens new ones.
+func (c *Client) Close() {
+	for _, socket := range c.connections.sockets {
+		socket.Close()
 	}
-	selector, err := newProtocolSelector(network)
-	if err != nil {
-		return nil, err
-	}
-	set := &connectionSet{transport: &callTransport{selector: selector}, open: make(map[net.Conn]struct{})}
-	if settings.dial != nil {
-		selector.dial = settings.dial
-	}
-	selector.dial = set.trackDialer(selector.dial)
-	set.httpClient = &http.Client{Transport: selector, CheckRedirect: refuseRedirect}
-	set.callClient = &http.Client{Transport: set, CheckRedirect: refuseRedirect}
-	if settings.wrapTransport != nil {
-		set.httpClient.Transport = settings.wrapTransport(set.transport)
-	}
-	return set, nil
-}
-
-// RoundTrip implements http.RoundTripper. A transport that the caller has installed gets every request.
-func (s *connectionSet) RoundTrip(request *http.Request) (*http.Response, error) {
-	if own, _ := s.httpClient.Transport.(*protocolSelector); own == s.transport.selector {
-		return s.transport.RoundTrip(request)
-	}
-	return s.httpClient.Transport.RoundTrip(request)
-}
-
-func (s *connectionSet) trackDialer(dial DialFunc) DialFunc {
-	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		s.mutex.Lock()
-		closeCount := s.closeCount
-		s.mutex.Unlock()
-		connection, err := dial(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		if s.closeCount != closeCount {
-			_ = connection.Close()
-			return nil, net.ErrClosed
-		}
-		s.open[connection] = struct{}{}
-		return &trackedConnection{Conn: connection, set: s}, nil
-	}
-}
-
-func (s *connectionSet) closeIdle(keptHost string) {
-	if s.transport != nil {
-		s.transport.selector.closeIdle(keptHost)
-	}
-}
-
-func (s *connectionSet) closeAll() {
-	s.closeIdle("")
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.closeCount++
-	for connection := range s.open {
-		_ = connection.Close()
-	}
-	clear(s.open)
-}
-
-type trackedConnection struct {
-	net.Conn
-	set *connectionSet
-}
-
-func (c *trackedConnection) Close() error {
-	c.set.mutex.Lock()
-	defer c.set.mutex.Unlock()
-	if _, isOpen := c.set.open[c.Conn]; !isOpen {
-		return nil
-	}
-	delete(c.set.open, c.Conn)
-	return c.Conn.Close()
+	c.connections.transport.Close()
 }

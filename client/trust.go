@@ -8,23 +8,24 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// A header is trusted after two steps.
-//
-//  1. verifySignatures: two thirds of a set signed it, and that set follows from the pinned one. This holds
-//     however many endpoints lie, but anyone with the keys of a retired set passes it, at any height.
-//  2. confirmHeader: a quorum of endpoints names the current set, and more than a third of that set is among
-//     the signers. Failing that, a quorum must serve the same block.
-
 // ConfirmationLifetime is how long a client relies on a quorum's word about the current validator set. Keys
 // must stay secret for that long after they retire. Followers of events and deposits ask again for each page.
-const ConfirmationLifetime = 30 * time.Second
+const ConfirmationLifetime = trust.ConfirmationLifetime
 
 // relayConfirmationTimeout bounds the delay of VerifyHeaderForRelay while no quorum is reachable.
 const relayConfirmationTimeout = time.Second
+
+// HeaderCache remembers whether an encoded header has valid signatures of the set that it names. Clients that share
+// one still decide by themselves whether they trust that set.
+type HeaderCache = trust.HeaderCache
+
+// NewHeaderCache returns an empty cache of bounded size, for WithHeaderCache.
+func NewHeaderCache() *HeaderCache { return trust.NewHeaderCache() }
 
 // getReuseCutoff returns the time of the oldest claim that still counts.
 func getReuseCutoff() time.Time { return time.Now().Add(-ConfirmationLifetime) }
@@ -52,16 +53,16 @@ func (l *Ledger) VerifyHeaderForRelay(
 	if err != nil {
 		return nil, err
 	}
-	if _, isRecent := l.claims.findConfirmed(getReuseCutoff()); !isRecent && len(l.claims.refreshSlot) == 0 {
+	if _, isRecent := l.tracker.FindConfirmed(getReuseCutoff()); !isRecent && len(l.confirmationSlot) == 0 {
 		go func() {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), relayConfirmationTimeout)
 			defer cancel()
-			_, _ = l.confirmSigningState(ctx, getReuseCutoff())
+			_ = l.confirmCurrentSet(ctx)
 		}()
 	}
-	current, found := l.claims.findConfirmed(time.Time{})
-	if found && header.Height() > current.height && header.ValidatorsHash() != current.validatorsHash &&
-		!l.sets.isNewest(header.ValidatorsHash()) {
+	// The change to a successor voids the confirmation, so a later header of another set is probably forged.
+	current, found := l.tracker.FindConfirmed(time.Time{})
+	if found && header.Height() > current.Height && header.ValidatorsHash() != current.ValidatorsHash {
 		return l.VerifyHeader(ctx, endpoint, encoded)
 	}
 	return header, nil
@@ -69,78 +70,41 @@ func (l *Ledger) VerifyHeaderForRelay(
 
 // GetValidators returns the set that signed header, which this Ledger must have verified.
 func (l *Ledger) GetValidators(header *lightclient.Header) protocol.ValidatorSet {
-	return l.sets.findSet(header.ValidatorsHash())
+	return l.tracker.FindSet(header.ValidatorsHash())
 }
 
-func (l *Ledger) verifySignatures(
-	ctx context.Context, endpoint *Endpoint, encoded []byte,
-) (*lightclient.Header, error) {
-	signed, err := l.client.headerCache.decodeHeader(l.identity, encoded)
-	if err != nil {
-		return nil, err
+// IsQuorum reports whether agreeing, which are endpoints of this Ledger, are assumed to include an honest one.
+func (l *Ledger) IsQuorum(agreeing []*Endpoint) bool {
+	var tally trust.Tally
+	for _, endpoint := range agreeing {
+		tally.Add(endpoint.party)
 	}
-	if err := l.sets.checkNetworkID(signed.header); err != nil {
-		return nil, err
-	}
-	signers := l.sets.findSigners(signed)
-	if signers == nil {
-		if signers, err = l.sets.downloadSet(ctx, endpoint, signed.header.ValidatorsHash()); err != nil {
-			return nil, err
-		}
-	}
-	if err := signed.verifyOnce(l.identity, signers); err != nil {
-		return nil, err
-	}
-	return signed.header, nil
+	return l.roster.IsQuorum(tally)
 }
 
-// confirmHeader checks a result of verifySignatures against what a quorum has claimed since cutoff.
+// verifySignatures is step 1 of package trust, which retired keys pass.
+func (l *Ledger) verifySignatures(ctx context.Context, endpoint *Endpoint, encoded []byte) (*lightclient.Header, error) {
+	return l.tracker.VerifySignatures(l.client.headerCache, encoded, listSetChanges(ctx, endpoint))
+}
+
+// confirmHeader is step 2. It checks a result of verifySignatures against what a quorum has claimed since cutoff.
 func (l *Ledger) confirmHeader(
 	ctx context.Context, endpoint *Endpoint, header *lightclient.Header, cutoff time.Time,
 ) error {
-	const maxLagRounds = 3
-	for round := 0; ; round++ {
-		current, err := l.confirmSigningState(ctx, cutoff)
-		switch {
-		case err != nil:
-		case header.Trailer.Version() == protocol.Version1 && current.activationHeight != 0 &&
-			header.Height() >= current.activationHeight:
-			err = fmt.Errorf("%w: header %d has protocol version 1, but ledger %s activated version 2 at height %d",
-				lightclient.ErrInvalidHeader, header.Height(), l.ID(), current.activationHeight)
-		case l.isSignedByCurrentSet(ctx, endpoint, header, current.validatorsHash):
-		case header.Height() > current.height && round < maxLagRounds:
-			// The set may have changed since the claims, or the other endpoints may lag by a moment.
-			_ = sleepFor(ctx, time.Duration(round)*retryInterval)
-			cutoff = time.Now()
-			continue
-		default:
-			err = l.confirmBlockHash(ctx, header)
-		}
-		if err == nil {
-			l.claims.recordVerifiedHeight(header.Height())
-		}
-		return err
+	current, err := l.confirmSigningState(ctx, cutoff)
+	switch {
+	case err != nil:
+	case header.Trailer.Version() == protocol.Version1 && current.ActivationHeight != 0 &&
+		header.Height() >= current.ActivationHeight:
+		err = fmt.Errorf("%w: header %d has protocol version 1, but ledger %s activated version 2 at height %d",
+			lightclient.ErrInvalidHeader, header.Height(), l.ID(), current.ActivationHeight)
+	case !l.tracker.HasHonestSigner(header, current, listSetChanges(ctx, endpoint)):
+		err = l.confirmBlockHash(ctx, header)
 	}
-}
-
-// isSignedByCurrentSet reports whether the signers of header must include an honest current validator. That
-// keeps old blocks verifiable from a single archive after a change that replaced only some validators.
-func (l *Ledger) isSignedByCurrentSet(
-	ctx context.Context, endpoint *Endpoint, header *lightclient.Header, currentHash protocol.Hash,
-) bool {
-	if header.ValidatorsHash() == currentHash {
-		return true
+	if err == nil {
+		l.tracker.RecordVerifiedHeight(header.Height())
 	}
-	signers := l.GetValidators(header)
-	current, err := l.sets.downloadSet(ctx, endpoint, currentHash)
-	if err != nil {
-		return false
-	}
-	var power uint64
-	for _, voter := range header.ListVoters(signers) {
-		power += current.GetPower(voter)
-	}
-	return current.ExceedsOneThird(power)
+	return err
 }
 
 // confirmBlockHash succeeds if a quorum serves the block of header.
@@ -155,17 +119,17 @@ func (l *Ledger) confirmBlockHash(ctx context.Context, header *lightclient.Heade
 	// An endpoint that contradicts a forgery is not faulty, so this bypasses the pool's suspensions.
 	timing := smallRequestTiming
 	timing.InitialCount = l.countAwaitedAnswers(awaitQuorum)
-	var confirmations endpointTally
+	var confirmations trust.Tally
 	for answer := range endpoints.Ask(ctx, l.pool.ListInOrder(nil), timing, send) {
 		if answer.Err == nil {
-			confirmations = confirmations.addEndpoint(answer.Endpoint)
+			confirmations.Add(answer.Endpoint.party)
 		}
 		if l.isQuorum(confirmations) {
 			return nil
 		}
 	}
 	return errors.Join(ctx.Err(), fmt.Errorf("%w: a retired validator set signed block %d of %s, and only %d endpoints confirm its hash %s",
-		ErrUnavailable, header.Height(), l.ID(), confirmations.countAll(), header.Hash()))
+		ErrUnavailable, header.Height(), l.ID(), confirmations.CountParties(), header.Hash()))
 }
 
 // downloadHeader returns an unverified header. Height 0 selects the latest.
@@ -177,21 +141,27 @@ func downloadHeader(ctx context.Context, endpoint *Endpoint, height uint64) (*li
 	return lightclient.DecodeHeader(answer.GetHeader())
 }
 
+// confirmCurrentSet ensures a confirmation that later results can use. It sends no request while there is one.
+func (l *Ledger) confirmCurrentSet(ctx context.Context) error {
+	_, err := l.confirmSigningState(ctx, getReuseCutoff())
+	return err
+}
+
 // confirmSigningState returns what a quorum has claimed since cutoff, and asks for claims if necessary.
-func (l *Ledger) confirmSigningState(ctx context.Context, cutoff time.Time) (tipClaim, error) {
-	confirmed, found := l.claims.findConfirmed(cutoff)
+func (l *Ledger) confirmSigningState(ctx context.Context, cutoff time.Time) (trust.Claim, error) {
+	confirmed, found := l.tracker.FindConfirmed(cutoff)
 	if found {
 		return confirmed, nil
 	}
 	select {
-	case l.claims.refreshSlot <- struct{}{}:
-		defer func() { <-l.claims.refreshSlot }()
+	case l.confirmationSlot <- struct{}{}:
+		defer func() { <-l.confirmationSlot }()
 	case <-ctx.Done():
 		return confirmed, ctx.Err()
 	}
-	err := retryOnLag(ctx, func() error {
-		err := queryQuorum(ctx, l, awaitQuorum, l.newClaimRequest(cutoff), func(struct{}) quorumAction {
-			if confirmed, found = l.claims.findConfirmed(cutoff); found {
+	err := retryQuery(ctx, func() error {
+		err := collectQuorum(ctx, l, awaitQuorum, l.newClaimRequest(cutoff), func(*Endpoint, struct{}) quorumAction {
+			if confirmed, found = l.tracker.FindConfirmed(cutoff); found {
 				return stopWaiting
 			}
 			return awaitAll
@@ -205,23 +175,35 @@ func (l *Ledger) confirmSigningState(ctx context.Context, cutoff time.Time) (tip
 	return confirmed, err
 }
 
-// newClaimRequest returns a request that ensures that l.claims has a claim of its endpoint since cutoff.
+// newClaimRequest returns a request that asks for a claim, unless one of its endpoint's party counts since cutoff.
 func (l *Ledger) newClaimRequest(cutoff time.Time) request[struct{}] {
 	return func(ctx context.Context, endpoint *Endpoint) (_ struct{}, err error) {
-		switch {
-		case l.claims.hasClaimSince(endpoint, cutoff):
+		switch _, isCounted := l.tracker.FindClaim(endpoint.party, cutoff); {
+		case isCounted:
 		case endpoint.IsGateway():
 			var answer *tipAnswer
 			if answer, err = l.downloadGatewayTip(ctx, endpoint, cutoff, true); err == nil {
-				l.claims.recordClaim(endpoint, answer.buildClaim())
+				l.tracker.RecordClaim(endpoint.party, trust.ConvertTip(answer.LedgerTip, answer.requestTime))
 			}
 		default:
 			requestTime := time.Now()
 			var tip *lightclient.Header
 			if tip, err = downloadHeader(ctx, endpoint, 0); err == nil {
-				l.claims.recordClaim(endpoint, newTipClaim(tip, requestTime))
+				l.tracker.RecordClaim(endpoint.party, trust.NewClaim(tip, requestTime))
 			}
 		}
 		return struct{}{}, err
 	}
+}
+
+// findHighestClaim returns an endpoint of the party with the highest claim since cutoff, or nil, and the higher of
+// its height and the verified one.
+func (l *Ledger) findHighestClaim(cutoff time.Time) (height uint64, claimant *Endpoint) {
+	for _, endpoint := range l.pool.ListInOrder(nil) {
+		if claim, isCounted := l.tracker.FindClaim(endpoint.party, cutoff); isCounted && claim.Height > height {
+			height = claim.Height
+			claimant = endpoint
+		}
+	}
+	return max(height, l.tracker.GetVerifiedHeight()), claimant
 }

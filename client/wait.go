@@ -1,24 +1,24 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"sync"
+	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/proofrelay/proofrelay/client/internal/wait"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/protocol"
 )
-
-// overdueDelay is how long after its slot a block's result may arrive before the waiter suspects its endpoint.
-// It bounds the delay that an endpoint can cause by withholding a result.
-const overdueDelay = time.Second
 
 // WaitOptions controls Wait and SubmitAndWait.
 type WaitOptions struct {
 	// Until is StateSaved or StateCredited to return before a transfer's state is final.
 	Until State
-	// OnProgress, if set, is called whenever State or Refundable changes.
+	// OnProgress, if set, is called whenever State, Refundable or Decline changes.
 	OnProgress func(status *Status)
 }
 
@@ -35,203 +35,210 @@ func (l *Ledger) SubmitAndWait(
 	if err != nil {
 		return nil, err
 	}
-	return (&waiter{startTime: time.Now(), ledger: l, reference: reference, options: options, signed: signed}).run(ctx)
+	return (&waiter{ledger: l, reference: reference, options: options, signed: signed}).run(ctx)
 }
 
 // Wait returns once the transaction has reached options.Until or a final state, which the caller
 // must check. It waits through stalls and outages. It returns the last known status with an error if
 // ctx ends, or with ErrHistoryPruned if the transaction's outcome is no longer retained.
 func (l *Ledger) Wait(ctx context.Context, reference Reference, options WaitOptions) (*Status, error) {
-	return (&waiter{startTime: time.Now(), ledger: l, reference: reference, options: options}).run(ctx)
+	return (&waiter{ledger: l, reference: reference, options: options}).run(ctx)
 }
 
-// waiter follows one transaction. Progress has a proof, so it watches a single endpoint, and moves to another
-// when the slot schedule says that progress is overdue. Only to explain a lack of progress does it ask a quorum.
+// waiter implements wait.Transaction: it makes and verifies the requests that package wait schedules.
 type waiter struct {
-	startTime time.Time
 	ledger    *Ledger
 	reference Reference
 	options   WaitOptions
 	// signed is nil if the waiter only observes.
 	signed protocol.SignedTransaction
-
-	status *Status
-	// overdueTime is when the next state should have arrived. It is zero while there is no expectation.
-	overdueTime time.Time
-	// overdueCount and failureCount count the watches that ended so.
-	overdueCount int
-	failureCount int
-	// standby is a stream that has missed a deadline and is still read, or nil.
-	standby *gatewayStream
-	// idleCheckCount is the number of further messages after which idle connections are closed.
-	idleCheckCount int
-	// overloadCount counts the refusals and missed heartbeats since the latest working stream.
-	overloadCount int
 	// initialHeight is the ledger's verified height when the wait began.
 	initialHeight uint64
-	// hasExpired is set once a verified header is above the reference's ValidUntilHeight.
-	hasExpired bool
-	// hasCheckedTimeout is set once a gateway's claim that the timeout has passed was put to a quorum.
-	hasCheckedTimeout bool
-
-	hasSubmitted     bool
-	backupSubmission sync.WaitGroup
+	// status is the most advanced one. Watches read it concurrently, so it is replaced and never modified.
+	status atomic.Pointer[Status]
+	// copyReceiver is the endpoint that got the copy, or nil.
+	copyReceiver atomic.Pointer[Endpoint]
+	// receipts gets a value once a quorum of operators has signed for the submission.
+	receipts chan struct{}
+	// receiptDeadline is when the copy is sent without that.
+	receiptDeadline time.Time
+	// hasUnprovenClaim means that a watch has ended with wait.ErrUnproven, for example for a rejection.
+	hasUnprovenClaim atomic.Bool
 }
+
+type watchObserver = wait.Observer[*Status]
 
 func (w *waiter) run(ctx context.Context) (*Status, error) {
-	w.status = &Status{ID: w.reference.ID, State: StateUnknown}
-	if err := w.ledger.checkReference(w.reference); err != nil {
-		return w.status, err
+	initial := &Status{ID: w.reference.ID, State: StateUnknown}
+	w.status.Store(initial)
+	w.expectReceipt()
+	w.initialHeight = w.ledger.tracker.GetVerifiedHeight()
+	w.ledger.client.connections.waitCount.Add(1)
+	err := w.ledger.checkReference(w.reference)
+	if err == nil && w.signed == nil {
+		initial, err = w.Query(ctx)
 	}
-	w.initialHeight = w.ledger.claims.getVerifiedHeight()
-	w.ledger.client.waiterCount.Add(1)
-	defer w.ledger.client.waiterCount.Add(-1)
-	defer w.backupSubmission.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-
-	var lastQueryTime time.Time
-	for needsQuorum := w.signed == nil; !w.isDone(); {
-		var err error
-		if needsQuorum {
-			_ = sleepFor(ctx, retryInterval-time.Since(lastQueryTime))
-			lastQueryTime = time.Now()
-			err = w.queryStatus(ctx)
-			if needsQuorum = errors.Is(err, ErrUnavailable) && !w.isDone(); needsQuorum {
-				var delay time.Duration
-				delay, needsQuorum = w.recordQueryFailure(err, time.Since(lastQueryTime))
-				err = sleepFor(ctx, delay)
-			}
-		} else {
-			needsQuorum = w.watchEndpoint(ctx)
-			err = ctx.Err()
+	if stage, _ := w.RecordStatus(initial, nil); stage != wait.Done && err == nil {
+		timing := wait.Timing{Source: w.ledger.schedule, Destination: w.ledger.counterparty.schedule}
+		if w.signed != nil {
+			timing.ResendDuration = protocol.MaxValidity
 		}
-		if err != nil && !w.isDone() {
-			return w.status, err
-		}
+		err = wait.Run(ctx, w, initial, timing)
 	}
-	return w.status, nil
+	return new(*w.status.Load()), err
 }
 
-func (w *waiter) isDone() bool { return w.status.State.HasReached(w.options.Until) }
-
-func (w *waiter) isIncluded() bool { return w.status.Included.Height != 0 }
-
-// watchEndpoint waits for progress at one endpoint, and reports whether a quorum must be asked next.
-func (w *waiter) watchEndpoint(ctx context.Context) (needsQuorum bool) {
-	if !time.Now().Before(w.overdueTime) {
-		w.overdueTime = w.computeOverdueTime(time.Now())
+func (w *waiter) getStage(status *Status) wait.Stage {
+	switch {
+	case status.State.HasReached(w.options.Until):
+		return wait.Done
+	case status.Included.Height == 0:
+		return wait.AwaitingInclusion
+	case status.State == StateCredited || status.Refundable:
+		return wait.AwaitingSettlement
+	default:
+		return wait.AwaitingCredit
 	}
-	if endpoint := w.ledger.pool.ListInOrder(nil)[0]; endpoint.IsGateway() {
-		return w.watchGateway(ctx, endpoint)
-	}
-	return w.pollValidator(ctx)
 }
 
-// selectNextLedger returns the ledger whose block is expected to change the state next.
-func (w *waiter) selectNextLedger() *Ledger {
-	if w.isIncluded() && w.status.State != StateCredited && !w.status.Refundable {
+// selectNextLedger returns the ledger whose block is expected to change status next.
+func (w *waiter) selectNextLedger(status *Status) *Ledger {
+	if w.getStage(status) == wait.AwaitingCredit {
 		return w.ledger.counterparty
 	}
 	return w.ledger
 }
 
-// computeOverdueTime returns when the next state should have arrived, if the current one began at start.
-func (w *waiter) computeOverdueTime(start time.Time) time.Time {
-	if !w.isIncluded() {
-		start = start.Add(submissionLeadTime)
+// isPastLastHeight reports whether the transaction has expired or timed out at that height of its next ledger.
+func (w *waiter) isPastLastHeight(status *Status, height uint64) bool {
+	if w.getStage(status) == wait.AwaitingCredit {
+		return height >= status.Packet.TimeoutHeight
 	}
-	delay := applyBackoff(overdueDelay, w.overdueCount)
-	if w.isIncluded() && w.ledger.pool.ListInOrder(nil)[0].IsGateway() {
-		delay = computeRelayOverdueDelay(w.overdueCount)
-	}
-	return w.selectNextLedger().schedule.GetNextSlotTime(start).Add(delay)
+	return status.Included.Height == 0 && w.reference.ValidUntilHeight != 0 && height >= w.reference.ValidUntilHeight
 }
 
-// queryStatus resubmits the transaction if necessary, and records the status that a quorum gives.
-func (w *waiter) queryStatus(ctx context.Context) error {
-	// Only this query can give StateNotIncluded, so a wait that goes as expected verifies no signature.
-	if w.signed != nil && !w.isIncluded() {
-		if err := checkSignatures(w.signed); err != nil {
-			return err
+// RecordStatus ignores a status that is older than the known one, since watches and queries overlap. Within one stage
+// a query can add details, such as DestinationHeight, that a watch lacks.
+func (w *waiter) RecordStatus(status *Status, source *Endpoint) (wait.Stage, time.Time) {
+	known := w.status.Load()
+	stage := w.getStage(status)
+	isNewDecline := status.Decline != nil && known.Decline == nil
+	isRepeated := source != nil && known.State != StateUnknown && !isNewDecline
+	if knownStage := w.getStage(known); stage < knownStage || (stage == knownStage && isRepeated) {
+		return knownStage, known.Included.Time
+	}
+	if status.Decline == nil && known.Decline != nil {
+		// The watch may still read status.
+		status = new(*status)
+		status.Decline = known.Decline
+	}
+	w.status.Store(status)
+	if source != nil && source.IsGateway() && stage == wait.Done {
+		w.ledger.watchedGateway.Store(source)
+		w.ledger.counterparty.watchedGateway.Store(source.sibling)
+	} else if source != nil && stage != wait.AwaitingInclusion {
+		w.ledger.client.connections.closeSpare(source)
+	}
+	if w.options.OnProgress != nil && (status.State != known.State || status.Refundable != known.Refundable || isNewDecline) {
+		w.options.OnProgress(new(*status))
+	}
+	return stage, status.Included.Time
+}
+
+// SelectEndpoint prefers another operator to another process of the same one, and any working gateway to a validator.
+func (w *waiter) SelectEndpoint(previous *Endpoint) *Endpoint {
+	pool := w.ledger.pool
+	if previous == nil {
+		return pool.ListInOrder(nil)[0]
+	}
+	pool.Demote(previous)
+	if polled := w.selectNextLedger(w.status.Load()); polled != w.ledger && !previous.IsGateway() {
+		polled.pool.Demote(polled.getFirstValidator())
+	}
+	// If the transaction is not included, the receiver of the copy may have dropped it too, and is skipped once.
+	suspected := previous
+	if w.status.Load().Included.Height == 0 {
+		suspected = cmp.Or(w.copyReceiver.Swap(nil), previous)
+	}
+	getRank := func(endpoint *Endpoint) int {
+		switch {
+		case endpoint == previous:
+			return 4
+		case !endpoint.IsGateway() || pool.IsSuspended(endpoint):
+			return 3
+		case endpoint.party == previous.party:
+			return 2
+		case endpoint.party == suspected.party:
+			return 1
+		default:
+			return 0
 		}
 	}
-	var submitErr, err error
-	status := new(*w.status)
+	return slices.MinFunc(pool.ListInOrder(nil), func(left, right *Endpoint) int { return getRank(left) - getRank(right) })
+}
+
+// Watch implements wait.Transaction.
+func (w *waiter) Watch(ctx context.Context, endpoint *Endpoint, isReplacement bool, observer watchObserver) error {
+	watch := w.watchValidator
+	if endpoint.IsGateway() {
+		watch = w.watchGateway
+	}
+	err := watch(ctx, endpoint, isReplacement, observer)
+	if errors.Is(err, wait.ErrUnproven) {
+		w.hasUnprovenClaim.Store(true)
+	}
+	return err
+}
+
+// Ping implements wait.Transaction. An error is a response too, and the watch reports it if it lasts.
+func (w *waiter) Ping(ctx context.Context, watched *Endpoint) {
 	switch {
-	case w.isIncluded():
-		err = w.ledger.refreshBatch(markRelayWait(ctx), batchStatuses{status})
-	case w.options.Until == StateSaved:
-		submitErr = w.submitTransaction(ctx)
-		status, err = w.ledger.GetInclusion(ctx, w.reference)
+	case !watched.IsGateway():
+		_, _ = downloadHeader(ctx, w.selectNextLedger(w.status.Load()).selectValidator(watched), 0)
+	case watched.socket != nil && watched.socket.IsOpen():
+		watched.socket.Ping(ctx)
 	default:
-		submitErr = w.submitTransaction(ctx)
-		status, err = w.ledger.GetStatus(ctx, w.reference)
-	}
-	if err != nil {
-		return err
-	}
-	w.recordStatus(status)
-	switch {
-	case status.State == StateUndetermined && status.HistoryIncomplete:
-		return status.Cause
-	case w.isIncluded() || w.isDone():
-		return nil
-	case status.Cause != nil && mayFollowExecution(submitErr):
-		return status.Cause
-	case submitErr != nil && protocol.GetRejectionCode(submitErr) != protocol.CodeExpired:
-		return submitErr
-	default:
-		return w.checkExpiry(ctx)
+		_, _ = w.probeGateway(ctx, watched)
 	}
 }
 
-// checkExpiry fails if the transaction has expired and no later query can give StateNotIncluded.
-func (w *waiter) checkExpiry(ctx context.Context) error {
-	validUntilHeight := w.reference.ValidUntilHeight
-	if validUntilHeight == 0 || (!w.status.HistoryIncomplete && w.reference.LedgerID() != "") {
-		return nil
+// suspendWatched returns the failure of endpoint as the result of a watch.
+func (l *Ledger) suspendWatched(endpoint *Endpoint, err error) error {
+	l.pool.Suspend(endpoint, err)
+	if isOverloadRefusal(endpoint, err) {
+		return fmt.Errorf("%w: %w", wait.ErrOverloaded, err)
 	}
-	// The status must be from after the expiry, or it could miss an inclusion in the last block.
-	if !w.hasExpired {
-		tip, err := w.ledger.GetTip(ctx)
-		if w.hasExpired = err == nil && tip.Height() > validUntilHeight; w.hasExpired {
-			return w.queryStatus(ctx)
-		}
-		return err
-	}
-	if w.status.HistoryIncomplete {
-		return w.status.Cause
-	}
-	return fmt.Errorf("height %d of %s has passed, but %w", validUntilHeight, w.ledger.ID(), ErrIncompleteReference)
+	return err
 }
 
-func (w *waiter) recordStatus(status *Status) {
-	hasChanged := status.State != w.status.State || status.Refundable != w.status.Refundable
-	w.status = status
-	if !hasChanged {
-		return
-	}
-	if w.isIncluded() {
-		// Counting from the block, an endpoint cannot postpone the expectation by reporting that block late.
-		start := time.Now()
-		if isSaved(status) && !status.Refundable && status.Included.Time.Before(start) {
-			start = status.Included.Time
-		}
-		w.overdueTime = w.computeOverdueTime(start)
-		if isSaved(status) && !status.Refundable && len(w.ledger.gateways) > 0 {
-			// A block credits all its wallets at once, and a busy gateway reaches the youngest last. If they all
-			// left at the same deadline, their new connections would delay the rest. So a wallet waits longer
-			// while that keeps it within the latency of the oldest.
-			maxLatency := w.ledger.schedule.BlockInterval + w.ledger.counterparty.schedule.BlockInterval
-			slack := w.startTime.Add(maxLatency).Sub(w.overdueTime)
-			w.overdueTime = w.overdueTime.Add(min(max(slack, 0), maxLatency/4))
-		}
-		if minimumDelay := applyBackoff(retryInterval, w.overdueCount); time.Until(w.overdueTime) < minimumDelay {
-			w.overdueTime = time.Now().Add(minimumDelay)
+// SendCopy also confirms the validator sets, unless signing has done that. The second connection is then open
+// anyway, whereas a gateway might refuse it when the result arrives.
+func (w *waiter) SendCopy(ctx context.Context, watched *Endpoint) {
+	if w.signed != nil && w.waitUntilCopyIsDue(ctx, watched) {
+		if isAccepted := w.submitToOtherOperator(ctx, watched); !isAccepted && w.receipts != nil {
+			return // A late receipt may still confirm the sets, without more dials to gateways that refuse them.
 		}
 	}
-	if w.options.OnProgress != nil {
-		w.options.OnProgress(status)
+	// In an outage of the destination, the retries of its confirmation would ask every endpoint several times.
+	if watched.IsGateway() && w.ledger.confirmCurrentSet(ctx) == nil && !w.ledger.counterparty.hasKnownOutage() {
+		_ = w.ledger.counterparty.confirmCurrentSet(ctx) // Verifying the result tries again.
 	}
+	w.ledger.client.connections.closeSpare(watched)
+}
+
+func (w *waiter) submitToOtherOperator(ctx context.Context, watched *Endpoint) (isAccepted bool) {
+	others := slices.DeleteFunc(w.ledger.pool.ListInOrder(nil), func(other *Endpoint) bool { return other.party == watched.party })
+	timing := smallRequestTiming
+	timing.Budget = w.ledger.retryBudget
+	send := func(ctx context.Context, endpoint *Endpoint) (struct{}, error) {
+		return struct{}{}, endpoint.submitCopy(ctx, w.ledger.ID(), w.signed)
+	}
+	for answer := range endpoints.Ask(ctx, others, timing, send) {
+		// Trying each endpoint of an overloaded ledger would add to its load.
+		if answer.Err == nil || isOverloadRefusal(answer.Endpoint, answer.Err) {
+			w.copyReceiver.Store(answer.Endpoint)
+			return answer.Err == nil
+		}
+	}
+	return false
 }

@@ -4,28 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
+	"fmt"
 	"time"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/client/internal/wait"
 )
 
-// idleChecksPerStream is 2 because the connection of a canceled stream becomes idle only a moment later.
-const idleChecksPerStream = 2
-
-// overdueCountPerQuorum is how many gateways in a row are overdue before a quorum is asked.
-const overdueCountPerQuorum = 4
-
-// relayOverdueCountPerQuorum replaces it for an included transfer, and takes about two minutes.
-const relayOverdueCountPerQuorum = 6
-
-// Reasons for which a stream ends before the wait does.
-var (
-	errOverdue       = errors.New("the next state is overdue")
-	errNoHeartbeat   = errors.New("the heartbeat is overdue")
-	errStreamEnded   = errors.New("the stream ended before the awaited state")
-	errUnprovenState = errors.New("the state has no transfer proof")
-)
+var errWatchEnded = errors.New("the watch ended before the awaited state")
 
 var streamStates = map[State]proofrelayv1.TransactionState{
 	StateSaved:        proofrelayv1.TransactionState_TRANSACTION_STATE_SAVED,
@@ -33,145 +19,70 @@ var streamStates = map[State]proofrelayv1.TransactionState{
 	StateCredited:     proofrelayv1.TransactionState_TRANSACTION_STATE_CREDITED,
 }
 
-// watchGateway follows one stream of gateway, and reports whether a quorum must be asked next.
-func (w *waiter) watchGateway(ctx context.Context, gateway *Endpoint) (needsQuorum bool) {
-	if w.signed != nil && !w.isIncluded() {
-		w.startBackupSubmission(ctx, gateway)
+func (w *waiter) watchGateway(ctx context.Context, gateway *Endpoint, isReplacement bool, observer watchObserver) error {
+	if isReplacement {
+		needsQuery, err := w.probeGateway(ctx, gateway)
+		if err != nil {
+			return w.ledger.suspendWatched(gateway, err)
+		}
+		observer.ReportAnswer(needsQuery)
 	}
-	if w.signed == nil || w.overdueCount+w.failureCount > 0 {
-		w.idleCheckCount = idleChecksPerStream
+	latest := w.status.Load()
+	request := w.buildWatchRequest(latest)
+	challengeTime := w.addChallenge(request)
+	hasReceipt := false
+	err := gateway.watchTransaction(ctx, request, func(update *proofrelayv1.WatchTransactionResponse) error {
+		if receipt := update.GetReceipt(); receipt != nil && !hasReceipt {
+			hasReceipt = true
+			w.recordReceipt(ctx, gateway, request, challengeTime, receipt)
+		}
+		status, err := w.verifyUpdate(ctx, gateway, update)
+		if status == nil {
+			return err
+		}
+		if status.State == StateAcknowledged {
+			status.Credited = latest.Credited
+			w.ledger.counterparty.addCreditBlock(ctx, batchStatuses{status})
+		}
+		latest = status
+		observer.ReportStatus(status)
+		return nil
+	})
+	if ctx.Err() != nil || w.getStage(latest) == wait.Done || errors.Is(err, wait.ErrUnproven) {
+		return err
 	}
-	stream, err := w.followStream(ctx, openStream(ctx, gateway, w.buildWatchRequest()))
-	// A relayer outage or an overload makes all wallets miss their deadlines, and standbys would double the watches.
-	if (errors.Is(err, errOverdue) || errors.Is(err, errNoHeartbeat)) && !w.isIncluded() && w.overloadCount == 0 {
-		w.keepAsStandby(stream)
-	} else {
-		stream.cancel()
-	}
-	return w.recordStreamEnd(ctx, stream.gateway, err)
+	return w.ledger.suspendWatched(gateway, cmp.Or(err, errWatchEnded))
 }
 
-// recordStreamEnd moves the wait away from gateway unless err is nil.
-func (w *waiter) recordStreamEnd(ctx context.Context, gateway *Endpoint, err error) (needsQuorum bool) {
-	switch {
-	case err == nil || ctx.Err() != nil:
-		return false
-	case errors.Is(err, errUnprovenState):
-		w.ledger.pool.Demote(gateway)
-		return true
-	case errors.Is(err, errOverdue):
-		// A quorum's answers have whole batches, so a late block must not make every waiting wallet ask for them.
-		w.ledger.pool.Demote(gateway)
-		w.overdueCount++
-		if w.isIncluded() {
-			// All wallets get here when relaying stops, and a quorum cannot advance a saved transfer.
-			return w.overdueCount%relayOverdueCountPerQuorum == 0
-		}
-		return w.overdueCount%overdueCountPerQuorum == 0
-	default:
-		w.ledger.pool.Suspend(gateway, err)
-		_ = sleepFor(ctx, w.recordStreamFailure(err))
-		// All wallets of a failed gateway move at once, so the next one needs time to answer.
-		if remaining := time.Until(w.overdueTime); remaining > 0 && remaining < overdueDelay {
-			w.overdueTime = time.Now().Add(overdueDelay)
-		}
-		if w.failureCount%len(w.ledger.gateways) != 0 {
-			return false
-		}
-		if w.isIncluded() && len(w.ledger.validators) == 0 && hasOverloadRefusal(err) {
-			// A quorum would be the same overloaded gateways, and its answers have whole batches.
-			return false
-		}
-		// Every gateway has failed. A quorum also reveals a cause that no retry can fix.
-		_ = sleepFor(ctx, rand.N(applyBackoff(retryInterval, w.failureCount/len(w.ledger.gateways))))
-		return true
+// probeGateway asks for the tip that decides the next state, since a watch is silent until it has a new state.
+func (w *waiter) probeGateway(ctx context.Context, gateway *Endpoint) (needsQuery bool, err error) {
+	status := w.status.Load()
+	if w.getStage(status) == wait.AwaitingCredit {
+		gateway = gateway.sibling
 	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	ledger := w.selectNextLedger(status)
+	verifiedHeight := ledger.tracker.GetVerifiedHeight()
+	tip, err := ledger.downloadGatewayTip(ctx, gateway, time.Now(), true)
+	if err == nil && tip.GetHeight() < verifiedHeight {
+		// The answer of a stale gateway must not end the watch at one that is merely late.
+		err = fmt.Errorf("height is %d, expected at least the verified %d", tip.GetHeight(), verifiedHeight)
+	}
+	return err == nil && w.isPastLastHeight(status, tip.GetHeight()), err
 }
 
-// followStream records each proven state until the wait is done, or returns why the stream ended earlier. The standby
-// replaces stream if it proves the next state first. The result is the stream that was followed last.
-func (w *waiter) followStream(ctx context.Context, stream *gatewayStream) (*gatewayStream, error) {
-	heartbeatTimer := time.NewTimer(computeSilenceTimeout(0, w.failureCount))
-	overdueTimer := time.NewTimer(time.Until(w.overdueTime))
-	for {
-		var standbyUpdates <-chan *proofrelayv1.WatchTransactionResponse
-		if w.standby != nil {
-			standbyUpdates = w.standby.updates
-		}
-		var update *proofrelayv1.WatchTransactionResponse
-		select {
-		case <-ctx.Done():
-			return stream, ctx.Err()
-		case <-heartbeatTimer.C:
-			return stream, errNoHeartbeat
-		case <-overdueTimer.C:
-			return stream, errOverdue
-		case update = <-standbyUpdates:
-			if !w.applyStandbyUpdate(ctx, update) {
-				continue
-			}
-			stream.cancel()
-			stream = w.standby
-			stream.standbyTimer.Stop()
-			w.standby = nil
-			w.idleCheckCount = idleChecksPerStream
-		case update = <-stream.updates:
-			if update == nil {
-				return stream, stream.err
-			}
-			previous := w.status
-			if err := w.applyUpdate(ctx, stream.gateway, update); err != nil {
-				return stream, err
-			}
-			if len(update.GetProof()) > 0 && w.status != previous {
-				w.closeStandby()
-			}
-		}
-		if w.isDone() {
-			stream.waitForEnd()
-			w.ledger.watchedGateway.Store(stream.gateway)
-			w.ledger.counterparty.watchedGateway.Store(stream.gateway.sibling)
-			return stream, nil
-		}
-		w.recordMessage(stream)
-		heartbeatTimer.Reset(computeSilenceTimeout(update.GetHeartbeatIntervalMs(), w.failureCount))
-		overdueTimer.Reset(time.Until(w.overdueTime))
-	}
-}
-
-// applyStandbyUpdate reports whether update, which is nil at the end of the stream, proved a new state.
-func (w *waiter) applyStandbyUpdate(ctx context.Context, update *proofrelayv1.WatchTransactionResponse) bool {
-	if update != nil && len(update.GetProof()) == 0 {
-		return false
-	}
-	previous := w.status
-	if update != nil && w.applyUpdate(ctx, w.standby.gateway, update) == nil && w.status != previous {
-		return true
-	}
-	w.closeStandby()
-	return false
-}
-
-func (w *waiter) recordMessage(stream *gatewayStream) {
-	if stream.messageCount++; stream.messageCount > 1 {
-		w.overloadCount = 0
-	}
-	if w.idleCheckCount > 0 {
-		w.idleCheckCount--
-		w.closeSpareConnections(stream.gateway)
-	}
-}
-
-func (w *waiter) buildWatchRequest() *proofrelayv1.WatchTransactionRequest {
+func (w *waiter) buildWatchRequest(known *Status) *proofrelayv1.WatchTransactionRequest {
 	request := &proofrelayv1.WatchTransactionRequest{
 		LedgerId:   w.ledger.ID(),
-		KnownState: streamStates[w.status.State],
+		KnownState: streamStates[known.State],
 		Until:      streamStates[w.options.Until],
-
-		MaxHeartbeatIntervalMs: uint32(maxHeartbeatInterval.Milliseconds()),
-		WaitedMs:               uint64(time.Since(w.startTime).Milliseconds()),
 	}
-	if w.signed != nil && !w.isIncluded() {
+	if w.options.OnProgress == nil {
+		// Nobody would see StatePending, so its message is saved.
+		request.KnownState = max(request.KnownState, proofrelayv1.TransactionState_TRANSACTION_STATE_PENDING)
+	}
+	if w.signed != nil && known.Included.Height == 0 {
 		request.Transaction = w.signed
 		return request
 	}
@@ -182,58 +93,25 @@ func (w *waiter) buildWatchRequest() *proofrelayv1.WatchTransactionRequest {
 	return request
 }
 
-func (w *waiter) applyUpdate(
+// verifyUpdate returns nil if update has no state.
+func (w *waiter) verifyUpdate(
 	ctx context.Context, gateway *Endpoint, update *proofrelayv1.WatchTransactionResponse,
-) error {
-	if isSaved(w.status) && !w.status.Refundable && !w.hasCheckedTimeout && len(update.GetProof()) == 0 &&
-		update.GetDestinationHeight() >= w.status.Packet.TimeoutHeight {
-		w.hasCheckedTimeout = true
-		return errUnprovenState
+) (*Status, error) {
+	switch {
+	case update.GetState() < proofrelayv1.TransactionState_TRANSACTION_STATE_PENDING:
+		return nil, nil
+	case update.GetState() == proofrelayv1.TransactionState_TRANSACTION_STATE_PENDING:
+		return &Status{ID: w.reference.ID, State: StatePending, LastFailure: convertRejection(update.GetRejection())}, nil
+	case len(update.GetProof()) == 0:
+		// It is a rejection, a non-inclusion or the result of a version 1 block.
+		return nil, wait.ErrUnproven
 	}
-	switch update.GetState() {
-	case proofrelayv1.TransactionState_TRANSACTION_STATE_UNSPECIFIED, proofrelayv1.TransactionState_TRANSACTION_STATE_UNKNOWN:
-		return nil
-	case proofrelayv1.TransactionState_TRANSACTION_STATE_PENDING:
-		if w.status.State == StateUnknown {
-			w.recordStatus(&Status{ID: w.reference.ID, State: StatePending, LastFailure: convertRejection(update.GetRejection())})
-		}
-		return nil
+	proven, err := w.ledger.verifyTransferProof(ctx, gateway, w.reference.ID, joinProofs(update))
+	if errors.Is(err, ErrUnavailable) {
+		return nil, wait.ErrUnconfirmed
 	}
-	// A rejection, a non-inclusion and the result of a version 1 block have no transfer proof.
-	if len(update.GetProof()) == 0 {
-		return errUnprovenState
-	}
-	// The gateway must not hold the wait by serving set changes slowly.
-	timeout, cause := max(time.Until(w.overdueTime), overdueDelay), errOverdue
-	if timeout > requestTimeout {
-		// Unlike errOverdue, this cause counts as an overload and delays the next stream.
-		timeout, cause = requestTimeout, errNoHeartbeat
-	}
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, cause)
-	defer cancel()
-	if w.isIncluded() {
-		ctx = markRelayWait(ctx)
-	}
-	proven, err := w.ledger.verifyTransferProof(ctx, gateway, w.reference.ID, update.GetProof())
 	if err != nil {
-		return cmp.Or(context.Cause(ctx), err)
+		return nil, err
 	}
-	if status := newProvenStatus(proven.ProvenTransfer); !w.status.State.HasReached(status.State) {
-		if status.State == StateAcknowledged {
-			status.Credited = w.status.Credited
-			w.addSkippedCredit(ctx, status)
-		}
-		w.recordStatus(status)
-	}
-	return nil
-}
-
-// addSkippedCredit looks for the optional block of a credit that the stream skipped. The answers have whole batches,
-// so a wait that has seen a delay or a failure asks only once.
-func (w *waiter) addSkippedCredit(ctx context.Context, status *Status) {
-	if w.overdueCount+w.failureCount == 0 {
-		w.ledger.counterparty.addCreditBlock(ctx, batchStatuses{status})
-	} else if status.Credited.Height == 0 {
-		_ = w.ledger.counterparty.searchCredits(ctx, batchStatuses{status}, awaitQuorum)
-	}
+	return w.ledger.newProvenStatus(proven.ProvenTransfer), nil
 }

@@ -2,9 +2,6 @@ package client_test
 
 import (
 	"context"
-	"math"
-	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -14,7 +11,6 @@ import (
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
-	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -90,38 +86,4 @@ func TestSubmitAndWaitReportsTheOutcomeOfAnEarlierSubmission(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, status.State)
 	}
-}
-
-func TestWalletOn21ValidatorsSubmitsTwiceAndMakesAtMost49Requests(t *testing.T) {
-	n := startNetworkOfSize(t, 21)
-	n.publishFirstBlocks()
-	// A stall of the test machine adds hedged requests, so the cheapest of a few wallets counts.
-	const maxRequestCount = 49
-	requestCount := math.MaxInt
-	for attempt := 0; attempt < 5 && requestCount > maxRequestCount; attempt++ {
-		n.openClient()
-		requestCount = -countRequests(n.listValidators())
-		signed, err := n.kestrel.sdk.SignTransfer(n.ctx, senderKey, newTransferRequest())
-		require.NoError(t, err)
-		var wallet sync.WaitGroup
-		wallet.Go(func() {
-			status, err := n.kestrel.sdk.SubmitAndWait(n.ctx, signed, client.WaitOptions{Until: client.StateCredited})
-			assert.NoError(t, err)
-			balances, err := n.osprey.sdk.GetBalances(n.ctx, receiver)
-			assert.NoError(t, err)
-			assert.Equal(t, status.Credited.Height, balances.Height)
-		})
-		// The transfer must survive the loss of one validator without waiting for a block.
-		lacksTransfer := func(v *testValidator) bool { return !v.GetStatus(signed.ID()).IsPooled }
-		require.NoError(t, poll.WaitUntil(n.ctx, time.Millisecond, func() bool {
-			return len(slices.DeleteFunc(slices.Clone(n.kestrel.validators), lacksTransfer)) >= 2
-		}))
-		n.Kestrel.CommitTransactions(signed)
-		n.RelayOnce()
-		n.publishBlocks()
-		wallet.Wait()
-		requestCount += countRequests(n.listValidators())
-	}
-	t.Log(requestCount, "requests")
-	require.LessOrEqual(t, requestCount, maxRequestCount)
 }

@@ -2,67 +2,115 @@ package client
 
 import (
 	"context"
+	"slices"
+	"time"
 
-	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/client/internal/wait"
 )
 
-// pollValidator long-polls one validator for the next state, and reports whether a quorum must be asked next.
-func (w *waiter) pollValidator(ctx context.Context) (needsQuorum bool) {
-	if w.signed != nil && !w.hasSubmitted && w.status.State == StateUnknown {
-		if w.submitTransaction(ctx) != nil {
-			return true
+// watchValidator submits the transaction unless it is included, and long-polls for each next state. It never fails
+// over: during an outage, each attempt would then ask every endpoint.
+func (w *waiter) watchValidator(ctx context.Context, validator *Endpoint, isReplacement bool, observer watchObserver) error {
+	known := w.status.Load()
+	var needsQuery bool
+	var err error
+	if known.Included.Height == 0 && w.signed != nil {
+		known = &Status{ID: w.reference.ID, State: StatePending}
+		var rejections []error
+		if rejections, err = callValidator(ctx, w.ledger, validator, newSubmitRequest([][]byte{w.signed})); err == nil && rejections[0] != nil {
+			err = wait.ErrUnproven
 		}
-		w.recordStatus(&Status{ID: w.reference.ID, State: StatePending})
+	} else if isReplacement {
+		needsQuery, err = callValidator(ctx, w.selectNextLedger(known), validator, func(ctx context.Context, endpoint *Endpoint) (bool, error) {
+			tip, err := downloadHeader(ctx, endpoint, 0)
+			return err == nil && w.isPastLastHeight(known, tip.Height()), err
+		})
 	}
-	pollCtx, cancel := context.WithDeadline(ctx, w.overdueTime)
-	defer cancel()
-	poll := w.pollInclusion
-	if w.isIncluded() {
-		poll = w.pollOutcome
+	if err != nil {
+		return err
 	}
-	status, err := poll(pollCtx)
-	if err == nil && status.State != w.status.State {
-		wasIncluded := w.isIncluded()
-		// A transfer from before the wait may have any outcome by now.
-		if !wasIncluded && isSaved(status) && w.options.Until != StateSaved && (w.initialHeight == 0 ||
-			status.Included.Height <= w.initialHeight) {
-			return true
-		}
-		w.recordStatus(status)
-		return false
+	if isReplacement {
+		observer.ReportAnswer(needsQuery)
 	}
-	// The validator may have answered early, as one of release 0.1.0 does.
-	_ = sleepFor(pollCtx, hedgeDelay)
-	w.selectNextLedger().rotateEndpoint()
-	return true
+	observer.ReportStatus(known)
+	return w.pollStates(ctx, validator, known, observer)
 }
 
-// longPollTiming never hedges: the deadline of the poll moves the waiter to another validator.
-var longPollTiming = endpoints.Timing{PollDuration: longPollDuration, Timeout: requestTimeout}
+func (w *waiter) pollStates(ctx context.Context, validator *Endpoint, known *Status, observer watchObserver) error {
+	for w.getStage(known) != wait.Done {
+		poll := w.pollOutcome
+		if known.Included.Height == 0 {
+			poll = w.pollInclusion
+		}
+		start := time.Now()
+		switch status, err := poll(ctx, validator, known); {
+		case err != nil:
+			return err
+		case w.getStage(status) != w.getStage(known):
+			observer.ReportStatus(status)
+			known = status
+		case time.Since(start) < longPollDuration/2:
+			// A poll also ends early if the transfer is declined or has timed out.
+			return wait.ErrUnproven
+		}
+	}
+	return nil
+}
 
-func (w *waiter) pollInclusion(ctx context.Context) (*Status, error) {
+// selectValidator returns watched or, if that is of the other ledger, the first validator of l.
+func (l *Ledger) selectValidator(watched *Endpoint) *Endpoint {
+	if slices.Contains(l.validators, watched) {
+		return watched
+	}
+	return l.getFirstValidator()
+}
+
+// callValidator sends one request to l.selectValidator(validator).
+func callValidator[T any](ctx context.Context, l *Ledger, validator *Endpoint, send request[T]) (T, error) {
+	validator = l.selectValidator(validator)
+	requestCtx, cancel := context.WithTimeout(ctx, longPollDuration+requestTimeout)
+	defer cancel()
+	answer, err := send(requestCtx, validator)
+	if err != nil && ctx.Err() == nil {
+		err = l.suspendWatched(validator, err)
+	}
+	return answer, err
+}
+
+// getFirstValidator returns a gateway if the network file lists no validator of l.
+func (l *Ledger) getFirstValidator() *Endpoint {
+	order := l.pool.ListInOrder(nil)
+	return order[max(slices.IndexFunc(order, func(endpoint *Endpoint) bool { return !endpoint.IsGateway() }), 0)]
+}
+
+func (w *waiter) pollInclusion(ctx context.Context, validator *Endpoint, known *Status) (*Status, error) {
 	search := newInclusionSearch(w.ledger, []Reference{w.reference})
 	query := newAbsenceTally(w.ledger, w.reference).buildQuery()
 	query.WaitMs = uint32(longPollDuration.Milliseconds())
-	_, err := queryAny(ctx, w.ledger, longPollTiming, search.newRequest(w.reference.ID, query))
-	if status := search.proven[w.reference.ID].Load(); status != nil {
+	_, err := callValidator(ctx, w.ledger, validator, search.newRequest(w.reference.ID, query))
+	switch status := search.proven[w.reference.ID].Load(); {
+	case status == nil:
+		return known, err
+	case w.getStage(status) != wait.Done && (w.initialHeight == 0 || status.Included.Height <= w.initialHeight):
+		// A transfer from before the wait may have any outcome by now.
+		return status, w.ledger.refreshBatch(ctx, batchStatuses{status})
+	default:
 		return status, nil
 	}
-	return w.status, err
 }
 
-func (w *waiter) pollOutcome(ctx context.Context) (*Status, error) {
-	batch := batchStatuses{new(*w.status)}
-	ledger := w.selectNextLedger()
+func (w *waiter) pollOutcome(ctx context.Context, validator *Endpoint, known *Status) (*Status, error) {
+	batch := batchStatuses{new(*known)}
+	ledger := w.selectNextLedger(known)
 	query := batch.buildQuery(ledger != w.ledger)
 	query.WaitMs = uint32(longPollDuration.Milliseconds())
 	if query.GetIncoming() {
-		query.WaitUntilHeight = w.status.Packet.TimeoutHeight
-		if w.status.Declined {
-			query.AfterHeight = w.status.DestinationHeight
+		query.WaitUntilHeight = known.Packet.TimeoutHeight
+		if known.Declined {
+			query.AfterHeight = known.DestinationHeight
 		}
 	}
-	answer, err := queryAny(ctx, ledger, longPollTiming, ledger.newBatchEventsRequest(query, 0))
+	answer, err := callValidator(ctx, ledger, validator, ledger.newBatchEventsRequest(query, 0))
 	batch.applyEvents(answer)
 	return batch[0], err
 }

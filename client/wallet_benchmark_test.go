@@ -22,9 +22,8 @@ func getProcessCPUTime(b *testing.B) time.Duration {
 }
 
 type walletVariant struct {
-	name          string
-	options       []client.Option
-	usesOnlyHTTP2 bool
+	name    string
+	options []client.Option
 }
 
 func (v walletVariant) runNewWallet(ctx context.Context, network *client.Network, key protocol.PrivateKey) error {
@@ -33,9 +32,6 @@ func (v walletVariant) runNewWallet(ctx context.Context, network *client.Network
 		return err
 	}
 	defer sdk.Close()
-	if v.usesOnlyHTTP2 {
-		sdk.UseOnlyHTTP2()
-	}
 	source := sdk.Ledgers()[0]
 	signed, err := source.SignTransfer(ctx, key, newTransferRequest())
 	if err == nil {
@@ -59,7 +55,6 @@ func BenchmarkNewWallets(b *testing.B) {
 	for _, variant := range []walletVariant{
 		{name: "own cache"},
 		{name: "shared cache", options: []client.Option{sharedCache}},
-		{name: "shared cache and HTTP2", options: []client.Option{sharedCache}, usesOnlyHTTP2: true},
 	} {
 		b.Run(variant.name, func(b *testing.B) {
 			start := getProcessCPUTime(b)

@@ -62,7 +62,7 @@ Ranges cover three runs, or two where both are listed.
 | One allocation for a bundle's packet encodings | CPU of one garbage collection | 767 to 901 ms | 783 to 877 ms | No |
 | `MADV_HUGEPAGE` on the Go heap | Send, CPU per transfer | 3.1 to 3.5 µs | 3.4 to 3.9 µs | No |
 
-A cluster profile suggested both rejected changes: garbage collection and trie lookups were stalled on memory. Removing
+A profile of a multi-machine run suggested both rejected changes: garbage collection and trie lookups were stalled on memory. Removing
 one small object per transfer changed nothing measurable. Huge pages saved about 10% in lookups and deliveries, nothing
 in sends, and would need a goroutine that follows the heap's mappings.
 

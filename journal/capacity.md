@@ -58,3 +58,18 @@ need 0.85 s on average to download and verify a block.
   Kestrel slot, so the first has more to gain.
 - Reusing the pool's balance lookup in execution, and a pool with several locks.
 - Faster signing in the load generator, which uses 47 to 64 µs per transfer over four machines that each verify every block.
+
+## 100,000/s on one machine without IFMA
+
+`ceiling_one_machine.json` ran three times, alternating with `d6c8133`, on an otherwise idle 32-core AMD EPYC virtual machine. It turned out to lack IFMA. Every transfer was credited.
+
+| Pair | `d6c8133`, p99 (s) | `a70b7bb`, p99 (s) |
+|---|---|---|
+| 1 | 24.81 / 35.35 | 15.85 / 21.64 |
+| 2 | 20.65 / 24.96 | 15.57 / 19.49 |
+| 3 | 18.61 / 19.58 | 16.19 / 15.90 |
+
+The regression of release 0.2.0 is gone, but **the target of 15 s is missed there**. CPU is the limit. A run took about 3,100 CPU seconds, its start and drain included,
+and 32 cores have 3,072 in the 96 s of the load. Seven source validators alone need 24 to 27 cores.
+
+The full scenario was not run with IFMA. Half of it gave 16.33 / 15.88 s and 15.59 / 16.60 s, at 14 to 17 µs per transfer, on a machine with a load average above 100. Both runs mixed builds, and the second had 20 cores.

@@ -26,6 +26,8 @@ A gateway stays with one validator. Spreading batches would give the ledger 21 s
 
 ## Order
 
+Release 0.3.0 [deleted these rules](request-order.md#the-rules-are-deleted).
+
 Failover and resubmission can break the order of one sender's request. The promise checker found it three times.
 
 1. In a request `a1, x, a2` whose `x` expired, a validator dropped `a1` as overtaken and kept `a2`, and the resubmission executed `a1`
@@ -65,3 +67,51 @@ wallets completed, none failed or retried, p99 14.10 s from Kestrel and 14.05 s 
 
 An earlier run with the faults compressed into 84 s had a maximum of 19.0 s. It paused a third validator while two restarted ones
 could not yet vote, so one Osprey block was 5.07 s late.
+
+## One retry rule
+
+Release 0.2.0 sent a transaction again after each block that lacked it, and probed the validators four times per second to send everything again after
+an outage. One rule replaces both: send whatever is pending 2 s before each Osprey slot, and 1 s before each Kestrel slot, to a third validator.
+
+| Option | Result |
+|---|---|
+| Ask the first validator whether it has restarted, and send only then | Not built. It saves a lookup per transaction, but needs a new field, and believes a validator that drops transactions. |
+| Send everything in one burst | Not built. Concurrent requests reorder account sequences, and 12 s at 40,000/s are 96 MB. |
+| Eight serial streams, divided by sender, with heavy senders apart | Chosen. After a failure a stream retries with 16 transactions, because each attempt then goes to every validator. |
+
+The price is a third copy of most transactions when nothing fails. Two validators that both drop what they accept are no longer demoted. They
+cost no slot now, except for what arrives in the last 2.4 s before one, which by calculation takes up to 16.4 s.
+
+`BenchmarkSubmit` with `-cpu 1` took 9.0 µs per wallet transaction and 7.7 µs in requests of 1,024, on a busy machine. Over half of that is the signature.
+
+## An abuser behind a shared address
+
+Failures were charged to the address, which blocked everyone behind it. An upstream gateway likewise blocked a whole chained gateway. Honest wallets took 19 to 23 s.
+
+| Option | Result |
+|---|---|
+| Charge only the sender | Not built. The abuser uses new keys, and a forgery has no sender. |
+| Verify a sample of each request from a blocked address | Not built. A chained gateway's batch can be mostly the abuser's. |
+| Block only requests of over 16 transactions, and forward wallets to an upstream gateway in requests of at most 16 | Chosen. In one run of each case, the slowest of 72 wallets took 13.7 and 14.0 s. |
+
+An abuser's small requests are now bounded only by the limits on requests and connections. An honest exchange that shares an address with an abuser is still delayed.
+
+## Rejected transactions
+
+An accepted transaction that validators later reject was first dropped once its address had many failures, which hit other senders. Keeping
+it until its expiry was wrong too. A sequenced one is valid for five days and one fee invalidates thousands, so by calculation 20 addresses could hold the
+whole pending capacity. It now stays for at most five minutes, and only while three quarters of that capacity are free.
+
+That still let one client have 260,000 of them sent to a third of the validators before every slot. A round now has at most 1,024 per client.
+
+## Stress cases
+
+Nine loads that had stopped or delayed release 0.2.0 ran once each against 4-core gateways.
+
+| Load | Slowest honest wallet (s) |
+|---|---|
+| 200,000 idle watches, of which 6,667 were admitted; 60,000 watches of one transfer | 14.05; 14.22 |
+| Failing transactions through a chained gateway; forgeries from the wallets' address | 14.09; 13.76 |
+| Canceled balance reads; a burst of 50,000 transfers | 13.89; 13.78 |
+| Overlapping requests, directly and through gateways | No wallets. Blocks took at most 0.04 s, and no proposal was rejected. |
+| One of two listed gateways is down, and no validator is listed | All 12 signed, and none got a result. One operator is no quorum. |

@@ -17,7 +17,7 @@ wallets/s) needed, per wallet, on the shared virtual machine:
 | bare TCP | 1,040 µs (770 in the kernel) | 1,320 µs |
 | net/http | 1,400 µs | 1,850 µs |
 
-A wallet now has 2 connections, but 500 µs is out of reach on this machine with these messages. The profile is flat: system calls 22%,
+A wallet now has 2 connections, but 500 µs is out of reach on that hardware with these messages. The profile is flat: system calls 22%,
 the scheduler 16%, allocation and collection about 18%.
 
 ## Changes

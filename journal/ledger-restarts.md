@@ -51,3 +51,33 @@ that was at least 1.5 s after the restart. The figures marked † predate the la
 - The first block is twice the usual size, and its delivery often takes a second slot of Kestrel.
 - If power fails while a block is being decided, a sender's ordered transactions wait for the first block before a gateway resends them, which costs
   another slot. That block may still be finalized with the first one failed and the second executed.
+
+## Without probes
+
+Gateways now [send everything pending before each slot](gateway-submissions.md#one-retry-rule), and no request waits for its order. At 240/s on one shared machine,
+the eight restarts of the scenario gave 7.1 to 17.1 s, and three three-way splits of both ledgers 9.1 to 15.1 s. After one split, three voters rejected
+a proposal that lacked what only their side had pooled.
+
+## A stalled height after a partial restart
+
+`ledger_outage` once gave 20.1 s. Its last fault stops three of seven validators, and they return at *w* = 6 s. A starting validator waited for the next slot
+even if its height was long overdue: in one run the first block came 8.05 s after the repair. If the first proposer had kept running, that slot decides
+its proposal from the start of the stall, and the backlog needs *w* + 14 s. That explains the figure, but the run itself was not traced.
+
+A starting validator now joins as soon as it sees a vote of its height. In the next run the old proposal was decided first, the backlog
+was in the next slot, and the result was 8.1 s. Starting every overdue height at once was not built: after a restart of all validators, an empty
+block could slip past the next slot. The scenario's other faults gave 4.3, 8.2 and 14.2 s.
+
+## The load generator and a lost validator
+
+The 25.3 s maximum of `validator_faults` was 10 transfers. The slowest was scheduled 0.12 s before a validator's partition, within the time
+for which a validator holds its open bundle. The batch client resubmitted only after a block lacked them.
+
+| Option | Result |
+|---|---|
+| Copy everything, or resend it before each slot, as a gateway does | Not built. It doubles the requests of every benchmark. |
+| Resubmit what a validator accepted once it answers `unavailable` | 25.3 s. A partitioned validator gives only timeouts. |
+| Also after a timeout, unless it has answered another request meanwhile | Chosen: 17.15 s. The remaining five transfers waited 3 s for that validator, just before the slot. |
+
+That replaced the generator's probes for outages. Three restarts of whole ledgers, at *w* = 3 to 6 s, then gave 5.1 to 8.1 s. This changes the
+harness and not the product. A client of the validators' API must do the same itself, or use a gateway.

@@ -21,6 +21,10 @@ All figures are single runs on a shared 32-core machine that was running other c
 The cache alone saves 46% of the signing time. Signing before the run was ruled out: a timeout height depends on the
 destination's tip at signing, and a voucher return on an earlier credit.
 
+Nonces are now consecutive, so a nonce's point costs one addition instead of a scalar multiplication, and 64 points share one inversion. The signatures
+are valid and distinct, and a validator does the same work for them. They reveal the keys, which are public anyway. Signing takes about 1.3 µs in a profile
+at 100,000/s. In three alternating runs of `ceiling_one_machine`, the whole harness used 226 to 235 CPU seconds, against 367 to 387 at `d6c8133`; that includes other changes.
+
 ## Tracking
 
 Polling each transfer's status was ruled out by arithmetic: it needs at least one proof per transfer, which would load

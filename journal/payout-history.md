@@ -52,3 +52,10 @@ transfers took 12.2 s. A run that starts in a window's last two blocks waits for
 
 Validators usually prune those before the first gateway runs, so requiring them would refuse every payout on an upgraded network.
 `payout` refuses a version 1 ledger instead, and then none of those blocks can hold its payments.
+
+## A rewritten memo of a pending transaction
+
+Another memo gives other bytes, so with a lost store both transactions executed. Waiting for the next window would rule that out, but
+delays every first run by up to two minutes. A new store instead reads two blocks past the tip, which execute what validators have pooled.
+A transaction that an endpoint withholds, or that a restored old store lacks, could still be repeated within its window.
+[Announcements](payout-announcements.md) end that from protocol version 3.

@@ -86,3 +86,8 @@ on one 32-core AMD EPYC machine that also ran other work.
 | Blocks until a needed header lands | the same three | 1 |
 | `relay_ingress_ratio` | 48 s of the `swarm` load with 40 honest relayers | 1.48 |
 | Validator CPU with 500 relayers over that with 40 | 48 s of `swarm_500` and `swarm_40`, 21+21 validators | 1.18 on the source, 1.57 on the destination |
+
+## Ingress on 8 cores
+
+`peak` once had a `relay_ingress_ratio` of 5.3 on 8 cores. That is close to 40 relayers over 7 validators, which is what asking everybody after 300 ms costs if first uploads take that long. It was not reproduced:
+48 s from Osprey on 8 cores gave 1.8 on the destination, and 2.7 on the source, which finalized only 116 kB. The schedule is unchanged, because a later third step would lengthen what a withholder can delay.

@@ -43,3 +43,24 @@ records that `b` precedes `c`. Closing it needs the IDs of rejected transactions
 
 Seven runs of the long promise check used `599f3ac`, each on one 8-core machine. Five passed, and an outer timeout of 380 s ended one during its faults.
 One reported a violation at about that timeout. Its record was deleted unread, so the rule and the cause are unknown.
+
+## The rules are deleted
+
+They never kept the promise: 24 of 40 `Submit` calls executed inverted after one gateway's rejection. They also did harm.
+
+- A gateway merges wallets into one request, so the rules dropped transfers because of other senders. Deleting them alone lowered the transfers that
+  missed a further Osprey block from 16, 36 and 19 per run to none in two runs.
+- One customer who sent overlapping requests to all validators made each pool exclude different transactions. Voters then found every proposal incomplete,
+  which cost two rounds at every height. The same requests now cause no rejected proposal.
+
+The wrong guess was that one more rule would close the last case. A proposer is free to order a block, and nothing signed records a request.
+Account sequences are signed and checked by every block, so they replace all of the above.
+
+## Slow transfers during an upgrade from 0.2.0
+
+`upgrade.json` at 3,200/s had a maximum of 38.4 s once, and of 26.4 s in two later runs on a busy machine. The slowest were submitted within 0.3 s before an Osprey slot, missed that block,
+and then also the next. In the second of those runs, release 0.2.0 was built to log each transaction that its order rule excludes as overtaken. It excluded 29 on Osprey and 338 on Kestrel. Both transfers
+above 18 s were among them, on all six validators that still ran 0.2.0, and one of those proposed the missed block. So the cause is the deleted rule, and it ends with the last old proposer.
+
+The 38 s case did not recur. It would follow from two old proposers in a row, if the resubmission between them reached an upgraded validator, which still has the transaction pooled and
+builds no new bundle. Bundling such a duplicate again for old peers was not built. It would serve one upgrade, and leave the 26 s.

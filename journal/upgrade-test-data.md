@@ -10,7 +10,7 @@ a channel deposit, which agrees with itself and with no block of 0.1.0.
 | Option | Outcome |
 |---|---|
 | Build the old commit in CI | Needs the history and old dependencies, and a second full build. |
-| Commit its data | Chosen: 0.6 MB for 4+4 validators after SIGKILL. `test/upgrade/generate.sh` rebuilds it. |
+| Commit its data | Chosen: 0.6 MB for 4+4 validators after SIGKILL. `test/upgrade/generate_version1.sh` rebuilds it. |
 
 Committed data has a date. Afterwards, the default retention would prune its history, so the validators keep everything.
 Before it, the last block lies in the future. Go reads the clock through the vDSO, so no preloaded library can shift it, and a

@@ -27,3 +27,29 @@ Measured on a shared machine at a load average of 45 to 135. Statement times are
 per-account history commitment in the state would remove that, but changes the protocol. A gateway can withhold the source
 block of a cross-ledger deposit, whose row then has no transaction ID. On an upgraded network, `payout` accepts a history
 that starts at the activation if no endpoint serves the version 1 blocks.
+
+## Many addresses, and one gateway
+
+The scan that protects a client of one gateway cost 47.6 MB for 19 rows among 575,000 transfers, and was repeated per address.
+No cheaper proof of completeness exists: two proven balances still miss rows that cancel. Downloading only the blocks that
+have rows would not have helped, since this account had a row in every large block. `--trust-index` therefore takes a transfer
+proof per row, and the block only for a row without one. It is not the default, because an omitted row also falsifies the
+opening balance. Every statement now names its evidence, and the TypeScript client's pages do the same.
+
+A balance proof stores its accounts in address order, so each repeats only the end of its predecessor's path. That made a
+file of 2.7 MB from the 37.5 MB that the command read for 50,000 addresses.
+
+4+4 validators, one gateway and the client on one 32-core machine, without TLS. Three runs each, and one for TypeScript.
+
+| Command | Small input | Large input |
+|---|---|---|
+| `statement`, 0.2.0 | 19 rows: 0.66 to 0.71 s, 47.6 MB | |
+| `statement` | 19 rows: 0.56 to 0.64 s, 47.6 MB | |
+| `statement --trust-index` | 19 rows: 0.07 to 0.09 s, 0.11 MB | 5,000 rows: 0.12 to 0.14 s, 0.93 MB |
+| `statement --addresses` | 3 addresses: 0.54 to 0.69 s | 50,000, with 570,000 rows: 7.9 to 8.9 s, 152 MB |
+| `balance --proof` | 3 addresses: 0.09 to 0.12 s | 50,000: 0.69 to 0.73 s |
+| `verify` | 0.05 s | 0.45 to 0.48 s |
+| TypeScript `followDeposits` with `trustIndex` | 19 deposits: 0.84 s | 5,000: 0.47 s |
+| The same by default | | 19 among 575,000 transfers: 3.8 s, 44 MB |
+
+The index was the first default of `followDeposits`. It is now opt-in, because one gateway could omit a deposit and the cursor then passed it for good.

@@ -27,7 +27,7 @@ The first implementation had two bugs that its first tests found:
 
 ## Version 1 headers after the upgrade
 
-The design allowed them below the activation height. But a test network with the same keys signs valid version 1 headers for
+The first design allowed them below the activation height. But a test network with the same keys signs valid version 1 headers for
 those heights. One could mint until the height left the retained 256, and two could freeze the client at any later time. The
 client now takes none once it has a version 2 header. The cost is that a real version 1 fork found afterwards needs `FreezeClient`.
 

@@ -84,3 +84,39 @@ and are not the product's figures.
 
 What failed: `slow_upload` and `heavy_reads` cloned the SDK's transport by a type assertion, and panicked once that type
 changed. No test ran them as processes. They now build their own transport, and one does.
+
+## Sites, cuts and TLS on one machine
+
+Missed slots first showed between three sites, and no run had used TLS. Both had to be reproducible without root.
+
+| Way to delay a link | Verdict |
+|---|---|
+| `tc netem`, or network namespaces | Not built: they need root. |
+| A delaying dialer inside the product | Not built: test code would ship, and CometBFT dials by itself. |
+| Sleep after each `Read` | Not built: a 10 kB answer read through a 4 kB buffer would be delayed three times. |
+| A queue that stamps bytes on arrival, and has a goroutine only while it holds any | Chosen. A test shows that 1 MB is echoed in exactly one round trip. |
+
+The product's processes reach that queue through a TCP proxy, and wallets wrap their own sockets, for the reasons under
+Partitions. An outage is a schedule that the scenario determines, so one implementation replaced the two for partitions and also
+gives `cut`. A link with no delay and no outage has no proxy; before, one partition proxied all of them. With 7+7 validators in
+three sites, the harness process used 17 s of CPU in a minute on a busy machine, proxies included. Two differences from a real
+network remain: there is no slow start, and a dead process behind a proxy closes a connection instead of refusing it.
+
+`missed_slots` needs the slot of a block. The first guess, the slot of the header's time, is wrong by one: that time belongs to the
+previous block's votes. A block's slot is the first one after it. A late round therefore costs latency, but is no missed slot.
+
+A faulty gateway ran out of file descriptors beside abusive customers. Its proxy had no limit on its clients' connections or on
+its own to the gateway behind it, and now has both. It serves the wallet socket by Connect calls over shared connections, because
+proxying the socket would cost three descriptors per wallet.
+
+## What a simulated wallet costs
+
+One CPU profile of 12,183 new TLS wallets at 500/s, on a busy machine: 4.6 ms each in the workers, and 0.3 ms in the harness process.
+The two TLS handshakes are 38% of the workers' time, of which the certificate chain is 6 points; system calls are 14%, and garbage
+collection 7%. A self-signed certificate, session resumption or a cheaper key exchange would each measure something else, so none
+was used. The only waste was that each wallet read and parsed the root certificate, which was removed before this profile.
+
+Wallets that share too little CPU repeat their own timed-out handshakes. Letting a worker start only 32 wallets per turn of its run queue was
+tried once, at 500/s with the whole network on three cores of a busy machine. It saved 4,212 of 35,912 transfers, against 1,002 of 35,999 without
+it, and delayed some starts by 187 s. Both runs collapsed, so it was not kept. On separate machines a new TLS wallet cost 5.8 ms, and one of two
+8-core load machines saturated after an Osprey block at 710/s.

@@ -11,7 +11,7 @@ const transferProofFormat = "PRP1"
 
 // MaxTransferProofSize bounds an encoded TransferProof. With 21 validators and headers from
 // Header.TrimSignatures, one has less than 10 kB.
-const MaxTransferProofSize = 2*protocol.MaxHeaderSize + 16<<10
+const MaxTransferProofSize = 2*protocol.MaxHeaderSize + 16<<10 + maxDeclineProofSize
 
 // TransferProof shows that a version 2 block executed a transaction and, for a transfer, what became of
 // its packet. Its size grows with the logarithm of the blocks' sizes.
@@ -33,6 +33,8 @@ type TransferProof struct {
 	// acknowledged or refunded it. OutcomeHeader is the encoded header of its block.
 	Outcome       *protocol.EntryProof
 	OutcomeHeader []byte
+	// Decline may be set for a transfer that is not credited, before and after its refund.
+	Decline *DeclineProof
 }
 
 // Encode returns the canonical encoding of p.
@@ -47,6 +49,9 @@ func (p *TransferProof) Encode() []byte {
 	}
 	if buffer = protocol.AppendBool(buffer, p.Outcome != nil); p.Outcome != nil {
 		buffer = protocol.AppendEntryProof(protocol.AppendBytes(buffer, p.OutcomeHeader), *p.Outcome)
+	}
+	if p.Decline != nil {
+		buffer = append(buffer, p.Decline.Encode()...)
 	}
 	return buffer
 }
@@ -68,6 +73,9 @@ func DecodeTransferProof(encoded []byte) (*TransferProof, error) {
 	if reader.ReadBool("has_outcome") {
 		proof.OutcomeHeader = reader.ReadBytes("outcome_header", protocol.MaxHeaderSize)
 		proof.Outcome = new(reader.ReadEntryProof("outcome"))
+	}
+	if reader.Len() > 0 {
+		proof.Decline = readDeclineProof(reader)
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidProof, err)

@@ -43,6 +43,8 @@ type ProvenTransfer struct {
 	// nil for OutcomeIncluded. FeeReceiver is the relayer that its block paid.
 	OutcomeHeader *Header
 	FeeReceiver   protocol.Address
+	// Decline is nil unless the proof has a DeclineProof.
+	Decline *ProvenDecline
 }
 
 // Verify checks every part of p. The caller must compare the result's Transaction.ID with the ID that it
@@ -62,9 +64,12 @@ func (p *TransferProof) Verify(verifiers HeaderVerifiers) (*ProvenTransfer, erro
 		if err = p.verifyPacket(proven); err == nil && p.Outcome != nil {
 			err = p.verifyOutcome(verifiers, proven)
 		}
-	case kind == protocol.OperationSend && p.Outcome == nil:
+		if err == nil && p.Decline != nil {
+			proven.Decline, err = p.Decline.verify(verifiers.Destination, proven)
+		}
+	case kind == protocol.OperationSend && p.Outcome == nil && p.Decline == nil:
 		err = p.verifySend(proven)
-	case p.Payment != nil || p.Outcome != nil:
+	case p.Payment != nil || p.Outcome != nil || p.Decline != nil:
 		err = fmt.Errorf("%w: it has parts that do not apply to operation %s", ErrInvalidProof, kind)
 	}
 	if err != nil {

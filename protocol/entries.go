@@ -29,16 +29,7 @@ func scanEntries(event Event, visit func(entry []byte)) {
 // HashEventEntries returns the leaf hash of event under Trailer.EntriesRoot. Events are independent,
 // so a caller may hash them in parallel and pass the results to ComputeMerkleRoot.
 func HashEventEntries(event Event) Hash {
-	entryCount := 1
-	switch list := event.(type) {
-	case *TransactionsIncluded:
-		entryCount = len(list.Transactions)
-	case *SendsExecuted:
-		entryCount = len(list.Sends)
-	}
-	leafHashes := make([]Hash, 0, entryCount)
-	scanEntries(event, func(entry []byte) { leafHashes = append(leafHashes, HashLeaf(entry)) })
-	return hashEventLeaf(event.Kind(), ComputeMerkleRoot(leafHashes))
+	return hashEventLeaf(event.Kind(), ComputeLeavesRoot(func(visit func([]byte)) { scanEntries(event, visit) }))
 }
 
 // ComputeEntriesRoot returns Trailer.EntriesRoot for all events of a block.

@@ -1,5 +1,17 @@
 package protocol
 
+import "time"
+
+// MaxProposalValidity bounds how far Governance.ValidUntilHeight may be ahead of the executing block.
+const MaxProposalValidity = 7 * 24 * time.Hour
+
+// MinUpgradeDelay is the fewest blocks from an ActionUpgrade to its activation. The block in between migrates
+// the state.
+const MinUpgradeDelay = 2
+
+// expiryFlag is set in the action byte of a proposal that has a valid_until_height.
+const expiryFlag = 0x80
+
 // GovernanceAction selects what a Governance operation changes.
 type GovernanceAction uint8
 
@@ -7,7 +19,8 @@ type GovernanceAction uint8
 const (
 	// ActionUpdateValidators replaces the host ledger's validator set.
 	ActionUpdateValidators GovernanceAction = iota + 1
-	// ActionRecoverClient restarts the host's light client from a trusted counterparty set.
+	// ActionRecoverClient restarts the host's light client from a trusted counterparty set. From version 3,
+	// the client must be frozen.
 	ActionRecoverClient
 	// ActionUpgrade schedules the next protocol version. The later actions need version 2.
 	ActionUpgrade
@@ -42,6 +55,9 @@ type Governance struct {
 	// approvals cannot be replayed.
 	Sequence uint64
 	Action   GovernanceAction
+	// ValidUntilHeight is the last height that can execute the proposal. Without it, anyone could carry the
+	// approvals of an abandoned proposal in a new transaction. Version 3 requires it; earlier versions require 0.
+	ValidUntilHeight uint64
 
 	// Validators is the host's new set, or the counterparty set that the recovered client trusts.
 	Validators ValidatorSet
@@ -145,6 +161,10 @@ func (g *Governance) VerifyApprovals(ledgerID string, hostValidators ValidatorSe
 // AppendProposal appends the encoding of g without its NetworkID and Approvals.
 func (g *Governance) AppendProposal(buffer []byte) []byte {
 	buffer = append(AppendUvarint(buffer, g.Sequence), byte(g.Action))
+	if g.ValidUntilHeight != 0 {
+		buffer[len(buffer)-1] |= expiryFlag
+		buffer = AppendUvarint(buffer, g.ValidUntilHeight)
+	}
 	switch g.Action {
 	case ActionUpdateValidators, ActionRecoverClient:
 		return AppendUvarint(AppendValidatorSet(buffer, g.Validators), g.Height)
@@ -164,6 +184,13 @@ func (g *Governance) AppendProposal(buffer []byte) []byte {
 // ReadProposal reads the encoding of Governance.AppendProposal.
 func (r *Reader) ReadProposal() *Governance {
 	governance := &Governance{Sequence: r.ReadUvarint("sequence"), Action: GovernanceAction(r.ReadUint8("action"))}
+	if governance.Action&expiryFlag != 0 {
+		governance.Action &^= expiryFlag
+		// Zero would re-encode without the flag.
+		if governance.ValidUntilHeight = r.ReadUvarint("valid_until_height"); governance.ValidUntilHeight == 0 {
+			r.Failf("valid_until_height", "is zero in a proposal")
+		}
+	}
 	switch governance.Action {
 	case ActionUpdateValidators, ActionRecoverClient:
 		governance.Validators = r.ReadValidatorSet("validators")

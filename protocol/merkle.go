@@ -1,6 +1,12 @@
 package protocol
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+	"sync"
+
+	"github.com/proofrelay/proofrelay/internal/batchhash"
+)
 
 // maxMerkleDepth allows far more leaves than a block has items or events.
 const maxMerkleDepth = 32
@@ -29,6 +35,40 @@ func ComputeMerkleRoot(leafHashes []Hash) Hash {
 	}
 	splitIndex := 1 << (bits.Len(uint(len(leafHashes)-1)) - 1)
 	return HashChildren(ComputeMerkleRoot(leafHashes[:splitIndex]), ComputeMerkleRoot(leafHashes[splitIndex:]))
+}
+
+// levelPool holds the working memory of ComputeLeavesRoot.
+var levelPool = sync.Pool{New: func() any { return new([]Hash) }}
+
+// ComputeLeavesRoot returns ComputeMerkleRoot over the HashLeaf of each leaf that scanLeaves visits. It hashes
+// many nodes at once. scanLeaves may reuse leaf between calls of visit.
+func ComputeLeavesRoot(scanLeaves func(visit func(leaf []byte))) Hash {
+	memory := levelPool.Get().(*[]Hash)
+	defer levelPool.Put(memory)
+	batch := batchhash.SHA256.StartBatch()
+	defer batch.Finish()
+	level := (*memory)[:0]
+	scanLeaves(func(leaf []byte) {
+		if len(level) == cap(level) {
+			batch.Flush() // It writes to the memory that level is about to leave.
+			level = slices.Grow(level, max(len(level), MaxBatchPackets))
+		}
+		level = level[:len(level)+1]
+		batch.AddMessage(level[len(level)-1][:], []byte{0}, leaf)
+	})
+	*memory = level
+	batch.Flush()
+	// The last node of a level with an odd length moves up unchanged.
+	for len(level) > 1 {
+		prefix := [1 + HashSize]byte{1}
+		for index := range len(level) / 2 {
+			copy(prefix[1:], level[2*index][:])
+			batch.AddMessage(level[index][:], prefix[:], level[2*index+1][:])
+		}
+		batch.Flush()
+		level = append(level[:len(level)/2], level[len(level)/2*2:]...)
+	}
+	return ComputeMerkleRoot(level)
 }
 
 // MerkleTree holds every node of an RFC 6962 tree, so that a path costs no hashing. It is immutable.
@@ -101,6 +141,16 @@ func (p MerklePath) ComputeRoot(leafHash Hash) (root Hash, ok bool) {
 		siblings = siblings[1:]
 	}
 	return root, len(siblings) == 0
+}
+
+// Encode returns the canonical encoding of p.
+func (p MerklePath) Encode() []byte { return appendMerklePath(nil, p) }
+
+// DecodeMerklePath is the inverse of MerklePath.Encode.
+func DecodeMerklePath(encoded []byte) (MerklePath, error) {
+	reader := NewReader(encoded)
+	path := reader.readMerklePath("path")
+	return path, reader.Finish()
 }
 
 func appendMerklePath(buffer []byte, path MerklePath) []byte {

@@ -86,3 +86,18 @@ func TestPacketProvesOnlyAtItsIndexAndInItsStreamsEncoding(t *testing.T) {
 	_, err = batch.DecodePackets(body)
 	require.ErrorContains(t, err, "encoding of stream 1")
 }
+
+func TestLeavesRootEqualsTheRootOfTheLeafHashes(t *testing.T) {
+	for _, leafCount := range []int{0, 1, 2, 3, 7, 16, 17, 33, 100, 1023, 1024, 1025, 5000} {
+		var leafHashes []protocol.Hash
+		root := protocol.ComputeLeavesRoot(func(visit func([]byte)) {
+			var leaf []byte
+			for index := range leafCount {
+				leaf = append(protocol.AppendUvarint(leaf[:0], uint64(index)), make([]byte, index%300)...)
+				leafHashes = append(leafHashes, protocol.HashLeaf(leaf))
+				visit(leaf)
+			}
+		})
+		require.Equal(t, protocol.ComputeMerkleRoot(leafHashes), root, "%d leaves", leafCount)
+	}
+}

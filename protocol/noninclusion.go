@@ -1,9 +1,9 @@
 package protocol
 
-// NonInclusion is a validator's statement that no finalized block from FirstHeight to LastHeight,
+// NonInclusion is a validator's attestation that no finalized block from FirstHeight to LastHeight,
 // inclusive, executed a transaction.
 type NonInclusion struct {
-	// NetworkID is zero only in a statement of a ledger that is still at version 1.
+	// NetworkID is zero only in an attestation of a ledger that is still at version 1.
 	NetworkID     Hash
 	LedgerID      string
 	TransactionID Hash

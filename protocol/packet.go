@@ -91,11 +91,12 @@ func (h *BatchHeader) DecodePackets(body []byte) ([]Packet, error) {
 }
 
 // ComputePacketsRoot returns the RFC 6962 root of the packets that ScanPackets visits.
-func (h *BatchHeader) ComputePacketsRoot(body []byte) (Hash, error) {
-	leafHashes := make([]Hash, h.PacketCount)
-	err := h.ScanPackets(body, func(index int, _ Packet, encoded []byte) { leafHashes[index] = HashLeaf(encoded) })
+func (h *BatchHeader) ComputePacketsRoot(body []byte) (root Hash, err error) {
+	root = ComputeLeavesRoot(func(visit func([]byte)) {
+		err = h.ScanPackets(body, func(_ int, _ Packet, encoded []byte) { visit(encoded) })
+	})
 	if err != nil {
 		return Hash{}, err
 	}
-	return ComputeMerkleRoot(leafHashes), nil
+	return root, nil
 }

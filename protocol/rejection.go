@@ -27,7 +27,7 @@ const (
 	CodeDuplicate         Code = "duplicate"
 	// CodeWrongNetwork means that the transaction was signed for another network.
 	CodeWrongNetwork Code = "wrong_network"
-	// CodeObsoleteVersion means that the transaction was signed for version 1, and the ledger has upgraded.
+	// CodeObsoleteVersion means that the transaction was signed for a version that the ledger no longer accepts.
 	CodeObsoleteVersion Code = "obsolete_version"
 	// CodeUpgradePending means that the transaction needs a version that a ledger has not yet activated.
 	CodeUpgradePending Code = "upgrade_pending"
@@ -64,7 +64,10 @@ func (r *Rejection) Error() string {
 		return r.Reason
 	case r.Value == "":
 		return r.Field + ": " + r.Reason
+	case r.Field == "memo":
+		return fmt.Sprintf("memo %s: %s", QuoteText(fmt.Sprintf("%.160s", r.Value)), r.Reason)
 	default:
+		// In any other field an invisible character may be the cause, so %q shows it.
 		return fmt.Sprintf("%s %.160q: %s", r.Field, r.Value, r.Reason)
 	}
 }

@@ -65,14 +65,19 @@ func (s SignedTransaction) ID() Hash { return HashBytes(s.SignedBytes()) }
 func (s SignedTransaction) GetReceiverAndMemo() (receiver Address, memo []byte) {
 	account := s.getAccountField()
 	reader := NewReader(account)
-	if s.isMultisig() {
+	switch string(s[:domainSize]) {
+	case multisigDomain:
 		reader.ReadFixed("account", keysOffset+int(account[1])*PublicKeySize+HashSize)
+		if reader.ReadBool("has_sequence") {
+			reader.readAccountSequence()
+		}
+	case sequencedDomain:
+		reader.ReadFixed("signer", PublicKeySize+HashSize)
 		reader.readAccountSequence()
-	} else {
+	case version2Domain:
+		reader.ReadFixed("signer", PublicKeySize+HashSize)
+	default:
 		reader.ReadFixed("signer", PublicKeySize)
-	}
-	if string(s[:domainSize]) == version2Domain {
-		reader.ReadFixed("network_id", HashSize)
 	}
 	reader.ReadFixed("nonce", NonceSize)
 	reader.ReadUvarint("valid_until_height")

@@ -29,6 +29,12 @@ const (
 	KeyPrefixAccountSequence
 	// KeyPrefixChannelCounters alone holds the next channel ID and the current epoch, as uvarints, on the source.
 	KeyPrefixChannelCounters
+	// KeyPrefixVersion alone holds the active Upgrade. It and the later ones need version 3.
+	KeyPrefixVersion
+	// KeyPrefixFlowUsage alone holds the FlowUsage.
+	KeyPrefixFlowUsage
+	// KeyPrefixInboundHistory alone holds the InboundHistory.
+	KeyPrefixInboundHistory
 )
 
 // NeverClosed is the ClosedAt of an open channel.
@@ -64,6 +70,15 @@ func BuildReceiveStateKey(streamID uint64) []byte {
 // BuildParametersKey returns the key of the LedgerParameters.
 func BuildParametersKey() []byte { return BuildStateKey(KeyPrefixParameters) }
 
+// BuildVersionKey returns the key of the active Upgrade.
+func BuildVersionKey() []byte { return BuildStateKey(KeyPrefixVersion) }
+
+// BuildFlowUsageKey returns the key of the FlowUsage.
+func BuildFlowUsageKey() []byte { return BuildStateKey(KeyPrefixFlowUsage) }
+
+// BuildInboundHistoryKey returns the key of the InboundHistory.
+func BuildInboundHistoryKey() []byte { return BuildStateKey(KeyPrefixInboundHistory) }
+
 // BuildChannelKey returns the key of an outgoing channel's ChannelState.
 func BuildChannelKey(channelID uint64) []byte { return BuildStateKey(KeyPrefixChannel, channelID) }
 
@@ -72,7 +87,7 @@ func BuildChannelEndKey(channelID uint64) []byte {
 	return BuildStateKey(KeyPrefixChannelEnd, channelID)
 }
 
-// BuildAccountSequenceKey returns the key of a k-of-n account's next sequence number.
+// BuildAccountSequenceKey returns the key of an account's next sequence number.
 func BuildAccountSequenceKey(address Address) []byte {
 	return append([]byte{KeyPrefixAccountSequence}, address[:]...)
 }

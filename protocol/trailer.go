@@ -12,7 +12,8 @@ type Trailer struct {
 	// The remaining fields are zero in version 1.
 
 	NetworkID Hash
-	// ActivationHeight is the ledger's first block of version 2.
+	// ActivationHeight is the ledger's first block of version 2 or later. Version 3 does not change it:
+	// deployed programs search for their earlier payments from this height.
 	ActivationHeight uint64
 	// EntriesRoot proves the block's events one entry at a time. See ComputeEntriesRoot.
 	EntriesRoot Hash
@@ -25,7 +26,7 @@ type Trailer struct {
 	MaxTransactionsPerSecond uint64
 }
 
-// Version returns the protocol version of the trailer's block.
+// Version returns the version of the trailer's format, which is Version2 in a block of version 3 too.
 func (t Trailer) Version() Version { return selectVersion(t.NetworkID) }
 
 // Encode returns the trailer as a block item.

@@ -11,7 +11,9 @@ const (
 	version1Domain = "PRT1"
 	version2Domain = "PRT2"
 	multisigDomain = "PRM2"
-	domainSize     = len(version2Domain)
+	// sequencedDomain is for a single key with an account sequence.
+	sequencedDomain = "PRT3"
+	domainSize      = len(version2Domain)
 )
 
 const (
@@ -41,8 +43,8 @@ func GenerateNonce() (nonce Nonce) {
 	return nonce
 }
 
-// AccountSequence protects a transaction of a k-of-n account from replay without the ledger's set of
-// recent IDs, so the transaction may stay valid for MaxSequencedValidity.
+// AccountSequence fixes the order of an account's transactions. It also prevents a replay without the ledger's
+// set of recent IDs, so the transaction may stay valid for MaxSequencedValidity.
 type AccountSequence struct {
 	// Number must equal the number of sequenced transactions that the account has executed.
 	Number uint64
@@ -60,7 +62,7 @@ type Transaction struct {
 	Signer PublicKey
 	// Multisig is the sending k-of-n account, or nil. It requires a NetworkID.
 	Multisig *MultisigAccount
-	// Sequence may be set together with Multisig.
+	// Sequence may be nil. It requires a NetworkID and, without Multisig, version 3.
 	Sequence         *AccountSequence
 	Nonce            Nonce
 	ValidUntilHeight uint64
@@ -68,8 +70,13 @@ type Transaction struct {
 	Operation Operation
 }
 
-// Version returns the protocol version that t is signed for.
-func (t *Transaction) Version() Version { return selectVersion(t.NetworkID) }
+// Version returns the protocol version that introduced t's encoding.
+func (t *Transaction) Version() Version {
+	if governance, ok := t.Operation.(*Governance); (ok && governance.ValidUntilHeight != 0) || (t.Sequence != nil && t.Multisig == nil) {
+		return Version3
+	}
+	return selectVersion(t.NetworkID)
+}
 
 // Sender returns the account that pays for t.
 func (t *Transaction) Sender() Address {
@@ -118,14 +125,17 @@ func (t *Transaction) AppendSignedBytes(buffer []byte) []byte {
 	case t.Multisig != nil:
 		buffer = t.Multisig.appendFields(AppendBytes(append(buffer, multisigDomain...), t.LedgerID))
 		buffer = AppendBool(append(buffer, t.NetworkID[:]...), t.Sequence != nil)
-		if t.Sequence != nil {
-			buffer = AppendUvarint(AppendUvarint(buffer, t.Sequence.Number), t.Sequence.ValidFromHeight)
-		}
-	case t.Version() == Version1:
+	case t.Sequence != nil:
+		buffer = append(AppendBytes(append(buffer, sequencedDomain...), t.LedgerID), t.Signer[:]...)
+		buffer = append(buffer, t.NetworkID[:]...)
+	case t.NetworkID.IsZero():
 		buffer = append(AppendBytes(append(buffer, version1Domain...), t.LedgerID), t.Signer[:]...)
 	default:
 		buffer = append(AppendBytes(append(buffer, version2Domain...), t.LedgerID), t.Signer[:]...)
 		buffer = append(buffer, t.NetworkID[:]...)
+	}
+	if t.Sequence != nil {
+		buffer = AppendUvarint(AppendUvarint(buffer, t.Sequence.Number), t.Sequence.ValidFromHeight)
 	}
 	buffer = append(buffer, t.Nonce[:]...)
 	buffer = AppendUvarint(buffer, t.ValidUntilHeight)
@@ -178,8 +188,9 @@ func (r *Reader) readSignedBytes(decoder *TransactionDecoder) Transaction {
 	domain := r.ReadFixed("format", domainSize)
 	isVersion1 := string(domain) == version1Domain
 	isMultisig := string(domain) == multisigDomain
-	if !isVersion1 && !isMultisig && string(domain) != version2Domain {
-		r.Failf("format", "transaction starts with %q, expected %q or %q", domain, version2Domain, multisigDomain)
+	isSequenced := string(domain) == sequencedDomain
+	if !isVersion1 && !isMultisig && !isSequenced && string(domain) != version2Domain {
+		r.Failf("format", "transaction starts with %q, expected %q, %q or %q", domain, version2Domain, sequencedDomain, multisigDomain)
 	}
 	r.updateString(&decoder.ledgerID, "ledger_id", MaxLedgerIDLength)
 	transaction := Transaction{LedgerID: decoder.ledgerID}
@@ -191,8 +202,8 @@ func (r *Reader) readSignedBytes(decoder *TransactionDecoder) Transaction {
 	if !isVersion1 {
 		transaction.NetworkID = r.readNetworkID()
 	}
-	if isMultisig {
-		transaction.Sequence = r.readAccountSequence()
+	if isSequenced || (isMultisig && r.ReadBool("has_sequence")) {
+		transaction.Sequence = new(r.readAccountSequence())
 	}
 	copy(transaction.Nonce[:], r.ReadFixed("nonce", NonceSize))
 	transaction.ValidUntilHeight = r.ReadUvarint("valid_until_height")
@@ -200,9 +211,6 @@ func (r *Reader) readSignedBytes(decoder *TransactionDecoder) Transaction {
 	return transaction
 }
 
-func (r *Reader) readAccountSequence() *AccountSequence {
-	if !r.ReadBool("has_sequence") {
-		return nil
-	}
-	return &AccountSequence{Number: r.ReadUvarint("sequence"), ValidFromHeight: r.ReadUvarint("valid_from_height")}
+func (r *Reader) readAccountSequence() AccountSequence {
+	return AccountSequence{Number: r.ReadUvarint("sequence"), ValidFromHeight: r.ReadUvarint("valid_from_height")}
 }

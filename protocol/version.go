@@ -11,9 +11,42 @@ const (
 	Version1 Version = 1
 	// Version2 binds every signed or proven value to a network, and shares batches among channels.
 	Version2 Version = 2
+	// Version3 adds expiring governance proposals, sliding flow limits and account sequences for single keys. Every
+	// other value, headers included, keeps its version 2 form.
+	Version3 Version = 3
 	// LatestVersion is the highest version that this build implements.
-	LatestVersion = Version2
+	LatestVersion = Version3
 )
+
+// HeaderVersion returns the Trailer.Version of a block of version v.
+func (v Version) HeaderVersion() Version { return min(v, Version2) }
+
+// Upgrade is a protocol version and the height of its first block. From version 3, the active one is the value of
+// BuildVersionKey.
+type Upgrade struct {
+	Version          Version
+	ActivationHeight uint64
+}
+
+// AppendUpgrade appends the encoding of upgrade.
+func AppendUpgrade(buffer []byte, upgrade Upgrade) []byte {
+	return AppendUvarint(AppendUvarint(buffer, uint64(upgrade.Version)), upgrade.ActivationHeight)
+}
+
+// ReadUpgrade reads the encoding of AppendUpgrade.
+func (r *Reader) ReadUpgrade() Upgrade {
+	return Upgrade{Version: Version(r.ReadUvarint("version")), ActivationHeight: r.ReadUvarint("activation_height")}
+}
+
+// DecodeUpgrade parses the value of BuildVersionKey. The absent value of versions 1 and 2 gives zero.
+func DecodeUpgrade(encoded []byte) (Upgrade, error) {
+	if len(encoded) == 0 {
+		return Upgrade{}, nil
+	}
+	reader := NewReader(encoded)
+	upgrade := reader.ReadUpgrade()
+	return upgrade, reader.Finish()
+}
 
 // version2Marker precedes the version 2 form of a value at an offset where version 1 has an integer
 // that is never 0. Stored packets and events thus decode without knowledge of their block's version.
@@ -42,7 +75,7 @@ type LedgerIdentity struct {
 	// NetworkID is the hash of the genesis. With zero, only version 1 values verify.
 	NetworkID Hash
 	LedgerID  string
-	// GenesisVersion is the version of block 1. With Version2, no version 1 value verifies.
+	// GenesisVersion is the HeaderVersion of block 1. With Version2, no version 1 value verifies.
 	GenesisVersion Version
 }
 

@@ -32,6 +32,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Gateway {{ $labels.instance }} cannot copy the history of {{ $labels.ledger }}"
+      - alert: ProofrelayGatewayOverloaded
+        expr: >-
+          sum by (job, instance) (
+            rate(proofrelay_gateway_refused_watches_total[5m]) or rate(proofrelay_api_limit_hits_total{limit=~"accept_queue|congestion"}[5m])
+          ) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} refuses new wallets"
       - alert: ProofrelayGatewayConnectionsFull
         expr: rate(proofrelay_api_limit_hits_total{job="proofrelay-gateway", limit="connections"}[5m]) > 0
         for: 5m

@@ -37,3 +37,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, ledger: osprey}
             exp_annotations: {summary: "No gateway can complete a transfer"}
+
+  - name: refusals for lack of watches or of CPU are an overload, but rare ones are not
+    interval: 1m
+    input_series:
+      - {series: 'proofrelay_gateway_refused_watches_total{instance="g0"}', values: 0+600x20}
+      - {series: 'proofrelay_gateway_refused_watches_total{instance="g1"}', values: 0x20}
+      - {series: 'proofrelay_api_limit_hits_total{instance="g1", limit="accept_queue"}', values: 0+600x20}
+      - {series: 'proofrelay_gateway_refused_watches_total{instance="g2"}', values: 0+5x20}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="ProofrelayGatewayOverloaded", alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{instance="g0"}', value: 1}, {labels: '{instance="g1"}', value: 1}]

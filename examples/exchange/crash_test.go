@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -19,6 +20,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
 	"github.com/proofrelay/proofrelay/internal/keyfile"
+	"github.com/proofrelay/proofrelay/payout"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -30,6 +32,7 @@ const (
 	withdrawalTimeout  = 4 * time.Second
 	paymentsPerRun     = 40
 	customerCount      = 7
+	outcomePaid        = "paid"
 )
 
 var withdrawalReceiver = protocol.Address{0xee}
@@ -49,8 +52,8 @@ type crashTest struct {
 	ctx                   context.Context
 	keyPath, databasePath string
 	hotWallet             protocol.Address
-	// windowOptions are those of openPayer.
-	windowOptions client.WindowOptions
+	// payerOptions are those of openExchange.
+	payerOptions payout.Options
 
 	// requests holds every withdrawal so far. Each run gets all of them again.
 	requests         bytes.Buffer
@@ -69,15 +72,14 @@ func testRandomKills(t *testing.T, databasePath string) {
 
 	// The hot wallet is empty, so withdrawals are rejected and expire.
 	c.addWithdrawals()
-	c.killUntil(func(contents report) bool { return countFailures(contents.Open, client.StateNotIncluded) > 0 })
+	c.killUntil(func(contents report[*withdrawal]) bool { return countFailures(contents.Open).ExpiredCount > 0 })
 
 	// It now has funds, but with no relayer the withdrawals time out.
 	c.addDeposits(c.Kestrel)
-	saved := c.killUntil(func(contents report) bool { return contents.Open["withdrawal 1"].IsSaved })
-	transaction, err := protocol.DecodeTransaction(saved.Open["withdrawal 1"].Transaction)
-	require.NoError(t, err)
-	_, err = c.Osprey.WaitForBlock(c.ctx, transaction.Operation.(*protocol.Transfer).TimeoutHeight)
-	require.NoError(t, err)
+	saved := c.killUntil(func(contents report[*withdrawal]) bool {
+		return contents.Open["withdrawal 1"].State == payout.StateSaved
+	})
+	c.waitForTimeout(saved.Open["withdrawal 1"])
 
 	require.NoError(t, relayer.Start())
 	for range 50 {
@@ -88,24 +90,23 @@ func testRandomKills(t *testing.T, databasePath string) {
 	}
 
 	lastDepositHeight := c.waitForDeposits()
-	contents := c.killUntil(func(contents report) bool {
+	contents := c.killUntil(func(contents report[*withdrawal]) bool {
 		return len(contents.Closed) == len(c.expectedPayments) && contents.Cursor.Height > lastDepositHeight
 	})
 	require.Equal(t, c.expectedCredits, contents.Credits)
 
 	// A new database must tell the refunded transfers from their replacements.
-	recovered := c.openPayer(nil)
-	recovered.key = devnettest.LoadKey(t, c.keyPath)
-	recovered.windowOptions = client.WindowOptions{Validity: withdrawalValidity, Timeout: withdrawalTimeout}
-	require.Equal(t, map[string]int{outcomePaid: len(c.expectedPayments)}, c.closeWithdrawals(recovered))
+	c.payerOptions.Key = devnettest.LoadKey(t, c.keyPath)
+	c.payerOptions.Window = client.WindowOptions{Validity: withdrawalValidity, Timeout: withdrawalTimeout}
+	require.Equal(t, map[string]int{outcomePaid: len(c.expectedPayments)}, c.closeWithdrawals(c.openExchange(nil)))
 	require.Equal(t, c.expectedPayments, c.collectPayments())
 	for id, closed := range contents.Closed {
 		require.Equal(t, outcomePaid, closed.Outcome, id)
 	}
-	refundCount := countFailures(contents.Closed, client.StateRefunded)
+	refundCount := countFailures(contents.Closed).RefundCount
 	require.Positive(t, refundCount)
 	t.Logf("%d kills, %d deposits, %d withdrawals, %d refunded and %d expired transactions replaced", c.killCount,
-		len(c.deposits[c.Kestrel])+len(c.deposits[c.Osprey]), len(contents.Closed), refundCount, countFailures(contents.Closed, client.StateNotIncluded))
+		len(c.deposits[c.Kestrel])+len(c.deposits[c.Osprey]), len(contents.Closed), refundCount, countFailures(contents.Closed).ExpiredCount)
 }
 
 func startCrashTest(t *testing.T, databasePath string, edits ...func(*devnet.Options)) *crashTest {
@@ -119,25 +120,34 @@ func startCrashTest(t *testing.T, databasePath string, edits ...func(*devnet.Opt
 		expectedPayments: map[string][]protocol.Amount{}, expectedCredits: map[string]protocol.Amount{},
 		deposits: map[*client.Ledger][]client.Reference{},
 	}
+	c.payerOptions = payout.Options{Ledger: c.Kestrel, Key: c.LoadAccount(t, "alice"), MaxRefundRetries: math.MaxInt}
 	require.NoError(t, keyfile.Write(c.keyPath, key, ""))
 	return c
 }
 
-func countFailures(withdrawals map[string]*withdrawal, state client.State) (count int) {
+func countFailures(withdrawals map[string]*withdrawal) (total withdrawal) {
 	for _, w := range withdrawals {
-		count += w.FailureCounts[state]
+		total.RefundCount += w.RefundCount
+		total.ExpiredCount += w.ExpiredCount
 	}
-	return count
+	return total
 }
 
-// runAndKill starts the example and sends SIGKILL. The example logs just before each step that has an
-// effect, so the kill follows a random log line, by a delay between microseconds and a block interval.
+func (c *crashTest) waitForTimeout(saved *withdrawal) {
+	status, err := c.Kestrel.GetStatus(c.ctx, client.Reference{ID: saved.TransactionID})
+	require.NoError(c.t, err)
+	_, err = c.Osprey.WaitForBlock(c.ctx, status.Packet.TimeoutHeight)
+	require.NoError(c.t, err)
+}
+
+// runAndKill starts the example and sends SIGKILL. The example logs just before each round and each
+// update of its tables, so the kill follows a random log line, by a delay between microseconds and a block interval.
 func (c *crashTest) runAndKill() {
 	const idleTimeout = 5 * time.Second
 	ctx, kill := context.WithCancel(c.ctx)
 	defer kill()
 	command := exec.CommandContext(ctx, os.Args[0], "-network", c.NetworkPath(), "-key", c.keyPath, "-database", c.databasePath,
-		"-validity", withdrawalValidity.String(), "-timeout", withdrawalTimeout.String())
+		"-validity", withdrawalValidity.String(), "-timeout", withdrawalTimeout.String(), "-refund-retries", fmt.Sprint(math.MaxInt))
 	command.Env, command.Stdin = append(os.Environ(), runMainVariable+"=1"), bytes.NewReader(c.requests.Bytes())
 	stderr, err := command.StderrPipe()
 	require.NoError(c.t, err)
@@ -157,12 +167,12 @@ func (c *crashTest) runAndKill() {
 }
 
 // killUntil repeats runAndKill until the database satisfies condition.
-func (c *crashTest) killUntil(condition func(report) bool) report {
+func (c *crashTest) killUntil(condition func(report[*withdrawal]) bool) report[*withdrawal] {
 	for {
 		c.runAndKill()
 		db, err := openDatabase(c.databasePath)
 		require.NoError(c.t, err)
-		contents, err := buildReport(db)
+		contents, err := buildReport[*withdrawal](db)
 		require.NoError(c.t, err)
 		require.NoError(c.t, db.Close())
 		if condition(contents) {

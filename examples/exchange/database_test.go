@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -8,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/payout/store"
 )
 
 func TestInterruptedCreationLeavesNoDamagedDatabase(t *testing.T) {
@@ -26,4 +29,25 @@ func TestInterruptedCreationLeavesNoDamagedDatabase(t *testing.T) {
 	output, err = runReport("")
 	require.NoError(t, err, output)
 	require.Contains(t, output, `"credits":{}`)
+}
+
+func TestScanSelectsAPrefixAndSeesEarlierWrites(t *testing.T) {
+	runOnEachDatabase(t, func(t *testing.T, location string) {
+		db, err := openDatabase(location)
+		require.NoError(t, err)
+		defer db.Close()
+		const table store.Table[int] = "test"
+		errRollback := errors.New("rollback")
+		require.ErrorIs(t, db.Update(func(tx store.Transaction) error {
+			require.NoError(t, table.PutAll(tx, map[string]int{"a": 1, "a\xff": 2, "a\xff\x00": 3, "a\xff\xff": 4, "b": 5}))
+			require.NoError(t, table.Delete(tx, "a\xff\x00"))
+			values, err := table.Scan(tx, "a\xff")
+			require.NoError(t, err)
+			require.Equal(t, map[string]int{"a\xff": 2, "a\xff\xff": 4}, values)
+			return errRollback
+		}), errRollback)
+		value, err := table.Read(db, "a")
+		require.NoError(t, err)
+		require.Zero(t, value)
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -17,8 +18,8 @@ const idleCursorInterval = time.Second
 
 // creditDeposits returns when ctx ends, or with client.ErrHistoryPruned if the process was stopped for
 // longer than the validators retain blocks.
-func creditDeposits(ctx context.Context, db database, ledger *client.Ledger, address protocol.Address) error {
-	cursor, err := cursors.readValue(db, depositCursorKey)
+func creditDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address) error {
+	cursor, err := cursors.Read(db, depositCursorKey)
 	if err != nil {
 		return err
 	}
@@ -39,7 +40,7 @@ func creditDeposits(ctx context.Context, db database, ledger *client.Ledger, add
 	}
 }
 
-func storePages(db database, pages iter.Seq2[client.DepositPage, error]) (hasStoredPage bool, err error) {
+func storePages(db store.Store, pages iter.Seq2[client.DepositPage, error]) (hasStoredPage bool, err error) {
 	var storeTime time.Time
 	for page, err := range pages {
 		if err != nil {
@@ -50,7 +51,7 @@ func storePages(db database, pages iter.Seq2[client.DepositPage, error]) (hasSto
 		} else if time.Since(storeTime) < idleCursorInterval {
 			continue
 		}
-		if err := db.runUpdate(func(tx transaction) error { return storePage(tx, page) }); err != nil {
+		if err := db.Update(func(tx store.Transaction) error { return storePage(tx, page) }); err != nil {
 			return hasStoredPage, err
 		}
 		storeTime = time.Now()
@@ -59,23 +60,22 @@ func storePages(db database, pages iter.Seq2[client.DepositPage, error]) (hasSto
 	return hasStoredPage, nil
 }
 
-// recordLateStart keeps a record that deposits may be missing, if the database's first page is not block 1.
-func recordLateStart(tx transaction, height uint64) error {
-	cursor, err := cursors.getValue(tx, depositCursorKey)
-	if err != nil || cursor != (client.Cursor{}) || height == 1 {
+// storePage compares page with the stored cursor, and not with the one that this process last wrote, because
+// another process may have credited the page.
+func storePage(tx store.Transaction, page client.DepositPage) error {
+	cursor, err := cursors.Get(tx, depositCursorKey)
+	if err != nil || page.Height < cursor.Height {
 		return err
 	}
-	slog.Warn("earlier blocks are pruned, so any deposits in them are not credited", "first_height", height)
-	return cursors.putValue(tx, startCursorKey, client.Cursor{Height: height})
-}
-
-func storePage(tx transaction, page client.DepositPage) error {
-	if err := recordLateStart(tx, page.Height); err != nil {
-		return err
+	if cursor == (client.Cursor{}) && page.Height > 1 {
+		slog.Warn("earlier blocks are pruned, so any deposits in them are not credited", "first_height", page.Height)
+		if err := cursors.Put(tx, startCursorKey, client.Cursor{Height: page.Height}); err != nil {
+			return err
+		}
 	}
 	for _, deposit := range page.Deposits {
 		account := deposit.Denom + " " + deposit.Memo
-		total, err := credits.getValue(tx, account)
+		total, err := credits.Get(tx, account)
 		if err != nil {
 			return err
 		}
@@ -83,9 +83,9 @@ func storePage(tx transaction, page client.DepositPage) error {
 		if !ok {
 			return fmt.Errorf("deposit %s overflows account %q", deposit.Cursor, account)
 		}
-		if err := credits.putValue(tx, account, total); err != nil {
+		if err := credits.Put(tx, account, total); err != nil {
 			return err
 		}
 	}
-	return cursors.putValue(tx, depositCursorKey, page.Cursor)
+	return cursors.Put(tx, depositCursorKey, page.Cursor)
 }

@@ -14,10 +14,13 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/payout/store"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // startPrunedProxy returns the URL of a proxy that serves validator without its blocks below firstHeight.
@@ -76,7 +79,7 @@ func TestOnlyANewDatabaseSkipsPrunedBlocks(t *testing.T) {
 	results := make(chan error, 1)
 	go func() { results <- creditDeposits(ctx, db, pruned, c.hotWallet) }()
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		contents, err := buildReport(db)
+		contents, err := buildReport[*withdrawal](db)
 		require.NoError(t, err)
 		require.Equal(t, c.expectedCredits, contents.Credits)
 		require.Equal(t, client.Cursor{Height: firstHeight}, contents.Start)
@@ -84,6 +87,37 @@ func TestOnlyANewDatabaseSkipsPrunedBlocks(t *testing.T) {
 	cancel()
 	require.ErrorIs(t, <-results, context.Canceled)
 
-	require.NoError(t, db.runUpdate(func(tx transaction) error { return cursors.putValue(tx, depositCursorKey, client.Cursor{Height: 2}) }))
+	require.NoError(t, db.Update(func(tx store.Transaction) error { return cursors.Put(tx, depositCursorKey, client.Cursor{Height: 2}) }))
 	require.ErrorIs(t, creditDeposits(c.ctx, db, pruned, c.hotWallet), client.ErrHistoryPruned)
+}
+
+func TestProcessesBehindAConnectionPoolCreditEachDepositOnce(t *testing.T) {
+	const pageCount = 50
+	pages := func(yield func(client.DepositPage, error) bool) {
+		deposits := []client.Deposit{{Denom: "uusd", Amount: protocol.NewAmount(5000), Memo: "customer 7"}}
+		for height := uint64(1); height <= pageCount; height++ {
+			if !yield(client.DepositPage{Height: height, Deposits: deposits, Cursor: client.Cursor{Height: height + 1}}, nil) {
+				return
+			}
+		}
+	}
+	location := startConnectionPool(t)
+	databases := make([]database, 3)
+	for index := range databases {
+		var err error
+		databases[index], err = openDatabase(location)
+		require.NoError(t, err)
+		defer databases[index].Close()
+	}
+	var group errgroup.Group
+	for _, db := range databases {
+		group.Go(func() error {
+			_, err := storePages(db, pages)
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+	contents, err := buildReport[*withdrawal](databases[0])
+	require.NoError(t, err)
+	require.Equal(t, protocol.NewAmount(5000*pageCount), contents.Credits["uusd customer 7"])
 }

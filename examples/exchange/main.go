@@ -1,9 +1,8 @@
 // Command exchange shows how to credit deposits and pay withdrawals exactly once, although the
 // process can be killed at any instruction. docs/exchange.md explains it.
 //
-// It keeps three rules. A deposit and its cursor are stored in one database transaction. A signed
-// withdrawal is stored before it is submitted, and replaced only after it has provably failed. And because the
-// database can be lost, a withdrawal is signed only in a client.SigningWindow, after a search of the earlier blocks.
+// A deposit and its cursor are checked and stored in one database transaction. Withdrawals wait in a table until
+// package payout, which shares the database, reports a final state.
 //
 // Standard input carries approved withdrawals as JSON objects. A repeated request is ignored, and a known id
 // with another payment is an error.
@@ -24,12 +23,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/payout"
 )
 
 type options struct {
 	networkPath, ledgerID, keyPath, databasePath string
-	window                                       client.WindowOptions
-	firstWithdrawalHeight                        uint64
+	payer                                        payout.Options
 	printsReport                                 bool
 }
 
@@ -39,10 +38,11 @@ func main() {
 	flag.StringVar(&o.ledgerID, "ledger", "kestrel", "the `ID` of the ledger that holds the hot wallet")
 	flag.StringVar(&o.keyPath, "key", "hot.key", "the hot wallet's key `file`; its passphrase is $PROOFRELAY_PASSPHRASE")
 	flag.StringVar(&o.databasePath, "database", "exchange.db", "the database: a file or a postgres:// `URL`")
-	flag.DurationVar(&o.window.Validity, "validity", client.DefaultValidity, "how long a block can include a withdrawal, at most")
-	flag.DurationVar(&o.window.Timeout, "timeout", client.DefaultTimeout, "when an uncredited withdrawal becomes refundable")
-	flag.Uint64Var(&o.firstWithdrawalHeight, "first-withdrawal-height", 1,
+	flag.DurationVar(&o.payer.Window.Validity, "validity", client.DefaultValidity, "how long a block can include a withdrawal, at most")
+	flag.DurationVar(&o.payer.Window.Timeout, "timeout", client.DefaultTimeout, "when an uncredited withdrawal becomes refundable")
+	flag.Uint64Var(&o.payer.FirstHeight, "first-withdrawal-height", 1,
 		"a `height` below which the hot wallet paid no withdrawal that the database lacks")
+	flag.IntVar(&o.payer.MaxRefundRetries, "refund-retries", 2, "how often a refunded withdrawal is signed again")
 	flag.BoolVar(&o.printsReport, "report", false, "print the database as JSON and exit")
 	flag.Parse()
 
@@ -62,7 +62,7 @@ func runExchange(ctx context.Context, o options) error {
 	}
 	defer db.Close()
 	if o.printsReport {
-		contents, err := buildReport(db)
+		contents, err := buildReport[json.RawMessage](db)
 		if err != nil {
 			return err
 		}
@@ -83,14 +83,16 @@ func runExchange(ctx context.Context, o options) error {
 		return err
 	}
 
-	if err := initializeTransferCursor(db, o.firstWithdrawalHeight); err != nil {
+	o.payer.Ledger = ledger
+	o.payer.Key = key
+	o.payer.Store = db
+	payer, err := openPayer(o.payer)
+	if err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return creditDeposits(ctx, db, ledger, key.Address()) })
 	group.Go(func() error { return acceptRequests(ctx, db, os.Stdin) })
-	group.Go(func() error {
-		return (&payer{db: db, ledger: ledger, key: key, windowOptions: o.window}).payWithdrawals(ctx)
-	})
+	group.Go(func() error { return payWithdrawals(ctx, db, payer) })
 	return group.Wait()
 }

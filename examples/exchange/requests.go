@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/proofrelay/proofrelay/payout"
+	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -22,14 +24,16 @@ type withdrawalRequest struct {
 	Amount   protocol.Amount `json:"amount"`
 }
 
-var errReusedID = errors.New("withdrawal ID is reused")
+func (r withdrawalRequest) convertToPayout() payout.Withdrawal {
+	return payout.Withdrawal{ID: r.ID, Receiver: r.Receiver, Coin: protocol.Coin{Denom: r.Denom, Amount: r.Amount}, Memo: r.ID}
+}
 
 func (r withdrawalRequest) describePayment() string {
 	return fmt.Sprintf("%s %q to %q", r.Amount, r.Denom, r.Receiver)
 }
 
 // acceptRequests stores the requests in input until it or ctx ends, or one is invalid.
-func acceptRequests(ctx context.Context, db database, input io.Reader) error {
+func acceptRequests(ctx context.Context, db store.Store, input io.Reader) error {
 	queue := make(chan withdrawalRequest, requestQueueLength)
 	var decodeErr error
 	go func() {
@@ -49,9 +53,9 @@ func acceptRequests(ctx context.Context, db database, input io.Reader) error {
 				requests = append(requests, <-queue)
 			}
 			var conflict error
-			err := db.runUpdate(func(tx transaction) error {
+			err := db.Update(func(tx store.Transaction) error {
 				err := storeNewRequests(tx, requests)
-				if errors.Is(err, errReusedID) {
+				if errors.Is(err, payout.ErrReusedID) {
 					conflict = err
 					return nil // The requests before it are committed.
 				}
@@ -81,21 +85,21 @@ func decodeRequests(input io.Reader, queue chan<- withdrawalRequest) error {
 	}
 }
 
-func storeNewRequests(tx transaction, requests []withdrawalRequest) error {
+func storeNewRequests(tx store.Transaction, requests []withdrawalRequest) error {
 	for _, request := range requests {
-		known, err := openWithdrawals.getValue(tx, request.ID)
+		known, err := openWithdrawals.Get(tx, request.ID)
 		if known == nil && err == nil {
-			known, err = closedWithdrawals.getValue(tx, request.ID)
+			known, err = closedWithdrawals.Get(tx, request.ID)
 		}
 		if known == nil && err == nil {
-			err = openWithdrawals.putValue(tx, request.ID, &withdrawal{withdrawalRequest: request})
+			err = openWithdrawals.Put(tx, request.ID, &withdrawal{withdrawalRequest: request})
 		}
 		if err != nil {
 			return err
 		}
 		if known != nil && known.withdrawalRequest != request {
 			return fmt.Errorf("%w: id %q asks for %s, but is stored as %s",
-				errReusedID, request.ID, request.describePayment(), known.describePayment())
+				payout.ErrReusedID, request.ID, request.describePayment(), known.describePayment())
 		}
 	}
 	return nil

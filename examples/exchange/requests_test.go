@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/payout"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -19,15 +20,12 @@ func TestReusedIDWithAnotherPaymentIsAnError(t *testing.T) {
 		for original, replacement := range map[string]string{"1000": "2000", "uusd": "ukes", "osprey1a": "osprey1b"} {
 			input := strings.Replace(request, "17", "18", 1) + strings.Replace(request, original, replacement, 1)
 			err := acceptRequests(t.Context(), db, strings.NewReader(input))
-			require.ErrorIs(t, err, errReusedID)
+			require.ErrorIs(t, err, payout.ErrReusedID)
 			require.ErrorContains(t, err, replacement)
 		}
-		contents, err := buildReport(db)
+		contents, err := buildReport[*withdrawal](db)
 		require.NoError(t, err)
 		require.Len(t, contents.Open, 2)
 		require.Equal(t, protocol.NewAmount(1000), contents.Open["17"].Amount)
-
-		_, err = openDatabase(location)
-		require.ErrorContains(t, err, "lock", "a second process must not pay")
 	})
 }

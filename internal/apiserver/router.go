@@ -106,10 +106,15 @@ func (s *Server) BuildHandlerOptions(maxRequestBytes, maxElements int) connect.H
 		// Hashes and signatures do not compress, and a compressed request would evade the memory budget.
 		connect.WithCompression("gzip", nil, nil),
 		connect.WithRecover(func(_ context.Context, spec connect.Spec, _ http.Header, value any) error {
-			s.logger.Error("API handler panicked", "procedure", spec.Procedure, "panic", fmt.Sprint(value), "stack", string(debug.Stack()))
+			s.LogPanic(spec.Procedure, value)
 			return connect.NewError(connect.CodeInternal, errors.New("internal error"))
 		}),
 	)
+}
+
+// LogPanic logs the recovered value of a panic in procedure, with the stack.
+func (s *Server) LogPanic(procedure string, value any) {
+	s.logger.Error("API handler panicked", "procedure", procedure, "panic", fmt.Sprint(value), "stack", string(debug.Stack()))
 }
 
 // RequireReadiness answers `unavailable`, without reading the request, while checkReady fails.

@@ -26,7 +26,9 @@ const shutdownTimeout = time.Second
 
 // Options configures a Server.
 type Options struct {
-	Limits admission.Limits
+	// ListenerName is the label of the metrics, by default "api".
+	ListenerName string
+	Limits       admission.Limits
 	// TLSCertificateFile and TLSKeyFile, if set, enable TLS.
 	TLSCertificateFile string
 	TLSKeyFile         string
@@ -52,7 +54,9 @@ type Server struct {
 // NewServer returns a Server. It fails only if the TLS files cannot be loaded.
 func NewServer(options Options) (*Server, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	controller := admission.NewController(options.Limits, options.Registerer)
+	listenerName := cmp.Or(options.ListenerName, "api")
+	labeled := prometheus.WrapRegistererWith(prometheus.Labels{"listener": listenerName}, options.Registerer)
+	controller := admission.NewController(options.Limits, labeled)
 	httpServer := controller.NewServer(nil)
 	// Any client can cause these messages, so they stay below the default log level.
 	httpServer.ErrorLog = slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug)
@@ -61,7 +65,12 @@ func NewServer(options Options) (*Server, error) {
 		if err != nil {
 			return nil, fmt.Errorf("load tls_certificate_file %s and tls_key_file %s: %w", options.TLSCertificateFile, options.TLSKeyFile, err)
 		}
-		httpServer.TLSConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
+		httpServer.TLSConfig = &tls.Config{
+			Certificates: []tls.Certificate{certificate},
+			MinVersion:   tls.VersionTLS12,
+			// Each record is a system call, and a client can use no proof before it has all of it.
+			DynamicRecordSizingDisabled: true,
+		}
 	}
 	if options.HasIdleStreams {
 		// The scheduler of net/http visits every open stream for each frame. This one visits only those with data.
@@ -77,7 +86,7 @@ func NewServer(options Options) (*Server, error) {
 		logLimiter: rate.Sometimes{Interval: 10 * time.Second},
 		httpServer: httpServer,
 		usesTLS:    options.TLSCertificateFile != "",
-		traffic:    telemetry.NewTraffic(options.Registerer, "api"),
+		traffic:    telemetry.NewTraffic(options.Registerer, listenerName),
 	}, nil
 }
 
@@ -85,8 +94,7 @@ func NewServer(options Options) (*Server, error) {
 // listener and all connections, and returns nil.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	s.httpServer.Handler = handler
-	enableCorking(s.httpServer)
-	listener = corkingListener{s.traffic.WrapListener(listener)}
+	listener = admission.NewPacedListener(s.traffic.WrapListener(listener))
 	s.httpServer.BaseContext = func(net.Listener) context.Context { return ctx }
 	stopped := make(chan error, 1)
 	go func() {

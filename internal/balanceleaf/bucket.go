@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"iter"
 
+	"github.com/proofrelay/proofrelay/internal/batchhash"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -48,6 +49,17 @@ func (b Bucket) Hash() (hash protocol.Hash) {
 func HashChildren(left, right *protocol.Hash) protocol.Hash {
 	preimage := append(make([]byte, 0, 128), innerDomain...)
 	return sha256.Sum256(append(append(preimage, left[:]...), right[:]...))
+}
+
+// QueueHash makes batch write b.Hash() to hash.
+func (b Bucket) QueueHash(batch *batchhash.Batch, hash *protocol.Hash) {
+	batch.AddMessage(hash[:], []byte(leafDomain), b)
+}
+
+// QueueChildrenHash makes batch write HashChildren(left, right) to hash.
+func QueueChildrenHash(batch *batchhash.Batch, hash, left, right *protocol.Hash) {
+	prefix := append(make([]byte, 0, len(innerDomain)+protocol.HashSize), innerDomain...)
+	batch.AddMessage(hash[:], append(prefix, left[:]...), right[:])
 }
 
 // SelectSide returns the child, 0 or 1, that holds address below a node at depth.

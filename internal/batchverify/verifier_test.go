@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/batchverify/ifma"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -110,6 +111,7 @@ func TestSmallOrderPointsAreValidAsZIP215Requires(t *testing.T) {
 	}
 	require.NotContains(t, verifyIndividually(transactions), false)
 	require.True(t, checkBatchEquation(transactions))
+	require.True(t, verifyWithLibrary(listEntries(transactions)))
 }
 
 func TestErrorsOfTwoSignaturesDoNotCancel(t *testing.T) {
@@ -144,6 +146,7 @@ func FuzzBatchAgreesWithSingleVerification(f *testing.F) {
 		transactions := slices.Insert(slices.Clone(valid), int(position)%len(valid), signed)
 		expected := verifyIndividually(transactions)
 		require.Equal(t, !slices.Contains(expected, false), checkBatchEquation(transactions))
+		require.Equal(t, !slices.Contains(expected, false), verifyWithLibrary(listEntries(transactions)))
 		require.Equal(t, expected, verifySignatures(transactions))
 	})
 }
@@ -183,16 +186,22 @@ func TestEverySignatureOfAMultisigTransactionIsChecked(t *testing.T) {
 }
 
 func BenchmarkVerifySignatures(b *testing.B) {
-	transactions := signTransactions(8192)
-	for _, batchSize := range []int{2, 16, 64, 256, 1024, 4096} {
-		b.Run(fmt.Sprint(batchSize), func(b *testing.B) {
-			for b.Loop() {
-				for batch := range slices.Chunk(transactions, batchSize) {
-					require.True(b, checkBatchEquation(batch))
+	entries := listEntries(signTransactions(8192))
+	verifiers := map[string]func([]ifma.Entry) bool{"library": verifyWithLibrary}
+	if ifma.IsSupported() {
+		verifiers["ifma"] = ifma.VerifyBatch
+	}
+	for name, verifyBatch := range verifiers {
+		for _, batchSize := range []int{2, 16, 64, 128, 256, 1024, 4096} {
+			b.Run(fmt.Sprintf("%s/%d", name, batchSize), func(b *testing.B) {
+				for b.Loop() {
+					for batch := range slices.Chunk(entries, batchSize) {
+						require.True(b, verifyBatch(batch))
+					}
 				}
-			}
-			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(transactions)), "ns/signature")
-		})
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(entries)), "ns/signature")
+			})
+		}
 	}
 }
 

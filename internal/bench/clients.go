@@ -8,8 +8,10 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/bench/customer"
 	"github.com/proofrelay/proofrelay/internal/bench/dialer"
+	"github.com/proofrelay/proofrelay/internal/bench/link"
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
 	"github.com/proofrelay/proofrelay/internal/bench/wallet"
+	"github.com/proofrelay/proofrelay/internal/devnet"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -26,6 +28,7 @@ func (m *measurement) openClients() error {
 			return fmt.Errorf("%s: ledgers[%d].id is %q, expected %q", m.networkPath, index, ledger.ID, scenario.Ledgers[index].ID)
 		}
 	}
+	m.publicNetwork = public
 	m.fee = direct.Ledgers[0].Denoms[0].MinimumFee
 	m.publicEndpointCount = len(public.Gateways) + len(public.Ledgers[0].Endpoints) + len(public.Ledgers[1].Endpoints)
 	if len(direct.Ledgers[0].Endpoints) > 0 && len(direct.Ledgers[1].Endpoints) > 0 {
@@ -40,34 +43,35 @@ func (m *measurement) openClients() error {
 	return err
 }
 
-// listOutages returns the periods in which a partition cuts an endpoint off from wallets and customers.
-func (m *measurement) listOutages() map[string][]dialer.Period {
-	outages := make(map[string][]dialer.Period)
-	for _, fault := range m.plan.Scenario.Faults {
-		if fault.Action != scenario.ActionPartition || m.injector == nil {
-			continue
-		}
-		start := m.startTime.Add(fault.At.Duration())
-		period := dialer.Period{Start: start, End: start.Add(fault.Duration.Duration())}
+// describeClientLinks returns what wallets and customers apply to their own connections. On several machines the
+// network is real, and they apply nothing.
+func (m *measurement) describeClientLinks() dialer.Links {
+	links := dialer.Links{Conditions: make(map[string]link.Conditions), StartTime: m.startTime}
+	if m.proxy != nil {
 		for _, process := range m.devnet.Processes {
-			if fault.Target.Matches(process) && process.APIAddress != "" {
-				outages[process.APIAddress] = append(outages[process.APIAddress], period)
-			}
+			links.Conditions[process.APIAddress] = m.plan.Scenario.GetLinkConditions(devnet.ClientName, process.Name)
 		}
 	}
-	return outages
+	return links
 }
 
-func (m *measurement) startWallets() {
-	if m.plan.Workload.UsesWallets {
-		m.wallets.Start(wallet.Config{
-			NetworkPath:          m.unproxiedNetworkPath,
-			Outages:              m.listOutages(),
-			WalletsPerConnection: m.plan.Scenario.WalletsPerConnection,
-			ForwardsAddresses:    m.plan.Scenario.WalletsPerConnection > 1 || m.injector == nil,
-			ShardIndex:           m.plan.Shard.Index,
-		}, m.publicEndpointCount)
+// startWallets returns once the wallets' processes are ready and the online wallets are connected.
+func (m *measurement) startWallets(ctx context.Context) error {
+	if !m.plan.Workload.UsesWallets {
+		return nil
 	}
+	m.wallets.Start(wallet.Config{
+		NetworkPath:          m.unproxiedNetworkPath,
+		Links:                m.describeClientLinks(),
+		WalletsPerConnection: m.plan.Scenario.WalletsPerConnection,
+		ForwardsAddresses:    m.plan.Scenario.WalletsPerConnection > 1 || m.injector == nil,
+		ShardIndex:           m.plan.Shard.Index,
+		OnlineCount:          m.plan.Workload.OnlineCount,
+		DropOnOverload:       m.plan.Scenario.DropOnOverload,
+	}, m.publicEndpointCount)
+	ctx, cancel := context.WithTimeout(ctx, preparationTimeout)
+	defer cancel()
+	return m.wallets.Synchronize(ctx)
 }
 
 // runCustomers returns when the load ends. The first shard runs all customers.
@@ -81,8 +85,8 @@ func (m *measurement) runCustomers(ctx context.Context) error {
 	for index, behavior := range behaviors {
 		processes.Go(func() (err error) {
 			counts[index], err = customer.Run(ctx, customer.Config{
-				Behavior: behavior, Index: index, NetworkPath: m.unproxiedNetworkPath, Outages: m.listOutages(),
-				Active: dialer.Period{Start: m.startTime, End: m.startTime.Add(max(m.plan.Workload.Duration, minCustomerDuration))},
+				Behavior: behavior, Index: index, NetworkPath: m.unproxiedNetworkPath, Links: m.describeClientLinks(),
+				EndTime: m.startTime.Add(max(m.plan.Workload.Duration, minCustomerDuration)),
 			})
 			return err
 		})

@@ -12,7 +12,6 @@ import (
 	"github.com/proofrelay/proofrelay/internal/bench/report"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/poll"
-	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // finalCheckTimeout bounds each check that follows the drain.
@@ -44,12 +43,6 @@ func (m *measurement) replayEarliestBatches(ctx context.Context) error {
 	return err
 }
 
-// hasFeeEvents reports whether every fee of the network's history has an event. In version 1, neither the
-// payer of a channel's fee nor the income of a proposer has one.
-func (m *measurement) hasFeeEvents() bool {
-	return m.ledgers[0].Identity().GenesisVersion >= protocol.Version2
-}
-
 // selectBalanceSample adds the fee receivers, and the accounts of reserved, to a sample of the load's accounts.
 func (m *measurement) selectBalanceSample(reserved balancecheck.Sample) balancecheck.Sample {
 	sample := balancecheck.SelectSample(m.accounts, m.plan.Workload)
@@ -58,12 +51,10 @@ func (m *measurement) selectBalanceSample(reserved balancecheck.Sample) balancec
 			sample[relayer.PublicKey.Address()] = false
 		}
 	}
-	if m.hasFeeEvents() {
-		maps.Copy(sample, reserved)
-		for _, ledger := range m.ledgers {
-			for _, validator := range ledger.Config().Validators {
-				sample[validator.PublicKey.Address()] = false
-			}
+	maps.Copy(sample, reserved)
+	for _, ledger := range m.ledgers {
+		for _, validator := range ledger.Config().Validators {
+			sample[validator.PublicKey.Address()] = false
 		}
 	}
 	return sample
@@ -71,9 +62,7 @@ func (m *measurement) selectBalanceSample(reserved balancecheck.Sample) balancec
 
 func (m *measurement) verifyBalances(ctx context.Context) (err error) {
 	for index, ledger := range m.ledgers {
-		if m.hasFeeEvents() {
-			m.balances.CheckFeeSplit(index, ledger.Config().Validators)
-		}
+		m.balances.CheckFeeSplit(index, ledger.Config().Validators)
 	}
 	m.result.BalancesChecked, err = m.balances.VerifyBalances(ctx, m.ledgers)
 	return err

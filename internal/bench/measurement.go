@@ -16,6 +16,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/bench/balancecheck"
 	"github.com/proofrelay/proofrelay/internal/bench/faults"
 	"github.com/proofrelay/proofrelay/internal/bench/follower"
+	"github.com/proofrelay/proofrelay/internal/bench/link"
 	"github.com/proofrelay/proofrelay/internal/bench/load"
 	"github.com/proofrelay/proofrelay/internal/bench/misbehavior"
 	"github.com/proofrelay/proofrelay/internal/bench/monitor"
@@ -36,7 +37,7 @@ const (
 	preparationTimeout = 5 * time.Minute
 	pollInterval       = 200 * time.Millisecond
 	progressInterval   = 10 * time.Second
-	// startDelay lets the processes of wallets and customers start before offset 0.
+	// startDelay lets the processes of customers start before offset 0.
 	startDelay = time.Second
 	// minCustomerDuration exercises the customers also beside a trace of a few rows.
 	minCustomerDuration = 5 * time.Second
@@ -45,12 +46,13 @@ const (
 // environment is the running network that a measurement uses.
 type environment struct {
 	networkPath string
-	// unproxiedNetworkPath has the endpoints' own addresses, also where networkPath has partition proxies.
+	// unproxiedNetworkPath has the endpoints' own addresses, also where networkPath has those of proxy.
 	unproxiedNetworkPath string
 	accounts             *accounts.Set
-	// devnet is nil if the processes are unknown, and injector is nil unless they run on this machine.
+	// devnet is nil if the processes are unknown, and injector and proxy are nil unless they run on this machine.
 	devnet   *devnet.Devnet
 	injector *faults.Injector
+	proxy    *link.Proxy
 	// startTime is the time of offset 0. Zero starts the load as soon as possible.
 	startTime time.Time
 	// isOnlySender states that no other client sends transfers, and isObserver that only others do.
@@ -66,7 +68,10 @@ type measurement struct {
 	// observerClient, whose ledgers are in ledgers, reads blocks and state. loadClient submits.
 	observerClient, loadClient *client.Client
 	ledgers                    [2]*client.Ledger
+	publicNetwork              *client.Network
 	publicEndpointCount        int
+	// activationHeights holds the heights at which the latest protocol version was first seen to be active.
+	activationHeights [2]uint64
 
 	violations violation.Log
 	follower   *follower.Follower
@@ -107,7 +112,7 @@ func runMeasurement(ctx context.Context, plan *Plan, running environment) (*repo
 	}
 	m.recordError(context.Cause(runCtx))
 	m.completeReport()
-	return m.result, m.result.Judge(plan.Scenario)
+	return m.result, m.result.EvaluateBounds(plan.Scenario)
 }
 
 func (m *measurement) isFirstShard() bool { return m.plan.Shard.Index == 0 }
@@ -156,14 +161,15 @@ func (m *measurement) applyLoad(ctx context.Context) error {
 	if err := m.prepareLedgers(ctx); err != nil {
 		return fmt.Errorf("prepare the ledgers: %w", errors.Join(err, context.Cause(ctx)))
 	}
-
+	if err := m.startWallets(ctx); err != nil {
+		return fmt.Errorf("start the wallets: %w", err)
+	}
 	if err := m.selectStartTime(); err != nil {
 		return err
 	}
 	if m.isFirstShard() {
 		m.relayStats.ResetBlockTimings()
 	}
-	m.startWallets()
 	activeDuration := max(m.plan.Workload.Duration, m.plan.Scenario.GetFaultsEnd())
 	stopSampling := m.startSampling(ctx, activeDuration)
 	defer stopSampling()
@@ -175,7 +181,7 @@ func (m *measurement) applyLoad(ctx context.Context) error {
 	var injection sync.WaitGroup
 	injection.Go(func() { faultsErr = m.applyFaults(ctx) })
 	injection.Go(func() { customersErr = m.runCustomers(ctx) })
-	injection.Go(func() { activationErr = m.activateVersion2(ctx) })
+	injection.Go(func() { activationErr = m.activateLatestVersion(ctx) })
 	if err := m.generator.Run(drainCtx, m.startTime); err != nil {
 		m.recordError(fmt.Errorf("part of the load was not offered: %w", err))
 	}
@@ -213,8 +219,14 @@ func (m *measurement) selectStartTime() error {
 		if m.injector != nil {
 			m.startTime = m.startTime.Add(m.injector.GetLeadTime())
 		}
-	} else if delay := time.Since(m.startTime); delay > 0 {
-		return fmt.Errorf("the start time passed %s before the ledgers and channels were ready", delay.Round(time.Millisecond))
+	}
+	m.startTime = alignStartTime(m.publicNetwork, m.startTime)
+	if delay := time.Since(m.startTime); delay > 0 {
+		return fmt.Errorf("the start time passed %s before the ledgers, channels and wallets were ready", delay.Round(time.Millisecond))
+	}
+	m.wallets.SetStartTime(m.startTime)
+	if m.proxy != nil {
+		m.proxy.SetStartTime(m.startTime)
 	}
 	slog.Info("the load is scheduled", "starts_in", time.Until(m.startTime).Round(time.Millisecond), "duration", m.plan.Workload.Duration)
 	return nil

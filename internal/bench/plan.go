@@ -7,7 +7,7 @@
 //	                        ^                   +-> audit         promises P2 to P4
 //	                     faults                 +-> balancecheck  final balances of a sample
 //	                                            +-> relaystats    relay bytes, header delay, fees
-//	monitor samples every process's metrics, and report judges the result.
+//	monitor samples every process's metrics, and report evaluates the result.
 //
 // Outcomes come only from blocks verified against the light client, never from a validator's claim.
 package bench
@@ -64,10 +64,13 @@ func LoadPlan(inputs Inputs) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	if fraction := inputs.Shard.LastFraction; fraction < 0 || fraction >= 1 {
+		return nil, fmt.Errorf("--last-shard-fraction is %v, expected at least 0 and less than 1", fraction)
+	}
 	plan := &Plan{Inputs: inputs, Scenario: definition}
 	if inputs.TracePath == "" {
 		plan.Workload = workload.NewSynthetic(definition, inputs.Seed, inputs.Shard)
-	} else if plan.Workload, err = workload.OpenTrace(inputs.TracePath, definition.TraceClient, inputs.Shard); err != nil {
+	} else if plan.Workload, err = workload.OpenTrace(inputs.TracePath, definition, inputs.Shard); err != nil {
 		return nil, err
 	}
 	return plan, nil

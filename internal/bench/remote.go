@@ -9,7 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/bench/accounts"
+	"github.com/proofrelay/proofrelay/internal/bench/deployment"
 	"github.com/proofrelay/proofrelay/internal/bench/report"
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
 	"github.com/proofrelay/proofrelay/internal/bench/workload"
@@ -55,8 +57,9 @@ type HostOptions struct {
 	Directory string
 	// Host is this machine's name in the directory's host lists.
 	Host string
-	// Faults are applied to this host's processes, with offsets from StartTime.
-	Faults    []scenario.Fault
+	// Scenario supplies gateway_cores, and the faults, whose offsets count from StartTime. With a zero StartTime,
+	// no fault is applied.
+	Scenario  *scenario.Scenario
 	StartTime time.Time
 }
 
@@ -71,17 +74,25 @@ func RunHost(ctx context.Context, options HostOptions) (err error) {
 	if len(processes) == 0 {
 		return fmt.Errorf("host %q has no process in directory %q", options.Host, options.Directory)
 	}
-	injector, err := newInjector(network, processes, options.Faults, nil)
-	if err != nil {
+	file, err := client.LoadNetwork(network.NetworkPath())
+	if err = errors.Join(err, deployment.ReserveCores(processes, options.Scenario.GatewayCores)); err != nil {
 		return err
 	}
+	planned := options.Scenario.Faults
+	if options.StartTime.IsZero() {
+		planned = nil
+	}
+	if index := slices.IndexFunc(planned, func(fault scenario.Fault) bool { return fault.Action.AffectsLinks() }); index >= 0 {
+		return fmt.Errorf("faults[%d].action is %q, which only `run` applies; on several hosts, block the real network", index, planned[index].Action)
+	}
+	injector := newInjector(network, processes, planned)
 	network.ExitWithParent = true
 	defer func() { err = errors.Join(err, network.Down()) }()
 	if err := network.StartHost(options.Host); err != nil {
 		return err
 	}
 	slog.Info("started this host's processes", "host", options.Host, "processes", len(processes))
-	if err := injector.Run(ctx, options.StartTime); err != nil && ctx.Err() == nil {
+	if err := injector.Run(ctx, alignStartTime(file, options.StartTime)); err != nil && ctx.Err() == nil {
 		return err
 	}
 	<-ctx.Done()

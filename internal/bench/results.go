@@ -5,7 +5,9 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -34,6 +36,8 @@ func (m *measurement) recordTransfers(outcome tracker.Result) {
 		}
 		result.Add(counts)
 		sourceID := m.ledgers[key.SourceIndex].ID()
+		result.MissedSlots += group.MissedSlots
+		result.MissedSlotsBySource[sourceID] += group.MissedSlots
 		result.RefundedBySource[sourceID] += group.Refunded
 		if len(group.SaveLatency) > 0 {
 			report.GetOrCreate(result.SaveLatency, sourceID).AddSamples(group.SaveLatency)
@@ -50,6 +54,7 @@ func (m *measurement) recordTransfers(outcome tracker.Result) {
 	if wallets := outcome.Wallets; m.plan.Workload.UsesWallets {
 		result.Wallet = &report.Wallet{Completed: wallets.Completed, Failed: wallets.Failed, Retried: wallets.Retried, Errors: wallets.Errors}
 	}
+	result.SetSlowest(outcome.Slowest)
 	result.RejectedByReason = outcome.RejectedByReason
 	result.Recovery = report.Round(outcome.Recovery.Seconds())
 	var faultEnds []time.Duration
@@ -68,11 +73,9 @@ func (m *measurement) recordTransfers(outcome tracker.Result) {
 
 func (m *measurement) recordGeneratorStatistics(statistics load.Statistics) {
 	if len(m.plan.Scenario.Activations) > 0 {
-		upgrade := &report.Upgrade{
-			ActivationHeights: map[string]uint64{}, Refusal: map[string]float64{}, SignedAgain: statistics.SignedAgain,
-		}
+		upgrade := &report.Upgrade{ActivationHeights: map[string]uint64{}, Refusal: map[string]float64{}, Refused: statistics.UpgradeRefusedRequests}
 		for index, ledger := range m.ledgers {
-			upgrade.ActivationHeights[ledger.ID()] = m.follower.GetTip(index).Trailer.ActivationHeight
+			upgrade.ActivationHeights[ledger.ID()] = m.activationHeights[index]
 			upgrade.Refusal[ledger.ID()] = report.Round(statistics.UpgradeRefusal[index].Seconds())
 		}
 		m.result.Upgrade = upgrade
@@ -115,12 +118,14 @@ func (m *measurement) completeReport() {
 	result := m.result
 	result.Scenario = filepath.Base(m.plan.ScenarioPath)
 	result.Seed = m.plan.Seed
+	result.StartTime = m.startTime.UTC()
+	result.TLS = slices.ContainsFunc(m.publicNetwork.Gateways, func(urls string) bool { return strings.HasPrefix(urls, "https:") })
 	result.Fee = m.fee.String()
 	if m.plan.TracePath != "" {
 		result.Trace = filepath.Base(m.plan.TracePath)
 	}
 	if m.plan.Shard.Count > 1 {
-		result.Shard = new(report.Shard(m.plan.Shard))
+		result.Shard = &report.Shard{Index: m.plan.Shard.Index, Count: m.plan.Shard.Count}
 	}
 	for _, ledger := range m.ledgers {
 		result.BlockIntervals[ledger.ID()] = ledger.Schedule().BlockInterval.Seconds()

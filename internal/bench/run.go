@@ -10,9 +10,8 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/bench/accounts"
 	"github.com/proofrelay/proofrelay/internal/bench/deployment"
-	"github.com/proofrelay/proofrelay/internal/bench/partition"
+	"github.com/proofrelay/proofrelay/internal/bench/link"
 	"github.com/proofrelay/proofrelay/internal/bench/report"
-	"github.com/proofrelay/proofrelay/internal/bench/scenario"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -32,7 +31,7 @@ type RunOptions struct {
 	PreviousBinary string
 }
 
-// Run starts a new devnet, applies the load and faults of plan, and returns the judged report.
+// Run starts a new devnet, applies the load and faults of plan, and returns the evaluated report.
 // Validators and relayers run the current executable. No process outlives the call.
 func Run(ctx context.Context, plan *Plan, options RunOptions) (*report.Report, error) {
 	layout := deployment.Options{
@@ -55,10 +54,8 @@ func Run(ctx context.Context, plan *Plan, options RunOptions) (*report.Report, e
 		}
 		defer releasePorts()
 	}
-	if plan.Scenario.HasAction(scenario.ActionPartition) {
-		layout.Links = partition.NewNetwork()
-		defer layout.Links.Close()
-	}
+	layout.Proxy = link.NewProxy()
+	defer layout.Proxy.Close()
 	return runDevnet(ctx, plan, layout)
 }
 
@@ -74,8 +71,8 @@ func runDevnet(ctx context.Context, plan *Plan, layout deployment.Options) (resu
 	if err != nil {
 		return nil, err
 	}
-	injector, err := newInjector(network, network.Processes, plan.Scenario.Faults, layout.Links)
-	if err != nil {
+	injector := newInjector(network, network.Processes, plan.Scenario.Faults)
+	if err := deployment.ReserveCores(network.Processes, plan.Scenario.GatewayCores); err != nil {
 		return nil, err
 	}
 	slog.Info("starting the devnet", "directory", network.Directory, "processes", len(network.Processes), "base_port", layout.BasePort, "seed", plan.Seed)
@@ -91,7 +88,7 @@ func runDevnet(ctx context.Context, plan *Plan, layout deployment.Options) (resu
 	}
 	return runMeasurement(ctx, plan, environment{
 		networkPath: network.NetworkPath(), unproxiedNetworkPath: deployment.GetUnproxiedNetworkPath(network),
-		accounts: layout.Accounts, devnet: network, injector: injector, isOnlySender: true,
+		accounts: layout.Accounts, devnet: network, injector: injector, proxy: layout.Proxy, isOnlySender: true,
 	})
 }
 

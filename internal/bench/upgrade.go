@@ -9,7 +9,6 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/bench/deployment"
 	"github.com/proofrelay/proofrelay/internal/bench/faults"
-	"github.com/proofrelay/proofrelay/internal/bench/partition"
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/poll"
@@ -20,11 +19,8 @@ import (
 const activationTimeout = 5 * time.Minute
 
 // newInjector returns an injector of the given faults into processes, which belong to network.
-func newInjector(network *devnet.Devnet, processes []*devnet.Process, planned []scenario.Fault, links *partition.Network) (*faults.Injector, error) {
-	injector, err := faults.NewInjector(planned, processes, links)
-	if err != nil {
-		return nil, err
-	}
+func newInjector(network *devnet.Devnet, processes []*devnet.Process, planned []scenario.Fault) *faults.Injector {
+	injector := faults.NewInjector(planned, processes)
 	var manifestMutex sync.Mutex
 	injector.Upgrade = func(process *devnet.Process) error {
 		manifestMutex.Lock()
@@ -33,11 +29,11 @@ func newInjector(network *devnet.Devnet, processes []*devnet.Process, planned []
 		// After a reboot, the previous binary must not open data that the current one has migrated.
 		return network.Save()
 	}
-	return injector, nil
+	return injector
 }
 
-// activateVersion2 upgrades each ledger by governance at its offset in the scenario's activation_s.
-func (m *measurement) activateVersion2(ctx context.Context) error {
+// activateLatestVersion upgrades each ledger by governance at its offset in the scenario's activation_s.
+func (m *measurement) activateLatestVersion(ctx context.Context) error {
 	if len(m.plan.Scenario.Activations) == 0 || !m.isFirstShard() {
 		return nil
 	}
@@ -45,7 +41,7 @@ func (m *measurement) activateVersion2(ctx context.Context) error {
 		return errors.New("activation_s requires the validators' keys: --network must be in a directory that generate wrote")
 	}
 	var group errgroup.Group
-	for _, ledger := range m.ledgers {
+	for index, ledger := range m.ledgers {
 		group.Go(func() error {
 			activationTime := m.startTime.Add(m.plan.Scenario.Activations[ledger.ID()].Duration())
 			ctx, cancel := context.WithDeadline(ctx, activationTime.Add(activationTimeout))
@@ -53,8 +49,15 @@ func (m *measurement) activateVersion2(ctx context.Context) error {
 			if err := poll.Sleep(ctx, time.Until(activationTime)); err != nil {
 				return err
 			}
-			slog.Info("activating version 2", "ledger", ledger.ID())
-			return m.devnet.UpgradeLedger(ctx, ledger)
+			slog.Info("activating the latest protocol version", "ledger", ledger.ID())
+			if err := m.devnet.UpgradeLedger(ctx, ledger); err != nil {
+				return err
+			}
+			tip, err := ledger.GetTip(ctx)
+			if err == nil {
+				m.activationHeights[index] = tip.Height()
+			}
+			return err
 		})
 	}
 	return group.Wait()

@@ -28,6 +28,15 @@ func (a *application) openAccount(addressText string) (*client.Ledger, protocol.
 	return ledger, address, err
 }
 
+// openAccounts opens the accounts in the file at addressesPath or, without one, that of the first argument.
+func (a *application) openAccounts(arguments []string, addressesPath string) (*client.Ledger, []protocol.Address, error) {
+	if addressesPath != "" {
+		return a.openAccountList(addressesPath)
+	}
+	ledger, address, err := a.openAccount(arguments[0])
+	return ledger, []protocol.Address{address}, err
+}
+
 // openAccountList reads addresses of one ledger, and opens that ledger. It drops a repeated address, which
 // would count twice in a total.
 func (a *application) openAccountList(path string) (ledger *client.Ledger, addresses []protocol.Address, err error) {

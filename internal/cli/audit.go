@@ -24,7 +24,7 @@ func (r *auditReport) writeText(output io.Writer) {
 		fmt.Fprintln(output, "Earlier blocks are pruned or outside the range, and were not checked.")
 	}
 	for _, violation := range r.Violations {
-		fmt.Fprintln(output, escapeUnprintable(violation.String()))
+		fmt.Fprintln(output, escapeMultiline(violation.String()))
 	}
 	fmt.Fprintf(output, "Violations in these heights: %d\n", r.ViolationCount)
 }

@@ -59,61 +59,54 @@ func (r *balanceListReport) addToTotals(coins []protocol.Coin) {
 }
 
 func (a *application) newBalanceCommand() *cobra.Command {
-	var addressesPath string
+	var addressesPath, proofPath string
 	command := &cobra.Command{
 		Use:               "balance {ADDRESS | --addresses FILE} [DENOM...]",
 		Short:             "Show the verified balances of an account, or of many at one height",
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if addressesPath != "" {
-				return a.showBalanceList(command.Context(), addressesPath, arguments)
-			}
-			if len(arguments) == 0 {
+			if addressesPath == "" && len(arguments) == 0 {
 				return newUsageError("balance needs ADDRESS or --addresses")
 			}
-			return a.showBalances(command.Context(), arguments[0], arguments[1:])
+			return a.showBalances(command.Context(), arguments, addressesPath, proofPath)
 		},
 	}
 	addAddressesFlag(command, &addressesPath)
+	command.Flags().StringVar(&proofPath, "proof", "", "also save a proof of all their balances to `FILE`, for verify")
 	return command
 }
 
-func (a *application) showBalances(ctx context.Context, addressText string, denomNames []string) error {
-	ledger, address, err := a.openAccount(addressText)
+func (a *application) showBalances(ctx context.Context, arguments []string, addressesPath, proofPath string) error {
+	ledger, addresses, err := a.openAccounts(arguments, addressesPath)
 	if err != nil {
 		return err
 	}
-	balances, err := ledger.GetBalances(ctx, address)
+	if addressesPath == "" {
+		arguments = arguments[1:]
+	}
+	selection, err := selectDenoms(ctx, ledger, arguments)
 	if err != nil {
 		return err
 	}
-	selection, err := selectDenoms(ctx, ledger, denomNames)
+	balances := make([]client.Balances, 1)
+	switch {
+	case proofPath != "":
+		var proof []byte
+		if balances, proof, err = ledger.GetBalanceProof(ctx, addresses); err == nil {
+			err = a.writeProofFile(proofPath, proof)
+		}
+	case len(addresses) == 1:
+		balances[0], err = ledger.GetBalances(ctx, addresses[0])
+	default:
+		balances, err = ledger.GetManyBalances(ctx, addresses)
+	}
 	if err != nil {
 		return err
 	}
-	return a.printReport(selection.buildReport(address, balances))
-}
-
-func (a *application) showBalanceList(ctx context.Context, path string, denomNames []string) error {
-	ledger, addresses, err := a.openAccountList(path)
-	if err != nil {
-		return err
+	if addressesPath == "" {
+		return a.printReport(selection.buildReport(addresses[0], balances[0]))
 	}
-	selection, err := selectDenoms(ctx, ledger, denomNames)
-	if err != nil {
-		return err
-	}
-	balances, err := ledger.GetManyBalances(ctx, addresses)
-	if err != nil {
-		return err
-	}
-	result := &balanceListReport{Height: balances[0].Height, Totals: []protocol.Coin{}, denoms: selection.denoms}
-	for index, address := range addresses {
-		account := selection.buildReport(address, balances[index])
-		result.Accounts = append(result.Accounts, account)
-		result.addToTotals(account.Balances)
-	}
-	return a.printReport(result)
+	return a.printReport(selection.buildListReport(balances[0].Height, addresses, balances))
 }
 
 // denomSelection names the balances to show. Without names it selects all that are not zero.
@@ -149,4 +142,14 @@ func (s denomSelection) buildReport(address protocol.Address, balances client.Ba
 		coins = append(coins, protocol.Coin{Denom: name, Amount: balances.GetAmount(name)})
 	}
 	return balanceReport{Address: protocol.FormatAddress(s.ledgerID, address), Height: balances.Height, Balances: coins, denoms: s.denoms}
+}
+
+func (s denomSelection) buildListReport(height uint64, addresses []protocol.Address, balances []client.Balances) *balanceListReport {
+	result := &balanceListReport{Height: height, Totals: []protocol.Coin{}, denoms: s.denoms}
+	for index, address := range addresses {
+		account := s.buildReport(address, balances[index])
+		result.Accounts = append(result.Accounts, account)
+		result.addToTotals(account.Balances)
+	}
+	return result
 }

@@ -54,13 +54,13 @@ func (r channelsReport) writeText(output io.Writer) {
 			ordering = "ordered"
 		}
 		if channel.Ordered && !channel.Shared {
-			senders = escapeUnprintable(channel.Opener)
+			senders = escapeMultiline(channel.Opener)
 		}
 		if channel.ClosedAt != nil {
 			state = fmt.Sprintf("closed at %d", *channel.ClosedAt)
 		}
 		if coin := channel.Deposit; coin != nil {
-			deposit = escapeUnprintable(r.denoms.formatCoin(coin.Amount, coin.Denom))
+			deposit = escapeMultiline(r.denoms.formatCoin(coin.Amount, coin.Denom))
 		}
 		fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%s\t%s\n",
 			channel.ChannelID, ordering, state, channel.NextSequence, deposit, senders)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"time"
@@ -32,14 +31,12 @@ func (t denomTable) formatCoin(amount protocol.Amount, denom string) string {
 	return fmt.Sprintf("%s %s", amount, denom)
 }
 
-func (t denomTable) writeText(output io.Writer) {
-	fmt.Fprintln(output, "DENOM\tSYMBOL\tDECIMALS\tMINIMUM FEE\tPAUSED\tMAX OUTFLOW\tMAX INFLOW\tWINDOW")
-	for _, denom := range t {
-		limit := denom.FlowLimit
-		fmt.Fprintf(output, "%s\t%s\t%d\t%s\t%t\t%s\t%s\t%s\n",
-			denom.Name, formatCell(denom.Symbol), denom.Decimals, denom.MinimumFee,
-			denom.Paused, formatCell(limit.MaxOutflow), formatCell(limit.MaxInflow), formatCell(getFlowWindow(limit)))
-	}
+const denomColumns = "DENOM\tSYMBOL\tDECIMALS\tMINIMUM FEE\tPAUSED\tMAX OUTFLOW\tMAX INFLOW\tWINDOW"
+
+func formatDenomRow(denom *protocol.DenomParameters) string {
+	limit := denom.FlowLimit
+	return fmt.Sprintf("%s\t%s\t%d\t%s\t%t\t%s\t%s\t%s", denom.Name, formatCell(denom.Symbol), denom.Decimals, denom.MinimumFee,
+		denom.Paused, formatCell(limit.MaxOutflow), formatCell(limit.MaxInflow), formatCell(getFlowWindow(limit)))
 }
 
 func (t denomTable) listNames() (names []string) {

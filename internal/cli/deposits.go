@@ -54,9 +54,10 @@ func newDepositRecord(ledgerID string, deposit client.Deposit, denoms denomTable
 
 func (r depositRecord) writeText(output io.Writer) {
 	if deposit := r.Deposit; deposit != nil {
-		fmt.Fprintf(output, "%s  %s  from %s  memo %q  to %s  at %s  id %s\n",
+		fmt.Fprintf(output, "%s  %s  from %s  memo %s  to %s  at %s  id %s\n",
 			r.Cursor, r.denoms.formatCoin(deposit.Amount, deposit.Denom),
-			deposit.Sender, deposit.Memo, deposit.Receiver, deposit.Time.Format(time.RFC3339), formatCell(deposit.TransactionID))
+			deposit.Sender, protocol.QuoteText(deposit.Memo), deposit.Receiver,
+			deposit.Time.Format(time.RFC3339), formatCell(deposit.TransactionID))
 	} else {
 		fmt.Fprintf(output, "Resume with --cursor %s\n", r.Cursor)
 	}

@@ -26,7 +26,7 @@ func (a *application) newExplorerCommand() *cobra.Command {
 				return err
 			}
 			if ledgers := options.Network.Ledgers; len(ledgers[0].Endpoints) == 0 || len(ledgers[1].Endpoints) == 0 {
-				options.Upstreams = options.Network.Gateways
+				options.Upstreams = options.Network.ListGatewayURLs()
 			}
 			listener, err := net.Listen("tcp", options.ListenAddress)
 			if err != nil {
@@ -52,8 +52,6 @@ func (a *application) newExplorerCommand() *cobra.Command {
 	flags.StringVar(&options.ListenAddress, "listen", "127.0.0.1:7080", "serve the page on `HOST:PORT`")
 	flags.StringVar(&options.Directory, "dir", "", "`DIRECTORY` of the index (default: under the user's cache directory)")
 	flags.DurationVar(&options.Retention, "retention", 0, "remove blocks older than `DURATION` (default: keep all)")
-	flags.Duration("backfill", 0, "has no effect: all retained history is read, and not only a `DURATION`")
-	flags.Int("index-size", 0, "has no effect: the index is on disk, and not in `MIB` of memory")
 	flags.TextVar(&logLevel, "log-level", new(slog.LevelInfo), "`LEVEL`: debug, info, warn or error")
 	return command
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/proofrelay/proofrelay/internal/gateway"
+	"github.com/proofrelay/proofrelay/internal/keyfile"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -14,10 +15,11 @@ import (
 func (a *application) newGatewayCommand() *cobra.Command {
 	var options gateway.Options
 	var trustedProxies []string
+	var operatorKeyPath string
 	var logLevel slog.Level
 	command := &cobra.Command{
 		Use:   "gateway --dir DIRECTORY --listen HOST:PORT",
-		Short: "Serve wallets and relayers from a verified index of both ledgers; this needs no key",
+		Short: "Serve wallets and relayers from a verified index of both ledgers",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if options.TrustedProxies, err = parseTrustedProxies(trustedProxies); err != nil {
@@ -26,6 +28,13 @@ func (a *application) newGatewayCommand() *cobra.Command {
 			if options.Network, err = a.loadNetwork(); err != nil {
 				return err
 			}
+			if operatorKeyPath != "" {
+				key, err := keyfile.Read(operatorKeyPath, keyfile.NewPassphraseSource("").Get)
+				if err != nil {
+					return err
+				}
+				options.OperatorKey = &key
+			}
 			options.Logger = telemetry.NewLogger(a.stderr, logLevel)
 			return gateway.Run(command.Context(), options)
 		},
@@ -33,13 +42,16 @@ func (a *application) newGatewayCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "`DIRECTORY` of the index; an empty one is filled from the network")
 	flags.StringVar(&options.ListenAddress, "listen", "", "serve the API on `HOST:PORT`")
+	flags.StringVar(&options.RelayListenAddress, "relay-listen", "", "also serve relayers on `HOST:PORT`, where wallets cannot delay them")
+	flags.StringVar(&operatorKeyPath, "operator-key", "", "sign confirmations with the key `FILE` that gateway_keys lists for this operator")
+	flags.IntVar(&options.MaxWatches, "max-watches", 0, "refuse new wallets while `COUNT` are waiting (default: 10,000 per core)")
 	flags.StringVar(&options.MetricsAddress, "metrics-address", "", "serve metrics and health checks on `HOST:PORT`")
 	flags.StringSliceVar(&options.Upstreams, "upstream", nil, "follow the gateway at `URL` instead of the validators; repeatable")
 	flags.DurationVar(&options.Retention, "retention", 0, "remove blocks older than `DURATION` (default: keep all)")
 	flags.StringSliceVar(&trustedProxies, "trusted-proxy", nil, "believe X-Forwarded-For from this IP address or `CIDR`; repeatable")
 	flags.StringVar(&options.TLSCertificateFile, "tls-certificate", "", "serve TLS with the PEM certificate chain in `FILE`")
 	flags.StringVar(&options.TLSKeyFile, "tls-key", "", "`FILE` with the PEM key of --tls-certificate")
-	flags.StringSliceVar(&options.CORSOrigins, "cors-origin", nil, "allow pages of only this `ORIGIN`; repeatable (default: all)")
+	flags.StringSliceVar(&options.CORSOrigins, "cors-origin", nil, "allow pages of only this `ORIGIN`, such as https://wallet.example; repeatable (default: all)")
 	flags.TextVar(&logLevel, "log-level", new(slog.LevelInfo), "`LEVEL`: debug, info, warn or error")
 	RequireFlags(command, "dir", "listen")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")

@@ -5,16 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
-
-// anyAction makes a command accept a proposal of every action.
-const anyAction protocol.GovernanceAction = 0
 
 // governanceState is what a proposal needs to know about a ledger, verified at Height.
 type governanceState struct {
@@ -22,26 +21,28 @@ type governanceState struct {
 	Height          uint64           `json:"height"`
 	Sequence        uint64           `json:"governance_sequence"`
 	ProtocolVersion protocol.Version `json:"protocol_version"`
+	ClientFrozen    bool             `json:"light_client_frozen"`
 	// Parameters are read after Sequence, so a proposal that copies outdated ones cannot execute.
-	Parameters *protocol.LedgerParameters `json:"parameters"`
+	Parameters governedParameters `json:"parameters"`
 	// Validators signs the next height.
 	Validators protocol.ValidatorSet `json:"validators"`
+}
+
+type governedParameters struct {
+	Limits protocol.LedgerLimits  `json:"limits"`
+	Denoms []protocol.DenomStatus `json:"denoms"`
 }
 
 func (s governanceState) writeText(output io.Writer) {
 	fmt.Fprintf(output, "%s at height %d, next governance sequence %d\n", s.Ledger, s.Height, s.Sequence)
 	writeValidators(output, s.Validators)
-}
-
-// parametersReport is a governanceState whose text has the parameters too.
-type parametersReport struct{ governanceState }
-
-func (r parametersReport) writeText(output io.Writer) {
-	r.governanceState.writeText(output)
-	fmt.Fprintf(output, "\nprotocol_version\t%d\n", r.ProtocolVersion)
-	writeLimits(output, r.Parameters.Limits)
-	fmt.Fprintln(output)
-	denomTable(r.Parameters.Denoms).writeText(output)
+	fmt.Fprintf(output, "\nprotocol_version\t%d\n", s.ProtocolVersion)
+	writeLimits(output, s.Parameters.Limits)
+	fmt.Fprintln(output, "\n"+denomColumns+"\tREMAINING OUTFLOW\tREMAINING INFLOW")
+	for _, denom := range s.Parameters.Denoms {
+		fmt.Fprintf(output, "%s\t%s\t%s\n",
+			formatDenomRow(&denom.DenomParameters), formatCell(denom.RemainingOutflow), formatCell(denom.RemainingInflow))
+	}
 }
 
 // inspectedProposal is a proposal with the keys whose approvals verified.
@@ -77,54 +78,77 @@ func queryGovernanceState(ctx context.Context, ledger *client.Ledger) (governanc
 	if !header.ChangesValidators() {
 		validators = ledger.GetValidators(header)
 	}
+	version, err := ledger.GetProtocolVersion(ctx)
+	if err != nil {
+		return governanceState{}, err
+	}
 	parameters, err := ledger.GetParameters(ctx)
+	if err != nil {
+		return governanceState{}, err
+	}
+	denoms, err := ledger.DescribeDenoms(ctx)
 	return governanceState{
 		Ledger:          ledger.ID(),
 		Height:          header.Height(),
 		Sequence:        summary.GovernanceSequence,
-		ProtocolVersion: header.Trailer.Version(),
-		Parameters:      parameters,
+		ProtocolVersion: version,
+		ClientFrozen:    summary.ClientFrozen,
+		Parameters:      governedParameters{Limits: parameters.Limits, Denoms: denoms},
 		Validators:      validators,
 	}, err
 }
 
-func (a *application) newGovernanceCommand() *cobra.Command {
-	show := a.newLedgerCommand("show", "Show the verified validators, limits and denoms",
+func (a *application) newGovernanceShowCommand() *cobra.Command {
+	return a.newLedgerCommand("show", "Show the verified validators, limits, denoms and remaining flow quotas",
 		func(ctx context.Context, ledger *client.Ledger) error {
 			state, err := queryGovernanceState(ctx, ledger)
 			if err != nil {
 				return err
 			}
-			return a.printReport(parametersReport{state})
+			return a.printReport(state)
 		})
+}
+
+func (a *application) newGovernanceCommand() *cobra.Command {
 	inspect := &cobra.Command{
 		Use:   "inspect PROPOSAL [APPROVAL...]",
 		Short: "Show what a proposal changes, and verify approvals of it; this needs no network",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
-			approved, err := loadApprovedProposal(arguments[0], arguments[1:], anyAction)
+			approved, err := loadApprovedProposal(arguments[0], arguments[1:])
 			if err != nil {
 				return err
 			}
 			return a.printReport(inspectedProposal{approved, listSigners(approved.operation.Approvals)})
 		},
 	}
-	return newParentCommand("governance", "Upgrade a ledger; list, limit and pause denoms; change fees; freeze",
-		show, a.newGovernanceProposeCommand(), inspect, a.newApproveCommand(anyAction),
-		a.newExecuteCommand("submit", anyAction, "Submit an approved proposal, and wait until it is executed",
-			a.executeProposal),
-	)
+	return newParentCommand("governance", "Change a ledger's validators, denoms, limits, version or light client",
+		a.newGovernanceShowCommand(), a.newGovernanceProposeCommand(), inspect, a.newApproveCommand(), a.newExecuteCommand())
 }
 
-func loadApprovedProposal(path string, approvalPaths []string, action protocol.GovernanceAction) (*proposal, error) {
-	loaded, err := loadProposal(path, action)
+// addGovernanceAliases keeps the command lines of release 0.2.0 working. The help omits them.
+func (a *application) addGovernanceAliases(root, lightClient *cobra.Command) {
+	rename := func(name string, command *cobra.Command) *cobra.Command {
+		command.Use = name + strings.TrimPrefix(command.Use, command.Name())
+		command.Hidden = true
+		return command
+	}
+	root.AddCommand(rename("validator-set", newParentCommand("", "Use proofrelay governance", a.newGovernanceShowCommand(),
+		rename("propose", a.newValidatorsCommand()), a.newApproveCommand(), rename("update", a.newExecuteCommand()))))
+	lightClient.AddCommand(
+		rename("propose", a.newRecoveryCommand()), rename("approve", a.newApproveCommand()), rename("recover", a.newExecuteCommand()))
+}
+
+func loadApprovedProposal(path string, approvalPaths []string) (*proposal, error) {
+	loaded := new(proposal)
+	err := tomlfile.Load(path, loaded)
 	if err == nil {
 		loaded.operation.Approvals, err = loadApprovals(approvalPaths, loaded.operation.GetApprovalBytes(loaded.LedgerID))
 	}
 	return loaded, err
 }
 
-func (a *application) newApproveCommand(action protocol.GovernanceAction) *cobra.Command {
+func (a *application) newApproveCommand() *cobra.Command {
 	var key keyFlags
 	var outputPath string
 	command := &cobra.Command{
@@ -132,7 +156,7 @@ func (a *application) newApproveCommand(action protocol.GovernanceAction) *cobra
 		Short: "Sign a proposal with one validator's key; this needs no network",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
-			approved, err := loadProposal(arguments[0], action)
+			approved, err := loadApprovedProposal(arguments[0], nil)
 			if err != nil {
 				return err
 			}
@@ -152,17 +176,14 @@ func (a *application) newApproveCommand(action protocol.GovernanceAction) *cobra
 	return command
 }
 
-// newExecuteCommand returns a command that passes a proposal with its approvals to execute.
-func (a *application) newExecuteCommand(
-	name string, action protocol.GovernanceAction, summary string, execute func(context.Context, *client.Ledger, *protocol.Governance) error,
-) *cobra.Command {
+func (a *application) newExecuteCommand() *cobra.Command {
 	var wait waitFlags
 	command := &cobra.Command{
-		Use:   name + " PROPOSAL APPROVAL...",
-		Short: summary,
+		Use:   "submit PROPOSAL APPROVAL...",
+		Short: "Submit an approved proposal, and wait until it is in effect",
 		Args:  cobra.MinimumNArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			approved, err := loadApprovedProposal(arguments[0], arguments[1:], action)
+			approved, err := loadApprovedProposal(arguments[0], arguments[1:])
 			if err != nil {
 				return err
 			}
@@ -174,7 +195,7 @@ func (a *application) newExecuteCommand(
 				if err := checkProposalNetwork(ctx, ledger, approved); err != nil {
 					return err
 				}
-				return execute(ctx, ledger, &approved.operation)
+				return a.executeProposal(ctx, ledger, &approved.operation)
 			})
 		},
 	}
@@ -189,8 +210,8 @@ func checkProposalNetwork(ctx context.Context, ledger *client.Ledger, approved *
 		return protocol.Rejectf(protocol.CodeWrongNetwork, "network_id", approved.NetworkID, "the network file has %s",
 			networkID)
 	}
-	signingID, err := ledger.GetSigningNetworkID(ctx)
-	if err == nil && signingID != approved.operation.NetworkID {
+	version, err := ledger.GetProtocolVersion(ctx)
+	if err == nil && version != approved.ProtocolVersion {
 		return protocol.Rejectf(protocol.CodeObsoleteVersion, "protocol_version", approved.ProtocolVersion,
 			"is not the version of ledger %s; propose and approve again", ledger.ID())
 	}
@@ -209,29 +230,15 @@ func (a *application) executeProposal(
 	}
 	switch name := operation.Denom.Name; {
 	case operation.Action == protocol.ActionUpgrade && operation.Height == 0:
-		err = a.waitForActivation(ctx, ledger, operation.Version, status.Included.Height)
+		activationHeight := status.Included.Height + protocol.MinUpgradeDelay
+		if _, err = ledger.WaitForBlock(ctx, activationHeight-1); err == nil {
+			a.printProgress("%s activated protocol version %d at height %d", ledger.ID(), operation.Version, activationHeight)
+		}
 	case operation.Action == protocol.ActionListDenom && !protocol.IsVoucherDenom(name):
-		a.printProgress("Transfers of %s are refunded until its voucher is listed: proofrelay governance propose list-denom --ledger %s --denom %s",
+		a.printProgress("Transfers of %s are declined until its voucher is listed: proofrelay governance propose list-denom --ledger %s --denom %s",
 			name, ledger.Counterparty().ID(), ledger.Route().ConvertDenom(name))
 	}
 	return errors.Join(err, a.printReport(newTransactionReport(ledger, status)))
-}
-
-func (a *application) waitForActivation(
-	ctx context.Context, ledger *client.Ledger, version protocol.Version, height uint64,
-) error {
-	for {
-		header, err := ledger.WaitForBlock(ctx, height)
-		if err != nil {
-			return err
-		}
-		if header.Trailer.Version() >= version {
-			a.printProgress("%s activated protocol version %d at height %d",
-				ledger.ID(), version, header.Trailer.ActivationHeight)
-			return nil
-		}
-		height = header.Height()
-	}
 }
 
 // submitGovernance returns once a finalized block has executed operation. The approvals authorize

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,7 +15,10 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-const defaultFlowWindow = 24 * time.Hour
+const (
+	defaultFlowWindow       = 24 * time.Hour
+	defaultProposalValidity = 48 * time.Hour
+)
 
 // proposalFiller sets the fields of draft that belong to its action.
 type proposalFiller func(ctx context.Context, ledger *client.Ledger, host governanceState, draft *proposal) error
@@ -23,6 +28,7 @@ func (a *application) newProposeCommand(
 	name, summary string, action protocol.GovernanceAction, fill proposalFiller,
 ) *cobra.Command {
 	var outputPath string
+	var validity time.Duration
 	command := a.newLedgerCommand(name, summary, func(ctx context.Context, ledger *client.Ledger) error {
 		host, err := queryGovernanceState(ctx, ledger)
 		if err != nil {
@@ -36,6 +42,9 @@ func (a *application) newProposeCommand(
 			Action:          action.String(),
 			Sequence:        host.Sequence,
 		}
+		if draft.ValidUntilHeight, err = ledger.GetProposalExpiry(ctx, validity); err != nil {
+			return err
+		}
 		if err := fill(ctx, ledger, host, draft); err != nil {
 			return err
 		}
@@ -46,11 +55,15 @@ func (a *application) newProposeCommand(
 		return a.printReport(draft)
 	})
 	addOutputFlag(command, &outputPath, "new `FILE` for the proposal")
+	command.Flags().DurationVar(&validity, "validity", defaultProposalValidity,
+		fmt.Sprintf("how long the proposal can execute, at most %s; needs protocol version 3", protocol.MaxProposalValidity))
 	return command
 }
 
 func (a *application) newGovernanceProposeCommand() *cobra.Command {
 	return newParentCommand("propose", "Write a proposal, which changes nothing until it is approved and submitted",
+		a.newValidatorsCommand(),
+		a.newRecoveryCommand(),
 		a.newUpgradeCommand(),
 		a.newListDenomCommand(),
 		a.newFeeCommand(),
@@ -107,7 +120,7 @@ func (a *application) newListDenomCommand() *cobra.Command {
 		protocol.ActionListDenom,
 		func(ctx context.Context, ledger *client.Ledger, host governanceState, draft *proposal) error {
 			denom.Name = normalizeName(denom.Name)
-			if host.Parameters.FindDenom(denom.Name) != nil {
+			if slices.ContainsFunc(host.Parameters.Denoms, func(listed protocol.DenomStatus) bool { return listed.Name == denom.Name }) {
 				return protocol.Rejectf(protocol.CodeDuplicate, "denom", denom.Name, "is already listed on %s", ledger.ID())
 			}
 			draft.Denom = &denom

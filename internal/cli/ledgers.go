@@ -8,14 +8,17 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/statusreport"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // ledgerReport is the verified state of one ledger at its tip.
 type ledgerReport struct {
-	Ledger          string                 `json:"ledger"`
-	Height          uint64                 `json:"height"`
-	Time            time.Time              `json:"time"`
+	Ledger string    `json:"ledger"`
+	Height uint64    `json:"height"`
+	Time   time.Time `json:"time"`
+	// Stall is empty unless the next block is overdue.
+	Stall           string                 `json:"stall,omitempty"`
 	ProtocolVersion protocol.Version       `json:"protocol_version"`
 	UpgradeDue      bool                   `json:"upgrade_due"`
 	LightClient     lightClientReport      `json:"light_client"`
@@ -31,6 +34,9 @@ func (r ledgersReport) writeText(output io.Writer) {
 		fmt.Fprintf(output, "%s: height %d at %s; its light client of %s is %s at height %d; protocol version %d\n",
 			ledger.Ledger, ledger.Height, ledger.Time.Format(time.RFC3339),
 			ledger.LightClient.Counterparty, ledger.LightClient.formatState(), ledger.LightClient.LatestHeight, ledger.ProtocolVersion)
+		if ledger.Stall != "" {
+			fmt.Fprintln(output, "  "+ledger.Stall)
+		}
 		if ledger.UpgradeDue {
 			fmt.Fprintf(output, "  The upgrade to protocol version %d is due: %s\n",
 				protocol.LatestVersion, formatUpgradeStep(ledger.Ledger))
@@ -63,11 +69,17 @@ func (a *application) queryLedgers(ctx context.Context, ledgerID string) (result
 			failures = errors.Join(failures, err)
 			continue
 		}
+		version, err := ledger.GetProtocolVersion(ctx)
+		if err != nil {
+			failures = errors.Join(failures, err)
+			continue
+		}
 		failures = errors.Join(failures, checkNotFrozen(ledger, summary))
 		results = append(results, ledgerReport{
 			Ledger: ledger.ID(), Height: header.Height(), Time: header.CommitTime().UTC(),
-			ProtocolVersion: header.Trailer.Version(),
-			UpgradeDue:      header.Trailer.Version() < protocol.LatestVersion,
+			Stall:           statusreport.DescribeStall(ledger, header.CommitTime()),
+			ProtocolVersion: version,
+			UpgradeDue:      version < protocol.LatestVersion,
 			LightClient:     newLightClientReport(ledger, summary), Supplies: summary.Supplies,
 		})
 	}

@@ -67,7 +67,6 @@ func (r lightClientsReport) writeText(output io.Writer) {
 }
 
 func (a *application) newLightClientCommand() *cobra.Command {
-	const action = protocol.ActionRecoverClient
 	var ledgerID string
 	status := &cobra.Command{
 		Use:   "status",
@@ -76,13 +75,12 @@ func (a *application) newLightClientCommand() *cobra.Command {
 		RunE:  func(command *cobra.Command, _ []string) error { return a.showLightClients(command.Context(), ledgerID) },
 	}
 	a.addLedgerFlag(status, &ledgerID, "`ID` of the host ledger (default: both)")
-	return newParentCommand("light-client", "Inspect a light client, and recover a frozen one",
-		status,
-		a.newProposeCommand("propose", "Write a proposal to trust the other ledger's validators from its current tip",
-			action, fillRecoveryProposal),
-		a.newApproveCommand(action),
-		a.newExecuteCommand("recover", action, "Submit an approved recovery proposal", a.executeProposal),
-	)
+	return newParentCommand("light-client", "Inspect the light clients", status)
+}
+
+func (a *application) newRecoveryCommand() *cobra.Command {
+	return a.newProposeCommand("recover", "Restart a frozen light client from the other ledger's current validators and tip",
+		protocol.ActionRecoverClient, fillRecoveryProposal)
 }
 
 func (a *application) showLightClients(ctx context.Context, ledgerID string) error {
@@ -97,7 +95,11 @@ func (a *application) showLightClients(ctx context.Context, ledgerID string) err
 	return errors.Join(err, a.printReport(result))
 }
 
-func fillRecoveryProposal(ctx context.Context, host *client.Ledger, _ governanceState, draft *proposal) error {
+func fillRecoveryProposal(ctx context.Context, host *client.Ledger, state governanceState, draft *proposal) error {
+	if !state.ClientFrozen && state.ProtocolVersion >= protocol.Version3 {
+		return protocol.Rejectf(protocol.CodeInvalidField, "ledger", host.ID(),
+			"its light client is not frozen; first run: proofrelay governance propose freeze --ledger %s", host.ID())
+	}
 	counterparty, err := queryGovernanceState(ctx, host.Counterparty())
 	draft.Height = counterparty.Height
 	draft.Validators = counterparty.Validators

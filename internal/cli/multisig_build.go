@@ -11,9 +11,6 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// defaultCeremonyValidity leaves a day of slack to a ceremony that takes one.
-const defaultCeremonyValidity = 48 * time.Hour
-
 type multisigBuildFlags struct {
 	paymentArguments
 	kind        protocol.OperationKind
@@ -47,7 +44,7 @@ func (a *application) newBuildPaymentCommand(kind protocol.OperationKind, summar
 	addAccountFlag(command, &options.accountPath)
 	addOutputFlag(command, &options.outputPath, "new `FILE` for the unsigned transaction")
 	flags := command.Flags()
-	flags.DurationVar(&options.request.Validity, "validity", defaultCeremonyValidity,
+	flags.DurationVar(&options.request.Validity, "validity", client.DefaultSequencedValidity,
 		"time to sign and submit the transaction, at most 5d")
 	flags.Uint64Var(&options.position.Sequence, "sequence", 0, "the account's sequence `NUMBER` (default: its next)")
 	flags.Uint64Var(&options.position.Height, "height", 0,
@@ -94,10 +91,14 @@ func (a *application) buildMultisigPayment(ctx context.Context, options *multisi
 	if err := options.resolveFee(ctx, ledger, account); err != nil {
 		return err
 	}
+	isOffline := options.position.Height != 0
 	if err := options.resolvePosition(ctx, ledger, account); err != nil {
 		return err
 	}
 	operation, err := options.buildOperation(ledger)
+	if transfer, isTransfer := operation.(*protocol.Transfer); err == nil && isTransfer && !isOffline {
+		err = ledger.CheckTransfer(ctx, transfer.Payment)
+	}
 	if err != nil {
 		return err
 	}

@@ -83,7 +83,7 @@ func (r *contentsReport) setPayment(receiverLedgerID string, payment protocol.Pa
 func (r *contentsReport) writeText(output io.Writer) {
 	fmt.Fprintf(output, "id\t%s\nnetwork ID\t%s\nkind\t%s\nsender\t%s\n", r.ID, r.NetworkID, r.Kind, r.Sender)
 	if r.Receiver != "" {
-		fmt.Fprintf(output, "receiver\t%s\namount\t%s %s\nmemo\t%q\n", r.Receiver, r.Amount, r.Denom, r.Memo)
+		fmt.Fprintf(output, "receiver\t%s\namount\t%s %s\nmemo\t%s\n", r.Receiver, r.Amount, r.Denom, protocol.QuoteText(r.Memo))
 	}
 	fmt.Fprintf(output, "fee\t%s %s\n", r.Fee, r.Denom)
 	if r.Kind == protocol.OperationOpenChannel.String() {

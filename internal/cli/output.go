@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
-	"strings"
 	"text/tabwriter"
 
 	"github.com/proofrelay/proofrelay/protocol"
@@ -40,7 +38,7 @@ func (p *printer) printReport(result report) error {
 // printProgress writes a line for a person to read, and nothing with --json.
 func (p *printer) printProgress(format string, arguments ...any) {
 	if !p.useJSON {
-		fmt.Fprintln(p.stderr, escapeUnprintable(fmt.Sprintf(format, arguments...)))
+		fmt.Fprintln(p.stderr, escapeMultiline(fmt.Sprintf(format, arguments...)))
 	}
 }
 
@@ -66,18 +64,8 @@ func (p *printer) printError(err error) {
 	_ = json.NewEncoder(p.stderr).Encode(result) // a failed write to stderr cannot be reported
 }
 
-// escapeUnprintable replaces control and format characters, except newlines and tabs, with Go escapes.
-func escapeUnprintable(text string) string {
-	var escaped strings.Builder
-	for _, character := range text {
-		if character == '\n' || character == '\t' || strconv.IsPrint(character) {
-			escaped.WriteRune(character)
-		} else {
-			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
-		}
-	}
-	return escaped.String()
-}
+// escapeMultiline is protocol.EscapeText for text that may have newlines and tabs.
+func escapeMultiline(text string) string { return protocol.EscapeText(text, '\n', '\t') }
 
 // filesReport lists the files that a command wrote.
 type filesReport struct {

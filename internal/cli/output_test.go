@@ -61,7 +61,9 @@ func TestReferenceNamesEveryCommandAndFlag(t *testing.T) {
 			assert.True(t, strings.Contains(string(reference), name), "no page of docs/ mentions %q", name)
 		}
 		for _, subcommand := range command.Commands() {
-			checkCommand(subcommand)
+			if !subcommand.Hidden {
+				checkCommand(subcommand)
+			}
 		}
 	}
 	checkCommand(new(application).newRootCommand())

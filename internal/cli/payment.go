@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/decimal"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -31,6 +33,8 @@ type paymentFlags struct {
 	key          keyFlags
 	wait         waitFlags
 	signOnlyPath string
+	// sequence is empty, a number or "next".
+	sequence string
 }
 
 func addChannelFlag(command *cobra.Command, channelID *uint64) {
@@ -52,6 +56,13 @@ func (a *application) newTransferCommand() *cobra.Command {
 	command := a.newPaymentCommand("transfer", "Pay an account of the other ledger",
 		func(ledger *client.Ledger, ctx context.Context, key protocol.PrivateKey, payment client.PaymentRequest) (protocol.SignedTransaction, error) {
 			request.PaymentRequest = payment
+			transfer, err := ledger.BuildTransfer(ctx, request)
+			if err == nil {
+				err = ledger.CheckTransfer(ctx, transfer.Payment)
+			}
+			if err != nil {
+				return nil, err
+			}
 			return ledger.SignTransfer(ctx, key, request)
 		})
 	command.Example = `  proofrelay transfer osprey1... 1000 uusd --key alice.key --wait
@@ -102,6 +113,8 @@ func (a *application) newPaymentCommand(name, summary string, sign paymentSigner
 	addValidityFlag(command, &options.request.Validity)
 	command.Flags().StringVar(&options.signOnlyPath, "sign-only", "",
 		"write the signed transaction to a new `FILE` instead of submitting it")
+	command.Flags().StringVar(&options.sequence, "sequence", "",
+		"account sequence `NUMBER`, or next: the payment executes only after the sender's lower numbers")
 	command.MarkFlagsMutuallyExclusive("sign-only", "wait")
 	return command
 }
@@ -138,6 +151,14 @@ func (a *application) runPayment(ctx context.Context, options *paymentFlags, sig
 	if err != nil {
 		return err
 	}
+	if options.sequence != "" {
+		sequence, err := resolveSequence(ctx, ledger, key.Address(), options.sequence)
+		if err != nil {
+			return err
+		}
+		a.printProgress("Sequence %d", sequence)
+		options.request.Sequence = &sequence
+	}
 	signed, err := sign(ledger, ctx, key, options.request)
 	if err != nil {
 		return err
@@ -146,6 +167,18 @@ func (a *application) runPayment(ctx context.Context, options *paymentFlags, sig
 		return a.saveTransaction(options.signOnlyPath, ledger, signed)
 	}
 	return a.submitTransaction(ctx, ledger, signed, options.wait)
+}
+
+func resolveSequence(ctx context.Context, ledger *client.Ledger, sender protocol.Address, text string) (uint64, error) {
+	if normalizeName(text) == "next" {
+		return ledger.GetAccountSequence(ctx, sender)
+	}
+	digits, _ := decimal.NormalizeInteger(text) // Invalid text gives no digits, which fail below.
+	sequence, err := strconv.ParseUint(digits, 10, 64)
+	if err != nil {
+		return 0, newUsageError(`--sequence is %q, expected "next" or a number from 0`, text)
+	}
+	return sequence, nil
 }
 
 // checkZeroFee refuses an explicit --fee 0 that the SDK would silently raise to the minimum.

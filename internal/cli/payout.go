@@ -5,48 +5,29 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
-	"github.com/proofrelay/proofrelay/internal/payout"
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
+	"github.com/proofrelay/proofrelay/internal/payoutfile"
+	"github.com/proofrelay/proofrelay/payout"
+	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-type withdrawalReport struct {
-	payout.Withdrawal
-	State         payout.State  `json:"state"`
-	TransactionID protocol.Hash `json:"transaction_id,omitzero"`
-	Failure       string        `json:"failure,omitempty"`
-}
-
-type payoutReport struct {
-	Journal string `json:"journal"`
-	// PaidCount includes PaidEarlierCount, the rows that the journal had as paid when this run started.
-	PaidCount        int                `json:"paid_count"`
-	PaidEarlierCount int                `json:"paid_earlier_count"`
-	Withdrawals      []withdrawalReport `json:"withdrawals"`
-}
-
-func (r payoutReport) writeText(output io.Writer) {
-	for _, row := range r.Withdrawals {
-		if row.Failure != "" || row.State == payout.StateRefunded {
-			fmt.Fprintf(output, "id %q\t%s\t%s\t%s\n", row.ID, row.State, row.TransactionID, escapeUnprintable(row.Failure))
-		}
-	}
-	fmt.Fprintf(output, "%d of %d withdrawals are paid, %d of them by earlier runs. Keep %s with the file.\n",
-		r.PaidCount, len(r.Withdrawals), r.PaidEarlierCount, r.Journal)
-}
-
 type payoutFlags struct {
 	payout.Options
-	key      keyFlags
-	wait     waitFlags
-	ledgerID string
+	key          keyFlags
+	wait         waitFlags
+	ledgerID     string
+	storePath    string
+	journalPaths []string
+	isVerbatim   bool
 }
 
 func (a *application) newPayoutCommand() *cobra.Command {
@@ -55,7 +36,8 @@ func (a *application) newPayoutCommand() *cobra.Command {
 		Use:   "payout FILE --key FILE",
 		Short: "Pay each row of a CSV file exactly once; after a crash, run it again",
 		Long: "Pay each row of a CSV file exactly once. After a crash, run the same command again.\n\n" +
-			"The columns are id, receiver, amount, denom and, optionally, memo. A receiver may be on either ledger.",
+			"The columns are id, receiver, amount, denom and, optionally, memo. A receiver may be on either ledger.\n" +
+			"An id names one payment among all files of the sender.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return a.runPayout(command.Context(), arguments[0], &options)
@@ -65,19 +47,101 @@ func (a *application) newPayoutCommand() *cobra.Command {
 	options.wait.addTimeoutFlag(command)
 	a.addLedgerFlag(command, &options.ledgerID,
 		"`ID` of the paying ledger (default: the ledger that has the first row's denom)")
-	command.Flags().StringVar(&options.JournalPath, "journal", "",
-		"`FILE` that records what is signed and paid (default: FILE.journal)")
-	command.Flags().Func("history",
-		"`MODE` for rows that the ledger has paid and the journal lacks: check (the default) refuses, recover or ignore",
+	flags := command.Flags()
+	flags.StringVar(&options.storePath, "store", "",
+		"`FILE` that records the sender's ids (default: one per sender in $XDG_STATE_HOME/proofrelay/payout)")
+	flags.StringArrayVar(&options.journalPaths, "journal", nil,
+		"journal `FILE` of release 0.2.0 to import, besides the one beside the CSV file; repeatable")
+	flags.BoolVar(&options.isVerbatim, "verbatim", false, "accept an id or a memo that looks rewritten by a spreadsheet")
+	flags.BoolVar(&options.AllowRepeats, "allow-repeats", false,
+		"pay a new id although a payment with an unknown id has its receiver, denom and amount")
+	flags.Uint64Var(&options.FirstHeight, "first-height", 0, "`HEIGHT` below which no block paid an id that the store lacks")
+	flags.Func("history", "`MODE`: recover (the default) reads the blocks that the store lacks; ignore does not, and may pay again",
 		func(text string) error {
-			options.History = payout.HistoryMode(normalizeName(text))
-			modes := []payout.HistoryMode{payout.HistoryCheck, payout.HistoryRecover, payout.HistoryIgnore}
-			if !slices.Contains(modes, options.History) {
-				return errors.New("expected check, recover or ignore")
+			mode := normalizeName(text)
+			if !slices.Contains([]string{"check", "recover", "ignore"}, mode) {
+				return errors.New("expected recover or ignore")
 			}
+			options.SkipHistory = mode == "ignore"
 			return nil
 		})
 	return command
+}
+
+// resolveStorePath creates the directory of the default store, whose name does not depend on the CSV file.
+func (f *payoutFlags) resolveStorePath() error {
+	if f.storePath != "" {
+		return nil
+	}
+	directory := os.Getenv("XDG_STATE_HOME")
+	if !filepath.IsAbs(directory) {
+		home, err := os.UserHomeDir()
+		if err != nil {
+			return err
+		}
+		directory = filepath.Join(home, ".local", "state")
+	}
+	directory = filepath.Join(directory, "proofrelay", "payout", f.Ledger.Identity().NetworkID.String())
+	f.storePath = filepath.Join(directory, f.formatSender()+".db")
+	return durablefile.CreateDirectory(directory, 0o700)
+}
+
+func (f *payoutFlags) formatSender() string {
+	return protocol.FormatAddress(f.Ledger.ID(), f.Key.Address())
+}
+
+// openPayer imports the journals, and records the rows of the file at path.
+func (a *application) openPayer(path string, withdrawals []payout.Withdrawal, options *payoutFlags) (*payout.Payer, error) {
+	options.NormalizeID = payoutfile.NormalizeID
+	options.OnHistory = func(height, lastHeight uint64) {
+		a.printProgress("Searching for earlier payments: block %d of %d", height, lastHeight)
+	}
+	options.OnLongSearch = func(rowCount, paymentCount int) {
+		a.printProgress("Comparing %d new ids with %d payments that the store lacks. To avoid this, first run their files again, "+
+			"or pass --first-height.", rowCount, paymentCount)
+	}
+	payer, err := payout.Open(options.Options)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", options.storePath, err)
+	}
+	listing := payoutfile.Listing{Path: path, Withdrawals: withdrawals, AllowRepeats: options.AllowRepeats}
+	for index, journalPath := range append([]string{path + ".journal"}, options.journalPaths...) {
+		entries, err := payoutfile.ReadJournal(journalPath, options.Ledger.Identity().NetworkID, options.formatSender())
+		if errors.Is(err, fs.ErrNotExist) {
+			// A script for release 0.2.0 names the journal that it expects the run to create.
+			if index > 0 {
+				a.printProgress("Journal %s does not exist, and is no longer written: see --store.", journalPath)
+			}
+			continue
+		}
+		if err == nil {
+			err = payer.Import(entries, nil)
+		}
+		if errors.Is(err, payout.ErrReusedID) {
+			return nil, fmt.Errorf("journal %s: %w; to finish its file, pass a new --store", journalPath, err)
+		} else if err != nil {
+			return nil, fmt.Errorf("journal %s: %w", journalPath, err)
+		}
+		a.printProgress("The store has the %d ids of %s, which is no longer needed.", len(entries), journalPath)
+		for _, entry := range entries {
+			if index == 0 {
+				listing.JournalIDs = append(listing.JournalIDs, entry.ID)
+			}
+		}
+	}
+	return payer, payoutfile.RecordListing(payer, options.Store, listing)
+}
+
+// addPayoutHint names the flag that resolves err.
+func addPayoutHint(err error) error {
+	switch {
+	case errors.Is(err, payout.ErrUnattributedPayment):
+		return fmt.Errorf("%w; restore its original id, or pass --allow-repeats if it is a new payment", err)
+	case errors.Is(err, client.ErrHistoryPruned):
+		return fmt.Errorf("%w; list a gateway that has the blocks, or pass --first-height with a height before the first run of these rows", err)
+	default:
+		return err
+	}
 }
 
 func (a *application) runPayout(ctx context.Context, path string, options *payoutFlags) error {
@@ -85,7 +149,7 @@ func (a *application) runPayout(ctx context.Context, path string, options *payou
 	if err != nil {
 		return err
 	}
-	withdrawals, err := payout.ReadWithdrawals(path, network)
+	withdrawals, err := payoutfile.ReadWithdrawals(path, network, options.isVerbatim)
 	if err != nil {
 		return err
 	}
@@ -95,19 +159,30 @@ func (a *application) runPayout(ctx context.Context, path string, options *payou
 	if options.Key, err = options.key.loadKey(); err != nil {
 		return err
 	}
+	if err := options.resolveStorePath(); err != nil {
+		return fmt.Errorf("create the default store: %w; pass --store", err)
+	}
+	file, err := store.OpenFile(options.storePath)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	options.Store = file
+	payer, err := a.openPayer(path, withdrawals, options)
+	if err != nil {
+		return addPayoutHint(err)
+	}
 	progress := &payoutProgress{printer: &a.printer}
-	options.OnProgress = progress.showEntries
-	options.JournalPath = cmp.Or(options.JournalPath, path+".journal")
 	var entries []*payout.Entry
 	err = options.wait.runWithTimeout(ctx, func(ctx context.Context) (err error) {
-		entries, err = payout.Run(ctx, withdrawals, options.Options)
-		return err
+		entries, err = payer.Pay(ctx, withdrawals, progress.showEntries)
+		return addPayoutHint(err)
 	})
 	if progress.endLine(); entries == nil {
 		return err
 	}
 	result := payoutReport{
-		Journal:          options.JournalPath,
+		Store:            options.storePath,
 		PaidCount:        countEntries(entries)[payout.StatePaid],
 		PaidEarlierCount: progress.paidEarlierCount,
 	}
@@ -115,74 +190,4 @@ func (a *application) runPayout(ctx context.Context, path string, options *payou
 		result.Withdrawals = append(result.Withdrawals, newWithdrawalReport(entry))
 	}
 	return errors.Join(cmp.Or(err, checkPayoutOutcome(entries)), a.printReport(result))
-}
-
-func newWithdrawalReport(entry *payout.Entry) withdrawalReport {
-	result := withdrawalReport{Withdrawal: entry.Withdrawal, State: entry.State}
-	if entry.Transaction != nil {
-		result.TransactionID = entry.Transaction.ID()
-	}
-	if entry.Failure != nil {
-		result.Failure = entry.Failure.Error()
-	}
-	return result
-}
-
-func checkPayoutOutcome(entries []*payout.Entry) error {
-	for _, entry := range entries {
-		if entry.Failure != nil {
-			return fmt.Errorf("withdrawal %q has no final outcome, so do not pay it another way: %w", entry.ID, entry.Failure)
-		}
-	}
-	if refundedCount := countEntries(entries)[payout.StateRefunded]; refundedCount > 0 {
-		return &exitError{exitRefunded, fmt.Errorf("%d withdrawals were refunded; to pay one again, give it a new id", refundedCount)}
-	}
-	return nil
-}
-
-func countEntries(entries []*payout.Entry) map[payout.State]int {
-	counts := make(map[payout.State]int)
-	for _, entry := range entries {
-		counts[entry.State]++
-	}
-	return counts
-}
-
-// payoutProgress draws a bar on a terminal, and elsewhere prints a line per change.
-type payoutProgress struct {
-	*printer
-	bar              *progressbar.ProgressBar
-	previousText     string
-	paidEarlierCount int
-}
-
-func (p *payoutProgress) showEntries(entries []*payout.Entry, outage error) {
-	counts := countEntries(entries)
-	text := fmt.Sprintf("%d of %d paid, %d saved, %d signed",
-		counts[payout.StatePaid], len(entries), counts[payout.StateSaved], counts[payout.StateSigned])
-	if p.previousText == "" {
-		p.paidEarlierCount = counts[payout.StatePaid]
-		if !p.useJSON && term.IsTerminal(int(os.Stderr.Fd())) {
-			// Each withdrawal takes two steps: saved, then final.
-			p.bar = progressbar.NewOptions(2*len(entries), progressbar.OptionSetWriter(p.stderr), progressbar.OptionFullWidth())
-		}
-	}
-	switch {
-	case outage != nil:
-		p.endLine()
-		p.printProgress("Retrying: %v", outage)
-	case p.bar != nil:
-		p.bar.Describe(text)
-		// A failed write to stderr cannot be reported.
-		_ = p.bar.Set(counts[payout.StateSaved] + 2*(counts[payout.StatePaid]+counts[payout.StateRefunded]))
-	case text != p.previousText:
-		p.printProgress("%s", text)
-	}
-	p.previousText = text
-}
-
-func (p *payoutProgress) endLine() {
-	if p.bar != nil {
-		fmt.Fprintln(p.stderr)
-	}
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -15,7 +16,8 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
-	"github.com/proofrelay/proofrelay/internal/payout"
+	"github.com/proofrelay/proofrelay/payout"
+	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -50,6 +52,7 @@ func TestPayoutPaysEachRowOnceAcrossKills(t *testing.T) {
 	}
 	path := filepath.Join(t.TempDir(), "withdrawals.csv")
 	require.NoError(t, os.WriteFile(path, []byte(rows.String()), 0o600))
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
 	newCommand := func() *exec.Cmd {
 		arguments := []string{"payout", path, "--network", network.NetworkPath(), "--key", network.GetAccountKeyPath("alice")}
 		return exec.CommandContext(t.Context(), network.Executable, arguments...)
@@ -78,7 +81,9 @@ func TestPayoutPaysEachRowOnceAcrossKills(t *testing.T) {
 	// The sender's balance also shows a second payment that is still in flight.
 	sender, err := network.Kestrel.GetBalances(t.Context(), network.LoadAccount(t, "alice").Address())
 	require.NoError(t, err)
-	require.Equal(t, protocol.NewAmount(devnet.DemoBalance-rowCount*(7+devnet.DefaultMinimumFee)),
+	announcementCount, err := network.Kestrel.GetAccountSequence(t.Context(), network.LoadAccount(t, "alice").Address())
+	require.NoError(t, err)
+	require.Equal(t, protocol.NewAmount(devnet.DemoBalance-7*rowCount-(rowCount+announcementCount)*devnet.DefaultMinimumFee),
 		sender.GetAmount("uusd"))
 	for ledger, addresses := range receivers {
 		balances, err := ledger.GetManyBalances(t.Context(), addresses)
@@ -87,5 +92,38 @@ func TestPayoutPaysEachRowOnceAcrossKills(t *testing.T) {
 			require.Len(t, balance.Coins, 1)
 			require.Equal(t, protocol.NewAmount(7), balance.Coins[0].Amount)
 		}
+	}
+}
+
+func TestPayoutImportsAJournalOfRelease020(t *testing.T) {
+	network := devnettest.Start(t, func(options *devnet.Options) { options.SetValidatorCount(1) })
+	key := network.LoadAccount(t, "alice")
+	receiver := protocol.FormatAddress(network.Kestrel.ID(), protocol.Address{1})
+	// The nonce is random, so only the journal relates this transaction to its row.
+	signed, err := network.Kestrel.SignSend(t.Context(), key, client.PaymentRequest{Receiver: receiver, Denom: "uusd", Amount: protocol.NewAmount(7)})
+	require.NoError(t, err)
+	directory := t.TempDir()
+	journal, err := store.OpenFile(filepath.Join(directory, "first.csv.journal"))
+	require.NoError(t, err)
+	require.NoError(t, journal.Update(func(tx store.Transaction) error {
+		owner := fmt.Appendf(nil, "format 1, network %s, sender %s",
+			network.Kestrel.Identity().NetworkID, protocol.FormatAddress(network.Kestrel.ID(), key.Address()))
+		entry := map[string]any{"id": "007", "receiver": receiver, "denom": "uusd", "amount": "7", "state": "signed", "transaction": signed}
+		return errors.Join(tx.Put("metadata", "owner", owner), store.Table[any]("entries").Put(tx, "7", entry))
+	}))
+	require.NoError(t, journal.Close())
+
+	runPayout := func(name, account string) string {
+		path := filepath.Join(directory, name)
+		require.NoError(t, os.WriteFile(path, []byte("id,receiver,amount,denom\n007,"+receiver+",7,uusd\n"), 0o600))
+		command := exec.CommandContext(t.Context(), network.Executable,
+			"payout", path, "--json", "--network", network.NetworkPath(), "--key", network.GetAccountKeyPath(account))
+		command.Env = append(os.Environ(), "XDG_STATE_HOME="+directory)
+		output, _ := command.CombinedOutput()
+		return string(output)
+	}
+	require.Contains(t, runPayout("first.csv", "bob"), "but this run has")
+	for _, name := range []string{"first.csv", "first.csv", "renamed.csv"} {
+		require.Contains(t, runPayout(name, "alice"), fmt.Sprintf(`"state":"paid","transaction_id":"%s"`, signed.ID()))
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,17 +22,42 @@ type signingSetReport struct {
 	ValidatorsHash protocol.Hash `json:"validators_hash"`
 }
 
+type signersReport []signingSetReport
+
+func newSignersReport(signers []client.SigningSet) (result signersReport) {
+	for _, set := range signers {
+		result = append(result, signingSetReport{Ledger: set.LedgerID, Height: set.Height, ValidatorsHash: set.Hash})
+	}
+	return result
+}
+
+func (r signersReport) writeText(output io.Writer) {
+	for _, set := range r {
+		fmt.Fprintf(output, "signed by\tvalidators hash %s at %s height %d\n", set.ValidatorsHash, set.Ledger, set.Height)
+	}
+}
+
 type verificationReport struct {
 	*transactionReport
-	Signers []signingSetReport `json:"signed_by"`
+	Signers signersReport `json:"signed_by"`
 	status  *client.Status
 }
 
 func (r verificationReport) writeText(output io.Writer) {
 	r.transactionReport.writeText(output)
-	for _, set := range r.Signers {
-		fmt.Fprintf(output, "signed by\tvalidators hash %s at %s height %d\n", set.ValidatorsHash, set.Ledger, set.Height)
-	}
+	r.Signers.writeText(output)
+}
+
+type balanceVerificationReport struct {
+	*balanceListReport
+	Time    time.Time     `json:"time"`
+	Signers signersReport `json:"signed_by"`
+}
+
+func (r balanceVerificationReport) writeText(output io.Writer) {
+	r.balanceListReport.writeText(output)
+	fmt.Fprintf(output, "time\t%s\n", r.Time.Format(time.RFC3339))
+	r.Signers.writeText(output)
 }
 
 func (a *application) saveProof(
@@ -40,7 +67,11 @@ func (a *application) saveProof(
 	if err != nil {
 		return fmt.Errorf("get proof: %w", err)
 	}
-	if err := durablefile.Create(path, proof.Encode(), 0o644); err != nil {
+	return a.writeProofFile(path, proof.Encode())
+}
+
+func (a *application) writeProofFile(path string, encoded []byte) error {
+	if err := durablefile.Create(path, encoded, 0o644); err != nil {
 		return err
 	}
 	a.printProgress("Wrote the proof to %s", path)
@@ -50,7 +81,7 @@ func (a *application) saveProof(
 func (a *application) newVerifyCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "verify FILE",
-		Short: "Check a proof from status --proof against the network file; this needs no network",
+		Short: "Check a proof from status --proof or balance --proof against the network file; this needs no network",
 		Args:  cobra.ExactArgs(1),
 		RunE:  func(_ *cobra.Command, arguments []string) error { return a.verifyProofFile(arguments[0]) },
 	}
@@ -70,15 +101,35 @@ func (a *application) verifyProofFile(path string) error {
 	if err != nil {
 		return err
 	}
+	verifyProof := verifyTransferProof
+	if client.IsBalanceProof(encoded) {
+		verifyProof = verifyBalanceProof
+	}
 	result, err := verifyProof(encoded, network)
 	if err != nil {
 		return &exitError{exitInvalidProof, fmt.Errorf("%s proves nothing on the network of %s: %w", path, a.networkPath, err)}
 	}
 	a.printProgress("The proof is valid, unless keys of the validator sets that signed it have leaked.")
-	return errors.Join(checkOutcome(result.status), a.printReport(result))
+	if transfer, ok := result.(*verificationReport); ok {
+		err = checkOutcome(transfer.status)
+	}
+	return errors.Join(err, a.printReport(result))
 }
 
-func verifyProof(encoded []byte, network *client.Network) (*verificationReport, error) {
+func verifyBalanceProof(encoded []byte, network *client.Network) (report, error) {
+	verified, err := client.VerifyBalanceProof(network, encoded)
+	if err != nil {
+		return nil, err
+	}
+	selection := denomSelection{ledgerID: verified.LedgerID, denoms: verified.Denoms}
+	return balanceVerificationReport{
+		balanceListReport: selection.buildListReport(verified.Height, verified.Addresses, verified.Balances),
+		Time:              verified.Time.UTC(),
+		Signers:           slices.Compact(newSignersReport(verified.Signers)),
+	}, nil
+}
+
+func verifyTransferProof(encoded []byte, network *client.Network) (report, error) {
 	proof, err := client.DecodeProof(encoded)
 	if err != nil {
 		return nil, err
@@ -96,12 +147,9 @@ func verifyProof(encoded []byte, network *client.Network) (*verificationReport, 
 		return nil, err
 	}
 	result := &verificationReport{transactionReport: newTransactionReport(ledger, verified.Status), status: verified.Status}
-	if !verified.Status.State.IsFinal() {
+	if !verified.Status.State.IsFinal() && verified.Status.Decline == nil {
 		result.Detail = "the proof says nothing about later blocks"
 	}
-	for _, set := range verified.Signers {
-		result.Signers = append(result.Signers,
-			signingSetReport{Ledger: set.LedgerID, Height: set.Height, ValidatorsHash: set.Hash})
-	}
+	result.Signers = newSignersReport(verified.Signers)
 	return result, nil
 }

@@ -38,14 +38,15 @@ type proposal struct {
 
 	// The remaining fields are those of protocol.Governance.
 
-	Sequence       uint64                 `json:"sequence"                  toml:"sequence" required:"true"`
-	Height         uint64                 `json:"height,omitempty"          toml:"height,omitempty"`
-	UpgradeVersion protocol.Version       `json:"upgrade_version,omitempty" toml:"upgrade_version,omitempty"`
-	Supply         *protocol.Amount       `json:"supply,omitempty"          toml:"supply,omitempty"`
-	SupplyReceiver string                 `json:"supply_receiver,omitempty" toml:"supply_receiver,omitempty"`
-	Denom          *proposedDenom         `json:"denom,omitempty"           toml:"denom,omitempty"`
-	Limits         *protocol.LedgerLimits `json:"limits,omitempty"          toml:"limits,omitempty"`
-	Validators     protocol.ValidatorSet  `json:"validators,omitempty"      toml:"validators,omitempty"`
+	Sequence         uint64                 `json:"sequence"                  toml:"sequence" required:"true"`
+	ValidUntilHeight uint64                 `json:"valid_until_height,omitempty" toml:"valid_until_height,omitempty"`
+	Height           uint64                 `json:"height,omitempty"          toml:"height,omitempty"`
+	UpgradeVersion   protocol.Version       `json:"upgrade_version,omitempty" toml:"upgrade_version,omitempty"`
+	Supply           *protocol.Amount       `json:"supply,omitempty"          toml:"supply,omitempty"`
+	SupplyReceiver   string                 `json:"supply_receiver,omitempty" toml:"supply_receiver,omitempty"`
+	Denom            *proposedDenom         `json:"denom,omitempty"           toml:"denom,omitempty"`
+	Limits           *protocol.LedgerLimits `json:"limits,omitempty"          toml:"limits,omitempty"`
+	Validators       protocol.ValidatorSet  `json:"validators,omitempty"      toml:"validators,omitempty"`
 
 	// operation is set by Validate. It has no approvals.
 	operation protocol.Governance
@@ -131,6 +132,9 @@ func (p *proposal) validateVersions(action protocol.GovernanceAction) error {
 	switch {
 	case p.ProtocolVersion == 0 || p.ProtocolVersion > protocol.LatestVersion:
 		return fmt.Errorf("protocol_version is %d, expected 1 to %d", p.ProtocolVersion, protocol.LatestVersion)
+	case (p.ValidUntilHeight != 0) != (p.ProtocolVersion >= protocol.Version3):
+		return fmt.Errorf("valid_until_height is %d at protocol_version %d; it is required from version 3, and not allowed before",
+			p.ValidUntilHeight, p.ProtocolVersion)
 	case isVersion1 && action > protocol.ActionUpgrade:
 		return protocol.Rejectf(protocol.CodeUpgradePending, "action", action, "needs protocol version 2; %s",
 			formatUpgradeStep(p.LedgerID))
@@ -141,7 +145,9 @@ func (p *proposal) validateVersions(action protocol.GovernanceAction) error {
 }
 
 func (p *proposal) buildOperation(action protocol.GovernanceAction) (protocol.Governance, error) {
-	operation := protocol.Governance{Sequence: p.Sequence, Action: action, Height: p.Height, Version: p.UpgradeVersion}
+	operation := protocol.Governance{
+		Sequence: p.Sequence, Action: action, ValidUntilHeight: p.ValidUntilHeight, Height: p.Height, Version: p.UpgradeVersion,
+	}
 	if p.ProtocolVersion > protocol.Version1 {
 		operation.NetworkID = p.NetworkID
 	}
@@ -172,6 +178,9 @@ func (p *proposal) writeText(output io.Writer) {
 	operation := &p.operation
 	fmt.Fprintf(output, "%s on %s, governance sequence %d\n", operation.Action, p.LedgerID, operation.Sequence)
 	fmt.Fprintln(output, "network ID", formatNetworkID(cmp.Or(operation.NetworkID, operation.UpgradeNetworkID)))
+	if operation.ValidUntilHeight != 0 {
+		fmt.Fprintln(output, "valid until height", operation.ValidUntilHeight)
+	}
 	switch operation.Action {
 	case protocol.ActionUpdateValidators:
 		writeValidators(output, operation.Validators)
@@ -186,7 +195,7 @@ func (p *proposal) writeText(output io.Writer) {
 		fmt.Fprintln(output)
 	case protocol.ActionListDenom, protocol.ActionUpdateDenom:
 		denoms := denomTable{operation.Denom}
-		denoms.writeText(output)
+		fmt.Fprintln(output, denomColumns+"\n"+formatDenomRow(&operation.Denom))
 		if !operation.Supply.IsZero() {
 			fmt.Fprintf(output, "Credit the supply of %s to %s\n",
 				denoms.formatCoin(operation.Supply, operation.Denom.Name), protocol.FormatAddress(p.LedgerID,
@@ -197,17 +206,4 @@ func (p *proposal) writeText(output io.Writer) {
 	case protocol.ActionFreezeClient:
 		fmt.Fprintln(output, "Accept no proof from the other ledger until the light client is recovered")
 	}
-}
-
-// loadProposal reads a proposal file. Unless expectedAction is anyAction, the file must hold that action.
-func loadProposal(path string, expectedAction protocol.GovernanceAction) (*proposal, error) {
-	loaded := new(proposal)
-	if err := tomlfile.Load(path, loaded); err != nil {
-		return nil, err
-	}
-	if expectedAction != anyAction && loaded.operation.Action != expectedAction {
-		return nil, protocol.Rejectf(protocol.CodeInvalidField, "action", loaded.Action, "this command expects %q in %s",
-			expectedAction, path)
-	}
-	return loaded, nil
 }

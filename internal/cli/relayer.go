@@ -11,7 +11,7 @@ import (
 
 func (a *application) newRelayerCommand() *cobra.Command {
 	var options relayer.Options
-	var feeReceivers []string
+	var feeReceivers, endpoints []string
 	var logLevel slog.Level
 	command := &cobra.Command{
 		Use:   "relayer --fee-receiver ADDRESS --fee-receiver ADDRESS",
@@ -19,6 +19,9 @@ func (a *application) newRelayerCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if options.Network, err = a.loadNetwork(); err != nil {
+				return err
+			}
+			if err := relayer.SelectEndpoints(options.Network, endpoints); err != nil {
 				return err
 			}
 			if options.FeeReceivers, err = relayer.ParseFeeReceivers(options.Network, feeReceivers); err != nil {
@@ -30,6 +33,7 @@ func (a *application) newRelayerCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&feeReceivers, "fee-receiver", nil, "`ADDRESS` that earns the fees; give one per ledger")
+	flags.StringSliceVar(&endpoints, "endpoints", nil, "the `URL`s of gateways' relay listeners, or \"validators\"; the default is the network file's gateways")
 	flags.BoolVar(&options.Once, "once", false, "exit when every transfer saved before the start is settled")
 	flags.StringVar(&options.MetricsAddress, "metrics-address", "", "serve metrics and health checks on `HOST:PORT`")
 	flags.TextVar(&logLevel, "log-level", new(slog.LevelInfo), "`LEVEL`: debug, info, warn or error")

@@ -89,8 +89,10 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newPayoutCommand(), a.newMultisigCommand(),
 		a.newStatusCommand(), a.newBalanceCommand(), a.newDepositsCommand(), a.newStatementCommand(), a.newChannelCommand(),
 	)
+	lightClient := a.newLightClientCommand()
+	a.addGovernanceAliases(root, lightClient)
 	addHelpGroup(root, "Govern and verify:",
-		a.newGovernanceCommand(), a.newValidatorSetCommand(), a.newLightClientCommand(), a.newVerifyCommand(), a.newAuditCommand(),
+		a.newGovernanceCommand(), lightClient, a.newVerifyCommand(), a.newAuditCommand(),
 	)
 	UseDecimalFlags(root)
 	return root

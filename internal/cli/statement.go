@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"math/big"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -24,6 +25,24 @@ import (
 
 var statementColumns = []string{"time", "height", "kind", "denom", "change", "balance", "transaction_id", "counterparty", "memo"}
 
+var completenessNotes = map[client.Completeness]string{
+	client.CompletenessProven:  "Each row is proven, and so is that none of the range is missing.",
+	client.CompletenessQuorum:  "Each row is proven. That none is missing is the word of a quorum of gateway operators.",
+	client.CompletenessGateway: "Each row is proven. That none is missing, and so the opening balance, is the word of one gateway.",
+}
+
+type statementReport struct {
+	*client.Statement
+	ledgerID       string
+	showsAddresses bool
+}
+
+// balanceKey names one balance of a statement.
+type balanceKey struct {
+	address protocol.Address
+	denom   string
+}
+
 // statementRow is one balance change.
 type statementRow struct {
 	Time   time.Time `json:"time"`
@@ -37,6 +56,8 @@ type statementRow struct {
 	TransactionID string `json:"transaction_id,omitempty"`
 	Counterparty  string `json:"counterparty,omitempty"`
 	Memo          string `json:"memo,omitempty"`
+	// Address is set with --addresses.
+	Address string `json:"address,omitempty"`
 }
 
 func newStatementRow(row client.StatementRow) statementRow {
@@ -52,10 +73,14 @@ func newStatementRow(row client.StatementRow) statementRow {
 
 // listCells escapes the memo for a spreadsheet, and for the terminal that may show the file.
 func (r statementRow) listCells() []string {
-	return []string{
+	cells := []string{
 		r.Time.Format(time.RFC3339), strconv.FormatUint(r.Height, 10), r.Kind, r.Denom, r.Change, r.Balance,
-		r.TransactionID, r.Counterparty, csvfile.EscapeFormula(escapeUnprintable(r.Memo)),
+		r.TransactionID, r.Counterparty, csvfile.EscapeFormula(escapeMultiline(r.Memo)),
 	}
+	if r.Address != "" {
+		cells = append(cells, r.Address)
+	}
+	return cells
 }
 
 func (r statementRow) formatLine(denoms denomTable) string {
@@ -74,27 +99,35 @@ func (r statementRow) formatLine(denoms denomTable) string {
 		line += "  " + r.Counterparty
 	}
 	if r.Memo != "" {
-		line += fmt.Sprintf("  memo %q", r.Memo)
+		line += "  memo " + protocol.QuoteText(r.Memo)
 	}
-	return strings.TrimSpace(line)
+	return strings.TrimSpace(r.Address + "  " + line)
 }
 
 func (a *application) newStatementCommand() *cobra.Command {
 	var request client.StatementRequest
+	var addressesPath string
 	var useCSV bool
 	command := &cobra.Command{
-		Use:               "statement ADDRESS",
-		Short:             "List every balance change of an account, between verified opening and closing balances",
-		Args:              cobra.ExactArgs(1),
+		Use:               "statement {ADDRESS | --addresses FILE}",
+		Short:             "List every balance change of one or many accounts, between verified opening and closing balances",
+		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if useCSV && a.useJSON {
 				return newUsageError("--csv and --json exclude each other")
 			}
-			return a.showStatement(command.Context(), arguments[0], request, useCSV)
+			if (len(arguments) == 0) == (addressesPath == "") {
+				return newUsageError("statement needs either ADDRESS or --addresses")
+			}
+			return a.showStatement(command.Context(), arguments, addressesPath, request, useCSV)
 		},
 	}
+	addAddressesFlag(command, &addressesPath)
 	flags := command.Flags()
+	flags.BoolVar(&request.TrustIndex, "trust-index", false,
+		"download only a proof of each row; one gateway could then omit rows, and so falsify the opening balance")
+	command.MarkFlagsMutuallyExclusive("addresses", "trust-index")
 	flags.BoolVar(&useCSV, "csv", false, "print the rows as CSV")
 	flags.Func("from", "`START`: a height, a UTC date or an RFC 3339 time (default: the first indexed block)",
 		func(text string) (err error) {
@@ -125,16 +158,17 @@ func parseRangeBound(text string, dayOffset int) (uint64, time.Time, error) {
 }
 
 func (a *application) showStatement(
-	ctx context.Context, addressText string, request client.StatementRequest, useCSV bool,
+	ctx context.Context, arguments []string, addressesPath string, request client.StatementRequest, useCSV bool,
 ) error {
-	ledger, address, err := a.openAccount(addressText)
+	ledger, addresses, err := a.openAccounts(arguments, addressesPath)
 	if err != nil {
 		return err
 	}
-	statement, err := ledger.GetStatement(ctx, address, request)
-	if err != nil {
+	statement := statementReport{ledgerID: ledger.ID(), showsAddresses: addressesPath != ""}
+	if statement.Statement, err = ledger.GetCombinedStatement(ctx, addresses, request); err != nil {
 		return err
 	}
+	a.printProgress("%s", completenessNotes[statement.Completeness])
 	output := bufio.NewWriter(a.stdout)
 	switch {
 	case a.useJSON:
@@ -148,19 +182,25 @@ func (a *application) showStatement(
 	return errors.Join(err, output.Flush())
 }
 
-func writeStatementRows(ctx context.Context, statement *client.Statement, writeRow func(statementRow) error) error {
-	balances := make(map[string]*big.Int)
-	for _, coin := range statement.Opening {
-		balances[coin.Denom], _ = new(big.Int).SetString(coin.Amount.String(), 10)
+func writeStatementRows(ctx context.Context, statement statementReport, writeRow func(statementRow) error) error {
+	balances := make(map[balanceKey]*big.Int)
+	for address, coins := range statement.AccountOpenings {
+		for _, coin := range coins {
+			balances[balanceKey{address, coin.Denom}], _ = new(big.Int).SetString(coin.Amount.String(), 10)
+		}
 	}
 	for row, err := range statement.Rows(ctx) {
 		if err != nil {
 			return fmt.Errorf("the statement is incomplete: %w", err)
 		}
 		result := newStatementRow(row)
+		if statement.showsAddresses {
+			result.Address = protocol.FormatAddress(statement.ledgerID, row.Address)
+		}
 		if !statement.OmitsVersion1Fees {
-			balance := cmp.Or(balances[row.Denom], new(big.Int))
-			balances[row.Denom] = balance.Add(balance, row.Change)
+			key := balanceKey{row.Address, row.Denom}
+			balance := cmp.Or(balances[key], new(big.Int))
+			balances[key] = balance.Add(balance, row.Change)
 			result.Balance = balance.String()
 		}
 		if err := writeRow(result); err != nil {
@@ -178,17 +218,21 @@ func writeStatementRows(ctx context.Context, statement *client.Statement, writeR
 	return nil
 }
 
-func writeStatementCSV(ctx context.Context, output io.Writer, statement *client.Statement) error {
+func writeStatementCSV(ctx context.Context, output io.Writer, statement statementReport) error {
 	writer := csv.NewWriter(output)
 	defer writer.Flush()
-	if err := writer.Write(statementColumns); err != nil {
+	columns := statementColumns
+	if statement.showsAddresses {
+		columns = append(slices.Clone(columns), "address")
+	}
+	if err := writer.Write(columns); err != nil {
 		return err
 	}
 	return writeStatementRows(ctx, statement, func(row statementRow) error { return writer.Write(row.listCells()) })
 }
 
 // writeStatementText prints the closing balance only below a complete list of rows.
-func writeStatementText(ctx context.Context, output io.Writer, statement *client.Statement, denoms denomTable) error {
+func writeStatementText(ctx context.Context, output io.Writer, statement statementReport, denoms denomTable) error {
 	if !statement.OmitsVersion1Fees {
 		fmt.Fprintf(output, "Opening balance before height %d: %s\n",
 			statement.FirstHeight, denoms.formatCoins(statement.Opening))

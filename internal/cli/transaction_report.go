@@ -8,6 +8,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/statusreport"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // transactionReport is the output of every command that submits or looks up a transaction.
@@ -42,7 +43,7 @@ func (p *printer) printTransaction(ctx context.Context, ledger *client.Ledger, r
 }
 
 func (r *transactionReport) writeText(output io.Writer) {
-	fmt.Fprintf(output, "id\t%s\nstate\t%s: %s\n", r.ID, r.State, escapeUnprintable(r.Detail))
+	fmt.Fprintf(output, "id\t%s\nstate\t%s: %s\n", r.ID, r.State, escapeMultiline(r.Detail))
 	if r.Included == nil && r.ValidUntilHeight != 0 {
 		fmt.Fprintf(output, "valid until\t%s height %d\nreference\t%s\n", r.Ledger, r.ValidUntilHeight, r.Reference)
 	}
@@ -53,7 +54,7 @@ func (r *transactionReport) writeText(output io.Writer) {
 			fmt.Fprintf(output, "fee\t%s\n", r.denoms.formatCoin(payment.Fee, payment.Denom))
 		}
 		if payment.Memo != "" {
-			fmt.Fprintf(output, "memo\t%q\n", payment.Memo)
+			fmt.Fprintf(output, "memo\t%s\n", protocol.QuoteText(payment.Memo))
 		}
 	}
 	if r.ChannelID != nil {
@@ -80,7 +81,7 @@ func checkOutcome(status *client.Status) error {
 	case status.State == client.StateRefunded:
 		return &exitError{exitRefunded, fmt.Errorf("transfer %s was refunded", status.ID)}
 	case status.State == client.StateNotIncluded:
-		return &exitError{exitNotIncluded, fmt.Errorf("transaction %s expired and was not included", status.ID)}
+		return &exitError{exitNotIncluded, fmt.Errorf("transaction %s was not included, and can no longer execute", status.ID)}
 	case status.State == client.StateUndetermined:
 		return &exitError{exitUndetermined, fmt.Errorf("the outcome of transfer %s cannot be determined: %w", status.ID, status.Cause)}
 	case status.State == client.StateUnknown && status.HistoryIncomplete:

@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/proofrelay/proofrelay/internal/validator"
+	"github.com/proofrelay/proofrelay/internal/validator/catchup"
 	"github.com/proofrelay/proofrelay/internal/validator/config"
 )
 
@@ -25,5 +26,10 @@ func newValidatorCommand() *cobra.Command {
 	command.Flags().StringVar(&configPath, "config", "validator.toml", "configuration `FILE`")
 	command.Flags().Uint64Var(&options.ResumeSigningHeight, "resume-signing-height", 0,
 		"sign at this stalled `HEIGHT` without a usable signing state, at the risk of double-signing there")
+	command.Flags().Func("trusted-header", "accept the block `HEIGHT:HASH` and its ancestors without a quorum of peers",
+		func(text string) (err error) {
+			options.TrustedHeader, err = catchup.ParseHeaderID(text)
+			return err
+		})
 	return command
 }

@@ -24,19 +24,9 @@ func (r setChangeReport) writeText(output io.Writer) {
 		r.LightClient.Host, r.LightClient.Counterparty, r.LightClient.LatestHeight, r.LightClient.ValidatorsHash)
 }
 
-func (a *application) newValidatorSetCommand() *cobra.Command {
-	const action = protocol.ActionUpdateValidators
-	show := a.newLedgerCommand("show", "Show the verified validator set",
-		func(ctx context.Context, ledger *client.Ledger) error {
-			state, err := queryGovernanceState(ctx, ledger)
-			if err != nil {
-				return err
-			}
-			return a.printReport(state)
-		})
-
+func (a *application) newValidatorsCommand() *cobra.Command {
 	var additions, removals []string
-	propose := a.newProposeCommand("propose", "Write a proposal that edits the current set", action,
+	propose := a.newProposeCommand("validators", "Add, remove or reweight validators", protocol.ActionUpdateValidators,
 		func(_ context.Context, _ *client.Ledger, host governanceState, draft *proposal) (err error) {
 			draft.Validators, err = editValidatorSet(host.Validators, additions, removals)
 			return err
@@ -45,11 +35,7 @@ func (a *application) newValidatorSetCommand() *cobra.Command {
 		"`PUBLIC_KEY[:POWER]` to add, or to give a new power; POWER defaults to 1")
 	propose.Flags().StringSliceVar(&removals, "remove", nil, "`PUBLIC_KEY` to remove")
 	propose.MarkFlagsOneRequired("add", "remove")
-
-	update := a.newExecuteCommand("update", action,
-		"Submit an approved proposal and wait until the other ledger has passed the change", a.updateValidators)
-	return newParentCommand("validator-set", "Show and change a ledger's validators", show, propose,
-		a.newApproveCommand(action), update)
+	return propose
 }
 
 func editValidatorSet(current protocol.ValidatorSet, additions, removals []string) (protocol.ValidatorSet, error) {

@@ -9,7 +9,7 @@
 //	keys/NAME.key                 demo accounts
 //	LEDGER/validator/INDEX/       validator.toml, validator.key, data/, process.pid, process.log
 //	relayer/GROUP/INDEX/          network.toml, fee-receiver.key, process.pid, process.log
-//	gateway/INDEX/                network.toml, data/, process.pid, process.log
+//	gateway/INDEX/                operator.key, network.toml, data/, process.pid, process.log
 //
 // No supervisor runs: any program that opens the directory can inspect and stop the processes. Key
 // files are not encrypted.

@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/genesis/launch"
 	"github.com/proofrelay/proofrelay/internal/keyfile"
+	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/internal/validator/config"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -131,9 +133,7 @@ func (l *layout) writeSharedFiles() error {
 	for _, options := range l.options.Ledgers {
 		l.network.Ledgers = append(l.network.Ledgers, l.describeLedger(options, demoAddresses))
 	}
-	for _, gateway := range l.devnet.ListProcesses(RoleGateway) {
-		l.network.Gateways = append(l.network.Gateways, describeServer(gateway))
-	}
+	l.network.Gateways = l.describeOperators(describeServer)
 	files, err := l.network.WriteFiles(l.devnet.Directory)
 	if err != nil {
 		return err
@@ -177,7 +177,24 @@ func (l *layout) describeLedger(options LedgerOptions, demoAddresses []protocol.
 }
 
 func describeServer(process *Process) launch.Server {
-	return launch.Server{Name: process.Name, Scheme: "http", APIAddress: process.APIAddress}
+	server := launch.Server{Name: process.Name, Scheme: "http", APIAddress: process.APIAddress}
+	if process.Role == RoleGateway {
+		server.OperatorKey = process.PublicKey
+	}
+	return server
+}
+
+func describeRelayListener(gateway *Process) launch.Server {
+	return launch.Server{Name: gateway.Name, Scheme: "http", APIAddress: cmp.Or(gateway.RelayAddress, gateway.APIAddress)}
+}
+
+// describeOperators returns the gateways of each operator.
+func (l *layout) describeOperators(describe func(*Process) launch.Server) [][]launch.Server {
+	operators := make([][]launch.Server, l.options.countGatewayOperators())
+	for index, gateway := range l.devnet.ListProcesses(RoleGateway) {
+		operators[index%len(operators)] = append(operators[index%len(operators)], describe(gateway))
+	}
+	return operators
 }
 
 func (l *layout) editConfig(process *Process, settings *config.Validator) {
@@ -193,11 +210,13 @@ func (l *layout) editConfig(process *Process, settings *config.Validator) {
 }
 
 // writeProcessNetworkFiles gives each relayer and gateway its own network.toml, so that RewriteLink can
-// route each one separately. A gateway follows the validators only.
+// route each one separately.
 func (l *layout) writeProcessNetworkFiles() error {
 	for _, process := range slices.Concat(l.devnet.ListProcesses(RoleRelayer), l.devnet.ListProcesses(RoleGateway)) {
-		var gateways []launch.Server
+		var gateways [][]launch.Server
 		if process.Role == RoleRelayer && l.options.RelayersUseGateways {
+			gateways = l.describeOperators(describeRelayListener)
+		} else if process.HasOperatorKey() {
 			gateways = l.network.Gateways
 		}
 		if err := durablefile.CreateDirectory(process.Directory(), 0o755); err != nil {
@@ -269,7 +288,29 @@ func (l *layout) addGateways() error {
 			"--listen", getListenAddress(process, process.APIAddress),
 			"--metrics-address", getListenAddress(process, process.MetricsAddress),
 		}
+		if l.options.HasRelayListeners {
+			process.RelayAddress = l.allocateAddress(host)
+			process.Arguments = append(process.Arguments, "--relay-listen", getListenAddress(process, process.RelayAddress))
+		}
 		l.devnet.attachProcess(process)
+		if err := l.addOperatorKey(process); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+func (l *layout) addOperatorKey(gateway *Process) (err error) {
+	operatorCount := l.options.countGatewayOperators()
+	if !l.options.HasGatewayKeys || !trust.CanRelayQuorum(operatorCount, operatorCount) {
+		return nil
+	}
+	gateway.Arguments = append(gateway.Arguments, "--operator-key", filepath.Join(gateway.Name, keyFileNames[RoleGateway]))
+	if gateway.Index < operatorCount {
+		gateway.PublicKey, err = l.writeKeyFile(gateway.Name, gateway.KeyPath())
+		return err
+	}
+	first := l.devnet.ListProcesses(RoleGateway)[gateway.Index%operatorCount]
+	gateway.PublicKey = first.PublicKey
+	return errors.Join(durablefile.CreateDirectory(gateway.Directory(), 0o755), os.Link(first.KeyPath(), gateway.KeyPath()))
 }

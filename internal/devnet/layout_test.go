@@ -25,6 +25,20 @@ func createDevnet(t *testing.T, edit func(options *Options)) *Devnet {
 	return devnet
 }
 
+// Release 0.2.0 rejects a network.toml with gateway_keys.
+func TestGatewayKeysAreOffByDefault(t *testing.T) {
+	readNetworkFile := func(devnet *Devnet) string {
+		contents, err := os.ReadFile(devnet.NetworkPath())
+		require.NoError(t, err)
+		return string(contents)
+	}
+	require.NotContains(t, readNetworkFile(createDevnet(t, func(options *Options) { options.GatewayCount = 2 })), "gateway_keys")
+	require.Contains(t, readNetworkFile(createDevnet(t, func(options *Options) {
+		options.GatewayCount = 2
+		options.HasGatewayKeys = true
+	})), "gateway_keys")
+}
+
 func TestMovedDirectoryIsStillConsistent(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "moved")
 	require.NoError(t, os.Rename(createDevnet(t, func(*Options) {}).Directory, directory))
@@ -54,18 +68,18 @@ func TestHostsAndHooksChangeTheAddresses(t *testing.T) {
 	devnet := createDevnet(t, func(options *Options) {
 		options.Ledgers[0].Hosts = []string{"first.invalid", "second.invalid"}
 		options.RewriteLink = func(link Link) (string, error) {
-			return strings.ReplaceAll(link.From, "/", "-") + "." + string(link.Listener) + "." + link.Address, nil
+			return strings.ReplaceAll(link.From, "/", "-") + "." + link.Address, nil
 		}
 		options.EditConfig = func(_ *Process, validator *config.Validator) { validator.HistoryRetention.Duration = time.Hour }
 	})
 	validator, err := config.LoadValidator(devnet.Processes[0].ConfigPath())
 	require.NoError(t, err)
 	require.Equal(t, "0.0.0.0:7100", validator.APIAddress)
-	require.Equal(t, "kestrel-validator-0.peer.second.invalid:7106", validator.Peers[0].PeerAddress)
+	require.Equal(t, "kestrel-validator-0.second.invalid:7106", validator.Peers[0].PeerAddress)
 	require.Equal(t, time.Hour, validator.HistoryRetention.Duration)
 	network, err := client.LoadNetwork(filepath.Join(devnet.FindProcess("relayer/honest/1").Directory(), networkFileName))
 	require.NoError(t, err)
-	require.Equal(t, "http://relayer-honest-1.api.first.invalid:7100", network.Ledgers[0].Endpoints[0])
+	require.Equal(t, "http://relayer-honest-1.first.invalid:7100", network.Ledgers[0].Endpoints[0])
 }
 
 func TestDerivedKeysGiveAnIdenticalGenesis(t *testing.T) {

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"time"
@@ -54,10 +55,17 @@ type Options struct {
 	RelayerHosts []string
 	// GatewayCount gateways are listed in the clients' network.toml.
 	GatewayCount int
+	// GatewayOperatorCount operators get the gateways round-robin. Zero selects one operator per gateway.
+	GatewayOperatorCount int
+	// HasGatewayKeys lets wallets use one connection (journal/single-connection.md). It is off by default because release
+	// 0.2.0 rejects a network.toml with gateway_keys. Set it if no program of that release reads the file.
+	HasGatewayKeys bool
 	// GatewayHosts are assigned to the gateways round-robin. Empty means this machine.
 	GatewayHosts []string
 	// RelayersUseGateways lists the gateways in each relayer's network.toml too.
 	RelayersUseGateways bool
+	// HasRelayListeners gives each gateway a second listener, which the relayers use.
+	HasRelayListeners bool
 	// HasExplorer adds an explorer process on this machine, unless a gateway serves that page.
 	HasExplorer bool
 	// MinimumFee applies to every denom.
@@ -93,19 +101,8 @@ type LedgerOptions struct {
 	Hosts []string
 }
 
-type (
-	// Listener names one of a process's listeners.
-	Listener = launch.Listener
-	// Link is one process's route to one listener of a validator or a gateway.
-	Link = launch.Link
-)
-
-// Listeners that other processes dial.
-const (
-	ListenerAPI       = launch.ListenerAPI
-	ListenerConsensus = launch.ListenerConsensus
-	ListenerPeer      = launch.ListenerPeer
-)
+// Link is one process's route to one listener of a validator or a gateway.
+type Link = launch.Link
 
 // NewOptions returns the default devnet: Kestrel with 2 s blocks, Osprey with 12 s blocks, and the
 // demo accounts alice and bob.
@@ -129,11 +126,13 @@ func (o *Options) SetValidatorCount(count int) {
 	o.Ledgers[1].ValidatorCount = count
 }
 
-// CountPorts returns how many ports the devnet uses: four per validator, two per gateway and one per
-// other process.
+// CountPorts returns how many ports the devnet uses: one per listener of each process.
 func (o *Options) CountPorts() int {
 	count := portsPerValidator * (o.Ledgers[0].ValidatorCount + o.Ledgers[1].ValidatorCount)
 	count += portsPerGateway * o.GatewayCount
+	if o.HasRelayListeners {
+		count += o.GatewayCount
+	}
 	for _, relayerCount := range o.Relayers {
 		count += relayerCount
 	}
@@ -174,5 +173,7 @@ func (o *Options) validate() error {
 	}
 	return nil
 }
+
+func (o *Options) countGatewayOperators() int { return cmp.Or(o.GatewayOperatorCount, o.GatewayCount) }
 
 func (o *Options) hasExplorerProcess() bool { return o.HasExplorer && o.GatewayCount == 0 }

@@ -32,7 +32,7 @@ const (
 	RoleExplorer  Role = "explorer"
 )
 
-var keyFileNames = map[Role]string{RoleValidator: "validator.key", RoleRelayer: "fee-receiver.key"}
+var keyFileNames = map[Role]string{RoleValidator: "validator.key", RoleRelayer: "fee-receiver.key", RoleGateway: "operator.key"}
 
 // ErrNotRunning means that a process does not run on this machine.
 var ErrNotRunning = errors.New("process is not running")
@@ -55,6 +55,7 @@ type Process struct {
 	APIAddress       string `toml:"api_address,omitempty"`
 	ConsensusAddress string `toml:"consensus_address,omitempty"`
 	PeerAddress      string `toml:"peer_address,omitempty"`
+	RelayAddress     string `toml:"relay_address,omitempty"`
 	MetricsAddress   string `toml:"metrics_address,omitempty"`
 
 	// Executable, if set, replaces Devnet.Executable. It runs in the devnet's directory, with
@@ -62,6 +63,8 @@ type Process struct {
 	Executable  string   `toml:"executable,omitempty"`
 	Arguments   []string `toml:"arguments"`
 	Environment []string `toml:"environment,omitempty"`
+	// Cores, if set, are the only CPUs on which Start lets the process run. They have an effect only on Linux.
+	Cores []int `toml:"-"`
 
 	devnet *Devnet
 }
@@ -78,8 +81,13 @@ func (p *Process) ConfigPath() string { return p.devnet.resolvePath(p.Name, conf
 // NetworkPath returns the path of a relayer's or a gateway's own network.toml.
 func (p *Process) NetworkPath() string { return p.devnet.resolvePath(p.Name, networkFileName) }
 
-// KeyPath returns the key file of a validator, or of a relayer's fee receiver.
+// KeyPath returns the key file of a validator, a relayer's fee receiver or a gateway's operator.
 func (p *Process) KeyPath() string { return p.devnet.resolvePath(p.Name, keyFileNames[p.Role]) }
+
+// HasOperatorKey reports whether p is a gateway that signs confirmations.
+func (p *Process) HasOperatorKey() bool {
+	return p.Role == RoleGateway && p.PublicKey != protocol.PublicKey{}
+}
 
 // LogPath returns the file that receives the process's standard output and standard error.
 func (p *Process) LogPath() string { return p.devnet.resolvePath(p.Name, "process.log") }
@@ -126,7 +134,7 @@ func (p *Process) startCommand() error {
 	command.Stderr = logFile
 	command.ExtraFiles = []*os.File{pidFile}
 	command.SysProcAttr = newProcessAttributes(p.devnet.ExitWithParent)
-	pid, err := startAndReap(command)
+	pid, err := startAndReap(command, p.Cores)
 	if err != nil {
 		return err
 	}
@@ -147,11 +155,15 @@ func (p *Process) findExecutable() (string, error) {
 
 // startAndReap starts command and waits for it in the background. The kernel sends the
 // parent-death signal when the creating thread exits, so that thread is held until the child exits.
-func startAndReap(command *exec.Cmd) (pid int, err error) {
+func startAndReap(command *exec.Cmd, cores []int) (pid int, err error) {
 	started := make(chan error)
 	go func() {
+		// The child inherits this thread's cores. The thread stays locked, so it ends with the goroutine.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
+		if err := confineThread(cores); err != nil {
+			started <- err
+			return
+		}
 		if err := command.Start(); err != nil {
 			started <- err
 			return

@@ -1,6 +1,10 @@
 package devnet
 
-import "syscall"
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
 
 func newProcessAttributes(exitWithParent bool) *syscall.SysProcAttr {
 	attributes := &syscall.SysProcAttr{Setsid: true}
@@ -8,4 +12,16 @@ func newProcessAttributes(exitWithParent bool) *syscall.SysProcAttr {
 		attributes.Pdeathsig = syscall.SIGKILL
 	}
 	return attributes
+}
+
+// confineThread restricts the calling thread to cores, if there are any.
+func confineThread(cores []int) error {
+	if len(cores) == 0 {
+		return nil
+	}
+	var set unix.CPUSet
+	for _, core := range cores {
+		set.Set(core)
+	}
+	return unix.SchedSetaffinity(0, &set)
 }

@@ -62,9 +62,6 @@ func (d *Devnet) UpgradeProtocol(ctx context.Context) error {
 		return err
 	}
 	defer sdk.Close()
-	if sdk.Ledgers()[0].Identity().GenesisVersion == protocol.LatestVersion {
-		return nil
-	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, ledger := range sdk.Ledgers() {
 		group.Go(func() error {
@@ -105,11 +102,15 @@ func repeatUntilDone(
 
 // advanceUpgrade submits the upgrade and waits for its activation height, unless the latest version is active.
 func (d *Devnet) advanceUpgrade(ctx context.Context, ledger *client.Ledger) (isActive bool, err error) {
-	tip, summary, err := ledger.GetSummary(ctx)
-	if err != nil || tip.Trailer.Version() == protocol.LatestVersion {
+	version, err := ledger.GetProtocolVersion(ctx)
+	if err != nil || version == protocol.LatestVersion {
 		return err == nil, err
 	}
-	operation, err := d.approveUpgrade(ledger, tip, summary.GovernanceSequence)
+	tip, summary, err := ledger.GetSummary(ctx)
+	if err != nil {
+		return false, err
+	}
+	operation, err := d.approveUpgrade(ledger, tip, summary.GovernanceSequence, version+1)
 	if err != nil {
 		return false, err
 	}
@@ -128,13 +129,13 @@ func (d *Devnet) advanceUpgrade(ctx context.Context, ledger *client.Ledger) (isA
 }
 
 func (d *Devnet) approveUpgrade(
-	ledger *client.Ledger, tip *lightclient.Header, sequence uint64,
+	ledger *client.Ledger, tip *lightclient.Header, sequence uint64, version protocol.Version,
 ) (*protocol.Governance, error) {
 	operation := &protocol.Governance{
 		NetworkID:        tip.Trailer.NetworkID,
 		Sequence:         sequence,
 		Action:           protocol.ActionUpgrade,
-		Version:          tip.Trailer.Version() + 1,
+		Version:          version,
 		UpgradeNetworkID: ledger.Identity().NetworkID,
 	}
 	validators := ledger.GetValidators(tip)
@@ -151,14 +152,14 @@ func (d *Devnet) approveUpgrade(
 	return operation, operation.VerifyApprovals(ledger.ID(), validators)
 }
 
-// checkUpgradeRelayed is done once host has verified a header of its counterparty's new version, or cannot
-// do so by itself.
+// checkUpgradeRelayed is done once host has verified a header of its counterparty above version 1, or cannot
+// do so by itself. Transfers wait for no later upgrade.
 func (d *Devnet) checkUpgradeRelayed(ctx context.Context, host *client.Ledger) (isDone bool, err error) {
-	if !slices.ContainsFunc(d.ListProcesses(RoleRelayer), (*Process).IsRunning) {
+	if host.Identity().GenesisVersion != protocol.Version1 || !slices.ContainsFunc(d.ListProcesses(RoleRelayer), (*Process).IsRunning) {
 		return true, nil
 	}
 	counterpartyTip, err := host.Counterparty().GetTip(ctx)
-	if err != nil || counterpartyTip.Trailer.Version() != protocol.LatestVersion {
+	if err != nil || counterpartyTip.Trailer.Version() == protocol.Version1 {
 		return false, err
 	}
 	_, summary, err := host.GetSummary(ctx)
@@ -186,14 +187,14 @@ func (d *Devnet) AddGateways(ctx context.Context, count int) error {
 		return err
 	}
 	network.Gateways = nil
-	var urls []string
 	for _, gateway := range d.ListProcesses(RoleGateway) {
-		urls = append(urls, "http://"+gateway.APIAddress)
+		network.Gateways = append(network.Gateways, "http://"+gateway.APIAddress)
+	}
+	for _, gateway := range d.ListProcesses(RoleGateway) {
 		if err := errors.Join(durablefile.CreateDirectory(gateway.Directory(), 0o755), network.Save(gateway.NetworkPath())); err != nil {
 			return err
 		}
 	}
-	network.Gateways = urls
 	return network.Save(d.NetworkPath())
 }
 

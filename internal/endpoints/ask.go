@@ -4,6 +4,9 @@
 // the responses. Asking everyone (AskAll), a quorum (FindAgreement) and failover (Call) differ only in
 // how many attempts start at once and in when the caller stops reading. A Pool remembers which servers
 // caused delays, so that later requests try them last.
+//
+// Slowness must not create work. A RetryBudget bounds the attempts that a late answer adds to a request, and a
+// Backoff spaces the repetitions of a request that has failed everywhere.
 package endpoints
 
 import (
@@ -22,7 +25,8 @@ type Response[E, T any] struct {
 	Value    T
 	Err      error
 	// index is the position of Endpoint in the order of the request.
-	index int
+	index   int
+	isHedge bool
 }
 
 // Ask yields the response of each endpoint as it arrives, until the caller stops, ctx ends or all have
@@ -34,9 +38,9 @@ func Ask[E, T any](ctx context.Context, order []E, timing Timing, send SendFunc[
 		defer cancel()
 		responses := make(chan Response[E, T], len(order))
 		var startedCount, runningCount, hedgeCount int
-		startAttempts := func(count int) {
+		startAttempts := func(count int, isHedge bool) {
 			for range min(count, len(order)-startedCount) {
-				response := Response[E, T]{Endpoint: order[startedCount], index: startedCount}
+				response := Response[E, T]{Endpoint: order[startedCount], index: startedCount, isHedge: isHedge}
 				go func() {
 					response.Value, response.Err = runAttempt(ctx, response.Endpoint, timing, send)
 					responses <- response
@@ -49,12 +53,12 @@ func Ask[E, T any](ctx context.Context, order []E, timing Timing, send SendFunc[
 		hedgeDelay := timing.computeHedgeDelay()
 		hedgeTimer := time.NewTimer(timing.PollDuration + hedgeDelay)
 		defer hedgeTimer.Stop()
-		for startAttempts(initialCount); runningCount > 0; {
+		for startAttempts(initialCount, false); runningCount > 0; {
 			select {
 			case <-ctx.Done():
 				return
 			case <-hedgeTimer.C:
-				startAttempts(min(runningCount, initialCount))
+				startAttempts(timing.Budget.TakeHedges(min(runningCount, initialCount, len(order)-startedCount)), true)
 				// Several slow endpoints in a row suggest an overload, which more attempts would worsen.
 				if hedgeCount++; timing.Latency != nil || hedgeCount > 1 {
 					hedgeDelay *= 2
@@ -62,13 +66,16 @@ func Ask[E, T any](ctx context.Context, order []E, timing Timing, send SendFunc[
 				hedgeTimer.Reset(hedgeDelay)
 			case response := <-responses:
 				runningCount--
+				if response.Err == nil {
+					timing.Budget.RecordAnswer(response.isHedge)
+				}
 				if ctx.Err() != nil || !yield(response) {
 					return
 				}
 				if response.Err != nil {
-					startAttempts(1)
+					startAttempts(1, response.isHedge)
 				} else if runningCount == 0 {
-					startAttempts(initialCount)
+					startAttempts(initialCount, false)
 				}
 			}
 		}

@@ -9,6 +9,9 @@ import (
 	"connectrpc.com/connect"
 )
 
+// ErrSkipped is the result of a SendFunc that did not contact its endpoint, which is therefore not suspended.
+var ErrSkipped = errors.New("the endpoint was not asked")
+
 var errOvertaken = errors.New("an endpoint that was asked later answered first")
 
 // Request is an idempotent operation that any endpoint of a Pool can serve.
@@ -65,7 +68,7 @@ func AskPool[E comparable, T any](ctx context.Context, pool *Pool[E], request Re
 				if response.index >= request.InitialCount {
 					overtakingIndex = max(overtakingIndex, response.index)
 				}
-			} else if !IsRefusal(response.Err) {
+			} else if !IsRefusal(response.Err) && !errors.Is(response.Err, ErrSkipped) {
 				pool.Suspend(response.Endpoint, response.Err)
 			}
 			if !yield(response) {

@@ -24,6 +24,9 @@ type Options[E comparable] struct {
 	StableOrder bool
 	// IsFallback selects the endpoints that are asked only after all others that are not suspended.
 	IsFallback func(endpoint E) bool
+	// GetGroup identifies the operator of an endpoint. One endpoint of each group, fallbacks included, is asked before
+	// a second one of any.
+	GetGroup func(endpoint E) any
 	// OnSuspend is called whenever Suspend suspends an endpoint.
 	OnSuspend func(endpoint E, reason error)
 	// Probe, if set, must succeed before a suspension ends, so that requests never pay twice for one
@@ -81,7 +84,26 @@ func (p *Pool[E]) ListInOrder(preferred E) []E {
 		}
 		ranks[rank] = append(ranks[rank], member.endpoint)
 	}
-	return slices.Concat(ranks[:]...)
+	order := slices.Concat(ranks[:]...)
+	if p.options.GetGroup != nil {
+		p.deferRepeatedGroups(order[:len(ranks[preferredRank])+len(ranks[regularRank])+len(ranks[fallbackRank])])
+	}
+	return order
+}
+
+// deferRepeatedGroups moves the first endpoint of each group to the start of order, and otherwise keeps it.
+func (p *Pool[E]) deferRepeatedGroups(order []E) {
+	seenGroups := make(map[any]bool)
+	var repeated []E
+	for _, endpoint := range order {
+		if group := p.options.GetGroup(endpoint); seenGroups[group] {
+			repeated = append(repeated, endpoint)
+		} else {
+			order[len(seenGroups)] = endpoint
+			seenGroups[group] = true
+		}
+	}
+	copy(order[len(seenGroups):], repeated)
 }
 
 // Shuffle draws a new order.

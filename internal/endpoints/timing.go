@@ -32,6 +32,8 @@ type Timing struct {
 	// Latency, if set, lengthens the hedge delay when every endpoint is slow, and doubles it after each
 	// hedge, so that large requests do not multiply the load on a saturated network.
 	Latency *Latency
+	// Budget, if set, limits the hedges.
+	Budget *RetryBudget
 }
 
 func (t Timing) computeHedgeDelay() time.Duration {

@@ -10,17 +10,15 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
-	"github.com/proofrelay/proofrelay/internal/statement"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const (
 	defaultPageLength = 50
 	maxPageLength     = 1000
-	// maxStatementReads ends a page of payments of an address that has mostly other changes.
-	maxStatementReads = 24
 )
 
 type addressResponse struct {
@@ -31,7 +29,7 @@ type addressResponse struct {
 	BalancesHeight uint64          `json:"balances_height"`
 	BalancesError  string          `json:"balances_error,omitempty"`
 	timeline
-	// IncomingTruncated is set if Payments may lack transfers that are still on their way to the address.
+	// IncomingTruncated is set if later pages may have waiting or refunded transfers to the address.
 	IncomingTruncated bool `json:"incoming_truncated,omitempty"`
 	// Changes replaces Payments for view=changes.
 	Changes    []balanceChange `json:"changes,omitzero"`
@@ -43,8 +41,9 @@ type balanceChange struct {
 	Kind string        `json:"kind"`
 	ID   protocol.Hash `json:"id,omitzero"`
 	protocol.Coin
-	IsDebit bool   `json:"debit"`
-	Memo    string `json:"memo"`
+	IsDebit     bool   `json:"debit"`
+	Memo        string `json:"memo"`
+	DisplayMemo string `json:"display_memo,omitempty"`
 }
 
 func (e *Explorer) getAddress(request *http.Request) (*addressResponse, error) {
@@ -81,14 +80,13 @@ func (e *Explorer) getAddress(request *http.Request) (*addressResponse, error) {
 		return nil, err
 	}
 	response.timeline = timeline{Payments: []payment{}, Coverage: e.describeCoverage()}
-	page, err := readPage(query, response)
+	heights, err := readPage(query, response)
 	if err != nil {
 		return nil, err
 	}
-	response.Coverage[ledgerIndex].FirstHeight = page.Heights.First
-	response.Coverage[ledgerIndex].LastHeight = page.Heights.Last
-	response.NextCursor = page.NextCursor
-	response.Truncated = page.NextCursor != ""
+	response.Coverage[ledgerIndex].FirstHeight = heights.First
+	response.Coverage[ledgerIndex].LastHeight = heights.Last
+	response.Truncated = response.NextCursor != ""
 	return response, nil
 }
 
@@ -105,64 +103,24 @@ func parseStatementQuery(address protocol.Address, parameters url.Values) (query
 	return query, nil
 }
 
-// readChanges sets response.Changes, and returns the page that it read.
-func (l *ledger) readChanges(query index.StatementQuery, response *addressResponse) (*index.StatementPage, error) {
+// readChanges sets response.Changes and response.NextCursor, and returns the heights that all pages cover.
+func (l *ledger) readChanges(query index.StatementQuery, response *addressResponse) (eventlog.HeightRange, error) {
 	page, err := l.Index.ReadStatement(query)
 	if err != nil {
-		return nil, err
+		return eventlog.HeightRange{}, err
 	}
 	response.Changes = make([]balanceChange, len(page.Rows))
 	for rowIndex, row := range page.Rows {
 		response.Changes[rowIndex] = balanceChange{
-			Time:    row.Time,
-			Kind:    row.Kind.String(),
-			ID:      row.TransactionID,
-			Coin:    protocol.Coin{Denom: row.Denom, Amount: row.Amount},
-			IsDebit: row.Kind.IsDebit(),
-			Memo:    row.Memo,
+			Time:        row.Time,
+			Kind:        row.Kind.String(),
+			ID:          row.TransactionID,
+			Coin:        protocol.Coin{Denom: row.Denom, Amount: row.Amount},
+			IsDebit:     row.Kind.IsDebit(),
+			Memo:        row.Memo,
+			DisplayMemo: protocol.EscapeText(row.Memo),
 		}
 	}
-	return page, nil
-}
-
-// readPayments sets response.Payments, and returns the last page of changes that it read.
-func (l *ledger) readPayments(query index.StatementQuery, response *addressResponse) (page *index.StatementPage, err error) {
-	var incoming []payment
-	if query.Cursor == "" {
-		if incoming, response.IncomingTruncated, err = l.listIncomingTransfers(query, query.Limit/2); err != nil {
-			return nil, err
-		}
-		response.Payments = append(response.Payments, incoming...)
-	}
-	pageLength := query.Limit
-	for range maxStatementReads {
-		// A change gives at most one payment, so the cursor after these changes is also the one after the page.
-		query.Limit = pageLength - len(response.Payments)
-		if page, err = l.Index.ReadStatement(query); err != nil {
-			return nil, err
-		}
-		for rowIndex := range page.Rows {
-			row := &page.Rows[rowIndex]
-			// A transfer can be credited between the two searches.
-			if !isListedPayment(row) || slices.ContainsFunc(incoming, func(listed payment) bool { return listed.ID == row.TransactionID }) {
-				continue
-			}
-			converted, err := l.convertPayment(row)
-			if err != nil {
-				return nil, err
-			}
-			response.Payments = append(response.Payments, converted)
-		}
-		// A short page with a cursor has used up the index's budget for one memo search.
-		if query.Cursor = page.NextCursor; query.Cursor == "" || len(page.Rows) < query.Limit || len(response.Payments) == pageLength {
-			break
-		}
-	}
-	return page, nil
-}
-
-// isListedPayment selects one change per payment. A send to oneself has both a withdrawal and a deposit.
-func isListedPayment(row *index.Row) bool {
-	return row.Kind == statement.KindWithdrawal ||
-		(row.Kind == statement.KindDeposit && (row.IsCrossLedger || row.Counterparty != row.Address))
+	response.NextCursor = page.NextCursor
+	return page.Heights, nil
 }

@@ -21,8 +21,9 @@ const overviewCacheDuration = 500 * time.Millisecond
 
 type overviewResponse struct {
 	overview.Report
-	Warnings []warning `json:"warnings"`
-	Latest   timeline  `json:"latest"`
+	Denoms   map[string][]protocol.DenomStatus `json:"denoms"`
+	Warnings []warning                         `json:"warnings"`
+	Latest   timeline                          `json:"latest"`
 	// encoded is this document in JSON, which all viewers share.
 	encoded json.RawMessage
 	expiry  time.Time
@@ -35,6 +36,9 @@ func (e *Explorer) getOverview(request *http.Request) (_ json.RawMessage, err er
 		return e.cachedOverview.encoded, nil
 	}
 	response := &overviewResponse{Warnings: []warning{}}
+	if response.Denoms, err = e.listDenoms(request); err != nil {
+		return nil, err
+	}
 	var validators [2]protocol.ValidatorSet
 	for index, l := range e.ledgers {
 		if tip := l.Follower.GetTip(); tip.Height > 0 {
@@ -45,7 +49,7 @@ func (e *Explorer) getOverview(request *http.Request) (_ json.RawMessage, err er
 		if err != nil {
 			return nil, err
 		}
-		response.Warnings = append(response.Warnings, warnings...)
+		response.Warnings = append(append(response.Warnings, warnings...), l.listDenomWarnings(response.Denoms[l.ID()])...)
 	}
 	response.Report = overview.BuildReport([2]*overview.Tracker{e.ledgers[0].tracker, e.ledgers[1].tracker}, validators, time.Now())
 	if response.Latest, err = e.listLatestPayments(); err != nil {
@@ -76,7 +80,7 @@ func queryUpstream[T any](ctx context.Context, l *ledger, query func(context.Con
 }
 
 func (l *ledger) refreshBacklogClaim(ctx context.Context, tipHeight uint64) {
-	if l.getLatestRange().First <= 1 {
+	if l.Index.GetLatestRange().First <= 1 {
 		return
 	}
 	_, _ = queryUpstream(ctx, l, func(ctx context.Context) (struct{}, error) {
@@ -90,15 +94,15 @@ func (l *ledger) refreshBacklogClaim(ctx context.Context, tipHeight uint64) {
 }
 
 // listDenoms returns each ledger's denoms, by ledger ID.
-func (e *Explorer) listDenoms(request *http.Request) (map[string][]protocol.DenomParameters, error) {
-	denoms := make(map[string][]protocol.DenomParameters)
+func (e *Explorer) listDenoms(request *http.Request) (map[string][]protocol.DenomStatus, error) {
+	denoms := make(map[string][]protocol.DenomStatus)
 	for _, l := range e.ledgers {
-		if parameters, err := queryUpstream(request.Context(), l, l.GetRecentParameters); err == nil {
-			l.denoms.Store(&parameters.Decoded.Denoms)
+		if statuses, err := queryUpstream(request.Context(), l, l.DescribeDenoms); err == nil {
+			l.denoms.Store(&statuses)
 		}
 		denoms[l.ID()] = *l.denoms.Load()
 	}
-	return denoms, nil
+	return denoms, request.Context().Err()
 }
 
 func serveDocument[T any](e *Explorer, buildDocument func(*http.Request) (T, error)) http.Handler {

@@ -55,3 +55,32 @@ func TestBrowserShowsAllHistoryAndEarningsAfterARestart(t *testing.T) {
 	require.NoError(t, chromedp.Do(tab.ctx, chromedp.SendKeys(chromedp.CSS("#memo"), "order 7"+kb.Enter)))
 	tab.waitForText("td .memo, .paging", "^order 7$")
 }
+
+func TestBrowserFindsAWaitingTransferBehindOtherTraffic(t *testing.T) {
+	t.Parallel()
+	const batchCount = 70
+	tab := openTab(t)
+	n := startWithoutRelayers(t)
+	n.executeOperations(n.newTransfer("waiting"))
+	for range batchCount {
+		n.executeOperations(n.newTransferToSelf("uusd", 1))
+	}
+	n.waitForBacklog(batchCount + 1)
+	tab.openPage(n.url+"/#q="+n.receiver, 1280)
+	tab.waitForText("td .memo, td .badge", "^waiting saved$")
+}
+
+func TestBrowserUpdatesTheHistoryAfterAClickAndBack(t *testing.T) {
+	t.Parallel()
+	tab := openTab(t)
+	n := startWithoutRelayers(t)
+	n.executeOperations(n.newTransfer("earlier"))
+	tab.openPage(n.url+"/#q="+n.sender, 1280)
+	tab.waitForText("td .memo", "^earlier$")
+	require.NoError(t, chromedp.Do(tab.ctx, chromedp.Click(chromedp.CSS("td[data-title=ID] a"))))
+	tab.waitForText(".timeline", "^Saved")
+	tab.waitForValue("history.back()", "undefined")
+	tab.waitForText("td .memo", "^earlier$")
+	n.executeOperations(n.newTransfer("later"))
+	tab.waitForText("td .memo", "^later earlier$")
+}

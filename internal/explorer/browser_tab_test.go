@@ -16,7 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const markupMemo = `<img src=x onerror="document.title='changed'"><script>document.title='changed'</script><b>&amp;</b>`
+const markupMemo = `<img src=x onerror="document.title='changed'"><script>document.title='changed'</script><b>&amp;</b>` +
+	"山田\u3000太郎 שלום\u200f 👩\u200d💻"
 
 // browserTab is a tab of headless Chromium.
 type browserTab struct {
@@ -82,7 +83,7 @@ func (b browserTab) checkMemoIsText() {
 	b.t.Helper()
 	b.waitForValue(`document.querySelector(".memo")?.textContent`, markupMemo+`\u202e`)
 	b.waitForValue(`document.querySelectorAll("main :is(img, script, b)").length`, "0")
-	b.waitForValue(`document.title`, "proofrelay explorer")
+	b.waitForValue(`document.title.endsWith("proofrelay explorer")`, "true")
 }
 
 // checkConsoleIsEmpty fails if browse causes an exception, a policy violation or a failed request.

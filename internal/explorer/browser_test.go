@@ -3,10 +3,7 @@
 package explorer
 
 import (
-	"encoding/json"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"net/url"
 	"slices"
 	"strings"
@@ -18,8 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/devnet"
-	"github.com/proofrelay/proofrelay/internal/explorer/overview"
-	"github.com/proofrelay/proofrelay/internal/explorer/web"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -45,7 +40,7 @@ func TestBrowserFollowsTransfersToTheirOutcome(t *testing.T) {
 		tab.clickElement(".fields a[title^=osprey1]")
 		tab.waitForText(".balances", `^1,000,000,000,000,000 uosp .* 1,500,000 kestrel/uusd \(1\.5 USD\)$`)
 		tab.waitForText(".coverage", `heights 1 to \d+ of kestrel and heights 1 to \d+ of osprey\.$`)
-		tab.waitForText("td .badge", "^acknowledged$")
+		tab.waitForText("td .badge", "^acknowledged refunded$")
 		tab.checkMemoIsText()
 
 		tab.submitQuery(expiredID)
@@ -62,6 +57,13 @@ func TestBrowserFollowsTransfersToTheirOutcome(t *testing.T) {
 		tab.waitForText("[aria-label='Validators of osprey'] tbody", `^osprey1\S+ 100% [1-9]`)
 		tab.waitForValue(`document.querySelectorAll(".chart:has(path[d^=M])").length`, "4")
 		tab.waitForText(".ledger .badge, .warning", "^live live$")
+		tab.waitForValue("document.title", "proofrelay explorer")
+		tab.clickElement("[aria-label='Relayer earnings on osprey'] td a")
+		tab.waitForText("[aria-current=true], td[data-title=Kind]", "^All balance changes delivery fee income$")
+		tab.waitForText("head title", `^Address osprey1\S+ · proofrelay explorer$`)
+		tab.clickElement(".filters [aria-current=false]")
+		tab.waitForText("[aria-label=History]", "No payments here")
+		tab.clickElement(".brand")
 
 		n.killProcesses(n.ListProcesses(devnet.RoleRelayer)...)
 		n.executeOperations(n.newTransfer(""))
@@ -118,7 +120,8 @@ func TestBrowserNamesTheExpiredPacketThatClosedAnOrderedChannel(t *testing.T) {
 	tab.waitForText(".fields", "Timeout destination height 100,000$")
 
 	n.startProcesses(devnet.RoleRelayer)
-	tab.waitForText(".timeline .complete strong", "^Saved Refunded$")
+	// The relayer may deliver the batch before it proves the timeout.
+	tab.waitForText(".timeline .complete strong", "^Saved (Declined )?Refunded$")
 }
 
 func TestBrowserKeepsFocusSelectionAndScrollOnABusyAddress(t *testing.T) {
@@ -137,6 +140,7 @@ func TestBrowserKeepsFocusSelectionAndScrollOnABusyAddress(t *testing.T) {
 		const link = document.querySelector("tbody tr:nth-child(30) a");
 		getSelection().selectAllChildren(link.closest("tr").querySelector(".memo"));
 		link.focus();
+		window.pausedCoverage = document.querySelector(".coverage").textContent;
 		const top = link.getBoundingClientRect().top;
 		window.describeLink = () => [document.activeElement === link, Math.round(link.getBoundingClientRect().top - top), getSelection()];
 		return scrollY > 0;
@@ -145,6 +149,7 @@ func TestBrowserKeepsFocusSelectionAndScrollOnABusyAddress(t *testing.T) {
 	sendPayments("later", 60)
 	tab.waitForText(".balances", "999,999,819,996,400 uusd")
 	tab.waitForValue("describeLink()", "true,0,earlier")
+	tab.waitForValue(`document.querySelector(".coverage").textContent === pausedCoverage`, "true")
 	tab.waitForValue("document.activeElement.click()", "undefined")
 	tab.waitForText(".timeline", "^Executed")
 	tab.waitForValue("history.back()", "undefined")
@@ -197,7 +202,7 @@ func TestBrowserFitsANarrowScreenAndAcceptsPastedText(t *testing.T) {
 	tab.waitForText(".badge", "^unknown$")
 }
 
-func TestBrowserShowsPrunedAndUnbackedStates(t *testing.T) {
+func TestBrowserShowsPrunedHistory(t *testing.T) {
 	t.Parallel()
 	tab := openTab(t)
 	n := createNetwork(t, useExplorerCommand, configureShortHistory)
@@ -205,22 +210,10 @@ func TestBrowserShowsPrunedAndUnbackedStates(t *testing.T) {
 	id := n.executeOperations(n.newTransfer("pruned"))
 	n.waitUntilNextBlocksArePruned()
 	n.startProcesses(devnet.RoleExplorer)
-	report := waitForDocument(n, "/api/overview", func(t *assert.CollectT, report overviewResponse) { assert.NotEmpty(t, report.Backing) })
+	waitForDocument(n, "/api/overview", func(t *assert.CollectT, report overviewResponse) { assert.NotEmpty(t, report.Backing) })
 
 	tab.openPage(n.url+"/#q="+id, 1280)
 	tab.waitForText(".detail", `does not prove that it failed; blocks of kestrel below height \d+ are pruned`)
 	tab.submitQuery(n.sender)
 	tab.waitForText(".coverage", "Earlier blocks of kestrel are pruned")
-
-	// Honest validators never mint unbacked vouchers, so this document is edited. Package overview tests the verdict.
-	report.Backing[0].Verdict = overview.VerdictUnbacked
-	mux := http.NewServeMux()
-	mux.Handle("/", web.NewFileHandler())
-	mux.HandleFunc("/api/denoms", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "{}") })
-	mux.HandleFunc("/api/overview", func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(report) })
-	server := httptest.NewServer(web.AddSecurityHeaders(mux))
-	defer server.Close()
-	tab.openPage(server.URL, 1280)
-	tab.waitForText("[aria-label^=Escrow] .badge", "^unbacked backed")
-	tab.waitForText(".warning", "^Warning: the vouchers of "+report.Backing[0].Denom+" exceed their escrow on kestrel")
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -21,7 +20,7 @@ type coverage struct {
 
 func (e *Explorer) describeCoverage() (described [2]coverage) {
 	for index, l := range e.ledgers {
-		heights := l.getLatestRange()
+		heights := l.Index.GetLatestRange()
 		described[index] = coverage{Ledger: l.ID(), FirstHeight: heights.First, LastHeight: heights.Last, IsCopying: l.isCopying()}
 	}
 	return described
@@ -29,25 +28,17 @@ func (e *Explorer) describeCoverage() (described [2]coverage) {
 
 func (l *ledger) isCopying() bool { return len(l.Follower.ListPendingHeights()) > 0 }
 
-func (l *ledger) getLatestRange() eventlog.HeightRange {
-	ranges := l.Index.GetRanges()
-	if len(ranges) == 0 {
-		return eventlog.HeightRange{First: 1}
-	}
-	return ranges[len(ranges)-1]
-}
-
 func (l *ledger) describeMissingHistory() error {
 	if l.isCopying() {
-		return fmt.Errorf("this server is still copying blocks of %s below height %d", l.ID(), l.getLatestRange().First)
+		return fmt.Errorf("this server is still copying blocks of %s below height %d", l.ID(), l.Index.GetLatestRange().First)
 	}
-	return fmt.Errorf("blocks of %s below height %d are pruned", l.ID(), l.getLatestRange().First)
+	return fmt.Errorf("blocks of %s below height %d are pruned", l.ID(), l.Index.GetLatestRange().First)
 }
 
 // getFirstDeliverableHeight returns the counterparty's height from which no batch can have been received below
 // this ledger's latest range. A delivery needs a header at or above the batch's height.
 func (l *ledger) getFirstDeliverableHeight() uint64 {
-	firstHeight := l.getLatestRange().First
+	firstHeight := l.Index.GetLatestRange().First
 	if firstHeight == 1 {
 		return 1
 	}
@@ -64,7 +55,7 @@ func (l *ledger) checkOutcomeVisible(height uint64) error {
 	switch unreachable := l.counterparty.checkReachable(); {
 	case unreachable != nil:
 		return errors.New(unreachable.Message)
-	case height < l.getLatestRange().First:
+	case height < l.Index.GetLatestRange().First:
 		return l.describeMissingHistory()
 	case height < l.counterparty.getFirstDeliverableHeight():
 		return l.counterparty.describeMissingHistory()

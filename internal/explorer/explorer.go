@@ -1,8 +1,8 @@
 // Package explorer is a gateway's read-only web page, and the JSON documents behind it.
 //
 // Transactions and addresses are read from the gateway's index, so they stay available while a ledger is not.
-// Only balances, denoms and the state of a channel need an upstream query, each with a short timeout. The
-// gateway's server applies all limits.
+// Only balances, denoms, the cause of a decline and the state of a channel need an upstream query, each with a short
+// timeout. The gateway's server applies all limits.
 package explorer
 
 import (
@@ -17,10 +17,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/explorer/overview"
 	"github.com/proofrelay/proofrelay/internal/explorer/web"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/statusreport"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -49,8 +51,8 @@ type ledger struct {
 	counterparty *ledger
 	tracker      *overview.Tracker
 	totalsPath   string
-	// denoms is the latest list that was obtained, so that symbols outlast an outage.
-	denoms atomic.Pointer[[]protocol.DenomParameters]
+	// denoms is the latest list that was obtained, so that symbols and pauses outlast an outage.
+	denoms atomic.Pointer[[]protocol.DenomStatus]
 }
 
 // New returns the explorer of pair. It keeps one file of totals per ledger in directory.
@@ -62,7 +64,7 @@ func New(pair mirror.Pair, directory string, logger *slog.Logger) *Explorer {
 			tracker:    overview.NewTracker(mirrored.Index, mirrored.Source.Route(), mirrored.Source.Schedule().BlockInterval),
 			totalsPath: filepath.Join(directory, mirrored.ID()+".totals"),
 		}
-		l.denoms.Store(&[]protocol.DenomParameters{})
+		l.denoms.Store(&[]protocol.DenomStatus{})
 		if err := l.tracker.LoadTotals(l.totalsPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			logger.Warn("the explorer's totals are recomputed from the index", "error", err.Error())
 		}
@@ -73,7 +75,8 @@ func New(pair mirror.Pair, directory string, logger *slog.Logger) *Explorer {
 	return e
 }
 
-// Run keeps the totals up to date until ctx ends. It only logs failures, since wallets do not depend on it.
+// Run keeps the totals and the index of uncredited transfers up to date until ctx ends. It only logs failures,
+// since wallets do not depend on it.
 func (e *Explorer) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	for _, l := range e.ledgers {
@@ -96,13 +99,23 @@ func (l *ledger) countBlocksFor(ctx context.Context, duration time.Duration) (er
 		hasMore := false
 		// Until there is a tip, the follower does not know which heights it has yet to copy.
 		if l.Follower.GetTip().Height > 0 {
-			hasMore, err = l.tracker.CountBlocks(l.Follower.ListPendingHeights())
+			hasMore, err = l.processBlocks()
 		}
 		if !hasMore {
 			_ = poll.Sleep(ctx, countInterval)
 		}
 	}
 	return err
+}
+
+func (l *ledger) processBlocks() (hasMore bool, err error) {
+	hasMore, err = l.tracker.CountBlocks(l.Follower.ListPendingHeights())
+	overdueTime := time.Now().Add(-statusreport.GetOverdueDuration(l.counterparty.Source.Ledger))
+	hasProgressed, indexErr := l.Index.IndexUncredited(overdueTime)
+	if errors.Is(indexErr, eventlog.ErrPruned) {
+		return hasMore, err // The next pass starts above the pruned blocks.
+	}
+	return hasMore || (hasProgressed && indexErr == nil), errors.Join(err, indexErr)
 }
 
 // NewHandler returns the handler of the page and its documents. Package admission must admit its requests.

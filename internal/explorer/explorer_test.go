@@ -43,6 +43,7 @@ func TestHistoryAndEarningsAreWholeAfterACrash(t *testing.T) {
 	incoming := fetchJSON[addressResponse](t, n.url+"/api/addresses/"+n.receiver, http.StatusOK)
 	assert.True(t, incoming.IncomingTruncated)
 	assert.Equal(t, client.StateSaved, incoming.Payments[0].State)
+	assert.Equal(t, n.listAllPayments(n.sender, "limit=1000"), n.listAllPayments(n.receiver, "limit=77"))
 
 	n.startProcesses(devnet.RoleRelayer)
 	n.waitForBacklog(0)
@@ -76,6 +77,31 @@ func TestHistoryAndEarningsAreWholeAfterACrash(t *testing.T) {
 	assert.Equal(t, "order 7", filtered[0].Memo)
 }
 
+func TestReceiverPagesThroughCreditedRefundedAndWaitingTransfersInOrder(t *testing.T) {
+	t.Parallel()
+	n := startWithoutRelayers(t)
+	n.saveExpiredTransfer()
+	refundedID := n.saveExpiredTransfer()
+	paused := protocol.DenomParameters{Name: "kestrel/ukes", Paused: true}
+	n.executeGovernance(n.Osprey, &protocol.Governance{Action: protocol.ActionUpdateDenom, Denom: paused})
+	n.startProcesses(devnet.RoleRelayer)
+	for range 3 {
+		n.saveOnChannel(0, "ukes", 100_000)
+		n.waitForDetail(n.saveOnChannel(0, "uusd", 100_000), "^the credit was proven")
+	}
+	n.waitForDetail(refundedID, "returned to the sender")
+	n.waitForBacklog(3)
+	waitForDocument(n, "/api/addresses/"+n.receiver, func(t *assert.CollectT, page addressResponse) {
+		require.Len(t, page.Payments, 8)
+		assert.Equal(t, client.StateAcknowledged, page.Payments[0].State)
+	})
+	expected := n.listAllPayments(n.sender, "")
+	for _, limit := range []string{"1", "2", "4", "50"} {
+		assert.Equal(t, expected, n.listAllPayments(n.receiver, "limit="+limit), "limit %s", limit)
+	}
+	assert.Len(t, n.listAllPayments(n.receiver, "limit=1&memo=expired"), 2)
+}
+
 func TestWaitingTransferNamesItsCause(t *testing.T) {
 	t.Parallel()
 	n := startWithoutRelayers(t)
@@ -97,7 +123,7 @@ func TestWaitingTransferNamesItsCause(t *testing.T) {
 	declinedID := n.saveOnChannel(3, "ukes", 60_000)
 	behindDeclinedID := n.saveOnChannel(3, "uusd", 100_000)
 	n.startProcesses(devnet.RoleRelayer)
-	n.waitForDetail(declinedID, "osprey declined it, because its denom is paused.*; refundable from osprey height 60000")
+	n.waitForDetail(declinedID, `osprey declined it at height \d+, because its denom was paused there; refundable from osprey height 60000`)
 	n.waitForDetail(behindDeclinedID, "osprey declined an earlier transfer of its ordered channel; refundable from osprey height 60000")
 	assert.Equal(t, protocol.NewAmount(1_500_010), n.waitForDetail(behindExpiredID, "returned to the sender").Returned)
 }
@@ -133,6 +159,7 @@ func TestExplorerCommandIsReadOnlyAndStartsWithoutLedgers(t *testing.T) {
 		addressURL + "x":               "address",
 		addressURL + "?limit=1001":     "limit",
 		addressURL + "?cursor=x":       "cursor",
+		addressURL + "?cursor=.x":      "cursor",
 		addressURL + "?view=x":         "view",
 		n.url + "/api/transactions/00": "id",
 	} {

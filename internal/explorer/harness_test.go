@@ -191,6 +191,9 @@ func (n *testNetwork) saveOnChannel(channelID uint64, denom string, timeoutHeigh
 func (n *testNetwork) executeGovernance(ledger *client.Ledger, operation *protocol.Governance) {
 	n.t.Helper()
 	operation.NetworkID = ledger.Identity().NetworkID
+	var err error
+	operation.ValidUntilHeight, err = ledger.GetProposalExpiry(n.t.Context(), time.Hour)
+	require.NoError(n.t, err)
 	for _, validator := range n.ListValidators(ledger.ID()) {
 		key := devnettest.LoadKey(n.t, validator.KeyPath())
 		operation.Approvals = append(operation.Approvals, operation.SignApproval(ledger.ID(), key))

@@ -1,7 +1,6 @@
 package explorer
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -22,6 +21,7 @@ type payment struct {
 	State client.State  `json:"state"`
 	statusreport.Milestone
 	statusreport.Payment
+	DisplayMemo string `json:"display_memo,omitempty"`
 }
 
 // timeline lists payments, newest first.
@@ -43,6 +43,7 @@ func (l *ledger) newPayment(height uint64, destination *ledger, packet *protocol
 			Coin:     protocol.Coin{Denom: packet.Denom, Amount: packet.Amount},
 			Memo:     packet.Memo,
 		},
+		DisplayMemo: protocol.EscapeText(packet.Memo),
 	}, err
 }
 
@@ -59,12 +60,16 @@ func (e *Explorer) listLatestPayments() (timeline, error) {
 		}
 		payments = append(payments, latest...)
 	}
-	slices.SortStableFunc(payments, func(left, right payment) int { return right.Time.Compare(left.Time) })
+	sortNewestFirst(payments)
 	return timeline{
 		Payments:  payments[:min(len(payments), overview.LatestPaymentCount)],
 		Truncated: len(payments) >= overview.LatestPaymentCount,
 		Coverage:  e.describeCoverage(),
 	}, nil
+}
+
+func sortNewestFirst(payments []payment) {
+	slices.SortStableFunc(payments, func(left, right payment) int { return right.Time.Compare(left.Time) })
 }
 
 // listLastPayments returns up to limit payments of the block at height, from its end.
@@ -92,45 +97,6 @@ func (l *ledger) listLastPayments(height uint64, limit int) (payments []payment,
 				return payments, err
 			}
 		}
-	}
-	return payments, err
-}
-
-// listIncomingTransfers returns up to limit unsettled transfers to the address of query that this ledger has not
-// credited. No balance change of that address names them yet. isTruncated is set if there may be more.
-func (l *ledger) listIncomingTransfers(query index.StatementQuery, limit int) (payments []payment, isTruncated bool, err error) {
-	source := l.counterparty
-	batches := source.tracker.ListUnsettledBatches()
-	for _, batch := range batches[:min(len(batches), maxScannedBatches)] {
-		added, err := source.listUncreditedTransfers(batch, query, limit+1-len(payments))
-		if err != nil && !errors.Is(err, eventlog.ErrPruned) {
-			return nil, false, err
-		}
-		if payments = append(payments, added...); len(payments) > limit {
-			return payments[:limit], true, nil
-		}
-	}
-	return payments, len(batches) > maxScannedBatches, nil
-}
-
-func (l *ledger) listUncreditedTransfers(batch overview.Batch, query index.StatementQuery, limit int) (payments []payment, err error) {
-	sent, err := l.Index.ReadSentBatch(batch.Height, batch.ID)
-	if err != nil || !bytes.Contains(sent.Packets, query.Address[:]) {
-		return nil, err
-	}
-	ids, err := l.Index.ListBatchTransactions(&sent.Batch)
-	if err != nil {
-		return nil, err
-	}
-	packets, err := l.listUncreditedPackets(sent, func(packet *protocol.Packet) bool {
-		return packet.Receiver == query.Address && (query.Memo == nil || packet.Memo == *query.Memo)
-	})
-	for _, packet := range slices.Backward(packets[max(0, len(packets)-limit):]) {
-		described, err := l.describeTransfer(ids[packet.index], batch.Height, &packet.Packet)
-		if err != nil {
-			return nil, err
-		}
-		payments = append(payments, described)
 	}
 	return payments, err
 }

@@ -23,7 +23,8 @@ var transferStates = map[lightclient.Outcome]client.State{
 type transactionResponse struct {
 	statusreport.Transaction
 	// Returned is what a refund paid back: the amount, and the share of the fee that a delivery would have earned.
-	Returned protocol.Amount `json:"returned,omitzero"`
+	Returned    protocol.Amount `json:"returned,omitzero"`
+	DisplayMemo string          `json:"display_memo,omitempty"`
 }
 
 func (e *Explorer) getTransaction(request *http.Request) (*transactionResponse, error) {
@@ -57,7 +58,7 @@ func (e *Explorer) describeSearchCaveats() (caveats string) {
 		if unreachable := l.checkReachable(); unreachable != nil {
 			caveats += "; " + unreachable.Message
 		}
-		if l.getLatestRange().First > 1 {
+		if l.Index.GetLatestRange().First > 1 {
 			caveats += "; " + l.describeMissingHistory().Error()
 		}
 	}
@@ -110,6 +111,7 @@ func convertMilestone(milestone *index.Milestone) client.Milestone {
 
 func (l *ledger) newResponse(status *client.Status, conditions statusreport.Conditions) *transactionResponse {
 	response := &transactionResponse{Transaction: *statusreport.NewTransaction(l.Source.Ledger, status, conditions)}
+	response.DisplayMemo = protocol.EscapeText(status.Packet.Memo)
 	if status.State == client.StateRefunded {
 		response.Returned, _ = status.Packet.Amount.Add(status.Packet.Fee) // The sender once held this sum.
 	}
@@ -117,10 +119,37 @@ func (l *ledger) newResponse(status *client.Status, conditions statusreport.Cond
 }
 
 // describeTransaction replaces "waiting for a relayer" wherever a relayer could not help.
-func (l *ledger) describeTransaction(ctx context.Context, status *client.Status, batch *protocol.BatchHeader) (*transactionResponse, error) {
+func (l *ledger) describeTransaction(
+	ctx context.Context, status *client.Status, batch *protocol.BatchHeader,
+) (_ *transactionResponse, err error) {
+	var scan *statusreport.ChannelScan
 	if status.State == client.StateSaved {
-		return l.describeSavedTransfer(ctx, status, batch)
+		if scan, err = l.inspectSavedTransfer(ctx, status, batch); err != nil {
+			return nil, err
+		}
 	}
-	health := statusreport.RouteHealth{Source: l.getHealth()}
-	return l.newResponse(status, statusreport.Conditions{RouteHealth: health}), nil
+	if status.Declined || status.State == client.StateRefunded {
+		if status.Decline, err = l.findDecline(ctx, status.ID); err != nil {
+			return nil, err
+		}
+	}
+	health := statusreport.RouteHealth{Source: l.getHealth(), Destination: l.counterparty.getHealth()}
+	return l.newResponse(status, statusreport.Conditions{RouteHealth: health, Channel: scan}), nil
+}
+
+// findDecline returns nil unless the destination declined the transfer id before its timeout.
+func (l *ledger) findDecline(ctx context.Context, id protocol.Hash) (*protocol.Decline, error) {
+	transaction, err := l.Index.GetTransaction(id)
+	if transaction == nil {
+		return nil, err
+	}
+	if err := transaction.RefreshOutcome(); err != nil {
+		return nil, err
+	}
+	declined, err := transaction.FindDecline()
+	if declined == nil {
+		return nil, err
+	}
+	admission.EndRead(ctx)
+	return l.ProveDecline(ctx, declined).Decline, nil
 }

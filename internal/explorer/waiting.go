@@ -16,30 +16,6 @@ import (
 // maxScannedBatches bounds the unsettled batches whose packets one request reads.
 const maxScannedBatches = 64
 
-// uncreditedPacket is a packet that the destination has not credited.
-type uncreditedPacket struct {
-	protocol.Packet
-	index int
-	// isDeclined is set if the destination has taken its batch, so that it never will.
-	isDeclined bool
-}
-
-// listUncreditedPackets returns those of the batch that isSelected accepts, in order.
-func (l *ledger) listUncreditedPackets(
-	sent *protocol.BatchSent, isSelected func(*protocol.Packet) bool,
-) (packets []uncreditedPacket, err error) {
-	delivery, err := l.counterparty.Index.FindDelivery(&sent.Batch)
-	if err != nil {
-		return nil, err
-	}
-	err = sent.Batch.ScanPackets(sent.Packets, func(index int, packet protocol.Packet, _ []byte) {
-		if !packet.IsCloseMarker() && isSelected(&packet) && (delivery == nil || !delivery.Credited.IsSet(index)) {
-			packets = append(packets, uncreditedPacket{Packet: packet, index: index, isDeclined: delivery != nil})
-		}
-	})
-	return packets, err
-}
-
 // isChannelClosed reports whether a refund is proven to have closed the channel of transfer before it.
 func (l *ledger) isChannelClosed(ctx context.Context, transfer *client.Status) bool {
 	channel, err := queryUpstream(ctx, l, func(ctx context.Context) (protocol.ChannelState, error) {
@@ -52,8 +28,10 @@ func (l *ledger) isChannelClosed(ctx context.Context, transfer *client.Status) b
 	return err == nil && channel.ClosedAt <= transfer.Sequence
 }
 
-// describeSavedTransfer says what a transfer without a credit or a refund waits for.
-func (l *ledger) describeSavedTransfer(ctx context.Context, status *client.Status, batch *protocol.BatchHeader) (*transactionResponse, error) {
+// inspectSavedTransfer adds to status what the transfer waits for. It returns nil unless the channel is ordered.
+func (l *ledger) inspectSavedTransfer(
+	ctx context.Context, status *client.Status, batch *protocol.BatchHeader,
+) (*statusreport.ChannelScan, error) {
 	destination := l.counterparty
 	// The height is read before the delivery, so the transfer is known to have no credit at that height.
 	status.DestinationHeight = destination.Follower.GetTip().Height
@@ -63,7 +41,7 @@ func (l *ledger) describeSavedTransfer(ctx context.Context, status *client.Statu
 	}
 	if delivery != nil && delivery.Credited.IsSet(status.PacketIndex) {
 		status.State = client.StateCredited
-		return l.describeTransaction(ctx, status, batch)
+		return nil, nil
 	}
 	status.Declined = delivery != nil
 	status.Refundable = status.DestinationHeight >= status.Packet.TimeoutHeight
@@ -77,8 +55,7 @@ func (l *ledger) describeSavedTransfer(ctx context.Context, status *client.Statu
 		scan.IsClosed = l.isChannelClosed(ctx, status)
 		status.Refundable = scan.IsClosed || status.DestinationHeight >= scan.Deciding.TimeoutHeight
 	}
-	health := statusreport.RouteHealth{Source: l.getHealth(), Destination: destination.getHealth()}
-	return l.newResponse(status, statusreport.Conditions{RouteHealth: health, Channel: scan}), nil
+	return scan, nil
 }
 
 // scanEarlierPackets sets Deciding, IsExact and IsBlocked for a transfer of an ordered channel.
@@ -97,14 +74,15 @@ func (l *ledger) scanEarlierPackets(status *client.Status, scan *statusreport.Ch
 		if err != nil {
 			return err
 		}
-		packets, err := l.listUncreditedPackets(sent, func(packet *protocol.Packet) bool {
-			return packet.ChannelID == status.ChannelID && packet.Sequence < status.Sequence
-		})
+		packets, err := l.Index.ListUncreditedPackets(sent)
 		if err != nil {
 			return err
 		}
 		for _, packet := range packets {
-			scan.IsBlocked = scan.IsBlocked || packet.isDeclined
+			if packet.ChannelID != status.ChannelID || packet.Sequence >= status.Sequence {
+				continue
+			}
+			scan.IsBlocked = scan.IsBlocked || packet.IsDeclined
 			if packet.TimeoutHeight < scan.Deciding.TimeoutHeight {
 				scan.Deciding = packet.Packet
 			}

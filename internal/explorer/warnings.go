@@ -16,7 +16,7 @@ const maxCheckedBatches = 4096
 // warning is one reason for which transfers to or from Ledger do not advance.
 type warning struct {
 	Ledger string `json:"ledger"`
-	// Kind is unreachable, stalled, frozen or unrelayed.
+	// Kind is unreachable, stalled, frozen, unrelayed, paused or exhausted.
 	Kind    string `json:"kind"`
 	Message string `json:"message"`
 }
@@ -81,6 +81,24 @@ func (l *ledger) listWarnings() (warnings []warning, err error) {
 	return []warning{*unrelayed}, nil
 }
 
+func (l *ledger) listDenomWarnings(denoms []protocol.DenomStatus) (warnings []warning) {
+	for _, denom := range denoms {
+		addWarning := func(kind, format string) {
+			warnings = append(warnings, *l.newWarning(kind, format, denom.Name, l.ID()))
+		}
+		if denom.Paused {
+			addWarning("paused", "%s is paused on %s, which rejects outgoing transfers of it and declines incoming ones")
+		}
+		if denom.RemainingOutflow != nil && denom.RemainingOutflow.IsZero() {
+			addWarning("exhausted", "%s has no remaining outflow quota on %s, which rejects outgoing transfers of it")
+		}
+		if denom.RemainingInflow != nil && denom.RemainingInflow.IsZero() {
+			addWarning("exhausted", "%s has no remaining inflow quota on %s, which declines incoming transfers of it")
+		}
+	}
+	return warnings
+}
+
 // checkRelaying reports whether this ledger's blocks lack an overdue header or batch of the counterparty.
 func (l *ledger) checkRelaying() (*warning, error) {
 	tip := l.Follower.GetTip()
@@ -89,7 +107,7 @@ func (l *ledger) checkRelaying() (*warning, error) {
 		return nil, nil
 	}
 	// Relayers deliver headers without traffic too, so their absence shows before anyone sends a transfer.
-	oldestHeight := max(tip.Summary.ClientHeight+1, source.getLatestRange().First)
+	oldestHeight := max(tip.Summary.ClientHeight+1, source.Index.GetLatestRange().First)
 	batches := source.tracker.ListUnsettledBatches()
 	firstVisibleHeight := l.getFirstDeliverableHeight()
 	for _, batch := range batches[:min(len(batches), maxCheckedBatches)] {

@@ -42,7 +42,7 @@ func BenchmarkHistory(b *testing.B) {
 		require.NoError(b, Serve(b.Context(), listener, Options{Network: network.file, Directory: directory}))
 		return
 	}
-	original := connectGateway(*historyUpstream)
+	original := connectGateway(*historyUpstream, nil)
 	if *historyUpstream == "" {
 		original = startGateway(b, Options{Network: network.file})
 	}

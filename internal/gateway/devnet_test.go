@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
@@ -46,10 +45,7 @@ func startGatewayDevnet(t *testing.T, version protocol.Version) *gatewayDevnet {
 	d.file, err = client.LoadNetwork(d.NetworkPath())
 	require.NoError(t, err)
 	url := d.file.Gateways[0]
-	d.gateway = &testGateway{
-		url:                  url,
-		GatewayServiceClient: proofrelayv1connect.NewGatewayServiceClient(http.DefaultClient, url),
-	}
+	d.gateway = connectGateway(url, nil)
 	d.process = d.ListProcesses(devnet.RoleGateway)[0]
 	d.wallet = d.openWallet(t, url)
 	d.alice = d.LoadAccount(t, "alice")
@@ -94,6 +90,7 @@ func (d *gatewayDevnet) completeTransfer(ctx context.Context, t *testing.T, wall
 func TestGatewayOnRealValidators(t *testing.T) {
 	d := startGatewayDevnet(t, protocol.LatestVersion)
 	t.Run("one stream submits and proves each state", d.testStream)
+	t.Run("one socket carries a whole wallet", d.testSocket)
 	t.Run("rejection and expiry", d.testNonInclusion)
 	t.Run("balance reads share requests", d.testBalanceCoalescing)
 	t.Run("REST follows its description", d.testREST)
@@ -209,6 +206,9 @@ func (d *gatewayDevnet) testSetChange(t *testing.T) {
 		Action:     protocol.ActionUpdateValidators,
 		Validators: slices.Clone(d.file.Ledgers[0].Validators),
 	}
+	var err error
+	governance.ValidUntilHeight, err = d.wallet.GetProposalExpiry(ctx, time.Hour)
+	require.NoError(t, err)
 	for index := range governance.Validators {
 		governance.Validators[index].Power++
 	}

@@ -214,3 +214,11 @@ func TestRetentionRemovesOldBlocksButNeverTheLatest(t *testing.T) {
 	g.waitForCoverage(ctx, t, isCurrentWith(eventlog.HeightRange{First: 10, Last: 10}))
 	require.Empty(t, g.findTransfer(t, 0).GetStatus().GetProof())
 }
+
+func TestUpstreamsOfOneOperatorCountOnce(t *testing.T) {
+	t.Parallel()
+	network := &client.Network{Gateways: []string{"https://a1.example https://a2.example", "https://b.example"}}
+	upstreams := []string{"https://a1.example", "https://c.example", "https://A2.example/", "https://b.example", "https://d.example"}
+	expected := [][]string{{"https://a1.example", "https://A2.example/"}, {"https://c.example"}, {"https://b.example"}, {"https://d.example"}}
+	require.Equal(t, expected, selectUpstreams(network, upstreams).ListGatewayOperators())
+}

@@ -3,9 +3,11 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -53,22 +55,32 @@ type testGateway struct {
 	proofrelayv1connect.GatewayServiceClient
 	url  string
 	stop func()
+	// tlsConfig is nil without TLS.
+	tlsConfig  *tls.Config
+	httpClient *http.Client
 }
 
 func startGateway(t testing.TB, options Options) *testGateway {
 	options.Directory = cmp.Or(options.Directory, t.TempDir())
 	url, stop := startServer(t, func(ctx context.Context, listener net.Listener) error { return Serve(ctx, listener, options) })
-	g := connectGateway(url)
+	var tlsConfig *tls.Config
+	if options.TLSCertificateFile != "" {
+		tlsConfig = trustCertificate(t, options.TLSCertificateFile)
+		url = strings.Replace(url, "http", "https", 1)
+	}
+	g := connectGateway(url, tlsConfig)
 	g.stop = stop
 	return g
 }
 
-func connectGateway(url string) *testGateway {
-	return &testGateway{GatewayServiceClient: proofrelayv1connect.NewGatewayServiceClient(http.DefaultClient, url), url: url}
+func connectGateway(url string, tlsConfig *tls.Config) *testGateway {
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig.Clone(), ForceAttemptHTTP2: true}}
+	service := proofrelayv1connect.NewGatewayServiceClient(httpClient, url)
+	return &testGateway{GatewayServiceClient: service, url: url, tlsConfig: tlsConfig, httpClient: httpClient}
 }
 
 func (g *testGateway) getKestrelService() proofrelayv1connect.LedgerServiceClient {
-	return proofrelayv1connect.NewLedgerServiceClient(http.DefaultClient, g.url+"/kestrel")
+	return proofrelayv1connect.NewLedgerServiceClient(g.httpClient, g.url+"/kestrel")
 }
 
 // waitForCoverage waits until both ledgers satisfy condition.
@@ -189,7 +201,7 @@ func (s fakeService) WaitForBlock(
 }
 
 func (v *fakeValidator) serveAPI(ctx context.Context, listener net.Listener) error {
-	server, err := apiserver.NewServer(apiserver.Options{Limits: buildLimits(nil)})
+	server, err := apiserver.NewServer(apiserver.Options{Limits: buildWalletLimits(Options{})})
 	if err != nil {
 		return err
 	}

@@ -1,31 +1,40 @@
 package gateway
 
 import (
-	"net/netip"
+	"math"
 	"runtime"
 	"syscall"
 
 	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
+	"github.com/proofrelay/proofrelay/internal/gateway/operator"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // docs/gateway.md states these limits.
 const (
 	// reservedFiles are the descriptors of both indexes and of the upstream connections.
-	reservedFiles        = 1200
-	maxConnections       = 1 << 18
+	reservedFiles = 1000
+	// watchesPerCore is what one core can finish within about two seconds of a block, and hold in 500 MB.
+	watchesPerCore = 10_000
+	// intakeRatePerCore leaves one client about a quarter of the CPU time for the smallest requests.
+	intakeRatePerCore = 2000
+	// spareConnections are for clients without a watch.
+	spareConnections    = 4096
+	maxRelayConnections = 512
+	// spareHandshakeRate is the TLS handshakes per second that a gateway at its limit of watches still makes. It
+	// cannot tell a wallet from a health check or a reader of history before the handshake.
+	spareHandshakeRate   = 50
 	maxConcurrentStreams = 4096
 	// maxRequestBytes fits the largest transaction in base64.
 	maxRequestBytes = 2 * protocol.MaxTransactionSize
 )
 
 var (
-	// streamClass admits 262,144 watches.
-	streamClass = admission.Class{MemoryBytes: 4 << 30, MaxRequestBytes: maxRequestBytes, IsStream: true}
 	// walletClass has the requests that every wallet needs, so that readers of history cannot starve them.
-	walletClass = admission.Class{MemoryBytes: 512 << 20, MaxRequestBytes: maxRequestBytes}
-	lookupClass = admission.Class{MemoryBytes: 256 << 20, MaxRequestBytes: maxRequestBytes}
+	walletClass   = admission.Class{MemoryBytes: 512 << 20, MaxRequestBytes: maxRequestBytes}
+	operatorClass = admission.Class{MemoryBytes: 64 << 20, MaxRequestBytes: operator.MaxRequestBytes}
+	lookupClass   = admission.Class{MemoryBytes: 256 << 20, MaxRequestBytes: maxRequestBytes}
 )
 
 func buildLedgerClasses() apiserver.Classes {
@@ -36,17 +45,31 @@ func buildLedgerClasses() apiserver.Classes {
 	return classes
 }
 
-func buildLimits(trustedProxies []netip.Prefix) admission.Limits {
+// buildStreamClass returns the class of at most requestCount requests that last as long as their watches.
+func buildStreamClass(requestCount int) admission.Class {
+	return admission.Class{MemoryBytes: int64(requestCount) * admission.RequestOverheadBytes, MaxRequestBytes: maxRequestBytes, IsStream: true}
+}
+
+func buildRelayLimits(options Options) admission.Limits {
 	limits := admission.DefaultLimits
-	limits.TrustedProxies = trustedProxies
+	limits.TrustedProxies = options.TrustedProxies
+	limits.MaxConnections = maxRelayConnections
 	limits.MaxConcurrentStreams = maxConcurrentStreams
+	limits.AddressIntakeRate = intakeRatePerCore * runtime.GOMAXPROCS(0)
 	// A gateway has no consensus to protect, and another gateway may be copying its history.
-	limits.MaxConcurrentReads = max(limits.MaxConcurrentReads, runtime.GOMAXPROCS(0)/2)
+	limits.MaxConcurrentReads = max(2, runtime.GOMAXPROCS(0)/2)
 	limits.AddressReadBytesPerSecond = 128 << 20
+	return limits
+}
+
+func buildWalletLimits(options Options) admission.Limits {
+	limits := buildRelayLimits(options)
+	limits.MaxConnections = options.MaxWatches + spareConnections
 	var openFiles syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &openFiles) == nil {
-		fileCount := int(min(openFiles.Cur, maxConnections+reservedFiles))
-		limits.MaxConnections = max(fileCount-reservedFiles, fileCount/4)
+		fileCount := int(min(openFiles.Cur, math.MaxInt32))
+		availableCount := fileCount - reservedFiles - maxRelayConnections - admission.MaxQueuedConnections
+		limits.MaxConnections = min(limits.MaxConnections, max(availableCount, fileCount/4))
 	}
 	return limits
 }

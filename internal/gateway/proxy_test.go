@@ -19,16 +19,8 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-const nginxConfiguration = `daemon off; master_process off; pid nginx.pid; error_log stderr;
-events {}
-http {
-    access_log off;
-    client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
-    server {
-        listen 127.0.0.1:%d;
-        %s
-    }
-}`
+// nginxPaths keeps nginx inside its prefix directory.
+const nginxPaths = "client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;"
 
 // startNginx serves the shipped configuration in front of gatewayURL.
 func startNginx(t *testing.T, gatewayURL string) *testGateway {
@@ -37,21 +29,53 @@ func startNginx(t *testing.T, gatewayURL string) *testGateway {
 		t.Skip("nginx is not installed")
 	}
 	require.NoError(t, err)
-	port, releasePort, err := devnet.ReservePorts(1)
+	port, releasePort, err := devnet.ReservePorts(2)
 	require.NoError(t, err)
 	t.Cleanup(releasePort)
-	shipped, err := os.ReadFile("../../deploy/nginx/proofrelay-gateway.conf")
+	shipped, err := os.ReadFile("../../deploy/nginx/nginx.conf")
 	require.NoError(t, err)
-	location := strings.Replace(string(shipped), "http://127.0.0.1:7300", gatewayURL, 1)
-	require.Contains(t, location, gatewayURL)
+	certificateFile, keyFile := writeCertificate(t)
+	configuration := strings.NewReplacer(
+		"user www-data;", "daemon off; master_process off;",
+		"worker_processes auto", "worker_processes 1",
+		"/run/nginx.pid", "nginx.pid",
+		"/var/log/nginx/error.log", "stderr",
+		"http {", "http {"+nginxPaths,
+		"/etc/proofrelay/certificate.pem", certificateFile,
+		"/etc/proofrelay/key.pem", keyFile,
+		"127.0.0.1:7300", strings.TrimPrefix(gatewayURL, "http://"),
+		"127.0.0.1:7302", strings.TrimPrefix(gatewayURL, "http://"),
+		"listen 443 ssl http2", fmt.Sprint("listen 127.0.0.1:", port),
+		"listen 8443", fmt.Sprint("listen 127.0.0.1:", port+1),
+	).Replace(string(shipped))
 	path := filepath.Join(t.TempDir(), "nginx.conf")
-	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, nginxConfiguration, port, location), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(configuration), 0o600))
 	command := exec.CommandContext(t.Context(), executable, "-e", "stderr", "-p", filepath.Dir(path), "-c", path)
 	command.Stderr = t.Output()
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() })
-	url := fmt.Sprintf("http://127.0.0.1:%d", port)
-	return &testGateway{url: url, GatewayServiceClient: proofrelayv1connect.NewGatewayServiceClient(http.DefaultClient, url)}
+	return connectGateway(fmt.Sprint("http://127.0.0.1:", port), nil)
+}
+
+func TestNginxHoldsManyWalletsAndKeepsAnEventSourceThroughARestart(t *testing.T) {
+	t.Parallel()
+	g, _ := startCurrentGateway(t, Options{})
+	proxied := startNginx(t, g.url)
+	proxied.waitForCoverage(newTestContext(t), t, hasAllHistory)
+	// A worker with nginx's default limit holds 256.
+	for range 450 {
+		require.Equal(t, "UNKNOWN", describeResponse(proxied.openSocket(t, "").watchTransfer(99)))
+	}
+	getContentType := func(path string) string {
+		response, err := http.Get(proxied.url + path)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		return response.Header.Get("Content-Type")
+	}
+	getContentType("/readyz")
+	g.stop()
+	require.Equal(t, "text/event-stream", getContentType("/v1/transactions/"+deriveTransferID(99).String()+"/events"))
 }
 
 // testNginx reads each stream's first state before the transfer is submitted, which buffering would prevent.
@@ -74,6 +98,8 @@ func (d *gatewayDevnet) testNginx(t *testing.T) {
 	}
 	require.NoError(t, stream.Err())
 	require.Equal(t, protocol.NewAmount(1000), verifyTransferProof(t, d.file, proof).Packet.Amount)
+
+	d.completeSocketTransfer(t, proxied)
 
 	// This proxy has no HTTP/2, which a relayer uses at once and the SDK after its first 16 requests.
 	wallet := d.openWallet(t, proxied.url)

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/getkin/kin-openapi/routers"
@@ -99,12 +100,12 @@ func (c *restClient) submitTransaction(expectedStatus int, signed []byte) jsonOb
 }
 
 // openEvents returns a function that reads the next `state` event, or nil at the end of the stream.
-func (c *restClient) openEvents(ctx context.Context, id protocol.Hash) (readState func() jsonObject) {
+func (c *restClient) openEvents(ctx context.Context, reference any) (readState func() jsonObject) {
 	body, _ := c.sendRequest(
 		ctx,
 		http.StatusOK,
 		http.MethodGet,
-		"/v1/transactions/"+id.String()+"/events?ledger_id=kestrel",
+		fmt.Sprintf("/v1/transactions/%s/events?ledger_id=kestrel", reference),
 		"",
 	)
 	lines := bufio.NewScanner(body)
@@ -169,30 +170,63 @@ func (d *gatewayDevnet) testREST(t *testing.T) {
 	page = rest.getObject(http.StatusOK, pagePath, deposit["counterparty"], url.QueryEscape(memo), page["next_cursor"])
 	require.Subset(t, page["rows"].([]any)[0], jsonObject{"kind": "withdrawal", "change": "-1000", "counterparty": receiver})
 
-	expired := rest.getObject(http.StatusOK, "/v1/transactions/%s?ledger_id=kestrel&valid_until_height=1", protocol.Hash{1})
-	require.Equal(t, "not_included", expired["state"])
+	d.testRESTReferences(t, rest)
 	require.Equal(t, d.file.NetworkID.String(), rest.getObject(http.StatusOK, "/v1/ledgers")["network_id"])
 	require.Len(t, rest.calledPaths, rest.description.Paths.Len(), "every described path must be tested")
+}
+
+func (d *gatewayDevnet) testRESTReferences(t *testing.T, rest *restClient) {
+	request := client.TransferRequest{PaymentRequest: client.PaymentRequest{Sequence: new(uint64(0))}}
+	executed, _ := d.signTransfer(t, request)
+	replaced, _ := d.signTransfer(t, request)
+	formatReference := func(signed protocol.SignedTransaction) string {
+		reference, err := client.NewReference(signed)
+		require.NoError(t, err)
+		return reference.String()
+	}
+	readState := rest.openEvents(newTestContext(t), formatReference(replaced))
+	require.Equal(t, "unknown", rest.getObject(http.StatusOK, "/v1/transactions/%s?valid_until_height=1", formatReference(replaced))["state"])
+	require.Equal(t, "wrong_ledger", rest.getObject(http.StatusBadRequest, "/v1/transactions/%s?ledger_id=osprey", formatReference(replaced))["code"])
+
+	// Validators truthfully attest that a wrong ledger or a wrong window did not execute a transaction.
+	requireReferenceError := func(id protocol.Hash, query string) {
+		require.Contains(t, rest.getObject(http.StatusBadRequest, "/v1/transactions/%s", id.String()+query)["message"], "reference")
+		stream, _ := rest.sendRequest(t.Context(), http.StatusOK, http.MethodGet, "/v1/transactions/"+id.String()+"/events"+query, "")
+		events, err := io.ReadAll(stream)
+		require.NoError(t, err)
+		require.Contains(t, string(events), "reference")
+		require.NotContains(t, string(events), "not_included")
+	}
+	requireReferenceError(executed.ID(), "?ledger_id=kestrel&valid_until_height=1")
+
+	rest.submitTransaction(http.StatusAccepted, executed)
+	require.Equal(t, "not_included", readFinalState(readState)["state"])
+	require.Equal(t, "acknowledged", readFinalState(rest.openEvents(newTestContext(t), formatReference(executed)))["state"])
+	requireReferenceError(executed.ID(), "?ledger_id=osprey&valid_until_height=1")
 }
 
 func (d *gatewayDevnet) testRESTErrors(t *testing.T) {
 	rest := newRESTClient(t, d.gateway.url)
 	statementPath := "/v1/accounts/" + protocol.FormatAddress("kestrel", protocol.Address{}) + "/statement?"
 	for path, field := range map[string]string{
-		"/v1/transactions/abc":             "id",
-		"/v1/accounts/kestrel1x/balances":  "address",
-		"/v1/ledgers/falcon/blocks/1":      "ledger_id",
-		"/v1/ledgers/kestrel/blocks/0x10":  "height",
-		statementPath + "limit=1001":       "limit",
-		statementPath + "limit=4294967297": "limit",
-		statementPath + "limit=1&limit=2":  "limit",
-		statementPath + "cursor=AAAA":      "cursor",
-		statementPath + "end_time=today":   "end_time",
-		statementPath + "order=newest":     "order",
-		statementPath + "meno=invoice":     "query",
+		"/v1/transactions/abc":                          "id",
+		"/v1/accounts/kestrel1x/balances":               "address",
+		"/v1/ledgers/falcon/blocks/1":                   "ledger_id",
+		"/v1/ledgers/kestrel/blocks/0x10":               "height",
+		statementPath + "limit=1001":                    "limit",
+		statementPath + "limit=4294967297":              "limit",
+		statementPath + "limit=1&limit=2":               "limit",
+		statementPath + "cursor=AAAA":                   "cursor",
+		statementPath + "end_time=today":                "end_time",
+		statementPath + "end_time=2999-01-01T00:00:00Z": "end_time",
+		statementPath + "first_height=2&last_height=1":  "first_height",
+		statementPath + "order=newest":                  "order",
+		statementPath + "meno=invoice":                  "query",
 	} {
 		require.Equal(t, field, rest.getObject(http.StatusBadRequest, "%s", path)["field"], path)
 	}
+	rest.getObject(http.StatusServiceUnavailable, "%send_time=%s", statementPath, time.Now().Add(5*time.Second).UTC().Format(time.RFC3339))
+	rest.getObject(http.StatusServiceUnavailable, "%sfirst_height=1000000", statementPath)
 	rest.getObject(http.StatusServiceUnavailable, "%slast_height=18446744073709551615", statementPath)
 	signed, _ := d.signTransfer(t, client.TransferRequest{})
 	signed[len(signed)-10]++

@@ -4,104 +4,140 @@ import (
 	"context"
 	"net/http"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/rs/cors"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/explorer"
+	"github.com/proofrelay/proofrelay/internal/gateway/capacity"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
+	"github.com/proofrelay/proofrelay/internal/gateway/operator"
 	"github.com/proofrelay/proofrelay/internal/gateway/relayproxy"
 	"github.com/proofrelay/proofrelay/internal/gateway/rest"
-	"github.com/proofrelay/proofrelay/internal/gateway/saturation"
 	"github.com/proofrelay/proofrelay/internal/gateway/service"
+	"github.com/proofrelay/proofrelay/internal/gateway/walletsocket"
 )
 
-// preflightCacheSeconds is the longest time that Chromium accepts.
-const preflightCacheSeconds = 7200
-
-// routes builds the handler of the listen address.
+// routes builds the handlers of the listeners, and runs their background work in group.
 type routes struct {
-	options    Options
-	server     *apiserver.Server
-	ledgers    mirror.Pair
-	registerer prometheus.Registerer
+	ctx     context.Context
+	group   *errgroup.Group
+	options Options
+	ledgers mirror.Pair
+	// relayProxies are shared by the listeners, so that all relayers race in one place.
+	relayProxies [2]http.Handler
 }
 
-// buildHandler starts the background work of the handlers in group.
-func (r *routes) buildHandler(ctx context.Context, group *errgroup.Group) http.Handler {
-	page := explorer.New(r.ledgers, r.options.Directory, r.options.Logger)
-	group.Go(func() error {
-		page.Run(ctx)
+func newRoutes(ctx context.Context, group *errgroup.Group, options Options, ledgers mirror.Pair) *routes {
+	r := &routes{ctx: ctx, group: group, options: options, ledgers: ledgers}
+	if !options.ServesOnlyExplorer {
+		r.relayProxies = [2]http.Handler{r.startRelayProxy(ledgers[0]), r.startRelayProxy(ledgers[1])}
+	}
+	return r
+}
+
+func (r *routes) startTask(run func(context.Context)) {
+	r.group.Go(func() error {
+		run(r.ctx)
 		return nil
 	})
-	if r.options.ServesOnlyExplorer {
-		return r.server.Admission.WrapHandler(lookupClass, page.NewHandler())
-	}
-
-	gatewayService := service.NewGateway(r.ledgers, r.server, r.registerer)
-	servicePath, serviceHandler := proofrelayv1connect.NewGatewayServiceHandler(gatewayService,
-		r.server.BuildHandlerOptions(maxRequestBytes, 1))
-
-	// handlers knows what each path does, and router which memory budget it uses.
-	handlers := http.NewServeMux()
-	handlers.Handle(servicePath, serviceHandler)
-	(&rest.API{Ledgers: r.ledgers, Service: gatewayService, Server: r.server}).RegisterRoutes(handlers)
-	handlers.HandleFunc("GET /readyz", r.serveReadiness)
-	handlers.Handle("/", page.NewHandler())
-	router := http.NewServeMux()
-	mountClass := func(class admission.Class, patterns ...string) {
-		limited := r.server.Admission.WrapHandler(class, handlers)
-		for _, pattern := range patterns {
-			router.Handle(pattern, limited)
-		}
-	}
-	mountClass(lookupClass, "/")
-	mountClass(walletClass, proofrelayv1connect.GatewayServiceGetTipsProcedure, "/readyz",
-		rest.LedgersPattern, rest.BalancesPattern, rest.SubmitPattern)
-	mountClass(streamClass, proofrelayv1connect.GatewayServiceWatchTransactionProcedure, rest.EventsPattern)
-	for _, ledger := range r.ledgers {
-		router.Handle("/"+ledger.ID()+"/", http.StripPrefix("/"+ledger.ID(), r.buildLedgerHandler(ctx, group, ledger)))
-	}
-	// The API uses no cookies or other credentials, so allowing every origin exposes nothing.
-	return cors.New(cors.Options{
-		AllowedOrigins: r.options.CORSOrigins,
-		AllowedHeaders: []string{"*"},
-		ExposedHeaders: []string{"Retry-After", "Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin"},
-		MaxAge:         preflightCacheSeconds,
-	}).Handler(announceSaturation(r.ledgers.GetSaturation(), router))
 }
 
-// announceSaturation adds Retry-After to every response while monitor reports saturation. A saturated gateway also
-// lags, and clients repeat an `unavailable` without that header every second.
-func announceSaturation(monitor *saturation.Monitor, next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if monitor.IsSaturated() {
-			writer.Header().Set("Retry-After", "1")
-		}
-		next.ServeHTTP(writer, request)
-	})
-}
-
-func (r *routes) buildLedgerHandler(ctx context.Context, group *errgroup.Group, ledger *mirror.Ledger) http.Handler {
-	relayHandler := relayproxy.New(ctx, relayproxy.Options{
-		Ledger: ledger.Source.Ledger,
+func (r *routes) startRelayProxy(ledger *mirror.Ledger) http.Handler {
+	relayHandler := relayproxy.New(r.ctx, relayproxy.Options{
+		Ledger:        ledger.Source.Ledger,
+		LedgerService: service.NewLedger(ledger),
 		GetHeight: func() uint64 {
 			height, _ := ledger.WatchHeight()
 			return height
 		},
 		Logger:     r.options.Logger,
-		Registerer: r.registerer,
+		Registerer: r.options.Registry,
 	})
-	group.Go(func() error { return relayHandler.Run(ctx) })
-	return r.server.NewLedgerRouter(apiserver.LedgerRoutes{
-		Ledger:     service.NewLedger(ledger),
-		Relay:      relayHandler,
-		CheckReady: ledger.Follower.CheckCurrent,
-		Classes:    buildLedgerClasses(),
-	})
+	r.group.Go(func() error { return relayHandler.Run(r.ctx) })
+	return relayHandler
+}
+
+// buildHandlers returns the handlers of both listeners. That of relayServer has no watches, REST or web page.
+func (r *routes) buildHandlers(walletServer, relayServer *apiserver.Server, limiter *capacity.Limiter) (walletHandler, relayHandler http.Handler) {
+	page := explorer.New(r.ledgers, r.options.Directory, r.options.Logger)
+	r.startTask(page.Run)
+	if r.options.ServesOnlyExplorer {
+		return walletServer.Admission.WrapHandler(lookupClass, page.NewHandler()), http.NotFoundHandler()
+	}
+	gatewayService := service.NewGateway(r.ledgers, walletServer, limiter, r.options.Registry)
+	r.startTask(gatewayService.Run)
+	origins := newCORSPolicy(r.options.CORSOrigins)
+
+	// handlers knows what each path does, and a router which paths a listener has, and their memory budgets.
+	handlers := http.NewServeMux()
+	handlers.Handle(proofrelayv1connect.NewGatewayServiceHandler(gatewayService, walletServer.BuildHandlerOptions(maxRequestBytes, 1)))
+	(&rest.API{Ledgers: r.ledgers, Service: gatewayService, Server: walletServer}).RegisterRoutes(handlers)
+	handlers.Handle(walletsocket.Pattern, walletsocket.NewHandler(r.ctx, walletsocket.Options{
+		Ledgers:         r.ledgers,
+		Service:         gatewayService,
+		Server:          walletServer,
+		Capacity:        limiter,
+		IsOriginAllowed: origins.OriginAllowed,
+	}))
+	handlers.HandleFunc("GET /readyz", r.serveReadiness)
+	handlers.Handle("/", page.NewHandler())
+
+	wallets := r.newRouter(walletServer, handlers)
+	wallets.mountClass(lookupClass, "/")
+	wallets.mountClass(walletClass, proofrelayv1connect.GatewayServiceGetTipsProcedure, "/readyz",
+		rest.LedgersPattern, rest.BalancesPattern, rest.SubmitPattern, walletsocket.Pattern)
+	streamClass := buildStreamClass(r.options.MaxWatches + spareConnections)
+	wallets.mountClass(streamClass, proofrelayv1connect.GatewayServiceWatchTransactionProcedure, rest.EventsPattern)
+
+	r.startOperator(gatewayService, wallets)
+
+	relayers := r.newRouter(relayServer, handlers)
+	relayers.mountClass(lookupClass, "/readyz", proofrelayv1connect.GatewayServiceGetTipsProcedure,
+		proofrelayv1connect.GatewayServiceGetCoverageProcedure, proofrelayv1connect.GatewayServiceGetTransferProofProcedure)
+	return origins.Handler(wallets), relayers
+}
+
+// startOperator exchanges confirmations with other operators, if the gateway has a key.
+func (r *routes) startOperator(gatewayService *service.Gateway, wallets router) {
+	if gatewayService.Operator = r.options.operator; gatewayService.Operator == nil {
+		return
+	}
+	r.options.Registry.MustRegister(gatewayService.Operator.ResultCounts)
+	r.startTask(func(ctx context.Context) { gatewayService.Operator.Run(ctx, gatewayService.ListClaimedTips) })
+	handlerOptions := wallets.server.BuildHandlerOptions(operator.MaxRequestBytes, operator.MaxBatchLength)
+	_, handler := proofrelayv1connect.NewGatewayServiceHandler(gatewayService, handlerOptions)
+	wallets.Handle(proofrelayv1connect.GatewayServiceConfirmSubmissionsProcedure, wallets.server.Admission.WrapHandler(operatorClass, handler))
+}
+
+// router is the handler of one listener.
+type router struct {
+	*http.ServeMux
+	server   *apiserver.Server
+	handlers http.Handler
+}
+
+// newRouter returns a router with the API of each ledger.
+func (r *routes) newRouter(server *apiserver.Server, handlers http.Handler) router {
+	mux := http.NewServeMux()
+	for index, ledger := range r.ledgers {
+		mux.Handle("/"+ledger.ID()+"/", http.StripPrefix("/"+ledger.ID(), server.NewLedgerRouter(apiserver.LedgerRoutes{
+			Ledger:     service.NewLedger(ledger),
+			Relay:      r.relayProxies[index],
+			CheckReady: ledger.Follower.CheckCurrent,
+			Classes:    buildLedgerClasses(),
+		})))
+	}
+	return router{ServeMux: mux, server: server, handlers: handlers}
+}
+
+// mountClass gives patterns one new memory budget.
+func (r router) mountClass(class admission.Class, patterns ...string) {
+	limited := r.server.Admission.WrapHandler(class, r.handlers)
+	for _, pattern := range patterns {
+		r.Handle(pattern, limited)
+	}
 }
 
 // serveReadiness lets a load balancer check the listen address itself.

@@ -13,7 +13,7 @@ import (
 
 // FormatVersion is the version of a new genesis.toml. A file's version is also the protocol version at
 // which its network starts.
-const FormatVersion = 2
+const FormatVersion = 3
 
 // Bounds of a block interval.
 const (

@@ -47,10 +47,10 @@ func appendLedgers(buffer []byte, genesisTime time.Time, ledgers [2]*Ledger) []b
 
 // HostIdentity returns the identity by which the host's headers verify.
 func (v View) HostIdentity() protocol.LedgerIdentity {
-	return protocol.LedgerIdentity{NetworkID: v.NetworkID, LedgerID: v.Host.ID, GenesisVersion: v.Version}
+	return protocol.LedgerIdentity{NetworkID: v.NetworkID, LedgerID: v.Host.ID, GenesisVersion: v.Version.HeaderVersion()}
 }
 
 // CounterpartyIdentity returns the identity by which the counterparty's headers verify.
 func (v View) CounterpartyIdentity() protocol.LedgerIdentity {
-	return protocol.LedgerIdentity{NetworkID: v.NetworkID, LedgerID: v.Counterparty.ID, GenesisVersion: v.Version}
+	return protocol.LedgerIdentity{NetworkID: v.NetworkID, LedgerID: v.Counterparty.ID, GenesisVersion: v.Version.HeaderVersion()}
 }

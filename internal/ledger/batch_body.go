@@ -52,19 +52,19 @@ func (p *Parameters) PrepareBatchBody(encoded []byte) (*BatchBody, error) {
 	capacity := min(len(encoded)/minPacketSize, protocol.MaxBatchPackets)
 	body := &BatchBody{Encoded: encoded, payments: make([]incomingPayment, 0, capacity)}
 	body.layout.TimeoutHeights = make([]uint64, 0, capacity)
-	leafHashes := make([]protocol.Hash, 0, capacity)
 	reader := protocol.NewReader(encoded)
-	for reader.Len() > 0 && len(leafHashes) < protocol.MaxBatchPackets {
-		start := len(encoded) - reader.Len()
-		packet := reader.ReadPacket()
-		leafHashes = append(leafHashes, protocol.HashLeaf(encoded[start:len(encoded)-reader.Len()]))
-		body.addPacket(&packet)
-	}
+	body.packetsRoot = protocol.ComputeLeavesRoot(func(visit func([]byte)) {
+		for reader.Len() > 0 && len(body.payments) < protocol.MaxBatchPackets {
+			start := len(encoded) - reader.Len()
+			packet := reader.ReadPacket()
+			visit(encoded[start : len(encoded)-reader.Len()])
+			body.addPacket(&packet)
+		}
+	})
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("batch body: %w", err)
 	}
 	body.Reference = protocol.NewBodyReference(encoded)
-	body.packetsRoot = protocol.ComputeMerkleRoot(leafHashes)
 	body.sumPayments()
 	body.orderByShard()
 	return body, nil

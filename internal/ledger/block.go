@@ -16,15 +16,16 @@ type Block struct {
 	Bundles []*Bundle
 }
 
-// EncodeItems returns the block's consensus transactions, with bodies inline or named by digest.
-func (b *Block) EncodeItems(trailer protocol.Trailer, inlineBodies bool) [][]byte {
+// EncodeItems returns the block's consensus transactions, which name the bodies by digest.
+func (b *Block) EncodeItems(trailer protocol.Trailer) [][]byte {
 	items := make([][]byte, 0, len(b.Relays)+len(b.Bundles)+1)
 	for _, relay := range b.Relays {
-		item := relay.BuildItem(inlineBodies)
+		item := relay.BuildItem()
+		item.Body = nil
 		items = append(items, item.Encode())
 	}
 	for _, bundle := range b.Bundles {
-		item := bundle.BuildItem(inlineBodies)
+		item := protocol.BlockItem{Kind: protocol.ItemBundle, Reference: bundle.Reference}
 		items = append(items, item.Encode())
 	}
 	return append(items, trailer.Encode())
@@ -91,8 +92,6 @@ type Result struct {
 	Trailer protocol.Trailer
 	// Events are the leaves of Trailer.EventsRoot, with their bodies.
 	Events []protocol.EncodedEvent
-	// ValidatorUpdates lists the validators whose power the block changed. Power 0 removes one.
-	ValidatorUpdates []protocol.Validator
 	// Skipped is in block order. It is not part of consensus.
 	Skipped []SkippedTransaction
 	Counts  Counts

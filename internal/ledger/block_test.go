@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -55,12 +56,12 @@ func TestEncodedBlockExecutesToSameTrailer(t *testing.T) {
 		result, err := f.Kestrel.State().Execute(block)
 		require.NoError(t, err)
 
-		decoded, err := prepareBlock(f.Kestrel.Parameters, block.EncodeItems(result.Trailer, true))
+		decoded, err := prepareBlock(f.Kestrel.Parameters, ledgertest.EncodeInlineItems(block, result.Trailer))
 		require.NoError(t, err)
 		decoded.Proposer = block.Proposer
 		require.Equal(t, result.Trailer, f.Kestrel.CommitBlock(decoded).Trailer)
 
-		compact, err := ledger.DecodeItems(block.EncodeItems(result.Trailer, false))
+		compact, err := ledger.DecodeItems(block.EncodeItems(result.Trailer))
 		require.NoError(t, err)
 		require.Equal(t, result.Trailer, compact.Trailer)
 		require.Equal(t, protocol.NewBodyReference(block.Bundles[0].Body), compact.Bundles[0].Reference)
@@ -68,7 +69,7 @@ func TestEncodedBlockExecutesToSameTrailer(t *testing.T) {
 }
 
 func TestDecodeItemsRejectsInvalidLayout(t *testing.T) {
-	items := newFixture(t).buildMixedBlock().EncodeItems(protocol.Trailer{}, false)
+	items := newFixture(t).buildMixedBlock().EncodeItems(protocol.Trailer{})
 	relay := items[0]
 	bundle := items[len(items)-2]
 	trailer := items[len(items)-1]

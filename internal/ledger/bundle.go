@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 
+	"github.com/proofrelay/proofrelay/internal/batchhash"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -26,6 +27,11 @@ type Bundle struct {
 // PrepareBundle parses the body of a bundle, which the result aliases. It fails if any transaction
 // fails PrepareTransaction.
 func (p *Parameters) PrepareBundle(body []byte) (*Bundle, error) {
+	return p.PrepareHashedBundle(body, protocol.NewBodyReference(body))
+}
+
+// PrepareHashedBundle is PrepareBundle for a caller that has computed reference from body.
+func (p *Parameters) PrepareHashedBundle(body []byte, reference protocol.BodyReference) (*Bundle, error) {
 	encodedTransactions, err := protocol.SplitBundle(body)
 	if err != nil {
 		return nil, err
@@ -40,7 +46,12 @@ func (p *Parameters) PrepareBundle(body []byte) (*Bundle, error) {
 		}
 		transactions = append(transactions, transaction)
 	}
-	return assembleBundle(body, transactions), nil
+	ids := batchhash.SHA256.StartBatch()
+	for index := range transactions {
+		ids.AddMessage(transactions[index].ID[:], nil, transactions[index].Encoded.SignedBytes())
+	}
+	ids.Finish()
+	return assembleBundle(body, reference, transactions), nil
 }
 
 // NewBundle encodes prepared transactions as a bundle, and takes ownership of the slice. The result
@@ -58,13 +69,13 @@ func NewBundle(transactions []Transaction) (*Bundle, error) {
 	for index, encoded := range encodedTransactions {
 		transactions[index].Encoded = encoded
 	}
-	return assembleBundle(body, transactions), nil
+	return assembleBundle(body, protocol.NewBodyReference(body), transactions), nil
 }
 
-func assembleBundle(body []byte, transactions []Transaction) *Bundle {
+func assembleBundle(body []byte, reference protocol.BodyReference, transactions []Transaction) *Bundle {
 	bundle := &Bundle{
 		Body:         body,
-		Reference:    protocol.NewBodyReference(body),
+		Reference:    reference,
 		Transactions: transactions,
 		shardIndexes: make([]uint8, len(transactions)),
 	}
@@ -85,12 +96,3 @@ func assembleBundle(body []byte, transactions []Transaction) *Bundle {
 
 // SignatureCount returns the sum of Transaction.SignatureCount.
 func (b *Bundle) SignatureCount() int { return b.load.signatureCount }
-
-// BuildItem returns the bundle as a block item, with its body inline or named by digest.
-func (b *Bundle) BuildItem(inlineBody bool) protocol.BlockItem {
-	item := protocol.BlockItem{Kind: protocol.ItemBundle, Reference: b.Reference}
-	if inlineBody {
-		item.Body = b.Body
-	}
-	return item
-}

@@ -38,7 +38,7 @@ func (s *State) CheckRelay(relay *Relay) (progress uint64, err error) {
 func (s *State) CheckRelayMessage(message *protocol.RelayMessage) (progress uint64, err error) {
 	switch message.Kind {
 	case protocol.RelayAcknowledgeBatch, protocol.RelayTimeoutBatch:
-		settlement, err := s.channels.PlanSettlement(s.parameters.Outbound(), message)
+		settlement, err := s.channels.PlanSettlement(s.parameters.Outbound(), message, s.active.Version)
 		if err != nil {
 			return 0, err
 		}
@@ -67,7 +67,8 @@ func (s *State) CheckRelayKey(key protocol.RelayKey, progress uint64) error {
 		if !found {
 			return channel.ErrNotInFlight
 		}
-		if progress <= uint64(batch.Settled.Count()) {
+		provesReceipt := key.Kind == protocol.RelayAcknowledgeBatch && batch.AcceptsBareReceipt(s.active.Version)
+		if progress <= uint64(batch.Settled.Count()) && !provesReceipt {
 			return channel.ErrNothingToSettle
 		}
 		return nil

@@ -19,16 +19,22 @@ func (s *State) CheckTransaction(transaction *Transaction) error {
 // CheckTransactionRules is CheckTransaction without the check of the sender's balance, for a caller
 // that subtracts the costs of pooled transactions and then calls CheckFunds.
 func (s *State) CheckTransactionRules(transaction *Transaction) error {
+	return s.CheckTransactionRulesAt(transaction, 0)
+}
+
+// CheckTransactionRulesAt is CheckTransactionRules behind other transactions of the same sender, which raise its
+// account sequence to expectedSequence. A value below the account's sequence in s has no effect.
+func (s *State) CheckTransactionRulesAt(transaction *Transaction, expectedSequence uint64) error {
 	if err := s.checkUnexecuted(transaction); err != nil {
 		return err
 	}
 	if sequence := transaction.AccountSequence(); sequence != nil {
-		if err := checkAccountSequence(sequence, s.GetAccountSequence(transaction.Sender)); err != nil {
+		if err := checkAccountSequence(sequence, max(expectedSequence, s.GetAccountSequence(transaction.Sender))); err != nil {
 			return err
 		}
 	}
 	if transaction.Kind == protocol.OperationGovernance {
-		return s.checkGovernance(s.parameters, s.active.Version, transaction)
+		return s.checkGovernance(new(s.startGovernance()), transaction)
 	}
 	var outgoing *channel.Channel
 	if transaction.usesChannel() {
@@ -184,7 +190,7 @@ func (m *metadata) checkTransfer(transaction *Transaction, denom bank.DenomIndex
 		return protocol.Rejectf(protocol.CodeTimeoutPassed, "timeout_height", transaction.timeoutHeight,
 			"has passed: ledger %s has reached height %d", counterpartyID, latestHeight)
 	}
-	if err := outgoing.CheckSender(transaction.Sender); err != nil || transaction.isVersion1 {
+	if err := outgoing.CheckSender(transaction.Sender); err != nil || m.isVersion1() {
 		return err
 	}
 	switch {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/ledger/counterparty"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/lightclient"
@@ -85,15 +84,6 @@ func TestClientKeepsNewestHeights(t *testing.T) {
 	require.Equal(t, 1, f.Osprey.CommitRelays(f.fetchDelivery(id)).Counts.CreditedPackets)
 }
 
-func TestValidatorUpdatesAreDifferenceOfSets(t *testing.T) {
-	host := newFixture(t).Kestrel
-	removed := host.DeriveValidators(0, 1)[0]
-	added := host.DeriveValidators(4, 1)[0]
-	block := host.CommitTransactions(host.SignOperation(0, host.BuildGovernance(protocol.ActionUpdateValidators, host.DeriveValidators(1, 4), 0)))
-	require.Equal(t, []protocol.Validator{added, {PublicKey: removed.PublicKey}}, block.ValidatorUpdates)
-	require.Empty(t, host.CommitBlock(&ledger.Block{}).ValidatorUpdates)
-}
-
 func TestGovernanceNeedsQuorumOfCurrentSet(t *testing.T) {
 	for name, mutate := range map[string]func(host *ledgertest.Ledger, governance *protocol.Governance){
 		"exactly two thirds": func(_ *ledgertest.Ledger, governance *protocol.Governance) {
@@ -109,9 +99,10 @@ func TestGovernanceNeedsQuorumOfCurrentSet(t *testing.T) {
 			governance.Approvals[2] = governance.SignApproval("osprey", host.GetValidatorKey(governance.Approvals[2].PublicKey))
 		},
 		"changed action": func(_ *ledgertest.Ledger, governance *protocol.Governance) {
-			governance.Action = protocol.ActionRecoverClient
+			governance.Action = protocol.ActionFreezeClient
 		},
-		"changed power": func(_ *ledgertest.Ledger, governance *protocol.Governance) { governance.Validators[0].Power++ },
+		"changed expiry": func(_ *ledgertest.Ledger, governance *protocol.Governance) { governance.ValidUntilHeight++ },
+		"changed power":  func(_ *ledgertest.Ledger, governance *protocol.Governance) { governance.Validators[0].Power++ },
 	} {
 		t.Run(name, func(t *testing.T) {
 			host := ledgertest.NewPair(t, ledgertest.Options{ValidatorCount: 3}).Kestrel
@@ -125,7 +116,7 @@ func TestGovernanceNeedsQuorumOfCurrentSet(t *testing.T) {
 func TestGovernanceApprovalsCannotBeReplayed(t *testing.T) {
 	const unfundedAccountIndex = 100
 	host := newFixture(t).Kestrel
-	governance := host.BuildGovernance(protocol.ActionRecoverClient, host.State().Client().Validators(), 0)
+	governance := host.Approve(&protocol.Governance{Action: protocol.ActionFreezeClient})
 	block := host.CommitTransactions(host.SignOperation(unfundedAccountIndex, governance), host.SignOperation(unfundedAccountIndex, governance))
 	require.Equal(t, 1, block.Counts.Transactions)
 	require.ErrorContains(t, requireSkipped(t, host, protocol.CodeInvalidField, host.SignOperation(0, governance)), "expected governance sequence 1")

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -32,7 +33,7 @@ type execution struct {
 	// These take effect after the block's transactions, which thus all see the same rules.
 	closingTransactions    []*Transaction
 	governanceTransactions []*Transaction
-	nextGoverned           governed
+	nextGoverned           governanceView
 
 	events  eventLog
 	skipped []SkippedTransaction
@@ -47,7 +48,7 @@ func (s *State) startBlock() *execution {
 		balances:     s.balances.Edit(),
 		channels:     s.channels.Edit(),
 		replayIDs:    s.replayIDs,
-		nextGoverned: s.governed,
+		nextGoverned: s.startGovernance(),
 		events:       newEventLog(s.active.Version),
 	}
 	started.height++
@@ -107,7 +108,9 @@ func (e *execution) finishBlock(proposer protocol.Address) *Result {
 	e.finishGovernance()
 	var trailer protocol.Trailer
 	if !e.isVersion1() {
-		e.advanceFlowWindows()
+		e.storeVersion()
+		e.storeInboundHistory()
+		e.advanceFlows()
 		e.finishChannels()
 		trailer = e.startTrailer()
 	}
@@ -134,12 +137,11 @@ func (e *execution) finishBlock(proposer protocol.Address) *Result {
 	trailer.BalancesRoot = state.BalancesRoot()
 	encodedEvents := e.events.commitEvents(events, &trailer)
 	return &Result{
-		State:            state,
-		Trailer:          trailer,
-		Events:           encodedEvents,
-		ValidatorUpdates: diffValidators(e.base.validators, e.validators),
-		Skipped:          e.skipped,
-		Counts:           e.counts,
+		State:   state,
+		Trailer: trailer,
+		Events:  encodedEvents,
+		Skipped: e.skipped,
+		Counts:  e.counts,
 	}
 }
 
@@ -161,9 +163,10 @@ func (e *execution) startTrailer() protocol.Trailer {
 	if e.base.changedValidators {
 		e.setChainHash = protocol.ExtendSetChain(e.setChainHash, e.height, e.base.validators)
 	}
+	e.version2Height = cmp.Or(e.version2Height, e.active.ActivationHeight)
 	return protocol.Trailer{
 		NetworkID:                e.parameters.NetworkID,
-		ActivationHeight:         e.active.ActivationHeight,
+		ActivationHeight:         e.version2Height,
 		SetChainHash:             e.setChainHash,
 		RecoveryID:               e.recoveryID,
 		MaxTransactionsPerSecond: e.table.Limits.MaxTransactionsPerSecond,

@@ -104,7 +104,7 @@ func admitPayment(denom *protocol.DenomParameters, current *flow, payment *incom
 }
 
 func (e *execution) settleBatch(message *protocol.RelayMessage) error {
-	settlement, err := e.channels.PlanSettlement(e.parameters.Outbound(), message)
+	settlement, err := e.channels.PlanSettlement(e.parameters.Outbound(), message, e.active.Version)
 	if err != nil {
 		return err
 	}

@@ -34,14 +34,16 @@ func newFixture(t testing.TB) fixture {
 	return fixture{Pair: ledgertest.NewPair(t, ledgertest.Options{}), t: t}
 }
 
-func newVersion1Fixture(t testing.TB) fixture {
-	return fixture{Pair: ledgertest.NewPair(t, ledgertest.Options{Version: protocol.Version1}), t: t}
+func newFixtureAt(t testing.TB, version protocol.Version) fixture {
+	return fixture{Pair: ledgertest.NewPair(t, ledgertest.Options{Version: version}), t: t}
 }
+
+func newVersion1Fixture(t testing.TB) fixture { return newFixtureAt(t, protocol.Version1) }
 
 // runOnBothVersions is for the rules that the versions share.
 func runOnBothVersions(t *testing.T, test func(t *testing.T, f fixture)) {
 	t.Run("version1", func(t *testing.T) { test(t, newVersion1Fixture(t)) })
-	t.Run("version2", func(t *testing.T) { test(t, newFixture(t)) })
+	t.Run("latest", func(t *testing.T) { test(t, newFixture(t)) })
 }
 
 // getFirstBatchID returns the ID of the first batch of channel 0.

@@ -7,34 +7,40 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// flow counts the tokens of a denom with a protocol.FlowLimit that crossed the ledger's boundary in the
-// current window. Each count includes the packets' delivery shares.
+// flow counts the tokens of a denom with a protocol.FlowLimit that crossed the ledger's boundary since
+// startHeight: in the current fixed window at version 2, and in the current block from version 3. Each count
+// includes the packets' delivery shares.
 //
 // Net outflow is sent - credited. Net inflow is credited - acknowledged, and not credited - sent: a hostile
 // counterparty decides what is refunded, and could otherwise raise its quota with transfers that it later
 // refunds to itself.
 type flow struct {
-	// startHeight is the first block of the window, or 0 without a limit.
+	// startHeight is 0 without a limit.
 	startHeight uint64
 	// sent excludes the packets of this window that were refunded.
 	sent         protocol.Amount
 	credited     protocol.Amount
 	acknowledged protocol.Amount
+	// outflow and inflow hold the net flow before startHeight. They are empty at version 2.
+	outflow flowHistory
+	inflow  flowHistory
 }
 
-// isWithinLimit reports whether count + added - opposite <= limit. A zero limit is none.
-func isWithinLimit(count, added, opposite, limit protocol.Amount) bool {
-	total, ok := count.Add(added)
+// isWithinLimit reports whether h.sum + count + added - opposite <= limit. A zero limit is none.
+func (h *flowHistory) isWithinLimit(count, added, opposite, limit protocol.Amount) bool {
+	// With a limit, count and h.sum passed this check together. Without one, h.sum is zero.
+	used, _ := count.Add(h.sum)
+	total, ok := used.Add(added)
 	net, isPositive := total.Sub(opposite)
 	return limit.IsZero() || (ok && (!isPositive || net.Cmp(limit) <= 0))
 }
 
 func (f *flow) allowsOutflow(limit *protocol.FlowLimit, amount protocol.Amount) bool {
-	return isWithinLimit(f.sent, amount, f.credited, limit.MaxOutflow)
+	return f.outflow.isWithinLimit(f.sent, amount, f.credited, limit.MaxOutflow)
 }
 
 func (f *flow) allowsInflow(limit *protocol.FlowLimit, amount protocol.Amount) bool {
-	return isWithinLimit(f.credited, amount, f.acknowledged, limit.MaxInflow)
+	return f.inflow.isWithinLimit(f.credited, amount, f.acknowledged, limit.MaxInflow)
 }
 
 // addFlow adds amount to count, one of the fields of f, if the denom has a limit. Tokens can cross many times,
@@ -50,6 +56,7 @@ func (f *flow) undoOutflow(sourceHeight uint64, amount protocol.Amount) {
 	if remaining, ok := f.sent.Sub(amount); ok && sourceHeight >= f.startHeight {
 		f.sent = remaining
 	}
+	f.outflow = f.outflow.removePacket(sourceHeight, amount)
 }
 
 func (m *metadata) checkOutflow(transaction *Transaction, denom bank.DenomIndex) error {
@@ -59,16 +66,19 @@ func (m *metadata) checkOutflow(transaction *Transaction, denom bank.DenomIndex)
 		return nil
 	}
 	return protocol.Rejectf(protocol.CodeFlowLimitExceeded, "amount", transaction.getAmount(),
-		"the net outflow of %s would exceed %s; the next window starts at height %d",
-		transaction.denom.Value(), limit.MaxOutflow, current.startHeight+m.countWindowBlocks(limit))
+		"the net outflow of %s would exceed %s within %d seconds", transaction.denom.Value(), limit.MaxOutflow, limit.WindowSeconds)
 }
 
 func (m *metadata) countWindowBlocks(limit *protocol.FlowLimit) uint64 {
 	return m.parameters.view.Schedule.CountBlocks(time.Duration(limit.WindowSeconds) * time.Second)
 }
 
-// advanceFlowWindows starts the windows that begin with the next block. Changing a limit keeps the counts.
-func (e *execution) advanceFlowWindows() {
+// advanceFlows prepares the counts for the next block. Changing a limit keeps the used quota.
+func (e *execution) advanceFlows() {
+	if e.active.Version >= protocol.Version3 {
+		e.advanceFlowHistories()
+		return
+	}
 	nextHeight := e.height + 1
 	for index := range e.denomStates {
 		current := &e.denomStates[index].flow

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,7 +26,7 @@ func setFlowLimit(host *ledgertest.Ledger, name string, maxOutflow, maxInflow ui
 
 func requireOutflowIsRefused(t *testing.T, host *ledgertest.Ledger) {
 	t.Helper()
-	require.ErrorContains(t, requireSkipped(t, host, protocol.CodeFlowLimitExceeded, signTransfer(host, 0)), "the next window starts at height")
+	require.ErrorContains(t, requireSkipped(t, host, protocol.CodeFlowLimitExceeded, signTransfer(host, 0)), "the net outflow of ukes would exceed")
 }
 
 func TestOutflowLimitRefusesInBlockOrderUntilTheNextWindow(t *testing.T) {
@@ -98,8 +99,8 @@ func TestHostileQuorumTakesAtMostTheInflowQuota(t *testing.T) {
 	require.Equal(t, protocol.NewAmount(8*transferFlow-quota), block.GetSupply(nativeDenom).Escrowed)
 }
 
-func TestAcknowledgedOutflowOffsetsInflow(t *testing.T) {
-	f := newFixture(t)
+func TestAcknowledgedOutflowOffsetsLaterInflowOfAVersion2Window(t *testing.T) {
+	f := newFixtureAt(t, protocol.Version2)
 	setFlowLimit(f.Kestrel, nativeDenom, 0, 1)
 	f.sendBatch(0, 1000)
 	f.RelayUntilIdle()
@@ -107,4 +108,91 @@ func TestAcknowledgedOutflowOffsetsInflow(t *testing.T) {
 	returning.Denom = voucherDenom
 	f.Osprey.CommitTransactions(f.Osprey.SignOperation(1, returning))
 	require.Equal(t, 1, f.Kestrel.CommitRelays(f.Kestrel.ListPendingRelays()...).Counts.CreditedPackets)
+}
+
+func TestInflowLimitHoldsAcrossTheEdgeOfAFixedWindow(t *testing.T) {
+	const ospreyWindowBlocks = 10
+	for version, expectedCredits := range map[protocol.Version]int{protocol.Version2: 2, protocol.Version3: 1} {
+		f := newFixtureAt(t, version)
+		setFlowLimit(f.Osprey, voucherDenom, 0, transferFlow)
+		f.Osprey.CommitEmptyBlocks(ospreyWindowBlocks - 1)
+		for range 2 {
+			f.sendBatch(0, 1000)
+			f.Osprey.CommitRelays(f.Osprey.ListPendingRelays()...)
+		}
+		require.EqualValues(t, expectedCredits*transferAmount, f.Osprey.GetBalance(receiverAddress, voucherDenom))
+	}
+}
+
+// returnVouchers sends amount back from Osprey, and returns the number of packets that Kestrel credits.
+func (f fixture) returnVouchers(amount uint64) int {
+	returning := f.Osprey.BuildTransfer(amount)
+	returning.Denom = voucherDenom
+	require.Empty(f.t, f.Osprey.CommitTransactions(f.Osprey.SignOperation(1, returning)).Skipped)
+	return f.Kestrel.CommitRelays(f.Kestrel.ListPendingRelays()...).Counts.CreditedPackets
+}
+
+func TestAcknowledgedOutflowOffsetsOnlyEarlierInflow(t *testing.T) {
+	f := newFixture(t)
+	setFlowLimit(f.Kestrel, nativeDenom, 0, 40)
+	f.sendBatch(0, 1000)
+	f.RelayUntilIdle()
+	require.Equal(t, 1, f.returnVouchers(29))
+	require.Equal(t, "10", f.Kestrel.State().DescribeDenoms()[0].RemainingInflow.String())
+	require.Zero(t, f.returnVouchers(10))
+	f.sendBatch(0, 1000)
+	f.RelayUntilIdle()
+	require.Equal(t, 1, f.returnVouchers(39))
+}
+
+func TestRefundOfAnOffsetPacketReturnsNoQuota(t *testing.T) {
+	f := newFixture(t)
+	f.sendBatch(0, 1000)
+	f.RelayUntilIdle()
+	f.Kestrel.CommitGovernance(*buildDenomUpdate(f.Kestrel, nativeDenom, func(denom *protocol.DenomParameters) {
+		denom.FlowLimit = protocol.FlowLimit{WindowSeconds: 86_400, MaxOutflow: protocol.NewAmount(transferFlow + 20)}
+	}))
+	expiring := f.sendBatch(0, f.Osprey.Height()+2)
+	require.Equal(t, 1, f.returnVouchers(80))
+	f.sendBatch(0, 1000)
+	f.Osprey.CommitEmptyBlocks(1)
+	require.Equal(t, 1, f.Kestrel.CommitRelays(f.fetchTimeout(expiring)).Counts.RefundedPackets)
+	requireOutflowIsRefused(t, f.Kestrel)
+}
+
+func TestNetOutflowOfEveryIntervalIsWithinTheLimit(t *testing.T) {
+	const limit = 1000
+	random := rand.New(rand.NewPCG(1, 1))
+	f := newFixture(t)
+	f.Kestrel.CommitTransactions(f.Kestrel.SignOperation(0, f.Kestrel.BuildTransfer(100_000)))
+	f.RelayUntilIdle()
+	setFlowLimit(f.Kestrel, nativeDenom, limit, 0)
+	firstHeight := f.Kestrel.Height()
+	for range 5 * kestrelWindowBlocks {
+		if random.IntN(25) == 0 {
+			f.returnVouchers(1 + random.Uint64N(2*limit))
+		} else {
+			f.Kestrel.CommitTransactions(f.Kestrel.SignOperation(0, f.Kestrel.BuildTransfer(1+random.Uint64N(limit/5))))
+		}
+	}
+	getEscrow := func(height uint64) float64 {
+		return f.Kestrel.GetBlock(height).GetSupply(nativeDenom).Escrowed.Float64()
+	}
+	var maxOutflow float64
+	for start := firstHeight; start < f.Kestrel.Height(); start++ {
+		for end := start; end <= min(start+kestrelWindowBlocks, f.Kestrel.Height()); end++ {
+			maxOutflow = max(maxOutflow, getEscrow(end)-getEscrow(start))
+		}
+	}
+	require.LessOrEqual(t, maxOutflow, float64(limit))
+	require.Greater(t, maxOutflow, 0.98*limit)
+	requireEverySnapshotContinues(t, f.Kestrel)
+}
+
+func TestUpgradeToVersion3KeepsTheUsedQuota(t *testing.T) {
+	f := newFixtureAt(t, protocol.Version2)
+	setFlowLimit(f.Kestrel, nativeDenom, transferFlow, 0)
+	f.sendBatch(0, 1000)
+	f.Kestrel.Upgrade()
+	requireOutflowIsRefused(t, f.Kestrel)
 }

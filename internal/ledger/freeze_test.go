@@ -21,7 +21,12 @@ func buildRecovery(host *ledgertest.Ledger) *protocol.Governance {
 	return host.BuildGovernance(protocol.ActionRecoverClient, host.Counterparty.State().Validators(), host.Counterparty.Height())
 }
 
-func recoverClient(host *ledgertest.Ledger) { host.CommitGovernance(*buildRecovery(host)) }
+func recoverClient(host *ledgertest.Ledger) {
+	if host.State().Version() >= protocol.Version3 && !host.State().Client().IsFrozen() {
+		host.CommitGovernance(protocol.Governance{Action: protocol.ActionFreezeClient})
+	}
+	host.CommitGovernance(*buildRecovery(host))
+}
 
 type forgedTransfer protocol.Packet
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/alloctest"
 	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -26,7 +27,7 @@ func FuzzExecuteItem(f *testing.F) {
 	))
 	// The most transactions that the fewest bytes can declare.
 	f.Add((&protocol.BlockItem{Kind: protocol.ItemBundle, Body: make([]byte, protocol.MaxBundleTransactions)}).Encode())
-	for _, item := range block.EncodeItems(protocol.Trailer{}, true) {
+	for _, item := range ledgertest.EncodeInlineItems(block, protocol.Trailer{}) {
 		f.Add(item)
 	}
 	f.Fuzz(func(t *testing.T, item []byte) {
@@ -81,7 +82,7 @@ func FuzzReadSnapshot(f *testing.F) {
 		var state *ledger.State
 		var err error
 		alloctest.RequireAtMost(t, bufferBytes+alloctest.DefaultBytesPerInputByte*len(snapshot), func() {
-			state, err = ledger.ReadSnapshot(pair.Kestrel.Parameters, bytes.NewReader(snapshot))
+			state, err = ledger.ReadSnapshot(pair.Kestrel.Parameters, bytes.NewReader(snapshot), readClaimedRoots(snapshot))
 		})
 		if err != nil {
 			return

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -17,26 +18,62 @@ type approvalCheck struct {
 	err        error
 }
 
-func (g *governed) checkGovernance(parameters *Parameters, version protocol.Version, transaction *Transaction) error {
+// governanceView is what a governance operation sees: the parent state after the block's earlier ones.
+type governanceView struct {
+	governed
+	isClientFrozen bool
+}
+
+func (s *State) startGovernance() governanceView {
+	return governanceView{governed: s.governed, isClientFrozen: s.client.IsFrozen()}
+}
+
+// checkGovernance checks a governance operation of the next block.
+func (s *State) checkGovernance(view *governanceView, transaction *Transaction) error {
 	governance := transaction.getGovernance()
-	if governance.Sequence != g.governanceSequence {
+	if governance.Sequence != view.governanceSequence {
 		return protocol.Rejectf(protocol.CodeInvalidField, "sequence", governance.Sequence,
-			"expected governance sequence %d", g.governanceSequence)
+			"expected governance sequence %d", view.governanceSequence)
 	}
-	if err := g.checkAction(parameters, version, governance); err != nil {
+	if err := cmp.Or(s.checkProposalExpiry(governance.ValidUntilHeight), view.checkAction(s.parameters, s.active.Version, governance)); err != nil {
 		return err
 	}
 	check := transaction.details.approvalCheck.Load()
-	if check == nil || !slices.Equal(check.validators, g.validators) {
-		check = &approvalCheck{validators: g.validators, err: governance.VerifyApprovals(parameters.LedgerID, g.validators)}
+	if check == nil || !slices.Equal(check.validators, view.validators) {
+		check = &approvalCheck{validators: view.validators, err: governance.VerifyApprovals(s.parameters.LedgerID, view.validators)}
 		transaction.details.approvalCheck.Store(check)
 	}
 	return check.err
 }
 
-func (g *governed) checkAction(parameters *Parameters, version protocol.Version, governance *protocol.Governance) error {
+// checkProposalExpiry uses CodeInvalidField, because CodeExpired and CodeValidityTooLong would tell a client that
+// another transaction with the same operation can succeed.
+func (s *State) checkProposalExpiry(validUntilHeight uint64) error {
+	blockHeight := s.height + 1
+	maxBlocks := uint64(protocol.MaxProposalValidity / s.parameters.view.Schedule.BlockInterval)
+	switch {
+	case s.active.Version < protocol.Version3:
+		return nil
+	case validUntilHeight < blockHeight:
+		return protocol.Rejectf(protocol.CodeInvalidField, "valid_until_height", validUntilHeight,
+			"the proposal expired before block height %d; propose and approve again", blockHeight)
+	case validUntilHeight-blockHeight > maxBlocks:
+		return protocol.Rejectf(protocol.CodeInvalidField, "valid_until_height", validUntilHeight,
+			"the proposal expires more than %d blocks above block height %d", maxBlocks, blockHeight)
+	default:
+		return nil
+	}
+}
+
+func (g *governanceView) checkAction(parameters *Parameters, version protocol.Version, governance *protocol.Governance) error {
 	name := governance.Denom.Name
 	switch governance.Action {
+	case protocol.ActionRecoverClient:
+		// An active client may have followed a set change since the approval, which a recovery would undo.
+		if version >= protocol.Version3 && !g.isClientFrozen {
+			return protocol.Rejectf(protocol.CodeInvalidField, "action", governance.Action,
+				"the light client on ledger %s is not frozen; freeze it first", parameters.LedgerID)
+		}
 	case protocol.ActionUpgrade:
 		if governance.Version != version+1 {
 			return protocol.Rejectf(protocol.CodeInvalidField, "version", governance.Version,
@@ -62,7 +99,7 @@ func (g *governed) checkAction(parameters *Parameters, version protocol.Version,
 
 func (e *execution) applyGovernance(transaction *Transaction) error {
 	next := &e.nextGoverned
-	if err := next.checkGovernance(e.parameters, e.active.Version, transaction); err != nil {
+	if err := e.base.checkGovernance(next, transaction); err != nil {
 		return err
 	}
 	next.governanceSequence++
@@ -71,10 +108,13 @@ func (e *execution) applyGovernance(transaction *Transaction) error {
 	case protocol.ActionUpdateValidators:
 		next.validators = governance.Validators
 	case protocol.ActionUpgrade:
-		activationHeight := max(governance.Height, e.height+minUpgradeDelay)
+		activationHeight := max(governance.Height, e.height+protocol.MinUpgradeDelay)
 		next.scheduledUpgrade = Upgrade{Version: governance.Version, ActivationHeight: activationHeight}
+	case protocol.ActionFreezeClient:
+		next.isClientFrozen = true
 	case protocol.ActionRecoverClient:
-		if !transaction.isVersion1 {
+		next.isClientFrozen = false
+		if !e.isVersion1() {
 			next.recoveryID = transaction.ID
 		}
 	case protocol.ActionListDenom, protocol.ActionUpdateDenom, protocol.ActionUpdateLimits:
@@ -101,7 +141,7 @@ func (e *execution) finishGovernance() {
 	if e.changedValidators = !slices.Equal(e.validators, e.nextGoverned.validators); e.changedValidators {
 		e.reassignFeeRemainders(e.validators, e.nextGoverned.validators)
 	}
-	e.governed = e.nextGoverned
+	e.governed = e.nextGoverned.governed
 	if e.table != e.base.table {
 		e.storeParameters()
 	}
@@ -131,18 +171,4 @@ func (e *execution) issueDenom(transactionID protocol.Hash, listing *protocol.Go
 		Supply:        listing.Supply,
 		Receiver:      listing.SupplyReceiver,
 	})
-}
-
-func diffValidators(previous, next protocol.ValidatorSet) (updates []protocol.Validator) {
-	for _, validator := range next {
-		if previous.GetPower(validator.PublicKey) != validator.Power {
-			updates = append(updates, validator)
-		}
-	}
-	for _, validator := range previous {
-		if next.GetPower(validator.PublicKey) == 0 {
-			updates = append(updates, protocol.Validator{PublicKey: validator.PublicKey})
-		}
-	}
-	return updates
 }

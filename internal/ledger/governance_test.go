@@ -109,6 +109,7 @@ func TestPauseStopsTransfersAndCreditsButNotSendsOrRefunds(t *testing.T) {
 	require.Zero(t, f.Osprey.CommitRelays(f.fetchDelivery(id)).Counts.CreditedPackets)
 	setPaused(f.Osprey, voucherDenom, false)
 	requireNoEffect(t, f.Osprey, channel.ErrAlreadyReceived, f.fetchDelivery(id))
+	require.Zero(t, f.Kestrel.CommitRelays(f.fetchAcknowledgement(id)).Counts)
 	requireNoEffect(t, f.Kestrel, channel.ErrNothingToSettle, f.fetchAcknowledgement(id))
 	f.Osprey.CommitEmptyBlocks(2)
 	require.Equal(t, 1, f.Kestrel.CommitRelays(f.fetchAcknowledgement(id)).Counts.RefundedPackets)

@@ -13,10 +13,10 @@ import (
 
 const nativeSupply = 8 * ledgertest.InitialBalance
 
-// getCarriedFee returns what the ledger still holds of the validators' share of one minimum fee. In version 2
+// getCarriedFee returns what the ledger still holds of the validators' share of one minimum fee. From version 2
 // each of them has earned only a fraction of that unit.
 func (f fixture) getCarriedFee() uint64 {
-	return uint64(f.Kestrel.State().Version() - protocol.Version1)
+	return uint64(f.Kestrel.State().Version().HeaderVersion() - protocol.Version1)
 }
 
 func TestTransferIsEscrowedCreditedAcknowledgedAndPruned(t *testing.T) {

@@ -146,8 +146,8 @@ func TestLargeDeliveriesAreProvenBeforeAnyBodyIsFetched(t *testing.T) {
 	host := pair.Kestrel
 	pair.Osprey.CommitTransactions(pair.Osprey.SignOperation(0, pair.Osprey.BuildTransfer(5)))
 	block := host.BuildRelayBlock(host.ListPendingRelays()...)
-	header := block.Relays[0].BuildItem(false)
-	delivery := block.Relays[1].BuildItem(false)
+	header := block.Relays[0].BuildItem()
+	delivery := block.Relays[1].BuildItem()
 	delivery.Reference.Size = 17 << 20
 	message := block.Relays[1].Message
 	message.Batch.BatchIndex++

@@ -25,6 +25,9 @@ type metadata struct {
 	height     uint64
 	// active is the version of the next block, and its first height.
 	active Upgrade
+	// version2Height is the ActivationHeight of this block's trailer. A snapshot takes it from there, so the
+	// encoding omits it.
+	version2Height uint64
 	governed
 	client      *counterparty.Client
 	denomStates []denomState // by denom index
@@ -49,9 +52,7 @@ func (m *metadata) encode() []byte {
 
 func (m *metadata) appendVersion2Fields(buffer []byte) []byte {
 	buffer = append(buffer, m.parameters.NetworkID[:]...)
-	for _, upgrade := range []Upgrade{m.active, m.scheduledUpgrade} {
-		buffer = protocol.AppendUvarint(protocol.AppendUvarint(buffer, uint64(upgrade.Version)), upgrade.ActivationHeight)
-	}
+	buffer = protocol.AppendUpgrade(protocol.AppendUpgrade(buffer, m.active), m.scheduledUpgrade)
 	buffer = append(append(buffer, m.recoveryID[:]...), m.setChainHash[:]...)
 	buffer = counterparty.AppendVersion2Fields(protocol.AppendBool(buffer, m.changedValidators), m.client)
 	buffer = protocol.AppendBytes(buffer, m.table.Encode())
@@ -99,10 +100,8 @@ func (m *metadata) readVersion2Fields(reader *protocol.Reader) {
 	if networkID := reader.ReadHash("network_id"); networkID != m.parameters.NetworkID {
 		reader.Failf("network_id", "is %s, but the genesis has %s", networkID, m.parameters.NetworkID)
 	}
-	for _, upgrade := range []*Upgrade{&m.active, &m.scheduledUpgrade} {
-		upgrade.Version = protocol.Version(reader.ReadUvarint("version"))
-		upgrade.ActivationHeight = reader.ReadUvarint("activation_height")
-	}
+	m.active = reader.ReadUpgrade()
+	m.scheduledUpgrade = reader.ReadUpgrade()
 	m.recoveryID = reader.ReadHash("recovery_id")
 	m.setChainHash = reader.ReadHash("set_chain_hash")
 	m.changedValidators = reader.ReadBool("changed_validators")

@@ -25,16 +25,16 @@ type mutation struct {
 // The timeout mutations are off by two blocks, the smallest unsafe error: a proof from height h
 // already reflects the deliveries of block h, which leaves one block of margin.
 var mutations = []mutation{
-	{"no pruned_below check", "version2", "receive.go", "id.BatchIndex < state.PrunedBelow", "false && id.BatchIndex < state.PrunedBelow", "P[23] is broken"},
-	{"late receive", "version2", "receive.go", "blockHeight < timeoutHeight", "blockHeight < timeoutHeight+2", "P[23] is broken"},
-	{"early timeout", "version2", "settle.go", "proofHeight >= timeoutHeight", "proofHeight+2 >= timeoutHeight", "P[23] is broken"},
+	{"no pruned_below check", "version3", "receive.go", "id.BatchIndex < state.PrunedBelow", "false && id.BatchIndex < state.PrunedBelow", "P[23] is broken"},
+	{"late receive", "version3", "receive.go", "blockHeight < timeoutHeight", "blockHeight < timeoutHeight+2", "P[23] is broken"},
+	{"early timeout", "version3", "settle.go", "proofHeight >= timeoutHeight", "proofHeight+2 >= timeoutHeight", "P[23] is broken"},
 	{"no settled check", "version1", "settle.go", "case batch.Settled.IsSet(index):", "", "P[23] is broken"},
 	{"no version 1 order check", "version1", "version1.go", "!header.Ordered || header.FirstSequence", "true || header.FirstSequence", "P[124] is broken"},
-	{"no stream order", "version2", "receive.go", "header.BatchIndex != state.NextSequence", "false && state.NextSequence == 0", "P1 is broken"},
-	{"no sequence check", "version2", "receive.go", "header.Ordered && !v.continuesChannel(&delivery, run)", "false", "P[24] is broken"},
-	{"no empty receipt", "version2", "receive.go", "return delivery, nil",
+	{"no stream order", "version3", "receive.go", "header.BatchIndex != state.NextSequence", "false && state.NextSequence == 0", "P1 is broken"},
+	{"no sequence check", "version3", "receive.go", "header.Ordered && !v.continuesChannel(&delivery, run)", "false", "P[24] is broken"},
+	{"no empty receipt", "version3", "receive.go", "return delivery, nil",
 		"if delivery.Credited.Count() == 0 { return delivery, ErrExpired }; return delivery, nil", "P1 is broken"},
-	{"deletion without a receipt", "version2", "settle.go", "message.Kind == protocol.RelayAcknowledgeBatch", "true", "state is left behind"},
+	{"deletion without a receipt", "version3", "settle.go", "message.Kind == protocol.RelayAcknowledgeBatch", "true", "state is left behind"},
 	{"marker overtakes an old epoch", "recovery", "epoch.go", "channel.hasDeferredMarker = true", "", "P1 is broken|state is left behind"},
 	{"no wait for version 1 packets", "upgrade", "channel.go", "case c.hasVersion1Packets:", "case false:", "P[14] is broken"},
 }

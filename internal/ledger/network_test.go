@@ -39,7 +39,7 @@ func TestNothingOfAnotherNetworkVerifies(t *testing.T) {
 		replayed := f.Osprey.PrepareRelay(delivery.Message, delivery.Body.Encoded)
 		require.ErrorIs(t, replayed.VerifyProof(header.Trailer.ProtocolRoot), lightclient.ErrInvalidProof, "a commitment names its network")
 
-		_, err = ledger.ReadSnapshot(f.Kestrel.Parameters, bytes.NewReader(encodeSnapshot(t, other.Kestrel.State())))
+		_, err = ledger.ReadSnapshot(f.Kestrel.Parameters, bytes.NewReader(encodeSnapshot(t, other.Kestrel.State())), header.Trailer)
 		require.ErrorContains(t, err, "genesis_hash")
 	})
 }

@@ -1,12 +1,10 @@
 package ledger_test
 
 import (
-	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/ledger/channel"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -53,8 +51,7 @@ func TestPacketsBelowClosedAtRemainDeliverable(t *testing.T) {
 		f.Osprey.CommitEmptyBlocks(1)
 		f.Kestrel.CommitRelays(f.fetchTimeout(second))
 		require.EqualValues(t, 2, f.Kestrel.State().Channels().GetClosedAt(channelID))
-		restored, err := ledger.ReadSnapshot(f.Kestrel.Parameters, bytes.NewReader(encodeSnapshot(t, f.Kestrel.State())))
-		require.NoError(t, err)
+		restored := restoreState(t, f.Kestrel, f.Kestrel.Height())
 		require.EqualValues(t, 2, restored.Channels().GetClosedAt(channelID))
 		requireNoEffect(t, f.Kestrel, channel.ErrNothingToSettle, f.fetchTimeout(first))
 

@@ -27,7 +27,7 @@ func (s *simulation) drawOperation(host *ledgertest.Ledger) protocol.Operation {
 		return &protocol.OpenChannel{Ordered: !s.drawChance(4), Shared: true, FeeDenom: payment.Denom, Fee: payment.Fee}
 	case s.drawChance(30):
 		return &protocol.Send{Payment: payment}
-	case isVersion1 && s.upgrades && s.drawChance(15):
+	case host.State().Version() < protocol.LatestVersion && s.upgrades && s.drawChance(15):
 		return host.BuildUpgrade()
 	case s.recovers && (s.drawChance(80) || (host.State().Client().IsFrozen() && s.drawChance(3))):
 		return buildRecovery(host)

@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"bytes"
 	"flag"
 	"math/rand/v2"
 	"slices"
@@ -26,7 +25,7 @@ const (
 type scenario struct {
 	name    string
 	version protocol.Version
-	// upgrades lets each ledger activate version 2 at a height of its own.
+	// upgrades lets each ledger activate each version at a height of its own.
 	upgrades bool
 	// governsDenoms lists and pauses denoms, and changes fees, deposits and flow limits.
 	governsDenoms bool
@@ -36,10 +35,11 @@ type scenario struct {
 
 var scenarios = []scenario{
 	{name: "version1", version: protocol.Version1},
-	{name: "version2", version: protocol.Version2},
+	{name: "version3", version: protocol.Version3},
 	{name: "upgrade", version: protocol.Version1, upgrades: true},
-	{name: "governance", version: protocol.Version2, governsDenoms: true},
-	{name: "recovery", version: protocol.Version2, recovers: true},
+	{name: "version2 upgrade", version: protocol.Version2, upgrades: true, governsDenoms: true, recovers: true},
+	{name: "governance", version: protocol.Version3, governsDenoms: true},
+	{name: "recovery", version: protocol.Version3, recovers: true},
 	{name: "combined", version: protocol.Version1, upgrades: true, governsDenoms: true, recovers: true},
 }
 
@@ -131,17 +131,15 @@ func (s *simulation) commitRandomBlock(host *ledgertest.Ledger) {
 	replayedBlock := s.drawPastBlock(host).Block
 	candidates.Bundles = slices.Concat(candidates.Bundles, replayedBlock.Bundles)
 	candidates.Relays = slices.Concat(candidates.Relays, replayedBlock.Relays)
-	parent := host.State()
 	block, _ := host.CommitProposal(candidates, ledger.ProposalOptions{})
 	if s.drawChance(10) {
-		s.checkRestoredExecution(parent, block)
+		s.checkRestoredExecution(host, block)
 	}
 }
 
-// checkRestoredExecution executes block in steps, on a copy of parent from a snapshot.
-func (s *simulation) checkRestoredExecution(parent *ledger.State, block *ledgertest.FinalizedBlock) {
-	restored, err := ledger.ReadSnapshot(parent.Parameters(), bytes.NewReader(encodeSnapshot(s.t, parent)))
-	require.NoError(s.t, err)
+// checkRestoredExecution executes block in steps, on a copy of its parent from a snapshot.
+func (s *simulation) checkRestoredExecution(host *ledgertest.Ledger, block *ledgertest.FinalizedBlock) {
+	restored := restoreState(s.t, host, block.State.Height()-1)
 	require.Equal(s.t, block.Trailer, executeInSteps(s.t, restored, block.Block).Trailer)
 }
 

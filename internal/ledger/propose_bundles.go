@@ -1,6 +1,10 @@
 package ledger
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/proofrelay/proofrelay/protocol"
+)
 
 // executeCandidates executes candidates in order until the block is full, and returns how many it used. Each
 // round takes the bundles that would fit if all their transactions succeeded, so failures use no capacity.
@@ -50,11 +54,14 @@ func (b *ProposalBuilder) hasDeferredSender(bundle *Bundle) bool {
 // fit. A sender that has used up a scarce resource thus delays nobody whose transactions do not need it.
 func (b *ProposalBuilder) selectTransactions(bundle *Bundle) []*Bundle {
 	var selected []Transaction
+	parent := b.block.base
+	nextSequences := map[protocol.Address]uint64{}
 	executed := b.block.load.executed
 	weight := itemWeight{lane: transactionLane}
 	for index := range bundle.Transactions {
 		transaction := &bundle.Transactions[index]
-		if b.deferredSenders[transaction.Sender] || b.block.base.CheckTransaction(transaction) != nil {
+		if b.deferredSenders[transaction.Sender] || parent.CheckTransactionRulesAt(transaction, nextSequences[transaction.Sender]) != nil ||
+			parent.CheckFunds(transaction, parent.balances.GetBalance(parent.GetDebitKey(transaction))) != nil {
 			continue
 		}
 		nextExecuted := executed
@@ -68,6 +75,9 @@ func (b *ProposalBuilder) selectTransactions(bundle *Bundle) []*Bundle {
 		executed = nextExecuted
 		weight = nextWeight
 		selected = append(selected, *transaction)
+		if sequence := transaction.AccountSequence(); sequence != nil {
+			nextSequences[transaction.Sender] = sequence.Number + 1
+		}
 	}
 	// Part of a bundle is within a bundle's limits, so this fails only if selected is empty.
 	if repacked, err := NewBundle(selected); err == nil {

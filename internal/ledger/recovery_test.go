@@ -35,6 +35,7 @@ func TestReceiptFromTheLosingSideOfAForkAcknowledgesNothing(t *testing.T) {
 
 	id := f.sendBatch(0, 5)
 	requireNoEffect(t, f.Osprey, channel.ErrAlreadyReceived, f.fetchDelivery(id))
+	require.Zero(t, f.Kestrel.CommitRelays(f.fetchAcknowledgement(id)).Counts)
 	requireNoEffect(t, f.Kestrel, channel.ErrNothingToSettle, f.fetchAcknowledgement(id))
 	f.Osprey.CommitEmptyBlocks(3)
 	require.Equal(t, ledger.Counts{RefundedPackets: 1}, f.Kestrel.CommitRelays(f.fetchAcknowledgement(id)).Counts)

@@ -126,14 +126,12 @@ func (r *Relay) Size() int {
 	return len(r.Envelope) + len(r.Body.Encoded)
 }
 
-// BuildItem returns the message as a block item, with any body inline or named by digest.
-func (r *Relay) BuildItem(inlineBody bool) protocol.BlockItem {
+// BuildItem returns the message as a block item, with any body inline.
+func (r *Relay) BuildItem() protocol.BlockItem {
 	item := protocol.BlockItem{Kind: protocol.ItemKind(r.Message.Kind), Envelope: r.Envelope}
 	if r.Body != nil {
 		item.Reference = r.Body.Reference
-		if inlineBody {
-			item.Body = r.Body.Encoded
-		}
+		item.Body = r.Body.Encoded
 	}
 	return item
 }

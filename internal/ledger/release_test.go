@@ -61,9 +61,8 @@ func replayRelease(t *testing.T, pair *ledgertest.Pair, onBlock func()) {
 		}
 		require.Equal(t, record.SnapshotHash, protocol.HashBytes(encodeSnapshot(t, result.State)), "record %d", index)
 		if record.Snapshot != nil {
-			restored, err := ledger.ReadSnapshot(host.Parameters, bytes.NewReader(record.Snapshot))
+			_, err := ledger.ReadSnapshot(host.Parameters, bytes.NewReader(record.Snapshot), result.Trailer)
 			require.NoError(t, err)
-			require.NoError(t, restored.VerifyTrailer(result.Trailer))
 		}
 		host.CommitBlock(block)
 		onBlock()

@@ -14,8 +14,7 @@ import (
 )
 
 const (
-	// SnapshotVersion is the newest version of the snapshot format. A state that release 0.1.0 can hold is
-	// written as version 1, so that its validators can restore it.
+	// SnapshotVersion is the newest version of the snapshot format. Version 1 has the metadata of release 0.1.0.
 	SnapshotVersion = 2
 
 	snapshotBufferSize = 1 << 18
@@ -61,18 +60,14 @@ func (m *metadata) getSnapshotVersion() uint32 {
 	return SnapshotVersion
 }
 
-// ReadSnapshot reads a snapshot up to the end of reader, and recomputes both roots from its
-// contents. It detects corruption by itself. A snapshot from a peer needs ReadUntrustedSnapshot.
-func ReadSnapshot(parameters *Parameters, reader io.Reader) (*State, error) {
-	state, err := readSnapshot(parameters, bufio.NewReaderSize(reader, snapshotBufferSize), channel.ReadSnapshot)
-	if err != nil {
-		return nil, fmt.Errorf("read snapshot: %w", err)
-	}
-	return state, nil
+// ReadSnapshot reads a snapshot up to the end of reader, recomputes both roots from its contents, and compares them
+// with trailer, that of the snapshot's block. A snapshot from a peer needs ReadUntrustedSnapshot.
+func ReadSnapshot(parameters *Parameters, reader io.Reader, trailer protocol.Trailer) (*State, error) {
+	return restoreState(parameters, reader, trailer, channel.ReadSnapshot)
 }
 
-// ReadUntrustedSnapshot is ReadSnapshot for the state under trailer, which must be that of a verified header. It
-// hashes the trees once more, before it builds them, so a false snapshot occupies a small multiple of its size.
+// ReadUntrustedSnapshot is ReadSnapshot with the trailer of a verified header. It hashes the trees once more,
+// before it builds them, so a false snapshot occupies a small multiple of its size.
 func ReadUntrustedSnapshot(parameters *Parameters, reader io.Reader, trailer protocol.Trailer) (*State, error) {
 	readChannels := func(section io.Reader, hostDigest protocol.Hash) (*channel.State, error) {
 		verified, err := channel.VerifySnapshotTrees(section, hostDigest, trailer.ProtocolRoot)
@@ -81,16 +76,24 @@ func ReadUntrustedSnapshot(parameters *Parameters, reader io.Reader, trailer pro
 		}
 		return channel.ReadSnapshot(verified, hostDigest)
 	}
+	return restoreState(parameters, reader, trailer, readChannels)
+}
+
+type channelReader func(section io.Reader, hostDigest protocol.Hash) (*channel.State, error)
+
+func restoreState(parameters *Parameters, reader io.Reader, trailer protocol.Trailer, readChannels channelReader) (*State, error) {
 	state, err := readSnapshot(parameters, bufio.NewReaderSize(reader, snapshotBufferSize), readChannels)
 	if err != nil {
 		return nil, fmt.Errorf("read snapshot: %w", err)
 	}
-	return state, state.VerifyTrailer(trailer)
+	if err := state.VerifyTrailer(trailer); err != nil {
+		return nil, err
+	}
+	state.version2Height = trailer.ActivationHeight
+	return state, state.loadFlowHistories()
 }
 
-func readSnapshot(
-	parameters *Parameters, reader *bufio.Reader, readChannels func(io.Reader, protocol.Hash) (*channel.State, error),
-) (*State, error) {
+func readSnapshot(parameters *Parameters, reader *bufio.Reader, readChannels channelReader) (*State, error) {
 	header, encodedMetadata, err := readSnapshotHeader(reader)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"io"
 	"testing"
@@ -38,7 +39,7 @@ func requireEverySnapshotContinues(t *testing.T, host *ledgertest.Ledger) {
 	for height := range host.Height() {
 		original := host.GetBlock(height).State
 		next := host.GetBlock(height + 1)
-		restored, err := ledger.ReadUntrustedSnapshot(host.Parameters, bytes.NewReader(encodeSnapshot(t, original)), buildRoots(original))
+		restored, err := ledger.ReadUntrustedSnapshot(host.Parameters, bytes.NewReader(encodeSnapshot(t, original)), getStateTrailer(host.GetBlock(height)))
 		require.NoError(t, err)
 		require.Equal(t, original.Channels().LiveCounts(), restored.Channels().LiveCounts())
 		require.Error(t, restored.VerifyTrailer(next.Trailer))
@@ -55,7 +56,7 @@ func TestChangingAnyByteOfSnapshotIsDetected(t *testing.T) {
 	runOnBothVersions(t, func(t *testing.T, f fixture) {
 		snapshot := encodeSnapshot(t, f.Kestrel.CommitBlock(f.buildMixedBlock()).State)
 		readSnapshot := func(encoded []byte) error {
-			_, err := ledger.ReadSnapshot(f.Kestrel.Parameters, bytes.NewReader(encoded))
+			_, err := ledger.ReadSnapshot(f.Kestrel.Parameters, bytes.NewReader(encoded), readClaimedRoots(encoded))
 			return err
 		}
 		for index := range snapshot {
@@ -76,9 +77,29 @@ func TestSnapshotWithAnExtendedKeyIsRefused(t *testing.T) {
 		field := []byte{0, 0, 0, 1, prefix, 0, 0, 0}
 		require.Equal(t, 1, bytes.Count(snapshot, field))
 		forged := bytes.Replace(snapshot, field, []byte{0, 0, 0, 2, prefix, 0, 0, 0, 0}, 1)
-		_, err := ledger.ReadSnapshot(f.Kestrel.Parameters, bytes.NewReader(forged))
+		_, err := ledger.ReadSnapshot(f.Kestrel.Parameters, bytes.NewReader(forged), readClaimedRoots(forged))
 		require.Error(t, err)
 	}
+}
+
+// readClaimedRoots returns the roots that follow the format and the version of snapshot.
+func readClaimedRoots(snapshot []byte) protocol.Trailer {
+	reader := protocol.NewReader(snapshot)
+	reader.ReadFixed("format", 8)
+	return protocol.Trailer{ProtocolRoot: reader.ReadHash("protocol_root"), BalancesRoot: reader.ReadHash("balances_root")}
+}
+
+// restoreState returns a copy, from a snapshot, of the state of host at height.
+func restoreState(t require.TestingT, host *ledgertest.Ledger, height uint64) *ledger.State {
+	block := host.GetBlock(height)
+	restored, err := ledger.ReadSnapshot(host.Parameters, bytes.NewReader(encodeSnapshot(t, block.State)), getStateTrailer(block))
+	require.NoError(t, err)
+	return restored
+}
+
+// getStateTrailer also serves the genesis, which has no trailer.
+func getStateTrailer(block *ledgertest.FinalizedBlock) protocol.Trailer {
+	return cmp.Or(block.Trailer, buildRoots(block.State))
 }
 
 func buildRoots(state *ledger.State) protocol.Trailer {
@@ -112,7 +133,7 @@ func TestFalseSnapshotOfTinyEntriesIsRefusedBeforeItsTreesAreBuilt(t *testing.T)
 
 func TestSnapshotOfOtherLedgerIsRefused(t *testing.T) {
 	f := newFixture(t)
-	_, err := ledger.ReadSnapshot(f.Osprey.Parameters, bytes.NewReader(encodeSnapshot(t, f.Kestrel.State())))
+	_, err := ledger.ReadSnapshot(f.Osprey.Parameters, bytes.NewReader(encodeSnapshot(t, f.Kestrel.State())), buildRoots(f.Kestrel.State()))
 	require.ErrorContains(t, err, "genesis_hash")
 }
 

@@ -125,7 +125,7 @@ func TestDeclinedPacketsKeepNoOtherPacketInState(t *testing.T) {
 	snapshot := encodeSnapshot(t, f.Kestrel.State())
 	require.Less(t, len(snapshot), 3000)
 	snapshot[len(snapshot)-1] ^= 1
-	_, err := ledger.ReadSnapshot(f.Kestrel.Parameters, bytes.NewReader(snapshot))
+	_, err := ledger.ReadSnapshot(f.Kestrel.Parameters, bytes.NewReader(snapshot), readClaimedRoots(snapshot))
 	require.ErrorContains(t, err, "unsettled packets have digest")
 	_, _, err = f.Kestrel.State().BuildRelayMessage(protocol.RelayKey{Kind: protocol.RelayReceiveBatch, StreamID: unorderedStreamID})
 	require.ErrorIs(t, err, ledger.ErrNotProvable)

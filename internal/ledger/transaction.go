@@ -17,7 +17,7 @@ type Transaction struct {
 	ValidUntilHeight uint64
 	Sender           protocol.Address
 	Kind             protocol.OperationKind
-	isVersion1       bool
+	version          uint8 // a protocol.Version, in the padding after Kind
 	// Cost is the amount plus the fee, and zero for a governance operation. See also State.GetCost.
 	Cost protocol.Amount
 
@@ -28,7 +28,7 @@ type Transaction struct {
 	details       *transactionDetails
 }
 
-// transactionDetails is kept for an OpenChannel, a Governance and a transaction of a k-of-n account.
+// transactionDetails is kept for an OpenChannel, a Governance, a k-of-n account and an account sequence.
 type transactionDetails struct {
 	// operation is nil for a Transfer, whose memory the decoder reuses.
 	operation        protocol.Operation
@@ -42,7 +42,11 @@ type transactionDetails struct {
 // PrepareTransaction parses and validates a signed transaction. The result aliases encoded. A
 // failure is a *protocol.Rejection, and means that no state of this ledger could execute it.
 func (p *Parameters) PrepareTransaction(encoded []byte) (Transaction, error) {
-	return p.prepareTransaction(new(transactionParser), encoded)
+	transaction, err := p.prepareTransaction(new(transactionParser), encoded)
+	if err == nil {
+		transaction.ID = transaction.Encoded.ID()
+	}
+	return transaction, err
 }
 
 // transactionParser holds what the consecutive transactions of a bundle usually share.
@@ -59,6 +63,7 @@ func (p *transactionParser) internDenom(denom string) denomName {
 	return p.denom
 }
 
+// prepareTransaction leaves the ID to its caller, which can hash those of a bundle in one batch.
 func (p *Parameters) prepareTransaction(parser *transactionParser, encoded []byte) (Transaction, error) {
 	decoded, err := parser.decoder.Decode(encoded)
 	if err == nil {
@@ -68,14 +73,13 @@ func (p *Parameters) prepareTransaction(parser *transactionParser, encoded []byt
 		return Transaction{}, err
 	}
 	transaction := Transaction{
-		ID:               protocol.SignedTransaction(encoded).ID(),
 		Encoded:          encoded,
 		ValidUntilHeight: decoded.ValidUntilHeight,
 		Sender:           decoded.Sender(),
 		Kind:             decoded.Operation.Kind(),
-		isVersion1:       decoded.Version() == protocol.Version1,
+		version:          uint8(decoded.Version()),
 	}
-	needsDetails := decoded.Multisig != nil
+	needsDetails := decoded.Multisig != nil || decoded.Sequence != nil
 	switch operation := decoded.Operation.(type) {
 	case *protocol.Transfer:
 		transaction.setCost(parser.internDenom(operation.Denom), operation.Amount, operation.Fee)
@@ -158,12 +162,6 @@ func (t *Transaction) SignatureCount() int {
 	return t.details.senderSignatureCount
 }
 
-// TimeoutHeight returns the timeout_height of a transfer, and otherwise 0.
-func (t *Transaction) TimeoutHeight() uint64 { return t.timeoutHeight }
-
-// ChannelID returns the channel of a Transfer or a CloseChannel, and otherwise 0.
-func (t *Transaction) ChannelID() uint64 { return t.channelID }
-
 // AccountSequence returns the transaction's account sequence, or nil. The caller must not modify it.
 func (t *Transaction) AccountSequence() *protocol.AccountSequence {
 	if t.details == nil {
@@ -171,6 +169,8 @@ func (t *Transaction) AccountSequence() *protocol.AccountSequence {
 	}
 	return t.details.sequence
 }
+
+func (t *Transaction) getVersion() protocol.Version { return protocol.Version(t.version) }
 
 func (t *Transaction) usesChannel() bool {
 	return t.Kind == protocol.OperationTransfer || t.Kind == protocol.OperationCloseChannel

@@ -10,15 +10,8 @@ import (
 // ErrUnsupportedVersion means that governance has activated a protocol version that this build lacks.
 var ErrUnsupportedVersion = errors.New("unsupported protocol version")
 
-// minUpgradeDelay is the fewest blocks from an ActionUpgrade to its activation. The block in between migrates
-// the state.
-const minUpgradeDelay = 2
-
 // Upgrade is a protocol version and the height of its first block.
-type Upgrade struct {
-	Version          protocol.Version
-	ActivationHeight uint64
-}
+type Upgrade = protocol.Upgrade
 
 // Version returns the protocol version of the next block.
 func (s *State) Version() protocol.Version { return s.active.Version }
@@ -52,17 +45,32 @@ func (e *execution) activateUpgrade() {
 	e.scheduledUpgrade = Upgrade{}
 }
 
-// checkTransactionVersion requires that transaction is signed for the version of the next block.
+// storeVersion makes the version provable from its first block. The block before it must have the roots that the
+// previous release computes, because validators of that release execute it before they stop.
+func (e *execution) storeVersion() {
+	if e.active.Version >= protocol.Version3 && e.active.ActivationHeight == e.height {
+		e.channels.SetEntry(protocol.BuildVersionKey(), protocol.AppendUpgrade(nil, e.active))
+	}
+}
+
+// checkTransactionVersion requires that the next block accepts the encoding of transaction. Version 3 accepts
+// those of version 2, except a governance proposal, which would never expire.
 func (m *metadata) checkTransactionVersion(transaction *Transaction) error {
-	switch {
-	case transaction.isVersion1 == m.isVersion1():
+	switch version := transaction.getVersion(); {
+	case version == m.active.Version:
 		return nil
-	case transaction.isVersion1:
-		return protocol.Rejectf(protocol.CodeObsoleteVersion, "version", protocol.Version1,
+	case version > m.active.Version:
+		return protocol.Rejectf(protocol.CodeUpgradePending, "version", version,
+			"ledger %s has not activated this protocol version; retry after its upgrade", m.parameters.LedgerID)
+	case version == protocol.Version1:
+		return protocol.Rejectf(protocol.CodeObsoleteVersion, "version", version,
 			"ledger %s runs protocol version %d; rebuild with the new SDK, run `proofrelay network upgrade`, and sign again",
 			m.parameters.LedgerID, m.active.Version)
+	case transaction.Kind == protocol.OperationGovernance:
+		return protocol.Rejectf(protocol.CodeObsoleteVersion, "version", version,
+			"ledger %s runs protocol version %d, in which a proposal needs valid_until_height; propose and approve again",
+			m.parameters.LedgerID, m.active.Version)
 	default:
-		return protocol.Rejectf(protocol.CodeUpgradePending, "version", protocol.Version2,
-			"ledger %s has not activated this protocol version; retry after its upgrade", m.parameters.LedgerID)
+		return nil
 	}
 }

@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 
@@ -114,9 +113,8 @@ func TestExecutionStopsBeforeAnUnknownVersion(t *testing.T) {
 	host := newFixture(t).Kestrel
 	require.NoError(t, host.CommitGovernance(*host.BuildUpgrade()).State.CheckVersion())
 	host.CommitEmptyBlocks(1)
-	restored, err := ledger.ReadSnapshot(host.Parameters, bytes.NewReader(encodeSnapshot(t, host.State())))
-	require.NoError(t, err)
-	require.ErrorContains(t, restored.CheckVersion(), "runs version 3 from height 3")
-	_, err = restored.Execute(new(ledger.Block))
+	restored := restoreState(t, host, host.Height())
+	require.ErrorContains(t, restored.CheckVersion(), "runs version 4 from height 3")
+	_, err := restored.Execute(new(ledger.Block))
 	require.ErrorIs(t, err, ledger.ErrUnsupportedVersion)
 }

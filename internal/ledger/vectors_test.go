@@ -124,6 +124,9 @@ func TestPublishedVectorsMatchImplementation(t *testing.T) {
 	for _, name := range []string{"settlement_block", "set_change_block"} {
 		vectors[name].(jsonObject)["validators"] = sent.State.Validators() // The new set signs from height 4.
 	}
+	// These two need version 3.
+	operations["sequenced_transfer"] = signSequenced(f.Kestrel, 5)
+	operations["expiring_freeze_client"] = signFreeze(f.Kestrel, 1000)
 	transactions := jsonObject{}
 	for name, transaction := range operations {
 		transactions[name] = jsonObject{"transaction": hex.EncodeToString(transaction), "id": transaction.ID()}
@@ -140,7 +143,18 @@ func TestPublishedVectorsMatchImplementation(t *testing.T) {
 	f.Kestrel.ProveSettlement(proof, 2, f.getFirstBatchID())
 	proofs["acknowledged"] = hex.EncodeToString(proof.Encode())
 	vectors["transfer_proofs"] = proofs
+	vectors["sequence_proofs"] = describeSequenceProofs(t)
 	requireVectors(t, vectorsPath, vectors)
+}
+
+// describeSequenceProofs proves an account's sequence, and the absence of a lower and of a higher address.
+func describeSequenceProofs(t *testing.T) (proofs []jsonObject) {
+	host := newFixture(t).Kestrel
+	block := host.CommitTransactions(signSequenced(host, 0))
+	for _, address := range []protocol.Address{senderAddress, {}, {0xff, 0xff}} {
+		proofs = append(proofs, describeProof(t, block, protocol.BuildAccountSequenceKey(address)))
+	}
+	return proofs
 }
 
 func describeLedger(host *ledgertest.Ledger) jsonObject {
@@ -196,7 +210,7 @@ func TestWorkedExampleMatchesImplementation(t *testing.T) {
 	for _, match := range regexp.MustCompile(`(?m)^([0-9a-f ]+)# `).FindAllStringSubmatch(string(page), -1) {
 		documented.WriteString(strings.ReplaceAll(match[1], " ", ""))
 	}
-	transaction := signExampleTransfer(newFixture(t))
+	transaction := signExampleTransfer(newFixtureAt(t, protocol.Version2))
 	require.Equal(t, hex.EncodeToString(transaction.SignedBytes()), documented.String())
 	require.Contains(t, string(page), transaction.ID().String())
 }

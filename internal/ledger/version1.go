@@ -7,9 +7,8 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// This file has every rule in which version 1 differs, other than the layout in channel/version1.go. Until
-// either ledger schedules its upgrade, validators of release 0.1.0 may run beside this code, so each root,
-// snapshot and decision of validity must equal that release's.
+// This file has every rule in which version 1 differs, other than the layout in channel/version1.go. Blocks and
+// snapshots of release 0.1.0 must replay and load, so each root and decision of validity must equal that release's.
 
 // Limits of a version 1 block.
 const (
@@ -60,15 +59,18 @@ func checkVersion1Operation(operation protocol.Operation) error {
 	return nil
 }
 
-// checkSkippable returns why a block cannot hold transaction, which failed. Version 2 skips any. Release 0.1.0
-// refuses a block that has an unknown denom, a low fee or an encoding that it does not know. So that no single
-// proposer can split the two releases, the same holds for an ActionUpgrade that lacks its quorum.
+// checkSkippable returns why a block cannot hold transaction, which failed. No block holds an encoding of a later
+// version: the previous release cannot decode it, so one proposer could split the validators during an upgrade.
+// Version 1 also refuses an unknown denom, a low fee, and an ActionUpgrade that lacks its quorum.
 func (m *metadata) checkSkippable(transaction *Transaction, failure error) error {
+	if transaction.getVersion() > m.active.Version {
+		return failure
+	}
 	if !m.isVersion1() {
 		return nil
 	}
 	governance := transaction.getGovernance()
-	if !transaction.isVersion1 || (governance != nil && governance.Action == protocol.ActionUpgrade) {
+	if governance != nil && governance.Action == protocol.ActionUpgrade {
 		return failure
 	}
 	if governance != nil {
@@ -112,7 +114,7 @@ func (e *execution) finishVersion1Transactions(proposer protocol.Address) {
 	}
 }
 
-// migrateToVersion2 converts the state at the end of the last version 1 block, or of a version 2 genesis. The
+// migrateToVersion2 converts the state at the end of the last version 1 block, or of a later genesis. The
 // next block's transactions are then admitted and executed against a parent of their own version.
 func (e *execution) migrateToVersion2() {
 	e.channels.MigrateToVersion2()

@@ -63,3 +63,8 @@ func BuildTransferProof(inclusion, payment Leaf, outcome *EventTrees) *lightclie
 	}
 	return proof
 }
+
+// BuildDeclineProof returns the proof, without a history, for the packets that the BatchReceived of delivery declined.
+func BuildDeclineProof(delivery *EventTrees) *lightclient.DeclineProof {
+	return &lightclient.DeclineProof{Header: delivery.encodedHeader, Delivery: *delivery.proveEntry(0)}
+}

@@ -30,7 +30,7 @@ func (d *dispatcher) run(ctx context.Context) {
 		for _, started := range chunks {
 			view, target := d.selectEndpoints(started)
 			uploads.Go(func() {
-				started.outcomes = d.sender.sendTasks(ctx, view, target, started.tasks)
+				started.outcomes = d.sender.sendChunk(ctx, view, target, started)
 				select {
 				case finishedChunks <- started:
 				case <-ctx.Done():
@@ -47,7 +47,8 @@ func (d *dispatcher) run(ctx context.Context) {
 		case <-d.host.Changed():
 			d.updatePlan()
 		case finished := <-finishedChunks:
-			d.queue.finishChunk(finished, time.Now())
+			wonCount, lostCount := d.queue.finishChunk(finished, time.Now())
+			d.sender.metrics.recordRaces(d.host.Pool.Ledger.ID(), wonCount, lostCount)
 		case <-retryTimer:
 		}
 	}

@@ -51,9 +51,6 @@ func (f *forkDetector) findStateConflict(ctx context.Context, view observer.View
 
 func listRoots(ctx context.Context, endpoint *upstream.Endpoint) (roots []verifiedRoot, err error) {
 	response, err := endpoint.Relay.ListVerifiedRoots(ctx, connect.NewRequest(new(proofrelayv1.ListVerifiedRootsRequest)))
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return nil, nil // A validator of release 0.1.0 is not faulty.
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -55,6 +55,7 @@ func TestTransfersOfBothEpochsSettleAfterARecovery(t *testing.T) {
 		kestrel := network.Kestrel
 		deliverForkedBatch(network)
 		network.Osprey.SubmitTransfers(0, 30) // It has the index of the forked batch, and so the wrong receipt.
+		kestrel.SubmitOperations(kestrel.Approve(&protocol.Governance{Action: protocol.ActionFreezeClient}))
 		network.RunUntil(12 * time.Second)
 		kestrel.SubmitOperations(kestrel.BuildGovernance(protocol.ActionRecoverClient, kestrel.State().Client().Validators(), 1))
 		network.RunUntil(14 * time.Second)

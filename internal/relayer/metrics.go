@@ -20,6 +20,8 @@ type metrics struct {
 	factory     promauto.Factory
 	offers      *prometheus.CounterVec
 	uploads     *prometheus.CounterVec
+	races       *prometheus.CounterVec
+	income      *prometheus.CounterVec
 	suspensions *prometheus.CounterVec
 }
 
@@ -32,8 +34,16 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		factory:     factory,
 		offers:      newCounter("offers_total", "Keys offered to the ledger.", "ledger"),
 		uploads:     newCounter("uploads_total", "Messages uploaded to the ledger, by the validator's answer.", "ledger", "kind", "result"),
+		races:       newCounter("races_total", "Fee-paying messages, by whether this relayer was the first to bring them to an endpoint.", "ledger", "result"),
+		income:      newCounter("income_total", "Increases of the fee receiver's balance, in base units.", "ledger", "denom"),
 		suspensions: newCounter("suspensions_total", "Times that an endpoint was avoided after a failed, invalid or slow answer.", "ledger", "validator"),
 	}
+}
+
+// recordRaces creates both series even for a count of 0, so that a relayer that never wins has a ratio.
+func (m *metrics) recordRaces(ledgerID string, wonCount, lostCount int) {
+	m.races.WithLabelValues(ledgerID, "won").Add(float64(wonCount))
+	m.races.WithLabelValues(ledgerID, "lost").Add(float64(lostCount))
 }
 
 // registerGauges adds the gauges of host's ledger, which a scrape computes from the latest view.
@@ -60,30 +70,29 @@ func (m *metrics) registerGauges(host *observer.Observer, detector *forkDetector
 	addGauge("header_lag_blocks", "Counterparty blocks that the ledger's light client has not reached.", func(view observer.View) float64 {
 		return max(float64(view.Counterparty.Height)-float64(view.Host.LightClient.GetLatestHeight()), 0)
 	})
-	addGauge("backlog_packets", "Unsettled packets sent by the ledger.", func(view observer.View) float64 {
-		return float64(countUnsettled(view.Host))
+	addGauge("backlog_packets", "Packets sent by the ledger that wait for a relayer.", func(view observer.View) float64 {
+		packetCount, _ := measureBacklog(view)
+		return float64(packetCount)
 	})
-	addGauge("backlog_age_seconds", "Age of the ledger's oldest unsettled batch: blocks times the block interval.", func(view observer.View) float64 {
-		return float64(view.Host.Height-findOldestHeight(view.Host)) * ledger.Schedule().BlockInterval.Seconds()
+	addGauge("backlog_age_seconds", "Age of the oldest such packet: blocks times the block interval.", func(view observer.View) float64 {
+		_, oldestHeight := measureBacklog(view)
+		return float64(view.Host.Height-oldestHeight) * ledger.Schedule().BlockInterval.Seconds()
 	})
 	addGauge("packets_near_timeout", "Undelivered packets sent by the ledger that expire within a minute.", func(view observer.View) float64 {
 		return float64(countExpiring(view.Outbound, ledger.Counterparty().Schedule().CountBlocks(nearTimeoutDuration)))
 	})
 }
 
-func countUnsettled(snapshot *observer.Snapshot) (count int) {
-	for _, batch := range snapshot.Batches.Entries {
-		count += batch.PacketCount - batch.SettledCount
+// measureBacklog returns the host's packets that wait for a relayer, and the source height of the oldest.
+func measureBacklog(view observer.View) (packetCount int, oldestHeight uint64) {
+	oldestHeight = view.Host.Height
+	for _, batch := range view.Host.Batches.Entries {
+		if !batch.AwaitsTimeout(view.Counterparty.Height) {
+			packetCount += batch.CountBacklog(view.Counterparty.Height)
+			oldestHeight = min(oldestHeight, batch.SourceHeight)
+		}
 	}
-	return count
-}
-
-func findOldestHeight(snapshot *observer.Snapshot) uint64 {
-	height := snapshot.Height
-	for _, batch := range snapshot.Batches.Entries {
-		height = min(height, batch.SourceHeight)
-	}
-	return height
+	return packetCount, oldestHeight
 }
 
 // countExpiring returns the undelivered packets that expire within blockCount destination blocks.

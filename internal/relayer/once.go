@@ -12,6 +12,7 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/relayer/plan"
 	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -24,8 +25,8 @@ const completionPollInterval = 250 * time.Millisecond
 // condition asks one validator whether something holds. It may keep state between calls.
 type condition func(ctx context.Context, endpoint *upstream.Endpoint) bool
 
-// waitForCompletion returns once every transfer that was saved before the call is settled, and the
-// receipts are pruned. It fails if the first check of either ledger finds a fork.
+// waitForCompletion returns once every transfer that was saved before the call is settled, or is declined and
+// waits for its timeout, and the receipts are pruned. It fails if the first check of either ledger finds a fork.
 func waitForCompletion(ctx context.Context, pools [2]*upstream.Pool, detectors [2]*forkDetector) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -52,7 +53,7 @@ func waitForCompletion(ctx context.Context, pools [2]*upstream.Pool, detectors [
 		}
 	}
 	for index, pool := range pools {
-		waitForOneThird(ctx, pool, func() condition { return newSettledCondition(startHeights[index]) })
+		waitForOneThird(ctx, pool, func() condition { return newSettledCondition(startHeights[index], startHeights[1-index]) })
 	}
 	for _, pool := range pools {
 		waitForOneThird(ctx, pool, func() condition { return newPrunedCondition(pool.Ledger.Counterparty()) })
@@ -74,11 +75,14 @@ func isFrozen(ctx context.Context, endpoint *upstream.Endpoint) bool {
 	return err == nil && response.Msg.GetLightClient().GetFrozen()
 }
 
-// newSettledCondition holds once no batch from startHeight or earlier is left. Each call checks one
-// page, and moves to the next when that has no such batch.
-func newSettledCondition(startHeight uint64) condition {
+// newSettledCondition holds once no batch from startHeight or earlier is left, except those that are declined
+// and not refundable at destinationHeight. Each call checks one page, and moves to the next when that has no such batch.
+func newSettledCondition(startHeight, destinationHeight uint64) condition {
 	request := new(proofrelayv1.ListOutgoingBatchesRequest)
-	isOld := func(batch *proofrelayv1.OutgoingBatch) bool { return batch.GetSourceHeight() <= startHeight }
+	isOld := func(listed *proofrelayv1.OutgoingBatch) bool {
+		batch, err := plan.NewBatch(listed, new(proofrelayv1.SendWatermark))
+		return err != nil || (batch.SourceHeight <= startHeight && !batch.AwaitsTimeout(destinationHeight))
+	}
 	return func(ctx context.Context, endpoint *upstream.Endpoint) bool {
 		response, err := endpoint.Relay.ListOutgoingBatches(ctx, connect.NewRequest(request))
 		if err != nil || response.Msg.GetHeight() < startHeight || slices.ContainsFunc(response.Msg.GetBatches(), isOld) {
@@ -115,8 +119,8 @@ func newPrunedCondition(source *client.Ledger) condition {
 	}
 }
 
-// removeUnprunable removes from receipts those of batches that source never sent. A fork left them, and no
-// watermark passes them.
+// removeUnprunable removes from receipts those that the watermark of source has not passed. A declined packet holds
+// it back until its timeout, and it never passes a receipt that a fork left.
 func removeUnprunable(ctx context.Context, source *client.Ledger, receipts map[protocol.BatchID]bool) error {
 	states := make(map[uint64]protocol.SendState)
 	for id := range receipts {
@@ -130,7 +134,7 @@ func removeUnprunable(ctx context.Context, source *client.Ledger, receipts map[p
 			}
 			states[id.StreamID], _ = protocol.DecodeSendState(entry.Value) // An absent stream has sent no batch.
 		}
-		if id.BatchIndex >= states[id.StreamID].NextBatchIndex {
+		if id.BatchIndex >= states[id.StreamID].SettledBelow {
 			delete(receipts, id)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -45,6 +46,22 @@ func (o *Options) OpenClient() (*client.Client, error) {
 		}
 	}
 	return networkClient, nil
+}
+
+// SelectEndpoints applies the --endpoints flag to network. Its value is empty, "validators", or the URLs of gateways.
+func SelectEndpoints(network *client.Network, selection []string) error {
+	if len(selection) == 0 {
+		return nil
+	}
+	network.Gateways = selection
+	if len(selection) == 1 && strings.EqualFold(selection[0], "validators") {
+		network.Gateways = nil
+	}
+	if err := network.Validate(); err != nil {
+		return protocol.Rejectf(protocol.CodeInvalidField, "endpoints", strings.Join(selection, ","),
+			"expected gateway URLs, or \"validators\" with a network file that lists their endpoints: %v", err)
+	}
+	return nil
 }
 
 // ParseFeeReceivers parses one address of each ledger of network, in any order.

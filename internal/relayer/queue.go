@@ -50,6 +50,10 @@ type queuedTask struct {
 	class taskClass
 	// isPooled means that a validator claimed to have the message with at least Progress.
 	isPooled bool
+	// wasPooled outlasts isPooled, so that a race is counted once.
+	wasPooled bool
+	// wasSent means that a chunk of any round has held the task.
+	wasSent bool
 	// isOffered means that the task needs no further offer in the current round.
 	isOffered bool
 	retryTime time.Time
@@ -76,13 +80,18 @@ type chunk struct {
 	stripe int
 	tasks  []plan.Task
 	size   int
+	// needsPrefetch starts the download beside the offer. That helps only a first offer, which is likely to be
+	// answered `missing`, and not a backlog or a large block, which bandwidth limits.
+	needsPrefetch bool
 	// outcomes is set by the chunkSender. A task without an entry has the zero outcome.
 	outcomes outcomes
 }
 
 // outcome is the result of sending one task. The zero value leaves the task to the next round.
 type outcome struct {
-	isPooled   bool
+	isPooled bool
+	// isAccepted means that the pooled message is this relayer's.
+	isAccepted bool
 	retryDelay time.Duration
 }
 
@@ -196,13 +205,17 @@ func (q *taskQueue) takeChunks(now time.Time) (chunks []*chunk, retryTime time.T
 		}
 		open.tasks = append(open.tasks, task.Task)
 		open.size += size
+		if !task.wasSent && !task.isStriped && class != classBacklog {
+			open.needsPrefetch = true
+		}
+		task.wasSent = true
 		q.inFlight[task.Key] = true
 	}
 	return chunks, retryTime
 }
 
-// finishChunk records the outcomes of a chunk.
-func (q *taskQueue) finishChunk(finished *chunk, now time.Time) {
+// finishChunk records the outcomes of a chunk, and returns the races for a fee that they decide.
+func (q *taskQueue) finishChunk(finished *chunk, now time.Time) (wonCount, lostCount int) {
 	q.chunkCounts[finished.class]--
 	for _, task := range finished.tasks {
 		delete(q.inFlight, task.Key)
@@ -212,6 +225,14 @@ func (q *taskQueue) finishChunk(finished *chunk, now time.Time) {
 		}
 		result := finished.outcomes[task.Key]
 		queued.isPooled = result.isPooled
+		if result.isPooled && !queued.wasPooled && plan.PaysFee(task.Key.Kind) {
+			queued.wasPooled = true
+			if result.isAccepted {
+				wonCount++
+			} else {
+				lostCount++
+			}
+		}
 		if queued.isStriped {
 			queued.isStriped = false
 			queued.recheckTime = now.Add(stripeRecheckDelay)
@@ -221,4 +242,5 @@ func (q *taskQueue) finishChunk(finished *chunk, now time.Time) {
 			queued.retryTime = now.Add(result.retryDelay)
 		}
 	}
+	return wonCount, lostCount
 }

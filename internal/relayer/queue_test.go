@@ -27,6 +27,7 @@ func TestStalledBacklogIsBoundedAndBlocksNoOtherQueue(t *testing.T) {
 	chunks, _ := queue.takeChunks(time.Now())
 	require.Len(t, chunks, classConcurrency[classBacklog])
 	require.Equal(t, tasks[0], chunks[0].tasks[0])
+	require.False(t, chunks[0].needsPrefetch)
 	require.LessOrEqual(t, transport.EstimateSize(chunks[0].tasks...), transport.MaxChunkSize)
 
 	recent, settlement := buildTask(protocol.RelayReceiveBatch, 5000, sourceHeight, 0), buildTask(protocol.RelayTimeoutBatch, 0, 1, 1)
@@ -78,6 +79,7 @@ func TestLargeBlockIsOfferedInStripesOldestFirstAndThenToTheOwnTarget(t *testing
 	for chunks, _ := queue.takeChunks(now); len(chunks) > 0; chunks, _ = queue.takeChunks(now) {
 		for _, started := range chunks {
 			require.Equal(t, len(offered)/stripeBatchCount, started.stripe)
+			require.False(t, started.needsPrefetch)
 			offered = append(offered, started.tasks...)
 			started.outcomes = outcomes{}
 			for _, task := range started.tasks {

@@ -6,14 +6,14 @@
 //	observer    lists both ledgers' batches and receipts after every block, and on a timer
 //	plan        derives the messages that the host's finalized state lacks
 //	taskQueue   groups them into chunks, in classes that do not wait for each other
-//	chunkSender offers a chunk, then downloads, verifies and uploads what is reported missing
+//	chunkSender offers and downloads a chunk, then verifies and uploads what is reported missing
 //
 // Invariants:
 //
 //   - A task ends only when a listing shows its effect. `known` and `accepted` merely postpone its
 //     next offer to the next round, which goes to another validator.
-//   - A message is downloaded only after a validator has reported it missing, and is uploaded only
-//     after its proof and its packets have been verified.
+//   - Apart from one prefetch, which the endpoint may refuse, a message is downloaded only after a validator
+//     has reported it missing. It is uploaded only after its proof and its packets have been verified.
 //   - Memory is bounded by the listing size and the classes' concurrency, whatever the backlog.
 package relayer
 
@@ -60,6 +60,12 @@ func Run(ctx context.Context, options Options) error {
 	var detectors [2]*forkDetector
 	for index, host := range observers {
 		detectors[index] = startPipeline(ctx, group, host, options.FeeReceivers[host.Pool.Ledger.ID()], metrics, logger)
+		if ledger := host.Pool.Ledger; options.MetricsAddress != "" || options.Registry != nil {
+			group.Go(func() error {
+				metrics.trackIncome(ctx, ledger, options.FeeReceivers[ledger.ID()])
+				return nil
+			})
+		}
 	}
 	if options.Once {
 		group.Go(func() error {

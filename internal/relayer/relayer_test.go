@@ -109,22 +109,24 @@ func TestExpiredPacketOfOrderedChannelRefundsAllLaterPackets(t *testing.T) {
 	})
 }
 
-func TestKnownMessagesAreNotDownloaded(t *testing.T) {
+func TestKnownMessageIsDownloadedOnlyBesideItsFirstOffer(t *testing.T) {
 	simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
 		var offerCount, downloadCount atomic.Int64
 		network.SetInterceptor(func(ctx context.Context, response proto.Message) {
 			answerKnown(ctx, response)
-			switch response.(type) {
+			delayOffers(ctx, response)
+			switch response := response.(type) {
 			case *proofrelayv1.OfferRelayResponse:
 				offerCount.Add(1)
 			case *proofrelayv1.GetRelayMessagesResponse:
-				downloadCount.Add(1)
+				downloadCount.Add(int64(len(response.GetMessages())))
 			}
 		})
 		network.StartRelayer(relayer.Run)
+		network.RunUntil(12 * time.Second)
 		network.Kestrel.SubmitTransfers(0, distantHeight)
 		network.RunUntil(36 * time.Second)
-		require.Zero(t, downloadCount.Load())
+		require.EqualValues(t, 1, downloadCount.Load())
 		require.Greater(t, offerCount.Load(), int64(18), "a known message is offered again after every block")
 	})
 }

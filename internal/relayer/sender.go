@@ -34,8 +34,15 @@ type chunkSender struct {
 	offerLatency, uploadLatency endpoints.Latency
 }
 
-// sendTasks offers tasks, preferably to target, then downloads and uploads the missing ones.
-func (c *chunkSender) sendTasks(ctx context.Context, view observer.View, target *upstream.Endpoint, tasks []plan.Task) outcomes {
+// sendChunk offers the tasks of started, preferably to target, then downloads and uploads the missing ones.
+func (c *chunkSender) sendChunk(ctx context.Context, view observer.View, target *upstream.Endpoint, started *chunk) outcomes {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks := started.tasks
+	var prefetch *transport.Prefetch
+	if started.needsPrefetch && view.Counterparty.LimitsPrefetches {
+		prefetch = transport.StartPrefetch(ctx, view.Counterparty, tasks)
+	}
 	results := make(outcomes, len(tasks))
 	answers, target, err := upstream.Call(ctx, c.host, upstream.Request[[]*proofrelayv1.OfferAnswer]{
 		Preferred: target,
@@ -49,7 +56,7 @@ func (c *chunkSender) sendTasks(ctx context.Context, view observer.View, target 
 		return results
 	}
 	for _, missing := range transport.SplitTasks(c.recordAnswers(results, tasks, answers)) {
-		payload, err := c.downloader.Download(ctx, view, missing)
+		payload, err := c.downloader.FinishDownload(ctx, view, missing, prefetch)
 		if err != nil {
 			// Only a new snapshot of the counterparty can help, and that starts the next round.
 			c.logger.Debug("download failed", "error", err)
@@ -144,7 +151,7 @@ func (c *chunkSender) recordResult(results outcomes, key protocol.RelayKey, resu
 	switch result.GetStatus() {
 	case proofrelayv1.RelayStatus_RELAY_STATUS_ACCEPTED:
 		label = "accepted"
-		results[key] = outcome{isPooled: true}
+		results[key] = outcome{isPooled: true, isAccepted: true}
 	case proofrelayv1.RelayStatus_RELAY_STATUS_KNOWN:
 		label = "known"
 		results[key] = outcome{isPooled: true}

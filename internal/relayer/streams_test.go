@@ -52,6 +52,22 @@ func TestDeclinedPacketIsRefundedAtItsTimeout(t *testing.T) {
 	})
 }
 
+func TestOnceLeavesADeclinedPacketUntilItsTimeout(t *testing.T) {
+	simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
+		network.Osprey.UpdateDenom("kestrel/ukes", func(denom *protocol.DenomParameters) { denom.Paused = true })
+		network.Kestrel.SubmitTransfers(0, 10)
+		for _, startTime := range []time.Duration{12 * time.Second, 132 * time.Second} {
+			network.RunUntil(startTime)
+			require.Equal(t, 1, network.Kestrel.State().Channels().LiveCounts().Packets)
+			result := startOnce(t, network)
+			network.RunUntil(startTime + 36*time.Second)
+			require.Len(t, result, 1, "the relayer is still running")
+			require.NoError(t, <-result)
+		}
+		network.RequireDrained()
+	})
+}
+
 func TestVersion1StreamsDrainAfterTheUpgrade(t *testing.T) {
 	simulateVersion1Network(t, func(t *testing.T, network *relayertest.Network) {
 		kestrel := network.Kestrel

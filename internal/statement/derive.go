@@ -10,16 +10,40 @@ import (
 // Visitor receives a change, which is valid only during the call.
 type Visitor func(change *Change)
 
+// NewWithdrawal returns the debit by the transaction that sent packet.
+func NewWithdrawal(packet *protocol.Packet, transaction *protocol.IncludedTransaction) Change {
+	return Change{
+		Address: packet.Sender, Kind: KindWithdrawal,
+		Denom: packet.Denom, Amount: packet.Amount, Fee: transaction.Fee, TransactionID: transaction.ID,
+		Counterparty: packet.Receiver, IsCrossLedger: true, Memo: packet.Memo,
+	}
+}
+
+// NewDeposit returns the credit of a packet that arrived over the route inbound.
+func NewDeposit(packet *protocol.Packet, inbound protocol.Route) Change {
+	return Change{
+		Address: packet.Receiver, Kind: KindDeposit, Denom: inbound.ConvertDenom(packet.Denom), Amount: packet.Amount,
+		Counterparty: packet.Sender, IsCrossLedger: true, Memo: packet.Memo,
+	}
+}
+
+// NewRefund returns the refund of packet.
+func NewRefund(packet *protocol.Packet, transactionID protocol.Hash) Change {
+	// Nobody earned the delivery share, so it returns with the amount. The sender once held their sum.
+	amount, _ := packet.Amount.Add(packet.Fee)
+	return Change{
+		Address: packet.Sender, Kind: KindRefund, Denom: packet.Denom, Amount: amount, TransactionID: transactionID,
+		Counterparty: packet.Receiver, IsCrossLedger: true, Memo: packet.Memo,
+	}
+}
+
 // VisitSent visits the withdrawals of a batch.
 func VisitSent(sent *protocol.BatchSent, transactions Transfers, visit Visitor) error {
 	var change Change
 	return sent.Batch.ScanPackets(sent.Packets, func(index int, packet protocol.Packet, _ []byte) {
 		if transaction := transactions[index]; transaction != nil {
-			change = Change{
-				Address: packet.Sender, EntryIndex: index, Kind: KindWithdrawal,
-				Denom: packet.Denom, Amount: packet.Amount, Fee: transaction.Fee, TransactionID: transaction.ID,
-				Counterparty: packet.Receiver, IsCrossLedger: true, Memo: packet.Memo,
-			}
+			change = NewWithdrawal(&packet, transaction)
+			change.EntryIndex = index
 			visit(&change)
 		}
 	})
@@ -35,11 +59,9 @@ func VisitReceived(received *protocol.BatchReceived, inbound protocol.Route, vis
 			return
 		}
 		origin.PacketIndex = index
-		change = Change{
-			Address: packet.Receiver, EntryIndex: index, Kind: KindDeposit,
-			Denom: inbound.ConvertDenom(packet.Denom), Amount: packet.Amount, Origin: origin,
-			Counterparty: packet.Sender, IsCrossLedger: true, Memo: packet.Memo,
-		}
+		change = NewDeposit(&packet, inbound)
+		change.EntryIndex = index
+		change.Origin = origin
 		fees.addFee(change.Denom, packet.Fee)
 		visit(&change)
 	})
@@ -60,13 +82,9 @@ func VisitSettled(settled *protocol.BatchSettled, sent *protocol.BatchSent, tran
 			fees.addFee(packet.Denom, packet.Fee)
 		}
 		if isRefunded {
-			// Nobody earned the delivery share, so it returns with the amount. The sender once held their sum.
-			amount, _ := packet.Amount.Add(packet.Fee)
-			visit(&Change{
-				Address: packet.Sender, EntryIndex: index, Kind: KindRefund,
-				Denom: packet.Denom, Amount: amount, TransactionID: protocol.Hash(transactionIDs[index*protocol.HashSize:]),
-				Counterparty: packet.Receiver, IsCrossLedger: true, Memo: packet.Memo,
-			})
+			change := NewRefund(&packet, protocol.Hash(transactionIDs[index*protocol.HashSize:]))
+			change.EntryIndex = index
+			visit(&change)
 		}
 	})
 	fees.visitIncome(settled.FeeReceiver, KindSettlementFeeIncome, visit)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // DescribeStatus says where a transaction is and what it waits for. ledger may be nil in
@@ -13,7 +14,7 @@ func DescribeStatus(ledger *client.Ledger, status *client.Status, conditions Con
 	case client.StatePending:
 		return fmt.Sprintf("in a validator's pool, waiting for a block of %s", ledger.ID()) + describeCaveats(status)
 	case client.StateNotIncluded:
-		return "expired without being executed; signing a replacement is safe"
+		return "never executed, and expired or its sequence is used; signing a replacement is safe"
 	case client.StateExecuted:
 		return fmt.Sprintf("finalized at %s height %d", ledger.ID(), status.Included.Height)
 	case client.StateSaved:
@@ -31,13 +32,28 @@ func DescribeStatus(ledger *client.Ledger, status *client.Status, conditions Con
 	case client.StateAcknowledged:
 		return fmt.Sprintf("the credit was proven to %s at %s", ledger.ID(), describeHeight(status.Settled))
 	case client.StateRefunded:
-		return fmt.Sprintf("the funds returned to the sender at %s %s", ledger.ID(), describeHeight(status.Settled))
+		text := fmt.Sprintf("the funds returned to the sender at %s %s", ledger.ID(), describeHeight(status.Settled))
+		if status.Decline != nil {
+			text += "; " + describeDecline(ledger.Counterparty(), status.Decline)
+		}
+		return text
 	default:
 		if status.Cause != nil && !status.HistoryIncomplete {
 			return fmt.Sprint("whether it was executed cannot be determined: ", status.Cause)
 		}
 		return "no validator showed it, but it can be executed until it expires" + describeCaveats(status)
 	}
+}
+
+var declineReasons = map[protocol.DeclineCause]string{
+	protocol.DeclineUnlisted:   ", because its denom was not listed there",
+	protocol.DeclinePaused:     ", because its denom was paused there",
+	protocol.DeclineOverLimit:  ", because it exceeded the denom's inflow limit",
+	protocol.DeclineOutOfOrder: ", because an earlier transfer of its ordered channel was not credited",
+}
+
+func describeDecline(destination *client.Ledger, decline *protocol.Decline) string {
+	return fmt.Sprintf("%s declined it at height %d%s", destination.ID(), decline.Height, declineReasons[decline.Cause])
 }
 
 func describeHeight(milestone client.Milestone) string {

@@ -12,18 +12,19 @@ import (
 
 // Transaction describes a transaction of any kind.
 type Transaction struct {
-	ID               protocol.Hash `json:"id"`
-	Ledger           string        `json:"ledger,omitempty"`
-	State            client.State  `json:"state"`
-	Detail           string        `json:"detail"`
-	ValidUntilHeight uint64        `json:"valid_until_height,omitempty"`
-	Kind             string        `json:"kind,omitempty"`
-	ChannelID        *uint64       `json:"channel_id,omitempty"`
-	Payment          *Payment      `json:"payment,omitempty"`
-	Packet           *Packet       `json:"packet,omitempty"`
-	Included         *Milestone    `json:"included,omitempty"`
-	Credited         *Milestone    `json:"credited,omitempty"`
-	Settled          *Milestone    `json:"settled,omitempty"`
+	ID               protocol.Hash     `json:"id"`
+	Ledger           string            `json:"ledger,omitempty"`
+	State            client.State      `json:"state"`
+	Detail           string            `json:"detail"`
+	ValidUntilHeight uint64            `json:"valid_until_height,omitempty"`
+	Kind             string            `json:"kind,omitempty"`
+	ChannelID        *uint64           `json:"channel_id,omitempty"`
+	Payment          *Payment          `json:"payment,omitempty"`
+	Packet           *Packet           `json:"packet,omitempty"`
+	Included         *Milestone        `json:"included,omitempty"`
+	Declined         *protocol.Decline `json:"declined,omitempty"`
+	Credited         *Milestone        `json:"credited,omitempty"`
+	Settled          *Milestone        `json:"settled,omitempty"`
 }
 
 // Payment describes a transfer or a send.
@@ -66,6 +67,7 @@ func NewTransaction(ledger *client.Ledger, status *client.Status, conditions Con
 	result.Kind = status.Kind.String()
 	result.Included = newMilestone(ledger, status.Included)
 	result.Credited = newMilestone(ledger.Counterparty(), status.Credited)
+	result.Declined = status.Decline
 	result.Settled = newMilestone(ledger, status.Settled)
 	switch status.Kind {
 	case protocol.OperationTransfer:
@@ -109,6 +111,9 @@ func newMilestone(ledger *client.Ledger, milestone client.Milestone) *Milestone 
 // estimateTimeout returns the zero time if the timeout is irrelevant, passed, unknown or too distant
 // for a time.Duration.
 func estimateTimeout(destination *client.Ledger, status *client.Status) time.Time {
+	if status.DestinationHeight == 0 && status.Declined && status.Decline != nil {
+		return status.Decline.RefundTime
+	}
 	if status.DestinationHeight == 0 || status.Refundable {
 		return time.Time{}
 	}

@@ -37,7 +37,7 @@ func (w waitingTransfer) describeWait() string {
 	switch {
 	case w.status.Refundable:
 		return w.describeExpiry() + ", and " + w.describeRefundWait()
-	case w.status.DestinationHeight == 0 && w.Destination == Health{}:
+	case w.status.DestinationHeight == 0 && w.Destination == Health{} && !w.status.Declined:
 		return "if not credited, it is " + w.describeRefundTime()
 	default:
 		return w.describeDeliveryWait() + "; " + w.describeRefundTime()
@@ -49,10 +49,10 @@ func (w waitingTransfer) describeDeliveryWait() string {
 	case w.Channel != nil && w.Channel.IsBlocked:
 		return fmt.Sprintf("it can no longer be credited, because %s declined an earlier transfer of its ordered channel",
 			w.destination.ID())
-	case w.status.Declined && w.status.Ordered && w.Channel == nil:
-		return w.destination.ID() + " took its batch without crediting it" // The cause may be an earlier packet.
+	case w.status.Decline != nil:
+		return describeDecline(w.destination, w.status.Decline)
 	case w.status.Declined:
-		return w.destination.ID() + " declined it, because its denom is paused, not listed or over a flow limit there"
+		return w.destination.ID() + " took its batch without crediting it" // A receipt alone proves no cause.
 	case fault != "":
 		return "it cannot be delivered now, because " + fault
 	default:
@@ -62,6 +62,8 @@ func (w waitingTransfer) describeDeliveryWait() string {
 
 func (w waitingTransfer) describeExpiry() string {
 	switch {
+	case w.status.Decline != nil:
+		return describeDecline(w.destination, w.status.Decline) + "; it is now refundable"
 	case w.Channel == nil || w.status.DestinationHeight >= w.status.Packet.TimeoutHeight:
 		return "it can no longer be credited"
 	case w.Channel.IsClosed:

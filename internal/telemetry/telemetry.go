@@ -5,25 +5,16 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"runtime/debug"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 )
 
-// version is set by the linker in release builds.
-var version string
+// version is in the source, so that a build needs no git tag. The Makefile reads this line.
+const version = "0.3.0"
 
 // GetVersion returns the release of this binary.
-func GetVersion() string {
-	if version != "" {
-		return version
-	}
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" && info.Main.Version != "(devel)" {
-		return info.Main.Version
-	}
-	return "development"
-}
+func GetVersion() string { return version }
 
 // NewLogger returns a logger that writes one JSON object per line to output.
 func NewLogger(output io.Writer, level slog.Level) *slog.Logger {

@@ -38,9 +38,10 @@ func (n *node) buildEngineOptions() consensus.EngineOptions {
 		Ping: func(ctx context.Context, publicKey ed25519.PublicKey) error {
 			return n.mesh.Ping(ctx, peer.ID(publicKey))
 		},
-		GetMaxBlockBytes:     n.replica.GetMaxBlockBytes,
-		EstimateProposalTime: n.estimateProposalTime,
-		OnDecision:           telemetry.NewStage(n.registry, "slot_to_decision").Observe,
+		GetMaxBlockBytes:      n.replica.GetMaxBlockBytes,
+		EstimateProposalTime:  n.estimateProposalTime,
+		GetEarlyExecutionTime: n.replica.GetEarlyExecutionTime,
+		OnDecision:            telemetry.NewStage(n.registry, "slot_to_decision").Observe,
 	}, Components{Tip: n.tip, Bodies: n.bodies, Mesh: n.mesh})
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/validator/bodies"
 	"github.com/proofrelay/proofrelay/internal/validator/catchup"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const (
@@ -30,8 +31,14 @@ func (n *node) followLedger(ctx context.Context) error {
 	if err := n.replica.RecoverState(ctx); err != nil {
 		return n.store.AddRecoveryStep(err)
 	}
+	var peerKeys []protocol.PublicKey
+	for _, configured := range n.config.Peers {
+		if configured.PublicKey != n.key.PublicKey() {
+			peerKeys = append(peerKeys, configured.PublicKey)
+		}
+	}
 	syncer := catchup.NewSyncer(catchup.Options{
-		Genesis: n.genesis, Mesh: n.mesh, PeerCount: len(n.config.Peers),
+		Genesis: n.genesis, Mesh: n.mesh, Peers: peerKeys, TrustedHeader: n.options.TrustedHeader,
 		Chain: n.chain, Store: n.store, Replica: n.replica, Logger: n.logger,
 	})
 	for {
@@ -61,8 +68,8 @@ func (n *node) catchUp(ctx context.Context, syncer *catchup.Syncer) error {
 			return false, err
 		}
 		quorum, err := n.evaluateQuorum()
-		if err != nil || !quorum.IsAtTip() || quorum.Height != n.replica.Height() ||
-			quorum.Height != n.chain.LatestHeight() {
+		if err != nil || quorum.Height != n.replica.Height() || quorum.Height != n.chain.LatestHeight() ||
+			!syncer.ConfirmTip(ctx, quorum) {
 			return false, err
 		}
 		n.tip.SetReady(true)

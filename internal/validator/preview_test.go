@@ -18,7 +18,7 @@ func (p *wrongTrailerProposer) AlterProposal(_ *ledger.State, block *ledger.Bloc
 	if len(block.Bundles) > 0 {
 		p.hasProposedBundle.Store(true)
 	}
-	return block.EncodeItems(protocol.Trailer{}, false)
+	return block.EncodeItems(protocol.Trailer{})
 }
 
 func TestPreviewIsAdoptedOnlyWithTheRightTrailer(t *testing.T) {

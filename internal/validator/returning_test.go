@@ -20,10 +20,14 @@ var pruningCluster = clusterOptions{validatorCount: 4, blockInterval: 300 * time
 // prunedBlockCount is a number of blocks after which every node of pruningCluster has pruned a height.
 const prunedBlockCount = 45
 
+// proposalExpiryHeight is above any height that a test reaches.
+const proposalExpiryHeight = 10_000
+
 // updateValidators returns the height of the block that executed the change to members.
 func (c *cluster) updateValidators(approvers, members []*testNode) uint64 {
 	return c.executeGovernance(approvers, &protocol.Governance{
 		NetworkID: c.networkID, Action: protocol.ActionUpdateValidators, Validators: buildValidatorSet(c.t, members),
+		ValidUntilHeight: proposalExpiryHeight,
 	})
 }
 

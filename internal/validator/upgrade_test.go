@@ -26,7 +26,13 @@ func TestLedgerUpgradesAndThenStopsBeforeAnUnknownVersion(t *testing.T) {
 	waitForHeight(height+3, c.nodes...)
 	require.EqualValues(t, 2, node.getMetric("proofrelay_protocol_version"))
 
-	// A validator with an empty disk starts at version 1, among peers that require version 2.
+	height = c.executeGovernance(c.nodes, &protocol.Governance{
+		NetworkID: c.networkID, Sequence: 1, Action: protocol.ActionUpgrade, Version: protocol.Version3, UpgradeNetworkID: c.networkID,
+	})
+	waitForHeight(height+3, c.nodes...)
+	require.EqualValues(t, 3, node.getMetric("proofrelay_protocol_version"))
+
+	// A validator with an empty disk starts at version 1, among peers at version 3.
 	stopNodes(node)
 	node.wipeData()
 	startNodes(node)
@@ -35,7 +41,7 @@ func TestLedgerUpgradesAndThenStopsBeforeAnUnknownVersion(t *testing.T) {
 
 	activationHeight := node.getHeight() + 10
 	height = c.executeGovernance(c.nodes, &protocol.Governance{
-		NetworkID: c.networkID, Sequence: 1,
+		NetworkID: c.networkID, Sequence: 2, ValidUntilHeight: proposalExpiryHeight,
 		Action: protocol.ActionUpgrade, Version: protocol.LatestVersion + 1, UpgradeNetworkID: c.networkID,
 		Height: activationHeight,
 	})

@@ -8,6 +8,10 @@
 //   - Clients' queries are answered only after a quorum has confirmed the validator's height.
 //   - Nothing is signed until the signer's policy has admitted the key in this process.
 //   - The first I/O error stops the process, and leaves its data as a crash would.
+//
+// Besides the current state, the pools and the API's budgets, memory holds at most: the 3 latest states, one
+// for a checkpoint and 8 for GetBalanceProofs, which all share unchanged nodes; 6 blocks of unwritten events,
+// after which a slow disk delays the next block; and 16 MiB each of database cache and unwritten index entries.
 package validator
 
 import (
@@ -22,7 +26,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/proofrelay/proofrelay/internal/batchverify"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
+	"github.com/proofrelay/proofrelay/internal/validator/catchup"
 	"github.com/proofrelay/proofrelay/internal/validator/config"
 	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
@@ -39,6 +45,8 @@ type Options struct {
 	// signing state, if the ledger is stalled there and needs this validator. The validator may then
 	// double-sign at that height; docs/validator.md says when that is acceptable.
 	ResumeSigningHeight uint64
+	// TrustedHeader is a block that the operator vouches for, if too few peers have data to confirm a download.
+	TrustedHeader catchup.HeaderID
 	// Decorator is optional. No flag or configuration key sets it.
 	Decorator Decorator
 }
@@ -69,6 +77,7 @@ func Run(ctx context.Context, configuration *config.Validator, options Options) 
 		return errors.Join(err, n.closeComponents())
 	}
 	n.logger.Info("starting validator", "ledger_id", configuration.LedgerID, "network_id", n.genesis.NetworkID,
+		"signature_verifier", batchverify.DescribeBackend(),
 		"public_key", n.key.PublicKey(), "version", telemetry.GetVersion())
 	var group sync.WaitGroup
 	group.Go(func() {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/internal/validator"
 	"github.com/proofrelay/proofrelay/internal/validator/validatortest"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -94,7 +95,7 @@ const invalidProposalKinds = 4
 func (p *invalidProposer) AlterProposal(parent *ledger.State, block *ledger.Block, items [][]byte) [][]byte {
 	switch p.proposalCount.Add(1) % invalidProposalKinds {
 	case 0:
-		return block.EncodeItems(protocol.Trailer{ProtocolRoot: protocol.Hash{1}}, true)
+		return ledgertest.EncodeInlineItems(block, protocol.Trailer{ProtocolRoot: protocol.Hash{1}})
 	case 1:
 		return append(items, items[len(items)-1])
 	case 2:
@@ -119,7 +120,7 @@ func (p *invalidProposer) buildForgedBlock(parent *ledger.State, proposer protoc
 	assert.NoError(p.t, err)
 	forged := parent.Propose(&ledger.Block{Proposer: proposer, Bundles: []*ledger.Bundle{bundle}}, ledger.ProposalOptions{})
 	assert.Equal(p.t, 1, forged.Result.Counts.Transactions)
-	return forged.Block.EncodeItems(forged.Result.Trailer, true)
+	return ledgertest.EncodeInlineItems(forged.Block, forged.Result.Trailer)
 }
 
 func (p *invalidProposer) WrapAPIHandler(honest http.Handler) http.Handler {

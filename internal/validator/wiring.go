@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/http"
 
+	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/internal/batchverify"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
@@ -50,9 +52,6 @@ func (n *node) openMesh() error {
 	if n.mesh, err = peer.New(meshConfig); err != nil {
 		return err
 	}
-	if n.loadStoredVersion() >= protocol.Version2 {
-		n.mesh.RequireVersion2()
-	}
 	server := &peersync.Server{
 		Chain: n.chain, Store: n.store, Clock: n.clock, PeerStates: n.peerStates, IsProgressing: n.isProgressing,
 	}
@@ -83,7 +82,8 @@ func (n *node) openLedger() error {
 		MaxRate: n.config.MaxTransactionsPerSecond, Now: n.clock.Now, Logger: n.logger, Registerer: n.registry,
 	})
 	n.relays = relaypool.New(relaypool.Options{
-		Tip: n.tip, Mesh: n.mesh, Bodies: n.bodies, Logger: n.logger, Registerer: n.registry,
+		Tip: n.tip, Mesh: n.mesh, Schedule: n.genesis.Schedule, Now: n.clock.Now, Bodies: n.bodies,
+		Logger: n.logger, Registerer: n.registry,
 	})
 	n.replica = replica.New(replica.Options{
 		Genesis: n.genesis, Parameters: parameters, Store: n.store, Tip: n.tip, Bodies: n.bodies, Mempool: n.mempool,
@@ -96,10 +96,13 @@ func (n *node) openLedger() error {
 }
 
 func (n *node) openAPI() error {
-	_, relayHandler := relayrpc.NewHandler(relayrpc.Options{Tip: n.tip, Pool: n.relays, Registerer: n.registry})
+	newRelayHandler := func(service proofrelayv1connect.LedgerServiceHandler) http.Handler {
+		_, handler := relayrpc.NewHandler(relayrpc.Options{Tip: n.tip, Pool: n.relays, LedgerService: service, Registerer: n.registry})
+		return handler
+	}
 	server, err := rpc.NewServer(rpc.Options{
 		LedgerID: n.config.LedgerID, NetworkID: n.genesis.NetworkID, PrivateKey: n.key,
-		Tip: n.tip, Store: n.store, Mempool: n.mempool, RelayHandler: relayHandler,
+		Tip: n.tip, Store: n.store, Mempool: n.mempool, NewRelayHandler: newRelayHandler,
 		TLSCertificateFile: n.config.TLSCertificateFile, TLSKeyFile: n.config.TLSKeyFile, Logger: n.logger,
 		Registerer: n.registry,
 	})

@@ -46,6 +46,10 @@ func (h *byzantineHooks) WrapAPIHandler(honest http.Handler) http.Handler {
 	mountHandler(falseNonInclusion, proofrelayv1connect.LedgerServiceGetTransactionProcedure, rewriteResponses(honest, h.denyInclusion))
 	mountHandler(alteredBalance, proofrelayv1connect.LedgerServiceGetBalancesProcedure, rewriteResponses(honest, h.alterBalance))
 	mountHandler(hiddenBatches, proofrelayv1connect.RelayServiceListOutgoingBatchesProcedure, rewriteResponses(honest, h.hideBatches))
+	mountHandler(hiddenBatches, proofrelayv1connect.RelayServiceWaitForListingsProcedure, rewriteResponses(honest,
+		func(_ *proofrelayv1.WaitForListingsRequest, response *proofrelayv1.WaitForListingsResponse) {
+			h.hideBatches(nil, response.GetBatches())
+		}))
 	return router
 }
 
@@ -93,22 +97,22 @@ func (h *byzantineHooks) answerKnown(_ context.Context, request *proofrelayv1.Of
 	return response, nil
 }
 
-// denyInclusion replaces the proof of an execution with a correctly signed statement of the opposite.
+// denyInclusion replaces the proof of an execution with a correctly signed attestation of the opposite.
 func (h *byzantineHooks) denyInclusion(request *proofrelayv1.GetTransactionRequest, response *proofrelayv1.GetTransactionResponse) {
 	if response.GetBlock() == nil {
 		return
 	}
 	h.logger.Info(falseNonInclusion)
-	statement := protocol.NonInclusion{
+	attestation := protocol.NonInclusion{
 		NetworkID: h.identity.NetworkID, LedgerID: h.identity.LedgerID,
 		TransactionID: mustSucceed(protocol.ParseHash("id", request.GetId())),
 		FirstHeight:   1, LastHeight: max(response.GetLastHeight(), request.GetValidUntilHeight()),
 	}
-	signature := h.key.Sign(statement.GetSignedBytes())
+	signature := h.key.Sign(attestation.GetSignedBytes())
 	response.Block = nil
-	response.FirstHeight = statement.FirstHeight
-	response.LastHeight = statement.LastHeight
-	response.SearchedRanges = []*proofrelayv1.HeightRange{{FirstHeight: statement.FirstHeight, LastHeight: statement.LastHeight}}
+	response.FirstHeight = attestation.FirstHeight
+	response.LastHeight = attestation.LastHeight
+	response.SearchedRanges = []*proofrelayv1.HeightRange{{FirstHeight: attestation.FirstHeight, LastHeight: attestation.LastHeight}}
 	response.NonInclusion = &proofrelayv1.NonInclusion{
 		PublicKey: h.key.PublicKey().String(), Signature: signature[:], ProtocolVersion: uint32(protocol.Version2),
 	}

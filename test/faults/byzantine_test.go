@@ -80,18 +80,31 @@ func TestFalseAPIAnswersChangeNoOutcome(t *testing.T) {
 	n.saveTransfers(distantTimeout, expiredTimeout)
 	require.NoError(t, n.relayer.Start())
 
-	idleAccount := n.LoadAccount(t, "bob").Address()
+	var walletTransfers []*transfer
 	stopLoad := n.startLoad()
 	for _, behavior := range behaviors {
 		n.waitUntil(behavior+" has occurred", func() bool {
-			n.requireBalance(n.Kestrel, idleAccount, getNativeDenom(n.Kestrel), devnet.DemoBalance)
+			walletTransfers = append(walletTransfers, n.runNewWallet())
 			return slices.ContainsFunc(byzantine, func(process *devnet.Process) bool { return len(n.listLogRecords(process, behavior)) > 0 })
 		})
 	}
 	stopLoad()
+	n.transfers = append(n.transfers, walletTransfers...)
 
 	n.requireSettlement()
 	n.requireConsistentHistory()
+}
+
+// runNewWallet saves a Kestrel transfer and checks a balance with a new client. A client keeps its random order of
+// endpoints while they answer, so a single one may never contact the Byzantine validator.
+func (n *testNetwork) runNewWallet() *transfer {
+	wallet := mustSucceed(client.Open(n.NetworkPath()))
+	defer wallet.Close()
+	saved := newTransfer(wallet.Ledgers()[0], distantTimeout)
+	require.NoError(n.t, n.submitTransfer(saved))
+	n.requireBalance(saved.source, n.LoadAccount(n.t, "bob").Address(), saved.denom, devnet.DemoBalance)
+	saved.source = n.Kestrel
+	return saved
 }
 
 func TestClientThatReachesOnlyAByzantineValidatorGetsNoFalseResult(t *testing.T) {
@@ -117,7 +130,7 @@ func TestClientThatReachesOnlyAByzantineValidatorGetsNoFalseResult(t *testing.T)
 
 	status, err := eclipsed.GetInclusion(n.ctx, reference)
 	require.NoError(t, err)
-	require.Equal(t, client.StateUnknown, status.State, "four statements of one key are a quarter of the voting power")
+	require.Equal(t, client.StateUnknown, status.State, "four attestations of one key are a quarter of the voting power")
 	require.NotEmpty(t, n.listLogRecords(byzantine, falseNonInclusion))
 	_, err = eclipsed.GetBalances(n.ctx, n.sender.Address())
 	require.ErrorContains(t, err, lightclient.ErrInvalidBalanceProof.Error()+": computed root")

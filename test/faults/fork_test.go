@@ -72,5 +72,5 @@ func useSingleValidators(options *devnet.Options) {
 
 func (n *testNetwork) recoverClient(host *client.Ledger) {
 	n.t.Helper()
-	n.runCommand(0, append([]string{"light-client", "recover"}, n.writeApprovedProposal("light-client", n.ListValidators(host.ID()))...)...)
+	n.runCommand(0, append([]string{"governance", "submit"}, n.writeApprovedProposal(n.ListValidators(host.ID()), "recover")...)...)
 }

@@ -48,7 +48,7 @@ func TestConflictingHeadersFreezeTheClientUntilOperatorsRecoverIt(t *testing.T) 
 	n.requireFrozenRejection(n.Osprey, proofrelayv1.RelayKind_RELAY_KIND_TIMEOUT_BATCH, 0)
 	n.requireFrozenRejection(n.Osprey, proofrelayv1.RelayKind_RELAY_KIND_RECEIVE_BATCH, 1)
 
-	recovery := append([]string{"light-client", "recover"}, n.writeApprovedProposal("light-client", n.ListValidators(n.Osprey.ID())[:3])...)
+	recovery := append([]string{"governance", "submit"}, n.writeApprovedProposal(n.ListValidators(n.Osprey.ID())[:3], "recover")...)
 	require.Contains(t, n.runCommand(exitRejected, recovery[:len(recovery)-1]...), "must exceed two thirds")
 	n.waitForBlocks(n.Osprey, 3)
 	_, beforeRecovery := n.getSummary(n.Osprey)
@@ -84,14 +84,22 @@ func (n *testNetwork) forgeTipHeader(ledger *client.Ledger) *lightclient.Header 
 	return forged
 }
 
-func newRelayService(ledger *client.Ledger) proofrelayv1connect.RelayServiceClient {
+// openRelayService waits until the first validator of ledger has the verified tip, which a test may have learned
+// from another validator.
+func (n *testNetwork) openRelayService(ledger *client.Ledger) proofrelayv1connect.RelayServiceClient {
+	n.t.Helper()
+	tip, _ := n.getSummary(ledger)
 	endpoint := ledger.Endpoints()[0]
+	n.waitUntil(endpoint.URL+" has the tip", func() bool {
+		status, err := endpoint.Service.GetStatus(n.ctx, connect.NewRequest(new(proofrelayv1.GetStatusRequest)))
+		return err == nil && status.Msg.GetReady() && status.Msg.GetHeight() >= tip.Height()
+	})
 	return proofrelayv1connect.NewRelayServiceClient(endpoint.HTTPClient, endpoint.URL)
 }
 
 func (n *testNetwork) submitRelay(host *client.Ledger, request *proofrelayv1.SubmitRelayRequest) *proofrelayv1.SubmitRelayResponse {
 	n.t.Helper()
-	response, err := newRelayService(host).SubmitRelay(n.ctx, connect.NewRequest(request))
+	response, err := n.openRelayService(host).SubmitRelay(n.ctx, connect.NewRequest(request))
 	require.NoError(n.t, err)
 	return response.Msg
 }
@@ -106,7 +114,7 @@ func (n *testNetwork) relayBatch(host *client.Ledger, kind proofrelayv1.RelayKin
 	n.t.Helper()
 	key := &proofrelayv1.RelayKey{Kind: kind, StreamId: protocol.BuildStreamID(0, false), Index: batchIndex}
 	request := &proofrelayv1.GetRelayMessagesRequest{Keys: []*proofrelayv1.RelayKey{key}}
-	proven, err := newRelayService(host.Counterparty()).GetRelayMessages(n.ctx, connect.NewRequest(request))
+	proven, err := n.openRelayService(host.Counterparty()).GetRelayMessages(n.ctx, connect.NewRequest(request))
 	require.NoError(n.t, err)
 	require.NotEmpty(n.t, proven.Msg.GetMessages()[0])
 	result := n.submitRelay(host, &proofrelayv1.SubmitRelayRequest{Headers: [][]byte{proven.Msg.GetHeader()}, Messages: proven.Msg.GetMessages()})

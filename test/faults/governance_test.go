@@ -99,6 +99,6 @@ func TestTransfersInFlightSurviveAFreezeOfBothClients(t *testing.T) {
 // executeGovernance proposes, approves and submits an operation, and returns once it is in effect.
 func (n *testNetwork) executeGovernance(ledger *client.Ledger, proposeArguments ...string) {
 	n.t.Helper()
-	paths := n.writeApprovedProposal("governance", n.ListValidators(ledger.ID()), proposeArguments...)
+	paths := n.writeApprovedProposal(n.ListValidators(ledger.ID()), proposeArguments...)
 	n.runCommand(0, append([]string{"governance", "submit"}, paths...)...)
 }

@@ -122,16 +122,16 @@ func (n *testNetwork) runCommand(expectedExitCode int, arguments ...string) stri
 	return string(output)
 }
 
-// writeApprovedProposal runs the propose and approve subcommands of parentCommand. It returns the
+// writeApprovedProposal runs `governance propose` and `governance approve`. It returns the
 // path of the proposal, followed by those of the approvals.
-func (n *testNetwork) writeApprovedProposal(parentCommand string, approvers []*devnet.Process, proposeFlags ...string) []string {
+func (n *testNetwork) writeApprovedProposal(approvers []*devnet.Process, proposeFlags ...string) []string {
 	n.t.Helper()
 	directory := n.t.TempDir()
 	paths := []string{filepath.Join(directory, "proposal.toml")}
-	n.runCommand(0, append([]string{parentCommand, "propose", "--ledger", approvers[0].LedgerID, "--output", paths[0]}, proposeFlags...)...)
+	n.runCommand(0, append([]string{"governance", "propose", "--ledger", approvers[0].LedgerID, "--output", paths[0]}, proposeFlags...)...)
 	for index, approver := range approvers {
 		approvalPath := filepath.Join(directory, fmt.Sprintf("%d.approval", index))
-		n.runCommand(0, parentCommand, "approve", paths[0], "--key", approver.KeyPath(), "--output", approvalPath)
+		n.runCommand(0, "governance", "approve", paths[0], "--key", approver.KeyPath(), "--output", approvalPath)
 		paths = append(paths, approvalPath)
 	}
 	return paths

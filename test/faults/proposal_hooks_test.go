@@ -8,6 +8,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -64,7 +65,11 @@ func mustSucceed[T any](value T, err error) T {
 // encodeBundles returns a block of only bundles, whose trailer matches its execution.
 func encodeBundles(parent *ledger.State, proposer protocol.Address, inlineBodies bool, bundles ...*ledger.Bundle) [][]byte {
 	block := &ledger.Block{Proposer: proposer, Bundles: bundles}
-	return block.EncodeItems(mustSucceed(parent.Execute(block)).Trailer, inlineBodies)
+	trailer := mustSucceed(parent.Execute(block)).Trailer
+	if inlineBodies {
+		return ledgertest.EncodeInlineItems(block, trailer)
+	}
+	return block.EncodeItems(trailer)
 }
 
 func prepareBundle(parent *ledger.State, transactions ...protocol.SignedTransaction) *ledger.Bundle {
@@ -74,7 +79,7 @@ func prepareBundle(parent *ledger.State, transactions ...protocol.SignedTransact
 func alterRoot(_ *ledger.State, block *ledger.Block, items [][]byte) [][]byte {
 	trailer := mustSucceed(ledger.DecodeItems(items)).Trailer
 	trailer.ProtocolRoot[0] ^= 1
-	return block.EncodeItems(trailer, true)
+	return ledgertest.EncodeInlineItems(block, trailer)
 }
 
 // forgeTransfer redirects a pooled transfer to the proposer, and keeps the original signature.

@@ -100,12 +100,12 @@ func (n *testNetwork) restrictGenesisSets(setSize int) {
 	n.reopenClient()
 }
 
-// interruptSetUpdate changes the set of ledger, and kills `validator-set update` while it waits for
+// interruptSetUpdate changes the set of ledger, and kills `governance submit` while it waits for
 // a relayer. It returns that command's arguments.
 func (n *testNetwork) interruptSetUpdate(ledger *client.Ledger, approvers []*devnet.Process, proposeFlags ...string) []string {
 	n.t.Helper()
 	previous, _ := n.getSummary(ledger)
-	arguments := append([]string{"validator-set", "update"}, n.writeApprovedProposal("validator-set", approvers, proposeFlags...)...)
+	arguments := append([]string{"governance", "submit"}, n.writeApprovedProposal(approvers, append([]string{"validators"}, proposeFlags...)...)...)
 	command := n.newCommand(arguments...)
 	require.NoError(n.t, command.Start())
 	n.waitUntil("the new set of "+ledger.ID()+" signs", func() bool {

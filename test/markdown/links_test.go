@@ -1,7 +1,9 @@
 package markdown
 
 import (
+	"flag"
 	"io/fs"
+	"os"
 	"path"
 	"regexp"
 	"slices"
@@ -19,6 +21,8 @@ var (
 	headingPattern           = regexp.MustCompile(`(?m)^#+ +(.+)$`)
 	anchorPunctuationPattern = regexp.MustCompile(`[^\pL\pN _-]`)
 )
+
+var linkRoot = flag.String("link-root", "../..", "`DIRECTORY` whose links are checked, such as an unpacked release archive")
 
 // listAnchors returns the anchors that GitHub derives from the headings of page.
 func listAnchors(page string) []string {
@@ -58,7 +62,7 @@ func findDeadLinks(t *testing.T, files fs.FS) []string {
 }
 
 func TestEveryRelativeLinkResolves(t *testing.T) {
-	require.Empty(t, findDeadLinks(t, repository))
+	require.Empty(t, findDeadLinks(t, os.DirFS(*linkRoot)))
 }
 
 func TestFindDeadLinksReportsMissingFilesAndAnchors(t *testing.T) {

@@ -3,6 +3,7 @@
 package monitoring_test
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
 	"github.com/proofrelay/proofrelay/internal/gateway"
 	"github.com/proofrelay/proofrelay/internal/relayer"
 	"github.com/proofrelay/proofrelay/internal/validator"
@@ -80,8 +82,47 @@ func startNetwork(t *testing.T) (registries []*prometheus.Registry) {
 	gatewayOptions := gateway.Options{
 		Network: network, Directory: gatewayDirectory, ListenAddress: "127.0.0.1:0", Registry: prometheus.NewRegistry(),
 	}
+	addOperatorKey(&gatewayOptions)
 	group.Go(func() { assert.NoError(t, gateway.Run(t.Context(), gatewayOptions)) })
+	setFlowLimit(t, layout, network)
 	return append(registries, relayerOptions.Registry, gatewayOptions.Registry)
+}
+
+// addOperatorKey enables the metric of receipts. A validator's URL stands in for the other operator.
+func addOperatorKey(options *gateway.Options) {
+	network := *options.Network
+	options.Network = &network
+	options.OperatorKey = new(protocol.GeneratePrivateKey())
+	network.Gateways = []string{"http://" + options.ListenAddress, network.Ledgers[0].Endpoints[0]}
+	network.GatewayKeys = []client.GatewayKey{
+		{URL: network.Gateways[0], PublicKey: options.OperatorKey.PublicKey()},
+		{URL: network.Gateways[1], PublicKey: protocol.GeneratePrivateKey().PublicKey()},
+	}
+}
+
+// setFlowLimit limits one denom, since the metrics of a flow limit exist only while there is one.
+func setFlowLimit(t *testing.T, layout *devnet.Devnet, network *client.Network) {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	sdk, err := client.New(network)
+	require.NoError(t, err)
+	defer sdk.Close()
+	ledger := sdk.Ledgers()[0]
+	_, err = ledger.WaitForBlock(ctx, 0)
+	require.NoError(t, err)
+	parameters, err := ledger.GetParameters(ctx)
+	require.NoError(t, err)
+
+	governance := &protocol.Governance{NetworkID: network.NetworkID, Action: protocol.ActionUpdateDenom, Denom: parameters.Denoms[0]}
+	governance.Denom.FlowLimit = protocol.FlowLimit{WindowSeconds: 3600, MaxOutflow: protocol.NewAmount(1000)}
+	governance.ValidUntilHeight, err = ledger.GetProposalExpiry(ctx, time.Hour)
+	require.NoError(t, err)
+	key := devnettest.LoadKey(t, layout.ListValidators(ledger.ID())[0].KeyPath())
+	governance.Approvals = []protocol.Approval{{PublicKey: key.PublicKey(), Signature: key.Sign(governance.GetApprovalBytes(ledger.ID()))}}
+	signed, err := ledger.SignOperation(ctx, devnettest.LoadKey(t, layout.GetAccountKeyPath("alice")), governance, 0)
+	require.NoError(t, err)
+	_, err = ledger.SubmitAndWait(ctx, signed, client.WaitOptions{})
+	require.NoError(t, err)
 }
 
 // listExportedNames includes the labeled metrics that have no series yet, which a scrape omits.

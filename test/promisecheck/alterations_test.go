@@ -71,16 +71,14 @@ var alterations = map[rules.Rule]alteration{
 	rules.NoOverdraft:        func(l, _ *record.Ledger) { clear(l.InitialBalances) },
 	rules.FeeReceiverIsNamed: alterDeliveries(func(d *wire.Delivery) { d.FeeReceiver[0]++ }),
 
-	rules.ExecuteOnce:         alterBlocks(func(b *wire.Block) { b.Inclusions = slices.Repeat(b.Inclusions, 2) }),
-	rules.ExecuteInWindow:     alterTransactions(func(t *record.Transaction) { t.ValidUntilHeight-- }),
-	rules.ExecuteOnlyValid:    alterTransactions(func(t *record.Transaction) { t.ExpectedRejection = "invalid_signature" }),
-	rules.SubmitResultMatches: alterTransactions(func(t *record.Transaction) { t.ExpectedRejection = "" }),
-	rules.RequestOrder: func(l, _ *record.Ledger) {
-		for _, submission := range l.Submissions {
-			slices.Reverse(submission.IDs)
-			slices.Reverse(submission.Results)
-		}
-	},
+	rules.ExecuteOnce:          alterBlocks(func(b *wire.Block) { b.Inclusions = slices.Repeat(b.Inclusions, 2) }),
+	rules.ExecuteInWindow:      alterTransactions(func(t *record.Transaction) { t.ValidUntilHeight-- }),
+	rules.ExecuteOnlyValid:     alterTransactions(func(t *record.Transaction) { t.ExpectedRejection = "invalid_signature" }),
+	rules.SubmitResultMatches:  alterTransactions(func(t *record.Transaction) { t.ExpectedRejection = "" }),
+	rules.SequenceOrder:        alterBlocks(func(b *wire.Block) { slices.Reverse(b.Inclusions) }),
+	rules.SequencesShareBlock:  func(l, _ *record.Ledger) { l.UncontestedRun[1] = l.Submissions[0].IDs[0] },
+	rules.ProposalIsValid:      alterTransactions(func(t *record.Transaction) { t.Proposal.ValidUntilHeight = 1 }),
+	rules.SetFollowsGovernance: alterBlocks(func(b *wire.Block) { b.NextPower = 0 }),
 	rules.NotIncludedIsFinal: func(l, _ *record.Ledger) {
 		lookup := &l.Lookups[slices.IndexFunc(l.Lookups, func(lookup record.Lookup) bool { return lookup.IncludedHeight != 0 })]
 		*lookup = record.Lookup{ID: lookup.ID, FirstHeight: 1, LastHeight: 1 << 50, SignedNonInclusion: true}
@@ -120,7 +118,43 @@ func checkAlterations(t *testing.T, recordPath string) {
 			if rules.CheckRecord(run).Results[rule].ViolationCount == 0 {
 				t.Error("the rule accepted the altered record")
 			}
+			run.IsAborted = true
+			if rule != rules.Coverage && rules.CheckRecord(run).Results[rule].ViolationCount == 0 {
+				t.Error("the rule accepted the altered record of a run that was aborted after its drain")
+			}
 		})
+	}
+}
+
+// checkAbortedRecords ends one history of a passing record early, as an abort does while a follower lags.
+func checkAbortedRecords(t *testing.T, recordPath string) {
+	for ledgerIndex := range 2 {
+		run, err := record.ReadFile(recordPath)
+		requireNoError(t, err)
+		truncated := run.Ledgers[ledgerIndex]
+		blocks := truncated.Blocks
+		run.IsAborted = true
+		run.HasDrainEnded = false
+		for quarter := range 3 {
+			truncated.Blocks = blocks[:len(blocks)*quarter/4]
+			report := rules.CheckRecord(run)
+			for rule, result := range report.Results {
+				if result.ViolationCount > 0 {
+					t.Errorf("%d blocks of %s violate %s: %+v", len(truncated.Blocks), truncated.ID, rule, result)
+				}
+			}
+			if report.Results[rules.SingleHistory].UncheckedCount == 0 || report.DescribeViolations() == nil {
+				t.Errorf("%d blocks of %s pass, or leave no header unchecked:\n%v", len(truncated.Blocks), truncated.ID, report)
+			}
+		}
+		// The abort hides no violation within the history.
+		truncated.Blocks = blocks[:len(blocks)-1]
+		for _, rule := range []rules.Rule{rules.SingleHistory, rules.AcknowledgeCredited, rules.CreditOnce, rules.SavedIsDurable} {
+			alterations[rule](run.Ledgers[0], run.Ledgers[1])
+			if rules.CheckRecord(run).Results[rule].ViolationCount == 0 {
+				t.Errorf("%s accepted the altered record of an aborted run", rule)
+			}
+		}
 	}
 }
 

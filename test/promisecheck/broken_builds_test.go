@@ -42,7 +42,8 @@ var defects = []defect{
 		original: "header.Ordered && !v.continuesChannel(", replacement: "false && !v.continuesChannel("},
 	{name: "no_stream_order_check", expectedRule: rules.CreditInSequence, path: "internal/ledger/channel/receive.go",
 		original: "header.BatchIndex != state.NextSequence", replacement: "false && header.BatchIndex != state.NextSequence"},
-	{name: "deletion_without_receipt", expectedRule: rules.ProgressResumes, path: "internal/ledger/channel/epoch.go",
+	// The stream then stalls, or pruning moves it past the deleted batch. That batch is never received in either case.
+	{name: "deletion_without_receipt", expectedRule: rules.SavedIsFinished, path: "internal/ledger/channel/epoch.go",
 		original: "return streamID == ", replacement: "return false && streamID == "},
 	{name: "ignored_close_marker", expectedRule: rules.CloseIsComplete, path: "internal/ledger/channel/receive.go",
 		original: "if run.IsMarker {", replacement: "if false {"},
@@ -59,10 +60,12 @@ var defects = []defect{
 	{name: "premature_non_inclusion", expectedRule: rules.NotIncludedIsFinal, path: "internal/validator/rpc/transactions.go",
 		original: " && window.Last <= searched.GetLastHeight()", replacement: ""},
 	{name: "wrongly_signed_non_inclusion", expectedRule: rules.AnswerVerifies, path: "internal/validator/rpc/transactions.go",
-		original: "Sign(statement.GetSignedBytes())", replacement: "Sign(statement.GetSignedBytes()[1:])"},
-	{name: "reversed_request", expectedRule: rules.RequestOrder, path: "internal/validator/mempool/submit.go",
-		original:    "for index, resultIndex := range request.resultIndexes {",
-		replacement: "for index := len(request.resultIndexes) - 1; index >= 0; index-- { resultIndex := request.resultIndexes[index]"},
+		original: ".GetSignedBytes())", replacement: ".GetSignedBytes()[1:])"},
+	{name: "sequence_gap", expectedRule: rules.SequenceOrder, path: "internal/ledger/check_transaction.go",
+		original: "case sequence.Number == expected:", replacement: "case sequence.Number >= expected:"},
+	// Only a resubmitted transaction, or one that competes for a number, shows this defect.
+	{name: "reused_sequence", expectedRule: rules.SequenceOrder, path: "internal/ledger/check_transaction.go",
+		original: "case sequence.Number == expected:", replacement: "case sequence.Number <= expected:"},
 	{name: "omitted_deposits", expectedRule: rules.DepositsAreComplete, path: "client/deposits.go",
 		original: "b.filter.isReceiver(payment.Receiver)", replacement: "b.filter.isReceiver(payment.Receiver) && len(payment.Memo) > 0"},
 	{name: "answers_before_catch_up", expectedRule: rules.NoStaleAnswer, path: "internal/validator/lifecycle.go",
@@ -82,9 +85,10 @@ func TestCheckerFailsOnBrokenBuilds(t *testing.T) {
 			}
 			t.Parallel()
 			// Some broken builds never drain, hence the shorter timeout.
-			report := rules.CheckRecord(recordShortRun(t, buildBinary(t, "-overlay", overlayPath), 45*time.Second))
+			run, directory := recordShortRun(t, buildBinary(t, "-overlay", overlayPath), 45*time.Second)
+			report := rules.CheckRecord(run)
 			isUnseen := report.Results[defect.expectedRule].ViolationCount == 0
-			if isUnseen && defect.panicFunction != "" && hasSupplyPanic(t, defect.panicFunction) {
+			if isUnseen && defect.panicFunction != "" && hasSupplyPanic(t, directory, defect.panicFunction) {
 				defect.expectedRule = rules.NoUnexpectedExit
 			}
 			result := report.Results[defect.expectedRule]
@@ -96,9 +100,9 @@ func TestCheckerFailsOnBrokenBuilds(t *testing.T) {
 	}
 }
 
-// hasSupplyPanic reports whether functionName broke the supply invariant in a process of the test's run.
-func hasSupplyPanic(t *testing.T, functionName string) bool {
-	logPaths, err := filepath.Glob(filepath.Join(t.ArtifactDir(), "*.log"))
+// hasSupplyPanic reports whether functionName broke the supply invariant in a process of the run in directory.
+func hasSupplyPanic(t *testing.T, directory, functionName string) bool {
+	logPaths, err := filepath.Glob(filepath.Join(directory, "*.log"))
 	requireNoError(t, err)
 	return slices.ContainsFunc(logPaths, func(path string) bool {
 		contents, err := os.ReadFile(path)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -23,6 +24,7 @@ import (
 func main() {
 	options := recorder.Options{Logger: slog.Default()}
 	flag.StringVar(&options.Binary, "binary", "bin/proofrelay", "`path` of the binary to check")
+	flag.StringVar(&options.PreviousBinary, "previous-binary", "", "start on the binary of release 0.2.0 at `path`, and upgrade under load")
 	flag.IntVar(&options.ValidatorCount, "validators", 7, "validators per ledger, at least 4")
 	flag.IntVar(&options.RelayerCount, "relayers", 4, "honest relayers during the load")
 	flag.DurationVar(&options.BlockIntervals[0], "kestrel-interval", 2*time.Second, "block interval of Kestrel")
@@ -56,6 +58,11 @@ func checkBinary(options recorder.Options) (err error) {
 	if options.Binary, err = filepath.Abs(options.Binary); err != nil {
 		return err
 	}
+	if options.PreviousBinary != "" {
+		if options.PreviousBinary, err = filepath.Abs(options.PreviousBinary); err != nil {
+			return err
+		}
+	}
 	if options.Directory, err = os.MkdirTemp("", "checker-"); err != nil {
 		return err
 	}
@@ -63,13 +70,18 @@ func checkBinary(options recorder.Options) (err error) {
 	defer stop()
 	slog.Info("starting", "seed", options.Seed, "directory", options.Directory)
 	run, err := recorder.RecordRun(ctx, options)
-	if err != nil {
-		return err
-	}
-	if err := printReport(run); err != nil {
-		return errors.Join(fmt.Errorf("%w; the logs and record.gob are in %s", err, options.Directory), run.WriteFile(filepath.Join(options.Directory, "record.gob")))
+	if err = errors.Join(err, checkRecord(run, os.Stdout)); err != nil {
+		return keepFailedRun(run, options, err)
 	}
 	return os.RemoveAll(options.Directory)
+}
+
+// keepFailedRun stores the record and failure beside the logs, and returns failure with their location.
+func keepFailedRun(run *record.Record, options recorder.Options, failure error) error {
+	failure = fmt.Errorf("%w\nseed %d; the logs, record.gob and failure.txt are in %s", failure, options.Seed, options.Directory)
+	return errors.Join(failure,
+		run.WriteFile(filepath.Join(options.Directory, "record.gob")),
+		os.WriteFile(filepath.Join(options.Directory, "failure.txt"), fmt.Appendln(nil, failure), 0o600))
 }
 
 func checkRecordFile(path string) error {
@@ -77,14 +89,11 @@ func checkRecordFile(path string) error {
 	if err != nil {
 		return err
 	}
-	return printReport(run)
+	return checkRecord(run, os.Stdout)
 }
 
-func printReport(run *record.Record) error {
+func checkRecord(run *record.Record, output io.Writer) error {
 	report := rules.CheckRecord(run)
-	fmt.Print(report)
-	if report.HasViolations() {
-		return errors.New("the record violates a rule")
-	}
-	return nil
+	fmt.Fprint(output, report, report.FormatTimelines(run))
+	return report.DescribeViolations()
 }

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"errors"
+	"io"
 	"log/slog"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -10,21 +13,17 @@ import (
 
 	"github.com/proofrelay/proofrelay/test/promisecheck/record"
 	"github.com/proofrelay/proofrelay/test/promisecheck/recorder"
-	"github.com/proofrelay/proofrelay/test/promisecheck/rules"
 )
 
 const modulePath = "github.com/proofrelay/proofrelay"
 
 func TestPromisesHoldUnderLoadAndFaults(t *testing.T) {
-	run := recordShortRun(t, buildBinary(t), 2*time.Minute)
-	report := rules.CheckRecord(run)
-	t.Logf("\n%v", report)
-	recordPath := filepath.Join(t.ArtifactDir(), "record.gob")
+	run, _ := recordShortRun(t, buildBinary(t), 2*time.Minute)
+	requireNoError(t, checkRecord(run, t.Output()))
+	recordPath := filepath.Join(t.TempDir(), "record.gob")
 	requireNoError(t, run.WriteFile(recordPath))
-	if report.HasViolations() {
-		t.Fatal("the record violates a rule; pass -artifacts to keep it and the logs")
-	}
 	t.Run("EachRuleCatchesAnAlteredRecord", func(t *testing.T) { checkAlterations(t, recordPath) })
+	t.Run("AbortedRunFailsWithoutFalseViolations", func(t *testing.T) { checkAbortedRecords(t, recordPath) })
 }
 
 func TestCheckerImportsOnlyTheStandardLibrary(t *testing.T) {
@@ -52,15 +51,26 @@ func buildBinary(t *testing.T, buildFlags ...string) string {
 	return path
 }
 
-func recordShortRun(t *testing.T, binary string, progressTimeout time.Duration) *record.Record {
-	run, err := recorder.RecordRun(t.Context(), recorder.Options{
-		Binary: binary, Directory: t.ArtifactDir(), ValidatorCount: 4, RelayerCount: 2,
+// recordShortRun returns a run and the directory of its logs, which is kept if the test fails.
+func recordShortRun(t *testing.T, binary string, progressTimeout time.Duration) (*record.Record, string) {
+	directory, err := os.MkdirTemp("", "checker-")
+	requireNoError(t, err)
+	options := recorder.Options{
+		Binary: binary, Directory: directory, ValidatorCount: 4, RelayerCount: 2,
 		BlockIntervals: [2]time.Duration{400 * time.Millisecond, 700 * time.Millisecond},
 		Rate:           200, ProgressTimeout: progressTimeout, Seed: 1,
 		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+	}
+	run, err := recorder.RecordRun(t.Context(), options)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log(keepFailedRun(run, options, errors.Join(errors.New(t.Name()+" failed"), err, checkRecord(run, io.Discard))))
+		} else {
+			requireNoError(t, os.RemoveAll(directory))
+		}
 	})
 	requireNoError(t, err)
-	return run
+	return run, directory
 }
 
 func requireNoError(t *testing.T, err error) {

@@ -1,4 +1,4 @@
-// Package upgrade tests this release on data that release 0.1.0 wrote. generate.sh describes that data.
+// Package upgrade tests this release on data that releases 0.1.0 and 0.2.0 wrote. The generate scripts describe it.
 package upgrade
 
 import (
@@ -28,7 +28,7 @@ const (
 	// commandTimeout only ends a test that hangs.
 	commandTimeout = 3 * time.Minute
 	pollInterval   = 20 * time.Millisecond
-	portCount      = 33
+	maxPortCount   = 35
 )
 
 var (
@@ -46,12 +46,14 @@ type oldNetwork struct {
 	buildFlags    []string
 }
 
-func unpackNetwork(t *testing.T) *oldNetwork {
+func unpackNetwork(t *testing.T) *oldNetwork { return unpackArchive(t, "testdata/version1.tar.gz") }
+
+func unpackArchive(t *testing.T, archivePath string) *oldNetwork {
 	if testing.Short() {
 		t.Skip("starts validator processes")
 	}
 	n := &oldNetwork{t: t, workDirectory: t.TempDir()}
-	output, err := exec.Command("tar", "-xmzf", "testdata/version1.tar.gz", "-C", n.workDirectory).CombinedOutput()
+	output, err := exec.Command("tar", "-xmzf", archivePath, "-C", n.workDirectory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	n.assignFreePorts()
 	n.Devnet, err = devnet.Open(filepath.Join(n.workDirectory, "devnet"))
@@ -74,7 +76,7 @@ func unpackNetwork(t *testing.T) *oldNetwork {
 
 // assignFreePorts edits the files as text, which keeps their old format.
 func (n *oldNetwork) assignFreePorts() {
-	basePort, release, err := devnet.ReservePorts(portCount)
+	basePort, release, err := devnet.ReservePorts(maxPortCount)
 	require.NoError(n.t, err)
 	n.t.Cleanup(release)
 	ports := make(map[string]int)
@@ -84,14 +86,14 @@ func (n *oldNetwork) assignFreePorts() {
 		}
 		return fmt.Sprintf("127.0.0.1:%d", ports[address])
 	}
-	for _, pattern := range []string{"devnet/*.toml", "devnet/*/*/*/*.toml"} {
+	for _, pattern := range []string{"devnet/*.toml", "devnet/gateway/*/*.toml", "devnet/*/*/*/*.toml"} {
 		names, err := fs.Glob(os.DirFS(n.workDirectory), pattern)
 		require.NoError(n.t, err)
 		for _, name := range names {
 			n.writeFile(name, addressPattern.ReplaceAllStringFunc(n.readFile(name), replaceAddress))
 		}
 	}
-	require.Len(n.t, ports, portCount)
+	require.LessOrEqual(n.t, len(ports), maxPortCount)
 }
 
 // getClockBuildFlags returns nil unless the programs need a later clock than the machine's. Validators
@@ -100,7 +102,7 @@ func (n *oldNetwork) getClockBuildFlags() []string {
 	document, err := genesis.Load(n.GenesisPath())
 	require.NoError(n.t, err)
 	offset := *clockOffset
-	if deficit := time.Until(document.Time.Add(time.Minute)); deficit > 0 {
+	if deficit := time.Until(document.Time.Add(2 * time.Minute)); deficit > 0 {
 		const step = 365 * 24 * time.Hour // A coarse offset keeps the build cache valid.
 		offset += deficit.Truncate(step) + step
 	}
@@ -146,7 +148,7 @@ func (n *oldNetwork) newCommand(executable string, arguments ...string) *exec.Cm
 	n.t.Cleanup(cancel)
 	command := exec.CommandContext(ctx, executable, arguments...)
 	command.Dir = n.workDirectory
-	command.Env = append(command.Environ(), "PROOFRELAY_NETWORK="+n.NetworkPath())
+	command.Env = append(command.Environ(), "PROOFRELAY_NETWORK="+n.NetworkPath(), "XDG_STATE_HOME="+n.workDirectory)
 	return command
 }
 

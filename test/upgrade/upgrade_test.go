@@ -25,7 +25,7 @@ const (
 	exitUndetermined = 10
 )
 
-// No relayer runs until both ledgers have upgraded, so version 2 must settle every packet of version 1.
+// No relayer runs until both ledgers have upgraded, so version 3 must settle every packet of version 1.
 func TestOperatorsUpgradeWithTransfersInFlight(t *testing.T) {
 	n := unpackNetwork(t)
 	n.writeFile("customer.toml", n.readFile("devnet/network.toml"))
@@ -35,22 +35,15 @@ func TestOperatorsUpgradeWithTransfersInFlight(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), commandTimeout)
 	defer cancel()
 	require.NoError(t, n.WaitUntilReady(ctx))
-	require.Contains(t, n.runCommand("status"), "The upgrade to protocol version 2 is due")
+	require.Contains(t, n.runCommand("status"), "The upgrade to protocol version 3 is due")
 	n.requireVersionCount(1, 2)
 
 	n.runCommand("network upgrade --genesis devnet/genesis.toml")
 	for upgradedCount, ledgerID := range []string{"kestrel", "osprey"} {
-		proposal := ledgerID + ".toml"
-		n.runCommand("governance propose upgrade --ledger " + ledgerID + " --output " + proposal)
-		submission := "governance submit " + proposal
-		for index := range 3 {
-			approval := fmt.Sprintf("%s-%d.approval", ledgerID, index)
-			n.runCommand(fmt.Sprintf("governance approve %s --key devnet/%s/validator/%d/validator.key -o %s",
-				proposal, ledgerID, index, approval))
-			submission += " " + approval
-		}
-		n.runCommand(submission)
-		n.requireVersionCount(2, upgradedCount+1)
+		n.upgradeLedger(ledgerID)
+		n.requireVersionCount(2, 1)
+		n.upgradeLedger(ledgerID)
+		n.requireVersionCount(3, upgradedCount+1)
 		require.Contains(t, n.runCommand("status ordered.tx --json"), `"state":"saved"`)
 	}
 
@@ -71,7 +64,7 @@ func TestDevnetUpUpgradesAcrossCrashes(t *testing.T) {
 	for _, crashPoint := range []struct{ commandLine, pattern string }{
 		{"devnet status --json", `"running":true`},
 		{"governance show --ledger kestrel --json", `"governance_sequence":[1-9]`},
-		{"status --ledger kestrel --json", `"protocol_version":2`},
+		{"status --ledger kestrel --json", `"protocol_version":[23]`},
 		{"governance show --ledger osprey --json", `"governance_sequence":[1-9]`},
 	} {
 		command := n.newCommand(n.Executable, "devnet", "up")
@@ -91,6 +84,21 @@ func TestDevnetUpUpgradesAcrossCrashes(t *testing.T) {
 	require.Len(t, strings.Split(rows, "\n"), 5)
 }
 
+// upgradeLedger activates the next version as operators do.
+func (n *oldNetwork) upgradeLedger(ledgerID string) {
+	directory := n.t.TempDir()
+	proposal := directory + "/upgrade.toml"
+	n.runCommand("governance propose upgrade --ledger " + ledgerID + " --output " + proposal)
+	submission := "governance submit " + proposal
+	for index := range 3 {
+		approval := fmt.Sprintf("%s/%d.approval", directory, index)
+		n.runCommand(fmt.Sprintf("governance approve %s --key devnet/%s/validator/%d/validator.key -o %s",
+			proposal, ledgerID, index, approval))
+		submission += " " + approval
+	}
+	n.runCommand(submission)
+}
+
 func (n *oldNetwork) requireVersionCount(version, expectedCount int) {
 	n.t.Helper()
 	output := n.runCommand("status --json")
@@ -99,7 +107,7 @@ func (n *oldNetwork) requireVersionCount(version, expectedCount int) {
 
 func (n *oldNetwork) requireCompleteUpgrade() {
 	t := n.t
-	n.requireVersionCount(2, 2)
+	n.requireVersionCount(3, 2)
 	for _, name := range []string{"acknowledged", "ordered_acknowledged", "credited", "unordered", "ordered", "reverse"} {
 		n.requireOutcome(name, 0, "acknowledged")
 	}

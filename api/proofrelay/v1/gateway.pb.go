@@ -144,7 +144,10 @@ func (x *GetTipsRequest) GetOmitProofs() bool {
 type GetTipsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A ledger on which the gateway is not current is omitted.
-	Tips          []*LedgerTip `protobuf:"bytes,1,rep,name=tips,proto3" json:"tips,omitempty"`
+	Tips []*LedgerTip `protobuf:"bytes,1,rep,name=tips,proto3" json:"tips,omitempty"`
+	// Other operators' latest confirmations of an empty batch, unless omit_proofs is set. They answer no challenge,
+	// so they suffice to sign a transaction, but not to accept a result.
+	Confirmations []*OperatorConfirmation `protobuf:"bytes,2,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +185,13 @@ func (*GetTipsResponse) Descriptor() ([]byte, []int) {
 func (x *GetTipsResponse) GetTips() []*LedgerTip {
 	if x != nil {
 		return x.Tips
+	}
+	return nil
+}
+
+func (x *GetTipsResponse) GetConfirmations() []*OperatorConfirmation {
+	if x != nil {
+		return x.Confirmations
 	}
 	return nil
 }
@@ -282,6 +292,282 @@ func (x *LedgerTip) GetActivationHeight() uint64 {
 	return 0
 }
 
+type ConfirmSubmissionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 256.
+	Submissions   []*ForwardedSubmission `protobuf:"bytes,1,rep,name=submissions,proto3" json:"submissions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmSubmissionsRequest) Reset() {
+	*x = ConfirmSubmissionsRequest{}
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmSubmissionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmSubmissionsRequest) ProtoMessage() {}
+
+func (x *ConfirmSubmissionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmSubmissionsRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmSubmissionsRequest) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ConfirmSubmissionsRequest) GetSubmissions() []*ForwardedSubmission {
+	if x != nil {
+		return x.Submissions
+	}
+	return nil
+}
+
+type ForwardedSubmission struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	LedgerId string                 `protobuf:"bytes,1,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
+	// At most 1,024 bytes.
+	Transaction   []byte `protobuf:"bytes,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Challenge     []byte `protobuf:"bytes,3,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardedSubmission) Reset() {
+	*x = ForwardedSubmission{}
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardedSubmission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardedSubmission) ProtoMessage() {}
+
+func (x *ForwardedSubmission) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardedSubmission.ProtoReflect.Descriptor instead.
+func (*ForwardedSubmission) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ForwardedSubmission) GetLedgerId() string {
+	if x != nil {
+		return x.LedgerId
+	}
+	return ""
+}
+
+func (x *ForwardedSubmission) GetTransaction() []byte {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
+func (x *ForwardedSubmission) GetChallenge() []byte {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
+}
+
+type ConfirmSubmissionsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Confirmation  *OperatorConfirmation  `protobuf:"bytes,1,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmSubmissionsResponse) Reset() {
+	*x = ConfirmSubmissionsResponse{}
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmSubmissionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmSubmissionsResponse) ProtoMessage() {}
+
+func (x *ConfirmSubmissionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmSubmissionsResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmSubmissionsResponse) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ConfirmSubmissionsResponse) GetConfirmation() *OperatorConfirmation {
+	if x != nil {
+		return x.Confirmation
+	}
+	return nil
+}
+
+// OperatorConfirmation says that a gateway operator has taken a batch of submissions, and which tips it had
+// afterwards. docs/encoding.md defines the signed bytes, which include the network and the batch's Merkle root.
+type OperatorConfirmation struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// The operator's clock, in Unix milliseconds.
+	TimeMs uint64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// As GetTips returns them with omit_proofs.
+	Tips          []*LedgerTip `protobuf:"bytes,3,rep,name=tips,proto3" json:"tips,omitempty"`
+	Signature     []byte       `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OperatorConfirmation) Reset() {
+	*x = OperatorConfirmation{}
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OperatorConfirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OperatorConfirmation) ProtoMessage() {}
+
+func (x *OperatorConfirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OperatorConfirmation.ProtoReflect.Descriptor instead.
+func (*OperatorConfirmation) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *OperatorConfirmation) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *OperatorConfirmation) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *OperatorConfirmation) GetTips() []*LedgerTip {
+	if x != nil {
+		return x.Tips
+	}
+	return nil
+}
+
+func (x *OperatorConfirmation) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// SubmissionReceipt shows that other operators have received one submission with its challenge.
+type SubmissionReceipt struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Confirmations []*OperatorConfirmation `protobuf:"bytes,1,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
+	// The encoded Merkle path from the submission to the root that they signed.
+	Path          []byte `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmissionReceipt) Reset() {
+	*x = SubmissionReceipt{}
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmissionReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmissionReceipt) ProtoMessage() {}
+
+func (x *SubmissionReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmissionReceipt.ProtoReflect.Descriptor instead.
+func (*SubmissionReceipt) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SubmissionReceipt) GetConfirmations() []*OperatorConfirmation {
+	if x != nil {
+		return x.Confirmations
+	}
+	return nil
+}
+
+func (x *SubmissionReceipt) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
 type WatchTransactionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ledger that executes the transaction.
@@ -295,19 +581,20 @@ type WatchTransactionRequest struct {
 	Until TransactionState `protobuf:"varint,5,opt,name=until,proto3,enum=proofrelay.v1.TransactionState" json:"until,omitempty"`
 	// Goes with valid_until_height, as in GetTransactionRequest.
 	FirstValidHeight uint64 `protobuf:"varint,6,opt,name=first_valid_height,json=firstValidHeight,proto3" json:"first_valid_height,omitempty"`
-	// The caller already has this state, so only later ones are sent.
+	// The caller already has this state, so only later ones are sent, and the one that ends the watch.
 	KnownState TransactionState `protobuf:"varint,7,opt,name=known_state,json=knownState,proto3,enum=proofrelay.v1.TransactionState" json:"known_state,omitempty"`
-	// Lets a gateway with many streams send heartbeats this far apart, instead of every second.
+	// Gateways ignore these two, which wallets of release 0.2.0 send.
 	MaxHeartbeatIntervalMs uint32 `protobuf:"varint,8,opt,name=max_heartbeat_interval_ms,json=maxHeartbeatIntervalMs,proto3" json:"max_heartbeat_interval_ms,omitempty"`
-	// How long the caller has waited before this request. A block's credits go to the longest waits first.
-	WaitedMs      uint64 `protobuf:"varint,9,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	WaitedMs               uint64 `protobuf:"varint,9,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	// Goes with transaction: 16 fresh random bytes, which ask for a receipt. A gateway may send none.
+	Challenge     []byte `protobuf:"bytes,10,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchTransactionRequest) Reset() {
 	*x = WatchTransactionRequest{}
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[3]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +606,7 @@ func (x *WatchTransactionRequest) String() string {
 func (*WatchTransactionRequest) ProtoMessage() {}
 
 func (x *WatchTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[3]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +619,7 @@ func (x *WatchTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTransactionRequest.ProtoReflect.Descriptor instead.
 func (*WatchTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{3}
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WatchTransactionRequest) GetLedgerId() string {
@@ -398,6 +685,13 @@ func (x *WatchTransactionRequest) GetWaitedMs() uint64 {
 	return 0
 }
 
+func (x *WatchTransactionRequest) GetChallenge() []byte {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
+}
+
 type WatchTransactionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State TransactionState       `protobuf:"varint,1,opt,name=state,proto3,enum=proofrelay.v1.TransactionState" json:"state,omitempty"`
@@ -406,21 +700,26 @@ type WatchTransactionResponse struct {
 	Proof []byte `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The reason for REJECTED. With PENDING, the reason why validators now refuse the transaction.
 	Rejection *Rejection `protobuf:"bytes,3,opt,name=rejection,proto3" json:"rejection,omitempty"`
-	// For NOT_INCLUDED: statements of more than a third of the voting power of the set that signed header.
+	// For NOT_INCLUDED: attestations of more than a third of the voting power of the set that follows header.
 	Statements []*NonInclusionStatement `protobuf:"bytes,4,rep,name=statements,proto3" json:"statements,omitempty"`
 	Header     []byte                   `protobuf:"bytes,5,opt,name=header,proto3" json:"header,omitempty"`
 	// The gateway's latest heights, without proof.
 	SourceHeight      uint64 `protobuf:"varint,6,opt,name=source_height,json=sourceHeight,proto3" json:"source_height,omitempty"`
 	DestinationHeight uint64 `protobuf:"varint,7,opt,name=destination_height,json=destinationHeight,proto3" json:"destination_height,omitempty"`
-	// The next message is due within this time. 0 means one second.
+	// Always 0, which tells wallets of release 0.2.0 that the next message is due within one second.
 	HeartbeatIntervalMs uint32 `protobuf:"varint,8,opt,name=heartbeat_interval_ms,json=heartbeatIntervalMs,proto3" json:"heartbeat_interval_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// With SAVED or REFUNDED, an encoded decline proof if the destination declined the transfer. It verifies as a
+	// suffix of proof. A watch sends SAVED again when the decline happens.
+	DeclineProof []byte `protobuf:"bytes,15,opt,name=decline_proof,json=declineProof,proto3" json:"decline_proof,omitempty"`
+	// The answer to the request's challenge. It comes at most once, in a message without a state.
+	Receipt       *SubmissionReceipt `protobuf:"bytes,14,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchTransactionResponse) Reset() {
 	*x = WatchTransactionResponse{}
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[4]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +731,7 @@ func (x *WatchTransactionResponse) String() string {
 func (*WatchTransactionResponse) ProtoMessage() {}
 
 func (x *WatchTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[4]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +744,7 @@ func (x *WatchTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTransactionResponse.ProtoReflect.Descriptor instead.
 func (*WatchTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{4}
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WatchTransactionResponse) GetState() TransactionState {
@@ -504,7 +803,21 @@ func (x *WatchTransactionResponse) GetHeartbeatIntervalMs() uint32 {
 	return 0
 }
 
-// NonInclusionStatement is a validator's signed statement for first_height to last_height.
+func (x *WatchTransactionResponse) GetDeclineProof() []byte {
+	if x != nil {
+		return x.DeclineProof
+	}
+	return nil
+}
+
+func (x *WatchTransactionResponse) GetReceipt() *SubmissionReceipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+// NonInclusionStatement is a validator's signed attestation for first_height to last_height.
 type NonInclusionStatement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstHeight   uint64                 `protobuf:"varint,1,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
@@ -516,7 +829,7 @@ type NonInclusionStatement struct {
 
 func (x *NonInclusionStatement) Reset() {
 	*x = NonInclusionStatement{}
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[5]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +841,7 @@ func (x *NonInclusionStatement) String() string {
 func (*NonInclusionStatement) ProtoMessage() {}
 
 func (x *NonInclusionStatement) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[5]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +854,7 @@ func (x *NonInclusionStatement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NonInclusionStatement.ProtoReflect.Descriptor instead.
 func (*NonInclusionStatement) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{5}
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NonInclusionStatement) GetFirstHeight() uint64 {
@@ -580,7 +893,7 @@ type GetTransferProofRequest struct {
 
 func (x *GetTransferProofRequest) Reset() {
 	*x = GetTransferProofRequest{}
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[6]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +905,7 @@ func (x *GetTransferProofRequest) String() string {
 func (*GetTransferProofRequest) ProtoMessage() {}
 
 func (x *GetTransferProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[6]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +918,7 @@ func (x *GetTransferProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransferProofRequest.ProtoReflect.Descriptor instead.
 func (*GetTransferProofRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{6}
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetTransferProofRequest) GetLedgerId() string {
@@ -649,7 +962,7 @@ type GetTransferProofResponse struct {
 
 func (x *GetTransferProofResponse) Reset() {
 	*x = GetTransferProofResponse{}
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[7]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +974,7 @@ func (x *GetTransferProofResponse) String() string {
 func (*GetTransferProofResponse) ProtoMessage() {}
 
 func (x *GetTransferProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[7]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +987,7 @@ func (x *GetTransferProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransferProofResponse.ProtoReflect.Descriptor instead.
 func (*GetTransferProofResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{7}
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetTransferProofResponse) GetLedgerId() string {
@@ -706,7 +1019,7 @@ type GetCoverageRequest struct {
 
 func (x *GetCoverageRequest) Reset() {
 	*x = GetCoverageRequest{}
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[8]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +1031,7 @@ func (x *GetCoverageRequest) String() string {
 func (*GetCoverageRequest) ProtoMessage() {}
 
 func (x *GetCoverageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[8]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +1044,7 @@ func (x *GetCoverageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCoverageRequest.ProtoReflect.Descriptor instead.
 func (*GetCoverageRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{8}
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 type GetCoverageResponse struct {
@@ -743,7 +1056,7 @@ type GetCoverageResponse struct {
 
 func (x *GetCoverageResponse) Reset() {
 	*x = GetCoverageResponse{}
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[9]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +1068,7 @@ func (x *GetCoverageResponse) String() string {
 func (*GetCoverageResponse) ProtoMessage() {}
 
 func (x *GetCoverageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[9]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +1081,7 @@ func (x *GetCoverageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCoverageResponse.ProtoReflect.Descriptor instead.
 func (*GetCoverageResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{9}
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetCoverageResponse) GetLedgers() []*LedgerCoverage {
@@ -790,7 +1103,7 @@ type LedgerCoverage struct {
 
 func (x *LedgerCoverage) Reset() {
 	*x = LedgerCoverage{}
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[10]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +1115,7 @@ func (x *LedgerCoverage) String() string {
 func (*LedgerCoverage) ProtoMessage() {}
 
 func (x *LedgerCoverage) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[10]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +1128,7 @@ func (x *LedgerCoverage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCoverage.ProtoReflect.Descriptor instead.
 func (*LedgerCoverage) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{10}
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LedgerCoverage) GetLedgerId() string {
@@ -865,7 +1178,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[11]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +1190,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[11]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +1203,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{11}
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetStatementRequest) GetAddress() string {
@@ -982,7 +1295,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[12]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1307,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[12]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1320,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{12}
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetStatementResponse) GetRows() []*StatementRow {
@@ -1072,7 +1385,7 @@ type StatementRow struct {
 
 func (x *StatementRow) Reset() {
 	*x = StatementRow{}
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[13]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1397,7 @@ func (x *StatementRow) String() string {
 func (*StatementRow) ProtoMessage() {}
 
 func (x *StatementRow) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_gateway_proto_msgTypes[13]
+	mi := &file_proofrelay_v1_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1410,7 @@ func (x *StatementRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementRow.ProtoReflect.Descriptor instead.
 func (*StatementRow) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{13}
+	return file_proofrelay_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StatementRow) GetHeight() uint64 {
@@ -1177,9 +1490,10 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\x1bproofrelay/v1/gateway.proto\x12\rproofrelay.v1\x1a\x1aproofrelay/v1/ledger.proto\"1\n" +
 	"\x0eGetTipsRequest\x12\x1f\n" +
 	"\vomit_proofs\x18\x01 \x01(\bR\n" +
-	"omitProofs\"?\n" +
+	"omitProofs\"\x8a\x01\n" +
 	"\x0fGetTipsResponse\x12,\n" +
-	"\x04tips\x18\x01 \x03(\v2\x18.proofrelay.v1.LedgerTipR\x04tips\"\x82\x02\n" +
+	"\x04tips\x18\x01 \x03(\v2\x18.proofrelay.v1.LedgerTipR\x04tips\x12I\n" +
+	"\rconfirmations\x18\x02 \x03(\v2#.proofrelay.v1.OperatorConfirmationR\rconfirmations\"\x82\x02\n" +
 	"\tLedgerTip\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12\x16\n" +
 	"\x06header\x18\x02 \x01(\fR\x06header\x12\x1e\n" +
@@ -1189,7 +1503,24 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\x10parameters_proof\x18\x04 \x01(\fR\x0fparametersProof\x12\x16\n" +
 	"\x06height\x18\x05 \x01(\x04R\x06height\x120\n" +
 	"\x14next_validators_hash\x18\x06 \x01(\fR\x12nextValidatorsHash\x12+\n" +
-	"\x11activation_height\x18\a \x01(\x04R\x10activationHeight\"\x95\x03\n" +
+	"\x11activation_height\x18\a \x01(\x04R\x10activationHeight\"a\n" +
+	"\x19ConfirmSubmissionsRequest\x12D\n" +
+	"\vsubmissions\x18\x01 \x03(\v2\".proofrelay.v1.ForwardedSubmissionR\vsubmissions\"r\n" +
+	"\x13ForwardedSubmission\x12\x1b\n" +
+	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12 \n" +
+	"\vtransaction\x18\x02 \x01(\fR\vtransaction\x12\x1c\n" +
+	"\tchallenge\x18\x03 \x01(\fR\tchallenge\"e\n" +
+	"\x1aConfirmSubmissionsResponse\x12G\n" +
+	"\fconfirmation\x18\x01 \x01(\v2#.proofrelay.v1.OperatorConfirmationR\fconfirmation\"\x9a\x01\n" +
+	"\x14OperatorConfirmation\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12,\n" +
+	"\x04tips\x18\x03 \x03(\v2\x18.proofrelay.v1.LedgerTipR\x04tips\x12\x1c\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"r\n" +
+	"\x11SubmissionReceipt\x12I\n" +
+	"\rconfirmations\x18\x01 \x03(\v2#.proofrelay.v1.OperatorConfirmationR\rconfirmations\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\"\xb3\x03\n" +
 	"\x17WatchTransactionRequest\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\fR\vtransaction\x12\x0e\n" +
@@ -1200,7 +1531,9 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\vknown_state\x18\a \x01(\x0e2\x1f.proofrelay.v1.TransactionStateR\n" +
 	"knownState\x129\n" +
 	"\x19max_heartbeat_interval_ms\x18\b \x01(\rR\x16maxHeartbeatIntervalMs\x12\x1b\n" +
-	"\twaited_ms\x18\t \x01(\x04R\bwaitedMs\"\x85\x03\n" +
+	"\twaited_ms\x18\t \x01(\x04R\bwaitedMs\x12\x1c\n" +
+	"\tchallenge\x18\n" +
+	" \x01(\fR\tchallenge\"\xe6\x03\n" +
 	"\x18WatchTransactionResponse\x125\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1f.proofrelay.v1.TransactionStateR\x05state\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x126\n" +
@@ -1211,7 +1544,9 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\x06header\x18\x05 \x01(\fR\x06header\x12#\n" +
 	"\rsource_height\x18\x06 \x01(\x04R\fsourceHeight\x12-\n" +
 	"\x12destination_height\x18\a \x01(\x04R\x11destinationHeight\x122\n" +
-	"\x15heartbeat_interval_ms\x18\b \x01(\rR\x13heartbeatIntervalMs\"\x96\x01\n" +
+	"\x15heartbeat_interval_ms\x18\b \x01(\rR\x13heartbeatIntervalMs\x12#\n" +
+	"\rdecline_proof\x18\x0f \x01(\fR\fdeclineProof\x12:\n" +
+	"\areceipt\x18\x0e \x01(\v2 .proofrelay.v1.SubmissionReceiptR\areceipt\"\x96\x01\n" +
 	"\x15NonInclusionStatement\x12!\n" +
 	"\ffirst_height\x18\x01 \x01(\x04R\vfirstHeight\x12\x1f\n" +
 	"\vlast_height\x18\x02 \x01(\x04R\n" +
@@ -1279,13 +1614,14 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\x17TRANSACTION_STATE_SAVED\x10\x06\x12\x1e\n" +
 	"\x1aTRANSACTION_STATE_CREDITED\x10\a\x12\"\n" +
 	"\x1eTRANSACTION_STATE_ACKNOWLEDGED\x10\b\x12\x1e\n" +
-	"\x1aTRANSACTION_STATE_REFUNDED\x10\t2\xd5\x03\n" +
+	"\x1aTRANSACTION_STATE_REFUNDED\x10\t2\xc0\x04\n" +
 	"\x0eGatewayService\x12H\n" +
 	"\aGetTips\x12\x1d.proofrelay.v1.GetTipsRequest\x1a\x1e.proofrelay.v1.GetTipsResponse\x12e\n" +
 	"\x10WatchTransaction\x12&.proofrelay.v1.WatchTransactionRequest\x1a'.proofrelay.v1.WatchTransactionResponse0\x01\x12c\n" +
 	"\x10GetTransferProof\x12&.proofrelay.v1.GetTransferProofRequest\x1a'.proofrelay.v1.GetTransferProofResponse\x12W\n" +
 	"\fGetStatement\x12\".proofrelay.v1.GetStatementRequest\x1a#.proofrelay.v1.GetStatementResponse\x12T\n" +
-	"\vGetCoverage\x12!.proofrelay.v1.GetCoverageRequest\x1a\".proofrelay.v1.GetCoverageResponseBAZ?github.com/proofrelay/proofrelay/api/proofrelay/v1;proofrelayv1b\x06proto3"
+	"\vGetCoverage\x12!.proofrelay.v1.GetCoverageRequest\x1a\".proofrelay.v1.GetCoverageResponse\x12i\n" +
+	"\x12ConfirmSubmissions\x12(.proofrelay.v1.ConfirmSubmissionsRequest\x1a).proofrelay.v1.ConfirmSubmissionsResponseBAZ?github.com/proofrelay/proofrelay/api/proofrelay/v1;proofrelayv1b\x06proto3"
 
 var (
 	file_proofrelay_v1_gateway_proto_rawDescOnce sync.Once
@@ -1300,55 +1636,68 @@ func file_proofrelay_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_proofrelay_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proofrelay_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_proofrelay_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_proofrelay_v1_gateway_proto_goTypes = []any{
-	(TransactionState)(0),            // 0: proofrelay.v1.TransactionState
-	(*GetTipsRequest)(nil),           // 1: proofrelay.v1.GetTipsRequest
-	(*GetTipsResponse)(nil),          // 2: proofrelay.v1.GetTipsResponse
-	(*LedgerTip)(nil),                // 3: proofrelay.v1.LedgerTip
-	(*WatchTransactionRequest)(nil),  // 4: proofrelay.v1.WatchTransactionRequest
-	(*WatchTransactionResponse)(nil), // 5: proofrelay.v1.WatchTransactionResponse
-	(*NonInclusionStatement)(nil),    // 6: proofrelay.v1.NonInclusionStatement
-	(*GetTransferProofRequest)(nil),  // 7: proofrelay.v1.GetTransferProofRequest
-	(*GetTransferProofResponse)(nil), // 8: proofrelay.v1.GetTransferProofResponse
-	(*GetCoverageRequest)(nil),       // 9: proofrelay.v1.GetCoverageRequest
-	(*GetCoverageResponse)(nil),      // 10: proofrelay.v1.GetCoverageResponse
-	(*LedgerCoverage)(nil),           // 11: proofrelay.v1.LedgerCoverage
-	(*GetStatementRequest)(nil),      // 12: proofrelay.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),     // 13: proofrelay.v1.GetStatementResponse
-	(*StatementRow)(nil),             // 14: proofrelay.v1.StatementRow
-	(*Rejection)(nil),                // 15: proofrelay.v1.Rejection
-	(*NonInclusion)(nil),             // 16: proofrelay.v1.NonInclusion
-	(*HeightRange)(nil),              // 17: proofrelay.v1.HeightRange
+	(TransactionState)(0),              // 0: proofrelay.v1.TransactionState
+	(*GetTipsRequest)(nil),             // 1: proofrelay.v1.GetTipsRequest
+	(*GetTipsResponse)(nil),            // 2: proofrelay.v1.GetTipsResponse
+	(*LedgerTip)(nil),                  // 3: proofrelay.v1.LedgerTip
+	(*ConfirmSubmissionsRequest)(nil),  // 4: proofrelay.v1.ConfirmSubmissionsRequest
+	(*ForwardedSubmission)(nil),        // 5: proofrelay.v1.ForwardedSubmission
+	(*ConfirmSubmissionsResponse)(nil), // 6: proofrelay.v1.ConfirmSubmissionsResponse
+	(*OperatorConfirmation)(nil),       // 7: proofrelay.v1.OperatorConfirmation
+	(*SubmissionReceipt)(nil),          // 8: proofrelay.v1.SubmissionReceipt
+	(*WatchTransactionRequest)(nil),    // 9: proofrelay.v1.WatchTransactionRequest
+	(*WatchTransactionResponse)(nil),   // 10: proofrelay.v1.WatchTransactionResponse
+	(*NonInclusionStatement)(nil),      // 11: proofrelay.v1.NonInclusionStatement
+	(*GetTransferProofRequest)(nil),    // 12: proofrelay.v1.GetTransferProofRequest
+	(*GetTransferProofResponse)(nil),   // 13: proofrelay.v1.GetTransferProofResponse
+	(*GetCoverageRequest)(nil),         // 14: proofrelay.v1.GetCoverageRequest
+	(*GetCoverageResponse)(nil),        // 15: proofrelay.v1.GetCoverageResponse
+	(*LedgerCoverage)(nil),             // 16: proofrelay.v1.LedgerCoverage
+	(*GetStatementRequest)(nil),        // 17: proofrelay.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),       // 18: proofrelay.v1.GetStatementResponse
+	(*StatementRow)(nil),               // 19: proofrelay.v1.StatementRow
+	(*Rejection)(nil),                  // 20: proofrelay.v1.Rejection
+	(*NonInclusion)(nil),               // 21: proofrelay.v1.NonInclusion
+	(*HeightRange)(nil),                // 22: proofrelay.v1.HeightRange
 }
 var file_proofrelay_v1_gateway_proto_depIdxs = []int32{
 	3,  // 0: proofrelay.v1.GetTipsResponse.tips:type_name -> proofrelay.v1.LedgerTip
-	0,  // 1: proofrelay.v1.WatchTransactionRequest.until:type_name -> proofrelay.v1.TransactionState
-	0,  // 2: proofrelay.v1.WatchTransactionRequest.known_state:type_name -> proofrelay.v1.TransactionState
-	0,  // 3: proofrelay.v1.WatchTransactionResponse.state:type_name -> proofrelay.v1.TransactionState
-	15, // 4: proofrelay.v1.WatchTransactionResponse.rejection:type_name -> proofrelay.v1.Rejection
-	6,  // 5: proofrelay.v1.WatchTransactionResponse.statements:type_name -> proofrelay.v1.NonInclusionStatement
-	16, // 6: proofrelay.v1.NonInclusionStatement.signature:type_name -> proofrelay.v1.NonInclusion
-	5,  // 7: proofrelay.v1.GetTransferProofResponse.status:type_name -> proofrelay.v1.WatchTransactionResponse
-	11, // 8: proofrelay.v1.GetTransferProofResponse.coverage:type_name -> proofrelay.v1.LedgerCoverage
-	11, // 9: proofrelay.v1.GetCoverageResponse.ledgers:type_name -> proofrelay.v1.LedgerCoverage
-	17, // 10: proofrelay.v1.LedgerCoverage.ranges:type_name -> proofrelay.v1.HeightRange
-	14, // 11: proofrelay.v1.GetStatementResponse.rows:type_name -> proofrelay.v1.StatementRow
-	1,  // 12: proofrelay.v1.GatewayService.GetTips:input_type -> proofrelay.v1.GetTipsRequest
-	4,  // 13: proofrelay.v1.GatewayService.WatchTransaction:input_type -> proofrelay.v1.WatchTransactionRequest
-	7,  // 14: proofrelay.v1.GatewayService.GetTransferProof:input_type -> proofrelay.v1.GetTransferProofRequest
-	12, // 15: proofrelay.v1.GatewayService.GetStatement:input_type -> proofrelay.v1.GetStatementRequest
-	9,  // 16: proofrelay.v1.GatewayService.GetCoverage:input_type -> proofrelay.v1.GetCoverageRequest
-	2,  // 17: proofrelay.v1.GatewayService.GetTips:output_type -> proofrelay.v1.GetTipsResponse
-	5,  // 18: proofrelay.v1.GatewayService.WatchTransaction:output_type -> proofrelay.v1.WatchTransactionResponse
-	8,  // 19: proofrelay.v1.GatewayService.GetTransferProof:output_type -> proofrelay.v1.GetTransferProofResponse
-	13, // 20: proofrelay.v1.GatewayService.GetStatement:output_type -> proofrelay.v1.GetStatementResponse
-	10, // 21: proofrelay.v1.GatewayService.GetCoverage:output_type -> proofrelay.v1.GetCoverageResponse
-	17, // [17:22] is the sub-list for method output_type
-	12, // [12:17] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	7,  // 1: proofrelay.v1.GetTipsResponse.confirmations:type_name -> proofrelay.v1.OperatorConfirmation
+	5,  // 2: proofrelay.v1.ConfirmSubmissionsRequest.submissions:type_name -> proofrelay.v1.ForwardedSubmission
+	7,  // 3: proofrelay.v1.ConfirmSubmissionsResponse.confirmation:type_name -> proofrelay.v1.OperatorConfirmation
+	3,  // 4: proofrelay.v1.OperatorConfirmation.tips:type_name -> proofrelay.v1.LedgerTip
+	7,  // 5: proofrelay.v1.SubmissionReceipt.confirmations:type_name -> proofrelay.v1.OperatorConfirmation
+	0,  // 6: proofrelay.v1.WatchTransactionRequest.until:type_name -> proofrelay.v1.TransactionState
+	0,  // 7: proofrelay.v1.WatchTransactionRequest.known_state:type_name -> proofrelay.v1.TransactionState
+	0,  // 8: proofrelay.v1.WatchTransactionResponse.state:type_name -> proofrelay.v1.TransactionState
+	20, // 9: proofrelay.v1.WatchTransactionResponse.rejection:type_name -> proofrelay.v1.Rejection
+	11, // 10: proofrelay.v1.WatchTransactionResponse.statements:type_name -> proofrelay.v1.NonInclusionStatement
+	8,  // 11: proofrelay.v1.WatchTransactionResponse.receipt:type_name -> proofrelay.v1.SubmissionReceipt
+	21, // 12: proofrelay.v1.NonInclusionStatement.signature:type_name -> proofrelay.v1.NonInclusion
+	10, // 13: proofrelay.v1.GetTransferProofResponse.status:type_name -> proofrelay.v1.WatchTransactionResponse
+	16, // 14: proofrelay.v1.GetTransferProofResponse.coverage:type_name -> proofrelay.v1.LedgerCoverage
+	16, // 15: proofrelay.v1.GetCoverageResponse.ledgers:type_name -> proofrelay.v1.LedgerCoverage
+	22, // 16: proofrelay.v1.LedgerCoverage.ranges:type_name -> proofrelay.v1.HeightRange
+	19, // 17: proofrelay.v1.GetStatementResponse.rows:type_name -> proofrelay.v1.StatementRow
+	1,  // 18: proofrelay.v1.GatewayService.GetTips:input_type -> proofrelay.v1.GetTipsRequest
+	9,  // 19: proofrelay.v1.GatewayService.WatchTransaction:input_type -> proofrelay.v1.WatchTransactionRequest
+	12, // 20: proofrelay.v1.GatewayService.GetTransferProof:input_type -> proofrelay.v1.GetTransferProofRequest
+	17, // 21: proofrelay.v1.GatewayService.GetStatement:input_type -> proofrelay.v1.GetStatementRequest
+	14, // 22: proofrelay.v1.GatewayService.GetCoverage:input_type -> proofrelay.v1.GetCoverageRequest
+	4,  // 23: proofrelay.v1.GatewayService.ConfirmSubmissions:input_type -> proofrelay.v1.ConfirmSubmissionsRequest
+	2,  // 24: proofrelay.v1.GatewayService.GetTips:output_type -> proofrelay.v1.GetTipsResponse
+	10, // 25: proofrelay.v1.GatewayService.WatchTransaction:output_type -> proofrelay.v1.WatchTransactionResponse
+	13, // 26: proofrelay.v1.GatewayService.GetTransferProof:output_type -> proofrelay.v1.GetTransferProofResponse
+	18, // 27: proofrelay.v1.GatewayService.GetStatement:output_type -> proofrelay.v1.GetStatementResponse
+	15, // 28: proofrelay.v1.GatewayService.GetCoverage:output_type -> proofrelay.v1.GetCoverageResponse
+	6,  // 29: proofrelay.v1.GatewayService.ConfirmSubmissions:output_type -> proofrelay.v1.ConfirmSubmissionsResponse
+	24, // [24:30] is the sub-list for method output_type
+	18, // [18:24] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_proofrelay_v1_gateway_proto_init() }
@@ -1357,14 +1706,14 @@ func file_proofrelay_v1_gateway_proto_init() {
 		return
 	}
 	file_proofrelay_v1_ledger_proto_init()
-	file_proofrelay_v1_gateway_proto_msgTypes[11].OneofWrappers = []any{}
+	file_proofrelay_v1_gateway_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proofrelay_v1_gateway_proto_rawDesc), len(file_proofrelay_v1_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

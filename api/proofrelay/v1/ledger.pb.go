@@ -854,14 +854,10 @@ type SubmitTransactionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 4,096 transactions that fit a bundle of 3 MiB.
 	Transactions [][]byte `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
-	// A validator above this height admits nothing and answers "unavailable". A resubmission sets it to the last
-	// block that the caller has read, because a later one may have skipped a transaction and executed its successor.
-	// Gateways ignore it.
-	MaxHeight *uint64 `protobuf:"varint,2,opt,name=max_height,json=maxHeight,proto3,oneof" json:"max_height,omitempty"`
-	// Set by a caller that may send this request to several validators. A new transaction is then refused as
-	// "overloaded" if the request has a pooled one of its sender, or a later one of its sender that is executed.
-	// Gateways ignore it.
-	KeepSenderOrder bool `protobuf:"varint,3,opt,name=keep_sender_order,json=keepSenderOrder,proto3" json:"keep_sender_order,omitempty"`
+	// A request has no order: use account sequences. From protocol version 3 on, a validator answers
+	// `invalid_argument` if max_height or keep_sender_order is set. Before that, and at gateways, both are ignored.
+	MaxHeight       *uint64 `protobuf:"varint,2,opt,name=max_height,json=maxHeight,proto3,oneof" json:"max_height,omitempty"`
+	KeepSenderOrder bool    `protobuf:"varint,3,opt,name=keep_sender_order,json=keepSenderOrder,proto3" json:"keep_sender_order,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -968,7 +964,7 @@ type SubmitResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The code "overloaded" is not final: submit the same bytes again, later or elsewhere. It applies to
-	// all new transactions of one sender in the request, so their order holds.
+	// all new transactions of one sender in the request, so it leaves no gap in account sequences.
 	Rejection *Rejection `protobuf:"bytes,2,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// Set only with the code "overloaded".
 	RetryAfterMs  uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
@@ -1104,7 +1100,8 @@ type GetTransactionResponse struct {
 	// The block that executed the transaction, if any. It has the body of the transaction's
 	// transactions_included event, and of its batch_sent or sends_executed event.
 	Block *BlockEvents `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
-	// The one of searched_ranges that non_inclusion is about, or else the last.
+	// The one of searched_ranges that non_inclusion is about, or else the one that reaches the latest block.
+	// Without either, it is empty and ends at that block.
 	FirstHeight uint64 `protobuf:"varint,2,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
 	LastHeight  uint64 `protobuf:"varint,3,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
 	// Set if valid_until_height is given and finalized, this validator's history covers the whole
@@ -1199,12 +1196,12 @@ func (x *GetTransactionResponse) GetSearchedRanges() []*HeightRange {
 	return nil
 }
 
-// NonInclusion is the validator's signature of the statement for the response's first_height to last_height.
+// NonInclusion is the validator's signature of the attestation for the response's first_height to last_height.
 type NonInclusion struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PublicKey string                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	// The version of the signed statement. From version 2 on it includes the network ID.
+	// The version of the signed attestation. From version 2 on it includes the network ID.
 	ProtocolVersion uint32 `protobuf:"varint,3,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -1373,7 +1370,7 @@ type GetBatchEventsResponse struct {
 	// The oldest matching blocks: at most 64, and none after the one that passes 8 MiB. If more match,
 	// the searched heights end below the next one.
 	Blocks []*BlockEvents `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	// The last of searched_ranges.
+	// The one of searched_ranges that reaches the end of the page. Without one, it is empty and ends there.
 	FirstHeight uint64 `protobuf:"varint,2,opt,name=first_height,json=firstHeight,proto3" json:"first_height,omitempty"`
 	LastHeight  uint64 `protobuf:"varint,3,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
 	// Exactly the heights that were searched. An absent block says nothing about other heights.

@@ -426,9 +426,13 @@ type OutgoingBatch struct {
 	// The size of the encoded packets.
 	BodyBytes uint32 `protobuf:"varint,9,opt,name=body_bytes,json=bodyBytes,proto3" json:"body_bytes,omitempty"`
 	// Set in a shared stream.
-	Commitment    []byte `protobuf:"bytes,10,opt,name=commitment,proto3" json:"commitment,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Commitment []byte `protobuf:"bytes,10,opt,name=commitment,proto3" json:"commitment,omitempty"`
+	// The source has verified the batch's receipt, so every unsettled packet is declined and waits for its timeout.
+	ReceiptProven bool `protobuf:"varint,11,opt,name=receipt_proven,json=receiptProven,proto3" json:"receipt_proven,omitempty"`
+	// The source takes an acknowledgement even if it settles no packet. Set from protocol version 3.
+	AcceptsBareReceipt bool `protobuf:"varint,12,opt,name=accepts_bare_receipt,json=acceptsBareReceipt,proto3" json:"accepts_bare_receipt,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *OutgoingBatch) Reset() {
@@ -531,6 +535,20 @@ func (x *OutgoingBatch) GetCommitment() []byte {
 	return nil
 }
 
+func (x *OutgoingBatch) GetReceiptProven() bool {
+	if x != nil {
+		return x.ReceiptProven
+	}
+	return false
+}
+
+func (x *OutgoingBatch) GetAcceptsBareReceipt() bool {
+	if x != nil {
+		return x.AcceptsBareReceipt
+	}
+	return false
+}
+
 // BatchReceipt describes a delivered batch.
 type BatchReceipt struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -602,6 +620,120 @@ func (x *BatchReceipt) GetCommitment() []byte {
 	return nil
 }
 
+type WaitForListingsRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	AfterHeight uint64                 `protobuf:"varint,1,opt,name=after_height,json=afterHeight,proto3" json:"after_height,omitempty"`
+	// At most 30,000. With 0 the answer is immediate.
+	WaitMs        uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitForListingsRequest) Reset() {
+	*x = WaitForListingsRequest{}
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitForListingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitForListingsRequest) ProtoMessage() {}
+
+func (x *WaitForListingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitForListingsRequest.ProtoReflect.Descriptor instead.
+func (*WaitForListingsRequest) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *WaitForListingsRequest) GetAfterHeight() uint64 {
+	if x != nil {
+		return x.AfterHeight
+	}
+	return 0
+}
+
+func (x *WaitForListingsRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+// A page is unset if the endpoint could not list the height of `block`.
+type WaitForListingsResponse struct {
+	state         protoimpl.MessageState       `protogen:"open.v1"`
+	Block         *WaitForBlockResponse        `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
+	Batches       *ListOutgoingBatchesResponse `protobuf:"bytes,2,opt,name=batches,proto3" json:"batches,omitempty"`
+	Receipts      *ListReceiptsResponse        `protobuf:"bytes,3,opt,name=receipts,proto3" json:"receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitForListingsResponse) Reset() {
+	*x = WaitForListingsResponse{}
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitForListingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitForListingsResponse) ProtoMessage() {}
+
+func (x *WaitForListingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitForListingsResponse.ProtoReflect.Descriptor instead.
+func (*WaitForListingsResponse) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *WaitForListingsResponse) GetBlock() *WaitForBlockResponse {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+func (x *WaitForListingsResponse) GetBatches() *ListOutgoingBatchesResponse {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+func (x *WaitForListingsResponse) GetReceipts() *ListReceiptsResponse {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
 type ListOutgoingBatchesRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -617,7 +749,7 @@ type ListOutgoingBatchesRequest struct {
 
 func (x *ListOutgoingBatchesRequest) Reset() {
 	*x = ListOutgoingBatchesRequest{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[5]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +761,7 @@ func (x *ListOutgoingBatchesRequest) String() string {
 func (*ListOutgoingBatchesRequest) ProtoMessage() {}
 
 func (x *ListOutgoingBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[5]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +774,7 @@ func (x *ListOutgoingBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutgoingBatchesRequest.ProtoReflect.Descriptor instead.
 func (*ListOutgoingBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{5}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListOutgoingBatchesRequest) GetHeight() uint64 {
@@ -687,7 +819,7 @@ type ListOutgoingBatchesResponse struct {
 
 func (x *ListOutgoingBatchesResponse) Reset() {
 	*x = ListOutgoingBatchesResponse{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[6]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +831,7 @@ func (x *ListOutgoingBatchesResponse) String() string {
 func (*ListOutgoingBatchesResponse) ProtoMessage() {}
 
 func (x *ListOutgoingBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[6]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +844,7 @@ func (x *ListOutgoingBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutgoingBatchesResponse.ProtoReflect.Descriptor instead.
 func (*ListOutgoingBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{6}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListOutgoingBatchesResponse) GetHeight() uint64 {
@@ -756,7 +888,7 @@ type ListReceiptsRequest struct {
 
 func (x *ListReceiptsRequest) Reset() {
 	*x = ListReceiptsRequest{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[7]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +900,7 @@ func (x *ListReceiptsRequest) String() string {
 func (*ListReceiptsRequest) ProtoMessage() {}
 
 func (x *ListReceiptsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[7]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +913,7 @@ func (x *ListReceiptsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReceiptsRequest.ProtoReflect.Descriptor instead.
 func (*ListReceiptsRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{7}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListReceiptsRequest) GetHeight() uint64 {
@@ -819,7 +951,7 @@ type ListReceiptsResponse struct {
 
 func (x *ListReceiptsResponse) Reset() {
 	*x = ListReceiptsResponse{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[8]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +963,7 @@ func (x *ListReceiptsResponse) String() string {
 func (*ListReceiptsResponse) ProtoMessage() {}
 
 func (x *ListReceiptsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[8]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +976,7 @@ func (x *ListReceiptsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReceiptsResponse.ProtoReflect.Descriptor instead.
 func (*ListReceiptsResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{8}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListReceiptsResponse) GetHeight() uint64 {
@@ -888,7 +1020,7 @@ type GetWatermarksRequest struct {
 
 func (x *GetWatermarksRequest) Reset() {
 	*x = GetWatermarksRequest{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[9]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +1032,7 @@ func (x *GetWatermarksRequest) String() string {
 func (*GetWatermarksRequest) ProtoMessage() {}
 
 func (x *GetWatermarksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[9]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +1045,7 @@ func (x *GetWatermarksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWatermarksRequest.ProtoReflect.Descriptor instead.
 func (*GetWatermarksRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{9}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetWatermarksRequest) GetHeight() uint64 {
@@ -949,7 +1081,7 @@ type GetWatermarksResponse struct {
 
 func (x *GetWatermarksResponse) Reset() {
 	*x = GetWatermarksResponse{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[10]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1093,7 @@ func (x *GetWatermarksResponse) String() string {
 func (*GetWatermarksResponse) ProtoMessage() {}
 
 func (x *GetWatermarksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[10]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1106,7 @@ func (x *GetWatermarksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWatermarksResponse.ProtoReflect.Descriptor instead.
 func (*GetWatermarksResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{10}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetWatermarksResponse) GetHeight() uint64 {
@@ -1007,7 +1139,7 @@ type ListVerifiedRootsRequest struct {
 
 func (x *ListVerifiedRootsRequest) Reset() {
 	*x = ListVerifiedRootsRequest{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[11]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1151,7 @@ func (x *ListVerifiedRootsRequest) String() string {
 func (*ListVerifiedRootsRequest) ProtoMessage() {}
 
 func (x *ListVerifiedRootsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[11]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1164,7 @@ func (x *ListVerifiedRootsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVerifiedRootsRequest.ProtoReflect.Descriptor instead.
 func (*ListVerifiedRootsRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{11}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListVerifiedRootsRequest) GetHeight() uint64 {
@@ -1053,7 +1185,7 @@ type VerifiedRoot struct {
 
 func (x *VerifiedRoot) Reset() {
 	*x = VerifiedRoot{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[12]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1197,7 @@ func (x *VerifiedRoot) String() string {
 func (*VerifiedRoot) ProtoMessage() {}
 
 func (x *VerifiedRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[12]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1210,7 @@ func (x *VerifiedRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedRoot.ProtoReflect.Descriptor instead.
 func (*VerifiedRoot) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{12}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VerifiedRoot) GetHeight() uint64 {
@@ -1106,7 +1238,7 @@ type ListVerifiedRootsResponse struct {
 
 func (x *ListVerifiedRootsResponse) Reset() {
 	*x = ListVerifiedRootsResponse{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[13]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1250,7 @@ func (x *ListVerifiedRootsResponse) String() string {
 func (*ListVerifiedRootsResponse) ProtoMessage() {}
 
 func (x *ListVerifiedRootsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[13]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1263,7 @@ func (x *ListVerifiedRootsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVerifiedRootsResponse.ProtoReflect.Descriptor instead.
 func (*ListVerifiedRootsResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{13}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListVerifiedRootsResponse) GetHeight() uint64 {
@@ -1162,7 +1294,7 @@ type RelayKey struct {
 
 func (x *RelayKey) Reset() {
 	*x = RelayKey{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[14]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1306,7 @@ func (x *RelayKey) String() string {
 func (*RelayKey) ProtoMessage() {}
 
 func (x *RelayKey) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[14]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1319,7 @@ func (x *RelayKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayKey.ProtoReflect.Descriptor instead.
 func (*RelayKey) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{14}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RelayKey) GetKind() RelayKind {
@@ -1218,14 +1350,17 @@ type GetRelayMessagesRequest struct {
 	// proves ACKNOWLEDGE_BATCH and TIMEOUT_BATCH. Empty fetches only the header.
 	Keys []*RelayKey `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Set if the caller already has the header of `height`.
-	OmitHeader    bool `protobuf:"varint,3,opt,name=omit_header,json=omitHeader,proto3" json:"omit_header,omitempty"`
+	OmitHeader bool `protobuf:"varint,3,opt,name=omit_header,json=omitHeader,proto3" json:"omit_header,omitempty"`
+	// Set if the offer of `keys` is not answered yet. An endpoint serves the first four such requests with the
+	// same height and first key, and fails later ones with resource_exhausted.
+	IsPrefetch    bool `protobuf:"varint,4,opt,name=is_prefetch,json=isPrefetch,proto3" json:"is_prefetch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRelayMessagesRequest) Reset() {
 	*x = GetRelayMessagesRequest{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[15]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1372,7 @@ func (x *GetRelayMessagesRequest) String() string {
 func (*GetRelayMessagesRequest) ProtoMessage() {}
 
 func (x *GetRelayMessagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[15]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1385,7 @@ func (x *GetRelayMessagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRelayMessagesRequest.ProtoReflect.Descriptor instead.
 func (*GetRelayMessagesRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{15}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetRelayMessagesRequest) GetHeight() uint64 {
@@ -1274,6 +1409,13 @@ func (x *GetRelayMessagesRequest) GetOmitHeader() bool {
 	return false
 }
 
+func (x *GetRelayMessagesRequest) GetIsPrefetch() bool {
+	if x != nil {
+		return x.IsPrefetch
+	}
+	return false
+}
+
 type GetRelayMessagesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The proof height of every message.
@@ -1290,7 +1432,7 @@ type GetRelayMessagesResponse struct {
 
 func (x *GetRelayMessagesResponse) Reset() {
 	*x = GetRelayMessagesResponse{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[16]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1444,7 @@ func (x *GetRelayMessagesResponse) String() string {
 func (*GetRelayMessagesResponse) ProtoMessage() {}
 
 func (x *GetRelayMessagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[16]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1457,7 @@ func (x *GetRelayMessagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRelayMessagesResponse.ProtoReflect.Descriptor instead.
 func (*GetRelayMessagesResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{16}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetRelayMessagesResponse) GetHeight() uint64 {
@@ -1355,7 +1497,7 @@ type RelayOffer struct {
 
 func (x *RelayOffer) Reset() {
 	*x = RelayOffer{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[17]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1509,7 @@ func (x *RelayOffer) String() string {
 func (*RelayOffer) ProtoMessage() {}
 
 func (x *RelayOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[17]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1522,7 @@ func (x *RelayOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayOffer.ProtoReflect.Descriptor instead.
 func (*RelayOffer) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{17}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RelayOffer) GetKey() *RelayKey {
@@ -1415,7 +1557,7 @@ type OfferRelayRequest struct {
 
 func (x *OfferRelayRequest) Reset() {
 	*x = OfferRelayRequest{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[18]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1569,7 @@ func (x *OfferRelayRequest) String() string {
 func (*OfferRelayRequest) ProtoMessage() {}
 
 func (x *OfferRelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[18]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1582,7 @@ func (x *OfferRelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRelayRequest.ProtoReflect.Descriptor instead.
 func (*OfferRelayRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{18}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OfferRelayRequest) GetOffers() []*RelayOffer {
@@ -1460,7 +1602,7 @@ type OfferAnswer struct {
 
 func (x *OfferAnswer) Reset() {
 	*x = OfferAnswer{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[19]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1614,7 @@ func (x *OfferAnswer) String() string {
 func (*OfferAnswer) ProtoMessage() {}
 
 func (x *OfferAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[19]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1627,7 @@ func (x *OfferAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferAnswer.ProtoReflect.Descriptor instead.
 func (*OfferAnswer) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{19}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OfferAnswer) GetStatus() OfferStatus {
@@ -1514,7 +1656,7 @@ type OfferRelayResponse struct {
 
 func (x *OfferRelayResponse) Reset() {
 	*x = OfferRelayResponse{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[20]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1668,7 @@ func (x *OfferRelayResponse) String() string {
 func (*OfferRelayResponse) ProtoMessage() {}
 
 func (x *OfferRelayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[20]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1681,7 @@ func (x *OfferRelayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRelayResponse.ProtoReflect.Descriptor instead.
 func (*OfferRelayResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{20}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OfferRelayResponse) GetAnswers() []*OfferAnswer {
@@ -1571,7 +1713,7 @@ type SubmitRelayRequest struct {
 
 func (x *SubmitRelayRequest) Reset() {
 	*x = SubmitRelayRequest{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[21]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1725,7 @@ func (x *SubmitRelayRequest) String() string {
 func (*SubmitRelayRequest) ProtoMessage() {}
 
 func (x *SubmitRelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[21]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1738,7 @@ func (x *SubmitRelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRelayRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRelayRequest) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{21}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SubmitRelayRequest) GetHeaders() [][]byte {
@@ -1629,7 +1771,7 @@ type RelayResult struct {
 
 func (x *RelayResult) Reset() {
 	*x = RelayResult{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[22]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1783,7 @@ func (x *RelayResult) String() string {
 func (*RelayResult) ProtoMessage() {}
 
 func (x *RelayResult) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[22]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1796,7 @@ func (x *RelayResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayResult.ProtoReflect.Descriptor instead.
 func (*RelayResult) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{22}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RelayResult) GetStatus() RelayStatus {
@@ -1705,7 +1847,7 @@ type SubmitRelayResponse struct {
 
 func (x *SubmitRelayResponse) Reset() {
 	*x = SubmitRelayResponse{}
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[23]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1859,7 @@ func (x *SubmitRelayResponse) String() string {
 func (*SubmitRelayResponse) ProtoMessage() {}
 
 func (x *SubmitRelayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proofrelay_v1_relay_proto_msgTypes[23]
+	mi := &file_proofrelay_v1_relay_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1872,7 @@ func (x *SubmitRelayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRelayResponse.ProtoReflect.Descriptor instead.
 func (*SubmitRelayResponse) Descriptor() ([]byte, []int) {
-	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{23}
+	return file_proofrelay_v1_relay_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SubmitRelayResponse) GetHeaderResults() []*RelayResult {
@@ -1758,7 +1900,7 @@ var File_proofrelay_v1_relay_proto protoreflect.FileDescriptor
 
 const file_proofrelay_v1_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x19proofrelay/v1/relay.proto\x12\rproofrelay.v1\"M\n" +
+	"\x19proofrelay/v1/relay.proto\x12\rproofrelay.v1\x1a\x1aproofrelay/v1/ledger.proto\"M\n" +
 	"\rBatchPosition\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12\x1f\n" +
 	"\vbatch_index\x18\x02 \x01(\x04R\n" +
@@ -1774,7 +1916,7 @@ const file_proofrelay_v1_relay_proto_rawDesc = "" +
 	"\x10ReceiveWatermark\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12!\n" +
 	"\fpruned_below\x18\x02 \x01(\x04R\vprunedBelow\x12#\n" +
-	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\"\xee\x02\n" +
+	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\"\xc7\x03\n" +
 	"\rOutgoingBatch\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12\x1f\n" +
 	"\vbatch_index\x18\x02 \x01(\x04R\n" +
@@ -1790,7 +1932,9 @@ const file_proofrelay_v1_relay_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\n" +
 	" \x01(\fR\n" +
-	"commitment\"\x88\x01\n" +
+	"commitment\x12%\n" +
+	"\x0ereceipt_proven\x18\v \x01(\bR\rreceiptProven\x120\n" +
+	"\x14accepts_bare_receipt\x18\f \x01(\bR\x12acceptsBareReceipt\"\x88\x01\n" +
 	"\fBatchReceipt\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12\x1f\n" +
 	"\vbatch_index\x18\x02 \x01(\x04R\n" +
@@ -1798,7 +1942,14 @@ const file_proofrelay_v1_relay_proto_rawDesc = "" +
 	"\bcredited\x18\x03 \x01(\fR\bcredited\x12\x1e\n" +
 	"\n" +
 	"commitment\x18\x04 \x01(\fR\n" +
-	"commitment\"\xaa\x01\n" +
+	"commitment\"T\n" +
+	"\x16WaitForListingsRequest\x12!\n" +
+	"\fafter_height\x18\x01 \x01(\x04R\vafterHeight\x12\x17\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"\xdb\x01\n" +
+	"\x17WaitForListingsResponse\x129\n" +
+	"\x05block\x18\x01 \x01(\v2#.proofrelay.v1.WaitForBlockResponseR\x05block\x12D\n" +
+	"\abatches\x18\x02 \x01(\v2*.proofrelay.v1.ListOutgoingBatchesResponseR\abatches\x12?\n" +
+	"\breceipts\x18\x03 \x01(\v2#.proofrelay.v1.ListReceiptsResponseR\breceipts\"\xaa\x01\n" +
 	"\x1aListOutgoingBatchesRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x122\n" +
 	"\x05start\x18\x02 \x01(\v2\x1c.proofrelay.v1.BatchPositionR\x05start\x12\x14\n" +
@@ -1837,12 +1988,14 @@ const file_proofrelay_v1_relay_proto_rawDesc = "" +
 	"\bRelayKey\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.proofrelay.v1.RelayKindR\x04kind\x12\x1b\n" +
 	"\tstream_id\x18\x02 \x01(\x04R\bstreamId\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\x7f\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xa0\x01\n" +
 	"\x17GetRelayMessagesRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12+\n" +
 	"\x04keys\x18\x02 \x03(\v2\x17.proofrelay.v1.RelayKeyR\x04keys\x12\x1f\n" +
 	"\vomit_header\x18\x03 \x01(\bR\n" +
-	"omitHeader\"f\n" +
+	"omitHeader\x12\x1f\n" +
+	"\vis_prefetch\x18\x04 \x01(\bR\n" +
+	"isPrefetch\"f\n" +
 	"\x18GetRelayMessagesResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06header\x18\x02 \x01(\fR\x06header\x12\x1a\n" +
@@ -1891,8 +2044,9 @@ const file_proofrelay_v1_relay_proto_rawDesc = "" +
 	"\x15RELAY_STATUS_ACCEPTED\x10\x01\x12\x16\n" +
 	"\x12RELAY_STATUS_KNOWN\x10\x02\x12\x1c\n" +
 	"\x18RELAY_STATUS_RETRY_AFTER\x10\x03\x12\x19\n" +
-	"\x15RELAY_STATUS_REJECTED\x10\x042\xa7\x05\n" +
-	"\fRelayService\x12l\n" +
+	"\x15RELAY_STATUS_REJECTED\x10\x042\x89\x06\n" +
+	"\fRelayService\x12`\n" +
+	"\x0fWaitForListings\x12%.proofrelay.v1.WaitForListingsRequest\x1a&.proofrelay.v1.WaitForListingsResponse\x12l\n" +
 	"\x13ListOutgoingBatches\x12).proofrelay.v1.ListOutgoingBatchesRequest\x1a*.proofrelay.v1.ListOutgoingBatchesResponse\x12W\n" +
 	"\fListReceipts\x12\".proofrelay.v1.ListReceiptsRequest\x1a#.proofrelay.v1.ListReceiptsResponse\x12Z\n" +
 	"\rGetWatermarks\x12#.proofrelay.v1.GetWatermarksRequest\x1a$.proofrelay.v1.GetWatermarksResponse\x12f\n" +
@@ -1915,7 +2069,7 @@ func file_proofrelay_v1_relay_proto_rawDescGZIP() []byte {
 }
 
 var file_proofrelay_v1_relay_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_proofrelay_v1_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_proofrelay_v1_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_proofrelay_v1_relay_proto_goTypes = []any{
 	(RelayKind)(0),                      // 0: proofrelay.v1.RelayKind
 	(OfferStatus)(0),                    // 1: proofrelay.v1.OfferStatus
@@ -1925,66 +2079,74 @@ var file_proofrelay_v1_relay_proto_goTypes = []any{
 	(*ReceiveWatermark)(nil),            // 5: proofrelay.v1.ReceiveWatermark
 	(*OutgoingBatch)(nil),               // 6: proofrelay.v1.OutgoingBatch
 	(*BatchReceipt)(nil),                // 7: proofrelay.v1.BatchReceipt
-	(*ListOutgoingBatchesRequest)(nil),  // 8: proofrelay.v1.ListOutgoingBatchesRequest
-	(*ListOutgoingBatchesResponse)(nil), // 9: proofrelay.v1.ListOutgoingBatchesResponse
-	(*ListReceiptsRequest)(nil),         // 10: proofrelay.v1.ListReceiptsRequest
-	(*ListReceiptsResponse)(nil),        // 11: proofrelay.v1.ListReceiptsResponse
-	(*GetWatermarksRequest)(nil),        // 12: proofrelay.v1.GetWatermarksRequest
-	(*GetWatermarksResponse)(nil),       // 13: proofrelay.v1.GetWatermarksResponse
-	(*ListVerifiedRootsRequest)(nil),    // 14: proofrelay.v1.ListVerifiedRootsRequest
-	(*VerifiedRoot)(nil),                // 15: proofrelay.v1.VerifiedRoot
-	(*ListVerifiedRootsResponse)(nil),   // 16: proofrelay.v1.ListVerifiedRootsResponse
-	(*RelayKey)(nil),                    // 17: proofrelay.v1.RelayKey
-	(*GetRelayMessagesRequest)(nil),     // 18: proofrelay.v1.GetRelayMessagesRequest
-	(*GetRelayMessagesResponse)(nil),    // 19: proofrelay.v1.GetRelayMessagesResponse
-	(*RelayOffer)(nil),                  // 20: proofrelay.v1.RelayOffer
-	(*OfferRelayRequest)(nil),           // 21: proofrelay.v1.OfferRelayRequest
-	(*OfferAnswer)(nil),                 // 22: proofrelay.v1.OfferAnswer
-	(*OfferRelayResponse)(nil),          // 23: proofrelay.v1.OfferRelayResponse
-	(*SubmitRelayRequest)(nil),          // 24: proofrelay.v1.SubmitRelayRequest
-	(*RelayResult)(nil),                 // 25: proofrelay.v1.RelayResult
-	(*SubmitRelayResponse)(nil),         // 26: proofrelay.v1.SubmitRelayResponse
+	(*WaitForListingsRequest)(nil),      // 8: proofrelay.v1.WaitForListingsRequest
+	(*WaitForListingsResponse)(nil),     // 9: proofrelay.v1.WaitForListingsResponse
+	(*ListOutgoingBatchesRequest)(nil),  // 10: proofrelay.v1.ListOutgoingBatchesRequest
+	(*ListOutgoingBatchesResponse)(nil), // 11: proofrelay.v1.ListOutgoingBatchesResponse
+	(*ListReceiptsRequest)(nil),         // 12: proofrelay.v1.ListReceiptsRequest
+	(*ListReceiptsResponse)(nil),        // 13: proofrelay.v1.ListReceiptsResponse
+	(*GetWatermarksRequest)(nil),        // 14: proofrelay.v1.GetWatermarksRequest
+	(*GetWatermarksResponse)(nil),       // 15: proofrelay.v1.GetWatermarksResponse
+	(*ListVerifiedRootsRequest)(nil),    // 16: proofrelay.v1.ListVerifiedRootsRequest
+	(*VerifiedRoot)(nil),                // 17: proofrelay.v1.VerifiedRoot
+	(*ListVerifiedRootsResponse)(nil),   // 18: proofrelay.v1.ListVerifiedRootsResponse
+	(*RelayKey)(nil),                    // 19: proofrelay.v1.RelayKey
+	(*GetRelayMessagesRequest)(nil),     // 20: proofrelay.v1.GetRelayMessagesRequest
+	(*GetRelayMessagesResponse)(nil),    // 21: proofrelay.v1.GetRelayMessagesResponse
+	(*RelayOffer)(nil),                  // 22: proofrelay.v1.RelayOffer
+	(*OfferRelayRequest)(nil),           // 23: proofrelay.v1.OfferRelayRequest
+	(*OfferAnswer)(nil),                 // 24: proofrelay.v1.OfferAnswer
+	(*OfferRelayResponse)(nil),          // 25: proofrelay.v1.OfferRelayResponse
+	(*SubmitRelayRequest)(nil),          // 26: proofrelay.v1.SubmitRelayRequest
+	(*RelayResult)(nil),                 // 27: proofrelay.v1.RelayResult
+	(*SubmitRelayResponse)(nil),         // 28: proofrelay.v1.SubmitRelayResponse
+	(*WaitForBlockResponse)(nil),        // 29: proofrelay.v1.WaitForBlockResponse
 }
 var file_proofrelay_v1_relay_proto_depIdxs = []int32{
-	3,  // 0: proofrelay.v1.ListOutgoingBatchesRequest.start:type_name -> proofrelay.v1.BatchPosition
-	6,  // 1: proofrelay.v1.ListOutgoingBatchesResponse.batches:type_name -> proofrelay.v1.OutgoingBatch
-	4,  // 2: proofrelay.v1.ListOutgoingBatchesResponse.streams:type_name -> proofrelay.v1.SendWatermark
-	3,  // 3: proofrelay.v1.ListOutgoingBatchesResponse.next:type_name -> proofrelay.v1.BatchPosition
-	3,  // 4: proofrelay.v1.ListReceiptsRequest.start:type_name -> proofrelay.v1.BatchPosition
-	7,  // 5: proofrelay.v1.ListReceiptsResponse.receipts:type_name -> proofrelay.v1.BatchReceipt
-	5,  // 6: proofrelay.v1.ListReceiptsResponse.streams:type_name -> proofrelay.v1.ReceiveWatermark
-	3,  // 7: proofrelay.v1.ListReceiptsResponse.next:type_name -> proofrelay.v1.BatchPosition
-	4,  // 8: proofrelay.v1.GetWatermarksResponse.send_streams:type_name -> proofrelay.v1.SendWatermark
-	5,  // 9: proofrelay.v1.GetWatermarksResponse.receive_streams:type_name -> proofrelay.v1.ReceiveWatermark
-	15, // 10: proofrelay.v1.ListVerifiedRootsResponse.roots:type_name -> proofrelay.v1.VerifiedRoot
-	0,  // 11: proofrelay.v1.RelayKey.kind:type_name -> proofrelay.v1.RelayKind
-	17, // 12: proofrelay.v1.GetRelayMessagesRequest.keys:type_name -> proofrelay.v1.RelayKey
-	17, // 13: proofrelay.v1.RelayOffer.key:type_name -> proofrelay.v1.RelayKey
-	20, // 14: proofrelay.v1.OfferRelayRequest.offers:type_name -> proofrelay.v1.RelayOffer
-	1,  // 15: proofrelay.v1.OfferAnswer.status:type_name -> proofrelay.v1.OfferStatus
-	22, // 16: proofrelay.v1.OfferRelayResponse.answers:type_name -> proofrelay.v1.OfferAnswer
-	2,  // 17: proofrelay.v1.RelayResult.status:type_name -> proofrelay.v1.RelayStatus
-	25, // 18: proofrelay.v1.SubmitRelayResponse.header_results:type_name -> proofrelay.v1.RelayResult
-	25, // 19: proofrelay.v1.SubmitRelayResponse.message_results:type_name -> proofrelay.v1.RelayResult
-	8,  // 20: proofrelay.v1.RelayService.ListOutgoingBatches:input_type -> proofrelay.v1.ListOutgoingBatchesRequest
-	10, // 21: proofrelay.v1.RelayService.ListReceipts:input_type -> proofrelay.v1.ListReceiptsRequest
-	12, // 22: proofrelay.v1.RelayService.GetWatermarks:input_type -> proofrelay.v1.GetWatermarksRequest
-	14, // 23: proofrelay.v1.RelayService.ListVerifiedRoots:input_type -> proofrelay.v1.ListVerifiedRootsRequest
-	18, // 24: proofrelay.v1.RelayService.GetRelayMessages:input_type -> proofrelay.v1.GetRelayMessagesRequest
-	21, // 25: proofrelay.v1.RelayService.OfferRelay:input_type -> proofrelay.v1.OfferRelayRequest
-	24, // 26: proofrelay.v1.RelayService.SubmitRelay:input_type -> proofrelay.v1.SubmitRelayRequest
-	9,  // 27: proofrelay.v1.RelayService.ListOutgoingBatches:output_type -> proofrelay.v1.ListOutgoingBatchesResponse
-	11, // 28: proofrelay.v1.RelayService.ListReceipts:output_type -> proofrelay.v1.ListReceiptsResponse
-	13, // 29: proofrelay.v1.RelayService.GetWatermarks:output_type -> proofrelay.v1.GetWatermarksResponse
-	16, // 30: proofrelay.v1.RelayService.ListVerifiedRoots:output_type -> proofrelay.v1.ListVerifiedRootsResponse
-	19, // 31: proofrelay.v1.RelayService.GetRelayMessages:output_type -> proofrelay.v1.GetRelayMessagesResponse
-	23, // 32: proofrelay.v1.RelayService.OfferRelay:output_type -> proofrelay.v1.OfferRelayResponse
-	26, // 33: proofrelay.v1.RelayService.SubmitRelay:output_type -> proofrelay.v1.SubmitRelayResponse
-	27, // [27:34] is the sub-list for method output_type
-	20, // [20:27] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	29, // 0: proofrelay.v1.WaitForListingsResponse.block:type_name -> proofrelay.v1.WaitForBlockResponse
+	11, // 1: proofrelay.v1.WaitForListingsResponse.batches:type_name -> proofrelay.v1.ListOutgoingBatchesResponse
+	13, // 2: proofrelay.v1.WaitForListingsResponse.receipts:type_name -> proofrelay.v1.ListReceiptsResponse
+	3,  // 3: proofrelay.v1.ListOutgoingBatchesRequest.start:type_name -> proofrelay.v1.BatchPosition
+	6,  // 4: proofrelay.v1.ListOutgoingBatchesResponse.batches:type_name -> proofrelay.v1.OutgoingBatch
+	4,  // 5: proofrelay.v1.ListOutgoingBatchesResponse.streams:type_name -> proofrelay.v1.SendWatermark
+	3,  // 6: proofrelay.v1.ListOutgoingBatchesResponse.next:type_name -> proofrelay.v1.BatchPosition
+	3,  // 7: proofrelay.v1.ListReceiptsRequest.start:type_name -> proofrelay.v1.BatchPosition
+	7,  // 8: proofrelay.v1.ListReceiptsResponse.receipts:type_name -> proofrelay.v1.BatchReceipt
+	5,  // 9: proofrelay.v1.ListReceiptsResponse.streams:type_name -> proofrelay.v1.ReceiveWatermark
+	3,  // 10: proofrelay.v1.ListReceiptsResponse.next:type_name -> proofrelay.v1.BatchPosition
+	4,  // 11: proofrelay.v1.GetWatermarksResponse.send_streams:type_name -> proofrelay.v1.SendWatermark
+	5,  // 12: proofrelay.v1.GetWatermarksResponse.receive_streams:type_name -> proofrelay.v1.ReceiveWatermark
+	17, // 13: proofrelay.v1.ListVerifiedRootsResponse.roots:type_name -> proofrelay.v1.VerifiedRoot
+	0,  // 14: proofrelay.v1.RelayKey.kind:type_name -> proofrelay.v1.RelayKind
+	19, // 15: proofrelay.v1.GetRelayMessagesRequest.keys:type_name -> proofrelay.v1.RelayKey
+	19, // 16: proofrelay.v1.RelayOffer.key:type_name -> proofrelay.v1.RelayKey
+	22, // 17: proofrelay.v1.OfferRelayRequest.offers:type_name -> proofrelay.v1.RelayOffer
+	1,  // 18: proofrelay.v1.OfferAnswer.status:type_name -> proofrelay.v1.OfferStatus
+	24, // 19: proofrelay.v1.OfferRelayResponse.answers:type_name -> proofrelay.v1.OfferAnswer
+	2,  // 20: proofrelay.v1.RelayResult.status:type_name -> proofrelay.v1.RelayStatus
+	27, // 21: proofrelay.v1.SubmitRelayResponse.header_results:type_name -> proofrelay.v1.RelayResult
+	27, // 22: proofrelay.v1.SubmitRelayResponse.message_results:type_name -> proofrelay.v1.RelayResult
+	8,  // 23: proofrelay.v1.RelayService.WaitForListings:input_type -> proofrelay.v1.WaitForListingsRequest
+	10, // 24: proofrelay.v1.RelayService.ListOutgoingBatches:input_type -> proofrelay.v1.ListOutgoingBatchesRequest
+	12, // 25: proofrelay.v1.RelayService.ListReceipts:input_type -> proofrelay.v1.ListReceiptsRequest
+	14, // 26: proofrelay.v1.RelayService.GetWatermarks:input_type -> proofrelay.v1.GetWatermarksRequest
+	16, // 27: proofrelay.v1.RelayService.ListVerifiedRoots:input_type -> proofrelay.v1.ListVerifiedRootsRequest
+	20, // 28: proofrelay.v1.RelayService.GetRelayMessages:input_type -> proofrelay.v1.GetRelayMessagesRequest
+	23, // 29: proofrelay.v1.RelayService.OfferRelay:input_type -> proofrelay.v1.OfferRelayRequest
+	26, // 30: proofrelay.v1.RelayService.SubmitRelay:input_type -> proofrelay.v1.SubmitRelayRequest
+	9,  // 31: proofrelay.v1.RelayService.WaitForListings:output_type -> proofrelay.v1.WaitForListingsResponse
+	11, // 32: proofrelay.v1.RelayService.ListOutgoingBatches:output_type -> proofrelay.v1.ListOutgoingBatchesResponse
+	13, // 33: proofrelay.v1.RelayService.ListReceipts:output_type -> proofrelay.v1.ListReceiptsResponse
+	15, // 34: proofrelay.v1.RelayService.GetWatermarks:output_type -> proofrelay.v1.GetWatermarksResponse
+	18, // 35: proofrelay.v1.RelayService.ListVerifiedRoots:output_type -> proofrelay.v1.ListVerifiedRootsResponse
+	21, // 36: proofrelay.v1.RelayService.GetRelayMessages:output_type -> proofrelay.v1.GetRelayMessagesResponse
+	25, // 37: proofrelay.v1.RelayService.OfferRelay:output_type -> proofrelay.v1.OfferRelayResponse
+	28, // 38: proofrelay.v1.RelayService.SubmitRelay:output_type -> proofrelay.v1.SubmitRelayResponse
+	31, // [31:39] is the sub-list for method output_type
+	23, // [23:31] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_proofrelay_v1_relay_proto_init() }
@@ -1992,13 +2154,14 @@ func file_proofrelay_v1_relay_proto_init() {
 	if File_proofrelay_v1_relay_proto != nil {
 		return
 	}
+	file_proofrelay_v1_ledger_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proofrelay_v1_relay_proto_rawDesc), len(file_proofrelay_v1_relay_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -45,6 +45,8 @@ type Limits struct {
 	ConnectionRequestRate int
 	// AddressRequestRate is an additional rate that the connections of one address share.
 	AddressRequestRate int
+	// AddressIntakeRate, unless 0, paces the reading of one address's requests, refused ones included.
+	AddressIntakeRate int
 	// ProgressTimeout is the time allowed for each 64 KiB of a request or response body.
 	ProgressTimeout time.Duration
 	// MinEvictionAge is how long a request is safe from eviction by others of the same address.
@@ -75,6 +77,7 @@ var DefaultLimits = Limits{
 type Controller struct {
 	limits      Limits
 	connections connectionTable
+	congestion  *congestionFilter
 	quotas      [quotaShardCount]*lru.Cache[netip.Addr, *addressQuota]
 	quotaSeed   maphash.Seed
 	readSlots   *semaphore.Weighted
@@ -87,7 +90,7 @@ type Controller struct {
 
 // NewController returns a Controller. registerer may be nil.
 func NewController(limits Limits, registerer prometheus.Registerer) *Controller {
-	c := &Controller{limits: limits, connections: newConnectionTable(), errorWriter: connect.NewErrorWriter()}
+	c := &Controller{limits: limits, connections: newConnectionTable(), congestion: newCongestionFilter(), errorWriter: connect.NewErrorWriter()}
 	c.quotaSeed = maphash.MakeSeed()
 	for index := range c.quotas {
 		// New fails only for a size that is not positive.
@@ -147,19 +150,21 @@ type Class struct {
 
 // WrapHandler applies the rate limits, the progress timeout and a new memory budget to next.
 func (c *Controller) WrapHandler(class Class, next http.Handler) http.Handler {
-	budget := c.newBudget(class)
+	budget := c.NewBudget(class)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if c.queueLength.Add(1) > maxQueueLength {
+		// An HTTP/1.1 connection has one request at a time, so MaxConnections already bounds those.
+		if c.queueLength.Add(1) > maxQueueLength && request.ProtoMajor > 1 {
 			c.queueLength.Add(-1)
 			c.queueRefusals.Inc()
+			// The address's quota is behind those locks, but this refusal must not let its client send faster.
+			c.pauseIntake(getConnection(request.Context()), retryDelay)
 			// The header distinguishes an overload from a lag or an outage, during which clients retry every second.
 			writer.Header().Set("Retry-After", "1")
-			_ = c.errorWriter.Write(writer, request, connect.NewError(connect.CodeUnavailable, errQueueFull))
+			c.writeRefusal(writer, request, connect.NewError(connect.CodeUnavailable, errQueueFull))
 			return
 		}
 		ctx, cancel := context.WithCancelCause(request.Context())
 		defer cancel(nil)
-		connection := getConnection(ctx)
 		identity := caller.FromContext(ctx)
 		forwardedAddress, isForwarded := caller.FindForwardedAddress(request, c.limits.TrustedProxies)
 		if isForwarded {
@@ -167,40 +172,67 @@ func (c *Controller) WrapHandler(class Class, next http.Handler) http.Handler {
 			identity = caller.Identity{Address: forwardedAddress}
 			ctx = caller.NewContext(ctx, identity)
 		}
-		exchange := newExchange(writer, request, c, class)
-		exchange.quota = c.getQuota(identity.Address)
-		exchange.lease = budget.NewLease(identity.Address, 0, func() {
+		state := newRequestState(writer, request, c, class)
+		state.isForwarded = isForwarded
+		state.quota = c.getQuota(identity.Address)
+		state.lease = budget.NewLease(identity.Address, 0, func() {
 			cancel(NewRetryError(errMemoryExhausted, retryDelay))
-			if !exchange.isWaiting.Load() {
-				exchange.abortStream()
+			if !state.isWaiting.Load() {
+				state.abortStream()
 			}
 		})
-		defer exchange.lease.Release()
-		defer exchange.endRead()
-		var err error
-		// A proxy's connection carries many clients, so its own rate is available to none of them.
-		if isForwarded || !connection.limiter.Allow() {
-			err = c.checkAddressRate(exchange.quota)
-		}
+		defer state.lease.Release()
+		defer state.endRead()
+		err := state.checkRequestRate()
 		if err == nil {
-			err = exchange.reserveBytes(requestOverheadBytes)
+			err = state.reserveBytes(RequestOverheadBytes)
 		}
 		c.queueLength.Add(-1)
 		if err != nil {
-			_ = c.errorWriter.Write(writer, request, err)
+			c.writeRefusal(writer, request, err)
 			return
 		}
-		request = request.WithContext(context.WithValue(ctx, exchangeContextKey{}, exchange))
-		request.Body = exchange
-		next.ServeHTTP(exchange, request)
-		exchange.recordUse()
+		request = request.WithContext(context.WithValue(ctx, requestStateKey{}, state))
+		request.Body = state
+		next.ServeHTTP(state, request)
+		state.recordUse()
 	})
 }
 
-func (c *Controller) checkAddressRate(quota *addressQuota) error {
-	if quota.requests.Allow() {
+// writeRefusal gives a browser's EventSource an empty stream, because it reconnects only after status 200.
+func (c *Controller) writeRefusal(writer http.ResponseWriter, request *http.Request, err error) {
+	const eventStreamType = "text/event-stream"
+	if request.Header.Get("Accept") == eventStreamType {
+		writer.Header().Set("Content-Type", eventStreamType)
+		writer.Header().Set("Cache-Control", "no-store")
+		return
+	}
+	_ = c.errorWriter.Write(writer, request, err)
+}
+
+// DetachContext returns a child of lifetime for the request's hijacked connection. It has the client's identity and
+// quota, and retains none of the request's buffers.
+func DetachContext(ctx, lifetime context.Context) context.Context {
+	r := getRequestState(ctx)
+	detached := &requestState{controller: r.controller, connection: r.connection, quota: r.quota, isForwarded: r.isForwarded}
+	lifetime = context.WithValue(caller.NewContext(lifetime, caller.FromContext(ctx)), connectionContextKey{}, r.connection)
+	return context.WithValue(lifetime, requestStateKey{}, detached)
+}
+
+// AdmitMessage applies the request rate limits to one message on the request's hijacked connection.
+func AdmitMessage(ctx context.Context) error {
+	state := getRequestState(ctx)
+	state.recordUse()
+	return state.checkRequestRate()
+}
+
+func (r *requestState) checkRequestRate() error {
+	r.chargeIntake()
+	// A proxy's connection carries many clients, so its own rate is available to none of them.
+	if (!r.isForwarded && r.connection.limiter.Allow()) || r.quota.requests.Allow() {
 		return nil
 	}
+	c := r.controller
 	c.refusals.WithLabelValues("request_rate").Inc()
 	return NewRetryError(fmt.Errorf("request rate exceeds %d/s per connection plus %d/s per address",
 		c.limits.ConnectionRequestRate, c.limits.AddressRequestRate), retryDelay)

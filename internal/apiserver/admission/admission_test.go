@@ -98,7 +98,8 @@ func TestConnectionFloodEvictsItselfAndAdmitsNewClients(t *testing.T) {
 	_, laterIdentity := s.postBody(established, "/", nil)
 	require.Equal(t, identity, laterIdentity)
 	_, newIdentity := s.postBody(s.newClient(), "/", nil)
-	require.Equal(t, "{127.0.0.1 42}", newIdentity)
+	require.Contains(t, newIdentity, "{127.0.0.1 ")
+	require.NotEqual(t, identity, newIdentity)
 }
 
 func TestRequestFloodDoesNotUseTheRateOfAnotherConnection(t *testing.T) {
@@ -146,7 +147,7 @@ func TestSlowBodiesTimeOut(t *testing.T) {
 
 func TestStalledUploadsCannotHoldTheMemoryBudget(t *testing.T) {
 	s := startServer(t, func(limits *Limits) { limits.MinEvictionAge = 0 })
-	const capacity = testMemoryBytes / requestOverheadBytes
+	const capacity = testMemoryBytes / RequestOverheadBytes
 	for range capacity + 10 {
 		s.sendHeaders("/", testMemoryBytes)
 	}
@@ -184,7 +185,7 @@ func TestEvictionIsChargedToTheAddressThatUsesMore(t *testing.T) {
 	} {
 		limits := DefaultLimits
 		limits.MinEvictionAge = test.minEvictionAge
-		budget := NewController(limits, nil).newBudget(Class{MemoryBytes: 90})
+		budget := NewController(limits, nil).NewBudget(Class{MemoryBytes: 90})
 		var victims []netip.Addr
 		for _, address := range []netip.Addr{light, heavy, heavy} {
 			lease := budget.NewLease(address, 0, func() { victims = append(victims, address) })
@@ -217,4 +218,19 @@ func TestFullQueueAnswersWithRetryAfter(t *testing.T) {
 	defer response.Body.Close()
 	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
 	require.Equal(t, "1", response.Header.Get("Retry-After"))
+}
+
+func TestRefusedEventSourceGetsAnEmptyStream(t *testing.T) {
+	s := startServer(t, func(limits *Limits) {
+		limits.ConnectionRequestRate = 0
+		limits.AddressRequestRate = 0
+	})
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+s.address, http.NoBody)
+	require.NoError(t, err)
+	request.Header.Set("Accept", "text/event-stream")
+	response, err := s.newClient().Do(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	require.Equal(t, "text/event-stream", response.Header.Get("Content-Type"))
 }

@@ -26,27 +26,37 @@ type connection struct {
 	limiter *rate.Limiter
 	// evictionDeadline, in Unix nanoseconds, only orders connections: the lowest is evicted first.
 	evictionDeadline atomic.Int64
+	// pinCount is guarded by the table's mutex.
+	pinCount int
 }
 
 func (c *connection) recordUse() {
 	c.evictionDeadline.Store(time.Now().Add(usefulConnectionBonus).UnixNano())
 }
 
-// addressGroup holds the open connections of one address, and exists only while there is one.
+// addressGroup counts the open connections of one address, and exists only while there is one.
 type addressGroup struct {
-	address     netip.Addr
-	connections map[*connection]struct{}
+	address         netip.Addr
+	connectionCount int
 }
+
+// lastConnectionID is shared by all servers, since the listeners of one process share handlers.
+var lastConnectionID atomic.Uint64
 
 type connectionTable struct {
 	mutex       sync.Mutex
-	lastID      uint64
 	connections map[net.Conn]*connection
-	groups      map[netip.Addr]*addressGroup
+	// evictable holds the connections that are not pinned.
+	evictable map[*connection]struct{}
+	groups    map[netip.Addr]*addressGroup
 }
 
 func newConnectionTable() connectionTable {
-	return connectionTable{connections: map[net.Conn]*connection{}, groups: map[netip.Addr]*addressGroup{}}
+	return connectionTable{
+		connections: map[net.Conn]*connection{},
+		evictable:   map[*connection]struct{}{},
+		groups:      map[netip.Addr]*addressGroup{},
+	}
 }
 
 type connectionContextKey struct{}
@@ -71,15 +81,15 @@ func (c *Controller) registerConnection(ctx context.Context, socket net.Conn) co
 	}
 	group := table.groups[address]
 	if group == nil {
-		group = &addressGroup{address: address, connections: map[*connection]struct{}{}}
+		group = &addressGroup{address: address}
 		table.groups[address] = group
 	}
 	added := &connection{socket: socket, group: group, limiter: newRateLimiter(c.limits.ConnectionRequestRate)}
 	added.evictionDeadline.Store(time.Now().UnixNano())
 	table.connections[socket] = added
-	group.connections[added] = struct{}{}
-	table.lastID++
-	ctx = caller.NewContext(ctx, caller.Identity{Address: address, ConnectionID: table.lastID})
+	table.evictable[added] = struct{}{}
+	group.connectionCount++
+	ctx = caller.NewContext(ctx, caller.Identity{Address: address, ConnectionID: lastConnectionID.Add(1)})
 	return context.WithValue(ctx, connectionContextKey{}, added)
 }
 
@@ -90,9 +100,9 @@ const evictionSampleSize = 32
 // evictConnection closes, from a random sample, the least recently useful connection of the address that has
 // the most. Small shares count as equal, so that a host of a few relayers does not pay for a crowd of wallets.
 func (t *connectionTable) evictConnection() {
-	computeShare := func(c *connection) int { return len(c.group.connections) * evictionSampleSize / len(t.connections) }
+	computeShare := func(c *connection) int { return c.group.connectionCount * evictionSampleSize / len(t.connections) }
 	sample := make([]*connection, 0, evictionSampleSize)
-	for _, candidate := range t.connections { // The iteration starts at a random entry.
+	for candidate := range t.evictable { // The iteration starts at a random entry.
 		if sample = append(sample, candidate); len(sample) == evictionSampleSize {
 			break
 		}
@@ -106,15 +116,18 @@ func (t *connectionTable) evictConnection() {
 
 func (t *connectionTable) removeConnection(removed *connection) {
 	delete(t.connections, removed.socket)
-	delete(removed.group.connections, removed)
-	if len(removed.group.connections) == 0 {
+	delete(t.evictable, removed)
+	if removed.group.connectionCount--; removed.group.connectionCount == 0 {
 		delete(t.groups, removed.group.address)
 	}
 }
 
 // handleStateChange implements http.Server.ConnState.
 func (t *connectionTable) handleStateChange(socket net.Conn, state http.ConnState) {
-	if state != http.StateClosed && state != http.StateHijacked {
+	if paced, ok := unwrapTLS(socket).(*pacedConnection); ok && state == http.StateActive {
+		paced.hasRequest.Store(true)
+	}
+	if state != http.StateClosed {
 		return
 	}
 	t.mutex.Lock()
@@ -122,6 +135,53 @@ func (t *connectionTable) handleStateChange(socket net.Conn, state http.ConnStat
 	if closed := t.connections[socket]; closed != nil {
 		t.removeConnection(closed)
 	}
+}
+
+// CloseHijacked closes the request's hijacked connection, which counts toward Limits.MaxConnections until then.
+func (c *Controller) CloseHijacked(ctx context.Context) {
+	socket := getConnection(ctx).socket
+	c.connections.handleStateChange(socket, http.StateClosed)
+	// A TLS close_notify alert would cost a write, which can block.
+	_ = unwrapTLS(socket).Close()
+}
+
+// PinConnection protects the request's connection from eviction until UnpinConnection. It reports false if that
+// would leave no more than 1/64 of Limits.MaxConnections to new connections, so an eviction always has a victim.
+func (c *Controller) PinConnection(ctx context.Context) bool {
+	pinned := getConnection(ctx)
+	table := &c.connections
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if pinned.pinCount == 0 && c.countUnpinnedSlots() <= c.limits.MaxConnections/64+1 {
+		return false
+	}
+	pinned.pinCount++
+	delete(table.evictable, pinned)
+	return true
+}
+
+// UnpinConnection undoes one PinConnection.
+func (c *Controller) UnpinConnection(ctx context.Context) {
+	pinned := getConnection(ctx)
+	pinned.recordUse()
+	table := &c.connections
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if pinned.pinCount--; pinned.pinCount == 0 && table.connections[pinned.socket] != nil {
+		table.evictable[pinned] = struct{}{}
+	}
+}
+
+// CanPinNewConnection is stricter than PinConnection, so that the connections that are open by then can still be pinned.
+func (c *Controller) CanPinNewConnection() bool {
+	c.connections.mutex.Lock()
+	defer c.connections.mutex.Unlock()
+	return c.countUnpinnedSlots() > c.limits.MaxConnections/32+1
+}
+
+// countUnpinnedSlots needs the table's mutex.
+func (c *Controller) countUnpinnedSlots() int {
+	return c.limits.MaxConnections - len(c.connections.connections) + len(c.connections.evictable)
 }
 
 func (t *connectionTable) countConnections() int {

@@ -31,6 +31,7 @@ const (
 // addressQuota is what the requests of one address share.
 type addressQuota struct {
 	requests  *rate.Limiter
+	intake    *rate.Limiter
 	readSlots *semaphore.Weighted
 	// readBytes goes into debt, since the size of a response is known only once it is being built.
 	readBytes *rate.Limiter
@@ -44,6 +45,7 @@ func (c *Controller) getQuota(address netip.Addr) *addressQuota {
 	bytesPerSecond := c.limits.AddressReadBytesPerSecond
 	quota := &addressQuota{
 		requests:  newRateLimiter(c.limits.AddressRequestRate),
+		intake:    newRateLimiter(c.limits.AddressIntakeRate),
 		readSlots: semaphore.NewWeighted(int64(max(1, c.limits.MaxConcurrentReads/2))),
 		readBytes: rate.NewLimiter(rate.Limit(bytesPerSecond), readBurstSeconds*bytesPerSecond),
 	}
@@ -59,80 +61,80 @@ func (c *Controller) getQuota(address netip.Addr) *addressQuota {
 //
 // Like the other functions in this file, it needs the context of a request that WrapHandler admitted.
 func BeginRead(ctx context.Context) error {
-	e := getExchange(ctx)
-	if e.isReading {
+	r := getRequestState(ctx)
+	if r.isReading {
 		return nil
 	}
-	defer e.startWaiting()()
-	if e.quota.readSlots.Acquire(ctx, 1) != nil {
+	defer r.startWaiting()()
+	if r.quota.readSlots.Acquire(ctx, 1) != nil {
 		return context.Cause(ctx)
 	}
-	if debt := -e.quota.readBytes.Tokens(); debt > 0 {
-		e.controller.refusals.WithLabelValues("read_rate").Inc()
+	if debt := -r.quota.readBytes.Tokens(); debt > 0 {
+		r.controller.refusals.WithLabelValues("read_rate").Inc()
 		select {
-		case <-time.After(time.Duration(debt / float64(e.quota.readBytes.Limit()) * float64(time.Second))):
+		case <-time.After(time.Duration(debt / float64(r.quota.readBytes.Limit()) * float64(time.Second))):
 		case <-ctx.Done():
 		}
 	}
-	if e.controller.readSlots.Acquire(ctx, 1) != nil {
-		e.quota.readSlots.Release(1)
+	if r.controller.readSlots.Acquire(ctx, 1) != nil {
+		r.quota.readSlots.Release(1)
 		return context.Cause(ctx)
 	}
-	e.isReading = true
+	r.isReading = true
 	return nil
 }
 
 // EndRead returns the slot of BeginRead. A handler calls it before it waits for anything else.
-func EndRead(ctx context.Context) { getExchange(ctx).endRead() }
+func EndRead(ctx context.Context) { getRequestState(ctx).endRead() }
 
-func (e *exchange) endRead() {
-	if e.isReading {
-		e.isReading = false
-		e.controller.readSlots.Release(1)
-		e.quota.readSlots.Release(1)
+func (r *requestState) endRead() {
+	if r.isReading {
+		r.isReading = false
+		r.controller.readSlots.Release(1)
+		r.quota.readSlots.Release(1)
 	}
 }
 
 // ReserveResponseBytes charges byteCount more bytes of the response's protobuf encoding, with all
 // their copies, to the memory budget and to the address's byte rate, before the handler loads them.
 func ReserveResponseBytes(ctx context.Context, byteCount int64) error {
-	e := getExchange(ctx)
+	r := getRequestState(ctx)
 	// A response that is being built cannot be evicted, so it must leave room for other addresses.
-	maxBytes := min(apilimits.MaxResponseBytes, e.class.MemoryBytes/2/e.copyCount)
-	if total := e.responseBytes + byteCount; total > maxBytes {
-		e.controller.refusals.WithLabelValues("response_size").Inc()
+	maxBytes := min(apilimits.MaxResponseBytes, r.class.MemoryBytes/2/r.copyCount)
+	if total := r.responseBytes + byteCount; total > maxBytes {
+		r.controller.refusals.WithLabelValues("response_size").Inc()
 		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf(
 			"response would have %d bytes, above the limit of %d; request less, or set omit_large_bodies", total, maxBytes))
 	}
-	memoryBytes := byteCount * e.copyCount
-	if err := e.reserveBytes(memoryBytes); err != nil {
+	memoryBytes := byteCount * r.copyCount
+	if err := r.reserveBytes(memoryBytes); err != nil {
 		return err
 	}
-	e.responseBytes += byteCount
-	e.prepaidBytes += memoryBytes
+	r.responseBytes += byteCount
+	r.prepaidBytes += memoryBytes
 	ChargeReadBytes(ctx, memoryBytes/binaryCopyCount)
 	return nil
 }
 
 // ChargeReadBytes charges to the address's byte rate data that the request loads but does not return.
 func ChargeReadBytes(ctx context.Context, byteCount int64) {
-	limiter := getExchange(ctx).quota.readBytes
+	limiter := getRequestState(ctx).quota.readBytes
 	limiter.ReserveN(time.Now(), min(int(byteCount), limiter.Burst()))
 }
 
 // WaitForSignal is one wait of a long poll. It reports whether signal was closed before deadline. The
 // request is evictable meanwhile, so one address's polls cannot exclude another's requests.
 func WaitForSignal(ctx context.Context, signal <-chan struct{}, deadline time.Time) (isSignaled bool, err error) {
-	e := getExchange(ctx)
+	r := getRequestState(ctx)
 	timeout := time.Until(deadline)
 	if timeout <= 0 {
 		return false, nil
 	}
-	if e.lease.GetUsage().AddressBytes > e.class.MemoryBytes/2 {
+	if r.lease.GetUsage().AddressBytes > r.class.MemoryBytes/2 {
 		timeout = min(timeout, overflowWait)
 	}
-	e.endRead()
-	defer e.startWaiting()()
+	r.endRead()
+	defer r.startWaiting()()
 	select {
 	case <-signal:
 		return true, nil
@@ -144,11 +146,11 @@ func WaitForSignal(ctx context.Context, signal <-chan struct{}, deadline time.Ti
 }
 
 // startWaiting makes the request evictable, by cancellation of its context, until stopWaiting.
-func (e *exchange) startWaiting() (stopWaiting func()) {
-	e.isWaiting.Store(true)
-	e.lease.SetEvictable(true)
+func (r *requestState) startWaiting() (stopWaiting func()) {
+	r.isWaiting.Store(true)
+	r.lease.SetEvictable(true)
 	return func() {
-		e.lease.SetEvictable(false)
-		e.isWaiting.Store(false)
+		r.lease.SetEvictable(false)
+		r.isWaiting.Store(false)
 	}
 }

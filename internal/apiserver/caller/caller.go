@@ -11,7 +11,7 @@ import (
 type Identity struct {
 	// Address is the remote IPv4 address, or the /64 prefix of the remote IPv6 address.
 	Address netip.Addr
-	// ConnectionID is unique within the server. It is 0 for a request that a trusted proxy forwarded.
+	// ConnectionID is unique within the process. It is 0 for a request that a trusted proxy forwarded.
 	ConnectionID uint64
 }
 

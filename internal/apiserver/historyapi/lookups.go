@@ -116,7 +116,7 @@ func (s *Service) findBatchEvents(ctx context.Context, query *proofrelayv1.GetBa
 		blocks = append(blocks, events)
 		pageBytes += block.estimateSize(eventIndexes[height])
 	}
-	ranges, last := ConvertRanges(searched.Intersect(bounds), latestHeight)
+	ranges, last := ConvertRanges(searched.Intersect(bounds), bounds.Last)
 	return &proofrelayv1.GetBatchEventsResponse{Blocks: blocks, SearchedRanges: ranges, FirstHeight: last.First, LastHeight: last.Last}, nil
 }
 

@@ -127,12 +127,15 @@ func (s *Service) ListValidatorSetChanges(ctx context.Context, request *connect.
 // incrementHeight saturates.
 func incrementHeight(height uint64) uint64 { return min(height, math.MaxUint64-1) + 1 }
 
-// ConvertRanges returns the API form of ranges, and the last of them. Without any, last is empty and
-// ends at latestHeight.
+// ConvertRanges returns the API form of ranges, and the one that reaches latestHeight. Without one, last is empty
+// and ends at latestHeight, because clients take last.First as the start of a history that has no gap up to the tip.
 func ConvertRanges(ranges eventlog.Ranges, latestHeight uint64) (converted []*proofrelayv1.HeightRange, last eventlog.HeightRange) {
 	last = eventlog.HeightRange{First: latestHeight + 1, Last: latestHeight}
-	for _, last = range ranges {
-		converted = append(converted, &proofrelayv1.HeightRange{FirstHeight: last.First, LastHeight: last.Last})
+	for _, heights := range ranges {
+		converted = append(converted, &proofrelayv1.HeightRange{FirstHeight: heights.First, LastHeight: heights.Last})
+		if heights.Last >= latestHeight {
+			last = heights
+		}
 	}
 	return converted, last
 }

@@ -48,12 +48,12 @@ func GetUpload(ctx context.Context) *senders.Upload {
 	return ctx.Value(uploadContextKey{}).(*senders.Upload)
 }
 
-// NewHandler returns the handler of service, and the path prefix at which to mount it. The server must
-// put a caller.Identity in each request's context.
-func NewHandler(service proofrelayv1connect.RelayServiceHandler, recorder Recorder) (path string, handler http.Handler) {
+// NewHandler returns the handler of backend, and the path prefix at which to mount it. It builds WaitForListings
+// from ledger and backend's listings. The server must put a caller.Identity in each request's context.
+func NewHandler(backend proofrelayv1connect.RelayServiceHandler, ledger proofrelayv1connect.LedgerServiceHandler, recorder Recorder) (path string, handler http.Handler) {
 	// Packets and proofs are mostly hashes, so compression would only cost CPU, and it would let a
 	// request use more memory than it was charged for.
-	path, handler = proofrelayv1connect.NewRelayServiceHandler(service,
+	path, handler = proofrelayv1connect.NewRelayServiceHandler(newService(backend, ledger),
 		connect.WithCompression("gzip", nil, nil),
 		apicodec.WithHandlerCodecs(apilimits.MaxRelayListLength),
 		connect.WithConditionalHandlerOptions(func(spec connect.Spec) []connect.HandlerOption {

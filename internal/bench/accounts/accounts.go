@@ -7,11 +7,8 @@ import (
 	"context"
 	"encoding/binary"
 	"math"
-	"runtime"
 
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-	"golang.org/x/sync/errgroup"
-
+	"github.com/proofrelay/proofrelay/internal/parallel"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -22,8 +19,7 @@ const (
 	seedDomain = "proofrelay-bench account"
 	// ChannelOpenerIndex is the funded account that opens the harness's shared channels. It is outside every
 	// Set, so that changes no sender's balance.
-	ChannelOpenerIndex  = math.MaxUint64
-	derivationChunkSize = 4096
+	ChannelOpenerIndex = math.MaxUint64
 )
 
 // Set holds the funded accounts, whose indexes are 0 to Count() - 1. Its methods also accept the
@@ -36,17 +32,12 @@ type Set struct {
 // Derive computes the keys of count accounts on all cores.
 func Derive(ctx context.Context, count int) (*Set, error) {
 	set := &Set{publicKeys: make([]protocol.PublicKey, count)}
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for firstIndex := 0; firstIndex < count; firstIndex += derivationChunkSize {
-		group.Go(func() error {
-			for index := firstIndex; index < min(firstIndex+derivationChunkSize, count) && ctx.Err() == nil; index++ {
-				set.publicKeys[index] = DeriveKey(uint64(index)).PublicKey()
-			}
-			return ctx.Err()
-		})
-	}
-	return set, group.Wait()
+	parallel.ForEach(count, func(index int) {
+		if ctx.Err() == nil {
+			set.publicKeys[index] = DeriveKey(uint64(index)).PublicKey()
+		}
+	})
+	return set, ctx.Err()
 }
 
 // DeriveKey returns the key of the account at index.
@@ -87,16 +78,4 @@ func (s *Set) getPublicKey(index uint64) protocol.PublicKey {
 		return s.publicKeys[index]
 	}
 	return DeriveKey(index).PublicKey()
-}
-
-// AppendSigned appends what transaction.Sign returns for the account at index, without repeating
-// the scalar multiplication that derives its public key.
-func (s *Set) AppendSigned(buffer []byte, transaction *protocol.Transaction, index uint64) []byte {
-	transaction.Signer = s.getPublicKey(index)
-	seed := deriveSeed(index)
-	var privateKey [ed25519.PrivateKeySize]byte
-	copy(privateKey[copy(privateKey[:], seed[:]):], transaction.Signer[:])
-	start := len(buffer)
-	buffer = transaction.AppendSignedBytes(buffer)
-	return append(buffer, ed25519.Sign(privateKey[:], buffer[start:])...)
 }

@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"crypto/ed25519"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,18 +9,35 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-func TestCachedKeysSignLikeDerivedKeys(t *testing.T) {
-	set, err := Derive(t.Context(), derivationChunkSize+1)
+func TestCachedKeysEqualDerivedKeys(t *testing.T) {
+	set, err := Derive(t.Context(), 4096+1)
 	require.NoError(t, err)
 	addresses := make(map[protocol.Address]bool)
-	for _, index := range []uint64{0, 1, derivationChunkSize, set.Count() + 5} {
+	for _, index := range []uint64{0, 1, 4096, set.Count() + 5} {
 		transaction := protocol.Transaction{LedgerID: "kestrel", Operation: new(protocol.Transfer)}
 		signed := set.AppendSigned([]byte("prefix"), &transaction, index)
-		require.Equal(t, append([]byte("prefix"), transaction.Sign(DeriveKey(index))...), signed)
+		expected := transaction.Sign(DeriveKey(index))
+		require.Equal(t, append([]byte("prefix"), expected.SignedBytes()...), signed[:len(signed)-protocol.SignatureSize])
+		require.True(t, protocol.SignedTransaction(signed[len("prefix"):]).VerifySignatures())
 		require.Equal(t, DeriveKey(index).Address(), set.GetAddress(index))
 		addresses[set.GetAddress(index)] = true
 	}
 	require.Len(t, addresses, 4)
+}
+
+func TestSignaturesAreValidAndHaveDistinctNonces(t *testing.T) {
+	set, err := Derive(t.Context(), 3)
+	require.NoError(t, err)
+	const signatureCount = 3 * nonceBatchSize
+	noncePoints := make(map[[32]byte]bool)
+	for index := range uint64(signatureCount) {
+		transaction := protocol.Transaction{LedgerID: "kestrel", Operation: new(protocol.Transfer)}
+		signed := protocol.SignedTransaction(set.AppendSigned(nil, &transaction, index%set.Count()))
+		signature := signed.Signature()
+		require.True(t, ed25519.Verify(transaction.Signer[:], signed.SignedBytes(), signature[:]), "signature %d", index)
+		noncePoints[[32]byte(signature[:])] = true
+	}
+	require.Len(t, noncePoints, signatureCount)
 }
 
 func BenchmarkSignTransfer(b *testing.B) {

@@ -2,7 +2,7 @@
 // every payment, refund, fee and deposit to the genesis balances, and compares the result with
 // the proven balances at the end of a run.
 //
-// It assumes that every transfer pays the same fee , and that the validator sets do not change.
+// It assumes that every transfer pays the same fee, and that the validator sets do not change.
 package balancecheck
 
 import (

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -63,7 +64,7 @@ func newGenerateCommand() *cobra.Command {
 
 func newHostCommand() *cobra.Command {
 	var scenarioPath string
-	var options bench.HostOptions
+	options := bench.HostOptions{Scenario: new(scenario.Scenario)}
 	command := &cobra.Command{
 		Use:   "host --dir DIRECTORY --host NAME",
 		Short: "Run one host's validators, gateways and relayers of a generated directory, until interrupted",
@@ -74,16 +75,17 @@ func newHostCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				options.Faults = definition.Faults
+				options.Scenario = definition
+			} else if !options.StartTime.IsZero() {
+				return errors.New("--start-time requires --scenario")
 			}
 			return bench.RunHost(command.Context(), options)
 		},
 	}
 	addRequiredFlag(command, &options.Directory, "dir", "`DIRECTORY` written by generate")
 	addRequiredFlag(command, &options.Host, "host", "`NAME` of this machine in the host lists")
-	command.Flags().StringVar(&scenarioPath, "scenario", "", "apply the faults of the scenario `FILE` to this host's processes")
-	addTimeFlag(command, &options.StartTime, "start-time", "`TIME` of offset 0 of the faults")
-	command.MarkFlagsRequiredTogether("scenario", "start-time")
+	command.Flags().StringVar(&scenarioPath, "scenario", "", "apply gateway_cores and the faults of the scenario `FILE` to this host's processes")
+	addTimeFlag(command, &options.StartTime, "start-time", "`TIME` of offset 0 of the faults (default no faults)")
 	return command
 }
 

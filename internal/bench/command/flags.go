@@ -47,5 +47,5 @@ func addTimeFlag(command *cobra.Command, instant *time.Time, name, usage string)
 }
 
 func addPreviousBinaryFlag(command *cobra.Command, path *string) {
-	command.Flags().StringVar(path, "previous-binary", "", "proofrelay `FILE` of release 0.1.0, which processes run until their upgrade fault")
+	command.Flags().StringVar(path, "previous-binary", "", "proofrelay `FILE` of release 0.2.0, which processes run until their upgrade fault")
 }

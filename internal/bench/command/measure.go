@@ -103,10 +103,13 @@ func newLoadCommand() *cobra.Command {
 	addLoadFlags(command, &inputs)
 	addNetworkFlag(command, &networkPath)
 	addTimeFlag(command, &startTime, "start-time", "`TIME` of offset 0 (default as soon as the ledgers are ready)")
-	command.Flags().Func("shard", "send part `INDEX/COUNT` of the load; merge combines the reports", func(text string) (err error) {
-		inputs.Shard, err = workload.ParseShard(text)
+	command.Flags().Func("shard", "send part `INDEX/COUNT` of the load; merge combines the reports", func(text string) error {
+		shard, err := workload.ParseShard(text)
+		inputs.Shard.Index = shard.Index
+		inputs.Shard.Count = shard.Count
 		return err
 	})
+	command.Flags().Float64Var(&inputs.Shard.LastFraction, "last-shard-fraction", 0, "`FRACTION` of the rate that the last shard sends (default an equal share)")
 	return command
 }
 

@@ -39,7 +39,7 @@ func newMergeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := merged.Judge(definition); err != nil {
+			if err := merged.EvaluateBounds(definition); err != nil {
 				return err
 			}
 			return publishReport(command, merged, reportPath)

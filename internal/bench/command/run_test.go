@@ -107,11 +107,11 @@ func TestInvalidInputIsRefusedBeforeAnyProcessStarts(t *testing.T) {
 }
 
 func TestSeparateCommandsRunOneNetworkFromSeparatelyGeneratedDirectories(t *testing.T) {
-	w := newWorkspace(t, `"gateways": 2, "wallets_per_connection": 10, "load": [
+	w := newWorkspace(t, `"gateways": 4, "gateway_operators": 2, "tls": true, "wallets_per_connection": 10, "load": [
 		{"source": "kestrel", "rate": 100, "start_s": 0, "duration_s": 2},
 		{"source": "osprey", "rate": 40, "start_s": 0, "duration_s": 2, "client": "wallet"}],
 		"require": {"rejected": [0, 0], "wallet.failed": [0, 0], "wallet.connections_per_transfer": [0.01, 0.9]}`)
-	basePort, releasePorts, err := devnet.ReservePorts(25)
+	basePort, releasePorts, err := devnet.ReservePorts(33)
 	require.NoError(t, err)
 	defer releasePorts()
 	var hosts, shards []*invocation

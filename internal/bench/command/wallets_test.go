@@ -72,3 +72,20 @@ func TestSlowClientsReachAGateway(t *testing.T) {
 	require.Positive(t, result.MisbehaviorAttempts["slow_upload"])
 	require.Positive(t, result.CustomersAccepted["heavy_reads"])
 }
+
+func TestNewAndOnlineWalletsUseTLSAcrossSitesAndACut(t *testing.T) {
+	w := newWorkspace(t, `"gateways": 4, "gateway_operators": 2, "tls": true, "online_wallets": 3,
+		"sites": {"count": 2, "round_trip_ms": 20, "client_round_trip_ms": 10},
+		"load": [
+			{"source": "kestrel", "rate": 5, "duration_s": 4, "client": "wallet"},
+			{"source": "osprey", "rate": 20, "duration_s": 4, "client": "online"}],
+		"faults": [{"at_s": 1, "duration_s": 2, "action": "cut", "target": "gateway/0", "peers": "*/validator/0"}],
+		"require": {"wallet.failed": [0, 0], "rejected": [0, 0], "slowest": [20, 20], "missed_slots": [0, null]}`)
+	w.startCommand(runCommandLine).requireExit(exitPassed)
+	result := w.loadReport("report.json")
+	require.True(t, result.TLS)
+	require.Equal(t, result.Offered, result.Wallet.Completed)
+	slowest := result.Slowest[0]
+	require.InDelta(t, result.CreditLatency[slowest.Source].Max, slowest.Latency, 0.002)
+	require.IsIncreasing(t, []float64{slowest.Scheduled, slowest.Signed, slowest.Saved.Time, slowest.Credited.Time, slowest.Verified})
+}

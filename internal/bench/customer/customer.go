@@ -44,8 +44,9 @@ type Config struct {
 	// Index selects the accounts and the loopback addresses.
 	Index       int
 	NetworkPath string
-	Outages     map[string][]dialer.Period
-	Active      dialer.Period
+	// The customer is active from Links.StartTime until EndTime.
+	Links   dialer.Links
+	EndTime time.Time
 }
 
 // Counts describes what a customer did.
@@ -56,7 +57,7 @@ type Counts struct {
 	Accepted uint64
 }
 
-// Run runs a customer in a new process, until the end of config.Active or of ctx.
+// Run runs a customer in a new process, until config.EndTime or the end of ctx.
 func Run(ctx context.Context, config Config) (counts Counts, err error) {
 	// The limit keeps a customer from taking the validators' cores, which it could not do from its own machine.
 	child, err := subprocess.Start[Config, Counts](Command, fmt.Sprint("GOMAXPROCS=", max(1, runtime.GOMAXPROCS(0)/8)))
@@ -92,7 +93,7 @@ type counters struct {
 }
 
 func runCustomer(ctx context.Context, config *Config, totals *counters) error {
-	ctx, cancel := context.WithDeadline(ctx, config.Active.End)
+	ctx, cancel := context.WithDeadline(ctx, config.EndTime)
 	defer cancel()
 	network, err := dialer.LoadPublicNetwork(config.NetworkPath)
 	if err != nil {
@@ -101,7 +102,7 @@ func runCustomer(ctx context.Context, config *Config, totals *counters) error {
 	// Blocks are followed from a second address. Otherwise the quotas that the behavior exhausts would leave
 	// it without a current height, and its transactions would be trivial to refuse.
 	var clients [2]*client.Client
-	connections := &dialer.Dialer{Outages: config.Outages}
+	connections := dialer.New(config.Links)
 	bindAddress := func(index int) client.DialFunc {
 		return connections.BindSource(dialer.SelectLoopbackAddress(uint32(1 + 2*config.Index + index)))
 	}
@@ -123,7 +124,7 @@ func runCustomer(ctx context.Context, config *Config, totals *counters) error {
 		performer := &actor{ledger: ledger, view: view, keys: accounts.DeriveCustomerKeys(config.Index), totals: totals, transport: transport}
 		group.Go(func() { view.followBlocks(ctx, performer.keys[0].Address()) })
 		group.Go(func() {
-			if view.waitForBlock(ctx, 0) == nil && poll.Sleep(ctx, time.Until(config.Active.Start)) == nil {
+			if view.waitForBlock(ctx, 0) == nil && poll.Sleep(ctx, time.Until(config.Links.StartTime)) == nil {
 				behaviors[config.Behavior](performer, ctx)
 			}
 		})

@@ -88,6 +88,8 @@ func (a *actor) offerInvalidSignatures(ctx context.Context) {
 	for _, validator := range a.ledger.Config().Validators {
 		approvals = append(approvals, protocol.Approval{PublicKey: validator.PublicKey, Signature: wrongSignature})
 	}
+	// Without the expiry, the forgeries are only cheaper to refuse.
+	expiryHeight, _ := a.ledger.GetProposalExpiry(ctx, protocol.MaxProposalValidity)
 	var forgeries sync.WaitGroup
 	defer forgeries.Wait()
 	forgeries.Go(func() {
@@ -95,7 +97,7 @@ func (a *actor) offerInvalidSignatures(ctx context.Context) {
 			latest := a.view.tip.Load()
 			return a.signOperation(&protocol.Governance{
 				NetworkID: latest.Trailer.NetworkID, Sequence: latest.summary.GovernanceSequence,
-				Action: protocol.ActionFreezeClient, Approvals: approvals,
+				Action: protocol.ActionFreezeClient, ValidUntilHeight: expiryHeight, Approvals: approvals,
 			})
 		})
 	})

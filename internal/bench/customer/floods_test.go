@@ -24,7 +24,7 @@ const lowestAdmittedTimeout = 3
 
 // recordingValidator keeps every transaction that it is offered.
 type recordingValidator struct {
-	proofrelayv1connect.LedgerServiceHandler
+	proofrelayv1connect.UnimplementedLedgerServiceHandler
 	mutex        sync.Mutex
 	transactions []protocol.SignedTransaction
 }

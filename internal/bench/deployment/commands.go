@@ -2,11 +2,10 @@ package deployment
 
 import (
 	"errors"
-	"os"
 	"path/filepath"
 	"slices"
 
-	"github.com/pelletier/go-toml/v2"
+	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 )
@@ -17,7 +16,7 @@ const (
 	FaultyGatewayCommand = "misbehave-gateway"
 )
 
-// previousNetworkFileName is a relayer's network.toml in the format of release 0.1.0.
+// previousNetworkFileName is a relayer's network.toml in the format of release 0.2.0.
 const previousNetworkFileName = "previous-network.toml"
 
 // assignBehaviors edits the commands of relayers and gateways as definition requires.
@@ -42,20 +41,19 @@ func assignBehaviors(network *devnet.Devnet, definition *scenario.Scenario) {
 	}
 }
 
-// assignPreviousBinary makes the validators and the honest relayers run the binary at path, unless that is empty.
-func assignPreviousBinary(network *devnet.Devnet, path string) error {
-	if path == "" {
+// assignPreviousBinary makes the validators, the honest relayers, and the honest gateways that a fault upgrades, run
+// options.PreviousBinary, if that is set.
+func assignPreviousBinary(network *devnet.Devnet, options Options) error {
+	if options.PreviousBinary == "" {
 		return nil
 	}
-	path, err := filepath.Abs(path)
-	if err != nil {
-		return err
-	}
+	path, err := filepath.Abs(options.PreviousBinary)
 	for _, process := range network.Processes {
-		if process.Role == devnet.RoleValidator {
+		isUpgradedGateway := process.Group == "" && options.Scenario.IsUpgraded(process)
+		if process.Role == devnet.RoleValidator || process.Group == devnet.HonestGroup || isUpgradedGateway {
 			process.Executable = path
-		} else if process.Group == devnet.HonestGroup {
-			process.Executable = path
+		}
+		if process.Group == devnet.HonestGroup {
 			setNetworkArgument(process, previousNetworkFileName)
 			err = errors.Join(err, writePreviousNetwork(process))
 		}
@@ -75,19 +73,12 @@ func setNetworkArgument(relayer *devnet.Process, fileName string) {
 	relayer.Arguments[slices.Index(relayer.Arguments, "--network")+1] = filepath.Join(relayer.Name, fileName)
 }
 
-// writePreviousNetwork omits the keys that release 0.1.0 rejects. Such a relayer knows only the validators.
+// writePreviousNetwork lists one gateway per entry, as release 0.2.0 requires.
 func writePreviousNetwork(relayer *devnet.Process) error {
-	text, err := os.ReadFile(relayer.NetworkPath())
+	file, err := client.LoadNetwork(relayer.NetworkPath())
 	if err != nil {
 		return err
 	}
-	var keys map[string]any
-	if err := toml.Unmarshal(text, &keys); err != nil {
-		return err
-	}
-	text, err = toml.Marshal(map[string]any{"version": 1, "genesis_time": keys["genesis_time"], "ledgers": keys["ledgers"]})
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(filepath.Join(relayer.Directory(), previousNetworkFileName), text, 0o644)
+	file.Gateways = file.ListGatewayURLs()
+	return file.Save(filepath.Join(relayer.Directory(), previousNetworkFileName))
 }

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -13,7 +14,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/proofrelay/proofrelay/internal/bench/accounts"
-	"github.com/proofrelay/proofrelay/internal/bench/partition"
+	"github.com/proofrelay/proofrelay/internal/bench/link"
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/genesis"
@@ -31,11 +32,11 @@ type Options struct {
 	MinimumFee protocol.Amount
 	Directory  string
 	BasePort   int
-	// Links, if set, carries every connection to a validator.
-	Links *partition.Network
+	// Proxy, if set, applies the scenario's sites, partitions and cuts.
+	Proxy *link.Proxy
 	// Cluster is nil for a devnet on this machine.
 	Cluster *Cluster
-	// PreviousBinary is the proofrelay of release 0.1.0, on which a scenario with activation_s starts.
+	// PreviousBinary is the proofrelay of release 0.2.0, on which a scenario with activation_s starts.
 	PreviousBinary string
 }
 
@@ -61,9 +62,13 @@ func buildLayout(definition *scenario.Scenario) devnet.Options {
 	layout.DemoAccounts = nil
 	layout.Relayers = definition.Relayers
 	layout.GatewayCount = definition.Gateways
-	layout.RelayersUseGateways = definition.Gateways > 0
+	layout.RelayersUseGateways = definition.Gateways > 0 && !definition.RelayersUseValidators
+	// Release 0.2.0 has no such listener.
+	layout.HasRelayListeners = !definition.HasAction(scenario.ActionUpgrade)
+	layout.GatewayOperatorCount = definition.GatewayOperators
+	layout.HasGatewayKeys = !definition.OmitGatewayKeys && len(definition.Activations) == 0 && !definition.HasAction(scenario.ActionUpgrade)
 	if len(definition.Activations) > 0 {
-		layout.GenesisVersion = protocol.Version1
+		layout.GenesisVersion = protocol.Version2
 	}
 	for index := range layout.Ledgers {
 		ledger := &layout.Ledgers[index]
@@ -92,9 +97,10 @@ func Create(options Options) (*devnet.Devnet, error) {
 	layout.EditConfig = func(_ *devnet.Process, validator *config.Validator) {
 		settingsErr = applySettings(options.Scenario.ValidatorSettings, validator)
 	}
-	if options.Links != nil {
-		layout.RewriteLink = func(link devnet.Link) (string, error) { return options.Links.AddLink(link.From, link.To, link.Address) }
+	if options.Proxy != nil {
+		layout.RewriteLink = options.routeLink
 	}
+	keySeed := rand.Uint64()
 	// Both ledgers share the genesis time, so moving it back shortens the start and changes no latency.
 	layout.GenesisTime = time.Now().Add(firstSlotDelay - max(layout.Ledgers[0].BlockInterval, layout.Ledgers[1].BlockInterval, firstSlotDelay)).UTC().Truncate(time.Second)
 	if cluster := options.Cluster; cluster != nil {
@@ -104,19 +110,30 @@ func Create(options Options) (*devnet.Devnet, error) {
 		layout.RelayerHosts = cluster.RelayerHosts
 		layout.GatewayHosts = cluster.GatewayHosts
 		layout.GenesisTime = cluster.GenesisTime.UTC()
-		layout.DeriveKey = func(name string) protocol.PrivateKey {
-			return protocol.NewPrivateKey(protocol.HashBytes(fmt.Appendf(nil, "proofrelay-bench process %d %s", cluster.KeySeed, name)))
-		}
+		keySeed = cluster.KeySeed
+		layout.DeriveKey = func(name string) protocol.PrivateKey { return protocol.NewPrivateKey(deriveSeed(keySeed, name)) }
 	}
 	network, err := devnet.Create(layout)
 	if err = errors.Join(settingsErr, err); err != nil {
 		return nil, err
 	}
 	assignBehaviors(network, options.Scenario)
-	if err := assignPreviousBinary(network, options.PreviousBinary); err != nil {
-		return nil, err
+	if options.Scenario.TLS {
+		err = enableTLS(network, deriveSeed(keySeed, authorityFileName))
 	}
-	return network, errors.Join(writeUnproxiedNetwork(network), hideValidatorsFromRelayers(network), network.Save())
+	return network, errors.Join(err, writeNetworkFiles(network, options.Scenario), assignPreviousBinary(network, options), network.Save())
+}
+
+func deriveSeed(keySeed uint64, name string) protocol.Hash {
+	return protocol.HashBytes(fmt.Appendf(nil, "proofrelay-bench process %d %s", keySeed, name))
+}
+
+func (o Options) routeLink(route devnet.Link) (string, error) {
+	isFromRelayer := strings.HasPrefix(route.From, string(devnet.RoleRelayer))
+	if isFromRelayer && o.Scenario.Gateways > 0 && !strings.HasPrefix(route.To, string(devnet.RoleGateway)) {
+		return route.Address, nil // writeNetworkFiles removes this link, so it needs no listener.
+	}
+	return o.Proxy.AddLink(o.Scenario.GetLinkConditions(route.From, route.To), route.Address)
 }
 
 func fundAccounts(layout *devnet.Options, funded *accounts.Set, customerCount int) {

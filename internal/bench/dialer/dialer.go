@@ -1,7 +1,7 @@
 // Package dialer opens the connections of wallets and customers. It gives each client its own loopback
-// address, counts the bytes on its sockets, and applies the scenario's partitions.
+// address, counts the bytes on its sockets, and applies the scenario's delays and partitions.
 //
-// A partition is applied here and not by the proxies of package partition, which would need two more
+// Those are applied here and not by a link.Proxy, which would need two more
 // file descriptors per connection and would hide the client's address from the server.
 package dialer
 
@@ -15,17 +15,36 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/bench/link"
 )
 
 const dialTimeout = 5 * time.Second
 
+// Links describes the network between the clients and the endpoints.
+type Links struct {
+	// Conditions is keyed by HOST:PORT.
+	Conditions map[string]link.Conditions
+	// StartTime is the time of offset 0. It is zero until the load is scheduled.
+	StartTime time.Time
+}
+
 // Dialer is safe for concurrent use.
 type Dialer struct {
-	// Outages maps a HOST:PORT to the periods in which it is unreachable.
-	Outages map[string][]Period
+	conditions map[string]link.Conditions
+	clock      link.Clock
 
 	connectionCount, byteCount atomic.Uint64
 }
+
+// New returns a dialer over links.
+func New(links Links) *Dialer {
+	dialer := &Dialer{conditions: links.Conditions}
+	dialer.SetStartTime(links.StartTime)
+	return dialer
+}
+
+// SetStartTime replaces Links.StartTime, also for open connections.
+func (d *Dialer) SetStartTime(startTime time.Time) { d.clock.SetStartTime(startTime) }
 
 // SelectLoopbackAddress returns the address of the client at index. Indexes below 2^23 give distinct addresses,
 // and none is in 127.0.0.0/16, which validators, gateways and relayers use.
@@ -47,8 +66,8 @@ func (d *Dialer) BindSource(source netip.Addr) client.DialFunc {
 func (d *Dialer) Dial(ctx context.Context, source netip.Addr, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	outages := schedule(d.Outages[address])
-	if err := outages.waitUntilReachable(ctx); err != nil {
+	path := link.Path{Conditions: d.conditions[address], Clock: &d.clock}
+	if err := path.WaitForHandshake(ctx); err != nil {
 		return nil, fmt.Errorf("dial %s: %w", address, err)
 	}
 	var settings net.Dialer
@@ -60,11 +79,7 @@ func (d *Dialer) Dial(ctx context.Context, source netip.Addr, address string) (n
 		return nil, err
 	}
 	d.connectionCount.Add(1)
-	counted := &countingConnection{Conn: socket, byteCount: &d.byteCount}
-	if len(outages) == 0 {
-		return counted, nil
-	}
-	return newStallingConnection(counted, outages), nil
+	return path.Wrap(&countingConnection{Conn: socket, byteCount: &d.byteCount}), nil
 }
 
 type countingConnection struct {

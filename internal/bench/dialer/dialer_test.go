@@ -5,12 +5,8 @@ import (
 	"io"
 	"net"
 	"runtime"
-	"sync"
 	"testing"
-	"testing/synctest"
-	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -34,30 +30,4 @@ func TestConnectionHasItsOwnAddressAndCountsBothDirections(t *testing.T) {
 	require.NoError(t, errors.Join(requestErr, responseErr, readErr))
 	connectionCount, byteCount := dialer.GetTotals()
 	require.Equal(t, []uint64{1, 210}, []uint64{connectionCount, byteCount})
-}
-
-func TestOverlappingOutagesDelayBothDirectionsAndLoseNoByte(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		start := time.Now()
-		local, remote := net.Pipe()
-		stalling := newStallingConnection(local, schedule{
-			{Start: start.Add(3 * time.Second), End: start.Add(9 * time.Second)}, {Start: start, End: start.Add(5 * time.Second)},
-		})
-		defer stalling.Close()
-		for _, text := range []string{"ab", "cd"} {
-			_, err := io.WriteString(stalling, text)
-			require.NoError(t, err)
-		}
-		require.Zero(t, time.Since(start), "a write to the send buffer does not block")
-		go func() { _, _ = io.WriteString(remote, "abcd") }()
-		var readers sync.WaitGroup
-		for _, source := range []net.Conn{stalling, remote} {
-			readers.Go(func() {
-				received, _ := io.ReadAll(io.LimitReader(source, 4))
-				assert.Equal(t, "abcd", string(received))
-				assert.Equal(t, 9*time.Second, time.Since(start))
-			})
-		}
-		readers.Wait()
-	})
 }

@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/proofrelay/proofrelay/internal/bench/partition"
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/poll"
@@ -32,21 +31,15 @@ type Injector struct {
 
 	faults    []scenario.Fault
 	processes []*controlledProcess
-	links     *partition.Network
 }
 
-// NewInjector returns an injector of faults into processes. links may be nil without a partition.
-func NewInjector(faults []scenario.Fault, processes []*devnet.Process, links *partition.Network) (*Injector, error) {
-	injector := &Injector{faults: faults, links: links}
-	for index, fault := range faults {
-		if fault.Action == scenario.ActionPartition && links == nil {
-			return nil, fmt.Errorf("faults[%d].action is %q, which only `run` applies; on several hosts, partition the real network", index, fault.Action)
-		}
-	}
+// NewInjector returns an injector of faults into processes. It only logs partitions and cuts, which package link applies.
+func NewInjector(faults []scenario.Fault, processes []*devnet.Process) *Injector {
+	injector := &Injector{faults: faults}
 	for _, process := range processes {
 		injector.processes = append(injector.processes, &controlledProcess{Process: process})
 	}
-	return injector, nil
+	return injector
 }
 
 // GetLeadTime returns how long before the start of the load Run must be called, which is positive
@@ -71,7 +64,7 @@ func (i *Injector) Run(ctx context.Context, start time.Time) error {
 			}})
 		})
 		for _, process := range i.processes {
-			if !fault.Target.Matches(process.Process) {
+			if fault.Action.AffectsLinks() || !fault.Target.Matches(process.Process) {
 				continue
 			}
 			group.Go(func() error {
@@ -126,15 +119,6 @@ func (i *Injector) planFault(faultIndex int, process *controlledProcess) []step 
 		return []step{
 			{begin - backupAge, func() error { return process.backUpData(backupDirectory) }},
 			kill, {begin, func() error { return process.restoreData(backupDirectory) }}, restart,
-		}
-	case fault.Action == scenario.ActionPartition:
-		var heal func()
-		return []step{
-			{begin, func() error {
-				heal = i.links.Isolate(partition.Member{Name: process.Name, Side: int64(begin)})
-				return nil
-			}},
-			{end, func() error { heal(); return nil }},
 		}
 	default:
 		return []step{kill, restart}

@@ -23,8 +23,7 @@ func startProcess(t *testing.T, faults ...scenario.Fault) (*Injector, *devnet.Pr
 	require.NoError(t, os.MkdirAll(process.DataDirectory(), 0o700))
 	require.NoError(t, process.Start())
 	t.Cleanup(func() { require.NoError(t, process.Kill()) })
-	injector, err := NewInjector(faults, []*devnet.Process{process}, nil)
-	require.NoError(t, err)
+	injector := NewInjector(faults, []*devnet.Process{process})
 	var plans [][]step
 	for faultIndex := range faults {
 		plans = append(plans, injector.planFault(faultIndex, injector.processes[0]))

@@ -39,6 +39,8 @@ const (
 	// maxAlteredSize bounds the responses that the proxy buffers. It passes larger ones on unchanged.
 	maxAlteredSize     = 64 << 10
 	maxCachedResponses = 10_000
+	// maxUpstreamConnections is needed because net/http dials once per request that finds all connections busy.
+	maxUpstreamConnections = 32
 )
 
 // ListBehaviors returns the names that NewProxy accepts, sorted.
@@ -47,6 +49,7 @@ func ListBehaviors() []string { return []string{behaviorDrop, behaviorLie, behav
 type proxy struct {
 	behavior     string
 	countAttempt func()
+	upstream     *url.URL
 	transport    http.RoundTripper
 	gateway      proofrelayv1connect.GatewayServiceClient
 
@@ -66,38 +69,37 @@ func NewProxy(behavior, upstreamAddress string, countAttempt func()) (http.Handl
 	if !slices.Contains(ListBehaviors(), behavior) {
 		return nil, fmt.Errorf("behavior is %q, expected one of %q", behavior, ListBehaviors())
 	}
-	transport := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true}
+	transport := &http.Transport{Protocols: new(http.Protocols), DisableCompression: true, MaxConnsPerHost: maxUpstreamConnections}
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	upstream := &url.URL{Scheme: "http", Host: upstreamAddress}
-	p := &proxy{
-		behavior: behavior, countAttempt: countAttempt, transport: transport, firstResponses: map[string][]byte{},
-		gateway: proofrelayv1connect.NewGatewayServiceClient(&http.Client{Transport: transport}, upstream.String()),
-	}
+	p := &proxy{behavior: behavior, countAttempt: countAttempt, upstream: upstream, transport: transport, firstResponses: map[string][]byte{}}
+	p.gateway = proofrelayv1connect.NewGatewayServiceClient(&http.Client{Transport: p}, upstream.String())
 	router := http.NewServeMux()
 	router.Handle("/", &httputil.ReverseProxy{
 		Transport: p,
 		ErrorLog:  log.New(io.Discard, "", 0), // Clients cancel hedged requests all the time.
 		Rewrite: func(request *httputil.ProxyRequest) {
 			request.SetURL(upstream)
-			request.Out.Header.Set(forwardedHeader, getClientAddress(request.In.Header, request.In.RemoteAddr))
-			request.Out.Header.Del("Accept-Encoding")
 		},
 	})
 	const watchPath = proofrelayv1connect.GatewayServiceWatchTransactionProcedure
 	router.Handle(watchPath, connect.NewServerStreamHandler(watchPath, p.watchTransaction))
+	router.HandleFunc("GET /v1/wallet", p.serveWalletSocket)
 	if behavior == behaviorDrop {
 		const submitPath = proofrelayv1connect.LedgerServiceSubmitTransactionsProcedure
 		router.Handle("/{ledger}"+submitPath, connect.NewUnaryHandlerSimple(submitPath, p.dropTransactions))
 	}
-	return router, nil
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		host, _, _ := net.SplitHostPort(request.RemoteAddr) // The server has formatted the address.
+		ctx := context.WithValue(request.Context(), clientAddressKey{}, cmp.Or(request.Header.Get(forwardedHeader), host))
+		router.ServeHTTP(writer, request.WithContext(ctx))
+	}), nil
 }
 
 const forwardedHeader = "X-Forwarded-For"
 
-func getClientAddress(header http.Header, peerAddress string) string {
-	host, _, _ := net.SplitHostPort(peerAddress) // The server has formatted the address.
-	return cmp.Or(header.Get(forwardedHeader), host)
-}
+// clientAddressKey is the context key of the value of forwardedHeader.
+type clientAddressKey struct{}
 
 func (p *proxy) dropTransactions(_ context.Context, request *proofrelayv1.SubmitTransactionsRequest) (*proofrelayv1.SubmitTransactionsResponse, error) {
 	p.countAttempt()
@@ -107,10 +109,12 @@ func (p *proxy) dropTransactions(_ context.Context, request *proofrelayv1.Submit
 
 // RoundTrip forwards a request, and alters the body of a successful unary response.
 func (p *proxy) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.Header.Set(forwardedHeader, request.Context().Value(clientAddressKey{}).(string))
+	request.Header.Del("Accept-Encoding")
 	if p.behavior == behaviorDrop || request.Header.Get("Content-Type") != "application/proto" {
 		return p.transport.RoundTrip(request)
 	}
-	request = request.Clone(request.Context())
 	requestBody, _ := peekBody(&request.Body)
 	response, err := p.transport.RoundTrip(request)
 	if err != nil || response.StatusCode != http.StatusOK {

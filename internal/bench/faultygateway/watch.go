@@ -18,31 +18,33 @@ type (
 )
 
 func (p *proxy) watchTransaction(ctx context.Context, request *connect.Request[watchRequest], stream *connect.ServerStream[watchUpdate]) error {
+	return p.forwardWatch(ctx, request.Msg, stream.Send)
+}
+
+func (p *proxy) forwardWatch(ctx context.Context, request *watchRequest, sendUpdate func(*watchUpdate) error) error {
 	p.countAttempt()
 	if p.behavior == behaviorLie && rand.IntN(2) == 0 {
-		return stream.Send(p.inventResult())
+		return sendUpdate(p.inventResult())
 	}
-	if transaction, err := protocol.DecodeTransaction(request.Msg.GetTransaction()); err == nil && p.behavior == behaviorDrop {
+	if transaction, err := protocol.DecodeTransaction(request.GetTransaction()); err == nil && p.behavior == behaviorDrop {
 		// Watching the ID alone gives real heartbeats, with advancing heights.
-		request.Msg.Id = protocol.SignedTransaction(request.Msg.GetTransaction()).ID().String()
-		request.Msg.ValidUntilHeight = transaction.ValidUntilHeight
-		request.Msg.Transaction = nil
+		request.Id = protocol.SignedTransaction(request.GetTransaction()).ID().String()
+		request.ValidUntilHeight = transaction.ValidUntilHeight
+		request.Transaction = nil
 	}
-	forwarded := connect.NewRequest(request.Msg)
-	forwarded.Header().Set(forwardedHeader, getClientAddress(request.Header(), request.Peer().Addr))
-	updates, err := p.gateway.WatchTransaction(ctx, forwarded)
+	updates, err := p.gateway.WatchTransaction(ctx, connect.NewRequest(request))
 	if err != nil {
 		return err
 	}
 	defer updates.Close()
 	for updates.Receive() {
-		if err := stream.Send(p.alterUpdate(updates.Msg())); err != nil {
+		if err := sendUpdate(p.alterUpdate(updates.Msg())); err != nil {
 			return err
 		}
 	}
 	// A gateway that has not reached the final state would not end the stream.
 	for p.behavior == behaviorStale && updates.Err() == nil && poll.Sleep(ctx, time.Second) == nil {
-		if err := stream.Send(p.alterUpdate(new(watchUpdate))); err != nil {
+		if err := sendUpdate(p.alterUpdate(new(watchUpdate))); err != nil {
 			return err
 		}
 	}

@@ -33,18 +33,16 @@ type ObservedBlock struct {
 	SeenAt time.Time
 	// CommitTime is the median time of the votes that finalized it.
 	CommitTime time.Time
+	// SlotTime is the start of its slot: the first after the commit of the previous block.
+	SlotTime      time.Time
+	BlockInterval time.Duration
 }
 
 // ListChannelsClosedByRefund returns the ordered channels that the block closed without a request of their
-// opener. A version 1 channel is listed at each of its refunds.
+// opener.
 func (b *ObservedBlock) ListChannelsClosedByRefund() (channelIDs []uint64) {
 	for _, event := range b.Events {
-		switch event := event.(type) {
-		case *protocol.BatchSettled:
-			if event.Batch.Ordered && !protocol.IsSharedStream(event.Batch.StreamID) && event.Refunded.Count() > 0 {
-				channelIDs = append(channelIDs, event.Batch.StreamID)
-			}
-		case *protocol.ChannelsChanged:
+		if event, ok := event.(*protocol.ChannelsChanged); ok {
 			for _, change := range event.Changes {
 				if change.Kind == protocol.ChannelClosed && change.TransactionID.IsZero() {
 					channelIDs = append(channelIDs, change.ChannelID)
@@ -127,6 +125,9 @@ func (f *Follower) downloadBlocks(ctx context.Context, ledgerIndex int, arrivals
 			return fmt.Errorf("follow ledger %s: %w", ledger.ID(), err)
 		}
 		block := &ObservedBlock{Block: verified, LedgerIndex: ledgerIndex, SeenAt: time.Now(), CommitTime: verified.Header.CommitTime()}
+		schedule := ledger.Schedule()
+		block.SlotTime = schedule.GetNextSlotTime(verified.Header.Time())
+		block.BlockInterval = schedule.BlockInterval
 		if block.Summary, err = audit.GetSummary(ledger.ID(), block.Height(), block.Events); err != nil {
 			return err
 		}

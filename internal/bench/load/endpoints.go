@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/poll"
@@ -26,6 +28,8 @@ type endpointPool struct {
 	permits *semaphore.Weighted
 	// waitingCount is the number of requests that wait for a permit.
 	waitingCount atomic.Int64
+	// answerTimes has the time of each endpoint's latest answer, in Unix nanoseconds.
+	answerTimes []atomic.Int64
 }
 
 func newEndpointPool(all []*client.Endpoint) *endpointPool {
@@ -34,9 +38,10 @@ func newEndpointPool(all []*client.Endpoint) *endpointPool {
 		indexes[index] = index
 	}
 	return &endpointPool{
-		endpoints: all,
-		indexes:   endpoints.NewPool(indexes, endpoints.Options[int]{}),
-		permits:   semaphore.NewWeighted(int64(requestsPerEndpoint * len(all))),
+		endpoints:   all,
+		answerTimes: make([]atomic.Int64, len(all)),
+		indexes:     endpoints.NewPool(indexes, endpoints.Options[int]{}),
+		permits:     semaphore.NewWeighted(int64(requestsPerEndpoint * len(all))),
 	}
 }
 
@@ -68,4 +73,11 @@ func (p *endpointPool) releaseEndpoint(index int, suspension time.Duration) {
 	}
 	p.indexes.Release(index)
 	p.permits.Release(1)
+}
+
+// isLostValidator reports whether failure shows a validator that has crashed or is cut off, and is not merely slow.
+func (p *endpointPool) isLostValidator(index int, failure error) bool {
+	// An answer to a concurrent request can arrive just after the failed one began.
+	isSilent := time.Since(time.Unix(0, p.answerTimes[index].Load())) >= requestTimeout-time.Second
+	return !p.endpoints[index].IsGateway() && (isSilent || connect.CodeOf(failure) == connect.CodeUnavailable)
 }

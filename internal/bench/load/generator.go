@@ -3,7 +3,7 @@
 //	Generator.Run   every few milliseconds, collects the transfers that are due, by source
 //	signer          signs each collection as one submission, on any free core
 //	submitter       delivers it to the least busy validator, and to others if that one fails
-//	tracker         asks for another delivery when a block passes over an accepted submission
+//	tracker         asks for another delivery when a block passes over an accepted submission, or its validator is lost
 //
 // A transfer of a wallet goes to package wallet instead of the signer and the submitter.
 //
@@ -88,9 +88,6 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	defer g.stopOperations()
 	g.start = start
 	g.options.Tracker.Start(start, start.Add(g.options.Scenario.GetFaultsEnd()), g)
-	for sourceIndex, source := range g.directions {
-		g.deliveries.Go(func() { source.submitter.resubmitAfterOutages(g.deliveryCtx, sourceIndex) })
-	}
 	if err := g.offerWorkload(ctx); err != nil {
 		return err
 	}
@@ -166,16 +163,6 @@ func (g *Generator) offerTransfers(transfers []assignedTransfer) {
 
 func (g *Generator) startDelivery(submission *tracker.Submission) {
 	g.deliveries.Go(func() { g.directions[submission.SourceIndex].submitter.deliverSubmission(g.deliveryCtx, submission) })
-}
-
-// HandleObsolete implements tracker.Listener.
-func (g *Generator) HandleObsolete(sourceIndex int, transfers []tracker.Transfer) {
-	g.statistics.updateStatistics(func(statistics *Statistics) { statistics.SignedAgain += uint64(len(transfers)) })
-	g.deliveries.Go(func() {
-		submission := g.directions[sourceIndex].signer.signAgain(transfers)
-		g.options.Tracker.AddReplacement(submission)
-		g.startDelivery(submission)
-	})
 }
 
 // HandleOverdue implements tracker.Listener.

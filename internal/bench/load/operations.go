@@ -51,10 +51,6 @@ func (q *operationQueue) addOperation(operation *channelOperation) {
 
 // openChannel opens an ordered channel for owner, and calls onOpened with its ID.
 func (q *operationQueue) openChannel(owner uint64, onOpened func(channelID uint64)) {
-	// No version 1 event names the payer of a channel's fee, so the balance checker could not follow owner.
-	if q.signer.getTip().Trailer.Version() == protocol.Version1 {
-		owner = accounts.ChannelOpenerIndex
-	}
 	denom := q.ledger.Config().Denoms[0]
 	q.addOperation(&channelOperation{sender: owner, onExecuted: onOpened, operation: &protocol.OpenChannel{
 		Ordered: true, Shared: owner == accounts.ChannelOpenerIndex, FeeDenom: denom.Name, Fee: denom.MinimumFee,

@@ -70,7 +70,7 @@ func (s *signer) computeValidUntilHeight(now time.Time) uint64 {
 		tip.Height+protocol.GetMaxValidityBlocks(schedule.BlockInterval))
 }
 
-// newTransaction returns an unsigned transaction for the protocol version of the source's tip.
+// newTransaction returns an unsigned transaction of the source.
 func (s *signer) newTransaction(operation protocol.Operation, now time.Time) protocol.Transaction {
 	return protocol.Transaction{
 		NetworkID:        s.getTip().Trailer.NetworkID,
@@ -98,7 +98,7 @@ func (s *signer) signSubmission(transfers []tracker.Transfer, getOperation func(
 		transfer.Record.PacketDigest = tracker.DigestPacket(buildPacket(operation, transaction.Sender()))
 	}
 	return &tracker.Submission{
-		SourceIndex: s.sourceIndex, ValidUntilHeight: transaction.ValidUntilHeight, Version: transaction.Version(),
+		SourceIndex: s.sourceIndex, ValidUntilHeight: transaction.ValidUntilHeight,
 		Transfers: transfers, EndpointIndex: noEndpoint,
 	}
 }
@@ -125,25 +125,18 @@ func (s *signer) signTransfers(transfers []assignedTransfer) *tracker.Submission
 	})
 }
 
-// signAgain signs the operations of transfers for the current protocol version.
-func (s *signer) signAgain(transfers []tracker.Transfer) *tracker.Submission {
-	return s.signSubmission(transfers, func(index int) *protocol.Transfer {
-		transaction, _ := protocol.DecodeTransaction(transfers[index].Signed) // signSubmission encoded it.
-		return transaction.Operation.(*protocol.Transfer)
-	})
-}
-
 func (s *signer) buildRecord(transfer *workload.Transfer) tracker.Record {
 	return tracker.Record{Offset: transfer.Offset, PhaseIndex: transfer.PhaseIndex, Voucher: s.describeMint(transfer)}
 }
 
-// startWallet hands transfer to a new wallet, which signs it itself.
+// startWallet hands transfer to a wallet, which signs it itself.
 func (s *signer) startWallet(transfer *assignedTransfer) {
 	operation := s.buildOperation(transfer)
 	packet := buildPacket(&operation, s.options.Accounts.GetAddress(transfer.Sender))
 	s.options.Wallets.StartWallet(&wallet.Job{
 		WalletID:            s.options.Tracker.AddWallet(s.sourceIndex, packet, s.buildRecord(&transfer.Transfer)),
 		SourceIndex:         s.sourceIndex,
+		OnlineCount:         transfer.OnlineCount,
 		Sender:              transfer.Sender,
 		Receiver:            operation.Receiver,
 		Denom:               operation.Denom,

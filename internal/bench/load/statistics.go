@@ -19,14 +19,15 @@ type Statistics struct {
 	LastError      string
 	// ResubmittedRequests were accepted, then passed over by a block.
 	ResubmittedRequests uint64
-	// SignedAgain counts the transfers that the activation of version 2 made obsolete.
-	SignedAgain uint64
+	// UpgradeRefusedRequests had a transfer that was refused because of its protocol version.
+	UpgradeRefusedRequests uint64
 	// UpgradeRefusal runs, by source, from the first to the last refusal that the activation caused.
 	UpgradeRefusal    [2]time.Duration
 	firstRefusalTimes [2]time.Time
 }
 
 func (s *Statistics) recordUpgradeRefusal(sourceIndex int, now time.Time) {
+	s.UpgradeRefusedRequests++
 	if s.firstRefusalTimes[sourceIndex].IsZero() {
 		s.firstRefusalTimes[sourceIndex] = now
 	}

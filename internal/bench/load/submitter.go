@@ -8,7 +8,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/bench/tracker"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
@@ -67,27 +66,16 @@ func (s *submitter) deliverSubmission(ctx context.Context, submission *tracker.S
 			avoidedIndexes = append(avoidedIndexes, index)
 			transfers, delay = s.recordResults(current, transfers, rejections)
 		} else {
+			// A lost validator may be the only one with what it accepted last.
+			if s.endpoints.isLostValidator(index, err) {
+				s.tracker.ResubmitDelivered(submission.SourceIndex, index)
+			}
 			delay = s.recordFailure(current, transfers, err)
 			transfers = s.tracker.ListDeliverable(submission)
 		}
 		if len(transfers) > 0 && poll.Sleep(ctx, delay) != nil {
 			return
 		}
-	}
-}
-
-// resubmitAfterOutages runs until ctx ends. Validators that all restart lose what they have accepted, and like
-// the SDK, the load does not wait for a block to show that. Gateways resubmit by themselves.
-func (s *submitter) resubmitAfterOutages(ctx context.Context, sourceIndex int) {
-	if slices.ContainsFunc(s.endpoints.endpoints, (*client.Endpoint).IsGateway) {
-		return
-	}
-	probe := func(ctx context.Context, endpoint *client.Endpoint) (struct{}, error) {
-		_, err := endpoint.Service.WaitForBlock(ctx, connect.NewRequest(new(proofrelayv1.WaitForBlockRequest)))
-		return struct{}{}, err
-	}
-	for startTime := range endpoints.WatchOutages(ctx, s.endpoints.endpoints, probe) {
-		s.tracker.ResubmitDelivered(sourceIndex, startTime.Add(requestTimeout))
 	}
 }
 
@@ -123,6 +111,9 @@ func (s *submitter) sendRequest(ctx context.Context, index int, transfers []*tra
 	start := time.Now()
 	rejections, err := s.endpoints.endpoints[index].Submit(requestCtx, transactions)
 	latency := time.Since(start)
+	if err == nil || connect.CodeOf(err) == connect.CodeResourceExhausted {
+		s.endpoints.answerTimes[index].Store(time.Now().UnixNano())
+	}
 	var suspension time.Duration
 	s.statistics.updateStatistics(func(statistics *Statistics) {
 		switch {
@@ -156,8 +147,6 @@ func (s *submitter) recordResults(current *delivery, transfers []*tracker.Transf
 		switch code := protocol.GetRejectionCode(rejections[index]); {
 		case rejections[index] == nil:
 			accepted = append(accepted, transfer)
-		case code == protocol.CodeObsoleteVersion:
-		// The tracker asks for a new signature once it has seen the first version 2 block.
 		case code == tracker.ReasonOverloaded && current.mayDrop:
 			s.tracker.Reject(transfer, code)
 		case code == tracker.ReasonOverloaded || code == protocol.CodeUpgradePending:

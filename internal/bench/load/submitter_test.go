@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -98,6 +99,38 @@ func TestDeliveryMovesOnUntilAcceptedOrRejectedByMoreThanAThird(t *testing.T) {
 				require.Equal(t, test.expectedRequests, requestCounts)
 				require.Equal(t, test.expectedRejected, submitter.tracker.GetTotals().Rejected)
 			})
+		})
+	}
+}
+
+type overdueCounter struct {
+	tracker.Listener
+	count int
+}
+
+func (c *overdueCounter) HandleOverdue(*tracker.Submission) { c.count++ }
+
+func TestOnlyASilentValidatorCausesAResubmissionOfWhatItAccepted(t *testing.T) {
+	for failure, expectedCount := range map[answer]int{answerTimeout: 1, answerOverloaded: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			answers := make(chan answer, 3)
+			for _, next := range []answer{answerAccepted, failure, answerAccepted} {
+				answers <- next
+			}
+			validator := mockValidator{nextAnswer: func() answer { return <-answers }}
+			submitter := &submitter{
+				endpoints: newEndpointPool([]*client.Endpoint{{URL: endpointtest.URL, HTTPClient: endpointtest.NewHTTPClient(validator)}}),
+				tracker:   tracker.New(new(violation.Log), true), statistics: new(statisticsRecorder),
+			}
+			listener := new(overdueCounter)
+			submitter.tracker.Start(time.Now(), time.Now(), listener)
+			for range 2 {
+				submission := &tracker.Submission{Transfers: make([]tracker.Transfer, 1), EndpointIndex: noEndpoint}
+				submitter.tracker.Add(submission)
+				submitter.deliverSubmission(t.Context(), submission)
+				time.Sleep(requestTimeout)
+			}
+			require.Equal(t, expectedCount, listener.count)
 		})
 	}
 }

@@ -17,6 +17,7 @@ func (m *Monitor) GetFigures(relayBytes map[string]uint64, windows *scenario.Gro
 		Rejections: map[string]uint64{}, DoubleSigns: m.countConflictingVotes(), CPUPerTransfer: map[string]float64{},
 		Roles: map[string]*report.RoleFigures{}, Stages: map[string]map[string]*report.Quantiles{}, Growth: map[string]*report.Growth{},
 		Validators: map[string]*report.ProcessUsage{}, Gateways: map[string]*report.ProcessUsage{}, Series: buildSeries(m.samples),
+		RejectedProposals: map[string]uint64{},
 	}
 	for ledgerIndex, validators := range m.validators {
 		ledgerID := scenario.Ledgers[ledgerIndex].ID
@@ -30,7 +31,9 @@ func (m *Monitor) GetFigures(relayBytes map[string]uint64, windows *scenario.Gro
 		for _, reason := range totals.listLabels(metricRejections) {
 			figures.Rejections[reason] += uint64(totals.getValue(metricRejections, reason))
 		}
-		figures.Stages[ledgerID] = describeStages(subtractCounters(m.samples, ledgerIndex))
+		duringLoad := subtractCounters(m.samples, ledgerIndex)
+		figures.RejectedProposals[ledgerID] = uint64(duringLoad.getValue(metricRejectedProposals, ""))
+		figures.Stages[ledgerID] = describeStages(duringLoad)
 		if seconds, ok := computeCPUPerTransfer(m.samples, ledgerIndex); ok {
 			figures.CPUPerTransfer[ledgerID] = report.Divide(seconds*1e6, float64(len(validators)))
 		}

@@ -19,15 +19,16 @@ import (
 
 // Names of the metrics that the report uses.
 const (
-	metricStartTime        = "process_start_time_seconds"
-	metricCPU              = "process_cpu_seconds_total"
-	metricResident         = "process_resident_memory_bytes"
-	metricDisk             = "proofrelay_data_directory_bytes"
-	metricNetwork          = "proofrelay_network_bytes_total"
-	metricRelayIngress     = "proofrelay_relay_ingress_bytes_total"
-	metricRejections       = "proofrelay_relay_rejections_total"
-	metricConflictingVotes = "proofrelay_conflicting_votes_total"
-	metricStages           = "proofrelay_stage_seconds"
+	metricStartTime         = "process_start_time_seconds"
+	metricCPU               = "process_cpu_seconds_total"
+	metricResident          = "process_resident_memory_bytes"
+	metricDisk              = "proofrelay_data_directory_bytes"
+	metricNetwork           = "proofrelay_network_bytes_total"
+	metricRelayIngress      = "proofrelay_relay_ingress_bytes_total"
+	metricRejections        = "proofrelay_relay_rejections_total"
+	metricConflictingVotes  = "proofrelay_conflicting_votes_total"
+	metricRejectedProposals = "proofrelay_rejected_proposals_total"
+	metricStages            = "proofrelay_stage_seconds"
 	// metricStageSums is the key of the sums of metricStages.
 	metricStageSums = metricStages + "_sum"
 )
@@ -36,6 +37,7 @@ const (
 var keptLabels = map[string]string{
 	metricStartTime: "", metricCPU: "", metricResident: "", metricDisk: "", metricRelayIngress: "", metricConflictingVotes: "",
 	misbehavior.AttemptsMetric: "", metricNetwork: "direction", metricRejections: "reason", metricStages: "stage",
+	metricRejectedProposals: "",
 }
 
 type seriesKey struct {

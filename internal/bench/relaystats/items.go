@@ -28,11 +28,9 @@ type blockEffects struct {
 	counts map[protocol.RelayKey]int
 }
 
-// matchesItems reports whether an endpoint's answer has the items of the block. A version 1 header may commit
-// to inline bodies, which no answer has.
+// matchesItems reports whether an endpoint's answer has the items of the block.
 func (e blockEffects) matchesItems(items [][]byte) bool {
-	return e.header.Trailer.Version() == protocol.Version1 ||
-		bytes.Equal(cmttypes.ToTxs(items).Hash(), e.header.Consensus.DataHash)
+	return bytes.Equal(cmttypes.ToTxs(items).Hash(), e.header.Consensus.DataHash)
 }
 
 func countEffects(events []protocol.Event) map[protocol.RelayKey]int {

@@ -41,6 +41,8 @@ type ProcessFigures struct {
 	Rejections        map[string]uint64 `json:"rejections"`
 	// DoubleSigns counts the conflicting votes that validators have observed.
 	DoubleSigns uint64 `json:"double_signs"`
+	// RejectedProposals counts, by ledger, how often a validator rejected a proposal. All validators are honest.
+	RejectedProposals map[string]uint64 `json:"rejected_proposals" keys:"ledger"`
 	// CPUPerTransfer is the mean CPU time of a ledger's validators while it was a source of load,
 	// over the transfers that it saved.
 	CPUPerTransfer map[string]float64 `json:"cpu_per_transfer_us" keys:"ledger"`

@@ -58,6 +58,11 @@ func (r *Report) addShard(shard *Report) {
 	r.SavedRate = Round(r.SavedRate + shard.SavedRate)
 	r.Recovery = max(r.Recovery, shard.Recovery)
 	r.LiveProtocolEntries = max(r.LiveProtocolEntries, shard.LiveProtocolEntries)
+	r.Slowest = mergeSlowest(r.Slowest, shard.Slowest)
+	r.MissedSlots += shard.MissedSlots
+	for ledgerID, count := range shard.MissedSlotsBySource {
+		r.MissedSlotsBySource[ledgerID] += count
+	}
 	for faultEnd, seconds := range shard.SlowCreditRecovery {
 		r.AddSlowCreditRecovery(faultEnd, seconds)
 	}
@@ -82,7 +87,7 @@ func (r *Report) addShard(shard *Report) {
 		r.Wallet.addShard(shard.Wallet)
 	}
 	if r.Upgrade != nil && shard.Upgrade != nil {
-		r.Upgrade.SignedAgain += shard.Upgrade.SignedAgain
+		r.Upgrade.Refused += shard.Upgrade.Refused
 		for ledgerID, seconds := range shard.Upgrade.Refusal {
 			r.Upgrade.Refusal[ledgerID] = max(r.Upgrade.Refusal[ledgerID], seconds)
 		}

@@ -1,4 +1,4 @@
-// Package report defines the benchmark report, and judges it against a scenario.
+// Package report defines the benchmark report, and evaluates it against a scenario.
 // docs/benchmarks.md describes each key.
 //
 // A map field's `keys` tag names the set that its keys come from, so that a mistyped key in a
@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"time"
 
 	"github.com/proofrelay/proofrelay/internal/bench/histogram"
 	"github.com/proofrelay/proofrelay/internal/bench/scenario"
@@ -28,11 +29,14 @@ type Report struct {
 	Trace    string `json:"trace,omitempty"`
 	Seed     uint64 `json:"seed"`
 	Fee      string `json:"fee"`
+	// StartTime is the time of offset 0.
+	StartTime time.Time `json:"start_time"`
+	TLS       bool      `json:"tls"`
 	// Shard is set in a report that covers only part of the load.
 	Shard          *Shard             `json:"shard,omitempty"`
 	BlockIntervals map[string]float64 `json:"block_interval_s" keys:"ledger"`
 
-	// Passed, Failures and MissedTargets are set by Judge.
+	// Passed, Failures and MissedTargets are set by EvaluateBounds.
 	Passed        bool     `json:"passed"`
 	Failures      []string `json:"failures"`
 	MissedTargets []string `json:"missed_targets"`
@@ -42,18 +46,21 @@ type Report struct {
 	ViolationCount uint64                `json:"violation_count"`
 
 	Counts
-	RejectedByReason map[string]uint64   `json:"rejected_by_reason"`
-	RefundedBySource map[string]uint64   `json:"refunded_by_source" keys:"ledger"`
-	OfferedRate      float64             `json:"offered_per_s"`
-	SavedRate        float64             `json:"saved_per_s"`
-	CreditLatency    map[string]*Latency `json:"credit_latency_s" keys:"ledger"`
-	SaveLatency      map[string]*Latency `json:"save_latency_s" keys:"ledger"`
-	Phases           map[string]*Phase   `json:"phases,omitempty" keys:"phase"`
-	Recovery         float64             `json:"recovery_s"`
-	LoadGenerator    LoadGenerator       `json:"load_generator"`
+	RejectedByReason    map[string]uint64   `json:"rejected_by_reason"`
+	RefundedBySource    map[string]uint64   `json:"refunded_by_source" keys:"ledger"`
+	OfferedRate         float64             `json:"offered_per_s"`
+	SavedRate           float64             `json:"saved_per_s"`
+	CreditLatency       map[string]*Latency `json:"credit_latency_s" keys:"ledger"`
+	SaveLatency         map[string]*Latency `json:"save_latency_s" keys:"ledger"`
+	Phases              map[string]*Phase   `json:"phases,omitempty" keys:"phase"`
+	MissedSlots         uint64              `json:"missed_slots"`
+	MissedSlotsBySource map[string]uint64   `json:"missed_slots_by_source" keys:"ledger"`
+	Slowest             []Credit            `json:"slowest"`
+	Recovery            float64             `json:"recovery_s"`
+	LoadGenerator       LoadGenerator       `json:"load_generator"`
 	// SlowCreditRecovery is indexed by the offset of a fault's end, in whole seconds.
 	SlowCreditRecovery map[string]float64 `json:"slow_credit_recovery_s,omitempty"`
-	// Wallet is set if the load has wallets, and Upgrade if the network starts at version 1.
+	// Wallet is set if the load has wallets, and Upgrade if the scenario has activation_s.
 	Wallet  *Wallet  `json:"wallet,omitempty"`
 	Upgrade *Upgrade `json:"upgrade,omitempty"`
 
@@ -136,13 +143,13 @@ type FinalReplay struct {
 	Accepted   int `json:"accepted"`
 }
 
-// Upgrade describes what the batching client saw of the activation of version 2.
+// Upgrade describes what the batching client saw of the activation of the latest protocol version.
 type Upgrade struct {
 	ActivationHeights map[string]uint64 `json:"activation_height" keys:"ledger"`
 	// Refusal runs, by source ledger, from the first to the last transfer that was refused as retryable.
 	Refusal map[string]float64 `json:"refusal_s" keys:"ledger"`
-	// SignedAgain counts the transfers that were signed for version 1, and unsaved at the activation.
-	SignedAgain uint64 `json:"signed_again"`
+	// Refused counts the requests with such a refusal.
+	Refused uint64 `json:"refused_requests"`
 }
 
 // New returns an empty report.
@@ -150,7 +157,7 @@ func New() *Report {
 	return &Report{
 		Version: FormatVersion, Violations: []violation.Violation{}, RejectedByReason: map[string]uint64{}, BlockIntervals: map[string]float64{},
 		CreditLatency: map[string]*Latency{}, SaveLatency: map[string]*Latency{}, Phases: map[string]*Phase{},
-		MisbehaviorAttempts: map[string]uint64{}, CustomersAccepted: map[string]uint64{},
+		MisbehaviorAttempts: map[string]uint64{}, CustomersAccepted: map[string]uint64{}, MissedSlotsBySource: map[string]uint64{},
 		RefundedBySource: map[string]uint64{scenario.Ledgers[0].ID: 0, scenario.Ledgers[1].ID: 0},
 	}
 }

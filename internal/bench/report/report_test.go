@@ -2,6 +2,7 @@ package report
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,7 +31,7 @@ func TestEachUnconditionalFailureFailsTheRun(t *testing.T) {
 	} {
 		report := buildPassingReport()
 		edit(report)
-		require.NoError(t, report.Judge(new(scenario.Scenario)))
+		require.NoError(t, report.EvaluateBounds(new(scenario.Scenario)))
 		require.False(t, report.Passed, expected)
 		require.Contains(t, report.FormatSummary(), "FAILURE: "+expected)
 	}
@@ -54,11 +55,11 @@ func TestRequiredBoundFailsTheRunAndTargetDoesNot(t *testing.T) {
 		report := buildPassingReport()
 		bounds := map[string]scenario.Bound{test.key: test.bound}
 		require.NoError(t, CheckKeys(&scenario.Scenario{Require: bounds}))
-		require.NoError(t, report.Judge(&scenario.Scenario{Require: bounds}))
+		require.NoError(t, report.EvaluateBounds(&scenario.Scenario{Require: bounds}))
 		require.ElementsMatch(t, test.expectedMisses, report.Failures, test.key)
 		require.Equal(t, test.expectedMisses == nil, report.Passed, test.key)
 
-		require.NoError(t, report.Judge(&scenario.Scenario{Targets: bounds}))
+		require.NoError(t, report.EvaluateBounds(&scenario.Scenario{Targets: bounds}))
 		require.ElementsMatch(t, test.expectedMisses, report.MissedTargets, test.key)
 		require.True(t, report.Passed, test.key)
 	}
@@ -77,6 +78,8 @@ func TestShardsMergeExactlyThroughFiles(t *testing.T) {
 		shard.Shard = &Shard{Index: index, Count: 2}
 		shard.Recovery = float64(index)
 		shard.AddSlowCreditRecovery("20", float64(5-index))
+		shard.MissedSlots = 3
+		shard.Slowest = slices.Repeat([]Credit{{Latency: float64(index)}}, 15)
 		shard.ViolationCount = uint64(index)
 		shard.Counts = Counts{Offered: samples.Count(), Saved: samples.Count(), Credited: samples.Count()}
 		GetOrCreate(shard.CreditLatency, "kestrel").AddSamples(samples)
@@ -96,6 +99,8 @@ func TestShardsMergeExactlyThroughFiles(t *testing.T) {
 	require.Equal(t, Counts{Offered: 100, Saved: 100, Credited: 100}, merged.Counts)
 	require.EqualValues(t, 1, merged.ViolationCount)
 	require.Equal(t, map[string]float64{"20": 5}, merged.SlowCreditRecovery)
+	require.EqualValues(t, 6, merged.MissedSlots)
+	require.Equal(t, append(slices.Repeat([]Credit{{Latency: 1}}, 15), make([]Credit, 5)...), merged.Slowest)
 	latency := merged.CreditLatency["kestrel"]
 	require.Equal(t, []float64{0.01, 0.5, 0.9, 1}, []float64{latency.P50, latency.P99, latency.Max, merged.Recovery})
 }

@@ -68,8 +68,8 @@ func (r *Report) summarizeProcesses(addLine func(string, ...any)) {
 	addLine("mean CPU s/peak MB/disk MB: %s", formatEntries(r.Roles, func(role *RoleFigures) string {
 		return fmt.Sprintf("%.1f/%d/%d", role.MeanCPUSeconds, role.PeakResidentBytes/bytesPerMegabyte, role.DiskBytes/bytesPerMegabyte)
 	}))
-	addLine("source validator CPU us/transfer: %s; relay ingress ratio %.2f; %d double signs",
-		formatEntries(r.CPUPerTransfer, formatNumber), r.RelayIngressRatio, r.DoubleSigns)
+	addLine("source validator CPU us/transfer: %s; relay ingress ratio %.2f; %d double signs; rejected proposals: %s",
+		formatEntries(r.CPUPerTransfer, formatNumber), r.RelayIngressRatio, r.DoubleSigns, formatEntries(r.RejectedProposals, formatNumber))
 	if len(r.Growth) > 0 {
 		addLine("growth (proof p99/execution/memory/disk): %s", formatEntries(r.Growth, func(growth *Growth) string {
 			return fmt.Sprintf("%.2f/%.2f/%.2f/%.2f", growth.ProofP99, growth.ExecutionTime, growth.ResidentMemory, growth.Disk)
@@ -90,11 +90,11 @@ func (r *Report) summarizeTransfers(addLine func(string, ...any)) {
 		generator.Lag.P99, generator.RequestLatency.P99, generator.CPUSeconds, generator.PeakResidentBytes/bytesPerMegabyte,
 		generator.OverloadLatency.Count, generator.FailedRequests, generator.ResubmittedRequests)
 	if r.Wallet != nil {
-		r.Wallet.addSummaryLines(addLine)
+		r.Wallet.addSummaryLines(addLine, r.TLS)
 	}
 	if upgrade := r.Upgrade; upgrade != nil {
-		addLine("upgrade: activation height %s; seconds of refusals %s; %d transfers signed again",
-			formatEntries(upgrade.ActivationHeights, formatNumber), formatEntries(upgrade.Refusal, formatNumber), upgrade.SignedAgain)
+		addLine("upgrade: activation height %s; seconds of refusals %s; %d refused requests",
+			formatEntries(upgrade.ActivationHeights, formatNumber), formatEntries(upgrade.Refusal, formatNumber), upgrade.Refused)
 	}
 	if r.FinalReplay != nil {
 		addLine("final replay: %d deliveries and %d refund requests, %d accepted", r.FinalReplay.Deliveries, r.FinalReplay.Refunds, r.FinalReplay.Accepted)
@@ -112,6 +112,11 @@ func (r *Report) summarizeTransfers(addLine func(string, ...any)) {
 	}
 	if len(r.Phases) > 0 {
 		addLine("credit latency s by phase: %s", formatEntries(r.Phases, func(phase *Phase) string { return formatLatency(&phase.CreditLatency) }))
+	}
+	if len(r.Slowest) > 0 {
+		slowest := r.Slowest[0]
+		addLine("missed slots: %s; slowest credit: from %s, scheduled at %.2f s, saved %.2f, credited %.2f, verified %.2f",
+			formatEntries(r.MissedSlotsBySource, formatNumber), slowest.Source, slowest.Scheduled, slowest.Saved.Time, slowest.Credited.Time, slowest.Verified)
 	}
 	if len(r.CreditLatency) > 0 {
 		addLine("credit latency s: %s", formatEntries(r.CreditLatency, formatLatency))

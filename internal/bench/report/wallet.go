@@ -58,9 +58,9 @@ func (w *Wallet) addShard(shard *Wallet) {
 	w.ComputeMeans()
 }
 
-func (w *Wallet) addSummaryLines(addLine func(string, ...any)) {
-	addLine("wallets: %d completed, %d failed, %d retried; %d at once in %d processes, %d per connection; %.0f CPU s",
-		w.Completed, w.Failed, w.Retried, w.PeakConcurrent, w.ProcessCount, w.WalletsPerConnection, w.CPUSeconds)
+func (w *Wallet) addSummaryLines(addLine func(string, ...any), usesTLS bool) {
+	addLine("wallets: %d completed, %d failed, %d retried; %d at once in %d processes, %d per connection, TLS %t; %.0f CPU s",
+		w.Completed, w.Failed, w.Retried, w.PeakConcurrent, w.ProcessCount, w.WalletsPerConnection, usesTLS, w.CPUSeconds)
 	addLine("per wallet: %.2f requests, %.0f bytes, %.2f connections",
 		w.RequestsPerTransfer, w.BytesPerTransfer, w.ConnectionsPerTransfer)
 	if w.GatewayCPUPerTransfer != nil {

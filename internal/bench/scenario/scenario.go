@@ -4,6 +4,7 @@ package scenario
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -42,7 +43,7 @@ type Seconds float64
 // Duration converts s.
 func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * float64(time.Second)) }
 
-// Scenario is the contents of a scenario file. docs/benchmarks.md describes each key.
+// Scenario is the contents of a scenario file. scenarios/README.md describes each key.
 type Scenario struct {
 	Accounts   int              `json:"accounts"`
 	Validators map[string]int   `json:"validators"`
@@ -56,6 +57,19 @@ type Scenario struct {
 
 	// Gateways is the number of gateway processes. If there are any, clients and relayers know only them.
 	Gateways int `json:"gateways"`
+	// GatewayOperators, if set, is the number of operators to which the gateways are assigned round-robin.
+	GatewayOperators int `json:"gateway_operators"`
+	// OmitGatewayKeys makes each wallet connect to a quorum of operators itself.
+	OmitGatewayKeys bool `json:"omit_gateway_keys"`
+	// GatewayCores, if set, is the number of cores that each gateway has to itself.
+	GatewayCores int `json:"gateway_cores"`
+	// RelayersUseValidators makes the relayers bypass the gateways, as with --endpoints validators.
+	RelayersUseValidators bool `json:"relayers_use_validators"`
+	// TLS makes the gateways serve TLS.
+	TLS   bool  `json:"tls"`
+	Sites Sites `json:"sites"`
+	// OnlineWallets is the number of wallets of ClientOnline, unless a phase sets its own.
+	OnlineWallets int `json:"online_wallets"`
 	// GatewayBehaviors makes that many of the gateways misbehave, from the highest index down.
 	GatewayBehaviors map[string]int `json:"gateway_behaviors"`
 	// Customers maps a behavior to its process count.
@@ -66,8 +80,8 @@ type Scenario struct {
 	TraceClient Client `json:"trace_client"`
 	// WalletsPerConnection above 1 multiplexes wallets, as a reverse proxy does.
 	WalletsPerConnection int `json:"wallets_per_connection"`
-	// Activations, if set, starts the network at protocol version 1. It holds the offset at which each
-	// ledger's governance activates version 2.
+	// Activations, if set, starts the network at protocol version 2. It holds the offset at which each
+	// ledger's governance activates version 3.
 	Activations map[string]Seconds `json:"activation_s"`
 
 	// ValidatorSettings overrides keys of every validator.toml.
@@ -79,7 +93,7 @@ type Scenario struct {
 	// ClosedChannels is the number of further channels to open on a ledger, and to close by a proven
 	// timeout, before the load starts.
 	ClosedChannels map[string]int `json:"closed_channels"`
-	// DropOnOverload counts a request refused with resource_exhausted as rejected, without a retry.
+	// DropOnOverload counts a transfer that is refused for overload as rejected, without a retry.
 	DropOnOverload bool `json:"drop_on_overload"`
 	// Growth, if set, selects the windows of the report's growth ratios.
 	Growth *GrowthWindows `json:"growth"`
@@ -98,7 +112,12 @@ const (
 	ClientBatch Client = "batch"
 	// ClientWallet is a new instance of the SDK for each transfer.
 	ClientWallet Client = "wallet"
+	// ClientOnline is a fixed set of SDK instances that stay connected and take turns.
+	ClientOnline Client = "online"
 )
+
+// IsWallet reports whether each transfer is signed, submitted and verified by a wallet.
+func (c Client) IsWallet() bool { return c == ClientWallet || c == ClientOnline }
 
 // Behaviors lists the valid keys of Scenario.Relayers, Customers and GatewayBehaviors.
 type Behaviors struct {
@@ -115,6 +134,8 @@ type Phase struct {
 	Timeout         []Seconds `json:"timeout_s"`
 	OrderedFraction float64   `json:"ordered_fraction"`
 	Client          Client    `json:"client"`
+	// OnlineWallets is the number of wallets that take turns. It is 0 unless Client is ClientOnline.
+	OnlineWallets int `json:"online_wallets"`
 	// OwnChannels, if set, is the number of senders, each of which has an ordered channel of its own.
 	OwnChannels uint64 `json:"own_channels"`
 	// TransfersPerChannel, if set, is the number of transfers after which a sender replaces its own
@@ -147,9 +168,14 @@ const (
 	ActionWipe      Action = "wipe"
 	ActionRollback  Action = "rollback"
 	ActionPartition Action = "partition"
+	// ActionCut blocks the links between Fault.Target and Fault.Peers.
+	ActionCut Action = "cut"
 	// ActionUpgrade restarts a process of the previous release on the current binary.
 	ActionUpgrade Action = "upgrade"
 )
+
+// AffectsLinks reports whether a applies to the network and not to a process.
+func (a Action) AffectsLinks() bool { return a == ActionPartition || a == ActionCut }
 
 // Fault applies Action to the processes of Target from At until At + Duration.
 type Fault struct {
@@ -157,6 +183,7 @@ type Fault struct {
 	Duration Seconds `json:"duration_s"`
 	Action   Action  `json:"action"`
 	Target   Target  `json:"target"`
+	Peers    Target  `json:"peers"`
 	// Permanent leaves the targets of ActionKill stopped for the rest of the run.
 	Permanent bool `json:"permanent"`
 }
@@ -186,7 +213,7 @@ func Load(path string, behaviors Behaviors) (*Scenario, error) {
 
 // Parse decodes and validates the text of a scenario file.
 func Parse(text []byte, behaviors Behaviors) (*Scenario, error) {
-	scenario := &Scenario{Drain: defaultDrain, LedgerParameters: protocol.NewDefaultLimits(), WalletsPerConnection: 1}
+	scenario := &Scenario{Drain: defaultDrain, LedgerParameters: protocol.NewDefaultLimits(), WalletsPerConnection: 1, Sites: Sites{Count: 1}}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	decoder.UseNumber()
@@ -198,6 +225,11 @@ func Parse(text []byte, behaviors Behaviors) (*Scenario, error) {
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return nil, errors.New("unexpected text after the scenario object")
+	}
+	for index := range scenario.Load {
+		if phase := &scenario.Load[index]; phase.Client == ClientOnline {
+			phase.OnlineWallets = cmp.Or(phase.OnlineWallets, scenario.OnlineWallets)
+		}
 	}
 	if err := scenario.validate(behaviors); err != nil {
 		return nil, err
@@ -224,6 +256,11 @@ func (s *Scenario) HasAction(action Action) bool {
 		}
 	}
 	return false
+}
+
+// IsUpgraded reports whether a fault upgrades process.
+func (s *Scenario) IsUpgraded(process *devnet.Process) bool {
+	return slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.Action == ActionUpgrade && fault.Target.Matches(process) })
 }
 
 // ExpandCounts returns one behavior per process, sorted, so that every host numbers the processes alike.

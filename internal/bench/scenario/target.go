@@ -57,8 +57,11 @@ func (t *Target) UnmarshalText(text []byte) (err error) {
 
 func (t Target) String() string { return t.text }
 
-// Matches reports whether the target selects process.
+// Matches reports whether the target selects process. No target selects nil, which stands for a client.
 func (t Target) Matches(process *devnet.Process) bool {
+	if process == nil {
+		return false
+	}
 	matchesGroup := t.matchesGroup(string(process.Role), process.Group)
 	if process.Role == devnet.RoleValidator {
 		matchesGroup = t.matchesGroup(process.LedgerID, string(process.Role))

@@ -15,18 +15,22 @@ import (
 const MaxSeconds Seconds = 30 * 24 * 3600
 
 const (
-	maxAccounts  = 100_000_000
-	maxRelayers  = 2000
-	maxRate      = 10_000_000
-	maxChannels  = 1_000_000
-	maxGateways  = 64
+	maxAccounts      = 100_000_000
+	maxRelayers      = 2000
+	maxRate          = 10_000_000
+	maxChannels      = 1_000_000
+	maxGateways      = 512
+	maxCores         = 1024
+	maxOnlineWallets = 10_000_000
+	// maxRoundTrip, in milliseconds, leaves time for a handshake within the 5 s after which a dial fails.
+	maxRoundTrip = 2000
 	maxCustomers = 32
 	// maxWalletsPerConnection is far above the streams that a server allows on one connection.
 	maxWalletsPerConnection = 10_000
 )
 
 var (
-	actions = []Action{ActionKill, ActionPause, ActionWipe, ActionRollback, ActionPartition, ActionUpgrade}
+	actions = []Action{ActionKill, ActionPause, ActionWipe, ActionRollback, ActionPartition, ActionCut, ActionUpgrade}
 	// phaseNamePattern keeps a name usable as one element of a dotted report key.
 	phaseNamePattern = regexp.MustCompile(`^[a-z0-9_]*$`)
 )
@@ -62,7 +66,11 @@ func (s *Scenario) validate(behaviors Behaviors) error {
 		checkLedgerMap("block_interval_s", s.BlockIntervals, Seconds(genesis.MinBlockInterval.Seconds()), Seconds(genesis.MaxBlockInterval.Seconds())),
 		s.checkProcesses(behaviors),
 		s.checkActivations(),
-		checkClient("trace_client", s.TraceClient),
+		checkClient("trace_client", s.TraceClient, s.OnlineWallets),
+		checkRange("online_wallets", s.OnlineWallets, 0, maxOnlineWallets),
+		checkRange("sites.count", s.Sites.Count, 1, maxRelayers),
+		checkRange("sites.round_trip_ms", s.Sites.RoundTrip, 0, maxRoundTrip),
+		checkRange("sites.client_round_trip_ms", s.Sites.ClientRoundTrip, 0, maxRoundTrip),
 		checkRange("wallets_per_connection", s.WalletsPerConnection, 1, maxWalletsPerConnection),
 		checkBounds("require", s.Require),
 		checkBounds("targets", s.Targets),
@@ -89,9 +97,14 @@ func (s *Scenario) checkProcesses(behaviors Behaviors) error {
 	failures := []error{
 		checkLedgerMap("validators", s.Validators, 1, protocol.MaxValidators),
 		checkRange("gateways", s.Gateways, 0, maxGateways),
+		checkRange("gateway_operators", s.GatewayOperators, 0, max(s.Gateways, 0)),
+		checkRange("gateway_cores", s.GatewayCores, 0, maxCores),
 		checkBehaviors("relayers", s.Relayers, behaviors.Relayers, maxRelayers),
 		checkBehaviors("customers", s.Customers, behaviors.Customers, maxCustomers),
 		checkBehaviors("gateway_behaviors", s.GatewayBehaviors, behaviors.Gateways, s.Gateways),
+	}
+	if s.Gateways == 0 && (s.TLS || s.GatewayCores > 0) {
+		failures = append(failures, errors.New("tls and gateway_cores require gateways"))
 	}
 	for _, ledger := range Ledgers {
 		if _, ok := s.Validators[ledger.ID]; !ok {
@@ -115,9 +128,12 @@ func checkBehaviors(key string, counts map[string]int, behaviors []string, maxCo
 	return errors.Join(failures...)
 }
 
-func checkClient(key string, client Client) error {
-	if client != "" && client != ClientBatch && client != ClientWallet {
-		return fmt.Errorf("%s is %q, expected %q or %q", key, client, ClientBatch, ClientWallet)
+func checkClient(key string, client Client, onlineWallets int) error {
+	if client != "" && client != ClientBatch && !client.IsWallet() {
+		return fmt.Errorf("%s is %q, expected %q, %q or %q", key, client, ClientBatch, ClientWallet, ClientOnline)
+	}
+	if client == ClientOnline && onlineWallets == 0 {
+		return fmt.Errorf("%s is %q, which requires online_wallets", key, client)
 	}
 	return nil
 }
@@ -128,8 +144,6 @@ func (s *Scenario) checkActivations() error {
 		return fmt.Errorf("action %q requires activation_s", ActionUpgrade)
 	case len(s.Activations) == 1:
 		return errors.New("activation_s has 1 ledger, expected both")
-	case len(s.Activations) > 0 && s.LedgerParameters != protocol.NewDefaultLimits():
-		return errors.New("ledger_parameters cannot be combined with activation_s: a version 1 genesis has none")
 	}
 	return checkLedgerMap("activation_s", s.Activations, 0, MaxSeconds)
 }
@@ -141,13 +155,17 @@ func (s *Scenario) checkPhase(prefix string, phase *Phase) error {
 		checkRange(prefix+"start_s", phase.Start, 0, MaxSeconds),
 		checkRange(prefix+"duration_s", phase.Duration, 0.001, MaxSeconds),
 		checkRange(prefix+"ordered_fraction", phase.OrderedFraction, 0, 1),
-		checkClient(prefix+"client", phase.Client),
+		checkClient(prefix+"client", phase.Client, phase.OnlineWallets),
+		checkRange(prefix+"online_wallets", phase.OnlineWallets, 0, maxOnlineWallets),
 		checkRange(prefix+"own_channels", phase.OwnChannels, 0, min(uint64(s.Accounts), maxChannels)),
 		checkRange(prefix+"transfers_per_channel", phase.TransfersPerChannel, 0, math.MaxInt32),
 		checkRange(prefix+"first_time_fraction", phase.GetFirstTimeFraction(), 0, 1),
 	}
 	if phase.TransfersPerChannel > 0 && phase.OwnChannels == 0 {
 		failures = append(failures, fmt.Errorf("%stransfers_per_channel requires own_channels", prefix))
+	}
+	if phase.OnlineWallets > 0 && phase.Client != ClientOnline {
+		failures = append(failures, fmt.Errorf("%sonline_wallets requires the client %q", prefix, ClientOnline))
 	}
 	if len(phase.Timeout) == 2 {
 		failures = append(failures,
@@ -173,6 +191,11 @@ func (s *Scenario) checkFault(prefix string, fault Fault) error {
 	}
 	if !slices.Contains(actions, fault.Action) {
 		failures = append(failures, fmt.Errorf("%saction is %q, expected one of %q", prefix, fault.Action, actions))
+	}
+	if fault.Action == ActionCut {
+		failures = append(failures, s.checkTarget(prefix+"peers", fault.Peers))
+	} else if fault.Peers != (Target{}) {
+		failures = append(failures, fmt.Errorf("%speers requires action %q", prefix, ActionCut))
 	}
 	if fault.Permanent && (fault.Action != ActionKill || fault.Duration != 0) {
 		failures = append(failures, fmt.Errorf("%spermanent requires action %q without duration_s", prefix, ActionKill))

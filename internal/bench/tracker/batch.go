@@ -26,6 +26,7 @@ func (s packetState) String() string {
 
 type packet struct {
 	Record
+	id    protocol.Hash
 	state packetState
 }
 
@@ -35,6 +36,7 @@ type batch struct {
 	packets        []packet
 	unsettledCount int
 	savedAt        time.Time
+	history        *History
 	// bodyDigest covers the packets as the source committed them.
 	bodyDigest uint64
 }
@@ -43,16 +45,16 @@ func (b *batch) hasSavedPacket() bool {
 	return slices.ContainsFunc(b.packets, func(entry packet) bool { return entry.state == stateSaved })
 }
 
-func (d *direction) addPacket(included *protocol.IncludedTransaction, record Record, savedAt time.Time) {
+func (d *direction) addPacket(included *protocol.IncludedTransaction, record Record, savedAt time.Time, saved Step) {
 	tracked := d.batches[included.BatchID]
 	if tracked == nil {
-		tracked = &batch{savedAt: savedAt}
+		tracked = &batch{savedAt: savedAt, history: &History{Saved: saved}}
 		d.batches[included.BatchID] = tracked
 	}
 	if missingCount := included.PacketIndex + 1 - len(tracked.packets); missingCount > 0 {
 		tracked.packets = append(tracked.packets, make([]packet, missingCount)...)
 	}
-	tracked.packets[included.PacketIndex] = packet{Record: record, state: stateSaved}
+	tracked.packets[included.PacketIndex] = packet{Record: record, id: included.ID, state: stateSaved}
 	tracked.unsettledCount++
 }
 
@@ -98,7 +100,7 @@ type transition struct {
 }
 
 // applyTransition calls visit for each tracked packet that makes change legally.
-func (t *Tracker) applyTransition(source *direction, block *follower.ObservedBlock, change transition, visit func(*Record, *GroupResult)) {
+func (t *Tracker) applyTransition(source *direction, block *follower.ObservedBlock, change transition, visit func(*packet, *GroupResult)) {
 	tracked := source.batches[change.batchID]
 	for index := range tracked.packets {
 		entry := &tracked.packets[index]
@@ -109,7 +111,7 @@ func (t *Tracker) applyTransition(source *direction, block *follower.ObservedBlo
 				source.describeBatch(change.batchID), index, change.to, block.Height(), entry.state, change.from)
 		default:
 			entry.state = change.to
-			visit(&entry.Record, t.getGroup(source.sourceIndex, &entry.Record))
+			visit(entry, t.getGroup(source.sourceIndex, &entry.Record))
 		}
 	}
 }
@@ -138,9 +140,16 @@ func (t *Tracker) applyReceived(source *direction, block *follower.ObservedBlock
 		t.violations.Addf("P5", "%s was credited at height %d with packets that differ from the signed transfers", source.describeBatch(id), block.Height())
 	}
 	seenOffset := block.SeenAt.Sub(t.start)
-	t.applyTransition(source, block, transition{id, event.Credited, stateSaved, stateCredited}, func(record *Record, group *GroupResult) {
+	tracked.history.Credited = t.describeStep(block)
+	t.applyTransition(source, block, transition{id, event.Credited, stateSaved, stateCredited}, func(entry *packet, group *GroupResult) {
+		record := &entry.Record
 		if record.walletID == 0 {
 			t.recordCredit(group, record, seenOffset)
+			t.rankCredit(Credit{
+				ID: entry.id, SourceIndex: source.sourceIndex, ScheduledOffset: record.Offset, VerifiedOffset: seenOffset, History: tracked.history,
+			})
+		} else if sender := t.wallets[record.walletID]; sender != nil {
+			sender.history = tracked.history
 		}
 		t.recordOutcome(record, Outcome{Kind: OutcomeCredited, Height: block.Height()})
 		t.recordRecovery(tracked, block.SeenAt)
@@ -161,12 +170,15 @@ func (t *Tracker) applySettled(source *direction, block *follower.ObservedBlock,
 	if tracked == nil {
 		return
 	}
-	t.applyTransition(source, block, transition{id, event.Acknowledged, stateCredited, stateAcknowledged}, func(_ *Record, group *GroupResult) {
+	if event.Acknowledged.Count() > 0 {
+		tracked.history.Acknowledged = t.describeStep(block)
+	}
+	t.applyTransition(source, block, transition{id, event.Acknowledged, stateCredited, stateAcknowledged}, func(_ *packet, group *GroupResult) {
 		group.Credited++
 		tracked.unsettledCount--
 	})
-	t.applyTransition(source, block, transition{id, event.Refunded, stateSaved, stateRefunded}, func(record *Record, group *GroupResult) {
-		t.recordOutcome(record, Outcome{Kind: OutcomeRefunded, Height: block.Height()})
+	t.applyTransition(source, block, transition{id, event.Refunded, stateSaved, stateRefunded}, func(entry *packet, group *GroupResult) {
+		t.recordOutcome(&entry.Record, Outcome{Kind: OutcomeRefunded, Height: block.Height()})
 		group.Refunded++
 		tracked.unsettledCount--
 		t.recordRecovery(tracked, block.SeenAt)

@@ -44,6 +44,8 @@ type Group struct {
 type GroupResult struct {
 	Counts
 	SaveLatency, CreditLatency histogram.Histogram
+	// MissedSlots counts the transfers that were saved after the block in which they were due.
+	MissedSlots uint64
 }
 
 // Result is the state of all transfers.
@@ -51,6 +53,8 @@ type Result struct {
 	Groups           map[Group]GroupResult
 	RejectedByReason map[string]uint64
 	Wallets          WalletCounts
+	// Slowest holds the slowest credits, in descending order of latency.
+	Slowest []Credit
 	// Recovery runs from the end of the last fault until every transfer saved before it was
 	// credited or refunded.
 	Recovery time.Duration

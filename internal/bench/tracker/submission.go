@@ -11,7 +11,7 @@ import (
 
 // Reasons in Result.RejectedByReason, besides the codes of protocol.Rejection.
 const (
-	// ReasonOverloaded is a refusal with resource_exhausted that was not retried.
+	// ReasonOverloaded is a refusal for overload that was not retried.
 	ReasonOverloaded protocol.Code = "overloaded"
 	// ReasonUnresolved is a transfer that was neither saved nor rejected when the run ended.
 	ReasonUnresolved protocol.Code = "unresolved"
@@ -48,9 +48,7 @@ type Transfer struct {
 type Submission struct {
 	SourceIndex      int
 	ValidUntilHeight uint64
-	// Version is the protocol version that the transfers are signed for.
-	Version   protocol.Version
-	Transfers []Transfer
+	Transfers        []Transfer
 	// EndpointIndex belongs to the deliverer: it is the validator of the latest attempt.
 	EndpointIndex int
 
@@ -70,13 +68,6 @@ func (t *Tracker) Add(submission *Submission) {
 	for index := range submission.Transfers {
 		t.getGroup(submission.SourceIndex, &submission.Transfers[index].Record).Offered++
 	}
-}
-
-// AddReplacement is Add for the transfers of Listener.HandleObsolete, which are already counted as offered.
-func (t *Tracker) AddReplacement(submission *Submission) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.addSubmission(submission)
 }
 
 func (t *Tracker) addSubmission(submission *Submission) {
@@ -156,28 +147,11 @@ func (t *Tracker) countRejection(sourceIndex int, record *Record, reason protoco
 	}
 }
 
-// replaceObsolete ends a version 1 submission at a version 2 block. Signing its transfers again is safe,
-// because every version 1 block has been applied and no later block can execute them. A wallet has no
-// such knowledge, so its transfer counts as rejected.
-func (t *Tracker) replaceObsolete(submission *Submission) {
-	var obsolete []Transfer
-	for index := range submission.Transfers {
-		if transfer := &submission.Transfers[index]; transfer.isDeliverable() && transfer.Record.walletID == 0 {
-			obsolete = append(obsolete, Transfer{Signed: transfer.Signed, Sender: transfer.Sender, Record: transfer.Record})
-			t.resolveTransfer(transfer)
-		} else {
-			t.finalizeRejection(transfer, protocol.CodeObsoleteVersion)
-		}
-	}
-	if len(obsolete) > 0 {
-		t.listener.HandleObsolete(submission.SourceIndex, obsolete)
-	}
-}
-
 // applyInclusions marks transfers as saved, and raises newestAcceptance to their delivery times.
 func (t *Tracker) applyInclusions(source *direction, block *follower.ObservedBlock, event *protocol.TransactionsIncluded, newestAcceptance *time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	saved := t.describeStep(block)
 	for index := range event.Transactions {
 		included := &event.Transactions[index]
 		if included.Kind != protocol.OperationTransfer {
@@ -188,9 +162,12 @@ func (t *Tracker) applyInclusions(source *direction, block *follower.ObservedBlo
 			continue // applySent decides whether another client may have sent it.
 		}
 		t.resolveTransfer(transfer)
-		source.addPacket(included, transfer.Record, block.CommitTime)
+		source.addPacket(included, transfer.Record, block.CommitTime, saved)
 		group := t.getGroup(source.sourceIndex, &transfer.Record)
 		group.Saved++
+		if t.hasMissedSlot(&transfer.Record, block) {
+			group.MissedSlots++
+		}
 		group.SaveLatency.Record(block.SeenAt.Sub(t.start) - transfer.Record.Offset)
 		if transfer.submission.resubmitCount == 0 && transfer.submission.deliveredAt.After(*newestAcceptance) {
 			*newestAcceptance = transfer.submission.deliveredAt
@@ -209,9 +186,6 @@ func (t *Tracker) sweepSubmissions(source *direction, block *follower.ObservedBl
 		overdueBefore = newestAcceptance.Add(-reorderingMargin)
 	}
 	source.submissions = slices.DeleteFunc(source.submissions, func(submission *Submission) bool {
-		if submission.Version == protocol.Version1 && block.Header.Trailer.Version() > protocol.Version1 {
-			t.replaceObsolete(submission)
-		}
 		if submission.unresolvedCount == 0 {
 			return true
 		}
@@ -226,12 +200,13 @@ func (t *Tracker) sweepSubmissions(source *direction, block *follower.ObservedBl
 	})
 }
 
-// ResubmitDelivered reports every unsaved submission of the ledger sourceIndex that was delivered before cutoff.
-func (t *Tracker) ResubmitDelivered(sourceIndex int, cutoff time.Time) {
+// ResubmitDelivered reports every unsaved submission of the ledger sourceIndex that the endpoint at endpointIndex
+// accepted.
+func (t *Tracker) ResubmitDelivered(sourceIndex, endpointIndex int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, submission := range t.directions[sourceIndex].submissions {
-		if submission.unresolvedCount > 0 && submission.wasDeliveredBefore(cutoff) {
+		if submission.unresolvedCount > 0 && !submission.deliveredAt.IsZero() && submission.EndpointIndex == endpointIndex {
 			submission.deliveredAt = time.Time{}
 			t.listener.HandleOverdue(submission)
 		}

@@ -65,9 +65,6 @@ type Listener interface {
 	HandleClosedChannel(sourceIndex int, channelID uint64)
 	// HandleOverdue asks for another delivery of submission, to be ended by FinishDelivery.
 	HandleOverdue(submission *Submission)
-	// HandleObsolete passes on transfers that were signed for version 1 and can no longer be executed. They
-	// stay unsaved until their replacements are passed to AddReplacement.
-	HandleObsolete(sourceIndex int, transfers []Transfer)
 }
 
 // Tracker tracks the transfers of both directions. It is safe for concurrent use.
@@ -82,6 +79,7 @@ type Tracker struct {
 	groups            map[Group]*GroupResult
 	rejectedByReason  map[string]uint64
 	recovery          time.Duration
+	slowest           []Credit
 	slowCreditOffsets map[time.Duration]struct{}
 	// isOnlySender makes a transfer that this tracker does not expect a violation, unless its sender is one
 	// of otherSenders.
@@ -220,11 +218,14 @@ func (t *Tracker) Finish(end time.Time) Result {
 	}
 	t.failRemainingWallets()
 	result := Result{
-		Groups: map[Group]GroupResult{}, RejectedByReason: maps.Clone(t.rejectedByReason),
+		Groups: map[Group]GroupResult{}, RejectedByReason: maps.Clone(t.rejectedByReason), Slowest: t.listSlowest(),
 		Recovery: t.recovery, Wallets: t.walletCounts, SlowCreditOffsets: slices.Sorted(maps.Keys(t.slowCreditOffsets)),
 	}
 	for key, group := range t.groups {
-		result.Groups[key] = GroupResult{Counts: group.Counts, SaveLatency: slices.Clone(group.SaveLatency), CreditLatency: slices.Clone(group.CreditLatency)}
+		result.Groups[key] = GroupResult{
+			Counts: group.Counts, MissedSlots: group.MissedSlots,
+			SaveLatency: slices.Clone(group.SaveLatency), CreditLatency: slices.Clone(group.CreditLatency),
+		}
 	}
 	return result
 }

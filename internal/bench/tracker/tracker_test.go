@@ -31,11 +31,6 @@ type fixture struct {
 	credits        []VoucherCredit
 	closedChannels []uint64
 	overdue        []*Submission
-	obsolete       []Transfer
-}
-
-func (f *fixture) HandleObsolete(_ int, transfers []Transfer) {
-	f.obsolete = append(f.obsolete, transfers...)
 }
 
 func (f *fixture) HandleCredit(_ int, credit VoucherCredit) { f.credits = append(f.credits, credit) }
@@ -103,6 +98,7 @@ func TestTransfersAreCountedTimedAndForgotten(t *testing.T) {
 	f.creditBatch(0b01)
 	require.EqualValues(t, 2, f.GetTotals().CountPending(), "a credit is pending until its acknowledgement")
 	f.settleBatch(0b01, 0b10)
+	f.commitBlock(sourceIndex, 16, &protocol.ChannelsChanged{Changes: []protocol.ChannelChange{{Kind: protocol.ChannelClosed, ChannelID: 7}}})
 	require.Empty(t, f.directions[sourceIndex].batches)
 	require.Empty(t, f.directions[sourceIndex].unsaved)
 	require.Empty(t, f.directions[sourceIndex].submissions)
@@ -114,7 +110,7 @@ func TestTransfersAreCountedTimedAndForgotten(t *testing.T) {
 	require.Equal(t, 11*time.Second, group.CreditLatency.GetQuantile(1))
 	require.Equal(t, 4*time.Second, result.Recovery)
 	require.Equal(t, []VoucherCredit{{Amount: 1}}, f.credits)
-	require.Equal(t, []uint64{0}, f.closedChannels)
+	require.Equal(t, []uint64{7}, f.closedChannels)
 	recorded, _ := f.violations.List()
 	require.Empty(t, recorded)
 }
@@ -138,13 +134,15 @@ func TestSlowCreditCountsFromTheLatestFaultEndBeforeIt(t *testing.T) {
 	require.Equal(t, expected, f.Finish(getTime(60)).ComputeSlowCreditRecovery(faultEnds))
 }
 
-func TestOutageResubmitsOnlyWhatWasDeliveredBeforeIt(t *testing.T) {
+func TestLossOfAnEndpointResubmitsOnlyWhatItAccepted(t *testing.T) {
 	f := newFixture(t)
 	f.acceptSubmission(f.submission, 1)
-	f.acceptSubmission(f.addSubmission(), 9)
+	other := f.addSubmission()
+	other.EndpointIndex = 1
+	f.acceptSubmission(other, 1)
 	f.addSubmission()
 	for range 2 {
-		f.ResubmitDelivered(sourceIndex, getTime(5))
+		f.ResubmitDelivered(sourceIndex, 0)
 		require.Equal(t, []*Submission{f.submission}, f.overdue)
 	}
 }

@@ -38,7 +38,7 @@ type Outcome struct {
 type WalletSignature struct {
 	ID                              protocol.Hash
 	ValidUntilHeight, TimeoutHeight uint64
-	Version                         protocol.Version
+	SignedAt                        time.Time
 }
 
 // WalletResult is what a wallet reports when it disconnects.
@@ -70,6 +70,9 @@ type wallet struct {
 	transfer *Transfer
 	result   *WalletResult
 	outcome  Outcome
+	signedAt time.Time
+	// history is nil until a block has credited the transfer.
+	history *History
 }
 
 // AddWallet counts a transfer of packet as offered, and returns the ID of the wallet that must send it.
@@ -99,11 +102,12 @@ func (t *Tracker) RecordWalletSignature(walletID uint64, signature WalletSignatu
 	if tracked == nil {
 		return // The run has finished.
 	}
+	tracked.signedAt = signature.SignedAt
 	tracked.packet.TimeoutHeight = signature.TimeoutHeight
 	tracked.record.PacketDigest = DigestPacket(tracked.packet)
 	// The delivery stays in progress until the result, so the harness never resubmits for a wallet.
 	submission := &Submission{
-		SourceIndex: tracked.sourceIndex, ValidUntilHeight: signature.ValidUntilHeight, Version: signature.Version,
+		SourceIndex: tracked.sourceIndex, ValidUntilHeight: signature.ValidUntilHeight,
 		Transfers: []Transfer{{ID: signature.ID, Record: tracked.record, mayBePooled: true}},
 	}
 	tracked.transfer = &submission.Transfers[0]
@@ -135,24 +139,30 @@ func (t *Tracker) RecordWalletResult(walletID uint64, result WalletResult) {
 		tracked.transfer.rejection = reason
 		tracked.transfer.submission.deliveredAt = result.VerifiedAt
 	}
-	t.judgeWallet(tracked)
+	t.validateWalletResult(tracked)
 }
 
 // recordOutcome records what the blocks show for record. It has no effect unless a wallet sent it.
 func (t *Tracker) recordOutcome(record *Record, outcome Outcome) {
 	if tracked := t.wallets[record.walletID]; tracked != nil {
 		tracked.outcome = outcome
-		t.judgeWallet(tracked)
+		t.validateWalletResult(tracked)
 	}
 }
 
-func (t *Tracker) judgeWallet(tracked *wallet) {
+func (t *Tracker) validateWalletResult(tracked *wallet) {
 	if tracked.result == nil || tracked.outcome.Kind == "" {
 		return
 	}
 	delete(t.wallets, tracked.record.walletID)
 	claimed := tracked.result.Outcome
 	actual := tracked.outcome
+	if claimed.Kind == OutcomeCredited && actual.Kind == OutcomeCredited {
+		t.rankCredit(Credit{
+			ID: tracked.transfer.ID, SourceIndex: tracked.sourceIndex, History: tracked.history, ScheduledOffset: tracked.record.Offset,
+			SignedOffset: tracked.signedAt.Sub(t.start), VerifiedOffset: tracked.result.VerifiedAt.Sub(t.start),
+		})
+	}
 	switch {
 	case claimed.Kind == OutcomeRejected && actual.Kind != OutcomeNotIncluded:
 		t.countFailedWallet(fmt.Sprintf("transfer %s was rejected with %s, and then %s",

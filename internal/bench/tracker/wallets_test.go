@@ -83,19 +83,6 @@ func TestPacketsOfOtherSendersAndMarkersAreNeitherCountedNorViolations(t *testin
 	require.Equal(t, Counts{Offered: 2}, f.GetTotals())
 }
 
-func TestVersion1TransfersAreSignedAgainOnlyOnceNoBlockCanExecuteThem(t *testing.T) {
-	f := newFixture(t)
-	f.submission.Version = protocol.Version1
-	f.commitBlock(sourceIndex, 2, &protocol.TransactionsIncluded{Transactions: buildInclusion(f.submission).Transactions[:1]})
-	require.Empty(t, f.obsolete)
-	activation := followertest.NewBlock(sourceIndex, 2, getTime(4))
-	activation.Header.Trailer.NetworkID = protocol.Hash{1}
-	require.NoError(t, f.ConsumeBlock(t.Context(), activation))
-	require.Equal(t, []Transfer{{Record: f.submission.Transfers[1].Record}}, f.obsolete)
-	f.AddReplacement(&Submission{Transfers: f.obsolete})
-	require.Equal(t, Counts{Offered: 2, Saved: 1}, f.GetTotals())
-}
-
 func TestCreditInABlockThatTheTrackerHasNotAppliedFailsButIsNoViolation(t *testing.T) {
 	for height, expectedViolations := range map[uint64]uint64{validUntilHeight - 1: 0, validUntilHeight: 1} {
 		f := newWalletFixture(t)

@@ -23,7 +23,7 @@ const WorkerCommand = "wallet-worker"
 type Config struct {
 	// NetworkPath is the wallets' network.toml.
 	NetworkPath string
-	Outages     map[string][]dialer.Period
+	Links       dialer.Links
 	// WalletsPerConnection consecutive wallets of a worker share their connections.
 	WalletsPerConnection int
 	// ForwardsAddresses gives each wallet an address in X-Forwarded-For, where it cannot have a socket address
@@ -31,12 +31,19 @@ type Config struct {
 	ForwardsAddresses bool
 	// ShardIndex keeps the forwarded addresses of several load machines apart.
 	ShardIndex int
+	// OnlineCount wallets connect before the load, and stay connected.
+	OnlineCount int
+	// DropOnOverload ends a wallet that is refused before it has signed.
+	DropOnOverload bool
 }
 
 // Job is the transfer of one wallet.
 type Job struct {
 	WalletID    uint64
 	SourceIndex int
+	// OnlineCount, if set, selects the next of that many online wallets instead of a new wallet. The Pool then sets
+	// OnlineIndex, which counts within one worker.
+	OnlineCount, OnlineIndex int
 	// Sender is an account index.
 	Sender uint64
 	// Receiver is an address of the destination.
@@ -55,11 +62,13 @@ type Usage struct {
 	Requests, Bytes, Connections uint64
 }
 
-// request is a message to a worker. With neither field set, it asks for a response with Usage.
+// request is a message to a worker. With no field set, it asks for a response with Usage.
 type request struct {
-	// Config is set in the first request.
-	Config *Config
-	Job    *Job
+	// Config and Online are set in the first request.
+	Config    *Config
+	Online    onlineShare
+	StartTime time.Time
+	Job       *Job
 }
 
 // response is a message from a worker. One of its pointers is set.

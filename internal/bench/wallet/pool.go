@@ -35,10 +35,15 @@ type Pool struct {
 	config Config
 	// workerCapacity is the number of wallets whose sockets fit one process.
 	workerCapacity int
-	workers        []*workerProcess
-	activeCount    int
-	isStopped      bool
-	statistics     Statistics
+	// workers begins with the onlineWorkerCount workers that hold the online wallets.
+	workers           []*workerProcess
+	onlineWorkerCount int
+	// onlineTurns counts the jobs so far by Job.OnlineCount.
+	onlineTurns map[int]int
+	// activeCount counts the running jobs, and newWalletCount those of them that have sockets of their own.
+	activeCount, newWalletCount int
+	isStopped                   bool
+	statistics                  Statistics
 }
 
 // Statistics describes all wallets of a Pool.
@@ -52,6 +57,7 @@ type workerProcess struct {
 	child       *subprocess.Child[request, response]
 	activeCount int
 	usage       Usage
+	isOnline    bool
 	// isReady is set by the first response.
 	isReady bool
 	// barriers holds one channel per unanswered request for Usage, in order.
@@ -60,7 +66,7 @@ type workerProcess struct {
 
 // NewPool returns a pool without workers, which the caller must Stop.
 func NewPool(transfers *tracker.Tracker, abort func(error)) *Pool {
-	return &Pool{tracker: transfers, abort: abort}
+	return &Pool{tracker: transfers, abort: abort, onlineTurns: make(map[int]int)}
 }
 
 // Start starts the first workers. A wallet may connect to each of endpointCount endpoints at once.
@@ -69,23 +75,42 @@ func (p *Pool) Start(config Config, endpointCount int) {
 	defer p.mutex.Unlock()
 	p.config = config
 	p.workerCapacity = min(maxWalletsPerWorker, maxSockets*config.WalletsPerConnection/endpointCount)
+	p.startOnlineWorkers()
 	p.addWorkers()
 }
 
+// SetStartTime tells the workers the time of offset 0. It precedes the first job.
+func (p *Pool) SetStartTime(startTime time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.config.Links.StartTime = startTime
+	for _, worker := range p.workers {
+		worker.child.Send(request{StartTime: startTime})
+	}
+}
+
 func (p *Pool) addWorkers() {
-	for len(p.workers) <= min(p.activeCount/p.workerCapacity+spareWorkerCount, maxWorkerCount) {
-		child, err := subprocess.Start[request, response](WorkerCommand,
-			"GOGC=200", fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), maxWorkerThreads)))
-		if err != nil {
-			p.abort(fmt.Errorf("start a wallet process: %w", err))
+	for len(p.workers)-p.onlineWorkerCount <= min(p.newWalletCount/p.workerCapacity+spareWorkerCount, maxWorkerCount) {
+		if !p.startWorker(onlineShare{}) {
 			return
 		}
-		worker := &workerProcess{child: child}
-		p.workers = append(p.workers, worker)
-		child.Send(request{Config: &p.config})
-		worker.sendBarrier()
-		p.receivers.Go(func() { p.receiveResponses(worker) })
 	}
+}
+
+func (p *Pool) startWorker(online onlineShare) (ok bool) {
+	child, err := subprocess.Start[request, response](WorkerCommand,
+		"GOGC=200", fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), maxWorkerThreads)))
+	if err != nil {
+		p.isStopped = true
+		p.abort(fmt.Errorf("start a wallet process: %w", err))
+		return false
+	}
+	worker := &workerProcess{child: child, isOnline: online.Count > 0}
+	p.workers = append(p.workers, worker)
+	child.Send(request{Config: new(p.config), Online: online})
+	worker.sendBarrier()
+	p.receivers.Go(func() { p.receiveResponses(worker) })
+	return true
 }
 
 func (w *workerProcess) sendBarrier() <-chan struct{} {
@@ -95,24 +120,35 @@ func (w *workerProcess) sendBarrier() <-chan struct{} {
 	return barrier
 }
 
-// StartWallet runs job on the least busy worker. It does not block.
+// StartWallet starts job. It does not block.
 func (p *Pool) StartWallet(job *Job) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isStopped || len(p.workers) == 0 {
 		return
 	}
-	selected := p.workers[0]
-	for _, worker := range p.workers {
-		if worker.isReady && worker.activeCount < selected.activeCount {
-			selected = worker
-		}
+	var selected *workerProcess
+	if job.OnlineCount > 0 {
+		selected = p.assignOnlineWallet(job)
+	} else {
+		selected = p.selectLeastBusyWorker()
+		p.newWalletCount++
 	}
 	selected.child.Send(request{Job: job})
 	selected.activeCount++
 	p.activeCount++
 	p.statistics.PeakConcurrent = max(p.statistics.PeakConcurrent, p.activeCount)
 	p.addWorkers()
+}
+
+func (p *Pool) selectLeastBusyWorker() *workerProcess {
+	selected := p.workers[p.onlineWorkerCount]
+	for _, worker := range p.workers[p.onlineWorkerCount:] {
+		if worker.isReady && worker.activeCount < selected.activeCount {
+			selected = worker
+		}
+	}
+	return selected
 }
 
 func (p *Pool) receiveResponses(worker *workerProcess) {
@@ -141,6 +177,9 @@ func (p *Pool) handleResponse(worker *workerProcess, message *response) {
 	if message.Result != nil {
 		worker.activeCount--
 		p.activeCount--
+		if !worker.isOnline {
+			p.newWalletCount--
+		}
 		return
 	}
 	worker.usage = *message.Usage

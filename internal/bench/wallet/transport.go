@@ -21,10 +21,11 @@ func (m *multiplexer) release() {
 	}
 }
 
-// requestCounter is one wallet's http.RoundTripper. It counts failed and canceled requests too.
-type requestCounter struct {
-	transport    http.RoundTripper
-	requestCount *atomic.Uint64
+// proxyTransport is one wallet's http.RoundTripper. It does what a reverse proxy would.
+type proxyTransport struct {
+	transport http.RoundTripper
+	// shared, if set, replaces transport.
+	shared *multiplexer
 	// forwardedAddress is empty unless Config.ForwardsAddresses is set.
 	forwardedAddress string
 }
@@ -37,11 +38,18 @@ func formatForwardedAddress(shardIndex int, walletID uint64) string {
 	return netip.AddrFrom16(address).String()
 }
 
-func (c *requestCounter) RoundTrip(request *http.Request) (*http.Response, error) {
-	c.requestCount.Add(1)
+func (c *proxyTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if c.forwardedAddress != "" {
 		request = request.Clone(request.Context())
 		request.Header.Set("X-Forwarded-For", c.forwardedAddress)
 	}
-	return c.transport.RoundTrip(request)
+	switch {
+	case c.shared == nil:
+		return c.transport.RoundTrip(request)
+	case request.Header.Get("Upgrade") != "":
+		// Wallets cannot share a WebSocket, so the SDK must use its HTTP methods.
+		return &http.Response{StatusCode: http.StatusBadRequest, Body: http.NoBody}, nil
+	default:
+		return c.shared.transport.RoundTrip(request)
+	}
 }

@@ -18,8 +18,9 @@ const retryDelay = time.Second
 
 // wallet is one customer's use of the SDK, from its first connection to its last.
 type wallet struct {
-	job    *Job
-	source *client.Ledger
+	job            *Job
+	source         *client.Ledger
+	dropOnOverload bool
 	// storeSignature takes the place of the durable record that the manual asks for before a submission.
 	storeSignature func(*tracker.WalletSignature)
 	result         tracker.WalletResult
@@ -45,11 +46,10 @@ func (w *wallet) run(ctx context.Context) {
 	}
 }
 
-// retryWhileUnavailable does not repeat a transaction of an obsolete version, which can never be executed.
 func (w *wallet) retryWhileUnavailable(ctx context.Context, call func() error) error {
 	for {
 		err := call()
-		if !errors.Is(err, client.ErrUnavailable) || protocol.GetRejectionCode(err) == protocol.CodeObsoleteVersion {
+		if !errors.Is(err, client.ErrUnavailable) {
 			return err
 		}
 		w.result.WasRetried = true
@@ -68,6 +68,10 @@ func (w *wallet) sendTransfer(ctx context.Context) (status *client.Status, err e
 	var signed protocol.SignedTransaction
 	err = w.retryWhileUnavailable(ctx, func() (err error) {
 		signed, err = w.source.SignTransfer(ctx, key, request)
+		if w.dropOnOverload && errors.Is(err, client.ErrOverloaded) {
+			// Nothing is signed, so this rejection is final.
+			return protocol.Rejectf(tracker.ReasonOverloaded, "wallet", w.job.WalletID, "%v", err)
+		}
 		return err
 	})
 	if err != nil {
@@ -79,9 +83,9 @@ func (w *wallet) sendTransfer(ctx context.Context) (status *client.Status, err e
 	}
 	w.storeSignature(&tracker.WalletSignature{
 		ID:               signed.ID(),
+		SignedAt:         time.Now(),
 		ValidUntilHeight: transaction.ValidUntilHeight,
 		TimeoutHeight:    transaction.Operation.(*protocol.Transfer).TimeoutHeight,
-		Version:          transaction.Version(),
 	})
 	err = w.retryWhileUnavailable(ctx, func() (err error) {
 		status, err = w.source.SubmitAndWait(ctx, signed, client.WaitOptions{Until: client.StateCredited})

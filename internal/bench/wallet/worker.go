@@ -2,8 +2,13 @@ package wallet
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
 	"io"
 	"net/http"
+	"os"
+	"sync"
 	"sync/atomic"
 
 	"github.com/proofrelay/proofrelay/client"
@@ -24,68 +29,85 @@ type worker struct {
 	config Config
 	// network is the parsed network.toml, which no wallet modifies.
 	network      *client.Network
-	networkErr   error
-	dialer       dialer.Dialer
+	dialer       *dialer.Dialer
 	requestCount atomic.Uint64
 	// headerCache is all that wallets share: the signature checks of identical headers.
 	headerCache *client.HeaderCache
+	// tlsConfig holds the parsed root certificate, as a system's store would. It has no session cache.
+	tlsConfig *tls.Config
 	// multiplexer is that of the latest wallet, or nil.
-	multiplexer *multiplexer
+	multiplexer      *multiplexer
+	multiplexerMutex sync.Mutex
+	onlineClients    []*client.Client
 }
 
 // RunWorker serves a Pool until input ends.
 func RunWorker(ctx context.Context, input io.Reader, output io.WriteCloser) error {
 	w := &worker{stream: subprocess.NewStream[response, request](input, output), headerCache: client.NewHeaderCache()}
 	defer w.stream.Close()
-	return w.stream.Receive(func(message *request) {
+	var startErr error
+	err := w.stream.Receive(func(message *request) {
 		switch {
+		case startErr != nil:
 		case message.Config != nil:
-			w.config = *message.Config
-			w.dialer.Outages = w.config.Outages
-			w.network, w.networkErr = dialer.LoadPublicNetwork(w.config.NetworkPath)
-		case message.Job != nil:
-			if err := w.startWallet(ctx, message.Job); err != nil {
-				w.sendResult(message.Job, tracker.WalletResult{Error: err.Error()})
+			if startErr = w.applyConfig(ctx, message); startErr != nil {
+				w.stream.Close() // The pool then closes the input.
 			}
+		case !message.StartTime.IsZero():
+			w.dialer.SetStartTime(message.StartTime)
+		case message.Job != nil:
+			go func() {
+				w.stream.Send(response{WalletID: message.Job.WalletID, Result: new(w.runJob(ctx, message.Job))})
+			}()
 		default:
 			usage := &Usage{Requests: w.requestCount.Load()}
 			usage.Connections, usage.Bytes = w.dialer.GetTotals()
 			w.stream.Send(response{Usage: usage})
 		}
 	})
+	return errors.Join(startErr, err)
 }
 
-func (w *worker) sendResult(job *Job, result tracker.WalletResult) {
-	w.stream.Send(response{WalletID: job.WalletID, Result: &result})
-}
-
-func (w *worker) startWallet(ctx context.Context, job *Job) error {
-	if w.networkErr != nil {
-		return w.networkErr
-	}
-	dial := w.dialer.BindSource(dialer.SelectLoopbackAddress(firstAddressIndex + uint32(job.WalletID%addressCount)))
-	shared, err := w.acquireMultiplexer(dial)
-	if err != nil {
+func (w *worker) applyConfig(ctx context.Context, message *request) (err error) {
+	w.config = *message.Config
+	w.dialer = dialer.New(w.config.Links)
+	if w.network, err = dialer.LoadPublicNetwork(w.config.NetworkPath); err != nil {
 		return err
 	}
-	counter := &requestCounter{requestCount: &w.requestCount}
+	w.tlsConfig = &tls.Config{RootCAs: x509.NewCertPool(), MinVersion: tls.VersionTLS13}
+	if path := w.network.CertificateAuthorityFile; path != "" {
+		certificates, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		w.tlsConfig.RootCAs.AppendCertsFromPEM(certificates)
+	}
+	return w.connectOnlineWallets(ctx, message.Online)
+}
+
+// openClient returns a new instance of the SDK at the address of walletID.
+func (w *worker) openClient(walletID uint64) (sdk *client.Client, closeClient func(), err error) {
+	dial := w.dialer.BindSource(dialer.SelectLoopbackAddress(firstAddressIndex + uint32(walletID%addressCount)))
+	shared, err := w.acquireMultiplexer(dial)
+	if err != nil {
+		return nil, nil, err
+	}
+	proxy := &proxyTransport{shared: shared}
 	if w.config.ForwardsAddresses {
-		counter.forwardedAddress = formatForwardedAddress(w.config.ShardIndex, job.WalletID)
+		proxy.forwardedAddress = formatForwardedAddress(w.config.ShardIndex, walletID)
 	}
 	wrapTransport := func(own http.RoundTripper) http.RoundTripper {
-		if counter.transport = own; shared != nil {
-			counter.transport = shared.transport
-		}
-		return counter
+		proxy.transport = own
+		return proxy
 	}
-	go func() {
+	sdk, err = client.New(w.network, client.WithDialer(dial), client.WithTransportWrapper(wrapTransport), client.WithTLSConfig(w.tlsConfig),
+		client.WithHeaderCache(w.headerCache), client.WithRequestObserver(func(string) { w.requestCount.Add(1) }))
+	return sdk, func() {
+		sdk.Close()
 		if shared != nil {
-			defer shared.release()
+			shared.release()
 		}
-		w.sendResult(job, w.runWallet(ctx, job,
-			client.WithDialer(dial), client.WithTransportWrapper(wrapTransport), client.WithHeaderCache(w.headerCache)))
-	}()
-	return nil
+	}, err
 }
 
 // acquireMultiplexer returns nil if each wallet has its own connections.
@@ -93,6 +115,8 @@ func (w *worker) acquireMultiplexer(dial client.DialFunc) (*multiplexer, error) 
 	if w.config.WalletsPerConnection == 1 {
 		return nil, nil
 	}
+	w.multiplexerMutex.Lock()
+	defer w.multiplexerMutex.Unlock()
 	// A multiplexer has a connection to each gateway, and its wallets wait at all of them.
 	capacity := w.config.WalletsPerConnection * max(len(w.network.Gateways), 1)
 	if w.multiplexer == nil || w.multiplexer.assignedCount == capacity {
@@ -108,14 +132,20 @@ func (w *worker) acquireMultiplexer(dial client.DialFunc) (*multiplexer, error) 
 	return w.multiplexer, nil
 }
 
-func (w *worker) runWallet(ctx context.Context, job *Job, options ...client.Option) tracker.WalletResult {
-	sdk, err := client.New(w.network, options...)
+func (w *worker) runJob(ctx context.Context, job *Job) tracker.WalletResult {
+	if job.OnlineCount > 0 {
+		return w.runWallet(ctx, job, w.onlineClients[job.OnlineIndex])
+	}
+	sdk, closeClient, err := w.openClient(job.WalletID)
 	if err != nil {
 		return tracker.WalletResult{Error: err.Error()}
 	}
-	defer sdk.Close()
+	defer closeClient()
+	return w.runWallet(ctx, job, sdk)
+}
 
-	user := &wallet{job: job, source: sdk.Ledgers()[job.SourceIndex]}
+func (w *worker) runWallet(ctx context.Context, job *Job, sdk *client.Client) tracker.WalletResult {
+	user := &wallet{job: job, source: sdk.Ledgers()[job.SourceIndex], dropOnOverload: w.config.DropOnOverload}
 	user.storeSignature = func(signature *tracker.WalletSignature) {
 		w.stream.Send(response{WalletID: job.WalletID, Signature: signature})
 	}

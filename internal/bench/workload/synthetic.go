@@ -26,7 +26,8 @@ func NewSynthetic(definition *scenario.Scenario, seed uint64, shard Shard) *Work
 	for _, phase := range definition.Load {
 		workload.Duration = max(workload.Duration, (phase.Start + phase.Duration).Duration())
 		workload.PhaseNames = append(workload.PhaseNames, phase.Name)
-		workload.UsesWallets = workload.UsesWallets || phase.Client == scenario.ClientWallet
+		workload.UsesWallets = workload.UsesWallets || phase.Client.IsWallet()
+		workload.OnlineCount = max(workload.OnlineCount, shard.divideCount(phase.OnlineWallets))
 		for _, sender := range listChannelOwners(&phase, shard) {
 			workload.ChannelOwners[getSourceIndex(&phase)][sender] = true
 		}
@@ -68,6 +69,7 @@ func listChannelOwners(phase *scenario.Phase, shard Shard) (senders []uint64) {
 type phaseStream struct {
 	phase                   *scenario.Phase
 	phaseIndex, sourceIndex int
+	onlineCount             int
 	rate                    float64
 	source                  *rand.ChaCha8
 	random                  *rand.Rand
@@ -83,8 +85,8 @@ func newPhaseStream(definition *scenario.Scenario, phaseIndex int, seed uint64, 
 	binary.BigEndian.PutUint64(key[16:], uint64(shard.Index))
 	phase := &definition.Load[phaseIndex]
 	stream := &phaseStream{
-		phase: phase, phaseIndex: phaseIndex, sourceIndex: getSourceIndex(phase),
-		rate: phase.Rate / float64(shard.Count), source: rand.NewChaCha8(key), nextOffset: phase.Start,
+		phase: phase, phaseIndex: phaseIndex, sourceIndex: getSourceIndex(phase), onlineCount: shard.divideCount(phase.OnlineWallets),
+		rate: shard.divideRate(phase.Rate), source: rand.NewChaCha8(key), nextOffset: phase.Start,
 	}
 	if phase.OwnChannels > 0 {
 		stream.channelOwners = listChannelOwners(phase, shard)
@@ -116,7 +118,8 @@ func (s *phaseStream) drawTransfer() Transfer {
 		Offset:         s.nextOffset.Duration(),
 		SourceIndex:    s.sourceIndex,
 		PhaseIndex:     s.phaseIndex,
-		IsWallet:       s.phase.Client == scenario.ClientWallet,
+		IsWallet:       s.phase.Client.IsWallet(),
+		OnlineCount:    s.onlineCount,
 		Sender:         s.accounts.Uint64(),
 		Receiver:       s.accounts.Uint64(),
 		Denom:          Denom{HomeIndex: uint8(s.sourceIndex), Index: uint8(s.random.IntN(len(scenario.Ledgers[s.sourceIndex].Denoms)))},

@@ -87,3 +87,9 @@ func TestEachChannelOwnerIsDrawnUniformlyInOneShard(t *testing.T) {
 	}
 	require.InEpsilonSlice(t, slices.Repeat([]int{2000}, 5), transferCounts, 0.1)
 }
+
+func TestOtherShardsSendWhatASmallLastShardLeaves(t *testing.T) {
+	for index, expected := range []float64{490, 490, 20} {
+		require.InDelta(t, expected, Shard{Index: index, Count: 3, LastFraction: 0.02}.divideRate(1000), 1e-9)
+	}
+}

@@ -22,16 +22,19 @@ var errIterationStopped = errors.New("the consumer of the trace has stopped")
 
 // OpenTrace validates the whole trace file at path and returns one shard of it. Rows are assigned to
 // shards by sender, which keeps the order of each sender's transfers.
-func OpenTrace(path string, client scenario.Client, shard Shard) (*Workload, error) {
+func OpenTrace(path string, definition *scenario.Scenario, shard Shard) (*Workload, error) {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("trace %q is not a regular file; it is read twice", path)
 	}
 	workload := newWorkload()
 	workload.PhaseNames = []string{""}
-	workload.UsesWallets = client == scenario.ClientWallet
-	workload.Transfers = readTraceFile(path, client, shard)
+	workload.UsesWallets = definition.TraceClient.IsWallet()
+	if definition.TraceClient == scenario.ClientOnline {
+		workload.OnlineCount = shard.divideCount(definition.OnlineWallets)
+	}
+	workload.Transfers = workload.readTraceFile(path, shard)
 	isEmpty := true
-	for transfer, err := range readTraceFile(path, client, Unsharded) {
+	for transfer, err := range workload.readTraceFile(path, Unsharded) {
 		if err != nil {
 			return nil, err
 		}
@@ -50,12 +53,13 @@ func OpenTrace(path string, client scenario.Client, shard Shard) (*Workload, err
 	return workload, nil
 }
 
-func readTraceFile(path string, client scenario.Client, shard Shard) iter.Seq2[Transfer, error] {
+func (w *Workload) readTraceFile(path string, shard Shard) iter.Seq2[Transfer, error] {
 	return func(yield func(Transfer, error) bool) {
 		var parser rowParser
 		err := csvfile.ScanFile(path, csvfile.Schema{Required: traceColumns, AllowsNoHeader: true}, func(row csvfile.Row) error {
 			transfer, err := parser.parseRow(row)
-			transfer.IsWallet = client == scenario.ClientWallet
+			transfer.IsWallet = w.UsesWallets
+			transfer.OnlineCount = w.OnlineCount
 			if err == nil && shard.hasSender(transfer.Sender) && !yield(transfer, nil) {
 				return errIterationStopped
 			}

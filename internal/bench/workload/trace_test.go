@@ -45,7 +45,7 @@ func TestTraceGivesTheSameTransfersHoweverItWasSaved(t *testing.T) {
 		"quotes":                   strings.ReplaceAll(clean, "kestrel", `"kestrel"`),
 		"reordered columns":        strings.NewReplacer("sender,receiver", "receiver,sender", ",1,2,", ",2,1,", ",2,9,", ",9,2,").Replace(clean),
 	} {
-		workload, err := OpenTrace(writeTrace(t, text), scenario.ClientBatch, Unsharded)
+		workload, err := OpenTrace(writeTrace(t, text), new(scenario.Scenario), Unsharded)
 		require.NoError(t, err, name)
 		require.Equal(t, []Transfer{repeated, repeated, voucher}, collectTransfers(t, workload), name)
 		require.Equal(t, [2]bool{false, true}, workload.UsesOrdered, name)
@@ -67,18 +67,18 @@ func TestInvalidTraceNamesTheLineColumnAndValue(t *testing.T) {
 		"2000;kestrel;unordered;1;2;uusd;7;0":      "has no source",
 		"2000,kestrel,unordered,1,2,uusd,1,000,60": "row has 9 cells",
 	} {
-		_, err := OpenTrace(writeTrace(t, traceHeader+traceRows+row), scenario.ClientBatch, Unsharded)
+		_, err := OpenTrace(writeTrace(t, traceHeader+traceRows+row), new(scenario.Scenario), Unsharded)
 		require.ErrorContains(t, err, expected, row)
 	}
-	_, err := OpenTrace(writeTrace(t, strings.Replace(traceHeader, "amount", "value", 1)), scenario.ClientBatch, Unsharded)
+	_, err := OpenTrace(writeTrace(t, strings.Replace(traceHeader, "amount", "value", 1)), new(scenario.Scenario), Unsharded)
 	require.ErrorContains(t, err, `lacks the columns ["amount"]`)
-	_, err = OpenTrace(writeTrace(t, traceHeader), scenario.ClientBatch, Unsharded)
+	_, err = OpenTrace(writeTrace(t, traceHeader), new(scenario.Scenario), Unsharded)
 	require.ErrorContains(t, err, "has no transfers")
 }
 
 func TestTraceIsShardedBySender(t *testing.T) {
 	for shardIndex, expectedCount := range []int{1, 2} {
-		workload, err := OpenTrace(writeTrace(t, traceRows), scenario.ClientBatch, Shard{Index: shardIndex, Count: 2})
+		workload, err := OpenTrace(writeTrace(t, traceRows), new(scenario.Scenario), Shard{Index: shardIndex, Count: 2})
 		require.NoError(t, err)
 		require.Len(t, collectTransfers(t, workload), expectedCount)
 	}

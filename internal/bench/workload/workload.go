@@ -25,6 +25,8 @@ type Workload struct {
 	ChannelOwners [2]map[uint64]bool
 	// UsesWallets tells whether a transfer can be sent by a wallet.
 	UsesWallets bool
+	// OnlineCount is the highest Transfer.OnlineCount.
+	OnlineCount int
 	// PhaseNames is indexed by Transfer.PhaseIndex. A phase without a name has "".
 	PhaseNames []string
 }
@@ -57,8 +59,10 @@ type Transfer struct {
 	Channel     Channel
 	// TransfersPerChannel, unless it is 0, is the number of transfers after which ChannelOwn is replaced.
 	TransfersPerChannel int
-	// IsWallet selects a new wallet instead of the batching client.
-	IsWallet bool
+	// IsWallet selects a wallet instead of the batching client: a new one or, if OnlineCount is set, the next of that
+	// many online wallets.
+	IsWallet    bool
+	OnlineCount int
 	// Sender and Receiver are account indexes.
 	Sender, Receiver uint64
 	// FirstTimeReceiver, unless it is zero, replaces Receiver.
@@ -75,6 +79,9 @@ type Transfer struct {
 // Shard is the part of a workload that one of Count load generators sends.
 type Shard struct {
 	Index, Count int
+	// LastFraction, if set, is the share of the rate that the last shard sends. A block wakes all wallets of a
+	// machine at once, so only a lightly loaded one measures the median without its own queueing.
+	LastFraction float64
 }
 
 // Unsharded is the only shard of a single load generator.
@@ -93,3 +100,19 @@ func ParseShard(text string) (Shard, error) {
 
 // hasSender reports whether the shard sends for sender, wherever the order of a sender's transfers matters.
 func (s Shard) hasSender(sender uint64) bool { return sender%uint64(s.Count) == uint64(s.Index) }
+
+// divideCount returns the shard's part of totalCount wallets, and at least one of any.
+func (s Shard) divideCount(totalCount int) int {
+	return max((totalCount-s.Index+s.Count-1)/s.Count, min(totalCount, 1))
+}
+
+func (s Shard) divideRate(totalRate float64) float64 {
+	switch {
+	case s.LastFraction == 0 || s.Count == 1:
+		return totalRate / float64(s.Count)
+	case s.Index == s.Count-1:
+		return totalRate * s.LastFraction
+	default:
+		return totalRate * (1 - s.LastFraction) / float64(s.Count-1)
+	}
+}

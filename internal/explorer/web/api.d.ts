@@ -14,6 +14,7 @@ export interface Payment extends Coin {
   sender: string;
   receiver: string;
   fee?: string;
+  /** The exact text. Beside a payment, display_memo has it with control characters escaped. */
   memo: string;
 }
 
@@ -24,13 +25,25 @@ export interface Milestone {
 }
 
 export interface Timeline {
-  payments: (Payment & Milestone & { id?: string; state: State })[];
+  payments: (Payment & Milestone & { id?: string; state: State; display_memo?: string })[];
   truncated: boolean;
   coverage: { ledger: string; first_height: number; last_height: number; copying: boolean }[];
 }
 
+export interface Denom {
+  name: string;
+  symbol: string;
+  decimals: number;
+  paused: boolean;
+  /** A maximum of "0" is no limit. */
+  flow_limit: { window_seconds: number; max_outflow: string; max_inflow: string };
+  /** Absent without a limit, and before protocol version 3. */
+  remaining_outflow?: string;
+  remaining_inflow?: string;
+}
+
 /** The denoms of each ledger, by ledger ID. */
-export type Denoms = Record<string, { name: string; symbol: string; decimals: number }[] | undefined>;
+export type Denoms = Record<string, Denom[] | undefined>;
 
 export type Charts = Record<"rate" | "latency_p50" | "latency_p99" | "header_lag" | "backlog", Point[]>;
 
@@ -61,7 +74,8 @@ export interface Overview {
   time: string;
   ledgers: Ledger[];
   backing: { ledger: string; denom: string; escrowed: string; vouchers: string; in_flight: string; verdict: "backed" | "unbacked" | "syncing" }[];
-  warnings: { ledger: string; kind: "unreachable" | "stalled" | "frozen" | "unrelayed"; message: string }[];
+  warnings: { ledger: string; kind: "unreachable" | "stalled" | "frozen" | "unrelayed" | "paused" | "exhausted"; message: string }[];
+  denoms: Denoms;
   latest: Timeline;
 }
 
@@ -72,7 +86,7 @@ export interface Account extends Timeline {
   balances_height: number;
   balances_error?: string;
   incoming_truncated?: boolean;
-  changes?: (Coin & { time: string; kind: string; id?: string; debit: boolean; memo: string })[];
+  changes?: (Coin & { time: string; kind: string; id?: string; debit: boolean; memo: string; display_memo?: string })[];
   next_cursor?: string;
 }
 
@@ -84,9 +98,11 @@ export interface Transaction {
   kind?: string;
   channel_id?: number;
   payment?: Payment;
+  display_memo?: string;
   returned?: string;
   packet?: { sequence: number; batch_index: number; timeout_height: number; refundable: boolean; estimated_timeout?: string };
   included?: Milestone;
+  declined?: { cause: "paused" | "unlisted" | "over_limit" | "out_of_order" | "unknown"; height: number; refund_time?: string };
   credited?: Milestone;
   settled?: Milestone;
 }

@@ -32,6 +32,8 @@ type Row struct {
 	Line   int
 	layout *layout
 	cells  []string
+	// text is the record as written, with its quotes.
+	text []byte
 }
 
 // GetText returns the cell of column without surrounding space, or "" if the row has none.
@@ -77,7 +79,7 @@ func Scan(source io.Reader, schema Schema, visit func(row Row) error) error {
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
-		row := Row{Line: table.headerLine + line, layout: table, cells: cells}
+		row := Row{Line: table.headerLine + line, layout: table, cells: cells, text: records.text}
 		if err == nil {
 			err = visitRecord(row, visit)
 		}
@@ -116,7 +118,7 @@ func trimTrailingEmpty(cells []string) []string {
 
 // formulaPattern also matches after a semicolon, a tab or a newline, where a spreadsheet of another locale
 // starts a new cell.
-var formulaPattern = regexp.MustCompile(`(^|[;\t\r\n])([ "]*[-=+@＝＋－＠])`)
+var formulaPattern = regexp.MustCompile(`(^|[;\t\r\n])([\p{Zs}\p{Cf}"]*[-=+@＝＋－＠])`)
 
 // EscapeFormula returns text in a form that a spreadsheet shows instead of evaluating it.
 func EscapeFormula(text string) string { return formulaPattern.ReplaceAllString(text, "$1'$2") }

@@ -25,6 +25,8 @@ func readRecords(text string, schema Schema) (records []string, err error) {
 func TestOrdinaryFormsGiveTheSameRecords(t *testing.T) {
 	for name, text := range map[string]string{
 		"clean":             "account,amount\na1,1000000\na2,1000\n",
+		"numeric memos":     "account,amount,memo\na1,1000000,500\na2,1000,500\n",
+		"related columns":   "account,amount,account_name,memo,memo_author\na1,1000000\na2,1000\n",
 		"semicolons":        "account;amount\r\na1;1.000.000\r\na2;1000,00\r\n",
 		"tabs, empty cell":  "account\tnote\tamount\na1\t\t1 000 000\na2\tx, y\t1_000",
 		"CR, other column":  "account,amount,note\ra1,1000000,x\ra2,1000,y\r",
@@ -41,6 +43,12 @@ func TestOrdinaryFormsGiveTheSameRecords(t *testing.T) {
 	}
 }
 
+func TestQuotesSeparateAnAmountFromANumericMemo(t *testing.T) {
+	records, err := readRecords("account,amount,memo\na1,\"4\",500\na2,5,\"500\"\na3,6,5000\n", testSchema)
+	require.NoError(t, err)
+	require.Equal(t, []string{"a1=4", "a2=5", "a3=6"}, records)
+}
+
 func TestHeaderMayBeOptional(t *testing.T) {
 	records, err := readRecords("\na1;5\na2;6", Schema{Required: testSchema.Required, AllowsNoHeader: true})
 	require.NoError(t, err)
@@ -48,6 +56,16 @@ func TestHeaderMayBeOptional(t *testing.T) {
 }
 
 var invalidFiles = map[string]string{
+	"account,amount,memo\na1,4,500\n":           `amount "4,500": is ambiguous; write 4500 for one number, or "4",500 for two cells`,
+	"account,amount,memo\na1,25,000.00\n":       `amount "25,000.00": is ambiguous`,
+	"account,amount,memo\na1,+4,500\n":          `amount "+4,500": is ambiguous`,
+	"account,amount,memo,x\na1,1,500,000\n":     `amount "1,500,000": is ambiguous`,
+	"account,amount,memo,x\na1,1,50,000\n":      `amount "1,50,000": is ambiguous`,
+	"account,amount,Memo (optional)\n":          `column "Memo (optional)" looks like "memo"`,
+	"account,amount,meom\n":                     `column "meom" looks like "memo"`,
+	"account,amount,mem0\n":                     `column "mem0" looks like "memo"`,
+	"account,amount,Mémos\n":                    `column "Mémos" looks like "memo"`,
+	"account,amount,amount.1\n":                 `column "amount.1" looks like "amount"`,
 	"\n":                                        "file is empty",
 	"a1,5\n":                                    `add a first row "account,amount"`,
 	"title\naccount;amout\n":                    `line 2: header "account;amout" lacks the columns ["amount"]`,
@@ -79,6 +97,7 @@ func TestAmbiguityNamesTheLineTheValueAndTheFix(t *testing.T) {
 func TestFormulasStayText(t *testing.T) {
 	for text, expected := range map[string]string{
 		"=1+1": "'=1+1", " @SUM(A1)": "' @SUM(A1)", "-2": "'-2", "a;=1": "a;'=1", "order 7": "order 7", "": "",
+		"\u3000\u200f=1": "'\u3000\u200f=1",
 	} {
 		require.Equal(t, expected, EscapeFormula(text))
 	}

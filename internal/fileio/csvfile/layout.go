@@ -2,8 +2,11 @@ package csvfile
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 const (
@@ -14,7 +17,10 @@ const (
 	delimiters = ",;\t|"
 )
 
-var columnNameReplacer = strings.NewReplacer(" ", "_", "-", "_")
+var (
+	columnNameReplacer = strings.NewReplacer(" ", "_", "-", "_")
+	nonLetterPattern   = regexp.MustCompile(`\PL`)
+)
 
 // layout is the shape of one file.
 type layout struct {
@@ -85,12 +91,55 @@ func (l *layout) listMissingColumns() []string {
 		func(name string) bool { return slices.Contains(l.columns, name) })
 }
 
+func (l *layout) findLastRequiredIndex() (lastIndex int) {
+	for _, name := range l.schema.Required {
+		lastIndex = max(lastIndex, slices.Index(l.columns, name))
+	}
+	return lastIndex
+}
+
+// findSimilarColumn returns the index of an unknown column that may be meant as name, or -1. Beside name itself, only
+// a copy such as "amount.1" is, so that "customer_id" can accompany "id".
+func (l *layout) findSimilarColumn(name string) int {
+	isMissing := !slices.Contains(l.columns, name)
+	name = extractLetters(name)
+	return slices.IndexFunc(l.columns, func(column string) bool {
+		if slices.Contains(l.schema.Required, column) || slices.Contains(l.schema.Optional, column) {
+			return false
+		}
+		letters := extractLetters(column)
+		return letters == name || (isMissing && (strings.Contains(letters, name) || isOneEditApart([]rune(letters), []rune(name))))
+	})
+}
+
+// extractLetters also removes accents, and maps full-width letters to ordinary ones.
+func extractLetters(text string) string {
+	return nonLetterPattern.ReplaceAllString(norm.NFKD.String(text), "")
+}
+
+// isOneEditApart reports whether at most one insertion, deletion, substitution or transposition makes left right.
+func isOneEditApart(left, right []rune) bool {
+	for len(left) > 0 && len(right) > 0 && left[0] == right[0] {
+		left = left[1:]
+		right = right[1:]
+	}
+	for len(left) > 0 && len(right) > 0 && left[len(left)-1] == right[len(right)-1] {
+		left = left[:len(left)-1]
+		right = right[:len(right)-1]
+	}
+	return max(len(left), len(right)) <= 1 || (len(left) == 2 && slices.Equal(right, []rune{left[1], left[0]}))
+}
+
 // checkHeader refuses a record among titleLines, which would be lost silently. Sorting a whole sheet moves
 // the header below some records.
 func (l *layout) checkHeader(titleLines []string) error {
 	for _, name := range slices.Concat(l.schema.Required, l.schema.Optional) {
 		if index := slices.Index(l.columns, name); slices.Contains(l.columns[index+1:], name) {
 			return fmt.Errorf("line %d: header has the column %q twice; rename or delete one", l.headerLine, name)
+		}
+		if index := l.findSimilarColumn(name); index >= 0 {
+			return fmt.Errorf("line %d: column %.100q looks like %q, but would be ignored; name it %[3]q, or something unrelated",
+				l.headerLine, l.headerCells[index], name)
 		}
 	}
 	for index, line := range titleLines {

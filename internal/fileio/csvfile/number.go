@@ -22,13 +22,15 @@ var (
 	singleMarkPattern = regexp.MustCompile(`^\+?[1-9]\d{0,2}[.,]\d{3}$`)
 	exponentPattern   = regexp.MustCompile(`^[\d.,]+[eE]\+?\d+$`)
 	nonDigitPattern   = regexp.MustCompile(`\D`)
+	// groupedPrefixPattern captures the first cells of a row if they also read as one number with grouped digits.
+	groupedPrefixPattern = regexp.MustCompile(`^(\+?[1-9]\d{0,2}(?:,\d{2,3})*,\d{3}(?:\.\d*)?)(?:,|$)`)
 )
 
 // GetDigits returns the decimal digits of the whole, non-negative number in column.
 func (r Row) GetDigits(column string) (string, error) {
 	text := r.GetText(column)
-	if isDigits(text) {
-		return text, r.checkNotSplit(column)
+	if err := r.checkNotSplit(column); err != nil || isDigits(text) {
+		return text, err
 	}
 	withPoint := decimalPointPattern.FindStringSubmatch(text)
 	withComma := decimalCommaPattern.FindStringSubmatch(text)
@@ -60,20 +62,21 @@ func (r Row) ParseAmount(column string) (protocol.Amount, error) {
 	return protocol.ParseAmount(column, digits)
 }
 
-// checkNotSplit detects an unquoted 1,000 whose second group landed in the next column.
+// checkNotSplit refuses an unquoted 4,500 whose second group would be read as the next column.
 func (r Row) checkNotSplit(column string) error {
-	const groupLength = 3
 	index := slices.Index(r.layout.columns, column)
-	next := r.getCell(index + 1)
-	if r.layout.delimiter != ',' || len(r.cells[index]) > groupLength || len(next) != groupLength || !isDigits(next) {
+	// A split moves every later value to the right, so the last one ends up beyond the required columns.
+	isShifted := len(trimTrailingEmpty(r.cells)) > r.layout.findLastRequiredIndex()+1
+	if r.layout.delimiter != ',' || r.getCell(index) == "" || !isShifted {
 		return nil
 	}
-	isNextRequired := slices.Contains(r.layout.schema.Required, r.layout.columns[index+1])
-	if isNextRequired || (next != "000" && len(r.cells) == len(r.layout.columns)) {
-		return nil
+	match := groupedPrefixPattern.FindStringSubmatch(strings.Join(r.cells[index:], ","))
+	if match == nil || !strings.Contains(strings.ReplaceAll(string(r.text), " ", ""), r.cells[index]+","+r.cells[index+1]) {
+		return nil // A quote at the comma shows that it separates two cells.
 	}
-	return protocol.Rejectf(protocol.CodeInvalidField, column, r.cells[index]+","+next,
-		"is ambiguous; write %s%s for one number, or %[1]s.0,%[2]s for two cells", r.cells[index], next)
+	return protocol.Rejectf(protocol.CodeInvalidField, column, match[1],
+		`is ambiguous; write %s for one number, or "%s",%s for two cells`,
+		strings.ReplaceAll(match[1], ",", ""), r.cells[index], r.cells[index+1])
 }
 
 func isDigits(text string) bool { return text != "" && strings.Trim(text, digitCharacters) == "" }

@@ -16,6 +16,8 @@ type recordReader struct {
 	// unparsed holds the input from offset on that reader has buffered.
 	unparsed bytes.Buffer
 	offset   int64
+	// text is the latest record. It is valid until the next read.
+	text []byte
 }
 
 func newCSVReader(source io.Reader, delimiter rune) *csv.Reader {
@@ -41,12 +43,12 @@ func (r *recordReader) readRecord() (cells []string, line int, err error) {
 		return nil, 0, err
 	}
 	line, _ = r.reader.FieldPos(0)
-	text := bytes.Trim(r.unparsed.Next(int(r.reader.InputOffset()-r.offset)), "\n")
+	r.text = bytes.Trim(r.unparsed.Next(int(r.reader.InputOffset()-r.offset)), "\n")
 	r.offset = r.reader.InputOffset()
 	for index, cell := range cells {
 		cells[index] = strings.TrimSpace(cell)
 	}
-	return cells, line, checkQuotes(text, r.reader.Comma)
+	return cells, line, checkQuotes(r.text, r.reader.Comma)
 }
 
 func checkQuotes(record []byte, delimiter rune) error {

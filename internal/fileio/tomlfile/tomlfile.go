@@ -1,14 +1,16 @@
 // Package tomlfile reads and writes the project's TOML files. Reading is strict: an unknown key or
-// an invalid value is an error that names the file, the line and the key. So is an omitted key whose
+// an invalid value is an error that names the file and the key. So is an omitted key whose
 // field has the tag `required:"true"`, which every field needs whose zero value is valid but is no default.
 package tomlfile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
+	"reflect"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -40,35 +42,37 @@ func decode(text []byte, document Document) error {
 	if err != nil {
 		return err
 	}
-	keys, err := parseOutline(text, document)
+	var root map[string]any
+	if err := toml.Unmarshal(text, &root); err != nil {
+		return describeSyntaxError(err)
+	}
+	err = assignStruct(reflect.ValueOf(document).Elem(), root, "")
+	if errors.Is(err, errUnknownKey) {
+		return cmp.Or(locateUnknownKey(text, document), err)
+	}
 	if err != nil {
-		return err
-	}
-	if text, err = keys.normalizeScalars(); err != nil {
-		return err
-	}
-	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(document); err != nil {
-		return describeError(err)
-	}
-	if err := keys.checkRequiredKeys(); err != nil {
 		return err
 	}
 	return document.Validate()
 }
 
-func describeError(err error) error {
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
+// locateUnknownKey returns an error with the key's line, or nil if the library's decoder stops before it.
+func locateUnknownKey(text []byte, document Document) error {
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(document)
+	unknown, ok := errors.AsType[*toml.StrictMissingError](err)
+	if !ok {
+		return nil
 	}
+	line, _ := unknown.Errors[0].Position()
+	return fmt.Errorf("line %d: %w %q", line, errUnknownKey, strings.Join(unknown.Errors[0].Key(), "."))
+}
+
+func describeSyntaxError(err error) error {
 	invalid, ok := errors.AsType[*toml.DecodeError](err)
 	if !ok {
 		return err
 	}
 	line, _ := invalid.Position()
-	if len(invalid.Key()) > 0 {
-		return fmt.Errorf("line %d: key %q: %w", line, strings.Join(invalid.Key(), "."), err)
-	}
 	return fmt.Errorf("line %d: %w\n%s", line, err, invalid.String())
 }
 

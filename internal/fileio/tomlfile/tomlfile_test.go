@@ -39,14 +39,17 @@ func TestOrdinaryValuesGiveTheSameDocument(t *testing.T) {
 }
 
 var invalidDocuments = map[string]string{
-	"power = 1\nPower = 2":                     `line 2: key "power" is written both as "power" and as "Power"`,
-	"[[denoms]]\nfee = 1\n[[Denoms]]\nfee = 2": `line 3: key "denoms" is written both`,
+	"power = 1\nPower = 2":                     `key "power" is written both as "power" and as "Power"`,
+	"[[denoms]]\nfee = 1\n[[Denoms]]\nfee = 2": `key "denoms" is written both`,
 	"denoms = [{ fee = 3, FEE = 0 }]":          `key "denoms[0].fee" is written both`,
 	"denoms = [{ fee = 3 }, {}]":               `key "denoms[1].fee" is missing`,
 	"[[denoms]]\nfee = 1\n[[denoms]]":          `key "denoms[1].fee" is missing`,
-	"\n[[denoms]]\nfee = 0.025":                `line 3: key "denoms[0].fee": amount "0.025"`,
+	"\n[[denoms]]\nfee = 1.000":                `key "denoms[0].fee": value 1 is written as a floating-point number`,
+	"denoms = [{ fee = '0.025' }]":             `key "denoms[0].fee": amount "0.025"`,
+	"[denoms]":                                 `expected an array`,
+	"\npowr = 1":                               `line 2: unknown key "powr"`,
 	"retention = 168":                          `key "retention": "168" is not a duration with a unit`,
-	"power = 0x10":                             `key "power": value is "0x10", expected a decimal integer`,
+	"power = '0x10'":                           `key "power": value is "0x10", expected a decimal integer`,
 	"power = -1":                               `key "power": value -1 is outside`,
 	"power = 010":                              "power",
 	"name = 5":                                 "name",

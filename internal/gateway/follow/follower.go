@@ -77,8 +77,8 @@ type Follower struct {
 	// isIndexing is set while a verified block above the tip is being written.
 	isIndexing    atomic.Bool
 	downloadCount atomic.Int32
-	// unobtainable holds the heights that the backfill has given up for now.
-	unobtainable atomic.Pointer[eventlog.Ranges]
+	// unavailableUpstream holds the heights that the backfill has given up for now.
+	unavailableUpstream atomic.Pointer[eventlog.Ranges]
 }
 
 // New returns a Follower whose tip has height 0 until Run hears from the ledger.
@@ -91,7 +91,7 @@ func New(options Options) *Follower {
 		logLimiter: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	f.tip.Store(&Tip{Replaced: make(chan struct{})})
-	f.unobtainable.Store(new(eventlog.Ranges))
+	f.unavailableUpstream.Store(new(eventlog.Ranges))
 	f.metrics = newMetrics(f)
 	return f
 }
@@ -178,6 +178,7 @@ func (f *Follower) publishBlock(block *index.VerifiedBlock, setChanges []*upstre
 		}
 	}
 	f.tip.Store(tip)
+	f.reports.recordTip(tip.Height)
 	close(previous.Replaced)
 	f.metrics.blockDelay.Observe(time.Since(tip.commitTime).Seconds())
 	return nil

@@ -33,7 +33,7 @@ var errDownloadFailed = errors.New("history download failed")
 // ListPendingHeights returns the heights that the backfill still expects to copy.
 func (f *Follower) ListPendingHeights() eventlog.Ranges {
 	pending := f.Index.GetRanges().Complement(eventlog.HeightRange{First: 1, Last: f.GetTip().Height})
-	for _, heights := range *f.unobtainable.Load() {
+	for _, heights := range *f.unavailableUpstream.Load() {
 		pending = pending.Subtract(heights)
 	}
 	return pending
@@ -43,7 +43,7 @@ func (f *Follower) ListPendingHeights() eventlog.Ranges {
 // never deletes keys of a block that is being added.
 type backfill struct {
 	*Follower
-	// mutex guards expiredHeight and the writers of Follower.unobtainable.
+	// mutex guards expiredHeight and the writers of Follower.unavailableUpstream.
 	mutex sync.Mutex
 	// expiredHeight is the highest height that is known to be older than the retention period.
 	expiredHeight uint64
@@ -83,7 +83,7 @@ func (f *Follower) maintainHistory(ctx context.Context) error {
 // copyGap copies the heights of gap that an endpoint has, unless they are expired.
 func (b *backfill) copyGap(ctx context.Context, gap eventlog.HeightRange) error {
 	err := b.copyBackward(ctx, gap)
-	if err != nil || b.Index.GetRanges().Contains(gap.First) || !b.unobtainable.Load().Contains(gap.First) {
+	if err != nil || b.Index.GetRanges().Contains(gap.First) || !b.unavailableUpstream.Load().Contains(gap.First) {
 		return err
 	}
 	// An endpoint's history can have gaps of its own.
@@ -109,7 +109,7 @@ func (b *backfill) copyBackward(ctx context.Context, gap eventlog.HeightRange) e
 		lastMissing, err := b.copyWindow(ctx, window)
 		if lastMissing > 0 {
 			hasReachedEnd.Store(true)
-			b.markUnobtainable(eventlog.HeightRange{First: gap.First, Last: lastMissing})
+			b.markUnavailableUpstream(eventlog.HeightRange{First: gap.First, Last: lastMissing})
 		}
 		return err
 	}
@@ -130,7 +130,7 @@ func (b *backfill) copyBackward(ctx context.Context, gap eventlog.HeightRange) e
 	return group.Wait()
 }
 
-// copyWindow copies window. If the obtainable history starts within or after it, lastMissing is the
+// copyWindow copies window. If the available history starts within or after it, lastMissing is the
 // highest height that is not worth asking for.
 func (b *backfill) copyWindow(ctx context.Context, window eventlog.HeightRange) (lastMissing uint64, err error) {
 	for !window.IsEmpty() {
@@ -167,14 +167,14 @@ func (b *backfill) bisectWindow(ctx context.Context, window eventlog.HeightRange
 	return b.bisectWindow(ctx, eventlog.HeightRange{First: window.First, Last: middle})
 }
 
-func (b *backfill) markUnobtainable(heights eventlog.HeightRange) {
+func (b *backfill) markUnavailableUpstream(heights eventlog.HeightRange) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.unobtainable.Store(new(b.unobtainable.Load().Union(heights)))
+	b.unavailableUpstream.Store(new(b.unavailableUpstream.Load().Union(heights)))
 }
 
 func (b *backfill) recordExpiry(height uint64) {
-	b.markUnobtainable(eventlog.HeightRange{First: 1, Last: height})
+	b.markUnavailableUpstream(eventlog.HeightRange{First: 1, Last: height})
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.expiredHeight = max(b.expiredHeight, height)

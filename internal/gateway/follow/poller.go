@@ -72,7 +72,7 @@ func (f *Follower) pollEndpoint(ctx context.Context, endpoint *client.Endpoint) 
 	if height < query.GetAfterHeight() {
 		return 0, errLagging
 	}
-	f.reports.addReport(endpoint, answer.Msg, f.GetTip().Height, time.Now())
+	f.reports.addReport(endpoint, answer.Msg, time.Now())
 	return height, nil
 }
 

@@ -31,13 +31,7 @@ type endpointReport struct {
 	recoveryHeight uint64
 }
 
-// recordHeight also confirms an earlier answer. With a block interval below pollDuration, every answer announces a
-// block above the tip, although the gateway does not lag.
 func (r *endpointReport) recordHeight(height, tipHeight uint64, now time.Time) {
-	if r.pendingHeight != 0 && r.pendingHeight <= tipHeight {
-		r.confirmedAt = r.pendingAt
-		r.pendingHeight = 0
-	}
 	if height <= tipHeight {
 		r.confirmedAt = now
 		r.pendingHeight = 0
@@ -53,6 +47,7 @@ type reportTable struct {
 	quorumCount int
 	mutex       sync.Mutex
 	reports     map[*client.Endpoint]endpointReport
+	tipHeight   uint64
 	// combined is read by every waiting wallet every second, and so needs no lock.
 	combined atomic.Pointer[endpointReport]
 }
@@ -63,31 +58,45 @@ func newReportTable(endpointCount int) *reportTable {
 	return table
 }
 
-func (t *reportTable) addReport(
-	endpoint *client.Endpoint,
-	answer *proofrelayv1.WaitForBlockResponse,
-	tipHeight uint64,
-	now time.Time,
-) {
+func (t *reportTable) addReport(endpoint *client.Endpoint, answer *proofrelayv1.WaitForBlockResponse, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	added := t.reports[endpoint]
 	added.answeredAt = now
 	added.recoveryHeight = answer.GetLightClient().GetRecoveryHeight()
-	added.recordHeight(answer.GetHeight(), tipHeight, now)
+	added.recordHeight(answer.GetHeight(), t.tipHeight, now)
 	t.reports[endpoint] = added
+	t.combineReports(now)
+}
 
+// recordTip confirms the answers that announced tipHeight. The next answers take up to pollDuration, during which a
+// gateway that has just started would stop being current if its tip became overdue.
+func (t *reportTable) recordTip(tipHeight uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.tipHeight = tipHeight
+	for endpoint, report := range t.reports {
+		if report.pendingHeight != 0 && report.pendingHeight <= tipHeight {
+			report.recordHeight(report.pendingHeight, tipHeight, report.pendingAt)
+			t.reports[endpoint] = report
+		}
+	}
+	t.combineReports(t.combined.Load().answeredAt)
+}
+
+// combineReports requires t.mutex, and a report of answeredAt.
+func (t *reportTable) combineReports(answeredAt time.Time) {
 	var confirmations []time.Time
 	var recoveryHeights []uint64
 	for _, report := range t.reports {
 		confirmations = append(confirmations, report.confirmedAt)
-		if now.Sub(report.answeredAt) < contactTimeout {
+		if answeredAt.Sub(report.answeredAt) < contactTimeout {
 			recoveryHeights = append(recoveryHeights, report.recoveryHeight)
 		}
 	}
 	slices.SortFunc(confirmations, time.Time.Compare)
 	slices.Sort(recoveryHeights)
-	combined := &endpointReport{answeredAt: now, recoveryHeight: recoveryHeights[(len(recoveryHeights)-1)/2]}
+	combined := &endpointReport{answeredAt: answeredAt, recoveryHeight: recoveryHeights[(len(recoveryHeights)-1)/2]}
 	if len(confirmations) >= t.quorumCount {
 		combined.confirmedAt = confirmations[len(confirmations)-t.quorumCount]
 	}

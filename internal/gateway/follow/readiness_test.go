@@ -14,18 +14,20 @@ func TestOneEndpointNeitherConfirmsATipNorSetsTheRecoveryHeight(t *testing.T) {
 	table := newReportTable(4)
 	var all [3]client.Endpoint
 	now := time.Now()
-	addReport := func(endpointIndex int, height, recoveryHeight, tipHeight uint64) *endpointReport {
+	addReport := func(endpointIndex int, height, recoveryHeight uint64) *endpointReport {
 		answer := &proofrelayv1.WaitForBlockResponse{
 			Height:      height,
 			LightClient: &proofrelayv1.LightClientState{RecoveryHeight: recoveryHeight},
 		}
-		table.addReport(&all[endpointIndex], answer, tipHeight, now)
+		table.addReport(&all[endpointIndex], answer, now)
 		return table.combined.Load()
 	}
-	addReport(0, 5, 999, 5)
-	require.Zero(t, addReport(0, 5, 999, 5).confirmedAt)
-	require.Zero(t, addReport(1, 9, 3, 5).confirmedAt)
-	combined := addReport(2, 9, 3, 9)
+	addReport(0, 5, 999)
+	table.recordTip(5)
+	require.Zero(t, addReport(0, 5, 999).confirmedAt)
+	require.Zero(t, addReport(1, 9, 3).confirmedAt)
+	table.recordTip(9)
+	combined := addReport(2, 9, 3)
 	require.Equal(t, now, combined.confirmedAt)
 	require.EqualValues(t, 3, combined.recoveryHeight)
 }
@@ -34,13 +36,14 @@ func TestReachingAnAnnouncedHeightConfirmsTheTip(t *testing.T) {
 	const blockInterval = 200 * time.Millisecond
 	start := time.Now()
 	getBlockTime := func(height uint64) time.Time { return start.Add(time.Duration(height) * blockInterval) }
-	var report endpointReport
+	table := newReportTable(1)
 	for height := uint64(2); height <= 100; height++ {
-		report.recordHeight(height, height-1, getBlockTime(height))
+		table.addReport(nil, &proofrelayv1.WaitForBlockResponse{Height: height}, getBlockTime(height))
+		table.recordTip(height)
+		require.Equal(t, getBlockTime(height), table.combined.Load().confirmedAt, "the confirmation needs no further answer")
 	}
-	require.Equal(t, getBlockTime(99), report.confirmedAt)
 	for height := uint64(101); height <= 200; height++ {
-		report.recordHeight(height, 100, getBlockTime(height))
+		table.addReport(nil, &proofrelayv1.WaitForBlockResponse{Height: height}, getBlockTime(height))
 	}
-	require.Equal(t, getBlockTime(100), report.confirmedAt, "a tip that stops advancing gets no later confirmation")
+	require.Equal(t, getBlockTime(100), table.combined.Load().confirmedAt, "a tip that stops advancing gets no later confirmation")
 }

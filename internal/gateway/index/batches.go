@@ -34,8 +34,8 @@ func (x *Index) ReadSentBatch(height uint64, id protocol.BatchID) (*protocol.Bat
 	return readTypedEvent[*protocol.BatchSent](x, eventlog.EventPosition{Height: height, EventIndex: eventIndex})
 }
 
-// ListBatchTransactions returns the transaction ID of each packet of batch. That of a close marker is zero.
-func (x *Index) ListBatchTransactions(batch *protocol.BatchHeader) (ids []protocol.Hash, err error) {
+// listBatchTransactions returns the transaction ID of each packet of batch. That of a close marker is zero.
+func (x *Index) listBatchTransactions(batch *protocol.BatchHeader) (ids []protocol.Hash, err error) {
 	encoded, err := x.readBlockKey(batch.SourceHeight, encodeBatchKey(batch.SourceHeight, statement.ComputeBatchDigest(batch)))
 	for id := range slices.Chunk(encoded, protocol.HashSize) {
 		ids = append(ids, protocol.Hash(id))

@@ -176,13 +176,48 @@ func (x *Index) readStamp(height uint64) (blockStamp, error) {
 // FindHeightByTime returns the first of heights, which must be indexed, whose commit time is not before
 // instant, or heights.Last + 1.
 func (x *Index) FindHeightByTime(heights eventlog.HeightRange, instant time.Time) (uint64, error) {
+	return searchHeights(heights, instant, x.readCommitTime)
+}
+
+func (x *Index) readCommitTime(height uint64) (time.Time, error) {
+	stamp, err := x.readStamp(height)
+	return stamp.time, err
+}
+
+// readStatementTime returns the time that statement.Range defines for the block at height. Without the next header,
+// it estimates one that is not before the time of the previous block.
+func (x *Index) readStatementTime(height uint64) (time.Time, error) {
+	header, err := x.readUncachedHeader(height + 1)
+	if err == nil {
+		return header.Time().Truncate(time.Millisecond).UTC(), nil
+	}
+	if errors.Is(err, eventlog.ErrPruned) {
+		header, err = x.readUncachedHeader(height)
+	}
+	if err != nil {
+		return time.Time{}, err
+	}
+	return time.UnixMilli(max(header.Time().UnixMilli(), header.CommitTime().UnixMilli())).UTC(), nil
+}
+
+// readUncachedHeader decodes only the start of a directory, so a statement builds no entry tree and evicts none.
+func (x *Index) readUncachedHeader(height uint64) (*lightclient.Header, error) {
+	encoded, err := x.readBlockKey(height, tableDirectory.EncodeKey(height))
+	if err != nil {
+		return nil, err
+	}
+	return lightclient.DecodeHeader(protocol.NewReader(encoded).ReadBytes("header", protocol.MaxHeaderSize))
+}
+
+// searchHeights returns the first of heights whose result of readTime is not before instant, or heights.Last + 1.
+func searchHeights(heights eventlog.HeightRange, instant time.Time, readTime func(uint64) (time.Time, error)) (uint64, error) {
 	for !heights.IsEmpty() {
 		middle := heights.First + (heights.Last-heights.First)/2
-		stamp, err := x.readStamp(middle)
+		blockTime, err := readTime(middle)
 		if err != nil {
 			return 0, err
 		}
-		if stamp.time.Before(instant) {
+		if blockTime.Before(instant) {
 			heights.First = middle + 1
 		} else {
 			heights.Last = middle - 1

@@ -89,6 +89,15 @@ func (x *Index) Sync() error {
 // GetRanges returns exactly the indexed heights.
 func (x *Index) GetRanges() eventlog.Ranges { return x.coverage.Load().ranges }
 
+// GetLatestRange returns the newest indexed heights that have no gap. It is empty before the first block.
+func (x *Index) GetLatestRange() eventlog.HeightRange {
+	ranges := x.GetRanges()
+	if len(ranges) == 0 {
+		return eventlog.HeightRange{First: 1}
+	}
+	return ranges[len(ranges)-1]
+}
+
 // extendCoverage adds heights, whose other keys are written, and resolves every settlement that it can.
 func (x *Index) extendCoverage(heights eventlog.HeightRange, settlements []settlement) error {
 	x.coverageMutex.Lock()

@@ -45,6 +45,11 @@ const (
 	tableOutcome disk.Table = 'o'
 	// tableTransaction maps a prefix of a transaction ID to an encoded transactionLocation.
 	tableTransaction disk.Table = 't'
+	// tableUncredited has keys of a receiver, and of the height and event index of a BatchSent.
+	tableUncredited disk.Table = 'u'
+	// tableUncreditedCoverage has at most one key, whose value is an encoded coverage of tableUncredited. Both tables
+	// are derived from the others, so an index without them is complete.
+	tableUncreditedCoverage disk.Table = 'w'
 )
 
 const (
@@ -64,6 +69,8 @@ type Index struct {
 	// coverageMutex serializes the writers of coverage.
 	coverageMutex sync.Mutex
 	coverage      atomic.Pointer[coverage]
+	// uncreditedMutex serializes the writers of tableUncreditedCoverage.
+	uncreditedMutex sync.Mutex
 
 	directories *eventlog.BlockCache[*directory]
 	events      *lru.Cache[eventlog.EventPosition, func() (*provableEvent, error)]

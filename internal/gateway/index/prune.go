@@ -19,19 +19,16 @@ func (x *Index) PruneBelow(ctx context.Context, firstHeight uint64) error {
 	if err := x.shrinkCoverage(firstHeight); err != nil {
 		return err
 	}
-	batch := x.disk.NewBatch()
-	for _, table := range []disk.Table{tableBody, tableDirectory, tableBatchTransactions, tableTime} {
-		batch.DeleteRange(table.EncodeKey(), table.EncodeKey(firstHeight))
-	}
-	if err := x.disk.CommitUnsynced(batch); err != nil {
+	if err := x.deleteBlocks(firstHeight); err != nil {
 		return err
 	}
 	x.directories.Clear()
 	x.events.Purge()
 	defer x.outcomeGeneration.Add(1)
 	heightReaders := map[disk.Table]func(key, value []byte) uint64{
-		tableChange:  func(key, _ []byte) uint64 { return getChangeHeight(key) },
-		tableOutcome: func(key, _ []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-16:]) },
+		tableChange:     func(key, _ []byte) uint64 { return getChangeHeight(key) },
+		tableUncredited: func(key, _ []byte) uint64 { return getChangeHeight(key) },
+		tableOutcome:    func(key, _ []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-16:]) },
 		tableTransaction: func(_, value []byte) uint64 {
 			height, _ := binary.Uvarint(value)
 			return height
@@ -55,6 +52,23 @@ func (x *Index) shrinkCoverage(firstHeight uint64) error {
 		ranges:     previous.ranges.Intersect(eventlog.HeightRange{First: firstHeight, Last: math.MaxUint64}),
 		unresolved: slices.DeleteFunc(slices.Clone(previous.unresolved), isPruned),
 	})
+}
+
+func (x *Index) deleteBlocks(firstHeight uint64) error {
+	x.uncreditedMutex.Lock()
+	defer x.uncreditedMutex.Unlock()
+	covered, err := x.readUncreditedRanges()
+	if err != nil {
+		return err
+	}
+	batch := x.disk.NewBatch()
+	if len(covered) > 0 {
+		writeUncreditedRanges(batch, covered.Intersect(eventlog.HeightRange{First: firstHeight, Last: math.MaxUint64}))
+	}
+	for _, table := range []disk.Table{tableBody, tableDirectory, tableBatchTransactions, tableTime} {
+		batch.DeleteRange(table.EncodeKey(), table.EncodeKey(firstHeight))
+	}
+	return x.disk.CommitUnsynced(batch)
 }
 
 func (x *Index) sweepTable(ctx context.Context, table disk.Table, isExpired func(key, value []byte) bool) error {

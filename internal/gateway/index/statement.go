@@ -29,7 +29,7 @@ type StatementQuery struct {
 	// Memo, unless nil, selects the payments with exactly this memo, and their fees.
 	Memo       *string
 	Descending bool
-	// Limit is the most rows of the page, and must be positive.
+	// Limit is the most rows of the page. With 0, NextCursor is that of the first row.
 	Limit int
 	// Cursor is a NextCursor, whose range replaces Heights, StartTime and EndTime.
 	Cursor string
@@ -120,14 +120,14 @@ func (x *Index) resolveHeights(query StatementQuery) (heights eventlog.HeightRan
 	hasMissingPast := query.Heights.First == 0 && complete.First > 1
 	searched := heights
 	if !query.EndTime.IsZero() {
-		endHeight, err := x.FindHeightByTime(searched, query.EndTime)
+		endHeight, err := searchHeights(searched, query.EndTime, x.readStatementTime)
 		if err != nil || (hasMissingPast && endHeight == complete.First) {
 			return heights, cmp.Or(err, errIncomplete)
 		}
 		heights.Last = min(heights.Last, endHeight-1)
 	}
 	if !query.StartTime.IsZero() {
-		heights.First, err = x.FindHeightByTime(searched, query.StartTime)
+		heights.First, err = searchHeights(searched, query.StartTime, x.readStatementTime)
 		if err != nil || (hasMissingPast && heights.First == complete.First) {
 			return heights, cmp.Or(err, errIncomplete)
 		}
@@ -231,7 +231,7 @@ func (x *Index) completeRows(rows []Row) error {
 
 // completeRowGroup is completeRows for rows that share their height and Origin.Batch.
 func (x *Index) completeRowGroup(rows []Row) error {
-	stamp, err := x.readStamp(rows[0].Height)
+	blockTime, err := x.readStatementTime(rows[0].Height)
 	if err != nil {
 		return err
 	}
@@ -244,7 +244,7 @@ func (x *Index) completeRowGroup(rows []Row) error {
 	}
 	for index := range rows {
 		row := &rows[index]
-		row.Time = stamp.time
+		row.Time = blockTime
 		if offset := row.Origin.PacketIndex * protocol.HashSize; offset < len(transactionIDs) {
 			row.TransactionID = protocol.Hash(transactionIDs[offset:])
 		}

@@ -105,9 +105,10 @@ func TestPagesOfAnySizeAndDirectionHaveTheSameRows(t *testing.T) {
 func TestTimesSelectBlocksAndNeverHidePrunedOnes(t *testing.T) {
 	h := buildHistory(t)
 	x := indexPair(t, h.Pair)
+	// Each served commit is a second older than the one that the next header records.
 	query := StatementQuery{
 		Address: getAddress(0), Limit: 100,
-		StartTime: h.Kestrel.GetBlock(2).Header.CommitTime(), EndTime: h.Kestrel.GetBlock(4).Header.CommitTime(),
+		StartTime: h.Kestrel.GetBlock(3).Header.Time(), EndTime: h.Kestrel.GetBlock(5).Header.Time(),
 	}
 	page, err := x.ReadStatement(query)
 	require.NoError(t, err)

@@ -22,6 +22,8 @@ type Transaction struct {
 	// payment is nil unless Kind is a transfer or a send. outcome is nil for OutcomeIncluded.
 	payment *provableEvent
 	outcome *provableEvent
+	// isDelivered means that RefreshOutcome has seen the delivery of the transfer's batch.
+	isDelivered bool
 }
 
 // GetTransaction returns the transaction id with OutcomeIncluded, or nil if no stored block executed it.
@@ -102,7 +104,10 @@ func (t *Transaction) RefreshOutcome() error {
 	}
 	event, err := t.findOutcome(t.index, protocol.EventBatchSettled)
 	if event == nil && err == nil {
-		event, err = t.findOutcome(t.index.counterparty, protocol.EventBatchReceived)
+		event, err = t.findBatchEvent(t.index.counterparty, protocol.EventBatchReceived, func(event *provableEvent) bool {
+			t.isDelivered = true
+			return event.credited.IsSet(t.location.payment.entryIndex)
+		})
 	}
 	t.setOutcome(event)
 	return err
@@ -125,6 +130,15 @@ func (t *Transaction) setOutcome(event *provableEvent) {
 
 // findOutcome returns the event of kind in ledger that credited or settled the packet, or nil.
 func (t *Transaction) findOutcome(ledger *Index, kind protocol.EventKind) (*provableEvent, error) {
+	return t.findBatchEvent(ledger, kind, func(event *provableEvent) bool {
+		return event.getOutcome(t.location.payment.entryIndex) != lightclient.OutcomeIncluded
+	})
+}
+
+// findBatchEvent returns the first event of kind in ledger about the packet's batch that satisfies isMatch, or nil.
+func (t *Transaction) findBatchEvent(
+	ledger *Index, kind protocol.EventKind, isMatch func(*provableEvent) bool,
+) (*provableEvent, error) {
 	if t.Kind != protocol.OperationTransfer {
 		return nil, nil
 	}
@@ -141,7 +155,7 @@ func (t *Transaction) findOutcome(ledger *Index, kind protocol.EventKind) (*prov
 			return nil, err
 		}
 		// After a fork, the destination can have received another batch with this ID.
-		if event.batch == t.payment.batch && event.getOutcome(t.location.payment.entryIndex) != lightclient.OutcomeIncluded {
+		if event.batch == t.payment.batch && isMatch(event) {
 			return event, nil
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -17,7 +16,6 @@ import (
 	"github.com/proofrelay/proofrelay/internal/batchverify"
 	"github.com/proofrelay/proofrelay/internal/gateway/follow"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
-	"github.com/proofrelay/proofrelay/internal/gateway/saturation"
 	"github.com/proofrelay/proofrelay/internal/gateway/submit"
 	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
 	"github.com/proofrelay/proofrelay/internal/gateway/watch"
@@ -44,8 +42,6 @@ type Ledger struct {
 	Submitter    *submit.Submitter
 	Hub          watch.Hub
 	Counterparty *Ledger
-	// Pacer is shared by both ledgers.
-	Pacer *watch.Pacer
 
 	parameters atomic.Pointer[Parameters]
 }
@@ -56,11 +52,9 @@ type Pair [2]*Ledger
 // NewPair returns the ledgers of options. Their background requests end with lifetime.
 func NewPair(lifetime context.Context, options Options) (pair Pair) {
 	verifier := batchverify.New()
-	pacer := &watch.Pacer{Saturation: new(saturation.Monitor), ProcessorCount: runtime.GOMAXPROCS(0)}
 	for position, remote := range options.Upstream.Ledgers() {
 		registerer := prometheus.WrapRegistererWith(prometheus.Labels{"ledger": remote.ID()}, options.Registerer)
 		l := &Ledger{Source: upstream.NewSource(lifetime, remote, registerer), Index: options.Indexes[position]}
-		l.Pacer = pacer
 		l.Follower = follow.New(follow.Options{
 			Source: l.Source,
 			Index:  l.Index,
@@ -93,15 +87,8 @@ func (p Pair) Run(ctx context.Context) error {
 	for _, l := range p {
 		group.Go(func() error { return l.Follower.Run(ctx) })
 	}
-	group.Go(func() error {
-		p.GetSaturation().Run(ctx)
-		return nil
-	})
 	return group.Wait()
 }
-
-// GetSaturation returns the monitor that Run updates.
-func (p Pair) GetSaturation() *saturation.Monitor { return p[0].Pacer.Saturation }
 
 // CheckCurrent returns nil if the gateway has the latest block of both ledgers.
 func (p Pair) CheckCurrent() error {
@@ -141,9 +128,7 @@ func (l *Ledger) WatchHeight() (uint64, <-chan struct{}) {
 func (l *Ledger) HasTransaction(id protocol.Hash) bool { return l.Index.HasTransaction(id) }
 
 func (l *Ledger) announceOutcomes(block *index.VerifiedBlock) {
-	// The slower ledger's interval is the spread of the wallets' ages.
-	interval := max(l.Source.Schedule().BlockInterval, l.Counterparty.Source.Schedule().BlockInterval)
-	go l.Hub.NotifyOutcomes(block.Events, interval/4, l.Pacer)
+	l.Hub.NotifyOutcomes(block.Events)
 }
 
 func (l *Ledger) announceExecutions(block *index.VerifiedBlock) {

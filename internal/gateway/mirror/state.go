@@ -17,8 +17,9 @@ import (
 const (
 	// heightTimeout is how long a request waits for a height that its client saw at another gateway.
 	heightTimeout = time.Second
-	// refreshTimeout is how long a wallet waits for the parameters of a new block before it gets older ones.
-	refreshTimeout = 50 * time.Millisecond
+	// refreshTimeout is how long a wallet waits for the parameters of a new block before it gets older ones. It
+	// exceeds a round trip to another site, because a wallet that gets an old tip asks for the new one again.
+	refreshTimeout = 200 * time.Millisecond
 	// maxParameterLag is how many blocks old those may be.
 	maxParameterLag = 1
 )
@@ -77,6 +78,12 @@ func (l *Ledger) GetRecentParameters(ctx context.Context) (*Parameters, error) {
 		return fresh, nil
 	}
 	return cached, nil
+}
+
+// HasTipParameters reports whether GetRecentParameters would return without a query.
+func (l *Ledger) HasTipParameters() bool {
+	cached := l.parameters.Load()
+	return cached != nil && cached.Header.Height() >= l.Source.GetTipHeight()
 }
 
 // GetParameters returns the parameters at minHeight, which must be finalized, or later.

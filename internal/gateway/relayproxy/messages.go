@@ -111,10 +111,7 @@ func (p *Proxy) finishMessage(key answerKey, finished *answer, remaining [][]byt
 // downloadMessages verifies what it returns, because relayers would blame the gateway for a validator's lie.
 func (p *Proxy) downloadMessages(height uint64, keys []protocol.RelayKey) (*proofrelayv1.GetRelayMessagesResponse, error) {
 	const typicalBatchSize = 96 << 10
-	request := &proofrelayv1.GetRelayMessagesRequest{Height: height}
-	for _, key := range keys {
-		request.Keys = append(request.Keys, transport.EncodeKey(key))
-	}
+	request := transport.BuildDownloadRequest(height, keys)
 	return callUpstream(p, upstream.Request[*proofrelayv1.GetRelayMessagesResponse]{
 		Timing:    endpoints.Timing{Latency: &p.downloadLatency, Size: min(len(keys)*typicalBatchSize, transport.MaxChunkSize)},
 		Preferred: p.targets.selectNext("messages"),

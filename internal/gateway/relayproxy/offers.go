@@ -101,10 +101,7 @@ func (t *forwardedTable) answerOffers(sender *senders.Sender, offers []relayapi.
 // gateway forwards counts as requested there.
 func (u *upload) deferUnrequested(ctx context.Context, candidates []*uploadItem) []*uploadItem {
 	claimsUnrequestedFee := func(candidate *uploadItem) bool {
-		kind := candidate.message.Kind
-		paysFee := kind == protocol.RelayReceiveBatch || kind == protocol.RelayAcknowledgeBatch ||
-			kind == protocol.RelayTimeoutBatch
-		return paysFee && !candidate.isRequested
+		return plan.PaysFee(candidate.message.Kind) && !candidate.isRequested
 	}
 	if u.hasInvalidItem || !slices.ContainsFunc(candidates, claimsUnrequestedFee) {
 		return candidates

@@ -25,6 +25,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
@@ -47,6 +48,8 @@ type Options struct {
 	// Ledger's endpoints are the gateway's upstreams. The gateway must follow both ledgers through its
 	// client, from which the proxy learns the validator sets.
 	Ledger *client.Ledger
+	// LedgerService is the gateway's own.
+	LedgerService proofrelayv1connect.LedgerServiceHandler
 	// GetHeight returns the gateway's latest verified height.
 	GetHeight func() uint64
 	// Logger and Registerer are optional.
@@ -57,6 +60,7 @@ type Options struct {
 // Proxy serves RelayService for one ledger.
 type Proxy struct {
 	http.Handler
+	proofrelayv1connect.UnimplementedRelayServiceHandler
 	// lifetime is the context of upstream requests, which serve more relayers than the one that caused them.
 	lifetime        context.Context
 	getHeight       func() uint64
@@ -111,7 +115,7 @@ func New(ctx context.Context, options Options) *Proxy {
 		}),
 	}
 	proxy.listedKeys, _ = lru.New[answerKey, struct{}](maxListedKeys) // The size is positive.
-	_, proxy.Handler = relayapi.NewHandler(proxy, proxy)
+	_, proxy.Handler = relayapi.NewHandler(proxy, options.LedgerService, proxy)
 	return proxy
 }
 

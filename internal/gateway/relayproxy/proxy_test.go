@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/bench/misbehavior"
 	"github.com/proofrelay/proofrelay/internal/gateway/relayproxy"
 	"github.com/proofrelay/proofrelay/internal/ledger"
@@ -28,13 +27,18 @@ const period = 12 * time.Second
 
 var misbehavingReceiver = protocol.Address{0xba, 0xd}
 
-// startRelayers starts a gateway and, behind it, honestCount relayers and one of each of behaviors.
-func startRelayers(t *testing.T, network *relayertest.Network, honestCount int, behaviors ...string) {
-	options := network.AddGateway(func(upstream *client.Ledger, getHeight func() uint64) http.Handler {
-		proxy := relayproxy.New(t.Context(), relayproxy.Options{Ledger: upstream, GetHeight: getHeight})
+// startGateway returns the options of a relayer behind a new gateway.
+func startGateway(t *testing.T, network *relayertest.Network) relayer.Options {
+	return network.AddGateway(func(options relayproxy.Options) http.Handler {
+		proxy := relayproxy.New(t.Context(), options)
 		network.StartRelayer(func(ctx context.Context, _ relayer.Options) error { return proxy.Run(ctx) })
 		return proxy
 	})
+}
+
+// startRelayers starts a gateway and, behind it, honestCount relayers and one of each of behaviors.
+func startRelayers(t *testing.T, network *relayertest.Network, honestCount int, behaviors ...string) {
+	options := startGateway(t, network)
 	for index := range honestCount + len(behaviors) {
 		connected := options
 		connected.Transport = relayertest.Connection{Network: network, ID: uint64(1 + index)}

@@ -20,11 +20,11 @@ type ledgersBody struct {
 }
 
 type ledgerBody struct {
-	LedgerID      string                     `json:"ledger_id"`
-	Current       bool                       `json:"current"`
-	Height        uint64                     `json:"height"`
-	IndexedRanges []heightRange              `json:"indexed_ranges"`
-	Denoms        []protocol.DenomParameters `json:"denoms,omitempty"`
+	LedgerID      string                 `json:"ledger_id"`
+	Current       bool                   `json:"current"`
+	Height        uint64                 `json:"height"`
+	IndexedRanges []heightRange          `json:"indexed_ranges"`
+	Denoms        []protocol.DenomStatus `json:"denoms,omitempty"`
 }
 
 func (a *API) listLedgers(request *http.Request) (ledgersBody, error) {
@@ -44,9 +44,7 @@ func (a *API) listLedgers(request *http.Request) (ledgersBody, error) {
 		}
 		// One ledger's outage must not hide the other, so its denoms are only omitted.
 		if described.Current {
-			if parameters, err := ledger.GetRecentParameters(request.Context()); err == nil {
-				described.Denoms = parameters.Decoded.Denoms
-			}
+			described.Denoms, _ = ledger.DescribeDenoms(request.Context())
 		}
 		body.Ledgers = append(body.Ledgers, described)
 	}
@@ -57,7 +55,7 @@ type blockBody struct {
 	Height          uint64                 `json:"height"`
 	Hash            protocol.Hash          `json:"hash"`
 	Time            time.Time              `json:"time"`
-	ProtocolVersion protocol.Version       `json:"protocol_version"`
+	ProtocolVersion protocol.Version       `json:"protocol_version,omitempty"`
 	Proposer        string                 `json:"proposer"`
 	ClientHeight    uint64                 `json:"light_client_height"`
 	ClientFrozen    bool                   `json:"light_client_frozen"`
@@ -81,6 +79,7 @@ func (a *API) getBlock(request *http.Request) (*blockBody, error) {
 	if err := ledger.CheckBackfill(eventlog.HeightRange{First: height, Last: height}); err != nil {
 		return nil, err
 	}
+	upgrade, upgradeErr := ledger.GetUpgrade(request.Context(), height)
 	if err := admission.BeginRead(request.Context()); err != nil {
 		return nil, err
 	}
@@ -91,6 +90,11 @@ func (a *API) getBlock(request *http.Request) (*blockBody, error) {
 	body := &blockBody{
 		Height: height, Hash: header.Hash(), Time: header.CommitTime().UTC(),
 		ProtocolVersion: header.Trailer.Version(), Header: header.Encode(),
+	}
+	if upgradeErr != nil && body.ProtocolVersion != protocol.Version1 {
+		body.ProtocolVersion = 0 // Only a validator can tell version 2 from 3.
+	} else if upgrade.ActivationHeight <= height {
+		body.ProtocolVersion = max(body.ProtocolVersion, upgrade.Version)
 	}
 	for _, event := range summaries {
 		summary := event.(*protocol.BlockSummary)

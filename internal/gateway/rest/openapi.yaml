@@ -99,7 +99,7 @@ paths:
       summary: Server-sent events for each new state of a transaction.
       parameters:
         - $ref: "#/components/parameters/ID"
-        - {name: ledger_id, in: query, required: true, schema: {type: string}}
+        - {name: ledger_id, in: query, description: Required without a reference., schema: {type: string}}
         - $ref: "#/components/parameters/ValidUntilHeight"
         - $ref: "#/components/parameters/FirstValidHeight"
         - {name: until, in: query, description: The state that ends the stream., schema: {type: string, enum: [final, saved, credited], default: final}}
@@ -113,8 +113,15 @@ paths:
 components:
   parameters:
     Address: {name: address, in: path, required: true, description: Its prefix selects the ledger., schema: {type: string}}
-    ID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}
-    ValidUntilHeight: {name: valid_until_height, in: query, description: Enables the state `not_included`., schema: {$ref: "#/components/schemas/Height"}}
+    ID:
+      name: id
+      in: path
+      required: true
+      description: >
+        The ID, or the reference: the ID, a period and the signed bytes in base64url. Only a reference gives
+        `not_included`, because it proves the ledger and both heights.
+      schema: {type: string}
+    ValidUntilHeight: {name: valid_until_height, in: query, description: "Once it has passed, an ID that is in no block gives an error.", schema: {$ref: "#/components/schemas/Height"}}
     FirstValidHeight: {name: first_valid_height, in: query, description: Only for a transaction with an account sequence., schema: {$ref: "#/components/schemas/Height"}}
   responses:
     Error:
@@ -173,14 +180,16 @@ components:
             window_seconds: {type: integer}
             max_outflow: {$ref: "#/components/schemas/Amount"}
             max_inflow: {$ref: "#/components/schemas/Amount"}
+        remaining_outflow: {$ref: "#/components/schemas/Amount"}
+        remaining_inflow: {$ref: "#/components/schemas/Amount"}
     Block:
       type: object
-      required: [height, hash, time, protocol_version, proposer, light_client_height, light_client_frozen, supplies, header]
+      required: [height, hash, time, proposer, light_client_height, light_client_frozen, supplies, header]
       properties:
         height: {$ref: "#/components/schemas/Height"}
         hash: {$ref: "#/components/schemas/Hash"}
         time: {$ref: "#/components/schemas/Time"}
-        protocol_version: {type: integer}
+        protocol_version: {type: integer, description: Absent while the ledger is unreachable.}
         proposer: {type: string}
         light_client_height: {$ref: "#/components/schemas/Height"}
         light_client_frozen: {type: boolean}
@@ -268,10 +277,18 @@ components:
         included: {$ref: "#/components/schemas/Milestone"}
         credited: {$ref: "#/components/schemas/Milestone"}
         settled: {$ref: "#/components/schemas/Milestone"}
+        declined:
+          type: object
+          description: For `saved` or `refunded`, the destination's block that declined the transfer. `proof` covers it.
+          required: [cause, height]
+          properties:
+            cause: {type: string, enum: [paused, unlisted, over_limit, out_of_order, unknown]}
+            height: {$ref: "#/components/schemas/Height"}
+            refund_time: {$ref: "#/components/schemas/Time"}
         proof: {$ref: "#/components/schemas/Bytes"}
         statements:
           type: array
-          description: For `not_included`, statements of more than a third of the set that signed `header`.
+          description: For `not_included`, attestations of more than a third of the set that follows `header`.
           items:
             type: object
             required: [first_height, last_height, protocol_version, public_key, signature]

@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -20,16 +21,17 @@ type transactionBody struct {
 	// SearchedRanges is keyed by ledger ID.
 	SearchedRanges map[string][]heightRange `json:"searched_ranges,omitempty"`
 
-	Operation string         `json:"operation,omitempty"`
-	Payment   *paymentBody   `json:"payment,omitempty"`
-	ChannelID *uint64        `json:"channel_id,omitempty"`
-	Included  *milestoneBody `json:"included,omitempty"`
-	Credited  *milestoneBody `json:"credited,omitempty"`
-	Settled   *milestoneBody `json:"settled,omitempty"`
-	Proof     []byte         `json:"proof,omitempty"`
+	Operation string            `json:"operation,omitempty"`
+	Payment   *paymentBody      `json:"payment,omitempty"`
+	ChannelID *uint64           `json:"channel_id,omitempty"`
+	Included  *milestoneBody    `json:"included,omitempty"`
+	Credited  *milestoneBody    `json:"credited,omitempty"`
+	Settled   *milestoneBody    `json:"settled,omitempty"`
+	Declined  *protocol.Decline `json:"declined,omitempty"`
+	Proof     []byte            `json:"proof,omitempty"`
 
-	Statements []nonInclusionBody `json:"statements,omitempty"`
-	Header     []byte             `json:"header,omitempty"`
+	Attestations []attestationBody `json:"statements,omitempty"`
+	Header       []byte            `json:"header,omitempty"`
 }
 
 type paymentBody struct {
@@ -49,7 +51,7 @@ type milestoneBody struct {
 	Time   time.Time `json:"time"`
 }
 
-type nonInclusionBody struct {
+type attestationBody struct {
 	heightRange
 	ProtocolVersion uint32 `json:"protocol_version"`
 	PublicKey       string `json:"public_key"`
@@ -58,10 +60,11 @@ type nonInclusionBody struct {
 
 func describeUpdate(id protocol.Hash, update service.Update) (*transactionBody, error) {
 	body := &transactionBody{
-		ID:     id,
-		State:  strings.ToLower(strings.TrimPrefix(update.GetState().String(), stateNamePrefix)),
-		Proof:  update.GetProof(),
-		Header: update.GetHeader(),
+		ID:       id,
+		State:    strings.ToLower(strings.TrimPrefix(update.GetState().String(), stateNamePrefix)),
+		Declined: update.Decline,
+		Proof:    slices.Concat(update.GetProof(), update.GetDeclineProof()),
+		Header:   update.GetHeader(),
 	}
 	if update.Ledger != nil {
 		body.LedgerID = update.Ledger.ID()
@@ -69,10 +72,10 @@ func describeUpdate(id protocol.Hash, update service.Update) (*transactionBody, 
 	if rejection := update.GetRejection(); rejection != nil {
 		body.Rejection = &errorBody{Code: rejection.GetCode(), Field: rejection.GetField(), Message: rejection.GetReason()}
 	}
-	for _, statement := range update.GetStatements() {
-		signature := statement.GetSignature()
-		body.Statements = append(body.Statements, nonInclusionBody{
-			heightRange:     heightRange{FirstHeight: statement.GetFirstHeight(), LastHeight: statement.GetLastHeight()},
+	for _, attestation := range update.GetStatements() {
+		signature := attestation.GetSignature()
+		body.Attestations = append(body.Attestations, attestationBody{
+			heightRange:     heightRange{FirstHeight: attestation.GetFirstHeight(), LastHeight: attestation.GetLastHeight()},
 			ProtocolVersion: signature.GetProtocolVersion(),
 			PublicKey:       signature.GetPublicKey(),
 			Signature:       signature.GetSignature(),

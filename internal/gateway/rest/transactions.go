@@ -1,8 +1,9 @@
 package rest
 
 import (
-	"cmp"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -56,22 +57,20 @@ func (a *API) submitTransaction(request *http.Request) (*transactionBody, error)
 }
 
 func (a *API) getTransaction(request *http.Request) (*transactionBody, error) {
-	id, err := protocol.ParseHash("id", request.PathValue("id"))
-	query := newQueryReader(request)
-	message := &proofrelayv1.GetTransferProofRequest{
-		Id:               id.String(),
-		LedgerId:         query.readText("ledger_id"),
-		FirstValidHeight: query.readNumber("first_valid_height"),
-		ValidUntilHeight: query.readNumber("valid_until_height"),
-	}
-	if err := cmp.Or(err, query.finishReading()); err != nil {
-		return nil, err
-	}
-	update, coverage, err := a.Service.FindTransaction(request.Context(), message)
+	query, err := a.readTransactionQuery(request, newQueryReader(request))
 	if err != nil {
 		return nil, err
 	}
-	body, err := describeUpdate(id, update)
+	update, coverage, err := a.Service.FindTransaction(request.Context(), &proofrelayv1.GetTransferProofRequest{
+		Id:               query.reference.ID.String(),
+		LedgerId:         query.ledgerID,
+		FirstValidHeight: query.firstValidHeight,
+		ValidUntilHeight: query.validUntilHeight,
+	})
+	if err != nil {
+		return nil, err
+	}
+	body, err := query.describeAnswer(update)
 	if err != nil {
 		return nil, err
 	}
@@ -86,45 +85,66 @@ func (a *API) getTransaction(request *http.Request) (*transactionBody, error) {
 	return body, nil
 }
 
-// streamTransaction sends a `state` event for each state and a `heartbeat` event in between. A failure after
-// the first event is a `failure` event, since browsers reserve the name `error`.
+// streamTransaction sends a `state` event for each state and a `heartbeat` event in between. A failure is a `failure`
+// event, since browsers reserve the name `error`. Only an invalid request gets an error status, after which an
+// EventSource never reconnects.
 func (a *API) streamTransaction(writer http.ResponseWriter, request *http.Request) {
 	events := &eventWriter{writer: writer}
 	err := a.sendEvents(events, request)
-	switch {
-	case err == nil:
-	case events.hasStarted:
-		body, _ := a.describeError(request, err)
+	if err == nil {
+		return
+	}
+	if body, status := a.describeError(request, err); status == http.StatusBadRequest && !events.hasStarted {
+		writeJSON(writer, status, body)
+	} else {
 		_ = events.writeEvent("failure", body)
-	default:
-		a.writeError(writer, request, err)
 	}
 }
 
+// errWindowEnded restarts a watch with the shorter window of a transaction whose sequence is used.
+var errWindowEnded = errors.New("the account sequence is used")
+
 func (a *API) sendEvents(events *eventWriter, request *http.Request) error {
-	id, err := protocol.ParseHash("id", request.PathValue("id"))
-	query := newQueryReader(request)
+	parameters := newQueryReader(request)
 	// "final" names no state, which selects the default.
-	untilName := stateNamePrefix + strings.ToUpper(query.readChoice("until", "final", "saved", "credited"))
-	message := &proofrelayv1.WatchTransactionRequest{
-		Id:               id.String(),
-		LedgerId:         query.readText("ledger_id"),
-		FirstValidHeight: query.readNumber("first_valid_height"),
-		ValidUntilHeight: query.readNumber("valid_until_height"),
-		Until:            proofrelayv1.TransactionState(proofrelayv1.TransactionState_value[untilName]),
-	}
-	if err := cmp.Or(err, query.finishReading()); err != nil {
+	untilName := stateNamePrefix + strings.ToUpper(parameters.readChoice("until", "final", "saved", "credited"))
+	until := proofrelayv1.TransactionState(proofrelayv1.TransactionState_value[untilName])
+	query, err := a.readTransactionQuery(request, parameters)
+	if err != nil {
 		return err
 	}
-	return a.Service.StreamUpdates(request.Context(), message, func(update service.Update) error {
+	if err := a.watchTransaction(request.Context(), events, &query, until); !errors.Is(err, errWindowEnded) {
+		return err
+	}
+	return a.watchTransaction(request.Context(), events, &query, until)
+}
+
+func (a *API) watchTransaction(
+	ctx context.Context, events *eventWriter, query *transactionQuery, until proofrelayv1.TransactionState,
+) error {
+	message := &proofrelayv1.WatchTransactionRequest{
+		Id:               query.reference.ID.String(),
+		LedgerId:         query.ledgerID,
+		FirstValidHeight: query.firstValidHeight,
+		ValidUntilHeight: query.validUntilHeight,
+		Until:            until,
+	}
+	return a.Service.StreamUpdates(ctx, message, func(update service.Update) error {
+		if update.Transaction != nil {
+			query.sequenced = nil
+		}
 		if update.GetState() == proofrelayv1.TransactionState_TRANSACTION_STATE_UNSPECIFIED {
+			// After a failure, the next heartbeat checks again.
+			if hasEndedWindow, _ := query.checkSequence(ctx); hasEndedWindow {
+				return errWindowEnded
+			}
 			heights := map[string]uint64{
 				"source_height":      update.GetSourceHeight(),
 				"destination_height": update.GetDestinationHeight(),
 			}
 			return events.writeEvent("heartbeat", heights)
 		}
-		body, err := describeUpdate(id, update)
+		body, err := query.describeAnswer(update)
 		if err != nil {
 			return err
 		}

@@ -3,8 +3,7 @@ package service
 import (
 	"context"
 	"errors"
-	"net/http"
-	"sync/atomic"
+	"runtime"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,35 +13,41 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/historyapi"
+	"github.com/proofrelay/proofrelay/internal/gateway/capacity"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
-	"github.com/proofrelay/proofrelay/internal/gateway/saturation"
+	"github.com/proofrelay/proofrelay/internal/gateway/operator"
 	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
+	"github.com/proofrelay/proofrelay/internal/gateway/watch"
 )
 
 // Gateway implements proofrelay.v1.GatewayService.
 type Gateway struct {
-	ledgers        mirror.Pair
-	server         *apiserver.Server
-	saturation     *saturation.Monitor
-	watchCount     atomic.Int64
-	refusedWatches prometheus.Counter
+	// Operator is nil without an operator key. It must be set before the first request.
+	Operator *operator.Operator
+
+	ledgers   mirror.Pair
+	server    *apiserver.Server
+	capacity  *capacity.Limiter
+	pushQueue *watch.Queue
+	// releaseQueue passes the watches that a block releases in bulk on to pushQueue.
+	releaseQueue *watch.Queue
+	watches      watchSet
 }
 
-// NewGateway returns the service that server serves for ledgers.
-func NewGateway(ledgers mirror.Pair, server *apiserver.Server, registerer prometheus.Registerer) *Gateway {
+// NewGateway returns the service that server serves for ledgers. Its watches need Run.
+func NewGateway(ledgers mirror.Pair, server *apiserver.Server, limiter *capacity.Limiter, registerer prometheus.Registerer) *Gateway {
 	g := &Gateway{
-		ledgers:    ledgers,
-		server:     server,
-		saturation: ledgers.GetSaturation(),
-		refusedWatches: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
-			Name: "proofrelay_gateway_refused_watches_total",
-			Help: "Watches that were refused because the processors were saturated.",
-		}),
+		ledgers:      ledgers,
+		server:       server,
+		capacity:     limiter,
+		pushQueue:    watch.NewQueue(runtime.GOMAXPROCS(0)),
+		releaseQueue: watch.NewPacedQueue(server.Admission.IsPathCongested),
+		watches:      watchSet{members: map[*Watch]struct{}{}},
 	}
 	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "proofrelay_gateway_watches",
 		Help: "Clients that wait for a transaction.",
-	}, func() float64 { return float64(g.watchCount.Load()) })
+	}, func() float64 { return float64(g.watches.countWatches()) })
 	return g
 }
 
@@ -50,7 +55,6 @@ func NewGateway(ledgers mirror.Pair, server *apiserver.Server, registerer promet
 func (g *Gateway) GetTips(
 	ctx context.Context, request *connect.Request[proofrelayv1.GetTipsRequest],
 ) (*connect.Response[proofrelayv1.GetTipsResponse], error) {
-	apiserver.CorkResponse(ctx)
 	response := new(proofrelayv1.GetTipsResponse)
 	var failures error
 	for _, ledger := range g.ledgers {
@@ -62,6 +66,9 @@ func (g *Gateway) GetTips(
 	}
 	if len(response.Tips) == 0 {
 		return nil, connect.NewError(connect.CodeUnavailable, failures)
+	}
+	if g.Operator != nil && !request.Msg.GetOmitProofs() {
+		response.Confirmations = g.Operator.GetTipConfirmations()
 	}
 	return connect.NewResponse(response), nil
 }
@@ -151,6 +158,9 @@ func (g *Gateway) FindTransaction(
 		if err == nil {
 			err = tracker.proveNonInclusion(ctx)
 		}
+		if tracker.declined != nil {
+			tracker.decline = ledger.ProveDecline(ctx, tracker.declined)
+		}
 		if update = tracker.describeState(); err != nil || update.GetState() != stateUnknown {
 			return update, coverage, err
 		}
@@ -160,26 +170,3 @@ func (g *Gateway) FindTransaction(
 	}
 	return update, coverage, nil
 }
-
-// WatchTransaction implements GatewayService.
-func (g *Gateway) WatchTransaction(
-	ctx context.Context,
-	request *connect.Request[proofrelayv1.WatchTransactionRequest],
-	stream *connect.ServerStream[proofrelayv1.WatchTransactionResponse],
-) error {
-	DisableProxyBuffering(stream.ResponseHeader())
-	err := g.StreamUpdates(ctx, request.Msg, func(update Update) error {
-		apiserver.CorkResponse(ctx)
-		if err := stream.Send(update.WatchTransactionResponse); err != nil || update.isLast {
-			return err
-		}
-		if err := apiserver.UncorkResponse(ctx); err != nil {
-			return connect.NewError(connect.CodeCanceled, err)
-		}
-		return nil
-	})
-	return g.server.ConvertError(request.Spec().Procedure, err)
-}
-
-// DisableProxyBuffering makes nginx forward each message of a stream at once.
-func DisableProxyBuffering(header http.Header) { header.Set("X-Accel-Buffering", "no") }

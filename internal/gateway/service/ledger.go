@@ -100,7 +100,7 @@ func (s *Ledger) SubmitTransactions(
 	return connect.NewResponse(response), nil
 }
 
-// GetTransaction implements LedgerService. It has room for the statement of only one validator.
+// GetTransaction implements LedgerService. It has room for the attestation of only one validator.
 func (s *Ledger) GetTransaction(
 	ctx context.Context, request *connect.Request[proofrelayv1.GetTransactionRequest],
 ) (*connect.Response[proofrelayv1.GetTransactionResponse], error) {
@@ -122,12 +122,12 @@ func (s *Ledger) GetTransaction(
 		answer.Pooled = isPending
 		return response, nil
 	}
-	statements, err := s.ledger.Source.CollectNonInclusion(ctx, reference, tip.Header.Header)
-	if len(statements) > 0 {
-		statement := statements[rand.IntN(len(statements))]
-		answer.FirstHeight = statement.GetFirstHeight()
-		answer.LastHeight = statement.GetLastHeight()
-		answer.NonInclusion = statement.GetSignature()
+	attestations, err := s.ledger.Source.CollectNonInclusion(ctx, reference, tip.Header.Header)
+	if len(attestations) > 0 {
+		attestation := attestations[rand.IntN(len(attestations))]
+		answer.FirstHeight = attestation.GetFirstHeight()
+		answer.LastHeight = attestation.GetLastHeight()
+		answer.NonInclusion = attestation.GetSignature()
 	}
 	return response, err
 }
@@ -155,9 +155,14 @@ func (s *Ledger) GetBlock(
 	if err := s.CheckHeight(request.Msg.GetHeight()); err != nil {
 		return nil, err
 	}
+	// The reservation precedes the download, so that concurrent requests cannot exceed the memory budget.
+	const reservedBytes = 256 << 10
+	if err := admission.ReserveResponseBytes(ctx, reservedBytes); err != nil {
+		return nil, err
+	}
 	block, err := s.ledger.Source.ForwardBlock(ctx, request.Msg, s.ledger.Source.GetTipHeight())
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(block), admission.ReserveResponseBytes(ctx, int64(proto.Size(block)))
+	return connect.NewResponse(block), admission.ReserveResponseBytes(ctx, int64(max(proto.Size(block)-reservedBytes, 0)))
 }

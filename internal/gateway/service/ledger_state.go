@@ -91,7 +91,6 @@ func (s *Ledger) GetBalances(
 	if err != nil {
 		return nil, err
 	}
-	apiserver.CorkResponse(ctx)
 	response := &proofrelayv1.GetBalancesResponse{
 		Height: balances.Header.Height(),
 		Header: balances.Header.Encoded,

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
+	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/statement"
 )
 
@@ -45,15 +47,17 @@ func (g *Gateway) GetStatement(
 		Limit:      int(cmp.Or(message.GetLimit(), defaultStatementRows)),
 		Cursor:     message.GetCursor(),
 	}
-	if query.Heights.Last == 0 {
-		// A wallet hears of its credit before the block's rows are indexed.
-		_ = ledger.WaitForIndex(ctx, ledger.Source.GetTipHeight())
-	}
-	if err := ledger.WaitForIndex(ctx, query.Heights.Last); err != nil {
-		return nil, err
-	}
-	if err := ledger.Follower.CheckCurrent(); err != nil && query.Heights.Last == 0 && query.Cursor == "" {
-		return nil, connect.NewError(connect.CodeUnavailable, err)
+	// A cursor has the range of its first page.
+	if query.Cursor == "" {
+		selected := statement.Range{
+			FirstHeight: query.Heights.First, LastHeight: query.Heights.Last, StartTime: query.StartTime, EndTime: query.EndTime,
+		}
+		if err := waitForRange(ctx, ledger, selected); err != nil {
+			return nil, err
+		}
+		if err := waitForTimeBounds(ctx, ledger, selected); err != nil {
+			return nil, err
+		}
 	}
 	if err := admitStatement(ctx, query.Limit, message.GetIncludeProofs()); err != nil {
 		return nil, err
@@ -80,6 +84,46 @@ func (g *Gateway) GetStatement(
 		}
 	}
 	return connect.NewResponse(response), nil
+}
+
+// waitForRange fails unless the index has reached the end of selected. A caller takes an answer as complete
+// and starts its next range there, so it would never see the rows of a block that came later.
+func waitForRange(ctx context.Context, ledger *mirror.Ledger, selected statement.Range) error {
+	if err := selected.Validate(time.Now()); err != nil {
+		return err
+	}
+	if selected.LastHeight != 0 {
+		return ledger.WaitForIndex(ctx, selected.LastHeight)
+	}
+	// A wallet hears of its credit before the block's rows are indexed.
+	_ = ledger.WaitForIndex(ctx, ledger.Source.GetTipHeight())
+	if err := ledger.WaitForIndex(ctx, max(selected.FirstHeight, 1)-1); err != nil {
+		return err
+	}
+	if err := ledger.Follower.CheckCurrent(); err != nil {
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	if tipTime := ledger.Follower.GetTip().Header.CommitTime(); selected.EndsAfter(tipTime) {
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the range is unfinished: end_time is after %s, the time of "+
+			"the latest block; retry after the next block", tipTime.UTC().Format(time.RFC3339Nano)))
+	}
+	return nil
+}
+
+// waitForTimeBounds waits for the header that determines on which side of selected's times the latest block is.
+func waitForTimeBounds(ctx context.Context, ledger *mirror.Ledger, selected statement.Range) error {
+	deadline := time.Now().Add(statement.GetRangeTimeout(ledger.Source.Schedule().BlockInterval))
+	var height uint64
+	for tipTime := (time.Time{}); !selected.IsDetermined(height, tipTime); {
+		tip := ledger.Follower.WaitForHeight(ctx, height+1, time.Until(deadline))
+		if tip.Height <= height || tip.Header == nil {
+			return connect.NewError(connect.CodeUnavailable,
+				fmt.Errorf("the time of block %d is not final; retry after the next block", tip.Height))
+		}
+		height = tip.Height
+		tipTime = tip.Header.Time()
+	}
+	return nil
 }
 
 func convertTime(milliseconds int64) time.Time {

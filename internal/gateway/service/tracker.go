@@ -38,8 +38,8 @@ type Update struct {
 	// Ledger is nil if the transaction's ledger is not known, and Transaction unless a block executed it.
 	Ledger      *mirror.Ledger
 	Transaction *index.Transaction
-	// isLast is set if the stream ends after this update.
-	isLast bool
+	// Decline is nil unless the destination declined the transfer.
+	Decline *protocol.Decline
 }
 
 // tracker holds what is known of one transaction.
@@ -50,10 +50,13 @@ type tracker struct {
 	state proofrelayv1.TransactionState
 	// transaction is set from stateExecuted on.
 	transaction *index.Transaction
+	// declined is set from the index, and decline once its cause is looked up.
+	declined *index.DeclinedPacket
+	decline  *mirror.Decline
 	// rejection goes with stateRejected or statePending.
 	rejection error
-	// statements and signingHeader go with stateNotIncluded.
-	statements    []*proofrelayv1.NonInclusionStatement
+	// attestations and signingHeader go with stateNotIncluded.
+	attestations  []*proofrelayv1.NonInclusionStatement
 	signingHeader []byte
 }
 
@@ -76,6 +79,9 @@ func (t *tracker) refreshState() (err error) {
 	if t.transaction.Kind == protocol.OperationTransfer {
 		t.state = transferStates[t.transaction.Outcome]
 	}
+	if err == nil && t.declined == nil {
+		t.declined, err = t.transaction.FindDecline()
+	}
 	return err
 }
 
@@ -93,7 +99,7 @@ func (t *tracker) proveNonInclusion(ctx context.Context) (err error) {
 	if t.transaction != nil || !t.reference.HasExpired(tip.Height) {
 		return nil
 	}
-	if t.statements, err = t.ledger.Source.CollectNonInclusion(ctx, t.reference, tip.Header.Header); len(t.statements) > 0 {
+	if t.attestations, err = t.ledger.Source.CollectNonInclusion(ctx, t.reference, tip.Header.Header); len(t.attestations) > 0 {
 		t.state = stateNotIncluded
 		t.signingHeader = tip.Header.Encoded
 	}
@@ -111,10 +117,14 @@ func (t *tracker) describeState() Update {
 	update := t.describeHeartbeat()
 	update.State = t.state
 	update.Rejection = apiserver.ConvertRejection(t.rejection)
-	update.Statements = t.statements
+	update.Statements = t.attestations
 	update.Header = t.signingHeader
 	if update.Transaction = t.transaction; t.transaction != nil {
 		update.Proof = t.transaction.EncodeProof()
+	}
+	if t.decline != nil {
+		update.Decline = t.decline.Decline
+		update.DeclineProof = t.decline.Proof
 	}
 	return update
 }

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,10 +34,6 @@ const (
 	honest behavior = iota
 	dropping
 	rejecting
-	// rejectingFirst is honest but for the first transaction of a request, as a lagging validator can be.
-	rejectingFirst
-	// rejectingLast is the same for the last one.
-	rejectingLast
 	paused
 )
 
@@ -47,22 +44,18 @@ type fakeNetwork struct {
 
 	stateMutex sync.Mutex
 	height     uint64
-	changed    chan struct{}
 	pooled     []protocol.Hash
 	executed   []protocol.Hash
-	// unseenBlockCount is the number of blocks by which the validators are ahead of height.
-	unseenBlockCount uint64
-	// deliveredCount is the length of the prefix of executed that the submitter has seen.
-	deliveredCount int
 	// refusals holds the code with which honest validators refuse a sender.
 	refusals map[protocol.Address]protocol.Code
 	// requestSizes has the transaction count of each request to any validator.
 	requestSizes []int
-	// orderedRequestCount counts the requests with keep_sender_order.
-	orderedRequestCount int
-	// After a restart, validators answer from answerTime on, and admit transactions from readyTime on.
-	answerTime time.Time
-	readyTime  time.Time
+	// readyTime is when restarted validators admit transactions again.
+	readyTime time.Time
+	// refusedSizes is requestSizes for the requests before readyTime.
+	refusedSizes []int
+	// transactionDuration is how long a validator takes for each transaction of a request.
+	transactionDuration atomic.Int64
 }
 
 type fakeValidator struct {
@@ -74,7 +67,7 @@ type fakeValidator struct {
 // runWithNetwork runs test on seven validators, of which the first that the submitter tries have behaviors.
 func runWithNetwork(t *testing.T, behaviors []behavior, test func(t *testing.T, n *fakeNetwork)) {
 	synctest.Test(t, func(t *testing.T) {
-		n := &fakeNetwork{t: t, changed: make(chan struct{}), refusals: map[protocol.Address]protocol.Code{}}
+		n := &fakeNetwork{t: t, refusals: map[protocol.Address]protocol.Code{}}
 		all := make([]*client.Endpoint, 7)
 		for index := range all {
 			all[index] = &client.Endpoint{Service: &fakeValidator{network: n}}
@@ -99,18 +92,14 @@ func (v *fakeValidator) SubmitTransactions(
 		return nil, ctx.Err()
 	}
 	n := v.network
+	time.Sleep(time.Duration(n.transactionDuration.Load() * int64(len(request.Msg.GetTransactions()))))
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
 	if time.Now().Before(n.readyTime) {
+		n.refusedSizes = append(n.refusedSizes, len(request.Msg.GetTransactions()))
 		return nil, errRestarting
 	}
-	if request.Msg.MaxHeight != nil && n.height+n.unseenBlockCount > request.Msg.GetMaxHeight() {
-		return nil, connect.NewError(connect.CodeUnavailable, nil)
-	}
 	n.requestSizes = append(n.requestSizes, len(request.Msg.GetTransactions()))
-	if request.Msg.GetKeepSenderOrder() {
-		n.orderedRequestCount++
-	}
 	response := new(proofrelayv1.SubmitTransactionsResponse)
 	for _, encoded := range request.Msg.GetTransactions() {
 		decoded, err := protocol.DecodeTransaction(encoded)
@@ -119,8 +108,7 @@ func (v *fakeValidator) SubmitTransactions(
 		}
 		result := new(proofrelayv1.SubmitResult)
 		switch id := protocol.SignedTransaction(encoded).ID(); {
-		case v.behavior == rejecting, v.behavior == rejectingFirst && len(response.Results) == 0,
-			v.behavior == rejectingLast && len(response.Results) == len(request.Msg.GetTransactions())-1:
+		case v.behavior == rejecting:
 			result.Rejection = &proofrelayv1.Rejection{Code: string(protocol.CodeFeeTooLow)}
 		case n.refusals[decoded.Sender()] != "":
 			result.Rejection = &proofrelayv1.Rejection{Code: string(n.refusals[decoded.Sender()])}
@@ -132,49 +120,30 @@ func (v *fakeValidator) SubmitTransactions(
 	return connect.NewResponse(response), nil
 }
 
-func (v *fakeValidator) WaitForBlock(
-	context.Context, *connect.Request[proofrelayv1.WaitForBlockRequest],
-) (*connect.Response[proofrelayv1.WaitForBlockResponse], error) {
-	n := v.network
-	n.stateMutex.Lock()
-	defer n.stateMutex.Unlock()
-	if time.Now().Before(n.answerTime) {
-		return nil, errRestarting
-	}
-	return connect.NewResponse(&proofrelayv1.WaitForBlockResponse{Height: n.height}), nil
-}
-
 // restartValidators empties the pool. The validators admit transactions again one second before the next slot.
 func (n *fakeNetwork) restartValidators() {
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
 	n.pooled = nil
 	n.readyTime = n.options.Schedule.GetNextSlotTime(time.Now()).Add(-time.Second)
-	n.answerTime = n.readyTime.Add(-2 * time.Second)
 }
 
 func (n *fakeNetwork) WatchHeight() (uint64, <-chan struct{}) {
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
-	return n.height, n.changed
+	return n.height, nil
 }
 
 func (n *fakeNetwork) HasTransaction(id protocol.Hash) bool {
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
-	return slices.Contains(n.executed[:n.deliveredCount], id)
+	return slices.Contains(n.executed, id)
 }
 
 // commitBlock executes the pool at the next slot, except for lost, and waits for the submitter's reaction.
 func (n *fakeNetwork) commitBlock(lost ...protocol.Hash) {
 	time.Sleep(time.Until(n.options.Schedule.GetNextSlotTime(time.Now())))
-	n.deliverBlock(n.executePool(lost...))
-}
-
-// executePool finalizes a block that the submitter does not see until deliverBlock.
-func (n *fakeNetwork) executePool(lost ...protocol.Hash) *protocol.TransactionsIncluded {
 	n.stateMutex.Lock()
-	defer n.stateMutex.Unlock()
 	included := new(protocol.TransactionsIncluded)
 	for _, id := range n.pooled {
 		if !slices.Contains(lost, id) {
@@ -183,19 +152,9 @@ func (n *fakeNetwork) executePool(lost ...protocol.Hash) *protocol.TransactionsI
 		}
 	}
 	n.pooled = nil
-	n.unseenBlockCount++
-	return included
-}
-
-func (n *fakeNetwork) deliverBlock(included *protocol.TransactionsIncluded) {
-	n.stateMutex.Lock()
-	n.unseenBlockCount--
-	n.deliveredCount += len(included.Transactions)
 	n.height++
-	n.RemoveExecuted(included)
-	close(n.changed)
-	n.changed = make(chan struct{})
 	n.stateMutex.Unlock()
+	n.RemoveExecuted(included)
 	synctest.Wait()
 }
 
@@ -219,8 +178,7 @@ func (n *fakeNetwork) requireNothingHeld() {
 	synctest.Wait()
 	require.Empty(n.t, n.pending)
 	require.Empty(n.t, n.quotas.undecided.weights)
-	require.Empty(n.t, n.quotas.pendingByClient.weights)
-	require.Empty(n.t, n.quotas.pendingBySender.weights)
+	require.Empty(n.t, n.quotas.pending.weights)
 }
 
 func signSend(accountIndex int, edits ...func(*protocol.Transaction)) protocol.SignedTransaction {

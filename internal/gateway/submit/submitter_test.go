@@ -1,6 +1,7 @@
 package submit
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -39,104 +40,14 @@ func TestFaultyValidatorsCostNoSlot(t *testing.T) {
 	}
 }
 
-func TestTwoDroppingValidatorsCostOneSlotOnce(t *testing.T) {
-	runWithNetwork(t, []behavior{dropping, dropping}, func(t *testing.T, n *fakeNetwork) {
-		for range 2 {
-			n.submitForCodes(walletAddress, signSend(0))
-			n.commitBlock()
-		}
-		require.Len(t, n.executed, 2)
-	})
-}
-
-func TestResubmissionContinuesUntilExpiry(t *testing.T) {
-	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
-		signed := signSend(0)
-		n.submitForCodes(walletAddress, signed)
-		n.refuseAccount0(protocol.CodeInsufficientFunds)
-		n.commitBlock(signed.ID())
-		isPending, lastFailure := n.GetStatus(signed.ID())
-		require.True(t, isPending)
-		require.Equal(t, protocol.CodeInsufficientFunds, protocol.GetRejectionCode(lastFailure))
-
-		n.refuseAccount0("")
-		n.commitBlock()
-		require.Equal(t, []protocol.Hash{signed.ID()}, n.pooled)
-		n.commitBlock(signed.ID())
-		require.Empty(t, n.pooled)
-		n.requireNothingHeld()
-	})
-}
-
-func TestResubmissionKeepsTheOrderOfASendersRequest(t *testing.T) {
-	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
-		overtaken := signSend(0)
-		otherSender := signSend(1)
-		last := signSend(0)
-		n.submitForCodes(walletAddress, overtaken, otherSender, signSend(0), last)
-		n.commitBlock(overtaken.ID(), otherSender.ID(), last.ID())
-		require.Equal(t, []protocol.Hash{otherSender.ID(), last.ID()}, n.pooled)
-	})
-}
-
-func TestAnotherSendersExpiryDropsNothing(t *testing.T) {
-	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
-		first := signSend(0)
-		expiring := signSend(2, func(edited *protocol.Transaction) { edited.ValidUntilHeight = 1 })
-		last := signSend(0)
-		n.submitForCodes(walletAddress, first, expiring, last)
-		n.commitBlock(first.ID(), expiring.ID(), last.ID())
-		require.Equal(t, []protocol.Hash{first.ID(), last.ID()}, n.pooled)
-	})
-}
-
-func TestTransactionIsNotOfferedAgainOnceItsSuccessorIsPooledWithoutIt(t *testing.T) {
-	for _, behaviors := range [][]behavior{{rejectingFirst}, {dropping, rejectingFirst}} {
-		runWithNetwork(t, behaviors, func(t *testing.T, n *fakeNetwork) {
-			second := signSend(0)
-			n.submitForCodes(walletAddress, signSend(0), second)
-			n.commitBlock(second.ID())
-			n.commitBlock()
-			require.Equal(t, []protocol.Hash{second.ID()}, n.executed)
-			n.requireNothingHeld()
-		})
-	}
-}
-
-func TestRefusedTransactionIsNotOfferedAgainWhileItsPredecessorIsPooledWithoutIt(t *testing.T) {
-	runWithNetwork(t, []behavior{dropping, rejectingLast}, func(t *testing.T, n *fakeNetwork) {
-		first := signSend(0)
-		second := signSend(0)
-		n.submitForCodes(walletAddress, first, second)
-		// A full block leaves the bundle of first in the pools. A validator would put second in another one, and
-		// bundles have no order.
-		n.commitBlock(first.ID())
-		require.Equal(t, []protocol.Hash{first.ID()}, n.pooled)
-		n.commitBlock()
-		n.commitBlock()
-		require.Equal(t, []protocol.Hash{first.ID(), second.ID()}, n.executed)
-		n.requireNothingHeld()
-	})
-}
-
-func TestOrderedTransactionsAreNotResentWhileABlockIsUnseen(t *testing.T) {
-	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
-		time.Sleep(n.options.Schedule.BlockInterval - confirmationDelay/2)
-		n.submitForCodes(walletAddress, signSends(0, 2)...)
-		time.Sleep(5 * time.Second)
-		synctest.Wait()
-		require.Len(t, n.requestSizes, 1)
-	})
-}
-
 func TestExecutedTransactionIsAcceptedAgainEvenAfterItsExpiry(t *testing.T) {
 	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
 		signed := signSend(0)
 		for range 5 {
 			require.Equal(t, oneAccepted, n.submitForCodes(walletAddress, signed))
 			n.commitBlock()
-			n.requireNothingHeld()
 		}
+		n.requireNothingHeld()
 	})
 }
 
@@ -171,9 +82,9 @@ func TestWalletsShareOneRequestAndAHeavyClientGetsItsOwn(t *testing.T) {
 		for accountIndex := range 100 {
 			n.Submit(walletAddress, signSends(accountIndex, 1))
 		}
-		n.commitBlock()
-		require.Len(t, n.executed, 130)
-		require.ElementsMatch(t, []int{30, 100, 30, 100}, n.requestSizes, "each batch is sent once and confirmed once")
+		time.Sleep(2 * copyDelay)
+		synctest.Wait()
+		require.ElementsMatch(t, []int{30, 100, 30, 100}, n.requestSizes, "each batch is sent once and copied once")
 	})
 }
 
@@ -183,26 +94,6 @@ func TestTransactionShortlyBeforeASlotIsFlushedInTime(t *testing.T) {
 		n.Submit(walletAddress, signSends(0, 1))
 		n.commitBlock()
 		require.Len(t, n.executed, 1)
-	})
-}
-
-func TestForgeriesBlockTheirAddressButNotTheSenderThatTheyName(t *testing.T) {
-	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
-		n.submitForCodes(abuserAddress, slices.Repeat([][]byte{corruptSignature(signSend(0))}, 2100)...)
-		delay, isRefused := client.GetRetryDelay(n.Submit(abuserAddress, signSends(1, 1)).Wait(t.Context()))
-		require.True(t, isRefused)
-		require.Equal(t, oneAccepted, n.submitForCodes(walletAddress, signSend(0)))
-		time.Sleep(delay)
-		require.Equal(t, oneAccepted, n.submitForCodes(abuserAddress, signSend(1)))
-	})
-}
-
-func TestRejectionsBlockTheirSenderBeforeItsAddress(t *testing.T) {
-	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
-		n.refuseAccount0(protocol.CodeInsufficientFunds)
-		require.Equal(t, protocol.CodeInsufficientFunds, n.submitForCodes(walletAddress, signSends(0, 2100)...)[0])
-		require.Len(t, n.requestSizes, 3, "more than a third of seven validators must reject")
-		require.Equal(t, []protocol.Code{protocol.CodeOverloaded, ""}, n.submitForCodes(walletAddress, signSend(0), signSend(1)))
 	})
 }
 
@@ -216,20 +107,6 @@ func TestOverloadAndSilenceAreRetryable(t *testing.T) {
 		require.Equal(t, connect.CodeUnavailable, connect.CodeOf(n.Submit(walletAddress, signSends(0, 1)).Wait(t.Context())))
 		n.requireNothingHeld()
 	})
-}
-
-func TestFairSharesRefuseTheHeaviestKeysFirst(t *testing.T) {
-	const heavyKeyCount = 9
-	shares := newFairShares[int](1000)
-	for attempt := range 10_000 {
-		if key := attempt % heavyKeyCount; shares.hasCapacity(key, 1) {
-			shares.addWeight(key, 1)
-		}
-	}
-	for key := range heavyKeyCount {
-		require.Equal(t, 100, shares.weights[key])
-	}
-	require.True(t, shares.hasCapacity(heavyKeyCount, 100))
 }
 
 func TestReplaysOfARejectedTransactionDoNotBlockItsSender(t *testing.T) {
@@ -249,6 +126,102 @@ func TestExecutedTransactionsAreAcceptedAlthoughValidatorsRejectThem(t *testing.
 		n.refuseAccount0(protocol.CodeWrongSequence)
 		require.Equal(t, oneAccepted, slices.Compact(n.submitForCodes(abuserAddress, executed...)))
 		require.Equal(t, []protocol.Code{protocol.CodeWrongSequence}, n.submitForCodes(walletAddress, signSend(0)))
+		n.commitBlock()
+		n.commitBlock()
 		n.requireNothingHeld()
+	})
+}
+
+func TestPausedValidatorDelaysOnlyTheFirstBatch(t *testing.T) {
+	runWithNetwork(t, []behavior{paused}, func(t *testing.T, n *fakeNetwork) {
+		n.submitForCodes(walletAddress, signSend(0))
+		startTime := time.Now()
+		n.submitForCodes(walletAddress, signSend(0))
+		require.Less(t, time.Since(startTime), 2*maxFlushDelay)
+	})
+}
+
+func TestFailuresBlockOnlyTheHeavyRequestsOfTheirAddress(t *testing.T) {
+	for name, failing := range map[string][]byte{"forged": corruptSignature(signSend(1)), "unfunded": signSend(0)} {
+		t.Run(name, func(t *testing.T) {
+			runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
+				n.refuseAccount0(protocol.CodeInsufficientFunds)
+				var err error
+				for range 4 {
+					err = n.Submit(abuserAddress, slices.Repeat([][]byte{failing}, 3000)).Wait(t.Context())
+				}
+				delay, isRefused := client.GetRetryDelay(err)
+				require.True(t, isRefused)
+				require.Equal(t, oneAccepted, n.submitForCodes(abuserAddress, signSend(1)))
+				require.Equal(t, oneAccepted, slices.Compact(n.submitForCodes(walletAddress, signSends(1, 30)...)))
+				time.Sleep(delay)
+				require.Equal(t, oneAccepted, slices.Compact(n.submitForCodes(abuserAddress, signSends(1, 30)...)))
+			})
+		})
+	}
+}
+
+func TestHeavyRequestsLeaveCapacityToTheWalletsOfTheirAddress(t *testing.T) {
+	for name, getShares := range map[string]func(*quotas) *fairShares{
+		"undecided": func(q *quotas) *fairShares { return &q.undecided },
+		"pending":   func(q *quotas) *fairShares { return &q.pending },
+	} {
+		limited := newQuotas()
+		heavy := clientKey{abuserAddress, true}
+		getShares(limited).addWeight(heavy, getShares(limited).freeWeight/2)
+		require.Error(t, limited.reserveRequest(heavy, 1, 1, time.Now()), name)
+		require.NoError(t, limited.reserveRequest(clientKey{abuserAddress, false}, 1, 1, time.Now()), name)
+	}
+}
+
+func TestWalletsReachAnUpstreamGatewayInLightRequests(t *testing.T) {
+	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
+		n.hasGatewayUpstream = true
+		for accountIndex := range maxLightWeight + 1 {
+			n.Submit(walletAddress, signSends(accountIndex, 1))
+		}
+		time.Sleep(2 * maxFlushDelay)
+		synctest.Wait()
+		require.ElementsMatch(t, []int{maxLightWeight, 1}, n.requestSizes)
+	})
+}
+
+func TestOverloadedSenderIsRefusedBeforeVerification(t *testing.T) {
+	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
+		n.refuseAccount0(protocol.CodeOverloaded)
+		n.submitForCodes(walletAddress, slices.Repeat([][]byte{signSend(0)}, 2100)...)
+		require.Equal(t, []protocol.Code{protocol.CodeOverloaded, ""}, n.submitForCodes(walletAddress, signSend(0), signSend(1)))
+		require.Equal(t, []int{2100, 2100, 1}, n.requestSizes)
+	})
+}
+
+func TestFairSharesRefuseTheHeaviestKeysFirst(t *testing.T) {
+	const heavyKeyCount = 9
+	getKey := func(index int) clientKey { return clientKey{address: netip.AddrFrom4([4]byte{192, 0, 2, byte(index)})} }
+	shares := newFairShares(1000)
+	for attempt := range 10_000 {
+		if key := getKey(attempt % heavyKeyCount); shares.hasCapacity(key, 1) {
+			shares.addWeight(key, 1)
+		}
+	}
+	for index := range heavyKeyCount {
+		require.Equal(t, 100, shares.weights[getKey(index)])
+	}
+	require.True(t, shares.hasCapacity(getKey(heavyKeyCount), 100))
+}
+
+func TestForgeriesInLightRequestsLimitTheirAddressToSingleTransactions(t *testing.T) {
+	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
+		forged := slices.Repeat([][]byte{corruptSignature(signSend(1))}, maxLightWeight/2)
+		var submissions []*Submission
+		for range 400 {
+			submissions = append(submissions, n.Submit(abuserAddress, forged))
+		}
+		for _, submission := range submissions {
+			<-submission.Done
+		}
+		_, isRefused := client.GetRetryDelay(n.Submit(abuserAddress, forged).Wait(t.Context()))
+		require.True(t, isRefused)
+		require.Equal(t, oneAccepted, n.submitForCodes(abuserAddress, signSend(1)))
 	})
 }

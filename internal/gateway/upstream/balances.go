@@ -110,9 +110,9 @@ func (s *Source) ProveBalancePage(
 	tipHeight uint64,
 ) (*BalancePage, error) {
 	minHeight := cmp.Or(query.GetHeight(), tipHeight)
-	question := buildQuestionKey("GetBalanceProofs", query, minHeight)
-	return shareAnswer(ctx, s, question, func(ctx context.Context) (*BalancePage, int, error) {
-		page, err := callUpstream(ctx, s, question.method, s.newBalancesRequest(query, minHeight))
+	key := buildQueryKey("GetBalanceProofs", query, minHeight)
+	return shareAnswer(ctx, s, key, func(ctx context.Context) (*BalancePage, int, error) {
+		page, err := callUpstream(ctx, s, key.method, s.newBalancesRequest(query, minHeight))
 		if err != nil {
 			return nil, 0, err
 		}

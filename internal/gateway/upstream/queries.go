@@ -18,15 +18,15 @@ import (
 
 // The methods in this file return messages that other callers share, and that nobody may modify.
 
-func buildQuestionKey(method string, query proto.Message, height uint64) questionKey {
+func buildQueryKey(method string, query proto.Message, height uint64) queryKey {
 	encoded, _ := proto.Marshal(query) // The query was decoded or built from valid fields.
 	digest := protocol.HashBytes(encoded)
-	return questionKey{method: method, arguments: string(digest[:]), height: height}
+	return queryKey{method: method, arguments: string(digest[:]), height: height}
 }
 
 // forwardQuery returns the answer of send, which is called once per query and height.
 func forwardQuery[T proto.Message](
-	ctx context.Context, s *Source, key questionKey, send endpoints.SendFunc[*client.Endpoint, T],
+	ctx context.Context, s *Source, key queryKey, send endpoints.SendFunc[*client.Endpoint, T],
 ) (T, error) {
 	return shareAnswer(ctx, s, key, func(ctx context.Context) (T, int, error) {
 		answer, err := callUpstream(ctx, s, key.method, send)
@@ -59,7 +59,7 @@ type StateProof struct {
 // ProveState returns the entry of key at minHeight or later.
 func (s *Source) ProveState(ctx context.Context, key []byte, minHeight uint64) (*StateProof, error) {
 	query := &proofrelayv1.GetStateProofRequest{Key: key}
-	question := buildQuestionKey("GetStateProof", query, minHeight)
+	sharedKey := buildQueryKey("GetStateProof", query, minHeight)
 	send := func(ctx context.Context, endpoint *client.Endpoint) (*StateProof, error) {
 		answer, err := unwrapResponse(endpoint.Service.GetStateProof(ctx, connect.NewRequest(query)))
 		if err != nil {
@@ -78,8 +78,8 @@ func (s *Source) ProveState(ctx context.Context, key []byte, minHeight uint64) (
 		entry := lightclient.Entry{Key: key, Value: proven.Value}
 		return proven, lightclient.VerifyEntry(proven.Header.Trailer.ProtocolRoot, entry, proven.Proof)
 	}
-	return shareAnswer(ctx, s, question, func(ctx context.Context) (*StateProof, int, error) {
-		proven, err := callUpstream(ctx, s, question.method, send)
+	return shareAnswer(ctx, s, sharedKey, func(ctx context.Context) (*StateProof, int, error) {
+		proven, err := callUpstream(ctx, s, sharedKey.method, send)
 		return proven, protocol.MaxProofSize, err
 	})
 }
@@ -87,7 +87,7 @@ func (s *Source) ProveState(ctx context.Context, key []byte, minHeight uint64) (
 // ForwardStatus returns one endpoint's unproven status at minHeight or later.
 func (s *Source) ForwardStatus(ctx context.Context, minHeight uint64) (*proofrelayv1.GetStatusResponse, error) {
 	query := new(proofrelayv1.GetStatusRequest)
-	return forwardQuery(ctx, s, buildQuestionKey("GetStatus", query, minHeight),
+	return forwardQuery(ctx, s, buildQueryKey("GetStatus", query, minHeight),
 		func(ctx context.Context, endpoint *client.Endpoint) (*proofrelayv1.GetStatusResponse, error) {
 			answer, err := unwrapResponse(endpoint.Service.GetStatus(ctx, connect.NewRequest(query)))
 			if err != nil {
@@ -101,7 +101,7 @@ func (s *Source) ForwardStatus(ctx context.Context, minHeight uint64) (*proofrel
 func (s *Source) ForwardChannels(
 	ctx context.Context, query *proofrelayv1.ListChannelsRequest, tipHeight uint64,
 ) (*proofrelayv1.ListChannelsResponse, error) {
-	return forwardQuery(ctx, s, buildQuestionKey("ListChannels", query, tipHeight),
+	return forwardQuery(ctx, s, buildQueryKey("ListChannels", query, tipHeight),
 		func(ctx context.Context, endpoint *client.Endpoint) (*proofrelayv1.ListChannelsResponse, error) {
 			// The page names no height, and an older one would lack a channel that the client saw opened.
 			if err := waitForEndpoint(ctx, endpoint, tipHeight); err != nil {
@@ -127,20 +127,20 @@ func waitForEndpoint(ctx context.Context, endpoint *client.Endpoint, height uint
 func (s *Source) ForwardBlock(
 	ctx context.Context, query *proofrelayv1.GetBlockRequest, tipHeight uint64,
 ) (*proofrelayv1.GetBlockResponse, error) {
-	question := buildQuestionKey("GetBlock", query, tipHeight)
+	key := buildQueryKey("GetBlock", query, tipHeight)
 	send := func(ctx context.Context, endpoint *client.Endpoint) (*proofrelayv1.GetBlockResponse, error) {
 		return unwrapResponse(endpoint.BlockService.GetBlock(ctx, connect.NewRequest(query)))
 	}
 	// These answers are small, and a relayer's fork detection must not wait behind another client's blocks.
 	if query.GetHeadersOnly() {
-		return forwardQuery(ctx, s, question, send)
+		return forwardQuery(ctx, s, key, send)
 	}
-	return shareAnswer(ctx, s, question, func(ctx context.Context) (*proofrelayv1.GetBlockResponse, int, error) {
+	return shareAnswer(ctx, s, key, func(ctx context.Context) (*proofrelayv1.GetBlockResponse, int, error) {
 		if s.blockSlot.Acquire(ctx, 1) != nil {
 			return nil, 0, admission.NewRetryError(errors.New("too many GetBlock requests are waiting"), quotaRetryDelay)
 		}
 		defer s.blockSlot.Release(1)
-		block, err := callUpstream(ctx, s, question.method, send)
+		block, err := callUpstream(ctx, s, key.method, send)
 		return block, proto.Size(block), err
 	})
 }

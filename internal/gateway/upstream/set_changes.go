@@ -4,51 +4,41 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// maxSetChanges bounds what a lying endpoint can make the gateway hold. It is one change a day for 27 years.
-const maxSetChanges = 10_000
-
-// DownloadSetChanges returns every header up to tip that changes the validator set. More than a third of the
-// endpoints must list the same blocks, because version 1 has no hash that would reveal an omitted change.
+// DownloadSetChanges returns every header up to tip that changes the validator set. A quorum must list the same
+// blocks, because version 1 has no hash that would reveal an omitted change.
 func (s *Source) DownloadSetChanges(ctx context.Context, tip *lightclient.Header) ([]*Header, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	var listsByDigest sync.Map
-	digest, ok := endpoints.FindAgreement(
-		ctx,
-		s.Endpoints(),
-		func(ctx context.Context, endpoint *client.Endpoint) (protocol.Hash, error) {
-			var digest, chainHash protocol.Hash
-			changes, err := s.listSetChanges(ctx, endpoint, tip.Height())
-			if err != nil {
-				return digest, err
-			}
-			for _, change := range changes {
-				digest = protocol.HashChildren(digest, change.Hash())
-				chainHash = change.ExtendSetChain(chainHash)
-			}
-			if chainHash != tip.Trailer.SetChainHash {
-				return digest, errors.New("the set changes do not match set_chain_hash")
-			}
-			listsByDigest.Store(digest, changes)
-			return digest, nil
-		},
-	)
-	if !ok {
-		return nil, fmt.Errorf("too few endpoints agree on the validator set changes up to height %d", tip.Height())
+	send := func(ctx context.Context, endpoint *client.Endpoint) ([]*Header, error) {
+		return s.listSetChanges(ctx, endpoint, tip.Height())
 	}
-	changes, _ := listsByDigest.Load(digest)
-	return changes.([]*Header), nil
+	endpointsByDigest := make(map[protocol.Hash][]*client.Endpoint)
+	for response := range endpoints.AskAll(ctx, s.Endpoints(), send) {
+		var digest, chainHash protocol.Hash
+		for _, change := range response.Value {
+			digest = protocol.HashChildren(digest, change.Hash())
+			chainHash = change.ExtendSetChain(chainHash)
+		}
+		if response.Err != nil || chainHash != tip.Trailer.SetChainHash {
+			continue
+		}
+		endpointsByDigest[digest] = append(endpointsByDigest[digest], response.Endpoint)
+		if s.IsQuorum(endpointsByDigest[digest]) {
+			return response.Value, nil
+		}
+	}
+	return nil, fmt.Errorf("too few endpoints agree on the validator set changes up to height %d", tip.Height())
 }
 
 func (s *Source) listSetChanges(
@@ -70,7 +60,7 @@ func (s *Source) listSetChanges(
 			if err != nil || change.Height() > lastHeight {
 				return changes, err
 			}
-			if change.Height() <= afterHeight || len(changes) == maxSetChanges {
+			if change.Height() <= afterHeight || len(changes) == trust.MaxSetChanges {
 				return nil, fmt.Errorf(
 					"set change %d has height %d, expected one above %d",
 					len(changes),

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// The rates are of questions that are not cached. Each allows a burst of two seconds' worth.
+	// The rates are of queries that are not cached. Each allows a burst of two seconds' worth.
 	clientQueryRate = 200
 	totalQueryRate  = 2000
 	maxQuotaClients = 1 << 14
@@ -27,8 +27,8 @@ const (
 	entryOverheadBytes = 1 << 10
 )
 
-// questionKey identifies a question. Its answer may be reused while the gateway's tip is at height.
-type questionKey struct {
+// queryKey identifies a query. Its answer may be reused while the gateway's tip is at height.
+type queryKey struct {
 	method    string
 	arguments string
 	height    uint64
@@ -41,11 +41,11 @@ type sharedAnswer struct {
 	err   error
 }
 
-// sharedRequests merges identical questions, and limits the rate of different ones.
+// sharedRequests merges identical queries, and limits the rate of different ones.
 type sharedRequests struct {
 	mutex sync.Mutex
 	// answers is cleared whole when it is full. Most entries are obsolete after one block anyway.
-	answers      map[questionKey]*sharedAnswer
+	answers      map[queryKey]*sharedAnswer
 	cachedBytes  int
 	clientQuotas *simplelru.LRU[netip.Addr, *rate.Limiter]
 	totalQuota   *rate.Limiter
@@ -53,7 +53,7 @@ type sharedRequests struct {
 
 func newSharedRequests() *sharedRequests {
 	r := &sharedRequests{
-		answers:    map[questionKey]*sharedAnswer{},
+		answers:    map[queryKey]*sharedAnswer{},
 		totalQuota: rate.NewLimiter(totalQueryRate, 2*totalQueryRate),
 	}
 	r.clientQuotas, _ = simplelru.NewLRU[netip.Addr, *rate.Limiter](maxQuotaClients, nil) // The size is positive.
@@ -64,20 +64,26 @@ func newSharedRequests() *sharedRequests {
 type fetchFunc[T any] func(ctx context.Context) (value T, byteCount int, err error)
 
 // shareAnswer returns the answer to key. The first caller starts fetch, and pays for it from its quota.
-func shareAnswer[T any](ctx context.Context, s *Source, key questionKey, fetch fetchFunc[T]) (value T, err error) {
-	answer, quota, err := s.shared.joinQuestion(key, caller.FromContext(ctx).Address)
+func shareAnswer[T any](ctx context.Context, s *Source, key queryKey, fetch fetchFunc[T]) (value T, err error) {
+	clientAddress := caller.FromContext(ctx).Address
+	answer, quota, err := s.shared.joinInFlightQuery(key, clientAddress)
 	if err != nil {
 		return value, err
 	}
-	if quota != nil {
-		go func() {
-			fetchCtx, cancel := context.WithTimeout(s.lifetime, requestTimeout)
-			defer cancel()
-			var byteCount int
-			answer.value, byteCount, answer.err = fetch(fetchCtx)
-			quota.ReserveN(time.Now(), min(byteCount/bytesPerQuery, quota.Burst()))
-			s.shared.finishQuestion(key, answer, byteCount)
-		}()
+	runFetch := func() {
+		// Other callers may have joined, so the fetch outlives ctx.
+		fetchCtx, cancel := context.WithTimeout(s.lifetime, requestTimeout)
+		defer cancel()
+		var byteCount int
+		answer.value, byteCount, answer.err = fetch(fetchCtx)
+		quota.ReserveN(time.Now(), min(byteCount/bytesPerQuery, quota.Burst()))
+		s.shared.finishQuery(key, answer, byteCount)
+	}
+	if quota != nil && clientAddress.IsValid() {
+		// The request's memory budget pays for the fetch, so the request must last as long, even if it is canceled.
+		runFetch()
+	} else if quota != nil {
+		go runFetch()
 	}
 	select {
 	case <-answer.done:
@@ -87,8 +93,8 @@ func shareAnswer[T any](ctx context.Context, s *Source, key questionKey, fetch f
 	}
 }
 
-// joinQuestion returns the answer to key. If that is new, it also returns the quota of clientAddress.
-func (r *sharedRequests) joinQuestion(key questionKey, clientAddress netip.Addr) (*sharedAnswer, *rate.Limiter, error) {
+// joinInFlightQuery returns the answer to key. If that is new, it also returns the quota of clientAddress.
+func (r *sharedRequests) joinInFlightQuery(key queryKey, clientAddress netip.Addr) (*sharedAnswer, *rate.Limiter, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if answer := r.answers[key]; answer != nil {
@@ -102,7 +108,7 @@ func (r *sharedRequests) joinQuestion(key questionKey, clientAddress netip.Addr)
 	// The emptier the total quota, the less of its own a client may have used, so the heaviest is refused first.
 	usedFraction := 1 - quota.Tokens()/float64(quota.Burst())
 	freeFraction := r.totalQuota.Tokens() / float64(r.totalQuota.Burst())
-	// The gateway's own question has no address. Every wallet needs its answer, so no flood may refuse it.
+	// The gateway's own query has no address. Every wallet needs its answer, so no flood may refuse it.
 	if clientAddress.IsValid() && (usedFraction > freeFraction || !quota.Allow() || !r.totalQuota.Allow()) {
 		cause := fmt.Errorf(
 			"uncached %s queries exceed %d/s per address or %d/s in total",
@@ -117,7 +123,7 @@ func (r *sharedRequests) joinQuestion(key questionKey, clientAddress netip.Addr)
 	return answer, quota, nil
 }
 
-func (r *sharedRequests) finishQuestion(key questionKey, answer *sharedAnswer, byteCount int) {
+func (r *sharedRequests) finishQuery(key queryKey, answer *sharedAnswer, byteCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if answer.err != nil {

@@ -22,10 +22,10 @@ import (
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 )
 
-func TestIdenticalQuestionsShareOneFetchThatNoCallerCanCancel(t *testing.T) {
+func TestIdenticalQueriesShareOneFetchThatNoCallerCanCancel(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := &Source{lifetime: t.Context(), shared: newSharedRequests()}
-		_, err := shareAnswer(t.Context(), source, questionKey{}, func(context.Context) (int, int, error) { return 0, 0, io.EOF })
+		_, err := shareAnswer(t.Context(), source, queryKey{}, func(context.Context) (int, int, error) { return 0, 0, io.EOF })
 		require.ErrorIs(t, err, io.EOF)
 		fetchCount := 0
 		fetchSlowly := func(ctx context.Context) (int, int, error) {
@@ -35,30 +35,30 @@ func TestIdenticalQuestionsShareOneFetchThatNoCallerCanCancel(t *testing.T) {
 		}
 		canceled, cancel := context.WithCancel(t.Context())
 		cancel()
-		_, err = shareAnswer(canceled, source, questionKey{}, fetchSlowly)
+		_, err = shareAnswer(canceled, source, queryKey{}, fetchSlowly)
 		require.ErrorIs(t, err, context.Canceled)
 		var callers sync.WaitGroup
 		for range 10 * clientQueryRate {
 			callers.Go(func() {
-				value, err := shareAnswer(t.Context(), source, questionKey{}, fetchSlowly)
+				value, err := shareAnswer(t.Context(), source, queryKey{}, fetchSlowly)
 				assert.NoError(t, err)
 				assert.Equal(t, 1, value)
 			})
 		}
 		callers.Wait()
-		value, err := shareAnswer(t.Context(), source, questionKey{height: 1}, fetchSlowly)
+		value, err := shareAnswer(t.Context(), source, queryKey{height: 1}, fetchSlowly)
 		require.NoError(t, err)
 		require.Equal(t, 2, value)
 	})
 }
 
-func TestFloodsOfDistinctQuestionsLeaveQuotaForALightClient(t *testing.T) {
+func TestFloodsOfDistinctQueriesLeaveQuotaForALightClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shared := newSharedRequests()
 		admittedCount := 0
 		for index := range 20 * totalQueryRate {
-			_, _, err := shared.joinQuestion(
-				questionKey{arguments: strconv.Itoa(index)},
+			_, _, err := shared.joinInFlightQuery(
+				queryKey{arguments: strconv.Itoa(index)},
 				netip.AddrFrom4([4]byte{3: byte(index % 50)}),
 			)
 			if err == nil {
@@ -66,22 +66,22 @@ func TestFloodsOfDistinctQuestionsLeaveQuotaForALightClient(t *testing.T) {
 			}
 		}
 		require.InDelta(t, 1.5*totalQueryRate, admittedCount, totalQueryRate/2)
-		_, _, err := shared.joinQuestion(questionKey{}, netip.AddrFrom4([4]byte{1}))
+		_, _, err := shared.joinInFlightQuery(queryKey{}, netip.AddrFrom4([4]byte{1}))
 		require.NoError(t, err)
 	})
 }
 
-func TestExhaustedTotalQuotaDoesNotRefuseTheGatewaysOwnQuestion(t *testing.T) {
+func TestExhaustedTotalQuotaDoesNotRefuseTheGatewaysOwnQuery(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shared := newSharedRequests()
 		for index := range 2 * totalQueryRate {
 			address := netip.AddrFrom4([4]byte{2: byte(index >> 8), 3: byte(index)})
-			_, _, err := shared.joinQuestion(questionKey{arguments: strconv.Itoa(index)}, address)
+			_, _, err := shared.joinInFlightQuery(queryKey{arguments: strconv.Itoa(index)}, address)
 			require.NoError(t, err)
 		}
-		_, _, err := shared.joinQuestion(questionKey{}, netip.AddrFrom4([4]byte{1}))
+		_, _, err := shared.joinInFlightQuery(queryKey{}, netip.AddrFrom4([4]byte{1}))
 		require.Error(t, err)
-		_, _, err = shared.joinQuestion(questionKey{}, netip.Addr{})
+		_, _, err = shared.joinInFlightQuery(queryKey{}, netip.Addr{})
 		require.NoError(t, err)
 	})
 }
@@ -117,5 +117,21 @@ func TestOneClientCannotStartManyBlockDownloads(t *testing.T) {
 		}
 		synctest.Wait()
 		require.EqualValues(t, 1, service.runningCount.Load())
+	})
+}
+
+func TestCanceledRequestLastsAsLongAsTheFetchThatItsBudgetPaysFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := &Source{lifetime: t.Context(), shared: newSharedRequests()}
+		canceled, cancel := context.WithCancel(caller.NewContext(t.Context(), caller.Identity{Address: netip.IPv6Loopback()}))
+		cancel()
+		var hasFetched atomic.Bool
+		_, _ = shareAnswer(canceled, source, queryKey{}, func(context.Context) (int, int, error) {
+			time.Sleep(time.Second)
+			hasFetched.Store(true)
+			return 0, 0, nil
+		})
+		assert.True(t, hasFetched.Load())
+		time.Sleep(time.Second)
 	})
 }

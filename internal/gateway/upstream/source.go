@@ -1,5 +1,5 @@
 // Package upstream reads one ledger from validators or from other gateways. However many clients ask, each
-// distinct question costs the upstream endpoints one request per block, and all balance reads share requests.
+// distinct query costs the upstream endpoints one request per block, and all balance reads share requests.
 package upstream
 
 import (

@@ -1,70 +1,47 @@
 package watch
 
-import (
-	"sync"
-	"time"
+import "time"
 
-	"github.com/proofrelay/proofrelay/internal/gateway/saturation"
-)
-
+// The rate of a paced queue is its largest backlog divided by a release duration.
 const (
-	// A wallet that has waited for lateAge has missed its block. Its confirmations of both validator sets are about
-	// to expire, which triples its remaining requests.
-	lateAge = 25 * time.Second
-	// These rates are in late wallets per second and processor. They leave room for new wallets.
-	maxCreditRatePerProcessor  = 100
-	busyCreditRatePerProcessor = 20
-	// burstDuration makes up for sleeps that end late.
-	burstDuration = 50 * time.Millisecond
-	// maxReconnectionBacklog is how far reconnecting wallets may get ahead of the rate.
-	maxReconnectionBacklog = 500 * time.Millisecond
+	initialReleaseDuration = 2 * time.Second
+	// congestedReleaseDuration is the slower ledger's block interval. Oldest first, no wallet then waits longer in all
+	// than the oldest has, which bounds the harm of a false signal.
+	congestedReleaseDuration = 12 * time.Second
+	paceInterval             = 10 * time.Millisecond
+	// accelerationDivisor doubles the rate in about 150 ms, so that congestion shows before packets are lost.
+	accelerationDivisor = 22
 )
 
-// Pacer bounds the rate of late wallets' outcomes over all blocks of both ledgers. When relaying resumes after an
-// outage, a few blocks credit every waiting wallet, and their requests would otherwise time out and be repeated.
-type Pacer struct {
-	Saturation     *saturation.Monitor
-	ProcessorCount int
-
-	mutex   sync.Mutex
-	dueTime time.Time
+// NewPacedQueue returns a Queue that runs its first tasksPerYield tasks at once, and the rest at a rate that grows
+// while isCongested is false. They then take half a second, and otherwise up to congestedReleaseDuration.
+//
+// One block can release seconds of the network's capacity. Each push has its own connection, so TCP would send all at
+// once, and lose the oldest wallet's as often as the youngest's. See journal/path-congestion.md.
+func NewPacedQueue(isCongested func() bool) *Queue {
+	q := NewQueue(1)
+	q.runWorker = func() { q.runPacedWorker(isCongested) }
+	return q
 }
 
-func isLate(startTime, now time.Time) bool {
-	return !startTime.IsZero() && now.Sub(startTime) >= lateAge
-}
-
-// AllowCredit reports whether a wallet that has waited since startTime may get an outcome that it found by
-// reconnecting. A refusal is not charged, since that wallet may leave before its turn.
-func (p *Pacer) AllowCredit(startTime time.Time) bool {
-	now := time.Now()
-	if !isLate(startTime, now) {
-		return true
+func (q *Queue) runPacedWorker(isCongested func() bool) {
+	releaseDuration := initialReleaseDuration
+	peakBacklog := tasksPerYield
+	// allowance is a token bucket, in tasks.
+	allowance := float64(tasksPerYield)
+	for {
+		start := time.Now()
+		allowance = min(allowance-float64(q.runTasks(int(allowance))), tasksPerYield)
+		time.Sleep(paceInterval)
+		backlog := q.checkBacklog()
+		if backlog == 0 {
+			return
+		}
+		peakBacklog = max(peakBacklog, backlog)
+		releaseDuration -= releaseDuration / accelerationDivisor
+		if isCongested() {
+			releaseDuration = congestedReleaseDuration
+		}
+		allowance += float64(peakBacklog) * float64(time.Since(start)) / float64(releaseDuration)
 	}
-	p.mutex.Lock()
-	isAllowed := p.dueTime.Sub(now) < maxReconnectionBacklog
-	p.mutex.Unlock()
-	if isAllowed {
-		p.chargeCredit(startTime, now)
-	}
-	return isAllowed
-}
-
-// chargeCredit returns when the caller may wake more wallets, after it has woken one at now that has waited since
-// startTime, if that is not zero.
-func (p *Pacer) chargeCredit(startTime, now time.Time) time.Time {
-	if !isLate(startTime, now) {
-		return now
-	}
-	rate := maxCreditRatePerProcessor
-	if p.Saturation.IsBusy() {
-		rate = busyCreditRatePerProcessor
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if earliest := now.Add(-burstDuration); p.dueTime.Before(earliest) {
-		p.dueTime = earliest
-	}
-	p.dueTime = p.dueTime.Add(time.Second / time.Duration(rate*p.ProcessorCount))
-	return p.dueTime
 }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,21 +27,10 @@ const (
 // ClientName is Link.From for the network file that WriteFiles writes.
 const ClientName = "client"
 
-// Listener names one of a process's listeners.
-type Listener string
-
-// Listeners that other processes dial.
-const (
-	ListenerAPI       Listener = "api"
-	ListenerConsensus Listener = "consensus"
-	ListenerPeer      Listener = "peer"
-)
-
 // Link is one process's route to one listener of a validator or a gateway.
 type Link struct {
 	// From is the name of a process or ClientName, and To is Server.Name.
 	From, To string
-	Listener Listener
 	// Address is the listener's HOST:PORT.
 	Address string
 }
@@ -52,7 +42,8 @@ type Network struct {
 	// GenesisTime is slot 0. Zero selects the time at which the accounts files are complete.
 	GenesisTime time.Time
 	Ledgers     []Ledger
-	Gateways    []Server
+	// Gateways has the processes of each operator.
+	Gateways [][]Server
 	// RewriteLink, if set, returns the address that Link.From dials instead of Link.Address.
 	RewriteLink func(link Link) (string, error)
 }
@@ -70,6 +61,8 @@ type Server struct {
 	Name string
 	// Scheme is "http" or "https", and APIAddress is HOST:PORT.
 	Scheme, APIAddress string
+	// OperatorKey is zero unless the server is a gateway whose operator signs confirmations.
+	OperatorKey protocol.PublicKey
 }
 
 // Validator holds what one operator publishes, and the location of that operator's configuration.
@@ -158,11 +151,11 @@ func (n *Network) writeConfig(ledger Ledger, validator Validator, path string) (
 			continue
 		}
 		peer := config.Peer{PublicKey: other.PublicKey}
-		peer.ConsensusAddress, err = n.resolveLink(Link{validator.Name, other.Name, ListenerConsensus, other.ConsensusAddress})
+		peer.ConsensusAddress, err = n.resolveLink(Link{validator.Name, other.Name, other.ConsensusAddress})
 		if err != nil {
 			return err
 		}
-		peer.PeerAddress, err = n.resolveLink(Link{validator.Name, other.Name, ListenerPeer, other.PeerAddress})
+		peer.PeerAddress, err = n.resolveLink(Link{validator.Name, other.Name, other.PeerAddress})
 		if err != nil {
 			return err
 		}
@@ -178,15 +171,22 @@ func (n *Network) writeConfig(ledger Ledger, validator Validator, path string) (
 // WriteNetworkFile writes the network.toml by which the process processName reaches the validators
 // and gateways.
 func (n *Network) WriteNetworkFile(
-	document *genesis.Genesis, processName string, gateways []Server, path string,
+	document *genesis.Genesis, processName string, gateways [][]Server, path string,
 ) error {
 	network, err := n.buildNetworkFile(document, processName)
 	if err != nil {
 		return err
 	}
-	for _, gateway := range gateways {
-		if network.Gateways, err = n.appendURL(network.Gateways, processName, gateway); err != nil {
-			return err
+	for _, processes := range gateways {
+		var urls []string
+		for _, gateway := range processes {
+			if urls, err = n.appendURL(urls, processName, gateway); err != nil {
+				return err
+			}
+		}
+		network.Gateways = append(network.Gateways, strings.Join(urls, " "))
+		if len(processes) > 0 && processes[0].OperatorKey != (protocol.PublicKey{}) {
+			network.GatewayKeys = append(network.GatewayKeys, client.GatewayKey{URL: urls[0], PublicKey: processes[0].OperatorKey})
 		}
 	}
 	return network.Save(path)
@@ -206,7 +206,7 @@ func (n *Network) buildNetworkFile(document *genesis.Genesis, processName string
 }
 
 func (n *Network) appendURL(urls []string, processName string, server Server) ([]string, error) {
-	address, err := n.resolveLink(Link{processName, server.Name, ListenerAPI, server.APIAddress})
+	address, err := n.resolveLink(Link{processName, server.Name, server.APIAddress})
 	return append(urls, server.Scheme+"://"+address), err
 }
 

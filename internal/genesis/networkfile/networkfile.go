@@ -14,7 +14,7 @@ func Build(document *genesis.Genesis, endpoints map[string][]string) *client.Net
 	network := &client.Network{
 		Version:        client.NetworkFormatVersion,
 		NetworkID:      document.ComputeNetworkID(),
-		GenesisVersion: protocol.Version(document.Version),
+		GenesisVersion: protocol.Version(document.Version).HeaderVersion(),
 		GenesisTime:    document.Time,
 	}
 	for index := range document.Ledgers {

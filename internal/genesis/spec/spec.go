@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/genesis/launch"
@@ -25,7 +26,7 @@ type Network struct {
 	Version int `toml:"version"`
 	// GenesisTime defaults to the time of Load.
 	GenesisTime time.Time `toml:"genesis_time"`
-	// Gateways are the URLs that network.toml lists.
+	// Gateways has one entry per operator, as in network.toml.
 	Gateways []string `toml:"gateways,omitempty"`
 	Ledgers  []Ledger `toml:"ledgers"`
 }
@@ -120,12 +121,15 @@ func (n *Network) normalizeNames() {
 // describeLaunch returns the network without its accounts.
 func (n *Network) describeLaunch() (*launch.Network, error) {
 	network := &launch.Network{GenesisTime: n.GenesisTime}
-	for index, gatewayURL := range n.Gateways {
-		gateway, err := parseServer(fmt.Sprintf("gateways[%d]", index), gatewayURL)
-		if err != nil {
-			return nil, err
+	network.Gateways = make([][]launch.Server, len(n.Gateways))
+	for index, urls := range (&client.Network{Gateways: n.Gateways}).ListGatewayOperators() {
+		for _, gatewayURL := range urls {
+			gateway, err := parseServer(fmt.Sprintf("gateways[%d]", index), gatewayURL)
+			if err != nil {
+				return nil, err
+			}
+			network.Gateways[index] = append(network.Gateways[index], gateway)
 		}
-		network.Gateways = append(network.Gateways, gateway)
 	}
 	for ledgerIndex, ledger := range n.Ledgers {
 		entry := launch.Ledger{Genesis: genesis.Ledger{

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/validator/config"
@@ -153,4 +154,15 @@ func TestGenesisTimeNeedsAnOffset(t *testing.T) {
 	require.NoError(t, loadWithOffset("Z"))
 	require.NoError(t, loadWithOffset("+00:00"))
 	require.ErrorContains(t, loadWithOffset(""), `"genesis_time": 2030-01-01T12:00:00 has no UTC offset`)
+}
+
+func TestProcessesOfOneGatewayOperatorShareAnEntry(t *testing.T) {
+	network := buildTestNetwork(t)
+	network.Gateways = []string{"https://a1.example:1, https://a2.example:1", "https://b.example:1"}
+	directory := filepath.Join(t.TempDir(), "network")
+	_, err := network.WriteFiles(directory)
+	require.NoError(t, err)
+	written, err := client.LoadNetwork(filepath.Join(directory, "network.toml"))
+	require.NoError(t, err)
+	require.Equal(t, [][]string{{"https://a1.example:1", "https://a2.example:1"}, {"https://b.example:1"}}, written.ListGatewayOperators())
 }

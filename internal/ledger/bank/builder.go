@@ -78,6 +78,7 @@ func (b *Builder) finishShard() {
 	b.accountCount = 0
 	b.workers.Go(func() error {
 		*subtree = buildSubtree(records, accountCount, shardDepth)
+		hashNewNodes(subtree)
 		return nil
 	})
 }
@@ -87,6 +88,7 @@ func (b *Builder) Build() State {
 	b.finishShard()
 	_ = b.workers.Wait() // the workers return no error
 	root := joinLevel(b.subtrees[:])
+	hashNewNodes(&root)
 	return State{root: &root, directory: buildDirectory(&root, new(directory)), totals: make([]Totals, b.denomCount)}
 }
 

@@ -8,8 +8,12 @@ import (
 	"github.com/proofrelay/proofrelay/internal/balanceleaf"
 )
 
-// minUpdatesPerWorker is the least work that is worth a goroutine.
-const minUpdatesPerWorker = 512
+const (
+	// minUpdatesPerWorker is the least work that is worth a goroutine.
+	minUpdatesPerWorker = 512
+	// maxUpdatesPerHashing gives enough new nodes to fill the batches, and few enough to stay in the processor's cache.
+	maxUpdatesPerHashing = 384
+)
 
 // merger applies sorted updates to a subtree. Each goroutine has its own, for the buffers.
 type merger struct {
@@ -17,12 +21,17 @@ type merger struct {
 	balances []Balance
 	// isPrefetched is set below a subtree for which prefetchUpdates has run.
 	isPrefetched bool
+	// isHashedLater is set below a subtree that mergeAndHash is merging.
+	isHashedLater bool
 }
 
 // mergeSubtree returns subtree, which is at depth, with updates applied.
 func (m *merger) mergeSubtree(subtree *node, updates []update, depth int) node {
 	if len(updates) == 0 {
 		return *subtree
+	}
+	if !m.isHashedLater && (len(updates) <= maxUpdatesPerHashing || subtree.isLeaf()) {
+		return m.mergeAndHash(subtree, updates, depth)
 	}
 	if subtree.isLeaf() {
 		return m.mergeLeaf(subtree, updates, depth)
@@ -40,6 +49,14 @@ func (m *merger) mergeSubtree(subtree *node, updates []update, depth int) node {
 		m.mergeSubtree(&subtree.children[0], updates[:split], depth+1),
 		m.mergeSubtree(&subtree.children[1], updates[split:], depth+1),
 	)
+}
+
+func (m *merger) mergeAndHash(subtree *node, updates []update, depth int) node {
+	m.isHashedLater = true
+	merged := m.mergeSubtree(subtree, updates, depth)
+	m.isHashedLater = false
+	hashNewNodes(&merged)
+	return merged
 }
 
 func (m *merger) mergeWithPrefetch(subtree *node, updates []update, depth int) node {

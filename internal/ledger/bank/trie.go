@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/proofrelay/proofrelay/internal/balanceleaf"
+	"github.com/proofrelay/proofrelay/internal/batchhash"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -14,7 +15,8 @@ type node struct {
 	children     *[2]node
 	records      balanceleaf.Bucket
 	accountCount int
-	hash         protocol.Hash
+	// hash is zero in a new node until hashNewNodes sets it, which precedes any use of the node by a State.
+	hash protocol.Hash
 }
 
 var emptyLeaf = node{hash: balanceleaf.Bucket(nil).Hash()}
@@ -38,7 +40,7 @@ func newLeaf(records balanceleaf.Bucket, accountCount int) node {
 	if accountCount == 0 {
 		return emptyLeaf
 	}
-	return node{records: records, accountCount: accountCount, hash: records.Hash()}
+	return node{records: records, accountCount: accountCount}
 }
 
 // joinSubtrees returns the parent of two siblings, which is a leaf if their accounts fit in one.
@@ -47,10 +49,39 @@ func joinSubtrees(left, right node) node {
 	if accountCount <= balanceleaf.MaxAccounts {
 		return newLeaf(slices.Concat(left.records, right.records), accountCount)
 	}
-	return node{
-		children:     &[2]node{left, right},
-		accountCount: accountCount,
-		hash:         balanceleaf.HashChildren(&left.hash, &right.hash),
+	return node{children: &[2]node{left, right}, accountCount: accountCount}
+}
+
+// hashNewNodes sets the missing hashes of root and its descendants. The nodes of one level share a batch.
+func hashNewNodes(root *node) {
+	batch := batchhash.SHA256.StartBatch()
+	defer batch.Finish()
+	innerNodes := make([]*node, 0, 4*maxUpdatesPerHashing) // in breadth-first order
+	visitNode := func(visited *node) {
+		switch {
+		case !visited.hash.IsZero():
+		case visited.isLeaf():
+			visited.records.QueueHash(batch, &visited.hash)
+		default:
+			innerNodes = append(innerNodes, visited)
+		}
+	}
+	visitNode(root)
+	var levels [][]*node
+	for start := 0; start < len(innerNodes); {
+		level := innerNodes[start:]
+		levels = append(levels, level)
+		start = len(innerNodes)
+		for _, parent := range level {
+			visitNode(&parent.children[0])
+			visitNode(&parent.children[1])
+		}
+	}
+	for _, level := range slices.Backward(levels) {
+		batch.Flush()
+		for _, parent := range level {
+			balanceleaf.QueueChildrenHash(batch, &parent.hash, &parent.children[0].hash, &parent.children[1].hash)
+		}
 	}
 }
 

@@ -67,36 +67,32 @@ type Batch struct {
 	Fees []protocol.Coin
 }
 
-// batchScratch is the working memory of newBatch, which learns a body's size only by encoding it.
-type batchScratch struct {
-	body       []byte
-	leafHashes [protocol.MaxBatchPackets]protocol.Hash
-}
-
-var scratchPool = sync.Pool{New: func() any { return new(batchScratch) }}
+// bodyPool holds the working memory of newBatch, which learns a body's size only by encoding it.
+var bodyPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // newBatch encodes and hashes header.PacketCount packets, and fills in the PacketsRoot of header.
 func newBatch(header protocol.BatchHeader, getPacket func(index int) protocol.Packet) *Batch {
-	scratch := scratchPool.Get().(*batchScratch)
-	defer scratchPool.Put(scratch)
-	scratch.body = scratch.body[:0]
+	body := bodyPool.Get().(*[]byte)
+	defer bodyPool.Put(body)
+	*body = (*body)[:0]
 
 	batch := &Batch{BatchHeader: header, Settled: protocol.NewBitmap(header.PacketCount)}
 	batch.TimeoutHeights = make([]uint64, 0, header.PacketCount)
-	for index := range header.PacketCount {
-		packet := getPacket(index)
-		start := len(scratch.body)
-		scratch.body = protocol.AppendPacket(scratch.body, &packet)
-		scratch.leafHashes[index] = protocol.HashLeaf(scratch.body[start:])
-		batch.AddPacket(&packet)
-		if packet.IsCloseMarker() {
-			batch.Settled.Set(index)
-		} else {
-			batch.addFee(protocol.Coin{Denom: packet.Denom, Amount: packet.Fee})
+	batch.PacketsRoot = protocol.ComputeLeavesRoot(func(visit func([]byte)) {
+		for index := range header.PacketCount {
+			packet := getPacket(index)
+			start := len(*body)
+			*body = protocol.AppendPacket(*body, &packet)
+			visit((*body)[start:])
+			batch.AddPacket(&packet)
+			if packet.IsCloseMarker() {
+				batch.Settled.Set(index)
+			} else {
+				batch.addFee(protocol.Coin{Denom: packet.Denom, Amount: packet.Fee})
+			}
 		}
-	}
-	batch.Body = bytes.Clone(scratch.body)
-	batch.PacketsRoot = protocol.ComputeMerkleRoot(scratch.leafHashes[:header.PacketCount])
+	})
+	batch.Body = bytes.Clone(*body)
 	return batch
 }
 

@@ -14,6 +14,12 @@ import (
 // have timeout height 0, in runs of channel 0.
 func (b *Batch) IsCompacted() bool { return !b.compactedDigest.IsZero() }
 
+// AcceptsBareReceipt reports whether a block of version takes the batch's receipt even if it settles no packet. Only
+// that tells the source that a wholly declined batch waits for its timeout, and not for a relayer.
+func (b *Batch) AcceptsBareReceipt(version protocol.Version) bool {
+	return version >= protocol.Version3 && protocol.IsSharedStream(b.StreamID) && !b.IsCompacted()
+}
+
 // ScanUnsettledPackets calls visit with the index, value and encoding of each packet that is not settled.
 func (b *Batch) ScanUnsettledPackets(visit func(index int, packet protocol.Packet, encoded []byte)) {
 	if !b.IsCompacted() {

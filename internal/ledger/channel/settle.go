@@ -11,7 +11,7 @@ type Settlement struct {
 	// Batch is the batch before the settlement.
 	Batch *Batch
 	// Acknowledged and Refunded are disjoint from each other and from Batch.Settled. Both are empty if the
-	// settlement only deletes a batch that waited for its receipt.
+	// settlement only proves the receipt.
 	Acknowledged protocol.Bitmap
 	Refunded     protocol.Bitmap
 	// Progress is the number of the batch's packets that are settled afterwards, plus 1 if the settlement
@@ -22,8 +22,8 @@ type Settlement struct {
 }
 
 // PlanSettlement evaluates the settlement rule for message, an AcknowledgeBatch or a TimeoutBatch of a
-// batch sent on outbound.
-func (v View) PlanSettlement(outbound protocol.Route, message *protocol.RelayMessage) (Settlement, error) {
+// batch sent on outbound, in a block of version.
+func (v View) PlanSettlement(outbound protocol.Route, message *protocol.RelayMessage, version protocol.Version) (Settlement, error) {
 	batch, found := v.GetBatch(message.Batch.BatchID)
 	if !found {
 		return Settlement{}, ErrNotInFlight
@@ -41,10 +41,11 @@ func (v View) PlanSettlement(outbound protocol.Route, message *protocol.RelayMes
 			settlement.Progress++
 		}
 	}
-	if settlement.Progress == batch.Settled.Count() {
+	hasReceipt := !message.ReceiptCommitment.IsZero()
+	if settlement.Progress == batch.Settled.Count() && (!hasReceipt || !batch.AcceptsBareReceipt(version)) {
 		return Settlement{}, ErrNothingToSettle
 	}
-	settlement.compactsBatch = batch.IsCompacted() || !message.ReceiptCommitment.IsZero()
+	settlement.compactsBatch = batch.IsCompacted() || hasReceipt
 	return settlement, nil
 }
 

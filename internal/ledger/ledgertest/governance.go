@@ -1,16 +1,22 @@
 package ledgertest
 
 import (
+	"cmp"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// Approve makes governance the next operation, approved by every current validator, and returns it.
+// Approve makes governance the next operation, approved by every current validator, and returns it. By default it
+// expires with a transaction of BuildTransaction.
 func (l *Ledger) Approve(governance *protocol.Governance) *protocol.Governance {
 	governance.NetworkID = l.GetSigningNetworkID()
 	governance.Sequence = l.State().GovernanceSequence()
 	governance.Approvals = nil
+	if l.State().Version() >= protocol.Version3 {
+		governance.ValidUntilHeight = cmp.Or(governance.ValidUntilHeight, l.Height()+l.Parameters.MaxValidityBlocks)
+	}
 	for _, validator := range l.State().Validators() {
 		governance.Approvals = append(governance.Approvals, governance.SignApproval(l.ID, l.GetValidatorKey(validator.PublicKey)))
 	}
@@ -39,7 +45,7 @@ func (l *Ledger) CommitGovernance(governance protocol.Governance) *FinalizedBloc
 	return block
 }
 
-// Upgrade commits three blocks, of which the last is the ledger's first of version 2.
+// Upgrade commits three blocks, of which the last is the ledger's first of the next version.
 func (l *Ledger) Upgrade() {
 	l.t.Helper()
 	l.CommitGovernance(*l.BuildUpgrade())
@@ -59,4 +65,12 @@ func (p *Pair) Upgrade() {
 	p.Osprey.Upgrade()
 	p.Kestrel.CommitLatestHeader()
 	p.Osprey.CommitLatestHeader()
+}
+
+// UpdateDenom commits a block that changes the parameters of a listed denom as edit does.
+func (l *Ledger) UpdateDenom(name string, edit func(*protocol.DenomParameters)) {
+	l.t.Helper()
+	denom := *l.State().LedgerParameters().FindDenom(name)
+	edit(&denom)
+	l.CommitGovernance(protocol.Governance{Action: protocol.ActionUpdateDenom, Denom: denom})
 }

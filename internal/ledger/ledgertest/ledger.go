@@ -68,7 +68,7 @@ func (l *Ledger) CommitBlock(block *ledger.Block) *FinalizedBlock {
 	l.t.Helper()
 	result, err := l.State().Execute(block)
 	require.NoError(l.t, err)
-	finalized := &FinalizedBlock{Result: result, Block: block, Items: block.EncodeItems(result.Trailer, false)}
+	finalized := &FinalizedBlock{Result: result, Block: block, Items: block.EncodeItems(result.Trailer)}
 	l.blocks = append(l.blocks, finalized)
 	finalized.Header = l.SignHeader(l.GetHeaderTemplate(l.Height()))
 	return finalized
@@ -119,4 +119,15 @@ func DecodeEvents[E protocol.Event](t T, block *FinalizedBlock) (events []E) {
 		}
 	}
 	return events
+}
+
+// EncodeInlineItems is Block.EncodeItems with the bodies inline, which is valid, although no honest proposer does it.
+func EncodeInlineItems(block *ledger.Block, trailer protocol.Trailer) (items [][]byte) {
+	for _, relay := range block.Relays {
+		items = append(items, new(relay.BuildItem()).Encode())
+	}
+	for _, bundle := range block.Bundles {
+		items = append(items, (&protocol.BlockItem{Kind: protocol.ItemBundle, Body: bundle.Body}).Encode())
+	}
+	return append(items, trailer.Encode())
 }

@@ -84,3 +84,17 @@ func (l *Ledger) ProveSettlement(proof *lightclient.TransferProof, height uint64
 		return 0, event.Batch.BatchID == batchID
 	})
 }
+
+// ProveDecline returns the proof of the delivery of batchID in the block at height, with the inbound history at
+// historyHeight.
+func (l *Ledger) ProveDecline(height uint64, batchID protocol.BatchID, historyHeight uint64) *lightclient.DeclineProof {
+	l.t.Helper()
+	var delivery lightclient.TransferProof
+	l.ProveCredit(&delivery, height, batchID)
+	history, historyProof, err := l.blocks[historyHeight].State.Channels().ProveKey(protocol.BuildInboundHistoryKey())
+	require.NoError(l.t, err)
+	return &lightclient.DeclineProof{
+		Header: delivery.OutcomeHeader, Delivery: *delivery.Outcome,
+		HistoryHeader: l.encodeTrimmedHeader(historyHeight), History: history, HistoryProof: historyProof,
+	}
+}

@@ -53,25 +53,42 @@ func readListing[T any](start protocol.BatchID, getID func(T) protocol.BatchID, 
 	return listing, nil
 }
 
+// fetchPage calls list, unless request is for the start of the listing and firstPage is not nil.
+func fetchPage[Request, Response any](
+	ctx context.Context, list func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
+	request *Request, start *proofrelayv1.BatchPosition, firstPage *Response,
+) (*Response, error) {
+	if firstPage != nil && start.GetStreamId() == 0 && start.GetBatchIndex() == 0 {
+		return firstPage, nil
+	}
+	response, err := list(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg, nil
+}
+
 // batchQuery selects the batches at height from start on, without those below minSourceHeight.
 type batchQuery struct {
 	height, minSourceHeight uint64
 	start                   protocol.BatchID
+	// firstPage is optional.
+	firstPage *proofrelayv1.ListOutgoingBatchesResponse
 }
 
 func listBatches(ctx context.Context, endpoint *upstream.Endpoint, query batchQuery) (listing plan.BatchListing, err error) {
 	getID := func(batch plan.Batch) protocol.BatchID { return batch.BatchID }
 	listing.Listing, err = readListing(query.start, getID, func(position *proofrelayv1.BatchPosition) (result page[plan.Batch], err error) {
 		request := &proofrelayv1.ListOutgoingBatchesRequest{Height: query.height, Start: position, MinSourceHeight: query.minSourceHeight}
-		response, err := endpoint.Relay.ListOutgoingBatches(ctx, connect.NewRequest(request))
+		response, err := fetchPage(ctx, endpoint.Relay.ListOutgoingBatches, request, position, query.firstPage)
 		if err != nil {
 			return result, err
 		}
-		if err := checkPageLength(len(response.Msg.GetBatches()), len(response.Msg.GetStreams())); err != nil {
+		if err := checkPageLength(len(response.GetBatches()), len(response.GetStreams())); err != nil {
 			return result, err
 		}
-		streams := indexStreams(response.Msg.GetStreams())
-		for _, listed := range response.Msg.GetBatches() {
+		streams := indexStreams(response.GetStreams())
+		for _, listed := range response.GetBatches() {
 			batch, err := plan.NewBatch(listed, streams[listed.GetStreamId()])
 			if err != nil {
 				return result, err
@@ -85,7 +102,7 @@ func listBatches(ctx context.Context, endpoint *upstream.Endpoint, query batchQu
 				listing.SharedStreams[streamID] = protocol.SendState{NextBatchIndex: stream.GetNextBatchIndex(), SettledBelow: stream.GetSettledBelow()}
 			}
 		}
-		result.end = decodeNext(response.Msg.GetNext())
+		result.end = decodeNext(response.GetNext())
 		return result, nil
 	})
 	return listing, err
@@ -98,20 +115,22 @@ func ListLatestBatches(ctx context.Context, endpoint *upstream.Endpoint, start p
 
 // listReceipts lists the receipts at height that belong to the counterparty's listing sent. After the
 // first page it skips those of deleted batches: one of them suffices to plan a pruning.
-func listReceipts(ctx context.Context, endpoint *upstream.Endpoint, height uint64, sent *plan.BatchListing) (plan.Listing[plan.Receipt], error) {
+func listReceipts(
+	ctx context.Context, endpoint *upstream.Endpoint, height uint64, sent *plan.BatchListing, firstPage *proofrelayv1.ListReceiptsResponse,
+) (plan.Listing[plan.Receipt], error) {
 	const receiptMemorySize = 256
 	getID := func(receipt plan.Receipt) protocol.BatchID { return receipt.BatchID }
 	return readListing(sent.Start, getID, func(position *proofrelayv1.BatchPosition) (result page[plan.Receipt], err error) {
 		request := &proofrelayv1.ListReceiptsRequest{Height: height, Start: position}
-		response, err := endpoint.Relay.ListReceipts(ctx, connect.NewRequest(request))
+		response, err := fetchPage(ctx, endpoint.Relay.ListReceipts, request, position, firstPage)
 		if err != nil {
 			return result, err
 		}
-		if err := checkPageLength(len(response.Msg.GetReceipts()), len(response.Msg.GetStreams())); err != nil {
+		if err := checkPageLength(len(response.GetReceipts()), len(response.GetStreams())); err != nil {
 			return result, err
 		}
-		streams := indexStreams(response.Msg.GetStreams())
-		for _, listed := range response.Msg.GetReceipts() {
+		streams := indexStreams(response.GetStreams())
+		for _, listed := range response.GetReceipts() {
 			receipt, err := plan.NewReceipt(listed, streams[listed.GetStreamId()])
 			if err != nil {
 				return result, err
@@ -119,7 +138,7 @@ func listReceipts(ctx context.Context, endpoint *upstream.Endpoint, height uint6
 			result.entries = append(result.entries, receipt)
 		}
 		result.memorySize = receiptMemorySize * len(result.entries)
-		result.end = sent.SkipDeleted(decodeNext(response.Msg.GetNext()))
+		result.end = sent.SkipDeleted(decodeNext(response.GetNext()))
 		return result, nil
 	})
 }

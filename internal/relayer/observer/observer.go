@@ -44,6 +44,8 @@ type Snapshot struct {
 	Receipts    plan.Listing[plan.Receipt]
 	// RecentBatches holds the batches of the newest blocks if Batches is only a window of a backlog.
 	RecentBatches plan.BatchListing
+	// LimitsPrefetches is false if Endpoint may run release 0.2.0, which would serve the prefetch of every relayer.
+	LimitsPrefetches bool
 }
 
 // Observer follows one ledger.
@@ -108,10 +110,11 @@ func (o *Observer) Run(ctx context.Context) {
 }
 
 func (o *Observer) takeSnapshot(ctx context.Context, previous *Snapshot) (*Snapshot, error) {
-	notice, notifier, err := o.waitForBlock(ctx, previous)
+	listings, notifier, err := o.waitForListings(ctx, previous)
 	if err != nil {
 		return nil, err
 	}
+	notice := listings.GetBlock()
 	if notice.GetHeight() == 0 {
 		// The genesis state has no entries, and validators do not list it.
 		snapshot := &Snapshot{Endpoint: notifier, LightClient: notice.GetLightClient()}
@@ -128,10 +131,15 @@ func (o *Observer) takeSnapshot(ctx context.Context, previous *Snapshot) (*Snaps
 		Timing:    endpoints.Timing{Latency: &o.listingLatency},
 		Send: func(ctx context.Context, endpoint *upstream.Endpoint) (*Snapshot, error) {
 			snapshot := &Snapshot{Endpoint: endpoint, Height: notice.GetHeight(), LightClient: notice.GetLightClient()}
+			var firstPages *proofrelayv1.WaitForListingsResponse
+			if endpoint == notifier && listings.GetBatches().GetHeight() == snapshot.Height {
+				firstPages = listings
+				snapshot.LimitsPrefetches = true
+			}
 			group, ctx := errgroup.WithContext(ctx)
-			group.Go(func() error { return o.readBatches(ctx, snapshot, batchesStart) })
+			group.Go(func() error { return o.readBatches(ctx, snapshot, batchesStart, firstPages.GetBatches()) })
 			group.Go(func() (err error) {
-				snapshot.Receipts, err = listReceipts(ctx, endpoint, snapshot.Height, inbound)
+				snapshot.Receipts, err = listReceipts(ctx, endpoint, snapshot.Height, inbound, firstPages.GetReceipts())
 				return err
 			})
 			return snapshot, group.Wait()
@@ -141,9 +149,9 @@ func (o *Observer) takeSnapshot(ctx context.Context, previous *Snapshot) (*Snaps
 }
 
 // readBatches sets the Batches of snapshot, from start on, and its RecentBatches.
-func (o *Observer) readBatches(ctx context.Context, snapshot *Snapshot, start protocol.BatchID) (err error) {
+func (o *Observer) readBatches(ctx context.Context, snapshot *Snapshot, start protocol.BatchID, firstPage *proofrelayv1.ListOutgoingBatchesResponse) (err error) {
 	height := snapshot.Height
-	snapshot.Batches, err = listBatches(ctx, snapshot.Endpoint, batchQuery{height: height, start: start})
+	snapshot.Batches, err = listBatches(ctx, snapshot.Endpoint, batchQuery{height: height, start: start, firstPage: firstPage})
 	if err != nil || (start == protocol.BatchID{} && snapshot.Batches.End == plan.EndOfListing) {
 		return err
 	}
@@ -152,24 +160,39 @@ func (o *Observer) readBatches(ctx context.Context, snapshot *Snapshot, start pr
 	return err
 }
 
-// waitForBlock returns the state of the next validator, once it has a later
+// waitForListings returns the state of the next validator, once it has a later
 // block or the poll duration has passed.
-func (o *Observer) waitForBlock(ctx context.Context, previous *Snapshot) (*proofrelayv1.WaitForBlockResponse, *upstream.Endpoint, error) {
+func (o *Observer) waitForListings(ctx context.Context, previous *Snapshot) (*proofrelayv1.WaitForListingsResponse, *upstream.Endpoint, error) {
 	start := time.Now()
 	pollDuration := getPollDuration(o.Pool.Ledger.Schedule(), o.counterparty.Pool.Ledger.Schedule(), start)
-	return upstream.Call(ctx, o.Pool, upstream.Request[*proofrelayv1.WaitForBlockResponse]{
+	return upstream.Call(ctx, o.Pool, upstream.Request[*proofrelayv1.WaitForListingsResponse]{
 		Preferred: o.rotation.SelectNext(),
 		Timing:    endpoints.Timing{Latency: &o.noticeLatency, PollDuration: pollDuration},
-		Send: func(ctx context.Context, endpoint *upstream.Endpoint) (*proofrelayv1.WaitForBlockResponse, error) {
+		Send: func(ctx context.Context, endpoint *upstream.Endpoint) (*proofrelayv1.WaitForListingsResponse, error) {
 			remaining := max(pollDuration-time.Since(start), 0)
-			request := &proofrelayv1.WaitForBlockRequest{AfterHeight: previous.Height, WaitMs: uint32(remaining.Milliseconds())}
-			response, err := endpoint.Service.WaitForBlock(ctx, connect.NewRequest(request))
+			listings, err := pollEndpoint(ctx, endpoint, previous.Height, uint32(remaining.Milliseconds()))
 			if err != nil {
 				return nil, err
 			}
-			return response.Msg, o.Pool.CheckHeight(response.Msg.GetHeight())
+			return listings, o.Pool.CheckHeight(listings.GetBlock().GetHeight())
 		},
 	})
+}
+
+// pollEndpoint returns no pages from an endpoint of release 0.2.0.
+func pollEndpoint(ctx context.Context, endpoint *upstream.Endpoint, afterHeight uint64, waitMilliseconds uint32) (*proofrelayv1.WaitForListingsResponse, error) {
+	listings, err := endpoint.Relay.WaitForListings(ctx, connect.NewRequest(&proofrelayv1.WaitForListingsRequest{AfterHeight: afterHeight, WaitMs: waitMilliseconds}))
+	if err == nil {
+		return listings.Msg, nil
+	}
+	if connect.CodeOf(err) != connect.CodeUnimplemented {
+		return nil, err
+	}
+	block, err := endpoint.Service.WaitForBlock(ctx, connect.NewRequest(&proofrelayv1.WaitForBlockRequest{AfterHeight: afterHeight, WaitMs: waitMilliseconds}))
+	if err != nil {
+		return nil, err
+	}
+	return &proofrelayv1.WaitForListingsResponse{Block: block.Msg}, nil
 }
 
 // getPollDuration returns how long to rely on one validator for news of a block.

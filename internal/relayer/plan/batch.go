@@ -18,8 +18,11 @@ type Batch struct {
 	PacketCount  int
 	SettledCount int
 	BodySize     int
+	// IsDeclined means that the source has the receipt, so the unsettled packets can only be refunded.
+	IsDeclined bool
 
-	needsReceipt bool
+	acceptsBareReceipt bool
+	needsReceipt       bool
 	// commitment is zero in a version 1 stream, as it is in that stream's receipts.
 	commitment protocol.Hash
 	settled    protocol.Bitmap
@@ -36,17 +39,19 @@ func NewBatch(listed *proofrelayv1.OutgoingBatch, stream *proofrelayv1.SendWater
 		return Batch{}, fmt.Errorf("batch %d of stream %d: %w", listed.GetBatchIndex(), listed.GetStreamId(), err)
 	}
 	batch := Batch{
-		BatchID:        protocol.BatchID{StreamID: listed.GetStreamId(), BatchIndex: listed.GetBatchIndex()},
-		Ordered:        stream.GetOrdered(),
-		IsOldest:       listed.GetBatchIndex() == stream.GetSettledBelow(),
-		SourceHeight:   listed.GetSourceHeight(),
-		PacketCount:    int(listed.GetPacketCount()),
-		SettledCount:   protocol.Bitmap(listed.GetSettled()).Count(),
-		BodySize:       int(listed.GetBodyBytes()),
-		needsReceipt:   stream.GetNeedsReceipt(),
-		settled:        listed.GetSettled(),
-		timeoutHeights: listed.GetTimeoutHeights(),
-		runLengths:     listed.GetTimeoutRunLengths(),
+		BatchID:            protocol.BatchID{StreamID: listed.GetStreamId(), BatchIndex: listed.GetBatchIndex()},
+		Ordered:            stream.GetOrdered(),
+		IsOldest:           listed.GetBatchIndex() == stream.GetSettledBelow(),
+		SourceHeight:       listed.GetSourceHeight(),
+		PacketCount:        int(listed.GetPacketCount()),
+		SettledCount:       protocol.Bitmap(listed.GetSettled()).Count(),
+		BodySize:           int(listed.GetBodyBytes()),
+		IsDeclined:         listed.GetReceiptProven(),
+		acceptsBareReceipt: listed.GetAcceptsBareReceipt(),
+		needsReceipt:       stream.GetNeedsReceipt(),
+		settled:            listed.GetSettled(),
+		timeoutHeights:     listed.GetTimeoutHeights(),
+		runLengths:         listed.GetTimeoutRunLengths(),
 	}
 	copy(batch.commitment[:], listed.GetCommitment())
 	return batch, nil
@@ -99,6 +104,20 @@ func (b *Batch) CountExpired(height uint64) (count int) {
 		}
 	}
 	return count
+}
+
+// CountBacklog returns the unsettled packets that wait for a relayer when the destination is at height. A declined
+// packet does so only from its timeout.
+func (b *Batch) CountBacklog(height uint64) int {
+	if b.IsDeclined {
+		return b.countSettledAfter(nil, height) - b.SettledCount
+	}
+	return b.PacketCount - b.SettledCount
+}
+
+// AwaitsTimeout reports whether no message can advance the batch when the destination is at height.
+func (b *Batch) AwaitsTimeout(height uint64) bool {
+	return b.SettledCount < b.PacketCount && b.CountBacklog(height) == 0
 }
 
 // computeProgress returns the progress of a settlement that is proven at height. receipt is nil if the

@@ -20,6 +20,11 @@ type Task struct {
 	Deadline uint64
 }
 
+// PaysFee reports whether a message of this kind can earn its relayer a fee.
+func PaysFee(kind protocol.RelayKind) bool {
+	return kind == protocol.RelayReceiveBatch || kind == protocol.RelayAcknowledgeBatch || kind == protocol.RelayTimeoutBatch
+}
+
 // NewBatchTask returns the task of the given kind for batch.
 func NewBatchTask(kind protocol.RelayKind, batch *Batch, progress int) Task {
 	key := protocol.RelayKey{Kind: kind, StreamID: batch.StreamID, Index: batch.BatchIndex}
@@ -87,14 +92,15 @@ func propagateDeadlines(tasks []Task) {
 }
 
 // ListSettlements returns the acknowledgements and timeouts that settle at least one more packet, or
-// delete a settled batch that waits for its receipt.
+// prove a receipt that the source waits for.
 func (r *Route) ListSettlements() (tasks []Task) {
 	for batch, receipt := range r.VisitBatches {
 		kind := protocol.RelayTimeoutBatch
 		if receipt != nil {
 			kind = protocol.RelayAcknowledgeBatch
 		}
-		if progress := batch.computeProgress(receipt, r.DestinationHeight); progress > batch.SettledCount {
+		progress := batch.computeProgress(receipt, r.DestinationHeight)
+		if progress > batch.SettledCount || (receipt != nil && batch.acceptsBareReceipt) {
 			tasks = append(tasks, NewBatchTask(kind, batch, progress))
 		}
 	}

@@ -24,7 +24,8 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// Interceptor may inspect, modify or delay a successful response. Calls may overlap.
+// Interceptor may inspect, modify or delay a successful response, and then each part of a
+// WaitForListingsResponse. Calls may overlap.
 type Interceptor func(ctx context.Context, response proto.Message)
 
 // Validator is one simulated validator's API.
@@ -49,9 +50,10 @@ func (l *Ledger) addValidator() *Validator {
 	validator.tip.Publish(&chain.PublishedBlock{State: l.State()})
 	validator.tip.SetReady(true)
 	validator.pool = relaypool.New(relaypool.Options{Tip: validator.tip, Bodies: discardedBodies{}})
+	service := &ledgerService{ledger: l, tip: validator.tip}
 	mux := http.NewServeMux()
-	mux.Handle(relayrpc.NewHandler(relayrpc.Options{Tip: validator.tip, Pool: validator.pool}))
-	mux.Handle(proofrelayv1connect.NewLedgerServiceHandler(&ledgerService{ledger: l, tip: validator.tip}))
+	mux.Handle(relayrpc.NewHandler(relayrpc.Options{Tip: validator.tip, Pool: validator.pool, LedgerService: service}))
+	mux.Handle(proofrelayv1connect.NewLedgerServiceHandler(service))
 	validator.handler = validator.interceptResponses(mux)
 	l.Validators = append(l.Validators, validator)
 	return validator
@@ -79,6 +81,11 @@ func (v *Validator) interceptResponses(next http.Handler) http.HandlerFunc {
 		response := responseType.New().Interface()
 		_ = proto.Unmarshal(recorder.Body.Bytes(), response)
 		(*intercept)(request.Context(), response)
+		if _, isComposite := response.(*proofrelayv1.WaitForListingsResponse); isComposite {
+			for _, part := range response.ProtoReflect().Range {
+				(*intercept)(request.Context(), part.Message().Interface())
+			}
+		}
 		encoded, _ := proto.Marshal(response)
 		recorder.Body.Reset()
 		recorder.Body.Write(encoded)
@@ -155,6 +162,12 @@ func (s *ledgerService) ListValidatorSetChanges(_ context.Context, request *conn
 func (s *ledgerService) GetStatus(context.Context, *connect.Request[proofrelayv1.GetStatusRequest]) (*connect.Response[proofrelayv1.GetStatusResponse], error) {
 	networkID := s.ledger.Parameters.Outbound().NetworkID
 	return connect.NewResponse(&proofrelayv1.GetStatusResponse{LedgerId: s.ledger.ID, NetworkId: networkID.String()}), nil
+}
+
+func (s *ledgerService) GetBalances(_ context.Context, request *connect.Request[proofrelayv1.GetBalancesRequest]) (*connect.Response[proofrelayv1.GetBalancesResponse], error) {
+	address, err := protocol.ParseAddress("address", s.ledger.ID, request.Msg.GetAddress())
+	latest := s.tip.Latest()
+	return connect.NewResponse(&proofrelayv1.GetBalancesResponse{Header: latest.SignedHeader, Proof: latest.State.ProveBalances(address)}), err
 }
 
 func (s *ledgerService) GetStateProof(_ context.Context, request *connect.Request[proofrelayv1.GetStateProofRequest]) (*connect.Response[proofrelayv1.GetStateProofResponse], error) {

@@ -89,35 +89,59 @@ func NewDownloader(pool *upstream.Pool, feeReceiver protocol.Address) *Downloade
 // Download returns the verified messages of one chunk of tasks, proven at the height of
 // view.Counterparty. It omits a task that the state at that height does not prove.
 func (d *Downloader) Download(ctx context.Context, view observer.View, tasks []plan.Task) (Payload, error) {
-	var keys []protocol.RelayKey
-	for _, task := range tasks {
-		if task.Key.Kind != protocol.RelayHeader {
-			keys = append(keys, task.Key)
-		}
-	}
+	return d.FinishDownload(ctx, view, tasks, nil)
+}
+
+// FinishDownload is Download, and takes the answer of view.Counterparty's endpoint from prefetch, which may be nil.
+func (d *Downloader) FinishDownload(ctx context.Context, view observer.View, tasks []plan.Task, prefetch *Prefetch) (Payload, error) {
+	keys := listMessageKeys(tasks)
 	payload, _, err := upstream.Call(ctx, d.pool, upstream.Request[Payload]{
 		Preferred: view.Counterparty.Endpoint,
 		Timing:    endpoints.Timing{Latency: &d.latency, Size: EstimateSize(tasks...)},
 		Send: func(ctx context.Context, endpoint *upstream.Endpoint) (Payload, error) {
-			return d.downloadFrom(ctx, endpoint, view, keys)
+			return d.downloadFrom(ctx, endpoint, view, keys, prefetch)
 		},
 	})
 	return payload, err
 }
 
-func (d *Downloader) downloadFrom(ctx context.Context, endpoint *upstream.Endpoint, view observer.View, keys []protocol.RelayKey) (payload Payload, err error) {
-	height := view.Counterparty.Height
-	header := d.latestHeader.Load()
-	request := &proofrelayv1.GetRelayMessagesRequest{Height: height, OmitHeader: header != nil && header.Height() == height}
+func listMessageKeys(tasks []plan.Task) (keys []protocol.RelayKey) {
+	for _, task := range tasks {
+		if task.Key.Kind != protocol.RelayHeader {
+			keys = append(keys, task.Key)
+		}
+	}
+	return keys
+}
+
+// BuildDownloadRequest returns the request for the header of height and the messages of keys.
+func BuildDownloadRequest(height uint64, keys []protocol.RelayKey) *proofrelayv1.GetRelayMessagesRequest {
+	request := &proofrelayv1.GetRelayMessagesRequest{Height: height}
 	for _, key := range keys {
 		request.Keys = append(request.Keys, EncodeKey(key))
 	}
-	response, err := endpoint.Relay.GetRelayMessages(ctx, connect.NewRequest(request))
-	if err != nil {
-		return Payload{}, err
+	return request
+}
+
+func (d *Downloader) downloadFrom(ctx context.Context, endpoint *upstream.Endpoint, view observer.View, keys []protocol.RelayKey, prefetch *Prefetch) (payload Payload, err error) {
+	height := view.Counterparty.Height
+	header := d.latestHeader.Load()
+	hasHeader := header != nil && header.Height() == height
+	var response *proofrelayv1.GetRelayMessagesResponse
+	if prefetch != nil && endpoint == view.Counterparty.Endpoint {
+		response = prefetch.waitForResponse(ctx, keys)
 	}
-	if !request.GetOmitHeader() {
-		header = &verifiedHeader{encoded: response.Msg.GetHeader()}
+	if response == nil {
+		request := BuildDownloadRequest(height, keys)
+		request.OmitHeader = hasHeader
+		downloaded, err := endpoint.Relay.GetRelayMessages(ctx, connect.NewRequest(request))
+		if err != nil {
+			return Payload{}, err
+		}
+		response = downloaded.Msg
+	}
+	if !hasHeader {
+		header = &verifiedHeader{encoded: response.GetHeader()}
 		if header.Header, err = VerifyHeader(ctx, d.pool, endpoint, header.encoded, height); err != nil {
 			return Payload{}, err
 		}
@@ -128,7 +152,7 @@ func (d *Downloader) downloadFrom(ctx context.Context, endpoint *upstream.Endpoi
 		return payload, err
 	}
 	payload.Headers = append(payload.Headers, header.encoded)
-	payload.Messages, err = VerifyMessages(response.Msg.GetMessages(), keys, header.Header, d.pool.Ledger.Route())
+	payload.Messages, err = VerifyMessages(response.GetMessages(), keys, header.Header, d.pool.Ledger.Route())
 	for index := range payload.Messages {
 		payload.Messages[index].FeeReceiver = d.feeReceiver
 	}

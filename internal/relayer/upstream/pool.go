@@ -123,8 +123,8 @@ func (p *Pool) checkIdentity(ctx context.Context, endpoint *Endpoint) error {
 	}
 	identity := p.Ledger.Identity()
 	switch networkID := status.Msg.GetNetworkId(); {
-	// Release 0.1.0 has no network ID, neither in a status nor in network.toml.
-	case networkID != "" && !identity.NetworkID.IsZero() && networkID != identity.NetworkID.String():
+	// A network.toml of release 0.1.0 has no network ID.
+	case !identity.NetworkID.IsZero() && networkID != identity.NetworkID.String():
 		err = fmt.Errorf("%w: network_id is %.64q, expected %s", lightclient.ErrWrongNetwork, networkID, identity.NetworkID)
 	case status.Msg.GetLedgerId() != identity.LedgerID:
 		err = fmt.Errorf("ledger_id is %.64q, expected %q", status.Msg.GetLedgerId(), identity.LedgerID)

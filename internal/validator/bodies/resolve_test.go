@@ -57,7 +57,11 @@ func (f *fixture) buildBundle(transactionCount int) *ledger.Bundle {
 }
 
 func (f *fixture) buildItems(inlineBodies bool) *ledger.BlockItems {
-	items, err := ledger.DecodeItems(f.block.EncodeItems(protocol.Trailer{}, inlineBodies))
+	encoded := f.block.EncodeItems(protocol.Trailer{})
+	if inlineBodies {
+		encoded = ledgertest.EncodeInlineItems(f.block, protocol.Trailer{})
+	}
+	items, err := ledger.DecodeItems(encoded)
 	require.NoError(f.t, err)
 	return items
 }
@@ -79,7 +83,7 @@ func (f *fixture) requireResolved(inlineBodies bool) *ledger.Block {
 	f.t.Helper()
 	block, err := f.resolveProposal(f.buildItems(inlineBodies), time.Minute)
 	require.NoError(f.t, err)
-	require.Equal(f.t, f.block.EncodeItems(protocol.Trailer{}, true), block.EncodeItems(protocol.Trailer{}, true))
+	require.Equal(f.t, ledgertest.EncodeInlineItems(f.block, protocol.Trailer{}), ledgertest.EncodeInlineItems(block, protocol.Trailer{}))
 	return block
 }
 

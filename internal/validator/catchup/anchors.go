@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/internal/validator/peersync"
 	"github.com/proofrelay/proofrelay/internal/validator/store"
 	"github.com/proofrelay/proofrelay/lightclient"
@@ -73,11 +74,7 @@ func (d *gapDownload) isSignedByOneThird(header *lightclient.Header, current pro
 	if header.Trailer.Version() == protocol.Version1 || signers == nil || header.Verify(d.Genesis.HostIdentity(), signers) != nil {
 		return false
 	}
-	var power uint64
-	for _, voter := range header.ListVoters(signers) {
-		power += current.GetPower(voter)
-	}
-	return current.ExceedsOneThird(power)
+	return trust.IncludesHonestSigner(current, header.ListVoters(signers))
 }
 
 func (d *gapDownload) isServedByOneThird(ctx context.Context, header *lightclient.Header, current protocol.ValidatorSet) bool {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/genesis"
+	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/peersync"
 	"github.com/proofrelay/proofrelay/internal/validator/signer"
@@ -29,7 +30,7 @@ func getKey(index int) protocol.PrivateKey {
 // buildResponses attributes statuses to the keys from index 1 on. Index 0 is the local key.
 func buildResponses(statuses ...peersync.Status) (responses peersync.StatusResponses) {
 	for index, status := range statuses {
-		responses = append(responses, peersync.StatusResponse{Status: status, ServesHistory: true, PublicKey: getKey(index + 1).PublicKey()})
+		responses = append(responses, peersync.StatusResponse{Status: status, PublicKey: getKey(index + 1).PublicKey()})
 	}
 	return responses
 }
@@ -104,11 +105,10 @@ func TestOnlyVotesSignedByTheLocalKeyCount(t *testing.T) {
 }
 
 func newTestSyncer() *Syncer {
-	return NewSyncer(Options{PeerCount: validatorCount, Genesis: genesis.View{Schedule: protocol.Schedule{BlockInterval: 2 * time.Second}}})
+	return NewSyncer(Options{Peers: make([]protocol.PublicKey, validatorCount), Genesis: genesis.View{Schedule: protocol.Schedule{BlockInterval: 2 * time.Second}}})
 }
 
 func TestSnapshotIsUsedOnlyWhereBlockSyncIsWorse(t *testing.T) {
-	syncer := newTestSyncer()
 	for name, test := range map[string]struct {
 		status                       peersync.Status
 		height                       uint64
@@ -122,10 +122,27 @@ func TestSnapshotIsUsedOnlyWhereBlockSyncIsWorse(t *testing.T) {
 		"empty disk":          {status: peersync.Status{Height: 20, SnapshotHeight: 10}, expectSource: true, expectSnapshot: true},
 		"interrupted restore": {status: peersync.Status{Height: 120, SnapshotHeight: 110}, height: 100, isMismatched: true, expectSource: true, expectSnapshot: true},
 	} {
-		_, useSnapshot, isFound := syncer.selectSource(buildResponses(test.status, test.status, test.status), nil, test.height, !test.isMismatched)
+		_, useSnapshot, isFound := newTestSyncer().selectSource(buildResponses(test.status, test.status, test.status), nil, test.height, !test.isMismatched)
 		require.Equal(t, test.expectSource, isFound, name)
 		require.Equal(t, test.expectSnapshot, useSnapshot, name)
 	}
+}
+
+func TestEmptyValidatorUsesASnapshotAlthoughItsPeersAnswerOneByOne(t *testing.T) {
+	syncer := newTestSyncer()
+	status := peersync.Status{Height: 120, SnapshotHeight: 110}
+	responses := buildResponses(status, status, status)
+	_, useSnapshot, isFound := syncer.selectSource(responses[:1], nil, 0, true)
+	require.True(t, isFound)
+	require.False(t, useSnapshot, "one peer justifies no snapshot")
+	_, useSnapshot, _ = syncer.selectSource(responses, nil, 4, true)
+	require.True(t, useSnapshot)
+
+	behind := peersync.Status{Height: localHeight - 1}
+	syncer.confirmer = &confirmer{Options: &syncer.options, tracker: trust.NewTracker(protocol.LedgerIdentity{}, nil, trust.Roster{})}
+	syncer.ConfirmTip(t.Context(), buildQuorumStatus(behind, behind, behind, behind))
+	_, useSnapshot, _ = syncer.selectSource(responses, nil, localHeight, true)
+	require.False(t, useSnapshot, "a validator that has reached the tip is only slightly behind")
 }
 
 func TestFailedSourceRanksBelowTheOthers(t *testing.T) {
@@ -149,10 +166,6 @@ func TestMinorityCannotCauseASnapshot(t *testing.T) {
 	pruned := peersync.Status{Height: 120, FirstHeight: 111, SnapshotHeight: 110}
 	distant := peersync.Status{Height: 9000, SnapshotHeight: 9000}
 	oversized := peersync.Status{Height: 9000, FirstHeight: 8000, SnapshotHeight: 9000, SnapshotBytes: 1 << 40}
-	version1Peers := buildResponses(distant, distant, distant)
-	for index := range version1Peers {
-		version1Peers[index].ServesHistory = false
-	}
 	for name, test := range map[string]struct {
 		responses      peersync.StatusResponses
 		expectSnapshot bool
@@ -160,7 +173,6 @@ func TestMinorityCannotCauseASnapshot(t *testing.T) {
 		"two liars respond first":            {responses: buildResponses(pruned, pruned)},
 		"two liars claim a distant snapshot": {responses: buildResponses(distant, distant, honest, honest, honest)},
 		"implausible size":                   {responses: buildResponses(oversized, idle, idle, idle)},
-		"peers that cannot fill the gap":     {responses: version1Peers},
 		"three of seven have pruned":         {buildResponses(pruned, pruned, pruned), true},
 		"only one peer kept its data":        {buildResponses(pruned, idle, idle), true},
 	} {
@@ -174,4 +186,19 @@ func TestMinorityCannotRaiseTheSnapshotLimit(t *testing.T) {
 	inflated := peersync.Status{SnapshotBytes: 200 << 20}
 	responses := buildResponses(inflated, inflated, honest, honest, honest)
 	require.EqualValues(t, 18<<20, computeSnapshotLimit(responses, validatorCount))
+}
+
+// Anyone with the leaked keys of the local set can connect, and claim that the local height is the tip.
+func TestUnconfiguredPeersAloneDoNotConfirmTheTip(t *testing.T) {
+	behind := peersync.Status{Height: localHeight - 1}
+	quorum := buildQuorumStatus(behind, behind, behind, behind)
+	require.True(t, quorum.IsAtTip())
+	for firstPeerIndex, expected := range map[int]bool{1: true, 2: false} {
+		syncer := newTestSyncer()
+		for index := range syncer.options.Peers {
+			syncer.options.Peers[index] = getKey(firstPeerIndex + index).PublicKey()
+		}
+		syncer.confirmer = &confirmer{Options: &syncer.options, tracker: trust.NewTracker(protocol.LedgerIdentity{}, nil, trust.Roster{})}
+		require.Equal(t, expected, syncer.ConfirmTip(t.Context(), quorum), "peers from index %d", firstPeerIndex)
+	}
 }

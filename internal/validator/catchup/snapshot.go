@@ -2,10 +2,12 @@ package catchup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/peersync"
 	"github.com/proofrelay/proofrelay/internal/validator/store"
@@ -14,9 +16,10 @@ import (
 )
 
 // snapshotDownload verifies a snapshot along a chain of trust: genesis, each validator set change,
-// the commit of the snapshot's block, that block's trailer, and the roots of the state.
+// the commit of the snapshot's block, that block's confirmation, its trailer, and the roots of the state.
 type snapshotDownload struct {
 	chain         *consensus.Chain
+	tracker       *trust.Tracker
 	source        peersync.Source
 	height        uint64
 	byteCount     uint64
@@ -34,13 +37,14 @@ type snapshotDownload struct {
 	state        *ledger.State
 }
 
-func (s *Syncer) restoreSnapshot(ctx context.Context, response peersync.StatusResponse) error {
+func (s *Syncer) restoreSnapshot(ctx context.Context, attempt syncAttempt) error {
 	startedAt := time.Now()
-	download, err := s.newSnapshotDownload(response)
+	download, err := s.newSnapshotDownload(attempt.source)
 	if err != nil {
 		return err
 	}
-	for _, runStep := range []func(context.Context) error{download.fetchChanges, download.fetchAnchor, download.fetchState} {
+	confirmAnchor := func(ctx context.Context) error { return s.confirmDownload(ctx, attempt, download.header) }
+	for _, runStep := range []func(context.Context) error{download.fetchChanges, download.fetchAnchor, confirmAnchor, download.fetchState} {
 		if err := runStep(ctx); err != nil {
 			return fmt.Errorf("%w: snapshot at height %d: %w", errSourceFailed, download.height, err)
 		}
@@ -53,8 +57,9 @@ func (s *Syncer) restoreSnapshot(ctx context.Context, response peersync.StatusRe
 	if err := s.options.Replica.InstallSnapshot(download.state, download.header, download.changes); err != nil {
 		return err
 	}
+	s.isRebuilding = false
 	s.options.Logger.Info("restored snapshot", "height", download.height, "bytes", download.byteCount,
-		"peer", response.PublicKey, "seconds", time.Since(startedAt).Seconds())
+		"peer", attempt.source.PublicKey, "seconds", time.Since(startedAt).Seconds())
 	return nil
 }
 
@@ -62,7 +67,8 @@ func (s *Syncer) restoreSnapshot(ctx context.Context, response peersync.StatusRe
 func (s *Syncer) newSnapshotDownload(response peersync.StatusResponse) (*snapshotDownload, error) {
 	download := &snapshotDownload{
 		chain:         s.options.Chain,
-		source:        s.getSource(response),
+		tracker:       s.confirmer.tracker,
+		source:        s.options.getSource(response.PublicKey),
 		height:        response.SnapshotHeight,
 		byteCount:     response.SnapshotBytes,
 		parameters:    s.options.Replica.Parameters(),
@@ -70,16 +76,20 @@ func (s *Syncer) newSnapshotDownload(response peersync.StatusResponse) (*snapsho
 		trusted:       s.options.Genesis.Host.Validators,
 		trustedHeight: 1,
 	}
-	known, err := s.options.Store.ListValidatorSetChanges(0, 0)
-	if err != nil || len(known) == 0 {
-		return download, err
+	latest, err := loadLatestChange(s.options.Store)
+	if latest != nil {
+		download.followChange(latest)
 	}
-	latest, err := lightclient.DecodeHeader(known[len(known)-1].SignedHeader)
-	if err != nil {
+	return download, err
+}
+
+// loadLatestChange returns nil if the stored blocks have no validator set change.
+func loadLatestChange(storage *store.Store) (*lightclient.Header, error) {
+	changes, err := storage.ListValidatorSetChanges(0, 0)
+	if err != nil || len(changes) == 0 {
 		return nil, err
 	}
-	download.followChange(latest)
-	return download, nil
+	return lightclient.DecodeHeader(changes[len(changes)-1].SignedHeader)
 }
 
 func (d *snapshotDownload) followChange(verified *lightclient.Header) {
@@ -118,7 +128,7 @@ func (d *snapshotDownload) fetchChanges(ctx context.Context) error {
 		if err := header.Verify(d.parameters.Identity(), d.trusted); err != nil {
 			return err
 		}
-		if err := d.checkSetChain(header); err != nil {
+		if err := errors.Join(d.checkSetChain(header), d.tracker.LearnChange(header)); err != nil {
 			return err
 		}
 		d.followChange(header)

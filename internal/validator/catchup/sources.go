@@ -34,7 +34,8 @@ func (s *Syncer) selectSource(responses peersync.StatusResponses, validators pro
 	maps.DeleteFunc(s.failures, func(_ protocol.PublicKey, failures sourceFailures) bool {
 		return time.Since(failures.retryAt) > failureLifetime
 	})
-	maxSnapshotBytes := computeSnapshotLimit(responses, s.options.PeerCount)
+	s.isRebuilding = s.isRebuilding || height == 0
+	maxSnapshotBytes := computeSnapshotLimit(responses, len(s.options.Peers))
 	byFailureCount := make(map[int]peersync.StatusResponses)
 	for _, response := range responses {
 		if response.SnapshotBytes > maxSnapshotBytes || (canApplyBlocks && !s.isSnapshotJustified(responses, validators, height, response.SnapshotHeight)) {
@@ -67,13 +68,13 @@ func (s *Syncer) isSnapshotJustified(responses peersync.StatusResponses, validat
 		peerCount++
 		return true
 	})
-	return 3*peerCount > s.options.PeerCount || validators.ExceedsOneThird(power)
+	return 3*peerCount > len(s.options.Peers) || validators.ExceedsOneThird(power)
 }
 
 // isSnapshotFaster reports whether the peer's snapshot saves much time and costs no history.
 func (s *Syncer) isSnapshotFaster(response peersync.StatusResponse, height uint64) bool {
 	isFarAhead := response.SnapshotHeight > height+s.options.Genesis.Schedule.CountBlocks(replica.BlockSyncWindow)
-	return response.ServesHistory && response.SnapshotHeight > height && (height == 0 || isFarAhead)
+	return response.SnapshotHeight > height && (s.isRebuilding || isFarAhead)
 }
 
 // selectMethod prefers block sync, which leaves no gap in the history. It selects a snapshot if no

@@ -3,7 +3,8 @@
 //
 // No claim of a peer is trusted. A height counts as proven only once the validator has verified
 // its commit and holds its state, so a peer that reports a false height can only exclude itself
-// from the quorum.
+// from the quorum. Retired keys can sign a false chain, so every download is also confirmed, by the
+// rule of package trust, before any of it is stored.
 package catchup
 
 import (
@@ -11,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/genesis"
@@ -20,6 +22,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/validator/peersync"
 	"github.com/proofrelay/proofrelay/internal/validator/replica"
 	"github.com/proofrelay/proofrelay/internal/validator/store"
+	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -33,23 +36,47 @@ var errSourceFailed = errors.New("download failed")
 type Options struct {
 	Genesis genesis.View
 	Mesh    *peer.Mesh
-	// PeerCount is the number of configured peers.
-	PeerCount int
-	Chain     *consensus.Chain
-	Store     *store.Store
-	Replica   *replica.Replica
-	Logger    *slog.Logger
+	// Peers has the keys of the configured peers, without the local one.
+	Peers []protocol.PublicKey
+	// TrustedHeader, unless zero, needs no confirmation. Nor do its ancestors.
+	TrustedHeader HeaderID
+	Chain         *consensus.Chain
+	Store         *store.Store
+	Replica       *replica.Replica
+	Logger        *slog.Logger
 }
 
 // Syncer advances the chain while the consensus engine is stopped.
 type Syncer struct {
 	options  Options
 	failures map[protocol.PublicKey]sourceFailures
+	// confirmer is nil until AdvanceChain has run.
+	confirmer    *confirmer
+	trustedChain trustedChain
+	// unconfirmedHeight is the first height of a validly signed download that lacked only a confirmation. Either the
+	// ledger has passed it or the local set has retired, so no lower height is the tip.
+	unconfirmedHeight uint64
+	// isRebuilding holds from an empty state until a snapshot or the tip. Block sync may start before enough peers have
+	// answered to justify a snapshot, which must not commit the validator to executing the whole history.
+	isRebuilding bool
+}
+
+// syncAttempt is what one call of AdvanceChain knows before a download.
+type syncAttempt struct {
+	source    peersync.StatusResponse
+	responses peersync.StatusResponses
+	height    uint64
+	// validators is the local set, which signs the block after height.
+	validators protocol.ValidatorSet
 }
 
 // NewSyncer returns a Syncer.
 func NewSyncer(options Options) *Syncer {
-	return &Syncer{options: options, failures: make(map[protocol.PublicKey]sourceFailures)}
+	return &Syncer{
+		options:      options,
+		failures:     make(map[protocol.PublicKey]sourceFailures),
+		trustedChain: trustedChain{height: options.TrustedHeader.Height, hashes: []protocol.Hash{options.TrustedHeader.Hash}},
+	}
 }
 
 // AdvanceChain makes one attempt to approach the heights in responses. It logs a peer's failure, and
@@ -63,15 +90,22 @@ func (s *Syncer) AdvanceChain(ctx context.Context, responses peersync.StatusResp
 	if err != nil {
 		return err
 	}
+	// Consensus may have passed a set change since the last call.
+	if s.confirmer == nil || s.confirmer.tracker.FindSet(lightclient.HashValidators(progress.Validators)) == nil {
+		if s.confirmer, err = newConfirmer(&s.options); err != nil {
+			return err
+		}
+	}
 	source, useSnapshot, isFound := s.selectSource(responses, progress.Validators, height, canApplyBlocks)
 	if !isFound {
 		return nil
 	}
 	startedAt := time.Now()
+	attempt := syncAttempt{source: source, responses: responses, height: height, validators: progress.Validators}
 	if useSnapshot {
-		err = s.restoreSnapshot(ctx, source)
+		err = s.restoreSnapshot(ctx, attempt)
 	} else {
-		err = s.syncBlocks(ctx, source, height)
+		err = s.syncBlocks(ctx, attempt)
 	}
 	if ctx.Err() != nil {
 		return ctx.Err()
@@ -102,20 +136,80 @@ func (s *Syncer) applyPendingBlock(ctx context.Context) (height uint64, canApply
 	return s.options.Chain.LatestHeight(), true, err
 }
 
-func (s *Syncer) syncBlocks(ctx context.Context, response peersync.StatusResponse, height uint64) error {
+func (s *Syncer) syncBlocks(ctx context.Context, attempt syncAttempt) error {
 	startedAt := time.Now()
+	source := s.options.getSource(attempt.source.PublicKey)
 	maxBlockBytes := s.options.Replica.GetMaxBlockBytes()
-	for block, err := range s.getSource(response).FetchBlocks(ctx, height+1, response.Height-height, maxBlockBytes) {
+	for block, err := range source.FetchBlocks(ctx, attempt.height+1, attempt.source.Height-attempt.height, maxBlockBytes) {
+		var header *lightclient.Header
+		if err == nil {
+			header, err = block.BuildHeader()
+		}
+		if err == nil {
+			err = s.confirmNextBlock(ctx, attempt, header)
+		}
 		if err != nil {
 			return fmt.Errorf("%w: %w", errSourceFailed, err)
 		}
 		if err := s.options.Chain.ApplyBlock(ctx, s.options.Replica, block); err != nil || time.Since(startedAt) > sourceTurn {
 			return err
 		}
+		attempt.height++
+		if header.ChangesValidators() {
+			attempt.validators = header.NextValidators
+		}
 	}
 	return nil
 }
 
-func (s *Syncer) getSource(response peersync.StatusResponse) peersync.Source {
-	return peersync.Source{Mesh: s.options.Mesh, Peer: peer.ID(response.PublicKey)}
+// confirmNextBlock is confirmDownload for the block after attempt.height. An older block, or one of an earlier set,
+// does not show that the ledger has advanced, so it must not raise unconfirmedHeight.
+func (s *Syncer) confirmNextBlock(ctx context.Context, attempt syncAttempt, header *lightclient.Header) error {
+	if expected := lightclient.HashValidators(attempt.validators); header.Height() != attempt.height+1 || header.ValidatorsHash() != expected {
+		return fmt.Errorf("block has height %d and validators_hash %s, expected %d and %s",
+			header.Height(), header.ValidatorsHash(), attempt.height+1, expected)
+	}
+	return s.confirmDownload(ctx, attempt, header)
+}
+
+// confirmDownload fails unless header, which the source of attempt supplied, is of this ledger's chain.
+func (s *Syncer) confirmDownload(ctx context.Context, attempt syncAttempt, header *lightclient.Header) error {
+	if err := s.confirmer.tracker.VerifyKnownSigners(header); err != nil {
+		return err
+	}
+	var err error
+	switch sourceKey := attempt.source.PublicKey; {
+	case header.Height() <= s.trustedChain.height:
+		err = s.trustedChain.checkAncestor(ctx, s.options.getSource(sourceKey), header)
+	case len(attempt.validators) == 1 && attempt.validators[0].PublicKey == sourceKey && slices.Contains(s.options.Peers, sourceKey):
+		// The single member of a set needs no second party.
+	default:
+		err = s.confirmer.confirmHeader(ctx, header, attempt.responses, attempt.height)
+	}
+	// After a crash, only one validator may have the next block. Consensus then completes that height.
+	if err != nil && attempt.source.Height > attempt.height+1 {
+		s.unconfirmedHeight = attempt.height + 1
+	}
+	return err
+}
+
+// ConfirmTip reports whether the validator may join consensus at quorum.Height. Consensus accepts whatever the local
+// set signs, so the keys of that set must not be the only evidence that it is current.
+func (s *Syncer) ConfirmTip(ctx context.Context, quorum QuorumStatus) bool {
+	if !quorum.IsAtTip() || quorum.Height < s.unconfirmedHeight {
+		return false
+	}
+	s.isRebuilding = false
+	if current, found := s.confirmer.confirmCurrentSet(ctx, quorum.responses, quorum.Height); found {
+		return current.ValidatorsHash == lightclient.HashValidators(quorum.Validators)
+	}
+	// A new ledger has no block to confirm, and a small one may run without a quorum of its configured peers.
+	quorum.responses = slices.DeleteFunc(slices.Clone(quorum.responses), func(response peersync.StatusResponse) bool {
+		return response.PublicKey != quorum.localKey && !slices.Contains(s.options.Peers, response.PublicKey)
+	})
+	return quorum.IsAtTip()
+}
+
+func (o *Options) getSource(peerKey protocol.PublicKey) peersync.Source {
+	return peersync.Source{Mesh: o.Mesh, Peer: peer.ID(peerKey)}
 }

@@ -102,6 +102,12 @@ func (c *Chain) VerifyAnchor(anchor *CommittedBlock, trusted protocol.ValidatorS
 	return anchor.buildDecision(), nil
 }
 
+// BuildHeader returns the unverified header of b.
+func (b *CommittedBlock) BuildHeader() (_ *lightclient.Header, err error) {
+	defer recoverError(&err)
+	return b.buildDecision().BuildHeader()
+}
+
 func (b *CommittedBlock) buildDecision() Decision {
 	return Decision{
 		Proposal: newProposal(b.block.Height, b.block.Time, b.block.ProposerAddress,

@@ -51,6 +51,9 @@ type EngineOptions struct {
 	// EstimateProposalTime returns how long a slow proposer needs for the pending work. It is called
 	// concurrently, once per height.
 	EstimateProposalTime func() time.Duration
+	// GetEarlyExecutionTime returns the total time that the application has spent on executing blocks that
+	// their proposers had announced. It is called concurrently.
+	GetEarlyExecutionTime func() time.Duration
 	// OnDecision receives the time from each height's slot to its decision.
 	OnDecision func(sinceSlot time.Duration)
 }
@@ -71,6 +74,7 @@ type engine struct {
 
 	walDirectory   walDirectory
 	hasFlushFailed atomic.Bool
+	stoppedWAL     atomic.Pointer[cmtconsensus.BaseWAL]
 }
 
 // RunEngine takes part in consensus until ctx ends or the application fails, and returns the cause.
@@ -114,10 +118,11 @@ func (e *engine) buildStateMachine(ctx context.Context, state sm.State) {
 	e.pacer.clock = e.options.Clock
 	e.pacer.isPresent = e.isPresent
 	e.pacer.estimateProposalTime = e.options.EstimateProposalTime
+	e.pacer.getEarlyExecutionTime = e.options.GetEarlyExecutionTime
 	e.pacer.beginHeight(state.LastBlockHeight+1, state.Validators)
 	e.machine = cmtconsensus.NewState(config, state, e.chain.newExecutor(ctx, e), e.chain.blocks.Load(),
 		&mempool.NopMempool{}, e.chain.conflicts)
-	e.machine.SetLogger(failureLogger{e.chain.logger, ctx, e.stop, &e.hasFlushFailed})
+	e.machine.SetLogger(failureLogger{e.chain.logger, ctx, e.stop, &e.hasFlushFailed, &e.stoppedWAL})
 	e.machine.SetPrivValidator(voteSigner{e.options.Signer, e})
 	e.config = config
 	e.timeouts = newTimeoutTicker(e.pacer.getRemainingTime)
@@ -157,6 +162,10 @@ func (e *engine) runStateMachine(ctx context.Context) (err error) {
 	}
 	group.Go(func() {
 		e.machine.Wait()
+		if wal := e.stoppedWAL.Load(); wal != nil {
+			// CometBFT has synced and closed the file, but leaves its two goroutines running.
+			_ = wal.Group().Head.Close()
+		}
 		e.stop(errors.New("consensus state machine failed; the log has the cause"))
 	})
 	group.Go(func() {

@@ -33,9 +33,15 @@ type pacer struct {
 	schedule protocol.Schedule
 	clock    *ledgerclock.Clock
 	// isPresent reports whether a validator may be taking part in consensus at height.
-	isPresent            func(publicKey ed25519.PublicKey, height int64) bool
-	estimateProposalTime func() time.Duration
-	current              atomic.Pointer[pacedHeight]
+	isPresent             func(publicKey ed25519.PublicKey, height int64) bool
+	estimateProposalTime  func() time.Duration
+	getEarlyExecutionTime func() time.Duration
+	current               atomic.Pointer[pacedHeight]
+
+	// executionTimeAtStart is the result of getEarlyExecutionTime at the start of proposeTimeout. Only the
+	// ticker's goroutine uses the two.
+	proposeTimeout       timeout
+	executionTimeAtStart time.Duration
 }
 
 type pacedHeight struct {
@@ -43,6 +49,8 @@ type pacedHeight struct {
 	begunAt    time.Time
 	slot       time.Time
 	validators *types.ValidatorSet
+	// isFirst means that the engine started at this height, whose actual slot may be long past.
+	isFirst bool
 	// round is that of the latest scheduled timeout.
 	round atomic.Int32
 	// activeSince is the time of the height's first round or first vote, or nil before both.
@@ -87,13 +95,14 @@ func (p *pacer) findExpectedProposer() ed25519.PublicKey {
 // beginHeight schedules the next height, which validators decide, for the next slot.
 func (p *pacer) beginHeight(height int64, validators *types.ValidatorSet) {
 	now := p.clock.Now()
+	previous := p.current.Load()
 	// A height that was decided just before its slot has used that slot.
-	if previous := p.current.Load(); previous != nil && previous.slot.After(now) &&
-		previous.slot.Sub(now) <= earlyProposalTolerance {
+	if previous != nil && previous.slot.After(now) && previous.slot.Sub(now) <= earlyProposalTolerance {
 		now = previous.slot
 	}
 	p.current.Store(&pacedHeight{
 		height:          height,
+		isFirst:         previous == nil,
 		begunAt:         time.Now(),
 		slot:            p.schedule.GetNextSlotTime(now),
 		validators:      validators.Copy(),
@@ -108,6 +117,11 @@ func (p *pacer) getRemainingTime(pending timeout, elapsed time.Duration) time.Du
 		current.round.Store(pending.Round)
 	}
 	if pending.Step == cstypes.RoundStepNewHeight {
+		// Peers that have voted are waiting for this validator, often on a proposal from the start of a stall.
+		// Deciding that at the next slot would leave the whole backlog to the slot after it.
+		if current.isFirst && current.activeSince.Load() != nil && p.schedule.GetSlot(p.clock.Now()) >= uint64(current.height) {
+			return 0
+		}
 		// The second bound holds if the clock is set back.
 		return min(current.slot.Sub(p.clock.Now()), p.schedule.BlockInterval+earlyProposalTolerance-elapsed)
 	}
@@ -116,6 +130,9 @@ func (p *pacer) getRemainingTime(pending timeout, elapsed time.Duration) time.Du
 		return pending.Duration - elapsed
 	}
 	isProposerPresent := p.isPresent(current.getProposer(pending.Round), pending.Height)
+	if pending.Step == cstypes.RoundStepPropose && isProposerPresent {
+		elapsed -= p.measureExecutionDuring(pending)
+	}
 	// After every validator has had a turn, full timeouts apply, so that a wrong opinion about
 	// proposers cannot prevent progress.
 	if extraRoundCount := int(pending.Round) - current.validators.Size(); extraRoundCount >= 0 {
@@ -135,6 +152,18 @@ func (p *pacer) getRemainingTime(pending timeout, elapsed time.Duration) time.Du
 		return min(fitted, pending.Duration) - elapsed
 	}
 	return pending.Duration - elapsed
+}
+
+// measureExecutionDuring returns the time since the start of a propose timeout in which this validator has executed
+// announced blocks. The timeout pauses meanwhile: the proposer has the same work, so when CPU time is short on all
+// validators, the next round would only repeat it with a larger block (journal/withheld-cpu.md).
+func (p *pacer) measureExecutionDuring(pending timeout) time.Duration {
+	total := p.getEarlyExecutionTime()
+	if p.proposeTimeout != pending {
+		p.proposeTimeout = pending
+		p.executionTimeAtStart = total
+	}
+	return total - p.executionTimeAtStart
 }
 
 // waitForSlot delays the prevote for a proposal that arrives before its slot, which would

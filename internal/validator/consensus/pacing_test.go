@@ -33,6 +33,7 @@ func runPacingTest(t *testing.T, test func(*testing.T, *pacingFixture)) {
 		f.isPresent = func(ed25519.PublicKey, int64) bool { return !f.isProposerAbsent.Load() }
 		f.validators, _ = types.RandValidatorSet(4, 1)
 		f.estimateProposalTime = func() time.Duration { return f.proposalTime }
+		f.getEarlyExecutionTime = func() time.Duration { return 0 }
 		f.beginHeight(1, f.validators)
 		ticker := newTimeoutTicker(f.getRemainingTime)
 		require.NoError(t, ticker.Start())
@@ -61,6 +62,29 @@ func TestHeightsStartExactlyAtSlots(t *testing.T) {
 			f.beginHeight(f.current.Load().height+1, f.validators)
 		}
 	})
+}
+
+func TestOnlyARestartedValidatorJoinsTheVotingBeforeItsNextSlot(t *testing.T) {
+	const startOffset = 10500 * time.Millisecond
+	for name, test := range map[string]struct {
+		height        int64
+		isRestarted   bool
+		expectedStart time.Duration
+	}{
+		"restarted":                     {3, true, startOffset},
+		"running":                       {3, false, 12 * time.Second},
+		"restarted before the earliest": {6, true, 12 * time.Second},
+	} {
+		runPacingTest(t, func(t *testing.T, f *pacingFixture) {
+			time.Sleep(startOffset)
+			if test.isRestarted {
+				f.current.Store(nil)
+			}
+			f.beginHeight(test.height, f.validators)
+			f.recordActivity(test.height)
+			require.Equal(t, test.expectedStart, f.waitForTimeout(timeout{Height: test.height, Step: cstypes.RoundStepNewHeight}), name)
+		})
+	}
 }
 
 func TestDecisionJustBeforeASlotUsesThatSlot(t *testing.T) {
@@ -153,5 +177,18 @@ func TestPingTimeoutFollowsTheRoundTrip(t *testing.T) {
 			synctest.Wait()
 			require.False(t, probe.isOverdue(proposer))
 		}
+	})
+}
+
+func TestProposeTimeoutPausesWhileTheAnnouncedBlockExecutes(t *testing.T) {
+	runPacingTest(t, func(t *testing.T, f *pacingFixture) {
+		// The execution starts one second before the round, and outlasts CometBFT's own timeout.
+		const executionTime = 5 * time.Second
+		f.getEarlyExecutionTime = func() time.Duration { return min(time.Since(f.schedule.GenesisTime), executionTime) }
+		time.Sleep(time.Second)
+		requested := timeout{Duration: 3 * time.Second, Height: 1, Step: cstypes.RoundStepPropose}
+		require.Equal(t, executionTime+minProposeTimeout, f.waitForTimeout(requested))
+		requested.Round++
+		require.Equal(t, executionTime+2*minProposeTimeout, f.waitForTimeout(requested))
 	})
 }

@@ -2,11 +2,15 @@ package consensus
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime/pprof"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/types"
@@ -90,4 +94,15 @@ func TestHangupAfterTheLogIsClosedReachesOnlyLiveHandlers(t *testing.T) {
 	defer signal.Stop(received)
 	require.NoError(t, syscall.Kill(os.Getpid(), syscall.SIGHUP))
 	require.Equal(t, syscall.SIGHUP, <-received)
+}
+
+// The test is not parallel, because it reads the stacks of all goroutines.
+func TestStoppedEngineLeavesNoGoroutineOfTheLog(t *testing.T) {
+	f := startVoter(t, 1)
+	f.cancel()
+	require.ErrorIs(t, <-f.result, context.Canceled)
+	require.Eventually(t, func() bool {
+		var stacks strings.Builder
+		return pprof.Lookup("goroutine").WriteTo(&stacks, 1) == nil && !strings.Contains(stacks.String(), "libs/autofile")
+	}, 20*time.Second, 10*time.Millisecond)
 }

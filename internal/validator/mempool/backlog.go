@@ -12,7 +12,7 @@ import (
 // The limits of this file are in units of weight.
 const (
 	// maxSignatureBacklog bounds the wait for verification to a few hundred milliseconds.
-	maxSignatureBacklog = minBurst
+	maxSignatureBacklog = minCapacity
 	// maxTotalSignatureBacklog also bounds the requests that are admitted because their addresses have
 	// a small part of the backlog.
 	maxTotalSignatureBacklog = 4 * maxSignatureBacklog

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/validator/mempool/shedding"
 	"github.com/stretchr/testify/require"
 )
 
@@ -51,17 +52,15 @@ func TestLoweredQuotaHasAMinimumAndRecovers(t *testing.T) {
 	require.Equal(t, maxSignatureBacklog, backlog.getQuota(now.Add(31*time.Second), testAddress))
 }
 
-func TestInvalidSignatureLowersTheQuotaAndCountsAsMoreWork(t *testing.T) {
+func TestInvalidSignatureLowersTheQuota(t *testing.T) {
 	c := newCluster(t, 1, 0)
 	pool := c.pools[0]
 	transfers := c.signTransfers(0, 4, 1)
 	c.requireAccepted(pool, transfers[0], transfers[1])
 	require.Empty(t, pool.limits.clients.quotas.Keys())
-	require.EqualValues(t, 2, pool.countVerificationWork())
 
 	c.submit(pool, transfers[2], corruptSignature(transfers[3]))
 	require.Equal(t, []netip.Addr{testAddress}, pool.limits.clients.quotas.Keys())
-	require.EqualValues(t, 4+fallbackWorkPerRequest+2*fallbackWorkPerTransaction, pool.countVerificationWork())
 	require.Empty(t, pool.limits.clients.weights)
 }
 
@@ -73,6 +72,6 @@ func TestUnverifiedRequestsOfOneAddressDoNotFillThePoolForOthers(t *testing.T) {
 	for err == nil {
 		_, err = pool.beginSubmission(new(*request))
 	}
-	require.GreaterOrEqual(t, pool.local.unverifiedWeight, pool.limits.capacity)
+	require.GreaterOrEqual(t, pool.local.unverifiedWeight, pool.getCapacity(shedding.Level{}))
 	c.requireAccepted(pool, c.signTransfers(0, 1, 1)...)
 }

@@ -6,15 +6,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/poll"
-	"github.com/proofrelay/proofrelay/internal/validator/mempool/saturation"
+	"github.com/proofrelay/proofrelay/internal/validator/mempool/shedding"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // Bundles use a disk or a link evenly, but a block's events and deliveries must pass through it in about a
-// second. At twice the rate at which they do, no queue exists yet. The pool therefore measures both bandwidths
-// as soon as a high load begins (journal/bandwidth-limits.md).
+// second. At twice the rate at which they do, no queue exists yet, and the block delay comes too late for the
+// transfers of that block. The pool therefore measures both bandwidths as soon as a high load begins
+// (journal/one-overload-signal.md).
 
 const (
 	// These are the bytes per second that each transaction per second requires at the default
@@ -23,17 +25,11 @@ const (
 	networkBandwidthPerTransaction = 2500
 
 	// No measurement is made below minMeasuredRate, which is just under the lowest limit.
-	minMeasuredRate = 0.8 * saturation.MinDelayLimit
-	// A measurement is repeated after one interval of the slower ledger while it limits the rate, and else after
-	// measurementLifetime.
-	measurementLifetime = 5 * time.Minute
-	measurementTimeout  = 5 * time.Second
-	loadCheckInterval   = 250 * time.Millisecond
-
-	// A limit of at least minHeadroom times the committed rate refused nothing. A later measurement then leaves
-	// up to keptHeadroom times that rate.
-	minHeadroom  = 1.1
-	keptHeadroom = 1.25
+	minMeasuredRate    = 0.8 * shedding.MinDelayLimit
+	measurementTimeout = 5 * time.Second
+	loadCheckInterval  = 250 * time.Millisecond
+	// maxMeasurementDelay bounds the backoff between the measurements of a resource that limits the rate.
+	maxMeasurementDelay = 5 * time.Minute
 )
 
 var errNoQuorum = errors.New("at most two thirds of the voting power answered")
@@ -45,13 +41,9 @@ type bandwidthLimit struct {
 	bandwidthPerTransaction float64
 	transfer                func(ctx context.Context, byteCount int) error
 
-	// bandwidths holds the latest measurements, and Pool.mutex guards it. The highest counts, because
-	// other work can only lower one.
-	bandwidths      [2]float64
-	measurementTime time.Time
-	// minRate overrides a lower measurement. earlierRate was in force before the latest measurement. Pool.mutex guards both.
-	minRate     float64
-	earlierRate float64
+	// bandwidth is the highest measurement, because other work can only lower one. The limit therefore never
+	// falls under a load that it has admitted; a resource that degrades shows in the block delay. Pool.mutex guards it.
+	bandwidth float64
 }
 
 func (p *Pool) newBandwidthLimits() (limits []*bandwidthLimit) {
@@ -69,92 +61,55 @@ func (p *Pool) newBandwidthLimits() (limits []*bandwidthLimit) {
 	return limits
 }
 
-// getRate returns maximumRate before the first measurement.
+// getRate returns 0, which means no limit, before the first measurement.
 func (l *bandwidthLimit) getRate(maximumRate float64) float64 {
-	bandwidth := slices.Max(l.bandwidths[:])
-	if bandwidth == 0 {
-		return maximumRate
+	if l.bandwidth == 0 {
+		return 0
 	}
-	return max(saturation.MinDelayLimit, l.minRate, getRateScale(maximumRate)*bandwidth/l.bandwidthPerTransaction)
+	return max(shedding.MinDelayLimit, getRateScale(maximumRate)*l.bandwidth/l.bandwidthPerTransaction)
 }
 
-// maintainBandwidthLimit keeps the measurements of limit recent while the load is high, until ctx ends.
-func (p *Pool) maintainBandwidthLimit(ctx context.Context, limit *bandwidthLimit) {
-	slower := p.getSlowerSchedule()
-	var isLimiting bool
-	for p.waitForHighLoad(ctx) {
-		age := time.Since(limit.measurementTime)
-		// A block that a measurement delays in the middle of the slower ledger's slot delays no credit by a slot.
-		now := p.options.Now()
-		untilSlot := slower.GetNextSlotTime(now).Sub(now)
-		isMidSlot := untilSlot > slower.BlockInterval/3 && untilSlot < slower.BlockInterval/2
-		switch {
-		case age > measurementLifetime:
-			if isLimiting = p.measureBandwidth(ctx, limit, false); isLimiting {
-				isLimiting = p.measureBandwidth(ctx, limit, true)
-			}
-		case isMidSlot && (age > measurementLifetime/2 || (isLimiting && age > slower.BlockInterval/2)):
-			isLimiting = p.measureBandwidth(ctx, limit, true)
+// maintainBandwidthLimit measures the resource of limit while the load is high, until a measurement sustains the
+// ledger's whole rate or ctx ends. The delays are random, because simultaneous probes lower each other's results.
+func (p *Pool) maintainBandwidthLimit(ctx context.Context, limit *bandwidthLimit, countVerified func() uint64) {
+	var backoff endpoints.Backoff
+	for waitForHighLoad(ctx, countVerified) {
+		if p.measureBandwidth(ctx, limit) || poll.Sleep(ctx, backoff.RecordFailure(maxMeasurementDelay)) != nil {
+			return
 		}
 	}
 }
 
 // waitForHighLoad returns false once ctx has ended.
-func (p *Pool) waitForHighLoad(ctx context.Context) bool {
+func waitForHighLoad(ctx context.Context, countVerified func() uint64) bool {
 	for {
 		startTime := time.Now()
-		startCount := p.countVerificationWork()
+		startCount := countVerified()
 		if poll.Sleep(ctx, loadCheckInterval) != nil {
 			return false
 		}
-		if float64(p.countVerificationWork()-startCount) >= minMeasuredRate*time.Since(startTime).Seconds() {
+		if float64(countVerified()-startCount) >= minMeasuredRate*time.Since(startTime).Seconds() {
 			return true
 		}
 	}
 }
 
-// measureBandwidth adds a measurement to limit, or replaces all. It reports whether that one alone would limit the rate.
-func (p *Pool) measureBandwidth(ctx context.Context, limit *bandwidthLimit, keepsPrevious bool) (isLimiting bool) {
+// measureBandwidth adds a measurement to limit, and reports whether its resource sustains any ledger rate.
+func (p *Pool) measureBandwidth(ctx context.Context, limit *bandwidthLimit) (isSufficient bool) {
 	ctx, cancel := context.WithTimeout(ctx, measurementTimeout)
 	defer cancel()
-	bandwidth, err := saturation.MeasureBandwidth(func(byteCount int) (time.Duration, error) {
+	bandwidth, err := shedding.MeasureBandwidth(func(byteCount int) (time.Duration, error) {
 		startTime := time.Now()
 		err := limit.transfer(ctx, byteCount)
 		return time.Since(startTime), err
 	})
 	p.options.Logger.Debug("measured bandwidth", "resource", limit.name, "bytes_per_second", int64(bandwidth), "error", err)
-	limit.measurementTime = time.Now()
-	if err != nil {
-		return true // It is repeated as soon as a low result would be.
-	}
 	p.lockAtTip()
 	defer p.mutex.Unlock()
-	p.updateMinRate(limit)
-	previous := limit.bandwidths[0]
-	limit.bandwidths = [...]float64{bandwidth, 0}
-	isLimiting = limit.getRate(p.limits.maximumRate) < p.limits.maximumRate
-	if keepsPrevious {
-		limit.bandwidths[1] = previous
-	}
+	limit.bandwidth = max(limit.bandwidth, bandwidth)
 	p.updateRates()
-	p.announceResourceLimit()
-	return isLimiting
-}
-
-// updateMinRate keeps the next measurement from refusing a load whose blocks are on time, because a probe gets only
-// what that load and the other validators' probes leave. It never raises a limit. It requires p.mutex.
-func (p *Pool) updateMinRate(limit *bandwidthLimit) {
-	l := &p.limits
-	committedCount := max(l.blocks.countInSlowerSlot, l.blocks.countInPreviousSlowerSlot)
-	committedRate := float64(committedCount) / p.getSlowerSchedule().BlockInterval.Seconds()
-	currentRate := min(limit.getRate(l.maximumRate), p.findQuorumRate())
-	// Those blocks were admitted under either rate.
-	hadHeadroom := min(currentRate, limit.earlierRate) >= minHeadroom*committedRate
-	limit.earlierRate = currentRate
-	limit.minRate = 0
-	if hadHeadroom && l.blockDelay.GetLimit() == 0 && l.counterpartyDelay.GetLimit() == 0 {
-		limit.minRate = min(keptHeadroom*committedRate, currentRate)
-	}
+	defaultRate := float64(protocol.NewDefaultLimits().MaxTransactionsPerSecond)
+	return limit.getRate(defaultRate) >= defaultRate // Higher rates scale the limit with them.
 }
 
 // sendPadding divides byteCount among the connected validators.

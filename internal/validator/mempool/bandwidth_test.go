@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/proofrelay/proofrelay/internal/validator/mempool/saturation"
+	"github.com/proofrelay/proofrelay/internal/validator/mempool/shedding"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -19,6 +19,7 @@ type diskFixture struct {
 	*Pool
 	sustainedRate atomic.Int64
 	probeCount    atomic.Int64
+	verifiedCount atomic.Uint64
 }
 
 func runWithDisk(t *testing.T, sustainedRate int64, test func(t *testing.T, f *diskFixture)) {
@@ -36,7 +37,7 @@ func runWithDisk(t *testing.T, sustainedRate int64, test func(t *testing.T, f *d
 		t.Cleanup(func() { <-stopped })
 		go func() {
 			defer close(stopped)
-			f.maintainBandwidthLimit(t.Context(), f.limits.bandwidths[0])
+			f.maintainBandwidthLimit(t.Context(), f.limits.bandwidths[0], f.verifiedCount.Load)
 		}()
 		test(t, f)
 	})
@@ -44,15 +45,9 @@ func runWithDisk(t *testing.T, sustainedRate int64, test func(t *testing.T, f *d
 
 func (f *diskFixture) applyLoad(rate uint64, duration time.Duration) {
 	for range duration / time.Millisecond {
-		f.fallbackWork.Add(rate / 1000)
+		f.verifiedCount.Add(rate / 1000)
 		time.Sleep(time.Millisecond)
 	}
-}
-
-func (f *diskFixture) setCommittedRate(rate int) {
-	f.lockAtTip()
-	defer f.mutex.Unlock()
-	f.limits.blocks.countInPreviousSlowerSlot = rate * int(f.options.Schedule.BlockInterval.Seconds())
 }
 
 func TestSlowDiskLimitsTheRateBeforeAnyBlock(t *testing.T) {
@@ -62,7 +57,7 @@ func TestSlowDiskLimitsTheRateBeforeAnyBlock(t *testing.T) {
 
 		f.applyLoad(20_000, 1500*time.Millisecond)
 		require.InDelta(t, 10_000, f.getRateLimit(), 1)
-		chargeLightSenders(f.Pool, 2*minBurst)
+		chargeLightSenders(f.Pool, 2*minCapacity)
 		_, err := f.Submit(testAddress, nil)
 		require.ErrorContains(t, err, "disk limit")
 
@@ -75,7 +70,7 @@ func TestSlowDiskLimitsTheRateBeforeAnyBlock(t *testing.T) {
 	})
 }
 
-func TestOneStalledProbeLimitsTheRateForLessThanTheBurst(t *testing.T) {
+func TestOneStalledProbeLimitsTheRateOnlyUntilTheNextMeasurement(t *testing.T) {
 	runWithDisk(t, 500, func(t *testing.T, f *diskFixture) {
 		f.applyLoad(30_000, loadCheckInterval+time.Millisecond)
 		f.sustainedRate.Store(100_000)
@@ -83,51 +78,23 @@ func TestOneStalledProbeLimitsTheRateForLessThanTheBurst(t *testing.T) {
 		for range 300 {
 			f.applyLoad(30_000, 10*time.Millisecond)
 			if limit := f.getRateLimit(); limit < 40_000 {
-				require.InDelta(t, saturation.MinDelayLimit, limit, 0)
+				require.InDelta(t, shedding.MinDelayLimit, limit, 0)
 				limitedDuration += 10 * time.Millisecond
 			}
 		}
-		require.Less(t, limitedDuration, 250*time.Millisecond)
+		require.Positive(t, limitedDuration)
+		require.Less(t, limitedDuration, 3*loadCheckInterval)
 	})
 }
 
-func TestLowMeasurementsRefuseASustainedRateOnlyAfterALateBlock(t *testing.T) {
-	runWithDisk(t, 100_000, func(t *testing.T, f *diskFixture) {
-		f.applyLoad(30_000, time.Second)
-		f.setCommittedRate(30_000)
+func TestProbeThatTheLoadDisturbsLowersNoLimit(t *testing.T) {
+	runWithDisk(t, 30_000, func(t *testing.T, f *diskFixture) {
+		f.applyLoad(25_000, time.Second)
+		probeCount := f.probeCount.Load()
 		f.sustainedRate.Store(10_000)
-		f.applyLoad(30_000, measurementLifetime/2+time.Minute)
-		require.InDelta(t, keptHeadroom*30_000, f.getRateLimit(), 1)
-
-		f.lockAtTip()
-		f.limits.blockDelay.AddSample(saturation.BlockSample{
-			Rate: 30_000, Delay: 2 * time.Second, TargetDelay: time.Second, WindowLength: 1,
-		})
-		f.mutex.Unlock()
-		f.applyLoad(30_000, 13*time.Second)
-		require.InDelta(t, 10_000, f.getRateLimit(), 1)
-	})
-}
-
-func TestMeasurementsLowerALimitThatTheLoadExhausts(t *testing.T) {
-	runWithDisk(t, 20_000, func(t *testing.T, f *diskFixture) {
-		f.applyLoad(30_000, 2*time.Second)
-		f.setCommittedRate(19_000)
-		f.sustainedRate.Store(10_000)
-		f.applyLoad(30_000, 36*time.Second)
-		require.InDelta(t, 10_000, f.getRateLimit(), 1)
-	})
-}
-
-func TestDiskLimitMakesUpForAnEarlierExcessByTheSlot(t *testing.T) {
-	runWithDisk(t, 10_000, func(t *testing.T, f *diskFixture) {
-		f.applyLoad(20_000, 3*time.Second)
-		f.lockAtTip()
-		defer f.mutex.Unlock()
-		f.limits.blocks.commitTime = f.options.Schedule.GenesisTime
-		f.weight = 66_000
-		f.updateRates()
-		require.InDelta(t, (120_000-66_000)/9, f.limits.rate, 1)
+		f.applyLoad(25_000, time.Minute)
+		require.Greater(t, f.probeCount.Load(), probeCount)
+		require.InDelta(t, 30_000, f.getRateLimit(), 1)
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/proofrelay/proofrelay/internal/validator/mempool/saturation"
 	"github.com/proofrelay/proofrelay/internal/validator/mempool/shedding"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -14,16 +13,12 @@ const (
 	// version1MaxRate is the highest rate at which 12 seconds of transfers, and a burst of one more
 	// second, fit a block of protocol version 1.
 	version1MaxRate = 115_000
-	// minBurst is the weight that an idle pool admits at once, unless the ledger's rate is very low.
-	minBurst = 32_768
+	// minCapacity is the least capacity for light senders. A request is admitted whole, so at a low rate a few
+	// heavy ones would otherwise fill the pool.
+	minCapacity = 32_768
 	// consensusAllowance is how long after its slot a block may be finalized before a pool that is
-	// filled at the maximum rate reaches its capacity.
-	consensusAllowance = 4 * time.Second
-	// maxBacklog bounds the weight of that allowance. What a block leaves in the pool is checked again while
-	// admission and the next proposal wait.
-	maxBacklog = 200_000
-	// drainingRateFraction applies after a full block. At the whole rate, its backlog would never drain.
-	drainingRateFraction = 0.875
+	// filled at the whole rate reaches its capacity.
+	consensusAllowance = 2 * time.Second
 	// maxSendDelay is how long bundles may wait for the network before heavy senders are refused. Light ones
 	// get twice that. A bundle that a full send queue drops would have to be fetched after the slot.
 	maxSendDelay = 150 * time.Millisecond
@@ -39,9 +34,8 @@ const (
 
 // OverloadError refuses a whole request, or the transactions of one sender in it.
 type OverloadError struct {
-	// Limit names the exhausted resource: "capacity", "rate", "cpu", "disk", "network", "peers", "block_delay",
-	// "signature_backlog", "dissemination", "sender_share", "sender_failures", "sender_order",
-	// "invalid_signatures" or "approvals".
+	// Limit names the exhausted resource: "capacity", "rate", "disk", "network", "block_delay",
+	// "signature_backlog", "dissemination", "sender_share", "sender_failures", "invalid_signatures" or "approvals".
 	Limit      string
 	RetryAfter time.Duration
 }
@@ -56,23 +50,17 @@ func (e *OverloadError) Error() string {
 
 // limits are in units of weight, as defined by ledger.BlockLimits.WeighTransaction. Pool.mutex guards them.
 type limits struct {
-	// capacity bounds the pool for heavy senders. Light ones may add a quarter.
-	capacity int
-	// loadedCapacity is the capacity at the limit that late blocks have set, or 0. It stops admission until
-	// their backlog has drained.
-	loadedCapacity int
-	// maximumRate is the ledger's. rate is the lowest of all rate limits, and rateName its OverloadError.Limit.
+	// maximumRate is the ledger's. rate is what applies now, and rateName its OverloadError.Limit.
 	maximumRate float64
 	rate        float64
 	rateName    string
-	shares      *shedding.Limiter
-	// hasRefusals reports whether the fixed rate refused a request since the latest load sample.
-	hasRefusals bool
-	// The adaptive limits apply only during an overload. The counterparty's blocks deliver this ledger's
+	// peerCapacity bounds the pool for peers' bundles. It is above any honest validator's own capacity.
+	peerCapacity int
+	shares       *shedding.Limiter
+	// The delay limits apply only during an overload. The counterparty's blocks deliver this ledger's
 	// transfers, so their delay counts too.
-	cpu               saturation.Limiter
-	blockDelay        saturation.DelayLimiter
-	counterpartyDelay saturation.DelayLimiter
+	blockDelay        shedding.DelayLimiter
+	counterpartyDelay shedding.DelayLimiter
 	blocks            blockHistory
 	bandwidths        []*bandwidthLimit
 
@@ -91,16 +79,24 @@ func newLimits() limits {
 	}
 }
 
-func (l *limits) getCapacity(level shedding.Level) int {
-	capacity := min(l.capacity, cmp.Or(l.loadedCapacity, l.capacity))
+// getCapacity returns the weight at which the pool refuses level. Until the slot that is one block at the current
+// rate, because whatever does not fit would wait a further interval. Heavy senders leave the last sixteenth to the
+// others. It requires p.mutex.
+func (p *Pool) getCapacity(level shedding.Level) int {
+	schedule := p.options.Schedule
+	sinceSlot := p.options.Now().Sub(schedule.GetNextSlotTime(p.limits.blocks.commitTime))
+	capacity := int(p.limits.rate * (schedule.BlockInterval + min(max(sinceSlot, 0), consensusAllowance)).Seconds())
 	if level.IsHeavy() {
-		return capacity
+		return capacity - capacity/16
 	}
-	return capacity + capacity/4
+	return max(capacity, minCapacity)
 }
 
-// getPeerCapacity exceeds getCapacity, because validators reach it at slightly different times.
-func (l *limits) getPeerCapacity() int { return l.capacity + l.capacity/2 }
+func (p *Pool) getRateLimit() float64 {
+	p.lockAtTip()
+	defer p.mutex.Unlock()
+	return p.limits.rate
+}
 
 // updateRates derives the limits from the ledger's parameter and the load. It requires p.mutex.
 func (p *Pool) updateRates() {
@@ -116,25 +112,14 @@ func (p *Pool) updateRates() {
 	l.rate = l.maximumRate
 	l.rateName = "rate"
 	l.lowerRate("rate", float64(p.options.MaxRate))
-	leastBurst := min(minBurst, l.maximumRate*consensusAllowance.Seconds())
-	computeCapacity := func(rate float64) int {
-		backlog := min(rate*consensusAllowance.Seconds(), maxBacklog)
-		return int(max(leastBurst, rate*p.options.Schedule.BlockInterval.Seconds()+backlog))
+	l.peerCapacity = int(1.5 * max(minCapacity, l.maximumRate*(p.options.Schedule.BlockInterval+consensusAllowance).Seconds()))
+	for _, limit := range l.bandwidths {
+		l.lowerRate(limit.name, limit.getRate(l.maximumRate))
 	}
-	l.capacity = computeCapacity(l.rate)
-	l.loadedCapacity = 0
-	if limit := l.blockDelay.GetLimit(); limit > 0 {
-		l.loadedCapacity = computeCapacity(limit)
-	}
-	if l.blocks.wasFull {
-		l.lowerRate("rate", drainingRateFraction*l.maximumRate)
-	}
-	l.lowerRate("rate", p.computeFillRate())
-	burst := p.applyResourceLimits(leastBurst)
 	l.lowerRate("block_delay", l.blockDelay.GetLimit())
 	l.lowerRate("block_delay", l.counterpartyDelay.GetLimit())
 	l.shares.SetRates(l.now(), shedding.Rates{
-		Maximum: l.maximumRate, Current: l.rate, Burst: max(burst, l.rate), ValidatorCount: len(state.Validators()),
+		Maximum: l.maximumRate, Current: l.rate, Burst: l.rate, ValidatorCount: len(state.Validators()),
 	})
 }
 
@@ -150,18 +135,18 @@ func (l *limits) lowerRate(name string, rate float64) {
 // p.mutex.
 func (p *Pool) checkOverload(request *submission, meter *shedding.Meter, level shedding.Level) *OverloadError {
 	l := &p.limits
+	if delay := meter.GetRetryDelay(level); delay > 0 {
+		l.recordRefusal()
+		return newOverloadError(l.rateName, delay)
+	}
 	// The unverified requests of other addresses do not count, because invalid ones cost nothing.
-	if p.weight+l.clients.weights[request.clientAddress] >= l.getCapacity(level) || len(p.local.entries) >= maxOriginBundles {
-		l.blockDelay.RecordRefusal()
+	if p.weight+l.clients.weights[request.clientAddress] >= p.getCapacity(level) || p.local.entryCount >= maxOriginBundles {
+		l.recordRefusal()
 		now := p.options.Now()
 		return newOverloadError("capacity", p.options.Schedule.GetNextSlotTime(now).Sub(now))
 	}
-	if delay := meter.GetRetryDelay(level); delay > 0 {
-		l.recordRateRefusal()
-		return newOverloadError(l.rateName, delay)
-	}
 	if request.sendDelay > 2*maxSendDelay || (level.IsHeavy() && request.sendDelay > maxSendDelay) {
-		l.blockDelay.RecordRefusal()
+		l.recordRefusal()
 		return newOverloadError("dissemination", 0)
 	}
 	if delay := meter.GetShareDelay(level); delay > 0 {
@@ -173,12 +158,7 @@ func (p *Pool) checkOverload(request *submission, meter *shedding.Meter, level s
 	return nil
 }
 
-func (l *limits) recordRateRefusal() {
-	if l.rateName == "rate" {
-		l.hasRefusals = true
-		return
-	}
-	l.cpu.RecordRefusal(l.now())
+func (l *limits) recordRefusal() {
 	l.blockDelay.RecordRefusal()
 	l.counterpartyDelay.RecordRefusal()
 }

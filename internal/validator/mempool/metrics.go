@@ -25,7 +25,7 @@ func newMetrics(registerer prometheus.Registerer, pool *Pool) *metrics {
 	}, func() float64 { return float64(pool.CountTransactions()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "proofrelay_mempool_rate_limit",
-		Help: "Ledger-wide transactions per second above which requests are refused. It falls when CPU, disk or network sustain less, or large blocks are late.",
+		Help: "Ledger-wide transactions per second above which requests are refused. It falls when the disk or the network sustains less, or large blocks are late.",
 	}, pool.getRateLimit)
 	return &metrics{
 		admission:     telemetry.NewStage(registerer, "admission"),
@@ -40,7 +40,7 @@ func newMetrics(registerer prometheus.Registerer, pool *Pool) *metrics {
 		}, []string{"limit"}),
 		bundles: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "proofrelay_mempool_bundles_total",
-			Help: "Bundles by event: sealed, resent, received, ignored, trimmed, over_quota or invalid.",
+			Help: "Bundles by event: sealed, fetched, received, ignored, trimmed, over_quota or invalid.",
 		}, []string{"event"}),
 	}
 }

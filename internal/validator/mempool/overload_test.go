@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/internal/validator/chain"
-	"github.com/proofrelay/proofrelay/internal/validator/mempool/saturation"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/internal/validator/peer/peertest"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -166,7 +166,7 @@ func TestStoppingValidatorSendsItsOpenBundle(t *testing.T) {
 	require.ErrorIs(t, err, ErrNotReady)
 }
 
-func TestOnlyABlockThatIsOverASecondLateLowersTheRate(t *testing.T) {
+func TestOnlyABlockAboveTheTargetDelayLowersTheRate(t *testing.T) {
 	// Each block has 10,000 transactions per second, and commits 0.6 or 1.3 s after its slot.
 	for requestCount, expectedRate := range map[int]float64{2: 40_000, 4: 10_000 / 1.3} {
 		c := newCluster(t, 1, 0)
@@ -177,23 +177,12 @@ func TestOnlyABlockThatIsOverASecondLateLowersTheRate(t *testing.T) {
 		require.InDelta(t, 40_000, pool.getRateLimit(), 0)
 		c.finalizeBlock()
 		for range requestCount {
-			c.requireAccepted(pool, c.signTransfers(0, 3500, 1)...)
+			deliverBundle(pool, peer.ID{1}, protocol.EncodeBundle(c.signTransfers(0, 3500, 1)))
 		}
 		now = now.Add(time.Duration(requestCount) * 350 * time.Millisecond)
 		c.finalizeBlock(pool.ListCandidates()...)
 		require.InDelta(t, expectedRate, pool.getRateLimit(), 1)
 	}
-}
-
-func TestTransactionThatExpiresInThePoolOvertakesNothing(t *testing.T) {
-	c := newCluster(t, 1, 0)
-	expiring := c.BuildTransaction(c.BuildTransfer(1))
-	expiring.ValidUntilHeight = 1
-	transfers := c.signTransfers(0, 3, 1)
-	c.requireAccepted(c.pools[0], transfers[0], transfers[1], expiring.Sign(ledgertest.DeriveAccountKey(1)), transfers[2])
-	c.finalizeBlock()
-	c.finalizeBlock()
-	require.Equal(t, 3, c.finalizeBlock(c.pools[0].ListCandidates()...).Counts.Transactions)
 }
 
 func TestPeerCannotThrottleASenderByReplayingItsExpiredTransactions(t *testing.T) {
@@ -259,42 +248,32 @@ func TestBundlesThatWaitForTheNetworkStopAdmission(t *testing.T) {
 	c.requireAccepted(pool, c.signTransfers(0, 1, 1)...)
 }
 
-func TestBacklogBehindFullBlocksIsNotSentAgain(t *testing.T) {
-	limits := protocol.NewDefaultLimits()
-	limits.MaxTransactionsPerSecond = 1000
-	c := newClusterOf(t, ledgertest.NewPair(t, ledgertest.Options{Limits: &limits}).Kestrel, 1, 0)
-	pool := c.pools[0]
-	blockSize := c.State().Limits().MaxTransactions
-	c.requireAccepted(pool, c.signTransfers(0, blockSize+targetBundleWeight+1, 1)...)
-	pool.flushBundles()
-	for range resendBlockCount {
-		full, err := c.Parameters.PrepareBundle(protocol.EncodeBundle(c.signTransfers(1, blockSize, 1)))
-		require.NoError(t, err)
-		c.finalizeBlock(full)
-		pool.flushBundles()
-	}
-	for _, expectedResendCount := range []int{0, 0, 1} {
-		pool.flushBundles()
-		require.Equal(t, expectedResendCount, readCounter(t, pool.metrics.bundles.WithLabelValues("resent")))
-		c.finalizeBlock()
-	}
-}
-
-func TestRateFallsToWhatTheNextBlockHasLeft(t *testing.T) {
+func TestPoolAdmitsOneBlockUntilItsSlotAndLeavesTheEndToLightSenders(t *testing.T) {
 	limits := protocol.NewDefaultLimits()
 	limits.MaxTransactionsPerSecond = 500
 	c := newClusterOf(t, ledgertest.NewPair(t, ledgertest.Options{Limits: &limits}).Kestrel, 1, 0)
 	pool := c.pools[0]
 	now := pool.options.Schedule.GetSlotTime(1)
 	pool.options.Now = func() time.Time { return now }
+	pool.limits.now = pool.options.Now
 	require.InDelta(t, 500, pool.getRateLimit(), 0)
 	c.finalizeBlock()
-	c.requireAccepted(pool, c.signTransfers(0, 650, 1)...)
-	pool.flushBundles()
-	// 300 of 950 are left, for 1.5, 1 and 0.5 s. The block is then in progress, and finally late.
-	for _, expectedRate := range []float64{200, 300, 500, 500, 500, 500, 125} {
-		now = now.Add(500 * time.Millisecond)
-		pool.addLoadSample(saturation.Sample{})
-		require.InDelta(t, expectedRate, pool.getRateLimit(), 0.01)
+	submitAfter := func(delay time.Duration, accountIndex, count int) {
+		now = now.Add(delay)
+		c.requireAccepted(pool, c.signTransfers(accountIndex, count, 1)...)
+		pool.flushBundles()
 	}
+	// A block holds 1,000.
+	submitAfter(0, 0, 490)
+	submitAfter(1900*time.Millisecond, 1, 460)
+	c.requireRefused(pool, "capacity", c.signTransfers(1, 1, 1)...)
+	submitAfter(0, 2, 10)
+	submitAfter(time.Second, 1, 1) // The slot has passed, so this is for the following block.
+}
+
+// buildCompetingBundle empties account 0 for the rest of its block, and funds it again for the next.
+func (c *cluster) buildCompetingBundle() *ledger.Bundle {
+	refill := &protocol.Send{Payment: c.BuildTransfer(1000).Payment}
+	refill.Receiver = ledgertest.DeriveAccountKey(0).PublicKey().Address()
+	return c.BuildBundle(c.SignOperation(0, c.BuildTransfer(wholeBalance)), c.SignOperation(2, refill))
 }

@@ -88,11 +88,7 @@ func (p *Pool) screenTransactions(request *submission) {
 	p.setBacklogWeight(request, 0)
 	p.reservations.prefetchSlots(request.transactions)
 	request.filterTransactions(func(transaction *ledger.Transaction, _ *Result) bool {
-		holder := p.reservations.findHolder(transaction.ID)
-		if holder != nil {
-			holder.hasLocalClient = true
-		}
-		return holder == nil
+		return p.reservations.findHolder(transaction.ID) == nil
 	})
 	now := p.limits.now()
 	meter := p.limits.shares.MeterRequest(now, request.clientAddress)
@@ -111,7 +107,7 @@ func (p *Pool) screenTransactions(request *submission) {
 }
 
 // findRefusedSenders decides once per sender, because admitting only some of a sender's transactions
-// could reorder them.
+// could leave a gap in its account sequences.
 func (p *Pool) findRefusedSenders(request *submission, meter *shedding.Meter) map[protocol.Address]*OverloadError {
 	now := p.limits.now()
 	p.limits.senderFailures.AdvanceTime(now)

@@ -29,15 +29,12 @@ var (
 // processID tells a restarted or second process from the one that a key had before.
 type processID [16]byte
 
-// exchangeProcessIDs is the last step of a version 2 handshake, and the same at both ends.
+// exchangeProcessIDs is the last step of the handshake, and the same at both ends.
 func (m *Mesh) exchangeProcessIDs(ctx context.Context, pending *session) error {
-	if pending.version < protocol.Version2 {
-		return nil
-	}
 	if err := pending.exchangeBytes(m.process[:], pending.remoteProcess[:]); err != nil {
 		return err
 	}
-	isDuplicate := m.hasLiveIncumbent(ctx, pending)
+	isDuplicate := m.hasActiveConnection(ctx, pending)
 	isRefused := make([]byte, 1)
 	err := pending.exchangeBytes(protocol.AppendBool(nil, isDuplicate), isRefused)
 	switch {
@@ -56,8 +53,8 @@ func (m *Mesh) exchangeProcessIDs(ctx context.Context, pending *session) error {
 	return err
 }
 
-// hasLiveIncumbent reports whether another process with the key of pending answers a ping.
-func (m *Mesh) hasLiveIncumbent(ctx context.Context, pending *session) bool {
+// hasActiveConnection reports whether another process with the key of pending answers a ping.
+func (m *Mesh) hasActiveConnection(ctx context.Context, pending *session) bool {
 	incumbent := m.findConnection(pending.remoteID, classControl)
 	if incumbent == nil || incumbent.remoteProcess == pending.remoteProcess {
 		return false

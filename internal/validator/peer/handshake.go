@@ -17,23 +17,17 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-const (
-	handshakeTimeout = 3 * time.Second
-	// The ALPN protocol name is a prefix, the ledger ID and, from version 2 on, the network ID.
-	version1ProtocolPrefix = "proofrelay-peer/1/"
-	version2ProtocolPrefix = "proofrelay-peer/2/"
-)
+const handshakeTimeout = 3 * time.Second
 
 var errOtherNetwork = errors.New("peer has another genesis or another ledger")
 
 // session is a connection whose handshake has completed.
 type session struct {
-	conn       *tls.Conn
-	remoteID   ID
-	class      trafficClass
-	isOutbound bool
-	version    protocol.Version
-	// remoteProcess is zero in version 1.
+	conn          *tls.Conn
+	remoteID      ID
+	class         trafficClass
+	isOutbound    bool
+	version       protocol.Version
 	remoteProcess processID
 }
 
@@ -51,19 +45,15 @@ func newCertificate(privateKey ed25519.PrivateKey) (tls.Certificate, error) {
 	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: privateKey}, nil
 }
 
-// listProtocolNames returns the accepted ALPN names, the preferred one first.
-func (m *Mesh) listProtocolNames() []string {
-	names := []string{version2ProtocolPrefix + m.config.LedgerID + "/" + m.config.NetworkID.String()}
-	if !m.requiresVersion2.Load() {
-		names = append(names, version1ProtocolPrefix+m.config.LedgerID)
-	}
-	return names
+// formatProtocolName returns an ALPN name, which binds the ledger and the network. version is the latest protocol
+// version that a build implements, active or not, and selects the message types that its peers may send.
+func (m *Mesh) formatProtocolName(version protocol.Version) string {
+	return fmt.Sprintf("proofrelay-peer/%d/%s/%s", version, m.config.LedgerID, m.config.NetworkID)
 }
 
-func isVersion2Name(name string) bool { return strings.HasPrefix(name, version2ProtocolPrefix) }
-
 // newTLSConfig returns the configuration for either end. The remote key must satisfy isAccepted.
-func (m *Mesh) newTLSConfig(protocolNames []string, isAccepted func(ID) bool) *tls.Config {
+func (m *Mesh) newTLSConfig(isAccepted func(ID) bool) *tls.Config {
+	protocolNames := []string{m.formatProtocolName(protocol.Version3), m.formatProtocolName(protocol.Version2)}
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{m.certificate},
@@ -86,16 +76,6 @@ func (m *Mesh) newTLSConfig(protocolNames []string, isAccepted func(ID) bool) *t
 			return err
 		},
 	}
-}
-
-// selectServerConfig withholds version 1 from a dialer that names a network. Two validators with
-// different genesis files would otherwise fall back to the handshake that cannot tell them apart.
-func (m *Mesh) selectServerConfig(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	names := m.listProtocolNames()
-	if slices.ContainsFunc(hello.SupportedProtos, isVersion2Name) {
-		names = names[:1]
-	}
-	return m.newTLSConfig(names, m.isAuthorized), nil
 }
 
 func parseRemoteID(state tls.ConnectionState) (ID, error) {
@@ -127,11 +107,11 @@ func runHandshake(ctx context.Context, transport net.Conn, exchange func() error
 }
 
 // readNegotiatedValues sets what the completed TLS handshake has established.
-func (s *session) readNegotiatedValues() (err error) {
+func (m *Mesh) readNegotiatedValues(s *session) (err error) {
 	state := s.conn.ConnectionState()
-	s.version = protocol.Version1
-	if isVersion2Name(state.NegotiatedProtocol) {
-		s.version = protocol.Version2
+	s.version = protocol.Version2
+	if state.NegotiatedProtocol == m.formatProtocolName(protocol.Version3) {
+		s.version = protocol.Version3
 	}
 	s.remoteID, err = parseRemoteID(state)
 	return err
@@ -155,13 +135,13 @@ func (m *Mesh) dialSession(ctx context.Context, endpoint Endpoint, class traffic
 	if err != nil {
 		return session{}, err
 	}
-	config := m.newTLSConfig(m.listProtocolNames(), func(id ID) bool { return id == endpoint.ID })
+	config := m.newTLSConfig(func(id ID) bool { return id == endpoint.ID })
 	dialed := session{conn: tls.Client(transport, config), class: class, isOutbound: true}
 	err = runHandshake(ctx, transport, func() error {
 		if err := dialed.exchangeBytes([]byte{byte(class)}, make([]byte, 1)); err != nil {
 			return m.explainRefusal(err)
 		}
-		if err := dialed.readNegotiatedValues(); err != nil {
+		if err := m.readNegotiatedValues(&dialed); err != nil {
 			return err
 		}
 		return m.exchangeProcessIDs(ctx, &dialed)
@@ -182,8 +162,7 @@ func (m *Mesh) explainRefusal(err error) error {
 
 // acceptSession is the listener's side of dialSession.
 func (m *Mesh) acceptSession(ctx context.Context, transport net.Conn) (session, error) {
-	config := &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: m.selectServerConfig}
-	accepted := session{conn: tls.Server(transport, config)}
+	accepted := session{conn: tls.Server(transport, m.newTLSConfig(m.isAuthorized))}
 	err := runHandshake(ctx, transport, func() error {
 		classByte := make([]byte, 1)
 		if _, err := io.ReadFull(accepted.conn, classByte); err != nil {
@@ -192,7 +171,7 @@ func (m *Mesh) acceptSession(ctx context.Context, transport net.Conn) (session, 
 		if accepted.class = trafficClass(classByte[0]); accepted.class >= classCount {
 			return fmt.Errorf("traffic class %d is unknown", accepted.class)
 		}
-		if err := accepted.readNegotiatedValues(); err != nil {
+		if err := m.readNegotiatedValues(&accepted); err != nil {
 			return err
 		}
 		if _, err := accepted.conn.Write(classByte); err != nil {

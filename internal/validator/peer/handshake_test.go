@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"io"
 	"sync/atomic"
 	"testing"
@@ -16,7 +17,7 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// dialWithProtocols opens the control connection as release 0.1.0 does, but offers protocolNames.
+// dialWithProtocols opens the control connection with protocolNames and a zero process ID.
 func dialWithProtocols(t *testing.T, dialer peer.Config, protocolNames ...string) (*tls.Conn, error) {
 	template := new(x509.Certificate)
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, dialer.PrivateKey.Public(),
@@ -31,33 +32,33 @@ func dialWithProtocols(t *testing.T, dialer peer.Config, protocolNames ...string
 		return nil, err
 	}
 	t.Cleanup(func() { _ = conn.Close() })
-	if _, err = conn.Write([]byte{0}); err == nil {
-		_, err = io.ReadFull(conn, make([]byte, 1))
+	const handshakeSize = 1 + 16 + 1 // traffic class, process ID and refusal flag
+	if _, err = conn.Write(make([]byte, handshakeSize)); err == nil {
+		_, err = io.ReadFull(conn, make([]byte, handshakeSize))
 	}
 	return conn, err
 }
 
-func TestVersion1HandshakeWorksOnlyUntilActivation(t *testing.T) {
-	const version1Name = "proofrelay-peer/1/kestrel"
+func formatProtocolName(version protocol.Version, networkID protocol.Hash) string {
+	return fmt.Sprintf("proofrelay-peer/%d/kestrel/%s", version, networkID)
+}
+
+func TestHandshakeSelectsTheHighestCommonVersionOfTheSameNetwork(t *testing.T) {
 	dialer, listener := newConfigPair(t)
 	defer dialer.Listener.Close()
 	dialerID := peertest.GetEndpoint(dialer).ID
 	mesh, _ := startMesh(t, listener, dialerID)
 
-	_, err := dialWithProtocols(t, dialer, "proofrelay-peer/2/kestrel/"+protocol.Hash{1}.String(), version1Name)
-	require.ErrorContains(t, err, "no application protocol", "another network must not fall back to version 1")
-
-	conn, err := dialWithProtocols(t, dialer, version1Name)
-	require.NoError(t, err)
-	require.Eventually(t, func() bool {
-		return mesh.GetPeerVersion(dialerID) == protocol.Version1
-	}, time.Minute, time.Millisecond)
-
-	mesh.RequireVersion2()
-	_, _ = io.Copy(io.Discard, conn)
-	require.Zero(t, mesh.GetPeerVersion(dialerID))
-	_, err = dialWithProtocols(t, dialer, version1Name)
+	_, err := dialWithProtocols(t, dialer, formatProtocolName(protocol.Version2, protocol.Hash{0xff}), "proofrelay-peer/1/kestrel")
 	require.ErrorContains(t, err, "no application protocol")
+
+	var names []string
+	for _, version := range []protocol.Version{protocol.Version2, protocol.Version3} {
+		names = append(names, formatProtocolName(version, dialer.NetworkID))
+		_, err = dialWithProtocols(t, dialer, names...)
+		require.NoError(t, err)
+		require.Eventually(t, func() bool { return mesh.GetPeerVersion(dialerID) == version }, time.Minute, time.Millisecond)
+	}
 }
 
 func TestRequestOnTheConnectionOfAnotherTrafficClassIsRefused(t *testing.T) {
@@ -66,7 +67,7 @@ func TestRequestOnTheConnectionOfAnotherTrafficClassIsRefused(t *testing.T) {
 	defer dialer.Listener.Close()
 	mesh, _ := startMesh(t, listener, peertest.GetEndpoint(dialer).ID)
 	mesh.HandleRequest(peer.TypeSnapshotChunk, echoRequest)
-	control, err := dialWithProtocols(t, dialer, "proofrelay-peer/1/kestrel")
+	control, err := dialWithProtocols(t, dialer, formatProtocolName(protocol.Version2, dialer.NetworkID))
 	require.NoError(t, err)
 	header := [14]byte{kindRequest, byte(peer.TypeSnapshotChunk)}
 	_, err = control.Write(header[:])

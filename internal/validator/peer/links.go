@@ -10,7 +10,6 @@ import (
 var (
 	errUnauthorized = errors.New("key is neither a configured peer nor a validator")
 	errReplaced     = errors.New("connection was replaced by a newer one")
-	errOldVersion   = errors.New("peer's release does not know protocol version 2")
 )
 
 // link holds the connections to one peer, oldest first within each traffic class. A traffic class has at most one
@@ -46,22 +45,6 @@ func (m *Mesh) SetValidators(validators []ID) {
 			revoked.cancel(errUnauthorized)
 		}
 		delete(m.links, id)
-	}
-}
-
-// RequireVersion2 ends the use of the version 1 handshake, and closes the connections that it made.
-func (m *Mesh) RequireVersion2() {
-	if m.requiresVersion2.Swap(true) {
-		return
-	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, peerLink := range m.links {
-		for _, existing := range slices.Concat(peerLink[:]...) {
-			if existing.version < protocol.Version2 {
-				existing.cancel(errOldVersion)
-			}
-		}
 	}
 }
 
@@ -109,10 +92,6 @@ func (m *Mesh) addConnection(added *connection) []func(ID) {
 	defer m.mutex.Unlock()
 	if !m.authorized[added.remoteID] {
 		added.cancel(errUnauthorized)
-		return nil
-	}
-	if added.version < protocol.Version2 && m.requiresVersion2.Load() {
-		added.cancel(errOldVersion)
 		return nil
 	}
 	peerLink := m.links[added.remoteID]

@@ -4,8 +4,7 @@
 // Invariants:
 //   - Every connection is TLS 1.3, and both ends prove possession of their Ed25519 key. The remote
 //     key is a configured peer or a member of the current validator set.
-//   - Two builds that know version 2 always use its handshake, which binds the network. That of
-//     version 1 serves older builds until RequireVersion2.
+//   - The handshake binds the ledger and the network.
 //   - All connections to one key lead to one process.
 //   - A connection carries traffic in both directions, whichever end dialed it.
 //   - Send and Broadcast never block. Each connection has a bounded queue, and a message that does
@@ -25,7 +24,6 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -48,7 +46,7 @@ type Endpoint struct {
 
 // Config holds the parameters of New.
 type Config struct {
-	// LedgerID must be equal at both ends of a connection, and from version 2 on also NetworkID.
+	// LedgerID and NetworkID must be equal at both ends of a connection.
 	LedgerID   string
 	NetworkID  protocol.Hash
 	PrivateKey ed25519.PrivateKey
@@ -92,7 +90,6 @@ type Mesh struct {
 	metrics     *metrics
 	process     processID
 
-	requiresVersion2    atomic.Bool
 	duplicateLogLimiter rate.Sometimes
 
 	mutex           sync.RWMutex

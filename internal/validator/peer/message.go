@@ -47,8 +47,16 @@ const (
 const (
 	// TypePadding measures the bandwidth. Its receiver discards it.
 	TypePadding MessageType = iota + 30
-	// TypeResourceLimit carries the transactions per second that the sender's machine sustains.
+	// TypeResourceLimit is discarded too. Validators of release 0.2.0 send it during a rolling upgrade.
 	TypeResourceLimit
+)
+
+// The exchange of pooled bundles.
+const (
+	// TypeInventory is a one-way message that lists bundles of the sender's pool.
+	TypeInventory MessageType = iota + 40
+	// TypeBundleFetch requests pooled bundles by digest. Unlike TypeBodyFetch, no vote waits for it.
+	TypeBundleFetch
 )
 
 // trafficClass identifies one of the connections between two peers. Separate TCP connections keep a small
@@ -81,6 +89,8 @@ var typeSpecs = map[MessageType]typeSpec{
 	TypeBundle:            {"bundle", classBundles, 8 * mebibyte, 0},
 	TypePadding:           {"padding", classFetch, maxPaddingBytes, 0},
 	TypeResourceLimit:     {"resource_limit", classControl, 4, 0},
+	TypeInventory:         {"inventory", classControl, 2 * mebibyte, 0},
+	TypeBundleFetch:       {"bundle_fetch", classControl, 16 * kibibyte, kibibyte},
 	TypeBodyFetch:         {"body_fetch", classFetch, 64 * kibibyte, 16 * mebibyte},
 	TypeRelayAnnouncement: {"relay_announcement", classControl, mebibyte, 0},
 	TypeRelayFetch:        {"relay_fetch", classFetch, mebibyte, 16 * mebibyte},
@@ -106,8 +116,8 @@ func (t MessageType) String() string {
 // getMinVersion returns the handshake version of the first release that knows the type. An older
 // release would close the connection on it.
 func (t MessageType) getMinVersion() protocol.Version {
-	if t <= TypeProposalPreview {
-		return protocol.Version1
+	if t >= TypeInventory {
+		return protocol.Version3
 	}
 	return protocol.Version2
 }

@@ -31,9 +31,14 @@ func (m *Mesh) Ping(ctx context.Context, id ID) error {
 func (m *Mesh) Flush(ctx context.Context, messageType MessageType) {
 	var group sync.WaitGroup
 	for _, id := range m.ConnectedPeers() {
-		if sending := m.findConnection(id, typeSpecs[messageType].class); sending != nil {
-			group.Go(func() { _ = sending.ping(ctx) })
-		}
+		group.Go(func() { m.FlushPeer(ctx, id, messageType) })
 	}
 	group.Wait()
+}
+
+// FlushPeer is Flush for the peer id.
+func (m *Mesh) FlushPeer(ctx context.Context, id ID, messageType MessageType) {
+	if sending := m.findConnection(id, typeSpecs[messageType].class); sending != nil {
+		_ = sending.ping(ctx)
+	}
 }

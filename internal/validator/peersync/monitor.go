@@ -19,8 +19,6 @@ type StatusResponse struct {
 	PublicKey protocol.PublicKey
 	// ClockOffset is the peer's clock minus the local clock.
 	ClockOffset time.Duration
-	// ServesHistory is false for a peer of release 0.1.0, which cannot fill the gap that a snapshot leaves.
-	ServesHistory bool
 
 	requestedAt time.Time
 }
@@ -110,7 +108,6 @@ func (m *Monitor) requestStatus(ctx context.Context, id peer.ID, stateID protoco
 	if err != nil {
 		return response, err
 	}
-	response.ServesHistory = m.mesh.GetPeerVersion(id) >= protocol.Version2
 	response.Status, err = decodeStatus(encoded)
 	response.ClockOffset = ledgerclock.EstimateOffset(sentAt, response.LocalTime, m.clock.LocalTime())
 	return response, err

@@ -67,7 +67,7 @@ func TestDuplicateIsRefusedBeforeItsBodyIsParsed(t *testing.T) {
 	sendPackets(f.remote, 0, distantTimeout)
 	relay := f.fetchRelay(buildReceiveKey(0, 0))
 	f.requireOutcome(accepted, relay)
-	item := relay.BuildItem(true)
+	item := relay.BuildItem()
 	item.Body = []byte("not a packet")
 	require.Equal(t, []string{"duplicate"}, f.submitUpload(Upload{Sender: newSender(), Messages: [][]byte{item.Encode()}}))
 }

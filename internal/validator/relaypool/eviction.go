@@ -61,7 +61,7 @@ func (p *Pool) evictUnneededHeaders() {
 	proofHeights := p.messages.listProofHeights()
 	var kept headerList
 	for _, header := range p.headers {
-		if proofHeights[header.Message.Height] || p.isUsefulAlone(header) {
+		if proofHeights[header.Message.Height] || p.isStandaloneHeaderRequired(header) {
 			kept = append(kept, header)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,11 +36,13 @@ type fixture struct {
 	tip          *chain.Tip
 	bodies       *bodyRecorder
 	pool         *Pool
+	schedule     protocol.Schedule
 }
 
 func newFixture(t testing.TB) *fixture {
 	pair := ledgertest.NewPair(t, ledgertest.Options{})
 	f := &fixture{t: t, host: pair.Osprey, remote: pair.Kestrel, tip: chain.NewTip(), bodies: new(bodyRecorder)}
+	f.schedule = protocol.Schedule{GenesisTime: time.Now(), BlockInterval: time.Hour}
 	f.pool = New(Options{Tip: f.tip, Bodies: f.bodies})
 	open := &protocol.OpenChannel{Ordered: true, FeeDenom: "ukes", Fee: f.remote.BuildTransfer(1).Fee}
 	f.remote.CommitTransactions(f.remote.SignOperation(0, open))
@@ -88,7 +91,7 @@ func (f *fixture) buildUpload(sender *senders.Sender, relays ...*ledger.Relay) U
 		if message.Kind != protocol.RelayEvidence && (index == 0 || relays[index-1].Message.Height != message.Height) {
 			upload.Headers = append(upload.Headers, f.host.FetchHeader(message.Height).Message.Header)
 		}
-		item := relay.BuildItem(true)
+		item := relay.BuildItem()
 		upload.Messages = append(upload.Messages, item.Encode())
 	}
 	return upload

@@ -4,16 +4,23 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// gossip announces what relayers uploaded here, and serves the fetches that follow. The mesh is
-// fully connected, so a pulled message is not announced again at once. Instead, whatever is left in
-// the pool is announced after every block and every reconnection, which repairs lost announcements.
+// maxAnnouncementLead leaves a proposer senders.MaxOfferDelay and three network delays to fetch a message. It is
+// below one second, because voters expect the block to have what they pooled that long before its slot.
+const maxAnnouncementLead = 750 * time.Millisecond
+
+// gossip announces what relayers uploaded here, and serves the fetches that follow. The mesh is normally
+// fully connected, so a pulled message is not announced again at once. Instead, the pool's candidates are
+// announced after every block and every reconnection, which repairs lost announcements, and before every
+// slot, which reaches a proposer that is cut off from the validator that received the upload.
 type gossip struct {
 	pool *Pool
 	mesh *peer.Mesh
@@ -50,6 +57,7 @@ func sendSignal(signal chan<- struct{}) {
 func (g *gossip) run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
+	group.Go(func() { g.announceBeforeSlots(ctx) })
 	_, tipChanged := g.pool.options.Tip.WatchLatest()
 	g.announceKeys(g.listUrgentKeys())
 	for {
@@ -69,6 +77,17 @@ func (g *gossip) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+func (g *gossip) announceBeforeSlots(ctx context.Context) {
+	schedule := g.pool.options.Schedule
+	for {
+		earliestSlot := g.pool.options.Now().Add(min(maxAnnouncementLead, schedule.BlockInterval/2))
+		if poll.Sleep(ctx, schedule.GetNextSlotTime(earliestSlot).Sub(earliestSlot)) != nil {
+			return
+		}
+		g.announceKeys(g.listUrgentKeys())
 	}
 }
 
@@ -93,7 +112,7 @@ func (g *gossip) announceKeys(keys []protocol.RelayKey) {
 	height := g.pool.state.Height()
 	var held []rankedKey
 	for _, key := range keys {
-		if relay, heldRank := g.pool.findByKey(key); relay != nil && (key.Kind != protocol.RelayHeader || g.pool.isUsefulAlone(relay)) {
+		if relay, heldRank := g.pool.findByKey(key); relay != nil && (key.Kind != protocol.RelayHeader || g.pool.isStandaloneHeaderRequired(relay)) {
 			held = append(held, describeMessage(&relay.Message, heldRank))
 		}
 	}

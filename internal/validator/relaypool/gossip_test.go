@@ -23,7 +23,7 @@ func (f *fixture) startPools(meshes ...*peer.Mesh) (pools []*Pool, stop func()) 
 	ctx, cancel := context.WithCancel(f.t.Context())
 	var group sync.WaitGroup
 	for _, mesh := range meshes {
-		pool := New(Options{Tip: f.tip, Mesh: mesh, Bodies: f.bodies})
+		pool := New(Options{Tip: f.tip, Mesh: mesh, Schedule: f.schedule, Now: time.Now, Bodies: f.bodies})
 		group.Go(func() { assert.NoError(f.t, pool.Run(ctx)) })
 		pools = append(pools, pool)
 	}
@@ -87,6 +87,21 @@ func TestLostAnnouncementIsRepeatedAfterABlock(t *testing.T) {
 	f.host.CommitEmptyBlocks(1)
 	f.publishTip()
 	f.waitForCandidate(f.pool, relay)
+}
+
+func TestPulledMessageReachesAPeerThatIsCutOffFromTheUploader(t *testing.T) {
+	f := newFixture(t)
+	f.schedule.BlockInterval = 200 * time.Millisecond
+	meshes := peertest.StartMeshes(t, 3)
+	sendPackets(f.remote, 0, distantTimeout)
+	relay := f.fetchRelay(buildReceiveKey(0, 0))
+	response := encodeFetchResponse([]*ledger.Relay{f.host.FetchHeader(relay.Message.Height)}, []*ledger.Relay{relay})
+	meshes[2].HandleRequest(peer.TypeRelayFetch, func(context.Context, peer.ID, []byte) ([]byte, error) { return response, nil })
+	pools, _ := f.startPools(meshes[:2]...)
+
+	payload := announcement{keys: []rankedKey{{key: relay.Key()}}}.encode()
+	require.NoError(t, meshes[2].Send(meshes[0].LocalID(), peer.TypeRelayAnnouncement, payload))
+	f.waitForCandidate(pools[1], relay)
 }
 
 func TestByzantineAnnouncerDoesNotBlockAKey(t *testing.T) {

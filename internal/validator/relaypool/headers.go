@@ -69,8 +69,8 @@ func (p *Pool) getNewestHeight() uint64 {
 	return height
 }
 
-// isUsefulAlone reports whether a block takes header even if no message needs it.
-func (p *Pool) isUsefulAlone(header *ledger.Relay) bool {
+// isStandaloneHeaderRequired reports whether a block takes header even if no message needs it.
+func (p *Pool) isStandaloneHeaderRequired(header *ledger.Relay) bool {
 	height := header.Message.Height
 	isNewest := height > p.state.Client().LatestHeight() && height >= p.getNewestHeight()
 	return isNewest || p.changesTrustedSet(header)

@@ -25,6 +25,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -51,6 +52,9 @@ type Options struct {
 	Tip *chain.Tip
 	// Mesh connects the pool to the other validators. A pool without one shares nothing.
 	Mesh *peer.Mesh
+	// Schedule and Now give the ledger's slots. They are required with a Mesh.
+	Schedule protocol.Schedule
+	Now      func() time.Time
 	// Bodies receives the body of every admitted batch before the batch is announced.
 	Bodies BodyCache
 	// Logger and Registerer are optional.

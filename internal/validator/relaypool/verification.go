@@ -133,7 +133,7 @@ func (v *verification) verifyHeader(item *uploadItem, encoded []byte) error {
 	v.pool.lockAtTip()
 	defer v.pool.mutex.Unlock()
 	v.verifiedHeaders[header.Message.Height] = item
-	if !v.pool.isUsefulAlone(header) {
+	if !v.pool.isStandaloneHeaderRequired(header) {
 		return relayapi.ErrUnneededHeader
 	}
 	return v.pool.insertHeader(header)
@@ -152,7 +152,7 @@ func (v *verification) lookUpHeader(header *ledger.Relay) (protocol.ValidatorSet
 		return nil, err
 	}
 	needsHeader := func(item *uploadItem) bool { return item.outcome == nil && item.message.Height == height }
-	if !v.pool.isUsefulAlone(header) && !slices.ContainsFunc(v.messages, needsHeader) {
+	if !v.pool.isStandaloneHeaderRequired(header) && !slices.ContainsFunc(v.messages, needsHeader) {
 		return nil, relayapi.ErrUnneededHeader
 	}
 	trusted, _ := v.pool.getTrustedSet(height)

@@ -113,7 +113,7 @@ func encodeFetchResponse(headers, messages []*ledger.Relay) []byte {
 	}
 	buffer = protocol.AppendUvarint(buffer, uint64(len(messages)))
 	for _, message := range messages {
-		item := message.BuildItem(true)
+		item := message.BuildItem()
 		buffer = protocol.AppendBytes(buffer, item.Encode())
 	}
 	return buffer

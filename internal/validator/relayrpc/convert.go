@@ -39,6 +39,9 @@ func convertBatch(state *ledger.State, batch *channel.Batch) *proofrelayv1.Outgo
 		PacketCount:   uint32(batch.PacketCount),
 		SourceHeight:  batch.SourceHeight,
 		BodyBytes:     uint32(len(batch.Body)),
+
+		ReceiptProven:      batch.IsCompacted(),
+		AcceptsBareReceipt: batch.AcceptsBareReceipt(state.Version()),
 	}
 	if batch.Settled.Count() > 0 {
 		converted.Settled = batch.Settled

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 	"github.com/proofrelay/proofrelay/internal/validator/chain"
@@ -19,13 +20,15 @@ import (
 
 // Options holds the parameters of NewHandler.
 type Options struct {
-	Tip  *chain.Tip
-	Pool *relaypool.Pool
+	Tip           *chain.Tip
+	Pool          *relaypool.Pool
+	LedgerService proofrelayv1connect.LedgerServiceHandler
 	// Registerer is optional.
 	Registerer prometheus.Registerer
 }
 
 type service struct {
+	proofrelayv1connect.UnimplementedRelayServiceHandler
 	tip        *chain.Tip
 	pool       *relaypool.Pool
 	caches     cacheSet
@@ -40,7 +43,7 @@ func NewHandler(options Options) (path string, handler http.Handler) {
 		pool:       options.Pool,
 		proofStage: telemetry.NewStage(options.Registerer, "proof"),
 	}
-	return relayapi.NewHandler(relayService, options.Pool)
+	return relayapi.NewHandler(relayService, options.LedgerService, options.Pool)
 }
 
 // findBlock returns the block at height, or the latest one for height 0.

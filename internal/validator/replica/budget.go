@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/validator/bodies"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -16,13 +17,8 @@ import (
 // during the slot. Any other bundle is unexpected. A valid block of those takes 2 cores about one block
 // interval to verify, so a validator prevotes nil before it fetches them. That is no validity rule: a nil
 // prevote is always safe, and a block that the others commit is applied (journal/proposal-budget.md).
-// A peer that sends its bundles late and only to honest proposers can cost them their rounds, until the limit ends.
+// An honest proposer's pool knows what the voters have, and offers no more than they accept.
 const (
-	// unexpectedBytesPerCore takes at most about 1 s to verify, with a signature in every 100 bytes.
-	unexpectedBytesPerCore = 4 << 20
-	// expectedPerUnexpectedByte raises the limit with the load, because more bundles are then in transit.
-	expectedPerUnexpectedByte = 4
-
 	// A proposer that withholds a body loses its round after minFetchTimeout, plus fetchTimePerByte for
 	// each byte of the block's bodies.
 	minFetchTimeout  = time.Second
@@ -84,7 +80,7 @@ func (r *Replica) checkUnexpectedBundles(
 ) error {
 	unexpectedBytes := r.sumUnpooledSizes(bundles)
 	// Only pooled bundles raise the limit, because the proposer alone decides what it announces.
-	maxBytes := r.maxUnexpectedBytes + r.sumDistinctPooledSizes(bundles)/expectedPerUnexpectedByte
+	maxBytes := r.maxUnexpectedBytes + r.sumDistinctPooledSizes(bundles)/bodies.PooledPerUnexpectedByte
 	if unexpectedBytes > maxBytes {
 		unexpectedBytes = r.sumUnpooledSizes(bundles[r.prefix.Load().countExecuted(parent, proposer, bundles):])
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -30,7 +31,7 @@ func (f *draftFixture) buildUnannouncedProposal(bundles []*ledger.Bundle) consen
 	result, err := f.State().Execute(block)
 	require.NoError(f.t, err)
 	return consensus.Proposal{
-		Height: f.Height() + 1, Proposer: block.Proposer, Items: block.EncodeItems(result.Trailer, false),
+		Height: f.Height() + 1, Proposer: block.Proposer, Items: block.EncodeItems(result.Trailer),
 	}
 }
 
@@ -65,7 +66,7 @@ func TestRejectedBlockIsExecutedIfTheOthersCommitIt(t *testing.T) {
 
 func TestInlineBundlesAreUnexpected(t *testing.T) {
 	f := newBudgetFixture(t, 3)
-	items := (&ledger.Block{Bundles: f.pooled}).EncodeItems(protocol.Trailer{}, true)
+	items := ledgertest.EncodeInlineItems(&ledger.Block{Bundles: f.pooled}, protocol.Trailer{})
 	_, err := f.follower.resolveProposal(t.Context(), consensus.Proposal{Height: f.Height() + 1, Items: items})
 	require.ErrorIs(t, err, errUnexpectedBundles)
 }
@@ -126,7 +127,7 @@ func TestRepeatedPooledBundleRaisesTheLimitOnce(t *testing.T) {
 	f := newBudgetFixture(t, 4)
 	f.follower.options.Bodies.AddBundle(f.pooled[0])
 	block := &ledger.Block{Bundles: append(slices.Repeat(f.pooled[:1], 8), f.pooled[1:]...)}
-	items := block.EncodeItems(protocol.Trailer{}, false)
+	items := block.EncodeItems(protocol.Trailer{})
 	_, err := f.follower.resolveProposal(t.Context(), consensus.Proposal{Height: f.Height() + 1, Items: items})
 	require.ErrorIs(t, err, errUnexpectedBundles)
 }

@@ -102,18 +102,23 @@ func (s *draftSlot) discardThrough(height uint64) {
 
 // draftProposals runs the steps of each slot that ends with a local proposal, until ctx ends.
 func (r *Replica) draftProposals(ctx context.Context) error {
-	schedule := r.options.Genesis.Schedule
-	lead := min(schedule.BlockInterval/8, maxDraftLead)
 	for {
-		now := r.options.Now()
-		untilLastStep := schedule.GetNextSlotTime(now.Add(lead)).Sub(now) - lead
-		if err := poll.Sleep(ctx, untilLastStep%(2*lead)); err != nil {
+		delay, isLastStep := planDraftStep(r.options.Genesis.Schedule, r.options.Now())
+		if err := poll.Sleep(ctx, delay); err != nil {
 			return err
 		}
 		if r.options.IsExpectedProposer(protocol.PublicKey(r.options.Mesh.LocalID())) {
-			r.extendDraft(r.options.Tip.Latest().State, untilLastStep < 2*lead)
+			r.extendDraft(r.options.Tip.Latest().State, isLastStep)
 		}
 	}
+}
+
+// planDraftStep returns the delay from now to the next step, which is positive also if now is the time of a step.
+func planDraftStep(schedule protocol.Schedule, now time.Time) (delay time.Duration, isLastStep bool) {
+	lead := min(schedule.BlockInterval/8, maxDraftLead)
+	untilLastStep := schedule.GetNextSlotTime(now.Add(lead)).Sub(now) - lead
+	delay = (untilLastStep-1)%(2*lead) + 1
+	return delay, delay == untilLastStep
 }
 
 // extendDraft executes the pool's new bundles, and announces those that the block has gained.

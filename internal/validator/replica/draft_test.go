@@ -161,3 +161,14 @@ func TestBundleOrdersBeyondOneBlockAreNotFetched(t *testing.T) {
 	f.addBundle(1)
 	f.requireAcceptedProposal(1, 0)
 }
+
+func TestDraftStepsAdvanceOnAnExactClock(t *testing.T) {
+	schedule := protocol.Schedule{GenesisTime: time.Unix(1000, 0), BlockInterval: 2 * time.Second}
+	now := schedule.GenesisTime
+	for _, expectedMilliseconds := range []int64{250, 750, 1250, 1750, 2250} {
+		delay, isLastStep := planDraftStep(schedule, now)
+		now = now.Add(delay)
+		require.Equal(t, expectedMilliseconds, now.Sub(schedule.GenesisTime).Milliseconds())
+		require.Equal(t, expectedMilliseconds == 1750, isLastStep)
+	}
+}

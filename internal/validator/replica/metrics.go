@@ -119,6 +119,25 @@ func (c *stateCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	c.collectBacklog(gauges, latest.State)
 	collectVersions(gauges, latest.State)
+	collectDenoms(gauges, latest.State)
+}
+
+func collectDenoms(gauges gaugeWriter, state *ledger.State) {
+	for _, denom := range state.DescribeDenoms() {
+		gauges.writeGauge("denom_paused", "1 if governance has paused the denom.", convertBool(denom.Paused),
+			prometheus.Labels{"denom": denom.Name})
+		writeLimit := func(direction string, limit protocol.Amount, remaining *protocol.Amount) {
+			labels := prometheus.Labels{"denom": denom.Name, "direction": direction}
+			if !limit.IsZero() {
+				gauges.writeGauge("flow_limit_units", "Net base units that may flow within a window.", limit.Float64(), labels)
+			}
+			if remaining != nil {
+				gauges.writeGauge("flow_remaining_units", "What remains of that limit for the next block.", remaining.Float64(), labels)
+			}
+		}
+		writeLimit("out", denom.FlowLimit.MaxOutflow, denom.RemainingOutflow)
+		writeLimit("in", denom.FlowLimit.MaxInflow, denom.RemainingInflow)
+	}
 }
 
 func collectVersions(gauges gaugeWriter, state *ledger.State) {
@@ -146,30 +165,19 @@ func (c *stateCollector) collectBacklog(gauges gaugeWriter, state *ledger.State)
 	if header != nil {
 		headerAge = header.getAge(c.now())
 	}
-	nearTimeoutHeight := state.Client().LatestHeight() +
-		uint64((headerAge+nearTimeoutWindow)/c.genesis.Counterparty.BlockInterval.Duration)
-	oldestHeight := state.Height()
-	var packetCount, nearTimeoutCount float64
-	for batch := range state.Channels().Batches(protocol.BatchID{}) {
-		oldestHeight = min(oldestHeight, batch.SourceHeight)
-		for index, timeoutHeight := range batch.TimeoutHeights {
-			if !batch.Settled.IsSet(index) {
-				packetCount++
-				nearTimeoutCount += convertBool(timeoutHeight <= nearTimeoutHeight)
-			}
-		}
-	}
-	backlogAge := time.Duration(state.Height()-oldestHeight) * c.genesis.Schedule.BlockInterval
+	backlog := state.MeasureBacklog(headerAge, nearTimeoutWindow)
 	// Relayers carry a header only when a packet needs one, so an idle ledger has no lag.
-	headerLag := backlogAge
+	headerLag := backlog.Age
 	if header != nil {
-		headerLag = min(headerAge, backlogAge)
+		headerLag = min(headerAge, backlog.Age)
 	}
-	gauges.writeGauge("backlog_packets", "Outgoing packets that are not settled.", packetCount, nil)
-	gauges.writeGauge("backlog_age_seconds", "Blocks since the oldest unsettled packet, times the block interval.",
-		backlogAge.Seconds(), nil)
-	gauges.writeGauge("packets_near_timeout", "Unsettled packets within a minute of their timeout, or past it.",
-		nearTimeoutCount, nil)
+	gauges.writeGauge("backlog_packets", "Outgoing packets that wait for a relayer.", float64(backlog.PacketCount), nil)
+	gauges.writeGauge("declined_packets", "Outgoing packets that the counterparty declined, until their timeout.",
+		float64(backlog.DeclinedCount), nil)
+	gauges.writeGauge("backlog_age_seconds", "Longest wait of a packet for a relayer: blocks times the block interval.",
+		backlog.Age.Seconds(), nil)
+	gauges.writeGauge("packets_near_timeout", "Backlog packets within a minute of their timeout, or past it.",
+		float64(backlog.NearTimeoutCount), nil)
 	gauges.writeGauge("header_lag_seconds", "Time for which unsettled packets have waited for a newer counterparty header.", headerLag.Seconds(), nil)
 }
 

@@ -14,8 +14,9 @@ import (
 // fraction of a second. A validator therefore prevotes nil for such a block. Like the limits of budget.go,
 // this is no validity rule (journal/proposal-budget.md).
 const (
-	// dueLead is the time in which whatever one validator has pooled is expected to reach the proposer.
-	dueLead = time.Second
+	// dueLead is the time in which whatever one validator has pooled is expected to reach the proposer. It is below
+	// the 1 s of the inclusion target, because a transaction must first reach enough voters for them to reject a block.
+	dueLead = 900 * time.Millisecond
 	// A proposal may omit one in duePerOmitted of the due transactions, and likewise of the due packets.
 	duePerOmitted = 8
 	// Above maxDueOperations, another round is slow, and bundles can be in transit for longer than dueLead.
@@ -36,7 +37,7 @@ type dueWork struct {
 // trackDueWork calls recordDueWork before each slot, until ctx ends.
 func (r *Replica) trackDueWork(ctx context.Context) error {
 	schedule := r.options.Genesis.Schedule
-	if schedule.BlockInterval <= dueLead {
+	if schedule.BlockInterval <= time.Second {
 		return nil // The next block comes about as soon as the next round.
 	}
 	for {
@@ -44,7 +45,9 @@ func (r *Replica) trackDueWork(ctx context.Context) error {
 		if err := poll.Sleep(ctx, schedule.GetNextSlotTime(earliestSlot).Sub(earliestSlot)); err != nil {
 			return err
 		}
-		if latest := r.options.Tip.Latest(); latest != nil { // It is nil until RecoverState has loaded a state.
+		latest := r.options.Tip.Latest() // It is nil until RecoverState has loaded a state.
+		// A late height or a late timer must not make due what arrived after an honest proposal was built.
+		if latest != nil && schedule.GetNextSlotTime(latest.Time).Sub(r.options.Now()) >= dueLead/2 {
 			r.recordDueWork(latest.State)
 		}
 	}

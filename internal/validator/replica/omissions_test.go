@@ -1,11 +1,16 @@
 package replica
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/validator/chain"
 	"github.com/proofrelay/proofrelay/internal/validator/store"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 func newOmissionFixture(t *testing.T) *draftFixture {
@@ -27,6 +32,29 @@ func TestProposalMayOmitWhatArrivedJustBeforeItsSlot(t *testing.T) {
 	f := newOmissionFixture(t)
 	f.addBundle(1, 2, 3, 4)
 	require.True(t, f.isAccepted(f.pooled[1:]))
+}
+
+func TestWorkIsDueOnlyIfItWasPooledBeforeTheFirstSlotOfItsHeight(t *testing.T) {
+	f := newDraftFixture(t)
+	synctest.Test(t, func(t *testing.T) {
+		const blockInterval = 2 * time.Second
+		r := &Replica{options: Options{Tip: chain.NewTip(), Now: time.Now, Mempool: f, RelayPool: &f.relayPool}}
+		r.options.Genesis.Schedule = protocol.Schedule{GenesisTime: time.Now(), BlockInterval: blockInterval}
+		trackFor := func(duration time.Duration) {
+			ctx, cancel := context.WithTimeout(t.Context(), duration)
+			defer cancel()
+			require.ErrorIs(t, r.trackDueWork(ctx), context.DeadlineExceeded)
+		}
+		r.options.Tip.Publish(&chain.PublishedBlock{Time: time.Now(), State: f.State()})
+		f.addBundle(1)
+		trackFor(blockInterval)
+		require.Equal(t, 1, r.due.Load().transactionCount)
+
+		// The proposal is built by now, but the height is still undecided at the next slot.
+		f.addBundle(2)
+		trackFor(blockInterval)
+		require.Equal(t, 1, r.due.Load().transactionCount)
+	})
 }
 
 func TestOmissionsCostEachHeightAtMostTwoRounds(t *testing.T) {

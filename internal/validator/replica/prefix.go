@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/validator/bodies"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -21,11 +22,7 @@ type bundleOrder struct {
 
 func (o bundleOrder) encode() []byte {
 	buffer := protocol.AppendUvarint(protocol.AppendUvarint(nil, o.height), o.firstIndex)
-	buffer = protocol.AppendUvarint(protocol.AppendBool(buffer, o.isLast), uint64(len(o.references)))
-	for _, reference := range o.references {
-		buffer = protocol.AppendUvarint(append(buffer, reference.Digest[:]...), uint64(reference.Size))
-	}
-	return buffer
+	return bodies.AppendBundleReferences(protocol.AppendBool(buffer, o.isLast), o.references)
 }
 
 func decodeBundleOrder(encoded []byte) (bundleOrder, error) {
@@ -34,16 +31,7 @@ func decodeBundleOrder(encoded []byte) (bundleOrder, error) {
 		height:     reader.ReadUvarint("height"),
 		firstIndex: reader.ReadUvarint("first_index"),
 		isLast:     reader.ReadBool("is_last"),
-		references: make([]protocol.BodyReference, reader.ReadCount("references", ledger.MaxBlockBundles)),
-	}
-	for index := range order.references {
-		digest := reader.ReadHash("digest")
-		size := reader.ReadUvarint("size")
-		if size == 0 || size > protocol.MaxBundleSize {
-			reader.Failf("size", "is %d, expected 1 to %d", size, protocol.MaxBundleSize)
-			break
-		}
-		order.references[index] = protocol.BodyReference{Digest: digest, Size: int(size)}
+		references: bodies.ReadBundleReferences(reader, ledger.MaxBlockBundles),
 	}
 	return order, reader.Finish()
 }
@@ -170,6 +158,7 @@ func (r *Replica) executePrefixStep(prefix *prefixExecution, bundles []protocol.
 	if err != nil {
 		return err
 	}
+	defer r.earlyExecution.startMeasurement()()
 	return prefix.executeBundles(resolved.Bundles, isLast)
 }
 

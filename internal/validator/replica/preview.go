@@ -37,7 +37,7 @@ type previewSlot struct {
 func (r *Replica) broadcastPreview(planned *ledger.Block) {
 	if len(planned.Relays)+len(planned.Bundles) > 0 {
 		r.options.Mesh.Broadcast(peer.TypeProposalPreview,
-			encodePreview(r.Height()+1, planned.EncodeItems(protocol.Trailer{}, false)))
+			encodePreview(r.Height()+1, planned.EncodeItems(protocol.Trailer{})))
 	}
 }
 
@@ -86,10 +86,12 @@ func (r *Replica) executePreview(ctx context.Context, received *preview) (err er
 	if resolved, rejection := resolveItems(ctx, received.parent, received.proposal,
 		r.newProposalResolver(received.parent, proposalFailures{})); rejection == nil {
 		waitForSync := r.startBodySync(resolved.block)
+		stopMeasurement := r.earlyExecution.startMeasurement()
 		if result, rejection := r.computeResult(received.parent, resolved.block); rejection == nil {
 			received.block = resolved.block
 			received.result = result
 		}
+		stopMeasurement()
 		err = waitForSync()
 	}
 	return err

@@ -51,7 +51,7 @@ func (r *Replica) BuildProposal(_ context.Context, proposal consensus.Proposal) 
 	for _, repacked := range built.RepackedBundles {
 		r.options.Bodies.AddBundle(repacked)
 	}
-	items := built.Block.EncodeItems(built.Result.Trailer, false)
+	items := built.Block.EncodeItems(built.Result.Trailer)
 	r.cacheExecution(&execution{items: items, block: built.Block, trailer: built.Result.Trailer, result: built.Result})
 	return items, nil
 }

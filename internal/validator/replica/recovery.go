@@ -72,10 +72,7 @@ func (r *Replica) loadCheckpoint(height uint64) error {
 		return err
 	}
 	defer checkpoint.Close()
-	state, err := ledger.ReadSnapshot(r.options.Parameters, checkpoint)
-	if err == nil {
-		err = state.VerifyTrailer(header.Trailer)
-	}
+	state, err := ledger.ReadSnapshot(r.options.Parameters, checkpoint, header.Trailer)
 	if err == nil {
 		r.publishState(logged, state)
 	}

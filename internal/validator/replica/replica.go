@@ -75,8 +75,8 @@ type Options struct {
 	Registerer prometheus.Registerer
 }
 
-// Replica implements consensus.Application. Only Run and GetMaxBlockBytes may be concurrent with its
-// other methods, and RecoverState must precede those.
+// Replica implements consensus.Application. Only Run, GetMaxBlockBytes and GetEarlyExecutionTime may be
+// concurrent with its other methods, and RecoverState must precede those.
 type Replica struct {
 	options     Options
 	metrics     *metrics
@@ -87,6 +87,8 @@ type Replica struct {
 	prefix        atomic.Pointer[prefixExecution]
 	prefixUpdates chan struct{}
 	due           atomic.Pointer[dueWork]
+	// earlyExecution times the execution of bundle orders and previews, without the wait for their bodies.
+	earlyExecution stopwatch
 	// maxUnexpectedBytes is the limit of budget.go for a proposal without pooled bundles.
 	maxUnexpectedBytes int
 
@@ -99,7 +101,7 @@ type Replica struct {
 // New returns a replica without a state, and registers its handlers on options.Mesh.
 func New(options Options) *Replica {
 	r := &Replica{options: options, metrics: newMetrics(options), checkpoints: newCheckpointer(options)}
-	r.maxUnexpectedBytes = unexpectedBytesPerCore * runtime.GOMAXPROCS(0)
+	r.maxUnexpectedBytes = bodies.UnexpectedBytesPerCore * runtime.GOMAXPROCS(0)
 	r.previews.requests = make(chan *preview)
 	r.drafts.options = ledger.ProposalOptions{MaxBytes: maxItemBytes, OnPlan: r.broadcastPreview}
 	r.prefixUpdates = make(chan struct{}, 1)
@@ -121,6 +123,9 @@ func (r *Replica) Run(ctx context.Context) error {
 
 // Height returns the latest finalized height.
 func (r *Replica) Height() uint64 { return r.state.Height() }
+
+// GetEarlyExecutionTime returns the total time spent on executing other validators' blocks before their proposals.
+func (r *Replica) GetEarlyExecutionTime() time.Duration { return r.earlyExecution.getTotal() }
 
 // Parameters returns the ledger's constants.
 func (r *Replica) Parameters() *ledger.Parameters { return r.options.Parameters }
@@ -171,7 +176,7 @@ func (r *Replica) commitBlock(decision consensus.Decision, executed *execution) 
 		Height:              decision.Height,
 		Time:                header.CommitTime(),
 		Proposer:            decision.Proposer[:],
-		Items:               executed.block.EncodeItems(executed.trailer, false),
+		Items:               executed.block.EncodeItems(executed.trailer),
 		BodyDigests:         digests,
 		SignedHeader:        header.Encode(),
 		ChangesValidatorSet: header.ChangesValidators(),

@@ -31,16 +31,11 @@ type fakeMempool struct {
 	refusal error
 }
 
-func (m *fakeMempool) SubmitWithConditions(
-	clientAddress netip.Addr, transactions [][]byte, conditions mempool.Conditions,
-) (results []mempool.Result, err error) {
+func (m *fakeMempool) Submit(clientAddress netip.Addr, transactions [][]byte) (results []mempool.Result, err error) {
 	if !clientAddress.IsLoopback() {
 		return nil, fmt.Errorf("clientAddress is %s, expected a loopback address", clientAddress)
 	}
 	state := m.tip.Latest().State
-	if conditions.MaxHeight != nil && state.Height() > *conditions.MaxHeight {
-		return nil, mempool.ErrNotReady
-	}
 	for _, encoded := range transactions {
 		transaction, err := state.Parameters().PrepareTransaction(encoded)
 		if err == nil {
@@ -74,12 +69,12 @@ func startNode(t testing.TB, ledger *ledgertest.Ledger, configure ...func(*Optio
 	tip.SetReady(true)
 	_, relayHandler := proofrelayv1connect.NewRelayServiceHandler(proofrelayv1connect.UnimplementedRelayServiceHandler{})
 	node := &testNode{t: t, ledger: ledger, Options: Options{
-		LedgerID:     ledger.ID,
-		PrivateKey:   ledger.GetValidatorKey(ledger.State().Validators()[0].PublicKey),
-		Tip:          tip,
-		Store:        storage,
-		Mempool:      &fakeMempool{tip: tip},
-		RelayHandler: relayHandler,
+		LedgerID:        ledger.ID,
+		PrivateKey:      ledger.GetValidatorKey(ledger.State().Validators()[0].PublicKey),
+		Tip:             tip,
+		Store:           storage,
+		Mempool:         &fakeMempool{tip: tip},
+		NewRelayHandler: func(proofrelayv1connect.LedgerServiceHandler) http.Handler { return relayHandler },
 	}}
 	for _, apply := range configure {
 		apply(&node.Options)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/historyapi"
@@ -27,13 +28,13 @@ type Options struct {
 	LedgerID string
 	// NetworkID is what GetStatus reports before the state is loaded.
 	NetworkID protocol.Hash
-	// PrivateKey is the validator's key, which signs statements of non-inclusion.
+	// PrivateKey is the validator's key, which signs attestations of non-inclusion.
 	PrivateKey protocol.PrivateKey
 	Tip        *chain.Tip
 	Store      *store.Store
 	Mempool    Mempool
-	// RelayHandler serves proofrelay.v1.RelayService.
-	RelayHandler http.Handler
+	// NewRelayHandler returns the handler of proofrelay.v1.RelayService.
+	NewRelayHandler func(proofrelayv1connect.LedgerServiceHandler) http.Handler
 	// TLSCertificateFile and TLSKeyFile, if set, enable TLS.
 	TLSCertificateFile string
 	TLSKeyFile         string
@@ -63,7 +64,7 @@ func NewServer(options Options) (*Server, error) {
 	}
 	service := &ledgerService{Options: options, Service: historyapi.New(historySource{options.Store, options.Tip})}
 	routes := apiserver.LedgerRoutes{
-		Ledger: service, Relay: options.RelayHandler, CheckReady: service.checkReady, CheckHealth: options.Tip.CheckHealth,
+		Ledger: service, Relay: options.NewRelayHandler(service), CheckReady: service.checkReady, CheckHealth: options.Tip.CheckHealth,
 	}
 	return &Server{Handler: server.NewLedgerRouter(routes), server: server}, nil
 }

@@ -94,7 +94,7 @@ func TestTLS(t *testing.T) {
 	key, err := x509.MarshalPKCS8PrivateKey(issuer.TLS.Certificates[0].PrivateKey)
 	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), "api.pem")
-	_, err = NewServer(Options{RelayHandler: http.NotFoundHandler(), TLSCertificateFile: path, TLSKeyFile: path})
+	_, err = NewServer(Options{TLSCertificateFile: path, TLSKeyFile: path})
 	require.ErrorContains(t, err, "tls_certificate_file "+path)
 
 	require.NoError(t, os.WriteFile(path, slices.Concat(

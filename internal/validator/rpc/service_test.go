@@ -165,18 +165,6 @@ func TestErrorsNameTheFieldAndValue(t *testing.T) {
 	requireFailure(t, service.GetBlock, &proofrelayv1.GetBlockRequest{Height: 10}, connect.CodeUnavailable, "height 10 is not finalized")
 }
 
-func TestSubmitAppliesMaxHeightOnlyIfItIsSet(t *testing.T) {
-	ledger := ledgertest.NewPair(t, ledgertest.Options{}).Kestrel
-	node := startNode(t, ledger)
-	ledger.CommitEmptyBlocks(1)
-	node.publishBlocks()
-	submit := node.service.SubmitTransactions
-	callMethod(t, submit, &proofrelayv1.SubmitTransactionsRequest{})
-	callMethod(t, submit, &proofrelayv1.SubmitTransactionsRequest{MaxHeight: new(ledger.State().Height())})
-	stale := &proofrelayv1.SubmitTransactionsRequest{MaxHeight: new(uint64(0))}
-	requireFailure(t, submit, stale, connect.CodeUnavailable, "admits no transactions")
-}
-
 func TestSubmitReportsEachTransactionAndOverload(t *testing.T) {
 	ledger := ledgertest.NewPair(t, ledgertest.Options{}).Kestrel
 	valid := ledger.SignOperation(0, ledger.BuildTransfer(1))
@@ -196,4 +184,13 @@ func TestSubmitReportsEachTransactionAndOverload(t *testing.T) {
 	delay, isRetryable := client.GetRetryDelay(err)
 	require.True(t, isRetryable)
 	require.Equal(t, time.Second, delay)
+}
+
+func TestOrderFieldsAreIgnoredUntilVersion3(t *testing.T) {
+	node := startNode(t, ledgertest.NewPair(t, ledgertest.Options{}).Kestrel)
+	callMethod(t, node.service.SubmitTransactions, &proofrelayv1.SubmitTransactionsRequest{})
+	for _, request := range []*proofrelayv1.SubmitTransactionsRequest{{MaxHeight: new(uint64(0))}, {KeepSenderOrder: true}} {
+		require.NoError(t, checkOrderFields(request, protocol.Version2))
+		requireFailure(t, node.service.SubmitTransactions, request, connect.CodeInvalidArgument, "account sequences")
+	}
 }

@@ -13,15 +13,6 @@ func (s *Store) PutBody(digest protocol.Hash, body []byte) error {
 	return s.runOperation(func() error { return s.bodies.Put(digest, body) })
 }
 
-// HasBody reports whether a body is stored under digest.
-func (s *Store) HasBody(digest protocol.Hash) (found bool) {
-	_ = s.runOperation(func() error {
-		found = s.bodies.Has(digest)
-		return nil
-	})
-	return found
-}
-
 // GetBody returns the body stored under digest, or ErrNotFound.
 func (s *Store) GetBody(digest protocol.Hash) (body []byte, err error) {
 	err = s.runOperation(func() error {

@@ -172,7 +172,7 @@ func TestStartUpReadsEachSegmentOnceAndNoBodyLocation(t *testing.T) {
 	require.NoError(t, s.runMaintenance())
 	require.Less(t, otherReadCount.Swap(0), int64(50))
 	for _, digest := range digests {
-		require.True(t, s.HasBody(digest))
+		require.True(t, hasBody(s, digest))
 	}
 	require.Zero(t, otherReadCount.Load(), "a replay must read only the segments, which are now cached")
 }

@@ -243,7 +243,7 @@ func TestTornBodyIsAbsentAndCanBeStoredAgain(t *testing.T) {
 	corruptFiles(t, memory, "bodies")
 
 	s = openStore(t, buildOptions(memory, 0))
-	require.False(t, s.HasBody(digest))
+	require.False(t, hasBody(s, digest))
 	finalizeBlocks(t, s, 20)
 	verifyStore(t, s)
 }

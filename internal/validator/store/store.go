@@ -11,7 +11,7 @@
 // Only the retention deletes history. A snapshot leaves a gap in it, which FillHistoryGap closes.
 //
 // The first I/O error is sticky: Failed is closed, every later call fails, and the directory
-// remains as a crash would have left it. docs/storage.md describes the formats.
+// remains as a crash would have left it. docs/storage.md lists the files.
 package store
 
 import (

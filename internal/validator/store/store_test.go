@@ -106,7 +106,7 @@ func TestUnfinalizedBodiesAreCollectedEvenWithoutRetention(t *testing.T) {
 	verifyBody(t, s, "flood", 0)
 	finalizeBlocks(t, s, 6)
 	digest, body := buildBody("flood", 0)
-	require.False(t, s.HasBody(digest))
+	require.False(t, hasBody(s, digest))
 	_, byteCount := measureFiles(t, memory, "bodies")
 	require.Less(t, byteCount, int64(7*len(body)))
 	verifyStore(t, s)
@@ -131,7 +131,7 @@ func TestBodyFinalizedTwiceSurvivesPruningOfItsFirstBlock(t *testing.T) {
 	require.Equal(t, uint64(11), s.EarliestHeight())
 	verifyBody(t, s, "finalized", 1)
 	finalizeBlocks(t, s, 35)
-	require.False(t, s.HasBody(digest))
+	require.False(t, hasBody(s, digest))
 }
 
 func TestTransactionIDsWithOneIndexKeyAreDistinguished(t *testing.T) {
@@ -273,4 +273,9 @@ func FuzzDecodeBlock(f *testing.F) {
 		require.NoError(t, err)
 		require.Equal(t, block, decoded)
 	})
+}
+
+func hasBody(s *Store, digest protocol.Hash) bool {
+	_, err := s.GetBody(digest)
+	return err == nil
 }

@@ -1,91 +1,97 @@
-// Delays that grow during an outage, so that many wallets do not keep the gateways overloaded.
+// Slowness must not create work. These are the backoff and the retry budget of the Go package internal/endpoints.
 
-import { isLagging, UnavailableError } from "./errors.ts";
+import { hasCause, LagError, OverloadError } from "./errors.ts";
 import { sleep } from "./timers.ts";
 
-export const RETRY_INTERVAL_MS = 250;
-const MAX_DOUBLING_COUNT = 5;
-/** How long a query is repeated while it fails because endpoints are behind. */
-const LAG_TIMEOUT_MS = 5000;
-/** A query that takes this long to fail indicates an outage. */
-const SLOW_FAILURE_MS = 1000;
-const MAX_QUERY_DELAY_MS = 32_000;
-const PROBE_INTERVAL_MS = 2000;
+const MIN_BACKOFF_MS = 250;
+/** Suits endpoints that are down or behind. A retry costs them little, and the caller notices their recovery soon. */
+export const MAX_OUTAGE_BACKOFF_MS = 1000;
+/** Suits endpoints that are slow or refuse work, which every retry prolongs. */
+export const MAX_OVERLOAD_BACKOFF_MS = 32_000;
+const BACKOFF_EXPIRY_MS = 4 * MAX_OVERLOAD_BACKOFF_MS;
+/** How long a query is repeated. */
+const RETRY_TIMEOUT_MS = 5000;
+const OVERLOAD_RETRY_TIMEOUT_MS = 2000;
+const ANSWERS_PER_HEDGE = 5;
+const MAX_SAVED_HEDGES = 32;
 
-/** Doubles delayMs, up to 32 times its value, for each expiry after the first, which suggests only a faulty endpoint. */
-export function applyBackoff(delayMs: number, expiryCount: number): number {
-  return delayMs * 2 ** Math.min(Math.max(expiryCount - 1, 0), MAX_DOUBLING_COUNT);
+/** Returns between 0.5 and 1.5 times meanDelayMs. */
+export function applyJitter(meanDelayMs: number): number {
+  return Math.floor((0.5 + Math.random()) * meanDelayMs);
 }
 
-/** Returns between 0.5 and 1.5 times delayMs. */
-export function applyJitter(delayMs: number): number {
-  return delayMs * (0.5 + Math.random());
-}
+/** Each delay is as long as the failures have lasted, ±50%. So delays double, and concurrent callers count once. */
+export class Backoff {
+  #firstFailureTime = 0;
+  #retryTime = -Infinity;
 
-/** The time counts from the start of the first attempt, so nested calls do not multiply it. */
-export async function retryOnLag<Result>(query: () => Promise<Result>, signal?: AbortSignal): Promise<Result> {
-  const deadline = Date.now() + LAG_TIMEOUT_MS;
-  for (let failureCount = 1; ; failureCount++) {
-    try {
-      return await query();
-    } catch (error) {
-      if (!isLagging(error) || Date.now() >= deadline) throw error;
-    }
-    await sleep(Math.min(applyJitter(applyBackoff(RETRY_INTERVAL_MS, failureCount)), deadline - Date.now()), signal);
+  /** Returns the delay before the next attempt, whose mean is at most maxDelayMs. */
+  recordFailure(maxDelayMs: number): number {
+    const now = Date.now();
+    // The clock can also be set back.
+    if (!this.isFailing || now < this.#firstFailureTime) this.#firstFailureTime = now;
+    const delayMs = applyJitter(Math.min(MIN_BACKOFF_MS + now - this.#firstFailureTime, maxDelayMs));
+    this.#retryTime = now + delayMs;
+    return delayMs;
+  }
+
+  recordSuccess(): void {
+    this.#retryTime = -Infinity;
+  }
+
+  /** Whether there was a recent failure and no success since. */
+  get isFailing(): boolean {
+    return Date.now() - this.#retryTime <= BACKOFF_EXPIRY_MS;
+  }
+
+  get isDelaying(): boolean {
+    return Date.now() >= this.#firstFailureTime && Date.now() < this.#retryTime;
   }
 }
 
 /**
- * Spaces one ledger's queries while they fail, by half of the time that the failures have taken. A failed query has
- * asked every gateway. A probe is one request, and ends the delay when the outage ends.
+ * Limits the attempts that start only because another one is late. Each such hedge is paid for by earlier answers.
+ * One that is answered is refunded, since it shows that one endpoint is slow and not all of them.
  */
-export class QueryBackoff {
-  readonly #probe: () => Promise<boolean>;
-  #outage?: { durationMs: number; retryTime: number; probeTime: number; error: UnavailableError };
+export class RetryBudget {
+  #balance: number;
 
-  constructor(probe: () => Promise<boolean>) {
-    this.#probe = probe;
+  /** The first request can pass a silent third of endpointCount endpoints. */
+  constructor(endpointCount: number) {
+    this.#balance = (Math.floor(endpointCount / 3) + 1) * ANSWERS_PER_HEDGE;
   }
 
-  /** With hasFallback, it throws the latest failure instead of waiting. */
-  async runQuery<Result>(query: () => Promise<Result>, { signal, hasFallback }: RetryOptions): Promise<Result> {
-    for (let outage = this.#outage; outage && Date.now() < outage.retryTime; outage = this.#outage) {
-      if (Date.now() >= outage.probeTime) {
-        outage.probeTime = Infinity;
-        if (await this.#probe()) outage.retryTime = 0;
-        outage.probeTime = Date.now() + applyJitter(PROBE_INTERVAL_MS);
-      } else if (hasFallback) {
-        throw outage.error;
-      } else {
-        await sleep(RETRY_INTERVAL_MS, signal);
-      }
-    }
-    const startTime = Date.now();
+  takeHedge(): boolean {
+    if (this.#balance < ANSWERS_PER_HEDGE) return false;
+    this.#balance -= ANSWERS_PER_HEDGE;
+    return true;
+  }
+
+  recordAnswer(isHedge: boolean): void {
+    this.#balance = Math.min(this.#balance + (isHedge ? ANSWERS_PER_HEDGE : 1), MAX_SAVED_HEDGES * ANSWERS_PER_HEDGE);
+  }
+}
+
+/**
+ * Repeats query while endpoints lag, unless a retry would add to an overload. The time counts from the first attempt,
+ * so a query that has used it up in a nested call is not repeated.
+ */
+export async function retryQuery<Result>(query: () => Promise<Result>, signal?: AbortSignal, isAccepted = () => false): Promise<Result> {
+  const startTime = Date.now();
+  for (const backoff = new Backoff(); ; ) {
     try {
-      const result = await query();
-      this.#outage = undefined;
-      return result;
+      return await query();
     } catch (error) {
-      if (error instanceof UnavailableError) this.#recordFailure(error, startTime);
-      throw error;
+      const isOverloaded = hasCause(error, OverloadError);
+      const remainingMs = startTime + (isOverloaded ? OVERLOAD_RETRY_TIMEOUT_MS : RETRY_TIMEOUT_MS) - Date.now();
+      if (remainingMs <= 0 || !(isOverloaded ? isAccepted() : hasCause(error, LagError))) throw error;
+      await sleep(Math.min(backoff.recordFailure(MAX_OUTAGE_BACKOFF_MS), remainingMs), signal);
     }
-  }
-
-  /** Concurrent queries count once. */
-  #recordFailure(error: UnavailableError, startTime: number): void {
-    const now = Date.now();
-    // fetch reports a network failure as a TypeError.
-    const isUnreachable = error.errors.some(({ cause }: Error) => cause instanceof TypeError);
-    const isOutage = now - startTime >= SLOW_FAILURE_MS || isUnreachable || isLagging(error);
-    if (!isOutage || startTime < (this.#outage?.retryTime ?? 0)) return;
-    const durationMs = (this.#outage?.durationMs ?? 0) + Math.max(now - startTime, SLOW_FAILURE_MS);
-    const delayMs = Math.min(durationMs / 2, MAX_QUERY_DELAY_MS);
-    this.#outage = { durationMs: durationMs + delayMs, retryTime: now + applyJitter(delayMs), probeTime: now + applyJitter(PROBE_INTERVAL_MS), error };
   }
 }
 
 export interface RetryOptions {
   signal?: AbortSignal;
-  /** The caller can do without the result, so a failure is neither delayed nor retried. */
+  /** The caller can do without the result, so a failure is not retried. */
   hasFallback?: boolean;
 }

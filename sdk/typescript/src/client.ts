@@ -1,13 +1,17 @@
 import { requireValid } from "./codec.ts";
-import { Endpoint, EndpointPool } from "./endpoints.ts";
+import { checkInbound } from "./decline.ts";
+import { DepositFollower, type DepositPage, type FollowOptions } from "./deposits.ts";
+import { Endpoint } from "./endpoint.ts";
+import { EndpointPool } from "./endpoints.ts";
 import { RejectionError, sanitizeText, UnavailableError } from "./errors.ts";
 import { formatAddress, parseAddress, type Signer } from "./keys.ts";
 import { Ledger } from "./ledger.ts";
 import { Lookup } from "./lookup.ts";
-import { type Network, parseUrls, selectRoute } from "./network.ts";
+import { type Network, parseGatewayOperators, parseUrls, selectRoute } from "./network.ts";
+import type { WebSocketClass } from "./socket.ts";
 import { type Denom, verifyBalances } from "./state.ts";
 import type { Status } from "./status.ts";
-import { decodeTransaction, MAX_VALIDITY_MS, type SignedTransaction, signTransaction, type UnsignedTransaction } from "./transaction.ts";
+import { decodeTransaction, MAX_SEQUENCED_VALIDITY_MS, MAX_VALIDITY_MS, type SignedTransaction, signTransaction, type UnsignedTransaction } from "./transaction.ts";
 import { parseBytes } from "./transport.ts";
 import { Waiter, type WaitOptions } from "./wait.ts";
 
@@ -23,6 +27,11 @@ export interface ClientOptions {
   useValidators?: boolean;
   /** Replaces the global fetch, for example to add a proxy or a certificate authority. */
   fetch?: typeof fetch;
+  /**
+   * Carries all waits at a gateway on one connection. Without it, each wait is an HTTP stream. The default is the
+   * global WebSocket, unless fetch is set, whose proxy or certificate authority it would bypass.
+   */
+  WebSocket?: WebSocketClass;
 }
 
 export interface CallOptions {
@@ -39,8 +48,10 @@ export interface PaymentRequest {
   /** Paid on top of amount. By default the denom's minimum fee. */
   fee?: bigint;
   memo?: string;
-  /** How long a block can execute the transaction: by default 2 minutes, and at most 5. */
+  /** How long a block can execute the transaction: by default 2 minutes, and at most 5, or 5 days with a sequence. */
   validityMs?: number;
+  /** Makes the payment execute only after the signer's lower numbers, at most one per number. See getAccountSequence. */
+  sequence?: bigint;
 }
 
 export interface TransferRequest extends PaymentRequest {
@@ -59,18 +70,22 @@ export interface Balances {
 /** Only signed bytes can give `not_included`, since it depends on their network, ledger and validity window. */
 type TransactionReference = Pick<SignedTransaction, "encoded"> | { ledgerId: string; id: string };
 
-/** Verifies every answer against the network file. It keeps no connection or timer, and needs no closing. */
+/** Verifies every answer against the network file. It closes idle connections by itself. */
 export class Client {
   readonly #network: Network;
   readonly #ledgers: Ledger[];
 
-  constructor(network: Network, { useValidators = !("location" in globalThis), fetch = globalThis.fetch }: ClientOptions = {}) {
-    const gateways = parseUrls("gateways", network.gateways).map((url) => new Endpoint(url, true, fetch));
+  constructor(network: Network, { useValidators = !("location" in globalThis), fetch, WebSocket }: ClientOptions = {}) {
+    const transports = { fetch: fetch ?? globalThis.fetch, WebSocket: WebSocket ?? (fetch ? undefined : globalThis.WebSocket) };
+    const operators = parseGatewayOperators(network.gateways);
+    const gateways = operators.flatMap((urls, index) => urls.map((url) => new Endpoint(url, { isOperator: true, index }, transports)));
     if (gateways.length === 0) throw new RejectionError("invalid_field", "the network file lists no gateways");
     this.#network = network;
     this.#ledgers = network.ledgers.map((config) => {
-      const validators = parseUrls("endpoints", useValidators ? config.endpoints : []).map((url) => new Endpoint(url, false, fetch));
-      return new Ledger(config, new EndpointPool(config.id, gateways, validators));
+      const urls = parseUrls("endpoints", useValidators ? config.endpoints : []);
+      const validators = urls.map((url, index) => new Endpoint(url, { isOperator: false, index }, transports));
+      const roster = { validatorCount: urls.length, operatorCount: operators.length, hasSingleMember: config.validators.length === 1 };
+      return new Ledger(config, new EndpointPool(config.id, gateways, validators, roster));
     });
   }
 
@@ -88,7 +103,7 @@ export class Client {
     const { height, value } = await ledger.queryLatest(
       (endpoint, minHeight, requestSignal) => {
         const request = { address: formatAddress(ledgerId, address), minHeight: String(minHeight) };
-        return endpoint.callLedger(ledgerId, "GetBalances", request, { signal: requestSignal });
+        return endpoint.getBalances(ledgerId, request, requestSignal);
       },
       ({ trailer }, response) => verifyBalances(trailer.balancesRoot, address, parseBytes(response.proof)),
       { signal, onlyGateway },
@@ -99,12 +114,25 @@ export class Client {
     return { height, amounts: new Map([...value].map(([denomIndex, amount]) => [ledger.denoms[denomIndex].name, amount])) };
   }
 
-  /** Signs a transfer to the receiver's ledger from the other one. It submits nothing. */
+  /** Returns the proven number that the next sequenced payment of an address needs. */
+  async getAccountSequence(addressText: string, { signal }: CallOptions = {}): Promise<bigint> {
+    const { ledgerId, address } = parseAddress(addressText);
+    return (await selectRoute(this.#ledgers, ledgerId)[0].getAccountSequence(address, signal)).value;
+  }
+
+  /** Yields the payments to an address as blocks arrive. It outlasts outages, but fails if every endpoint lacks a block. */
+  followDeposits(addressText: string, options: FollowOptions): AsyncGenerator<DepositPage, never> {
+    const { ledgerId, address } = parseAddress(addressText);
+    return new DepositFollower(selectRoute(this.#ledgers, ledgerId), address).followPages(options);
+  }
+
+  /** Signs a transfer to the receiver's ledger from the other one, unless that ledger's parameters would decline it. It submits nothing. */
   async signTransfer(signer: Signer, request: TransferRequest, { signal }: CallOptions = {}): Promise<SignedTransaction> {
     const [destination, source] = selectRoute(this.#ledgers, parseAddress(request.receiver).ledgerId);
     const timeoutBlocks = countBlocks(destination, "timeoutMs", request.timeoutMs ?? DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS);
-    const [payment, destinationHeight] = await Promise.all([buildPayment(source, request, signal), estimateHeight(destination, signal)]);
-    const transfer = { channelId: request.channelId ?? 0n, timeoutHeight: destinationHeight + 1n + timeoutBlocks };
+    const [payment, tip] = await Promise.all([buildPayment(source, request, signal), estimateTip(destination, signal)]);
+    if (tip.value) checkInbound(payment, destination.id, tip.value);
+    const transfer = { channelId: request.channelId ?? 0n, timeoutHeight: tip.height + 1n + timeoutBlocks };
     return signTransaction(this.#network, signer, { ...payment, transfer });
   }
 
@@ -127,7 +155,7 @@ export class Client {
     return new Waiter(this.#createLookup(transaction), options).run();
   }
 
-  /** Returns the most advanced state that the gateways prove. `unknown` does not mean that the transaction failed. */
+  /** Returns the most advanced state that the endpoints prove. `unknown` does not mean that the transaction failed. */
   async getStatus(transaction: TransactionReference, { signal }: CallOptions = {}): Promise<Status> {
     return this.#createLookup(transaction).getStatus(signal);
   }
@@ -152,22 +180,24 @@ function countBlocks({ config }: Ledger, field: string, durationMs: number, maxD
 
 async function buildPayment(source: Ledger, request: PaymentRequest, signal?: AbortSignal): Promise<UnsignedTransaction> {
   const { receiver, denom, amount, memo } = request;
-  const validityBlocks = countBlocks(source, "validityMs", request.validityMs ?? DEFAULT_VALIDITY_MS, MAX_VALIDITY_MS);
-  const tip = await source.getTip({ signal });
+  const maxValidityMs = request.sequence === undefined ? MAX_VALIDITY_MS : MAX_SEQUENCED_VALIDITY_MS;
+  const validityBlocks = countBlocks(source, "validityMs", request.validityMs ?? DEFAULT_VALIDITY_MS, maxValidityMs);
+  const tip = await source.getSigningTip(typeof request.fee === "bigint" ? undefined : denom, signal);
   const listed = tip.value.find(({ name }) => name === denom);
   if (!listed) {
     const names = tip.value.map(({ name }) => name).join(", ");
     throw new RejectionError("unknown_denom", `denom is "${sanitizeText(denom)}", but the paying ledger ${source.id} has ${names}`);
   }
-  return { ledgerId: source.id, validUntilHeight: tip.height + validityBlocks, receiver, denom, amount, memo, fee: request.fee ?? listed.minimumFee };
+  const sequence = request.sequence === undefined ? undefined : { number: request.sequence, validFromHeight: tip.height };
+  return { ledgerId: source.id, validUntilHeight: tip.height + validityBlocks, sequence, receiver, denom, amount, memo, fee: request.fee ?? listed.minimumFee };
 }
 
-/** Returns the verified tip's height or, while the ledger is unreachable, the current slot, which is never lower. */
-async function estimateHeight(ledger: Ledger, signal?: AbortSignal): Promise<bigint> {
+/** Returns the verified tip or, while the ledger is unreachable, the current slot, which is never lower. */
+async function estimateTip(ledger: Ledger, signal?: AbortSignal): Promise<{ height: bigint; value?: Denom[] }> {
   try {
-    return (await ledger.getTip({ signal, hasFallback: true })).height;
+    return await ledger.getTip({ signal, hasFallback: true });
   } catch (error) {
     if (!(error instanceof UnavailableError)) throw error;
-    return BigInt(Math.max(0, Math.floor((Date.now() - ledger.config.genesisTimeMs) / ledger.config.blockIntervalMs)));
+    return { height: BigInt(Math.max(0, Math.floor((Date.now() - ledger.config.genesisTimeMs) / ledger.config.blockIntervalMs))) };
   }
 }

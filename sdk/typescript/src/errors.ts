@@ -11,10 +11,22 @@ export class UnavailableError extends AggregateError {
 /** An endpoint answers, but lacks a block that it normally gets within moments. */
 export class LagError extends Error {}
 
-/** Reports whether a LagError is among the causes of error. */
-export function isLagging(error: unknown): boolean {
-  if (error instanceof UnavailableError) return error.errors.some(isLagging);
-  return error instanceof LagError || (error instanceof Error && isLagging(error.cause));
+/** An endpoint refuses work, closes the connection or is silent. fetch cannot tell a closed connection from a missing server. */
+export class OverloadError extends Error {}
+
+function listCauses(error: unknown): Error[] {
+  if (error instanceof UnavailableError) return error.errors.flatMap(listCauses);
+  return error instanceof Error ? [error, ...listCauses(error.cause)] : [];
+}
+
+/** Reports whether error, or one of its causes, has type. */
+export function hasCause(error: unknown, type: new () => object): boolean {
+  return listCauses(error).some((cause) => cause instanceof type);
+}
+
+/** Reports whether error shows an overload by more than a failed connection, whose server may be down. */
+export function isCertainOverload(error: unknown): boolean {
+  return listCauses(error).some((cause) => cause instanceof OverloadError && !cause.cause);
 }
 
 /**

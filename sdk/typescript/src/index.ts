@@ -1,10 +1,11 @@
 export { type Balances, type CallOptions, Client, type ClientOptions, type PaymentRequest, type TransferRequest } from "./client.ts";
+export type { Deposit, DepositPage, FollowOptions } from "./deposits.ts";
 export { InvalidProofError, RejectionError, UnavailableError } from "./errors.ts";
 export { createSigner, generateSeed, getAddress, parseKeyFile, type Signer } from "./keys.ts";
 export { type LedgerConfig, type Network, parseNetwork } from "./network.ts";
 export { type SigningSet, type VerifiedProof, verifyProofFile } from "./proof-file.ts";
 export { type Denom, formatAmount } from "./state.ts";
-export type { Milestone, ProvenPayment, State, Status } from "./status.ts";
+export type { Decline, DeclineCause, Milestone, ProvenPayment, State, Status } from "./status.ts";
 export { decodeTransaction, type SignedTransaction, signTransaction, type UnsignedTransaction } from "./transaction.ts";
 export type { Validator } from "./validators.ts";
 export type { WaitOptions } from "./wait.ts";

@@ -5,21 +5,22 @@
 //  2. A quorum of endpoints names the current set, and more than a third of that set is among the signers. Failing
 //     that, a quorum must serve the same block.
 
-import { hex } from "@scure/base";
-import { retryOnLag, type RetryOptions } from "./backoff.ts";
+import { base64, hex } from "@scure/base";
+import { type RetryOptions, retryQuery } from "./backoff.ts";
 import { MAX_HEADER_SIZE, requireValid } from "./codec.ts";
-import type { Endpoint, EndpointPool } from "./endpoints.ts";
-import { LagError, UnavailableError } from "./errors.ts";
+import type { Endpoint } from "./endpoint.ts";
+import type { EndpointPool } from "./endpoints.ts";
+import { isCertainOverload, LagError, UnavailableError } from "./errors.ts";
 import { computeBlockHash, decodeHeader, getCommitTime, requireVersion2, type TrustedHeader, verifyHeader } from "./header.ts";
 import { getNextSlotTime, type LedgerConfig } from "./network.ts";
 import { KnownSets, SetChain } from "./set-chain.ts";
-import { type Denom, verifyDenoms } from "./state.ts";
+import { buildSequenceKey, type Denom, verifyDenoms, verifySequence } from "./state.ts";
 import { runWithTimeout } from "./timers.ts";
 import { type Fields, parseBytes, parseList } from "./transport.ts";
+import { type Claim, ClaimTracker, CONFIRMATION_LIFETIME_MS } from "./trust.ts";
 import type { ValidatorSet } from "./validators.ts";
+import { OVERDUE_DELAY_MS } from "./wait-deadline.ts";
 
-/** How long a quorum's word about the current set is reused. Keys must stay secret for that long after they retire. */
-const CONFIRMATION_LIFETIME_MS = 30_000;
 /** Lets a burst of signing share one request. */
 const MAX_TIP_AGE_MS = 500;
 const MAX_CHANGES_PER_PAGE = 64;
@@ -36,20 +37,36 @@ export class Ledger {
   /** Where the latest wait ended, until a query has used it. */
   watchedGateway?: Endpoint;
   readonly #sets: KnownSets;
+  readonly #claims: ClaimTracker;
   /** When a quorum was last asked for its latest state. */
   #quorumTime = -Infinity;
   #verifiedHeight = 0n;
+  /** The latest endpoint whose header passed the first step, unless it has failed to give a tip since. */
+  #reachableEndpoint?: Endpoint;
 
   constructor(config: LedgerConfig, pool: EndpointPool) {
     this.id = config.id;
     this.config = config;
     this.pool = pool;
     this.#sets = new KnownSets(config);
+    this.#claims = new ClaimTracker(pool.roster, this.#sets.changeHeights);
+  }
+
+  get verifiedHeight(): bigint {
+    return this.#verifiedHeight;
+  }
+
+  /** Checks the first step, and returns the signers. */
+  async #verifySignatures(endpoint: Endpoint, header: TrustedHeader, signal?: AbortSignal): Promise<string[]> {
+    const voters = verifyHeader(header, this.config, await this.#downloadSet(endpoint, header.validatorsHash, signal));
+    this.#sets.recordChange(header);
+    this.#reachableEndpoint = endpoint;
+    return voters;
   }
 
   /** Checks both steps. Unknown set changes are downloaded from endpoint, which supplied header. */
   async authenticateHeader(endpoint: Endpoint, header: TrustedHeader, signal?: AbortSignal): Promise<void> {
-    const voters = verifyHeader(header, this.config, await this.#downloadSet(endpoint, header.validatorsHash, signal));
+    const voters = await this.#verifySignatures(endpoint, header, signal);
     if (!(await this.includesHonestValidator(endpoint, voters, signal))) {
       const requestHash = async (other: Endpoint, requestSignal: AbortSignal) => {
         const response = await other.callLedger(this.id, "GetHeader", { height: String(header.height) }, { signal: requestSignal });
@@ -63,13 +80,30 @@ export class Ledger {
 
   /** Reports whether publicKeys hold more than a third of the set that a quorum of endpoints calls current. */
   async includesHonestValidator(endpoint: Endpoint, publicKeys: string[], signal?: AbortSignal): Promise<boolean> {
-    const checkClaims = async (maxAgeMs: number) => {
-      const requestClaim = async (other: Endpoint) => decodeHeader(parseBytes((await other.getTip(this.id, maxAgeMs)).header)).nextValidatorsHash;
-      const currentHash = await this.pool.findAgreement("agree on the current validator set", requestClaim, signal);
-      return (await this.#downloadSet(endpoint, currentHash, signal)).exceedsThirds(1n, publicKeys);
-    };
-    // The set may have changed since the cached claims, or between them.
-    return (await checkClaims(CONFIRMATION_LIFETIME_MS).catch(() => false)) || checkClaims(0);
+    const { validatorsHash } = await this.confirmCurrentSet(signal);
+    return (await this.#downloadSet(endpoint, validatorsHash, signal)).exceedsThirds(1n, publicKeys);
+  }
+
+  /** Returns the set that a quorum calls current. It sends no request while recent tips confirm one. */
+  async confirmCurrentSet(signal?: AbortSignal): Promise<Claim> {
+    const queryClaims = (maxAgeMs: number) =>
+      this.pool.runQuery({
+        goal: "agree on the current validator set",
+        initialCount: this.pool.quorumSize,
+        send: (endpoint) => this.#requestClaim(endpoint, maxAgeMs),
+        selectResult: () => this.#claims.findConfirmed(Date.now()),
+        signal,
+      });
+    // The set may have changed since the cached tips, or between them.
+    return this.#claims.findConfirmed(Date.now()) ?? queryClaims(CONFIRMATION_LIFETIME_MS).catch(() => queryClaims(0));
+  }
+
+  async #requestClaim(endpoint: Endpoint, maxAgeMs: number): Promise<void> {
+    const { header, requestTimeMs } = await endpoint.getTip(this.id, maxAgeMs);
+    const { height, nextValidatorsHash } = decodeHeader(parseBytes(header));
+    const claim = { validatorsHash: nextValidatorsHash, height, requestTimeMs };
+    if (maxAgeMs === 0 && this.#claims.isOutdated(claim)) throw new LagError(`height ${height} is below a set change of ${this.id}`);
+    this.#claims.recordClaim(endpoint.party, claim);
   }
 
   async #downloadSet(endpoint: Endpoint, hash: string, signal?: AbortSignal): Promise<ValidatorSet> {
@@ -84,14 +118,61 @@ export class Ledger {
   }
 
   async getTip(options: RetryOptions): Promise<{ height: bigint; value: Denom[] }> {
-    const maxAgeMs = Math.min(MAX_TIP_AGE_MS, this.config.blockIntervalMs / 4);
-    const tip = await this.queryLatest(
-      (endpoint) => endpoint.getTip(this.id, maxAgeMs),
-      ({ trailer }, response) => verifyDenoms(trailer.protocolRoot, parseBytes(response.parameters), parseBytes(response.parametersProof)),
-      options,
-    );
-    if (tip.value.length > this.denoms.length) this.denoms = structuredClone(tip.value);
+    const tip = await this.queryLatest((endpoint) => this.#requestTip(endpoint), verifyTipDenoms, options);
+    if (tip.value.length >= this.denoms.length) this.denoms = structuredClone(tip.value);
     return tip;
+  }
+
+  /**
+   * Is getTip, but accepts an unconfirmed tip, so that one reachable endpoint suffices to sign. An overload is the
+   * exception: a wallet must not submit unless it can also confirm the result.
+   *
+   * Retired keys can forge that tip, and any relayer can collect a fee. So only a confirmed tip raises the minimum fee
+   * of defaultFeeDenom, which is undefined if the caller chooses the fee.
+   */
+  async getSigningTip(defaultFeeDenom: string | undefined, signal?: AbortSignal): Promise<{ height: bigint; value: Denom[] }> {
+    try {
+      return await this.getTip({ signal });
+    } catch (error) {
+      const endpoint = this.#reachableEndpoint;
+      if (!(error instanceof UnavailableError) || isCertainOverload(error) || !endpoint) throw error;
+      const tip = await this.#getUnconfirmedTip(endpoint, signal).catch(() => {
+        signal?.throwIfAborted();
+        this.#reachableEndpoint = undefined;
+        throw error;
+      });
+      const listed = tip.value.find(({ name }) => name === defaultFeeDenom);
+      if (listed && listed.minimumFee > this.#getKnownFee(listed.name)) throw error;
+      return tip;
+    }
+  }
+
+  /** Returns the last confirmed minimum fee of denom, or else that of the network file, or 0. */
+  #getKnownFee(denom: string): bigint {
+    return this.denoms.find(({ name }) => name === denom)?.minimumFee ?? this.config.minimumFees?.get(denom) ?? 0n;
+  }
+
+  async #getUnconfirmedTip(endpoint: Endpoint, signal?: AbortSignal): Promise<{ height: bigint; value: Denom[] }> {
+    const response = await this.#requestTip(endpoint);
+    const header = decodeHeader(parseBytes(response.header));
+    requireVersion2(header);
+    requireValid(header.height >= this.#verifiedHeight, `height is ${header.height}, expected at least the verified ${this.#verifiedHeight}`);
+    await this.#verifySignatures(endpoint, header, signal);
+    return { height: header.height, value: verifyTipDenoms(header, response) };
+  }
+
+  #requestTip(endpoint: Endpoint): Promise<Fields> {
+    return endpoint.getTip(this.id, Math.min(MAX_TIP_AGE_MS, this.config.blockIntervalMs / 4));
+  }
+
+  /** Returns the sequence that the next sequenced transaction of address needs. */
+  getAccountSequence(address: Uint8Array, signal?: AbortSignal): Promise<{ height: bigint; value: bigint }> {
+    const request = { key: base64.encode(buildSequenceKey(address)) };
+    return this.queryLatest(
+      (endpoint, _, requestSignal) => endpoint.callLedger(this.id, "GetStateProof", request, { signal: requestSignal }),
+      ({ trailer }, response) => verifySequence(trailer.protocolRoot, address, parseBytes(response.value), parseBytes(response.proof)),
+      { signal },
+    );
   }
 
   /**
@@ -99,7 +180,7 @@ export class Ledger {
    * that the height is recent. The result is never below a header that was verified before the call, so a balance
    * reflects every transfer that the caller has seen.
    *
-   * The answer of onlyGateway suffices if its block is of the current slot, since the schedule rules out a newer one.
+   * The answer of onlyGateway suffices if its block is the latest that is due, since the schedule rules out a newer one.
    * With a wrong clock, it is still at least as high as what a quorum gave within CONFIRMATION_LIFETIME_MS.
    */
   async queryLatest<Value>(
@@ -119,7 +200,8 @@ export class Ledger {
     const startTime = Date.now();
     if (onlyGateway && Math.abs(startTime - this.#quorumTime) < CONFIRMATION_LIFETIME_MS) {
       const answer = await runWithTimeout(WATCHED_GATEWAY_TIMEOUT_MS, options.signal, (signal) => send(onlyGateway, signal)).catch(() => undefined);
-      const isOfCurrentSlot = answer && getNextSlotTime(this.config, getCommitTime(answer.header)) === getNextSlotTime(this.config, startTime);
+      const dueTime = startTime - Math.min(OVERDUE_DELAY_MS, this.config.blockIntervalMs / 2);
+      const isOfCurrentSlot = answer && getNextSlotTime(this.config, getCommitTime(answer.header)) >= getNextSlotTime(this.config, dueTime);
       if (isOfCurrentSlot && answer.height >= minHeight) return answer;
     }
     const queryQuorum = async () => {
@@ -140,6 +222,10 @@ export class Ledger {
       this.#quorumTime = startTime;
       return highest;
     };
-    return options.hasFallback ? queryQuorum() : retryOnLag(queryQuorum, options.signal);
+    return options.hasFallback ? queryQuorum() : retryQuery(queryQuorum, options.signal);
   }
+}
+
+function verifyTipDenoms({ trailer }: TrustedHeader, tip: Fields): Denom[] {
+  return verifyDenoms(trailer.protocolRoot, parseBytes(tip.parameters), parseBytes(tip.parametersProof));
 }

@@ -1,16 +1,24 @@
-// Turns a gateway's report about a transaction into a proven status.
+// Turns an endpoint's report about a transaction into a proven status.
 
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { encodeString, encodeUint, requireValid } from "./codec.ts";
-import type { Endpoint } from "./endpoints.ts";
-import { isValidSignature } from "./keys.ts";
+import type { Endpoint } from "./endpoint.ts";
+import type { Answer } from "./endpoints.ts";
+import { UnavailableError } from "./errors.ts";
+import { MAX_EVENTS_SIZE, verifyBlockEvents } from "./events.ts";
+import { decodeHeader, getCommitTime, requireVersion2 } from "./header.ts";
+import { isValidSignature, parseAddress } from "./keys.ts";
 import type { Ledger } from "./ledger.ts";
-import { hasReached, type Status } from "./status.ts";
-import { MAX_VALIDITY_MS, type SignedTransaction } from "./transaction.ts";
+import { hasReached, isNewer, type State, type Status } from "./status.ts";
+import type { SignedTransaction } from "./transaction.ts";
 import { readTransferProof } from "./transfer-proof.ts";
 import { type Fields, parseBytes, parseFields, parseList, parseUint } from "./transport.ts";
+import { findInclusion, type PacketLocation, queryOutcome } from "./validator-lookup.ts";
 import { MAX_VALIDATORS } from "./validators.ts";
+
+/** How long a gateway may take to index a block that another endpoint has just proven. */
+const INDEX_WAIT_MS = 3000;
 
 /** Returns the name of a TransactionState. */
 export function formatState(state: string): string {
@@ -22,8 +30,14 @@ export class Lookup {
   readonly source: Ledger;
   readonly destination: Ledger;
   readonly id: string;
+  /** The time of the block that included the transaction, once that is proven. */
+  includedTime = Infinity;
   /** The heights that can execute the transaction. They are known only from bytes that hash to id. */
-  readonly #window?: { firstHeight: bigint; lastHeight: bigint };
+  #window?: { firstHeight: bigint; lastHeight: bigint };
+  /** The account sequence of the transaction, until it is known to be used. */
+  #sequence: SignedTransaction["sequence"];
+  /** Set once a validator has proven the inclusion, so that polling does not download its block again. */
+  #inclusion?: { status: Status; location?: PacketLocation };
 
   /** transaction is an ID, or a result of decodeTransaction. */
   constructor([source, destination]: [Ledger, Ledger], transaction: string | SignedTransaction) {
@@ -31,19 +45,89 @@ export class Lookup {
     this.destination = destination;
     this.id = typeof transaction === "string" ? transaction : transaction.id;
     if (typeof transaction !== "string") {
-      const firstHeight = transaction.validUntilHeight - BigInt(Math.floor(MAX_VALIDITY_MS / source.config.blockIntervalMs));
-      this.#window = { firstHeight: firstHeight > 1n ? firstHeight : 1n, lastHeight: transaction.validUntilHeight };
+      this.#window = { firstHeight: transaction.firstValidHeight, lastHeight: transaction.validUntilHeight };
+      this.#sequence = transaction.sequence;
     }
   }
 
   buildRequest(): Fields {
-    return { ledgerId: this.source.id, id: this.id, validUntilHeight: this.#window?.lastHeight.toString() };
+    const window = this.#window && { firstValidHeight: String(this.#window.firstHeight), validUntilHeight: String(this.#window.lastHeight) };
+    return { ledgerId: this.source.id, id: this.id, ...window };
   }
 
-  /** Returns the most advanced status that several gateways prove. */
-  getStatus(signal?: AbortSignal): Promise<Status> {
+  /** Returns the most advanced status that several endpoints prove. */
+  async getStatus(signal?: AbortSignal): Promise<Status> {
+    const status = await this.#queryEndpoints(signal);
+    const lastHeight = hasReached(status.state, "saved") ? undefined : await this.checkSequence(signal);
+    return lastHeight === undefined ? status : this.#queryEndpoints(signal, lastHeight);
+  }
+
+  /**
+   * Ends the window once the account has used the transaction's sequence, since no later block can execute it. An
+   * earlier one may have, so those still need attestations. It returns the new last height if this call ended it.
+   */
+  async checkSequence(signal?: AbortSignal): Promise<bigint | undefined> {
+    if (!this.#sequence || !this.#window) return undefined;
+    const { sender, number } = this.#sequence;
+    const { firstHeight, lastHeight } = this.#window;
+    const { height, value } = await this.source.getAccountSequence(parseAddress(sender).address, signal);
+    if (value <= number) return undefined;
+    this.#sequence = undefined;
+    this.#window = { firstHeight: height < firstHeight ? height : firstHeight, lastHeight: height < lastHeight ? height : lastHeight };
+    return this.#window.lastHeight;
+  }
+
+  #queryEndpoints(signal?: AbortSignal, minHeight?: bigint): Promise<Status> {
+    return this.#queryGateways(signal, minHeight).catch((error: unknown) => {
+      if (!(error instanceof UnavailableError) || this.source.pool.roster.validatorCount === 0) throw error;
+      return this.queryValidators(signal);
+    });
+  }
+
+  /** Returns the status that validators prove. It never has `declined`. */
+  async queryValidators(signal?: AbortSignal): Promise<Status> {
+    const absence = this.#inclusion ? "unknown" : await this.#queryInclusion(signal);
+    if (!this.#inclusion) return { id: this.id, state: absence };
+    const { status, location } = this.#inclusion;
+    if (!location) return status;
+    const settlement = await queryOutcome(this.source, location, false, signal);
+    return { ...status, ...(settlement.state ? settlement : await queryOutcome(this.destination, location, true, signal)) };
+  }
+
+  /** Sets #inclusion, or else returns the state of a transaction that no validator has shown in a block. */
+  #queryInclusion(signal?: AbortSignal): Promise<State> {
+    const { source, destination, id } = this;
+    const signers: string[] = [];
+    const send = async (validator: Endpoint, requestSignal: AbortSignal): Promise<State> => {
+      const request = { ...this.buildRequest(), ledgerId: undefined };
+      const response = await validator.callLedger(source.id, "GetTransaction", request, { signal: requestSignal, maxSize: MAX_EVENTS_SIZE });
+      if (response.block) {
+        const { header, events } = await verifyBlockEvents(source, validator, parseFields(response.block), requestSignal);
+        const { location, ...details } = findInclusion(events, id, { sourceId: source.id, destinationId: destination.id });
+        const status: Status = { id, state: location ? "saved" : "executed", included: { ledgerId: source.id, height: header.height }, ...details };
+        this.#inclusion = { status, location };
+        this.includedTime = getCommitTime(header);
+        return status.state;
+      }
+      if (!response.nonInclusion) return response.pooled ? "pending" : "unknown";
+      signers.push(this.#verifyAttestation({ ...response, signature: response.nonInclusion }));
+      const { header } = await validator.getTip(source.id, 0);
+      return (await this.#provesNonInclusion(validator, signers, header, requestSignal)) ? "not_included" : "unknown";
+    };
+    const selectResult = (answers: Answer<State>[], isLast: boolean) => {
+      const { value } = answers.reduce((first, second) => (hasReached(first.value, second.value) ? first : second));
+      // The attestations of a quorum of hosts may lack a third of the voting power.
+      return hasReached(value, "saved") || (source.pool.isQuorum(answers) && signers.length === 0) || isLast ? value : undefined;
+    };
+    return source.pool.runQuery({ goal: `reported on transaction ${id}`, initialCount: 1, send, selectResult, signal }, source.pool.listValidators());
+  }
+
+  #queryGateways(signal?: AbortSignal, minHeight?: bigint): Promise<Status> {
     const { pool } = this.source;
     const send = async (gateway: Endpoint, requestSignal: AbortSignal) => {
+      if (minHeight !== undefined) {
+        await gateway.callLedger(this.source.id, "WaitForBlock", { afterHeight: String(minHeight - 1n), waitMs: INDEX_WAIT_MS }, { signal: requestSignal });
+      }
       const response = await gateway.callGateway("GetTransferProof", this.buildRequest(), requestSignal);
       return this.verifyUpdate(gateway, parseFields(response.status), requestSignal);
     };
@@ -53,7 +137,7 @@ export class Lookup {
         initialCount: pool.quorumSize,
         send,
         selectResult: (answers, isLast) => {
-          const { value } = answers.reduce((first, second) => (hasReached(first.value.state, second.value.state) ? first : second));
+          const { value } = answers.reduce((first, second) => (isNewer(second.value, first.value) ? second : first));
           return hasReached(value.state) || pool.isQuorum(answers) || isLast ? value : undefined;
         },
         signal,
@@ -66,17 +150,20 @@ export class Lookup {
   async verifyUpdate(gateway: Endpoint, update: Fields, signal?: AbortSignal): Promise<Status> {
     const { source, destination, id } = this;
     if (update.proof) {
-      const { status, headers } = readTransferProof(parseBytes(update.proof), { sourceId: source.id, destinationId: destination.id });
+      const route = { sourceId: source.id, destinationId: destination.id, destinationIntervalMs: destination.config.blockIntervalMs };
+      const { status, headers } = readTransferProof(concatBytes(parseBytes(update.proof), parseBytes(update.declineProof)), route);
       requireValid(status.id === id, `proof is of transaction ${status.id}, expected ${id}`);
       for (const { ledgerId, header } of headers) {
         await (ledgerId === source.id ? source : destination).authenticateHeader(gateway, header, signal);
       }
+      this.includedTime = getCommitTime(headers[0].header);
       return status;
     }
     if (update.state === formatState("not_included")) {
-      const signers = parseList(update.statements, MAX_VALIDATORS).map((statement) => this.#verifyStatement(parseFields(statement)));
-      const isProven = await source.includesHonestValidator(gateway, signers, signal);
-      requireValid(isProven, "the non-inclusion statements do not have more than a third of the current voting power");
+      const signers = parseList(update.statements, MAX_VALIDATORS).map((attestation) => this.#verifyAttestation(parseFields(attestation)));
+      requireValid(signers.length > 0, "the state has no attestation, expected more than a third of the current voting power");
+      const isProven = await this.#provesNonInclusion(gateway, signers, update.header, signal);
+      requireValid(isProven, "the non-inclusion attestations do not have more than a third of the current voting power");
       return { id, state: "not_included" };
     }
     if (update.state === formatState("pending")) return { id, state: "pending" };
@@ -84,14 +171,23 @@ export class Lookup {
     return { id, state: "unknown" };
   }
 
-  /** Returns the public key that signed a statement about the whole validity window. */
-  #verifyStatement(statement: Fields): string {
-    const firstHeight = parseUint(statement.firstHeight);
-    const lastHeight = parseUint(statement.lastHeight);
+  /** A third of a retired set's keys can sign attestations but no header, so stale claims do not suffice for a forgery. */
+  async #provesNonInclusion(endpoint: Endpoint, signers: string[], encodedHeader: unknown, signal?: AbortSignal): Promise<boolean> {
+    const header = decodeHeader(parseBytes(encodedHeader));
+    requireVersion2(header);
+    requireValid(this.#window && header.height >= this.#window.lastHeight, `header ${header.height} is below the end of the validity window`);
+    await this.source.authenticateHeader(endpoint, header, signal);
+    return this.source.includesHonestValidator(endpoint, signers, signal);
+  }
+
+  /** Returns the public key that signed an attestation about the whole validity window. */
+  #verifyAttestation(attestation: Fields): string {
+    const firstHeight = parseUint(attestation.firstHeight);
+    const lastHeight = parseUint(attestation.lastHeight);
     const coversWindow = this.#window && firstHeight <= this.#window.firstHeight && lastHeight >= this.#window.lastHeight;
-    requireValid(coversWindow, `heights ${firstHeight} to ${lastHeight} of a statement do not cover the validity window`);
-    const { publicKey, signature } = parseFields(statement.signature);
-    requireValid(typeof publicKey === "string" && /^[0-9a-f]{64}$/.test(publicKey), "statement has no public key");
+    requireValid(coversWindow, `heights ${firstHeight} to ${lastHeight} of an attestation do not cover the validity window`);
+    const { publicKey, signature } = parseFields(attestation.signature);
+    requireValid(typeof publicKey === "string" && /^[0-9a-f]{64}$/.test(publicKey), "attestation has no public key");
     const signedBytes = concatBytes(
       utf8ToBytes("PRN2"),
       encodeString(this.source.id),
@@ -100,7 +196,7 @@ export class Lookup {
       encodeUint(firstHeight),
       encodeUint(lastHeight),
     );
-    requireValid(isValidSignature(hex.decode(publicKey), signedBytes, parseBytes(signature)), "statement has an invalid signature");
+    requireValid(isValidSignature(hex.decode(publicKey), signedBytes, parseBytes(signature)), "attestation has an invalid signature");
     return publicKey;
   }
 }

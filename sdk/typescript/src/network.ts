@@ -9,8 +9,10 @@ import { isValidSet, type Validator } from "./validators.ts";
 
 const MILLISECONDS_PER_UNIT: Record<string, number> = { ms: 1, s: 1000, m: 60_000, h: 3_600_000 };
 
+export type Schedule = Pick<LedgerConfig, "genesisTimeMs" | "blockIntervalMs">;
+
 export interface Network {
-  /** Base URLs. They are not trusted. */
+  /** One entry per gateway operator: the base URLs of its processes, separated by spaces or commas. They are not trusted. */
   gateways: string[];
   ledgers: [LedgerConfig, LedgerConfig];
 }
@@ -26,6 +28,8 @@ export interface LedgerConfig {
   endpoints: string[];
   /** The set that is trusted at first. */
   validators: Validator[];
+  /** The minimum fee of each denom at genesis. A higher default fee needs a confirmed tip. */
+  minimumFees?: Map<string, bigint>;
 }
 
 type Table = Record<string, unknown>;
@@ -44,7 +48,7 @@ export function parseNetwork(text: string): Network {
   };
   const ledgers = parseList<Table>("ledgers", file.ledgers).map((table) => ({ ...identity, ...parseLedger(table) }));
   requireKey(ledgers.length === 2 && ledgers[0].id !== ledgers[1].id, "ledgers", "2 entries with different IDs");
-  return { gateways: parseUrls("gateways", file.gateways), ledgers: [ledgers[0], ledgers[1]] };
+  return { gateways: parseGatewayOperators(file.gateways).map((urls) => urls.join(" ")), ledgers: [ledgers[0], ledgers[1]] };
 }
 
 function requireKey(isValid: boolean, key: string, expectation: string): asserts isValid {
@@ -75,7 +79,9 @@ function parseLedger(table: Table) {
     return { publicKey: parseHexadecimal("public_key", publicKey), power: BigInt(power) };
   });
   requireKey(isValidSet(validators), "validators", "1 to 100 different keys, each with a power from 1 to 2^40");
-  return { id, blockIntervalMs, endpoints: parseUrls("endpoints", table.endpoints), validators };
+  const denoms = parseList<Table>("denoms", table.denoms).filter(({ minimum_fee: fee }) => /^\d+$/.test(String(fee)));
+  const minimumFees = new Map(denoms.map(({ name, minimum_fee: fee }) => [String(name), BigInt(String(fee))]));
+  return { id, blockIntervalMs, endpoints: parseUrls("endpoints", table.endpoints), validators, minimumFees };
 }
 
 /** Returns the URLs without a trailing slash. A repeated one would count twice toward a quorum. */
@@ -86,6 +92,17 @@ export function parseUrls(key: string, value: unknown): string[] {
   });
   requireKey(new Set(urls.map((url) => url.replace(/^https?/, ""))).size === urls.length, key, "each URL only once");
   return urls;
+}
+
+/** Returns the process URLs of each entry of `gateways`. */
+export function parseGatewayOperators(value: unknown): string[][] {
+  const operators = parseList<unknown>("gateways", value).map((entry) => {
+    const urls = typeof entry === "string" ? entry.match(/[^\s,]+/g) : null;
+    requireKey(urls !== null, "gateways", "strings with one or more http:// or https:// URLs");
+    return parseUrls("gateways", urls);
+  });
+  parseUrls("gateways", operators.flat());
+  return operators;
 }
 
 /** Returns the ledger ledgerId, and then the other one. */
@@ -101,6 +118,6 @@ export function computeChainId({ id, networkId, genesisVersion }: LedgerConfig):
 }
 
 /** Returns the start of the first slot after timeMs, in Unix milliseconds. */
-export function getNextSlotTime({ genesisTimeMs, blockIntervalMs }: LedgerConfig, timeMs: number): number {
+export function getNextSlotTime({ genesisTimeMs, blockIntervalMs }: Schedule, timeMs: number): number {
   return genesisTimeMs + (Math.floor((timeMs - genesisTimeMs) / blockIntervalMs) + 1) * blockIntervalMs;
 }

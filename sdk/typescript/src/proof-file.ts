@@ -25,7 +25,8 @@ export function verifyProofFile(network: Network, contents: Uint8Array): Verifie
     return { ledgerId: reader.readString(), proof: reader.readBytes(), sourceChanges: readChanges(), destinationChanges: readChanges() };
   });
   const [source, destination] = selectRoute(network.ledgers, file.ledgerId);
-  const { status, headers } = readTransferProof(file.proof, { sourceId: source.id, destinationId: destination.id });
+  const route = { sourceId: source.id, destinationId: destination.id, destinationIntervalMs: destination.blockIntervalMs };
+  const { status, headers } = readTransferProof(file.proof, route);
   const signers = headers.map(({ ledgerId, header }) => {
     const sets = new KnownSets(ledgerId === source.id ? source : destination);
     const chain = new SetChain(sets);

@@ -15,6 +15,8 @@ export const MAX_SET_CHANGES = 1 << 14;
  */
 export class KnownSets {
   readonly ledger: LedgerConfig;
+  /** The highest set change that each set is known to have signed. */
+  readonly changeHeights = new Map<string, bigint>();
   readonly #pinned: ValidatorSet;
   readonly #later = new Map<string, ValidatorSet>();
 
@@ -33,9 +35,16 @@ export class KnownSets {
     return set;
   }
 
-  addSet(set: ValidatorSet): void {
-    if (this.#later.size >= 2 * MAX_SET_CHANGES) this.#later.clear();
-    this.#later.set(set.hash, set);
+  /** Records the set change in a verified header, if it has one. */
+  recordChange({ height, trailer, validatorsHash, nextValidatorsHash, nextValidators }: Header): void {
+    if (validatorsHash === nextValidatorsHash) return;
+    if (this.#later.size >= 2 * MAX_SET_CHANGES) {
+      this.#later.clear();
+      this.changeHeights.clear();
+    }
+    this.#later.set(nextValidatorsHash, new ValidatorSet(nextValidators));
+    // A version 1 header names no network, so it must not void a later version's claim.
+    if (trailer && height > (this.changeHeights.get(validatorsHash) ?? 0n)) this.changeHeights.set(validatorsHash, height);
   }
 }
 
@@ -61,9 +70,10 @@ export class SetChain {
     this.requireComplete(change);
     // A change from before the network file's set cannot be verified, but the chain hash of each later one covers it.
     const signers = this.#sets.findSet(change.validatorsHash);
-    if (signers && !this.#sets.findSet(change.nextValidatorsHash)) {
+    const isKnown = this.#sets.findSet(change.nextValidatorsHash) && change.height <= (this.#sets.changeHeights.get(change.validatorsHash) ?? 0n);
+    if (signers && !isKnown) {
       verifyHeader(change, this.#sets.ledger, signers);
-      this.#sets.addSet(new ValidatorSet(change.nextValidators));
+      this.#sets.recordChange(change);
     }
   }
 

@@ -1,16 +1,23 @@
-// Proofs of a ledger's parameters and of balances. Keys and positions are built here, never taken from a proof.
+// Proofs of a ledger's state entries and of balances. Keys and positions are built here, never taken from a proof.
 
 import { equalBytes } from "@noble/curves/utils.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
+import { hex } from "@scure/base";
 import { ADDRESS_SIZE, computeHash, decodeWhole, encodeBytes, HASH_SIZE, Reader, requireEqual, requireValid } from "./codec.ts";
 import { hashLeaf } from "./merkle.ts";
 import { Message } from "./protobuf.ts";
 
 export const PARAMETERS_KEY = Uint8Array.of(6);
-const MAX_DENOMS = 256;
+const SEQUENCE_KEY_PREFIX = 9;
+export const MAX_DENOMS = 256;
 const MAX_STATE_PROOF_SIZE = 16 << 10;
-/** Field numbers of ICS-23's CommitmentProof, ExistenceProof and InnerOp. */
-const ICS23 = { exist: 1, path: 4, prefix: 2, suffix: 3 };
+/** Field numbers of ICS-23's CommitmentProof, NonExistenceProof, ExistenceProof and InnerOp. */
+const ICS23 = { exist: 1, nonexist: 2, left: 2, right: 3, key: 1, value: 2, path: 4, prefix: 2, suffix: 3 };
+
+interface StateEntry {
+  key: Uint8Array;
+  value: Uint8Array;
+}
 
 export interface Denom {
   name: string;
@@ -31,19 +38,63 @@ export function formatAmount(amount: bigint, { name, symbol, decimals }: Pick<De
   return `${amount / scale}${fraction && `.${fraction}`} ${symbol}`;
 }
 
-/** Returns the denoms of the encoded parameters, in the order of their indexes. */
-export function verifyDenoms(protocolRoot: Uint8Array, parameters: Uint8Array, proof: Uint8Array): Denom[] {
+function decodeStateProof(proof: Uint8Array, fieldNumber: number): Message {
   requireValid(proof.length <= MAX_STATE_PROOF_SIZE, `proof has ${proof.length} bytes, expected at most ${MAX_STATE_PROOF_SIZE}`);
-  let node = hashLeaf(encodeBytes(PARAMETERS_KEY), encodeBytes(computeHash(parameters)));
-  for (const encodedStep of new Message(new Message(proof).getBytes(ICS23.exist)).listBytes(ICS23.path)) {
+  return new Message(new Message(proof).getBytes(fieldNumber));
+}
+
+/** Returns the position of the entry: from the root down, 0 for each left child and 1 for each right one. */
+function verifyExistence(protocolRoot: Uint8Array, { key, value }: StateEntry, existence: Message): string {
+  let node = hashLeaf(encodeBytes(key), encodeBytes(computeHash(value)));
+  let position = "";
+  for (const encodedStep of existence.listBytes(ICS23.path)) {
     const step = new Message(encodedStep);
     const prefix = step.getBytes(ICS23.prefix);
     const suffix = step.getBytes(ICS23.suffix);
     const hasOneSibling = prefix.length + suffix.length === 1 + HASH_SIZE && (prefix.length === 1 || suffix.length === 0);
     requireValid(prefix[0] === 1 && hasOneSibling, "proof step is not an inner node of a binary tree");
     node = computeHash(prefix, node, suffix);
+    position = (suffix.length === 0 ? "1" : "0") + position;
   }
   requireEqual("protocol_root", node, protocolRoot);
+  return position;
+}
+
+export function verifyEntry(protocolRoot: Uint8Array, entry: StateEntry, proof: Uint8Array): void {
+  verifyExistence(protocolRoot, entry, decodeStateProof(proof, ICS23.exist));
+}
+
+/** Verifies that key lies between two adjacent entries, so it cannot be below the first or above the last. */
+function verifyAbsence(protocolRoot: Uint8Array, key: Uint8Array, proof: Uint8Array): void {
+  const absence = decodeStateProof(proof, ICS23.nonexist);
+  const [left, right] = [ICS23.left, ICS23.right].map((fieldNumber) => {
+    const existence = new Message(absence.getBytes(fieldNumber));
+    const entry = { key: existence.getBytes(ICS23.key), value: existence.getBytes(ICS23.value) };
+    return { key: hex.encode(entry.key), position: verifyExistence(protocolRoot, entry, existence) };
+  });
+  // Below their last common node, left is the last leaf of one subtree, and right the first of the other.
+  const isAdjacent = left.position.replace(/01*$/, "|") === right.position.replace(/10*$/, "|");
+  requireValid(isAdjacent && left.key < hex.encode(key) && hex.encode(key) < right.key, "the proof's neighbors do not enclose the key");
+}
+
+export function buildSequenceKey(address: Uint8Array): Uint8Array {
+  return Uint8Array.of(SEQUENCE_KEY_PREFIX, ...address);
+}
+
+/** Returns the next account sequence of address. value is empty while that is 0. */
+export function verifySequence(protocolRoot: Uint8Array, address: Uint8Array, value: Uint8Array, proof: Uint8Array): bigint {
+  const key = buildSequenceKey(address);
+  if (value.length === 0) {
+    verifyAbsence(protocolRoot, key, proof);
+    return 0n;
+  }
+  verifyEntry(protocolRoot, { key, value }, proof);
+  return decodeWhole(value, (reader) => reader.readUint());
+}
+
+/** Returns the denoms of the encoded parameters, in the order of their indexes. */
+export function verifyDenoms(protocolRoot: Uint8Array, parameters: Uint8Array, proof: Uint8Array): Denom[] {
+  verifyEntry(protocolRoot, { key: PARAMETERS_KEY, value: parameters }, proof);
   return decodeWhole(parameters, readDenoms);
 }
 

@@ -36,6 +36,17 @@ export interface ProvenPayment {
   sequence?: bigint;
 }
 
+/** `out_of_order` means that an earlier transfer of the same ordered channel was not credited. */
+export type DeclineCause = "paused" | "unlisted" | "over_limit" | "out_of_order" | "unknown";
+
+export interface Decline {
+  cause: DeclineCause;
+  /** The destination's block that declined the transfer. */
+  height: bigint;
+  /** When the destination reaches timeoutHeight, unless it misses slots. A relayer then proves the refund. */
+  refundTime: Date;
+}
+
 export interface Status {
   id: string;
   state: State;
@@ -44,6 +55,13 @@ export interface Status {
   /** The block that credited, acknowledged or refunded it, as state says. */
   outcome?: Milestone;
   payment?: ProvenPayment;
+  /** With `saved` or `refunded`: the destination has refused to credit the transfer. */
+  declined?: Decline;
+}
+
+/** Reports whether status has a later state than known, or adds a decline to the same state. */
+export function isNewer(status: Status, known: Status): boolean {
+  return !hasReached(known.state, status.state) || (status.state === known.state && !!status.declined && !known.declined);
 }
 
 /** Reports whether state is target, comes after it, or is final. Without a target, only a final state counts. */

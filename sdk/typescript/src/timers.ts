@@ -1,3 +1,5 @@
+import { OverloadError } from "./errors.ts";
+
 /** Calls abort once signal aborts, unless the returned function was called before. */
 export function onAbort(signal: AbortSignal | undefined, abort: (reason: unknown) => void): () => void {
   // AbortSignal.any would leak memory for a signal that outlives many calls.
@@ -23,7 +25,7 @@ export async function sleep(durationMs: number, signal?: AbortSignal): Promise<v
 /** Runs task with a signal that aborts with signal, or after timeoutMs. */
 export async function runWithTimeout<Value>(timeoutMs: number, signal: AbortSignal | undefined, task: (signal: AbortSignal) => Promise<Value>): Promise<Value> {
   const controller = new AbortController();
-  const timer = setTimeout(() => controller.abort(new Error(`no result within ${timeoutMs} ms`)), timeoutMs);
+  const timer = setTimeout(() => controller.abort(new OverloadError(`no result within ${timeoutMs} ms`)), timeoutMs);
   const removeListener = onAbort(signal, (reason) => controller.abort(reason));
   try {
     return await task(controller.signal);

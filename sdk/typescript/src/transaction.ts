@@ -1,15 +1,17 @@
 // Offline signing and decoding of transactions.
 
+import { equalBytes } from "@noble/curves/utils.js";
 import { concatBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { hex } from "@scure/base";
 import { computeHash, encodeAmount, encodeString, encodeUint, PUBLIC_KEY_SIZE, Reader, SIGNATURE_SIZE } from "./codec.ts";
 import { RejectionError, toError } from "./errors.ts";
-import { isValidSignature, parseAddress, type Signer } from "./keys.ts";
+import { getAddress, isValidSignature, parseAddress, type Signer } from "./keys.ts";
 import { type Network, selectRoute } from "./network.ts";
 
 export const OPERATION_TRANSFER = 1;
 export const OPERATION_SEND = 2;
 export const MAX_VALIDITY_MS = 300_000;
+export const MAX_SEQUENCED_VALIDITY_MS = 5 * 24 * 3_600_000;
 const NONCE_SIZE = 16;
 const MAX_MEMO_SIZE = 256;
 
@@ -25,6 +27,8 @@ export interface UnsignedTransaction {
   memo?: string;
   /** Makes it a transfer to the other ledger, which can credit it below timeoutHeight. Otherwise it is a send. */
   transfer?: { channelId: bigint; timeoutHeight: bigint };
+  /** Makes it execute only after the signer's lower numbers, and not below validFromHeight. It needs protocol version 3. */
+  sequence?: { number: bigint; validFromHeight: bigint };
   /** 16 bytes, by default random. */
   nonce?: Uint8Array;
 }
@@ -32,14 +36,18 @@ export interface UnsignedTransaction {
 export interface SignedTransaction {
   id: string;
   ledgerId: string;
+  /** The heights that can execute the transaction. */
+  firstValidHeight: bigint;
   validUntilHeight: bigint;
+  /** Present if the transaction is signed with an account sequence. */
+  sequence?: { sender: string; number: bigint };
   /** Store these bytes before submitting them. The other fields follow from them. */
   encoded: Uint8Array;
 }
 
 /** Each call makes a new payment. To retry, submit the result again instead of signing again. */
 export async function signTransaction(network: Network, signer: Signer, transaction: UnsignedTransaction): Promise<SignedTransaction> {
-  const { ledgerId, transfer, amount, memo = "", nonce = randomBytes(NONCE_SIZE) } = transaction;
+  const { ledgerId, transfer, sequence, amount, memo = "", nonce = randomBytes(NONCE_SIZE) } = transaction;
   const [source, destination] = selectRoute(network.ledgers, ledgerId);
   const receiver = parseAddress(transaction.receiver);
   const receiverLedgerId = transfer ? destination.id : source.id;
@@ -53,10 +61,11 @@ export async function signTransaction(network: Network, signer: Signer, transact
   requireField(isMemoValid, `memo must be at most ${MAX_MEMO_SIZE} bytes of UTF-8 without U+0000`);
 
   const signedBytes = concatBytes(
-    utf8ToBytes("PRT2"),
+    utf8ToBytes(sequence ? "PRT3" : "PRT2"),
     encodeString(ledgerId),
     signer.publicKey,
     hex.decode(source.networkId),
+    ...(sequence ? [encodeUint(sequence.number), encodeUint(sequence.validFromHeight)] : []),
     nonce,
     encodeUint(transaction.validUntilHeight),
     Uint8Array.of(transfer ? OPERATION_TRANSFER : OPERATION_SEND),
@@ -80,7 +89,7 @@ function requireField(isValid: boolean, message: string): void {
  */
 export function decodeTransaction(network: Network, encoded: Uint8Array): SignedTransaction {
   const signedBytes = encoded.subarray(0, -SIGNATURE_SIZE);
-  const { ledgerId, publicKey, networkId, validUntilHeight } = readSignedFields(new Reader(signedBytes));
+  const { ledgerId, publicKey, networkId, sequence, validUntilHeight } = readSignedFields(new Reader(signedBytes));
   if (!isValidSignature(publicKey, signedBytes, encoded.subarray(-SIGNATURE_SIZE))) {
     throw new RejectionError("invalid_signature", "the signature does not match the transaction");
   }
@@ -88,16 +97,22 @@ export function decodeTransaction(network: Network, encoded: Uint8Array): Signed
   if (networkId !== source.networkId) {
     throw new RejectionError("wrong_network", `network_id is ${networkId}, expected ${source.networkId}`);
   }
-  return { id: hex.encode(computeHash(signedBytes)), ledgerId, validUntilHeight, encoded };
+  const windowBlocks = BigInt(Math.floor((sequence ? MAX_SEQUENCED_VALIDITY_MS : MAX_VALIDITY_MS) / source.blockIntervalMs));
+  const lowerBounds = [1n, sequence?.validFromHeight ?? 0n, validUntilHeight - windowBlocks];
+  const firstValidHeight = lowerBounds.reduce((first, second) => (second > first ? second : first));
+  const decoded = { id: hex.encode(computeHash(signedBytes)), ledgerId, firstValidHeight, validUntilHeight, encoded };
+  return sequence ? { ...decoded, sequence: { sender: getAddress(ledgerId, publicKey), number: sequence.number } } : decoded;
 }
 
 function readSignedFields(reader: Reader) {
   try {
-    reader.readFormat("PRT2");
+    const isSequenced = equalBytes(reader.remaining.subarray(0, 4), utf8ToBytes("PRT3"));
+    reader.readFormat(isSequenced ? "PRT3" : "PRT2");
     return {
       ledgerId: reader.readString(),
       publicKey: reader.readFixed(PUBLIC_KEY_SIZE),
       networkId: hex.encode(reader.readHash()),
+      sequence: isSequenced ? { number: reader.readUint(), validFromHeight: reader.readUint() } : undefined,
       nonce: reader.readFixed(NONCE_SIZE),
       validUntilHeight: reader.readUint(),
     };

@@ -1,21 +1,23 @@
-// The four steps under "Transfer proofs" in docs/encoding.md.
+// The steps under "Transfer proofs" in docs/encoding.md.
 
 import { hex } from "@scure/base";
 import { ADDRESS_SIZE, decodeWhole, Reader, requireEqual, requireValid } from "./codec.ts";
-import { decodeHeader, requireVersion2, type TrustedHeader } from "./header.ts";
+import { findDeclineCause, INBOUND_HISTORY_KEY } from "./decline.ts";
+import { decodeHeader, getCommitTime, requireVersion2, type TrustedHeader } from "./header.ts";
 import { formatAddress } from "./keys.ts";
 import { computePathRoot, hashLeaf, type MerklePath, readPath } from "./merkle.ts";
-import type { ProvenPayment, State, Status } from "./status.ts";
+import { verifyEntry } from "./state.ts";
+import type { Decline, ProvenPayment, State, Status } from "./status.ts";
 import { OPERATION_SEND, OPERATION_TRANSFER } from "./transaction.ts";
 
-const EVENT = { transactionsIncluded: 1, batchSent: 2, batchReceived: 3, batchSettled: 4, sendsExecuted: 6 };
+export const EVENT = { transactionsIncluded: 1, batchSent: 2, batchReceived: 3, batchSettled: 4, sendsExecuted: 6 };
 
 interface LeafProof {
   leaf: Uint8Array;
   path: MerklePath;
 }
 
-interface Route {
+export interface Route {
   sourceId: string;
   destinationId: string;
 }
@@ -27,7 +29,7 @@ export interface ConditionalStatus {
 }
 
 /** Checks everything in a transfer proof except its headers, which the caller must verify. */
-export function readTransferProof(encoded: Uint8Array, route: Route): ConditionalStatus {
+export function readTransferProof(encoded: Uint8Array, route: Route & { destinationIntervalMs: number }): ConditionalStatus {
   return decodeWhole(encoded, (reader) => {
     reader.readFormat("PRP1");
     const header = readHeader(reader);
@@ -49,16 +51,43 @@ export function readTransferProof(encoded: Uint8Array, route: Route): Conditiona
       return { status, headers };
     }
 
-    const { payment, ...position } = readPacket(reader, header, inclusion, route);
-    if (!reader.readBool()) return { status: { ...status, state: "saved", payment }, headers };
-    const outcomeHeader = readHeader(reader);
-    const state = readOutcome(reader, outcomeHeader, position);
-    const ledgerId = state === "credited" ? route.destinationId : route.sourceId;
-    return {
-      status: { ...status, state, payment, outcome: { ledgerId, height: outcomeHeader.height } },
-      headers: [...headers, { ledgerId, header: outcomeHeader }],
-    };
+    const packet = readPacket(reader, header, inclusion, route);
+    status.state = "saved";
+    status.payment = packet.payment;
+    if (reader.readBool()) {
+      const outcomeHeader = readHeader(reader);
+      const state = readOutcome(readEntry(reader, outcomeHeader, EVENT.batchReceived, EVENT.batchSettled), packet);
+      requireValid(state, `the outcome does not include packet ${packet.packetIndex}`);
+      const ledgerId = state === "credited" ? route.destinationId : route.sourceId;
+      status.state = state;
+      status.outcome = { ledgerId, height: outcomeHeader.height };
+      headers.push({ ledgerId, header: outcomeHeader });
+    }
+    if (reader.remaining.length > 0) {
+      status.declined = readDecline(reader, packet, route.destinationIntervalMs, () => {
+        const destinationHeader = readHeader(reader);
+        headers.push({ ledgerId: route.destinationId, header: destinationHeader });
+        return destinationHeader;
+      });
+    }
+    return { status, headers };
   });
+}
+
+function readDecline(reader: Reader, packet: ProvenPacket, blockIntervalMs: number, readDestinationHeader: () => TrustedHeader): Decline {
+  const { denom, sequence, timeoutHeight } = packet.payment;
+  reader.readFormat("PRD1");
+  const header = readDestinationHeader();
+  const { height } = header;
+  const isCredited = readOutcome(readEntry(reader, header, EVENT.batchReceived), packet);
+  requireValid(!isCredited && height < timeoutHeight, `block ${height} did not decline packet ${packet.packetIndex}`);
+  const refundTime = new Date(getCommitTime(header) + Number(timeoutHeight - height) * blockIntervalMs);
+  const history = reader.readBytes();
+  if (history.length === 0) return { cause: "unknown", height, refundTime };
+  const historyHeader = readDestinationHeader();
+  requireValid(historyHeader.height >= height, `the inbound history is of height ${historyHeader.height}, expected at least ${height}`);
+  verifyEntry(historyHeader.trailer.protocolRoot, { key: INBOUND_HISTORY_KEY, value: history }, reader.readBytes());
+  return { cause: findDeclineCause(history, { denom, hasPredecessor: packet.isOrdered && sequence > 0n }, height), height, refundTime };
 }
 
 function readHeader(reader: Reader): TrustedHeader {
@@ -81,7 +110,7 @@ function readEntry(reader: Reader, header: TrustedHeader, ...expectedKinds: numb
   return { kind, entry: new Reader(leaf) };
 }
 
-function readPayment(reader: Reader, { sourceId, destinationId }: Route): ProvenPayment {
+export function readPayment(reader: Reader, { sourceId, destinationId }: Route): ProvenPayment {
   return {
     sender: formatAddress(sourceId, reader.readFixed(ADDRESS_SIZE)),
     receiver: formatAddress(destinationId, reader.readFixed(ADDRESS_SIZE)),
@@ -92,38 +121,55 @@ function readPayment(reader: Reader, { sourceId, destinationId }: Route): Proven
   };
 }
 
-function readPacket(reader: Reader, header: TrustedHeader, inclusion: Reader, route: Route) {
-  const batch = readEntry(reader, header, EVENT.batchSent).entry;
-  const batchHeader = batch.remaining;
-  for (const field of ["stream_id", "batch_index"]) {
-    requireValid(batch.readUint() === inclusion.readUint(), `${field} of the batch is not that of the transfer`);
-  }
-  const packetIndex = inclusion.readUint();
-  batch.readBool(); // ordered
-  batch.readUint(); // source_height
-  batch.readUint(); // first_sequence
-  const packetCount = batch.readUint();
-  const { leaf, path } = readLeafProof(reader);
-  requireValid(path.index === packetIndex && path.leafCount === packetCount, `packet is not at index ${packetIndex} of ${packetCount}`);
-  requireEqual("packets_root", computePathRoot(hashLeaf(leaf), path), batch.readHash());
-
-  const payment = decodeWhole(leaf, (packet) => {
-    const common = readPayment(packet, route);
-    requireValid(packet.readByte() === 0, "packet is not of protocol version 2");
-    return { ...common, fee: inclusion.readAmount(), timeoutHeight: packet.readUint(), channelId: packet.readUint(), sequence: packet.readUint() };
-  });
-  return { payment, batchHeader, packetIndex: Number(packetIndex) };
+/** Is much faster than readPayment, which formats two addresses. */
+export function skipPayment(reader: Reader): void {
+  reader.readFixed(2 * ADDRESS_SIZE);
+  // The denom, the amount, the fee and the memo each start with their size.
+  for (let fieldIndex = 0; fieldIndex < 4; fieldIndex++) reader.readBytes();
 }
 
-function readOutcome(reader: Reader, header: TrustedHeader, position: { batchHeader: Uint8Array; packetIndex: number }): State {
-  const { batchHeader, packetIndex } = position;
-  const { kind, entry } = readEntry(reader, header, EVENT.batchReceived, EVENT.batchSettled);
+/** Reads what follows the payment of a packet. */
+export function readPacketFields(reader: Reader) {
+  requireValid(reader.readByte() === 0, "packet is not of protocol version 2");
+  return { timeoutHeight: reader.readUint(), channelId: reader.readUint(), sequence: reader.readUint() };
+}
+
+export function readBatchHeader(reader: Reader) {
+  const start = reader.remaining;
+  return {
+    streamId: reader.readUint(),
+    batchIndex: reader.readUint(),
+    isOrdered: reader.readBool(),
+    sourceHeight: reader.readUint(),
+    firstSequence: reader.readUint(),
+    packetCount: reader.readUint(),
+    packetsRoot: reader.readHash(),
+    encoded: start.subarray(0, start.length - reader.remaining.length),
+  };
+}
+
+function readPacket(reader: Reader, header: TrustedHeader, inclusion: Reader, route: Route) {
+  const { streamId, batchIndex, isOrdered, packetCount, packetsRoot, encoded } = readBatchHeader(readEntry(reader, header, EVENT.batchSent).entry);
+  requireValid(streamId === inclusion.readUint() && batchIndex === inclusion.readUint(), "the ID of the batch is not that of the transfer");
+  const packetIndex = inclusion.readUint();
+  const { leaf, path } = readLeafProof(reader);
+  requireValid(path.index === packetIndex && path.leafCount === packetCount, `packet is not at index ${packetIndex} of ${packetCount}`);
+  requireEqual("packets_root", computePathRoot(hashLeaf(leaf), path), packetsRoot);
+  const payment = decodeWhole(leaf, (packet) => ({ ...readPayment(packet, route), fee: inclusion.readAmount(), ...readPacketFields(packet) }));
+  return { payment, batchHeader: encoded, packetIndex: Number(packetIndex), isOrdered };
+}
+
+type ProvenPacket = ReturnType<typeof readPacket>;
+
+/** Returns undefined if the event has no bit of the packet set. */
+export function readOutcome(
+  { kind, entry }: { kind: number; entry: Reader },
+  { batchHeader, packetIndex }: Pick<ProvenPacket, "batchHeader" | "packetIndex">,
+): State | undefined {
   // After a fork, two different batches can have one ID, so the whole header must match.
   requireEqual("batch_header of the outcome", entry.readFixed(batchHeader.length), batchHeader);
   entry.readUint(); // proof_height
   entry.readFixed(ADDRESS_SIZE); // fee_receiver
   const bitmapStates: State[] = kind === EVENT.batchReceived ? ["credited"] : ["acknowledged", "refunded"];
-  const state = bitmapStates.find(() => (entry.readBytes()[packetIndex >> 3] >> packetIndex % 8) & 1);
-  requireValid(state, `the outcome does not include packet ${packetIndex}`);
-  return state;
+  return bitmapStates.find(() => (entry.readBytes()[packetIndex >> 3] >> packetIndex % 8) & 1);
 }

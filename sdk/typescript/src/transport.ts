@@ -1,18 +1,20 @@
-// The Connect protocol in JSON, over fetch. Every response is bounded in size and time before it is parsed.
+// The Connect protocol in JSON, over fetch. Every response is bounded in size before it is parsed.
 
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { base64 } from "@scure/base";
 import { requireValid } from "./codec.ts";
-import { LagError, sanitizeText } from "./errors.ts";
-import { onAbort } from "./timers.ts";
+import { LagError, OverloadError, sanitizeText } from "./errors.ts";
+import { onAbort, runWithTimeout } from "./timers.ts";
 
-const REQUEST_TIMEOUT_MS = 5000;
+export const REQUEST_TIMEOUT_MS = 5000;
 /** Fits the largest transfer proof or pair of tips in base64. It also bounds a whole stream. */
-const MAX_RESPONSE_SIZE = 512 << 10;
+export const MAX_RESPONSE_SIZE = 512 << 10;
 /** An envelope is one byte of flags and a 4-byte big-endian size. */
 const ENVELOPE_SIZE = 5;
 const FLAG_END_STREAM = 2;
 const STATUS_UNAVAILABLE = 503;
+/** A proxy answers 502 for a connection that its gateway has closed. */
+const OVERLOAD_STATUSES = [429, 502];
 
 /** A JSON message from an untrusted party. A field with a zero value is absent. */
 export type Fields = Record<string, unknown>;
@@ -37,10 +39,10 @@ export function parseUint(value: unknown = "0"): bigint {
   return BigInt(value);
 }
 
-function decodeJson(encoded: Uint8Array): Fields {
+export function parseJson(text: string): Fields {
   let value: unknown = null;
   try {
-    value = JSON.parse(new TextDecoder().decode(encoded));
+    value = JSON.parse(text);
   } catch {
     // The error of JSON.parse would quote the endpoint's bytes.
   }
@@ -48,8 +50,11 @@ function decodeJson(encoded: Uint8Array): Fields {
   return parseFields(value);
 }
 
-function describeFailure({ code, message }: Fields): string {
-  return `${sanitizeText(code)}: ${sanitizeText(message)}`;
+/** Converts the error that ends a Connect stream, or a WalletError. */
+export function convertFailure({ code, message }: Fields): Error {
+  const text = `${sanitizeText(code)}: ${sanitizeText(message)}`;
+  if (code === "resource_exhausted") return new OverloadError(text);
+  return code === "unavailable" ? new LagError(text) : new Error(text);
 }
 
 export interface RequestOptions {
@@ -61,7 +66,7 @@ export interface RequestOptions {
 /** One HTTP request whose response is read in parts. */
 class Exchange {
   buffered: Uint8Array = new Uint8Array();
-  status = 0;
+  #response?: Response;
   readonly #controller = new AbortController();
   readonly #body: Promise<ReadableStreamDefaultReader<Uint8Array> | undefined>;
   readonly #removeListener: () => void;
@@ -73,14 +78,13 @@ class Exchange {
     this.#removeListener = onAbort(signal, (reason) => this.#controller.abort(reason));
     const request = { method: "POST", headers: { "Content-Type": contentType }, body: Uint8Array.from(body) };
     this.#body = fetch(url, { ...request, redirect: "error", credentials: "omit", signal: this.#controller.signal }).then((response) => {
-      this.status = response.status;
+      this.#response = response;
       return response.body?.getReader();
     });
   }
 
   /** Reads until size bytes are buffered or the response ends. */
-  async fillBuffer(size: number, timeoutMs: number): Promise<void> {
-    const timer = setTimeout(() => this.#controller.abort(new Error(`no answer within ${timeoutMs} ms`)), timeoutMs);
+  async fillBuffer(size: number): Promise<void> {
     try {
       const body = await this.#body;
       const chunks = [this.buffered];
@@ -94,9 +98,18 @@ class Exchange {
         chunks.push(chunk);
       }
       if (chunks.length > 1) this.buffered = joinChunks(chunks, bufferedSize);
-    } finally {
-      clearTimeout(timer);
+    } catch (cause) {
+      // fetch reports a network failure as a TypeError.
+      throw cause instanceof TypeError ? new OverloadError(cause.message, { cause }) : cause;
     }
+    if (this.#response?.status !== 200) throw this.#describeStatus();
+  }
+
+  #describeStatus(): Error {
+    const status = this.#response?.status ?? 0;
+    const message = `HTTP status ${status}: ${sanitizeText(new TextDecoder().decode(this.buffered))}`;
+    if (OVERLOAD_STATUSES.includes(status) || this.#response?.headers.has("Retry-After")) return new OverloadError(message);
+    return status === STATUS_UNAVAILABLE ? new LagError(message) : new Error(message);
   }
 
   close(): void {
@@ -116,26 +129,25 @@ function joinChunks(chunks: Uint8Array[], totalSize: number): Uint8Array {
   return joined;
 }
 
-export async function callUnary(url: string, request: Fields, options: RequestOptions): Promise<Fields> {
-  const exchange = new Exchange(url, "application/json", utf8ToBytes(JSON.stringify(request)), options);
-  try {
-    await exchange.fillBuffer(Infinity, REQUEST_TIMEOUT_MS);
-  } finally {
-    exchange.close();
-  }
-  if (exchange.status === 200) return decodeJson(exchange.buffered);
-  const message = `HTTP status ${exchange.status}: ${sanitizeText(new TextDecoder().decode(exchange.buffered))}`;
-  throw exchange.status === STATUS_UNAVAILABLE ? new LagError(message) : new Error(message);
+export function callUnary(url: string, request: Fields, options: RequestOptions): Promise<Fields> {
+  return runWithTimeout(REQUEST_TIMEOUT_MS, options.signal, async (signal) => {
+    const exchange = new Exchange(url, "application/json", utf8ToBytes(JSON.stringify(request)), { ...options, signal });
+    try {
+      await exchange.fillBuffer(Infinity);
+    } finally {
+      exchange.close();
+    }
+    return parseJson(new TextDecoder().decode(exchange.buffered));
+  });
 }
 
-/** Yields the messages of a server stream. It fails if one does not begin within the result of getTimeoutMs. */
-export async function* callStream(url: string, request: Fields, getTimeoutMs: () => number, options: RequestOptions): AsyncGenerator<Fields> {
+/** Yields the messages of a server stream. */
+export async function* callStream(url: string, request: Fields, options: RequestOptions): AsyncGenerator<Fields> {
   const body = concatBytes(new Uint8Array(ENVELOPE_SIZE), utf8ToBytes(JSON.stringify(request)));
   new DataView(body.buffer).setUint32(1, body.length - ENVELOPE_SIZE);
   const exchange = new Exchange(url, "application/connect+json", body, options);
-  const readPart = async (size: number, timeoutMs: number) => {
-    await exchange.fillBuffer(size, timeoutMs);
-    if (exchange.status !== 200) throw new Error(`HTTP status ${exchange.status}`);
+  const readPart = async (size: number) => {
+    await exchange.fillBuffer(size);
     if (exchange.buffered.length < size) throw new Error("stream is truncated");
     const part = exchange.buffered.slice(0, size);
     exchange.buffered = exchange.buffered.subarray(size);
@@ -143,10 +155,10 @@ export async function* callStream(url: string, request: Fields, getTimeoutMs: ()
   };
   try {
     for (;;) {
-      const envelope = await readPart(ENVELOPE_SIZE, getTimeoutMs());
-      const message = decodeJson(await readPart(new DataView(envelope.buffer).getUint32(1), getTimeoutMs()));
+      const envelope = await readPart(ENVELOPE_SIZE);
+      const message = parseJson(new TextDecoder().decode(await readPart(new DataView(envelope.buffer).getUint32(1))));
       if (envelope[0] !== FLAG_END_STREAM) yield message;
-      else if (message.error) throw new Error(describeFailure(parseFields(message.error)));
+      else if (message.error) throw convertFailure(parseFields(message.error));
       else return;
     }
   } finally {

@@ -1,33 +1,19 @@
-// Progress has a proof, so a wait watches a single gateway. It moves to another when that one fails, misses a
-// heartbeat, or shows no progress by the time that the slot schedule expects it.
+// Makes and verifies the requests that wait-rule.ts schedules.
 
 import { base64 } from "@scure/base";
-import { applyBackoff, applyJitter, RETRY_INTERVAL_MS } from "./backoff.ts";
-import type { Endpoint } from "./endpoints.ts";
-import { RejectionError, sanitizeText, toError } from "./errors.ts";
+import type { Endpoint } from "./endpoint.ts";
+import { isCertainOverload, LagError, RejectionError, sanitizeText, toError, UnavailableError } from "./errors.ts";
 import { formatState, type Lookup } from "./lookup.ts";
-import { getNextSlotTime } from "./network.ts";
-import { hasReached, type Status } from "./status.ts";
-import { onAbort, runWithTimeout, sleep } from "./timers.ts";
-import { type Fields, parseFields, parseList } from "./transport.ts";
+import { hasReached, isNewer, type Status } from "./status.ts";
+import { sleep } from "./timers.ts";
+import { MAX_VALIDITY_MS } from "./transaction.ts";
+import { type Fields, parseFields, parseUint } from "./transport.ts";
+import type { Stage } from "./wait-deadline.ts";
+import { type Transaction, UnprovenError, WaitRunner, type Watch } from "./wait-rule.ts";
 
-/** How long after its slot a block's result may arrive. It bounds the delay that withholding one can cause. */
-const OVERDUE_DELAY_MS = 1000;
-/** How long before a slot a submission reliably reaches that slot's block. */
-const SUBMISSION_LEAD_TIME_MS = 300;
-/** Lets the first submission spread among the validators, which then drop the second without verifying it. */
-const BACKUP_DELAY_MS = 700;
-/** The mean time that the second gateway gets, from its first message, to show an overdue state. */
-const RECHECK_DELAY_MS = 1000;
-/** A gateway may announce any heartbeat interval within these bounds. The overdue time bounds the effect of a false one. */
-const MIN_HEARTBEAT_INTERVAL_MS = 1000;
-const MAX_HEARTBEAT_INTERVAL_MS = 15_000;
-/** A stream fails after this many heartbeat intervals of silence. */
-const MAX_SILENT_INTERVALS = 1.8;
-/** Bounds how long a gateway can hold a wait by serving set changes slowly. Verified ones are kept. */
-const VERIFICATION_TIMEOUT_MS = 10_000;
 /** These do not end a wait. An expired transaction is still proven to be executed or not included. */
 const NONFINAL_CODES = ["overloaded", "upgrade_pending", "expired"];
+const VALIDATOR_POLL_INTERVAL_MS = 500;
 
 export interface WaitOptions {
   /** Returns at this state or a later one. By default, only at a final state. */
@@ -35,24 +21,20 @@ export interface WaitOptions {
   /** Without a signal, the wait lasts through any outage. */
   signal?: AbortSignal;
   onProgress?: (status: Status) => void;
-  /** Receives the reason for each move to another gateway. */
+  /** Receives each failure of a gateway. The wait continues at another one. */
   onFailure?: (error: Error, gatewayUrl: string) => void;
 }
 
-export class Waiter {
+export class Waiter implements Transaction<Endpoint, Status> {
   readonly #lookup: Lookup;
   readonly #options: WaitOptions;
   /** The transaction in base64, unless the waiter only observes. */
   readonly #transaction?: string;
-  readonly #startTime = Date.now();
   #status: Status;
-  /** These count the streams that ended so. */
-  #overdueCount = 0;
-  #failureCount = 0;
-  /** The failures since the latest stream that gave two messages. */
-  #recentFailureCount = 0;
-  /** A gateway that missed a deadline may only have been slow, and the next may withhold the state. So a third is asked, once per state. */
-  #recheck: "unused" | "running" | "finished" = "unused";
+  #copyReceiver?: Endpoint;
+  #hasUnprovenClaim = false;
+  /** Whether the latest replacement watch was at a gateway that has not answered its probe. */
+  #isProbeUnanswered = false;
 
   constructor(lookup: Lookup, options: WaitOptions, encoded?: Uint8Array) {
     if (![undefined, "saved", "credited"].includes(options.until)) {
@@ -65,117 +47,122 @@ export class Waiter {
   }
 
   async run(): Promise<Status> {
-    const backup = new AbortController();
-    if (this.#transaction) this.#submitBackup(backup.signal).catch(() => undefined);
-    try {
-      for await (const status of this.#followGateways()) {
-        this.#options.onProgress?.(status);
-        if (hasReached(status.state, this.#options.until)) break;
-      }
-      return this.#status;
-    } finally {
-      backup.abort();
-    }
+    const { source, destination } = this.#lookup;
+    source.pool.hasWaited = true;
+    destination.pool.hasWaited = true;
+    const timing = { source: source.config, destination: destination.config, resendDurationMs: this.#transaction ? MAX_VALIDITY_MS : 0 };
+    await new WaitRunner(this, timing).run(this.#options.signal);
+    return this.#status;
   }
 
-  async *#followGateways(): AsyncGenerator<Status> {
-    const { signal, onFailure } = this.#options;
+  selectEndpoint(previous?: Endpoint): Endpoint {
+    previous?.demote();
+    const { pool } = this.#lookup.source;
+    const gateways = pool.listGateways();
+    const needsValidator = this.#isProbeUnanswered && pool.roster.operatorCount === 1 && pool.roster.validatorCount > 0;
+    this.#isProbeUnanswered = previous !== undefined && !needsValidator;
+    if (needsValidator) return pool.listValidators()[0];
+    const others = gateways.filter(({ party }) => party.index !== previous?.party.index);
+    // If the transaction is not included, the receiver of the copy may have dropped it too, and is skipped once.
+    const suspected = this.#status.included ? undefined : this.#copyReceiver;
+    this.#copyReceiver = undefined;
+    return others.find(({ party }) => party.index !== suspected?.party.index) ?? others.at(0) ?? gateways[0];
+  }
+
+  recordStatus(status: Status, gateway?: Endpoint): { stage: Stage; includedTime: number } {
+    if (isNewer(status, this.#status)) {
+      this.#status = { ...this.#status, ...status };
+      if (status.included && gateway?.isGateway) {
+        this.#lookup.source.watchedGateway = gateway;
+        this.#lookup.destination.watchedGateway = gateway;
+      }
+      this.#options.onProgress?.(this.#status);
+    }
+    return { stage: this.#getStage(), includedTime: this.#lookup.includedTime };
+  }
+
+  #getStage(): Stage {
+    const { state, included } = this.#status;
+    if (hasReached(state, this.#options.until)) return "done";
+    if (!included) return "inclusion";
+    return state === "saved" ? "credit" : "settlement";
+  }
+
+  runWatch(watch: Watch<Endpoint, Status>): Promise<never> {
+    return watch.endpoint.isGateway ? this.#watchGateway(watch) : this.#pollValidators(watch);
+  }
+
+  /** A watch at validators fails over by itself. */
+  async ping(watched: Endpoint, signal: AbortSignal): Promise<void> {
+    if (watched.isGateway) await watched.getHeight(this.#lookup.source.id, signal);
+  }
+
+  async #pollValidators({ signal, reportAnswer, reportStatus }: Watch<Endpoint, Status>): Promise<never> {
+    // The query submits the transaction, and ends the wait if it is rejected.
+    reportAnswer(this.#getStage() === "inclusion");
     for (;;) {
-      const gateways = this.#lookup.source.pool.listGateways();
-      try {
-        yield* this.#followStream(gateways[0]);
-        if (this.#recheck !== "running") this.#overdueCount++;
-        this.#recheck = this.#recheck === "unused" && gateways.length > 1 ? "running" : "finished";
-      } catch (error) {
-        signal?.throwIfAborted();
-        if (error instanceof RejectionError) throw error;
-        onFailure?.(toError(error), gateways[0].url);
-        this.#failureCount++;
-        // The first failure costs no time, because it may be one gateway's fault.
-        if (++this.#recentFailureCount > 1 || this.#failureCount > gateways.length) {
-          await sleep(applyJitter(applyBackoff(RETRY_INTERVAL_MS, this.#recentFailureCount - 1)), signal);
-        }
-      }
-      gateways[0].demote();
+      reportStatus(await this.#lookup.queryValidators(signal));
+      await sleep(VALIDATOR_POLL_INTERVAL_MS, signal);
     }
   }
 
-  /** Yields each later state, and returns once the next one is overdue. */
-  async *#followStream(gateway: Endpoint): AsyncGenerator<Status> {
-    const { signal, until } = this.#options;
-    const { included, state } = this.#status;
-    const request = {
-      ...this.#lookup.buildRequest(),
-      transaction: included ? undefined : this.#transaction,
-      knownState: included && formatState(state),
-      until: until && formatState(until),
-      maxHeartbeatIntervalMs: MAX_HEARTBEAT_INTERVAL_MS,
-      waitedMs: Math.max(Date.now() - this.#startTime, 0),
-    };
-    let intervalMs = 0;
-    const getTimeoutMs = () => MAX_SILENT_INTERVALS * Math.max(intervalMs, applyBackoff(MIN_HEARTBEAT_INTERVAL_MS, this.#failureCount));
-    const stream = new AbortController();
-    const removeListener = onAbort(signal, (reason) => stream.abort(reason));
-    let overdueTime = this.#computeOverdueTime();
-    let overdueTimer: ReturnType<typeof setTimeout> | undefined;
-    let messageCount = 0;
+  async #watchGateway({ endpoint: gateway, isReplacement, signal, reportAnswer, reportStatus }: Watch<Endpoint, Status>): Promise<never> {
+    const { until, onProgress, onFailure } = this.#options;
     try {
-      for await (const update of gateway.watchTransaction(request, getTimeoutMs, stream.signal)) {
-        clearTimeout(overdueTimer);
-        const hasAdvanced = await this.#applyUpdate(gateway, update);
-        if (++messageCount > 1) this.#recentFailureCount = 0;
-        if (hasAdvanced) {
-          overdueTime = this.#computeOverdueTime();
-          yield this.#status;
-        }
-        if (messageCount === 1 && this.#recheck === "running") overdueTime = Math.min(overdueTime, Date.now() + applyJitter(RECHECK_DELAY_MS));
-        if (Date.now() >= overdueTime) return;
-        intervalMs = typeof update.heartbeatIntervalMs === "number" ? Math.min(update.heartbeatIntervalMs, MAX_HEARTBEAT_INTERVAL_MS) : 0;
-        // With the usual interval, the first heartbeat after overdueTime ends the stream, which spreads the reconnections.
-        if (intervalMs > MIN_HEARTBEAT_INTERVAL_MS) {
-          overdueTimer = setTimeout(() => stream.abort(), overdueTime - Date.now() + applyJitter(OVERDUE_DELAY_MS));
-        }
-      }
+      if (isReplacement) reportAnswer(await this.#probeGateway(gateway, signal));
+      const { included, state } = this.#status;
+      const request = {
+        ...this.#lookup.buildRequest(),
+        transaction: included ? undefined : this.#transaction,
+        // Without onProgress nobody would see `pending`, so its message is saved.
+        knownState: formatState(included || onProgress ? state : "pending"),
+        until: until && formatState(until),
+      };
+      for await (const update of gateway.watchTransaction(request, signal)) reportStatus(await this.#verifyUpdate(gateway, update, signal));
+      throw new Error("the watch ended before the awaited state");
     } catch (error) {
-      if (stream.signal.aborted && !signal?.aborted) return;
+      this.#hasUnprovenClaim ||= error instanceof UnprovenError;
+      if (!signal.aborted) onFailure?.(toError(error), gateway.url);
       throw error;
-    } finally {
-      clearTimeout(overdueTimer);
-      removeListener();
     }
-    throw new Error("the stream ended before the awaited state");
   }
 
-  /** Reports whether update has advanced the status. */
-  async #applyUpdate(gateway: Endpoint, update: Fields): Promise<boolean> {
-    const isRejected = update.state === formatState("rejected");
-    const status = await runWithTimeout(VERIFICATION_TIMEOUT_MS, this.#options.signal, (stepSignal) =>
-      isRejected ? this.#resolveRejection(stepSignal) : this.#lookup.verifyUpdate(gateway, update, stepSignal),
-    );
-    if (hasReached(this.#status.state, status.state)) return false;
-    this.#status = status;
-    if (status.included) {
-      this.#recheck = "unused";
-      this.#lookup.source.watchedGateway = gateway;
-      this.#lookup.destination.watchedGateway = gateway;
-    }
-    return true;
+  /** A watch is silent until it has a new state, so this asks for a tip. It reports whether that is past the expiry. */
+  async #probeGateway(gateway: Endpoint, signal: AbortSignal): Promise<boolean> {
+    const stage = this.#getStage();
+    const { id, verifiedHeight } = stage === "credit" ? this.#lookup.destination : this.#lookup.source;
+    const height = await gateway.getHeight(id, signal);
+    // The answer of a stale gateway must not end the watch at one that is merely late.
+    if (height < verifiedHeight) throw new LagError(`height is ${height}, expected at least the verified ${verifiedHeight}`);
+    this.#isProbeUnanswered = false;
+    // A failure is not that of gateway, and the next probe checks again.
+    if (stage === "inclusion") await this.#lookup.checkSequence(signal).catch(() => undefined);
+    const { validUntilHeight } = this.#lookup.buildRequest();
+    return stage === "inclusion" && validUntilHeight !== undefined && height >= parseUint(validUntilHeight);
   }
 
-  #computeOverdueTime(): number {
-    const deciding = this.#status.state === "saved" ? this.#lookup.destination : this.#lookup.source;
-    // When relaying stops, every waiting wallet counts from the same slot.
-    const mayRelayingBeStopped = this.#status.included && this.#overdueCount > 0;
-    const delayMs = mayRelayingBeStopped
-      ? applyJitter(applyBackoff(OVERDUE_DELAY_MS, 2 * this.#overdueCount + 1))
-      : applyBackoff(OVERDUE_DELAY_MS, this.#overdueCount);
-    return getNextSlotTime(deciding.config, Date.now() + SUBMISSION_LEAD_TIME_MS) + delayMs;
+  async #verifyUpdate(gateway: Endpoint, update: Fields, signal: AbortSignal): Promise<Status> {
+    if (update.state === formatState("rejected")) throw new UnprovenError(`the gateway rejects the transaction: ${sanitizeText(parseFields(update.rejection).code)}`);
+    return this.#lookup.verifyUpdate(gateway, update, signal);
   }
 
   /** Throws a rejection only if a quorum gives it, so that one gateway cannot censor the transaction. */
-  async #resolveRejection(signal: AbortSignal): Promise<Status> {
+  async queryStatus(signal: AbortSignal): Promise<Status> {
+    try {
+      const rejection = this.#transaction && this.#hasUnprovenClaim && !this.#status.included ? await this.#submitToQuorum(signal) : null;
+      // Validators refuse some transactions because they have executed them.
+      const status = await this.#lookup.getStatus(signal);
+      if (rejection && !NONFINAL_CODES.includes(rejection.code) && !hasReached(status.state, "saved")) throw rejection;
+      return status;
+    } catch (error) {
+      if (error instanceof UnavailableError) return this.#status;
+      throw error;
+    }
+  }
+
+  #submitToQuorum(signal: AbortSignal): Promise<RejectionError | null> {
     const { pool } = this.#lookup.source;
-    const rejection = await pool.runQuery({
+    return pool.runQuery({
       goal: "agree on a rejection",
       initialCount: pool.quorumSize,
       send: (endpoint, requestSignal) => this.#submitTo(endpoint, requestSignal),
@@ -185,26 +172,23 @@ export class Waiter {
       },
       signal,
     });
-    // Validators refuse some transactions because they have executed them.
-    const status = await this.#lookup.getStatus(signal);
-    if (rejection && !NONFINAL_CODES.includes(rejection.code) && !hasReached(status.state, "saved")) throw rejection;
-    return status;
   }
 
-  /** The first gateway may accept the transaction and drop it, and nothing reveals that before the slot is lost. */
-  async #submitBackup(signal: AbortSignal): Promise<void> {
-    const { pool, config } = this.#lookup.source;
-    const others = pool.listEndpoints().slice(1);
-    await sleep(Math.max(0, Math.min(BACKUP_DELAY_MS, getNextSlotTime(config, Date.now()) - Date.now() - SUBMISSION_LEAD_TIME_MS)), signal);
-    if (this.#status.included) return;
-    const send = (endpoint: Endpoint, requestSignal: AbortSignal) => this.#submitTo(endpoint, requestSignal);
-    await pool.runQuery({ goal: "took the transaction", initialCount: 1, send, selectResult: () => true, signal }, others);
+  async sendCopy(watched: Endpoint, signal: AbortSignal): Promise<void> {
+    const { pool } = this.#lookup.source;
+    const others = pool.listEndpoints().filter(({ isGateway, party }) => !isGateway || party.index !== watched.party.index);
+    const send = (endpoint: Endpoint, requestSignal: AbortSignal) =>
+      this.#submitTo(endpoint, requestSignal).catch((error: unknown) => {
+        // Trying each endpoint of an overloaded ledger would add to its load.
+        if (!isCertainOverload(error)) throw error;
+      });
+    if (!this.#transaction) return;
+    this.#copyReceiver = await pool.askEndpoints({ goal: "took the transaction", initialCount: 1, send, selectResult: ([{ endpoint }]) => endpoint, signal }, others);
   }
 
   /** Returns null if endpoint accepts the transaction. */
   async #submitTo(endpoint: Endpoint, signal: AbortSignal): Promise<RejectionError | null> {
-    const response = await endpoint.callLedger(this.#lookup.source.id, "SubmitTransactions", { transactions: [this.#transaction] }, { signal });
-    const { rejection } = parseFields(parseList(response.results, 1).at(0) ?? null);
+    const { rejection } = await endpoint.submitTransaction(this.#lookup.source.id, this.#transaction, signal);
     if (!rejection) return null;
     const { code, field, reason } = parseFields(rejection);
     return new RejectionError(sanitizeText(code), `${sanitizeText(field)}: ${sanitizeText(reason)}`);

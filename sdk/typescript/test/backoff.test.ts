@@ -2,64 +2,121 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { setImmediate } from "node:timers/promises";
-import { QueryBackoff } from "../src/backoff.ts";
-import { LagError, UnavailableError } from "../src/errors.ts";
-import { Client, createSigner, generateSeed, parseNetwork } from "../src/index.ts";
-import { streamUpdate } from "./faults.ts";
+import { RetryBudget } from "../src/backoff.ts";
+import { Endpoint } from "../src/endpoint.ts";
+import { EndpointPool } from "../src/endpoints.ts";
+import { OverloadError } from "../src/errors.ts";
+import { Client, createSigner, generateSeed, parseNetwork, UnavailableError } from "../src/index.ts";
+import { sleep } from "../src/timers.ts";
+import { runOnMockClock } from "./clock.ts";
+import { createFakeSockets } from "./faults.ts";
 
 const OUTAGE_DURATION_MS = 600_000;
-const TICK_MS = 100;
 
-/** Runs task from time 0 on, and returns the time at which it ended. */
-async function runOnMockClock(context: TestContext, task: (outageEnd: AbortSignal) => Promise<unknown>): Promise<number> {
-  context.mock.timers.enable({ apis: ["setTimeout", "setInterval", "Date"] });
-  const outage = new AbortController();
-  setTimeout(() => outage.abort(), OUTAGE_DURATION_MS);
-  const endTime = task(outage.signal).then(() => Date.now());
-  while ((await Promise.race([endTime, setImmediate(undefined)])) === undefined) context.mock.timers.tick(TICK_MS);
-  return endTime;
-}
+const publicKey = Buffer.from(createSigner(generateSeed()).publicKey).toString("hex");
+const formatLedger = (id: string) => `{ id = "${id}", block_interval = "2s", validators = [{ public_key = "${publicKey}", power = 1 }] }`;
+const network = parseNetwork(`
+  version = 2
+  genesis_version = 2
+  genesis_time = 1970-01-01T00:00:00Z
+  network_id = "${"1".repeat(64)}"
+  gateways = ["http://first.invalid", "http://second.invalid"]
+  ledgers = [${formatLedger("kestrel")}, ${formatLedger("osprey")}]`);
 
-async function countWatches(context: TestContext, respond: (signal: AbortSignal) => Response | Promise<Response>): Promise<number> {
-  const publicKey = Buffer.from(createSigner(generateSeed()).publicKey).toString("hex");
-  const formatLedger = (id: string) => `{ id = "${id}", block_interval = "2s", validators = [{ public_key = "${publicKey}", power = 1 }] }`;
-  const network = parseNetwork(`
-    version = 2
-    genesis_version = 2
-    genesis_time = 1970-01-01T00:00:00Z
-    network_id = "${"1".repeat(64)}"
-    gateways = ["http://first.invalid", "http://second.invalid"]
-    ledgers = [${formatLedger("kestrel")}, ${formatLedger("osprey")}]`);
-  let watchCount = 0;
-  const fetchFunction: typeof fetch = async (_, options) => {
-    watchCount++;
-    return respond(options?.signal as AbortSignal);
-  };
-  const client = new Client(network, { fetch: fetchFunction });
-  await runOnMockClock(context, (signal) => assert.rejects(client.wait({ ledgerId: "kestrel", id: "0".repeat(64) }, { signal }), { name: "AbortError" }));
-  return watchCount;
+function waitThroughOutage(context: TestContext, client: Client): Promise<void> {
+  context.mock.method(Math, "random", () => 0.5);
+  return runOnMockClock(context, {}, () => {
+    const outage = new AbortController();
+    setTimeout(() => outage.abort(), OUTAGE_DURATION_MS);
+    return assert.rejects(client.wait({ ledgerId: "kestrel", id: "0".repeat(64) }, { signal: outage.signal }), { name: "AbortError" });
+  });
 }
 
 await test("a wait backs off while gateways refuse it", async (context) => {
-  const watchCount = await countWatches(context, () => new Response(null, { status: 429 }));
-  assert.ok(watchCount > 50 && watchCount < 110, `${watchCount} watches`);
+  const refuseRequest = context.mock.fn(() => Promise.resolve(new Response(null, { status: 429 })));
+  await waitThroughOutage(context, new Client(network, { fetch: refuseRequest }));
+  // Two at once, eight at doubling intervals up to 64 s, and then one every 32 s.
+  assert.equal(refuseRequest.mock.callCount(), 26);
 });
 
-await test("a wait backs off while its state is overdue, and accepts announced heartbeat intervals", async (context) => {
-  const { WatchTransaction } = streamUpdate({ heartbeatIntervalMs: 15_000 }, 15_000);
-  assert.ok(WatchTransaction);
-  const watchCount = await countWatches(context, WatchTransaction);
-  assert.ok(watchCount > 15 && watchCount < 30, `${watchCount} watches`);
-});
-
-await test("queries back off during an outage and not after it", async (context) => {
-  let failureCount = 0;
-  const endTime = await runOnMockClock(context, async (outageEnd) => {
-    const backoff = new QueryBackoff(() => Promise.resolve(outageEnd.aborted));
-    const query = () => (outageEnd.aborted ? Promise.resolve(true) : Promise.reject(new UnavailableError([new LagError()])));
-    while (!(await backoff.runQuery(query, {}).catch(() => false))) failureCount++;
+await test("a wait backs off while its state is overdue, and closes the sockets that it leaves", async (context) => {
+  let watchCount = 0;
+  const { counts, WebSocket } = createFakeSockets(({ watch }) => {
+    watchCount += Number(Boolean(watch));
+    assert.ok(counts.opened - counts.closed <= 2);
+    return Promise.resolve(watch ? undefined : { tips: { tips: [{ ledgerId: "kestrel" }] } });
   });
-  assert.ok(failureCount < 45, `${failureCount} failed queries`);
-  assert.ok(endTime < OUTAGE_DURATION_MS + 3500, `the first success was at ${endTime} ms`);
+  await waitThroughOutage(context, new Client(network, { WebSocket, fetch: () => Promise.resolve(Response.json({})) }));
+  assert.ok(watchCount > 15 && watchCount < 30, `${watchCount} watches`);
+  assert.ok(counts.closed > 15, `${counts.closed} closed sockets`);
+});
+
+for (const [name, respond, maxRequestCount, maxGapMs] of [
+  ["queries back off while connections are closed", () => Promise.reject(new TypeError("fetch failed")), 2 * 45, 34_000],
+  ["queries notice the end of a lag within seconds", () => Promise.resolve(new Response(null, { status: 503 })), 2 * 900, 1100],
+] as const) {
+  await test(name, async (context) => {
+    context.mock.method(Math, "random", () => 0.5);
+    const requestTimes: number[] = [];
+    const recordRequest = () => {
+      requestTimes.push(Date.now());
+      return respond();
+    };
+    const client = new Client(network, { fetch: recordRequest });
+    await runOnMockClock(context, {}, async () => {
+      while (Date.now() < OUTAGE_DURATION_MS) {
+        await assert.rejects(client.getDenoms("kestrel"), UnavailableError);
+        await sleep(1000);
+      }
+    });
+    assert.ok(requestTimes.length < maxRequestCount, `${requestTimes.length} requests`);
+    assert.ok(requestTimes.every((time, index) => (requestTimes.at(index + 1) ?? OUTAGE_DURATION_MS) - time <= maxGapMs));
+  });
+}
+
+await test("hedges add at most a fifth to the requests, unless they are answered", () => {
+  for (const [isHedgeAnswered, expectedCount] of [[false, 20], [true, 100]] as const) {
+    const budget = new RetryBudget(2);
+    let hedgeCount = 0;
+    for (let index = 0; index < 100; index++) {
+      hedgeCount += Number(budget.takeHedge());
+      budget.recordAnswer(isHedgeAnswered);
+    }
+    assert.equal(hedgeCount, expectedCount);
+  }
+});
+
+await test("a wallet asks two operators first, and every process serves some wallets", async () => {
+  const gateways = ["http://a1.invalid http://a2.invalid http://a3.invalid", "http://b1.invalid http://b2.invalid"];
+  const firstHosts = new Set<string>();
+  for (let index = 0; index < 100; index++) {
+    const hosts: string[] = [];
+    const recordHost: typeof fetch = (url) => {
+      hosts.push(new URL(url as string).host);
+      return Promise.resolve(new Response(null, { status: 429 }));
+    };
+    await assert.rejects(new Client({ ...network, gateways }, { fetch: recordHost }).getDenoms("kestrel"), UnavailableError);
+    assert.notEqual(hosts[0][0], hosts[1][0]);
+    firstHosts.add(hosts[0]).add(hosts[1]);
+  }
+  assert.equal(firstHosts.size, 5);
+});
+
+await test("a wallet that only one of nine processes accepts backs off", async (context) => {
+  context.mock.method(Math, "random", () => 0.5);
+  const gateways = Array.from({ length: 9 }, (_, index) => new Endpoint(`http://${index}.invalid`, { isOperator: true, index: index % 3 }, { fetch }));
+  const pool = new EndpointPool("kestrel", gateways, [], { operatorCount: 3, validatorCount: 0 });
+  let refusalCount = 0;
+  const send = (endpoint: Endpoint) => {
+    if (endpoint === gateways[0]) return Promise.resolve("answer");
+    refusalCount++;
+    return Promise.reject(new OverloadError());
+  };
+  await runOnMockClock(context, {}, async () => {
+    while (Date.now() < OUTAGE_DURATION_MS) {
+      await assert.rejects(pool.findAgreement("agree", send), UnavailableError);
+      await sleep(1000);
+    }
+  });
+  assert.ok(refusalCount <= 26, `${refusalCount} refusals`);
 });

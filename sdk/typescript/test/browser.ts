@@ -22,7 +22,7 @@ export async function runInBrowser(context: TestContext, modules: Record<string,
     return undefined;
   }
   const server = createServer(({ url = "" }, response) => {
-    const policy = "default-src 'self'; connect-src http://127.0.0.1:*";
+    const policy = "default-src 'self'; connect-src http://127.0.0.1:* ws://127.0.0.1:*";
     response.writeHead(200, { "Content-Type": modules[url] ? "text/javascript" : "text/html", "Content-Security-Policy": policy });
     response.end(modules[url] ?? "<!doctype html>");
   }).listen(0, "127.0.0.1");

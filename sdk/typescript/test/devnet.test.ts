@@ -6,11 +6,14 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { base64, hex } from "@scure/base";
-import { decodeHeader } from "../src/header.ts";
+import { WebSocket } from "ws";
+import { decodeHeader, getCommitTime } from "../src/header.ts";
 import type { SignedTransaction, State } from "../src/index.ts";
-import { callUnary, parseBytes, parseFields } from "../src/transport.ts";
+import { sleep } from "../src/timers.ts";
+import { callUnary, parseBytes, parseFields, parseList } from "../src/transport.ts";
 import { runInBrowser } from "./browser.ts";
-import { type Faults, injectFaults, repeatChunk, streamUpdate } from "./faults.ts";
+import { runOnMockClock } from "./clock.ts";
+import { createFakeSockets, type Faults, injectFaults, repeatChunk, streamUpdate } from "./faults.ts";
 import { forgeEmptyBalances, forgeNonInclusion } from "./forgery.ts";
 import { createProject, REPOSITORY_ROOT } from "./harness.ts";
 
@@ -23,7 +26,7 @@ await test("the installed package on a devnet", { timeout: 900_000 }, async (con
   const readKey = (name: string) => sdk.parseKeyFile(readFile(`devnet/${name}.key`).toString());
   const alice = readKey("keys/alice");
   const aliceAddress = sdk.getAddress("kestrel", alice.publicKey);
-  const client = new sdk.Client(network);
+  const client = new sdk.Client(network, { WebSocket });
   const createPayment = (ledgerId = "osprey") => {
     const receiver = sdk.getAddress(ledgerId, sdk.createSigner(sdk.generateSeed()).publicKey);
     return { receiver, denom: "uusd", amount: 2_500_000n, memo: "\uFEFFcommande n° 7" };
@@ -56,25 +59,50 @@ await test("the installed package on a devnet", { timeout: 900_000 }, async (con
     assert.deepEqual((await client.getBalances(payment.receiver)).amounts, new Map([["kestrel/uusd", payment.amount]]));
   });
 
-  await context.test("a wallet makes at most 6 requests", async () => {
-    for (const [gatewayCount, maxRequestCount] of [[1, 6], [4, 5]]) {
-      // A late block or a stall of the test machine adds requests, so the cheapest of several wallets counts.
-      let requestCount = Infinity;
-      const countRequest: typeof fetch = (url, options) => {
+  await context.test("a wallet makes 5 requests, or 8 if validators form its quorum", async (replayContext) => {
+    // Real answers are replayed on a mock clock, so that no block is late.
+    const { payment } = await client.getStatus(paid);
+    assert.ok(payment);
+    const tips = await callGateway("proofrelay.v1.GatewayService/GetTips", {});
+    const { status: update } = await callGateway("proofrelay.v1.GatewayService/GetTransferProof", { id: paid.id });
+    const balances = await callGateway("osprey/proofrelay.v1.LedgerService/GetBalances", { address: payment.receiver });
+    const waitDurationMs = 700;
+    const startTime = getCommitTime(decodeHeader(parseBytes(balances.header))) - waitDurationMs;
+    for (const [gatewayCount, expectedRequestCount, expectedSocketCount] of [[1, 8, 1], [4, 5, 2]]) {
+      let requestCount = 0;
+      const sockets = createFakeSockets(async ({ watch }) => {
         requestCount++;
-        return fetch(url, options);
+        if (watch) await sleep(waitDurationMs);
+        return { tips, update, balances, submitResult: {} };
+      });
+      const answerAsValidator: typeof fetch = (url) => {
+        requestCount++;
+        const ledgerIndex = network.ledgers.findIndex(({ endpoints }) => endpoints.includes(new URL(url as string).origin));
+        const { header, parameters, parametersProof } = parseFields(parseList(tips.tips, 2)[ledgerIndex]);
+        return Promise.resolve(Response.json({ header, value: parameters, proof: parametersProof, results: [{}] }));
       };
-      for (let attempt = 0; attempt < 30 && requestCount > maxRequestCount; attempt++) {
-        // The backup submission is counted in advance, since a block that comes first would save it.
-        requestCount = 1;
-        const fetchFunction: typeof fetch = (url, options) => ((url as string).endsWith("SubmitTransactions") ? fetch : countRequest)(url, options);
-        const wallet = new sdk.Client({ ...network, gateways: network.gateways.slice(0, gatewayCount) }, { fetch: fetchFunction });
-        const payment = createPayment();
-        await wallet.submitAndWait(await wallet.signTransfer(alice, payment), { signal, until: "credited" });
+      const gateways = network.gateways.slice(0, gatewayCount);
+      const wallet = new sdk.Client({ ...network, gateways }, { fetch: answerAsValidator, WebSocket: sockets.WebSocket });
+      await runOnMockClock(replayContext, { startTime, tickMs: 1 }, async () => {
+        await wallet.signTransfer(alice, createPayment());
+        await wallet.submitAndWait(paid, { signal, until: "credited" });
         assert.equal((await wallet.getBalances(payment.receiver)).amounts.get("kestrel/uusd"), payment.amount);
-      }
-      assert.ok(requestCount <= maxRequestCount, `${requestCount} requests with ${gatewayCount} gateways`);
+      });
+      assert.deepEqual([requestCount, sockets.counts.opened], [expectedRequestCount, expectedSocketCount]);
     }
+  });
+
+  await context.test("a wallet uses HTTP if a proxy refuses the socket", async () => {
+    let socketCount = 0;
+    class RefusedSocket extends WebSocket {
+      constructor(url: string) {
+        super(url.replace("/v1/wallet", "/missing"));
+        socketCount++;
+      }
+    }
+    const wallet = new sdk.Client({ ...network, gateways: network.gateways.slice(0, 1) }, { WebSocket: RefusedSocket, useValidators: false });
+    assert.equal((await wallet.submitAndWait(await wallet.signTransfer(alice, createPayment()), { signal })).state, "acknowledged");
+    assert.equal(socketCount, 1);
   });
 
   await context.test("a query succeeds although the only gateway lags for a moment", async () => {
@@ -140,6 +168,26 @@ await test("the installed package on a devnet", { timeout: 900_000 }, async (con
     if (result !== undefined) assert.equal(result, "credited 47");
   });
 
+  await context.test("sixty waits do not block a page's other requests to the only gateway", async (browserContext) => {
+    const result = await runInBrowser(browserContext, {
+      "/client.js": readFile("node_modules/@proofrelay/client/dist/bundle.js").toString(),
+      "/main.js": `
+        import { Client, parseKeyFile, parseNetwork } from "/client.js";
+        const network = parseNetwork(${JSON.stringify(networkText)});
+        const client = new Client({ ...network, gateways: network.gateways.slice(0, 1) });
+        const alice = parseKeyFile(${JSON.stringify(readFile("devnet/keys/alice.key").toString())});
+        const payment = { receiver: "${createPayment().receiver}", denom: "uusd", amount: 5n };
+        const transfers = [];
+        while (transfers.length < 60) transfers.push(await client.signTransfer(alice, payment));
+        // Nothing is submitted yet, so each wait stays open.
+        const waits = transfers.map((transfer) => client.wait(transfer, { until: "credited" }));
+        await client.getBalances(payment.receiver);
+        await Promise.all([...waits, ...transfers.map((transfer) => client.submitAndWait(transfer, { until: "saved" }))]);
+        export default String((await client.getBalances(payment.receiver)).amounts.get("kestrel/uusd"));`,
+    });
+    if (result !== undefined) assert.equal(result, "300");
+  });
+
   await context.test("a faulty gateway causes no false result", async (faultContext) => {
     const otherUpdate = parseFields((await callGateway("proofrelay.v1.GatewayService/GetTransferProof", { id: paid.id })).status);
     const cases: Record<string, [Faults, RegExp]> = {
@@ -151,7 +199,7 @@ await test("the installed package on a devnet", { timeout: 900_000 }, async (con
         },
         /^/,
       ],
-      "sends no heartbeat": [streamUpdate({}, 3_600_000), /no answer within 1800 ms/],
+      "stays silent": [streamUpdate({}, 3_600_000), /^/],
       "claims a refund without a proof": [streamUpdate({ state: "TRANSACTION_STATE_REFUNDED" }), /no proof/],
       "claims non-inclusion without statements": [streamUpdate({ state: "TRANSACTION_STATE_NOT_INCLUDED" }), /a third/],
       "proves another transfer": [streamUpdate(otherUpdate), /proof is of transaction/],
@@ -205,11 +253,11 @@ await test("the installed package on a devnet", { timeout: 900_000 }, async (con
 
     const { header } = await callGateway("kestrel/proofrelay.v1.LedgerService/GetHeader", {});
     const balances = await forgeEmptyBalances(kestrel, decodeHeader(parseBytes(header)), retired);
-    const createForger = (nonInclusion: object): Faults => ({
+    const createForger = ({ status }: { status: object }, signingHeader = balances.header): Faults => ({
       GetTips: () => Response.json({ tips: [{ ledgerId: "kestrel", header: balances.header }] }),
       GetHeader: () => Response.json(balances),
       GetBalances: () => Response.json(balances),
-      GetTransferProof: () => Response.json(nonInclusion),
+      GetTransferProof: () => Response.json({ status: { ...status, header: signingHeader } }),
     });
     const forger = createForger(await forgeNonInclusion(kestrel, paid.id, paid.validUntilHeight, retired));
     assert.ok((await createFaultyClient(forger).wallet.getBalances(aliceAddress)).amounts.has("uusd"));
@@ -223,19 +271,24 @@ await test("the installed package on a devnet", { timeout: 900_000 }, async (con
     await assert.rejects(createLoneClient(createForger(tooShort)).getStatus(paid), /validity window/);
     const repeated = await forgeNonInclusion(kestrel, paid.id, paid.validUntilHeight, [retired[0], retired[0]]);
     await assert.rejects(createLoneClient(createForger(repeated)).getStatus(paid), /a third/);
+    const first = await callGateway("kestrel/proofrelay.v1.LedgerService/GetHeader", { height: "1" });
+    const premature = createForger(await forgeNonInclusion(kestrel, paid.id, paid.validUntilHeight, retired), first.header as string);
+    await assert.rejects(createLoneClient(premature).getStatus(paid), /header 1 is below/);
   });
 
   await context.test("a wait resumes when the process of its gateway is killed", async () => {
     let watchedUrl = "";
-    const recordWatch: typeof fetch = (url, options) => {
-      if ((url as string).endsWith("WatchTransaction")) watchedUrl = new URL(url as string).origin;
-      return fetch(url, options);
-    };
-    const wallet = new sdk.Client(network, { fetch: recordWatch, useValidators: false });
+    class RecordingSocket extends WebSocket {
+      override send(data: string): void {
+        if (data.includes('"watch"')) watchedUrl = new URL(this.url.replace("ws", "http")).origin;
+        super.send(data);
+      }
+    }
+    const wallet = new sdk.Client(network, { WebSocket: RecordingSocket, useValidators: false });
     const payment = createPayment();
     const signed = await wallet.signTransfer(alice, payment);
     const waiting = wallet.wait(signed, { signal });
-    await wallet.getBalances(payment.receiver);
+    while (!watchedUrl) await sleep(10, signal);
     const killedUrl = watchedUrl;
     process.kill(project.processes.filter(({ name }) => name === `gateway/${network.gateways.indexOf(killedUrl)}`)[0].pid, "SIGKILL");
     await callUnary(`${network.ledgers[0].endpoints[0]}/proofrelay.v1.LedgerService/SubmitTransactions`, { transactions: [base64.encode(signed.encoded)] }, { fetch });

@@ -1,4 +1,7 @@
-// Replacements of fetch in which one gateway misbehaves.
+// Replacements of fetch and WebSocket.
+
+import type { WebSocketClass } from "../src/socket.ts";
+import type { Fields } from "../src/transport.ts";
 
 /** Maps a method's name to the faulty gateway's response. */
 export type Faults = Record<string, ((signal: AbortSignal) => Response | Promise<Response>) | undefined>;
@@ -39,4 +42,26 @@ export function streamUpdate(update: object, intervalMs = 200): Faults {
   const envelope = Buffer.alloc(5);
   envelope.writeUInt32BE(message.length, 1);
   return { WatchTransaction: (signal) => repeatChunk(Uint8Array.from(Buffer.concat([envelope, message])), intervalMs, signal) };
+}
+
+/** Returns a WebSocket class that answers each WalletRequest with the result of respond, unless that is undefined. */
+export function createFakeSockets(respond: (request: Fields) => Promise<Fields | undefined>) {
+  const counts = { opened: 0, closed: 0 };
+  class FakeSocket extends EventTarget {
+    constructor() {
+      super();
+      counts.opened++;
+      queueMicrotask(() => this.dispatchEvent(new Event("open")));
+    }
+
+    send(data: string): void {
+      const { requestId, ...request } = JSON.parse(data) as Fields;
+      void respond(request).then((response) => response && this.dispatchEvent(new MessageEvent("message", { data: JSON.stringify({ requestId, ...response }) })));
+    }
+
+    close(): void {
+      counts.closed++;
+    }
+  }
+  return { counts, WebSocket: FakeSocket as unknown as WebSocketClass };
 }

@@ -11,7 +11,7 @@ import type * as Package from "../src/index.ts";
 
 export const REPOSITORY_ROOT = join(import.meta.dirname, "../../..");
 
-export async function createProject(context: TestContext, devnetFlags: string) {
+export async function startDevnet(context: TestContext, devnetFlags: string) {
   const directory = mkdtempSync(join(tmpdir(), "proofrelay-typescript-"));
   const runProgram = async (program: string, programArguments: string[], cwd = directory) =>
     (await promisify(execFile)(program, programArguments, { cwd, env: { ...process.env, PROOFRELAY_NETWORK: "devnet/network.toml" } })).stdout.trim();
@@ -23,12 +23,17 @@ export async function createProject(context: TestContext, devnetFlags: string) {
   await runProgram("go", ["build", "-o", binary, "./cmd/proofrelay"], REPOSITORY_ROOT);
   context.after(() => runCommand("devnet down").finally(() => rmSync(directory, { recursive: true })));
   const devnet = JSON.parse(await runCommand(`devnet up --json --base-port 0 ${devnetFlags}`)) as { processes: { name: string; pid: number }[] };
+  return { directory, processes: devnet.processes, runProgram, runCommand, readFile, writeFile };
+}
 
+export async function createProject(context: TestContext, devnetFlags: string) {
+  const devnet = await startDevnet(context, devnetFlags);
+  const { directory, runProgram, writeFile } = devnet;
   await runProgram("npm", ["pack", "--ignore-scripts=false", "--pack-destination", directory], join(import.meta.dirname, ".."));
   writeFile("package.json", '{ "type": "module" }');
   const archives = readdirSync(directory).filter((name) => name.endsWith(".tgz"));
   await runProgram("npm", ["install", "--prefix", directory, "--prefer-offline", "--ignore-scripts", "--no-audit", ...archives]);
   writeFile("entry.js", 'export * from "@proofrelay/client";');
   const sdk = (await import(pathToFileURL(join(directory, "entry.js")).href)) as typeof Package;
-  return { sdk, processes: devnet.processes, runProgram, runCommand, readFile, writeFile };
+  return { sdk, ...devnet };
 }

@@ -13,7 +13,7 @@ import * as sdk from "../src/index.ts";
 import { parseAddress } from "../src/keys.ts";
 import { computeMerkleRoot, computePathRoot, hashLeaf } from "../src/merkle.ts";
 import { KnownSets, SetChain } from "../src/set-chain.ts";
-import { verifyBalances, verifyDenoms } from "../src/state.ts";
+import { verifyBalances, verifyDenoms, verifySequence } from "../src/state.ts";
 import { ValidatorSet } from "../src/validators.ts";
 import { replaceVotes } from "./forgery.ts";
 
@@ -51,6 +51,31 @@ await test("a network file loads as people save it, or names its invalid key", (
   assert.throws(() => sdk.parseNetwork(networkText.replace("version = 2", "version = 1")), /network upgrade/);
   assert.throws(() => sdk.parseNetwork(networkText.replace(':1"', ':1", "HTTP://127.0.0.1:1/"')), /gateways .* only once/);
   assert.throws(() => sdk.parseNetwork(networkText.replace("power = 10", "power = 0")), /validators/);
+});
+
+await test("a sequenced transfer equals the vector", async () => {
+  const expected = hex.decode(vectors.operations.sequenced_transfer.transaction);
+  const nonceOffset = 4 + 8 + 32 + 32 + 2;
+  const signed = await sdk.signTransaction(network, signer, {
+    ...{ ledgerId: "kestrel", receiver: payment.receiver, denom: "ukes", amount: 100n, fee: 3n, memo: "sequenced" },
+    validUntilHeight: 153n,
+    sequence: { number: 5n, validFromHeight: 3n },
+    transfer: { channelId: 0n, timeoutHeight: 1001n },
+    nonce: expected.subarray(nonceOffset, nonceOffset + 16),
+  });
+  assert.deepEqual([signed.encoded, signed.firstValidHeight], [expected, 3n]);
+});
+
+await test("sequence 0 needs adjacent neighbors that enclose the account's key", () => {
+  const [first, absent, last] = vectors.sequence_proofs;
+  const verify = (key: string, value: string, proof: Uint8Array) => verifySequence(hex.decode(first.root), hex.decode(key).subarray(1), hex.decode(value), proof);
+  assert.equal(verify(first.key, first.value, hex.decode(first.proof)), 1n);
+  assert.equal(verify(absent.key, "", hex.decode(absent.proof)), 0n);
+  assert.throws(() => verify(first.key, "", hex.decode(absent.proof)), /do not enclose/);
+  // These neighbors are genuine and enclose the key, but its entry lies between them.
+  const [left, right] = [absent, last].map(({ proof }) => ics23.CommitmentProof.decode(hex.decode(proof)).nonexist);
+  const forged = ics23.CommitmentProof.encode({ nonexist: { left: left?.left, right: right?.right } }).finish();
+  assert.throws(() => verify(first.key, "", forged), /do not enclose/);
 });
 
 await test("a signed transfer equals the vector", async () => {

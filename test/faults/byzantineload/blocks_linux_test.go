@@ -125,7 +125,7 @@ func (p *byzantineProposer) buildItems(kind string, parent *ledger.State, honest
 	}
 	if kind == emptyBlock {
 		block := &ledger.Block{Proposer: honest.Proposer}
-		return block.EncodeItems(mustSucceed(parent.Execute(block)).Trailer, false)
+		return block.EncodeItems(mustSucceed(parent.Execute(block)).Trailer)
 	}
 	if kind == withheldBodyBlock {
 		block := &ledger.Block{Relays: honest.Relays, Bundles: honest.Bundles}
@@ -133,7 +133,7 @@ func (p *byzantineProposer) buildItems(kind string, parent *ledger.State, honest
 			reference := protocol.BodyReference{Digest: protocol.Hash{index}, Size: 1 << 20}
 			block.Bundles = append(block.Bundles, &ledger.Bundle{Reference: reference})
 		}
-		return block.EncodeItems(protocol.Trailer{}, false)
+		return block.EncodeItems(protocol.Trailer{})
 	}
 	prepared := p.prepared.Swap(nil)
 	if prepared == nil || prepared.parent != parent || prepared.execution.AddBundles(honest.Bundles) != nil {
@@ -149,5 +149,5 @@ func (p *byzantineProposer) buildItems(kind string, parent *ledger.State, honest
 		trailer.EntriesRoot[0] ^= 1
 	}
 	block := &ledger.Block{Relays: honest.Relays, Bundles: slices.Concat(prepared.filler, honest.Bundles)}
-	return block.EncodeItems(trailer, false)
+	return block.EncodeItems(trailer)
 }

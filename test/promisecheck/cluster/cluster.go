@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -19,6 +20,8 @@ import (
 type Cluster struct {
 	// Binary and Directory are absolute paths.
 	Binary, Directory string
+	// PreviousBinary, while it is set, replaces Binary for the genesis and for each process that starts.
+	PreviousBinary string
 	// OnUnexpectedExit is called when a process ends without Kill.
 	OnUnexpectedExit func(error)
 	// CreateNetwork fills these for each ledger. A gateway's two endpoints share one process.
@@ -48,8 +51,14 @@ func (c *Cluster) KillProcesses() {
 
 // RunCommand runs a client command until it exits or ctx ends. It returns the standard output in either case.
 func (c *Cluster) RunCommand(ctx context.Context, arguments ...string) ([]byte, error) {
+	return c.runBinary(ctx, c.Binary, arguments...)
+}
+
+func (c *Cluster) getServerBinary() string { return cmp.Or(c.PreviousBinary, c.Binary) }
+
+func (c *Cluster) runBinary(ctx context.Context, binary string, arguments ...string) ([]byte, error) {
 	var standardError bytes.Buffer
-	command := exec.CommandContext(ctx, c.Binary, arguments...)
+	command := exec.CommandContext(ctx, binary, arguments...)
 	c.configureCommand(command)
 	command.Stderr = &standardError
 	output, err := command.Output()

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/proofrelay/proofrelay/test/promisecheck/wire"
@@ -28,10 +29,13 @@ var (
 type Endpoint struct {
 	*Process
 	Index                      int
-	key                        wire.Key
-	apiAddress, metricsAddress string
+	Key                        wire.Key
+	APIAddress, metricsAddress string
 	// ledgerPath precedes a gateway's LedgerService and RelayService in a URL.
 	ledgerPath string
+	// peerAddresses are the listeners that other validators dial, and blockedPeers is indexed by their Index.
+	peerAddresses []string
+	blockedPeers  []atomic.Bool
 }
 
 // Request is the JSON object of a request.
@@ -46,9 +50,9 @@ func (c *Cluster) getDataDirectory(processName string) string {
 
 func (e *Endpoint) getMethodURL(method string) string {
 	if strings.HasPrefix(method, "GatewayService/") {
-		return "http://" + e.apiAddress + "/proofrelay.v1." + method
+		return "http://" + e.APIAddress + "/proofrelay.v1." + method
 	}
-	return "http://" + e.apiAddress + e.ledgerPath + "/proofrelay.v1." + method
+	return "http://" + e.APIAddress + e.ledgerPath + "/proofrelay.v1." + method
 }
 
 // CallMethod posts request to a method such as "LedgerService/GetStatus" and decodes the answer into response.

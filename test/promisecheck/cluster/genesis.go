@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/proofrelay/proofrelay/test/promisecheck/record"
@@ -44,8 +45,8 @@ metrics_address = %q
 `
 )
 
-// CreateNetwork runs `proofrelay genesis` with validatorCount validators per ledger, and adds their keys and the
-// network ID to ledgers.
+// CreateNetwork runs `proofrelay genesis` with validatorCount validators per ledger, and adds their keys, the
+// network ID and the genesis time to ledgers.
 func (c *Cluster) CreateNetwork(ctx context.Context, ledgers [2]*record.Genesis, validatorCount int) error {
 	addresses, err := findFreeAddresses(len(ledgers)*validatorCount*listenerCount + gatewayCount)
 	if err != nil {
@@ -56,7 +57,7 @@ func (c *Cluster) CreateNetwork(ctx context.Context, ledgers [2]*record.Genesis,
 		name := fmt.Sprintf("gateway-%d", index)
 		process := c.addProcess(name, "gateway", "--listen", address, "--dir", c.getDataDirectory(name))
 		for ledgerIndex, ledger := range ledgers {
-			gateway := &Endpoint{Process: process, Index: validatorCount + index, apiAddress: address, ledgerPath: "/" + ledger.ID}
+			gateway := &Endpoint{Process: process, Index: validatorCount + index, APIAddress: address, ledgerPath: "/" + ledger.ID}
 			c.Gateways[ledgerIndex] = append(c.Gateways[ledgerIndex], gateway)
 		}
 	}
@@ -68,35 +69,40 @@ func (c *Cluster) CreateNetwork(ctx context.Context, ledgers [2]*record.Genesis,
 			name := fmt.Sprintf("%s-%d", ledger.ID, index)
 			validator := &Endpoint{
 				Process: c.addProcess(name, "validator", "--config", c.getNetworkPath(name+".toml")),
-				Index:   index, key: wire.DeriveKey(c.Directory + name), apiAddress: addresses[0], metricsAddress: addresses[3],
+				Index:   index, Key: wire.DeriveKey(c.Directory + name), APIAddress: addresses[0], metricsAddress: addresses[3],
+				peerAddresses: addresses[1:3], blockedPeers: make([]atomic.Bool, validatorCount),
 			}
-			spec = fmt.Appendf(spec, validatorSpec, validator.key.Public, addresses[0], addresses[1], addresses[2], addresses[3])
+			spec = fmt.Appendf(spec, validatorSpec, validator.Key.Public, addresses[0], addresses[1], addresses[2], addresses[3])
 			addresses = addresses[listenerCount:]
-			ledger.Validators = append(ledger.Validators, validator.key.Public)
+			ledger.Validators = append(ledger.Validators, validator.Key.Public)
 			c.Validators[ledgerIndex] = append(c.Validators[ledgerIndex], validator)
 		}
 	}
 	if err := errors.Join(c.writeAccounts(ledgers[0]), c.writeAccounts(ledgers[1]), os.WriteFile(filepath.Join(c.Directory, "spec.toml"), spec, 0o600)); err != nil {
 		return err
 	}
-	if _, err := c.RunCommand(ctx, "genesis", "spec.toml", "--output", c.getNetworkPath("")); err != nil {
+	if _, err := c.runBinary(ctx, c.getServerBinary(), "genesis", "spec.toml", "--output", c.getNetworkPath("")); err != nil {
 		return err
 	}
 	return c.readNetworkFile(ledgers)
 }
 
-// readNetworkFile sets the network ID of ledgers, and writes a copy of the file without gateways.
+// readNetworkFile sets the network ID and the genesis time of ledgers, and writes a copy of the file without gateways.
 func (c *Cluster) readNetworkFile(ledgers [2]*record.Genesis) error {
 	contents, err := os.ReadFile(c.getNetworkPath(networkFileName))
 	if err != nil {
 		return err
 	}
-	match := regexp.MustCompile(`network_id = .([0-9a-f]{64})`).FindSubmatch(contents)
-	if match == nil {
-		return fmt.Errorf("%s has no network_id", networkFileName)
+	idMatch := regexp.MustCompile(`network_id = .([0-9a-f]{64})`).FindSubmatch(contents)
+	timeMatch := regexp.MustCompile(`genesis_time = (\S+)`).FindSubmatch(contents)
+	if idMatch == nil || timeMatch == nil {
+		return fmt.Errorf("%s lacks network_id or genesis_time", networkFileName)
 	}
 	for _, ledger := range ledgers {
-		if _, err := hex.Decode(ledger.NetworkID[:], match[1]); err != nil {
+		if _, err := hex.Decode(ledger.NetworkID[:], idMatch[1]); err != nil {
+			return err
+		}
+		if err := ledger.GenesisTime.UnmarshalText(timeMatch[1]); err != nil {
 			return err
 		}
 	}
@@ -112,14 +118,18 @@ func (c *Cluster) writeAccounts(ledger *record.Genesis) error {
 	return os.WriteFile(filepath.Join(c.Directory, ledger.ID+".csv"), rows, 0o600)
 }
 
-// WriteConfiguration installs the validator's key file and sets its history_retention.
-func (e *Endpoint) WriteConfiguration(historyRetention time.Duration) error {
+// WriteConfiguration installs the validator's key file, sets its history_retention, and routes its connections to
+// peers through links that last until ctx ends.
+func (e *Endpoint) WriteConfiguration(ctx context.Context, historyRetention time.Duration, peers []*Endpoint) error {
 	path := e.cluster.getNetworkPath(e.name)
 	configuration, err := os.ReadFile(path + ".toml")
+	if err == nil {
+		configuration, err = e.routeThroughLinks(ctx, configuration, peers)
+	}
 	if err != nil {
 		return err
 	}
 	configuration = regexp.MustCompile(`history_retention = .*`).ReplaceAll(configuration, fmt.Appendf(nil, "history_retention = %q", historyRetention))
-	keyFile := fmt.Appendf(nil, `{"version": 1, "public_key": "%x", "seed": "%x"}`, e.key.Public, e.key.Private.Seed())
+	keyFile := fmt.Appendf(nil, `{"version": 1, "public_key": "%x", "seed": "%x"}`, e.Key.Public, e.Key.Private.Seed())
 	return errors.Join(os.WriteFile(path+".toml", configuration, 0o600), os.WriteFile(path+".key", keyFile, 0o600))
 }

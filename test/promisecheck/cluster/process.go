@@ -26,7 +26,7 @@ func (p *Process) Start() error {
 		return err
 	}
 	defer logFile.Close()
-	command := exec.Command(p.cluster.Binary, p.arguments...)
+	command := exec.Command(p.cluster.getServerBinary(), p.arguments...)
 	p.cluster.configureCommand(command)
 	command.Stdout = logFile
 	command.Stderr = logFile

@@ -3,6 +3,7 @@
 package overlay
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,12 +20,13 @@ type Edit struct {
 	AddedFile string
 }
 
-// Write stores edits, which have distinct paths, in directory, and returns the value for -overlay.
+// Write applies edits in order, stores the results in directory, and returns the value for -overlay.
 func Write(directory string, edits ...Edit) (string, error) {
 	replacements := map[string]string{}
 	for index, edit := range edits {
+		inputPath := cmp.Or(replacements[edit.Path], edit.Path)
 		replacements[edit.Path] = filepath.Join(directory, fmt.Sprintf("edited%d.go", index))
-		if err := edit.writeResult(replacements[edit.Path]); err != nil {
+		if err := edit.writeResult(inputPath, replacements[edit.Path]); err != nil {
 			return "", err
 		}
 		if edit.AddedFile != "" {
@@ -36,8 +38,8 @@ func Write(directory string, edits ...Edit) (string, error) {
 	return path, errors.Join(err, os.WriteFile(path, encoded, 0o600))
 }
 
-func (e Edit) writeResult(outputPath string) error {
-	source, err := os.ReadFile(e.Path)
+func (e Edit) writeResult(inputPath, outputPath string) error {
+	source, err := os.ReadFile(inputPath)
 	if err != nil {
 		return err
 	}

@@ -12,12 +12,20 @@ import (
 )
 
 // Record is one run on two ledgers.
-type Record struct{ Ledgers [2]*Ledger }
+type Record struct {
+	Ledgers [2]*Ledger
+	// IsAborted is set if an incident or an error ended the run early.
+	IsAborted bool
+	// HasDrainEnded is set if the final relayer finished every transfer, or ran for the whole progress timeout.
+	HasDrainEnded bool
+}
 
 // Genesis is the input from which a ledger was created.
 type Genesis struct {
 	wire.Ledger
-	BlockInterval time.Duration
+	GenesisTime      time.Time
+	BlockInterval    time.Duration
+	StartsAtVersion2 bool
 	// NativeDenom is the ledger's own denom, and VoucherDenom its name for the other ledger's.
 	NativeDenom, VoucherDenom string
 	ChannelDeposit            wire.Amount
@@ -31,7 +39,9 @@ type Ledger struct {
 	FeeReceivers []wire.Address
 	Transactions map[wire.Hash]*Transaction
 	Submissions  []Submission
-	RelayUploads []RelayUpload
+	// UncontestedRun is a request of consecutive sequences that one validator got while nothing failed.
+	UncontestedRun []wire.Hash
+	RelayUploads   []RelayUpload
 	// Blocks[i] is the first verified answer for height i+1.
 	Blocks []*wire.Block
 	// Headers has every distinct pair of an endpoint and a header that it served.
@@ -47,7 +57,7 @@ type Ledger struct {
 	// FinalStates is what `proofrelay status` printed after the drain.
 	FinalStates map[wire.Hash]string
 	Restarts    []Restart
-	Faults      []string
+	Faults      []Fault
 	Incidents   []Incident
 }
 
@@ -58,6 +68,9 @@ func (l *Ledger) IsGateway(endpointIndex int) bool { return endpointIndex >= len
 type Transaction struct {
 	wire.Transaction
 	Sender wire.Address
+	// Proposal and ApprovalCount describe a governance operation.
+	Proposal      wire.Proposal
+	ApprovalCount int
 	// ExpectedRejection is the rejection code of a transaction that no block may execute.
 	ExpectedRejection string
 	// IsAlwaysValid is set if any block of the validity window can execute the transaction.
@@ -66,10 +79,10 @@ type Transaction struct {
 
 // Submission is one SubmitTransactions request. Results is empty if the request failed.
 type Submission struct {
-	Endpoint int
-	IDs      []wire.Hash
-	Results  []SubmitResult
-	End      time.Time
+	Endpoint   int
+	IDs        []wire.Hash
+	Results    []SubmitResult
+	Start, End time.Time
 }
 
 // SubmitResult has an empty rejection code if the transaction was accepted.
@@ -150,6 +163,13 @@ type Restart struct {
 	Time     time.Time
 	// DiskReplaced is set after a wipe or a rollback.
 	DiskReplaced bool
+}
+
+// Fault is an injected failure. The first ledger also has those of the gateways and relayers.
+type Fault struct {
+	Name     string
+	Start    time.Time
+	Duration time.Duration
 }
 
 // IncidentKind classifies an Incident.

@@ -3,6 +3,7 @@ package recorder
 import (
 	"fmt"
 	"math/big"
+	"slices"
 	"strings"
 
 	"github.com/proofrelay/proofrelay/test/promisecheck/wire"
@@ -16,6 +17,8 @@ var (
 
 	// fundedKeys never run out of their ledger's native denom.
 	fundedKeys = deriveKeys("funded", 64)
+	// sequencedKeys are funded too, and sign only sequenced transactions. The first signs only the uncontested run.
+	sequencedKeys = deriveKeys("sequenced", 9)
 	// lowBalanceKeys start with nothing and try to spend more than they receive.
 	lowBalanceKeys = deriveKeys("low-balance", 2)
 	// unfundedKey never receives anything.
@@ -44,7 +47,7 @@ func scaleAmount(denom string, unitCount int64) wire.Amount {
 
 func buildInitialBalances(denom string) map[wire.Address]wire.Amount {
 	balances := map[wire.Address]wire.Amount{}
-	for _, key := range fundedKeys {
+	for _, key := range slices.Concat(fundedKeys, sequencedKeys) {
 		balances[key.Address] = scaleAmount(denom, 1e15)
 	}
 	return balances

@@ -63,7 +63,7 @@ func (l *ledger) verifyBlock(endpoint *cluster.Endpoint, answer blockEvents, isS
 // queryBlock returns a block with all of its events. It waits up to a second for a future height.
 func (l *ledger) queryBlock(ctx context.Context, endpoint *cluster.Endpoint, height uint64) (*wire.Block, error) {
 	var response struct{ Blocks []blockEvents }
-	request := cluster.Request{"firstHeight": height, "maxBlocks": 1, "kinds": allEventKinds, "waitMs": 1000}
+	request := cluster.Request{"firstHeight": height, "maxBlocks": 1, "kinds": allEventKinds, "omitLargeBodies": true, "waitMs": 1000}
 	switch err := endpoint.CallMethod(ctx, "LedgerService/GetBlockEvents", request, &response); {
 	case err != nil:
 		return nil, err
@@ -72,7 +72,36 @@ func (l *ledger) queryBlock(ctx context.Context, endpoint *cluster.Endpoint, hei
 	case response.Blocks[0].Height != height:
 		return nil, fmt.Errorf("GetBlockEvents skipped from height %d to %d", height, response.Blocks[0].Height)
 	}
+	if err := fetchOmittedBodies(ctx, endpoint, response.Blocks[0]); err != nil {
+		return nil, err
+	}
 	return l.verifyBlock(endpoint, response.Blocks[0], func(wire.Event) bool { return false })
+}
+
+// fetchOmittedBodies completes block.Events in place. The first block after an outage can exceed the size limit of
+// one response. The events root authenticates the fetched bodies.
+func fetchOmittedBodies(ctx context.Context, endpoint *cluster.Endpoint, block blockEvents) error {
+	const maxIndexesPerRequest = 16
+	var omittedIndexes []int
+	for index, event := range block.Events {
+		if len(event.Body) == 0 {
+			omittedIndexes = append(omittedIndexes, index)
+		}
+	}
+	for eventIndexes := range slices.Chunk(omittedIndexes, maxIndexesPerRequest) {
+		var response struct{ Bodies [][]byte }
+		request := cluster.Request{"height": block.Height, "eventIndexes": eventIndexes}
+		if err := endpoint.CallMethod(ctx, "LedgerService/GetEventBodies", request, &response); err != nil {
+			return err
+		}
+		if len(response.Bodies) != len(eventIndexes) {
+			return fmt.Errorf("GetEventBodies returned %d bodies for height %d, expected %d", len(response.Bodies), block.Height, len(eventIndexes))
+		}
+		for bodyIndex, eventIndex := range eventIndexes {
+			block.Events[eventIndex] = wire.Event{Kind: block.Events[eventIndex].Kind, Body: response.Bodies[bodyIndex]}
+		}
+	}
+	return nil
 }
 
 // followBlocks extends the recorded history. All endpoints are followed, and the first answer is kept.
@@ -86,6 +115,7 @@ func (l *ledger) followBlocks(ctx context.Context, endpoint *cluster.Endpoint) e
 			if block.Height == uint64(len(l.Blocks))+1 {
 				l.Blocks = append(l.Blocks, block)
 				l.addChannels(block)
+				l.advanceSequences(block)
 			}
 		})
 	}

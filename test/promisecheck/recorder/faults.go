@@ -12,13 +12,17 @@ import (
 	"github.com/proofrelay/proofrelay/test/promisecheck/record"
 )
 
-// injectFaults runs independent fault sequences on both ledgers, the gateways and the relayers.
+// injectFaults runs independent fault sequences on both ledgers, the gateways and the relayers, while
+// governance changes the validator sets.
 func (r *run) injectFaults(ctx context.Context) error {
 	ledgersDone := make(chan struct{})
 	return runConcurrently(ctx,
 		func(ctx context.Context) error {
 			defer close(ledgersDone)
 			return r.forEachLedger(ctx, (*ledger).injectFaults)
+		},
+		func(ctx context.Context) error {
+			return r.forEachLedger(ctx, func(l *ledger, ctx context.Context) error { return l.changeValidatorSets(ctx, ledgersDone) })
 		},
 		func(ctx context.Context) error { return r.injectGatewayFaults(ctx, ledgersDone) },
 		func(ctx context.Context) error { return r.injectRelayerFaults(ctx, ledgersDone) })
@@ -98,6 +102,8 @@ type fault struct {
 	name    string
 	targets []*cluster.Endpoint
 	isPause bool
+	// peers, if set, are cut off from targets, and every process keeps running.
+	peers []*cluster.Endpoint
 	// wiped and rolledBack are subsets of targets.
 	wiped, rolledBack []*cluster.Endpoint
 }
@@ -108,6 +114,7 @@ func (l *ledger) listFaults(random *rand.Rand) []fault {
 	count := l.getFaultTolerance()
 	drawMinority := func() []*cluster.Endpoint { return l.validators[random.IntN(len(l.validators)-count+1):][:count] }
 	lastMinority := l.validators[len(l.validators)-count:]
+	half := len(l.validators) / 2
 	faults := []fault{
 		{name: "kill a minority of", targets: drawMinority()},
 		{name: "pause a minority of", targets: drawMinority(), isPause: true},
@@ -116,6 +123,9 @@ func (l *ledger) listFaults(random *rand.Rand) []fault {
 		{name: "pause all of", targets: l.validators, isPause: true},
 		{name: "kill all of", targets: l.validators},
 		{name: "kill all and wipe a minority of", targets: l.validators, wiped: lastMinority},
+		{name: "isolate a minority of", targets: l.validators[:count], peers: l.validators[count:]},
+		{name: "split into halves", targets: l.validators[:half], peers: l.validators[half:]},
+		{name: "cut some links of", targets: l.validators[:1], peers: lastMinority},
 	}
 	random.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
 	return faults
@@ -146,7 +156,16 @@ func (l *ledger) injectFault(ctx context.Context, next fault, random *rand.Rand)
 	// The previous wait ended just after a block, so this delay often ends while the next one is being decided.
 	sleepFor(ctx, l.BlockInterval-drawDuration(random, min(l.BlockInterval, 500*time.Millisecond)))
 	duration := drawDuration(random, min(8*l.BlockInterval, 16*time.Second))
+	if next.peers != nil {
+		duration += l.BlockInterval // A partition between two slots would test little.
+	}
 	l.addFault(next.name+" "+l.ID, len(next.targets), duration)
+	if next.peers != nil {
+		next.setLinksBlocked(true)
+		sleepFor(ctx, duration)
+		next.setLinksBlocked(false)
+		return l.waitForNewBlock(ctx)
+	}
 	if next.isPause {
 		pauseProcesses(ctx, listProcesses(next.targets), duration)
 		return l.waitForNewBlock(ctx)
@@ -157,6 +176,14 @@ func (l *ledger) injectFault(ctx context.Context, next fault, random *rand.Rand)
 		return err
 	}
 	return l.waitForNewBlock(ctx)
+}
+
+func (f fault) setLinksBlocked(isBlocked bool) {
+	for _, target := range f.targets {
+		for _, peer := range f.peers {
+			target.SetLinkBlocked(peer, isBlocked)
+		}
+	}
 }
 
 // backUpDisks copies the directories of stopped validators, and waits until the copies are two blocks old.
@@ -199,7 +226,7 @@ func (l *ledger) restartValidators(ended fault) error {
 
 func (l *ledger) addFault(name string, processCount int, duration time.Duration) {
 	l.run.Logger.Info(name, "processes", processCount, "duration", duration.Round(time.Millisecond))
-	l.withLock(func() { l.Faults = append(l.Faults, name) })
+	l.withLock(func() { l.Faults = append(l.Faults, record.Fault{Name: name, Start: time.Now(), Duration: duration}) })
 }
 
 func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {

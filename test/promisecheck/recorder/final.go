@@ -21,12 +21,10 @@ const statusSampleCount = 20
 
 func (r *run) queryFinalState(ctx context.Context) error {
 	r.Logger.Info("querying the final state")
-	for _, step := range []func(*ledger, context.Context) error{(*ledger).queryAllEndpoints, (*ledger).runFinalCommands, (*ledger).waitForFollowers} {
-		if err := r.forEachLedger(ctx, step); err != nil {
-			return err
-		}
+	if err := r.forEachLedger(ctx, (*ledger).queryAllEndpoints); err != nil {
+		return err
 	}
-	return nil
+	return r.forEachLedger(ctx, (*ledger).runFinalCommands)
 }
 
 // queryAllEndpoints reads every balance and every retained block from every endpoint.
@@ -71,12 +69,7 @@ func (l *ledger) waitForFollowers(ctx context.Context) error {
 			expected = max(expected, answer.Height)
 		}
 	})
-	return l.waitUntil(ctx, func() error {
-		if height := l.getHeight(); height < expected {
-			return fmt.Errorf("the history ends at height %d, expected %d", height, expected)
-		}
-		return nil
-	})
+	return l.waitForHeight(ctx, expected)
 }
 
 func (l *ledger) runFinalCommands(parent context.Context) error {

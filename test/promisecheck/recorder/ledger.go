@@ -47,12 +47,15 @@ type ledger struct {
 	expiringEncodings map[wire.Hash][]byte
 	// watchedStates has the latest state of each wallet that still waits.
 	watchedStates map[wire.Hash]string
+	// nextSequences and governanceSequence follow the recorded blocks.
+	nextSequences      map[wire.Address]uint64
+	governanceSequence uint64
 }
 
 func newLedger(r *run, index int) *ledger {
 	recorded := &record.Ledger{
 		Genesis: record.Genesis{
-			Ledger: wire.Ledger{ID: ledgerIDs[index]}, BlockInterval: r.BlockIntervals[index],
+			Ledger: wire.Ledger{ID: ledgerIDs[index]}, BlockInterval: r.BlockIntervals[index], StartsAtVersion2: r.PreviousBinary != "",
 			NativeDenom: nativeDenoms[index], VoucherDenom: ledgerIDs[1-index] + "/" + nativeDenoms[1-index],
 			ChannelDeposit:  wire.NewAmount(big.NewInt(cluster.ChannelDeposit)),
 			InitialBalances: buildInitialBalances(nativeDenoms[index]),
@@ -64,7 +67,7 @@ func newLedger(r *run, index int) *ledger {
 	}
 	return &ledger{
 		run: r, index: index, depositCursor: "1", Ledger: recorded,
-		expiringEncodings: map[wire.Hash][]byte{}, watchedStates: map[wire.Hash]string{},
+		expiringEncodings: map[wire.Hash][]byte{}, watchedStates: map[wire.Hash]string{}, nextSequences: map[wire.Address]uint64{},
 	}
 }
 
@@ -79,7 +82,7 @@ func (l *ledger) startLedger(ctx context.Context, feeReceivers []wire.Address) e
 	l.endpoints = slices.Concat(l.validators, l.gateways)
 	l.statementAddresses = []wire.Address{l.DepositAddress, lowBalanceKeys[0].Address, feeReceivers[1], wire.DeriveAddress(l.Validators[0])}
 	l.addresses = append([]wire.Address{forgerAddress, unfundedKey.Address}, feeReceivers...)
-	for _, key := range slices.Concat(fundedKeys, lowBalanceKeys) {
+	for _, key := range slices.Concat(fundedKeys, sequencedKeys, lowBalanceKeys) {
 		l.addresses = append(l.addresses, key.Address)
 	}
 	for index, validator := range l.validators {
@@ -88,14 +91,14 @@ func (l *ledger) startLedger(ctx context.Context, feeReceivers []wire.Address) e
 		if index > len(l.validators)/3 {
 			retention = shortRetentionBlocks * l.BlockInterval
 		}
-		if err := validator.WriteConfiguration(retention); err != nil {
+		if err := validator.WriteConfiguration(ctx, retention, l.validators); err != nil {
 			return err
 		}
 		if err := validator.Start(); err != nil {
 			return err
 		}
 	}
-	return l.waitForNewBlock(ctx)
+	return nil
 }
 
 func (l *ledger) withLock(action func()) {
@@ -144,6 +147,16 @@ func (l *ledger) waitForStatus(ctx context.Context, description string, isExpect
 			if current, err := l.queryStatus(ctx, validator); err != nil || !current.Ready || !isExpected(current) {
 				return errors.Join(fmt.Errorf("validator %d has status %+v, expected %s", validator.Index, current, description), err)
 			}
+		}
+		return nil
+	})
+}
+
+// waitForHeight waits until the recorded history reaches expected.
+func (l *ledger) waitForHeight(ctx context.Context, expected uint64) error {
+	return l.waitUntil(ctx, func() error {
+		if height := l.getHeight(); height < expected {
+			return fmt.Errorf("the history ends at height %d, expected %d", height, expected)
 		}
 		return nil
 	})

@@ -29,9 +29,11 @@ func (l *ledger) withRandomTransaction(query func(context.Context, *cluster.Endp
 	}
 }
 
-func (l *ledger) getValidUntilHeight(id wire.Hash) (height uint64) {
-	l.withLock(func() { height = l.Transactions[id].ValidUntilHeight })
-	return height
+func (l *ledger) buildLookupRequest(id wire.Hash) cluster.Request {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	transaction := l.Transactions[id]
+	return cluster.Request{"id": id.String(), "firstValidHeight": transaction.ValidFromHeight, "validUntilHeight": transaction.ValidUntilHeight}
 }
 
 func (l *ledger) queryTransaction(ctx context.Context, endpoint *cluster.Endpoint, id wire.Hash) error {
@@ -42,16 +44,17 @@ func (l *ledger) queryTransaction(ctx context.Context, endpoint *cluster.Endpoin
 		NonInclusion   *validatorSignature
 	}
 	start := time.Now()
-	request := cluster.Request{"id": id.String(), "validUntilHeight": l.getValidUntilHeight(id)}
+	request := l.buildLookupRequest(id)
 	if err := endpoint.CallMethod(ctx, "LedgerService/GetTransaction", request, &response); err != nil {
 		return err
 	}
 	if response.Block == nil {
-		l.addTip(endpoint, start, response.LastHeight)
 		l.addAbsences(endpoint, id, append(response.SearchedRanges, response.heightRange))
 		if response.NonInclusion == nil {
+			l.addTip(endpoint, start, response.LastHeight)
 			return nil
 		}
+		l.addAttestationTip(ctx, endpoint, start, response.LastHeight)
 		return l.verifyNonInclusion(endpoint, id, response.heightRange, *response.NonInclusion)
 	}
 	block, err := l.verifyBlock(endpoint, *response.Block, func(event wire.Event) bool { return len(event.Body) == 0 })
@@ -63,6 +66,21 @@ func (l *ledger) queryTransaction(ctx context.Context, endpoint *cluster.Endpoin
 	}
 	l.addLookup(record.Lookup{Endpoint: endpoint.Index, ID: id, IncludedHeight: block.Height})
 	return nil
+}
+
+// addAttestationTip records the height of an endpoint that attested a range up to lastHeight. That range may end below
+// a gap in its history, so the height comes from its status. If it is not ready, lastHeight counts.
+func (l *ledger) addAttestationTip(ctx context.Context, endpoint *cluster.Endpoint, start time.Time, lastHeight uint64) {
+	if lastHeight < l.getHeight() {
+		current, err := l.queryStatus(ctx, endpoint)
+		if err != nil {
+			return
+		}
+		if current.Ready {
+			lastHeight = max(lastHeight, current.Height)
+		}
+	}
+	l.addTip(endpoint, start, lastHeight)
 }
 
 type heightRange struct {

@@ -41,10 +41,7 @@ func (l *ledger) skipOrderedBatch(ctx context.Context) error {
 
 // sendOrderedBatches returns a batch whose packets all expire at once, and a later one of the ordered stream.
 func (l *ledger) sendOrderedBatches(ctx context.Context) (expiring, successor wire.BatchID, err error) {
-	template := l.drawTransfer()
-	for template.Denom != l.NativeDenom {
-		template = l.drawTransfer()
-	}
+	template := l.drawNativeTransfer()
 	opening, _, err := l.executeDraft(ctx, func() draft {
 		d := template
 		d.Kind = wire.KindOpenChannel
@@ -102,7 +99,7 @@ func (l *ledger) executeDraft(
 			ids = append(ids, request.ids...)
 			l.submitRequest(ctx, request)
 		}
-		return fmt.Errorf("none of the transactions %v is executed", ids)
+		return fmt.Errorf("none of %d transactions is executed, such as %v", len(ids), ids[0])
 	})
 	return inclusion, block, err
 }

@@ -6,11 +6,13 @@
 package recorder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/proofrelay/proofrelay/test/promisecheck/cluster"
@@ -21,7 +23,9 @@ import (
 // Options describes a run.
 type Options struct {
 	// Binary is the absolute path of proofrelay, and Directory that of an empty directory.
-	Binary, Directory            string
+	Binary, Directory string
+	// PreviousBinary, if set, is release 0.2.0. The network starts on it, and is upgraded under load before the faults.
+	PreviousBinary               string
 	ValidatorCount, RelayerCount int
 	BlockIntervals               [2]time.Duration
 	// Rate is the number of new transactions per second on each ledger.
@@ -42,30 +46,39 @@ type run struct {
 	// relayers run during the load, and finalRelayer only after it.
 	relayers     []*cluster.Process
 	finalRelayer *cluster.Process
+	// hasCurrentBinaries is set once no process runs release 0.2.0, which has no sequences of single keys and no
+	// wallet socket.
+	hasCurrentBinaries atomic.Bool
+	hasDrainEnded      bool
 }
 
 // errIncident ends a run whose record already has the reason.
 var errIncident = errors.New("an incident ended the run")
 
 // RecordRun performs a run and stops all of its processes. A failure of the product is in the record; an
-// error means that the run itself could not be performed.
+// error means that the run itself could not be completed, and comes with the record so far.
 func RecordRun(ctx context.Context, options Options) (*record.Record, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	r := &run{Options: options, cluster: &cluster.Cluster{Binary: options.Binary, Directory: options.Directory}}
+	r.cluster.PreviousBinary = options.PreviousBinary
+	r.hasCurrentBinaries.Store(options.PreviousBinary == "")
 	r.cluster.OnUnexpectedExit = func(err error) {
 		r.ledgers[0].addIncident(record.UnexpectedExit, err)
 		cancel(errIncident)
 	}
-	defer r.cluster.KillProcesses()
 	err := r.startNetwork(ctx)
 	if err == nil {
-		err = r.runPhases(ctx)
+		err = r.recordPhases(ctx)
 	}
-	if err != nil && !errors.Is(err, errIncident) {
-		return nil, err
+	r.cluster.KillProcesses()
+	recorded := &record.Record{
+		Ledgers: [2]*record.Ledger{r.ledgers[0].Ledger, r.ledgers[1].Ledger}, IsAborted: err != nil, HasDrainEnded: r.hasDrainEnded,
 	}
-	return &record.Record{Ledgers: [2]*record.Ledger{r.ledgers[0].Ledger, r.ledgers[1].Ledger}}, nil
+	if errors.Is(err, errIncident) {
+		err = nil
+	}
+	return recorded, err
 }
 
 func (r *run) startNetwork(ctx context.Context) error {
@@ -85,18 +98,33 @@ func (r *run) startNetwork(ctx context.Context) error {
 		r.relayers = append(r.relayers, r.cluster.AddRelayer(name, address, index%2 == 1))
 	}
 	r.relayers, r.finalRelayer = r.relayers[:r.RelayerCount], r.relayers[r.RelayerCount]
-	if err := r.forEachLedger(ctx, func(l *ledger, ctx context.Context) error { return l.startLedger(ctx, feeReceivers) }); err != nil {
+	if err := errors.Join(kestrel.startLedger(ctx, feeReceivers), osprey.startLedger(ctx, feeReceivers)); err != nil {
+		return err
+	}
+	if err := r.forEachLedger(ctx, (*ledger).waitForNewBlock); err != nil {
 		return err
 	}
 	return errors.Join(startProcesses(listProcesses(kestrel.gateways)), startProcesses(r.relayers))
 }
 
-func (r *run) runPhases(ctx context.Context) error {
+// recordPhases follows the blocks while the phases run. After a progress timeout it still completes the history, so that
+// the answers until then can be checked.
+func (r *run) recordPhases(ctx context.Context) error {
 	followers := newTaskGroup(ctx)
+	defer followers.stopTasks()
+	for _, l := range r.ledgers {
+		for _, endpoint := range l.endpoints {
+			followers.repeatTask(pollInterval, func(ctx context.Context) { l.checkAnswer(endpoint, l.followBlocks(ctx, endpoint)) })
+		}
+	}
+	err := r.runPhases(ctx)
+	return cmp.Or(err, r.forEachLedger(ctx, (*ledger).waitForFollowers))
+}
+
+func (r *run) runPhases(ctx context.Context) error {
 	observers := newTaskGroup(ctx)
 	uploaders := newTaskGroup(ctx)
 	clients := newTaskGroup(ctx)
-	defer followers.stopTasks()
 	defer observers.stopTasks()
 	defer uploaders.stopTasks()
 	wallets := newTaskGroup(ctx)
@@ -104,13 +132,18 @@ func (r *run) runPhases(ctx context.Context) error {
 	defer clients.stopTasks()
 	for _, l := range r.ledgers {
 		for _, endpoint := range l.endpoints {
-			followers.repeatTask(pollInterval, func(ctx context.Context) { l.checkAnswer(endpoint, l.followBlocks(ctx, endpoint)) })
 			l.startObservers(observers, endpoint)
 		}
 		observers.repeatTask(pollInterval, l.followDeposits)
 		uploaders.repeatTask(l.BlockInterval/4, (&uploader{source: l}).uploadMessages)
 		clients.repeatTask(requestInterval, func(context.Context) { l.startRequest(clients) })
 		clients.repeatTask(walletInterval, func(context.Context) { l.startWallet(wallets) })
+		clients.repeatTask(l.BlockInterval/8, func(context.Context) { l.startSequencedRun(clients) })
+	}
+	if r.PreviousBinary != "" {
+		if err := r.upgradeNetwork(ctx); err != nil {
+			return err
+		}
 	}
 	if err := r.injectFaults(ctx); err != nil {
 		return err
@@ -122,6 +155,17 @@ func (r *run) runPhases(ctx context.Context) error {
 		return err
 	}
 	clients.stopTasks()
+	if err := r.drainNetwork(ctx); err != nil {
+		return err
+	}
+	observers.stopTasks()
+	return r.queryFinalState(ctx)
+}
+
+func (r *run) drainNetwork(ctx context.Context) (err error) {
+	if err := r.forEachLedger(ctx, (*ledger).submitUncontestedRun); err != nil {
+		return err
+	}
 	if err := r.forEachLedger(ctx, (*ledger).skipOrderedBatch); err != nil {
 		return err
 	}
@@ -129,6 +173,8 @@ func (r *run) runPhases(ctx context.Context) error {
 	if err := r.finalRelayer.Start(); err != nil {
 		return err
 	}
+	// An unexpected exit cancels ctx, so any other incident is a progress timeout.
+	defer func() { r.hasDrainEnded = err == nil || errors.Is(err, errIncident) && ctx.Err() == nil }()
 	if err := r.forEachLedger(ctx, (*ledger).waitForGatewayClients); err != nil {
 		return err
 	}
@@ -143,8 +189,7 @@ func (r *run) runPhases(ctx context.Context) error {
 			return err
 		}
 	}
-	observers.stopTasks()
-	return r.queryFinalState(ctx)
+	return nil
 }
 
 // forEachLedger runs action on both ledgers concurrently.

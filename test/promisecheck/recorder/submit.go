@@ -58,20 +58,22 @@ func (l *ledger) buildRequest() submitRequest {
 	return request
 }
 
-// submitRequest tries random endpoints until one answers. It records failed attempts too, since they may take effect.
+// submitRequest tries random endpoints until one answers.
 func (l *ledger) submitRequest(ctx context.Context, request submitRequest) {
 	for range maxSubmitAttempts {
-		var response struct{ Results []record.SubmitResult }
-		endpoint := pickElement(l.endpoints)
-		err := endpoint.CallMethod(ctx, "LedgerService/SubmitTransactions", cluster.Request{"transactions": request.transactions}, &response)
-		l.checkAnswer(endpoint, err)
-		l.withLock(func() {
-			l.Submissions = append(l.Submissions, record.Submission{
-				Endpoint: endpoint.Index, IDs: request.ids, Results: response.Results, End: time.Now(),
-			})
-		})
-		if err == nil || !sleepFor(ctx, rand.N(l.BlockInterval)) {
+		if l.submitTo(ctx, pickElement(l.endpoints), request) == nil || !sleepFor(ctx, rand.N(l.BlockInterval)) {
 			return
 		}
 	}
+}
+
+// submitTo records a failed attempt too, since it may take effect.
+func (l *ledger) submitTo(ctx context.Context, endpoint *cluster.Endpoint, request submitRequest) error {
+	var response struct{ Results []record.SubmitResult }
+	start := time.Now()
+	err := endpoint.CallMethod(ctx, "LedgerService/SubmitTransactions", cluster.Request{"transactions": request.transactions}, &response)
+	l.checkAnswer(endpoint, err)
+	submission := record.Submission{Endpoint: endpoint.Index, IDs: request.ids, Results: response.Results, Start: start, End: time.Now()}
+	l.withLock(func() { l.Submissions = append(l.Submissions, submission) })
+	return err
 }

@@ -17,6 +17,8 @@ import (
 const (
 	walletInterval = 100 * time.Millisecond
 	statePrefix    = "TRANSACTION_STATE_"
+	// inclusionLead is how long before a slot a transaction must be pooled to be due in that slot's block.
+	inclusionLead = time.Second
 )
 
 var (
@@ -39,7 +41,8 @@ func (u transactionUpdate) getState() string {
 	return strings.ToLower(strings.TrimPrefix(u.State, statePrefix))
 }
 
-// startWallet submits one transfer through WatchTransaction, and repeats that call at any gateway until its state is final.
+// startWallet submits one transfer through WatchTransaction or the wallet socket, and repeats that at any gateway
+// until its state is final.
 func (l *ledger) startWallet(wallets *taskGroup) {
 	d := l.drawTransfer()
 	switch rand.IntN(5) {
@@ -65,7 +68,7 @@ func (l *ledger) startWallet(wallets *taskGroup) {
 
 // watchTransaction makes one call, and leaves the latest proven state in request for the next.
 func (l *ledger) watchTransaction(ctx context.Context, gateway *cluster.Endpoint, id wire.Hash, request cluster.Request) (isFinal bool) {
-	l.checkAnswer(gateway, gateway.CallStream(ctx, "GatewayService/WatchTransaction", request, func(message []byte) error {
+	handleUpdate := func(message []byte) error {
 		var update transactionUpdate
 		if err := json.Unmarshal(message, &update); err != nil || update.State == "" {
 			return err
@@ -84,7 +87,12 @@ func (l *ledger) watchTransaction(ctx context.Context, gateway *cluster.Endpoint
 			}
 		})
 		return l.verifyUpdate(gateway, id, update, true)
-	}))
+	}
+	if l.run.hasCurrentBinaries.Load() && rand.IntN(2) == 0 {
+		l.checkAnswer(gateway, gateway.WatchOverSocket(ctx, request, handleUpdate))
+	} else {
+		l.checkAnswer(gateway, gateway.CallStream(ctx, "GatewayService/WatchTransaction", request, handleUpdate))
+	}
 	return isFinal
 }
 
@@ -96,7 +104,8 @@ func (l *ledger) queryTransferProof(ctx context.Context, gateway *cluster.Endpoi
 			Ranges   []heightRange
 		}
 	}
-	request := cluster.Request{"ledgerId": l.ID, "id": id.String(), "validUntilHeight": l.getValidUntilHeight(id)}
+	request := l.buildLookupRequest(id)
+	request["ledgerId"] = l.ID
 	if err := gateway.CallMethod(ctx, "GatewayService/GetTransferProof", request, &response); err != nil {
 		return err
 	}
@@ -143,8 +152,8 @@ func (l *ledger) verifyNotIncluded(gateway *cluster.Endpoint, id wire.Hash, upda
 	return nil
 }
 
-// waitForGatewayClients waits until every wallet has a final state, and the first gateway, which has not been
-// killed yet, has nothing left to resubmit.
+// waitForGatewayClients waits until every wallet has a final state, and the first gateway, which no fault
+// kills, has nothing left to resubmit.
 func (l *ledger) waitForGatewayClients(ctx context.Context) error {
 	isExecuted := map[wire.Hash]bool{}
 	searchedBlockCount := 0
@@ -166,25 +175,36 @@ func (l *ledger) waitForGatewayClients(ctx context.Context) error {
 	})
 }
 
-// listDueTransactions returns the valid, unexecuted transactions that gateway accepted. To keep the order of a
-// request, a gateway drops a transaction once a later one of its sender is executed. The caller holds l.mutex.
+// listDueTransactions returns the valid, unexecuted transactions that gateway accepted since it started, and in
+// time for their last valid block. The caller holds l.mutex.
 func (l *ledger) listDueTransactions(gateway *cluster.Endpoint, isExecuted map[wire.Hash]bool) (ids []wire.Hash) {
-	isOvertaken := map[wire.Hash]bool{}
+	var startTime time.Time
+	for _, restart := range l.Restarts {
+		if restart.Endpoint == gateway.Index {
+			startTime = restart.Time
+		}
+	}
 	for _, submission := range l.Submissions {
-		if submission.Endpoint != gateway.Index {
+		if submission.Endpoint != gateway.Index || !submission.Start.After(startTime) {
 			continue
 		}
-		hasExecuted := map[wire.Address]bool{}
-		for index, id := range slices.Backward(submission.IDs) {
-			switch transaction := l.Transactions[id]; {
-			case isExecuted[id]:
-				hasExecuted[transaction.Sender] = true
-			case hasExecuted[transaction.Sender]:
-				isOvertaken[id] = true
-			case transaction.IsAlwaysValid && index < len(submission.Results) && submission.Results[index].Rejection.Code == "":
+		for index, id := range submission.IDs {
+			isAccepted := index < len(submission.Results) && submission.Results[index].Rejection.Code == ""
+			transaction := l.Transactions[id]
+			if isAccepted && transaction.IsAlwaysValid && !isExecuted[id] && !l.isTooLateForBlock(submission.End, transaction.ValidUntilHeight) {
 				ids = append(ids, id)
 			}
 		}
 	}
-	return slices.DeleteFunc(ids, func(id wire.Hash) bool { return isOvertaken[id] })
+	return ids
+}
+
+// isTooLateForBlock reports whether the block at height is recorded, and its slot began less than inclusionLead after
+// acceptTime. That slot is the first after the header's time, which is that of the previous decision. The caller holds l.mutex.
+func (l *ledger) isTooLateForBlock(acceptTime time.Time, height uint64) bool {
+	if height > uint64(len(l.Blocks)) {
+		return false
+	}
+	slotOffset := l.Blocks[height-1].Time.Sub(l.GenesisTime).Truncate(l.BlockInterval) + l.BlockInterval
+	return l.GenesisTime.Add(slotOffset).Sub(acceptTime) < inclusionLead
 }

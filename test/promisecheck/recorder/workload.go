@@ -93,6 +93,14 @@ func (l *ledger) drawTransfer() draft {
 	}}}
 }
 
+func (l *ledger) drawNativeTransfer() draft {
+	for {
+		if d := l.drawTransfer(); d.Denom == l.NativeDenom {
+			return d
+		}
+	}
+}
+
 // drawShortTimeout returns a height around that at which the destination can first credit a new transfer.
 func (l *ledger) drawShortTimeout() uint64 {
 	return max(1, l.counterparty.getHeight()+rand.Uint64N(4+uint64(l.BlockInterval/l.counterparty.BlockInterval)))

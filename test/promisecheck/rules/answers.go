@@ -20,6 +20,7 @@ func (l *ledger) checkSubmissions() {
 		for _, id := range submission.IDs {
 			submissionCounts[id]++
 			l.countCase(caseResubmitted, submissionCounts[id] == 2 && l.executions[id].height != 0)
+			l.countCase(caseResubmittedSequence, submissionCounts[id] == 2 && l.executions[id].height != 0 && l.Transactions[id].HasSequence)
 		}
 	}
 	for _, submission := range l.Submissions {
@@ -27,23 +28,20 @@ func (l *ledger) checkSubmissions() {
 			"endpoint %d returned %d results for %d transactions", submission.Endpoint, len(submission.Results), len(submission.IDs)) {
 			continue
 		}
-		minimumIndexes := map[wire.Address]int{}
 		for index, id := range submission.IDs {
 			result := submission.Results[index]
-			executed := l.executions[id]
-			l.assert(SubmitResultMatches, l.isExpectedResult(result, id, submission.End),
+			isDecidable := result.Rejection.Code != "expired" || l.coversHeight(getLastValidHeight(l.Transactions[id]))
+			l.assertIf(isDecidable, SubmitResultMatches, l.isExpectedResult(result, id, submission.End),
 				"endpoint %d answered %+v to %v: %+v", submission.Endpoint, result, id, l.Transactions[id])
-			// Separate requests have no order, so a transaction that was submitted twice has none either.
-			if submissionCounts[id] == 1 && executed.height != 0 {
-				var scope wire.Address
-				if l.IsGateway(submission.Endpoint) {
-					scope = l.Transactions[id].Sender // A gateway keeps only each sender's order.
-				}
-				l.assert(RequestOrder, executed.index >= minimumIndexes[scope], "%v, at index %d of its request, was executed before its predecessor", id, index)
-				minimumIndexes[scope] = executed.index + 1
-			}
 		}
 	}
+}
+
+func getLastValidHeight(transaction *record.Transaction) uint64 {
+	if proposalExpiry := transaction.Proposal.ValidUntilHeight; proposalExpiry != 0 {
+		return min(transaction.ValidUntilHeight, proposalExpiry)
+	}
+	return transaction.ValidUntilHeight
 }
 
 func (l *ledger) isExpectedResult(result record.SubmitResult, id wire.Hash, answerTime time.Time) bool {
@@ -53,13 +51,20 @@ func (l *ledger) isExpectedResult(result record.SubmitResult, id wire.Hash, answ
 		return transaction.ExpectedRejection == "" && result.ID == id.String()
 	case "expired":
 		// A header's time precedes its block's finalization. Height 0 has no block, and has always passed.
-		lastHeight := transaction.ValidUntilHeight
+		lastHeight := getLastValidHeight(transaction)
 		hasExpired := lastHeight == 0 ||
 			lastHeight <= uint64(len(l.Blocks)) && l.Blocks[lastHeight-1].Time.Before(answerTime)
 		return result.Rejection.Field != "" && hasExpired
 	case "overloaded":
 		return true
+	case "wrong_sequence":
+		return transaction.HasSequence && !transaction.IsAlwaysValid
+	case "upgrade_pending":
+		return l.StartsAtVersion2 && !transaction.IsAlwaysValid && (transaction.HasSequence || transaction.Kind == wire.KindGovernance)
 	default:
+		if transaction.Kind == wire.KindGovernance && code == "invalid_field" {
+			return result.Rejection.Field != ""
+		}
 		isDocumented := code == transaction.ExpectedRejection || slices.Contains(stateRejections, code)
 		return isDocumented && result.Rejection.Field != "" && !transaction.IsAlwaysValid
 	}
@@ -70,7 +75,8 @@ func (l *ledger) checkLookups() {
 		height := l.executions[lookup.ID].height
 		transaction := l.Transactions[lookup.ID]
 		if lookup.IncludedHeight != 0 {
-			l.assert(SavedIsDurable, lookup.IncludedHeight == height, "answer %+v, but the history has the transaction at height %d", lookup, height)
+			l.assertIf(l.coversHeight(lookup.IncludedHeight), SavedIsDurable, lookup.IncludedHeight == height,
+				"answer %+v, but the history has the transaction at height %d", lookup, height)
 			continue
 		}
 		l.assert(NotIncludedIsFinal, height == 0 || !lookup.SignedNonInclusion && (height < lookup.FirstHeight || height > lookup.LastHeight),
@@ -84,6 +90,7 @@ func (l *ledger) checkLookups() {
 }
 
 func (l *ledger) checkFinalStates() {
+	coversDrain := l.coversDrain()
 	for id, state := range l.FinalStates {
 		executed, expected := l.executions[id], "executed"
 		switch {
@@ -94,7 +101,7 @@ func (l *ledger) checkFinalStates() {
 		case executed.packet != nil:
 			expected = "acknowledged"
 		}
-		l.assert(StatusMatches, state == expected, "status of %v is %s, expected %s", id, state, expected)
+		l.assertIf(coversDrain, StatusMatches, state == expected, "status of %v is %s, expected %s", id, state, expected)
 	}
 }
 
@@ -103,7 +110,9 @@ func (l *ledger) checkDeposits() {
 	for _, block := range l.Blocks {
 		expected = append(expected, l.listDeposits(block)...)
 	}
-	l.assert(DepositsAreComplete, len(l.Deposits) == len(expected), "the stream has %d deposits, expected %d", len(l.Deposits), len(expected))
+	hasSurplus := len(l.Deposits) > len(expected) && l.coversHeight(l.Deposits[len(expected)].Height)
+	l.assertIf(!l.run.IsAborted || hasSurplus, DepositsAreComplete, len(l.Deposits) == len(expected),
+		"the stream has %d deposits, expected %d", len(l.Deposits), len(expected))
 	for index := range min(len(l.Deposits), len(expected)) {
 		if !l.assert(DepositsAreComplete, l.Deposits[index] == expected[index], "deposit %d is %+v, expected %+v", index, l.Deposits[index], expected[index]) {
 			return

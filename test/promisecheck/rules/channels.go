@@ -79,13 +79,15 @@ func (l *ledger) checkChannels() {
 			}
 		}
 	}
+	coversDrain := l.coversDrain()
 	for id, channel := range l.channels {
 		isClosed := channel.closedHeight != 0
 		needsMarker := isClosed && channel.opening.Ordered
 		// The destination may have no end of a channel on which it credited nothing.
 		hasStaleEnd := needsMarker && channel.nextCreditedSequence > 0 && !channel.isEndDeleted
-		l.assert(CloseIsComplete, (channel.markerBatch != nil) == needsMarker && !hasStaleEnd, "channel %d ends as %+v", id, channel)
-		l.assert(DepositIsReturned, (channel.deletedHeight != 0) == isClosed,
+		l.assertIf(coversDrain || !needsMarker, CloseIsComplete,
+			(channel.markerBatch != nil) == needsMarker && !hasStaleEnd, "channel %d ends as %+v", id, channel)
+		l.assertIf(coversDrain || !isClosed, DepositIsReturned, (channel.deletedHeight != 0) == isClosed,
 			"channel %d was closed at height %d and deleted at height %d", id, channel.closedHeight, channel.deletedHeight)
 	}
 }

@@ -10,6 +10,7 @@ import (
 // ledger is one ledger's record, with the indexes that the checks build.
 type ledger struct {
 	*record.Ledger
+	run          *record.Record
 	report       *Report
 	counterparty *ledger
 	executions   map[wire.Hash]execution
@@ -19,25 +20,28 @@ type ledger struct {
 	lastBatches map[uint64]*batch
 	// nextOrderedIndex is the batch of the ordered stream that the counterparty must receive next.
 	nextOrderedIndex uint64
+	// activationHeight is the first block of version 3 after an upgrade, or 0.
+	activationHeight uint64
 	// changes has, by height, the expected balance changes of each address that a statement is about.
 	changes map[wire.Address]map[uint64][]balanceChange
 }
 
 // CheckRecord applies every rule.
 func CheckRecord(run *record.Record) *Report {
-	report := &Report{Results: map[Rule]*Result{}, caseCounts: map[runCase]int{}}
+	report := &Report{Results: map[Rule]*Result{}, caseCounts: map[runCase]int{}, isAborted: run.IsAborted}
 	for _, rule := range All {
 		report.Results[rule] = &Result{}
 	}
-	first := newLedger(run.Ledgers[0], report)
-	second := newLedger(run.Ledgers[1], report)
+	first := newLedger(run, 0, report)
+	second := newLedger(run, 1, report)
 	first.counterparty = second
 	second.counterparty = first
+	trimHistories(first, second)
 	// Each pass may use what the earlier passes found on both ledgers.
 	for _, runPass := range []func(*ledger){
-		(*ledger).checkExecutions, (*ledger).checkDeliveries, (*ledger).checkSettlements, (*ledger).checkOutcomes,
+		(*ledger).checkGovernance, (*ledger).checkExecutions, (*ledger).checkDeliveries, (*ledger).checkSettlements, (*ledger).checkOutcomes,
 		(*ledger).checkChannels, (*ledger).checkFunds, (*ledger).checkBacking, (*ledger).checkProofs, (*ledger).checkStatements,
-		(*ledger).checkSubmissions, (*ledger).checkLookups, (*ledger).checkRelayUploads,
+		(*ledger).checkSequences, (*ledger).checkSubmissions, (*ledger).checkLookups, (*ledger).checkRelayUploads,
 		(*ledger).checkDeposits, (*ledger).checkFinalStates,
 		(*ledger).checkHistory, (*ledger).checkRestarts, (*ledger).checkIncidents,
 	} {
@@ -45,7 +49,11 @@ func CheckRecord(run *record.Record) *Report {
 		runPass(second)
 	}
 	for _, name := range requiredCases {
-		report.assert(Coverage, report.caseCounts[name] > 0, "the run has no %s", name)
+		if hasOccurred := report.caseCounts[name] > 0; hasOccurred || !run.IsAborted {
+			report.assert(Coverage, hasOccurred, "the run has no %s", name)
+		} else {
+			report.Results[Coverage].UncheckedCount++
+		}
 	}
 	return report
 }
@@ -76,9 +84,10 @@ func (l *ledger) countCase(name runCase, occurred bool) {
 	}
 }
 
-func newLedger(recorded *record.Ledger, report *Report) *ledger {
+func newLedger(run *record.Record, index int, report *Report) *ledger {
 	return &ledger{
-		Ledger:      recorded,
+		Ledger:      new(*run.Ledgers[index]), // trimHistory must not change the record.
+		run:         run,
 		report:      report,
 		executions:  map[wire.Hash]execution{},
 		channels:    map[uint64]*channel{0: {}},

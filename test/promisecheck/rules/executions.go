@@ -13,8 +13,6 @@ const maxValidity = 5 * time.Minute
 // execution locates an executed transaction. The zero value means that no block executed it.
 type execution struct {
 	height uint64
-	// index counts the ledger's earlier executions.
-	index  int
 	packet *packet
 }
 
@@ -25,6 +23,7 @@ type batch struct {
 	deliveryHeight uint64
 	// hasEmptySettlement is set once a message has settled no packet, which must have deleted the batch.
 	hasEmptySettlement bool
+	hasProvenReceipt   bool
 }
 
 // packet is the history of an outgoing packet.
@@ -39,6 +38,9 @@ type packet struct {
 
 // getWindowStart returns the lowest height that may execute transaction.
 func (l *ledger) getWindowStart(transaction *record.Transaction) uint64 {
+	if transaction.HasSequence {
+		return transaction.ValidFromHeight
+	}
 	window := uint64(maxValidity / l.BlockInterval)
 	return max(transaction.ValidUntilHeight, window+1) - window
 }
@@ -90,7 +92,7 @@ func (l *ledger) addExecution(block *wire.Block, inclusion wire.Inclusion) {
 	l.assert(ExecuteOnce, earlierHeight == 0, "heights %d and %d executed %v", earlierHeight, block.Height, id)
 	l.assert(ExecuteInWindow, l.getWindowStart(transaction) <= block.Height && block.Height <= transaction.ValidUntilHeight,
 		"height %d executed %v with valid_until_height %d", block.Height, id, transaction.ValidUntilHeight)
-	executed := execution{height: block.Height, index: len(l.executions)}
+	executed := execution{height: block.Height}
 	switch transaction.Kind {
 	case wire.KindTransfer:
 		executed.packet = l.checkTransfer(block, inclusion, transaction)

@@ -27,11 +27,19 @@ type balanceChange struct {
 // checkProofs compares what entries_root proves with the history, which was verified under events_root.
 func (l *ledger) checkProofs() {
 	for _, proof := range l.Proofs {
-		l.assert(ProofMatches, l.isInHistory(proof.TransferProof) && proof.ByteCount <= maxProofBytes,
+		l.assertIf(l.coversProof(proof.TransferProof), ProofMatches, l.isInHistory(proof.TransferProof) && proof.ByteCount <= maxProofBytes,
 			"proof %+v is too large or contradicts the history", proof)
 		l.countCase(casePushedCredit, proof.IsPushed && proof.State == wire.StateCredited)
 		l.countCase(caseRefundProof, proof.State == wire.StateRefunded)
 	}
+}
+
+func (l *ledger) coversProof(proof wire.TransferProof) bool {
+	outcomeLedger := l
+	if proof.State == wire.StateCredited {
+		outcomeLedger = l.counterparty
+	}
+	return l.coversHeight(proof.Height) && outcomeLedger.coversHeight(proof.OutcomeHeight)
 }
 
 func (l *ledger) isInHistory(proof wire.TransferProof) bool {
@@ -75,10 +83,11 @@ func (s rowSums) getSum(group rowGroup) *big.Int { return cmp.Or(s[group], new(b
 
 func (l *ledger) checkStatements() {
 	for _, statement := range l.Statements {
+		isCovered := l.coversHeight(statement.LastHeight)
 		expected := l.sumExpectedRows(statement)
 		actual := l.sumActualRows(statement)
 		for group, sum := range actual {
-			l.assert(StatementMatches, sum.Cmp(expected.getSum(group)) == 0,
+			l.assertIf(isCovered, StatementMatches, sum.Cmp(expected.getSum(group)) == 0,
 				"the statement of %v has %v for %+v, expected %v", statement.Address, sum, group, expected.getSum(group))
 		}
 		for group, sum := range expected {

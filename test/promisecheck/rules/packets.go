@@ -77,13 +77,26 @@ func (l *ledger) checkSettlements() {
 	}
 }
 
+func (b *batch) hasUnsettledPacket() bool {
+	for index := range b.states {
+		if state := &b.states[index]; !state.acknowledged && !state.refunded && !state.IsCloseMarker() {
+			return true
+		}
+	}
+	return false
+}
+
 func (l *ledger) checkSettlement(height uint64, settlement wire.Settlement, sent *batch) {
-	// The receipt of an ordered batch deletes it even if every packet is already settled.
+	// From version 3, the first proof of a receipt without a credit marks the remaining packets as declined. The
+	// receipt of an ordered batch also deletes it once every packet is settled.
 	isEmpty := !hasSetBit(settlement.Acknowledged, settlement.Refunded)
 	hasReceipt := sent.deliveryHeight != 0 && sent.deliveryHeight <= settlement.ProofHeight
-	l.assert(RelayHasEffect, !sent.hasEmptySettlement && (!isEmpty || sent.Ordered && hasReceipt),
+	hasCredit := slices.ContainsFunc(sent.states, func(state packet) bool { return state.creditHeight != 0 })
+	marksDeclined := l.isVersion3(height) && hasReceipt && !hasCredit && !sent.hasProvenReceipt && sent.hasUnsettledPacket()
+	l.assert(RelayHasEffect, !sent.hasEmptySettlement && (!isEmpty || marksDeclined || sent.Ordered && hasReceipt),
 		"height %d has a settlement of batch %v that changes nothing", height, sent.BatchID)
-	sent.hasEmptySettlement = isEmpty
+	sent.hasEmptySettlement = isEmpty && !marksDeclined
+	sent.hasProvenReceipt = sent.hasProvenReceipt || hasReceipt
 	for index := range sent.Packets {
 		state := &sent.states[index]
 		setOutcome := func(outcome *bool) {
@@ -120,8 +133,9 @@ func (l *ledger) checkRefund(height, proofHeight uint64, sent *batch, index int)
 }
 
 func (l *ledger) checkOutcomes() {
+	coversDrain := l.coversDrain()
 	for id, sent := range l.batches {
-		l.assert(SavedIsFinished, !sent.Ordered || sent.deliveryHeight != 0, "the ordered batch %v was never received", id)
+		l.assertIf(coversDrain, SavedIsFinished, !sent.Ordered || sent.deliveryHeight != 0, "the ordered batch %v was never received", id)
 		for index, state := range sent.states {
 			if state.IsCloseMarker() {
 				continue
@@ -131,7 +145,7 @@ func (l *ledger) checkOutcomes() {
 			l.assert(ChannelIsUsable, closedHeight == 0 || sent.SourceHeight <= closedHeight,
 				"height %d sent on channel %d, which height %d closed", sent.SourceHeight, state.ChannelID, closedHeight)
 			l.assert(PacketIsAsSigned, state.transferCount == 1, "packet %d of batch %v belongs to %d transfers", index, id, state.transferCount)
-			l.assert(SavedIsFinished, state.acknowledged || state.refunded, "packet %d of batch %v is neither acknowledged nor refunded", index, id)
+			l.assertIf(coversDrain, SavedIsFinished, state.acknowledged || state.refunded, "packet %d of batch %v is neither acknowledged nor refunded", index, id)
 			l.assert(NeverBoth, state.creditHeight == 0 || !state.refunded, "packet %d of batch %v was credited at height %d and refunded", index, id, state.creditHeight)
 			l.countCase(caseAcknowledged, state.acknowledged)
 			l.countCase(caseRefunded, state.refunded)

@@ -11,7 +11,8 @@ const burstLength = 4
 
 func (l *ledger) checkHistory() {
 	for answer := range l.Headers {
-		l.assert(SingleHistory, answer.Height <= uint64(len(l.Blocks)) && l.Blocks[answer.Height-1].Hash == answer.Hash, "header %+v is not in the history", answer)
+		l.assertIf(l.coversHeight(answer.Height), SingleHistory,
+			answer.Height <= uint64(len(l.Blocks)) && l.Blocks[answer.Height-1].Hash == answer.Hash, "header %+v is not in the history", answer)
 	}
 	for index := 1; index < len(l.Blocks); index++ {
 		block := l.Blocks[index]

@@ -64,7 +64,7 @@ func (b *Block) readSummary(r *reader) {
 	b.ClientHeight = r.readUint()
 	b.ClientFrozen = r.readBool()
 	r.readHash() // client_validators_hash
-	r.readUint() // governance_sequence
+	b.GovernanceSequence = r.readUint()
 	for range r.readLength() {
 		denom := r.readString()
 		b.Supplies[denom] = Supply{Total: r.readAmount(), Escrowed: r.readAmount(), HeldFees: r.readAmount()}

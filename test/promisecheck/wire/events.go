@@ -116,15 +116,16 @@ type Supply struct{ Total, Escrowed, HeldFees Amount }
 // Block is a header with its decoded events.
 type Block struct {
 	Header
-	Inclusions     []Inclusion
-	Batches        []Batch
-	Deliveries     []Delivery
-	Settlements    []Settlement
-	ChannelChanges []ChannelChange
-	ValidatorFees  []ValidatorFee
-	ClientHeight   uint64
-	ClientFrozen   bool
-	Supplies       map[string]Supply
+	Inclusions         []Inclusion
+	Batches            []Batch
+	Deliveries         []Delivery
+	Settlements        []Settlement
+	ChannelChanges     []ChannelChange
+	ValidatorFees      []ValidatorFee
+	ClientHeight       uint64
+	ClientFrozen       bool
+	GovernanceSequence uint64
+	Supplies           map[string]Supply
 }
 
 // Event is the JSON form of one leaf under events_root.

@@ -27,6 +27,8 @@ type Header struct {
 	Hash, ParentHash         Hash
 	BalancesRoot, EventsRoot Hash
 	EntriesRoot              Hash
+	// NextPower is each validator's power in next_validators, or 0 if the set does not change.
+	NextPower uint64
 }
 
 const (
@@ -34,7 +36,7 @@ const (
 	chainIDPrefixBytes = 6
 )
 
-// Ledger is what a client trusts: a ledger that started at version 2, with a fixed set of validators of equal power.
+// Ledger is what a client trusts: a ledger that started at version 2 or 3, whose validators have fixed keys and equal power.
 type Ledger struct {
 	NetworkID  Hash
 	ID         string
@@ -59,14 +61,14 @@ func (l Ledger) VerifyHeader(encoded []byte) (Header, error) {
 	}
 	copy(header.ParentHash[:], r.parseProtobuf(fields.getBytes(headerLastBlockID)).getBytes(1))
 	dataHash := r.readTrailerPath(r.readTrailer(&header, l.NetworkID))
-	nextValidatorCount := r.readUint()
+	header.NextPower = r.readNextPower(l)
 	committedHash := r.parseProtobuf(commit.getBytes(3)).getBytes(1)
 	signerCount := r.countSigners(commit, l.computeChainID(), l.Validators)
 	switch {
 	case r.checkEnd() != nil:
 		return Header{}, fmt.Errorf("header: %w", r.err)
-	case string(fields.getBytes(headerChainID)) != l.computeChainID() || nextValidatorCount != 0:
-		return Header{}, fmt.Errorf("header %d is not from the genesis set of %s", header.Height, l.ID)
+	case string(fields.getBytes(headerChainID)) != l.computeChainID():
+		return Header{}, fmt.Errorf("header %d does not have the chain_id of %s", header.Height, l.ID)
 	case commit.varints[1] != header.Height || !bytes.Equal(committedHash, header.Hash[:]):
 		return Header{}, fmt.Errorf("header %d has the commit of another block", header.Height)
 	case !bytes.Equal(fields.getBytes(headerDataHash), dataHash[:]):

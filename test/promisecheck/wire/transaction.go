@@ -12,6 +12,7 @@ const (
 	KindTransfer     = 1
 	KindSend         = 2
 	KindOpenChannel  = 3
+	KindGovernance   = 4
 	KindCloseChannel = 5
 )
 
@@ -32,18 +33,28 @@ type Transaction struct {
 	NetworkID        Hash
 	LedgerID         string
 	ValidUntilHeight uint64
-	Kind             uint8
+	// Sequence and ValidFromHeight are encoded only with HasSequence.
+	HasSequence               bool
+	Sequence, ValidFromHeight uint64
+	Kind                      uint8
 	Payment
 	ChannelID, TimeoutHeight uint64
 	Ordered, Shared          bool
+	// ApprovedProposal is the result of Ledger.ApproveProposal.
+	ApprovedProposal []byte
 }
 
 // Sign draws a nonce and returns the transaction's ID and encoding.
 func (t Transaction) Sign(key Key) (Hash, []byte) {
 	var nonce [16]byte
 	_, _ = rand.Read(nonce[:]) // crypto/rand never fails.
-	signed := appendString([]byte("PRT2"), t.LedgerID)
-	signed = slices.Concat(signed, key.Public, t.NetworkID[:], nonce[:])
+	tag := "PRT2"
+	var sequence []byte
+	if t.HasSequence {
+		tag = "PRT3"
+		sequence = binary.AppendUvarint(binary.AppendUvarint(nil, t.Sequence), t.ValidFromHeight)
+	}
+	signed := slices.Concat(appendString([]byte(tag), t.LedgerID), key.Public, t.NetworkID[:], sequence, nonce[:])
 	signed = t.appendOperation(binary.AppendUvarint(signed, t.ValidUntilHeight))
 	return ComputeHash(signed), append(signed, ed25519.Sign(key.Private, signed)...)
 }
@@ -51,6 +62,9 @@ func (t Transaction) Sign(key Key) (Hash, []byte) {
 // appendOperation encodes amounts as strings: for a length of at most 32, u8 and uint are the same byte.
 func (t Transaction) appendOperation(buffer []byte) []byte {
 	buffer = append(buffer, t.Kind)
+	if t.Kind == KindGovernance {
+		return append(buffer, t.ApprovedProposal...)
+	}
 	if t.Kind == KindOpenChannel {
 		buffer = append(buffer, encodeBool(t.Ordered), encodeBool(t.Shared))
 		return appendString(appendString(buffer, t.Denom), string(t.Fee))

@@ -47,6 +47,9 @@ const (
 	// GatewayServiceGetCoverageProcedure is the fully-qualified name of the GatewayService's
 	// GetCoverage RPC.
 	GatewayServiceGetCoverageProcedure = "/proofrelay.v1.GatewayService/GetCoverage"
+	// GatewayServiceConfirmSubmissionsProcedure is the fully-qualified name of the GatewayService's
+	// ConfirmSubmissions RPC.
+	GatewayServiceConfirmSubmissionsProcedure = "/proofrelay.v1.GatewayService/ConfirmSubmissions"
 )
 
 // GatewayServiceClient is a client for the proofrelay.v1.GatewayService service.
@@ -56,9 +59,9 @@ type GatewayServiceClient interface {
 	GetTips(context.Context, *connect.Request[v1.GetTipsRequest]) (*connect.Response[v1.GetTipsResponse], error)
 	// WatchTransaction optionally submits a transaction, and then pushes each new state, with a heartbeat
 	// at once and every second. It may skip states. Repeating the call, at any gateway, is always safe. It
-	// ends with `unavailable` when the gateway loses the ledger that the next state depends on, and with
-	// `resource_exhausted` and a RetryDelay detail when a quota refuses the submission, or when the gateway
-	// is saturated.
+	// ends with `unavailable` when the gateway loses the ledger that the next state depends on, after 2 minutes
+	// of UNKNOWN, and after an hour. It ends with `resource_exhausted` and a RetryDelay detail when a quota
+	// refuses the submission or the watch. The socket of wallet.proto carries many watches, at a lower cost.
 	WatchTransaction(context.Context, *connect.Request[v1.WatchTransactionRequest]) (*connect.ServerStreamForClient[v1.WatchTransactionResponse], error)
 	// GetTransferProof returns the most advanced state of any indexed transaction.
 	GetTransferProof(context.Context, *connect.Request[v1.GetTransferProofRequest]) (*connect.Response[v1.GetTransferProofResponse], error)
@@ -67,6 +70,9 @@ type GatewayServiceClient interface {
 	GetStatement(context.Context, *connect.Request[v1.GetStatementRequest]) (*connect.Response[v1.GetStatementResponse], error)
 	// GetCoverage lists the indexed heights.
 	GetCoverage(context.Context, *connect.Request[v1.GetCoverageRequest]) (*connect.Response[v1.GetCoverageResponse], error)
+	// ConfirmSubmissions submits the transactions that another operator's gateway forwards, and signs for them. Eight
+	// count as one request of the caller. It fails with `unimplemented` if the gateway has no operator key.
+	ConfirmSubmissions(context.Context, *connect.Request[v1.ConfirmSubmissionsRequest]) (*connect.Response[v1.ConfirmSubmissionsResponse], error)
 }
 
 // NewGatewayServiceClient constructs a client for the proofrelay.v1.GatewayService service. By
@@ -110,16 +116,23 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(gatewayServiceMethods.ByName("GetCoverage")),
 			connect.WithClientOptions(opts...),
 		),
+		confirmSubmissions: connect.NewClient[v1.ConfirmSubmissionsRequest, v1.ConfirmSubmissionsResponse](
+			httpClient,
+			baseURL+GatewayServiceConfirmSubmissionsProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("ConfirmSubmissions")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // gatewayServiceClient implements GatewayServiceClient.
 type gatewayServiceClient struct {
-	getTips          *connect.Client[v1.GetTipsRequest, v1.GetTipsResponse]
-	watchTransaction *connect.Client[v1.WatchTransactionRequest, v1.WatchTransactionResponse]
-	getTransferProof *connect.Client[v1.GetTransferProofRequest, v1.GetTransferProofResponse]
-	getStatement     *connect.Client[v1.GetStatementRequest, v1.GetStatementResponse]
-	getCoverage      *connect.Client[v1.GetCoverageRequest, v1.GetCoverageResponse]
+	getTips            *connect.Client[v1.GetTipsRequest, v1.GetTipsResponse]
+	watchTransaction   *connect.Client[v1.WatchTransactionRequest, v1.WatchTransactionResponse]
+	getTransferProof   *connect.Client[v1.GetTransferProofRequest, v1.GetTransferProofResponse]
+	getStatement       *connect.Client[v1.GetStatementRequest, v1.GetStatementResponse]
+	getCoverage        *connect.Client[v1.GetCoverageRequest, v1.GetCoverageResponse]
+	confirmSubmissions *connect.Client[v1.ConfirmSubmissionsRequest, v1.ConfirmSubmissionsResponse]
 }
 
 // GetTips calls proofrelay.v1.GatewayService.GetTips.
@@ -147,6 +160,11 @@ func (c *gatewayServiceClient) GetCoverage(ctx context.Context, req *connect.Req
 	return c.getCoverage.CallUnary(ctx, req)
 }
 
+// ConfirmSubmissions calls proofrelay.v1.GatewayService.ConfirmSubmissions.
+func (c *gatewayServiceClient) ConfirmSubmissions(ctx context.Context, req *connect.Request[v1.ConfirmSubmissionsRequest]) (*connect.Response[v1.ConfirmSubmissionsResponse], error) {
+	return c.confirmSubmissions.CallUnary(ctx, req)
+}
+
 // GatewayServiceHandler is an implementation of the proofrelay.v1.GatewayService service.
 type GatewayServiceHandler interface {
 	// GetTips returns what a wallet needs to sign. It fails with `unavailable` if the gateway is current on
@@ -154,9 +172,9 @@ type GatewayServiceHandler interface {
 	GetTips(context.Context, *connect.Request[v1.GetTipsRequest]) (*connect.Response[v1.GetTipsResponse], error)
 	// WatchTransaction optionally submits a transaction, and then pushes each new state, with a heartbeat
 	// at once and every second. It may skip states. Repeating the call, at any gateway, is always safe. It
-	// ends with `unavailable` when the gateway loses the ledger that the next state depends on, and with
-	// `resource_exhausted` and a RetryDelay detail when a quota refuses the submission, or when the gateway
-	// is saturated.
+	// ends with `unavailable` when the gateway loses the ledger that the next state depends on, after 2 minutes
+	// of UNKNOWN, and after an hour. It ends with `resource_exhausted` and a RetryDelay detail when a quota
+	// refuses the submission or the watch. The socket of wallet.proto carries many watches, at a lower cost.
 	WatchTransaction(context.Context, *connect.Request[v1.WatchTransactionRequest], *connect.ServerStream[v1.WatchTransactionResponse]) error
 	// GetTransferProof returns the most advanced state of any indexed transaction.
 	GetTransferProof(context.Context, *connect.Request[v1.GetTransferProofRequest]) (*connect.Response[v1.GetTransferProofResponse], error)
@@ -165,6 +183,9 @@ type GatewayServiceHandler interface {
 	GetStatement(context.Context, *connect.Request[v1.GetStatementRequest]) (*connect.Response[v1.GetStatementResponse], error)
 	// GetCoverage lists the indexed heights.
 	GetCoverage(context.Context, *connect.Request[v1.GetCoverageRequest]) (*connect.Response[v1.GetCoverageResponse], error)
+	// ConfirmSubmissions submits the transactions that another operator's gateway forwards, and signs for them. Eight
+	// count as one request of the caller. It fails with `unimplemented` if the gateway has no operator key.
+	ConfirmSubmissions(context.Context, *connect.Request[v1.ConfirmSubmissionsRequest]) (*connect.Response[v1.ConfirmSubmissionsResponse], error)
 }
 
 // NewGatewayServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -204,6 +225,12 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		connect.WithSchema(gatewayServiceMethods.ByName("GetCoverage")),
 		connect.WithHandlerOptions(opts...),
 	)
+	gatewayServiceConfirmSubmissionsHandler := connect.NewUnaryHandler(
+		GatewayServiceConfirmSubmissionsProcedure,
+		svc.ConfirmSubmissions,
+		connect.WithSchema(gatewayServiceMethods.ByName("ConfirmSubmissions")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/proofrelay.v1.GatewayService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case GatewayServiceGetTipsProcedure:
@@ -216,6 +243,8 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 			gatewayServiceGetStatementHandler.ServeHTTP(w, r)
 		case GatewayServiceGetCoverageProcedure:
 			gatewayServiceGetCoverageHandler.ServeHTTP(w, r)
+		case GatewayServiceConfirmSubmissionsProcedure:
+			gatewayServiceConfirmSubmissionsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -243,4 +272,8 @@ func (UnimplementedGatewayServiceHandler) GetStatement(context.Context, *connect
 
 func (UnimplementedGatewayServiceHandler) GetCoverage(context.Context, *connect.Request[v1.GetCoverageRequest]) (*connect.Response[v1.GetCoverageResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("proofrelay.v1.GatewayService.GetCoverage is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) ConfirmSubmissions(context.Context, *connect.Request[v1.ConfirmSubmissionsRequest]) (*connect.Response[v1.ConfirmSubmissionsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("proofrelay.v1.GatewayService.ConfirmSubmissions is not implemented"))
 }

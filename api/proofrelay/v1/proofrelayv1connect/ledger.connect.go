@@ -81,7 +81,7 @@ type LedgerServiceClient interface {
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 	// WaitForBlock answers once a block above after_height is finalized, or when wait_ms has passed.
 	WaitForBlock(context.Context, *connect.Request[v1.WaitForBlockRequest]) (*connect.Response[v1.WaitForBlockResponse], error)
-	// SubmitTransactions admits signed transactions in order. Resubmitting is always safe. An overloaded
+	// SubmitTransactions pools signed transactions. Resubmitting is always safe. An overloaded
 	// pool refuses the heaviest senders first. If it refuses every transaction, the request fails with
 	// `resource_exhausted` and a RetryDelay detail.
 	SubmitTransactions(context.Context, *connect.Request[v1.SubmitTransactionsRequest]) (*connect.Response[v1.SubmitTransactionsResponse], error)
@@ -302,7 +302,7 @@ type LedgerServiceHandler interface {
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
 	// WaitForBlock answers once a block above after_height is finalized, or when wait_ms has passed.
 	WaitForBlock(context.Context, *connect.Request[v1.WaitForBlockRequest]) (*connect.Response[v1.WaitForBlockResponse], error)
-	// SubmitTransactions admits signed transactions in order. Resubmitting is always safe. An overloaded
+	// SubmitTransactions pools signed transactions. Resubmitting is always safe. An overloaded
 	// pool refuses the heaviest senders first. If it refuses every transaction, the request fails with
 	// `resource_exhausted` and a RetryDelay detail.
 	SubmitTransactions(context.Context, *connect.Request[v1.SubmitTransactionsRequest]) (*connect.Response[v1.SubmitTransactionsResponse], error)

@@ -33,6 +33,9 @@ const (
 // reflection-formatted method names, remove the leading slash and convert the remaining slash to a
 // period.
 const (
+	// RelayServiceWaitForListingsProcedure is the fully-qualified name of the RelayService's
+	// WaitForListings RPC.
+	RelayServiceWaitForListingsProcedure = "/proofrelay.v1.RelayService/WaitForListings"
 	// RelayServiceListOutgoingBatchesProcedure is the fully-qualified name of the RelayService's
 	// ListOutgoingBatches RPC.
 	RelayServiceListOutgoingBatchesProcedure = "/proofrelay.v1.RelayService/ListOutgoingBatches"
@@ -57,6 +60,8 @@ const (
 
 // RelayServiceClient is a client for the proofrelay.v1.RelayService service.
 type RelayServiceClient interface {
+	// Is LedgerService.WaitForBlock, and adds the first page of both listings. Release 0.2.0 lacks it.
+	WaitForListings(context.Context, *connect.Request[v1.WaitForListingsRequest]) (*connect.Response[v1.WaitForListingsResponse], error)
 	// Lists the batches that this ledger has sent and not fully settled, by stream and batch index.
 	ListOutgoingBatches(context.Context, *connect.Request[v1.ListOutgoingBatchesRequest]) (*connect.Response[v1.ListOutgoingBatchesResponse], error)
 	// Lists the receipts that this ledger has not pruned, by stream and batch index.
@@ -85,6 +90,12 @@ func NewRelayServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 	baseURL = strings.TrimRight(baseURL, "/")
 	relayServiceMethods := v1.File_proofrelay_v1_relay_proto.Services().ByName("RelayService").Methods()
 	return &relayServiceClient{
+		waitForListings: connect.NewClient[v1.WaitForListingsRequest, v1.WaitForListingsResponse](
+			httpClient,
+			baseURL+RelayServiceWaitForListingsProcedure,
+			connect.WithSchema(relayServiceMethods.ByName("WaitForListings")),
+			connect.WithClientOptions(opts...),
+		),
 		listOutgoingBatches: connect.NewClient[v1.ListOutgoingBatchesRequest, v1.ListOutgoingBatchesResponse](
 			httpClient,
 			baseURL+RelayServiceListOutgoingBatchesProcedure,
@@ -132,6 +143,7 @@ func NewRelayServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // relayServiceClient implements RelayServiceClient.
 type relayServiceClient struct {
+	waitForListings     *connect.Client[v1.WaitForListingsRequest, v1.WaitForListingsResponse]
 	listOutgoingBatches *connect.Client[v1.ListOutgoingBatchesRequest, v1.ListOutgoingBatchesResponse]
 	listReceipts        *connect.Client[v1.ListReceiptsRequest, v1.ListReceiptsResponse]
 	getWatermarks       *connect.Client[v1.GetWatermarksRequest, v1.GetWatermarksResponse]
@@ -139,6 +151,11 @@ type relayServiceClient struct {
 	getRelayMessages    *connect.Client[v1.GetRelayMessagesRequest, v1.GetRelayMessagesResponse]
 	offerRelay          *connect.Client[v1.OfferRelayRequest, v1.OfferRelayResponse]
 	submitRelay         *connect.Client[v1.SubmitRelayRequest, v1.SubmitRelayResponse]
+}
+
+// WaitForListings calls proofrelay.v1.RelayService.WaitForListings.
+func (c *relayServiceClient) WaitForListings(ctx context.Context, req *connect.Request[v1.WaitForListingsRequest]) (*connect.Response[v1.WaitForListingsResponse], error) {
+	return c.waitForListings.CallUnary(ctx, req)
 }
 
 // ListOutgoingBatches calls proofrelay.v1.RelayService.ListOutgoingBatches.
@@ -178,6 +195,8 @@ func (c *relayServiceClient) SubmitRelay(ctx context.Context, req *connect.Reque
 
 // RelayServiceHandler is an implementation of the proofrelay.v1.RelayService service.
 type RelayServiceHandler interface {
+	// Is LedgerService.WaitForBlock, and adds the first page of both listings. Release 0.2.0 lacks it.
+	WaitForListings(context.Context, *connect.Request[v1.WaitForListingsRequest]) (*connect.Response[v1.WaitForListingsResponse], error)
 	// Lists the batches that this ledger has sent and not fully settled, by stream and batch index.
 	ListOutgoingBatches(context.Context, *connect.Request[v1.ListOutgoingBatchesRequest]) (*connect.Response[v1.ListOutgoingBatchesResponse], error)
 	// Lists the receipts that this ledger has not pruned, by stream and batch index.
@@ -202,6 +221,12 @@ type RelayServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewRelayServiceHandler(svc RelayServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	relayServiceMethods := v1.File_proofrelay_v1_relay_proto.Services().ByName("RelayService").Methods()
+	relayServiceWaitForListingsHandler := connect.NewUnaryHandler(
+		RelayServiceWaitForListingsProcedure,
+		svc.WaitForListings,
+		connect.WithSchema(relayServiceMethods.ByName("WaitForListings")),
+		connect.WithHandlerOptions(opts...),
+	)
 	relayServiceListOutgoingBatchesHandler := connect.NewUnaryHandler(
 		RelayServiceListOutgoingBatchesProcedure,
 		svc.ListOutgoingBatches,
@@ -246,6 +271,8 @@ func NewRelayServiceHandler(svc RelayServiceHandler, opts ...connect.HandlerOpti
 	)
 	return "/proofrelay.v1.RelayService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
+		case RelayServiceWaitForListingsProcedure:
+			relayServiceWaitForListingsHandler.ServeHTTP(w, r)
 		case RelayServiceListOutgoingBatchesProcedure:
 			relayServiceListOutgoingBatchesHandler.ServeHTTP(w, r)
 		case RelayServiceListReceiptsProcedure:
@@ -268,6 +295,10 @@ func NewRelayServiceHandler(svc RelayServiceHandler, opts ...connect.HandlerOpti
 
 // UnimplementedRelayServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedRelayServiceHandler struct{}
+
+func (UnimplementedRelayServiceHandler) WaitForListings(context.Context, *connect.Request[v1.WaitForListingsRequest]) (*connect.Response[v1.WaitForListingsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("proofrelay.v1.RelayService.WaitForListings is not implemented"))
+}
 
 func (UnimplementedRelayServiceHandler) ListOutgoingBatches(context.Context, *connect.Request[v1.ListOutgoingBatchesRequest]) (*connect.Response[v1.ListOutgoingBatchesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("proofrelay.v1.RelayService.ListOutgoingBatches is not implemented"))

@@ -11,12 +11,13 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// NewBlock returns a block that was committed and seen at instant.
+// NewBlock returns a block that was due, committed and seen at instant.
 func NewBlock(ledgerIndex int, height uint64, instant time.Time, events ...protocol.Event) *follower.ObservedBlock {
 	header := &lightclient.Header{Consensus: lightclient.ConsensusHeader{Height: height}}
 	return &follower.ObservedBlock{
 		Block:       &client.Block{Header: header, Events: events},
 		LedgerIndex: ledgerIndex, Summary: new(protocol.BlockSummary), SeenAt: instant, CommitTime: instant,
+		SlotTime: instant, BlockInterval: 2 * time.Second,
 	}
 }
 

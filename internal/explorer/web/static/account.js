@@ -38,7 +38,7 @@ function renderBalances({ ledger, balances, balances_error: error }) {
 function renderFilters(parameters) {
   /** @type {(view: string, label: string) => Element} */
   const renderTab = (view, label) =>
-    createElement("a", { href: buildFragment(parameters, { view, cursor: "" }), "aria-current": String(view === (parameters.get("view") ?? "")) }, label);
+    createElement("a", { href: buildFragment(parameters, { view, cursor: "" }), "aria-current": String(view === (parameters.get("view") ?? "payments")) }, label);
   const input = createElement("input", { id: "memo", type: "search", placeholder: "Exact memo", "aria-label": "Exact memo", value: parameters.get("memo") ?? "" });
   const form = createElement("form", {}, input, createElement("button", {}, "Filter"));
   form.addEventListener("submit", (event) => {
@@ -47,7 +47,7 @@ function renderFilters(parameters) {
     // Going back restores this element, which must then show its own page's filter.
     /** @type {HTMLFormElement} */ (form).reset();
   });
-  return createElement("nav", { class: "filters" }, renderTab("", "Payments"), renderTab("changes", "All balance changes"), form);
+  return createElement("nav", { class: "filters" }, renderTab("payments", "Payments"), renderTab("changes", "All balance changes"), form);
 }
 
 /** @param {Account} account */
@@ -57,7 +57,7 @@ function renderChanges({ ledger, changes = [] }) {
     { title: "Kind", renderCell: (change) => change.kind.replaceAll("_", " ") },
     { title: "ID", renderCell: (change) => (change.id ? renderLink(change.id) : renderNote("–")) },
     { title: "Change", isNumeric: true, renderCell: (change) => renderCoin(change, ledger, change.debit ? "−" : "+") },
-    { title: "Memo", renderCell: (change) => renderMemo(change.memo) },
+    { title: "Memo", renderCell: (change) => renderMemo(change.display_memo) },
   ]);
 }
 
@@ -68,9 +68,9 @@ function renderCoverage({ coverage, incoming_truncated: isIncomingTruncated }) {
     .filter((range) => range.first_height > 1)
     .map((range) => ` Earlier blocks of ${range.ledger} are ${range.copying ? "still being copied" : "pruned"}.`);
   if (isIncomingTruncated) {
-    caveats.push(" More transfers may be on their way here; look them up by ID.");
+    caveats.push(" Older pages may have more waiting or refunded transfers.");
   }
-  return createElement("p", { class: "coverage" }, `Covers ${ranges.join(" and ")}.${caveats.join("")}`);
+  return createElement("p", { class: "coverage", "data-describes-table": "" }, `Covers ${ranges.join(" and ")}.${caveats.join("")}`);
 }
 
 /**
@@ -82,7 +82,7 @@ function renderPaging({ next_cursor: nextCursor }, parameters) {
   const renderPageLink = (id, label, cursor) => createElement("a", { id, "data-key": id, href: buildFragment(parameters, { cursor }) }, label);
   return createElement(
     "nav",
-    { class: "paging" },
+    { class: "paging", "data-describes-table": "" },
     parameters.has("cursor") ? renderPageLink("newest", "← Newest", "") : "",
     nextCursor ? renderPageLink("older", "Older →", nextCursor) : "",
   );

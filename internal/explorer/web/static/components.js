@@ -1,7 +1,7 @@
 // Elements that several views share.
 
 import { createElement } from "./dom.js";
-import { abbreviateIdentifier, escapeControlCharacters, formatAmount, formatDecimalAmount, formatTime } from "./format.js";
+import { abbreviateIdentifier, formatAmount, formatDecimalAmount, formatTime } from "./format.js";
 
 /** @import { Coin, Denoms, Timeline } from "../api.js" */
 /** @import { Content } from "./dom.js" */
@@ -57,9 +57,9 @@ export function renderCoin({ amount, denom }, ledgerId, sign = "") {
   return coin;
 }
 
-/** @param {string} memo */
-export function renderMemo(memo) {
-  return createElement("bdi", { class: "memo" }, escapeControlCharacters(memo));
+/** @param {string} [displayMemo] A memo whose control characters the server has escaped. */
+export function renderMemo(displayMemo = "") {
+  return createElement("bdi", { class: "memo" }, displayMemo);
 }
 
 /**
@@ -105,7 +105,7 @@ export function renderPayments({ payments }, currentAddress) {
     { title: "Sender", renderCell: (payment) => renderParty(payment.sender) },
     { title: "Receiver", renderCell: (payment) => renderParty(payment.receiver) },
     { title: "Amount", isNumeric: true, renderCell: (payment) => renderCoin(payment, payment.ledger) },
-    { title: "Memo", renderCell: (payment) => renderMemo(payment.memo) },
+    { title: "Memo", renderCell: (payment) => renderMemo(payment.display_memo) },
     { title: "State", renderCell: (payment) => renderBadge(payment.state) },
   ]);
 }

@@ -80,6 +80,11 @@ function indexByKey(nodes) {
  * @param {Node} replacement
  */
 function patchNode(existing, replacement) {
+  // The height range and the cursor of a paused table must stay those of its rows.
+  const describedRows = existing instanceof Element && existing.hasAttribute("data-describes-table") && existing.parentElement?.querySelector("tbody");
+  if (describedRows && isInUse(describedRows)) {
+    return;
+  }
   if (existing instanceof Element && replacement instanceof Element) {
     existing.getAttributeNames().filter((name) => !replacement.hasAttribute(name)).forEach((name) => existing.removeAttribute(name));
     for (const { name, value } of replacement.attributes) {
@@ -96,5 +101,5 @@ function patchNode(existing, replacement) {
 /** @param {Element} element */
 function isInUse(element) {
   const selection = getSelection();
-  return element.contains(document.activeElement) || Boolean(selection && !selection.isCollapsed && selection.containsNode(element, true));
+  return element.matches(":has(:focus-visible)") || Boolean(selection && !selection.isCollapsed && selection.containsNode(element, true));
 }

@@ -62,7 +62,7 @@ export function abbreviateIdentifier(identifier) {
 }
 
 /**
- * Shows control characters and direction overrides as escapes, so that text cannot disguise itself.
+ * Shows control characters and direction overrides as escapes, so that an error shows what is wrong with an input.
  * @param {string} text
  */
 export function escapeControlCharacters(text) {

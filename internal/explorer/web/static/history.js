@@ -8,8 +8,9 @@ let currentEntryId = NaN;
 /** @type {HTMLElement | undefined} Following a link clears document.activeElement before hashchange fires. */
 let activatedLink;
 
-document.addEventListener("click", ({ target }) => {
-  activatedLink = (target instanceof Element && target.closest("a")) || undefined;
+document.addEventListener("click", ({ target, detail: clickCount }) => {
+  // Focus pauses a table, so Back restores it only for a keyboard user.
+  activatedLink = (clickCount === 0 && target instanceof Element && target.closest("a")) || undefined;
 });
 history.scrollRestoration = "manual";
 
@@ -40,7 +41,7 @@ export function switchView(viewElement, placeholder) {
 /** @param {HTMLElement} viewElement */
 function captureView(viewElement) {
   const children = [...viewElement.childNodes];
-  const focused = activatedLink ?? document.activeElement;
+  const focused = activatedLink ?? document.querySelector(":focus-visible");
   const offsets = [document.documentElement, ...viewElement.querySelectorAll(".table")].map((element) => ({ element, top: element.scrollTop }));
   const { anchorNode, anchorOffset, focusNode, focusOffset } = /** @type {Selection} */ (getSelection());
   return () => {

@@ -3,7 +3,7 @@
 import { renderAccount } from "./account.js";
 import { renderNote, setDenoms } from "./components.js";
 import { patchChildren } from "./dom.js";
-import { escapeControlCharacters } from "./format.js";
+import { abbreviateIdentifier, escapeControlCharacters } from "./format.js";
 import { switchView } from "./history.js";
 import { renderOverview } from "./overview.js";
 import { InputError, parseQuery } from "./query.js";
@@ -11,6 +11,7 @@ import { renderTransaction } from "./transaction.js";
 
 /** @import { Account } from "../api.js" */
 
+const SITE_TITLE = document.title;
 const REFRESH_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 15_000;
 /** One request searches a limited part of a history, so a rare memo can take several. */
@@ -49,10 +50,19 @@ async function fetchDocument(path, signal) {
 
 /** @type {(address: string, parameters: URLSearchParams, signal: AbortSignal) => Promise<Account>} */
 async function fetchAccount(address, parameters, signal) {
-  const query = new URLSearchParams([...parameters].filter(([name]) => name !== "q"));
+  const query = new URLSearchParams([...parameters].filter(([name, value]) => name !== "q" && `${name}=${value}` !== "view=payments"));
   for (let pageCount = 1; ; pageCount++) {
     /** @type {Account} */
     const account = await fetchDocument(`api/addresses/${address}?${query}`, signal);
+    // A relayer or a validator has fee income, which is no payment.
+    if (pageCount === 1 && parameters.size === 1 && account.payments.length === 0) {
+      /** @type {Account} */
+      const withChanges = await fetchJson(`api/addresses/${address}?view=changes`, signal);
+      if (withChanges.changes?.some(({ kind }) => kind.endsWith("_income"))) {
+        parameters.set("view", "changes");
+        return withChanges;
+      }
+    }
     if ((account.changes ?? account.payments).length > 0 || !account.next_cursor || pageCount === MAX_EMPTY_PAGES) {
       return account;
     }
@@ -64,9 +74,11 @@ async function fetchAccount(address, parameters, signal) {
 async function loadView(parameters, signal) {
   const text = parameters.get("q")?.trim();
   if (!text) {
+    document.title = SITE_TITLE;
     return renderOverview(await fetchDocument("api/overview", signal));
   }
   const { kind, identifier } = parseQuery(text);
+  document.title = `${kind === "transactions" ? "Transaction" : "Address"} ${abbreviateIdentifier(identifier)} · ${SITE_TITLE}`;
   return kind === "transactions"
     ? renderTransaction(await fetchDocument(`api/transactions/${identifier}`, signal))
     : renderAccount(await fetchAccount(identifier, parameters, signal), parameters);
@@ -99,6 +111,7 @@ async function refreshView(parameters, signal) {
         return;
       }
       if (error instanceof InputError) {
+        document.title = `Invalid input · ${SITE_TITLE}`;
         showError(`Invalid input: ${error.message}.`);
         return;
       }

@@ -4,6 +4,7 @@ import { renderChart } from "./chart.js";
 import { renderBadge, renderCard, renderCoin, renderDefinitions, renderLink, renderNote, renderPayments, renderTable } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatDuration, formatNumber } from "./format.js";
+import { renderLimits } from "./limits.js";
 
 /** @import { Charts, Ledger, Overview, Relayer } from "../api.js" */
 /** @import { Column } from "./components.js" */
@@ -12,7 +13,7 @@ import { formatDuration, formatNumber } from "./format.js";
 const MIN_CHART_DURATION_MS = 60_000;
 /** A value is no longer current once it is older than two intervals of the slower ledger plus this margin. */
 const STALE_MARGIN_MS = 5000;
-const WARNING_LABELS = { unreachable: "unreachable", stalled: "stalled", frozen: "frozen", unrelayed: "not relayed to" };
+const WARNING_LABELS = { unreachable: "unreachable", stalled: "stalled", frozen: "frozen", unrelayed: "not relayed to", paused: "denom paused", exhausted: "quota exhausted" };
 
 /** @type {ChartDefinition[]} */
 const CHARTS = [
@@ -28,6 +29,7 @@ export function renderOverview(overview) {
     ...renderWarnings(overview),
     ...overview.ledgers.map((_, ledgerIndex) => renderLedger(overview, ledgerIndex)),
     ...CHARTS.map((definition) => renderChartCard(overview, definition)),
+    renderLimits(overview),
     renderBacking(overview),
     ...overview.ledgers.map(renderValidators),
     ...overview.ledgers.map(renderRelayers),

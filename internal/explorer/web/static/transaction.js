@@ -7,6 +7,14 @@ import { formatDuration, formatNumber, formatTime } from "./format.js";
 /** @import { Milestone, Payment, Transaction } from "../api.js" */
 /** @import { Content } from "./dom.js" */
 
+const DECLINE_CAUSES = {
+  paused: "denom paused",
+  unlisted: "denom not listed",
+  over_limit: "over the inflow limit",
+  out_of_order: "an earlier transfer of its channel was not credited",
+  unknown: "cause unknown",
+};
+
 /** @param {Transaction} transaction */
 export function renderTransaction(transaction) {
   const summary = renderCard(
@@ -28,7 +36,7 @@ export function renderTransaction(transaction) {
  * @param {Transaction} transaction
  * @param {Milestone} included
  */
-function renderSteps({ state, packet, credited, settled }, included) {
+function renderSteps({ state, packet, declined, credited, settled }, included) {
   /** @type {(title: string, milestone: Milestone | undefined, fallback?: string, isComplete?: boolean) => Element} */
   const renderStep = (title, milestone, fallback = "", isComplete = Boolean(milestone)) => {
     const description = createElement("p", { class: "note" }, milestone ? describeMilestone(milestone, included) : fallback);
@@ -38,6 +46,12 @@ function renderSteps({ state, packet, credited, settled }, included) {
     return [renderStep("Executed", included)];
   }
   const saved = renderStep("Saved", included);
+  if (declined) {
+    const refundTime = declined.refund_time ? ` · refundable from about ${formatTime(declined.refund_time)}` : "";
+    const description = createElement("p", { class: "note" }, `${DECLINE_CAUSES[declined.cause]} · destination height ${formatNumber(declined.height)}${refundTime}`);
+    const step = createElement("li", { class: "complete declined" }, createElement("strong", {}, "Declined"), description);
+    return [saved, step, renderStep("Refunded", settled, "No refund is proven yet.")];
+  }
   if (state === "refunded" || packet.refundable) {
     return [saved, renderStep("Refunded", settled, "No refund is proven yet.")];
   }
@@ -60,7 +74,7 @@ function describeMilestone(milestone, included) {
 }
 
 /** @param {Transaction} transaction */
-function listFields({ kind = "", ledger = "", returned, payment, packet, channel_id: channelId }) {
+function listFields({ kind = "", ledger = "", returned, payment, packet, channel_id: channelId, display_memo: displayMemo }) {
   /** @type {[string, Content][]} */
   const fields = [["Kind", kind]];
   if (payment) {
@@ -68,7 +82,7 @@ function listFields({ kind = "", ledger = "", returned, payment, packet, channel
       ...listAmounts(payment, ledger, returned),
       ["Sender", renderLink(payment.sender, payment.sender)],
       ["Receiver", renderLink(payment.receiver, payment.receiver)],
-      ["Memo", renderMemo(payment.memo)],
+      ["Memo", renderMemo(displayMemo)],
     );
   }
   if (channelId !== undefined) {

@@ -100,18 +100,6 @@ func (s *Store) appendBody(digest Digest, body []byte) (*liveBody, error) {
 	return stored, nil
 }
 
-// Has reports whether a body is stored under digest.
-func (s *Store) Has(digest Digest) bool {
-	s.mutex.Lock()
-	found := s.isReferenceable(s.bodies[digest])
-	s.mutex.Unlock()
-	if found {
-		return true
-	}
-	_, err := s.Get(digest)
-	return err == nil
-}
-
 // Get returns the body stored under digest, or disk.ErrNotFound.
 func (s *Store) Get(digest Digest) ([]byte, error) {
 	s.removalMutex.RLock()

@@ -8,7 +8,7 @@
 // everything above that height, and the validator appends it again while it replays the block log.
 //
 // A snapshot or a damaged file leaves a gap, until Fill closes it. A lookup returns exactly the heights
-// that it searched: those that are both retained and indexed. Statements of non-inclusion depend on that.
+// that it searched: those that are both retained and indexed. Attestations of non-inclusion depend on that.
 package history
 
 import (

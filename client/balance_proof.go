@@ -1,0 +1,182 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// balanceProofFormat starts a balance proof file and versions it. docs/encoding.md has the layout.
+const balanceProofFormat = "PRL1"
+
+// IsBalanceProof tells a file of GetBalanceProof from an encoded Proof.
+func IsBalanceProof(encoded []byte) bool { return bytes.HasPrefix(encoded, []byte(balanceProofFormat)) }
+
+// GetBalanceProof is GetManyBalances, and also returns the contents of a file for VerifyBalanceProof.
+func (l *Ledger) GetBalanceProof(ctx context.Context, addresses []protocol.Address) ([]Balances, []byte, error) {
+	if len(addresses) == 0 {
+		return nil, nil, protocol.Rejectf(protocol.CodeInvalidField, "addresses", "", "expected at least one")
+	}
+	snapshot, err := l.queryBalanceSnapshot(ctx, addresses, true)
+	if err != nil {
+		return nil, nil, err
+	}
+	// A leaf names a denom by its index. Denoms are only appended, so the parameters of any later height name them.
+	parameters, err := queryLatest(ctx, l, l.requestParametersProof)
+	if err != nil {
+		return nil, nil, err
+	}
+	if parameters.header.Trailer.Version() == protocol.Version1 {
+		return nil, nil, protocol.Rejectf(protocol.CodeUpgradePending, "ledger", l.ID(), "runs protocol version 1, which proves no denom")
+	}
+	changes, err := l.downloadSetChanges(ctx, parameters.value.GetHeader())
+	if err != nil {
+		return nil, nil, err
+	}
+	encoded := protocol.AppendUvarint(protocol.AppendBytes([]byte(balanceProofFormat), l.ID()), uint64(len(changes)))
+	for _, field := range append(changes,
+		snapshot.header.Encode(), parameters.value.GetHeader(), parameters.value.GetValue(), parameters.value.GetProof(),
+	) {
+		encoded = protocol.AppendBytes(encoded, field)
+	}
+	if encoded = appendAccountProofs(encoded, addresses, snapshot.proofs); len(encoded) > MaxProofFileSize {
+		return nil, nil, protocol.Rejectf(protocol.CodeInvalidField, "addresses", len(addresses),
+			"need a proof of %d bytes, but the limit is %d", len(encoded), MaxProofFileSize)
+	}
+	return snapshot.balances, encoded, nil
+}
+
+func (l *Ledger) requestParametersProof(
+	ctx context.Context, endpoint *Endpoint,
+) (answer latestAnswer[*proofrelayv1.GetStateProofResponse], err error) {
+	key := protocol.BuildParametersKey()
+	requestTime := time.Now()
+	response, err := getStateProofMethod.callAt(ctx, endpoint, &proofrelayv1.GetStateProofRequest{Key: key})
+	if err == nil {
+		answer, err = newLatestAnswer[*proofrelayv1.GetStateProofResponse](ctx, l, endpoint, requestTime, response.GetHeader())
+	}
+	if err != nil {
+		return answer, err
+	}
+	answer.value = response
+	entry := lightclient.Entry{Key: key, Value: response.GetValue()}
+	return answer, lightclient.VerifyEntry(answer.header.Trailer.ProtocolRoot, entry, response.GetProof())
+}
+
+// appendAccountProofs sorts by address. After its depth byte, a proof then starts with most of its predecessor's path.
+func appendAccountProofs(encoded []byte, addresses []protocol.Address, proofs [][]byte) []byte {
+	indexes := make([]int, len(addresses))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortFunc(indexes, func(left, right int) int { return bytes.Compare(addresses[left][:], addresses[right][:]) })
+	indexes = slices.CompactFunc(indexes, func(left, right int) bool { return addresses[left] == addresses[right] })
+	encoded = protocol.AppendUvarint(encoded, uint64(len(indexes)))
+	var previous []byte
+	for _, index := range indexes {
+		body := proofs[index][1:]
+		sharedSize := 0
+		for sharedSize < min(len(body), len(previous)) && body[sharedSize] == previous[sharedSize] {
+			sharedSize++
+		}
+		encoded = append(append(encoded, addresses[index][:]...), proofs[index][0])
+		encoded = protocol.AppendBytes(protocol.AppendUvarint(encoded, uint64(sharedSize)), body[sharedSize:])
+		previous = body
+	}
+	return encoded
+}
+
+// VerifiedBalances is the content of a balance proof file. It does not show who controls the addresses.
+type VerifiedBalances struct {
+	LedgerID string
+	Height   uint64
+	// Time is when the validators voted for the block.
+	Time time.Time
+	// Addresses is strictly ascending, so no account counts twice in a total. Balances has one entry for each.
+	Addresses []protocol.Address
+	Balances  []Balances
+	Denoms    []protocol.DenomParameters
+	// Signers is as in VerifiedProof.
+	Signers []SigningSet
+}
+
+// VerifyBalanceProof checks a file of GetBalanceProof as Proof.Verify does. It opens no connection.
+func VerifyBalanceProof(network *Network, encoded []byte) (*VerifiedBalances, error) {
+	if !IsBalanceProof(encoded) || len(encoded) > MaxProofFileSize {
+		return nil, fmt.Errorf("%w: expected a file of at most %d bytes that starts with %q",
+			lightclient.ErrInvalidProof, MaxProofFileSize, balanceProofFormat)
+	}
+	reader := protocol.NewReader(encoded[len(balanceProofFormat):])
+	verified := &VerifiedBalances{LedgerID: reader.ReadString("ledger_id", protocol.MaxLedgerIDLength)}
+	ledger, err := openOfflineLedger(network, verified.LedgerID)
+	if err != nil {
+		return nil, err
+	}
+	verifyHeader := ledger.newOfflineVerifier(readSetChanges(reader, "changes"), &verified.Signers)
+	header, err := verifyHeader(reader.ReadBytes("header", protocol.MaxHeaderSize))
+	if err != nil {
+		return nil, err
+	}
+	verified.Height = header.Height()
+	verified.Time = header.CommitTime()
+	if verified.Denoms, err = readProvenDenoms(reader, verifyHeader); err != nil {
+		return nil, err
+	}
+	if err := verified.readAccounts(reader, header.Trailer.BalancesRoot); err != nil {
+		return nil, fmt.Errorf("%w: %w", lightclient.ErrInvalidProof, err)
+	}
+	return verified, nil
+}
+
+func readProvenDenoms(reader *protocol.Reader, verifyHeader lightclient.HeaderVerifier) ([]protocol.DenomParameters, error) {
+	header, err := verifyHeader(reader.ReadBytes("parameters_header", protocol.MaxHeaderSize))
+	if err != nil {
+		return nil, err
+	}
+	entry := lightclient.Entry{Key: protocol.BuildParametersKey(), Value: reader.ReadBytes("parameters", reader.Len())}
+	if err := lightclient.VerifyEntry(header.Trailer.ProtocolRoot, entry, reader.ReadBytes("parameters_proof", protocol.MaxProofSize)); err != nil {
+		return nil, err
+	}
+	parameters, err := protocol.DecodeLedgerParameters(entry.Value)
+	if err != nil {
+		return nil, err
+	}
+	return parameters.Denoms, nil
+}
+
+// readAccounts verifies the encoding of appendAccountProofs, which ends the file.
+func (v *VerifiedBalances) readAccounts(reader *protocol.Reader, balancesRoot protocol.Hash) error {
+	proof := []byte{0}
+	for index := range reader.ReadListCount("accounts", MaxProofFileSize, protocol.AddressSize) {
+		address := reader.ReadAddress("address")
+		if index > 0 && bytes.Compare(address[:], v.Addresses[index-1][:]) <= 0 {
+			return fmt.Errorf("address %d is not above its predecessor", index)
+		}
+		proof[0] = reader.ReadUint8("depth")
+		sharedSize := reader.ReadUvarint("shared_size")
+		if sharedSize >= uint64(len(proof)) {
+			return fmt.Errorf("shared_size %d of address %d exceeds the previous proof", sharedSize, index)
+		}
+		proof = append(proof[:1+sharedSize], reader.ReadBytes("suffix", reader.Len())...)
+		proven, err := lightclient.VerifyBalances(balancesRoot, address, proof)
+		if err != nil {
+			return err
+		}
+		balances := Balances{Height: v.Height}
+		for _, balance := range proven {
+			if int(balance.DenomIndex) >= len(v.Denoms) {
+				return fmt.Errorf("denom index %d is not among the proven denoms", balance.DenomIndex)
+			}
+			balances.Coins = append(balances.Coins, protocol.Coin{Denom: v.Denoms[balance.DenomIndex].Name, Amount: balance.Amount})
+		}
+		v.Addresses = append(v.Addresses, address)
+		v.Balances = append(v.Balances, balances)
+	}
+	return reader.Finish()
+}

@@ -1,0 +1,157 @@
+// Package transport carries the requests of one client: HTTP to any endpoint, and one WebSocket to each gateway.
+// It verifies nothing.
+package transport
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	// connectionTimeout bounds the opening of a connection, and a write to a socket.
+	connectionTimeout = 5 * time.Second
+	// pingInterval and pingTimeout close a connection whose server has silently gone.
+	pingInterval = 15 * time.Second
+	pingTimeout  = 10 * time.Second
+	maxFrameSize = 1 << 20
+	// maxResponseHeaderSize replaces the 10 MiB that net/http accepts.
+	maxResponseHeaderSize = 64 << 10
+)
+
+type httpVersion int
+
+const (
+	versionHTTP2 httpVersion = iota
+	versionHTTP1
+	// versionNegotiated leaves the choice to the TLS handshake.
+	versionNegotiated
+	versionCount
+)
+
+// HTTP is an http.RoundTripper that uses HTTP/2, except with a gateway behind a proxy that lacks it.
+type HTTP struct {
+	tlsConfig   *tls.Config
+	hasGateways bool
+	connections connectionSet
+
+	// detectedVersions maps an unencrypted host to the httpVersion in which it first answered.
+	detectedVersions sync.Map
+	mutex            sync.Mutex
+	// transports are created on first use, since most wallets need none.
+	transports [versionCount]*http.Transport
+}
+
+// NewHTTP returns a transport with its own connections. dial and tlsConfig may be nil.
+func NewHTTP(dial DialFunc, tlsConfig *tls.Config, hasGateways bool) *HTTP {
+	if dial == nil {
+		dial = (&net.Dialer{Timeout: connectionTimeout}).DialContext
+	}
+	return &HTTP{tlsConfig: tlsConfig, hasGateways: hasGateways, connections: connectionSet{dial: dial}}
+}
+
+// RoundTrip implements http.RoundTripper.
+func (t *HTTP) RoundTrip(request *http.Request) (*http.Response, error) {
+	send := t.sendRequest
+	if request.Header.Get("Upgrade") != "" {
+		send = t.sendUpgrade
+	}
+	response, err := send(request)
+	if isClosedByServer(request.Context(), err) {
+		// err is not wrapped, because Connect replaces any error that matches io.EOF.
+		err = fmt.Errorf("%w: %s", ErrRefused, err.Error())
+	}
+	return response, err
+}
+
+// sendRequest may send request twice, which is safe because every method of the API is idempotent.
+func (t *HTTP) sendRequest(request *http.Request) (*http.Response, error) {
+	version, isTentative := t.selectVersion(request)
+	response, err := t.getTransport(version).RoundTrip(request)
+	if isTentative && request.GetBody != nil && isClosedByServer(request.Context(), err) {
+		version = versionHTTP1
+		response, err = resendRequest(t.getTransport(version), request)
+	}
+	if isTentative && err == nil {
+		t.detectedVersions.Store(request.URL.Host, version)
+	}
+	return response, err
+}
+
+// selectVersion returns the version for request. isTentative means that the server may not support it.
+func (t *HTTP) selectVersion(request *http.Request) (version httpVersion, isTentative bool) {
+	switch {
+	case !t.hasGateways:
+		return versionHTTP2, false
+	case request.URL.Scheme == "https":
+		return versionNegotiated, false
+	}
+	if detected, found := t.detectedVersions.Load(request.URL.Host); found {
+		return detected.(httpVersion), false
+	}
+	return versionHTTP2, true
+}
+
+func resendRequest(transport *http.Transport, request *http.Request) (_ *http.Response, err error) {
+	repeated := request.Clone(request.Context())
+	if repeated.Body, err = request.GetBody(); err != nil {
+		return nil, err
+	}
+	return transport.RoundTrip(repeated)
+}
+
+// GetHTTP2Transport returns the transport that carries every request if there are no gateways.
+func (t *HTTP) GetHTTP2Transport() *http.Transport { return t.getTransport(versionHTTP2) }
+
+func (t *HTTP) getTransport(version httpVersion) *http.Transport {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.transports[version] == nil {
+		t.transports[version] = t.newTransport(version)
+	}
+	return t.transports[version]
+}
+
+func (t *HTTP) newTransport(version httpVersion) *http.Transport {
+	transport := &http.Transport{
+		DialContext:            t.connections.openConnection,
+		TLSClientConfig:        t.tlsConfig.Clone(),
+		TLSHandshakeTimeout:    connectionTimeout,
+		DisableCompression:     true,
+		MaxResponseHeaderBytes: maxResponseHeaderSize,
+		Protocols:              new(http.Protocols),
+		HTTP2: &http.HTTP2Config{
+			SendPingTimeout:  pingInterval,
+			PingTimeout:      pingTimeout,
+			MaxReadFrameSize: maxFrameSize,
+		},
+	}
+	transport.Protocols.SetHTTP1(version != versionHTTP2)
+	transport.Protocols.SetHTTP2(version != versionHTTP1)
+	transport.Protocols.SetUnencryptedHTTP2(version == versionHTTP2)
+	if version == versionHTTP1 {
+		// HTTP/1.1 has no ping that would reveal a server that has silently gone.
+		transport.IdleConnTimeout = pingInterval
+	}
+	return transport
+}
+
+// CloseIdleConnections serves the method of that name of http.Client.
+func (t *HTTP) CloseIdleConnections() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, transport := range t.transports {
+		if transport != nil {
+			transport.CloseIdleConnections()
+		}
+	}
+}
+
+// Close closes all connections. A later request opens new ones.
+func (t *HTTP) Close() {
+	t.CloseIdleConnections()
+	t.connections.closeAll()
+}

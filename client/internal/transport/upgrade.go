@@ -1,0 +1,66 @@
+package transport
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"io"
+	"math"
+	"net"
+	"net/http"
+)
+
+// upgradeRequestSize fits the request that opens a socket, so that it takes one write.
+const upgradeRequestSize = 512
+
+var defaultPorts = map[string]string{"http": "80", "https": "443"}
+
+// upgradedConnection is the body of the response to an upgrade request.
+type upgradedConnection struct {
+	*bufio.Reader
+	io.Writer
+	// Closer is the TCP connection. Frames delimit themselves, so the closing alert of TLS is saved.
+	io.Closer
+}
+
+// sendUpgrade bypasses http.Transport, which starts three goroutines for a connection that it then hands over, and
+// completes the TLS handshake even if the request is canceled.
+func (t *HTTP) sendUpgrade(request *http.Request) (*http.Response, error) {
+	ctx := request.Context()
+	address := net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), defaultPorts[request.URL.Scheme]))
+	connection, err := t.connections.openConnection(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	stopWatching := context.AfterFunc(ctx, func() { _ = connection.Close() })
+	response, err := t.exchangeUpgrade(connection, request)
+	if !stopWatching() || err != nil {
+		_ = connection.Close()
+		return nil, cmp.Or(ctx.Err(), err)
+	}
+	return response, nil
+}
+
+func (t *HTTP) exchangeUpgrade(connection net.Conn, request *http.Request) (*http.Response, error) {
+	stream := connection
+	if request.URL.Scheme == "https" {
+		config := cmp.Or(t.tlsConfig.Clone(), new(tls.Config))
+		config.ServerName = cmp.Or(config.ServerName, request.URL.Hostname())
+		config.NextProtos = []string{"http/1.1"}
+		stream = tls.Client(connection, config)
+	}
+	writer := bufio.NewWriterSize(stream, upgradeRequestSize)
+	if err := cmp.Or(request.Write(writer), writer.Flush()); err != nil {
+		return nil, err
+	}
+	limited := &io.LimitedReader{R: stream, N: maxResponseHeaderSize}
+	reader := bufio.NewReader(limited)
+	response, err := http.ReadResponse(reader, request)
+	if err != nil {
+		return nil, err
+	}
+	limited.N = math.MaxInt64
+	response.Body = &upgradedConnection{Reader: reader, Writer: stream, Closer: connection}
+	return response, nil
+}

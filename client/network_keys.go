@@ -1,0 +1,54 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/proofrelay/proofrelay/internal/trust"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// GatewayKey pins the key with which all processes of one gateway operator sign confirmations.
+type GatewayKey struct {
+	// URL is any URL of the operator's entry in Network.Gateways. The key of an unlisted URL has no effect, so removing
+	// an operator from that list also ends the trust in its key.
+	URL       string             `toml:"url" required:"true"`
+	PublicKey protocol.PublicKey `toml:"public_key" required:"true"`
+}
+
+// FindGatewayOperator returns the index of the entry of n.Gateways that lists url, or -1.
+func (n *Network) FindGatewayOperator(url string) int {
+	isSameURL := func(listed string) bool {
+		return strings.EqualFold(strings.TrimRight(listed, "/"), strings.TrimRight(url, "/"))
+	}
+	return slices.IndexFunc(n.ListGatewayOperators(), func(urls []string) bool { return slices.ContainsFunc(urls, isSameURL) })
+}
+
+// MapOperatorKeys returns the index in n.Gateways of each key's operator.
+func (n *Network) MapOperatorKeys() (map[protocol.PublicKey]int, error) {
+	operatorIndexes := make(map[protocol.PublicKey]int)
+	hasKey := make([]bool, len(n.Gateways))
+	for keyIndex, key := range n.GatewayKeys {
+		index := n.FindGatewayOperator(key.URL)
+		if index < 0 {
+			continue
+		}
+		if _, isRepeated := operatorIndexes[key.PublicKey]; isRepeated || hasKey[index] {
+			return nil, fmt.Errorf("gateway_keys[%d] repeats a public_key or an operator, expected one distinct key per entry of gateways", keyIndex)
+		}
+		operatorIndexes[key.PublicKey] = index
+		hasKey[index] = true
+	}
+	return operatorIndexes, nil
+}
+
+// selectUsableKeys returns the result of MapOperatorKeys, or nil if no gateway can relay a quorum. Without a network
+// ID, a confirmation would not name its network.
+func (n *Network) selectUsableKeys() map[protocol.PublicKey]int {
+	operatorIndexes, err := n.MapOperatorKeys()
+	if err != nil || n.NetworkID.IsZero() || !trust.CanRelayQuorum(len(n.Gateways), len(operatorIndexes)) {
+		return nil
+	}
+	return operatorIndexes
+}

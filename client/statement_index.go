@@ -1,0 +1,145 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/statement"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// provenPageLength is the limit of GetStatement with proofs.
+const provenPageLength = 100
+
+// rowPage has the rows of the blocks from a given height up to, but not including, nextHeight.
+type rowPage struct {
+	rows       []StatementRow
+	nextHeight uint64
+	// headers has, by height, those that were downloaded with the rows. It may be nil.
+	headers map[uint64]*lightclient.Header
+}
+
+// queryIndexedRows implements StatementRequest.TrustIndex: one gateway says which rows exist, and proofs say what they are.
+func (d *rowDeriver) queryIndexedRows(ctx context.Context, address protocol.Address, firstHeight, lastHeight uint64) (rowPage, error) {
+	query := d.ledger.newStatementQuery(address, firstHeight, lastHeight)
+	query.Limit = provenPageLength
+	query.IncludeProofs = true
+	var listing indexListing
+	err := retryQuery(ctx, func() (err error) {
+		listing, err = d.ledger.queryIndexListing(ctx, query)
+		return err
+	})
+	if err != nil {
+		return rowPage{}, err
+	}
+	page := rowPage{nextHeight: lastHeight + 1}
+	if !listing.isLast {
+		page.nextHeight = listing.heights[len(listing.heights)-1] + 1
+		// The page may end within that block.
+		delete(listing.rowsByHeight, page.nextHeight-1)
+	}
+	for _, height := range listing.heights {
+		if rows := d.proveRows(ctx, listing.gateway, listing.rowsByHeight[height]); rows != nil {
+			page.rows = append(page.rows, rows...)
+			continue
+		}
+		blocks, err := d.ledger.downloadFinalizedBlocks(ctx, height, 1, statementKinds)
+		if err == nil {
+			page.rows, err = d.appendRows(ctx, page.rows, blocks[0])
+		}
+		if err != nil {
+			return rowPage{}, err
+		}
+	}
+	return page, nil
+}
+
+// indexListing is one gateway's unverified page of rows.
+type indexListing struct {
+	heightPage
+	gateway      *Endpoint
+	rowsByHeight map[uint64][]*proofrelayv1.StatementRow
+}
+
+func (l *Ledger) queryIndexListing(ctx context.Context, query *proofrelayv1.GetStatementRequest) (indexListing, error) {
+	send := func(ctx context.Context, gateway *Endpoint) (indexListing, error) {
+		listing := indexListing{gateway: gateway, rowsByHeight: make(map[uint64][]*proofrelayv1.StatementRow)}
+		response, err := getStatementMethod.callAt(ctx, gateway, query)
+		if err == nil {
+			listing.heightPage, err = newHeightPage(query, response)
+		}
+		for _, row := range response.GetRows() {
+			listing.rowsByHeight[row.GetHeight()] = append(listing.rowsByHeight[row.GetHeight()], row)
+		}
+		return listing, err
+	}
+	unavailable := &unavailableError{ledger: l}
+	for answer := range endpoints.Ask(ctx, l.listGatewaysInOrder(), defaultTiming, send) {
+		if answer.Err == nil {
+			return answer.Value, nil
+		}
+		unavailable.addFailure(answer.Endpoint, answer.Err)
+	}
+	return indexListing{}, unavailable.selectError(ctx)
+}
+
+// proveRows derives the claimed rows of one block from their transfer proofs. It returns nil, and so leaves the
+// answer to the block, if a row is repeated or has no valid proof. Fee income never has one.
+func (d *rowDeriver) proveRows(ctx context.Context, gateway *Endpoint, claims []*proofrelayv1.StatementRow) (rows []StatementRow) {
+	for _, claim := range claims {
+		isClaimed := func(row StatementRow) bool {
+			return row.Height == claim.GetHeight() && row.Kind == claim.GetKind() && row.TransactionID.String() == claim.GetTransactionId()
+		}
+		proven := d.deriveProvenRows(ctx, gateway, claim)
+		index := slices.IndexFunc(proven, isClaimed)
+		if index < 0 || slices.ContainsFunc(rows, isClaimed) {
+			return nil
+		}
+		rows = append(rows, proven[index])
+	}
+	return rows
+}
+
+// deriveProvenRows returns every row of this statement that the proof of claim shows.
+func (d *rowDeriver) deriveProvenRows(ctx context.Context, gateway *Endpoint, claim *proofrelayv1.StatementRow) (rows []StatementRow) {
+	source := d.ledger
+	if claim.GetTransactionLedgerId() != source.ID() {
+		source = source.counterparty
+		gateway = gateway.sibling
+	}
+	id, err := protocol.ParseHash("transaction_id", claim.GetTransactionId())
+	if err != nil {
+		return nil
+	}
+	proven, err := source.verifyTransferProof(ctx, gateway, id, claim.GetProof())
+	if err != nil {
+		return nil
+	}
+	addChange := func(ledger *Ledger, header *lightclient.Header, change statement.Change) {
+		change.TransactionID = id
+		for _, part := range change.SplitFee() {
+			if ledger == d.ledger && d.scanner.IsListed[part.Address] {
+				row := d.convertChange(&part, header.Height(), header.CommitTime())
+				row.TransactionLedgerID = source.ID()
+				rows = append(rows, row)
+			}
+		}
+	}
+	switch proven.Transaction.Kind {
+	case protocol.OperationSend:
+		sends := []protocol.ExecutedSend{{Sender: proven.Packet.Sender, Payment: proven.Packet.Payment}}
+		statement.VisitLocal(&protocol.SendsExecuted{Sends: sends}, func(change *statement.Change) { addChange(source, proven.Header, *change) })
+	case protocol.OperationTransfer:
+		addChange(source, proven.Header, statement.NewWithdrawal(&proven.Packet, &proven.Transaction))
+	}
+	switch proven.Outcome {
+	case lightclient.OutcomeCredited:
+		addChange(source.counterparty, proven.OutcomeHeader, statement.NewDeposit(&proven.Packet, source.Route()))
+	case lightclient.OutcomeRefunded:
+		addChange(source, proven.OutcomeHeader, statement.NewRefund(&proven.Packet, id))
+	}
+	return rows
+}

@@ -1,0 +1,101 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/proofrelay/proofrelay/client/internal/wait"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// Query implements wait.Transaction. Only a quorum can explain a lack of progress, since that has no proof.
+func (w *waiter) Query(ctx context.Context) (*Status, error) {
+	status, err := w.queryStatus(ctx)
+	if err == nil && w.getStage(status) == wait.AwaitingInclusion {
+		status, err = w.checkExpiry(ctx, status)
+	}
+	if errors.Is(err, ErrUnavailable) || w.getStage(status) == wait.Done {
+		return status, nil
+	}
+	return status, err
+}
+
+// queryStatus returns a status with every error.
+func (w *waiter) queryStatus(ctx context.Context) (*Status, error) {
+	known := w.status.Load()
+	// Only a query can give StateNotIncluded, so a wait that goes as expected verifies no signature.
+	if w.signed != nil && known.Included.Height == 0 {
+		if err := checkSignatures(w.signed); err != nil {
+			return known, err
+		}
+	}
+	var submitErr, err error
+	status := new(*known)
+	switch {
+	case known.Included.Height != 0:
+		err = w.ledger.refreshBatch(ctx, batchStatuses{status})
+	case w.options.Until == StateSaved:
+		submitErr = w.confirmRejection(ctx)
+		status, err = w.ledger.GetInclusion(ctx, w.reference)
+	default:
+		submitErr = w.confirmRejection(ctx)
+		status, err = w.ledger.GetStatus(ctx, w.reference)
+	}
+	switch {
+	case err != nil:
+		return known, err
+	case status.State == StateUndetermined && status.HistoryIncomplete:
+		return status, status.Cause
+	case w.getStage(status) != wait.AwaitingInclusion || protocol.GetRejectionCode(submitErr) == protocol.CodeExpired:
+		return status, nil
+	case status.Cause != nil && mayFollowExecution(submitErr):
+		return status, status.Cause
+	default:
+		return status, submitErr
+	}
+}
+
+// confirmRejection returns the failure of Submit or its rejection. Each watch submits too, so without a claim to
+// check, this would only ask every endpoint of a stalled ledger.
+func (w *waiter) confirmRejection(ctx context.Context) error {
+	if w.signed == nil || !w.hasUnprovenClaim.Load() {
+		return nil
+	}
+	rejections, err := w.ledger.Submit(ctx, w.signed)
+	if err != nil {
+		return err
+	}
+	return rejections[0]
+}
+
+// mayFollowExecution reports whether validators also give rejection for an unexpired transaction that they
+// have executed.
+func mayFollowExecution(rejection error) bool {
+	code := protocol.GetRejectionCode(rejection)
+	return code == protocol.CodeWrongSequence || code == protocol.CodeObsoleteVersion
+}
+
+// checkExpiry fails if the transaction has expired and no later query can give StateNotIncluded.
+func (w *waiter) checkExpiry(ctx context.Context, status *Status) (*Status, error) {
+	validUntilHeight := w.reference.ValidUntilHeight
+	hasCompleteReference := w.reference.LedgerID() != ""
+	if validUntilHeight == 0 || (hasCompleteReference && !status.HistoryIncomplete) {
+		return status, nil
+	}
+	tip, err := w.ledger.GetTip(ctx)
+	if err != nil || tip.Height() <= validUntilHeight {
+		return status, err
+	}
+	// The status must be from after the expiry, or it could miss an inclusion in the last block.
+	switch status, err = w.queryStatus(ctx); {
+	case err != nil || w.getStage(status) != wait.AwaitingInclusion:
+		return status, err
+	case status.HistoryIncomplete:
+		return status, status.Cause
+	case hasCompleteReference:
+		return status, nil
+	default:
+		return status, fmt.Errorf("height %d of %s has passed, but %w", validUntilHeight, w.ledger.ID(), ErrIncompleteReference)
+	}
+}

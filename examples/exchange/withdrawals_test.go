@@ -1,0 +1,241 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
+	"github.com/proofrelay/proofrelay/payout"
+	"github.com/proofrelay/proofrelay/payout/store"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func startPayerTest(t *testing.T, edits ...func(*devnet.Options)) *crashTest {
+	t.Parallel()
+	return startCrashTest(t, "", append(edits, func(options *devnet.Options) { options.SetValidatorCount(1) })...)
+}
+
+// testExchange is the withdrawal half of the example, in the test's process.
+type testExchange struct {
+	path  string
+	db    database
+	payer *payout.Payer
+}
+
+// createDatabase returns an exchange without a payer. Its database starts as backup, which may be nil.
+func (c *crashTest) createDatabase(backup []byte) (e testExchange) {
+	e.path = filepath.Join(c.t.TempDir(), "exchange.db")
+	require.NoError(c.t, os.WriteFile(e.path, backup, 0o600))
+	var err error
+	e.db, err = openDatabase(e.path)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { require.NoError(c.t, e.db.Close()) })
+	return e
+}
+
+// restartExchange opens a payer with c.payerOptions, and passes every request of c.
+func (c *crashTest) restartExchange(e testExchange) testExchange {
+	c.payerOptions.Store = e.db
+	var err error
+	e.payer, err = openPayer(c.payerOptions)
+	require.NoError(c.t, err)
+	require.NoError(c.t, acceptRequests(c.ctx, e.db, bytes.NewReader(c.requests.Bytes())))
+	return e
+}
+
+func (c *crashTest) openExchange(backup []byte) testExchange {
+	return c.restartExchange(c.createDatabase(backup))
+}
+
+// runRoundsUntil runs at least one round.
+func (c *crashTest) runRoundsUntil(e testExchange, condition func(open map[string]*withdrawal) bool) report[*withdrawal] {
+	for {
+		open, err := loadOpenWithdrawals(e.db)
+		require.NoError(c.t, err)
+		require.NoError(c.t, runRound(c.ctx, e.db, e.payer, open))
+		contents, err := buildReport[*withdrawal](e.db)
+		require.NoError(c.t, err)
+		if condition(contents.Open) {
+			return contents
+		}
+	}
+}
+
+// closeWithdrawals runs rounds until no withdrawal is open, and counts the outcomes.
+func (c *crashTest) closeWithdrawals(e testExchange) map[string]int {
+	outcomeCounts := make(map[string]int)
+	for _, closed := range c.runRoundsUntil(e, func(open map[string]*withdrawal) bool { return len(open) == 0 }).Closed {
+		outcome, _, _ := strings.Cut(closed.Outcome, ` "`)
+		outcomeCounts[outcome]++
+	}
+	return outcomeCounts
+}
+
+func TestLostOrRestoredDatabaseRepeatsNoWithdrawal(t *testing.T) {
+	c := startPayerTest(t)
+	c.payerOptions.Window.Validity = withdrawalValidity
+	c.payerOptions.Key = devnettest.LoadKey(t, c.keyPath)
+	c.addWithdrawals()
+	original := c.openExchange(nil)
+	c.runRoundsUntil(original, func(open map[string]*withdrawal) bool { return open["withdrawal 1"].State == payout.StateSigned })
+	backup, err := os.ReadFile(original.path)
+	require.NoError(t, err)
+
+	// The backup lacks the replacements of its unfunded transactions, and the later requests.
+	c.waitForBlocks(c.Kestrel, withdrawalValidity)
+	c.addDeposits(c.Kestrel)
+	c.addWithdrawals()
+	expectedOutcomes := map[string]int{outcomePaid: 2 * paymentsPerRun}
+	require.Equal(t, expectedOutcomes, c.closeWithdrawals(c.restartExchange(original)))
+	c.waitForBlocks(c.Kestrel, withdrawalValidity)
+	require.Equal(t, expectedOutcomes, c.closeWithdrawals(c.openExchange(backup)))
+	require.Equal(t, expectedOutcomes, c.closeWithdrawals(c.openExchange(nil)))
+
+	changedRequests := bytes.Replace(c.requests.Bytes(), []byte(`"amount":"1"`), []byte(`"amount":"2"`), 1)
+	c.requests = *bytes.NewBuffer(changedRequests)
+	c.requests.WriteString(`{"id": "x", "receiver": "osprey1a", "denom": "uusd", "amount": "1"}`)
+	expectedOutcomes = map[string]int{outcomePaid: 2*paymentsPerRun - 1, "invalid id": 1, "invalid receiver": 1}
+	require.Equal(t, expectedOutcomes, c.closeWithdrawals(c.openExchange(nil)))
+	require.Equal(t, c.expectedPayments, c.collectPayments())
+}
+
+func TestNewDatabaseSignsNothingWithoutTheEarlierBlocks(t *testing.T) {
+	c := startPayerTest(t)
+	firstHeight := c.waitForBlocks(c.Kestrel, time.Second)
+	c.payerOptions.Ledger = c.connectToPrunedKestrel(firstHeight)
+	c.payerOptions.Window.Validity = withdrawalValidity
+	c.waitForBlocks(c.Kestrel, withdrawalValidity)
+	c.addWithdrawals()
+
+	e := c.openExchange(nil)
+	err := payWithdrawals(c.ctx, e.db, e.payer)
+	require.ErrorIs(t, err, client.ErrHistoryPruned)
+	require.ErrorContains(t, err, "cannot be determined")
+
+	c.payerOptions.FirstHeight = firstHeight
+	require.Equal(t, map[string]int{outcomePaid: paymentsPerRun}, c.closeWithdrawals(c.restartExchange(e)))
+}
+
+// historyDenyingTransport makes one gateway claim that it searched no block for a batch's events.
+type historyDenyingTransport struct {
+	http.RoundTripper
+	gatewayURL string
+}
+
+func (d historyDenyingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := d.RoundTripper.RoundTrip(request)
+	if err != nil || response.StatusCode != http.StatusOK || "http://"+request.URL.Host != d.gatewayURL ||
+		path.Base(request.URL.Path) != "GetBatchEvents" {
+		return response, err
+	}
+	_ = response.Body.Close()
+	encoded, err := proto.Marshal(&proofrelayv1.GetBatchEventsResponse{FirstHeight: math.MaxInt64})
+	response.Body = io.NopCloser(bytes.NewReader(encoded))
+	return response, err
+}
+
+func TestOneOfTwoGatewaysCannotCloseAWithdrawal(t *testing.T) {
+	c := startPayerTest(t, func(options *devnet.Options) { options.GatewayCount = 2 })
+	relayer := c.ListProcesses(devnet.RoleRelayer)[0]
+	require.NoError(t, relayer.Kill())
+	config, err := client.LoadNetwork(c.NetworkPath())
+	require.NoError(t, err)
+	config.Ledgers[0].Endpoints = nil
+	config.Ledgers[1].Endpoints = nil
+	opened, err := client.New(config, client.WithTransportWrapper(func(honest http.RoundTripper) http.RoundTripper {
+		return historyDenyingTransport{honest, config.Gateways[0]}
+	}))
+	require.NoError(t, err)
+	defer opened.Close()
+
+	c.payerOptions.Ledger = opened.Ledgers()[0]
+	c.payerOptions.Window = client.WindowOptions{Validity: 2 * withdrawalValidity, Timeout: withdrawalTimeout}
+	c.addWithdrawals()
+	e := c.openExchange(nil)
+	saved := c.runRoundsUntil(e, func(open map[string]*withdrawal) bool {
+		for _, w := range open {
+			if w.State != payout.StateSaved {
+				return false
+			}
+		}
+		return true
+	})
+	for _, w := range saved.Open {
+		c.waitForTimeout(w)
+	}
+	require.Empty(t, c.runRoundsUntil(e, func(map[string]*withdrawal) bool { return true }).Closed)
+
+	require.NoError(t, relayer.Start())
+	c.payerOptions.Ledger = c.Kestrel
+	c.payerOptions.MaxRefundRetries = 0
+	require.Equal(t, map[string]int{"refunded": paymentsPerRun}, c.closeWithdrawals(c.openExchange(nil)))
+	c.payerOptions.MaxRefundRetries = math.MaxInt
+	require.Equal(t, map[string]int{outcomePaid: paymentsPerRun}, c.closeWithdrawals(c.restartExchange(e)))
+}
+
+func TestDatabaseOfRelease020IsMigrated(t *testing.T) {
+	c := startPayerTest(t)
+	c.addWithdrawals()
+	e := c.createDatabase(nil)
+	putRecord := func(table, key string, value any) {
+		require.NoError(t, e.db.Update(func(tx store.Transaction) error { return store.Table[any](table).Put(tx, key, value) }))
+	}
+	decoder := json.NewDecoder(bytes.NewReader(c.requests.Bytes()))
+	payNextRequest := func() (id string, record map[string]any, signed protocol.SignedTransaction) {
+		var request withdrawalRequest
+		require.NoError(t, decoder.Decode(&request))
+		payment := client.PaymentRequest{Receiver: request.Receiver, Denom: request.Denom, Amount: request.Amount, Memo: request.ID}
+		signed, err := c.Kestrel.SignTransfer(c.ctx, c.payerOptions.Key, client.TransferRequest{PaymentRequest: payment})
+		require.NoError(t, err)
+		_, err = c.Kestrel.SubmitAndWait(c.ctx, signed, client.WaitOptions{Until: client.StateSaved})
+		require.NoError(t, err)
+		return request.ID, map[string]any{"id": request.ID, "receiver": request.Receiver, "denom": request.Denom, "amount": request.Amount}, signed
+	}
+	id, record, signed := payNextRequest()
+	record["transaction"] = signed
+	putRecord("v1/open_withdrawals", id, record)
+	id, record, signed = payNextRequest()
+	record["recovered_id"] = signed.ID()
+	putRecord("v1/open_withdrawals", id, record)
+	id, record, signed = payNextRequest()
+	record["transaction_id"] = signed.ID()
+	putRecord("v1/sent_transfers", id, []any{record})
+	id, record, signed = payNextRequest()
+	record["transaction"] = signed
+	record["outcome"] = "paid"
+	putRecord("v1/closed_withdrawals", id, record)
+
+	// An operator may have paid this one by hand, so the expiry of its transfer must not cause a replacement.
+	receiver := protocol.FormatAddress("osprey", withdrawalReceiver)
+	payment := client.PaymentRequest{Receiver: receiver, Denom: "uusd", Amount: protocol.NewAmount(5), Memo: "manual", Validity: time.Second}
+	signed, err := c.Kestrel.SignTransfer(c.ctx, protocol.GeneratePrivateKey(), client.TransferRequest{PaymentRequest: payment})
+	require.NoError(t, err)
+	putRecord("v1/closed_withdrawals", "manual", map[string]any{
+		"id": "manual", "receiver": receiver, "denom": payment.Denom, "amount": payment.Amount, "transaction": signed, "outcome": "unknown",
+	})
+	putRecord("v1/cursors", "transfers", fmt.Sprintf("%d:0", c.waitForBlocks(c.Kestrel, 0)))
+
+	e = c.restartExchange(c.restartExchange(e))
+	outcomeCounts := c.closeWithdrawals(e)
+	require.Equal(t, c.expectedPayments, c.collectPayments())
+	require.Equal(t, map[string]int{outcomePaid: paymentsPerRun, "unknown": 1}, outcomeCounts)
+	unknown, err := closedWithdrawals.Read(e.db, "manual")
+	require.NoError(t, err)
+	require.Equal(t, signed.ID(), unknown.TransactionID)
+}

@@ -1,0 +1,91 @@
+package admission
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Refusing a request costs about as much as answering a small one, so refusals alone cannot keep a client that
+// ignores them from taking every core. Above Limits.AddressIntakeRate, its requests wait unread in its own buffers.
+
+// maxIntakeDelaySeconds bounds an address's debt. Each new connection is read once without a pause, so a flood of
+// connections would otherwise block the address long after it has ended.
+const maxIntakeDelaySeconds = 10
+
+type pacedListener struct{ net.Listener }
+
+// NewPacedListener returns a listener whose connections obey Limits.AddressIntakeRate. Only TLS may wrap it.
+func NewPacedListener(listener net.Listener) net.Listener { return pacedListener{listener} }
+
+func (l pacedListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &pacedConnection{Conn: socket, closed: make(chan struct{})}, nil
+}
+
+type pacedConnection struct {
+	net.Conn
+	// resumeTime is nil unless the next read must wait.
+	resumeTime atomic.Pointer[time.Time]
+	// hasRequest is set once the server has read the headers of the first request.
+	hasRequest atomic.Bool
+	// closed ends a pause, whose goroutine and buffers no longer count toward Limits.MaxConnections.
+	closed    chan struct{}
+	closeOnce sync.Once
+}
+
+func (c *pacedConnection) Close() error {
+	c.closeOnce.Do(func() { close(c.closed) })
+	return c.Conn.Close()
+}
+
+func (c *pacedConnection) Read(buffer []byte) (int, error) {
+	if resumeTime := c.resumeTime.Swap(nil); resumeTime != nil {
+		select {
+		case <-time.After(time.Until(*resumeTime)):
+		case <-c.closed:
+		}
+	}
+	count, err := c.Conn.Read(buffer)
+	// net/http reads the first 14 bytes alone, to detect HTTP/2. If the deadline then passes, as when a paused process
+	// resumes, it would parse them as a whole line and answer a valid request with status 400.
+	if !c.hasRequest.Load() && errors.Is(err, os.ErrDeadlineExceeded) {
+		_ = c.Close()
+	}
+	return count, err
+}
+
+func unwrapTLS(socket net.Conn) net.Conn {
+	if encrypted, ok := socket.(*tls.Conn); ok {
+		return encrypted.NetConn()
+	}
+	return socket
+}
+
+// chargeIntake exempts a proxy's connection, whose next request may be another client's.
+func (r *requestState) chargeIntake() {
+	intakeRate := r.controller.limits.AddressIntakeRate
+	if r.isForwarded || intakeRate == 0 {
+		return
+	}
+	if r.quota.intake.Tokens() <= float64(-maxIntakeDelaySeconds*intakeRate) {
+		r.controller.pauseIntake(r.connection, maxIntakeDelaySeconds*time.Second)
+	} else if delay := r.quota.intake.Reserve().Delay(); delay > 0 {
+		r.controller.pauseIntake(r.connection, delay)
+	}
+}
+
+// pauseIntake delays the next read of paused.
+func (c *Controller) pauseIntake(paused *connection, delay time.Duration) {
+	if paced, ok := unwrapTLS(paused.socket).(*pacedConnection); ok && c.limits.AddressIntakeRate > 0 {
+		c.refusals.WithLabelValues("intake_rate").Inc()
+		paced.resumeTime.Store(new(time.Now().Add(delay)))
+	}
+}

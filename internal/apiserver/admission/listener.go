@@ -1,0 +1,193 @@
+package admission
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
+)
+
+const (
+	// MaxQueuedConnections is the number of descriptors that a shedding listener needs beyond Limits.MaxConnections.
+	MaxQueuedConnections = 512
+	// maxQueueDelay outlasts the burst of work that a block causes at a sustainable load.
+	maxQueueDelay           = 500 * time.Millisecond
+	maxPreferredConnections = 4
+)
+
+// sheddingListener gives new connections only the CPU time that open ones leave, and closes the rest before their
+// TLS handshake.
+//
+// It measures no CPU load. Between connections, Accept yields to every runnable goroutine, so an idle process
+// accepts at once, and a saturated one at the rate at which its run queue drains. Meanwhile connections wait here and
+// not in the kernel, which would neither refuse them nor tell their age. The newest is served first, so that a
+// lasting overload does not delay the connections that are served.
+type sheddingListener struct {
+	net.Listener
+	isAllowed                         func(netip.Addr) bool
+	congestion                        *congestionFilter
+	queueRefusals, congestionRefusals prometheus.Counter
+	// arrivals has a value if a queue may have grown.
+	arrivals  chan struct{}
+	failures  chan error
+	closed    chan struct{}
+	closeOnce sync.Once
+
+	acceptsPerYield   int
+	acceptsSinceYield int
+
+	mutex sync.Mutex
+	// Each queue is in the order of arrival. The second has the connections beyond an address's
+	// maxPreferredConnections, which are served last and closed first.
+	queues        [2][]queuedConnection
+	addressCounts map[netip.Addr]int
+}
+
+type queuedConnection struct {
+	socket   net.Conn
+	address  netip.Addr
+	deadline time.Time
+}
+
+// NewSheddingListener returns a listener that closes the connections for which CPU time or the network is short, and
+// those whose client address isAllowed refuses.
+func (c *Controller) NewSheddingListener(listener net.Listener, isAllowed func(netip.Addr) bool) net.Listener {
+	l := &sheddingListener{
+		Listener:           listener,
+		isAllowed:          isAllowed,
+		congestion:         c.congestion,
+		queueRefusals:      c.refusals.WithLabelValues("accept_queue"),
+		congestionRefusals: c.refusals.WithLabelValues("congestion"),
+		arrivals:           make(chan struct{}, 1),
+		failures:           make(chan error),
+		closed:             make(chan struct{}),
+
+		acceptsPerYield: 2 * runtime.GOMAXPROCS(0),
+		addressCounts:   map[netip.Addr]int{},
+	}
+	go l.fillQueue()
+	return l
+}
+
+func (l *sheddingListener) fillQueue() {
+	defer l.trimQueue(0)
+	for {
+		socket, err := l.Listener.Accept()
+		if err == nil {
+			l.enqueueConnection(socket)
+			continue
+		}
+		// The caller of Accept decides whether and when to continue.
+		select {
+		case l.failures <- err:
+		case <-l.closed:
+			return
+		}
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+	}
+}
+
+func (l *sheddingListener) enqueueConnection(socket net.Conn) {
+	address := caller.ParseAddress(socket.RemoteAddr().String())
+	if roundTrip, ok := readRoundTrip(socket); ok && !l.congestion.admitHandshake(address, roundTrip) {
+		l.congestionRefusals.Inc()
+		resetConnection(socket)
+		return
+	}
+	if !l.isAllowed(address) {
+		resetConnection(socket)
+		return
+	}
+	l.trimQueue(MaxQueuedConnections - 1)
+	l.mutex.Lock()
+	queue := &l.queues[0]
+	if l.addressCounts[address]++; l.addressCounts[address] > maxPreferredConnections {
+		queue = &l.queues[1]
+	}
+	*queue = append(*queue, queuedConnection{socket: socket, address: address, deadline: time.Now().Add(maxQueueDelay)})
+	l.mutex.Unlock()
+	select {
+	case l.arrivals <- struct{}{}:
+	default:
+	}
+}
+
+// resetConnection closes socket with one packet, and leaves no state in the kernel.
+func resetConnection(socket net.Conn) {
+	if tcp, ok := socket.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0)
+	}
+	_ = socket.Close()
+}
+
+// trimQueue closes the expired connections, and the oldest ones above maxLength.
+func (l *sheddingListener) trimQueue(maxLength int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := time.Now()
+	for _, queue := range []*[]queuedConnection{&l.queues[1], &l.queues[0]} {
+		for len(*queue) > 0 && (len(l.queues[0])+len(l.queues[1]) > maxLength || now.After((*queue)[0].deadline)) {
+			resetConnection(l.removeConnection(queue, 0))
+			l.queueRefusals.Inc()
+		}
+	}
+}
+
+func (l *sheddingListener) removeConnection(queue *[]queuedConnection, index int) net.Conn {
+	removed := (*queue)[index]
+	*queue = slices.Delete(*queue, index, index+1)
+	if l.addressCounts[removed.address]--; l.addressCounts[removed.address] == 0 {
+		delete(l.addressCounts, removed.address)
+	}
+	return removed.socket
+}
+
+// Accept implements net.Listener, for one caller at a time.
+func (l *sheddingListener) Accept() (net.Conn, error) {
+	// Each processor gets a few connections per pass of the run queue, so a busy gateway starves nobody entirely.
+	if l.acceptsSinceYield++; l.acceptsSinceYield >= l.acceptsPerYield {
+		l.acceptsSinceYield = 0
+		runtime.Gosched()
+	}
+	for {
+		if socket := l.popNewest(); socket != nil {
+			return socket, nil
+		}
+		select {
+		case <-l.arrivals:
+			l.acceptsSinceYield = 0
+		case err := <-l.failures:
+			return nil, err
+		case <-l.closed:
+			return nil, net.ErrClosed
+		}
+	}
+}
+
+// popNewest returns nil if no connection waits.
+func (l *sheddingListener) popNewest() net.Conn {
+	l.trimQueue(MaxQueuedConnections)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for index, queue := range l.queues {
+		if len(queue) > 0 {
+			return l.removeConnection(&l.queues[index], len(queue)-1)
+		}
+	}
+	return nil
+}
+
+// Close implements net.Listener.
+func (l *sheddingListener) Close() error {
+	l.closeOnce.Do(func() { close(l.closed) })
+	return l.Listener.Close()
+}

@@ -1,0 +1,99 @@
+package admission
+
+import (
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+type fakeSocket struct {
+	net.Conn
+	address  netip.Addr
+	isClosed atomic.Bool
+}
+
+func (s *fakeSocket) RemoteAddr() net.Addr { return &net.TCPAddr{IP: s.address.AsSlice()} }
+
+func (s *fakeSocket) Close() error {
+	s.isClosed.Store(true)
+	return nil
+}
+
+type fakeListener struct {
+	net.Listener
+	sockets chan net.Conn
+}
+
+func (l fakeListener) Accept() (net.Conn, error) {
+	if socket, isOpen := <-l.sockets; isOpen {
+		return socket, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (l fakeListener) Close() error {
+	close(l.sockets)
+	return nil
+}
+
+func TestSheddingListenerServesTheNewestAndClosesWhatItCannotServe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := fakeListener{sockets: make(chan net.Conn)}
+		listener := NewController(DefaultLimits, nil).NewSheddingListener(source, netip.Addr.IsLoopback)
+		connectFrom := func(address string) *fakeSocket {
+			socket := &fakeSocket{address: netip.MustParseAddr(address)}
+			source.sockets <- socket
+			synctest.Wait()
+			return socket
+		}
+		require.True(t, connectFrom("192.0.2.1").isClosed.Load(), "the filter refuses this address")
+
+		expired := connectFrom("127.0.0.1")
+		time.Sleep(maxQueueDelay + time.Millisecond)
+		wallet := connectFrom("127.0.0.2")
+		require.True(t, expired.isClosed.Load())
+		var flood []*fakeSocket
+		for range MaxQueuedConnections {
+			flood = append(flood, connectFrom("127.0.0.1"))
+		}
+		require.True(t, flood[4].isClosed.Load(), "a full queue closes the oldest connection of the flood's excess")
+		require.False(t, flood[5].isClosed.Load())
+
+		for _, expected := range []*fakeSocket{flood[3], flood[2], flood[1], flood[0], wallet, flood[len(flood)-1]} {
+			accepted, err := listener.Accept()
+			require.NoError(t, err)
+			require.Same(t, expected, accepted)
+		}
+		require.NoError(t, listener.Close())
+		synctest.Wait()
+		require.True(t, flood[5].isClosed.Load())
+		require.False(t, wallet.isClosed.Load())
+	})
+}
+
+func TestConnectionFloodEvictsNoPinnedConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := DefaultLimits
+		limits.MaxConnections = 128
+		controller := NewController(limits, nil)
+		var pinned []*fakeSocket
+		for range 1000 {
+			socket := &fakeSocket{address: netip.IPv6Loopback()}
+			if controller.PinConnection(controller.registerConnection(t.Context(), socket)) {
+				pinned = append(pinned, socket)
+			}
+		}
+		synctest.Wait()
+		require.Len(t, pinned, 125)
+		require.False(t, controller.CanPinNewConnection())
+		require.Equal(t, 128, controller.connections.countConnections())
+		for _, socket := range pinned {
+			require.False(t, socket.isClosed.Load())
+		}
+	})
+}

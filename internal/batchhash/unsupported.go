@@ -1,0 +1,5 @@
+//go:build !amd64 || purego
+
+package batchhash
+
+func newKernel(int) kernel { return nil }

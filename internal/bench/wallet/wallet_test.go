@@ -1,0 +1,30 @@
+package wallet
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/bench/dialer"
+	"github.com/proofrelay/proofrelay/internal/bench/tracker"
+	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func TestRefusedWalletIsRejectedWithDropOnOverload(t *testing.T) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusTooManyRequests)
+	}))
+	defer gateway.Close()
+	network := networkfile.Build(ledgertest.NewPair(t, ledgertest.Options{}).Genesis, nil)
+	network.Gateways = []string{gateway.URL}
+	w := &worker{config: Config{WalletsPerConnection: 1, DropOnOverload: true}, network: network, dialer: dialer.New(dialer.Links{})}
+
+	result := w.runJob(t.Context(), &Job{Receiver: protocol.Address{1}, Denom: "uusd", Amount: "1", Fee: "3"})
+	require.Empty(t, result.Error)
+	require.Equal(t, tracker.OutcomeRejected, result.Outcome.Kind)
+	require.Equal(t, tracker.ReasonOverloaded, result.Rejection)
+}

@@ -1,0 +1,28 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/statusreport"
+)
+
+func TestEveryOutputEscapesOnlyTheControlCharactersOfAMemo(t *testing.T) {
+	const ordinaryText = "山田\u3000太郎 שלום\u200f 👩\u200d💻"
+	const memo = ordinaryText + "\x1b\u202e"
+	const expected = ordinaryText + `\x1b\u202e`
+	row := statementRow{Change: "1", Memo: memo}
+	assert.Contains(t, row.listCells(), expected)
+	assert.Contains(t, row.formatLine(nil), expected)
+	for _, result := range []report{
+		depositRecord{Deposit: &depositReport{Memo: memo}},
+		&transactionReport{Transaction: &statusreport.Transaction{Payment: &statusreport.Payment{Memo: memo}}},
+	} {
+		var stdout strings.Builder
+		require.NoError(t, (&printer{stdout: &stdout}).printReport(result))
+		assert.Contains(t, stdout.String(), expected)
+	}
+}

@@ -1,0 +1,207 @@
+// Package operator collects other operators' confirmations for this gateway's wallets, which then need no connection
+// to those operators. trust.Confirmation says what one proves.
+//
+// Forwarding is best effort and never repeated: a wallet without a receipt sends its own copy.
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/apiserver/apicodec"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/trust"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const (
+	// renewalInterval separates the confirmations of the tips. Their requests also keep the connections open.
+	renewalInterval = time.Second
+	// batchTimeout exceeds a wallet's wait, since a late receipt still confirms the validator sets.
+	batchTimeout     = 4 * time.Second
+	maxResponseBytes = 1024
+)
+
+var errUnusableConfirmation = errors.New("the confirmation has an invalid signature, or differs from this gateway's tips or clock")
+
+// peer is one gateway process of another operator.
+type peer struct {
+	operatorIndex int
+	service       proofrelayv1connect.GatewayServiceClient
+}
+
+// Operator is one process's use of its operator's key. It is safe for concurrent use.
+type Operator struct {
+	// ResultCounts is for the owner to register.
+	ResultCounts *prometheus.CounterVec
+
+	key             protocol.PrivateKey
+	networkID       protocol.Hash
+	operatorIndexes map[protocol.PublicKey]int
+	// signerCount other operators make a quorum with this one.
+	signerCount int
+	httpClient  *http.Client
+	peers       *endpoints.Pool[*peer]
+	retryBudget *endpoints.RetryBudget
+
+	tipConfirmations atomic.Pointer[[]*trust.Confirmation]
+	queue            queue
+}
+
+// New returns the Operator of key, which network must list. It needs Run.
+func New(network *client.Network, key protocol.PrivateKey) (*Operator, error) {
+	operatorIndexes, err := network.MapOperatorKeys()
+	if err != nil {
+		return nil, err
+	}
+	if _, isListed := operatorIndexes[key.PublicKey()]; !isListed {
+		return nil, fmt.Errorf("operator-key is %s, which gateway_keys of the network file lists for no URL of gateways", key.PublicKey())
+	}
+	if !trust.CanRelayQuorum(len(network.Gateways), len(operatorIndexes)) {
+		return nil, fmt.Errorf("operator-key needs a quorum of at most %d operators with gateway_keys, but the quorum is %d and %d have a key",
+			trust.MaxConfirmations+1, trust.ComputeQuorumSize(len(network.Gateways)), len(operatorIndexes))
+	}
+	o := &Operator{
+		ResultCounts: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "proofrelay_gateway_receipts_total",
+			Help: "Submissions that asked for a receipt, by result: confirmed, unconfirmed or over_limit.",
+		}, []string{"result"}),
+		key:             key,
+		networkID:       network.NetworkID,
+		operatorIndexes: operatorIndexes,
+		signerCount:     trust.ComputeQuorumSize(len(network.Gateways)) - 1,
+		retryBudget:     endpoints.NewRetryBudget(len(network.Gateways)),
+		queue:           newQueue(),
+	}
+	o.tipConfirmations.Store(new([]*trust.Confirmation))
+	if o.httpClient, err = client.NewHTTPClient(network); err != nil {
+		return nil, err
+	}
+	o.peers = endpoints.NewPool(o.listPeers(network), endpoints.Options[*peer]{
+		StableOrder: true,
+		GetGroup:    func(member *peer) any { return member.operatorIndex },
+	})
+	return o, nil
+}
+
+func (o *Operator) listPeers(network *client.Network) (peers []*peer) {
+	operators := network.ListGatewayOperators()
+	for _, index := range slices.Sorted(maps.Values(o.operatorIndexes)) {
+		if index == o.operatorIndexes[o.key.PublicKey()] {
+			continue
+		}
+		for _, url := range operators[index] {
+			service := proofrelayv1connect.NewGatewayServiceClient(
+				apicodec.LimitErrors(o.httpClient), strings.TrimRight(url, "/"), apicodec.WithClientCodec(maxResponseBytes))
+			peers = append(peers, &peer{operatorIndex: index, service: service})
+		}
+	}
+	return peers
+}
+
+// Run forwards batches and renews the confirmations of the tips until ctx ends. listTips returns this gateway's.
+func (o *Operator) Run(ctx context.Context, listTips func() []*proofrelayv1.LedgerTip) {
+	defer o.httpClient.CloseIdleConnections()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() {
+		for delay := time.Duration(0); poll.Sleep(ctx, delay) == nil; delay = renewalInterval {
+			if confirmations := o.collectConfirmations(ctx, nil, protocol.ComputeMerkleRoot(nil), listTips); confirmations != nil {
+				o.tipConfirmations.Store(&confirmations)
+			}
+		}
+	})
+	for batch := o.queue.waitForBatch(ctx); batch != nil; batch = o.queue.waitForBatch(ctx) {
+		tasks.Go(func() { o.forwardBatch(ctx, batch, listTips) })
+	}
+}
+
+// GetTipConfirmations returns the latest confirmations of an empty batch. The caller must not modify them.
+func (o *Operator) GetTipConfirmations() []*trust.Confirmation { return *o.tipConfirmations.Load() }
+
+// SignBatch returns this operator's confirmation of submissions, which the gateway must have taken.
+func (o *Operator) SignBatch(submissions []*proofrelayv1.ForwardedSubmission, tips []*proofrelayv1.LedgerTip) *trust.Confirmation {
+	identity := trust.BatchIdentity{NetworkID: o.networkID, Root: protocol.ComputeMerkleRoot(hashSubmissions(submissions))}
+	return identity.SignConfirmation(o.key, tips, time.Now())
+}
+
+func hashSubmissions(submissions []*proofrelayv1.ForwardedSubmission) []protocol.Hash {
+	leafHashes := make([]protocol.Hash, len(submissions))
+	for index, submission := range submissions {
+		leafHashes[index] = trust.HashSubmission(submission)
+	}
+	return leafHashes
+}
+
+// ForwardSubmission calls deliver at most once, on another goroutine. deliver must not block.
+func (o *Operator) ForwardSubmission(clientAddress netip.Addr, submission *proofrelayv1.ForwardedSubmission, deliver ReceiptFunc) {
+	if !o.queue.addSubmission(clientAddress, submission, deliver) {
+		o.ResultCounts.WithLabelValues("over_limit").Inc()
+	}
+}
+
+func (o *Operator) forwardBatch(ctx context.Context, forwarded *batch, listTips func() []*proofrelayv1.LedgerTip) {
+	tree := protocol.NewMerkleTree(hashSubmissions(forwarded.submissions))
+	confirmations := o.collectConfirmations(ctx, forwarded.submissions, tree.Root(), listTips)
+	if confirmations == nil {
+		o.ResultCounts.WithLabelValues("unconfirmed").Add(float64(len(forwarded.submissions)))
+		return
+	}
+	o.ResultCounts.WithLabelValues("confirmed").Add(float64(len(forwarded.submissions)))
+	for index, deliver := range forwarded.callbacks {
+		deliver(&proofrelayv1.SubmissionReceipt{Confirmations: confirmations, Path: tree.BuildPath(index).Encode()})
+	}
+}
+
+// collectConfirmations returns the confirmations of signerCount operators, or nil. It checks each as a wallet will,
+// so that one faulty peer cannot make all wallets of this gateway open a second connection.
+func (o *Operator) collectConfirmations(
+	ctx context.Context, submissions []*proofrelayv1.ForwardedSubmission, root protocol.Hash, listTips func() []*proofrelayv1.LedgerTip,
+) (confirmations []*trust.Confirmation) {
+	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
+	defer cancel()
+	send := func(ctx context.Context, receiver *peer) (*trust.Confirmation, error) {
+		response, err := receiver.service.ConfirmSubmissions(ctx, connect.NewRequest(&proofrelayv1.ConfirmSubmissionsRequest{Submissions: submissions}))
+		if err != nil {
+			// Without the Connect code, the pool also suspends a peer that answers `unavailable`.
+			return nil, errors.New(err.Error())
+		}
+		confirmation := response.Msg.GetConfirmation()
+		isUnsupported := func(tip *proofrelayv1.LedgerTip) bool {
+			return !trust.SupportsClaim(confirmation, tip.GetLedgerId(), trust.ConvertTip(tip, time.Now()))
+		}
+		signer, isValid := trust.BatchIdentity{NetworkID: o.networkID, Root: root}.VerifyConfirmation(confirmation, o.operatorIndexes)
+		if !isValid || signer.Index != receiver.operatorIndex || slices.ContainsFunc(listTips(), isUnsupported) {
+			return nil, errUnusableConfirmation
+		}
+		return confirmation, nil
+	}
+	timing := endpoints.Timing{InitialCount: o.signerCount, Timeout: batchTimeout / 2, Budget: o.retryBudget}
+	var signerIndexes []int
+	for response := range endpoints.AskPool(ctx, o.peers, endpoints.Request[*peer, *trust.Confirmation]{Timing: timing, Send: send}) {
+		if response.Err != nil || slices.Contains(signerIndexes, response.Endpoint.operatorIndex) {
+			continue
+		}
+		signerIndexes = append(signerIndexes, response.Endpoint.operatorIndex)
+		if confirmations = append(confirmations, response.Value); len(confirmations) == o.signerCount {
+			return confirmations
+		}
+	}
+	return nil
+}

@@ -1,0 +1,83 @@
+package rest
+
+import (
+	"context"
+	"net/http"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
+	"github.com/proofrelay/proofrelay/internal/gateway/service"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// transactionQuery is a transaction with its ledger and the heights that can execute it. Those come from the signed
+// bytes of a reference. With an ID alone, they are only the caller's word.
+type transactionQuery struct {
+	reference        client.Reference
+	ledgerID         string
+	firstValidHeight uint64
+	validUntilHeight uint64
+	// sequenced is the transaction of ledger, while it has an account sequence that is not known to be used.
+	sequenced *protocol.Transaction
+	ledger    *mirror.Ledger
+}
+
+// readTransactionQuery finishes reading parameters.
+func (a *API) readTransactionQuery(request *http.Request, parameters *queryReader) (query transactionQuery, err error) {
+	if query.reference, err = client.ParseReference(request.PathValue("id")); err != nil {
+		return query, err
+	}
+	query.ledgerID = parameters.readText("ledger_id")
+	query.firstValidHeight = parameters.readNumber("first_valid_height")
+	query.validUntilHeight = parameters.readNumber("valid_until_height")
+	if err := parameters.finishReading(); err != nil || query.reference.LedgerID() == "" {
+		return query, err
+	}
+	if query.ledgerID == "" {
+		query.ledgerID = query.reference.LedgerID()
+	}
+	ledger, err := a.Ledgers.GetLedger(query.ledgerID)
+	if err != nil {
+		return query, err
+	}
+	transaction, err := ledger.Source.DecodeReference(query.reference)
+	if err != nil {
+		return query, err
+	}
+	query.firstValidHeight = transaction.GetFirstValidHeight(ledger.Source.Schedule().BlockInterval)
+	query.validUntilHeight = transaction.ValidUntilHeight
+	if transaction.Sequence != nil {
+		query.ledger = ledger
+		query.sequenced = transaction
+	}
+	_, err = query.checkSequence(request.Context())
+	return query, err
+}
+
+// checkSequence ends the window of q once the account has used the transaction's sequence, since no later block can
+// execute it. It reports whether this call did so.
+func (q *transactionQuery) checkSequence(ctx context.Context) (hasEndedWindow bool, err error) {
+	if q.sequenced == nil {
+		return false, nil
+	}
+	source := q.ledger.Source
+	entry, err := source.ProveState(ctx, protocol.BuildAccountSequenceKey(q.sequenced.Sender()), source.GetTipHeight())
+	if err != nil || entry.Value == nil || protocol.NewReader(entry.Value).ReadUvarint("sequence") <= q.sequenced.Sequence.Number {
+		return false, err
+	}
+	q.sequenced = nil
+	q.firstValidHeight = min(q.firstValidHeight, entry.Header.Height())
+	q.validUntilHeight = min(q.validUntilHeight, entry.Header.Height())
+	return true, q.ledger.WaitForIndex(ctx, q.validUntilHeight)
+}
+
+// describeAnswer is describeUpdate, but gives not_included only for a reference. Validators truthfully attest that
+// a wrong ledger or a wrong window did not execute a transaction that is paid, or still can be.
+func (q *transactionQuery) describeAnswer(update service.Update) (*transactionBody, error) {
+	if update.GetState() == proofrelayv1.TransactionState_TRANSACTION_STATE_NOT_INCLUDED && q.reference.LedgerID() == "" {
+		return nil, protocol.Rejectf(protocol.CodeInvalidField, "id", q.reference.ID,
+			"is in no block of the given ledger and heights, but only its signed bytes prove those right; pass its reference")
+	}
+	return describeUpdate(q.reference.ID, update)
+}

@@ -1,0 +1,101 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
+	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
+	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
+	"github.com/proofrelay/proofrelay/internal/gateway/operator"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// forwardedChunkLength transfers are a light request for package submit, so they share no batch with a flood.
+const forwardedChunkLength = 8
+
+// ConfirmSubmissions implements GatewayService. It does not wait for the validators, whose answer the wallet gets
+// from its watch.
+func (g *Gateway) ConfirmSubmissions(
+	ctx context.Context, request *connect.Request[proofrelayv1.ConfirmSubmissionsRequest],
+) (*connect.Response[proofrelayv1.ConfirmSubmissionsResponse], error) {
+	if g.Operator == nil {
+		return nil, connect.NewError(connect.CodeUnimplemented, errors.New("the gateway runs without --operator-key"))
+	}
+	transactions, err := g.groupByLedger(request.Msg.GetSubmissions())
+	if err != nil {
+		return nil, err
+	}
+	for _, ledger := range g.ledgers {
+		for chunk := range slices.Chunk(transactions[ledger], forwardedChunkLength) {
+			if err := submitForwarded(ctx, ledger, chunk); err != nil {
+				return nil, err
+			}
+		}
+	}
+	confirmation := g.Operator.SignBatch(request.Msg.GetSubmissions(), g.ListClaimedTips())
+	return connect.NewResponse(&proofrelayv1.ConfirmSubmissionsResponse{Confirmation: confirmation}), nil
+}
+
+func (g *Gateway) groupByLedger(submissions []*proofrelayv1.ForwardedSubmission) (map[*mirror.Ledger][][]byte, error) {
+	transactions := make(map[*mirror.Ledger][][]byte)
+	for _, forwarded := range submissions {
+		if !operator.IsForwardable(forwarded) {
+			return nil, protocol.Rejectf(protocol.CodeInvalidField, "submissions", "", "a transaction of %d bytes with a challenge of %d cannot be forwarded",
+				len(forwarded.GetTransaction()), len(forwarded.GetChallenge()))
+		}
+		ledger, err := g.ledgers.GetLedger(forwarded.GetLedgerId())
+		if err != nil {
+			return nil, err
+		}
+		transactions[ledger] = append(transactions[ledger], forwarded.GetTransaction())
+	}
+	return transactions, nil
+}
+
+// submitForwarded applies the quotas of one SubmitTransactions request, so callers need no authentication.
+func submitForwarded(ctx context.Context, ledger *mirror.Ledger, transactions [][]byte) error {
+	if err := admission.AdmitMessage(ctx); err != nil {
+		return err
+	}
+	if err := ledger.Follower.CheckCurrent(); err != nil {
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	submission := ledger.Submitter.Submit(caller.FromContext(ctx).Address, transactions)
+	select {
+	case <-submission.Done:
+		// A caller that has exhausted its quota must not get a receipt for a transaction that was dropped for it.
+		return submission.Err
+	default:
+		return nil
+	}
+}
+
+// ListClaimedTips returns the tip of each ledger on which the gateway is current, without proofs.
+func (g *Gateway) ListClaimedTips() (tips []*proofrelayv1.LedgerTip) {
+	for _, ledger := range g.ledgers {
+		if header := ledger.Source.GetTipHeader(); header != nil && ledger.Follower.CheckCurrent() == nil {
+			tips = append(tips, describeHeader(ledger, header))
+		}
+	}
+	return tips
+}
+
+// requestReceipt forwards signed to other operators, if the client has sent a challenge. A validator must have just
+// accepted signed, so that a fee pays for the forwarding, and no client can use up this gateway's quota at its peers.
+func (w *Watch) requestReceipt(signed []byte) {
+	if w.gateway.Operator == nil || len(w.challenge) == 0 {
+		return
+	}
+	submission := &proofrelayv1.ForwardedSubmission{LedgerId: w.ledger.ID(), Transaction: signed, Challenge: w.challenge}
+	w.gateway.Operator.ForwardSubmission(caller.FromContext(w.ctx).Address, submission, func(receipt *proofrelayv1.SubmissionReceipt) {
+		w.applyStep(func() error {
+			w.sink.SendUpdate(Update{WatchTransactionResponse: &proofrelayv1.WatchTransactionResponse{Receipt: receipt}})
+			return nil
+		})
+	})
+}

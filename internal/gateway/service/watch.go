@@ -1,0 +1,288 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
+	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
+	"github.com/proofrelay/proofrelay/internal/gateway/index"
+	"github.com/proofrelay/proofrelay/internal/gateway/submit"
+	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
+	"github.com/proofrelay/proofrelay/internal/gateway/watch"
+	"github.com/proofrelay/proofrelay/internal/trust"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// A watch may never finish: its ID can be invented, or its outcome be in a block that this gateway lacks. It then
+// ends at these ages, and a client that still waits repeats it.
+const (
+	maxUnknownAge = 2 * time.Minute
+	maxWatchAge   = time.Hour
+)
+
+// Sink receives the results of a Watch, one call at a time. Its methods must neither block nor call the Watch.
+type Sink interface {
+	// SendUpdate passes a state after which the watch continues.
+	SendUpdate(update Update)
+	// Finish is the last call. It has either the last state or an error.
+	Finish(update Update, err error)
+}
+
+// Watch is one client's wait for one transaction, on any transport. It has no goroutine or timer: blocks schedule
+// its task, and Gateway.Run checks its progress.
+type Watch struct {
+	gateway           *Gateway
+	ctx               context.Context
+	sink              Sink
+	task, releaseTask *watch.Task
+	startTime         time.Time
+	untilState        proofrelayv1.TransactionState
+	challenge         []byte
+
+	mutex sync.Mutex
+	tracker
+	// sentState is the latest state that the client has, and sentRejection the reason that came with it.
+	sentState     proofrelayv1.TransactionState
+	sentRejection protocol.Code
+	// unsubscribers end the subscription to the execution or, once followsBatch is set, those to the outcome.
+	unsubscribers []func()
+	followsBatch  bool
+	// isProving is set while the validators are asked for attestations.
+	isProving bool
+	// isProvingDecline is set from the start of awaitDecline until the client has its result.
+	isProvingDecline bool
+	isFinished       bool
+}
+
+// NewWatch returns a watch for the client of ctx, which does nothing until Start.
+func (g *Gateway) NewWatch(ctx context.Context, query *proofrelayv1.WatchTransactionRequest, sink Sink) (*Watch, error) {
+	ledger, err := g.ledgers.GetLedger(query.GetLedgerId())
+	if err != nil {
+		return nil, err
+	}
+	reference, err := identifyTransaction(query, ledger.Source.Schedule())
+	if err != nil {
+		return nil, err
+	}
+	if length := len(query.GetChallenge()); length != 0 && length != trust.ChallengeSize {
+		return nil, protocol.Rejectf(protocol.CodeInvalidField, "challenge", "", "has %d bytes, expected 0 or %d", length, trust.ChallengeSize)
+	}
+	w := &Watch{
+		gateway:    g,
+		ctx:        ctx,
+		sink:       sink,
+		startTime:  time.Now(),
+		untilState: cmp.Or(query.GetUntil(), stateRefunded),
+		challenge:  query.GetChallenge(),
+		tracker:    tracker{ledger: ledger, reference: reference},
+		sentState:  query.GetKnownState(),
+	}
+	w.task = g.pushQueue.NewTask(func() { w.applyStep(w.readIndex) })
+	w.releaseTask = g.releaseQueue.NewTask(w.task.Schedule)
+	return w, nil
+}
+
+func identifyTransaction(
+	query *proofrelayv1.WatchTransactionRequest,
+	schedule protocol.Schedule,
+) (upstream.Reference, error) {
+	signed := protocol.SignedTransaction(query.GetTransaction())
+	if len(signed) == 0 {
+		return parseReference(query)
+	}
+	decoded, err := protocol.DecodeTransaction(signed)
+	if err != nil {
+		return upstream.Reference{}, err
+	}
+	reference := upstream.Reference{ID: signed.ID(), ValidUntilHeight: decoded.ValidUntilHeight}
+	if decoded.Sequence != nil {
+		reference.FirstValidHeight = decoded.GetFirstValidHeight(schedule.BlockInterval)
+	}
+	return reference, nil
+}
+
+// Start sends the current state, or submits signed unless that is empty or executed.
+func (w *Watch) Start(signed []byte) {
+	w.applyStep(func() error {
+		w.gateway.watches.addWatch(w)
+		// On the faster ledger, a wallet that learns of its inclusion a second late submits again.
+		executionTask := w.task
+		if w.ledger.Source.Schedule().BlockInterval > w.ledger.Counterparty.Source.Schedule().BlockInterval {
+			executionTask = w.releaseTask
+		}
+		w.unsubscribers = append(w.unsubscribers, w.ledger.Hub.Executions.Subscribe(w.reference.ID, executionTask))
+		if err := w.readIndex(); err != nil || w.transaction != nil {
+			return err
+		}
+		if err := w.checkProgress(); err != nil {
+			return err
+		}
+		// The submission of an expired transaction would replace its proven result by an unproven rejection.
+		if len(signed) > 0 && !w.isProving {
+			w.sentState = max(w.sentState, stateUnknown)
+			w.submitTransaction(signed)
+		}
+		return nil
+	})
+}
+
+// Abort finishes the watch with cause, unless it has finished.
+func (w *Watch) Abort(cause error) { w.applyStep(func() error { return cause }) }
+
+// applyStep runs step, which may change the state, and tells the sink what the client lacks.
+func (w *Watch) applyStep(step func() error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isFinished {
+		return
+	}
+	err := step()
+	if err == nil && w.state == stateAcknowledged && w.sentState < stateCredited {
+		err = w.sendSkippedCredit()
+	}
+	switch rejection := protocol.GetRejectionCode(w.rejection); {
+	case err != nil:
+		w.finishWatch(Update{}, err)
+	case w.declined != nil && w.decline == nil:
+		if !w.isProvingDecline {
+			w.isProvingDecline = true
+			go w.awaitDecline(w.declined)
+		}
+	case w.isComplete():
+		w.finishWatch(w.describeState(), nil)
+	case w.state > w.sentState || rejection != w.sentRejection || w.isProvingDecline:
+		w.isProvingDecline = false
+		w.sentState = w.state
+		w.sentRejection = rejection
+		w.sink.SendUpdate(w.describeState())
+	}
+}
+
+func (w *Watch) isComplete() bool { return w.isFinal() || w.state >= w.untilState }
+
+func (w *Watch) finishWatch(update Update, err error) {
+	w.isFinished = true
+	w.endSubscriptions()
+	w.gateway.watches.removeWatch(w)
+	w.sink.Finish(update, err)
+}
+
+func (w *Watch) endSubscriptions() {
+	for _, unsubscribe := range w.unsubscribers {
+		unsubscribe()
+	}
+	w.unsubscribers = nil
+}
+
+func (w *Watch) readIndex() error {
+	if err := w.refreshState(); err != nil || w.transaction == nil || w.followsBatch || w.isComplete() {
+		return err
+	}
+	w.followsBatch = true
+	w.endSubscriptions()
+	batchID := w.transaction.BatchID()
+	w.unsubscribers = []func(){
+		w.ledger.Counterparty.Hub.Deliveries.Subscribe(batchID, w.releaseTask),
+		w.ledger.Hub.Settlements.Subscribe(batchID, w.releaseTask),
+	}
+	// The outcome may have arrived before these subscriptions.
+	return w.refreshState()
+}
+
+// checkProgress fails if the ledger that decides the next state is lost, so that the client moves to another gateway.
+func (w *Watch) checkProgress() error {
+	deciding := w.ledger
+	if w.state == stateSaved {
+		deciding = w.ledger.Counterparty
+	}
+	if err := cmp.Or(deciding.Follower.CheckCurrent(), checkWatchAge(w.state, time.Since(w.startTime))); err != nil {
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	if w.transaction != nil {
+		return nil
+	}
+	w.refreshPoolState()
+	if !w.isProving && w.reference.HasExpired(w.ledger.Follower.GetTip().Height) {
+		w.isProving = true
+		go w.awaitNonInclusion(w.tracker)
+	}
+	return nil
+}
+
+func checkWatchAge(state proofrelayv1.TransactionState, age time.Duration) error {
+	if state == stateUnknown && age > maxUnknownAge {
+		return fmt.Errorf("the transaction is still unknown after %s; repeat the request to wait longer", maxUnknownAge)
+	}
+	if age > maxWatchAge {
+		return fmt.Errorf("the watch has not finished within %s; repeat the request to wait longer", maxWatchAge)
+	}
+	return nil
+}
+
+// awaitNonInclusion works on a copy of the tracker, so that the mutex is free meanwhile.
+func (w *Watch) awaitNonInclusion(proving tracker) {
+	_ = proving.proveNonInclusion(w.ctx) // The next checkProgress tries again.
+	w.applyStep(func() error {
+		w.isProving = false
+		if proving.state == stateNotIncluded && w.transaction == nil {
+			w.tracker = proving
+		}
+		return nil
+	})
+}
+
+func (w *Watch) awaitDecline(declined *index.DeclinedPacket) {
+	decline := w.ledger.ProveDecline(w.ctx, declined)
+	w.applyStep(func() error {
+		w.decline = decline
+		return nil
+	})
+}
+
+func (w *Watch) submitTransaction(signed []byte) {
+	w.ledger.Submitter.SubmitWithCallback(caller.FromContext(w.ctx).Address, [][]byte{signed}, func(submission *submit.Submission) {
+		if submission.Results[0].IsNew {
+			w.requestReceipt(signed)
+		}
+		w.applyStep(func() error { return w.readSubmission(submission) })
+	})
+}
+
+func (w *Watch) readSubmission(submission *submit.Submission) error {
+	result := submission.Results[0]
+	if submission.Err == nil && result.Rejection == nil {
+		w.state = max(w.state, statePending)
+		return nil
+	}
+	// Validators refuse some transactions because they have just executed them.
+	if err := w.readIndex(); err != nil || w.transaction != nil {
+		return err
+	}
+	switch {
+	case submission.Err != nil:
+		return submission.Err
+	case result.RetryDelay > 0:
+		return admission.NewRetryError(result.Rejection, result.RetryDelay)
+	}
+	w.state = stateRejected
+	w.rejection = result.Rejection
+	return nil
+}
+
+// sendSkippedCredit gives the client the destination's block, which an acknowledgement does not name.
+func (w *Watch) sendSkippedCredit() error {
+	credit := tracker{ledger: w.ledger, state: stateCredited, transaction: new(*w.transaction)}
+	if err := credit.transaction.SelectCredit(); err != nil || credit.transaction.Outcome != lightclient.OutcomeCredited {
+		return err
+	}
+	w.sink.SendUpdate(credit.describeState())
+	return nil
+}

@@ -1,0 +1,52 @@
+package service
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/poll"
+)
+
+const progressCheckInterval = time.Second
+
+// watchSet holds the running watches.
+type watchSet struct {
+	mutex   sync.Mutex
+	members map[*Watch]struct{}
+}
+
+func (s *watchSet) addWatch(w *Watch) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.members[w] = struct{}{}
+}
+
+func (s *watchSet) removeWatch(w *Watch) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.members, w)
+}
+
+func (s *watchSet) countWatches() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.members)
+}
+
+func (s *watchSet) listWatches() []*Watch {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.AppendSeq(make([]*Watch, 0, len(s.members)), maps.Keys(s.members))
+}
+
+// Run tells the watches what no block announces, until ctx ends: a lost ledger, a refusal by the validators, or expiry.
+func (g *Gateway) Run(ctx context.Context) {
+	for poll.Sleep(ctx, progressCheckInterval) == nil {
+		for _, w := range g.watches.listWatches() {
+			w.applyStep(w.checkProgress)
+		}
+	}
+}

@@ -1,0 +1,139 @@
+// Package walletsocket serves the WebSocket that wallet.proto describes.
+//
+// A socket has one goroutine, which reads. A waiting watch has none, and a writer exists only while there is
+// something to send, so a push costs one system call and a slow client delays no other.
+package walletsocket
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+
+	"github.com/gobwas/ws"
+	"golang.org/x/sync/semaphore"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver"
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
+	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
+	"github.com/proofrelay/proofrelay/internal/apiserver/membudget"
+	"github.com/proofrelay/proofrelay/internal/gateway/capacity"
+	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
+	"github.com/proofrelay/proofrelay/internal/gateway/service"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// Pattern is the route of a Handler.
+const Pattern = "GET /v1/wallet"
+
+const (
+	// maxBackgroundRequests bounds the requests of all sockets that wait for a validator on goroutines of their own.
+	maxBackgroundRequests = 8192
+	// maxSocketRequests is one socket's share of them, and so bounds the responses for a client that stops reading.
+	maxSocketRequests = 256
+	// messageBudgetBytes bounds the messages above maxUnchargedBytes that all sockets are reading.
+	messageBudgetBytes = 16 << 20
+)
+
+// Options configures a Handler.
+type Options struct {
+	Ledgers  mirror.Pair
+	Service  *service.Gateway
+	Server   *apiserver.Server
+	Capacity *capacity.Limiter
+	// IsOriginAllowed judges a request from a web page, since browsers do not apply CORS to a WebSocket.
+	IsOriginAllowed func(*http.Request) bool
+}
+
+// Handler needs the context of a request that package admission admitted.
+type Handler struct {
+	Options
+	lifetime           context.Context
+	backgroundRequests *semaphore.Weighted
+	messageBudget      *membudget.Budget
+}
+
+// NewHandler returns a Handler whose sockets are closed when lifetime ends.
+func NewHandler(lifetime context.Context, options Options) *Handler {
+	return &Handler{
+		Options:            options,
+		lifetime:           lifetime,
+		backgroundRequests: semaphore.NewWeighted(maxBackgroundRequests),
+		messageBudget:      options.Server.Admission.NewBudget(admission.Class{MemoryBytes: messageBudgetBytes}),
+	}
+}
+
+// ServeHTTP returns once the socket is open.
+func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	query := request.URL.Query()
+	switch err := checkQuery(query); {
+	case request.ProtoMajor != 1 || request.Header.Get("Upgrade") == "":
+		http.Error(writer, "expected a WebSocket upgrade over HTTP/1.1; a proxy must forward the Upgrade header", http.StatusUpgradeRequired)
+	case err != nil:
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+	case request.Header.Get("Origin") != "" && !h.IsOriginAllowed(request):
+		http.Error(writer, "the Origin header is not among this gateway's --cors-origin values", http.StatusForbidden)
+	case !h.Capacity.AdmitWallet(caller.FromContext(request.Context()).Address):
+		writer.Header().Set("Retry-After", "1")
+		writer.Header().Set("Connection", "close")
+		http.Error(writer, capacity.NewFullError().Error(), http.StatusTooManyRequests)
+	default:
+		h.openSocket(writer, request, query)
+	}
+}
+
+func checkQuery(query url.Values) error {
+	if tips := query.Get("tips"); !slices.Contains([]string{"", "proofs", "claims"}, tips) {
+		return protocol.Rejectf(protocol.CodeInvalidField, "tips", tips, "expected proofs or claims")
+	}
+	if encoding := query.Get("encoding"); encoding != "" && encoding != "json" {
+		return protocol.Rejectf(protocol.CodeInvalidField, "encoding", encoding, "expected json, or no value for protobuf")
+	}
+	return nil
+}
+
+func (h *Handler) openSocket(writer http.ResponseWriter, request *http.Request, query url.Values) {
+	connection, buffers, err := http.NewResponseController(writer).Hijack()
+	if err != nil {
+		return
+	}
+	ctx := admission.DetachContext(request.Context(), h.lifetime)
+	closeConnection := func() { h.Server.Admission.CloseHijacked(ctx) }
+	s := &socket{
+		Handler:  h,
+		ctx:      ctx,
+		usesJSON: query.Get("encoding") == "json",
+		outbox:   newOutbox(connection, closeConnection),
+		watches:  map[uint32]*service.Watch{},
+	}
+
+	// The response to the upgrade and the first tips share one write.
+	buffers.Writer.Reset(s.outbox)
+	_, _, _, err = ws.UpgradeHTTP(request, hijackedWriter{ResponseWriter: writer, connection: connection, buffers: buffers})
+	if tips := query.Get("tips"); err == nil && tips != "" {
+		response, err := s.getTips(&proofrelayv1.GetTipsRequest{OmitProofs: tips == "claims"})
+		s.sendResult(0, response, err)
+	}
+	s.outbox.writeQueued()
+	// RFC 6455 forbids a client to send before it has that response.
+	if err != nil || buffers.Reader.Buffered() > 0 {
+		closeConnection()
+		return
+	}
+	// A waiting wallet then keeps neither the stack of its TLS handshake nor the buffers of net/http.
+	go s.serveRequests()
+}
+
+// hijackedWriter gives the WebSocket library a connection that is already hijacked.
+type hijackedWriter struct {
+	http.ResponseWriter
+	connection net.Conn
+	buffers    *bufio.ReadWriter
+}
+
+func (w hijackedWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	return w.connection, w.buffers, nil
+}

@@ -1,0 +1,58 @@
+package watch
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runPacedBlock schedules taskCount tasks at once, and returns the delay of each in the order of their creation.
+// isCongested gets the number of tasks that have run, and the elapsed time.
+func runPacedBlock(t *testing.T, taskCount int, isCongested func(runCount int, elapsed time.Duration) bool) []time.Duration {
+	delays := make([]time.Duration, taskCount)
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		runCount := 0
+		queue := NewPacedQueue(func() bool { return isCongested(runCount, time.Since(start)) })
+		for index := range delays {
+			queue.NewTask(func() {
+				delays[index] = time.Since(start)
+				runCount++
+			}).Schedule()
+		}
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		require.Equal(t, taskCount, runCount)
+	})
+	require.True(t, slices.IsSorted(delays), "the oldest task must run first")
+	require.Zero(t, delays[0])
+	return delays
+}
+
+func TestPacedQueueFinishesSoonWithoutCongestion(t *testing.T) {
+	delays := runPacedBlock(t, 10_000, func(int, time.Duration) bool { return false })
+	require.Less(t, slices.Max(delays), 600*time.Millisecond)
+}
+
+func TestPacedQueueFinishesInTimeDespiteLastingCongestion(t *testing.T) {
+	delays := runPacedBlock(t, 10_000, func(int, time.Duration) bool { return true })
+	require.Greater(t, slices.Max(delays), congestedReleaseDuration*9/10)
+	require.LessOrEqual(t, slices.Max(delays), congestedReleaseDuration+paceInterval)
+}
+
+func TestPacedQueueUsesOverHalfOfALinkWithoutALongQueue(t *testing.T) {
+	const taskCount, transmissionTime = 10_000, 200 * time.Microsecond
+	var idleTime, maxQueueDelay time.Duration
+	sentCount := 0
+	delays := runPacedBlock(t, taskCount, func(runCount int, elapsed time.Duration) bool {
+		idleTime = max(idleTime, elapsed-paceInterval) + time.Duration(runCount-sentCount)*transmissionTime
+		sentCount = runCount
+		maxQueueDelay = max(maxQueueDelay, idleTime-elapsed)
+		return idleTime-elapsed > 30*time.Millisecond
+	})
+	require.Less(t, maxQueueDelay, 100*time.Millisecond)
+	require.Less(t, slices.Max(delays), 2*taskCount*transmissionTime)
+}

@@ -1,0 +1,48 @@
+package payoutfile
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+
+	"github.com/proofrelay/proofrelay/payout"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// ReadJournal returns the entries with a transaction in a journal of release 0.2.0, which kept one per file. It
+// refuses the journal of another network or sender, and changes nothing.
+func ReadJournal(path string, networkID protocol.Hash, sender string) (entries []payout.Entry, err error) {
+	database, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second, ReadOnly: true})
+	if errors.Is(err, bolterrors.ErrTimeout) {
+		return nil, errors.New("another process is using it")
+	} else if err != nil {
+		return nil, err
+	}
+	defer database.Close()
+	err = database.View(func(tx *bolt.Tx) error {
+		metadataBucket := tx.Bucket([]byte("metadata"))
+		entriesBucket := tx.Bucket([]byte("entries"))
+		if metadataBucket == nil || entriesBucket == nil {
+			return errors.New("it is not a journal of release 0.2.0")
+		}
+		expectedOwner := fmt.Sprintf("format 1, network %s, sender %s", networkID, sender)
+		if owner := string(metadataBucket.Get([]byte("owner"))); owner != expectedOwner {
+			return fmt.Errorf("it has %s, but this run has %s", owner, expectedOwner)
+		}
+		return entriesBucket.ForEach(func(key, value []byte) error {
+			var entry payout.Entry
+			if err := json.Unmarshal(value, &entry); err != nil {
+				return fmt.Errorf("entry %q: %w", key, err)
+			}
+			if entry.State != payout.StateUnsigned {
+				entries = append(entries, entry)
+			}
+			return nil
+		})
+	})
+	return entries, err
+}

@@ -1,0 +1,72 @@
+package payoutfile
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/proofrelay/proofrelay/payout"
+	"github.com/proofrelay/proofrelay/payout/store"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// listedIDsTable maps the absolute path of a file to its IDs in the latest run.
+const listedIDsTable store.Table[[]string] = "v1/listed_ids"
+
+// Listing is the contents of the file at Path.
+type Listing struct {
+	Path        string
+	Withdrawals []payout.Withdrawal
+	// JournalIDs are those of the file's own journal of release 0.2.0.
+	JournalIDs   []string
+	AllowRepeats bool
+}
+
+// RecordListing stores the IDs of listing. A spreadsheet can rewrite an ID beyond recognition, such as a date to its
+// serial number. A new row must therefore differ from every signed one that has left the file since its last run.
+func RecordListing(payer *payout.Payer, database store.Store, listing Listing) error {
+	path, err := filepath.Abs(listing.Path)
+	if err != nil {
+		return err
+	}
+	previousIDs, err := listedIDsTable.Read(database, path)
+	if err != nil {
+		return err
+	}
+	ids := make([]string, len(listing.Withdrawals))
+	isListed := make(map[string]bool, len(ids))
+	for index, withdrawal := range listing.Withdrawals {
+		ids[index] = NormalizeID(withdrawal.ID)
+		isListed[ids[index]] = true
+	}
+	removedIDs := slices.DeleteFunc(append(previousIDs, listing.JournalIDs...), func(id string) bool { return isListed[NormalizeID(id)] })
+	if len(removedIDs) > 0 && !listing.AllowRepeats {
+		entries, err := payer.GetEntries(slices.Concat(ids, removedIDs))
+		if err == nil {
+			err = checkRenamedIDs(listing.Withdrawals, entries[:len(ids)], entries[len(ids):])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return database.Update(func(tx store.Transaction) error { return listedIDsTable.Put(tx, path, ids) })
+}
+
+// checkRenamedIDs takes the stored entry, or nil, of each of withdrawals and of each removed row.
+func checkRenamedIDs(withdrawals []payout.Withdrawal, stored, removed []*payout.Entry) error {
+	removedByPayment := make(map[payout.Withdrawal]*payout.Entry)
+	for _, entry := range removed {
+		if entry != nil && entry.State != payout.StateUnsigned && entry.State != payout.StateRefunded {
+			removedByPayment[payout.Withdrawal{Receiver: entry.Receiver, Coin: entry.Coin}] = entry
+		}
+	}
+	for index, withdrawal := range withdrawals {
+		equal := removedByPayment[payout.Withdrawal{Receiver: withdrawal.Receiver, Coin: withdrawal.Coin}]
+		if equal != nil && stored[index] == nil {
+			return fmt.Errorf("%w; %w", protocol.Rejectf(protocol.CodeDuplicate, "id", withdrawal.ID,
+				"has the receiver, denom and amount of the %s id %q, which this file no longer lists", equal.State, equal.ID),
+				payout.ErrUnattributedPayment)
+		}
+	}
+	return nil
+}

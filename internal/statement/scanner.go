@@ -1,0 +1,71 @@
+package statement
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// Scanner derives the changes of some addresses from one ledger's events, without an index.
+type Scanner struct {
+	// IncomingRoute leads from the other ledger to the scanned one.
+	IncomingRoute protocol.Route
+	IsListed      map[protocol.Address]bool
+	// LoadSentEvents returns the TransactionsIncluded and BatchSent events of a block of the scanned ledger.
+	LoadSentEvents func(ctx context.Context, height uint64) ([]protocol.Event, error)
+
+	// These describe the block that sent the batch of the latest settlement.
+	sentHeight    uint64
+	sentEvents    []protocol.Event
+	sentTransfers map[protocol.BatchID]Transfers
+}
+
+// ListChanges returns the changes by one event, in the order of a gateway's index. transfers are those of its block.
+func (s *Scanner) ListChanges(
+	ctx context.Context, event protocol.Event, transfers map[protocol.BatchID]Transfers,
+) (changes []Change, err error) {
+	addChange := func(change *Change) {
+		if s.IsListed[change.Address] {
+			changes = append(changes, *change)
+		}
+	}
+	switch event := event.(type) {
+	case *protocol.BatchSent:
+		err = VisitSent(event, transfers[event.Batch.BatchID], addChange)
+	case *protocol.BatchReceived:
+		err = VisitReceived(event, s.IncomingRoute, addChange)
+	case *protocol.BatchSettled:
+		err = s.visitSettlement(ctx, event, addChange)
+	default:
+		VisitLocal(event, addChange)
+	}
+	slices.SortStableFunc(changes, func(left, right Change) int {
+		return cmp.Or(cmp.Compare(left.EntryIndex, right.EntryIndex), cmp.Compare(left.Kind, right.Kind))
+	})
+	return changes, err
+}
+
+// visitSettlement loads the settled batch if it can matter, because a settlement names no sender or amount.
+func (s *Scanner) visitSettlement(ctx context.Context, settled *protocol.BatchSettled, visit Visitor) error {
+	if !s.IsListed[settled.FeeReceiver] && settled.Refunded.Count() == 0 {
+		return nil
+	}
+	if height := settled.Batch.SourceHeight; s.sentHeight != height {
+		events, err := s.LoadSentEvents(ctx, height)
+		if err != nil {
+			return err
+		}
+		s.sentHeight = height
+		s.sentEvents = events
+		s.sentTransfers = JoinTransfers(events)
+	}
+	for _, event := range s.sentEvents {
+		if sent, ok := event.(*protocol.BatchSent); ok && sent.Batch == settled.Batch {
+			return VisitSettled(settled, sent, s.sentTransfers[sent.Batch.BatchID].ConcatenateIDs(), visit)
+		}
+	}
+	return fmt.Errorf("height %d did not send the settled batch %v", settled.Batch.SourceHeight, settled.Batch.BatchID)
+}

@@ -1,0 +1,165 @@
+// Package trust decides which validator set of a ledger is current, and which headers that makes trustworthy. It
+// reads no network, disk or clock. The Go SDK, the gateway and a validator's sync supply it with answers.
+// sdk/typescript/src/trust.ts is the same rule, and testdata/cases.json holds the cases that both must pass.
+//
+// Retired keys may leak, and can then sign any header, a false set change included. So a header is trusted only
+// after two steps:
+//
+//  1. Tracker.VerifySignatures: two thirds of a set signed it, and that set follows from the pinned one. This holds
+//     however many parties lie, but anyone with the keys of a retired set passes it, at any height.
+//  2. Tracker.FindConfirmed: a quorum of parties names the current set, and more than a third of that set is among
+//     the signers (Tracker.HasHonestSigner). Failing that, a quorum must serve the same block.
+package trust
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// ConfirmationLifetime is how long a claim counts. Keys must stay secret for that long after they retire.
+const ConfirmationLifetime = 30 * time.Second
+
+// SigningState is what decides which headers a ledger can produce next.
+type SigningState struct {
+	ValidatorsHash protocol.Hash
+	// ActivationHeight is 0 while the ledger is at protocol version 1.
+	ActivationHeight uint64
+}
+
+// Claim is one party's unproven report of the signing state after its latest block.
+type Claim struct {
+	SigningState
+	Height uint64
+	// RequestTime is when the party was asked. The claim is about that time or a later one.
+	RequestTime time.Time
+}
+
+// NewClaim returns the claim of a party whose latest header is tip.
+func NewClaim(tip *lightclient.Header, requestTime time.Time) Claim {
+	state := SigningState{ValidatorsHash: tip.NextValidatorsHash(), ActivationHeight: tip.Trailer.ActivationHeight}
+	return Claim{SigningState: state, Height: tip.Height(), RequestTime: requestTime}
+}
+
+// Tracker holds what is known about the validator sets of one ledger. It is safe for concurrent use.
+type Tracker struct {
+	roster   Roster
+	identity protocol.LedgerIdentity
+	pinned   protocol.ValidatorSet
+	// hashPinned also validates the keys. A client whose headers are all in a shared HeaderCache never calls it.
+	hashPinned func() (protocol.Hash, error)
+	// laterSets follow from pinned by signed changes. They have no order, which one party's list of changes could
+	// corrupt for the others.
+	laterSets *lru.Cache[protocol.Hash, protocol.ValidatorSet]
+	// changeHeights has the highest set change that each state's validators are known to have signed. The activation
+	// height is in the key because a version 1 header names no network, so it must not void a later version's claim.
+	changeHeights *lru.Cache[SigningState, uint64]
+
+	mutex  sync.Mutex
+	claims map[Party]Claim
+	// confirmed is the highest claim that a quorum has made.
+	confirmed      Claim
+	verifiedHeight uint64
+}
+
+// NewTracker returns a tracker that knows only the set pinned, and has confirmed nothing.
+func NewTracker(identity protocol.LedgerIdentity, pinned protocol.ValidatorSet, roster Roster) *Tracker {
+	tracker := &Tracker{roster: roster, identity: identity, pinned: pinned, claims: make(map[Party]Claim)}
+	tracker.hashPinned = sync.OnceValues(func() (protocol.Hash, error) {
+		return lightclient.HashValidators(pinned), pinned.ValidateKeys(identity.GenesisVersion)
+	})
+	// The capacities are valid.
+	tracker.laterSets, _ = lru.New[protocol.Hash, protocol.ValidatorSet](2 * MaxSetChanges)
+	tracker.changeHeights, _ = lru.New[SigningState, uint64](2 * MaxSetChanges)
+	return tracker
+}
+
+// RecordClaim replaces the claim of party, unless that was requested later.
+func (t *Tracker) RecordClaim(party Party, claim Claim) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !claim.RequestTime.Before(t.claims[party].RequestTime) {
+		t.claims[party] = claim
+	}
+}
+
+// FindClaim returns the claim of party, and whether it counts toward a confirmation since cutoff.
+func (t *Tracker) FindClaim(party Party, cutoff time.Time) (claim Claim, isCounted bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.claims[party], t.isCounted(t.claims[party], cutoff)
+}
+
+func (t *Tracker) isCounted(claim Claim, cutoff time.Time) bool {
+	// An honest party that lags must not help a dishonest one to bring a retired set back.
+	isSuperseded := claim.Height < t.confirmed.Height && claim.SigningState != t.confirmed.SigningState
+	// A set that signed a later change has retired, even if that change is forged: only retired keys leak.
+	changeHeight, _ := t.changeHeights.Get(claim.SigningState)
+	// A party without a block knows only the genesis.
+	return claim.Height > 0 && claim.Height >= changeHeight && !isSuperseded && !claim.RequestTime.Before(cutoff)
+}
+
+func (t *Tracker) recordChangeHeight(signers SigningState, height uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	known, _ := t.changeHeights.Get(signers)
+	t.changeHeights.Add(signers, max(known, height))
+}
+
+// FindConfirmed returns the newest signing state that a quorum has claimed since cutoff, with a height that an
+// honest party has reached.
+func (t *Tracker) FindConfirmed(cutoff time.Time) (confirmed Claim, found bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	byDescendingHeight := func(left, right Party) int { return cmp.Compare(t.claims[right].Height, t.claims[left].Height) }
+	agreement := Agreement[SigningState]{Roster: t.roster}
+	for _, party := range slices.SortedFunc(maps.Keys(t.claims), byDescendingHeight) {
+		if claim := t.claims[party]; t.isCounted(claim, cutoff) && agreement.AddVote(party, claim.SigningState) {
+			claim.Height = max(claim.Height, t.confirmed.Height)
+			t.confirmed = claim
+			return claim, true
+		}
+	}
+	return Claim{}, false
+}
+
+// RecordVerifiedHeight notes that a header at height has passed both steps.
+func (t *Tracker) RecordVerifiedHeight(height uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.verifiedHeight = max(t.verifiedHeight, height)
+}
+
+// GetVerifiedHeight returns the highest argument of RecordVerifiedHeight.
+func (t *Tracker) GetVerifiedHeight() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.verifiedHeight
+}
+
+// HasHonestSigner reports whether more than a third of the set of confirmed signed header, which has passed step 1.
+// That keeps old blocks verifiable from a single archive after a change that replaced only some validators.
+func (t *Tracker) HasHonestSigner(header *lightclient.Header, confirmed Claim, changes SetChanges) bool {
+	if header.ValidatorsHash() == confirmed.ValidatorsHash {
+		return true
+	}
+	signers := t.FindSet(header.ValidatorsHash())
+	current, err := t.ResolveSet(confirmed.ValidatorsHash, changes)
+	return err == nil && IncludesHonestSigner(current, header.ListVoters(signers))
+}
+
+// IncludesHonestSigner reports whether the distinct keys signers hold more than a third of the power of current.
+func IncludesHonestSigner(current protocol.ValidatorSet, signers []protocol.PublicKey) bool {
+	var power uint64
+	for _, signer := range signers {
+		power += current.GetPower(signer)
+	}
+	return power > 0 && current.ExceedsOneThird(power)
+}

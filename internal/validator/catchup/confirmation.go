@@ -1,0 +1,121 @@
+package catchup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/trust"
+	"github.com/proofrelay/proofrelay/internal/validator/peersync"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// confirmationTimeout bounds how long a silent peer delays one round of requests to all configured peers.
+const confirmationTimeout = time.Second
+
+// confirmer applies the rule of package trust to downloaded headers. Its parties are the configured peers. Others can
+// connect too, with any key of the local validator set, but that set may have retired and leaked all of its keys.
+type confirmer struct {
+	*Options
+	roster  trust.Roster
+	tracker *trust.Tracker
+	// latestChanges has, for each of Peers, the claim of the last set change that it has listed.
+	latestChanges []trust.Claim
+}
+
+// newConfirmer starts from the latest validator set that the local store has verified.
+func newConfirmer(options *Options) (*confirmer, error) {
+	identity := options.Genesis.HostIdentity()
+	pinned := options.Genesis.Host.Validators
+	start := trust.Claim{SigningState: trust.SigningState{ValidatorsHash: lightclient.HashValidators(pinned)}}
+	if identity.GenesisVersion > protocol.Version1 {
+		start.ActivationHeight = 1
+	}
+	change, err := loadLatestChange(options.Store)
+	if change != nil {
+		pinned = change.NextValidators
+		start = trust.NewClaim(change, time.Time{})
+	}
+	roster := trust.Roster{ValidatorCount: len(options.Peers)}
+	return &confirmer{
+		Options:       options,
+		roster:        roster,
+		tracker:       trust.NewTracker(identity, pinned, roster),
+		latestChanges: slices.Repeat([]trust.Claim{start}, len(options.Peers)),
+	}, err
+}
+
+// confirmCurrentSet returns the set that a quorum calls current. A peer below localHeight knows less than this
+// validator, and does not count.
+func (c *confirmer) confirmCurrentSet(
+	ctx context.Context, responses peersync.StatusResponses, localHeight uint64,
+) (current trust.Claim, found bool) {
+	cutoff := time.Now().Add(-trust.ConfirmationLifetime)
+	if current, found = c.tracker.FindConfirmed(cutoff); found {
+		return current, true
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	// Every peer is heard, because a single one with a later change voids the claims of those that are catching up too.
+	var requests sync.WaitGroup
+	for _, response := range responses {
+		if peerIndex := slices.Index(c.Peers, response.PublicKey); peerIndex >= 0 && response.Height >= localHeight {
+			requests.Go(func() { c.requestClaim(ctx, peerIndex, response.Height) })
+		}
+	}
+	requests.Wait()
+	return c.tracker.FindConfirmed(cutoff)
+}
+
+// requestClaim records the set after the peer's last change as its claim at height. A failure records no claim, and
+// the next call continues after the changes that this one has read.
+func (c *confirmer) requestClaim(ctx context.Context, peerIndex int, height uint64) {
+	requestTime := time.Now()
+	latest := &c.latestChanges[peerIndex]
+	for {
+		encoded, err := c.getSource(c.Peers[peerIndex]).FetchValidatorSetChange(ctx, latest.Height+1)
+		if err != nil {
+			return
+		}
+		if len(encoded) == 0 {
+			claim := trust.Claim{SigningState: latest.SigningState, Height: height, RequestTime: requestTime}
+			c.tracker.RecordClaim(trust.Party{Index: peerIndex}, claim)
+			return
+		}
+		change, err := lightclient.DecodeHeader(encoded)
+		if err != nil || change.Height() <= latest.Height || c.tracker.LearnChange(change) != nil {
+			return
+		}
+		*latest = trust.NewClaim(change, requestTime)
+	}
+}
+
+// confirmHeader checks step 2 of package trust for a header with valid signatures of a set that c.tracker knows.
+func (c *confirmer) confirmHeader(
+	ctx context.Context, header *lightclient.Header, responses peersync.StatusResponses, localHeight uint64,
+) error {
+	noChanges := func(func(*lightclient.Header, error) bool) {} // requestClaim has learned them.
+	if current, found := c.confirmCurrentSet(ctx, responses, localHeight); found && c.tracker.HasHonestSigner(header, current, noChanges) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	fetchHeader := func(ctx context.Context, peerKey protocol.PublicKey) (*lightclient.Header, error) {
+		served, _, err := fetchEventList(ctx, c.getSource(peerKey), header.Height())
+		return served, err
+	}
+	var serving trust.Tally
+	for answer := range endpoints.AskAll(ctx, c.Peers, fetchHeader) {
+		if answer.Err == nil && answer.Value.Hash() == header.Hash() {
+			serving.Add(trust.Party{Index: slices.Index(c.Peers, answer.Endpoint)})
+		}
+		if c.roster.IsQuorum(serving) {
+			return nil
+		}
+	}
+	return fmt.Errorf("no quorum of the %d configured peers confirms header %s", len(c.Peers), NewHeaderID(header))
+}

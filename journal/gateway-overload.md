@@ -1,0 +1,55 @@
+# What an overloaded gateway does
+
+## Problem
+
+Release 0.2.0 refused watches once its run queue had been long for a second. By then it had paid for their connections, and it
+delayed credits by three pacing rules, also when idle. One client could exhaust its memory with watches of invented IDs.
+
+## Options
+
+| Limit | Verdict |
+|---|---|
+| Only a count of waiting wallets | Not built alone. Each block frees the count at once, and the handshakes that follow would delay followers and relayers. |
+| A rate of handshakes | Not built. Their cost differed by a factor of two between machines of one type. |
+| A count, and an accept loop that yields to runnable goroutines | Chosen. It needs no threshold: new connections get the CPU time that is left. |
+
+A rule that a client may hold only a multiple of what is free looked enough for fairness. But a few addresses, one after another,
+use up any capacity that way, so a newcomer can evict a heavy client's watch.
+
+## Results
+
+`gateway_overload.json` offers 3,000 TLS wallets/s to three cores. Each row is one run, on a different 32-core machine. Both met all targets: no wallet failed, headers were at most
+one block late, and p99 was at most 14.0 s from the end of the overload on.
+
+| Code | Served per second | p99 | CPU in the light phases |
+|---|---|---|---|
+| A yield per connection; wallets retry signing for 5 s | 2,150 | 16.7 s | 14 s |
+| A yield per two connections and core; wallets give up sooner | 1,130 | 15.7 s | 21 s |
+
+The last column shows that the second machine was 1.5 times slower, which explains most of the difference but not all. There, about a fifth of the handshakes went to
+wallets that got no second connection and gave up. Accepting and closing connections took 10% of the first run's profile, and the second run had 29% more refusals. The rate that those
+cores sustain without an overload was not measured. In the first run the slowest wallets had spent 5.4 s signing, and 0.2 s waiting for their push.
+
+## Refusals are work too
+
+A client kept 200,000 watches of invented IDs trying, over 50 HTTP/2 connections to a 4-core gateway, beside 144 honest wallets. The machine's other load fell from row to
+row, so the rows overstate each gain.
+
+| Change | Honest wallets that failed | Peak memory |
+|---|---|---|
+| Only the limit of watches | 114 | 2.2 GB |
+| A client's requests are read at 2,000/s per core | 61, and 1 in a second run | 1.9 and 1.0 GB |
+| Refusals before the quota pause reading too; HTTP/1.1 skips that check; `Accept` yields less often | 0 | 0.8 GB |
+
+The wrong guess was that a refusal is cheap. Over HTTP/2 it costs about as much as a small answer, and a million of them made the gateway lose its ledgers. One
+accepted connection per pass of a long run queue also starved new wallets. Many addresses together can still saturate a gateway, and clients behind a trusted proxy are not paced.
+
+Canceled reads escaped the memory budget because the fetch outlived its request. The request now lasts as long as its fetch: 300 canceled reads of 4,096 balances per second peaked at 0.7 GB.
+
+## After a relayer outage
+
+These are single runs with relayers paused for 64 s.
+
+- With 47,000 wallets at three 2-core gateways on a busy machine, the credits were pushed within about 10 s of the relayers' return. But the wallets' confirmations had expired, so all opened a second
+  connection at once. A seventh were refused and returned over the next 35 s, while the gateways were idle and the SDK's backoff could reach 32 s. The slowest that finished took 49 s, and 1,065 had not finished when the run ended.
+- When the simulated wallets were short of CPU themselves, the run collapsed within 20 s and did not recover. The validators were idle. The cause is not proven; the wallets seem to time out on their own delays.

@@ -1,0 +1,176 @@
+package payout
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// runRound returns the first entry, and the outage that ended the round early.
+func (p *payoutTest) runRound() (entry *Entry, outage error) {
+	p.usePayer(func(payer *Payer) {
+		var entries []*Entry
+		entries, outage = payer.RunRound(p.t.Context(), p.withdrawals)
+		require.NotEmpty(p.t, entries, outage)
+		entry = entries[0]
+	})
+	return entry, outage
+}
+
+func (p *payoutTest) getAnnouncementCount() uint64 {
+	count, err := p.Ledger.GetAccountSequence(p.t.Context(), p.Key.Address())
+	require.NoError(p.t, err)
+	return count
+}
+
+func TestWithheldPaymentOfAChangedRowIsNotRepeated(t *testing.T) {
+	network := startNetwork(t)
+	for name, test := range map[string]struct{ isRestored, isReleased, hasFirstHeight bool }{
+		"FirstHeight above the announcement": {isReleased: true, hasFirstHeight: true},
+		"lost store, released":               {isReleased: true},
+		"lost store, expired":                {},
+		"restored store, released":           {isRestored: true, isReleased: true},
+		"restored store, expired":            {isRestored: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newPayoutTest(t, network, network.Kestrel)
+			p.Window.Validity = 4 * shortValidity
+			p.runToState(StatePaid)
+			backup, err := os.ReadFile(p.storePath)
+			require.NoError(t, err)
+			if !test.isRestored {
+				backup = nil
+			}
+			p.waitForNextWindow()
+			p.withdrawals = append(p.withdrawals, p.withdrawals[0])
+			p.withdrawals[0].ID = "2"
+			withheld := p.signWithoutSubmitting()
+			require.NoError(t, os.WriteFile(p.storePath, backup, 0o600))
+
+			if test.hasFirstHeight {
+				tip, err := p.Ledger.GetTip(t.Context())
+				require.NoError(t, err)
+				tip, err = p.Ledger.WaitForBlock(t.Context(), tip.Height())
+				require.NoError(t, err)
+				p.FirstHeight = tip.Height()
+				p.withdrawals = p.withdrawals[:1]
+			}
+			p.withdrawals[0].Memo = "changed"
+			for range 5 {
+				_, _ = p.runRound()
+			}
+			if test.isReleased && p.executeTransaction(withheld) {
+				_, err = p.payWithdrawals()
+				require.ErrorIs(t, err, ErrReusedID)
+			} else {
+				p.runToState(StatePaid)
+				require.False(t, p.executeTransaction(withheld))
+			}
+			p.requirePaymentCount(2)
+		})
+	}
+}
+
+func TestConcurrentStoresPayOneVersionOfARow(t *testing.T) {
+	network := startNetwork(t)
+	first := newPayoutTest(t, network, network.Kestrel)
+	first.Window.Validity = 2 * shortValidity
+	second := *first
+	second.storePath += "2"
+	second.withdrawals = slices.Clone(first.withdrawals)
+	second.withdrawals[0].Memo = "changed"
+
+	// Each signs before a block shows anything of the other.
+	first.waitForNextWindow()
+	first.signRound()
+	second.signRound()
+	first.runToState(StatePaid)
+	entries, err := second.payWithdrawals()
+	require.NoError(t, err)
+	require.ErrorIs(t, entries[0].Failure, ErrReusedID)
+	first.requirePaymentCount(1)
+}
+
+func TestExecutedRoundDoesNotDelayAnotherStore(t *testing.T) {
+	network := startNetwork(t)
+	p := newPayoutTest(t, network, network.Kestrel)
+	p.withdrawals = append(p.withdrawals, p.withdrawals[0])
+	p.withdrawals[1].ID = "2"
+	p.runToState(StatePaid)
+	require.NoError(t, os.Remove(p.storePath))
+
+	p.withdrawals = append(p.withdrawals, p.withdrawals[0])
+	p.withdrawals[0].ID = "3"
+	entry, outage := p.runRound()
+	if outage != nil {
+		require.NotContains(t, outage.Error(), "may be pending")
+	}
+	require.NoError(t, entry.Failure)
+	p.runToState(StatePaid)
+	p.requirePaymentCount(3)
+}
+
+func TestUnfundedWithdrawalCostsAtMostOneAnnouncement(t *testing.T) {
+	network := startNetwork(t)
+	p := newPayoutTest(t, network, network.Kestrel)
+	p.Window.Validity = shortValidity
+	p.withdrawals[0].Amount = protocol.NewAmount(initialBalance - devnet.DefaultMinimumFee)
+	_, err := p.payWithdrawals()
+	require.ErrorContains(t, err, `amount "1003"`)
+
+	for entry := new(Entry); entry.ExpiredCount == 0; {
+		entry, _ = p.runRound()
+	}
+	for range 3 {
+		if entry, outage := p.runRound(); outage == nil {
+			require.Equal(t, StateUnsigned, entry.State)
+			require.Equal(t, protocol.CodeInsufficientFunds, protocol.GetRejectionCode(entry.Failure))
+		}
+	}
+	require.LessOrEqual(t, p.getAnnouncementCount(), uint64(1))
+	p.fundSender(network, initialBalance)
+	p.runToState(StatePaid)
+}
+
+func TestReservedMemoAndShortWindowAreRefused(t *testing.T) {
+	network := startNetwork(t)
+	p := newPayoutTest(t, network, network.Kestrel)
+	p.withdrawals[0].Memo = announcementMemoPrefix + "0"
+	require.ErrorContains(t, p.runToState(StateUnsigned).Failure, "is reserved")
+
+	p.withdrawals[0].Memo = ""
+	p.Window = client.WindowOptions{Validity: 3 * p.Ledger.Schedule().BlockInterval}
+	_, err := p.payWithdrawals()
+	require.ErrorContains(t, err, "spans 3 blocks, expected at least 4")
+	require.Zero(t, p.getAnnouncementCount())
+}
+
+func TestVersion2LedgerFindsAPooledPaymentWithoutAnnouncements(t *testing.T) {
+	network := startNetwork(t, func(options *devnet.Options) { options.GenesisVersion = protocol.Version2 })
+	p := newPayoutTest(t, network, network.Kestrel)
+	p.withdrawals[0].Memo = "004217"
+	pooled, pending := p.signRound()
+	require.Nil(t, pending)
+	require.NoError(t, os.Remove(p.storePath))
+	p.withdrawals[0].Memo = "4217"
+	p.usePayer(func(payer *Payer) {
+		rejections, err := p.Ledger.Submit(t.Context(), pooled)
+		require.NoError(t, errors.Join(err, errors.Join(rejections...)))
+		_, err = payer.Pay(t.Context(), p.withdrawals, nil)
+		require.ErrorIs(t, err, ErrReusedID)
+	})
+	p.requirePaymentCount(1)
+
+	p.withdrawals[0].ID = "2"
+	p.AllowRepeats = true
+	p.runToState(StatePaid)
+	p.requirePaymentCount(2)
+}

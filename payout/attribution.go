@@ -1,0 +1,173 @@
+package payout
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/proofrelay/proofrelay/internal/parallel"
+	"github.com/proofrelay/proofrelay/payout/store"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// longSearchHashCount takes about 10 s of CPU time.
+const longSearchHashCount = 50_000_000
+
+// reconcileWithHistory reads the blocks up to the tip, and at least to minHeight. After it returns nil, an entry
+// that is still unsigned and has no Failure is paid by none of them.
+func (p *Payer) reconcileWithHistory(ctx context.Context, unsigned []*Entry, minHeight uint64) error {
+	if len(unsigned) == 0 {
+		return nil
+	}
+	if err := p.readHistory(ctx, minHeight); err != nil {
+		return err
+	}
+	groups := make(map[string][]*Entry)
+	for _, entry := range unsigned {
+		prefix := p.buildSearchPrefix(entry.Withdrawal)
+		groups[prefix] = append(groups[prefix], entry)
+	}
+	return p.updateStore(0, func(tx store.Transaction) error {
+		for prefix, group := range groups {
+			if err := p.attributePayments(ctx, tx, prefix, group); err != nil {
+				return err
+			}
+		}
+		if err := p.markReusedIDs(ctx, tx, selectEntries(unsigned, StateUnsigned)); err != nil {
+			return err
+		}
+		for _, entry := range selectEntries(unsigned, StateUnsigned) {
+			if refundCount := len(entry.RefundedIDs); refundCount > max(p.options.MaxRefundRetries, 0) {
+				entry.setState(StateRefunded, entry.RefundedIDs[refundCount-1])
+			}
+		}
+		return putAttributedEntries(tx, selectEntries(unsigned, StateSaved, StatePaid, StateRefunded))
+	})
+}
+
+// attributePayments gives each of candidates, which share prefix, its first payment that no entry has. A payment that
+// belongs to none of them may be the same withdrawal under a rewritten ID, so it fails those that remain unsigned.
+func (p *Payer) attributePayments(ctx context.Context, tx store.Transaction, prefix string, candidates []*Entry) error {
+	payments, err := paymentsTable.Scan(tx, prefix)
+	if err != nil || len(payments) == 0 {
+		return err
+	}
+	var unattributed *Payment
+	findOwner := p.newOwnerSearch(candidates)
+	for _, key := range slices.Sorted(maps.Keys(payments)) {
+		payment := payments[key]
+		isAttributed, err := attributedTable.Get(tx, string(payment.TransactionID[:]))
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		if isAttributed {
+			if err := paymentsTable.Delete(tx, key); err != nil {
+				return err
+			}
+			continue
+		}
+		switch owner := findOwner(payment); {
+		case owner != nil:
+			if p.assignPayment(owner, payment); owner.TransactionID == payment.TransactionID {
+				err = paymentsTable.Delete(tx, key)
+			}
+		case payment.IsRepeatable:
+		case p.options.AllowRepeats:
+			payment.IsRepeatable = true
+			err = paymentsTable.Put(tx, key, payment)
+		default:
+			unattributed = payment
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if unattributed != nil {
+		for _, entry := range selectEntries(candidates, StateUnsigned) {
+			entry.Failure = fmt.Errorf("%w; %w", protocol.Rejectf(protocol.CodeDuplicate, "id", entry.ID,
+				"has the receiver, denom and amount of transaction %s at height %d, whose id is unknown",
+				unattributed.TransactionID, unattributed.Height), ErrUnattributedPayment)
+		}
+	}
+	return nil
+}
+
+// assignPayment leaves a second payment of entry in paymentsTable, where it is found if the first was refunded.
+func (p *Payer) assignPayment(entry *Entry, payment *Payment) {
+	if entry.State != StateUnsigned || entry.Failure != nil {
+		return
+	}
+	state := StateSaved
+	if p.isSend(payment.Withdrawal) {
+		state = StatePaid
+	}
+	if entry.Failure = entry.checkUnchanged(payment.Withdrawal, state); entry.Failure == nil {
+		entry.setState(state, payment.TransactionID)
+	}
+}
+
+// markReusedIDs fails each of unsigned whose ID was paid with another receiver, denom or amount. No index can find
+// such a payment, so it takes a hash per entry and payment in paymentsTable. That table is empty for a sender whose
+// store has made all its payments.
+func (p *Payer) markReusedIDs(ctx context.Context, tx store.Transaction, unsigned []*Entry) error {
+	if p.options.IsMemoID || len(unsigned) == 0 {
+		return nil
+	}
+	firstHeight := unsigned[0].nextSearchHeight
+	for _, entry := range unsigned {
+		firstHeight = min(firstHeight, entry.nextSearchHeight)
+	}
+	if firstHeight > p.lastPaymentHeight {
+		return nil
+	}
+	firstHeight = max(firstHeight, p.options.FirstHeight)
+	paymentsByKey, err := paymentsTable.Scan(tx, "")
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(paymentsByKey, func(_ string, payment *Payment) bool { return payment.Height < firstHeight })
+	payments := slices.Collect(maps.Values(paymentsByKey))
+	if p.options.OnLongSearch != nil && len(payments) > longSearchHashCount/len(unsigned) {
+		p.options.OnLongSearch(len(unsigned), len(payments))
+	}
+	nonces := deriveNonces(unsigned)
+	owners := make([]*Entry, len(payments))
+	parallel.ForEach(len(payments), func(index int) {
+		if ctx.Err() != nil {
+			return
+		}
+		if ownerIndex := p.findNonce(payments[index], nonces, 0); ownerIndex >= 0 {
+			owners[index] = unsigned[ownerIndex]
+		}
+	})
+	for index, owner := range owners {
+		if owner != nil && !slices.Contains(owner.RefundedIDs, payments[index].TransactionID) {
+			p.assignPayment(owner, payments[index])
+		}
+	}
+	stored, err := metadataTable.Get(tx, metadataKey)
+	for _, entry := range unsigned {
+		entry.nextSearchHeight = stored.NextHeight
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+// newOwnerSearch returns a function that finds the one of candidates for whose ID a payment was signed, or nil.
+func (p *Payer) newOwnerSearch(candidates []*Entry) func(*Payment) *Entry {
+	if p.options.IsMemoID {
+		return func(*Payment) *Entry { return candidates[0] }
+	}
+	nonces := deriveNonces(candidates)
+	// Withdrawals mostly execute in their order, so each search continues at the previous match.
+	startIndex := 0
+	return func(payment *Payment) *Entry {
+		index := p.findNonce(payment, nonces, startIndex)
+		if index < 0 {
+			return nil
+		}
+		startIndex = index
+		return candidates[index]
+	}
+}

@@ -1,0 +1,192 @@
+package payout
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/statement"
+	"github.com/proofrelay/proofrelay/payout/store"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// cursorInterval spares a long range of blocks one disk sync each.
+const cursorInterval = time.Second
+
+// pooledBlockCount is how many blocks after the tip execute what validators have pooled. The first may already be proposed.
+const pooledBlockCount = 2
+
+var paymentEventKinds = []protocol.EventKind{
+	protocol.EventTransactionsIncluded, protocol.EventBatchSent, protocol.EventSendsExecuted,
+}
+
+// Payment is a send or a transfer of the sender that a block has executed.
+type Payment struct {
+	// Withdrawal has no ID.
+	Withdrawal
+	TransactionID protocol.Hash `json:"transaction_id"`
+	// Height, Fee and TimeoutHeight are not needed with Options.IsMemoID. A send has no TimeoutHeight.
+	Height        uint64          `json:"height"`
+	Fee           protocol.Amount `json:"fee"`
+	TimeoutHeight uint64          `json:"timeout_height,omitempty"`
+	// IsRepeatable is set by Options.AllowRepeats.
+	IsRepeatable bool `json:"repeatable,omitempty"`
+}
+
+// readHistory advances the cursor past the tip and minHeight. It uses no gateway's index, because nothing proves
+// one complete.
+func (p *Payer) readHistory(ctx context.Context, minHeight uint64) error {
+	tip, err := p.options.Ledger.GetTip(ctx)
+	if err != nil {
+		return err
+	}
+	stored, err := metadataTable.Read(p.options.Store, metadataKey)
+	if err != nil {
+		return err
+	}
+	firstHeight := max(stored.NextHeight, min(p.options.FirstHeight, tip.Height()), 1)
+	if !p.options.IsMemoID {
+		// A version 1 block lacks the fee that attribution needs. Since nothing is signed for one, a search is complete
+		// without the blocks before an upgrade, which validators may have pruned before any gateway ran.
+		if tip.Trailer.Version() == protocol.Version1 {
+			return protocol.Rejectf(protocol.CodeUpgradePending, "ledger", p.options.Ledger.ID(),
+				"runs protocol version 1, but payout needs version 2 or later")
+		}
+		firstHeight = max(firstHeight, tip.Trailer.ActivationHeight)
+	}
+	lastHeight := max(tip.Height(), minHeight)
+	if stored.NextHeight == 0 {
+		if isAnnounced, err := p.requiresAnnouncements(ctx); err != nil {
+			return err
+		} else if !isAnnounced {
+			// A lost store may have left a transaction in a pool, and a changed row would not repeat its bytes.
+			lastHeight += pooledBlockCount
+		}
+	}
+	if p.options.SkipHistory || firstHeight > lastHeight {
+		return nil
+	}
+	// A block below Options.FirstHeight can announce a round that is still pending.
+	windowStart := p.options.Ledger.ComputeWindowStart(tip.Height()+1, p.options.Window)
+	announcementHeight := min(firstHeight, max(stored.NextHeight, tip.Trailer.ActivationHeight, windowStart+1))
+	err = p.readBlocks(ctx, announcementHeight, firstHeight, lastHeight)
+	switch {
+	case !errors.Is(err, client.ErrHistoryPruned):
+		return err
+	case announcementHeight < firstHeight:
+		return fmt.Errorf("%w: signing on %s resumes with the next window, because the endpoints lack block %d",
+			client.ErrUnavailable, p.options.Ledger.ID(), announcementHeight)
+	default:
+		return fmt.Errorf("whether withdrawals were already paid cannot be determined: %w", err)
+	}
+}
+
+// readBlocks records the announcements from firstHeight on, and the payments from firstPaymentHeight on.
+func (p *Payer) readBlocks(ctx context.Context, firstHeight, firstPaymentHeight, lastHeight uint64) error {
+	var payments []*Payment
+	storeTime := time.Now()
+	for block, err := range p.options.Ledger.FollowEvents(ctx, firstHeight, paymentEventKinds...) {
+		if err == nil {
+			payments, err = p.appendPayments(payments, block)
+		}
+		if err != nil {
+			return err
+		}
+		if block.Height() < lastHeight && time.Since(storeTime) < cursorInterval {
+			continue
+		}
+		err = p.updateStore(block.Height()+1, func(tx store.Transaction) error { return p.putPayments(tx, payments, firstPaymentHeight) })
+		if err != nil || block.Height() == lastHeight {
+			return err
+		}
+		payments = nil
+		storeTime = time.Now()
+		if p.options.OnHistory != nil {
+			p.options.OnHistory(block.Height(), lastHeight)
+		}
+	}
+	return ctx.Err()
+}
+
+// appendPayments appends the sender's payments in block.
+func (p *Payer) appendPayments(payments []*Payment, block *client.Block) ([]*Payment, error) {
+	sender := p.options.Key.Address()
+	addPayment := func(id protocol.Hash, destination *client.Ledger, payment protocol.Payment, timeoutHeight uint64) {
+		withdrawal := Withdrawal{
+			Receiver: protocol.FormatAddress(destination.ID(), payment.Receiver),
+			Coin:     protocol.Coin{Denom: payment.Denom, Amount: payment.Amount},
+			Memo:     payment.Memo,
+		}
+		payments = append(payments, &Payment{
+			Withdrawal: withdrawal, TransactionID: id, Height: block.Height(), Fee: payment.Fee, TimeoutHeight: timeoutHeight,
+		})
+	}
+	transfers := statement.JoinTransfers(block.Events)
+	for _, event := range block.Events {
+		switch event := event.(type) {
+		case *protocol.SendsExecuted:
+			for _, send := range event.Sends {
+				if send.Sender == sender {
+					addPayment(send.ID, p.options.Ledger, send.Payment, 0)
+				}
+			}
+		case *protocol.BatchSent:
+			if !bytes.Contains(event.Packets, sender[:]) {
+				continue
+			}
+			packets, err := event.Batch.DecodePackets(event.Packets)
+			if err != nil {
+				return nil, err
+			}
+			for index, included := range transfers[event.Batch.BatchID] {
+				if packet := packets[index]; included != nil && packet.Sender == sender {
+					packet.Fee = included.Fee
+					addPayment(included.ID, p.options.Ledger.Counterparty(), packet.Payment, packet.TimeoutHeight)
+				}
+			}
+		}
+	}
+	return payments, nil
+}
+
+// putPayments stores those of payments that belong to no entry. Those below firstHeight count only for foreignRounds.
+func (p *Payer) putPayments(tx store.Transaction, payments []*Payment, firstHeight uint64) error {
+	var unattributed []*Payment
+	indexes := make(map[*Payment]int)
+	for index, payment := range payments {
+		isAttributed, err := attributedTable.Get(tx, string(payment.TransactionID[:]))
+		if err != nil {
+			return err
+		}
+		if !isAttributed {
+			unattributed = append(unattributed, payment)
+			indexes[payment] = index
+		}
+	}
+	unattributed, err := p.recordForeignRounds(tx, unattributed)
+	if err != nil {
+		return err
+	}
+	paymentsByKey := make(map[string]*Payment, len(unattributed))
+	for _, payment := range unattributed {
+		if payment.Height < firstHeight {
+			continue
+		}
+		p.lastPaymentHeight = max(p.lastPaymentHeight, payment.Height)
+		prefix := p.buildSearchPrefix(payment.Withdrawal)
+		paymentsByKey[fmt.Sprintf("%s%016x%08x%x", prefix, payment.Height, indexes[payment], payment.TransactionID[:8])] = payment
+	}
+	return paymentsTable.PutAll(tx, paymentsByKey)
+}
+
+// buildSearchPrefix returns what a withdrawal shares with every payment that may have paid it.
+func (p *Payer) buildSearchPrefix(withdrawal Withdrawal) string {
+	if p.options.IsMemoID {
+		return fmt.Sprintf("%q/", p.options.NormalizeID(withdrawal.Memo))
+	}
+	return strings.ToLower(withdrawal.Receiver) + " " + withdrawal.Denom + " " + withdrawal.Amount.String() + "/"
+}

@@ -1,0 +1,55 @@
+package payout
+
+import (
+	"bytes"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func deriveNonces(entries []*Entry) []protocol.Nonce {
+	nonces := make([]protocol.Nonce, len(entries))
+	for index, entry := range entries {
+		nonces[index] = client.DerivePaymentNonce(entry.key)
+	}
+	return nonces
+}
+
+// findNonce returns the index of the one of nonces that payment was signed with, or -1. It begins at startIndex.
+//
+// No event shows a nonce, but the transaction ID covers it, so rebuilding the transaction with one is an exact test.
+func (p *Payer) findNonce(payment *Payment, nonces []protocol.Nonce, startIndex int) int {
+	transaction := p.rebuildTransaction(payment)
+	transaction.Nonce = nonces[0]
+	signedBytes := transaction.AppendSignedBytes(nil)
+	nonceOffset := bytes.Index(signedBytes, nonces[0][:])
+	for step := range nonces {
+		index := (startIndex + step) % len(nonces)
+		copy(signedBytes[nonceOffset:], nonces[index][:])
+		if protocol.HashBytes(signedBytes) == payment.TransactionID {
+			return index
+		}
+	}
+	return -1
+}
+
+// rebuildTransaction returns the transaction that a client.SigningWindow builds for executed, without its nonce.
+func (p *Payer) rebuildTransaction(executed *Payment) *protocol.Transaction {
+	ledger := p.options.Ledger
+	// An invalid receiver gives another transaction ID, which leaves the payment unattributed.
+	_, receiver, _ := protocol.ParseAnyAddress("receiver", executed.Receiver)
+	payment := protocol.Payment{
+		Receiver: receiver, Denom: executed.Denom, Amount: executed.Amount, Fee: executed.Fee, Memo: executed.Memo,
+	}
+	transaction := &protocol.Transaction{
+		NetworkID:        ledger.Identity().NetworkID,
+		LedgerID:         ledger.ID(),
+		Signer:           p.options.Key.PublicKey(),
+		ValidUntilHeight: ledger.ComputeWindowEnd(executed.Height, p.options.Window),
+		Operation:        &protocol.Send{Payment: payment},
+	}
+	if executed.TimeoutHeight != 0 {
+		transaction.Operation = &protocol.Transfer{Payment: payment, TimeoutHeight: executed.TimeoutHeight}
+	}
+	return transaction
+}

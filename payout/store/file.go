@@ -1,0 +1,106 @@
+package store
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+
+	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
+)
+
+const lockTimeout = time.Second
+
+// File is a Store in one bbolt file, which it locks until Close.
+type File struct{ database *bolt.DB }
+
+// OpenFile opens or creates the file at path.
+func OpenFile(path string) (*File, error) {
+	// bbolt does not sync the directory. A power loss could then remove the file.
+	if err := errors.Join(createFile(path), durablefile.SyncParent(path)); err != nil {
+		return nil, fmt.Errorf("create %s: %w", path, err)
+	}
+	database, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: lockTimeout, FreelistType: bolt.FreelistMapType})
+	if errors.Is(err, bolterrors.ErrTimeout) {
+		return nil, fmt.Errorf("%s is locked by another process", path)
+	} else if err != nil {
+		return nil, fmt.Errorf("open %s: %w", path, err)
+	}
+	return &File{database}, nil
+}
+
+// createFile creates an empty database unless path exists. bbolt alone would leave a damaged file if its first
+// write is interrupted.
+func createFile(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	temporaryPath := path + "." + rand.Text() + ".tmp"
+	defer os.Remove(temporaryPath)
+	database, err := bolt.Open(temporaryPath, 0o600, nil)
+	if err != nil {
+		return err
+	}
+	defer database.Close()
+	// Unlike a rename, a link cannot replace the database of another process.
+	return os.Link(temporaryPath, path)
+}
+
+// Close releases the file.
+func (f *File) Close() error { return f.database.Close() }
+
+// View implements Store.
+func (f *File) View(read func(Transaction) error) error {
+	return f.database.View(func(tx *bolt.Tx) error { return read(fileTransaction{tx}) })
+}
+
+// Update implements Store.
+func (f *File) Update(update func(Transaction) error) error {
+	return f.database.Update(func(tx *bolt.Tx) error { return update(fileTransaction{tx}) })
+}
+
+// fileTransaction keeps each table in the bucket of that name.
+type fileTransaction struct{ tx *bolt.Tx }
+
+func (f fileTransaction) Get(table, key string) ([]byte, error) {
+	if bucket := f.tx.Bucket([]byte(table)); bucket != nil {
+		return bucket.Get([]byte(key)), nil
+	}
+	return nil, nil
+}
+
+func (f fileTransaction) Put(table, key string, value []byte) error {
+	bucket, err := f.tx.CreateBucketIfNotExists([]byte(table))
+	if err != nil {
+		return err
+	}
+	return bucket.Put([]byte(key), value)
+}
+
+func (f fileTransaction) Delete(table, key string) error {
+	if bucket := f.tx.Bucket([]byte(table)); bucket != nil {
+		return bucket.Delete([]byte(key))
+	}
+	return nil
+}
+
+func (f fileTransaction) Scan(table, prefix string, visit func(key string, value []byte) error) error {
+	bucket := f.tx.Bucket([]byte(table))
+	if bucket == nil {
+		return nil
+	}
+	cursor := bucket.Cursor()
+	start := []byte(prefix)
+	for key, value := cursor.Seek(start); key != nil && bytes.HasPrefix(key, start); key, value = cursor.Next() {
+		if err := visit(string(key), value); err != nil {
+			return err
+		}
+	}
+	return nil
+}

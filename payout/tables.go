@@ -1,0 +1,196 @@
+package payout
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/proofrelay/proofrelay/payout/store"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// formatVersion covers all tables.
+const formatVersion = 1
+
+const (
+	metadataTable store.Table[metadata] = "payout/metadata"
+	metadataKey   string                = "metadata"
+	// entriesTable is keyed by normalized ID. It has the withdrawals that ever had a transaction.
+	entriesTable store.Table[*Entry] = "payout/entries"
+	// attributedTable is the set of the binary IDs of those transactions, and of their announcements.
+	attributedTable store.Table[bool] = "payout/attributed"
+	// paymentsTable has the sender's other payments below the cursor. A key is the result of buildSearchPrefix,
+	// followed by the position in the order of execution.
+	paymentsTable store.Table[*Payment] = "payout/payments"
+	// announcedTable has, by binary ID, whether an announcement of this store is known to have executed.
+	announcedTable store.Table[bool] = "payout/announced"
+	// announcementTable and foreignRoundsTable have only latestKey.
+	announcementTable  store.Table[announcement]  = "payout/announcement"
+	foreignRoundsTable store.Table[foreignRounds] = "payout/foreign_rounds"
+	latestKey          string                     = "latest"
+)
+
+type metadata struct {
+	Version   int           `json:"version"`
+	NetworkID protocol.Hash `json:"network_id"`
+	// Sender is an address in text form, which also names the ledger.
+	Sender string `json:"sender"`
+	// Token is that of the only Payer that may write.
+	Token string `json:"token"`
+	// NextHeight is the cursor: the first height that has not been read.
+	NextHeight uint64 `json:"next_height"`
+}
+
+func (p *Payer) formatSender() string {
+	return protocol.FormatAddress(p.options.Ledger.ID(), p.options.Key.Address())
+}
+
+// acquireStore refuses the store of another sender or network, whose entries say nothing about this one.
+func (p *Payer) acquireStore(tx store.Transaction) error {
+	stored, err := metadataTable.Get(tx, metadataKey)
+	updated := metadata{
+		Version:    formatVersion,
+		NetworkID:  p.options.Ledger.Identity().NetworkID,
+		Sender:     p.formatSender(),
+		Token:      p.token,
+		NextHeight: stored.NextHeight,
+	}
+	switch {
+	case err != nil:
+		return err
+	case stored == metadata{}:
+	case stored.Version != formatVersion:
+		return fmt.Errorf("store has format version %d, expected %d", stored.Version, formatVersion)
+	case stored.NetworkID != updated.NetworkID || stored.Sender != updated.Sender:
+		return fmt.Errorf("store belongs to sender %s of network %s, but this run has sender %s of network %s",
+			stored.Sender, stored.NetworkID, updated.Sender, updated.NetworkID)
+	}
+	return metadataTable.Put(tx, metadataKey, updated)
+}
+
+// updateStore runs update unless p is superseded, and raises the cursor to nextHeight in the same transaction.
+func (p *Payer) updateStore(nextHeight uint64, update func(store.Transaction) error) error {
+	return p.options.Store.Update(func(tx store.Transaction) error {
+		stored, err := metadataTable.Get(tx, metadataKey)
+		if err != nil {
+			return err
+		}
+		if stored.Token != p.token {
+			return ErrSuperseded
+		}
+		if err := update(tx); err != nil || nextHeight <= stored.NextHeight {
+			return err
+		}
+		stored.NextHeight = nextHeight
+		return metadataTable.Put(tx, metadataKey, stored)
+	})
+}
+
+// GetEntries returns the stored entry of each of ids, or nil for one that never had a transaction.
+func (p *Payer) GetEntries(ids []string) ([]*Entry, error) {
+	entries := make([]*Entry, len(ids))
+	return entries, p.options.Store.View(func(tx store.Transaction) (err error) {
+		for index := 0; index < len(ids) && err == nil; index++ {
+			entries[index], err = entriesTable.Get(tx, p.options.NormalizeID(ids[index]))
+		}
+		return err
+	})
+}
+
+// loadEntries returns one entry per withdrawal, in order. That of a reused ID is unsigned and has a Failure.
+func (p *Payer) loadEntries(withdrawals []Withdrawal) ([]*Entry, error) {
+	entries := make([]*Entry, len(withdrawals))
+	isListed := make(map[string]bool, len(withdrawals))
+	return entries, p.options.Store.View(func(tx store.Transaction) (err error) {
+		for index, withdrawal := range withdrawals {
+			key := p.options.NormalizeID(withdrawal.ID)
+			switch {
+			case key == "" || isListed[key]:
+				return protocol.Rejectf(protocol.CodeInvalidField, "id", withdrawal.ID, "is empty or listed twice")
+			case p.options.IsMemoID && withdrawal.Memo != withdrawal.ID:
+				return protocol.Rejectf(protocol.CodeInvalidField, "memo", withdrawal.Memo, "expected the id %q", withdrawal.ID)
+			}
+			isListed[key] = true
+			if entries[index], err = loadEntry(tx, key, withdrawal); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func loadEntry(tx store.Transaction, key string, withdrawal Withdrawal) (*Entry, error) {
+	entry := &Entry{Withdrawal: withdrawal, State: StateUnsigned, key: key}
+	stored, err := entriesTable.Get(tx, key)
+	if err != nil || stored == nil {
+		return entry, err
+	}
+	if entry.Failure = withdrawal.checkUnchanged(stored.Withdrawal, stored.State); entry.Failure != nil && !stored.isEditable() {
+		return entry, nil
+	}
+	stored.Withdrawal = withdrawal
+	stored.key = key
+	return stored, nil
+}
+
+// storeEntries returns once entries are durable.
+func (p *Payer) storeEntries(entries []*Entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	return p.updateStore(0, func(tx store.Transaction) error { return putEntries(tx, entries) })
+}
+
+func putEntries(tx store.Transaction, entries []*Entry) error {
+	entriesByKey := make(map[string]*Entry, len(entries))
+	for _, entry := range entries {
+		entriesByKey[entry.key] = entry
+	}
+	return entriesTable.PutAll(tx, entriesByKey)
+}
+
+// putAttributedEntries is putEntries for entries that have a new transaction.
+func putAttributedEntries(tx store.Transaction, entries []*Entry) error {
+	ids := make(map[string]bool, len(entries))
+	for _, entry := range entries {
+		for _, id := range append([]protocol.Hash{entry.TransactionID}, entry.RefundedIDs...) {
+			ids[string(id[:])] = true
+		}
+	}
+	if err := attributedTable.PutAll(tx, ids); err != nil {
+		return err
+	}
+	return putEntries(tx, entries)
+}
+
+// Import adds the records of another program, all or none. payments are executed ones in the order of execution,
+// for the blocks below Options.FirstHeight. An entry that the store has keeps its state, so repeating is harmless.
+func (p *Payer) Import(entries []Entry, payments []*Payment) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.updateStore(0, func(tx store.Transaction) error {
+		var added []*Entry
+		for _, entry := range entries {
+			entry.key = p.options.NormalizeID(entry.ID)
+			stored, err := loadEntry(tx, entry.key, entry.Withdrawal)
+			if err := cmp.Or(err, stored.Failure); err != nil {
+				return err
+			}
+			if entry.Transaction != nil {
+				if _, err := protocol.DecodeTransaction(entry.Transaction); err != nil {
+					return fmt.Errorf("transaction of id %q: %w", entry.ID, err)
+				}
+				entry.TransactionID = entry.Transaction.ID()
+			}
+			if entry.State != StateSigned {
+				entry.Transaction = nil
+			}
+			if stored.isEditable() {
+				added = append(added, &entry)
+			}
+		}
+		if err := putAttributedEntries(tx, added); err != nil {
+			return err
+		}
+		return p.putPayments(tx, payments, 0)
+	})
+}

@@ -1,0 +1,209 @@
+// Follows the payments to one address, from a gateway's index or from every block.
+
+import { equalBytes } from "@noble/curves/utils.js";
+import { hex } from "@scure/base";
+import { ADDRESS_SIZE, computeHash, Reader, requireEqual, requireValid } from "./codec.ts";
+import type { Endpoint } from "./endpoint.ts";
+import { RejectionError, UnavailableError } from "./errors.ts";
+import { MAX_EVENTS_SIZE, verifyBlockEvents } from "./events.ts";
+import { formatAddress } from "./keys.ts";
+import type { Ledger } from "./ledger.ts";
+import type { ProvenPayment } from "./status.ts";
+import { sleep } from "./timers.ts";
+import { EVENT, readBatchHeader, readPayment, readTransferProof, skipPayment } from "./transfer-proof.ts";
+import { type Fields, parseBytes, parseFields, parseList, parseUint } from "./transport.ts";
+
+const ROWS_PER_PAGE = 100;
+const BLOCKS_PER_PAGE = 16;
+const BODIES_PER_REQUEST = 16;
+const MAX_POLL_INTERVAL_MS = 1000;
+const DEPOSIT_EVENT_KINDS = [EVENT.batchReceived, EVENT.sendsExecuted];
+
+/** A proven credit of a transfer, or a proven send from another account. */
+export interface Deposit {
+  height: bigint;
+  sender: string;
+  /** The token's name on the receiver's ledger. */
+  denom: string;
+  amount: bigint;
+  /** The sender's text. Escape it before display. */
+  memo: string;
+  /** The transaction. A transfer lacks it in a page that is proven complete, since only its source ledger records it. */
+  id?: string;
+  /** These two identify a transfer. */
+  channelId?: bigint;
+  sequence?: bigint;
+}
+
+/** The deposits of the blocks from the previous page's nextHeight up to, but not including, this one's. */
+export interface DepositPage {
+  deposits: Deposit[];
+  /** Store it with the deposits, and pass it as firstHeight to resume. */
+  nextHeight: bigint;
+  /** If false, each deposit is proven, but the gateway could have omitted others. */
+  isProvenComplete: boolean;
+}
+
+export interface FollowOptions {
+  /** It must be a block of protocol version 2 or later. */
+  firstHeight: bigint;
+  /** Downloads only the rows that one gateway lists, and not every payment of the ledger. That gateway can omit deposits. */
+  trustIndex?: boolean;
+  signal?: AbortSignal;
+  /** Reports an outage, which the follower outlasts. */
+  onFailure?: (error: Error) => void;
+}
+
+export class DepositFollower {
+  readonly #ledger: Ledger;
+  readonly #counterparty: Ledger;
+  readonly #address: Uint8Array;
+  readonly #addressText: string;
+
+  constructor([ledger, counterparty]: [Ledger, Ledger], address: Uint8Array) {
+    this.#ledger = ledger;
+    this.#counterparty = counterparty;
+    this.#address = address;
+    this.#addressText = formatAddress(ledger.id, address);
+  }
+
+  async *followPages({ firstHeight, trustIndex, signal, onFailure }: FollowOptions): AsyncGenerator<DepositPage, never> {
+    if (typeof firstHeight !== "bigint" || firstHeight < 1n) throw new RejectionError("invalid_field", "firstHeight must be a positive bigint");
+    const { pool, config } = this.#ledger;
+    for (let nextHeight = firstHeight, tipHeight = 0n; ; ) {
+      try {
+        if (nextHeight > tipHeight) tipHeight = (await this.#ledger.getTip({ signal })).height;
+        if (nextHeight <= tipHeight) {
+          const range = { firstHeight: nextHeight, lastHeight: tipHeight };
+          const send = (endpoint: Endpoint, requestSignal: AbortSignal) =>
+            trustIndex && endpoint.isGateway ? this.#readIndex(endpoint, range, requestSignal) : this.#readBlocks(endpoint, range, requestSignal);
+          const goal = `served the deposits from height ${nextHeight}`;
+          const page = await pool.runQuery({ goal, initialCount: 1, send, selectResult: ([{ value }]) => value, signal });
+          nextHeight = page.nextHeight;
+          yield page;
+          continue;
+        }
+      } catch (error) {
+        if (!(error instanceof UnavailableError) || isHistoryMissing(error)) throw error;
+        onFailure?.(error);
+      }
+      await sleep(Math.min(MAX_POLL_INTERVAL_MS, config.blockIntervalMs), signal);
+    }
+  }
+
+  /** Ends the page before a block whose rows are cut off or lack a proof. If that is the first, it reads the whole block. */
+  async #readIndex(gateway: Endpoint, { firstHeight, lastHeight }: HeightRange, signal: AbortSignal): Promise<DepositPage> {
+    const request = { address: this.#addressText, firstHeight: String(firstHeight), lastHeight: String(lastHeight), limit: ROWS_PER_PAGE, includeProofs: true };
+    const response = await gateway.callGateway("GetStatement", request, signal, MAX_EVENTS_SIZE);
+    const rows = parseList(response.rows, ROWS_PER_PAGE).map((row) => parseFields(row));
+    const endRow = rows.find((row) => row.kind === "deposit" && !row.proof) ?? (response.nextCursor ? rows.at(-1) : undefined);
+    const nextHeight = endRow ? parseUint(endRow.height) : lastHeight + 1n;
+    requireValid(nextHeight <= lastHeight + 1n, `row has height ${nextHeight}, expected at most ${lastHeight}`);
+    if (nextHeight <= firstHeight) return this.#readBlocks(gateway, { firstHeight, lastHeight: firstHeight }, signal);
+
+    const deposits = new Map<string, Deposit>();
+    const authenticated = new Set<string>();
+    for (const row of rows.filter(({ kind, height }) => kind === "deposit" && parseUint(height) < nextHeight)) {
+      const isSend = row.transactionLedgerId === this.#ledger.id;
+      const [source, destination] = isSend ? [this.#ledger, this.#counterparty] : [this.#counterparty, this.#ledger];
+      const route = { sourceId: source.id, destinationId: destination.id, destinationIntervalMs: destination.config.blockIntervalMs };
+      const { status, headers } = readTransferProof(parseBytes(row.proof), route);
+      const { payment, state, id } = status;
+      const height = (status.outcome ?? status.included)?.height ?? 0n;
+      const isDeposit = payment?.receiver === this.#addressText && state === (isSend ? "executed" : "credited");
+      requireValid(isDeposit && height >= firstHeight && height < nextHeight, `transaction ${id} is not a deposit of this page`);
+      for (const { ledgerId, header } of headers) {
+        // A proof uses only these parts of a header.
+        const key = `${ledgerId} ${header.height} ${hex.encode(header.trailer.entriesRoot)}`;
+        if (!authenticated.has(key)) await (ledgerId === source.id ? source : destination).authenticateHeader(gateway, header, signal);
+        authenticated.add(key);
+      }
+      if (payment.sender !== this.#addressText) deposits.set(id, { ...this.#convertPayment(payment, height), id });
+    }
+    return { deposits: [...deposits.values()].sort((first, second) => Number(first.height - second.height)), nextHeight, isProvenComplete: false };
+  }
+
+  async #readBlocks(endpoint: Endpoint, { firstHeight, lastHeight }: HeightRange, signal: AbortSignal): Promise<DepositPage> {
+    const maxBlocks = Math.min(BLOCKS_PER_PAGE, Number(lastHeight - firstHeight) + 1);
+    const request = { firstHeight: String(firstHeight), maxBlocks, kinds: DEPOSIT_EVENT_KINDS, omitLargeBodies: true, waitMs: MAX_POLL_INTERVAL_MS };
+    const response = await endpoint.callLedger(this.#ledger.id, "GetBlockEvents", request, { signal, maxSize: MAX_EVENTS_SIZE });
+    const page: DepositPage = { deposits: [], nextHeight: firstHeight, isProvenComplete: true };
+    for (const block of parseList(response.blocks, maxBlocks)) {
+      const height = page.nextHeight++;
+      for (const { kind, body } of await this.#verifyEvents(endpoint, parseFields(block), height, signal)) {
+        page.deposits.push(...(kind === EVENT.batchReceived ? this.#readCredits(new Reader(body), height) : this.#readSends(new Reader(body), height)));
+      }
+    }
+    requireValid(page.nextHeight > firstHeight, `response lacks height ${firstHeight}`);
+    return page;
+  }
+
+  /** Returns every event of DEPOSIT_EVENT_KINDS in block. */
+  async #verifyEvents(endpoint: Endpoint, block: Fields, height: bigint, signal: AbortSignal) {
+    const { header, events } = await verifyBlockEvents(this.#ledger, endpoint, block, signal);
+    requireValid(header.height === height, `block has height ${header.height}, expected ${height}`);
+    const selected = events.filter(({ kind }) => DEPOSIT_EVENT_KINDS.includes(kind));
+    for (const missing = selected.filter(({ body }) => body.length === 0); missing.length > 0; ) {
+      const requested = missing.splice(0, BODIES_PER_REQUEST);
+      const request = { height: String(height), eventIndexes: requested.map(({ index }) => index) };
+      const response = await endpoint.callLedger(this.#ledger.id, "GetEventBodies", request, { signal, maxSize: MAX_EVENTS_SIZE });
+      const bodies = parseList(response.bodies, requested.length);
+      for (const [index, event] of requested.entries()) {
+        event.body = parseBytes(bodies[index]);
+        requireEqual("hash of an event", computeHash(event.body), event.leaf.subarray(1));
+      }
+    }
+    return selected;
+  }
+
+  *#readSends(reader: Reader, height: bigint): Generator<Deposit> {
+    for (let remainingCount = reader.readUint(); remainingCount > 0n; remainingCount--) {
+      const id = reader.readHash();
+      const payment = this.#readOwnPayment(reader, this.#ledger.id);
+      if (payment && payment.sender !== this.#addressText) yield { ...this.#convertPayment(payment, height), id: hex.encode(id) };
+    }
+  }
+
+  *#readCredits(reader: Reader, height: bigint): Generator<Deposit> {
+    const { streamId, firstSequence, packetCount } = readBatchHeader(reader);
+    reader.readUint(); // proof_height
+    reader.readFixed(ADDRESS_SIZE); // fee_receiver
+    const credited = reader.readBytes();
+    const packets = new Reader(reader.readBytes());
+    for (let index = 0; index < packetCount; index++) {
+      const payment = this.#readOwnPayment(packets, this.#counterparty.id);
+      // A packet that was sent under protocol version 1 ends with its timeout_height, which is never 0.
+      const position = packets.readUint() === 0n
+        ? { timeoutHeight: packets.readUint(), channelId: packets.readUint(), sequence: packets.readUint() }
+        : { channelId: streamId, sequence: firstSequence + BigInt(index) };
+      if (payment?.amount && (credited[index >> 3] >> index % 8) & 1) yield this.#convertPayment({ ...payment, ...position }, height);
+    }
+  }
+
+  /** Skips a payment to another address, since formatting its addresses would take most of a block's time. */
+  #readOwnPayment(reader: Reader, sourceId: string): ProvenPayment | undefined {
+    if (equalBytes(reader.remaining.subarray(ADDRESS_SIZE, 2 * ADDRESS_SIZE), this.#address)) {
+      return readPayment(reader, { sourceId, destinationId: this.#ledger.id });
+    }
+    skipPayment(reader);
+    return undefined;
+  }
+
+  #convertPayment({ sender, denom, amount, memo, channelId, sequence }: ProvenPayment, height: bigint): Deposit {
+    if (channelId === undefined) return { height, sender, denom, amount, memo };
+    const ownPrefix = `${this.#ledger.id}/`;
+    const localDenom = denom.startsWith(ownPrefix) ? denom.slice(ownPrefix.length) : `${this.#counterparty.id}/${denom}`;
+    return { height, sender, denom: localDenom, amount, memo, channelId, sequence };
+  }
+}
+
+/** Both heights are inclusive. */
+interface HeightRange {
+  firstHeight: bigint;
+  lastHeight: bigint;
+}
+
+/** Reports whether every endpoint has pruned a block, or has it without a trailer. No retry changes that. */
+function isHistoryMissing({ errors }: UnavailableError): boolean {
+  return errors.length > 0 && errors.every((error) => /out_of_range|version 1/.test(String(error)));
+}

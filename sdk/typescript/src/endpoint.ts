@@ -1,0 +1,141 @@
+// The unverified requests to one gateway or validator.
+
+import { base64 } from "@scure/base";
+import { LagError } from "./errors.ts";
+import { NoSocketError, WalletSocket, type WebSocketClass } from "./socket.ts";
+import { PARAMETERS_KEY } from "./state.ts";
+import { runWithTimeout } from "./timers.ts";
+import { callStream, callUnary, type Fields, parseFields, parseList, parseUint, REQUEST_TIMEOUT_MS, type RequestOptions } from "./transport.ts";
+import type { Party } from "./trust.ts";
+
+/** How long HTTP replaces a socket that did not open. */
+const NO_SOCKET_LIFETIME_MS = 60_000;
+const MAX_UINT32 = 2 ** 32 - 1;
+
+export interface Transports {
+  fetch: typeof fetch;
+  WebSocket?: WebSocketClass;
+}
+
+let demotionCount = 0;
+
+/** A gateway, which serves both ledgers, or a validator of one. */
+export class Endpoint {
+  readonly url: string;
+  readonly isGateway: boolean;
+  /** What its answers count as in a quorum. The processes of one gateway operator share it. */
+  readonly party: Party;
+  /** The endpoints of one kind are asked by ascending rank. A random start spreads the wallets over them. */
+  rank = Math.random();
+  readonly #fetch: typeof fetch;
+  readonly #WebSocket?: WebSocketClass;
+  #socket?: WalletSocket;
+  #noSocketUntil = -Infinity;
+  #tips?: { requestTime: number; response: Promise<Fields> };
+
+  constructor(url: string, party: Party, transports: Transports) {
+    this.url = url;
+    this.party = party;
+    this.isGateway = party.isOperator;
+    this.#fetch = transports.fetch;
+    this.#WebSocket = this.isGateway ? transports.WebSocket : undefined;
+  }
+
+  /** Whether a request to a gateway may need a new connection. fetch does not reveal its own. */
+  get needsDial(): boolean {
+    return this.isGateway && !this.#socket?.isOpen;
+  }
+
+  demote(): void {
+    this.rank = ++demotionCount;
+  }
+
+  callLedger(ledgerId: string, method: string, request: Fields, options: Omit<RequestOptions, "fetch"> = {}): Promise<Fields> {
+    const baseUrl = this.isGateway ? `${this.url}/${ledgerId}` : this.url;
+    return callUnary(`${baseUrl}/proofrelay.v1.LedgerService/${method}`, request, { ...options, fetch: this.#fetch });
+  }
+
+  callGateway(method: string, request: Fields, signal?: AbortSignal, maxSize?: number): Promise<Fields> {
+    return callUnary(`${this.url}/proofrelay.v1.GatewayService/${method}`, request, { fetch: this.#fetch, signal, maxSize });
+  }
+
+  /** Yields the updates of a watch, which has no timeout. */
+  async *watchTransaction(request: Fields, signal: AbortSignal): AsyncGenerator<Fields> {
+    try {
+      for await (const { update } of this.#getSocket().streamResponses({ watch: request }, signal)) yield parseFields(update);
+    } catch (error) {
+      if (!(error instanceof NoSocketError)) throw error;
+      const url = `${this.url}/proofrelay.v1.GatewayService/WatchTransaction`;
+      yield* callStream(url, { ...request, maxHeartbeatIntervalMs: MAX_UINT32 }, { fetch: this.#fetch, signal });
+    }
+  }
+
+  getBalances(ledgerId: string, request: Fields, signal: AbortSignal): Promise<Fields> {
+    return this.#callSocket({ getBalances: request }, "balances", () => this.callLedger(ledgerId, "GetBalances", request, { signal }), signal);
+  }
+
+  /** Returns a SubmitResult. transaction is in base64. */
+  submitTransaction(ledgerId: string, transaction: string | undefined, signal: AbortSignal): Promise<Fields> {
+    const callHttp = async () => {
+      const { results } = await this.callLedger(ledgerId, "SubmitTransactions", { transactions: [transaction] }, { signal });
+      return parseFields(parseList(results, 1).at(0) ?? null);
+    };
+    return this.#callSocket({ submit: { ledgerId, transaction } }, "submitResult", callHttp, signal);
+  }
+
+  /** Returns the height that a gateway claims to have. */
+  async getHeight(ledgerId: string, signal: AbortSignal): Promise<bigint> {
+    return parseUint(findTip(await this.#getTips({ omitProofs: true }, signal), ledgerId).height);
+  }
+
+  #getTips(request: Fields, signal?: AbortSignal): Promise<Fields> {
+    return this.#callSocket({ getTips: request }, "tips", () => this.callGateway("GetTips", request, signal), signal);
+  }
+
+  #getSocket(): WalletSocket {
+    if (!this.#WebSocket || Date.now() < this.#noSocketUntil) throw new NoSocketError();
+    if (!this.#socket || this.#socket.isClosed) this.#socket = new WalletSocket(this.url, this.#WebSocket);
+    return this.#socket;
+  }
+
+  /** Returns one field of the WalletResponse to request. A proxy or a page's policy may allow only callHttp. */
+  async #callSocket(request: Fields, field: string, callHttp: () => Promise<Fields>, signal?: AbortSignal): Promise<Fields> {
+    try {
+      return await runWithTimeout(REQUEST_TIMEOUT_MS, signal, async (requestSignal) => {
+        let last: unknown;
+        for await (const response of this.#getSocket().streamResponses(request, requestSignal)) last = response[field];
+        return parseFields(last ?? null);
+      });
+    } catch (error) {
+      if (!(error instanceof NoSocketError)) throw error;
+    }
+    const response = await callHttp();
+    // Only now is it clear that the gateway is neither down nor overloaded.
+    if (Date.now() >= this.#noSocketUntil) this.#noSocketUntil = Date.now() + NO_SOCKET_LIFETIME_MS;
+    return response;
+  }
+
+  /** Returns an unverified LedgerTip that was requested at most maxAgeMs ago. One request to a gateway serves both ledgers. */
+  async getTip(ledgerId: string, maxAgeMs: number): Promise<Fields & { requestTimeMs: number }> {
+    // Unlike performance.now, Date.now advances while the device is suspended.
+    if (!this.#tips || Math.abs(Date.now() - this.#tips.requestTime) >= maxAgeMs) {
+      const response = this.isGateway ? this.#getTips({}) : this.callLedger(ledgerId, "GetStateProof", { key: base64.encode(PARAMETERS_KEY) });
+      this.#tips = { requestTime: Date.now(), response };
+    }
+    try {
+      const requestTimeMs = this.#tips.requestTime;
+      const response = await this.#tips.response;
+      if (!this.isGateway) return { header: response.header, parameters: response.value, parametersProof: response.proof, requestTimeMs };
+      return { ...findTip(response, ledgerId), requestTimeMs };
+    } catch (error) {
+      this.#tips = undefined;
+      throw error;
+    }
+  }
+}
+
+function findTip(response: Fields, ledgerId: string): Fields {
+  const tip = parseList(response.tips, 2).map((entry) => parseFields(entry)).find((entry) => entry.ledgerId === ledgerId);
+  if (tip) return tip;
+  throw new LagError(`the gateway is not current on ${ledgerId}`);
+}

@@ -1,0 +1,96 @@
+// Proves an executed transaction from whole events, because only gateways build transfer proofs.
+
+import { equalBytes } from "@noble/curves/utils.js";
+import { hex } from "@scure/base";
+import { Reader, requireValid } from "./codec.ts";
+import type { Endpoint } from "./endpoint.ts";
+import { MAX_EVENTS_SIZE, verifyBlockEvents } from "./events.ts";
+import type { Ledger } from "./ledger.ts";
+import type { Status } from "./status.ts";
+import { OPERATION_SEND, OPERATION_TRANSFER } from "./transaction.ts";
+import { EVENT, readBatchHeader, readOutcome, readPacketFields, readPayment, type Route, skipPayment } from "./transfer-proof.ts";
+import { parseFields, parseList } from "./transport.ts";
+
+/** The entries of open_channel and close_channel have a channel_id. */
+const CHANNEL_OPERATIONS = [3, 5];
+
+type Events = { kind: number; body: Uint8Array }[];
+
+/** Identifies the packet of a transfer in later events. */
+export interface PacketLocation {
+  streamId: bigint;
+  batchIndex: bigint;
+  batchHeader: Uint8Array;
+  packetIndex: number;
+}
+
+function listBodies(events: Events, expectedKind: number): Reader[] {
+  return events.filter(({ kind, body }) => kind === expectedKind && body.length > 0).map(({ body }) => new Reader(body));
+}
+
+/** Throws unless the verified events of a block show that it executed the transaction id. */
+export function findInclusion(events: Events, id: string, route: Route): Pick<Status, "payment"> & { location?: PacketLocation } {
+  const idBytes = hex.decode(id);
+  for (const sends of listBodies(events, EVENT.sendsExecuted)) {
+    for (let remainingCount = sends.readUint(); remainingCount > 0n; remainingCount--) {
+      if (equalBytes(sends.readHash(), idBytes)) return { payment: readPayment(sends, { ...route, destinationId: route.sourceId }) };
+      skipPayment(sends);
+    }
+  }
+  for (const entries of listBodies(events, EVENT.transactionsIncluded)) {
+    entries.readByte(); // The marker of version 2
+    for (let remainingCount = entries.readUint(); remainingCount > 0n; remainingCount--) {
+      const isMatch = equalBytes(entries.readHash(), idBytes);
+      const operation = entries.readByte();
+      if (operation === OPERATION_TRANSFER) {
+        const transfer = { streamId: entries.readUint(), batchIndex: entries.readUint(), packetIndex: Number(entries.readUint()), fee: entries.readAmount() };
+        if (isMatch) return findPacket(events, transfer, route);
+      } else if (isMatch && operation !== OPERATION_SEND) return {};
+      if (CHANNEL_OPERATIONS.includes(operation)) entries.readUint();
+    }
+  }
+  requireValid(false, `the block lacks transaction ${id}`);
+}
+
+function findPacket(events: Events, { fee, ...location }: Omit<PacketLocation, "batchHeader"> & { fee: bigint }, route: Route) {
+  for (const batch of listBodies(events, EVENT.batchSent)) {
+    const { streamId, batchIndex, encoded } = readBatchHeader(batch);
+    if (streamId !== location.streamId || batchIndex !== location.batchIndex) continue;
+    const packets = new Reader(batch.readBytes());
+    for (let index = 0; index < location.packetIndex; index++) {
+      skipPayment(packets);
+      readPacketFields(packets);
+    }
+    return { payment: { ...readPayment(packets, route), fee, ...readPacketFields(packets) }, location: { ...location, batchHeader: encoded } };
+  }
+  requireValid(false, `the block lacks batch ${location.batchIndex}`);
+}
+
+/** Asks a quorum of validators for the credit of a packet if isIncoming, and otherwise for its settlement. */
+export function queryOutcome(ledger: Ledger, location: PacketLocation, isIncoming: boolean, signal?: AbortSignal): Promise<Partial<Status>> {
+  const { streamId, batchIndex, batchHeader, packetIndex } = location;
+  const request = { streamId: String(streamId), batchIndex: String(batchIndex), incoming: isIncoming, packetIndex };
+  const kind = isIncoming ? EVENT.batchReceived : EVENT.batchSettled;
+  const send = async (validator: Endpoint, requestSignal: AbortSignal): Promise<Partial<Status>> => {
+    const response = await validator.callLedger(ledger.id, "GetBatchEvents", request, { signal: requestSignal, maxSize: MAX_EVENTS_SIZE });
+    // One block receives a batch, and one settles a packet.
+    for (const block of parseList(response.blocks, 1)) {
+      const { header, events } = await verifyBlockEvents(ledger, validator, parseFields(block), requestSignal);
+      const entries = listBodies(events, kind).filter(({ remaining }) => equalBytes(remaining.subarray(0, batchHeader.length), batchHeader));
+      const state = entries.map((entry) => readOutcome({ kind, entry }, location)).find(Boolean);
+      if (state) return { state, outcome: { ledgerId: ledger.id, height: header.height } };
+    }
+    return {};
+  };
+  const { pool } = ledger;
+  return pool.runQuery(
+    {
+      goal: `reported on batch ${batchIndex}`,
+      initialCount: 1,
+      send,
+      selectResult: (answers, isLast) => answers.find(({ value }) => value.state)?.value ?? (pool.isQuorum(answers) || isLast ? {} : undefined),
+      signal,
+    },
+    pool.listValidators(),
+  );
+}

@@ -1,0 +1,84 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import * as sdk from "../src/index.ts";
+import { startDevnet } from "./harness.ts";
+
+interface Message {
+  rows?: { kind: string; proof?: string }[];
+  blocks?: { events: { kind: number; body?: string; bodyHash?: string }[] }[];
+}
+
+await test("deposits on a devnet", { timeout: 300_000 }, async (context) => {
+  const { runCommand, readFile, writeFile } = await startDevnet(context, "--validators 1 --relayers 1 --block-intervals 300ms,500ms");
+  const network = sdk.parseNetwork(readFile("devnet/network.toml").toString());
+  const [alice, bob] = ["alice", "bob"].map((name) => sdk.parseKeyFile(readFile(`devnet/keys/${name}.key`).toString()));
+  const receiver = sdk.getAddress("osprey", bob.publicKey);
+  const otherReceiver = sdk.getAddress("osprey", alice.publicKey);
+  const client = new sdk.Client(network);
+  const payment = { receiver, denom: "uosp", amount: 5n, memo: "order 7" };
+
+  // The first block of deposits exceeds a page of the index.
+  const rows = Array.from({ length: 300 }, (_, index) => `${index},${index % 2 ? receiver : otherReceiver},1,uusd`);
+  writeFile("rows.csv", ["id,receiver,amount,denom", ...rows].join("\n"));
+  await runCommand("payout rows.csv --store payout.db --key devnet/keys/alice.key");
+  const transfer = await client.submitAndWait(await client.signTransfer(alice, { ...payment, denom: "uusd" }), { until: "credited" });
+  await client.submitAndWait(await client.signSend(bob, payment));
+  await client.submitAndWait(await client.signSend(bob, { ...payment, receiver: otherReceiver }));
+  const send = await client.submitAndWait(await client.signSend(alice, payment));
+  const lastHeight = send.included?.height ?? 0n;
+
+  /** Rejects with the first failure. */
+  const listDeposits = async (options: { trustIndex?: boolean }, editMessage?: (message: Message) => unknown) => {
+    const editResponse: typeof fetch = async (url, options) => {
+      const response = await fetch(url, options);
+      const message = (await response.json()) as Message;
+      await editMessage?.(message);
+      return Response.json(message, { status: response.status });
+    };
+    const onFailure = (error: Error) => {
+      if (/events_root|not a deposit/.test(error.message)) throw error;
+    };
+    const follower = new sdk.Client(network, { fetch: editResponse, useValidators: false });
+    const result = { deposits: [] as sdk.Deposit[], isProvenComplete: true };
+    for await (const page of follower.followDeposits(receiver, { ...options, firstHeight: 1n, onFailure, signal: context.signal })) {
+      result.deposits.push(...page.deposits);
+      result.isProvenComplete &&= page.isProvenComplete;
+      if (page.nextHeight > lastHeight) break;
+    }
+    return result;
+  };
+  const omitIds = (deposits: sdk.Deposit[]) => deposits.map((deposit) => ({ ...deposit, id: undefined }));
+  const complete = await listDeposits({});
+  const listEvents = (message: Message) => message.blocks?.flatMap(({ events }) => events).filter(({ body }) => body) ?? [];
+
+  await context.test("the index and the blocks give the same deposits, and only the blocks prove them complete", async () => {
+    const indexed = await listDeposits({ trustIndex: true });
+    assert.deepEqual([complete.isProvenComplete, indexed.isProvenComplete], [true, false]);
+    assert.equal(complete.deposits.length, 152);
+    assert.deepEqual(omitIds(indexed.deposits), omitIds(complete.deposits));
+    assert.deepEqual(complete.deposits.at(-1), { height: lastHeight, sender: otherReceiver, denom: "uosp", amount: 5n, memo: "order 7", id: send.id });
+    const credit = indexed.deposits.at(-2);
+    assert.deepEqual(credit, { ...credit, sender: transfer.payment?.sender, denom: "kestrel/uusd", sequence: transfer.payment?.sequence, id: transfer.id });
+  });
+
+  await context.test("repeated rows, missing proofs and omitted bodies change nothing", async () => {
+    const repeated = await listDeposits({ trustIndex: true }, ({ rows: page }) => page && page.length < 50 && page.push(...page));
+    assert.deepEqual(omitIds(repeated.deposits), omitIds(complete.deposits));
+    const unproven = await listDeposits({ trustIndex: true }, (message) => message.rows?.forEach((row) => delete row.proof));
+    assert.deepEqual(unproven.deposits, complete.deposits);
+    const omitBodies = async (message: Message) => {
+      for (const event of listEvents(message)) {
+        event.bodyHash = Buffer.from(await crypto.subtle.digest("SHA-256", Buffer.from(event.body ?? "", "base64"))).toString("base64");
+        delete event.body;
+      }
+    };
+    assert.deepEqual(await listDeposits({}, omitBodies), complete);
+  });
+
+  await context.test("a gateway can neither invent a deposit nor hide one by default", async () => {
+    await assert.rejects(listDeposits({ trustIndex: true }, (message) => message.rows?.forEach((row) => (row.kind = "deposit"))), /not a deposit/);
+    assert.deepEqual(await listDeposits({}, (message) => message.rows?.pop()), complete);
+    await assert.rejects(listDeposits({}, (message) => listEvents(message).forEach((event) => (event.kind = 1))), /events_root/);
+    assert.deepEqual(await listDeposits({}, (message) => listEvents(message).forEach((event) => (event.kind += 256))), complete);
+  });
+});

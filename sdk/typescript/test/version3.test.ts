@@ -1,0 +1,58 @@
+// Account sequences and declined transfers, on a devnet of their own.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Client, getAddress, parseKeyFile, parseNetwork, type Status, verifyProofFile } from "../src/index.ts";
+import { startDevnet } from "./harness.ts";
+
+await test("protocol version 3 on a devnet", { timeout: 600_000 }, async (context) => {
+  const { runCommand, readFile } = await startDevnet(context, "--validators 1 --relayers 1 --gateways 1 --block-intervals 300ms,500ms");
+  const { signal } = context;
+  const network = parseNetwork(readFile("devnet/network.toml").toString());
+  const alice = parseKeyFile(readFile("devnet/keys/alice.key").toString());
+  const payment = { receiver: getAddress("osprey", alice.publicKey), denom: "uusd", amount: 1000n };
+  const client = new Client(network);
+  const governOsprey = async (name: string, flags = "") => {
+    await runCommand(`governance propose ${name} --ledger osprey --denom kestrel/uusd --output ${name}.toml ${flags}`.trim());
+    await runCommand(`governance approve ${name}.toml --key devnet/osprey/validator/0/validator.key --output ${name}.approval`);
+    const { id } = JSON.parse(await runCommand(`governance submit ${name}.toml ${name}.approval --json`)) as Status;
+    // The client then signs at no earlier tip.
+    await client.wait({ ledgerId: "osprey", id }, { signal });
+  };
+
+  await context.test("sequenced payments execute in order", async () => {
+    const sender = getAddress("kestrel", alice.publicKey);
+    assert.equal(await client.getAccountSequence(sender), 0n);
+    const [first, second] = await Promise.all([0n, 1n].map((sequence) => client.signTransfer(alice, { ...payment, sequence, validityMs: 3_600_000 })));
+    await assert.rejects(client.submitAndWait(second, { signal }), { code: "wrong_sequence" });
+    for (const signed of [first, second, first]) assert.equal((await client.submitAndWait(signed, { signal })).state, "acknowledged");
+    assert.equal(await client.getAccountSequence(sender), 2n);
+  });
+
+  await context.test("a payment whose sequence another has used is not included", async () => {
+    const [executed, replaced] = await Promise.all([2n, 2n].map((sequence) => client.signTransfer(alice, { ...payment, sequence, validityMs: 3_600_000 })));
+    assert.equal((await client.getStatus(replaced)).state, "unknown");
+    const waiting = client.wait(replaced, { signal });
+    assert.equal((await client.submitAndWait(executed, { signal })).state, "acknowledged");
+    assert.equal((await client.getStatus(replaced)).state, "not_included");
+    assert.equal((await waiting).state, "not_included");
+  });
+
+  await context.test("a decline is proven before and after the refund", async () => {
+    await governOsprey("flow-limit", "--max-inflow 1001");
+    await assert.rejects(client.signTransfer(alice, { ...payment, amount: 1001n }), { code: "flow_limit_exceeded" });
+    await client.submitAndWait(await client.signTransfer(alice, payment), { signal });
+    const statuses: Status[] = [];
+    const signed = await client.signTransfer(alice, { ...payment, timeoutMs: 15_000 });
+    const { declined } = await client.submitAndWait(signed, { signal, onProgress: (status) => statuses.push(status) });
+    assert.deepEqual(statuses.slice(-2).map((status) => `${status.state} ${status.declined?.cause}`), ["saved over_limit", "refunded over_limit"]);
+    assert.deepEqual((await client.getStatus(signed)).declined, declined);
+    await runCommand(`status ${signed.id} --proof refund.proof`).catch(() => undefined); // A refund has exit code 5.
+    assert.equal(verifyProofFile(network, readFile("refund.proof")).declined?.cause, "over_limit");
+  });
+
+  await context.test("a transfer to a paused denom is not signed", async () => {
+    await governOsprey("pause");
+    await assert.rejects(client.signTransfer(alice, payment), { code: "denom_paused" });
+  });
+});

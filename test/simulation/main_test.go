@@ -1,0 +1,129 @@
+// Package simulation_test runs a whole network in one process, on virtual time and an in-memory network.
+// docs/simulation.md describes its use.
+//
+// A seed draws a plan. A cluster executes it while a recorder observes, and the checks then read that record.
+package simulation_test
+
+import (
+	"bytes"
+	"cmp"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/test/simulation/virtual"
+)
+
+// seedVariable makes the test binary simulate one seed.
+const seedVariable = "PROOFRELAY_SIMULATION_SEED"
+
+var (
+	seedRanges      = flag.String("seeds", "1-4", "comma-separated seeds, or inclusive ranges such as 1-1000")
+	outputDirectory = flag.String("output-directory", "", "directory for the report and the logs of each failed seed (default: a new temporary one)")
+)
+
+func TestSeeds(t *testing.T) {
+	if seed := os.Getenv(seedVariable); seed != "" {
+		simulateAndExit(t, mustSucceed(strconv.ParseUint(seed, 10, 64)))
+	}
+	if testing.Short() {
+		t.Skip("compiles the standard library")
+	}
+	seeds, err := parseSeeds(*seedRanges)
+	require.NoError(t, err)
+	executable := getSimulationExecutable(t)
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runSeedProcess(t, executable, seed)
+		})
+	}
+}
+
+func parseSeeds(ranges string) (seeds []uint64, err error) {
+	for element := range strings.SplitSeq(ranges, ",") {
+		firstText, lastText, isRange := strings.Cut(element, "-")
+		if !isRange {
+			lastText = firstText
+		}
+		first, firstErr := strconv.ParseUint(firstText, 10, 32)
+		last, lastErr := strconv.ParseUint(lastText, 10, 32)
+		if firstErr != nil || lastErr != nil || first > last {
+			return nil, fmt.Errorf("-seeds has %q, expected a seed or FIRST-LAST", element)
+		}
+		for seed := first; seed <= last; seed++ {
+			seeds = append(seeds, seed)
+		}
+	}
+	return seeds, nil
+}
+
+func getSimulationExecutable(t *testing.T) string {
+	if virtual.IsAvailable {
+		return mustSucceed(os.Executable())
+	}
+	path := filepath.Join(t.TempDir(), "simulation.test")
+	output, err := exec.CommandContext(t.Context(), "go", "run", "./build", path).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	output, err = exec.CommandContext(t.Context(), path, "-test.run=^TestOverlay").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return path
+}
+
+// runSeedProcess gives each seed an operating system process, because the goroutines of a killed virtual process never end.
+func runSeedProcess(t *testing.T, executable string, seed uint64) {
+	var report, logs bytes.Buffer
+	command := exec.CommandContext(t.Context(), executable, "-test.run=^TestSeeds$", "-test.timeout=20m")
+	// One thread needs the least CPU time. GOGC keeps the virtual processes from tuning their shared garbage collector.
+	command.Env = append(command.Environ(), fmt.Sprintf("%s=%d", seedVariable, seed), "TMPDIR="+t.TempDir(),
+		"GOMAXPROCS=1", "GOGC="+cmp.Or(os.Getenv("GOGC"), "100"))
+	command.Stdout = &report
+	command.Stderr = &logs
+	err := command.Run()
+	require.NotNil(t, command.ProcessState, "%v", err)
+	t.Logf("%.0f s of CPU time\n%s", (command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds(), &report)
+	if err == nil {
+		return
+	}
+	directory := *outputDirectory
+	if directory == "" {
+		directory = mustSucceed(os.MkdirTemp("", "simulation-failure"))
+	}
+	pathPrefix := filepath.Join(directory, "seed-"+filepath.Base(t.Name()))
+	require.NoError(t, os.MkdirAll(directory, 0o755))
+	require.NoError(t, os.WriteFile(pathPrefix+".txt", report.Bytes(), 0o644))
+	require.NoError(t, os.WriteFile(pathPrefix+".log", logs.Bytes(), 0o644))
+	t.Errorf("seed %d failed (%v); the logs are in %s.log", seed, err, pathPrefix)
+}
+
+func simulateAndExit(t *testing.T, seed uint64) {
+	require.True(t, virtual.IsAvailable, "%s requires a binary from test/simulation/build", seedVariable)
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(drawPlan(seed), t.TempDir())
+		c.operator.Run(c.executePlan)
+		if c.recorder.writeReport(os.Stdout, c.plan) > 0 {
+			os.Exit(1)
+		}
+		os.Exit(0)
+	})
+}
+
+// mustSucceed is for errors of the simulation itself. Those of the product are violations.
+func mustSucceed[T any](value T, err error) T {
+	panicOnError(err)
+	return value
+}
+
+func panicOnError(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

@@ -1,0 +1,83 @@
+package simulation_test
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/proofrelay/proofrelay/client"
+)
+
+// maxReportsPerRule limits the violations that are printed. Only the first of a rule has a timeline.
+const maxReportsPerRule = 10
+
+type violation struct {
+	rule rule
+	event
+	// session is nil unless the violation concerns one customer.
+	session *session
+}
+
+func (r *recorder) reportViolation(violated rule, format string, arguments ...any) {
+	r.reportSessionViolation(violated, nil, format, arguments...)
+}
+
+func (r *recorder) reportSessionViolation(violated rule, s *session, format string, arguments ...any) {
+	description := fmt.Sprintf(format, arguments...)
+	if s != nil {
+		description = fmt.Sprintf("%s (%s, at %.3f) %s", s.name, ledgerIDs[s.sourceIndex], s.submitOffset.Seconds(), description)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.violations = append(r.violations, violation{violated, event{r.getOffset(), description}, s})
+}
+
+func (r *recorder) writeReport(output io.Writer, executed *plan) (violationCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	stateCounts := make(map[client.State]int)
+	for _, recorded := range r.transfers {
+		if recorded.status != nil {
+			stateCounts[recorded.status.State]++
+		}
+	}
+	fmt.Fprintf(output, "%s\n%d violations in %.0f s; transfers by state: %v\n", executed, len(r.violations), r.getOffset().Seconds(), stateCounts)
+	if len(r.violations) == 0 {
+		return 0
+	}
+	for _, injected := range executed.faults {
+		fmt.Fprintf(output, "fault at %.3f: %s\n", injected.offset.Seconds(), injected)
+	}
+	reportCounts := make(map[rule]int)
+	for _, found := range r.violations {
+		reportCounts[found.rule]++
+		if reportCounts[found.rule] <= maxReportsPerRule {
+			fmt.Fprintf(output, "VIOLATION of %s in seed %d: %s\n", found.rule, executed.seed, found.description)
+		}
+		if reportCounts[found.rule] == 1 {
+			for _, line := range r.buildTimeline(found) {
+				fmt.Fprintf(output, "%12.3f  %s\n", line.offset.Seconds(), line.description)
+			}
+		}
+	}
+	return len(r.violations)
+}
+
+// buildTimeline merges a customer's events with the faults and blocks of that time. It requires r.mutex.
+func (r *recorder) buildTimeline(found violation) (timeline []event) {
+	firstOffset := found.offset - blockIntervals[0]
+	lastOffset := found.offset + blockIntervals[0]
+	if found.session != nil && len(found.session.events) > 0 {
+		timeline = slices.Clone(found.session.events)
+		firstOffset = timeline[0].offset
+		lastOffset = max(timeline[len(timeline)-1].offset, firstOffset+2*blockIntervals[found.session.sourceIndex])
+	}
+	for _, shared := range r.events {
+		if shared.offset >= firstOffset && shared.offset <= lastOffset {
+			timeline = append(timeline, event{shared.offset, "    " + shared.description})
+		}
+	}
+	slices.SortStableFunc(timeline, func(a, b event) int { return cmp.Compare(a.offset, b.offset) })
+	return timeline
+}
