@@ -63,7 +63,7 @@ func (s *State) CheckRelayKey(key protocol.RelayKey, progress uint64) error {
 	case protocol.RelayReceiveBatch:
 		return s.channels.CheckUnreceived(getBatchID(key))
 	case protocol.RelayAcknowledgeBatch, protocol.RelayTimeoutBatch:
-		batch, found := s.channels.GetBatch(getBatchID(key))
+		batch, found := s.channels.GetStoredBatch(getBatchID(key))
 		if !found {
 			return channel.ErrNotInFlight
 		}

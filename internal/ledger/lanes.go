@@ -111,7 +111,7 @@ func (s *State) weighRelay(relay *Relay) itemWeight {
 	weight.entryCount = relay.Message.Batch.PacketCount
 	weight.byteCount = relay.Size()
 	if weight.lane == settlementLane {
-		if batch, found := s.channels.GetBatch(relay.Message.Batch.BatchID); found {
+		if batch, found := s.channels.GetStoredBatch(relay.Message.Batch.BatchID); found {
 			weight.entryCount = batch.PacketCount
 		}
 	}

@@ -102,7 +102,7 @@ func (s *State) BuildRelayMessage(key protocol.RelayKey) (message protocol.Relay
 	isProvable := false
 	switch key.Kind {
 	case protocol.RelayReceiveBatch:
-		if batch, found := s.channels.GetBatch(id); found && !batch.IsCompacted() {
+		if batch, found := s.channels.GetStoredBatch(id); found && !batch.IsCompacted() {
 			message.Batch = batch.BatchHeader
 			body = batch.Body
 			isProvable = true

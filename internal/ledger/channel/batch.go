@@ -115,8 +115,13 @@ func (b *Batch) Encode() []byte {
 	return buffer
 }
 
-// GetBatch returns an outgoing batch in flight.
+// GetBatch returns an outgoing batch in flight. It parses the packets of a compacted one.
 func (v View) GetBatch(id protocol.BatchID) (batch *Batch, found bool) {
-	stored, found := v.batchEntries.Get(protocol.BuildCommitmentKey(id))
+	stored, found := v.GetStoredBatch(id)
 	return restoreLayout(stored), found
+}
+
+// GetStoredBatch is GetBatch at the cost of one lookup: a compacted batch has no Layout.
+func (v View) GetStoredBatch(id protocol.BatchID) (batch *Batch, found bool) {
+	return v.batchEntries.Get(protocol.BuildCommitmentKey(id))
 }

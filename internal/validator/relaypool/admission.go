@@ -92,13 +92,15 @@ func (p *Pool) isFull(target section, sourceHeight uint64) bool {
 }
 
 // checkEnvelope is checkKey for an uploaded message, before its body or proof is parsed. It sets
-// item.progress.
+// item.progress. That reads every packet of a settlement's batch, so it takes the lock only afterwards.
 func (p *Pool) checkEnvelope(item *uploadItem) (err error) {
 	message := &item.message
-	item.progress, err = p.state.CheckRelayMessage(message)
-	if err == nil {
-		err = p.checkKey(describeMessage(message, newRank(message.Kind, item.progress, item.isRequested)))
+	if item.progress, err = p.options.Tip.Latest().State.CheckRelayMessage(message); err != nil {
+		return err
 	}
+	p.lockAtTip()
+	defer p.mutex.Unlock()
+	err = p.checkKey(describeMessage(message, newRank(message.Kind, item.progress, item.isRequested)))
 	if err == nil && message.Kind != protocol.RelayEvidence {
 		err = p.checkFreshness(message.Height)
 	}

@@ -2,20 +2,31 @@ package relaypool
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
 )
 
+const maxOffersPerLock = 64
+
 // AnswerOffers returns one answer for each offer.
 func (p *Pool) AnswerOffers(sender *senders.Sender, offers []relayapi.Offer) ([]relayapi.Answer, error) {
 	if !p.hasState() {
 		return nil, ErrNotReady
 	}
+	isResponsive := sender.IsResponsive()
+	answers := make([]relayapi.Answer, 0, len(offers))
+	for chunk := range slices.Chunk(offers, maxOffersPerLock) {
+		answers = append(answers, p.answerChunk(sender, isResponsive, chunk)...)
+	}
+	return answers, nil
+}
+
+func (p *Pool) answerChunk(sender *senders.Sender, isResponsive bool, offers []relayapi.Offer) []relayapi.Answer {
 	p.lockAtTip()
 	defer p.mutex.Unlock()
-	isResponsive := sender.IsResponsive()
 	now := time.Now()
 	answers := make([]relayapi.Answer, len(offers))
 	for index, offer := range offers {
@@ -28,5 +39,5 @@ func (p *Pool) AnswerOffers(sender *senders.Sender, offers []relayapi.Offer) ([]
 			*answer = relayapi.AnswerMissingKey(p.requests, sender, isResponsive, offer.Key, now)
 		}
 	}
-	return answers, nil
+	return answers
 }

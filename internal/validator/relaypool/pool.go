@@ -16,6 +16,7 @@
 //   - An offer delays the uploads of others by at most senders.MaxOfferDelay, and never prevents one.
 //   - Each section has its own capacity, so ordered batches that wait for a predecessor cannot take
 //     the memory of messages that can run. Recent batches have a reserve that a backlog cannot take.
+//   - A request holds the pool's lock for a fixed number of lookups, or to admit one verified message.
 //   - The pool is advisory. Block execution checks every candidate again.
 package relaypool
 
@@ -68,6 +69,10 @@ type Pool struct {
 	queue   *senders.Queue
 	metrics *metrics
 	gossip  *gossip // nil without a mesh
+
+	// entryMutex lets one caller of lockAtTip at a time wait for mutex. ListCandidates, which consensus calls, bypasses
+	// it, so its wait does not grow with the number of requests.
+	entryMutex sync.Mutex
 
 	mutex sync.Mutex
 	// state is the finalized state against which all contents were last checked.
@@ -124,7 +129,9 @@ func (p *Pool) hasState() bool { return p.options.Tip.Latest() != nil }
 
 // lockAtTip locks the pool and evicts what the latest finalized state makes obsolete.
 func (p *Pool) lockAtTip() {
+	p.entryMutex.Lock()
 	p.mutex.Lock()
+	p.entryMutex.Unlock()
 	if latest := p.options.Tip.Latest(); latest != nil {
 		p.advanceState(latest.State)
 	}

@@ -105,9 +105,7 @@ func (v *verification) lookUpMessages() {
 		} else if err == nil {
 			seenKeys[key] = true
 			item.isRequested = v.wasRequested(key)
-			v.pool.lockAtTip()
 			err = v.pool.checkEnvelope(item)
-			v.pool.mutex.Unlock()
 		}
 		v.setOutcome(item, err)
 		v.messages = append(v.messages, item)
@@ -169,11 +167,11 @@ type messageContext struct {
 
 // lookUpContext repeats the key lookup, because another upload may have won while item was queued.
 func (v *verification) lookUpContext(item *uploadItem) (found messageContext, err error) {
-	v.pool.lockAtTip()
-	defer v.pool.mutex.Unlock()
 	if err := v.pool.checkEnvelope(item); err != nil {
 		return found, err
 	}
+	v.pool.lockAtTip()
+	defer v.pool.mutex.Unlock()
 	height := item.message.Height
 	if item.message.Kind == protocol.RelayEvidence {
 		found.trusted, _ = v.pool.getTrustedSet(height)
@@ -214,19 +212,17 @@ func (v *verification) verifyMessage(item *uploadItem) error {
 func (v *verification) admitMessages() {
 	verified := v.listPendingMessages()
 	slices.SortFunc(verified, func(left, right *uploadItem) int { return ledger.CompareRelays(left.relay, right.relay) })
-	v.pool.lockAtTip()
 	for _, item := range verified {
 		header := v.verifiedHeaders[item.message.Height]
 		if header == nil {
 			header = new(uploadItem)
 		}
+		v.pool.lockAtTip()
 		item.outcome = v.pool.admitMessage(item.relay, header.relay, item.isRequested)
+		v.pool.mutex.Unlock()
 		if item.outcome == nil && errors.Is(header.outcome, relayapi.ErrUnneededHeader) {
 			header.outcome = nil
 		}
-	}
-	v.pool.mutex.Unlock()
-	for _, item := range verified {
 		if item.outcome == nil && item.relay.Body != nil {
 			v.pool.options.Bodies.AddBatchBody(item.relay.Body)
 		}
