@@ -79,12 +79,12 @@ type Answer struct {
 	RetryAfter time.Duration
 }
 
-// AnswerMissingKey asks sender for key, unless requests says that another sender was just asked.
-func AnswerMissingKey(requests senders.RequestSchedule, sender *senders.Sender, isResponsive bool, key protocol.RelayKey, now time.Time) Answer {
-	if delay := requests.ScheduleRequest(key, isResponsive, now); delay > 0 {
+// AnswerMissingKey asks sender for the message of offer, unless requests says that another sender was just asked.
+func AnswerMissingKey(requests senders.RequestSchedule, sender *senders.Sender, isResponsive bool, offer Offer, now time.Time) Answer {
+	if delay := requests.ScheduleRequest(senders.NewClaim(offer.Key, offer.Progress), isResponsive, now); delay > 0 {
 		return Answer{RetryAfter: delay}
 	}
-	sender.RecordRequest(key)
+	sender.RecordRequest(offer.Key)
 	return Answer{IsMissing: true}
 }
 
@@ -116,6 +116,15 @@ func CheckUpload(request *proofrelayv1.SubmitRelayRequest) error {
 	return cmp.Or(
 		CheckLength("headers", len(request.GetHeaders()), apilimits.MaxRelayHeaders),
 		CheckLength("messages", len(request.GetMessages()), apilimits.MaxRelayListLength))
+}
+
+// SelectOfferable returns the items of an upload that need an offer. The headers that lead to its messages or to its
+// last header need none.
+func SelectOfferable[T any](headers, messages []T) []T {
+	if len(messages) > 0 || len(headers) == 0 {
+		return messages
+	}
+	return headers[len(headers)-1:]
 }
 
 // DecodeMessage parses the envelope of one uploaded message, and neither its proof nor its body.

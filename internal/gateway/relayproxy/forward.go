@@ -8,6 +8,7 @@ import (
 	"time"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
@@ -38,12 +39,23 @@ type verifiedItem struct {
 	headers *headerChain
 }
 
+// validatorAnswer is the result of one attempt to forward an item.
+type validatorAnswer struct {
+	// result is nil until the first answer.
+	result *proofrelayv1.RelayResult
+	// isConclusive means that no other upload with the item's key and progress would have achieved more: the validator
+	// has such a message, needs none, or has no capacity for one.
+	isConclusive bool
+}
+
 // forwardedItem is an item with the latest validator's answer. The table's mutex guards its own fields.
 type forwardedItem struct {
 	verifiedItem
-	progress uint64
-	// result is nil until the first answer.
-	result *proofrelayv1.RelayResult
+	validatorAnswer
+	progress    uint64
+	receiveTime time.Time
+	// followsInconclusive means that the item replaced one without a conclusive answer.
+	followsInconclusive bool
 	// sendTime is the start of the latest attempt.
 	sendTime   time.Time
 	isInFlight bool
@@ -70,21 +82,21 @@ func (f *forwardedItem) beginAttempt(now time.Time) plan.Task {
 
 // forwardItems offers items to the next validator and uploads those that it lacks. tasks are the results of
 // beginAttempt. It stores and returns the validator's answers.
-func (p *Proxy) forwardItems(items []*forwardedItem, tasks []plan.Task) []*proofrelayv1.RelayResult {
-	results, err := callUpstream(p, upstream.Request[[]*proofrelayv1.RelayResult]{
+func (p *Proxy) forwardItems(items []*forwardedItem, tasks []plan.Task) []validatorAnswer {
+	results, err := callUpstream(p, upstream.Request[[]validatorAnswer]{
 		Timing:    endpoints.Timing{Latency: &p.uploadLatency, Size: transport.EstimateSize(tasks...)},
 		Preferred: p.targets.selectNext("uploads"),
-		Send: func(ctx context.Context, endpoint *upstream.Endpoint) ([]*proofrelayv1.RelayResult, error) {
+		Send: func(ctx context.Context, endpoint *upstream.Endpoint) ([]validatorAnswer, error) {
 			return sendItems(ctx, endpoint, items, tasks)
 		},
 	})
 	if err != nil {
-		results = slices.Repeat([]*proofrelayv1.RelayResult{relayapi.ConvertOutcome(relayapi.ErrNotVerified)}, len(items))
+		results = slices.Repeat([]validatorAnswer{{result: relayapi.ConvertOutcome(relayapi.ErrNotVerified)}}, len(items))
 	}
 	p.forwarded.mutex.Lock()
 	defer p.forwarded.mutex.Unlock()
 	for index, item := range items {
-		item.result = results[index]
+		item.validatorAnswer = results[index]
 		item.isInFlight = false
 		if progress := item.result.GetProgress(); progress > 0 {
 			item.progress = progress
@@ -93,12 +105,17 @@ func (p *Proxy) forwardItems(items []*forwardedItem, tasks []plan.Task) []*proof
 	return results
 }
 
-func sendItems(ctx context.Context, endpoint *upstream.Endpoint, items []*forwardedItem, tasks []plan.Task) ([]*proofrelayv1.RelayResult, error) {
-	answers, err := transport.Offer(ctx, endpoint, tasks)
-	if err != nil {
-		return nil, err
+func sendItems(ctx context.Context, endpoint *upstream.Endpoint, items []*forwardedItem, tasks []plan.Task) ([]validatorAnswer, error) {
+	var answers []*proofrelayv1.OfferAnswer
+	// With its header, an upload can have one item more than an offer.
+	for chunk := range slices.Chunk(tasks, apilimits.MaxRelayListLength) {
+		chunkAnswers, err := transport.Offer(ctx, endpoint, chunk)
+		if err != nil {
+			return nil, err
+		}
+		answers = append(answers, chunkAnswers...)
 	}
-	results := make([]*proofrelayv1.RelayResult, len(items))
+	results := make([]validatorAnswer, len(items))
 	// The items of one chain arrived in one upload, so they fit one.
 	missingIndexes := make(map[*headerChain][]int)
 	for index, answer := range answers {
@@ -106,9 +123,11 @@ func sendItems(ctx context.Context, endpoint *upstream.Endpoint, items []*forwar
 		case proofrelayv1.OfferStatus_OFFER_STATUS_MISSING:
 			missingIndexes[items[index].headers] = append(missingIndexes[items[index].headers], index)
 		case proofrelayv1.OfferStatus_OFFER_STATUS_KNOWN:
-			results[index] = relayapi.ConvertOutcome(relayapi.ErrDuplicate)
+			results[index] = newUploadAnswer(relayapi.ConvertOutcome(relayapi.ErrDuplicate))
 		default:
-			results[index] = relayapi.ConvertOutcome(relayapi.ErrPoolFull)
+			// A shorter delay means that the validator has just asked another sender.
+			isPoolFull := time.Duration(answer.GetRetryAfterMs())*time.Millisecond > senders.MaxOfferDelay
+			results[index] = validatorAnswer{result: relayapi.ConvertOutcome(relayapi.ErrPoolFull), isConclusive: isPoolFull}
 		}
 	}
 	for headers, indexes := range missingIndexes {
@@ -125,19 +144,25 @@ func sendItems(ctx context.Context, endpoint *upstream.Endpoint, items []*forwar
 		messageResults := response.GetMessageResults()
 		for _, index := range indexes {
 			if items[index].encoded == nil {
-				results[index] = response.GetHeaderResults()[len(request.Headers)-1]
+				results[index] = newUploadAnswer(response.GetHeaderResults()[len(request.Headers)-1])
 				continue
 			}
-			results[index] = messageResults[0]
+			results[index] = newUploadAnswer(messageResults[0])
 			messageResults = messageResults[1:]
 		}
 	}
 	return results, nil
 }
 
+func newUploadAnswer(result *proofrelayv1.RelayResult) validatorAnswer {
+	status := result.GetStatus()
+	isConclusive := status == proofrelayv1.RelayStatus_RELAY_STATUS_ACCEPTED || status == proofrelayv1.RelayStatus_RELAY_STATUS_KNOWN
+	return validatorAnswer{result: result, isConclusive: isConclusive}
+}
+
 func newForwardedItem(source *uploadItem, headers *headerChain) *forwardedItem {
 	message := &source.message
-	item := &forwardedItem{progress: message.SendState.SettledBelow, verifiedItem: verifiedItem{
+	item := &forwardedItem{progress: message.SendState.SettledBelow, receiveTime: time.Now(), verifiedItem: verifiedItem{
 		key: message.Key(), proofHeight: message.Height, sourceHeight: message.Batch.SourceHeight, encoded: source.encoded, headers: headers,
 	}}
 	if message.Kind == protocol.RelayAcknowledgeBatch || message.Kind == protocol.RelayTimeoutBatch {

@@ -12,8 +12,10 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/relayer/plan"
-	"github.com/proofrelay/proofrelay/protocol"
 )
+
+// maxInconclusiveDelay covers an upload, a validator's request for a retry, and the repeated attempt.
+const maxInconclusiveDelay = 2 * time.Second
 
 // OfferRelay implements RelayService.
 func (p *Proxy) OfferRelay(ctx context.Context, request *connect.Request[proofrelayv1.OfferRelayRequest]) (*connect.Response[proofrelayv1.OfferRelayResponse], error) {
@@ -61,9 +63,6 @@ func (p *Proxy) repeatStaleItems(ctx context.Context, offers []relayapi.Offer) e
 	return nil
 }
 
-// hasProgress reports whether a later proof of a key of this kind can do more than an earlier one.
-func hasProgress(kind protocol.RelayKind) bool { return kind >= protocol.RelayAcknowledgeBatch }
-
 func (f *forwardedItem) isRejected() bool {
 	return f.result.GetStatus() == proofrelayv1.RelayStatus_RELAY_STATUS_REJECTED
 }
@@ -71,10 +70,17 @@ func (f *forwardedItem) isRejected() bool {
 // findCovering returns the item that makes an upload for offer unnecessary, or nil. It requires t.mutex.
 func (t *forwardedTable) findCovering(offer relayapi.Offer) *forwardedItem {
 	item := t.items.findValue(offer.Key)
-	if item == nil || item.isRejected() || (hasProgress(offer.Key.Kind) && offer.Progress > item.progress) {
+	if item == nil || item.isRejected() || (senders.HasProgress(offer.Key.Kind) && offer.Progress > item.progress) {
 		return nil
 	}
 	return item
+}
+
+// defersOffer reports whether the relayer of offer should rely on item, which covers it. Valid proofs can be useless,
+// so a series of items without a conclusive answer must not keep the others from uploading. It requires t.mutex.
+func (t *forwardedTable) defersOffer(item *forwardedItem, offer relayapi.Offer, now time.Time) bool {
+	claim := senders.NewClaim(offer.Key, offer.Progress)
+	return item.isConclusive || (!item.followsInconclusive && t.requests.IsFirstRequestRecent(claim, maxInconclusiveDelay, now))
 }
 
 func (t *forwardedTable) answerOffers(sender *senders.Sender, offers []relayapi.Offer) []relayapi.Answer {
@@ -85,8 +91,8 @@ func (t *forwardedTable) answerOffers(sender *senders.Sender, offers []relayapi.
 	defer t.mutex.Unlock()
 	for index, offer := range offers {
 		switch item := t.findCovering(offer); {
-		case item == nil:
-			answers[index] = relayapi.AnswerMissingKey(t.requests, sender, isResponsive, offer.Key, now)
+		case item == nil || !t.defersOffer(item, offer, now):
+			answers[index] = relayapi.AnswerMissingKey(t.requests, sender, isResponsive, offer, now)
 		case item.result == nil:
 			answers[index].RetryAfter = senders.OfferInterval
 		case item.result.GetStatus() == proofrelayv1.RelayStatus_RELAY_STATUS_RETRY_AFTER:

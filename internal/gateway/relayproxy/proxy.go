@@ -131,12 +131,17 @@ func (p *Proxy) RecordIngress(byteCount int) { p.ingressBytes.Add(float64(byteCo
 // RecordRefusal implements relayapi.Recorder.
 func (p *Proxy) RecordRefusal(reason string) { p.refusals.WithLabelValues(reason).Inc() }
 
-// waitForTokens returns once the connection of ctx may cause an upstream request for keyCount keys.
-func (p *Proxy) waitForTokens(ctx context.Context, priority senders.Priority, keyCount int) (err error) {
-	queueErr := p.tokenQueue.RunTask(ctx, relayapi.GetSender(ctx), priority, func() {
-		err = p.tokens.WaitN(ctx, 1+keyCount/keysPerToken)
-	})
-	return cmp.Or(queueErr, err)
+// waitForTokens returns once the connection of ctx may cause an upstream request for keyCount keys. Each token takes
+// its own turn, so a large request delays the others no more than a small one.
+func (p *Proxy) waitForTokens(ctx context.Context, priority senders.Priority, keyCount int) error {
+	// A canceled request keeps its turn until its token exists. The limiter would otherwise accumulate a debt.
+	waitForToken := func() { _ = p.tokens.Wait(p.lifetime) }
+	for range 1 + keyCount/keysPerToken {
+		if err := cmp.Or(p.tokenQueue.RunTask(ctx, relayapi.GetSender(ctx), priority, waitForToken), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // callUpstream performs request for all relayers.

@@ -157,6 +157,11 @@ func (u *upload) answerFromTable(item *uploadItem) bool {
 	return u.answerFromLockedTable(item)
 }
 
+// isEquivalent reports whether a validator would give item the same result as held.
+func (u *upload) isEquivalent(item *uploadItem, held *forwardedItem) bool {
+	return held.proofHeight == item.message.Height && held.headers.digest == u.chain.digest
+}
+
 func (u *upload) answerFromLockedTable(item *uploadItem) bool {
 	held := u.proxy.forwarded.items.findValue(item.message.Key())
 	switch {
@@ -164,14 +169,20 @@ func (u *upload) answerFromLockedTable(item *uploadItem) bool {
 		return false
 	case held.isRejected():
 		// Another proof height, other set changes or another validator may give another result.
-		if held.proofHeight != item.message.Height || held.headers.digest != u.chain.digest || time.Since(held.sendTime) >= u.proxy.refreshInterval {
+		if !u.isEquivalent(item, held) || time.Since(held.sendTime) >= u.proxy.refreshInterval {
 			return false
 		}
 		item.result = held.result
 		return true
-	case hasProgress(held.key.Kind) && item.message.Height > held.proofHeight:
+	case senders.HasProgress(held.key.Kind) && item.message.Height > held.proofHeight:
 		return false
-	case held.result == nil && item.isRequested:
+	case senders.HasProgress(held.key.Kind) && item.isRequested && time.Since(held.receiveTime) >= u.proxy.refreshInterval:
+		// The same proof refunds more packets once their ordered channel has closed.
+		return false
+	case !held.isConclusive && item.isRequested:
+		if !u.isEquivalent(item, held) {
+			return false
+		}
 		item.outcome = relayapi.ErrNotVerified // The other upload may still be rejected.
 		return true
 	default:
@@ -203,16 +214,18 @@ func (u *upload) forwardCandidates(ctx context.Context, candidates []*uploadItem
 			continue
 		}
 		item := newForwardedItem(candidate, &chain)
+		if held := table.items.findValue(item.key); held != nil {
+			item.followsInconclusive = !held.isConclusive
+		}
 		table.items.storeValue(item.key, item, len(item.encoded)+chain.size)
-		table.requests.RemoveKey(item.key)
 		winners = append(winners, candidate)
 		items = append(items, item)
 		tasks = append(tasks, item.beginAttempt(time.Now()))
 	}
 	table.mutex.Unlock()
 	if len(items) > 0 {
-		for index, result := range u.proxy.forwardItems(items, tasks) {
-			winners[index].result = result
+		for index, answer := range u.proxy.forwardItems(items, tasks) {
+			winners[index].result = answer.result
 		}
 	}
 }
@@ -233,12 +246,7 @@ func (p *Proxy) listResults(items []*uploadItem) (results []*proofrelayv1.RelayR
 
 // updateSender applies a validator's rules for rewards and penalties.
 func (u *upload) updateSender() {
-	// Headers need no offer of their own when they accompany messages.
-	offerable := u.messages
-	if len(offerable) == 0 {
-		offerable = u.headers
-	}
-	for _, item := range offerable {
+	for _, item := range relayapi.SelectOfferable(u.headers, u.messages) {
 		isAccepted := item.result.GetStatus() == proofrelayv1.RelayStatus_RELAY_STATUS_ACCEPTED
 		if isAccepted && item.isRequested {
 			u.Sender.RecordDelivery()

@@ -145,6 +145,5 @@ func (p *Pool) admitMessage(relay, header *ledger.Relay, isRequested bool) error
 	if target == deliverySection {
 		p.messages.promoteSuccessors(key)
 	}
-	p.requests.RemoveKey(key)
 	return nil
 }

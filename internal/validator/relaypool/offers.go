@@ -36,7 +36,7 @@ func (p *Pool) answerChunk(sender *senders.Sender, isResponsive bool, offers []r
 		case errors.Is(err, relayapi.ErrPoolFull):
 			answer.RetryAfter = relayapi.FullPoolRetryDelay
 		case err == nil:
-			*answer = relayapi.AnswerMissingKey(p.requests, sender, isResponsive, offer.Key, now)
+			*answer = relayapi.AnswerMissingKey(p.requests, sender, isResponsive, offer, now)
 		}
 	}
 	return answers

@@ -128,7 +128,7 @@ func (p *puller) planFetch(backlog *fetchBacklog) (request fetchRequest, ranks m
 		if p.pool.checkKey(next) != nil {
 			continue
 		}
-		if delay := p.pool.requests.ScheduleRequest(next.key, true, now); delay > 0 {
+		if delay := p.pool.requests.ScheduleRequest(senders.NewClaim(next.key, next.rank.progress), true, now); delay > 0 {
 			if len(backlog.deferred) == 0 || delay < backlog.retryDelay {
 				backlog.retryDelay = delay
 			}

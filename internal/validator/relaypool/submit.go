@@ -55,11 +55,7 @@ func updateSender(upload Upload, run *verification) {
 			upload.Sender.RecordRequest(item.message.Key())
 		}
 	}
-	// Headers need no offer of their own when they accompany messages.
-	offerable := run.messages
-	if len(offerable) == 0 {
-		offerable = run.headers
-	}
+	offerable := relayapi.SelectOfferable(run.headers, run.messages)
 	switch {
 	case run.hasInvalidItem.Load():
 		upload.Sender.Penalize(senders.InvalidPenalty)

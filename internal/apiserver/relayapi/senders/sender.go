@@ -72,9 +72,9 @@ type Sender struct {
 	unansweredSince time.Time
 	// unresponsiveOfferCount counts the offers since the sender's last one in a responsive state.
 	unresponsiveOfferCount int
-	// requested holds fingerprints of the keys that the sender was asked for and has not uploaded.
+	// requested counts, by fingerprint of the key, the requests that the sender has not answered.
 	// When generation 0 is full, it replaces generation 1.
-	requested [2]map[uint32]struct{}
+	requested [2]map[uint32]uint32
 }
 
 // NewSender returns the record of a connection without history.
@@ -128,9 +128,9 @@ func (s *Sender) RecordRequest(key protocol.RelayKey) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.requested[0] == nil || len(s.requested[0]) >= maxRequestedKeys {
-		s.requested = [2]map[uint32]struct{}{{}, s.requested[0]}
+		s.requested = [2]map[uint32]uint32{{}, s.requested[0]}
 	}
-	s.requested[0][s.computeFingerprint(key)] = struct{}{}
+	s.requested[0][s.computeFingerprint(key)]++
 	if s.unansweredSince.IsZero() {
 		s.unansweredSince = time.Now()
 	}
@@ -142,13 +142,16 @@ func (s *Sender) ConsumeRequest(key protocol.RelayKey) (wasRequested bool) {
 	defer s.mutex.Unlock()
 	fingerprint := s.computeFingerprint(key)
 	for _, generation := range s.requested {
-		if _, found := generation[fingerprint]; found {
-			delete(generation, fingerprint)
-			s.unansweredSince = time.Time{}
-			wasRequested = true
+		if generation[fingerprint] == 0 {
+			continue
 		}
+		if generation[fingerprint]--; generation[fingerprint] == 0 {
+			delete(generation, fingerprint)
+		}
+		s.unansweredSince = time.Time{}
+		return true
 	}
-	return wasRequested
+	return false
 }
 
 // RecordDelivery records that the pool accepted a requested message from the sender.

@@ -88,3 +88,12 @@ func TestPersistentWithholderIsThrottledUntilItUploads(t *testing.T) {
 		require.Equal(t, 3*unresponsiveOfferDelay, time.Since(start))
 	})
 }
+
+// A gateway's connection carries the concurrent uploads of several relayers.
+func TestTwoRequestsCoverTwoUploadsOfOneKey(t *testing.T) {
+	sender := newTestSender(1, 1, PriorityNew)
+	sender.RecordRequest(buildKey(0))
+	require.True(t, sender.ConsumeRequest(buildKey(0)))
+	require.True(t, sender.ConsumeRequest(buildKey(0)))
+	require.False(t, sender.ConsumeRequest(buildKey(0)))
+}
