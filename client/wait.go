@@ -72,6 +72,7 @@ func (w *waiter) run(ctx context.Context) (*Status, error) {
 	initial := &Status{ID: w.reference.ID, State: StateUnknown}
 	w.status.Store(initial)
 	w.expectReceipt()
+	startTime := time.Now()
 	w.initialHeight = w.ledger.tracker.GetVerifiedHeight()
 	w.ledger.client.connections.waitCount.Add(1)
 	err := w.ledger.checkReference(w.reference)
@@ -85,7 +86,21 @@ func (w *waiter) run(ctx context.Context) (*Status, error) {
 		}
 		err = wait.Run(ctx, w, initial, timing)
 	}
-	return new(*w.status.Load()), err
+	status := new(*w.status.Load())
+	if err == nil && isSaved(status) && (status.Included.Height <= w.initialHeight || status.Included.Time.Before(startTime)) {
+		w.addEarlierSettlement(ctx, status)
+	}
+	return status, err
+}
+
+// addEarlierSettlement completes a wait until StateSaved for a transfer from before the wait, which may be refunded
+// by now. Only the source can show that, so an outage of the destination does not delay an unsettled transfer.
+func (w *waiter) addEarlierSettlement(ctx context.Context, status *Status) {
+	if err := w.ledger.addSourceState(ctx, batchStatuses{status}, 0); err != nil && isSaved(status) {
+		status.setUndetermined(err)
+	}
+	w.ledger.counterparty.addCreditBlock(ctx, batchStatuses{status})
+	w.RecordStatus(new(*status), nil)
 }
 
 func (w *waiter) getStage(status *Status) wait.Stage {

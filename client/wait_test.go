@@ -87,3 +87,20 @@ func TestSubmitAndWaitReportsTheOutcomeOfAnEarlierSubmission(t *testing.T) {
 		require.Equal(t, expected, status.State)
 	}
 }
+
+func TestWaitUntilSavedReportsAnEarlierRefund(t *testing.T) {
+	n := startNetwork(t)
+	signed := n.signTransfer(7, setTimeoutHeight(2))
+	n.Kestrel.CommitTransactions(signed)
+	n.Osprey.CommitEmptyBlocks(2)
+	n.RelayUntilIdle()
+	n.publishBlocks()
+	options := client.WaitOptions{Until: client.StateSaved}
+
+	status, err := n.kestrel.sdk.SubmitAndWait(n.ctx, signed, options)
+	require.NoError(t, err)
+	require.Equal(t, client.StateRefunded, status.State)
+	status, err = n.kestrel.sdk.Wait(n.ctx, n.newReference(signed), options)
+	require.NoError(t, err)
+	require.Equal(t, client.StateRefunded, status.State)
+}
