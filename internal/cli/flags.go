@@ -97,3 +97,14 @@ func checkAbsent(flagName, path string) error {
 	}
 	return nil
 }
+
+// checkEmptyFlags refuses an empty value, such as that of an unset shell variable, for the flags whose absence
+// selects another action.
+func checkEmptyFlags(command *cobra.Command) error {
+	for _, name := range []string{"sign-only", "sequence", "proof", "store", "output"} {
+		if flag := command.Flags().Lookup(name); flag != nil && flag.Changed && flag.Value.String() == "" {
+			return fmt.Errorf("--%s is empty", name)
+		}
+	}
+	return nil
+}

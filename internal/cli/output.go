@@ -56,12 +56,20 @@ func (p *printer) printError(err error) {
 		return
 	}
 	result := errorReport{Error: err.Error(), ExitCode: getExitCode(err)}
-	if rejection, ok := errors.AsType[*protocol.Rejection](err); ok && result.ExitCode == exitRejected {
+	if rejection, ok := errors.AsType[*protocol.Rejection](err); ok && isRejection(err) {
 		result.Code = rejection.Code
 		result.Field = rejection.Field
 		result.Value = rejection.Value
 	}
 	_ = json.NewEncoder(p.stderr).Encode(result) // a failed write to stderr cannot be reported
+}
+
+// isRejection is false for an error that only wraps the rejection of an endpoint's answer.
+func isRejection(err error) bool {
+	if explicit, ok := errors.AsType[*exitError](err); ok && explicit.code == exitUndetermined {
+		err = explicit.error
+	}
+	return getExitCode(err) == exitRejected
 }
 
 // escapeMultiline is protocol.EscapeText for text that may have newlines and tabs.

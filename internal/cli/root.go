@@ -17,6 +17,8 @@ import (
 	"os"
 	"os/signal"
 	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -34,6 +36,7 @@ type application struct {
 	networkPath string
 	// commandStarted is false while an error can only come from the command line's syntax.
 	commandStarted bool
+	payment        paymentState
 }
 
 // Run executes the command line arguments and returns the process's exit code.
@@ -51,12 +54,27 @@ func Run(arguments []string) int {
 	case err == nil:
 		return exitSuccess
 	case !app.commandStarted:
+		app.useJSON = app.useJSON || hasJSONFlag(arguments)
 		err = newUsageError("%w\nRun '%s --help' for usage.", err, command.CommandPath())
 	case ctx.Err() != nil:
 		err = &exitError{exitInterrupted, fmt.Errorf("interrupted: %w", err)}
 	}
+	err = app.payment.classifyFailure(err)
 	app.printError(err)
 	return getExitCode(err)
+}
+
+// hasJSONFlag also finds a --json that the parser did not reach, because it stops at the first invalid argument.
+func hasJSONFlag(arguments []string) (isSet bool) {
+	for _, argument := range arguments {
+		if argument == "--" {
+			break
+		}
+		if name, value, _ := strings.Cut(argument, "="); name == "--json" {
+			isSet, _ = strconv.ParseBool(cmp.Or(value, "true"))
+		}
+	}
+	return isSet
 }
 
 func (a *application) newRootCommand() *cobra.Command {
@@ -100,7 +118,7 @@ func (a *application) newRootCommand() *cobra.Command {
 
 // validateFlags runs cobra's last syntax checks early, so that their errors count as usage errors.
 func (a *application) validateFlags(command *cobra.Command, _ []string) error {
-	err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
+	err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups(), checkEmptyFlags(command))
 	a.commandStarted = err == nil
 	if slices.Contains([]string{"validator", "relayer", "gateway", "explorer"}, command.Name()) {
 		telemetry.IgnoreHangupSignals()

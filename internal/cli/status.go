@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -41,7 +42,10 @@ func (a *application) newStatusCommand() *cobra.Command {
 				return a.showLedgers(command.Context(), options.ledgerID)
 			}
 			reference, err := options.resolveReference(arguments[0])
-			if err = errors.Join(err, checkAbsent("proof", options.proofPath)); err != nil {
+			if getExitCode(err) != exitUsage {
+				a.payment.markSubmitted()
+			}
+			if err != nil {
 				return err
 			}
 			return a.showTransaction(command.Context(), reference, &options)
@@ -79,9 +83,15 @@ type transactionSearch struct {
 	// firstLedger is asked first, if it is not nil.
 	firstLedger *client.Ledger
 
+	// status is nil until a query has succeeded.
 	status *client.Status
 	// ledger is nil while neither ledger knows a bare ID.
 	ledger *client.Ledger
+}
+
+// provesLedger reports whether the ledger that gave status is the transaction's. Any endpoint can claim StatePending.
+func (s *transactionSearch) provesLedger(status *client.Status) bool {
+	return s.reference.LedgerID() != "" || status.Included.Height != 0
 }
 
 func (s *transactionSearch) refreshStatus(ctx context.Context) error {
@@ -91,7 +101,7 @@ func (s *transactionSearch) refreshStatus(ctx context.Context) error {
 	if ledger != nil {
 		status, err = ledger.GetStatus(ctx, s.reference)
 	}
-	if ledger == nil || (err == nil && status.State == client.StateUnknown && s.reference.LedgerID() == "") {
+	if ledger == nil || (err == nil && !s.provesLedger(status)) {
 		status, ledger, err = s.sdk.FindStatus(ctx, s.reference.ID)
 	}
 	if err == nil {
@@ -101,29 +111,69 @@ func (s *transactionSearch) refreshStatus(ctx context.Context) error {
 	return err
 }
 
-// repeatUntilFound asks at least once more, because a transaction that was just submitted is known to one
-// validator only. With --wait it continues until --valid-until has passed.
-func (s *transactionSearch) repeatUntilFound(ctx context.Context, options *statusFlags) error {
-	for isLast := false; s.ledger == nil && !isLast; {
+// findTransaction asks twice for an unknown ID, because a transaction that was just submitted is known to one
+// validator only.
+func (s *transactionSearch) findTransaction(ctx context.Context) error {
+	if err := s.refreshStatus(ctx); err != nil || s.ledger != nil {
+		return err
+	}
+	if err := poll.Sleep(ctx, disseminationDelay); err != nil {
+		return err
+	}
+	return s.refreshStatus(ctx)
+}
+
+// waitForLedger searches, also through outages, until the transaction's ledger is proven or firstLedger has passed
+// validUntilHeight, which may be 0.
+func (a *application) waitForLedger(ctx context.Context, search *transactionSearch, validUntilHeight uint64) error {
+	var hasExpired, hasFailed bool
+	for {
+		switch err := search.refreshStatus(ctx); {
+		case err == nil && search.provesLedger(search.status):
+			return nil
+		case err == nil && hasExpired:
+			search.status.State = client.StateUnknown // A claim that it is still pooled must not pass for success.
+			return nil
+		case err != nil && (hasExpired || getExitCode(err) != exitUnavailable || ctx.Err() != nil):
+			return err
+		case err != nil && !hasFailed:
+			hasFailed = true
+			a.printProgress("Retrying: %v", err)
+		}
 		if err := poll.Sleep(ctx, disseminationDelay); err != nil {
 			return err
 		}
-		isLast = options.wait.until == ""
-		if !isLast && options.validUntilHeight != 0 {
-			tip, err := s.firstLedger.GetTip(ctx)
-			isLast = err == nil && tip.Height() > options.validUntilHeight
-		}
-		if err := s.refreshStatus(ctx); err != nil && (isLast || !errors.Is(err, client.ErrUnavailable)) {
-			return err
+		if validUntilHeight != 0 && search.reference.LedgerID() == "" {
+			tip, err := search.firstLedger.GetTip(ctx)
+			hasExpired = err == nil && tip.Height() > validUntilHeight
 		}
 	}
-	return nil
 }
 
-func (a *application) showTransaction(
-	ctx context.Context, reference client.Reference, options *statusFlags,
-) (err error) {
+// showTransaction prints a status after a failure too, as submitTransaction does.
+func (a *application) showTransaction(ctx context.Context, reference client.Reference, options *statusFlags) error {
 	search := &transactionSearch{reference: reference}
+	err := checkAbsent("proof", options.proofPath)
+	if err == nil {
+		err = options.wait.runWithTimeout(ctx,
+			func(ctx context.Context) error { return a.followTransaction(ctx, search, options) })
+	}
+	status := cmp.Or(search.status, &client.Status{ID: reference.ID, State: client.StateUnknown, Cause: err})
+	if err == nil && options.proofPath != "" && status.Included.Height != 0 {
+		err = a.saveProof(ctx, search.ledger, reference, options.proofPath)
+	}
+	if err == nil {
+		err = checkOutcome(status)
+	}
+	if err == nil && options.proofPath != "" && status.Included.Height == 0 {
+		err = &exitError{exitUnavailable, errors.New("a pending transaction has no proof yet; add --wait")}
+	}
+	ctx, cancel := options.wait.newReportContext(ctx)
+	defer cancel()
+	return errors.Join(err, a.printTransaction(ctx, search.ledger, queryTransactionReport(ctx, search.ledger, status)))
+}
+
+func (a *application) followTransaction(ctx context.Context, search *transactionSearch, options *statusFlags) (err error) {
 	if search.sdk, err = a.openClient(); err != nil {
 		return err
 	}
@@ -132,33 +182,17 @@ func (a *application) showTransaction(
 			return err
 		}
 	}
-	if err := search.refreshStatus(ctx); err != nil {
-		return err
-	}
-	err = options.wait.runWithTimeout(ctx,
-		func(ctx context.Context) error { return a.followTransaction(ctx, search, options) })
-	if err == nil && options.proofPath != "" && search.status.Included.Height != 0 {
-		err = a.saveProof(ctx, search.ledger, reference, options.proofPath)
-	}
-	if err == nil {
-		err = checkOutcome(search.status)
-	}
-	if err == nil && options.proofPath != "" && search.status.Included.Height == 0 {
-		err = &exitError{exitUnavailable, errors.New("a pending transaction has no proof yet; add --wait")}
-	}
-	report := queryTransactionReport(ctx, search.ledger, search.status)
-	return errors.Join(err, a.printTransaction(ctx, search.ledger, report))
-}
-
-func (a *application) followTransaction(ctx context.Context, search *transactionSearch, options *statusFlags) error {
 	until := options.wait.until
-	err := search.repeatUntilFound(ctx, options)
-	if err != nil || until == "" || search.ledger == nil || search.status.State.HasReached(until) {
+	if until == "" {
+		return search.findTransaction(ctx)
+	}
+	err = a.waitForLedger(ctx, search, options.validUntilHeight)
+	if err != nil || !search.provesLedger(search.status) || search.status.State.HasReached(until) {
 		return err
 	}
 	latest, err := search.ledger.Wait(ctx, search.reference, a.newWaitOptions(search.ledger, until))
 	// A wait that ends before its first answer has learned nothing.
-	if latest != nil && latest.State != client.StateUnknown {
+	if latest != nil && (latest.State != client.StateUnknown || latest.Cause != nil) {
 		search.status = latest
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +18,8 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
+var errUnsigned = errors.New("is unsigned; run proofrelay multisig sign and combine")
+
 func (a *application) newSubmitCommand() *cobra.Command {
 	var wait waitFlags
 	command := &cobra.Command{
@@ -25,6 +28,9 @@ func (a *application) newSubmitCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			signed, transaction, err := readSignedTransaction(arguments[0])
+			if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errUnsigned) {
+				a.payment.markSubmitted()
+			}
 			if err != nil {
 				return err
 			}
@@ -44,7 +50,7 @@ func (a *application) newSubmitCommand() *cobra.Command {
 func readSignedTransaction(path string) (protocol.SignedTransaction, protocol.Transaction, error) {
 	signed, transaction, err := readTransactionFile(path, protocol.DecodeTransaction)
 	if _, unsignedErr := protocol.DecodeUnsignedTransaction(signed); err != nil && unsignedErr == nil {
-		err = fmt.Errorf("transaction file %s is unsigned; run proofrelay multisig sign and combine", path)
+		err = fmt.Errorf("transaction file %s %w", path, errUnsigned)
 	}
 	return signed, transaction, err
 }
@@ -95,18 +101,24 @@ func (a *application) submitTransaction(
 	if err != nil {
 		return err
 	}
+	if a.payment.mayBeSubmitted {
+		a.printProgress("Transaction %s\nReference %s", reference.ID, reference)
+	} else if err := a.printReference(reference); err != nil {
+		// No file has these bytes, so only the reference could reveal their outcome if the process were killed.
+		return fmt.Errorf("print the reference before the submission: %w", err)
+	}
+	a.payment.markSubmitted()
 	var status *client.Status
 	if wait.until == "" {
 		status, err = submitOnce(ctx, ledger, signed)
 	} else {
-		// If the process is killed while it waits, only the reference can prove not_included.
-		a.printProgress("Transaction %s", reference.ID)
-		a.printProgress("Reference %s", reference.String())
 		err = wait.runWithTimeout(ctx, func(ctx context.Context) (err error) {
 			status, err = ledger.SubmitAndWait(ctx, signed, a.newWaitOptions(ledger, wait.until))
 			return err
 		})
 	}
+	ctx, cancel := wait.newReportContext(ctx)
+	defer cancel()
 	result := queryTransactionReport(ctx, ledger, cmp.Or(status, &client.Status{ID: reference.ID, State: client.StateUnknown}))
 	result.setReference(reference)
 	if err == nil {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"time"
@@ -35,11 +36,24 @@ func (r *transactionReport) setReference(reference client.Reference) {
 }
 
 // printTransaction prints result with the display units of ledger.
-func (p *printer) printTransaction(ctx context.Context, ledger *client.Ledger, result *transactionReport) error {
+func (a *application) printTransaction(ctx context.Context, ledger *client.Ledger, result *transactionReport) error {
 	if result.Payment != nil {
-		result.denoms = p.querySymbols(ctx, ledger)
+		result.denoms = a.querySymbols(ctx, ledger)
 	}
-	return p.printReport(result)
+	if err := a.printReport(result); err != nil {
+		return fmt.Errorf("print state %s of transaction %s: %w", result.State, result.ID, err)
+	}
+	a.payment.hasPrintedID = true
+	return nil
+}
+
+// printReference writes reference to standard error, in both formats.
+func (p *printer) printReference(reference client.Reference) (err error) {
+	if p.useJSON {
+		return json.NewEncoder(p.stderr).Encode(map[string]string{"id": reference.ID.String(), "reference": reference.String()})
+	}
+	_, err = fmt.Fprintf(p.stderr, "Transaction %s\nReference %s\n", reference.ID, reference)
+	return err
 }
 
 func (r *transactionReport) writeText(output io.Writer) {

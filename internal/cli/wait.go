@@ -14,6 +14,9 @@ import (
 	"github.com/proofrelay/proofrelay/internal/statusreport"
 )
 
+// reportTimeout is by how much a command may exceed --wait-timeout.
+const reportTimeout = time.Second
+
 // waitTargets maps each value of --wait to the state that ends the wait. A final state ends any wait.
 var waitTargets = map[string]client.State{
 	"saved":    client.StateSaved,
@@ -57,6 +60,14 @@ func (f *waitFlags) runWithTimeout(ctx context.Context, wait func(context.Contex
 		return &exitError{exitUnavailable, fmt.Errorf("--wait-timeout %s has passed; the transaction can still complete", f.timeout)}
 	}
 	return err
+}
+
+// newReportContext bounds the queries that only add details to the result of a wait with --wait-timeout.
+func (f *waitFlags) newReportContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	if f.timeout == 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, reportTimeout)
 }
 
 // newWaitOptions returns options that print a line whenever a transaction of ledger changes state.

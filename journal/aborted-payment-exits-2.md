@@ -1,0 +1,8 @@
+# An aborted payment exited with code 2
+
+- **Found by:** an independent tester (a model).
+- **How it showed:** SIGQUIT or SIGABRT ended a paid `transfer --wait` with the code that permits signing again.
+- **Cause:** The Go runtime ends every crash with status 2, which is also that of a usage error.
+- **Fix:** `paymentState.markSubmitted` makes a crash raise SIGABRT. It also disables core files, which would hold the key. The first process of a container cannot kill itself, so there the fatal signals give code 130.
+- **Test:** `internal/cli/testdata/payment_exit_codes.txtar`.
+- **Cost and limits:** A panic in a container's first process still gives status 2, as does SIGQUIT before a command has read its arguments. The runtime has no hook for either.
