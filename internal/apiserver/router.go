@@ -102,7 +102,7 @@ func (s *Server) BuildHandlerOptions(maxRequestBytes, maxElements int) connect.H
 	return connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxRequestBytes),
 		apicodec.WithHandlerCodecs(maxElements),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.interceptErrors)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.interceptErrors), connect.UnaryInterceptorFunc(admission.ChargeResponses)),
 		// Hashes and signatures do not compress, and a compressed request would evade the memory budget.
 		connect.WithCompression("gzip", nil, nil),
 		connect.WithRecover(func(_ context.Context, spec connect.Spec, _ http.Header, value any) error {

@@ -93,7 +93,7 @@ func NewServer(options Options) (*Server, error) {
 // Serve answers requests on listener, whose traffic it counts, until ctx ends. It then closes
 // listener and all connections, and returns nil.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	s.httpServer.Handler = handler
+	s.httpServer.Handler = s.Admission.TrackDeliveries(handler)
 	listener = admission.NewPacedListener(s.traffic.WrapListener(listener))
 	s.httpServer.BaseContext = func(net.Listener) context.Context { return ctx }
 	stopped := make(chan error, 1)

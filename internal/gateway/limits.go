@@ -7,6 +7,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
+	"github.com/proofrelay/proofrelay/internal/apiserver/membudget"
 	"github.com/proofrelay/proofrelay/internal/gateway/operator"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -30,19 +31,41 @@ const (
 	maxRequestBytes = 2 * protocol.MaxTransactionSize
 )
 
-var (
-	// walletClass has the requests that every wallet needs, so that readers of history cannot starve them.
-	walletClass   = admission.Class{MemoryBytes: 512 << 20, MaxRequestBytes: maxRequestBytes}
-	operatorClass = admission.Class{MemoryBytes: 64 << 20, MaxRequestBytes: operator.MaxRequestBytes}
-	lookupClass   = admission.Class{MemoryBytes: 256 << 20, MaxRequestBytes: maxRequestBytes}
-)
+var operatorClass = admission.Class{MemoryBytes: 64 << 20, MaxRequestBytes: operator.MaxRequestBytes}
 
-func buildLedgerClasses() apiserver.Classes {
-	classes := apiserver.DefaultClasses
-	// All the wallets that one block credits read a balance at once.
-	classes.Query.MemoryBytes = 2 << 30
-	classes.Submit.MemoryBytes = 256 << 20
-	return classes
+// memoryClasses are a gateway's classes. Each ledger and listener has a budget of its own, and a pool bounds their sum.
+type memoryClasses struct {
+	// wallet has the requests that every wallet needs, so that readers of history cannot starve them.
+	wallet, lookup admission.Class
+	// The classes of a ledger's API differ by listener, so that wallets cannot use the relayers' memory.
+	walletListener, relayListener apiserver.Classes
+}
+
+func buildMemoryClasses(coreCount int) memoryClasses {
+	addPool := func(class admission.Class) admission.Class {
+		class.Pool = &membudget.Pool{CapacityBytes: class.MemoryBytes}
+		return class
+	}
+	// The number of wallets grows with the cores, and all that one block credits read a balance at once.
+	scale := int64(max(coreCount, 2))
+	shared := apiserver.DefaultClasses
+	shared.Query.MemoryBytes = min(scale*(64<<20), 2<<30)
+	shared.Submit.MemoryBytes = min(scale*(32<<20), 256<<20)
+	shared.Query = addPool(shared.Query)
+	shared.Submit = addPool(shared.Submit)
+	shared.History = addPool(shared.History)
+	buildListenerClasses := func() apiserver.Classes {
+		classes := shared
+		classes.RelayQuery = addPool(classes.RelayQuery)
+		classes.RelayUpload = addPool(classes.RelayUpload)
+		return classes
+	}
+	return memoryClasses{
+		wallet:         admission.Class{MemoryBytes: min(scale*(64<<20), 512<<20), MaxRequestBytes: maxRequestBytes},
+		lookup:         addPool(admission.Class{MemoryBytes: 256 << 20, MaxRequestBytes: maxRequestBytes}),
+		walletListener: buildListenerClasses(),
+		relayListener:  buildListenerClasses(),
+	}
 }
 
 // buildStreamClass returns the class of at most requestCount requests that last as long as their watches.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"net/http"
+	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
@@ -63,8 +64,9 @@ func (r *routes) startRelayProxy(ledger *mirror.Ledger) http.Handler {
 func (r *routes) buildHandlers(walletServer, relayServer *apiserver.Server, limiter *capacity.Limiter) (walletHandler, relayHandler http.Handler) {
 	page := explorer.New(r.ledgers, r.options.Directory, r.options.Logger)
 	r.startTask(page.Run)
+	classes := buildMemoryClasses(runtime.GOMAXPROCS(0))
 	if r.options.ServesOnlyExplorer {
-		return walletServer.Admission.WrapHandler(lookupClass, page.NewHandler()), http.NotFoundHandler()
+		return walletServer.Admission.WrapHandler(classes.lookup, page.NewHandler()), http.NotFoundHandler()
 	}
 	gatewayService := service.NewGateway(r.ledgers, walletServer, limiter, r.options.Registry)
 	r.startTask(gatewayService.Run)
@@ -84,17 +86,17 @@ func (r *routes) buildHandlers(walletServer, relayServer *apiserver.Server, limi
 	handlers.HandleFunc("GET /readyz", r.serveReadiness)
 	handlers.Handle("/", page.NewHandler())
 
-	wallets := r.newRouter(walletServer, handlers)
-	wallets.mountClass(lookupClass, "/")
-	wallets.mountClass(walletClass, proofrelayv1connect.GatewayServiceGetTipsProcedure, "/readyz",
+	wallets := r.newRouter(walletServer, classes.walletListener, handlers)
+	wallets.mountClass(classes.lookup, "/")
+	wallets.mountClass(classes.wallet, proofrelayv1connect.GatewayServiceGetTipsProcedure, "/readyz",
 		rest.LedgersPattern, rest.BalancesPattern, rest.SubmitPattern, walletsocket.Pattern)
 	streamClass := buildStreamClass(r.options.MaxWatches + spareConnections)
 	wallets.mountClass(streamClass, proofrelayv1connect.GatewayServiceWatchTransactionProcedure, rest.EventsPattern)
 
 	r.startOperator(gatewayService, wallets)
 
-	relayers := r.newRouter(relayServer, handlers)
-	relayers.mountClass(lookupClass, "/readyz", proofrelayv1connect.GatewayServiceGetTipsProcedure,
+	relayers := r.newRouter(relayServer, classes.relayListener, handlers)
+	relayers.mountClass(classes.lookup, "/readyz", proofrelayv1connect.GatewayServiceGetTipsProcedure,
 		proofrelayv1connect.GatewayServiceGetCoverageProcedure, proofrelayv1connect.GatewayServiceGetTransferProofProcedure)
 	return origins.Handler(wallets), relayers
 }
@@ -119,14 +121,14 @@ type router struct {
 }
 
 // newRouter returns a router with the API of each ledger.
-func (r *routes) newRouter(server *apiserver.Server, handlers http.Handler) router {
+func (r *routes) newRouter(server *apiserver.Server, classes apiserver.Classes, handlers http.Handler) router {
 	mux := http.NewServeMux()
 	for index, ledger := range r.ledgers {
 		mux.Handle("/"+ledger.ID()+"/", http.StripPrefix("/"+ledger.ID(), server.NewLedgerRouter(apiserver.LedgerRoutes{
 			Ledger:     service.NewLedger(ledger),
 			Relay:      r.relayProxies[index],
 			CheckReady: ledger.Follower.CheckCurrent,
-			Classes:    buildLedgerClasses(),
+			Classes:    classes,
 		})))
 	}
 	return router{ServeMux: mux, server: server, handlers: handlers}

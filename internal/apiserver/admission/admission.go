@@ -27,6 +27,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
+	"github.com/proofrelay/proofrelay/internal/apiserver/membudget"
 )
 
 // retryDelay is the delay that a refusal suggests.
@@ -86,6 +87,8 @@ type Controller struct {
 
 	queueLength   atomic.Int64
 	queueRefusals prometheus.Counter
+	// unleasedCount is the number of undelivered responses that no budget pays for.
+	unleasedCount atomic.Int64
 }
 
 // NewController returns a Controller. registerer may be nil.
@@ -117,11 +120,13 @@ func (c *Controller) NewServer(handler http.Handler) *http.Server {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
-		Handler:        handler,
+		Handler:        c.TrackDeliveries(handler),
 		Protocols:      &protocols,
 		ConnContext:    c.registerConnection,
 		ConnState:      c.connections.handleStateChange,
 		MaxHeaderBytes: 8 << 10,
+		// net/http would answer "OPTIONS *" without Handler.
+		DisableGeneralOptionsHandler: true,
 		// The two timeouts apply until a handler starts to read or write; ProgressTimeout then replaces them.
 		ReadTimeout:  2 * c.limits.ProgressTimeout,
 		WriteTimeout: time.Minute,
@@ -139,6 +144,8 @@ func (c *Controller) NewServer(handler http.Handler) *http.Server {
 // Class is a group of routes that share a memory budget, which other classes cannot use up.
 type Class struct {
 	MemoryBytes int64
+	// Pool, if set, also limits the sum of all budgets of this class.
+	Pool *membudget.Pool
 	// MaxRequestBytes is the size at which a request body is refused, without reading further.
 	MaxRequestBytes int64
 	// HandlerLimitsUploads exempts request bodies from the budget, for a handler that has its own.
@@ -151,6 +158,7 @@ type Class struct {
 // WrapHandler applies the rate limits, the progress timeout and a new memory budget to next.
 func (c *Controller) WrapHandler(class Class, next http.Handler) http.Handler {
 	budget := c.NewBudget(class)
+	buildSlots := semaphore.NewWeighted(maxConcurrentBuilds)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// An HTTP/1.1 connection has one request at a time, so MaxConnections already bounds those.
 		if c.queueLength.Add(1) > maxQueueLength && request.ProtoMajor > 1 {
@@ -175,13 +183,19 @@ func (c *Controller) WrapHandler(class Class, next http.Handler) http.Handler {
 		state := newRequestState(writer, request, c, class)
 		state.isForwarded = isForwarded
 		state.quota = c.getQuota(identity.Address)
+		state.buildSlots = buildSlots
+		response := ctx.Value(deliveryKey{}).(*delivery)
 		state.lease = budget.NewLease(identity.Address, 0, func() {
-			cancel(NewRetryError(errMemoryExhausted, retryDelay))
 			if !state.isWaiting.Load() {
+				response.enforceEviction()
 				state.abortStream()
 			}
+			response.isLeased.Store(false)
+			cancel(NewRetryError(errMemoryExhausted, retryDelay))
 		})
-		defer state.lease.Release()
+		response.lease = state.lease
+		// The lease outlives the handler, after which writer must not be used.
+		defer state.lease.Detach(response.enforceEviction)
 		defer state.endRead()
 		err := state.checkRequestRate()
 		if err == nil {
@@ -192,6 +206,7 @@ func (c *Controller) WrapHandler(class Class, next http.Handler) http.Handler {
 			c.writeRefusal(writer, request, err)
 			return
 		}
+		response.isLeased.Store(true)
 		request = request.WithContext(context.WithValue(ctx, requestStateKey{}, state))
 		request.Body = state
 		next.ServeHTTP(state, request)

@@ -9,14 +9,14 @@ import (
 
 // RequestOverheadBytes is charged for a request's goroutine, headers and buffers. It also bounds
 // the number of concurrent requests.
-const RequestOverheadBytes = 16 << 10
+const RequestOverheadBytes = 24 << 10
 
 // NewBudget returns the memory budget of class. When it is full, it evicts the oldest request of the
 // address that uses the most, if that is more than the requester's would use. Failing that, it evicts
 // a request that has waited MinEvictionAge, but never one of an address that uses less than the
 // requester's other requests do.
 func (c *Controller) NewBudget(class Class) *membudget.Budget {
-	return membudget.New(class.MemoryBytes, func(requester membudget.Usage, byteCount int64, candidates iter.Seq[membudget.Usage]) *membudget.Lease {
+	budget := membudget.New(class.MemoryBytes, func(requester membudget.Usage, byteCount int64, candidates iter.Seq[membudget.Usage]) *membudget.Lease {
 		var victim membudget.Usage
 		slowBefore := time.Now().Add(-c.limits.MinEvictionAge)
 		for candidate := range candidates {
@@ -35,4 +35,6 @@ func (c *Controller) NewBudget(class Class) *membudget.Budget {
 		}
 		return victim.Lease
 	})
+	budget.Pool = class.Pool
+	return budget
 }

@@ -38,6 +38,8 @@ func (c *connection) recordUse() {
 type addressGroup struct {
 	address         netip.Addr
 	connectionCount int
+	// unleasedCount is the address's share of Controller.unleasedCount.
+	unleasedCount atomic.Int64
 }
 
 // lastConnectionID is shared by all servers, since the listeners of one process share handlers.

@@ -30,9 +30,10 @@ const (
 
 // addressQuota is what the requests of one address share.
 type addressQuota struct {
-	requests  *rate.Limiter
-	intake    *rate.Limiter
-	readSlots *semaphore.Weighted
+	requests   *rate.Limiter
+	intake     *rate.Limiter
+	readSlots  *semaphore.Weighted
+	buildSlots *semaphore.Weighted
 	// readBytes goes into debt, since the size of a response is known only once it is being built.
 	readBytes *rate.Limiter
 }
@@ -44,10 +45,11 @@ func (c *Controller) getQuota(address netip.Addr) *addressQuota {
 	}
 	bytesPerSecond := c.limits.AddressReadBytesPerSecond
 	quota := &addressQuota{
-		requests:  newRateLimiter(c.limits.AddressRequestRate),
-		intake:    newRateLimiter(c.limits.AddressIntakeRate),
-		readSlots: semaphore.NewWeighted(int64(max(1, c.limits.MaxConcurrentReads/2))),
-		readBytes: rate.NewLimiter(rate.Limit(bytesPerSecond), readBurstSeconds*bytesPerSecond),
+		requests:   newRateLimiter(c.limits.AddressRequestRate),
+		intake:     newRateLimiter(c.limits.AddressIntakeRate),
+		readSlots:  semaphore.NewWeighted(int64(max(1, c.limits.MaxConcurrentReads/2))),
+		buildSlots: semaphore.NewWeighted(maxConcurrentBuilds / 2),
+		readBytes:  rate.NewLimiter(rate.Limit(bytesPerSecond), readBurstSeconds*bytesPerSecond),
 	}
 	if previous, isFound, _ := shard.PeekOrAdd(address, quota); isFound {
 		return previous
@@ -62,25 +64,32 @@ func (c *Controller) getQuota(address netip.Addr) *addressQuota {
 // Like the other functions in this file, it needs the context of a request that WrapHandler admitted.
 func BeginRead(ctx context.Context) error {
 	r := getRequestState(ctx)
-	if r.isReading {
+	if r.heldSlots != nil {
 		return nil
 	}
-	defer r.startWaiting()()
-	if r.quota.readSlots.Acquire(ctx, 1) != nil {
-		return context.Cause(ctx)
-	}
-	if debt := -r.quota.readBytes.Tokens(); debt > 0 {
-		r.controller.refusals.WithLabelValues("read_rate").Inc()
-		select {
-		case <-time.After(time.Duration(debt / float64(r.quota.readBytes.Limit()) * float64(time.Second))):
-		case <-ctx.Done():
+	return r.acquireSlots(ctx, r.quota.readSlots, r.controller.readSlots, func() {
+		if debt := -r.quota.readBytes.Tokens(); debt > 0 {
+			r.controller.refusals.WithLabelValues("read_rate").Inc()
+			select {
+			case <-time.After(time.Duration(debt / float64(r.quota.readBytes.Limit()) * float64(time.Second))):
+			case <-ctx.Done():
+			}
 		}
-	}
-	if r.controller.readSlots.Acquire(ctx, 1) != nil {
-		r.quota.readSlots.Release(1)
+	})
+}
+
+// acquireSlots takes one of addressSlots, calls waitForRate, and takes one of sharedSlots. endRead returns both.
+func (r *requestState) acquireSlots(ctx context.Context, addressSlots, sharedSlots *semaphore.Weighted, waitForRate func()) error {
+	defer r.startWaiting()()
+	if addressSlots.Acquire(ctx, 1) != nil {
 		return context.Cause(ctx)
 	}
-	r.isReading = true
+	waitForRate()
+	if sharedSlots.Acquire(ctx, 1) != nil {
+		addressSlots.Release(1)
+		return context.Cause(ctx)
+	}
+	r.heldSlots = []*semaphore.Weighted{sharedSlots, addressSlots}
 	return nil
 }
 
@@ -88,11 +97,10 @@ func BeginRead(ctx context.Context) error {
 func EndRead(ctx context.Context) { getRequestState(ctx).endRead() }
 
 func (r *requestState) endRead() {
-	if r.isReading {
-		r.isReading = false
-		r.controller.readSlots.Release(1)
-		r.quota.readSlots.Release(1)
+	for _, slots := range r.heldSlots {
+		slots.Release(1)
 	}
+	r.heldSlots = nil
 }
 
 // ReserveResponseBytes charges byteCount more bytes of the response's protobuf encoding, with all

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
 	"github.com/proofrelay/proofrelay/internal/apiserver/membudget"
 )
 
@@ -49,8 +51,9 @@ type requestState struct {
 	// responseBytes is the sum of ReserveResponseBytes, each byte of which is in memory copyCount times.
 	responseBytes int64
 	copyCount     int64
-	// isReading is set while the request holds the slots of BeginRead.
-	isReading bool
+	// buildSlots are those of the class. heldSlots are the ones that BeginRead or BeginBuild has acquired.
+	buildSlots *semaphore.Weighted
+	heldSlots  []*semaphore.Weighted
 }
 
 func newRequestState(writer http.ResponseWriter, request *http.Request, controller *Controller, class Class) *requestState {

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -26,19 +27,49 @@ type Usage struct {
 // candidates yields the other evictable leases, oldest first. It runs with the budget locked.
 type Policy func(requester Usage, byteCount int64, candidates iter.Seq[Usage]) *Lease
 
+// guaranteedDivisor selects the part of a budget that it can use however full its Pool is.
+const guaranteedDivisor = 8
+
+// Pool limits the sum of what several budgets use above their guaranteed parts. It is safe for concurrent use.
+type Pool struct {
+	CapacityBytes int64
+	usedBytes     atomic.Int64
+}
+
 // Budget is a number of bytes that leases share. It is safe for concurrent use.
 type Budget struct {
-	selectVictim Policy
+	// Pool may be set before the first lease. The budget is also full while Pool is.
+	Pool *Pool
+
+	capacityBytes int64
+	selectVictim  Policy
 
 	mutex        sync.Mutex
-	freeBytes    int64
+	usedBytes    int64
 	addressBytes map[netip.Addr]int64
 	evictable    list.List
 }
 
 // New returns a budget of capacityBytes.
 func New(capacityBytes int64, selectVictim Policy) *Budget {
-	return &Budget{selectVictim: selectVictim, freeBytes: capacityBytes, addressBytes: map[netip.Addr]int64{}}
+	return &Budget{selectVictim: selectVictim, capacityBytes: capacityBytes, addressBytes: map[netip.Addr]int64{}}
+}
+
+// addUsedBytes reports false, and changes nothing, if a positive byteCount does not fit. It needs the mutex.
+func (b *Budget) addUsedBytes(byteCount int64) bool {
+	if b.usedBytes+byteCount > b.capacityBytes {
+		return false
+	}
+	guaranteedBytes := b.capacityBytes / guaranteedDivisor
+	pooledBytes := max(b.usedBytes+byteCount, guaranteedBytes) - max(b.usedBytes, guaranteedBytes)
+	if b.Pool != nil && pooledBytes != 0 {
+		if b.Pool.usedBytes.Add(pooledBytes) > b.Pool.CapacityBytes && pooledBytes > 0 {
+			b.Pool.usedBytes.Add(-pooledBytes)
+			return false
+		}
+	}
+	b.usedBytes += byteCount
+	return true
 }
 
 // Lease is one request's share of a Budget, whose mutex guards the mutable fields.
@@ -69,7 +100,7 @@ func (l *Lease) ReserveBytes(byteCount int64) bool {
 	if l.isReleased {
 		return false
 	}
-	for b.freeBytes < byteCount {
+	for !b.addUsedBytes(byteCount) {
 		victim := b.selectVictim(l.describeUsage(), byteCount, l.yieldCandidates)
 		if victim == nil {
 			return false
@@ -78,7 +109,6 @@ func (l *Lease) ReserveBytes(byteCount int64) bool {
 		victim.releaseLocked()
 	}
 	l.bytes += byteCount
-	b.freeBytes -= byteCount
 	b.addressBytes[l.address] += byteCount
 	return true
 }
@@ -113,6 +143,18 @@ func (l *Lease) yieldCandidates(yield func(Usage) bool) {
 func (l *Lease) SetEvictable(isEvictable bool) {
 	l.budget.mutex.Lock()
 	defer l.budget.mutex.Unlock()
+	l.setEvictableLocked(isEvictable)
+}
+
+// Detach replaces the lease's abort function, and makes the lease evictable unless it is empty.
+func (l *Lease) Detach(abort func()) {
+	l.budget.mutex.Lock()
+	defer l.budget.mutex.Unlock()
+	l.abort = abort
+	l.setEvictableLocked(l.bytes > 0)
+}
+
+func (l *Lease) setEvictableLocked(isEvictable bool) {
 	l.removeFromEvictable()
 	if isEvictable && !l.isReleased {
 		l.element = l.budget.evictable.PushBack(l)
@@ -137,7 +179,7 @@ func (l *Lease) Release() {
 func (l *Lease) releaseLocked() {
 	b := l.budget
 	l.removeFromEvictable()
-	b.freeBytes += l.bytes
+	b.addUsedBytes(-l.bytes)
 	if b.addressBytes[l.address] -= l.bytes; b.addressBytes[l.address] == 0 {
 		delete(b.addressBytes, l.address)
 	}

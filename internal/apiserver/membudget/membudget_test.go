@@ -21,5 +21,5 @@ func TestEvictionReturnsTheVictimsBytesOnce(t *testing.T) {
 	require.True(t, budget.NewLease(light, 0, nil).ReserveBytes(10))
 	victim.Release()
 	require.Equal(t, map[netip.Addr]int64{heavy: 50, light: 10}, budget.addressBytes)
-	require.EqualValues(t, 40, budget.freeBytes)
+	require.EqualValues(t, 60, budget.usedBytes)
 }

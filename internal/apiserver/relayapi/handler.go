@@ -55,6 +55,7 @@ func NewHandler(backend proofrelayv1connect.RelayServiceHandler, ledger proofrel
 	// request use more memory than it was charged for.
 	path, handler = proofrelayv1connect.NewRelayServiceHandler(newService(backend, ledger),
 		connect.WithCompression("gzip", nil, nil),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(admission.ChargeResponses)),
 		apicodec.WithHandlerCodecs(apilimits.MaxRelayListLength),
 		connect.WithConditionalHandlerOptions(func(spec connect.Spec) []connect.HandlerOption {
 			if spec.Procedure == proofrelayv1connect.RelayServiceSubmitRelayProcedure {

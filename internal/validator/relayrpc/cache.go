@@ -24,8 +24,8 @@ type pageKey struct {
 // heightCache holds the answers for one height. Cached values are shared and must not be modified.
 type heightCache struct {
 	height       uint64
-	batchPages   memoTable[pageKey, *proofrelayv1.ListOutgoingBatchesResponse]
-	receiptPages memoTable[pageKey, *proofrelayv1.ListReceiptsResponse]
+	batchPages   pageCache[proofrelayv1.ListOutgoingBatchesResponse]
+	receiptPages pageCache[proofrelayv1.ListReceiptsResponse]
 	// messages holds items whose bodies alias the state.
 	messages memoTable[protocol.RelayKey, protocol.BlockItem]
 }
@@ -42,8 +42,8 @@ func (s *cacheSet) getCache(height uint64) *heightCache {
 	slot := &s.caches[height%chain.RecentBlockCount]
 	if *slot == nil || (*slot).height != height {
 		cache := &heightCache{height: height}
-		cache.batchPages.capacity = maxCachedPages
-		cache.receiptPages.capacity = maxCachedPages
+		cache.batchPages.otherPages.capacity = maxCachedPages
+		cache.receiptPages.otherPages.capacity = maxCachedPages
 		cache.messages.capacity = maxCachedMessages
 		*slot = cache
 	}

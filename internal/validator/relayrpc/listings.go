@@ -3,10 +3,12 @@ package relayrpc
 import (
 	"cmp"
 	"context"
+	"sync"
 
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/validator/chain"
@@ -23,18 +25,35 @@ func newPageKey(start *proofrelayv1.BatchPosition, limit uint32) pageKey {
 	}
 }
 
+// pageCache holds the pages of one listing at one height.
+type pageCache[Page any] struct {
+	// defaultPage is what every WaitForListings request gets at once, so no other page may displace it.
+	defaultPage *Page
+	defaultOnce sync.Once
+	otherPages  memoTable[pageKey, *Page]
+}
+
+func (c *pageCache[Page]) getPage(ctx context.Context, block *chain.PublishedBlock, key pageKey, buildPage func(*chain.PublishedBlock, pageKey) *Page) (*connect.Response[Page], error) {
+	if key == newPageKey(nil, 0) {
+		c.defaultOnce.Do(func() { c.defaultPage = buildPage(block, key) })
+		return connect.NewResponse(c.defaultPage), nil
+	}
+	if err := admission.BeginBuild(ctx); err != nil {
+		return nil, err
+	}
+	page, err := c.otherPages.getOrCompute(key, func() (*Page, error) { return buildPage(block, key), nil })
+	return connect.NewResponse(page), err
+}
+
 // ListOutgoingBatches implements RelayService.
-func (s *service) ListOutgoingBatches(_ context.Context, request *connect.Request[proofrelayv1.ListOutgoingBatchesRequest]) (*connect.Response[proofrelayv1.ListOutgoingBatchesResponse], error) {
+func (s *service) ListOutgoingBatches(ctx context.Context, request *connect.Request[proofrelayv1.ListOutgoingBatchesRequest]) (*connect.Response[proofrelayv1.ListOutgoingBatchesResponse], error) {
 	block, err := s.findBlock(request.Msg.Height)
 	if err != nil {
 		return nil, err
 	}
 	key := newPageKey(request.Msg.Start, request.Msg.Limit)
 	key.minSourceHeight = request.Msg.MinSourceHeight
-	page, err := s.caches.getCache(block.Height).batchPages.getOrCompute(key, func() (*proofrelayv1.ListOutgoingBatchesResponse, error) {
-		return buildBatchPage(block, key), nil
-	})
-	return connect.NewResponse(page), err
+	return s.caches.getCache(block.Height).batchPages.getPage(ctx, block, key, buildBatchPage)
 }
 
 func buildBatchPage(block *chain.PublishedBlock, key pageKey) *proofrelayv1.ListOutgoingBatchesResponse {
@@ -64,16 +83,13 @@ func buildBatchPage(block *chain.PublishedBlock, key pageKey) *proofrelayv1.List
 }
 
 // ListReceipts implements RelayService.
-func (s *service) ListReceipts(_ context.Context, request *connect.Request[proofrelayv1.ListReceiptsRequest]) (*connect.Response[proofrelayv1.ListReceiptsResponse], error) {
+func (s *service) ListReceipts(ctx context.Context, request *connect.Request[proofrelayv1.ListReceiptsRequest]) (*connect.Response[proofrelayv1.ListReceiptsResponse], error) {
 	block, err := s.findBlock(request.Msg.Height)
 	if err != nil {
 		return nil, err
 	}
 	key := newPageKey(request.Msg.Start, request.Msg.Limit)
-	page, err := s.caches.getCache(block.Height).receiptPages.getOrCompute(key, func() (*proofrelayv1.ListReceiptsResponse, error) {
-		return buildReceiptPage(block, key), nil
-	})
-	return connect.NewResponse(page), err
+	return s.caches.getCache(block.Height).receiptPages.getPage(ctx, block, key, buildReceiptPage)
 }
 
 func buildReceiptPage(block *chain.PublishedBlock, key pageKey) *proofrelayv1.ListReceiptsResponse {

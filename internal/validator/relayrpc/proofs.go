@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/ledger"
@@ -15,9 +16,12 @@ import (
 )
 
 // GetRelayMessages implements RelayService.
-func (s *service) GetRelayMessages(_ context.Context, request *connect.Request[proofrelayv1.GetRelayMessagesRequest]) (*connect.Response[proofrelayv1.GetRelayMessagesResponse], error) {
+func (s *service) GetRelayMessages(ctx context.Context, request *connect.Request[proofrelayv1.GetRelayMessagesRequest]) (*connect.Response[proofrelayv1.GetRelayMessagesResponse], error) {
 	keys, err := relayapi.ParseKeys(request.Msg)
 	if err != nil {
+		return nil, err
+	}
+	if err := admission.BeginBuild(ctx); err != nil {
 		return nil, err
 	}
 	block, err := s.findBlock(request.Msg.Height)
