@@ -68,6 +68,12 @@ func (l *Ledger) VerifyHeaderForRelay(
 	return header, nil
 }
 
+// VerifyHeaderSignatures is VerifyHeader without asking other endpoints, so retired keys can pass it. The caller must
+// have a quorum confirm the header's hash.
+func (l *Ledger) VerifyHeaderSignatures(ctx context.Context, endpoint *Endpoint, encoded []byte) (*lightclient.Header, error) {
+	return l.verifySignatures(ctx, endpoint, encoded)
+}
+
 // GetValidators returns the set that signed header, which this Ledger must have verified.
 func (l *Ledger) GetValidators(header *lightclient.Header) protocol.ValidatorSet {
 	return l.tracker.FindSet(header.ValidatorsHash())

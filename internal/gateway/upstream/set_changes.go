@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,7 @@ func (s *Source) DownloadSetChanges(ctx context.Context, tip *lightclient.Header
 		return s.listSetChanges(ctx, endpoint, tip.Height())
 	}
 	endpointsByDigest := make(map[protocol.Hash][]*client.Endpoint)
+	var lastFailure error
 	for response := range endpoints.AskAll(ctx, s.Endpoints(), send) {
 		var digest, chainHash protocol.Hash
 		for _, change := range response.Value {
@@ -31,6 +33,7 @@ func (s *Source) DownloadSetChanges(ctx context.Context, tip *lightclient.Header
 			chainHash = change.ExtendSetChain(chainHash)
 		}
 		if response.Err != nil || chainHash != tip.Trailer.SetChainHash {
+			lastFailure = cmp.Or(response.Err, lastFailure)
 			continue
 		}
 		endpointsByDigest[digest] = append(endpointsByDigest[digest], response.Endpoint)
@@ -38,7 +41,8 @@ func (s *Source) DownloadSetChanges(ctx context.Context, tip *lightclient.Header
 			return response.Value, nil
 		}
 	}
-	return nil, fmt.Errorf("too few endpoints agree on the validator set changes up to height %d", tip.Height())
+	return nil, errors.Join(
+		fmt.Errorf("too few endpoints agree on the validator set changes up to height %d", tip.Height()), lastFailure)
 }
 
 func (s *Source) listSetChanges(
@@ -74,13 +78,14 @@ func (s *Source) listSetChanges(
 	}
 }
 
-// verifySetChange only decodes a change from before the set in the network file, whose signers are unknown.
+// verifySetChange checks only signatures. The quorum that lists a change confirms its hash, and may have pruned its
+// block. A change from before the set in the network file, whose signers are unknown, is only decoded.
 func (s *Source) verifySetChange(
 	ctx context.Context,
 	endpoint *client.Endpoint,
 	encoded []byte,
 ) (*lightclient.Header, error) {
-	change, err := s.VerifyHeader(ctx, endpoint, encoded)
+	change, err := s.VerifyHeaderSignatures(ctx, endpoint, encoded)
 	if errors.Is(err, lightclient.ErrUntrustedValidators) {
 		return lightclient.DecodeHeader(encoded)
 	}

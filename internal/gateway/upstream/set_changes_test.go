@@ -1,0 +1,84 @@
+package upstream
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// prunedValidator has only the tip and the set changes of ledger.
+type prunedValidator struct {
+	proofrelayv1connect.UnimplementedLedgerServiceHandler
+	ledger *ledgertest.Ledger
+}
+
+func (v prunedValidator) WaitForBlock(
+	context.Context, *connect.Request[proofrelayv1.WaitForBlockRequest],
+) (*connect.Response[proofrelayv1.WaitForBlockResponse], error) {
+	return connect.NewResponse(&proofrelayv1.WaitForBlockResponse{Height: v.ledger.Height()}), nil
+}
+
+func (v prunedValidator) GetHeader(
+	_ context.Context, request *connect.Request[proofrelayv1.GetHeaderRequest],
+) (*connect.Response[proofrelayv1.GetHeaderResponse], error) {
+	if request.Msg.GetHeight() != 0 {
+		return nil, connect.NewError(connect.CodeOutOfRange, client.ErrHistoryPruned)
+	}
+	return connect.NewResponse(&proofrelayv1.GetHeaderResponse{Header: v.ledger.GetBlock(v.ledger.Height()).Header.Encode()}), nil
+}
+
+func (v prunedValidator) ListValidatorSetChanges(
+	_ context.Context, request *connect.Request[proofrelayv1.ListValidatorSetChangesRequest],
+) (*connect.Response[proofrelayv1.ListValidatorSetChangesResponse], error) {
+	page := new(proofrelayv1.ListValidatorSetChangesResponse)
+	for height := request.Msg.GetAfterHeight() + 1; height <= v.ledger.Height(); height++ {
+		if header := v.ledger.GetBlock(height).Header; header.ChangesValidators() {
+			page.Headers = append(page.Headers, header.Encode())
+		}
+	}
+	return connect.NewResponse(page), nil
+}
+
+// openSource returns a Source of Kestrel, each of whose validators answers as service does.
+func openSource(t *testing.T, pair *ledgertest.Pair, service proofrelayv1connect.LedgerServiceHandler) *Source {
+	_, handler := proofrelayv1connect.NewLedgerServiceHandler(service)
+	var urls []string
+	for range 4 {
+		server := httptest.NewUnstartedServer(handler)
+		server.Config.Protocols = new(http.Protocols)
+		server.Config.Protocols.SetHTTP1(true)
+		server.Config.Protocols.SetUnencryptedHTTP2(true)
+		server.Start()
+		t.Cleanup(server.Close)
+		urls = append(urls, server.URL)
+	}
+	sdk, err := client.New(networkfile.Build(pair.Genesis, map[string][]string{"kestrel": urls, "osprey": urls}))
+	require.NoError(t, err)
+	t.Cleanup(sdk.Close)
+	return NewSource(t.Context(), sdk.Ledgers()[0], nil)
+}
+
+func TestSetChangesOfRetiredSetsNeedNoRetainedBlock(t *testing.T) {
+	pair := ledgertest.NewPair(t, ledgertest.Options{})
+	kestrel := pair.Kestrel
+	for _, firstIndex := range []int{4, 8} {
+		kestrel.CommitGovernance(protocol.Governance{Action: protocol.ActionUpdateValidators, Validators: kestrel.DeriveValidators(firstIndex, 4)})
+		kestrel.CommitEmptyBlocks(2)
+	}
+	source := openSource(t, pair, prunedValidator{ledger: kestrel})
+
+	changes, err := source.DownloadSetChanges(t.Context(), kestrel.GetBlock(kestrel.Height()).Header)
+	require.NoError(t, err)
+	require.Len(t, changes, 2)
+}
