@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +16,9 @@ import (
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
+
+// announcementTimeout bounds the wait for a late block after one that executed a governance operation.
+const announcementTimeout = time.Minute
 
 // governanceState is what a proposal needs to know about a ledger, verified at Height.
 type governanceState struct {
@@ -26,6 +31,32 @@ type governanceState struct {
 	Parameters governedParameters `json:"parameters"`
 	// Validators signs the next height.
 	Validators protocol.ValidatorSet `json:"validators"`
+
+	summary *protocol.BlockSummary
+}
+
+// hasEffectOf reports whether the sequence of operation is used, and s is what operation would leave. No state shows
+// who received a listed supply.
+func (s governanceState) hasEffectOf(operation *protocol.Governance) bool {
+	if s.Sequence <= operation.Sequence {
+		return false
+	}
+	switch operation.Action {
+	case protocol.ActionUpdateValidators:
+		return slices.Equal(s.Validators, operation.Validators)
+	case protocol.ActionRecoverClient:
+		return !s.ClientFrozen && s.summary.ClientHeight >= operation.Height &&
+			s.summary.ClientValidatorsHash == lightclient.HashValidators(operation.Validators)
+	case protocol.ActionFreezeClient:
+		return s.ClientFrozen
+	case protocol.ActionUpgrade:
+		return s.ProtocolVersion >= operation.Version
+	case protocol.ActionUpdateLimits:
+		return s.Parameters.Limits == operation.Limits
+	default:
+		return operation.Supply.IsZero() && slices.ContainsFunc(s.Parameters.Denoms,
+			func(denom protocol.DenomStatus) bool { return denom.DenomParameters == operation.Denom })
+	}
 }
 
 type governedParameters struct {
@@ -69,8 +100,42 @@ func writeValidators(output io.Writer, validators protocol.ValidatorSet) {
 	fmt.Fprintln(output, "validators hash", lightclient.HashValidators(validators))
 }
 
+// queryAnnouncedSummary is GetSummary for a tip whose header names the validators that its summary's governance
+// operations have left. Block h executes a set change, but only header h+1 announces it.
+func queryAnnouncedSummary(ctx context.Context, ledger *client.Ledger) (*lightclient.Header, *protocol.BlockSummary, error) {
+	for {
+		header, summary, err := ledger.GetSummary(ctx)
+		if err != nil || summary.GovernanceSequence == 0 {
+			return header, summary, err
+		}
+		if isExecuting, err := executesGovernance(ctx, ledger, header.Height()); err != nil || !isExecuting {
+			return header, summary, err
+		}
+		waitCtx, cancel := context.WithTimeout(ctx, announcementTimeout+ledger.Schedule().BlockInterval)
+		_, err = ledger.WaitForBlock(waitCtx, header.Height())
+		cancel()
+		if err != nil {
+			return nil, nil, fmt.Errorf("block %d of %s may have changed the validators, and only the next block shows them: %w",
+				header.Height(), ledger.ID(), err)
+		}
+	}
+}
+
+func executesGovernance(ctx context.Context, ledger *client.Ledger, height uint64) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, announcementTimeout)
+	defer cancel()
+	isGovernance := func(entry protocol.IncludedTransaction) bool { return entry.Kind == protocol.OperationGovernance }
+	for block, err := range ledger.FollowEvents(ctx, height, protocol.EventTransactionsIncluded) {
+		return err == nil && slices.ContainsFunc(block.Events, func(event protocol.Event) bool {
+			included, ok := event.(*protocol.TransactionsIncluded)
+			return ok && slices.ContainsFunc(included.Transactions, isGovernance)
+		}), err
+	}
+	return false, ctx.Err()
+}
+
 func queryGovernanceState(ctx context.Context, ledger *client.Ledger) (governanceState, error) {
-	header, summary, err := ledger.GetSummary(ctx)
+	header, summary, err := queryAnnouncedSummary(ctx, ledger)
 	if err != nil {
 		return governanceState{}, err
 	}
@@ -95,6 +160,7 @@ func queryGovernanceState(ctx context.Context, ledger *client.Ledger) (governanc
 		ClientFrozen:    summary.ClientFrozen,
 		Parameters:      governedParameters{Limits: parameters.Limits, Denoms: denoms},
 		Validators:      validators,
+		summary:         summary,
 	}, err
 }
 
@@ -192,10 +258,7 @@ func (a *application) newExecuteCommand() *cobra.Command {
 				return err
 			}
 			return wait.runWithTimeout(command.Context(), func(ctx context.Context) error {
-				if err := checkProposalNetwork(ctx, ledger, approved); err != nil {
-					return err
-				}
-				return a.executeProposal(ctx, ledger, &approved.operation)
+				return a.executeProposal(ctx, ledger, approved)
 			})
 		},
 	}
@@ -203,30 +266,62 @@ func (a *application) newExecuteCommand() *cobra.Command {
 	return command
 }
 
-// checkProposalNetwork names the cause where the ledger could only say that the signatures do not match.
-func checkProposalNetwork(ctx context.Context, ledger *client.Ledger, approved *proposal) error {
+// submitProposal returns the status of its own transaction or, if the proposal is in effect without that, a nil status
+// and the state that shows it.
+func (a *application) submitProposal(
+	ctx context.Context, ledger *client.Ledger, approved *proposal,
+) (_ *client.Status, host governanceState, err error) {
+	// For another network or version, the ledger could only say that the signatures do not match.
 	networkID := ledger.Identity().NetworkID
 	if !approved.NetworkID.IsZero() && !networkID.IsZero() && approved.NetworkID != networkID {
-		return protocol.Rejectf(protocol.CodeWrongNetwork, "network_id", approved.NetworkID, "the network file has %s",
-			networkID)
+		return nil, host, protocol.Rejectf(protocol.CodeWrongNetwork, "network_id", approved.NetworkID,
+			"the network file has %s", networkID)
 	}
-	version, err := ledger.GetProtocolVersion(ctx)
-	if err == nil && version != approved.ProtocolVersion {
-		return protocol.Rejectf(protocol.CodeObsoleteVersion, "protocol_version", approved.ProtocolVersion,
+	operation := &approved.operation
+	if host, err = queryGovernanceState(ctx, ledger); err != nil || host.hasEffectOf(operation) {
+		return nil, host, err
+	}
+	if host.ProtocolVersion != approved.ProtocolVersion {
+		return nil, host, protocol.Rejectf(protocol.CodeObsoleteVersion, "protocol_version", approved.ProtocolVersion,
 			"is not the version of ledger %s; propose and approve again", ledger.ID())
 	}
-	return err
+	status, submitErr := a.submitGovernance(ctx, ledger, operation)
+	if code := getExitCode(submitErr); code != exitRejected && code != exitNotIncluded {
+		return status, host, submitErr
+	}
+	// The transaction of an interrupted run, or of another operator, may have executed first.
+	host, err = queryGovernanceState(ctx, ledger)
+	if err == nil && operation.Action == protocol.ActionUpgrade && host.Sequence > operation.Sequence {
+		if _, err = ledger.WaitForBlock(ctx, host.Height); err == nil {
+			host, err = queryGovernanceState(ctx, ledger)
+		}
+	}
+	switch {
+	case err != nil || host.hasEffectOf(operation):
+		return nil, host, err
+	case host.Sequence > operation.Sequence:
+		return nil, host, fmt.Errorf("%w; this or another proposal has used the sequence: see proofrelay governance show", submitErr)
+	default:
+		return nil, host, submitErr
+	}
 }
 
-func (a *application) executeProposal(
-	ctx context.Context, ledger *client.Ledger, operation *protocol.Governance,
-) error {
-	if operation.Action == protocol.ActionUpdateValidators {
-		return a.updateValidators(ctx, ledger, operation)
-	}
-	status, err := a.submitGovernance(ctx, ledger, operation)
-	if err != nil {
+// executeProposal can be repeated after an interruption.
+func (a *application) executeProposal(ctx context.Context, ledger *client.Ledger, approved *proposal) error {
+	operation := &approved.operation
+	status, host, err := a.submitProposal(ctx, ledger, approved)
+	changesValidators := operation.Action == protocol.ActionUpdateValidators
+	switch {
+	case err != nil:
 		return err
+	case changesValidators && status != nil:
+		return a.waitForSetChange(ctx, ledger, status.Included.Height+1)
+	case changesValidators:
+		a.printProgress("%s already has the proposed validator set", ledger.ID())
+		return a.waitForSetChange(ctx, ledger, host.Height)
+	case status == nil:
+		a.printProgress("The proposal is already in effect on %s", ledger.ID())
+		return a.printReport(host)
 	}
 	switch name := operation.Denom.Name; {
 	case operation.Action == protocol.ActionUpgrade && operation.Height == 0:

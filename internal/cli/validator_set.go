@@ -86,34 +86,34 @@ func parseValidator(text string) (validator protocol.Validator, err error) {
 	return validator, err
 }
 
-// updateValidators can be repeated after an interruption: it then only waits for the counterparty.
-func (a *application) updateValidators(
-	ctx context.Context, ledger *client.Ledger, operation *protocol.Governance,
-) error {
-	host, err := queryGovernanceState(ctx, ledger)
-	if err != nil {
+// waitForSetChange returns once the new set has signed a block, and the counterparty's light client has passed the
+// change. The header at announcedHeight, or an earlier one, announces it.
+func (a *application) waitForSetChange(ctx context.Context, ledger *client.Ledger, announcedHeight uint64) error {
+	a.printProgress("Waiting for the new validators to sign a block. Keep the retired ones running until then.")
+	if _, err := ledger.WaitForBlock(ctx, announcedHeight); err != nil {
 		return err
 	}
-	if host.Sequence > operation.Sequence && slices.Equal(host.Validators, operation.Validators) {
-		a.printProgress("%s already has the proposed validator set", ledger.ID())
-		// The trusted hash shows nothing: the same set may also precede a retired one.
-		return a.waitForLightClient(ctx, ledger.Counterparty(), func(summary *protocol.BlockSummary) bool {
-			return summary.ClientHeight > host.Height
-		})
-	}
-	status, err := a.submitGovernance(ctx, ledger, operation)
-	if err != nil {
-		return err
-	}
-	// The header after the executing block announces the new set, and a light client cannot skip it.
-	return a.waitForLightClient(ctx, ledger.Counterparty(), func(summary *protocol.BlockSummary) bool {
-		return summary.ClientHeight > status.Included.Height
-	})
+	return a.waitForLightClient(ctx, ledger.Counterparty(), announcedHeight)
 }
 
-func (a *application) waitForLightClient(
-	ctx context.Context, host *client.Ledger, hasPassed func(*protocol.BlockSummary) bool,
-) error {
+// checkClientState fails unless the light client in summary holds a block of ledger, and trusts the set that follows it.
+func checkClientState(ctx context.Context, ledger *client.Ledger, summary *protocol.BlockSummary) error {
+	tip, err := ledger.GetTip(ctx)
+	if err != nil {
+		return err
+	}
+	if summary.ClientHeight > tip.Height() {
+		return fmt.Errorf("its light client is at height %d, but %s is at height %d", summary.ClientHeight, ledger.ID(), tip.Height())
+	}
+	header, err := ledger.GetHeader(ctx, summary.ClientHeight)
+	if err == nil && header.NextValidatorsHash() != summary.ClientValidatorsHash {
+		return fmt.Errorf("its light client trusts validators hash %s after height %d, expected %s",
+			summary.ClientValidatorsHash, summary.ClientHeight, header.NextValidatorsHash())
+	}
+	return err
+}
+
+func (a *application) waitForLightClient(ctx context.Context, host *client.Ledger, announcedHeight uint64) error {
 	a.printProgress("Waiting for a relayer to prove the change to %s. Keep the retired keys secret until then.", host.ID())
 	tip, err := host.WaitForBlock(ctx, 0)
 	if err != nil {
@@ -131,9 +131,15 @@ func (a *application) waitForLightClient(
 			if err := checkNotFrozen(host, summary); err != nil {
 				return err
 			}
-			if hasPassed(summary) {
-				return a.printReport(setChangeReport{newLightClientReport(host, summary)})
+			// The trusted hash alone shows nothing: the same set may also precede a retired one.
+			if summary.ClientHeight < announcedHeight {
+				continue
 			}
+			if err := checkClientState(ctx, host.Counterparty(), summary); err != nil {
+				a.printProgress("Still waiting for %s: %v", host.ID(), err)
+				continue
+			}
+			return a.printReport(setChangeReport{newLightClientReport(host, summary)})
 		}
 	}
 	return ctx.Err()
