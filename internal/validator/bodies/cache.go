@@ -135,11 +135,7 @@ func (c *Cache) writeAhead(reference protocol.BodyReference, body []byte) {
 	_ = c.store.PutBody(reference.Digest, body)
 }
 
-// MakeDurable writes and syncs every body of block, and returns their digests in block order. From
-// then on peers can fetch them.
-func (c *Cache) MakeDurable(block *ledger.Block) ([]protocol.Hash, error) {
-	var digests []protocol.Hash
-	var encodedBodies [][]byte
+func listBodies(block *ledger.Block) (digests []protocol.Hash, encodedBodies [][]byte) {
 	for _, relay := range block.Relays {
 		if relay.Body != nil {
 			digests = append(digests, relay.Body.Reference.Digest)
@@ -150,6 +146,18 @@ func (c *Cache) MakeDurable(block *ledger.Block) ([]protocol.Hash, error) {
 		digests = append(digests, bundle.Reference.Digest)
 		encodedBodies = append(encodedBodies, bundle.Body)
 	}
+	return digests, encodedBodies
+}
+
+// RestoreBodies is MakeDurable for a block that is already in the log. It writes only what the store has lost.
+func (c *Cache) RestoreBodies(block *ledger.Block) error {
+	return c.store.RestoreBodies(listBodies(block))
+}
+
+// MakeDurable writes and syncs every body of block, and returns their digests in block order. From
+// then on peers can fetch them.
+func (c *Cache) MakeDurable(block *ledger.Block) ([]protocol.Hash, error) {
+	digests, encodedBodies := listBodies(block)
 	for index, digest := range digests {
 		if err := c.store.PutBody(digest, encodedBodies[index]); err != nil {
 			return nil, fmt.Errorf("write body %s: %w", digest, err)

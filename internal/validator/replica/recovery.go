@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/validator/bodies"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/store"
 	"github.com/proofrelay/proofrelay/lightclient"
@@ -86,11 +87,27 @@ func (r *Replica) replayBlock(ctx context.Context, height uint64) error {
 	}
 	proposal := consensus.Proposal{Height: height, Items: logged.Items}
 	copy(proposal.Proposer[:], logged.Proposer)
-	executed, err := r.executeDecision(ctx, proposal)
+	executed, err := r.executeLoggedBlock(ctx, proposal)
+	if err == nil {
+		err = r.options.Bodies.RestoreBodies(executed.block)
+	}
 	if err != nil {
 		return err
 	}
 	return r.publishBlock(logged, executed)
+}
+
+// executeLoggedBlock gives up on a lost body only after an attempt with two thirds of the other validators connected.
+func (r *Replica) executeLoggedBlock(ctx context.Context, proposal consensus.Proposal) (*execution, error) {
+	for {
+		peerCount := len(r.options.Mesh.ConnectedPeers())
+		executed, err := r.executeDecision(ctx, proposal)
+		if !errors.Is(err, bodies.ErrUnavailable) || ctx.Err() != nil || 3*peerCount >= 2*(len(r.state.Validators())-1) {
+			return executed, err
+		}
+		r.options.Logger.Warn("a stored body is lost; waiting for peers that have it", "height", proposal.Height,
+			"connected_peers", peerCount, "error", err)
+	}
 }
 
 // InstallSnapshot replaces the log and the state with a state that is verified against header.

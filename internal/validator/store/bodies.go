@@ -28,3 +28,13 @@ func (s *Store) SyncBodies(digests []protocol.Hash) error {
 	defer s.metrics.bodySync.ObserveSince(time.Now())
 	return s.runOperation(func() error { return s.bodies.Sync(digests) })
 }
+
+// RestoreBodies durably stores those bodies of a logged block whose files are lost or damaged. digests and bodies
+// are parallel.
+func (s *Store) RestoreBodies(digests []protocol.Hash, bodies [][]byte) error {
+	return s.runOperation(func() error {
+		s.appendMutex.Lock() // No segment expires meanwhile.
+		defer s.appendMutex.Unlock()
+		return s.bodies.Restore(digests, bodies)
+	})
+}

@@ -14,6 +14,7 @@ package bodystore
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
@@ -107,6 +108,11 @@ func (s *Store) Get(digest Digest) ([]byte, error) {
 	if body, err := s.readLiveBody(digest); !errors.Is(err, disk.ErrNotFound) {
 		return body, err
 	}
+	return s.readFinalizedBody(digest)
+}
+
+// readFinalizedBody needs s.removalMutex.
+func (s *Store) readFinalizedBody(digest Digest) ([]byte, error) {
 	s.mutex.Lock()
 	recovered, isRecovered := s.replayLocations[digest]
 	s.mutex.Unlock()
@@ -116,11 +122,15 @@ func (s *Store) Get(digest Digest) ([]byte, error) {
 			return body, err
 		}
 	}
-	id, record, err := s.findLocation(digest)
-	if err != nil {
-		return nil, fmt.Errorf("body %s: %w", digest, err)
+	locations, err := s.listLocations(digest)
+	// The location of a lost copy remains, and may sort after that of its replacement.
+	for _, stored := range slices.Backward(locations) {
+		var body []byte
+		if body, err = s.readRecord(stored.segment, stored.record); !errors.Is(err, disk.ErrCorrupt) {
+			return body, err
+		}
 	}
-	return s.readRecord(id, record)
+	return nil, fmt.Errorf("body %s: %w", digest, err)
 }
 
 func (s *Store) readLiveBody(digest Digest) ([]byte, error) {

@@ -1,6 +1,7 @@
 package bodystore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -45,23 +46,22 @@ func setLocation(batch disk.Batch, id segmentID, record disk.Record) {
 	batch.Set(id.encodeLocationKey(record.Key), disk.AppendIntegers(nil, record.Offset, record.Length))
 }
 
-// findLocation returns the newest location of a finalized body, or disk.ErrNotFound.
-func (s *Store) findLocation(digest Digest) (segmentID, disk.Record, error) {
-	var id segmentID
-	record := disk.Record{Key: digest}
-	found := false
-	start := id.encodeLocationKey(digest)
+// listLocations returns the locations of a finalized body, oldest first, or disk.ErrNotFound.
+func (s *Store) listLocations(digest Digest) (locations []location, _ error) {
+	start := segmentID{}.encodeLocationKey(digest)
 	end := segmentID{expiryHeight: math.MaxUint64}.encodeLocationKey(digest)
 	err := s.disk.Scan(start, end, func(key, value []byte) (bool, error) {
-		found = true
-		return true, errors.Join(
-			disk.DecodeIntegers(key[1+len(digest):], &id.expiryHeight, &id.sequence),
-			disk.DecodeIntegers(value, &record.Offset, &record.Length))
+		stored := location{record: disk.Record{Key: digest}}
+		err := errors.Join(
+			disk.DecodeIntegers(key[1+len(digest):], &stored.segment.expiryHeight, &stored.segment.sequence),
+			disk.DecodeIntegers(value, &stored.record.Offset, &stored.record.Length))
+		locations = append(locations, stored)
+		return true, err
 	})
-	if err == nil && !found {
-		err = disk.ErrNotFound
+	if err != nil || len(locations) == 0 {
+		return nil, cmp.Or(err, disk.ErrNotFound)
 	}
-	return id, record, err
+	return locations, nil
 }
 
 // liveSegment is a segment that has not been archived.
