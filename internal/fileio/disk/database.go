@@ -61,6 +61,9 @@ func DecodeIntegers(data []byte, integers ...*uint64) error {
 }
 
 func (d *Disk) openDatabase(tuners []func(*pebble.Options)) (err error) {
+	if err := checkContinuity(d.fs, d.resolvePath(databaseDirectory)); err != nil {
+		return err
+	}
 	options := &pebble.Options{
 		FS:                          markerOrderingFS{d.fs},
 		WALDir:                      pebble.MakeStoreRelativePath(d.fs, logDirectory),

@@ -95,6 +95,10 @@ func OpenPair(filesystem vfs.FS, directory string, route protocol.Route, logger 
 func openIndex(filesystem vfs.FS, directory string, route protocol.Route, logger *slog.Logger) (*Index, error) {
 	directory = filesystem.PathJoin(directory, route.SourceID)
 	database, err := disk.Open(filesystem, directory, logger, tuneDatabase)
+	if errors.Is(err, disk.ErrCorrupt) || pebble.IsCorruptionError(err) {
+		return nil, fmt.Errorf("%w; move %s aside, restore its backup if there is one, and start again: "+
+			"the gateway then copies the blocks that its upstreams retain", err, directory)
+	}
 	if err != nil {
 		return nil, err
 	}
