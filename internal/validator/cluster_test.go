@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -144,6 +145,13 @@ func buildValidatorSet(t *testing.T, nodes []*testNode) protocol.ValidatorSet {
 	set, err := protocol.NewValidatorSet(members)
 	require.NoError(t, err)
 	return set
+}
+
+// selectPeers returns the entries of peers that belong to nodes.
+func selectPeers(peers []config.Peer, nodes ...*testNode) []config.Peer {
+	return slices.DeleteFunc(slices.Clone(peers), func(peer config.Peer) bool {
+		return !slices.ContainsFunc(nodes, func(node *testNode) bool { return node.key.PublicKey() == peer.PublicKey })
+	})
 }
 
 // executeOperation returns the height of the block that executed operation.

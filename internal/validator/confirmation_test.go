@@ -37,11 +37,14 @@ func TestWipedValidatorRestoresNoForgedSnapshot(t *testing.T) {
 	byzantine.config.Peers = slices.DeleteFunc(byzantine.config.Peers, func(peer config.Peer) bool {
 		return peer.PublicKey != retired.key.PublicKey() && peer.PublicKey != wiped.key.PublicKey()
 	})
+	retiredPeers := retired.config.Peers
+	retired.config.Peers = selectPeers(retiredPeers, byzantine)
 	startNodes(retired, byzantine)
 	waitForHeight(1, retired, byzantine)
 	waitForHeight(c.updateValidators(c.nodes[:1], c.nodes[1:2])+100, byzantine)
 	stopNodes(retired, byzantine)
 	retired.wipeData()
+	retired.config.Peers = retiredPeers
 	byzantine.config.HistoryRetention.Duration = 0
 
 	c.connectClient(retired.config.GenesisFile, buildValidatorSet(t, c.nodes[:1]))
@@ -65,7 +68,7 @@ func TestWipedValidatorRestoresNoForgedSnapshot(t *testing.T) {
 	stopNodes(wiped)
 	wiped.wipeData()
 	startNodes(byzantine)
-	waitForHeight(reference.ValidUntilHeight, byzantine)
+	waitForLog(byzantine, "recovered ledger state")
 	startNodes(wiped)
 	waitForLog(wiped, "restored snapshot")
 

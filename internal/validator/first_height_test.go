@@ -97,6 +97,9 @@ func TestNewValidatorWipedAtItsFirstHeightDoesNotSignAgain(t *testing.T) {
 	c := createCluster(t, options)
 	members := c.nodes[:2]
 	node := c.nodes[2]
+	for _, member := range members {
+		member.config.Peers = selectPeers(member.config.Peers, c.nodes[:3]...)
+	}
 	startNodes(members...)
 	waitForHeight(1, members...)
 	firstHeight := c.updateValidators(members, c.nodes[:3]) + 2
@@ -107,4 +110,31 @@ func TestNewValidatorWipedAtItsFirstHeightDoesNotSignAgain(t *testing.T) {
 	startNodes(node)
 	node.waitForVote(firstHeight)
 	node.requireRefusalAfterWipe()
+}
+
+func TestLateFirstStartEndsAStall(t *testing.T) {
+	t.Parallel()
+	c := createCluster(t, defaultCluster)
+	startNodes(c.nodes[:3]...)
+	waitForHeight(3, c.nodes[:3]...)
+	stopNodes(c.nodes[2])
+	// The wiped validator must keep waiting, although its signing state is as empty as that of the late one.
+	c.nodes[2].wipeData()
+	startNodes(c.nodes[2:]...)
+	waitForLog(c.nodes[3], signer.DecisionResumed)
+	waitForLog(c.nodes[2], signer.DecisionFencePassed)
+	c.requireVoting(c.nodes[3], c.nodes[0])
+}
+
+// The two peers in the wiped validator's quorum have lost their records of its first signing state, but not its votes.
+func TestWipedValidatorIsNotNewAfterItsPeersLostTheirRecords(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, defaultCluster)
+	c.requireVoting(c.nodes[0], c.nodes[3])
+	stopNodes(c.nodes...)
+	for _, node := range c.nodes[1:3] {
+		require.NoError(t, os.Remove(filepath.Join(node.config.DataDirectory, "peer-signing-states")))
+	}
+	startNodes(c.nodes[1:3]...)
+	c.nodes[0].requireRefusalAfterWipe()
 }

@@ -31,14 +31,8 @@ func (n *node) followLedger(ctx context.Context) error {
 	if err := n.replica.RecoverState(ctx); err != nil {
 		return n.store.AddRecoveryStep(err)
 	}
-	var peerKeys []protocol.PublicKey
-	for _, configured := range n.config.Peers {
-		if configured.PublicKey != n.key.PublicKey() {
-			peerKeys = append(peerKeys, configured.PublicKey)
-		}
-	}
 	syncer := catchup.NewSyncer(catchup.Options{
-		Genesis: n.genesis, Mesh: n.mesh, Peers: peerKeys, TrustedHeader: n.options.TrustedHeader,
+		Genesis: n.genesis, Mesh: n.mesh, Peers: n.listPeerKeys(), TrustedHeader: n.options.TrustedHeader,
 		Chain: n.chain, Store: n.store, Replica: n.replica, Logger: n.logger,
 	})
 	for {
@@ -51,6 +45,16 @@ func (n *node) followLedger(ctx context.Context) error {
 		}
 		n.logger.Warn("left consensus to catch up", "reason", err)
 	}
+}
+
+// listPeerKeys returns the keys of the configured peers, without the local one.
+func (n *node) listPeerKeys() (peerKeys []protocol.PublicKey) {
+	for _, configured := range n.config.Peers {
+		if configured.PublicKey != n.key.PublicKey() {
+			peerKeys = append(peerKeys, configured.PublicKey)
+		}
+	}
+	return peerKeys
 }
 
 // catchUp follows the ledger through peers until the validator is at the tip and may sign.
@@ -95,6 +99,7 @@ func (n *node) evaluateQuorum() (catchup.QuorumStatus, error) {
 	answers := n.monitor.ListResponses()
 	quorum := catchup.NewQuorumStatus(n.genesis.HostIdentity().ChainID(), n.key.PublicKey(), n.signer.StateID(),
 		progress, answers)
+	quorum.Peers = n.listPeerKeys()
 	quorum.CorrectClock(n.clock)
 	if quorum.IsBehind() {
 		n.tip.SetReady(false)

@@ -166,14 +166,14 @@ func TestNeededValidatorWithEmptyDiskResumesOnOverride(t *testing.T) {
 	waitForHeight(height+3, node)
 }
 
-// While the others start, a validator that has never signed is needed for a moment.
+// While the others start, a validator with an empty disk is needed for a moment.
 func TestRestartOfTheLedgerInvitesNoOverride(t *testing.T) {
 	t.Parallel()
-	c := createCluster(t, defaultCluster)
+	c := startCluster(t, defaultCluster)
 	late := c.nodes[3]
-	startNodes(c.nodes[:3]...)
-	waitForHeight(3, c.nodes[:3]...)
+	c.requireVoting(late, c.nodes[0])
 	stopNodes(c.nodes...)
+	late.wipeData()
 	startNodes(c.nodes[1:]...)
 	waitForLog(late, "signer: ")
 	require.True(t, late.log.containsText(string(signer.DecisionFenced)))

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -201,4 +202,19 @@ func TestUnconfiguredPeersAloneDoNotConfirmTheTip(t *testing.T) {
 		syncer.confirmer = &confirmer{Options: &syncer.options, tracker: trust.NewTracker(protocol.LedgerIdentity{}, nil, trust.Roster{})}
 		require.Equal(t, expected, syncer.ConfirmTip(t.Context(), quorum), "peers from index %d", firstPeerIndex)
 	}
+}
+
+func TestPeersOutsideTheLocalSetRevealThatItWasReplaced(t *testing.T) {
+	var peers []protocol.PublicKey
+	for index := 1; index <= 9; index++ {
+		peers = append(peers, getKey(index).PublicKey())
+	}
+	// The keys from index 7 on have no power in the local set.
+	quorum := buildQuorumStatus(idle, idle, idle, idle, idle, farAhead, farAhead, farAhead, farAhead)
+	quorum.Peers = peers
+	require.False(t, quorum.IsBehind(), "a quorum of the local set is at the local height")
+	quorum.responses = slices.Delete(quorum.responses, 1, 3)
+	require.True(t, quorum.IsBehind())
+	quorum.responses = quorum.responses[:len(quorum.responses)-1]
+	require.False(t, quorum.IsBehind(), "three of nine peers may all be dishonest")
 }

@@ -1,6 +1,8 @@
 package catchup
 
 import (
+	"slices"
+
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
 	"github.com/proofrelay/proofrelay/internal/validator/peersync"
@@ -15,6 +17,9 @@ const maxLag = 3
 // QuorumStatus compares the local progress with the fresh answers of peers.
 type QuorumStatus struct {
 	consensus.Progress
+	// Peers has the keys of the configured peers, without the local one. Unlike the validator sets in Progress, it does
+	// not depend on the age of the local data.
+	Peers     []protocol.PublicKey
 	chainID   string
 	localKey  protocol.PublicKey
 	stateID   protocol.Hash
@@ -29,8 +34,21 @@ func NewQuorumStatus(chainID string, localKey protocol.PublicKey, stateID protoc
 }
 
 // IsAtTip reports whether quorums of the next two heights' validators are not ahead of Height.
-func (s QuorumStatus) IsAtTip() bool {
-	return s.hasQuorums(func(response peersync.StatusResponse) bool { return response.Height <= s.Height })
+func (s QuorumStatus) IsAtTip() bool { return s.hasQuorums(s.isNotAhead) }
+
+func (s QuorumStatus) isNotAhead(response peersync.StatusResponse) bool {
+	return response.Height <= s.Height
+}
+
+// includesHonestPeer reports whether the answers of more than a third of Peers satisfy isCounted.
+func (s QuorumStatus) includesHonestPeer(isCounted func(peersync.StatusResponse) bool) bool {
+	var peerCount int
+	for _, response := range s.responses {
+		if isCounted(response) && slices.Contains(s.Peers, response.PublicKey) {
+			peerCount++
+		}
+	}
+	return 3*peerCount > len(s.Peers)
 }
 
 // IsKeyRecorded reports whether those quorums have recorded a signing state of the local key. No
@@ -47,7 +65,13 @@ func (s QuorumStatus) hasQuorums(isCounted func(peersync.StatusResponse) bool) b
 // IsBehind reports whether some honest validator is more than maxLag heights ahead.
 func (s QuorumStatus) IsBehind() bool {
 	isFarAhead := func(response peersync.StatusResponse) bool { return response.Height > s.Height+maxLag }
-	return s.Validators.ExceedsOneThird(s.responses.SumPower(s.Validators, isFarAhead))
+	if s.Validators.ExceedsOneThird(s.responses.SumPower(s.Validators, isFarAhead)) {
+		return true
+	}
+	// The local set may have been replaced, and its successors have no power in it. While a quorum of it is near the
+	// local height, peers with little or no power must not be able to stop the engine.
+	isNear := func(response peersync.StatusResponse) bool { return !isFarAhead(response) }
+	return !s.hasQuorums(isNear) && s.includesHonestPeer(isFarAhead)
 }
 
 // BuildObservation returns the input of the signer's gate. s must satisfy IsAtTip.
@@ -60,6 +84,9 @@ func (s QuorumStatus) BuildObservation() signer.Observation {
 		IsNeeded:      s.Height == 0 || !s.Validators.ExceedsTwoThirds(s.Validators.TotalPower()-idlePower),
 		IsFirstHeight: s.LastValidators.GetPower(s.localKey) == 0,
 		IsFirstState:  s.hasQuorums(func(response peersync.StatusResponse) bool { return response.RequesterStateID == s.stateID }),
+		IsOnlyState: !slices.ContainsFunc(s.responses, func(response peersync.StatusResponse) bool {
+			return !response.RequesterStateID.IsZero() && response.RequesterStateID != s.stateID
+		}),
 	}
 	for _, response := range s.responses {
 		if vote := response.RequesterVote; vote != nil && signer.GetVotePosition(vote).IsAfter(observation.LatestVote) &&

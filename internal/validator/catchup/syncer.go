@@ -15,6 +15,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/validator/bodies"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
@@ -59,6 +61,7 @@ type Syncer struct {
 	// isRebuilding holds from an empty state until a snapshot or the tip. Block sync may start before enough peers have
 	// answered to justify a snapshot, which must not commit the validator to executing the whole history.
 	isRebuilding bool
+	peerWarning  rate.Sometimes
 }
 
 // syncAttempt is what one call of AdvanceChain knows before a download.
@@ -76,6 +79,7 @@ func NewSyncer(options Options) *Syncer {
 		options:      options,
 		failures:     make(map[protocol.PublicKey]sourceFailures),
 		trustedChain: trustedChain{height: options.TrustedHeader.Height, hashes: []protocol.Hash{options.TrustedHeader.Hash}},
+		peerWarning:  rate.Sometimes{Interval: time.Minute},
 	}
 }
 
@@ -197,6 +201,14 @@ func (s *Syncer) confirmDownload(ctx context.Context, attempt syncAttempt, heade
 // set signs, so the keys of that set must not be the only evidence that it is current.
 func (s *Syncer) ConfirmTip(ctx context.Context, quorum QuorumStatus) bool {
 	if !quorum.IsAtTip() || quorum.Height < s.unconfirmedHeight {
+		return false
+	}
+	// Validators with empty or old disks can be a quorum of the set on those disks, although it has been replaced.
+	if len(quorum.Peers) > 0 && !quorum.includesHonestPeer(quorum.isNotAhead) {
+		s.peerWarning.Do(func() {
+			s.options.Logger.Warn("waiting for more than a third of the configured peers to report no higher block",
+				"height", quorum.Height, "configured_peers", len(quorum.Peers))
+		})
 		return false
 	}
 	s.isRebuilding = false

@@ -18,6 +18,8 @@ type Observation struct {
 	IsFirstHeight bool
 	// IsFirstState is set if a quorum has recorded the local signing state as the key's first.
 	IsFirstState bool
+	// IsOnlyState is set if no answer names another signing state of the key.
+	IsOnlyState bool
 }
 
 // SigningDecision is the result of SigningPolicy.EvaluateObservation. Its text is meant for the operator's log.
@@ -43,6 +45,7 @@ type SigningPolicy struct {
 	overrideHeight int64
 	fenceHeight    int64    // 0 until the first observation
 	latestVote     Position // over all observations
+	hasOtherState  bool     // in any observation
 }
 
 // NewSigningPolicy returns the policy of signer. A non-zero overrideHeight is the operator's permission to
@@ -63,6 +66,7 @@ func (p *SigningPolicy) EvaluateObservation(observation Observation) (SigningDec
 		p.latestVote = observation.LatestVote
 		p.fenceHeight = max(p.fenceHeight, p.latestVote.Height)
 	}
+	p.hasOtherState = p.hasOtherState || !observation.IsOnlyState
 	decision := p.selectDecision(observation)
 	if !decision.AllowsSigning() {
 		return decision, nil
@@ -76,7 +80,9 @@ func (p *SigningPolicy) EvaluateObservation(observation Observation) (SigningDec
 
 func (p *SigningPolicy) selectDecision(observation Observation) SigningDecision {
 	local := p.signer.Position()
-	isNewKey := observation.IsFirstHeight && observation.IsFirstState
+	// After its first height the key has had more occasions to sign, and its peers more to lose their records, so a
+	// single contradiction counts. At the first height that would let one Byzantine peer prevent a ledger's start.
+	isNewKey := observation.IsFirstState && (observation.IsFirstHeight || !p.hasOtherState)
 	isUsable := (local != Position{} || isNewKey) && !p.latestVote.IsAfter(local)
 	switch {
 	case observation.Height >= p.fenceHeight:

@@ -161,3 +161,18 @@ func TestLockOutlivesLaterMessagesAndIsDerivedFromVersion1(t *testing.T) {
 	require.NoError(t, signer.SignVote(ledgerID, &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 5, Round: 1}))
 	require.Equal(t, precommit, openSigner(t, directory).LatestLock())
 }
+
+func TestPolicyResumesALateFirstStateUnlessAnyPeerHasContradictedIt(t *testing.T) {
+	late := Observation{Height: 10, IsNeeded: true, IsFirstState: true, IsOnlyState: true}
+	for expected, earlier := range map[SigningDecision]Observation{
+		DecisionResumed:  {Height: 10, IsOnlyState: true},
+		DecisionUnusable: {Height: 10},
+	} {
+		policy := NewSigningPolicy(openSigner(t, t.TempDir()), 0)
+		_, err := policy.EvaluateObservation(earlier)
+		require.NoError(t, err)
+		decision, err := policy.EvaluateObservation(late)
+		require.NoError(t, err)
+		require.Equal(t, expected, decision)
+	}
+}
