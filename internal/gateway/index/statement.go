@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -106,7 +107,11 @@ func (x *Index) ReadStatement(query StatementQuery) (page *StatementPage, err er
 
 // resolveHeights returns the heights that query selects, which may be none.
 func (x *Index) resolveHeights(query StatementQuery) (heights eventlog.HeightRange, err error) {
-	complete, err := x.findCompleteRange(query.Heights.Last)
+	lastHeight, err := x.findLastHeight(query)
+	if err != nil {
+		return heights, err
+	}
+	complete, err := x.findCompleteRange(lastHeight)
 	if err != nil {
 		return heights, err
 	}
@@ -133,6 +138,24 @@ func (x *Index) resolveHeights(query StatementQuery) (heights eventlog.HeightRan
 		}
 	}
 	return heights, nil
+}
+
+// findLastHeight returns query.Heights.Last, or the last height before query.EndTime if that is lower and indexed.
+// Gaps after a period then do not affect it.
+func (x *Index) findLastHeight(query StatementQuery) (uint64, error) {
+	if query.EndTime.IsZero() {
+		return query.Heights.Last, nil
+	}
+	selected := eventlog.HeightRange{First: query.Heights.First, Last: cmp.Or(query.Heights.Last, math.MaxUint64)}
+	for _, indexed := range x.GetRanges().Intersect(selected) {
+		// A block's time is in the next header, which the last block of a range may lack.
+		indexed.Last--
+		endHeight, err := searchHeights(indexed, query.EndTime, x.readStatementTime)
+		if err != nil || (endHeight > indexed.First && endHeight <= indexed.Last) {
+			return endHeight - 1, err
+		}
+	}
+	return query.Heights.Last, nil
 }
 
 // findCompleteRange returns the longest range up to lastHeight, or the latest height for 0, in which every

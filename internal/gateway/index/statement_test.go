@@ -120,6 +120,26 @@ func TestTimesSelectBlocksAndNeverHidePrunedOnes(t *testing.T) {
 	require.ErrorIs(t, err, eventlog.ErrPruned)
 }
 
+func TestPeriodBeforeAGapIsServedByTime(t *testing.T) {
+	h := buildHistory(t)
+	indexes, closeIndexes := openIndexes(t, vfs.NewMem())
+	defer closeIndexes()
+	lastHeight := slices.Max(listHeights(h.Kestrel))
+	require.Greater(t, lastHeight, uint64(6))
+	addHeights(t, indexes[0], h.Kestrel, 1, 2, 3, 4, 5, lastHeight)
+	query := StatementQuery{
+		Address: getAddress(0), Limit: 100,
+		StartTime: h.Kestrel.GetBlock(3).Header.Time(), EndTime: h.Kestrel.GetBlock(5).Header.Time(),
+	}
+	expected := readAllRows(t, indexPair(t, h.Pair), query)
+	require.NotEmpty(t, expected)
+	require.Equal(t, expected, readAllRows(t, indexes[0], query))
+
+	query.EndTime = h.Kestrel.GetBlock(6).Header.Time()
+	_, err := indexes[0].ReadStatement(query)
+	require.ErrorIs(t, err, eventlog.ErrPruned, "only the missing header 6 shows that block 5 is after the period")
+}
+
 func TestDepositGetsItsTransactionIDOnceTheSourceBlockIsIndexed(t *testing.T) {
 	h := buildHistory(t)
 	indexes, closeIndexes := openIndexes(t, vfs.NewMem())
