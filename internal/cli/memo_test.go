@@ -26,3 +26,8 @@ func TestEveryOutputEscapesOnlyTheControlCharactersOfAMemo(t *testing.T) {
 		assert.Contains(t, stdout.String(), expected)
 	}
 }
+
+func TestCSVRowOfAMultilineMemoIsOneLine(t *testing.T) {
+	row := statementRow{Change: "1", Memo: "order 7\n2030-01-01T00:00:00Z,9,deposit\t"}
+	assert.Contains(t, row.listCells(), `order 7\n2030-01-01T00:00:00Z,9,deposit\t`)
+}

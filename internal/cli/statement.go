@@ -75,7 +75,7 @@ func newStatementRow(row client.StatementRow) statementRow {
 func (r statementRow) listCells() []string {
 	cells := []string{
 		r.Time.Format(time.RFC3339), strconv.FormatUint(r.Height, 10), r.Kind, r.Denom, r.Change, r.Balance,
-		r.TransactionID, r.Counterparty, csvfile.EscapeFormula(escapeMultiline(r.Memo)),
+		r.TransactionID, r.Counterparty, csvfile.EscapeFormula(protocol.EscapeText(r.Memo)),
 	}
 	if r.Address != "" {
 		cells = append(cells, r.Address)
