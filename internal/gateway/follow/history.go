@@ -47,6 +47,8 @@ type backfill struct {
 	mutex sync.Mutex
 	// expiredHeight is the highest height that is known to be older than the retention period.
 	expiredHeight uint64
+	// passHeight is the tip at the start of the current pass over the gaps.
+	passHeight uint64
 }
 
 func (f *Follower) maintainHistory(ctx context.Context) error {
@@ -54,6 +56,7 @@ func (f *Follower) maintainHistory(ctx context.Context) error {
 	var sweptAt time.Time
 	for retriedAt := time.Now(); ctx.Err() == nil; {
 		tip := f.GetTip()
+		b.passHeight = tip.Height
 		var err error
 		if f.Retention > 0 && time.Since(sweptAt) > f.Retention/sweepsPerRetention {
 			sweptAt = time.Now()
@@ -80,54 +83,72 @@ func (f *Follower) maintainHistory(ctx context.Context) error {
 	return nil
 }
 
-// copyGap copies the heights of gap that an endpoint has, unless they are expired.
+// copyGap copies the heights of gap that an endpoint has, unless they are expired. A height stays pending until it is
+// copied or known to be unavailable, because operators retire an upstream gateway once none is pending.
 func (b *backfill) copyGap(ctx context.Context, gap eventlog.HeightRange) error {
-	err := b.copyBackward(ctx, gap)
-	if err != nil || b.Index.GetRanges().Contains(gap.First) || !b.unavailableUpstream.Load().Contains(gap.First) {
+	lastMissing, err := b.copyBackward(ctx, gap)
+	if err != nil || lastMissing <= b.expiredHeight {
 		return err
 	}
 	// An endpoint's history can have gaps of its own.
-	for _, last := range slices.Backward(b.Source.ListRangeEnds(ctx)) {
+	rangeEnds, err := b.Source.ListRangeEnds(ctx)
+	if err != nil {
+		b.logDownloadFailure(lastMissing, err)
+	}
+	hasAllRanges := err == nil
+	for _, last := range slices.Backward(rangeEnds) {
 		if copied, isCopied := b.Index.GetRanges().FindRange(last); isCopied {
 			last = copied.First - 1
 		}
-		if gap.Contains(last) && last > b.expiredHeight {
-			if err := b.copyBackward(ctx, eventlog.HeightRange{First: gap.First, Last: last}); err != nil {
-				return err
-			}
+		if last < gap.First || last >= lastMissing || last <= b.expiredHeight {
+			continue
 		}
+		if hasAllRanges {
+			b.markUnavailableUpstream(eventlog.HeightRange{First: last + 1, Last: lastMissing})
+		}
+		if lastMissing, err = b.copyBackward(ctx, eventlog.HeightRange{First: gap.First, Last: last}); err != nil || lastMissing == 0 {
+			return err
+		}
+	}
+	if hasAllRanges {
+		b.markUnavailableUpstream(eventlog.HeightRange{First: gap.First, Last: lastMissing})
 	}
 	return nil
 }
 
-// copyBackward copies gap from its end, until it reaches a height that is pruned upstream or expired.
-func (b *backfill) copyBackward(ctx context.Context, gap eventlog.HeightRange) error {
+// copyBackward copies gap from its end, until it reaches lastMissing, which is pruned upstream or expired. lastMissing
+// is 0 if it reached no such height.
+func (b *backfill) copyBackward(ctx context.Context, gap eventlog.HeightRange) (lastMissing uint64, err error) {
+	// One height comes first, so that a gap which is still pruned costs one request per endpoint.
+	if lastMissing, err = b.copyWindow(ctx, eventlog.HeightRange{First: gap.Last, Last: gap.Last}); err != nil || lastMissing > 0 {
+		return lastMissing, err
+	}
+	b.markPending(eventlog.HeightRange{First: max(gap.First, b.expiredHeight+1), Last: gap.Last})
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(backfillWorkers)
 	var hasReachedEnd atomic.Bool
 	copyWindow := func(window eventlog.HeightRange) error {
-		lastMissing, err := b.copyWindow(ctx, window)
-		if lastMissing > 0 {
+		missingHeight, err := b.copyWindow(ctx, window)
+		if missingHeight > 0 {
 			hasReachedEnd.Store(true)
-			b.markUnavailableUpstream(eventlog.HeightRange{First: gap.First, Last: lastMissing})
+			b.mutex.Lock()
+			defer b.mutex.Unlock()
+			lastMissing = max(lastMissing, missingHeight)
 		}
-		return err
-	}
-	// One height comes first, so that a gap which is still pruned costs one request per endpoint.
-	if err := copyWindow(eventlog.HeightRange{First: gap.Last, Last: gap.Last}); err != nil {
 		return err
 	}
 	// A newer gap, from another jump of the tip, has the transfers that wallets wait for, and comes first.
 	isPreempted := func() bool {
 		pending := b.ListPendingHeights()
-		return len(pending) > 0 && pending[len(pending)-1].Last > gap.Last
+		return len(pending) > 0 && pending[len(pending)-1].Last > b.passHeight
 	}
 	for last := gap.Last - 1; last >= gap.First && !hasReachedEnd.Load() && ctx.Err() == nil && !isPreempted(); {
 		window := eventlog.HeightRange{First: last - min(last-gap.First, windowBlocks-1), Last: last}
 		group.Go(func() error { return copyWindow(window) })
 		last = window.First - 1
 	}
-	return group.Wait()
+	err = group.Wait()
+	return lastMissing, err
 }
 
 // copyWindow copies window. If the available history starts within or after it, lastMissing is the
@@ -135,7 +156,10 @@ func (b *backfill) copyBackward(ctx context.Context, gap eventlog.HeightRange) e
 func (b *backfill) copyWindow(ctx context.Context, window eventlog.HeightRange) (lastMissing uint64, err error) {
 	for !window.IsEmpty() {
 		blocks, err := b.Source.DownloadBlocks(ctx, nil, window.First, int(window.Last-window.First)+1)
-		if errors.Is(err, client.ErrHistoryPruned) || errors.Is(err, lightclient.ErrUntrustedValidators) {
+		// A block from before the network file's validator set cannot be verified. An upstream gateway may have its only
+		// copy, so there it stays pending.
+		isUnverifiable := errors.Is(err, lightclient.ErrUntrustedValidators) && (window.First < window.Last || !b.Source.FollowsGateways())
+		if errors.Is(err, client.ErrHistoryPruned) || isUnverifiable {
 			return b.bisectWindow(ctx, window)
 		}
 		if err != nil {
@@ -171,6 +195,12 @@ func (b *backfill) markUnavailableUpstream(heights eventlog.HeightRange) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.unavailableUpstream.Store(new(b.unavailableUpstream.Load().Union(heights)))
+}
+
+func (b *backfill) markPending(heights eventlog.HeightRange) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.unavailableUpstream.Store(new(b.unavailableUpstream.Load().Subtract(heights)))
 }
 
 func (b *backfill) recordExpiry(height uint64) {

@@ -1,6 +1,8 @@
 package follow
 
 import (
+	"math"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -28,7 +30,10 @@ func newMetrics(f *Follower) metrics {
 		"Blocks in the index.",
 		func() float64 { return countHeights(f.Index.GetRanges()) },
 	)
-	addGauge("proofrelay_gateway_backfill_blocks", "Past blocks that remain to be copied.", func() float64 {
+	addGauge("proofrelay_gateway_backfill_blocks", "Past blocks that remain to be copied; NaN until the latest height is known.", func() float64 {
+		if f.GetTip().Height == 0 {
+			return math.NaN()
+		}
 		return countHeights(f.ListPendingHeights())
 	})
 	addGauge("proofrelay_gateway_disk_available_bytes", "Free space of the index's file system.", func() float64 {

@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -17,8 +18,9 @@ import (
 )
 
 const (
-	maxGatewayResponseBytes = 2 * lightclient.MaxTransferProofSize
-	rangeQueryTimeout       = time.Second
+	maxGatewayResponseBytes  = 2 * lightclient.MaxTransferProofSize
+	rangeQueryTimeout        = time.Second
+	gatewayRangeQueryTimeout = 5 * time.Second
 	// maxClaimedRanges bounds the downloads that one endpoint's false claims can cause.
 	maxClaimedRanges = 32
 )
@@ -32,18 +34,33 @@ func (s *Source) newGatewayClient(endpoint *client.Endpoint) proofrelayv1connect
 	)
 }
 
+// FollowsGateways reports whether the endpoints are gateways instead of validators.
+func (s *Source) FollowsGateways() bool { return s.Endpoints()[0].IsGateway() }
+
 // ListRangeEnds returns, in ascending order, the last height of each range that any endpoint claims to have.
-// Below a pruned height, only those can start more history.
-func (s *Source) ListRangeEnds(ctx context.Context) (heights []uint64) {
-	ctx, cancel := context.WithTimeout(ctx, rangeQueryTimeout)
+// Below a pruned height, only those can start more history. It also returns an error if a gateway did not answer,
+// because that one may have the only copy of a range.
+func (s *Source) ListRangeEnds(ctx context.Context) (heights []uint64, err error) {
+	timeout := rangeQueryTimeout
+	if s.FollowsGateways() {
+		timeout = gatewayRangeQueryTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	answerCount := 0
 	for response := range endpoints.AskAll(ctx, s.Endpoints(), s.requestRanges) {
+		if response.Err == nil {
+			answerCount++
+		}
 		for _, claimed := range response.Value[:min(len(response.Value), maxClaimedRanges)] {
 			heights = append(heights, claimed.GetLastHeight())
 		}
 	}
+	if s.FollowsGateways() && answerCount < len(s.Endpoints()) {
+		err = fmt.Errorf("only %d of %d upstream gateways listed their heights", answerCount, len(s.Endpoints()))
+	}
 	slices.Sort(heights)
-	return slices.Compact(heights)
+	return slices.Compact(heights), err
 }
 
 func (s *Source) requestRanges(ctx context.Context, endpoint *client.Endpoint) ([]*proofrelayv1.HeightRange, error) {

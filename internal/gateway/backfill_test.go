@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/poll"
+)
+
+func sumBackfillBlocks(t *testing.T, registry *prometheus.Registry) (blockCount float64) {
+	families, err := registry.Gather()
+	require.NoError(t, err)
+	for _, family := range families {
+		if family.GetName() == "proofrelay_gateway_backfill_blocks" {
+			for _, metric := range family.GetMetric() {
+				blockCount += metric.GetGauge().GetValue()
+			}
+		}
+	}
+	return blockCount
+}
+
+// startFilteringProxy answers 503 to the requests for which isRefused returns true, and forwards the others.
+func startFilteringProxy(t *testing.T, targetURL string, isRefused func(path string) bool) string {
+	target, err := url.Parse(targetURL)
+	require.NoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ErrorHandler = func(writer http.ResponseWriter, _ *http.Request, _ error) { writer.WriteHeader(http.StatusBadGateway) }
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if isRefused(request.URL.Path) {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetHTTP1(true)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// startGatewayWithGap returns a gateway whose ranges satisfy hasBothRanges.
+func startGatewayWithGap(ctx context.Context, t *testing.T) (_ *testGateway, _ *fakeNetwork, hasBothRanges func(*proofrelayv1.LedgerCoverage) bool) {
+	network := startFakeNetwork(t, smallBlocks, 40)
+	options := Options{Network: network.file, Directory: t.TempDir()}
+	g := startGateway(t, options)
+	g.waitForCoverage(ctx, t, isCurrentWith(eventlog.HeightRange{First: 1, Last: 40}))
+	g.stop()
+	network.setHeights(290, 300)
+	g = startGateway(t, options)
+	hasBothRanges = isCurrentWith(eventlog.HeightRange{First: 1, Last: 40}, eventlog.HeightRange{First: 290, Last: 300})
+	g.waitForCoverage(ctx, t, hasBothRanges)
+	return g, network, hasBothRanges
+}
+
+func TestBackfillBlocksIsZeroOnlyWhenEveryUpstreamRangeIsCopied(t *testing.T) {
+	t.Parallel()
+	ctx := newTestContext(t)
+	old, network, hasBothRanges := startGatewayWithGap(ctx, t)
+	var isReachable, listsRanges atomic.Bool
+	var refusedListingCount atomic.Int32
+	proxyURL := startFilteringProxy(t, old.url, func(path string) bool {
+		if path == proofrelayv1connect.GatewayServiceGetCoverageProcedure && !listsRanges.Load() {
+			refusedListingCount.Add(1)
+			return true
+		}
+		return !isReachable.Load()
+	})
+	registry := prometheus.NewRegistry()
+	g := startGateway(t, Options{Network: network.file, Upstreams: []string{proxyURL}, Registry: registry})
+	g.waitForCoverage(ctx, t, func(*proofrelayv1.LedgerCoverage) bool { return true })
+	require.True(t, math.IsNaN(sumBackfillBlocks(t, registry)), "the upstream has not answered")
+
+	isReachable.Store(true)
+	require.NoError(t, poll.WaitUntil(ctx, time.Millisecond, func() bool {
+		require.NotZero(t, sumBackfillBlocks(t, registry), "the upstream has not listed its ranges")
+		return refusedListingCount.Load() > 4
+	}))
+
+	listsRanges.Store(true)
+	require.NoError(t, poll.WaitUntil(ctx, time.Millisecond, func() bool { return sumBackfillBlocks(t, registry) == 0 }))
+	coverage, err := g.GetCoverage(ctx, connect.NewRequest(new(proofrelayv1.GetCoverageRequest)))
+	require.NoError(t, err)
+	for _, ledger := range coverage.Msg.GetLedgers() {
+		ledger.Current = true // Only the ranges matter here.
+		require.True(t, hasBothRanges(ledger), "coverage is %v", ledger)
+	}
+}
