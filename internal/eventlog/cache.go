@@ -35,7 +35,8 @@ func NewBlockCache[T any]() *BlockCache[T] {
 	return c
 }
 
-// GetOrLoad returns the value for height, from load if it is not cached. Errors are not cached.
+// GetOrLoad returns the value for height, from load if it is not cached. Errors are neither cached nor
+// shared, because another caller's load may have begun before the block was stored.
 func (c *BlockCache[T]) GetOrLoad(height uint64, load func() (value T, eventCount int, err error)) (T, error) {
 	c.mutex.Lock()
 	entry, isCached := c.entries.Get(height)
@@ -44,11 +45,17 @@ func (c *BlockCache[T]) GetOrLoad(height uint64, load func() (value T, eventCoun
 		c.entries.Add(height, entry)
 	}
 	c.mutex.Unlock()
+	hasLoaded := false
 	entry.once.Do(func() {
+		hasLoaded = true
 		var eventCount int
 		entry.value, eventCount, entry.err = load()
 		c.recordLoad(height, entry, eventCount)
 	})
+	if entry.err != nil && !hasLoaded {
+		value, _, err := load()
+		return value, err
+	}
 	return entry.value, entry.err
 }
 
