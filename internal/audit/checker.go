@@ -10,6 +10,7 @@ package audit
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -53,13 +54,17 @@ type ledgerAudit struct {
 	// initialClientHeight bounds the source height of the batches that this ledger can have received
 	// below FirstHeight.
 	initialClientHeight uint64
+	isClientFrozen      bool
+	// prunedBatches has the receipts of the batches that were sent below FirstHeight.
+	prunedBatches map[protocol.BatchID]batchAudit
 	// The checked blocks of version 2 have opened the channels from firstOpenedID to nextOpenedID - 1.
 	firstOpenedID, nextOpenedID uint64
 }
 
 type queuedBlock struct {
-	events  []protocol.Event
-	summary *protocol.BlockSummary
+	events         []protocol.Event
+	summary        *protocol.BlockSummary
+	verifiedHeight uint64
 }
 
 // NewChecker returns a checker of the two ledgers of a pair.
@@ -73,12 +78,13 @@ func NewChecker(first, second Start) *Checker {
 		}
 		checker.merger.TakenHeights[index] = report.LastHeight
 		checker.ledgers[index] = &ledgerAudit{
-			LedgerReport: report,
-			checker:      checker,
-			streams:      make(map[uint64]*streamAudit),
-			channels:     make(map[uint64]*channelAudit),
-			batches:      make(map[protocol.BatchID]*batchAudit),
-			denoms:       make(map[string]*denomAudit),
+			LedgerReport:  report,
+			checker:       checker,
+			streams:       make(map[uint64]*streamAudit),
+			channels:      make(map[uint64]*channelAudit),
+			batches:       make(map[protocol.BatchID]*batchAudit),
+			prunedBatches: make(map[protocol.BatchID]batchAudit),
+			denoms:        make(map[string]*denomAudit),
 		}
 	}
 	checker.ledgers[0].counterparty = checker.ledgers[1]
@@ -89,6 +95,11 @@ func NewChecker(first, second Start) *Checker {
 // AddBlock adds the next block of a ledger. events has all the block's events of ListEventKinds, in
 // order, and may have others. A block that depends on blocks not yet added is queued until they are.
 func (c *Checker) AddBlock(ledgerID string, height uint64, events []protocol.Event) error {
+	return c.addBlock(ledgerID, height, events, math.MaxUint64)
+}
+
+// addBlock is AddBlock for a caller that knows that the other ledger has no block above otherTipHeight.
+func (c *Checker) addBlock(ledgerID string, height uint64, events []protocol.Event, otherTipHeight uint64) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	index := slices.IndexFunc(c.ledgers[:], func(audited *ledgerAudit) bool { return audited.LedgerID == ledgerID })
@@ -103,17 +114,38 @@ func (c *Checker) AddBlock(ledgerID string, height uint64, events []protocol.Eve
 	if err != nil {
 		return err
 	}
-	block := queuedBlock{events: events, summary: summary}
-	c.merger.Add(causal.Entry[queuedBlock]{LedgerIndex: index, Height: height, ClientHeight: block.summary.ClientHeight, Value: block})
+	block := queuedBlock{events: events, summary: summary, verifiedHeight: findVerifiedHeight(events)}
+	c.merger.Add(causal.Entry[queuedBlock]{
+		LedgerIndex: index, Height: height, ClientHeight: block.verifiedHeight, IsAhead: block.verifiedHeight > otherTipHeight, Value: block,
+	})
 	for entry, orderErr := range c.merger.TakeReady {
 		host := c.ledgers[entry.LedgerIndex]
 		host.LastHeight = entry.Height
-		if orderErr != nil {
+		// A recovery sets the height that its proposal names, without a header.
+		isRecovery := host.isClientFrozen && !entry.Value.summary.ClientFrozen
+		host.isClientFrozen = entry.Value.summary.ClientFrozen
+		if orderErr != nil && !isRecovery && entry.Height >= host.FirstHeight {
 			host.reportf(PromiseOneOutcome, "%v", orderErr)
 		}
 		host.checkBlock(entry.Value)
 	}
 	return nil
+}
+
+// findVerifiedHeight returns the highest height of the other ledger on which a block's events depend. The summary's
+// is lower if a recovery followed the block's relay messages.
+func findVerifiedHeight(events []protocol.Event) (height uint64) {
+	for _, event := range events {
+		switch event := event.(type) {
+		case *protocol.BatchReceived:
+			height = max(height, event.ProofHeight)
+		case *protocol.BatchSettled:
+			height = max(height, event.ProofHeight)
+		case *protocol.BlockSummary:
+			height = max(height, event.ClientHeight)
+		}
+	}
+	return height
 }
 
 // GetSummary returns the last of the events of the block at height.
@@ -148,8 +180,8 @@ func (l *ledgerAudit) isPruned() bool { return l.FirstHeight > 1 }
 
 func (l *ledgerAudit) checkBlock(block queuedBlock) {
 	if l.LastHeight < l.FirstHeight {
-		l.initialClientHeight = block.summary.ClientHeight
-		l.checkSupplies(block.summary, false)
+		l.initialClientHeight = block.verifiedHeight
+		l.checkSupplies(block, false)
 		return
 	}
 	isRecomputable := true
@@ -171,7 +203,7 @@ func (l *ledgerAudit) checkBlock(block queuedBlock) {
 		}
 	}
 	l.checkHeldFees(block.summary)
-	l.checkSupplies(block.summary, isRecomputable)
+	l.checkSupplies(block, isRecomputable)
 }
 
 // reportf records a violation in the block that is being checked.

@@ -62,6 +62,7 @@ func TestEachKindOfViolationIsReported(t *testing.T) {
 		}},
 		{"vouchers above a concurrent escrow", `P3 .* osprey height 1 exceeds the escrow of 0 at kestrel height 0`, func(h history) {
 			getSummary(h[osprey][0]).ClientHeight = 0
+			getReceived(h, 0).ProofHeight = 0
 		}},
 		{"native tokens created", `P3 .* total supply of ukes changed`, func(h history) {
 			getSummary(h.getTip(kestrel)).Supplies[0].Total = protocol.NewAmount(1 << 60)

@@ -44,6 +44,7 @@ func (h history) runAudit(t require.TestingT, startHeights [2]uint64) *Report {
 		streams[index] = &blockStream{
 			Start:      Start{LedgerID: ledgerID, Height: startHeights[index]},
 			lastHeight: uint64(len(h[index])),
+			waitForTip: func(uint64) (uint64, error) { return uint64(len(h[index])), nil },
 			readBlock: func() (block *client.Block, err error) {
 				if len(remaining) == 0 {
 					return nil, fmt.Errorf("read past the tip of %s", ledgerID)

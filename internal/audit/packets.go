@@ -12,6 +12,9 @@ type streamAudit struct {
 	// With pruned history, nextSentIndex is known only once it is positive.
 	nextSentIndex     uint64
 	nextReceivedIndex uint64
+	// firstSentIndex is that of the first batch of the checked blocks. Until one is sent, it is the lowest that the
+	// received batches of pruned history leave.
+	firstSentIndex uint64
 	// hasPrunedRefund means that a checked block refunded a packet that was sent in pruned history.
 	hasPrunedRefund bool
 }
@@ -66,6 +69,13 @@ func (l *ledgerAudit) checkSent(event *protocol.BatchSent) {
 	if protocol.IsSharedStream(header.StreamID) && header.Ordered != protocol.IsOrderedSharedStream(header.StreamID) {
 		l.reportf(PromiseOrderedDelivery, "%s has ordered %t, unlike its stream", describeBatch(header), header.Ordered)
 	}
+	if stream.nextSentIndex == 0 {
+		if header.BatchIndex < stream.firstSentIndex {
+			l.reportf(PromiseOneOutcome, "%s is sent, but %s had already credited batch %d",
+				describeBatch(header), l.counterparty.LedgerID, stream.firstSentIndex-1)
+		}
+		stream.firstSentIndex = header.BatchIndex
+	}
 	stream.nextSentIndex = header.BatchIndex + 1
 	batch := &batchAudit{BatchSent: event, settled: protocol.NewBitmap(header.PacketCount)}
 	l.batches[header.BatchID] = batch
@@ -114,7 +124,8 @@ func (l *ledgerAudit) matchReceivedBatch(event *protocol.BatchReceived) (settled
 	source := l.counterparty
 	batch := source.batches[header.BatchID]
 	switch {
-	case batch == nil && source.isPruned() && header.SourceHeight < source.FirstHeight:
+	case batch == nil && source.mayHaveSentBeforeAudit(header):
+		l.recordPrunedBatch(event)
 	case batch == nil:
 		l.reportf(PromiseOneOutcome, "%s is credited, but %s", describeBatch(header), source.explainAbsence(header))
 	case batch.Batch != *header || !bytes.Equal(batch.Packets, event.Packets):
@@ -128,6 +139,28 @@ func (l *ledgerAudit) matchReceivedBatch(event *protocol.BatchReceived) (settled
 		return batch.settled
 	}
 	return nil
+}
+
+// mayHaveSentBeforeAudit reports whether the source l can have sent the batch below FirstHeight. A forger chooses
+// SourceHeight, so the index must also precede those of the checked blocks.
+func (l *ledgerAudit) mayHaveSentBeforeAudit(header *protocol.BatchHeader) bool {
+	stream := l.getStream(header.StreamID)
+	return l.isPruned() && header.SourceHeight < l.FirstHeight && (stream.nextSentIndex == 0 || header.BatchIndex < stream.firstSentIndex)
+}
+
+// recordPrunedBatch runs on the destination, for a batch that cannot be compared with what the source sent.
+func (l *ledgerAudit) recordPrunedBatch(event *protocol.BatchReceived) {
+	header := &event.Batch
+	source := l.counterparty
+	if previous, isReceived := source.prunedBatches[header.BatchID]; isReceived {
+		l.reportf(PromiseOneOutcome, "%s is credited again after height %d", describeBatch(header), previous.receivedHeight)
+		return
+	}
+	source.prunedBatches[header.BatchID] = batchAudit{receivedHeight: l.LastHeight, credited: event.Credited}
+	source.UncheckedPackets += event.Credited.Count()
+	if stream := source.getStream(header.StreamID); stream.nextSentIndex == 0 {
+		stream.firstSentIndex = max(stream.firstSentIndex, header.BatchIndex+1)
+	}
 }
 
 // explainAbsence says why the source l has no unsettled batch for header.

@@ -48,7 +48,7 @@ type LedgerReport struct {
 	RefundedPackets     int `json:"refunded_packets"`
 	// PendingPackets were sent in the checked blocks, and are neither acknowledged nor refunded.
 	PendingPackets int `json:"pending_packets"`
-	// UncheckedPackets were settled in the checked blocks, but part of their history is pruned.
+	// UncheckedPackets were credited or settled in the checked blocks, but part of their history is pruned.
 	UncheckedPackets int `json:"unchecked_packets"`
 
 	// Supplies are those at LastHeight.

@@ -3,13 +3,18 @@ package audit
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
+
+const tipLagTimeout = 10 * time.Second
 
 // Range selects the blocks of an audit. Both maps are keyed by ledger ID, and their heights are inclusive.
 type Range struct {
@@ -36,35 +41,74 @@ func RunRange(ctx context.Context, network *client.Client, selected Range) (*Rep
 			}
 		}
 	}
-	var streams [2]*blockStream
-	for index, ledger := range network.Ledgers() {
-		lastHeight, err := selected.selectLastHeight(ctx, ledger)
+	var report *Report
+	var previousStarts [2]Start
+	var checkErr error
+	for {
+		streams, err := selected.selectStreams(ctx, network)
 		if err != nil {
-			return nil, err
+			return report, err
 		}
-		streams[index] = &blockStream{Start: Start{LedgerID: ledger.ID()}, lastHeight: lastHeight}
+		starts := [2]Start{streams[0].Start, streams[1].Start}
+		if starts == previousStarts {
+			return report, checkErr
+		}
+		previousStarts = starts
+		// A default start is at the edge of the retention, and is selected again if a pruning step passes it.
+		if report, checkErr = followStreams(ctx, network, streams); !errors.Is(checkErr, client.ErrHistoryPruned) || report.ViolationCount > 0 {
+			return report, checkErr
+		}
+	}
+}
+
+// selectStreams returns streams that have only their heights.
+func (r Range) selectStreams(ctx context.Context, network *client.Client) (streams [2]*blockStream, err error) {
+	for index, ledger := range network.Ledgers() {
+		tip, err := ledger.GetTip(ctx)
+		if err != nil {
+			return streams, fmt.Errorf("get the tip of ledger %s: %w", ledger.ID(), err)
+		}
+		streams[index] = &blockStream{Start: Start{LedgerID: ledger.ID()}, tipHeight: tip.Height()}
+		if streams[index].lastHeight, err = r.selectLastHeight(ledger, tip); err != nil {
+			return streams, err
+		}
 	}
 	for index, ledger := range network.Ledgers() {
-		var err error
-		if streams[index].Height, err = selected.selectStartHeight(ctx, ledger); err != nil {
-			return nil, fmt.Errorf("find the first height of ledger %s: %w", ledger.ID(), err)
+		if streams[index].Height, err = r.selectStartHeight(ctx, ledger, streams[index].tipHeight); err != nil {
+			return streams, fmt.Errorf("find the first height of ledger %s: %w", ledger.ID(), err)
 		}
+	}
+	return streams, nil
+}
+
+func followStreams(ctx context.Context, network *client.Client, streams [2]*blockStream) (*Report, error) {
+	for index, ledger := range network.Ledgers() {
 		next, stop := iter.Pull2(ledger.FollowEvents(ctx, streams[index].Height, ListEventKinds()...))
 		defer stop()
 		streams[index].readBlock = func() (*client.Block, error) {
 			block, err, _ := next() // The sequence ends only after an error.
 			return block, err
 		}
+		streams[index].waitForTip = func(height uint64) (uint64, error) { return waitForTip(ctx, ledger, height) }
 	}
 	return checkStreams(streams)
 }
 
-// selectLastHeight also rejects heights above the tip, for whose blocks the audit would wait.
-func (r Range) selectLastHeight(ctx context.Context, ledger *client.Ledger) (uint64, error) {
-	tip, err := ledger.GetTip(ctx)
+// waitForTip returns the ledger's latest height, after lagging endpoints have had tipLagTimeout to reach height.
+func waitForTip(ctx context.Context, ledger *client.Ledger, height uint64) (uint64, error) {
+	waitCtx, cancel := context.WithTimeout(ctx, tipLagTimeout)
+	defer cancel()
+	tip, err := ledger.WaitForBlock(waitCtx, height-1)
 	if err != nil {
-		return 0, fmt.Errorf("get the tip of ledger %s: %w", ledger.ID(), err)
+		if tip, err = ledger.GetTip(ctx); err != nil {
+			return 0, err
+		}
 	}
+	return tip.Height(), nil
+}
+
+// selectLastHeight also rejects heights above the tip, for whose blocks the audit would wait.
+func (r Range) selectLastHeight(ledger *client.Ledger, tip *lightclient.Header) (uint64, error) {
 	firstHeight := cmp.Or(r.FirstHeights[ledger.ID()], 1)
 	lastHeight, isGiven := r.LastHeights[ledger.ID()]
 	if !isGiven {
@@ -81,11 +125,15 @@ func (r Range) selectLastHeight(ctx context.Context, ledger *client.Ledger) (uin
 }
 
 // selectStartHeight returns Start.Height.
-func (r Range) selectStartHeight(ctx context.Context, ledger *client.Ledger) (uint64, error) {
+func (r Range) selectStartHeight(ctx context.Context, ledger *client.Ledger, tipHeight uint64) (uint64, error) {
 	if firstHeight, isGiven := r.FirstHeights[ledger.ID()]; isGiven {
 		return max(firstHeight, 1) - 1, nil
 	}
 	earliestHeight, err := ledger.GetEarliestHeight(ctx)
+	lastHeight, hasLastHeight := r.LastHeights[ledger.ID()]
+	if err == nil && hasLastHeight && earliestHeight > 1 && earliestHeight >= lastHeight {
+		return 0, fmt.Errorf("%w: the range ends at height %d, and the default start is %d", client.ErrHistoryPruned, lastHeight, earliestHeight+1)
+	}
 	otherFirstHeight := r.FirstHeights[ledger.Counterparty().ID()]
 	if err != nil || otherFirstHeight <= 1 {
 		return earliestHeight, err
@@ -100,6 +148,9 @@ func (r Range) selectStartHeight(ctx context.Context, ledger *client.Ledger) (ui
 	if err != nil {
 		return 0, err
 	}
+	if summary.ClientHeight > tipHeight || (hasLastHeight && summary.ClientHeight >= lastHeight) {
+		return earliestHeight, nil
+	}
 	return max(earliestHeight, summary.ClientHeight), nil
 }
 
@@ -108,9 +159,21 @@ type blockStream struct {
 	Start
 	lastHeight uint64
 	readBlock  func() (*client.Block, error)
+	// tipHeight is the latest known height. waitForTip returns a newer one, and was last called with awaitedHeight.
+	tipHeight, awaitedHeight uint64
+	waitForTip               func(height uint64) (uint64, error)
 	// readHeight and readTime are those of the last block read.
 	readHeight uint64
 	readTime   time.Time
+}
+
+// updateTip leaves tipHeight below height only if the ledger has no such block, for which the audit would wait.
+func (s *blockStream) updateTip(height uint64) (err error) {
+	if height > s.tipHeight && height != s.awaitedHeight {
+		s.awaitedHeight = height
+		s.tipHeight, err = s.waitForTip(height)
+	}
+	return err
 }
 
 func checkStreams(streams [2]*blockStream) (*Report, error) {
@@ -121,11 +184,15 @@ func checkStreams(streams [2]*blockStream) (*Report, error) {
 		if stream == nil {
 			return report, nil
 		}
+		other := streams[1-slices.Index(streams[:], stream)]
 		block, err := stream.readBlock()
 		if err == nil {
 			stream.readHeight = block.Height()
 			stream.readTime = block.Header.Time()
-			err = checker.AddBlock(stream.LedgerID, block.Height(), block.Events)
+			err = other.updateTip(findVerifiedHeight(block.Events))
+		}
+		if err == nil {
+			err = checker.addBlock(stream.LedgerID, block.Height(), block.Events, other.tipHeight)
 		}
 		if err != nil {
 			return report, fmt.Errorf("audit ledger %s: %w", stream.LedgerID, err)

@@ -1,11 +1,15 @@
 package audit
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
+	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/validator/config"
 	"github.com/proofrelay/proofrelay/protocol"
 	"github.com/stretchr/testify/require"
 )
@@ -59,4 +63,22 @@ func TestRangeSelectsTheBlocksThatAGatewayServes(t *testing.T) {
 		_, err := RunRange(t.Context(), sdk, selected)
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestRangeThatEndsInPrunedHistoryFails(t *testing.T) {
+	network := devnettest.Start(t, func(options *devnet.Options) {
+		options.SetValidatorCount(1)
+		options.GatewayCount = 0
+		options.EditConfig = func(_ *devnet.Process, validator *config.Validator) {
+			validator.HistoryRetention.Duration = 5 * time.Second
+		}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	require.NoError(t, poll.WaitUntil(ctx, 200*time.Millisecond, func() bool {
+		earliestHeight, err := network.Kestrel.GetEarliestHeight(ctx)
+		return err == nil && earliestHeight > 2
+	}))
+	_, err := RunRange(ctx, network.Client, Range{LastHeights: map[string]uint64{"kestrel": 1}})
+	require.ErrorIs(t, err, client.ErrHistoryPruned)
 }

@@ -29,7 +29,15 @@ func (l *ledgerAudit) checkSettledWithoutBatch(event *protocol.BatchSettled) {
 	wasSent := header.BatchIndex < l.getStream(header.StreamID).nextSentIndex
 	switch {
 	case l.isPruned() && header.SourceHeight < l.FirstHeight:
-		l.UncheckedPackets += settledCount
+		counted := l.prunedBatches[header.BatchID].credited
+		for index := range header.PacketCount {
+			if event.Refunded.IsSet(index) && counted.IsSet(index) {
+				l.reportf(PromiseOneOutcome, "packet %d of %s is refunded, but %s credited it", index, describeBatch(header), l.counterparty.LedgerID)
+			}
+			if (event.Acknowledged.IsSet(index) || event.Refunded.IsSet(index)) && !counted.IsSet(index) {
+				l.UncheckedPackets++
+			}
+		}
 		l.heldFees.isComplete = false
 		if event.Refunded.Count() > 0 {
 			l.getStream(header.StreamID).hasPrunedRefund = true

@@ -95,7 +95,8 @@ func (l *ledgerAudit) recordListing(event *protocol.DenomListed) {
 
 // checkSupplies compares the block's reported supplies with the recomputed ones, unless pruned
 // history prevents that, and with those of the other ledger.
-func (l *ledgerAudit) checkSupplies(summary *protocol.BlockSummary, isRecomputable bool) {
+func (l *ledgerAudit) checkSupplies(block queuedBlock, isRecomputable bool) {
+	summary := block.summary
 	hasSameDenom := func(left, right protocol.DenomSupply) bool { return left.Denom == right.Denom }
 	if len(l.Supplies) > 0 && !slices.EqualFunc(l.Supplies, summary.Supplies, hasSameDenom) {
 		l.reportf(PromiseBackedSupply, "the summary's %d denoms are not the %d that were listed", len(summary.Supplies), len(l.Supplies))
@@ -114,7 +115,7 @@ func (l *ledgerAudit) checkSupplies(summary *protocol.BlockSummary, isRecomputab
 		denom.recomputed = reported
 		current := sample{height: l.LastHeight, amount: reported}
 		denom.addSample(current)
-		l.checkBacking(supply.Denom, current, summary.ClientHeight)
+		l.checkBacking(supply.Denom, current, min(block.verifiedHeight, l.counterparty.LastHeight))
 	}
 	l.Supplies = summary.Supplies
 }

@@ -13,7 +13,9 @@ type Entry[T any] struct {
 	Height      uint64
 	// ClientHeight is the highest height of the other ledger that this block has verified.
 	ClientHeight uint64
-	Value        T
+	// IsAhead is set if the other ledger is known to lack a block at ClientHeight.
+	IsAhead bool
+	Value   T
 }
 
 // Merger queues entries until their predecessors have been taken. The zero value starts at genesis.
@@ -21,6 +23,9 @@ type Merger[T any] struct {
 	// TakenHeights holds the height of each ledger's last entry that is taken, or that precedes the first.
 	TakenHeights [2]uint64
 	queues       [2][]Entry[T]
+	// unfinalizedHeights holds the ClientHeight of each ledger's last taken entry if the other ledger had not
+	// finalized it, and otherwise 0. Entries that repeat it wait for nothing.
+	unfinalizedHeights [2]uint64
 }
 
 // Add queues the next entry of its ledger.
@@ -31,17 +36,26 @@ func (m *Merger[T]) Add(entry Entry[T]) {
 // CountQueued returns the number of a ledger's entries that are not taken yet.
 func (m *Merger[T]) CountQueued(ledgerIndex int) int { return len(m.queues[ledgerIndex]) }
 
-// TakeReady removes and yields the entries whose predecessors are taken. If the next entries of both
-// ledgers depend on each other, no order exists: it then yields the first ledger's with an error.
+// TakeReady removes and yields the entries whose predecessors are taken. An entry whose ClientHeight was not
+// finalized has no valid position. It is yielded at once, with an error unless the previous one had that ClientHeight too.
 func (m *Merger[T]) TakeReady(yield func(Entry[T], error) bool) {
 	for {
-		ledgerIndex, err := m.selectLedger()
+		ledgerIndex := m.selectLedger()
 		if ledgerIndex < 0 {
 			return
 		}
 		entry := m.queues[ledgerIndex][0]
 		m.queues[ledgerIndex] = slices.Delete(m.queues[ledgerIndex], 0, 1)
 		m.TakenHeights[ledgerIndex] = entry.Height
+		var err error
+		switch otherHeight := m.TakenHeights[1-ledgerIndex]; {
+		case entry.ClientHeight <= otherHeight:
+			m.unfinalizedHeights[ledgerIndex] = 0
+		case entry.ClientHeight != m.unfinalizedHeights[ledgerIndex]:
+			m.unfinalizedHeights[ledgerIndex] = entry.ClientHeight
+			err = fmt.Errorf("its light client is at height %d, which was not finalized: the other ledger was at height %d",
+				entry.ClientHeight, otherHeight)
+		}
 		if !yield(entry, err) {
 			return
 		}
@@ -49,16 +63,25 @@ func (m *Merger[T]) TakeReady(yield func(Entry[T], error) bool) {
 }
 
 // selectLedger returns -1 if no entry is ready.
-func (m *Merger[T]) selectLedger() (ledgerIndex int, err error) {
+func (m *Merger[T]) selectLedger() int {
+	var missingCounts [2]uint64
 	for index, queue := range m.queues {
-		if len(queue) > 0 && queue[0].ClientHeight <= m.TakenHeights[1-index] {
-			return index, nil
+		if len(queue) == 0 {
+			continue
 		}
+		next := queue[0]
+		if next.ClientHeight <= m.TakenHeights[1-index] || next.IsAhead || next.ClientHeight == m.unfinalizedHeights[index] {
+			return index
+		}
+		missingCounts[index] = next.ClientHeight - m.TakenHeights[1-index]
 	}
-	if len(m.queues[0]) == 0 || len(m.queues[1]) == 0 {
-		return -1, nil
+	// If the next entries depend on each other, the one that is further ahead is taken to be at fault.
+	switch {
+	case min(missingCounts[0], missingCounts[1]) == 0:
+		return -1
+	case missingCounts[1] > missingCounts[0]:
+		return 1
+	default:
+		return 0
 	}
-	return 0, fmt.Errorf("its light client is at height %d, and that of the other ledger's height %d is at height %d: "+
-		"one accepted a header that was not finalized",
-		m.queues[0][0].ClientHeight, m.queues[1][0].Height, m.queues[1][0].ClientHeight)
 }

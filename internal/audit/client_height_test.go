@@ -1,0 +1,68 @@
+package audit
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func completeTransfer(pair *ledgertest.Pair) {
+	pair.Kestrel.CommitTransactions(signTransfer(pair.Kestrel, 0, 1000))
+	pair.RelayUntilIdle()
+}
+
+func commitRecovery(host *ledgertest.Ledger, height uint64) {
+	host.CommitGovernance(protocol.Governance{Action: protocol.ActionFreezeClient})
+	host.CommitGovernance(protocol.Governance{
+		Action: protocol.ActionRecoverClient, Validators: host.Counterparty.DeriveValidators(0, 1), Height: height,
+	})
+}
+
+func TestUnfinalizedClientHeightIsOneViolationOfItsLedger(t *testing.T) {
+	for name, laterBlockCount := range map[string]int{"above the tip": 0, "reached later": 60} {
+		t.Run(name, func(t *testing.T) {
+			pair := ledgertest.NewPair(t, ledgertest.Options{ValidatorCount: 1})
+			completeTransfer(pair)
+			forgedHeight := pair.Osprey.Height() + 1
+			pair.Osprey.CommitEmptyBlocks(3)
+			completeTransfer(pair)
+			pair.Kestrel.CommitEmptyBlocks(laterBlockCount)
+			recorded := recordHistory(t, pair)
+			for _, block := range recorded[osprey][forgedHeight-1 : forgedHeight+2] {
+				getSummary(block).ClientHeight = 50
+			}
+			report := recorded.runAudit(t, [2]uint64{})
+			require.Len(t, report.Violations, 1)
+			require.Equal(t, "osprey", report.Violations[0].LedgerID)
+			require.Equal(t, forgedHeight, report.Violations[0].Height)
+			require.Equal(t, 2, report.Ledgers[kestrel].CreditedPackets)
+		})
+	}
+}
+
+func TestMistypedRecoveryHeightIsNoViolation(t *testing.T) {
+	pair := ledgertest.NewPair(t, ledgertest.Options{ValidatorCount: 1})
+	completeTransfer(pair)
+	commitRecovery(pair.Osprey, 900_000)
+	require.Empty(t, recordHistory(t, pair).runAudit(t, [2]uint64{}).Violations)
+
+	commitRecovery(pair.Osprey, pair.Kestrel.Height())
+	completeTransfer(pair)
+	report := recordHistory(t, pair).runAudit(t, [2]uint64{})
+	require.Empty(t, report.Violations)
+	require.Equal(t, pair.Osprey.Height(), report.Ledgers[osprey].LastHeight)
+}
+
+// Before version 3, a recovery of an active light client can follow the relay messages of its block.
+func TestCreditInABlockThatLowersTheClientHeightIsNoViolation(t *testing.T) {
+	pair := ledgertest.NewPair(t, ledgertest.Options{ValidatorCount: 1})
+	pair.Kestrel.CommitEmptyBlocks(20)
+	completeTransfer(pair)
+	recorded := recordHistory(t, pair)
+	require.NotEmpty(t, listEvents[*protocol.BatchReceived](recorded[osprey][0]))
+	getSummary(recorded[osprey][0]).ClientHeight = 1
+	require.Empty(t, recorded.runAudit(t, [2]uint64{}).Violations)
+}
