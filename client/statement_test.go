@@ -196,7 +196,25 @@ func TestGatewayCannotChangeAStatementsPeriod(t *testing.T) {
 			require.NoError(t, err)
 			require.WithinDuration(t, n.Kestrel.GetBlock(row.Height+1).Header.Time(), row.Time, 0)
 		}
+		statement, err = n.kestrel.sdk.GetStatement(n.ctx, receiver, client.StatementRequest{FirstHeight: 1, EndTime: period.EndTime})
+		require.NoError(t, err)
+		require.Equal(t, 3, statement.RowCount)
 	}
+}
+
+func TestStatementByTimeBeforeTheUpgradeHasItsRows(t *testing.T) {
+	n := startVersion1Network(t)
+	commitDeposit(n.Kestrel)
+	n.Kestrel.CommitEmptyBlocks(3)
+	n.Upgrade()
+	n.publishBlocks()
+	require.NoError(t, n.config.AddNetworkID(n.Kestrel.Parameters.NetworkID, protocol.Version1))
+	n.openClient()
+	period := client.StatementRequest{EndTime: n.Kestrel.GetBlock(4).Header.Time()}
+	statement, err := n.kestrel.sdk.GetCombinedStatement(n.ctx, []protocol.Address{receiver}, period)
+	require.NoError(t, err)
+	require.Equal(t, 1, statement.RowCount)
+	require.True(t, statement.OmitsVersion1Fees)
 }
 
 func TestValidatorsSupplyAStatementWithoutAQuorumOfOperators(t *testing.T) {
