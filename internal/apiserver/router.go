@@ -50,6 +50,8 @@ type LedgerRoutes struct {
 	Relay http.Handler
 	// CheckReady returns why only GetStatus, health checks and reflection can be answered, or nil.
 	CheckReady func() error
+	// PastProofs, unless nil, answers pastProofProcedures while CheckReady fails.
+	PastProofs proofrelayv1connect.LedgerServiceHandler
 	// CheckHealth decides gRPC health checks. Nil selects CheckReady.
 	CheckHealth func() error
 	// Classes is DefaultClasses if zero.
@@ -57,6 +59,14 @@ type LedgerRoutes struct {
 }
 
 var serviceNames = []string{proofrelayv1connect.LedgerServiceName, proofrelayv1connect.RelayServiceName, grpchealth.HealthV1ServiceName}
+
+var pastProofProcedures = []string{
+	proofrelayv1connect.LedgerServiceGetHeaderProcedure,
+	proofrelayv1connect.LedgerServiceGetBlockEventsProcedure,
+	proofrelayv1connect.LedgerServiceGetEventBodiesProcedure,
+	proofrelayv1connect.LedgerServiceGetTransactionProcedure,
+	proofrelayv1connect.LedgerServiceGetBatchEventsProcedure,
+}
 
 // NewLedgerRouter returns the handler of one ledger's services, with health checks and reflection.
 func (s *Server) NewLedgerRouter(routes LedgerRoutes) http.Handler {
@@ -71,7 +81,7 @@ func (s *Server) NewLedgerRouter(routes LedgerRoutes) http.Handler {
 	reflector := grpcreflect.NewStaticReflector(serviceNames...)
 
 	queries := http.NewServeMux()
-	queries.Handle(ledgerPath, RequireReadiness(routes.CheckReady, ledgerHandler))
+	queries.Handle(ledgerPath, routes.wrapReadiness(ledgerHandler, queryOptions))
 	queries.Handle(proofrelayv1connect.LedgerServiceGetStatusProcedure, ledgerHandler)
 	queries.Handle(grpchealth.NewHandler(healthChecker(routes.CheckHealth), queryOptions))
 	queries.Handle(grpcreflect.NewHandlerV1(reflector, queryOptions))
@@ -80,7 +90,7 @@ func (s *Server) NewLedgerRouter(routes LedgerRoutes) http.Handler {
 	router := http.NewServeMux()
 	router.Handle("/", s.Admission.WrapHandler(classes.Query, queries))
 	mountClass := func(class admission.Class, handler http.Handler, paths ...string) {
-		limited := s.Admission.WrapHandler(class, RequireReadiness(routes.CheckReady, handler))
+		limited := s.Admission.WrapHandler(class, routes.wrapReadiness(handler, queryOptions))
 		for _, path := range paths {
 			router.Handle(path, limited)
 		}
@@ -94,6 +104,22 @@ func (s *Server) NewLedgerRouter(routes LedgerRoutes) http.Handler {
 	mountClass(classes.RelayQuery, routes.Relay, "/"+proofrelayv1connect.RelayServiceName+"/")
 	mountClass(classes.RelayUpload, routes.Relay, proofrelayv1connect.RelayServiceSubmitRelayProcedure)
 	return router
+}
+
+// wrapReadiness is RequireReadiness, except for what r.PastProofs answers.
+func (r LedgerRoutes) wrapReadiness(next http.Handler, options connect.HandlerOption) http.Handler {
+	guarded := RequireReadiness(r.CheckReady, next)
+	if r.PastProofs == nil {
+		return guarded
+	}
+	_, pastProofs := proofrelayv1connect.NewLedgerServiceHandler(r.PastProofs, options)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if slices.Contains(pastProofProcedures, request.URL.Path) && r.CheckReady() != nil {
+			pastProofs.ServeHTTP(writer, request)
+		} else {
+			guarded.ServeHTTP(writer, request)
+		}
+	})
 }
 
 // BuildHandlerOptions returns the options of a Connect handler whose requests have at most

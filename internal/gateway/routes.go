@@ -124,8 +124,10 @@ type router struct {
 func (r *routes) newRouter(server *apiserver.Server, classes apiserver.Classes, handlers http.Handler) router {
 	mux := http.NewServeMux()
 	for index, ledger := range r.ledgers {
+		ledgerService := service.NewLedger(ledger)
 		mux.Handle("/"+ledger.ID()+"/", http.StripPrefix("/"+ledger.ID(), server.NewLedgerRouter(apiserver.LedgerRoutes{
-			Ledger:     service.NewLedger(ledger),
+			Ledger:     ledgerService,
+			PastProofs: service.PastProofs{Ledger: ledgerService},
 			Relay:      r.relayProxies[index],
 			CheckReady: ledger.Follower.CheckCurrent,
 			Classes:    classes,

@@ -6,6 +6,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,6 +71,8 @@ type Follower struct {
 	reports    *reportTable
 	metrics    metrics
 	logLimiter rate.Sometimes
+	// initialHeight is the index's latest height at the start.
+	initialHeight uint64
 
 	// tipMutex serializes the writers of tip.
 	tipMutex sync.Mutex
@@ -85,10 +88,11 @@ type Follower struct {
 func New(options Options) *Follower {
 	all := options.Source.Endpoints()
 	f := &Follower{
-		Options:    options,
-		pool:       endpoints.NewPool(all, endpoints.Options[*client.Endpoint]{StableOrder: true}),
-		reports:    newReportTable(len(all)),
-		logLimiter: rate.Sometimes{Interval: 10 * time.Second},
+		Options:       options,
+		pool:          endpoints.NewPool(all, endpoints.Options[*client.Endpoint]{StableOrder: true}),
+		reports:       newReportTable(len(all)),
+		initialHeight: options.Index.GetLatestRange().Last,
+		logLimiter:    rate.Sometimes{Interval: 10 * time.Second},
 	}
 	f.tip.Store(&Tip{Replaced: make(chan struct{})})
 	f.unavailableUpstream.Store(new(eventlog.Ranges))
@@ -98,6 +102,9 @@ func New(options Options) *Follower {
 
 // GetTip returns the latest followed block.
 func (f *Follower) GetTip() *Tip { return f.tip.Load() }
+
+// GetIndexedHeight returns the height of the tip or, until there is one, the latest that an earlier process indexed.
+func (f *Follower) GetIndexedHeight() uint64 { return cmp.Or(f.GetTip().Height, f.initialHeight) }
 
 // Run follows the ledger until ctx ends. It returns an error only if the index fails.
 func (f *Follower) Run(ctx context.Context) error {

@@ -32,7 +32,7 @@ var errDownloadFailed = errors.New("history download failed")
 
 // ListPendingHeights returns the heights that the backfill still expects to copy.
 func (f *Follower) ListPendingHeights() eventlog.Ranges {
-	pending := f.Index.GetRanges().Complement(eventlog.HeightRange{First: 1, Last: f.GetTip().Height})
+	pending := f.Index.GetRanges().Complement(eventlog.HeightRange{First: 1, Last: f.GetIndexedHeight()})
 	for _, heights := range *f.unavailableUpstream.Load() {
 		pending = pending.Subtract(heights)
 	}
@@ -62,7 +62,7 @@ func (f *Follower) maintainHistory(ctx context.Context) error {
 			sweptAt = time.Now()
 			err = b.removeExpiredBlocks(ctx)
 		}
-		missing := f.ListPendingHeights()
+		missing := f.ListPendingHeights().Intersect(eventlog.HeightRange{Last: tip.Height})
 		if time.Since(retriedAt) > prunedRetryInterval {
 			retriedAt = time.Now()
 			missing = f.Index.GetRanges().Complement(eventlog.HeightRange{First: b.expiredHeight + 1, Last: tip.Height})

@@ -35,6 +35,9 @@ func (l *Ledger) WaitForHeight(ctx context.Context, minHeight uint64) (uint64, e
 
 // WaitForIndex returns nil once the block at height is indexed, or left to the backfill.
 func (l *Ledger) WaitForIndex(ctx context.Context, height uint64) error {
+	if height <= l.Follower.GetIndexedHeight() {
+		return nil
+	}
 	return checkHeight(l.Follower.WaitForHeight(ctx, height, heightTimeout).Height, height)
 }
 

@@ -40,7 +40,10 @@ type historySource struct {
 	ledger *mirror.Ledger
 }
 
-func (s historySource) WatchHeight() (uint64, <-chan struct{}) { return s.ledger.WatchHeight() }
+func (s historySource) WatchHeight() (uint64, <-chan struct{}) {
+	_, changed := s.ledger.WatchHeight()
+	return s.ledger.Follower.GetIndexedHeight(), changed
+}
 
 func (s historySource) GetSignedHeader(height uint64) ([]byte, error) {
 	if err := s.ledger.CheckBackfill(eventlog.HeightRange{First: height, Last: height}); err != nil {

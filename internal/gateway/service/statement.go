@@ -92,7 +92,7 @@ func waitForRange(ctx context.Context, ledger *mirror.Ledger, selected statement
 	if err := selected.Validate(time.Now()); err != nil {
 		return err
 	}
-	if selected.LastHeight != 0 {
+	if selected.LastHeight != 0 || hasIndexedEnd(ledger, selected) {
 		return ledger.WaitForIndex(ctx, selected.LastHeight)
 	}
 	// A wallet hears of its credit before the block's rows are indexed.
@@ -110,8 +110,20 @@ func waitForRange(ctx context.Context, ledger *mirror.Ledger, selected statement
 	return nil
 }
 
+// hasIndexedEnd reports whether an indexed header shows that selected has ended, so that no later block matters.
+func hasIndexedEnd(ledger *mirror.Ledger, selected statement.Range) bool {
+	if selected.LastHeight == 0 && selected.EndTime.IsZero() {
+		return false
+	}
+	header, _, err := ledger.Index.ReadEvents(ledger.Follower.GetIndexedHeight())
+	return err == nil && selected.IsDetermined(header.Height(), header.Time())
+}
+
 // waitForTimeBounds waits for the header that determines on which side of selected's times the latest block is.
 func waitForTimeBounds(ctx context.Context, ledger *mirror.Ledger, selected statement.Range) error {
+	if hasIndexedEnd(ledger, selected) {
+		return nil
+	}
 	deadline := time.Now().Add(statement.GetRangeTimeout(ledger.Source.Schedule().BlockInterval))
 	var height uint64
 	for tipTime := (time.Time{}); !selected.IsDetermined(height, tipTime); {
