@@ -1,7 +1,7 @@
 version: "2"
 run:
   tests: true
-  build-tags: [browser]
+  build-tags: [browser, knownbugs]
 linters:
   default: standard
   enable:

@@ -8,11 +8,11 @@ PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 
 # FUZZ_TIME applies to each fuzz target. It is an iteration count, or a duration such as 10m.
 FUZZ_TIME ?= 2000x
-# JOB_COUNT is how many fuzz targets or broken builds run at once.
+# JOB_COUNT is how many fuzz targets, broken builds or expected failures run at once.
 JOB_COUNT ?= 2
 
 .PHONY: build compile-tests demo dist generate clean \
-	test test-race test-ifma test-browser test-typescript test-alerts test-dist test-broken-builds fuzz promise-check byzantine-load \
+	test test-race test-ifma test-browser test-typescript test-alerts test-dist test-broken-builds test-known-bugs fuzz promise-check byzantine-load \
 	lint lint-go lint-proto lint-javascript lint-shell
 
 build:
@@ -74,6 +74,10 @@ test-dist: dist
 test-broken-builds:
 	go test -timeout 40m ./test/promisecheck -run BrokenBuilds -parallel $(JOB_COUNT) -broken-builds
 
+# Prints whether each known issue of the README still shows. Needs Linux, jq and curl.
+test-known-bugs:
+	JOB_COUNT=$(JOB_COUNT) test/knownbugs/run.sh
+
 # The long form of the promise check. Needs about 5 minutes on a large machine.
 promise-check: build
 	go run ./test/promisecheck
@@ -104,7 +108,7 @@ lint-javascript: node_modules
 
 # Needs ShellCheck.
 lint-shell:
-	shellcheck .ci/run $$(git ls-files '*.sh')
+	shellcheck --external-sources .ci/run $$(git ls-files '*.sh')
 
 node_modules: package-lock.json
 	npm ci --ignore-scripts
