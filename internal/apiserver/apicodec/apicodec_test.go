@@ -2,6 +2,7 @@ package apicodec
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"testing"
 
@@ -48,4 +49,19 @@ func FuzzUnmarshal(f *testing.F) {
 			_ = Unmarshal(encoded, new(proofrelayv1.GetBlockEventsResponse))
 		})
 	})
+}
+
+func TestPackedValuesAreCountedWhateverTheirWidth(t *testing.T) {
+	decodePage := func(timeoutHeight uint64, batchCount int) error {
+		batch := &proofrelayv1.OutgoingBatch{
+			TimeoutHeights:    slices.Repeat([]uint64{timeoutHeight}, protocol.MaxBatchPackets),
+			TimeoutRunLengths: slices.Repeat([]uint32{1}, protocol.MaxBatchPackets),
+		}
+		page := &proofrelayv1.ListOutgoingBatchesResponse{Batches: slices.Repeat([]*proofrelayv1.OutgoingBatch{batch}, batchCount)}
+		encoded, err := proto.Marshal(page)
+		require.NoError(t, err)
+		return Unmarshal(encoded, new(proofrelayv1.ListOutgoingBatchesResponse))
+	}
+	require.NoError(t, decodePage(math.MaxUint64, 129), "a validator's page has at most this many timeouts")
+	require.ErrorContains(t, decodePage(1, 1024), "bytes of memory")
 }

@@ -69,7 +69,7 @@ func (e *sizeEstimate) addField(payload []byte, field protoreflect.FieldDescript
 	if field.Cardinality() == protoreflect.Repeated {
 		valueCount := 1
 		if field.Message() == nil && getValueSize(field) == scalarBytes {
-			valueCount = max(1, len(payload)) // A packed value takes at least one byte.
+			valueCount = max(1, countPackedValues(payload, field.Kind()))
 		}
 		e.elementCount += valueCount
 		e.byteCount += valueCount * getValueSize(field)
@@ -81,6 +81,23 @@ func (e *sizeEstimate) addField(payload []byte, field protoreflect.FieldDescript
 		return fmt.Errorf("has list elements that would take more than %d bytes of memory", e.maxBytes)
 	}
 	return nil
+}
+
+// countPackedValues returns an upper bound of the number of values of kind in payload.
+func countPackedValues(payload []byte, kind protoreflect.Kind) (valueCount int) {
+	switch kind {
+	case protoreflect.Fixed32Kind, protoreflect.Sfixed32Kind, protoreflect.FloatKind,
+		protoreflect.Fixed64Kind, protoreflect.Sfixed64Kind, protoreflect.DoubleKind:
+		return len(payload) / protowire.SizeFixed32()
+	default:
+		const continuationBit = 0x80
+		for _, encodedByte := range payload {
+			if encodedByte < continuationBit {
+				valueCount++
+			}
+		}
+		return valueCount
+	}
 }
 
 func getValueSize(field protoreflect.FieldDescriptor) int {
