@@ -2,16 +2,20 @@ package endpoints
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 )
 
-// Rotation cycles through a pool's endpoints in a random but fixed order, so that any f+1 consecutive
-// selections include one that is not among f faulty ones. One goroutine owns it.
+// Rotation cycles through a pool's n endpoints in a random but fixed order. After every n to 2n selections it
+// skips one, because two rotations that advance together could otherwise pair each honest endpoint with a faulty
+// one for good. Any n-1 consecutive selections still differ. One goroutine owns it.
 type Rotation[E comparable] struct {
 	pool  *Pool[E]
 	order []E
 	index int
+	// remainingCount is the number of selections before the next skip.
+	remainingCount int
 }
 
 // NewRotation returns a rotation with its own order.
@@ -19,18 +23,27 @@ func (p *Pool[E]) NewRotation() *Rotation[E] {
 	var noPreference E
 	order := p.ListInOrder(noPreference)
 	shuffleSlice(order)
-	return &Rotation[E]{pool: p, order: order}
+	return &Rotation[E]{pool: p, order: order, remainingCount: len(order)}
 }
 
 // SelectNext returns the next endpoint that is not suspended, or simply the next if all are.
 func (r *Rotation[E]) SelectNext() E {
+	if r.remainingCount == 0 {
+		r.advanceIndex()
+		r.remainingCount = len(r.order) + rand.IntN(len(r.order)+1)
+	}
+	r.remainingCount--
+	r.advanceIndex()
+	return r.order[r.index]
+}
+
+func (r *Rotation[E]) advanceIndex() {
 	for range len(r.order) + 1 {
 		r.index = (r.index + 1) % len(r.order)
 		if !r.pool.IsSuspended(r.order[r.index]) {
 			break
 		}
 	}
-	return r.order[r.index]
 }
 
 // Acquire returns the endpoint with the fewest requests in flight, so that one that hangs receives only a

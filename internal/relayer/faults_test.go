@@ -138,3 +138,22 @@ func TestTwoFaultyValidatorsPerLedgerRarelyCostASlotAndNeverATransfer(t *testing
 		})
 	}
 }
+
+// The rotations of listings and of offers start in a random phase, so there are several starts.
+func TestOneLyingEndpointOfTwoOnlyDelaysTransfers(t *testing.T) {
+	for range 8 {
+		simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
+			for index, ledger := range []*relayertest.Ledger{network.Kestrel, network.Osprey} {
+				listed := &network.BuildOptions().Network.Ledgers[index]
+				listed.Endpoints = listed.Endpoints[:2]
+				ledger.Validators[0].SetInterceptor(validatorFaults[liesOnBothLedgers])
+				ledger.SubmitTransfers(0, distantHeight)
+			}
+			network.StartRelayer(relayer.Run)
+			network.RunUntil(5 * time.Minute)
+			require.Equal(t, 1, network.Kestrel.CountCredited())
+			require.Equal(t, 1, network.Osprey.CountCredited())
+			network.RequireDrained()
+		})
+	}
+}
