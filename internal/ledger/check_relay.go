@@ -30,6 +30,9 @@ func (s *State) CheckRelay(relay *Relay) (progress uint64, err error) {
 	if err := s.checkVersion1Delivery(&relay.Message.Batch); err != nil {
 		return 0, err
 	}
+	if err := s.checkVersion1Declines(s.channels.View, relay, s.height+1); err != nil {
+		return 0, err
+	}
 	return 0, s.channels.CheckDelivery(relay.getIncomingBatch(), s.height+1)
 }
 

@@ -47,10 +47,13 @@ func (e *execution) receiveBatch(relay *Relay) error {
 	if err := e.checkVersion1Delivery(&message.Batch); err != nil {
 		return err
 	}
-	denoms := make([]bank.DenomIndex, len(body.denoms))
-	for offset, name := range body.denoms {
-		denoms[offset] = findDenom(e.table.inboundDenomIndexes, name)
+	// In version 2 only proposers apply this rule.
+	if e.active.Version >= protocol.Version3 {
+		if err := e.checkVersion1Declines(e.channels.View, relay, e.height); err != nil {
+			return err
+		}
 	}
+	denoms := e.table.listInboundDenoms(body)
 	denomStates := e.denomStates
 	if e.table.hasFlowLimits {
 		denomStates = slices.Clone(denomStates) // A message that freezes the client must count no flow.
@@ -88,6 +91,15 @@ func (e *execution) receiveBatch(relay *Relay) error {
 		Packets:     body.Encoded,
 	})
 	return nil
+}
+
+// listInboundDenoms returns this ledger's index of each of body.denoms.
+func (t *parameterTable) listInboundDenoms(body *BatchBody) []bank.DenomIndex {
+	denoms := make([]bank.DenomIndex, len(body.denoms))
+	for offset, name := range body.denoms {
+		denoms[offset] = findDenom(t.inboundDenomIndexes, name)
+	}
+	return denoms
 }
 
 // admitPayment reports whether governance allows the credit of payment, and then counts it in current.

@@ -83,7 +83,7 @@ func (b *ProposalBuilder) hasCapacityForRelay(relay *Relay) bool {
 
 // tryRelay executes relay and reports whether it applied.
 func (b *ProposalBuilder) tryRelay(relay *Relay) bool {
-	return b.block.applyRelay(relay) == nil
+	return b.block.checkVersion1Declines(b.block.channels.View, relay, b.block.height) == nil && b.block.applyRelay(relay) == nil
 }
 
 func (b *ProposalBuilder) includeRelay(relay *Relay) {

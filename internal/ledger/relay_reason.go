@@ -13,6 +13,9 @@ import (
 // ErrUpgradePending means that a batch needs a protocol version that this ledger has not activated.
 var ErrUpgradePending = errors.New("a shared stream needs protocol version 2")
 
+// ErrCreditBlocked means that a batch must wait until governance allows the credit of one of its packets.
+var ErrCreditBlocked = errors.New("a pause or inflow limit would decline a version 1 packet whose timeout is over 30 days away")
+
 // RelayReason is why a relay message has no effect. The values are stable, and appear in metrics and the API.
 type RelayReason string
 
@@ -26,6 +29,7 @@ const (
 	ReasonNotInFlight         RelayReason = "not_in_flight"
 	ReasonNothingToSettle     RelayReason = "nothing_to_settle"
 	ReasonUpgradePending      RelayReason = "upgrade_pending"
+	ReasonCreditBlocked       RelayReason = "credit_blocked"
 	ReasonClientFrozen        RelayReason = "client_frozen"
 	ReasonKnownHeight         RelayReason = "known_height"
 	ReasonUnknownHeight       RelayReason = "unknown_height"
@@ -64,6 +68,7 @@ var relayReasons = []struct {
 	{channel.ErrNotInFlight, ReasonNotInFlight},
 	{channel.ErrNothingToSettle, ReasonNothingToSettle},
 	{ErrUpgradePending, ReasonUpgradePending},
+	{ErrCreditBlocked, ReasonCreditBlocked},
 	{counterparty.ErrFrozen, ReasonClientFrozen},
 	{counterparty.ErrKnownHeight, ReasonKnownHeight},
 	{counterparty.ErrUnknownHeight, ReasonUnknownHeight},

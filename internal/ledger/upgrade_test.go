@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -117,4 +119,42 @@ func TestExecutionStopsBeforeAnUnknownVersion(t *testing.T) {
 	require.ErrorContains(t, restored.CheckVersion(), "runs version 4 from height 3")
 	_, err := restored.Execute(new(ledger.Block))
 	require.ErrorIs(t, err, ledger.ErrUnsupportedVersion)
+}
+
+func TestVersion1PacketWithAFarTimeoutWaitsInsteadOfBeingDeclined(t *testing.T) {
+	for _, version := range []protocol.Version{protocol.Version2, protocol.Version3} {
+		for name, restrict := range map[string]func(*protocol.DenomParameters){
+			"pause": func(denom *protocol.DenomParameters) { denom.Paused = true },
+			"limit": func(denom *protocol.DenomParameters) {
+				denom.FlowLimit = protocol.FlowLimit{WindowSeconds: 120, MaxInflow: protocol.NewAmount(transferFlow)}
+			},
+		} {
+			t.Run(fmt.Sprintf("%s at version %d", name, version), func(t *testing.T) {
+				f := newVersion1Fixture(t)
+				far := f.sendBatch(0, 1000, math.MaxUint64)
+				near := f.sendBatch(0, 20, 20)
+				for f.Osprey.State().Version() < version {
+					f.Upgrade()
+				}
+				unrestricted := *f.Osprey.State().LedgerParameters().FindDenom(voucherDenom)
+				f.Osprey.UpdateDenom(voucherDenom, restrict)
+
+				block := f.Osprey.BuildRelayBlock(f.fetchDelivery(far), f.fetchDelivery(near))
+				_, err := f.Osprey.State().CheckRelay(f.fetchDelivery(far))
+				require.EqualValues(t, "credit_blocked", ledger.GetRelayReason(err))
+				_, err = f.Osprey.State().Execute(block)
+				require.Equal(t, version == protocol.Version2, err == nil, "a block of release 0.2.0 stays valid; error: %v", err)
+				proposed, _ := f.Osprey.CommitProposal(block, ledger.ProposalOptions{})
+				received := ledgertest.DecodeEvents[*protocol.BatchReceived](t, proposed)
+				require.Len(t, received, 1)
+				require.Equal(t, near, received[0].Batch.BatchID)
+
+				f.Osprey.UpdateDenom(voucherDenom, func(denom *protocol.DenomParameters) { *denom = unrestricted })
+				require.Equal(t, 2, f.Osprey.CommitRelays(f.fetchDelivery(far)).Counts.CreditedPackets)
+				f.Osprey.CommitEmptyBlocks(20)
+				f.RelayUntilIdle()
+				require.Zero(t, f.Kestrel.State().Channels().LiveCounts())
+			})
+		}
+	}
 }

@@ -3,7 +3,9 @@ package ledger
 import (
 	"fmt"
 	"math"
+	"slices"
 
+	"github.com/proofrelay/proofrelay/internal/ledger/channel"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -86,6 +88,34 @@ func (m *metadata) checkVersion1Delivery(header *protocol.BatchHeader) error {
 		return ErrUpgradePending
 	}
 	return nil
+}
+
+// checkVersion1Declines fails if the block at blockHeight would decline a packet of relay that is not refundable
+// within protocol.MaxTimeout. Only version 1 allowed such a timeout, because it declined nothing. Exempting its
+// batches from pauses and limits instead would let a hostile quorum bypass those.
+func (m *metadata) checkVersion1Declines(channels channel.View, relay *Relay, blockHeight uint64) (err error) {
+	if relay.Body == nil || m.isVersion1() || protocol.IsSharedStream(relay.Message.Batch.StreamID) {
+		return nil
+	}
+	body := relay.Body
+	maxTimeoutHeight := blockHeight + m.parameters.view.Schedule.CountBlocks(protocol.MaxTimeout)
+	denoms := m.table.listInboundDenoms(body)
+	// An unlisted denom freezes the client.
+	if slices.Max(body.layout.TimeoutHeights) <= maxTimeoutHeight || slices.Contains(denoms, unlistedDenom) {
+		return nil
+	}
+	denomStates := slices.Clone(m.denomStates)
+	// The caller reports a batch that is not deliverable.
+	_, _ = channels.PlanDelivery(relay.getIncomingBatch(), blockHeight, func(index int) bool {
+		payment := &body.payments[index]
+		denom := denoms[payment.denomOffset]
+		isAdmitted := admitPayment(&m.table.Denoms[denom], &denomStates[denom].flow, payment)
+		if !isAdmitted && body.layout.TimeoutHeights[index] > maxTimeoutHeight {
+			err = ErrCreditBlocked
+		}
+		return isAdmitted
+	})
+	return err
 }
 
 // finishVersion1 executes a block whose relay messages precede its transactions.
