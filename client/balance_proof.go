@@ -140,7 +140,7 @@ func readProvenDenoms(reader *protocol.Reader, verifyHeader lightclient.HeaderVe
 		return nil, err
 	}
 	entry := lightclient.Entry{Key: protocol.BuildParametersKey(), Value: reader.ReadBytes("parameters", reader.Len())}
-	if err := lightclient.VerifyEntry(header.Trailer.ProtocolRoot, entry, reader.ReadBytes("parameters_proof", protocol.MaxProofSize)); err != nil {
+	if err := lightclient.VerifyEntry(header.Trailer.ProtocolRoot, entry, reader.ReadBytes("parameters_proof", protocol.MaxStateProofSize)); err != nil {
 		return nil, err
 	}
 	parameters, err := protocol.DecodeLedgerParameters(entry.Value)

@@ -10,7 +10,7 @@ import (
 // declineProofFormat starts an encoded DeclineProof and versions it.
 const declineProofFormat = "PRD1"
 
-const maxDeclineProofSize = 2*protocol.MaxHeaderSize + protocol.MaxInboundHistorySize + protocol.MaxProofSize + 8<<10
+const maxDeclineProofSize = 2*protocol.MaxHeaderSize + protocol.MaxStateValueSize + protocol.MaxStateProofSize + 8<<10
 
 // DeclineProof shows that the destination declined the packet of a TransferProof, and why. Its encoding is an
 // optional suffix of that proof's. A gateway sends it apart, because a client of release 0.2.0 refuses the suffix.
@@ -41,11 +41,11 @@ func readDeclineProof(reader *protocol.Reader) *DeclineProof {
 	proof := &DeclineProof{
 		Header:   reader.ReadBytes("decline_header", protocol.MaxHeaderSize),
 		Delivery: reader.ReadEntryProof("delivery"),
-		History:  reader.ReadBytes("history", protocol.MaxInboundHistorySize),
+		History:  reader.ReadBytes("history", protocol.MaxStateValueSize),
 	}
 	if len(proof.History) > 0 {
 		proof.HistoryHeader = reader.ReadBytes("history_header", protocol.MaxHeaderSize)
-		proof.HistoryProof = reader.ReadBytes("history_proof", protocol.MaxProofSize)
+		proof.HistoryProof = reader.ReadBytes("history_proof", protocol.MaxStateProofSize)
 	}
 	return proof
 }

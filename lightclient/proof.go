@@ -57,8 +57,8 @@ func verifyEntry(root protocol.Hash, entry Entry, encodedProof []byte) error {
 }
 
 func decodeProof(encoded []byte) (*ics23.CommitmentProof, error) {
-	if len(encoded) > protocol.MaxProofSize {
-		return nil, fmt.Errorf("%d bytes exceed the limit of %d", len(encoded), protocol.MaxProofSize)
+	if len(encoded) > protocol.MaxStateProofSize {
+		return nil, fmt.Errorf("%d bytes exceed the limit of %d", len(encoded), protocol.MaxStateProofSize)
 	}
 	proof := new(ics23.CommitmentProof)
 	if err := proof.Unmarshal(encoded); err != nil {

@@ -45,9 +45,6 @@ const (
 // MaxInboundChanges is the number of changes that an InboundHistory keeps per denom.
 const MaxInboundChanges = 16
 
-// MaxInboundHistorySize bounds an encoded InboundHistory.
-const MaxInboundHistorySize = 128 << 10
-
 // InboundChange is a policy and the first block that applies it.
 type InboundChange struct {
 	FirstHeight uint64

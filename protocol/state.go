@@ -37,6 +37,13 @@ const (
 	KeyPrefixInboundHistory
 )
 
+// Size limits of an entry of the protocol tree. The largest values describe all denoms, and an ICS-23 proof embeds its
+// value. A relay message proves no key next to those, so it has the lower MaxProofSize.
+const (
+	MaxStateValueSize = 64 << 10
+	MaxStateProofSize = MaxStateValueSize + MaxProofSize
+)
+
 // NeverClosed is the ClosedAt of an open channel.
 const NeverClosed uint64 = math.MaxUint64
 

@@ -80,7 +80,10 @@ func (s *Source) ProveState(ctx context.Context, key []byte, minHeight uint64) (
 	}
 	return shareAnswer(ctx, s, sharedKey, func(ctx context.Context) (*StateProof, int, error) {
 		proven, err := callUpstream(ctx, s, sharedKey.method, send)
-		return proven, protocol.MaxProofSize, err
+		if err != nil {
+			return nil, 0, err
+		}
+		return proven, max(protocol.MaxProofSize, len(proven.Value)+len(proven.Proof)), nil
 	})
 }
 

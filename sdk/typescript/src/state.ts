@@ -10,7 +10,7 @@ import { Message } from "./protobuf.ts";
 export const PARAMETERS_KEY = Uint8Array.of(6);
 const SEQUENCE_KEY_PREFIX = 9;
 export const MAX_DENOMS = 256;
-const MAX_STATE_PROOF_SIZE = 16 << 10;
+const MAX_STATE_PROOF_SIZE = 80 << 10;
 /** Field numbers of ICS-23's CommitmentProof, NonExistenceProof, ExistenceProof and InnerOp. */
 const ICS23 = { exist: 1, nonexist: 2, left: 2, right: 3, key: 1, value: 2, path: 4, prefix: 2, suffix: 3 };
 
