@@ -35,6 +35,8 @@ const (
 	KeyPrefixFlowUsage
 	// KeyPrefixInboundHistory alone holds the InboundHistory.
 	KeyPrefixInboundHistory
+	// KeyPrefixRetainedReceipt keys mark, on the destination, the receipts that may have a declined packet.
+	KeyPrefixRetainedReceipt
 )
 
 // Size limits of an entry of the protocol tree. The largest values describe all denoms, and an ICS-23 proof embeds its
@@ -170,12 +172,23 @@ func DecodeChannelEnd(encoded []byte) (ChannelEnd, error) {
 // SendState is the source's end of a stream. NextSequence and ClosedAt belong to a version 1 channel; in
 // a shared stream they are 0 and NeverClosed.
 type SendState struct {
+	// NextSequence is that of a version 1 channel. For a shared stream, see GetReceivedBelow.
 	NextSequence   uint64
 	NextBatchIndex uint64
 	// SettledBelow is the lowest batch index that is not yet deleted.
 	SettledBelow uint64
 	// ClosedAt is the lowest refunded sequence of an ordered channel, or NeverClosed.
 	ClosedAt uint64
+}
+
+// GetReceivedBelow returns the lowest batch index of streamID that may still need a delivery: every earlier batch is
+// deleted, or has a proven receipt and waits for a timeout. From version 3, a shared stream has it in NextSequence,
+// which is 0 while it equals SettledBelow.
+func (s SendState) GetReceivedBelow(streamID uint64) uint64 {
+	if !IsSharedStream(streamID) {
+		return s.SettledBelow
+	}
+	return max(s.SettledBelow, s.NextSequence)
 }
 
 // Encode returns the value stored in the protocol tree.
@@ -205,7 +218,7 @@ func DecodeSendState(encoded []byte) (SendState, error) {
 
 // ReceiveState is the destination's end of a stream.
 type ReceiveState struct {
-	// PrunedBelow is the lowest batch index that can still be received or have a receipt.
+	// PrunedBelow is the lowest batch index that can still be received. Only retained receipts are below it.
 	PrunedBelow uint64
 	// NextSequence is the next sequence to credit on a version 1 ordered channel, the next batch
 	// index to take on an ordered shared stream, and otherwise 0.

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"github.com/proofrelay/proofrelay/internal/ledger/channel"
 	"github.com/proofrelay/proofrelay/internal/ledger/counterparty"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -11,7 +13,7 @@ import (
 // channel or counterparty, of which only channel.ErrAwaitsPredecessor is worth waiting for.
 //
 // progress ranks the messages of one key: it is channel.Settlement.Progress for a settlement,
-// the new pruned_below of a RelayPruneReceipts, and otherwise 0.
+// the proven received_below of a RelayPruneReceipts, and otherwise 0.
 func (s *State) CheckRelay(relay *Relay) (progress uint64, err error) {
 	for _, header := range []*counterparty.Header{relay.header, relay.conflictingHeader} {
 		if header == nil {
@@ -47,9 +49,10 @@ func (s *State) CheckRelayMessage(message *protocol.RelayMessage) (progress uint
 		}
 		progress = uint64(settlement.Progress)
 	case protocol.RelayPruneReceipts:
-		progress = message.SendState.SettledBelow
+		progress = message.SendState.GetReceivedBelow(message.Batch.StreamID)
+		_, err = s.channels.PlanPruning(message.Batch.StreamID, message.SendState, s.active.Version)
 	}
-	return progress, s.CheckRelayKey(message.Key(), progress)
+	return progress, cmp.Or(s.CheckRelayKey(message.Key(), progress), err)
 }
 
 // CheckRelayKey fails if no message with this key and progress, as defined by CheckRelay, can have
@@ -76,7 +79,7 @@ func (s *State) CheckRelayKey(key protocol.RelayKey, progress uint64) error {
 		}
 		return nil
 	case protocol.RelayPruneReceipts:
-		_, err := s.channels.PlanPruning(key.StreamID, protocol.SendState{SettledBelow: progress})
+		_, err := s.channels.PlanPruning(key.StreamID, protocol.SendState{SettledBelow: progress}, s.active.Version)
 		return err
 	default:
 		return protocol.Rejectf(protocol.CodeMalformed, "kind", uint8(key.Kind), "unknown relay message kind")

@@ -52,6 +52,10 @@ func (s *State) startBlock() *execution {
 		events:       newEventLog(s.active.Version),
 	}
 	started.height++
+	started.channels.Version = s.active.Version
+	if s.active == (Upgrade{Version: protocol.Version3, ActivationHeight: started.height}) {
+		started.channels.MigrateToVersion3(s.channels)
+	}
 	started.denomStates = slices.Clone(s.denomStates)
 	return started
 }

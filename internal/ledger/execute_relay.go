@@ -195,7 +195,7 @@ func (t *parameterTable) tallySettlement(settlement *channel.Settlement) (tally 
 }
 
 func (e *execution) pruneReceipts(message *protocol.RelayMessage) error {
-	pruning, err := e.channels.PlanPruning(message.Batch.StreamID, message.SendState)
+	pruning, err := e.channels.PlanPruning(message.Batch.StreamID, message.SendState, e.active.Version)
 	if err != nil {
 		return err
 	}

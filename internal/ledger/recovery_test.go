@@ -108,3 +108,17 @@ func TestNewEpochWorksDespiteForgedWatermarksAndNeverWaitsForTheOld(t *testing.T
 	require.Zero(t, f.Kestrel.State().Channels().LiveCounts())
 	require.Equal(t, before+2*transferFlow+channelDeposit, f.Kestrel.GetBalance(senderAddress, nativeDenom))
 }
+
+func TestOrderedBatchIsRefundedAfterItsReceiptFromAForkIsPruned(t *testing.T) {
+	f := newFixture(t)
+	channelID := f.openOrderedChannel(false)
+	f.Osprey.CommitRelays(f.fetchDelivery(f.sendBatch(channelID, 1000)))
+	f.Kestrel.Rewind(1)
+	id := f.sendBatch(channelID, 5)
+	f.Kestrel.CommitRelays(f.fetchAcknowledgement(id))
+	f.Osprey.CommitRelays(fetchLatestRelay(f.Osprey, protocol.RelayPruneReceipts, id))
+	f.Osprey.CommitEmptyBlocks(3)
+	require.Equal(t, ledger.Counts{RefundedPackets: 1}, f.Kestrel.CommitRelays(f.fetchTimeout(id)).Counts)
+	_, isInFlight := f.Kestrel.State().Channels().GetBatch(id)
+	require.False(t, isInFlight)
+}

@@ -135,3 +135,26 @@ func TestDeclinedPacketsKeepNoOtherPacketInState(t *testing.T) {
 	model.finishTransfers()
 	requireEverySnapshotContinues(t, f.Kestrel)
 }
+
+func TestPruningPastADeclinedPacketAllowsNoSecondOutcome(t *testing.T) {
+	f := newFixture(t)
+	setFlowLimit(f.Osprey, voucherDenom, 0, transferFlow)
+	declined := f.sendBatch(0, 20, 20)
+	credited := f.sendBatch(0, 20)
+	deliveries := []*ledger.Relay{f.fetchDelivery(declined), f.fetchDelivery(credited)}
+	f.Osprey.CommitRelays(deliveries[0])
+	setFlowLimit(f.Osprey, voucherDenom, 0, 10*transferFlow)
+	f.RelayUntilIdle()
+	require.Equal(t, protocol.SendState{NextSequence: 2, NextBatchIndex: 2, ClosedAt: protocol.NeverClosed}, f.getSendState(unorderedStreamID))
+	require.Equal(t, channel.LiveCounts{Receipts: 1}, f.Osprey.State().Channels().LiveCounts())
+	for _, relay := range append(deliveries, f.fetchPruning()) {
+		requireNoEffect(t, f.Osprey, channel.ErrPruned, relay)
+	}
+
+	f.Osprey.CommitEmptyBlocks(20)
+	requireNoEffect(t, f.Kestrel, channel.ErrNotInFlight, f.fetchTimeout(credited))
+	require.Equal(t, ledger.Counts{RefundedPackets: 1}, f.Kestrel.CommitRelays(f.fetchAcknowledgement(declined)).Counts)
+	require.Zero(t, f.Osprey.CommitRelays(f.fetchPruning()).State.Channels().LiveCounts())
+	requireNoEffect(t, f.Osprey, channel.ErrPruned, f.fetchPruning())
+	requireEverySnapshotContinues(t, f.Osprey)
+}

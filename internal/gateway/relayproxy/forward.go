@@ -12,6 +12,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/relayer/plan"
 	"github.com/proofrelay/proofrelay/internal/relayer/transport"
 	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
@@ -157,12 +158,13 @@ func sendItems(ctx context.Context, endpoint *upstream.Endpoint, items []*forwar
 func newUploadAnswer(result *proofrelayv1.RelayResult) validatorAnswer {
 	status := result.GetStatus()
 	isConclusive := status == proofrelayv1.RelayStatus_RELAY_STATUS_ACCEPTED || status == proofrelayv1.RelayStatus_RELAY_STATUS_KNOWN
-	return validatorAnswer{result: result, isConclusive: isConclusive}
+	// A later pruning with the same progress can still delete a retained receipt.
+	return validatorAnswer{result: result, isConclusive: isConclusive && result.GetReason() != string(ledger.ReasonPruned)}
 }
 
 func newForwardedItem(source *uploadItem, headers *headerChain) *forwardedItem {
 	message := &source.message
-	item := &forwardedItem{progress: message.SendState.SettledBelow, receiveTime: time.Now(), verifiedItem: verifiedItem{
+	item := &forwardedItem{progress: message.SendState.GetReceivedBelow(message.Batch.StreamID), receiveTime: time.Now(), verifiedItem: verifiedItem{
 		key: message.Key(), proofHeight: message.Height, sourceHeight: message.Batch.SourceHeight, encoded: source.encoded, headers: headers,
 	}}
 	if message.Kind == protocol.RelayAcknowledgeBatch || message.Kind == protocol.RelayTimeoutBatch {

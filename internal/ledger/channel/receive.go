@@ -18,7 +18,8 @@ type Delivery struct {
 	// Credited becomes the receipt. It may have no bit set.
 	Credited protocol.Bitmap
 
-	batch Incoming
+	batch       Incoming
+	blockHeight uint64
 	// nextSequences has the changed ends of ordered channels, by channel ID.
 	nextSequences map[uint64]uint64
 }
@@ -91,7 +92,7 @@ func (v View) PlanDelivery(batch Incoming, blockHeight uint64, admitPacket func(
 	if !protocol.IsSharedStream(header.StreamID) {
 		batch.Runs = listVersion1Runs(header)
 	}
-	delivery := Delivery{Credited: protocol.NewBitmap(header.PacketCount), batch: batch}
+	delivery := Delivery{Credited: protocol.NewBitmap(header.PacketCount), batch: batch, blockHeight: blockHeight}
 	if header.Ordered {
 		delivery.nextSequences = make(map[uint64]uint64, len(batch.Runs))
 	}
@@ -160,6 +161,19 @@ func (e *Editor) ApplyDelivery(inbound protocol.Route, delivery Delivery) {
 	receipt := protocol.Receipt{Commitment: header.ComputeCommitment(inbound), Credited: delivery.Credited}
 	e.provable.Set(protocol.BuildReceiptKey(header.BatchID), receipt.Encode(header.StreamID))
 	e.counts.Receipts++
+	if e.Version >= protocol.Version3 && protocol.IsSharedStream(header.StreamID) && delivery.hasDeclinedPacket() {
+		e.retainReceipt(protocol.BuildReceiptKey(header.BatchID))
+	}
+}
+
+// hasDeclinedPacket reports whether the proof of the receipt may leave a packet unsettled.
+func (d *Delivery) hasDeclinedPacket() bool {
+	for index, timeoutHeight := range d.batch.TimeoutHeights {
+		if !d.Credited.IsSet(index) && isUnexpired(d.blockHeight, timeoutHeight) {
+			return true
+		}
+	}
+	return false
 }
 
 // advanceChannelEnds applies the markers last: no packet of a channel follows its marker in a stream.

@@ -37,8 +37,11 @@ func (v View) PlanSettlement(outbound protocol.Route, message *protocol.RelayMes
 	settlement.Progress = batch.Settled.Count() + settlement.Acknowledged.Count() + settlement.Refunded.Count()
 	settlement.deletesBatch = settlement.Progress == batch.PacketCount
 	if settlement.deletesBatch && v.NeedsReceipt(batch.StreamID) {
-		if settlement.deletesBatch = message.Kind == protocol.RelayAcknowledgeBatch; settlement.deletesBatch {
+		if message.Kind == protocol.RelayAcknowledgeBatch {
 			settlement.Progress++
+		} else {
+			// A receipt from the other side of a fork is not retained, so it can be pruned once it is proven.
+			settlement.deletesBatch = version >= protocol.Version3 && batch.IsCompacted()
 		}
 	}
 	hasReceipt := !message.ReceiptCommitment.IsZero()
@@ -98,6 +101,9 @@ func (e *Editor) ApplySettlement(settlement Settlement) {
 	}
 	batch.Settled = settled
 	e.batches.Set(protocol.BuildCommitmentKey(batch.BatchID), &batch)
+	if settlement.compactsBatch {
+		e.raiseWatermarks(batch.StreamID)
+	}
 }
 
 func (e *Editor) settleRun(settlement *Settlement, firstIndex int, run Run) {
@@ -126,19 +132,35 @@ func (e *Editor) settleRun(settlement *Settlement, firstIndex int, run Run) {
 	}
 }
 
-// deleteBatch removes a settled batch, and raises its stream's SettledBelow to the next batch in flight.
+// deleteBatch removes a settled batch.
 func (e *Editor) deleteBatch(batch *Batch) {
 	key := protocol.BuildCommitmentKey(batch.BatchID)
 	e.batches.Delete(key)
 	e.provable.Delete(key)
 	e.counts.Commitments--
 	e.counts.Packets -= batch.PacketCount
+	e.raiseWatermarks(batch.StreamID)
+}
 
-	state, _ := e.GetSendState(batch.StreamID)
-	state.SettledBelow = state.NextBatchIndex
-	for _, lowest := range e.batches.Prefix(protocol.BuildStateKey(protocol.KeyPrefixCommitment, batch.StreamID)) {
-		state.SettledBelow = lowest.BatchIndex
-		break
+// raiseWatermarks moves the stream's SettledBelow to its first batch in flight and, from version 3, its
+// received_below to the first that is not compacted.
+func (e *Editor) raiseWatermarks(streamID uint64) {
+	state, _ := e.GetSendState(streamID)
+	findIndex := func(startIndex uint64, skipsCompacted bool) uint64 {
+		start := protocol.BuildCommitmentKey(protocol.BatchID{StreamID: streamID, BatchIndex: startIndex})
+		end := protocol.BuildCommitmentKey(protocol.BatchID{StreamID: streamID, BatchIndex: state.NextBatchIndex})
+		for _, batch := range e.batches.Range(start, end) {
+			if !skipsCompacted || !batch.IsCompacted() {
+				return batch.BatchIndex
+			}
+		}
+		return state.NextBatchIndex
 	}
-	e.storeSendState(batch.StreamID, state)
+	state.SettledBelow = findIndex(0, false)
+	if e.Version >= protocol.Version3 && protocol.IsSharedStream(streamID) {
+		if state.NextSequence = findIndex(state.GetReceivedBelow(streamID), true); state.NextSequence == state.SettledBelow {
+			state.NextSequence = 0
+		}
+	}
+	e.storeSendState(streamID, state)
 }

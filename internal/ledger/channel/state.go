@@ -23,6 +23,7 @@ type LiveCounts struct {
 
 type getter[V any] interface {
 	Get(key []byte) (V, bool)
+	Range(start, end []byte) iter.Seq2[[]byte, V]
 }
 
 // View implements the read operations that State and Editor share.
@@ -132,6 +133,9 @@ func (s *State) Receipts(start protocol.BatchID) iter.Seq2[protocol.BatchID, pro
 // concurrent use. Dropping it leaves no trace in the State it came from.
 type Editor struct {
 	View
+	// Version is that of the block. The caller sets it before it changes a batch or a receipt.
+	Version protocol.Version
+
 	provable *statetree.Editor[statetree.Bytes]
 	records  *statetree.Editor[statetree.Bytes]
 	batches  *statetree.Editor[*Batch]

@@ -99,7 +99,7 @@ func listBatches(ctx context.Context, endpoint *upstream.Endpoint, query batchQu
 		listing.SharedStreams = make(map[uint64]protocol.SendState)
 		for streamID, stream := range streams {
 			if protocol.IsSharedStream(streamID) {
-				listing.SharedStreams[streamID] = protocol.SendState{NextBatchIndex: stream.GetNextBatchIndex(), SettledBelow: stream.GetSettledBelow()}
+				listing.SharedStreams[streamID] = plan.ConvertWatermark(stream)
 			}
 		}
 		result.end = decodeNext(response.GetNext())

@@ -12,7 +12,7 @@ import (
 type Batch struct {
 	protocol.BatchID
 	Ordered bool
-	// IsOldest means that every earlier batch of the stream is deleted.
+	// IsOldest means that this is the first batch of the stream that may need a delivery.
 	IsOldest     bool
 	SourceHeight uint64
 	PacketCount  int
@@ -41,7 +41,7 @@ func NewBatch(listed *proofrelayv1.OutgoingBatch, stream *proofrelayv1.SendWater
 	batch := Batch{
 		BatchID:            protocol.BatchID{StreamID: listed.GetStreamId(), BatchIndex: listed.GetBatchIndex()},
 		Ordered:            stream.GetOrdered(),
-		IsOldest:           listed.GetBatchIndex() == stream.GetSettledBelow(),
+		IsOldest:           listed.GetBatchIndex() == ConvertWatermark(stream).GetReceivedBelow(listed.GetStreamId()),
 		SourceHeight:       listed.GetSourceHeight(),
 		PacketCount:        int(listed.GetPacketCount()),
 		SettledCount:       protocol.Bitmap(listed.GetSettled()).Count(),
@@ -55,6 +55,11 @@ func NewBatch(listed *proofrelayv1.OutgoingBatch, stream *proofrelayv1.SendWater
 	}
 	copy(batch.commitment[:], listed.GetCommitment())
 	return batch, nil
+}
+
+// ConvertWatermark returns the batch indexes of a listed stream.
+func ConvertWatermark(stream *proofrelayv1.SendWatermark) protocol.SendState {
+	return protocol.SendState{NextSequence: stream.GetNextSequence(), NextBatchIndex: stream.GetNextBatchIndex(), SettledBelow: stream.GetSettledBelow()}
 }
 
 func validateBatch(listed *proofrelayv1.OutgoingBatch, stream *proofrelayv1.SendWatermark) error {

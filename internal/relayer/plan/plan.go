@@ -38,7 +38,7 @@ func (l *BatchListing) findIndex(id protocol.BatchID) int {
 }
 
 // SkipDeleted returns the first position from id on that is not known to be a deleted batch of id's
-// stream. One declined packet can delay the pruning of a shared stream by protocol.MaxTimeout, and
+// stream. In version 2, one declined packet can delay the pruning of a shared stream by protocol.MaxTimeout, and
 // the receipts that accumulate meanwhile need no message.
 func (l *BatchListing) SkipDeleted(id protocol.BatchID) protocol.BatchID {
 	stream := l.SharedStreams[id.StreamID]

@@ -53,7 +53,7 @@ func (r *Route) ListDeliveries() (tasks []Task) {
 			isDeliverable = isInOrder && expiredCount < batch.PacketCount
 			continuesStream = isInOrder && expiredCount == 0
 		}
-		if isDeliverable {
+		if isDeliverable && !batch.IsDeclined {
 			task := NewBatchTask(protocol.RelayReceiveBatch, batch, 0)
 			task.Deadline = batch.findNextExpiry(height)
 			tasks = append(tasks, task)
@@ -111,15 +111,17 @@ func (r *Route) ListSettlements() (tasks []Task) {
 func (r *Route) ListPrunings() (tasks []Task) {
 	watermarks := make(map[uint64]uint64)
 	for _, receipt := range r.Receipts.Entries {
-		if settledBelow := r.findSettledBelow(&receipt); settledBelow > receipt.BatchIndex {
-			watermarks[receipt.StreamID] = settledBelow
+		settledBelow := r.findSettledBelow(&receipt)
+		receivedBelow := r.Batches.SharedStreams[receipt.StreamID].GetReceivedBelow(receipt.StreamID)
+		if settledBelow > receipt.BatchIndex || receivedBelow > max(settledBelow, receipt.PrunedBelow) {
+			watermarks[receipt.StreamID] = max(settledBelow, receivedBelow)
 		}
 	}
 	for batch, receipt := range r.VisitBatches {
 		// In an earlier epoch the source deletes undelivered batches, and only a pruning moves the
-		// destination past them.
-		isRetired := protocol.IsOrderedSharedStream(batch.StreamID) && !batch.needsReceipt
-		if isRetired && batch.IsOldest && batch.BatchIndex > 0 && receipt == nil {
+		// destination past them. An old header after a recovery can make such an epoch current again.
+		mayHaveHole := protocol.IsOrderedSharedStream(batch.StreamID) && (!batch.needsReceipt || batch.StreamID != protocol.BuildStreamID(0, true))
+		if mayHaveHole && batch.IsOldest && batch.BatchIndex > 0 && receipt == nil {
 			watermarks[batch.StreamID] = batch.BatchIndex
 		}
 	}
