@@ -9,7 +9,8 @@ acknowledgement 2,048 times, and disconnected. Kestrel finalized no block in the
 that for a whole request under its mutex, and consensus queued behind all requests for that mutex. Unverified uploads evaluated the
 settlement rule under it too.
 
-**Fix.** Callers that read no packet use `GetStoredBatch`. An upload's progress is computed from the immutable state before the lock
+**Fix.** Callers that read no packet use `GetStoredBatch`, and a listing filters before it parses.
+An upload's progress is computed from the immutable state before the lock
 is taken. A request holds the lock for 64 offers, or one verified message. Requests queue at a second mutex that consensus bypasses.
 
-**Tests.** `TestOfferParsesNoPacket` and `TestSettlementWithoutEffectIsRefusedWithoutThePoolLock`.
+**Tests.** `TestOfferParsesNoPacket`, `TestListingParsesNoBatchBelowMinSourceHeight` and `TestSettlementWithoutEffectIsRefusedWithoutThePoolLock`.

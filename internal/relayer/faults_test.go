@@ -157,3 +157,18 @@ func TestOneLyingEndpointOfTwoOnlyDelaysTransfers(t *testing.T) {
 		})
 	}
 }
+
+func TestListingsOlderThanTheRetainedHeightsStillLeadToDeliveries(t *testing.T) {
+	simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
+		network.SetInterceptor(func(ctx context.Context, response proto.Message) {
+			if _, isListing := response.(*proofrelayv1.ListOutgoingBatchesResponse); isListing {
+				_ = poll.Sleep(ctx, 7*time.Second)
+			}
+		})
+		network.Kestrel.SubmitTransfers(0, distantHeight)
+		network.StartRelayer(relayer.Run)
+		network.RunUntil(2 * time.Minute)
+		require.Equal(t, 1, network.Kestrel.CountCredited())
+		network.RequireDrained()
+	})
+}

@@ -250,12 +250,13 @@ func (x *BatchPosition) GetBatchIndex() uint64 {
 
 // SendWatermark is the state of a stream's source end.
 type SendWatermark struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	StreamId       uint64                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
-	Ordered        bool                   `protobuf:"varint,2,opt,name=ordered,proto3" json:"ordered,omitempty"`
-	NextSequence   uint64                 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
-	NextBatchIndex uint64                 `protobuf:"varint,4,opt,name=next_batch_index,json=nextBatchIndex,proto3" json:"next_batch_index,omitempty"`
-	SettledBelow   uint64                 `protobuf:"varint,5,opt,name=settled_below,json=settledBelow,proto3" json:"settled_below,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StreamId uint64                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	Ordered  bool                   `protobuf:"varint,2,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	// Of a version 1 channel. A shared stream has its received_below here, or 0 if that equals settled_below.
+	NextSequence   uint64 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
+	NextBatchIndex uint64 `protobuf:"varint,4,opt,name=next_batch_index,json=nextBatchIndex,proto3" json:"next_batch_index,omitempty"`
+	SettledBelow   uint64 `protobuf:"varint,5,opt,name=settled_below,json=settledBelow,proto3" json:"settled_below,omitempty"`
 	// The lowest refunded sequence of a closed version 1 channel, otherwise 2^64 - 1.
 	ClosedAt uint64 `protobuf:"varint,6,opt,name=closed_at,json=closedAt,proto3" json:"closed_at,omitempty"`
 	// A settled batch of this stream stays until its receipt is acknowledged.

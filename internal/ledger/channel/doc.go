@@ -9,7 +9,7 @@
 //     current ordered stream they also exist until its receipt is proven, so that stream has no hole.
 //   - A batch keeps its stream for life, through an upgrade and through a change of epoch.
 //   - A channel exists until it is closed and all its packets are settled.
-//   - A receipt is written once. It is deleted only after the source has deleted the batch, and
+//   - A receipt is written once. It is deleted only after the source has acknowledged its credits, and
 //     pruned_below then refuses the batch forever.
 //   - A packet is credited only below its timeout height, and refunded only with a proof from that
 //     height or later, or after an earlier packet of its ordered channel was refunded.

@@ -107,10 +107,13 @@ func (s *State) Streams(firstStreamID uint64) iter.Seq2[uint64, protocol.SendSta
 }
 
 // Batches iterates over the outgoing batches in flight by stream and index, starting at start.
-func (s *State) Batches(start protocol.BatchID) iter.Seq[*Batch] {
+func (s *State) Batches(start protocol.BatchID) iter.Seq[*Batch] { return s.BatchesSince(start, 0) }
+
+// BatchesSince is Batches without those below minSourceHeight, whose packets it does not parse.
+func (s *State) BatchesSince(start protocol.BatchID, minSourceHeight uint64) iter.Seq[*Batch] {
 	return func(yield func(*Batch) bool) {
 		for _, batch := range s.batches.Range(protocol.BuildCommitmentKey(start), nil) {
-			if !yield(restoreLayout(batch)) {
+			if batch.SourceHeight >= minSourceHeight && !yield(restoreLayout(batch)) {
 				return
 			}
 		}

@@ -87,7 +87,7 @@ func NewDownloader(pool *upstream.Pool, feeReceiver protocol.Address) *Downloade
 }
 
 // Download returns the verified messages of one chunk of tasks, proven at the height of
-// view.Counterparty. It omits a task that the state at that height does not prove.
+// view.Counterparty or, if that is no longer retained, at the latest. It omits a task that this state does not prove.
 func (d *Downloader) Download(ctx context.Context, view observer.View, tasks []plan.Task) (Payload, error) {
 	return d.FinishDownload(ctx, view, tasks, nil)
 }
@@ -135,6 +135,13 @@ func (d *Downloader) downloadFrom(ctx context.Context, endpoint *upstream.Endpoi
 		request := BuildDownloadRequest(height, keys)
 		request.OmitHeader = hasHeader
 		downloaded, err := endpoint.Relay.GetRelayMessages(ctx, connect.NewRequest(request))
+		if connect.CodeOf(err) == connect.CodeOutOfRange {
+			// A slow relayer's next listing would be too old as well.
+			if downloaded, err = endpoint.Relay.GetRelayMessages(ctx, connect.NewRequest(BuildDownloadRequest(0, keys))); err == nil {
+				height = max(height, downloaded.Msg.GetHeight())
+				hasHeader = false
+			}
+		}
 		if err != nil {
 			return Payload{}, err
 		}

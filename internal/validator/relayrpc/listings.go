@@ -60,10 +60,7 @@ func buildBatchPage(block *chain.PublishedBlock, key pageKey) *proofrelayv1.List
 	channels := block.State.Channels()
 	page := &proofrelayv1.ListOutgoingBatchesResponse{Height: block.Height}
 	runCount := 0
-	for batch := range channels.Batches(key.start) {
-		if batch.SourceHeight < key.minSourceHeight {
-			continue
-		}
+	for batch := range channels.BatchesSince(key.start, key.minSourceHeight) {
 		if len(page.Batches) == key.limit || runCount >= maxPageTimeoutRuns {
 			page.Next = convertPosition(batch.BatchID)
 			break

@@ -14,6 +14,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
+	"github.com/proofrelay/proofrelay/internal/alloctest"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
 	"github.com/proofrelay/proofrelay/internal/ledger"
@@ -207,4 +208,18 @@ func TestListingFoldsEachChannelIntoRefundHeights(t *testing.T) {
 	require.Equal(t, []uint32{1, 1, 2, 1}, listing.Batches[1].TimeoutRunLengths)
 	require.Len(t, listing.Streams, 1)
 	require.True(t, listing.Streams[0].NeedsReceipt)
+}
+
+func TestListingParsesNoBatchBelowMinSourceHeight(t *testing.T) {
+	pair := ledgertest.NewPair(t, ledgertest.Options{})
+	source := pair.Kestrel
+	pair.Osprey.UpdateDenom("kestrel/ukes", func(denom *protocol.DenomParameters) { denom.Paused = true })
+	var transactions []protocol.SignedTransaction
+	for range protocol.MaxBatchPackets {
+		transactions = append(transactions, source.SignOperation(0, source.BuildTransfer(1)))
+	}
+	source.CommitTransactions(transactions...)
+	pair.RelayUntilIdle()
+	block := &chain.PublishedBlock{Height: source.Height(), State: source.State()}
+	alloctest.RequireAtMost(t, 4<<10, func() { buildBatchPage(block, pageKey{limit: 1, minSourceHeight: 2}) })
 }
