@@ -112,3 +112,15 @@ func FuzzScan(f *testing.F) {
 		alloctest.RequireAtMost(t, 8<<20+2000*len(text), func() { _, _ = readRecords(text, testSchema) })
 	})
 }
+
+func TestRecordOfAnotherLayoutAboveTheHeaderIsRefused(t *testing.T) {
+	address := "kestrel1" + strings.Repeat("q", 38)
+	const table = "\nnote,account,amount\nx,a1,5\n"
+	for _, line := range []string{address, strings.ToUpper(address), address + ",5", "x;" + address + ";5", address + " 5"} {
+		_, err := readRecords(line+table, testSchema)
+		require.ErrorContains(t, err, "looks like a record", line)
+	}
+	records, err := readRecords("Payments of "+address+table, testSchema)
+	require.NoError(t, err)
+	require.Equal(t, []string{"a1=5"}, records)
+}

@@ -20,6 +20,8 @@ const (
 var (
 	columnNameReplacer = strings.NewReplacer(" ", "_", "-", "_")
 	nonLetterPattern   = regexp.MustCompile(`\PL`)
+	// addressPattern matches a cell that starts with an address, also with a mistyped one.
+	addressPattern = regexp.MustCompile(`(?i)^[a-z][a-z0-9-]*1[a-z0-9]{30,}`)
 )
 
 // layout is the shape of one file.
@@ -143,13 +145,24 @@ func (l *layout) checkHeader(titleLines []string) error {
 		}
 	}
 	for index, line := range titleLines {
-		row := Row{layout: l, cells: splitLine(line, l.delimiter)}
-		isComplete := !slices.ContainsFunc(l.schema.Required, func(name string) bool { return row.GetText(name) == "" })
-		key := row.GetText(l.schema.Required[0])
-		if isComplete && strings.ContainsAny(key, digitCharacters) && !strings.Contains(key, " ") {
+		if l.isRecord(line) {
 			return fmt.Errorf("line %d: %.200q looks like a record, but the header is on line %d; move the header to the top",
 				index+1, strings.TrimSpace(line), l.headerLine)
 		}
 	}
 	return nil
+}
+
+// isRecord reports whether line, which is above the header, is a record and not a title. In concatenated files a record
+// can have other columns or another delimiter.
+func (l *layout) isRecord(line string) bool {
+	row := Row{layout: l, cells: splitLine(line, l.delimiter)}
+	isComplete := !slices.ContainsFunc(l.schema.Required, func(name string) bool { return row.GetText(name) == "" })
+	key := row.GetText(l.schema.Required[0])
+	if isComplete && strings.ContainsAny(key, digitCharacters) && !strings.Contains(key, " ") {
+		return true
+	}
+	return strings.ContainsFunc(delimiters, func(delimiter rune) bool {
+		return slices.ContainsFunc(splitLine(line, delimiter), addressPattern.MatchString)
+	})
 }
