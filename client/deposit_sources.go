@@ -71,6 +71,8 @@ func (r *sourceResolver) getBlock(ctx context.Context, height, lastHeight uint64
 		firstHeight: height,
 		maxBlocks:   int(min(lastHeight-height+1, apilimits.MaxBlocksPerPage)),
 		kinds:       []protocol.EventKind{protocol.EventTransactionsIncluded},
+		// A longer delay would leave other endpoints too little of sourceLookupTimeout.
+		maxHedgeDelay: hedgeDelay,
 	}
 	blocks, err := r.source.downloadEncodedBlocks(ctx, query)
 	if err != nil {

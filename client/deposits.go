@@ -3,12 +3,15 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -86,14 +89,11 @@ type DepositPage struct {
 
 // FollowDeposits yields one page per finalized block from cursor on, verified to hold every deposit
 // to receiver. It ends as FollowEvents does: a cursor older than the retained history is
-// ErrHistoryPruned, never a gap.
+// ErrHistoryPruned, never a gap. A cursor that fails CheckStartHeight is rejected.
 func (l *Ledger) FollowDeposits(
 	ctx context.Context, receiver protocol.Address, cursor Cursor,
 ) iter.Seq2[DepositPage, error] {
-	return l.followDeposits(ctx, cursor, depositFilter{
-		isReceiver: func(address protocol.Address) bool { return address == receiver },
-		mayMatch:   func(packets []byte) bool { return bytes.Contains(packets, receiver[:]) },
-	})
+	return l.followDeposits(ctx, cursor, streamEnd{lastHeight: math.MaxUint64}, newAddressFilter(receiver))
 }
 
 // FollowDepositsToSet is FollowDeposits for any number of receivers, at the cost of following one. The Index of
@@ -101,7 +101,53 @@ func (l *Ledger) FollowDeposits(
 func (l *Ledger) FollowDepositsToSet(
 	ctx context.Context, receivers *AddressSet, cursor Cursor,
 ) iter.Seq2[DepositPage, error] {
-	return l.followDeposits(ctx, cursor, depositFilter{isReceiver: receivers.Contains, countsAllDeposits: true})
+	return l.followDeposits(ctx, cursor, streamEnd{lastHeight: math.MaxUint64}, newSetFilter(receivers))
+}
+
+// ReadDeposits is FollowDeposits, but ends as ReadEvents does.
+func (l *Ledger) ReadDeposits(
+	ctx context.Context, receiver protocol.Address, cursor Cursor, lastHeight uint64,
+) iter.Seq2[DepositPage, error] {
+	return l.followDeposits(ctx, cursor, streamEnd{lastHeight: lastHeight, endsOnOutage: true}, newAddressFilter(receiver))
+}
+
+// ReadDepositsToSet is FollowDepositsToSet, but ends as ReadEvents does.
+func (l *Ledger) ReadDepositsToSet(
+	ctx context.Context, receivers *AddressSet, cursor Cursor, lastHeight uint64,
+) iter.Seq2[DepositPage, error] {
+	return l.followDeposits(ctx, cursor, streamEnd{lastHeight: lastHeight, endsOnOutage: true}, newSetFilter(receivers))
+}
+
+// maxTipLagBlocks allows for endpoints that lag, together with a local clock that is behind.
+const maxTipLagBlocks = 2
+
+// CheckStartHeight rejects height, the value of field, if the block before it cannot be finalized yet, given the time
+// that has passed since tip. Such a height belongs to another ledger or network, and a start there would skip blocks.
+func (l *Ledger) CheckStartHeight(tip *lightclient.Header, field string, height uint64) error {
+	elapsedBlockCount := uint64(max(time.Since(tip.CommitTime()), 0) / l.schedule.BlockInterval)
+	if height <= tip.Height()+1+elapsedBlockCount+maxTipLagBlocks {
+		return nil
+	}
+	return protocol.Rejectf(protocol.CodeInvalidField, field, height,
+		"is above height %d, the latest of ledger %s; it may belong to another ledger or network", tip.Height(), l.ID())
+}
+
+// confirmCursorHeight repeats CheckStartHeight until the block before cursor is finalized, because a stalled ledger
+// passes it for more and more heights.
+func (l *Ledger) confirmCursorHeight(ctx context.Context, cursor Cursor, end streamEnd) error {
+	for cursor.Height > l.tracker.GetVerifiedHeight()+1 {
+		tip, err := l.GetTip(ctx)
+		if err == nil {
+			err = l.CheckStartHeight(tip, "cursor", cursor.Height)
+		}
+		if end.endsOnOutage || (err == nil && cursor.Height <= tip.Height()+1) || (err != nil && !errors.Is(err, ErrUnavailable)) {
+			return err
+		}
+		if err := sleepFor(ctx, min(l.schedule.BlockInterval, hedgeDelay)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // depositFilter selects and numbers the deposits of a stream.
@@ -110,6 +156,17 @@ type depositFilter struct {
 	// mayMatch, if set, is false for a batch body that is not worth decoding.
 	mayMatch          func(packets []byte) bool
 	countsAllDeposits bool
+}
+
+func newAddressFilter(receiver protocol.Address) depositFilter {
+	return depositFilter{
+		isReceiver: func(address protocol.Address) bool { return address == receiver },
+		mayMatch:   func(packets []byte) bool { return bytes.Contains(packets, receiver[:]) },
+	}
+}
+
+func newSetFilter(receivers *AddressSet) depositFilter {
+	return depositFilter{isReceiver: receivers.Contains, countsAllDeposits: true}
 }
 
 func (f depositFilter) checkCursor(cursor Cursor) error {
@@ -127,15 +184,20 @@ func (f depositFilter) checkCursor(cursor Cursor) error {
 }
 
 func (l *Ledger) followDeposits(
-	ctx context.Context, cursor Cursor, filter depositFilter,
+	ctx context.Context, cursor Cursor, end streamEnd, filter depositFilter,
 ) iter.Seq2[DepositPage, error] {
 	return func(yield func(DepositPage, error) bool) {
-		if err := filter.checkCursor(cursor); err != nil {
+		err := filter.checkCursor(cursor)
+		if err == nil {
+			err = l.confirmCursorHeight(ctx, cursor, end)
+		}
+		if err != nil {
 			yield(DepositPage{}, err)
 			return
 		}
 		resolver := sourceResolver{source: l.counterparty}
-		for block, err := range l.FollowEvents(ctx, cursor.Height, protocol.EventBatchReceived, protocol.EventSendsExecuted) {
+		kinds := []protocol.EventKind{protocol.EventBatchReceived, protocol.EventSendsExecuted}
+		for block, err := range l.streamEvents(ctx, cursor.Height, end, kinds) {
 			builder := depositPageBuilder{ledger: l, filter: filter, start: cursor}
 			if err == nil {
 				err = builder.addBlock(block)

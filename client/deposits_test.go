@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
@@ -137,7 +139,7 @@ func TestPrunedHistoryIsAnErrorAndNeverAGap(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, deposits, "one validator retains every block")
 
-	injectFault(n.kestrel.validators[3:], failWithCode(connect.CodeUnavailable))
+	injectFault(n.kestrel.validators[3:], failWithCode(connect.CodeOutOfRange))
 	deposits, err = collectDeposits(n.ctx, n.kestrel, expected[0].Cursor)
 	require.ErrorIs(t, err, client.ErrHistoryPruned)
 	require.Empty(t, deposits)
@@ -234,6 +236,53 @@ func TestUnreachableSourceCostsDepositsOnlyTheirTransactionIDs(t *testing.T) {
 	injectFault(n.osprey.validators, failWithCode(connect.CodeUnavailable))
 	expected[0].TransactionID = protocol.Hash{}
 	expected[1].TransactionID = protocol.Hash{}
+
+	deposits, err := collectDeposits(n.ctx, n.kestrel, client.Cursor{})
+	require.NoError(t, err)
+	require.Equal(t, expected, deposits)
+}
+
+func TestFollowerOutlastsAnOutageOfTheOnlyArchive(t *testing.T) {
+	n := startNetwork(t)
+	expected := n.commitDeposits()
+	pruneHistory(n.kestrel.validators[:3], 1)
+	n.publishBlocks()
+	var requestCount atomic.Int64
+	injectFault(n.kestrel.validators[3:], func(ctx context.Context, response proto.Message) error {
+		if requestCount.Add(1) > 3 {
+			return nil
+		}
+		return failWithCode(connect.CodeUnavailable)(ctx, response)
+	})
+
+	deposits, err := collectDeposits(n.ctx, n.kestrel, client.Cursor{})
+	require.NoError(t, err)
+	require.Equal(t, expected, deposits)
+}
+
+func TestCursorFarAboveTheTipIsRejected(t *testing.T) {
+	n := startNetwork(t)
+	n.publishFirstBlocks()
+	_, err := collectDeposits(n.ctx, n.kestrel, client.Cursor{Height: 1 << 40})
+	require.ErrorContains(t, err, "is above height 1, the latest of ledger kestrel")
+}
+
+func TestEndpointThatSlowsDownGraduallyCannotRemoveTransactionIDs(t *testing.T) {
+	n := startNetwork(t)
+	expected := n.commitDeposits()
+	n.publishBlocks()
+	// Each answer arrives within the hedge delay that the earlier ones have earned.
+	for _, delayMilliseconds := range []int{800, 1200, 1700, 2300, 3100, 3700, 3700} {
+		injectFault(n.osprey.validators[:1], func(ctx context.Context, response proto.Message) error {
+			if _, isPage := response.(*proofrelayv1.GetBlockEventsResponse); !isPage {
+				return nil
+			}
+			return delayResponses(time.Duration(delayMilliseconds)*time.Millisecond)(ctx, response)
+		})
+		_, err := n.osprey.sdk.GetEncodedBlocks(n.ctx, nil, 1, 1)
+		require.NoError(t, err)
+	}
+	injectFault(n.osprey.validators[:1], withholdResponses)
 
 	deposits, err := collectDeposits(n.ctx, n.kestrel, client.Cursor{})
 	require.NoError(t, err)

@@ -173,7 +173,37 @@ func (l *Ledger) detectPruning(err error, height uint64) error {
 	pruned, _ := unavailable.countFailures(isOutOfRange)
 	isMajority := func(count, totalCount int) bool { return totalCount == 0 || 2*count > totalCount }
 	if isMajority(pruned.OperatorCount, l.roster.OperatorCount) && isMajority(pruned.ValidatorCount, l.roster.ValidatorCount) {
-		return fmt.Errorf("%w: no endpoint of ledger %s serves height %d", ErrHistoryPruned, l.ID(), height)
+		return &prunedError{unavailable: unavailable, height: height}
+	}
+	return err
+}
+
+// prunedError is ErrHistoryPruned with the failure of each endpoint.
+type prunedError struct {
+	unavailable *unavailableError
+	height      uint64
+}
+
+func (e *prunedError) Unwrap() error { return ErrHistoryPruned }
+
+func (e *prunedError) Error() string {
+	return fmt.Sprintf("%v: no endpoint of ledger %s serves height %d", ErrHistoryPruned, e.unavailable.ledger.ID(), e.height)
+}
+
+// requireUnanimousPruning turns the result of detectPruning back into ErrUnavailable if an endpoint failed in another
+// way. That one may retain the block, which the reader of a stream would skip for good.
+func requireUnanimousPruning(err error) error {
+	pruned, ok := errors.AsType[*prunedError](err)
+	if !ok {
+		return err
+	}
+	l := pruned.unavailable.ledger
+	for _, endpoint := range slices.Concat(l.gateways, l.validators) {
+		hasPruned := func(failure endpointFailure) bool { return failure.endpoint == endpoint && isOutOfRange(failure.err) }
+		if !slices.ContainsFunc(pruned.unavailable.failures, hasPruned) {
+			return fmt.Errorf("%w: most endpoints of %s have pruned height %d, and %s, which may retain it, has failed; "+
+				"restore that endpoint or remove it from the network file", ErrUnavailable, l.ID(), pruned.height, endpoint.URL)
+		}
 	}
 	return err
 }

@@ -19,6 +19,9 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
+// maxPageHedgeDelay bounds how long one endpoint can withhold a page.
+const maxPageHedgeDelay = 4 * hedgeDelay
+
 // pageQuery selects consecutive blocks and the kinds of their events.
 type pageQuery struct {
 	firstHeight uint64
@@ -29,6 +32,8 @@ type pageQuery struct {
 	preferred *Endpoint
 	// isFollowing waits for the first block, and confirms the validator set anew after the page has arrived.
 	isFollowing bool
+	// maxHedgeDelay is 0 for maxPageHedgeDelay.
+	maxHedgeDelay time.Duration
 }
 
 // GetEncodedBlocks returns 1 to maxBlocks verified blocks from firstHeight on, with all their events. It asks
@@ -47,6 +52,7 @@ func (l *Ledger) GetEncodedBlocks(
 // downloadEncodedBlocks returns one or more blocks, with the bodies of exactly the events that query selects.
 func (l *Ledger) downloadEncodedBlocks(ctx context.Context, query pageQuery) ([]*EncodedBlock, error) {
 	timing := endpoints.Timing{HedgeDelay: hedgeDelay, Timeout: 4 * requestTimeout, Latency: &l.pageLatency}
+	timing.MaxHedgeDelay = cmp.Or(query.maxHedgeDelay, maxPageHedgeDelay)
 	if query.isFollowing {
 		timing = l.getNextBlockTiming()
 	}

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"math"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -28,23 +30,43 @@ func (b *Block) Height() uint64 { return b.Header.Height() }
 
 // FollowEvents yields every finalized block from firstHeight on, each verified to hold all its
 // events of the given kinds. It waits through stalls and outages. It ends only with an error: that
-// of ctx, ErrHistoryPruned if the endpoints no longer have the next block, or
+// of ctx, ErrHistoryPruned if every endpoint has pruned the next block, or
 // lightclient.ErrUntrustedValidators, lightclient.ErrWrongNetwork or ErrNetworkFileOutdated if the network file
 // does not lead to that block.
 func (l *Ledger) FollowEvents(
 	ctx context.Context, firstHeight uint64, kinds ...protocol.EventKind,
 ) iter.Seq2[*Block, error] {
+	return l.streamEvents(ctx, firstHeight, streamEnd{lastHeight: math.MaxUint64}, kinds)
+}
+
+// ReadEvents is FollowEvents for the finalized blocks up to lastHeight. An outage ends it with ErrUnavailable.
+func (l *Ledger) ReadEvents(
+	ctx context.Context, firstHeight, lastHeight uint64, kinds ...protocol.EventKind,
+) iter.Seq2[*Block, error] {
+	return l.streamEvents(ctx, firstHeight, streamEnd{lastHeight: lastHeight, endsOnOutage: true}, kinds)
+}
+
+// streamEnd says what ends a stream of blocks, apart from an error that no retry resolves.
+type streamEnd struct {
+	lastHeight   uint64
+	endsOnOutage bool
+}
+
+func (l *Ledger) streamEvents(
+	ctx context.Context, firstHeight uint64, end streamEnd, kinds []protocol.EventKind,
+) iter.Seq2[*Block, error] {
 	return func(yield func(*Block, error) bool) {
-		for nextHeight := max(firstHeight, 1); ; {
-			page, err := l.downloadEventPage(ctx, pageQuery{firstHeight: nextHeight, kinds: kinds, isFollowing: true})
-			if errors.Is(err, ErrUnavailable) {
+		for nextHeight := max(firstHeight, 1); nextHeight <= end.lastHeight; {
+			maxBlocks := int(min(end.lastHeight-nextHeight+1, apilimits.MaxBlocksPerPage))
+			page, err := l.downloadEventPage(ctx, pageQuery{firstHeight: nextHeight, maxBlocks: maxBlocks, kinds: kinds, isFollowing: true})
+			if err = requireUnanimousPruning(err); errors.Is(err, ErrUnavailable) && !end.endsOnOutage {
 				err = sleepFor(ctx, endpoints.MinBackoff)
 			}
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			if l.isThrottled(page) {
+			if len(page.blocks) < maxBlocks && l.isThrottled(page) {
 				l.rotateEndpoint()
 			}
 			for _, block := range page.blocks {

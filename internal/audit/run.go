@@ -127,7 +127,9 @@ func (r Range) selectLastHeight(ledger *client.Ledger, tip *lightclient.Header) 
 // selectStartHeight returns Start.Height.
 func (r Range) selectStartHeight(ctx context.Context, ledger *client.Ledger, tipHeight uint64) (uint64, error) {
 	if firstHeight, isGiven := r.FirstHeights[ledger.ID()]; isGiven {
-		return max(firstHeight, 1) - 1, nil
+		// A follower would wait silently for a failed endpoint that may be the only one with this block.
+		_, err := readSummaryBlock(ctx, ledger, max(firstHeight, 2)-1)
+		return max(firstHeight, 1) - 1, err
 	}
 	earliestHeight, err := ledger.GetEarliestHeight(ctx)
 	lastHeight, hasLastHeight := r.LastHeights[ledger.ID()]
@@ -138,9 +140,7 @@ func (r Range) selectStartHeight(ctx context.Context, ledger *client.Ledger, tip
 	if err != nil || otherFirstHeight <= 1 {
 		return earliestHeight, err
 	}
-	next, stop := iter.Pull2(ledger.Counterparty().FollowEvents(ctx, otherFirstHeight-1, protocol.EventBlockSummary))
-	defer stop()
-	block, err, _ := next()
+	block, err := readSummaryBlock(ctx, ledger.Counterparty(), otherFirstHeight-1)
 	if err != nil {
 		return 0, err
 	}
@@ -152,6 +152,14 @@ func (r Range) selectStartHeight(ctx context.Context, ledger *client.Ledger, tip
 		return earliestHeight, nil
 	}
 	return max(earliestHeight, summary.ClientHeight), nil
+}
+
+// readSummaryBlock returns the block at height, which must be positive, with only its summary event.
+func readSummaryBlock(ctx context.Context, ledger *client.Ledger, height uint64) (*client.Block, error) {
+	next, stop := iter.Pull2(ledger.ReadEvents(ctx, height, height, protocol.EventBlockSummary))
+	defer stop()
+	block, err, _ := next()
+	return block, err
 }
 
 // blockStream is the endless sequence of one ledger's blocks from Start.

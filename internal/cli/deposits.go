@@ -86,7 +86,8 @@ func (a *application) newDepositsCommand() *cobra.Command {
 	return command
 }
 
-type depositFollower func(context.Context, client.Cursor) iter.Seq2[client.DepositPage, error]
+// depositFollower waits for new blocks and through outages only if lastHeight is math.MaxUint64.
+type depositFollower func(ctx context.Context, cursor client.Cursor, lastHeight uint64) iter.Seq2[client.DepositPage, error]
 
 func (a *application) openDepositAccounts(
 	arguments []string, addressesPath string,
@@ -96,12 +97,18 @@ func (a *application) openDepositAccounts(
 	}
 	if addressesPath != "" {
 		ledger, addresses, err := a.openAccountList(addressesPath)
-		return ledger, func(ctx context.Context, cursor client.Cursor) iter.Seq2[client.DepositPage, error] {
+		return ledger, func(ctx context.Context, cursor client.Cursor, lastHeight uint64) iter.Seq2[client.DepositPage, error] {
+			if lastHeight < math.MaxUint64 {
+				return ledger.ReadDepositsToSet(ctx, client.NewAddressSet(addresses...), cursor, lastHeight)
+			}
 			return ledger.FollowDepositsToSet(ctx, client.NewAddressSet(addresses...), cursor)
 		}, err
 	}
 	ledger, address, err := a.openAccount(arguments[0])
-	return ledger, func(ctx context.Context, cursor client.Cursor) iter.Seq2[client.DepositPage, error] {
+	return ledger, func(ctx context.Context, cursor client.Cursor, lastHeight uint64) iter.Seq2[client.DepositPage, error] {
+		if lastHeight < math.MaxUint64 {
+			return ledger.ReadDeposits(ctx, address, cursor, lastHeight)
+		}
 		return ledger.FollowDeposits(ctx, address, cursor)
 	}, err
 }
@@ -113,11 +120,8 @@ func (a *application) showDeposits(
 	if err != nil {
 		return err
 	}
-	if cursor.Height > lastHeight {
-		return a.printReport(depositRecord{Cursor: cursor})
-	}
 	var denoms denomTable
-	for page, err := range followDeposits(ctx, cursor) {
+	for page, err := range followDeposits(ctx, cursor, lastHeight) {
 		if err != nil {
 			return err
 		}
@@ -129,7 +133,8 @@ func (a *application) showDeposits(
 			return err
 		}
 	}
-	return nil
+	// No block is finalized at cursor yet.
+	return a.printReport(depositRecord{Cursor: cursor})
 }
 
 // resolveDepositRange queries the tip only if an end of the range depends on it, so that a follower

@@ -32,6 +32,9 @@ type Timing struct {
 	// Latency, if set, lengthens the hedge delay when every endpoint is slow, and doubles it after each
 	// hedge, so that large requests do not multiply the load on a saturated network.
 	Latency *Latency
+	// MaxHedgeDelay, if set, bounds the first hedge delay. An endpoint that slows down gradually can otherwise raise
+	// Latency until no other is asked in time.
+	MaxHedgeDelay time.Duration
 	// Budget, if set, limits the hedges.
 	Budget *RetryBudget
 }
@@ -41,7 +44,7 @@ func (t Timing) computeHedgeDelay() time.Duration {
 	if t.Latency != nil {
 		delay += 2 * time.Duration(t.Latency.nanoseconds.Load())
 	}
-	return delay
+	return min(delay, cmp.Or(t.MaxHedgeDelay, delay))
 }
 
 func (t Timing) computeTimeout() time.Duration {

@@ -6,6 +6,7 @@ import { ADDRESS_SIZE, computeHash, Reader, requireEqual, requireValid } from ".
 import type { Endpoint } from "./endpoint.ts";
 import { RejectionError, UnavailableError } from "./errors.ts";
 import { MAX_EVENTS_SIZE, verifyBlockEvents } from "./events.ts";
+import { getCommitTime, type TrustedHeader } from "./header.ts";
 import { formatAddress } from "./keys.ts";
 import type { Ledger } from "./ledger.ts";
 import type { ProvenPayment } from "./status.ts";
@@ -17,6 +18,8 @@ const ROWS_PER_PAGE = 100;
 const BLOCKS_PER_PAGE = 16;
 const BODIES_PER_REQUEST = 16;
 const MAX_POLL_INTERVAL_MS = 1000;
+/** Allows for endpoints that lag, together with a local clock that is behind. */
+const MAX_TIP_LAG_BLOCKS = 2;
 const DEPOSIT_EVENT_KINDS = [EVENT.batchReceived, EVENT.sendsExecuted];
 
 /** A proven credit of a transfer, or a proven send from another account. */
@@ -72,7 +75,11 @@ export class DepositFollower {
     const { pool, config } = this.#ledger;
     for (let nextHeight = firstHeight, tipHeight = 0n; ; ) {
       try {
-        if (nextHeight > tipHeight) tipHeight = (await this.#ledger.getTip({ signal })).height;
+        if (nextHeight > tipHeight) {
+          const tip = await this.#ledger.getTip({ signal });
+          tipHeight = tip.height;
+          if (nextHeight === firstHeight) this.#checkFirstHeight(firstHeight, tip.header);
+        }
         if (nextHeight <= tipHeight) {
           const range = { firstHeight: nextHeight, lastHeight: tipHeight };
           const send = (endpoint: Endpoint, requestSignal: AbortSignal) =>
@@ -89,6 +96,14 @@ export class DepositFollower {
       }
       await sleep(Math.min(MAX_POLL_INTERVAL_MS, config.blockIntervalMs), signal);
     }
+  }
+
+  /** Rejects a height whose previous block cannot be finalized yet, because a start there would skip deposits. */
+  #checkFirstHeight(firstHeight: bigint, tip: TrustedHeader): void {
+    const elapsedBlockCount = Math.floor(Math.max(Date.now() - getCommitTime(tip), 0) / this.#ledger.config.blockIntervalMs);
+    if (firstHeight <= tip.height + BigInt(1 + elapsedBlockCount + MAX_TIP_LAG_BLOCKS)) return;
+    const reason = `is above height ${tip.height}, the latest of ledger ${this.#ledger.id}; it may belong to another ledger or network`;
+    throw new RejectionError("invalid_field", `firstHeight ${firstHeight} ${reason}`);
   }
 
   /** Ends the page before a block whose rows are cut off or lack a proof. If that is the first, it reads the whole block. */

@@ -117,7 +117,7 @@ export class Ledger {
     return this.#sets.getSet(hash);
   }
 
-  async getTip(options: RetryOptions): Promise<{ height: bigint; value: Denom[] }> {
+  async getTip(options: RetryOptions): Promise<{ height: bigint; value: Denom[]; header: TrustedHeader }> {
     const tip = await this.queryLatest((endpoint) => this.#requestTip(endpoint), verifyTipDenoms, options);
     if (tip.value.length >= this.denoms.length) this.denoms = structuredClone(tip.value);
     return tip;
@@ -187,7 +187,7 @@ export class Ledger {
     request: (endpoint: Endpoint, minHeight: bigint, signal: AbortSignal) => Promise<Fields>,
     verifyValue: (header: TrustedHeader, response: Fields) => Value,
     { onlyGateway, ...options }: RetryOptions & { onlyGateway?: Endpoint },
-  ): Promise<{ height: bigint; value: Value }> {
+  ): Promise<{ height: bigint; value: Value; header: TrustedHeader }> {
     const minHeight = this.#verifiedHeight;
     const send = async (endpoint: Endpoint, requestSignal: AbortSignal) => {
       const response = await request(endpoint, minHeight, requestSignal);

@@ -75,6 +75,11 @@ await test("deposits on a devnet", { timeout: 300_000 }, async (context) => {
     assert.deepEqual(await listDeposits({}, omitBodies), complete);
   });
 
+  await context.test("a first height of another ledger is rejected", async () => {
+    const pages = client.followDeposits(receiver, { firstHeight: lastHeight + 100_000n, signal: AbortSignal.timeout(60_000) });
+    await assert.rejects(pages.next(), /may belong to another ledger or network/);
+  });
+
   await context.test("a gateway can neither invent a deposit nor hide one by default", async () => {
     await assert.rejects(listDeposits({ trustIndex: true }, (message) => message.rows?.forEach((row) => (row.kind = "deposit"))), /not a deposit/);
     assert.deepEqual(await listDeposits({}, (message) => message.rows?.pop()), complete);
