@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
-	"strconv"
 	"strings"
 
 	"github.com/proofrelay/proofrelay/client"
@@ -28,7 +27,11 @@ type announcement struct {
 	Transaction protocol.SignedTransaction `json:"transaction,omitempty"`
 }
 
-const announcementMemoPrefix = "proofrelay/payout/v1/"
+const (
+	announcementMemoPrefix = "proofrelay/payout/v1/"
+	// announcementMemoFormat has the checksum, and the round's expiry for a reader with another Options.Window.
+	announcementMemoFormat = announcementMemoPrefix + "%016x/%d"
+)
 
 // minWindowBlockCount leaves a block each for an announcement and its round, which may be signed in mid-window.
 const minWindowBlockCount = 4
@@ -44,14 +47,13 @@ type foreignRounds struct {
 // computeChecksum returns what a transaction adds to the checksum of its round, modulo 2^64.
 func computeChecksum(id protocol.Hash) uint64 { return binary.BigEndian.Uint64(id[:]) }
 
-// parseAnnouncement returns the checksum in withdrawal, if it has the form of an announcement.
-func (p *Payer) parseAnnouncement(withdrawal Withdrawal) (checksum uint64, isAnnouncement bool) {
-	digits, hasPrefix := strings.CutPrefix(withdrawal.Memo, announcementMemoPrefix)
-	if !hasPrefix || !strings.EqualFold(withdrawal.Receiver, p.formatSender()) {
-		return 0, false
+// parseAnnouncement returns the round that payment describes, if it has the form of an announcement.
+func (p *Payer) parseAnnouncement(payment *Payment) (round foreignRounds, isAnnouncement bool) {
+	if !strings.HasPrefix(payment.Memo, announcementMemoPrefix) || !strings.EqualFold(payment.Receiver, p.formatSender()) {
+		return round, false
 	}
-	checksum, err := strconv.ParseUint(digits, 16, 64)
-	return checksum, err == nil
+	_, err := fmt.Sscanf(payment.Memo, announcementMemoFormat, &round.PendingChecksum, &round.ValidUntilHeight)
+	return round, err == nil
 }
 
 // recordForeignRounds takes unattributed payments in the order of execution, and returns those that are no announcement.
@@ -61,7 +63,7 @@ func (p *Payer) recordForeignRounds(tx store.Transaction, payments []*Payment) (
 		return nil, err
 	}
 	for _, payment := range payments {
-		checksum, isAnnouncement := p.parseAnnouncement(payment.Withdrawal)
+		announced, isAnnouncement := p.parseAnnouncement(payment)
 		if !isAnnouncement {
 			others = append(others, payment)
 			if rounds.PendingChecksum != 0 {
@@ -70,9 +72,10 @@ func (p *Payer) recordForeignRounds(tx store.Transaction, payments []*Payment) (
 			continue
 		}
 		if payment.Height > rounds.ValidUntilHeight {
-			rounds = foreignRounds{ValidUntilHeight: p.options.Ledger.ComputeWindowEnd(payment.Height, p.options.Window)}
+			rounds = foreignRounds{}
 		}
-		rounds.PendingChecksum += checksum
+		rounds.ValidUntilHeight = max(rounds.ValidUntilHeight, announced.ValidUntilHeight)
+		rounds.PendingChecksum += announced.PendingChecksum
 	}
 	return others, foreignRoundsTable.Put(tx, latestKey, rounds)
 }
@@ -106,7 +109,7 @@ func (p *Payer) getAnnouncementSequence(ctx context.Context, window *client.Sign
 	return &protocol.AccountSequence{Number: number, ValidFromHeight: window.StartHeight + 1}, err
 }
 
-// signAnnouncement sets the AnnouncementID of round, which has at least one entry. The first entry's denom pays the fee.
+// signAnnouncement sets the AnnouncementID of round, which has at least one entry.
 func (p *Payer) signAnnouncement(
 	ctx context.Context, window *client.SigningWindow, sequence *protocol.AccountSequence, round []*Entry,
 ) (protocol.SignedTransaction, error) {
@@ -114,10 +117,14 @@ func (p *Payer) signAnnouncement(
 	for _, entry := range round {
 		checksum += computeChecksum(entry.TransactionID)
 	}
+	funds, err := p.getFunds(ctx)
+	if err != nil {
+		return nil, err
+	}
 	// The payment ID is random, so that two stores never share an announcement.
 	transaction, err := window.BuildSend(ctx, rand.Text(), client.PaymentRequest{
-		Receiver: p.formatSender(), Denom: round[0].Denom, Amount: protocol.NewAmount(1),
-		Memo: fmt.Sprintf("%s%016x", announcementMemoPrefix, checksum),
+		Receiver: p.formatSender(), Denom: funds.selectAnnouncementDenom(round), Amount: protocol.NewAmount(1),
+		Memo: fmt.Sprintf(announcementMemoFormat, checksum, window.ValidUntilHeight),
 	})
 	if err != nil {
 		return nil, err

@@ -144,11 +144,12 @@ func TestReservedMemoAndShortWindowAreRefused(t *testing.T) {
 	network := startNetwork(t)
 	p := newPayoutTest(t, network, network.Kestrel)
 	p.withdrawals[0].Memo = announcementMemoPrefix + "0"
-	require.ErrorContains(t, p.runToState(StateUnsigned).Failure, "is reserved")
+	_, err := p.payWithdrawals()
+	require.ErrorContains(t, err, "is reserved")
 
 	p.withdrawals[0].Memo = ""
 	p.Window = client.WindowOptions{Validity: 3 * p.Ledger.Schedule().BlockInterval}
-	_, err := p.payWithdrawals()
+	_, err = p.payWithdrawals()
 	require.ErrorContains(t, err, "spans 3 blocks, expected at least 4")
 	require.Zero(t, p.getAnnouncementCount())
 }

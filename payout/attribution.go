@@ -30,8 +30,13 @@ func (p *Payer) reconcileWithHistory(ctx context.Context, unsigned []*Entry, min
 		groups[prefix] = append(groups[prefix], entry)
 	}
 	return p.updateStore(0, func(tx store.Transaction) error {
-		for prefix, group := range groups {
-			if err := p.attributePayments(ctx, tx, prefix, group); err != nil {
+		prefixes := slices.Collect(maps.Keys(groups))
+		payments, err := loadUnattributedPayments(tx, prefixes)
+		if err != nil {
+			return err
+		}
+		for index, prefix := range prefixes {
+			if err := p.attributePayments(ctx, tx, payments[index], groups[prefix]); err != nil {
 				return err
 			}
 		}
@@ -47,26 +52,43 @@ func (p *Payer) reconcileWithHistory(ctx context.Context, unsigned []*Entry, min
 	})
 }
 
-// attributePayments gives each of candidates, which share prefix, its first payment that no entry has. A payment that
+// loadUnattributedPayments returns the payments of each of prefixes by key. It deletes those that an entry has by now.
+func loadUnattributedPayments(tx store.Transaction, prefixes []string) ([]map[string]*Payment, error) {
+	groups, err := paymentsTable.ScanAll(tx, prefixes)
+	if err != nil {
+		return nil, err
+	}
+	var ids []string
+	for _, payments := range groups {
+		for _, payment := range payments {
+			ids = append(ids, string(payment.TransactionID[:]))
+		}
+	}
+	isAttributed, err := attributedTable.GetAll(tx, ids)
+	for _, payments := range groups {
+		for key, payment := range payments {
+			if err == nil && isAttributed[string(payment.TransactionID[:])] {
+				delete(payments, key)
+				err = paymentsTable.Delete(tx, key)
+			}
+		}
+	}
+	return groups, err
+}
+
+// attributePayments gives each of candidates the first of its payments, all of which share a search prefix. A payment that
 // belongs to none of them may be the same withdrawal under a rewritten ID, so it fails those that remain unsigned.
-func (p *Payer) attributePayments(ctx context.Context, tx store.Transaction, prefix string, candidates []*Entry) error {
-	payments, err := paymentsTable.Scan(tx, prefix)
-	if err != nil || len(payments) == 0 {
-		return err
+func (p *Payer) attributePayments(ctx context.Context, tx store.Transaction, payments map[string]*Payment, candidates []*Entry) error {
+	if len(payments) == 0 {
+		return nil
 	}
 	var unattributed *Payment
 	findOwner := p.newOwnerSearch(candidates)
 	for _, key := range slices.Sorted(maps.Keys(payments)) {
 		payment := payments[key]
-		isAttributed, err := attributedTable.Get(tx, string(payment.TransactionID[:]))
-		if err := cmp.Or(err, ctx.Err()); err != nil {
+		err := ctx.Err()
+		if err != nil {
 			return err
-		}
-		if isAttributed {
-			if err := paymentsTable.Delete(tx, key); err != nil {
-				return err
-			}
-			continue
 		}
 		switch owner := findOwner(payment); {
 		case owner != nil:
@@ -74,6 +96,8 @@ func (p *Payer) attributePayments(ctx context.Context, tx store.Transaction, pre
 				err = paymentsTable.Delete(tx, key)
 			}
 		case payment.IsRepeatable:
+		case p.options.IsMemoID && !candidates[0].HasSamePayment(payment.Withdrawal):
+			// Another program of the sender has used the ID as a memo.
 		case p.options.AllowRepeats:
 			payment.IsRepeatable = true
 			err = paymentsTable.Put(tx, key, payment)
@@ -156,10 +180,15 @@ func (p *Payer) markReusedIDs(ctx context.Context, tx store.Transaction, unsigne
 
 // newOwnerSearch returns a function that finds the one of candidates for whose ID a payment was signed, or nil.
 func (p *Payer) newOwnerSearch(candidates []*Entry) func(*Payment) *Entry {
-	if p.options.IsMemoID {
-		return func(*Payment) *Entry { return candidates[0] }
-	}
 	nonces := deriveNonces(candidates)
+	if p.options.IsMemoID {
+		return func(payment *Payment) *Entry {
+			if payment.HasUnknownNonce || p.hasNonce(payment, nonces[0]) {
+				return candidates[0]
+			}
+			return nil
+		}
+	}
 	// Withdrawals mostly execute in their order, so each search continues at the previous match.
 	startIndex := 0
 	return func(payment *Payment) *Entry {

@@ -1,9 +1,11 @@
 package payout
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/proofrelay/proofrelay/client"
@@ -15,21 +17,83 @@ func (p *Payer) checkEntries(ctx context.Context, entries []*Entry) error {
 	if err := summarizeFailures(entries); err != nil {
 		return err
 	}
+	// A transaction that has expired needs a replacement, which must pass the checks too.
+	if err := p.refreshSigned(ctx, entries, true); err != nil {
+		return err
+	}
+	for {
+		err := p.checkUnsigned(ctx, entries)
+		if err == nil {
+			break
+		}
+		signedCount := len(selectEntries(entries, StateSigned))
+		if signedCount == 0 || protocol.GetRejectionCode(err) != protocol.CodeInsufficientFunds {
+			return err
+		}
+		// A signed entry that has executed meanwhile was counted twice.
+		if refreshErr := p.refreshSigned(ctx, entries, false); refreshErr != nil || len(selectEntries(entries, StateSigned)) == signedCount {
+			return cmp.Or(refreshErr, err)
+		}
+	}
+	// The first progress report then tells earlier payments from those of this call.
+	if err := p.storeStatuses(ctx, selectEntries(entries, StateSaved), 0, nil); !errors.Is(err, client.ErrUnavailable) {
+		return err
+	}
+	return nil
+}
+
+// refreshSigned stores the statuses of the signed entries. One that may still be pending costs a request.
+func (p *Payer) refreshSigned(ctx context.Context, entries []*Entry, skipsPending bool) error {
+	signed := selectEntries(entries, StateSigned)
+	if len(signed) == 0 {
+		return nil
+	}
+	tip, err := p.options.Ledger.GetTip(ctx)
+	if err != nil {
+		return err
+	}
+	signed = slices.DeleteFunc(signed, func(entry *Entry) bool {
+		transaction, err := protocol.DecodeTransaction(entry.Transaction)
+		return skipsPending && err == nil && transaction.ValidUntilHeight > tip.Height()
+	})
+	err = p.storeStatuses(ctx, signed, tip.Height(), nil)
+	// An unknown outcome is no fault of the list. The first round reports it.
+	for _, entry := range signed {
+		entry.Failure = nil
+	}
+	return err
+}
+
+func (p *Payer) checkUnsigned(ctx context.Context, entries []*Entry) error {
 	if err := p.reconcileWithHistory(ctx, selectEntries(entries, StateUnsigned), 0); err != nil {
 		return err
 	}
 	if err := p.markForeseeableDeclines(ctx, entries); err != nil {
 		return err
 	}
+	if err := p.markInvalidEntries(ctx, selectEntries(entries, StateUnsigned)); err != nil {
+		return err
+	}
 	if err := summarizeFailures(entries); err != nil {
 		return err
 	}
-	if err := p.checkFunds(ctx, selectEntries(entries, StateUnsigned)); err != nil {
-		return err
-	}
-	// The first progress report then tells earlier payments from those of this call.
-	if err := p.storeStatuses(ctx, selectEntries(entries, StateSaved), 0, nil); !errors.Is(err, client.ErrUnavailable) {
-		return err
+	return p.checkFunds(ctx, entries)
+}
+
+// markInvalidEntries fails those of unsigned that signing would refuse. It needs no open signing window.
+func (p *Payer) markInvalidEntries(ctx context.Context, unsigned []*Entry) error {
+	for _, entry := range unsigned {
+		request, err := entry.buildRequest()
+		if err == nil && p.isSend(entry.Withdrawal) {
+			_, err = p.options.Ledger.BuildSend(ctx, request)
+		} else if err == nil {
+			_, err = p.options.Ledger.BuildTransfer(ctx, client.TransferRequest{PaymentRequest: request, TimeoutHeight: math.MaxUint64})
+		}
+		if isOwnFailure(err) {
+			entry.Failure = fmt.Errorf("%w (id %q)", err, entry.ID)
+		} else if err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -50,82 +114,7 @@ func summarizeFailures(entries []*Entry) (first error) {
 	return first
 }
 
-func (p *Payer) checkFunds(ctx context.Context, unsigned []*Entry) error {
-	if len(unsigned) == 0 {
-		return nil
-	}
-	checkCosts, err := p.newFundsCheck(ctx)
-	if err != nil {
-		return err
-	}
-	return checkCosts(unsigned)
-}
-
-// newFundsCheck returns a function that compares the cost of entries and their announcements with the sender's balances.
-func (p *Payer) newFundsCheck(ctx context.Context) (func(entries []*Entry) error, error) {
-	parameters, err := p.options.Ledger.GetParameters(ctx)
-	if err != nil {
-		return nil, err
-	}
-	requiresAnnouncements, err := p.requiresAnnouncements(ctx)
-	if err != nil {
-		return nil, err
-	}
-	balances, err := p.options.Ledger.GetBalances(ctx, p.options.Key.Address())
-	return func(entries []*Entry) error {
-		charged := slices.Clone(entries)
-		for index := 0; requiresAnnouncements && index < len(entries); index += p.getRoundSize() {
-			charged = append(charged, &Entry{Withdrawal: Withdrawal{Coin: protocol.Coin{Denom: entries[index].Denom}}})
-		}
-		totals, err := sumCosts(charged, parameters)
-		for denom, total := range totals {
-			if balance := balances.GetAmount(denom); balance.Cmp(total) < 0 {
-				return protocol.Rejectf(protocol.CodeInsufficientFunds, "amount", total,
-					"is the total of the unpaid rows with their fees and announcements, but the sender has %s %s", balance, denom)
-			}
-		}
-		return err
-	}, err
-}
-
-// markUnfundedReplacements fails each of entries that has expired before and that the balance does not cover. It would
-// otherwise cost an announcement in every window.
-func (p *Payer) markUnfundedReplacements(ctx context.Context, entries []*Entry) error {
-	replacements := slices.DeleteFunc(selectEntries(entries, StateUnsigned), func(entry *Entry) bool { return entry.ExpiredCount == 0 })
-	if len(replacements) == 0 {
-		return nil
-	}
-	checkCosts, err := p.newFundsCheck(ctx)
-	if err != nil {
-		return err
-	}
-	for _, entry := range replacements {
-		entry.Failure = checkCosts([]*Entry{entry})
-	}
-	return nil
-}
-
-// sumCosts returns the amounts and minimum fees of entries, by denom.
-func sumCosts(entries []*Entry, parameters *protocol.LedgerParameters) (map[string]protocol.Amount, error) {
-	totals := make(map[string]protocol.Amount)
-	for _, entry := range entries {
-		denom := parameters.FindDenom(entry.Denom)
-		if denom == nil {
-			return nil, protocol.Rejectf(protocol.CodeUnknownDenom, "denom", entry.Denom, "of id %q is not on the paying ledger",
-				entry.ID)
-		}
-		for _, amount := range []protocol.Amount{entry.Amount, denom.MinimumFee} {
-			var ok bool
-			if totals[entry.Denom], ok = totals[entry.Denom].Add(amount); !ok {
-				return nil, protocol.Rejectf(protocol.CodeInsufficientFunds, "amount", entry.Amount, "of id %q overflows the total",
-					entry.ID)
-			}
-		}
-	}
-	return totals, nil
-}
-
-// markForeseeableDeclines sets the Failure of each unsigned transfer that the destination would now decline after
+// markForeseeableDeclines sets the Failure of each unsigned transfer that either ledger would now refuse after
 // those before it. Signing checks only one transfer at a time. An unreachable destination refuses nothing.
 func (p *Payer) markForeseeableDeclines(ctx context.Context, entries []*Entry) error {
 	transfers := make(map[string][]*Entry)
@@ -137,27 +126,48 @@ func (p *Payer) markForeseeableDeclines(ctx context.Context, entries []*Entry) e
 	if len(transfers) == 0 {
 		return nil
 	}
-	destination := p.options.Ledger.Counterparty()
-	denoms, err := destination.DescribeDenoms(ctx)
-	if errors.Is(err, client.ErrUnavailable) {
+	source := p.options.Ledger
+	denoms, err := source.DescribeDenoms(ctx)
+	for _, denom := range denoms {
+		limit := transferLimit{ledgerID: source.ID(), isPaused: denom.Paused, direction: "outflow", quota: denom.RemainingOutflow}
+		err = errors.Join(err, p.markExcessTransfers(ctx, transfers[denom.Name], limit))
+	}
+	if err != nil {
+		return err
+	}
+	destination := source.Counterparty()
+	if denoms, err = destination.DescribeDenoms(ctx); errors.Is(err, client.ErrUnavailable) {
 		return nil
 	}
 	for _, denom := range denoms {
-		entries := transfers[destination.Route().ConvertDenom(denom.Name)]
-		if denom.Paused {
-			for _, entry := range entries {
-				entry.Failure = protocol.Rejectf(protocol.CodeDenomPaused, "id", entry.ID,
-					"would be declined, because ledger %s has paused %s", destination.ID(), denom.Name)
-			}
-		} else if denom.RemainingInflow != nil && len(entries) > 0 {
-			err = errors.Join(err, p.markExcessInflow(ctx, entries, *denom.RemainingInflow))
-		}
+		limit := transferLimit{ledgerID: destination.ID(), isPaused: denom.Paused, direction: "inflow", quota: denom.RemainingInflow}
+		err = errors.Join(err, p.markExcessTransfers(ctx, transfers[destination.Route().ConvertDenom(denom.Name)], limit))
 	}
 	return err
 }
 
-// markExcessInflow takes transfers of one denom.
-func (p *Payer) markExcessInflow(ctx context.Context, transfers []*Entry, quota protocol.Amount) error {
+// transferLimit is what one ledger allows of one denom in one direction. A nil quota is unlimited.
+type transferLimit struct {
+	ledgerID  string
+	isPaused  bool
+	direction string
+	quota     *protocol.Amount
+}
+
+// markExcessTransfers takes transfers of one denom.
+func (p *Payer) markExcessTransfers(ctx context.Context, transfers []*Entry, limit transferLimit) error {
+	transfers = selectEntries(transfers, StateUnsigned)
+	if limit.isPaused {
+		for _, entry := range transfers {
+			entry.Failure = protocol.Rejectf(protocol.CodeDenomPaused, "id", entry.ID,
+				"would be declined, because ledger %s has paused transfers of %s", limit.ledgerID, entry.Denom)
+		}
+		return nil
+	}
+	if limit.quota == nil || len(transfers) == 0 {
+		return nil
+	}
+	quota := *limit.quota
 	fee, err := p.options.Ledger.GetMinimumFee(ctx, transfers[0].Denom)
 	// Signing refuses each transfer of an unknown denom.
 	if err != nil && protocol.GetRejectionCode(err) != protocol.CodeUnknownDenom {
@@ -171,8 +181,8 @@ func (p *Payer) markExcessInflow(ctx context.Context, transfers []*Entry, quota 
 			continue
 		}
 		entry.Failure = protocol.Rejectf(protocol.CodeFlowLimitExceeded, "id", entry.ID,
-			"would be declined, because only %s %s of the inflow quota of ledger %s remain for it",
-			quota, entry.Denom, p.options.Ledger.Counterparty().ID())
+			"would be declined, because only %s %s of the %s quota of ledger %s remain for it",
+			quota, entry.Denom, limit.direction, limit.ledgerID)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package payout
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,9 +23,25 @@ type Withdrawal struct {
 	Memo string `json:"memo,omitempty"`
 }
 
+// HasSamePayment reports whether w and other differ at most in their IDs and in the spelling of a value.
+func (w Withdrawal) HasSamePayment(other Withdrawal) bool {
+	return w.Coin == other.Coin && norm.NFC.String(w.Memo) == norm.NFC.String(other.Memo) &&
+		(w.Receiver == other.Receiver || normalizeAddress(w.Receiver) == normalizeAddress(other.Receiver))
+}
+
+// normalizeAddress returns the form of protocol.FormatAddress for a valid address, and any other text unchanged.
+func normalizeAddress(text string) string {
+	if normalized := strings.ToLower(strings.TrimSpace(text)); normalized != text {
+		if _, _, err := protocol.ParseAnyAddress("receiver", text); err == nil {
+			return normalized
+		}
+	}
+	return text
+}
+
 // checkUnchanged returns ErrReusedID unless w pays the same as known, which has its ID and is in state.
 func (w Withdrawal) checkUnchanged(known Withdrawal, state State) error {
-	if strings.EqualFold(w.Receiver, known.Receiver) && w.Coin == known.Coin && norm.NFC.String(w.Memo) == norm.NFC.String(known.Memo) {
+	if w.HasSamePayment(known) {
 		return nil
 	}
 	return fmt.Errorf("%w; %w", protocol.Rejectf(protocol.CodeDuplicate, "id", w.ID, "is %s as %s %s to %s with memo %s",
@@ -112,7 +129,7 @@ func (e *Entry) applyStatus(status *client.Status, hasExpired bool, rejection er
 	case client.StateUnknown:
 		e.Failure = rejection
 		if status.HistoryIncomplete && hasExpired {
-			e.Failure = client.ErrHistoryPruned
+			e.Failure = cmp.Or(status.Cause, client.ErrHistoryPruned)
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/proofrelay/proofrelay/client"
@@ -29,10 +28,12 @@ type Payment struct {
 	// Withdrawal has no ID.
 	Withdrawal
 	TransactionID protocol.Hash `json:"transaction_id"`
-	// Height, Fee and TimeoutHeight are not needed with Options.IsMemoID. A send has no TimeoutHeight.
+	// Height, Fee and TimeoutHeight are not needed with HasUnknownNonce. A send has no TimeoutHeight.
 	Height        uint64          `json:"height"`
 	Fee           protocol.Amount `json:"fee"`
 	TimeoutHeight uint64          `json:"timeout_height,omitempty"`
+	// HasUnknownNonce makes Options.IsMemoID attribute the payment by its memo alone. Release 0.1.0 used random nonces.
+	HasUnknownNonce bool `json:"unknown_nonce,omitempty"`
 	// IsRepeatable is set by Options.AllowRepeats.
 	IsRepeatable bool `json:"repeatable,omitempty"`
 }
@@ -41,6 +42,9 @@ type Payment struct {
 // one complete.
 func (p *Payer) readHistory(ctx context.Context, minHeight uint64) error {
 	tip, err := p.options.Ledger.GetTip(ctx)
+	if err == nil {
+		err = p.options.Ledger.CheckStartHeight(tip, "first_height", p.options.FirstHeight)
+	}
 	if err != nil {
 		return err
 	}
@@ -89,7 +93,7 @@ func (p *Payer) readHistory(ctx context.Context, minHeight uint64) error {
 func (p *Payer) readBlocks(ctx context.Context, firstHeight, firstPaymentHeight, lastHeight uint64) error {
 	var payments []*Payment
 	storeTime := time.Now()
-	for block, err := range p.options.Ledger.FollowEvents(ctx, firstHeight, paymentEventKinds...) {
+	for block, err := range p.options.Ledger.ReadEvents(ctx, firstHeight, lastHeight, paymentEventKinds...) {
 		if err == nil {
 			payments, err = p.appendPayments(payments, block)
 		}
@@ -123,6 +127,7 @@ func (p *Payer) appendPayments(payments []*Payment, block *client.Block) ([]*Pay
 		}
 		payments = append(payments, &Payment{
 			Withdrawal: withdrawal, TransactionID: id, Height: block.Height(), Fee: payment.Fee, TimeoutHeight: timeoutHeight,
+			HasUnknownNonce: block.Header.Trailer.Version() == protocol.Version1 || block.Height() == block.Header.Trailer.ActivationHeight,
 		})
 	}
 	transfers := statement.JoinTransfers(block.Events)
@@ -155,19 +160,23 @@ func (p *Payer) appendPayments(payments []*Payment, block *client.Block) ([]*Pay
 
 // putPayments stores those of payments that belong to no entry. Those below firstHeight count only for foreignRounds.
 func (p *Payer) putPayments(tx store.Transaction, payments []*Payment, firstHeight uint64) error {
+	ids := make([]string, len(payments))
+	for index, payment := range payments {
+		ids[index] = string(payment.TransactionID[:])
+	}
+	isAttributed, err := attributedTable.GetAll(tx, ids)
+	if err != nil {
+		return err
+	}
 	var unattributed []*Payment
 	indexes := make(map[*Payment]int)
 	for index, payment := range payments {
-		isAttributed, err := attributedTable.Get(tx, string(payment.TransactionID[:]))
-		if err != nil {
-			return err
-		}
-		if !isAttributed {
+		if !isAttributed[ids[index]] {
 			unattributed = append(unattributed, payment)
 			indexes[payment] = index
 		}
 	}
-	unattributed, err := p.recordForeignRounds(tx, unattributed)
+	unattributed, err = p.recordForeignRounds(tx, unattributed)
 	if err != nil {
 		return err
 	}
@@ -188,5 +197,5 @@ func (p *Payer) buildSearchPrefix(withdrawal Withdrawal) string {
 	if p.options.IsMemoID {
 		return fmt.Sprintf("%q/", p.options.NormalizeID(withdrawal.Memo))
 	}
-	return strings.ToLower(withdrawal.Receiver) + " " + withdrawal.Denom + " " + withdrawal.Amount.String() + "/"
+	return normalizeAddress(withdrawal.Receiver) + " " + withdrawal.Denom + " " + withdrawal.Amount.String() + "/"
 }

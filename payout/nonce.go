@@ -33,6 +33,20 @@ func (p *Payer) findNonce(payment *Payment, nonces []protocol.Nonce, startIndex 
 	return -1
 }
 
+// hasNonce is findNonce for one nonce. It also recognizes a payment that was signed with another Options.Window.
+func (p *Payer) hasNonce(payment *Payment, nonce protocol.Nonce) bool {
+	transaction := p.rebuildTransaction(payment)
+	transaction.Nonce = nonce
+	lastHeight := payment.Height + protocol.GetMaxValidityBlocks(p.options.Ledger.Schedule().BlockInterval)
+	for height := payment.Height; protocol.HashBytes(transaction.AppendSignedBytes(nil)) != payment.TransactionID; height++ {
+		if height > lastHeight {
+			return false
+		}
+		transaction.ValidUntilHeight = height
+	}
+	return true
+}
+
 // rebuildTransaction returns the transaction that a client.SigningWindow builds for executed, without its nonce.
 func (p *Payer) rebuildTransaction(executed *Payment) *protocol.Transaction {
 	ledger := p.options.Ledger

@@ -48,10 +48,10 @@ type Options struct {
 	// Store belongs to one network, ledger and sender.
 	Store store.Store
 
-	// Window, IsMemoID and NormalizeID must never change for a sender.
+	// IsMemoID and NormalizeID must never change for a sender. Window may only with IsMemoID, from protocol version 3.
 	Window client.WindowOptions
-	// IsMemoID declares that each withdrawal's memo is its ID. Payments in blocks are then attributed by their memo,
-	// so ErrUnattributedPayment does not occur.
+	// IsMemoID declares that each withdrawal's memo is its ID. Payments in blocks are then found by their memo, so
+	// ErrUnattributedPayment occurs only for another program's payment that has the same memo too.
 	IsMemoID bool
 	// NormalizeID, if set, maps the spellings of an ID to one.
 	NormalizeID func(id string) string
@@ -97,19 +97,17 @@ func Open(options Options) (*Payer, error) {
 }
 
 // Pay returns one entry per withdrawal once each is final or has a Failure. It signs nothing, and returns no entries,
-// unless all withdrawals are new or unchanged and the sender can pay them. After that check it waits through
-// outages, and returns the entries with any error.
+// unless all withdrawals are new or unchanged and the sender can pay them. After that check it returns the
+// entries with any error. It waits through outages.
 //
 // onProgress, if not nil, is called before the first round and after each, with the outage that ended it early.
+// For an outage during the check it gets no entries.
 func (p *Payer) Pay(
 	ctx context.Context, withdrawals []Withdrawal, onProgress func(entries []*Entry, outage error),
 ) ([]*Entry, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	entries, err := p.loadEntries(withdrawals)
-	if err == nil {
-		err = p.checkEntries(ctx, entries)
-	}
+	entries, err := p.loadCheckedEntries(ctx, withdrawals, onProgress)
 	if err != nil {
 		return nil, err
 	}
@@ -125,6 +123,27 @@ func (p *Payer) Pay(
 		}
 		if err = p.advanceEntries(ctx, entries); err != nil && !errors.Is(err, client.ErrUnavailable) {
 			return entries, err
+		}
+	}
+}
+
+// loadCheckedEntries repeats checkEntries through outages.
+func (p *Payer) loadCheckedEntries(
+	ctx context.Context, withdrawals []Withdrawal, onProgress func(entries []*Entry, outage error),
+) ([]*Entry, error) {
+	for {
+		entries, err := p.loadEntries(withdrawals)
+		if err == nil {
+			err = p.checkEntries(ctx, entries)
+		}
+		if !errors.Is(err, client.ErrUnavailable) {
+			return entries, err
+		}
+		if onProgress != nil {
+			onProgress(nil, err)
+		}
+		if poll.Sleep(ctx, retryInterval) != nil {
+			return nil, ctx.Err()
 		}
 	}
 }

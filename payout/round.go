@@ -115,6 +115,9 @@ func (p *Payer) storeStatuses(ctx context.Context, entries []*Entry, tipHeight u
 		return err
 	}
 	statuses, err := p.options.Ledger.GetStatuses(ctx, references)
+	if err == nil {
+		err = p.resolveExpired(ctx, entries, statuses, tipHeight)
+	}
 	if err != nil {
 		return err
 	}

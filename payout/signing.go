@@ -28,14 +28,22 @@ func (p *Payer) getRoundSize() int {
 // announcement. It returns the new one, which is nil before protocol version 3.
 func (p *Payer) signAndStore(ctx context.Context, entries []*Entry) (round []*Entry, pending protocol.SignedTransaction, err error) {
 	unsigned := selectEntries(entries, StateUnsigned)
-	if len(unsigned) == 0 || len(selectEntries(entries, StateSigned)) > p.getRoundSize() {
+	signedCount := len(selectEntries(entries, StateSigned))
+	if len(unsigned) == 0 || signedCount > p.getRoundSize() {
 		return nil, nil, nil
 	}
-	unsigned = unsigned[:min(len(unsigned), p.getRoundSize())]
-	window, sequence, err := p.prepareSigning(ctx, unsigned)
-	if err != nil {
-		return nil, nil, err
+	var window *client.SigningWindow
+	var sequence *protocol.AccountSequence
+	remaining := unsigned
+	// Entries that cannot be signed now do not count, because a backlog of them would fill every round.
+	for unsigned = nil; len(remaining) > 0 && len(unsigned) < p.getRoundSize(); unsigned = selectEntries(unsigned, StateUnsigned) {
+		count := min(len(remaining), p.getRoundSize())
+		unsigned, remaining = append(unsigned, remaining[:count]...), remaining[count:]
+		if window, sequence, err = p.prepareSigning(ctx, unsigned, signedCount); err != nil {
+			return nil, nil, err
+		}
 	}
+	unsigned = unsigned[:min(len(unsigned), p.getRoundSize())]
 	buildErr := p.signEntries(ctx, window, unsigned)
 	if round = selectEntries(unsigned, StateSigned); len(round) == 0 {
 		return nil, nil, buildErr
@@ -63,7 +71,7 @@ func (p *Payer) signAndStore(ctx context.Context, entries []*Entry) (round []*En
 
 // prepareSigning leaves in StateUnsigned and without a Failure only those of unsigned that may be signed in window.
 func (p *Payer) prepareSigning(
-	ctx context.Context, unsigned []*Entry,
+	ctx context.Context, unsigned []*Entry, signedCount int,
 ) (window *client.SigningWindow, sequence *protocol.AccountSequence, err error) {
 	if window, err = p.options.Ledger.GetSigningWindow(ctx, p.options.Window); err != nil {
 		return nil, nil, err
@@ -74,7 +82,8 @@ func (p *Payer) prepareSigning(
 	}
 	err = p.reconcileWithHistory(ctx, unsigned, window.StartHeight)
 	if err == nil && len(selectEntries(unsigned, StateUnsigned)) > 0 {
-		err = cmp.Or(p.checkForeignRounds(window), p.markUnfundedReplacements(ctx, unsigned), p.markForeseeableDeclines(ctx, unsigned))
+		err = cmp.Or(p.checkForeignRounds(window), p.markForeseeableDeclines(ctx, unsigned),
+			p.markInvalidEntries(ctx, selectEntries(unsigned, StateUnsigned)), p.markUnfunded(ctx, unsigned, signedCount))
 	}
 	return window, sequence, err
 }
@@ -85,7 +94,7 @@ func (p *Payer) signEntries(ctx context.Context, window *client.SigningWindow, e
 	var transactions []*protocol.Transaction
 	for _, entry := range selectEntries(entries, StateUnsigned) {
 		transaction, err := p.buildTransaction(ctx, window, entry)
-		if err != nil && (protocol.GetRejectionCode(err) == "" || errors.Is(err, client.ErrUnavailable)) {
+		if err != nil && !isOwnFailure(err) {
 			buildErr = err
 			break
 		}
@@ -105,17 +114,30 @@ func (p *Payer) signEntries(ctx context.Context, window *client.SigningWindow, e
 	return buildErr
 }
 
+// isOwnFailure reports whether err, from building a transaction, concerns only that withdrawal.
+func isOwnFailure(err error) bool {
+	return protocol.GetRejectionCode(err) != "" && !errors.Is(err, client.ErrUnavailable)
+}
+
 // isSend reports whether the receiver is on the paying ledger.
 func (p *Payer) isSend(withdrawal Withdrawal) bool {
 	_, err := protocol.ParseAddress("receiver", p.options.Ledger.ID(), withdrawal.Receiver)
 	return err == nil
 }
 
-func (p *Payer) buildTransaction(ctx context.Context, window *client.SigningWindow, entry *Entry) (*protocol.Transaction, error) {
-	if strings.HasPrefix(entry.Memo, announcementMemoPrefix) {
-		return nil, protocol.Rejectf(protocol.CodeInvalidField, "memo", entry.Memo, "the prefix %q is reserved", announcementMemoPrefix)
+func (w Withdrawal) buildRequest() (client.PaymentRequest, error) {
+	request := client.PaymentRequest{Receiver: w.Receiver, Denom: w.Denom, Amount: w.Amount, Memo: w.Memo}
+	if strings.HasPrefix(w.Memo, announcementMemoPrefix) {
+		return request, protocol.Rejectf(protocol.CodeInvalidField, "memo", w.Memo, "the prefix %q is reserved", announcementMemoPrefix)
 	}
-	request := client.PaymentRequest{Receiver: entry.Receiver, Denom: entry.Denom, Amount: entry.Amount, Memo: entry.Memo}
+	return request, nil
+}
+
+func (p *Payer) buildTransaction(ctx context.Context, window *client.SigningWindow, entry *Entry) (*protocol.Transaction, error) {
+	request, err := entry.buildRequest()
+	if err != nil {
+		return nil, err
+	}
 	if p.isSend(entry.Withdrawal) {
 		return window.BuildSend(ctx, entry.key, request)
 	}

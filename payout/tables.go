@@ -1,7 +1,6 @@
 package payout
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/proofrelay/proofrelay/payout/store"
@@ -87,10 +86,15 @@ func (p *Payer) updateStore(nextHeight uint64, update func(store.Transaction) er
 
 // GetEntries returns the stored entry of each of ids, or nil for one that never had a transaction.
 func (p *Payer) GetEntries(ids []string) ([]*Entry, error) {
+	keys := make([]string, len(ids))
+	for index, id := range ids {
+		keys[index] = p.options.NormalizeID(id)
+	}
 	entries := make([]*Entry, len(ids))
-	return entries, p.options.Store.View(func(tx store.Transaction) (err error) {
-		for index := 0; index < len(ids) && err == nil; index++ {
-			entries[index], err = entriesTable.Get(tx, p.options.NormalizeID(ids[index]))
+	return entries, p.options.Store.View(func(tx store.Transaction) error {
+		stored, err := entriesTable.GetAll(tx, keys)
+		for index, key := range keys {
+			entries[index] = stored[key]
 		}
 		return err
 	})
@@ -98,38 +102,41 @@ func (p *Payer) GetEntries(ids []string) ([]*Entry, error) {
 
 // loadEntries returns one entry per withdrawal, in order. That of a reused ID is unsigned and has a Failure.
 func (p *Payer) loadEntries(withdrawals []Withdrawal) ([]*Entry, error) {
-	entries := make([]*Entry, len(withdrawals))
+	ids := make([]string, len(withdrawals))
+	for index, withdrawal := range withdrawals {
+		ids[index] = withdrawal.ID
+	}
+	entries, err := p.GetEntries(ids)
+	if err != nil {
+		return nil, err
+	}
 	isListed := make(map[string]bool, len(withdrawals))
-	return entries, p.options.Store.View(func(tx store.Transaction) (err error) {
-		for index, withdrawal := range withdrawals {
-			key := p.options.NormalizeID(withdrawal.ID)
-			switch {
-			case key == "" || isListed[key]:
-				return protocol.Rejectf(protocol.CodeInvalidField, "id", withdrawal.ID, "is empty or listed twice")
-			case p.options.IsMemoID && withdrawal.Memo != withdrawal.ID:
-				return protocol.Rejectf(protocol.CodeInvalidField, "memo", withdrawal.Memo, "expected the id %q", withdrawal.ID)
-			}
-			isListed[key] = true
-			if entries[index], err = loadEntry(tx, key, withdrawal); err != nil {
-				return err
-			}
+	for index, withdrawal := range withdrawals {
+		key := p.options.NormalizeID(withdrawal.ID)
+		switch {
+		case key == "" || isListed[key]:
+			return nil, protocol.Rejectf(protocol.CodeInvalidField, "id", withdrawal.ID, "is empty or listed twice")
+		case p.options.IsMemoID && withdrawal.Memo != withdrawal.ID:
+			return nil, protocol.Rejectf(protocol.CodeInvalidField, "memo", withdrawal.Memo, "expected the id %q", withdrawal.ID)
 		}
-		return nil
-	})
+		isListed[key] = true
+		entries[index] = resumeEntry(entries[index], key, withdrawal)
+	}
+	return entries, nil
 }
 
-func loadEntry(tx store.Transaction, key string, withdrawal Withdrawal) (*Entry, error) {
+// resumeEntry returns the entry of withdrawal. stored, which may be nil, is the one that the store has for key.
+func resumeEntry(stored *Entry, key string, withdrawal Withdrawal) *Entry {
 	entry := &Entry{Withdrawal: withdrawal, State: StateUnsigned, key: key}
-	stored, err := entriesTable.Get(tx, key)
-	if err != nil || stored == nil {
-		return entry, err
+	if stored == nil {
+		return entry
 	}
 	if entry.Failure = withdrawal.checkUnchanged(stored.Withdrawal, stored.State); entry.Failure != nil && !stored.isEditable() {
-		return entry, nil
+		return entry
 	}
 	stored.Withdrawal = withdrawal
 	stored.key = key
-	return stored, nil
+	return stored
 }
 
 // storeEntries returns once entries are durable.
@@ -168,12 +175,20 @@ func (p *Payer) Import(entries []Entry, payments []*Payment) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.updateStore(0, func(tx store.Transaction) error {
+		keys := make([]string, len(entries))
+		for index := range entries {
+			keys[index] = p.options.NormalizeID(entries[index].ID)
+		}
+		storedEntries, err := entriesTable.GetAll(tx, keys)
+		if err != nil {
+			return err
+		}
 		var added []*Entry
-		for _, entry := range entries {
-			entry.key = p.options.NormalizeID(entry.ID)
-			stored, err := loadEntry(tx, entry.key, entry.Withdrawal)
-			if err := cmp.Or(err, stored.Failure); err != nil {
-				return err
+		for index, entry := range entries {
+			entry.key = keys[index]
+			stored := resumeEntry(storedEntries[entry.key], entry.key, entry.Withdrawal)
+			if stored.Failure != nil {
+				return stored.Failure
 			}
 			if entry.Transaction != nil {
 				if _, err := protocol.DecodeTransaction(entry.Transaction); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,14 +13,26 @@ import (
 	"github.com/proofrelay/proofrelay/payout/store"
 )
 
-const postgresTransactionTimeout = time.Minute
+const (
+	// postgresRequestTimeout bounds one round trip. A transaction has no limit, because a block can have any size.
+	postgresRequestTimeout = time.Minute
+	// postgresBatchSize is the most statements or keys in one round trip.
+	postgresBatchSize = 1000
+)
 
 // postgresBegin serializes the transactions of all processes. A pool such as PgBouncer runs each transaction on
 // another session, so no lock, setting or prepared statement may outlast one. A stricter isolation level would
 // take its snapshot before it has the lock.
+//
+// A host that loses power does not close its connection. The timeouts make the server release its lock in 20 s.
 const postgresBegin = `
 	BEGIN ISOLATION LEVEL READ COMMITTED;
 	SET LOCAL synchronous_commit = on;
+	SET LOCAL idle_in_transaction_session_timeout = '20s';
+	SET LOCAL tcp_keepalives_idle = 5;
+	SET LOCAL tcp_keepalives_interval = 5;
+	SET LOCAL tcp_keepalives_count = 3;
+	SET LOCAL tcp_user_timeout = '20s';
 	SELECT pg_advisory_xact_lock(hashtext('exchange_entries'))`
 
 // postgresSchema has bytea keys because a key may contain any byte.
@@ -43,7 +56,7 @@ func openPostgresDatabase(url string) (database, error) {
 		return nil, err
 	}
 	config.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
-	ctx, cancel := context.WithTimeout(context.Background(), postgresTransactionTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), postgresRequestTimeout)
 	defer cancel()
 	db := new(postgresDatabase)
 	if db.connection, err = pgx.ConnectConfig(ctx, config); err != nil {
@@ -67,35 +80,65 @@ func (db *postgresDatabase) Update(update func(store.Transaction) error) error {
 func (db *postgresDatabase) runTransaction(update func(*postgresTransaction) error) error {
 	db.mutex.Lock()
 	defer db.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(context.Background(), postgresTransactionTimeout)
-	defer cancel()
-	return pgx.BeginTxFunc(ctx, db.connection, pgx.TxOptions{BeginQuery: postgresBegin}, func(begun pgx.Tx) error {
-		tx := &postgresTransaction{Tx: begun, ctx: ctx}
-		if err := update(tx); err != nil {
-			return err
-		}
-		return tx.flushWrites()
-	})
+	if err := db.executeCommand(postgresBegin); err != nil {
+		return err
+	}
+	tx := &postgresTransaction{connection: db.connection}
+	err := update(tx)
+	if err == nil {
+		err = tx.flushBatch()
+	}
+	if err != nil {
+		_ = db.executeCommand("ROLLBACK") // It fails only with the connection, which rolls back too.
+		return err
+	}
+	return db.executeCommand("COMMIT")
 }
 
-// postgresTransaction sends consecutive writes in one round trip.
+func (db *postgresDatabase) executeCommand(command string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), postgresRequestTimeout)
+	defer cancel()
+	_, err := db.connection.Exec(ctx, command)
+	return err
+}
+
+// postgresTransaction sends consecutive statements in one round trip.
 type postgresTransaction struct {
-	pgx.Tx
-	ctx    context.Context
-	writes pgx.Batch
+	connection *pgx.Conn
+	batch      pgx.Batch
+	// err is the first failure, after which PostgreSQL would silently turn a commit into a rollback.
+	err error
 }
 
 func (tx *postgresTransaction) queueWrite(query string, arguments ...any) error {
-	tx.writes.Queue(query, arguments...)
-	return tx.ctx.Err()
+	tx.batch.Queue(query, arguments...)
+	return tx.flushFullBatch()
 }
 
-func (tx *postgresTransaction) flushWrites() error {
-	writes := tx.writes
-	if tx.writes = (pgx.Batch{}); writes.Len() == 0 {
-		return nil
+// queueRead passes the rows of query to visit during the next flushBatch.
+func (tx *postgresTransaction) queueRead(visit func(key string, value []byte) error, query string, arguments ...any) {
+	tx.batch.Queue(query, arguments...).Query(func(rows pgx.Rows) error {
+		var key, value []byte
+		_, err := pgx.ForEachRow(rows, []any{&key, &value}, func() error { return visit(string(key), value) })
+		return err
+	})
+}
+
+func (tx *postgresTransaction) flushFullBatch() error {
+	if tx.batch.Len() < postgresBatchSize {
+		return tx.err
 	}
-	return tx.SendBatch(tx.ctx, &writes).Close()
+	return tx.flushBatch()
+}
+
+func (tx *postgresTransaction) flushBatch() error {
+	batch := tx.batch
+	if tx.batch = (pgx.Batch{}); batch.Len() > 0 && tx.err == nil {
+		ctx, cancel := context.WithTimeout(context.Background(), postgresRequestTimeout)
+		defer cancel()
+		tx.err = tx.connection.SendBatch(ctx, &batch).Close()
+	}
+	return tx.err
 }
 
 func (tx *postgresTransaction) Put(table, key string, value []byte) error {
@@ -107,37 +150,40 @@ func (tx *postgresTransaction) Delete(table, key string) error {
 	return tx.queueWrite(`DELETE FROM exchange_entries WHERE table_name = $1 AND key = $2`, table, []byte(key))
 }
 
-func (tx *postgresTransaction) Get(table, key string) (value []byte, err error) {
-	if err := tx.flushWrites(); err != nil {
-		return nil, err
+func (tx *postgresTransaction) Get(table string, keys []string, visit func(key string, value []byte) error) error {
+	// The lateral join forces one index lookup per key. Before a grown table is analyzed, "key = ANY" may scan all of it.
+	const query = `SELECT requested, value FROM unnest($2::bytea[]) requested,
+		LATERAL (SELECT value FROM exchange_entries WHERE table_name = $1 AND key = requested LIMIT 1) found`
+	for chunk := range slices.Chunk(keys, postgresBatchSize) {
+		binaryKeys := make([][]byte, len(chunk))
+		for index, key := range chunk {
+			binaryKeys[index] = []byte(key)
+		}
+		tx.queueRead(visit, query, table, binaryKeys)
+		if err := tx.flushBatch(); err != nil {
+			return err
+		}
 	}
-	const query = `SELECT value FROM exchange_entries WHERE table_name = $1 AND key = $2`
-	if err = tx.QueryRow(tx.ctx, query, table, []byte(key)).Scan(&value); errors.Is(err, pgx.ErrNoRows) {
-		return nil, nil
-	}
-	return value, err
+	return nil
 }
 
-func (tx *postgresTransaction) Scan(table, prefix string, visit func(key string, value []byte) error) error {
-	if err := tx.flushWrites(); err != nil {
-		return err
+func (tx *postgresTransaction) Scan(table string, prefixes []string, visit func(prefixIndex int, key string, value []byte) error) error {
+	for index, prefix := range prefixes {
+		query := `SELECT key, value FROM exchange_entries WHERE table_name = $1 AND key >= $2`
+		arguments := []any{table, []byte(prefix)}
+		end := []byte(prefix)
+		for len(end) > 0 && end[len(end)-1] == 0xff {
+			end = end[:len(end)-1]
+		}
+		if len(end) > 0 {
+			end[len(end)-1]++
+			query += ` AND key < $3`
+			arguments = append(arguments, end)
+		}
+		tx.queueRead(func(key string, value []byte) error { return visit(index, key, value) }, query, arguments...)
+		if err := tx.flushFullBatch(); err != nil {
+			return err
+		}
 	}
-	query := `SELECT key, value FROM exchange_entries WHERE table_name = $1 AND key >= $2`
-	arguments := []any{table, []byte(prefix)}
-	end := []byte(prefix)
-	for len(end) > 0 && end[len(end)-1] == 0xff {
-		end = end[:len(end)-1]
-	}
-	if len(end) > 0 {
-		end[len(end)-1]++
-		query += ` AND key < $3`
-		arguments = append(arguments, end)
-	}
-	rows, err := tx.Query(tx.ctx, query, arguments...)
-	if err != nil {
-		return err
-	}
-	var key, value []byte
-	_, err = pgx.ForEachRow(rows, []any{&key, &value}, func() error { return visit(string(key), value) })
-	return err
+	return tx.flushBatch()
 }

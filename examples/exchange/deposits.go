@@ -16,6 +16,8 @@ import (
 // idleCursorInterval spares a backlog of blocks without deposits one disk sync each.
 const idleCursorInterval = time.Second
 
+const outageRetryInterval = time.Second
+
 // creditDeposits returns when ctx ends, or with client.ErrHistoryPruned if the process was stopped for
 // longer than the validators retain blocks.
 func creditDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address) error {
@@ -24,20 +26,77 @@ func creditDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, 
 		return err
 	}
 	if cursor != (client.Cursor{}) {
-		_, err := storePages(db, ledger.FollowDeposits(ctx, address, cursor))
+		// A follower waits silently for an endpoint that may be the only one with its next block.
+		err := retryOutages(ctx, func() error {
+			tip, err := ledger.GetTip(ctx)
+			if err != nil || cursor.Height > tip.Height() {
+				return err
+			}
+			return probeBlock(ctx, ledger, cursor.Height)
+		})
+		if err == nil {
+			_, err = storePages(db, ledger.FollowDeposits(ctx, address, cursor))
+		}
 		return err
 	}
 	// A new database starts at the oldest retained block, which may be pruned before it is read.
 	for {
+		err := retryOutages(ctx, func() (err error) {
+			cursor.Height, err = findOldestHeight(ctx, ledger)
+			return err
+		})
+		if err != nil {
+			return err
+		}
 		hasStoredPage, err := storePages(db, ledger.FollowDeposits(ctx, address, cursor))
 		if hasStoredPage || !errors.Is(err, client.ErrHistoryPruned) {
 			return err
 		}
 		time.Sleep(roundInterval)
-		if cursor.Height, err = ledger.GetEarliestHeight(ctx); err != nil && !errors.Is(err, client.ErrUnavailable) {
+	}
+}
+
+// retryOutages repeats query while it fails with client.ErrUnavailable.
+func retryOutages(ctx context.Context, query func() error) error {
+	for ; ctx.Err() == nil; time.Sleep(outageRetryInterval) {
+		err := query()
+		if !errors.Is(err, client.ErrUnavailable) {
 			return err
 		}
+		slog.Warn("waiting for the ledger", "error", err)
 	}
+	return ctx.Err()
+}
+
+// probeBlock returns nil if any endpoint serves the block at height.
+func probeBlock(ctx context.Context, ledger *client.Ledger, height uint64) (err error) {
+	for _, err = range ledger.ReadEvents(ctx, height, height, protocol.EventBlockSummary) {
+		break
+	}
+	return err
+}
+
+// findOldestHeight searches below the height that a quorum retains. Blocks are proven, so one endpoint suffices.
+func findOldestHeight(ctx context.Context, ledger *client.Ledger) (uint64, error) {
+	if err := probeBlock(ctx, ledger, 1); !errors.Is(err, client.ErrHistoryPruned) {
+		return 1, err
+	}
+	retainedHeight, err := ledger.GetEarliestHeight(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for prunedHeight := uint64(1); prunedHeight+1 < retainedHeight; {
+		height := prunedHeight + (retainedHeight-prunedHeight)/2
+		switch err := probeBlock(ctx, ledger, height); {
+		case err == nil:
+			retainedHeight = height
+		case errors.Is(err, client.ErrHistoryPruned):
+			prunedHeight = height
+		default:
+			return 0, err
+		}
+	}
+	return retainedHeight, nil
 }
 
 func storePages(db store.Store, pages iter.Seq2[client.DepositPage, error]) (hasStoredPage bool, err error) {
@@ -73,19 +132,22 @@ func storePage(tx store.Transaction, page client.DepositPage) error {
 			return err
 		}
 	}
-	for _, deposit := range page.Deposits {
-		account := deposit.Denom + " " + deposit.Memo
-		total, err := credits.Get(tx, account)
-		if err != nil {
-			return err
+	accounts := make([]string, len(page.Deposits))
+	for index, deposit := range page.Deposits {
+		accounts[index] = deposit.Denom + " " + deposit.Memo
+	}
+	totals, err := credits.GetAll(tx, accounts)
+	if err != nil {
+		return err
+	}
+	for index, account := range accounts {
+		var ok bool
+		if totals[account], ok = totals[account].Add(page.Deposits[index].Amount); !ok {
+			return fmt.Errorf("deposit %s overflows account %q", page.Deposits[index].Cursor, account)
 		}
-		total, ok := total.Add(deposit.Amount)
-		if !ok {
-			return fmt.Errorf("deposit %s overflows account %q", deposit.Cursor, account)
-		}
-		if err := credits.Put(tx, account, total); err != nil {
-			return err
-		}
+	}
+	if err := credits.PutAll(tx, totals); err != nil {
+		return err
 	}
 	return cursors.Put(tx, depositCursorKey, page.Cursor)
 }

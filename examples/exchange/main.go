@@ -86,7 +86,7 @@ func runExchange(ctx context.Context, o options) error {
 	o.payer.Ledger = ledger
 	o.payer.Key = key
 	o.payer.Store = db
-	payer, err := openPayer(o.payer)
+	payer, err := openPayer(ctx, o.payer)
 	if err != nil {
 		return err
 	}

@@ -2,8 +2,11 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"strings"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/payout"
@@ -34,13 +37,18 @@ type legacyWithdrawal struct {
 }
 
 // openPayer opens the payer of options.Store, and migrates the database of an earlier release.
-func openPayer(options payout.Options) (*payout.Payer, error) {
+func openPayer(ctx context.Context, options payout.Options) (*payout.Payer, error) {
 	version, err := versions.Read(options.Store, versionKey)
 	if err != nil {
 		return nil, err
 	}
 	if version > databaseVersion {
 		return nil, fmt.Errorf("database has version %d, expected at most %d", version, databaseVersion)
+	}
+	if version < databaseVersion {
+		if err := retryOutages(ctx, func() error { return checkLegacyOwner(ctx, options) }); err != nil {
+			return nil, fmt.Errorf("check that the database belongs to -network, -ledger and -key: %w", err)
+		}
 	}
 	legacyHeight, err := initializeLegacyCursor(options.Store)
 	if err != nil {
@@ -53,6 +61,62 @@ func openPayer(options payout.Options) (*payout.Payer, error) {
 		err = migrateWithdrawals(options.Store, payer)
 	}
 	return payer, err
+}
+
+// checkLegacyOwner compares the contents of a database that names no network, ledger and address with options, before
+// payout.Open binds it to those for good. It resets a search cursor above the tip, which has never read a block.
+func checkLegacyOwner(ctx context.Context, options payout.Options) error {
+	ledger := options.Ledger
+	contents, err := buildReport[legacyWithdrawal](options.Store)
+	if err != nil {
+		return err
+	}
+	maps.Copy(contents.Closed, contents.Open)
+	if err := checkLegacySigner(contents.Closed, options); err != nil {
+		return err
+	}
+	searchCursor, err := cursors.Read(options.Store, legacyCursorKey)
+	if err != nil || max(contents.Cursor.Height, searchCursor.Height) <= 1 {
+		return err
+	}
+	tip, err := ledger.GetTip(ctx)
+	if err != nil {
+		return err
+	}
+	parameters, err := ledger.GetParameters(ctx)
+	if err := cmp.Or(err, ledger.CheckStartHeight(tip, "cursor", contents.Cursor.Height)); err != nil {
+		return err
+	}
+	for account := range contents.Credits {
+		denom, _, _ := strings.Cut(account, " ")
+		if parameters.FindDenom(denom) != nil {
+			err = nil
+			break
+		}
+		err = fmt.Errorf("it has deposits of denom %q, and of none that ledger %s lists", denom, ledger.ID())
+	}
+	if err != nil || ledger.CheckStartHeight(tip, "cursor", searchCursor.Height) == nil {
+		return err
+	}
+	return options.Store.Update(func(tx store.Transaction) error { return cursors.Put(tx, legacyCursorKey, client.Cursor{Height: 1}) })
+}
+
+// checkLegacySigner fails if records have transactions, and none is of the network, ledger and key of options.
+func checkLegacySigner(records map[string]legacyWithdrawal, options payout.Options) (mismatch error) {
+	for id, record := range records {
+		signed, err := protocol.DecodeTransaction(record.Transaction)
+		if err != nil {
+			continue // The withdrawal is unsigned.
+		}
+		// A transaction of protocol version 1 names no network.
+		if signed.LedgerID == options.Ledger.ID() && signed.Signer == options.Key.PublicKey() &&
+			(signed.NetworkID.IsZero() || signed.NetworkID == options.Ledger.Identity().NetworkID) {
+			return nil
+		}
+		mismatch = fmt.Errorf("withdrawal %q was signed by %s for network %s",
+			id, protocol.FormatAddress(signed.LedgerID, signed.Signer.Address()), signed.NetworkID)
+	}
+	return mismatch
 }
 
 // initializeLegacyCursor returns the height below which the legacy tables lack no withdrawal. In release 0.1.0 that is the
@@ -95,6 +159,7 @@ func migrateWithdrawals(db store.Store, payer *payout.Payer) error {
 		for memo, executed := range transfers {
 			for _, payment := range executed {
 				payment.Memo = memo
+				payment.HasUnknownNonce = true
 			}
 			payments = append(payments, executed...)
 		}

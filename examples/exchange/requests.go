@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"maps"
 
 	"github.com/proofrelay/proofrelay/payout"
 	"github.com/proofrelay/proofrelay/payout/store"
@@ -85,22 +87,38 @@ func decodeRequests(input io.Reader, queue chan<- withdrawalRequest) error {
 	}
 }
 
+// buildKey returns the ID or, if that is too long for a memo, a digest that fits a database's index and equals no valid ID.
+func (r withdrawalRequest) buildKey() string {
+	if len(r.ID) <= protocol.MaxMemoSize {
+		return r.ID
+	}
+	return fmt.Sprintf("%.*s...%s", protocol.MaxMemoSize, r.ID, protocol.HashBytes([]byte(r.ID)))
+}
+
 func storeNewRequests(tx store.Transaction, requests []withdrawalRequest) error {
-	for _, request := range requests {
-		known, err := openWithdrawals.Get(tx, request.ID)
-		if known == nil && err == nil {
-			known, err = closedWithdrawals.Get(tx, request.ID)
-		}
-		if known == nil && err == nil {
-			err = openWithdrawals.Put(tx, request.ID, &withdrawal{withdrawalRequest: request})
-		}
-		if err != nil {
-			return err
-		}
-		if known != nil && known.withdrawalRequest != request {
-			return fmt.Errorf("%w: id %q asks for %s, but is stored as %s",
+	keys := make([]string, len(requests))
+	for index, request := range requests {
+		keys[index] = request.buildKey()
+	}
+	stored, openErr := openWithdrawals.GetAll(tx, keys)
+	closed, closedErr := closedWithdrawals.GetAll(tx, keys)
+	maps.Copy(stored, closed)
+	err := cmp.Or(openErr, closedErr)
+	for index := 0; index < len(requests) && err == nil; index++ {
+		request, key := requests[index], keys[index]
+		switch known := stored[key]; {
+		case known == nil && key == request.ID:
+			stored[key] = &withdrawal{withdrawalRequest: request}
+			err = openWithdrawals.Put(tx, key, stored[key])
+		case known == nil:
+			outcome := fmt.Sprintf("invalid id: %d bytes exceed the limit of %d", len(request.ID), protocol.MaxMemoSize)
+			slog.Warn("withdrawal needs attention", "id", key, "cause", outcome)
+			stored[key] = &withdrawal{withdrawalRequest: request, Outcome: outcome}
+			err = closedWithdrawals.Put(tx, key, stored[key])
+		case !known.convertToPayout().HasSamePayment(request.convertToPayout()):
+			err = fmt.Errorf("%w: id %q asks for %s, but is stored as %s",
 				payout.ErrReusedID, request.ID, request.describePayment(), known.describePayment())
 		}
 	}
-	return nil
+	return err
 }

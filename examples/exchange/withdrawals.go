@@ -22,10 +22,9 @@ const (
 	idleRoundInterval = 10 * time.Second
 )
 
-// permanentCodes are the refusals to sign that a later attempt would repeat.
-var permanentCodes = []protocol.Code{
-	protocol.CodeInvalidField, protocol.CodeWrongLedger, protocol.CodeUnknownDenom, protocol.CodeDuplicate,
-}
+// permanentCodes are the faults of a request in every state of the ledgers. A lost database forgets that a withdrawal
+// was closed, so one that was closed for another cause, such as a denom that is not listed yet, could be paid later.
+var permanentCodes = []protocol.Code{protocol.CodeInvalidField, protocol.CodeWrongLedger}
 
 type withdrawal struct {
 	withdrawalRequest
@@ -102,16 +101,40 @@ func runRound(ctx context.Context, db store.Store, payer *payout.Payer, open map
 		return err
 	}
 	var changed []*withdrawal
+	var conflicting []*payout.Entry
 	for _, entry := range entries {
-		if w := convertEntry(open[entry.ID].withdrawalRequest, entry); *w != *open[entry.ID] {
+		if errors.Is(entry.Failure, payout.ErrReusedID) || errors.Is(entry.Failure, payout.ErrUnattributedPayment) {
+			conflicting = append(conflicting, entry)
+		} else if w := convertEntry(open[entry.ID].withdrawalRequest, entry); *w != *open[entry.ID] {
 			changed = append(changed, w)
 		}
 	}
-	if len(changed) == 0 {
+	if len(changed) > 0 {
+		slog.Info("storing withdrawals", "count", len(changed))
+		if err := db.Update(func(tx store.Transaction) error { return putWithdrawals(tx, changed) }); err != nil {
+			return err
+		}
+	}
+	return refuseRequests(db, conflicting)
+}
+
+// refuseRequests treats a conflict that only the blocks show as acceptRequests treats one with the database: the request
+// is not stored, and the result is an error.
+func refuseRequests(db store.Store, conflicting []*payout.Entry) error {
+	if len(conflicting) == 0 {
 		return nil
 	}
-	slog.Info("storing withdrawals", "count", len(changed))
-	return db.Update(func(tx store.Transaction) error { return putWithdrawals(tx, changed) })
+	var failures []error
+	err := db.Update(func(tx store.Transaction) error {
+		for _, entry := range conflicting {
+			failures = append(failures, entry.Failure)
+			if err := openWithdrawals.Delete(tx, entry.ID); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return errors.Join(append(failures, err)...)
 }
 
 func putWithdrawals(tx store.Transaction, withdrawals []*withdrawal) (err error) {

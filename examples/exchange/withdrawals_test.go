@@ -53,7 +53,7 @@ func (c *crashTest) createDatabase(backup []byte) (e testExchange) {
 func (c *crashTest) restartExchange(e testExchange) testExchange {
 	c.payerOptions.Store = e.db
 	var err error
-	e.payer, err = openPayer(c.payerOptions)
+	e.payer, err = openPayer(c.ctx, c.payerOptions)
 	require.NoError(c.t, err)
 	require.NoError(c.t, acceptRequests(c.ctx, e.db, bytes.NewReader(c.requests.Bytes())))
 	return e
@@ -110,8 +110,10 @@ func TestLostOrRestoredDatabaseRepeatsNoWithdrawal(t *testing.T) {
 	changedRequests := bytes.Replace(c.requests.Bytes(), []byte(`"amount":"1"`), []byte(`"amount":"2"`), 1)
 	c.requests = *bytes.NewBuffer(changedRequests)
 	c.requests.WriteString(`{"id": "x", "receiver": "osprey1a", "denom": "uusd", "amount": "1"}`)
-	expectedOutcomes = map[string]int{outcomePaid: 2*paymentsPerRun - 1, "invalid id": 1, "invalid receiver": 1}
-	require.Equal(t, expectedOutcomes, c.closeWithdrawals(c.openExchange(nil)))
+	expectedOutcomes = map[string]int{outcomePaid: 2*paymentsPerRun - 1, "invalid receiver": 1}
+	e := c.openExchange(nil)
+	require.ErrorIs(t, c.runUntilError(e), payout.ErrReusedID)
+	require.Equal(t, expectedOutcomes, c.closeWithdrawals(e))
 	require.Equal(t, c.expectedPayments, c.collectPayments())
 }
 

@@ -4,26 +4,32 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"time"
 
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 
+	"github.com/proofrelay/proofrelay/internal/fileio/boltfile"
 	"github.com/proofrelay/proofrelay/payout"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
+// initialTransactionID is that of a bbolt file without a commit. A power loss may have left its other pages unwritten.
+const initialTransactionID = 1
+
 // ReadJournal returns the entries with a transaction in a journal of release 0.2.0, which kept one per file. It
 // refuses the journal of another network or sender, and changes nothing.
 func ReadJournal(path string, networkID protocol.Hash, sender string) (entries []payout.Entry, err error) {
-	database, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second, ReadOnly: true})
+	database, err := boltfile.OpenReadOnly(path)
 	if errors.Is(err, bolterrors.ErrTimeout) {
 		return nil, errors.New("another process is using it")
 	} else if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w; restore it, or move it aside so that the run searches the blocks instead", err)
 	}
 	defer database.Close()
 	err = database.View(func(tx *bolt.Tx) error {
+		if tx.ID() <= initialTransactionID {
+			return nil
+		}
 		metadataBucket := tx.Bucket([]byte("metadata"))
 		entriesBucket := tx.Bucket([]byte("entries"))
 		if metadataBucket == nil || entriesBucket == nil {

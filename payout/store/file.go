@@ -7,15 +7,13 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"time"
 
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 
+	"github.com/proofrelay/proofrelay/internal/fileio/boltfile"
 	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
 )
-
-const lockTimeout = time.Second
 
 // File is a Store in one bbolt file, which it locks until Close.
 type File struct{ database *bolt.DB }
@@ -26,13 +24,27 @@ func OpenFile(path string) (*File, error) {
 	if err := errors.Join(createFile(path), durablefile.SyncParent(path)); err != nil {
 		return nil, fmt.Errorf("create %s: %w", path, err)
 	}
-	database, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: lockTimeout, FreelistType: bolt.FreelistMapType})
+	database, err := openDatabase(path)
 	if errors.Is(err, bolterrors.ErrTimeout) {
 		return nil, fmt.Errorf("%s is locked by another process", path)
 	} else if err != nil {
 		return nil, fmt.Errorf("open %s: %w", path, err)
 	}
 	return &File{database}, nil
+}
+
+// openDatabase refuses a truncated file, whose free list a writable open would read.
+func openDatabase(path string) (*bolt.DB, error) {
+	if info, err := os.Stat(path); err == nil && info.Size() > 0 {
+		reader, err := boltfile.OpenReadOnly(path)
+		if err == nil {
+			err = reader.Close()
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return bolt.Open(path, 0o600, &bolt.Options{Timeout: boltfile.LockTimeout, FreelistType: bolt.FreelistMapType})
 }
 
 // createFile creates an empty database unless path exists. bbolt alone would leave a damaged file if its first
@@ -68,11 +80,19 @@ func (f *File) Update(update func(Transaction) error) error {
 // fileTransaction keeps each table in the bucket of that name.
 type fileTransaction struct{ tx *bolt.Tx }
 
-func (f fileTransaction) Get(table, key string) ([]byte, error) {
-	if bucket := f.tx.Bucket([]byte(table)); bucket != nil {
-		return bucket.Get([]byte(key)), nil
+func (f fileTransaction) Get(table string, keys []string, visit func(key string, value []byte) error) error {
+	bucket := f.tx.Bucket([]byte(table))
+	if bucket == nil {
+		return nil
 	}
-	return nil, nil
+	for _, key := range keys {
+		if value := bucket.Get([]byte(key)); value != nil {
+			if err := visit(key, value); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (f fileTransaction) Put(table, key string, value []byte) error {
@@ -90,16 +110,18 @@ func (f fileTransaction) Delete(table, key string) error {
 	return nil
 }
 
-func (f fileTransaction) Scan(table, prefix string, visit func(key string, value []byte) error) error {
+func (f fileTransaction) Scan(table string, prefixes []string, visit func(prefixIndex int, key string, value []byte) error) error {
 	bucket := f.tx.Bucket([]byte(table))
 	if bucket == nil {
 		return nil
 	}
 	cursor := bucket.Cursor()
-	start := []byte(prefix)
-	for key, value := cursor.Seek(start); key != nil && bytes.HasPrefix(key, start); key, value = cursor.Next() {
-		if err := visit(string(key), value); err != nil {
-			return err
+	for index, prefix := range prefixes {
+		start := []byte(prefix)
+		for key, value := cursor.Seek(start); key != nil && bytes.HasPrefix(key, start); key, value = cursor.Next() {
+			if err := visit(index, string(key), value); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

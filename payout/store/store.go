@@ -18,14 +18,15 @@ type Store interface {
 }
 
 // Transaction accesses tables, which are empty until their first Put. A key may contain any byte, and a value is
-// JSON. A returned value is valid until the transaction ends.
+// JSON. Reads take many keys, so that a round of withdrawals needs few round trips to a remote database. They call
+// visit in any order. It must not use the transaction, or keep value.
 type Transaction interface {
-	// Get returns nil if key is absent.
-	Get(table, key string) ([]byte, error)
+	// Get visits those of keys that are present.
+	Get(table string, keys []string, visit func(key string, value []byte) error) error
 	Put(table, key string, value []byte) error
 	Delete(table, key string) error
-	// Scan visits the keys that start with prefix, in any order. visit must not use the transaction.
-	Scan(table, prefix string, visit func(key string, value []byte) error) error
+	// Scan visits the keys that start with one of prefixes.
+	Scan(table string, prefixes []string, visit func(prefixIndex int, key string, value []byte) error) error
 }
 
 // Table is the name of a table whose values have type V.
@@ -33,11 +34,20 @@ type Table[V any] string
 
 // Get returns the zero value if key is absent.
 func (t Table[V]) Get(tx Transaction, key string) (value V, err error) {
-	encoded, err := tx.Get(string(t), key)
-	if err != nil || encoded == nil {
-		return value, err
+	values, err := t.GetAll(tx, []string{key})
+	return values[key], err
+}
+
+// GetAll returns the values of those of keys that are present.
+func (t Table[V]) GetAll(tx Transaction, keys []string) (map[string]V, error) {
+	values := make(map[string]V)
+	if len(keys) == 0 {
+		return values, nil
 	}
-	return t.decodeValue(key, encoded)
+	return values, tx.Get(string(t), keys, func(key string, encoded []byte) (err error) {
+		values[key], err = t.decodeValue(key, encoded)
+		return err
+	})
 }
 
 // Read is Get in a transaction of its own.
@@ -73,9 +83,18 @@ func (t Table[V]) Delete(tx Transaction, key string) error { return tx.Delete(st
 
 // Scan returns the values whose keys start with prefix.
 func (t Table[V]) Scan(tx Transaction, prefix string) (map[string]V, error) {
-	values := make(map[string]V)
-	return values, tx.Scan(string(t), prefix, func(key string, encoded []byte) (err error) {
-		values[key], err = t.decodeValue(key, encoded)
+	values, err := t.ScanAll(tx, []string{prefix})
+	return values[0], err
+}
+
+// ScanAll returns the result of Scan for each of prefixes.
+func (t Table[V]) ScanAll(tx Transaction, prefixes []string) ([]map[string]V, error) {
+	values := make([]map[string]V, len(prefixes))
+	for index := range values {
+		values[index] = make(map[string]V)
+	}
+	return values, tx.Scan(string(t), prefixes, func(prefixIndex int, key string, encoded []byte) (err error) {
+		values[prefixIndex][key], err = t.decodeValue(key, encoded)
 		return err
 	})
 }

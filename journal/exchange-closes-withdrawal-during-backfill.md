@@ -1,0 +1,11 @@
+# The exchange closed a withdrawal while its gateways caught up
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** After a 45 s outage of both gateways, a withdrawal was closed as `unknown`, refunded, and never paid.
+
+**Cause.** One unproven status, that the endpoints lack blocks, was final.
+
+**Fix.** The move to package `payout` had already removed it. `applyStatus` makes such a status a `Failure`, and `convertEntry` keeps the withdrawal open.
+
+**Test.** `TestOnlyAProofEndsATransaction`, `TestOneOfTwoGatewaysCannotCloseAWithdrawal`.

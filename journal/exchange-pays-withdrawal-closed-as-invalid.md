@@ -1,0 +1,13 @@
+# A withdrawal that was closed as invalid was paid later
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** A request between the two listings of a denom was closed, and replaced under a new ID. After a lost database both were paid.
+
+**Cause.** `unknown_denom` depends on the ledgers' state, but was final, and only the database knew it.
+
+**Fix.** Only a fault of the request in every state closes it. One with an unknown denom stays open with a `failure`.
+
+**Test.** `TestWithdrawalOfAnUnlistedDenomStaysOpen`.
+
+**Cost.** A request with a mistyped denom stays open too.
