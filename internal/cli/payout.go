@@ -90,7 +90,7 @@ func (f *payoutFlags) formatSender() string {
 	return protocol.FormatAddress(f.Ledger.ID(), f.Key.Address())
 }
 
-// openPayer imports the journals, and records the rows of the file at path.
+// openPayer imports the journals, and records the rows of the file at path. If it refuses those, it returns the payer too.
 func (a *application) openPayer(path string, withdrawals []payout.Withdrawal, options *payoutFlags) (*payout.Payer, error) {
 	options.NormalizeID = payoutfile.NormalizeID
 	options.OnHistory = func(height, lastHeight uint64) {
@@ -144,6 +144,25 @@ func addPayoutHint(err error) error {
 	}
 }
 
+// loadEarlierEntries returns the entries to report for a run that signed nothing, because a transaction of an earlier
+// run may still pay a row. It returns nil if no row ever had one.
+func loadEarlierEntries(payer *payout.Payer, withdrawals []payout.Withdrawal) ([]*payout.Entry, error) {
+	ids := make([]string, len(withdrawals))
+	for index, withdrawal := range withdrawals {
+		ids[index] = withdrawal.ID
+	}
+	entries, err := payer.GetEntries(ids)
+	if err != nil || !slices.ContainsFunc(entries, func(entry *payout.Entry) bool { return entry != nil }) {
+		return nil, err
+	}
+	for index, withdrawal := range withdrawals {
+		if entries[index] == nil {
+			entries[index] = &payout.Entry{Withdrawal: withdrawal, State: payout.StateUnsigned}
+		}
+	}
+	return entries, nil
+}
+
 func (a *application) runPayout(ctx context.Context, path string, options *payoutFlags) error {
 	network, err := a.loadNetwork()
 	if err != nil {
@@ -169,25 +188,41 @@ func (a *application) runPayout(ctx context.Context, path string, options *payou
 	defer file.Close()
 	options.Store = file
 	payer, err := a.openPayer(path, withdrawals, options)
-	if err != nil {
-		return addPayoutHint(err)
+	if err = addPayoutHint(err); payer == nil {
+		return err
 	}
 	progress := &payoutProgress{printer: &a.printer}
 	var entries []*payout.Entry
-	err = options.wait.runWithTimeout(ctx, func(ctx context.Context) (err error) {
-		entries, err = payer.Pay(ctx, withdrawals, progress.showEntries)
-		return addPayoutHint(err)
-	})
-	if progress.endLine(); entries == nil {
-		return err
+	if err == nil {
+		err = options.wait.runWithTimeout(ctx, func(ctx context.Context) (err error) {
+			entries, err = payer.Pay(ctx, withdrawals, func(entries []*payout.Entry, outage error) {
+				if entries != nil && !a.payment.mayBeSubmitted {
+					a.payment.markSubmitted()
+				}
+				progress.showEntries(entries, outage)
+			})
+			return addPayoutHint(err)
+		})
 	}
+	if progress.endLine(); entries == nil {
+		var loadErr error
+		if entries, loadErr = loadEarlierEntries(payer, withdrawals); entries == nil {
+			return errors.Join(err, loadErr)
+		}
+		a.payment.markSubmitted()
+		progress.paidEarlierCount = countEntries(entries)[payout.StatePaid]
+	}
+	err = cmp.Or(err, checkPayoutOutcome(entries))
 	result := payoutReport{
 		Store:            options.storePath,
 		PaidCount:        countEntries(entries)[payout.StatePaid],
 		PaidEarlierCount: progress.paidEarlierCount,
+		listsPaid:        err != nil && getExitCode(err) != exitRefunded,
 	}
 	for _, entry := range entries {
 		result.Withdrawals = append(result.Withdrawals, newWithdrawalReport(entry))
 	}
-	return errors.Join(cmp.Or(err, checkPayoutOutcome(entries)), a.printReport(result))
+	printErr := a.printReport(result)
+	a.payment.hasPrintedID = printErr == nil
+	return errors.Join(err, printErr)
 }

@@ -25,14 +25,22 @@ type payoutReport struct {
 	PaidCount        int                `json:"paid_count"`
 	PaidEarlierCount int                `json:"paid_earlier_count"`
 	Withdrawals      []withdrawalReport `json:"withdrawals"`
+	// listsPaid is set for a failed run, whose exit code would permit signing again if no ID were printed.
+	listsPaid bool
 }
 
 func (r payoutReport) writeText(output io.Writer) {
-	for _, row := range r.Withdrawals {
-		if row.Failure != "" || row.State == payout.StateRefunded {
-			fmt.Fprintf(output, "id %q\t%s\t%s\t%s\n", row.ID, row.State, row.TransactionID, escapeMultiline(row.Failure))
+	writeRows := func(isPaid bool) {
+		for _, row := range r.Withdrawals {
+			if (row.State == payout.StatePaid) == isPaid {
+				fmt.Fprintf(output, "id %q\t%s\t%s\t%s\n", row.ID, row.State, formatCell(row.TransactionID), escapeMultiline(row.Failure))
+			}
 		}
 	}
+	if r.listsPaid {
+		writeRows(true)
+	}
+	writeRows(false)
 	fmt.Fprintf(output, "%d of %d withdrawals are paid, %d of them by earlier runs. The store is %s.\n",
 		r.PaidCount, len(r.Withdrawals), r.PaidEarlierCount, r.Store)
 }
@@ -74,6 +82,10 @@ type payoutProgress struct {
 }
 
 func (p *payoutProgress) showEntries(entries []*payout.Entry, outage error) {
+	if entries == nil {
+		p.printProgress("Retrying: %v", outage)
+		return
+	}
 	counts := countEntries(entries)
 	text := fmt.Sprintf("%d of %d paid, %d saved, %d signed",
 		counts[payout.StatePaid], len(entries), counts[payout.StateSaved], counts[payout.StateSigned])
