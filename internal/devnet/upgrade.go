@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -20,21 +21,28 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// An upgrade stores no progress of its own. Each step reads what remains from the files or from the
+// Each step of an upgrade reads what remains from the files or from the
 // ledgers, so the run after a crash is like any other.
 
 // maxUpgradeRejections outlasts the rejections that an interrupted run's upgrade causes when it executes or
 // activates first.
 const maxUpgradeRejections = 10
 
+// upgradeMarkerName is an empty file that UpgradeFiles writes last. The clients' network.toml cannot show that, because
+// users may upgrade it themselves.
+const upgradeMarkerName = "files-upgraded"
+
 // HasOutdatedFiles reports whether UpgradeFiles has yet to complete.
 func (d *Devnet) HasOutdatedFiles() (bool, error) {
 	network, err := client.LoadNetwork(d.NetworkPath())
-	return err == nil && network.NetworkID.IsZero(), err
+	if err != nil {
+		return false, err
+	}
+	_, markerErr := os.Stat(d.resolvePath(upgradeMarkerName))
+	return network.NetworkID.IsZero() || (network.GenesisVersion == protocol.Version1 && markerErr != nil), nil
 }
 
-// UpgradeFiles adds the network ID to every network.toml. That of the clients is the last, so it shows
-// whether all are done.
+// UpgradeFiles adds the network ID to every network.toml.
 func (d *Devnet) UpgradeFiles() error {
 	document, err := genesis.Load(d.GenesisPath())
 	if err != nil {
@@ -50,7 +58,7 @@ func (d *Devnet) UpgradeFiles() error {
 			return err
 		}
 	}
-	return nil
+	return os.WriteFile(d.resolvePath(upgradeMarkerName), nil, 0o600)
 }
 
 // UpgradeProtocol activates the latest protocol version on each ledger of a running devnet, by governance
