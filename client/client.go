@@ -55,6 +55,8 @@ type Ledger struct {
 	confirmationSlot chan struct{}
 
 	tipCache tipCache
+	// latestClientUpdate caches findLatestClientUpdate.
+	latestClientUpdate atomic.Pointer[Milestone]
 	// watchedGateway is where the latest wait ended, until GetBalances has used its connection.
 	watchedGateway atomic.Pointer[Endpoint]
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto"
-	"errors"
 	"time"
 
 	"github.com/proofrelay/proofrelay/protocol"
@@ -52,7 +51,7 @@ func (r *PaymentRequest) getValidity() validityWindow {
 type TransferRequest struct {
 	PaymentRequest
 	ChannelID uint64
-	// Timeout is converted to a destination height. Zero selects DefaultTimeout.
+	// Timeout is converted to a destination height. It is at most protocol.MaxTimeout. Zero selects DefaultTimeout.
 	Timeout time.Duration
 	// TimeoutHeight, if not zero, is used instead of Timeout.
 	TimeoutHeight uint64
@@ -196,21 +195,4 @@ func (l *Ledger) countValidityBlocks(validity, maxValidity time.Duration) (uint6
 func (l *Ledger) newUpgradeRequiredError(feature string) error {
 	return markRetryable(protocol.Rejectf(protocol.CodeUpgradePending, "ledger", l.ID(),
 		"runs protocol version 1, but %s needs a later one", feature))
-}
-
-// ComputeTimeoutHeight returns the timeout_height that gives a packet at least timeout to be credited
-// on this ledger. It counts from the verified tip or, while the ledger is unreachable, from the
-// current slot, which is never below the tip.
-func (l *Ledger) ComputeTimeoutHeight(ctx context.Context, timeout time.Duration) (uint64, error) {
-	if timeout <= 0 {
-		return 0, protocol.Rejectf(protocol.CodeInvalidField, "timeout", timeout, "must be positive")
-	}
-	tip, err := l.getCachedTip(ctx)
-	height := l.schedule.GetSlot(time.Now())
-	if err == nil {
-		height = tip.header.Height()
-	} else if !errors.Is(err, ErrUnavailable) {
-		return 0, err
-	}
-	return height + 1 + l.schedule.CountBlocks(timeout), nil
 }

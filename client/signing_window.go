@@ -56,8 +56,8 @@ func (l *Ledger) GetSigningWindow(ctx context.Context, options WindowOptions) (*
 		return nil, protocol.Rejectf(protocol.CodeInvalidField, "validity", options.Validity, "expected 0 to %s",
 			protocol.MaxValidity)
 	}
-	if options.Timeout < 0 {
-		return nil, protocol.Rejectf(protocol.CodeInvalidField, "timeout", options.Timeout, "must be positive")
+	if err := validateTimeout(options.Timeout); err != nil {
+		return nil, err
 	}
 	blockCount := l.countWindowBlocks(options)
 	minRemainingCount := min(l.schedule.CountBlocks(minWindowRemainder)+inclusionBlockCount, blockCount/2)
@@ -207,6 +207,7 @@ func (w *SigningWindow) computeTimeoutHeight(ctx context.Context) (uint64, error
 	}
 	duration := max(w.header.Time().Sub(clientTime), 0) + w.options.Validity + w.options.Timeout
 	timeoutHeight := w.summary.ClientHeight + 1 + destination.schedule.CountBlocks(duration)
+	timeoutHeight = destination.limitTimeoutHeight(timeoutHeight, w.summary.ClientHeight)
 	minHeight, err := destination.ComputeTimeoutHeight(ctx, (w.options.Timeout+1)/2)
 	if err != nil {
 		return 0, err

@@ -3,7 +3,7 @@ import { checkInbound } from "./decline.ts";
 import { DepositFollower, type DepositPage, type FollowOptions } from "./deposits.ts";
 import { Endpoint } from "./endpoint.ts";
 import { EndpointPool } from "./endpoints.ts";
-import { RejectionError, sanitizeText, UnavailableError } from "./errors.ts";
+import { RejectionError, sanitizeText } from "./errors.ts";
 import { formatAddress, parseAddress, type Signer } from "./keys.ts";
 import { Ledger } from "./ledger.ts";
 import { Lookup } from "./lookup.ts";
@@ -11,13 +11,13 @@ import { type Network, parseGatewayOperators, parseUrls, selectRoute } from "./n
 import type { WebSocketClass } from "./socket.ts";
 import { type Denom, verifyBalances } from "./state.ts";
 import type { Status } from "./status.ts";
+import { computeTimeoutHeight, estimateTip, MAX_TIMEOUT_MS } from "./timeout.ts";
 import { decodeTransaction, MAX_SEQUENCED_VALIDITY_MS, MAX_VALIDITY_MS, type SignedTransaction, signTransaction, type UnsignedTransaction } from "./transaction.ts";
 import { parseBytes } from "./transport.ts";
 import { Waiter, type WaitOptions } from "./wait.ts";
 
 const DEFAULT_VALIDITY_MS = 120_000;
 const DEFAULT_TIMEOUT_MS = 600_000;
-const MAX_TIMEOUT_MS = 30 * 24 * 3_600_000;
 
 export interface ClientOptions {
   /**
@@ -130,9 +130,9 @@ export class Client {
   async signTransfer(signer: Signer, request: TransferRequest, { signal }: CallOptions = {}): Promise<SignedTransaction> {
     const [destination, source] = selectRoute(this.#ledgers, parseAddress(request.receiver).ledgerId);
     const timeoutBlocks = countBlocks(destination, "timeoutMs", request.timeoutMs ?? DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS);
-    const [payment, tip] = await Promise.all([buildPayment(source, request, signal), estimateTip(destination, signal)]);
+    const [payment, tip] = await Promise.all([buildPayment(source, request, signal), estimateTip(source, destination, signal)]);
     if (tip.value) checkInbound(payment, destination.id, tip.value);
-    const transfer = { channelId: request.channelId ?? 0n, timeoutHeight: tip.height + 1n + timeoutBlocks };
+    const transfer = { channelId: request.channelId ?? 0n, timeoutHeight: await computeTimeoutHeight(source, destination, tip.height, timeoutBlocks, signal) };
     return signTransaction(this.#network, signer, { ...payment, transfer });
   }
 
@@ -150,7 +150,7 @@ export class Client {
     return new Waiter(this.#createLookup({ encoded }), options, encoded).run();
   }
 
-  /** Returns at options.until or at a final state, which the caller must check. */
+  /** Returns at options.until or at a final state, which the caller must check. It throws HistoryPrunedError if none can be proven. */
   async wait(transaction: TransactionReference, options: WaitOptions = {}): Promise<Status> {
     return new Waiter(this.#createLookup(transaction), options).run();
   }
@@ -190,14 +190,4 @@ async function buildPayment(source: Ledger, request: PaymentRequest, signal?: Ab
   }
   const sequence = request.sequence === undefined ? undefined : { number: request.sequence, validFromHeight: tip.height };
   return { ledgerId: source.id, validUntilHeight: tip.height + validityBlocks, sequence, receiver, denom, amount, memo, fee: request.fee ?? listed.minimumFee };
-}
-
-/** Returns the verified tip or, while the ledger is unreachable, the current slot, which is never lower. */
-async function estimateTip(ledger: Ledger, signal?: AbortSignal): Promise<{ height: bigint; value?: Denom[] }> {
-  try {
-    return await ledger.getTip({ signal, hasFallback: true });
-  } catch (error) {
-    if (!(error instanceof UnavailableError)) throw error;
-    return { height: BigInt(Math.max(0, Math.floor((Date.now() - ledger.config.genesisTimeMs) / ledger.config.blockIntervalMs))) };
-  }
 }

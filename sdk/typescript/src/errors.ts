@@ -8,6 +8,16 @@ export class UnavailableError extends AggregateError {
   override name = "UnavailableError";
 }
 
+/** The endpoints no longer retain the blocks that would prove the outcome of a transaction. It may have paid. */
+export class HistoryPrunedError extends Error {
+  override name = "HistoryPrunedError";
+}
+
+/** Reports whether one endpoint's failure says that it has pruned a block. */
+export function isOutOfRange(error: unknown): boolean {
+  return String(error).includes("out_of_range");
+}
+
 /** An endpoint answers, but lacks a block that it normally gets within moments. */
 export class LagError extends Error {}
 

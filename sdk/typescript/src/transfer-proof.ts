@@ -10,7 +10,7 @@ import { verifyEntry } from "./state.ts";
 import type { Decline, ProvenPayment, State, Status } from "./status.ts";
 import { OPERATION_SEND, OPERATION_TRANSFER } from "./transaction.ts";
 
-export const EVENT = { transactionsIncluded: 1, batchSent: 2, batchReceived: 3, batchSettled: 4, sendsExecuted: 6 };
+export const EVENT = { transactionsIncluded: 1, batchSent: 2, batchReceived: 3, batchSettled: 4, sendsExecuted: 6, blockSummary: 7 };
 
 interface LeafProof {
   leaf: Uint8Array;

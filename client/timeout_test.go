@@ -1,0 +1,52 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func TestLongestTimeoutIsAccepted(t *testing.T) {
+	n := startNetwork(t)
+	n.Osprey.CommitEmptyBlocks(3)
+	n.publishFirstBlocks()
+	request := newTransferRequest()
+	request.Timeout = protocol.MaxTimeout
+	signed, err := n.kestrel.sdk.SignTransfer(n.ctx, senderKey, request)
+	require.NoError(t, err)
+	window, err := n.kestrel.sdk.GetSigningWindow(n.ctx, client.WindowOptions{Timeout: protocol.MaxTimeout})
+	require.NoError(t, err)
+	inWindow, err := window.BuildTransfer(n.ctx, "17", request.PaymentRequest)
+	require.NoError(t, err)
+	require.Empty(t, n.Kestrel.CommitTransactions(signed, inWindow.Sign(senderKey)).Skipped)
+
+	request.Timeout += time.Second
+	_, err = n.kestrel.sdk.SignTransfer(n.ctx, senderKey, request)
+	require.Equal(t, protocol.CodeInvalidField, protocol.GetRejectionCode(err))
+}
+
+func TestTimeoutOmitsTheSkippedSlotsOfAnUnreachableDestination(t *testing.T) {
+	n := startNetwork(t)
+	// Block h has the time of second h, so Kestrel verifies Osprey's block 1 at the start of Osprey's slot 10.
+	const skippedSlotCount = 9
+	n.Osprey.CommitEmptyBlocks(1)
+	n.Kestrel.CommitEmptyBlocks(119)
+	n.Kestrel.CommitLatestHeader()
+	n.Kestrel.CommitEmptyBlocks(50)
+	n.publishBlocks()
+	injectFault(n.osprey.validators, failWithCode(connect.CodeUnavailable))
+	schedule := n.osprey.sdk.Schedule()
+	getExpectedHeight := func() uint64 {
+		return schedule.GetSlot(time.Now()) - skippedSlotCount + 1 + schedule.CountBlocks(client.DefaultTimeout)
+	}
+
+	minHeight := getExpectedHeight()
+	_, transfer := signDefaultTransfer(n)
+	require.GreaterOrEqual(t, transfer.TimeoutHeight, minHeight)
+	require.LessOrEqual(t, transfer.TimeoutHeight, getExpectedHeight())
+}
