@@ -37,13 +37,13 @@ type absenceTally struct {
 	// waitDuration lets an endpoint reach the end of the window, if that is a block which may be only moments old.
 	waitDuration time.Duration
 
-	answers map[*Endpoint]*proofrelayv1.GetTransactionResponse
+	answers map[*Endpoint]transactionAnswer
 	// confirmationErr is why the set whose attestations count could not be confirmed.
 	confirmationErr error
 }
 
 func newAbsenceTally(ledger *Ledger, reference Reference) *absenceTally {
-	tally := &absenceTally{ledger: ledger, answers: make(map[*Endpoint]*proofrelayv1.GetTransactionResponse)}
+	tally := &absenceTally{ledger: ledger, answers: make(map[*Endpoint]transactionAnswer)}
 	required := protocol.NonInclusion{LedgerID: ledger.ID(), TransactionID: reference.ID, FirstHeight: 1, LastHeight: math.MaxUint64}
 	if transaction := reference.decodeTransaction(); transaction != nil {
 		required.FirstHeight = transaction.GetFirstValidHeight(ledger.schedule.BlockInterval)
@@ -72,14 +72,15 @@ func (t *absenceTally) buildQuery() *proofrelayv1.GetTransactionRequest {
 	return query
 }
 
-// listAttestations returns the unverified attestations of an endpoint that gave answer to query. A gateway
-// forwards those of several validators.
-func (l *Ledger) listAttestations(
-	ctx context.Context, query *proofrelayv1.GetTransactionRequest, answer transactionAnswer,
-) ([]*trust.Attestation, error) {
+// addAttestations completes the answer to query with its endpoint's unverified attestations. A gateway forwards those
+// of several validators.
+func (l *Ledger) addAttestations(
+	ctx context.Context, query *proofrelayv1.GetTransactionRequest, answer *transactionAnswer,
+) error {
 	validUntilHeight := query.GetValidUntilHeight()
 	if !answer.endpoint.IsGateway() || validUntilHeight == 0 || answer.message.GetLastHeight() < validUntilHeight {
-		return trust.ListAttestations(answer.message), nil
+		answer.attestations = trust.ListAttestations(answer.message)
+		return nil
 	}
 	forwarded, err := getTransferProofMethod.callAt(ctx, answer.endpoint, &proofrelayv1.GetTransferProofRequest{
 		LedgerId:         l.ID(),
@@ -87,13 +88,17 @@ func (l *Ledger) listAttestations(
 		FirstValidHeight: query.GetFirstValidHeight(),
 		ValidUntilHeight: validUntilHeight,
 	})
-	return forwarded.GetStatus().GetStatements(), err
+	if answer.hasPrunedValidators = isOutOfRange(err); answer.hasPrunedValidators {
+		return nil
+	}
+	answer.attestations = forwarded.GetStatus().GetStatements()
+	return err
 }
 
 // addAnswer asks for every endpoint's answer if a slow one could decide the result, by its voting
 // power or by its longer history.
 func (t *absenceTally) addAnswer(ctx context.Context, answer transactionAnswer, cutoff time.Time) quorumAction {
-	t.answers[answer.endpoint] = answer.message
+	t.answers[answer.endpoint] = answer
 	if t.isWindowKnown && len(answer.attestations) > 0 && t.attestations.Validators == nil && t.confirmationErr == nil {
 		t.confirmationErr = t.confirmValidators(ctx, answer.endpoint, cutoff)
 	}
@@ -132,8 +137,8 @@ func (t *absenceTally) confirmValidators(ctx context.Context, endpoint *Endpoint
 
 // countHistories divides the endpoints by whether they claim to have all blocks of the validity window.
 func (t *absenceTally) countHistories() (complete, pruned trust.Tally) {
-	for endpoint, message := range t.answers {
-		if hasSearched(message, t.attestations.Required.FirstHeight, t.attestations.Required.LastHeight) {
+	for endpoint, answer := range t.answers {
+		if !answer.hasPrunedValidators && hasSearched(answer.message, t.attestations.Required.FirstHeight, t.attestations.Required.LastHeight) {
 			complete.Add(endpoint.party)
 		} else {
 			pruned.Add(endpoint.party)
@@ -147,7 +152,8 @@ func (t *absenceTally) buildStatus() (*Status, error) {
 		return nil, t.confirmationErr
 	}
 	status := &Status{ID: t.attestations.Required.TransactionID, State: StateUnknown}
-	for _, message := range t.answers {
+	for _, answer := range t.answers {
+		message := answer.message
 		if message.GetPooled() {
 			status.State = StatePending
 		}

@@ -40,3 +40,11 @@ func (l *Ledger) ListStatementRows(
 func (w *SigningWindow) AddConfirmedDenom(name string) {
 	w.parameters = &protocol.LedgerParameters{Denoms: append(slices.Clone(w.parameters.Denoms), protocol.DenomParameters{Name: name})}
 }
+
+// QueryWait returns the error with which the periodic query of a wait for reference would end that wait.
+func (l *Ledger) QueryWait(ctx context.Context, reference Reference) error {
+	w := &waiter{ledger: l, reference: reference}
+	w.status.Store(&Status{ID: reference.ID, State: StateUnknown})
+	_, err := w.Query(ctx)
+	return err
+}

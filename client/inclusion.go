@@ -114,6 +114,8 @@ type transactionAnswer struct {
 	endpoint     *Endpoint
 	message      *proofrelayv1.GetTransactionResponse
 	attestations []*trust.Attestation
+	// hasPrunedValidators is a gateway's claim that it can never get attestations, whatever blocks it has itself.
+	hasPrunedValidators bool
 }
 
 // newRequest returns a request that records what its answer proves in s.proven.
@@ -127,7 +129,7 @@ func (s inclusionSearch) newRequest(
 		}
 		answer := transactionAnswer{endpoint: endpoint, message: response}
 		if response.GetBlock() == nil {
-			answer.attestations, err = s.ledger.listAttestations(ctx, query, answer)
+			err = s.ledger.addAttestations(ctx, query, &answer)
 			return answer, err
 		}
 		block, err := s.ledger.verifyBlock(ctx, endpoint, response.GetBlock())

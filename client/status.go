@@ -180,7 +180,7 @@ func (l *Ledger) GetStatuses(ctx context.Context, references []Reference) ([]*St
 }
 
 // FindStatus returns the status of a transaction whose ledger is not known, and that ledger. The
-// ledger is nil if the status is StateUnknown on both.
+// ledger is nil if the status is StateUnknown on both, and unproven until the transaction is included.
 func (c *Client) FindStatus(ctx context.Context, id protocol.Hash) (*Status, *Ledger, error) {
 	best := &Status{ID: id, State: StateUnknown}
 	var bestLedger *Ledger

@@ -77,7 +77,7 @@ func (w *waiter) run(ctx context.Context) (*Status, error) {
 	w.ledger.client.connections.waitCount.Add(1)
 	err := w.ledger.checkReference(w.reference)
 	if err == nil && w.signed == nil {
-		initial, err = w.Query(ctx)
+		initial, err = w.queryOwnLedger(ctx)
 	}
 	if stage, _ := w.RecordStatus(initial, nil); stage != wait.Done && err == nil {
 		timing := wait.Timing{Source: w.ledger.schedule, Destination: w.ledger.counterparty.schedule}

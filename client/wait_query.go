@@ -11,6 +11,19 @@ import (
 
 // Query implements wait.Transaction. Only a quorum can explain a lack of progress, since that has no proof.
 func (w *waiter) Query(ctx context.Context) (*Status, error) {
+	status, err := w.queryOwnLedger(ctx)
+	if err != nil || w.getStage(status) != wait.AwaitingInclusion || w.reference.LedgerID() != "" {
+		return status, err
+	}
+	// One endpoint's false StatePending may have led FindStatus, and so the caller, to this ledger.
+	other := w.ledger.counterparty
+	if found, err := other.GetInclusion(ctx, Reference{ID: w.reference.ID}); err == nil && found.Included.Height != 0 {
+		return status, protocol.Rejectf(protocol.CodeWrongLedger, "id", w.reference.ID, "was executed by ledger %s", other.ID())
+	}
+	return status, nil
+}
+
+func (w *waiter) queryOwnLedger(ctx context.Context) (*Status, error) {
 	status, err := w.queryStatus(ctx)
 	if err == nil && w.getStage(status) == wait.AwaitingInclusion {
 		status, err = w.checkExpiry(ctx, status)

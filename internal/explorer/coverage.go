@@ -3,9 +3,6 @@ package explorer
 import (
 	"errors"
 	"fmt"
-	"math"
-
-	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // coverage is the newest heights of a ledger that the index has without a gap. It is empty if FirstHeight
@@ -35,20 +32,6 @@ func (l *ledger) describeMissingHistory() error {
 	return fmt.Errorf("blocks of %s below height %d are pruned", l.ID(), l.Index.GetLatestRange().First)
 }
 
-// getFirstDeliverableHeight returns the counterparty's height from which no batch can have been received below
-// this ledger's latest range. A delivery needs a header at or above the batch's height.
-func (l *ledger) getFirstDeliverableHeight() uint64 {
-	firstHeight := l.Index.GetLatestRange().First
-	if firstHeight == 1 {
-		return 1
-	}
-	_, summaries, err := l.Index.ReadEvents(firstHeight, protocol.EventBlockSummary)
-	if err != nil || len(summaries) == 0 {
-		return math.MaxUint64
-	}
-	return summaries[0].(*protocol.BlockSummary).ClientHeight + 1
-}
-
 // checkOutcomeVisible returns nil if the indexes would have any credit or refund of a transfer that this ledger
 // saved at height. Otherwise the lack of one says nothing.
 func (l *ledger) checkOutcomeVisible(height uint64) error {
@@ -57,7 +40,7 @@ func (l *ledger) checkOutcomeVisible(height uint64) error {
 		return errors.New(unreachable.Message)
 	case height < l.Index.GetLatestRange().First:
 		return l.describeMissingHistory()
-	case height < l.counterparty.getFirstDeliverableHeight():
+	case height < l.counterparty.GetFirstDeliverableHeight():
 		return l.counterparty.describeMissingHistory()
 	default:
 		return nil

@@ -109,7 +109,7 @@ func (l *ledger) checkRelaying() (*warning, error) {
 	// Relayers deliver headers without traffic too, so their absence shows before anyone sends a transfer.
 	oldestHeight := max(tip.Summary.ClientHeight+1, source.Index.GetLatestRange().First)
 	batches := source.tracker.ListUnsettledBatches()
-	firstVisibleHeight := l.getFirstDeliverableHeight()
+	firstVisibleHeight := l.GetFirstDeliverableHeight()
 	for _, batch := range batches[:min(len(batches), maxCheckedBatches)] {
 		deliveries, _, err := l.Index.FindBatchEvents(protocol.EventBatchReceived, batch.ID)
 		if err != nil {

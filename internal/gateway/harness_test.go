@@ -111,6 +111,8 @@ func isCurrentWith(expected ...eventlog.HeightRange) func(*proofrelayv1.LedgerCo
 type fakeNetwork struct {
 	file   *client.Network
 	faults [4]validatorFaults
+	// isSourcePaused pauses every validator of Kestrel.
+	isSourcePaused atomic.Bool
 	// retained is the heights that the validators of both ledgers have.
 	retained atomic.Pointer[retainedHeights]
 }
@@ -209,8 +211,12 @@ func (v *fakeValidator) serveAPI(ctx context.Context, listener net.Listener) err
 		Ledger: fakeService{Service: historyapi.New(v)}, Relay: http.NotFoundHandler(), CheckReady: func() error { return nil },
 	})
 	return server.Serve(ctx, listener, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if poll.WaitUntil(request.Context(), 10*time.Millisecond, func() bool { return !v.faults.isPaused.Load() }) == nil {
+		if poll.WaitUntil(request.Context(), 10*time.Millisecond, v.isRunning) == nil {
 			router.ServeHTTP(writer, request)
 		}
 	}))
+}
+
+func (v *fakeValidator) isRunning() bool {
+	return !v.faults.isPaused.Load() && (!v.ledger.isSource || !v.network.isSourcePaused.Load())
 }

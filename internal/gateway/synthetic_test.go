@@ -25,7 +25,11 @@ type syntheticLedger struct {
 	signer      *ledgertest.Ledger
 }
 
-type syntheticShape struct{ batchesPerBlock, packetsPerBatch int }
+type syntheticShape struct {
+	batchesPerBlock, packetsPerBatch int
+	// isTimedOut makes every packet time out at once, and neither ledger relay it.
+	isTimedOut bool
+}
 
 type syntheticBlock struct {
 	header []byte
@@ -66,6 +70,10 @@ func (l *syntheticLedger) buildBatch(
 	}
 	included := &protocol.TransactionsIncluded{Detailed: true}
 	all := protocol.NewBitmap(l.packetsPerBatch)
+	timeoutHeight := uint64(1 << 20)
+	if l.isTimedOut {
+		timeoutHeight = 1
+	}
 	for packetIndex := range l.packetsPerBatch {
 		transferIndex := batchIndex*uint64(l.packetsPerBatch) + uint64(packetIndex)
 		transferID := deriveTransferID(transferIndex)
@@ -76,7 +84,7 @@ func (l *syntheticLedger) buildBatch(
 			),
 			InSharedStream: true,
 			Sequence:       transferIndex,
-			TimeoutHeight:  1 << 20,
+			TimeoutHeight:  timeoutHeight,
 			Payment: protocol.Payment{
 				Receiver: deriveAddress(
 					receiverIndex,
@@ -100,12 +108,15 @@ func (l *syntheticLedger) buildEvents(height uint64) (events []protocol.Event) {
 	batchCount := uint64(l.batchesPerBlock)
 	for batchIndex := (height - 1) * batchCount; batchIndex < height*batchCount; batchIndex++ {
 		sent, included, all := l.buildBatch(batchIndex)
+		if !l.isSource && l.isTimedOut {
+			break
+		}
 		if !l.isSource {
 			events = append(events, &protocol.BatchReceived{Batch: sent.Batch, Credited: all, Packets: sent.Packets})
 			continue
 		}
 		events = append(events, included, sent)
-		if height > 1 {
+		if height > 1 && !l.isTimedOut {
 			earlier, _, _ := l.buildBatch(batchIndex - batchCount)
 			events = append(
 				events,

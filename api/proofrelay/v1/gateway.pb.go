@@ -579,7 +579,7 @@ type WatchTransactionRequest struct {
 	ValidUntilHeight uint64 `protobuf:"varint,4,opt,name=valid_until_height,json=validUntilHeight,proto3" json:"valid_until_height,omitempty"`
 	// The stream ends once this state or a later one is sent. By default it ends with a final state.
 	Until TransactionState `protobuf:"varint,5,opt,name=until,proto3,enum=proofrelay.v1.TransactionState" json:"until,omitempty"`
-	// Goes with valid_until_height, as in GetTransactionRequest.
+	// The first height that can execute the transaction. With 0, the validity window is the longest, 5 days.
 	FirstValidHeight uint64 `protobuf:"varint,6,opt,name=first_valid_height,json=firstValidHeight,proto3" json:"first_valid_height,omitempty"`
 	// The caller already has this state, so only later ones are sent, and the one that ends the watch.
 	KnownState TransactionState `protobuf:"varint,7,opt,name=known_state,json=knownState,proto3,enum=proofrelay.v1.TransactionState" json:"known_state,omitempty"`
@@ -885,7 +885,7 @@ type GetTransferProofRequest struct {
 	Id       string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// Needs ledger_id, and enables NOT_INCLUDED.
 	ValidUntilHeight uint64 `protobuf:"varint,3,opt,name=valid_until_height,json=validUntilHeight,proto3" json:"valid_until_height,omitempty"`
-	// Goes with valid_until_height, as in GetTransactionRequest.
+	// The first height that can execute the transaction. With 0, the validity window is the longest, 5 days.
 	FirstValidHeight uint64 `protobuf:"varint,4,opt,name=first_valid_height,json=firstValidHeight,proto3" json:"first_valid_height,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -47,11 +47,18 @@ func (t *Transaction) ReadDetails() (*Details, error) {
 	return details, err
 }
 
+// ReadPacket decodes the packet of a transfer from memory.
+func (t *Transaction) ReadPacket() (_ protocol.Packet, isOrdered bool, _ error) {
+	entryIndex := t.location.payment.entryIndex
+	packet, err := t.payment.batch.VerifyPacket(entryIndex, t.payment.trees.Packets.ProveLeaf(entryIndex))
+	return packet, t.payment.batch.Ordered, err
+}
+
 func (t *Transaction) readPayment(details *Details) (err error) {
 	switch entryIndex := t.location.payment.entryIndex; t.Kind {
 	case protocol.OperationTransfer:
 		details.Batch = t.payment.batch
-		details.Packet, err = details.Batch.VerifyPacket(entryIndex, t.payment.trees.Packets.ProveLeaf(entryIndex))
+		details.Packet, _, err = t.ReadPacket()
 	case protocol.OperationSend:
 		executed, err := readTypedEvent[*protocol.SendsExecuted](t.index, t.payment.position)
 		if err != nil {

@@ -1,10 +1,15 @@
 package service
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+
+	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/apiserver"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
@@ -50,6 +55,8 @@ type tracker struct {
 	state proofrelayv1.TransactionState
 	// transaction is set from stateExecuted on.
 	transaction *index.Transaction
+	// firstIndexedHeight is the height from which the search for the transaction's outcome had no gap.
+	firstIndexedHeight uint64
 	// declined is set from the index, and decline once its cause is looked up.
 	declined *index.DeclinedPacket
 	decline  *mirror.Decline
@@ -73,6 +80,7 @@ func (t *tracker) refreshState() (err error) {
 			return err
 		}
 	}
+	t.firstIndexedHeight = t.ledger.Index.GetLatestRange().First
 	err = t.transaction.RefreshOutcome()
 	t.rejection = nil
 	t.state = stateExecuted
@@ -93,6 +101,45 @@ func (t *tracker) refreshPoolState() {
 	}
 }
 
+// checkSettlementVisible fails if the settlement of an unsettled transfer may be in a block that the index lacks.
+func (t *tracker) checkSettlementVisible() error {
+	gap := eventlog.HeightRange{First: t.transaction.Height() + 1, Last: t.firstIndexedHeight - 1}
+	if t.isFinal() || t.firstIndexedHeight <= gap.First {
+		return nil
+	}
+	return cmp.Or(t.ledger.CheckBackfill(gap), t.describeGap(gap))
+}
+
+func (t *tracker) describeGap(gap eventlog.HeightRange) error {
+	code := connect.CodeOutOfRange
+	if t.ledger.Index.GetLatestRange().First <= gap.First {
+		code = connect.CodeUnavailable // The backfill has just filled it.
+	}
+	return connect.NewError(code, fmt.Errorf("the transfer was saved at height %d of ledger %s, but its outcome may be in a block up to "+
+		"height %d that the gateway lacks", t.transaction.Height(), t.ledger.ID(), gap.Last))
+}
+
+// checkStillSaved fails if stateSaved may only reflect a gap in an index.
+func (t *tracker) checkStillSaved() error {
+	if t.state != stateSaved {
+		return nil
+	}
+	destination := t.ledger.Counterparty
+	err := t.checkSettlementVisible()
+	if err == nil && t.declined == nil && t.transaction.Height() < destination.GetFirstDeliverableHeight() {
+		// This ends with the settlement, which the gateway will see.
+		return connect.NewError(connect.CodeUnavailable,
+			fmt.Errorf("the transfer is saved, but its credit may be in a block of ledger %s that the gateway lacks", destination.ID()))
+	}
+	return err
+}
+
+// awaitsRefund reports whether the source's next block can refund a transfer in stateSaved.
+func (t *tracker) awaitsRefund() bool {
+	packet, isOrdered, err := t.transaction.ReadPacket()
+	return err != nil || isOrdered || t.declined != nil || t.ledger.Counterparty.Follower.GetTip().Height >= packet.TimeoutHeight
+}
+
 // proveNonInclusion asks the validators about a transaction that has expired and is not in the index.
 func (t *tracker) proveNonInclusion(ctx context.Context) (err error) {
 	tip := t.ledger.Follower.GetTip()
@@ -102,6 +149,10 @@ func (t *tracker) proveNonInclusion(ctx context.Context) (err error) {
 	if t.attestations, err = t.ledger.Source.CollectNonInclusion(ctx, t.reference, tip.Header.Header); len(t.attestations) > 0 {
 		t.state = stateNotIncluded
 		t.signingHeader = tip.Header.Encoded
+	}
+	if connect.CodeOf(err) == connect.CodeOutOfRange {
+		// The backfill may still find the transaction at an archive.
+		return cmp.Or(t.ledger.CheckBackfill(eventlog.HeightRange{First: t.reference.FirstValidHeight, Last: t.reference.ValidUntilHeight}), err)
 	}
 	return err
 }

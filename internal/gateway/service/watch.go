@@ -21,7 +21,7 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// A watch may never finish: its ID can be invented, or its outcome be in a block that this gateway lacks. It then
+// A watch may never finish: its ID can be invented, or no relayer may run. It then
 // ends at these ages, and a client that still waits repeats it.
 const (
 	maxUnknownAge = 2 * time.Minute
@@ -102,11 +102,9 @@ func identifyTransaction(
 	if err != nil {
 		return upstream.Reference{}, err
 	}
-	reference := upstream.Reference{ID: signed.ID(), ValidUntilHeight: decoded.ValidUntilHeight}
-	if decoded.Sequence != nil {
-		reference.FirstValidHeight = decoded.GetFirstValidHeight(schedule.BlockInterval)
-	}
-	return reference, nil
+	return upstream.Reference{
+		ID: signed.ID(), FirstValidHeight: decoded.GetFirstValidHeight(schedule.BlockInterval), ValidUntilHeight: decoded.ValidUntilHeight,
+	}, nil
 }
 
 // Start sends the current state, or submits signed unless that is empty or executed.
@@ -119,8 +117,13 @@ func (w *Watch) Start(signed []byte) {
 			executionTask = w.releaseTask
 		}
 		w.unsubscribers = append(w.unsubscribers, w.ledger.Hub.Executions.Subscribe(w.reference.ID, executionTask))
-		if err := w.readIndex(); err != nil || w.transaction != nil {
+		if err := w.readIndex(); err != nil {
 			return err
+		}
+		if w.state == stateSaved {
+			return w.checkSettlementVisible()
+		} else if w.transaction != nil {
+			return nil
 		}
 		if err := w.checkProgress(); err != nil {
 			return err
@@ -200,14 +203,14 @@ func (w *Watch) readIndex() error {
 // checkProgress fails if the ledger that decides the next state is lost, so that the client moves to another gateway.
 func (w *Watch) checkProgress() error {
 	deciding := w.ledger
-	if w.state == stateSaved {
+	if w.state == stateSaved && (w.ledger.Follower.CheckCurrent() == nil || !w.awaitsRefund()) {
 		deciding = w.ledger.Counterparty
 	}
 	if err := cmp.Or(deciding.Follower.CheckCurrent(), checkWatchAge(w.state, time.Since(w.startTime))); err != nil {
 		return connect.NewError(connect.CodeUnavailable, err)
 	}
 	if w.transaction != nil {
-		return nil
+		return w.checkGap()
 	}
 	w.refreshPoolState()
 	if !w.isProving && w.reference.HasExpired(w.ledger.Follower.GetTip().Height) {
@@ -215,6 +218,17 @@ func (w *Watch) checkProgress() error {
 		go w.awaitNonInclusion(w.tracker)
 	}
 	return nil
+}
+
+// checkGap fails if the index has skipped blocks that may have the transfer's settlement.
+func (w *Watch) checkGap() error {
+	if w.transaction.Height() >= w.ledger.Index.GetLatestRange().First {
+		return nil
+	}
+	if err := w.refreshState(); err != nil {
+		return err
+	}
+	return w.checkSettlementVisible()
 }
 
 func checkWatchAge(state proofrelayv1.TransactionState, age time.Duration) error {
@@ -229,13 +243,16 @@ func checkWatchAge(state proofrelayv1.TransactionState, age time.Duration) error
 
 // awaitNonInclusion works on a copy of the tracker, so that the mutex is free meanwhile.
 func (w *Watch) awaitNonInclusion(proving tracker) {
-	_ = proving.proveNonInclusion(w.ctx) // The next checkProgress tries again.
+	err := proving.proveNonInclusion(w.ctx)
 	w.applyStep(func() error {
 		w.isProving = false
 		if proving.state == stateNotIncluded && w.transaction == nil {
 			w.tracker = proving
 		}
-		return nil
+		if connect.CodeOf(err) == connect.CodeOutOfRange && w.transaction == nil {
+			return err
+		}
+		return nil // After any other failure, the next checkProgress tries again.
 	})
 }
 

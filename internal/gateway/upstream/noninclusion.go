@@ -2,6 +2,8 @@ package upstream
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -16,7 +18,7 @@ import (
 // Reference names a transaction and the heights that can execute it.
 type Reference struct {
 	ID protocol.Hash
-	// FirstValidHeight is 0 for the usual window before ValidUntilHeight, which is 0 if it is not known.
+	// FirstValidHeight is 0 for the longest window before ValidUntilHeight, which is 0 if it is not known.
 	FirstValidHeight uint64
 	ValidUntilHeight uint64
 }
@@ -27,25 +29,27 @@ func (r Reference) HasExpired(height uint64) bool {
 }
 
 // CollectNonInclusion returns valid attestations, of more than a third of the set that follows tip, that no
-// block of the transaction's window executed it. It returns none if too few validators attest that.
+// block of the transaction's window executed it. It returns none if too few validators attest that, and fails with
+// connect.CodeOutOfRange if too few ever can again.
 func (s *Source) CollectNonInclusion(
 	ctx context.Context, reference Reference, tip *lightclient.Header,
 ) ([]*trust.Attestation, error) {
+	if reference.FirstValidHeight == 0 {
+		// An ID does not show that its transaction lacks an account sequence.
+		transaction := protocol.Transaction{ValidUntilHeight: reference.ValidUntilHeight, Sequence: new(protocol.AccountSequence)}
+		reference.FirstValidHeight = transaction.GetFirstValidHeight(s.Schedule().BlockInterval)
+	}
 	query := &proofrelayv1.GetTransactionRequest{
 		Id:               reference.ID.String(),
 		FirstValidHeight: reference.FirstValidHeight,
 		ValidUntilHeight: reference.ValidUntilHeight,
 	}
-	if reference.FirstValidHeight == 0 {
-		transaction := protocol.Transaction{ValidUntilHeight: reference.ValidUntilHeight}
-		reference.FirstValidHeight = transaction.GetFirstValidHeight(s.Schedule().BlockInterval)
-	}
 	timing := endpoints.Timing{InitialCount: endpoints.CountOverOneThird(len(s.Endpoints()))}
-	send := func(ctx context.Context, endpoint *client.Endpoint) ([]*trust.Attestation, error) {
+	send := func(ctx context.Context, endpoint *client.Endpoint) (nonInclusionAnswer, error) {
 		return s.requestAttestations(ctx, endpoint, query)
 	}
 	key := buildQueryKey("GetTransaction", query, tip.Height())
-	return shareAnswer(ctx, s, key, func(ctx context.Context) (_ []*trust.Attestation, byteCount int, err error) {
+	answer, err := shareAnswer(ctx, s, key, func(ctx context.Context) (_ nonInclusionAnswer, byteCount int, err error) {
 		s.requestCounts.WithLabelValues(key.method).Inc()
 		tally := trust.AttestationTally{Validators: s.GetValidators(tip), Required: protocol.NonInclusion{
 			NetworkID: tip.Trailer.NetworkID, LedgerID: s.ID(), TransactionID: reference.ID,
@@ -54,26 +58,49 @@ func (s *Source) CollectNonInclusion(
 		if tip.ChangesValidators() {
 			tally.Validators = tip.NextValidators
 		}
+		var pruned []*client.Endpoint
 		for response := range endpoints.Ask(ctx, s.pool.ListInOrder(nil), timing, send) {
-			if tally.Add(response.Value); tally.IsComplete() {
-				return tally.Counted, len(tally.Counted) * entryOverheadBytes, nil
+			if tally.Add(response.Value.attestations); tally.IsComplete() {
+				return nonInclusionAnswer{attestations: tally.Counted}, len(tally.Counted) * entryOverheadBytes, nil
+			}
+			if response.Value.isPruned {
+				pruned = append(pruned, response.Endpoint)
 			}
 		}
-		return nil, 0, nil
+		others := slices.DeleteFunc(s.pool.ListInOrder(nil), func(endpoint *client.Endpoint) bool { return slices.Contains(pruned, endpoint) })
+		return nonInclusionAnswer{isPruned: s.IsQuorum(pruned) && !s.IsQuorum(others)}, 0, nil
 	})
+	if answer.isPruned {
+		return nil, connect.NewError(connect.CodeOutOfRange, fmt.Errorf(
+			"the validators of ledger %s lack blocks from first_valid_height %d on, so non-inclusion cannot be proven",
+			s.ID(), reference.FirstValidHeight))
+	}
+	return answer.attestations, err
+}
+
+type nonInclusionAnswer struct {
+	attestations []*trust.Attestation
+	// isPruned means that the retained blocks start after the window does.
+	isPruned bool
 }
 
 func (s *Source) requestAttestations(
 	ctx context.Context, endpoint *client.Endpoint, query *proofrelayv1.GetTransactionRequest,
-) ([]*trust.Attestation, error) {
+) (nonInclusionAnswer, error) {
 	if endpoint.IsGateway() {
 		gateway := s.newGatewayClient(endpoint)
 		answer, err := unwrapResponse(gateway.GetTransferProof(ctx, connect.NewRequest(&proofrelayv1.GetTransferProofRequest{
 			LedgerId: s.ID(), Id: query.GetId(),
 			FirstValidHeight: query.GetFirstValidHeight(), ValidUntilHeight: query.GetValidUntilHeight(),
 		})))
-		return answer.GetStatus().GetStatements(), err
+		if connect.CodeOf(err) == connect.CodeOutOfRange {
+			return nonInclusionAnswer{isPruned: true}, nil
+		}
+		return nonInclusionAnswer{attestations: answer.GetStatus().GetStatements()}, err
 	}
 	answer, err := unwrapResponse(endpoint.Service.GetTransaction(ctx, connect.NewRequest(query)))
-	return trust.ListAttestations(answer), err
+	return nonInclusionAnswer{
+		attestations: trust.ListAttestations(answer),
+		isPruned:     answer.GetBlock() == nil && answer.GetFirstHeight() > query.GetFirstValidHeight(),
+	}, err
 }

@@ -1,6 +1,6 @@
 export { type Balances, type CallOptions, Client, type ClientOptions, type PaymentRequest, type TransferRequest } from "./client.ts";
 export type { Deposit, DepositPage, FollowOptions } from "./deposits.ts";
-export { InvalidProofError, RejectionError, UnavailableError } from "./errors.ts";
+export { HistoryPrunedError, InvalidProofError, RejectionError, UnavailableError } from "./errors.ts";
 export { createSigner, generateSeed, getAddress, parseKeyFile, type Signer } from "./keys.ts";
 export { type LedgerConfig, type Network, parseNetwork } from "./network.ts";
 export { type SigningSet, type VerifiedProof, verifyProofFile } from "./proof-file.ts";

@@ -5,7 +5,7 @@ import { hex } from "@scure/base";
 import { encodeString, encodeUint, requireValid } from "./codec.ts";
 import type { Endpoint } from "./endpoint.ts";
 import type { Answer } from "./endpoints.ts";
-import { UnavailableError } from "./errors.ts";
+import { isOutOfRange, UnavailableError } from "./errors.ts";
 import { MAX_EVENTS_SIZE, verifyBlockEvents } from "./events.ts";
 import { decodeHeader, getCommitTime, requireVersion2 } from "./header.ts";
 import { isValidSignature, parseAddress } from "./keys.ts";
@@ -38,6 +38,8 @@ export class Lookup {
   #sequence: SignedTransaction["sequence"];
   /** Set once a validator has proven the inclusion, so that polling does not download its block again. */
   #inclusion?: { status: Status; location?: PacketLocation };
+  /** Whether the latest answer of each endpoint said that pruning prevents a further state. */
+  readonly #pruningClaims = new Map<Endpoint, boolean>();
 
   /** transaction is an ID, or a result of decodeTransaction. */
   constructor([source, destination]: [Ledger, Ledger], transaction: string | SignedTransaction) {
@@ -48,6 +50,13 @@ export class Lookup {
       this.#window = { firstHeight: transaction.firstValidHeight, lastHeight: transaction.validUntilHeight };
       this.#sequence = transaction.sequence;
     }
+  }
+
+  /** Whether a quorum, and no other one, says that no final state can be proven any more. */
+  get isHistoryPruned(): boolean {
+    const claims = [...this.#pruningClaims].map(([endpoint, value]) => ({ endpoint, value }));
+    const hasQuorum = (isPruned: boolean) => this.source.pool.isQuorum(claims.filter(({ value }) => value === isPruned));
+    return hasQuorum(true) && !hasQuorum(false);
   }
 
   buildRequest(): Fields {
@@ -77,11 +86,13 @@ export class Lookup {
     return this.#window.lastHeight;
   }
 
-  #queryEndpoints(signal?: AbortSignal, minHeight?: bigint): Promise<Status> {
-    return this.#queryGateways(signal, minHeight).catch((error: unknown) => {
-      if (!(error instanceof UnavailableError) || this.source.pool.roster.validatorCount === 0) throw error;
-      return this.queryValidators(signal);
+  async #queryEndpoints(signal?: AbortSignal, minHeight?: bigint): Promise<Status> {
+    const hasValidators = this.source.pool.roster.validatorCount > 0;
+    const status = await this.#queryGateways(signal, minHeight).catch((error: unknown) => {
+      if (!(error instanceof UnavailableError) || !hasValidators) throw error;
     });
+    const needsConfirmation = hasValidators && status?.state === "unknown" && [...this.#pruningClaims.values()].includes(true) && !this.isHistoryPruned;
+    return !status || needsConfirmation ? this.queryValidators(signal) : status;
   }
 
   /** Returns the status that validators prove. It never has `declined`. */
@@ -101,6 +112,9 @@ export class Lookup {
     const send = async (validator: Endpoint, requestSignal: AbortSignal): Promise<State> => {
       const request = { ...this.buildRequest(), ledgerId: undefined };
       const response = await validator.callLedger(source.id, "GetTransaction", request, { signal: requestSignal, maxSize: MAX_EVENTS_SIZE });
+      const window = this.#window;
+      const lacksWindow = window && parseUint(response.firstHeight) > window.firstHeight && parseUint(response.lastHeight) >= window.lastHeight;
+      this.#pruningClaims.set(validator, !response.block && !!lacksWindow);
       if (response.block) {
         const { header, events } = await verifyBlockEvents(source, validator, parseFields(response.block), requestSignal);
         const { location, ...details } = findInclusion(events, id, { sourceId: source.id, destinationId: destination.id });
@@ -117,9 +131,13 @@ export class Lookup {
     const selectResult = (answers: Answer<State>[], isLast: boolean) => {
       const { value } = answers.reduce((first, second) => (hasReached(first.value, second.value) ? first : second));
       // The attestations of a quorum of hosts may lack a third of the voting power.
-      return hasReached(value, "saved") || (source.pool.isQuorum(answers) && signers.length === 0) || isLast ? value : undefined;
+      return hasReached(value, "saved") || (this.#isUnprunedQuorum(answers) && signers.length === 0) || isLast ? value : undefined;
     };
     return source.pool.runQuery({ goal: `reported on transaction ${id}`, initialCount: 1, send, selectResult, signal }, source.pool.listValidators());
+  }
+
+  #isUnprunedQuorum(answers: Answer<unknown>[]): boolean {
+    return this.source.pool.isQuorum(answers.filter(({ endpoint }) => !this.#pruningClaims.get(endpoint)));
   }
 
   #queryGateways(signal?: AbortSignal, minHeight?: bigint): Promise<Status> {
@@ -128,8 +146,11 @@ export class Lookup {
       if (minHeight !== undefined) {
         await gateway.callLedger(this.source.id, "WaitForBlock", { afterHeight: String(minHeight - 1n), waitMs: INDEX_WAIT_MS }, { signal: requestSignal });
       }
-      const response = await gateway.callGateway("GetTransferProof", this.buildRequest(), requestSignal);
-      return this.verifyUpdate(gateway, parseFields(response.status), requestSignal);
+      const response = await gateway.callGateway("GetTransferProof", this.buildRequest(), requestSignal).catch((error: unknown) => {
+        if (!isOutOfRange(error)) throw error;
+      });
+      this.#pruningClaims.set(gateway, !response);
+      return this.verifyUpdate(gateway, parseFields(response?.status), requestSignal);
     };
     return pool.runQuery(
       {
@@ -138,7 +159,7 @@ export class Lookup {
         send,
         selectResult: (answers, isLast) => {
           const { value } = answers.reduce((first, second) => (isNewer(second.value, first.value) ? second : first));
-          return hasReached(value.state) || pool.isQuorum(answers) || isLast ? value : undefined;
+          return hasReached(value.state) || this.#isUnprunedQuorum(answers) || isLast ? value : undefined;
         },
         signal,
       },

@@ -2,7 +2,7 @@
 
 import { base64 } from "@scure/base";
 import type { Endpoint } from "./endpoint.ts";
-import { isCertainOverload, LagError, RejectionError, sanitizeText, toError, UnavailableError } from "./errors.ts";
+import { HistoryPrunedError, isCertainOverload, LagError, RejectionError, sanitizeText, toError, UnavailableError } from "./errors.ts";
 import { formatState, type Lookup } from "./lookup.ts";
 import { hasReached, isNewer, type Status } from "./status.ts";
 import { sleep } from "./timers.ts";
@@ -59,7 +59,7 @@ export class Waiter implements Transaction<Endpoint, Status> {
     previous?.demote();
     const { pool } = this.#lookup.source;
     const gateways = pool.listGateways();
-    const needsValidator = this.#isProbeUnanswered && pool.roster.operatorCount === 1 && pool.roster.validatorCount > 0;
+    const needsValidator = this.#isProbeUnanswered && this.#dependsOnValidators();
     this.#isProbeUnanswered = previous !== undefined && !needsValidator;
     if (needsValidator) return pool.listValidators()[0];
     const others = gateways.filter(({ party }) => party.index !== previous?.party.index);
@@ -67,6 +67,12 @@ export class Waiter implements Transaction<Endpoint, Status> {
     const suspected = this.#status.included ? undefined : this.#copyReceiver;
     this.#copyReceiver = undefined;
     return others.find(({ party }) => party.index !== suspected?.party.index) ?? others.at(0) ?? gateways[0];
+  }
+
+  /** Reports whether validators are the only alternative to a gateway operator. */
+  #dependsOnValidators(): boolean {
+    const { operatorCount, validatorCount } = this.#lookup.source.pool.roster;
+    return operatorCount === 1 && validatorCount > 0;
   }
 
   recordStatus(status: Status, gateway?: Endpoint): { stage: Stage; includedTime: number } {
@@ -110,6 +116,8 @@ export class Waiter implements Transaction<Endpoint, Status> {
     const { until, onProgress, onFailure } = this.#options;
     try {
       if (isReplacement) reportAnswer(await this.#probeGateway(gateway, signal));
+      // The only operator may answer probes, and still withhold a state. After a failure, the next replacement asks again.
+      if (isReplacement && this.#dependsOnValidators()) this.#lookup.queryValidators(signal).then(reportStatus, () => undefined);
       const { included, state } = this.#status;
       const request = {
         ...this.#lookup.buildRequest(),
@@ -153,6 +161,9 @@ export class Waiter implements Transaction<Endpoint, Status> {
       // Validators refuse some transactions because they have executed them.
       const status = await this.#lookup.getStatus(signal);
       if (rejection && !NONFINAL_CODES.includes(rejection.code) && !hasReached(status.state, "saved")) throw rejection;
+      if (!hasReached(status.state, "saved") && this.#lookup.isHistoryPruned) {
+        throw new HistoryPrunedError(`the endpoints have pruned the blocks that decide transaction ${status.id}`);
+      }
       return status;
     } catch (error) {
       if (error instanceof UnavailableError) return this.#status;

@@ -1,0 +1,54 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import * as sdk from "../src/index.ts";
+import { streamUpdate } from "./faults.ts";
+import { startDevnet } from "./harness.ts";
+
+const DAY_MS = 24 * 3_600_000;
+
+await test("waits and timeouts despite missing answers", { timeout: 300_000 }, async (context) => {
+  const { readFile } = await startDevnet(context, "--validators 1 --relayers 1 --gateways 1 --block-intervals 300ms,500ms");
+  const { signal } = context;
+  const network = sdk.parseNetwork(readFile("devnet/network.toml").toString());
+  const alice = sdk.parseKeyFile(readFile("devnet/keys/alice.key").toString());
+  const payment = { receiver: sdk.getAddress("osprey", alice.publicKey), denom: "uusd", amount: 5n };
+  const client = new sdk.Client(network);
+  const createWallet = (respond: (url: string, signal: AbortSignal) => Response | Promise<Response> | undefined, file = network) =>
+    new sdk.Client(file, { fetch: async (url, options) => respond(url as string, options?.signal as AbortSignal) ?? fetch(url, options) });
+
+  await context.test("the longest timeout is accepted", async () => {
+    const signed = await client.signTransfer(alice, { ...payment, timeoutMs: 30 * DAY_MS });
+    const { height } = await new sdk.Client(network).getBalances(payment.receiver);
+    const { state, payment: saved } = await client.submitAndWait(signed, { signal });
+    assert.equal(state, "acknowledged");
+    // A resubmission after the next header would hide a rejection.
+    assert.ok(saved?.timeoutHeight && saved.timeoutHeight <= height + BigInt((30 * DAY_MS) / 500));
+  });
+
+  await context.test("a timeout omits the skipped slots of an unreachable destination", async () => {
+    const lateNetwork = structuredClone(network);
+    lateNetwork.ledgers[1].genesisTimeMs -= 20 * DAY_MS;
+    const wallet = createWallet((url) => (url.startsWith(`${network.ledgers[0].endpoints[0]}/`) ? undefined : Promise.reject(new TypeError("fetch failed"))), lateNetwork);
+    const { payment: saved } = await client.submitAndWait(await wallet.signTransfer(alice, payment), { signal });
+    // The default timeout is 1,200 blocks, and the test's own timeout is 600.
+    assert.ok(saved?.timeoutHeight && saved.timeoutHeight > 1200n && saved.timeoutHeight < 2400n, `timeoutHeight is ${saved?.timeoutHeight}`);
+  });
+
+  await context.test("validators reveal a state that the only gateway withholds", { timeout: 120_000 }, async (subtest) => {
+    const wallet = createWallet((url, requestSignal) => {
+      if (url.endsWith("/GetTransferProof")) return Response.json({});
+      return url.endsWith("/WatchTransaction") ? streamUpdate({}).WatchTransaction?.(requestSignal) : undefined;
+    });
+    const signed = await client.signTransfer(alice, payment);
+    await client.submitAndWait(signed, { signal });
+    assert.equal((await wallet.wait(signed, { signal: subtest.signal })).state, "acknowledged");
+  });
+
+  await context.test("a wait ends if the window of an expired transaction is pruned", { timeout: 120_000 }, async (subtest) => {
+    const wallet = createWallet((url) => {
+      if (url.endsWith("/GetTransaction")) return Response.json({ firstHeight: "1000000", lastHeight: "2000000" });
+      return /GetTransferProof|WatchTransaction/.test(url) ? Response.json({ code: "out_of_range" }, { status: 400 }) : undefined;
+    });
+    await assert.rejects(wallet.wait(await client.signTransfer(alice, payment), { signal: subtest.signal }), { name: "HistoryPrunedError" });
+  });
+});
