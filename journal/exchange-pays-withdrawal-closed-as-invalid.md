@@ -11,3 +11,6 @@
 **Test.** `TestWithdrawalOfAnUnlistedDenomStaysOpen`.
 
 **Cost.** A request with a mistyped denom stays open too.
+
+The same rule spans releases. Release 0.2.0 closed a receiver on the wallet's own ledger as invalid, and package `payout` would have paid it.
+The exchange therefore sets `RefuseSends` (`TestReceiverOnTheWalletsLedgerStaysInvalid`).

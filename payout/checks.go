@@ -84,7 +84,7 @@ func (p *Payer) checkUnsigned(ctx context.Context, entries []*Entry) error {
 func (p *Payer) markInvalidEntries(ctx context.Context, unsigned []*Entry) error {
 	for _, entry := range unsigned {
 		request, err := entry.buildRequest()
-		if err == nil && p.isSend(entry.Withdrawal) {
+		if err == nil && !p.options.RefuseSends && p.isSend(entry.Withdrawal) {
 			_, err = p.options.Ledger.BuildSend(ctx, request)
 		} else if err == nil {
 			_, err = p.options.Ledger.BuildTransfer(ctx, client.TransferRequest{PaymentRequest: request, TimeoutHeight: math.MaxUint64})

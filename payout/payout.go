@@ -56,6 +56,8 @@ type Options struct {
 	// NormalizeID, if set, maps the spellings of an ID to one.
 	NormalizeID func(id string) string
 
+	// RefuseSends makes a receiver on the paying ledger invalid.
+	RefuseSends bool
 	// MaxRefundRetries is how often a refunded withdrawal is signed again. Each attempt costs a fee.
 	MaxRefundRetries int
 	// FirstHeight declares that no lower block paid a withdrawal that the store lacks. Those blocks are never read.

@@ -56,6 +56,8 @@ func openPayer(ctx context.Context, options payout.Options) (*payout.Payer, erro
 	}
 	options.FirstHeight = max(options.FirstHeight, legacyHeight)
 	options.IsMemoID = true
+	// Earlier releases closed such a request as invalid. After a lost database it would be paid beside its replacement.
+	options.RefuseSends = true
 	payer, err := payout.Open(options)
 	if err == nil && version < databaseVersion {
 		err = migrateWithdrawals(options.Store, payer)

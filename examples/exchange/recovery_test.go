@@ -147,3 +147,9 @@ func TestNewDatabaseStartsAtTheOldestBlockOfAnyEndpoint(t *testing.T) {
 	cancel()
 	require.ErrorIs(t, <-results, context.Canceled)
 }
+
+func TestReceiverOnTheWalletsLedgerStaysInvalid(t *testing.T) {
+	c := startPayerTest(t)
+	c.requests.WriteString(formatRequest("17", protocol.FormatAddress(c.Kestrel.ID(), withdrawalReceiver), "uusd"))
+	require.Equal(t, map[string]int{"invalid receiver": 1}, c.closeWithdrawals(c.openExchange(nil)))
+}
