@@ -18,6 +18,8 @@ type pingState struct {
 	// answered is closed by the next pong, which also clears isPending.
 	answered  chan struct{}
 	isPending bool
+	// timeout closes the connection if no pong arrives. Its watches would otherwise keep it open.
+	timeout *time.Timer
 }
 
 // Ping returns once the gateway has answered a recent ping, or the connection or ctx has ended. It opens no connection.
@@ -44,6 +46,7 @@ func (s *webSocket) sendPing() <-chan struct{} {
 		s.ping.sendTime = time.Now()
 		s.ping.answered = make(chan struct{})
 		s.ping.isPending = true
+		s.ping.timeout = time.AfterFunc(pingTimeout, s.close)
 		go func() { _ = s.writeFrame(ws.NewPingFrame(nil)) }() // A failure ends the session.
 	}
 	return s.ping.answered
@@ -54,6 +57,7 @@ func (p *pingState) recordPong() {
 	defer p.mutex.Unlock()
 	if p.isPending {
 		p.isPending = false
+		p.timeout.Stop()
 		close(p.answered)
 	}
 }

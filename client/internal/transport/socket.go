@@ -126,7 +126,7 @@ func (s *Socket) addRequest(request *proofrelayv1.WalletRequest, responses chan 
 }
 
 // abandonRequest does nothing if request is finished. A connection whose only request is abandoned is closed: the
-// gateway is either no longer needed or unresponsive.
+// gateway is either no longer needed or unresponsive. After an abandoned query beside other requests, a ping decides.
 func (s *Socket) abandonRequest(current *session, request *proofrelayv1.WalletRequest) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -142,6 +142,8 @@ func (s *Socket) abandonRequest(current *session, request *proofrelayv1.WalletRe
 			Request:   &proofrelayv1.WalletRequest_Cancel{Cancel: new(proofrelayv1.CancelWatch)},
 		}
 		go func() { _ = current.connection.writeMessage(cancellation) }() // A failure ends the session.
+	} else if current.connection != nil {
+		current.connection.sendPing()
 	}
 }
 

@@ -8,6 +8,8 @@ import { convertFailure, type Fields, MAX_RESPONSE_SIZE, parseFields, parseJson 
 
 /** Spans the steps of one transfer. Closing then frees the gateway's connection, and lets a Node.js process exit. */
 const IDLE_TIMEOUT_MS = 2000;
+/** A watch may be silent, but a connection that delivers nothing for this long after a query has lost its path. */
+const SILENCE_TIMEOUT_MS = 10_000;
 /** Exceeds the number of states that a watch can report. */
 const MAX_UNREAD_RESPONSES = 16;
 
@@ -35,6 +37,7 @@ export class WalletSocket {
   #unsent?: string[] = [];
   #nextRequestId = 1;
   #idleTimer?: ReturnType<typeof setTimeout>;
+  #silenceTimer?: ReturnType<typeof setTimeout>;
   #closeReason?: Error;
 
   constructor(gatewayUrl: string, WebSocket: WebSocketClass) {
@@ -71,6 +74,7 @@ export class WalletSocket {
     try {
       signal.throwIfAborted();
       this.#sendMessage({ requestId, ...request });
+      if (!("watch" in request) && !this.isClosed) this.#silenceTimer ??= setTimeout(() => this.#close(new Error("the socket is silent")), SILENCE_TIMEOUT_MS);
       for (;;) {
         signal.throwIfAborted();
         const response = pending.responses.shift();
@@ -105,6 +109,8 @@ export class WalletSocket {
   }
 
   #deliverResponse(data: unknown): void {
+    clearTimeout(this.#silenceTimer);
+    this.#silenceTimer = undefined;
     try {
       requireValid(typeof data === "string" && data.length <= MAX_RESPONSE_SIZE, `a message is not text, or exceeds ${MAX_RESPONSE_SIZE} bytes`);
       const response = parseJson(data);
@@ -123,6 +129,7 @@ export class WalletSocket {
     if (this.isClosed) return;
     this.#closeReason = reason;
     clearTimeout(this.#idleTimer);
+    clearTimeout(this.#silenceTimer);
     this.#socket.close();
     this.#requests.forEach((pending) => pending.wakeReader?.());
   }
