@@ -34,15 +34,17 @@ func (l *Ledger) GetProposalExpiry(ctx context.Context, validity time.Duration) 
 
 // DescribeDenoms returns the proven parameters of each denom, with what remains of its flow limits.
 func (l *Ledger) DescribeDenoms(ctx context.Context) ([]protocol.DenomStatus, error) {
-	entry, err := l.GetStateEntry(ctx, protocol.BuildFlowUsageKey())
-	if err != nil {
-		return nil, err
-	}
-	usage, err := protocol.DecodeFlowUsage(entry.Value)
-	if err != nil {
-		return nil, err
-	}
 	parameters, err := l.GetParameters(ctx)
+	if err != nil {
+		return nil, err
+	}
+	usage, err := protocol.LoadFlowUsage(parameters.Denoms, func(key []byte) ([]byte, error) {
+		entry, err := l.GetStateEntry(ctx, key)
+		if err != nil {
+			return nil, err
+		}
+		return entry.Value, nil
+	})
 	if err != nil {
 		return nil, err
 	}

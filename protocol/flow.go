@@ -1,16 +1,22 @@
 package protocol
 
+import "slices"
+
 // MaxFlowEntries is the most entries of a FlowHistory.
 const MaxFlowEntries = 32
+
+// FlowUsagePageLength is the number of denoms in one value of the protocol tree, which then fits MaxStateValueSize.
+const FlowUsagePageLength = 8
 
 // FlowEntry is an amount that crossed a ledger's boundary in one direction, and that no later flow in the other
 // direction has offset. It counts toward the limit until a window has passed since LastHeight.
 type FlowEntry struct {
-	// Amount includes the whole flow of the blocks from FirstHeight to LastHeight, and may include earlier flow.
-	// FirstHeight exceeds LastHeight once part of the entry is offset.
 	FirstHeight uint64
 	LastHeight  uint64
-	Amount      Amount
+	// Amount plus Offset is the flow of the blocks from FirstHeight to LastHeight that is not refunded.
+	Amount Amount
+	// Offset is the part whose quota flow in the other direction has already returned.
+	Offset Amount
 }
 
 // FlowHistory is the flow of one denom in one direction that counts toward its limit in the next block, by
@@ -31,7 +37,7 @@ type DenomFlow struct {
 	Inflow  FlowHistory
 }
 
-// FlowUsage is the value of BuildFlowUsageKey on a version 3 ledger, in the order of LedgerParameters.Denoms.
+// FlowUsage is the used quota on a version 3 ledger, or one page of it, in the order of LedgerParameters.Denoms.
 type FlowUsage []DenomFlow
 
 // Encode returns the value stored in the protocol tree.
@@ -47,8 +53,31 @@ func appendFlowHistory(buffer []byte, history FlowHistory) []byte {
 	buffer = AppendUvarint(buffer, uint64(len(history)))
 	for _, entry := range history {
 		buffer = AppendAmount(AppendUvarint(AppendUvarint(buffer, entry.FirstHeight), entry.LastHeight), entry.Amount)
+		buffer = AppendAmount(buffer, entry.Offset)
 	}
 	return buffer
+}
+
+// LoadFlowUsage reads the pages that have a limit of denoms with getValue. It returns nil before version 3.
+func LoadFlowUsage(denoms []DenomParameters, getValue func(key []byte) ([]byte, error)) (FlowUsage, error) {
+	usage := make(FlowUsage, len(denoms))
+	hasLimit := func(denom DenomParameters) bool { return denom.FlowLimit.WindowSeconds != 0 }
+	for start := 0; start < len(denoms); start += FlowUsagePageLength {
+		end := min(start+FlowUsagePageLength, len(denoms))
+		if !slices.ContainsFunc(denoms[start:end], hasLimit) {
+			continue
+		}
+		encoded, err := getValue(BuildFlowUsageKey(start))
+		if err != nil {
+			return nil, err
+		}
+		page, err := DecodeFlowUsage(encoded)
+		if err != nil || page == nil {
+			return nil, err
+		}
+		copy(usage[start:end], page)
+	}
+	return usage, nil
 }
 
 // DecodeFlowUsage parses the encoding of FlowUsage.Encode. The absent value of an earlier version gives nil.
@@ -66,7 +95,9 @@ func DecodeFlowUsage(encoded []byte) (FlowUsage, error) {
 
 func (r *Reader) readFlowHistory(field string) (history FlowHistory) {
 	for range r.ReadCount(field, MaxFlowEntries) {
-		history = append(history, FlowEntry{FirstHeight: r.ReadUvarint(field), LastHeight: r.ReadUvarint(field), Amount: r.ReadAmount(field)})
+		history = append(history, FlowEntry{
+			FirstHeight: r.ReadUvarint(field), LastHeight: r.ReadUvarint(field), Amount: r.ReadAmount(field), Offset: r.ReadAmount(field),
+		})
 	}
 	return history
 }

@@ -31,7 +31,7 @@ const (
 	KeyPrefixChannelCounters
 	// KeyPrefixVersion alone holds the active Upgrade. It and the later ones need version 3.
 	KeyPrefixVersion
-	// KeyPrefixFlowUsage alone holds the FlowUsage.
+	// KeyPrefixFlowUsage keys hold the pages of the FlowUsage.
 	KeyPrefixFlowUsage
 	// KeyPrefixInboundHistory alone holds the InboundHistory.
 	KeyPrefixInboundHistory
@@ -82,8 +82,10 @@ func BuildParametersKey() []byte { return BuildStateKey(KeyPrefixParameters) }
 // BuildVersionKey returns the key of the active Upgrade.
 func BuildVersionKey() []byte { return BuildStateKey(KeyPrefixVersion) }
 
-// BuildFlowUsageKey returns the key of the FlowUsage.
-func BuildFlowUsageKey() []byte { return BuildStateKey(KeyPrefixFlowUsage) }
+// BuildFlowUsageKey returns the key of the page of the FlowUsage that has the denom at denomIndex.
+func BuildFlowUsageKey(denomIndex int) []byte {
+	return BuildStateKey(KeyPrefixFlowUsage, uint64(denomIndex/FlowUsagePageLength))
+}
 
 // BuildInboundHistoryKey returns the key of the InboundHistory.
 func BuildInboundHistoryKey() []byte { return BuildStateKey(KeyPrefixInboundHistory) }

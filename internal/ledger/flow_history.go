@@ -64,8 +64,12 @@ func offsetEntries(entries protocol.FlowHistory, block blockFlow) protocol.FlowH
 		newest := &entries[len(entries)-1]
 		if newest.Amount.Cmp(offset) > 0 {
 			subtractFrom(&newest.Amount, offset)
-			// Any of the entry's packets may be the offset one, whose refund must not return its quota again.
-			newest.FirstHeight = block.height + 1
+			var fits bool
+			if newest.Offset, fits = newest.Offset.Add(offset); !fits {
+				// Round trips can add up to more than any supply. No refund of the earlier packets returns quota then.
+				newest.FirstHeight = block.height + 1
+				newest.Offset = protocol.Amount{}
+			}
 			break
 		}
 		subtractFrom(&offset, newest.Amount)
@@ -76,11 +80,21 @@ func offsetEntries(entries protocol.FlowHistory, block blockFlow) protocol.FlowH
 // removePacket returns the history without a refunded packet of sourceHeight, if an entry still includes it.
 func (h flowHistory) removePacket(sourceHeight uint64, amount protocol.Amount) flowHistory {
 	for index, entry := range h.entries {
-		if entry.FirstHeight <= sourceHeight && sourceHeight <= entry.LastHeight && amount.Cmp(entry.Amount) <= 0 {
-			entries := slices.Clone(h.entries)
-			subtractFrom(&entries[index].Amount, amount)
-			return newFlowHistory(entries)
+		if sourceHeight < entry.FirstHeight || entry.LastHeight < sourceHeight {
+			continue
 		}
+		// Any of the entry's packets may be the offset one, whose refund must not return its quota again.
+		returned, exceedsOffset := amount.Sub(entry.Offset)
+		switch {
+		case !exceedsOffset:
+			subtractFrom(&entry.Offset, amount)
+		case returned.Cmp(entry.Amount) <= 0:
+			subtractFrom(&entry.Amount, returned)
+			entry.Offset = protocol.Amount{}
+		}
+		entries := slices.Clone(h.entries)
+		entries[index] = entry
+		return newFlowHistory(entries)
 	}
 	return h
 }
@@ -104,7 +118,10 @@ func (e *execution) advanceFlowHistories() {
 			inflow:      current.inflow.applyBlock(inflow, limit.MaxInflow, windowBlocks),
 		}
 	}
-	e.channels.SetEntry(protocol.BuildFlowUsageKey(), e.buildFlowUsage().Encode())
+	usage := e.buildFlowUsage()
+	for start := 0; start < len(usage); start += protocol.FlowUsagePageLength {
+		e.channels.SetEntry(protocol.BuildFlowUsageKey(start), usage[start:min(start+protocol.FlowUsagePageLength, len(usage))].Encode())
+	}
 }
 
 func (m *metadata) buildFlowUsage() protocol.FlowUsage {
@@ -118,7 +135,7 @@ func (m *metadata) buildFlowUsage() protocol.FlowUsage {
 
 // loadFlowHistories completes a state from a snapshot, whose metadata lacks the histories.
 func (s *State) loadFlowHistories() error {
-	usage, err := protocol.DecodeFlowUsage(s.channels.GetEntry(protocol.BuildFlowUsageKey()))
+	usage, err := protocol.LoadFlowUsage(s.table.Denoms, func(key []byte) ([]byte, error) { return s.channels.GetEntry(key), nil })
 	for index := range min(len(usage), len(s.denomStates)) {
 		s.denomStates[index].flow.outflow = newFlowHistory(usage[index].Outflow)
 		s.denomStates[index].flow.inflow = newFlowHistory(usage[index].Inflow)

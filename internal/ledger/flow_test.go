@@ -160,6 +160,19 @@ func TestRefundOfAnOffsetPacketReturnsNoQuota(t *testing.T) {
 	requireOutflowIsRefused(t, f.Kestrel)
 }
 
+func TestRefundReturnsTheQuotaThatNoCreditHasOffset(t *testing.T) {
+	f := newFixture(t)
+	f.sendBatch(0, 1000)
+	f.RelayUntilIdle()
+	setFlowLimit(f.Kestrel, nativeDenom, transferFlow, 0)
+	expiring := f.sendBatch(0, f.Osprey.Height()+2)
+	require.Equal(t, 1, f.returnVouchers(1))
+	f.Osprey.CommitEmptyBlocks(1)
+	require.Equal(t, 1, f.Kestrel.CommitRelays(f.fetchTimeout(expiring)).Counts.RefundedPackets)
+	require.Equal(t, protocol.NewAmount(transferFlow), *f.Kestrel.State().DescribeDenoms()[0].RemainingOutflow)
+	requireEverySnapshotContinues(t, f.Kestrel)
+}
+
 func TestNetOutflowOfEveryIntervalIsWithinTheLimit(t *testing.T) {
 	const limit = 1000
 	random := rand.New(rand.NewPCG(1, 1))

@@ -28,11 +28,13 @@ func (l *Ledger) DescribeDenoms(ctx context.Context) ([]protocol.DenomStatus, er
 	if err != nil {
 		return nil, err
 	}
-	state, err := l.proveSharedState(ctx, protocol.BuildFlowUsageKey(), parameters.Header.Height())
-	if err != nil {
-		return nil, err
-	}
-	usage, err := protocol.DecodeFlowUsage(state.Value)
+	usage, err := protocol.LoadFlowUsage(parameters.Decoded.Denoms, func(key []byte) ([]byte, error) {
+		state, err := l.proveSharedState(ctx, key, parameters.Header.Height())
+		if err != nil {
+			return nil, err
+		}
+		return state.Value, nil
+	})
 	return usage.DescribeDenoms(parameters.Decoded.Denoms), err
 }
 
