@@ -37,7 +37,7 @@ type governanceState struct {
 
 // hasEffectOf reports whether the sequence of operation is used, and s is what operation would leave. No state shows
 // who received a listed supply.
-func (s governanceState) hasEffectOf(operation *protocol.Governance) bool {
+func (s governanceState) hasEffectOf(ctx context.Context, ledger *client.Ledger, operation *protocol.Governance) bool {
 	if s.Sequence <= operation.Sequence {
 		return false
 	}
@@ -46,7 +46,8 @@ func (s governanceState) hasEffectOf(operation *protocol.Governance) bool {
 		return slices.Equal(s.Validators, operation.Validators)
 	case protocol.ActionRecoverClient:
 		return !s.ClientFrozen && s.summary.ClientHeight >= operation.Height &&
-			s.summary.ClientValidatorsHash == lightclient.HashValidators(operation.Validators)
+			s.summary.ClientValidatorsHash == lightclient.HashValidators(operation.Validators) &&
+			(s.summary.ClientHeight == operation.Height || checkClientState(ctx, ledger.Counterparty(), s.summary) == nil)
 	case protocol.ActionFreezeClient:
 		return s.ClientFrozen
 	case protocol.ActionUpgrade:
@@ -278,7 +279,7 @@ func (a *application) submitProposal(
 			"the network file has %s", networkID)
 	}
 	operation := &approved.operation
-	if host, err = queryGovernanceState(ctx, ledger); err != nil || host.hasEffectOf(operation) {
+	if host, err = queryGovernanceState(ctx, ledger); err != nil || host.hasEffectOf(ctx, ledger, operation) {
 		return nil, host, err
 	}
 	if host.ProtocolVersion != approved.ProtocolVersion {
@@ -297,7 +298,7 @@ func (a *application) submitProposal(
 		}
 	}
 	switch {
-	case err != nil || host.hasEffectOf(operation):
+	case err != nil || host.hasEffectOf(ctx, ledger, operation):
 		return nil, host, err
 	case host.Sequence > operation.Sequence:
 		return nil, host, fmt.Errorf("%w; this or another proposal has used the sequence: see proofrelay governance show", submitErr)
