@@ -9,10 +9,8 @@ below the gap was still being copied, and those heights were "pruned". An operat
 upstream has. Nothing removed that mark. The metric was also 0 before the first block, after a failed range listing, during the
 copy that a retry started, and for blocks that the network file's validator set cannot verify.
 
-**Fix.** `copyGap` marks a height only once every upstream gateway has listed its ranges and none has it. A retry that finds a block
+**Fix.** `copyGap` marks a height only once the upstream gateways have listed their ranges and none has it. A retry that finds a block
 makes the gap pending again. An unverifiable block of an upstream gateway stays pending, and the log says why. The metric is NaN
 until the tip is known.
-
-**Cost.** While a listed upstream gateway is down, heights that the others have pruned give `unavailable`, not `out_of_range`.
 
 **Test.** `TestBackfillBlocksIsZeroOnlyWhenEveryUpstreamRangeIsCopied` in `internal/gateway`.

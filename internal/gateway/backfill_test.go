@@ -102,3 +102,21 @@ func TestBackfillBlocksIsZeroOnlyWhenEveryUpstreamRangeIsCopied(t *testing.T) {
 		require.True(t, hasBothRanges(ledger), "coverage is %v", ledger)
 	}
 }
+
+func TestLostUpstreamKeepsTheCopyIncompleteButDelaysNoAnswer(t *testing.T) {
+	t.Parallel()
+	ctx := newTestContext(t)
+	old, network, hasBothRanges := startGatewayWithGap(ctx, t)
+	upstreams := []string{old.url}
+	for _, isDown := range []bool{false, true} {
+		upstreams = append(upstreams, startFilteringProxy(t, old.url, func(string) bool { return isDown }))
+	}
+	registry := prometheus.NewRegistry()
+	g := startGateway(t, Options{Network: network.file, Upstreams: upstreams, Registry: registry})
+	g.waitForCoverage(ctx, t, hasBothRanges)
+	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool {
+		_, err := g.getKestrelService().GetHeader(ctx, connect.NewRequest(&proofrelayv1.GetHeaderRequest{Height: 100}))
+		return connect.CodeOf(err) == connect.CodeOutOfRange
+	}))
+	require.Positive(t, sumBackfillBlocks(t, registry))
+}

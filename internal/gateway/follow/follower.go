@@ -82,6 +82,8 @@ type Follower struct {
 	downloadCount atomic.Int32
 	// unavailableUpstream holds the heights that the backfill has given up for now.
 	unavailableUpstream atomic.Pointer[eventlog.Ranges]
+	// hasUnlistedRanges is set while an upstream gateway that does not answer may have some of those.
+	hasUnlistedRanges atomic.Bool
 }
 
 // New returns a Follower whose tip has height 0 until Run hears from the ledger.

@@ -3,6 +3,7 @@ package follow
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -48,7 +49,8 @@ type backfill struct {
 	// expiredHeight is the highest height that is known to be older than the retention period.
 	expiredHeight uint64
 	// passHeight is the tip at the start of the current pass over the gaps.
-	passHeight uint64
+	passHeight    uint64
+	hasPassFailed bool
 }
 
 func (f *Follower) maintainHistory(ctx context.Context) error {
@@ -57,13 +59,14 @@ func (f *Follower) maintainHistory(ctx context.Context) error {
 	for retriedAt := time.Now(); ctx.Err() == nil; {
 		tip := f.GetTip()
 		b.passHeight = tip.Height
+		b.hasPassFailed = false
 		var err error
 		if f.Retention > 0 && time.Since(sweptAt) > f.Retention/sweepsPerRetention {
 			sweptAt = time.Now()
 			err = b.removeExpiredBlocks(ctx)
 		}
 		missing := f.ListPendingHeights().Intersect(eventlog.HeightRange{Last: tip.Height})
-		if time.Since(retriedAt) > prunedRetryInterval {
+		if time.Since(retriedAt) > prunedRetryInterval || f.hasUnlistedRanges.Load() {
 			retriedAt = time.Now()
 			missing = f.Index.GetRanges().Complement(eventlog.HeightRange{First: b.expiredHeight + 1, Last: tip.Height})
 		}
@@ -72,8 +75,12 @@ func (f *Follower) maintainHistory(ctx context.Context) error {
 				err = b.copyGap(ctx, gap)
 			}
 			if errors.Is(err, errDownloadFailed) {
+				b.hasPassFailed = true
 				err = nil
 			}
+		}
+		if !b.hasPassFailed {
+			f.hasUnlistedRanges.Store(false)
 		}
 		if err = errors.Join(err, f.Index.Sync()); err != nil && ctx.Err() == nil {
 			return err
@@ -91,11 +98,15 @@ func (b *backfill) copyGap(ctx context.Context, gap eventlog.HeightRange) error 
 		return err
 	}
 	// An endpoint's history can have gaps of its own.
-	rangeEnds, err := b.Source.ListRangeEnds(ctx)
-	if err != nil {
-		b.logDownloadFailure(lastMissing, err)
+	rangeEnds, silentCount := b.Source.ListRangeEnds(ctx)
+	if silentCount > 0 {
+		b.logDownloadFailure(lastMissing, fmt.Errorf("%d upstream gateways did not list their heights", silentCount))
+		b.hasPassFailed = true
+		b.hasUnlistedRanges.Store(true)
 	}
-	hasAllRanges := err == nil
+	if silentCount == len(b.Source.Endpoints()) {
+		return errDownloadFailed
+	}
 	for _, last := range slices.Backward(rangeEnds) {
 		if copied, isCopied := b.Index.GetRanges().FindRange(last); isCopied {
 			last = copied.First - 1
@@ -103,16 +114,12 @@ func (b *backfill) copyGap(ctx context.Context, gap eventlog.HeightRange) error 
 		if last < gap.First || last >= lastMissing || last <= b.expiredHeight {
 			continue
 		}
-		if hasAllRanges {
-			b.markUnavailableUpstream(eventlog.HeightRange{First: last + 1, Last: lastMissing})
-		}
+		b.markUnavailableUpstream(eventlog.HeightRange{First: last + 1, Last: lastMissing})
 		if lastMissing, err = b.copyBackward(ctx, eventlog.HeightRange{First: gap.First, Last: last}); err != nil || lastMissing == 0 {
 			return err
 		}
 	}
-	if hasAllRanges {
-		b.markUnavailableUpstream(eventlog.HeightRange{First: gap.First, Last: lastMissing})
-	}
+	b.markUnavailableUpstream(eventlog.HeightRange{First: gap.First, Last: lastMissing})
 	return nil
 }
 

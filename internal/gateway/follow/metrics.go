@@ -34,7 +34,11 @@ func newMetrics(f *Follower) metrics {
 		if f.GetTip().Height == 0 {
 			return math.NaN()
 		}
-		return countHeights(f.ListPendingHeights())
+		pending := f.ListPendingHeights()
+		if f.hasUnlistedRanges.Load() {
+			pending = f.Index.GetRanges().Complement(eventlog.HeightRange{First: 1, Last: f.GetTip().Height})
+		}
+		return countHeights(pending)
 	})
 	addGauge("proofrelay_gateway_disk_available_bytes", "Free space of the index's file system.", func() float64 {
 		return float64(f.Index.GetAvailableBytes())

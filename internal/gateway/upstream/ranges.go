@@ -2,7 +2,6 @@ package upstream
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -38,9 +37,9 @@ func (s *Source) newGatewayClient(endpoint *client.Endpoint) proofrelayv1connect
 func (s *Source) FollowsGateways() bool { return s.Endpoints()[0].IsGateway() }
 
 // ListRangeEnds returns, in ascending order, the last height of each range that any endpoint claims to have.
-// Below a pruned height, only those can start more history. It also returns an error if a gateway did not answer,
-// because that one may have the only copy of a range.
-func (s *Source) ListRangeEnds(ctx context.Context) (heights []uint64, err error) {
+// Below a pruned height, only those can start more history. silentCount is the number of gateways that did not answer,
+// each of which may have the only copy of a range.
+func (s *Source) ListRangeEnds(ctx context.Context) (heights []uint64, silentCount int) {
 	timeout := rangeQueryTimeout
 	if s.FollowsGateways() {
 		timeout = gatewayRangeQueryTimeout
@@ -56,11 +55,11 @@ func (s *Source) ListRangeEnds(ctx context.Context) (heights []uint64, err error
 			heights = append(heights, claimed.GetLastHeight())
 		}
 	}
-	if s.FollowsGateways() && answerCount < len(s.Endpoints()) {
-		err = fmt.Errorf("only %d of %d upstream gateways listed their heights", answerCount, len(s.Endpoints()))
+	if s.FollowsGateways() {
+		silentCount = len(s.Endpoints()) - answerCount
 	}
 	slices.Sort(heights)
-	return slices.Compact(heights), err
+	return slices.Compact(heights), silentCount
 }
 
 func (s *Source) requestRanges(ctx context.Context, endpoint *client.Endpoint) ([]*proofrelayv1.HeightRange, error) {
