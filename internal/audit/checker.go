@@ -54,7 +54,8 @@ type ledgerAudit struct {
 	// initialClientHeight bounds the source height of the batches that this ledger can have received
 	// below FirstHeight.
 	initialClientHeight uint64
-	isClientFrozen      bool
+	// isClientFrozen is that of the last added block.
+	isClientFrozen bool
 	// prunedBatches has the receipts of the batches that were sent below FirstHeight.
 	prunedBatches map[protocol.BatchID]batchAudit
 	// The checked blocks of version 2 have opened the channels from firstOpenedID to nextOpenedID - 1.
@@ -65,6 +66,8 @@ type queuedBlock struct {
 	events         []protocol.Event
 	summary        *protocol.BlockSummary
 	verifiedHeight uint64
+	// isRecovery means that a proposal set verifiedHeight, without a header.
+	isRecovery bool
 }
 
 // NewChecker returns a checker of the two ledgers of a pair.
@@ -115,16 +118,16 @@ func (c *Checker) addBlock(ledgerID string, height uint64, events []protocol.Eve
 		return err
 	}
 	block := queuedBlock{events: events, summary: summary, verifiedHeight: findVerifiedHeight(events)}
+	block.isRecovery = audited.isClientFrozen && !summary.ClientFrozen
+	audited.isClientFrozen = summary.ClientFrozen
 	c.merger.Add(causal.Entry[queuedBlock]{
-		LedgerIndex: index, Height: height, ClientHeight: block.verifiedHeight, IsAhead: block.verifiedHeight > otherTipHeight, Value: block,
+		LedgerIndex: index, Height: height, ClientHeight: block.verifiedHeight, Value: block,
+		IsIndependent: block.isRecovery || block.verifiedHeight > otherTipHeight,
 	})
 	for entry, orderErr := range c.merger.TakeReady {
 		host := c.ledgers[entry.LedgerIndex]
 		host.LastHeight = entry.Height
-		// A recovery sets the height that its proposal names, without a header.
-		isRecovery := host.isClientFrozen && !entry.Value.summary.ClientFrozen
-		host.isClientFrozen = entry.Value.summary.ClientFrozen
-		if orderErr != nil && !isRecovery && entry.Height >= host.FirstHeight {
+		if orderErr != nil && !entry.Value.isRecovery && entry.Height >= host.FirstHeight {
 			host.reportf(PromiseOneOutcome, "%v", orderErr)
 		}
 		host.checkBlock(entry.Value)

@@ -66,3 +66,17 @@ func TestCreditInABlockThatLowersTheClientHeightIsNoViolation(t *testing.T) {
 	getSummary(recorded[osprey][0]).ClientHeight = 1
 	require.Empty(t, recorded.runAudit(t, [2]uint64{}).Violations)
 }
+
+func TestRecoverySlightlyAboveTheTipIsNoViolation(t *testing.T) {
+	pair := ledgertest.NewPair(t, ledgertest.Options{ValidatorCount: 1})
+	completeTransfer(pair)
+	commitRecovery(pair.Kestrel, pair.Osprey.Height()+2)
+	pair.Kestrel.CommitEmptyBlocks(5)
+	pair.Kestrel.CommitTransactions(signTransfer(pair.Kestrel, 0, 1000))
+	for range 3 {
+		pair.Osprey.CommitRelays(pair.Osprey.ListPendingRelays()...)
+	}
+	report := recordHistory(t, pair).runAudit(t, [2]uint64{})
+	require.Equal(t, 2, report.Ledgers[kestrel].CreditedPackets)
+	require.Empty(t, report.Violations)
+}

@@ -13,9 +13,9 @@ type Entry[T any] struct {
 	Height      uint64
 	// ClientHeight is the highest height of the other ledger that this block has verified.
 	ClientHeight uint64
-	// IsAhead is set if the other ledger is known to lack a block at ClientHeight.
-	IsAhead bool
-	Value   T
+	// IsIndependent is set if ClientHeight is known not to come from a finalized header, and is not awaited.
+	IsIndependent bool
+	Value         T
 }
 
 // Merger queues entries until their predecessors have been taken. The zero value starts at genesis.
@@ -70,7 +70,7 @@ func (m *Merger[T]) selectLedger() int {
 			continue
 		}
 		next := queue[0]
-		if next.ClientHeight <= m.TakenHeights[1-index] || next.IsAhead || next.ClientHeight == m.unfinalizedHeights[index] {
+		if next.ClientHeight <= m.TakenHeights[1-index] || next.IsIndependent || next.ClientHeight == m.unfinalizedHeights[index] {
 			return index
 		}
 		missingCounts[index] = next.ClientHeight - m.TakenHeights[1-index]
