@@ -134,15 +134,17 @@ func (s *Socket) abandonRequest(current *session, request *proofrelayv1.WalletRe
 		return
 	}
 	delete(current.requests, request.GetRequestId())
-	if len(current.requests) == 0 {
+	switch {
+	case len(current.requests) == 0:
 		s.endSession(current, net.ErrClosed)
-	} else if request.GetWatch() != nil && current.connection != nil {
+	case current.connection == nil:
+	case request.GetWatch() != nil:
 		cancellation := &proofrelayv1.WalletRequest{
 			RequestId: request.GetRequestId(),
 			Request:   &proofrelayv1.WalletRequest_Cancel{Cancel: new(proofrelayv1.CancelWatch)},
 		}
 		go func() { _ = current.connection.writeMessage(cancellation) }() // A failure ends the session.
-	} else if current.connection != nil {
+	default:
 		current.connection.sendPing()
 	}
 }
