@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"math"
 	"runtime"
-	"syscall"
 
 	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
@@ -88,11 +86,6 @@ func buildRelayLimits(options Options) admission.Limits {
 func buildWalletLimits(options Options) admission.Limits {
 	limits := buildRelayLimits(options)
 	limits.MaxConnections = options.MaxWatches + spareConnections
-	var openFiles syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &openFiles) == nil {
-		fileCount := int(min(openFiles.Cur, math.MaxInt32))
-		availableCount := fileCount - reservedFiles - maxRelayConnections - admission.MaxQueuedConnections
-		limits.MaxConnections = min(limits.MaxConnections, max(availableCount, fileCount/4))
-	}
+	limits.FitOpenFileLimit(reservedFiles + maxRelayConnections + admission.MaxQueuedConnections)
 	return limits
 }

@@ -23,6 +23,10 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
+// reservedFiles are the descriptors of both databases, of the other stored files, and of the consensus, peer and
+// metrics listeners at their limits.
+const reservedFiles = 2048
+
 // Options configures a Server.
 type Options struct {
 	LedgerID string
@@ -52,8 +56,10 @@ type Server struct {
 
 // NewServer returns a Server. It fails only if the TLS files cannot be loaded.
 func NewServer(options Options) (*Server, error) {
+	limits := admission.DefaultLimits
+	limits.FitOpenFileLimit(reservedFiles)
 	server, err := apiserver.NewServer(apiserver.Options{
-		Limits:             admission.DefaultLimits,
+		Limits:             limits,
 		TLSCertificateFile: options.TLSCertificateFile,
 		TLSKeyFile:         options.TLSKeyFile,
 		Logger:             options.Logger,
