@@ -115,11 +115,10 @@ func ReserveResponseBytes(ctx context.Context, byteCount int64) error {
 			"response would have %d bytes, above the limit of %d; request less, or set omit_large_bodies", total, maxBytes))
 	}
 	memoryBytes := byteCount * r.copyCount
-	if err := r.reserveBytes(memoryBytes); err != nil {
+	if err := r.prepayBytes(memoryBytes); err != nil {
 		return err
 	}
 	r.responseBytes += byteCount
-	r.prepaidBytes += memoryBytes
 	ChargeReadBytes(ctx, memoryBytes/binaryCopyCount)
 	return nil
 }

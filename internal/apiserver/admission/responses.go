@@ -16,6 +16,10 @@ const (
 	maxConcurrentBuilds = 4
 	// largeResponseBytes is the size above which encoding a response needs one of those slots.
 	largeResponseBytes = 64 << 10
+	// elementBytes is charged for each element of a request's lists, which may have only 2 bytes on the wire. It pays
+	// for the decoded element and its result. RequestOverheadBytes covers the first freeElementCount.
+	elementBytes     = 512
+	freeElementCount = 16
 )
 
 // mutatingProcedures have taken effect once their response exists, so a refusal would be a wrong answer. Their
@@ -38,13 +42,19 @@ func BeginBuild(ctx context.Context) error {
 	return r.acquireSlots(ctx, r.quota.buildSlots, r.buildSlots, func() {})
 }
 
-// ChargeResponses is a Connect interceptor. Before a query's response is encoded, it charges the part that the
-// handler has not reserved, such as a cached value that every request encodes again.
+// ChargeResponses is a Connect interceptor. It charges the request's list elements before the handler runs. Before a
+// query's response is encoded, it charges the part that the handler has not reserved, such as a cached value.
 func ChargeResponses(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		response, err := next(ctx, request)
 		r, isAdmitted := ctx.Value(requestStateKey{}).(*requestState)
-		if err != nil || !isAdmitted || slices.Contains(mutatingProcedures, request.Spec().Procedure) {
+		if !isAdmitted {
+			return next(ctx, request)
+		}
+		if err := r.chargeElements(request.Any().(proto.Message)); err != nil {
+			return nil, err
+		}
+		response, err := next(ctx, request)
+		if err != nil || slices.Contains(mutatingProcedures, request.Spec().Procedure) {
 			return response, err
 		}
 		if err := r.chargeResponse(ctx, int64(proto.Size(response.Any().(proto.Message)))); err != nil {
@@ -52,6 +62,24 @@ func ChargeResponses(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		return response, nil
 	}
+}
+
+func (r *requestState) chargeElements(request proto.Message) error {
+	elementCount := -freeElementCount
+	for field, value := range request.ProtoReflect().Range {
+		if field.IsList() {
+			elementCount += value.List().Len()
+		}
+	}
+	if elementCount <= 0 || r.class.HandlerLimitsUploads {
+		return nil
+	}
+	// A running handler cannot be evicted, so an address must leave as much to the others as it holds.
+	if usage := r.lease.GetUsage(); usage.AddressBytes-usage.Bytes > max(usage.FreeBytes, r.class.MemoryBytes/16) {
+		r.controller.refusals.WithLabelValues("memory").Inc()
+		return NewRetryError(errMemoryExhausted, retryDelay)
+	}
+	return r.prepayBytes(int64(elementCount) * elementBytes)
 }
 
 func (r *requestState) chargeResponse(ctx context.Context, byteCount int64) error {
@@ -64,9 +92,13 @@ func (r *requestState) chargeResponse(ctx context.Context, byteCount int64) erro
 			return err
 		}
 	}
-	if err := r.reserveBytes(unpaidBytes); err != nil {
+	return r.prepayBytes(unpaidBytes)
+}
+
+func (r *requestState) prepayBytes(byteCount int64) error {
+	if err := r.reserveBytes(byteCount); err != nil {
 		return err
 	}
-	r.prepaidBytes += unpaidBytes
+	r.prepaidBytes += byteCount
 	return nil
 }

@@ -19,6 +19,8 @@ type Usage struct {
 	Bytes    int64
 	// AddressBytes is the sum of Bytes over all leases of Address.
 	AddressBytes int64
+	// FreeBytes is the unused part of the budget.
+	FreeBytes int64
 	// EvictableSince is the time of the last SetEvictable(true).
 	EvictableSince time.Time
 }
@@ -127,6 +129,7 @@ func (l *Lease) describeUsage() Usage {
 		Priority:       l.priority,
 		Bytes:          l.bytes,
 		AddressBytes:   l.budget.addressBytes[l.address],
+		FreeBytes:      l.budget.capacityBytes - l.budget.usedBytes,
 		EvictableSince: l.evictableSince,
 	}
 }
