@@ -26,12 +26,16 @@ func (p *Pool) ListCandidates() (candidates []*ledger.Bundle) {
 }
 
 // sortFairly returns the entries in rounds of one from each origin, so that no origin can crowd the others out of a
-// full block. An entry follows its predecessors. It requires p.mutex.
+// full block. A governance operation comes first, and an entry follows its predecessors. It requires p.mutex.
 func (p *Pool) sortFairly() []*entry {
 	roundCounts := make(map[*origin]int, len(p.origins))
 	for _, pooled := range p.queue {
 		pooled.round = roundCounts[pooled.origin]
 		roundCounts[pooled.origin]++
+		if len(pooled.transactions) == 1 && pooled.transactions[0].Kind == protocol.OperationGovernance &&
+			p.reservations.findHolder(pooled.transactions[0].ID) == pooled {
+			pooled.round = -1
+		}
 		for predecessor := range pooled.predecessors {
 			pooled.round = max(pooled.round, predecessor.round)
 		}

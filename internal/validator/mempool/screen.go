@@ -59,7 +59,7 @@ func (p *Pool) checkRequest(request *submission) *OverloadError {
 		return newOverloadError("invalid_signatures", delay)
 	}
 	meter := p.limits.shares.MeterRequest(now, request.clientAddress)
-	if overload := p.checkOverload(request, &meter, meter.GetLevel(0)); overload != nil {
+	if overload := p.checkOverload(request, &meter, meter.GetLevel(0)); overload != nil && !request.hasGovernance {
 		return overload
 	}
 	backlog := 0
@@ -117,7 +117,8 @@ func (p *Pool) findRefusedSenders(request *submission, meter *shedding.Meter) ma
 	for index := range request.transactions {
 		transaction := &request.transactions[index]
 		sender := transaction.Sender
-		if isOverloaded {
+		// Governance has limits of its own, on approvals and on pooled operations, which customers cannot use up.
+		if isOverloaded && transaction.Kind != protocol.OperationGovernance {
 			weights[sender] += p.reservations.limits.WeighTransaction(transaction)
 		}
 		switch {

@@ -79,7 +79,8 @@ func (l *Limiter) SetRates(now time.Time, rates Rates) {
 		l.localTokens[index].SetRate(now, rates.Current/validatorCount, rates.Burst/validatorCount)
 	}
 	l.dominantTokens.SetRate(now, rates.Maximum/dominantShareDivisor, rates.Burst)
-	l.dominantWeight = int(rates.Maximum * usageWindow.Seconds() / dominantSenderDivisor)
+	// At any rate, one plain transaction does not make its sender dominant.
+	l.dominantWeight = max(1, int(rates.Maximum*usageWindow.Seconds()/dominantSenderDivisor))
 }
 
 func classifyWeight(weight, baseWeight, classCount int) int {
