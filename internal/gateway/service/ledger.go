@@ -73,6 +73,9 @@ func (s *Ledger) SubmitTransactions(
 	ctx context.Context, request *connect.Request[proofrelayv1.SubmitTransactionsRequest],
 ) (*connect.Response[proofrelayv1.SubmitTransactionsResponse], error) {
 	transactions := request.Msg.GetTransactions()
+	if err := apiserver.CheckLimit("transactions", len(transactions), protocol.MaxBundleTransactions); err != nil {
+		return nil, err
+	}
 	const maxLengthPrefixSize = 3
 	byteCount := 0
 	for _, encoded := range transactions {
