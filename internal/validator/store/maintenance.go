@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"math"
+	"time"
 
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
@@ -23,17 +24,18 @@ func (s *Store) triggerMaintenance() {
 	}
 }
 
-func (s *Store) runMaintenanceLoop() {
+func (s *Store) runMaintenanceLoop(blockInterval time.Duration) {
 	for {
 		select {
 		case <-s.maintenanceTrigger:
-			if err := s.runMaintenance(); err != nil && s.Err() == nil {
-				s.logger.Error("storage maintenance failed", "error", err.Error())
-			}
+		case <-time.After(2 * blockInterval): // Repairs must continue while the ledger is halted.
 		case <-s.maintenanceStop:
 			return
 		case <-s.Failed():
 			return
+		}
+		if err := s.runMaintenance(); err != nil && s.Err() == nil {
+			s.logger.Error("storage maintenance failed", "error", err.Error())
 		}
 	}
 }

@@ -127,7 +127,7 @@ func Open(options Options) (*Store, error) {
 	s.logger.Info("opened store", "height", s.LatestHeight(), "history", s.GetHistoryRanges().String(), "seconds", time.Since(startedAt).Seconds())
 	s.metrics = registerMetrics(options.Registerer, s)
 	s.triggerMaintenance()
-	s.maintenanceGroup.Go(s.runMaintenanceLoop)
+	s.maintenanceGroup.Go(func() { s.runMaintenanceLoop(options.BlockInterval) })
 	return s, nil
 }
 

@@ -80,9 +80,10 @@ func (s *Store) Put(digest Digest, body []byte) error {
 	return err
 }
 
-// isReferenceable reports whether the next block may reference the stored copy body.
+// isReferenceable reports whether the next block may reference the stored copy body. A recovered copy does not
+// qualify: after an earlier process's fsync has failed, a new one succeeds without writing the pages that it lost.
 func (s *Store) isReferenceable(body *liveBody) bool {
-	return body != nil && body.verified && body.segment.id.expiryHeight > s.height
+	return body != nil && body.verified && body.segment.writer != nil && body.segment.id.expiryHeight > s.height
 }
 
 // appendBody writes body to the newest segment. The caller holds s.mutex.

@@ -68,7 +68,7 @@ func (s *Store) listLocations(digest Digest) (locations []location, _ error) {
 type liveSegment struct {
 	id      segmentID
 	records []disk.Record
-	// writer is nil for a recovered segment, which is durable and accepts no more bodies.
+	// writer is nil for a recovered segment, which accepts no more bodies.
 	writer     *disk.RecordWriter
 	syncedSize atomic.Uint64
 }

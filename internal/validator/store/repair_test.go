@@ -1,0 +1,62 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func TestLostEventFilesBecomeGapsWithoutANewBlock(t *testing.T) {
+	options := Options{Directory: createDamageFixture(t), BlockInterval: 10 * time.Millisecond}
+	s := openStore(t, options)
+	// The maintenance pass of Open can find only one of them.
+	for height, name := range map[uint64]string{6: "00000000000000000006.events", 1: "00000000000000000001.events"} {
+		require.NoError(t, os.Remove(filepath.Join(options.Directory, "events", name)))
+		require.Eventually(t, func() bool {
+			_, err := s.ReadEventBodies(height, []int{0})
+			return err != nil && s.ListHistoryGaps().Contains(height)
+		}, time.Minute, 10*time.Millisecond)
+	}
+}
+
+// cleanPagesFS models Linux after a failed fsync: the unwritten pages of an existing file stay readable, and a
+// later fsync skips them.
+type cleanPagesFS struct{ vfs.FS }
+
+type cleanPagesFile struct{ vfs.File }
+
+func (cleanPagesFile) Sync() error { return nil }
+
+func (f cleanPagesFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	return cleanPagesFile{file}, err
+}
+
+func TestBodyIsDurableAfterAFailedSyncAndARestart(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	digest, body := buildBody("proposed", 1)
+	storeBody := func(filesystem vfs.FS) error {
+		s := openStore(t, buildOptions(filesystem, 0))
+		defer s.Close()
+		_, _ = s.GetBody(digest) // A validator first looks for a proposal's bodies in its store.
+		require.NoError(t, s.PutBody(digest, body))
+		return s.SyncBodies([]protocol.Hash{digest})
+	}
+	require.ErrorIs(t, storeBody(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) && strings.HasSuffix(operation.Path, ".segment") {
+			return syscall.EIO
+		}
+		return nil
+	}))), syscall.EIO)
+	require.NoError(t, storeBody(cleanPagesFS{memory}))
+	require.True(t, hasBody(openStore(t, buildOptions(memory.CrashClone(vfs.CrashCloneCfg{}), 0)), digest))
+}
