@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -129,14 +130,18 @@ func TestCrashIsNeverReportedAsLostWrites(t *testing.T) {
 func TestFailedDirectoryListingIsReturnedByOpen(t *testing.T) {
 	for failingCall := int64(1); ; failingCall++ {
 		memory := vfs.NewMem()
-		writeKeys(t, memory, 1)
+		writeKeys(t, memory, 3)
 		var callCount atomic.Int64
-		d, err := openWithoutCompactions(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		d, err := Open(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpList && callCount.Add(1) == failingCall {
 				return syscall.EIO
 			}
+			if operation.Kind == errorfs.OpFileReadAt {
+				time.Sleep(5 * time.Millisecond) // The compaction outlasts Open.
+			}
 			return nil
-		})))
+		})), "data", slog.New(slog.DiscardHandler), func(options *pebble.Options) { options.L0CompactionThreshold = 1 })
+		time.Sleep(200 * time.Millisecond) // A compaction with a closed file cache would panic meanwhile.
 		if callCount.Load() < failingCall {
 			require.NoError(t, err)
 			require.NoError(t, d.Close())

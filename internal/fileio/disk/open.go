@@ -5,11 +5,13 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // openPebble is pebble.Open, except that it returns on a full disk: pebble.Open retries the flush of
-// the recovered log forever. A database that fails in that way is abandoned with its directory lock
-// held, so the process must exit. onFailure receives the background errors after a successful open.
+// the recovered log forever. A database that fails in that way, or cannot list its directory, is abandoned
+// with its directory lock held, so the process must exit.
+// onFailure receives the background errors after a successful open.
 func openPebble(directory string, options *pebble.Options, onFailure func(error)) (*pebble.DB, error) {
 	var (
 		database *pebble.DB
@@ -33,7 +35,28 @@ func openPebble(directory string, options *pebble.Options, onFailure func(error)
 		}
 		onFailure(err)
 	}}
+	options.FS = listFailureFS{FS: options.FS, onFailure: func(err error) {
+		onFailure(err)
+		// A late return from pebble.Open closes the file cache under running compactions, which then panic.
+		options.EventListener.BackgroundError(err)
+	}}
 	go func() { finishOpen(pebble.Open(directory, options)) }()
 	<-finished
 	return database, failure
 }
+
+// listFailureFS passes each error of List to onFailure before it returns it.
+type listFailureFS struct {
+	vfs.FS
+	onFailure func(error)
+}
+
+func (f listFailureFS) List(directory string) ([]string, error) {
+	names, err := f.FS.List(directory)
+	if err != nil {
+		f.onFailure(err)
+	}
+	return names, err
+}
+
+func (f listFailureFS) Unwrap() vfs.FS { return f.FS }
