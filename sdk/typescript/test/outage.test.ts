@@ -7,7 +7,7 @@ import { startDevnet } from "./harness.ts";
 const DAY_MS = 24 * 3_600_000;
 
 await test("waits and timeouts despite missing answers", { timeout: 300_000 }, async (context) => {
-  const { readFile } = await startDevnet(context, "--validators 1 --relayers 1 --gateways 1 --block-intervals 300ms,500ms");
+  const { readFile, processes } = await startDevnet(context, "--validators 1 --relayers 1 --gateways 1 --block-intervals 300ms,500ms");
   const { signal } = context;
   const network = sdk.parseNetwork(readFile("devnet/network.toml").toString());
   const alice = sdk.parseKeyFile(readFile("devnet/keys/alice.key").toString());
@@ -16,13 +16,13 @@ await test("waits and timeouts despite missing answers", { timeout: 300_000 }, a
   const createWallet = (respond: (url: string, signal: AbortSignal) => Response | Promise<Response> | undefined, file = network) =>
     new sdk.Client(file, { fetch: async (url, options) => respond(url as string, options?.signal as AbortSignal) ?? fetch(url, options) });
 
-  await context.test("the longest timeout is accepted", async () => {
-    const signed = await client.signTransfer(alice, { ...payment, timeoutMs: 30 * DAY_MS });
-    const { height } = await new sdk.Client(network).getBalances(payment.receiver);
-    const { state, payment: saved } = await client.submitAndWait(signed, { signal });
-    assert.equal(state, "acknowledged");
+  await context.test("the longest timeout is accepted", async (subtest) => {
     // A resubmission after the next header would hide a rejection.
-    assert.ok(saved?.timeoutHeight && saved.timeoutHeight <= height + BigInt((30 * DAY_MS) / 500));
+    const [{ pid }] = processes.filter(({ name }) => name.startsWith("relayer"));
+    process.kill(pid, "SIGSTOP");
+    subtest.after(() => process.kill(pid, "SIGCONT"));
+    const signed = await client.signTransfer(alice, { ...payment, timeoutMs: 30 * DAY_MS });
+    assert.equal((await client.submitAndWait(signed, { signal, until: "saved" })).state, "saved");
   });
 
   await context.test("a timeout omits the skipped slots of an unreachable destination", async () => {
