@@ -22,10 +22,20 @@ export async function sleep(durationMs: number, signal?: AbortSignal): Promise<v
   signal?.throwIfAborted();
 }
 
-/** Runs task with a signal that aborts with signal, or after timeoutMs. */
-export async function runWithTimeout<Value>(timeoutMs: number, signal: AbortSignal | undefined, task: (signal: AbortSignal) => Promise<Value>): Promise<Value> {
+/** Runs task with a signal that aborts with signal, or after timeoutMs plus the result of getExtensionMs. */
+export async function runWithTimeout<Value>(
+  timeoutMs: number,
+  signal: AbortSignal | undefined,
+  task: (signal: AbortSignal) => Promise<Value>,
+  getExtensionMs = (): number => 0,
+): Promise<Value> {
   const controller = new AbortController();
-  const timer = setTimeout(() => controller.abort(new OverloadError(`no result within ${timeoutMs} ms`)), timeoutMs);
+  const checkTimeout = (usedExtensionMs: number): void => {
+    const extensionMs = getExtensionMs();
+    if (extensionMs > usedExtensionMs) timer = setTimeout(() => checkTimeout(extensionMs), extensionMs - usedExtensionMs);
+    else controller.abort(new OverloadError(`no result within ${timeoutMs} ms`));
+  };
+  let timer = setTimeout(() => checkTimeout(0), timeoutMs);
   const removeListener = onAbort(signal, (reason) => controller.abort(reason));
   try {
     return await task(controller.signal);

@@ -7,6 +7,8 @@ import { LagError, OverloadError, sanitizeText } from "./errors.ts";
 import { onAbort, runWithTimeout } from "./timers.ts";
 
 export const REQUEST_TIMEOUT_MS = 5000;
+/** Each received byte extends that timeout at this rate, so a large response needs only 512 kbit/s. */
+const MIN_BYTES_PER_MS = 64;
 /** Fits the largest transfer proof or pair of tips in base64. It also bounds a whole stream. */
 export const MAX_RESPONSE_SIZE = 512 << 10;
 /** An envelope is one byte of flags and a 4-byte big-endian size. */
@@ -83,6 +85,10 @@ class Exchange {
     });
   }
 
+  get receivedSize(): number {
+    return this.#receivedSize;
+  }
+
   /** Reads until size bytes are buffered or the response ends. */
   async fillBuffer(size: number): Promise<void> {
     try {
@@ -130,15 +136,17 @@ function joinChunks(chunks: Uint8Array[], totalSize: number): Uint8Array {
 }
 
 export function callUnary(url: string, request: Fields, options: RequestOptions): Promise<Fields> {
-  return runWithTimeout(REQUEST_TIMEOUT_MS, options.signal, async (signal) => {
-    const exchange = new Exchange(url, "application/json", utf8ToBytes(JSON.stringify(request)), { ...options, signal });
+  let exchange: Exchange | undefined;
+  const readResponse = async (signal: AbortSignal): Promise<Fields> => {
+    exchange = new Exchange(url, "application/json", utf8ToBytes(JSON.stringify(request)), { ...options, signal });
     try {
       await exchange.fillBuffer(Infinity);
     } finally {
       exchange.close();
     }
     return parseJson(new TextDecoder().decode(exchange.buffered));
-  });
+  };
+  return runWithTimeout(REQUEST_TIMEOUT_MS, options.signal, readResponse, () => Math.floor((exchange?.receivedSize ?? 0) / MIN_BYTES_PER_MS));
 }
 
 /** Yields the messages of a server stream. */

@@ -33,6 +33,7 @@ export class Waiter implements Transaction<Endpoint, Status> {
   #status: Status;
   #copyReceiver?: Endpoint;
   #hasUnprovenClaim = false;
+  #hasUsedValidators = false;
   /** Whether the latest replacement watch was at a gateway that has not answered its probe. */
   #isProbeUnanswered = false;
 
@@ -105,6 +106,7 @@ export class Waiter implements Transaction<Endpoint, Status> {
 
   async #pollValidators({ signal, reportAnswer, reportStatus }: Watch<Endpoint, Status>): Promise<never> {
     // The query submits the transaction, and ends the wait if it is rejected.
+    this.#hasUsedValidators = true;
     reportAnswer(this.#getStage() === "inclusion");
     for (;;) {
       reportStatus(await this.#lookup.queryValidators(signal));
@@ -157,7 +159,7 @@ export class Waiter implements Transaction<Endpoint, Status> {
   /** Throws a rejection only if a quorum gives it, so that one gateway cannot censor the transaction. */
   async queryStatus(signal: AbortSignal): Promise<Status> {
     try {
-      const rejection = this.#transaction && this.#hasUnprovenClaim && !this.#status.included ? await this.#submitToQuorum(signal) : null;
+      const rejection = this.#transaction && (this.#hasUnprovenClaim || this.#hasUsedValidators) && !this.#status.included ? await this.#submitToQuorum(signal) : null;
       // Validators refuse some transactions because they have executed them.
       const status = await this.#lookup.getStatus(signal);
       if (rejection && !NONFINAL_CODES.includes(rejection.code) && !hasReached(status.state, "saved")) throw rejection;

@@ -28,6 +28,18 @@ await test("validators replace the only gateway", { timeout: 180_000 }, async (c
     assert.deepEqual(statuses, await Promise.all(transactions.map((signed) => client.wait(signed, { signal }))));
   });
 
+  await context.test("a lost submission is repeated", async () => {
+    const signed = await wallet.signTransfer(alice, { ...payment, validityMs: 60_000 });
+    let submissionCount = 0;
+    const dropFirstSubmission: typeof fetch = (url, options) => {
+      if ((url as string).startsWith(`${network.gateways[0]}/`)) return Promise.reject(new TypeError("fetch failed"));
+      const isDropped = (url as string).endsWith("/SubmitTransactions") && submissionCount++ === 0;
+      return isDropped ? Promise.resolve(Response.json({ results: [{}] })) : fetch(url, options);
+    };
+    const { included } = await new sdk.Client(network, { fetch: dropFirstSubmission }).submitAndWait(signed, { until: "saved", signal });
+    assert.ok(included);
+  });
+
   await context.test("one reachable endpoint suffices to sign, but not for a result or in an overload", async () => {
     const createIsolatedWallet = (respond: () => Promise<Response>, file = network) =>
       new sdk.Client(

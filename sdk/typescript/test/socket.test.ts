@@ -1,9 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { WalletSocket, type WebSocketClass } from "../src/socket.ts";
+import { WalletSocket } from "../src/socket.ts";
 
 for (const isAnswered of [true, false]) {
-  test(`a socket with a watch ${isAnswered ? "stays open after an answered" : "closes after an unanswered"} query`, async (context) => {
+  await test(`a socket with a watch ${isAnswered ? "stays open after an answered" : "closes after an unanswered"} query`, async (context) => {
     context.mock.timers.enable({ apis: ["setTimeout"] });
     const listeners = new Map<string, (event: { data: unknown }) => void>();
     class MockWebSocket {
@@ -11,7 +11,7 @@ for (const isAnswered of [true, false]) {
       send = context.mock.fn();
       close = context.mock.fn();
     }
-    const socket = new WalletSocket("http://gateway.example", MockWebSocket as WebSocketClass);
+    const socket = new WalletSocket("http://gateway.example", MockWebSocket);
     listeners.get("open")?.({ data: null });
     const controller = new AbortController();
     const requests = Promise.allSettled([{ watch: {} }, { getTips: {} }].map((request) => socket.streamResponses(request, controller.signal).next()));
