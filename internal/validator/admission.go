@@ -29,6 +29,9 @@ func (n *node) admitSigner(quorum catchup.QuorumStatus) (bool, error) {
 	if !quorum.IsKeyRecorded() {
 		return false, nil
 	}
+	// Peers that were wiped too know no vote of this key, but the downloaded blocks may have one.
+	localKey := n.key.PublicKey()
+	quorum.SetLocalVote(n.chain.FindLatestVote(localKey[:]))
 	decision, err := admission.policy.EvaluateObservation(quorum.BuildObservation())
 	if err != nil {
 		return false, err

@@ -3,6 +3,8 @@ package catchup
 import (
 	"slices"
 
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
 	"github.com/proofrelay/proofrelay/internal/validator/peersync"
@@ -39,6 +41,19 @@ func (s QuorumStatus) IsAtTip() bool { return s.hasQuorums(s.isNotAhead) }
 func (s QuorumStatus) isNotAhead(response peersync.StatusResponse) bool {
 	return response.Height <= s.Height
 }
+
+// isTipProvisional reports whether IsAtTip depends on a validator that may have lost its data. A progressing peer has
+// passed its own signing policy. The local validator counts so that one Byzantine peer cannot keep it fenced, unless
+// it has enough power to be the only common member of two quorums.
+func (s QuorumStatus) isTipProvisional() bool {
+	isCounted := func(response peersync.StatusResponse) bool {
+		return response.PublicKey == s.localKey || (response.IsProgressing && s.isNotAhead(response))
+	}
+	return !s.hasQuorums(isCounted) || s.NextValidators.ExceedsOneThird(s.NextValidators.GetPower(s.localKey))
+}
+
+// SetLocalVote adds vote, the latest one of the local key in the local chain or nil, to the local validator's answer.
+func (s QuorumStatus) SetLocalVote(vote *cmtproto.Vote) { s.responses[0].RequesterVote = vote }
 
 // includesHonestPeer reports whether the answers of more than a third of Peers satisfy isCounted.
 func (s QuorumStatus) includesHonestPeer(isCounted func(peersync.StatusResponse) bool) bool {
@@ -81,6 +96,7 @@ func (s QuorumStatus) BuildObservation() signer.Observation {
 	idlePower := s.responses.SumPower(s.Validators, func(response peersync.StatusResponse) bool { return !response.IsProgressing })
 	observation := signer.Observation{
 		Height:        int64(s.Height),
+		IsProvisional: s.isTipProvisional(),
 		IsNeeded:      s.Height == 0 || !s.Validators.ExceedsTwoThirds(s.Validators.TotalPower()-idlePower),
 		IsFirstHeight: s.LastValidators.GetPower(s.localKey) == 0,
 		IsFirstState:  s.hasQuorums(func(response peersync.StatusResponse) bool { return response.RequesterStateID == s.stateID }),

@@ -2,7 +2,7 @@ package signer
 
 // fenceDistance bounds how far past a quorum's tip T this key may have signed before the start. A
 // message at height H follows the commit of H-1, whose signers had all finalized H-2, and every
-// quorum contains an honest one of them. Hence H <= T+2.
+// quorum contains an honest one of them. Hence H <= T+2, if that one still has its data.
 const fenceDistance = 2
 
 // Observation summarizes fresh answers of more than two thirds of the voting power, the local
@@ -10,6 +10,9 @@ const fenceDistance = 2
 type Observation struct {
 	// Height is the latest height that the local validator has verified and finalized.
 	Height int64
+	// IsProvisional is set if the quorum depends on validators that may have lost their data. While they
+	// download, they report heights far below the ledger's.
+	IsProvisional bool
 	// LatestVote is the latest correctly signed vote of the local key in any answer.
 	LatestVote Position
 	// IsNeeded is set if the ledger cannot finalize the next height without a returning signer.
@@ -44,6 +47,7 @@ type SigningPolicy struct {
 	signer         *Signer
 	overrideHeight int64
 	fenceHeight    int64    // 0 until the first observation
+	isFenceFinal   bool     // from the first observation that is not provisional
 	latestVote     Position // over all observations
 	hasOtherState  bool     // in any observation
 }
@@ -59,8 +63,9 @@ func (p *SigningPolicy) FenceHeight() int64 { return p.fenceHeight }
 
 // EvaluateObservation decides whether the signer may sign from observation.Height+1 on.
 func (p *SigningPolicy) EvaluateObservation(observation Observation) (SigningDecision, error) {
-	if p.fenceHeight == 0 {
-		p.fenceHeight = observation.Height + fenceDistance
+	if !p.isFenceFinal {
+		p.fenceHeight = max(p.fenceHeight, observation.Height+fenceDistance)
+		p.isFenceFinal = !observation.IsProvisional
 	}
 	if observation.LatestVote.IsAfter(p.latestVote) {
 		p.latestVote = observation.LatestVote
