@@ -108,14 +108,36 @@ func (c *confirmer) confirmHeader(
 		served, _, err := fetchEventList(ctx, c.getSource(peerKey), header.Height())
 		return served, err
 	}
-	var serving trust.Tally
+	var confirming trust.Tally
 	for answer := range endpoints.AskAll(ctx, c.Peers, fetchHeader) {
 		if answer.Err == nil && answer.Value.Hash() == header.Hash() {
-			serving.Add(trust.Party{Index: slices.Index(c.Peers, answer.Endpoint)})
+			for _, peerKey := range append(c.listWaitingVoters(header, answer.Endpoint, responses), answer.Endpoint) {
+				confirming.Add(trust.Party{Index: slices.Index(c.Peers, peerKey)})
+			}
 		}
-		if c.roster.IsQuorum(serving) {
+		if c.roster.IsQuorum(confirming) {
 			return nil
 		}
 	}
 	return fmt.Errorf("no quorum of the %d configured peers confirms header %s", len(c.Peers), NewHeaderID(header))
+}
+
+// listWaitingVoters returns the configured peers that signed header and report the height below it, if header is the
+// latest one of servingPeer. After a crash only that peer may have stored it, and if it is the first block or changes
+// the set, no claim from the height below counts. These voters confirm header as if they served it: whoever can forge
+// the vote of a peer can also answer as that peer.
+func (c *confirmer) listWaitingVoters(
+	header *lightclient.Header, servingPeer protocol.PublicKey, responses peersync.StatusResponses,
+) []protocol.PublicKey {
+	reportsHeight := func(peerKey protocol.PublicKey, height uint64) bool {
+		return slices.ContainsFunc(responses, func(response peersync.StatusResponse) bool {
+			return response.PublicKey == peerKey && response.Height == height
+		})
+	}
+	if !reportsHeight(servingPeer, header.Height()) {
+		return nil
+	}
+	return slices.DeleteFunc(header.ListVoters(c.tracker.FindSet(header.ValidatorsHash())), func(voter protocol.PublicKey) bool {
+		return !slices.Contains(c.Peers, voter) || !reportsHeight(voter, header.Height()-1)
+	})
 }
