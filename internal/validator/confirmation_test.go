@@ -67,6 +67,13 @@ func TestWipedValidatorRestoresNoForgedSnapshot(t *testing.T) {
 	}
 	stopNodes(wiped)
 	wiped.wipeData()
+	// The fork must cover the transaction's validity window. It advances only while no absent peer is listed.
+	byzantinePeers := byzantine.config.Peers
+	byzantine.config.Peers = nil
+	startNodes(byzantine)
+	waitForHeight(reference.ValidUntilHeight, byzantine)
+	stopNodes(byzantine)
+	byzantine.config.Peers = byzantinePeers
 	startNodes(byzantine)
 	waitForLog(byzantine, "recovered ledger state")
 	startNodes(wiped)
