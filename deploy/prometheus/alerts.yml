@@ -31,8 +31,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Only one ledger reports current totals for {{ $labels.denom }}"
+      # While none of a ledger's targets reports, this keeps its last value, so that an outage resolves no alert.
+      - record: ledger:proofrelay_light_client_frozen:max
+        expr: |
+          max by (ledger) (proofrelay_light_client_frozen and proofrelay_synced == 1)
+          or (ledger:proofrelay_light_client_frozen:max and on (ledger) up{job="proofrelay-validator"})
       - alert: ProofrelayLightClientFrozen
-        expr: max by (ledger) (proofrelay_light_client_frozen and proofrelay_synced == 1) == 1
+        expr: ledger:proofrelay_light_client_frozen:max == 1
         labels: {severity: critical}
         annotations:
           summary: "The light client on {{ $labels.ledger }} is frozen"
@@ -49,12 +54,18 @@ groups:
 
   - name: proofrelay-transfers
     rules:
+      # The value is 0 if none of a ledger's targets has reported a block age for a minute.
       - alert: ProofrelayLedgerStalled
-        expr: min by (ledger) (proofrelay_block_age_seconds) > 60
+        expr: |
+          min by (ledger) (last_over_time(proofrelay_block_age_seconds[1m])) > 60
+          or (0 * max by (ledger) (up{job="proofrelay-validator"})
+            unless on (ledger) last_over_time(proofrelay_block_age_seconds[1m]))
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.ledger }} has finalized no block for {{ $value | humanizeDuration }}"
+          summary: >-
+            {{ $labels.ledger }} has
+            {{ if $value }}finalized no block for {{ $value | humanizeDuration }}{{ else }}no scraped validator that reports blocks{{ end }}
       - alert: ProofrelayHeaderLag
         expr: max by (ledger) (proofrelay_header_lag_seconds and proofrelay_synced == 1) > 45
         for: 1m
@@ -67,8 +78,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.ledger }} has {{ $value | humanize }} unsettled packets"
+      # This too keeps its last value while none of a ledger's targets reports.
+      - record: ledger:proofrelay_backlog_age_seconds:max
+        expr: |
+          max by (ledger) (proofrelay_backlog_age_seconds and proofrelay_synced == 1)
+          or (ledger:proofrelay_backlog_age_seconds:max and on (ledger) up{job="proofrelay-validator"})
       - alert: ProofrelayBacklogAge
-        expr: max by (ledger) (proofrelay_backlog_age_seconds and proofrelay_synced == 1) > 120
+        expr: ledger:proofrelay_backlog_age_seconds:max > 120
         for: 1m
         labels: {severity: critical}
         annotations:

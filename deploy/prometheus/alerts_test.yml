@@ -97,6 +97,35 @@ tests:
           - exp_labels: {severity: critical, ledger: osprey}
             exp_annotations: {summary: "osprey has finalized no block for 3m 0s"}
 
+  - name: the exit of all scraped validators fires a stall, and resolves no critical alert
+    interval: 15s
+    input_series:
+      - {series: 'up{job="proofrelay-validator", ledger="kestrel", instance="k0"}', values: 1x8 0x60}
+      - {series: 'proofrelay_block_age_seconds{ledger="kestrel", instance="k0"}', values: 1x8 stale}
+      - {series: 'proofrelay_synced{ledger="kestrel", instance="k0"}', values: 1x8 stale}
+      - {series: 'proofrelay_light_client_frozen{ledger="kestrel", instance="k0"}', values: 1x8 stale}
+      - {series: 'proofrelay_backlog_age_seconds{ledger="kestrel", instance="k0"}', values: 180x8 stale}
+      - {series: 'up{job="proofrelay-validator", ledger="osprey", instance="o0"}', values: 1x8 0x60}
+      - {series: 'up{job="proofrelay-validator", ledger="osprey", instance="o1"}', values: 1x69}
+      - {series: 'proofrelay_block_age_seconds{ledger="osprey", instance="o1"}', values: 1x69}
+    alert_rule_test:
+      - {alertname: ProofrelayLedgerStalled, eval_time: 3m, exp_alerts: []}
+      - alertname: ProofrelayLedgerStalled
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: critical, ledger: kestrel}
+            exp_annotations: {summary: "kestrel has no scraped validator that reports blocks"}
+      - alertname: ProofrelayLightClientFrozen
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, ledger: kestrel}
+            exp_annotations: {summary: "The light client on kestrel is frozen"}
+      - alertname: ProofrelayBacklogAge
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, ledger: kestrel}
+            exp_annotations: {summary: "A packet of kestrel has been unsettled for 3m 0s"}
+
   - name: peak traffic with short timeouts fires only after relaying stops
     interval: 1m
     input_series:
