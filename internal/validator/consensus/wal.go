@@ -32,29 +32,66 @@ func (w writeAheadLog) visitMessagesAfter(height int64, visit func(*cmtconsensus
 	}
 	unregisterHangupHandlers()
 	defer log.Group().Head.Close()
-	reader, isFound, err := log.SearchForEndHeight(height, &cmtconsensus.WALSearchOptions{
-		IgnoreDataCorruptionErrors: true,
-	})
-	if err != nil || !isFound {
-		return err
-	}
-	defer reader.Close()
-	for decoder := cmtconsensus.NewWALDecoder(reader); ; {
-		message, err := decoder.Decode()
-		if errors.Is(err, io.EOF) || cmtconsensus.IsDataCorruptionError(err) {
-			return nil
-		}
+	// CometBFT's SearchForEndHeight takes a read error for a corrupt record, and repeats that read forever.
+	for index := log.Group().MaxIndex(); index >= log.Group().MinIndex(); index-- {
+		reader, err := log.Group().NewReader(index)
 		if err != nil {
 			return err
 		}
-		// CometBFT also writes a marker of height 0 at the start of an empty head.
-		if marker, isMarker := message.Msg.(cmtconsensus.EndHeightMessage); isMarker && marker.Height > height {
-			return nil
-		}
-		if err := visit(message); err != nil {
+		isFound, err := visitRecordsAfter(reader, height, visit)
+		if err := errors.Join(err, reader.Close()); err != nil || isFound {
 			return err
 		}
 	}
+	return nil
+}
+
+// visitRecordsAfter is visitMessagesAfter for the records of reader. isFound is set if they include the marker of height.
+func visitRecordsAfter(
+	reader io.Reader, height int64, visit func(*cmtconsensus.TimedWALMessage) error,
+) (isFound bool, err error) {
+	recorder := &errorRecorder{reader: reader}
+	for decoder := cmtconsensus.NewWALDecoder(recorder); ; {
+		message, err := decoder.Decode()
+		switch {
+		case recorder.err != nil:
+			return isFound, recorder.err
+		case cmtconsensus.IsDataCorruptionError(err) && !isFound:
+			continue
+		case cmtconsensus.IsDataCorruptionError(err), errors.Is(err, io.EOF):
+			return isFound, nil
+		case err != nil:
+			return isFound, err
+		}
+		switch marker, isMarker := message.Msg.(cmtconsensus.EndHeightMessage); {
+		case !isFound:
+			isFound = isMarker && marker.Height == height
+		case isMarker && marker.Height > height: // CometBFT also writes a marker of height 0 at the start of an empty head.
+			return true, nil
+		default:
+			if err := visit(message); err != nil {
+				return true, err
+			}
+		}
+	}
+}
+
+// errorRecorder stores a read error, which CometBFT's decoder reports as a corrupt record.
+type errorRecorder struct {
+	reader io.Reader
+	err    error
+}
+
+func (r *errorRecorder) Read(buffer []byte) (int, error) {
+	if len(buffer) == 0 {
+		return 0, io.ErrShortBuffer // A record of length 0 is corrupt, but no read has failed.
+	}
+	count, err := io.ReadFull(r.reader, buffer)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return count, io.EOF
+	}
+	r.err = err
+	return count, err
 }
 
 // restartAfter atomically rewrites the log as the marker of height and the messages that follow it.

@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"context"
+	"io"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
@@ -105,4 +107,16 @@ func TestStoppedEngineLeavesNoGoroutineOfTheLog(t *testing.T) {
 		var stacks strings.Builder
 		return pprof.Lookup("goroutine").WriteTo(&stacks, 1) == nil && !strings.Contains(stacks.String(), "libs/autofile")
 	}, 20*time.Second, 10*time.Millisecond)
+}
+
+func TestReadErrorIsNeitherRepeatedNorTakenForTheEndOfTheLog(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "wal")
+	writeLogFile(t, path, 0, cmtconsensus.EndHeightMessage{Height: 4}, newStep(5, 0))
+	contents, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for byteCount := range len(contents) + 1 {
+		reader := io.MultiReader(bytes.NewReader(contents[:byteCount]), iotest.ErrReader(syscall.EIO))
+		_, err := visitRecordsAfter(reader, 4, func(*cmtconsensus.TimedWALMessage) error { return nil })
+		require.ErrorIs(t, err, syscall.EIO, "after %d bytes", byteCount)
+	}
 }
