@@ -79,7 +79,7 @@ func (r devnetReport) writeText(output io.Writer) {
 		if !process.Running {
 			state = "stopped"
 		} else if !isHealthy(process) {
-			state = "catching up"
+			state = "not ready"
 		}
 		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", process.Name, state, formatCell(process.PID), formatCell(process.Height), formatCell(process.APIAddress))
 	}
@@ -122,7 +122,7 @@ func (a *application) newDevnetCommand() *cobra.Command {
 	options.addFlags(up, devnet.DefaultBasePort)
 	up.Flags().BoolVar(&options.hasExplorer, "explorer", true, "run the explorer")
 	command := newParentCommand("devnet", "Run both ledgers and their relayers on this machine", up,
-		newExistingDevnetCommand("status", "List the processes; exit code 4 if one is stopped or catching up", &directory, a.showDevnet),
+		newExistingDevnetCommand("status", "List the processes; exit code 4 if one is stopped or not ready", &directory, a.showDevnet),
 		newExistingDevnetCommand("down", "Stop every process and keep the data", &directory, a.stopDevnet),
 	)
 	command.PersistentFlags().StringVar(&directory, "dir", "devnet", "`DIRECTORY` of the devnet")

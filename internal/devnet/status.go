@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,8 +17,9 @@ import (
 )
 
 const (
-	statusTimeout     = 2 * time.Second
-	readyPollInterval = 100 * time.Millisecond
+	statusTimeout       = 2 * time.Second
+	healthUpdateTimeout = 10 * time.Second
+	readyPollInterval   = 100 * time.Millisecond
 )
 
 // ProcessStatus is the state of one process.
@@ -29,9 +31,11 @@ type ProcessStatus struct {
 	APIAddress string `json:"api_address,omitempty"`
 	// Running is true if the process runs on this machine or answers at APIAddress.
 	Running bool `json:"running"`
-	// Ready is a validator's or a gateway's own claim that it has caught up. Height is a validator's.
+	// Ready is a validator's or a gateway's own claim that it can do its job, as at /readyz. Height is a validator's.
 	Ready  bool   `json:"ready,omitempty"`
 	Height uint64 `json:"height,omitempty"`
+	// isSynced is a validator's claim that it has caught up, which also holds on a halted ledger.
+	isSynced bool
 }
 
 // GetStatus returns the state of each of Processes.
@@ -68,7 +72,8 @@ func (p *Process) getStatus(ctx context.Context, httpClient *http.Client) Proces
 	// A different key means that the port belongs to a validator of another devnet.
 	if err == nil && response.Msg.GetPublicKey() == p.PublicKey.String() {
 		status.Running = true
-		status.Ready = response.Msg.GetReady()
+		status.isSynced = response.Msg.GetReady()
+		status.Ready = status.isSynced && response.Msg.GetNotReadyReason() == ""
 		status.Height = response.Msg.GetHeight()
 	}
 	return status
@@ -90,13 +95,17 @@ func isReady(ctx context.Context, metricsAddress string) bool {
 	return response.StatusCode == http.StatusOK
 }
 
-// WaitUntilReady returns once every validator has caught up and finalized a block, and every gateway
-// is current. It fails, with the end of the log, as soon as one of them on this machine has exited.
+// WaitUntilReady returns once every validator has caught up and finalized a block, every ledger advances, and
+// every gateway is current. It fails, with the end of the log, as soon as one of them on this machine has exited.
 func (d *Devnet) WaitUntilReady(ctx context.Context) error {
 	for {
 		pendingNames, err := d.listPendingProcesses(ctx)
-		if err != nil || len(pendingNames) == 0 {
+		if err != nil {
 			return err
+		}
+		if len(pendingNames) == 0 {
+			d.waitForHealthUpdates(ctx)
+			return nil
 		}
 		if err := poll.Sleep(ctx, readyPollInterval); err != nil {
 			return fmt.Errorf("processes %v are not ready: %w", pendingNames, err)
@@ -104,14 +113,32 @@ func (d *Devnet) WaitUntilReady(ctx context.Context) error {
 	}
 }
 
+// waitForHealthUpdates lets every validator notice that its ledger advances. One that is unhealthy for another reason
+// costs healthUpdateTimeout, and shows in GetStatus.
+func (d *Devnet) waitForHealthUpdates(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, healthUpdateTimeout)
+	defer cancel()
+	_ = poll.WaitUntil(ctx, readyPollInterval, func() bool {
+		statuses, _ := d.GetStatus(ctx)
+		return !slices.ContainsFunc(statuses, func(status ProcessStatus) bool { return status.isSynced && !status.Ready })
+	})
+}
+
 func (d *Devnet) listPendingProcesses(ctx context.Context) (names []string, err error) {
 	statuses, err := d.GetStatus(ctx)
+	isAdvancing := make(map[string]bool)
+	for index, status := range statuses {
+		if status.Role == RoleValidator && status.Ready {
+			isAdvancing[d.Processes[index].LedgerID] = true
+		}
+	}
 	for index, status := range statuses {
 		switch process := d.Processes[index]; {
 		case !process.Role.HasReadiness():
 		case process.Host == "" && !status.Running:
 			return nil, fmt.Errorf("%s has exited; %s ends with:\n%s", process.Name, process.LogPath(), process.ReadLogTail())
-		case !status.Ready || (process.Role == RoleValidator && status.Height == 0):
+		case process.Role == RoleGateway && !status.Ready,
+			process.Role == RoleValidator && (!status.isSynced || status.Height == 0 || !isAdvancing[process.LedgerID]):
 			names = append(names, process.Name)
 		}
 	}

@@ -31,6 +31,8 @@ type healthTracker struct {
 	quorumAt time.Time
 	// blockingSetAt is the last time at which the validators that might be ahead were no quorum.
 	blockingSetAt time.Time
+	// votingAt is the last time at which the validator could exchange votes with a quorum, or was not yet due to.
+	votingAt time.Time
 	// warnAt is when the next warning is due. It is zero while the validator is healthy.
 	warnAt time.Time
 }
@@ -42,14 +44,21 @@ type healthSample struct {
 	validators protocol.ValidatorSet
 	// confirmingPower is the voting power, the local one included, that is not far ahead of height.
 	confirmingPower uint64
-	isBeforeGenesis bool
+	// connectedPower is the voting power, the local one included, with which the running engine has a connection.
+	connectedPower uint64
+	// blockAge is the time since the latest commit, or since the genesis, on the ledger's clock.
+	blockAge         time.Duration
+	isBeforeGenesis  bool
+	isSignerAdmitted bool
 }
 
 func (h *healthTracker) addSample(sample healthSample) {
 	hasQuorum := sample.validators.ExceedsTwoThirds(sample.confirmingPower)
-	// No block is due before the first quorum of this process.
-	if sample.height != h.latest.height || sample.isBeforeGenesis || h.quorumAt.IsZero() {
+	if sample.height != h.latest.height || sample.isBeforeGenesis || h.advancedAt.IsZero() {
 		h.advancedAt = sample.time
+	}
+	if !sample.isSignerAdmitted || sample.validators.ExceedsTwoThirds(sample.connectedPower) {
+		h.votingAt = sample.time
 	}
 	if hasQuorum {
 		h.quorumAt = sample.time
@@ -71,9 +80,15 @@ func (h *healthTracker) findFailure() error {
 		return fmt.Errorf("voting power %d of %d confirms height %d as the tip, expected more than two thirds",
 			h.latest.confirmingPower, h.latest.validators.TotalPower(), h.latest.height)
 	}
-	if age := h.latest.time.Sub(h.advancedAt); age > h.stallTimeout {
+	// The first age survives a restart, and the second one a correction of clocks that were ahead.
+	if age := max(h.latest.blockAge, h.latest.time.Sub(h.advancedAt)); age > h.stallTimeout {
 		return fmt.Errorf("the ledger is halted: no block has followed height %d for %s",
 			h.latest.height, age.Round(time.Second))
+	}
+	// Block sync keeps the height of a validator current even if it cannot vote.
+	if h.latest.time.Sub(h.votingAt) > confirmationLifetime {
+		return fmt.Errorf("voting power %d of %d is connected by consensus_address, expected more than two thirds",
+			h.latest.connectedPower, h.latest.validators.TotalPower())
 	}
 	return nil
 }
@@ -88,7 +103,10 @@ func (n *node) updateHealth(progress consensus.Progress, answers peersync.Status
 		validators: progress.Validators,
 		confirmingPower: progress.Validators.GetPower(n.key.PublicKey()) +
 			answers.SumPower(progress.Validators, isConfirming),
-		isBeforeGenesis: n.clock.Now().Before(n.genesis.Schedule.GenesisTime),
+		connectedPower:   n.chain.SumConnectedPower(progress.Validators),
+		blockAge:         n.clock.Now().Sub(n.tip.Latest().Time),
+		isSignerAdmitted: n.admission.decision.AllowsSigning(),
+		isBeforeGenesis:  n.clock.Now().Before(n.genesis.Schedule.GenesisTime),
 	})
 	n.tip.SetHealthFailure(n.health.findFailure())
 	if n.health.isCutOff() {

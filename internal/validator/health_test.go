@@ -130,3 +130,29 @@ func TestGracefulStopHandsOverAnAcceptedTransaction(t *testing.T) {
 		return c.nodes[1].getMetric(`proofrelay_finalized_transactions_total{outcome="executed"}`) == 1
 	}, waitTimeout, pollInterval)
 }
+
+func TestValidatorWithoutConsensusConnectionsIsUnhealthy(t *testing.T) {
+	t.Parallel()
+	options := defaultCluster
+	options.spareCount = 1
+	c := createCluster(t, options)
+	c.isolateVotes(c.nodes[0], c.nodes[4])
+	startNodes(c.nodes[:4]...)
+	waitForHeight(3, c.nodes[1:4]...)
+	c.nodes[0].waitForHealth("is connected by consensus_address", "NOT_SERVING")
+}
+
+func TestValidatorThatRestartsOnAHaltedLedgerIsNeverHealthy(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, defaultCluster)
+	c.requireVoting(c.nodes[0], c.nodes[3])
+	stopNodes(c.nodes[0])
+	c.nodes[0].wipeData()
+	startNodes(c.nodes[0])
+	node := c.nodes[1]
+	node.waitForHealth("the ledger is halted", "NOT_SERVING")
+	stopNodes(node)
+	startNodes(node)
+	require.Eventually(t, node.answersQueries, waitTimeout, pollInterval)
+	require.False(t, node.isReady())
+}

@@ -44,8 +44,9 @@ type Chain struct {
 	wal          writeAheadLog
 	votes        voteIndex
 	conflicts    *conflictCounter
-	// pacer is set while the engine runs.
-	pacer atomic.Pointer[pacer]
+	// pacer and network are set while the engine runs.
+	pacer   atomic.Pointer[pacer]
+	network atomic.Pointer[network]
 }
 
 // OpenChain opens the stores in options.Directory, or creates them at genesis.

@@ -28,8 +28,8 @@ const connectGracePeriod = time.Second
 // Signer signs the local validator's messages. Package signer implements it.
 type Signer interface {
 	types.PrivValidator
-	// LatestVote returns the latest signed message if it is a vote, and nil otherwise.
-	LatestVote() *cmtproto.Vote
+	// ListRecentVotes returns the signed votes of at least the last two rounds, newest first.
+	ListRecentVotes() []*cmtproto.Vote
 	// LatestLock returns the latest signed precommit for a block, or nil.
 	LatestLock() *cmtproto.Vote
 }
@@ -102,6 +102,21 @@ func (c *Chain) IsExpectedProposer(publicKey protocol.PublicKey) bool {
 	return running != nil && running.findExpectedProposer().Equal(ed25519.PublicKey(publicKey[:]))
 }
 
+// SumConnectedPower returns the power in validators of the local key and of the peers with which the engine has a
+// connection. It is 0 while the engine is stopped.
+func (c *Chain) SumConnectedPower(validators protocol.ValidatorSet) (power uint64) {
+	running := c.network.Load()
+	if running == nil {
+		return 0
+	}
+	for _, member := range validators {
+		if id := getPeerID(member.PublicKey[:]); id == running.peers.NodeInfo().ID() || running.peers.Peers().Has(id) {
+			power += member.Power
+		}
+	}
+	return power
+}
+
 func (e *engine) buildStateMachine(ctx context.Context, state sm.State) {
 	config := cmtconfig.DefaultConsensusConfig()
 	config.SetWalFile(e.chain.wal.path)
@@ -152,7 +167,7 @@ func (e *engine) runStateMachine(ctx context.Context) (err error) {
 	if err := e.subscribeToEvents(events, &group); err != nil {
 		return err
 	}
-	if err := e.resendLatestVote(); err != nil {
+	if err := e.resendRecentVotes(); err != nil {
 		return err
 	}
 	err = e.network.start()
@@ -180,18 +195,25 @@ func (e *engine) runStateMachine(ctx context.Context) (err error) {
 	group.Go(func() { e.scheduleMissedPrevoteTimeouts(ctx) })
 	e.chain.pacer.Store(&e.pacer)
 	defer e.chain.pacer.Store(nil)
+	e.chain.network.Store(e.network)
+	defer e.chain.network.Store(nil)
 	e.network.maintainConnections(ctx)
 	return errors.Join(context.Cause(ctx), e.network.stop())
 }
 
-// resendLatestVote queues the signer's latest vote. A crash may have kept it out of the log, and
-// the signer would refuse a different vote for that step.
-func (e *engine) resendLatestVote() error {
-	latest := e.options.Signer.LatestVote()
-	if latest == nil || latest.Height != e.machine.GetLastHeight()+1 {
-		return nil
+// resendRecentVotes queues the signer's recent votes of the undecided height. The log may lack them after a crash or
+// damage, peers may never have received them, and the signer refuses to sign those steps again. The newest come
+// first, because CometBFT accepts votes of only two future rounds from one sender.
+func (e *engine) resendRecentVotes() error {
+	for _, vote := range e.options.Signer.ListRecentVotes() {
+		if vote.Height != e.machine.GetLastHeight()+1 {
+			continue
+		}
+		if err := e.queueLocalVote(vote); err != nil {
+			return err
+		}
 	}
-	return e.queueLocalVote(latest)
+	return nil
 }
 
 func (e *engine) queueLocalVote(signed *cmtproto.Vote) error {

@@ -128,3 +128,31 @@ func TestHostWithAddressesOfBothFamiliesIsReached(t *testing.T) {
 	address := strings.Replace(listener.options.ListenAddress, "127.0.0.1", "kestrel-0.test", 1)
 	require.NoError(t, dialer.dialPeer(t.Context(), getPeerID(members[0].PubKey.Bytes()), address))
 }
+
+func TestPrevoteBeforeAPrecommitSurvivesTheLossOfTheLog(t *testing.T) {
+	t.Parallel()
+	f := startVoter(t, 1)
+	block := f.buildBlock(1)
+	f.sendVotes(cmtproto.PrevoteType, f.sendProposal(0, block, f.encodeBlock(block)))
+	f.waitForVote(0, cmtproto.PrecommitType)
+	f.cancel()
+	require.ErrorIs(t, <-f.result, context.Canceled)
+	findLoggedPrevote := func() (prevote *cmtproto.Vote) {
+		require.NoError(t, f.chain.wal.visitMessagesAfter(0, func(logged *cmtconsensus.TimedWALMessage) error {
+			message, err := cmtconsensus.WALToProto(logged.Msg)
+			if info := message.GetMsgInfo(); info != nil && info.PeerID == "" &&
+				info.Msg.GetVote().GetVote().GetType() == cmtproto.PrevoteType {
+				prevote = info.Msg.GetVote().GetVote()
+			}
+			return err
+		}))
+		return prevote
+	}
+	expected := findLoggedPrevote()
+	require.NotNil(t, expected)
+	require.NoError(t, os.Remove(f.chain.wal.path))
+
+	f.startVoterEngine()
+	require.Eventually(t, func() bool { return findLoggedPrevote() != nil }, time.Minute, 50*time.Millisecond)
+	require.Equal(t, expected, findLoggedPrevote())
+}

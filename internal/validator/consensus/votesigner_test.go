@@ -18,8 +18,8 @@ import (
 // statelessSigner signs whatever it is asked to.
 type statelessSigner struct{ types.MockPV }
 
-func (statelessSigner) LatestVote() *cmtproto.Vote { return nil }
-func (statelessSigner) LatestLock() *cmtproto.Vote { return nil }
+func (statelessSigner) ListRecentVotes() []*cmtproto.Vote { return nil }
+func (statelessSigner) LatestLock() *cmtproto.Vote        { return nil }
 
 func newVoteSigner(directory walDirectory, onFailure func(error)) voteSigner {
 	return voteSigner{statelessSigner{types.NewMockPV()}, &engine{

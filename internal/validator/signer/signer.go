@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/cometbft/cometbft/crypto"
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
@@ -91,6 +92,15 @@ func (s *Signer) StateID() protocol.Hash { return s.file.id }
 // LatestVote returns the latest signed message if it is a vote, and nil otherwise.
 func (s *Signer) LatestVote() *cmtproto.Vote { return s.file.latest.decodeVote() }
 
+// ListRecentVotes returns the signed votes of at least the last two rounds, newest first.
+func (s *Signer) ListRecentVotes() []*cmtproto.Vote {
+	votes := []*cmtproto.Vote{s.LatestVote()}
+	for _, encoded := range s.file.latest.earlierVotes {
+		votes = append(votes, decodeVote(encoded))
+	}
+	return slices.DeleteFunc(votes, func(vote *cmtproto.Vote) bool { return vote == nil })
+}
+
 // LatestLock returns the latest signed precommit for a block, or nil.
 func (s *Signer) LatestLock() *cmtproto.Vote { return decodeVote(s.file.latest.lock) }
 
@@ -161,6 +171,11 @@ func (s *Signer) excludeThrough(position Position) error {
 func (s *Signer) writeRecord(next record) error {
 	next.lock = s.file.latest.lock
 	next.updateLock()
+	next.earlierVotes = s.file.latest.earlierVotes
+	if s.LatestVote() != nil {
+		copy(next.earlierVotes[1:], s.file.latest.earlierVotes[:])
+		next.earlierVotes[0] = s.file.latest.message
+	}
 	err := s.file.writeRecord(next)
 	if err != nil {
 		err = fmt.Errorf("write signing state: %w", err)

@@ -176,3 +176,19 @@ func TestPolicyResumesALateFirstStateUnlessAnyPeerHasContradictedIt(t *testing.T
 		require.Equal(t, expected, decision)
 	}
 }
+
+func TestVotesOfTwoRoundsOutliveAProposalAndARestart(t *testing.T) {
+	directory := t.TempDir()
+	signer := openSigner(t, directory)
+	var expected []*cmtproto.Vote
+	for round := range int32(3) {
+		for _, voteType := range []cmtproto.SignedMsgType{cmtproto.PrevoteType, cmtproto.PrecommitType} {
+			vote := newPrevote(5, round, 1)
+			vote.Type = voteType
+			require.NoError(t, signer.SignVote(ledgerID, vote))
+			expected = append([]*cmtproto.Vote{vote}, expected...)
+		}
+	}
+	require.NoError(t, signer.SignProposal(ledgerID, &cmtproto.Proposal{Height: 5, Round: 3, BlockID: newBlockID(1)}))
+	require.Equal(t, expected[:4], openSigner(t, directory).ListRecentVotes())
+}

@@ -17,11 +17,15 @@ import (
 )
 
 const (
-	// formatVersion 2 adds the lock. Version 1 has zeros there, which read as an empty lock.
+	// formatVersion 2 adds the lock. Version 1 has zeros there, which read as an empty lock. The earlier votes
+	// after the lock are optional in the same way, and release 0.2.0 ignores them.
 	formatVersion = 2
 	slotBytes     = 4096
 	slotCount     = 2
 	checksumStart = slotBytes - crc32.Size
+	// maxEarlierVotes covers two rounds. A validator leaves a round only with votes of a quorum, so the peers whose
+	// votes it needs are at most one round behind.
+	maxEarlierVotes = 4
 )
 
 // record is one signing state. message is the signed protobuf message at position, or empty if the
@@ -31,6 +35,8 @@ type record struct {
 	message  []byte
 	// lock is the latest signed precommit for a block, or empty.
 	lock []byte
+	// earlierVotes has the signed votes before message, newest first. Unused entries are empty.
+	earlierVotes [maxEarlierVotes][]byte
 }
 
 func (r *record) decodeVote() *cmtproto.Vote {
@@ -54,7 +60,8 @@ func (r *record) updateLock() {
 	}
 }
 
-// slotHeader starts a slot. The message and the length-prefixed lock follow it, and a CRC-32 ends the slot.
+// slotHeader starts a slot. The message, the length-prefixed lock and the length-prefixed earlier votes follow it,
+// and a CRC-32 ends the slot.
 type slotHeader struct {
 	Version       uint8
 	StateID       protocol.Hash
@@ -109,8 +116,12 @@ func (f *stateFile) loadLatestRecord() error {
 		if f.id == (protocol.Hash{}) || header.Position.IsAfter(f.latest.position) {
 			f.id = header.StateID
 			messageEnd := min(messageStart+int(header.MessageLength), checksumStart)
-			lock := protocol.NewReader(slot[messageEnd:checksumStart]).ReadBytes("lock", slotBytes)
+			reader := protocol.NewReader(slot[messageEnd:checksumStart])
+			lock := reader.ReadBytes("lock", slotBytes)
 			f.latest = record{position: header.Position, message: slot[messageStart:messageEnd], lock: lock}
+			for voteIndex := range f.latest.earlierVotes {
+				f.latest.earlierVotes[voteIndex] = reader.ReadBytes("earlier_vote", slotBytes)
+			}
 			f.latest.updateLock()
 			f.nextIndex = (index + 1) % slotCount
 		}
@@ -126,6 +137,9 @@ func (f *stateFile) writeRecord(next record) error {
 		return err
 	}
 	contents := protocol.AppendBytes(slices.Clone(next.message), next.lock)
+	for _, vote := range next.earlierVotes {
+		contents = protocol.AppendBytes(contents, vote)
+	}
 	if copy(slot[messageStart:checksumStart], contents) < len(contents) {
 		return fmt.Errorf("record of %d bytes exceeds the slot size %d", len(contents), slotBytes)
 	}
