@@ -3,7 +3,6 @@ package bodies
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -23,7 +22,8 @@ const (
 	responseTargetBytes = 1 << 20
 	maxParallelRequests = 8
 
-	// A request's timeout doubles each time it expires, so a slow link still makes progress.
+	// After a request's timeout the next peer is asked too, and the timeout doubles. A late response still counts,
+	// because it occupies the link in any case.
 	minRequestTimeout = 500 * time.Millisecond
 	maxRequestTimeout = 16 * time.Second
 	// The delay between passes over all peers doubles after each pass.
@@ -41,7 +41,7 @@ func (r *resolution) fetchBodies(ctx context.Context, missing []*lookup) error {
 		for ; count < min(len(missing), maxRequestDigests) && byteCount < responseTargetBytes; count++ {
 			byteCount += missing[count].reference.Size
 		}
-		task := &fetchTask{resolution: r, missing: missing[:count], timeout: minRequestTimeout}
+		task := &fetchTask{resolution: r, missing: missing[:count], responses: make(chan fetchResponse)}
 		missing = missing[count:]
 		group.Go(func() error { return task.fetchUntilComplete(ctx) })
 	}
@@ -53,23 +53,60 @@ type fetchTask struct {
 	*resolution
 	missing []*lookup
 	timeout time.Duration
+	// pending has the peers that have not answered their request, oldest first.
+	pending   []peer.ID
+	responses chan fetchResponse
+}
+
+// fetchResponse has no payload if the request failed.
+type fetchResponse struct {
+	source  peer.ID
+	payload []byte
 }
 
 func (t *fetchTask) fetchUntilComplete(ctx context.Context) error {
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	t.timeout = max(minRequestTimeout, time.Duration(t.linkTimeout.Load()))
+	for delay := minRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
 		for _, source := range t.listSources() {
-			if ctx.Err() != nil {
-				break
+			if ctx.Err() != nil || slices.Contains(t.pending, source) {
+				continue
 			}
-			if err := t.acceptResponse(t.requestBodies(ctx, source)); err != nil || len(t.missing) == 0 {
+			t.requestBodies(ctx, source)
+			if err := t.receiveResponses(ctx, source, t.timeout); err != nil || len(t.missing) == 0 {
 				return err
+			}
+			if slices.Contains(t.pending, source) {
+				t.timeout = min(2*t.timeout, maxRequestTimeout)
 			}
 			t.metrics.incompleteFetches.Inc()
 		}
+		if err := t.receiveResponses(ctx, peer.ID{}, delay); err != nil || len(t.missing) == 0 {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: digest %s: %w", ErrUnavailable, t.missing[0].reference.Digest, context.Cause(ctx))
+}
+
+// receiveResponses accepts responses until t is complete, awaited has answered, timeout has passed or ctx ends.
+func (t *fetchTask) receiveResponses(ctx context.Context, awaited peer.ID, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
 		select {
-		case <-time.After(delay):
+		case response := <-t.responses:
+			err := t.acceptResponse(response.payload)
+			if len(t.missing) == 0 && len(t.pending) > 1 && t.pending[0] == response.source {
+				// The later requests were no faster, so they only took bandwidth from the first.
+				t.linkTimeout.Store(int64(t.timeout))
+			}
+			t.pending = slices.DeleteFunc(t.pending, func(id peer.ID) bool { return id == response.source })
+			if err != nil || len(t.missing) == 0 || response.source == awaited {
+				return err
+			}
 		case <-ctx.Done():
-			return fmt.Errorf("%w: digest %s: %w", ErrUnavailable, t.missing[0].reference.Digest, ctx.Err())
+			return t.acceptResponse(nil)
 		}
 	}
 }
@@ -87,19 +124,20 @@ func (t *fetchTask) listSources() []peer.ID {
 	return sources
 }
 
-// requestBodies returns the response of source, or nil if the request failed.
-func (t *fetchTask) requestBodies(ctx context.Context, source peer.ID) []byte {
+// requestBodies starts a request to source, whose result goes to t.responses.
+func (t *fetchTask) requestBodies(ctx context.Context, source peer.ID) {
 	request := make([]byte, 0, len(t.missing)*protocol.HashSize)
 	for _, target := range t.missing {
 		request = append(request, target.reference.Digest[:]...)
 	}
-	ctx, cancel := context.WithTimeout(ctx, t.timeout)
-	defer cancel()
-	response, err := t.mesh.Request(ctx, source, peer.TypeBodyFetch, request)
-	if errors.Is(err, context.DeadlineExceeded) {
-		t.timeout = min(2*t.timeout, maxRequestTimeout)
-	}
-	return response
+	t.pending = append(t.pending, source)
+	go func() {
+		payload, _ := t.mesh.Request(ctx, source, peer.TypeBodyFetch, request)
+		select {
+		case t.responses <- fetchResponse{source, payload}:
+		case <-ctx.Done():
+		}
+	}()
 }
 
 // acceptResponse completes the lookups whose body is in response or has reached memory meanwhile.

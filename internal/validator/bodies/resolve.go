@@ -14,7 +14,10 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// ErrUnavailable means that the context ended before every body was found. Any other error of a
+// finalizedIdleTimeout ends an attempt to fetch the bodies of a committed block if none arrives for that long.
+const finalizedIdleTimeout = 10 * time.Second
+
+// ErrUnavailable means that the context or a timeout ended the search for a body. Any other error of a
 // Resolve method means that the block is invalid.
 var ErrUnavailable = errors.New("body is unavailable")
 
@@ -33,7 +36,17 @@ func (c *Cache) ResolveProposal(
 func (c *Cache) ResolveFinalized(
 	ctx context.Context, items *ledger.BlockItems, proposer protocol.Address,
 ) (*ledger.Block, error) {
-	return (&resolution{Cache: c, proposer: proposer, isFinalized: true}).resolveItems(ctx, items)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	r := &resolution{Cache: c, proposer: proposer, isFinalized: true, retained: make(map[lookupKey]*lookup)}
+	r.idleTimer = time.AfterFunc(finalizedIdleTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer r.idleTimer.Stop()
+	if interrupted := c.interrupted.Load(); interrupted != nil {
+		for _, previous := range *interrupted {
+			r.retained[previous.lookupKey] = previous
+		}
+	}
+	return r.resolveItems(ctx, items)
 }
 
 // resolution is one call of a Resolve method.
@@ -41,6 +54,12 @@ type resolution struct {
 	*Cache
 	proposer    protocol.Address
 	isFinalized bool
+	// idleTimer and retained are set only if isFinalized. retained has the lookups of an interrupted resolution, whose
+	// bundles may be unverified and are therefore not in the cache.
+	idleTimer *time.Timer
+	retained  map[lookupKey]*lookup
+	// linkTimeout, unless 0, is a request timeout that the local link has needed.
+	linkTimeout atomic.Int64
 
 	maxSignatures  int
 	signatureCount atomic.Int64
@@ -110,6 +129,10 @@ func (r *resolution) findLocally(target *lookup) error {
 	if r.findInMemory(target) {
 		return nil
 	}
+	if previous := r.retained[target.lookupKey]; previous != nil && previous.isComplete() {
+		*target = *previous
+		return nil
+	}
 	if target.inlineBody != nil {
 		return r.prepareBody(target, target.inlineBody, "inline")
 	}
@@ -135,6 +158,9 @@ func (r *resolution) findInMemory(target *lookup) (found bool) {
 // prepareBody completes target from body, which matches its reference. source labels the metric.
 func (r *resolution) prepareBody(target *lookup, body []byte, source string) (err error) {
 	r.metrics.resolvedBodies.WithLabelValues(source).Inc()
+	if r.idleTimer != nil {
+		r.idleTimer.Reset(finalizedIdleTimeout)
+	}
 	if target.kind == protocol.ItemBundle {
 		target.bundle, err = r.parameters.PrepareBundle(body)
 	} else {

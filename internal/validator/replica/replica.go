@@ -37,12 +37,8 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-const (
-	// BlockSyncWindow is how far back a validator serves block sync, history retention permitting.
-	BlockSyncWindow = 10 * time.Minute
-	// finalizedFetchTimeout limits one attempt to fetch the bodies of a committed block.
-	finalizedFetchTimeout = 10 * time.Second
-)
+// BlockSyncWindow is how far back a validator serves block sync, history retention permitting.
+const BlockSyncWindow = 10 * time.Minute
 
 // Mempool supplies the bundles of a proposal.
 type Mempool interface {
@@ -150,8 +146,6 @@ func (r *Replica) executeDecision(ctx context.Context, proposal consensus.Propos
 	if cached := r.findExecution(proposal); cached != nil {
 		return cached, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, finalizedFetchTimeout)
-	defer cancel()
 	resolved, err := resolveItems(ctx, r.state, proposal, r.options.Bodies.ResolveFinalized)
 	if err != nil {
 		return nil, err
