@@ -9,10 +9,13 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/internal/validator/signer"
 )
 
@@ -127,6 +130,49 @@ func TestStoresOfDifferentHeightsAreRealignedWithoutASnapshot(t *testing.T) {
 		require.False(t, node.log.containsText("restored snapshot"))
 		require.True(t, node.answersQueries(), "history must still start at block 1")
 	}
+	c.requireVoting(node, c.nodes[1])
+	requireBalance()
+}
+
+func TestValidatorCatchesUpFromPeersThatDeletedTheirConsensusBlocks(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, defaultCluster)
+	stopNodes(c.nodes[3])
+	waitForHeight(c.nodes[0].getHeight()+6, c.nodes[:3]...)
+	for _, node := range c.nodes[:2] {
+		stopNodes(node)
+		require.NoError(t, os.RemoveAll(filepath.Join(node.config.DataDirectory, "consensus", "blocks")))
+		startNodes(node)
+		waitForHeight(c.nodes[2].getHeight()+3, node)
+	}
+	stopNodes(c.nodes[2])
+	startNodes(c.nodes[3])
+	waitForHeight(c.nodes[0].getHeight()+3, c.nodes[3])
+}
+
+// The peers serve a snapshot, but none of the bodies that the stored consensus blocks name.
+func TestValidatorWithoutItsLedgerRestoresASnapshotIfBodiesArePruned(t *testing.T) {
+	t.Parallel()
+	c := createCluster(t, pruningCluster)
+	node := c.nodes[0]
+	node.config.HistoryRetention.Duration = 0
+	meshes := make([]atomic.Pointer[peer.Mesh], len(c.nodes))
+	for index, other := range c.nodes {
+		other.hooks.OnEngineStart = func(_ func() *ledger.State, _ func(*ledger.Bundle), mesh *peer.Mesh) {
+			meshes[index].Store(mesh)
+		}
+	}
+	startNodes(c.nodes...)
+	waitForHeight(3, c.nodes...)
+	requireBalance := c.sendPayment()
+	waitForHeight(node.getHeight()+prunedBlockCount, c.nodes...)
+	stopNodes(node)
+	require.NoError(t, os.RemoveAll(filepath.Join(node.config.DataDirectory, "ledger")))
+	for index := range meshes {
+		meshes[index].Load().HandleRequest(peer.TypeBodyFetch, nil)
+	}
+	startNodes(node)
+	waitForLog(node, "restored snapshot")
 	c.requireVoting(node, c.nodes[1])
 	requireBalance()
 }

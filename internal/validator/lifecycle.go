@@ -3,6 +3,7 @@ package validator
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -59,6 +60,16 @@ func (n *node) listPeerKeys() (peerKeys []protocol.PublicKey) {
 
 // catchUp follows the ledger through peers until the validator is at the tip and may sign.
 func (n *node) catchUp(ctx context.Context, syncer *catchup.Syncer) error {
+	// A step can wait for a body for longer than an answer stays fresh.
+	var queries sync.WaitGroup
+	defer queries.Wait()
+	queryCtx, stopQueries := context.WithCancel(ctx)
+	defer stopQueries()
+	queries.Go(func() {
+		for poll.Sleep(queryCtx, heartbeatInterval) == nil {
+			n.monitor.QueryPeers(ctx, 0)
+		}
+	})
 	n.tip.SetReady(false)
 	return poll.RepeatStep(ctx, catchUpInterval, func() (bool, error) {
 		n.monitor.QueryPeers(ctx, catchUpInterval)
@@ -68,7 +79,7 @@ func (n *node) catchUp(ctx context.Context, syncer *catchup.Syncer) error {
 		if err := n.realignChain(ctx); err != nil {
 			return false, err
 		}
-		if err := syncer.AdvanceChain(ctx, n.monitor.ListResponses()); err != nil {
+		if err := syncer.AdvanceChain(ctx, n.monitor.ListResponses); err != nil {
 			return false, err
 		}
 		quorum, err := n.evaluateQuorum()

@@ -79,5 +79,9 @@ func (n *node) fetchAnchor(ctx context.Context) error {
 		n.logger.Warn("catching up from a peer failed", "peer", source, "error", err)
 		return nil
 	}
+	// The reset drops the blocks from which a peer could catch up, those of the older snapshots included.
+	if err := n.replica.WriteCheckpoint(ctx); err != nil {
+		return err
+	}
 	return n.chain.ResetToAnchor(anchor, latest.State.Validators())
 }

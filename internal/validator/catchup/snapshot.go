@@ -68,7 +68,7 @@ func (s *Syncer) newSnapshotDownload(response peersync.StatusResponse) (*snapsho
 	download := &snapshotDownload{
 		chain:         s.options.Chain,
 		tracker:       s.confirmer.tracker,
-		source:        s.options.getSource(response.PublicKey),
+		source:        s.getDownloadSource(response.PublicKey),
 		height:        response.SnapshotHeight,
 		byteCount:     response.SnapshotBytes,
 		parameters:    s.options.Replica.Parameters(),

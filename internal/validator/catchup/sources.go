@@ -28,6 +28,13 @@ func (s *Syncer) recordFailure(source protocol.PublicKey, elapsed time.Duration)
 	s.failures[source] = sourceFailures{s.failures[source].count + 1, time.Now().Add(minBackoff + backoffFactor*elapsed)}
 }
 
+// getDownloadSource returns the source of blocks or a snapshot, whose timeouts follow its failures.
+func (s *Syncer) getDownloadSource(peerKey protocol.PublicKey) peersync.Source {
+	source := s.options.getSource(peerKey)
+	source.FailureCount = s.failures[peerKey].count
+	return source
+}
+
 // selectSource prefers the peers with the fewest failures, so that faulty peers cannot take turns
 // and keep the honest ones from being asked.
 func (s *Syncer) selectSource(responses peersync.StatusResponses, validators protocol.ValidatorSet, height uint64, canApplyBlocks bool) (source peersync.StatusResponse, useSnapshot, isFound bool) {

@@ -83,9 +83,9 @@ func NewSyncer(options Options) *Syncer {
 	}
 }
 
-// AdvanceChain makes one attempt to approach the heights in responses. It logs a peer's failure, and
+// AdvanceChain makes one attempt to approach the heights that listResponses returns. It logs a peer's failure, and
 // returns only errors after which the validator must stop.
-func (s *Syncer) AdvanceChain(ctx context.Context, responses peersync.StatusResponses) error {
+func (s *Syncer) AdvanceChain(ctx context.Context, listResponses func() peersync.StatusResponses) error {
 	height, canApplyBlocks, err := s.applyPendingBlock(ctx)
 	if err != nil {
 		return err
@@ -100,6 +100,7 @@ func (s *Syncer) AdvanceChain(ctx context.Context, responses peersync.StatusResp
 			return err
 		}
 	}
+	responses := listResponses()
 	source, useSnapshot, isFound := s.selectSource(responses, progress.Validators, height, canApplyBlocks)
 	if !isFound {
 		return nil
@@ -142,7 +143,7 @@ func (s *Syncer) applyPendingBlock(ctx context.Context) (height uint64, canApply
 
 func (s *Syncer) syncBlocks(ctx context.Context, attempt syncAttempt) error {
 	startedAt := time.Now()
-	source := s.options.getSource(attempt.source.PublicKey)
+	source := s.getDownloadSource(attempt.source.PublicKey)
 	maxBlockBytes := s.options.Replica.GetMaxBlockBytes()
 	for block, err := range source.FetchBlocks(ctx, attempt.height+1, attempt.source.Height-attempt.height, maxBlockBytes) {
 		var header *lightclient.Header

@@ -14,6 +14,8 @@ import (
 const (
 	// requestTimeout limits one chunk, and so sets the lowest rate that a source must sustain.
 	requestTimeout = 10 * time.Second
+	// maxTimeoutDoublings bounds the time that a silent source can take.
+	maxTimeoutDoublings = 3
 	// prefetchCount is the number of blocks or chunks that are requested ahead of their use.
 	prefetchCount = 4
 )
@@ -22,10 +24,20 @@ const (
 type Source struct {
 	Mesh *peer.Mesh
 	Peer peer.ID
+	// FailureCount is the number of recent failed downloads from Peer. Each doubles the timeout, so that a link below
+	// the lowest rate works after some attempts.
+	FailureCount int
+
+	// concurrency, unless 0, is the number of requests that share the link.
+	concurrency int
+}
+
+func (s Source) getTimeout() time.Duration {
+	return requestTimeout << min(s.FailureCount, maxTimeoutDoublings)
 }
 
 func (s Source) sendRequest(ctx context.Context, messageType peer.MessageType, request chunkRequest) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, s.getTimeout()*time.Duration(max(s.concurrency, 1)))
 	defer cancel()
 	response, err := s.Mesh.Request(ctx, s.Peer, messageType, request.encode())
 	if err != nil {
@@ -73,8 +85,8 @@ func (s Source) completeBlock(
 func (s Source) FetchBlocks(
 	ctx context.Context, firstHeight, count uint64, maxBlockBytes int,
 ) iter.Seq2[*consensus.CommittedBlock, error] {
-	firstChunks := prefetchInOrder(ctx, count, func(ctx context.Context, index uint64) ([]byte, error) {
-		return s.fetchChunk(ctx, peer.TypeBlockChunk, chunkRequest{height: firstHeight + index})
+	firstChunks := s.prefetchChunks(ctx, peer.TypeBlockChunk, count, func(index uint64) chunkRequest {
+		return chunkRequest{height: firstHeight + index}
 	})
 	return func(yield func(*consensus.CommittedBlock, error) bool) {
 		height := firstHeight
@@ -99,8 +111,8 @@ func (s Source) FetchValidatorSetChange(ctx context.Context, fromHeight uint64) 
 
 // OpenSnapshot streams the snapshot at height, whose advertised size is byteCount.
 func (s Source) OpenSnapshot(ctx context.Context, height, byteCount uint64) io.ReadCloser {
-	chunks := prefetchInOrder(ctx, byteCount/chunkBytes+1, func(ctx context.Context, index uint64) ([]byte, error) {
-		return s.fetchChunk(ctx, peer.TypeSnapshotChunk, chunkRequest{height, index})
+	chunks := s.prefetchChunks(ctx, peer.TypeSnapshotChunk, byteCount/chunkBytes+1, func(index uint64) chunkRequest {
+		return chunkRequest{height, index}
 	})
 	reader, writer := io.Pipe()
 	go func() {
@@ -118,29 +130,52 @@ func (s Source) OpenSnapshot(ctx context.Context, height, byteCount uint64) io.R
 	return reader
 }
 
-// prefetchInOrder yields fetch(0) to fetch(count-1), running up to prefetchCount calls at once.
-func prefetchInOrder[T any](ctx context.Context, count uint64, fetch func(context.Context, uint64) (T, error)) iter.Seq2[T, error] {
+// prefetchChunks yields the chunks buildRequest(0) to buildRequest(count-1).
+func (s Source) prefetchChunks(
+	ctx context.Context, messageType peer.MessageType, count uint64, buildRequest func(index uint64) chunkRequest,
+) iter.Seq2[[]byte, error] {
+	s.concurrency = prefetchCount
+	return prefetchInOrder(ctx, count, s.getTimeout(), func(ctx context.Context, index uint64) ([]byte, error) {
+		return s.fetchChunk(ctx, messageType, buildRequest(index))
+	})
+}
+
+// prefetchInOrder yields fetch(0) to fetch(count-1), running up to prefetchCount calls at once. It fails if no call
+// returns during idleTimeout.
+func prefetchInOrder[T any](
+	ctx context.Context, count uint64, idleTimeout time.Duration, fetch func(context.Context, uint64) (T, error),
+) iter.Seq2[T, error] {
 	type result struct {
+		index uint64
 		value T
 		err   error
 	}
 	return func(yield func(T, error) bool) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		var pending []chan result
-		for nextIndex := uint64(0); nextIndex < count || len(pending) > 0; pending = pending[1:] {
-			for ; nextIndex < count && len(pending) < prefetchCount; nextIndex++ {
-				index := nextIndex
-				finished := make(chan result, 1)
-				pending = append(pending, finished)
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		finished := make(chan *result, prefetchCount)
+		results := make(map[uint64]*result)
+		var startedCount uint64
+		for oldestIndex := range count {
+			for ; startedCount < min(count, oldestIndex+prefetchCount); startedCount++ {
+				index := startedCount
 				go func() {
 					value, err := fetch(ctx, index)
-					finished <- result{value, err}
+					finished <- &result{index, value, err}
 				}()
 			}
-			if oldest := <-pending[0]; !yield(oldest.value, oldest.err) {
+			for results[oldestIndex] == nil {
+				select {
+				case next := <-finished:
+					results[next.index] = next
+				case <-time.After(idleTimeout):
+					cancel(fmt.Errorf("no response for %s: %w", idleTimeout, context.DeadlineExceeded))
+				}
+			}
+			if oldest := results[oldestIndex]; !yield(oldest.value, oldest.err) {
 				return
 			}
+			delete(results, oldestIndex)
 		}
 	}
 }

@@ -106,6 +106,11 @@ func (c *checkpointer) writeCheckpoint(ctx context.Context, state *ledger.State)
 	})
 }
 
+// WriteCheckpoint writes a checkpoint of the latest state now.
+func (r *Replica) WriteCheckpoint(ctx context.Context) error {
+	return r.checkpoints.writeCheckpoint(ctx, r.state)
+}
+
 // writeCheckpoints writes checkpoints as they become due, until ctx ends.
 func (r *Replica) writeCheckpoints(ctx context.Context) error {
 	slower := r.options.Genesis.Schedule

@@ -1,0 +1,44 @@
+package peersync
+
+import (
+	"context"
+	"io"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
+	"github.com/proofrelay/proofrelay/internal/validator/peer/peertest"
+)
+
+func TestSnapshotArrivesIfConcurrentChunksTakeLongerThanOneTimeout(t *testing.T) {
+	t.Parallel()
+	meshes := peertest.StartMeshes(t, 2)
+	var link sync.Mutex
+	meshes[1].HandleRequest(peer.TypeSnapshotChunk, func(context.Context, peer.ID, []byte) ([]byte, error) {
+		link.Lock()
+		defer link.Unlock()
+		time.Sleep(requestTimeout/prefetchCount + 100*time.Millisecond)
+		return []byte{1}, nil
+	})
+	source := Source{Mesh: meshes[0], Peer: meshes[1].LocalID()}
+	downloaded, err := io.ReadAll(source.OpenSnapshot(t.Context(), 1, prefetchCount*chunkBytes-1))
+	require.NoError(t, err)
+	require.Len(t, downloaded, prefetchCount)
+}
+
+func TestSilentSourceCostsOneTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startedAt := time.Now()
+		for _, err := range prefetchInOrder(t.Context(), 9, requestTimeout, func(ctx context.Context, _ uint64) (int, error) {
+			<-ctx.Done()
+			return 0, context.Cause(ctx)
+		}) {
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+		}
+		require.Equal(t, requestTimeout, time.Since(startedAt))
+	})
+}
