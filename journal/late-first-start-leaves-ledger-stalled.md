@@ -20,3 +20,6 @@ is used if the ledger needs it and no peer shows a later vote. One Byzantine pee
 **Tests.** `TestLateFirstStartEndsAStall`, `TestWipedValidatorIsNotNewAfterItsPeersLostTheirRecords` and
 `TestPolicyResumesALateFirstStateUnlessAnyPeerHasContradictedIt`. `TestRestartOfTheLedgerInvitesNoOverride` expected a late starter to wait,
 and now makes the same checks on a wiped validator.
+
+The same stall passed unnoticed whenever a broken build's expected violation came first. That test now also fails on a ledger that does not reach a height,
+and on any other timeout or exit that its defect cannot cause. A failure prints the violated rules before the list of faults.

@@ -19,7 +19,11 @@ const modulePath = "github.com/proofrelay/proofrelay"
 
 func TestPromisesHoldUnderLoadAndFaults(t *testing.T) {
 	run, _ := recordShortRun(t, buildBinary(t), 2*time.Minute)
-	requireNoError(t, checkRecord(run, t.Output()))
+	var report strings.Builder
+	if err := checkRecord(run, &report); err != nil {
+		t.Fatalf("%v\n%s", err, &report)
+	}
+	t.Log(&report)
 	recordPath := filepath.Join(t.TempDir(), "record.gob")
 	requireNoError(t, run.WriteFile(recordPath))
 	t.Run("EachRuleCatchesAnAlteredRecord", func(t *testing.T) { checkAlterations(t, recordPath) })
@@ -55,16 +59,19 @@ func buildBinary(t *testing.T, buildFlags ...string) string {
 func recordShortRun(t *testing.T, binary string, progressTimeout time.Duration) (*record.Record, string) {
 	directory, err := os.MkdirTemp("", "checker-")
 	requireNoError(t, err)
+	// CI shows only the start of a failed test's output, so the list of faults follows the cause.
+	var faultLog strings.Builder
 	options := recorder.Options{
 		Binary: binary, Directory: directory, ValidatorCount: 4, RelayerCount: 2,
 		BlockIntervals: [2]time.Duration{400 * time.Millisecond, 700 * time.Millisecond},
 		Rate:           200, ProgressTimeout: progressTimeout, Seed: 1,
-		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Logger: slog.New(slog.NewTextHandler(&faultLog, nil)),
 	}
 	run, err := recorder.RecordRun(t.Context(), options)
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Log(keepFailedRun(run, options, errors.Join(errors.New(t.Name()+" failed"), err, checkRecord(run, io.Discard))))
+			t.Log(faultLog.String())
 		} else {
 			requireNoError(t, os.RemoveAll(directory))
 		}

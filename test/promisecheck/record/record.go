@@ -188,6 +188,8 @@ const (
 type Incident struct {
 	Kind   IncidentKind
 	Detail string
+	// IsHalt marks a ProgressTimeout in which a ledger, or one of its validators, did not reach a height.
+	IsHalt bool
 }
 
 // WriteFile stores the record. The file is a debugging aid for the same build of the checker.

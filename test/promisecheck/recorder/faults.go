@@ -198,7 +198,7 @@ func (l *ledger) backUpDisks(ctx context.Context, validators []*cluster.Endpoint
 	if err := l.restartValidators(fault{targets: validators}); err != nil {
 		return err
 	}
-	return l.waitForStatus(ctx, "two blocks after the backup", func(current status) bool { return current.Height >= height+2 })
+	return l.waitForValidatorHeights(ctx, height+2)
 }
 
 func getBackupDirectory(validator *cluster.Endpoint) string {

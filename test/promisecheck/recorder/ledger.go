@@ -22,6 +22,8 @@ var (
 	nativeDenoms = [2]string{"uusd", largeDenom}
 )
 
+var errHeightNotReached = errors.New("expected height")
+
 // ledger is the client side of one ledger.
 type ledger struct {
 	run          *run
@@ -114,7 +116,8 @@ func (l *ledger) getHeight() (height uint64) {
 }
 
 func (l *ledger) addIncident(kind record.IncidentKind, err error) {
-	l.withLock(func() { l.Incidents = append(l.Incidents, record.Incident{Kind: kind, Detail: err.Error()}) })
+	incident := record.Incident{Kind: kind, Detail: err.Error(), IsHalt: errors.Is(err, errHeightNotReached)}
+	l.withLock(func() { l.Incidents = append(l.Incidents, incident) })
 }
 
 // checkAnswer records the error of a query, unless a fault explains it. No endpoint of a run is Byzantine.
@@ -140,12 +143,13 @@ func (l *ledger) waitUntil(ctx context.Context, attempt func() error) error {
 	}
 }
 
-// waitForStatus waits until every validator is ready with a status that satisfies isExpected.
-func (l *ledger) waitForStatus(ctx context.Context, description string, isExpected func(status) bool) error {
+// waitForStatus waits until every validator is ready with a status that satisfies isExpected. expectation
+// describes that status.
+func (l *ledger) waitForStatus(ctx context.Context, expectation error, isExpected func(status) bool) error {
 	return l.waitUntil(ctx, func() error {
 		for _, validator := range l.validators {
 			if current, err := l.queryStatus(ctx, validator); err != nil || !current.Ready || !isExpected(current) {
-				return errors.Join(fmt.Errorf("validator %d has status %+v, expected %s", validator.Index, current, description), err)
+				return errors.Join(fmt.Errorf("validator %d has status %+v, %w", validator.Index, current, expectation), err)
 			}
 		}
 		return nil
@@ -156,19 +160,24 @@ func (l *ledger) waitForStatus(ctx context.Context, description string, isExpect
 func (l *ledger) waitForHeight(ctx context.Context, expected uint64) error {
 	return l.waitUntil(ctx, func() error {
 		if height := l.getHeight(); height < expected {
-			return fmt.Errorf("the history ends at height %d, expected %d", height, expected)
+			return fmt.Errorf("the history ends at height %d, %w %d", height, errHeightNotReached, expected)
 		}
 		return nil
 	})
 }
 
 func (l *ledger) waitForNewBlock(ctx context.Context) error {
-	height := l.getHeight()
-	return l.waitForStatus(ctx, fmt.Sprintf("a height above %d", height), func(current status) bool { return current.Height > height })
+	return l.waitForValidatorHeights(ctx, l.getHeight()+1)
+}
+
+// waitForValidatorHeights waits until every validator is ready at height or above.
+func (l *ledger) waitForValidatorHeights(ctx context.Context, height uint64) error {
+	expectation := fmt.Errorf("%w %d", errHeightNotReached, height)
+	return l.waitForStatus(ctx, expectation, func(current status) bool { return current.Height >= height })
 }
 
 func (l *ledger) waitForDrain(ctx context.Context) error {
-	return l.waitForStatus(ctx, "nothing pooled or in flight", func(current status) bool {
+	return l.waitForStatus(ctx, errors.New("expected nothing pooled or in flight"), func(current status) bool {
 		return current.PooledTransactions+current.LiveCommitments+current.LivePackets+current.LiveReceipts == 0
 	})
 }
