@@ -8,8 +8,9 @@ rolling restart then halted the ledger.
 **Cause.** Health used only heights, and block sync kept the local one current.
 
 **Fix.** Once its signer is admitted, a validator is unhealthy after 3 s without consensus connections to more than two thirds of the voting
-power. `devnet status` now shows health too, and not only whether queries are answered.
+power, unless its engine has decided a recent block. Connections alone were too strict: `TestGossipRepairsAMissingLink` has validators that vote through a neighbor.
+`devnet status` now shows health too, and not only whether queries are answered.
 
-**Cost.** A validator with few connections is unhealthy even if gossip carries its votes. One that waits for its fence is still ready, for about three blocks.
+**Limit.** A validator that waits for its fence is still ready, for about three blocks.
 
 **Test.** `TestValidatorWithoutConsensusConnectionsIsUnhealthy`.

@@ -33,6 +33,8 @@ type healthTracker struct {
 	blockingSetAt time.Time
 	// votingAt is the last time at which the validator could exchange votes with a quorum, or was not yet due to.
 	votingAt time.Time
+	// decidedAt is the last time at which the engine, and not block sync, was seen to have advanced the height.
+	decidedAt time.Time
 	// warnAt is when the next warning is due. It is zero while the validator is healthy.
 	warnAt time.Time
 }
@@ -50,6 +52,7 @@ type healthSample struct {
 	blockAge         time.Duration
 	isBeforeGenesis  bool
 	isSignerAdmitted bool
+	isEngineRunning  bool
 }
 
 func (h *healthTracker) addSample(sample healthSample) {
@@ -59,6 +62,9 @@ func (h *healthTracker) addSample(sample healthSample) {
 	}
 	if !sample.isSignerAdmitted || sample.validators.ExceedsTwoThirds(sample.connectedPower) {
 		h.votingAt = sample.time
+	}
+	if sample.isEngineRunning && sample.height > h.latest.height {
+		h.decidedAt = sample.time
 	}
 	if hasQuorum {
 		h.quorumAt = sample.time
@@ -85,8 +91,8 @@ func (h *healthTracker) findFailure() error {
 		return fmt.Errorf("the ledger is halted: no block has followed height %d for %s",
 			h.latest.height, age.Round(time.Second))
 	}
-	// Block sync keeps the height of a validator current even if it cannot vote.
-	if h.latest.time.Sub(h.votingAt) > confirmationLifetime {
+	// Block sync keeps the height of a validator current even if it cannot vote. Gossip can replace connections.
+	if h.latest.time.Sub(h.votingAt) > confirmationLifetime && h.latest.time.Sub(h.decidedAt) > h.stallTimeout {
 		return fmt.Errorf("voting power %d of %d is connected by consensus_address, expected more than two thirds",
 			h.latest.connectedPower, h.latest.validators.TotalPower())
 	}
@@ -106,6 +112,7 @@ func (n *node) updateHealth(progress consensus.Progress, answers peersync.Status
 		connectedPower:   n.chain.SumConnectedPower(progress.Validators),
 		blockAge:         n.clock.Now().Sub(n.tip.Latest().Time),
 		isSignerAdmitted: n.admission.decision.AllowsSigning(),
+		isEngineRunning:  n.progress.Load() != nil,
 		isBeforeGenesis:  n.clock.Now().Before(n.genesis.Schedule.GenesisTime),
 	})
 	n.tip.SetHealthFailure(n.health.findFailure())
