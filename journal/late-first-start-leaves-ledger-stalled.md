@@ -23,3 +23,5 @@ and now makes the same checks on a wiped validator.
 
 The same stall passed unnoticed whenever a broken build's expected violation came first. That test now also fails on a ledger that does not reach a height,
 and on any other timeout or exit that its defect cannot cause. A failure prints the violated rules before the list of faults.
+A first version took every short history for a halt. That failed on `no_settled_check`, which deleted a channel early and then produced a batch that the checker
+cannot decode. A halt now also requires that no endpoint served a header of the awaited height.

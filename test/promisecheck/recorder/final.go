@@ -63,13 +63,7 @@ func (l *ledger) queryEndpoint(ctx context.Context, endpoint *cluster.Endpoint) 
 
 // waitForFollowers waits until the recorded history reaches every height that an answer named.
 func (l *ledger) waitForFollowers(ctx context.Context) error {
-	var expected uint64
-	l.withLock(func() {
-		for answer := range l.Headers {
-			expected = max(expected, answer.Height)
-		}
-	})
-	return l.waitForHeight(ctx, expected)
+	return l.waitForHeight(ctx, l.getHeaderHeight())
 }
 
 func (l *ledger) runFinalCommands(parent context.Context) error {

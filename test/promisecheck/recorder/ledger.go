@@ -115,6 +115,16 @@ func (l *ledger) getHeight() (height uint64) {
 	return height
 }
 
+// getHeaderHeight returns the highest height of a verified header in any answer.
+func (l *ledger) getHeaderHeight() (height uint64) {
+	l.withLock(func() {
+		for answer := range l.Headers {
+			height = max(height, answer.Height)
+		}
+	})
+	return height
+}
+
 func (l *ledger) addIncident(kind record.IncidentKind, err error) {
 	incident := record.Incident{Kind: kind, Detail: err.Error(), IsHalt: errors.Is(err, errHeightNotReached)}
 	l.withLock(func() { l.Incidents = append(l.Incidents, incident) })
@@ -159,10 +169,14 @@ func (l *ledger) waitForStatus(ctx context.Context, expectation error, isExpecte
 // waitForHeight waits until the recorded history reaches expected.
 func (l *ledger) waitForHeight(ctx context.Context, expected uint64) error {
 	return l.waitUntil(ctx, func() error {
-		if height := l.getHeight(); height < expected {
+		switch height := l.getHeight(); {
+		case height >= expected:
+			return nil
+		case l.getHeaderHeight() >= expected:
+			return fmt.Errorf("the history ends at height %d, although the ledger has finalized height %d", height, expected)
+		default:
 			return fmt.Errorf("the history ends at height %d, %w %d", height, errHeightNotReached, expected)
 		}
-		return nil
 	})
 }
 
