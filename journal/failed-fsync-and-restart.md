@@ -5,4 +5,6 @@
   whose body a power loss would then remove.
 - **Fix.** A block never references a copy that an earlier process wrote. The body is written again.
 - **Test.** `TestBodyIsDurableAfterAFailedSyncAndARestart`.
+- **The signing state** had the same flaw, by reading: a restart could release the signature of a record that was only in the page cache. Opening the file now writes each valid slot again, unchanged,
+  before it syncs. `TestOpenWritesTheStateAgainUnchanged` shows that write, but simulates no failed `fsync`.
 - **Cost.** The bodies of the first block after a restart may be stored twice.

@@ -113,6 +113,10 @@ func (f *stateFile) loadLatestRecord() error {
 		if header.Version == 0 || header.Version > formatVersion {
 			return fmt.Errorf("format version is %d, expected 1 to %d", header.Version, formatVersion)
 		}
+		// After a failed fsync the slot may be only in the page cache, and a later fsync skips it unless it is written again.
+		if _, err := f.handle.WriteAt(slot, int64(index*slotBytes)); err != nil {
+			return err
+		}
 		if f.id == (protocol.Hash{}) || header.Position.IsAfter(f.latest.position) {
 			f.id = header.StateID
 			messageEnd := min(messageStart+int(header.MessageLength), checksumStart)

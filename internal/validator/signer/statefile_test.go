@@ -1,0 +1,32 @@
+package signer
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOpenWritesTheStateAgainUnchanged(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "signing-state")
+	file, err := openStateFile(path)
+	require.NoError(t, err)
+	require.NoError(t, file.writeRecord(record{position: Position{Height: 1}}))
+	require.NoError(t, file.handle.Close())
+	expected, err := os.ReadFile(path)
+	require.NoError(t, err)
+	oldTime := time.Unix(1, 0)
+	require.NoError(t, os.Chtimes(path, oldTime, oldTime))
+
+	file, err = openStateFile(path)
+	require.NoError(t, err)
+	require.NoError(t, file.handle.Close())
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.True(t, info.ModTime().After(oldTime))
+	actual, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
