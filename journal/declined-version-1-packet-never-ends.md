@@ -20,6 +20,6 @@ proposers leave it out, so that released blocks stay valid.
 **Cost.** The other packets of that batch wait too, until their own timeouts. Relayers upload it in every round.
 
 **Left.** A packet that version 2 has already declined still waits for its timeout.
-`TestVersion1PacketThatVersion2DeclinedWithAFarTimeoutEnds` shows that, and is expected to fail.
+`TestKnownBugDeclinedVersion1PacketWithAFarTimeoutEnds` shows that, and is expected to fail.
 
 **Test.** `TestVersion1PacketWithAFarTimeoutWaitsInsteadOfBeingDeclined`.

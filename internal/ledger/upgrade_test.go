@@ -158,17 +158,3 @@ func TestVersion1PacketWithAFarTimeoutWaitsInsteadOfBeingDeclined(t *testing.T) 
 		}
 	}
 }
-
-// This test is expected to fail, and then skips.
-func TestVersion1PacketThatVersion2DeclinedWithAFarTimeoutEnds(t *testing.T) {
-	f := newVersion1Fixture(t)
-	far := f.sendBatch(0, math.MaxUint64)
-	f.Upgrade()
-	setPaused(f.Osprey, voucherDenom, true)
-	f.Osprey.CommitRelays(f.fetchDelivery(far))
-	setPaused(f.Osprey, voucherDenom, false)
-	f.Upgrade()
-	f.RelayUntilIdle()
-	require.NotZero(t, f.Kestrel.State().Channels().LiveCounts(), "the known issue is fixed; require zero here")
-	t.Skip("known issue: a packet that is already declined waits for its timeout_height, however far that is")
-}

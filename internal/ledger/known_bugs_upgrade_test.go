@@ -1,0 +1,35 @@
+//go:build knownbugs
+
+package ledger_test
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func TestKnownBugDeclinedVersion1PacketWithAFarTimeoutEnds(t *testing.T) {
+	f := newVersion1Fixture(t)
+	far := f.sendBatch(0, math.MaxUint64)
+	f.Upgrade()
+	setPaused(f.Osprey, voucherDenom, true)
+	f.Osprey.CommitRelays(f.fetchDelivery(far))
+	setPaused(f.Osprey, voucherDenom, false)
+	f.Upgrade()
+	f.RelayUntilIdle()
+	require.Zero(t, f.Kestrel.State().Channels().LiveCounts(), "BUG: the packet is neither credited nor refunded")
+}
+
+func TestKnownBugQuotaReturnsOneWindowAfterItsUseDespiteAnUpgrade(t *testing.T) {
+	f := newFixtureAt(t, protocol.Version2)
+	setFlowLimit(f.Kestrel, nativeDenom, transferFlow, 0)
+	f.sendBatch(0, 1000)
+	f.Kestrel.CommitEmptyBlocks(kestrelWindowBlocks * 2 / 3)
+	f.Kestrel.Upgrade()
+	f.Kestrel.CommitEmptyBlocks(kestrelWindowBlocks * 2 / 3)
+	remaining := f.Kestrel.State().DescribeDenoms()[0].RemainingOutflow
+	require.Equal(t, protocol.NewAmount(transferFlow), *remaining, "BUG: the quota is still in use after its window")
+}
