@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -164,8 +165,14 @@ func (a *application) startDevnet(command *cobra.Command, directory string, opti
 	if err := a.upgradeDevnetFiles(ctx, network, options.gatewayCount); err != nil {
 		return err
 	}
+	wasRunning := slices.ContainsFunc(network.Processes, (*devnet.Process).IsRunning)
 	if err := a.startProcesses(ctx, network); err != nil {
 		return err
+	}
+	if wasRunning {
+		if err := network.RestartIfOutdated(ctx); err != nil {
+			return err
+		}
 	}
 	if err := network.UpgradeProtocol(ctx); err != nil {
 		return err

@@ -61,6 +61,33 @@ func (d *Devnet) UpgradeFiles() error {
 	return os.WriteFile(d.resolvePath(upgradeMarkerName), nil, 0o600)
 }
 
+// RestartIfOutdated restarts a running devnet unless both ledgers have the latest protocol version. Its processes may
+// be of a release that stops at the activation.
+func (d *Devnet) RestartIfOutdated(ctx context.Context) error {
+	sdk, err := client.Open(d.NetworkPath())
+	if err != nil {
+		return err
+	}
+	defer sdk.Close()
+	for _, ledger := range sdk.Ledgers() {
+		var version protocol.Version
+		queryVersion := func(ctx context.Context, ledger *client.Ledger) (isDone bool, err error) {
+			version, err = ledger.GetProtocolVersion(ctx)
+			return err == nil, err
+		}
+		if err := repeatUntilDone(ctx, ledger, queryVersion); err != nil {
+			return err
+		}
+		if version != protocol.LatestVersion {
+			if err := d.Down(); err != nil {
+				return err
+			}
+			return d.Up(ctx)
+		}
+	}
+	return nil
+}
+
 // UpgradeProtocol activates the latest protocol version on each ledger of a running devnet, by governance
 // with the validators' keys. If a relayer runs on this machine, it then waits until both ledgers accept
 // transfers.
