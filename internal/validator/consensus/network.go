@@ -62,8 +62,9 @@ func newNetwork(options NetworkOptions, chain *Chain, reactor p2p.Reactor) *netw
 	config := cmtconfig.DefaultP2PConfig()
 	config.AllowDuplicateIP = true
 	config.MaxNumInboundPeers = maxInboundConnections
-	config.SendRate = 1 << 30
-	config.RecvRate = 1 << 30
+	// Zero disables the rate limiter. It reads the wall clock, and after a step back blocks until that has caught up.
+	config.SendRate = 0
+	config.RecvRate = 0
 	config.MaxPacketMsgPayloadSize = int(types.BlockPartSizeBytes) + 4096
 	config.FlushThrottleTimeout = 2 * time.Millisecond
 	connectionConfig := p2p.MConnConfig(config)

@@ -100,11 +100,16 @@ func (p *pacer) beginHeight(height int64, validators *types.ValidatorSet) {
 	if previous != nil && previous.slot.After(now) && previous.slot.Sub(now) <= earlyProposalTolerance {
 		now = previous.slot
 	}
+	slot := p.schedule.GetNextSlotTime(now)
+	// A clock that has stepped back to before the genesis has no slots.
+	if height > 1 && now.Before(p.schedule.GenesisTime) {
+		slot = now.Add(p.schedule.BlockInterval)
+	}
 	p.current.Store(&pacedHeight{
 		height:          height,
 		isFirst:         previous == nil,
 		begunAt:         time.Now(),
-		slot:            p.schedule.GetNextSlotTime(now),
+		slot:            slot,
 		validators:      validators.Copy(),
 		getProposalTime: sync.OnceValue(p.estimateProposalTime),
 	})

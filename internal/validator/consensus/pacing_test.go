@@ -192,3 +192,16 @@ func TestProposeTimeoutPausesWhileTheAnnouncedBlockExecutes(t *testing.T) {
 		require.Equal(t, executionTime+2*minProposeTimeout, f.waitForTimeout(requested))
 	})
 }
+
+func TestClockThatStepsBeforeGenesisKeepsTheBlockInterval(t *testing.T) {
+	runPacingTest(t, func(t *testing.T, f *pacingFixture) {
+		f.clock.ApplySamples([]ledgerclock.Sample{{Offset: -time.Hour, VotingPower: 1}})
+		for height := int64(2); height < 5; height++ {
+			startTime := time.Now()
+			f.beginHeight(height, f.validators)
+			f.waitForTimeout(timeout{Height: height, Step: cstypes.RoundStepNewHeight})
+			f.waitForSlot(t.Context(), Proposal{Height: uint64(height), Time: f.schedule.GenesisTime})
+			require.Equal(t, f.schedule.BlockInterval, time.Since(startTime))
+		}
+	})
+}
