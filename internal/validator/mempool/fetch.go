@@ -23,6 +23,8 @@ const (
 	// transitTimeout is how long a bundle may be in transit, from the validator that sealed it or from a peer that was
 	// asked for it, before it is requested from another.
 	transitTimeout = 200 * time.Millisecond
+	// fullBacklogDelay postpones fetches while the verifier is behind on some peer's bundles.
+	fullBacklogDelay = 500 * time.Millisecond
 	// minSilenceDuration is far above the time between two announcements under load.
 	minSilenceDuration = 4 * maxFlushInterval
 )
@@ -46,10 +48,13 @@ func (o *origin) recordAnnouncement(now time.Time) (fetchTime time.Time) {
 func (p *Pool) planFetches(now time.Time) map[*origin][]byte {
 	p.lockAtTip()
 	defer p.mutex.Unlock()
-	// A bundle that waits for the verifier is unread, not lost. Fetching a copy would deepen the overload.
-	if slices.ContainsFunc(p.origins[1:], (*origin).isBacklogFull) {
+	// A bundle that waits for the verifier is unread, not lost. Fetching a copy would deepen the overload. But a
+	// third of the peers may be Byzantine and keep their backlogs full, so these can only delay a fetch.
+	if fullCount := p.countFullBacklogs(); fullCount > len(p.origins[1:])/3 {
 		p.requestExchange()
 		return nil
+	} else if fullCount > 0 {
+		now = now.Add(-fullBacklogDelay)
 	}
 	requests := make(map[*origin][]byte)
 	// The random order keeps a peer that never answers from being the first to be asked each time.
@@ -59,7 +64,9 @@ func (p *Pool) planFetches(now time.Time) map[*origin][]byte {
 		if source.isFetching || source.inventory.height != p.reservations.state.Height() || !p.hasQuota(source) {
 			continue
 		}
-		if request := p.takeMissingDigests(&source.inventory, now); len(request) > 0 {
+		if source.isBacklogFull() {
+			p.requestExchange()
+		} else if request := p.takeMissingDigests(&source.inventory, now); len(request) > 0 {
 			source.isFetching = true
 			requests[source] = request
 		} else if len(source.inventory.unchecked) > 0 {
@@ -67,6 +74,16 @@ func (p *Pool) planFetches(now time.Time) map[*origin][]byte {
 		}
 	}
 	return requests
+}
+
+// countFullBacklogs requires p.mutex.
+func (p *Pool) countFullBacklogs() (peerCount int) {
+	for _, source := range p.origins[1:] {
+		if source.isBacklogFull() {
+			peerCount++
+		}
+	}
+	return peerCount
 }
 
 // takeMissingDigests removes from announced.unchecked the known bundles, and those of the request that it returns. It

@@ -169,6 +169,24 @@ func TestFetchWaitsUntilTheBundleCanBePooled(t *testing.T) {
 	}
 }
 
+func TestFullBacklogOfOnePeerDoesNotStopFetchesFromOthers(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	pool := c.pools[0]
+	for index := range byte(3) {
+		c.announceBundles(pool, peer.ID{1 + index}, newReference(1, 100))
+	}
+	later := time.Now().Add(time.Hour)
+	flooder := pool.getOrigin(peer.ID{1})
+	flooder.unverifiedWeight = maxUnverifiedWeight
+	pool.getOrigin(peer.ID{2}).unverifiedWeight = maxUnverifiedWeight
+	require.Empty(t, pool.planFetches(later), "two of three backlogs are full")
+
+	pool.getOrigin(peer.ID{2}).unverifiedWeight = 0
+	requests := pool.planFetches(later)
+	require.Len(t, requests, 1)
+	require.Nil(t, requests[flooder])
+}
+
 func TestBundleThatTheCurrentStateRefusedIsNotFetched(t *testing.T) {
 	c := newCluster(t, 1, 0)
 	pool := c.pools[0]
