@@ -5,25 +5,11 @@ import (
 	"strings"
 	"unicode"
 
-	"github.com/rs/cors"
-
+	"github.com/proofrelay/proofrelay/internal/editdistance"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// preflightCacheSeconds is the longest time that Chromium accepts.
-const preflightCacheSeconds = 7200
-
 var defaultPortSuffixes = map[string]string{"http": ":80", "https": ":443"}
-
-// newCORSPolicy allows every origin if origins is empty. The API uses no credentials, so that exposes nothing.
-func newCORSPolicy(origins []string) *cors.Cors {
-	return cors.New(cors.Options{
-		AllowedOrigins: origins,
-		AllowedHeaders: []string{"*"},
-		ExposedHeaders: []string{"Retry-After", "Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin"},
-		MaxAge:         preflightCacheSeconds,
-	})
-}
 
 // normalizeOrigins returns each of texts as a browser sends it in the Origin header, which is compared as a string.
 func normalizeOrigins(texts []string) (origins []string, _ error) {
@@ -31,7 +17,7 @@ func normalizeOrigins(texts []string) (origins []string, _ error) {
 		origin, isValid := normalizeOrigin(strings.ToLower(strings.TrimSpace(text)))
 		if !isValid {
 			return nil, protocol.Rejectf(protocol.CodeInvalidField, "cors-origin", text,
-				"expected a scheme and an ASCII host without a path, such as https://wallet.example or https://*.example")
+				"expected a page's scheme and an ASCII host without a path, such as https://wallet.example or https://*.example")
 		}
 		origins = append(origins, origin)
 	}
@@ -47,7 +33,24 @@ func normalizeOrigin(text string) (origin string, isValid bool) {
 	if err != nil || parsed.Hostname() == "" || strings.HasSuffix(parsed.Host, ":") || strings.Count(text, "*") > 1 {
 		return "", false
 	}
+	if !isPageScheme(parsed.Scheme) {
+		return "", false
+	}
 	origin = parsed.Scheme + "://" + parsed.Host
 	isASCII := !strings.ContainsFunc(text, func(character rune) bool { return character > unicode.MaxASCII })
 	return strings.TrimSuffix(origin, defaultPortSuffixes[parsed.Scheme]), isASCII && origin == strings.TrimSuffix(text, "/")
+}
+
+// isPageScheme refuses only a mistyped HTTP scheme and those of WebSockets, because an application's web view may
+// define any other.
+func isPageScheme(scheme string) bool {
+	if _, isHTTP := defaultPortSuffixes[scheme]; isHTTP {
+		return true
+	}
+	for httpScheme := range defaultPortSuffixes {
+		if editdistance.IsOneEditApart([]rune(scheme), []rune(httpScheme)) {
+			return false
+		}
+	}
+	return scheme != "ws" && scheme != "wss"
 }

@@ -15,6 +15,7 @@ func TestOriginIsNormalizedOrRefused(t *testing.T) {
 		"http://[::1]:80":            "http://[::1]",
 		"https://*.example":          "https://*.example",
 		"capacitor://localhost":      "capacitor://localhost",
+		"app://wallet":               "app://wallet",
 		"*":                          "*",
 	} {
 		origins, err := normalizeOrigins([]string{text, " " + text})
@@ -24,6 +25,7 @@ func TestOriginIsNormalizedOrRefused(t *testing.T) {
 	for _, text := range []string{
 		"", "wallet.example", "localhost:3000", "//wallet.example", "https://wallet.example/pay", "https://wallet.example?a",
 		"https://user@wallet.example", "https://a.example https://b.example", "https://bücher.example", "https://*.*.example",
+		"htps://wallet.example", "htttp://wallet.example", "httos://wallet.example", "htpts://wallet.example", "wss://wallet.example",
 	} {
 		_, err := normalizeOrigins([]string{text})
 		require.ErrorContains(t, err, "cors-origin", text)

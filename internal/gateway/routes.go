@@ -70,7 +70,7 @@ func (r *routes) buildHandlers(walletServer, relayServer *apiserver.Server, limi
 	}
 	gatewayService := service.NewGateway(r.ledgers, walletServer, limiter, r.options.Registry)
 	r.startTask(gatewayService.Run)
-	origins := newCORSPolicy(r.options.CORSOrigins)
+	origins := apiserver.NewCORSPolicy(r.options.CORSOrigins)
 
 	// handlers knows what each path does, and a router which paths a listener has, and their memory budgets.
 	handlers := http.NewServeMux()

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/proofrelay/proofrelay/internal/editdistance"
 )
 
 const (
@@ -110,26 +112,13 @@ func (l *layout) findSimilarColumn(name string) int {
 			return false
 		}
 		letters := extractLetters(column)
-		return letters == name || (isMissing && (strings.Contains(letters, name) || isOneEditApart([]rune(letters), []rune(name))))
+		return letters == name || (isMissing && (strings.Contains(letters, name) || editdistance.IsOneEditApart([]rune(letters), []rune(name))))
 	})
 }
 
 // extractLetters also removes accents, and maps full-width letters to ordinary ones.
 func extractLetters(text string) string {
 	return nonLetterPattern.ReplaceAllString(norm.NFKD.String(text), "")
-}
-
-// isOneEditApart reports whether at most one insertion, deletion, substitution or transposition makes left right.
-func isOneEditApart(left, right []rune) bool {
-	for len(left) > 0 && len(right) > 0 && left[0] == right[0] {
-		left = left[1:]
-		right = right[1:]
-	}
-	for len(left) > 0 && len(right) > 0 && left[len(left)-1] == right[len(right)-1] {
-		left = left[:len(left)-1]
-		right = right[:len(right)-1]
-	}
-	return max(len(left), len(right)) <= 1 || (len(left) == 2 && slices.Equal(right, []rune{left[1], left[0]}))
 }
 
 // checkHeader refuses a record among titleLines, which would be lost silently. Sorting a whole sheet moves

@@ -72,7 +72,7 @@ func NewServer(options Options) (*Server, error) {
 	routes := apiserver.LedgerRoutes{
 		Ledger: service, Relay: options.NewRelayHandler(service), CheckReady: service.checkReady, CheckHealth: options.Tip.CheckHealth,
 	}
-	return &Server{Handler: server.NewLedgerRouter(routes), server: server}, nil
+	return &Server{Handler: server.AllowAllOrigins(server.NewLedgerRouter(routes)), server: server}, nil
 }
 
 // Serve answers requests on listener until ctx ends. It then closes listener and all connections, and returns nil.

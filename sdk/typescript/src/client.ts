@@ -21,8 +21,8 @@ const DEFAULT_TIMEOUT_MS = 600_000;
 
 export interface ClientOptions {
   /**
-   * Whether the validators of the network file take part in quorums. They do not serve other origins, so the default
-   * is false in a browser and true elsewhere.
+   * Whether the validators of the network file take part in quorums. The default is true, except in a browser with
+   * at least two gateway operators. With false, a single operator is trusted about the current validator set.
    */
   useValidators?: boolean;
   /** Replaces the global fetch, for example to add a proxy or a certificate authority. */
@@ -75,11 +75,12 @@ export class Client {
   readonly #network: Network;
   readonly #ledgers: Ledger[];
 
-  constructor(network: Network, { useValidators = !("location" in globalThis), fetch, WebSocket }: ClientOptions = {}) {
+  constructor(network: Network, { useValidators, fetch, WebSocket }: ClientOptions = {}) {
     const transports = { fetch: fetch ?? globalThis.fetch, WebSocket: WebSocket ?? (fetch ? undefined : globalThis.WebSocket) };
     const operators = parseGatewayOperators(network.gateways);
     const gateways = operators.flatMap((urls, index) => urls.map((url) => new Endpoint(url, { isOperator: true, index }, transports)));
     if (gateways.length === 0) throw new RejectionError("invalid_field", "the network file lists no gateways");
+    useValidators ??= operators.length < 2 || !("location" in globalThis);
     this.#network = network;
     this.#ledgers = network.ledgers.map((config) => {
       const urls = parseUrls("endpoints", useValidators ? config.endpoints : []);

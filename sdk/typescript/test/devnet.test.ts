@@ -234,7 +234,7 @@ await test("the installed package on a devnet", { timeout: 900_000 }, async (con
     await assert.rejects(client.wait({ ledgerId: "kestrel", id: "0".repeat(64) }, { signal: AbortSignal.timeout(100) }), { name: "TimeoutError" });
   });
 
-  await context.test("a set change is followed, and its retired keys prove nothing", async () => {
+  await context.test("a set change is followed, and its retired keys prove nothing", async (forgeryContext) => {
     const [kestrel] = network.ledgers;
     const retired = [1, 2, 3].map((index) => readKey(`kestrel/validator/${index}/validator`));
     const removals = retired.map(({ publicKey }) => `--remove ${hex.encode(publicKey)}`).join(" ");
@@ -274,6 +274,27 @@ await test("the installed package on a devnet", { timeout: 900_000 }, async (con
     const first = await callGateway("kestrel/proofrelay.v1.LedgerService/GetHeader", { height: "1" });
     const premature = createForger(await forgeNonInclusion(kestrel, paid.id, paid.validUntilHeight, retired), first.header as string);
     await assert.rejects(createLoneClient(premature).getStatus(paid), /header 1 is below/);
+
+    await forgeryContext.test("a page with one gateway asks validators", async (browserContext) => {
+      const forgedAnswers = { GetTips: { tips: [{ ledgerId: "kestrel", header: balances.header }] }, GetHeader: balances, GetBalances: balances };
+      const result = await runInBrowser(browserContext, {
+        "/client.js": readFile("node_modules/@proofrelay/client/dist/bundle.js").toString(),
+        "/main.js": `
+          import { Client, parseNetwork } from "/client.js";
+          const network = parseNetwork(${JSON.stringify(networkText)});
+          const forgedAnswers = ${JSON.stringify(forgedAnswers)};
+          const forgeAnswer = async (url, options) => {
+            const answer = url.startsWith(network.gateways[0] + "/") && forgedAnswers[url.split("/").pop()];
+            return answer ? Response.json(answer) : fetch(url, options);
+          };
+          const hasBalance = async (options) => {
+            const client = new Client({ ...network, gateways: network.gateways.slice(0, 1) }, { fetch: forgeAnswer, ...options });
+            return (await client.getBalances("${aliceAddress}")).amounts.has("uusd");
+          };
+          export default { byDefault: await hasBalance({}), withoutValidators: await hasBalance({ useValidators: false }) };`,
+      });
+      if (result !== undefined) assert.deepEqual(result, { byDefault: true, withoutValidators: false });
+    });
   });
 
   await context.test("a wait resumes when the process of its gateway is killed", async () => {
