@@ -90,6 +90,16 @@ func (p *Payer) checkForeignRounds(window *client.SigningWindow) error {
 		client.ErrUnavailable, p.options.Ledger.ID(), rounds.ValidUntilHeight)
 }
 
+// checkUnannouncedRounds fails if sequence is nil and an earlier Payer may have signed in window. Without
+// announcements, nothing shows whether the store, which may be an old copy, lacks such a transaction.
+func (p *Payer) checkUnannouncedRounds(window *client.SigningWindow, sequence *protocol.AccountSequence) error {
+	if sequence != nil || p.options.SkipHistory || p.firstWindowEnd <= window.StartHeight {
+		return nil
+	}
+	return fmt.Errorf("%w: signing on %s starts at height %d, because before protocol version 3 an earlier run's payments may be pending",
+		client.ErrUnavailable, p.options.Ledger.ID(), p.firstWindowEnd)
+}
+
 // requiresAnnouncements reports whether the ledger has account sequences for a single key.
 func (p *Payer) requiresAnnouncements(ctx context.Context) (bool, error) {
 	version, err := p.options.Ledger.GetProtocolVersion(ctx)

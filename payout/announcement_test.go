@@ -157,6 +157,7 @@ func TestReservedMemoAndShortWindowAreRefused(t *testing.T) {
 func TestVersion2LedgerFindsAPooledPaymentWithoutAnnouncements(t *testing.T) {
 	network := startNetwork(t, func(options *devnet.Options) { options.GenesisVersion = protocol.Version2 })
 	p := newPayoutTest(t, network, network.Kestrel)
+	p.Window.Validity = 4 * shortValidity
 	p.withdrawals[0].Memo = "004217"
 	pooled, pending := p.signRound()
 	require.Nil(t, pending)
@@ -174,4 +175,31 @@ func TestVersion2LedgerFindsAPooledPaymentWithoutAnnouncements(t *testing.T) {
 	p.AllowRepeats = true
 	p.runToState(StatePaid)
 	p.requirePaymentCount(2)
+}
+
+func TestVersion2LedgerDoesNotRepeatAWithheldPaymentOfAChangedRow(t *testing.T) {
+	network := startNetwork(t, func(options *devnet.Options) { options.GenesisVersion = protocol.Version2 })
+	for name, isRestored := range map[string]bool{"lost store": false, "restored store": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newPayoutTest(t, network, network.Kestrel)
+			p.Window.Validity = 2 * shortValidity
+			p.runToState(StatePaid)
+			backup, err := os.ReadFile(p.storePath)
+			require.NoError(t, err)
+			if !isRestored {
+				backup = nil
+			}
+			p.waitForNextWindow()
+			p.withdrawals = append(p.withdrawals, p.withdrawals[0])
+			p.withdrawals[0].ID = "2"
+			withheld := p.signWithoutSubmitting()
+			require.NoError(t, os.WriteFile(p.storePath, backup, 0o600))
+
+			p.withdrawals[0].Memo = "changed"
+			p.runToState(StatePaid)
+			require.False(t, p.executeTransaction(withheld), "the withheld payment executed after its replacement")
+			p.requirePaymentCount(2)
+		})
+	}
 }

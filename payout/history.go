@@ -48,6 +48,9 @@ func (p *Payer) readHistory(ctx context.Context, minHeight uint64) error {
 	if err != nil {
 		return err
 	}
+	if p.firstWindowEnd == 0 {
+		p.firstWindowEnd = p.options.Ledger.ComputeWindowEnd(tip.Height()+1, p.options.Window)
+	}
 	stored, err := metadataTable.Read(p.options.Store, metadataKey)
 	if err != nil {
 		return err

@@ -132,7 +132,7 @@ func (p *payoutTest) requirePaymentCount(expectedCount uint64) {
 
 func TestDelayedTransactionOfALostStorePaysOnce(t *testing.T) {
 	t.Parallel()
-	t.Run("version 2 repeats its bytes", func(t *testing.T) { testDelayedTransaction(t, protocol.Version2, client.DefaultValidity) })
+	t.Run("version 2 waits for the next window", func(t *testing.T) { testDelayedTransaction(t, protocol.Version2, 4*shortValidity) })
 	t.Run("version 3 waits for its expiry", func(t *testing.T) { testDelayedTransaction(t, protocol.Version3, 4*shortValidity) })
 }
 

@@ -81,6 +81,8 @@ type Payer struct {
 	mutex sync.Mutex
 	// lastPaymentHeight is the highest height of a payment that this Payer has added to paymentsTable.
 	lastPaymentHeight uint64
+	// firstWindowEnd is the last height of the signing window in which this Payer first read the tip, or 0 before.
+	firstWindowEnd uint64
 }
 
 // Open makes the result the only Payer of options.Store.

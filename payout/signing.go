@@ -82,7 +82,7 @@ func (p *Payer) prepareSigning(
 	}
 	err = p.reconcileWithHistory(ctx, unsigned, window.StartHeight)
 	if err == nil && len(selectEntries(unsigned, StateUnsigned)) > 0 {
-		err = cmp.Or(p.checkForeignRounds(window), p.markForeseeableDeclines(ctx, unsigned),
+		err = cmp.Or(p.checkForeignRounds(window), p.checkUnannouncedRounds(window, sequence), p.markForeseeableDeclines(ctx, unsigned),
 			p.markInvalidEntries(ctx, selectEntries(unsigned, StateUnsigned)), p.markUnfunded(ctx, unsigned, signedCount))
 	}
 	return window, sequence, err
