@@ -56,6 +56,16 @@ They never kept the promise: 24 of 40 `Submit` calls executed inverted after one
 The wrong guess was that one more rule would close the last case. A proposer is free to order a block, and nothing signed records a request.
 Account sequences are signed and checked by every block, so they replace all of the above.
 
+## A withdrawn promise
+
+Release 0.2.0 promised that one sender's transactions in one request keep their order. That promise is withdrawn, not fixed.
+`TestKnownBugRequestExecutesOutOfOrder` shows the inversion, which a model's long promise check first found.
+
+No rule can keep an unsigned order. Take a validator that holds only `b`. Either the client sent `b` alone, or it sent `a b` and an endpoint
+rejected, delayed or dropped `a`. The signed bytes are equal in both cases, and the endpoint is not trusted to say which holds. The validator must execute `b`
+in the first case, so it does in the second. `a` then stays valid until it expires, and anyone who has it can submit it. Voters cannot refuse that block, for the same reason.
+Only bytes that the sender signs can relate the two, and that is an account sequence.
+
 ## Slow transfers during an upgrade from 0.2.0
 
 `upgrade.json` at 3,200/s had a maximum of 38.4 s once, and of 26.4 s in two later runs on a busy machine. The slowest were submitted within 0.3 s before an Osprey slot, missed that block,
