@@ -48,7 +48,7 @@ func TestNoDepositOrWithdrawalCostsItsOwnRoundTrip(t *testing.T) {
 		page.Deposits = append(page.Deposits, client.Deposit{Denom: "uusd", Amount: protocol.NewAmount(1), Memo: fmt.Sprint(index / 2)})
 		c.requests.WriteString(formatRequest(fmt.Sprint(index), receiverText, "uusd"))
 	}
-	require.NoError(t, db.Update(func(tx store.Transaction) error { return storePage(tx, page) }))
+	require.NoError(t, db.Update(func(tx store.Transaction) error { return storePage(tx, 0, page) }))
 	contents := c.runRoundsUntil(c.restartExchange(testExchange{db: db}), func(open map[string]*withdrawal) bool {
 		require.Less(t, writeCount.Swap(0), int64(paymentCount/2))
 		return len(open) == 0

@@ -35,7 +35,7 @@ func creditDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, 
 			return probeBlock(ctx, ledger, cursor.Height)
 		})
 		if err == nil {
-			_, err = storePages(db, ledger.FollowDeposits(ctx, address, cursor))
+			_, err = storePages(db, cursor.Height, ledger.FollowDeposits(ctx, address, cursor))
 		}
 		return err
 	}
@@ -48,7 +48,7 @@ func creditDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, 
 		if err != nil {
 			return err
 		}
-		hasStoredPage, err := storePages(db, ledger.FollowDeposits(ctx, address, cursor))
+		hasStoredPage, err := storePages(db, 0, ledger.FollowDeposits(ctx, address, cursor))
 		if hasStoredPage || !errors.Is(err, client.ErrHistoryPruned) {
 			return err
 		}
@@ -99,7 +99,8 @@ func findOldestHeight(ctx context.Context, ledger *client.Ledger) (uint64, error
 	return retainedHeight, nil
 }
 
-func storePages(db store.Store, pages iter.Seq2[client.DepositPage, error]) (hasStoredPage bool, err error) {
+// storePages takes the pages that follow a stored cursor at cursorHeight, which is 0 for a new database.
+func storePages(db store.Store, cursorHeight uint64, pages iter.Seq2[client.DepositPage, error]) (hasStoredPage bool, err error) {
 	var storeTime time.Time
 	for page, err := range pages {
 		if err != nil {
@@ -110,9 +111,10 @@ func storePages(db store.Store, pages iter.Seq2[client.DepositPage, error]) (has
 		} else if time.Since(storeTime) < idleCursorInterval {
 			continue
 		}
-		if err := db.Update(func(tx store.Transaction) error { return storePage(tx, page) }); err != nil {
+		if err := db.Update(func(tx store.Transaction) error { return storePage(tx, cursorHeight, page) }); err != nil {
 			return hasStoredPage, err
 		}
+		cursorHeight = page.Cursor.Height
 		storeTime = time.Now()
 		hasStoredPage = true
 	}
@@ -120,11 +122,14 @@ func storePages(db store.Store, pages iter.Seq2[client.DepositPage, error]) (has
 }
 
 // storePage compares page with the stored cursor, and not with the one that this process last wrote, because
-// another process may have credited the page.
-func storePage(tx store.Transaction, page client.DepositPage) error {
+// another process may have credited the page. The blocks from minHeight to the one before page have no deposits.
+func storePage(tx store.Transaction, minHeight uint64, page client.DepositPage) error {
 	cursor, err := cursors.Get(tx, depositCursorKey)
 	if err != nil || page.Height < cursor.Height {
 		return err
+	}
+	if cursor.Height < minHeight {
+		return fmt.Errorf("%w: its deposit cursor has height %d, expected at least %d", store.ErrRolledBack, cursor.Height, minHeight)
 	}
 	if cursor == (client.Cursor{}) && page.Height > 1 {
 		slog.Warn("earlier blocks are pruned, so any deposits in them are not credited", "first_height", page.Height)

@@ -112,7 +112,7 @@ func TestProcessesBehindAConnectionPoolCreditEachDepositOnce(t *testing.T) {
 	var group errgroup.Group
 	for _, db := range databases {
 		group.Go(func() error {
-			_, err := storePages(db, pages)
+			_, err := storePages(db, 0, pages)
 			return err
 		})
 	}
@@ -120,4 +120,33 @@ func TestProcessesBehindAConnectionPoolCreditEachDepositOnce(t *testing.T) {
 	contents, err := buildReport[*withdrawal](databases[0])
 	require.NoError(t, err)
 	require.Equal(t, protocol.NewAmount(5000*pageCount), contents.Credits["uusd customer 7"])
+}
+
+func TestCursorOfAnOlderCopyDoesNotSkipDeposits(t *testing.T) {
+	for _, copyCursor := range []client.Cursor{{}, {Height: 4}} {
+		for _, failoverHeight := range []uint64{5, 6} {
+			db, err := openDatabase(filepath.Join(t.TempDir(), "exchange.db"))
+			require.NoError(t, err)
+			defer db.Close()
+			putCursor := func(cursor client.Cursor) {
+				require.NoError(t, db.Update(func(tx store.Transaction) error { return cursors.Put(tx, depositCursorKey, cursor) }))
+			}
+			putCursor(client.Cursor{Height: 5})
+			deposits := []client.Deposit{{Denom: "uusd", Amount: protocol.NewAmount(5000)}}
+			_, err = storePages(db, 5, func(yield func(client.DepositPage, error) bool) {
+				for height := uint64(5); height <= 6; height++ {
+					if height == failoverHeight {
+						putCursor(copyCursor)
+					}
+					if !yield(client.DepositPage{Height: height, Deposits: deposits, Cursor: client.Cursor{Height: height + 1}}, nil) {
+						return
+					}
+				}
+			})
+			require.ErrorIs(t, err, store.ErrRolledBack)
+			cursor, err := cursors.Read(db, depositCursorKey)
+			require.NoError(t, err)
+			require.Equal(t, copyCursor, cursor)
+		}
+	}
 }

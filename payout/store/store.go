@@ -3,10 +3,15 @@ package store
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 )
+
+// ErrRolledBack means that a Store lacks a write of this process, as after a failover to an asynchronous replica.
+// A restart continues from what the Store has.
+var ErrRolledBack = errors.New("the database was replaced by an older copy, so the program must restart")
 
 // Store is a transactional key-value database. A program may keep its own tables in it.
 type Store interface {
