@@ -15,10 +15,13 @@ import (
 	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
 )
 
+// ErrLocked means that another process has the file open.
+var ErrLocked = errors.New("locked by another process")
+
 // File is a Store in one bbolt file, which it locks until Close.
 type File struct{ database *bolt.DB }
 
-// OpenFile opens or creates the file at path.
+// OpenFile opens or creates the file at path. It reads the whole file, and refuses a damaged one.
 func OpenFile(path string) (*File, error) {
 	// bbolt does not sync the directory. A power loss could then remove the file.
 	if err := errors.Join(createFile(path), durablefile.SyncParent(path)); err != nil {
@@ -26,19 +29,19 @@ func OpenFile(path string) (*File, error) {
 	}
 	database, err := openDatabase(path)
 	if errors.Is(err, bolterrors.ErrTimeout) {
-		return nil, fmt.Errorf("%s is locked by another process", path)
+		return nil, fmt.Errorf("%s is %w", path, ErrLocked)
 	} else if err != nil {
 		return nil, fmt.Errorf("open %s: %w", path, err)
 	}
 	return &File{database}, nil
 }
 
-// openDatabase refuses a truncated file, whose free list a writable open would read.
+// openDatabase refuses a truncated or damaged file, whose free list a writable open would read.
 func openDatabase(path string) (*bolt.DB, error) {
 	if info, err := os.Stat(path); err == nil && info.Size() > 0 {
 		reader, err := boltfile.OpenReadOnly(path)
 		if err == nil {
-			err = reader.Close()
+			err = errors.Join(reader.View(verifyChecksum), reader.Close())
 		}
 		if err != nil {
 			return nil, err
@@ -69,16 +72,32 @@ func (f *File) Close() error { return f.database.Close() }
 
 // View implements Store.
 func (f *File) View(read func(Transaction) error) error {
-	return f.database.View(func(tx *bolt.Tx) error { return read(fileTransaction{tx}) })
+	return f.database.View(func(tx *bolt.Tx) error { return read(fileTransaction{tx, new(uint64)}) })
 }
 
 // Update implements Store.
 func (f *File) Update(update func(Transaction) error) error {
-	return f.database.Update(func(tx *bolt.Tx) error { return update(fileTransaction{tx}) })
+	return f.database.Update(func(tx *bolt.Tx) error {
+		checksum, isCurrent, err := readChecksum(tx, tx.ID()-1)
+		if err == nil && !isCurrent {
+			checksum, err = computeChecksum(tx)
+		}
+		if err == nil {
+			err = update(fileTransaction{tx, &checksum})
+		}
+		if err != nil {
+			return err
+		}
+		return writeChecksum(tx, checksum)
+	})
 }
 
 // fileTransaction keeps each table in the bucket of that name.
-type fileTransaction struct{ tx *bolt.Tx }
+type fileTransaction struct {
+	tx *bolt.Tx
+	// checksum equals the result of computeChecksum after each write.
+	checksum *uint64
+}
 
 func (f fileTransaction) Get(table string, keys []string, visit func(key string, value []byte) error) error {
 	bucket := f.tx.Bucket([]byte(table))
@@ -100,13 +119,24 @@ func (f fileTransaction) Put(table, key string, value []byte) error {
 	if err != nil {
 		return err
 	}
-	return bucket.Put([]byte(key), value)
+	previousHash := hashRecord(table, []byte(key), bucket.Get([]byte(key)))
+	if err := bucket.Put([]byte(key), value); err != nil {
+		return err
+	}
+	*f.checksum += hashRecord(table, []byte(key), value) - previousHash
+	return nil
 }
 
 func (f fileTransaction) Delete(table, key string) error {
-	if bucket := f.tx.Bucket([]byte(table)); bucket != nil {
-		return bucket.Delete([]byte(key))
+	bucket := f.tx.Bucket([]byte(table))
+	if bucket == nil {
+		return nil
 	}
+	previousHash := hashRecord(table, []byte(key), bucket.Get([]byte(key)))
+	if err := bucket.Delete([]byte(key)); err != nil {
+		return err
+	}
+	*f.checksum -= previousHash
 	return nil
 }
 
