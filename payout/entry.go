@@ -69,12 +69,15 @@ const (
 type Entry struct {
 	Withdrawal
 	State State `json:"state"`
-	// TransactionID names the only transaction that can pay the withdrawal. It is zero in StateUnsigned.
+	// TransactionID names the only transaction, besides OtherAttempts, that can pay the withdrawal. It is zero in StateUnsigned.
 	TransactionID protocol.Hash `json:"transaction_id,omitzero"`
 	// Transaction is set in StateSigned.
 	Transaction protocol.SignedTransaction `json:"transaction,omitempty"`
 	// AnnouncementID, unless it is zero, names the transaction that must execute before Transaction is submitted.
 	AnnouncementID protocol.Hash `json:"announcement_id,omitzero"`
+	// OtherAttempts has the imported transactions that may pay the withdrawal too. Each takes the place of
+	// TransactionID after a proof that the previous one never pays.
+	OtherAttempts []Attempt `json:"other_attempts,omitempty"`
 	// RefundedIDs lists the transfers that were executed and did not pay the withdrawal.
 	RefundedIDs []protocol.Hash `json:"refunded_ids,omitempty"`
 	// ExpiredCount counts the transactions that no block included.
@@ -116,10 +119,10 @@ func (e *Entry) applyStatus(status *client.Status, hasExpired bool, rejection er
 		e.setState(StatePaid, status.ID)
 	case client.StateRefunded:
 		// This is not final yet, because a block may have a replacement that the store lacks.
-		e.setState(StateUnsigned, protocol.Hash{})
+		e.selectNextAttempt()
 		e.RefundedIDs = append(e.RefundedIDs, status.ID)
 	case client.StateNotIncluded:
-		e.setState(StateUnsigned, protocol.Hash{})
+		e.selectNextAttempt()
 		e.ExpiredCount++
 	case client.StateSaved, client.StateUndetermined:
 		e.setState(StateSaved, status.ID)

@@ -123,9 +123,9 @@ func (p *Payer) storeStatuses(ctx context.Context, entries []*Entry, tipHeight u
 	}
 	var changed []*Entry
 	for index, entry := range entries {
-		previousState := entry.State
+		previousState, previousID := entry.State, entry.TransactionID
 		entry.applyStatus(statuses[index], tipHeight > references[index].ValidUntilHeight, rejections[entry.TransactionID])
-		if entry.State != previousState {
+		if entry.State != previousState || entry.TransactionID != previousID {
 			changed = append(changed, entry)
 		}
 	}

@@ -2,6 +2,7 @@ package payout
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -162,6 +163,9 @@ func putAttributedEntries(tx store.Transaction, entries []*Entry) error {
 		for _, id := range append([]protocol.Hash{entry.TransactionID}, entry.RefundedIDs...) {
 			ids[string(id[:])] = true
 		}
+		for _, attempt := range entry.OtherAttempts {
+			ids[string(attempt.TransactionID[:])] = true
+		}
 	}
 	if err := attributedTable.PutAll(tx, ids); err != nil {
 		return err
@@ -170,16 +174,31 @@ func putAttributedEntries(tx store.Transaction, entries []*Entry) error {
 }
 
 // Import adds the records of another program, all or none. payments are executed ones in the order of execution,
-// for the blocks below Options.FirstHeight. An entry that the store has keeps its state, so repeating is harmless.
+// for the blocks below Options.FirstHeight. Records of one ID are merged, so their order and repetition do not matter.
 func (p *Payer) Import(entries []Entry, payments []*Payment) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	entries = slices.Clone(entries)
 	return p.updateStore(0, func(tx store.Transaction) error {
 		keys := make([]string, len(entries))
 		for index := range entries {
 			keys[index] = p.options.NormalizeID(entries[index].ID)
 		}
 		storedEntries, err := entriesTable.GetAll(tx, keys)
+		if err != nil {
+			return err
+		}
+		transactionIDs := make([]string, len(entries))
+		for index, entry := range entries {
+			if entry.Transaction != nil {
+				if _, err := protocol.DecodeTransaction(entry.Transaction); err != nil {
+					return fmt.Errorf("transaction of id %q: %w", entry.ID, err)
+				}
+				entries[index].TransactionID = entry.Transaction.ID()
+			}
+			transactionIDs[index] = string(entries[index].TransactionID[:])
+		}
+		isKnown, err := attributedTable.GetAll(tx, transactionIDs)
 		if err != nil {
 			return err
 		}
@@ -190,18 +209,16 @@ func (p *Payer) Import(entries []Entry, payments []*Payment) error {
 			if stored.Failure != nil {
 				return stored.Failure
 			}
-			if entry.Transaction != nil {
-				if _, err := protocol.DecodeTransaction(entry.Transaction); err != nil {
-					return fmt.Errorf("transaction of id %q: %w", entry.ID, err)
-				}
-				entry.TransactionID = entry.Transaction.ID()
-			}
 			if entry.State != StateSigned {
 				entry.Transaction = nil
 			}
 			if stored.isEditable() {
-				added = append(added, &entry)
+				stored = &entry
+			} else {
+				stored.mergeRecord(&entry, isKnown[transactionIDs[index]])
 			}
+			storedEntries[entry.key], isKnown[transactionIDs[index]] = stored, true
+			added = append(added, stored)
 		}
 		if err := putAttributedEntries(tx, added); err != nil {
 			return err
