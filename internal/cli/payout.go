@@ -16,7 +16,6 @@ import (
 	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
 	"github.com/proofrelay/proofrelay/internal/payoutfile"
 	"github.com/proofrelay/proofrelay/payout"
-	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -147,11 +146,7 @@ func addPayoutHint(err error) error {
 // loadEarlierEntries returns the entries to report for a run that signed nothing, because a transaction of an earlier
 // run may still pay a row. It returns nil if no row ever had one.
 func loadEarlierEntries(payer *payout.Payer, withdrawals []payout.Withdrawal) ([]*payout.Entry, error) {
-	ids := make([]string, len(withdrawals))
-	for index, withdrawal := range withdrawals {
-		ids[index] = withdrawal.ID
-	}
-	entries, err := payer.GetEntries(ids)
+	entries, err := payer.GetEntries(payoutfile.ListIDs(withdrawals))
 	if err != nil || !slices.ContainsFunc(entries, func(entry *payout.Entry) bool { return entry != nil }) {
 		return nil, err
 	}
@@ -178,19 +173,11 @@ func (a *application) runPayout(ctx context.Context, path string, options *payou
 	if options.Key, err = options.key.loadKey(); err != nil {
 		return err
 	}
-	if err := options.resolveStorePath(); err != nil {
-		return fmt.Errorf("create the default store: %w; pass --store", err)
-	}
-	file, err := store.OpenFile(options.storePath)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	options.Store = file
-	payer, err := a.openPayer(path, withdrawals, options)
+	file, payer, err := a.openCheckedStore(ctx, path, withdrawals, options)
 	if err = addPayoutHint(err); payer == nil {
 		return err
 	}
+	defer file.Close()
 	progress := &payoutProgress{printer: &a.printer}
 	var entries []*payout.Entry
 	if err == nil {
@@ -211,6 +198,8 @@ func (a *application) runPayout(ctx context.Context, path string, options *payou
 		}
 		a.payment.markSubmitted()
 		progress.paidEarlierCount = countEntries(entries)[payout.StatePaid]
+	} else {
+		err = cmp.Or(err, payoutfile.ForgetRemovedIDs(file, path, withdrawals))
 	}
 	err = cmp.Or(err, checkPayoutOutcome(entries))
 	result := payoutReport{

@@ -10,7 +10,7 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// listedIDsTable maps the absolute path of a file to its IDs in the latest run.
+// listedIDsTable maps the absolute path of a file to its IDs in the latest run that was not refused, and in all later runs.
 const listedIDsTable store.Table[[]string] = "v1/listed_ids"
 
 // Listing is the contents of the file at Path.
@@ -23,7 +23,7 @@ type Listing struct {
 }
 
 // RecordListing stores the IDs of listing. A spreadsheet can rewrite an ID beyond recognition, such as a date to its
-// serial number. A new row must therefore differ from every signed one that has left the file since its last run.
+// serial number. A new row must therefore differ from every signed one that has left the file since ForgetRemovedIDs.
 func RecordListing(payer *payout.Payer, database store.Store, listing Listing) error {
 	path, err := filepath.Abs(listing.Path)
 	if err != nil {
@@ -33,11 +33,10 @@ func RecordListing(payer *payout.Payer, database store.Store, listing Listing) e
 	if err != nil {
 		return err
 	}
-	ids := make([]string, len(listing.Withdrawals))
+	ids := ListIDs(listing.Withdrawals)
 	isListed := make(map[string]bool, len(ids))
-	for index, withdrawal := range listing.Withdrawals {
-		ids[index] = NormalizeID(withdrawal.ID)
-		isListed[ids[index]] = true
+	for _, id := range ids {
+		isListed[id] = true
 	}
 	removedIDs := slices.DeleteFunc(append(previousIDs, listing.JournalIDs...), func(id string) bool { return isListed[NormalizeID(id)] })
 	if len(removedIDs) > 0 && !listing.AllowRepeats {
@@ -49,7 +48,27 @@ func RecordListing(payer *payout.Payer, database store.Store, listing Listing) e
 			return err
 		}
 	}
+	slices.Sort(removedIDs)
+	ids = append(ids, slices.Compact(removedIDs)...)
 	return database.Update(func(tx store.Transaction) error { return listedIDsTable.Put(tx, path, ids) })
+}
+
+// ForgetRemovedIDs makes withdrawals the only rows that the file at path has listed. Call it once a run has accepted them.
+func ForgetRemovedIDs(database store.Store, path string, withdrawals []payout.Withdrawal) error {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return err
+	}
+	return database.Update(func(tx store.Transaction) error { return listedIDsTable.Put(tx, path, ListIDs(withdrawals)) })
+}
+
+// ListIDs returns the normalized ID of each of withdrawals.
+func ListIDs(withdrawals []payout.Withdrawal) []string {
+	ids := make([]string, len(withdrawals))
+	for index, withdrawal := range withdrawals {
+		ids[index] = NormalizeID(withdrawal.ID)
+	}
+	return ids
 }
 
 // checkRenamedIDs takes the stored entry, or nil, of each of withdrawals and of each removed row.
