@@ -32,3 +32,14 @@ func TestReadDepositsEndsAtItsLastHeightOrAtAnOutage(t *testing.T) {
 	require.NotErrorIs(t, err, client.ErrHistoryPruned)
 	require.ErrorContains(t, err, n.kestrel.validators[3].address)
 }
+
+func TestHeaderOfAnUnreachableArchiveIsNotPruned(t *testing.T) {
+	n := startNetwork(t)
+	n.commitDeposits()
+	pruneHistory(n.kestrel.validators[:3], 2)
+	n.publishBlocks()
+	injectFault(n.kestrel.validators[3:], failWithCode(connect.CodeUnavailable))
+	_, err := n.kestrel.sdk.GetHeader(n.ctx, 1)
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	require.NotErrorIs(t, err, client.ErrHistoryPruned)
+}

@@ -196,7 +196,7 @@ func (w *SigningWindow) computeTimeoutHeight(ctx context.Context) (uint64, error
 	destination := w.ledger.counterparty
 	clientTime := destination.schedule.GenesisTime
 	if w.summary.ClientHeight > 0 {
-		header, err := destination.GetHeader(ctx, w.summary.ClientHeight)
+		header, err := destination.queryHeader(ctx, w.summary.ClientHeight)
 		if errors.Is(err, ErrHistoryPruned) {
 			return 0, fmt.Errorf("%w: signing transfers needs a relayer, because the light client on %s was at pruned height %d",
 				ErrUnavailable, w.ledger.ID(), w.summary.ClientHeight)

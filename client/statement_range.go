@@ -86,7 +86,7 @@ func (l *Ledger) findHeightByTime(ctx context.Context, instant time.Time, lastHe
 	// A pruned block is searched as if it were before instant, which matters only if it precedes the result.
 	prunedErrors := make(map[uint64]error)
 	height, err := statement.FindHeightByTime(instant, lastHeight, l.schedule.BlockInterval, func(height uint64) (time.Time, error) {
-		header, err := l.GetHeader(ctx, height+1)
+		header, err := l.queryHeader(ctx, height+1)
 		switch {
 		case errors.Is(err, ErrHistoryPruned):
 			prunedErrors[height] = err
@@ -97,7 +97,7 @@ func (l *Ledger) findHeightByTime(ctx context.Context, instant time.Time, lastHe
 			return header.Time(), nil
 		}
 	})
-	return height, cmp.Or(err, prunedErrors[height-1])
+	return height, cmp.Or(err, requireUnanimousPruning(prunedErrors[height-1]))
 }
 
 // skipPrunedBlocks moves an open start to the first height from which the gateways have every row. One operator, or
@@ -118,7 +118,7 @@ func (s *Statement) skipPrunedBlocks(ctx context.Context) error {
 	}
 	firstHeight, hasQuorum := l.selectEarliestHeight(claims)
 	if !hasQuorum || l.roster.OperatorCount == 1 {
-		_, err := l.GetHeader(ctx, s.FirstHeight)
+		_, err := l.queryHeader(ctx, s.FirstHeight)
 		if !errors.Is(err, ErrHistoryPruned) {
 			return err
 		}

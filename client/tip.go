@@ -33,8 +33,15 @@ func (l *Ledger) requestTip(ctx context.Context, endpoint *Endpoint) (latestAnsw
 	return newLatestAnswer[struct{}](ctx, l, endpoint, requestTime, response.GetHeader())
 }
 
-// GetHeader returns the verified header at height, which must be positive.
+// GetHeader returns the verified header at height, which must be positive. It fails with ErrHistoryPruned if every
+// endpoint has pruned it.
 func (l *Ledger) GetHeader(ctx context.Context, height uint64) (*lightclient.Header, error) {
+	header, err := l.queryHeader(ctx, height)
+	return header, requireUnanimousPruning(err)
+}
+
+// queryHeader is GetHeader with the majority rule of detectPruning, for a caller that can continue without the header.
+func (l *Ledger) queryHeader(ctx context.Context, height uint64) (*lightclient.Header, error) {
 	header, err := queryAny(ctx, l, defaultTiming, func(ctx context.Context, endpoint *Endpoint) (*lightclient.Header, error) {
 		return l.requestHeader(ctx, endpoint, height)
 	})

@@ -10,4 +10,5 @@
 
 **Test.** `TestShorterWindowWaitsForAPendingRoundOfALostStore`.
 
-A version 2 ledger has no announcements, so there the window still must not change.
+A version 2 ledger has no announcements, so there the window still must not change. Nothing on such a ledger shows a pending transaction, so the only safe
+rule is to wait for the longest validity, five minutes, after every start. `TestKnownBugShorterWindowPaysTwiceOnVersion2` shows the case.

@@ -16,3 +16,4 @@ For the exchange, see [exchange-database-accepts-other-ledger.md](exchange-datab
 
 **Not fixed.** A bare cursor of another network that is below the tip. That needs the network in the cursor's text, which is documented as `HEIGHT:INDEX`
 and as the key of a deposit, so a new form could make a program credit one twice.
+`TestKnownBugCursorOfAnotherLedgerSkipsDeposits` shows it.

@@ -84,7 +84,7 @@ func (r Range) selectStreams(ctx context.Context, network *client.Client) (strea
 func followStreams(ctx context.Context, network *client.Client, streams [2]*blockStream) (*Report, error) {
 	for index, ledger := range network.Ledgers() {
 		// FollowEvents would wait for an endpoint that is down, because it may retain the block.
-		if _, err := ledger.GetHeader(ctx, max(streams[index].Height, 1)); errors.Is(err, client.ErrHistoryPruned) {
+		if _, err := ledger.GetEncodedBlocks(ctx, nil, max(streams[index].Height, 1), 1); errors.Is(err, client.ErrHistoryPruned) {
 			return NewChecker(streams[0].Start, streams[1].Start).BuildReport(), err
 		}
 		next, stop := iter.Pull2(ledger.FollowEvents(ctx, streams[index].Height, ListEventKinds()...))
