@@ -156,14 +156,14 @@ func (p *Payer) markReusedIDs(ctx context.Context, tx store.Transaction, unsigne
 	if p.options.OnLongSearch != nil && len(payments) > longSearchHashCount/len(unsigned) {
 		p.options.OnLongSearch(len(unsigned), len(payments))
 	}
-	nonces := deriveNonces(unsigned)
+	nonces, nonceOwners := p.deriveNonces(unsigned)
 	owners := make([]*Entry, len(payments))
 	parallel.ForEach(len(payments), func(index int) {
 		if ctx.Err() != nil {
 			return
 		}
 		if ownerIndex := p.findNonce(payments[index], nonces, 0); ownerIndex >= 0 {
-			owners[index] = unsigned[ownerIndex]
+			owners[index] = nonceOwners[ownerIndex]
 		}
 	})
 	for index, owner := range owners {
@@ -180,10 +180,10 @@ func (p *Payer) markReusedIDs(ctx context.Context, tx store.Transaction, unsigne
 
 // newOwnerSearch returns a function that finds the one of candidates for whose ID a payment was signed, or nil.
 func (p *Payer) newOwnerSearch(candidates []*Entry) func(*Payment) *Entry {
-	nonces := deriveNonces(candidates)
+	nonces, nonceOwners := p.deriveNonces(candidates)
 	if p.options.IsMemoID {
 		return func(payment *Payment) *Entry {
-			if payment.HasUnknownNonce || p.hasNonce(payment, nonces[0]) {
+			if payment.HasUnknownNonce || slices.ContainsFunc(nonces, func(nonce protocol.Nonce) bool { return p.hasNonce(payment, nonce) }) {
 				return candidates[0]
 			}
 			return nil
@@ -197,6 +197,6 @@ func (p *Payer) newOwnerSearch(candidates []*Entry) func(*Payment) *Entry {
 			return nil
 		}
 		startIndex = index
-		return candidates[index]
+		return nonceOwners[index]
 	}
 }

@@ -7,12 +7,15 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-func deriveNonces(entries []*Entry) []protocol.Nonce {
-	nonces := make([]protocol.Nonce, len(entries))
-	for index, entry := range entries {
-		nonces[index] = client.DerivePaymentNonce(entry.key)
+// deriveNonces returns the nonces that a payment of one of entries may have, and the entry of each.
+func (p *Payer) deriveNonces(entries []*Entry) (nonces []protocol.Nonce, nonceOwners []*Entry) {
+	for _, entry := range entries {
+		for _, paymentID := range p.options.ListPaymentIDs(entry.ID) {
+			nonces = append(nonces, client.DerivePaymentNonce(paymentID))
+			nonceOwners = append(nonceOwners, entry)
+		}
 	}
-	return nonces
+	return nonces, nonceOwners
 }
 
 // findNonce returns the index of the one of nonces that payment was signed with, or -1. It begins at startIndex.

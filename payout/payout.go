@@ -21,6 +21,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/proofrelay/proofrelay/client"
@@ -48,13 +49,16 @@ type Options struct {
 	// Store belongs to one network, ledger and sender.
 	Store store.Store
 
-	// IsMemoID and NormalizeID must never change for a sender. Window may only with IsMemoID, from protocol version 3.
+	// IsMemoID, NormalizeID and ListPaymentIDs must never change for a sender. Window may only with IsMemoID, from protocol version 3.
 	Window client.WindowOptions
 	// IsMemoID declares that each withdrawal's memo is its ID. Payments in blocks are then found by their memo, so
 	// ErrUnattributedPayment occurs only for another program's payment that has the same memo too.
 	IsMemoID bool
 	// NormalizeID, if set, maps the spellings of an ID to one.
 	NormalizeID func(id string) string
+	// ListPaymentIDs, if set, returns at least one text from which the nonce of an ID may derive. Signing uses the
+	// first, and a search in blocks tries all. The default is the normalized ID.
+	ListPaymentIDs func(id string) []string
 
 	// RefuseSends makes a receiver on the paying ledger invalid.
 	RefuseSends bool
@@ -78,7 +82,9 @@ type Payer struct {
 	options Options
 	// token fences the writes of earlier Payers, for which a lock does not suffice behind a connection pool.
 	token string
-	mutex sync.Mutex
+	// revision is metadata.Revision after the latest write of this Payer.
+	revision atomic.Uint64
+	mutex    sync.Mutex
 	// lastPaymentHeight is the highest height of a payment that this Payer has added to paymentsTable.
 	lastPaymentHeight uint64
 	// firstWindowEnd is the last height of the signing window in which this Payer first read the tip, or 0 before.
@@ -92,6 +98,9 @@ func Open(options Options) (*Payer, error) {
 	}
 	if options.NormalizeID == nil {
 		options.NormalizeID = func(id string) string { return id }
+	}
+	if options.ListPaymentIDs == nil {
+		options.ListPaymentIDs = func(id string) []string { return []string{options.NormalizeID(id)} }
 	}
 	p := &Payer{options: options, token: rand.Text()}
 	if err := options.Store.Update(p.acquireStore); err != nil {

@@ -138,8 +138,9 @@ func (p *Payer) buildTransaction(ctx context.Context, window *client.SigningWind
 	if err != nil {
 		return nil, err
 	}
+	paymentID := p.options.ListPaymentIDs(entry.ID)[0]
 	if p.isSend(entry.Withdrawal) {
-		return window.BuildSend(ctx, entry.key, request)
+		return window.BuildSend(ctx, paymentID, request)
 	}
-	return window.BuildTransfer(ctx, entry.key, request)
+	return window.BuildTransfer(ctx, paymentID, request)
 }

@@ -38,6 +38,8 @@ type metadata struct {
 	Token string `json:"token"`
 	// NextHeight is the cursor: the first height that has not been read.
 	NextHeight uint64 `json:"next_height"`
+	// Revision counts the calls of updateStore.
+	Revision uint64 `json:"revision"`
 }
 
 func (p *Payer) formatSender() string {
@@ -53,6 +55,7 @@ func (p *Payer) acquireStore(tx store.Transaction) error {
 		Sender:     p.formatSender(),
 		Token:      p.token,
 		NextHeight: stored.NextHeight,
+		Revision:   stored.Revision,
 	}
 	switch {
 	case err != nil:
@@ -67,22 +70,36 @@ func (p *Payer) acquireStore(tx store.Transaction) error {
 	return metadataTable.Put(tx, metadataKey, updated)
 }
 
+// getMetadata fails if the store is older than minRevision. A Payer's earlier reads then say nothing about it.
+func getMetadata(tx store.Transaction, minRevision uint64) (metadata, error) {
+	stored, err := metadataTable.Get(tx, metadataKey)
+	if err == nil && stored.Revision < minRevision {
+		err = fmt.Errorf("%w: it has revision %d, expected at least %d", store.ErrRolledBack, stored.Revision, minRevision)
+	}
+	return stored, err
+}
+
 // updateStore runs update unless p is superseded, and raises the cursor to nextHeight in the same transaction.
 func (p *Payer) updateStore(nextHeight uint64, update func(store.Transaction) error) error {
-	return p.options.Store.Update(func(tx store.Transaction) error {
-		stored, err := metadataTable.Get(tx, metadataKey)
-		if err != nil {
+	var stored metadata
+	err := p.options.Store.Update(func(tx store.Transaction) (err error) {
+		if stored, err = getMetadata(tx, p.revision.Load()); err != nil {
 			return err
 		}
 		if stored.Token != p.token {
 			return ErrSuperseded
 		}
-		if err := update(tx); err != nil || nextHeight <= stored.NextHeight {
+		if err := update(tx); err != nil {
 			return err
 		}
-		stored.NextHeight = nextHeight
+		stored.NextHeight = max(stored.NextHeight, nextHeight)
+		stored.Revision++
 		return metadataTable.Put(tx, metadataKey, stored)
 	})
+	if err == nil {
+		p.revision.Store(stored.Revision)
+	}
+	return err
 }
 
 // GetEntries returns the stored entry of each of ids, or nil for one that never had a transaction.
@@ -92,7 +109,11 @@ func (p *Payer) GetEntries(ids []string) ([]*Entry, error) {
 		keys[index] = p.options.NormalizeID(id)
 	}
 	entries := make([]*Entry, len(ids))
+	minRevision := p.revision.Load()
 	return entries, p.options.Store.View(func(tx store.Transaction) error {
+		if _, err := getMetadata(tx, minRevision); err != nil {
+			return err
+		}
 		stored, err := entriesTable.GetAll(tx, keys)
 		for index, key := range keys {
 			entries[index] = stored[key]

@@ -92,6 +92,7 @@ func (f *payoutFlags) formatSender() string {
 // openPayer imports the journals, and records the rows of the file at path. If it refuses those, it returns the payer too.
 func (a *application) openPayer(path string, withdrawals []payout.Withdrawal, options *payoutFlags) (*payout.Payer, error) {
 	options.NormalizeID = payoutfile.NormalizeID
+	options.ListPaymentIDs = payoutfile.ListPaymentIDs
 	options.OnHistory = func(height, lastHeight uint64) {
 		a.printProgress("Searching for earlier payments: block %d of %d", height, lastHeight)
 	}

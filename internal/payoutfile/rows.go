@@ -5,9 +5,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
+	"golang.org/x/text/cases"
+	"golang.org/x/text/language"
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/proofrelay/proofrelay/client"
@@ -20,14 +24,47 @@ const maxIDLength = 256
 
 var withdrawalsSchema = csvfile.Schema{Required: []string{"receiver", "id", "amount", "denom"}, Optional: []string{"memo"}}
 
-// NormalizeID returns a key that survives a change of letter case, and a tool that rewrites 007 as 7 or 7.0. Nonces
-// derive from it, so it must never change.
+// dottedIPattern matches the case folding of U+0130, the Turkish capital of i.
+var dottedIPattern = regexp.MustCompile(`i\x{307}+`)
+
+// NormalizeID returns a key that survives a change of letter case or Unicode composition, and a tool that rewrites 007
+// as 7 or 7.0. Stores are keyed by it, so it must never change.
 func NormalizeID(id string) string {
+	if isASCII(id) {
+		return derivePaymentID(id)
+	}
+	// Folding alone keeps U+0131 apart from its capital, I.
+	folded := cases.Fold().String(strings.ToUpper(norm.NFD.String(id)))
+	return norm.NFC.String(dottedIPattern.ReplaceAllString(folded, "i"))
+}
+
+// ListPaymentIDs implements payout.Options.ListPaymentIDs. The first result is that of id, so an unchanged row has the
+// nonce that release 0.2.0 gave it. The others are those of its common spellings.
+func ListPaymentIDs(id string) []string {
+	paymentIDs := []string{derivePaymentID(id)}
+	if isASCII(id) {
+		return paymentIDs
+	}
+	for _, spelling := range []string{id, cases.Lower(language.Und).String(id), cases.Upper(language.Und).String(id)} {
+		for _, form := range []norm.Form{norm.NFC, norm.NFD} {
+			if paymentID := derivePaymentID(form.String(spelling)); !slices.Contains(paymentIDs, paymentID) {
+				paymentIDs = append(paymentIDs, paymentID)
+			}
+		}
+	}
+	return paymentIDs
+}
+
+// isASCII takes valid UTF-8.
+func isASCII(text string) bool { return utf8.RuneCountInString(text) == len(text) }
+
+// derivePaymentID is the normalization of release 0.2.0. Nonces derive from it, so it must never change.
+func derivePaymentID(id string) string {
 	digits, fraction, hasFraction := strings.Cut(id, ".")
 	if isDigits(digits) && (!hasFraction || (fraction != "" && strings.Trim(fraction, "0") == "")) {
 		return cmp.Or(strings.TrimLeft(digits, "0"), "0")
 	}
-	return strings.ToLower(norm.NFC.String(id))
+	return strings.ToLower(id)
 }
 
 // ReadWithdrawals validates the whole CSV file at path. Unless isVerbatim, it refuses an ID or a memo that a

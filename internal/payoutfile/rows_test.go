@@ -59,3 +59,17 @@ func TestIDNormalizationIsThatOfRelease020(t *testing.T) {
 func TestUnicodeFormsOfAnIDAreEqual(t *testing.T) {
 	require.Equal(t, "caf\u00e9-1", NormalizeID("CAFE\u0301-1"))
 }
+
+func TestLetterCasesOfAnIDAreEqual(t *testing.T) {
+	for lower, upper := range map[string]string{"μισθός-17": "ΜΙΣΘΌΣ-17", "straße": "STRASSE", "maß": "MAẞ", "sıra": "SIRA", "izin": "İZİN"} {
+		require.Equal(t, NormalizeID(lower), NormalizeID(upper))
+		require.Equal(t, NormalizeID(lower), NormalizeID(NormalizeID(upper)))
+	}
+	require.NotEqual(t, NormalizeID("jose"), NormalizeID("josé"))
+}
+
+func TestPaymentIDIsThatOfRelease020(t *testing.T) {
+	require.Equal(t, []string{"jose\u0301", "jos\u00e9"}, ListPaymentIDs("Jose\u0301"))
+	require.Equal(t, []string{"ος", "οσ"}, ListPaymentIDs("Ος"))
+	require.Equal(t, []string{"7"}, ListPaymentIDs("007.0"))
+}
