@@ -27,3 +27,16 @@ func TestKnownBugShorterWindowPaysTwiceOnVersion2(t *testing.T) {
 	p.runToState(StatePaid)
 	require.False(t, p.executeTransaction(withheld), "BUG: a transaction of the lost store executed after its replacement")
 }
+
+func TestKnownBugEmptyWalletDelaysOtherDenoms(t *testing.T) {
+	network := startNetwork(t)
+	p := newPayoutTest(t, network, network.Kestrel)
+	p.Key = protocol.GeneratePrivateKey()
+	funded := p.withdrawals[0]
+	p.withdrawals[0].ID, p.withdrawals[0].Denom = "0", "ukes"
+	p.signRound()
+	p.fundSender(network, initialBalance)
+	p.withdrawals = []Withdrawal{funded, p.withdrawals[0]}
+	entry, _ := p.runRound()
+	require.NotEqual(t, StateUnsigned, entry.State, "BUG: a funded withdrawal waits for an announcement that cannot execute")
+}
