@@ -113,6 +113,14 @@ func FuzzScan(f *testing.F) {
 	})
 }
 
+func TestLabelledAddressAboveTheHeaderOfAListIsRefused(t *testing.T) {
+	for _, label := range []string{"hot ", "hot: ", "'"} {
+		text := label + "kestrel1" + strings.Repeat("q", 38) + "\npath,account\nx,a1\n"
+		_, err := readRecords(text, Schema{Required: []string{"account"}, AllowsNoHeader: true})
+		require.ErrorContains(t, err, "looks like a record", label)
+	}
+}
+
 func TestRecordOfAnotherLayoutAboveTheHeaderIsRefused(t *testing.T) {
 	address := "kestrel1" + strings.Repeat("q", 38)
 	const table = "\nnote,account,amount\nx,a1,5\n"

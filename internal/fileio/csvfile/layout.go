@@ -22,8 +22,8 @@ const (
 var (
 	columnNameReplacer = strings.NewReplacer(" ", "_", "-", "_")
 	nonLetterPattern   = regexp.MustCompile(`\PL`)
-	// addressPattern matches a cell that starts with an address, also with a mistyped one.
-	addressPattern = regexp.MustCompile(`(?i)^[a-z][a-z0-9-]*1[a-z0-9]{30,}`)
+	// addressPattern matches an address, also a mistyped one.
+	addressPattern = regexp.MustCompile(`(?i)[a-z][a-z0-9-]*1[a-z0-9]{30,}`)
 )
 
 // layout is the shape of one file.
@@ -151,7 +151,12 @@ func (l *layout) isRecord(line string) bool {
 	if isComplete && strings.ContainsAny(key, digitCharacters) && !strings.Contains(key, " ") {
 		return true
 	}
+	// A title may name an address after other text, except where an address alone is a record.
+	hasAddress := func(cell string) bool {
+		match := addressPattern.FindStringIndex(cell)
+		return match != nil && (match[0] == 0 || len(l.schema.Required) == 1)
+	}
 	return strings.ContainsFunc(delimiters, func(delimiter rune) bool {
-		return slices.ContainsFunc(splitLine(line, delimiter), addressPattern.MatchString)
+		return slices.ContainsFunc(splitLine(line, delimiter), hasAddress)
 	})
 }
