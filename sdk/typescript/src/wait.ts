@@ -34,8 +34,8 @@ export class Waiter implements Transaction<Endpoint, Status> {
   #copyReceiver?: Endpoint;
   #hasUnprovenClaim = false;
   #hasUsedValidators = false;
-  /** Whether the latest replacement watch was at a gateway that has not answered its probe. */
-  #isProbeUnanswered = false;
+  /** The number of consecutive replacement watches at gateways that have not answered their probes. */
+  #unansweredProbeCount = 0;
 
   constructor(lookup: Lookup, options: WaitOptions, encoded?: Uint8Array) {
     if (![undefined, "saved", "credited"].includes(options.until)) {
@@ -60,8 +60,8 @@ export class Waiter implements Transaction<Endpoint, Status> {
     previous?.demote();
     const { pool } = this.#lookup.source;
     const gateways = pool.listGateways();
-    const needsValidator = this.#isProbeUnanswered && this.#dependsOnValidators();
-    this.#isProbeUnanswered = previous !== undefined && !needsValidator;
+    const needsValidator = pool.roster.validatorCount > 0 && this.#unansweredProbeCount >= pool.roster.operatorCount;
+    this.#unansweredProbeCount = previous === undefined || needsValidator ? 0 : this.#unansweredProbeCount + 1;
     if (needsValidator) return pool.listValidators()[0];
     const others = gateways.filter(({ party }) => party.index !== previous?.party.index);
     // If the transaction is not included, the receiver of the copy may have dropped it too, and is skipped once.
@@ -144,7 +144,7 @@ export class Waiter implements Transaction<Endpoint, Status> {
     const height = await gateway.getHeight(id, signal);
     // The answer of a stale gateway must not end the watch at one that is merely late.
     if (height < verifiedHeight) throw new LagError(`height is ${height}, expected at least the verified ${verifiedHeight}`);
-    this.#isProbeUnanswered = false;
+    this.#unansweredProbeCount = 0;
     // A failure is not that of gateway, and the next probe checks again.
     if (stage === "inclusion") await this.#lookup.checkSequence(signal).catch(() => undefined);
     const { validUntilHeight } = this.#lookup.buildRequest();

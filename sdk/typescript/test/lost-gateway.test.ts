@@ -40,6 +40,16 @@ await test("validators replace the only gateway", { timeout: 180_000 }, async (c
     assert.ok(included);
   });
 
+  await context.test("validators also replace two lost operators", { timeout: 90_000 }, async (subtest) => {
+    const gateways = ["http://first.invalid", "http://second.invalid"];
+    const isolated = new sdk.Client(
+      { ...network, gateways },
+      { fetch: (url, options) => ((url as string).includes(".invalid/") ? Promise.reject(new TypeError("fetch failed")) : fetch(url, options)) },
+    );
+    const signed = await wallet.signTransfer(alice, payment);
+    assert.equal((await isolated.submitAndWait(signed, { signal: subtest.signal })).state, "acknowledged");
+  });
+
   await context.test("one reachable endpoint suffices to sign, but not for a result or in an overload", async () => {
     const createIsolatedWallet = (respond: () => Promise<Response>, file = network) =>
       new sdk.Client(
