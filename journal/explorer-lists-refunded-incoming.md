@@ -10,5 +10,5 @@ that none was.
 **Fix.** Users had asked for every refunded transfer, and the [table of uncredited transfers](uncredited-transfers.md) lists each
 with the state `refunded`. The finder's script expects none, so a test of the new rule replaces it.
 
-**Test.** `TestUncreditedTransfersAreFoundWithAndWithoutTheirKeys` in `internal/gateway/index`, and the receiver's page in
-`internal/explorer/browser_governance_test.go`, which shows a refunded transfer beside a declined one.
+**Test.** `TestReceiverSeesARefundBesideAnUnsettledPacketOfItsBatch` and
+`TestReceiverPagesThroughCreditedRefundedAndWaitingTransfersInOrder` in `internal/explorer`.

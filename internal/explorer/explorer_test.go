@@ -102,6 +102,23 @@ func TestReceiverPagesThroughCreditedRefundedAndWaitingTransfersInOrder(t *testi
 	assert.Len(t, n.listAllPayments(n.receiver, "limit=1&memo=expired"), 2)
 }
 
+func TestReceiverSeesARefundBesideAnUnsettledPacketOfItsBatch(t *testing.T) {
+	t.Parallel()
+	n := startWithoutRelayers(t)
+	expired, declined := n.newTransfer("expired"), n.newTransferToSelf("ukes", 100)
+	expired.TimeoutHeight = 1
+	refundedID := n.executeOperations(declined, expired)
+	paused := protocol.DenomParameters{Name: "kestrel/ukes", Paused: true}
+	n.executeGovernance(n.Osprey, &protocol.Governance{Action: protocol.ActionUpdateDenom, Denom: paused})
+	n.startProcesses(devnet.RoleRelayer)
+	n.waitForDetail(refundedID, "returned to the sender")
+	n.waitForBacklog(1)
+	waitForDocument(n, "/api/addresses/"+n.receiver, func(t *assert.CollectT, page addressResponse) {
+		require.Len(t, page.Payments, 1)
+		assert.Equal(t, client.StateRefunded, page.Payments[0].State)
+	})
+}
+
 func TestWaitingTransferNamesItsCause(t *testing.T) {
 	t.Parallel()
 	n := startWithoutRelayers(t)
