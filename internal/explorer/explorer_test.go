@@ -105,7 +105,9 @@ func TestReceiverPagesThroughCreditedRefundedAndWaitingTransfersInOrder(t *testi
 func TestReceiverSeesARefundBesideAnUnsettledPacketOfItsBatch(t *testing.T) {
 	t.Parallel()
 	n := startWithoutRelayers(t)
-	expired, declined := n.newTransfer("expired"), n.newTransferToSelf("ukes", 100)
+	expired, declined := n.newTransfer("expired"), n.newTransfer("")
+	declined.Denom = "ukes"
+	declined.Receiver = n.LoadAccount(t, "alice").Address()
 	expired.TimeoutHeight = 1
 	refundedID := n.executeOperations(declined, expired)
 	paused := protocol.DenomParameters{Name: "kestrel/ukes", Paused: true}
