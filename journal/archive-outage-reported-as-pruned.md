@@ -11,7 +11,7 @@ outage, whose error names the endpoint. `GetHeader`, and a statement's search fo
 
 **Test.** `TestHeaderOfAnUnreachableArchiveIsNotPruned`, `TestFollowerOutlastsAnOutageOfTheOnlyArchive`. `TestPrunedHistoryIsAnErrorAndNeverAGap` had required the wrong answer, and now prunes all four validators.
 
-**Cost.** A follower with a pruned cursor, and a new exchange database on a pruned network, wait while any listed endpoint is down. The exchange logs that.
+**Cost.** A follower with a pruned cursor, and a new `payout` store on a pruned network, wait while any listed endpoint is down. The exchange logs that.
 
 **Not fixed.** Statuses, `GetEncodedBlocks` and the open start of a statement keep the majority rule. Nothing tells a stopped archive from a stopped validator that has
 pruned the block too, so one of those would block waits, statements and a gateway's backfill. `TestKnownBugStatusReportsAnArchiveOutageAsPruning` shows it.

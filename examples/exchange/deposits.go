@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/proofrelay/proofrelay/client"
@@ -48,8 +49,12 @@ func creditDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, 
 		if err != nil {
 			return err
 		}
-		hasStoredPage, err := storePages(db, 0, ledger.FollowDeposits(ctx, address, cursor))
-		if hasStoredPage || !errors.Is(err, client.ErrHistoryPruned) {
+		hasStoredPage, err := storePages(db, 0, ledger.ReadDeposits(ctx, address, cursor, math.MaxUint64))
+		isOutage := errors.Is(err, client.ErrUnavailable)
+		if hasStoredPage && isOutage {
+			return creditDeposits(ctx, db, ledger, address)
+		}
+		if hasStoredPage || (!isOutage && !errors.Is(err, client.ErrHistoryPruned)) {
 			return err
 		}
 		time.Sleep(roundInterval)
@@ -76,9 +81,19 @@ func probeBlock(ctx context.Context, ledger *client.Ledger, height uint64) (err 
 	return err
 }
 
+// probeStartBlock is probeBlock, but takes a block as pruned if most gateways and most validators say so. They would
+// prune newer deposits during a wait for the others.
+func probeStartBlock(ctx context.Context, ledger *client.Ledger, height uint64) error {
+	err := probeBlock(ctx, ledger, height)
+	if errors.Is(err, client.ErrUnavailable) {
+		_, err = ledger.GetEncodedBlocks(ctx, nil, height, 1)
+	}
+	return err
+}
+
 // findOldestHeight searches below the height that a quorum retains. Blocks are proven, so one endpoint suffices.
 func findOldestHeight(ctx context.Context, ledger *client.Ledger) (uint64, error) {
-	if err := probeBlock(ctx, ledger, 1); !errors.Is(err, client.ErrHistoryPruned) {
+	if err := probeStartBlock(ctx, ledger, 1); !errors.Is(err, client.ErrHistoryPruned) {
 		return 1, err
 	}
 	retainedHeight, err := ledger.GetEarliestHeight(ctx)
@@ -87,7 +102,7 @@ func findOldestHeight(ctx context.Context, ledger *client.Ledger) (uint64, error
 	}
 	for prunedHeight := uint64(1); prunedHeight+1 < retainedHeight; {
 		height := prunedHeight + (retainedHeight-prunedHeight)/2
-		switch err := probeBlock(ctx, ledger, height); {
+		switch err := probeStartBlock(ctx, ledger, height); {
 		case err == nil:
 			retainedHeight = height
 		case errors.Is(err, client.ErrHistoryPruned):

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -119,14 +120,24 @@ func TestFutureSearchCursorOfRelease020PaysOnce(t *testing.T) {
 	require.Len(t, c.collectPayments()["17"], 1)
 }
 
-func TestNewDatabaseStartsAtTheOldestBlockOfAnyEndpoint(t *testing.T) {
+func TestNewDatabaseStartsAtTheOldestBlockOfAnyEndpoint(t *testing.T) { requireStartAtOldestBlock(t) }
+
+func TestNewDatabaseDoesNotWaitForAStoppedValidator(t *testing.T) {
+	stopped := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	defer stopped.Close()
+	requireStartAtOldestBlock(t, stopped.URL)
+}
+
+func requireStartAtOldestBlock(t *testing.T, otherEndpoints ...string) {
 	c := startPayerTest(t)
 	oldestHeight := c.waitForBlocks(c.Kestrel, time.Second)
 	c.addDeposits(c.Kestrel)
 	quorumHeight := c.waitForDeposits()
 	network, err := client.LoadNetwork(c.NetworkPath())
 	require.NoError(t, err)
-	network.Gateways, network.Ledgers[0].Endpoints = nil, nil
+	network.Gateways, network.Ledgers[0].Endpoints = nil, otherEndpoints
 	for _, firstHeight := range []uint64{quorumHeight, quorumHeight, quorumHeight, oldestHeight} {
 		network.Ledgers[0].Endpoints = append(network.Ledgers[0].Endpoints, startPrunedProxy(t, c.Kestrel.ValidatorEndpoints()[0], firstHeight))
 	}
