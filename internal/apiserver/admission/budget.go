@@ -35,6 +35,8 @@ func (c *Controller) NewBudget(class Class) *membudget.Budget {
 		}
 		return victim.Lease
 	})
-	budget.Pool = class.Pool
+	if class.Pool != nil {
+		budget.JoinPool(class.Pool)
+	}
 	return budget
 }

@@ -7,7 +7,6 @@ import (
 	"iter"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -26,7 +25,7 @@ type Usage struct {
 }
 
 // Policy returns the lease to evict so that requester can grow by byteCount, or nil to refuse it.
-// candidates yields the other evictable leases, oldest first. It runs with the budget locked.
+// candidates yields the other evictable leases, those of one budget oldest first. It runs with the budget locked.
 type Policy func(requester Usage, byteCount int64, candidates iter.Seq[Usage]) *Lease
 
 // guaranteedDivisor selects the part of a budget that it can use however full its Pool is.
@@ -35,18 +34,21 @@ const guaranteedDivisor = 8
 // Pool limits the sum of what several budgets use above their guaranteed parts. It is safe for concurrent use.
 type Pool struct {
 	CapacityBytes int64
-	usedBytes     atomic.Int64
+
+	// mutex is also that of each of budgets, so that one can evict the leases of another.
+	mutex     sync.Mutex
+	usedBytes int64
+	budgets   []*Budget
 }
 
 // Budget is a number of bytes that leases share. It is safe for concurrent use.
 type Budget struct {
-	// Pool may be set before the first lease. The budget is also full while Pool is.
-	Pool *Pool
-
+	// pool may be nil. The budget is also full while pool is.
+	pool          *Pool
 	capacityBytes int64
 	selectVictim  Policy
 
-	mutex        sync.Mutex
+	mutex        *sync.Mutex
 	usedBytes    int64
 	addressBytes map[netip.Addr]int64
 	evictable    list.List
@@ -54,7 +56,16 @@ type Budget struct {
 
 // New returns a budget of capacityBytes.
 func New(capacityBytes int64, selectVictim Policy) *Budget {
-	return &Budget{selectVictim: selectVictim, capacityBytes: capacityBytes, addressBytes: map[netip.Addr]int64{}}
+	return &Budget{selectVictim: selectVictim, capacityBytes: capacityBytes, mutex: new(sync.Mutex), addressBytes: map[netip.Addr]int64{}}
+}
+
+// JoinPool must precede the first lease.
+func (b *Budget) JoinPool(pool *Pool) {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	b.pool = pool
+	b.mutex = &pool.mutex
+	pool.budgets = append(pool.budgets, b)
 }
 
 // addUsedBytes reports false, and changes nothing, if a positive byteCount does not fit. It needs the mutex.
@@ -64,11 +75,11 @@ func (b *Budget) addUsedBytes(byteCount int64) bool {
 	}
 	guaranteedBytes := b.capacityBytes / guaranteedDivisor
 	pooledBytes := max(b.usedBytes+byteCount, guaranteedBytes) - max(b.usedBytes, guaranteedBytes)
-	if b.Pool != nil && pooledBytes != 0 {
-		if b.Pool.usedBytes.Add(pooledBytes) > b.Pool.CapacityBytes && pooledBytes > 0 {
-			b.Pool.usedBytes.Add(-pooledBytes)
+	if b.pool != nil {
+		if b.pool.usedBytes+pooledBytes > b.pool.CapacityBytes {
 			return false
 		}
+		b.pool.usedBytes += pooledBytes
 	}
 	b.usedBytes += byteCount
 	return true
@@ -103,7 +114,7 @@ func (l *Lease) ReserveBytes(byteCount int64) bool {
 		return false
 	}
 	for !b.addUsedBytes(byteCount) {
-		victim := b.selectVictim(l.describeUsage(), byteCount, l.yieldCandidates)
+		victim := b.selectVictim(l.describeUsage(), byteCount, l.listCandidates(byteCount))
 		if victim == nil {
 			return false
 		}
@@ -134,10 +145,30 @@ func (l *Lease) describeUsage() Usage {
 	}
 }
 
-func (l *Lease) yieldCandidates(yield func(Usage) bool) {
-	for element := l.budget.evictable.Front(); element != nil; element = element.Next() {
-		if candidate := element.Value.(*Lease); candidate != l && !yield(candidate.describeUsage()) {
-			return
+// listCandidates yields the leases whose eviction can make room for byteCount. If only the pool is full, those of its
+// budgets alternate, and each budget's oldest come first.
+func (l *Lease) listCandidates(byteCount int64) iter.Seq[Usage] {
+	return func(yield func(Usage) bool) {
+		b := l.budget
+		cursors := []*list.Element{b.evictable.Front()}
+		if b.pool != nil && b.usedBytes+byteCount <= b.capacityBytes {
+			for _, other := range b.pool.budgets {
+				if other != b && other.usedBytes > other.capacityBytes/guaranteedDivisor {
+					cursors = append(cursors, other.evictable.Front())
+				}
+			}
+		}
+		for hasMore := true; hasMore; {
+			hasMore = false
+			for index, element := range cursors {
+				if element == nil {
+					continue
+				}
+				if candidate := element.Value.(*Lease); candidate != l && !yield(candidate.describeUsage()) {
+					return
+				}
+				cursors[index], hasMore = element.Next(), true
+			}
 		}
 	}
 }
