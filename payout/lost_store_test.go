@@ -161,6 +161,38 @@ func testDelayedTransaction(t *testing.T, version protocol.Version, validity tim
 	}
 }
 
+func TestPayersSignTheSameBytesWithinAWindow(t *testing.T) {
+	network := startNetwork(t, func(options *devnet.Options) { options.GenesisVersion = protocol.Version2 })
+	for _, destination := range network.Client.Ledgers() {
+		p := newPayoutTest(t, network, destination)
+		signWithNewPayer := func() (startHeight uint64, signed protocol.SignedTransaction) {
+			tip, err := network.Osprey.GetTip(t.Context())
+			require.NoError(t, err)
+			_, err = network.Osprey.WaitForBlock(t.Context(), tip.Height()+2)
+			require.NoError(t, err)
+			p.usePayer(func(payer *Payer) {
+				var window *client.SigningWindow
+				for err = client.ErrUnavailable; errors.Is(err, client.ErrUnavailable); {
+					window, err = p.Ledger.GetSigningWindow(t.Context(), p.Window)
+				}
+				require.NoError(t, err)
+				entry := &Entry{Withdrawal: p.withdrawals[0], State: StateUnsigned}
+				require.NoError(t, payer.signEntries(t.Context(), window, []*Entry{entry}))
+				startHeight, signed = window.StartHeight, entry.Transaction
+			})
+			return startHeight, signed
+		}
+		firstHeight, first := signWithNewPayer()
+		secondHeight, second := signWithNewPayer()
+		if firstHeight != secondHeight {
+			first = second
+			_, second = signWithNewPayer()
+		}
+		require.NotEmpty(t, first)
+		require.Equal(t, first, second)
+	}
+}
+
 func TestInterruptedRunsPayOnce(t *testing.T) {
 	network := startNetwork(t)
 
