@@ -8,7 +8,10 @@ reports that the vouchers exceed the escrow.
 **Cause.** The audit takes the client height of its first block as the highest that was ever verified, and compares the vouchers
 with escrows from before their transfers.
 
-**Fix.** None yet. No block records the highest verified height, so the audit would have to search earlier blocks for the last
-recovery, and those may be pruned.
+**Fix.** No block records the highest verified height, and the blocks before the start may be pruned. It is, however, below the other
+ledger's first block that verified the start, and at most that ledger's tip. If the start's trailer allows an earlier recovery, the
+audit uses that bound. The same mistake reported an acknowledgement without a credit, which now counts as unchecked.
 
-**Test.** `TestKnownBugAuditFromAfterLoweredRecovery` in `internal/audit` is an expected failure.
+**Cost.** On such a network, an excess of vouchers that ends within one header relay of the start is not reported.
+
+**Test.** `TestAuditThatStartsAfterALoweredRecoveryFindsNoViolation` in `internal/audit`.

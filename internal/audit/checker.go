@@ -51,9 +51,10 @@ type ledgerAudit struct {
 	batches  map[protocol.BatchID]*batchAudit
 	denoms   map[string]*denomAudit
 	heldFees heldFeeChanges
-	// initialClientHeight bounds the source height of the batches that this ledger can have received
-	// below FirstHeight.
-	initialClientHeight uint64
+	// initialClientHeight is that of the Start block. maxInitialClientHeight is 0 unless a recovery may have lowered it.
+	initialClientHeight, maxInitialClientHeight uint64
+	// startVerifyingHeight is the first checked block that had verified the other ledger's Start block, or 0.
+	startVerifyingHeight uint64
 	// isClientFrozen is that of the last added block.
 	isClientFrozen bool
 	// prunedBatches has the receipts of the batches that were sent below FirstHeight.
@@ -182,6 +183,7 @@ func (c *Checker) addViolation(violation Violation) {
 func (l *ledgerAudit) isPruned() bool { return l.FirstHeight > 1 }
 
 func (l *ledgerAudit) checkBlock(block queuedBlock) {
+	l.recordVerifiedHeight(block.verifiedHeight)
 	if l.LastHeight < l.FirstHeight {
 		l.initialClientHeight = block.verifiedHeight
 		l.checkSupplies(block, false)

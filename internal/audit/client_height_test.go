@@ -80,3 +80,42 @@ func TestRecoverySlightlyAboveTheTipIsNoViolation(t *testing.T) {
 	require.Equal(t, 2, report.Ledgers[kestrel].CreditedPackets)
 	require.Empty(t, report.Violations)
 }
+
+func TestAuditThatStartsAfterALoweredRecoveryFindsNoViolation(t *testing.T) {
+	for name, relayFirstTransfer := range map[string]func(*ledgertest.Pair){
+		"acknowledged before the recovery": (*ledgertest.Pair).RelayUntilIdle,
+		"acknowledged after it":            func(pair *ledgertest.Pair) { pair.RelayOnce() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			const recoveryHeight = 2
+			pair := ledgertest.NewPair(t, ledgertest.Options{ValidatorCount: 1})
+			pair.Kestrel.CommitEmptyBlocks(recoveryHeight + 1)
+			pair.Kestrel.CommitTransactions(signTransfer(pair.Kestrel, 0, 1000))
+			relayFirstTransfer(pair)
+			commitRecovery(pair.Osprey, recoveryHeight)
+			recoveryBlockHeight := pair.Osprey.Height()
+			pair.Osprey.CommitRelays(pair.Osprey.FetchHeader(recoveryHeight + 1))
+			completeTransfer(pair)
+			recorded := recordHistory(t, pair)
+			require.Empty(t, recorded.runAudit(t, [2]uint64{}).Violations)
+			for _, startHeights := range [][2]uint64{{recoveryHeight, recoveryBlockHeight}, {0, recoveryBlockHeight + 1}} {
+				require.Empty(t, recorded.runAudit(t, startHeights).Violations, "start heights %v", startHeights)
+			}
+		})
+	}
+}
+
+func TestUnbackedVouchersFromBeforeARecoveryAreFoundWithoutAnyNewHeader(t *testing.T) {
+	pair := ledgertest.NewPair(t, ledgertest.Options{ValidatorCount: 1})
+	pair.Kestrel.CommitEmptyBlocks(5)
+	commitRecovery(pair.Osprey, 2)
+	recorded := recordHistory(t, pair)
+	for index, supply := range getSummary(recorded.getTip(osprey)).Supplies {
+		if supply.Denom == "kestrel/ukes" {
+			getSummary(recorded.getTip(osprey)).Supplies[index].Total = protocol.NewAmount(1)
+		}
+	}
+	violations := recorded.runAudit(t, [2]uint64{kestrel: 2, osprey: pair.Osprey.Height()}).Violations
+	require.Len(t, violations, 1)
+	require.Equal(t, PromiseBackedSupply, violations[0].Promise)
+}

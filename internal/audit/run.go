@@ -196,12 +196,16 @@ func checkStreams(streams [2]*blockStream) (*Report, error) {
 		if stream == nil {
 			return report, nil
 		}
-		other := streams[1-slices.Index(streams[:], stream)]
+		index := slices.Index(streams[:], stream)
+		other := streams[1-index]
 		block, err := stream.readBlock()
 		if err == nil {
 			stream.readHeight = block.Height()
 			stream.readTime = block.Header.Time()
 			err = other.updateTip(findVerifiedHeight(block.Events))
+		}
+		if err == nil && stream.Height > 1 && block.Height() == stream.Height {
+			checker.recordStartTrailer(index, &block.Header.Trailer, other.tipHeight)
 		}
 		if err == nil {
 			err = checker.addBlock(stream.LedgerID, block.Height(), block.Events, other.tipHeight)

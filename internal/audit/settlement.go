@@ -78,7 +78,7 @@ func (l *ledgerAudit) checkOutcome(event *protocol.BatchSettled, batch *batchAud
 // mayHavePrunedReceipt reports whether the destination l can have received the batch below FirstHeight.
 func (l *ledgerAudit) mayHavePrunedReceipt(header *protocol.BatchHeader) bool {
 	isStartPending := l.LastHeight+1 < l.FirstHeight
-	return l.isPruned() && (isStartPending || header.SourceHeight <= l.initialClientHeight)
+	return l.isPruned() && (isStartPending || header.SourceHeight <= max(l.initialClientHeight, l.getMaxRecoveredHeight()))
 }
 
 // mayHavePrunedRefund reports whether an earlier packet of the same ordered channel can be in a batch of

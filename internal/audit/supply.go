@@ -124,6 +124,10 @@ func (l *ledgerAudit) checkSupplies(block queuedBlock, isRecomputable bool) {
 // with it: those from clientHeight on. Causal order guarantees that none of them follows a later
 // height of this ledger, and that each concurrent pair is compared when its second block is checked.
 func (l *ledgerAudit) checkBacking(denomName string, current sample, clientHeight uint64) {
+	if current.height < l.counterparty.getMaxRecoveredHeight() {
+		return // This block may precede the other ledger's Start block.
+	}
+	clientHeight = max(clientHeight, l.getMaxRecoveredHeight())
 	remoteName := l.getOutboundRoute().ConvertDenom(denomName)
 	switch remote, found := l.counterparty.getDenom(remoteName).findExtreme(clientHeight); {
 	case !found:
