@@ -6,6 +6,11 @@
 
 **Cause.** A relayer [searches the history](relay-streams.md#a-fork-that-nobody-watched) only after a retained root or a receipt shows a conflict.
 
-**Open.** No fix was built. A search at every start costs 300,000 requests for a week of Kestrel, and still misses pruned blocks.
+**Fix.** Every relayer also scans the retained blocks in the background, and repeats that a day later, since a faulty endpoint can hide
+a header from one scan. A header whose block is pruned exists nowhere, so no relayer can build evidence from it. An accumulator of displaced roots
+in the state was rejected: it would need a new format, would miss the headers of earlier versions, and is no evidence.
 
-**Test.** `TestKnownBugDisplacedForgedHeaderIsNotFound`.
+**Cost.** Up to five block requests a second per relayer and ledger during a scan, and one header request for each header found.
+A week of Kestrel has 302,400 blocks.
+
+**Test.** `TestDisplacedForgedHeaderWithoutAReceiptIsFound`.

@@ -25,6 +25,8 @@ const (
 	maxScannedBlocks = 32
 	// maxWatchedHeaders equals the number of heights that a light client retains.
 	maxWatchedHeaders = 256
+
+	forkMessage = "fork detected; freeze the light client by governance unless evidence does"
 )
 
 // watchedHeader is a counterparty header that a validator found in a block of the host.
@@ -46,6 +48,8 @@ type forkDetector struct {
 	latency       endpoints.Latency
 	scannedHeight uint64
 	headers       []*watchedHeader
+	// historyConflicts passes headers from the goroutine of runHistoryScans to that of run.
+	historyConflicts chan *watchedHeader
 
 	hostRotation         *upstream.Rotation
 	counterpartyRotation *upstream.Rotation
@@ -60,6 +64,7 @@ func newForkDetector(host *observer.Observer, sender *chunkSender) *forkDetector
 	return &forkDetector{
 		host:                 host,
 		sender:               sender,
+		historyConflicts:     make(chan *watchedHeader),
 		hostRotation:         host.Pool.NewRotation(),
 		counterpartyRotation: host.Counterparty().Pool.NewRotation(),
 		rootComparisons:      make(map[verifiedRoot]int),
@@ -89,6 +94,11 @@ func (f *forkDetector) run(ctx context.Context) {
 		delay = interval/2 + rand.N(interval)
 		if !view.Host.LightClient.GetFrozen() {
 			f.scanBlocks(ctx, view.Host.Height)
+			select {
+			case header := <-f.historyConflicts:
+				f.headers = append(f.headers, header)
+			default:
+			}
 			f.compareHeaders(ctx, view)
 			f.checkState(ctx, view)
 		}
@@ -102,7 +112,7 @@ func (f *forkDetector) checkState(ctx context.Context, view observer.View) {
 	if conflict == nil {
 		return
 	}
-	f.sender.logger.Error("fork detected; freeze the light client by governance unless evidence does", "error", conflict)
+	f.sender.logger.Error(forkMessage, "error", conflict)
 	hasEvidence := slices.ContainsFunc(f.headers, func(header *watchedHeader) bool {
 		return header.isReported && !isObsolete(header.Header, view.Host.LightClient)
 	})

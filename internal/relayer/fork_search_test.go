@@ -50,6 +50,22 @@ func TestForkIsFoundLongAfterItsBlock(t *testing.T) {
 	}
 }
 
+func TestDisplacedForgedHeaderWithoutAReceiptIsFound(t *testing.T) {
+	const retainedRootCount = 256
+	simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
+		acceptForgedHeader(network)
+		for range retainedRootCount {
+			network.Osprey.CommitEmptyBlocks(1)
+			network.Kestrel.CommitLatestHeader()
+		}
+		network.RunUntil(240 * time.Second)
+		alarms := startCountingRelayer(network, "fork detected")
+		network.RunUntil(360 * time.Second)
+		require.True(t, network.Kestrel.State().Client().IsFrozen())
+		require.Positive(t, alarms.Load())
+	})
+}
+
 func TestTransfersOfBothEpochsSettleAfterARecovery(t *testing.T) {
 	simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
 		kestrel := network.Kestrel
