@@ -6,9 +6,8 @@
 
 **Cause.** The announcement used the denom of the round's first entry, could not execute, and stayed pending until it expired.
 
-**Fix.** `selectAnnouncementDenom` selects a funded denom.
+**Fix.** `selectAnnouncementDenom` selects a funded denom. An empty wallet has none, so a rejected announcement is replaced once another denom can pay
+the fee. The new one also covers the old round, whose transactions do not change. Signing nothing for an empty wallet was tried and undone:
+`TestRandomKillsLoseAndRepeatNoPayment` needs its transactions to expire.
 
-**Test.** `TestAnnouncementUsesAFundedDenom`.
-
-**Not fixed.** A wallet with no funds at all still signs an announcement, so a first deposit in another denom is unusable until the window ends
-(`TestKnownBugEmptyWalletDelaysOtherDenoms`). Signing nothing for such a wallet was tried and undone: `TestRandomKillsLoseAndRepeatNoPayment` needs its transactions to expire.
+**Test.** `TestAnnouncementUsesAFundedDenom`, `TestUnfundedAnnouncementIsReplacedAfterADepositInAnotherDenom`.

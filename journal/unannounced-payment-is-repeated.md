@@ -2,15 +2,29 @@
 
 **Found by.** A model that reviewed the code and the journal.
 
-**Symptom.** On protocol version 2, a payment was withheld, the store was lost or restored, and the row was edited. Both versions executed.
+**Symptom.** Two versions of a row both executed: after a withheld payment and a lost or restored store on protocol version 2, with two concurrent
+stores on version 2, and after a withheld payment of release 0.2.0 on version 3.
 
-**Cause.** Version 2 has no [announcements](payout-announcements.md). A new store waited two blocks, and a restored one not at all.
+**Cause.** Neither version 2 nor release 0.2.0 had [announcements](payout-announcements.md).
 
-**Fix.** Without announcements, a payer signs nothing in the window in which it starts. Every transaction of an earlier run has then executed or expired.
-Each run that has something to sign waits up to two minutes, until version 3 is active.
+**Fix.**
 
-**Test.** `TestVersion2LedgerDoesNotRepeatAWithheldPaymentOfAChangedRow`. Two older tests of version 2 passed unchanged, but took four minutes, and now use a 12 s window.
+- Rounds are announced on every version. An account sequence is not needed: a store submits only if the blocks show its announcement before any other store's.
+- On a ledger that began before version 3, a store that is new, or has imported a new record, waits once until earlier transactions have expired.
+- Until version 3 is active, 0.2.0 may still be in use, so every run signs only from the next window on.
 
-**Still open.** On version 3, a payment that release 0.2.0 signed, or that was signed just before the activation, has no announcement either
-(`TestKnownBugUnannouncedPaymentOfAChangedRowIsRepeated`). The same wait would cover it, but would delay every run forever. On version 2, concurrent runs with
-two stores wait for the same window. Both need a ledger that executes one transaction per sender and nonce.
+A payment from just before the activation was not repeated, because signing pauses until the next window after it.
+
+**Test.** `TestVersion2LedgerDoesNotRepeatAWithheldPaymentOfAChangedRow`, `TestConcurrentStoresPayOneVersionOfARowOnVersion2`,
+`TestUpgradedLedgerDoesNotRepeatAnUnannouncedPaymentOfAChangedRow`. `TestRoundOfVersion2IsAwaitedAfterTheActivationOfVersion3` also passes without the fix.
+
+**Cost.** Those waits, and one fee and one block per round on version 2 too. There, two stores that collide both pay that fee and wait for the next window.
+
+**Still open.** Release 0.2.0 can sign where no wait expects it.
+
+- Concurrently. No payer can prevent that: it reads the same blocks whether or not the other transaction exists, and 0.2.0 ignores announcements.
+- On version 3, after the store's first run or on a ledger that began with version 3 (`TestKnownBugUnannouncedPaymentOfAChangedRowIsRepeated`).
+  Only a wait in every run, forever, covers the former. The latter would delay the first payout of every new network by up to two minutes, and its exchange by five.
+- With a longer `-validity`, after a backup that is then restored, if that backup is of this release or has only version 1 transactions open.
+
+A ledger that executes one transaction per sender and nonce would cover all three. It changes the replay set and the checkpoints, and was not built.

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/proofrelay/proofrelay/client"
@@ -13,17 +14,17 @@ import (
 )
 
 // An announcement tells every payer of an account, through the ledger, that a round of transactions may be pending.
-// It is a send to the sender itself with the next account sequence, whose memo has a checksum of their IDs.
+// It is a send to the sender itself, whose memo has a checksum of their IDs.
 //
-//  1. A payer reads the account sequence, and then the blocks up to it. It signs only if every round that its store
-//     lacks has executed or expired.
+//  1. A payer reads the blocks up to the tip. It signs only if every round that its store lacks has executed or expired.
 //  2. It stores the round and its announcement atomically, so each copy of the store has both or neither.
-//  3. It submits the round only after the announcement has executed.
+//  3. It submits the round only if its announcement is the first that executes after the blocks of step 1.
 //
-// A block executes one transaction per sequence, so no other round was announced between steps 1 and 3. Sequences on
-// the payments themselves would not suffice: a new payment with number n makes a lost one with n+1 executable.
+// Of concurrent stores, only one therefore submits. From protocol version 3 an announcement has the next account sequence,
+// so those of the others do not execute and cost no fee. Sequences on the payments themselves would not suffice:
+// a new payment with number n makes a lost one with n+1 executable.
 type announcement struct {
-	// Transaction is nil once no block can execute it any more.
+	// Transaction is nil once it is decided whether the round may be submitted.
 	Transaction protocol.SignedTransaction `json:"transaction,omitempty"`
 }
 
@@ -56,6 +57,35 @@ func (p *Payer) parseAnnouncement(payment *Payment) (round foreignRounds, isAnno
 	return round, err == nil
 }
 
+// recordFirstAnnouncement decides the pending announcement by the first one in payments, which are in the order of execution.
+func (p *Payer) recordFirstAnnouncement(tx store.Transaction, payments []*Payment, isAttributed map[string]bool) error {
+	latest, err := announcementTable.Get(tx, latestKey)
+	if err != nil || latest.Transaction == nil {
+		return err
+	}
+	pendingID := latest.Transaction.ID()
+	for _, payment := range payments {
+		id := payment.TransactionID
+		if _, isAnnouncement := p.parseAnnouncement(payment); isAnnouncement && (id == pendingID || !isAttributed[string(id[:])]) {
+			return closeAnnouncement(tx, id == pendingID)
+		}
+	}
+	return nil
+}
+
+// closeAnnouncement stores whether the round of the pending announcement, if there is one, may be submitted.
+func closeAnnouncement(tx store.Transaction, maySubmit bool) error {
+	latest, err := announcementTable.Get(tx, latestKey)
+	if err != nil || latest.Transaction == nil {
+		return err
+	}
+	id := latest.Transaction.ID()
+	if err := announcedTable.Put(tx, string(id[:]), maySubmit); err != nil {
+		return err
+	}
+	return announcementTable.Put(tx, latestKey, announcement{})
+}
+
 // recordForeignRounds takes unattributed payments in the order of execution, and returns those that are no announcement.
 func (p *Payer) recordForeignRounds(tx store.Transaction, payments []*Payment) (others []*Payment, err error) {
 	rounds, err := foreignRoundsTable.Get(tx, latestKey)
@@ -80,40 +110,26 @@ func (p *Payer) recordForeignRounds(tx store.Transaction, payments []*Payment) (
 	return others, foreignRoundsTable.Put(tx, latestKey, rounds)
 }
 
-// checkForeignRounds fails if a transaction that the store lacks may execute in window.
-func (p *Payer) checkForeignRounds(window *client.SigningWindow) error {
+// checkForeignRounds fails if a transaction that the store lacks may execute above height.
+func (p *Payer) checkForeignRounds(height uint64) error {
 	rounds, err := foreignRoundsTable.Read(p.options.Store, latestKey)
-	if err != nil || rounds.PendingChecksum == 0 || rounds.ValidUntilHeight <= window.StartHeight {
+	if err != nil || rounds.PendingChecksum == 0 || rounds.ValidUntilHeight <= height {
 		return err
 	}
 	return fmt.Errorf("%w: signing on %s resumes by height %d, because payments that this store lacks may be pending",
 		client.ErrUnavailable, p.options.Ledger.ID(), rounds.ValidUntilHeight)
 }
 
-// checkUnannouncedRounds fails if sequence is nil and an earlier Payer may have signed in window. Without
-// announcements, nothing shows whether the store, which may be an old copy, lacks such a transaction.
-func (p *Payer) checkUnannouncedRounds(window *client.SigningWindow, sequence *protocol.AccountSequence) error {
-	if sequence != nil || p.options.SkipHistory || p.firstWindowEnd <= window.StartHeight {
-		return nil
-	}
-	return fmt.Errorf("%w: signing on %s starts at height %d, because before protocol version 3 an earlier run's payments may be pending",
-		client.ErrUnavailable, p.options.Ledger.ID(), p.firstWindowEnd)
-}
-
-// requiresAnnouncements reports whether the ledger has account sequences for a single key.
-func (p *Payer) requiresAnnouncements(ctx context.Context) (bool, error) {
-	version, err := p.options.Ledger.GetProtocolVersion(ctx)
-	return err == nil && version >= protocol.Version3, err
-}
-
-// getAnnouncementSequence returns nil if a round in window needs no announcement.
-func (p *Payer) getAnnouncementSequence(ctx context.Context, window *client.SigningWindow) (*protocol.AccountSequence, error) {
-	if isRequired, err := p.requiresAnnouncements(ctx); !isRequired {
-		return nil, err
-	}
+// getAnnouncementSequence returns nil before protocol version 3, which introduced account sequences for a single key.
+func (p *Payer) getAnnouncementSequence(
+	ctx context.Context, window *client.SigningWindow, upgrade protocol.Upgrade,
+) (*protocol.AccountSequence, error) {
 	if blockCount := window.ValidUntilHeight - window.StartHeight; blockCount < minWindowBlockCount {
 		return nil, protocol.Rejectf(protocol.CodeInvalidField, "validity", p.options.Window.Validity,
 			"spans %d blocks, expected at least %d", blockCount, minWindowBlockCount)
+	}
+	if upgrade.Version < protocol.Version3 {
+		return nil, nil
 	}
 	number, err := p.options.Ledger.GetAccountSequence(ctx, p.options.Key.Address())
 	return &protocol.AccountSequence{Number: number, ValidFromHeight: window.StartHeight + 1}, err
@@ -171,21 +187,45 @@ func (p *Payer) resolveAnnouncement(ctx context.Context) (pending protocol.Signe
 	if err != nil {
 		return nil, err
 	}
-	isExecuted := false
+	isExecuted, executionHeight := false, uint64(0)
 	// Its round expires with it, and then the outcome, which may be pruned, no longer matters.
 	if tip.Height() < reference.ValidUntilHeight {
 		status, err := p.options.Ledger.GetInclusion(ctx, reference)
 		if err != nil || !status.State.IsFinal() {
 			return latest.Transaction, err
 		}
-		isExecuted = status.State == client.StateExecuted
+		isExecuted, executionHeight = status.State == client.StateExecuted, status.Included.Height
 	}
-	return nil, p.updateStore(0, func(tx store.Transaction) error {
-		if err := announcedTable.Put(tx, string(reference.ID[:]), isExecuted); err != nil {
-			return err
+	if isExecuted {
+		// This closes the announcement as refused if one of another store executed before it.
+		if err := p.readHistory(ctx, executionHeight); err != nil {
+			return nil, err
 		}
-		return announcementTable.Put(tx, latestKey, announcement{})
-	})
+	}
+	return nil, p.updateStore(0, func(tx store.Transaction) error { return closeAnnouncement(tx, isExecuted) })
+}
+
+// canReplaceAnnouncement reports whether the sender cannot pay the fee of pending, and can pay one in another denom.
+func (p *Payer) canReplaceAnnouncement(ctx context.Context, pending protocol.SignedTransaction) (bool, error) {
+	transaction, err := protocol.DecodeTransaction(pending)
+	send, isSend := transaction.Operation.(*protocol.Send)
+	if err != nil || !isSend {
+		return false, err
+	}
+	funds, err := p.getFunds(ctx)
+	round := []*Entry{{Withdrawal: Withdrawal{Coin: protocol.Coin{Denom: send.Denom}}}}
+	return err == nil && funds.selectAnnouncementDenom(round) != send.Denom, err
+}
+
+// selectPendingRound returns those of entries that wait for the pending announcement.
+func (p *Payer) selectPendingRound(entries []*Entry) (round []*Entry, pendingID protocol.Hash, err error) {
+	latest, err := announcementTable.Read(p.options.Store, latestKey)
+	if err != nil || latest.Transaction == nil {
+		return nil, pendingID, err
+	}
+	pendingID = latest.Transaction.ID()
+	round = slices.DeleteFunc(selectEntries(entries, StateSigned), func(entry *Entry) bool { return entry.AnnouncementID != pendingID })
+	return round, pendingID, nil
 }
 
 // partitionSigned divides the entries in StateSigned into those that may be submitted and those that must not.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -99,6 +100,54 @@ func TestConcurrentStoresPayOneVersionOfARow(t *testing.T) {
 	first.requirePaymentCount(1)
 }
 
+func TestConcurrentStoresPayOneVersionOfARowOnVersion2(t *testing.T) {
+	network := startNetwork(t, func(options *devnet.Options) { options.GenesisVersion = protocol.Version2 })
+	first := newPayoutTest(t, network, network.Kestrel)
+	first.Window.Validity = 2 * shortValidity
+	second := *first
+	second.storePath += "2"
+	second.withdrawals = slices.Clone(first.withdrawals)
+	second.withdrawals[0].Memo = "changed"
+
+	// Both start in one window, and so sign at the start of the next.
+	first.waitForNextWindow()
+	failures := make([]error, 2)
+	var runs sync.WaitGroup
+	for index, p := range []*payoutTest{first, &second} {
+		runs.Go(func() {
+			entries, err := p.payWithdrawals()
+			failures[index] = errors.Join(err, summarizeFailures(entries))
+		})
+	}
+	runs.Wait()
+	first.requirePaymentCount(1)
+	require.Contains(t, failures, nil)
+	require.ErrorIs(t, errors.Join(failures...), ErrReusedID)
+}
+
+func TestUnfundedAnnouncementIsReplacedAfterADepositInAnotherDenom(t *testing.T) {
+	network := startNetwork(t)
+	for name, signedCount := range map[string]int{"later withdrawal": 1, "withdrawal of the same round": 2} {
+		t.Run(name, func(t *testing.T) {
+			p := newPayoutTest(t, network, network.Kestrel)
+			p.Key = protocol.GeneratePrivateKey()
+			p.Window.Validity = protocol.MaxValidity
+			withdrawals := []Withdrawal{p.withdrawals[0], p.withdrawals[0]}
+			withdrawals[0].ID, withdrawals[0].Denom = "0", "ukes"
+			p.withdrawals = withdrawals[:signedCount]
+			p.signRound()
+			p.fundSender(network, initialBalance)
+			p.withdrawals = []Withdrawal{withdrawals[1], withdrawals[0]}
+			for entry := new(Entry); entry.State != StatePaid; {
+				entry, _ = p.runRound()
+				require.NotEqual(t, StateUnsigned, entry.State)
+				require.NoError(t, entry.Failure)
+			}
+			p.requirePaymentCount(1)
+		})
+	}
+}
+
 func TestExecutedRoundDoesNotDelayAnotherStore(t *testing.T) {
 	network := startNetwork(t)
 	p := newPayoutTest(t, network, network.Kestrel)
@@ -159,8 +208,7 @@ func TestVersion2LedgerFindsAPooledPaymentWithoutAnnouncements(t *testing.T) {
 	p := newPayoutTest(t, network, network.Kestrel)
 	p.Window.Validity = 4 * shortValidity
 	p.withdrawals[0].Memo = "004217"
-	pooled, pending := p.signRound()
-	require.Nil(t, pending)
+	pooled, _ := p.signRound()
 	require.NoError(t, os.Remove(p.storePath))
 	p.withdrawals[0].Memo = "4217"
 	p.usePayer(func(payer *Payer) {

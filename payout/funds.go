@@ -34,8 +34,7 @@ func (f funds) deductCost(balance protocol.Amount, coin protocol.Coin) (remainde
 	return remainder.Sub(denom.MinimumFee)
 }
 
-// selectAnnouncementDenom prefers a denom of round, and then any other that can pay the fee. An announcement that
-// cannot execute stops all signing until it expires.
+// selectAnnouncementDenom prefers a denom of round, and then any other that can pay the fee.
 func (f funds) selectAnnouncementDenom(round []*Entry) string {
 	canPayFee := func(denom string) bool {
 		_, isCovered := f.deductCost(f.balances.GetAmount(denom), protocol.Coin{Denom: denom, Amount: protocol.NewAmount(1)})
@@ -61,10 +60,6 @@ func (p *Payer) checkFunds(ctx context.Context, entries []*Entry) error {
 	if len(unsigned) == 0 {
 		return nil
 	}
-	requiresAnnouncements, err := p.requiresAnnouncements(ctx)
-	if err != nil {
-		return err
-	}
 	pending, err := p.resolveAnnouncement(ctx)
 	if err != nil {
 		return err
@@ -77,7 +72,7 @@ func (p *Payer) checkFunds(ctx context.Context, entries []*Entry) error {
 	chargeAnnouncement := func(first *Entry) {
 		charged = append(charged, &Entry{Withdrawal: Withdrawal{Coin: protocol.Coin{Denom: first.Denom}}})
 	}
-	for index := 0; requiresAnnouncements && index < len(unsigned); index += p.getRoundSize() {
+	for index := 0; index < len(unsigned); index += p.getRoundSize() {
 		chargeAnnouncement(unsigned[index])
 	}
 	if pending != nil {

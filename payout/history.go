@@ -45,11 +45,11 @@ func (p *Payer) readHistory(ctx context.Context, minHeight uint64) error {
 	if err == nil {
 		err = p.options.Ledger.CheckStartHeight(tip, "first_height", p.options.FirstHeight)
 	}
+	if err == nil {
+		err = p.recordUnannouncedExpiry(tip)
+	}
 	if err != nil {
 		return err
-	}
-	if p.firstWindowEnd == 0 {
-		p.firstWindowEnd = p.options.Ledger.ComputeWindowEnd(tip.Height()+1, p.options.Window)
 	}
 	stored, err := metadataTable.Read(p.options.Store, metadataKey)
 	if err != nil {
@@ -67,19 +67,20 @@ func (p *Payer) readHistory(ctx context.Context, minHeight uint64) error {
 	}
 	lastHeight := max(tip.Height(), minHeight)
 	if stored.NextHeight == 0 {
-		if isAnnounced, err := p.requiresAnnouncements(ctx); err != nil {
+		if upgrade, err := p.getUpgrade(ctx); err != nil {
 			return err
-		} else if !isAnnounced {
-			// A lost store may have left a transaction in a pool, and a changed row would not repeat its bytes.
+		} else if upgrade.Version < protocol.Version3 {
+			// Release 0.2.0 may have left a transaction in a pool, and a changed row would not repeat its bytes.
 			lastHeight += pooledBlockCount
 		}
 	}
 	if p.options.SkipHistory || firstHeight > lastHeight {
 		return nil
 	}
-	// A block below Options.FirstHeight can announce a round that is still pending.
-	windowStart := p.options.Ledger.ComputeWindowStart(tip.Height()+1, p.options.Window)
-	announcementHeight := min(firstHeight, max(stored.NextHeight, tip.Trailer.ActivationHeight, windowStart+1))
+	announcementHeight, err := p.getAnnouncementHeight(ctx, tip.Height(), max(stored.NextHeight, tip.Trailer.ActivationHeight, 1), firstHeight)
+	if err != nil {
+		return err
+	}
 	err = p.readBlocks(ctx, announcementHeight, firstHeight, lastHeight)
 	switch {
 	case !errors.Is(err, client.ErrHistoryPruned):
@@ -90,6 +91,20 @@ func (p *Payer) readHistory(ctx context.Context, minHeight uint64) error {
 	default:
 		return fmt.Errorf("whether withdrawals were already paid cannot be determined: %w", err)
 	}
+}
+
+// getAnnouncementHeight returns the lowest height from minHeight on whose block can announce a round that is pending at
+// tipHeight, or firstHeight if that is lower.
+func (p *Payer) getAnnouncementHeight(ctx context.Context, tipHeight, minHeight, firstHeight uint64) (uint64, error) {
+	ledger := p.options.Ledger
+	height := min(firstHeight, max(minHeight, ledger.ComputeWindowStart(tipHeight+1, p.options.Window)+1))
+	minHeight = max(minHeight, tipHeight-min(tipHeight, protocol.GetMaxValidityBlocks(ledger.Schedule().BlockInterval)))
+	if !p.options.IsMemoID || height <= minHeight {
+		return height, nil
+	}
+	// An earlier Payer may have used a longer Options.Window.
+	earliestHeight, err := ledger.GetEarliestHeight(ctx)
+	return min(height, max(minHeight, earliestHeight)), err
 }
 
 // readBlocks records the announcements from firstHeight on, and the payments from firstPaymentHeight on.
@@ -168,6 +183,9 @@ func (p *Payer) putPayments(tx store.Transaction, payments []*Payment, firstHeig
 		ids[index] = string(payment.TransactionID[:])
 	}
 	isAttributed, err := attributedTable.GetAll(tx, ids)
+	if err == nil {
+		err = p.recordFirstAnnouncement(tx, payments, isAttributed)
+	}
 	if err != nil {
 		return err
 	}

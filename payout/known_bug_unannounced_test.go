@@ -9,7 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The first run signs without an executed announcement, as release 0.2.0 does. See journal/unannounced-payment-is-repeated.md.
+// The first run signs without an executed announcement, as release 0.2.0 does, on a ledger that began with version 3.
+// See journal/unannounced-payment-is-repeated.md.
 func TestKnownBugUnannouncedPaymentOfAChangedRowIsRepeated(t *testing.T) {
 	network := startNetwork(t)
 	p := newPayoutTest(t, network, network.Kestrel)

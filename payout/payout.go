@@ -9,7 +9,7 @@
 //     the store therefore knows which blocks it lacks, and a withdrawal is signed only after those are read.
 //   - Transactions are signed in a client.SigningWindow, so a lost one that is still pending has the same bytes
 //     as its replacement.
-//   - A changed withdrawal has other bytes. From protocol version 3, each round is therefore announced on the ledger
+//   - A changed withdrawal has other bytes. Each round is therefore announced on the ledger
 //     before it is submitted, for one minimum fee. A store that lacks a round signs nothing while it is pending.
 //
 // Pay handles a fixed list. A service that receives withdrawals continuously keeps its own queue of them, and
@@ -49,7 +49,7 @@ type Options struct {
 	// Store belongs to one network, ledger and sender.
 	Store store.Store
 
-	// IsMemoID, NormalizeID and ListPaymentIDs must never change for a sender. Window may only with IsMemoID, from protocol version 3.
+	// IsMemoID, NormalizeID and ListPaymentIDs must never change for a sender. Window may only with IsMemoID.
 	Window client.WindowOptions
 	// IsMemoID declares that each withdrawal's memo is its ID. Payments in blocks are then found by their memo, so
 	// ErrUnattributedPayment occurs only for another program's payment that has the same memo too.

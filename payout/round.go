@@ -45,7 +45,11 @@ func (p *Payer) signAndSubmit(ctx context.Context, entries []*Entry, rejections 
 	if err == nil {
 		err = p.submitEntries(ctx, entries, pending, rejections)
 	}
-	if err != nil || pending != nil {
+	canSign := pending == nil
+	if err == nil && !canSign && rejections[pending.ID()] != nil {
+		canSign, err = p.canReplaceAnnouncement(ctx, pending)
+	}
+	if err != nil || !canSign {
 		return err
 	}
 	round, pending, err := p.signAndStore(ctx, entries)

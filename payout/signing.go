@@ -24,36 +24,45 @@ func (p *Payer) getRoundSize() int {
 	return min(maxSignedCount, int(maxSignedPerSecond*p.options.Ledger.Schedule().BlockInterval.Seconds()))
 }
 
-// signAndStore signs the next round while the previous one waits for its block. The store must have no pending
-// announcement. It returns the new one, which is nil before protocol version 3.
+// signAndStore signs the next round while the previous one waits for its block, and returns its announcement.
+// If the store has a pending announcement, the new one replaces it and covers its entries, whose transactions do not change.
 func (p *Payer) signAndStore(ctx context.Context, entries []*Entry) (round []*Entry, pending protocol.SignedTransaction, err error) {
 	unsigned := selectEntries(entries, StateUnsigned)
 	signedCount := len(selectEntries(entries, StateSigned))
-	if len(unsigned) == 0 || signedCount > p.getRoundSize() {
-		return nil, nil, nil
+	waiting, _, err := p.selectPendingRound(entries)
+	if err != nil || len(unsigned)+len(waiting) == 0 || signedCount > p.getRoundSize() {
+		return nil, nil, err
 	}
 	var window *client.SigningWindow
 	var sequence *protocol.AccountSequence
 	remaining := unsigned
 	// Entries that cannot be signed now do not count, because a backlog of them would fill every round.
-	for unsigned = nil; len(remaining) > 0 && len(unsigned) < p.getRoundSize(); unsigned = selectEntries(unsigned, StateUnsigned) {
+	for unsigned = nil; window == nil || (len(remaining) > 0 && len(unsigned) < p.getRoundSize()); {
 		count := min(len(remaining), p.getRoundSize())
 		unsigned, remaining = append(unsigned, remaining[:count]...), remaining[count:]
 		if window, sequence, err = p.prepareSigning(ctx, unsigned, signedCount); err != nil {
 			return nil, nil, err
 		}
+		unsigned = selectEntries(unsigned, StateUnsigned)
 	}
+	// The blocks that prepareSigning has read may have decided the pending announcement.
+	waiting, replacedID, err := p.selectPendingRound(waiting)
+	if err != nil {
+		return nil, nil, err
+	}
+	// An announcement states one expiry for its whole round.
+	waiting = slices.DeleteFunc(waiting, func(entry *Entry) bool {
+		return entry.listAttempts()[0].getExpiryHeight() != window.ValidUntilHeight
+	})
 	unsigned = unsigned[:min(len(unsigned), p.getRoundSize())]
 	buildErr := p.signEntries(ctx, window, unsigned)
-	if round = selectEntries(unsigned, StateSigned); len(round) == 0 {
+	signed := selectEntries(unsigned, StateSigned)
+	if round = slices.Concat(signed, waiting); len(round) == 0 {
 		return nil, nil, buildErr
 	}
-	if sequence != nil {
-		pending, err = p.signAnnouncement(ctx, window, sequence, round)
-	}
-	if err == nil {
+	if pending, err = p.signAnnouncement(ctx, window, sequence, round); err == nil {
 		err = p.updateStore(0, func(tx store.Transaction) error {
-			if err := putAttributedEntries(tx, round); err != nil || pending == nil {
+			if err := putAttributedEntries(tx, round); err != nil {
 				return err
 			}
 			return putAnnouncement(tx, pending)
@@ -61,8 +70,11 @@ func (p *Payer) signAndStore(ctx context.Context, entries []*Entry) (round []*En
 	}
 	if err != nil {
 		// Nothing may be submitted without being stored.
-		for _, entry := range round {
+		for _, entry := range signed {
 			entry.setState(StateUnsigned, protocol.Hash{})
+		}
+		for _, entry := range waiting {
+			entry.AnnouncementID = replacedID
 		}
 		return nil, nil, err
 	}
@@ -76,13 +88,17 @@ func (p *Payer) prepareSigning(
 	if window, err = p.options.Ledger.GetSigningWindow(ctx, p.options.Window); err != nil {
 		return nil, nil, err
 	}
+	upgrade, err := p.getUpgrade(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
 	// The client's tip never decreases, so the history then has every announcement below sequence.
-	if sequence, err = p.getAnnouncementSequence(ctx, window); err != nil {
+	if sequence, err = p.getAnnouncementSequence(ctx, window, upgrade); err != nil {
 		return nil, nil, err
 	}
 	err = p.reconcileWithHistory(ctx, unsigned, window.StartHeight)
 	if err == nil && len(selectEntries(unsigned, StateUnsigned)) > 0 {
-		err = cmp.Or(p.checkForeignRounds(window), p.checkUnannouncedRounds(window, sequence), p.markForeseeableDeclines(ctx, unsigned),
+		err = cmp.Or(p.checkForeignRounds(window.StartHeight), p.checkUnannouncedRounds(upgrade), p.markForeseeableDeclines(ctx, unsigned),
 			p.markInvalidEntries(ctx, selectEntries(unsigned, StateUnsigned)), p.markUnfunded(ctx, unsigned, signedCount))
 	}
 	return window, sequence, err

@@ -21,12 +21,14 @@ const (
 	// paymentsTable has the sender's other payments below the cursor. A key is the result of buildSearchPrefix,
 	// followed by the position in the order of execution.
 	paymentsTable store.Table[*Payment] = "payout/payments"
-	// announcedTable has, by binary ID, whether an announcement of this store is known to have executed.
+	// announcedTable has, by binary ID, whether an announcement of this store is known to have executed before any competing one.
 	announcedTable store.Table[bool] = "payout/announced"
 	// announcementTable and foreignRoundsTable have only latestKey.
 	announcementTable  store.Table[announcement]  = "payout/announcement"
 	foreignRoundsTable store.Table[foreignRounds] = "payout/foreign_rounds"
 	latestKey          string                     = "latest"
+	// unannouncedExpiryTable has only latestKey.
+	unannouncedExpiryTable store.Table[unannouncedExpiry] = "payout/unannounced_expiry"
 )
 
 type metadata struct {
@@ -222,6 +224,11 @@ func (p *Payer) Import(entries []Entry, payments []*Payment) error {
 		isKnown, err := attributedTable.GetAll(tx, transactionIDs)
 		if err != nil {
 			return err
+		}
+		if slices.ContainsFunc(transactionIDs, func(id string) bool { return !isKnown[id] }) {
+			if err := resetUnannouncedExpiry(tx, entries); err != nil {
+				return err
+			}
 		}
 		var added []*Entry
 		for index, entry := range entries {

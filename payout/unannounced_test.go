@@ -1,0 +1,130 @@
+package payout
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
+	"github.com/proofrelay/proofrelay/payout/store"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// activateVersion3 upgrades Kestrel, which has one validator, from version 2.
+func activateVersion3(t *testing.T, network *devnettest.Network) {
+	for _, arguments := range []string{
+		"governance propose upgrade --ledger kestrel --output upgrade.toml",
+		"governance approve upgrade.toml --key kestrel/validator/0/validator.key --output upgrade.approval",
+		"governance submit upgrade.toml upgrade.approval",
+	} {
+		command := exec.CommandContext(t.Context(), network.Executable, append(strings.Fields(arguments), "--network", network.NetworkPath())...)
+		command.Dir = filepath.Dir(network.NetworkPath())
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+}
+
+func TestShorterWindowDoesNotRepeatAPendingPayment(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		version                                 protocol.Version
+		isAnnounced, isRestored, hasFirstHeight bool
+	}{
+		"version 2, lost store of release 0.2.0":        {version: protocol.Version2},
+		"version 2, lost store":                         {version: protocol.Version2, isAnnounced: true},
+		"version 2, restored store":                     {version: protocol.Version2, isAnnounced: true, isRestored: true},
+		"version 1, restored store":                     {version: protocol.Version1, isAnnounced: true, isRestored: true},
+		"version 3, FirstHeight above the announcement": {version: protocol.Version3, isAnnounced: true, hasFirstHeight: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := startNetwork(t, func(options *devnet.Options) { options.GenesisVersion = test.version })
+			p := newPayoutTest(t, network, network.Kestrel)
+			p.IsMemoID = true
+			p.withdrawals[0].Memo = p.withdrawals[0].ID
+			// SkipHistory spares the first store its wait.
+			p.SkipHistory, p.Window.Validity = true, protocol.MaxValidity
+			withheld, pending := p.signRound()
+			if test.isAnnounced {
+				require.True(t, p.executeTransaction(pending))
+			}
+			require.NoError(t, os.Remove(p.storePath))
+
+			p.SkipHistory, p.Window.Validity = false, shortValidity
+			p.waitForNextWindow()
+			tip, err := p.Ledger.GetTip(t.Context())
+			require.NoError(t, err)
+			if test.hasFirstHeight {
+				p.FirstHeight = tip.Height()
+			}
+			p.usePayer(func(payer *Payer) {
+				if test.isRestored {
+					// The backup is of a store whose first wait had ended.
+					require.NoError(t, p.Store.Update(func(tx store.Transaction) error {
+						return unannouncedExpiryTable.Put(tx, latestKey, unannouncedExpiry{Height: 1})
+					}))
+				}
+				for range 2 * p.Ledger.Schedule().CountBlocks(shortValidity) {
+					entries, err := payer.RunRound(t.Context(), p.withdrawals)
+					require.Len(t, entries, 1, err)
+					require.Equal(t, StateUnsigned, entries[0].State)
+				}
+			})
+			require.True(t, p.executeTransaction(withheld))
+			require.Equal(t, withheld.ID(), p.runToState(StatePaid).TransactionID)
+			p.requirePaymentCount(1)
+		})
+	}
+}
+
+func TestUpgradedLedgerDoesNotRepeatAnUnannouncedPaymentOfAChangedRow(t *testing.T) {
+	network := startNetwork(t, func(options *devnet.Options) { options.GenesisVersion = protocol.Version2 })
+	activateVersion3(t, network)
+	for name, isImported := range map[string]bool{"new store": false, "old copy of a journal": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newPayoutTest(t, network, network.Kestrel)
+			p.Window.Validity = 2 * shortValidity
+			p.runToState(StatePaid)
+			p.withdrawals = append(p.withdrawals, p.withdrawals[0])
+			p.withdrawals[0].ID = "2"
+
+			// This run submits no announcement, like release 0.2.0.
+			previous := *p
+			previous.storePath += ".journal"
+			previous.SkipHistory = true
+			p.waitForNextWindow()
+			withheld, _ := previous.signRound()
+
+			if isImported {
+				record := Entry{Withdrawal: Withdrawal{ID: "0"}, State: StatePaid, TransactionID: protocol.Hash{1}}
+				p.usePayer(func(payer *Payer) { require.NoError(t, payer.Import([]Entry{record}, nil)) })
+			} else {
+				require.NoError(t, os.Remove(p.storePath))
+			}
+			p.withdrawals[0].Memo = "changed"
+			p.runToState(StatePaid)
+			require.False(t, p.executeTransaction(withheld), "the withheld payment executed after its replacement")
+			p.requirePaymentCount(2)
+		})
+	}
+}
+
+func TestRoundOfVersion2IsAwaitedAfterTheActivationOfVersion3(t *testing.T) {
+	network := startNetwork(t, func(options *devnet.Options) { options.GenesisVersion = protocol.Version2 })
+	p := newPayoutTest(t, network, network.Kestrel)
+	p.SkipHistory, p.Window.Validity = true, 4*shortValidity
+	withheld := p.signWithoutSubmitting()
+	require.NoError(t, os.Remove(p.storePath))
+	activateVersion3(t, network)
+
+	p.SkipHistory = false
+	p.withdrawals[0].Memo = "changed"
+	p.runToState(StatePaid)
+	require.False(t, p.executeTransaction(withheld), "the withheld payment executed after its replacement")
+	p.requirePaymentCount(1)
+}
