@@ -202,24 +202,22 @@ func (p *Payer) Import(entries []Entry, payments []*Payment) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	entries = slices.Clone(entries)
-	return p.updateStore(0, func(tx store.Transaction) error {
-		keys := make([]string, len(entries))
-		for index := range entries {
-			keys[index] = p.options.NormalizeID(entries[index].ID)
+	keys := make([]string, len(entries))
+	transactionIDs := make([]string, len(entries))
+	for index, entry := range entries {
+		keys[index] = p.options.NormalizeID(entry.ID)
+		if entry.Transaction != nil {
+			if _, err := protocol.DecodeTransaction(entry.Transaction); err != nil {
+				return fmt.Errorf("transaction of id %q: %w", entry.ID, err)
+			}
+			entries[index].TransactionID = entry.Transaction.ID()
 		}
+		transactionIDs[index] = string(entries[index].TransactionID[:])
+	}
+	return p.updateStore(0, func(tx store.Transaction) error {
 		storedEntries, err := entriesTable.GetAll(tx, keys)
 		if err != nil {
 			return err
-		}
-		transactionIDs := make([]string, len(entries))
-		for index, entry := range entries {
-			if entry.Transaction != nil {
-				if _, err := protocol.DecodeTransaction(entry.Transaction); err != nil {
-					return fmt.Errorf("transaction of id %q: %w", entry.ID, err)
-				}
-				entries[index].TransactionID = entry.Transaction.ID()
-			}
-			transactionIDs[index] = string(entries[index].TransactionID[:])
 		}
 		isKnown, err := attributedTable.GetAll(tx, transactionIDs)
 		if err != nil {
