@@ -5,4 +5,4 @@
 - **Cause:** The check for an executed change read the stale set, and ran only before the submission. Other actions had no such check.
 - **Fix:** `submitProposal` checks before the submission and after a rejection whether the sequence is used and the ledger has the proposed state, for every action.
 - **Test:** `internal/cli/testdata/set_change.txtar`. `operators.txtar` repeats a recovery.
-- **Cost and limits:** No state shows who received a listed supply, so the rerun of such a listing is still rejected. The message says that the sequence is used.
+- **Cost and limits:** No state shows who received a listed supply, so `hasListedSupply` bisects the history for the listing's event (`governance.txtar`). If that block is pruned, the rerun is rejected, and the message says that the sequence is used.

@@ -23,9 +23,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The supply of {{ $labels.denom }} exceeds its escrow by at least {{ $value }} base units"
+      # While both ledgers report, an escrow without a supply only means that the denom's voucher is not listed.
       - alert: ProofrelaySupplyNotMonitored
         expr: |
-          (denom:proofrelay_escrowed_units:max unless denom:proofrelay_voucher_supply_units:min)
+          (denom:proofrelay_escrowed_units:max unless denom:proofrelay_voucher_supply_units:min
+            unless on () count(count by (ledger) (proofrelay_synced == 1 and proofrelay_block_age_seconds < 60)) > 1)
           or (denom:proofrelay_voucher_supply_units:min unless denom:proofrelay_escrowed_units:max)
         for: 15m
         labels: {severity: warning}

@@ -55,6 +55,17 @@ tests:
           - exp_labels: {severity: warning, denom: kestrel/uusd}
             exp_annotations: {summary: "Only one ledger reports current totals for kestrel/uusd"}
 
+  - name: a denom without a voucher is monitored while both ledgers report
+    interval: 1m
+    input_series:
+      - {series: 'proofrelay_synced{ledger="kestrel", instance="k0"}', values: 1x20}
+      - {series: 'proofrelay_block_age_seconds{ledger="kestrel", instance="k0"}', values: 2x20}
+      - {series: 'proofrelay_synced{ledger="osprey", instance="o0"}', values: 1x20}
+      - {series: 'proofrelay_block_age_seconds{ledger="osprey", instance="o0"}', values: 2x20}
+      - {series: 'proofrelay_escrowed_units{ledger="kestrel", instance="k0", denom="ueur"}', values: 0x20}
+    alert_rule_test:
+      - {alertname: ProofrelaySupplyNotMonitored, eval_time: 20m, exp_alerts: []}
+
   - name: a frozen client fires, but not the replay of a past freeze
     interval: 1m
     input_series:

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -134,7 +135,11 @@ func (a *application) newChannelListCommand() *cobra.Command {
 	command := a.newLedgerCommand("list", "List channels as one validator reports them, without proof",
 		func(ctx context.Context, ledger *client.Ledger) error {
 			var failures error
-			for _, endpoint := range ledger.Endpoints() {
+			candidates := ledger.Endpoints()
+			if candidates[0].IsGateway() {
+				candidates = slices.Concat(candidates, ledger.ValidatorEndpoints())
+			}
+			for _, endpoint := range candidates {
 				result, err := listChannels(ctx, endpoint, request)
 				if err == nil {
 					result.denoms = a.querySymbols(ctx, ledger)

@@ -35,12 +35,16 @@ type governanceState struct {
 	summary *protocol.BlockSummary
 }
 
-// hasEffectOf reports whether the sequence of operation is used, and s is what operation would leave. No state shows
-// who received a listed supply.
-func (s governanceState) hasEffectOf(ctx context.Context, ledger *client.Ledger, operation *protocol.Governance) bool {
-	if s.Sequence <= operation.Sequence {
-		return false
+// hasEffectOf reports whether the sequence of operation is used, and s is what operation would leave.
+func (s governanceState) hasEffectOf(ctx context.Context, ledger *client.Ledger, operation *protocol.Governance) (bool, error) {
+	hasEffect := s.Sequence > operation.Sequence && s.matchesOperation(ctx, ledger, operation)
+	if !hasEffect || operation.Supply.IsZero() {
+		return hasEffect, nil
 	}
+	return hasListedSupply(ctx, ledger, operation, s.Height)
+}
+
+func (s governanceState) matchesOperation(ctx context.Context, ledger *client.Ledger, operation *protocol.Governance) bool {
 	switch operation.Action {
 	case protocol.ActionUpdateValidators:
 		return slices.Equal(s.Validators, operation.Validators)
@@ -55,7 +59,7 @@ func (s governanceState) hasEffectOf(ctx context.Context, ledger *client.Ledger,
 	case protocol.ActionUpdateLimits:
 		return s.Parameters.Limits == operation.Limits
 	default:
-		return operation.Supply.IsZero() && slices.ContainsFunc(s.Parameters.Denoms,
+		return slices.ContainsFunc(s.Parameters.Denoms,
 			func(denom protocol.DenomStatus) bool { return denom.DenomParameters == operation.Denom })
 	}
 }
@@ -123,16 +127,24 @@ func queryAnnouncedSummary(ctx context.Context, ledger *client.Ledger) (*lightcl
 }
 
 func executesGovernance(ctx context.Context, ledger *client.Ledger, height uint64) (bool, error) {
+	isGovernance := func(entry protocol.IncludedTransaction) bool { return entry.Kind == protocol.OperationGovernance }
+	events, err := readBlockEvents(ctx, ledger, height, protocol.EventTransactionsIncluded)
+	return slices.ContainsFunc(events, func(event protocol.Event) bool {
+		included, ok := event.(*protocol.TransactionsIncluded)
+		return ok && slices.ContainsFunc(included.Transactions, isGovernance)
+	}), err
+}
+
+func readBlockEvents(ctx context.Context, ledger *client.Ledger, height uint64, kinds ...protocol.EventKind) ([]protocol.Event, error) {
 	ctx, cancel := context.WithTimeout(ctx, announcementTimeout)
 	defer cancel()
-	isGovernance := func(entry protocol.IncludedTransaction) bool { return entry.Kind == protocol.OperationGovernance }
-	for block, err := range ledger.FollowEvents(ctx, height, protocol.EventTransactionsIncluded) {
-		return err == nil && slices.ContainsFunc(block.Events, func(event protocol.Event) bool {
-			included, ok := event.(*protocol.TransactionsIncluded)
-			return ok && slices.ContainsFunc(included.Transactions, isGovernance)
-		}), err
+	for block, err := range ledger.FollowEvents(ctx, height, kinds...) {
+		if err != nil {
+			return nil, err
+		}
+		return block.Events, nil
 	}
-	return false, ctx.Err()
+	return nil, ctx.Err()
 }
 
 func queryGovernanceState(ctx context.Context, ledger *client.Ledger) (governanceState, error) {
@@ -279,7 +291,10 @@ func (a *application) submitProposal(
 			"the network file has %s", networkID)
 	}
 	operation := &approved.operation
-	if host, err = queryGovernanceState(ctx, ledger); err != nil || host.hasEffectOf(ctx, ledger, operation) {
+	if host, err = queryGovernanceState(ctx, ledger); err != nil {
+		return nil, host, err
+	}
+	if hasEffect, err := host.hasEffectOf(ctx, ledger, operation); err != nil || hasEffect {
 		return nil, host, err
 	}
 	if host.ProtocolVersion != approved.ProtocolVersion {
@@ -297,8 +312,11 @@ func (a *application) submitProposal(
 			host, err = queryGovernanceState(ctx, ledger)
 		}
 	}
-	switch {
-	case err != nil || host.hasEffectOf(ctx, ledger, operation):
+	if err != nil {
+		return nil, host, err
+	}
+	switch hasEffect, err := host.hasEffectOf(ctx, ledger, operation); {
+	case err != nil || hasEffect:
 		return nil, host, err
 	case host.Sequence > operation.Sequence:
 		return nil, host, fmt.Errorf("%w; this or another proposal has used the sequence: see proofrelay governance show", submitErr)

@@ -97,7 +97,10 @@ func (a *application) buildMultisigPayment(ctx context.Context, options *multisi
 	}
 	operation, err := options.buildOperation(ledger)
 	if transfer, isTransfer := operation.(*protocol.Transfer); err == nil && isTransfer && !isOffline {
-		err = ledger.CheckTransfer(ctx, transfer.Payment)
+		if err = ledger.CheckTransfer(ctx, transfer.Payment); err == nil {
+			// Only the network shows the light client's lag, which limits a long timeout.
+			transfer.TimeoutHeight, err = ledger.Counterparty().ComputeTimeoutHeight(ctx, options.request.Validity+options.timeout)
+		}
 	}
 	if err != nil {
 		return err

@@ -153,12 +153,13 @@ func (a *application) waitForLedger(ctx context.Context, search *transactionSear
 // showTransaction prints a status after a failure too, as submitTransaction does.
 func (a *application) showTransaction(ctx context.Context, reference client.Reference, options *statusFlags) error {
 	search := &transactionSearch{reference: reference}
-	err := checkAbsent("proof", options.proofPath)
-	if err == nil {
-		err = options.wait.runWithTimeout(ctx,
-			func(ctx context.Context) error { return a.followTransaction(ctx, search, options) })
+	proofPathErr := checkAbsent("proof", options.proofPath)
+	if proofPathErr != nil {
+		options.wait.until = "" // The command fails in any case, so it only reports the current state.
 	}
+	err := options.wait.runWithTimeout(ctx, func(ctx context.Context) error { return a.followTransaction(ctx, search, options) })
 	status := cmp.Or(search.status, &client.Status{ID: reference.ID, State: client.StateUnknown, Cause: err})
+	err = cmp.Or(proofPathErr, err)
 	if err == nil && options.proofPath != "" && status.Included.Height != 0 {
 		err = a.saveProof(ctx, search.ledger, reference, options.proofPath)
 	}
