@@ -57,7 +57,9 @@ type cachedTip struct {
 	err error
 	// purpose is forSigning if the tip has only relayed confirmations.
 	purpose tipPurpose
-	expiry  time.Time
+	// queryTime is when the query of tip began.
+	queryTime time.Time
+	expiry    time.Time
 	// retryTime replaces expiry for a caller that has no fallback for err.
 	retryTime time.Time
 }
@@ -122,24 +124,31 @@ func (l *Ledger) getUsableTip(
 	if l.client.operatorIndexes == nil {
 		purpose = forResult
 	}
+	minimumHeight := l.tracker.GetVerifiedHeight()
 	cached := l.tipCache.latest.Load()
 	if cached != nil && getCallStart(ctx).Before(cached.expiry) && (purpose == forSigning || cached.purpose != forSigning) &&
 		(isUsable(cached.tip, cached.err) || getCallStart(ctx).Before(cached.retryTime)) &&
-		(cached.err != nil || cached.tip.header.Height() >= l.tracker.GetVerifiedHeight()) {
+		(cached.err != nil || cached.tip.header.Height() >= minimumHeight) {
 		return cached.tip, cached.err
 	}
-	// Concurrent callers share the query, so it must outlive the context of any one of them.
-	refreshed := l.tipCache.queries.DoChan(string(purpose), func() (any, error) {
-		entry := l.queryCacheEntry(context.WithoutCancel(ctx), purpose)
-		l.tipCache.latest.Store(entry)
-		return entry, nil
-	})
-	select {
-	case <-ctx.Done():
-		return signingTip{}, ctx.Err()
-	case result := <-refreshed:
-		cached = result.Val.(*cachedTip)
-		return cached.tip, cached.err
+	callTime := time.Now()
+	for {
+		// Concurrent callers share the query, so it must outlive the context of any one of them.
+		refreshed := l.tipCache.queries.DoChan(string(purpose), func() (any, error) {
+			entry := l.queryCacheEntry(context.WithoutCancel(ctx), purpose)
+			l.tipCache.latest.Store(entry)
+			return entry, nil
+		})
+		select {
+		case <-ctx.Done():
+			return signingTip{}, ctx.Err()
+		case result := <-refreshed:
+			cached = result.Val.(*cachedTip)
+		}
+		// Only a query that began before this call can have missed minimumHeight.
+		if cached.err != nil || cached.tip.header.Height() >= minimumHeight || !cached.queryTime.Before(callTime) {
+			return cached.tip, cached.err
+		}
 	}
 }
 
@@ -170,7 +179,7 @@ func (l *Ledger) queryCacheEntry(ctx context.Context, purpose tipPurpose) *cache
 	if purpose == forResult && tip.header.Trailer.Version() != protocol.Version1 {
 		l.tipCache.provenParameters.Store(tip.value)
 	}
-	return &cachedTip{tip: tip, purpose: purpose, expiry: time.Now().Add(l.getMaxTipAge())}
+	return &cachedTip{tip: tip, purpose: purpose, queryTime: start, expiry: time.Now().Add(l.getMaxTipAge())}
 }
 
 // querySigningTip gives the result of queryLatest with one proof instead of a quorum's. The rest of the quorum
