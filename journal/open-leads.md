@@ -4,12 +4,12 @@ Independent testers and developers (models) noted these from reading, or from on
 
 | Area | Lead |
 |---|---|
-| Exit codes | Code 2 is still possible from a panic of a container's first process. `status FILE --proof EXISTING` prints `unknown` without a query. |
-| Waits | A TypeScript wait for the final state may never end if the acknowledgement is pruned. `multisig build` does not cap its timeout at 30 days. |
+| Exit codes | Code 2 is still possible from a panic of a container's first process. |
+| Waits | A TypeScript wait for the final state may never end if the acknowledgement is pruned. |
 | Exchange | The migration reads all closed withdrawals in one query, and writes the version in a separate transaction. `markForeseeableDeclines` ignores transfers in flight. |
 | Gateway | The backfill reads only 32 ranges of an upstream. A network file with a newer set than the light client's may drop set-change headers. A local TCP proxy at 2 Mbit/s made it abort large responses. |
 | API | `chargeElements` refuses a list before it evicts a heavier address. Forged approvals through a gateway may use up that gateway's governance quota. |
 | Signer | Opening `signing-state` rewrites both slots before one sync. A restored copy from before a key's first vote, which the trust model excludes, signed one position twice after a snapshot. |
-| Validator | In 1 of 88 SIGTERM hand-overs, 650 of 900 accepted transactions had not executed after 4 s. A failed snapshot download starts over. Lost bodies below the newest checkpoint are not fetched again. `peer-signing-states` has no checksum. |
+| Validator | In 1 of 88 SIGTERM hand-overs, 650 of 900 accepted transactions had not executed after 4 s (150 graceful stops during submissions, in one process on a busy machine, lost none). A failed snapshot download starts over. Lost bodies below the newest checkpoint are not fetched again. `peer-signing-states` has no checksum. |
 | Relayer | While only the source has version 3, it uploads a useless pruning in every round. |
 | systemd | With `DynamicUser`, a gateway may be unable to read a root-owned key, and its `--dir` is a symbolic link that a backup may not follow. |
