@@ -8,6 +8,7 @@ is paid twice.
 **Cause.** Since the fix of [payout-pays-uppercased-id-again](payout-pays-uppercased-id-again.md), both have one key. That fix
 stays, because a double payment is worse.
 
-**Fix.** Not tried yet.
+**Fix.** If one journal has several IDs with one key, the store records them in a new table, and gives each a key of its own. One keeps
+the shared key, so no further spelling is a new ID. Two such IDs that no journal has are still refused.
 
-**Test.** `test/knownbugs/folded-ids-block-journal-import/run.sh` is an expected failure.
+**Test.** `TestPayoutImportsJournalIDsThatDifferOnlyInCaseFolding`. The tester's script, with the binary of 0.2.0, passes too.

@@ -52,6 +52,37 @@ func (p *Payer) reconcileWithHistory(ctx context.Context, unsigned []*Entry, min
 	})
 }
 
+// CheckUnusedIDs returns ErrReusedID if the store, or a block that it lacks, has a transaction for one of ids. A sender
+// that pays from both ledgers calls it on the Payer of the other one. It signs nothing, and returns
+// client.ErrUnavailable while an announced round that the store lacks is pending. With IsMemoID it finds no ID in blocks.
+func (p *Payer) CheckUnusedIDs(ctx context.Context, ids []string) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	entries, err := p.GetEntries(ids)
+	if err != nil {
+		return err
+	}
+	for index, entry := range entries {
+		if entry != nil && !entry.isEditable() {
+			return fmt.Errorf("%w; %w", protocol.Rejectf(protocol.CodeDuplicate, "id", entry.ID, "is %s on ledger %s as %s %s to %s",
+				entry.State, p.options.Ledger.ID(), entry.Amount, entry.Denom, entry.Receiver), ErrReusedID)
+		}
+		// No payment equals this withdrawal, so markReusedIDs fails it for any payment of its ID.
+		entries[index] = &Entry{Withdrawal: Withdrawal{ID: ids[index]}, State: StateUnsigned}
+	}
+	if p.options.SkipHistory {
+		return nil
+	}
+	if err := p.readHistory(ctx, 0); protocol.GetRejectionCode(err) == protocol.CodeUpgradePending {
+		return nil // Nothing is signed for protocol version 1.
+	} else if err != nil {
+		return err
+	}
+	err = p.options.Store.View(func(tx store.Transaction) error { return p.markReusedIDs(ctx, tx, entries) })
+	stored, readErr := metadataTable.Read(p.options.Store, metadataKey)
+	return cmp.Or(err, readErr, summarizeFailures(entries), p.checkForeignRounds(stored.NextHeight-1))
+}
+
 // loadUnattributedPayments returns the payments of each of prefixes by key. It deletes those that an entry has by now.
 func loadUnattributedPayments(tx store.Transaction, prefixes []string) ([]map[string]*Payment, error) {
 	groups, err := paymentsTable.ScanAll(tx, prefixes)

@@ -89,22 +89,35 @@ func (f *payoutFlags) formatSender() string {
 	return protocol.FormatAddress(f.Ledger.ID(), f.Key.Address())
 }
 
-// openPayer imports the journals, and records the rows of the file at path. If it refuses those, it returns the payer too.
-func (a *application) openPayer(path string, withdrawals []payout.Withdrawal, options *payoutFlags) (*payout.Payer, error) {
-	options.NormalizeID = payoutfile.NormalizeID
-	options.ListPaymentIDs = payoutfile.ListPaymentIDs
+// openStorePayer opens the payer of options.Store, which is the file at storePath.
+func (a *application) openStorePayer(storePath string, options payout.Options) (*payout.Payer, payoutfile.DistinctIDs, error) {
+	distinctIDs, err := payoutfile.LoadDistinctIDs(options.Store)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", storePath, err)
+	}
+	options.NormalizeID = distinctIDs.NormalizeID
+	options.ListPaymentIDs = distinctIDs.ListPaymentIDs
 	options.OnHistory = func(height, lastHeight uint64) {
-		a.printProgress("Searching for earlier payments: block %d of %d", height, lastHeight)
+		a.printProgress("Searching for earlier payments: block %d of %d on %s", height, lastHeight, options.Ledger.ID())
 	}
 	options.OnLongSearch = func(rowCount, paymentCount int) {
 		a.printProgress("Comparing %d new ids with %d payments that the store lacks. To avoid this, first run their files again, "+
 			"or pass --first-height.", rowCount, paymentCount)
 	}
-	payer, err := payout.Open(options.Options)
+	payer, err := payout.Open(options)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", options.storePath, err)
+		return nil, nil, fmt.Errorf("%s: %w", storePath, err)
 	}
-	listing := payoutfile.Listing{Path: path, Withdrawals: withdrawals, AllowRepeats: options.AllowRepeats}
+	return payer, distinctIDs, nil
+}
+
+// openPayer imports the journals, and records the rows of the file at path. If it refuses those, it returns the payer too.
+func (a *application) openPayer(path string, withdrawals []payout.Withdrawal, options *payoutFlags) (*payout.Payer, error) {
+	payer, distinctIDs, err := a.openStorePayer(options.storePath, options.Options)
+	if err != nil {
+		return nil, err
+	}
+	listing := payoutfile.Listing{Path: path, Withdrawals: withdrawals, DistinctIDs: distinctIDs, AllowRepeats: options.AllowRepeats}
 	for index, journalPath := range append([]string{path + ".journal"}, options.journalPaths...) {
 		entries, err := payoutfile.ReadJournal(journalPath, options.Ledger.Identity().NetworkID, options.formatSender())
 		if errors.Is(err, fs.ErrNotExist) {
@@ -113,6 +126,9 @@ func (a *application) openPayer(path string, withdrawals []payout.Withdrawal, op
 				a.printProgress("Journal %s does not exist, and is no longer written: see --store.", journalPath)
 			}
 			continue
+		}
+		if err == nil {
+			err = distinctIDs.AddJournal(payer, options.Store, entries)
 		}
 		if err == nil {
 			err = payer.Import(entries, nil)

@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/payoutfile"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/payout"
@@ -23,29 +24,38 @@ const maxLockRetryDelay = 3 * time.Second
 func (a *application) openCheckedStore(
 	ctx context.Context, path string, withdrawals []payout.Withdrawal, options *payoutFlags,
 ) (file *store.File, payer *payout.Payer, err error) {
-	// A store that --store names refuses a run on the other ledger by itself.
 	isDefault := options.storePath == ""
 	if err := options.resolveStorePath(); err != nil {
 		return nil, nil, fmt.Errorf("create the default store: %w; pass --store", err)
 	}
+	other := &payoutFlags{Options: payout.Options{Ledger: options.Ledger.Counterparty(), Key: options.Key}}
+	if isDefault {
+		if err := other.resolveStorePath(); err != nil {
+			return nil, nil, err
+		}
+	}
 	err = options.wait.runWithTimeout(ctx, func(ctx context.Context) (err error) {
 		for {
-			if file, err = store.OpenFile(options.storePath); err != nil {
+			if file, err = openSharedStore(ctx, options.storePath, other.storePath); err != nil {
 				return err
 			}
 			options.Store = file
 			if payer, err = a.openPayer(path, withdrawals, options); payer == nil {
 				return errors.Join(err, file.Close())
 			}
-			if err == nil && isDefault {
-				err = checkCounterpartyStore(payer, withdrawals, options)
+			if err == nil {
+				err = a.checkCounterpartyStore(ctx, payer, withdrawals, other.storePath, options)
 			}
-			if !errors.Is(err, store.ErrLocked) {
+			switch {
+			case !errors.Is(err, store.ErrLocked) && !errors.Is(err, client.ErrUnavailable):
 				return err
-			} else if ctx.Err() != nil {
+			case ctx.Err() != nil:
 				return ctx.Err()
+			case errors.Is(err, store.ErrLocked):
+				a.printProgress("Waiting for the key's run on the other ledger: %v", err)
+			default:
+				a.printProgress("Retrying: %v; if it paid none of them, pass --ledger %s", err, options.Ledger.ID())
 			}
-			a.printProgress("Waiting for the key's run on the other ledger: %v", err)
 			payer = nil
 			if err := file.Close(); err != nil {
 				return err
@@ -57,47 +67,75 @@ func (a *application) openCheckedStore(
 	return file, payer, err
 }
 
-// checkCounterpartyStore refuses an ID that is new to payer, and has a transaction in the key's default store of the
-// other ledger. An edited denom suffices to change the paying ledger.
-func checkCounterpartyStore(payer *payout.Payer, withdrawals []payout.Withdrawal, options *payoutFlags) error {
+// openSharedStore opens the store at path. It waits for its lock while the store at otherPath, which may be empty,
+// is locked too, because the run on the other ledger locks both for checkCounterpartyStore.
+func openSharedStore(ctx context.Context, path, otherPath string) (*store.File, error) {
+	for {
+		file, err := store.OpenFile(path)
+		if _, statErr := os.Stat(otherPath); !errors.Is(err, store.ErrLocked) || statErr != nil || ctx.Err() != nil {
+			return file, err
+		}
+		// OpenFile waits for a lock before it fails, which paces this loop.
+		if other, otherErr := store.OpenFile(otherPath); otherErr == nil {
+			return nil, errors.Join(err, other.Close())
+		} else if !errors.Is(otherErr, store.ErrLocked) {
+			return nil, err
+		}
+	}
+}
+
+// checkCounterpartyStore refuses an ID that is new to payer, and has a transaction on the other ledger. An edited denom
+// suffices to change the paying ledger. otherPath is that ledger's default store, or empty with --store.
+func (a *application) checkCounterpartyStore(
+	ctx context.Context, payer *payout.Payer, withdrawals []payout.Withdrawal, otherPath string, options *payoutFlags,
+) error {
 	ids := payoutfile.ListIDs(withdrawals)
 	entries, err := payer.GetEntries(ids)
-	if err != nil {
-		return err
-	}
 	var newIDs []string
 	for index, entry := range entries {
 		if !hasTransaction(entry) {
 			newIDs = append(newIDs, ids[index])
 		}
 	}
-	other := payoutFlags{Options: payout.Options{Ledger: options.Ledger.Counterparty(), Key: options.Key}}
-	if err := other.resolveStorePath(); err != nil || len(newIDs) == 0 {
+	if err != nil || len(newIDs) == 0 {
 		return err
 	}
-	if _, err := os.Stat(other.storePath); errors.Is(err, fs.ErrNotExist) {
-		return nil
+	other := payout.Options{Ledger: options.Ledger.Counterparty(), Key: options.Key, SkipHistory: options.SkipHistory}
+	if _, err = os.Stat(otherPath); err == nil {
+		err = a.checkUnusedIDs(ctx, otherPath, other, newIDs)
 	}
-	file, err := store.OpenFile(other.storePath)
+	// No run pays from the cache, so it may skip pruned blocks. Its name depends on its owner, so it may outlive the store.
+	owner := protocol.HashBytes([]byte(options.Ledger.Identity().NetworkID.String() + options.formatSender()))
+	cachePath := fmt.Sprintf("%s.%x.cache", options.storePath, owner[:4])
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, client.ErrHistoryPruned) {
+		err = a.checkUnusedIDs(ctx, cachePath, other, newIDs)
+	}
+	if errors.Is(err, client.ErrHistoryPruned) && (options.FirstHeight > 0 || options.ledgerID != "") {
+		if other.FirstHeight, err = other.Ledger.GetEarliestHeight(ctx); err == nil {
+			err = a.checkUnusedIDs(ctx, cachePath, other, newIDs)
+		}
+	}
+	if errors.Is(err, client.ErrUnavailable) && options.ledgerID != "" {
+		a.printProgress("Ledger %s was not searched for the new ids: %v", other.Ledger.ID(), err)
+	} else if err != nil {
+		return fmt.Errorf("search ledger %s for the new ids: %w", other.Ledger.ID(), err)
+	}
+	return nil
+}
+
+// checkUnusedIDs calls payout.Payer.CheckUnusedIDs on the store at path.
+func (a *application) checkUnusedIDs(ctx context.Context, path string, options payout.Options, ids []string) error {
+	file, err := store.OpenFile(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	other.Store = file
-	otherPayer, err := payout.Open(other.Options)
-	if err == nil {
-		entries, err = otherPayer.GetEntries(newIDs)
-	}
+	options.Store = file
+	payer, _, err := a.openStorePayer(path, options)
 	if err != nil {
-		return fmt.Errorf("%s: %w", other.storePath, err)
+		return err
 	}
-	for _, entry := range entries {
-		if hasTransaction(entry) {
-			return fmt.Errorf("%w; %w", protocol.Rejectf(protocol.CodeDuplicate, "id", entry.ID, "is %s on ledger %s as %s %s to %s",
-				entry.State, other.Ledger.ID(), entry.Amount, entry.Denom, entry.Receiver), payout.ErrReusedID)
-		}
-	}
-	return nil
+	return payer.CheckUnusedIDs(ctx, ids)
 }
 
 // hasTransaction reports whether a transaction binds the ID of entry, which may be nil, to its contents.

@@ -127,3 +127,90 @@ func TestPayoutImportsAJournalOfRelease020(t *testing.T) {
 		require.Contains(t, runPayout(name, "alice"), fmt.Sprintf(`"state":"paid","transaction_id":"%s"`, signed.ID()))
 	}
 }
+
+// runPayoutRows pays rows, which lack the header, from rows.csv in directory. That also has the default stores.
+func runPayoutRows(t *testing.T, network *devnettest.Network, directory, rows string, flags ...string) (string, error) {
+	path := filepath.Join(directory, "rows.csv")
+	require.NoError(t, os.WriteFile(path, []byte("id,receiver,amount,denom\n"+rows), 0o600))
+	arguments := []string{"payout", path, "--network", network.NetworkPath(), "--key", network.GetAccountKeyPath("alice")}
+	command := exec.CommandContext(t.Context(), network.Executable, append(arguments, flags...)...)
+	command.Env = append(os.Environ(), "XDG_STATE_HOME="+directory)
+	output, err := command.CombinedOutput()
+	return string(output), err
+}
+
+func TestPayoutFindsAnIDInTheBlocksOfTheOtherLedger(t *testing.T) {
+	network := devnettest.Start(t, func(options *devnet.Options) { options.SetValidatorCount(1) })
+	formatRow := func(id, ledgerID, denom string) string {
+		return fmt.Sprintf("%s,%s,%s,%s\n", id, protocol.FormatAddress(ledgerID, protocol.Address{1}), id, denom)
+	}
+	directory, backup := t.TempDir(), t.TempDir()
+	requirePaid := func(row string, flags ...string) {
+		output, err := runPayoutRows(t, network, directory, row, flags...)
+		require.NoError(t, err, output)
+	}
+	requirePaid(formatRow("15", "kestrel", "uusd"))
+	requirePaid(formatRow("16", "osprey", "uosp"))
+	require.NoError(t, os.CopyFS(backup, os.DirFS(directory)))
+	requirePaid(formatRow("17", "kestrel", "uusd"))
+
+	for directory, flags := range map[string][]string{backup: nil, t.TempDir(): nil, t.TempDir(): {"--store", filepath.Join(backup, "new.db")}} {
+		for range 2 {
+			output, err := runPayoutRows(t, network, directory, formatRow("17", "osprey", "uosp"), flags...)
+			require.EqualError(t, err, "exit status 3", output)
+			require.Contains(t, output, `id "17": is paid as 17 uusd`)
+		}
+	}
+
+	// Only --ledger lets a run continue without the other ledger.
+	for _, process := range append(network.ListProcesses(devnet.RoleGateway), network.ListProcesses(devnet.RoleValidator)[1]) {
+		require.NoError(t, process.Kill())
+	}
+	output, err := runPayoutRows(t, network, directory, formatRow("18", "kestrel", "uusd"), "--wait-timeout", "2s")
+	require.EqualError(t, err, "exit status 4", output)
+	requirePaid(formatRow("18", "kestrel", "uusd"), "--ledger", "kestrel")
+}
+
+func TestPayoutImportsJournalIDsThatDifferOnlyInCaseFolding(t *testing.T) {
+	network := devnettest.Start(t, func(options *devnet.Options) { options.SetValidatorCount(1) })
+	key := network.LoadAccount(t, "alice")
+	receiver := protocol.FormatAddress(network.Kestrel.ID(), protocol.Address{1})
+	directory := t.TempDir()
+	journalPath := filepath.Join(directory, "rows.csv.journal")
+	journal, err := store.OpenFile(journalPath)
+	require.NoError(t, err)
+	rows := "Braun," + receiver + ",1000,uusd\n"
+	records := make(map[string]payout.Entry)
+	for id, amount := range map[string]uint64{"Weiß": 1, "Weiss": 10, "Maß": 100, "Mass": 100} {
+		coin := protocol.Coin{Denom: "uusd", Amount: protocol.NewAmount(amount)}
+		signed, err := network.Kestrel.SignSend(t.Context(), key, client.PaymentRequest{Receiver: receiver, Denom: coin.Denom, Amount: coin.Amount})
+		require.NoError(t, err)
+		records[strings.ToLower(id)] = payout.Entry{
+			Withdrawal: payout.Withdrawal{ID: id, Receiver: receiver, Coin: coin}, State: payout.StateSigned, Transaction: signed,
+		}
+		rows += fmt.Sprintf("%s,%s,%d,uusd\n", id, receiver, amount)
+	}
+	require.NoError(t, journal.Update(func(tx store.Transaction) error {
+		owner := fmt.Appendf(nil, "format 1, network %s, sender %s",
+			network.Kestrel.Identity().NetworkID, protocol.FormatAddress(network.Kestrel.ID(), key.Address()))
+		return errors.Join(tx.Put("metadata", "owner", owner), store.Table[payout.Entry]("entries").PutAll(tx, records))
+	}))
+	require.NoError(t, journal.Close())
+
+	for range 2 {
+		output, err := runPayoutRows(t, network, directory, rows)
+		require.NoError(t, err, output)
+	}
+	require.NoError(t, os.Remove(journalPath))
+	for rows, expected := range map[string]string{
+		rows:                              "5 of them by earlier runs",
+		"WEISS," + receiver + ",1,uusd\n": "is paid as 10 uusd",
+		"Fuß," + receiver + ",2,uusd\nFuss," + receiver + ",3,uusd\n": `is also listed as "Fuß"`,
+	} {
+		output, _ := runPayoutRows(t, network, directory, rows)
+		require.Contains(t, output, expected)
+	}
+	balances, err := network.Kestrel.GetBalances(t.Context(), protocol.Address{1})
+	require.NoError(t, err)
+	require.Equal(t, protocol.NewAmount(1211), balances.GetAmount("uusd"))
+}

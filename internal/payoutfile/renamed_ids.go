@@ -19,6 +19,7 @@ type Listing struct {
 	Withdrawals []payout.Withdrawal
 	// JournalIDs are those of the file's own journal of release 0.2.0.
 	JournalIDs   []string
+	DistinctIDs  DistinctIDs
 	AllowRepeats bool
 }
 
@@ -34,11 +35,17 @@ func RecordListing(payer *payout.Payer, database store.Store, listing Listing) e
 		return err
 	}
 	ids := ListIDs(listing.Withdrawals)
-	isListed := make(map[string]bool, len(ids))
+	idsByKey := make(map[string]string, len(ids))
 	for _, id := range ids {
-		isListed[id] = true
+		key := listing.DistinctIDs.NormalizeID(id)
+		if other, isListed := idsByKey[key]; isListed {
+			return protocol.Rejectf(protocol.CodeDuplicate, "id", id, "is also listed as %q; give each withdrawal its own", other)
+		}
+		idsByKey[key] = id
 	}
-	removedIDs := slices.DeleteFunc(append(previousIDs, listing.JournalIDs...), func(id string) bool { return isListed[NormalizeID(id)] })
+	removedIDs := slices.DeleteFunc(append(previousIDs, listing.JournalIDs...), func(id string) bool {
+		return idsByKey[listing.DistinctIDs.NormalizeID(id)] != ""
+	})
 	if len(removedIDs) > 0 && !listing.AllowRepeats {
 		entries, err := payer.GetEntries(slices.Concat(ids, removedIDs))
 		if err == nil {
@@ -62,11 +69,11 @@ func ForgetRemovedIDs(database store.Store, path string, withdrawals []payout.Wi
 	return database.Update(func(tx store.Transaction) error { return listedIDsTable.Put(tx, path, ListIDs(withdrawals)) })
 }
 
-// ListIDs returns the normalized ID of each of withdrawals.
+// ListIDs returns the ID of each of withdrawals.
 func ListIDs(withdrawals []payout.Withdrawal) []string {
 	ids := make([]string, len(withdrawals))
 	for index, withdrawal := range withdrawals {
-		ids[index] = NormalizeID(withdrawal.ID)
+		ids[index] = withdrawal.ID
 	}
 	return ids
 }

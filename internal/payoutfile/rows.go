@@ -75,7 +75,8 @@ func ReadWithdrawals(path string, network *client.Network, isVerbatim bool) (wit
 	memos := damageDetector{column: "memo", kinds: memoDamageKinds}
 	err = csvfile.ScanFile(path, withdrawalsSchema, func(row csvfile.Row) error {
 		withdrawal, err := parseWithdrawal(row, network)
-		key := NormalizeID(withdrawal.ID)
+		// RecordListing compares the remaining spellings, whose equality depends on the store.
+		key := derivePaymentID(withdrawal.ID)
 		if err == nil && !isVerbatim {
 			err = cmp.Or(ids.checkCell(row), memos.checkCell(row))
 		}
