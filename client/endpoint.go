@@ -88,6 +88,8 @@ var (
 		name: "GetEventBodies", maxSize: maxResponseSize}
 	getHeaderMethod = method[proofrelayv1.GetHeaderRequest, proofrelayv1.GetHeaderResponse]{
 		name: "GetHeader", maxSize: maxProofResponseSize}
+	getSentBatchMethod = method[proofrelayv1.GetSentBatchRequest, proofrelayv1.GetSentBatchResponse]{
+		name: "GetSentBatch", maxSize: maxResponseSize}
 	getStateProofMethod = method[proofrelayv1.GetStateProofRequest, proofrelayv1.GetStateProofResponse]{
 		name: "GetStateProof", maxSize: maxProofResponseSize}
 	getStatusMethod = method[proofrelayv1.GetStatusRequest, proofrelayv1.GetStatusResponse]{

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"math/big"
@@ -33,7 +34,8 @@ type StatementRequest struct {
 // Completeness is the evidence that a statement lacks no row. Its opening balance has no other.
 type Completeness string
 
-// Kinds of Completeness. With each, every listed row is proven.
+// Kinds of Completeness. With each, every listed row is proven, except that a quorum may have to confirm the packets of a
+// settlement whose saving block no endpoint serves.
 const (
 	// CompletenessProven means that every block was read.
 	CompletenessProven Completeness = "proven"
@@ -84,7 +86,7 @@ type StatementRow struct {
 	// Change is in base units, and negative for a debit.
 	Change *big.Int
 	// TransactionID is a transaction of TransactionLedgerID. Both are zero for fee income, and for a cross-ledger
-	// deposit whose source block no endpoint serves.
+	// deposit or a refund whose source block no endpoint serves.
 	TransactionID       protocol.Hash
 	TransactionLedgerID string
 	// Counterparty is the other party of a payment, as an address of its own ledger.
@@ -144,7 +146,8 @@ func (l *Ledger) GetCombinedStatement(
 	if err := result.resolveRange(ctx, selected, current.ActivationHeight); err != nil {
 		return nil, err
 	}
-	if err := result.revertRows(ctx, balances, current.ActivationHeight); err != nil {
+	hasOpenStart := selected.FirstHeight == 0 && selected.StartTime.IsZero()
+	if balances, err = result.computeOpening(ctx, balances, current.ActivationHeight, hasOpenStart); err != nil {
 		return nil, err
 	}
 	if err := result.setOpening(balances, request.Opening); err != nil {
@@ -171,6 +174,24 @@ func (s *Statement) queryProvenBalances(ctx context.Context) (_ statement.Accoun
 		balances[address] = statement.NewBalances(proven[index].Coins)
 	}
 	return balances, nil
+}
+
+// computeOpening applies revertRows to a copy of proven. It moves an open start past each settlement whose rows are unknown.
+func (s *Statement) computeOpening(
+	ctx context.Context, proven statement.AccountBalances, activationHeight uint64, hasOpenStart bool,
+) (statement.AccountBalances, error) {
+	for {
+		balances := proven.Clone()
+		err := s.revertRows(ctx, balances, activationHeight)
+		pruned, isPruned := errors.AsType[*prunedBatchError](err)
+		if !isPruned || !hasOpenStart || pruned.settlementHeight > s.LastHeight {
+			return balances, err
+		}
+		s.FirstHeight = pruned.settlementHeight + 1
+		s.OmitsPrunedBlocks = true
+		s.RowCount = 0
+		s.cachedRows = nil
+	}
 }
 
 // revertRows takes balances from ProvenHeight back to before FirstHeight, and sets Closing on the way.

@@ -107,7 +107,10 @@ func newRowDeriver(ledger *Ledger, addresses []protocol.Address) *rowDeriver {
 	for _, address := range addresses {
 		isListed[address] = true
 	}
-	scanner := statement.Scanner{IncomingRoute: ledger.counterparty.Route(), IsListed: isListed, LoadSentEvents: ledger.downloadSentEvents}
+	scanner := statement.Scanner{
+		IncomingRoute: ledger.counterparty.Route(), IsListed: isListed,
+		LoadSentEvents: ledger.downloadSentEvents, LoadSentBatch: ledger.downloadSettledBatch,
+	}
 	return &rowDeriver{ledger: ledger, addresses: addresses, scanner: scanner, resolver: sourceResolver{source: ledger.counterparty}}
 }
 
@@ -139,6 +142,9 @@ func (d *rowDeriver) appendRows(ctx context.Context, rows []StatementRow, encode
 	var batches []depositBatch
 	for _, event := range block.Events {
 		changes, err := d.scanner.ListChanges(ctx, event, transfers)
+		if errors.Is(err, ErrHistoryPruned) {
+			err = &prunedBatchError{error: err, settlementHeight: block.Height()}
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -162,8 +168,19 @@ func (d *rowDeriver) appendRows(ctx context.Context, rows []StatementRow, encode
 	return rows, ctx.Err()
 }
 
+// prunedBatchError is ErrHistoryPruned for a settlement whose rows are unknown, because no endpoint has its batch.
+type prunedBatchError struct {
+	error
+	settlementHeight uint64
+}
+
+func (e *prunedBatchError) Unwrap() error { return e.error }
+
 func (l *Ledger) downloadSentEvents(ctx context.Context, height uint64) ([]protocol.Event, error) {
 	blocks, err := l.downloadFinalizedBlocks(ctx, height, 1, sentBatchKinds)
+	if errors.Is(err, ErrHistoryPruned) {
+		return nil, nil
+	}
 	if err != nil {
 		return nil, err
 	}

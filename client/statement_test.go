@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -246,4 +247,57 @@ func TestStatementOfAnUnfinishedOrImpossibleRangeIsRefused(t *testing.T) {
 	defer cancel()
 	_, err := n.kestrel.sdk.GetStatement(ctx, receiver, client.StatementRequest{EndTime: getTime(6).Add(time.Second)})
 	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+func TestOpenStartMovesPastARefundThatNoEndpointCanExplain(t *testing.T) {
+	n := startNetworkOfSize(t, 4)
+	expiring := n.Kestrel.BuildTransfer(8)
+	expiring.TimeoutHeight = 1
+	n.Kestrel.CommitTransactions(n.Kestrel.SignOperation(0, expiring))
+	n.Kestrel.CommitEmptyBlocks(1)
+	pruneHistory(n.kestrel.validators, 2)
+	n.Osprey.CommitEmptyBlocks(2)
+	n.RelayUntilIdle()
+	commitDeposit(n.Kestrel)
+	n.publishFirstBlocks()
+	addresses := []protocol.Address{receiver, senderKey.Address()}
+
+	statement, err := n.kestrel.sdk.GetCombinedStatement(n.ctx, addresses, client.StatementRequest{})
+	require.NoError(t, err)
+	require.EqualValues(t, 4, statement.FirstHeight, "height 3 has the refund")
+	require.True(t, statement.OmitsPrunedBlocks)
+	require.Positive(t, statement.RowCount)
+	require.Equal(t, n.Kestrel.GetBlock(3).State.GetBalances(senderKey.Address()), statement.AccountOpenings[senderKey.Address()])
+	_, err = n.kestrel.sdk.GetCombinedStatement(n.ctx, addresses, client.StatementRequest{FirstHeight: 3})
+	require.ErrorIs(t, err, client.ErrHistoryPruned)
+}
+
+func TestQuorumConfirmsTheDeclinedPacketsOfAPartlySettledBatch(t *testing.T) {
+	n := startNetwork(t)
+	n.Osprey.UpdateDenom("kestrel/ukes", func(denom *protocol.DenomParameters) {
+		denom.FlowLimit = protocol.FlowLimit{WindowSeconds: 60, MaxInflow: protocol.NewAmount(10)}
+	})
+	n.commitTogether(n.signTransfer(7), n.signTransfer(100))
+	height := n.Kestrel.Height()
+	n.RelayUntilIdle()
+	n.publishBlocks()
+	injectFault(n.kestrel.validators[:1], editResponses(func(response *proofrelayv1.GetSentBatchResponse) {
+		sender := senderKey.Address()
+		response.EventBody = bytes.ReplaceAll(response.GetEventBody(), sender[:], receiver[:])
+	}))
+	id := protocol.BatchID{StreamID: protocol.BuildStreamID(0, false)}
+
+	sent, err := n.kestrel.sdk.GetSentBatch(n.ctx, height, id, nil)
+	require.NoError(t, err)
+	packets, err := sent.Batch.DecodePackets(sent.Packets)
+	require.NoError(t, err)
+	require.True(t, packets[0].IsCloseMarker(), "the state has dropped the acknowledged packet")
+	require.Equal(t, senderKey.Address(), packets[1].Sender)
+	require.Equal(t, protocol.NewAmount(100), packets[1].Amount)
+
+	refunded, err := n.kestrel.sdk.GetSentBatch(n.ctx, height, id, &protocol.BatchSettled{Batch: sent.Batch, Refunded: protocol.Bitmap{0b10}})
+	require.NoError(t, err)
+	require.Equal(t, sent, refunded)
+	_, err = n.kestrel.sdk.GetSentBatch(n.ctx, height, id, &protocol.BatchSettled{Batch: sent.Batch, Acknowledged: protocol.Bitmap{0b01}})
+	require.ErrorIs(t, err, client.ErrHistoryPruned)
 }

@@ -36,16 +36,24 @@ func sumBackfillBlocks(t *testing.T, registry *prometheus.Registry) (blockCount 
 
 // startFilteringProxy answers 503 to the requests for which isRefused returns true, and forwards the others.
 func startFilteringProxy(t *testing.T, targetURL string, isRefused func(path string) bool) string {
+	return startInterceptingProxy(t, targetURL, func(writer http.ResponseWriter, request *http.Request) (isAnswered bool) {
+		if isAnswered = isRefused(request.URL.Path); isAnswered {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return isAnswered
+	})
+}
+
+// startInterceptingProxy forwards the requests for which tryAnswer returns false.
+func startInterceptingProxy(t *testing.T, targetURL string, tryAnswer func(http.ResponseWriter, *http.Request) bool) string {
 	target, err := url.Parse(targetURL)
 	require.NoError(t, err)
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	proxy.ErrorHandler = func(writer http.ResponseWriter, _ *http.Request, _ error) { writer.WriteHeader(http.StatusBadGateway) }
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if isRefused(request.URL.Path) {
-			writer.WriteHeader(http.StatusServiceUnavailable)
-			return
+		if !tryAnswer(writer, request) {
+			proxy.ServeHTTP(writer, request)
 		}
-		proxy.ServeHTTP(writer, request)
 	}))
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetHTTP1(true)

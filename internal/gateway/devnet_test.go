@@ -96,6 +96,7 @@ func TestGatewayOnRealValidators(t *testing.T) {
 	t.Run("REST follows its description", d.testREST)
 	t.Run("REST refuses bad input", d.testRESTErrors)
 	t.Run("behind nginx", d.testNginx)
+	t.Run("a statement spans the refund of a pruned block's transfer", d.testRefundOfAPrunedBlock)
 	t.Run("a wallet waits through a kill and a wiped disk", d.testWipedDisk)
 	t.Run("validator set change", d.testSetChange)
 }

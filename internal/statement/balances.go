@@ -47,6 +47,18 @@ func (b Balances) ListCoins() (coins []protocol.Coin, err error) {
 // AccountBalances holds the balances of several accounts.
 type AccountBalances map[protocol.Address]Balances
 
+// Clone returns a deep copy.
+func (a AccountBalances) Clone() AccountBalances {
+	cloned := make(AccountBalances, len(a))
+	for address, balances := range a {
+		cloned[address] = make(Balances, len(balances))
+		for denom, amount := range balances {
+			cloned[address][denom] = new(big.Int).Set(amount)
+		}
+	}
+	return cloned
+}
+
 // ListCoins returns the totals, and the coins of each account that has any.
 func (a AccountBalances) ListCoins() (totals []protocol.Coin, byAddress map[protocol.Address][]protocol.Coin, err error) {
 	sums := make(Balances)

@@ -14,8 +14,10 @@ type Scanner struct {
 	// IncomingRoute leads from the other ledger to the scanned one.
 	IncomingRoute protocol.Route
 	IsListed      map[protocol.Address]bool
-	// LoadSentEvents returns the TransactionsIncluded and BatchSent events of a block of the scanned ledger.
+	// LoadSentEvents returns the TransactionsIncluded and BatchSent events of a block of the scanned ledger, or none if
+	// it is pruned. LoadSentBatch then returns the batch of settled.
 	LoadSentEvents func(ctx context.Context, height uint64) ([]protocol.Event, error)
+	LoadSentBatch  func(ctx context.Context, settled *protocol.BatchSettled) (*protocol.BatchSent, error)
 
 	// These describe the block that sent the batch of the latest settlement.
 	sentHeight    uint64
@@ -50,7 +52,7 @@ func (s *Scanner) ListChanges(
 
 // visitSettlement loads the settled batch if it can matter, because a settlement names no sender or amount.
 func (s *Scanner) visitSettlement(ctx context.Context, settled *protocol.BatchSettled, visit Visitor) error {
-	if !s.IsListed[settled.FeeReceiver] && settled.Refunded.Count() == 0 {
+	if !NeedsSentBatch(settled, s.IsListed[settled.FeeReceiver]) {
 		return nil
 	}
 	if height := settled.Batch.SourceHeight; s.sentHeight != height {
@@ -61,6 +63,13 @@ func (s *Scanner) visitSettlement(ctx context.Context, settled *protocol.BatchSe
 		s.sentHeight = height
 		s.sentEvents = events
 		s.sentTransfers = JoinTransfers(events)
+	}
+	if len(s.sentEvents) == 0 {
+		sent, err := s.LoadSentBatch(ctx, settled)
+		if err != nil {
+			return err
+		}
+		return VisitSettled(settled, sent, nil, visit)
 	}
 	for _, event := range s.sentEvents {
 		if sent, ok := event.(*protocol.BatchSent); ok && sent.Batch == settled.Batch {

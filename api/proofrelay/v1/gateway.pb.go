@@ -1371,7 +1371,7 @@ type StatementRow struct {
 	// A signed decimal number of base units.
 	Change string `protobuf:"bytes,5,opt,name=change,proto3" json:"change,omitempty"`
 	// The transaction of transaction_ledger_id that caused the change. Both are empty for fee income, and for
-	// a cross-ledger deposit whose source block is not indexed.
+	// a cross-ledger deposit or a refund whose source block is not indexed.
 	TransactionId       string `protobuf:"bytes,6,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	TransactionLedgerId string `protobuf:"bytes,7,opt,name=transaction_ledger_id,json=transactionLedgerId,proto3" json:"transaction_ledger_id,omitempty"`
 	// The other party of a payment, as an address of its own ledger.

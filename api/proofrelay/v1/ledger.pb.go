@@ -2524,6 +2524,113 @@ func (x *Channel) GetStreamId() uint64 {
 	return 0
 }
 
+type GetSentBatchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SourceHeight  uint64                 `protobuf:"varint,1,opt,name=source_height,json=sourceHeight,proto3" json:"source_height,omitempty"`
+	StreamId      uint64                 `protobuf:"varint,2,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
+	BatchIndex    uint64                 `protobuf:"varint,3,opt,name=batch_index,json=batchIndex,proto3" json:"batch_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSentBatchRequest) Reset() {
+	*x = GetSentBatchRequest{}
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSentBatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSentBatchRequest) ProtoMessage() {}
+
+func (x *GetSentBatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSentBatchRequest.ProtoReflect.Descriptor instead.
+func (*GetSentBatchRequest) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *GetSentBatchRequest) GetSourceHeight() uint64 {
+	if x != nil {
+		return x.SourceHeight
+	}
+	return 0
+}
+
+func (x *GetSentBatchRequest) GetStreamId() uint64 {
+	if x != nil {
+		return x.StreamId
+	}
+	return 0
+}
+
+func (x *GetSentBatchRequest) GetBatchIndex() uint64 {
+	if x != nil {
+		return x.BatchIndex
+	}
+	return 0
+}
+
+type GetSentBatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The body of the batch's BatchSent event. Verify its packets against the packets_root of a settlement event.
+	// Once the receipt is proven, the state keeps only unsettled packets. A close marker may then stand for each
+	// of the others, and only the agreement of a quorum of endpoints confirms the answer.
+	EventBody     []byte `protobuf:"bytes,1,opt,name=event_body,json=eventBody,proto3" json:"event_body,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSentBatchResponse) Reset() {
+	*x = GetSentBatchResponse{}
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSentBatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSentBatchResponse) ProtoMessage() {}
+
+func (x *GetSentBatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSentBatchResponse.ProtoReflect.Descriptor instead.
+func (*GetSentBatchResponse) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *GetSentBatchResponse) GetEventBody() []byte {
+	if x != nil {
+		return x.EventBody
+	}
+	return nil
+}
+
 var File_proofrelay_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_proofrelay_v1_ledger_proto_rawDesc = "" +
@@ -2719,7 +2826,15 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\tstream_id\x18\n" +
 	" \x01(\x04R\bstreamIdB\f\n" +
 	"\n" +
-	"_closed_at2\xa6\n" +
+	"_closed_at\"x\n" +
+	"\x13GetSentBatchRequest\x12#\n" +
+	"\rsource_height\x18\x01 \x01(\x04R\fsourceHeight\x12\x1b\n" +
+	"\tstream_id\x18\x02 \x01(\x04R\bstreamId\x12\x1f\n" +
+	"\vbatch_index\x18\x03 \x01(\x04R\n" +
+	"batchIndex\"5\n" +
+	"\x14GetSentBatchResponse\x12\x1d\n" +
+	"\n" +
+	"event_body\x18\x01 \x01(\fR\teventBody2\xff\n" +
 	"\n" +
 	"\rLedgerService\x12N\n" +
 	"\tGetStatus\x12\x1f.proofrelay.v1.GetStatusRequest\x1a .proofrelay.v1.GetStatusResponse\x12W\n" +
@@ -2735,7 +2850,8 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\vGetBalances\x12!.proofrelay.v1.GetBalancesRequest\x1a\".proofrelay.v1.GetBalancesResponse\x12c\n" +
 	"\x10GetBalanceProofs\x12&.proofrelay.v1.GetBalanceProofsRequest\x1a'.proofrelay.v1.GetBalanceProofsResponse\x12Z\n" +
 	"\rGetStateProof\x12#.proofrelay.v1.GetStateProofRequest\x1a$.proofrelay.v1.GetStateProofResponse\x12W\n" +
-	"\fListChannels\x12\".proofrelay.v1.ListChannelsRequest\x1a#.proofrelay.v1.ListChannelsResponseBAZ?github.com/proofrelay/proofrelay/api/proofrelay/v1;proofrelayv1b\x06proto3"
+	"\fListChannels\x12\".proofrelay.v1.ListChannelsRequest\x1a#.proofrelay.v1.ListChannelsResponse\x12W\n" +
+	"\fGetSentBatch\x12\".proofrelay.v1.GetSentBatchRequest\x1a#.proofrelay.v1.GetSentBatchResponseBAZ?github.com/proofrelay/proofrelay/api/proofrelay/v1;proofrelayv1b\x06proto3"
 
 var (
 	file_proofrelay_v1_ledger_proto_rawDescOnce sync.Once
@@ -2749,7 +2865,7 @@ func file_proofrelay_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_proofrelay_v1_ledger_proto_rawDescData
 }
 
-var file_proofrelay_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_proofrelay_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_proofrelay_v1_ledger_proto_goTypes = []any{
 	(*RetryDelay)(nil),                      // 0: proofrelay.v1.RetryDelay
 	(*Rejection)(nil),                       // 1: proofrelay.v1.Rejection
@@ -2790,6 +2906,8 @@ var file_proofrelay_v1_ledger_proto_goTypes = []any{
 	(*ListChannelsRequest)(nil),             // 36: proofrelay.v1.ListChannelsRequest
 	(*ListChannelsResponse)(nil),            // 37: proofrelay.v1.ListChannelsResponse
 	(*Channel)(nil),                         // 38: proofrelay.v1.Channel
+	(*GetSentBatchRequest)(nil),             // 39: proofrelay.v1.GetSentBatchRequest
+	(*GetSentBatchResponse)(nil),            // 40: proofrelay.v1.GetSentBatchResponse
 }
 var file_proofrelay_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: proofrelay.v1.BlockEvents.events:type_name -> proofrelay.v1.Event
@@ -2824,22 +2942,24 @@ var file_proofrelay_v1_ledger_proto_depIdxs = []int32{
 	32, // 29: proofrelay.v1.LedgerService.GetBalanceProofs:input_type -> proofrelay.v1.GetBalanceProofsRequest
 	34, // 30: proofrelay.v1.LedgerService.GetStateProof:input_type -> proofrelay.v1.GetStateProofRequest
 	36, // 31: proofrelay.v1.LedgerService.ListChannels:input_type -> proofrelay.v1.ListChannelsRequest
-	9,  // 32: proofrelay.v1.LedgerService.GetStatus:output_type -> proofrelay.v1.GetStatusResponse
-	11, // 33: proofrelay.v1.LedgerService.WaitForBlock:output_type -> proofrelay.v1.WaitForBlockResponse
-	13, // 34: proofrelay.v1.LedgerService.SubmitTransactions:output_type -> proofrelay.v1.SubmitTransactionsResponse
-	16, // 35: proofrelay.v1.LedgerService.GetTransaction:output_type -> proofrelay.v1.GetTransactionResponse
-	19, // 36: proofrelay.v1.LedgerService.GetBatchEvents:output_type -> proofrelay.v1.GetBatchEventsResponse
-	21, // 37: proofrelay.v1.LedgerService.GetBlockEvents:output_type -> proofrelay.v1.GetBlockEventsResponse
-	23, // 38: proofrelay.v1.LedgerService.GetEventBodies:output_type -> proofrelay.v1.GetEventBodiesResponse
-	25, // 39: proofrelay.v1.LedgerService.GetBlock:output_type -> proofrelay.v1.GetBlockResponse
-	27, // 40: proofrelay.v1.LedgerService.GetHeader:output_type -> proofrelay.v1.GetHeaderResponse
-	29, // 41: proofrelay.v1.LedgerService.ListValidatorSetChanges:output_type -> proofrelay.v1.ListValidatorSetChangesResponse
-	31, // 42: proofrelay.v1.LedgerService.GetBalances:output_type -> proofrelay.v1.GetBalancesResponse
-	33, // 43: proofrelay.v1.LedgerService.GetBalanceProofs:output_type -> proofrelay.v1.GetBalanceProofsResponse
-	35, // 44: proofrelay.v1.LedgerService.GetStateProof:output_type -> proofrelay.v1.GetStateProofResponse
-	37, // 45: proofrelay.v1.LedgerService.ListChannels:output_type -> proofrelay.v1.ListChannelsResponse
-	32, // [32:46] is the sub-list for method output_type
-	18, // [18:32] is the sub-list for method input_type
+	39, // 32: proofrelay.v1.LedgerService.GetSentBatch:input_type -> proofrelay.v1.GetSentBatchRequest
+	9,  // 33: proofrelay.v1.LedgerService.GetStatus:output_type -> proofrelay.v1.GetStatusResponse
+	11, // 34: proofrelay.v1.LedgerService.WaitForBlock:output_type -> proofrelay.v1.WaitForBlockResponse
+	13, // 35: proofrelay.v1.LedgerService.SubmitTransactions:output_type -> proofrelay.v1.SubmitTransactionsResponse
+	16, // 36: proofrelay.v1.LedgerService.GetTransaction:output_type -> proofrelay.v1.GetTransactionResponse
+	19, // 37: proofrelay.v1.LedgerService.GetBatchEvents:output_type -> proofrelay.v1.GetBatchEventsResponse
+	21, // 38: proofrelay.v1.LedgerService.GetBlockEvents:output_type -> proofrelay.v1.GetBlockEventsResponse
+	23, // 39: proofrelay.v1.LedgerService.GetEventBodies:output_type -> proofrelay.v1.GetEventBodiesResponse
+	25, // 40: proofrelay.v1.LedgerService.GetBlock:output_type -> proofrelay.v1.GetBlockResponse
+	27, // 41: proofrelay.v1.LedgerService.GetHeader:output_type -> proofrelay.v1.GetHeaderResponse
+	29, // 42: proofrelay.v1.LedgerService.ListValidatorSetChanges:output_type -> proofrelay.v1.ListValidatorSetChangesResponse
+	31, // 43: proofrelay.v1.LedgerService.GetBalances:output_type -> proofrelay.v1.GetBalancesResponse
+	33, // 44: proofrelay.v1.LedgerService.GetBalanceProofs:output_type -> proofrelay.v1.GetBalanceProofsResponse
+	35, // 45: proofrelay.v1.LedgerService.GetStateProof:output_type -> proofrelay.v1.GetStateProofResponse
+	37, // 46: proofrelay.v1.LedgerService.ListChannels:output_type -> proofrelay.v1.ListChannelsResponse
+	40, // 47: proofrelay.v1.LedgerService.GetSentBatch:output_type -> proofrelay.v1.GetSentBatchResponse
+	33, // [33:48] is the sub-list for method output_type
+	18, // [18:33] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -2859,7 +2979,7 @@ func file_proofrelay_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proofrelay_v1_ledger_proto_rawDesc), len(file_proofrelay_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -117,6 +117,10 @@ func (f *Follower) Run(ctx context.Context) error {
 			return nil
 		})
 	}
+	group.Go(func() error {
+		f.copyUnsettledBatches(ctx)
+		return nil
+	})
 	group.Go(func() error { return f.maintainHistory(ctx) })
 	return group.Wait()
 }

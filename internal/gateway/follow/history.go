@@ -119,8 +119,9 @@ func (b *backfill) copyGap(ctx context.Context, gap eventlog.HeightRange) error 
 			return err
 		}
 	}
+	err = b.copyRefundedBatches(ctx)
 	b.markUnavailableUpstream(eventlog.HeightRange{First: gap.First, Last: lastMissing})
-	return nil
+	return err
 }
 
 // copyBackward copies gap from its end, until it reaches lastMissing, which is pruned upstream or expired. lastMissing

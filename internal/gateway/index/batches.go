@@ -2,7 +2,6 @@ package index
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -29,7 +28,7 @@ func (x *Index) ReadSentBatch(height uint64, id protocol.BatchID) (*protocol.Bat
 	}
 	eventIndex := block.findBatchSent(id)
 	if eventIndex < 0 {
-		return nil, fmt.Errorf("block %d of ledger %s did not send batch %v", height, x.ledgerID, id)
+		return nil, protocol.Rejectf(protocol.CodeInvalidField, "source_height", height, "ledger %s did not send batch %v there", x.ledgerID, id)
 	}
 	return readTypedEvent[*protocol.BatchSent](x, eventlog.EventPosition{Height: height, EventIndex: eventIndex})
 }

@@ -14,8 +14,7 @@ import (
 // coverage says what the index has. It is immutable.
 type coverage struct {
 	ranges eventlog.Ranges
-	// unresolved holds the settlements in ranges whose balance changes are not yet written, because the
-	// block that sent their batch is not in ranges.
+	// unresolved holds the settlements in ranges for which the block that sent the batch was not stored.
 	unresolved []settlement
 }
 
@@ -23,6 +22,11 @@ type coverage struct {
 type settlement struct {
 	eventlog.EventPosition
 	sourceHeight uint64
+
+	// The other fields are not stored.
+	event *protocol.BatchSettled
+	// hasChanges means that the balance changes are written. Only the sending block has their transaction IDs.
+	hasChanges, hasTransactionIDs bool
 }
 
 func (c *coverage) encode() []byte {
@@ -63,8 +67,14 @@ func (x *Index) loadCoverage() error {
 	if err != nil && !errors.Is(err, disk.ErrNotFound) {
 		return fmt.Errorf("read the coverage record: %w", err)
 	}
+	for index := range loaded.unresolved {
+		entry := &loaded.unresolved[index]
+		if entry.event, err = readTypedEvent[*protocol.BatchSettled](x, entry.EventPosition); err != nil {
+			return err
+		}
+	}
 	x.coverage.Store(loaded)
-	return nil
+	return x.retrySettlements()
 }
 
 // storeCoverage writes and publishes next. The caller holds x.coverageMutex.
@@ -103,37 +113,57 @@ func (x *Index) extendCoverage(heights eventlog.HeightRange, settlements []settl
 	x.coverageMutex.Lock()
 	defer x.coverageMutex.Unlock()
 	previous := x.coverage.Load()
-	next := &coverage{ranges: previous.ranges.Union(heights)}
 	settlements = slices.DeleteFunc(settlements, func(entry settlement) bool { return previous.ranges.Contains(entry.Height) })
-	var resolvable []settlement
-	for _, entry := range slices.Concat(previous.unresolved, settlements) {
-		if next.ranges.Contains(entry.sourceHeight) {
-			resolvable = append(resolvable, entry)
-		} else {
-			next.unresolved = append(next.unresolved, entry)
-		}
+	isAffected := func(entry *settlement) bool {
+		return heights.Contains(entry.Height) || heights.Contains(entry.sourceHeight)
 	}
-	err := x.writeInParallel(len(resolvable), func(index int, batch disk.Batch) error {
-		return x.writeSettlement(batch, resolvable[index])
-	})
-	if err != nil {
-		return err
-	}
-	return x.storeCoverage(next)
+	return x.resolveSettlements(previous.ranges.Union(heights), slices.Concat(previous.unresolved, settlements), isAffected)
 }
 
-func (x *Index) writeSettlement(batch disk.Batch, entry settlement) error {
-	settled, err := readTypedEvent[*protocol.BatchSettled](x, entry.EventPosition)
+// retrySettlements writes the balance changes of the unresolved settlements whose batches have been copied.
+func (x *Index) retrySettlements() error {
+	x.coverageMutex.Lock()
+	defer x.coverageMutex.Unlock()
+	previous := x.coverage.Load()
+	if len(previous.unresolved) == 0 {
+		return nil
+	}
+	return x.resolveSettlements(previous.ranges, slices.Clone(previous.unresolved), func(entry *settlement) bool { return !entry.hasChanges })
+}
+
+// resolveSettlements calls writeSettlement for the selected settlements, and stores the resulting coverage. The caller
+// holds x.coverageMutex.
+func (x *Index) resolveSettlements(ranges eventlog.Ranges, settlements []settlement, isSelected func(*settlement) bool) error {
+	var selected []*settlement
+	for index := range settlements {
+		if isSelected(&settlements[index]) {
+			selected = append(selected, &settlements[index])
+		}
+	}
+	err := x.writeInParallel(len(selected), func(index int, batch disk.Batch) error { return x.writeSettlement(batch, selected[index]) })
 	if err != nil {
 		return err
 	}
-	sent, err := x.ReadSentBatch(entry.sourceHeight, settled.Batch.BatchID)
-	if err != nil {
+	isResolved := func(entry settlement) bool { return entry.hasTransactionIDs }
+	return x.storeCoverage(&coverage{ranges: ranges, unresolved: slices.DeleteFunc(settlements, isResolved)})
+}
+
+// writeSettlement writes the balance changes of entry if its batch is stored, and records that in entry.
+func (x *Index) writeSettlement(batch disk.Batch, entry *settlement) error {
+	// These IDs are written after the block's events, so with them FindSentBatch returns no partial copy.
+	transactionIDs, err := x.disk.Get(encodeBatchKey(entry.sourceHeight, statement.ComputeBatchDigest(&entry.event.Batch)))
+	if err != nil && !errors.Is(err, disk.ErrNotFound) {
 		return err
 	}
-	transactionIDs, err := x.disk.Get(encodeBatchKey(entry.sourceHeight, statement.ComputeBatchDigest(&sent.Batch)))
-	if err != nil {
+	hasBlock := err == nil
+	sent, err := x.FindSentBatch(entry.sourceHeight, entry.event.Batch.BatchID)
+	if errors.Is(err, eventlog.ErrPruned) {
+		return nil
+	}
+	if err != nil || (!hasBlock && !statement.HasSettledPackets(entry.event, sent)) {
 		return err
 	}
-	return statement.VisitSettled(settled, sent, transactionIDs, newChangeWriter(batch, entry.EventPosition))
+	entry.hasChanges = true
+	entry.hasTransactionIDs = hasBlock
+	return statement.VisitSettled(entry.event, sent, transactionIDs, newChangeWriter(batch, entry.EventPosition))
 }

@@ -43,6 +43,10 @@ const (
 	tableTime disk.Table = 'm'
 	// tableOutcome has keys of event kind, stream ID, batch index, height and event index.
 	tableOutcome disk.Table = 'o'
+	// tableCopiedBatch maps source height, stream ID and batch index to the body of a BatchSent whose block is not stored.
+	tableCopiedBatch disk.Table = 'p'
+	// tablePin maps the height, event index, stream ID and batch index of a BatchSent to pin.settled.
+	tablePin disk.Table = 'r'
 	// tableTransaction maps a prefix of a transaction ID to an encoded transactionLocation.
 	tableTransaction disk.Table = 't'
 	// tableUncredited has keys of a receiver, and of the height and event index of a BatchSent.

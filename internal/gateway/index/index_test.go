@@ -129,7 +129,16 @@ func TestPruningRemovesEveryKeyOfExpiredBlocksAndNoOther(t *testing.T) {
 	}
 	pruned := indexPair(t, h.Pair)
 	getRefreshedTransaction(t, pruned, h.acknowledgedID)
-	require.NoError(t, pruned.PruneBelow(t.Context(), h.Kestrel.Height()))
+	// An unsettled transfer pins its block until its settlement expires too.
+	indexedHeight := h.Kestrel.Height()
+	h.RelayUntilIdle()
+	commitOperations(t, h.Kestrel, h.Kestrel.BuildTransfer(1))
+	for _, height := range listHeights(h.Kestrel) {
+		if height > indexedHeight {
+			addHeights(t, pruned, h.Kestrel, height)
+		}
+		require.NoError(t, pruned.PruneBelow(t.Context(), height))
+	}
 	fresh, closeFresh := openIndexes(t, vfs.NewMem())
 	defer closeFresh()
 	addHeights(t, fresh[0], h.Kestrel, h.Kestrel.Height())

@@ -13,29 +13,33 @@ import (
 // deletionsPerBatch bounds the memory of a sweep.
 const deletionsPerBatch = 4096
 
-// PruneBelow removes the blocks below firstHeight. It reads every key by transaction and by address, so the
-// caller should let a fraction of the retention period pass between calls.
+// PruneBelow removes the blocks below firstHeight, but see pin. It reads every key by transaction and by address, so
+// the caller should let a fraction of the retention period pass between calls.
 func (x *Index) PruneBelow(ctx context.Context, firstHeight uint64) error {
+	pins, err := x.updatePins(ctx, firstHeight)
+	if err != nil {
+		return err
+	}
 	if err := x.shrinkCoverage(firstHeight); err != nil {
 		return err
 	}
-	if err := x.deleteBlocks(firstHeight); err != nil {
+	if err := x.deleteBlocks(firstHeight, pins.listHeights()); err != nil {
 		return err
 	}
 	x.directories.Clear()
 	x.events.Purge()
 	defer x.outcomeGeneration.Add(1)
-	heightReaders := map[disk.Table]func(key, value []byte) uint64{
-		tableChange:     func(key, _ []byte) uint64 { return getChangeHeight(key) },
-		tableUncredited: func(key, _ []byte) uint64 { return getChangeHeight(key) },
-		tableOutcome:    func(key, _ []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-16:]) },
-		tableTransaction: func(_, value []byte) uint64 {
-			height, _ := binary.Uvarint(value)
-			return height
+	isChangeExpired := func(key, _ []byte) bool { return getChangeHeight(key) < firstHeight }
+	expiryChecks := map[disk.Table]func(key, value []byte) bool{
+		tableChange:     isChangeExpired,
+		tableUncredited: isChangeExpired,
+		tableOutcome:    func(key, _ []byte) bool { return binary.BigEndian.Uint64(key[len(key)-16:]) < firstHeight },
+		tableTransaction: func(_, value []byte) bool {
+			location, _ := decodeTransactionLocation(value)
+			return location.height < firstHeight && !pins.hasTransfer(location)
 		},
 	}
-	for table, readHeight := range heightReaders {
-		isExpired := func(key, value []byte) bool { return readHeight(key, value) < firstHeight }
+	for table, isExpired := range expiryChecks {
 		if err := x.sweepTable(ctx, table, isExpired); err != nil {
 			return err
 		}
@@ -54,7 +58,7 @@ func (x *Index) shrinkCoverage(firstHeight uint64) error {
 	})
 }
 
-func (x *Index) deleteBlocks(firstHeight uint64) error {
+func (x *Index) deleteBlocks(firstHeight uint64, pinnedHeights []uint64) error {
 	x.uncreditedMutex.Lock()
 	defer x.uncreditedMutex.Unlock()
 	covered, err := x.readUncreditedRanges()
@@ -65,8 +69,14 @@ func (x *Index) deleteBlocks(firstHeight uint64) error {
 	if len(covered) > 0 {
 		writeUncreditedRanges(batch, covered.Intersect(eventlog.HeightRange{First: firstHeight, Last: math.MaxUint64}))
 	}
-	for _, table := range []disk.Table{tableBody, tableDirectory, tableBatchTransactions, tableTime} {
-		batch.DeleteRange(table.EncodeKey(), table.EncodeKey(firstHeight))
+	var startHeight uint64
+	for _, keptHeight := range append(pinnedHeights, firstHeight) {
+		for _, table := range []disk.Table{tableBody, tableDirectory, tableBatchTransactions, tableTime} {
+			if startHeight < keptHeight {
+				batch.DeleteRange(table.EncodeKey(startHeight), table.EncodeKey(keptHeight))
+			}
+		}
+		startHeight = keptHeight + 1
 	}
 	return x.disk.CommitUnsynced(batch)
 }

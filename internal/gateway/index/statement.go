@@ -88,7 +88,7 @@ func (x *Index) ReadStatement(query StatementQuery) (page *StatementPage, err er
 	if query.Cursor == "" {
 		page.Heights, err = x.resolveHeights(query)
 	} else if cursor, err = decodeStatementCursor(query.Cursor); err == nil {
-		page.Heights, err = x.resolveHeights(StatementQuery{Heights: cursor.Heights})
+		page.Heights, err = x.resolveHeights(StatementQuery{Address: query.Address, Heights: cursor.Heights})
 	}
 	if err != nil || page.Heights.IsEmpty() {
 		return page, err
@@ -99,7 +99,10 @@ func (x *Index) ReadStatement(query StatementQuery) (page *StatementPage, err er
 	if err := x.completeRows(page.Rows); err != nil {
 		return nil, err
 	}
-	// PruneBelow deletes this stamp before any row, so its presence shows that the scan missed none.
+	// PruneBelow shrinks the coverage before it deletes a row, so this shows that the scan missed none.
+	if !x.GetRanges().Contains(page.Heights.First) {
+		return nil, x.describeMissingHeight(page.Heights.First)
+	}
 	first, err := x.readStamp(page.Heights.First)
 	page.OmitsVersion1Fees = first.version == protocol.Version1
 	return page, err
@@ -111,7 +114,7 @@ func (x *Index) resolveHeights(query StatementQuery) (heights eventlog.HeightRan
 	if err != nil {
 		return heights, err
 	}
-	complete, err := x.findCompleteRange(lastHeight)
+	complete, err := x.findCompleteRange(query.Address, lastHeight)
 	if err != nil {
 		return heights, err
 	}
@@ -159,8 +162,8 @@ func (x *Index) findLastHeight(query StatementQuery) (uint64, error) {
 }
 
 // findCompleteRange returns the longest range up to lastHeight, or the latest height for 0, in which every
-// balance change is written.
-func (x *Index) findCompleteRange(lastHeight uint64) (eventlog.HeightRange, error) {
+// balance change of address is written.
+func (x *Index) findCompleteRange(address protocol.Address, lastHeight uint64) (eventlog.HeightRange, error) {
 	covered := x.coverage.Load()
 	if lastHeight == 0 {
 		if len(covered.ranges) == 0 {
@@ -174,7 +177,7 @@ func (x *Index) findCompleteRange(lastHeight uint64) (eventlog.HeightRange, erro
 	}
 	complete.Last = lastHeight
 	for _, entry := range covered.unresolved {
-		if complete.Contains(entry.Height) {
+		if complete.Contains(entry.Height) && !entry.hasChanges && statement.NeedsSentBatch(entry.event, entry.event.FeeReceiver == address) {
 			complete.First = entry.Height + 1
 		}
 	}

@@ -154,3 +154,44 @@ func TestDepositGetsItsTransactionIDOnceTheSourceBlockIsIndexed(t *testing.T) {
 	require.Equal(t, "kestrel/ukes", deposit.Denom)
 	require.Equal(t, getAddress(0), deposit.Counterparty)
 }
+
+func TestAcknowledgementOfAMissingBatchAffectsOnlyItsFeeReceiver(t *testing.T) {
+	h := buildHistory(t)
+	firstHeight := h.Kestrel.Height() + 1
+	h.RelayUntilIdle()
+	indexes, closeIndexes := openIndexes(t, vfs.NewMem())
+	defer closeIndexes()
+	addHeights(t, indexes[0], h.Kestrel, listHeights(h.Kestrel)[firstHeight-1:]...)
+	query := StatementQuery{Address: getAddress(0), Heights: eventlog.HeightRange{First: firstHeight}, Limit: 1}
+	_, err := indexes[0].ReadStatement(query)
+	require.NoError(t, err)
+	query.Address = ledgertest.RelayerAddress
+	_, err = indexes[0].ReadStatement(query)
+	require.ErrorIs(t, err, eventlog.ErrPruned)
+}
+
+func TestCopiedBatchCompletesAStatementUntilItsBlockAddsTheTransactionID(t *testing.T) {
+	h := buildHistory(t)
+	complete := indexPair(t, h.Pair)
+	savingHeight := getRefreshedTransaction(t, complete, h.refundedID).Height()
+	filesystem := vfs.NewMem()
+	indexes, closeIndexes := openIndexes(t, filesystem)
+	addHeights(t, indexes[0], h.Kestrel, listHeights(h.Kestrel)[savingHeight:]...)
+	query := StatementQuery{Address: getAddress(0), Heights: eventlog.HeightRange{First: savingHeight + 1, Last: h.Kestrel.Height()}, Limit: 100}
+	_, err := indexes[0].ReadStatement(query)
+	require.ErrorIs(t, err, eventlog.ErrPruned)
+
+	_, events, err := complete.ReadEvents(savingHeight, protocol.EventBatchSent)
+	require.NoError(t, err)
+	for _, event := range events {
+		require.NoError(t, indexes[0].AddCopiedBatch(event.(*protocol.BatchSent)))
+	}
+	requireReconciled(t, indexes[0], h.Kestrel, query.Heights)
+	closeIndexes()
+	indexes, closeIndexes = openIndexes(t, filesystem)
+	defer closeIndexes()
+	requireReconciled(t, indexes[0], h.Kestrel, query.Heights)
+
+	addHeights(t, indexes[0], h.Kestrel, savingHeight)
+	require.Equal(t, readAllRows(t, complete, query), readAllRows(t, indexes[0], query))
+}

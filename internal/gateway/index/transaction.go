@@ -29,6 +29,16 @@ type Transaction struct {
 // GetTransaction returns the transaction id with OutcomeIncluded, or nil if no stored block executed it.
 func (x *Index) GetTransaction(id protocol.Hash) (*Transaction, error) {
 	transaction, err := x.loadTransaction(id)
+	if ranges := x.GetRanges(); err == nil && len(ranges) > 0 && transaction.Height() < ranges[0].First {
+		// The block is pinned. Its transfer's credit may be pruned, so only a settlement tells the state.
+		var outcome lightclient.Outcome
+		if transaction.Kind == protocol.OperationTransfer {
+			outcome, err = x.FindSettlement(id)
+		}
+		if outcome == 0 {
+			transaction = nil
+		}
+	}
 	if errors.Is(err, disk.ErrNotFound) || errors.Is(err, eventlog.ErrPruned) {
 		return nil, nil
 	}

@@ -69,7 +69,7 @@ func (x *Index) AddBlocks(blocks []*VerifiedBlock, onOutcomesStored func()) erro
 		for eventIndex, event := range block.Events {
 			position := eventlog.EventPosition{Height: block.Height(), EventIndex: eventIndex}
 			if settled, ok := event.(*protocol.BatchSettled); ok {
-				settlements = append(settlements, settlement{EventPosition: position, sourceHeight: settled.Batch.SourceHeight})
+				settlements = append(settlements, settlement{EventPosition: position, sourceHeight: settled.Batch.SourceHeight, event: settled})
 				continue
 			}
 			writers = append(
@@ -158,6 +158,7 @@ func (p *blockPayments) writeEntries(
 	case *protocol.BatchSent:
 		transfers := p.transfers[event.Batch.BatchID]
 		batch.Set(encodeBatchKey(position.Height, statement.ComputeBatchDigest(&event.Batch)), transfers.ConcatenateIDs())
+		batch.Delete(encodeCopiedBatchKey(position.Height, event.Batch.BatchID))
 		return statement.VisitSent(event, transfers, writeChange)
 	case *protocol.BatchReceived:
 		return statement.VisitReceived(event, inbound, writeChange)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -65,7 +66,8 @@ func (g *Gateway) GetStatement(
 	// The backfill is checked first, since it may finish during the read.
 	errBackfill := ledger.CheckBackfill(eventlog.HeightRange{Last: cmp.Or(query.Heights.Last, math.MaxUint64)})
 	page, err := ledger.Index.ReadStatement(query)
-	if errors.Is(err, eventlog.ErrPruned) {
+	lacksSavingBlock := func(row index.Row) bool { return row.Kind == statement.KindRefund && row.TransactionID.IsZero() }
+	if errors.Is(err, eventlog.ErrPruned) || (err == nil && slices.ContainsFunc(page.Rows, lacksSavingBlock)) {
 		err = cmp.Or(errBackfill, err)
 	}
 	if err != nil {

@@ -72,6 +72,9 @@ const (
 	// LedgerServiceListChannelsProcedure is the fully-qualified name of the LedgerService's
 	// ListChannels RPC.
 	LedgerServiceListChannelsProcedure = "/proofrelay.v1.LedgerService/ListChannels"
+	// LedgerServiceGetSentBatchProcedure is the fully-qualified name of the LedgerService's
+	// GetSentBatch RPC.
+	LedgerServiceGetSentBatchProcedure = "/proofrelay.v1.LedgerService/GetSentBatch"
 )
 
 // LedgerServiceClient is a client for the proofrelay.v1.LedgerService service.
@@ -107,6 +110,9 @@ type LedgerServiceClient interface {
 	GetStateProof(context.Context, *connect.Request[v1.GetStateProofRequest]) (*connect.Response[v1.GetStateProofResponse], error)
 	// ListChannels pages through this ledger's outgoing channels, without proof.
 	ListChannels(context.Context, *connect.Request[v1.ListChannelsRequest]) (*connect.Response[v1.ListChannelsResponse], error)
+	// GetSentBatch returns an outgoing batch, even if its block is pruned. A validator has it while it is in flight,
+	// and a gateway as long as its settlements. Otherwise it fails with `out_of_range`. Release 0.2.0 lacks it.
+	GetSentBatch(context.Context, *connect.Request[v1.GetSentBatchRequest]) (*connect.Response[v1.GetSentBatchResponse], error)
 }
 
 // NewLedgerServiceClient constructs a client for the proofrelay.v1.LedgerService service. By
@@ -204,6 +210,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("ListChannels")),
 			connect.WithClientOptions(opts...),
 		),
+		getSentBatch: connect.NewClient[v1.GetSentBatchRequest, v1.GetSentBatchResponse](
+			httpClient,
+			baseURL+LedgerServiceGetSentBatchProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetSentBatch")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -223,6 +235,7 @@ type ledgerServiceClient struct {
 	getBalanceProofs        *connect.Client[v1.GetBalanceProofsRequest, v1.GetBalanceProofsResponse]
 	getStateProof           *connect.Client[v1.GetStateProofRequest, v1.GetStateProofResponse]
 	listChannels            *connect.Client[v1.ListChannelsRequest, v1.ListChannelsResponse]
+	getSentBatch            *connect.Client[v1.GetSentBatchRequest, v1.GetSentBatchResponse]
 }
 
 // GetStatus calls proofrelay.v1.LedgerService.GetStatus.
@@ -295,6 +308,11 @@ func (c *ledgerServiceClient) ListChannels(ctx context.Context, req *connect.Req
 	return c.listChannels.CallUnary(ctx, req)
 }
 
+// GetSentBatch calls proofrelay.v1.LedgerService.GetSentBatch.
+func (c *ledgerServiceClient) GetSentBatch(ctx context.Context, req *connect.Request[v1.GetSentBatchRequest]) (*connect.Response[v1.GetSentBatchResponse], error) {
+	return c.getSentBatch.CallUnary(ctx, req)
+}
+
 // LedgerServiceHandler is an implementation of the proofrelay.v1.LedgerService service.
 type LedgerServiceHandler interface {
 	// GetStatus describes the validator and its ledger, without proof. It answers during catch-up
@@ -328,6 +346,9 @@ type LedgerServiceHandler interface {
 	GetStateProof(context.Context, *connect.Request[v1.GetStateProofRequest]) (*connect.Response[v1.GetStateProofResponse], error)
 	// ListChannels pages through this ledger's outgoing channels, without proof.
 	ListChannels(context.Context, *connect.Request[v1.ListChannelsRequest]) (*connect.Response[v1.ListChannelsResponse], error)
+	// GetSentBatch returns an outgoing batch, even if its block is pruned. A validator has it while it is in flight,
+	// and a gateway as long as its settlements. Otherwise it fails with `out_of_range`. Release 0.2.0 lacks it.
+	GetSentBatch(context.Context, *connect.Request[v1.GetSentBatchRequest]) (*connect.Response[v1.GetSentBatchResponse], error)
 }
 
 // NewLedgerServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -421,6 +442,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("ListChannels")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceGetSentBatchHandler := connect.NewUnaryHandler(
+		LedgerServiceGetSentBatchProcedure,
+		svc.GetSentBatch,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetSentBatch")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/proofrelay.v1.LedgerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case LedgerServiceGetStatusProcedure:
@@ -451,6 +478,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetStateProofHandler.ServeHTTP(w, r)
 		case LedgerServiceListChannelsProcedure:
 			ledgerServiceListChannelsHandler.ServeHTTP(w, r)
+		case LedgerServiceGetSentBatchProcedure:
+			ledgerServiceGetSentBatchHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -514,4 +543,8 @@ func (UnimplementedLedgerServiceHandler) GetStateProof(context.Context, *connect
 
 func (UnimplementedLedgerServiceHandler) ListChannels(context.Context, *connect.Request[v1.ListChannelsRequest]) (*connect.Response[v1.ListChannelsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("proofrelay.v1.LedgerService.ListChannels is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetSentBatch(context.Context, *connect.Request[v1.GetSentBatchRequest]) (*connect.Response[v1.GetSentBatchResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("proofrelay.v1.LedgerService.GetSentBatch is not implemented"))
 }

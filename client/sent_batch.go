@@ -1,0 +1,88 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/statement"
+	"github.com/proofrelay/proofrelay/internal/trust"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// GetSentBatch returns the batch id, which this ledger sent at sourceHeight, without that block. Validators have it until
+// it is settled, and gateways as long as its settlements. If most endpoints lack it, the error is ErrHistoryPruned.
+//
+// A close marker may stand for a packet that is already settled, unless settlement, which may be nil, has that packet.
+// The result either matches settlement's PacketsRoot, or is the answer of a quorum.
+func (l *Ledger) GetSentBatch(
+	ctx context.Context, sourceHeight uint64, id protocol.BatchID, settlement *protocol.BatchSettled,
+) (*protocol.BatchSent, error) {
+	query := &proofrelayv1.GetSentBatchRequest{SourceHeight: sourceHeight, StreamId: id.StreamID, BatchIndex: id.BatchIndex}
+	send := func(ctx context.Context, endpoint *Endpoint) (*protocol.BatchSent, error) {
+		sent, err := downloadSentBatch(ctx, endpoint, query)
+		switch {
+		case err != nil:
+			return nil, err
+		case sent.Batch.BatchID != id || sent.Batch.SourceHeight != sourceHeight:
+			return nil, fmt.Errorf("batch is %v of height %d, expected %v of height %d", sent.Batch.BatchID, sent.Batch.SourceHeight, id, sourceHeight)
+		case settlement != nil && !statement.HasSettledPackets(settlement, sent):
+			return nil, connect.NewError(connect.CodeOutOfRange, errors.New("the batch lacks packets of the settlement"))
+		default:
+			return sent, nil
+		}
+	}
+	agreement := trust.Agreement[protocol.Hash]{Roster: l.roster}
+	unavailable := &unavailableError{ledger: l}
+	for answer := range endpoints.Ask(ctx, l.pool.ListInOrder(nil), defaultTiming, send) {
+		if answer.Err != nil {
+			unavailable.addFailure(answer.Endpoint, answer.Err)
+			continue
+		}
+		hasQuorum := agreement.AddVote(answer.Endpoint.party, protocol.HashBytes(protocol.EncodeEvent(answer.Value).Body))
+		if hasQuorum || (settlement != nil && matchesPacketsRoot(answer.Value)) {
+			return answer.Value, nil
+		}
+		err := errors.New("no quorum confirms the batch")
+		if settlement != nil {
+			// Unlike those of a batch in flight, the copies of a settled one never come to agree.
+			err = connect.NewError(connect.CodeOutOfRange, err)
+		}
+		unavailable.addFailure(answer.Endpoint, err)
+	}
+	return nil, l.detectPruning(unavailable.selectError(ctx), sourceHeight)
+}
+
+// downloadSettledBatch is GetSentBatch for a statement, whose rows never rest on the word of one party.
+func (l *Ledger) downloadSettledBatch(ctx context.Context, settlement *protocol.BatchSettled) (*protocol.BatchSent, error) {
+	sent, err := l.GetSentBatch(ctx, settlement.Batch.SourceHeight, settlement.Batch.BatchID, settlement)
+	if err == nil && l.roster.CountParties() == 1 && !matchesPacketsRoot(sent) {
+		return nil, fmt.Errorf("%w: the only listed party of ledger %s cannot prove the packets of height %d; list another operator",
+			ErrHistoryPruned, l.ID(), sent.Batch.SourceHeight)
+	}
+	return sent, err
+}
+
+func matchesPacketsRoot(sent *protocol.BatchSent) bool {
+	root, err := sent.Batch.ComputePacketsRoot(sent.Packets)
+	return err == nil && root == sent.Batch.PacketsRoot
+}
+
+func downloadSentBatch(ctx context.Context, endpoint *Endpoint, query *proofrelayv1.GetSentBatchRequest) (*protocol.BatchSent, error) {
+	response, err := getSentBatchMethod.callAt(ctx, endpoint, query)
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return nil, connect.NewError(connect.CodeOutOfRange, errors.New("the endpoint's release lacks GetSentBatch"))
+	}
+	if err != nil {
+		return nil, err
+	}
+	event, err := protocol.DecodeEvent(protocol.EventBatchSent, response.GetEventBody())
+	if err != nil {
+		return nil, err
+	}
+	return event.(*protocol.BatchSent), nil
+}

@@ -1,0 +1,91 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// startPrunedProxy forwards to the gateway at targetURL, but calls Kestrel's blocks below firstHeight pruned.
+func startPrunedProxy(t *testing.T, targetURL string, firstHeight uint64) string {
+	return startInterceptingProxy(t, targetURL, func(writer http.ResponseWriter, request *http.Request) bool {
+		if request.URL.Path != "/kestrel"+proofrelayv1connect.LedgerServiceGetBlockEventsProcedure {
+			return false
+		}
+		var query proofrelayv1.GetBlockEventsRequest
+		body, _ := io.ReadAll(request.Body)
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		if proto.Unmarshal(body, &query) == nil && query.GetFirstHeight() >= firstHeight {
+			return false
+		}
+		_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeOutOfRange, errors.New("pruned")))
+		return true
+	})
+}
+
+func (d *gatewayDevnet) testRefundOfAPrunedBlock(t *testing.T) {
+	ctx := newTestContext(t)
+	waitUntil := func(condition func() bool) {
+		t.Helper()
+		require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, condition))
+	}
+	relayer := d.ListProcesses(devnet.RoleRelayer)[0]
+	require.NoError(t, relayer.Stop())
+	destinationTip, err := d.openWallet(t, d.gateway.url).Counterparty().WaitForBlock(ctx, 0)
+	require.NoError(t, err)
+	timeoutHeight := destinationTip.Height() + 3
+	signed, receiver := d.signTransfer(t, client.TransferRequest{TimeoutHeight: timeoutHeight})
+	saved, err := d.wallet.SubmitAndWait(ctx, signed, client.WaitOptions{Until: client.StateSaved})
+	require.NoError(t, err)
+	firstHeight := saved.Included.Height + 1
+	late := startGateway(t, Options{Network: d.file, Upstreams: []string{startPrunedProxy(t, d.gateway.url, firstHeight)}})
+	waitUntil(func() bool {
+		_, err := late.getKestrelService().GetSentBatch(ctx, connect.NewRequest(&proofrelayv1.GetSentBatchRequest{
+			SourceHeight: saved.Included.Height, StreamId: saved.StreamID, BatchIndex: saved.BatchIndex,
+		}))
+		return err == nil
+	})
+	_, err = d.wallet.Counterparty().WaitForBlock(ctx, timeoutHeight)
+	require.NoError(t, err)
+	require.NoError(t, relayer.Start())
+	refunded, err := d.wallet.SubmitAndWait(ctx, signed, client.WaitOptions{})
+	require.NoError(t, err)
+	require.Equal(t, client.StateRefunded, refunded.State)
+
+	// The second gateway starts when the ledger's state no longer has the batch.
+	for _, g := range []*testGateway{late, startGateway(t, Options{Network: d.file, Upstreams: []string{late.url}})} {
+		request := client.StatementRequest{FirstHeight: firstHeight, LastHeight: refunded.Settled.Height}
+		var page *connect.Response[proofrelayv1.GetStatementResponse]
+		waitUntil(func() bool {
+			page, err = g.GetStatement(ctx, connect.NewRequest(&proofrelayv1.GetStatementRequest{
+				Address: protocol.FormatAddress("kestrel", d.alice.Address()), FirstHeight: firstHeight, LastHeight: request.LastHeight,
+			}))
+			return connect.CodeOf(err) != connect.CodeUnavailable
+		})
+		require.NoError(t, err)
+		require.Len(t, page.Msg.GetRows(), 1)
+
+		g.waitForCoverage(ctx, t, (*proofrelayv1.LedgerCoverage).GetCurrent)
+		statement, err := d.openWallet(t, g.url).GetStatement(ctx, d.alice.Address(), request)
+		require.NoError(t, err)
+		require.Equal(t, 1, statement.RowCount)
+		for row, err := range statement.Rows(ctx) {
+			require.NoError(t, err)
+			require.Equal(t, []string{"refund", receiver, page.Msg.GetRows()[0].GetChange()}, []string{row.Kind, row.Counterparty, row.Change.String()})
+		}
+	}
+}
