@@ -60,6 +60,7 @@ func pushEntry(entries protocol.FlowHistory, block blockFlow, bucketBlocks uint6
 }
 
 func offsetEntries(entries protocol.FlowHistory, block blockFlow) protocol.FlowHistory {
+	previous := entries
 	for offset := block.offset; !offset.IsZero() && len(entries) > 0; entries = entries[:len(entries)-1] {
 		newest := &entries[len(entries)-1]
 		if newest.Amount.Cmp(offset) > 0 {
@@ -73,6 +74,11 @@ func offsetEntries(entries protocol.FlowHistory, block blockFlow) protocol.FlowH
 			break
 		}
 		subtractFrom(&offset, newest.Amount)
+	}
+	if len(entries) > 0 && len(entries) < len(previous) {
+		// Without this empty entry, a larger bucket could extend an older entry across the removed packets' heights.
+		lastHeight := previous[len(previous)-1].LastHeight
+		entries = append(entries, protocol.FlowEntry{FirstHeight: lastHeight + 1, LastHeight: lastHeight})
 	}
 	return entries
 }
