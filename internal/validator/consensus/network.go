@@ -21,6 +21,8 @@ import (
 	"github.com/cometbft/cometbft/version"
 	kitmetrics "github.com/go-kit/kit/metrics"
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/proofrelay/proofrelay/internal/fileio/openfiles"
 )
 
 const (
@@ -84,7 +86,7 @@ func newNetwork(options NetworkOptions, chain *Chain, reactor p2p.Reactor) *netw
 	}
 	n := &network{options: options, chain: chain, transport: p2p.NewMultiplexTransport(info, key, connectionConfig)}
 	n.lookupHost = net.DefaultResolver.LookupNetIP
-	p2p.MultiplexTransportMaxIncomingConnections(maxInboundConnections)(n.transport)
+	p2p.MultiplexTransportMaxIncomingConnections(openfiles.FitConnectionCount(maxInboundConnections))(n.transport)
 	metrics := p2p.NopMetrics()
 	metrics.PeerSendBytesTotal = byteCounter{options.SentBytes}
 	metrics.PeerReceiveBytesTotal = byteCounter{options.ReceivedBytes}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/fileio/openfiles"
 	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
@@ -62,7 +63,7 @@ func (m *Mesh) acceptConnections(ctx context.Context, group *sync.WaitGroup) err
 		<-ctx.Done()
 		_ = m.config.Listener.Close()
 	})
-	handshakeCancels := make(chan context.CancelFunc, maxPendingHandshakes)
+	handshakeCancels := make(chan context.CancelFunc, openfiles.FitConnectionCount(maxPendingHandshakes))
 	for ctx.Err() == nil {
 		transport, err := m.config.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) && ctx.Err() == nil {
@@ -72,7 +73,7 @@ func (m *Mesh) acceptConnections(ctx context.Context, group *sync.WaitGroup) err
 			_ = poll.Sleep(ctx, minRedialDelay) // For example, the process is out of file descriptors.
 			continue
 		}
-		if len(handshakeCancels) == maxPendingHandshakes {
+		if len(handshakeCancels) == cap(handshakeCancels) {
 			(<-handshakeCancels)()
 		}
 		handshakeContext, cancel := context.WithCancel(ctx)
