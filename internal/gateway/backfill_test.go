@@ -128,3 +128,36 @@ func TestLostUpstreamKeepsTheCopyIncompleteButDelaysNoAnswer(t *testing.T) {
 	}))
 	require.Positive(t, sumBackfillBlocks(t, registry))
 }
+
+func TestBackfillCopiesEveryRangeOfAFragmentedUpstream(t *testing.T) {
+	t.Parallel()
+	ctx := newTestContext(t)
+	const lastHeight = 80
+	network := startFakeNetwork(t, smallBlocks, lastHeight)
+	old := startGateway(t, Options{Network: network.file})
+	old.waitForCoverage(ctx, t, hasAllHistory)
+	coverage := &proofrelayv1.LedgerCoverage{LedgerId: "kestrel"}
+	for height := uint64(2); height <= lastHeight; height += 2 {
+		coverage.Ranges = append(coverage.Ranges, &proofrelayv1.HeightRange{FirstHeight: height, LastHeight: height})
+	}
+	listRanges := connect.NewUnaryHandlerSimple(proofrelayv1connect.GatewayServiceGetCoverageProcedure,
+		func(context.Context, *proofrelayv1.GetCoverageRequest) (*proofrelayv1.GetCoverageResponse, error) {
+			return &proofrelayv1.GetCoverageResponse{Ledgers: []*proofrelayv1.LedgerCoverage{coverage}}, nil
+		})
+	prunedURL := startPrunedProxy(t, old.url, func(query *proofrelayv1.GetBlockEventsRequest) bool {
+		return query.GetFirstHeight()%2 == 1 || query.GetMaxBlocks() > 1
+	})
+	proxyURL := startInterceptingProxy(t, prunedURL, func(writer http.ResponseWriter, request *http.Request) (isListing bool) {
+		if isListing = request.URL.Path == proofrelayv1connect.GatewayServiceGetCoverageProcedure; isListing {
+			listRanges.ServeHTTP(writer, request)
+		}
+		return isListing
+	})
+	registry := prometheus.NewRegistry()
+	g := startGateway(t, Options{Network: network.file, Upstreams: []string{proxyURL}, Registry: registry})
+	g.waitForCoverage(ctx, t, (*proofrelayv1.LedgerCoverage).GetCurrent)
+	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool { return sumBackfillBlocks(t, registry) == 0 }))
+	copied, err := g.GetCoverage(ctx, connect.NewRequest(new(proofrelayv1.GetCoverageRequest)))
+	require.NoError(t, err)
+	require.Len(t, copied.Msg.GetLedgers()[0].GetRanges(), len(coverage.Ranges))
+}

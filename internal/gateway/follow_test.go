@@ -202,16 +202,18 @@ func TestRestartOnAPrunedNetworkKeepsHistoryAndReportsTheGap(t *testing.T) {
 	startGateway(t, Options{Network: network.file, Upstreams: []string{g.url}}).waitForCoverage(ctx, t, hasBothRanges)
 }
 
-func TestRetentionRemovesOldBlocksButNeverTheLatest(t *testing.T) {
+// The synthetic blocks are a second apart, and the gateway's clock is far ahead of them.
+func TestRetentionFollowsTheLedgersTimeIfTheClockIsAhead(t *testing.T) {
 	t.Parallel()
 	ctx := newTestContext(t)
 	options := Options{Network: startFakeNetwork(t, smallBlocks, 10).file, Directory: t.TempDir()}
 	g := startGateway(t, options)
 	g.waitForCoverage(ctx, t, isCurrentWith(eventlog.HeightRange{First: 1, Last: 10}))
 	g.stop()
-	options.Retention = time.Hour
+	options.Retention = 3 * time.Second
 	g = startGateway(t, options)
-	g.waitForCoverage(ctx, t, isCurrentWith(eventlog.HeightRange{First: 10, Last: 10}))
+	g.waitForCoverage(ctx, t, isCurrentWith(eventlog.HeightRange{First: 6, Last: 10}))
+	require.NotEmpty(t, g.findTransfer(t, 5*uint64(smallBlocks.batchesPerBlock*smallBlocks.packetsPerBatch)).GetStatus().GetProof())
 	require.Empty(t, g.findTransfer(t, 0).GetStatus().GetProof())
 }
 

@@ -20,8 +20,8 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// startPrunedProxy forwards to the gateway at targetURL, but calls Kestrel's blocks below firstHeight pruned.
-func startPrunedProxy(t *testing.T, targetURL string, firstHeight uint64) string {
+// startPrunedProxy forwards to the gateway at targetURL, but refuses the queries of Kestrel's blocks that isPruned selects.
+func startPrunedProxy(t *testing.T, targetURL string, isPruned func(*proofrelayv1.GetBlockEventsRequest) bool) string {
 	return startInterceptingProxy(t, targetURL, func(writer http.ResponseWriter, request *http.Request) bool {
 		if request.URL.Path != "/kestrel"+proofrelayv1connect.LedgerServiceGetBlockEventsProcedure {
 			return false
@@ -29,7 +29,7 @@ func startPrunedProxy(t *testing.T, targetURL string, firstHeight uint64) string
 		var query proofrelayv1.GetBlockEventsRequest
 		body, _ := io.ReadAll(request.Body)
 		request.Body = io.NopCloser(bytes.NewReader(body))
-		if proto.Unmarshal(body, &query) == nil && query.GetFirstHeight() >= firstHeight {
+		if proto.Unmarshal(body, &query) == nil && !isPruned(&query) {
 			return false
 		}
 		_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeOutOfRange, errors.New("pruned")))
@@ -52,7 +52,8 @@ func (d *gatewayDevnet) testRefundOfAPrunedBlock(t *testing.T) {
 	saved, err := d.wallet.SubmitAndWait(ctx, signed, client.WaitOptions{Until: client.StateSaved})
 	require.NoError(t, err)
 	firstHeight := saved.Included.Height + 1
-	late := startGateway(t, Options{Network: d.file, Upstreams: []string{startPrunedProxy(t, d.gateway.url, firstHeight)}})
+	isPruned := func(query *proofrelayv1.GetBlockEventsRequest) bool { return query.GetFirstHeight() < firstHeight }
+	late := startGateway(t, Options{Network: d.file, Upstreams: []string{startPrunedProxy(t, d.gateway.url, isPruned)}})
 	waitUntil(func() bool {
 		_, err := late.getKestrelService().GetSentBatch(ctx, connect.NewRequest(&proofrelayv1.GetSentBatchRequest{
 			SourceHeight: saved.Included.Height, StreamId: saved.StreamID, BatchIndex: saved.BatchIndex,

@@ -26,6 +26,8 @@ const (
 	syncInterval        = time.Second
 	// sweepsPerRetention is the number of times that a key is read before it expires.
 	sweepsPerRetention = 10
+	// maxFalseClaims bounds the downloads per gap that one endpoint's false ranges can cause.
+	maxFalseClaims = 32
 )
 
 // errDownloadFailed leaves the rest of a gap to the next pass, so that one gap never blocks the others.
@@ -61,7 +63,7 @@ func (f *Follower) maintainHistory(ctx context.Context) error {
 		b.passHeight = tip.Height
 		b.hasPassFailed = false
 		var err error
-		if f.Retention > 0 && time.Since(sweptAt) > f.Retention/sweepsPerRetention {
+		if f.Retention > 0 && tip.Height > 0 && time.Since(sweptAt) > f.Retention/sweepsPerRetention {
 			sweptAt = time.Now()
 			err = b.removeExpiredBlocks(ctx)
 		}
@@ -107,16 +109,21 @@ func (b *backfill) copyGap(ctx context.Context, gap eventlog.HeightRange) error 
 	if silentCount == len(b.Source.Endpoints()) {
 		return errDownloadFailed
 	}
-	for _, last := range slices.Backward(rangeEnds) {
+	falseClaimCounts := make(map[*client.Endpoint]int)
+	for _, claim := range slices.Backward(rangeEnds) {
+		last := claim.Height
 		if copied, isCopied := b.Index.GetRanges().FindRange(last); isCopied {
 			last = copied.First - 1
 		}
-		if last < gap.First || last >= lastMissing || last <= b.expiredHeight {
+		if last < gap.First || last >= lastMissing || last <= b.expiredHeight || falseClaimCounts[claim.Endpoint] == maxFalseClaims {
 			continue
 		}
 		b.markUnavailableUpstream(eventlog.HeightRange{First: last + 1, Last: lastMissing})
 		if lastMissing, err = b.copyBackward(ctx, eventlog.HeightRange{First: gap.First, Last: last}); err != nil || lastMissing == 0 {
 			return err
+		}
+		if lastMissing == claim.Height {
+			falseClaimCounts[claim.Endpoint]++
 		}
 	}
 	err = b.copyRefundedBatches(ctx)
@@ -177,7 +184,7 @@ func (b *backfill) copyWindow(ctx context.Context, window eventlog.HeightRange) 
 		if err := b.indexBlocks(blocks); err != nil {
 			return 0, err
 		}
-		if b.Retention > 0 && time.Since(blocks[0].Header.CommitTime()) > b.Retention {
+		if b.Retention > 0 && blocks[0].Header.Time().Before(b.getExpiryTime()) {
 			lastMissing = window.First
 			b.recordExpiry(lastMissing)
 		}
@@ -218,6 +225,16 @@ func (b *backfill) recordExpiry(height uint64) {
 	b.expiredHeight = max(b.expiredHeight, height)
 }
 
+// getExpiryTime returns the time before which blocks have expired. They may be the only copies, so both the local clock and
+// the consensus time of the tip, which must exist, have to show their age.
+func (b *backfill) getExpiryTime() time.Time {
+	now := time.Now()
+	if tipTime := b.GetTip().Header.Time(); tipTime.Before(now) {
+		now = tipTime
+	}
+	return now.Add(-b.Retention)
+}
+
 // removeExpiredBlocks keeps the latest block, however old it is.
 func (b *backfill) removeExpiredBlocks(ctx context.Context) error {
 	ranges := b.Index.GetRanges()
@@ -226,7 +243,7 @@ func (b *backfill) removeExpiredBlocks(ctx context.Context) error {
 	}
 	var keptHeight uint64
 	for _, heights := range ranges {
-		firstRecent, err := b.Index.FindHeightByTime(heights, time.Now().Add(-b.Retention))
+		firstRecent, err := b.Index.FindHeightByConsensusTime(heights, b.getExpiryTime())
 		if err != nil {
 			return err
 		}

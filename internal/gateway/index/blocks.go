@@ -179,6 +179,12 @@ func (x *Index) FindHeightByTime(heights eventlog.HeightRange, instant time.Time
 	return searchHeights(heights, instant, x.readCommitTime)
 }
 
+// FindHeightByConsensusTime is FindHeightByTime for the time that the next header records. A commit time depends on the
+// votes that an endpoint chose to serve, most of which can be those of a minority of the voting power.
+func (x *Index) FindHeightByConsensusTime(heights eventlog.HeightRange, instant time.Time) (uint64, error) {
+	return searchHeights(heights, instant, x.readStatementTime)
+}
+
 func (x *Index) readCommitTime(height uint64) (time.Time, error) {
 	stamp, err := x.readStamp(height)
 	return stamp.time, err

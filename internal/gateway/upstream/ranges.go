@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -20,8 +21,6 @@ const (
 	maxGatewayResponseBytes  = 2 * lightclient.MaxTransferProofSize
 	rangeQueryTimeout        = time.Second
 	gatewayRangeQueryTimeout = 5 * time.Second
-	// maxClaimedRanges bounds the downloads that one endpoint's false claims can cause.
-	maxClaimedRanges = 32
 )
 
 func (s *Source) newGatewayClient(endpoint *client.Endpoint) proofrelayv1connect.GatewayServiceClient {
@@ -36,10 +35,16 @@ func (s *Source) newGatewayClient(endpoint *client.Endpoint) proofrelayv1connect
 // FollowsGateways reports whether the endpoints are gateways instead of validators.
 func (s *Source) FollowsGateways() bool { return s.Endpoints()[0].IsGateway() }
 
-// ListRangeEnds returns, in ascending order, the last height of each range that any endpoint claims to have.
+// RangeEnd is the last height of a range that Endpoint claims to have.
+type RangeEnd struct {
+	Height   uint64
+	Endpoint *client.Endpoint
+}
+
+// ListRangeEnds returns, in ascending order, the end of each range of each endpoint.
 // Below a pruned height, only those can start more history. silentCount is the number of gateways that did not answer,
 // each of which may have the only copy of a range.
-func (s *Source) ListRangeEnds(ctx context.Context) (heights []uint64, silentCount int) {
+func (s *Source) ListRangeEnds(ctx context.Context) (ends []RangeEnd, silentCount int) {
 	timeout := rangeQueryTimeout
 	if s.FollowsGateways() {
 		timeout = gatewayRangeQueryTimeout
@@ -51,15 +56,15 @@ func (s *Source) ListRangeEnds(ctx context.Context) (heights []uint64, silentCou
 		if response.Err == nil {
 			answerCount++
 		}
-		for _, claimed := range response.Value[:min(len(response.Value), maxClaimedRanges)] {
-			heights = append(heights, claimed.GetLastHeight())
+		for _, claimed := range response.Value {
+			ends = append(ends, RangeEnd{Height: claimed.GetLastHeight(), Endpoint: response.Endpoint})
 		}
 	}
 	if s.FollowsGateways() {
 		silentCount = len(s.Endpoints()) - answerCount
 	}
-	slices.Sort(heights)
-	return slices.Compact(heights), silentCount
+	slices.SortFunc(ends, func(left, right RangeEnd) int { return cmp.Compare(left.Height, right.Height) })
+	return ends, silentCount
 }
 
 func (s *Source) requestRanges(ctx context.Context, endpoint *client.Endpoint) ([]*proofrelayv1.HeightRange, error) {
