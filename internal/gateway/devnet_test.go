@@ -95,6 +95,7 @@ func TestGatewayOnRealValidators(t *testing.T) {
 	t.Run("balance reads share requests", d.testBalanceCoalescing)
 	t.Run("REST follows its description", d.testREST)
 	t.Run("REST refuses bad input", d.testRESTErrors)
+	t.Run("REST lists the denoms of the height that it names", d.testRESTLedgerHeight)
 	t.Run("behind nginx", d.testNginx)
 	t.Run("a statement spans the refund of a pruned block's transfer", d.testRefundOfAPrunedBlock)
 	t.Run("a wallet waits through a kill and a wiped disk", d.testWipedDisk)

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -150,6 +152,7 @@ func (d *gatewayDevnet) testREST(t *testing.T) {
 		verifyProofField(readFinalState(rest.openEvents(newTestContext(t), signed.ID()))),
 	)
 
+	require.Equal(t, "acknowledged", rest.submitTransaction(http.StatusAccepted, signed)["state"])
 	transaction := rest.getObject(http.StatusOK, "/v1/transactions/%s", strings.ToUpper(id))
 	require.Subset(t, transaction["payment"], jsonObject{"receiver": receiver, "amount": "1000", "fee": "1001", "memo": memo})
 	credit := transaction["credited"].(jsonObject)
@@ -233,4 +236,26 @@ func (d *gatewayDevnet) testRESTErrors(t *testing.T) {
 	require.Equal(t, "invalid_signature", rest.submitTransaction(http.StatusBadRequest, signed)["code"])
 	require.Equal(t, "malformed", rest.submitTransaction(http.StatusBadRequest, nil)["code"])
 	rest.submitTransaction(http.StatusRequestEntityTooLarge, make([]byte, maxRequestBytes))
+}
+
+func (d *gatewayDevnet) testRESTLedgerHeight(t *testing.T) {
+	ctx := newTestContext(t)
+	var refusesState atomic.Bool
+	g := startGateway(t, Options{Network: d.file, Upstreams: []string{startFilteringProxy(t, d.gateway.url, func(path string) bool {
+		return refusesState.Load() && strings.HasSuffix(path, "/GetStateProof")
+	})}})
+	g.waitForCoverage(ctx, t, hasAllHistory)
+	rest := newRESTClient(t, g.url)
+	var kestrel jsonObject
+	waitForKestrel := func(condition func() bool) {
+		require.NoError(t, poll.WaitUntil(ctx, 5*time.Millisecond, func() bool {
+			kestrel = rest.getObject(http.StatusOK, "/v1/ledgers")["ledgers"].([]any)[0].(jsonObject)
+			return condition()
+		}))
+	}
+	waitForKestrel(func() bool { return kestrel["denoms"] != nil })
+	refusesState.Store(true)
+	provenHeight := kestrel["height"]
+	waitForKestrel(func() bool { return kestrel["height"] != provenHeight })
+	require.Nil(t, kestrel["denoms"], "the gateway has no parameters of height %v", kestrel["height"])
 }

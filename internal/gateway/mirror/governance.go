@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -28,6 +29,23 @@ func (l *Ledger) DescribeDenoms(ctx context.Context) ([]protocol.DenomStatus, er
 	if err != nil {
 		return nil, err
 	}
+	return l.describeDenoms(ctx, parameters)
+}
+
+// DescribeLatestDenoms is DescribeDenoms with the parameters of height, which is indexed and not below the tip.
+func (l *Ledger) DescribeLatestDenoms(ctx context.Context) (_ []protocol.DenomStatus, height uint64, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, sharedStateTimeout)
+	defer cancel()
+	parameters, err := l.GetParameters(ctx, l.Source.GetTipHeight())
+	if err != nil {
+		return nil, 0, err
+	}
+	height = parameters.Header.Height()
+	denoms, err := l.describeDenoms(ctx, parameters)
+	return denoms, height, cmp.Or(err, l.WaitForIndex(ctx, height))
+}
+
+func (l *Ledger) describeDenoms(ctx context.Context, parameters *Parameters) ([]protocol.DenomStatus, error) {
 	usage, err := protocol.LoadFlowUsage(parameters.Decoded.Denoms, func(key []byte) ([]byte, error) {
 		state, err := l.proveSharedState(ctx, key, parameters.Header.Height())
 		if err != nil {

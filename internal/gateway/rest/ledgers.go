@@ -36,15 +36,18 @@ func (a *API) listLedgers(request *http.Request) (ledgersBody, error) {
 			Height:        ledger.Follower.GetTip().Height,
 			IndexedRanges: []heightRange{},
 		}
+		// One ledger's outage must not hide the other, so its denoms are only omitted.
+		if described.Current {
+			if denoms, height, err := ledger.DescribeLatestDenoms(request.Context()); err == nil {
+				described.Denoms = denoms
+				described.Height = height
+			}
+		}
 		for _, heights := range ledger.Index.GetRanges() {
 			described.IndexedRanges = append(
 				described.IndexedRanges,
 				heightRange{FirstHeight: heights.First, LastHeight: heights.Last},
 			)
-		}
-		// One ledger's outage must not hide the other, so its denoms are only omitted.
-		if described.Current {
-			described.Denoms, _ = ledger.DescribeDenoms(request.Context())
 		}
 		body.Ledgers = append(body.Ledgers, described)
 	}

@@ -76,7 +76,7 @@ paths:
               properties: {transaction: {$ref: "#/components/schemas/Bytes"}}
       responses:
         "202":
-          description: A validator has accepted it, and the gateway resubmits it until it is included or expired.
+          description: A validator has accepted it, and the gateway resubmits it until it is included or expired. An executed one has its current state.
           content: {application/json: {schema: {$ref: "#/components/schemas/Transaction"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/transactions/{id}:

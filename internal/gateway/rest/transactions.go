@@ -53,6 +53,15 @@ func (a *API) submitTransaction(request *http.Request) (*transactionBody, error)
 	if result.RetryDelay > 0 {
 		return nil, admission.NewRetryError(result.Rejection, result.RetryDelay)
 	}
+	if ledger.HasTransaction(result.ID) && result.Rejection == nil {
+		query := &proofrelayv1.GetTransferProofRequest{Id: result.ID.String(), LedgerId: ledger.ID()}
+		// An error status would pass for a rejection, so a gap in the index leaves the latest known state.
+		if update, _, err := a.Service.FindTransaction(request.Context(), query); update.Transaction != nil {
+			return describeUpdate(result.ID, update)
+		} else if err != nil {
+			return nil, err
+		}
+	}
 	return &transactionBody{ID: result.ID, LedgerID: ledger.ID(), State: "pending"}, result.Rejection
 }
 
