@@ -1,19 +1,23 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // Submit passes transactions, in order, to one validator's pool. rejections has one entry per
-// transaction: nil if a validator accepted it, and otherwise the most common *protocol.Rejection
-// among a quorum. One that only asks for a later attempt, during an overload or a protocol upgrade, also matches
+// transaction: nil if a validator accepted it, and otherwise the *protocol.Rejection of a quorum.
+// One that only asks for a later attempt, during an overload, a disagreement or a protocol upgrade, also matches
 // ErrUnavailable. Submit waits up to 10 s per request for a ledger that refuses all of it as overloaded.
 //
 // No result of Submit is final. An accepted transaction can be lost with its validator, and one that
@@ -70,38 +74,36 @@ func (l *Ledger) confirmRejections(ctx context.Context, transactions [][]byte, r
 	if len(rejected) == 0 {
 		return nil
 	}
-	answers := make([][]error, len(rejected)) // by transaction, then by validator
-	err := queryQuorum(ctx, l, awaitTwoThirds, newSubmitRequest(rejected), func(confirmations []error) quorumAction {
-		for index, confirmation := range confirmations {
-			answers[index] = append(answers[index], confirmation)
+	type confirmation struct {
+		party      trust.Party
+		rejections []error
+	}
+	send := func(ctx context.Context, endpoint *Endpoint) (confirmation, error) {
+		rejections, err := endpoint.Submit(ctx, rejected)
+		return confirmation{party: endpoint.party, rejections: rejections}, err
+	}
+	tallies := slices.Repeat([]trust.RejectionTally{{Roster: l.roster}}, len(rejected))
+	err := queryQuorum(ctx, l, awaitTwoThirds, send, func(answer confirmation) quorumAction {
+		action := awaitTwoThirds
+		for index, resultIndex := range resultIndexes {
+			if rejection, isRejected := errors.AsType[*protocol.Rejection](answer.rejections[index]); isRejected {
+				tallies[index].AddRejection(answer.party, rejection)
+			} else {
+				results[resultIndex] = nil
+			}
+			if results[resultIndex] != nil && !tallies[index].HasText {
+				action = awaitAll
+			}
 		}
-		return awaitTwoThirds
+		return action
 	})
-	if err != nil {
-		return err
-	}
 	for index, resultIndex := range resultIndexes {
-		results[resultIndex] = selectResult(answers[index])
-	}
-	return nil
-}
-
-// selectResult returns nil if any validator accepted a transaction, and otherwise a rejection with
-// the most common code.
-func selectResult(answers []error) (selected error) {
-	votes := make(map[protocol.Code]int)
-	maxVotes := 0
-	for _, answer := range answers {
-		if answer == nil {
-			return nil
-		}
-		code := protocol.GetRejectionCode(answer)
-		if votes[code]++; votes[code] > maxVotes {
-			selected = answer
-			maxVotes = votes[code]
+		if results[resultIndex] != nil {
+			disagreement := &protocol.Rejection{Code: protocol.CodeOverloaded, Reason: "no quorum of endpoints agrees on a rejection; submit it again"}
+			results[resultIndex] = markRetryable(cmp.Or(tallies[index].Confirmed, disagreement))
 		}
 	}
-	return selected
+	return err
 }
 
 func newSubmitRequest(transactions [][]byte) request[[]error] {

@@ -109,7 +109,7 @@ func (v *fakeValidator) SubmitTransactions(
 		result := new(proofrelayv1.SubmitResult)
 		switch id := protocol.SignedTransaction(encoded).ID(); {
 		case v.behavior == rejecting:
-			result.Rejection = &proofrelayv1.Rejection{Code: string(protocol.CodeFeeTooLow)}
+			result.Rejection = &proofrelayv1.Rejection{Code: string(protocol.CodeFeeTooLow), Reason: "forged"}
 		case n.refusals[decoded.Sender()] != "":
 			result.Rejection = &proofrelayv1.Rejection{Code: string(n.refusals[decoded.Sender()])}
 		case v.behavior != dropping && !slices.Contains(n.pooled, id) && !slices.Contains(n.executed, id):

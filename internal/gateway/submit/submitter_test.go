@@ -225,3 +225,16 @@ func TestForgeriesInLightRequestsLimitTheirAddressToSingleTransactions(t *testin
 		require.Equal(t, oneAccepted, n.submitForCodes(abuserAddress, signSend(1)))
 	})
 }
+
+func TestMinorityChoosesNeitherTheCodeNorTheTextOfARejection(t *testing.T) {
+	for _, code := range []protocol.Code{protocol.CodeInsufficientFunds, protocol.CodeFeeTooLow} {
+		for _, behaviors := range [][]behavior{{honest, honest, rejecting}, {rejecting, honest, rejecting}} {
+			runWithNetwork(t, behaviors, func(t *testing.T, n *fakeNetwork) {
+				n.refuseAccount0(code)
+				submission := n.Submit(walletAddress, signSends(0, 1))
+				require.NoError(t, submission.Wait(t.Context()))
+				require.Equal(t, &protocol.Rejection{Code: code}, submission.Results[0].Rejection)
+			})
+		}
+	}
+}

@@ -179,9 +179,14 @@ export class Waiter implements Transaction<Endpoint, Status> {
       goal: "agree on a rejection",
       initialCount: pool.quorumSize,
       send: (endpoint, requestSignal) => this.#submitTo(endpoint, requestSignal),
-      selectResult: (answers) => {
-        const isConfirmed = (code: string) => pool.isQuorum(answers.filter(({ value }) => value?.code === code));
-        return answers.find(({ value }) => value === null || isConfirmed(value.code))?.value;
+      selectResult: (answers, isLast) => {
+        const selectCode = (code: string) => answers.filter(({ value }) => value?.code === code);
+        const isConfirmed = ({ code, message }: RejectionError) => pool.isQuorum(selectCode(code).filter(({ value }) => value?.message === message));
+        const confirmed = answers.find(({ value }) => value === null || isConfirmed(value));
+        if (confirmed || !isLast) return confirmed?.value;
+        // Honest texts can differ, for example in a height.
+        const code = answers.find(({ value }) => value && pool.isQuorum(selectCode(value.code)))?.value?.code;
+        return code === undefined ? undefined : new RejectionError(code, `the endpoints agree on the code ${code}, but not on its details`);
       },
       signal,
     });

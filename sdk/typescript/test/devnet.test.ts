@@ -139,6 +139,14 @@ await test("the installed package on a devnet", { timeout: 900_000 }, async (con
   await context.test("a rejection names its cause, and only signed bytes prove non-inclusion", async () => {
     const underpaid = await client.signTransfer(alice, { ...createPayment(), fee: 1n });
     await assert.rejects(client.submitAndWait(underpaid, { signal }), { name: "RejectionError", code: "fee_too_low" });
+    let lyingUrl: string | undefined;
+    const forgeFirstRejection: typeof fetch = (url, options) => {
+      if ((url as string).endsWith("/SubmitTransactions")) lyingUrl ??= url as string;
+      if (url !== lyingUrl) return fetch(url, options);
+      return Promise.resolve(Response.json({ results: [{ rejection: { code: "fee_too_low", reason: "forged" } }] }));
+    };
+    const wallet = new sdk.Client(network, { fetch: forgeFirstRejection, useValidators: false });
+    await assert.rejects(wallet.submitAndWait(underpaid, { signal }), { code: "fee_too_low", message: /below the minimum/ });
     const misdescribed = { ...underpaid, validUntilHeight: 1n };
     assert.equal((await client.getStatus(misdescribed)).state, "unknown");
 
