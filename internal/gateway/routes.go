@@ -47,8 +47,9 @@ func (r *routes) startTask(run func(context.Context)) {
 
 func (r *routes) startRelayProxy(ledger *mirror.Ledger) http.Handler {
 	relayHandler := relayproxy.New(r.ctx, relayproxy.Options{
-		Ledger:        ledger.Source.Ledger,
-		LedgerService: service.NewLedger(ledger),
+		Ledger:              ledger.Source.Ledger,
+		LedgerService:       service.NewLedger(ledger),
+		CounterpartyService: service.NewLedger(ledger.Counterparty),
 		GetHeight: func() uint64 {
 			height, _ := ledger.WatchHeight()
 			return height

@@ -48,8 +48,8 @@ type Options struct {
 	// Ledger's endpoints are the gateway's upstreams. The gateway must follow both ledgers through its
 	// client, from which the proxy learns the validator sets.
 	Ledger *client.Ledger
-	// LedgerService is the gateway's own.
-	LedgerService proofrelayv1connect.LedgerServiceHandler
+	// LedgerService and CounterpartyService are the gateway's own, of Ledger and of the other ledger.
+	LedgerService, CounterpartyService proofrelayv1connect.LedgerServiceHandler
 	// GetHeight returns the gateway's latest verified height.
 	GetHeight func() uint64
 	// Logger and Registerer are optional.
@@ -62,9 +62,10 @@ type Proxy struct {
 	http.Handler
 	proofrelayv1connect.UnimplementedRelayServiceHandler
 	// lifetime is the context of upstream requests, which serve more relayers than the one that caused them.
-	lifetime        context.Context
-	getHeight       func() uint64
-	refreshInterval time.Duration
+	lifetime            context.Context
+	getHeight           func() uint64
+	counterpartyService proofrelayv1connect.LedgerServiceHandler
+	refreshInterval     time.Duration
 
 	pool            *upstream.Pool
 	targets         *sharedRotation
@@ -94,16 +95,17 @@ func New(ctx context.Context, options Options) *Proxy {
 	})
 	factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"ledger": ledger.ID()}, options.Registerer))
 	proxy := &Proxy{
-		lifetime:        ctx,
-		getHeight:       options.GetHeight,
-		refreshInterval: min(maxRefreshInterval, ledger.Schedule().BlockInterval/4, ledger.Counterparty().Schedule().BlockInterval/4),
-		pool:            pool,
-		targets:         &sharedRotation{pool: pool, rotations: make(map[string]*upstream.Rotation)},
-		tokens:          rate.NewLimiter(tokensPerSecond, maxTokens),
-		tokenQueue:      senders.NewQueue(2),
-		verifications:   senders.NewQueue(senders.CountVerificationSlots()),
-		answers:         newAnswerCache(),
-		forwarded:       newForwardedTable(),
+		lifetime:            ctx,
+		getHeight:           options.GetHeight,
+		counterpartyService: options.CounterpartyService,
+		refreshInterval:     min(maxRefreshInterval, ledger.Schedule().BlockInterval/4, ledger.Counterparty().Schedule().BlockInterval/4),
+		pool:                pool,
+		targets:             &sharedRotation{pool: pool, rotations: make(map[string]*upstream.Rotation)},
+		tokens:              rate.NewLimiter(tokensPerSecond, maxTokens),
+		tokenQueue:          senders.NewQueue(2),
+		verifications:       senders.NewQueue(senders.CountVerificationSlots()),
+		answers:             newAnswerCache(),
+		forwarded:           newForwardedTable(),
 		ingressBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "proofrelay_gateway_relay_ingress_bytes_total", Help: "Bytes of uploads received from relayers.",
 		}),

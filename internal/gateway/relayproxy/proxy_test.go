@@ -147,3 +147,21 @@ func TestUnrequestedUploadEarnsOnlyWithoutARequestedOne(t *testing.T) {
 		})
 	}
 }
+
+func TestSetChangesFromBeforeTheNetworkFileReachTheLightClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := relayertest.NewNetwork(t)
+		kestrel := network.Kestrel
+		for change := range 2 {
+			update := kestrel.BuildGovernance(protocol.ActionUpdateValidators, kestrel.DeriveValidators(4+4*change, 4), 0)
+			require.Empty(t, kestrel.CommitTransactions(kestrel.SignOperation(0, update)).Skipped)
+			kestrel.CommitEmptyBlocks(2)
+		}
+		network.BuildOptions().Network.Ledgers[0].Validators = kestrel.State().Validators()
+		kestrel.SubmitTransfers(0, relayertest.DistantHeight)
+		startRelayers(t, network, 1)
+		network.RunUntil(6 * period)
+		require.Equal(t, 1, kestrel.CountCredited())
+		network.RequireDrained()
+	})
+}

@@ -3,6 +3,7 @@ package relayproxy
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -76,6 +77,11 @@ func (u *upload) verifyHeaders(ctx context.Context, encodedHeaders [][]byte) (ca
 		u.headers = append(u.headers, item)
 		u.runVerification(ctx, item, func() error {
 			header, err := u.proxy.verifyHeader(ctx, encoded)
+			if errors.Is(err, lightclient.ErrUntrustedValidators) {
+				if listed := u.proxy.findSetChange(encoded); listed != nil {
+					header, encoded, err = listed, listed.Encode(), nil
+				}
+			}
 			if err != nil {
 				return err
 			}
@@ -95,7 +101,8 @@ func (u *upload) verifyHeaders(ctx context.Context, encodedHeaders [][]byte) (ca
 	return slices.DeleteFunc(candidates, u.answerFromTable)
 }
 
-// verifyHeader never asks an upstream for a validator set: following the counterparty has found them all.
+// verifyHeader never asks an upstream for a validator set: following the counterparty has found all
+// from the one in network.toml on.
 func (p *Proxy) verifyHeader(ctx context.Context, encoded []byte) (*lightclient.Header, error) {
 	source := p.pool.Ledger.Counterparty()
 	header, err := lightclient.DecodeHeader(encoded)
@@ -106,6 +113,25 @@ func (p *Proxy) verifyHeader(ctx context.Context, encoded []byte) (*lightclient.
 		return nil, fmt.Errorf("%w: validators_hash is %s", lightclient.ErrUntrustedValidators, header.ValidatorsHash())
 	}
 	return source.VerifyHeaderForRelay(ctx, source.Endpoints()[0], encoded)
+}
+
+// findSetChange returns the gateway's own copy of encoded, if a quorum has listed that as a set change, or nil. A light
+// client can need a change from before the set in network.toml. The gateway cannot check its signatures, and validators
+// would penalize it for an uploader's invalid ones.
+func (p *Proxy) findSetChange(encoded []byte) *lightclient.Header {
+	uploaded, err := lightclient.DecodeHeader(encoded)
+	if err != nil {
+		return nil
+	}
+	query := &proofrelayv1.ListValidatorSetChangesRequest{AfterHeight: uploaded.Height() - 1}
+	page, err := p.counterpartyService.ListValidatorSetChanges(p.lifetime, connect.NewRequest(query))
+	if err != nil || len(page.Msg.GetHeaders()) == 0 {
+		return nil
+	}
+	if listed, err := lightclient.DecodeHeader(page.Msg.GetHeaders()[0]); err == nil && listed.Hash() == uploaded.Hash() {
+		return listed
+	}
+	return nil
 }
 
 // verifyMessages returns the valid messages that are new. A duplicate costs one lookup.
@@ -143,7 +169,7 @@ func (u *upload) verifyMessage(ctx context.Context, item *uploadItem) error {
 		return lightclient.VerifyEvidence(source.Identity(), source.GetValidators(first), first, second)
 	}
 	header := u.verifiedHeaders[message.Height]
-	if header == nil {
+	if header == nil || source.GetValidators(header) == nil {
 		return fmt.Errorf("%w: an upload to a gateway must carry the header of height %d", counterparty.ErrUnknownHeight, message.Height)
 	}
 	_, err := transport.VerifyMessages([][]byte{item.encoded}, []protocol.RelayKey{message.Key()}, header, source.Route())

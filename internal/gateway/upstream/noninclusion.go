@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -14,6 +15,9 @@ import (
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
+
+// nonInclusionRetryInterval is how long all clients share a failure to collect attestations.
+const nonInclusionRetryInterval = time.Second
 
 // Reference names a transaction and the heights that can execute it.
 type Reference struct {
@@ -67,6 +71,8 @@ func (s *Source) CollectNonInclusion(
 				pruned = append(pruned, response.Endpoint)
 			}
 		}
+		// The next block, which would replace this answer, may be far away.
+		time.AfterFunc(nonInclusionRetryInterval, func() { s.shared.deleteAnswer(key) })
 		others := slices.DeleteFunc(s.pool.ListInOrder(nil), func(endpoint *client.Endpoint) bool { return slices.Contains(pruned, endpoint) })
 		return nonInclusionAnswer{isPruned: s.IsQuorum(pruned) && !s.IsQuorum(others)}, 0, nil
 	})

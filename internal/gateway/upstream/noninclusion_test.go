@@ -2,7 +2,9 @@ package upstream
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -46,4 +48,33 @@ func TestNonInclusionNeedsTheWholeWindow(t *testing.T) {
 		require.Empty(t, attestations)
 		require.Equal(t, connect.CodeOutOfRange, connect.CodeOf(err))
 	}
+}
+
+// restartingValidator fails until isReady is set.
+type restartingValidator struct {
+	attestingValidator
+	isReady atomic.Bool
+}
+
+func (v *restartingValidator) GetTransaction(
+	ctx context.Context, request *connect.Request[proofrelayv1.GetTransactionRequest],
+) (*connect.Response[proofrelayv1.GetTransactionResponse], error) {
+	if !v.isReady.Load() {
+		return nil, connect.NewError(connect.CodeUnavailable, nil)
+	}
+	return v.attestingValidator.GetTransaction(ctx, request)
+}
+
+func TestFailedNonInclusionIsCollectedAgainWithoutANewBlock(t *testing.T) {
+	pair := ledgertest.NewPair(t, ledgertest.Options{ValidatorCount: 1})
+	pair.Kestrel.CommitEmptyBlocks(2)
+	validator := &restartingValidator{attestingValidator: attestingValidator{prunedValidator{ledger: pair.Kestrel}, 1}}
+	source := openSource(t, pair, validator)
+	isProven := func() bool {
+		attestations, _ := source.CollectNonInclusion(t.Context(), Reference{FirstValidHeight: 1, ValidUntilHeight: 2}, pair.Kestrel.GetBlock(2).Header)
+		return len(attestations) > 0
+	}
+	require.False(t, isProven())
+	validator.isReady.Store(true)
+	require.Eventually(t, isProven, 30*time.Second, 20*time.Millisecond)
 }

@@ -134,3 +134,9 @@ func (r *sharedRequests) finishQuery(key queryKey, answer *sharedAnswer, byteCou
 	}
 	close(answer.done)
 }
+
+func (r *sharedRequests) deleteAnswer(key queryKey) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.answers, key)
+}

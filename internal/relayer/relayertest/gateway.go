@@ -22,12 +22,17 @@ func (n *Network) AddGateway(newHandler func(relayproxy.Options) http.Handler) r
 	require.NoError(n.t, err)
 	n.t.Cleanup(upstream.Close)
 	router := http.NewServeMux()
-	for index, ledger := range []*Ledger{n.Kestrel, n.Osprey} {
+	ledgers := []*Ledger{n.Kestrel, n.Osprey}
+	for index, ledger := range ledgers {
+		other := ledgers[1-index]
 		tip := ledger.Validators[ValidatorCount-1].tip
 		services := http.NewServeMux()
 		service := &ledgerService{ledger: ledger, tip: tip}
 		getHeight := func() uint64 { return tip.Latest().Height }
-		services.Handle("/", newHandler(relayproxy.Options{Ledger: upstream.Ledgers()[index], LedgerService: service, GetHeight: getHeight}))
+		services.Handle("/", newHandler(relayproxy.Options{
+			Ledger: upstream.Ledgers()[index], LedgerService: service, GetHeight: getHeight,
+			CounterpartyService: &ledgerService{ledger: other, tip: other.Validators[ValidatorCount-1].tip},
+		}))
 		services.Handle(proofrelayv1connect.NewLedgerServiceHandler(service))
 		router.Handle("/"+ledger.ID+"/", http.StripPrefix("/"+ledger.ID, services))
 	}
