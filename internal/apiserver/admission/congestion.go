@@ -23,6 +23,9 @@ const (
 	congestedScore  = 16
 	// scoreLifetime is how long after the latest handshake the score describes the path.
 	scoreLifetime = 500 * time.Millisecond
+	// Congestion delays every wallet's pushes, so it also needs minDelayedClients within delayedClientLifetime.
+	minDelayedClients     = 8
+	delayedClientLifetime = 2 * time.Second
 	// minAcceptRate is the connections per second that no delay refuses, since so few cannot be its cause.
 	minAcceptRate = 10
 	// baselineDriftDivisor raises a baseline by 1 ms per second, so that a longer route does not count as a queue forever.
@@ -49,6 +52,8 @@ type congestionFilter struct {
 	score        int
 	scoreTime    time.Time
 	spareAccepts *rate.Limiter
+	// delayTimes has the latest delayed handshake of each of the latest minDelayedClients clients.
+	delayTimes *simplelru.LRU[netip.Addr, time.Time]
 }
 
 type baseline struct {
@@ -58,7 +63,8 @@ type baseline struct {
 
 func newCongestionFilter() *congestionFilter {
 	baselines, _ := simplelru.NewLRU[netip.Prefix, baseline](maxBaselineCount, nil) // The capacity is valid.
-	return &congestionFilter{baselines: baselines, spareAccepts: rate.NewLimiter(minAcceptRate, minAcceptRate)}
+	delayTimes, _ := simplelru.NewLRU[netip.Addr, time.Time](minDelayedClients, nil)
+	return &congestionFilter{baselines: baselines, delayTimes: delayTimes, spareAccepts: rate.NewLimiter(minAcceptRate, minAcceptRate)}
 }
 
 // IsPathCongested reports whether most recent handshakes of c's shedding listener were delayed.
@@ -67,7 +73,9 @@ func (c *Controller) IsPathCongested() bool { return c.congestion.isCongested() 
 func (f *congestionFilter) isCongested() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.score >= congestedScore && time.Since(f.scoreTime) < scoreLifetime
+	_, oldestTime, _ := f.delayTimes.GetOldest()
+	hasEnoughClients := f.delayTimes.Len() == minDelayedClients && time.Since(oldestTime) < delayedClientLifetime
+	return hasEnoughClients && f.score >= congestedScore && time.Since(f.scoreTime) < scoreLifetime
 }
 
 // admitHandshake records a handshake of address that took roundTrip, and reports whether to serve its connection.
@@ -80,6 +88,7 @@ func (f *congestionFilter) admitHandshake(address netip.Addr, roundTrip time.Dur
 		f.score = max(f.score-undelayedWeight, 0)
 		return true
 	}
+	f.delayTimes.Add(address, f.scoreTime)
 	f.score = min(f.score+1, 2*congestedScore)
 	return f.score < congestedScore || delay <= computeDelayLimit(address) || f.spareAccepts.Allow()
 }

@@ -92,3 +92,14 @@ func TestGatewaysAdmitTheSameClientsAndOthersAfterAMinute(t *testing.T) {
 		require.NotEqual(t, admitted, listAtNewGateway())
 	})
 }
+
+func TestOneClientsDelayedHandshakesAreNotCongestion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		filter := newCongestionFilter()
+		listAdmittedClients(filter, 0, nearRoundTrip)
+		for range handshakeCount {
+			filter.admitHandshake(buildClientAddress(0, 0), time.Second)
+			require.False(t, filter.isCongested())
+		}
+	})
+}

@@ -27,6 +27,7 @@ func (l pacedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	limitUnsentBytes(socket)
 	return &pacedConnection{Conn: socket, closed: make(chan struct{})}, nil
 }
 
