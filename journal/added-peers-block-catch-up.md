@@ -1,15 +1,14 @@
-# Listing many new hosts in `peers` keeps a restarted validator from catching up
+# Listing many new hosts in `peers` kept a restarted validator from catching up
 
-**Found by** an independent tester (a model). **Open.**
+**Found by** an independent tester (a model).
 
-**Symptom.** A ledger grows from 7 to 21. The first operator lists the 14 new hosts and restarts. Its validator needs 7 of 20 peers, and 6 run.
+**Symptom.** A ledger grows from 7 to 21. The first operator lists the 14 new hosts and restarts. Its validator needed 7 of 20 peers, and 6 ran.
 
 **Cause.** The quorum counts all configured peers, members or not.
 
-**Why it is open.** The validator gets the same answers if the 14 have replaced the other six and are unreachable, and one host has the six
-retired keys. The [case of unequal powers](sync-quorum-ignores-voting-power.md) lists the rejected options.
+**Fix.** A restart keeps [the lease on the set](sync-quorum-ignores-voting-power.md), and needs no such quorum.
 
-**Workaround.** The guide now adds hosts in passes. With 11 new hosts, the validator becomes ready. Starting the new hosts first,
-as the guide said before, cannot help: they have no blocks, so they confirm none.
+**Limit.** After a reboot or a longer outage, the validator gets the same answers if the 14 have replaced the other six and are unreachable,
+and one host has the six retired keys. The guide therefore still adds hosts in passes.
 
-**Test.** `test/knownbugs/added-peers-block-catch-up`.
+**Test.** `TestRestartedValidatorCatchesUpWithMostListedPeersAbsent`.

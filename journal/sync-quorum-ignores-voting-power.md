@@ -1,22 +1,29 @@
-# With unequal powers, a ledger stays stalled although three quarters of its power run
+# With unequal powers, a restart stalled a ledger although three quarters of its power ran
 
-**Found by** an independent tester (a model). **Open.**
+**Found by** an independent tester (a model). **Fixed for a restart of the process. Open for a reboot or a longer outage.**
 
-**Symptom.** The powers are 25, 25, 25, 6, 6, 6 and 6. The small validators fail, and a large one restarts. It repeats
-`no quorum of the 6 configured peers confirms header`, and the ledger stays stalled.
+**Symptom.** The powers are 25, 25, 25, 6, 6, 6 and 6. The small validators fail, and a large one restarts. It repeated
+`no quorum of the 6 configured peers confirms header`, and the ledger stayed stalled.
 
-**Cause.** A starting validator needs more than a third of its `peers`, whatever their power.
+**Cause.** A starting validator needed more than a third of its `peers`, whatever their power, because it forgot that its set had been
+current seconds before.
 
-**Why it is open.** Suppose that, while the validator was down, the other two large ones retired and their keys leaked, and that it now
-cannot reach the small ones. Two dishonest peers of six are within the trust model. One host with those two keys can give exactly the same
-answers as in the symptom. If the validator signed on them, its vote would complete a quorum of the old set, on a false chain.
+**Fix.** Keys stay secret for 30 s after they retire. The validator keeps a lease of 27.5 s on its set, which a quorum of that set at its
+height renews. Once it has expired, only more than a third of `peers` can. Under the lease, signatures and voting power suffice.
+`set-lease` carries it over a restart. It counts time since boot, so no wall clock can extend it, and it is bound to the boot ID and to
+the directory's inode and change time, so a restored copy has none.
 
-These options were rejected by reasoning, and not built:
+**Cost.** One unsynced write of 49 bytes per tip query. A block-level rollback by under 27.5 s, without a reboot, keeps the lease.
 
-- Weighing peers by the local set accepts that host, and lets [wiped founders](lost-disk-restarts-ledger-from-genesis.md) fork again.
-- Counting the listed peers that signed the downloaded headers proves those headers, but not that the last one is the tip.
-- Trusting a set whose latest block is under 30 s old makes safety depend on a clock, and covers only short outages.
+**Why the rest cannot be fixed.** Suppose that, during a longer outage, the other two large validators retired and their keys leaked, and that
+the small ones are now unreachable. Two dishonest peers of six are within the trust model. One host with those two keys gives exactly
+the answers of the symptom. These options were rejected by reasoning:
 
-**Workaround.** An operator who knows that the set is unchanged removes the failed hosts from `peers` for that start. The ledger then resumes.
+- Weighing peers by the local set accepts that host, and lets founders with old disks [fork again](lost-disk-restarts-ledger-from-genesis.md).
+- Voting at the next height without answering clients is no safer. The vote completes a quorum on a false chain. It is also a current
+  member's signature, which with Byzantine members under a third can pass the clients' test of more than a third of the current set.
 
-**Test.** `test/knownbugs/sync-quorum-ignores-voting-power`.
+**Workaround.** An operator who knows that the set is unchanged removes the failed hosts from `peers` for that start.
+
+**Test.** `TestRestartedValidatorCatchesUpWithMostListedPeersAbsent`, `TestLeaseSurvivesOnlyARestartOfTheProcess` and
+`TestVotingPowerAloneRenewsOnlyAnUnexpiredLease`. `test/knownbugs/long-outage-needs-third-of-peers` is the expected failure.

@@ -34,13 +34,13 @@ func (n *node) followLedger(ctx context.Context) error {
 	}
 	syncer := catchup.NewSyncer(catchup.Options{
 		Genesis: n.genesis, Mesh: n.mesh, Peers: n.listPeerKeys(), TrustedHeader: n.options.TrustedHeader,
-		Chain: n.chain, Store: n.store, Replica: n.replica, Logger: n.logger,
+		Lease: n.lease, Chain: n.chain, Store: n.store, Replica: n.replica, Logger: n.logger,
 	})
 	for {
 		if err := n.catchUp(ctx, syncer); err != nil {
 			return err
 		}
-		err := n.runConsensus(ctx)
+		err := n.runConsensus(ctx, syncer)
 		if ctx.Err() != nil || (!errors.Is(err, errBehind) && !errors.Is(err, bodies.ErrUnavailable)) {
 			return err
 		}
@@ -87,6 +87,9 @@ func (n *node) catchUp(ctx context.Context, syncer *catchup.Syncer) error {
 			!syncer.ConfirmTip(ctx, quorum) {
 			return false, err
 		}
+		if err := syncer.RenewLease(quorum); err != nil {
+			return false, err
+		}
 		n.tip.SetReady(true)
 		if quorum.Height == 0 && n.clock.Now().Before(n.genesis.Schedule.GenesisTime) {
 			return false, nil
@@ -107,10 +110,12 @@ func (n *node) evaluateQuorum() (catchup.QuorumStatus, error) {
 		members = append(members, peer.ID(member.PublicKey))
 	}
 	n.mesh.SetValidators(members)
+	observedAt := time.Now()
 	answers := n.monitor.ListResponses()
 	quorum := catchup.NewQuorumStatus(n.genesis.HostIdentity().ChainID(), n.key.PublicKey(), n.signer.StateID(),
 		progress, answers)
 	quorum.Peers = n.listPeerKeys()
+	quorum.ObservedAt = observedAt
 	quorum.CorrectClock(n.clock)
 	if quorum.IsBehind() {
 		n.tip.SetReady(false)
@@ -121,7 +126,7 @@ func (n *node) evaluateQuorum() (catchup.QuorumStatus, error) {
 }
 
 // runConsensus runs the engine until it fails or the validator falls behind.
-func (n *node) runConsensus(ctx context.Context) error {
+func (n *node) runConsensus(ctx context.Context, syncer *catchup.Syncer) error {
 	n.recordProgress()
 	defer n.progress.Store(nil)
 	group, ctx := errgroup.WithContext(ctx)
@@ -136,6 +141,7 @@ func (n *node) runConsensus(ctx context.Context) error {
 			}
 			if err == nil && quorum.IsAtTip() {
 				n.tip.SetReady(true)
+				err = syncer.RenewLease(quorum)
 			}
 			if quorum.Height > height {
 				height = quorum.Height

@@ -17,6 +17,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/keyfile"
 	"github.com/proofrelay/proofrelay/internal/validator/bodies"
+	"github.com/proofrelay/proofrelay/internal/validator/catchup"
 	"github.com/proofrelay/proofrelay/internal/validator/chain"
 	"github.com/proofrelay/proofrelay/internal/validator/config"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
@@ -47,6 +48,7 @@ type node struct {
 	chain      *consensus.Chain
 	signer     *signer.Signer
 	peerStates *signer.PeerStateRegistry
+	lease      *catchup.SetLease
 	mesh       *peer.Mesh
 	monitor    *peersync.Monitor
 	tip        *chain.Tip
@@ -68,7 +70,7 @@ type node struct {
 
 func (n *node) openComponents() error {
 	steps := []func() error{
-		n.loadIdentity, n.openStore, n.openChain, n.openSigner, n.openMesh, n.openLedger, n.openAPI, n.openMetrics,
+		n.loadIdentity, n.openStore, n.openLease, n.openChain, n.openSigner, n.openMesh, n.openLedger, n.openAPI, n.openMetrics,
 	}
 	for _, openComponent := range steps {
 		if err := openComponent(); err != nil {

@@ -1,6 +1,8 @@
 package validator_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,4 +30,45 @@ func TestWipedQuorumOfTheGenesisSetStartsNoSecondChain(t *testing.T) {
 	startNodes(c.nodes[1:]...)
 	waitForLog(founder, signer.DecisionFencePassed)
 	c.requireVoting(founder, c.nodes[1])
+}
+
+func TestRestartedValidatorCatchesUpWithMostListedPeersAbsent(t *testing.T) {
+	t.Parallel()
+	options := defaultCluster
+	options.spareCount = 6
+	c := createCluster(t, options)
+	members := c.nodes[:4]
+	node := members[0]
+	allPeers := node.config.Peers
+	for _, member := range members {
+		member.config.Peers = selectPeers(member.config.Peers, members...)
+	}
+	startNodes(members...)
+	require.Eventually(t, func() bool {
+		_, err := os.Stat(filepath.Join(node.config.DataDirectory, "set-lease"))
+		return err == nil
+	}, waitTimeout, pollInterval)
+	c.requireVoting(members[1], node)
+
+	node.config.Peers = allPeers
+	startNodes(node)
+	waitForHeight(members[1].getHeight(), node)
+	c.requireVoting(node, members[1])
+}
+
+func TestRestartedValidatorDoesNotWaitForRetiredPeers(t *testing.T) {
+	t.Parallel()
+	options := defaultCluster
+	options.validatorCount = 7
+	c := startCluster(t, options)
+	members := c.nodes[:4]
+	node := members[0]
+	waitForHeight(c.updateValidators(c.nodes, members)+3, members...)
+	stopNodes(c.nodes[4:]...)
+	c.requireVoting(members[1], node)
+	stopNodes(members[3])
+
+	require.NoError(t, os.RemoveAll(filepath.Join(node.config.DataDirectory, "set-lease")))
+	startNodes(node)
+	waitForHeight(members[1].getHeight()+3, node)
 }

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
+	"github.com/proofrelay/proofrelay/internal/validator/catchup"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/signer"
 	"github.com/proofrelay/proofrelay/internal/validator/store"
@@ -17,6 +18,7 @@ const (
 	consensusDirectory = "consensus"
 	signingStateFile   = "signing-state"
 	peerStatesFile     = "peer-signing-states"
+	setLeaseFile       = "set-lease"
 )
 
 // openStore precedes every other use of the data directory, because its lock excludes other processes.
@@ -38,6 +40,11 @@ func (n *node) openStore() (err error) {
 	n.closers = append(n.closers, n.store)
 	n.services = append(n.services, n.watchStore)
 	return nil
+}
+
+func (n *node) openLease() (err error) {
+	n.lease, err = catchup.OpenSetLease(filepath.Join(n.config.DataDirectory, setLeaseFile))
+	return err
 }
 
 func (n *node) openChain() (err error) {

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"slices"
+	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
@@ -26,6 +27,8 @@ type QuorumStatus struct {
 	localKey  protocol.PublicKey
 	stateID   protocol.Hash
 	responses peersync.StatusResponses
+	// ObservedAt is a time at which all answers were fresh, or an earlier one.
+	ObservedAt time.Time
 }
 
 // NewQuorumStatus returns the status of peerResponses and of the local validator, which counts as having
@@ -40,6 +43,11 @@ func (s QuorumStatus) IsAtTip() bool { return s.hasQuorums(s.isNotAhead) }
 
 func (s QuorumStatus) isNotAhead(response peersync.StatusResponse) bool {
 	return response.Height <= s.Height
+}
+
+// isSynchronized is isNotAhead, but excludes validators with empty or old disks.
+func (s QuorumStatus) isSynchronized(response peersync.StatusResponse) bool {
+	return s.isNotAhead(response) && response.Height > 0 && response.Height+maxLag >= s.Height
 }
 
 // isTipProvisional reports whether IsAtTip depends on a validator that may have lost its data. A progressing peer has

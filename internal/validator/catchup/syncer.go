@@ -4,7 +4,7 @@
 // No claim of a peer is trusted. A height counts as proven only once the validator has verified
 // its commit and holds its state, so a peer that reports a false height can only exclude itself
 // from the quorum. Retired keys can sign a false chain, so every download is also confirmed, by the
-// rule of package trust, before any of it is stored.
+// rule of package trust, before any of it is stored, unless a SetLease shows that no key can have leaked.
 package catchup
 
 import (
@@ -42,6 +42,7 @@ type Options struct {
 	Peers []protocol.PublicKey
 	// TrustedHeader, unless zero, needs no confirmation. Nor do its ancestors.
 	TrustedHeader HeaderID
+	Lease         *SetLease
 	Chain         *consensus.Chain
 	Store         *store.Store
 	Replica       *replica.Replica
@@ -174,6 +175,9 @@ func (s *Syncer) confirmNextBlock(ctx context.Context, attempt syncAttempt, head
 		return fmt.Errorf("block has height %d and validators_hash %s, expected %d and %s",
 			header.Height(), header.ValidatorsHash(), attempt.height+1, expected)
 	}
+	if header.Height() > s.trustedChain.height && s.options.Lease.coversHeight(attempt.height) {
+		return s.confirmer.tracker.VerifyKnownSigners(header)
+	}
 	return s.confirmDownload(ctx, attempt, header)
 }
 
@@ -205,7 +209,7 @@ func (s *Syncer) ConfirmTip(ctx context.Context, quorum QuorumStatus) bool {
 		return false
 	}
 	// Validators with empty or old disks can be a quorum of the set on those disks, although it has been replaced.
-	if len(quorum.Peers) > 0 && !quorum.includesHonestPeer(quorum.isNotAhead) {
+	if !s.isSetCurrent(quorum, quorum.isNotAhead) {
 		s.peerWarning.Do(func() {
 			s.options.Logger.Warn("waiting for more than a third of the configured peers to report no higher block",
 				"height", quorum.Height, "configured_peers", len(quorum.Peers))
@@ -221,6 +225,25 @@ func (s *Syncer) ConfirmTip(ctx context.Context, quorum QuorumStatus) bool {
 		return response.PublicKey != quorum.localKey && !slices.Contains(s.options.Peers, response.PublicKey)
 	})
 	return quorum.IsAtTip()
+}
+
+// isSetCurrent reports whether the lease, or the configured peers that satisfy isCounted, rule out that the set of
+// quorum has been replaced.
+func (s *Syncer) isSetCurrent(quorum QuorumStatus, isCounted func(peersync.StatusResponse) bool) bool {
+	if quorum.includesHonestPeer(isCounted) || (s.options.Lease.coversHeight(quorum.Height) && quorum.hasQuorums(quorum.isSynchronized)) {
+		return true
+	}
+	quorum.Peers = s.confirmer.excludeRetired(quorum.Peers)
+	return len(quorum.Peers) == 0 || quorum.includesHonestPeer(isCounted)
+}
+
+// RenewLease extends the lease if quorum shows that its set is still current. ConfirmTip must have succeeded before.
+func (s *Syncer) RenewLease(quorum QuorumStatus) error {
+	if !slices.Equal(quorum.Validators, quorum.NextValidators) || !quorum.hasQuorums(quorum.isSynchronized) ||
+		!s.isSetCurrent(quorum, quorum.isSynchronized) {
+		return nil
+	}
+	return s.options.Lease.renewAt(quorum.Height, quorum.ObservedAt)
 }
 
 func (o *Options) getSource(peerKey protocol.PublicKey) peersync.Source {

@@ -10,8 +10,8 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// responseLifetime is how long after its request an answer counts as fresh.
-const responseLifetime = 2500 * time.Millisecond
+// ResponseLifetime is how long after its request an answer counts as fresh.
+const ResponseLifetime = 2500 * time.Millisecond
 
 // StatusResponse is a peer's Status.
 type StatusResponse struct {
@@ -100,7 +100,7 @@ func (m *Monitor) queryPeer(ctx context.Context, id peer.ID) {
 }
 
 func (m *Monitor) requestStatus(ctx context.Context, id peer.ID, stateID protocol.Hash) (StatusResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, responseLifetime)
+	ctx, cancel := context.WithTimeout(ctx, ResponseLifetime)
 	defer cancel()
 	response := StatusResponse{PublicKey: protocol.PublicKey(id), requestedAt: time.Now()}
 	sentAt := m.clock.LocalTime()
@@ -119,7 +119,7 @@ func (m *Monitor) ListResponses() StatusResponses {
 	defer m.mutex.Unlock()
 	var fresh StatusResponses
 	for id, response := range m.responses {
-		if time.Since(response.requestedAt) < responseLifetime {
+		if time.Since(response.requestedAt) < ResponseLifetime {
 			fresh = append(fresh, response)
 		} else {
 			delete(m.responses, id)
@@ -132,5 +132,5 @@ func (m *Monitor) ListResponses() StatusResponses {
 func (m *Monitor) IsResponsive(id peer.ID) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return time.Since(m.responses[id].requestedAt) < responseLifetime
+	return time.Since(m.responses[id].requestedAt) < ResponseLifetime
 }

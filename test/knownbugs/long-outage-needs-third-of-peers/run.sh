@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A ledger resumes by itself once more than two thirds of its voting power are back.
-# Voting powers are 25, 25, 25, 6, 6, 6, 6. Validator 2 misses three blocks, validators 3 to 6 fail, and validator 2 returns.
+# Voting powers are 25, 25, 25, 6, 6, 6, 6. Validator 2 misses three blocks, validators 3 to 6 fail, and validator 2 returns 30 s later.
 # CONTROL=1 keeps validator 3 running.
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../common.sh"
@@ -16,7 +16,7 @@ kill_validators 2
 wait_until 30 has_height 0 $(($(get_metric 0 height) + 3)) || fail_setup "the ledger does not advance without validator 2"
 kill_validators 4 5 6
 [ "$CONTROL" = 1 ] || kill_validators 3
-sleep 2
+sleep 30
 stall_height=$(get_metric 0 height)
 start_validators 2
 wait_until 50 has_height 0 $((stall_height + 2)) && report_pass "the ledger resumed"

@@ -1,0 +1,79 @@
+package catchup
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/validator/peersync"
+)
+
+func openTestLease(t *testing.T, directory string) *SetLease {
+	lease, err := OpenSetLease(filepath.Join(directory, "set-lease"))
+	require.NoError(t, err)
+	return lease
+}
+
+func TestLeaseSurvivesOnlyARestartOfTheProcess(t *testing.T) {
+	directory := t.TempDir()
+	lease := openTestLease(t, directory)
+	require.False(t, lease.coversHeight(localHeight), "missing file")
+	require.NoError(t, lease.renewAt(localHeight, time.Now()))
+	require.True(t, openTestLease(t, directory).coversHeight(localHeight))
+	require.False(t, openTestLease(t, directory).coversHeight(localHeight-1), "lost blocks")
+
+	copyDirectory := t.TempDir()
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(directory)))
+	require.False(t, openTestLease(t, copyDirectory).coversHeight(localHeight), "copied directory")
+
+	contents, err := os.ReadFile(lease.path)
+	require.NoError(t, err)
+	for index := range contents {
+		contents[index] ^= 1
+		require.NoError(t, os.WriteFile(lease.path, contents, 0o600))
+		require.False(t, openTestLease(t, directory).coversHeight(localHeight), "damaged byte %d", index)
+		contents[index] ^= 1
+	}
+
+	require.NoError(t, lease.renewAt(localHeight, time.Now().Add(-leaseDuration)))
+	require.False(t, openTestLease(t, directory).coversHeight(localHeight), "expired")
+
+	lease.bootID = "earlier boot"
+	require.NoError(t, lease.renewAt(localHeight, time.Now()))
+	require.False(t, openTestLease(t, directory).coversHeight(localHeight), "reboot")
+}
+
+// Four peers answer, which with the local validator are a quorum of the set.
+func TestVotingPowerAloneRenewsOnlyAnUnexpiredLease(t *testing.T) {
+	for name, test := range map[string]struct {
+		leaseAge      time.Duration
+		peerCount     int
+		status        peersync.Status
+		expectRenewal bool
+	}{
+		"unexpired":               {time.Second, 12, idle, true},
+		"expired":                 {leaseDuration, 12, idle, false},
+		"expired, and few listed": {leaseDuration, 11, idle, true},
+		"wiped peers":             {time.Second, 6, peersync.Status{}, false},
+		"peers with old disks":    {time.Second, 6, peersync.Status{Height: localHeight / 2}, false},
+		"peers are ahead":         {time.Second, 6, farAhead, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			lease := openTestLease(t, t.TempDir())
+			require.NoError(t, lease.renewAt(localHeight, time.Now().Add(-test.leaseAge)))
+			previousExpiry := lease.record.Expiry
+			quorum := buildQuorumStatus(test.status, test.status, test.status, test.status)
+			quorum.ObservedAt = time.Now()
+			for index := range test.peerCount {
+				quorum.Peers = append(quorum.Peers, getKey(index+1).PublicKey())
+			}
+			syncer := NewSyncer(Options{Lease: lease})
+			syncer.confirmer = new(confirmer)
+			require.NoError(t, syncer.RenewLease(quorum))
+			require.Equal(t, test.expectRenewal, lease.record.Expiry > previousExpiry)
+		})
+	}
+}
