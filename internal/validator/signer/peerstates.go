@@ -4,13 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-const peerStatesVersion = 1
+// peerStatesVersion 2 adds the checksum.
+const peerStatesVersion = 2
 
 // PeerStateRegistry durably records the ID of the first signing state that each peer has announced. A peer
 // with an empty signing state learns from it whether its key had another one before. It holds one
@@ -24,20 +27,36 @@ type PeerStateRegistry struct {
 }
 
 type peerStatesDocument struct {
-	Version int `toml:"version"`
+	Version  int           `toml:"version"`
+	Checksum protocol.Hash `toml:"checksum"`
 	// FirstStateIDs is indexed by hexadecimal public key.
 	FirstStateIDs map[string]protocol.Hash `toml:"first_state_ids"`
 }
 
 // Validate implements tomlfile.Document.
 func (d *peerStatesDocument) Validate() error {
+	if d.Version == 1 {
+		return nil
+	}
+	if expected := d.computeChecksum(); d.Version == peerStatesVersion && d.Checksum != expected {
+		return fmt.Errorf("checksum is %s, expected %s", d.Checksum, expected)
+	}
 	return tomlfile.CheckVersion(d.Version, peerStatesVersion)
+}
+
+func (d *peerStatesDocument) computeChecksum() protocol.Hash {
+	var entries []byte
+	for _, key := range slices.Sorted(maps.Keys(d.FirstStateIDs)) {
+		entries = fmt.Appendf(entries, "%s=%s\n", key, d.FirstStateIDs[key])
+	}
+	return protocol.HashBytes(entries)
 }
 
 // OpenPeerStateRegistry loads the records at path, if it exists. onFailure receives write errors.
 func OpenPeerStateRegistry(path string, onFailure func(error)) (*PeerStateRegistry, error) {
 	registry := &PeerStateRegistry{
-		path: path, onFailure: onFailure, document: peerStatesDocument{peerStatesVersion, map[string]protocol.Hash{}},
+		path: path, onFailure: onFailure,
+		document: peerStatesDocument{Version: peerStatesVersion, FirstStateIDs: map[string]protocol.Hash{}},
 	}
 	if err := tomlfile.Load(path, &registry.document); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w; if the file is damaged, delete %s and start again", err, path)
@@ -57,6 +76,8 @@ func (r *PeerStateRegistry) RecordFirstStateID(
 		return firstID, nil
 	}
 	r.document.FirstStateIDs[key] = announcedID
+	r.document.Version = peerStatesVersion
+	r.document.Checksum = r.document.computeChecksum()
 	if err := tomlfile.Save(r.path, &r.document); err != nil {
 		delete(r.document.FirstStateIDs, key)
 		err = fmt.Errorf("record the signing state of peer %s: %w", key, err)

@@ -1,9 +1,11 @@
 package signer
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,4 +50,31 @@ func TestPeerStateRegistryConfirmsNothingAfterAFailedWrite(t *testing.T) {
 		require.ErrorIs(t, err, fs.ErrNotExist)
 	}
 	require.ErrorIs(t, failure, fs.ErrNotExist)
+}
+
+func TestPeerStateRegistryOpensVersion1AndDetectsLaterDamage(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "registry")
+	key, stateID := protocol.PublicKey{1}, protocol.Hash{5}
+	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, "version = 1\n\n[first_state_ids]\n%s = '%s'\n", key, stateID), 0o600))
+	registry, err := OpenPeerStateRegistry(path, func(err error) { t.Error(err) })
+	require.NoError(t, err)
+	firstID, err := registry.RecordFirstStateID(key, protocol.Hash{6})
+	require.NoError(t, err)
+	require.Equal(t, stateID, firstID)
+	_, err = registry.RecordFirstStateID(protocol.PublicKey{2}, protocol.Hash{6})
+	require.NoError(t, err)
+
+	contents, err := os.ReadFile(path)
+	require.NoError(t, err)
+	text := string(contents)
+	for _, damaged := range []string{
+		strings.Replace(text, stateID.String(), protocol.Hash{7}.String(), 1),
+		strings.Replace(text, key.String(), protocol.PublicKey{3}.String(), 1),
+		text[:strings.Index(text, key.String())],
+		"",
+	} {
+		require.NoError(t, os.WriteFile(path, []byte(damaged), 0o600))
+		_, err = OpenPeerStateRegistry(path, nil)
+		require.ErrorContains(t, err, "checksum")
+	}
 }

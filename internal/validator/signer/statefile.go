@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -80,6 +81,9 @@ type stateFile struct {
 }
 
 func openStateFile(path string) (*stateFile, error) {
+	if err := rewriteFile(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
 	handle, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
@@ -94,6 +98,20 @@ func openStateFile(path string) (*stateFile, error) {
 		return nil, errors.Join(err, handle.Close())
 	}
 	return file, nil
+}
+
+// rewriteFile replaces the file at path with a durable copy. After a failed fsync a slot may be only in the page cache,
+// and a later fsync skips it. A write in place would expose the latest record to a power loss.
+func rewriteFile(path string) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return durablefile.Replace(path, contents, 0o600)
 }
 
 func (f *stateFile) loadLatestRecord() error {
@@ -112,10 +130,6 @@ func (f *stateFile) loadLatestRecord() error {
 		}
 		if header.Version == 0 || header.Version > formatVersion {
 			return fmt.Errorf("format version is %d, expected 1 to %d", header.Version, formatVersion)
-		}
-		// After a failed fsync the slot may be only in the page cache, and a later fsync skips it unless it is written again.
-		if _, err := f.handle.WriteAt(slot, int64(index*slotBytes)); err != nil {
-			return err
 		}
 		if f.id == (protocol.Hash{}) || header.Position.IsAfter(f.latest.position) {
 			f.id = header.StateID

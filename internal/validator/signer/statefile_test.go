@@ -30,3 +30,18 @@ func TestOpenWritesTheStateAgainUnchanged(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 }
+
+// A power loss can destroy the sectors of a write, even one that changes no byte.
+func TestOpenDoesNotOverwriteTheOnlyCopy(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, openSigner(t, directory).SignVote(ledgerID, newPrevote(1, 0, 1)))
+	originalPath := filepath.Join(directory, "original")
+	require.NoError(t, os.Link(filepath.Join(directory, "state"), originalPath))
+	oldTime := time.Unix(1, 0)
+	require.NoError(t, os.Chtimes(originalPath, oldTime, oldTime))
+
+	require.Equal(t, Position{1, 0, StepPrevote}, openSigner(t, directory).Position())
+	info, err := os.Stat(originalPath)
+	require.NoError(t, err)
+	require.Equal(t, oldTime, info.ModTime())
+}
