@@ -17,7 +17,12 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-const handshakeTimeout = 3 * time.Second
+const (
+	dialTimeout = 3 * time.Second
+	// handshakeTimeout covers four round trips of 1 s, the longest with which CometBFT connects, and the ping of
+	// another process with the same key.
+	handshakeTimeout = 6 * time.Second
+)
 
 var errOtherNetwork = errors.New("peer has another genesis or another ledger")
 
@@ -129,7 +134,7 @@ func (s *session) exchangeBytes(sent, received []byte) error {
 // dialSession connects to endpoint. After the TLS handshake the dialer sends the traffic class and
 // waits for its echo, because a TLS 1.3 client does not otherwise learn that its key was accepted.
 func (m *Mesh) dialSession(ctx context.Context, endpoint Endpoint, class trafficClass) (session, error) {
-	dialContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	transport, err := m.config.Dial(dialContext, "tcp", endpoint.Address)
 	if err != nil {

@@ -1,11 +1,14 @@
 package peer_test
 
 import (
+	"bytes"
+	"context"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"io"
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -110,4 +113,37 @@ func TestFlushReturnsAfterPeersHaveHandledEveryMessage(t *testing.T) {
 	}
 	meshes[0].Flush(t.Context(), peer.TypeBundle)
 	require.EqualValues(t, messageCount, handledCount.Load())
+}
+
+// delayedConnection adds roundTripTime to the delivery of each write, without limiting the bandwidth.
+type delayedConnection struct {
+	net.Conn
+	roundTripTime time.Duration
+	// previousWrite is closed once that write is delivered.
+	previousWrite chan struct{}
+}
+
+func (c *delayedConnection) Write(buffer []byte) (int, error) {
+	contents, previous, delivered := bytes.Clone(buffer), c.previousWrite, make(chan struct{})
+	c.previousWrite = delivered
+	time.AfterFunc(c.roundTripTime, func() {
+		if previous != nil {
+			<-previous
+		}
+		_, _ = c.Conn.Write(contents)
+		close(delivered)
+	})
+	return len(buffer), nil
+}
+
+func TestHandshakeCompletesWithARoundTripOfOneSecond(t *testing.T) {
+	t.Parallel()
+	dialer, listener := newConfigPair(t)
+	dialer.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, network, address)
+		return &delayedConnection{Conn: connection, roundTripTime: time.Second}, err
+	}
+	accepting, _ := startMesh(t, listener, peertest.GetEndpoint(dialer).ID)
+	startMesh(t, dialer)
+	peertest.WaitForPeerCount(t, accepting, 1)
 }
