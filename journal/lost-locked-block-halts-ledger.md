@@ -1,4 +1,4 @@
-# A ledger halts if every copy of a locked block is lost
+# A ledger halted if every log with a locked block was lost
 
 **Found by.** A model that reviewed the code and the journal.
 
@@ -6,6 +6,11 @@
 
 **Cause.** The signing state keeps [the lock](returning-validators.md#the-lock), but only the log has an undecided block's bytes.
 
-**Open.** No fix was built. Releasing the lock could fork the ledger. A second copy would cost a synced write before each precommit, and would be on the same disk.
+**Fix.** The block is synced to `locked-blocks/` before its precommit is signed. There are two slots, so a crash before the signature leaves the
+previous lock's block. A restarted validator proposes that block in its turn, and gives it to the state machine when a quorum's votes name it.
+Releasing the lock instead could fork the ledger.
 
-**Test.** `TestKnownBugLostLockedBlockHaltsTheLedger`, whose control keeps the log.
+**Cost.** One more synced write per height. Its time was not measured.
+
+**Test.** `TestPrecommittedBlockIsFinalizedAfterTheLossOfEveryLog`, `TestLockedBlockIsProposedAgainAfterTheLossOfEveryLog` and
+`TestUnsignedBlocksDoNotReplaceTheLockedOne`.

@@ -1,4 +1,4 @@
-# Unverified votes reach the consensus log
+# Unverified votes reached the consensus log
 
 **Found by.** A model that reviewed the code and the journal.
 
@@ -6,7 +6,10 @@
 
 **Cause.** CometBFT logs a vote before it verifies it, and [the filter](byzantine-proposers.md#unverified-input) limits only size and rate.
 
-**Open.** No fix was built. A signature check in the filter would not lower the bound, since a peer can repeat valid votes or sign its own for any round.
-A lower quota risks liveness, because CometBFT sends each vote once. Readers of the log verify each vote, so the cost is disk writes.
+**Fix.** The filter drops a vote that is forged, that the state machine already has, or whose height it would ignore. A member can still sign
+any number of conflicting votes, or votes of distant rounds. Those wait for a quota of 5 a second per peer, after a burst of 200. They are not
+dropped, because CometBFT sends each vote once and may need such a one.
 
-**Test.** `TestKnownBugUnverifiedVotesAreLogged`.
+**Cost.** A second signature check per new vote, on the sender's connection.
+
+**Test.** `TestForgedAndRepeatedVotesAreNotLogged` and `TestValidVotesOfDistantRoundsAreRateLimited`.

@@ -14,11 +14,12 @@ import (
 
 // Entries of the data directory.
 const (
-	storeDirectory     = "ledger"
-	consensusDirectory = "consensus"
-	signingStateFile   = "signing-state"
-	peerStatesFile     = "peer-signing-states"
-	setLeaseFile       = "set-lease"
+	storeDirectory       = "ledger"
+	consensusDirectory   = "consensus"
+	lockedBlockDirectory = "locked-blocks"
+	signingStateFile     = "signing-state"
+	peerStatesFile       = "peer-signing-states"
+	setLeaseFile         = "set-lease"
 )
 
 // openStore precedes every other use of the data directory, because its lock excludes other processes.
@@ -50,14 +51,15 @@ func (n *node) openLease() (err error) {
 func (n *node) openChain() (err error) {
 	genesisHash := n.genesis.ComputeHash()
 	n.chain, err = consensus.OpenChain(consensus.ChainOptions{
-		Directory:         filepath.Join(n.config.DataDirectory, consensusDirectory),
-		ChainID:           n.genesis.HostIdentity().ChainID(),
-		GenesisTime:       n.genesis.Schedule.GenesisTime,
-		GenesisHash:       genesisHash[:],
-		GenesisValidators: n.genesis.Host.Validators,
-		OnFailure:         n.stop,
-		Logger:            n.logger,
-		Registerer:        n.registry,
+		Directory:            filepath.Join(n.config.DataDirectory, consensusDirectory),
+		LockedBlockDirectory: filepath.Join(n.config.DataDirectory, lockedBlockDirectory),
+		ChainID:              n.genesis.HostIdentity().ChainID(),
+		GenesisTime:          n.genesis.Schedule.GenesisTime,
+		GenesisHash:          genesisHash[:],
+		GenesisValidators:    n.genesis.Host.Validators,
+		OnFailure:            n.stop,
+		Logger:               n.logger,
+		Registerer:           n.registry,
 	})
 	if err != nil {
 		return err
@@ -78,7 +80,7 @@ func (n *node) openSigner() (err error) {
 	}
 	n.closers = append(n.closers, n.signer)
 	n.admission.policy = signer.NewSigningPolicy(n.signer, int64(n.options.ResumeSigningHeight))
-	return nil
+	return n.lease.SaveRecord() // signer.Open has replaced its file.
 }
 
 func (n *node) watchStore(ctx context.Context) error {

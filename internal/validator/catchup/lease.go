@@ -72,6 +72,14 @@ func (l *SetLease) renewAt(localHeight uint64, observedAt time.Time) error {
 		return err
 	}
 	l.record = leaseRecord{Version: leaseVersion, Height: localHeight, Expiry: now - time.Since(observedAt) + leaseDuration}
+	return l.SaveRecord()
+}
+
+// SaveRecord writes the lease, if there is one. A change of the directory's entries voids the stored one.
+func (l *SetLease) SaveRecord() error {
+	if l.record == (leaseRecord{}) {
+		return nil
+	}
 	// The file's creation changes the directory's identity, so it comes first.
 	file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {

@@ -100,11 +100,6 @@ func (a *abciAdapter) FinalizeBlock(
 
 // Commit only prunes: the application has made the height durable in FinalizeBlock.
 func (a *abciAdapter) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
-	for height := a.chain.blocks.Load().Base(); height < a.retainHeight; height++ {
-		if err := a.chain.database.Delete(getValidatorSetsKey(height)); err != nil {
-			return nil, err
-		}
-	}
 	return &abci.ResponseCommit{RetainHeight: a.retainHeight}, nil
 }
 

@@ -22,11 +22,13 @@ import (
 
 // ChainOptions holds the parameters of OpenChain.
 type ChainOptions struct {
-	Directory         string
-	ChainID           string
-	GenesisTime       time.Time
-	GenesisHash       []byte
-	GenesisValidators protocol.ValidatorSet
+	Directory string
+	// LockedBlockDirectory is outside Directory, because it must last as long as the signing state.
+	LockedBlockDirectory string
+	ChainID              string
+	GenesisTime          time.Time
+	GenesisHash          []byte
+	GenesisValidators    protocol.ValidatorSet
 	// OnFailure receives I/O errors, after which the process must stop.
 	OnFailure  func(error)
 	Logger     *slog.Logger
@@ -42,6 +44,7 @@ type Chain struct {
 	states       sm.Store
 	blocks       atomic.Pointer[store.BlockStore]
 	wal          writeAheadLog
+	lockedBlocks *lockedBlockStore
 	votes        voteIndex
 	conflicts    *conflictCounter
 	// pacer and network are set while the engine runs.
@@ -51,17 +54,22 @@ type Chain struct {
 
 // OpenChain opens the stores in options.Directory, or creates them at genesis.
 func OpenChain(options ChainOptions) (*Chain, error) {
+	lockedBlocks, err := openLockedBlockStore(options.LockedBlockDirectory)
+	if err != nil {
+		return nil, err
+	}
 	database, err := cometdb.Open(filepath.Join(options.Directory, "blocks"), options.Logger, options.OnFailure)
 	if err != nil {
 		return nil, err
 	}
 	chain := &Chain{
-		options:   options,
-		logger:    newCometLogger(options.Logger),
-		database:  database,
-		states:    stateStore{sm.NewStore(database, sm.StoreOptions{DiscardABCIResponses: true}), database},
-		wal:       writeAheadLog{filepath.Join(options.Directory, "wal")},
-		conflicts: newConflictCounter(options.Logger, options.Registerer),
+		options:      options,
+		logger:       newCometLogger(options.Logger),
+		database:     database,
+		states:       stateStore{sm.NewStore(database, sm.StoreOptions{DiscardABCIResponses: true}), database},
+		wal:          writeAheadLog{filepath.Join(options.Directory, "wal")},
+		lockedBlocks: lockedBlocks,
+		conflicts:    newConflictCounter(options.Logger, options.Registerer),
 	}
 	if err := chain.loadStores(); err != nil {
 		return nil, errors.Join(fmt.Errorf("load consensus state in %s: %w", options.Directory, err), database.Close())

@@ -12,11 +12,13 @@ import (
 	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/alloctest"
+	"github.com/proofrelay/proofrelay/internal/validator/bodies"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -30,6 +32,8 @@ type chainFixture struct {
 	finalizeErr error
 	padding     []byte // of each block
 	log         *os.File
+	// unavailableCount is the number of further calls of FinalizeBlock that lack a body.
+	unavailableCount int
 }
 
 func newChainFixture(t testing.TB) *chainFixture {
@@ -52,13 +56,17 @@ func (f *chainFixture) getMembers(height uint64) protocol.ValidatorSet {
 }
 
 func (f *chainFixture) FinalizeBlock(_ context.Context, decision Decision) (Outcome, error) {
+	if f.unavailableCount > 0 {
+		f.unavailableCount--
+		return Outcome{}, bodies.ErrUnavailable
+	}
 	return Outcome{Validators: f.getMembers(decision.Height), RetainHeight: decision.Height - 1}, f.finalizeErr
 }
 
 func (f *chainFixture) openChain() *Chain {
 	chain, err := OpenChain(ChainOptions{
 		Directory: f.t.TempDir(), ChainID: "kestrel", GenesisTime: time.Unix(1000, 0), GenesisValidators: f.genesis,
-		OnFailure: func(err error) { f.t.Error(err) }, Logger: slog.New(slog.NewTextHandler(f.log, nil)),
+		LockedBlockDirectory: f.t.TempDir(), OnFailure: func(err error) { f.t.Error(err) }, Logger: slog.New(slog.NewTextHandler(f.log, nil)),
 	})
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { require.NoError(f.t, chain.Close()) })
@@ -232,4 +240,26 @@ func FuzzCommittedBlock(fuzzer *testing.F) {
 			require.Equal(t, expected.nextValidators.Validators, decoded.nextValidators.Validators)
 		}
 	})
+}
+
+// failingStateStore ends the application of a block after the application's commit, and before the pruning of blocks.
+type failingStateStore struct{ sm.Store }
+
+func (failingStateStore) Save(sm.State) error { return os.ErrClosed }
+
+func TestInterruptedPruningLeavesEveryAdvertisedBlock(t *testing.T) {
+	f := newChainFixture(t)
+	chain := f.appendBlocks(f.openChain(), pruneInterval-1)
+	states := chain.states
+	chain.states = failingStateStore{states}
+	require.ErrorIs(t, chain.ApplyBlock(t.Context(), f, f.buildNextBlock(chain)), os.ErrClosed)
+	f.transferBlock(chain, chain.EarliestHeight())
+
+	chain.states = states
+	require.NoError(t, chain.ApplyPendingBlock(t.Context(), f))
+	require.EqualValues(t, pruneInterval-1, chain.EarliestHeight())
+	f.transferBlock(chain, chain.EarliestHeight())
+	prunedSets, err := chain.database.Get(getValidatorSetsKey(pruneInterval - 2))
+	require.NoError(t, err)
+	require.Nil(t, prunedSets)
 }

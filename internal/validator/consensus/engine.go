@@ -18,6 +18,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/validator/bodies"
 	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -73,6 +74,7 @@ type engine struct {
 	network   *network
 
 	walDirectory   walDirectory
+	isReplaying    atomic.Bool
 	hasFlushFailed atomic.Bool
 	stoppedWAL     atomic.Pointer[cmtconsensus.BaseWAL]
 }
@@ -170,10 +172,21 @@ func (e *engine) runStateMachine(ctx context.Context) (err error) {
 	if err := e.resendRecentVotes(); err != nil {
 		return err
 	}
+	height := e.machine.Height
+	lockedParts, err := e.restoreLockedBlock()
+	if err != nil {
+		return err
+	}
+	e.isReplaying.Store(true)
 	err = e.network.start()
+	e.isReplaying.Store(false)
 	unregisterHangupHandlers()
 	if err != nil {
 		return err
+	}
+	if lockedParts != nil {
+		// It is not in group, because it blocks on the full queue of a stopped state machine.
+		go e.supplyLockedBlock(ctx, height, lockedParts)
 	}
 	group.Go(func() {
 		e.machine.Wait()
@@ -257,6 +270,11 @@ func (e *engine) FinalizeBlock(ctx context.Context, decision Decision) (Outcome,
 	}
 	e.pacer.beginHeight(int64(decision.Height)+1, decision.nextValidators)
 	outcome, err := e.options.Application.FinalizeBlock(ctx, decision)
+	// An error during the replay of the log aborts CometBFT's start, after which only an exit releases its resources.
+	for errors.Is(err, bodies.ErrUnavailable) && e.isReplaying.Load() && poll.Sleep(ctx, livenessCheckInterval) == nil {
+		e.chain.logger.Warn("committed block cannot be executed yet", "error", err)
+		outcome, err = e.options.Application.FinalizeBlock(ctx, decision)
+	}
 	if err == nil {
 		// The marker of this height was the last write, so it is in the head or the newest segment.
 		err = e.chain.wal.removeSegments(1)

@@ -156,3 +156,31 @@ func TestPrevoteBeforeAPrecommitSurvivesTheLossOfTheLog(t *testing.T) {
 	require.Eventually(t, func() bool { return findLoggedPrevote() != nil }, time.Minute, 50*time.Millisecond)
 	require.Equal(t, expected, findLoggedPrevote())
 }
+
+// The log has a block with its commit, and a crash came before the block store had it.
+func TestReplayWaitsForAnUnavailableBody(t *testing.T) {
+	t.Parallel()
+	f := startVoter(t, 1)
+	f.cancel()
+	require.ErrorIs(t, <-f.result, context.Canceled)
+	next := f.buildNextBlock(f.chain)
+	part, err := next.parts.GetPart(0).ToProto()
+	require.NoError(t, err)
+	logMessage := func(message p2p.Wrapper) {
+		info := &cmtcons.MsgInfo{Msg: *message.Wrap().(*cmtcons.Message), PeerID: "peer"}
+		logged, err := cmtconsensus.WALFromProto(&cmtcons.WALMessage{Sum: &cmtcons.WALMessage_MsgInfo{MsgInfo: info}})
+		require.NoError(t, err)
+		writeLogFile(t, f.chain.wal.path, 0, logged)
+	}
+	for index := range next.commit.Signatures {
+		logMessage(&cmtcons.Vote{Vote: next.commit.GetVote(int32(index)).ToProto()})
+	}
+	logMessage(&cmtcons.BlockPart{Height: 1, Part: *part})
+
+	f.unavailableCount = 2
+	f.startVoterEngine()
+	require.Eventually(t, func() bool {
+		progress, err := f.chain.LoadProgress()
+		return err == nil && progress.Height == 1
+	}, time.Minute, 5*time.Millisecond)
+}

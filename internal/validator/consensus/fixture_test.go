@@ -31,6 +31,10 @@ const maxTestBlockBytes = 1 << 20
 
 func (*chainFixture) CheckProposal(context.Context, Proposal) (bool, error) { return true, nil }
 
+func (*chainFixture) BuildProposal(context.Context, Proposal) ([][]byte, error) {
+	return [][]byte{{1}}, nil
+}
+
 func (f *chainFixture) buildNetworkOptions(member *types.Validator) NetworkOptions {
 	port, releasePort, err := devnet.ReservePorts(1)
 	require.NoError(f.t, err)
@@ -176,18 +180,42 @@ func (f *voterFixture) sendParts(round int32, parts *types.PartSet) {
 
 // sendVotes sends a round 0 vote of each of the other validators, which are a quorum.
 func (f *voterFixture) sendVotes(voteType cmtproto.SignedMsgType, blockID types.BlockID) {
-	for index, member := range f.state.Validators.Validators {
+	f.sendRoundVotes(0, voteType, blockID)
+}
+
+func (f *voterFixture) sendRoundVotes(round int32, voteType cmtproto.SignedMsgType, blockID types.BlockID) {
+	for _, member := range f.state.Validators.Validators {
 		if !member.PubKey.Equals(f.voter.PubKey) {
-			key := f.keys[string(member.Address)]
-			vote, err := types.MakeVote(key, f.state.ChainID, int32(index), f.state.LastBlockHeight+1, 0, voteType,
-				blockID, time.Now())
-			require.NoError(f.t, err)
-			vote.ExtensionSignature = nil
-			require.True(f.t, f.connection.Send(p2p.Envelope{
-				ChannelID: cmtconsensus.VoteChannel, Message: &cmtcons.Vote{Vote: vote.ToProto()},
-			}))
+			f.sendVote(f.buildVote(member, round, voteType, blockID))
 		}
 	}
+}
+
+func (f *voterFixture) buildVote(
+	member *types.Validator, round int32, voteType cmtproto.SignedMsgType, blockID types.BlockID,
+) *cmtproto.Vote {
+	index, _ := f.state.Validators.GetByAddress(member.Address)
+	vote, err := types.MakeVote(f.keys[string(member.Address)], f.state.ChainID, index, f.state.LastBlockHeight+1, round,
+		voteType, blockID, time.Now())
+	require.NoError(f.t, err)
+	vote.ExtensionSignature = nil
+	return vote.ToProto()
+}
+
+func (f *voterFixture) sendVote(vote *cmtproto.Vote) {
+	require.True(f.t, f.connection.Send(p2p.Envelope{ChannelID: cmtconsensus.VoteChannel, Message: &cmtcons.Vote{Vote: vote}}))
+}
+
+// listLoggedMessages returns the votes, proposals and parts of the undecided height in the consensus log.
+func (f *voterFixture) listLoggedMessages() (messages []*cmtcons.Message) {
+	for _, logged := range listMessages(f.t.(*testing.T), f.chain.wal, f.state.LastBlockHeight) {
+		message, err := cmtconsensus.WALToProto(logged)
+		require.NoError(f.t, err)
+		if info := message.GetMsgInfo(); info != nil {
+			messages = append(messages, &info.Msg)
+		}
+	}
+	return messages
 }
 
 // waitForVote returns the block hash in the voter's vote, which must be its latest.

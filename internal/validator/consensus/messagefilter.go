@@ -9,8 +9,11 @@ import (
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 	"golang.org/x/time/rate"
+
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const (
@@ -21,11 +24,15 @@ const (
 	// fewer than three per validator and round.
 	loggedMessagesPerSecond = 500
 	loggedMessageBurst      = 2000
+	// A validator can sign any number of votes that conflict or are of distant rounds, so those have a lower rate.
+	// An honest peer sends at most a few per validator, to one that is rounds behind.
+	unexpectedVotesPerSecond = 5
+	unexpectedVoteBurst      = 2 * protocol.MaxValidators
 )
 
 // messageFilter stands between the connections and CometBFT's reactor, which writes every vote,
-// proposal and block part to its log before it verifies any. The filter verifies proposals and parts
-// first, and limits the size and rate of votes. It runs on the sender's connection, so a sender that
+// proposal and block part to its log before it verifies any. The filter verifies them
+// first, drops duplicates, and limits their size and rate. It runs on the sender's connection, so a sender that
 // causes work delays only itself.
 type messageFilter struct {
 	p2p.Reactor
@@ -35,7 +42,7 @@ type messageFilter struct {
 	getRoundState    func() *cstypes.RoundState
 	getMaxBlockBytes func() int
 
-	// limiters maps p2p.ID to *rate.Limiter. It survives a reconnection, and only authorized keys connect.
+	// limiters maps p2p.ID to *senderLimiters. It survives a reconnection, and only authorized keys connect.
 	limiters sync.Map
 
 	// mutex is held while a proposal or part is passed on, so the reactor sees them in the filter's order.
@@ -44,6 +51,8 @@ type messageFilter struct {
 	proposal *types.Proposal
 	assembly *blockAssembly
 }
+
+type senderLimiters struct{ messages, unexpectedVotes *rate.Limiter }
 
 // GetChannels implements p2p.Reactor.
 func (f *messageFilter) GetChannels() []*p2p.ChannelDescriptor {
@@ -61,11 +70,12 @@ func (f *messageFilter) GetChannels() []*p2p.ChannelDescriptor {
 func (f *messageFilter) Receive(envelope p2p.Envelope) {
 	switch message := envelope.Message.(type) {
 	case *cmtcons.Vote:
-		if len(message.Vote.GetExtension()) == 0 && f.waitForQuota(envelope.Src) {
+		if message.Vote != nil && f.admitVote(envelope.Src, message.Vote) {
 			f.Reactor.Receive(envelope)
 		}
 	case *cmtcons.Proposal:
-		if proposal, err := types.ProposalFromProto(&message.Proposal); err == nil && f.waitForQuota(envelope.Src) {
+		proposal, err := types.ProposalFromProto(&message.Proposal)
+		if err == nil && waitForQuota(envelope.Src, f.getLimiters(envelope.Src).messages) {
 			f.receiveProposal(envelope.Src, proposal)
 		}
 	case *cmtcons.BlockPart:
@@ -75,10 +85,17 @@ func (f *messageFilter) Receive(envelope p2p.Envelope) {
 	}
 }
 
+func (f *messageFilter) getLimiters(sender p2p.Peer) *senderLimiters {
+	limiters, _ := f.limiters.LoadOrStore(sender.ID(), &senderLimiters{
+		messages:        rate.NewLimiter(loggedMessagesPerSecond, loggedMessageBurst),
+		unexpectedVotes: rate.NewLimiter(unexpectedVotesPerSecond, unexpectedVoteBurst),
+	})
+	return limiters.(*senderLimiters)
+}
+
 // waitForQuota returns false if the connection closes first.
-func (f *messageFilter) waitForQuota(sender p2p.Peer) bool {
-	limiter, _ := f.limiters.LoadOrStore(sender.ID(), rate.NewLimiter(loggedMessagesPerSecond, loggedMessageBurst))
-	delay := limiter.(*rate.Limiter).Reserve().Delay()
+func waitForQuota(sender p2p.Peer, limiter *rate.Limiter) bool {
+	delay := limiter.Reserve().Delay()
 	if delay == 0 {
 		return true
 	}
@@ -87,6 +104,45 @@ func (f *messageFilter) waitForQuota(sender p2p.Peer) bool {
 		return true
 	case <-sender.Quit():
 		return false
+	}
+}
+
+// admitVote reports whether the state machine may have a use for received. CometBFT sends each vote once, so one
+// beyond a quota is delayed and not dropped.
+func (f *messageFilter) admitVote(sender p2p.Peer, received *cmtproto.Vote) bool {
+	limiters := f.getLimiters(sender)
+	vote, err := types.VoteFromProto(received)
+	if !waitForQuota(sender, limiters.messages) || err != nil || vote.ValidateBasic() != nil ||
+		len(vote.Extension)+len(vote.ExtensionSignature) > 0 {
+		return false
+	}
+	round := f.getRoundState()
+	getPeerState(sender).SetHasVoteFromPeer(vote, round.Height, round.Validators.Size(), round.LastCommit.Size())
+	validators, votes := findVoteSet(vote, round)
+	if validators == nil || int(vote.ValidatorIndex) >= validators.Size() {
+		return false
+	}
+	existing := votes.GetByIndex(vote.ValidatorIndex)
+	if (existing != nil && existing.BlockID.Equals(vote.BlockID)) ||
+		vote.Verify(f.chainID, validators.Validators[vote.ValidatorIndex].PubKey) != nil {
+		return false
+	}
+	return (votes != nil && existing == nil) || waitForQuota(sender, limiters.unexpectedVotes)
+}
+
+// findVoteSet returns nil validators if the state machine would ignore vote, and nil votes if it does not track its round.
+func findVoteSet(vote *types.Vote, round *cstypes.RoundState) (validators *types.ValidatorSet, votes *types.VoteSet) {
+	isPrecommit := vote.Type == cmtproto.PrecommitType
+	switch {
+	case vote.Height == round.Height && isPrecommit:
+		return round.Validators, round.Votes.Precommits(vote.Round)
+	case vote.Height == round.Height:
+		return round.Validators, round.Votes.Prevotes(vote.Round)
+	case vote.Height == round.Height-1 && isPrecommit && vote.Round == round.LastCommit.GetRound() &&
+		round.Step == cstypes.RoundStepNewHeight:
+		return round.LastValidators, round.LastCommit
+	default:
+		return nil, nil
 	}
 }
 

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"testing"
@@ -103,4 +104,51 @@ func TestUnexpectedPartsAreNotLogged(t *testing.T) {
 	log, err := os.Stat(f.chain.wal.path)
 	require.NoError(t, err)
 	require.Less(t, log.Size(), int64(types.BlockPartSizeBytes))
+}
+
+func TestForgedAndRepeatedVotesAreNotLogged(t *testing.T) {
+	t.Parallel()
+	f := startVoter(t, 1)
+	block := f.buildBlock(1)
+	blockID := f.sendProposal(0, block, f.encodeBlock(block))
+	sender := f.getProposer(0)
+	valid := f.buildVote(sender, 0, cmtproto.PrecommitType, blockID)
+	f.sendVote(valid)
+	require.Eventually(t, func() bool { return f.chain.FindLatestVote(sender.PubKey.Bytes()) != nil }, time.Minute, 5*time.Millisecond)
+	for _, alterVote := range []func(*cmtproto.Vote){
+		func(*cmtproto.Vote) {},
+		func(vote *cmtproto.Vote) { vote.Type = cmtproto.PrevoteType },
+		func(vote *cmtproto.Vote) { vote.Height++ },
+		func(vote *cmtproto.Vote) { vote.Round = 9 },
+		func(vote *cmtproto.Vote) { vote.ValidatorIndex = 99 },
+		func(vote *cmtproto.Vote) { vote.BlockID = cmtproto.BlockID{} },
+		func(vote *cmtproto.Vote) { vote.ExtensionSignature = []byte{1} },
+	} {
+		altered := *valid
+		alterVote(&altered)
+		for range 100 {
+			f.sendVote(&altered)
+		}
+	}
+	// The vote channel is ordered, and the log is synced before the precommit.
+	f.sendVotes(cmtproto.PrevoteType, blockID)
+	f.waitForVote(0, cmtproto.PrecommitType)
+
+	contents, err := os.ReadFile(f.chain.wal.path)
+	require.NoError(t, err)
+	require.Equal(t, 1, bytes.Count(contents, valid.Signature))
+}
+
+func TestValidVotesOfDistantRoundsAreRateLimited(t *testing.T) {
+	t.Parallel()
+	f := startVoter(t, 1)
+	block := f.buildBlock(1)
+	blockID := f.sendProposal(0, block, f.encodeBlock(block))
+	startedAt := time.Now()
+	for round := range int32(unexpectedVoteBurst + 2*unexpectedVotesPerSecond) {
+		f.sendVote(f.buildVote(f.getProposer(0), 10+round, cmtproto.PrevoteType, blockID))
+	}
+	f.sendVotes(cmtproto.PrevoteType, blockID)
+	f.waitForVote(0, cmtproto.PrecommitType)
+	require.Greater(t, time.Since(startedAt), 1900*time.Millisecond)
 }

@@ -22,6 +22,16 @@ func (s stateStore) Save(state sm.State) error {
 	return s.Store.Save(state)
 }
 
+// PruneStates also deletes the validator sets of those heights. The block executor calls it once their blocks are pruned.
+func (s stateStore) PruneStates(firstHeight, retainHeight, evidenceHeight int64) error {
+	for height := firstHeight; height < retainHeight; height++ {
+		if err := s.database.Delete(getValidatorSetsKey(height)); err != nil {
+			return err
+		}
+	}
+	return s.Store.PruneStates(firstHeight, retainHeight, evidenceHeight)
+}
+
 // SaveFinalizeBlockResponse omits a synced write that only CometBFT's handshake would read.
 func (stateStore) SaveFinalizeBlockResponse(int64, *abci.ResponseFinalizeBlock) error { return nil }
 

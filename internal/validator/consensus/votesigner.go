@@ -8,6 +8,7 @@ import (
 	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 	cmttime "github.com/cometbft/cometbft/types/time"
 )
 
@@ -22,8 +23,8 @@ type voteSigner struct {
 	engine *engine
 }
 
-// SignVote makes the logged messages that led to vote durable. It also replaces the timestamp, which
-// CometBFT takes from the uncorrected local clock.
+// SignVote makes the logged messages that led to vote durable, and the block that it locks. It also replaces
+// the timestamp, which CometBFT takes from the uncorrected local clock.
 func (s voteSigner) SignVote(chainID string, vote *cmtproto.Vote) error {
 	if s.engine.hasFlushFailed.Load() {
 		return s.engine.stopOnError(errors.New("write consensus log: " + flushFailedMessage))
@@ -34,8 +35,27 @@ func (s voteSigner) SignVote(chainID string, vote *cmtproto.Vote) error {
 	if lock := s.LatestLock(); s.contradictsLock(vote, lock) {
 		return s.prevoteLockedBlock(chainID, *vote, lock)
 	}
+	if vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) > 0 {
+		if err := s.engine.chain.lockedBlocks.saveBlock(s.engine.machine.LockedBlockParts, s.LatestLock()); err != nil {
+			return s.engine.stopOnError(fmt.Errorf("write locked block: %w", err))
+		}
+	}
 	vote.Timestamp = s.computeVoteTime(vote)
 	return s.Signer.SignVote(chainID, vote)
+}
+
+// SignProposal queues a proposal that was signed before a crash. It has its original timestamp, but CometBFT takes
+// only the signature from the signer. The state machine ignores its own invalid copy, which follows this one.
+func (s voteSigner) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
+	requestedTime := proposal.Timestamp
+	if err := s.Signer.SignProposal(chainID, proposal); err != nil || proposal.Timestamp.Equal(requestedTime) {
+		return err
+	}
+	original, err := types.ProposalFromProto(proposal)
+	if err != nil {
+		return err
+	}
+	return s.engine.machine.SetProposal(original, "")
 }
 
 // contradictsLock applies the locking rule to the signing state: after a precommit for a block, every

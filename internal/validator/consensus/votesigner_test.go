@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
+	"github.com/proofrelay/proofrelay/internal/validator/signer"
 )
 
 // statelessSigner signs whatever it is asked to.
@@ -86,4 +88,27 @@ func TestFailedFlushWithoutACauseReleasesNoVote(t *testing.T) {
 	failureLogger{ctx: t.Context(), hasFlushFailed: &voter.engine.hasFlushFailed}.Error(flushFailedMessage)
 	require.Error(t, voter.SignVote("kestrel", &cmtproto.Vote{Height: 1}))
 	require.ErrorContains(t, failure, flushFailedMessage)
+}
+
+// A crash has followed the signature of a proposal, before the log had it.
+func TestProposalThatIsSignedAgainIsValid(t *testing.T) {
+	t.Parallel()
+	f := startVoter(t, 1)
+	f.cancel()
+	require.ErrorIs(t, <-f.result, context.Canceled)
+	block, err := f.state.MakeBlock(1, types.Txs{{1}}, new(types.Commit), nil, f.voter.Address)
+	require.NoError(t, err)
+	parts, err := block.MakePartSet(types.BlockPartSizeBytes)
+	require.NoError(t, err)
+	localSigner, err := signer.Open(filepath.Join(f.chain.options.Directory, "signing-state"),
+		f.buildNetworkOptions(f.voter).PrivateKey, f.chain.options.OnFailure)
+	require.NoError(t, err)
+	proposal := types.NewProposal(1, 2, -1, types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()})
+	require.NoError(t, localSigner.SignProposal(f.state.ChainID, proposal.ToProto()))
+	require.NoError(t, localSigner.Close())
+
+	f.startVoterEngine()
+	f.sendRoundVotes(1, cmtproto.PrecommitType, types.BlockID{})
+	require.EqualValues(t, block.Hash(), f.waitForVote(2, cmtproto.PrevoteType))
+	require.False(t, f.hasLogged("invalid proposal signature"))
 }

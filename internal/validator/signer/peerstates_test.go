@@ -70,7 +70,7 @@ func TestPeerStateRegistryOpensVersion1AndDetectsLaterDamage(t *testing.T) {
 	for _, damaged := range []string{
 		strings.Replace(text, stateID.String(), protocol.Hash{7}.String(), 1),
 		strings.Replace(text, key.String(), protocol.PublicKey{3}.String(), 1),
-		text[:strings.Index(text, key.String())],
+		strings.Split(text, key.String())[0],
 		"",
 	} {
 		require.NoError(t, os.WriteFile(path, []byte(damaged), 0o600))
