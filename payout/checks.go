@@ -115,15 +115,17 @@ func summarizeFailures(entries []*Entry) (first error) {
 }
 
 // markForeseeableDeclines sets the Failure of each unsigned transfer that either ledger would now refuse after
-// those before it. Signing checks only one transfer at a time. An unreachable destination refuses nothing.
+// those in flight and those before it. Signing checks only one transfer at a time. An unreachable destination refuses nothing.
 func (p *Payer) markForeseeableDeclines(ctx context.Context, entries []*Entry) error {
 	transfers := make(map[string][]*Entry)
-	for _, entry := range selectEntries(entries, StateUnsigned) {
+	hasUnsigned := false
+	for _, entry := range selectEntries(entries, StateUnsigned, StateSigned, StateSaved) {
 		if !p.isSend(entry.Withdrawal) {
+			hasUnsigned = hasUnsigned || entry.State == StateUnsigned
 			transfers[entry.Denom] = append(transfers[entry.Denom], entry)
 		}
 	}
-	if len(transfers) == 0 {
+	if !hasUnsigned {
 		return nil
 	}
 	source := p.options.Ledger
@@ -156,6 +158,7 @@ type transferLimit struct {
 
 // markExcessTransfers takes transfers of one denom.
 func (p *Payer) markExcessTransfers(ctx context.Context, transfers []*Entry, limit transferLimit) error {
+	inFlight := selectEntries(transfers, StateSigned, StateSaved)
 	transfers = selectEntries(transfers, StateUnsigned)
 	if limit.isPaused {
 		for _, entry := range transfers {
@@ -174,10 +177,24 @@ func (p *Payer) markExcessTransfers(ctx context.Context, transfers []*Entry, lim
 		return err
 	}
 	deliveryShare, _ := protocol.SplitFee(fee)
-	for _, entry := range transfers {
+	deductTransfer := func(entry *Entry) (isExcess bool) {
 		remainder, coversAmount := quota.Sub(entry.Amount)
-		if remainder, coversFee := remainder.Sub(deliveryShare); coversAmount && coversFee {
+		remainder, coversFee := remainder.Sub(deliveryShare)
+		if coversAmount && coversFee {
 			quota = remainder
+		}
+		return !coversAmount || !coversFee
+	}
+	// The statuses are queried only if they can change the result.
+	if !slices.ContainsFunc(slices.Concat(inFlight, transfers), deductTransfer) {
+		return nil
+	}
+	if inFlight, err = p.selectUncountedTransfers(ctx, inFlight, limit); err != nil {
+		return err
+	}
+	quota = *limit.quota
+	for _, entry := range slices.Concat(inFlight, transfers) {
+		if isExcess := deductTransfer(entry); !isExcess || entry.State != StateUnsigned {
 			continue
 		}
 		entry.Failure = protocol.Rejectf(protocol.CodeFlowLimitExceeded, "id", entry.ID,
@@ -185,4 +202,25 @@ func (p *Payer) markExcessTransfers(ctx context.Context, transfers []*Entry, lim
 			quota, entry.Denom, limit.direction, limit.ledgerID)
 	}
 	return nil
+}
+
+// selectUncountedTransfers returns those of inFlight that will still reduce limit.quota. That was read before their
+// statuses, so none counts twice.
+func (p *Payer) selectUncountedTransfers(ctx context.Context, inFlight []*Entry, limit transferLimit) (uncounted []*Entry, err error) {
+	references, err := buildReferences(inFlight)
+	if err != nil {
+		return nil, err
+	}
+	statuses, err := p.options.Ledger.GetStatuses(ctx, references)
+	if err != nil {
+		return nil, err
+	}
+	for index, status := range statuses {
+		awaitsInclusion := status.State == client.StateUnknown || status.State == client.StatePending
+		awaitsCredit := status.State == client.StateSaved && !status.Declined && !status.Refundable
+		if awaitsInclusion || (awaitsCredit && limit.ledgerID != p.options.Ledger.ID()) {
+			uncounted = append(uncounted, inFlight[index])
+		}
+	}
+	return uncounted, nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -46,6 +47,32 @@ func TestBalanceCheckCountsExpiredRows(t *testing.T) {
 	p.waitForNextWindow()
 	_, err := p.payWithdrawals()
 	require.Equal(t, protocol.CodeInsufficientFunds, protocol.GetRejectionCode(err))
+}
+
+func TestFlowLimitCheckCountsTransfersInFlightOnce(t *testing.T) {
+	network := startNetwork(t)
+	executeProposal(t, network, "osprey", "flow-limit --denom kestrel/uusd --max-inflow 100")
+	relayer := network.ListProcesses(devnet.RoleRelayer)[0]
+	require.NoError(t, relayer.Kill())
+	p := newPayoutTest(t, network, network.Osprey)
+	p.withdrawals[0].Amount = protocol.NewAmount(60)
+	inFlight := new(Entry)
+	for inFlight.State != StateSaved {
+		inFlight, _ = p.runRound()
+	}
+	p.withdrawals = append(p.withdrawals, p.withdrawals[0])
+	p.withdrawals[0].ID, p.withdrawals[0].Amount = "2", protocol.NewAmount(39)
+	entry, _ := p.runRound()
+	require.ErrorContains(t, entry.Failure, "only 39 uusd of the inflow quota")
+	_, err := p.payWithdrawals()
+	require.Equal(t, protocol.CodeFlowLimitExceeded, protocol.GetRejectionCode(err))
+
+	// The store does not know that the quota already lacks the first row.
+	require.NoError(t, relayer.Start())
+	_, err = p.Ledger.Wait(t.Context(), client.Reference{ID: inFlight.TransactionID}, client.WaitOptions{})
+	require.NoError(t, err)
+	p.withdrawals[0].Amount = protocol.NewAmount(38)
+	p.runToState(StatePaid)
 }
 
 func TestFirstHeightAboveTheTipIsRefused(t *testing.T) {

@@ -112,10 +112,8 @@ func (p *Payer) queryAfterNextBlock(ctx context.Context, entries []*Entry, rejec
 }
 
 func (p *Payer) storeStatuses(ctx context.Context, entries []*Entry, tipHeight uint64, rejections map[protocol.Hash]error) error {
-	references := make([]client.Reference, len(entries))
-	failures := make([]error, len(entries))
-	parallel.ForEach(len(entries), func(index int) { references[index], failures[index] = entries[index].buildReference() })
-	if err := cmp.Or(failures...); err != nil {
+	references, err := buildReferences(entries)
+	if err != nil {
 		return err
 	}
 	statuses, err := p.options.Ledger.GetStatuses(ctx, references)
@@ -134,6 +132,13 @@ func (p *Payer) storeStatuses(ctx context.Context, entries []*Entry, tipHeight u
 		}
 	}
 	return p.storeEntries(changed)
+}
+
+func buildReferences(entries []*Entry) ([]client.Reference, error) {
+	references := make([]client.Reference, len(entries))
+	failures := make([]error, len(entries))
+	parallel.ForEach(len(entries), func(index int) { references[index], failures[index] = entries[index].buildReference() })
+	return references, cmp.Or(failures...)
 }
 
 func (e *Entry) buildReference() (client.Reference, error) {

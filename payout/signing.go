@@ -35,12 +35,13 @@ func (p *Payer) signAndStore(ctx context.Context, entries []*Entry) (round []*En
 	}
 	var window *client.SigningWindow
 	var sequence *protocol.AccountSequence
+	inFlight := selectEntries(entries, StateSigned, StateSaved)
 	remaining := unsigned
 	// Entries that cannot be signed now do not count, because a backlog of them would fill every round.
 	for unsigned = nil; window == nil || (len(remaining) > 0 && len(unsigned) < p.getRoundSize()); {
 		count := min(len(remaining), p.getRoundSize())
 		unsigned, remaining = append(unsigned, remaining[:count]...), remaining[count:]
-		if window, sequence, err = p.prepareSigning(ctx, unsigned, signedCount); err != nil {
+		if window, sequence, err = p.prepareSigning(ctx, unsigned, inFlight); err != nil {
 			return nil, nil, err
 		}
 		unsigned = selectEntries(unsigned, StateUnsigned)
@@ -83,7 +84,7 @@ func (p *Payer) signAndStore(ctx context.Context, entries []*Entry) (round []*En
 
 // prepareSigning leaves in StateUnsigned and without a Failure only those of unsigned that may be signed in window.
 func (p *Payer) prepareSigning(
-	ctx context.Context, unsigned []*Entry, signedCount int,
+	ctx context.Context, unsigned, inFlight []*Entry,
 ) (window *client.SigningWindow, sequence *protocol.AccountSequence, err error) {
 	if window, err = p.options.Ledger.GetSigningWindow(ctx, p.options.Window); err != nil {
 		return nil, nil, err
@@ -98,8 +99,9 @@ func (p *Payer) prepareSigning(
 	}
 	err = p.reconcileWithHistory(ctx, unsigned, window.StartHeight)
 	if err == nil && len(selectEntries(unsigned, StateUnsigned)) > 0 {
-		err = cmp.Or(p.checkForeignRounds(window.StartHeight), p.checkUnannouncedRounds(upgrade), p.markForeseeableDeclines(ctx, unsigned),
-			p.markInvalidEntries(ctx, selectEntries(unsigned, StateUnsigned)), p.markUnfunded(ctx, unsigned, signedCount))
+		err = cmp.Or(p.checkForeignRounds(window.StartHeight), p.checkUnannouncedRounds(upgrade),
+			p.markForeseeableDeclines(ctx, slices.Concat(inFlight, unsigned)), p.markInvalidEntries(ctx, selectEntries(unsigned, StateUnsigned)),
+			p.markUnfunded(ctx, unsigned, len(selectEntries(inFlight, StateSigned))))
 	}
 	return window, sequence, err
 }

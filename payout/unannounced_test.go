@@ -15,12 +15,12 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// activateVersion3 upgrades Kestrel, which has one validator, from version 2.
-func activateVersion3(t *testing.T, network *devnettest.Network) {
+// executeProposal runs a governance action on a ledger that has one validator.
+func executeProposal(t *testing.T, network *devnettest.Network, ledgerID, action string) {
 	for _, arguments := range []string{
-		"governance propose upgrade --ledger kestrel --output upgrade.toml",
-		"governance approve upgrade.toml --key kestrel/validator/0/validator.key --output upgrade.approval",
-		"governance submit upgrade.toml upgrade.approval",
+		"governance propose " + action + " --ledger " + ledgerID + " --output proposal.toml",
+		"governance approve proposal.toml --key " + ledgerID + "/validator/0/validator.key --output proposal.approval",
+		"governance submit proposal.toml proposal.approval",
 	} {
 		command := exec.CommandContext(t.Context(), network.Executable, append(strings.Fields(arguments), "--network", network.NetworkPath())...)
 		command.Dir = filepath.Dir(network.NetworkPath())
@@ -83,7 +83,7 @@ func TestShorterWindowDoesNotRepeatAPendingPayment(t *testing.T) {
 
 func TestUpgradedLedgerDoesNotRepeatAnUnannouncedPaymentOfAChangedRow(t *testing.T) {
 	network := startNetwork(t, func(options *devnet.Options) { options.GenesisVersion = protocol.Version2 })
-	activateVersion3(t, network)
+	executeProposal(t, network, "kestrel", "upgrade")
 	for name, isImported := range map[string]bool{"new store": false, "old copy of a journal": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -120,7 +120,7 @@ func TestRoundOfVersion2IsAwaitedAfterTheActivationOfVersion3(t *testing.T) {
 	p.SkipHistory, p.Window.Validity = true, 4*shortValidity
 	withheld := p.signWithoutSubmitting()
 	require.NoError(t, os.Remove(p.storePath))
-	activateVersion3(t, network)
+	executeProposal(t, network, "kestrel", "upgrade")
 
 	p.SkipHistory = false
 	p.withdrawals[0].Memo = "changed"

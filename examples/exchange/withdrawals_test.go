@@ -191,6 +191,19 @@ func TestOneOfTwoGatewaysCannotCloseAWithdrawal(t *testing.T) {
 	require.Equal(t, map[string]int{outcomePaid: paymentsPerRun}, c.closeWithdrawals(c.restartExchange(e)))
 }
 
+// unversionedStore fails the transaction that writes the database's version.
+type unversionedStore struct{ store.Store }
+
+func (u unversionedStore) Update(update func(store.Transaction) error) error {
+	return u.Store.Update(func(tx store.Transaction) error {
+		err := update(tx)
+		if version, _ := versions.Get(tx, versionKey); version != 0 {
+			return io.ErrClosedPipe
+		}
+		return err
+	})
+}
+
 func TestDatabaseOfRelease020IsMigrated(t *testing.T) {
 	c := startPayerTest(t)
 	c.addWithdrawals()
@@ -232,6 +245,11 @@ func TestDatabaseOfRelease020IsMigrated(t *testing.T) {
 		"id": "manual", "receiver": receiver, "denom": payment.Denom, "amount": payment.Amount, "transaction": signed, "outcome": "unknown",
 	})
 	putRecord("v1/cursors", "transfers", fmt.Sprintf("%d:0", c.waitForBlocks(c.Kestrel, 0)))
+
+	// The first migration stops between the import and the transaction that writes the version.
+	c.payerOptions.Store = unversionedStore{e.db}
+	_, err = openPayer(c.ctx, c.payerOptions)
+	require.ErrorIs(t, err, io.ErrClosedPipe)
 
 	e = c.restartExchange(c.restartExchange(e))
 	outcomeCounts := c.closeWithdrawals(e)
