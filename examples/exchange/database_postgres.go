@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// postgresRequestTimeout bounds one round trip. A transaction has no limit, because a block can have any size.
+	// postgresRequestTimeout bounds the wait for a result or its next row. A transaction has no limit, because a block
+	// or a table can have any size.
 	postgresRequestTimeout = time.Minute
 	// postgresBatchSize is the most statements or keys in one round trip.
 	postgresBatchSize = 1000
@@ -46,8 +47,9 @@ const postgresSchema = `
 
 // postgresDatabase implements store.Store on one connection.
 type postgresDatabase struct {
-	mutex      sync.Mutex
-	connection *pgx.Conn
+	mutex          sync.Mutex
+	requestTimeout time.Duration
+	connection     *pgx.Conn
 }
 
 func openPostgresDatabase(url string) (database, error) {
@@ -58,7 +60,7 @@ func openPostgresDatabase(url string) (database, error) {
 	config.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
 	ctx, cancel := context.WithTimeout(context.Background(), postgresRequestTimeout)
 	defer cancel()
-	db := new(postgresDatabase)
+	db := &postgresDatabase{requestTimeout: postgresRequestTimeout}
 	if db.connection, err = pgx.ConnectConfig(ctx, config); err != nil {
 		return nil, err
 	}
@@ -83,7 +85,7 @@ func (db *postgresDatabase) runTransaction(update func(*postgresTransaction) err
 	if err := db.executeCommand(postgresBegin); err != nil {
 		return err
 	}
-	tx := &postgresTransaction{connection: db.connection}
+	tx := &postgresTransaction{connection: db.connection, requestTimeout: db.requestTimeout}
 	err := update(tx)
 	if err == nil {
 		err = tx.flushBatch()
@@ -104,8 +106,11 @@ func (db *postgresDatabase) executeCommand(command string) error {
 
 // postgresTransaction sends consecutive statements in one round trip.
 type postgresTransaction struct {
-	connection *pgx.Conn
-	batch      pgx.Batch
+	connection     *pgx.Conn
+	batch          pgx.Batch
+	requestTimeout time.Duration
+	// requestTimer cancels the running batch. Each row restarts it.
+	requestTimer *time.Timer
 	// err is the first failure, after which PostgreSQL would silently turn a commit into a rollback.
 	err error
 }
@@ -119,7 +124,10 @@ func (tx *postgresTransaction) queueWrite(query string, arguments ...any) error 
 func (tx *postgresTransaction) queueRead(visit func(key string, value []byte) error, query string, arguments ...any) {
 	tx.batch.Queue(query, arguments...).Query(func(rows pgx.Rows) error {
 		var key, value []byte
-		_, err := pgx.ForEachRow(rows, []any{&key, &value}, func() error { return visit(string(key), value) })
+		_, err := pgx.ForEachRow(rows, []any{&key, &value}, func() error {
+			tx.requestTimer.Reset(tx.requestTimeout)
+			return visit(string(key), value)
+		})
 		return err
 	})
 }
@@ -134,9 +142,15 @@ func (tx *postgresTransaction) flushFullBatch() error {
 func (tx *postgresTransaction) flushBatch() error {
 	batch := tx.batch
 	if tx.batch = (pgx.Batch{}); batch.Len() > 0 && tx.err == nil {
-		ctx, cancel := context.WithTimeout(context.Background(), postgresRequestTimeout)
+		ctx, cancel := context.WithCancel(context.Background())
 		defer cancel()
+		tx.requestTimer = time.AfterFunc(tx.requestTimeout, cancel)
+		defer tx.requestTimer.Stop()
 		tx.err = tx.connection.SendBatch(ctx, &batch).Close()
+		if tx.err != nil && ctx.Err() != nil {
+			// context.Canceled would make the program exit as if it had been asked to.
+			tx.err = fmt.Errorf("the database sent nothing for %s: %w", tx.requestTimeout, context.DeadlineExceeded)
+		}
 	}
 	return tx.err
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
@@ -95,4 +96,29 @@ func TestOversizedIDIsClosedAsInvalid(t *testing.T) {
 			require.Contains(t, closed.Outcome, "invalid id")
 		}
 	})
+}
+
+func TestPostgresScanMayOutlastTheRequestTimeout(t *testing.T) {
+	t.Parallel()
+	const rowCount, requestTimeout = 120, 5 * time.Second
+	db, err := openDatabase(startPostgres(t).url)
+	require.NoError(t, err)
+	defer db.Close()
+	require.NoError(t, db.Update(func(tx store.Transaction) error {
+		for index := range rowCount {
+			// The rows exceed the client's read buffer.
+			require.NoError(t, store.Table[[]byte]("rows").Put(tx, string(rune(index)), make([]byte, 1<<16)))
+		}
+		return nil
+	}))
+	db.(*postgresDatabase).requestTimeout = requestTimeout
+	visitedCount := 0
+	require.NoError(t, db.View(func(tx store.Transaction) error {
+		return tx.Scan("rows", []string{""}, func(int, string, []byte) error {
+			visitedCount++
+			time.Sleep(requestTimeout / 100)
+			return nil
+		})
+	}))
+	require.Equal(t, rowCount, visitedCount)
 }
