@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,7 +48,8 @@ const postgresSchema = `
 
 // postgresDatabase implements store.Store on one connection.
 type postgresDatabase struct {
-	mutex          sync.Mutex
+	mutex sync.Mutex
+	// requestTimeout, unless it is zero, replaces postgresRequestTimeout for batches.
 	requestTimeout time.Duration
 	connection     *pgx.Conn
 }
@@ -60,7 +62,7 @@ func openPostgresDatabase(url string) (database, error) {
 	config.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
 	ctx, cancel := context.WithTimeout(context.Background(), postgresRequestTimeout)
 	defer cancel()
-	db := &postgresDatabase{requestTimeout: postgresRequestTimeout}
+	db := new(postgresDatabase)
 	if db.connection, err = pgx.ConnectConfig(ctx, config); err != nil {
 		return nil, err
 	}
@@ -85,7 +87,7 @@ func (db *postgresDatabase) runTransaction(update func(*postgresTransaction) err
 	if err := db.executeCommand(postgresBegin); err != nil {
 		return err
 	}
-	tx := &postgresTransaction{connection: db.connection, requestTimeout: db.requestTimeout}
+	tx := &postgresTransaction{connection: db.connection, requestTimeout: cmp.Or(db.requestTimeout, postgresRequestTimeout)}
 	err := update(tx)
 	if err == nil {
 		err = tx.flushBatch()
