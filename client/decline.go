@@ -72,7 +72,12 @@ func (l *Ledger) CheckTransfer(ctx context.Context, payment protocol.Payment) er
 // setDecline describes the decline of status by this ledger.
 func (l *Ledger) setDecline(status *Status, proven *lightclient.ProvenDecline) {
 	status.Declined = isSaved(status)
-	status.Decline = proven.Describe(status.Packet.TimeoutHeight, l.schedule.BlockInterval)
+	maxTimeoutHeight := l.schedule.GetMaxDeclinedTimeoutHeight(status.StreamID, proven.Header.Trailer.ActivationHeight)
+	timeoutHeight := min(status.Packet.TimeoutHeight, max(maxTimeoutHeight, proven.Header.Height()))
+	if timeoutHeight < status.Packet.TimeoutHeight {
+		status.DeclinedTimeoutHeight = maxTimeoutHeight
+	}
+	status.Decline = proven.Describe(timeoutHeight, l.schedule.BlockInterval)
 }
 
 func (b batchStatuses) recordDeclines(received *protocol.BatchReceived, header *lightclient.Header) {

@@ -105,7 +105,10 @@ type Status struct {
 	// Decline has the cause and the refund time if the destination did that before the transfer's timeout. It stays
 	// set in StateRefunded. It is nil if the destination's block is pruned or unreachable.
 	Decline *protocol.Decline
-	// declineHeader is that of the same block.
+	// DeclinedTimeoutHeight, if not 0, replaces the higher timeout of a declined transfer of protocol version 1, once
+	// the source runs version 3.
+	DeclinedTimeoutHeight uint64
+	// declineHeader is that of the block of Decline.
 	declineHeader *lightclient.Header
 	// Refundable is set in StateSaved if the transfer now waits only for a relayer to prove its
 	// timeout, or that of an earlier packet of its ordered channel.

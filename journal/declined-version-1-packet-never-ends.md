@@ -19,7 +19,13 @@ proposers leave it out, so that released blocks stay valid.
 
 **Cost.** The other packets of that batch wait too, until their own timeouts. Relayers upload it in every round.
 
-**Left.** A packet that version 2 has already declined still waits for its timeout.
-`TestKnownBugDeclinedVersion1PacketWithAFarTimeoutEnds` shows that, and is expected to fail.
+**Packets that version 2 has declined.** From version 3, the source bounds their timeout: 30 days of blocks after the destination's
+activation of version 2, which every trailer has. The refund proves the receipt at or above that height. Relayers learn the height from the
+listing; the audit, the Go SDK and the explorer derive it. An undelivered packet keeps its signed timeout, because a header does
+not show whether the destination runs version 3, and one at version 2 could still credit it.
 
-**Test.** `TestVersion1PacketWithAFarTimeoutWaitsInsteadOfBeingDeclined`.
+**Cost.** Such a packet stays locked until its source activates version 3, and needs a relayer of this release. The audit of 0.2.0 reports its refund as early.
+
+**Tests.** `TestVersion1PacketWithAFarTimeoutWaitsInsteadOfBeingDeclined`, `TestDeclinedVersion1PacketTimesOutThirtyDaysAfterTheActivation`,
+`TestRefundOfADeclinedVersion1PacketNeedsItsReceiptAndBoundedTimeout` and `TestStatusNamesWhatAVersion1TransferWaitsFor`. The second replaces an expected
+failure that demanded the refund at once, without any timeout.

@@ -6,6 +6,11 @@
 
 **Cause.** `newSettledCondition` exempts only batches with a proven receipt, and a `credit_blocked` one has none.
 
-**Fix.** Not tried yet.
+A declined version 1 batch, and a wholly declined one on version 2, hung too, since their source records no receipt.
 
-**Test.** `test/knownbugs/relayer-once-hangs-on-blocked-batch/run.sh` is an expected failure.
+**Fix.** `--once` reads the destination's proven receipt, and leaves a batch that no settlement would change. It also leaves one that
+more than a third of the endpoints reject with `credit_blocked`, and the later batches of its ordered channel. `status` and the explorer
+name the pause or limit.
+
+**Tests.** `TestOnceLeavesBlockedVersion1BatchesUntilThePauseEnds`, `TestOnceLeavesDeclinedVersion1Batches` and
+`TestStatusNamesWhatAVersion1TransferWaitsFor`.

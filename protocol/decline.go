@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -29,6 +30,17 @@ type Decline struct {
 	// RefundTime is when the destination reaches the packet's timeout height, unless it misses slots. A relayer then
 	// proves the refund. It is zero if it is more than MaxTimeout ahead.
 	RefundTime time.Time `json:"refund_time,omitzero"`
+}
+
+// GetMaxDeclinedTimeoutHeight returns the height of this ledger at which a packet of streamID that it has declined times
+// out at the latest, or math.MaxUint64 if only the packet's timeout_height applies. activationHeight is this ledger's first
+// height of version 2, or 0. Version 1 did not bound timeouts, because it declined nothing. The source applies the result
+// from version 3.
+func (s Schedule) GetMaxDeclinedTimeoutHeight(streamID, activationHeight uint64) uint64 {
+	if IsSharedStream(streamID) || activationHeight == 0 {
+		return math.MaxUint64
+	}
+	return activationHeight + s.CountBlocks(MaxTimeout)
 }
 
 // InboundPolicy is what a ledger does with the packets of one denom.

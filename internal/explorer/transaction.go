@@ -134,6 +134,11 @@ func (l *ledger) describeTransaction(
 		}
 	}
 	health := statusreport.RouteHealth{Source: l.getHealth(), Destination: l.counterparty.getHealth()}
+	if statusreport.MayBeBlocked(status) && health.Destination == (statusreport.Health{}) {
+		if parameters, err := l.counterparty.GetRecentParameters(ctx); err == nil {
+			health.DestinationParameters = parameters.Decoded
+		}
+	}
 	return l.newResponse(status, statusreport.Conditions{RouteHealth: health, Channel: scan}), nil
 }
 

@@ -44,6 +44,12 @@ func (l *ledger) inspectSavedTransfer(
 		return nil, nil
 	}
 	status.Declined = delivery != nil
+	if header := destination.Follower.GetTip().Header; status.Declined && header != nil {
+		activationHeight := header.Trailer.ActivationHeight
+		if height := destination.Source.Schedule().GetMaxDeclinedTimeoutHeight(status.StreamID, activationHeight); height < status.Packet.TimeoutHeight {
+			status.DeclinedTimeoutHeight = height
+		}
+	}
 	status.Refundable = status.DestinationHeight >= status.Packet.TimeoutHeight
 	var scan *statusreport.ChannelScan
 	if status.Ordered {

@@ -43,7 +43,7 @@ func (s *State) CheckRelay(relay *Relay) (progress uint64, err error) {
 func (s *State) CheckRelayMessage(message *protocol.RelayMessage) (progress uint64, err error) {
 	switch message.Kind {
 	case protocol.RelayAcknowledgeBatch, protocol.RelayTimeoutBatch:
-		settlement, err := s.channels.PlanSettlement(s.parameters.Outbound(), message, s.active.Version)
+		settlement, err := s.planSettlement(s.channels.View, message)
 		if err != nil {
 			return 0, err
 		}

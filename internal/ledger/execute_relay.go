@@ -115,8 +115,12 @@ func admitPayment(denom *protocol.DenomParameters, current *flow, payment *incom
 	return true
 }
 
+func (m *metadata) planSettlement(channels channel.View, message *protocol.RelayMessage) (channel.Settlement, error) {
+	return channels.PlanSettlement(m.parameters.Outbound(), message, m.active.Version, m.GetMaxDeclinedTimeoutHeight(message.Batch.StreamID))
+}
+
 func (e *execution) settleBatch(message *protocol.RelayMessage) error {
-	settlement, err := e.channels.PlanSettlement(e.parameters.Outbound(), message, e.active.Version)
+	settlement, err := e.planSettlement(e.channels.View, message)
 	if err != nil {
 		return err
 	}

@@ -3,25 +3,12 @@
 package ledger_test
 
 import (
-	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/protocol"
 )
-
-func TestKnownBugDeclinedVersion1PacketWithAFarTimeoutEnds(t *testing.T) {
-	f := newVersion1Fixture(t)
-	far := f.sendBatch(0, math.MaxUint64)
-	f.Upgrade()
-	setPaused(f.Osprey, voucherDenom, true)
-	f.Osprey.CommitRelays(f.fetchDelivery(far))
-	setPaused(f.Osprey, voucherDenom, false)
-	f.Upgrade()
-	f.RelayUntilIdle()
-	require.Zero(t, f.Kestrel.State().Channels().LiveCounts(), "BUG: the packet is neither credited nor refunded")
-}
 
 func TestKnownBugQuotaReturnsOneWindowAfterItsUseDespiteAnUpgrade(t *testing.T) {
 	f := newFixtureAt(t, protocol.Version2)

@@ -118,6 +118,16 @@ func (m *metadata) checkVersion1Declines(channels channel.View, relay *Relay, bl
 	return err
 }
 
+// GetMaxDeclinedTimeoutHeight returns the proof height from which the next block refunds every packet of streamID
+// that a receipt does not credit, or math.MaxUint64. It ends the packets that version 2 declined despite checkVersion1Declines.
+func (m *metadata) GetMaxDeclinedTimeoutHeight(streamID uint64) uint64 {
+	if m.active.Version < protocol.Version3 {
+		return math.MaxUint64
+	}
+	destination := protocol.Schedule{BlockInterval: m.parameters.view.Counterparty.BlockInterval.Duration}
+	return destination.GetMaxDeclinedTimeoutHeight(streamID, m.client.ActivationHeight())
+}
+
 // finishVersion1 executes a block whose relay messages precede its transactions.
 func (x *Execution) finishVersion1(proposer protocol.Address, relays []*Relay) (*Result, error) {
 	if err := x.applyRelays(relays); err != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -12,6 +11,7 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/relayer/observer"
 	"github.com/proofrelay/proofrelay/internal/relayer/plan"
 	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -25,8 +25,8 @@ const completionPollInterval = 250 * time.Millisecond
 // condition asks one validator whether something holds. It may keep state between calls.
 type condition func(ctx context.Context, endpoint *upstream.Endpoint) bool
 
-// waitForCompletion returns once every transfer that was saved before the call is settled, or is declined and
-// waits for its timeout, and the receipts are pruned. It fails if the first check of either ledger finds a fork.
+// waitForCompletion returns once every transfer that was saved before the call is settled, or waits for its timeout or
+// for governance, and the receipts are pruned. It fails if the first check of either ledger finds a fork.
 func waitForCompletion(ctx context.Context, pools [2]*upstream.Pool, detectors [2]*forkDetector) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -53,7 +53,9 @@ func waitForCompletion(ctx context.Context, pools [2]*upstream.Pool, detectors [
 		}
 	}
 	for index, pool := range pools {
-		waitForOneThird(ctx, pool, func() condition { return newSettledCondition(startHeights[index], startHeights[1-index]) })
+		waitForOneThird(ctx, pool, func() condition {
+			return newSettledCondition(startHeights[index], startHeights[1-index], detectors[1-index].sender)
+		})
 	}
 	for _, pool := range pools {
 		waitForOneThird(ctx, pool, func() condition { return newPrunedCondition(pool.Ledger.Counterparty()) })
@@ -75,22 +77,56 @@ func isFrozen(ctx context.Context, endpoint *upstream.Endpoint) bool {
 	return err == nil && response.Msg.GetLightClient().GetFrozen()
 }
 
-// newSettledCondition holds once no batch from startHeight or earlier is left, except those that are declined
-// and not refundable at destinationHeight. Each call checks one page, and moves to the next when that has no such batch.
-func newSettledCondition(startHeight, destinationHeight uint64) condition {
+// newSettledCondition holds once no batch from startHeight or earlier is left, except those that no relay message can
+// advance. destination sends to their destination, which had destinationHeight at the start. Each call checks one page,
+// and moves to the next when that has no such batch.
+func newSettledCondition(startHeight, destinationHeight uint64, destination *chunkSender) condition {
 	request := new(proofrelayv1.ListOutgoingBatchesRequest)
-	isOld := func(listed *proofrelayv1.OutgoingBatch) bool {
-		batch, err := plan.NewBatch(listed, new(proofrelayv1.SendWatermark))
-		return err != nil || (batch.SourceHeight <= startHeight && !batch.AwaitsTimeout(destinationHeight))
-	}
+	// previous is the last old batch of the finished pages.
+	var previous *plan.Batch
 	return func(ctx context.Context, endpoint *upstream.Endpoint) bool {
 		response, err := endpoint.Relay.ListOutgoingBatches(ctx, connect.NewRequest(request))
-		if err != nil || response.Msg.GetHeight() < startHeight || slices.ContainsFunc(response.Msg.GetBatches(), isOld) {
+		if err != nil || response.Msg.GetHeight() < startHeight {
 			return false
 		}
+		streams := observer.IndexStreams(response.Msg.GetStreams())
+		last := previous
+		for _, listed := range response.Msg.GetBatches() {
+			if listed.GetSourceHeight() > startHeight {
+				continue
+			}
+			batch, err := plan.NewBatch(listed, streams[listed.GetStreamId()])
+			if err != nil || (!batch.AwaitsTimeout(destinationHeight) && canAdvance(ctx, destination, &batch, last)) {
+				return false
+			}
+			last = &batch
+		}
+		previous = last
 		request.Start = response.Msg.GetNext()
 		return request.Start == nil
 	}
+}
+
+// canAdvance asks the destination about what the source does not record: a decline before version 3 or of a version 1
+// batch, and a blocked delivery. previous is nil, or the preceding batch of the listing, which cannot advance.
+func canAdvance(ctx context.Context, destination *chunkSender, batch, previous *plan.Batch) bool {
+	entry, err := destination.host.Ledger.GetStateEntry(ctx, protocol.BuildReceiptKey(batch.BatchID))
+	if err != nil {
+		return true
+	}
+	var receipt *plan.Receipt
+	if entry.Value != nil {
+		receipt = new(plan.Receipt)
+		receipt.Receipt, _ = protocol.DecodeReceipt(batch.StreamID, entry.Value) // The ledger encoded this proven value.
+	}
+	if _, hasEffect := batch.PlanSettlement(receipt, entry.Height); hasEffect || receipt != nil {
+		return hasEffect
+	}
+	if protocol.IsSharedStream(batch.StreamID) {
+		return true
+	}
+	awaitsPrevious := batch.Ordered && previous != nil && previous.StreamID == batch.StreamID
+	return !awaitsPrevious && !destination.blocked.isConfirmed(ctx, destination.host, batch.BatchID)
 }
 
 // newPrunedCondition holds once, for each page, the receipts that it had when first read are gone.
@@ -124,9 +160,6 @@ func newPrunedCondition(source *client.Ledger) condition {
 func removeUnprunable(ctx context.Context, source *client.Ledger, receipts map[protocol.BatchID]bool) error {
 	states := make(map[uint64]protocol.SendState)
 	for id := range receipts {
-		if !protocol.IsSharedStream(id.StreamID) {
-			continue
-		}
 		if _, found := states[id.StreamID]; !found {
 			entry, err := source.GetStateEntry(ctx, protocol.BuildSendStateKey(id.StreamID))
 			if err != nil {

@@ -59,7 +59,7 @@ func Run(ctx context.Context, options Options) error {
 	group.Go(func() error { return options.ServeMetrics(ctx, registry, observers) })
 	var detectors [2]*forkDetector
 	for index, host := range observers {
-		detectors[index] = startPipeline(ctx, group, host, options.FeeReceivers[host.Pool.Ledger.ID()], metrics, logger)
+		detectors[index] = startPipeline(ctx, group, host, options, metrics, logger)
 		if ledger := host.Pool.Ledger; options.MetricsAddress != "" || options.Registry != nil {
 			group.Go(func() error {
 				metrics.trackIncome(ctx, ledger, options.FeeReceivers[ledger.ID()])
@@ -86,12 +86,16 @@ func newPool(ledger *client.Ledger, metrics *metrics, logger *slog.Logger) *upst
 
 // startPipeline relays to host's ledger, in group, until ctx ends.
 func startPipeline(
-	ctx context.Context, group *errgroup.Group, host *observer.Observer, feeReceiver protocol.Address, metrics *metrics, logger *slog.Logger,
+	ctx context.Context, group *errgroup.Group, host *observer.Observer, options Options, metrics *metrics, logger *slog.Logger,
 ) *forkDetector {
 	ledgerID := host.Pool.Ledger.ID()
+	feeReceiver := options.FeeReceivers[ledgerID]
 	logger = logger.With("ledger", ledgerID)
 	logger.Info("relaying", "fee_receiver", protocol.FormatAddress(ledgerID, feeReceiver), "validator_count", len(host.Pool.Endpoints))
 	sender := &chunkSender{host: host.Pool, downloader: transport.NewDownloader(host.Counterparty().Pool, feeReceiver), metrics: metrics, logger: logger}
+	if options.Once {
+		sender.blocked = new(blockedDeliveries)
+	}
 	dispatcher := &dispatcher{host: host, sender: sender, queue: newTaskQueue(), targets: host.Pool.NewRotation()}
 	detector := newForkDetector(host, sender)
 	metrics.registerGauges(host, detector)

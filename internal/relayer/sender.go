@@ -30,6 +30,8 @@ type chunkSender struct {
 	downloader *transport.Downloader
 	metrics    *metrics
 	logger     *slog.Logger
+	// blocked is set only for Options.Once.
+	blocked *blockedDeliveries
 
 	offerLatency, uploadLatency endpoints.Latency
 }
@@ -136,7 +138,9 @@ func (c *chunkSender) uploadMissing(ctx context.Context, endpoint *upstream.Endp
 		return err
 	}
 	for index, result := range response.GetMessageResults() {
-		c.recordResult(results, payload.Messages[index].Key(), result)
+		key := payload.Messages[index].Key()
+		c.recordResult(results, key, result)
+		c.blocked.recordResult(endpoint, key, result)
 	}
 	for _, task := range missing {
 		if task.Key.Kind == protocol.RelayHeader {

@@ -27,6 +27,13 @@ func (h Health) describeFault() string { return cmp.Or(h.Stall, h.Freeze) }
 type RouteHealth struct {
 	Source      Health
 	Destination Health
+	// DestinationParameters are optional, and matter only if MayBeBlocked.
+	DestinationParameters *protocol.LedgerParameters
+}
+
+// MayBeBlocked reports whether status is an undelivered version 1 transfer, whose batch can wait for a pause or limit.
+func MayBeBlocked(status *client.Status) bool {
+	return status.State == client.StateSaved && !status.Declined && !protocol.IsSharedStream(status.StreamID)
 }
 
 // QueryRouteHealth asks ledger and its counterparty, unless the description of status does not depend on them.
@@ -35,6 +42,9 @@ func QueryRouteHealth(ctx context.Context, ledger *client.Ledger, status *client
 	isUndelivered := isSaved && !status.Refundable && status.DestinationHeight != 0
 	if isUndelivered {
 		health.Destination = queryHealth(ctx, ledger.Counterparty())
+	}
+	if isUndelivered && MayBeBlocked(status) {
+		health.DestinationParameters, _ = ledger.Counterparty().GetParameters(ctx) // Destination reports an outage.
 	}
 	if isUndelivered || (isSaved && status.Refundable) || status.State == client.StateCredited {
 		health.Source = queryHealth(ctx, ledger)

@@ -3,6 +3,7 @@
 package statusreport
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -108,17 +109,21 @@ func newMilestone(ledger *client.Ledger, milestone client.Milestone) *Milestone 
 	return &Milestone{Ledger: ledger.ID(), Height: milestone.Height, Time: milestone.Time.UTC()}
 }
 
+func getTimeoutHeight(status *client.Status) uint64 {
+	return min(status.Packet.TimeoutHeight, cmp.Or(status.DeclinedTimeoutHeight, math.MaxUint64))
+}
+
 // estimateTimeout returns the zero time if the timeout is irrelevant, passed, unknown or too distant
 // for a time.Duration.
 func estimateTimeout(destination *client.Ledger, status *client.Status) time.Time {
 	if status.DestinationHeight == 0 && status.Declined && status.Decline != nil {
 		return status.Decline.RefundTime
 	}
-	if status.DestinationHeight == 0 || status.Refundable {
+	if status.DestinationHeight == 0 || status.Refundable || status.DestinationHeight >= getTimeoutHeight(status) {
 		return time.Time{}
 	}
 	schedule := destination.Schedule()
-	blockCount := status.Packet.TimeoutHeight - status.DestinationHeight
+	blockCount := getTimeoutHeight(status) - status.DestinationHeight
 	if blockCount > uint64(math.MaxInt64/schedule.BlockInterval) {
 		return time.Time{}
 	}

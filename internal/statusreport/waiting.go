@@ -2,6 +2,7 @@ package statusreport
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/proofrelay/proofrelay/client"
@@ -55,8 +56,28 @@ func (w waitingTransfer) describeDeliveryWait() string {
 		return w.destination.ID() + " took its batch without crediting it" // A receipt alone proves no cause.
 	case fault != "":
 		return "it cannot be delivered now, because " + fault
+	case MayBeBlocked(w.status) && w.DestinationParameters != nil:
+		return w.describeVersion1Wait()
 	default:
-		return "waiting for a relayer to deliver it"
+		return relayerWait
+	}
+}
+
+const relayerWait = "waiting for a relayer to deliver it"
+
+// describeVersion1Wait is conditional where the other packets of the batch, or the remaining quota, decide.
+func (w waitingTransfer) describeVersion1Wait() string {
+	isRestricted := func(denom protocol.DenomParameters) bool { return denom.GetInboundPolicy() != protocol.InboundOpen }
+	denom := w.DestinationParameters.FindDenom(w.destination.Counterparty().Route().ConvertDenom(w.status.Packet.Denom))
+	maxTimeoutHeight := w.status.DestinationHeight + 1 + w.destination.Schedule().CountBlocks(protocol.MaxTimeout)
+	switch {
+	case denom != nil && denom.Paused && w.status.Packet.TimeoutHeight > maxTimeoutHeight:
+		return fmt.Sprintf("it cannot be delivered until the governance of %s resumes %s", w.destination.ID(), denom.Name)
+	case slices.ContainsFunc(w.DestinationParameters.Denoms, isRestricted):
+		return fmt.Sprintf("its version 1 batch cannot be delivered while a pause or inflow limit of %s would decline one of its "+
+			"transfers over 30 days before the timeout; otherwise it is %s", w.destination.ID(), relayerWait)
+	default:
+		return relayerWait
 	}
 }
 
@@ -90,14 +111,16 @@ func (w waitingTransfer) describeRefundTime() string {
 	if w.Channel != nil {
 		deciding.Packet = w.Channel.Deciding
 	}
-	timeoutHeight := deciding.Packet.TimeoutHeight
+	timeoutHeight := getTimeoutHeight(&deciding)
 	text := fmt.Sprintf("refundable from %s height %d", w.destination.ID(), timeoutHeight)
 	if w.Destination.Stall != "" {
-		text += fmt.Sprintf(", which is %d blocks after it resumes", timeoutHeight-w.status.DestinationHeight)
+		text += fmt.Sprintf(", which is %d blocks after it resumes", timeoutHeight-min(timeoutHeight, w.status.DestinationHeight))
 	} else if estimate := estimateTimeout(w.destination, &deciding); !estimate.IsZero() {
 		text += ", about " + estimate.Format(time.RFC3339)
 	}
-	if w.isDecidedByEarlierPacket() {
+	if timeoutHeight < deciding.Packet.TimeoutHeight {
+		text += fmt.Sprintf(", if %s runs protocol version 3", w.destination.Counterparty().ID())
+	} else if w.isDecidedByEarlierPacket() {
 		text += fmt.Sprintf(", if sequence %d of its ordered channel expires then", deciding.Packet.Sequence)
 	}
 	if w.Channel != nil && !w.Channel.IsExact {

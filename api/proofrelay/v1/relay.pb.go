@@ -350,9 +350,11 @@ type ReceiveWatermark struct {
 	StreamId    uint64                 `protobuf:"varint,1,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	PrunedBelow uint64                 `protobuf:"varint,2,opt,name=pruned_below,json=prunedBelow,proto3" json:"pruned_below,omitempty"`
 	// The next batch index of an ordered shared stream, or the next sequence of an ordered version 1 channel.
-	NextSequence  uint64 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextSequence uint64 `protobuf:"varint,3,opt,name=next_sequence,json=nextSequence,proto3" json:"next_sequence,omitempty"`
+	// A pruning raises pruned_below to the source's received_below. Set from protocol version 3.
+	AcceptsReceivedBelow bool `protobuf:"varint,4,opt,name=accepts_received_below,json=acceptsReceivedBelow,proto3" json:"accepts_received_below,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ReceiveWatermark) Reset() {
@@ -406,6 +408,13 @@ func (x *ReceiveWatermark) GetNextSequence() uint64 {
 	return 0
 }
 
+func (x *ReceiveWatermark) GetAcceptsReceivedBelow() bool {
+	if x != nil {
+		return x.AcceptsReceivedBelow
+	}
+	return false
+}
+
 // OutgoingBatch describes a batch that has an unsettled packet or waits for its receipt.
 type OutgoingBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -432,8 +441,11 @@ type OutgoingBatch struct {
 	ReceiptProven bool `protobuf:"varint,11,opt,name=receipt_proven,json=receiptProven,proto3" json:"receipt_proven,omitempty"`
 	// The source takes an acknowledgement even if it settles no packet. Set from protocol version 3.
 	AcceptsBareReceipt bool `protobuf:"varint,12,opt,name=accepts_bare_receipt,json=acceptsBareReceipt,proto3" json:"accepts_bare_receipt,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// If not 0, an acknowledgement from this proof height on refunds every packet that the receipt does not credit.
+	// Set from protocol version 3, for a version 1 batch.
+	MaxDeclinedTimeoutHeight uint64 `protobuf:"varint,13,opt,name=max_declined_timeout_height,json=maxDeclinedTimeoutHeight,proto3" json:"max_declined_timeout_height,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *OutgoingBatch) Reset() {
@@ -548,6 +560,13 @@ func (x *OutgoingBatch) GetAcceptsBareReceipt() bool {
 		return x.AcceptsBareReceipt
 	}
 	return false
+}
+
+func (x *OutgoingBatch) GetMaxDeclinedTimeoutHeight() uint64 {
+	if x != nil {
+		return x.MaxDeclinedTimeoutHeight
+	}
+	return 0
 }
 
 // BatchReceipt describes a delivered batch.
@@ -1913,11 +1932,12 @@ const file_proofrelay_v1_relay_proto_rawDesc = "" +
 	"\x10next_batch_index\x18\x04 \x01(\x04R\x0enextBatchIndex\x12#\n" +
 	"\rsettled_below\x18\x05 \x01(\x04R\fsettledBelow\x12\x1b\n" +
 	"\tclosed_at\x18\x06 \x01(\x04R\bclosedAt\x12#\n" +
-	"\rneeds_receipt\x18\a \x01(\bR\fneedsReceipt\"w\n" +
+	"\rneeds_receipt\x18\a \x01(\bR\fneedsReceipt\"\xad\x01\n" +
 	"\x10ReceiveWatermark\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12!\n" +
 	"\fpruned_below\x18\x02 \x01(\x04R\vprunedBelow\x12#\n" +
-	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\"\xc7\x03\n" +
+	"\rnext_sequence\x18\x03 \x01(\x04R\fnextSequence\x124\n" +
+	"\x16accepts_received_below\x18\x04 \x01(\bR\x14acceptsReceivedBelow\"\x86\x04\n" +
 	"\rOutgoingBatch\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12\x1f\n" +
 	"\vbatch_index\x18\x02 \x01(\x04R\n" +
@@ -1935,7 +1955,8 @@ const file_proofrelay_v1_relay_proto_rawDesc = "" +
 	" \x01(\fR\n" +
 	"commitment\x12%\n" +
 	"\x0ereceipt_proven\x18\v \x01(\bR\rreceiptProven\x120\n" +
-	"\x14accepts_bare_receipt\x18\f \x01(\bR\x12acceptsBareReceipt\"\x88\x01\n" +
+	"\x14accepts_bare_receipt\x18\f \x01(\bR\x12acceptsBareReceipt\x12=\n" +
+	"\x1bmax_declined_timeout_height\x18\r \x01(\x04R\x18maxDeclinedTimeoutHeight\"\x88\x01\n" +
 	"\fBatchReceipt\x12\x1b\n" +
 	"\tstream_id\x18\x01 \x01(\x04R\bstreamId\x12\x1f\n" +
 	"\vbatch_index\x18\x02 \x01(\x04R\n" +

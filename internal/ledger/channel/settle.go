@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"math"
 	"slices"
 
 	"github.com/proofrelay/proofrelay/protocol"
@@ -22,8 +23,10 @@ type Settlement struct {
 }
 
 // PlanSettlement evaluates the settlement rule for message, an AcknowledgeBatch or a TimeoutBatch of a
-// batch sent on outbound, in a block of version.
-func (v View) PlanSettlement(outbound protocol.Route, message *protocol.RelayMessage, version protocol.Version) (Settlement, error) {
+// batch sent on outbound, in a block of version. maxDeclinedTimeoutHeight bounds the timeouts of a batch that has a receipt.
+func (v View) PlanSettlement(
+	outbound protocol.Route, message *protocol.RelayMessage, version protocol.Version, maxDeclinedTimeoutHeight uint64,
+) (Settlement, error) {
 	batch, found := v.GetBatch(message.Batch.BatchID)
 	if !found {
 		return Settlement{}, ErrNotInFlight
@@ -33,7 +36,11 @@ func (v View) PlanSettlement(outbound protocol.Route, message *protocol.RelayMes
 		// The receipt answers a batch from the other side of a fork. It keeps this one from being delivered.
 		credited = nil
 	}
-	settlement := v.settlePackets(batch, credited, message.Height)
+	maxTimeoutHeight := uint64(math.MaxUint64)
+	if len(message.Receipt) > 0 {
+		maxTimeoutHeight = maxDeclinedTimeoutHeight
+	}
+	settlement := v.settlePackets(batch, credited, message.Height, maxTimeoutHeight)
 	settlement.Progress = batch.Settled.Count() + settlement.Acknowledged.Count() + settlement.Refunded.Count()
 	settlement.deletesBatch = settlement.Progress == batch.PacketCount
 	if settlement.deletesBatch && v.NeedsReceipt(batch.StreamID) {
@@ -53,9 +60,9 @@ func (v View) PlanSettlement(outbound protocol.Route, message *protocol.RelayMes
 }
 
 // settlePackets decides each unsettled packet. credited has the packets that the destination had credited
-// at proofHeight. A refund is safe because no later block can credit the packet: it has expired, or it
-// follows a refunded packet of its ordered channel.
-func (v View) settlePackets(batch *Batch, credited protocol.Bitmap, proofHeight uint64) Settlement {
+// at proofHeight. A refund is safe because no later block can credit the packet: it has expired, its batch
+// has its only receipt, or it follows a refunded packet of its ordered channel.
+func (v View) settlePackets(batch *Batch, credited protocol.Bitmap, proofHeight, maxTimeoutHeight uint64) Settlement {
 	settlement := Settlement{
 		Batch:        batch,
 		Acknowledged: protocol.NewBitmap(batch.PacketCount),
@@ -65,7 +72,7 @@ func (v View) settlePackets(batch *Batch, credited protocol.Bitmap, proofHeight 
 	for firstIndex, run := range iterateRuns(batch.Runs) {
 		for offset := range run.PacketCount {
 			index := firstIndex + offset
-			timeoutHeight := batch.TimeoutHeights[index]
+			timeoutHeight := min(batch.TimeoutHeights[index], maxTimeoutHeight)
 			sequence := run.FirstSequence + uint64(offset)
 			switch {
 			case batch.Settled.IsSet(index):

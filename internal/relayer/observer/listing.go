@@ -87,7 +87,7 @@ func listBatches(ctx context.Context, endpoint *upstream.Endpoint, query batchQu
 		if err := checkPageLength(len(response.GetBatches()), len(response.GetStreams())); err != nil {
 			return result, err
 		}
-		streams := indexStreams(response.GetStreams())
+		streams := IndexStreams(response.GetStreams())
 		for _, listed := range response.GetBatches() {
 			batch, err := plan.NewBatch(listed, streams[listed.GetStreamId()])
 			if err != nil {
@@ -129,7 +129,7 @@ func listReceipts(
 		if err := checkPageLength(len(response.GetReceipts()), len(response.GetStreams())); err != nil {
 			return result, err
 		}
-		streams := indexStreams(response.GetStreams())
+		streams := IndexStreams(response.GetStreams())
 		for _, listed := range response.GetReceipts() {
 			receipt, err := plan.NewReceipt(listed, streams[listed.GetStreamId()])
 			if err != nil {
@@ -158,7 +158,8 @@ func decodeNext(next *proofrelayv1.BatchPosition) protocol.BatchID {
 	return protocol.BatchID{StreamID: next.GetStreamId(), BatchIndex: next.GetBatchIndex()}
 }
 
-func indexStreams[T interface{ GetStreamId() uint64 }](streams []T) map[uint64]T {
+// IndexStreams returns the streams of a page by ID.
+func IndexStreams[T interface{ GetStreamId() uint64 }](streams []T) map[uint64]T {
 	streamsByID := make(map[uint64]T)
 	for _, stream := range streams {
 		streamsByID[stream.GetStreamId()] = stream

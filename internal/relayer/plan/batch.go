@@ -30,6 +30,8 @@ type Batch struct {
 	// height refunds those of them that are not credited.
 	timeoutHeights []uint64
 	runLengths     []uint32
+	// maxDeclinedTimeoutHeight bounds timeoutHeights once the batch has a receipt, unless it is 0.
+	maxDeclinedTimeoutHeight uint64
 }
 
 // NewBatch validates one entry of an endpoint's listing and summarizes it. stream is the batch's
@@ -52,6 +54,8 @@ func NewBatch(listed *proofrelayv1.OutgoingBatch, stream *proofrelayv1.SendWater
 		settled:            listed.GetSettled(),
 		timeoutHeights:     listed.GetTimeoutHeights(),
 		runLengths:         listed.GetTimeoutRunLengths(),
+
+		maxDeclinedTimeoutHeight: listed.GetMaxDeclinedTimeoutHeight(),
 	}
 	copy(batch.commitment[:], listed.GetCommitment())
 	return batch, nil
@@ -95,6 +99,8 @@ func NewReceipt(listed *proofrelayv1.BatchReceipt, stream *proofrelayv1.ReceiveW
 		BatchID:     protocol.BatchID{StreamID: listed.GetStreamId(), BatchIndex: listed.GetBatchIndex()},
 		Receipt:     protocol.Receipt{Credited: listed.GetCredited()},
 		PrunedBelow: stream.GetPrunedBelow(),
+
+		acceptsReceivedBelow: stream.GetAcceptsReceivedBelow(),
 	}
 	copy(receipt.Commitment[:], listed.GetCommitment())
 	return receipt, nil
@@ -125,6 +131,12 @@ func (b *Batch) AwaitsTimeout(height uint64) bool {
 	return b.SettledCount < b.PacketCount && b.CountBacklog(height) == 0
 }
 
+// PlanSettlement returns the progress of a settlement that is proven at height, and whether the source would take it.
+func (b *Batch) PlanSettlement(receipt *Receipt, height uint64) (progress int, hasEffect bool) {
+	progress = b.computeProgress(receipt, height)
+	return progress, progress > b.SettledCount || (receipt != nil && b.acceptsBareReceipt)
+}
+
 // computeProgress returns the progress of a settlement that is proven at height. receipt is nil if the
 // destination has none. A packet that the destination declined stays unsettled until its timeout.
 func (b *Batch) computeProgress(receipt *Receipt, height uint64) int {
@@ -133,6 +145,9 @@ func (b *Batch) computeProgress(receipt *Receipt, height uint64) int {
 		credited = receipt.Credited
 	}
 	progress := b.countSettledAfter(credited, height)
+	if receipt != nil && b.maxDeclinedTimeoutHeight != 0 && height >= b.maxDeclinedTimeoutHeight {
+		progress = b.PacketCount
+	}
 	if progress == b.PacketCount && receipt != nil && b.needsReceipt {
 		progress++
 	}

@@ -63,6 +63,8 @@ type Receipt struct {
 	protocol.Receipt
 	// PrunedBelow is the watermark of the batch's stream.
 	PrunedBelow uint64
+	// acceptsReceivedBelow is false if the destination prunes only up to settled_below.
+	acceptsReceivedBelow bool
 }
 
 // Route is the state of one direction. Both listings have the same Start.

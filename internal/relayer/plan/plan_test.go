@@ -101,6 +101,16 @@ func TestReceiptOfAnotherCommitmentSettlesOnlyExpiredPackets(t *testing.T) {
 	require.Equal(t, []Receipt{forked, unsent}, route.ListConflictingReceipts())
 }
 
+func TestOnlyABatchWithAReceiptIsRefundedAtTheMaxDeclinedTimeoutHeight(t *testing.T) {
+	route := buildRoute([]Batch{buildBatch(t, 0, 0, 99, 99), buildBatch(t, 0, 1, 99)}, buildReceipt(0, 0, 0))
+	for index := range route.Batches.Entries {
+		route.Batches.Entries[index].maxDeclinedTimeoutHeight = route.DestinationHeight + 1
+	}
+	require.Empty(t, route.ListSettlements())
+	route.DestinationHeight++
+	require.Equal(t, [][3]uint64{{0, 0, 2}}, summarizeTasks(route.ListSettlements()))
+}
+
 func TestPruningMovesARetiredStreamPastUndeliveredBatches(t *testing.T) {
 	oldest := buildBatch(t, retiredStream, 4, 99)
 	oldest.IsOldest = true

@@ -99,8 +99,7 @@ func (r *Route) ListSettlements() (tasks []Task) {
 		if receipt != nil {
 			kind = protocol.RelayAcknowledgeBatch
 		}
-		progress := batch.computeProgress(receipt, r.DestinationHeight)
-		if progress > batch.SettledCount || (receipt != nil && batch.acceptsBareReceipt) {
+		if progress, hasEffect := batch.PlanSettlement(receipt, r.DestinationHeight); hasEffect {
 			tasks = append(tasks, NewBatchTask(kind, batch, progress))
 		}
 	}
@@ -113,7 +112,7 @@ func (r *Route) ListPrunings() (tasks []Task) {
 	for _, receipt := range r.Receipts.Entries {
 		settledBelow := r.findSettledBelow(&receipt)
 		receivedBelow := r.Batches.SharedStreams[receipt.StreamID].GetReceivedBelow(receipt.StreamID)
-		if settledBelow > receipt.BatchIndex || receivedBelow > max(settledBelow, receipt.PrunedBelow) {
+		if settledBelow > receipt.BatchIndex || (receipt.acceptsReceivedBelow && receivedBelow > max(settledBelow, receipt.PrunedBelow)) {
 			watermarks[receipt.StreamID] = max(settledBelow, receivedBelow)
 		}
 	}

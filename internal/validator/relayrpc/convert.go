@@ -27,8 +27,13 @@ func convertStream(channels *channel.State, streamID uint64) *proofrelayv1.SendW
 	}
 }
 
-func convertReceiveState(streamID uint64, state protocol.ReceiveState) *proofrelayv1.ReceiveWatermark {
-	return &proofrelayv1.ReceiveWatermark{StreamId: streamID, PrunedBelow: state.PrunedBelow, NextSequence: state.NextSequence}
+func convertReceiveState(streamID uint64, state protocol.ReceiveState, version protocol.Version) *proofrelayv1.ReceiveWatermark {
+	return &proofrelayv1.ReceiveWatermark{
+		StreamId:             streamID,
+		PrunedBelow:          state.PrunedBelow,
+		NextSequence:         state.NextSequence,
+		AcceptsReceivedBelow: version >= protocol.Version3,
+	}
 }
 
 func convertBatch(state *ledger.State, batch *channel.Batch) *proofrelayv1.OutgoingBatch {
@@ -49,6 +54,9 @@ func convertBatch(state *ledger.State, batch *channel.Batch) *proofrelayv1.Outgo
 	if protocol.IsSharedStream(batch.StreamID) {
 		commitment := batch.ComputeCommitment(state.Parameters().Outbound())
 		converted.Commitment = commitment[:]
+	}
+	if height := state.GetMaxDeclinedTimeoutHeight(batch.StreamID); height != math.MaxUint64 {
+		converted.MaxDeclinedTimeoutHeight = height
 	}
 	heights := listRefundHeights(state.Channels(), batch)
 	for index, height := range heights {

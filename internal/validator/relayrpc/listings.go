@@ -99,7 +99,7 @@ func buildReceiptPage(block *chain.PublishedBlock, key pageKey) *proofrelayv1.Li
 		}
 		if count := len(page.Streams); count == 0 || page.Streams[count-1].StreamId != id.StreamID {
 			state, _ := channels.GetReceiveState(id.StreamID)
-			page.Streams = append(page.Streams, convertReceiveState(id.StreamID, state))
+			page.Streams = append(page.Streams, convertReceiveState(id.StreamID, state, block.State.Version()))
 		}
 		converted := &proofrelayv1.BatchReceipt{StreamId: id.StreamID, BatchIndex: id.BatchIndex, Credited: receipt.Credited}
 		if protocol.IsSharedStream(id.StreamID) {
@@ -124,7 +124,7 @@ func (s *service) GetWatermarks(_ context.Context, request *connect.Request[proo
 	}
 	for _, streamID := range request.Msg.ReceiveStreamIds {
 		if state, found := block.State.Channels().GetReceiveState(streamID); found {
-			response.ReceiveStreams = append(response.ReceiveStreams, convertReceiveState(streamID, state))
+			response.ReceiveStreams = append(response.ReceiveStreams, convertReceiveState(streamID, state, block.State.Version()))
 		}
 	}
 	return connect.NewResponse(response), nil
