@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -72,12 +73,17 @@ func (l *Ledger) CheckTransfer(ctx context.Context, payment protocol.Payment) er
 // setDecline describes the decline of status by this ledger.
 func (l *Ledger) setDecline(status *Status, proven *lightclient.ProvenDecline) {
 	status.Declined = isSaved(status)
-	maxTimeoutHeight := l.schedule.GetMaxDeclinedTimeoutHeight(status.StreamID, proven.Header.Trailer.ActivationHeight)
-	timeoutHeight := min(status.Packet.TimeoutHeight, max(maxTimeoutHeight, proven.Header.Height()))
-	if timeoutHeight < status.Packet.TimeoutHeight {
-		status.DeclinedTimeoutHeight = maxTimeoutHeight
-	}
+	l.setDeclinedTimeout(status, proven.Header)
+	timeoutHeight := max(cmp.Or(status.DeclinedTimeoutHeight, status.Packet.TimeoutHeight), proven.Header.Height())
 	status.Decline = proven.Describe(timeoutHeight, l.schedule.BlockInterval)
+}
+
+// setDeclinedTimeout derives status.DeclinedTimeoutHeight from a header of this ledger, which is the destination.
+func (l *Ledger) setDeclinedTimeout(status *Status, header *lightclient.Header) {
+	height := l.schedule.GetMaxDeclinedTimeoutHeight(status.StreamID, header.Trailer.ActivationHeight)
+	if height < status.Packet.TimeoutHeight {
+		status.DeclinedTimeoutHeight = height
+	}
 }
 
 func (b batchStatuses) recordDeclines(received *protocol.BatchReceived, header *lightclient.Header) {
@@ -90,6 +96,15 @@ func (b batchStatuses) recordDeclines(received *protocol.BatchReceived, header *
 
 // addDeclines describes the transfers of batch that this ledger declined. Before version 3 it has no history.
 func (l *Ledger) addDeclines(ctx context.Context, batch batchStatuses) error {
+	if !protocol.IsSharedStream(batch[0].StreamID) {
+		tip, err := l.GetTip(ctx) // The block of a decline may be pruned.
+		if err != nil {
+			return err
+		}
+		for _, status := range batch {
+			l.setDeclinedTimeout(status, tip)
+		}
+	}
 	needsDecline := func(status *Status) bool { return status.declineHeader != nil && status.Decline == nil }
 	if !slices.ContainsFunc(batch, needsDecline) {
 		return nil

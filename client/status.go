@@ -105,7 +105,7 @@ type Status struct {
 	// Decline has the cause and the refund time if the destination did that before the transfer's timeout. It stays
 	// set in StateRefunded. It is nil if the destination's block is pruned or unreachable.
 	Decline *protocol.Decline
-	// DeclinedTimeoutHeight, if not 0, replaces the higher timeout of a declined transfer of protocol version 1, once
+	// DeclinedTimeoutHeight, if not 0, replaces the higher timeout of a version 1 transfer if Declined is set and
 	// the source runs version 3.
 	DeclinedTimeoutHeight uint64
 	// declineHeader is that of the block of Decline.

@@ -33,4 +33,7 @@ func TestStatusNamesWhatAVersion1TransferWaitsFor(t *testing.T) {
 	timeoutHeight := n.Osprey.State().ActivationHeight() + n.osprey.sdk.Schedule().CountBlocks(protocol.MaxTimeout)
 	require.Contains(t, describeStatus(), fmt.Sprintf("refundable from osprey height %d,", timeoutHeight))
 	require.NotZero(t, n.getStatus(reference).Decline.RefundTime)
+
+	injectFault(n.osprey.validators, hideBatchEvents)
+	require.Contains(t, describeStatus(), fmt.Sprintf("without crediting it; refundable from osprey height %d,", timeoutHeight))
 }

@@ -3,7 +3,6 @@
 package statusreport
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -110,7 +109,10 @@ func newMilestone(ledger *client.Ledger, milestone client.Milestone) *Milestone 
 }
 
 func getTimeoutHeight(status *client.Status) uint64 {
-	return min(status.Packet.TimeoutHeight, cmp.Or(status.DeclinedTimeoutHeight, math.MaxUint64))
+	if status.Declined && status.DeclinedTimeoutHeight != 0 {
+		return status.DeclinedTimeoutHeight
+	}
+	return status.Packet.TimeoutHeight
 }
 
 // estimateTimeout returns the zero time if the timeout is irrelevant, passed, unknown or too distant
