@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -106,7 +107,9 @@ func (t *absenceTally) addAnswer(ctx context.Context, answer transactionAnswer, 
 	switch _, pruned := t.countHistories(); {
 	case t.attestations.IsComplete():
 		return stopWaiting
-	case len(t.attestations.Counted) > 0 || pruned.CountParties() > 0:
+	case pruned.CountParties() > 0:
+		return awaitAllProcesses
+	case len(t.attestations.Counted) > 0:
 		return awaitAll
 	default:
 		return awaitTwoThirds
@@ -152,7 +155,9 @@ func (t *absenceTally) buildStatus() (*Status, error) {
 		return nil, t.confirmationErr
 	}
 	status := &Status{ID: t.attestations.Required.TransactionID, State: StateUnknown}
-	for _, answer := range t.answers {
+	answered := make(endpointSet)
+	for endpoint, answer := range t.answers {
+		answered[endpoint] = true
 		message := answer.message
 		if message.GetPooled() {
 			status.State = StatePending
@@ -164,9 +169,9 @@ func (t *absenceTally) buildStatus() (*Status, error) {
 	if t.attestations.IsComplete() {
 		status.State = StateNotIncluded
 	} else if complete, pruned := t.countHistories(); t.ledger.isQuorum(pruned) && !t.ledger.isQuorum(complete) {
-		status.HistoryIncomplete = true
-		status.Cause = fmt.Errorf("%w: the endpoints of %s lack blocks from height %d on",
-			ErrHistoryPruned, t.ledger.ID(), t.attestations.Required.FirstHeight)
+		status.Cause = t.ledger.newPruningError(answered,
+			fmt.Sprintf("the endpoints of %s lack blocks from height %d on", t.ledger.ID(), t.attestations.Required.FirstHeight))
+		status.HistoryIncomplete = errors.Is(status.Cause, ErrHistoryPruned)
 	}
 	return status, nil
 }

@@ -123,6 +123,10 @@ func TestPrunedTransferIsNeverReportedAsNotIncluded(t *testing.T) {
 	require.Equal(t, client.StateSaved, n.getStatus(reference).State, "the slowest validator retains the block")
 
 	injectFault(archive, failWithCode(connect.CodeUnavailable))
+	require.Equal(t, client.StateUnknown, n.getStatus(reference).State)
+	require.NoError(t, n.kestrel.sdk.QueryWait(n.ctx, reference), "a wait outlasts the outage")
+
+	injectFault(archive, replaceResponses(&proofrelayv1.GetTransactionResponse{FirstHeight: 2, LastHeight: n.Kestrel.Height()}))
 	status, err := n.kestrel.sdk.Wait(n.ctx, reference, client.WaitOptions{})
 	require.ErrorIs(t, err, client.ErrHistoryPruned)
 	require.Equal(t, &client.Status{ID: reference.ID, State: client.StateUnknown, HistoryIncomplete: true, Cause: err}, status)

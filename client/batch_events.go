@@ -60,9 +60,11 @@ func (b batchStatuses) applyEvents(answer batchEvents) {
 }
 
 // searchCredits applies the delivery of batch to this ledger, if one of the endpoints that action selects has it.
-func (l *Ledger) searchCredits(ctx context.Context, batch batchStatuses, action quorumAction) error {
-	return searchProof(ctx, l, l.newBatchEventsRequest(batch.buildQuery(true), 0), func(answer batchEvents) quorumAction {
+func (l *Ledger) searchCredits(ctx context.Context, batch batchStatuses, action quorumAction) (answered endpointSet, _ error) {
+	answered = make(endpointSet)
+	return answered, searchProof(ctx, l, l.newBatchEventsRequest(batch.buildQuery(true), 0), func(answer batchEvents) quorumAction {
 		batch.applyEvents(answer)
+		answered[answer.endpoint] = true
 		if len(answer.blocks) > 0 {
 			return stopWaiting
 		}
@@ -71,9 +73,9 @@ func (l *Ledger) searchCredits(ctx context.Context, batch batchStatuses, action 
 }
 
 // searchSettlements applies the settlements of batch. isHistoryComplete means that a quorum with every block
-// since the batch's own has no settlement of its remaining transfers.
+// since the batch's own has no settlement of its remaining transfers. It adds the endpoints that answer to answered.
 func (l *Ledger) searchSettlements(
-	ctx context.Context, batch batchStatuses, action quorumAction,
+	ctx context.Context, batch batchStatuses, action quorumAction, answered endpointSet,
 ) (isHistoryComplete bool, err error) {
 	var isTruncated bool
 	var complete trust.Tally
@@ -81,6 +83,7 @@ func (l *Ledger) searchSettlements(
 	send := l.newBatchEventsRequest(batch.buildQuery(false), batch[0].Included.Height)
 	err = searchProof(ctx, l, send, func(answer batchEvents) quorumAction {
 		batch.applyEvents(answer)
+		answered[answer.endpoint] = true
 		isTruncated = isTruncated || answer.isTruncated
 		if answer.hasWholeHistory && !isCounted[answer.endpoint] {
 			isCounted[answer.endpoint] = true
@@ -90,7 +93,7 @@ func (l *Ledger) searchSettlements(
 			return stopWaiting
 		}
 		if !answer.hasWholeHistory {
-			action = awaitAll
+			action = awaitAllProcesses
 		}
 		return action
 	})
@@ -101,7 +104,7 @@ func (l *Ledger) searchSettlements(
 	for _, status := range batch {
 		if err == nil && isUnsettled(status) {
 			var isPacketHistoryComplete bool
-			isPacketHistoryComplete, err = l.searchSettlements(ctx, batchStatuses{status}, action)
+			isPacketHistoryComplete, err = l.searchSettlements(ctx, batchStatuses{status}, action, answered)
 			isHistoryComplete = isHistoryComplete && (isPacketHistoryComplete || !isUnsettled(status))
 		}
 	}

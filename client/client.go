@@ -53,6 +53,7 @@ type Ledger struct {
 	tracker *trust.Tracker
 	// confirmationSlot admits one goroutine at a time to ask for new claims, so that the others can use its answers.
 	confirmationSlot chan struct{}
+	hashLinks        hashLinkCache
 
 	tipCache tipCache
 	// latestClientUpdate caches findLatestClientUpdate.

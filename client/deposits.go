@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,31 +18,63 @@ import (
 
 // Cursor is a position in the deposits of one address, or of any AddressSet, on one ledger: the next deposit is
 // number Index of block Height, counted from 0. The zero Cursor is the start of the ledger. The text form
-// is "HEIGHT:INDEX". Within a block, the Index of an AddressSet starts at 1,000,000,000.
+// is "HEIGHT:INDEX", followed by "@ORIGIN" if it has an Origin.
+// Within a block, the Index of an AddressSet starts at 1,000,000,000.
 type Cursor struct {
 	Height uint64
 	Index  uint64
+	// Origin is the ledger's ID, then "/" and the start of the network ID unless the network file has none. Followers
+	// of other ledgers reject the cursor. They cannot check one with an empty Origin.
+	Origin string
+}
+
+// originNetworkIDSize is the number of bytes of the network ID in an Origin.
+const originNetworkIDSize = 8
+
+// NewCursor returns the start of the block at height, with this ledger as its Origin.
+func (l *Ledger) NewCursor(height uint64) Cursor {
+	cursor := Cursor{Height: height, Origin: l.ID()}
+	if networkID := l.identity.NetworkID; networkID != (protocol.Hash{}) {
+		cursor.Origin += fmt.Sprintf("/%x", networkID[:originNetworkIDSize])
+	}
+	return cursor
+}
+
+// checkCursorOrigin compares network IDs only if both exist, so cursors outlast the upgrade of a network file of 0.1.0.
+func (l *Ledger) checkCursorOrigin(cursor Cursor) error {
+	origin := l.NewCursor(0).Origin
+	if cursor.Origin == "" || cursor.Origin == origin || cursor.Origin == l.ID() || strings.HasPrefix(cursor.Origin, origin+"/") {
+		return nil
+	}
+	return protocol.Rejectf(protocol.CodeInvalidField, "cursor", cursor.String(),
+		"belongs to another ledger or network; expected origin %s", origin)
 }
 
 // firstSetIndex exceeds the deposits of any block, so an Index shows how its follower counted. Resuming with
 // the other count would repeat or skip deposits.
 const firstSetIndex = 1_000_000_000
 
-// ParseCursor parses "HEIGHT:INDEX", or "HEIGHT" for the start of that block.
+// ParseCursor parses "HEIGHT:INDEX", or "HEIGHT" for the start of that block. "@ORIGIN" may follow.
 func ParseCursor(text string) (Cursor, error) {
-	heightText, indexText, hasIndex := strings.Cut(strings.TrimSpace(text), ":")
+	position, origin, hasOrigin := strings.Cut(strings.TrimSpace(text), "@")
+	heightText, indexText, hasIndex := strings.Cut(position, ":")
 	if !hasIndex {
 		indexText = "0"
 	}
 	height, heightErr := strconv.ParseUint(heightText, 10, 64)
 	index, indexErr := strconv.ParseUint(indexText, 10, 64)
-	if heightErr != nil || indexErr != nil {
-		return Cursor{}, protocol.Rejectf(protocol.CodeInvalidField, "cursor", text, "expected HEIGHT:INDEX")
+	if heightErr != nil || indexErr != nil || (hasOrigin && origin == "") {
+		return Cursor{}, protocol.Rejectf(protocol.CodeInvalidField, "cursor", text, "expected HEIGHT:INDEX or HEIGHT:INDEX@ORIGIN")
 	}
-	return Cursor{Height: height, Index: index}, nil
+	return Cursor{Height: height, Index: index, Origin: strings.ToLower(origin)}, nil
 }
 
-func (c Cursor) String() string { return fmt.Sprintf("%d:%d", c.Height, c.Index) }
+func (c Cursor) String() string {
+	if c.Origin == "" {
+		return fmt.Sprintf("%d:%d", c.Height, c.Index)
+	}
+	return fmt.Sprintf("%d:%d@%s", c.Height, c.Index, c.Origin)
+}
 
 // MarshalText implements encoding.TextMarshaler.
 func (c Cursor) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
@@ -55,7 +88,8 @@ func (c *Cursor) UnmarshalText(text []byte) (err error) {
 // Deposit is a finalized payment to an address: a credited transfer from the other ledger, or a send
 // from another account of the same ledger. Refunds and fee income are not deposits.
 type Deposit struct {
-	// Cursor resumes after this deposit. No other deposit of the address has the same one.
+	// Cursor resumes after this deposit. No other deposit of the address has the same one. It has no Origin, because
+	// it is the deposit's key in every release. Copy that of the page's cursor before you store it to resume.
 	Cursor Cursor
 	// Kind is protocol.OperationTransfer or protocol.OperationSend.
 	Kind protocol.OperationKind
@@ -89,7 +123,7 @@ type DepositPage struct {
 
 // FollowDeposits yields one page per finalized block from cursor on, verified to hold every deposit
 // to receiver. It ends as FollowEvents does: a cursor older than the retained history is
-// ErrHistoryPruned, never a gap. A cursor that fails CheckStartHeight is rejected.
+// ErrHistoryPruned, never a gap. A cursor that has another Origin or fails CheckStartHeight is rejected.
 func (l *Ledger) FollowDeposits(
 	ctx context.Context, receiver protocol.Address, cursor Cursor,
 ) iter.Seq2[DepositPage, error] {
@@ -187,7 +221,7 @@ func (l *Ledger) followDeposits(
 	ctx context.Context, cursor Cursor, end streamEnd, filter depositFilter,
 ) iter.Seq2[DepositPage, error] {
 	return func(yield func(DepositPage, error) bool) {
-		err := filter.checkCursor(cursor)
+		err := cmp.Or(l.checkCursorOrigin(cursor), filter.checkCursor(cursor))
 		if err == nil {
 			err = l.confirmCursorHeight(ctx, cursor, end)
 		}
@@ -232,7 +266,7 @@ type depositPageBuilder struct {
 }
 
 func (b *depositPageBuilder) addBlock(block *Block) error {
-	b.page = DepositPage{Height: block.Height(), Cursor: Cursor{Height: block.Height() + 1}}
+	b.page = DepositPage{Height: block.Height(), Cursor: b.ledger.NewCursor(block.Height() + 1)}
 	b.blockTime = block.Header.CommitTime()
 	if b.filter.countsAllDeposits {
 		b.depositCount = firstSetIndex

@@ -288,3 +288,30 @@ func TestEndpointThatSlowsDownGraduallyCannotRemoveTransactionIDs(t *testing.T) 
 	require.NoError(t, err)
 	require.Equal(t, expected, deposits)
 }
+
+func TestCursorOfAnotherLedgerOrNetworkIsRejected(t *testing.T) {
+	n := startNetwork(t)
+	expected := n.commitDeposits()
+	n.publishBlocks()
+	getStoredCursor := func(ledger *testLedger) (cursor client.Cursor) {
+		for page, err := range ledger.sdk.ReadDeposits(n.ctx, receiver, client.Cursor{}, 1) {
+			require.NoError(t, err)
+			require.NoError(t, cursor.UnmarshalText([]byte(page.Cursor.String())))
+		}
+		return cursor
+	}
+	otherNetwork := *n.config
+	otherNetwork.NetworkID[0]++
+	otherClient, err := client.New(&otherNetwork)
+	require.NoError(t, err)
+	for _, cursor := range []client.Cursor{getStoredCursor(n.osprey), otherClient.Ledgers()[0].NewCursor(2)} {
+		_, err := collectDeposits(n.ctx, n.kestrel, cursor)
+		require.ErrorContains(t, err, "belongs to another ledger or network", cursor)
+	}
+	// The last two are of release 0.2.0, and of a network file without a network ID.
+	for _, cursor := range []client.Cursor{getStoredCursor(n.kestrel), {Height: 2}, {Height: 2, Origin: "kestrel"}} {
+		deposits, err := collectDeposits(n.ctx, n.kestrel, cursor)
+		require.NoError(t, err)
+		require.Equal(t, expected[2:], deposits)
+	}
+}

@@ -43,6 +43,8 @@ type Endpoint struct {
 	socket     *transport.Socket
 	// prefetchedTip is what the sibling's latest GetTips request returned about this ledger.
 	prefetchedTip atomic.Pointer[tipAnswer]
+	// lastDownloadTime is when bytes of a response with isDownload last arrived, or nil.
+	lastDownloadTime atomic.Pointer[time.Time]
 	// onRequest may be nil.
 	onRequest func(method string)
 }
@@ -73,6 +75,8 @@ type method[Request, Response any] struct {
 	name            string
 	isGatewayMethod bool
 	maxSize         int
+	// isDownload marks the methods of downloadInTurn.
+	isDownload bool
 }
 
 var (
@@ -83,9 +87,9 @@ var (
 	getBatchEventsMethod = method[proofrelayv1.GetBatchEventsRequest, proofrelayv1.GetBatchEventsResponse]{
 		name: "GetBatchEvents", maxSize: maxResponseSize}
 	getBlockEventsMethod = method[proofrelayv1.GetBlockEventsRequest, proofrelayv1.GetBlockEventsResponse]{
-		name: "GetBlockEvents", maxSize: maxBlockResponseSize}
+		name: "GetBlockEvents", maxSize: maxBlockResponseSize, isDownload: true}
 	getEventBodiesMethod = method[proofrelayv1.GetEventBodiesRequest, proofrelayv1.GetEventBodiesResponse]{
-		name: "GetEventBodies", maxSize: maxResponseSize}
+		name: "GetEventBodies", maxSize: maxResponseSize, isDownload: true}
 	getHeaderMethod = method[proofrelayv1.GetHeaderRequest, proofrelayv1.GetHeaderResponse]{
 		name: "GetHeader", maxSize: maxProofResponseSize}
 	getSentBatchMethod = method[proofrelayv1.GetSentBatchRequest, proofrelayv1.GetSentBatchResponse]{
@@ -120,7 +124,11 @@ func (m method[Request, Response]) newClient(endpoint *Endpoint) *connect.Client
 		url = endpoint.gatewayURL + "/" + proofrelayv1connect.GatewayServiceName + "/" + m.name
 	}
 	endpoint.reportRequest(m.name)
-	return connect.NewClient[Request, Response](apicodec.LimitErrors(endpoint.HTTPClient), url, apicodec.WithClientCodec(m.maxSize))
+	httpClient := apicodec.LimitErrors(endpoint.HTTPClient)
+	if m.isDownload {
+		httpClient = downloadClient{HTTPClient: httpClient, endpoint: endpoint}
+	}
+	return connect.NewClient[Request, Response](httpClient, url, apicodec.WithClientCodec(m.maxSize))
 }
 
 func (m method[Request, Response]) callAt(

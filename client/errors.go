@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,9 @@ var (
 	// ErrOverloaded is the ErrUnavailable of endpoints that refuse work for now. If signing fails with it, no
 	// transaction exists. Retry after a growing delay.
 	ErrOverloaded = fmt.Errorf("%w because of an overload", ErrUnavailable)
+	// ErrArchiveUnavailable is the ErrUnavailable for blocks that the answering endpoints have pruned, and that one which
+	// has failed may retain.
+	ErrArchiveUnavailable = fmt.Errorf("%w", ErrUnavailable)
 	// ErrHistoryPruned means that the endpoints no longer retain the requested blocks.
 	ErrHistoryPruned = errors.New("height is older than the retained history")
 	// ErrNetworkFileOutdated means that a network file of release 0.1.0 met protocol version 2.
@@ -163,7 +167,7 @@ func (e *unavailableError) selectError(ctx context.Context) error {
 	return e
 }
 
-// detectPruning turns err into ErrHistoryPruned if no endpoint served height, and most gateways and most
+// detectPruning turns err into the result of newPruningError if no endpoint served height, and most gateways and most
 // validators said that they have pruned it. Each kind counts by itself, because gateways retain more.
 func (l *Ledger) detectPruning(err error, height uint64) error {
 	unavailable, ok := errors.AsType[*unavailableError](err)
@@ -173,39 +177,40 @@ func (l *Ledger) detectPruning(err error, height uint64) error {
 	pruned, _ := unavailable.countFailures(isOutOfRange)
 	isMajority := func(count, totalCount int) bool { return totalCount == 0 || 2*count > totalCount }
 	if isMajority(pruned.OperatorCount, l.roster.OperatorCount) && isMajority(pruned.ValidatorCount, l.roster.ValidatorCount) {
-		return &prunedError{unavailable: unavailable, height: height}
+		answered := make(endpointSet)
+		for _, failure := range unavailable.failures {
+			answered[failure.endpoint] = isOutOfRange(failure.err)
+		}
+		return l.newPruningError(answered, fmt.Sprintf("no endpoint of ledger %s serves height %d", l.ID(), height))
 	}
 	return err
 }
 
-// prunedError is ErrHistoryPruned with the failure of each endpoint.
-type prunedError struct {
-	unavailable *unavailableError
-	height      uint64
+type endpointSet map[*Endpoint]bool
+
+// newPruningError returns ErrHistoryPruned if every endpoint is in answered, and otherwise ErrArchiveUnavailable.
+func (l *Ledger) newPruningError(answered endpointSet, reason string) error {
+	return cmp.Or(l.requireAllAnswers(answered, reason), fmt.Errorf("%w: %s", ErrHistoryPruned, reason))
 }
 
-func (e *prunedError) Unwrap() error { return ErrHistoryPruned }
-
-func (e *prunedError) Error() string {
-	return fmt.Sprintf("%v: no endpoint of ledger %s serves height %d", ErrHistoryPruned, e.unavailable.ledger.ID(), e.height)
-}
-
-// requireUnanimousPruning turns the result of detectPruning back into ErrUnavailable if an endpoint failed in another
-// way. That one may retain the block, which the reader of a stream would skip for good.
-func requireUnanimousPruning(err error) error {
-	pruned, ok := errors.AsType[*prunedError](err)
-	if !ok {
-		return err
-	}
-	l := pruned.unavailable.ledger
-	for _, endpoint := range slices.Concat(l.gateways, l.validators) {
-		hasPruned := func(failure endpointFailure) bool { return failure.endpoint == endpoint && isOutOfRange(failure.err) }
-		if !slices.ContainsFunc(pruned.unavailable.failures, hasPruned) {
-			return fmt.Errorf("%w: most endpoints of %s have pruned height %d, and %s, which may retain it, has failed; "+
-				"restore that endpoint or remove it from the network file", ErrUnavailable, l.ID(), pruned.height, endpoint.URL)
+// requireAllAnswers fails with ErrArchiveUnavailable unless every endpoint is in answered.
+func (l *Ledger) requireAllAnswers(answered endpointSet, reason string) error {
+	for _, endpoint := range l.listAllEndpoints() {
+		if !answered[endpoint] {
+			return newArchiveError(endpoint, reason)
 		}
 	}
-	return err
+	return nil
+}
+
+func newArchiveError(failed *Endpoint, reason string) error {
+	return fmt.Errorf("%w: %s, and %s, which may retain more blocks, has failed; "+
+		"restore that endpoint or remove it from the network file", ErrArchiveUnavailable, reason, failed.URL)
+}
+
+// IsHistoryMissing is for a caller that treats a pruned block and one of an unreachable archive alike.
+func IsHistoryMissing(err error) bool {
+	return errors.Is(err, ErrHistoryPruned) || errors.Is(err, ErrArchiveUnavailable)
 }
 
 func isOutOfRange(failure error) bool { return connect.CodeOf(failure) == connect.CodeOutOfRange }

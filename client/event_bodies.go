@@ -111,7 +111,7 @@ func (l *Ledger) downloadMissingBodies(ctx context.Context, block *EncodedBlock)
 	for workerIndex := range min(bodyDownloadCount, len(queue)) {
 		group.Go(func() error {
 			for eventIndexes := range queue {
-				answer := queryInTurn(ctx, l, endpoints.Request[*Endpoint, [][]byte]{
+				answer := downloadInTurn(ctx, l, endpoints.Request[*Endpoint, [][]byte]{
 					Timing:    defaultTiming,
 					Preferred: order[workerIndex%len(order)],
 					Send:      block.newBodiesRequest(eventIndexes),

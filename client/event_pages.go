@@ -34,10 +34,13 @@ type pageQuery struct {
 	isFollowing bool
 	// maxHedgeDelay is 0 for maxPageHedgeDelay.
 	maxHedgeDelay time.Duration
+	// skipped has the endpoints that are not asked for the page.
+	skipped endpointSet
 }
 
 // GetEncodedBlocks returns 1 to maxBlocks verified blocks from firstHeight on, with all their events. It asks
-// preferred first, unless that is nil. It fails with ErrHistoryPruned if no endpoint retains firstHeight.
+// preferred first, unless that is nil. It fails with ErrHistoryPruned if no endpoint retains firstHeight, and
+// with ErrArchiveUnavailable if only one that has failed may.
 func (l *Ledger) GetEncodedBlocks(
 	ctx context.Context, preferred *Endpoint, firstHeight uint64, maxBlocks int,
 ) ([]*EncodedBlock, error) {
@@ -56,10 +59,10 @@ func (l *Ledger) downloadEncodedBlocks(ctx context.Context, query pageQuery) ([]
 	if query.isFollowing {
 		timing = l.getNextBlockTiming()
 	}
-	answer := queryInTurn(ctx, l, endpoints.Request[*Endpoint, []*EncodedBlock]{
+	answer := downloadInTurn(ctx, l, endpoints.Request[*Endpoint, []*EncodedBlock]{
 		Timing:    timing,
 		Preferred: query.preferred,
-		Send:      l.newPageRequest(query),
+		Send:      skipEndpoints(query.skipped, l.newPageRequest(query)),
 	})
 	err := answer.Err
 	if err == nil {

@@ -59,7 +59,7 @@ func (l *Ledger) streamEvents(
 		for nextHeight := max(firstHeight, 1); nextHeight <= end.lastHeight; {
 			maxBlocks := int(min(end.lastHeight-nextHeight+1, apilimits.MaxBlocksPerPage))
 			page, err := l.downloadEventPage(ctx, pageQuery{firstHeight: nextHeight, maxBlocks: maxBlocks, kinds: kinds, isFollowing: true})
-			if err = requireUnanimousPruning(err); errors.Is(err, ErrUnavailable) && !end.endsOnOutage {
+			if errors.Is(err, ErrUnavailable) && !end.endsOnOutage {
 				err = sleepFor(ctx, endpoints.MinBackoff)
 			}
 			if err != nil {

@@ -42,7 +42,7 @@ func queryInTurn[T any](
 		query.Budget = l.retryBudget
 	}
 	send := skipUnreachable(query.Send)
-	err := retryQuery(ctx, func() error {
+	askEndpoints := func(ctx context.Context) error {
 		query.Send = limitDials(l, 1, send)
 		unavailable := &unavailableError{ledger: l}
 		for answer = range endpoints.AskPool(ctx, l.pool, query) {
@@ -52,6 +52,11 @@ func queryInTurn[T any](
 			unavailable.addFailure(answer.Endpoint, answer.Err)
 		}
 		return unavailable.selectError(ctx)
+	}
+	var err error
+	repeatWhileLinking(ctx, func(ctx context.Context) bool {
+		err = retryQuery(ctx, func() error { return askEndpoints(ctx) })
+		return err == nil
 	})
 	if err != nil {
 		return endpoints.Response[*Endpoint, T]{Err: err}

@@ -11,19 +11,6 @@ import (
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 )
 
-// See journal/only-archive-after-set-turnover.md.
-func TestKnownBugOnlyArchiveIsUnusableAfterSetTurnover(t *testing.T) {
-	n := startNetwork(t)
-	reference := n.commitTransfer(7)
-	pruneHistory(n.kestrel.validators[1:], 1)
-	n.replaceValidators(4)
-	n.publishBlocks()
-
-	status, err := n.kestrel.sdk.GetInclusion(n.ctx, reference)
-	require.NoError(t, err)
-	require.Equal(t, client.StateSaved, status.State, "BUG: a genuine block that one endpoint keeps cannot be confirmed after its signers have retired")
-}
-
 // See journal/retired-keys-without-a-quorum.md.
 func TestKnownBugOfflineProofAcceptsRetiredKeys(t *testing.T) {
 	genuine := startNetwork(t)

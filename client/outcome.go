@@ -82,7 +82,7 @@ func (l *Ledger) addCreditBlock(ctx context.Context, batch batchStatuses) {
 		return
 	}
 	_ = retryQuery(ctx, func() error {
-		err := l.searchCredits(ctx, batch, awaitQuorum)
+		_, err := l.searchCredits(ctx, batch, awaitQuorum)
 		if err == nil && slices.ContainsFunc(batch, lacksBlock) && time.Since(batch[0].Included.Time) < minPrunedAge {
 			return errLagging
 		}
@@ -93,7 +93,7 @@ func (l *Ledger) addCreditBlock(ctx context.Context, batch batchStatuses) {
 // addCredits reads this ledger, which is the destination of batch. If it has no receipt, the result is the highest
 // source height that it had verified by then.
 func (l *Ledger) addCredits(ctx context.Context, batch batchStatuses) (sourceHeight uint64, err error) {
-	if err := l.searchCredits(ctx, batch, awaitQuorum); err != nil || !slices.ContainsFunc(batch, isSaved) {
+	if _, err := l.searchCredits(ctx, batch, awaitQuorum); err != nil || !slices.ContainsFunc(batch, isSaved) {
 		return 0, err
 	}
 	if err := l.addDeclines(ctx, batch); err != nil {
@@ -158,7 +158,8 @@ func (b batchStatuses) applySettlement(settled *protocol.BatchSettled, milestone
 
 // addSourceState must run after addCredits, which gives minHeight.
 func (l *Ledger) addSourceState(ctx context.Context, batch batchStatuses, minHeight uint64) error {
-	isHistoryComplete, err := l.searchSettlements(ctx, batch, awaitQuorum)
+	answered := make(endpointSet)
+	isHistoryComplete, err := l.searchSettlements(ctx, batch, awaitQuorum, answered)
 	if err != nil || !slices.ContainsFunc(batch, isUnsettled) || (isHistoryComplete &&
 		!slices.ContainsFunc(batch, isSaved)) {
 		return err
@@ -178,7 +179,7 @@ func (l *Ledger) addSourceState(ctx context.Context, batch batchStatuses, minHei
 			status.setUndetermined(fmt.Errorf("%w: the endpoints of %s are at height %d, but %s has verified height %d",
 				ErrUnavailable, l.ID(), commitment.Height, l.counterparty.ID(), minHeight))
 		} else if status.Refundable && !isHistoryComplete {
-			status.setUndetermined(l.newPrunedSettlementError(status))
+			status.setUndetermined(l.newPrunedSettlementError(status, answered))
 		}
 	}
 	return nil
@@ -186,13 +187,17 @@ func (l *Ledger) addSourceState(ctx context.Context, batch batchStatuses, minHei
 
 // resolveDeletedBatch determines the outcomes of a batch of which every packet is proven to be settled.
 func (l *Ledger) resolveDeletedBatch(ctx context.Context, batch batchStatuses) error {
-	isHistoryComplete, err := l.searchSettlements(ctx, batch, awaitAll)
+	answered := make(endpointSet)
+	isHistoryComplete, err := l.searchSettlements(ctx, batch, awaitAll, answered)
 	if err != nil {
 		return err
 	}
 	var cause error
 	if slices.ContainsFunc(batch, isSaved) {
-		cause = l.counterparty.searchCredits(ctx, batch, awaitAll)
+		searched, err := l.counterparty.searchCredits(ctx, batch, awaitAllProcesses)
+		if cause = err; cause == nil && !isHistoryComplete {
+			cause = l.counterparty.requireAllAnswers(searched, "no endpoint has shown the outcome of the transfer")
+		}
 	}
 	if cause == nil && isHistoryComplete {
 		cause = fmt.Errorf("%w: no endpoint of %s has shown the block that settled the transfer yet",
@@ -205,15 +210,15 @@ func (l *Ledger) resolveDeletedBatch(ctx context.Context, batch batchStatuses) e
 		case status.Declined:
 			status.setState(StateRefunded)
 		case isSaved(status):
-			status.setUndetermined(cmp.Or(cause, l.newPrunedSettlementError(status)))
+			status.setUndetermined(cmp.Or(cause, l.newPrunedSettlementError(status, answered)))
 		}
 	}
 	return ctx.Err()
 }
 
-func (l *Ledger) newPrunedSettlementError(status *Status) error {
-	return fmt.Errorf("%w: too few endpoints of %s have every block after height %d",
-		ErrHistoryPruned, l.ID(), status.Included.Height)
+func (l *Ledger) newPrunedSettlementError(status *Status, answered endpointSet) error {
+	return l.newPruningError(answered,
+		fmt.Sprintf("too few endpoints of %s have every block after height %d", l.ID(), status.Included.Height))
 }
 
 // addChannelClosures marks the transfers that follow a refunded packet of their ordered channel.

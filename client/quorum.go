@@ -27,16 +27,23 @@ const (
 	awaitQuorum
 	awaitTwoThirds
 	awaitAll
+	// awaitAllProcesses is awaitAll with every process of each operator, since they may retain different blocks.
+	awaitAllProcesses
 	stopWaiting
 )
 
 // isQuorum reports whether tally is assumed to include an honest party.
 func (l *Ledger) isQuorum(tally trust.Tally) bool { return l.roster.IsQuorum(tally) }
 
+func (l *Ledger) listAllEndpoints() []*Endpoint { return slices.Concat(l.gateways, l.validators) }
+
 // countAwaitedAnswers returns how many parties satisfy action if the first endpoints of the pool answer.
 func (l *Ledger) countAwaitedAnswers(action quorumAction) int {
 	if action == awaitSerialQuorum {
 		return 1
+	}
+	if action == awaitAllProcesses {
+		return len(l.listAllEndpoints())
 	}
 	if action >= awaitAll {
 		return l.roster.CountParties()
@@ -70,7 +77,12 @@ func queryQuorum[T any](
 		return action
 	}
 	send = skipUnreachable(send)
-	return retryQuery(ctx, func() error { return collectQuorum(ctx, l, action, send, visitOnce) })
+	var err error
+	repeatWhileLinking(ctx, func(ctx context.Context) bool {
+		err = retryQuery(ctx, func() error { return collectQuorum(ctx, l, action, send, visitOnce) })
+		return action == stopWaiting
+	})
+	return err
 }
 
 // collectQuorum is one attempt of queryQuorum.
@@ -119,7 +131,7 @@ func collectQuorum[T any](
 			quorumTime = time.Now()
 		}
 		gracePeriod := quorumGracePeriod
-		if action == awaitAll {
+		if action >= awaitAll {
 			gracePeriod = fullGracePeriod
 		}
 		graceTimer.Reset(gracePeriod - time.Since(quorumTime))

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -106,7 +105,7 @@ func (w *SigningWindow) loadStartBlock(ctx context.Context) error {
 		return err
 	}
 	w.header, w.summary, err = w.ledger.getSummaryAt(ctx, w.StartHeight)
-	if errors.Is(err, ErrHistoryPruned) {
+	if IsHistoryMissing(err) {
 		return w.newClosedError("the endpoints lack blocks")
 	} else if err != nil {
 		return err
@@ -196,8 +195,8 @@ func (w *SigningWindow) computeTimeoutHeight(ctx context.Context) (uint64, error
 	destination := w.ledger.counterparty
 	clientTime := destination.schedule.GenesisTime
 	if w.summary.ClientHeight > 0 {
-		header, err := destination.queryHeader(ctx, w.summary.ClientHeight)
-		if errors.Is(err, ErrHistoryPruned) {
+		header, err := destination.GetHeader(ctx, w.summary.ClientHeight)
+		if IsHistoryMissing(err) {
 			return 0, fmt.Errorf("%w: signing transfers needs a relayer, because the light client on %s was at pruned height %d",
 				ErrUnavailable, w.ledger.ID(), w.summary.ClientHeight)
 		} else if err != nil {

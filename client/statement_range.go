@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/endpoints"
@@ -86,9 +87,9 @@ func (l *Ledger) findHeightByTime(ctx context.Context, instant time.Time, lastHe
 	// A pruned block is searched as if it were before instant, which matters only if it precedes the result.
 	prunedErrors := make(map[uint64]error)
 	height, err := statement.FindHeightByTime(instant, lastHeight, l.schedule.BlockInterval, func(height uint64) (time.Time, error) {
-		header, err := l.queryHeader(ctx, height+1)
+		header, err := l.GetHeader(ctx, height+1)
 		switch {
-		case errors.Is(err, ErrHistoryPruned):
+		case IsHistoryMissing(err):
 			prunedErrors[height] = err
 			return time.Time{}, nil
 		case err != nil:
@@ -97,7 +98,7 @@ func (l *Ledger) findHeightByTime(ctx context.Context, instant time.Time, lastHe
 			return header.Time(), nil
 		}
 	})
-	return height, cmp.Or(err, requireUnanimousPruning(prunedErrors[height-1]))
+	return height, cmp.Or(err, prunedErrors[height-1])
 }
 
 // skipPrunedBlocks moves an open start to the first height from which the gateways have every row. One operator, or
@@ -110,15 +111,18 @@ func (s *Statement) skipPrunedBlocks(ctx context.Context) error {
 		response, err := getStatementMethod.callAt(ctx, gateway, query)
 		return response.GetFirstHeight(), err
 	}
-	var claims []heightClaim
+	// possibleClaims has the lowest height that each failed gateway could have claimed.
+	var claims, possibleClaims []heightClaim
 	for answer := range endpoints.Ask(ctx, l.gateways, endpoints.Timing{InitialCount: len(l.gateways), Timeout: fullGracePeriod}, send) {
 		if answer.Err == nil {
 			claims = append(claims, heightClaim{endpoint: answer.Endpoint, height: answer.Value})
+		} else if !isOutOfRange(answer.Err) {
+			possibleClaims = append(possibleClaims, heightClaim{endpoint: answer.Endpoint, height: s.FirstHeight})
 		}
 	}
 	firstHeight, hasQuorum := l.selectEarliestHeight(claims)
 	if !hasQuorum || l.roster.OperatorCount == 1 {
-		_, err := l.queryHeader(ctx, s.FirstHeight)
+		_, err := l.GetHeader(ctx, s.FirstHeight)
 		if !errors.Is(err, ErrHistoryPruned) {
 			return err
 		}
@@ -127,6 +131,8 @@ func (s *Statement) skipPrunedBlocks(ctx context.Context) error {
 				return err
 			}
 		}
+	} else if possibleHeight, _ := l.selectEarliestHeight(slices.Concat(claims, possibleClaims)); possibleHeight < firstHeight {
+		return newArchiveError(possibleClaims[0].endpoint, fmt.Sprintf("too few gateways have the rows of %s below height %d", l.ID(), firstHeight))
 	}
 	s.OmitsPrunedBlocks = firstHeight > s.FirstHeight
 	s.FirstHeight = min(max(s.FirstHeight, firstHeight), s.LastHeight+1)

@@ -96,7 +96,7 @@ func (l *Ledger) findLatestClientUpdate(ctx context.Context) (Milestone, error) 
 		switch header, summary, err := l.getSummaryAt(ctx, first.Height-step); {
 		case err == nil && summary.ClientHeight == clientHeight:
 			first = newMilestone(header)
-		case err == nil || errors.Is(err, ErrHistoryPruned):
+		case err == nil || IsHistoryMissing(err):
 			earlierHeight = first.Height - step
 		default:
 			return Milestone{}, err

@@ -36,12 +36,6 @@ func (l *Ledger) requestTip(ctx context.Context, endpoint *Endpoint) (latestAnsw
 // GetHeader returns the verified header at height, which must be positive. It fails with ErrHistoryPruned if every
 // endpoint has pruned it.
 func (l *Ledger) GetHeader(ctx context.Context, height uint64) (*lightclient.Header, error) {
-	header, err := l.queryHeader(ctx, height)
-	return header, requireUnanimousPruning(err)
-}
-
-// queryHeader is GetHeader with the majority rule of detectPruning, for a caller that can continue without the header.
-func (l *Ledger) queryHeader(ctx context.Context, height uint64) (*lightclient.Header, error) {
 	header, err := queryAny(ctx, l, defaultTiming, func(ctx context.Context, endpoint *Endpoint) (*lightclient.Header, error) {
 		return l.requestHeader(ctx, endpoint, height)
 	})
@@ -97,17 +91,22 @@ func (l *Ledger) getNextBlockTiming() endpoints.Timing {
 // GetEarliestHeight returns the lowest height from which a quorum claims to have every block. It has no proof,
 // and rises as the endpoints prune.
 func (l *Ledger) GetEarliestHeight(ctx context.Context) (uint64, error) {
-	send := func(ctx context.Context, endpoint *Endpoint) (heightClaim, error) {
-		response, err := getStatusMethod.callAt(ctx, endpoint, new(proofrelayv1.GetStatusRequest))
-		if err == nil && !response.GetReady() {
-			err = errors.New("the endpoint is not ready")
-		}
-		return heightClaim{endpoint: endpoint, height: max(response.GetEarliestHeight(), 1)}, err
+	return l.queryEarliestHeight(ctx, awaitAll, requestHeightClaim)
+}
+
+func requestHeightClaim(ctx context.Context, endpoint *Endpoint) (heightClaim, error) {
+	response, err := getStatusMethod.callAt(ctx, endpoint, new(proofrelayv1.GetStatusRequest))
+	if err == nil && !response.GetReady() {
+		err = errors.New("the endpoint is not ready")
 	}
+	return heightClaim{endpoint: endpoint, height: max(response.GetEarliestHeight(), 1)}, err
+}
+
+func (l *Ledger) queryEarliestHeight(ctx context.Context, action quorumAction, send request[heightClaim]) (uint64, error) {
 	var claims []heightClaim
-	err := queryQuorum(ctx, l, awaitAll, send, func(answer heightClaim) quorumAction {
+	err := queryQuorum(ctx, l, action, send, func(answer heightClaim) quorumAction {
 		claims = append(claims, answer)
-		return awaitAll
+		return action
 	})
 	if err != nil {
 		return 0, err

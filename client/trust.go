@@ -2,12 +2,10 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -105,37 +103,12 @@ func (l *Ledger) confirmHeader(
 		err = fmt.Errorf("%w: header %d has protocol version 1, but ledger %s activated version 2 at height %d",
 			lightclient.ErrInvalidHeader, header.Height(), l.ID(), current.ActivationHeight)
 	case !l.tracker.HasHonestSigner(header, current, listSetChanges(ctx, endpoint)):
-		err = l.confirmBlockHash(ctx, header)
+		err = l.confirmBlockHash(ctx, endpoint, header, current.Height)
 	}
 	if err == nil {
 		l.tracker.RecordVerifiedHeight(header.Height())
 	}
 	return err
-}
-
-// confirmBlockHash succeeds if a quorum serves the block of header.
-func (l *Ledger) confirmBlockHash(ctx context.Context, header *lightclient.Header) error {
-	send := func(ctx context.Context, endpoint *Endpoint) (struct{}, error) {
-		served, err := downloadHeader(ctx, endpoint, header.Height())
-		if err == nil && served.Hash() != header.Hash() {
-			err = fmt.Errorf("block %d has hash %s", header.Height(), served.Hash())
-		}
-		return struct{}{}, err
-	}
-	// An endpoint that contradicts a forgery is not faulty, so this bypasses the pool's suspensions.
-	timing := smallRequestTiming
-	timing.InitialCount = l.countAwaitedAnswers(awaitQuorum)
-	var confirmations trust.Tally
-	for answer := range endpoints.Ask(ctx, l.pool.ListInOrder(nil), timing, send) {
-		if answer.Err == nil {
-			confirmations.Add(answer.Endpoint.party)
-		}
-		if l.isQuorum(confirmations) {
-			return nil
-		}
-	}
-	return errors.Join(ctx.Err(), fmt.Errorf("%w: a retired validator set signed block %d of %s, and only %d endpoints confirm its hash %s",
-		ErrUnavailable, header.Height(), l.ID(), confirmations.CountParties(), header.Hash()))
 }
 
 // downloadHeader returns an unverified header. Height 0 selects the latest.

@@ -221,6 +221,8 @@ func TestOneArchiveSufficesWhileAThirdOfTheSignersIsCurrent(t *testing.T) {
 	pruneHistory(n.kestrel.validators[1:], 1)
 	n.replaceValidators(2)
 	n.publishBlocks()
+	// Without the later headers, only its signers can confirm the block.
+	injectFault(n.kestrel.validators[:1], replaceResponses(new(proofrelayv1.GetBlockEventsResponse)))
 	status, err := n.kestrel.sdk.GetInclusion(n.ctx, reference)
 	require.NoError(t, err)
 	require.Equal(t, client.StateSaved, status.State)
@@ -231,7 +233,7 @@ func TestOneArchiveSufficesWhileAThirdOfTheSignersIsCurrent(t *testing.T) {
 	status, err = n.kestrel.sdk.GetInclusion(n.ctx, reference)
 	require.NoError(t, err)
 	require.Equal(t, client.StateUnknown, status.State)
-	require.True(t, status.HistoryIncomplete)
+	require.ErrorIs(t, status.Cause, client.ErrArchiveUnavailable)
 }
 
 func TestSharedHeaderCacheSharesNoTrust(t *testing.T) {

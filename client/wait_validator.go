@@ -41,6 +41,8 @@ func (w *waiter) pollStates(ctx context.Context, validator *Endpoint, known *Sta
 		poll := w.pollOutcome
 		if known.Included.Height == 0 {
 			poll = w.pollInclusion
+		} else if known.Ordered && w.getStage(known) == wait.AwaitingCredit {
+			poll = w.pollOrderedOutcome
 		}
 		start := time.Now()
 		switch status, err := poll(ctx, validator, known); {
@@ -100,8 +102,30 @@ func (w *waiter) pollInclusion(ctx context.Context, validator *Endpoint, known *
 }
 
 func (w *waiter) pollOutcome(ctx context.Context, validator *Endpoint, known *Status) (*Status, error) {
+	return w.pollBatchEvents(ctx, w.selectNextLedger(known), validator, known)
+}
+
+// pollOrderedOutcome is pollOutcome that also polls the source. The timeout of an earlier packet refunds the transfer
+// without any event on the destination. A failure of the source is ignored, since a credit does not need it.
+func (w *waiter) pollOrderedOutcome(ctx context.Context, validator *Endpoint, known *Status) (*Status, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	refunds := make(chan *Status, 1)
+	go func() {
+		if status, err := w.pollBatchEvents(ctx, w.ledger, validator, known); err == nil && status.State == StateRefunded {
+			refunds <- status
+			cancel()
+		}
+	}()
+	status, err := w.pollOutcome(ctx, validator, known)
+	if len(refunds) > 0 {
+		return <-refunds, nil
+	}
+	return status, err
+}
+
+func (w *waiter) pollBatchEvents(ctx context.Context, ledger *Ledger, validator *Endpoint, known *Status) (*Status, error) {
 	batch := batchStatuses{new(*known)}
-	ledger := w.selectNextLedger(known)
 	query := batch.buildQuery(ledger != w.ledger)
 	query.WaitMs = uint32(longPollDuration.Milliseconds())
 	if query.GetIncoming() {

@@ -6,12 +6,15 @@
 
 **Cause.** A majority's answer counted as pruning, however the others failed.
 
-**Fix.** A stream of blocks ends with `ErrHistoryPruned` only if every endpoint says so (`requireUnanimousPruning`), as in the TypeScript client. Otherwise it is an
-outage, whose error names the endpoint. `GetHeader`, and a statement's search for a time, have the same rule.
+**Fix.** An error is `ErrHistoryPruned` only if every listed process has answered (`newPruningError`). Otherwise it is
+`ErrArchiveUnavailable`, an outage that names the endpoint. That covers streams, headers, blocks, statuses, waits and the start of a
+statement, and the TypeScript client has the same rule. Nothing tells a stopped archive from a stopped validator that has pruned
+the block too, so callers that can continue without the block accept both (`IsHistoryMissing`): signing, and a gateway's backfill,
+which asks again later.
 
-**Test.** `TestHeaderOfAnUnreachableArchiveIsNotPruned`, `TestFollowerOutlastsAnOutageOfTheOnlyArchive`. `TestPrunedHistoryIsAnErrorAndNeverAGap` had required the wrong answer, and now prunes all four validators.
+**Test.** `client/archive_test.go`, `archive.test.ts`, `TestHeaderOfAnUnreachableArchiveIsNotPruned`, `TestFollowerOutlastsAnOutageOfTheOnlyArchive`.
+`TestPrunedHistoryIsAnErrorAndNeverAGap` and `TestPrunedTransferIsNeverReportedAsNotIncluded` had required the wrong answer, and now
+prune all four validators.
 
-**Cost.** A follower with a pruned cursor, and a new `payout` store on a pruned network, wait while any listed endpoint is down. The exchange logs that.
-
-**Not fixed.** Statuses, `GetEncodedBlocks` and the open start of a statement keep the majority rule. Nothing tells a stopped archive from a stopped validator that has
-pruned the block too, so one of those would block waits, statements and a gateway's backfill. `TestKnownBugStatusReportsAnArchiveOutageAsPruning` shows it.
+**Cost.** While any listed endpoint is down, a follower with a pruned cursor, a wait for a pruned outcome and a new `payout` store
+on a pruned network all wait. A statement without a start may need `--from` meanwhile.

@@ -8,6 +8,10 @@ listed, it took 23 s.
 **Cause.** By reading: a page is hedged to the other endpoints although the first is delivering. The copies share the link, all
 reach the fixed timeout, and the retry asks for the same page.
 
-**Fix.** Not tried yet. A smaller page would not help for one large block, so hedges and timeouts must follow the bytes received.
+**Fix.** The timeout of a page or of event bodies counts from the latest bytes that the endpoint has sent (`downloadInTurn`), up to
+10 minutes in all. The TypeScript client already extended its timeouts. The hedges stay: without them, an endpoint could hold a
+follower back by sending slowly.
 
-**Test.** `test/knownbugs/go-deposits-stop-on-shared-slow-link/run.sh` is an expected failure.
+**Test.** `TestDownloadTimesOutOnlyIfIdleOrEndless`. The tester's case took 64 s in one run.
+
+**Cost.** A slow link still carries one copy per endpoint. If all others fail, one endpoint can hold a request for 10 minutes.

@@ -8,6 +8,9 @@ was not measured.
 **Cause.** By reading: each probe of a pruned height waits for the silent endpoint's timeout, so the height that the search finds
 is pruned before it is read.
 
-**Fix.** Not tried yet. The same case with a [stopped validator](new-exchange-waits-for-stopped-validator.md) is fixed.
+**Fix.** The search, now `Ledger.FindOldestHeight`, first asks every endpoint for its status, and leaves out those that are silent
+for 5 s. They count as [stopped](new-exchange-waits-for-stopped-validator.md), so most gateways and most validators must still answer.
 
-**Test.** `test/knownbugs/new-exchange-waits-for-silent-validator/run.sh` is an expected failure.
+**Test.** `TestNewDatabaseDoesNotWaitForASilentValidator`. In one run of the tester's case, the deposit was credited after 2 s.
+
+**Cost.** Older blocks that only a silent minority retains are not read. The database records where it started.

@@ -6,6 +6,10 @@
 
 **Cause.** [Retired keys](sdk-retired-keys.md) could have forged that block, so it needs a quorum that serves its hash.
 
-**Open.** No fix was built. Following block hashes down from a confirmed header is sound, but takes 302,400 headers per week of 2 s blocks. A short proof needs an accumulator of block hashes in the state.
+**Fix.** Both SDKs take the hash of the oldest block that a quorum serves, and follow the parent hashes in the archive's headers down
+to the block. They cache one hash per 256 headers. A Go query that times out meanwhile is repeated for as long as that cache grows.
 
-**Test.** `TestKnownBugOnlyArchiveIsUnusableAfterSetTurnover`.
+**Test.** `TestOnlyArchiveIsUsableAfterSetTurnover`, `TestLinkingContinuesAfterTheTimeoutOfItsQuery`,
+`TestOnlyArchiveForgesNoBlockWithRetiredKeys`, `archive.test.ts`.
+
+**Cost.** Each process downloads 302,400 headers per week of 2 s blocks. A short proof would need an accumulator of block hashes in the state.

@@ -19,9 +19,8 @@ incomplete list a failure of that endpoint, and makes a proof file's list comple
 serves is also its claim about the current set, so a balance or tip query confirms the set with no further request.
 
 A header is trusted if more than a third of the confirmed set signed it, or else if a quorum serves its hash. Without the
-overlap rule, replacing one validator would make all history that only one gateway keeps unconfirmable. That still
-happens once at most a third of the current power is among a block's signers; a second archive, or a network file with
-only that archive, resolves it.
+overlap rule, replacing one validator would make all history that only one gateway keeps unconfirmable. Once at most
+a third of the current power is among a block's signers, [parent hashes](only-archive-after-set-turnover.md) confirm it.
 
 The cost: a follower needs a quorum and not one endpoint, and makes a small request to each member per page. A relayer
 is exempt, because the destination's light client verifies its headers again.

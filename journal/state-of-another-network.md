@@ -14,6 +14,17 @@ For the exchange, see [exchange-database-accepts-other-ledger.md](exchange-datab
 
 **Cost.** A follower cannot start at a future height.
 
-**Not fixed.** A bare cursor of another network that is below the tip. That needs the network in the cursor's text, which is documented as `HEIGHT:INDEX`
-and as the key of a deposit, so a new form could make a program credit one twice.
-`TestKnownBugCursorOfAnotherLedgerSkipsDeposits` shows it.
+## Below the tip
+
+**Cause.** A cursor did not name its ledger.
+
+**Fix.** A page's cursor ends with `@LEDGER/NETWORK`, which followers check, in both SDKs and `deposits`. A deposit's cursor keeps its
+text, because it is the documented key of a deposit, and a new form could make a program credit one twice. The command prints the
+checked form beside it, as `resume_cursor`.
+
+**Test.** `TestCursorOfAnotherLedgerOrNetworkIsRejected`, `deposits_cursor.txtar`, `deposits.test.ts`.
+
+**Cost.** A program that parses a page's cursor itself must allow for the suffix, and 0.2.0 cannot read it.
+
+**Limit.** A cursor without a suffix is only a position. `42:0` from 0.2.0 is the same text on every ledger, so no check can tell a
+right one from a wrong one. The first stored page replaces it.

@@ -7,6 +7,8 @@ right when it came.
 
 **Cause.** Until the packet's own timeout, the wait polls only the destination. Only its occasional full query reads the source.
 
-**Fix.** Not tried yet.
+**Fix.** While an ordered transfer awaits its credit, the wait polls the source too. The TypeScript client already did.
 
-**Test.** `test/knownbugs/wait-misses-early-ordered-refund/run.sh` is an expected failure.
+**Test.** `TestWaitAtValidatorsSeesAnEarlyOrderedRefund`. In the tester's case, the wait ended within a second of the refund.
+
+**Cost.** A second long poll per ordered transfer, only without gateways.

@@ -43,7 +43,7 @@ func creditDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, 
 	// A new database starts at the oldest retained block, which may be pruned before it is read.
 	for {
 		err := retryOutages(ctx, func() (err error) {
-			cursor.Height, err = findOldestHeight(ctx, ledger)
+			cursor.Height, err = ledger.FindOldestHeight(ctx)
 			return err
 		})
 		if err != nil {
@@ -79,39 +79,6 @@ func probeBlock(ctx context.Context, ledger *client.Ledger, height uint64) (err 
 		break
 	}
 	return err
-}
-
-// probeStartBlock is probeBlock, but takes a block as pruned if most gateways and most validators say so. They would
-// prune newer deposits during a wait for the others.
-func probeStartBlock(ctx context.Context, ledger *client.Ledger, height uint64) error {
-	err := probeBlock(ctx, ledger, height)
-	if errors.Is(err, client.ErrUnavailable) {
-		_, err = ledger.GetEncodedBlocks(ctx, nil, height, 1)
-	}
-	return err
-}
-
-// findOldestHeight searches below the height that a quorum retains. Blocks are proven, so one endpoint suffices.
-func findOldestHeight(ctx context.Context, ledger *client.Ledger) (uint64, error) {
-	if err := probeStartBlock(ctx, ledger, 1); !errors.Is(err, client.ErrHistoryPruned) {
-		return 1, err
-	}
-	retainedHeight, err := ledger.GetEarliestHeight(ctx)
-	if err != nil {
-		return 0, err
-	}
-	for prunedHeight := uint64(1); prunedHeight+1 < retainedHeight; {
-		height := prunedHeight + (retainedHeight-prunedHeight)/2
-		switch err := probeStartBlock(ctx, ledger, height); {
-		case err == nil:
-			retainedHeight = height
-		case errors.Is(err, client.ErrHistoryPruned):
-			prunedHeight = height
-		default:
-			return 0, err
-		}
-	}
-	return retainedHeight, nil
 }
 
 // storePages takes the pages that follow a stored cursor at cursorHeight, which is 0 for a new database.
@@ -169,5 +136,6 @@ func storePage(tx store.Transaction, minHeight uint64, page client.DepositPage) 
 	if err := credits.PutAll(tx, totals); err != nil {
 		return err
 	}
-	return cursors.Put(tx, depositCursorKey, page.Cursor)
+	// The cursor needs no Origin, because payout.Open has bound the database to the network and the ledger.
+	return cursors.Put(tx, depositCursorKey, client.Cursor{Height: page.Cursor.Height})
 }

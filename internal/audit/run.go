@@ -3,7 +3,6 @@ package audit
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -55,7 +54,7 @@ func RunRange(ctx context.Context, network *client.Client, selected Range) (*Rep
 		}
 		previousStarts = starts
 		// A default start is at the edge of the retention, and is selected again if a pruning step passes it.
-		if report, checkErr = followStreams(ctx, network, streams); !errors.Is(checkErr, client.ErrHistoryPruned) || report.ViolationCount > 0 {
+		if report, checkErr = followStreams(ctx, network, streams); !client.IsHistoryMissing(checkErr) || report.ViolationCount > 0 {
 			return report, checkErr
 		}
 	}
@@ -84,7 +83,7 @@ func (r Range) selectStreams(ctx context.Context, network *client.Client) (strea
 func followStreams(ctx context.Context, network *client.Client, streams [2]*blockStream) (*Report, error) {
 	for index, ledger := range network.Ledgers() {
 		// FollowEvents would wait for an endpoint that is down, because it may retain the block.
-		if _, err := ledger.GetEncodedBlocks(ctx, nil, max(streams[index].Height, 1), 1); errors.Is(err, client.ErrHistoryPruned) {
+		if _, err := ledger.GetEncodedBlocks(ctx, nil, max(streams[index].Height, 1), 1); client.IsHistoryMissing(err) {
 			return NewChecker(streams[0].Start, streams[1].Start).BuildReport(), err
 		}
 		next, stop := iter.Pull2(ledger.FollowEvents(ctx, streams[index].Height, ListEventKinds()...))

@@ -20,9 +20,11 @@ const latestCursor = "latest"
 // depositRecord is one line of output. Its cursor resumes after that line. A record without a
 // deposit only advances the cursor.
 type depositRecord struct {
-	Cursor  client.Cursor  `json:"cursor"`
-	Deposit *depositReport `json:"deposit,omitempty"`
-	denoms  denomTable
+	Cursor client.Cursor `json:"cursor"`
+	// ResumeCursor is the Cursor of a deposit with its origin.
+	ResumeCursor client.Cursor  `json:"resume_cursor,omitzero"`
+	Deposit      *depositReport `json:"deposit,omitempty"`
+	denoms       denomTable
 }
 
 type depositReport struct {
@@ -134,6 +136,7 @@ func (a *application) showDeposits(
 		}
 	}
 	// No block is finalized at cursor yet.
+	cursor.Origin = ledger.NewCursor(cursor.Height).Origin
 	return a.printReport(depositRecord{Cursor: cursor})
 }
 
@@ -165,7 +168,10 @@ func resolveDepositRange(
 // address stays within the retained history.
 func (a *application) printDepositPage(ledgerID string, page client.DepositPage, denoms denomTable, isLast bool) error {
 	for _, deposit := range page.Deposits {
-		if err := a.printReport(newDepositRecord(ledgerID, deposit, denoms)); err != nil {
+		record := newDepositRecord(ledgerID, deposit, denoms)
+		record.ResumeCursor = deposit.Cursor
+		record.ResumeCursor.Origin = page.Cursor.Origin
+		if err := a.printReport(record); err != nil {
 			return err
 		}
 	}

@@ -174,7 +174,7 @@ func (b *backfill) copyWindow(ctx context.Context, window eventlog.HeightRange) 
 		// A block from before the network file's validator set cannot be verified. An upstream gateway may have its only
 		// copy, so there it stays pending.
 		isUnverifiable := errors.Is(err, lightclient.ErrUntrustedValidators) && (window.First < window.Last || !b.Source.FollowsGateways())
-		if errors.Is(err, client.ErrHistoryPruned) || isUnverifiable {
+		if client.IsHistoryMissing(err) || isUnverifiable {
 			return b.bisectWindow(ctx, window)
 		}
 		if err != nil {

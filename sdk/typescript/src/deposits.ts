@@ -20,6 +20,8 @@ const BODIES_PER_REQUEST = 16;
 const MAX_POLL_INTERVAL_MS = 1000;
 /** Allows for endpoints that lag, together with a local clock that is behind. */
 const MAX_TIP_LAG_BLOCKS = 2;
+/** The number of hexadecimal digits of the network ID in a cursor. */
+const ORIGIN_NETWORK_ID_LENGTH = 16;
 const DEPOSIT_EVENT_KINDS = [EVENT.batchReceived, EVENT.sendsExecuted];
 
 /** A proven credit of a transfer, or a proven send from another account. */
@@ -41,15 +43,20 @@ export interface Deposit {
 /** The deposits of the blocks from the previous page's nextHeight up to, but not including, this one's. */
 export interface DepositPage {
   deposits: Deposit[];
-  /** Store it with the deposits, and pass it as firstHeight to resume. */
+  /** Store it with the deposits, and pass it to resume. It names the ledger and the network, and others reject it. */
+  cursor: string;
   nextHeight: bigint;
   /** If false, each deposit is proven, but the gateway could have omitted others. */
   isProvenComplete: boolean;
 }
 
+type PageContents = Omit<DepositPage, "cursor">;
+
 export interface FollowOptions {
-  /** It must be a block of protocol version 2 or later. */
-  firstHeight: bigint;
+  /** Where to start without a cursor. It must be a block of protocol version 2 or later. */
+  firstHeight?: bigint;
+  /** That of the last stored page. */
+  cursor?: string;
   /** Downloads only the rows that one gateway lists, and not every payment of the ledger. That gateway can omit deposits. */
   trustIndex?: boolean;
   signal?: AbortSignal;
@@ -62,15 +69,18 @@ export class DepositFollower {
   readonly #counterparty: Ledger;
   readonly #address: Uint8Array;
   readonly #addressText: string;
+  readonly #origin: string;
 
   constructor([ledger, counterparty]: [Ledger, Ledger], address: Uint8Array) {
     this.#ledger = ledger;
     this.#counterparty = counterparty;
     this.#address = address;
     this.#addressText = formatAddress(ledger.id, address);
+    this.#origin = `${ledger.id}/${ledger.config.networkId.slice(0, ORIGIN_NETWORK_ID_LENGTH)}`;
   }
 
-  async *followPages({ firstHeight, trustIndex, signal, onFailure }: FollowOptions): AsyncGenerator<DepositPage, never> {
+  async *followPages({ firstHeight, cursor, trustIndex, signal, onFailure }: FollowOptions): AsyncGenerator<DepositPage, never> {
+    if (cursor !== undefined) firstHeight = this.#parseCursor(cursor);
     if (typeof firstHeight !== "bigint" || firstHeight < 1n) throw new RejectionError("invalid_field", "firstHeight must be a positive bigint");
     const { pool, config } = this.#ledger;
     for (let nextHeight = firstHeight, tipHeight = 0n; ; ) {
@@ -87,7 +97,7 @@ export class DepositFollower {
           const goal = `served the deposits from height ${nextHeight}`;
           const page = await pool.runQuery({ goal, initialCount: 1, send, selectResult: ([{ value }]) => value, signal });
           nextHeight = page.nextHeight;
-          yield page;
+          yield { ...page, cursor: `${nextHeight}:0@${this.#origin}` };
           continue;
         }
       } catch (error) {
@@ -96,6 +106,13 @@ export class DepositFollower {
       }
       await sleep(Math.min(MAX_POLL_INTERVAL_MS, config.blockIntervalMs), signal);
     }
+  }
+
+  #parseCursor(cursor: string): bigint {
+    const match = /^\s*(\d{1,19}):0@(\S+)\s*$/.exec(cursor);
+    if (!match) throw new RejectionError("invalid_field", "cursor must be that of a page: HEIGHT:0@ORIGIN");
+    if (match[2].toLowerCase() === this.#origin) return BigInt(match[1]);
+    throw new RejectionError("invalid_field", `cursor belongs to another ledger or network; expected origin ${this.#origin}`);
   }
 
   /** Rejects a height whose previous block cannot be finalized yet, because a start there would skip deposits. */
@@ -107,7 +124,7 @@ export class DepositFollower {
   }
 
   /** Ends the page before a block whose rows are cut off or lack a proof. If that is the first, it reads the whole block. */
-  async #readIndex(gateway: Endpoint, { firstHeight, lastHeight }: HeightRange, signal: AbortSignal): Promise<DepositPage> {
+  async #readIndex(gateway: Endpoint, { firstHeight, lastHeight }: HeightRange, signal: AbortSignal): Promise<PageContents> {
     const request = { address: this.#addressText, firstHeight: String(firstHeight), lastHeight: String(lastHeight), limit: ROWS_PER_PAGE, includeProofs: true };
     const response = await gateway.callGateway("GetStatement", request, signal, MAX_EVENTS_SIZE);
     const rows = parseList(response.rows, ROWS_PER_PAGE).map((row) => parseFields(row));
@@ -138,11 +155,11 @@ export class DepositFollower {
     return { deposits: [...deposits.values()].sort((first, second) => Number(first.height - second.height)), nextHeight, isProvenComplete: false };
   }
 
-  async #readBlocks(endpoint: Endpoint, { firstHeight, lastHeight }: HeightRange, signal: AbortSignal): Promise<DepositPage> {
+  async #readBlocks(endpoint: Endpoint, { firstHeight, lastHeight }: HeightRange, signal: AbortSignal): Promise<PageContents> {
     const maxBlocks = Math.min(BLOCKS_PER_PAGE, Number(lastHeight - firstHeight) + 1);
     const request = { firstHeight: String(firstHeight), maxBlocks, kinds: DEPOSIT_EVENT_KINDS, omitLargeBodies: true, waitMs: MAX_POLL_INTERVAL_MS };
     const response = await endpoint.callLedger(this.#ledger.id, "GetBlockEvents", request, { signal, maxSize: MAX_EVENTS_SIZE });
-    const page: DepositPage = { deposits: [], nextHeight: firstHeight, isProvenComplete: true };
+    const page: PageContents = { deposits: [], nextHeight: firstHeight, isProvenComplete: true };
     for (const block of parseList(response.blocks, maxBlocks)) {
       const height = page.nextHeight++;
       for (const { kind, body } of await this.#verifyEvents(endpoint, parseFields(block), height, signal)) {

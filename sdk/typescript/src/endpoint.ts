@@ -88,6 +88,11 @@ export class Endpoint {
     return parseUint(findTip(await this.#getTips({ omitProofs: true }, signal), ledgerId).height);
   }
 
+  /** Returns the height from which the endpoint claims to have every block. */
+  async getEarliestHeight(ledgerId: string, signal: AbortSignal): Promise<bigint> {
+    return parseUint((await this.callLedger(ledgerId, "GetStatus", {}, { signal })).earliestHeight);
+  }
+
   #getTips(request: Fields, signal?: AbortSignal): Promise<Fields> {
     return this.#callSocket({ getTips: request }, "tips", () => this.callGateway("GetTips", request, signal), signal);
   }

@@ -105,6 +105,10 @@ export function computeBlockHash({ consensus, height }: Header): Uint8Array {
   ]);
 }
 
+export function getParentHash({ consensus }: Header): Uint8Array {
+  return new Message(consensus.getBytes(HEADER.lastBlockId)).getBytes(1);
+}
+
 /** Returns the median time of the votes of a verified header, in Unix milliseconds. */
 export function getCommitTime({ commit }: Header): number {
   const times = commit

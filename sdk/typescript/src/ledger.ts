@@ -3,10 +3,11 @@
 //  1. Two thirds of a set signed it, and that set follows from the network file's. This holds however many
 //     endpoints lie, but anyone with the keys of a retired set passes it, at any height.
 //  2. A quorum of endpoints names the current set, and more than a third of that set is among the signers. Failing
-//     that, a quorum must serve the same block.
+//     that, a quorum must serve the same block, or a later one whose parent hashes lead to it.
 
 import { base64, hex } from "@scure/base";
 import { type RetryOptions, retryQuery } from "./backoff.ts";
+import { BlockHashes } from "./block-hash.ts";
 import { MAX_HEADER_SIZE, requireValid } from "./codec.ts";
 import type { Endpoint } from "./endpoint.ts";
 import type { EndpointPool } from "./endpoints.ts";
@@ -37,6 +38,7 @@ export class Ledger {
   /** Where the latest wait ended, until a query has used it. */
   watchedGateway?: Endpoint;
   readonly #sets: KnownSets;
+  readonly #blockHashes: BlockHashes;
   readonly #claims: ClaimTracker;
   /** When a quorum was last asked for its latest state. */
   #quorumTime = -Infinity;
@@ -49,6 +51,7 @@ export class Ledger {
     this.config = config;
     this.pool = pool;
     this.#sets = new KnownSets(config);
+    this.#blockHashes = new BlockHashes(config.id, pool);
     this.#claims = new ClaimTracker(pool.roster, this.#sets.changeHeights);
   }
 
@@ -68,11 +71,8 @@ export class Ledger {
   async authenticateHeader(endpoint: Endpoint, header: TrustedHeader, signal?: AbortSignal): Promise<void> {
     const voters = await this.#verifySignatures(endpoint, header, signal);
     if (!(await this.includesHonestValidator(endpoint, voters, signal))) {
-      const requestHash = async (other: Endpoint, requestSignal: AbortSignal) => {
-        const response = await other.callLedger(this.id, "GetHeader", { height: String(header.height) }, { signal: requestSignal });
-        return hex.encode(computeBlockHash(decodeHeader(parseBytes(response.header))));
-      };
-      const blockHash = await this.pool.findAgreement(`confirm block ${header.height}, which a retired set signed`, requestHash, signal);
+      const { height: confirmedHeight } = await this.confirmCurrentSet(signal);
+      const blockHash = await this.#blockHashes.confirmHash(endpoint, header.height, confirmedHeight, signal);
       requireValid(blockHash === hex.encode(computeBlockHash(header)), `a retired set of ${this.id} forged block ${header.height}`);
     }
     if (header.height > this.#verifiedHeight) this.#verifiedHeight = header.height;

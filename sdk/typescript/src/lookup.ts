@@ -52,11 +52,19 @@ export class Lookup {
     }
   }
 
-  /** Whether a quorum, and no other one, says that no final state can be proven any more. */
+  /** Whether a quorum, and no other one, says that no final state can be proven any more. An endpoint that has failed may retain the blocks. */
   get isHistoryPruned(): boolean {
     const claims = [...this.#pruningClaims].map(([endpoint, value]) => ({ endpoint, value }));
     const hasQuorum = (isPruned: boolean) => this.source.pool.isQuorum(claims.filter(({ value }) => value === isPruned));
-    return hasQuorum(true) && !hasQuorum(false);
+    return hasQuorum(true) && !hasQuorum(false) && claims.length === this.source.pool.listEndpoints().length;
+  }
+
+  /** Reports whether every endpoint says that it lacks blocks that may have settled a transfer of includedHeight. */
+  async isSettlementPruned(includedHeight: bigint, signal: AbortSignal): Promise<boolean> {
+    for (const endpoint of this.source.pool.listEndpoints()) {
+      if ((await endpoint.getEarliestHeight(this.source.id, signal).catch(() => 0n)) <= includedHeight + 1n) return false;
+    }
+    return true;
   }
 
   buildRequest(): Fields {
@@ -110,6 +118,7 @@ export class Lookup {
     const { source, destination, id } = this;
     const signers: string[] = [];
     const send = async (validator: Endpoint, requestSignal: AbortSignal): Promise<State> => {
+      this.#pruningClaims.delete(validator);
       const request = { ...this.buildRequest(), ledgerId: undefined };
       const response = await validator.callLedger(source.id, "GetTransaction", request, { signal: requestSignal, maxSize: MAX_EVENTS_SIZE });
       const window = this.#window;
@@ -143,6 +152,7 @@ export class Lookup {
   #queryGateways(signal?: AbortSignal, minHeight?: bigint): Promise<Status> {
     const { pool } = this.source;
     const send = async (gateway: Endpoint, requestSignal: AbortSignal) => {
+      this.#pruningClaims.delete(gateway);
       if (minHeight !== undefined) {
         await gateway.callLedger(this.source.id, "WaitForBlock", { afterHeight: String(minHeight - 1n), waitMs: INDEX_WAIT_MS }, { signal: requestSignal });
       }

@@ -163,14 +163,25 @@ export class Waiter implements Transaction<Endpoint, Status> {
       // Validators refuse some transactions because they have executed them.
       const status = await this.#lookup.getStatus(signal);
       if (rejection && !NONFINAL_CODES.includes(rejection.code) && !hasReached(status.state, "saved")) throw rejection;
-      if (!hasReached(status.state, "saved") && this.#lookup.isHistoryPruned) {
-        throw new HistoryPrunedError(`the endpoints have pruned the blocks that decide transaction ${status.id}`);
-      }
-      return status;
+      if (!hasReached(status.state, "saved") && this.#lookup.isHistoryPruned) throw this.#createPruningError();
+      return isNewer(status, this.#status) ? status : await this.#checkSettlementRetained(signal);
     } catch (error) {
       if (error instanceof UnavailableError) return this.#status;
       throw error;
     }
+  }
+
+  /** Ends a wait without progress whose next state may be in a block that every endpoint has pruned. */
+  async #checkSettlementRetained(signal: AbortSignal): Promise<Status> {
+    const known = this.#status;
+    if (!known.included || !(await this.#lookup.isSettlementPruned(known.included.height, signal))) return known;
+    const status = this.#lookup.source.pool.roster.validatorCount > 0 ? await this.#lookup.queryValidators(signal) : known;
+    if (isNewer(status, known)) return status;
+    throw this.#createPruningError();
+  }
+
+  #createPruningError(): Error {
+    return new HistoryPrunedError(`the endpoints have pruned the blocks that decide transaction ${this.#lookup.id}`);
   }
 
   #submitToQuorum(signal: AbortSignal): Promise<RejectionError | null> {

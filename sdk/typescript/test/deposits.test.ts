@@ -80,6 +80,16 @@ await test("deposits on a devnet", { timeout: 300_000 }, async (context) => {
     await assert.rejects(pages.next(), /may belong to another ledger or network/);
   });
 
+  await context.test("a cursor resumes only on its own ledger and network", async () => {
+    const getPage = async (address: string, options: sdk.FollowOptions) => (await client.followDeposits(address, { ...options, signal: context.signal }).next()).value;
+    const first = await getPage(receiver, { firstHeight: 1n });
+    const second = await getPage(receiver, { cursor: first.cursor });
+    assert.ok(second.nextHeight > first.nextHeight);
+    assert.deepEqual([...first.deposits, ...second.deposits], complete.deposits.filter(({ height }) => height < second.nextHeight));
+    await assert.rejects(getPage(sdk.getAddress("kestrel", bob.publicKey), { cursor: first.cursor }), /belongs to another ledger or network/);
+    await assert.rejects(getPage(receiver, { cursor: "2:0@osprey/0000000000000000" }), /belongs to another ledger or network/);
+  });
+
   await context.test("a gateway can neither invent a deposit nor hide one by default", async () => {
     await assert.rejects(listDeposits({ trustIndex: true }, (message) => message.rows?.forEach((row) => (row.kind = "deposit"))), /not a deposit/);
     assert.deepEqual(await listDeposits({}, (message) => message.rows?.pop()), complete);

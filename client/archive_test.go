@@ -1,0 +1,124 @@
+package client_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+)
+
+func (n *testNetwork) requireOutageOfArchive(reference client.Reference, archive []*testValidator) {
+	require.Equal(n.t, client.StateAcknowledged, n.getStatus(reference).State)
+	injectFault(archive, failWithCode(connect.CodeUnavailable))
+	n.openClient()
+	status := n.getStatus(reference)
+	require.NotErrorIs(n.t, status.Cause, client.ErrHistoryPruned)
+	require.ErrorIs(n.t, status.Cause, client.ErrUnavailable)
+	require.ErrorContains(n.t, status.Cause, archive[0].address)
+	require.False(n.t, status.HistoryIncomplete)
+}
+
+func TestInclusionAtAnUnreachableArchiveIsNotPruned(t *testing.T) {
+	n := startNetwork(t)
+	reference := n.commitTransfer(7)
+	n.RelayUntilIdle()
+	n.requireOutageOfArchive(reference, n.pruneAllButOneValidator())
+}
+
+func TestCreditAtAnUnreachableArchiveIsNotPruned(t *testing.T) {
+	n := startNetwork(t)
+	reference := n.commitTransfer(7)
+	n.RelayUntilIdle()
+	pruneHistory(n.osprey.validators[:3], n.Osprey.Height())
+	n.publishFirstBlocks()
+	firstHeight := n.Kestrel.Height()
+	injectFault(n.kestrel.validators, editResponses(func(response *proofrelayv1.GetBatchEventsResponse) {
+		proto.Reset(response)
+		response.FirstHeight = firstHeight
+	}))
+	n.requireOutageOfArchive(reference, n.osprey.validators[3:])
+}
+
+func TestOnlyArchiveIsUsableAfterSetTurnover(t *testing.T) {
+	n := startNetwork(t)
+	reference := n.commitTransfer(7)
+	pruneHistory(n.kestrel.validators[1:], 1)
+	n.replaceValidators(4)
+	n.publishBlocks()
+
+	status, err := n.kestrel.sdk.GetInclusion(n.ctx, reference)
+	require.NoError(t, err)
+	require.Equal(t, client.StateSaved, status.State)
+}
+
+func TestLinkingContinuesAfterTheTimeoutOfItsQuery(t *testing.T) {
+	n := startNetwork(t)
+	reference := n.commitTransfer(7)
+	n.Kestrel.CommitEmptyBlocks(apilimits.MaxBlocksPerPage + 10)
+	pruneHistory(n.kestrel.validators[:3], n.Kestrel.Height())
+	n.replaceValidators(4)
+	n.publishBlocks()
+	var hasWithheld atomic.Bool
+	injectFault(n.kestrel.validators[3:], func(ctx context.Context, response proto.Message) error {
+		page, isPage := response.(*proofrelayv1.GetBlockEventsResponse)
+		if isPage && len(page.GetBlocks()) < apilimits.MaxBlocksPerPage && !hasWithheld.Swap(true) {
+			return withholdResponses(ctx, response)
+		}
+		return nil
+	})
+
+	status, err := n.kestrel.sdk.GetInclusion(n.ctx, reference)
+	require.NoError(t, err)
+	require.Equal(t, client.StateSaved, status.State)
+	require.True(t, hasWithheld.Load())
+}
+
+func TestOnlyArchiveForgesNoBlockWithRetiredKeys(t *testing.T) {
+	n := startNetwork(t)
+	fork := n.forkFirstValidator(ledgertest.Options{})
+	commitDeposit(fork)
+	fork.CommitEmptyBlocks(5)
+	n.Kestrel.CommitEmptyBlocks(3)
+	pruneHistory(n.kestrel.validators[1:], 3)
+	n.replaceValidators(4)
+	n.publishBlocks()
+	_, err := n.kestrel.sdk.GetHeader(n.ctx, 1)
+	require.ErrorIs(t, err, client.ErrUnavailable, "the later headers are forged too")
+
+	injectFault(n.kestrel.validators[:1], editResponses(func(page *proofrelayv1.GetBlockEventsResponse) {
+		for _, block := range page.GetBlocks() {
+			block.Header = n.Kestrel.GetBlock(block.GetHeight()).Header.Encode()
+		}
+	}))
+	_, err = n.kestrel.sdk.VerifyHeader(n.ctx, n.kestrel.sdk.Endpoints()[0], fork.GetBlock(1).Header.Encode())
+	require.ErrorContains(t, err, "the finalized block has hash", "the later headers are genuine")
+}
+
+func TestOpenStartOfAStatementNeedsTheUnreachableArchive(t *testing.T) {
+	n := startNetwork(t)
+	for range 3 {
+		commitDeposit(n.Kestrel)
+	}
+	pruneHistory(n.kestrel.validators, 2)
+	n.publishFirstBlocks()
+	var gateways []*mockGateway
+	// The first gateway fails, and could complete a quorum for height 1.
+	for _, response := range []*statementResponse{nil, {FirstHeight: 1}, {FirstHeight: 3}} {
+		gateway := n.startMockGateway()
+		gateway.statement = response
+		publishBlocksTo(gateway.listServers())
+		gateways = append(gateways, gateway)
+	}
+	n.openGatewayClient(gateways...)
+	_, err := n.kestrel.sdk.GetStatement(n.ctx, receiver, client.StatementRequest{})
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	require.ErrorContains(t, err, gateways[0].kestrel.address)
+}

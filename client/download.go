@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/proofrelay/proofrelay/internal/endpoints"
+)
+
+// maxDownloadDuration bounds how long an endpoint can hold a request by sending its response slowly. That matters
+// only if every other endpoint fails, because those are still asked after the hedge delay.
+const maxDownloadDuration = 10 * time.Minute
+
+var errDownloadIdle = fmt.Errorf("the endpoint sends no data: %w", context.DeadlineExceeded)
+
+// downloadInTurn is queryInTurn for large responses, whose duration depends on the link and on the requests that share
+// it. The timeout of an attempt counts from the latest bytes that its endpoint has sent for any download.
+func downloadInTurn[T any](
+	ctx context.Context, l *Ledger, query endpoints.Request[*Endpoint, T],
+) endpoints.Response[*Endpoint, T] {
+	send := query.Send
+	idleTimeout := query.PollDuration + query.Timeout
+	query.Timeout = maxDownloadDuration
+	query.Send = func(ctx context.Context, endpoint *Endpoint) (T, error) {
+		attemptCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go func() {
+			endpoint.waitUntilIdle(attemptCtx, idleTimeout)
+			cancel()
+		}()
+		value, err := send(attemptCtx, endpoint)
+		if err != nil && attemptCtx.Err() != nil && ctx.Err() == nil {
+			err = errDownloadIdle
+		}
+		return value, err
+	}
+	return queryInTurn(ctx, l, query)
+}
+
+// waitUntilIdle returns when ctx ends, or once idleTimeout has passed since both the call and lastDownloadTime.
+func (e *Endpoint) waitUntilIdle(ctx context.Context, idleTimeout time.Duration) {
+	for delay := idleTimeout; delay > 0 && sleepFor(ctx, delay) == nil; {
+		lastDownloadTime := e.lastDownloadTime.Load()
+		if lastDownloadTime == nil {
+			return
+		}
+		delay = idleTimeout - time.Since(*lastDownloadTime)
+	}
+}
+
+// downloadClient updates the lastDownloadTime of endpoint.
+type downloadClient struct {
+	connect.HTTPClient
+	endpoint *Endpoint
+}
+
+func (c downloadClient) Do(request *http.Request) (*http.Response, error) {
+	response, err := c.HTTPClient.Do(request)
+	if err == nil && response.StatusCode == http.StatusOK {
+		response.Body = downloadBody{ReadCloser: response.Body, endpoint: c.endpoint}
+	}
+	return response, err
+}
+
+type downloadBody struct {
+	io.ReadCloser
+	endpoint *Endpoint
+}
+
+func (b downloadBody) Read(buffer []byte) (int, error) {
+	byteCount, err := b.ReadCloser.Read(buffer)
+	if byteCount > 0 {
+		b.endpoint.lastDownloadTime.Store(new(time.Now()))
+	}
+	return byteCount, err
+}

@@ -1,0 +1,68 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import * as sdk from "../src/index.ts";
+import { Ledger } from "../src/ledger.ts";
+import { callUnary } from "../src/transport.ts";
+import { startDevnet } from "./harness.ts";
+
+const createPruningResponse = () => Response.json({ code: "out_of_range" }, { status: 400 });
+
+await test("history that few endpoints retain", { timeout: 300_000 }, async (context) => {
+  const { readFile } = await startDevnet(context, "--validators 4 --relayers 1 --gateways 1 --block-intervals 300ms,500ms");
+  const network = sdk.parseNetwork(readFile("devnet/network.toml").toString());
+  const alice = sdk.parseKeyFile(readFile("devnet/keys/alice.key").toString());
+  const client = new sdk.Client(network);
+  const signed = await client.signTransfer(alice, { receiver: sdk.getAddress("osprey", alice.publicKey), denom: "uusd", amount: 5n });
+  const settledHeight = (await client.submitAndWait(signed, { signal: context.signal })).outcome?.height ?? 0n;
+
+  await context.test("the only archive serves blocks of a retired set", async (subtest) => {
+    // This is the result for every block whose signers have retired.
+    subtest.mock.method(Ledger.prototype, "includesHonestValidator", function (this: Ledger) {
+      return Promise.resolve(this.id !== "kestrel");
+    });
+    await Promise.all(
+      network.ledgers[0].endpoints.map((url) =>
+        callUnary(`${url}/proofrelay.v1.LedgerService/WaitForBlock`, { afterHeight: String(settledHeight), waitMs: 3000 }, { fetch }),
+      ),
+    );
+    const getStatus = (pageOverrides = {}) => {
+      const pruneValidators: typeof fetch = async (url, options) => {
+        const method = (url as string).split("/").at(-1);
+        const request = JSON.parse(Buffer.from(options?.body as Uint8Array).toString()) as { height?: string };
+        if (!(url as string).startsWith(`${network.gateways[0]}/`)) {
+          if (method === "GetStatus") return Response.json({ earliestHeight: String(settledHeight) });
+          if (method === "GetTransaction" || (request.height && BigInt(request.height) < settledHeight)) return createPruningResponse();
+        }
+        return fetch(url, { ...options, body: JSON.stringify({ ...request, ...(method === "GetBlockEvents" && pageOverrides) }) });
+      };
+      return new sdk.Client(network, { fetch: pruneValidators }).getStatus(signed);
+    };
+    assert.equal((await getStatus()).state, "acknowledged");
+    await assert.rejects(getStatus({ firstHeight: "1" }), sdk.UnavailableError, "the headers do not lead to the confirmed one");
+  });
+
+  await context.test("a wait outlasts an outage of the only archive", { timeout: 120_000 }, async ({ signal }) => {
+    let queryCount = 0;
+    const respond: typeof fetch = (url, options) => {
+      const isQuery = (url as string).endsWith("/GetTransferProof");
+      if (!isQuery && !(url as string).endsWith("/WatchTransaction")) return fetch((url as string).replace(/^.*\.invalid/, network.gateways[0]), options);
+      if ((url as string).includes(".invalid/")) return Promise.resolve(createPruningResponse());
+      if (isQuery) queryCount++;
+      return queryCount > 1 ? fetch(url, options) : Promise.resolve(new Response(null, { status: 500 }));
+    };
+    const gateways = [...network.gateways, "http://first.invalid", "http://second.invalid"];
+    const wallet = new sdk.Client({ ...network, gateways }, { fetch: respond, useValidators: false });
+    assert.equal((await wallet.wait(signed, { signal })).state, "acknowledged");
+  });
+
+  await context.test("a wait ends if the acknowledgement is pruned", { timeout: 60_000 }, async ({ signal }) => {
+    const respond = (url: string) => {
+      const isSource = network.ledgers[0].endpoints.some((endpoint) => url.startsWith(`${endpoint}/`));
+      if (url.endsWith("/GetStatus")) return Response.json({ earliestHeight: "1000000" });
+      if (isSource && url.endsWith("/GetBatchEvents")) return Response.json({ firstHeight: "1000000" });
+      return /GetTransferProof|WatchTransaction/.test(url) ? createPruningResponse() : undefined;
+    };
+    const wallet = new sdk.Client(network, { fetch: async (url, options) => respond(url as string) ?? fetch(url, options) });
+    await assert.rejects(wallet.wait(signed, { signal }), { name: "HistoryPrunedError" });
+  });
+});
