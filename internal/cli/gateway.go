@@ -15,7 +15,7 @@ import (
 func (a *application) newGatewayCommand() *cobra.Command {
 	var options gateway.Options
 	var trustedProxies []string
-	var operatorKeyPath string
+	var operatorKeyPath, passphrasePath string
 	var logLevel slog.Level
 	command := &cobra.Command{
 		Use:   "gateway --dir DIRECTORY --listen HOST:PORT",
@@ -29,7 +29,7 @@ func (a *application) newGatewayCommand() *cobra.Command {
 				return err
 			}
 			if operatorKeyPath != "" {
-				key, err := keyfile.Read(operatorKeyPath, keyfile.NewPassphraseSource("").Get)
+				key, err := keyfile.Read(operatorKeyPath, keyfile.NewPassphraseSource(passphrasePath).Get)
 				if err != nil {
 					return err
 				}
@@ -44,6 +44,7 @@ func (a *application) newGatewayCommand() *cobra.Command {
 	flags.StringVar(&options.ListenAddress, "listen", "", "serve the API on `HOST:PORT`")
 	flags.StringVar(&options.RelayListenAddress, "relay-listen", "", "also serve relayers on `HOST:PORT`, where wallets cannot delay them")
 	flags.StringVar(&operatorKeyPath, "operator-key", "", "sign confirmations with the key `FILE` that gateway_keys lists for this operator")
+	flags.StringVar(&passphrasePath, "passphrase-file", "", "`FILE` whose first line is the passphrase of --operator-key")
 	flags.IntVar(&options.MaxWatches, "max-watches", 0, "refuse new wallets while `COUNT` are waiting (default: 10,000 per core)")
 	flags.StringVar(&options.MetricsAddress, "metrics-address", "", "serve metrics and health checks on `HOST:PORT`")
 	flags.StringSliceVar(&options.Upstreams, "upstream", nil, "follow the gateway at `URL` instead of the validators; repeatable")
