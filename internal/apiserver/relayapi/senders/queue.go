@@ -3,6 +3,7 @@ package senders
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 )
 
@@ -18,8 +19,7 @@ type Queue struct {
 }
 
 type waiter struct {
-	granted    chan struct{}
-	isCanceled bool
+	granted chan struct{}
 }
 
 // NewQueue returns a queue that runs at most slotCount tasks at once.
@@ -67,7 +67,7 @@ func (q *Queue) acquireSlot(ctx context.Context, id ID, priority Priority) error
 	case <-queued.granted:
 		return nil
 	default:
-		queued.isCanceled = true
+		q.waiters.removeWaiter(queued, id.Address, priority, id.ConnectionID)
 		return ctx.Err()
 	}
 }
@@ -75,11 +75,9 @@ func (q *Queue) acquireSlot(ctx context.Context, id ID, priority Priority) error
 func (q *Queue) releaseSlot() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for !q.waiters.isEmpty() {
-		if next := q.waiters.popWaiter(); !next.isCanceled {
-			close(next.granted)
-			return
-		}
+	if !q.waiters.isEmpty() {
+		close(q.waiters.popWaiter().granted)
+		return
 	}
 	q.freeSlots++
 }
@@ -108,6 +106,19 @@ func (n *queueNode) pushWaiter(queued *waiter, path ...any) {
 		n.order = append(n.order, path[0])
 	}
 	n.children[path[0]].pushWaiter(queued, path[1:]...)
+}
+
+// removeWaiter undoes pushWaiter.
+func (n *queueNode) removeWaiter(queued *waiter, path ...any) {
+	if len(path) == 0 {
+		n.waiters = slices.DeleteFunc(n.waiters, func(other *waiter) bool { return other == queued })
+		return
+	}
+	child := n.children[path[0]]
+	if child.removeWaiter(queued, path[1:]...); child.isEmpty() {
+		delete(n.children, path[0])
+		n.order = slices.DeleteFunc(n.order, func(key any) bool { return key == path[0] })
+	}
 }
 
 // popWaiter requires that n is not empty.
