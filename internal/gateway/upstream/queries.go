@@ -6,11 +6,13 @@ import (
 	"fmt"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
+	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -138,11 +140,14 @@ func (s *Source) ForwardBlock(
 	if query.GetHeadersOnly() {
 		return forwardQuery(ctx, s, key, send)
 	}
+	slots := []*semaphore.Weighted{s.shared.getBlockSlot(caller.FromContext(ctx).Address), s.blockSlot}
 	return shareAnswer(ctx, s, key, func(ctx context.Context) (*proofrelayv1.GetBlockResponse, int, error) {
-		if s.blockSlot.Acquire(ctx, 1) != nil {
-			return nil, 0, admission.NewRetryError(errors.New("too many GetBlock requests are waiting"), quotaRetryDelay)
+		for _, slot := range slots {
+			if slot.Acquire(ctx, 1) != nil {
+				return nil, 0, admission.NewRetryError(errors.New("too many GetBlock requests are waiting"), quotaRetryDelay)
+			}
+			defer slot.Release(1)
 		}
-		defer s.blockSlot.Release(1)
 		block, err := callUpstream(ctx, s, key.method, send)
 		return block, proto.Size(block), err
 	})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
@@ -47,7 +48,7 @@ type sharedRequests struct {
 	// answers is cleared whole when it is full. Most entries are obsolete after one block anyway.
 	answers      map[queryKey]*sharedAnswer
 	cachedBytes  int
-	clientQuotas *simplelru.LRU[netip.Addr, *rate.Limiter]
+	clientQuotas *simplelru.LRU[netip.Addr, *clientQuota]
 	totalQuota   *rate.Limiter
 }
 
@@ -56,8 +57,31 @@ func newSharedRequests() *sharedRequests {
 		answers:    map[queryKey]*sharedAnswer{},
 		totalQuota: rate.NewLimiter(totalQueryRate, 2*totalQueryRate),
 	}
-	r.clientQuotas, _ = simplelru.NewLRU[netip.Addr, *rate.Limiter](maxQuotaClients, nil) // The size is positive.
+	r.clientQuotas, _ = simplelru.NewLRU[netip.Addr, *clientQuota](maxQuotaClients, nil) // The size is positive.
 	return r
+}
+
+// clientQuota is what the queries of one address share.
+type clientQuota struct {
+	queries *rate.Limiter
+	// blockSlot precedes Source.blockSlot, so an address has at most one download ahead of another's.
+	blockSlot *semaphore.Weighted
+}
+
+// getClientQuota requires r.mutex.
+func (r *sharedRequests) getClientQuota(clientAddress netip.Addr) *clientQuota {
+	quota, isFound := r.clientQuotas.Get(clientAddress)
+	if !isFound {
+		quota = &clientQuota{queries: rate.NewLimiter(clientQueryRate, 2*clientQueryRate), blockSlot: semaphore.NewWeighted(1)}
+		r.clientQuotas.Add(clientAddress, quota)
+	}
+	return quota
+}
+
+func (r *sharedRequests) getBlockSlot(clientAddress netip.Addr) *semaphore.Weighted {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.getClientQuota(clientAddress).blockSlot
 }
 
 // fetchFunc returns an answer, which nobody may modify afterwards, and its approximate size.
@@ -100,11 +124,7 @@ func (r *sharedRequests) joinInFlightQuery(key queryKey, clientAddress netip.Add
 	if answer := r.answers[key]; answer != nil {
 		return answer, nil, nil
 	}
-	quota, isFound := r.clientQuotas.Get(clientAddress)
-	if !isFound {
-		quota = rate.NewLimiter(clientQueryRate, 2*clientQueryRate)
-		r.clientQuotas.Add(clientAddress, quota)
-	}
+	quota := r.getClientQuota(clientAddress).queries
 	// The emptier the total quota, the less of its own a client may have used, so the heaviest is refused first.
 	usedFraction := 1 - quota.Tokens()/float64(quota.Burst())
 	freeFraction := r.totalQuota.Tokens() / float64(r.totalQuota.Burst())

@@ -135,3 +135,24 @@ func TestCanceledRequestLastsAsLongAsTheFetchThatItsBudgetPaysFor(t *testing.T) 
 		time.Sleep(time.Second)
 	})
 }
+
+func TestBlockDownloadsOfOneClientDelayAnotherByOneDownload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := NewSource(t.Context(), new(client.Ledger), nil)
+		source.pool = endpoints.NewPool([]*client.Endpoint{{BlockService: new(slowBlockService)}}, endpoints.Options[*client.Endpoint]{})
+		downloadBlock := func(address netip.Addr, height uint64) {
+			ctx := caller.NewContext(t.Context(), caller.Identity{Address: address})
+			_, err := source.ForwardBlock(ctx, &proofrelayv1.GetBlockRequest{Height: height}, 0)
+			assert.NoError(t, err)
+		}
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		for height := range uint64(clientQueryRate) {
+			callers.Go(func() { downloadBlock(netip.AddrFrom4([4]byte{1}), height) })
+		}
+		synctest.Wait()
+		startTime := time.Now()
+		downloadBlock(netip.AddrFrom4([4]byte{2}), clientQueryRate)
+		require.Equal(t, 20*time.Millisecond, time.Since(startTime))
+	})
+}
