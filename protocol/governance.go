@@ -137,16 +137,26 @@ func (g *Governance) SignApproval(ledgerID string, validatorKey PrivateKey) Appr
 // VerifyApprovals checks that every approval is a valid signature of a distinct member of
 // hostValidators, and that together they exceed two thirds of its power.
 func (g *Governance) VerifyApprovals(ledgerID string, hostValidators ValidatorSet) error {
+	if err := g.CheckApprovers(ledgerID, hostValidators); err != nil {
+		return err
+	}
 	message := g.GetApprovalBytes(ledgerID)
+	for _, approval := range g.Approvals {
+		if !approval.PublicKey.Verify(message, approval.Signature) {
+			return Rejectf(CodeUnauthorized, "approvals", approval.PublicKey, "signature does not match the proposal")
+		}
+	}
+	return nil
+}
+
+// CheckApprovers is the part of VerifyApprovals that verifies no signature. It authorizes nothing.
+func (g *Governance) CheckApprovers(ledgerID string, hostValidators ValidatorSet) error {
 	counted := make(map[PublicKey]bool, len(g.Approvals))
 	var approvedPower uint64
 	for _, approval := range g.Approvals {
 		power := hostValidators.GetPower(approval.PublicKey)
 		if power == 0 || counted[approval.PublicKey] {
 			return Rejectf(CodeUnauthorized, "approvals", approval.PublicKey, "key is repeated or is not a validator of %s", ledgerID)
-		}
-		if !approval.PublicKey.Verify(message, approval.Signature) {
-			return Rejectf(CodeUnauthorized, "approvals", approval.PublicKey, "signature does not match the proposal")
 		}
 		counted[approval.PublicKey] = true
 		approvedPower += power

@@ -28,14 +28,28 @@ func (s *State) startGovernance() governanceView {
 	return governanceView{governed: s.governed, isClientFrozen: s.client.IsFrozen()}
 }
 
-// checkGovernance checks a governance operation of the next block.
-func (s *State) checkGovernance(view *governanceView, transaction *Transaction) error {
+// NeedsApprovalVerification reports whether CheckTransactionRules can verify a signature of transaction's approvals.
+func (s *State) NeedsApprovalVerification(transaction *Transaction) bool {
+	if transaction.Kind != protocol.OperationGovernance {
+		return false
+	}
 	governance := transaction.getGovernance()
+	return s.checkProposal(new(s.startGovernance()), governance) == nil && governance.CheckApprovers(s.parameters.LedgerID, s.validators) == nil
+}
+
+// checkProposal is checkGovernance without the approvals.
+func (s *State) checkProposal(view *governanceView, governance *protocol.Governance) error {
 	if governance.Sequence != view.governanceSequence {
 		return protocol.Rejectf(protocol.CodeInvalidField, "sequence", governance.Sequence,
 			"expected governance sequence %d", view.governanceSequence)
 	}
-	if err := cmp.Or(s.checkProposalExpiry(governance.ValidUntilHeight), view.checkAction(s.parameters, s.active.Version, governance)); err != nil {
+	return cmp.Or(s.checkProposalExpiry(governance.ValidUntilHeight), view.checkAction(s.parameters, s.active.Version, governance))
+}
+
+// checkGovernance checks a governance operation of the next block.
+func (s *State) checkGovernance(view *governanceView, transaction *Transaction) error {
+	governance := transaction.getGovernance()
+	if err := s.checkProposal(view, governance); err != nil {
 		return err
 	}
 	check := transaction.details.approvalCheck.Load()

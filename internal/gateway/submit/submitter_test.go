@@ -76,6 +76,17 @@ func TestInvalidTransactionsNeverReachAValidator(t *testing.T) {
 	})
 }
 
+func TestWalletsDoNotWaitForTheVerificationOfApprovals(t *testing.T) {
+	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
+		freeze := &protocol.Governance{Action: protocol.ActionFreezeClient}
+		submission := n.Submit(abuserAddress, [][]byte{signSend(0, func(edited *protocol.Transaction) { edited.Operation = freeze })})
+		n.submitForCodes(walletAddress, signSends(1, 2)...)
+		require.NoError(t, submission.Wait(t.Context()))
+		synctest.Wait()
+		require.Subset(t, n.requestSizes, []int{1, 2})
+	})
+}
+
 func TestWalletsShareOneRequestAndAHeavyClientGetsItsOwn(t *testing.T) {
 	runWithNetwork(t, nil, func(t *testing.T, n *fakeNetwork) {
 		n.Submit(abuserAddress, signSends(0, 30))

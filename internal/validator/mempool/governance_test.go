@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,4 +23,28 @@ func TestGovernancePassesAnOverloadAndItsBacklog(t *testing.T) {
 	sequence := c.State().GovernanceSequence()
 	c.finalizeBlock(pool.ListCandidates()...)
 	require.Equal(t, sequence+1, c.State().GovernanceSequence())
+}
+
+// A gateway forwards these, because each signature is valid, and all its clients share its quota.
+func TestApprovalsThatNeedNoVerificationUseNoQuota(t *testing.T) {
+	for name, buildOperation := range map[string]func(*cluster, *protocol.Governance){
+		"no approvals": func(_ *cluster, operation *protocol.Governance) { operation.Approvals = nil },
+		"no quorum":    func(_ *cluster, operation *protocol.Governance) { operation.Approvals = operation.Approvals[:1] },
+		"no validator": func(c *cluster, operation *protocol.Governance) {
+			operation.Approvals = append(operation.Approvals, operation.SignApproval(c.ID, ledgertest.DeriveAccountKey(0)))
+		},
+		"used sequence": func(c *cluster, operation *protocol.Governance) {
+			c.finalizeBlock(c.BuildBundle(c.SignOperation(100, operation)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, 0)
+			pool := stopClock(c.pools[0])
+			operation := c.Approve(&protocol.Governance{Action: protocol.ActionFreezeClient})
+			buildOperation(c, operation)
+			codes := c.submit(pool, slices.Repeat([][]byte{c.SignOperation(101, operation)}, 2*approvalBurst)...)
+			require.NotContains(t, codes, protocol.Code(""))
+			c.requireAccepted(pool, c.SignOperation(100, c.Approve(&protocol.Governance{Action: protocol.ActionFreezeClient})))
+		})
+	}
 }

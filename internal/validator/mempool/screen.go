@@ -125,7 +125,8 @@ func (p *Pool) findRefusedSenders(request *submission, meter *shedding.Meter) ma
 		case refusals[sender] != nil:
 		case p.isLikelyToFail(sender) && meter.GetLevel(meter.GetSenderWeight(sender)).IsHeavy():
 			refusals[sender] = newOverloadError("sender_failures", p.options.Schedule.BlockInterval)
-		case transaction.Kind == protocol.OperationGovernance:
+		// A gateway forwards only valid signatures, so none of its clients can use up its quota without a quorum's approval.
+		case request.approvalIDs[transaction.ID]:
 			if delay := p.limits.clients.chargeApprovals(now, request.clientAddress, transaction.SignatureCount()); delay > 0 {
 				refusals[sender] = newOverloadError("approvals", delay)
 			}
