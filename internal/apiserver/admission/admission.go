@@ -3,7 +3,7 @@
 // Honest and hostile clients can share an address, so no limit is first come, first served:
 //
 //   - At the connection limit, a new connection evicts the least recently useful one.
-//   - Every connection has a request rate that other connections cannot use up.
+//   - An address's connections are classed by age and request rate, and no class can use up the rate of another.
 //   - Memory is charged for bytes that have arrived, never for an announced length, and a full
 //     budget aborts the slowest requests before it refuses a new one.
 //   - Reads of stored data queue per address, and each address pays for its own bytes in waiting time.
@@ -42,7 +42,7 @@ var errQueueFull = fmt.Errorf("the server is saturated: %d requests are waiting 
 // Limits are the limits of a Controller. Each request rate allows a burst of two seconds' worth.
 type Limits struct {
 	MaxConnections int
-	// ConnectionRequestRate is the number of requests per second that any connection may make.
+	// ConnectionRequestRate is the number of requests per second that a connection may make, within that of its rateClass.
 	ConnectionRequestRate int
 	// AddressRequestRate is an additional rate that the connections of one address share.
 	AddressRequestRate int
@@ -199,6 +199,9 @@ func (c *Controller) WrapHandler(class Class, next http.Handler) http.Handler {
 		defer state.endRead()
 		err := state.checkRequestRate()
 		if err == nil {
+			err = state.checkPinnedBytes()
+		}
+		if err == nil {
 			err = state.reserveBytes(RequestOverheadBytes)
 		}
 		c.queueLength.Add(-1)
@@ -239,18 +242,6 @@ func AdmitMessage(ctx context.Context) error {
 	state := getRequestState(ctx)
 	state.recordUse()
 	return state.checkRequestRate()
-}
-
-func (r *requestState) checkRequestRate() error {
-	r.chargeIntake()
-	// A proxy's connection carries many clients, so its own rate is available to none of them.
-	if (!r.isForwarded && r.connection.limiter.Allow()) || r.quota.requests.Allow() {
-		return nil
-	}
-	c := r.controller
-	c.refusals.WithLabelValues("request_rate").Inc()
-	return NewRetryError(fmt.Errorf("request rate exceeds %d/s per connection plus %d/s per address",
-		c.limits.ConnectionRequestRate, c.limits.AddressRequestRate), retryDelay)
 }
 
 var errMemoryExhausted = errors.New("the memory for concurrent requests is exhausted")

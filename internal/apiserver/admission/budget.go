@@ -40,3 +40,13 @@ func (c *Controller) NewBudget(class Class) *membudget.Budget {
 	}
 	return budget
 }
+
+// checkPinnedBytes refuses a request unless its address leaves others as much memory as its running handlers hold.
+// Those cannot be evicted, and a client can make many of them block, as on a queue, a timer or an upstream.
+func (r *requestState) checkPinnedBytes() error {
+	if r.class.IsStream || r.lease.IsWithinPinnedShare() {
+		return nil
+	}
+	r.controller.refusals.WithLabelValues("memory").Inc()
+	return NewRetryError(errMemoryExhausted, retryDelay)
+}

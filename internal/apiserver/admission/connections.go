@@ -24,6 +24,7 @@ type connection struct {
 	socket  net.Conn
 	group   *addressGroup
 	limiter *rate.Limiter
+	meter   requestMeter
 	// evictionDeadline, in Unix nanoseconds, only orders connections: the lowest is evicted first.
 	evictionDeadline atomic.Int64
 	// pinCount is guarded by the table's mutex.
@@ -87,6 +88,7 @@ func (c *Controller) registerConnection(ctx context.Context, socket net.Conn) co
 		table.groups[address] = group
 	}
 	added := &connection{socket: socket, group: group, limiter: newRateLimiter(c.limits.ConnectionRequestRate)}
+	added.meter.openTime = time.Now()
 	added.evictionDeadline.Store(time.Now().UnixNano())
 	table.connections[socket] = added
 	table.evictable[added] = struct{}{}

@@ -83,10 +83,25 @@ func (r *requestState) chargeIntake() {
 	}
 }
 
+// pauseAfterRefusal enforces a refusal's retryDelay on a server whose Limits.AddressIntakeRate is 0.
+func (r *requestState) pauseAfterRefusal() {
+	if !r.isForwarded && r.controller.limits.AddressIntakeRate == 0 {
+		r.connection.delayNextRead(retryDelay)
+	}
+}
+
+// delayNextRead reports false if the socket does not come from NewPacedListener.
+func (c *connection) delayNextRead(delay time.Duration) bool {
+	paced, isPaced := unwrapTLS(c.socket).(*pacedConnection)
+	if isPaced {
+		paced.resumeTime.Store(new(time.Now().Add(delay)))
+	}
+	return isPaced
+}
+
 // pauseIntake delays the next read of paused.
 func (c *Controller) pauseIntake(paused *connection, delay time.Duration) {
-	if paced, ok := unwrapTLS(paused.socket).(*pacedConnection); ok && c.limits.AddressIntakeRate > 0 {
+	if c.limits.AddressIntakeRate > 0 && paused.delayNextRead(delay) {
 		c.refusals.WithLabelValues("intake_rate").Inc()
-		paced.resumeTime.Store(new(time.Now().Add(delay)))
 	}
 }

@@ -36,6 +36,8 @@ type addressQuota struct {
 	buildSlots *semaphore.Weighted
 	// readBytes goes into debt, since the size of a response is known only once it is being built.
 	readBytes *rate.Limiter
+	// classRequests bounds the sum of the connections' own rates.
+	classRequests classLimiters
 }
 
 func (c *Controller) getQuota(address netip.Addr) *addressQuota {
@@ -113,6 +115,11 @@ func ReserveResponseBytes(ctx context.Context, byteCount int64) error {
 		r.controller.refusals.WithLabelValues("response_size").Inc()
 		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf(
 			"response would have %d bytes, above the limit of %d; request less, or set omit_large_bodies", total, maxBytes))
+	}
+	if r.responseBytes == 0 { // The request may have waited since its admission.
+		if err := r.checkPinnedBytes(); err != nil {
+			return err
+		}
 	}
 	memoryBytes := byteCount * r.copyCount
 	if err := r.prepayBytes(memoryBytes); err != nil {

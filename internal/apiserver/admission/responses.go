@@ -50,6 +50,10 @@ func ChargeResponses(next connect.UnaryFunc) connect.UnaryFunc {
 		if !isAdmitted {
 			return next(ctx, request)
 		}
+		// Uploads were evictable at the time of each other's admission, and can all end at once.
+		if err := r.checkPinnedBytes(); err != nil {
+			return nil, err
+		}
 		if err := r.chargeElements(request.Any().(proto.Message)); err != nil {
 			return nil, err
 		}
@@ -73,11 +77,6 @@ func (r *requestState) chargeElements(request proto.Message) error {
 	}
 	if elementCount <= 0 || r.class.HandlerLimitsUploads {
 		return nil
-	}
-	// A running handler cannot be evicted, so an address must leave as much to the others as it holds.
-	if usage := r.lease.GetUsage(); usage.AddressBytes-usage.Bytes > max(usage.FreeBytes, r.class.MemoryBytes/16) {
-		r.controller.refusals.WithLabelValues("memory").Inc()
-		return NewRetryError(errMemoryExhausted, retryDelay)
 	}
 	return r.prepayBytes(int64(elementCount) * elementBytes)
 }

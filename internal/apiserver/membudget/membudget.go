@@ -16,10 +16,8 @@ type Usage struct {
 	Address  netip.Addr
 	Priority int
 	Bytes    int64
-	// AddressBytes is the sum of Bytes over all leases of Address.
+	// AddressBytes is the sum of Bytes over all leases of Address, in all budgets of a Pool.
 	AddressBytes int64
-	// FreeBytes is the unused part of the budget.
-	FreeBytes int64
 	// EvictableSince is the time of the last SetEvictable(true).
 	EvictableSince time.Time
 }
@@ -48,15 +46,35 @@ type Budget struct {
 	capacityBytes int64
 	selectVictim  Policy
 
-	mutex        *sync.Mutex
-	usedBytes    int64
-	addressBytes map[netip.Addr]int64
-	evictable    list.List
+	mutex     *sync.Mutex
+	usedBytes int64
+	evictable list.List
+	*addressUsage
+}
+
+// addressUsage is shared by the budgets of a Pool, so that an address cannot look light by using all of them.
+// Bytes are pinned while their lease is not evictable. The maps have no zero values.
+type addressUsage struct {
+	addressBytes       map[netip.Addr]int64
+	pinnedAddressBytes map[netip.Addr]int64
+	pinnedBytes        int64
+}
+
+func addAddressBytes(totals map[netip.Addr]int64, address netip.Addr, byteCount int64) {
+	if totals[address] += byteCount; totals[address] == 0 {
+		delete(totals, address)
+	}
+}
+
+func (u *addressUsage) addPinnedBytes(address netip.Addr, byteCount int64) {
+	u.pinnedBytes += byteCount
+	addAddressBytes(u.pinnedAddressBytes, address, byteCount)
 }
 
 // New returns a budget of capacityBytes.
 func New(capacityBytes int64, selectVictim Policy) *Budget {
-	return &Budget{selectVictim: selectVictim, capacityBytes: capacityBytes, mutex: new(sync.Mutex), addressBytes: map[netip.Addr]int64{}}
+	usage := &addressUsage{addressBytes: map[netip.Addr]int64{}, pinnedAddressBytes: map[netip.Addr]int64{}}
+	return &Budget{selectVictim: selectVictim, capacityBytes: capacityBytes, mutex: new(sync.Mutex), addressUsage: usage}
 }
 
 // JoinPool must precede the first lease.
@@ -66,6 +84,7 @@ func (b *Budget) JoinPool(pool *Pool) {
 	b.pool = pool
 	b.mutex = &pool.mutex
 	pool.budgets = append(pool.budgets, b)
+	b.addressUsage = pool.budgets[0].addressUsage
 }
 
 // addUsedBytes reports false, and changes nothing, if a positive byteCount does not fit. It needs the mutex.
@@ -122,8 +141,26 @@ func (l *Lease) ReserveBytes(byteCount int64) bool {
 		victim.releaseLocked()
 	}
 	l.bytes += byteCount
-	b.addressBytes[l.address] += byteCount
+	addAddressBytes(b.addressBytes, l.address, byteCount)
+	if l.element == nil {
+		b.addPinnedBytes(l.address, byteCount)
+	}
 	return true
+}
+
+// minPinnedDivisor selects the part of a budget that an address may pin, however much the others do.
+const minPinnedDivisor = 16
+
+// IsWithinPinnedShare reports whether the other leases of l's address leave as many bytes unpinned as they pin.
+func (l *Lease) IsWithinPinnedShare() bool {
+	b := l.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	var ownBytes int64
+	if l.element == nil {
+		ownBytes = l.bytes
+	}
+	return b.pinnedAddressBytes[l.address]-ownBytes <= max(b.capacityBytes-b.pinnedBytes+ownBytes, b.capacityBytes/minPinnedDivisor)
 }
 
 // GetUsage returns the lease's current usage.
@@ -140,7 +177,6 @@ func (l *Lease) describeUsage() Usage {
 		Priority:       l.priority,
 		Bytes:          l.bytes,
 		AddressBytes:   l.budget.addressBytes[l.address],
-		FreeBytes:      l.budget.capacityBytes - l.budget.usedBytes,
 		EvictableSince: l.evictableSince,
 	}
 }
@@ -193,6 +229,7 @@ func (l *Lease) setEvictableLocked(isEvictable bool) {
 	if isEvictable && !l.isReleased {
 		l.element = l.budget.evictable.PushBack(l)
 		l.evictableSince = time.Now()
+		l.budget.addPinnedBytes(l.address, -l.bytes)
 	}
 }
 
@@ -200,6 +237,7 @@ func (l *Lease) removeFromEvictable() {
 	if l.element != nil {
 		l.budget.evictable.Remove(l.element)
 		l.element = nil
+		l.budget.addPinnedBytes(l.address, l.bytes)
 	}
 }
 
@@ -214,9 +252,8 @@ func (l *Lease) releaseLocked() {
 	b := l.budget
 	l.removeFromEvictable()
 	b.addUsedBytes(-l.bytes)
-	if b.addressBytes[l.address] -= l.bytes; b.addressBytes[l.address] == 0 {
-		delete(b.addressBytes, l.address)
-	}
+	addAddressBytes(b.addressBytes, l.address, -l.bytes)
+	b.addPinnedBytes(l.address, -l.bytes)
 	l.bytes = 0
 	l.isReleased = true
 }

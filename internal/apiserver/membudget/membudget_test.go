@@ -22,6 +22,8 @@ func TestEvictionReturnsTheVictimsBytesOnce(t *testing.T) {
 	victim.Release()
 	require.Equal(t, map[netip.Addr]int64{heavy: 50, light: 10}, budget.addressBytes)
 	require.EqualValues(t, 60, budget.usedBytes)
+	require.Equal(t, map[netip.Addr]int64{light: 10}, budget.pinnedAddressBytes)
+	require.EqualValues(t, 10, budget.pinnedBytes)
 }
 
 func TestFullPoolEvictsTheLeaseOfAnotherBudget(t *testing.T) {

@@ -43,9 +43,13 @@ func GetSender(ctx context.Context) *senders.Sender {
 	return ctx.Value(senderContextKey{}).(*senders.Sender)
 }
 
-// GetUpload returns a SubmitRelay request's share of the upload budget.
-func GetUpload(ctx context.Context) *senders.Upload {
-	return ctx.Value(uploadContextKey{}).(*senders.Upload)
+// FinishUpload returns a received SubmitRelay request's share of the upload budget, or a retryable error.
+func FinishUpload(ctx context.Context) (*senders.Upload, error) {
+	upload := ctx.Value(uploadContextKey{}).(*senders.Upload)
+	if err := upload.FinishReceiving(); err != nil {
+		return nil, admission.NewRetryError(err, FullPoolRetryDelay)
+	}
+	return upload, nil
 }
 
 // NewHandler returns the handler of backend, and the path prefix at which to mount it. It builds WaitForListings

@@ -44,8 +44,11 @@ type upload struct {
 
 // SubmitRelay implements RelayService.
 func (p *Proxy) SubmitRelay(ctx context.Context, request *connect.Request[proofrelayv1.SubmitRelayRequest]) (*connect.Response[proofrelayv1.SubmitRelayResponse], error) {
-	received := &upload{Upload: relayapi.GetUpload(ctx), proxy: p, verifiedHeaders: make(map[uint64]*lightclient.Header)}
-	received.FinishReceiving()
+	charged, err := relayapi.FinishUpload(ctx)
+	if err != nil {
+		return nil, err
+	}
+	received := &upload{Upload: charged, proxy: p, verifiedHeaders: make(map[uint64]*lightclient.Header)}
 	if err := relayapi.CheckUpload(request.Msg); err != nil {
 		return nil, err
 	}

@@ -29,8 +29,10 @@ func (s *service) OfferRelay(ctx context.Context, request *connect.Request[proof
 
 // SubmitRelay implements RelayService.
 func (s *service) SubmitRelay(ctx context.Context, request *connect.Request[proofrelayv1.SubmitRelayRequest]) (*connect.Response[proofrelayv1.SubmitRelayResponse], error) {
-	upload := relayapi.GetUpload(ctx)
-	upload.FinishReceiving()
+	upload, err := relayapi.FinishUpload(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if err := relayapi.CheckUpload(request.Msg); err != nil {
 		return nil, err
 	}

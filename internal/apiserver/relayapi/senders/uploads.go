@@ -117,7 +117,13 @@ func selectVictim(requester membudget.Usage, _ int64, candidates iter.Seq[membud
 }
 
 // FinishReceiving records that the whole body has arrived. The upload can no longer be aborted.
-func (u *Upload) FinishReceiving() { u.lease.SetEvictable(false) }
+// It fails if the received uploads of the sender's address, which may wait in a Queue, already have their share.
+func (u *Upload) FinishReceiving() error {
+	if u.lease.SetEvictable(false); !u.lease.IsWithinPinnedShare() {
+		return ErrMemoryExhausted
+	}
+	return nil
+}
 
 // Close releases the upload's memory. The bytes of a PriorityLow upload delay the next ones.
 func (u *Upload) Close() {

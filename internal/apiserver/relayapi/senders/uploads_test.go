@@ -31,7 +31,7 @@ func TestFullBudgetAbortsOnlyInferiorUploads(t *testing.T) {
 				require.NoError(t, err)
 				require.NoError(t, holder.ChargeBytes(800<<10))
 				if testCase.isReceived {
-					holder.FinishReceiving()
+					require.NoError(t, holder.FinishReceiving())
 				}
 				time.Sleep(testCase.holderAge)
 

@@ -62,6 +62,7 @@ func TestOverloadRefusesTheHeaviestTrafficFirst(t *testing.T) {
 		"uniform overload":                  {{20_000, many, 1, 10_000}},
 		"heavy senders behind one gateway":  {{3000, many, 1, 3000}, {30_000, 50, 1, 7000}},
 		"one dominant sender":               {{3000, many, 1, 3000}, {30_000, 1, 1, 2500}},
+		"several dominant senders":          {{3000, many, 1, 3000}, {30_000, 3, 1, 2500}},
 		"many senders from another address": {{1000, many, 1, 1000}, {30_000, many, 2, 9000}},
 		"peers share the rate":              {{4000, many, 0, 4000}, {20_000, many, 1, 6000}},
 		"peers cannot take the local share": {{30_000, many, 0, 30_000}, {20_000, many, 1, 2500}},
