@@ -86,6 +86,22 @@ func (l *Ledger) setDeclinedTimeout(status *Status, header *lightclient.Header) 
 	}
 }
 
+// addDeclinedTimeouts sets Refundable for the transfers that have reached their DeclinedTimeoutHeight. This ledger is
+// the source of batch.
+func (l *Ledger) addDeclinedTimeouts(ctx context.Context, batch batchStatuses) error {
+	isDue := func(status *Status) bool {
+		return status.Declined && status.DeclinedTimeoutHeight != 0 && status.DestinationHeight >= status.DeclinedTimeoutHeight
+	}
+	if !slices.ContainsFunc(batch, isDue) {
+		return nil
+	}
+	version, err := l.GetProtocolVersion(ctx)
+	for _, status := range batch {
+		status.Refundable = status.Refundable || (isDue(status) && version >= protocol.Version3)
+	}
+	return err
+}
+
 func (b batchStatuses) recordDeclines(received *protocol.BatchReceived, header *lightclient.Header) {
 	for _, status := range b {
 		if !received.Credited.IsSet(status.PacketIndex) && header.Height() < status.Packet.TimeoutHeight {

@@ -127,7 +127,7 @@ func (l *Ledger) addCredits(ctx context.Context, batch batchStatuses) (sourceHei
 			status.Refundable = entry.Height >= status.Packet.TimeoutHeight
 		}
 	}
-	return sourceHeight, nil
+	return sourceHeight, l.counterparty.addDeclinedTimeouts(ctx, batch)
 }
 
 func (b batchStatuses) applyReceipt(credited protocol.Bitmap, milestone Milestone) {

@@ -37,3 +37,25 @@ func TestStatusNamesWhatAVersion1TransferWaitsFor(t *testing.T) {
 	injectFault(n.osprey.validators, hideBatchEvents)
 	require.Contains(t, describeStatus(), fmt.Sprintf("without crediting it; refundable from osprey height %d,", timeoutHeight))
 }
+
+func TestDeclinedVersion1TransferIsRefundableFromItsBoundedTimeoutOnVersion3(t *testing.T) {
+	n := startVersion1Network(t)
+	reference := n.commitTransfer(7, setTimeoutHeight(math.MaxUint64))
+	n.Upgrade()
+	require.NoError(t, n.config.AddNetworkID(n.Kestrel.Parameters.NetworkID, protocol.Version1))
+	const maxTimeoutBlocks = 10
+	n.config.Ledgers[1].BlockInterval.Duration = protocol.MaxTimeout / maxTimeoutBlocks
+	voucher := n.Kestrel.Parameters.Outbound().ConvertDenom(n.Kestrel.BuildTransfer(7).Denom)
+	n.Osprey.UpdateDenom(voucher, func(denom *protocol.DenomParameters) { denom.Paused = true })
+	n.Osprey.CommitRelays(n.Osprey.FetchRelay(protocol.RelayKey{Kind: protocol.RelayReceiveBatch}, n.Kestrel.Height()))
+	isRefundable := func() bool {
+		n.publishBlocks()
+		n.openClient()
+		return n.getStatus(reference).Refundable
+	}
+	require.False(t, isRefundable())
+	n.Osprey.CommitEmptyBlocks(maxTimeoutBlocks)
+	require.False(t, isRefundable(), "version 2 does not bound the timeout")
+	n.Kestrel.Upgrade()
+	require.True(t, isRefundable())
+}

@@ -21,11 +21,12 @@ proposers leave it out, so that released blocks stay valid.
 
 **Packets that version 2 has declined.** From version 3, the source bounds their timeout: 30 days of blocks after the destination's
 activation of version 2, which every trailer has. The refund proves the receipt at or above that height. Relayers learn the height from the
-listing; the Go SDK and the explorer derive it, and the audit counts the refund as unchecked. An undelivered packet keeps its signed timeout, because a header does
+listing; the Go SDK, the explorer and the audit derive it. An undelivered packet keeps its signed timeout, because a header does
 not show whether the destination runs version 3, and one at version 2 could still credit it.
 
 **Cost.** Such a packet stays locked until its source activates version 3, and needs a relayer of this release. The audit of 0.2.0 reports its refund as early.
 
 **Tests.** `TestVersion1PacketWithAFarTimeoutWaitsInsteadOfBeingDeclined`, `TestDeclinedVersion1PacketTimesOutThirtyDaysAfterTheActivation`,
-`TestEarlyRefundOfAVersion1PacketNeedsItsReceipt` and `TestStatusNamesWhatAVersion1TransferWaitsFor`. The second replaces an expected
+`TestRefundOfADeclinedVersion1PacketNeedsItsReceiptAndBoundedTimeout`,
+`TestDeclinedVersion1TransferIsRefundableFromItsBoundedTimeoutOnVersion3` and `TestStatusNamesWhatAVersion1TransferWaitsFor`. The second replaces an expected
 failure that demanded the refund at once, without any timeout.

@@ -55,6 +55,9 @@ type ledgerAudit struct {
 	initialClientHeight, maxInitialClientHeight uint64
 	// startVerifyingHeight is the first checked block that had verified the other ledger's Start block, or 0.
 	startVerifyingHeight uint64
+	// schedule and activationHeight are zero unless recordSchedule has set them.
+	schedule         protocol.Schedule
+	activationHeight uint64
 	// isClientFrozen is that of the last added block.
 	isClientFrozen bool
 	// prunedBatches has the receipts of the batches that were sent below FirstHeight.

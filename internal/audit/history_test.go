@@ -43,6 +43,7 @@ func (h history) runAudit(t require.TestingT, startHeights [2]uint64) *Report {
 		remaining := h[index][max(startHeights[index], 1)-1:]
 		streams[index] = &blockStream{
 			Start:      Start{LedgerID: ledgerID, Height: startHeights[index]},
+			schedule:   protocol.Schedule{BlockInterval: protocol.MaxTimeout / maxTimeoutBlocks},
 			lastHeight: uint64(len(h[index])),
 			waitForTip: func(uint64) (uint64, error) { return uint64(len(h[index])), nil },
 			readBlock: func() (block *client.Block, err error) {

@@ -67,7 +67,7 @@ func (r Range) selectStreams(ctx context.Context, network *client.Client) (strea
 		if err != nil {
 			return streams, fmt.Errorf("get the tip of ledger %s: %w", ledger.ID(), err)
 		}
-		streams[index] = &blockStream{Start: Start{LedgerID: ledger.ID()}, tipHeight: tip.Height()}
+		streams[index] = &blockStream{Start: Start{LedgerID: ledger.ID()}, schedule: ledger.Schedule(), tipHeight: tip.Height()}
 		if streams[index].lastHeight, err = r.selectLastHeight(ledger, tip); err != nil {
 			return streams, err
 		}
@@ -168,6 +168,7 @@ func readSummaryBlock(ctx context.Context, ledger *client.Ledger, height uint64)
 // blockStream is the endless sequence of one ledger's blocks from Start.
 type blockStream struct {
 	Start
+	schedule   protocol.Schedule
 	lastHeight uint64
 	readBlock  func() (*client.Block, error)
 	// tipHeight is the latest known height. waitForTip returns a newer one, and was last called with awaitedHeight.
@@ -207,6 +208,7 @@ func checkStreams(streams [2]*blockStream) (*Report, error) {
 			checker.recordStartTrailer(index, &block.Header.Trailer, other.tipHeight)
 		}
 		if err == nil {
+			checker.recordSchedule(index, stream.schedule, block.Header.Trailer.ActivationHeight)
 			err = checker.addBlock(stream.LedgerID, block.Height(), block.Events, other.tipHeight)
 		}
 		if err != nil {

@@ -37,6 +37,20 @@ func TestRangeSelectsTheBlocksThatAGatewayServes(t *testing.T) {
 		require.NoError(t, err)
 	}
 
+	// Validators may have answered the waits, while the gateway was behind or still copying the first blocks.
+	for _, ledger := range []*client.Ledger{network.Kestrel, network.Osprey} {
+		tip, err := ledger.GetTip(t.Context())
+		require.NoError(t, err)
+		mirrored, err := sdk.GetLedger(ledger.ID())
+		require.NoError(t, err)
+		_, err = mirrored.WaitForBlock(t.Context(), tip.Height()-1)
+		require.NoError(t, err)
+		require.Eventually(t, func() bool {
+			earliestHeight, err := mirrored.GetEarliestHeight(t.Context())
+			return err == nil && earliestHeight == 1
+		}, time.Minute, 50*time.Millisecond)
+	}
+
 	secondHeight := statuses[1].Included.Height
 	for name, test := range map[string]struct {
 		selected            Range

@@ -70,7 +70,7 @@ func (l *ledgerAudit) checkOutcome(event *protocol.BatchSettled, batch *batchAud
 	case !isCredited && event.Acknowledged.IsSet(index):
 		l.reportf(PromiseOneOutcome, "%s is acknowledged, but %s had not credited it by height %d",
 			describePacket(header, packet), destination.LedgerID, destination.LastHeight)
-	case event.Refunded.IsSet(index) && !l.isRefundDue(event, packet) && l.mayHaveEarlierTimeout(event, packet):
+	case event.Refunded.IsSet(index) && !l.isRefundDue(event, packet) && l.mayHavePrunedRefund(header, packet):
 		l.UncheckedPackets++
 	}
 }
@@ -87,22 +87,32 @@ func (l *ledgerAudit) mayHavePrunedRefund(header *protocol.BatchHeader, packet *
 	return header.Ordered && l.getStream(header.StreamID).hasPrunedRefund && !l.wasOpenedInAudit(packet.ChannelID)
 }
 
-// mayHaveEarlierTimeout reports whether a timeout that the checked events do not show can justify the refund of packet: that
-// of a pruned packet, or protocol.Schedule.GetMaxDeclinedTimeoutHeight for a version 1 batch with a receipt.
-func (l *ledgerAudit) mayHaveEarlierTimeout(event *protocol.BatchSettled, packet *protocol.Packet) bool {
+// recordSchedule stores what bounds the timeouts of the version 1 packets that the ledger at index declines.
+func (c *Checker) recordSchedule(index int, schedule protocol.Schedule, activationHeight uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.ledgers[index].schedule = schedule
+	c.ledgers[index].activationHeight = activationHeight
+}
+
+// getTimeoutHeight returns the timeout of a packet that event refunds, which is bounded if event can prove a receipt.
+func (l *ledgerAudit) getTimeoutHeight(event *protocol.BatchSettled, packet *protocol.Packet) uint64 {
+	destination := l.counterparty
 	receivedHeight := l.batches[event.Batch.BatchID].receivedHeight
-	mayHaveReceipt := receivedHeight <= event.ProofHeight && (receivedHeight != 0 || l.counterparty.mayHavePrunedReceipt(&event.Batch))
-	return l.mayHavePrunedRefund(&event.Batch, packet) || (mayHaveReceipt && !protocol.IsSharedStream(event.Batch.StreamID))
+	if receivedHeight > event.ProofHeight || (receivedHeight == 0 && !destination.mayHavePrunedReceipt(&event.Batch)) {
+		return packet.TimeoutHeight
+	}
+	return min(packet.TimeoutHeight, destination.schedule.GetMaxDeclinedTimeoutHeight(event.Batch.StreamID, destination.activationHeight))
 }
 
 // isRefundDue reports whether the packet's own timeout, or that of an earlier ordered packet, is proven.
 func (l *ledgerAudit) isRefundDue(event *protocol.BatchSettled, packet *protocol.Packet) bool {
-	return min(event.ProofHeight, l.counterparty.LastHeight) >= packet.TimeoutHeight ||
+	return min(event.ProofHeight, l.counterparty.LastHeight) >= l.getTimeoutHeight(event, packet) ||
 		packet.Sequence >= l.getChannel(packet.ChannelID).firstRefundedSequence
 }
 
 func (l *ledgerAudit) checkRefund(event *protocol.BatchSettled, packet *protocol.Packet) {
-	if !l.isRefundDue(event, packet) && !l.mayHaveEarlierTimeout(event, packet) {
+	if !l.isRefundDue(event, packet) && !l.mayHavePrunedRefund(&event.Batch, packet) {
 		l.reportf(PromiseOneOutcome, "%s is refunded with a proof of height %d, below its timeout_height %d",
 			describePacket(&event.Batch, packet), min(event.ProofHeight, l.counterparty.LastHeight), packet.TimeoutHeight)
 	}
