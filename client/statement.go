@@ -62,6 +62,8 @@ type Statement struct {
 	// OmitsVersion1Fees is set if the range starts in blocks of protocol version 1, which do not record all fees.
 	// Opening is then unknown and nil. So is Closing if such blocks lie between LastHeight and ProvenHeight.
 	OmitsVersion1Fees bool
+	// ActivationHeight is the first height after the blocks of version 1, or 0 if the ledger still has that version.
+	ActivationHeight uint64
 	// OmitsPrunedBlocks is set if the request has an open start, and the endpoints claim to lack blocks before
 	// FirstHeight. Whether those have rows cannot be determined.
 	OmitsPrunedBlocks bool
@@ -96,7 +98,7 @@ type StatementRow struct {
 }
 
 // GetStatement returns the statement of address. It needs a gateway. An open start selects the first height
-// of protocol version 2 that the gateways have indexed, and an open end the latest one. A range that ends in the
+// that the gateways have indexed, and an open end the latest one. A range that ends in the
 // future is rejected. For a time that has just passed, it waits for up to two blocks.
 //
 // It downloads the blocks in which a quorum of two or more gateway operators has rows. Without such a quorum, it
@@ -143,11 +145,12 @@ func (l *Ledger) GetCombinedStatement(
 	if err != nil {
 		return nil, err
 	}
-	if err := result.resolveRange(ctx, selected, current.ActivationHeight); err != nil {
+	result.ActivationHeight = current.ActivationHeight
+	if err := result.resolveRange(ctx, selected); err != nil {
 		return nil, err
 	}
 	hasOpenStart := selected.FirstHeight == 0 && selected.StartTime.IsZero()
-	if balances, err = result.computeOpening(ctx, balances, current.ActivationHeight, hasOpenStart); err != nil {
+	if balances, err = result.computeOpening(ctx, balances, hasOpenStart); err != nil {
 		return nil, err
 	}
 	if err := result.setOpening(balances, request.Opening); err != nil {
@@ -178,11 +181,11 @@ func (s *Statement) queryProvenBalances(ctx context.Context) (_ statement.Accoun
 
 // computeOpening applies revertRows to a copy of proven. It moves an open start past each settlement whose rows are unknown.
 func (s *Statement) computeOpening(
-	ctx context.Context, proven statement.AccountBalances, activationHeight uint64, hasOpenStart bool,
+	ctx context.Context, proven statement.AccountBalances, hasOpenStart bool,
 ) (statement.AccountBalances, error) {
 	for {
 		balances := proven.Clone()
-		err := s.revertRows(ctx, balances, activationHeight)
+		err := s.revertRows(ctx, balances)
 		pruned, isPruned := errors.AsType[*prunedBatchError](err)
 		if !isPruned || !hasOpenStart || pruned.settlementHeight > s.LastHeight {
 			return balances, err
@@ -195,9 +198,9 @@ func (s *Statement) computeOpening(
 }
 
 // revertRows takes balances from ProvenHeight back to before FirstHeight, and sets Closing on the way.
-func (s *Statement) revertRows(ctx context.Context, balances statement.AccountBalances, activationHeight uint64) (err error) {
+func (s *Statement) revertRows(ctx context.Context, balances statement.AccountBalances) (err error) {
 	hasAllFeesFrom := func(height uint64) bool {
-		return height > s.ProvenHeight || (activationHeight != 0 && height >= activationHeight)
+		return height > s.ProvenHeight || (s.ActivationHeight != 0 && height >= s.ActivationHeight)
 	}
 	for row, err := range s.listRows(ctx, s.LastHeight+1, s.ProvenHeight) {
 		if err != nil {

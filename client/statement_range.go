@@ -48,7 +48,7 @@ func (l *Ledger) waitForRangeEnd(ctx context.Context, selected statement.Range) 
 
 // resolveRange sets FirstHeight and LastHeight. It converts times with verified headers only, so that no gateway can
 // widen or narrow the period.
-func (s *Statement) resolveRange(ctx context.Context, selected statement.Range, activationHeight uint64) error {
+func (s *Statement) resolveRange(ctx context.Context, selected statement.Range) error {
 	s.FirstHeight = max(selected.FirstHeight, 1)
 	s.LastHeight = cmp.Or(selected.LastHeight, s.ProvenHeight)
 	if s.LastHeight > s.ProvenHeight {
@@ -75,9 +75,6 @@ func (s *Statement) resolveRange(ctx context.Context, selected statement.Range, 
 	}
 	if selected.FirstHeight != 0 || !selected.StartTime.IsZero() || s.LastHeight == 0 {
 		return nil
-	}
-	if activationHeight <= s.LastHeight {
-		s.FirstHeight = max(activationHeight, 1)
 	}
 	return s.skipPrunedBlocks(ctx)
 }

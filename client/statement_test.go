@@ -203,7 +203,8 @@ func TestGatewayCannotChangeAStatementsPeriod(t *testing.T) {
 	}
 }
 
-func TestStatementByTimeBeforeTheUpgradeHasItsRows(t *testing.T) {
+// startUpgradedStatementNetwork commits one deposit at protocol version 1.
+func startUpgradedStatementNetwork(t *testing.T) *testNetwork {
 	n := startVersion1Network(t)
 	commitDeposit(n.Kestrel)
 	n.Kestrel.CommitEmptyBlocks(3)
@@ -211,11 +212,30 @@ func TestStatementByTimeBeforeTheUpgradeHasItsRows(t *testing.T) {
 	n.publishBlocks()
 	require.NoError(t, n.config.AddNetworkID(n.Kestrel.Parameters.NetworkID, protocol.Version1))
 	n.openClient()
+	return n
+}
+
+func TestStatementByTimeBeforeTheUpgradeHasItsRows(t *testing.T) {
+	n := startUpgradedStatementNetwork(t)
 	period := client.StatementRequest{EndTime: n.Kestrel.GetBlock(4).Header.Time()}
 	statement, err := n.kestrel.sdk.GetCombinedStatement(n.ctx, []protocol.Address{receiver}, period)
 	require.NoError(t, err)
 	require.Equal(t, 1, statement.RowCount)
 	require.True(t, statement.OmitsVersion1Fees)
+}
+
+func TestOpenStartIncludesTheRowsOfVersion1(t *testing.T) {
+	n := startUpgradedStatementNetwork(t)
+	addresses := []protocol.Address{receiver}
+	statement, err := n.kestrel.sdk.GetCombinedStatement(n.ctx, addresses, client.StatementRequest{})
+	require.NoError(t, err)
+	require.Equal(t, 1, statement.RowCount)
+	require.True(t, statement.OmitsVersion1Fees)
+
+	statement, err = n.kestrel.sdk.GetCombinedStatement(n.ctx, addresses, client.StatementRequest{FirstHeight: statement.ActivationHeight})
+	require.NoError(t, err)
+	require.False(t, statement.OmitsVersion1Fees)
+	require.NotEmpty(t, statement.Opening)
 }
 
 func TestValidatorsSupplyAStatementWithoutAQuorumOfOperators(t *testing.T) {

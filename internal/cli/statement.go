@@ -212,8 +212,12 @@ func writeStatementRows(ctx context.Context, statement statementReport, writeRow
 			"lack those blocks; pass --from %[1]d to exclude them", statement.FirstHeight)}
 	}
 	if statement.OmitsVersion1Fees {
-		return &exitError{exitUndetermined, fmt.Errorf("the fees and balances cannot be determined: height %d is of protocol "+
-			"version 1, which does not record every fee; the other rows are complete", statement.FirstHeight)}
+		err := fmt.Errorf("the fees and balances cannot be determined: height %d is of protocol "+
+			"version 1, which does not record every fee; the other rows are complete", statement.FirstHeight)
+		if statement.ActivationHeight != 0 && statement.ActivationHeight <= statement.LastHeight {
+			err = fmt.Errorf("%w; pass --from %d to exclude version 1", err, statement.ActivationHeight)
+		}
+		return &exitError{exitUndetermined, err}
 	}
 	return nil
 }

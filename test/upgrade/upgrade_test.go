@@ -79,9 +79,13 @@ func TestDevnetUpUpgradesAcrossCrashes(t *testing.T) {
 
 	// The added gateway has indexed the old blocks, but does not claim to know their fees.
 	statement := "statement " + n.getAddress("carol.key", "osprey")
-	require.Regexp(t, `Closing balance at height \d+: 10001111 kestrel/uusd`, n.runCommand(statement))
-	rows, _ := n.runWithExitCode(exitUndetermined, statement+" --from 1 --json")
-	require.Len(t, strings.Split(rows, "\n"), 5)
+	for _, flags := range []string{" --json", " --from 1 --json"} {
+		rows, _ := n.runWithExitCode(exitUndetermined, statement+flags)
+		require.Len(t, strings.Split(rows, "\n"), 5)
+	}
+	_, stderr := n.runWithExitCode(exitUndetermined, statement)
+	suggestedFlag := regexp.MustCompile(` --from \d+`).FindString(stderr)
+	require.Regexp(t, `Closing balance at height \d+: 10001111 kestrel/uusd`, n.runCommand(statement+suggestedFlag))
 }
 
 // upgradeLedger activates the next version as operators do.
