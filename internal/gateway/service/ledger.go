@@ -135,6 +135,10 @@ func (s *Ledger) GetTransaction(
 		answer.LastHeight = attestation.GetLastHeight()
 		answer.NonInclusion = attestation.GetSignature()
 	}
+	if connect.CodeOf(err) == connect.CodeOutOfRange {
+		// Like a validator without the window, it answers without an attestation. GetTransferProof gives the cause.
+		return response, nil
+	}
 	return response, err
 }
 
