@@ -64,3 +64,33 @@ func TestGetTransactionSucceedsAfterValidatorsPruneTheWindow(t *testing.T) {
 	require.Nil(t, response.Msg.GetNonInclusion())
 	require.Equal(t, connect.CodeOutOfRange, connect.CodeOf(g.queryExpiredTransaction(ctx, t, id)))
 }
+
+func TestTransactionThatOnlyValidatorsRetainIsOutOfRange(t *testing.T) {
+	t.Parallel()
+	executed := &transactionResponse{Block: &proofrelayv1.BlockEvents{Height: 1}}
+	absent := &transactionResponse{FirstHeight: 1, LastHeight: 2}
+	queryGateway := func(firstHeight uint64, responses ...*transactionResponse) error {
+		ctx := newTestContext(t)
+		network := startFakeNetwork(t, smallBlocks, 10)
+		network.setHeights(firstHeight, 10)
+		network.setTransactionResponses(t, responses...)
+		g := startGateway(t, Options{Network: network.file})
+		g.waitForCoverage(ctx, t, isCurrentWith(eventlog.HeightRange{First: firstHeight, Last: 10}))
+		return g.queryExpiredTransaction(ctx, t, protocol.Hash{1})
+	}
+	require.Equal(t, connect.CodeOutOfRange, connect.CodeOf(queryGateway(5, executed, executed, executed, executed)))
+	require.NoError(t, queryGateway(5, executed, absent, absent, absent), "one validator is no quorum")
+	require.NoError(t, queryGateway(1, executed, executed, executed, executed), "the block may have been indexed after the lookup")
+}
+
+func TestTransactionThatOnlyAnUpstreamGatewayRetainsIsOutOfRange(t *testing.T) {
+	t.Parallel()
+	ctx := newTestContext(t)
+	network := startFakeNetwork(t, smallBlocks, 10)
+	archive := startGateway(t, Options{Network: network.file})
+	archive.waitForCoverage(ctx, t, isCurrentWith(eventlog.HeightRange{First: 1, Last: 10}))
+	proxyURL := startPrunedProxy(t, archive.url, func(query *proofrelayv1.GetBlockEventsRequest) bool { return query.GetFirstHeight() < 5 })
+	g := startGateway(t, Options{Network: network.file, Upstreams: []string{proxyURL}})
+	g.waitForCoverage(ctx, t, (*proofrelayv1.LedgerCoverage).GetCurrent)
+	require.Equal(t, connect.CodeOutOfRange, connect.CodeOf(g.queryExpiredTransaction(ctx, t, deriveTransferID(0))))
+}

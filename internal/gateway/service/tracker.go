@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"connectrpc.com/connect"
@@ -150,11 +151,19 @@ func (t *tracker) proveNonInclusion(ctx context.Context) (err error) {
 		t.state = stateNotIncluded
 		t.signingHeader = tip.Header.Encoded
 	}
+	if executed, isExecuted := errors.AsType[*upstream.ExecutedError](err); isExecuted && !t.lacksBlock(executed.Height) {
+		return nil // A later refreshState finds the transaction.
+	}
 	if connect.CodeOf(err) == connect.CodeOutOfRange {
 		// The backfill may still find the transaction at an archive.
 		return cmp.Or(t.ledger.CheckBackfill(eventlog.HeightRange{First: t.reference.FirstValidHeight, Last: t.reference.ValidUntilHeight}), err)
 	}
 	return err
+}
+
+// lacksBlock reports whether height is below the latest indexed one, and not indexed.
+func (t *tracker) lacksBlock(height uint64) bool {
+	return height < t.ledger.Index.GetLatestRange().First && !t.ledger.Index.GetRanges().Contains(height)
 }
 
 func (t *tracker) describeHeartbeat() Update {

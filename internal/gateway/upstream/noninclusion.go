@@ -32,9 +32,16 @@ func (r Reference) HasExpired(height uint64) bool {
 	return r.ValidUntilHeight != 0 && r.ValidUntilHeight <= height
 }
 
+// ExecutedError is a quorum's unproven claim that the block of Height executed a transaction.
+type ExecutedError struct{ Height uint64 }
+
+func (e *ExecutedError) Error() string {
+	return fmt.Sprintf("the upstream endpoints report the transaction at height %d", e.Height)
+}
+
 // CollectNonInclusion returns valid attestations, of more than a third of the set that follows tip, that no
 // block of the transaction's window executed it. It returns none if too few validators attest that, and fails with
-// connect.CodeOutOfRange if too few ever can again.
+// connect.CodeOutOfRange if too few ever can again. That error wraps an ExecutedError if they have the transaction.
 func (s *Source) CollectNonInclusion(
 	ctx context.Context, reference Reference, tip *lightclient.Header,
 ) ([]*trust.Attestation, error) {
@@ -63,6 +70,7 @@ func (s *Source) CollectNonInclusion(
 			tally.Validators = tip.NextValidators
 		}
 		var pruned []*client.Endpoint
+		endpointsByHeight := make(map[uint64][]*client.Endpoint)
 		for response := range endpoints.Ask(ctx, s.pool.ListInOrder(nil), timing, send) {
 			if tally.Add(response.Value.attestations); tally.IsComplete() {
 				return nonInclusionAnswer{attestations: tally.Counted}, len(tally.Counted) * entryOverheadBytes, nil
@@ -70,12 +78,21 @@ func (s *Source) CollectNonInclusion(
 			if response.Value.isPruned {
 				pruned = append(pruned, response.Endpoint)
 			}
+			if height := response.Value.executedHeight; height != 0 {
+				if endpointsByHeight[height] = append(endpointsByHeight[height], response.Endpoint); s.IsQuorum(endpointsByHeight[height]) {
+					return nonInclusionAnswer{executedHeight: height}, 0, nil
+				}
+			}
 		}
 		// The next block, which would replace this answer, may be far away.
 		time.AfterFunc(nonInclusionRetryInterval, func() { s.shared.deleteAnswer(key) })
 		others := slices.DeleteFunc(s.pool.ListInOrder(nil), func(endpoint *client.Endpoint) bool { return slices.Contains(pruned, endpoint) })
 		return nonInclusionAnswer{isPruned: s.IsQuorum(pruned) && !s.IsQuorum(others)}, 0, nil
 	})
+	if answer.executedHeight != 0 {
+		return nil, connect.NewError(connect.CodeOutOfRange,
+			fmt.Errorf("the gateway lacks a block of ledger %s: %w", s.ID(), &ExecutedError{Height: answer.executedHeight}))
+	}
 	if answer.isPruned {
 		return nil, connect.NewError(connect.CodeOutOfRange, fmt.Errorf(
 			"the validators of ledger %s lack blocks from first_valid_height %d on, so non-inclusion cannot be proven",
@@ -88,6 +105,8 @@ type nonInclusionAnswer struct {
 	attestations []*trust.Attestation
 	// isPruned means that the retained blocks start after the window does.
 	isPruned bool
+	// executedHeight is the block that is claimed to have executed the transaction, or 0.
+	executedHeight uint64
 }
 
 func (s *Source) requestAttestations(
@@ -102,11 +121,26 @@ func (s *Source) requestAttestations(
 		if connect.CodeOf(err) == connect.CodeOutOfRange {
 			return nonInclusionAnswer{isPruned: true}, nil
 		}
-		return nonInclusionAnswer{attestations: answer.GetStatus().GetStatements()}, err
+		status := answer.GetStatus()
+		return nonInclusionAnswer{attestations: status.GetStatements(), executedHeight: readProofHeight(status.GetProof())}, err
 	}
 	answer, err := unwrapResponse(endpoint.Service.GetTransaction(ctx, connect.NewRequest(query)))
 	return nonInclusionAnswer{
-		attestations: trust.ListAttestations(answer),
-		isPruned:     answer.GetBlock() == nil && answer.GetFirstHeight() > query.GetFirstValidHeight(),
+		attestations:   trust.ListAttestations(answer),
+		isPruned:       answer.GetBlock() == nil && answer.GetFirstHeight() > query.GetFirstValidHeight(),
+		executedHeight: answer.GetBlock().GetHeight(),
 	}, err
+}
+
+// readProofHeight returns the unverified height of a transfer proof's transaction, or 0 if encoded is empty or malformed.
+func readProofHeight(encoded []byte) uint64 {
+	proof, err := lightclient.DecodeTransferProof(encoded)
+	if err != nil {
+		return 0
+	}
+	header, err := lightclient.DecodeHeader(proof.Header)
+	if err != nil {
+		return 0
+	}
+	return header.Height()
 }
