@@ -101,24 +101,3 @@ func TestOnlyArchiveForgesNoBlockWithRetiredKeys(t *testing.T) {
 	_, err = n.kestrel.sdk.VerifyHeader(n.ctx, n.kestrel.sdk.Endpoints()[0], fork.GetBlock(1).Header.Encode())
 	require.ErrorContains(t, err, "the finalized block has hash", "the later headers are genuine")
 }
-
-func TestOpenStartOfAStatementNeedsTheUnreachableArchive(t *testing.T) {
-	n := startNetwork(t)
-	for range 3 {
-		commitDeposit(n.Kestrel)
-	}
-	pruneHistory(n.kestrel.validators, 2)
-	n.publishFirstBlocks()
-	var gateways []*mockGateway
-	// The first gateway fails, and could complete a quorum for height 1.
-	for _, response := range []*statementResponse{nil, {FirstHeight: 1}, {FirstHeight: 3}} {
-		gateway := n.startMockGateway()
-		gateway.statement = response
-		publishBlocksTo(gateway.listServers())
-		gateways = append(gateways, gateway)
-	}
-	n.openGatewayClient(gateways...)
-	_, err := n.kestrel.sdk.GetStatement(n.ctx, receiver, client.StatementRequest{})
-	require.ErrorIs(t, err, client.ErrUnavailable)
-	require.ErrorContains(t, err, gateways[0].kestrel.address)
-}

@@ -181,10 +181,22 @@ func (l *Ledger) detectPruning(err error, height uint64) error {
 		for _, failure := range unavailable.failures {
 			answered[failure.endpoint] = isOutOfRange(failure.err)
 		}
-		return l.newPruningError(answered, fmt.Sprintf("no endpoint of ledger %s serves height %d", l.ID(), height))
+		err = l.newPruningError(answered, fmt.Sprintf("no endpoint of ledger %s serves height %d", l.ID(), height))
+		if errors.Is(err, ErrHistoryPruned) {
+			return &prunedBlockError{error: err, ledger: l, height: height}
+		}
 	}
 	return err
 }
+
+// prunedBlockError is ErrHistoryPruned for a known block.
+type prunedBlockError struct {
+	error
+	ledger *Ledger
+	height uint64
+}
+
+func (e *prunedBlockError) Unwrap() error { return e.error }
 
 type endpointSet map[*Endpoint]bool
 

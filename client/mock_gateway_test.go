@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"path"
 	"slices"
 	"strings"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -22,6 +24,8 @@ type mockGateway struct {
 	attestations    []*proofrelayv1.NonInclusionStatement
 	// statement answers GetStatement, which fails if it is nil.
 	statement *proofrelayv1.GetStatementResponse
+	// firstIndexedHeight is the lowest first_height that GetStatement accepts, apart from 0.
+	firstIndexedHeight uint64
 }
 
 func (n *testNetwork) startMockGateway() *mockGateway {
@@ -57,6 +61,13 @@ func (g *mockGateway) routeRequest(request *http.Request, transport http.RoundTr
 	case "GetStatement":
 		if g.statement == nil {
 			return nil, io.ErrUnexpectedEOF
+		}
+		var query proofrelayv1.GetStatementRequest
+		body, _ := io.ReadAll(request.Body)
+		if proto.Unmarshal(body, &query) == nil && query.GetFirstHeight() != 0 && query.GetFirstHeight() < g.firstIndexedHeight {
+			recorder := httptest.NewRecorder()
+			err := connect.NewErrorWriter().Write(recorder, request, connect.NewError(connect.CodeOutOfRange, nil))
+			return recorder.Result(), err
 		}
 		message = g.statement
 	default:

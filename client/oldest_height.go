@@ -17,11 +17,6 @@ const reachabilityTimeout = 5 * time.Second
 // most gateways and most validators to have pruned the block before. It does not wait for the others, since newer
 // blocks would be pruned meanwhile.
 func (l *Ledger) FindOldestHeight(ctx context.Context) (uint64, error) {
-	probeBlock := func(ctx context.Context, height uint64, skipped endpointSet) error {
-		kinds := []protocol.EventKind{protocol.EventBlockSummary}
-		_, err := l.downloadEncodedBlocks(ctx, pageQuery{firstHeight: height, maxBlocks: 1, kinds: kinds, skipped: skipped})
-		return err
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silentResult := make(chan endpointSet, 1)
@@ -29,23 +24,36 @@ func (l *Ledger) FindOldestHeight(ctx context.Context) (uint64, error) {
 	// A silent endpoint does not matter if another one has the first block.
 	firstCtx, cancelFirst := context.WithTimeout(ctx, reachabilityTimeout)
 	defer cancelFirst()
-	if probeBlock(firstCtx, 1, nil) == nil {
+	if l.probeBlock(firstCtx, 1, nil) == nil {
 		return 1, nil
 	}
 	silent := <-silentResult
-	if err := probeBlock(ctx, 1, silent); !IsHistoryMissing(err) {
+	if err := l.probeBlock(ctx, 1, silent); !IsHistoryMissing(err) {
 		return 1, err
 	}
 	retainedHeight, err := l.queryEarliestHeight(ctx, awaitAll, skipEndpoints(silent, requestHeightClaim))
 	if err != nil {
 		return 0, err
 	}
-	for prunedHeight := uint64(1); prunedHeight+1 < retainedHeight; {
+	return l.findGapEnd(ctx, 1, retainedHeight, silent, IsHistoryMissing)
+}
+
+func (l *Ledger) probeBlock(ctx context.Context, height uint64, skipped endpointSet) error {
+	kinds := []protocol.EventKind{protocol.EventBlockSummary}
+	_, err := l.downloadEncodedBlocks(ctx, pageQuery{firstHeight: height, maxBlocks: 1, kinds: kinds, skipped: skipped})
+	return err
+}
+
+// findGapEnd bisects for a retained block that follows a missing one, above prunedHeight and up to retainedHeight.
+func (l *Ledger) findGapEnd(
+	ctx context.Context, prunedHeight, retainedHeight uint64, skipped endpointSet, isMissing func(error) bool,
+) (uint64, error) {
+	for prunedHeight+1 < retainedHeight {
 		height := prunedHeight + (retainedHeight-prunedHeight)/2
-		switch err := probeBlock(ctx, height, silent); {
+		switch err := l.probeBlock(ctx, height, skipped); {
 		case err == nil:
 			retainedHeight = height
-		case IsHistoryMissing(err):
+		case isMissing(err):
 			prunedHeight = height
 		default:
 			return 0, err

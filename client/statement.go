@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"math/big"
@@ -98,7 +97,7 @@ type StatementRow struct {
 }
 
 // GetStatement returns the statement of address. It needs a gateway. An open start selects the first height
-// that the gateways have indexed, and an open end the latest one. A range that ends in the
+// from which the endpoints together have every block, and an open end the latest one. A range that ends in the
 // future is rejected. For a time that has just passed, it waits for up to two blocks.
 //
 // It downloads the blocks in which a quorum of two or more gateway operators has rows. Without such a quorum, it
@@ -149,6 +148,9 @@ func (l *Ledger) GetCombinedStatement(
 	if err := result.resolveRange(ctx, selected); err != nil {
 		return nil, err
 	}
+	if err := result.computeClosing(ctx, balances); err != nil {
+		return nil, err
+	}
 	hasOpenStart := selected.FirstHeight == 0 && selected.StartTime.IsZero()
 	if balances, err = result.computeOpening(ctx, balances, hasOpenStart); err != nil {
 		return nil, err
@@ -179,40 +181,45 @@ func (s *Statement) queryProvenBalances(ctx context.Context) (_ statement.Accoun
 	return balances, nil
 }
 
-// computeOpening applies revertRows to a copy of proven. It moves an open start past each settlement whose rows are unknown.
-func (s *Statement) computeOpening(
-	ctx context.Context, proven statement.AccountBalances, hasOpenStart bool,
-) (statement.AccountBalances, error) {
-	for {
-		balances := proven.Clone()
-		err := s.revertRows(ctx, balances)
-		pruned, isPruned := errors.AsType[*prunedBatchError](err)
-		if !isPruned || !hasOpenStart || pruned.settlementHeight > s.LastHeight {
-			return balances, err
-		}
-		s.FirstHeight = pruned.settlementHeight + 1
-		s.OmitsPrunedBlocks = true
-		s.RowCount = 0
-		s.cachedRows = nil
-	}
-}
-
-// revertRows takes balances from ProvenHeight back to before FirstHeight, and sets Closing on the way.
-func (s *Statement) revertRows(ctx context.Context, balances statement.AccountBalances) (err error) {
-	hasAllFeesFrom := func(height uint64) bool {
-		return height > s.ProvenHeight || (s.ActivationHeight != 0 && height >= s.ActivationHeight)
-	}
+// computeClosing takes balances from ProvenHeight back to LastHeight, and sets Closing.
+func (s *Statement) computeClosing(ctx context.Context, balances statement.AccountBalances) (err error) {
 	for row, err := range s.listRows(ctx, s.LastHeight+1, s.ProvenHeight) {
 		if err != nil {
 			return err
 		}
 		balances[row.Address].RevertChange(row.Denom, row.Change)
 	}
-	if hasAllFeesFrom(s.LastHeight + 1) {
-		if s.Closing, _, err = balances.ListCoins(); err != nil {
-			return err
-		}
+	if s.hasAllFeesFrom(s.LastHeight + 1) {
+		s.Closing, _, err = balances.ListCoins()
 	}
+	return err
+}
+
+func (s *Statement) hasAllFeesFrom(height uint64) bool {
+	return height > s.ProvenHeight || (s.ActivationHeight != 0 && height >= s.ActivationHeight)
+}
+
+// computeOpening applies revertRows to a copy of closing. It moves an open start past each block whose rows are unknown.
+func (s *Statement) computeOpening(
+	ctx context.Context, closing statement.AccountBalances, hasOpenStart bool,
+) (statement.AccountBalances, error) {
+	for {
+		balances := closing.Clone()
+		err := s.revertRows(ctx, balances)
+		if err == nil || !hasOpenStart {
+			return balances, err
+		}
+		if err := s.skipUnknownRows(ctx, err); err != nil {
+			return nil, err
+		}
+		s.OmitsPrunedBlocks = true
+		s.RowCount = 0
+		s.cachedRows = nil
+	}
+}
+
+// revertRows takes balances from LastHeight back to before FirstHeight.
+func (s *Statement) revertRows(ctx context.Context, balances statement.AccountBalances) error {
 	for row, err := range s.listRows(ctx, s.FirstHeight, s.LastHeight) {
 		if err != nil {
 			return err
@@ -222,7 +229,7 @@ func (s *Statement) revertRows(ctx context.Context, balances statement.AccountBa
 			s.cachedRows = append(s.cachedRows, row)
 		}
 	}
-	s.OmitsVersion1Fees = !hasAllFeesFrom(s.FirstHeight)
+	s.OmitsVersion1Fees = !s.hasAllFeesFrom(s.FirstHeight)
 	return nil
 }
 

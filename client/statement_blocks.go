@@ -14,6 +14,9 @@ import (
 
 const statementPageLength = 1000
 
+// errNotIndexed means that too few gateways have indexed a whole range. Other endpoints may still serve its blocks.
+var errNotIndexed = errors.New("the gateways have not indexed the range")
+
 // blockSelector downloads the blocks of a range that can have rows of an address. No proof shows that an index
 // is complete, so it skips a block only if a quorum of at least two operators has no row there.
 type blockSelector struct {
@@ -43,9 +46,9 @@ func (s *blockSelector) downloadNextBlocks(ctx context.Context) (blocks []*Encod
 		}
 		err = retryQuery(ctx, queryPage)
 		// Without validators, a scan would only add load to the same gateways.
-		s.usesIndexes = err == nil || s.ledger.roster.ValidatorCount == 0
+		s.usesIndexes = err == nil || errors.Is(err, errNotIndexed) || s.ledger.roster.ValidatorCount == 0
 	}
-	if !s.usesIndexes {
+	if !s.usesIndexes || errors.Is(err, errNotIndexed) {
 		blocks, err = s.ledger.downloadFinalizedBlocks(ctx, s.nextHeight, s.lastHeight-s.nextHeight+1, statementKinds)
 		s.nextHeight += uint64(len(blocks))
 		return blocks, err
@@ -81,6 +84,9 @@ func (l *Ledger) queryHeightPage(ctx context.Context, query *proofrelayv1.GetSta
 	for answer := range endpoints.Ask(ctx, l.listGatewaysInOrder(), timing, send) {
 		if answer.Err != nil {
 			unavailable.addFailure(answer.Endpoint, answer.Err)
+			if pruned, _ := unavailable.countFailures(isOutOfRange); l.roster.OperatorCount-pruned.OperatorCount < timing.InitialCount {
+				return heightPage{}, errNotIndexed
+			}
 			continue
 		}
 		pageKey := fmt.Sprint(answer.Value)
@@ -89,9 +95,6 @@ func (l *Ledger) queryHeightPage(ctx context.Context, query *proofrelayv1.GetSta
 			return answer.Value, nil
 		}
 		tallies[pageKey] = tally
-	}
-	if pruned, failure := unavailable.countFailures(isOutOfRange); l.roster.OperatorCount-pruned.OperatorCount < timing.InitialCount {
-		return heightPage{}, fmt.Errorf("%w: %.400q", ErrHistoryPruned, failure.Error())
 	}
 	if len(tallies) > 1 && ctx.Err() == nil {
 		return heightPage{}, fmt.Errorf("%w: the gateways disagree about the statement", ErrUnavailable)

@@ -83,6 +83,9 @@ func (l *Ledger) queryIndexListing(ctx context.Context, query *proofrelayv1.GetS
 		}
 		unavailable.addFailure(answer.Endpoint, answer.Err)
 	}
+	if pruned, _ := unavailable.countFailures(isOutOfRange); pruned.OperatorCount == l.roster.OperatorCount {
+		return indexListing{}, errNotIndexed
+	}
 	return indexListing{}, unavailable.selectError(ctx)
 }
 

@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/statement"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -73,10 +71,7 @@ func (s *Statement) resolveRange(ctx context.Context, selected statement.Range) 
 	if s.FirstHeight-1 > s.LastHeight {
 		return protocol.Rejectf(protocol.CodeInvalidField, "first_height", s.FirstHeight, "the range ends at height %d", s.LastHeight)
 	}
-	if selected.FirstHeight != 0 || !selected.StartTime.IsZero() || s.LastHeight == 0 {
-		return nil
-	}
-	return s.skipPrunedBlocks(ctx)
+	return nil
 }
 
 // findHeightByTime returns the lowest height up to lastHeight that is not before instant, or lastHeight+1.
@@ -98,40 +93,17 @@ func (l *Ledger) findHeightByTime(ctx context.Context, instant time.Time, lastHe
 	return height, cmp.Or(err, prunedErrors[height-1])
 }
 
-// skipPrunedBlocks moves an open start to the first height from which the gateways have every row. One operator, or
-// fewer than a quorum, is believed only if no endpoint serves the block at the start.
-func (s *Statement) skipPrunedBlocks(ctx context.Context) error {
-	l := s.ledger
-	query := l.newStatementQuery(s.addresses[0], 0, s.LastHeight)
-	query.Limit = 1
-	send := func(ctx context.Context, gateway *Endpoint) (uint64, error) {
-		response, err := getStatementMethod.callAt(ctx, gateway, query)
-		return response.GetFirstHeight(), err
+// skipUnknownRows moves FirstHeight past the settlement or the pruned blocks that caused failure. It returns any other failure.
+func (s *Statement) skipUnknownRows(ctx context.Context, failure error) (err error) {
+	if batch, isPruned := errors.AsType[*prunedBatchError](failure); isPruned {
+		s.FirstHeight = batch.settlementHeight + 1
+		return nil
 	}
-	// possibleClaims has the lowest height that each failed gateway could have claimed.
-	var claims, possibleClaims []heightClaim
-	for answer := range endpoints.Ask(ctx, l.gateways, endpoints.Timing{InitialCount: len(l.gateways), Timeout: fullGracePeriod}, send) {
-		if answer.Err == nil {
-			claims = append(claims, heightClaim{endpoint: answer.Endpoint, height: answer.Value})
-		} else if !isOutOfRange(answer.Err) {
-			possibleClaims = append(possibleClaims, heightClaim{endpoint: answer.Endpoint, height: s.FirstHeight})
-		}
+	block, isPruned := errors.AsType[*prunedBlockError](failure)
+	if !isPruned || block.ledger != s.ledger || block.height < s.FirstHeight || block.height > s.LastHeight {
+		return failure
 	}
-	firstHeight, hasQuorum := l.selectEarliestHeight(claims)
-	if !hasQuorum || l.roster.OperatorCount == 1 {
-		_, err := l.GetHeader(ctx, s.FirstHeight)
-		if !errors.Is(err, ErrHistoryPruned) {
-			return err
-		}
-		if len(claims) == 0 {
-			if firstHeight, err = l.GetEarliestHeight(ctx); err != nil {
-				return err
-			}
-		}
-	} else if possibleHeight, _ := l.selectEarliestHeight(slices.Concat(claims, possibleClaims)); possibleHeight < firstHeight {
-		return newArchiveError(possibleClaims[0].endpoint, fmt.Sprintf("too few gateways have the rows of %s below height %d", l.ID(), firstHeight))
-	}
-	s.OmitsPrunedBlocks = firstHeight > s.FirstHeight
-	s.FirstHeight = min(max(s.FirstHeight, firstHeight), s.LastHeight+1)
-	return nil
+	isMissing := func(err error) bool { return errors.Is(err, ErrHistoryPruned) }
+	s.FirstHeight, err = s.ledger.findGapEnd(ctx, block.height, s.LastHeight+1, nil, isMissing)
+	return err
 }

@@ -37,8 +37,10 @@ func (s *Statement) listRows(ctx context.Context, firstHeight, lastHeight uint64
 		for page := (rowPage{nextHeight: firstHeight}); page.nextHeight <= lastHeight; {
 			var err error
 			if s.Completeness == CompletenessGateway {
+				selector.nextHeight = page.nextHeight
 				page, err = deriver.queryIndexedRows(ctx, s.addresses[0], page.nextHeight, lastHeight)
-			} else {
+			}
+			if s.Completeness != CompletenessGateway || errors.Is(err, errNotIndexed) {
 				page, err = deriver.deriveNextRows(ctx, &selector)
 			}
 			if err == nil {

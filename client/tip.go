@@ -111,8 +111,7 @@ func (l *Ledger) queryEarliestHeight(ctx context.Context, action quorumAction, s
 	if err != nil {
 		return 0, err
 	}
-	height, _ := l.selectEarliestHeight(claims)
-	return height, nil
+	return l.selectEarliestHeight(claims), nil
 }
 
 // heightClaim is the unproven height from which an endpoint has every block.
@@ -122,14 +121,14 @@ type heightClaim struct {
 }
 
 // selectEarliestHeight returns the lowest height that a quorum has or, without a quorum, that all of claims have.
-func (l *Ledger) selectEarliestHeight(claims []heightClaim) (height uint64, hasQuorum bool) {
+func (l *Ledger) selectEarliestHeight(claims []heightClaim) (height uint64) {
 	slices.SortFunc(claims, func(left, right heightClaim) int { return cmp.Compare(left.height, right.height) })
 	var tally trust.Tally
 	for _, claim := range claims {
 		height = claim.height
 		if tally.Add(claim.endpoint.party); l.roster.IsQuorum(tally) {
-			return height, true
+			break
 		}
 	}
-	return height, false
+	return height
 }

@@ -129,7 +129,7 @@ func (a *application) newStatementCommand() *cobra.Command {
 		"download only a proof of each row; one gateway could then omit rows, and so falsify the opening balance")
 	command.MarkFlagsMutuallyExclusive("addresses", "trust-index")
 	flags.BoolVar(&useCSV, "csv", false, "print the rows as CSV")
-	flags.Func("from", "`START`: a height, a UTC date or an RFC 3339 time (default: the first indexed block)",
+	flags.Func("from", "`START`: a height, a UTC date or an RFC 3339 time (default: the first retained block)",
 		func(text string) (err error) {
 			request.FirstHeight, request.StartTime, err = parseRangeBound(text, 0)
 			return err
