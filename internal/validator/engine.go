@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/telemetry"
+	"github.com/proofrelay/proofrelay/internal/validator/catchup"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 )
@@ -17,7 +18,7 @@ const slowOperationTime = 10 * time.Microsecond
 // operationsPerChannel is the cost of loading and rehashing a channel's state (journal/channel-state.md).
 const operationsPerChannel = 3
 
-func (n *node) buildEngineOptions() consensus.EngineOptions {
+func (n *node) buildEngineOptions(gate *catchup.VoteGate) consensus.EngineOptions {
 	traffic := telemetry.NewTraffic(n.registry, "consensus")
 	network := consensus.NetworkOptions{
 		PrivateKey: n.getStandardKey(), ListenAddress: n.config.ConsensusAddress,
@@ -38,10 +39,11 @@ func (n *node) buildEngineOptions() consensus.EngineOptions {
 		Ping: func(ctx context.Context, publicKey ed25519.PublicKey) error {
 			return n.mesh.Ping(ctx, peer.ID(publicKey))
 		},
-		GetMaxBlockBytes:      n.replica.GetMaxBlockBytes,
-		EstimateProposalTime:  n.estimateProposalTime,
-		GetEarlyExecutionTime: n.replica.GetEarlyExecutionTime,
-		OnDecision:            telemetry.NewStage(n.registry, "slot_to_decision").Observe,
+		WaitForSetConfirmation: gate.WaitUntilOpen,
+		GetMaxBlockBytes:       n.replica.GetMaxBlockBytes,
+		EstimateProposalTime:   n.estimateProposalTime,
+		GetEarlyExecutionTime:  n.replica.GetEarlyExecutionTime,
+		OnDecision:             telemetry.NewStage(n.registry, "slot_to_decision").Observe,
 	}, Components{Tip: n.tip, Bodies: n.bodies, Mesh: n.mesh})
 }
 

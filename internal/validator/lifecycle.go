@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// Peers are queried every catchUpInterval while the engine is stopped, and every
-	// heartbeatInterval while it runs.
+	// Peers are queried every catchUpInterval while the engine is stopped or its votes are delayed, and
+	// otherwise every heartbeatInterval.
 	catchUpInterval   = 100 * time.Millisecond
 	heartbeatInterval = 750 * time.Millisecond
 	// stallGracePeriod is how long a block may be overdue before the validator reports a stall.
@@ -130,25 +130,36 @@ func (n *node) runConsensus(ctx context.Context, syncer *catchup.Syncer) error {
 	n.recordProgress()
 	defer n.progress.Store(nil)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return n.chain.RunEngine(ctx, n.buildEngineOptions()) })
+	gate := catchup.NewVoteGate()
+	group.Go(func() error { return n.chain.RunEngine(ctx, n.buildEngineOptions(gate)) })
 	group.Go(func() error {
-		height := n.chain.LatestHeight()
-		return poll.RepeatStep(ctx, heartbeatInterval, func() (bool, error) {
+		for height := n.chain.LatestHeight(); ; {
 			n.monitor.QueryPeers(ctx, catchUpInterval)
 			quorum, err := n.evaluateQuorum()
-			if err == nil && quorum.IsBehind() {
-				return false, errBehind
+			if err != nil {
+				return err
 			}
-			if err == nil && quorum.IsAtTip() {
-				n.tip.SetReady(true)
-				err = syncer.RenewLease(quorum)
+			if syncer.MustCatchUp(quorum) {
+				return errBehind
 			}
+			syncer.UpdateGate(gate, quorum, quorum.Height > height)
 			if quorum.Height > height {
 				height = quorum.Height
 				n.recordProgress()
 			}
-			return false, err
-		})
+			interval := heartbeatInterval
+			if !gate.IsOpen() {
+				interval = catchUpInterval
+			} else if quorum.IsAtTip() {
+				n.tip.SetReady(true)
+				if err := syncer.RenewLease(quorum); err != nil {
+					return err
+				}
+			}
+			if err := poll.Sleep(ctx, interval); err != nil {
+				return err
+			}
+		}
 	})
 	return group.Wait()
 }

@@ -45,6 +45,10 @@ func (s QuorumStatus) isNotAhead(response peersync.StatusResponse) bool {
 	return response.Height <= s.Height
 }
 
+func (s QuorumStatus) isFarAhead(response peersync.StatusResponse) bool {
+	return response.Height > s.Height+maxLag
+}
+
 // isSynchronized is isNotAhead, but excludes validators with empty or old disks.
 func (s QuorumStatus) isSynchronized(response peersync.StatusResponse) bool {
 	return s.isNotAhead(response) && response.Height > 0 && response.Height+maxLag >= s.Height
@@ -87,14 +91,13 @@ func (s QuorumStatus) hasQuorums(isCounted func(peersync.StatusResponse) bool) b
 
 // IsBehind reports whether some honest validator is more than maxLag heights ahead.
 func (s QuorumStatus) IsBehind() bool {
-	isFarAhead := func(response peersync.StatusResponse) bool { return response.Height > s.Height+maxLag }
-	if s.Validators.ExceedsOneThird(s.responses.SumPower(s.Validators, isFarAhead)) {
+	if s.Validators.ExceedsOneThird(s.responses.SumPower(s.Validators, s.isFarAhead)) {
 		return true
 	}
 	// The local set may have been replaced, and its successors have no power in it. While a quorum of it is near the
 	// local height, peers with little or no power must not be able to stop the engine.
-	isNear := func(response peersync.StatusResponse) bool { return !isFarAhead(response) }
-	return !s.hasQuorums(isNear) && s.includesHonestPeer(isFarAhead)
+	isNear := func(response peersync.StatusResponse) bool { return !s.isFarAhead(response) }
+	return !s.hasQuorums(isNear) && s.includesHonestPeer(s.isFarAhead)
 }
 
 // BuildObservation returns the input of the signer's gate. s must satisfy IsAtTip.

@@ -34,6 +34,8 @@ type chainFixture struct {
 	log         *os.File
 	// unavailableCount is the number of further calls of FinalizeBlock that lack a body.
 	unavailableCount int
+	// waitForSetConfirmation is the option of the next engine.
+	waitForSetConfirmation func(context.Context) error
 }
 
 func newChainFixture(t testing.TB) *chainFixture {

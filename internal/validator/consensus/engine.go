@@ -47,6 +47,9 @@ type EngineOptions struct {
 	IsResponsive func(ed25519.PublicKey) bool
 	// Ping returns nil once a peer has answered, or an error once it is disconnected.
 	Ping func(context.Context, ed25519.PublicKey) error
+	// WaitForSetConfirmation, unless nil, delays each received vote while the validator set may have retired. An error
+	// drops the vote. It is called concurrently.
+	WaitForSetConfirmation func(context.Context) error
 	// GetMaxBlockBytes returns the size above which a proposal is ignored. It is called concurrently.
 	GetMaxBlockBytes func() int
 	// EstimateProposalTime returns how long a slow proposer needs for the pending work. It is called
@@ -164,6 +167,9 @@ func (e *engine) runStateMachine(ctx context.Context) (err error) {
 		logger:           e.chain.logger,
 		getRoundState:    e.machine.GetRoundState,
 		getMaxBlockBytes: e.options.GetMaxBlockBytes,
+		confirmSet: func() bool {
+			return e.options.WaitForSetConfirmation == nil || e.options.WaitForSetConfirmation(ctx) == nil
+		},
 	}
 	e.network = newNetwork(e.options.Network, e.chain, filter)
 	if err := e.subscribeToEvents(events, &group); err != nil {

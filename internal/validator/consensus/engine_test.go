@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -183,4 +184,26 @@ func TestReplayWaitsForAnUnavailableBody(t *testing.T) {
 		progress, err := f.chain.LoadProgress()
 		return err == nil && progress.Height == 1
 	}, time.Minute, 5*time.Millisecond)
+}
+
+func TestDelayedVotesDecideNothingOnceTheEngineStops(t *testing.T) {
+	t.Parallel()
+	f := startVoter(t, 1)
+	f.cancel()
+	require.ErrorIs(t, <-f.result, context.Canceled)
+	var isWaiting atomic.Bool
+	f.waitForSetConfirmation = func(ctx context.Context) error {
+		isWaiting.Store(true)
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	f.startVoterEngine()
+	block := f.buildBlock(1)
+	blockID := f.sendProposal(0, block, f.encodeBlock(block))
+	f.waitForVote(0, cmtproto.PrevoteType)
+	f.sendVotes(cmtproto.PrecommitType, blockID)
+	require.Eventually(t, func() bool { return isWaiting.Load() || f.chain.LatestHeight() > 0 }, time.Minute, 5*time.Millisecond)
+	f.cancel()
+	require.ErrorIs(t, <-f.result, context.Canceled)
+	require.Zero(t, f.chain.LatestHeight())
 }

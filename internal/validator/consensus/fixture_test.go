@@ -62,10 +62,11 @@ func (f *chainFixture) startEngine(chain *Chain, options NetworkOptions) (result
 			Schedule: protocol.Schedule{
 				GenesisTime: genesisTime, BlockInterval: time.Since(genesisTime)/4 - time.Hour,
 			},
-			IsResponsive:          func(ed25519.PublicKey) bool { return true },
-			GetMaxBlockBytes:      func() int { return maxTestBlockBytes },
-			GetEarlyExecutionTime: func() time.Duration { return 0 },
-			EstimateProposalTime:  func() time.Duration { return time.Hour },
+			IsResponsive:           func(ed25519.PublicKey) bool { return true },
+			WaitForSetConfirmation: f.waitForSetConfirmation,
+			GetMaxBlockBytes:       func() int { return maxTestBlockBytes },
+			GetEarlyExecutionTime:  func() time.Duration { return 0 },
+			EstimateProposalTime:   func() time.Duration { return time.Hour },
 		}), localSigner.Close())
 	}()
 	f.t.Cleanup(func() {

@@ -41,6 +41,8 @@ type messageFilter struct {
 	// getRoundState is at least as new as the state for which an honest peer selected its message.
 	getRoundState    func() *cstypes.RoundState
 	getMaxBlockBytes func() int
+	// confirmSet may block. It returns false if the engine stops first.
+	confirmSet func() bool
 
 	// limiters maps p2p.ID to *senderLimiters. It survives a reconnection, and only authorized keys connect.
 	limiters sync.Map
@@ -70,7 +72,7 @@ func (f *messageFilter) GetChannels() []*p2p.ChannelDescriptor {
 func (f *messageFilter) Receive(envelope p2p.Envelope) {
 	switch message := envelope.Message.(type) {
 	case *cmtcons.Vote:
-		if message.Vote != nil && f.admitVote(envelope.Src, message.Vote) {
+		if message.Vote != nil && f.admitVote(envelope.Src, message.Vote) && f.confirmSet() {
 			f.Reactor.Receive(envelope)
 		}
 	case *cmtcons.Proposal:
