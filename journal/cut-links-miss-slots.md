@@ -9,4 +9,4 @@ runs. The slowest credit took 15.83 s. Release 0.2.0 took 27 to 37 s.
 
 **Fix.** None tried for the remainder.
 
-**Test.** `test/knownbugs/cut-links-miss-slots/run.sh` is an expected failure. It depends on timing, and one further run missed no slot.
+**Test.** `test/knownbugs/cut-links-miss-slots/run.sh` is an expected failure. It depends on timing, and two further runs missed no slot.
