@@ -72,6 +72,8 @@ type syncAttempt struct {
 	height    uint64
 	// validators is the local set, which signs the block after height.
 	validators protocol.ValidatorSet
+	// fetchHeader downloads an unverified header from source.
+	fetchHeader func(ctx context.Context, height uint64) (*lightclient.Header, error)
 }
 
 // NewSyncer returns a Syncer.
@@ -108,6 +110,13 @@ func (s *Syncer) AdvanceChain(ctx context.Context, listResponses func() peersync
 	}
 	startedAt := time.Now()
 	attempt := syncAttempt{source: source, responses: responses, height: height, validators: progress.Validators}
+	attempt.fetchHeader = func(ctx context.Context, height uint64) (*lightclient.Header, error) {
+		block, err := s.getDownloadSource(source.PublicKey).FetchBlock(ctx, height, s.options.Replica.GetMaxBlockBytes())
+		if err != nil {
+			return nil, err
+		}
+		return block.BuildHeader()
+	}
 	if useSnapshot {
 		err = s.restoreSnapshot(ctx, attempt)
 	} else {
@@ -196,10 +205,20 @@ func (s *Syncer) confirmDownload(ctx context.Context, attempt syncAttempt, heade
 		err = s.confirmer.confirmHeader(ctx, header, attempt.responses, attempt.height)
 	}
 	// After a crash, only one validator may have the next block. Consensus then completes that height.
-	if err != nil && attempt.source.Height > attempt.height+1 {
+	if err != nil && (header.Height() > attempt.height+1 || s.hasSignedSuccessor(ctx, attempt, header)) {
 		s.unconfirmedHeight = attempt.height + 1
 	}
 	return err
+}
+
+// hasSignedSuccessor reports whether the source of attempt proves its claim to have the block after header.
+func (s *Syncer) hasSignedSuccessor(ctx context.Context, attempt syncAttempt, header *lightclient.Header) bool {
+	if attempt.source.Height <= header.Height() {
+		return false
+	}
+	successor, err := attempt.fetchHeader(ctx, header.Height()+1)
+	return err == nil && successor.Height() == header.Height()+1 && successor.ValidatorsHash() == header.NextValidatorsHash() &&
+		s.confirmer.tracker.VerifyKnownSigners(successor) == nil
 }
 
 // ConfirmTip reports whether the validator may join consensus at quorum.Height. Consensus accepts whatever the local

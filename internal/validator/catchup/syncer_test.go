@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,17 +18,22 @@ func TestOnlyTheLocalSetsNextBlockRaisesTheUnconfirmedHeight(t *testing.T) {
 	retired := ledger.State().Validators()
 	current := ledger.DeriveValidators(4, 4)
 	ledger.CommitGovernance(protocol.Governance{Action: protocol.ActionUpdateValidators, Validators: current})
-	ledger.CommitEmptyBlocks(4)
+	ledger.CommitEmptyBlocks(5)
 	forged := ledger.GetHeaderTemplate(1)
 	forged.Height = 5
+	forgedSuccessor := ledger.GetHeaderTemplate(1)
+	forgedSuccessor.Height = 6
 
 	for name, test := range map[string]struct {
-		header         *lightclient.Header
-		expectedHeight uint64
+		header, successor *lightclient.Header
+		expectedHeight    uint64
 	}{
-		"next block":                    {header: ledger.GetBlock(5).Header, expectedHeight: 5},
-		"older block":                   {header: ledger.GetBlock(3).Header},
-		"next block of the retired set": {header: ledger.SignHeader(forged)},
+		"next block":                    {header: ledger.GetBlock(5).Header, successor: ledger.GetBlock(6).Header, expectedHeight: 5},
+		"overstated height":             {header: ledger.GetBlock(5).Header},
+		"repeated block":                {header: ledger.GetBlock(5).Header, successor: ledger.GetBlock(5).Header},
+		"successor of the retired set":  {header: ledger.GetBlock(5).Header, successor: ledger.SignHeader(forgedSuccessor)},
+		"older block":                   {header: ledger.GetBlock(3).Header, successor: ledger.GetBlock(6).Header},
+		"next block of the retired set": {header: ledger.SignHeader(forged), successor: ledger.GetBlock(6).Header},
 	} {
 		t.Run(name, func(t *testing.T) {
 			syncer := NewSyncer(Options{})
@@ -35,6 +41,12 @@ func TestOnlyTheLocalSetsNextBlockRaisesTheUnconfirmedHeight(t *testing.T) {
 			require.NoError(t, tracker.LearnChange(ledger.GetBlock(2).Header))
 			syncer.confirmer = &confirmer{Options: &syncer.options, tracker: tracker}
 			attempt := syncAttempt{source: buildResponses(farAhead)[0], height: 4, validators: current}
+			attempt.fetchHeader = func(context.Context, uint64) (*lightclient.Header, error) {
+				if test.successor == nil {
+					return nil, errSourceFailed
+				}
+				return test.successor, nil
+			}
 			require.Error(t, syncer.confirmNextBlock(t.Context(), attempt, test.header))
 			require.Equal(t, test.expectedHeight, syncer.unconfirmedHeight)
 		})
