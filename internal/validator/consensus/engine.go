@@ -263,10 +263,9 @@ func (e *engine) BuildProposal(ctx context.Context, proposal Proposal) ([][]byte
 }
 
 func (e *engine) CheckProposal(ctx context.Context, proposal Proposal) (bool, error) {
+	// The application judges a proposal by what was pooled just before its slot.
+	e.pacer.waitForSlot(ctx, proposal)
 	isValid, err := e.options.Application.CheckProposal(ctx, proposal)
-	if isValid {
-		e.pacer.waitForSlot(ctx, proposal)
-	}
 	return isValid, e.stopOnError(err)
 }
 

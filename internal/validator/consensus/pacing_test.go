@@ -205,3 +205,26 @@ func TestClockThatStepsBeforeGenesisKeepsTheBlockInterval(t *testing.T) {
 		}
 	})
 }
+
+// checkTimeRecorder accepts every proposal.
+type checkTimeRecorder struct {
+	Application
+	checkedAt time.Time
+}
+
+func (r *checkTimeRecorder) CheckProposal(context.Context, Proposal) (bool, error) {
+	r.checkedAt = time.Now()
+	return true, nil
+}
+
+// The application can tell only at the slot what a proposal omits.
+func TestEarlyProposalIsCheckedAtItsSlot(t *testing.T) {
+	runPacingTest(t, func(t *testing.T, f *pacingFixture) {
+		recorder := new(checkTimeRecorder)
+		e := &engine{options: EngineOptions{Application: recorder}, pacer: pacer{schedule: f.schedule, clock: f.clock}}
+		e.pacer.beginHeight(1, f.validators)
+		_, err := e.CheckProposal(t.Context(), Proposal{Height: 1, Time: f.schedule.GenesisTime})
+		require.NoError(t, err)
+		require.Equal(t, f.schedule.BlockInterval, recorder.checkedAt.Sub(f.schedule.GenesisTime))
+	})
+}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/ledger"
-	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -82,11 +82,7 @@ func (g *gossip) run(ctx context.Context) {
 
 func (g *gossip) announceBeforeSlots(ctx context.Context) {
 	schedule := g.pool.options.Schedule
-	for {
-		earliestSlot := g.pool.options.Now().Add(min(maxAnnouncementLead, schedule.BlockInterval/2))
-		if poll.Sleep(ctx, schedule.GetNextSlotTime(earliestSlot).Sub(earliestSlot)) != nil {
-			return
-		}
+	for ledgerclock.SleepUntilBeforeSlot(ctx, schedule, g.pool.options.Now, min(maxAnnouncementLead, schedule.BlockInterval/2)) == nil {
 		g.announceKeys(g.listUrgentKeys())
 	}
 }

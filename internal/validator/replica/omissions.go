@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/ledger"
-	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -41,8 +41,7 @@ func (r *Replica) trackDueWork(ctx context.Context) error {
 		return nil // The next block comes about as soon as the next round.
 	}
 	for {
-		earliestSlot := r.options.Now().Add(dueLead)
-		if err := poll.Sleep(ctx, schedule.GetNextSlotTime(earliestSlot).Sub(earliestSlot)); err != nil {
+		if err := ledgerclock.SleepUntilBeforeSlot(ctx, schedule, r.options.Now, dueLead); err != nil {
 			return err
 		}
 		latest := r.options.Tip.Latest() // It is nil until RecoverState has loaded a state.

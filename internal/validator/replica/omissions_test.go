@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/validator/chain"
+	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
 	"github.com/proofrelay/proofrelay/internal/validator/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -77,4 +78,20 @@ func TestProposalMustDeliverTheDuePackets(t *testing.T) {
 	require.False(t, f.isAccepted(nil))
 	f.follower.options.Bodies.AddBatchBody(f.relayPool.relays[1].Body)
 	f.requireAcceptedProposal(0, 0)
+}
+
+func TestWorkBecomesDueAfterAStartWithTheClockBeforeGenesis(t *testing.T) {
+	f := newDraftFixture(t)
+	synctest.Test(t, func(t *testing.T) {
+		const blockInterval = 2 * time.Second
+		clock := ledgerclock.New(func() time.Time { return time.Now().Add(-time.Hour) })
+		r := &Replica{options: Options{Tip: chain.NewTip(), Now: clock.Now, Mempool: f, RelayPool: &f.relayPool}}
+		r.options.Genesis.Schedule = protocol.Schedule{GenesisTime: time.Now(), BlockInterval: blockInterval}
+		r.options.Tip.Publish(&chain.PublishedBlock{Time: time.Now().Add(blockInterval), State: f.State()})
+		time.AfterFunc(time.Second, func() { clock.ApplySamples([]ledgerclock.Sample{{Offset: time.Hour, VotingPower: 1}}) })
+		ctx, cancel := context.WithTimeout(t.Context(), 2*blockInterval)
+		defer cancel()
+		require.ErrorIs(t, r.trackDueWork(ctx), context.DeadlineExceeded)
+		require.NotNil(t, r.due.Load())
+	})
 }
