@@ -79,7 +79,6 @@ type engine struct {
 	walDirectory   walDirectory
 	isReplaying    atomic.Bool
 	hasFlushFailed atomic.Bool
-	stoppedWAL     atomic.Pointer[cmtconsensus.BaseWAL]
 }
 
 // RunEngine takes part in consensus until ctx ends or the application fails, and returns the cause.
@@ -142,7 +141,7 @@ func (e *engine) buildStateMachine(ctx context.Context, state sm.State) {
 	e.pacer.beginHeight(state.LastBlockHeight+1, state.Validators)
 	e.machine = cmtconsensus.NewState(config, state, e.chain.newExecutor(ctx, e), e.chain.blocks.Load(),
 		&mempool.NopMempool{}, e.chain.conflicts)
-	e.machine.SetLogger(failureLogger{e.chain.logger, ctx, e.stop, &e.hasFlushFailed, &e.stoppedWAL})
+	e.machine.SetLogger(failureLogger{e.chain.logger, ctx, e.stop, &e.hasFlushFailed})
 	e.machine.SetPrivValidator(voteSigner{e.options.Signer, e})
 	e.config = config
 	e.timeouts = newTimeoutTicker(e.pacer.getRemainingTime)
@@ -184,7 +183,10 @@ func (e *engine) runStateMachine(ctx context.Context) (err error) {
 		return err
 	}
 	e.isReplaying.Store(true)
-	err = e.network.start()
+	wal, err := e.chain.wal.attachLog(e.machine)
+	if err == nil {
+		err = e.network.start()
+	}
 	e.isReplaying.Store(false)
 	unregisterHangupHandlers()
 	if err != nil {
@@ -196,11 +198,13 @@ func (e *engine) runStateMachine(ctx context.Context) (err error) {
 	}
 	group.Go(func() {
 		e.machine.Wait()
-		if wal := e.stoppedWAL.Load(); wal != nil {
-			// CometBFT has synced and closed the file, but leaves its two goroutines running.
-			_ = wal.Group().Head.Close()
-		}
 		e.stop(errors.New("consensus state machine failed; the log has the cause"))
+	})
+	group.Go(func() {
+		e.stop(fmt.Errorf("rotate consensus log: %w", e.chain.wal.enforceSizeLimits(ctx, wal.Group())))
+		e.machine.Wait()
+		// CometBFT has synced and closed the file, but leaves its two goroutines running.
+		_ = wal.Group().Head.Close()
 	})
 	group.Go(func() {
 		// One timer serves both, because wakeups are most of an idle validator's CPU time.

@@ -207,3 +207,17 @@ func TestDelayedVotesDecideNothingOnceTheEngineStops(t *testing.T) {
 	require.ErrorIs(t, <-f.result, context.Canceled)
 	require.Zero(t, f.chain.LatestHeight())
 }
+
+// Renaming the directory makes both its listing and the check of the head's size fail.
+func TestFailedMaintenanceOfTheLogStopsTheEngine(t *testing.T) {
+	t.Parallel()
+	f := startVoter(t, 1)
+	f.cancel()
+	require.ErrorIs(t, <-f.result, context.Canceled)
+	directory := t.TempDir()
+	f.chain.wal.path = filepath.Join(directory, "wal")
+	f.startVoterEngine()
+	require.NoError(t, os.Rename(directory, directory+"-renamed"))
+	require.Eventually(t, func() bool { return len(f.result) > 0 }, time.Minute, 5*time.Millisecond)
+	require.ErrorIs(t, <-f.result, fs.ErrNotExist)
+}

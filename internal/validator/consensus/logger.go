@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	"golang.org/x/time/rate"
 
@@ -84,17 +83,6 @@ type failureLogger struct {
 	// hasFlushFailed records the one failure that CometBFT logs without its cause. The next write usually
 	// fails too, and has the cause. Otherwise voteSigner stops the engine before the next vote.
 	hasFlushFailed *atomic.Bool
-	// stoppedWAL receives the state machine's private log, which appears only in the line that reports its stop.
-	stoppedWAL *atomic.Pointer[cmtconsensus.BaseWAL]
-}
-
-func (l failureLogger) Info(message string, fields ...any) {
-	for _, field := range fields {
-		if wal, isWAL := field.(*cmtconsensus.BaseWAL); isWAL {
-			l.stoppedWAL.Store(wal)
-		}
-	}
-	l.Logger.Info(message, fields...)
 }
 
 func (l failureLogger) With(fields ...any) cmtlog.Logger {
