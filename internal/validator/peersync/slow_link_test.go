@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,4 +42,22 @@ func TestSilentSourceCostsOneTimeout(t *testing.T) {
 		}
 		require.Equal(t, requestTimeout, time.Since(startedAt))
 	})
+}
+
+func TestSnapshotContinuesAtAFailedChunk(t *testing.T) {
+	t.Parallel()
+	meshes := peertest.StartMeshes(t, 2)
+	var requestCounts [3]atomic.Int64
+	meshes[1].HandleRequest(peer.TypeSnapshotChunk, func(_ context.Context, _ peer.ID, payload []byte) ([]byte, error) {
+		request, err := decodeChunkRequest(payload)
+		if requestCounts[request.index].Add(1) == 1 && request.index == 1 {
+			return nil, io.ErrClosedPipe
+		}
+		return []byte{byte(request.index)}, err
+	})
+	source := Source{Mesh: meshes[0], Peer: meshes[1].LocalID()}
+	downloaded, err := io.ReadAll(source.OpenSnapshot(t.Context(), 1, 3*chunkBytes-1))
+	require.NoError(t, err)
+	require.Equal(t, []byte{0, 1, 2}, downloaded)
+	require.EqualValues(t, 1, requestCounts[0].Load())
 }

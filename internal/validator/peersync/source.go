@@ -2,11 +2,13 @@ package peersync
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 )
@@ -18,6 +20,8 @@ const (
 	maxTimeoutDoublings = 3
 	// prefetchCount is the number of blocks or chunks that are requested ahead of their use.
 	prefetchCount = 4
+	// chunkRetryDelay lets the mesh replace a lost connection.
+	chunkRetryDelay = 2 * time.Second
 )
 
 // Source downloads from one peer.
@@ -109,23 +113,31 @@ func (s Source) FetchValidatorSetChange(ctx context.Context, fromHeight uint64) 
 	return s.fetchChunk(ctx, peer.TypeHeaderFetch, chunkRequest{height: fromHeight})
 }
 
-// OpenSnapshot streams the snapshot at height, whose advertised size is byteCount.
+// OpenSnapshot streams the snapshot at height, whose advertised size is byteCount. After a failure other than a
+// timeout it continues at the failed chunk, if the source has supplied a chunk since its previous failure.
 func (s Source) OpenSnapshot(ctx context.Context, height, byteCount uint64) io.ReadCloser {
-	chunks := s.prefetchChunks(ctx, peer.TypeSnapshotChunk, byteCount/chunkBytes+1, func(index uint64) chunkRequest {
-		return chunkRequest{height, index}
-	})
 	reader, writer := io.Pipe()
-	go func() {
-		defer writer.Close()
-		for chunk, err := range chunks {
-			if err == nil {
-				_, err = writer.Write(chunk)
-			}
+	var nextIndex uint64
+	copyChunks := func() (canRetry bool, err error) {
+		firstIndex := nextIndex
+		buildRequest := func(index uint64) chunkRequest { return chunkRequest{height, firstIndex + index} }
+		for chunk, err := range s.prefetchChunks(ctx, peer.TypeSnapshotChunk, byteCount/chunkBytes+1-firstIndex, buildRequest) {
 			if err != nil {
-				writer.CloseWithError(err)
-				return
+				return nextIndex > firstIndex && !errors.Is(err, context.DeadlineExceeded), err
 			}
+			if _, err := writer.Write(chunk); err != nil {
+				return false, err
+			}
+			nextIndex++
 		}
+		return false, nil
+	}
+	go func() {
+		canRetry, err := copyChunks()
+		for canRetry && poll.Sleep(ctx, chunkRetryDelay) == nil {
+			canRetry, err = copyChunks()
+		}
+		writer.CloseWithError(err)
 	}()
 	return reader
 }
