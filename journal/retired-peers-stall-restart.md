@@ -1,14 +1,13 @@
-# Stopped retired hosts in `peers` turned a restart into a stall
+# Stopped retired hosts in `peers` turn a restart into a stall
 
-**Found by** an independent tester (a model).
+**Found by** an independent tester (a model). **Fixed for a restart of the process. Open for a reboot or a longer outage.**
 
 **Symptom.** A set shrank from seven to four, and the retired hosts stayed in `peers`. With one member down, the restart of
 another stalled the ledger.
 
-**Cause.** A starting validator [needs more than a third of its peers](lost-disk-restarts-ledger-from-genesis.md), and counted hosts that its
-own chain had retired.
+**Cause.** A starting validator [needs more than a third of its peers](lost-disk-restarts-ledger-from-genesis.md).
 
-**Fix.** A quorum of the other peers suffices too, after an outage of any length. Retired hosts count as dishonest, so leaving them out cannot
-raise the dishonest share. That includes a key that later returns to the set, since it may have leaked meanwhile.
+**Fix.** A restart keeps [the lease on the set](sync-quorum-ignores-voting-power.md). Leaving retired hosts out of the count fixed the rest, but
+[forked a ledger](restored-disk-ignores-returned-peers.md), and was undone.
 
-**Test.** `TestRestartedValidatorDoesNotWaitForRetiredPeers`.
+**Test.** `TestQuickRestartDoesNotWaitForRetiredPeers`. `TestKnownBugRebootedValidatorWaitsForRetiredPeers` is an expected failure.

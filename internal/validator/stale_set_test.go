@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/validator/signer"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 func TestWipedQuorumOfTheGenesisSetStartsNoSecondChain(t *testing.T) {
@@ -56,7 +57,7 @@ func TestRestartedValidatorCatchesUpWithMostListedPeersAbsent(t *testing.T) {
 	c.requireVoting(node, members[1])
 }
 
-func TestRestartedValidatorDoesNotWaitForRetiredPeers(t *testing.T) {
+func TestQuickRestartDoesNotWaitForRetiredPeers(t *testing.T) {
 	t.Parallel()
 	options := defaultCluster
 	options.validatorCount = 7
@@ -68,7 +69,32 @@ func TestRestartedValidatorDoesNotWaitForRetiredPeers(t *testing.T) {
 	c.requireVoting(members[1], node)
 	stopNodes(members[3])
 
-	require.NoError(t, os.RemoveAll(filepath.Join(node.config.DataDirectory, "set-lease")))
 	startNodes(node)
 	waitForHeight(members[1].getHeight()+3, node)
+}
+
+func TestRestoredDiskStartsNoSecondChainAfterItsRetiredPeersHaveReturned(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, defaultCluster)
+	node := c.nodes[0]
+	waitForHeight(c.updateValidators(c.nodes, c.nodes[:1])+3, c.nodes...)
+	stopNodes(node)
+	backup := filepath.Join(t.TempDir(), "backup")
+	require.NoError(t, os.CopyFS(backup, os.DirFS(node.config.DataDirectory)))
+	startNodes(node)
+	waitForHeight(c.nodes[1].getHeight()+3, c.nodes...)
+	returnHeight := c.executeGovernance(c.nodes[:1], &protocol.Governance{
+		NetworkID: c.networkID, Sequence: 1, Action: protocol.ActionUpdateValidators, Validators: buildValidatorSet(t, c.nodes),
+		ValidUntilHeight: proposalExpiryHeight,
+	})
+	waitForHeight(returnHeight+3, c.nodes...)
+	c.requireVoting(c.nodes[1], node)
+	stopNodes(c.nodes...)
+
+	node.wipeData()
+	require.NoError(t, os.CopyFS(node.config.DataDirectory, os.DirFS(backup)))
+	startNodes(node)
+	node.waitForTipEvaluations()
+	require.Zero(t, node.getMetric("proofrelay_synced"))
+	require.False(t, node.log.containsText("signer: "))
 }

@@ -45,6 +45,9 @@ func (n *node) openStore() (err error) {
 
 func (n *node) openLease() (err error) {
 	n.lease, err = catchup.OpenSetLease(filepath.Join(n.config.DataDirectory, setLeaseFile))
+	if err == nil {
+		n.closers = append(n.closers, n.lease)
+	}
 	return err
 }
 

@@ -25,8 +25,6 @@ type confirmer struct {
 	tracker *trust.Tracker
 	// latestChanges has, for each of Peers, the claim of the last set change that it has listed.
 	latestChanges []trust.Claim
-	// isRetired has the keys that the local chain has removed from the validator set.
-	isRetired map[protocol.PublicKey]bool
 }
 
 // newConfirmer starts from the latest validator set that the local store has verified.
@@ -38,49 +36,17 @@ func newConfirmer(options *Options) (*confirmer, error) {
 		start.ActivationHeight = 1
 	}
 	change, err := loadLatestChange(options.Store)
-	if err != nil {
-		return nil, err
-	}
 	if change != nil {
 		pinned = change.NextValidators
 		start = trust.NewClaim(change, time.Time{})
 	}
-	isRetired, err := loadRetiredKeys(options, pinned)
 	roster := trust.Roster{ValidatorCount: len(options.Peers)}
 	return &confirmer{
 		Options:       options,
 		roster:        roster,
 		tracker:       trust.NewTracker(identity, pinned, roster),
 		latestChanges: slices.Repeat([]trust.Claim{start}, len(options.Peers)),
-		isRetired:     isRetired,
 	}, err
-}
-
-// loadRetiredKeys returns the members of the stored sets that current lacks.
-func loadRetiredKeys(options *Options, current protocol.ValidatorSet) (map[protocol.PublicKey]bool, error) {
-	changes, err := options.Store.ListValidatorSetChanges(0, 0)
-	if err != nil {
-		return nil, err
-	}
-	isRetired := make(map[protocol.PublicKey]bool)
-	previous := options.Genesis.Host.Validators
-	for _, change := range changes {
-		for _, member := range previous {
-			isRetired[member.PublicKey] = current.GetPower(member.PublicKey) == 0
-		}
-		header, err := lightclient.DecodeHeader(change.SignedHeader)
-		if err != nil {
-			return nil, err
-		}
-		previous = header.NextValidators
-	}
-	return isRetired, nil
-}
-
-// excludeRetired returns peers without the retired ones. Those count as dishonest, so the dishonest share of the result
-// is no higher than that of peers, and a quorum of either list suffices.
-func (c *confirmer) excludeRetired(peers []protocol.PublicKey) []protocol.PublicKey {
-	return slices.DeleteFunc(slices.Clone(peers), func(peerKey protocol.PublicKey) bool { return c.isRetired[peerKey] })
 }
 
 // confirmCurrentSet returns the set that a quorum calls current. A peer below localHeight knows less than this
@@ -142,19 +108,14 @@ func (c *confirmer) confirmHeader(
 		served, _, err := fetchEventList(ctx, c.getSource(peerKey), header.Height())
 		return served, err
 	}
-	var confirming, unretired trust.Tally
-	unretiredRoster := trust.Roster{ValidatorCount: len(c.excludeRetired(c.Peers))}
+	var confirming trust.Tally
 	for answer := range endpoints.AskAll(ctx, c.Peers, fetchHeader) {
 		if answer.Err == nil && answer.Value.Hash() == header.Hash() {
 			for _, peerKey := range append(c.listWaitingVoters(header, answer.Endpoint, responses), answer.Endpoint) {
-				party := trust.Party{Index: slices.Index(c.Peers, peerKey)}
-				confirming.Add(party)
-				if !c.isRetired[peerKey] {
-					unretired.Add(party)
-				}
+				confirming.Add(trust.Party{Index: slices.Index(c.Peers, peerKey)})
 			}
 		}
-		if c.roster.IsQuorum(confirming) || unretiredRoster.IsQuorum(unretired) {
+		if c.roster.IsQuorum(confirming) {
 			return nil
 		}
 	}

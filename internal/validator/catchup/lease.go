@@ -92,6 +92,9 @@ func (l *SetLease) SaveRecord() error {
 	return errors.Join(err, file.Truncate(int64(len(contents))), file.Close())
 }
 
+// Close saves the lease again, because the directory may have changed since its last renewal.
+func (l *SetLease) Close() error { return l.SaveRecord() }
+
 // encodeRecord identifies the directory by its inode and its change time, which no restore of files preserves.
 func (l *SetLease) encodeRecord(record leaseRecord) ([]byte, error) {
 	var directory unix.Stat_t

@@ -249,11 +249,8 @@ func (s *Syncer) ConfirmTip(ctx context.Context, quorum QuorumStatus) bool {
 // isSetCurrent reports whether the lease, or the configured peers that satisfy isCounted, rule out that the set of
 // quorum has been replaced.
 func (s *Syncer) isSetCurrent(quorum QuorumStatus, isCounted func(peersync.StatusResponse) bool) bool {
-	if quorum.includesHonestPeer(isCounted) || (s.options.Lease.coversHeight(quorum.Height) && quorum.hasQuorums(quorum.isSynchronized)) {
-		return true
-	}
-	quorum.Peers = s.confirmer.excludeRetired(quorum.Peers)
-	return len(quorum.Peers) == 0 || quorum.includesHonestPeer(isCounted)
+	return len(quorum.Peers) == 0 || quorum.includesHonestPeer(isCounted) ||
+		(s.options.Lease.coversHeight(quorum.Height) && quorum.hasQuorums(quorum.isSynchronized))
 }
 
 // RenewLease extends the lease if quorum shows that its set is still current. ConfirmTip must have succeeded before.
