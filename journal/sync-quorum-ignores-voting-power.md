@@ -13,6 +13,8 @@ height renews. Once it has expired, only more than a third of `peers` can. Under
 `set-lease` carries it over a restart. It counts time since boot, so no wall clock can extend it, and it is bound to the boot ID and to
 the directory's inode and change time, so a restored copy has none.
 
+An independent tester (a model) showed that a stall of 32 s therefore also makes a later quick restart wait, while the small validators are down.
+
 **Cost.** One unsynced write of 49 bytes per tip query. A block-level rollback by under 27.5 s, without a reboot, keeps the lease.
 
 **Why the rest cannot be fixed.** Suppose that, during a longer outage, the other two large validators retired and their keys leaked, and that
