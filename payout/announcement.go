@@ -86,16 +86,15 @@ func closeAnnouncement(tx store.Transaction, maySubmit bool) error {
 	return announcementTable.Put(tx, latestKey, announcement{})
 }
 
-// recordForeignRounds takes unattributed payments in the order of execution, and returns those that are no announcement.
-func (p *Payer) recordForeignRounds(tx store.Transaction, payments []*Payment) (others []*Payment, err error) {
+// recordForeignRounds takes unattributed payments in the order of execution.
+func (p *Payer) recordForeignRounds(tx store.Transaction, payments []*Payment) error {
 	rounds, err := foreignRoundsTable.Get(tx, latestKey)
 	if err != nil || len(payments) == 0 {
-		return nil, err
+		return err
 	}
 	for _, payment := range payments {
 		announced, isAnnouncement := p.parseAnnouncement(payment)
 		if !isAnnouncement {
-			others = append(others, payment)
 			if rounds.PendingChecksum != 0 {
 				rounds.PendingChecksum -= computeChecksum(payment.TransactionID)
 			}
@@ -107,7 +106,7 @@ func (p *Payer) recordForeignRounds(tx store.Transaction, payments []*Payment) (
 		rounds.ValidUntilHeight = max(rounds.ValidUntilHeight, announced.ValidUntilHeight)
 		rounds.PendingChecksum += announced.PendingChecksum
 	}
-	return others, foreignRoundsTable.Put(tx, latestKey, rounds)
+	return foreignRoundsTable.Put(tx, latestKey, rounds)
 }
 
 // checkForeignRounds fails if a transaction that the store lacks may execute above height.

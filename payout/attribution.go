@@ -24,6 +24,9 @@ func (p *Payer) reconcileWithHistory(ctx context.Context, unsigned []*Entry, min
 	if err := p.readHistory(ctx, minHeight); err != nil {
 		return err
 	}
+	if err := p.readSkippedBlocks(ctx); err != nil {
+		return err
+	}
 	groups := make(map[string][]*Entry)
 	for _, entry := range unsigned {
 		prefix := p.buildSearchPrefix(entry.Withdrawal)
@@ -78,9 +81,11 @@ func (p *Payer) CheckUnusedIDs(ctx context.Context, ids []string) error {
 	} else if err != nil {
 		return err
 	}
+	// The stored payments can prove a reuse even if the skipped blocks are pruned.
+	skippedErr := p.readSkippedBlocks(ctx)
 	err = p.options.Store.View(func(tx store.Transaction) error { return p.markReusedIDs(ctx, tx, entries) })
 	stored, readErr := metadataTable.Read(p.options.Store, metadataKey)
-	return cmp.Or(err, readErr, summarizeFailures(entries), p.checkForeignRounds(stored.NextHeight-1))
+	return cmp.Or(err, readErr, summarizeFailures(entries), p.checkForeignRounds(stored.NextHeight-1), skippedErr)
 }
 
 // loadUnattributedPayments returns the payments of each of prefixes by key. It deletes those that an entry has by now.

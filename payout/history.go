@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/statement"
+	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -55,16 +57,11 @@ func (p *Payer) readHistory(ctx context.Context, minHeight uint64) error {
 	if err != nil {
 		return err
 	}
-	firstHeight := max(stored.NextHeight, min(p.options.FirstHeight, tip.Height()), 1)
-	if !p.options.IsMemoID {
-		// A version 1 block lacks the fee that attribution needs. Since nothing is signed for one, a search is complete
-		// without the blocks before an upgrade, which validators may have pruned before any gateway ran.
-		if tip.Trailer.Version() == protocol.Version1 {
-			return protocol.Rejectf(protocol.CodeUpgradePending, "ledger", p.options.Ledger.ID(),
-				"runs protocol version 1, but payout needs version 2 or later")
-		}
-		firstHeight = max(firstHeight, tip.Trailer.ActivationHeight)
+	if !p.options.IsMemoID && tip.Trailer.Version() == protocol.Version1 {
+		return protocol.Rejectf(protocol.CodeUpgradePending, "ledger", p.options.Ledger.ID(),
+			"runs protocol version 1, but payout needs version 2 or later")
 	}
+	firstHeight := max(stored.NextHeight, p.getFirstPaymentHeight(tip))
 	lastHeight := max(tip.Height(), minHeight)
 	if stored.NextHeight == 0 {
 		if upgrade, err := p.getUpgrade(ctx); err != nil {
@@ -93,6 +90,17 @@ func (p *Payer) readHistory(ctx context.Context, minHeight uint64) error {
 	}
 }
 
+// getFirstPaymentHeight returns the lowest height whose payments p must know before it signs.
+func (p *Payer) getFirstPaymentHeight(tip *lightclient.Header) uint64 {
+	height := max(min(p.options.FirstHeight, tip.Height()), 1)
+	if p.options.IsMemoID {
+		return height
+	}
+	// A version 1 block lacks the fee that attribution needs. Since nothing is signed for one, a search is complete
+	// without the blocks before an upgrade, which validators may have pruned before any gateway ran.
+	return max(height, tip.Trailer.ActivationHeight)
+}
+
 // getAnnouncementHeight returns the lowest height from minHeight on whose block can announce a round that is pending at
 // tipHeight, or firstHeight if that is lower.
 func (p *Payer) getAnnouncementHeight(ctx context.Context, tipHeight, minHeight, firstHeight uint64) (uint64, error) {
@@ -109,6 +117,22 @@ func (p *Payer) getAnnouncementHeight(ctx context.Context, tipHeight, minHeight,
 
 // readBlocks records the announcements from firstHeight on, and the payments from firstPaymentHeight on.
 func (p *Payer) readBlocks(ctx context.Context, firstHeight, firstPaymentHeight, lastHeight uint64) error {
+	return p.readPayments(ctx, firstHeight, lastHeight, func(tx store.Transaction, payments []*Payment, height uint64) error {
+		stored, err := metadataTable.Get(tx, metadataKey)
+		if err != nil {
+			return err
+		}
+		if err := putSkippedRange(tx, skippedRange{max(stored.NextHeight, 1), min(height, firstPaymentHeight-1)}); err != nil {
+			return err
+		}
+		return p.putPayments(tx, payments, firstPaymentHeight)
+	})
+}
+
+// readPayments periodically calls put with the sender's payments up to height, and raises the cursor above height in the same transaction.
+func (p *Payer) readPayments(
+	ctx context.Context, firstHeight, lastHeight uint64, put func(tx store.Transaction, payments []*Payment, height uint64) error,
+) error {
 	var payments []*Payment
 	storeTime := time.Now()
 	for block, err := range p.options.Ledger.ReadEvents(ctx, firstHeight, lastHeight, paymentEventKinds...) {
@@ -121,7 +145,7 @@ func (p *Payer) readBlocks(ctx context.Context, firstHeight, firstPaymentHeight,
 		if block.Height() < lastHeight && time.Since(storeTime) < cursorInterval {
 			continue
 		}
-		err = p.updateStore(block.Height()+1, func(tx store.Transaction) error { return p.putPayments(tx, payments, firstPaymentHeight) })
+		err = p.updateStore(block.Height()+1, func(tx store.Transaction) error { return put(tx, payments, block.Height()) })
 		if err != nil || block.Height() == lastHeight {
 			return err
 		}
@@ -176,39 +200,42 @@ func (p *Payer) appendPayments(payments []*Payment, block *client.Block) ([]*Pay
 	return payments, nil
 }
 
-// putPayments stores those of payments that belong to no entry. Those below firstHeight count only for foreignRounds.
-func (p *Payer) putPayments(tx store.Transaction, payments []*Payment, firstHeight uint64) error {
+// getAttributedIDs returns the part of attributedTable that has the transactions of payments.
+func getAttributedIDs(tx store.Transaction, payments []*Payment) (map[string]bool, error) {
 	ids := make([]string, len(payments))
 	for index, payment := range payments {
 		ids[index] = string(payment.TransactionID[:])
 	}
-	isAttributed, err := attributedTable.GetAll(tx, ids)
+	return attributedTable.GetAll(tx, ids)
+}
+
+// putPayments stores those of payments that belong to no entry. Those below firstHeight count only for foreignRounds.
+func (p *Payer) putPayments(tx store.Transaction, payments []*Payment, firstHeight uint64) error {
+	isAttributed, err := getAttributedIDs(tx, payments)
 	if err == nil {
 		err = p.recordFirstAnnouncement(tx, payments, isAttributed)
 	}
 	if err != nil {
 		return err
 	}
-	var unattributed []*Payment
-	indexes := make(map[*Payment]int)
-	for index, payment := range payments {
-		if !isAttributed[ids[index]] {
-			unattributed = append(unattributed, payment)
-			indexes[payment] = index
-		}
-	}
-	unattributed, err = p.recordForeignRounds(tx, unattributed)
-	if err != nil {
+	unattributed := slices.DeleteFunc(slices.Clone(payments), func(payment *Payment) bool { return isAttributed[string(payment.TransactionID[:])] })
+	if err := p.recordForeignRounds(tx, unattributed); err != nil {
 		return err
 	}
-	paymentsByKey := make(map[string]*Payment, len(unattributed))
-	for _, payment := range unattributed {
-		if payment.Height < firstHeight {
+	return p.putUnattributedPayments(tx, payments, isAttributed, firstHeight)
+}
+
+// putUnattributedPayments stores those of payments from firstHeight on that are neither in isAttributed nor announcements.
+func (p *Payer) putUnattributedPayments(tx store.Transaction, payments []*Payment, isAttributed map[string]bool, firstHeight uint64) error {
+	paymentsByKey := make(map[string]*Payment)
+	for index, payment := range payments {
+		_, isAnnouncement := p.parseAnnouncement(payment)
+		if isAnnouncement || payment.Height < firstHeight || isAttributed[string(payment.TransactionID[:])] {
 			continue
 		}
 		p.lastPaymentHeight = max(p.lastPaymentHeight, payment.Height)
 		prefix := p.buildSearchPrefix(payment.Withdrawal)
-		paymentsByKey[fmt.Sprintf("%s%016x%08x%x", prefix, payment.Height, indexes[payment], payment.TransactionID[:8])] = payment
+		paymentsByKey[fmt.Sprintf("%s%016x%08x%x", prefix, payment.Height, index, payment.TransactionID[:8])] = payment
 	}
 	return paymentsTable.PutAll(tx, paymentsByKey)
 }

@@ -64,7 +64,8 @@ type Options struct {
 	RefuseSends bool
 	// MaxRefundRetries is how often a refunded withdrawal is signed again. Each attempt costs a fee.
 	MaxRefundRetries int
-	// FirstHeight declares that no lower block paid a withdrawal that the store lacks. Those blocks are never read.
+	// FirstHeight declares that no lower block paid a withdrawal that this Payer gets and the store lacks. It skips those
+	// blocks. A later Payer with a lower value reads them before it signs, or fails with client.ErrHistoryPruned.
 	FirstHeight uint64
 	// SkipHistory reads no blocks, and so pays again what the store lacks.
 	SkipHistory bool

@@ -21,6 +21,8 @@ const (
 	// paymentsTable has the sender's other payments below the cursor. A key is the result of buildSearchPrefix,
 	// followed by the position in the order of execution.
 	paymentsTable store.Table[*Payment] = "payout/payments"
+	// skippedRangesTable has the heights that paymentsTable omits, in disjoint ranges.
+	skippedRangesTable store.Table[skippedRange] = "payout/skipped_ranges"
 	// announcedTable has, by binary ID, whether an announcement of this store is known to have executed before any competing one.
 	announcedTable store.Table[bool] = "payout/announced"
 	// announcementTable and foreignRoundsTable have only latestKey.
@@ -38,7 +40,7 @@ type metadata struct {
 	Sender string `json:"sender"`
 	// Token is that of the only Payer that may write.
 	Token string `json:"token"`
-	// NextHeight is the cursor: the first height that has not been read.
+	// NextHeight is the cursor: each lower height has been read, or is in skippedRangesTable.
 	NextHeight uint64 `json:"next_height"`
 	// Revision counts the calls of updateStore.
 	Revision uint64 `json:"revision"`

@@ -54,7 +54,7 @@ func (a *application) newPayoutCommand() *cobra.Command {
 	flags.BoolVar(&options.isVerbatim, "verbatim", false, "accept an id or a memo that looks rewritten by a spreadsheet")
 	flags.BoolVar(&options.AllowRepeats, "allow-repeats", false,
 		"pay a new id although a payment with an unknown id has its receiver, denom and amount")
-	flags.Uint64Var(&options.FirstHeight, "first-height", 0, "`HEIGHT` below which no block paid an id that the store lacks")
+	flags.Uint64Var(&options.FirstHeight, "first-height", 0, "`HEIGHT` below which no block paid an id of this file that the store lacks")
 	flags.Func("history", "`MODE`: recover (the default) reads the blocks that the store lacks; ignore does not, and may pay again",
 		func(text string) error {
 			mode := normalizeName(text)
