@@ -66,13 +66,18 @@ type fakeValidator struct {
 
 // runWithNetwork runs test on seven validators, of which the first that the submitter tries have behaviors.
 func runWithNetwork(t *testing.T, behaviors []behavior, test func(t *testing.T, n *fakeNetwork)) {
+	runBeforeGenesis(t, 0, behaviors, test)
+}
+
+// runBeforeGenesis is runWithNetwork with a local clock that is genesisDelay before the genesis time.
+func runBeforeGenesis(t *testing.T, genesisDelay time.Duration, behaviors []behavior, test func(t *testing.T, n *fakeNetwork)) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &fakeNetwork{t: t, refusals: map[protocol.Address]protocol.Code{}}
 		all := make([]*client.Endpoint, 7)
 		for index := range all {
 			all[index] = &client.Endpoint{Service: &fakeValidator{network: n}}
 		}
-		schedule := protocol.Schedule{GenesisTime: time.Now(), BlockInterval: 12 * time.Second}
+		schedule := protocol.Schedule{GenesisTime: time.Now().Add(genesisDelay), BlockInterval: 12 * time.Second}
 		n.Submitter = New(
 			t.Context(),
 			Options{Identity: testIdentity, Schedule: schedule, Endpoints: all, Chain: n, Verifier: batchverify.New()},

@@ -37,7 +37,11 @@ func (s *Submitter) copyTransactions(accepted []*transaction) {
 func (s *Submitter) resendBeforeSlots() {
 	schedule := s.options.Schedule
 	lead := min(schedule.BlockInterval/2, maxResendLead)
-	getNextRoundTime := func() time.Time { return schedule.GetNextSlotTime(time.Now().Add(lead)).Add(-lead) }
+	getNextRoundTime := func() time.Time {
+		earliestSlot := time.Now().Add(lead)
+		// The bound matters for a clock that is before the genesis time, and is corrected later.
+		return time.Now().Add(min(schedule.GetNextSlotTime(earliestSlot).Sub(earliestSlot), schedule.BlockInterval))
+	}
 	roundTime := getNextRoundTime()
 	for round := 0; poll.Sleep(s.lifetime, time.Until(roundTime)) == nil; round++ {
 		roundTime = getNextRoundTime()

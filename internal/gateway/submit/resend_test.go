@@ -62,6 +62,15 @@ func TestTwoDroppingValidatorsCostNoSlot(t *testing.T) {
 	})
 }
 
+func TestRoundsContinueAfterAStartWithTheClockBeforeGenesis(t *testing.T) {
+	runBeforeGenesis(t, 24*time.Hour, []behavior{dropping, dropping}, func(t *testing.T, n *fakeNetwork) {
+		n.submitForCodes(walletAddress, signSend(0))
+		time.Sleep(n.options.Schedule.BlockInterval)
+		synctest.Wait()
+		require.Len(t, n.pooled, 1)
+	})
+}
+
 func TestEachRoundAsksAnotherValidator(t *testing.T) {
 	runWithNetwork(t, []behavior{honest, honest, dropping, dropping}, func(t *testing.T, n *fakeNetwork) {
 		signed := signSend(0)
