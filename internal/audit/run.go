@@ -18,7 +18,7 @@ const tipLagTimeout = 10 * time.Second
 // Range selects the blocks of an audit. Both maps are keyed by ledger ID, and their heights are inclusive.
 type Range struct {
 	// FirstHeights defaults to the oldest block that a quorum of endpoints retains. If it has one ledger, the other
-	// starts after the last height that this one had verified before.
+	// starts after the last height that this one had verified before, if any endpoint retains that block.
 	FirstHeights map[string]uint64
 	// LastHeights defaults to the tips. If it has one ledger, the other is checked as far as this one
 	// depends on it. Such dependencies can also extend a given height.
@@ -54,10 +54,23 @@ func RunRange(ctx context.Context, network *client.Client, selected Range) (*Rep
 		}
 		previousStarts = starts
 		// A default start is at the edge of the retention, and is selected again if a pruning step passes it.
-		if report, checkErr = followStreams(ctx, network, streams); !client.IsHistoryMissing(checkErr) || report.ViolationCount > 0 {
+		if report, checkErr = followStreams(ctx, network, streams); checkErr == nil {
+			return report, checkEmptyRanges(streams, report)
+		}
+		if !client.IsHistoryMissing(checkErr) || report.ViolationCount > 0 {
 			return report, checkErr
 		}
 	}
+}
+
+// checkEmptyRanges fails if missing history has left a ledger of report without a checked block.
+func checkEmptyRanges(streams [2]*blockStream, report *Report) error {
+	for index, checked := range report.Ledgers {
+		if err := streams[index].emptyRangeError; err != nil && checked.FirstHeight > checked.LastHeight {
+			return err
+		}
+	}
+	return nil
 }
 
 // selectStreams returns streams that have only their heights.
@@ -73,7 +86,7 @@ func (r Range) selectStreams(ctx context.Context, network *client.Client) (strea
 		}
 	}
 	for index, ledger := range network.Ledgers() {
-		if streams[index].Height, err = r.selectStartHeight(ctx, ledger, streams[index].tipHeight); err != nil {
+		if err = r.selectStartHeight(ctx, ledger, streams[index]); err != nil {
 			return streams, fmt.Errorf("find the first height of ledger %s: %w", ledger.ID(), err)
 		}
 	}
@@ -127,34 +140,59 @@ func (r Range) selectLastHeight(ledger *client.Ledger, tip *lightclient.Header) 
 	return lastHeight, nil
 }
 
-// selectStartHeight returns Start.Height.
-func (r Range) selectStartHeight(ctx context.Context, ledger *client.Ledger, tipHeight uint64) (uint64, error) {
+// selectStartHeight sets the Height and the emptyRangeError of stream.
+func (r Range) selectStartHeight(ctx context.Context, ledger *client.Ledger, stream *blockStream) error {
 	if firstHeight, isGiven := r.FirstHeights[ledger.ID()]; isGiven {
+		stream.Height = max(firstHeight, 1) - 1
 		// A follower would wait silently for a failed endpoint that may be the only one with this block.
-		_, err := readSummaryBlock(ctx, ledger, max(firstHeight, 2)-1)
-		return max(firstHeight, 1) - 1, err
+		_, err := readSummaryBlock(ctx, ledger, max(stream.Height, 1))
+		return err
 	}
 	earliestHeight, err := ledger.GetEarliestHeight(ctx)
+	if err != nil {
+		return err
+	}
 	lastHeight, hasLastHeight := r.LastHeights[ledger.ID()]
-	if err == nil && hasLastHeight && earliestHeight > 1 && earliestHeight >= lastHeight {
-		return 0, fmt.Errorf("%w: the range ends at height %d, and the default start is %d", client.ErrHistoryPruned, lastHeight, earliestHeight+1)
+	if otherFirstHeight, isGiven := r.FirstHeights[ledger.Counterparty().ID()]; isGiven {
+		clientHeight, err := readClientHeightBefore(ctx, ledger.Counterparty(), otherFirstHeight)
+		if err != nil {
+			return err
+		}
+		if clientHeight <= stream.tipHeight && (!hasLastHeight || clientHeight < lastHeight) {
+			// Below earliestHeight, fewer endpoints than a quorum may still have the blocks.
+			if stream.Height = max(clientHeight, 1); stream.Height < earliestHeight {
+				_, err = readSummaryBlock(ctx, ledger, stream.Height)
+			}
+			if !client.IsHistoryMissing(err) {
+				return err
+			}
+		}
+		if earliestHeight > 1 {
+			stream.emptyRangeError = fmt.Errorf("no block of ledger %s was checked, because its default start %d is above the range: %w",
+				ledger.ID(), earliestHeight+1, cmp.Or(err, client.ErrHistoryPruned))
+		}
 	}
-	otherFirstHeight := r.FirstHeights[ledger.Counterparty().ID()]
-	if err != nil || otherFirstHeight <= 1 {
-		return earliestHeight, err
+	stream.Height = earliestHeight
+	if hasLastHeight && earliestHeight > 1 && earliestHeight >= lastHeight {
+		return fmt.Errorf("%w: the range ends at height %d, and the default start is %d", client.ErrHistoryPruned, lastHeight, earliestHeight+1)
 	}
-	block, err := readSummaryBlock(ctx, ledger.Counterparty(), otherFirstHeight-1)
+	return nil
+}
+
+// readClientHeightBefore returns the counterparty height that ledger had verified before its block at height.
+func readClientHeightBefore(ctx context.Context, ledger *client.Ledger, height uint64) (uint64, error) {
+	if height <= 1 {
+		return 0, nil
+	}
+	block, err := readSummaryBlock(ctx, ledger, height-1)
 	if err != nil {
 		return 0, err
 	}
-	summary, err := GetSummary(ledger.Counterparty().ID(), block.Height(), block.Events)
+	summary, err := GetSummary(ledger.ID(), block.Height(), block.Events)
 	if err != nil {
 		return 0, err
 	}
-	if summary.ClientHeight > tipHeight || (hasLastHeight && summary.ClientHeight >= lastHeight) {
-		return earliestHeight, nil
-	}
-	return max(earliestHeight, summary.ClientHeight), nil
+	return summary.ClientHeight, nil
 }
 
 // readSummaryBlock returns the block at height, which must be positive, with only its summary event.
@@ -177,6 +215,8 @@ type blockStream struct {
 	// readHeight and readTime are those of the last block read.
 	readHeight uint64
 	readTime   time.Time
+	// emptyRangeError is nil unless Start could not follow the other ledger's given start.
+	emptyRangeError error
 }
 
 // updateTip leaves tipHeight below height only if the ledger has no such block, for which the audit would wait.

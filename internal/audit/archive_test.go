@@ -1,0 +1,91 @@
+package audit
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
+	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func openEditedClient(t *testing.T, network *devnettest.Network, editFile func(*client.Network)) *client.Client {
+	file, err := client.LoadNetwork(network.NetworkPath())
+	require.NoError(t, err)
+	editFile(file)
+	sdk, err := client.New(file)
+	require.NoError(t, err)
+	t.Cleanup(func() { sdk.Close() })
+	return sdk
+}
+
+func restartWithShortRetention(t *testing.T, validator *devnet.Process) {
+	require.NoError(t, validator.Kill())
+	path := filepath.Join(validator.Directory(), "validator.toml")
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	text = regexp.MustCompile(`(?m)^history_retention.*`).ReplaceAll(text, []byte("history_retention = '5s'"))
+	require.NoError(t, os.WriteFile(path, text, 0o600))
+	require.NoError(t, validator.Start())
+}
+
+func TestOtherLedgerFollowsARangeThatValidatorsHavePruned(t *testing.T) {
+	network := devnettest.Start(t, func(options *devnet.Options) {
+		options.SetValidatorCount(1)
+		options.GatewayCount = 1
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	key := network.LoadAccount(t, "alice")
+	var status *client.Status
+	for range 2 {
+		payment := client.PaymentRequest{Receiver: protocol.FormatAddress("osprey", key.Address()), Denom: "uusd", Amount: protocol.NewAmount(9)}
+		signed, err := network.Kestrel.SignTransfer(ctx, key, client.TransferRequest{PaymentRequest: payment})
+		require.NoError(t, err)
+		status, err = network.Kestrel.SubmitAndWait(ctx, signed, client.WaitOptions{})
+		require.NoError(t, err)
+	}
+	runAudit := func(sdk *client.Client, firstHeight uint64) (*Report, error) {
+		return RunRange(ctx, sdk, Range{
+			FirstHeights: map[string]uint64{"kestrel": firstHeight},
+			LastHeights:  map[string]uint64{"kestrel": status.Settled.Height},
+		})
+	}
+
+	// Pruning starts only once the gateway has the whole range.
+	gatewayOnly := openEditedClient(t, network, func(file *client.Network) {
+		file.Ledgers[kestrel].Endpoints, file.Ledgers[osprey].Endpoints = nil, nil
+	})
+	var complete *Report
+	require.NoError(t, poll.WaitUntil(ctx, 200*time.Millisecond, func() bool {
+		var err error
+		complete, err = runAudit(gatewayOnly, 1)
+		return err == nil && !complete.HistoryPruned
+	}))
+	restartWithShortRetention(t, network.ListValidators("osprey")[0])
+	require.NoError(t, poll.WaitUntil(ctx, 200*time.Millisecond, func() bool {
+		earliestHeight, err := network.Osprey.GetEarliestHeight(ctx)
+		return err == nil && earliestHeight > complete.Ledgers[osprey].LastHeight
+	}))
+	require.NoError(t, network.WaitUntilReady(ctx))
+
+	validatorsOnly := openEditedClient(t, network, func(file *client.Network) { file.Gateways = nil })
+	for firstHeight, expectedPackets := range map[uint64]int{1: 2, status.Included.Height: 1} {
+		report, err := runAudit(network.Client, firstHeight)
+		require.NoError(t, err)
+		require.Empty(t, report.Violations)
+		require.Equal(t, expectedPackets, report.Ledgers[kestrel].CreditedPackets)
+		require.Zero(t, report.Ledgers[kestrel].UncheckedPackets)
+
+		_, err = runAudit(validatorsOnly, firstHeight)
+		require.ErrorIs(t, err, client.ErrHistoryPruned)
+	}
+}
