@@ -2,8 +2,11 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"time"
 
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -16,6 +19,35 @@ func (l *Ledger) GetProtocolVersion(ctx context.Context) (protocol.Version, erro
 	}
 	upgrade, err := protocol.DecodeUpgrade(entry.value.encoded)
 	return max(upgrade.Version, entry.header.Trailer.Version()), err
+}
+
+// GetScheduledUpgrade returns the upgrade that governance has scheduled for a future block, or zero. It has no proof, so it
+// fails with ErrUnavailable unless a quorum of endpoints that have reached minGovernanceSequence agrees.
+func (l *Ledger) GetScheduledUpgrade(ctx context.Context, minGovernanceSequence uint64) (agreed protocol.Upgrade, err error) {
+	type statusClaim struct {
+		endpoint *Endpoint
+		status   *proofrelayv1.GetStatusResponse
+	}
+	requestClaim := func(ctx context.Context, endpoint *Endpoint) (statusClaim, error) {
+		status, err := getStatusMethod.callAt(ctx, endpoint, new(proofrelayv1.GetStatusRequest))
+		return statusClaim{endpoint, status}, err
+	}
+	agreement := trust.Agreement[protocol.Upgrade]{Roster: l.roster}
+	hasQuorum := false
+	err = queryQuorum(ctx, l, awaitAll, requestClaim, func(claim statusClaim) quorumAction {
+		status := claim.status
+		upgrade := protocol.Upgrade{Version: protocol.Version(status.GetNextProtocolVersion()), ActivationHeight: status.GetActivationHeight()}
+		if !status.GetReady() || status.GetGovernanceSequence() < minGovernanceSequence || !agreement.AddVote(claim.endpoint.party, upgrade) {
+			return awaitAll
+		}
+		agreed = upgrade
+		hasQuorum = true
+		return stopWaiting
+	})
+	if err == nil && !hasQuorum {
+		err = fmt.Errorf("%w: no quorum agrees on the scheduled upgrade of ledger %s", ErrUnavailable, l.ID())
+	}
+	return agreed, err
 }
 
 // GetProposalExpiry returns the protocol.Governance.ValidUntilHeight of a proposal that can execute for validity,

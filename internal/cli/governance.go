@@ -31,6 +31,7 @@ type governanceState struct {
 	Parameters governedParameters `json:"parameters"`
 	// Validators signs the next height.
 	Validators protocol.ValidatorSet `json:"validators"`
+	scheduledUpgrade
 
 	summary *protocol.BlockSummary
 }
@@ -55,7 +56,7 @@ func (s governanceState) matchesOperation(ctx context.Context, ledger *client.Le
 	case protocol.ActionFreezeClient:
 		return s.ClientFrozen
 	case protocol.ActionUpgrade:
-		return s.ProtocolVersion >= operation.Version
+		return s.ProtocolVersion >= operation.Version || s.scheduledUpgrade == scheduledUpgrade{operation.Version, operation.Height}
 	case protocol.ActionUpdateLimits:
 		return s.Parameters.Limits == operation.Limits
 	default:
@@ -71,6 +72,7 @@ type governedParameters struct {
 
 func (s governanceState) writeText(output io.Writer) {
 	fmt.Fprintf(output, "%s at height %d, next governance sequence %d\n", s.Ledger, s.Height, s.Sequence)
+	s.writeSchedule(output, "")
 	writeValidators(output, s.Validators)
 	fmt.Fprintf(output, "\nprotocol_version\t%d\n", s.ProtocolVersion)
 	writeLimits(output, s.Parameters.Limits)
@@ -156,7 +158,7 @@ func queryGovernanceState(ctx context.Context, ledger *client.Ledger) (governanc
 	if !header.ChangesValidators() {
 		validators = ledger.GetValidators(header)
 	}
-	version, err := ledger.GetProtocolVersion(ctx)
+	version, err := queryVersionState(ctx, ledger, summary)
 	if err != nil {
 		return governanceState{}, err
 	}
@@ -166,14 +168,15 @@ func queryGovernanceState(ctx context.Context, ledger *client.Ledger) (governanc
 	}
 	denoms, err := ledger.DescribeDenoms(ctx)
 	return governanceState{
-		Ledger:          ledger.ID(),
-		Height:          header.Height(),
-		Sequence:        summary.GovernanceSequence,
-		ProtocolVersion: version,
-		ClientFrozen:    summary.ClientFrozen,
-		Parameters:      governedParameters{Limits: parameters.Limits, Denoms: denoms},
-		Validators:      validators,
-		summary:         summary,
+		Ledger:           ledger.ID(),
+		Height:           header.Height(),
+		Sequence:         summary.GovernanceSequence,
+		ProtocolVersion:  version.active,
+		scheduledUpgrade: version.scheduled,
+		ClientFrozen:     summary.ClientFrozen,
+		Parameters:       governedParameters{Limits: parameters.Limits, Denoms: denoms},
+		Validators:       validators,
+		summary:          summary,
 	}, err
 }
 

@@ -23,6 +23,7 @@ type ledgerReport struct {
 	UpgradeDue      bool                   `json:"upgrade_due"`
 	LightClient     lightClientReport      `json:"light_client"`
 	Supplies        []protocol.DenomSupply `json:"supplies"`
+	scheduledUpgrade
 }
 
 type ledgersReport struct {
@@ -37,6 +38,7 @@ func (r ledgersReport) writeText(output io.Writer) {
 		if ledger.Stall != "" {
 			fmt.Fprintln(output, "  "+ledger.Stall)
 		}
+		ledger.writeSchedule(output, "  ")
 		if ledger.UpgradeDue {
 			fmt.Fprintf(output, "  The upgrade to protocol version %d is due: %s\n",
 				protocol.LatestVersion, formatUpgradeStep(ledger.Ledger))
@@ -69,7 +71,7 @@ func (a *application) queryLedgers(ctx context.Context, ledgerID string) (result
 			failures = errors.Join(failures, err)
 			continue
 		}
-		version, err := ledger.GetProtocolVersion(ctx)
+		version, err := queryVersionState(ctx, ledger, summary)
 		if err != nil {
 			failures = errors.Join(failures, err)
 			continue
@@ -77,10 +79,11 @@ func (a *application) queryLedgers(ctx context.Context, ledgerID string) (result
 		failures = errors.Join(failures, checkNotFrozen(ledger, summary))
 		results = append(results, ledgerReport{
 			Ledger: ledger.ID(), Height: header.Height(), Time: header.CommitTime().UTC(),
-			Stall:           statusreport.DescribeStall(ledger, header.CommitTime()),
-			ProtocolVersion: version,
-			UpgradeDue:      version < protocol.LatestVersion,
-			LightClient:     newLightClientReport(ledger, summary), Supplies: summary.Supplies,
+			Stall:            statusreport.DescribeStall(ledger, header.CommitTime()),
+			ProtocolVersion:  version.active,
+			scheduledUpgrade: version.scheduled,
+			UpgradeDue:       version.isUpgradeDue,
+			LightClient:      newLightClientReport(ledger, summary), Supplies: summary.Supplies,
 		})
 	}
 	if len(results) == 2 {
