@@ -83,7 +83,7 @@ type stateCollector struct {
 	// latestCommit is set before the tip has a block.
 	latestCommit atomic.Pointer[commitObservation]
 	// clientHeader is when the counterparty finalized the light client's latest header. It is nil
-	// until this process has executed such a header.
+	// while the light client has none.
 	clientHeader atomic.Pointer[commitObservation]
 }
 

@@ -75,9 +75,15 @@ func (r *Replica) loadCheckpoint(height uint64) error {
 	defer checkpoint.Close()
 	state, err := ledger.ReadSnapshot(r.options.Parameters, checkpoint, header.Trailer)
 	if err == nil {
-		r.publishState(logged, state)
+		r.publishBaseState(logged, state)
 	}
 	return err
+}
+
+// publishBaseState publishes the state of a checkpoint or snapshot, whose blocks this process has not executed.
+func (r *Replica) publishBaseState(logged *store.LoggedBlock, state *ledger.State) {
+	r.metrics.state.clientHeader.Store(findClientHeader(r.options.Store, logged, state.Client().LatestHeight()))
+	r.publishState(logged, state)
 }
 
 func (r *Replica) replayBlock(ctx context.Context, height uint64) error {
@@ -119,7 +125,7 @@ func (r *Replica) InstallSnapshot(
 		return r.options.Store.ImportSnapshot(logged, changes, state.WriteSnapshot)
 	})
 	if err == nil {
-		r.publishState(logged, state)
+		r.publishBaseState(logged, state)
 	}
 	return err
 }
