@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"runtime"
 	"sync"
@@ -99,7 +100,8 @@ func OpenPair(filesystem vfs.FS, directory string, route protocol.Route, logger 
 func openIndex(filesystem vfs.FS, directory string, route protocol.Route, logger *slog.Logger) (*Index, error) {
 	directory = filesystem.PathJoin(directory, route.SourceID)
 	database, err := disk.Open(filesystem, directory, logger, tuneDatabase)
-	if errors.Is(err, disk.ErrCorrupt) || pebble.IsCorruptionError(err) {
+	// Pebble does not report a missing table or manifest as corruption.
+	if errors.Is(err, disk.ErrCorrupt) || pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w; move %s aside, restore its backup if there is one, and start again: "+
 			"the gateway then copies the blocks that its upstreams retain", err, directory)
 	}

@@ -1,0 +1,11 @@
+# A gateway with a missing table or manifest did not name the repair
+
+**Found by** an independent tester (a model).
+
+**Symptom.** It exited with only Pebble's error.
+
+**Cause.** The repair was added only to corruption errors, and Pebble reports a missing file as `fs.ErrNotExist`.
+
+**Fix.** That error gets the repair too.
+
+**Test.** `TestErrorOfAMissingDatabaseFileNamesTheRepair` in `internal/gateway/index`.
