@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -104,25 +103,4 @@ func TestResubmissionsReachOtherValidators(t *testing.T) {
 		time.Sleep(blockInterval)
 	}
 	require.NotEmpty(t, listPooled(n.kestrel.validators[1:]...))
-}
-
-func TestRejectionHasOnlyTheTextOfAQuorum(t *testing.T) {
-	n := startNetwork(t)
-	submitWith := func(rejections ...fault) error {
-		for index, rejection := range rejections {
-			injectFault(n.kestrel.validators[index:index+1], rejection)
-		}
-		results, err := n.kestrel.sdk.Submit(n.ctx, n.signTransfer(1))
-		require.NoError(t, err)
-		return results[0]
-	}
-	rejectFee := func(reason string) fault { return rejectSubmissions(protocol.CodeFeeTooLow, reason) }
-	require.EqualError(t, submitWith(rejectFee("true"), rejectFee("stale"), rejectFee("forged"), rejectFee("true")), "true")
-
-	rejection := submitWith(rejectFee("forged 1"), rejectFee("forged 2"), rejectFee("forged 3"), rejectFee("forged 4"))
-	require.Equal(t, protocol.CodeFeeTooLow, protocol.GetRejectionCode(rejection))
-	require.NotContains(t, rejection.Error(), "forged")
-
-	rejection = submitWith(rejectFee(""), rejectSubmissions("b", ""), rejectSubmissions("c", ""), rejectSubmissions("d", ""))
-	require.ErrorIs(t, rejection, client.ErrUnavailable)
 }

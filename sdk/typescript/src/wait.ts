@@ -4,6 +4,7 @@ import { base64 } from "@scure/base";
 import type { Endpoint } from "./endpoint.ts";
 import { HistoryPrunedError, isCertainOverload, LagError, RejectionError, sanitizeText, toError, UnavailableError } from "./errors.ts";
 import { formatState, type Lookup } from "./lookup.ts";
+import { type Rejection, selectRejection } from "./rejections.ts";
 import { hasReached, isNewer, type Status } from "./status.ts";
 import { sleep } from "./timers.ts";
 import { MAX_VALIDITY_MS } from "./transaction.ts";
@@ -190,15 +191,7 @@ export class Waiter implements Transaction<Endpoint, Status> {
       goal: "agree on a rejection",
       initialCount: pool.quorumSize,
       send: (endpoint, requestSignal) => this.#submitTo(endpoint, requestSignal),
-      selectResult: (answers, isLast) => {
-        const selectCode = (code: string) => answers.filter(({ value }) => value?.code === code);
-        const isConfirmed = ({ code, message }: RejectionError) => pool.isQuorum(selectCode(code).filter(({ value }) => value?.message === message));
-        const confirmed = answers.find(({ value }) => value === null || isConfirmed(value));
-        if (confirmed || !isLast) return confirmed?.value;
-        // Honest texts can differ, for example in a height.
-        const code = answers.find(({ value }) => value && pool.isQuorum(selectCode(value.code)))?.value?.code;
-        return code === undefined ? undefined : new RejectionError(code, `the endpoints agree on the code ${code}, but not on its details`);
-      },
+      selectResult: (answers, isLast) => selectRejection(answers, (agreeing) => pool.isQuorum(agreeing), isLast),
       signal,
     });
   }
@@ -216,10 +209,10 @@ export class Waiter implements Transaction<Endpoint, Status> {
   }
 
   /** Returns null if endpoint accepts the transaction. */
-  async #submitTo(endpoint: Endpoint, signal: AbortSignal): Promise<RejectionError | null> {
+  async #submitTo(endpoint: Endpoint, signal: AbortSignal): Promise<Rejection | null> {
     const { rejection } = await endpoint.submitTransaction(this.#lookup.source.id, this.#transaction, signal);
     if (!rejection) return null;
     const { code, field, reason } = parseFields(rejection);
-    return new RejectionError(sanitizeText(code), `${sanitizeText(field)}: ${sanitizeText(reason)}`);
+    return { code: sanitizeText(code), field: sanitizeText(field), reason: sanitizeText(reason) };
   }
 }

@@ -1,0 +1,26 @@
+import { RejectionError } from "./errors.ts";
+
+/** One endpoint's unconfirmed rejection. */
+export interface Rejection {
+  code: string;
+  field: string;
+  reason: string;
+}
+
+/**
+ * Returns null if any endpoint accepted the transaction, and otherwise the rejection of a quorum, or undefined.
+ * Honest reasons can differ, for example in a height, so with isLast the code and the field suffice.
+ */
+export function selectRejection<Answer extends { value: Rejection | null }>(
+  answers: readonly Answer[],
+  isQuorum: (agreeing: Answer[]) => boolean,
+  isLast: boolean,
+): RejectionError | null | undefined {
+  if (answers.some(({ value }) => value === null)) return null;
+  const findConfirmed = (...keys: (keyof Rejection)[]) =>
+    answers.find((candidate) => isQuorum(answers.filter(({ value }) => keys.every((key) => value?.[key] === candidate.value?.[key]))))?.value;
+  const whole = findConfirmed("code", "field", "reason");
+  if (whole) return new RejectionError(whole.code, `${whole.field}: ${whole.reason}`);
+  const partial = isLast && findConfirmed("code", "field");
+  return partial ? new RejectionError(partial.code, `${partial.field}: the endpoints agree on the code ${partial.code}, but not on its details`) : undefined;
+}
