@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -67,8 +68,8 @@ func (d *gatewayDevnet) testRefundOfAPrunedBlock(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, client.StateRefunded, refunded.State)
 
-	// The second gateway starts when the ledger's state no longer has the batch.
-	for _, g := range []*testGateway{late, startGateway(t, Options{Network: d.file, Upstreams: []string{late.url}})} {
+	requireRefundRow := func(g *testGateway) {
+		g.waitForCoverage(ctx, t, hasKestrelHeights(firstHeight, refunded.Settled.Height))
 		request := client.StatementRequest{FirstHeight: firstHeight, LastHeight: refunded.Settled.Height}
 		var page *connect.Response[proofrelayv1.GetStatementResponse]
 		waitUntil(func() bool {
@@ -88,5 +89,16 @@ func (d *gatewayDevnet) testRefundOfAPrunedBlock(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, []string{"refund", receiver, page.Msg.GetRows()[0].GetChange()}, []string{row.Kind, row.Counterparty, row.Change.String()})
 		}
+	}
+	requireRefundRow(late)
+	// The second gateway starts when the ledger's state no longer has the batch, and its upstream has indexed the refund.
+	requireRefundRow(startGateway(t, Options{Network: d.file, Upstreams: []string{late.url}}))
+}
+
+func hasKestrelHeights(firstHeight, lastHeight uint64) func(*proofrelayv1.LedgerCoverage) bool {
+	return func(ledger *proofrelayv1.LedgerCoverage) bool {
+		return ledger.GetLedgerId() != "kestrel" || slices.ContainsFunc(ledger.GetRanges(), func(heights *proofrelayv1.HeightRange) bool {
+			return heights.GetFirstHeight() <= firstHeight && lastHeight <= heights.GetLastHeight()
+		})
 	}
 }
