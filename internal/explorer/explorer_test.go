@@ -109,15 +109,26 @@ func TestReceiverSeesARefundBesideAnUnsettledPacketOfItsBatch(t *testing.T) {
 	declined.Denom = "ukes"
 	declined.Receiver = n.LoadAccount(t, "alice").Address()
 	expired.TimeoutHeight = 1
-	refundedID := n.executeOperations(declined, expired)
+	// A block can end between the two transactions of one request, so the setup repeats until a pair shares a batch.
+	var refundedID string
+	pairCount := 0
+	for sharesBatch := false; !sharesBatch; pairCount++ {
+		require.Less(t, pairCount, 5, "no pair of transfers shares a batch")
+		statuses := n.saveOperations(declined, expired)
+		first, second := statuses[0], statuses[1]
+		sharesBatch = first.Included.Height == second.Included.Height && first.StreamID == second.StreamID && first.BatchIndex == second.BatchIndex
+		refundedID = second.ID.String()
+	}
 	paused := protocol.DenomParameters{Name: "kestrel/ukes", Paused: true}
 	n.executeGovernance(n.Osprey, &protocol.Governance{Action: protocol.ActionUpdateDenom, Denom: paused})
 	n.startProcesses(devnet.RoleRelayer)
 	n.waitForDetail(refundedID, "returned to the sender")
-	n.waitForBacklog(1)
+	n.waitForBacklog(float64(pairCount))
 	waitForDocument(n, "/api/addresses/"+n.receiver, func(t *assert.CollectT, page addressResponse) {
-		require.Len(t, page.Payments, 1)
-		assert.Equal(t, client.StateRefunded, page.Payments[0].State)
+		require.Len(t, page.Payments, pairCount)
+		for _, row := range page.Payments {
+			assert.Equal(t, client.StateRefunded, row.State)
+		}
 	})
 }
 

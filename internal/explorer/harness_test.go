@@ -140,6 +140,21 @@ func (n *testNetwork) executeOperations(operations ...protocol.Operation) string
 
 func (n *testNetwork) executeOnLedger(ledger *client.Ledger, operations ...protocol.Operation) string {
 	n.t.Helper()
+	transactions := n.submitOperations(ledger, operations)
+	return n.waitUntilSaved(ledger, transactions[len(transactions)-1]).ID.String()
+}
+
+// saveOperations submits operations to Kestrel in one request, and returns the status of each.
+func (n *testNetwork) saveOperations(operations ...protocol.Operation) (statuses []*client.Status) {
+	n.t.Helper()
+	for _, signed := range n.submitOperations(n.Kestrel, operations) {
+		statuses = append(statuses, n.waitUntilSaved(n.Kestrel, signed))
+	}
+	return statuses
+}
+
+func (n *testNetwork) submitOperations(ledger *client.Ledger, operations []protocol.Operation) []protocol.SignedTransaction {
+	n.t.Helper()
 	ctx := n.newContext()
 	_, err := ledger.WaitForBlock(ctx, 0)
 	require.NoError(n.t, err)
@@ -151,9 +166,14 @@ func (n *testNetwork) executeOnLedger(ledger *client.Ledger, operations ...proto
 	}
 	rejections, err := ledger.Submit(ctx, transactions...)
 	require.NoError(n.t, errors.Join(append(rejections, err)...))
-	status, err := ledger.SubmitAndWait(ctx, transactions[len(transactions)-1], client.WaitOptions{Until: client.StateSaved})
+	return transactions
+}
+
+func (n *testNetwork) waitUntilSaved(ledger *client.Ledger, signed protocol.SignedTransaction) *client.Status {
+	n.t.Helper()
+	status, err := ledger.SubmitAndWait(n.newContext(), signed, client.WaitOptions{Until: client.StateSaved})
 	require.NoError(n.t, err)
-	return status.ID.String()
+	return status
 }
 
 func (n *testNetwork) saveExpiredTransfer() string {

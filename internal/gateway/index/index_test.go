@@ -142,10 +142,15 @@ func TestPruningRemovesEveryKeyOfExpiredBlocksAndNoOther(t *testing.T) {
 	fresh, closeFresh := openIndexes(t, vfs.NewMem())
 	defer closeFresh()
 	addHeights(t, fresh[0], h.Kestrel, h.Kestrel.Height())
-	require.Equal(t, listKeys(fresh[0]), listKeys(pruned))
-	require.Equal(t, fresh[0].GetRanges(), pruned.GetRanges())
-	_, err := pruned.GetSignedHeader(2)
-	require.ErrorIs(t, err, eventlog.ErrPruned)
+	prunedOnce := indexPair(t, h.Pair)
+	getRefreshedTransaction(t, prunedOnce, h.acknowledgedID)
+	require.NoError(t, prunedOnce.PruneBelow(t.Context(), h.Kestrel.Height()))
+	for _, x := range []*Index{pruned, prunedOnce} {
+		require.Equal(t, listKeys(fresh[0]), listKeys(x))
+		require.Equal(t, fresh[0].GetRanges(), x.GetRanges())
+		_, err := x.GetSignedHeader(2)
+		require.ErrorIs(t, err, eventlog.ErrPruned)
+	}
 }
 
 func TestDirectoryOfAnotherNetworkOrFormatIsRefused(t *testing.T) {
