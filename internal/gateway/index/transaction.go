@@ -39,6 +39,15 @@ func (x *Index) GetTransaction(id protocol.Hash) (*Transaction, error) {
 			transaction = nil
 		}
 	}
+	return ignoreMissing(transaction, err)
+}
+
+// GetInclusion is GetTransaction that also returns a pinned transfer whose current state is unknown.
+func (x *Index) GetInclusion(id protocol.Hash) (*Transaction, error) {
+	return ignoreMissing(x.loadTransaction(id))
+}
+
+func ignoreMissing(transaction *Transaction, err error) (*Transaction, error) {
 	if errors.Is(err, disk.ErrNotFound) || errors.Is(err, eventlog.ErrPruned) {
 		return nil, nil
 	}

@@ -14,6 +14,7 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
+	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/gateway/service"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -54,15 +55,30 @@ func (a *API) submitTransaction(request *http.Request) (*transactionBody, error)
 		return nil, admission.NewRetryError(result.Rejection, result.RetryDelay)
 	}
 	if ledger.HasTransaction(result.ID) && result.Rejection == nil {
-		query := &proofrelayv1.GetTransferProofRequest{Id: result.ID.String(), LedgerId: ledger.ID()}
-		// An error status would pass for a rejection, so a gap in the index leaves the latest known state.
-		if update, _, err := a.Service.FindTransaction(request.Context(), query); update.Transaction != nil {
-			return describeUpdate(result.ID, update)
-		} else if err != nil {
-			return nil, err
-		}
+		return a.describeExecuted(request.Context(), ledger, result.ID)
 	}
 	return &transactionBody{ID: result.ID, LedgerID: ledger.ID(), State: "pending"}, result.Rejection
+}
+
+// describeExecuted returns the latest known state of an executed transaction, even if the index lacks later blocks.
+// An error status would pass for a rejection.
+func (a *API) describeExecuted(ctx context.Context, ledger *mirror.Ledger, id protocol.Hash) (*transactionBody, error) {
+	update, _, err := a.Service.FindTransaction(ctx, &proofrelayv1.GetTransferProofRequest{Id: id.String(), LedgerId: ledger.ID()})
+	if update.Transaction != nil {
+		return describeUpdate(id, update)
+	}
+	if err != nil {
+		return nil, err
+	}
+	pinned, err := ledger.Index.GetInclusion(id)
+	if err != nil {
+		return nil, err
+	}
+	if pinned != nil && pinned.Kind == protocol.OperationTransfer {
+		saved := &proofrelayv1.WatchTransactionResponse{State: proofrelayv1.TransactionState_TRANSACTION_STATE_SAVED, Proof: pinned.EncodeProof()}
+		update = service.Update{WatchTransactionResponse: saved, Ledger: ledger, Transaction: pinned}
+	}
+	return describeUpdate(id, update)
 }
 
 func (a *API) getTransaction(request *http.Request) (*transactionBody, error) {
