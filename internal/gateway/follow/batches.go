@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	batchRetryInterval = time.Second
+	batchRetryInterval    = time.Second
+	maxBatchRetryInterval = 8 * time.Second
 	// refundedBatchTimeout bounds the delay of a backfill pass by copyRefundedBatches.
 	refundedBatchTimeout = 10 * time.Second
 )
@@ -17,6 +18,7 @@ const (
 // copyUnsettledBatches copies, after each jump of the tip, the unsettled batches of the skipped blocks. Those blocks may
 // be pruned, and the ledger's state has a batch only until its settlement, so this cannot wait for the backfill.
 func (f *Follower) copyUnsettledBatches(ctx context.Context) {
+	retryInterval := batchRetryInterval
 	for copiedHeight := uint64(0); ctx.Err() == nil; {
 		tip := f.GetTip()
 		lastMissing := f.Index.GetLatestRange().First - 1
@@ -24,9 +26,11 @@ func (f *Follower) copyUnsettledBatches(ctx context.Context) {
 			waitForReplacement(ctx, tip, prunedRetryInterval)
 		} else if err := f.Source.CopyOutgoingBatches(ctx, lastMissing, f.Index); err != nil && ctx.Err() == nil {
 			f.logDownloadFailure(lastMissing, err)
-			_ = poll.Sleep(ctx, batchRetryInterval)
+			_ = poll.Sleep(ctx, retryInterval)
+			retryInterval = min(2*retryInterval, maxBatchRetryInterval)
 		} else {
 			copiedHeight = lastMissing
+			retryInterval = batchRetryInterval
 		}
 	}
 }

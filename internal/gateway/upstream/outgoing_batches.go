@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -45,15 +46,21 @@ func (s *Source) copyListedBatches(ctx context.Context, endpoint *client.Endpoin
 	}
 	relay := proofrelayv1connect.NewRelayServiceClient(
 		apicodec.LimitErrors(endpoint.HTTPClient), endpoint.URL, apicodec.WithClientCodec(2*apilimits.RelayMessagesBytes))
+	// A listed batch that no endpoint serves fails the attempt, but not the other copies. Either it has been settled and
+	// the next listing omits it, or the endpoints' release lacks GetSentBatch.
+	var errUnserved error
 	for query := new(proofrelayv1.ListOutgoingBatchesRequest); ; {
 		page, err := unwrapResponse(relay.ListOutgoingBatches(ctx, connect.NewRequest(query)))
 		for _, listed := range page.GetBatches() {
 			if height := listed.GetSourceHeight(); height <= lastHeight && err == nil {
 				err = s.copyBatch(ctx, height, protocol.BatchID{StreamID: listed.GetStreamId(), BatchIndex: listed.GetBatchIndex()}, store)
 			}
+			if errors.Is(err, client.ErrHistoryPruned) {
+				errUnserved, err = err, nil
+			}
 		}
 		if query.Start = page.GetNext(); query.Start == nil || err != nil {
-			return err
+			return cmp.Or(err, errUnserved)
 		}
 	}
 }
@@ -63,9 +70,6 @@ func (s *Source) copyBatch(ctx context.Context, height uint64, id protocol.Batch
 		return err
 	}
 	sent, err := s.GetSentBatch(ctx, height, id, nil)
-	if errors.Is(err, client.ErrHistoryPruned) {
-		return nil // It was settled after the listing.
-	}
 	if err != nil {
 		return err
 	}
