@@ -58,13 +58,18 @@ func (l *Ledger) GetSentBatch(
 }
 
 // downloadSettledBatch is GetSentBatch for a statement, whose rows never rest on the word of one party.
-func (l *Ledger) downloadSettledBatch(ctx context.Context, settlement *protocol.BatchSettled) (*protocol.BatchSent, error) {
+func (s *Statement) downloadSettledBatch(ctx context.Context, settlement *protocol.BatchSettled) (*protocol.BatchSent, error) {
+	l := s.ledger
 	sent, err := l.GetSentBatch(ctx, settlement.Batch.SourceHeight, settlement.Batch.BatchID, settlement)
-	if err == nil && l.roster.CountParties() == 1 && !matchesPacketsRoot(sent) {
+	if err != nil || matchesPacketsRoot(sent) {
+		return sent, err
+	}
+	if l.roster.CountParties() == 1 {
 		return nil, fmt.Errorf("%w: the only listed party of ledger %s cannot prove the packets of height %d; list another operator",
 			ErrHistoryPruned, l.ID(), sent.Batch.SourceHeight)
 	}
-	return sent, err
+	s.hasUnprovenBatch.Store(true)
+	return sent, nil
 }
 
 func matchesPacketsRoot(sent *protocol.BatchSent) bool {

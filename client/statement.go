@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math/big"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/statement"
@@ -34,7 +35,7 @@ type StatementRequest struct {
 type Completeness string
 
 // Kinds of Completeness. With each, every listed row is proven, except that a quorum may have to confirm the packets of a
-// settlement whose saving block no endpoint serves.
+// settlement whose saving block no endpoint serves: see Statement.HasUnprovenBatch.
 const (
 	// CompletenessProven means that every block was read.
 	CompletenessProven Completeness = "proven"
@@ -71,7 +72,13 @@ type Statement struct {
 	addresses []protocol.Address
 	// cachedRows has the first maxCachedStatementRows rows.
 	cachedRows []StatementRow
+	// hasUnprovenBatch is atomic, because concurrent calls of Rows can set it.
+	hasUnprovenBatch atomic.Bool
 }
+
+// HasUnprovenBatch reports whether a quorum, and no proof, confirmed the packets of a settlement. Its refunds and fees, or
+// their absence, and the balances before it then rest on that quorum. An iteration of Rows can make it true.
+func (s *Statement) HasUnprovenBatch() bool { return s.hasUnprovenBatch.Load() }
 
 // StatementRow is one change of one balance.
 type StatementRow struct {

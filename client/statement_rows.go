@@ -31,7 +31,7 @@ var (
 func (s *Statement) listRows(ctx context.Context, firstHeight, lastHeight uint64) iter.Seq2[StatementRow, error] {
 	return func(yield func(StatementRow, error) bool) {
 		l := s.ledger
-		deriver := newRowDeriver(l, s.addresses)
+		deriver := newRowDeriver(s)
 		selector := blockSelector{ledger: l, address: s.addresses[0], nextHeight: firstHeight, lastHeight: lastHeight}
 		selector.usesIndexes = s.Completeness == CompletenessQuorum
 		for page := (rowPage{nextHeight: firstHeight}); page.nextHeight <= lastHeight; {
@@ -104,14 +104,15 @@ type rowDeriver struct {
 	resolver  sourceResolver
 }
 
-func newRowDeriver(ledger *Ledger, addresses []protocol.Address) *rowDeriver {
+func newRowDeriver(s *Statement) *rowDeriver {
+	ledger, addresses := s.ledger, s.addresses
 	isListed := make(map[protocol.Address]bool, len(addresses))
 	for _, address := range addresses {
 		isListed[address] = true
 	}
 	scanner := statement.Scanner{
 		IncomingRoute: ledger.counterparty.Route(), IsListed: isListed,
-		LoadSentEvents: ledger.downloadSentEvents, LoadSentBatch: ledger.downloadSettledBatch,
+		LoadSentEvents: ledger.downloadSentEvents, LoadSentBatch: s.downloadSettledBatch,
 	}
 	return &rowDeriver{ledger: ledger, addresses: addresses, scanner: scanner, resolver: sourceResolver{source: ledger.counterparty}}
 }

@@ -26,9 +26,17 @@ import (
 var statementColumns = []string{"time", "height", "kind", "denom", "change", "balance", "transaction_id", "counterparty", "memo"}
 
 var completenessNotes = map[client.Completeness]string{
-	client.CompletenessProven:  "Each row is proven, and so is that none of the range is missing.",
-	client.CompletenessQuorum:  "Each row is proven. That none is missing is the word of a quorum of gateway operators.",
-	client.CompletenessGateway: "Each row is proven. That none is missing, and so the opening balance, is the word of one gateway.",
+	client.CompletenessProven:  "row is proven, and so is that none of the range is missing.",
+	client.CompletenessQuorum:  "row is proven. That none is missing is the word of a quorum of gateway operators.",
+	client.CompletenessGateway: "row is proven. That none is missing, and so the opening balance, is the word of one gateway.",
+}
+
+func describeEvidence(completeness client.Completeness, hasUnprovenBatch bool) string {
+	if !hasUnprovenBatch {
+		return "Each " + completenessNotes[completeness]
+	}
+	return "The refunds and fees of a pruned block's transfers, and so the balances before them, are the word of a quorum of endpoints. " +
+		"Apart from those, each " + completenessNotes[completeness]
 }
 
 type statementReport struct {
@@ -168,7 +176,8 @@ func (a *application) showStatement(
 	if statement.Statement, err = ledger.GetCombinedStatement(ctx, addresses, request); err != nil {
 		return err
 	}
-	a.printProgress("%s", completenessNotes[statement.Completeness])
+	hadUnprovenBatch := statement.HasUnprovenBatch()
+	a.printProgress("%s", describeEvidence(statement.Completeness, hadUnprovenBatch))
 	output := bufio.NewWriter(a.stdout)
 	switch {
 	case a.useJSON:
@@ -179,7 +188,11 @@ func (a *application) showStatement(
 	default:
 		err = writeStatementText(ctx, output, statement, a.querySymbols(ctx, ledger))
 	}
-	return errors.Join(err, output.Flush())
+	err = errors.Join(err, output.Flush())
+	if !hadUnprovenBatch && statement.HasUnprovenBatch() {
+		a.printProgress("A block was pruned during the download. %s", describeEvidence(statement.Completeness, true))
+	}
+	return err
 }
 
 func writeStatementRows(ctx context.Context, statement statementReport, writeRow func(statementRow) error) error {
