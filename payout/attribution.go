@@ -3,10 +3,12 @@ package payout
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
+	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/parallel"
 	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -55,9 +57,34 @@ func (p *Payer) reconcileWithHistory(ctx context.Context, unsigned []*Entry, min
 	})
 }
 
+// ListUnexecutedIDs returns the IDs of those withdrawals for which Pay may sign or submit a transaction. It also starts
+// the wait of p for ErrUnannouncedPayments, which then overlaps that of CheckUnusedIDs on the other ledger.
+func (p *Payer) ListUnexecutedIDs(ctx context.Context, withdrawals []Withdrawal) (ids []string, _ error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	entries, err := p.loadEntries(withdrawals)
+	if entries = selectEntries(entries, StateUnsigned, StateSigned); len(entries) == 0 {
+		return nil, err
+	}
+	tip, err := p.options.Ledger.GetTip(ctx)
+	if err == nil {
+		err = cmp.Or(p.recordUnannouncedExpiry(tip), p.refreshSigned(ctx, entries, true))
+	}
+	// After an outage the result only has more IDs than necessary.
+	if err != nil && !errors.Is(err, client.ErrUnavailable) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if entry.State == StateSigned || (entry.State == StateUnsigned && len(entry.RefundedIDs) <= max(p.options.MaxRefundRetries, 0)) {
+			ids = append(ids, entry.ID)
+		}
+	}
+	return ids, nil
+}
+
 // CheckUnusedIDs returns ErrReusedID if the store, or a block that it lacks, has a transaction for one of ids. A sender
 // that pays from both ledgers calls it on the Payer of the other one. It signs nothing, and returns
-// client.ErrUnavailable while an announced round that the store lacks is pending. With IsMemoID it finds no ID in blocks.
+// client.ErrUnavailable while a round that the store lacks may be pending. With IsMemoID it finds no ID in blocks.
 func (p *Payer) CheckUnusedIDs(ctx context.Context, ids []string) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -85,7 +112,14 @@ func (p *Payer) CheckUnusedIDs(ctx context.Context, ids []string) error {
 	skippedErr := p.readSkippedBlocks(ctx)
 	err = p.options.Store.View(func(tx store.Transaction) error { return p.markReusedIDs(ctx, tx, entries) })
 	stored, readErr := metadataTable.Read(p.options.Store, metadataKey)
-	return cmp.Or(err, readErr, summarizeFailures(entries), p.checkForeignRounds(stored.NextHeight-1), skippedErr)
+	if err := cmp.Or(err, readErr, summarizeFailures(entries), p.checkForeignRounds(stored.NextHeight-1), skippedErr); err != nil {
+		return err
+	}
+	upgrade, err := p.getUpgrade(ctx)
+	if err != nil {
+		return err
+	}
+	return p.checkUnannouncedRounds(upgrade)
 }
 
 // loadUnattributedPayments returns the payments of each of prefixes by key. It deletes those that an entry has by now.

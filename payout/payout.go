@@ -38,6 +38,8 @@ var (
 	// ErrUnattributedPayment means that a block has a payment with a withdrawal's receiver, denom and amount, and
 	// that the store does not know its ID. See Options.AllowRepeats.
 	ErrUnattributedPayment = errors.New("it may already be paid")
+	// ErrUnannouncedPayments accompanies client.ErrUnavailable. Retry with the same Payer, because a new one may wait anew.
+	ErrUnannouncedPayments = errors.New("payments that release 0.2.0 signed may be pending")
 	// ErrSuperseded means that another Payer has opened the store. This one can no longer write to it.
 	ErrSuperseded = errors.New("another payer has opened the store")
 )

@@ -67,8 +67,8 @@ func (p *Payer) checkUnannouncedRounds(upgrade protocol.Upgrade) error {
 	if err != nil || expiry.Height < stored.NextHeight {
 		return err
 	}
-	return fmt.Errorf("%w: signing on %s starts at height %d, because payments that release 0.2.0 signed may be pending",
-		client.ErrUnavailable, p.options.Ledger.ID(), expiry.Height)
+	return fmt.Errorf("%w: signing on %s starts at height %d, because %w",
+		client.ErrUnavailable, p.options.Ledger.ID(), expiry.Height, ErrUnannouncedPayments)
 }
 
 // getUpgrade returns the zero value before protocol version 3.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/client"
-	"github.com/proofrelay/proofrelay/internal/payoutfile"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/payout"
 	"github.com/proofrelay/proofrelay/payout/store"
@@ -84,35 +83,29 @@ func openSharedStore(ctx context.Context, path, otherPath string) (*store.File, 
 	}
 }
 
-// checkCounterpartyStore refuses an ID that is new to payer, and has a transaction on the other ledger. An edited denom
+// checkCounterpartyStore refuses an ID that payer may still pay, and that has a transaction on the other ledger. An edited denom
 // suffices to change the paying ledger. otherPath is that ledger's default store, or empty with --store.
 func (a *application) checkCounterpartyStore(
 	ctx context.Context, payer *payout.Payer, withdrawals []payout.Withdrawal, otherPath string, options *payoutFlags,
 ) error {
-	ids := payoutfile.ListIDs(withdrawals)
-	entries, err := payer.GetEntries(ids)
-	var newIDs []string
-	for index, entry := range entries {
-		if !hasTransaction(entry) {
-			newIDs = append(newIDs, ids[index])
-		}
-	}
+	newIDs, err := payer.ListUnexecutedIDs(ctx, withdrawals)
 	if err != nil || len(newIDs) == 0 {
 		return err
 	}
 	other := payout.Options{Ledger: options.Ledger.Counterparty(), Key: options.Key, SkipHistory: options.SkipHistory}
+	shouldWait := options.ledgerID == ""
 	if _, err = os.Stat(otherPath); err == nil {
-		err = a.checkUnusedIDs(ctx, otherPath, other, newIDs)
+		err = a.checkUnusedIDs(ctx, otherPath, other, newIDs, shouldWait)
 	}
 	// No run pays from the cache, so it may skip pruned blocks. Its name depends on its owner, so it may outlive the store.
 	owner := protocol.HashBytes([]byte(options.Ledger.Identity().NetworkID.String() + options.formatSender()))
 	cachePath := fmt.Sprintf("%s.%x.cache", options.storePath, owner[:4])
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, client.ErrHistoryPruned) {
-		err = a.checkUnusedIDs(ctx, cachePath, other, newIDs)
+		err = a.checkUnusedIDs(ctx, cachePath, other, newIDs, shouldWait)
 	}
 	if errors.Is(err, client.ErrHistoryPruned) && (options.FirstHeight > 0 || options.ledgerID != "") {
 		if other.FirstHeight, err = other.Ledger.GetEarliestHeight(ctx); err == nil {
-			err = a.checkUnusedIDs(ctx, cachePath, other, newIDs)
+			err = a.checkUnusedIDs(ctx, cachePath, other, newIDs, shouldWait)
 		}
 	}
 	if errors.Is(err, client.ErrUnavailable) && options.ledgerID != "" {
@@ -123,8 +116,8 @@ func (a *application) checkCounterpartyStore(
 	return nil
 }
 
-// checkUnusedIDs calls payout.Payer.CheckUnusedIDs on the store at path.
-func (a *application) checkUnusedIDs(ctx context.Context, path string, options payout.Options, ids []string) error {
+// checkUnusedIDs calls payout.Payer.CheckUnusedIDs on the store at path. shouldWait retries payout.ErrUnannouncedPayments.
+func (a *application) checkUnusedIDs(ctx context.Context, path string, options payout.Options, ids []string, shouldWait bool) error {
 	file, err := store.OpenFile(path)
 	if err != nil {
 		return err
@@ -135,10 +128,15 @@ func (a *application) checkUnusedIDs(ctx context.Context, path string, options p
 	if err != nil {
 		return err
 	}
-	return payer.CheckUnusedIDs(ctx, ids)
-}
-
-// hasTransaction reports whether a transaction binds the ID of entry, which may be nil, to its contents.
-func hasTransaction(entry *payout.Entry) bool {
-	return entry != nil && (entry.State != payout.StateUnsigned || len(entry.RefundedIDs) > 0)
+	for isFirst := true; ; isFirst = false {
+		if err = payer.CheckUnusedIDs(ctx, ids); !shouldWait || !errors.Is(err, payout.ErrUnannouncedPayments) {
+			return err
+		}
+		if isFirst {
+			a.printProgress("Waiting for the other ledger: %v", err)
+		}
+		if err := poll.Sleep(ctx, time.Second); err != nil {
+			return err
+		}
+	}
 }

@@ -1,0 +1,40 @@
+package payout
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func TestCheckUnusedIDsOutlastsAnUnannouncedPayment(t *testing.T) {
+	network := startNetwork(t, func(options *devnet.Options) { options.GenesisVersion = protocol.Version2 })
+	p := newPayoutTest(t, network, network.Kestrel)
+	// This run submits no announcement, like release 0.2.0.
+	p.SkipHistory, p.Window.Validity = true, 2*shortValidity
+	p.waitForNextWindow()
+	withheld, _ := p.signRound()
+	reference, err := client.NewReference(withheld)
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(p.storePath))
+
+	p.SkipHistory = false
+	p.usePayer(func(payer *Payer) {
+		for {
+			checkErr := payer.CheckUnusedIDs(t.Context(), []string{"1"})
+			tip, err := p.Ledger.GetTip(t.Context())
+			require.NoError(t, err)
+			if checkErr == nil {
+				require.GreaterOrEqual(t, tip.Height(), reference.ValidUntilHeight, "the payment can still execute")
+				return
+			}
+			require.ErrorIs(t, checkErr, client.ErrUnavailable)
+			_, err = p.Ledger.WaitForBlock(t.Context(), tip.Height())
+			require.NoError(t, err)
+		}
+	})
+}
