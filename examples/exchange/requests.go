@@ -24,6 +24,8 @@ type withdrawalRequest struct {
 	Receiver string          `json:"receiver"`
 	Denom    string          `json:"denom"`
 	Amount   protocol.Amount `json:"amount"`
+	// DecodeError says why the input's id or amount is invalid. That field is then zero, which is never paid.
+	DecodeError string `json:"decode_error,omitempty"`
 }
 
 func (r withdrawalRequest) convertToPayout() payout.Withdrawal {
@@ -34,7 +36,7 @@ func (r withdrawalRequest) describePayment() string {
 	return fmt.Sprintf("%s %q to %q", r.Amount, r.Denom, r.Receiver)
 }
 
-// acceptRequests stores the requests in input until it or ctx ends, or one is invalid.
+// acceptRequests stores the requests in input until it or ctx ends, or one is malformed or reuses an ID.
 func acceptRequests(ctx context.Context, db store.Store, input io.Reader) error {
 	queue := make(chan withdrawalRequest, requestQueueLength)
 	var decodeErr error
@@ -74,21 +76,32 @@ func decodeRequests(input io.Reader, queue chan<- withdrawalRequest) error {
 	decoder := json.NewDecoder(input)
 	decoder.DisallowUnknownFields()
 	for number := 1; ; number++ {
-		var request withdrawalRequest
-		if err := decoder.Decode(&request); errors.Is(err, io.EOF) {
+		var fields struct {
+			ID, Amount      json.RawMessage
+			Receiver, Denom string
+		}
+		if err := decoder.Decode(&fields); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("withdrawal request %d: %w", number, err)
 		}
-		if request.ID == "" {
-			return fmt.Errorf("withdrawal request %d has no id", number)
+		request := withdrawalRequest{Receiver: fields.Receiver, Denom: fields.Denom}
+		if json.Unmarshal(fields.Amount, &request.Amount) != nil {
+			request.Amount = protocol.Amount{}
+			request.DecodeError = fmt.Sprintf("amount `%.100s`: expected a string with a whole number of base units", fields.Amount)
+		}
+		if json.Unmarshal(fields.ID, &request.ID) != nil || request.ID == "" {
+			request.DecodeError = fmt.Sprintf("id `%.100s`: expected a non-empty string", fields.ID)
 		}
 		queue <- request
 	}
 }
 
-// buildKey returns the ID or, if that is too long for a memo, a digest that fits a database's index and equals no valid ID.
+// buildKey returns the ID or, if that is empty or too long for a memo, a digest that fits a database's index and equals no valid ID.
 func (r withdrawalRequest) buildKey() string {
+	if r.ID == "" {
+		return fmt.Sprintf("%*s...%s", protocol.MaxMemoSize, "", protocol.HashBytes([]byte(r.DecodeError+r.describePayment())))
+	}
 	if len(r.ID) <= protocol.MaxMemoSize {
 		return r.ID
 	}
@@ -111,7 +124,7 @@ func storeNewRequests(tx store.Transaction, requests []withdrawalRequest) error 
 			stored[key] = &withdrawal{withdrawalRequest: request}
 			err = openWithdrawals.Put(tx, key, stored[key])
 		case known == nil:
-			outcome := fmt.Sprintf("invalid id: %d bytes exceed the limit of %d", len(request.ID), protocol.MaxMemoSize)
+			outcome := "invalid " + cmp.Or(request.DecodeError, fmt.Sprintf("id: %d bytes exceed the limit of %d", len(request.ID), protocol.MaxMemoSize))
 			slog.Warn("withdrawal needs attention", "id", key, "cause", outcome)
 			stored[key] = &withdrawal{withdrawalRequest: request, Outcome: outcome}
 			err = closedWithdrawals.Put(tx, key, stored[key])

@@ -52,7 +52,7 @@ func convertEntry(request withdrawalRequest, entry *payout.Entry) *withdrawal {
 	case entry.State == payout.StatePaid || entry.State == payout.StateRefunded:
 		w.Outcome = string(entry.State)
 	case entry.State == payout.StateUnsigned && slices.Contains(permanentCodes, protocol.GetRejectionCode(entry.Failure)):
-		w.Outcome = "invalid " + entry.Failure.Error()
+		w.Outcome = "invalid " + cmp.Or(request.DecodeError, entry.Failure.Error())
 	case entry.Failure != nil:
 		w.Failure = entry.Failure.Error()
 	}

@@ -1,0 +1,12 @@
+# One invalid amount stopped the example exchange
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** A request with the amount `"-5"`, or without an ID, ended the program at each start. Later requests were not paid.
+
+**Cause.** An invalid value was treated like malformed JSON.
+
+**Fix.** The ID and the amount are decoded separately, and the request is closed as `invalid`. An invalid amount passes through the payer
+as zero, so an ID that a block has paid is still a conflict.
+
+**Test.** `TestUndecodableIDOrAmountIsClosedAsInvalid`.
