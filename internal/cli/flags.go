@@ -101,10 +101,17 @@ func checkAbsent(flagName, path string) error {
 // checkEmptyFlags refuses an empty value, such as that of an unset shell variable, for the flags whose absence
 // selects another action.
 func checkEmptyFlags(command *cobra.Command) error {
-	for _, name := range []string{"sign-only", "sequence", "proof", "store", "output"} {
-		if flag := command.Flags().Lookup(name); flag != nil && flag.Changed && flag.Value.String() == "" {
+	for _, name := range []string{"sign-only", "sequence", "proof", "store", "output", "cors-origin"} {
+		if flag := command.Flags().Lookup(name); flag != nil && flag.Changed && isEmptyValue(flag.Value) {
 			return fmt.Errorf("--%s is empty", name)
 		}
 	}
 	return nil
+}
+
+func isEmptyValue(value fmt.Stringer) bool {
+	if list, isList := value.(interface{ GetSlice() []string }); isList {
+		return len(list.GetSlice()) == 0
+	}
+	return value.String() == ""
 }

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"net/url"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -33,7 +35,10 @@ func normalizeOrigin(text string) (origin string, isValid bool) {
 	if err != nil || parsed.Hostname() == "" || strings.HasSuffix(parsed.Host, ":") || strings.Count(text, "*") > 1 {
 		return "", false
 	}
-	if !isPageScheme(parsed.Scheme) {
+	if _, err := strconv.ParseUint(cmp.Or(parsed.Port(), "0"), 10, 16); err != nil {
+		return "", false
+	}
+	if !isPageScheme(parsed.Scheme) || strings.Contains(parsed.Host, "..") || strings.ContainsAny(parsed.Host, `!"$&'()+,;<=>`) {
 		return "", false
 	}
 	origin = parsed.Scheme + "://" + parsed.Host
