@@ -181,7 +181,7 @@ func (e *prunedBatchError) Unwrap() error { return e.error }
 
 func (l *Ledger) downloadSentEvents(ctx context.Context, height uint64) ([]protocol.Event, error) {
 	blocks, err := l.downloadFinalizedBlocks(ctx, height, 1, sentBatchKinds)
-	if errors.Is(err, ErrHistoryPruned) {
+	if IsHistoryMissing(err) {
 		return nil, nil
 	}
 	if err != nil {

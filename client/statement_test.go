@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
@@ -320,4 +321,28 @@ func TestQuorumConfirmsTheDeclinedPacketsOfAPartlySettledBatch(t *testing.T) {
 	require.Equal(t, sent, refunded)
 	_, err = n.kestrel.sdk.GetSentBatch(n.ctx, height, id, &protocol.BatchSettled{Batch: sent.Batch, Acknowledged: protocol.Bitmap{0b01}})
 	require.ErrorIs(t, err, client.ErrHistoryPruned)
+}
+
+func TestRefundOfAPrunedBlockIsListedWhileAValidatorIsDown(t *testing.T) {
+	n := startNetworkOfSize(t, 7)
+	validators := n.kestrel.validators
+	n.commitTransfer(8, setTimeoutHeight(1))
+	n.Kestrel.CommitEmptyBlocks(2)
+	pruneHistory(validators[:6], 1)
+	n.publishFirstBlocks()
+	firstHeight := n.Kestrel.Height() + 1
+	n.Osprey.CommitEmptyBlocks(2)
+	n.RelayUntilIdle()
+	// Validator 5 lags, so its state still has the batch, like a gateway's copy.
+	publishBlocksTo(validators[:5])
+	injectFault(validators[6:], failWithCode(connect.CodeUnavailable))
+
+	statement, err := n.kestrel.sdk.GetCombinedStatement(n.ctx, []protocol.Address{receiver, senderKey.Address()}, client.StatementRequest{FirstHeight: firstHeight})
+	require.NoError(t, err)
+	var kinds []string
+	for row, err := range statement.Rows(n.ctx) {
+		require.NoError(t, err)
+		kinds = append(kinds, row.Kind)
+	}
+	require.Equal(t, []string{"refund"}, kinds)
 }
