@@ -27,12 +27,12 @@ func openEditedClient(t *testing.T, network *devnettest.Network, editFile func(*
 	return sdk
 }
 
-func restartWithShortRetention(t *testing.T, validator *devnet.Process) {
+func restartWithRetention(t *testing.T, validator *devnet.Process, retention string) {
 	require.NoError(t, validator.Kill())
 	path := filepath.Join(validator.Directory(), "validator.toml")
 	text, err := os.ReadFile(path)
 	require.NoError(t, err)
-	text = regexp.MustCompile(`(?m)^history_retention.*`).ReplaceAll(text, []byte("history_retention = '5s'"))
+	text = regexp.MustCompile(`(?m)^history_retention.*`).ReplaceAll(text, []byte("history_retention = '"+retention+"'"))
 	require.NoError(t, os.WriteFile(path, text, 0o600))
 	require.NoError(t, validator.Start())
 }
@@ -45,14 +45,16 @@ func TestOtherLedgerFollowsARangeThatValidatorsHavePruned(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
 	key := network.LoadAccount(t, "alice")
-	var status *client.Status
-	for range 2 {
+	sendTransfer := func() *client.Status {
 		payment := client.PaymentRequest{Receiver: protocol.FormatAddress("osprey", key.Address()), Denom: "uusd", Amount: protocol.NewAmount(9)}
 		signed, err := network.Kestrel.SignTransfer(ctx, key, client.TransferRequest{PaymentRequest: payment})
 		require.NoError(t, err)
-		status, err = network.Kestrel.SubmitAndWait(ctx, signed, client.WaitOptions{})
+		status, err := network.Kestrel.SubmitAndWait(ctx, signed, client.WaitOptions{})
 		require.NoError(t, err)
+		return status
 	}
+	sendTransfer()
+	status := sendTransfer()
 	runAudit := func(sdk *client.Client, firstHeight uint64) (*Report, error) {
 		return RunRange(ctx, sdk, Range{
 			FirstHeights: map[string]uint64{"kestrel": firstHeight},
@@ -70,7 +72,7 @@ func TestOtherLedgerFollowsARangeThatValidatorsHavePruned(t *testing.T) {
 		complete, err = runAudit(gatewayOnly, 1)
 		return err == nil && !complete.HistoryPruned
 	}))
-	restartWithShortRetention(t, network.ListValidators("osprey")[0])
+	restartWithRetention(t, network.ListValidators("osprey")[0], "5s")
 	require.NoError(t, poll.WaitUntil(ctx, 200*time.Millisecond, func() bool {
 		earliestHeight, err := network.Osprey.GetEarliestHeight(ctx)
 		return err == nil && earliestHeight > complete.Ledgers[osprey].LastHeight
@@ -88,4 +90,13 @@ func TestOtherLedgerFollowsARangeThatValidatorsHavePruned(t *testing.T) {
 		_, err = runAudit(validatorsOnly, firstHeight)
 		require.ErrorIs(t, err, client.ErrHistoryPruned)
 	}
+
+	// A later transfer extends the range into blocks that Osprey's validator retains.
+	restartWithRetention(t, network.ListValidators("osprey")[0], "1h")
+	require.NoError(t, network.WaitUntilReady(ctx))
+	pruned := status
+	status = sendTransfer()
+	report, err := runAudit(validatorsOnly, pruned.Included.Height)
+	require.ErrorIs(t, err, client.ErrHistoryPruned)
+	require.Positive(t, report.Ledgers[kestrel].UncheckedPackets)
 }

@@ -62,6 +62,8 @@ type ledgerAudit struct {
 	isClientFrozen bool
 	// prunedBatches has the receipts of the batches that were sent below FirstHeight.
 	prunedBatches map[protocol.BatchID]batchAudit
+	// maxPrunedSourceHeight is the highest SourceHeight below FirstHeight of a batch that was received or settled.
+	maxPrunedSourceHeight uint64
 	// The checked blocks of version 2 have opened the channels from firstOpenedID to nextOpenedID - 1.
 	firstOpenedID, nextOpenedID uint64
 }

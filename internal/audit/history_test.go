@@ -38,7 +38,12 @@ func recordHistory(t require.TestingT, pair *ledgertest.Pair) (recorded history)
 
 // runAudit checks the history from the given heights.
 func (h history) runAudit(t require.TestingT, startHeights [2]uint64) *Report {
-	var streams [2]*blockStream
+	report, err := checkStreams(h.buildStreams(startHeights))
+	require.NoError(t, err)
+	return report
+}
+
+func (h history) buildStreams(startHeights [2]uint64) (streams [2]*blockStream) {
 	for index, ledgerID := range []string{"kestrel", "osprey"} {
 		remaining := h[index][max(startHeights[index], 1)-1:]
 		streams[index] = &blockStream{
@@ -56,9 +61,7 @@ func (h history) runAudit(t require.TestingT, startHeights [2]uint64) *Report {
 			},
 		}
 	}
-	report, err := checkStreams(streams)
-	require.NoError(t, err)
-	return report
+	return streams
 }
 
 // listEvents returns the events of type E in blocks.

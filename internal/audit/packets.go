@@ -157,6 +157,7 @@ func (l *ledgerAudit) recordPrunedBatch(event *protocol.BatchReceived) {
 		return
 	}
 	source.prunedBatches[header.BatchID] = batchAudit{receivedHeight: l.LastHeight, credited: event.Credited}
+	source.maxPrunedSourceHeight = max(source.maxPrunedSourceHeight, header.SourceHeight)
 	source.UncheckedPackets += event.Credited.Count()
 	if stream := source.getStream(header.StreamID); stream.nextSentIndex == 0 {
 		stream.firstSentIndex = max(stream.firstSentIndex, header.BatchIndex+1)

@@ -73,6 +73,20 @@ func checkEmptyRanges(streams [2]*blockStream, report *Report) error {
 	return nil
 }
 
+// checkMissingBlocks fails if the missing blocks above a stream's matchingHeight belong to the other ledger's range: they
+// had verified a block of it, and so may have credited its packets, or they sent a packet that the audit has met.
+func checkMissingBlocks(streams [2]*blockStream, checker *Checker) error {
+	for index, stream := range streams {
+		audited := checker.ledgers[index]
+		hasVerifiedRange := audited.initialClientHeight >= audited.counterparty.FirstHeight
+		if stream.isMatchingStartMissing && (hasVerifiedRange || audited.maxPrunedSourceHeight > stream.matchingHeight) {
+			return fmt.Errorf("%w: the range of ledger %s needs ledger %s from height %d, which was checked only from height %d",
+				client.ErrHistoryPruned, audited.counterparty.LedgerID, stream.LedgerID, stream.matchingHeight+1, audited.FirstHeight)
+		}
+	}
+	return nil
+}
+
 // selectStreams returns streams that have only their heights.
 func (r Range) selectStreams(ctx context.Context, network *client.Client) (streams [2]*blockStream, err error) {
 	for index, ledger := range network.Ledgers() {
@@ -166,6 +180,7 @@ func (r Range) selectStartHeight(ctx context.Context, ledger *client.Ledger, str
 			if !client.IsHistoryMissing(err) {
 				return err
 			}
+			stream.isMatchingStartMissing, stream.matchingHeight = true, clientHeight
 		}
 		if earliestHeight > 1 {
 			stream.emptyRangeError = fmt.Errorf("no block of ledger %s was checked, because its default start %d is above the range: %w",
@@ -217,6 +232,9 @@ type blockStream struct {
 	readTime   time.Time
 	// emptyRangeError is nil unless Start could not follow the other ledger's given start.
 	emptyRangeError error
+	// isMatchingStartMissing means that no endpoint has matchingHeight, the Height that follows the other ledger's given start.
+	isMatchingStartMissing bool
+	matchingHeight         uint64
 }
 
 // updateTip leaves tipHeight below height only if the ledger has no such block, for which the audit would wait.
@@ -234,7 +252,7 @@ func checkStreams(streams [2]*blockStream) (*Report, error) {
 		report := checker.BuildReport()
 		stream := selectStream(streams, report)
 		if stream == nil {
-			return report, nil
+			return report, checkMissingBlocks(streams, checker)
 		}
 		index := slices.Index(streams[:], stream)
 		other := streams[1-index]

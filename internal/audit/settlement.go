@@ -29,6 +29,7 @@ func (l *ledgerAudit) checkSettledWithoutBatch(event *protocol.BatchSettled) {
 	wasSent := header.BatchIndex < l.getStream(header.StreamID).nextSentIndex
 	switch {
 	case l.isPruned() && header.SourceHeight < l.FirstHeight:
+		l.maxPrunedSourceHeight = max(l.maxPrunedSourceHeight, header.SourceHeight)
 		counted := l.prunedBatches[header.BatchID].credited
 		for index := range header.PacketCount {
 			if event.Refunded.IsSet(index) && counted.IsSet(index) {
