@@ -2,17 +2,13 @@ package upstream
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
-	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
-	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -140,14 +136,16 @@ func (s *Source) ForwardBlock(
 	if query.GetHeadersOnly() {
 		return forwardQuery(ctx, s, key, send)
 	}
-	slots := []*semaphore.Weighted{s.shared.getBlockSlot(caller.FromContext(ctx).Address), s.blockSlot}
+	release, err := s.shared.acquireBlockSlot(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	return shareAnswer(ctx, s, key, func(ctx context.Context) (*proofrelayv1.GetBlockResponse, int, error) {
-		for _, slot := range slots {
-			if slot.Acquire(ctx, 1) != nil {
-				return nil, 0, admission.NewRetryError(errors.New("too many GetBlock requests are waiting"), quotaRetryDelay)
-			}
-			defer slot.Release(1)
+		if s.blockSlot.Acquire(ctx, 1) != nil {
+			return nil, 0, newBlockQueueError()
 		}
+		defer s.blockSlot.Release(1)
 		block, err := callUpstream(ctx, s, key.method, send)
 		return block, proto.Size(block), err
 	})

@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"sync"
@@ -66,22 +67,50 @@ type clientQuota struct {
 	queries *rate.Limiter
 	// blockSlot precedes Source.blockSlot, so an address has at most one download ahead of another's.
 	blockSlot *semaphore.Weighted
+	// blockQueue bounds the requests that hold or wait for blockSlot.
+	blockQueue *semaphore.Weighted
 }
 
 // getClientQuota requires r.mutex.
 func (r *sharedRequests) getClientQuota(clientAddress netip.Addr) *clientQuota {
 	quota, isFound := r.clientQuotas.Get(clientAddress)
 	if !isFound {
-		quota = &clientQuota{queries: rate.NewLimiter(clientQueryRate, 2*clientQueryRate), blockSlot: semaphore.NewWeighted(1)}
+		quota = &clientQuota{
+			queries:    rate.NewLimiter(clientQueryRate, 2*clientQueryRate),
+			blockSlot:  semaphore.NewWeighted(1),
+			blockQueue: semaphore.NewWeighted(2 * clientQueryRate),
+		}
 		r.clientQuotas.Add(clientAddress, quota)
 	}
 	return quota
 }
 
-func (r *sharedRequests) getBlockSlot(clientAddress netip.Addr) *semaphore.Weighted {
+// acquireBlockSlot waits for the blockSlot of the caller's address, unless key already has an answer to join. It must
+// precede shareAnswer, so that no other address joins a download that is still in this address's queue.
+func (r *sharedRequests) acquireBlockSlot(ctx context.Context, key queryKey) (release func(), err error) {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.getClientQuota(clientAddress).blockSlot
+	answer, quota := r.answers[key], r.getClientQuota(caller.FromContext(ctx).Address)
+	r.mutex.Unlock()
+	if answer != nil {
+		return func() {}, nil
+	}
+	if !quota.blockQueue.TryAcquire(1) {
+		return nil, newBlockQueueError()
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if quota.blockSlot.Acquire(ctx, 1) != nil {
+		quota.blockQueue.Release(1)
+		return nil, newBlockQueueError()
+	}
+	return func() {
+		quota.blockSlot.Release(1)
+		quota.blockQueue.Release(1)
+	}, nil
+}
+
+func newBlockQueueError() error {
+	return admission.NewRetryError(errors.New("too many GetBlock requests are waiting"), quotaRetryDelay)
 }
 
 // fetchFunc returns an answer, which nobody may modify afterwards, and its approximate size.

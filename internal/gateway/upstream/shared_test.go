@@ -149,10 +149,14 @@ func TestBlockDownloadsOfOneClientDelayAnotherByOneDownload(t *testing.T) {
 		defer callers.Wait()
 		for height := range uint64(clientQueryRate) {
 			callers.Go(func() { downloadBlock(netip.AddrFrom4([4]byte{1}), height) })
+			synctest.Wait()
 		}
-		synctest.Wait()
-		startTime := time.Now()
-		downloadBlock(netip.AddrFrom4([4]byte{2}), clientQueryRate)
-		require.Equal(t, 20*time.Millisecond, time.Since(startTime))
+		// The second height is the last one in the first address's queue.
+		for _, height := range []uint64{clientQueryRate, clientQueryRate - 1} {
+			startTime := time.Now()
+			downloadBlock(netip.AddrFrom4([4]byte{2}), height)
+			require.Equal(t, 20*time.Millisecond, time.Since(startTime))
+			synctest.Wait()
+		}
 	})
 }
