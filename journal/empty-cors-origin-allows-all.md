@@ -7,6 +7,5 @@
 **Cause.** The flag parser turns an empty value into an empty list, which is the default.
 
 **Fix.** `checkEmptyFlags` covers the flag. A host with a delimiter or an empty label, and a port above 65535, are refused.
-`hptts` is still accepted, because a [web view may define any scheme](cors-origin-mistyped-scheme.md).
 
 **Test.** `payment_exit_codes.txtar`, `TestOriginIsNormalizedOrRefused`.

@@ -47,7 +47,7 @@ func normalizeOrigin(text string) (origin string, isValid bool) {
 }
 
 // isPageScheme refuses only a mistyped HTTP scheme and those of WebSockets, because an application's web view may
-// define any other.
+// define any other. A scheme is mistyped if it is one edit from an HTTP scheme, or has only that one's letters.
 func isPageScheme(scheme string) bool {
 	if _, isHTTP := defaultPortSuffixes[scheme]; isHTTP {
 		return true
@@ -57,5 +57,5 @@ func isPageScheme(scheme string) bool {
 			return false
 		}
 	}
-	return scheme != "ws" && scheme != "wss"
+	return strings.Trim(scheme, "hpst") != "" && scheme != "ws" && scheme != "wss"
 }

@@ -26,6 +26,7 @@ func TestOriginIsNormalizedOrRefused(t *testing.T) {
 		"", "wallet.example", "localhost:3000", "//wallet.example", "https://wallet.example/pay", "https://wallet.example?a",
 		"https://user@wallet.example", "https://a.example https://b.example", "https://bücher.example", "https://*.*.example",
 		"htps://wallet.example", "htttp://wallet.example", "httos://wallet.example", "htpts://wallet.example", "wss://wallet.example",
+		"hptts://wallet.example", "hpts://wallet.example", "httpsss://wallet.example",
 		"https://wallet.example;", "https://wallet..example", "http://localhost:99999",
 	} {
 		_, err := normalizeOrigins([]string{text})
