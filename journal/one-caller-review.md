@@ -18,7 +18,7 @@ A developer (a model) read the public routes for this. Rows without a link are f
 | `ConfirmSubmissions` | Submit without authentication | Every 8 transactions count as a request, under the caller's submission quotas. |
 | `WatchTransaction`, REST events, `/v1/wallet` | Hold watches, and entries of a forwarded batch | Half of the watches, with eviction; 16 of 256 entries |
 | `/v1/wallet` | Take all 8,192 background slots | Other sockets then run their requests one at a time. |
-| Relay listings, `GetRelayMessages`, `GetWatermarks` | Hold build slots or a gateway's upstream tokens | Half of the slots; tokens alternate by address. Canceled entries: [fixed](canceled-relay-requests-stay-queued.md) |
+| Relay listings, `GetRelayMessages`, `GetWatermarks` | Hold build slots or a gateway's upstream tokens | Half of the slots; tokens alternate by address, and [its waiting requests are bounded](throttled-uploads-delay-other-ledger.md). Canceled entries: [fixed](canceled-relay-requests-stay-queued.md) |
 | `GetRelayMessages` | Use the four prefetches of a chunk | Others download after their offer instead. |
 | `OfferRelay` | Delay an upload, or a proposal | 300 ms per key. Consensus [bypasses the offers' queue](offers-halt-ledger.md). |
 | `SubmitRelay` | Hold upload memory, or reset a relayer's record with 4,096 connections | [Half of the memory](blocked-handlers-hold-a-budget.md) once received. The relayer is new again until its next delivery. |

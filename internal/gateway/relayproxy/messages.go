@@ -10,7 +10,6 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
-	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/relayer/transport"
 	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
@@ -29,7 +28,7 @@ func (p *Proxy) GetRelayMessages(ctx context.Context, request *connect.Request[p
 	}
 	header, messages, err := p.joinMessages(ctx, response.Height, keys)
 	if err != nil {
-		return nil, newUnavailableError(err)
+		return nil, err
 	}
 	value, err := header.waitForValue(ctx)
 	if err != nil {
@@ -64,7 +63,7 @@ func (p *Proxy) joinMessages(ctx context.Context, height uint64, keys []protocol
 		}
 	}
 	if unlistedCount > 0 {
-		if err := p.waitForTokens(ctx, senders.PriorityNew, unlistedCount); err != nil {
+		if err := p.waitForQueryTokens(ctx, unlistedCount); err != nil {
 			return nil, nil, err
 		}
 	}

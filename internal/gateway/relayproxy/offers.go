@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
 	"github.com/proofrelay/proofrelay/internal/poll"
@@ -24,9 +25,11 @@ func (p *Proxy) OfferRelay(ctx context.Context, request *connect.Request[proofre
 		return nil, err
 	}
 	sender := relayapi.GetSender(ctx)
-	sender.ThrottleOffer(ctx)
+	if err := sender.ThrottleOffer(ctx); err != nil {
+		return nil, admission.NewRetryError(err, relayapi.FullPoolRetryDelay)
+	}
 	if err := p.repeatStaleItems(ctx, offers); err != nil {
-		return nil, newUnavailableError(err)
+		return nil, err
 	}
 	return relayapi.BuildOfferResponse(p.getHeight(), p.forwarded.answerOffers(sender, offers)), nil
 }
@@ -48,7 +51,7 @@ func (p *Proxy) repeatStaleItems(ctx context.Context, offers []relayapi.Offer) e
 	if visitStale(func(*forwardedItem) { staleCount++ }); staleCount == 0 {
 		return nil
 	}
-	if err := p.waitForTokens(ctx, senders.PriorityNew, 0); err != nil {
+	if err := p.waitForQueryTokens(ctx, 0); err != nil {
 		return err
 	}
 	var items []*forwardedItem

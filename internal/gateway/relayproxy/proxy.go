@@ -27,6 +27,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
@@ -41,6 +42,9 @@ const (
 	maxTokens       = 1024
 	keysPerToken    = 32
 	maxListedKeys   = 1 << 15
+	// Above maxWaitingQueries of its address, only a connection's first exemptWaitingQueries may wait for tokens.
+	maxWaitingQueries    = 256
+	exemptWaitingQueries = 8
 )
 
 // Options holds the parameters of New.
@@ -73,10 +77,11 @@ type Proxy struct {
 	downloadLatency endpoints.Latency
 	uploadLatency   endpoints.Latency
 
-	tokens        *rate.Limiter
-	tokenQueue    *senders.Queue
-	verifications *senders.Queue
-	answers       *answerCache
+	tokens         *rate.Limiter
+	tokenQueue     *senders.Queue
+	waitingQueries *senders.WaitLimit
+	verifications  *senders.Queue
+	answers        *answerCache
 	// listedKeys has the messages that a listing showed to exist. They cost no token.
 	listedKeys *lru.Cache[answerKey, struct{}]
 	forwarded  *forwardedTable
@@ -103,6 +108,7 @@ func New(ctx context.Context, options Options) *Proxy {
 		targets:             &sharedRotation{pool: pool, rotations: make(map[string]*upstream.Rotation)},
 		tokens:              rate.NewLimiter(tokensPerSecond, maxTokens),
 		tokenQueue:          senders.NewQueue(2),
+		waitingQueries:      senders.NewWaitLimit(maxWaitingQueries, exemptWaitingQueries),
 		verifications:       senders.NewQueue(senders.CountVerificationSlots()),
 		answers:             newAnswerCache(),
 		forwarded:           newForwardedTable(),
@@ -132,6 +138,17 @@ func (p *Proxy) RecordIngress(byteCount int) { p.ingressBytes.Add(float64(byteCo
 
 // RecordRefusal implements relayapi.Recorder.
 func (p *Proxy) RecordRefusal(reason string) { p.refusals.WithLabelValues(reason).Inc() }
+
+// waitForQueryTokens is waitForTokens for a request other than an upload. It returns an API error.
+func (p *Proxy) waitForQueryTokens(ctx context.Context, keyCount int) error {
+	sender := relayapi.GetSender(ctx)
+	if !p.waitingQueries.TryAcquire(sender) {
+		cause := fmt.Errorf("%d uncached relay queries from this address are waiting", maxWaitingQueries)
+		return admission.NewRetryError(cause, relayapi.FullPoolRetryDelay)
+	}
+	defer p.waitingQueries.Release(sender)
+	return newUnavailableError(p.waitForTokens(ctx, senders.PriorityNew, keyCount))
+}
 
 // waitForTokens returns once the connection of ctx may cause an upstream request for keyCount keys. Each token takes
 // its own turn, so a large request delays the others no more than a small one.

@@ -12,7 +12,6 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
-	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi/senders"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -51,8 +50,8 @@ func shareQuery[Request, Response any](
 	// A method has one query per height that sets no other field, and relayers need it without delay.
 	isDefault := len(arguments) == proto.Size(&proofrelayv1.ListVerifiedRootsRequest{Height: *height})
 	if !isDefault && !p.answers.hasAnswer(key) {
-		if err := p.waitForTokens(ctx, senders.PriorityNew, 0); err != nil {
-			return nil, newUnavailableError(err)
+		if err := p.waitForQueryTokens(ctx, 0); err != nil {
+			return nil, err
 		}
 	}
 	shared, isNew := p.answers.joinAnswer(key)

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/relayapi"
 	"github.com/proofrelay/proofrelay/internal/validator/relaypool"
 )
@@ -19,7 +20,9 @@ func (s *service) OfferRelay(ctx context.Context, request *connect.Request[proof
 		return nil, err
 	}
 	sender := relayapi.GetSender(ctx)
-	sender.ThrottleOffer(ctx)
+	if err := sender.ThrottleOffer(ctx); err != nil {
+		return nil, admission.NewRetryError(err, relayapi.FullPoolRetryDelay)
+	}
 	answers, err := s.pool.AnswerOffers(sender, offers)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)

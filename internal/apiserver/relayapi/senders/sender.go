@@ -11,6 +11,7 @@ package senders
 
 import (
 	"context"
+	"errors"
 	"hash/maphash"
 	"net/netip"
 	"sync"
@@ -32,7 +33,12 @@ const (
 	freeUnresponsiveOffers = 64
 	// unresponsiveOfferDelay postpones the answer to each further offer.
 	unresponsiveOfferDelay = time.Second
+	// maxThrottledOffers is how many offers of one address may be postponed at once. Others are refused.
+	maxThrottledOffers = 128
 )
+
+// ErrOffersThrottled is retryable.
+var ErrOffersThrottled = errors.New("too many offers from this address are delayed; upload the messages that OfferRelay reported as missing")
 
 // How long a connection keeps PriorityLow after invalid data, and after a useless message that nobody
 // asked for.
@@ -64,6 +70,8 @@ type ID struct {
 type Sender struct {
 	id   ID
 	seed maphash.Seed
+	// throttledOffers is shared by the senders of a Registry.
+	throttledOffers *WaitLimit
 
 	mutex          sync.Mutex
 	isEstablished  bool
@@ -79,7 +87,11 @@ type Sender struct {
 
 // NewSender returns the record of a connection without history.
 func NewSender(id ID) *Sender {
-	return &Sender{id: id, seed: maphash.MakeSeed()}
+	return newSender(id, NewWaitLimit(maxThrottledOffers, 0))
+}
+
+func newSender(id ID, throttledOffers *WaitLimit) *Sender {
+	return &Sender{id: id, seed: maphash.MakeSeed(), throttledOffers: throttledOffers}
 }
 
 // GetPriority returns the priority of an upload that starts now.
@@ -106,8 +118,8 @@ func (s *Sender) IsResponsive() bool {
 }
 
 // ThrottleOffer delays a sender that keeps offering while it is unresponsive. It returns early if
-// ctx ends.
-func (s *Sender) ThrottleOffer(ctx context.Context) {
+// ctx ends, and ErrOffersThrottled above maxThrottledOffers.
+func (s *Sender) ThrottleOffer(ctx context.Context) error {
 	isResponsive := s.IsResponsive()
 	s.mutex.Lock()
 	if s.unresponsiveOfferCount++; isResponsive {
@@ -115,12 +127,18 @@ func (s *Sender) ThrottleOffer(ctx context.Context) {
 	}
 	isThrottled := s.unresponsiveOfferCount > freeUnresponsiveOffers
 	s.mutex.Unlock()
-	if isThrottled {
-		select {
-		case <-time.After(unresponsiveOfferDelay):
-		case <-ctx.Done():
-		}
+	if !isThrottled {
+		return nil
 	}
+	if !s.throttledOffers.TryAcquire(s) {
+		return ErrOffersThrottled
+	}
+	defer s.throttledOffers.Release(s)
+	select {
+	case <-time.After(unresponsiveOfferDelay):
+	case <-ctx.Done():
+	}
+	return nil
 }
 
 // RecordRequest records that the sender was asked to upload key.
@@ -177,17 +195,18 @@ func (s *Sender) computeFingerprint(key protocol.RelayKey) uint32 {
 
 // Registry holds the records of the most recently active connections.
 type Registry struct {
-	senders *lru.Cache[ID, *Sender]
+	senders         *lru.Cache[ID, *Sender]
+	throttledOffers *WaitLimit
 }
 
 // NewRegistry returns an empty registry.
 func NewRegistry() *Registry {
-	return &Registry{senders: newCache[ID, *Sender]()}
+	return &Registry{senders: newCache[ID, *Sender](), throttledOffers: NewWaitLimit(maxThrottledOffers, 0)}
 }
 
 // GetSender returns the record of id, which it creates if necessary.
 func (r *Registry) GetSender(id ID) *Sender {
-	return getOrCreate(r.senders, id, func() *Sender { return NewSender(id) })
+	return getOrCreate(r.senders, id, func() *Sender { return newSender(id, r.throttledOffers) })
 }
 
 func newCache[K comparable, V any]() *lru.Cache[K, V] {

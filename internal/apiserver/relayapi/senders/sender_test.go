@@ -80,11 +80,11 @@ func TestPersistentWithholderIsThrottledUntilItUploads(t *testing.T) {
 		time.Sleep(2 * withholdingThreshold)
 		start := time.Now()
 		for range freeUnresponsiveOffers + 3 {
-			sender.ThrottleOffer(t.Context())
+			require.NoError(t, sender.ThrottleOffer(t.Context()))
 		}
 		require.Equal(t, 3*unresponsiveOfferDelay, time.Since(start))
 		sender.ConsumeRequest(buildKey(0))
-		sender.ThrottleOffer(t.Context())
+		require.NoError(t, sender.ThrottleOffer(t.Context()))
 		require.Equal(t, 3*unresponsiveOfferDelay, time.Since(start))
 	})
 }

@@ -24,6 +24,8 @@ const (
 	// maxThrottleDelay is how long a PriorityLow upload waits for bandwidth. A refusal takes as
 	// long, because each retry refills the connection's receive buffer at the validator's cost.
 	maxThrottleDelay = 4 * time.Second
+	// maxLowPriorityUploads is how many of them one address may have waiting or in progress. Others are refused at once.
+	maxLowPriorityUploads = 256
 	// slowUploadAge is the age at which an unfinished upload yields to any requested one.
 	slowUploadAge = 500 * time.Millisecond
 )
@@ -37,8 +39,9 @@ var (
 // UploadBudget bounds the memory of all uploads in progress and the bandwidth of PriorityLow ones.
 // It charges bytes as they arrive, so a slow upload holds no more than it has sent.
 type UploadBudget struct {
-	limiters *lru.Cache[netip.Addr, *rate.Limiter]
-	memory   *membudget.Budget
+	limiters           *lru.Cache[netip.Addr, *rate.Limiter]
+	memory             *membudget.Budget
+	lowPriorityUploads *WaitLimit
 }
 
 // Upload is one request's share of an UploadBudget.
@@ -54,7 +57,11 @@ type Upload struct {
 
 // NewUploadBudget returns a budget of maxBytes.
 func NewUploadBudget(maxBytes int) *UploadBudget {
-	return &UploadBudget{limiters: newCache[netip.Addr, *rate.Limiter](), memory: membudget.New(int64(maxBytes), selectVictim)}
+	return &UploadBudget{
+		limiters:           newCache[netip.Addr, *rate.Limiter](),
+		memory:             membudget.New(int64(maxBytes), selectVictim),
+		lowPriorityUploads: NewWaitLimit(maxLowPriorityUploads, 0),
+	}
 }
 
 // StartUpload admits a request before its body is read. The budget calls abort, which must not
@@ -62,16 +69,21 @@ func NewUploadBudget(maxBytes int) *UploadBudget {
 func (b *UploadBudget) StartUpload(ctx context.Context, sender *Sender, abort func()) (*Upload, error) {
 	priority := sender.GetPriority()
 	if priority == PriorityLow {
+		if !b.lowPriorityUploads.TryAcquire(sender) {
+			return nil, ErrThrottled
+		}
 		if err := b.waitForBandwidth(ctx, sender); err != nil {
+			b.lowPriorityUploads.Release(sender)
 			return nil, err
 		}
 	}
-	lease := b.memory.NewLease(sender.id.Address, int(priority), abort)
-	if !lease.ReserveBytes(uploadOverhead) {
+	upload := &Upload{Sender: sender, Priority: priority, budget: b, lease: b.memory.NewLease(sender.id.Address, int(priority), abort)}
+	if !upload.lease.ReserveBytes(uploadOverhead) {
+		upload.Close()
 		return nil, ErrMemoryExhausted
 	}
-	lease.SetEvictable(true)
-	return &Upload{Sender: sender, Priority: priority, budget: b, lease: lease}, nil
+	upload.lease.SetEvictable(true)
+	return upload, nil
 }
 
 func (b *UploadBudget) waitForBandwidth(ctx context.Context, sender *Sender) error {
@@ -125,10 +137,11 @@ func (u *Upload) FinishReceiving() error {
 	return nil
 }
 
-// Close releases the upload's memory. The bytes of a PriorityLow upload delay the next ones.
+// Close must be called once. It releases the upload's memory. The bytes of a PriorityLow upload delay the next ones.
 func (u *Upload) Close() {
 	u.lease.Release()
 	if u.Priority == PriorityLow {
+		u.budget.lowPriorityUploads.Release(u.Sender)
 		u.budget.getLimiter(u.Sender).ReserveN(time.Now(), int(min(u.receivedBytes.Load(), lowPriorityBurst)))
 	}
 }
