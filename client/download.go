@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -13,7 +14,7 @@ import (
 )
 
 // maxDownloadDuration bounds how long an endpoint can hold a request by sending its response slowly. That matters
-// only if every other endpoint fails, because those are still asked after the hedge delay.
+// only while every other endpoint fails, because those are still asked after the hedge delay.
 const maxDownloadDuration = 10 * time.Minute
 
 var errDownloadIdle = fmt.Errorf("the endpoint sends no data: %w", context.DeadlineExceeded)
@@ -39,7 +40,55 @@ func downloadInTurn[T any](
 		}
 		return value, err
 	}
-	return queryInTurn(ctx, l, query)
+	return queryWithConcurrentRetries(ctx, l, query)
+}
+
+// queryWithConcurrentRetries is queryInTurn, but asks the endpoints that have failed again after each requestTimeout
+// for which another one holds the query. It ends when an attempt succeeds, or the first query fails.
+func queryWithConcurrentRetries[T any](
+	ctx context.Context, l *Ledger, query endpoints.Request[*Endpoint, T],
+) endpoints.Response[*Endpoint, T] {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// failed has no endpoint with a running attempt, so a slow one holds at most one retry.
+	var failed sync.Map
+	first, retry := query, query
+	first.Send = func(ctx context.Context, endpoint *Endpoint) (T, error) {
+		failed.Delete(endpoint)
+		value, err := query.Send(ctx, endpoint)
+		if err != nil {
+			failed.Store(endpoint, true)
+		}
+		return value, err
+	}
+	retry.Send = func(ctx context.Context, endpoint *Endpoint) (value T, _ error) {
+		if _, hasFailed := failed.LoadAndDelete(endpoint); !hasFailed {
+			return value, endpoints.ErrSkipped
+		}
+		return first.Send(ctx, endpoint)
+	}
+	firstAnswer := make(chan endpoints.Response[*Endpoint, T], 1)
+	go func() { firstAnswer <- queryInTurn(ctx, l, first) }()
+	retryAnswers := make(chan endpoints.Response[*Endpoint, T])
+	ticker := time.NewTicker(requestTimeout)
+	defer ticker.Stop()
+	for {
+		select {
+		case answer := <-firstAnswer:
+			return answer
+		case answer := <-retryAnswers:
+			if answer.Err == nil {
+				return answer
+			}
+		case <-ticker.C:
+			go func() {
+				select {
+				case retryAnswers <- queryInTurn(ctx, l, retry):
+				case <-ctx.Done():
+				}
+			}()
+		}
+	}
 }
 
 // waitUntilIdle returns when ctx ends, or once idleTimeout has passed since both the call and lastDownloadTime.

@@ -8,6 +8,8 @@ import { computeQuorumSize, isQuorum, type Roster } from "./trust.ts";
 
 /** After this long without enough answers, one more endpoint is asked. */
 const HEDGE_DELAY_MS = 500;
+/** While a slow response holds a query, the endpoints that have failed are asked again at this interval. */
+const CONCURRENT_RETRY_INTERVAL_MS = 10_000;
 
 export interface Answer<Value> {
   endpoint: Endpoint;
@@ -108,6 +110,7 @@ export class EndpointPool {
     const inFlight = new Map<Endpoint, AbortController>();
     const answers: Answer<Value>[] = [];
     const failures: Error[] = [];
+    const failedEndpoints: Endpoint[] = [];
     // In an overload, further dials only pass a faulty minority.
     let remainingDials = this.#overloadBackoff.isFailing ? 1 : query.initialCount + computeQuorumSize(this.roster.operatorCount) - 1;
     let wakeLoop: () => void = () => undefined;
@@ -123,6 +126,7 @@ export class EndpointPool {
       } catch (error) {
         if (controller.signal.aborted) return;
         failures.push(new Error(`${endpoint.url}: ${toError(error).message}`, { cause: error }));
+        failedEndpoints.push(endpoint);
         endpoint.demote();
         if (error instanceof OverloadError && remainingDials <= 0) unasked = unasked.filter(({ needsDial }) => !needsDial);
         void askNext(isHedge);
@@ -136,6 +140,21 @@ export class EndpointPool {
       hedgeTimer = setTimeout(() => hedgeRequests(2 * nextDelayMs), nextDelayMs);
     };
     let hedgeTimer = setTimeout(() => hedgeRequests(HEDGE_DELAY_MS), HEDGE_DELAY_MS);
+    // Retries are not in inFlight, so they never prolong the query.
+    const retryController = new AbortController();
+    const retryEndpoint = async (endpoint: Endpoint) => {
+      try {
+        answers.push({ endpoint, value: await query.send(endpoint, retryController.signal) });
+        wakeLoop();
+      } catch {
+        failedEndpoints.push(endpoint);
+      }
+    };
+    const retryFailedEndpoints = () => {
+      for (const endpoint of failedEndpoints.splice(0)) void retryEndpoint(endpoint);
+      retryTimer = setTimeout(retryFailedEndpoints, CONCURRENT_RETRY_INTERVAL_MS);
+    };
+    let retryTimer = setTimeout(retryFailedEndpoints, CONCURRENT_RETRY_INTERVAL_MS);
     const removeListener = onAbort(query.signal, () => wakeLoop());
     try {
       for (let askCount = query.initialCount; ; askCount = inFlight.size === 0 ? 1 : 0) {
@@ -154,6 +173,8 @@ export class EndpointPool {
       }
     } finally {
       clearTimeout(hedgeTimer);
+      clearTimeout(retryTimer);
+      retryController.abort();
       removeListener();
       inFlight.forEach((controller) => controller.abort());
     }

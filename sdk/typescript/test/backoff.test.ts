@@ -120,3 +120,20 @@ await test("a wallet that only one of nine processes accepts backs off", async (
   });
   assert.ok(refusalCount <= 26, `${refusalCount} refusals`);
 });
+
+await test("a slow response does not delay the retry of an endpoint that has failed", async (context) => {
+  const validators = [0, 1].map((index) => new Endpoint(`http://${index}.invalid`, { isOperator: false, index }, { fetch }));
+  const pool = new EndpointPool("kestrel", [], validators, { operatorCount: 0, validatorCount: 2 });
+  const requestCounts = [0, 0];
+  const send = async ({ party }: Endpoint, signal: AbortSignal) => {
+    requestCounts[party.index]++;
+    if (party.index === 0) await sleep(OUTAGE_DURATION_MS, signal);
+    else if (Date.now() < 15_000) throw new TypeError("fetch failed");
+    return party.index;
+  };
+  await runOnMockClock(context, {}, async () => {
+    assert.equal(await pool.runQuery({ goal: "answered", initialCount: 1, send, selectResult: ([{ value }]) => value }), 1);
+    assert.ok(Date.now() < 25_000, `${Date.now()} ms`);
+  });
+  assert.deepEqual(requestCounts, [1, 3]);
+});
