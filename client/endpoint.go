@@ -107,6 +107,8 @@ var (
 	waitForBlockMethod = method[proofrelayv1.WaitForBlockRequest, proofrelayv1.WaitForBlockResponse]{
 		name: "WaitForBlock", maxSize: maxProofResponseSize}
 
+	getCoverageMethod = method[proofrelayv1.GetCoverageRequest, proofrelayv1.GetCoverageResponse]{
+		name: "GetCoverage", isGatewayMethod: true, maxSize: maxProofResponseSize}
 	getStatementMethod = method[proofrelayv1.GetStatementRequest, proofrelayv1.GetStatementResponse]{
 		name: "GetStatement", isGatewayMethod: true, maxSize: maxResponseSize}
 	getTipsMethod = method[proofrelayv1.GetTipsRequest, proofrelayv1.GetTipsResponse]{

@@ -34,8 +34,8 @@ type pageQuery struct {
 	isFollowing bool
 	// maxHedgeDelay is 0 for maxPageHedgeDelay.
 	maxHedgeDelay time.Duration
-	// skipped has the endpoints that are not asked for the page.
-	skipped endpointSet
+	// responseTimeout, if set, bounds each endpoint's response, but not its verification.
+	responseTimeout time.Duration
 }
 
 // GetEncodedBlocks returns 1 to maxBlocks verified blocks from firstHeight on, with all their events. It asks
@@ -54,6 +54,11 @@ func (l *Ledger) GetEncodedBlocks(
 
 // downloadEncodedBlocks returns one or more blocks, with the bodies of exactly the events that query selects.
 func (l *Ledger) downloadEncodedBlocks(ctx context.Context, query pageQuery) ([]*EncodedBlock, error) {
+	return l.downloadPage(ctx, query, l.newPageRequest(query))
+}
+
+// downloadPage is downloadEncodedBlocks with send as its page request.
+func (l *Ledger) downloadPage(ctx context.Context, query pageQuery, send request[[]*EncodedBlock]) ([]*EncodedBlock, error) {
 	timing := endpoints.Timing{HedgeDelay: hedgeDelay, Timeout: 4 * requestTimeout, Latency: &l.pageLatency}
 	timing.MaxHedgeDelay = cmp.Or(query.maxHedgeDelay, maxPageHedgeDelay)
 	if query.isFollowing {
@@ -62,7 +67,7 @@ func (l *Ledger) downloadEncodedBlocks(ctx context.Context, query pageQuery) ([]
 	answer := downloadInTurn(ctx, l, endpoints.Request[*Endpoint, []*EncodedBlock]{
 		Timing:    timing,
 		Preferred: query.preferred,
-		Send:      skipEndpoints(query.skipped, l.newPageRequest(query)),
+		Send:      send,
 	})
 	err := answer.Err
 	if err == nil {
@@ -91,7 +96,9 @@ func (l *Ledger) newPageRequest(query pageQuery) request[[]*EncodedBlock] {
 		message.Kinds = append(message.Kinds, uint32(kind))
 	}
 	return func(ctx context.Context, endpoint *Endpoint) ([]*EncodedBlock, error) {
-		response, err := getBlockEventsMethod.callAt(ctx, endpoint, message)
+		responseCtx, cancel := context.WithTimeout(ctx, cmp.Or(query.responseTimeout, maxDownloadDuration))
+		defer cancel()
+		response, err := getBlockEventsMethod.callAt(responseCtx, endpoint, message)
 		switch blockCount := len(response.GetBlocks()); {
 		case err != nil:
 			return nil, err

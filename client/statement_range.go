@@ -104,6 +104,6 @@ func (s *Statement) skipUnknownRows(ctx context.Context, failure error) (err err
 		return failure
 	}
 	isMissing := func(err error) bool { return errors.Is(err, ErrHistoryPruned) }
-	s.FirstHeight, err = s.ledger.findGapEnd(ctx, block.height, s.LastHeight+1, nil, isMissing)
+	s.FirstHeight, err = findGapEnd(ctx, block.height, s.LastHeight+1, s.ledger.probeBlock, isMissing)
 	return err
 }

@@ -4,8 +4,10 @@
 
 **Symptom.** With a retention of 30 s and one validator that answers `GetStatus` but not `GetBlockEvents`, nothing was credited in 600 s, and a deposit's block was pruned meanwhile. Release 0.2.0 does the same.
 
-**Cause.** `FindOldestHeight` [skips silent endpoints](new-exchange-waits-for-silent-validator.md), but probes only `GetStatus`. Each pruned height of its bisection then waits 40 s.
+**Cause.** `FindOldestHeight` [skipped silent endpoints](new-exchange-waits-for-silent-validator.md), but probed only `GetStatus`. Each pruned height of its bisection then waited 40 s, and the result was pruned before it was read.
 
-**Fix.** Not tried for this case.
+**Fix.** Each response of the search has 5 s, and an endpoint that times out is not asked again. The search ends with a proof of its result, and moves it up in doubling steps if it was pruned meanwhile.
 
-**Test.** `test/knownbugs/new-exchange-waits-for-withheld-blocks` is an expected failure.
+**Test.** `TestNewDatabaseDoesNotWaitForAValidatorThatWithholdsBlocks`. In one run of the tester's case, the deposit was credited after 3 s.
+
+**Cost.** Older blocks that only such a minority retains are not read. The database records where it started.

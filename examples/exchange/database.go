@@ -12,16 +12,20 @@ import (
 
 // A table's name includes the version of its format.
 const (
-	// cursors has the keys depositCursorKey and startCursorKey.
+	// cursors has the keys depositCursorKey, startCursorKey and creationCursorKey.
 	cursors store.Table[client.Cursor] = "v1/cursors"
 	// credits holds the sum of the deposits for each "DENOM MEMO". The memo names the customer.
 	credits           store.Table[protocol.Amount] = "v1/credits"
 	openWithdrawals   store.Table[*withdrawal]     = "v1/open_withdrawals"
 	closedWithdrawals store.Table[*withdrawal]     = "v1/closed_withdrawals"
+	// gaps maps the first height of each range of pruned blocks after the start to its last height.
+	gaps store.Table[uint64] = "v1/gaps"
 
 	depositCursorKey = "deposits"
 	// startCursorKey is set if the database began on a network that had already pruned its first blocks.
 	startCursorKey = "start"
+	// creationCursorKey holds the first block that was not yet finalized when the database began.
+	creationCursorKey = "creation"
 )
 
 type database interface {
@@ -39,8 +43,9 @@ func openDatabase(location string) (database, error) {
 
 // report has withdrawals of type W. json.RawMessage keeps the fields of those that an earlier release closed.
 type report[W any] struct {
-	// Start is set if deposits before it were never seen.
+	// Start is set if deposits before it were never seen. Neither were those in Gaps.
 	Start   client.Cursor              `json:"start,omitzero"`
+	Gaps    map[string]uint64          `json:"gaps,omitempty"`
 	Cursor  client.Cursor              `json:"cursor"`
 	Credits map[string]protocol.Amount `json:"credits"`
 	Open    map[string]W               `json:"open_withdrawals"`
@@ -49,12 +54,13 @@ type report[W any] struct {
 
 func buildReport[W any](db store.Store) (r report[W], err error) {
 	err = db.View(func(tx store.Transaction) error {
-		var failures [5]error
+		var failures [6]error
 		r.Start, failures[0] = cursors.Get(tx, startCursorKey)
 		r.Cursor, failures[1] = cursors.Get(tx, depositCursorKey)
 		r.Credits, failures[2] = credits.Scan(tx, "")
 		r.Open, failures[3] = store.Table[W](openWithdrawals).Scan(tx, "")
 		r.Closed, failures[4] = store.Table[W](closedWithdrawals).Scan(tx, "")
+		r.Gaps, failures[5] = gaps.Scan(tx, "")
 		return errors.Join(failures[:]...)
 	})
 	return r, err

@@ -1,12 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"log/slog"
-	"math"
+	"strconv"
 	"time"
 
 	"github.com/proofrelay/proofrelay/client"
@@ -22,43 +23,103 @@ const outageRetryInterval = time.Second
 // creditDeposits returns when ctx ends, or with client.ErrHistoryPruned if the process was stopped for
 // longer than the validators retain blocks.
 func creditDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address) error {
-	cursor, err := cursors.Read(db, depositCursorKey)
-	if err != nil {
-		return err
-	}
-	if cursor != (client.Cursor{}) {
-		// A follower waits silently for an endpoint that may be the only one with its next block.
-		err := retryOutages(ctx, func() error {
-			tip, err := ledger.GetTip(ctx)
-			if err != nil || cursor.Height > tip.Height() {
-				return err
-			}
-			return probeBlock(ctx, ledger, cursor.Height)
-		})
-		if err == nil {
-			_, err = storePages(db, cursor.Height, ledger.FollowDeposits(ctx, address, cursor))
-		}
-		return err
-	}
-	// A new database starts at the oldest retained block, which may be pruned before it is read.
 	for {
-		err := retryOutages(ctx, func() (err error) {
-			cursor.Height, err = ledger.FindOldestHeight(ctx)
+		var positions map[string]client.Cursor
+		err := db.View(func(tx store.Transaction) (err error) {
+			positions, err = cursors.Scan(tx, "")
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		hasStoredPage, err := storePages(db, 0, ledger.ReadDeposits(ctx, address, cursor, math.MaxUint64))
-		isOutage := errors.Is(err, client.ErrUnavailable)
-		if hasStoredPage && isOutage {
-			return creditDeposits(ctx, db, ledger, address)
+		cursor, creationHeight := positions[depositCursorKey], positions[creationCursorKey].Height
+		switch {
+		case cursor == (client.Cursor{}):
+			err = startDeposits(ctx, db, ledger, address)
+		case positions[startCursorKey].Height < cursor.Height && cursor.Height < creationHeight:
+			err = creditEarlierDeposits(ctx, db, ledger, address, cursor, creationHeight)
+		default:
+			return followDeposits(ctx, db, ledger, address, cursor)
 		}
-		if hasStoredPage || (!isOutage && !errors.Is(err, client.ErrHistoryPruned)) {
+		if errors.Is(err, client.ErrUnavailable) {
+			slog.Warn("waiting for the ledger", "error", err)
+			time.Sleep(outageRetryInterval)
+		} else if err != nil {
 			return err
 		}
 		time.Sleep(roundInterval)
 	}
+}
+
+// startDeposits starts a new database at the oldest retained block.
+func startDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address) error {
+	tip, err := ledger.GetTip(ctx)
+	if err != nil {
+		return err
+	}
+	creation := client.Cursor{Height: tip.Height() + 1}
+	if err := db.Update(func(tx store.Transaction) error { return cursors.Put(tx, creationCursorKey, creation) }); err != nil {
+		return err
+	}
+	height, err := ledger.FindOldestHeight(ctx)
+	if err != nil {
+		return err
+	}
+	return storeUntilGap(db, 0, ledger.ReadDeposits(ctx, address, client.Cursor{Height: height}, tip.Height()))
+}
+
+// creditEarlierDeposits continues with the blocks that are older than the database. Only among those does it skip a gap
+// that every endpoint has.
+func creditEarlierDeposits(
+	ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address, cursor client.Cursor, creationHeight uint64,
+) error {
+	probeErr := probeBlock(ctx, ledger, cursor.Height)
+	if !errors.Is(probeErr, client.ErrHistoryPruned) {
+		if probeErr != nil {
+			return probeErr
+		}
+		return storeUntilGap(db, cursor.Height, ledger.ReadDeposits(ctx, address, cursor, creationHeight-1))
+	}
+	nextHeight, err := ledger.FindOldestHeightFrom(ctx, cursor.Height)
+	if err != nil || nextHeight == cursor.Height {
+		return err
+	}
+	if nextHeight > creationHeight {
+		return probeErr
+	}
+	return db.Update(func(tx store.Transaction) error {
+		if stored, err := cursors.Get(tx, depositCursorKey); err != nil || stored != cursor {
+			return err
+		}
+		slog.Warn("blocks are pruned, so any deposits in them are not credited", "first_height", cursor.Height, "last_height", nextHeight-1)
+		return errors.Join(
+			gaps.Put(tx, strconv.FormatUint(cursor.Height, 10), nextHeight-1),
+			cursors.Put(tx, depositCursorKey, client.Cursor{Height: nextHeight}),
+		)
+	})
+}
+
+// storeUntilGap is storePages, for which a pruned block is no error.
+func storeUntilGap(db store.Store, cursorHeight uint64, pages iter.Seq2[client.DepositPage, error]) error {
+	if err := storePages(db, cursorHeight, pages); !errors.Is(err, client.ErrHistoryPruned) {
+		return err
+	}
+	return nil
+}
+
+func followDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address, cursor client.Cursor) error {
+	// A follower waits silently for an endpoint that may be the only one with its next block.
+	err := retryOutages(ctx, func() error {
+		tip, err := ledger.GetTip(ctx)
+		if err != nil || cursor.Height > tip.Height() {
+			return err
+		}
+		return probeBlock(ctx, ledger, cursor.Height)
+	})
+	if err != nil {
+		return err
+	}
+	return storePages(db, cursor.Height, ledger.FollowDeposits(ctx, address, cursor))
 }
 
 // retryOutages repeats query while it fails with client.ErrUnavailable.
@@ -82,25 +143,34 @@ func probeBlock(ctx context.Context, ledger *client.Ledger, height uint64) (err 
 }
 
 // storePages takes the pages that follow a stored cursor at cursorHeight, which is 0 for a new database.
-func storePages(db store.Store, cursorHeight uint64, pages iter.Seq2[client.DepositPage, error]) (hasStoredPage bool, err error) {
+// It stores the cursor of the last page, also before an error.
+func storePages(db store.Store, cursorHeight uint64, pages iter.Seq2[client.DepositPage, error]) error {
 	var storeTime time.Time
+	var unstored *client.DepositPage
+	flushPage := func() error {
+		page := unstored
+		if page == nil {
+			return nil
+		}
+		err := db.Update(func(tx store.Transaction) error { return storePage(tx, cursorHeight, *page) })
+		cursorHeight, storeTime, unstored = page.Cursor.Height, time.Now(), nil
+		return err
+	}
 	for page, err := range pages {
 		if err != nil {
-			return hasStoredPage, err
+			return cmp.Or(flushPage(), err)
 		}
+		unstored = &page
 		if len(page.Deposits) > 0 {
 			slog.Info("crediting deposits", "height", page.Height, "count", len(page.Deposits))
 		} else if time.Since(storeTime) < idleCursorInterval {
 			continue
 		}
-		if err := db.Update(func(tx store.Transaction) error { return storePage(tx, cursorHeight, page) }); err != nil {
-			return hasStoredPage, err
+		if err := flushPage(); err != nil {
+			return err
 		}
-		cursorHeight = page.Cursor.Height
-		storeTime = time.Now()
-		hasStoredPage = true
 	}
-	return hasStoredPage, nil
+	return flushPage()
 }
 
 // storePage compares page with the stored cursor, and not with the one that this process last wrote, because

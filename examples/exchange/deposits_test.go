@@ -3,11 +3,14 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,6 +28,11 @@ import (
 
 // startPrunedProxy returns the URL of a proxy that serves validator without its blocks below firstHeight.
 func startPrunedProxy(t *testing.T, validator *client.Endpoint, firstHeight uint64) string {
+	return startProxyWithRanges(t, validator, &proofrelayv1.HeightRange{FirstHeight: firstHeight, LastHeight: math.MaxUint64})
+}
+
+// startProxyWithRanges returns the URL of a proxy that serves only the blocks of validator in the ascending ranges.
+func startProxyWithRanges(t *testing.T, validator *client.Endpoint, ranges ...*proofrelayv1.HeightRange) string {
 	target, err := url.Parse(validator.URL)
 	require.NoError(t, err)
 	proxy := httputil.NewSingleHostReverseProxy(target)
@@ -34,9 +42,12 @@ func startPrunedProxy(t *testing.T, validator *client.Endpoint, firstHeight uint
 	const eventsPath = proofrelayv1connect.LedgerServiceGetBlockEventsProcedure
 	routes.Handle(eventsPath, connect.NewUnaryHandler(eventsPath,
 		func(ctx context.Context, request *connect.Request[proofrelayv1.GetBlockEventsRequest]) (*connect.Response[proofrelayv1.GetBlockEventsResponse], error) {
-			if request.Msg.GetFirstHeight() < firstHeight {
+			height := request.Msg.GetFirstHeight()
+			index := slices.IndexFunc(ranges, func(heights *proofrelayv1.HeightRange) bool { return height <= heights.GetLastHeight() })
+			if height < ranges[index].GetFirstHeight() {
 				return nil, connect.NewError(connect.CodeOutOfRange, errors.New("height is pruned"))
 			}
+			request.Msg.MaxBlocks = uint32(min(uint64(request.Msg.GetMaxBlocks()), ranges[index].GetLastHeight()-height+1))
 			response, err := validator.BlockService.GetBlockEvents(ctx, connect.NewRequest(request.Msg))
 			if err != nil {
 				return nil, err
@@ -46,19 +57,22 @@ func startPrunedProxy(t *testing.T, validator *client.Endpoint, firstHeight uint
 	const statusPath = proofrelayv1connect.LedgerServiceGetStatusProcedure
 	routes.Handle(statusPath, connect.NewUnaryHandler(statusPath,
 		func(context.Context, *connect.Request[proofrelayv1.GetStatusRequest]) (*connect.Response[proofrelayv1.GetStatusResponse], error) {
-			return connect.NewResponse(&proofrelayv1.GetStatusResponse{Ready: true, EarliestHeight: firstHeight}), nil
+			return connect.NewResponse(&proofrelayv1.GetStatusResponse{
+				Ready: true, EarliestHeight: ranges[len(ranges)-1].GetFirstHeight(), RetainedRanges: ranges,
+			}), nil
 		}))
 	server := httptest.NewServer(routes)
 	t.Cleanup(server.Close)
 	return server.URL
 }
 
-func (c *crashTest) connectToPrunedKestrel(firstHeight uint64) *client.Ledger {
+func (c *crashTest) connectToPrunedKestrel(firstHeight uint64, earlierRanges ...*proofrelayv1.HeightRange) *client.Ledger {
+	ranges := append(earlierRanges, &proofrelayv1.HeightRange{FirstHeight: firstHeight, LastHeight: math.MaxUint64})
 	network, err := client.LoadNetwork(c.NetworkPath())
 	require.NoError(c.t, err)
 	network.Gateways = nil
 	for index, validator := range c.Kestrel.ValidatorEndpoints() {
-		network.Ledgers[0].Endpoints[index] = startPrunedProxy(c.t, validator, firstHeight)
+		network.Ledgers[0].Endpoints[index] = startProxyWithRanges(c.t, validator, ranges...)
 	}
 	sdk, err := client.New(network, client.WithHTTPClient(http.DefaultClient))
 	require.NoError(c.t, err)
@@ -91,6 +105,40 @@ func TestOnlyANewDatabaseSkipsPrunedBlocks(t *testing.T) {
 	require.ErrorIs(t, creditDeposits(c.ctx, db, pruned, c.hotWallet), client.ErrHistoryPruned)
 }
 
+func TestNewDatabaseReadsEveryRangeOfAHistoryWithGaps(t *testing.T) {
+	c := startPayerTest(t)
+	middle := &proofrelayv1.HeightRange{FirstHeight: c.waitForBlocks(c.Kestrel, time.Second) + 1}
+	c.waitForBlocks(c.Kestrel, 0)
+	c.addDeposits(c.Kestrel)
+	middle.LastHeight = c.waitForDeposits()
+	tip, err := c.Kestrel.WaitForBlock(c.ctx, middle.GetLastHeight()+5)
+	require.NoError(t, err)
+	c.addDeposits(c.Kestrel)
+	lastDepositHeight := c.waitForDeposits()
+	ledger := c.connectToPrunedKestrel(tip.Height(), &proofrelayv1.HeightRange{FirstHeight: 1, LastHeight: 2}, middle)
+	db := c.createDatabase(nil).db
+
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	results := make(chan error, 1)
+	go func() { results <- creditDeposits(ctx, db, ledger, c.hotWallet) }()
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		contents, err := buildReport[*withdrawal](db)
+		require.NoError(t, err)
+		require.Equal(t, c.expectedCredits, contents.Credits)
+		require.Equal(t, map[string]uint64{"3": middle.GetFirstHeight() - 1, fmt.Sprint(middle.GetLastHeight() + 1): tip.Height() - 1}, contents.Gaps)
+		require.Greater(t, contents.Cursor.Height, lastDepositHeight)
+	}, time.Minute, 100*time.Millisecond)
+	cancel()
+	require.ErrorIs(t, <-results, context.Canceled)
+
+	// A gap with a block that is newer than the database is never skipped.
+	require.NoError(t, db.Update(func(tx store.Transaction) error {
+		return cursors.PutAll(tx, map[string]client.Cursor{depositCursorKey: {Height: 3}, creationCursorKey: {Height: middle.GetFirstHeight() - 1}})
+	}))
+	require.ErrorIs(t, creditDeposits(c.ctx, db, ledger, c.hotWallet), client.ErrHistoryPruned)
+}
+
 func TestProcessesBehindAConnectionPoolCreditEachDepositOnce(t *testing.T) {
 	const pageCount = 50
 	pages := func(yield func(client.DepositPage, error) bool) {
@@ -112,8 +160,7 @@ func TestProcessesBehindAConnectionPoolCreditEachDepositOnce(t *testing.T) {
 	var group errgroup.Group
 	for _, db := range databases {
 		group.Go(func() error {
-			_, err := storePages(db, 0, pages)
-			return err
+			return storePages(db, 0, pages)
 		})
 	}
 	require.NoError(t, group.Wait())
@@ -133,7 +180,7 @@ func TestCursorOfAnOlderCopyDoesNotSkipDeposits(t *testing.T) {
 			}
 			putCursor(client.Cursor{Height: 5})
 			deposits := []client.Deposit{{Denom: "uusd", Amount: protocol.NewAmount(5000)}}
-			_, err = storePages(db, 5, func(yield func(client.DepositPage, error) bool) {
+			err = storePages(db, 5, func(yield func(client.DepositPage, error) bool) {
 				for height := uint64(5); height <= 6; height++ {
 					if height == failoverHeight {
 						putCursor(copyCursor)

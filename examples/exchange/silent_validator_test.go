@@ -4,7 +4,11 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
+	"time"
+
+	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
 func TestNewDatabaseDoesNotWaitForASilentValidator(t *testing.T) {
@@ -15,4 +19,22 @@ func TestNewDatabaseDoesNotWaitForASilentValidator(t *testing.T) {
 	}))
 	defer silent.Close()
 	requireStartAtOldestBlock(t, silent.URL)
+}
+
+func TestNewDatabaseDoesNotWaitForAValidatorThatWithholdsBlocks(t *testing.T) {
+	for name, chunk := range map[string][]byte{"silent": nil, "slow": {0}} {
+		t.Run(name, func(t *testing.T) {
+			withholding := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				_, _ = io.Copy(io.Discard, request.Body)
+				// An empty body is a valid response of any method.
+				writer.Header().Set("Content-Type", "application/proto")
+				for strings.HasSuffix(request.URL.Path, "/GetBlockEvents") && poll.Sleep(request.Context(), time.Second) == nil {
+					_, _ = writer.Write(chunk)
+					_ = http.NewResponseController(writer).Flush()
+				}
+			}))
+			defer withholding.Close()
+			requireStartAtOldestBlock(t, withholding.URL)
+		})
+	}
 }

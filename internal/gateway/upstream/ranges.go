@@ -7,9 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"connectrpc.com/connect"
-
-	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apicodec"
@@ -52,7 +49,7 @@ func (s *Source) ListRangeEnds(ctx context.Context) (ends []RangeEnd, silentCoun
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	answerCount := 0
-	for response := range endpoints.AskAll(ctx, s.Endpoints(), s.requestRanges) {
+	for response := range endpoints.AskAll(ctx, s.Endpoints(), s.ListClaimedRanges) {
 		if response.Err == nil {
 			answerCount++
 		}
@@ -65,20 +62,4 @@ func (s *Source) ListRangeEnds(ctx context.Context) (ends []RangeEnd, silentCoun
 	}
 	slices.SortFunc(ends, func(left, right RangeEnd) int { return cmp.Compare(left.Height, right.Height) })
 	return ends, silentCount
-}
-
-func (s *Source) requestRanges(ctx context.Context, endpoint *client.Endpoint) ([]*proofrelayv1.HeightRange, error) {
-	if !endpoint.IsGateway() {
-		status, err := unwrapResponse(endpoint.Service.GetStatus(ctx, connect.NewRequest(new(proofrelayv1.GetStatusRequest))))
-		return status.GetRetainedRanges(), err
-	}
-	coverage, err := unwrapResponse(
-		s.newGatewayClient(endpoint).GetCoverage(ctx, connect.NewRequest(new(proofrelayv1.GetCoverageRequest))),
-	)
-	for _, ledger := range coverage.GetLedgers() {
-		if ledger.GetLedgerId() == s.ID() {
-			return ledger.GetRanges(), nil
-		}
-	}
-	return nil, err
 }
