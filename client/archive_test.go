@@ -101,3 +101,27 @@ func TestOnlyArchiveForgesNoBlockWithRetiredKeys(t *testing.T) {
 	_, err = n.kestrel.sdk.VerifyHeader(n.ctx, n.kestrel.sdk.Endpoints()[0], fork.GetBlock(1).Header.Encode())
 	require.ErrorContains(t, err, "the finalized block has hash", "the later headers are genuine")
 }
+
+func TestOnlyArchiveForgesNoParentHash(t *testing.T) {
+	n := startNetwork(t)
+	fork := n.forkFirstValidator(ledgertest.Options{})
+	commitDeposit(fork)
+	fork.CommitEmptyBlocks(5)
+	n.Kestrel.CommitEmptyBlocks(3)
+	pruneHistory(n.kestrel.validators[1:], 3)
+	n.replaceValidators(4)
+	n.publishBlocks()
+	forged := fork.GetBlock(1).Header
+	// Every commit names the finalized hash, but header 2 names the forged block as its parent.
+	injectFault(n.kestrel.validators[:1], editResponses(func(page *proofrelayv1.GetBlockEventsResponse) {
+		for _, block := range page.GetBlocks() {
+			header := *n.Kestrel.GetBlock(block.GetHeight()).Header
+			if header.Height() == 2 {
+				header.Consensus.LastBlockID = forged.Commit.BlockID
+			}
+			block.Header = header.Encode()
+		}
+	}))
+	_, err := n.kestrel.sdk.VerifyHeader(n.ctx, n.kestrel.sdk.Endpoints()[0], forged.Encode())
+	require.ErrorContains(t, err, "block 2 has hash")
+}

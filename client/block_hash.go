@@ -125,8 +125,9 @@ func downloadLowerLink(ctx context.Context, archive *Endpoint, link hashLink, bl
 		}
 	}
 	for _, header := range slices.Backward(headers) {
-		if header.Hash() != link.hash {
-			return link, fmt.Errorf("block %d has hash %s, expected %s", link.height, header.Hash(), link.hash)
+		// Header.Hash is only what the commit claims, since no signature check has bound it to the header's fields.
+		if hash := header.Consensus.ComputeHash(); hash != link.hash {
+			return link, fmt.Errorf("block %d has hash %s, expected %s", link.height, hash, link.hash)
 		}
 		link = hashLink{height: link.height - 1}
 		copy(link.hash[:], header.Consensus.LastBlockID.Hash)
