@@ -67,7 +67,7 @@ func startProxyWithRanges(t *testing.T, validator *client.Endpoint, ranges ...*p
 }
 
 func (c *crashTest) connectToPrunedKestrel(firstHeight uint64, earlierRanges ...*proofrelayv1.HeightRange) *client.Ledger {
-	ranges := append(earlierRanges, &proofrelayv1.HeightRange{FirstHeight: firstHeight, LastHeight: math.MaxUint64})
+	ranges := append(slices.Clip(earlierRanges), &proofrelayv1.HeightRange{FirstHeight: firstHeight, LastHeight: math.MaxUint64})
 	network, err := client.LoadNetwork(c.NetworkPath())
 	require.NoError(c.t, err)
 	network.Gateways = nil
