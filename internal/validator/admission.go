@@ -7,9 +7,14 @@ import (
 	"github.com/proofrelay/proofrelay/internal/validator/signer"
 )
 
+// maxFirstBlockDelay covers a peer's connections to the others and a tip query.
+const maxFirstBlockDelay = 5 * time.Second
+
 // signerAdmission is the state of admitSigner.
 type signerAdmission struct {
 	policy *signer.SigningPolicy
+	// firstTipTime is when this process first confirmed a tip.
+	firstTipTime time.Time
 	// decision has held at height since decidedAt.
 	decision  signer.SigningDecision
 	height    uint64
@@ -24,9 +29,15 @@ func (n *node) admitSigner(quorum catchup.QuorumStatus) (bool, error) {
 	if admission.decision.AllowsSigning() {
 		return true, nil
 	}
+	if admission.firstTipTime.IsZero() {
+		admission.firstTipTime = time.Now()
+	}
+	if quorum.Height == 0 && n.clock.Now().Before(n.genesis.Schedule.GenesisTime) {
+		return false, nil
+	}
 	// The announcement is this late so that a data directory that never met a quorum may be discarded.
 	n.monitor.AnnounceSigningState(n.signer.StateID())
-	if !quorum.IsKeyRecorded() {
+	if !quorum.IsKeyRecorded() || n.mustDelayFirstBlock(quorum) {
 		return false, nil
 	}
 	// Peers that were wiped too know no vote of this key, but the downloaded blocks may have one.
@@ -46,6 +57,15 @@ func (n *node) admitSigner(quorum catchup.QuorumStatus) (bool, error) {
 	}
 	n.logSigningDecision()
 	return decision.AllowsSigning(), nil
+}
+
+// mustDelayFirstBlock gives peers that have just started the time to confirm height 0 as the tip. Without that, they
+// could not download blocks that at most a third of their peers have. A peer that has confirmed it announces its state.
+func (n *node) mustDelayFirstBlock(quorum catchup.QuorumStatus) bool {
+	if quorum.Height > 0 || len(quorum.Peers) == 0 || time.Since(n.admission.firstTipTime) >= maxFirstBlockDelay {
+		return false
+	}
+	return 3*n.peerStates.CountRecordedKeys(quorum.Peers) <= len(quorum.Peers)
 }
 
 // logSigningDecision logs each change. DecisionUnusable invites an unsafe override, and also holds for

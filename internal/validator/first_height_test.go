@@ -5,10 +5,13 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/ledger"
+	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/internal/validator/signer"
 )
 
@@ -67,6 +70,52 @@ func TestLedgerStartsWithAValidatorAbsent(t *testing.T) {
 	c.nodes[0].wipeData()
 	startNodes(c.nodes[0], c.nodes[2])
 	waitForHeight(3, c.nodes[:3]...)
+}
+
+// One validator has a quorum of the power, and the others receive none of its votes.
+func TestSmallValidatorsDownloadTheFirstBlocksFromOnePeer(t *testing.T) {
+	t.Parallel()
+	options := defaultCluster
+	options.spareCount = 1
+	c := createCluster(t, options)
+	large := c.nodes[0]
+	small := c.nodes[1:4]
+	validators := buildValidatorSet(t, c.nodes[:4])
+	for index := range validators {
+		if validators[index].PublicKey == large.key.PublicKey() {
+			validators[index].Power = 1000
+		}
+	}
+	c.connectClient(large.config.GenesisFile, validators)
+	c.isolateVotes(large, c.nodes[4])
+	smallAreSynced := make(chan struct{})
+	large.hooks.OnEngineStart = func(func() *ledger.State, func(*ledger.Bundle), *peer.Mesh) {
+		select {
+		case <-smallAreSynced:
+		case <-t.Context().Done():
+		}
+	}
+	startNodes(c.nodes[:4]...)
+	for _, node := range small {
+		require.Eventually(t, func() bool { return node.getMetric("proofrelay_synced") == 1 }, waitTimeout, pollInterval)
+	}
+	close(smallAreSynced)
+	for _, node := range small {
+		require.Eventually(t, func() bool { return node.getHeight() >= 3 }, waitTimeout, pollInterval)
+	}
+}
+
+// The follower answers the founder, but reaches too few of its own peers to confirm height 0.
+func TestFirstBlockIsDelayedForPeersThatHaveNotConfirmedHeightZero(t *testing.T) {
+	t.Parallel()
+	c := createCluster(t, clusterOptions{validatorCount: 1, spareCount: 3, blockInterval: 300 * time.Millisecond})
+	founder := c.nodes[0]
+	follower := c.nodes[1]
+	founder.config.Peers = selectPeers(founder.config.Peers, follower)
+	startTime := time.Now()
+	startNodes(founder, follower)
+	waitForHeight(1, founder)
+	require.GreaterOrEqual(t, time.Since(startTime), 5*time.Second)
 }
 
 func TestValidatorWipedAtHeightOneDoesNotSignAgain(t *testing.T) {

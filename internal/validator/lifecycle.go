@@ -91,9 +91,6 @@ func (n *node) catchUp(ctx context.Context, syncer *catchup.Syncer) error {
 			return false, err
 		}
 		n.tip.SetReady(true)
-		if quorum.Height == 0 && n.clock.Now().Before(n.genesis.Schedule.GenesisTime) {
-			return false, nil
-		}
 		return n.admitSigner(quorum)
 	})
 }

@@ -45,6 +45,7 @@ func TestRestartedValidatorCatchesUpWithMostListedPeersAbsent(t *testing.T) {
 		member.config.Peers = selectPeers(member.config.Peers, members...)
 	}
 	startNodes(members...)
+	waitForHeight(3, node)
 	require.Eventually(t, func() bool {
 		_, err := os.Stat(filepath.Join(node.config.DataDirectory, "set-lease"))
 		return err == nil

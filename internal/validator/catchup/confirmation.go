@@ -62,13 +62,33 @@ func (c *confirmer) confirmCurrentSet(
 	defer cancel()
 	// Every peer is heard, because a single one with a later change voids the claims of those that are catching up too.
 	var requests sync.WaitGroup
+	var genesisPeerIndexes []int
+	requestTime := time.Now()
 	for _, response := range responses {
-		if peerIndex := slices.Index(c.Peers, response.PublicKey); peerIndex >= 0 && response.Height >= localHeight {
+		switch peerIndex := slices.Index(c.Peers, response.PublicKey); {
+		case peerIndex < 0 || response.Height < localHeight:
+		case response.Height == 0 && c.Lease.wasRenewedAtGenesis():
+			genesisPeerIndexes = append(genesisPeerIndexes, peerIndex)
+		default:
 			requests.Go(func() { c.requestClaim(ctx, peerIndex, response.Height) })
 		}
 	}
 	requests.Wait()
+	c.recordGenesisClaims(genesisPeerIndexes, requestTime.Add(-peersync.ResponseLifetime))
 	return c.tracker.FindConfirmed(cutoff)
+}
+
+// recordGenesisClaims counts peers at height 0 like equally advanced peers at any other height, unless a set change is
+// known. The tracker ignores height 0, which a wiped peer reports too, so the local validator must have confirmed that
+// height as the tip: it is then at height 0 because it missed the first blocks, not because it was wiped.
+func (c *confirmer) recordGenesisClaims(peerIndexes []int, requestTime time.Time) {
+	if slices.ContainsFunc(c.latestChanges, func(change trust.Claim) bool { return change.Height > 0 }) {
+		return
+	}
+	for _, peerIndex := range peerIndexes {
+		claim := trust.Claim{SigningState: c.latestChanges[peerIndex].SigningState, Height: 1, RequestTime: requestTime}
+		c.tracker.RecordClaim(trust.Party{Index: peerIndex}, claim)
+	}
 }
 
 // requestClaim records the set after the peer's last change as its claim at height. A failure records no claim, and

@@ -3,6 +3,7 @@ package catchup
 import (
 	"crypto/ed25519"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -57,6 +58,50 @@ func TestSignerOfAPeersLatestBlockConfirmsItFromTheHeightBelow(t *testing.T) {
 			}
 			if test.expectConfirmed {
 				// Like the syncer, this repeats a round of requests that exceeds confirmationTimeout.
+				require.Eventually(t, isConfirmed, 20*confirmationTimeout, confirmationTimeout/100)
+			} else {
+				require.False(t, isConfirmed())
+			}
+		})
+	}
+}
+
+// Of three configured peers, one has blocks, the second is at height 0, and the third is down.
+func TestPeerAtHeightZeroCountsOnlyAfterThatHeightWasTheTip(t *testing.T) {
+	const changeHeight = 3
+	for name, test := range map[string]struct {
+		leaseHeights    []uint64
+		sourceHeight    uint64
+		expectConfirmed bool
+	}{
+		"missed the first blocks": {[]uint64{0}, changeHeight - 1, true},
+		"wiped":                   {nil, changeHeight - 1, false},
+		"lost its blocks":         {[]uint64{0, 1}, changeHeight - 1, false},
+		"missed a set change":     {[]uint64{0}, changeHeight, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pair, history := buildHistory(t, protocol.Version2, 1)
+			view, err := pair.Genesis.GetView(pair.Kestrel.ID)
+			require.NoError(t, err)
+			meshes := peertest.StartMeshes(t, 3)
+			options := &Options{Genesis: view, Mesh: meshes[2], Store: openTestStore(t), Lease: openTestLease(t, t.TempDir())}
+			for _, height := range test.leaseHeights {
+				require.NoError(t, options.Lease.renewAt(height, time.Now().Add(-leaseDuration)))
+			}
+			var responses peersync.StatusResponses
+			for index, height := range []uint64{test.sourceHeight, 0} {
+				(&peersync.Server{Store: copyHistory(t, history, height)}).RegisterHandlers(meshes[index])
+				options.Peers = append(options.Peers, protocol.PublicKey(meshes[index].LocalID()))
+				responses = append(responses, peersync.StatusResponse{PublicKey: options.Peers[index], Status: peersync.Status{Height: height}})
+			}
+			options.Peers = append(options.Peers, protocol.GeneratePrivateKey().PublicKey())
+			confirmer, err := newConfirmer(options)
+			require.NoError(t, err)
+
+			isConfirmed := func() bool {
+				return confirmer.confirmHeader(t.Context(), pair.Kestrel.GetBlock(1).Header, responses, 0) == nil
+			}
+			if test.expectConfirmed {
 				require.Eventually(t, isConfirmed, 20*confirmationTimeout, confirmationTimeout/100)
 			} else {
 				require.False(t, isConfirmed())

@@ -65,6 +65,11 @@ func (l *SetLease) coversHeight(localHeight uint64) bool {
 	return l != nil && err == nil && now < l.record.Expiry && localHeight >= l.record.Height
 }
 
+// wasRenewedAtGenesis reports whether height 0 was the tip at the latest renewal, even if that has expired.
+func (l *SetLease) wasRenewedAtGenesis() bool {
+	return l != nil && l.record.Version == leaseVersion && l.record.Height == 0
+}
+
 // renewAt records that localHeight was the tip by the answers that were fresh at observedAt.
 func (l *SetLease) renewAt(localHeight uint64, observedAt time.Time) error {
 	now, err := readBootClock()

@@ -46,6 +46,37 @@ func TestLeaseSurvivesOnlyARestartOfTheProcess(t *testing.T) {
 	require.False(t, openTestLease(t, directory).coversHeight(localHeight), "reboot")
 }
 
+func TestLeaseAtHeightZeroNeedsTheConfiguredPeers(t *testing.T) {
+	for peerCount, expectRenewal := range map[int]bool{11: true, 12: false} {
+		lease := openTestLease(t, t.TempDir())
+		require.NoError(t, lease.renewAt(0, time.Now().Add(-time.Second)))
+		previousExpiry := lease.record.Expiry
+		quorum := buildQuorumStatus(make([]peersync.Status, 4)...)
+		quorum.Height = 0
+		quorum.responses[0].Height = 0
+		quorum.ObservedAt = time.Now()
+		for index := range peerCount {
+			quorum.Peers = append(quorum.Peers, getKey(index+1).PublicKey())
+		}
+		require.NoError(t, NewSyncer(Options{Lease: lease}).RenewLease(quorum))
+		require.Equal(t, expectRenewal, lease.record.Expiry > previousExpiry, "%d configured peers", peerCount)
+	}
+}
+
+// Close must store the lease again after another entry of its directory has changed.
+func TestLeaseSurvivesADirectoryChangeBeforeItsClose(t *testing.T) {
+	directory := t.TempDir()
+	lease := openTestLease(t, directory)
+	require.NoError(t, lease.renewAt(localHeight, time.Now()))
+	// The change time advances in steps of a clock tick.
+	require.Eventually(t, func() bool {
+		_, err := os.MkdirTemp(directory, "entry")
+		return err == nil && openTestLease(t, directory).record == leaseRecord{}
+	}, 10*time.Second, time.Millisecond)
+	require.NoError(t, lease.Close())
+	require.Equal(t, lease.record, openTestLease(t, directory).record)
+}
+
 // Four peers answer, which with the local validator are a quorum of the set.
 func TestVotingPowerAloneRenewsOnlyAnUnexpiredLease(t *testing.T) {
 	for name, test := range map[string]struct {

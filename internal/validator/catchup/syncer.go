@@ -255,8 +255,11 @@ func (s *Syncer) isSetCurrent(quorum QuorumStatus, isCounted func(peersync.Statu
 
 // RenewLease extends the lease if quorum shows that its set is still current. ConfirmTip must have succeeded before.
 func (s *Syncer) RenewLease(quorum QuorumStatus) error {
-	if !slices.Equal(quorum.Validators, quorum.NextValidators) || !quorum.hasQuorums(quorum.isSynchronized) ||
-		!s.isSetCurrent(quorum, quorum.isSynchronized) {
+	isCounted := quorum.isSynchronized
+	if quorum.Height == 0 {
+		isCounted = quorum.isNotAhead // No disk has a block yet. isSetCurrent then requires the configured peers.
+	}
+	if !slices.Equal(quorum.Validators, quorum.NextValidators) || !quorum.hasQuorums(isCounted) || !s.isSetCurrent(quorum, isCounted) {
 		return nil
 	}
 	return s.options.Lease.renewAt(quorum.Height, quorum.ObservedAt)

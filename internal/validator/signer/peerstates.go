@@ -86,3 +86,15 @@ func (r *PeerStateRegistry) RecordFirstStateID(
 	}
 	return announcedID, nil
 }
+
+// CountRecordedKeys returns how many of publicKeys have announced a signing state.
+func (r *PeerStateRegistry) CountRecordedKeys(publicKeys []protocol.PublicKey) (keyCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, publicKey := range publicKeys {
+		if _, isRecorded := r.document.FirstStateIDs[publicKey.String()]; isRecorded {
+			keyCount++
+		}
+	}
+	return keyCount
+}
