@@ -2,7 +2,6 @@ package peersync
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -113,22 +112,24 @@ func (s Source) FetchValidatorSetChange(ctx context.Context, fromHeight uint64) 
 	return s.fetchChunk(ctx, peer.TypeHeaderFetch, chunkRequest{height: fromHeight})
 }
 
-// OpenSnapshot streams the snapshot at height, whose advertised size is byteCount. After a failure other than a
-// timeout it continues at the failed chunk, if the source has supplied a chunk since its previous failure.
+// OpenSnapshot streams the snapshot at height, whose advertised size is byteCount. After a failure it continues at the
+// failed chunk, until the source has supplied none for two timeouts. A failure of the first chunk loses nothing, and ends it.
 func (s Source) OpenSnapshot(ctx context.Context, height, byteCount uint64) io.ReadCloser {
 	reader, writer := io.Pipe()
 	var nextIndex uint64
+	var retryDeadline time.Time
 	copyChunks := func() (canRetry bool, err error) {
 		firstIndex := nextIndex
 		buildRequest := func(index uint64) chunkRequest { return chunkRequest{height, firstIndex + index} }
 		for chunk, err := range s.prefetchChunks(ctx, peer.TypeSnapshotChunk, byteCount/chunkBytes+1-firstIndex, buildRequest) {
 			if err != nil {
-				return nextIndex > firstIndex && !errors.Is(err, context.DeadlineExceeded), err
+				return time.Now().Before(retryDeadline), err
 			}
 			if _, err := writer.Write(chunk); err != nil {
 				return false, err
 			}
 			nextIndex++
+			retryDeadline = time.Now().Add(2 * s.getTimeout())
 		}
 		return false, nil
 	}
