@@ -8,7 +8,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 )
+
+// temporarySuffix matches what Replace appends to a path.
+var temporarySuffix = regexp.MustCompile(`^\.[A-Z2-7]{26,}\.tmp$`)
 
 // Create writes a new file. It fails if path exists.
 func Create(path string, contents []byte, mode fs.FileMode) error {
@@ -28,6 +33,21 @@ func Replace(path string, contents []byte, mode fs.FileMode) error {
 		return errors.Join(err, os.Remove(temporaryPath))
 	}
 	return SyncParent(path)
+}
+
+// RemoveTemporaryFiles deletes what interrupted calls of Replace for path have left. No such call may be running.
+func RemoveTemporaryFiles(path string) error {
+	entries, err := os.ReadDir(filepath.Dir(path))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		suffix, hasPrefix := strings.CutPrefix(entry.Name(), filepath.Base(path))
+		if hasPrefix && temporarySuffix.MatchString(suffix) {
+			err = errors.Join(err, os.Remove(path+suffix))
+		}
+	}
+	return err
 }
 
 // SyncParent syncs the directory that contains path, and so the names of all files in it.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
 	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -61,7 +62,7 @@ func OpenPeerStateRegistry(path string, onFailure func(error)) (*PeerStateRegist
 	if err := tomlfile.Load(path, &registry.document); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w; if the file is damaged, delete %s and start again", err, path)
 	}
-	return registry, nil
+	return registry, durablefile.RemoveTemporaryFiles(path)
 }
 
 // RecordFirstStateID returns the first ID that publicKey has announced, once that is durable. A zero

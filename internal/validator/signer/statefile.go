@@ -111,6 +111,9 @@ func rewriteFile(path string) error {
 	if err != nil {
 		return err
 	}
+	if err := durablefile.RemoveTemporaryFiles(path); err != nil {
+		return err
+	}
 	return durablefile.Replace(path, contents, 0o600)
 }
 

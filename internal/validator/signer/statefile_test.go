@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"crypto/rand"
 	"os"
 	"path/filepath"
 	"testing"
@@ -44,4 +45,22 @@ func TestOpenDoesNotOverwriteTheOnlyCopy(t *testing.T) {
 	info, err := os.Stat(originalPath)
 	require.NoError(t, err)
 	require.Equal(t, oldTime, info.ModTime())
+}
+
+func TestOpenRemovesTheTemporaryFilesOfAKilledProcess(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, openSigner(t, directory).SignVote(ledgerID, newPrevote(1, 0, 1)))
+	suffix := "." + rand.Text() + ".tmp"
+	isKept := map[string]bool{"state" + suffix: false, "peers" + suffix: false, "state.1" + suffix: true, "state.backup.tmp": true}
+	for name := range isKept {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
+	}
+
+	require.Equal(t, Position{1, 0, StepPrevote}, openSigner(t, directory).Position())
+	_, err := OpenPeerStateRegistry(filepath.Join(directory, "peers"), nil)
+	require.NoError(t, err)
+	for name, expected := range isKept {
+		_, err := os.Stat(filepath.Join(directory, name))
+		require.Equal(t, expected, err == nil, name)
+	}
 }
