@@ -56,7 +56,7 @@ type Chain struct {
 func OpenChain(options ChainOptions) (*Chain, error) {
 	lockedBlocks, err := openLockedBlockStore(options.LockedBlockDirectory)
 	if err != nil {
-		return nil, err
+		return nil, addLockedBlockRepair(err, options.LockedBlockDirectory)
 	}
 	database, err := cometdb.Open(filepath.Join(options.Directory, "blocks"), options.Logger, options.OnFailure)
 	if err != nil {

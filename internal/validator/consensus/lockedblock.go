@@ -48,6 +48,11 @@ func openLockedBlockStore(directory string) (*lockedBlockStore, error) {
 	return store, durablefile.SyncParent(store.getSlotPath(0))
 }
 
+// addLockedBlockRepair adds the operator's step to an I/O error in directory. The lock itself is in the signing state.
+func addLockedBlockRepair(err error, directory string) error {
+	return fmt.Errorf("%w; check the free space, permissions and device, or if a file is damaged, delete %s and start again", err, directory)
+}
+
 func (s *lockedBlockStore) getSlotPath(index int) string {
 	return filepath.Join(s.directory, strconv.Itoa(index))
 }
@@ -112,7 +117,7 @@ func (e *engine) restoreLockedBlock() (*types.PartSet, error) {
 	}
 	block, parts, err := e.chain.lockedBlocks.loadBlock(lock)
 	if err != nil {
-		return nil, fmt.Errorf("read locked block: %w", err)
+		return nil, addLockedBlockRepair(fmt.Errorf("read locked block: %w", err), e.chain.lockedBlocks.directory)
 	}
 	e.machine.ValidBlock = block
 	e.machine.ValidBlockParts = parts

@@ -11,10 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// restartWithoutLog restarts the voter with its signing state, but without its consensus log.
-func (f *voterFixture) restartWithoutLog() {
+func (f *voterFixture) stopVoterEngine() {
 	f.cancel()
 	require.ErrorIs(f.t, <-f.result, context.Canceled)
+}
+
+// restartWithoutLog restarts the voter with its signing state, but without its consensus log.
+func (f *voterFixture) restartWithoutLog() {
+	f.stopVoterEngine()
 	require.NoError(f.t, os.Remove(f.chain.wal.path))
 	f.startVoterEngine()
 }
@@ -36,6 +40,44 @@ func TestPrecommittedBlockIsFinalizedAfterTheLossOfEveryLog(t *testing.T) {
 	f.restartWithoutLog()
 	f.sendVotes(cmtproto.PrecommitType, blockID)
 	require.Eventually(t, func() bool { return f.chain.LatestHeight() == 1 }, 20*time.Second, 50*time.Millisecond)
+}
+
+func TestPrecommittedBlockIsFinalizedAfterARestartWithTheLog(t *testing.T) {
+	t.Parallel()
+	f := startVoter(t, 1)
+	blockID := f.lockBlock()
+	f.stopVoterEngine()
+	f.startVoterEngine()
+	f.sendVotes(cmtproto.PrecommitType, blockID)
+	require.Eventually(t, func() bool { return f.chain.LatestHeight() == 1 }, 20*time.Second, 50*time.Millisecond)
+}
+
+func TestLockedBlockErrorsNameTheRepair(t *testing.T) {
+	t.Parallel()
+	// A directory in place of a slot fails every open and read.
+	damageSlot := func(f *voterFixture) (expectedStep string) {
+		path := f.chain.lockedBlocks.getSlotPath(0)
+		require.NoError(f.t, os.Remove(path))
+		require.NoError(f.t, os.Mkdir(path, 0o700))
+		return "delete " + f.chain.lockedBlocks.directory + " and start again"
+	}
+	t.Run("write", func(t *testing.T) {
+		f := startVoter(t, 1)
+		expectedStep := damageSlot(f)
+		block := f.buildBlock(1)
+		f.sendVotes(cmtproto.PrevoteType, f.sendProposal(0, block, f.encodeBlock(block)))
+		require.ErrorContains(t, <-f.result, expectedStep)
+	})
+	t.Run("read and open", func(t *testing.T) {
+		f := startVoter(t, 1)
+		f.lockBlock()
+		f.stopVoterEngine()
+		expectedStep := damageSlot(f)
+		result, _ := f.startEngine(f.chain, f.buildNetworkOptions(f.voter))
+		require.ErrorContains(t, <-result, expectedStep)
+		_, err := OpenChain(f.chain.options)
+		require.ErrorContains(t, err, expectedStep)
+	})
 }
 
 // Validators without the lock prevote only a proposed block. The voter is the proposer of round 2.

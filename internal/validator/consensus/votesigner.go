@@ -36,8 +36,9 @@ func (s voteSigner) SignVote(chainID string, vote *cmtproto.Vote) error {
 		return s.prevoteLockedBlock(chainID, *vote, lock)
 	}
 	if vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) > 0 {
-		if err := s.engine.chain.lockedBlocks.saveBlock(s.engine.machine.LockedBlockParts, s.LatestLock()); err != nil {
-			return s.engine.stopOnError(fmt.Errorf("write locked block: %w", err))
+		lockedBlocks := s.engine.chain.lockedBlocks
+		if err := lockedBlocks.saveBlock(s.engine.machine.LockedBlockParts, s.LatestLock()); err != nil {
+			return s.engine.stopOnError(addLockedBlockRepair(fmt.Errorf("write locked block: %w", err), lockedBlocks.directory))
 		}
 	}
 	vote.Timestamp = s.computeVoteTime(vote)
