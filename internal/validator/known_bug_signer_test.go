@@ -36,6 +36,31 @@ func TestKnownBugWipedValidatorPassesAsNew(t *testing.T) {
 	require.False(t, hasResumed(), "BUG: a wiped validator resumed signing at a height at which it had already voted")
 }
 
+// No peer has received the vote that the copy lacks. See journal/restored-copy-signs-twice.md.
+func TestKnownBugRestoredCopyResumesAfterAnUnseenVote(t *testing.T) {
+	options := defaultCluster
+	options.spareCount = 1
+	c := createCluster(t, options)
+	node := c.nodes[0]
+	c.isolateVotes(node, c.nodes[4])
+	statePath := filepath.Join(node.config.DataDirectory, "signing-state")
+	startNodes(node)
+	node.waitForTipEvaluations()
+	backup, err := os.ReadFile(statePath)
+	require.NoError(t, err)
+	startNodes(c.nodes[1:3]...)
+	node.waitForVote(1)
+	stopNodes(node)
+
+	node.wipeData()
+	require.NoError(t, os.Mkdir(node.config.DataDirectory, 0o755))
+	require.NoError(t, os.WriteFile(statePath, backup, 0o600))
+	startNodes(node)
+	hasResumed := func() bool { return node.log.containsText(string(signer.DecisionResumed)) }
+	require.Eventually(t, func() bool { return hasResumed() || node.log.containsText(string(signer.DecisionUnusable)) }, waitTimeout, pollInterval)
+	require.False(t, hasResumed(), "BUG: a restored copy resumed signing at a height at which its key had already voted")
+}
+
 // TestSecondProcessWithOneKeyStopsBeforeItSigns is the control. See journal/undetectable-second-signer.md.
 func TestKnownBugSecondProcessSignsAcrossAPartition(t *testing.T) {
 	options := defaultCluster

@@ -96,9 +96,7 @@ func (c *Chain) loadStores() (err error) {
 		return fmt.Errorf("the data was not created from the genesis with hash %x and chain ID %q",
 			c.options.GenesisHash, c.options.ChainID)
 	}
-	if commit := c.blocks.Load().LoadSeenCommit(int64(c.LatestHeight())); commit != nil {
-		c.votes.addCommit(commit)
-	}
+	c.indexStoredCommits(state.Validators)
 	return c.indexLoggedVotes(state)
 }
 

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"sync"
 
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
@@ -12,6 +13,9 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/validator/signer"
 )
+
+// maxIndexedCommits bounds the reads of a start while a member is absent.
+const maxIndexedCommits = 4096
 
 // voteIndex holds the latest verified vote of each key that has been a validator since the start.
 // A returning validator compares it with its own signing state.
@@ -45,6 +49,22 @@ func (c *Chain) FindLatestVote(publicKey ed25519.PublicKey) *cmtproto.Vote {
 	c.votes.mutex.Lock()
 	defer c.votes.mutex.Unlock()
 	return c.votes.byAddress[string(cmted25519.PubKey(publicKey).Address())]
+}
+
+// indexStoredCommits adds stored commits, newest first, until each of members has a vote. A commit needs only a
+// quorum, so the latest one may lack a validator that has voted at every height.
+func (c *Chain) indexStoredCommits(members *types.ValidatorSet) {
+	lacksVote := func(member *types.Validator) bool { return c.FindLatestVote(member.PubKey.Bytes()) == nil }
+	for depth := range min(c.LatestHeight(), maxIndexedCommits) {
+		commit := c.blocks.Load().LoadSeenCommit(int64(c.LatestHeight() - depth))
+		if commit == nil {
+			return
+		}
+		c.votes.addCommit(commit)
+		if !slices.ContainsFunc(members.Validators, lacksVote) {
+			return
+		}
+	}
 }
 
 // indexLoggedVotes adds the votes for the undecided height that were received before the start.
