@@ -111,4 +111,5 @@ func (n *node) handOverTransactions(ctx context.Context) {
 	defer cancel()
 	n.mempool.Drain(ctx)
 	n.mesh.Flush(ctx, peer.TypeBundle)
+	n.mempool.WaitUntilHandedOver(ctx)
 }

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"testing"
@@ -42,6 +43,28 @@ func TestBundleThatReachedOnlyOneValidatorSpreads(t *testing.T) {
 		c.waitForCount(c.pools[1], count)
 		c.waitForCount(c.pools[2], count)
 	}
+}
+
+func TestHandOverWaitsForABundleWhoseBroadcastWasLost(t *testing.T) {
+	c := newCluster(t, 2, 0)
+	sender := c.pools[0]
+	senderMesh := sender.options.Mesh
+	receiverMesh := c.pools[1].options.Mesh
+	senderMesh.SetValidators(nil)
+	peertest.WaitForPeerCount(t, senderMesh, 0)
+	c.requireAccepted(sender, c.signTransfers(0, 3, 1)...)
+	sender.Drain(t.Context())
+	senderMesh.SetValidators([]peer.ID{receiverMesh.LocalID()})
+	peertest.WaitForPeerCount(t, senderMesh, 1)
+	senderMesh.Flush(t.Context(), peer.TypeBundle)
+	require.Zero(t, c.pools[1].CountTransactions(), "a flush does not repeat the broadcast")
+
+	c.startExchanges()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	sender.WaitUntilHandedOver(ctx)
+	require.NoError(t, ctx.Err())
+	require.Equal(t, 3, c.pools[1].CountTransactions())
 }
 
 func TestRestartedPeerGetsTheBundlesThatItHadBefore(t *testing.T) {
