@@ -1,11 +1,55 @@
 package replica
 
 import (
+	"context"
+	"slices"
 	"sort"
+	"time"
 
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/validator/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
+
+// headerSearchInterval is the time between two checks for history that has been fetched.
+const headerSearchInterval = time.Second
+
+// headerSearch holds the arguments and the result of findClientHeader, and the gaps of the history before that call.
+type headerSearch struct {
+	base         *store.LoggedBlock
+	clientHeight uint64
+	gaps         eventlog.Ranges
+	result       *commitObservation
+}
+
+// dateClientHeader dates the counterparty's header in the state of base, a block that this process has not executed.
+func (r *Replica) dateClientHeader(base *store.LoggedBlock, clientHeight uint64) {
+	search := &headerSearch{base: base, clientHeight: clientHeight, gaps: r.options.Store.ListHistoryGaps()}
+	search.result = findClientHeader(r.options.Store, base, clientHeight)
+	r.metrics.state.clientHeader.Store(search.result)
+	r.headerSearch.Store(search)
+}
+
+// repeatHeaderSearches corrects the date of dateClientHeader as the history below a snapshot arrives, until ctx ends.
+func (r *Replica) repeatHeaderSearches(ctx context.Context) error {
+	current := &r.metrics.state.clientHeader
+	for poll.Sleep(ctx, headerSearchInterval) == nil {
+		search := r.headerSearch.Load()
+		if search == nil || search.result == nil || search.result != current.Load() {
+			continue
+		}
+		if gaps := r.options.Store.ListHistoryGaps(); !slices.Equal(gaps, search.gaps) {
+			search.gaps = gaps
+			found := findClientHeader(r.options.Store, search.base, search.clientHeight)
+			found.observedAt = search.result.observedAt
+			if found.commitTime.Before(search.result.commitTime) && current.CompareAndSwap(search.result, found) {
+				search.result = found
+			}
+		}
+	}
+	return nil
+}
 
 // findClientHeader dates the counterparty's header at clientHeight by the first stored block up to base that had verified it.
 // The header is older than the result if that history is missing. The result is nil if clientHeight is 0.

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"io"
+	"sync"
 	"testing"
 	"time"
 
@@ -30,4 +32,36 @@ func TestHeaderBelowACheckpointIsDatedByItsFirstBlock(t *testing.T) {
 			require.WithinDuration(t, firstTimes[clientHeight], header.commitTime, 0, "checkpoint height %d", block.Height)
 		}
 	}
+}
+
+func TestHeaderBelowASnapshotIsDatedAgainFromFetchedHistory(t *testing.T) {
+	const snapshotHeight, firstHeight, clientHeight = 20, 5, 9
+	stored, err := store.Open(store.Options{Directory: "data", FS: vfs.NewMem(), BlockInterval: time.Second})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, stored.Close()) })
+	var blocks []store.FetchedBlock
+	for height := uint64(1); height <= snapshotHeight; height++ {
+		summary := new(protocol.BlockSummary)
+		if height >= firstHeight {
+			summary.ClientHeight = clientHeight
+		}
+		blocks = append(blocks, store.FetchedBlock{
+			LoggedBlock: store.LoggedBlock{Height: height, Time: time.Unix(int64(height), 0)},
+			Events:      []protocol.EncodedEvent{protocol.EncodeEvent(summary)},
+		})
+	}
+	base := &blocks[snapshotHeight-1].LoggedBlock
+	require.NoError(t, stored.ImportSnapshot(base, nil, func(io.Writer) error { return nil }))
+	r := &Replica{options: Options{Store: stored}, metrics: &metrics{state: new(stateCollector)}}
+	r.dateClientHeader(base, clientHeight)
+	getDatedHeight := func() int64 { return r.metrics.state.clientHeader.Load().commitTime.Unix() }
+	require.EqualValues(t, snapshotHeight, getDatedHeight())
+	var searches sync.WaitGroup
+	t.Cleanup(searches.Wait)
+	searches.Go(func() { _ = r.repeatHeaderSearches(t.Context()) })
+
+	require.NoError(t, stored.FillHistoryGap(blocks[12:]))
+	require.Eventually(t, func() bool { return getDatedHeight() == 13 }, time.Minute, 10*time.Millisecond)
+	require.NoError(t, stored.FillHistoryGap(blocks[:12]))
+	require.Eventually(t, func() bool { return getDatedHeight() == firstHeight }, time.Minute, 10*time.Millisecond)
 }

@@ -82,7 +82,7 @@ func (r *Replica) loadCheckpoint(height uint64) error {
 
 // publishBaseState publishes the state of a checkpoint or snapshot, whose blocks this process has not executed.
 func (r *Replica) publishBaseState(logged *store.LoggedBlock, state *ledger.State) {
-	r.metrics.state.clientHeader.Store(findClientHeader(r.options.Store, logged, state.Client().LatestHeight()))
+	r.dateClientHeader(logged, state.Client().LatestHeight())
 	r.publishState(logged, state)
 }
 

@@ -83,6 +83,7 @@ type Replica struct {
 	prefix        atomic.Pointer[prefixExecution]
 	prefixUpdates chan struct{}
 	due           atomic.Pointer[dueWork]
+	headerSearch  atomic.Pointer[headerSearch]
 	// earlyExecution times the execution of bundle orders and previews, without the wait for their bodies.
 	earlyExecution stopwatch
 	// maxUnexpectedBytes is the limit of budget.go for a proposal without pooled bundles.
@@ -111,6 +112,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, runTask := range []func(context.Context) error{
 		r.writeCheckpoints, r.executePreviews, r.draftProposals, r.executeBundleOrders, r.trackDueWork,
+		r.repeatHeaderSearches,
 	} {
 		group.Go(func() error { return runTask(ctx) })
 	}
