@@ -1,9 +1,12 @@
 package validator_test
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,4 +37,31 @@ func TestLostBodiesAreAwaitedAndStoredAgain(t *testing.T) {
 	removeBodies(c.nodes[1:]...)
 	startNodes(c.nodes...)
 	waitForHeight(height, c.nodes...)
+}
+
+func TestLostBodiesBelowTheCheckpointAreFetchedAgain(t *testing.T) {
+	t.Parallel()
+	c := createCluster(t, defaultCluster)
+	node := c.nodes[0]
+	node.config.HistoryRetention.Duration = 30 * time.Second // It writes a checkpoint every 25 to 50 blocks.
+	startNodes(c.nodes...)
+	waitForHeight(1, c.nodes...)
+	payment := newPayment()
+	height := c.executeOperation(&protocol.Send{Payment: payment})
+	require.Eventually(t, func() bool {
+		return uint64(node.getMetric("proofrelay_store_checkpoint_height")) >= height
+	}, waitTimeout, pollInterval)
+	stopNodes(node)
+	directory := filepath.Join(node.config.DataDirectory, "ledger", "bodies")
+	require.NoError(t, os.RemoveAll(directory))
+
+	node.config.HistoryRetention.Duration = 0
+	startNodes(node)
+	require.Eventually(t, func() bool {
+		paths, _ := filepath.Glob(filepath.Join(directory, "*")) // The pattern is valid.
+		return slices.ContainsFunc(paths, func(path string) bool {
+			contents, err := os.ReadFile(path)
+			return err == nil && bytes.Contains(contents, payment.Receiver[:])
+		})
+	}, waitTimeout, pollInterval, "no segment has the payment")
 }

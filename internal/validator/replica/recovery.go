@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/validator/bodies"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
@@ -35,6 +36,7 @@ func (r *Replica) RecoverState(ctx context.Context) error {
 	}
 	r.options.Logger.Info("recovered ledger state", "checkpoint_height", baseHeight, "height", r.Height(),
 		"seconds", time.Since(startedAt).Seconds())
+	r.unreplayedHeights <- eventlog.HeightRange{First: max(1, r.computeRetainHeight(r.Height())), Last: baseHeight}
 	return ctx.Err()
 }
 

@@ -27,6 +27,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/validator/bodies"
@@ -84,6 +85,8 @@ type Replica struct {
 	prefixUpdates chan struct{}
 	due           atomic.Pointer[dueWork]
 	headerSearch  atomic.Pointer[headerSearch]
+	// unreplayedHeights passes the served heights up to the loaded checkpoint from RecoverState to refetchLostBodies.
+	unreplayedHeights chan eventlog.HeightRange
 	// earlyExecution times the execution of bundle orders and previews, without the wait for their bodies.
 	earlyExecution stopwatch
 	// maxUnexpectedBytes is the limit of budget.go for a proposal without pooled bundles.
@@ -102,6 +105,7 @@ func New(options Options) *Replica {
 	r.previews.requests = make(chan *preview)
 	r.drafts.options = ledger.ProposalOptions{MaxBytes: maxItemBytes, OnPlan: r.broadcastPreview}
 	r.prefixUpdates = make(chan struct{}, 1)
+	r.unreplayedHeights = make(chan eventlog.HeightRange, 1)
 	options.Mesh.HandleMessage(peer.TypeBundleOrder, r.receiveBundleOrder)
 	options.Mesh.HandleMessage(peer.TypeProposalPreview, r.receivePreview)
 	return r
@@ -112,7 +116,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, runTask := range []func(context.Context) error{
 		r.writeCheckpoints, r.executePreviews, r.draftProposals, r.executeBundleOrders, r.trackDueWork,
-		r.repeatHeaderSearches,
+		r.repeatHeaderSearches, r.refetchLostBodies,
 	} {
 		group.Go(func() error { return runTask(ctx) })
 	}
@@ -140,7 +144,7 @@ func (r *Replica) FinalizeBlock(ctx context.Context, decision consensus.Decision
 			return consensus.Outcome{}, fmt.Errorf("finalize block %d: %w", decision.Height, err)
 		}
 	}
-	return consensus.Outcome{Validators: r.state.Validators(), RetainHeight: r.computeRetainHeight()}, nil
+	return consensus.Outcome{Validators: r.state.Validators(), RetainHeight: r.computeRetainHeight(r.Height())}, nil
 }
 
 // executeDecision returns the cached execution of a committed block, or executes it.
@@ -215,11 +219,11 @@ func (r *Replica) publishState(logged *store.LoggedBlock, state *ledger.State) {
 
 // computeRetainHeight keeps the consensus blocks that a peer needs for block sync, from its own
 // state or from any stored checkpoint. They are useless once the store has pruned their bodies.
-func (r *Replica) computeRetainHeight() uint64 {
+func (r *Replica) computeRetainHeight(latestHeight uint64) uint64 {
 	checkpoints := r.options.Store.ListCheckpoints()
 	if len(checkpoints) == 0 {
 		return 0
 	}
-	windowStart := r.Height() - min(r.Height(), r.options.Genesis.Schedule.CountBlocks(BlockSyncWindow))
+	windowStart := latestHeight - min(latestHeight, r.options.Genesis.Schedule.CountBlocks(BlockSyncWindow))
 	return max(r.options.Store.EarliestHeight(), min(windowStart, checkpoints[len(checkpoints)-1]))
 }
