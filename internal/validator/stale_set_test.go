@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,6 +34,11 @@ func TestWipedQuorumOfTheGenesisSetStartsNoSecondChain(t *testing.T) {
 	c.requireVoting(founder, c.nodes[1])
 }
 
+// freezeLeaseClock makes every later restart of n a quick one, however slow the machine is.
+func (n *testNode) freezeLeaseClock() {
+	n.options.ReadLeaseClock = func() (time.Duration, error) { return time.Hour, nil }
+}
+
 func TestRestartedValidatorCatchesUpWithMostListedPeersAbsent(t *testing.T) {
 	t.Parallel()
 	options := defaultCluster
@@ -40,6 +46,7 @@ func TestRestartedValidatorCatchesUpWithMostListedPeersAbsent(t *testing.T) {
 	c := createCluster(t, options)
 	members := c.nodes[:4]
 	node := members[0]
+	node.freezeLeaseClock()
 	allPeers := node.config.Peers
 	for _, member := range members {
 		member.config.Peers = selectPeers(member.config.Peers, members...)
@@ -62,9 +69,12 @@ func TestQuickRestartDoesNotWaitForRetiredPeers(t *testing.T) {
 	t.Parallel()
 	options := defaultCluster
 	options.validatorCount = 7
-	c := startCluster(t, options)
+	c := createCluster(t, options)
 	members := c.nodes[:4]
 	node := members[0]
+	node.freezeLeaseClock()
+	startNodes(c.nodes...)
+	waitForHeight(3, c.nodes...)
 	waitForHeight(c.updateValidators(c.nodes, members)+3, members...)
 	stopNodes(c.nodes[4:]...)
 	c.requireVoting(members[1], node)

@@ -45,10 +45,14 @@ func (n *node) openStore() (err error) {
 
 func (n *node) openLease() (err error) {
 	n.lease, err = catchup.OpenSetLease(filepath.Join(n.config.DataDirectory, setLeaseFile))
-	if err == nil {
-		n.closers = append(n.closers, n.lease)
+	if err != nil {
+		return err
 	}
-	return err
+	if n.options.ReadLeaseClock != nil {
+		n.lease.ReadClock = n.options.ReadLeaseClock
+	}
+	n.closers = append(n.closers, n.lease)
+	return nil
 }
 
 func (n *node) openChain() (err error) {

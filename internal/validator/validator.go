@@ -47,6 +47,8 @@ type Options struct {
 	ResumeSigningHeight uint64
 	// TrustedHeader is a block that the operator vouches for, if too few peers have data to confirm a download.
 	TrustedHeader catchup.HeaderID
+	// ReadLeaseClock, if set, replaces catchup.SetLease.ReadClock. No flag or configuration key sets it.
+	ReadLeaseClock func() (time.Duration, error)
 	// Decorator is optional. No flag or configuration key sets it.
 	Decorator Decorator
 }

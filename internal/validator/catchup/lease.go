@@ -33,19 +33,21 @@ type SetLease struct {
 	// bootID is empty if the system does not reveal it. No stored record is valid then.
 	bootID string
 	record leaseRecord
+	// ReadClock returns the time since the system's boot. Only tests replace it.
+	ReadClock func() (time.Duration, error)
 }
 
 // leaseRecord starts the file. A hash of it, the boot ID and the directory's identity follows.
 type leaseRecord struct {
 	Version uint8
 	Height  uint64
-	// Expiry is a value of readBootClock.
+	// Expiry is a value of SetLease.ReadClock.
 	Expiry time.Duration
 }
 
 // OpenSetLease loads the lease at path. A missing or invalid file is an expired lease.
 func OpenSetLease(path string) (*SetLease, error) {
-	lease := &SetLease{path: path, bootID: readBootID()}
+	lease := &SetLease{path: path, bootID: readBootID(), ReadClock: readBootClock}
 	contents, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w; if the file is damaged, delete %s and start again", err, path)
@@ -61,8 +63,11 @@ func OpenSetLease(path string) (*SetLease, error) {
 
 // coversHeight reports whether the keys that sign the blocks above localHeight are still secret.
 func (l *SetLease) coversHeight(localHeight uint64) bool {
-	now, err := readBootClock()
-	return l != nil && err == nil && now < l.record.Expiry && localHeight >= l.record.Height
+	if l == nil {
+		return false
+	}
+	now, err := l.ReadClock()
+	return err == nil && now < l.record.Expiry && localHeight >= l.record.Height
 }
 
 // wasRenewedAtGenesis reports whether height 0 was the tip at the latest renewal, even if that has expired.
@@ -72,7 +77,7 @@ func (l *SetLease) wasRenewedAtGenesis() bool {
 
 // renewAt records that localHeight was the tip by the answers that were fresh at observedAt.
 func (l *SetLease) renewAt(localHeight uint64, observedAt time.Time) error {
-	now, err := readBootClock()
+	now, err := l.ReadClock()
 	if err != nil {
 		return err
 	}

@@ -63,6 +63,19 @@ func TestLeaseAtHeightZeroNeedsTheConfiguredPeers(t *testing.T) {
 	}
 }
 
+func TestLeaseLastsForItsWholeDuration(t *testing.T) {
+	lease := openTestLease(t, t.TempDir())
+	now := time.Hour
+	lease.ReadClock = func() (time.Duration, error) { return now, nil }
+	observedAt := time.Now()
+	require.NoError(t, lease.renewAt(localHeight, observedAt))
+	renewalDuration := time.Since(observedAt)
+	now = time.Hour + 27*time.Second - renewalDuration
+	require.True(t, lease.coversHeight(localHeight))
+	now = time.Hour + 27500*time.Millisecond
+	require.False(t, lease.coversHeight(localHeight))
+}
+
 // Close must store the lease again after another entry of its directory has changed.
 func TestLeaseSurvivesADirectoryChangeBeforeItsClose(t *testing.T) {
 	directory := t.TempDir()
