@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Promise V21: a validator that is more than 3 heights behind catches up again.
-# Kestrel validator 0 has power 100 of 103 in the genesis. The others are paused for 5 s, from 0.5 s before genesis_time.
-# With CONTROL=1, the pause starts 5 s after genesis_time.
+# Kestrel validator 0 has power 100 of 103 in the genesis. The others are killed 0.5 s before genesis_time, and start
+# 5 s later without set-lease, as after a reboot. With CONTROL=1, they keep that file.
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../common.sh"
 start_devnet --gateways 0 --relayers 0 --explorer=false
@@ -28,18 +28,20 @@ proofrelay genesis spec.toml --output network >setup.log 2>&1 || fail_setup "$(t
 rm -r devnet/*/validator/*/data
 cp network/{genesis.toml,network.toml,*.accounts} devnet/
 pids=()
-for index in 0 1 2 3; do
-  proofrelay validator --config "devnet/kestrel/validator/$index/validator.toml" >"$index.log" 2>&1 &
-  pids+=($!)
-done
+start_validator() {
+  proofrelay validator --config "devnet/kestrel/validator/$1/validator.toml" >>"$1.log" 2>&1 &
+  pids[$1]=$!
+}
+for index in 0 1 2 3; do start_validator $index; done
 
-pause_time_ms=$((1000 * genesis_seconds + (CONTROL == 1 ? 5000 : -500)))
-while (($(date +%s%3N) < pause_time_ms)); do sleep 0.02; done
-kill -STOP "${pids[@]:1}"
+kill_time_ms=$((1000 * genesis_seconds - 500))
+while (($(date +%s%3N) < kill_time_ms)); do sleep 0.02; done
+kill -KILL "${pids[@]:1}"
 sleep 5
 expected_height=$(get_height 0)
-kill -CONT "${pids[@]:1}"
+((CONTROL == 1)) || rm -f devnet/kestrel/validator/[123]/data/set-lease
+for index in 1 2 3; do start_validator $index; done
 ((expected_height > 3)) || fail_setup "validator 0 is at height $expected_height"
 wait_until 60 has_height 1 "$expected_height" && report_pass "validator 1 has caught up"
 grep WARN 1.log | tail -n 2 | cut -c1-400
-report_bug "60 s after the pause, with every validator running, the heights are $(for index in 0 1 2 3; do get_height $index; done | xargs)"
+report_bug "60 s after the restart, with every validator running, the heights are $(for index in 0 1 2 3; do get_height $index; done | xargs)"
