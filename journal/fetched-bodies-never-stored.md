@@ -5,4 +5,4 @@
 - **Fix.** The replay writes, syncs and records each body that has no readable finalized copy, before it publishes the block. A read tries every recorded location, because that of the lost copy remains.
   The replay gives up only after an attempt with two thirds of the other validators connected.
 - **Test.** `TestLostBodiesAreAwaitedAndStoredAgain`.
-- **Cost.** A replay reads each body twice, from the page cache. Lost bodies below the newest checkpoint are not fetched, since no restart needs them.
+- **Cost.** A replay reads each body twice, from the page cache. Lost bodies below the newest checkpoint are [fetched in the background](lost-bodies-below-checkpoint.md).

@@ -7,7 +7,7 @@
 **Cause.** The other ledger's height is estimated from the age of its last verified header. Only executing that header set the age, so it stayed 0
 after a start from a later checkpoint.
 
-**Fix.** Loading a checkpoint or snapshot dates the header by a binary search of the stored block summaries. If its block is not stored, as after a
-snapshot, the oldest stored one counts, and the alert is late by the difference.
+**Fix.** Loading a checkpoint or snapshot dates the header by a binary search of the stored block summaries. After a snapshot that block is not stored yet, which
+first left the alert late. The search is now repeated whenever the history's gaps change. If no peer retains the block, the oldest stored one counts.
 
-**Test.** `TestHeaderBelowACheckpointIsDatedByItsFirstBlock` in `internal/validator/replica`.
+**Test.** `TestHeaderBelowACheckpointIsDatedByItsFirstBlock` and `TestHeaderBelowASnapshotIsDatedAgainFromFetchedHistory` in `internal/validator/replica`.

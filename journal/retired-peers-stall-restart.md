@@ -10,4 +10,5 @@ another stalled the ledger.
 **Fix.** A restart keeps [the lease on the set](sync-quorum-ignores-voting-power.md). Leaving retired hosts out of the count fixed the rest, but
 [forked a ledger](restored-disk-ignores-returned-peers.md), and was undone.
 
-**Test.** `TestQuickRestartDoesNotWaitForRetiredPeers`. `TestKnownBugRebootedValidatorWaitsForRetiredPeers` is an expected failure.
+**Test.** `TestQuickRestartDoesNotWaitForRetiredPeers`, which stops the lease's clock so that a slow machine cannot fail it. `TestLeaseLastsForItsWholeDuration` checks the time.
+`TestKnownBugRebootedValidatorWaitsForRetiredPeers` is an expected failure.

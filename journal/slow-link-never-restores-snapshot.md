@@ -9,6 +9,6 @@
 **Fix.** A download ends only if no chunk at all arrives for 10 s. That time doubles with each recent failure of the source, up to 80 s. Block sync has the same rule.
 The same case now takes 17 s (one run).
 
-**Cost and limit.** A faulty source that has failed before can take longer, but ranks last. A download whose connection breaks still starts again from its first chunk.
+**Cost and limit.** A faulty source that has failed before can take longer, but ranks last. A download whose connection breaks [continues](snapshot-download-starts-over.md).
 
 **Tests.** `TestSnapshotArrivesIfConcurrentChunksTakeLongerThanOneTimeout` and `TestSilentSourceCostsOneTimeout`.

@@ -1,11 +1,26 @@
-# Small validators that miss the first blocks stay at height 0
+# Small validators that missed the first blocks stayed at height 0
 
-**Found by** an independent tester (a model).
+**Found by** an independent tester (a model). **Fixed, except after a reboot.**
 
 **Symptom.** With genesis powers of 100, 1, 1 and 1, the small validators were paused for 5 s across `genesis_time`. A minute later they were still at height 0.
 
-**Cause.** By reading: only one peer has block 1, which is not [more than a third of `peers`](sync-quorum-ignores-voting-power.md), and no lease exists at height 0.
+**Cause.** Only one peer had block 1, which is not [more than a third of `peers`](sync-quorum-ignores-voting-power.md). At other heights a lease or
+equally advanced peers help. Height 0 had neither, because a wiped validator reports it too.
 
-**Fix.** Not tried yet.
+**Fix.** A validator that confirms height 0 as the tip, by voting power and by more than a third of its `peers`, takes a lease there. On the same
+evidence it already joined consensus, which accepts whatever the genesis set signs. Voting power alone never renews that lease.
 
-**Test.** `test/knownbugs/small-validators-never-leave-genesis` is an expected failure.
+Even expired, the lease shows that this validator was not wiped. It then counts peers at height 0 like equally advanced peers at any other
+height, unless one of its peers lists a set change. A wiped or restored validator has no lease, and counts them no more than before.
+
+A peer that starts late could answer the large validator and not yet have confirmed height 0 itself. So the first block waits until more than a
+third of `peers` have announced their signing state, for at most 5 s from the validator's own confirmation.
+
+**Test.** `TestSmallValidatorsDownloadTheFirstBlocksFromOnePeer`, `TestPeerAtHeightZeroCountsOnlyAfterThatHeightWasTheTip`,
+`TestLeaseAtHeightZeroNeedsTheConfiguredPeers` and `TestFirstBlockIsDelayedForPeersThatHaveNotConfirmedHeightZero`. The original script passed with pauses of 5 s and 40 s.
+
+**Cost.** Up to 5 s before the first block, if most peers cannot confirm height 0.
+
+**Open.** After a reboot the lease is void, and the validator sees what a wiped one sees beside a wiped peer and a host with leaked genesis keys.
+A durable marker was rejected by reasoning: a backup from before `genesis_time` would bring it back. `--trusted-header` ends the stall.
+`test/knownbugs/rebooted-small-validators-stay-at-genesis` is the expected failure.

@@ -1,13 +1,17 @@
 # One failed request discarded a whole snapshot download
 
-**Found by** an independent tester (a model), by reading. **Partly fixed.**
+**Found by** an independent tester (a model), by reading.
 
 **Symptom.** A download started over after any failed request, so it could not finish on a link that loses its connection often enough.
 
-**Cause.** No chunk was requested twice.
+**Cause.** No chunk was requested twice. A first fix repeated a chunk once, and not after a timeout.
 
-**Fix.** The download continues at the failed chunk after 2 s, if the source has supplied a chunk since its previous failure. After a
-timeout or a second failure in a row it still starts over, since chunks cannot be verified singly and so cannot be mixed between sources.
+**Fix.** After any failure the download continues at the failed chunk, every 2 s, until the source has supplied no chunk for two timeouts: 20 s,
+and up to 160 s for a source that has failed before.
 
-**Test.** `TestSnapshotContinuesAtAFailedChunk`. `TestKnownBugSnapshotDownloadStartsOver` is the expected failure for a timeout and for two
-consecutive failures. It does not cover a change of source.
+A source that is lost for longer still means a new download. Validators write checkpoints at random heights, so another rarely has the same
+snapshot, and chunks cannot be verified singly.
+
+**Test.** `TestSnapshotContinuesAtAFailedChunk`, `TestSnapshotContinuesAfterATemporaryFailure` and `TestSnapshotDownloadEndsIfItsSourceKeepsFailing`.
+
+**Cost.** A source that fails for good after its first chunk is left up to 22 s later.
