@@ -5,8 +5,6 @@ Independent testers and developers (models) noted these from reading, or from on
 | Area | Lead |
 |---|---|
 | Exit codes | Code 2 is still possible from a panic of a container's first process. |
-| Signer | A restored copy from before a key's first vote, which the trust model excludes, signed one position twice after a snapshot. |
-| Validator | In 1 of 88 SIGTERM hand-overs, 650 of 900 accepted transactions had not executed after 4 s (150 graceful stops during submissions, in one process on a busy machine, lost none). An I/O error on `locked-blocks` names no repair. A kill can leave a temporary copy of `signing-state`. Lost bodies below the newest checkpoint are not fetched again. |
 | Waits | While a validator is down, a wait for an expired, pruned transaction continues, and `--wait-timeout` then says that it can still complete. With tiny validator sets, 232 waits reported `not_included` over 30 s late. Two channel commands took over 120 s beside a lying validator. Retired keys may prolong `repeatWhileLinking`. |
 | Sequences | Of ten `send --sequence next` without `--wait`, six exited with code 0, and four executed. |
 | TypeScript | `getStatus` gave `unknown` for an archived transaction that Go proves and, under faults, just after `acknowledged`. With one paused validator, 16 archived blocks took 66 s. |
