@@ -63,7 +63,7 @@ func getExitCode(err error) int {
 		return exitViolation
 	case errors.Is(err, client.ErrHistoryPruned):
 		return exitHistoryPruned
-	case errors.Is(err, client.ErrUnavailable), errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, client.ErrUnavailable), errors.Is(err, context.DeadlineExceeded), errors.Is(err, relayer.ErrUnsettled):
 		return exitUnavailable
 	case protocol.GetRejectionCode(err) != "":
 		return exitRejected

@@ -1,6 +1,7 @@
 package relayer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,13 +21,17 @@ import (
 // ErrFrozen means that Options.Once cannot finish, because a ledger's light client is frozen.
 var ErrFrozen = errors.New("light client is frozen")
 
+// ErrUnsettled means that Options.Once has relayed all that it can, and that an earlier transfer is still unsettled.
+var ErrUnsettled = errors.New("a transfer is unsettled: it is declined and not yet refundable, or a pause or limit holds its version 1 batch")
+
 const completionPollInterval = 250 * time.Millisecond
 
 // condition asks one validator whether something holds. It may keep state between calls.
 type condition func(ctx context.Context, endpoint *upstream.Endpoint) bool
 
-// waitForCompletion returns once every transfer that was saved before the call is settled, or waits for its timeout or
-// for governance, and the receipts are pruned. It fails if the first check of either ledger finds a fork.
+// waitForCompletion returns once every transfer that was saved before the call is settled, and the receipts are pruned.
+// It returns ErrUnsettled if the rest wait for their timeout or for governance, and fails if the first check of either
+// ledger finds a fork.
 func waitForCompletion(ctx context.Context, pools [2]*upstream.Pool, detectors [2]*forkDetector) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -52,15 +57,33 @@ func waitForCompletion(ctx context.Context, pools [2]*upstream.Pool, detectors [
 			return fmt.Errorf("ledger %s: %w", pools[index].Ledger.ID(), conflict)
 		}
 	}
+	var unsettledErr error
 	for index, pool := range pools {
-		waitForOneThird(ctx, pool, func() condition {
-			return newSettledCondition(startHeights[index], startHeights[1-index], detectors[1-index].sender)
-		})
+		if waitForSettlement(ctx, pool, func(expectsUnsettled bool) condition {
+			return newSettledCondition(startHeights[index], startHeights[1-index], detectors[1-index].sender, expectsUnsettled)
+		}) {
+			unsettledErr = fmt.Errorf("ledger %s: %w", pool.Ledger.ID(), ErrUnsettled)
+		}
 	}
 	for _, pool := range pools {
 		waitForOneThird(ctx, pool, func() condition { return newPrunedCondition(pool.Ledger.Counterparty()) })
 	}
-	return context.Cause(ctx)
+	return cmp.Or(context.Cause(ctx), unsettledErr)
+}
+
+// waitForSettlement returns the first value of expectsUnsettled whose condition more than a third of the endpoints
+// confirm, so that a minority decides neither result.
+func waitForSettlement(ctx context.Context, pool *upstream.Pool, newCondition func(expectsUnsettled bool) condition) (hasUnsettled bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan bool, 2)
+	for _, expectsUnsettled := range []bool{false, true} {
+		go func() {
+			waitForOneThird(ctx, pool, func() condition { return newCondition(expectsUnsettled) })
+			results <- expectsUnsettled
+		}()
+	}
+	return <-results
 }
 
 // waitForOneThird polls every endpoint until ctx ends or more than a third of them, and so an
@@ -77,10 +100,10 @@ func isFrozen(ctx context.Context, endpoint *upstream.Endpoint) bool {
 	return err == nil && response.Msg.GetLightClient().GetFrozen()
 }
 
-// newSettledCondition holds once no batch from startHeight or earlier is left, except those that no relay message can
-// advance. destination sends to their destination, which had destinationHeight at the start. Each call checks one page,
-// and moves to the next when that has no such batch.
-func newSettledCondition(startHeight, destinationHeight uint64, destination *chunkSender) condition {
+// newSettledCondition holds once no batch from startHeight or earlier is left. With expectsUnsettled it holds instead
+// once some are left, and no relay message can advance any of them. destination sends to their destination, which had
+// destinationHeight at the start. Each call checks one page, and moves to the next when that does not refute the condition.
+func newSettledCondition(startHeight, destinationHeight uint64, destination *chunkSender, expectsUnsettled bool) condition {
 	request := new(proofrelayv1.ListOutgoingBatchesRequest)
 	// previous is the last old batch of the finished pages.
 	var previous *plan.Batch
@@ -96,14 +119,14 @@ func newSettledCondition(startHeight, destinationHeight uint64, destination *chu
 				continue
 			}
 			batch, err := plan.NewBatch(listed, streams[listed.GetStreamId()])
-			if err != nil || (!batch.AwaitsTimeout(destinationHeight) && canAdvance(ctx, destination, &batch, last)) {
+			if err != nil || !expectsUnsettled || (!batch.AwaitsTimeout(destinationHeight) && canAdvance(ctx, destination, &batch, last)) {
 				return false
 			}
 			last = &batch
 		}
 		previous = last
 		request.Start = response.Msg.GetNext()
-		return request.Start == nil
+		return request.Start == nil && expectsUnsettled == (last != nil)
 	}
 }
 

@@ -61,13 +61,14 @@ func TestOnceLeavesADeclinedPacketUntilItsTimeout(t *testing.T) {
 	simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
 		network.Osprey.UpdateDenom("kestrel/ukes", func(denom *protocol.DenomParameters) { denom.Paused = true })
 		network.Kestrel.SubmitTransfers(0, 10)
-		for _, startTime := range []time.Duration{12 * time.Second, 132 * time.Second} {
+		for index, expectedErr := range []error{relayer.ErrUnsettled, nil} {
+			startTime := time.Duration(12+120*index) * time.Second
 			network.RunUntil(startTime)
 			require.Equal(t, 1, network.Kestrel.State().Channels().LiveCounts().Packets)
 			result := startOnce(t, network)
 			network.RunUntil(startTime + 36*time.Second)
 			require.Len(t, result, 1, "the relayer is still running")
-			require.NoError(t, <-result)
+			require.ErrorIs(t, <-result, expectedErr)
 		}
 		network.RequireDrained()
 	})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/relayer"
 	"github.com/proofrelay/proofrelay/internal/relayer/relayertest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -39,23 +40,23 @@ func declineVersion1Transfers(network *relayertest.Network) {
 	}
 }
 
-func requireOnceSucceeds(t *testing.T, network *relayertest.Network, startTime time.Duration) {
+func requireOnceResult(t *testing.T, network *relayertest.Network, startTime time.Duration, expectedErr error) {
 	t.Helper()
 	network.RunUntil(startTime)
 	result := startOnce(t, network)
 	network.RunUntil(startTime + 48*time.Second)
 	require.Len(t, result, 1, "the relayer is still running")
-	require.NoError(t, <-result)
+	require.ErrorIs(t, <-result, expectedErr)
 }
 
 func TestOnceLeavesBlockedVersion1BatchesUntilThePauseEnds(t *testing.T) {
 	simulateVersion1Network(t, func(t *testing.T, network *relayertest.Network) {
 		pauseVersion1Transfers(network)
-		requireOnceSucceeds(t, network, 12*time.Second)
+		requireOnceResult(t, network, 12*time.Second, relayer.ErrUnsettled)
 		require.Zero(t, network.Kestrel.CountCredited())
 
 		setVoucherPaused(network, false)
-		requireOnceSucceeds(t, network, 72*time.Second)
+		requireOnceResult(t, network, 72*time.Second, nil)
 		require.Equal(t, 3, network.Kestrel.CountCredited())
 		network.RequireDrained()
 	})
@@ -65,7 +66,7 @@ func TestOnceLeavesDeclinedVersion1Batches(t *testing.T) {
 	simulateVersion1Network(t, func(t *testing.T, network *relayertest.Network) {
 		pauseVersion1Transfers(network)
 		declineVersion1Transfers(network)
-		requireOnceSucceeds(t, network, 12*time.Second)
+		requireOnceResult(t, network, 12*time.Second, relayer.ErrUnsettled)
 		require.Equal(t, 3, network.Kestrel.State().Channels().LiveCounts().Packets)
 	})
 }
