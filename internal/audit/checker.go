@@ -38,6 +38,10 @@ type Checker struct {
 	merger         causal.Merger[queuedBlock]
 	violations     []Violation
 	violationCount int
+	// undecidedExcesses need the blocks before the Start blocks.
+	undecidedExcesses []undecidedExcess
+	// unbackedVouchers has the denoms whose excess is reported.
+	unbackedVouchers map[string]bool
 }
 
 // ledgerAudit is what the checker knows about one ledger and the packets that it sent.
@@ -78,7 +82,7 @@ type queuedBlock struct {
 
 // NewChecker returns a checker of the two ledgers of a pair.
 func NewChecker(first, second Start) *Checker {
-	checker := new(Checker)
+	checker := &Checker{unbackedVouchers: make(map[string]bool)}
 	for index, start := range []Start{first, second} {
 		report := LedgerReport{LedgerID: start.LedgerID, FirstHeight: 1}
 		if start.Height > 1 {
@@ -145,16 +149,11 @@ func (c *Checker) addBlock(ledgerID string, height uint64, events []protocol.Eve
 // is lower if a recovery followed the block's relay messages.
 func findVerifiedHeight(events []protocol.Event) (height uint64) {
 	for _, event := range events {
-		switch event := event.(type) {
-		case *protocol.BatchReceived:
-			height = max(height, event.ProofHeight)
-		case *protocol.BatchSettled:
-			height = max(height, event.ProofHeight)
-		case *protocol.BlockSummary:
-			height = max(height, event.ClientHeight)
+		if summary, isSummary := event.(*protocol.BlockSummary); isSummary {
+			height = max(height, summary.ClientHeight)
 		}
 	}
-	return height
+	return max(height, findProofHeight(events))
 }
 
 // GetSummary returns the last of the events of the block at height.

@@ -51,6 +51,12 @@ func (h history) buildStreams(startHeights [2]uint64) (streams [2]*blockStream) 
 			schedule:   protocol.Schedule{BlockInterval: protocol.MaxTimeout / maxTimeoutBlocks},
 			lastHeight: uint64(len(h[index])),
 			waitForTip: func(uint64) (uint64, error) { return uint64(len(h[index])), nil },
+			readMaxProofHeight: func(firstHeight, lastHeight uint64) (height uint64, _ error) {
+				for _, block := range h[index][firstHeight-1 : lastHeight] {
+					height = max(height, findProofHeight(block.Events))
+				}
+				return height, nil
+			},
 			readBlock: func() (block *client.Block, err error) {
 				if len(remaining) == 0 {
 					return nil, fmt.Errorf("read past the tip of %s", ledgerID)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 func TestMissingBlocksOfTheOtherLedgerFailOnlyARangeThatNeedsThem(t *testing.T) {
@@ -40,4 +41,29 @@ func TestMissingBlocksOfTheOtherLedgerFailOnlyARangeThatNeedsThem(t *testing.T) 
 			require.Empty(t, report.Violations)
 		})
 	}
+}
+
+func TestExcessThatEndsBeforeTheFirstHeaderAfterARecoveryIsNeverPassed(t *testing.T) {
+	pair := ledgertest.NewPair(t, ledgertest.Options{ValidatorCount: 1})
+	pair.Kestrel.CommitEmptyBlocks(5)
+	commitRecovery(pair.Osprey, 2)
+	// This transfer is still in flight at the end, and its escrow hides the unbacked voucher.
+	pair.Kestrel.CommitTransactions(signTransfer(pair.Kestrel, 0, 1000))
+	recorded := recordHistory(t, pair)
+	supplies := getSummary(recorded.getTip(osprey)).Supplies
+	for index := range supplies {
+		if supplies[index].Denom == "kestrel/ukes" {
+			supplies[index].Total = protocol.NewAmount(1)
+		}
+	}
+	startHeights := [2]uint64{kestrel: 2, osprey: pair.Osprey.Height()}
+	violations := recorded.runAudit(t, startHeights).Violations
+	require.NotEmpty(t, violations)
+	require.Contains(t, violations[0].Evidence, "exceeds the escrow of 0")
+
+	streams := recorded.buildStreams(startHeights)
+	streams[osprey].readMaxProofHeight = func(uint64, uint64) (uint64, error) { return 0, client.ErrHistoryPruned }
+	report, err := checkStreams(streams)
+	require.ErrorIs(t, err, client.ErrHistoryPruned)
+	require.Empty(t, report.Violations)
 }

@@ -57,7 +57,7 @@ func RunRange(ctx context.Context, network *client.Client, selected Range) (*Rep
 		if report, checkErr = followStreams(ctx, network, streams); checkErr == nil {
 			return report, checkEmptyRanges(streams, report)
 		}
-		if !client.IsHistoryMissing(checkErr) || report.ViolationCount > 0 {
+		if !client.IsHistoryMissing(checkErr) || report.ViolationCount > 0 || selectStream(streams, report) == nil {
 			return report, checkErr
 		}
 	}
@@ -120,6 +120,15 @@ func followStreams(ctx context.Context, network *client.Client, streams [2]*bloc
 			return block, err
 		}
 		streams[index].waitForTip = func(height uint64) (uint64, error) { return waitForTip(ctx, ledger, height) }
+		streams[index].readMaxProofHeight = func(firstHeight, lastHeight uint64) (height uint64, _ error) {
+			for block, err := range ledger.ReadEvents(ctx, firstHeight, lastHeight, protocol.EventBatchReceived, protocol.EventBatchSettled) {
+				if err != nil {
+					return height, err
+				}
+				height = max(height, findProofHeight(block.Events))
+			}
+			return height, nil
+		}
 	}
 	return checkStreams(streams)
 }
@@ -224,6 +233,8 @@ type blockStream struct {
 	schedule   protocol.Schedule
 	lastHeight uint64
 	readBlock  func() (*client.Block, error)
+	// readMaxProofHeight returns the highest findProofHeight of an inclusive range of blocks.
+	readMaxProofHeight func(firstHeight, lastHeight uint64) (uint64, error)
 	// tipHeight is the latest known height. waitForTip returns a newer one, and was last called with awaitedHeight.
 	tipHeight, awaitedHeight uint64
 	waitForTip               func(height uint64) (uint64, error)
@@ -252,7 +263,8 @@ func checkStreams(streams [2]*blockStream) (*Report, error) {
 		report := checker.BuildReport()
 		stream := selectStream(streams, report)
 		if stream == nil {
-			return report, checkMissingBlocks(streams, checker)
+			err := checker.decideExcesses(streams)
+			return checker.BuildReport(), cmp.Or(err, checkMissingBlocks(streams, checker))
 		}
 		index := slices.Index(streams[:], stream)
 		other := streams[1-index]

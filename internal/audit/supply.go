@@ -1,7 +1,9 @@
 package audit
 
 import (
+	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -45,14 +47,12 @@ func (d *denomAudit) addSample(added sample) {
 	d.extremes = append(d.extremes, added)
 }
 
-// findExtreme discards the samples below minHeight and returns the least favorable of the others.
-func (d *denomAudit) findExtreme(minHeight uint64) (extreme sample, found bool) {
-	for ; len(d.extremes) > 0; d.extremes = d.extremes[1:] {
-		if d.extremes[0].height >= minHeight {
-			return d.extremes[0], true
-		}
+// listExtremes discards the samples below minHeight and returns the others, the least favorable first.
+func (d *denomAudit) listExtremes(minHeight uint64) []sample {
+	for len(d.extremes) > 0 && d.extremes[0].height < minHeight {
+		d.extremes = d.extremes[1:]
 	}
-	return sample{}, false
+	return d.extremes
 }
 
 // direction says whether a packet's tokens leave the ledger's balances or enter them.
@@ -124,25 +124,46 @@ func (l *ledgerAudit) checkSupplies(block queuedBlock, isRecomputable bool) {
 // with it: those from clientHeight on. Causal order guarantees that none of them follows a later
 // height of this ledger, and that each concurrent pair is compared when its second block is checked.
 func (l *ledgerAudit) checkBacking(denomName string, current sample, clientHeight uint64) {
-	if current.height < l.counterparty.getMaxRecoveredHeight() {
-		return // This block may precede the other ledger's Start block.
-	}
-	clientHeight = max(clientHeight, l.getMaxRecoveredHeight())
 	remoteName := l.getOutboundRoute().ConvertDenom(denomName)
-	switch remote, found := l.counterparty.getDenom(remoteName).findExtreme(clientHeight); {
-	case !found:
-	case protocol.IsVoucherDenom(denomName):
-		l.compareWithEscrow(denomName, current, l.counterparty, remote)
-	default:
-		l.compareWithEscrow(remoteName, remote, l, current)
+	describeExcess := func(remote sample) string {
+		if protocol.IsVoucherDenom(denomName) {
+			return l.counterparty.describeExcess(denomName, current, remote)
+		}
+		return l.describeExcess(remoteName, remote, current)
 	}
+	// The first samples are the least favorable, so those that show an excess are a prefix.
+	samples := l.counterparty.getDenom(remoteName).listExtremes(clientHeight)
+	excessCount := sort.Search(len(samples), func(index int) bool { return describeExcess(samples[index]) == "" })
+	if excessCount == 0 {
+		return
+	}
+	samples = samples[:excessCount]
+	voucherName := denomName
+	if !protocol.IsVoucherDenom(denomName) {
+		voucherName = remoteName
+	}
+	// A block below these heights may precede the other ledger's Start block.
+	index := sort.Search(len(samples), func(index int) bool { return samples[index].height >= l.getMaxRecoveredHeight() })
+	if index < len(samples) && current.height >= l.counterparty.getMaxRecoveredHeight() {
+		l.reportf(PromiseBackedSupply, "%s", describeExcess(samples[index]))
+		l.checker.unbackedVouchers[voucherName] = true
+		return
+	}
+	latest := samples[len(samples)-1]
+	l.checker.undecidedExcesses = append(l.checker.undecidedExcesses, undecidedExcess{
+		voucherName: voucherName,
+		violation:   Violation{PromiseBackedSupply, l.LedgerID, l.LastHeight, describeExcess(latest)},
+		heights:     map[string]uint64{l.LedgerID: current.height, l.counterparty.LedgerID: latest.height},
+	})
 }
 
-func (l *ledgerAudit) compareWithEscrow(voucherName string, vouchers sample, home *ledgerAudit, escrow sample) {
-	if vouchers.amount.Cmp(escrow.amount) > 0 {
-		l.reportf(PromiseBackedSupply, "the supply of %s %s at %s height %d exceeds the escrow of %s at %s height %d",
-			vouchers.amount, voucherName, home.counterparty.LedgerID, vouchers.height, escrow.amount, home.LedgerID, escrow.height)
+// describeExcess returns "" if the escrow of l backs vouchers.
+func (l *ledgerAudit) describeExcess(voucherName string, vouchers, escrow sample) string {
+	if vouchers.amount.Cmp(escrow.amount) <= 0 {
+		return ""
 	}
+	return fmt.Sprintf("the supply of %s %s at %s height %d exceeds the escrow of %s at %s height %d",
+		vouchers.amount, voucherName, l.counterparty.LedgerID, vouchers.height, escrow.amount, l.LedgerID, escrow.height)
 }
 
 func (l *ledgerAudit) getOutboundRoute() protocol.Route {
