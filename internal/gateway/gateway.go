@@ -75,6 +75,8 @@ type Options struct {
 
 	// operator is what Serve derives from OperatorKey.
 	operator *operator.Operator
+	// getRunQueueLength, if set, replaces capacity.CountRunnableGoroutines.
+	getRunQueueLength func() int
 }
 
 // Run serves until ctx ends, and then returns nil, or until the disk or a listener fails.

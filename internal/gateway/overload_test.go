@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -100,4 +101,43 @@ func TestEventStreamReportsALagWithStatus200(t *testing.T) {
 	require.Equal(t, http.StatusOK, response.StatusCode, "an EventSource never reconnects after another status")
 	require.Equal(t, "text/event-stream", response.Header.Get("Content-Type"))
 	require.Contains(t, string(body), "event: failure\ndata: {\"code\":\"unavailable\"")
+}
+
+func TestSaturatedGatewayRefusesNewWatchesAndKeepsOthersThroughALag(t *testing.T) {
+	t.Parallel()
+	ctx := newTestContext(t)
+	var queueLength atomic.Int64
+	g, network := startCurrentGateway(t, Options{getRunQueueLength: func() int { return int(queueLength.Load()) }})
+	waitForReadiness := func(expectedStatus int, expectedRetryAfter string) {
+		require.NoError(t, poll.WaitUntil(ctx, 10*time.Millisecond, func() bool {
+			response, err := http.Get(g.url + "/readyz")
+			require.NoError(t, err)
+			defer response.Body.Close()
+			return response.StatusCode == expectedStatus && response.Header.Get("Retry-After") == expectedRetryAfter
+		}))
+	}
+	socket := g.openSocket(t, "")
+	require.Equal(t, "UNKNOWN", describeResponse(socket.watchTransfer(6)))
+
+	queueLength.Store(1 << 20)
+	waitForReadiness(http.StatusOK, "1")
+	stream := g.openStream(ctx, t, &proofrelayv1.WatchTransactionRequest{Id: deriveTransferID(99).String()})
+	require.False(t, stream.Receive())
+	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(stream.Err()))
+	require.Equal(t, "resource_exhausted", describeResponse(socket.watchTransfer(7)))
+	_, err := g.dialSocket(t, "", nil)
+	require.ErrorIs(t, err, ws.StatusError(http.StatusTooManyRequests))
+
+	network.isSourcePaused.Store(true)
+	waitForReadiness(http.StatusServiceUnavailable, "1")
+	time.Sleep(2 * time.Second) // Watches are checked every second.
+	network.isSourcePaused.Store(false)
+	network.setHeights(1, 5)
+	for state := ""; state != "ACKNOWLEDGED"; {
+		response := socket.readResponse()
+		require.Nil(t, response.GetError())
+		state = describeResponse(response)
+	}
+	queueLength.Store(0)
+	waitForReadiness(http.StatusOK, "")
 }

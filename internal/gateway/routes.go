@@ -99,7 +99,12 @@ func (r *routes) buildHandlers(walletServer, relayServer *apiserver.Server, limi
 	relayers := r.newRouter(relayServer, classes.relayListener, handlers)
 	relayers.mountClass(classes.lookup, "/readyz", proofrelayv1connect.GatewayServiceGetTipsProcedure,
 		proofrelayv1connect.GatewayServiceGetCoverageProcedure, proofrelayv1connect.GatewayServiceGetTransferProofProcedure)
-	return origins.Handler(wallets), relayers
+	getQueueLength := r.options.getRunQueueLength
+	if getQueueLength == nil {
+		getQueueLength = capacity.CountRunnableGoroutines
+	}
+	r.startTask(func(ctx context.Context) { limiter.MonitorSaturation(ctx, getQueueLength) })
+	return origins.Handler(limiter.AnnounceSaturation(wallets)), relayers
 }
 
 // startOperator exchanges confirmations with other operators, if the gateway has a key.

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -44,6 +45,7 @@ type Limiter struct {
 	maxWeight   int
 	connections Connections
 	refusals    prometheus.Counter
+	isSaturated atomic.Bool
 
 	mutex         sync.Mutex
 	totalWeight   int
@@ -62,7 +64,7 @@ func NewLimiter(maxWeight int, connections Connections, registerer prometheus.Re
 		leases:        map[*Lease]struct{}{},
 		refusals: factory.NewCounter(prometheus.CounterOpts{
 			Name: "proofrelay_gateway_refused_watches_total",
-			Help: "Wallets and watches that were refused or evicted at the limit of watches.",
+			Help: "Wallets and watches that were refused or evicted at the limit of watches, or refused for lack of CPU time.",
 		}),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
@@ -109,6 +111,11 @@ func (l *Limiter) AdmitWallet(address netip.Addr) bool {
 
 // AcquireLease returns a lease for the client and the connection of ctx, or a retryable error.
 func (l *Limiter) AcquireLease(ctx context.Context, request Request) (*Lease, error) {
+	if !request.IsAdmitted {
+		if err := l.CheckSaturation(); err != nil {
+			return nil, err
+		}
+	}
 	lease := &Lease{Request: request, limiter: l, ctx: ctx, address: caller.FromContext(ctx).Address}
 	hasConnection := l.connections.CanPinNewConnection()
 	l.mutex.Lock()

@@ -125,7 +125,7 @@ func (w *Watch) Start(signed []byte) {
 		} else if w.transaction != nil {
 			return nil
 		}
-		if err := w.checkProgress(); err != nil {
+		if err := w.checkProgress(false); err != nil {
 			return err
 		}
 		// The submission of an expired transaction would replace its proven result by an unproven rejection.
@@ -201,12 +201,17 @@ func (w *Watch) readIndex() error {
 }
 
 // checkProgress fails if the ledger that decides the next state is lost, so that the client moves to another gateway.
-func (w *Watch) checkProgress() error {
+// toleratesLag keeps the watch meanwhile.
+func (w *Watch) checkProgress(toleratesLag bool) error {
 	deciding := w.ledger
 	if w.state == stateSaved && (w.ledger.Follower.CheckCurrent() == nil || !w.awaitsRefund()) {
 		deciding = w.ledger.Counterparty
 	}
-	if err := cmp.Or(deciding.Follower.CheckCurrent(), checkWatchAge(w.state, time.Since(w.startTime))); err != nil {
+	lagErr := deciding.Follower.CheckCurrent()
+	if lagErr != nil && toleratesLag {
+		return nil
+	}
+	if err := cmp.Or(lagErr, checkWatchAge(w.state, time.Since(w.startTime))); err != nil {
 		return connect.NewError(connect.CodeUnavailable, err)
 	}
 	if w.transaction != nil {

@@ -46,7 +46,8 @@ func (s *watchSet) listWatches() []*Watch {
 func (g *Gateway) Run(ctx context.Context) {
 	for poll.Sleep(ctx, progressCheckInterval) == nil {
 		for _, w := range g.watches.listWatches() {
-			w.applyStep(w.checkProgress)
+			// A gateway that lags because it is saturated keeps its watches, since they would saturate the next one.
+			w.applyStep(func() error { return w.checkProgress(g.capacity.IsSaturated()) })
 		}
 	}
 }

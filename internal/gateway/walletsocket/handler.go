@@ -76,13 +76,22 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 	case request.Header.Get("Origin") != "" && !h.IsOriginAllowed(request):
 		http.Error(writer, "the Origin header is not among this gateway's --cors-origin values", http.StatusForbidden)
-	case !h.Capacity.AdmitWallet(caller.FromContext(request.Context()).Address):
-		writer.Header().Set("Retry-After", "1")
-		writer.Header().Set("Connection", "close")
-		http.Error(writer, capacity.NewFullError().Error(), http.StatusTooManyRequests)
 	default:
+		if err := h.admitWallet(request); err != nil {
+			writer.Header().Set("Retry-After", "1")
+			writer.Header().Set("Connection", "close")
+			http.Error(writer, err.Error(), http.StatusTooManyRequests)
+			return
+		}
 		h.openSocket(writer, request, query)
 	}
+}
+
+func (h *Handler) admitWallet(request *http.Request) error {
+	if !h.Capacity.AdmitWallet(caller.FromContext(request.Context()).Address) {
+		return capacity.NewFullError()
+	}
+	return h.Capacity.CheckSaturation()
 }
 
 func checkQuery(query url.Values) error {
