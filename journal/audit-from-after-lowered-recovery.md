@@ -12,6 +12,6 @@ with escrows from before their transfers.
 ledger's first block that verified the start, and at most that ledger's tip. If the start's trailer allows an earlier recovery, the
 audit uses that bound. The same mistake reported an acknowledgement without a credit, which now counts as unchecked.
 
-**Cost.** On such a network, an excess of vouchers that ends within one header relay of the start is not reported.
+**Cost.** An excess of vouchers that ends within one header relay of the start went unreported, which is [fixed](audit-misses-short-excess-after-recovery.md).
 
 **Test.** `TestAuditThatStartsAfterALoweredRecoveryFindsNoViolation` in `internal/audit`.

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"context"
+	"errors"
 	"iter"
 	"time"
 
@@ -49,4 +51,15 @@ func (r *requestState) checkPinnedBytes() error {
 	}
 	r.controller.refusals.WithLabelValues("memory").Inc()
 	return NewRetryError(errMemoryExhausted, retryDelay)
+}
+
+// CheckQueueShare refuses a request that is about to queue while its address pins three eighths of the class. Queued
+// requests then stay below the half at which checkPinnedBytes refuses all of that address.
+func CheckQueueShare(ctx context.Context) error {
+	r, isAdmitted := ctx.Value(requestStateKey{}).(*requestState)
+	if !isAdmitted || r.lease.GetPinnedAddressBytes() <= r.class.MemoryBytes/8*3 {
+		return nil
+	}
+	r.controller.refusals.WithLabelValues("memory").Inc()
+	return NewRetryError(errors.New("the queued requests of this address hold too much memory"), retryDelay)
 }

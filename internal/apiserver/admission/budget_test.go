@@ -28,6 +28,11 @@ func newBlockingRoute(class Class, elementCount int) *blockingRoute {
 	b := &blockingRoute{controller: NewController(DefaultLimits, nil)}
 	b.handler = b.controller.TrackDeliveries(b.controller.WrapHandler(class, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		_, _ = ChargeResponses(func(ctx context.Context, _ connect.AnyRequest) (connect.AnyResponse, error) {
+			if request.URL.Path == "/queue" {
+				if err := CheckQueueShare(ctx); err != nil {
+					return nil, err
+				}
+			}
 			b.startedCount.Add(1)
 			if request.URL.Path == "/poll" {
 				_, _ = WaitForSignal(ctx, nil, time.Now().Add(time.Hour))
@@ -112,4 +117,14 @@ func TestFullPoolEvictsTheAddressThatUsesMostOfAllItsBudgets(t *testing.T) {
 	}
 	require.True(t, budget.NewLease(light.Next(), 0, nil).ReserveBytes(1))
 	require.Equal(t, []netip.Addr{heavy}, victims)
+}
+
+func TestQueuedRequestsLeaveMemoryToTheirAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity = 64
+		route := newBlockingRoute(Class{MemoryBytes: capacity * RequestOverheadBytes}, 0)
+		require.Equal(t, capacity/8*3, route.startRequests(t, "192.0.2.1", "/queue", capacity))
+		require.Equal(t, 2, route.startRequests(t, "192.0.2.1", "/", 2))
+		require.Equal(t, 2, route.startRequests(t, "192.0.2.2", "/queue", 2))
+	})
 }

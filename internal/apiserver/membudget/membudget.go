@@ -163,6 +163,13 @@ func (l *Lease) IsWithinPinnedShare() bool {
 	return b.pinnedAddressBytes[l.address]-ownBytes <= max(b.capacityBytes-b.pinnedBytes+ownBytes, b.capacityBytes/minPinnedDivisor)
 }
 
+// GetPinnedAddressBytes returns the bytes that the leases of l's address pin.
+func (l *Lease) GetPinnedAddressBytes() int64 {
+	l.budget.mutex.Lock()
+	defer l.budget.mutex.Unlock()
+	return l.budget.pinnedAddressBytes[l.address]
+}
+
 // GetUsage returns the lease's current usage.
 func (l *Lease) GetUsage() Usage {
 	l.budget.mutex.Lock()

@@ -142,6 +142,12 @@ func (p *Proxy) RecordRefusal(reason string) { p.refusals.WithLabelValues(reason
 // waitForQueryTokens is waitForTokens for a request other than an upload. It returns an API error.
 func (p *Proxy) waitForQueryTokens(ctx context.Context, keyCount int) error {
 	sender := relayapi.GetSender(ctx)
+	// Many connections, or large requests, pass waitingQueries. A connection that has delivered is not refused for them.
+	if !sender.IsEstablished() && p.tokens.Tokens() < maxTokens/2 {
+		if err := admission.CheckQueueShare(ctx); err != nil {
+			return err
+		}
+	}
 	if !p.waitingQueries.TryAcquire(sender) {
 		cause := fmt.Errorf("%d uncached relay queries from this address are waiting", maxWaitingQueries)
 		return admission.NewRetryError(cause, relayapi.FullPoolRetryDelay)

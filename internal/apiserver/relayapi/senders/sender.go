@@ -108,6 +108,13 @@ func (s *Sender) GetPriority() Priority {
 	}
 }
 
+// IsEstablished reports whether the sender has delivered a requested message since its last penalty.
+func (s *Sender) IsEstablished() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isEstablished
+}
+
 // IsResponsive reports whether other senders should wait for this one's upload: it is not
 // penalized, and it is not withholding what it was asked for.
 func (s *Sender) IsResponsive() bool {
