@@ -16,6 +16,7 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -36,6 +37,8 @@ type pageQuery struct {
 	maxHedgeDelay time.Duration
 	// responseTimeout, if set, bounds each endpoint's response, but not its verification.
 	responseTimeout time.Duration
+	// ancestry, if set, authenticates the page instead of the network file's validator set.
+	ancestry *Ancestry
 }
 
 // GetEncodedBlocks returns 1 to maxBlocks verified blocks from firstHeight on, with all their events. It asks
@@ -116,6 +119,9 @@ func (l *Ledger) newPageRequest(query pageQuery) request[[]*EncodedBlock] {
 		if err != nil {
 			return nil, err
 		}
+		if query.ancestry != nil {
+			return blocks, query.ancestry.linkPage(ctx, endpoint, blocks)
+		}
 		return blocks, l.confirmPage(ctx, endpoint, blocks, cutoff)
 	}
 }
@@ -125,8 +131,14 @@ func (l *Ledger) newPageRequest(query pageQuery) request[[]*EncodedBlock] {
 func (l *Ledger) verifyPage(
 	ctx context.Context, endpoint *Endpoint, messages []*proofrelayv1.BlockEvents, query pageQuery,
 ) ([]*EncodedBlock, error) {
+	verifySignatures := func(ctx context.Context, encoded []byte) (*lightclient.Header, error) {
+		if query.ancestry != nil {
+			return query.ancestry.verifyCommit(l.identity, encoded)
+		}
+		return l.verifySignatures(ctx, endpoint, encoded)
+	}
 	// The last header leads through every set change of the page, so these are downloaded only once.
-	if _, err := l.verifySignatures(ctx, endpoint, messages[len(messages)-1].GetHeader()); err != nil {
+	if _, err := verifySignatures(ctx, messages[len(messages)-1].GetHeader()); err != nil {
 		return nil, err
 	}
 	blocks := make([]*EncodedBlock, len(messages))
@@ -134,7 +146,7 @@ func (l *Ledger) verifyPage(
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index := 0; index < len(messages) && groupCtx.Err() == nil; index++ {
 		group.Go(func() error {
-			header, err := l.verifySignatures(groupCtx, endpoint, messages[index].GetHeader())
+			header, err := verifySignatures(groupCtx, messages[index].GetHeader())
 			if err != nil {
 				return err
 			}

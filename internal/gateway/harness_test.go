@@ -25,6 +25,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // testTimeout only ends a test that would otherwise hang.
@@ -184,6 +185,8 @@ func (v *fakeValidator) ReadEventBodies(height uint64, eventIndexes []int) (bodi
 }
 
 func (v *fakeValidator) ListSetChangeHeaders(uint64, int) ([][]byte, error) { return nil, nil }
+
+func (v *fakeValidator) GetGenesisValidators() protocol.ValidatorSet { return nil }
 
 // unimplementedService adds a level of embedding, so that the methods of historyapi.Service take precedence.
 type unimplementedService struct {

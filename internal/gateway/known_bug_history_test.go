@@ -3,7 +3,6 @@
 package gateway
 
 import (
-	"context"
 	"net/http"
 	"testing"
 	"time"
@@ -18,32 +17,6 @@ import (
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/protocol"
 )
-
-func TestKnownBugGatewayWithALaterSetOmitsOlderBlocks(t *testing.T) {
-	d := startGatewayDevnet(t, protocol.LatestVersion)
-	d.testSetChange(t)
-	ctx := newTestContext(t)
-	upstreams := []string{d.gateway.url}
-	startGateway(t, Options{Network: d.file, Upstreams: upstreams}).waitForCoverage(ctx, t, hasAllHistory)
-
-	laterFile, err := client.LoadNetwork(d.NetworkPath())
-	require.NoError(t, err)
-	for index := range laterFile.Ledgers[0].Validators {
-		laterFile.Ledgers[0].Validators[index].Power++ // As in testSetChange.
-	}
-	g := startGateway(t, Options{Network: laterFile, Upstreams: upstreams})
-	g.waitForCoverage(ctx, t, (*proofrelayv1.LedgerCoverage).GetCurrent)
-	copyCtx, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	var coverage *proofrelayv1.LedgerCoverage
-	err = poll.WaitUntil(copyCtx, 100*time.Millisecond, func() bool {
-		response, err := g.GetCoverage(ctx, connect.NewRequest(new(proofrelayv1.GetCoverageRequest)))
-		require.NoError(t, err)
-		coverage = response.Msg.GetLedgers()[0]
-		return hasAllHistory(coverage)
-	})
-	require.NoError(t, err, "BUG: the gateway did not copy the blocks before its network file's validator set: it has %v", coverage.GetRanges())
-}
 
 func TestKnownBugRefundOfAPrunedBatchBlocksOtherStatements(t *testing.T) {
 	d := startGatewayDevnet(t, protocol.LatestVersion)

@@ -104,7 +104,7 @@ func (n *node) openAPI() error {
 		LedgerID: n.config.LedgerID, NetworkID: n.genesis.NetworkID, PrivateKey: n.key,
 		Tip: n.tip, Store: n.store, Mempool: n.mempool, NewRelayHandler: newRelayHandler,
 		TLSCertificateFile: n.config.TLSCertificateFile, TLSKeyFile: n.config.TLSKeyFile, Logger: n.logger,
-		Registerer: n.registry,
+		Registerer: n.registry, GenesisValidators: n.genesis.Host.Validators,
 	})
 	if err != nil {
 		return err

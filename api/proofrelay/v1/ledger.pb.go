@@ -1894,9 +1894,12 @@ func (x *ListValidatorSetChangesRequest) GetAfterHeight() uint64 {
 type ListValidatorSetChangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 64 headers in ascending order of height.
-	Headers       [][]byte `protobuf:"bytes,1,rep,name=headers,proto3" json:"headers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Headers [][]byte `protobuf:"bytes,1,rep,name=headers,proto3" json:"headers,omitempty"`
+	// The encoded set that signed the first change, which no header contains. It is set only with that change, and
+	// not by release 0.2.0 or a gateway that does not know it.
+	GenesisValidators []byte `protobuf:"bytes,2,opt,name=genesis_validators,json=genesisValidators,proto3" json:"genesis_validators,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListValidatorSetChangesResponse) Reset() {
@@ -1932,6 +1935,13 @@ func (*ListValidatorSetChangesResponse) Descriptor() ([]byte, []int) {
 func (x *ListValidatorSetChangesResponse) GetHeaders() [][]byte {
 	if x != nil {
 		return x.Headers
+	}
+	return nil
+}
+
+func (x *ListValidatorSetChangesResponse) GetGenesisValidators() []byte {
+	if x != nil {
+		return x.GenesisValidators
 	}
 	return nil
 }
@@ -2778,9 +2788,10 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\x11GetHeaderResponse\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\"C\n" +
 	"\x1eListValidatorSetChangesRequest\x12!\n" +
-	"\fafter_height\x18\x01 \x01(\x04R\vafterHeight\";\n" +
+	"\fafter_height\x18\x01 \x01(\x04R\vafterHeight\"j\n" +
 	"\x1fListValidatorSetChangesResponse\x12\x18\n" +
-	"\aheaders\x18\x01 \x03(\fR\aheaders\"M\n" +
+	"\aheaders\x18\x01 \x03(\fR\aheaders\x12-\n" +
+	"\x12genesis_validators\x18\x02 \x01(\fR\x11genesisValidators\"M\n" +
 	"\x12GetBalancesRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +

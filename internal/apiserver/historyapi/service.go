@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/apiserver"
@@ -33,6 +34,8 @@ type Source interface {
 	FindBatchEvents(kind protocol.EventKind, id protocol.BatchID) ([]eventlog.EventPosition, eventlog.Ranges, error)
 	// ListSetChangeHeaders returns up to limit validator set changes at or above fromHeight, in order.
 	ListSetChangeHeaders(fromHeight uint64, limit int) ([][]byte, error)
+	// GetGenesisValidators returns the set that signed the first change, or nil if it is unknown.
+	GetGenesisValidators() protocol.ValidatorSet
 }
 
 // Service answers from a Source.
@@ -116,12 +119,14 @@ func (s *Service) ListValidatorSetChanges(ctx context.Context, request *connect.
 	if err != nil {
 		return nil, err
 	}
-	for _, header := range headers {
-		if err := admission.ReserveResponseBytes(ctx, int64(len(header))); err != nil {
-			return nil, err
-		}
+	response := &proofrelayv1.ListValidatorSetChangesResponse{Headers: headers}
+	if initial := s.source.GetGenesisValidators(); initial != nil && len(headers) > 0 && request.Msg.GetAfterHeight() == 0 {
+		response.GenesisValidators = protocol.AppendValidatorSet(nil, initial)
 	}
-	return connect.NewResponse(&proofrelayv1.ListValidatorSetChangesResponse{Headers: headers}), nil
+	if err := admission.ReserveResponseBytes(ctx, int64(proto.Size(response))); err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(response), nil
 }
 
 // incrementHeight saturates.

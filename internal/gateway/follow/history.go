@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/gateway/index"
+	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
 	"github.com/proofrelay/proofrelay/lightclient"
 )
 
@@ -170,9 +173,9 @@ func (b *backfill) copyBackward(ctx context.Context, gap eventlog.HeightRange) (
 // highest height that is not worth asking for.
 func (b *backfill) copyWindow(ctx context.Context, window eventlog.HeightRange) (lastMissing uint64, err error) {
 	for !window.IsEmpty() {
-		blocks, err := b.Source.DownloadBlocks(ctx, nil, window.First, int(window.Last-window.First)+1)
-		// A block from before the network file's validator set cannot be verified. An upstream gateway may have its only
-		// copy, so there it stays pending.
+		blocks, err := b.downloadWindow(ctx, window)
+		// A block from before the network file's validator set cannot be verified across a gap, or without its signers.
+		// An upstream gateway may have its only copy, so there it stays pending.
 		isUnverifiable := errors.Is(err, lightclient.ErrUntrustedValidators) && (window.First < window.Last || !b.Source.FollowsGateways())
 		if client.IsHistoryMissing(err) || isUnverifiable {
 			return b.bisectWindow(ctx, window)
@@ -191,6 +194,25 @@ func (b *backfill) copyWindow(ctx context.Context, window eventlog.HeightRange) 
 		window.First += uint64(len(blocks))
 	}
 	return lastMissing, nil
+}
+
+// downloadWindow returns one or more blocks from the start of window. The next indexed block authenticates those from
+// before the network file's validator set.
+func (b *backfill) downloadWindow(ctx context.Context, window eventlog.HeightRange) ([]*index.VerifiedBlock, error) {
+	blockCount := int(window.Last-window.First) + 1
+	changes := b.GetTip().SetChanges
+	hasUnknownSigners := func(change *upstream.Header) bool {
+		return change.Height() >= window.First && b.Source.GetValidators(change.Header) == nil
+	}
+	later := b.Index.GetRanges().Intersect(eventlog.HeightRange{First: window.Last + 1, Last: math.MaxUint64})
+	if len(later) == 0 || !slices.ContainsFunc(changes, hasUnknownSigners) {
+		return b.Source.DownloadBlocks(ctx, nil, window.First, blockCount)
+	}
+	descendant, _, err := b.Index.ReadEvents(later[0].First)
+	if err != nil {
+		return nil, err
+	}
+	return b.Source.DownloadAncestors(ctx, descendant, changes, window.First, blockCount)
 }
 
 // bisectWindow is copyWindow for a window whose first height is pruned.

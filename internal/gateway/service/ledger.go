@@ -68,6 +68,14 @@ func (s historySource) ListSetChangeHeaders(fromHeight uint64, limit int) (heade
 	return headers, nil
 }
 
+func (s historySource) GetGenesisValidators() protocol.ValidatorSet {
+	changes := s.ledger.Follower.GetTip().SetChanges
+	if len(changes) == 0 {
+		return nil
+	}
+	return s.ledger.Source.FindSigners(changes[:1], changes[0].ValidatorsHash())
+}
+
 // SubmitTransactions implements LedgerService.
 func (s *Ledger) SubmitTransactions(
 	ctx context.Context, request *connect.Request[proofrelayv1.SubmitTransactionsRequest],

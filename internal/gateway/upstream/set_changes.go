@@ -25,11 +25,12 @@ func (s *Source) DownloadSetChanges(ctx context.Context, tip *lightclient.Header
 		return s.listSetChanges(ctx, endpoint, tip.Height())
 	}
 	endpointsByDigest := make(map[protocol.Hash][]*client.Endpoint)
+	signersByDigest := make(map[protocol.Hash]protocol.ValidatorSet)
 	var lastFailure error
 	for response := range endpoints.AskAll(ctx, s.Endpoints(), send) {
 		var digest, chainHash protocol.Hash
 		for _, change := range response.Value {
-			digest = protocol.HashChildren(digest, change.Hash())
+			digest = protocol.HashChildren(digest, change.Consensus.ComputeHash())
 			chainHash = change.ExtendSetChain(chainHash)
 		}
 		if response.Err != nil || chainHash != tip.Trailer.SetChainHash {
@@ -37,6 +38,13 @@ func (s *Source) DownloadSetChanges(ctx context.Context, tip *lightclient.Header
 			continue
 		}
 		endpointsByDigest[digest] = append(endpointsByDigest[digest], response.Endpoint)
+		if len(response.Value) > 0 {
+			// The member of the quorum that answers last may omit the set.
+			if signersByDigest[digest] == nil {
+				signersByDigest[digest] = response.Value[0].signers
+			}
+			response.Value[0].signers = signersByDigest[digest]
+		}
 		if s.IsQuorum(endpointsByDigest[digest]) {
 			return response.Value, nil
 		}
@@ -73,9 +81,34 @@ func (s *Source) listSetChanges(
 				)
 			}
 			afterHeight = change.Height()
-			changes = append(changes, &Header{Header: change, Encoded: encoded})
+			header := &Header{Header: change, Encoded: encoded}
+			if len(changes) == 0 {
+				signers := protocol.NewReader(page.GetGenesisValidators()).ReadValidatorSet("genesis_validators")
+				if signers.Validate() == nil && lightclient.HashValidators(signers) == change.ValidatorsHash() {
+					header.signers = signers
+				}
+			}
+			changes = append(changes, header)
 		}
 	}
+}
+
+// FindSigners returns the set with hash that signed or follows one of changes, or nil. It is not necessarily trusted.
+func (s *Source) FindSigners(changes []*Header, hash protocol.Hash) protocol.ValidatorSet {
+	for _, change := range changes {
+		if change.ValidatorsHash() == hash && change.signers != nil {
+			return change.signers
+		}
+		if change.ValidatorsHash() == hash {
+			if signers := s.GetValidators(change.Header); signers != nil {
+				return signers
+			}
+		}
+		if change.NextValidatorsHash() == hash {
+			return change.NextValidators
+		}
+	}
+	return nil
 }
 
 // verifySetChange checks only signatures. The quorum that lists a change confirms its hash, and may have pruned its

@@ -18,6 +18,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
 	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const (
@@ -64,6 +65,8 @@ func NewSource(lifetime context.Context, ledger *client.Ledger, registerer prome
 type Header struct {
 	*lightclient.Header
 	Encoded []byte
+	// signers is set only for the first change of DownloadSetChanges, if an endpoint has supplied its set.
+	signers protocol.ValidatorSet
 }
 
 // resolveHeader returns the verified header at height. It reads encoded only if that is not yet known.
@@ -118,9 +121,30 @@ func (s *Source) DownloadBlocks(
 	if err != nil {
 		return nil, err
 	}
-	blocks := make([]*index.VerifiedBlock, min(len(page), maxBlocks))
+	return convertPage(page, s.trimSignatures)
+}
+
+// DownloadAncestors is DownloadBlocks for blocks below the verified header descendant, whose signers may be older than
+// the network file's. changes are all the set changes.
+func (s *Source) DownloadAncestors(
+	ctx context.Context, descendant *lightclient.Header, changes []*Header, firstHeight uint64, maxBlocks int,
+) ([]*index.VerifiedBlock, error) {
+	findSigners := func(hash protocol.Hash) protocol.ValidatorSet { return s.FindSigners(changes, hash) }
+	page, err := s.GetAncestorBlocks(ctx, client.Ancestry{Descendant: descendant, FindSigners: findSigners}, firstHeight, maxBlocks)
+	if err != nil {
+		return nil, err
+	}
+	return convertPage(page, func(header *lightclient.Header) *lightclient.Header {
+		return header.TrimSignatures(findSigners(header.ValidatorsHash()))
+	})
+}
+
+func convertPage(
+	page []*client.EncodedBlock, trimSignatures func(*lightclient.Header) *lightclient.Header,
+) (_ []*index.VerifiedBlock, err error) {
+	blocks := make([]*index.VerifiedBlock, len(page))
 	for position := range blocks {
-		if blocks[position], err = index.NewBlock(s.trimSignatures(page[position].Header), page[position].Events); err != nil {
+		if blocks[position], err = index.NewBlock(trimSignatures(page[position].Header), page[position].Events); err != nil {
 			return nil, err
 		}
 	}

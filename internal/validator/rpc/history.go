@@ -3,13 +3,17 @@ package rpc
 import (
 	"github.com/proofrelay/proofrelay/internal/validator/chain"
 	"github.com/proofrelay/proofrelay/internal/validator/store"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // historySource implements historyapi.Source. The store can be ahead of the published tip.
 type historySource struct {
 	*store.Store
-	tip *chain.Tip
+	tip               *chain.Tip
+	genesisValidators protocol.ValidatorSet
 }
+
+func (s historySource) GetGenesisValidators() protocol.ValidatorSet { return s.genesisValidators }
 
 func (s historySource) WatchHeight() (uint64, <-chan struct{}) {
 	latest, changed := s.tip.WatchLatest()

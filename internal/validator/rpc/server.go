@@ -32,6 +32,8 @@ type Options struct {
 	LedgerID string
 	// NetworkID is what GetStatus reports before the state is loaded.
 	NetworkID protocol.Hash
+	// GenesisValidators is the set that signed the first block.
+	GenesisValidators protocol.ValidatorSet
 	// PrivateKey is the validator's key, which signs attestations of non-inclusion.
 	PrivateKey protocol.PrivateKey
 	Tip        *chain.Tip
@@ -68,7 +70,7 @@ func NewServer(options Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	service := &ledgerService{Options: options, Service: historyapi.New(historySource{options.Store, options.Tip})}
+	service := &ledgerService{Options: options, Service: historyapi.New(historySource{options.Store, options.Tip, options.GenesisValidators})}
 	routes := apiserver.LedgerRoutes{
 		Ledger: service, Relay: options.NewRelayHandler(service), CheckReady: service.checkReady, CheckHealth: options.Tip.CheckHealth,
 	}
