@@ -93,6 +93,6 @@ func runExchange(ctx context.Context, o options) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return creditDeposits(ctx, db, ledger, key.Address()) })
 	group.Go(func() error { return acceptRequests(ctx, db, os.Stdin) })
-	group.Go(func() error { return payWithdrawals(ctx, db, payer) })
+	group.Go(func() error { return runPayer(ctx, db, payer, o.payer.FirstHeight) })
 	return group.Wait()
 }

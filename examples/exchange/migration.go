@@ -65,6 +65,15 @@ func openPayer(ctx context.Context, options payout.Options) (*payout.Payer, erro
 	return payer, err
 }
 
+// runPayer is payWithdrawals for a result of openPayer. Release 0.2.0 did not record which blocks below its search cursor
+// it had skipped, so those from firstHeight on are read first.
+func runPayer(ctx context.Context, db store.Store, payer *payout.Payer, firstHeight uint64) error {
+	if err := retryOutages(ctx, func() error { return payer.ReadRetainedBlocks(ctx, firstHeight) }); err != nil {
+		return err
+	}
+	return payWithdrawals(ctx, db, payer)
+}
+
 // checkLegacyOwner compares the contents of a database that names no network, ledger and address with options, before
 // payout.Open binds it to those for good. It resets a search cursor above the tip, which has never read a block.
 func checkLegacyOwner(ctx context.Context, options payout.Options) error {

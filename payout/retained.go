@@ -1,0 +1,91 @@
+package payout
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/payout/store"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// ReadRetainedBlocks completes an Import that may lack payments from firstHeight to below Options.FirstHeight. It reads
+// each of those blocks once. For any that every endpoint has pruned, the imported payments count as complete.
+func (p *Payer) ReadRetainedBlocks(ctx context.Context, firstHeight uint64) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if firstHeight = max(firstHeight, 1); firstHeight >= p.options.FirstHeight {
+		return nil
+	}
+	// This records the skipped range. Without the blocks after that range, p signs nothing.
+	if err := p.readHistory(ctx, 0); errors.Is(err, client.ErrHistoryPruned) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for hasGap := false; ; {
+		skipped, found, err := p.splitSkippedRange(firstHeight, p.options.FirstHeight-1)
+		switch {
+		case err != nil || !found:
+			return err
+		case hasGap:
+			err = p.readToGapEnd(ctx, skipped)
+		default:
+			err = p.readSkippedRange(ctx, skipped, skipped.FirstHeight)
+		}
+		if hasGap = errors.Is(err, client.ErrHistoryPruned); err != nil && !hasGap {
+			return err
+		}
+	}
+}
+
+// splitSkippedRange returns the lowest skipped range from firstHeight to lastHeight. It splits one that extends beyond those.
+func (p *Payer) splitSkippedRange(firstHeight, lastHeight uint64) (part skippedRange, found bool, err error) {
+	err = p.updateStore(0, func(tx store.Transaction) error {
+		ranges, err := skippedRangesTable.Scan(tx, "")
+		if err != nil {
+			return err
+		}
+		for _, key := range slices.Sorted(maps.Keys(ranges)) {
+			skipped := ranges[key]
+			part = skippedRange{max(skipped.FirstHeight, firstHeight), min(skipped.LastHeight, lastHeight)}
+			if found = part.FirstHeight <= part.LastHeight; found {
+				return errors.Join(
+					putSkippedRange(tx, skippedRange{skipped.FirstHeight, part.FirstHeight - 1}),
+					putSkippedRange(tx, part),
+					putSkippedRange(tx, skippedRange{part.LastHeight + 1, skipped.LastHeight}),
+				)
+			}
+		}
+		return nil
+	})
+	return part, found, err
+}
+
+// readToGapEnd reads skipped up to its first pruned block. If it starts with pruned blocks, it removes those instead.
+func (p *Payer) readToGapEnd(ctx context.Context, skipped skippedRange) error {
+	gapHeight := skipped.FirstHeight
+	for _, err := range p.options.Ledger.ReadEvents(ctx, skipped.FirstHeight, skipped.LastHeight, protocol.EventBlockSummary) {
+		if err == nil {
+			gapHeight++
+		} else if !errors.Is(err, client.ErrHistoryPruned) {
+			return err
+		}
+	}
+	if gapHeight > skipped.FirstHeight {
+		retained, found, err := p.splitSkippedRange(skipped.FirstHeight, gapHeight-1)
+		if err != nil || !found {
+			return err
+		}
+		return p.readSkippedRange(ctx, retained, retained.FirstHeight)
+	}
+	nextHeight, err := p.options.Ledger.FindOldestHeightFrom(ctx, gapHeight)
+	if err != nil {
+		return err
+	}
+	return p.updateStore(0, func(tx store.Transaction) error {
+		return errors.Join(skippedRangesTable.Delete(tx, skipped.buildKey()), putSkippedRange(tx, skippedRange{nextHeight, skipped.LastHeight}))
+	})
+}
