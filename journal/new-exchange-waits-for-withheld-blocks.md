@@ -11,3 +11,8 @@
 **Test.** `TestNewDatabaseDoesNotWaitForAValidatorThatWithholdsBlocks`. In one run of the tester's case, the deposit was credited after 3 s.
 
 **Cost.** Older blocks that only such a minority retains are not read. The database records where it started.
+
+**Open.** A new database still waits for an endpoint that has proven an older block and then fails, and for half or more of the listed gateway operators.
+Either looks like an honest archive that restarts, and skipping its blocks would lose their deposits for good. The log names the cause, and after that endpoint's
+removal the database continues at the next retained block. A second cursor for recent blocks would avoid the wait. It was not tried, because the reported `cursor` would
+no longer mean that all earlier deposits are credited. `TestKnownBugNewDatabaseWaitsForTheOnlyEndpointWithOlderBlocks` is an expected failure.
