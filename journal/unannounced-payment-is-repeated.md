@@ -11,20 +11,24 @@ stores on version 2, and after a withheld payment of release 0.2.0 on version 3.
 
 - Rounds are announced on every version. An account sequence is not needed: a store submits only if the blocks show its announcement before any other store's.
 - On a ledger that began before version 3, a store that is new, or has imported a new record, waits once until earlier transactions have expired.
-- Until version 3 is active, 0.2.0 may still be in use, so every run signs only from the next window on.
+- Until version 3 is active, 0.2.0 may still be in use, so every run signs only from the next window on. With `IsMemoID` that is any window, so five minutes.
+- On every ledger, an import of new records causes the wait. So does a listed row that was paid without an announcement, until that transaction's expiry.
 
 A payment from just before the activation was not repeated, because signing pauses until the next window after it.
 
 **Test.** `TestVersion2LedgerDoesNotRepeatAWithheldPaymentOfAChangedRow`, `TestConcurrentStoresPayOneVersionOfARowOnVersion2`,
-`TestUpgradedLedgerDoesNotRepeatAnUnannouncedPaymentOfAChangedRow`. `TestRoundOfVersion2IsAwaitedAfterTheActivationOfVersion3` also passes without the fix.
+`TestUpgradedLedgerDoesNotRepeatAnUnannouncedPaymentOfAChangedRow`, `TestNewLedgerWaitsAfterEvidenceOfRelease020`, `TestShorterWindowDoesNotRepeatAPendingPayment`.
+`TestRoundOfVersion2IsAwaitedAfterTheActivationOfVersion3` also passes without the fix.
 
 **Cost.** Those waits, and one fee and one block per round on version 2 too. There, two stores that collide both pay that fee and wait for the next window.
 
-**Still open.** Release 0.2.0 can sign where no wait expects it.
+**Still open.** Release 0.2.0 has signed, no payment of that round has executed, and no new record of it is imported. The blocks and the store are then the same as if it
+had never run, so no payer can treat the two cases differently (`TestKnownBugUnannouncedPaymentOfAChangedRowIsRepeated`).
 
-- Concurrently. No payer can prevent that: it reads the same blocks whether or not the other transaction exists, and 0.2.0 ignores announcements.
-- On version 3, after the store's first run or on a ledger that began with version 3 (`TestKnownBugUnannouncedPaymentOfAChangedRowIsRepeated`).
-  Only a wait in every run, forever, covers the former. The latter would delay the first payout of every new network by up to two minutes, and its exchange by five.
-- With a longer `-validity`, after a backup that is then restored, if that backup is of this release or has only version 1 transactions open.
+| Case | Why it remains |
+|---|---|
+| 0.2.0 runs concurrently | No payer can prevent it. 0.2.0 can sign after any wait, and ignores announcements. |
+| On version 3, after the store's first run, or on a ledger that began with version 3 | Only a wait in every run, on every network and for ever, covers it. That was tried: the expected failure passed after 122 s. It adds up to two minutes to each run of 4 s, and five to each start of the exchange, for users who never had 0.2.0. `TestPayoutPaysEachRowOnceAcrossKills` failed, since its runs began with that wait. It was not kept. |
+| The exchange on version 3, with a restored backup that has only version 1 transactions open, after 0.2.0 ran with a longer `-validity` | That backup equals the database of a direct upgrade from 0.1.0. Only a pause of five minutes in each such upgrade covers it, which exceeds the limit of `TestOperatorsUpgradeWithTransfersInFlight`. Not run. |
 
-A ledger that executes one transaction per sender and nonce would cover all three. It changes the replay set and the checkpoints, and was not built.
+A ledger that executes one transaction per sender and nonce would cover these, except for a denom that is edited to one of the other ledger. It changes the replay set and the checkpoints, and was not built.

@@ -86,7 +86,7 @@ func closeAnnouncement(tx store.Transaction, maySubmit bool) error {
 	return announcementTable.Put(tx, latestKey, announcement{})
 }
 
-// recordForeignRounds takes unattributed payments in the order of execution.
+// recordForeignRounds takes unattributed payments in the order of execution, and sets their IsUnannounced.
 func (p *Payer) recordForeignRounds(tx store.Transaction, payments []*Payment) error {
 	rounds, err := foreignRoundsTable.Get(tx, latestKey)
 	if err != nil || len(payments) == 0 {
@@ -95,6 +95,7 @@ func (p *Payer) recordForeignRounds(tx store.Transaction, payments []*Payment) e
 	for _, payment := range payments {
 		announced, isAnnouncement := p.parseAnnouncement(payment)
 		if !isAnnouncement {
+			payment.IsUnannounced = rounds.PendingChecksum == 0 || payment.Height > rounds.ValidUntilHeight
 			if rounds.PendingChecksum != 0 {
 				rounds.PendingChecksum -= computeChecksum(payment.TransactionID)
 			}
@@ -115,8 +116,8 @@ func (p *Payer) checkForeignRounds(height uint64) error {
 	if err != nil || rounds.PendingChecksum == 0 || rounds.ValidUntilHeight <= height {
 		return err
 	}
-	return fmt.Errorf("%w: signing on %s resumes by height %d, because payments that this store lacks may be pending",
-		client.ErrUnavailable, p.options.Ledger.ID(), rounds.ValidUntilHeight)
+	return fmt.Errorf("%w: signing on %s resumes by height %d, because %w",
+		client.ErrUnavailable, p.options.Ledger.ID(), rounds.ValidUntilHeight, ErrPendingRound)
 }
 
 // getAnnouncementSequence returns nil before protocol version 3, which introduced account sequences for a single key.

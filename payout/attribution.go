@@ -23,7 +23,11 @@ func (p *Payer) reconcileWithHistory(ctx context.Context, unsigned []*Entry, min
 	if len(unsigned) == 0 {
 		return nil
 	}
-	if err := p.readHistory(ctx, minHeight); err != nil {
+	pooledHeight, err := p.getPooledHeight(ctx)
+	if err != nil {
+		return err
+	}
+	if err := p.readHistory(ctx, max(minHeight, pooledHeight)); err != nil {
 		return err
 	}
 	if err := p.readSkippedBlocks(ctx); err != nil {
@@ -83,8 +87,8 @@ func (p *Payer) ListUnexecutedIDs(ctx context.Context, withdrawals []Withdrawal)
 }
 
 // CheckUnusedIDs returns ErrReusedID if the store, or a block that it lacks, has a transaction for one of ids. A sender
-// that pays from both ledgers calls it on the Payer of the other one. It signs nothing, and returns
-// client.ErrUnavailable while a round that the store lacks may be pending. With IsMemoID it finds no ID in blocks.
+// that pays from both ledgers calls it on the Payer of the other one. It signs nothing, waits for no block, and returns
+// ErrPendingRound or ErrUnannouncedPayments while a round that the store lacks may be pending. With IsMemoID it finds no ID in blocks.
 func (p *Payer) CheckUnusedIDs(ctx context.Context, ids []string) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -165,6 +169,7 @@ func (p *Payer) attributePayments(ctx context.Context, tx store.Transaction, pay
 			if p.assignPayment(owner, payment); owner.TransactionID == payment.TransactionID {
 				err = paymentsTable.Delete(tx, key)
 			}
+			err = cmp.Or(err, p.recordUnannouncedPayment(tx, payment, owner))
 		case payment.IsRepeatable:
 		case p.options.IsMemoID && !candidates[0].HasSamePayment(payment.Withdrawal):
 			// Another program of the sender has used the ID as a memo.
@@ -253,7 +258,7 @@ func (p *Payer) newOwnerSearch(candidates []*Entry) func(*Payment) *Entry {
 	nonces, nonceOwners := p.deriveNonces(candidates)
 	if p.options.IsMemoID {
 		return func(payment *Payment) *Entry {
-			if payment.HasUnknownNonce || slices.ContainsFunc(nonces, func(nonce protocol.Nonce) bool { return p.hasNonce(payment, nonce) }) {
+			if payment.HasUnknownNonce || p.findExpiryHeight(payment, nonces) != 0 {
 				return candidates[0]
 			}
 			return nil

@@ -36,6 +36,8 @@ type Payment struct {
 	TimeoutHeight uint64          `json:"timeout_height,omitempty"`
 	// HasUnknownNonce makes Options.IsMemoID attribute the payment by its memo alone. Release 0.1.0 used random nonces.
 	HasUnknownNonce bool `json:"unknown_nonce,omitempty"`
+	// IsUnannounced means that no announced round was pending when the payment executed.
+	IsUnannounced bool `json:"unannounced,omitempty"`
 	// IsRepeatable is set by Options.AllowRepeats.
 	IsRepeatable bool `json:"repeatable,omitempty"`
 }
@@ -63,14 +65,6 @@ func (p *Payer) readHistory(ctx context.Context, minHeight uint64) error {
 	}
 	firstHeight := max(stored.NextHeight, p.getFirstPaymentHeight(tip))
 	lastHeight := max(tip.Height(), minHeight)
-	if stored.NextHeight == 0 {
-		if upgrade, err := p.getUpgrade(ctx); err != nil {
-			return err
-		} else if upgrade.Version < protocol.Version3 {
-			// Release 0.2.0 may have left a transaction in a pool, and a changed row would not repeat its bytes.
-			lastHeight += pooledBlockCount
-		}
-	}
 	if p.options.SkipHistory || firstHeight > lastHeight {
 		return nil
 	}
@@ -88,6 +82,23 @@ func (p *Payer) readHistory(ctx context.Context, minHeight uint64) error {
 	default:
 		return fmt.Errorf("whether withdrawals were already paid cannot be determined: %w", err)
 	}
+}
+
+// getPooledHeight returns the height that the first search of a store must reach before protocol version 3, and otherwise 0.
+// Release 0.2.0 may have left a transaction in a pool, and a changed row would not repeat its bytes.
+func (p *Payer) getPooledHeight(ctx context.Context) (uint64, error) {
+	stored, err := metadataTable.Read(p.options.Store, metadataKey)
+	if err != nil || stored.NextHeight != 0 {
+		return 0, err
+	}
+	if upgrade, err := p.getUpgrade(ctx); err != nil || upgrade.Version >= protocol.Version3 {
+		return 0, err
+	}
+	tip, err := p.options.Ledger.GetTip(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return tip.Height() + pooledBlockCount, nil
 }
 
 // getFirstPaymentHeight returns the lowest height whose payments p must know before it signs.

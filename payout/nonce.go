@@ -36,18 +36,21 @@ func (p *Payer) findNonce(payment *Payment, nonces []protocol.Nonce, startIndex 
 	return -1
 }
 
-// hasNonce is findNonce for one nonce. It also recognizes a payment that was signed with another Options.Window.
-func (p *Payer) hasNonce(payment *Payment, nonce protocol.Nonce) bool {
-	transaction := p.rebuildTransaction(payment)
-	transaction.Nonce = nonce
+// findExpiryHeight returns the ValidUntilHeight of payment if it was signed with one of nonces, and otherwise 0. Unlike
+// findNonce, it also recognizes a payment that was signed with another Options.Window.
+func (p *Payer) findExpiryHeight(payment *Payment, nonces []protocol.Nonce) uint64 {
 	lastHeight := payment.Height + protocol.GetMaxValidityBlocks(p.options.Ledger.Schedule().BlockInterval)
-	for height := payment.Height; protocol.HashBytes(transaction.AppendSignedBytes(nil)) != payment.TransactionID; height++ {
-		if height > lastHeight {
-			return false
+	for _, nonce := range nonces {
+		transaction := p.rebuildTransaction(payment)
+		transaction.Nonce = nonce
+		for height := payment.Height; height <= lastHeight+1; height++ {
+			if protocol.HashBytes(transaction.AppendSignedBytes(nil)) == payment.TransactionID {
+				return transaction.ValidUntilHeight
+			}
+			transaction.ValidUntilHeight = height
 		}
-		transaction.ValidUntilHeight = height
 	}
-	return true
+	return 0
 }
 
 // rebuildTransaction returns the transaction that a client.SigningWindow builds for executed, without its nonce.

@@ -40,6 +40,8 @@ var (
 	ErrUnattributedPayment = errors.New("it may already be paid")
 	// ErrUnannouncedPayments accompanies client.ErrUnavailable. Retry with the same Payer, because a new one may wait anew.
 	ErrUnannouncedPayments = errors.New("payments that release 0.2.0 signed may be pending")
+	// ErrPendingRound accompanies client.ErrUnavailable until a round that another store announced has executed or expired.
+	ErrPendingRound = errors.New("payments that this store lacks may be pending")
 	// ErrSuperseded means that another Payer has opened the store. This one can no longer write to it.
 	ErrSuperseded = errors.New("another payer has opened the store")
 )
@@ -69,6 +71,8 @@ type Options struct {
 	// FirstHeight declares that no lower block paid a withdrawal that this Payer gets and the store lacks. It skips those
 	// blocks. A later Payer with a lower value reads them before it signs, or fails with client.ErrHistoryPruned.
 	FirstHeight uint64
+	// CounterpartyExpiry is for CheckUnusedIDs. It is the result of RecordCounterpartyExpiry on the Payer of the other ledger.
+	CounterpartyExpiry CounterpartyExpiry
 	// SkipHistory reads no blocks, and so pays again what the store lacks.
 	SkipHistory bool
 	// AllowRepeats records the payments that would cause ErrUnattributedPayment as belonging to other IDs.
@@ -90,7 +94,7 @@ type Payer struct {
 	mutex    sync.Mutex
 	// lastPaymentHeight is the highest height of a payment that this Payer has added to paymentsTable.
 	lastPaymentHeight uint64
-	// firstWindowEnd is the last height of the signing window in which this Payer first read the tip, or 0 before.
+	// firstWindowEnd is the last height of any signing window that was open when this Payer first read the tip, or 0 before.
 	firstWindowEnd uint64
 }
 

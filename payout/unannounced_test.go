@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
 	"github.com/proofrelay/proofrelay/payout/store"
@@ -36,6 +37,7 @@ func TestShorterWindowDoesNotRepeatAPendingPayment(t *testing.T) {
 		isAnnounced, isRestored, hasFirstHeight bool
 	}{
 		"version 2, lost store of release 0.2.0":        {version: protocol.Version2},
+		"version 2, restored before release 0.2.0 ran":  {version: protocol.Version2, isRestored: true},
 		"version 2, lost store":                         {version: protocol.Version2, isAnnounced: true},
 		"version 2, restored store":                     {version: protocol.Version2, isAnnounced: true, isRestored: true},
 		"version 1, restored store":                     {version: protocol.Version1, isAnnounced: true, isRestored: true},
@@ -101,8 +103,7 @@ func TestUpgradedLedgerDoesNotRepeatAnUnannouncedPaymentOfAChangedRow(t *testing
 			withheld, _ := previous.signRound()
 
 			if isImported {
-				record := Entry{Withdrawal: Withdrawal{ID: "0"}, State: StatePaid, TransactionID: protocol.Hash{1}}
-				p.usePayer(func(payer *Payer) { require.NoError(t, payer.Import([]Entry{record}, nil)) })
+				p.importPaidRecord()
 			} else {
 				require.NoError(t, os.Remove(p.storePath))
 			}
@@ -127,4 +128,81 @@ func TestRoundOfVersion2IsAwaitedAfterTheActivationOfVersion3(t *testing.T) {
 	p.runToState(StatePaid)
 	require.False(t, p.executeTransaction(withheld), "the withheld payment executed after its replacement")
 	p.requirePaymentCount(1)
+}
+
+// signUnannounced returns the transactions of p.withdrawals in the next window, as release 0.2.0 signs them.
+func (p *payoutTest) signUnannounced() (transactions []protocol.SignedTransaction) {
+	previous := *p
+	previous.storePath, previous.SkipHistory = filepath.Join(p.t.TempDir(), "journal"), true
+	p.waitForNextWindow()
+	previous.signRound()
+	previous.usePayer(func(payer *Payer) {
+		entries, err := payer.loadEntries(p.withdrawals)
+		require.NoError(p.t, err)
+		for _, entry := range entries {
+			transactions = append(transactions, entry.Transaction)
+		}
+	})
+	return transactions
+}
+
+func (p *payoutTest) importPaidRecord() {
+	record := Entry{Withdrawal: Withdrawal{ID: "0"}, State: StatePaid, TransactionID: protocol.Hash{1}}
+	p.usePayer(func(payer *Payer) { require.NoError(p.t, payer.Import([]Entry{record}, nil)) })
+}
+
+func TestNewLedgerWaitsAfterEvidenceOfRelease020(t *testing.T) {
+	network := startNetwork(t)
+	for name, test := range map[string]struct{ isImported, isMemoID bool }{
+		"imported record":                     {isImported: true},
+		"executed payment":                    {},
+		"executed payment of a longer window": {isMemoID: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newPayoutTest(t, network, network.Kestrel)
+			p.IsMemoID, p.Window.Validity = test.isMemoID, 4*shortValidity
+			p.withdrawals = append(p.withdrawals, p.withdrawals[0])
+			p.withdrawals[0].Memo = "1"
+			p.withdrawals[1].ID, p.withdrawals[1].Memo = "2", "2"
+			transactions := p.signUnannounced()
+			if test.isImported {
+				p.importPaidRecord()
+			} else if !p.executeTransaction(transactions[1]) {
+				t.Skip("the window ended before the first payment executed")
+			}
+
+			if test.isMemoID {
+				p.Window.Validity = shortValidity
+			} else {
+				p.withdrawals[0].Memo = "changed"
+			}
+			p.runToState(StatePaid)
+			require.False(t, p.executeTransaction(transactions[0]), "the withheld payment executed after its replacement")
+			p.requirePaymentCount(2)
+		})
+	}
+}
+
+func TestImportRepeatsTheWaitOnTheOtherLedger(t *testing.T) {
+	network := startNetwork(t, func(options *devnet.Options) { options.GenesisVersion = protocol.Version2 })
+	executeProposal(t, network, "kestrel", "upgrade")
+	other := newPayoutTest(t, network, network.Kestrel)
+	other.Window.Validity = 2 * shortValidity
+	other.runToState(StatePaid)
+	paying := *other
+	paying.Ledger, paying.storePath = network.Osprey, other.storePath+".osprey"
+	recordExpiry := func(payer *Payer) {
+		var err error
+		other.CounterpartyExpiry, err = payer.RecordCounterpartyExpiry(t.Context())
+		require.NoError(t, err)
+	}
+	paying.usePayer(recordExpiry)
+
+	other.withdrawals[0].ID = "2"
+	reference, err := client.NewReference(other.signUnannounced()[0])
+	require.NoError(t, err)
+	paying.importPaidRecord()
+	paying.usePayer(recordExpiry)
+	other.requireWaitForExpiry("2", reference)
 }

@@ -23,9 +23,15 @@ func TestCheckUnusedIDsOutlastsAnUnannouncedPayment(t *testing.T) {
 	require.NoError(t, os.Remove(p.storePath))
 
 	p.SkipHistory = false
+	p.requireWaitForExpiry("1", reference)
+}
+
+// requireWaitForExpiry repeats CheckUnusedIDs until it accepts id, whose transaction must have expired by then.
+func (p *payoutTest) requireWaitForExpiry(id string, reference client.Reference) {
+	t := p.t
 	p.usePayer(func(payer *Payer) {
 		for {
-			checkErr := payer.CheckUnusedIDs(t.Context(), []string{"1"})
+			checkErr := payer.CheckUnusedIDs(t.Context(), []string{id})
 			tip, err := p.Ledger.GetTip(t.Context())
 			require.NoError(t, err)
 			if checkErr == nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,16 @@ import (
 
 // maxLockRetryDelay bounds a random delay, which orders two runs that each need the other's store.
 const maxLockRetryDelay = 3 * time.Second
+
+// A ledger has stalled if it finalizes no block in stallSlotCount slots and stallMargin.
+const (
+	stallSlotCount = 3
+	stallMargin    = 10 * time.Second
+)
+
+// prunedHeightTable has, by ID of the other ledger, the first height of the latest search for which every endpoint had
+// reported pruned blocks.
+const prunedHeightTable store.Table[uint64] = "cli/pruned_height"
 
 // openCheckedStore opens the store and its payer. If it refuses withdrawals, it returns both with the error.
 func (a *application) openCheckedStore(
@@ -93,22 +104,18 @@ func (a *application) checkCounterpartyStore(
 		return err
 	}
 	other := payout.Options{Ledger: options.Ledger.Counterparty(), Key: options.Key, SkipHistory: options.SkipHistory}
-	shouldWait := options.ledgerID == ""
+	// The stores of an unreachable ledger can still prove a reuse.
+	var outage error
+	if other.CounterpartyExpiry, outage = payer.RecordCounterpartyExpiry(ctx); outage != nil && !errors.Is(outage, client.ErrUnavailable) {
+		return outage
+	}
 	if _, err = os.Stat(otherPath); err == nil {
-		err = a.checkUnusedIDs(ctx, otherPath, other, newIDs, shouldWait)
+		err = a.checkUnusedIDs(ctx, otherPath, other, newIDs)
 	}
-	// No run pays from the cache, so it may skip pruned blocks. Its name depends on its owner, so it may outlive the store.
-	owner := protocol.HashBytes([]byte(options.Ledger.Identity().NetworkID.String() + options.formatSender()))
-	cachePath := fmt.Sprintf("%s.%x.cache", options.storePath, owner[:4])
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, client.ErrHistoryPruned) {
-		err = a.checkUnusedIDs(ctx, cachePath, other, newIDs, shouldWait)
+	if errors.Is(err, fs.ErrNotExist) || client.IsHistoryMissing(err) {
+		err = a.checkCounterpartyCache(ctx, other, newIDs, options)
 	}
-	if errors.Is(err, client.ErrHistoryPruned) && (options.FirstHeight > 0 || options.ledgerID != "") {
-		if other.FirstHeight, err = other.Ledger.GetEarliestHeight(ctx); err == nil {
-			err = a.checkUnusedIDs(ctx, cachePath, other, newIDs, shouldWait)
-		}
-	}
-	if errors.Is(err, client.ErrUnavailable) && options.ledgerID != "" {
+	if err = cmp.Or(err, outage); errors.Is(err, client.ErrUnavailable) && options.ledgerID != "" {
 		a.printProgress("Ledger %s was not searched for the new ids: %v", other.Ledger.ID(), err)
 	} else if err != nil {
 		return fmt.Errorf("search ledger %s for the new ids: %w", other.Ledger.ID(), err)
@@ -116,8 +123,45 @@ func (a *application) checkCounterpartyStore(
 	return nil
 }
 
-// checkUnusedIDs calls payout.Payer.CheckUnusedIDs on the store at path. shouldWait retries payout.ErrUnannouncedPayments.
-func (a *application) checkUnusedIDs(ctx context.Context, path string, options payout.Options, ids []string, shouldWait bool) error {
+// checkCounterpartyCache is checkUnusedIDs on a store that no run pays from, which may therefore skip pruned blocks.
+func (a *application) checkCounterpartyCache(ctx context.Context, other payout.Options, ids []string, options *payoutFlags) error {
+	// The name depends on the owner, so the cache may outlive the store.
+	owner := protocol.HashBytes([]byte(options.Ledger.Identity().NetworkID.String() + options.formatSender()))
+	path := fmt.Sprintf("%s.%x.cache", options.storePath, owner[:4])
+	missingErr := a.checkUnusedIDs(ctx, path, other, ids)
+	if !client.IsHistoryMissing(missingErr) || (options.FirstHeight == 0 && options.ledgerID == "") {
+		return missingErr
+	}
+	var err error
+	if other.FirstHeight, err = other.Ledger.GetEarliestHeight(ctx); err != nil {
+		return err
+	}
+	switch {
+	case errors.Is(missingErr, client.ErrHistoryPruned):
+		err = options.Store.Update(func(tx store.Transaction) error {
+			return prunedHeightTable.Put(tx, other.Ledger.ID(), other.FirstHeight)
+		})
+	case options.ledgerID == "" && !precedesFirstHeight(ctx, other.FirstHeight, options):
+		// The endpoint that has failed may retain a payment of one of ids.
+		other.FirstHeight, err = prunedHeightTable.Read(options.Store, other.Ledger.ID())
+	}
+	if err != nil {
+		return err
+	}
+	return a.checkUnusedIDs(ctx, path, other, ids)
+}
+
+// precedesFirstHeight reports whether verified headers show that the other ledger's block at height is not newer than the
+// paying ledger's at --first-height.
+func precedesFirstHeight(ctx context.Context, height uint64, options *payoutFlags) bool {
+	first, firstErr := options.Ledger.GetHeader(ctx, options.FirstHeight)
+	header, err := options.Ledger.Counterparty().GetHeader(ctx, height)
+	return cmp.Or(firstErr, err) == nil && !header.Time().After(first.Time())
+}
+
+// checkUnusedIDs calls payout.Payer.CheckUnusedIDs on the store at path. While the ledger finalizes blocks, it waits for
+// the payments that may be pending at the first call.
+func (a *application) checkUnusedIDs(ctx context.Context, path string, options payout.Options, ids []string) error {
 	file, err := store.OpenFile(path)
 	if err != nil {
 		return err
@@ -128,15 +172,25 @@ func (a *application) checkUnusedIDs(ctx context.Context, path string, options p
 	if err != nil {
 		return err
 	}
-	for isFirst := true; ; isFirst = false {
-		if err = payer.CheckUnusedIDs(ctx, ids); !shouldWait || !errors.Is(err, payout.ErrUnannouncedPayments) {
-			return err
-		}
-		if isFirst {
-			a.printProgress("Waiting for the other ledger: %v", err)
-		}
-		if err := poll.Sleep(ctx, time.Second); err != nil {
-			return err
-		}
+	err = payer.CheckUnusedIDs(ctx, ids)
+	if !errors.Is(err, payout.ErrUnannouncedPayments) && !errors.Is(err, payout.ErrPendingRound) {
+		return err
 	}
+	a.printProgress("Waiting for the other ledger: %v", err)
+	interval := options.Ledger.Schedule().BlockInterval
+	var height, lastHeight uint64
+	for errors.Is(err, client.ErrUnavailable) && !client.IsHistoryMissing(err) && height <= lastHeight {
+		blockCtx, cancel := context.WithTimeout(ctx, stallSlotCount*interval+stallMargin)
+		tip, blockErr := options.Ledger.WaitForBlock(blockCtx, height)
+		cancel()
+		if errors.Is(blockErr, context.DeadlineExceeded) && ctx.Err() == nil {
+			return fmt.Errorf("the ledger has stalled: %w", err)
+		} else if blockErr != nil {
+			return blockErr
+		}
+		height = tip.Height()
+		lastHeight = cmp.Or(lastHeight, height+2*protocol.GetMaxValidityBlocks(interval))
+		err = payer.CheckUnusedIDs(ctx, ids)
+	}
+	return err
 }

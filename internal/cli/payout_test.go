@@ -96,11 +96,13 @@ func TestPayoutPaysEachRowOnceAcrossKills(t *testing.T) {
 }
 
 func TestPayoutImportsAJournalOfRelease020(t *testing.T) {
+	t.Parallel()
 	network := devnettest.Start(t, func(options *devnet.Options) { options.SetValidatorCount(1) })
 	key := network.LoadAccount(t, "alice")
 	receiver := protocol.FormatAddress(network.Kestrel.ID(), protocol.Address{1})
-	// The nonce is random, so only the journal relates this transaction to its row.
-	signed, err := network.Kestrel.SignSend(t.Context(), key, client.PaymentRequest{Receiver: receiver, Denom: "uusd", Amount: protocol.NewAmount(7)})
+	// The nonce is random, so only the journal relates this transaction to its row. It must outlast the wait after the import.
+	signed, err := network.Kestrel.SignSend(t.Context(), key,
+		client.PaymentRequest{Receiver: receiver, Denom: "uusd", Amount: protocol.NewAmount(7), Validity: protocol.MaxValidity})
 	require.NoError(t, err)
 	directory := t.TempDir()
 	journal, err := store.OpenFile(filepath.Join(directory, "first.csv.journal"))
@@ -130,13 +132,17 @@ func TestPayoutImportsAJournalOfRelease020(t *testing.T) {
 
 // runPayoutRows pays rows, which lack the header, from rows.csv in directory. That also has the default stores.
 func runPayoutRows(t *testing.T, network *devnettest.Network, directory, rows string, flags ...string) (string, error) {
+	output, err := newPayoutRowsCommand(t, network, directory, rows, flags...).CombinedOutput()
+	return string(output), err
+}
+
+func newPayoutRowsCommand(t *testing.T, network *devnettest.Network, directory, rows string, flags ...string) *exec.Cmd {
 	path := filepath.Join(directory, "rows.csv")
 	require.NoError(t, os.WriteFile(path, []byte("id,receiver,amount,denom\n"+rows), 0o600))
 	arguments := []string{"payout", path, "--network", network.NetworkPath(), "--key", network.GetAccountKeyPath("alice")}
 	command := exec.CommandContext(t.Context(), network.Executable, append(arguments, flags...)...)
 	command.Env = append(os.Environ(), "XDG_STATE_HOME="+directory)
-	output, err := command.CombinedOutput()
-	return string(output), err
+	return command
 }
 
 func TestPayoutFindsAnIDInTheBlocksOfTheOtherLedger(t *testing.T) {
@@ -172,13 +178,12 @@ func TestPayoutFindsAnIDInTheBlocksOfTheOtherLedger(t *testing.T) {
 }
 
 func TestPayoutImportsJournalIDsThatDifferOnlyInCaseFolding(t *testing.T) {
+	t.Parallel()
 	network := devnettest.Start(t, func(options *devnet.Options) { options.SetValidatorCount(1) })
 	key := network.LoadAccount(t, "alice")
 	receiver := protocol.FormatAddress(network.Kestrel.ID(), protocol.Address{1})
 	directory := t.TempDir()
 	journalPath := filepath.Join(directory, "rows.csv.journal")
-	journal, err := store.OpenFile(journalPath)
-	require.NoError(t, err)
 	rows := "Braun," + receiver + ",1000,uusd\n"
 	records := make(map[string]payout.Entry)
 	for id, amount := range map[string]uint64{"Weiß": 1, "Weiss": 10, "Maß": 100, "Mass": 100} {
@@ -190,12 +195,7 @@ func TestPayoutImportsJournalIDsThatDifferOnlyInCaseFolding(t *testing.T) {
 		}
 		rows += fmt.Sprintf("%s,%s,%d,uusd\n", id, receiver, amount)
 	}
-	require.NoError(t, journal.Update(func(tx store.Transaction) error {
-		owner := fmt.Appendf(nil, "format 1, network %s, sender %s",
-			network.Kestrel.Identity().NetworkID, protocol.FormatAddress(network.Kestrel.ID(), key.Address()))
-		return errors.Join(tx.Put("metadata", "owner", owner), store.Table[payout.Entry]("entries").PutAll(tx, records))
-	}))
-	require.NoError(t, journal.Close())
+	writeJournal(t, network, journalPath, records)
 
 	for range 2 {
 		output, err := runPayoutRows(t, network, directory, rows)
@@ -213,4 +213,16 @@ func TestPayoutImportsJournalIDsThatDifferOnlyInCaseFolding(t *testing.T) {
 	balances, err := network.Kestrel.GetBalances(t.Context(), protocol.Address{1})
 	require.NoError(t, err)
 	require.Equal(t, protocol.NewAmount(1211), balances.GetAmount("uusd"))
+}
+
+// writeJournal creates a journal of release 0.2.0 for alice on Kestrel.
+func writeJournal(t *testing.T, network *devnettest.Network, path string, records map[string]payout.Entry) {
+	journal, err := store.OpenFile(path)
+	require.NoError(t, err)
+	require.NoError(t, journal.Update(func(tx store.Transaction) error {
+		owner := fmt.Appendf(nil, "format 1, network %s, sender %s",
+			network.Kestrel.Identity().NetworkID, protocol.FormatAddress(network.Kestrel.ID(), network.LoadAccount(t, "alice").Address()))
+		return errors.Join(tx.Put("metadata", "owner", owner), store.Table[payout.Entry]("entries").PutAll(tx, records))
+	}))
+	require.NoError(t, journal.Close())
 }

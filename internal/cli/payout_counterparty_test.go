@@ -1,0 +1,208 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
+	"github.com/proofrelay/proofrelay/payout"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// formatPayoutRow returns a send on ledgerID whose amount is its numeric id.
+func formatPayoutRow(id, ledgerID string) string {
+	denom := map[string]string{"kestrel": "uusd", "osprey": "uosp"}[ledgerID]
+	return fmt.Sprintf("%s,%s,%s,%s\n", id, protocol.FormatAddress(ledgerID, protocol.Address{1}), id, denom)
+}
+
+// startUntilLine starts command, and returns once a line of its standard error contains text.
+func startUntilLine(t *testing.T, command *exec.Cmd, text string) {
+	progress, err := command.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	for lines := bufio.NewScanner(progress); lines.Scan(); {
+		if t.Log(lines.Text()); strings.Contains(lines.Text(), text) {
+			return
+		}
+	}
+	t.Fatalf("the command ended with %v, expected a line with %q", command.Wait(), text)
+}
+
+func TestPayoutWaitsForAPendingPaymentOnTheOtherLedger(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		version                 protocol.Version
+		hasJournal, isAnnounced bool
+		flags                   []string
+	}{
+		"journal import":                {version: protocol.Version3, hasJournal: true},
+		"--ledger on version 2":         {version: protocol.Version2, flags: []string{"--ledger", "kestrel"}},
+		"--ledger with an announcement": {version: protocol.Version3, isAnnounced: true, flags: []string{"--ledger", "kestrel"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := devnettest.Start(t, func(options *devnet.Options) {
+				options.SetValidatorCount(1)
+				options.GenesisVersion = test.version
+			})
+			key, directory := network.LoadAccount(t, "alice"), t.TempDir()
+			window, err := network.Osprey.GetSigningWindow(t.Context(), client.WindowOptions{})
+			require.NoError(t, err)
+			executeSend := func(id string, receiver protocol.Address, memo string) {
+				send, err := window.BuildSend(t.Context(), id, client.PaymentRequest{
+					Receiver: protocol.FormatAddress("osprey", receiver), Denom: "uosp", Amount: protocol.NewAmount(17), Memo: memo,
+				})
+				require.NoError(t, err)
+				status, err := network.Osprey.SubmitAndWait(t.Context(), send.Sign(key), client.WaitOptions{})
+				require.NoError(t, err)
+				require.Equal(t, client.StateExecuted, status.State)
+			}
+			if test.isAnnounced {
+				executeSend("announcement", key.Address(), fmt.Sprintf("proofrelay/payout/v1/%016x/%d", 1, window.ValidUntilHeight))
+			}
+			if test.hasJournal {
+				receiver, coin := protocol.FormatAddress("kestrel", protocol.Address{2}), protocol.Coin{Denom: "uusd", Amount: protocol.NewAmount(1)}
+				signed, err := network.Kestrel.SignSend(t.Context(), key, client.PaymentRequest{Receiver: receiver, Denom: coin.Denom, Amount: coin.Amount})
+				require.NoError(t, err)
+				writeJournal(t, network, filepath.Join(directory, "rows.csv.journal"), map[string]payout.Entry{
+					"16": {Withdrawal: payout.Withdrawal{ID: "16", Receiver: receiver, Coin: coin}, State: payout.StateSigned, Transaction: signed},
+				})
+			}
+
+			command := newPayoutRowsCommand(t, network, directory, formatPayoutRow("17", "kestrel"), test.flags...)
+			startUntilLine(t, command, "Waiting for the other ledger")
+			executeSend("17", protocol.Address{1}, "")
+			require.EqualError(t, command.Wait(), "exit status 3")
+		})
+	}
+}
+
+func TestPayoutWithLedgerFlagContinuesWhileTheOtherLedgerIsHalted(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, func(options *devnet.Options) {
+		options.Ledgers[0].ValidatorCount = 1
+		options.GenesisVersion = protocol.Version2
+	})
+	for _, validator := range network.ListProcesses(devnet.RoleValidator)[3:] {
+		require.NoError(t, validator.Kill())
+	}
+	command := newPayoutRowsCommand(t, network, t.TempDir(), formatPayoutRow("17", "kestrel"), "--ledger", "kestrel", "--wait-timeout", "2m")
+	startUntilLine(t, command, "0 of 1 paid")
+	require.NoError(t, command.Process.Kill())
+	_ = command.Wait()
+}
+
+// pruningProxy serves a validator without its events below firstHeight.
+type pruningProxy struct {
+	firstHeight atomic.Uint64
+	isDown      atomic.Bool
+}
+
+// start returns the URL that replaces that of validator.
+func (p *pruningProxy) start(t *testing.T, validator *client.Endpoint) string {
+	target, err := url.Parse(validator.URL)
+	require.NoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ErrorHandler = func(writer http.ResponseWriter, _ *http.Request, _ error) { writer.WriteHeader(http.StatusBadGateway) }
+	routes := http.NewServeMux()
+	routes.Handle("/", proxy)
+	const eventsPath = proofrelayv1connect.LedgerServiceGetBlockEventsProcedure
+	routes.Handle(eventsPath, connect.NewUnaryHandler(eventsPath,
+		func(ctx context.Context, request *connect.Request[proofrelayv1.GetBlockEventsRequest]) (*connect.Response[proofrelayv1.GetBlockEventsResponse], error) {
+			if request.Msg.GetFirstHeight() < p.firstHeight.Load() {
+				return nil, connect.NewError(connect.CodeOutOfRange, errors.New("height is pruned"))
+			}
+			response, err := validator.BlockService.GetBlockEvents(ctx, connect.NewRequest(request.Msg))
+			if err != nil {
+				return nil, err
+			}
+			return connect.NewResponse(response.Msg), nil
+		}))
+	const statusPath = proofrelayv1connect.LedgerServiceGetStatusProcedure
+	routes.Handle(statusPath, connect.NewUnaryHandler(statusPath,
+		func(context.Context, *connect.Request[proofrelayv1.GetStatusRequest]) (*connect.Response[proofrelayv1.GetStatusResponse], error) {
+			return connect.NewResponse(&proofrelayv1.GetStatusResponse{Ready: true, EarliestHeight: p.firstHeight.Load()}), nil
+		}))
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if p.isDown.Load() {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			routes.ServeHTTP(writer, request)
+		}
+	}))
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetHTTP1(true)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestPayoutSearchesAPrunedLedgerWithOneEndpointDown(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, func(options *devnet.Options) { options.Ledgers[0].ValidatorCount = 1 })
+	contents, err := os.ReadFile(network.NetworkPath())
+	require.NoError(t, err)
+	proxies := make([]pruningProxy, len(network.Osprey.ValidatorEndpoints()))
+	for index, validator := range network.Osprey.ValidatorEndpoints() {
+		require.Contains(t, string(contents), validator.URL)
+		contents = []byte(strings.ReplaceAll(string(contents), validator.URL, proxies[index].start(t, validator)))
+	}
+	networkPath := filepath.Join(t.TempDir(), "network.toml")
+	require.NoError(t, os.WriteFile(networkPath, contents, 0o600))
+	runRow := func(directory, id, ledgerID string, flags ...string) string {
+		output, _ := runPayoutRows(t, network, directory, formatPayoutRow(id, ledgerID), append([]string{"--network", networkPath, "--wait-timeout", "1m"}, flags...)...)
+		return output
+	}
+	const paidText = "1 of 1 withdrawals are paid"
+
+	// The announcements of the current window are always read, so only an earlier window can be pruned.
+	require.Contains(t, runRow(t.TempDir(), "11", "osprey"), paidText)
+	tip, err := network.Osprey.GetTip(t.Context())
+	require.NoError(t, err)
+	_, err = network.Osprey.WaitForBlock(t.Context(), network.Osprey.ComputeWindowEnd(tip.Height(), client.WindowOptions{}))
+	require.NoError(t, err)
+	require.Contains(t, runRow(t.TempDir(), "12", "osprey"), paidText)
+	archive := &proxies[0]
+	for index := range proxies[1:] {
+		proxies[1+index].firstHeight.Store(tip.Height() + 1)
+	}
+	archive.isDown.Store(true)
+
+	// Only the archive has the payment of 11, which --first-height 1 does not exclude.
+	directory := t.TempDir()
+	command := newPayoutRowsCommand(t, network, directory, formatPayoutRow("11", "kestrel"), "--network", networkPath, "--first-height", "1")
+	startUntilLine(t, command, "which may retain more blocks")
+	archive.isDown.Store(false)
+	require.EqualError(t, command.Wait(), "exit status 3")
+
+	archive.firstHeight.Store(tip.Height() + 1)
+	directory = t.TempDir()
+	require.Contains(t, runRow(directory, "13", "kestrel", "--first-height", "1"), paidText)
+	archive.isDown.Store(true)
+	require.Contains(t, runRow(directory, "14", "kestrel", "--first-height", "1"), paidText, "every endpoint has reported the pruning")
+
+	tip, err = network.Kestrel.GetTip(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, runRow(t.TempDir(), "15", "kestrel", "--first-height", fmt.Sprint(tip.Height())), paidText, "the missing blocks are older")
+	require.Contains(t, runRow(t.TempDir(), "12", "kestrel", "--ledger", "kestrel"), `id "12": is paid as 12 uosp`)
+}
