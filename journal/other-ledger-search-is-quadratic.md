@@ -6,6 +6,10 @@
 
 **Cause.** The `.cache` file attributes no payment, so `markReusedIDs` hashes every pair.
 
-**Fix.** Open, and not tried. The run would need the path of the other ledger's store.
+**Fix.** Each run records the path of its store in the state directory, and the other ledger's runs search that store. Any store of the sender gives
+the right answer, because its cursor tells what it lacks.
 
-**Test.** The expected failure `other-ledger-search-is-quadratic`.
+**Test.** `TestPayoutSearchesTheLatestStoreOfTheOtherLedger`. The script that showed the bug took 2.1 s of CPU time for its last file.
+
+**Cost.** A run locks and advances the other ledger's store. If that is locked or unusable, or the state directory is not permanent, the run uses the cache and hashes every pair:
+no event shows a nonce, so only a store knows a payment's ID.

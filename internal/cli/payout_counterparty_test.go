@@ -25,6 +25,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
 	"github.com/proofrelay/proofrelay/payout"
+	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -47,6 +48,17 @@ func startUntilLine(t *testing.T, command *exec.Cmd, text string) {
 	t.Fatalf("the command ended with %v, expected a line with %q", command.Wait(), text)
 }
 
+// executeOspreySend pays 17 uosp from alice without an announcement, as release 0.2.0 does.
+func executeOspreySend(t *testing.T, network *devnettest.Network, window *client.SigningWindow, id string, receiver protocol.Address, memo string) {
+	send, err := window.BuildSend(t.Context(), id, client.PaymentRequest{
+		Receiver: protocol.FormatAddress("osprey", receiver), Denom: "uosp", Amount: protocol.NewAmount(17), Memo: memo,
+	})
+	require.NoError(t, err)
+	status, err := network.Osprey.SubmitAndWait(t.Context(), send.Sign(network.LoadAccount(t, "alice")), client.WaitOptions{})
+	require.NoError(t, err)
+	require.Equal(t, client.StateExecuted, status.State)
+}
+
 func TestPayoutWaitsForAPendingPaymentOnTheOtherLedger(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
@@ -67,17 +79,8 @@ func TestPayoutWaitsForAPendingPaymentOnTheOtherLedger(t *testing.T) {
 			key, directory := network.LoadAccount(t, "alice"), t.TempDir()
 			window, err := network.Osprey.GetSigningWindow(t.Context(), client.WindowOptions{})
 			require.NoError(t, err)
-			executeSend := func(id string, receiver protocol.Address, memo string) {
-				send, err := window.BuildSend(t.Context(), id, client.PaymentRequest{
-					Receiver: protocol.FormatAddress("osprey", receiver), Denom: "uosp", Amount: protocol.NewAmount(17), Memo: memo,
-				})
-				require.NoError(t, err)
-				status, err := network.Osprey.SubmitAndWait(t.Context(), send.Sign(key), client.WaitOptions{})
-				require.NoError(t, err)
-				require.Equal(t, client.StateExecuted, status.State)
-			}
 			if test.isAnnounced {
-				executeSend("announcement", key.Address(), fmt.Sprintf("proofrelay/payout/v1/%016x/%d", 1, window.ValidUntilHeight))
+				executeOspreySend(t, network, window, "announcement", key.Address(), fmt.Sprintf("proofrelay/payout/v1/%016x/%d", 1, window.ValidUntilHeight))
 			}
 			if test.hasJournal {
 				receiver, coin := protocol.FormatAddress("kestrel", protocol.Address{2}), protocol.Coin{Denom: "uusd", Amount: protocol.NewAmount(1)}
@@ -90,22 +93,33 @@ func TestPayoutWaitsForAPendingPaymentOnTheOtherLedger(t *testing.T) {
 
 			command := newPayoutRowsCommand(t, network, directory, formatPayoutRow("17", "kestrel"), test.flags...)
 			startUntilLine(t, command, "Waiting for the other ledger")
-			executeSend("17", protocol.Address{1}, "")
+			executeOspreySend(t, network, window, "17", protocol.Address{1}, "")
 			require.EqualError(t, command.Wait(), "exit status 3")
 		})
 	}
 }
 
-func TestPayoutWithLedgerFlagContinuesWhileTheOtherLedgerIsHalted(t *testing.T) {
+func TestPayoutWithLedgerFlagSearchesAHaltedLedger(t *testing.T) {
 	t.Parallel()
 	network := devnettest.Start(t, func(options *devnet.Options) {
 		options.Ledgers[0].ValidatorCount = 1
 		options.GenesisVersion = protocol.Version2
 	})
+	window, err := network.Osprey.GetSigningWindow(t.Context(), client.WindowOptions{})
+	require.NoError(t, err)
+	executeOspreySend(t, network, window, "17", protocol.Address{1}, "")
+	tip, err := network.Osprey.GetTip(t.Context())
+	require.NoError(t, err)
+	_, err = network.Osprey.WaitForBlock(t.Context(), tip.Height()+4)
+	require.NoError(t, err)
 	for _, validator := range network.ListProcesses(devnet.RoleValidator)[3:] {
 		require.NoError(t, validator.Kill())
 	}
-	command := newPayoutRowsCommand(t, network, t.TempDir(), formatPayoutRow("17", "kestrel"), "--ledger", "kestrel", "--wait-timeout", "2m")
+	output, err := runPayoutRows(t, network, t.TempDir(), formatPayoutRow("17", "kestrel"), "--ledger", "kestrel", "--wait-timeout", "3m")
+	require.EqualError(t, err, "exit status 3", output)
+	require.Contains(t, output, `id "17": is paid as 17 uosp`)
+
+	command := newPayoutRowsCommand(t, network, t.TempDir(), formatPayoutRow("18", "kestrel"), "--ledger", "kestrel", "--wait-timeout", "3m")
 	startUntilLine(t, command, "0 of 1 paid")
 	require.NoError(t, command.Process.Kill())
 	_ = command.Wait()
@@ -205,4 +219,27 @@ func TestPayoutSearchesAPrunedLedgerWithOneEndpointDown(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, runRow(t.TempDir(), "15", "kestrel", "--first-height", fmt.Sprint(tip.Height())), paidText, "the missing blocks are older")
 	require.Contains(t, runRow(t.TempDir(), "12", "kestrel", "--ledger", "kestrel"), `id "12": is paid as 12 uosp`)
+}
+
+func TestPayoutSearchesTheLatestStoreOfTheOtherLedger(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, func(options *devnet.Options) { options.SetValidatorCount(1) })
+	directory := t.TempDir()
+	runRow := func(id, ledgerID string) string {
+		output, _ := runPayoutRows(t, network, directory, formatPayoutRow(id, ledgerID), "--store", filepath.Join(directory, ledgerID+".db"))
+		return output
+	}
+	require.Contains(t, runRow("17", "osprey"), "1 of 1 withdrawals are paid")
+	require.Contains(t, runRow("18", "kestrel"), "1 of 1 withdrawals are paid")
+	// Only a store names the ledger. A cache compares the ID with each payment.
+	require.Contains(t, runRow("17", "kestrel"), `id "17": is paid on ledger osprey`)
+
+	storePath := filepath.Join(directory, "osprey.db")
+	locked, err := store.OpenFile(storePath)
+	require.NoError(t, err)
+	require.Contains(t, runRow("17", "kestrel"), `id "17": is paid as 17 uosp`)
+	require.NoError(t, locked.Close())
+	require.NoError(t, os.WriteFile(storePath, []byte("damaged"), 0o600))
+	require.Contains(t, runRow("17", "kestrel"), `id "17": is paid as 17 uosp`)
+	require.Contains(t, runRow("19", "kestrel"), "1 of 1 withdrawals are paid")
 }

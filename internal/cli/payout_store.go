@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/proofrelay/proofrelay/client"
@@ -38,15 +39,10 @@ func (a *application) openCheckedStore(
 	if err := options.resolveStorePath(); err != nil {
 		return nil, nil, fmt.Errorf("create the default store: %w; pass --store", err)
 	}
-	other := &payoutFlags{Options: payout.Options{Ledger: options.Ledger.Counterparty(), Key: options.Key}}
-	if isDefault {
-		if err := other.resolveStorePath(); err != nil {
-			return nil, nil, err
-		}
-	}
 	err = options.wait.runWithTimeout(ctx, func(ctx context.Context) (err error) {
 		for {
-			if file, err = openSharedStore(ctx, options.storePath, other.storePath); err != nil {
+			other := findCounterpartyStore(options, isDefault)
+			if file, err = openSharedStore(ctx, options.storePath, other.path); err != nil {
 				return err
 			}
 			options.Store = file
@@ -54,7 +50,9 @@ func (a *application) openCheckedStore(
 				return errors.Join(err, file.Close())
 			}
 			if err == nil {
-				err = a.checkCounterpartyStore(ctx, payer, withdrawals, other.storePath, options)
+				// Without this record, the other ledger's runs only search more slowly.
+				_ = recordStorePath(options)
+				err = a.checkCounterpartyStore(ctx, payer, withdrawals, other, options)
 			}
 			switch {
 			case !errors.Is(err, store.ErrLocked) && !errors.Is(err, client.ErrUnavailable):
@@ -77,6 +75,45 @@ func (a *application) openCheckedStore(
 	return file, payer, err
 }
 
+// latestStoreSuffix, after the path of a default store, names the file that has the path of the sender's latest store.
+const latestStoreSuffix = ".latest"
+
+// recordStorePath lets findCounterpartyStore find options.storePath.
+func recordStorePath(options *payoutFlags) error {
+	defaults := &payoutFlags{Options: options.Options}
+	path, err := filepath.Abs(options.storePath)
+	if err := cmp.Or(err, defaults.resolveStorePath()); err != nil {
+		return err
+	}
+	return os.WriteFile(defaults.storePath+latestStoreSuffix, []byte(path), 0o600)
+}
+
+// counterpartyStore is a store of the key for the other ledger. It knows the IDs of its payments, which a cache must compare
+// with each new ID.
+type counterpartyStore struct {
+	// path is empty if no store is known.
+	path string
+	// isOptional means that the cache replaces a store that is locked or unusable.
+	isOptional bool
+}
+
+// findCounterpartyStore returns the default store if isDefault is set and it exists, and otherwise that of the latest run.
+func findCounterpartyStore(options *payoutFlags, isDefault bool) counterpartyStore {
+	other := &payoutFlags{Options: payout.Options{Ledger: options.Ledger.Counterparty(), Key: options.Key}}
+	if other.resolveStorePath() != nil {
+		return counterpartyStore{}
+	}
+	if _, err := os.Stat(other.storePath); isDefault && !errors.Is(err, fs.ErrNotExist) {
+		return counterpartyStore{path: other.storePath}
+	}
+	// An unreadable file gives an empty path.
+	path, _ := os.ReadFile(other.storePath + latestStoreSuffix)
+	if info, err := os.Stat(string(path)); err != nil || info.Size() == 0 {
+		return counterpartyStore{}
+	}
+	return counterpartyStore{path: string(path), isOptional: true}
+}
+
 // openSharedStore opens the store at path. It waits for its lock while the store at otherPath, which may be empty,
 // is locked too, because the run on the other ledger locks both for checkCounterpartyStore.
 func openSharedStore(ctx context.Context, path, otherPath string) (*store.File, error) {
@@ -95,9 +132,9 @@ func openSharedStore(ctx context.Context, path, otherPath string) (*store.File, 
 }
 
 // checkCounterpartyStore refuses an ID that payer may still pay, and that has a transaction on the other ledger. An edited denom
-// suffices to change the paying ledger. otherPath is that ledger's default store, or empty with --store.
+// suffices to change the paying ledger.
 func (a *application) checkCounterpartyStore(
-	ctx context.Context, payer *payout.Payer, withdrawals []payout.Withdrawal, otherPath string, options *payoutFlags,
+	ctx context.Context, payer *payout.Payer, withdrawals []payout.Withdrawal, otherStore counterpartyStore, options *payoutFlags,
 ) error {
 	newIDs, err := payer.ListUnexecutedIDs(ctx, withdrawals)
 	if err != nil || len(newIDs) == 0 {
@@ -109,10 +146,11 @@ func (a *application) checkCounterpartyStore(
 	if other.CounterpartyExpiry, outage = payer.RecordCounterpartyExpiry(ctx); outage != nil && !errors.Is(outage, client.ErrUnavailable) {
 		return outage
 	}
-	if _, err = os.Stat(otherPath); err == nil {
-		err = a.checkUnusedIDs(ctx, otherPath, other, newIDs)
+	if _, err = os.Stat(otherStore.path); err == nil {
+		err = a.checkUnusedIDs(ctx, otherStore.path, other, newIDs)
 	}
-	if errors.Is(err, fs.ErrNotExist) || client.IsHistoryMissing(err) {
+	isStoreFailure := err != nil && !errors.Is(err, payout.ErrReusedID) && !errors.Is(err, client.ErrUnavailable)
+	if errors.Is(err, fs.ErrNotExist) || client.IsHistoryMissing(err) || (isStoreFailure && otherStore.isOptional) {
 		err = a.checkCounterpartyCache(ctx, other, newIDs, options)
 	}
 	if err = cmp.Or(err, outage); errors.Is(err, client.ErrUnavailable) && options.ledgerID != "" {

@@ -44,6 +44,6 @@ func TestPayoutSearchesTheOtherLedgerForASignedRow(t *testing.T) {
 
 		output, err := runPayoutRows(t, network, directory, "17,"+receiver+",7,uusd\n", "--store", storePath)
 		require.EqualError(t, err, "exit status 3", "%s: %s", name, output)
-		require.Contains(t, output, `id "17": is paid as 7 uosp`)
+		require.Contains(t, output, `id "17": is paid on ledger osprey as 7 uosp`)
 	}
 }
