@@ -6,6 +6,10 @@
 
 **Cause.** `markForeseeableDeclines` gets only the entries of the current file.
 
-**Fix.** Not finished. A draft that counts the store's other transfers passed its unit test, but was not checked on a pruned network.
+**Fix.** If a denom has a limit, `Pay` scans the store once for transfers without an outcome that it does not list. Unlike an index, a scan also works on existing stores.
+An expired or saved transfer with an unknown status does not count, because it would otherwise refuse rows for ever once its block is pruned.
+Those that have ended are recorded, so an abandoned file costs its status queries once.
 
-**Test.** `test/knownbugs/flow-check-ignores-other-files` is an expected failure.
+**Test.** `TestFlowLimitCheckCountsTransfersInFlightOnce`.
+
+**Cost.** That scan. Transfers of other stores and senders remain unknown until they are credited.

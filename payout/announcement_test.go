@@ -18,15 +18,24 @@ import (
 func (p *payoutTest) runRound() (entry *Entry, outage error) {
 	p.usePayer(func(payer *Payer) {
 		var entries []*Entry
-		entries, outage = payer.RunRound(p.t.Context(), p.withdrawals)
+		entries, outage = payer.RunRound(p.ctx, p.withdrawals)
 		require.NotEmpty(p.t, entries, outage)
 		entry = entries[0]
 	})
 	return entry, outage
 }
 
+// runCompleteRound repeats runRound until no outage ends it early.
+func (p *payoutTest) runCompleteRound() *Entry {
+	for {
+		if entry, outage := p.runRound(); outage == nil {
+			return entry
+		}
+	}
+}
+
 func (p *payoutTest) getAnnouncementCount() uint64 {
-	count, err := p.Ledger.GetAccountSequence(p.t.Context(), p.Key.Address())
+	count, err := p.Ledger.GetAccountSequence(p.ctx, p.Key.Address())
 	require.NoError(p.t, err)
 	return count
 }
@@ -126,23 +135,30 @@ func TestConcurrentStoresPayOneVersionOfARowOnVersion2(t *testing.T) {
 }
 
 func TestUnfundedAnnouncementIsReplacedAfterADepositInAnotherDenom(t *testing.T) {
-	network := startNetwork(t)
+	t.Parallel()
 	for name, signedCount := range map[string]int{"later withdrawal": 1, "withdrawal of the same round": 2} {
 		t.Run(name, func(t *testing.T) {
+			// The first window of a new network has its whole length.
+			network := startNetwork(t)
 			p := newPayoutTest(t, network, network.Kestrel)
 			p.Key = protocol.GeneratePrivateKey()
 			p.Window.Validity = protocol.MaxValidity
 			withdrawals := []Withdrawal{p.withdrawals[0], p.withdrawals[0]}
 			withdrawals[0].ID, withdrawals[0].Denom = "0", "ukes"
 			p.withdrawals = withdrawals[:signedCount]
-			p.signRound()
+			signed, _ := p.signRound()
+			reference, err := client.NewReference(signed)
+			require.NoError(t, err)
 			p.fundSender(network, initialBalance)
 			p.withdrawals = []Withdrawal{withdrawals[1], withdrawals[0]}
 			for entry := new(Entry); entry.State != StatePaid; {
-				entry, _ = p.runRound()
+				entry = p.runCompleteRound()
 				require.NotEqual(t, StateUnsigned, entry.State)
 				require.NoError(t, entry.Failure)
 			}
+			tip, err := p.Ledger.GetTip(t.Context())
+			require.NoError(t, err)
+			require.Less(t, tip.Height(), reference.ValidUntilHeight, "the payment waited for the expiry of the unfunded announcement")
 			p.requirePaymentCount(1)
 		})
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -185,15 +186,25 @@ func (p *Payer) markExcessTransfers(ctx context.Context, transfers []*Entry, lim
 		}
 		return !coversAmount || !coversFee
 	}
+	var unlisted []*Entry
+	if p.loadUnlistedTransfers != nil {
+		if unlisted, err = p.loadUnlistedTransfers(); err != nil {
+			return err
+		}
+		unlisted = slices.DeleteFunc(slices.Clone(unlisted), func(entry *Entry) bool { return entry.Denom != transfers[0].Denom })
+	}
 	// The statuses are queried only if they can change the result.
-	if !slices.ContainsFunc(slices.Concat(inFlight, transfers), deductTransfer) {
+	if !slices.ContainsFunc(slices.Concat(unlisted, inFlight, transfers), deductTransfer) {
 		return nil
 	}
-	if inFlight, err = p.selectUncountedTransfers(ctx, inFlight, limit); err != nil {
+	if inFlight, _, err = p.selectUncountedTransfers(ctx, inFlight, limit); err != nil {
+		return err
+	}
+	if unlisted, err = p.selectUnlistedTransfers(ctx, unlisted, limit); err != nil {
 		return err
 	}
 	quota = *limit.quota
-	for _, entry := range slices.Concat(inFlight, transfers) {
+	for _, entry := range slices.Concat(unlisted, inFlight, transfers) {
 		if isExcess := deductTransfer(entry); !isExcess || entry.State != StateUnsigned {
 			continue
 		}
@@ -204,23 +215,48 @@ func (p *Payer) markExcessTransfers(ctx context.Context, transfers []*Entry, lim
 	return nil
 }
 
+// selectUnlistedTransfers is selectUncountedTransfers for entries that may never get an outcome, because no run lists them.
+// It records those that have ended, each of which can cost a request.
+func (p *Payer) selectUnlistedTransfers(ctx context.Context, unlisted []*Entry, limit transferLimit) ([]*Entry, error) {
+	uncounted, endedIDs, err := p.selectUncountedTransfers(ctx, unlisted, limit)
+	// Such a transfer can be of any age, so the lack of its blocks refuses nothing.
+	if client.IsHistoryMissing(err) {
+		return nil, nil
+	}
+	if err != nil || len(endedIDs) == 0 {
+		return uncounted, err
+	}
+	return uncounted, p.updateStore(0, func(tx store.Transaction) error { return endedTransfersTable.PutAll(tx, endedIDs) })
+}
+
 // selectUncountedTransfers returns those of inFlight that will still reduce limit.quota. That was read before their
-// statuses, so none counts twice.
-func (p *Payer) selectUncountedTransfers(ctx context.Context, inFlight []*Entry, limit transferLimit) (uncounted []*Entry, err error) {
+// statuses, so none counts twice. endedIDs has the keys for endedTransfersTable.
+func (p *Payer) selectUncountedTransfers(
+	ctx context.Context, inFlight []*Entry, limit transferLimit,
+) (uncounted []*Entry, endedIDs map[string]bool, err error) {
 	references, err := buildReferences(inFlight)
+	if err != nil || len(references) == 0 {
+		return nil, nil, err
+	}
+	tip, err := p.options.Ledger.GetTip(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	statuses, err := p.options.Ledger.GetStatuses(ctx, references)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	endedIDs = make(map[string]bool)
 	for index, status := range statuses {
-		awaitsInclusion := status.State == client.StateUnknown || status.State == client.StatePending
+		// The status of an expired or saved transaction is unknown once its block is pruned.
+		awaitsInclusion := (status.State == client.StateUnknown || status.State == client.StatePending) &&
+			references[index].ValidUntilHeight > tip.Height()
 		awaitsCredit := status.State == client.StateSaved && !status.Declined && !status.Refundable
 		if awaitsInclusion || (awaitsCredit && limit.ledgerID != p.options.Ledger.ID()) {
 			uncounted = append(uncounted, inFlight[index])
+		} else if !awaitsCredit && !errors.Is(status.Cause, client.ErrUnavailable) {
+			endedIDs[string(inFlight[index].TransactionID[:])] = true
 		}
 	}
-	return uncounted, nil
+	return uncounted, endedIDs, nil
 }

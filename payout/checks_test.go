@@ -59,20 +59,56 @@ func TestFlowLimitCheckCountsTransfersInFlightOnce(t *testing.T) {
 	inFlight := new(Entry)
 	for inFlight.State != StateSaved {
 		inFlight, _ = p.runRound()
+		require.NoError(t, inFlight.Failure)
 	}
 	p.withdrawals = append(p.withdrawals, p.withdrawals[0])
 	p.withdrawals[0].ID, p.withdrawals[0].Amount = "2", protocol.NewAmount(39)
-	entry, _ := p.runRound()
-	require.ErrorContains(t, entry.Failure, "only 39 uusd of the inflow quota")
-	_, err := p.payWithdrawals()
-	require.Equal(t, protocol.CodeFlowLimitExceeded, protocol.GetRejectionCode(err))
+	require.ErrorContains(t, p.runCompleteRound().Failure, "only 39 uusd of the inflow quota")
+	p.requireFlowLimitRefusal()
+	// Another file does not list the first row.
+	other := *p
+	other.withdrawals = p.withdrawals[:1]
+	other.requireFlowLimitRefusal()
 
 	// The store does not know that the quota already lacks the first row.
 	require.NoError(t, relayer.Start())
-	_, err = p.Ledger.Wait(t.Context(), client.Reference{ID: inFlight.TransactionID}, client.WaitOptions{})
+	_, err := p.Ledger.Wait(p.ctx, client.Reference{ID: inFlight.TransactionID}, client.WaitOptions{})
 	require.NoError(t, err)
 	p.withdrawals[0].Amount = protocol.NewAmount(38)
+	other.usePayer(func(payer *Payer) {
+		// No endpoint knows this transfer, as after pruning.
+		pruned := Entry{Withdrawal: inFlight.Withdrawal, State: StateSaved, TransactionID: protocol.Hash{1}, key: "pruned"}
+		pruned.ID, pruned.Amount = pruned.key, protocol.NewAmount(20)
+		require.NoError(t, payer.storeEntries([]*Entry{&pruned}))
+	})
+	require.NoError(t, other.checkWithdrawals())
+	other.usePayer(func(payer *Payer) {
+		unlisted, err := payer.scanUnlistedTransfers(other.withdrawals)
+		require.NoError(t, err)
+		require.Empty(t, unlisted, "a later run would query these again")
+	})
 	p.runToState(StatePaid)
+}
+
+// checkWithdrawals ends Pay after its checks, so a list that they accept needs no relayer.
+func (p *payoutTest) checkWithdrawals() (err error) {
+	ctx, cancel := context.WithCancel(p.ctx)
+	defer cancel()
+	p.usePayer(func(payer *Payer) {
+		_, err = payer.Pay(ctx, p.withdrawals, func(entries []*Entry, _ error) {
+			if entries != nil {
+				cancel()
+			}
+		})
+	})
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+func (p *payoutTest) requireFlowLimitRefusal() {
+	require.Equal(p.t, protocol.CodeFlowLimitExceeded, protocol.GetRejectionCode(p.checkWithdrawals()))
 }
 
 func TestFirstHeightAboveTheTipIsRefused(t *testing.T) {

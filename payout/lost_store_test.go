@@ -1,6 +1,7 @@
 package payout
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -22,12 +23,16 @@ var testCoin = protocol.Coin{Denom: "uusd", Amount: protocol.NewAmount(7)}
 const (
 	shortValidity  = 3 * time.Second
 	initialBalance = 1000
+	// payoutTimeout only ends a test that hangs.
+	payoutTimeout = 10 * time.Minute
 )
 
 // payoutTest pays one withdrawal of testCoin to a new address.
 type payoutTest struct {
 	Options
-	t           *testing.T
+	t *testing.T
+	// ctx ends after payoutTimeout.
+	ctx         context.Context
 	storePath   string
 	destination *client.Ledger
 	receiver    protocol.Address
@@ -43,7 +48,9 @@ func startNetwork(t *testing.T, edits ...func(*devnet.Options)) *devnettest.Netw
 }
 
 func newPayoutTest(t *testing.T, network *devnettest.Network, destination *client.Ledger) *payoutTest {
-	p := &payoutTest{t: t, destination: destination, receiver: protocol.GeneratePrivateKey().Address()}
+	ctx, cancel := context.WithTimeout(t.Context(), payoutTimeout)
+	t.Cleanup(cancel)
+	p := &payoutTest{t: t, ctx: ctx, destination: destination, receiver: protocol.GeneratePrivateKey().Address()}
 	p.withdrawals = []Withdrawal{{ID: "1", Receiver: protocol.FormatAddress(destination.ID(), p.receiver), Coin: testCoin}}
 	p.Options = Options{Ledger: network.Kestrel, Key: protocol.GeneratePrivateKey()}
 	p.storePath = filepath.Join(t.TempDir(), "store")
@@ -52,7 +59,7 @@ func newPayoutTest(t *testing.T, network *devnettest.Network, destination *clien
 }
 
 func (p *payoutTest) fundSender(network *devnettest.Network, amount uint64) {
-	funding, err := p.Ledger.SignSend(p.t.Context(), network.LoadAccount(p.t, "alice"), client.PaymentRequest{
+	funding, err := p.Ledger.SignSend(p.ctx, network.LoadAccount(p.t, "alice"), client.PaymentRequest{
 		Receiver: protocol.FormatAddress(p.Ledger.ID(), p.Key.Address()), Denom: testCoin.Denom, Amount: protocol.NewAmount(amount),
 	})
 	require.NoError(p.t, err)
@@ -70,7 +77,7 @@ func (p *payoutTest) usePayer(use func(*Payer)) {
 }
 
 func (p *payoutTest) payWithdrawals() (entries []*Entry, err error) {
-	p.usePayer(func(payer *Payer) { entries, err = payer.Pay(p.t.Context(), p.withdrawals, nil) })
+	p.usePayer(func(payer *Payer) { entries, err = payer.Pay(p.ctx, p.withdrawals, nil) })
 	return entries, err
 }
 
@@ -80,7 +87,7 @@ func (p *payoutTest) signRound() (signed, pending protocol.SignedTransaction) {
 		entries, err := payer.loadEntries(p.withdrawals)
 		require.NoError(p.t, err)
 		for err = client.ErrUnavailable; errors.Is(err, client.ErrUnavailable); {
-			_, pending, err = payer.signAndStore(p.t.Context(), entries)
+			_, pending, err = payer.signAndStore(p.ctx, entries)
 		}
 		require.NoError(p.t, err)
 		signed = entries[0].Transaction
@@ -101,18 +108,18 @@ func (p *payoutTest) signWithoutSubmitting() protocol.SignedTransaction {
 func (p *payoutTest) executeTransaction(signed protocol.SignedTransaction) bool {
 	reference, err := client.NewReference(signed)
 	require.NoError(p.t, err)
-	_, err = p.Ledger.Submit(p.t.Context(), signed)
+	_, err = p.Ledger.Submit(p.ctx, signed)
 	require.NoError(p.t, err)
-	status, err := p.Ledger.Wait(p.t.Context(), reference, client.WaitOptions{})
+	status, err := p.Ledger.Wait(p.ctx, reference, client.WaitOptions{})
 	require.NoError(p.t, err)
 	return status.State == client.StateExecuted
 }
 
 // waitForNextWindow returns once every transaction so far has expired.
 func (p *payoutTest) waitForNextWindow() {
-	tip, err := p.Ledger.GetTip(p.t.Context())
+	tip, err := p.Ledger.GetTip(p.ctx)
 	require.NoError(p.t, err)
-	_, err = p.Ledger.WaitForBlock(p.t.Context(), p.Ledger.ComputeWindowEnd(tip.Height()+1, p.Window))
+	_, err = p.Ledger.WaitForBlock(p.ctx, p.Ledger.ComputeWindowEnd(tip.Height()+1, p.Window))
 	require.NoError(p.t, err)
 }
 
@@ -124,7 +131,7 @@ func (p *payoutTest) runToState(expected State) *Entry {
 }
 
 func (p *payoutTest) requirePaymentCount(expectedCount uint64) {
-	balances, err := p.destination.GetBalances(p.t.Context(), p.receiver)
+	balances, err := p.destination.GetBalances(p.ctx, p.receiver)
 	require.NoError(p.t, err)
 	require.Len(p.t, balances.Coins, 1)
 	require.Equal(p.t, protocol.NewAmount(7*expectedCount), balances.Coins[0].Amount)

@@ -96,6 +96,8 @@ type Payer struct {
 	lastPaymentHeight uint64
 	// firstWindowEnd is the last height of any signing window that was open when this Payer first read the tip, or 0 before.
 	firstWindowEnd uint64
+	// loadUnlistedTransfers is set during Pay. It returns the stored transfers without an outcome that the call does not list.
+	loadUnlistedTransfers func() ([]*Entry, error)
 }
 
 // Open makes the result the only Payer of options.Store.
@@ -127,6 +129,8 @@ func (p *Payer) Pay(
 ) ([]*Entry, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.loadUnlistedTransfers = sync.OnceValues(func() ([]*Entry, error) { return p.scanUnlistedTransfers(withdrawals) })
+	defer func() { p.loadUnlistedTransfers = nil }()
 	entries, err := p.loadCheckedEntries(ctx, withdrawals, onProgress)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,8 @@
 package payout
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -25,6 +27,8 @@ const (
 	skippedRangesTable store.Table[skippedRange] = "payout/skipped_ranges"
 	// announcedTable has, by binary ID, whether an announcement of this store is known to have executed before any competing one.
 	announcedTable store.Table[bool] = "payout/announced"
+	// endedTransfersTable is the set of the binary IDs of unlisted transfers that can no longer reduce a quota. It is no proof of an outcome.
+	endedTransfersTable store.Table[bool] = "payout/ended_transfers"
 	// announcementTable and foreignRoundsTable have only latestKey.
 	announcementTable  store.Table[announcement]  = "payout/announcement"
 	foreignRoundsTable store.Table[foreignRounds] = "payout/foreign_rounds"
@@ -149,6 +153,35 @@ func (p *Payer) loadEntries(withdrawals []Withdrawal) ([]*Entry, error) {
 		entries[index] = resumeEntry(entries[index], key, withdrawal)
 	}
 	return entries, nil
+}
+
+// scanUnlistedTransfers returns the transfers in StateSigned or StateSaved that are neither listed nor in endedTransfersTable.
+// It reads all entries.
+func (p *Payer) scanUnlistedTransfers(listed []Withdrawal) (transfers []*Entry, _ error) {
+	isListed := make(map[string]bool, len(listed))
+	for _, withdrawal := range listed {
+		isListed[p.options.NormalizeID(withdrawal.ID)] = true
+	}
+	// Most entries are paid, and decoding them would dominate a run. JSON escapes these quotes within a string.
+	paidField := []byte(`"state":"` + StatePaid + `"`)
+	err := p.options.Store.View(func(tx store.Transaction) error {
+		isEnded, err := endedTransfersTable.Scan(tx, "")
+		if err != nil {
+			return err
+		}
+		return tx.Scan(string(entriesTable), []string{""}, func(_ int, key string, value []byte) error {
+			if isListed[key] || bytes.Contains(value, paidField) {
+				return nil
+			}
+			entry := new(Entry)
+			err := json.Unmarshal(value, entry)
+			if !isEnded[string(entry.TransactionID[:])] && !p.isSend(entry.Withdrawal) {
+				transfers = append(transfers, entry)
+			}
+			return err
+		})
+	})
+	return selectEntries(transfers, StateSigned, StateSaved), err
 }
 
 // resumeEntry returns the entry of withdrawal. stored, which may be nil, is the one that the store has for key.
