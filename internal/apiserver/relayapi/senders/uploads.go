@@ -26,6 +26,10 @@ const (
 	maxThrottleDelay = 4 * time.Second
 	// maxLowPriorityUploads is how many of them one address may have waiting or in progress. Others are refused at once.
 	maxLowPriorityUploads = 256
+	// Above these numbers of an address's uploads of one priority, a connection may have only exemptUploads in progress.
+	maxNewUploads         = 256
+	maxEstablishedUploads = 1024
+	exemptUploads         = 4
 	// slowUploadAge is the age at which an unfinished upload yields to any requested one.
 	slowUploadAge = 500 * time.Millisecond
 )
@@ -39,9 +43,10 @@ var (
 // UploadBudget bounds the memory of all uploads in progress and the bandwidth of PriorityLow ones.
 // It charges bytes as they arrive, so a slow upload holds no more than it has sent.
 type UploadBudget struct {
-	limiters           *lru.Cache[netip.Addr, *rate.Limiter]
-	memory             *membudget.Budget
-	lowPriorityUploads *WaitLimit
+	limiters *lru.Cache[netip.Addr, *rate.Limiter]
+	memory   *membudget.Budget
+	// uploadLimits is indexed by Priority.
+	uploadLimits [PriorityEstablished + 1]*WaitLimit
 }
 
 // Upload is one request's share of an UploadBudget.
@@ -58,9 +63,13 @@ type Upload struct {
 // NewUploadBudget returns a budget of maxBytes.
 func NewUploadBudget(maxBytes int) *UploadBudget {
 	return &UploadBudget{
-		limiters:           newCache[netip.Addr, *rate.Limiter](),
-		memory:             membudget.New(int64(maxBytes), selectVictim),
-		lowPriorityUploads: NewWaitLimit(maxLowPriorityUploads, 0),
+		limiters: newCache[netip.Addr, *rate.Limiter](),
+		memory:   membudget.New(int64(maxBytes), selectVictim),
+		uploadLimits: [...]*WaitLimit{
+			PriorityLow:         NewWaitLimit(maxLowPriorityUploads, 0),
+			PriorityNew:         NewWaitLimit(maxNewUploads, exemptUploads),
+			PriorityEstablished: NewWaitLimit(maxEstablishedUploads, exemptUploads),
+		},
 	}
 }
 
@@ -68,12 +77,15 @@ func NewUploadBudget(maxBytes int) *UploadBudget {
 // block, when it gives the upload's memory to another. The caller must close the result.
 func (b *UploadBudget) StartUpload(ctx context.Context, sender *Sender, abort func()) (*Upload, error) {
 	priority := sender.GetPriority()
-	if priority == PriorityLow {
-		if !b.lowPriorityUploads.TryAcquire(sender) {
+	if !b.uploadLimits[priority].TryAcquire(sender) {
+		if priority == PriorityLow {
 			return nil, ErrThrottled
 		}
+		return nil, ErrMemoryExhausted
+	}
+	if priority == PriorityLow {
 		if err := b.waitForBandwidth(ctx, sender); err != nil {
-			b.lowPriorityUploads.Release(sender)
+			b.uploadLimits[priority].Release(sender)
 			return nil, err
 		}
 	}
@@ -140,8 +152,8 @@ func (u *Upload) FinishReceiving() error {
 // Close must be called once. It releases the upload's memory. The bytes of a PriorityLow upload delay the next ones.
 func (u *Upload) Close() {
 	u.lease.Release()
+	u.budget.uploadLimits[u.Priority].Release(u.Sender)
 	if u.Priority == PriorityLow {
-		u.budget.lowPriorityUploads.Release(u.Sender)
 		u.budget.getLimiter(u.Sender).ReserveN(time.Now(), int(min(u.receivedBytes.Load(), lowPriorityBurst)))
 	}
 }

@@ -69,3 +69,21 @@ func TestFullWaitLimitAdmitsLightConnectionsAndOtherAddresses(t *testing.T) {
 	require.Empty(t, limit.addressCounts)
 	require.Empty(t, limit.connectionCounts)
 }
+
+func TestStalledUploadsOfOneConnectionAreBounded(t *testing.T) {
+	budget := NewUploadBudget(128 << 20)
+	stalling := newTestSender(1, 1, PriorityNew)
+	var uploads []*Upload
+	for range 3000 {
+		if upload, err := budget.StartUpload(t.Context(), stalling, func() {}); err == nil {
+			uploads = append(uploads, upload)
+		}
+	}
+	uploadCount := len(uploads)
+	require.Equal(t, 256, uploadCount)
+	uploads[0].Close()
+	for _, sender := range []*Sender{stalling, newTestSender(1, 2, PriorityNew), newTestSender(1, 3, PriorityEstablished)} {
+		_, err := budget.StartUpload(t.Context(), sender, func() {})
+		require.NoError(t, err)
+	}
+}
