@@ -1,15 +1,18 @@
-# A TypeScript wait reports pruning for a transfer in flight
+# A TypeScript wait reported pruning for a transfer in flight
 
 **Found by** an independent tester (a model).
 
-**Symptom.** During a relayer outage longer than every endpoint's retention, a wait throws `HistoryPrunedError`. A Go wait
-reaches `acknowledged`, as does the TypeScript client of 0.2.0.
+**Symptom.** During a relayer outage longer than every endpoint's retention, a wait threw `HistoryPrunedError`. A Go wait
+reached `acknowledged`, as did the TypeScript client of 0.2.0.
 
-**Cause.** [The check for a pruned acknowledgement](typescript-wait-on-pruned-acknowledgement.md) compares earliest heights with
-the inclusion height, without evidence that a settlement exists. By reading, `queryStatus` also throws when the inclusion is
-pruned, although the wait has already proven it.
+**Cause.** [The check for a pruned acknowledgement](typescript-wait-on-pruned-acknowledgement.md) compared earliest heights with
+the inclusion height, without evidence that a settlement exists. `queryStatus` also threw when the inclusion was
+pruned, although the wait had already proven it.
 
-**Fix.** None yet. An attempt required a proof that the source has deleted the batch's commitment. It left the check in
-`queryStatus` unchanged, and the script still failed.
+**Fix.** A wait keeps the packet's location from a gateway's proof, and validators can then show the outcome without the inclusion.
+It reports pruning only with a proof that the source has deleted the batch's commitment, and after every endpoint has reached
+that height and has been asked again. A first attempt required the proof alone, and the script still failed.
 
-**Test.** The expected failure `typescript-wait-abandons-pending-transfer`.
+**Test.** "a wait outlasts the pruning of a transfer in flight" in `archive.test.ts`.
+
+**Cost.** If a transfer's settlement is pruned while another packet of its batch is unsettled, the wait lasts until that one is settled.

@@ -10,4 +10,4 @@
 
 **Test.** `archive.test.ts`.
 
-**Cost.** A wait for a transfer that is still unsettled after every endpoint's retention ends with that error too.
+**Cost.** It also ended the wait for a transfer in flight, [which is fixed](typescript-wait-abandons-pending-transfer.md).

@@ -10,6 +10,8 @@ import type { Party } from "./trust.ts";
 
 /** How long HTTP replaces a socket that did not open. */
 const NO_SOCKET_LIFETIME_MS = 60_000;
+/** How long an endpoint may take to index a block that another one has just proven. */
+const INDEX_WAIT_MS = 3000;
 const MAX_UINT32 = 2 ** 32 - 1;
 
 export interface Transports {
@@ -86,6 +88,12 @@ export class Endpoint {
   /** Returns the height that a gateway claims to have. */
   async getHeight(ledgerId: string, signal: AbortSignal): Promise<bigint> {
     return parseUint(findTip(await this.#getTips({ omitProofs: true }, signal), ledgerId).height);
+  }
+
+  /** Reports whether the endpoint claims to have the block of height, at once or after INDEX_WAIT_MS. */
+  async waitForHeight(ledgerId: string, height: bigint, signal: AbortSignal): Promise<boolean> {
+    const response = await this.callLedger(ledgerId, "WaitForBlock", { afterHeight: String(height - 1n), waitMs: INDEX_WAIT_MS }, { signal });
+    return parseUint(response.height) >= height;
   }
 
   /** Returns the height from which the endpoint claims to have every block. */

@@ -15,7 +15,7 @@ import { isCertainOverload, LagError, UnavailableError } from "./errors.ts";
 import { computeBlockHash, decodeHeader, getCommitTime, requireVersion2, type TrustedHeader, verifyHeader } from "./header.ts";
 import { getNextSlotTime, type LedgerConfig } from "./network.ts";
 import { KnownSets, SetChain } from "./set-chain.ts";
-import { buildSequenceKey, type Denom, verifyDenoms, verifySequence } from "./state.ts";
+import { buildSequenceKey, type Denom, verifyDenoms, verifyOptionalEntry, verifySequence } from "./state.ts";
 import { runWithTimeout } from "./timers.ts";
 import { type Fields, parseBytes, parseList } from "./transport.ts";
 import { type Claim, ClaimTracker, CONFIRMATION_LIFETIME_MS } from "./trust.ts";
@@ -167,10 +167,23 @@ export class Ledger {
 
   /** Returns the sequence that the next sequenced transaction of address needs. */
   getAccountSequence(address: Uint8Array, signal?: AbortSignal): Promise<{ height: bigint; value: bigint }> {
-    const request = { key: base64.encode(buildSequenceKey(address)) };
+    return this.#queryState(buildSequenceKey(address), (root, value, proof) => verifySequence(root, address, value, proof), signal);
+  }
+
+  /** Reports whether the state has an entry of key. */
+  hasStateEntry(key: Uint8Array, signal?: AbortSignal): Promise<{ height: bigint; value: boolean }> {
+    const verifyValue = (root: Uint8Array, value: Uint8Array, proof: Uint8Array) => {
+      verifyOptionalEntry(root, { key, value }, proof);
+      return value.length > 0;
+    };
+    return this.#queryState(key, verifyValue, signal);
+  }
+
+  #queryState<Value>(key: Uint8Array, verifyValue: (protocolRoot: Uint8Array, value: Uint8Array, proof: Uint8Array) => Value, signal?: AbortSignal) {
+    const request = { key: base64.encode(key) };
     return this.queryLatest(
       (endpoint, _, requestSignal) => endpoint.callLedger(this.id, "GetStateProof", request, { signal: requestSignal }),
-      ({ trailer }, response) => verifySequence(trailer.protocolRoot, address, parseBytes(response.value), parseBytes(response.proof)),
+      ({ trailer }, response) => verifyValue(trailer.protocolRoot, parseBytes(response.value), parseBytes(response.proof)),
       { signal },
     );
   }

@@ -10,15 +10,13 @@ import { MAX_EVENTS_SIZE, verifyBlockEvents } from "./events.ts";
 import { decodeHeader, getCommitTime, requireVersion2 } from "./header.ts";
 import { isValidSignature, parseAddress } from "./keys.ts";
 import type { Ledger } from "./ledger.ts";
+import { buildCommitmentKey } from "./state.ts";
 import { hasReached, isNewer, type State, type Status } from "./status.ts";
 import type { SignedTransaction } from "./transaction.ts";
-import { readTransferProof } from "./transfer-proof.ts";
+import { type PacketLocation, readTransferProof } from "./transfer-proof.ts";
 import { type Fields, parseBytes, parseFields, parseList, parseUint } from "./transport.ts";
-import { findInclusion, type PacketLocation, queryOutcome } from "./validator-lookup.ts";
+import { findInclusion, queryOutcome } from "./validator-lookup.ts";
 import { MAX_VALIDATORS } from "./validators.ts";
-
-/** How long a gateway may take to index a block that another endpoint has just proven. */
-const INDEX_WAIT_MS = 3000;
 
 /** Returns the name of a TransactionState. */
 export function formatState(state: string): string {
@@ -36,7 +34,7 @@ export class Lookup {
   #window?: { firstHeight: bigint; lastHeight: bigint };
   /** The account sequence of the transaction, until it is known to be used. */
   #sequence: SignedTransaction["sequence"];
-  /** Set once a validator has proven the inclusion, so that polling does not download its block again. */
+  /** Set once the inclusion is proven, so that polling does not need its block again. */
   #inclusion?: { status: Status; location?: PacketLocation };
   /** Whether the latest answer of each endpoint said that pruning prevents a further state. */
   readonly #pruningClaims = new Map<Endpoint, boolean>();
@@ -59,12 +57,22 @@ export class Lookup {
     return hasQuorum(true) && !hasQuorum(false) && claims.length === this.source.pool.listEndpoints().length;
   }
 
-  /** Reports whether every endpoint says that it lacks blocks that may have settled a transfer of includedHeight. */
-  async isSettlementPruned(includedHeight: bigint, signal: AbortSignal): Promise<boolean> {
-    for (const endpoint of this.source.pool.listEndpoints()) {
-      if ((await endpoint.getEarliestHeight(this.source.id, signal).catch(() => 0n)) <= includedHeight + 1n) return false;
+  /**
+   * Reports whether the transfer of includedHeight is proven to be settled, and every endpoint says that it lacks blocks
+   * that may have settled it. Each endpoint is then past the settlement, so a later query finds that if it is retained.
+   */
+  async maySettlementBePruned(includedHeight: bigint, signal: AbortSignal): Promise<boolean> {
+    const { source } = this;
+    const location = this.#inclusion?.location;
+    if (!location) return false;
+    const endpoints = source.pool.listEndpoints();
+    for (const endpoint of endpoints) {
+      if ((await endpoint.getEarliestHeight(source.id, signal).catch(() => 0n)) <= includedHeight + 1n) return false;
     }
-    return true;
+    // The source deletes the commitment of a batch once all its packets are settled.
+    const { height, value: hasCommitment } = await source.hasStateEntry(buildCommitmentKey(location), signal);
+    if (hasCommitment) return false;
+    return (await Promise.all(endpoints.map((endpoint) => endpoint.waitForHeight(source.id, height, signal).catch(() => false)))).every(Boolean);
   }
 
   buildRequest(): Fields {
@@ -75,7 +83,7 @@ export class Lookup {
   /** Returns the most advanced status that several endpoints prove. */
   async getStatus(signal?: AbortSignal): Promise<Status> {
     const status = await this.#queryEndpoints(signal);
-    const lastHeight = hasReached(status.state, "saved") ? undefined : await this.checkSequence(signal);
+    const lastHeight = this.#inclusion || hasReached(status.state, "saved") ? undefined : await this.checkSequence(signal);
     return lastHeight === undefined ? status : this.#queryEndpoints(signal, lastHeight);
   }
 
@@ -99,7 +107,7 @@ export class Lookup {
     const status = await this.#queryGateways(signal, minHeight).catch((error: unknown) => {
       if (!(error instanceof UnavailableError) || !hasValidators) throw error;
     });
-    const needsConfirmation = hasValidators && status?.state === "unknown" && [...this.#pruningClaims.values()].includes(true) && !this.isHistoryPruned;
+    const needsConfirmation = hasValidators && status?.state === "unknown" && [...this.#pruningClaims.values()].includes(true) && (!!this.#inclusion || !this.isHistoryPruned);
     return !status || needsConfirmation ? this.queryValidators(signal) : status;
   }
 
@@ -153,9 +161,7 @@ export class Lookup {
     const { pool } = this.source;
     const send = async (gateway: Endpoint, requestSignal: AbortSignal) => {
       this.#pruningClaims.delete(gateway);
-      if (minHeight !== undefined) {
-        await gateway.callLedger(this.source.id, "WaitForBlock", { afterHeight: String(minHeight - 1n), waitMs: INDEX_WAIT_MS }, { signal: requestSignal });
-      }
+      if (minHeight !== undefined) await gateway.waitForHeight(this.source.id, minHeight, requestSignal);
       const response = await gateway.callGateway("GetTransferProof", this.buildRequest(), requestSignal).catch((error: unknown) => {
         if (!isOutOfRange(error)) throw error;
       });
@@ -182,12 +188,13 @@ export class Lookup {
     const { source, destination, id } = this;
     if (update.proof) {
       const route = { sourceId: source.id, destinationId: destination.id, destinationIntervalMs: destination.config.blockIntervalMs };
-      const { status, headers } = readTransferProof(concatBytes(parseBytes(update.proof), parseBytes(update.declineProof)), route);
+      const { status, headers, location } = readTransferProof(concatBytes(parseBytes(update.proof), parseBytes(update.declineProof)), route);
       requireValid(status.id === id, `proof is of transaction ${status.id}, expected ${id}`);
       for (const { ledgerId, header } of headers) {
         await (ledgerId === source.id ? source : destination).authenticateHeader(gateway, header, signal);
       }
       this.includedTime = getCommitTime(headers[0].header);
+      if (location) this.#inclusion ??= { status: { id, state: "saved", included: status.included, payment: status.payment }, location };
       return status;
     }
     if (update.state === formatState("not_included")) {

@@ -8,6 +8,7 @@ import { hashLeaf } from "./merkle.ts";
 import { Message } from "./protobuf.ts";
 
 export const PARAMETERS_KEY = Uint8Array.of(6);
+const COMMITMENT_KEY_PREFIX = 1;
 const SEQUENCE_KEY_PREFIX = 9;
 export const MAX_DENOMS = 256;
 const MAX_STATE_PROOF_SIZE = 80 << 10;
@@ -64,32 +65,44 @@ export function verifyEntry(protocolRoot: Uint8Array, entry: StateEntry, proof: 
   verifyExistence(protocolRoot, entry, decodeStateProof(proof, ICS23.exist));
 }
 
-/** Verifies that key lies between two adjacent entries, so it cannot be below the first or above the last. */
+/** Verifies that key lies between two adjacent entries, or below the first one. It cannot be above the last. */
 function verifyAbsence(protocolRoot: Uint8Array, key: Uint8Array, proof: Uint8Array): void {
   const absence = decodeStateProof(proof, ICS23.nonexist);
-  const [left, right] = [ICS23.left, ICS23.right].map((fieldNumber) => {
+  const verifyNeighbor = (fieldNumber: number) => {
     const existence = new Message(absence.getBytes(fieldNumber));
     const entry = { key: existence.getBytes(ICS23.key), value: existence.getBytes(ICS23.value) };
     return { key: hex.encode(entry.key), position: verifyExistence(protocolRoot, entry, existence) };
-  });
+  };
+  const right = verifyNeighbor(ICS23.right);
+  if (!right.position.includes("1") && hex.encode(key) < right.key) return;
+  const left = verifyNeighbor(ICS23.left);
   // Below their last common node, left is the last leaf of one subtree, and right the first of the other.
   const isAdjacent = left.position.replace(/01*$/, "|") === right.position.replace(/10*$/, "|");
   requireValid(isAdjacent && left.key < hex.encode(key) && hex.encode(key) < right.key, "the proof's neighbors do not enclose the key");
+}
+
+export function buildCommitmentKey({ streamId, batchIndex }: { streamId: bigint; batchIndex: bigint }): Uint8Array {
+  const key = new DataView(new ArrayBuffer(17));
+  key.setUint8(0, COMMITMENT_KEY_PREFIX);
+  key.setBigUint64(1, streamId);
+  key.setBigUint64(9, batchIndex);
+  return new Uint8Array(key.buffer);
 }
 
 export function buildSequenceKey(address: Uint8Array): Uint8Array {
   return Uint8Array.of(SEQUENCE_KEY_PREFIX, ...address);
 }
 
+/** Is verifyEntry, except that an empty value needs a proof that the key is absent. */
+export function verifyOptionalEntry(protocolRoot: Uint8Array, entry: StateEntry, proof: Uint8Array): void {
+  if (entry.value.length === 0) verifyAbsence(protocolRoot, entry.key, proof);
+  else verifyEntry(protocolRoot, entry, proof);
+}
+
 /** Returns the next account sequence of address. value is empty while that is 0. */
 export function verifySequence(protocolRoot: Uint8Array, address: Uint8Array, value: Uint8Array, proof: Uint8Array): bigint {
-  const key = buildSequenceKey(address);
-  if (value.length === 0) {
-    verifyAbsence(protocolRoot, key, proof);
-    return 0n;
-  }
-  verifyEntry(protocolRoot, { key, value }, proof);
-  return decodeWhole(value, (reader) => reader.readUint());
+  verifyOptionalEntry(protocolRoot, { key: buildSequenceKey(address), value }, proof);
+  return value.length === 0 ? 0n : decodeWhole(value, (reader) => reader.readUint());
 }
 
 /** Returns the denoms of the encoded parameters, in the order of their indexes. */

@@ -22,10 +22,20 @@ export interface Route {
   destinationId: string;
 }
 
+/** Identifies the packet of a transfer in later events. */
+export interface PacketLocation {
+  streamId: bigint;
+  batchIndex: bigint;
+  batchHeader: Uint8Array;
+  packetIndex: number;
+}
+
 /** What a transfer proof shows, provided that each of its headers is authentic. */
 export interface ConditionalStatus {
   status: Status;
   headers: { ledgerId: string; header: TrustedHeader }[];
+  /** Is set for a transfer. */
+  location?: PacketLocation;
 }
 
 /** Checks everything in a transfer proof except its headers, which the caller must verify. */
@@ -70,7 +80,7 @@ export function readTransferProof(encoded: Uint8Array, route: Route & { destinat
         return destinationHeader;
       });
     }
-    return { status, headers };
+    return { status, headers, location: packet };
   });
 }
 
@@ -156,7 +166,7 @@ function readPacket(reader: Reader, header: TrustedHeader, inclusion: Reader, ro
   requireValid(path.index === packetIndex && path.leafCount === packetCount, `packet is not at index ${packetIndex} of ${packetCount}`);
   requireEqual("packets_root", computePathRoot(hashLeaf(leaf), path), packetsRoot);
   const payment = decodeWhole(leaf, (packet) => ({ ...readPayment(packet, route), fee: inclusion.readAmount(), ...readPacketFields(packet) }));
-  return { payment, batchHeader: encoded, packetIndex: Number(packetIndex), isOrdered };
+  return { payment, streamId, batchIndex, batchHeader: encoded, packetIndex: Number(packetIndex), isOrdered };
 }
 
 type ProvenPacket = ReturnType<typeof readPacket>;

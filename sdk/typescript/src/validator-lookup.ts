@@ -4,25 +4,18 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { hex } from "@scure/base";
 import { Reader, requireValid } from "./codec.ts";
 import type { Endpoint } from "./endpoint.ts";
+import type { Answer } from "./endpoints.ts";
 import { MAX_EVENTS_SIZE, verifyBlockEvents } from "./events.ts";
 import type { Ledger } from "./ledger.ts";
 import type { Status } from "./status.ts";
 import { OPERATION_SEND, OPERATION_TRANSFER } from "./transaction.ts";
-import { EVENT, readBatchHeader, readOutcome, readPacketFields, readPayment, type Route, skipPayment } from "./transfer-proof.ts";
-import { parseFields, parseList } from "./transport.ts";
+import { EVENT, type PacketLocation, readBatchHeader, readOutcome, readPacketFields, readPayment, type Route, skipPayment } from "./transfer-proof.ts";
+import { parseFields, parseList, parseUint } from "./transport.ts";
 
 /** The entries of open_channel and close_channel have a channel_id. */
 const CHANNEL_OPERATIONS = [3, 5];
 
 type Events = { kind: number; body: Uint8Array }[];
-
-/** Identifies the packet of a transfer in later events. */
-export interface PacketLocation {
-  streamId: bigint;
-  batchIndex: bigint;
-  batchHeader: Uint8Array;
-  packetIndex: number;
-}
 
 function listBodies(events: Events, expectedKind: number): Reader[] {
   return events.filter(({ kind, body }) => kind === expectedKind && body.length > 0).map(({ body }) => new Reader(body));
@@ -66,13 +59,20 @@ function findPacket(events: Events, { fee, ...location }: Omit<PacketLocation, "
   requireValid(false, `the block lacks batch ${location.batchIndex}`);
 }
 
-/** Asks a quorum of validators for the credit of a packet if isIncoming, and otherwise for its settlement. */
+/**
+ * Asks a quorum of validators for the credit of a packet if isIncoming, and otherwise for its settlement. A validator
+ * that has pruned blocks after the batch's own does not count for the absence of a settlement.
+ */
 export function queryOutcome(ledger: Ledger, location: PacketLocation, isIncoming: boolean, signal?: AbortSignal): Promise<Partial<Status>> {
   const { streamId, batchIndex, batchHeader, packetIndex } = location;
   const request = { streamId: String(streamId), batchIndex: String(batchIndex), incoming: isIncoming, packetIndex };
   const kind = isIncoming ? EVENT.batchReceived : EVENT.batchSettled;
+  const { sourceHeight } = readBatchHeader(new Reader(batchHeader));
+  const prunedValidators = new Set<Endpoint>();
+  const isUnprunedQuorum = (answers: Answer<unknown>[]) => ledger.pool.isQuorum(answers.filter(({ endpoint }) => !prunedValidators.has(endpoint)));
   const send = async (validator: Endpoint, requestSignal: AbortSignal): Promise<Partial<Status>> => {
     const response = await validator.callLedger(ledger.id, "GetBatchEvents", request, { signal: requestSignal, maxSize: MAX_EVENTS_SIZE });
+    if (!isIncoming && parseUint(response.firstHeight) > sourceHeight + 1n) prunedValidators.add(validator);
     // One block receives a batch, and one settles a packet.
     for (const block of parseList(response.blocks, 1)) {
       const { header, events } = await verifyBlockEvents(ledger, validator, parseFields(block), requestSignal);
@@ -88,7 +88,7 @@ export function queryOutcome(ledger: Ledger, location: PacketLocation, isIncomin
       goal: `reported on batch ${batchIndex}`,
       initialCount: 1,
       send,
-      selectResult: (answers, isLast) => answers.find(({ value }) => value.state)?.value ?? (pool.isQuorum(answers) || isLast ? {} : undefined),
+      selectResult: (answers, isLast) => answers.find(({ value }) => value.state)?.value ?? (isUnprunedQuorum(answers) || isLast ? {} : undefined),
       signal,
     },
     pool.listValidators(),

@@ -164,7 +164,7 @@ export class Waiter implements Transaction<Endpoint, Status> {
       // Validators refuse some transactions because they have executed them.
       const status = await this.#lookup.getStatus(signal);
       if (rejection && !NONFINAL_CODES.includes(rejection.code) && !hasReached(status.state, "saved")) throw rejection;
-      if (!hasReached(status.state, "saved") && this.#lookup.isHistoryPruned) throw this.#createPruningError();
+      if (!this.#status.included && !hasReached(status.state, "saved") && this.#lookup.isHistoryPruned) throw this.#createPruningError();
       return isNewer(status, this.#status) ? status : await this.#checkSettlementRetained(signal);
     } catch (error) {
       if (error instanceof UnavailableError) return this.#status;
@@ -172,12 +172,15 @@ export class Waiter implements Transaction<Endpoint, Status> {
     }
   }
 
-  /** Ends a wait without progress whose next state may be in a block that every endpoint has pruned. */
+  /** Ends a wait without progress for a transfer that was settled in a block that every endpoint has pruned. */
   async #checkSettlementRetained(signal: AbortSignal): Promise<Status> {
     const known = this.#status;
-    if (!known.included || !(await this.#lookup.isSettlementPruned(known.included.height, signal))) return known;
-    const status = this.#lookup.source.pool.roster.validatorCount > 0 ? await this.#lookup.queryValidators(signal) : known;
+    if (!known.included || !(await this.#lookup.maySettlementBePruned(known.included.height, signal))) return known;
+    const status = await this.#lookup.getStatus(signal);
     if (isNewer(status, known)) return status;
+    // A gateway that has a gap in its index can still answer with an earlier state.
+    const confirmed = this.#lookup.source.pool.roster.validatorCount > 0 ? await this.#lookup.queryValidators(signal) : known;
+    if (isNewer(confirmed, known)) return confirmed;
     throw this.#createPruningError();
   }
 

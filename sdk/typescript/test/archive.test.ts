@@ -8,7 +8,7 @@ import { startDevnet } from "./harness.ts";
 const createPruningResponse = () => Response.json({ code: "out_of_range" }, { status: 400 });
 
 await test("history that few endpoints retain", { timeout: 300_000 }, async (context) => {
-  const { readFile } = await startDevnet(context, "--validators 4 --relayers 1 --gateways 1 --block-intervals 300ms,500ms");
+  const { readFile, processes } = await startDevnet(context, "--validators 4 --relayers 1 --gateways 1 --block-intervals 300ms,500ms");
   const network = sdk.parseNetwork(readFile("devnet/network.toml").toString());
   const alice = sdk.parseKeyFile(readFile("devnet/keys/alice.key").toString());
   const client = new sdk.Client(network);
@@ -65,4 +65,39 @@ await test("history that few endpoints retain", { timeout: 300_000 }, async (con
     const wallet = new sdk.Client(network, { fetch: async (url, options) => respond(url as string) ?? fetch(url, options) });
     await assert.rejects(wallet.wait(signed, { signal }), { name: "HistoryPrunedError" });
   });
+
+  for (const useValidators of [true, false]) {
+    await context.test(`a wait outlasts the pruning of a transfer in flight, with useValidators ${useValidators}`, { timeout: 90_000 }, async (subtest) => {
+      const relayerPid = processes.find(({ name }) => name.startsWith("relayer"))?.pid ?? assert.fail("the devnet has no relayer");
+      process.kill(relayerPid, "SIGSTOP");
+      subtest.after(() => process.kill(relayerPid, "SIGCONT"));
+      const transfer = await client.signTransfer(alice, { receiver: sdk.getAddress("osprey", alice.publicKey), denom: "uusd", amount: 6n });
+      const { included } = await client.submitAndWait(transfer, { until: "saved", signal: subtest.signal });
+      const firstHeight = String((included?.height ?? 0n) + 2n);
+      let isPruned = false;
+      let queryCount = 0;
+      const respond = (url: string) => {
+        // Each query that is repeated has not ended the wait.
+        if (isPruned && url.endsWith("/GetTransferProof") && ++queryCount > 2) {
+          process.kill(relayerPid, "SIGCONT");
+          isPruned = false;
+        }
+        if (url.endsWith("/GetStatus")) return Response.json({ earliestHeight: firstHeight });
+        if (url.endsWith("/GetTransaction")) return Response.json({ firstHeight, lastHeight: "1000000" });
+        return isPruned && /GetTransferProof|WatchTransaction/.test(url) ? createPruningResponse() : undefined;
+      };
+      const firstWatch = new AbortController();
+      const prune: typeof fetch = async (url, options) => {
+        const isFirstWatch = (url as string).endsWith("/WatchTransaction") && !firstWatch.signal.aborted;
+        return respond(url as string) ?? fetch(url, isFirstWatch ? { ...options, signal: firstWatch.signal } : options);
+      };
+      const onProgress = ({ state }: sdk.Status) => {
+        if (state !== "saved") return;
+        isPruned = true;
+        firstWatch.abort();
+      };
+      const status = await new sdk.Client(network, { fetch: prune, useValidators }).wait(transfer, { onProgress, signal: subtest.signal });
+      assert.equal(status.state, "acknowledged");
+    });
+  }
 });

@@ -76,6 +76,8 @@ await test("sequence 0 needs adjacent neighbors that enclose the account's key",
   const [left, right] = [absent, last].map(({ proof }) => ics23.CommitmentProof.decode(hex.decode(proof)).nonexist);
   const forged = ics23.CommitmentProof.encode({ nonexist: { left: left?.left, right: right?.right } }).finish();
   assert.throws(() => verify(first.key, "", forged), /do not enclose/);
+  // Only a key below the tree's first entry needs no left neighbor.
+  assert.throws(() => verify(first.key, "", ics23.CommitmentProof.encode({ nonexist: { right: left?.right } }).finish()), sdk.InvalidProofError);
 });
 
 await test("a signed transfer equals the vector", async () => {
