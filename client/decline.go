@@ -86,6 +86,15 @@ func (l *Ledger) setDeclinedTimeout(status *Status, header *lightclient.Header) 
 	}
 }
 
+// getNextTimeoutHeight returns the next height of the destination that can make a saved transfer refundable. If it has
+// passed its DeclinedTimeoutHeight without that, the source does not run version 3.
+func (s *Status) getNextTimeoutHeight() uint64 {
+	if s.Declined && s.DestinationHeight < s.DeclinedTimeoutHeight {
+		return s.DeclinedTimeoutHeight
+	}
+	return s.Packet.TimeoutHeight
+}
+
 // addDeclinedTimeouts sets Refundable for the transfers that have reached their DeclinedTimeoutHeight. This ledger is
 // the source of batch.
 func (l *Ledger) addDeclinedTimeouts(ctx context.Context, batch batchStatuses) error {

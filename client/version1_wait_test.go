@@ -1,12 +1,15 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/statusreport"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -58,4 +61,32 @@ func TestDeclinedVersion1TransferIsRefundableFromItsBoundedTimeoutOnVersion3(t *
 	require.False(t, isRefundable(), "version 2 does not bound the timeout")
 	n.Kestrel.Upgrade()
 	require.True(t, isRefundable())
+}
+
+func TestWaitNoticesTheBoundedTimeoutOfADeclinedVersion1Transfer(t *testing.T) {
+	n := startVersion1Network(t)
+	reference := n.commitTransfer(7, setTimeoutHeight(math.MaxUint64))
+	n.Upgrade()
+	require.NoError(t, n.config.AddNetworkID(n.Kestrel.Parameters.NetworkID, protocol.Version1))
+	const maxTimeoutBlocks = 10
+	n.config.Ledgers[1].BlockInterval.Duration = protocol.MaxTimeout / maxTimeoutBlocks
+	voucher := n.Kestrel.Parameters.Outbound().ConvertDenom(n.Kestrel.BuildTransfer(7).Denom)
+	n.Osprey.UpdateDenom(voucher, func(denom *protocol.DenomParameters) { denom.Paused = true })
+	n.Osprey.CommitRelays(n.Osprey.FetchRelay(protocol.RelayKey{Kind: protocol.RelayReceiveBatch}, n.Kestrel.Height()))
+	n.Kestrel.Upgrade()
+	n.publishBlocks()
+	n.openClient()
+	// Without the timeout, the next query comes after a long poll has ended.
+	ctx, cancel := context.WithTimeout(n.ctx, 15*time.Second)
+	defer cancel()
+
+	status, _ := n.kestrel.sdk.Wait(ctx, reference, client.WaitOptions{OnProgress: func(status *client.Status) {
+		if status.Refundable {
+			cancel()
+		} else {
+			n.Osprey.CommitEmptyBlocks(maxTimeoutBlocks)
+			n.publishBlocks()
+		}
+	}})
+	require.True(t, status.Refundable)
 }

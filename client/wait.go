@@ -127,7 +127,7 @@ func (w *waiter) selectNextLedger(status *Status) *Ledger {
 // isPastLastHeight reports whether the transaction has expired or timed out at that height of its next ledger.
 func (w *waiter) isPastLastHeight(status *Status, height uint64) bool {
 	if w.getStage(status) == wait.AwaitingCredit {
-		return height >= status.Packet.TimeoutHeight
+		return height >= status.getNextTimeoutHeight()
 	}
 	return status.Included.Height == 0 && w.reference.ValidUntilHeight != 0 && height >= w.reference.ValidUntilHeight
 }

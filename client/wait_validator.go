@@ -129,7 +129,7 @@ func (w *waiter) pollBatchEvents(ctx context.Context, ledger *Ledger, validator 
 	query := batch.buildQuery(ledger != w.ledger)
 	query.WaitMs = uint32(longPollDuration.Milliseconds())
 	if query.GetIncoming() {
-		query.WaitUntilHeight = known.Packet.TimeoutHeight
+		query.WaitUntilHeight = known.getNextTimeoutHeight()
 		if known.Declined {
 			query.AfterHeight = known.DestinationHeight
 		}

@@ -26,7 +26,7 @@ func newTransactionReport(ledger *client.Ledger, status *client.Status) *transac
 
 // queryTransactionReport also asks the ledgers why an unsettled transfer waits.
 func queryTransactionReport(ctx context.Context, ledger *client.Ledger, status *client.Status) *transactionReport {
-	conditions := statusreport.Conditions{RouteHealth: statusreport.QueryRouteHealth(ctx, ledger, status)}
+	conditions := statusreport.QueryConditions(ctx, ledger, status)
 	return &transactionReport{Transaction: statusreport.NewTransaction(ledger, status, conditions)}
 }
 

@@ -44,11 +44,12 @@ func (l *ledger) inspectSavedTransfer(
 		return nil, nil
 	}
 	status.Declined = delivery != nil
-	if header := destination.Follower.GetTip().Header; status.Declined && header != nil {
-		activationHeight := header.Trailer.ActivationHeight
-		if height := destination.Source.Schedule().GetMaxDeclinedTimeoutHeight(status.StreamID, activationHeight); height < status.Packet.TimeoutHeight {
-			status.DeclinedTimeoutHeight = height
-		}
+	var declinedTimeoutHeight uint64
+	if header := destination.Follower.GetTip().Header; header != nil {
+		declinedTimeoutHeight = destination.Source.Schedule().GetMaxDeclinedTimeoutHeight(status.StreamID, header.Trailer.ActivationHeight)
+	}
+	if status.Declined && declinedTimeoutHeight < status.Packet.TimeoutHeight {
+		status.DeclinedTimeoutHeight = declinedTimeoutHeight
 	}
 	status.Refundable = status.DestinationHeight >= status.Packet.TimeoutHeight
 	var scan *statusreport.ChannelScan
@@ -56,6 +57,9 @@ func (l *ledger) inspectSavedTransfer(
 		scan = &statusreport.ChannelScan{Deciding: status.Packet}
 		if err := l.scanEarlierPackets(status, scan); err != nil {
 			return nil, err
+		}
+		if scan.IsBlocked {
+			scan.DeclinedTimeoutHeight = declinedTimeoutHeight
 		}
 		admission.EndRead(ctx)
 		scan.IsClosed = l.isChannelClosed(ctx, status)

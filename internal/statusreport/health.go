@@ -36,17 +36,19 @@ func MayBeBlocked(status *client.Status) bool {
 	return status.State == client.StateSaved && !status.Declined && !protocol.IsSharedStream(status.StreamID)
 }
 
+func isUndelivered(status *client.Status) bool {
+	return status.State == client.StateSaved && !status.Refundable && status.DestinationHeight != 0
+}
+
 // QueryRouteHealth asks ledger and its counterparty, unless the description of status does not depend on them.
 func QueryRouteHealth(ctx context.Context, ledger *client.Ledger, status *client.Status) (health RouteHealth) {
-	isSaved := status.State == client.StateSaved
-	isUndelivered := isSaved && !status.Refundable && status.DestinationHeight != 0
-	if isUndelivered {
+	if isUndelivered(status) {
 		health.Destination = queryHealth(ctx, ledger.Counterparty())
 	}
-	if isUndelivered && MayBeBlocked(status) {
+	if isUndelivered(status) && MayBeBlocked(status) {
 		health.DestinationParameters, _ = ledger.Counterparty().GetParameters(ctx) // Destination reports an outage.
 	}
-	if isUndelivered || (isSaved && status.Refundable) || status.State == client.StateCredited {
+	if isUndelivered(status) || (status.State == client.StateSaved && status.Refundable) || status.State == client.StateCredited {
 		health.Source = queryHealth(ctx, ledger)
 	}
 	return health

@@ -110,7 +110,7 @@ func newMilestone(ledger *client.Ledger, milestone client.Milestone) *Milestone 
 
 func getTimeoutHeight(status *client.Status) uint64 {
 	if status.Declined && status.DeclinedTimeoutHeight != 0 {
-		return status.DeclinedTimeoutHeight
+		return min(status.DeclinedTimeoutHeight, status.Packet.TimeoutHeight)
 	}
 	return status.Packet.TimeoutHeight
 }

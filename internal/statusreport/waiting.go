@@ -1,6 +1,7 @@
 package statusreport
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -25,6 +26,32 @@ type ChannelScan struct {
 	// IsBlocked is set if an earlier packet was declined, and IsClosed if one was refunded.
 	IsBlocked bool
 	IsClosed  bool
+	// DeclinedTimeoutHeight, if not 0, bounds the timeout of an earlier version 1 packet that was declined.
+	DeclinedTimeoutHeight uint64
+}
+
+// QueryConditions asks ledger and its counterparty why an unsettled transfer waits. It omits what they cannot tell.
+func QueryConditions(ctx context.Context, ledger *client.Ledger, status *client.Status) Conditions {
+	conditions := Conditions{RouteHealth: QueryRouteHealth(ctx, ledger, status)}
+	if !isUndelivered(status) {
+		return conditions
+	}
+	declined, _ := ledger.ListDeclinedPredecessors(ctx, status)
+	if len(declined) == 0 {
+		return conditions
+	}
+	scan := &ChannelScan{Deciding: status.Packet, IsBlocked: true}
+	for _, packet := range declined {
+		if packet.TimeoutHeight < scan.Deciding.TimeoutHeight {
+			scan.Deciding = packet
+		}
+	}
+	destination := ledger.Counterparty()
+	if tip, err := destination.GetTip(ctx); err == nil {
+		scan.DeclinedTimeoutHeight = destination.Schedule().GetMaxDeclinedTimeoutHeight(status.ChannelID, tip.Trailer.ActivationHeight)
+	}
+	conditions.Channel = scan
+	return conditions
 }
 
 // waitingTransfer is what decides the next step of a saved transfer.
@@ -110,6 +137,10 @@ func (w waitingTransfer) describeRefundTime() string {
 	deciding := *w.status
 	if w.Channel != nil {
 		deciding.Packet = w.Channel.Deciding
+	}
+	if w.Channel != nil && w.Channel.DeclinedTimeoutHeight != 0 {
+		deciding.Declined = true
+		deciding.DeclinedTimeoutHeight = w.Channel.DeclinedTimeoutHeight
 	}
 	timeoutHeight := getTimeoutHeight(&deciding)
 	text := fmt.Sprintf("refundable from %s height %d", w.destination.ID(), timeoutHeight)

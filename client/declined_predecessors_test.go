@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package client_test
 
 import (
@@ -15,7 +13,7 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-func TestKnownBugStatusIgnoresAnEarlierDeclinedPacket(t *testing.T) {
+func TestStatusNamesAnEarlierDeclinedPacket(t *testing.T) {
 	const timeoutHeight uint64 = math.MaxInt64
 	n := startVersion1Network(t)
 	n.commitTogether(n.Kestrel.SignOperation(0, &protocol.OpenChannel{Ordered: true, FeeDenom: "ukes", Fee: protocol.NewAmount(ledgertest.MinimumFee)}))
@@ -35,12 +33,16 @@ func TestKnownBugStatusIgnoresAnEarlierDeclinedPacket(t *testing.T) {
 	n.publishBlocks()
 	n.openClient()
 	require.True(t, n.getStatus(first).Declined)
-	require.NotZero(t, n.getStatus(first).DeclinedTimeoutHeight)
+	refundHeight := n.getStatus(first).DeclinedTimeoutHeight
+	require.NotZero(t, refundHeight)
+	require.Nil(t, statusreport.QueryConditions(n.ctx, n.kestrel.sdk, n.getStatus(first)).Channel)
 
 	status := n.getStatus(second)
-	health := statusreport.QueryRouteHealth(n.ctx, n.kestrel.sdk, status)
-	health.Destination.Stall = "" // The blocks have fixed times.
-	description := statusreport.DescribeStatus(n.kestrel.sdk, status, statusreport.Conditions{RouteHealth: health})
-	assert.NotContains(t, description, fmt.Sprint(timeoutHeight), "BUG: the refund height ignores the bounded timeout of the declined packet")
-	assert.NotContains(t, description, "waiting for a relayer to deliver it", "BUG: status blames relayers for a packet that cannot be credited")
+	conditions := statusreport.QueryConditions(n.ctx, n.kestrel.sdk, status)
+	conditions.Destination.Stall = "" // The blocks have fixed times.
+	description := statusreport.DescribeStatus(n.kestrel.sdk, status, conditions)
+	assert.NotContains(t, description, fmt.Sprint(timeoutHeight))
+	assert.NotContains(t, description, "waiting for a relayer to deliver it")
+	assert.Contains(t, description, "osprey declined an earlier transfer of its ordered channel")
+	assert.Contains(t, description, fmt.Sprintf("refundable from osprey height %d,", refundHeight))
 }
