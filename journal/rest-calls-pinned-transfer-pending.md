@@ -8,6 +8,6 @@
 through to the answer for a new transaction.
 
 **Fix.** The handler answers with the latest known state, as it does across a gap: `saved`, with the proof. No path for an indexed
-transaction ends in `pending`. `GET` still answers `unknown`.
+transaction ends in `pending`. `GET` [had the same cause](rest-calls-pinned-transfer-unknown.md).
 
 **Test.** `testResubmissionOfAPinnedTransfer` in `TestGatewayOnRealValidators`.

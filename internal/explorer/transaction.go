@@ -68,7 +68,7 @@ func (e *Explorer) describeSearchCaveats() (caveats string) {
 // readStatus returns what the indexes have of the transaction id, and the batch of a transfer. status is nil if
 // no indexed block of this ledger executed it.
 func (l *ledger) readStatus(id protocol.Hash) (status *client.Status, batch *protocol.BatchHeader, err error) {
-	transaction, err := l.Index.GetTransaction(id)
+	transaction, err := l.Index.GetInclusion(id)
 	if transaction == nil {
 		return nil, nil, err
 	}

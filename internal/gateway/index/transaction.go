@@ -132,6 +132,14 @@ func (t *Transaction) RefreshOutcome() error {
 	return err
 }
 
+// IsDeliveredBelow reports whether the destination's index has a delivery of the transfer's batch below height.
+func (t *Transaction) IsDeliveredBelow(height uint64) (bool, error) {
+	event, err := t.findBatchEvent(t.index.counterparty, protocol.EventBatchReceived, func(event *provableEvent) bool {
+		return event.position.Height < height
+	})
+	return event != nil, err
+}
+
 // SelectCredit makes the credit the outcome, if the destination's index has it, even after the
 // acknowledgement. A receiver needs that block, and not the source's.
 func (t *Transaction) SelectCredit() error {

@@ -64,19 +64,8 @@ func (a *API) submitTransaction(request *http.Request) (*transactionBody, error)
 // An error status would pass for a rejection.
 func (a *API) describeExecuted(ctx context.Context, ledger *mirror.Ledger, id protocol.Hash) (*transactionBody, error) {
 	update, _, err := a.Service.FindTransaction(ctx, &proofrelayv1.GetTransferProofRequest{Id: id.String(), LedgerId: ledger.ID()})
-	if update.Transaction != nil {
-		return describeUpdate(id, update)
-	}
-	if err != nil {
+	if update.Transaction == nil && err != nil {
 		return nil, err
-	}
-	pinned, err := ledger.Index.GetInclusion(id)
-	if err != nil {
-		return nil, err
-	}
-	if pinned != nil && pinned.Kind == protocol.OperationTransfer {
-		saved := &proofrelayv1.WatchTransactionResponse{State: proofrelayv1.TransactionState_TRANSACTION_STATE_SAVED, Proof: pinned.EncodeProof()}
-		update = service.Update{WatchTransactionResponse: saved, Ledger: ledger, Transaction: pinned}
 	}
 	return describeUpdate(id, update)
 }

@@ -157,7 +157,7 @@ func (g *Gateway) FindTransaction(
 		err = tracker.refreshState()
 		admission.EndRead(ctx)
 		if err == nil {
-			err = cmp.Or(tracker.checkStillSaved(), tracker.proveNonInclusion(ctx))
+			err = cmp.Or(tracker.checkPinnedTransfer(ctx, tracker.checkStillSaved()), tracker.proveNonInclusion(ctx))
 		}
 		if tracker.declined != nil {
 			tracker.decline = ledger.ProveDecline(ctx, tracker.declined)

@@ -56,8 +56,8 @@ type tracker struct {
 	state proofrelayv1.TransactionState
 	// transaction is set from stateExecuted on.
 	transaction *index.Transaction
-	// firstIndexedHeight is the height from which the search for the transaction's outcome had no gap.
-	firstIndexedHeight uint64
+	// From firstIndexedHeight to lastIndexedHeight, the search for the transaction's outcome had no gap.
+	firstIndexedHeight, lastIndexedHeight uint64
 	// declined is set from the index, and decline once its cause is looked up.
 	declined *index.DeclinedPacket
 	decline  *mirror.Decline
@@ -77,11 +77,12 @@ func (t *tracker) refreshState() (err error) {
 	if t.transaction == nil {
 		// The pool is read first, so that a transaction that moves to a block meanwhile is seen in one of them.
 		t.refreshPoolState()
-		if t.transaction, err = t.ledger.Index.GetTransaction(t.reference.ID); t.transaction == nil {
+		if t.transaction, err = t.ledger.Index.GetInclusion(t.reference.ID); t.transaction == nil {
 			return err
 		}
 	}
-	t.firstIndexedHeight = t.ledger.Index.GetLatestRange().First
+	indexed := t.ledger.Index.GetLatestRange()
+	t.firstIndexedHeight, t.lastIndexedHeight = indexed.First, indexed.Last
 	err = t.transaction.RefreshOutcome()
 	t.rejection = nil
 	t.state = stateExecuted
@@ -105,10 +106,47 @@ func (t *tracker) refreshPoolState() {
 // checkSettlementVisible fails if the settlement of an unsettled transfer may be in a block that the index lacks.
 func (t *tracker) checkSettlementVisible() error {
 	gap := eventlog.HeightRange{First: t.transaction.Height() + 1, Last: t.firstIndexedHeight - 1}
-	if t.isFinal() || t.firstIndexedHeight <= gap.First {
+	if t.isFinal() || t.firstIndexedHeight <= gap.First || (t.isPinned() && t.isUnsettledBelowLatestRange()) {
 		return nil
 	}
 	return cmp.Or(t.ledger.CheckBackfill(gap), t.describeGap(gap))
+}
+
+// isPinned reports whether the transaction's block has expired, and is only stored for a later settlement.
+func (t *tracker) isPinned() bool { return !t.ledger.Index.GetRanges().Contains(t.transaction.Height()) }
+
+// isUnsettledBelowLatestRange reports whether the light clients' heights rule out that a block below the source's
+// latest range settled the transfer: the source had verified neither its delivery nor its timeout by then.
+func (t *tracker) isUnsettledBelowLatestRange() bool {
+	destination := t.ledger.Counterparty
+	firstUnverifiedHeight := t.ledger.GetFirstDeliverableHeight()
+	packet, isOrdered, err := t.transaction.ReadPacket()
+	if err != nil || isOrdered || firstUnverifiedHeight > packet.TimeoutHeight ||
+		firstUnverifiedHeight-1 > destination.Index.GetLatestRange().Last {
+		return false
+	}
+	// The delivery is searched after the indexed height is read, and before the first one is, which pruning raises.
+	isDelivered, err := t.transaction.IsDeliveredBelow(firstUnverifiedHeight)
+	return err == nil && !isDelivered && t.transaction.Height() >= destination.GetFirstDeliverableHeight()
+}
+
+// checkPinnedTransfer replaces gapErr, a result of checkStillSaved, by a temporary error while the batch of a
+// pinned transfer is unsettled, because the gateway will see the settlement.
+func (t *tracker) checkPinnedTransfer(ctx context.Context, gapErr error) error {
+	if connect.CodeOf(gapErr) != connect.CodeOutOfRange || !t.isPinned() {
+		return gapErr
+	}
+	key := protocol.BuildCommitmentKey(t.transaction.BatchID())
+	commitment, err := t.ledger.Source.ProveState(ctx, key, t.ledger.Source.GetTipHeight())
+	if err != nil {
+		return err
+	}
+	// The block that deleted the commitment may still have to be indexed.
+	if commitment.Value == nil && commitment.Header.Height() <= t.lastIndexedHeight {
+		return gapErr
+	}
+	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the transfer was saved at height %d of ledger %s, and the gateway "+
+		"lacks the blocks that show its state until its batch is settled", t.transaction.Height(), t.ledger.ID()))
 }
 
 func (t *tracker) describeGap(gap eventlog.HeightRange) error {

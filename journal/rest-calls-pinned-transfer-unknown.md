@@ -1,0 +1,17 @@
+# A gateway called a saved transfer unknown after its block had expired
+
+**Found by** a model that read the code.
+
+**Symptom.** A transfer stayed unsettled for longer than the gateway's `--retention`. `GET /v1/transactions/ID`, `GetTransferProof`
+and the explorer answered `unknown`, or 410 for an expired reference, although the gateway had its proof.
+
+**Cause.** The index keeps such a block but hid the transfer from lookups, because its credit may have expired.
+
+**Fix.** These lookups and watches find the transfer. It is `saved` if the light clients' heights in the first retained blocks rule
+out a delivery and a refund in the pruned ones, as after a relayer outage. Otherwise a lookup gives 503 while the batch's commitment
+exists, and then the settlement, or 410 if that is lost. The explorer says `undetermined`.
+
+**Test.** `testResubmissionOfAPinnedTransfer` in `TestGatewayOnRealValidators`.
+
+**Limit.** An ordered transfer, and one that was declined in a pruned block, get that 503 instead of `saved`. `GetTransaction`,
+which the Go SDK uses, needs the block's whole events and still omits the transfer: a new Go lookup reports pruned history.
