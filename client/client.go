@@ -60,6 +60,7 @@ type Ledger struct {
 	latestClientUpdate atomic.Pointer[Milestone]
 	// watchedGateway is where the latest wait ended, until GetBalances has used its connection.
 	watchedGateway atomic.Pointer[Endpoint]
+	sequencedWaits sequencedWaits
 }
 
 // New returns a client of network. It opens connections on first use.

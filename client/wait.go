@@ -24,7 +24,7 @@ type WaitOptions struct {
 
 // SubmitAndWait submits signed and waits as Wait does. While the transaction is not included, it
 // submits it again, to other endpoints, also through an overload or a protocol upgrade. It is safe to call
-// for a transaction that was submitted before, however long ago.
+// for a transaction that was submitted before, however long ago, and concurrently for consecutive account sequences.
 //
 // If the validators reject a transaction that has not expired, it returns the *protocol.Rejection.
 // That is not final (see Submit): call Wait to get StateNotIncluded before signing a replacement.
@@ -64,6 +64,8 @@ type waiter struct {
 	receiptDeadline time.Time
 	// hasUnprovenClaim means that a watch has ended with wait.ErrUnproven, for example for a rejection.
 	hasUnprovenClaim atomic.Bool
+	// senderWaits is nil unless signed has an account sequence.
+	senderWaits *senderWaits
 }
 
 type watchObserver = wait.Observer[*Status]
@@ -71,6 +73,7 @@ type watchObserver = wait.Observer[*Status]
 func (w *waiter) run(ctx context.Context) (*Status, error) {
 	initial := &Status{ID: w.reference.ID, State: StateUnknown}
 	w.status.Store(initial)
+	removeWait := w.ledger.sequencedWaits.addWait(w)
 	w.expectReceipt()
 	startTime := time.Now()
 	w.initialHeight = w.ledger.tracker.GetVerifiedHeight()
@@ -86,6 +89,7 @@ func (w *waiter) run(ctx context.Context) (*Status, error) {
 		}
 		err = wait.Run(ctx, w, initial, timing)
 	}
+	removeWait(err)
 	status := new(*w.status.Load())
 	if err == nil && isSaved(status) && (status.Included.Height <= w.initialHeight || status.Included.Time.Before(startTime)) {
 		w.addEarlierSettlement(ctx, status)

@@ -72,7 +72,7 @@ func (w *waiter) queryStatus(ctx context.Context) (*Status, error) {
 // confirmRejection returns the failure of Submit or its rejection. Each watch submits too, so without a claim to
 // check, this would only ask every endpoint of a stalled ledger.
 func (w *waiter) confirmRejection(ctx context.Context) error {
-	if w.signed == nil || !w.hasUnprovenClaim.Load() {
+	if w.signed == nil || !w.hasUnprovenClaim.Load() || w.submitWithPredecessors(ctx) {
 		return nil
 	}
 	rejections, err := w.ledger.Submit(ctx, w.signed)

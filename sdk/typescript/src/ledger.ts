@@ -21,6 +21,7 @@ import { type Fields, parseBytes, parseList } from "./transport.ts";
 import { type Claim, ClaimTracker, CONFIRMATION_LIFETIME_MS } from "./trust.ts";
 import type { ValidatorSet } from "./validators.ts";
 import { OVERDUE_DELAY_MS } from "./wait-deadline.ts";
+import { SequencedWaits } from "./wait-sequence.ts";
 
 /** Lets a burst of signing share one request. */
 const MAX_TIP_AGE_MS = 500;
@@ -33,6 +34,7 @@ export class Ledger {
   readonly id: string;
   readonly config: LedgerConfig;
   readonly pool: EndpointPool;
+  readonly sequencedWaits: SequencedWaits;
   /** The latest proven list. Denoms are only appended, so its names stay valid. */
   denoms: Denom[] = [];
   /** Where the latest wait ended, until a query has used it. */
@@ -50,6 +52,7 @@ export class Ledger {
     this.id = config.id;
     this.config = config;
     this.pool = pool;
+    this.sequencedWaits = new SequencedWaits(config.id, pool);
     this.#sets = new KnownSets(config);
     this.#blockHashes = new BlockHashes(config.id, pool);
     this.#claims = new ClaimTracker(pool.roster, this.#sets.changeHeights);

@@ -75,6 +75,11 @@ export class Lookup {
     return (await Promise.all(endpoints.map((endpoint) => endpoint.waitForHeight(source.id, height, signal).catch(() => false)))).every(Boolean);
   }
 
+  /** The account sequence of the transaction, until it is known to be used. */
+  get sequence(): SignedTransaction["sequence"] {
+    return this.#sequence;
+  }
+
   buildRequest(): Fields {
     const window = this.#window && { firstValidHeight: String(this.#window.firstHeight), validUntilHeight: String(this.#window.lastHeight) };
     return { ledgerId: this.source.id, id: this.id, ...window };

@@ -11,6 +11,7 @@ import { MAX_VALIDITY_MS } from "./transaction.ts";
 import { type Fields, parseFields, parseUint } from "./transport.ts";
 import type { Stage } from "./wait-deadline.ts";
 import { type Transaction, UnprovenError, WaitRunner, type Watch } from "./wait-rule.ts";
+import type { SequencedTransaction } from "./wait-sequence.ts";
 
 /** These do not end a wait. An expired transaction is still proven to be executed or not included. */
 const NONFINAL_CODES = ["overloaded", "upgrade_pending", "expired"];
@@ -31,6 +32,7 @@ export class Waiter implements Transaction<Endpoint, Status> {
   readonly #options: WaitOptions;
   /** The transaction in base64, unless the waiter only observes. */
   readonly #transaction?: string;
+  readonly #sequenced?: SequencedTransaction;
   #status: Status;
   #copyReceiver?: Endpoint;
   #hasUnprovenClaim = false;
@@ -45,6 +47,7 @@ export class Waiter implements Transaction<Endpoint, Status> {
     this.#lookup = lookup;
     this.#options = options;
     this.#transaction = encoded && base64.encode(encoded);
+    if (this.#transaction && lookup.sequence) this.#sequenced = { ...lookup.sequence, encoded: this.#transaction };
     this.#status = { id: lookup.id, state: "unknown" };
   }
 
@@ -53,8 +56,24 @@ export class Waiter implements Transaction<Endpoint, Status> {
     source.pool.hasWaited = true;
     destination.pool.hasWaited = true;
     const timing = { source: source.config, destination: destination.config, resendDurationMs: this.#transaction ? MAX_VALIDITY_MS : 0 };
-    await new WaitRunner(this, timing).run(this.#options.signal);
+    if (this.#sequenced) source.sequencedWaits.addTransaction(this.#sequenced);
+    try {
+      await new WaitRunner(this, timing).run(this.#options.signal);
+    } catch (error) {
+      this.#removeSequenced(error instanceof RejectionError);
+      throw error;
+    }
+    this.#removeSequenced();
     return this.#status;
+  }
+
+  /** Reports whether another wait submits the previous account sequence. Its result comes first, so this one needs no query. */
+  #hasPredecessor(): boolean {
+    return !!this.#sequenced && this.#lookup.source.sequencedWaits.hasPredecessor(this.#sequenced);
+  }
+
+  #removeSequenced(isRejected = false): void {
+    if (this.#sequenced) this.#lookup.source.sequencedWaits.removeTransaction(this.#sequenced, isRejected);
   }
 
   selectEndpoint(previous?: Endpoint): Endpoint {
@@ -80,6 +99,7 @@ export class Waiter implements Transaction<Endpoint, Status> {
   recordStatus(status: Status, gateway?: Endpoint): { stage: Stage; includedTime: number } {
     if (isNewer(status, this.#status)) {
       this.#status = { ...this.#status, ...status };
+      if (status.included) this.#removeSequenced();
       if (status.included && gateway?.isGateway) {
         this.#lookup.source.watchedGateway = gateway;
         this.#lookup.destination.watchedGateway = gateway;
@@ -147,7 +167,7 @@ export class Waiter implements Transaction<Endpoint, Status> {
     if (height < verifiedHeight) throw new LagError(`height is ${height}, expected at least the verified ${verifiedHeight}`);
     this.#unansweredProbeCount = 0;
     // A failure is not that of gateway, and the next probe checks again.
-    if (stage === "inclusion") await this.#lookup.checkSequence(signal).catch(() => undefined);
+    if (stage === "inclusion" && !this.#hasPredecessor()) await this.#lookup.checkSequence(signal).catch(() => undefined);
     const { validUntilHeight } = this.#lookup.buildRequest();
     return stage === "inclusion" && validUntilHeight !== undefined && height >= parseUint(validUntilHeight);
   }
@@ -160,6 +180,10 @@ export class Waiter implements Transaction<Endpoint, Status> {
   /** Throws a rejection only if a quorum gives it, so that one gateway cannot censor the transaction. */
   async queryStatus(signal: AbortSignal): Promise<Status> {
     try {
+      if (this.#sequenced && this.#hasPredecessor()) {
+        await this.#lookup.source.sequencedWaits.submitTransactions(this.#sequenced.sender, signal);
+        return this.#status;
+      }
       const rejection = this.#transaction && (this.#hasUnprovenClaim || this.#hasUsedValidators) && !this.#status.included ? await this.#submitToQuorum(signal) : null;
       // Validators refuse some transactions because they have executed them.
       const status = await this.#lookup.getStatus(signal);

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Client, getAddress, parseKeyFile, parseNetwork, type Status, verifyProofFile } from "../src/index.ts";
+import { Client, getAddress, parseKeyFile, parseNetwork, type RejectionError, type Status, verifyProofFile } from "../src/index.ts";
 import { startDevnet } from "./harness.ts";
 
 await test("protocol version 3 on a devnet", { timeout: 600_000 }, async (context) => {
@@ -36,6 +36,17 @@ await test("protocol version 3 on a devnet", { timeout: 600_000 }, async (contex
     assert.equal((await client.submitAndWait(executed, { signal })).state, "acknowledged");
     assert.equal((await client.getStatus(replaced)).state, "not_included");
     assert.equal((await waiting).state, "not_included");
+  });
+
+  await context.test("concurrent waits for consecutive sequences execute up to a gap", async () => {
+    const bob = parseKeyFile(readFile("devnet/keys/bob.key").toString());
+    const send = { receiver: getAddress("kestrel", bob.publicKey), denom: "ukes", amount: 1n };
+    // The highest sequence is submitted first.
+    const sequences = Array.from({ length: 100 }, (_, index) => BigInt(99 - index)).filter((sequence) => sequence !== 90n);
+    const transactions = await Promise.all(sequences.map((sequence) => client.signSend(bob, { ...send, sequence })));
+    const getResult = (signed: { encoded: Uint8Array }) =>
+      client.submitAndWait(signed, { signal }).then(({ state }) => state, (error: unknown) => (error as RejectionError).code);
+    assert.deepEqual(await Promise.all(transactions.map(getResult)), sequences.map((sequence) => (sequence < 90n ? "executed" : "wrong_sequence")));
   });
 
   await context.test("a decline is proven before and after the refund", async () => {
