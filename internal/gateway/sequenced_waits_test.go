@@ -29,7 +29,9 @@ func TestConcurrentWaitsForConsecutiveSequencesExecuteUpToAGap(t *testing.T) {
 	var group sync.WaitGroup
 	for sequence := range uint64(paymentCount) {
 		if signed := transactions[sequence]; signed != nil {
-			group.Go(func() { statuses[sequence], failures[sequence] = d.wallet.SubmitAndWait(ctx, signed, client.WaitOptions{}) })
+			group.Go(func() {
+				statuses[sequence], failures[sequence] = d.wallet.SubmitAndWait(ctx, signed, client.WaitOptions{})
+			})
 		}
 	}
 	group.Wait()

@@ -113,7 +113,9 @@ func (t *tracker) checkSettlementVisible() error {
 }
 
 // isPinned reports whether the transaction's block has expired, and is only stored for a later settlement.
-func (t *tracker) isPinned() bool { return !t.ledger.Index.GetRanges().Contains(t.transaction.Height()) }
+func (t *tracker) isPinned() bool {
+	return !t.ledger.Index.GetRanges().Contains(t.transaction.Height())
+}
 
 // isUnsettledBelowLatestRange reports whether the light clients' heights rule out that a block below the source's
 // latest range settled the transfer: the source had verified neither its delivery nor its timeout by then.
