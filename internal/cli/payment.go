@@ -114,7 +114,7 @@ func (a *application) newPaymentCommand(name, summary string, sign paymentSigner
 	command.Flags().StringVar(&options.signOnlyPath, "sign-only", "",
 		"write the signed transaction to a new `FILE` instead of submitting it")
 	command.Flags().StringVar(&options.sequence, "sequence", "",
-		"account sequence `NUMBER`, or next: the payment executes only after the sender's lower numbers")
+		"account sequence `NUMBER`, or next, which implies --wait=saved: the payment executes only after the sender's lower numbers")
 	command.MarkFlagsMutuallyExclusive("sign-only", "wait")
 	return command
 }
@@ -158,6 +158,10 @@ func (a *application) runPayment(ctx context.Context, options *paymentFlags, sig
 		}
 		a.printProgress("Sequence %d", sequence)
 		options.request.Sequence = &sequence
+	}
+	if normalizeName(options.sequence) == "next" {
+		// Until the inclusion, another command would get the same number, and servers might accept both payments.
+		options.wait.until = cmp.Or(options.wait.until, client.StateSaved)
 	}
 	signed, err := sign(ledger, ctx, key, options.request)
 	if err != nil {
