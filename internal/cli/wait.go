@@ -57,7 +57,7 @@ func (f *waitFlags) runWithTimeout(ctx context.Context, wait func(context.Contex
 	defer cancel()
 	err := wait(ctx)
 	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		return &exitError{exitUnavailable, fmt.Errorf("--wait-timeout %s has passed; the transaction can still complete", f.timeout)}
+		return &exitError{exitUnavailable, fmt.Errorf("--wait-timeout %s has passed, which does not show that the transaction failed", f.timeout)}
 	}
 	return err
 }
