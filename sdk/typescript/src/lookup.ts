@@ -5,7 +5,7 @@ import { hex } from "@scure/base";
 import { encodeString, encodeUint, requireValid } from "./codec.ts";
 import type { Endpoint } from "./endpoint.ts";
 import type { Answer } from "./endpoints.ts";
-import { isOutOfRange, UnavailableError } from "./errors.ts";
+import { isOutOfRange, LagError, UnavailableError } from "./errors.ts";
 import { MAX_EVENTS_SIZE, verifyBlockEvents } from "./events.ts";
 import { decodeHeader, getCommitTime, requireVersion2 } from "./header.ts";
 import { isValidSignature, parseAddress } from "./keys.ts";
@@ -17,6 +17,8 @@ import { type PacketLocation, readTransferProof } from "./transfer-proof.ts";
 import { type Fields, parseBytes, parseFields, parseList, parseUint } from "./transport.ts";
 import { findInclusion, queryOutcome } from "./validator-lookup.ts";
 import { MAX_VALIDATORS } from "./validators.ts";
+
+const MAX_SEARCHED_RANGES = 4096;
 
 /** Returns the name of a TransactionState. */
 export function formatState(state: string): string {
@@ -38,6 +40,8 @@ export class Lookup {
   #inclusion?: { status: Status; location?: PacketLocation };
   /** Whether the latest answer of each endpoint said that pruning prevents a further state. */
   readonly #pruningClaims = new Map<Endpoint, boolean>();
+  /** The endpoints whose latest answer did not cover every height that can have executed the transaction. */
+  readonly #incompleteEndpoints = new Set<Endpoint>();
 
   /** transaction is an ID, or a result of decodeTransaction. */
   constructor([source, destination]: [Ledger, Ledger], transaction: string | SignedTransaction) {
@@ -109,11 +113,35 @@ export class Lookup {
 
   async #queryEndpoints(signal?: AbortSignal, minHeight?: bigint): Promise<Status> {
     const hasValidators = this.source.pool.roster.validatorCount > 0;
-    const status = await this.#queryGateways(signal, minHeight).catch((error: unknown) => {
+    const answer = await this.#queryGateways(signal, minHeight).catch((error: unknown) => {
       if (!(error instanceof UnavailableError) || !hasValidators) throw error;
     });
-    const needsConfirmation = hasValidators && status?.state === "unknown" && [...this.#pruningClaims.values()].includes(true) && (!!this.#inclusion || !this.isHistoryPruned);
-    return !status || needsConfirmation ? this.queryValidators(signal) : status;
+    if (!answer) return this.queryValidators(signal);
+    const { status, hasQuorum } = answer;
+    if (!hasValidators || hasReached(status.state, "saved") || hasQuorum || (this.isHistoryPruned && !this.#inclusion)) return status;
+    const hasPruningClaim = status.state === "unknown" && [...this.#pruningClaims.values()].includes(true);
+    const confirmed = await this.queryValidators(signal).catch((error: unknown) => {
+      if (!(error instanceof UnavailableError) || hasPruningClaim) throw error;
+    });
+    return confirmed && isNewer(confirmed, status) ? confirmed : status;
+  }
+
+  /**
+   * Records which heights an answer without the transaction covers, given its HeightRange list. It throws if the endpoint
+   * is below verifiedHeight, since it may then lack a block that this client has seen.
+   */
+  #recordSearch(endpoint: Endpoint, encodedRanges: unknown, verifiedHeight: bigint): void {
+    this.#incompleteEndpoints.delete(endpoint);
+    const ranges = parseList(encodedRanges, MAX_SEARCHED_RANGES).map((range) => parseFields(range));
+    if (ranges.length === 0) return;
+    const { firstHeight, lastHeight } = this.#window ?? { firstHeight: 1n, lastHeight: verifiedHeight };
+    const latestHeight = parseUint(ranges[ranges.length - 1].lastHeight);
+    if (latestHeight < verifiedHeight && latestHeight < lastHeight) {
+      throw new LagError(`height is ${latestHeight}, expected at least the verified ${verifiedHeight}`);
+    }
+    const coversWindow = (range: Fields) =>
+      parseUint(range.firstHeight) <= firstHeight && (range === ranges.at(-1) || (!!this.#window && parseUint(range.lastHeight) >= lastHeight));
+    if (!ranges.some(coversWindow)) this.#incompleteEndpoints.add(endpoint);
   }
 
   /** Returns the status that validators prove. It never has `declined`. */
@@ -129,6 +157,7 @@ export class Lookup {
   /** Sets #inclusion, or else returns the state of a transaction that no validator has shown in a block. */
   #queryInclusion(signal?: AbortSignal): Promise<State> {
     const { source, destination, id } = this;
+    const { verifiedHeight } = source;
     const signers: string[] = [];
     const send = async (validator: Endpoint, requestSignal: AbortSignal): Promise<State> => {
       this.#pruningClaims.delete(validator);
@@ -145,6 +174,7 @@ export class Lookup {
         this.includedTime = getCommitTime(header);
         return status.state;
       }
+      this.#recordSearch(validator, response.searchedRanges, verifiedHeight);
       if (!response.nonInclusion) return response.pooled ? "pending" : "unknown";
       signers.push(this.#verifyAttestation({ ...response, signature: response.nonInclusion }));
       const { header } = await validator.getTip(source.id, 0);
@@ -159,11 +189,12 @@ export class Lookup {
   }
 
   #isUnprunedQuorum(answers: Answer<unknown>[]): boolean {
-    return this.source.pool.isQuorum(answers.filter(({ endpoint }) => !this.#pruningClaims.get(endpoint)));
+    return this.source.pool.isQuorum(answers.filter(({ endpoint }) => !this.#pruningClaims.get(endpoint) && !this.#incompleteEndpoints.has(endpoint)));
   }
 
-  #queryGateways(signal?: AbortSignal, minHeight?: bigint): Promise<Status> {
-    const { pool } = this.source;
+  /** hasQuorum means that a quorum has searched every height that can have executed the transaction. */
+  #queryGateways(signal?: AbortSignal, minHeight?: bigint): Promise<{ status: Status; hasQuorum: boolean }> {
+    const { pool, verifiedHeight } = this.source;
     const send = async (gateway: Endpoint, requestSignal: AbortSignal) => {
       this.#pruningClaims.delete(gateway);
       if (minHeight !== undefined) await gateway.waitForHeight(this.source.id, minHeight, requestSignal);
@@ -171,7 +202,9 @@ export class Lookup {
         if (!isOutOfRange(error)) throw error;
       });
       this.#pruningClaims.set(gateway, !response);
-      return this.verifyUpdate(gateway, parseFields(response?.status), requestSignal);
+      const status = await this.verifyUpdate(gateway, parseFields(response?.status), requestSignal);
+      if (!hasReached(status.state, "saved")) this.#recordSearch(gateway, parseFields(parseList(response?.coverage, 1).at(0)).ranges, verifiedHeight);
+      return status;
     };
     return pool.runQuery(
       {
@@ -180,7 +213,8 @@ export class Lookup {
         send,
         selectResult: (answers, isLast) => {
           const { value } = answers.reduce((first, second) => (isNewer(second.value, first.value) ? second : first));
-          return hasReached(value.state) || this.#isUnprunedQuorum(answers) || isLast ? value : undefined;
+          const hasQuorum = this.#isUnprunedQuorum(answers);
+          return hasReached(value.state) || hasQuorum || isLast ? { status: value, hasQuorum } : undefined;
         },
         signal,
       },

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as delay } from "node:timers/promises";
 import * as sdk from "../src/index.ts";
 import { Ledger } from "../src/ledger.ts";
 import { callUnary } from "../src/transport.ts";
@@ -40,6 +41,31 @@ await test("history that few endpoints retain", { timeout: 300_000 }, async (con
     assert.equal((await getStatus()).state, "acknowledged");
     await assert.rejects(getStatus({ firstHeight: "1" }), sdk.UnavailableError, "the headers do not lead to the confirmed one");
   });
+
+  /** Returns a client with the devnet's gateway as archive.invalid, and two others that answer unknown after searching range. */
+  const createClient = (range: { firstHeight: string; lastHeight: string }, hasArchive: boolean) => {
+    const respond: typeof fetch = async (url, options) => {
+      const isArchive = (url as string).includes("archive.invalid/");
+      if (!(url as string).endsWith("/GetTransferProof")) return fetch((url as string).replace(/^.*\.invalid/, network.gateways[0]), options);
+      if (!isArchive) return Response.json({ coverage: [{ ranges: [range] }] });
+      await delay(200); // The others answer first.
+      return fetch((url as string).replace(/^.*\.invalid/, network.gateways[0]), options);
+    };
+    const gateways = ["first", "second", ...(hasArchive ? ["archive"] : [])].map((name) => `http://${name}.invalid`);
+    return new sdk.Client({ ...network, gateways }, { fetch: respond, useValidators: !hasArchive });
+  };
+  for (const hasArchive of [true, false]) {
+    const source = hasArchive ? "a third gateway" : "the validators";
+    await context.test(`getStatus asks ${source} after two gateways that lack old blocks`, async () => {
+      const wallet = createClient({ firstHeight: String(settledHeight), lastHeight: "1000000" }, hasArchive);
+      for (const reference of [{ ledgerId: "kestrel", id: signed.id }, signed]) assert.equal((await wallet.getStatus(reference)).state, "acknowledged");
+    });
+    await context.test(`getStatus asks ${source} after two gateways that are behind`, async () => {
+      const wallet = createClient({ firstHeight: "1", lastHeight: "1" }, hasArchive);
+      await wallet.getDenoms("kestrel");
+      assert.equal((await wallet.getStatus(signed)).state, "acknowledged");
+    });
+  }
 
   await context.test("a wait outlasts an outage of the only archive", { timeout: 120_000 }, async ({ signal }) => {
     let queryCount = 0;
