@@ -5,12 +5,14 @@ import { hex } from "@scure/base";
 import { requireValid } from "./codec.ts";
 import type { Endpoint } from "./endpoint.ts";
 import type { EndpointPool } from "./endpoints.ts";
-import { UnavailableError } from "./errors.ts";
 import { MAX_EVENTS_SIZE } from "./events.ts";
 import { computeBlockHash, decodeHeader, getParentHash } from "./header.ts";
+import { onAbort, sleep } from "./timers.ts";
 import { parseBytes, parseFields, parseList } from "./transport.ts";
 
 const HEADERS_PER_PAGE = 256;
+/** How long a quorum is asked for a hash before parent hashes are followed too. */
+const HEDGE_DELAY_MS = 1000;
 
 /** The confirmed hash of a block. */
 interface HashLink {
@@ -31,15 +33,29 @@ export class BlockHashes {
 
   /** archive has supplied the block at height. A quorum has recently claimed confirmedHeight. */
   async confirmHash(archive: Endpoint, height: bigint, confirmedHeight: bigint, signal?: AbortSignal): Promise<string> {
+    const controller = new AbortController();
+    const removeListener = onAbort(signal, (reason) => controller.abort(reason));
+    const queried = this.#queryLink(height, controller.signal);
+    // A silent endpoint delays the failure of each query by its whole timeout.
+    const linked = Promise.race([queried.catch(() => undefined), sleep(HEDGE_DELAY_MS, controller.signal)]).then(
+      async (link) => link ?? (await this.#followLinks(archive, height, confirmedHeight, controller.signal)) ?? queried,
+    );
     try {
-      return (await this.#queryLink(height, signal)).hash;
-    } catch (error) {
-      if (!(error instanceof UnavailableError)) throw error;
-      let link = this.#findLowestLink(height) ?? (await this.#queryLinkAbove(height, confirmedHeight, signal));
-      if (!link) throw error;
-      for (; link.height > height; link = await this.#downloadLowerLink(archive, link, height, signal)) this.#links.set(link.height, link.hash);
-      return link.hash;
+      return (await Promise.any([queried, linked])).hash;
+    } catch {
+      return (await linked).hash;
+    } finally {
+      removeListener();
+      controller.abort();
     }
+  }
+
+  /** Returns undefined if a quorum has no later block. */
+  async #followLinks(archive: Endpoint, height: bigint, confirmedHeight: bigint, signal: AbortSignal): Promise<HashLink | undefined> {
+    let link = this.#findLowestLink(height) ?? (await this.#queryLinkAbove(height, confirmedHeight, signal));
+    if (!link) return undefined;
+    for (; link.height > height; link = await this.#downloadLowerLink(archive, link, height, signal)) this.#links.set(link.height, link.hash);
+    return link;
   }
 
   #findLowestLink(minHeight: bigint): HashLink | undefined {

@@ -26,10 +26,17 @@ await test("history that few endpoints retain", { timeout: 300_000 }, async (con
         callUnary(`${url}/proofrelay.v1.LedgerService/WaitForBlock`, { afterHeight: String(settledHeight), waitMs: 3000 }, { fetch }),
       ),
     );
-    const getStatus = (pageOverrides = {}) => {
+    let waitingRequestCount = 0;
+    let linksDuringSilence = false;
+    const getStatus = (pageOverrides = {}, silentUrl?: string) => {
       const pruneValidators: typeof fetch = async (url, options) => {
         const method = (url as string).split("/").at(-1);
         const request = JSON.parse(Buffer.from(options?.body as Uint8Array).toString()) as { height?: string };
+        linksDuringSilence ||= method === "GetStatus" && waitingRequestCount > 0;
+        if (method === "GetHeader" && silentUrl && (url as string).startsWith(`${silentUrl}/`)) {
+          waitingRequestCount++;
+          await delay(60_000, undefined, { signal: options?.signal ?? undefined }).finally(() => waitingRequestCount--);
+        }
         if (!(url as string).startsWith(`${network.gateways[0]}/`)) {
           if (method === "GetStatus") return Response.json({ earliestHeight: String(settledHeight) });
           if (method === "GetTransaction" || (request.height && BigInt(request.height) < settledHeight)) return createPruningResponse();
@@ -40,6 +47,8 @@ await test("history that few endpoints retain", { timeout: 300_000 }, async (con
     };
     assert.equal((await getStatus()).state, "acknowledged");
     await assert.rejects(getStatus({ firstHeight: "1" }), sdk.UnavailableError, "the headers do not lead to the confirmed one");
+    assert.equal((await getStatus({}, network.ledgers[0].endpoints[0])).state, "acknowledged");
+    assert.ok(linksDuringSilence, "parent hashes were followed only after the timeout of the silent validator");
   });
 
   /** Returns a client with the devnet's gateway as archive.invalid, and two others that answer unknown after searching range. */
