@@ -74,12 +74,14 @@ func (t *absenceTally) buildQuery() *proofrelayv1.GetTransactionRequest {
 }
 
 // addAttestations completes the answer to query with its endpoint's unverified attestations. A gateway forwards those
-// of several validators.
+// of several validators. It can also have a transfer proof from below its searched heights.
 func (l *Ledger) addAttestations(
 	ctx context.Context, query *proofrelayv1.GetTransactionRequest, answer *transactionAnswer,
 ) error {
 	validUntilHeight := query.GetValidUntilHeight()
-	if !answer.endpoint.IsGateway() || validUntilHeight == 0 || answer.message.GetLastHeight() < validUntilHeight {
+	isExpired := validUntilHeight != 0 && answer.message.GetLastHeight() >= validUntilHeight
+	isComplete := answer.message.GetFirstHeight() <= max(query.GetFirstValidHeight(), 1)
+	if !answer.endpoint.IsGateway() || (!isExpired && isComplete) {
 		answer.attestations = trust.ListAttestations(answer.message)
 		return nil
 	}
@@ -89,6 +91,12 @@ func (l *Ledger) addAttestations(
 		FirstValidHeight: query.GetFirstValidHeight(),
 		ValidUntilHeight: validUntilHeight,
 	})
+	if !isComplete {
+		answer.transferProof = forwarded.GetStatus().GetProof()
+	}
+	if !isExpired {
+		return nil // The answer to query stands without a proof.
+	}
 	if answer.hasPrunedValidators = isOutOfRange(err); answer.hasPrunedValidators {
 		return nil
 	}

@@ -11,6 +11,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/trust"
+	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -116,6 +117,8 @@ type transactionAnswer struct {
 	attestations []*trust.Attestation
 	// hasPrunedValidators is a gateway's claim that it can never get attestations, whatever blocks it has itself.
 	hasPrunedValidators bool
+	// transferProof is unverified. A gateway keeps that of a transfer in flight beyond its retention.
+	transferProof []byte
 }
 
 // newRequest returns a request that records what its answer proves in s.proven.
@@ -129,7 +132,9 @@ func (s inclusionSearch) newRequest(
 		}
 		answer := transactionAnswer{endpoint: endpoint, message: response}
 		if response.GetBlock() == nil {
-			err = s.ledger.addAttestations(ctx, query, &answer)
+			if err = s.ledger.addAttestations(ctx, query, &answer); len(answer.transferProof) > 0 {
+				err = s.recordTransferProof(ctx, endpoint, id, answer.transferProof)
+			}
 			return answer, err
 		}
 		block, err := s.ledger.verifyBlock(ctx, endpoint, response.GetBlock())
@@ -141,6 +146,18 @@ func (s inclusionSearch) newRequest(
 		}
 		return answer, err
 	}
+}
+
+// recordTransferProof records only the inclusion that gateway proves with encoded, and not an outcome.
+func (s inclusionSearch) recordTransferProof(ctx context.Context, gateway *Endpoint, id protocol.Hash, encoded []byte) error {
+	verified, err := s.ledger.verifyTransferProof(ctx, gateway, id, encoded)
+	if err != nil {
+		return err
+	}
+	inclusion := *verified.ProvenTransfer
+	inclusion.Outcome = lightclient.OutcomeIncluded
+	s.proven[id].Store(s.ledger.newProvenStatus(&inclusion))
+	return nil
 }
 
 // recordInclusions records each searched transaction that block lists together with its payment.

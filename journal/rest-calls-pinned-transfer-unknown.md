@@ -9,9 +9,10 @@ and the explorer answered `unknown`, or 410 for an expired reference, although t
 
 **Fix.** These lookups and watches find the transfer. It is `saved` if the light clients' heights in the first retained blocks rule
 out a delivery and a refund in the pruned ones, as after a relayer outage. Otherwise a lookup gives 503 while the batch's commitment
-exists, and then the settlement, or 410 if that is lost. The explorer says `undetermined`.
+exists, and then the settlement, or 410 if that is lost. The explorer says `undetermined`. The Go SDK,
+which reported pruned history, asks a gateway that has not searched the whole window for that proof.
 
 **Test.** `testResubmissionOfAPinnedTransfer` in `TestGatewayOnRealValidators`.
 
-**Limit.** An ordered transfer, and one that was declined in a pruned block, get that 503 instead of `saved`. `GetTransaction`,
-which the Go SDK uses, needs the block's whole events and still omits the transfer: a new Go lookup reports pruned history.
+**Limit.** An ordered transfer, and one that was declined in a pruned block, get that 503 instead of `saved`.
+A Go lookup of such a transfer by its bare ID, or before its expiry, still reports pruned history.

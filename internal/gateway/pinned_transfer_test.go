@@ -70,6 +70,13 @@ func (d *gatewayDevnet) testResubmissionOfAPinnedTransfer(t *testing.T) {
 		return response.StatusCode != http.StatusServiceUnavailable
 	}))
 	require.Equal(t, "saved", answer.State)
+	complete, err := client.NewReference(signed)
+	require.NoError(t, err)
+	for _, reference := range []client.Reference{{ID: signed.ID()}, complete} {
+		status, err := d.openWallet(t, g.url).GetInclusion(ctx, reference)
+		require.NoError(t, err)
+		require.Equal(t, client.StateSaved, status.State)
+	}
 	// The timeout of an earlier packet could have refunded an ordered transfer in a pruned block.
 	newRESTClient(t, g.url).getObject(http.StatusServiceUnavailable, "/v1/transactions/%s", ordered.ID())
 
