@@ -5,8 +5,6 @@ Independent testers and developers (models) noted these from reading, or from on
 | Area | Lead |
 |---|---|
 | Exit codes | Code 2 is still possible from a panic of a container's first process. |
-| Waits | While a validator is down, a wait for an expired, pruned transaction continues, and `--wait-timeout` then says that it can still complete. With tiny validator sets, 232 waits reported `not_included` over 30 s late. Two channel commands took over 120 s beside a lying validator. Retired keys may prolong `repeatWhileLinking`. |
-| Sequences | Of ten `send --sequence next` without `--wait`, six exited with code 0, and four executed. |
-| TypeScript | `getStatus` gave `unknown` for an archived transaction that Go proves and, under faults, just after `acknowledged`. With one paused validator, 16 archived blocks took 66 s. |
+| Waits | Two channel commands took over 120 s beside a lying validator. Retired keys may prolong `repeatWhileLinking`, but by reading only for a query that no endpoint answers. |
 | API | [The review of all methods](one-caller-review.md) lists what one caller may still hold. By reading, a flood of stalled upload bodies on over 600 connections can refuse a relayer of the same address, and one of relay queries can do so until that relayer has delivered. |
 | Power loss | The run with a set change ended early, because `validator-set update` exited with code 4 while its ledger was down. |
