@@ -37,12 +37,13 @@ type Gateway struct {
 
 // NewGateway returns the service that server serves for ledgers. Its watches need Run.
 func NewGateway(ledgers mirror.Pair, server *apiserver.Server, limiter *capacity.Limiter, registerer prometheus.Registerer) *Gateway {
+	longerInterval := max(ledgers[0].Source.Schedule().BlockInterval, ledgers[1].Source.Schedule().BlockInterval)
 	g := &Gateway{
 		ledgers:      ledgers,
 		server:       server,
 		capacity:     limiter,
 		pushQueue:    watch.NewQueue(runtime.GOMAXPROCS(0)),
-		releaseQueue: watch.NewPacedQueue(server.Admission.IsPathCongested),
+		releaseQueue: watch.NewPacedQueue(longerInterval/4, server.Admission.IsPathCongested),
 		watches:      watchSet{members: map[*Watch]struct{}{}},
 	}
 	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{

@@ -14,17 +14,18 @@ const (
 )
 
 // NewPacedQueue returns a Queue that runs its first tasksPerYield tasks at once, and the rest at a rate that grows
-// while isCongested is false. They then take half a second, and otherwise up to congestedReleaseDuration.
+// while isCongested is false. They then take half a second, but at most maxDuration, and otherwise up to congestedReleaseDuration.
 //
 // One block can release seconds of the network's capacity. Each push has its own connection, so TCP would send all at
 // once, and lose the oldest wallet's as often as the youngest's. See journal/path-congestion.md.
-func NewPacedQueue(isCongested func() bool) *Queue {
+func NewPacedQueue(maxDuration time.Duration, isCongested func() bool) *Queue {
 	q := NewQueue(1)
-	q.runWorker = func() { q.runPacedWorker(isCongested) }
+	q.runWorker = func() { q.runPacedWorker(maxDuration, isCongested) }
 	return q
 }
 
-func (q *Queue) runPacedWorker(isCongested func() bool) {
+func (q *Queue) runPacedWorker(maxDuration time.Duration, isCongested func() bool) {
+	deadline := time.Now().Add(maxDuration)
 	releaseDuration := initialReleaseDuration
 	peakBacklog := tasksPerYield
 	// allowance is a token bucket, in tasks.
@@ -41,6 +42,9 @@ func (q *Queue) runPacedWorker(isCongested func() bool) {
 		releaseDuration -= releaseDuration / accelerationDivisor
 		if isCongested() {
 			releaseDuration = congestedReleaseDuration
+			deadline = time.Now().Add(maxDuration)
+		} else if time.Until(deadline) < paceInterval {
+			allowance = float64(backlog)
 		}
 		allowance += float64(peakBacklog) * float64(time.Since(start)) / float64(releaseDuration)
 	}

@@ -11,12 +11,12 @@ import (
 
 // runPacedBlock schedules taskCount tasks at once, and returns the delay of each in the order of their creation.
 // isCongested gets the number of tasks that have run, and the elapsed time.
-func runPacedBlock(t *testing.T, taskCount int, isCongested func(runCount int, elapsed time.Duration) bool) []time.Duration {
+func runPacedBlock(t *testing.T, taskCount int, maxDuration time.Duration, isCongested func(runCount int, elapsed time.Duration) bool) []time.Duration {
 	delays := make([]time.Duration, taskCount)
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
 		runCount := 0
-		queue := NewPacedQueue(func() bool { return isCongested(runCount, time.Since(start)) })
+		queue := NewPacedQueue(maxDuration, func() bool { return isCongested(runCount, time.Since(start)) })
 		for index := range delays {
 			queue.NewTask(func() {
 				delays[index] = time.Since(start)
@@ -33,12 +33,12 @@ func runPacedBlock(t *testing.T, taskCount int, isCongested func(runCount int, e
 }
 
 func TestPacedQueueFinishesSoonWithoutCongestion(t *testing.T) {
-	delays := runPacedBlock(t, 10_000, func(int, time.Duration) bool { return false })
+	delays := runPacedBlock(t, 10_000, 3*time.Second, func(int, time.Duration) bool { return false })
 	require.Less(t, slices.Max(delays), 600*time.Millisecond)
 }
 
 func TestPacedQueueFinishesInTimeDespiteLastingCongestion(t *testing.T) {
-	delays := runPacedBlock(t, 10_000, func(int, time.Duration) bool { return true })
+	delays := runPacedBlock(t, 10_000, 3*time.Second, func(int, time.Duration) bool { return true })
 	require.Greater(t, slices.Max(delays), congestedReleaseDuration*9/10)
 	require.LessOrEqual(t, slices.Max(delays), congestedReleaseDuration+paceInterval)
 }
@@ -47,7 +47,7 @@ func TestPacedQueueUsesOverHalfOfALinkWithoutALongQueue(t *testing.T) {
 	const taskCount, transmissionTime = 10_000, 200 * time.Microsecond
 	var idleTime, maxQueueDelay time.Duration
 	sentCount := 0
-	delays := runPacedBlock(t, taskCount, func(runCount int, elapsed time.Duration) bool {
+	delays := runPacedBlock(t, taskCount, 3*time.Second, func(runCount int, elapsed time.Duration) bool {
 		idleTime = max(idleTime, elapsed-paceInterval) + time.Duration(runCount-sentCount)*transmissionTime
 		sentCount = runCount
 		maxQueueDelay = max(maxQueueDelay, idleTime-elapsed)
@@ -55,4 +55,10 @@ func TestPacedQueueUsesOverHalfOfALinkWithoutALongQueue(t *testing.T) {
 	})
 	require.Less(t, maxQueueDelay, 100*time.Millisecond)
 	require.Less(t, slices.Max(delays), 2*taskCount*transmissionTime)
+}
+
+func TestPacedQueueFinishesWithinAQuarterOfAShortBlockInterval(t *testing.T) {
+	const maxDuration = time.Second / 4
+	delays := runPacedBlock(t, 20_000, maxDuration, func(int, time.Duration) bool { return false })
+	require.LessOrEqual(t, slices.Max(delays), maxDuration)
 }
