@@ -78,6 +78,7 @@ func (s *Statement) resolveRange(ctx context.Context, selected statement.Range) 
 func (l *Ledger) findHeightByTime(ctx context.Context, instant time.Time, lastHeight uint64) (uint64, error) {
 	// A pruned block is searched as if it were before instant, which matters only if it precedes the result.
 	prunedErrors := make(map[uint64]error)
+	blockTimes := make(map[uint64]time.Time)
 	height, err := statement.FindHeightByTime(instant, lastHeight, l.schedule.BlockInterval, func(height uint64) (time.Time, error) {
 		header, err := l.GetHeader(ctx, height+1)
 		switch {
@@ -87,10 +88,11 @@ func (l *Ledger) findHeightByTime(ctx context.Context, instant time.Time, lastHe
 		case err != nil:
 			return time.Time{}, err
 		default:
+			blockTimes[height] = header.Time()
 			return header.Time(), nil
 		}
 	})
-	return height, cmp.Or(err, prunedErrors[height-1])
+	return height, cmp.Or(err, prunedErrors[height-1], statement.CheckBoundary(instant, blockTimes[height]))
 }
 
 // skipUnknownRows moves FirstHeight past the settlement or the pruned blocks that caused failure. It returns any other failure.

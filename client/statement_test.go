@@ -346,3 +346,21 @@ func TestRefundOfAPrunedBlockIsListedWhileAValidatorIsDown(t *testing.T) {
 	}
 	require.Equal(t, []string{"refund"}, kinds)
 }
+
+func TestTimeBoundSelectsNoBlockThatIsDatedInTheFuture(t *testing.T) {
+	n := startNetworkWith(t, ledgertest.Options{GenesisDelay: ledgertest.FutureGenesisDelay})
+	for range 3 {
+		commitDeposit(n.Kestrel)
+	}
+	n.publishFirstBlocks()
+	gateway := n.startMockGateway()
+	publishBlocksTo(gateway.listServers())
+	n.openGatewayClient(gateway)
+	for _, period := range []client.StatementRequest{{StartTime: time.Now()}, {FirstHeight: 1, EndTime: time.Now()}} {
+		_, err := n.kestrel.sdk.GetStatement(n.ctx, receiver, period)
+		require.ErrorContains(t, err, "dated in the future")
+	}
+	statement, err := n.kestrel.sdk.GetStatement(n.ctx, receiver, client.StatementRequest{FirstHeight: 1})
+	require.NoError(t, err)
+	require.Equal(t, 3, statement.RowCount)
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/blocktime"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -71,9 +72,12 @@ func GetOverdueDuration(ledger *client.Ledger) time.Duration {
 	return 2*ledger.Schedule().BlockInterval + overdueMargin
 }
 
-// DescribeStall returns "" unless the block after that of latestBlockTime is overdue.
+// DescribeStall returns "" unless the block after that of latestBlockTime is overdue, or its age is unknown.
 func DescribeStall(ledger *client.Ledger, latestBlockTime time.Time) string {
 	age := time.Since(latestBlockTime)
+	if blocktime.IsAhead(latestBlockTime) {
+		return fmt.Sprintf("%s may be stalled, since its latest block is dated %s ahead of the local clock", ledger.ID(), -age.Round(time.Second))
+	}
 	if age <= GetOverdueDuration(ledger) {
 		return ""
 	}

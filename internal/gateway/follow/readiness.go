@@ -9,6 +9,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/blocktime"
 )
 
 const (
@@ -106,9 +107,9 @@ func (t *reportTable) combineReports(answeredAt time.Time) {
 // GetRecoveryHeight returns the median of the endpoints' unproven LightClientState.recovery_height.
 func (f *Follower) GetRecoveryHeight() uint64 { return f.reports.combined.Load().recoveryHeight }
 
-// isOverdue reports whether the schedule expects a block above tip by now.
+// isOverdue reports whether the schedule may expect a block above tip by now.
 func (f *Follower) isOverdue(tip *Tip) bool {
-	return time.Since(f.Source.Schedule().GetNextSlotTime(tip.commitTime)) > blockGracePeriod
+	return blocktime.IsAhead(tip.commitTime) || time.Since(f.Source.Schedule().GetNextSlotTime(tip.commitTime)) > blockGracePeriod
 }
 
 // CheckCurrent returns nil if the tip is the ledger's latest block: the schedule expects no later one, or

@@ -2,12 +2,16 @@ package follow
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
+	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 )
 
 func TestOneEndpointNeitherConfirmsATipNorSetsTheRecoveryHeight(t *testing.T) {
@@ -46,4 +50,19 @@ func TestReachingAnAnnouncedHeightConfirmsTheTip(t *testing.T) {
 		table.addReport(nil, &proofrelayv1.WaitForBlockResponse{Height: height}, getBlockTime(height))
 	}
 	require.Equal(t, getBlockTime(100), table.combined.Load().confirmedAt, "a tip that stops advancing gets no later confirmation")
+}
+
+func TestTipDatedInTheFutureIsCurrentOnlyWithAConfirmation(t *testing.T) {
+	urls := []string{"http://127.0.0.1:1"}
+	sdk, err := client.New(networkfile.Build(ledgertest.NewPair(t, ledgertest.Options{}).Genesis, map[string][]string{"kestrel": urls, "osprey": urls}))
+	require.NoError(t, err)
+	defer sdk.Close()
+	f := &Follower{Options: Options{Source: &upstream.Source{Ledger: sdk.Ledgers()[0]}}, reports: newReportTable(1)}
+	synctest.Test(t, func(t *testing.T) {
+		f.tip.Store(&Tip{Height: 5, commitTime: time.Now().Add(48 * time.Hour)})
+		f.reports.combined.Store(&endpointReport{answeredAt: time.Now()})
+		require.ErrorContains(t, f.CheckCurrent(), "catching up")
+		f.reports.combined.Store(&endpointReport{answeredAt: time.Now(), confirmedAt: time.Now()})
+		require.NoError(t, f.CheckCurrent())
+	})
 }

@@ -128,19 +128,29 @@ func (x *Index) resolveHeights(query StatementQuery) (heights eventlog.HeightRan
 	hasMissingPast := query.Heights.First == 0 && complete.First > 1
 	searched := heights
 	if !query.EndTime.IsZero() {
-		endHeight, err := searchHeights(searched, query.EndTime, x.readStatementTime)
+		endHeight, err := x.findBoundary(searched, query.EndTime)
 		if err != nil || (hasMissingPast && endHeight == complete.First) {
 			return heights, cmp.Or(err, errIncomplete)
 		}
 		heights.Last = min(heights.Last, endHeight-1)
 	}
 	if !query.StartTime.IsZero() {
-		heights.First, err = searchHeights(searched, query.StartTime, x.readStatementTime)
+		heights.First, err = x.findBoundary(searched, query.StartTime)
 		if err != nil || (hasMissingPast && heights.First == complete.First) {
 			return heights, cmp.Or(err, errIncomplete)
 		}
 	}
 	return heights, nil
+}
+
+// findBoundary returns the first of heights that is not before instant, a statement's time bound, or heights.Last + 1.
+func (x *Index) findBoundary(heights eventlog.HeightRange, instant time.Time) (uint64, error) {
+	height, err := x.FindHeightByConsensusTime(heights, instant)
+	if err != nil || height > heights.Last {
+		return height, err
+	}
+	blockTime, err := x.readStatementTime(height)
+	return height, cmp.Or(err, statement.CheckBoundary(instant, blockTime))
 }
 
 // findLastHeight returns query.Heights.Last, or the last height before query.EndTime if that is lower and indexed.
@@ -153,7 +163,7 @@ func (x *Index) findLastHeight(query StatementQuery) (uint64, error) {
 	for _, indexed := range x.GetRanges().Intersect(selected) {
 		// A block's time is in the next header, which the last block of a range may lack.
 		indexed.Last--
-		endHeight, err := searchHeights(indexed, query.EndTime, x.readStatementTime)
+		endHeight, err := x.findBoundary(indexed, query.EndTime)
 		if err != nil || (endHeight > indexed.First && endHeight <= indexed.Last) {
 			return endHeight - 1, err
 		}

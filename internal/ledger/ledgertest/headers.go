@@ -69,7 +69,7 @@ func (l *Ledger) SignHeader(template HeaderTemplate) *lightclient.Header {
 		Version:            cmtversion.Consensus{Block: version.BlockProtocol},
 		ChainID:            identity.ChainID(),
 		Height:             int64(template.Height),
-		Time:               genesisTime.Add(time.Duration(template.Height) * time.Second),
+		Time:               l.genesisTime.Add(time.Duration(template.Height) * time.Second),
 		DataHash:           cmttypes.ToTxs(template.Items).Hash(),
 		ValidatorsHash:     validators.Hash(),
 		NextValidatorsHash: cometconvert.BuildConsensusValidators(template.NextValidators).Hash(),

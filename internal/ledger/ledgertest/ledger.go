@@ -2,6 +2,7 @@ package ledgertest
 
 import (
 	"slices"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,6 +21,7 @@ type Ledger struct {
 	blocks        []*FinalizedBlock // by height
 	validatorKeys map[protocol.PublicKey]protocol.PrivateKey
 	nonceCount    uint64
+	genesisTime   time.Time
 }
 
 // FinalizedBlock is a committed block. At height 0 it has only Result.State.

@@ -36,6 +36,9 @@ var (
 
 var genesisTime = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
+// FutureGenesisDelay is an Options.GenesisDelay that dates every block in the future.
+const FutureGenesisDelay = 100 * 365 * 24 * time.Hour
+
 // T is the part of testing.TB that rapid.T also has.
 type T interface {
 	require.TestingT
@@ -82,6 +85,8 @@ func NewPair(t T, options Options) *Pair {
 			osprey.buildGenesis(12*time.Second, validatorCount, "uosp"),
 		},
 	}}
+	kestrel.genesisTime = pair.Genesis.Time
+	osprey.genesisTime = pair.Genesis.Time
 	for index := range pair.Genesis.Ledgers {
 		pair.Genesis.Ledgers[index].Limits = options.Limits
 	}
