@@ -79,7 +79,7 @@ func (a *application) queryLedgers(ctx context.Context, ledgerID string) (result
 		failures = errors.Join(failures, checkNotFrozen(ledger, summary))
 		results = append(results, ledgerReport{
 			Ledger: ledger.ID(), Height: header.Height(), Time: header.CommitTime().UTC(),
-			Stall:            statusreport.DescribeStall(ledger, header.CommitTime()),
+			Stall:            statusreport.QueryStall(ctx, ledger, header),
 			ProtocolVersion:  version.active,
 			scheduledUpgrade: version.scheduled,
 			UpgradeDue:       version.isUpgradeDue,

@@ -8,6 +8,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/blocktime"
+	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -59,7 +60,7 @@ func queryHealth(ctx context.Context, ledger *client.Ledger) Health {
 	header, summary, err := ledger.GetSummary(ctx)
 	switch {
 	case err == nil:
-		return Health{Stall: DescribeStall(ledger, header.CommitTime()), Freeze: DescribeFreeze(ledger, summary)}
+		return Health{Stall: QueryStall(ctx, ledger, header), Freeze: DescribeFreeze(ledger, summary)}
 	case ctx.Err() != nil:
 		return Health{} // A canceled query says nothing about the ledger.
 	default:
@@ -82,6 +83,27 @@ func DescribeStall(ledger *client.Ledger, latestBlockTime time.Time) string {
 		return ""
 	}
 	return fmt.Sprintf("%s is stalled, and has finalized no block for %s", ledger.ID(), age.Round(time.Second))
+}
+
+// QueryStall is DescribeStall for tip. If tip is dated in the future, it waits until the next block arrives or is overdue.
+func QueryStall(ctx context.Context, ledger *client.Ledger, tip *lightclient.Header) string {
+	if !blocktime.IsAhead(tip.CommitTime()) {
+		return DescribeStall(ledger, tip.CommitTime())
+	}
+	return waitForStall(ctx, ledger, func(ctx context.Context) error {
+		_, err := ledger.WaitForBlock(ctx, tip.Height())
+		return err
+	})
+}
+
+func waitForStall(ctx context.Context, ledger *client.Ledger, waitForBlock func(context.Context) error) string {
+	timeout := GetOverdueDuration(ledger)
+	waitCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if waitForBlock(waitCtx) == nil || waitCtx.Err() == nil || ctx.Err() != nil {
+		return ""
+	}
+	return fmt.Sprintf("%s is stalled, and has finalized no block for at least %s", ledger.ID(), timeout)
 }
 
 // DescribeFreeze returns "" unless summary, which may be nil, reports a frozen light client.

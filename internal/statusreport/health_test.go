@@ -1,6 +1,7 @@
 package statusreport
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
 func TestBlockDatedInTheFutureDoesNotRuleOutAStall(t *testing.T) {
@@ -22,5 +24,11 @@ func TestBlockDatedInTheFutureDoesNotRuleOutAStall(t *testing.T) {
 		require.Empty(t, DescribeStall(kestrel, time.Now().Add(30*time.Second)))
 		require.Equal(t, "kestrel may be stalled, since its latest block is dated 48h0m0s ahead of the local clock",
 			DescribeStall(kestrel, time.Now().Add(48*time.Hour)))
+
+		waitForBlockAfter := func(delay time.Duration) func(context.Context) error {
+			return func(ctx context.Context) error { return poll.Sleep(ctx, delay) }
+		}
+		require.Empty(t, waitForStall(t.Context(), kestrel, waitForBlockAfter(8*time.Second)))
+		require.Equal(t, "kestrel is stalled, and has finalized no block for at least 9s", waitForStall(t.Context(), kestrel, waitForBlockAfter(time.Minute)))
 	})
 }
