@@ -8,7 +8,7 @@
 With `--ledger` the same error ended the search before it had read the retained blocks.
 
 **Fix.** Skipping after any missing block would pay twice if the failed endpoint is the only archive. So with an endpoint down, `--first-height` skips only
-blocks that verified headers show to be older than its own, or that an earlier run found pruned at every endpoint. The paying store records that height.
+blocks that verified headers show to be older than its own, or that an earlier run found pruned at every endpoint. The cache records that height.
 With `--ledger` the retained blocks are searched.
 
 **Test.** `TestPayoutSearchesAPrunedLedgerWithOneEndpointDown`.

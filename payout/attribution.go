@@ -89,6 +89,7 @@ func (p *Payer) ListUnexecutedIDs(ctx context.Context, withdrawals []Withdrawal)
 // CheckUnusedIDs returns ErrReusedID if the store, or a block that it lacks, has a transaction for one of ids. A sender
 // that pays from both ledgers calls it on the Payer of the other one. It signs nothing, waits for no block, and returns
 // ErrPendingRound or ErrUnannouncedPayments while a round that the store lacks may be pending. With IsMemoID it finds no ID in blocks.
+// After an UnreadBlockError, it has searched every block from Options.FirstHeight to below that one.
 func (p *Payer) CheckUnusedIDs(ctx context.Context, ids []string) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -107,16 +108,17 @@ func (p *Payer) CheckUnusedIDs(ctx context.Context, ids []string) error {
 	if p.options.SkipHistory {
 		return nil
 	}
-	if err := p.readHistory(ctx, 0); protocol.GetRejectionCode(err) == protocol.CodeUpgradePending {
+	historyErr := p.readHistory(ctx, 0)
+	if protocol.GetRejectionCode(historyErr) == protocol.CodeUpgradePending {
 		return nil // Nothing is signed for protocol version 1.
-	} else if err != nil {
-		return err
 	}
-	// The stored payments can prove a reuse even if the skipped blocks are pruned.
-	skippedErr := p.readSkippedBlocks(ctx)
+	if _, isUnread := errors.AsType[*UnreadBlockError](historyErr); isUnread || historyErr == nil {
+		historyErr = cmp.Or(p.readSkippedBlocks(ctx), historyErr)
+	}
+	// The stored payments can prove a reuse even if other blocks are pruned or unreachable.
 	err = p.options.Store.View(func(tx store.Transaction) error { return p.markReusedIDs(ctx, tx, entries) })
 	stored, readErr := metadataTable.Read(p.options.Store, metadataKey)
-	if err := cmp.Or(err, readErr, summarizeFailures(entries), p.checkForeignRounds(stored.NextHeight-1), skippedErr); err != nil {
+	if err := cmp.Or(err, readErr, summarizeFailures(entries), historyErr, p.checkForeignRounds(stored.NextHeight-1)); err != nil {
 		return err
 	}
 	upgrade, err := p.getUpgrade(ctx)

@@ -2,6 +2,7 @@ package payout
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,16 @@ type Payment struct {
 	IsRepeatable bool `json:"repeatable,omitempty"`
 }
 
+// UnreadBlockError wraps the failure of a download of blocks.
+type UnreadBlockError struct {
+	// Height is that of the first block that was not read.
+	Height uint64
+	err    error
+}
+
+func (e *UnreadBlockError) Error() string { return e.err.Error() }
+func (e *UnreadBlockError) Unwrap() error { return e.err }
+
 // readHistory advances the cursor past the tip and minHeight. It uses no gateway's index, because nothing proves
 // one complete.
 func (p *Payer) readHistory(ctx context.Context, minHeight uint64) error {
@@ -73,14 +84,14 @@ func (p *Payer) readHistory(ctx context.Context, minHeight uint64) error {
 		return err
 	}
 	err = p.readBlocks(ctx, announcementHeight, firstHeight, lastHeight)
-	switch {
-	case !errors.Is(err, client.ErrHistoryPruned):
-		return err
-	case announcementHeight < firstHeight:
-		return fmt.Errorf("%w: signing on %s resumes with the next window, because the endpoints lack block %d",
-			client.ErrUnavailable, p.options.Ledger.ID(), announcementHeight)
-	default:
+	switch unread, isUnread := errors.AsType[*UnreadBlockError](err); {
+	case isUnread && unread.Height < firstHeight && client.IsHistoryMissing(err):
+		return fmt.Errorf("%w: signing on %s resumes with the next window, because the endpoints lack block %d, so %w",
+			client.ErrUnavailable, p.options.Ledger.ID(), unread.Height, ErrPendingRound)
+	case errors.Is(err, client.ErrHistoryPruned):
 		return fmt.Errorf("whether withdrawals were already paid cannot be determined: %w", err)
+	default:
+		return err
 	}
 }
 
@@ -141,27 +152,35 @@ func (p *Payer) readBlocks(ctx context.Context, firstHeight, firstPaymentHeight,
 }
 
 // readPayments periodically calls put with the sender's payments up to height, and raises the cursor above height in the same transaction.
+// It stores the blocks before an UnreadBlockError too.
 func (p *Payer) readPayments(
 	ctx context.Context, firstHeight, lastHeight uint64, put func(tx store.Transaction, payments []*Payment, height uint64) error,
 ) error {
 	var payments []*Payment
 	storeTime := time.Now()
-	for block, err := range p.options.Ledger.ReadEvents(ctx, firstHeight, lastHeight, paymentEventKinds...) {
-		if err == nil {
-			payments, err = p.appendPayments(payments, block)
+	nextHeight, unstoredHeight := firstHeight, firstHeight
+	storePayments := func() error {
+		if nextHeight == unstoredHeight {
+			return nil
 		}
+		err := p.updateStore(nextHeight, func(tx store.Transaction) error { return put(tx, payments, nextHeight-1) })
+		payments, unstoredHeight, storeTime = nil, nextHeight, time.Now()
+		return err
+	}
+	for block, err := range p.options.Ledger.ReadEvents(ctx, firstHeight, lastHeight, paymentEventKinds...) {
 		if err != nil {
+			return cmp.Or[error](storePayments(), &UnreadBlockError{Height: nextHeight, err: err})
+		}
+		if payments, err = p.appendPayments(payments, block); err != nil {
 			return err
 		}
+		nextHeight = block.Height() + 1
 		if block.Height() < lastHeight && time.Since(storeTime) < cursorInterval {
 			continue
 		}
-		err = p.updateStore(block.Height()+1, func(tx store.Transaction) error { return put(tx, payments, block.Height()) })
-		if err != nil || block.Height() == lastHeight {
+		if err := storePayments(); err != nil || block.Height() == lastHeight {
 			return err
 		}
-		payments = nil
-		storeTime = time.Now()
 		if p.options.OnHistory != nil {
 			p.options.OnHistory(block.Height(), lastHeight)
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/payout/store"
@@ -25,7 +27,7 @@ func putSkippedRange(tx store.Transaction, skipped skippedRange) error {
 	return skippedRangesTable.Put(tx, skipped.buildKey(), skipped)
 }
 
-// readSkippedBlocks stores the payments from Options.FirstHeight on that an earlier Payer skipped.
+// readSkippedBlocks stores the payments from Options.FirstHeight on that an earlier Payer skipped, in ascending order of height.
 func (p *Payer) readSkippedBlocks(ctx context.Context) error {
 	var ranges map[string]skippedRange
 	err := p.options.Store.View(func(tx store.Transaction) (err error) {
@@ -39,7 +41,8 @@ func (p *Payer) readSkippedBlocks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, skipped := range ranges {
+	for _, key := range slices.Sorted(maps.Keys(ranges)) {
+		skipped := ranges[key]
 		firstHeight := max(skipped.FirstHeight, p.getFirstPaymentHeight(tip))
 		if firstHeight > skipped.LastHeight {
 			continue

@@ -129,6 +129,10 @@ func TestPayoutWithLedgerFlagSearchesAHaltedLedger(t *testing.T) {
 type pruningProxy struct {
 	firstHeight atomic.Uint64
 	isDown      atomic.Bool
+	// archiveStart and archiveEnd bound the heights below firstHeight that it serves too. archiveEnd is exclusive.
+	archiveStart, archiveEnd atomic.Uint64
+	// onEvents, if set, is called before each request for events is answered.
+	onEvents atomic.Pointer[func(*proofrelayv1.GetBlockEventsRequest)]
 }
 
 // start returns the URL that replaces that of validator.
@@ -142,7 +146,12 @@ func (p *pruningProxy) start(t *testing.T, validator *client.Endpoint) string {
 	const eventsPath = proofrelayv1connect.LedgerServiceGetBlockEventsProcedure
 	routes.Handle(eventsPath, connect.NewUnaryHandler(eventsPath,
 		func(ctx context.Context, request *connect.Request[proofrelayv1.GetBlockEventsRequest]) (*connect.Response[proofrelayv1.GetBlockEventsResponse], error) {
-			if request.Msg.GetFirstHeight() < p.firstHeight.Load() {
+			if onEvents := p.onEvents.Load(); onEvents != nil {
+				(*onEvents)(request.Msg)
+			}
+			if height, end := request.Msg.GetFirstHeight(), p.archiveEnd.Load(); height >= p.archiveStart.Load() && height < end {
+				request.Msg.MaxBlocks = min(request.Msg.GetMaxBlocks(), uint32(end-height))
+			} else if height < p.firstHeight.Load() {
 				return nil, connect.NewError(connect.CodeOutOfRange, errors.New("height is pruned"))
 			}
 			response, err := validator.BlockService.GetBlockEvents(ctx, connect.NewRequest(request.Msg))
@@ -154,7 +163,11 @@ func (p *pruningProxy) start(t *testing.T, validator *client.Endpoint) string {
 	const statusPath = proofrelayv1connect.LedgerServiceGetStatusProcedure
 	routes.Handle(statusPath, connect.NewUnaryHandler(statusPath,
 		func(context.Context, *connect.Request[proofrelayv1.GetStatusRequest]) (*connect.Response[proofrelayv1.GetStatusResponse], error) {
-			return connect.NewResponse(&proofrelayv1.GetStatusResponse{Ready: true, EarliestHeight: p.firstHeight.Load()}), nil
+			status := &proofrelayv1.GetStatusResponse{Ready: true, EarliestHeight: p.firstHeight.Load()}
+			if end := p.archiveEnd.Load(); end > 0 {
+				status.RetainedRanges = []*proofrelayv1.HeightRange{{FirstHeight: p.archiveStart.Load(), LastHeight: end - 1}}
+			}
+			return connect.NewResponse(status), nil
 		}))
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if p.isDown.Load() {
@@ -171,9 +184,8 @@ func (p *pruningProxy) start(t *testing.T, validator *client.Endpoint) string {
 	return server.URL
 }
 
-func TestPayoutSearchesAPrunedLedgerWithOneEndpointDown(t *testing.T) {
-	t.Parallel()
-	network := devnettest.Start(t, func(options *devnet.Options) { options.Ledgers[0].ValidatorCount = 1 })
+// startOspreyProxies returns one proxy per validator of Osprey, and the path of a network file that lists those instead.
+func startOspreyProxies(t *testing.T, network *devnettest.Network) ([]pruningProxy, string) {
 	contents, err := os.ReadFile(network.NetworkPath())
 	require.NoError(t, err)
 	proxies := make([]pruningProxy, len(network.Osprey.ValidatorEndpoints()))
@@ -183,6 +195,13 @@ func TestPayoutSearchesAPrunedLedgerWithOneEndpointDown(t *testing.T) {
 	}
 	networkPath := filepath.Join(t.TempDir(), "network.toml")
 	require.NoError(t, os.WriteFile(networkPath, contents, 0o600))
+	return proxies, networkPath
+}
+
+func TestPayoutSearchesAPrunedLedgerWithOneEndpointDown(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, func(options *devnet.Options) { options.Ledgers[0].ValidatorCount = 1 })
+	proxies, networkPath := startOspreyProxies(t, network)
 	runRow := func(directory, id, ledgerID string, flags ...string) string {
 		output, _ := runPayoutRows(t, network, directory, formatPayoutRow(id, ledgerID), append([]string{"--network", networkPath, "--wait-timeout", "1m"}, flags...)...)
 		return output
@@ -219,6 +238,87 @@ func TestPayoutSearchesAPrunedLedgerWithOneEndpointDown(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, runRow(t.TempDir(), "15", "kestrel", "--first-height", fmt.Sprint(tip.Height())), paidText, "the missing blocks are older")
 	require.Contains(t, runRow(t.TempDir(), "12", "kestrel", "--ledger", "kestrel"), `id "12": is paid as 12 uosp`)
+}
+
+func TestPayoutSearchesEveryRetainedBlockOfTheOtherLedger(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, func(options *devnet.Options) { options.Ledgers[0].ValidatorCount = 1 })
+	proxies, networkPath := startOspreyProxies(t, network)
+	waitForHeight := func(height uint64) uint64 {
+		tip, err := network.Osprey.WaitForBlock(t.Context(), height)
+		require.NoError(t, err)
+		return tip.Height()
+	}
+	pay := func(id string) (laterHeight uint64) {
+		output, err := runPayoutRows(t, network, t.TempDir(), formatPayoutRow(id, "osprey"))
+		require.NoError(t, err, output)
+		tip, err := network.Osprey.GetTip(t.Context())
+		require.NoError(t, err)
+		return waitForHeight(tip.Height() + 3)
+	}
+	requireRefusal := func(t *testing.T, directory, id string, flags ...string) {
+		flags = append(flags, "--network", networkPath, "--wait-timeout", "3m")
+		output, err := runPayoutRows(t, network, directory, formatPayoutRow(id, "kestrel"), flags...)
+		require.EqualError(t, err, "exit status 3", output)
+		require.Contains(t, output, fmt.Sprintf("id %q: is paid as %s uosp", id, id))
+	}
+	prune := func(height uint64) {
+		for index := range proxies {
+			proxies[index].firstHeight.Store(height)
+		}
+	}
+	startHeight := waitForHeight(5)
+	firstHeight := pay("11")
+	cachedDirectory := t.TempDir()
+	requireRefusal(t, cachedDirectory, "11")
+	gapEnd := pay("12")
+	lastHeight := pay("13")
+	// The announcements of the current window are always read, so only an earlier window can be pruned.
+	waitForHeight(network.Osprey.ComputeWindowEnd(lastHeight, client.WindowOptions{}) + 1)
+
+	t.Run("one endpoint retains more", func(t *testing.T) {
+		prune(lastHeight)
+		proxies[0].firstHeight.Store(startHeight)
+		requireRefusal(t, t.TempDir(), "11", "--first-height", "1")
+		requireRefusal(t, t.TempDir(), "12", "--ledger", "kestrel")
+	})
+	t.Run("its history has a gap", func(t *testing.T) {
+		prune(lastHeight)
+		proxies[0].archiveStart.Store(startHeight)
+		proxies[0].archiveEnd.Store(firstHeight)
+		defer proxies[0].archiveEnd.Store(0)
+		proxies[0].firstHeight.Store(gapEnd)
+		requireRefusal(t, t.TempDir(), "11", "--first-height", "1")
+		requireRefusal(t, t.TempDir(), "13", "--first-height", "1")
+	})
+	t.Run("the cursor of the cache is pruned", func(t *testing.T) {
+		prune(lastHeight)
+		requireRefusal(t, cachedDirectory, "11", "--first-height", "1")
+	})
+	t.Run("the oldest block is pruned before it is read", func(t *testing.T) {
+		prune(firstHeight)
+		pruneOldest := func(request *proofrelayv1.GetBlockEventsRequest) {
+			if request.GetFirstHeight() == firstHeight && request.GetMaxBlocks() > 1 {
+				prune(gapEnd)
+			}
+		}
+		for index := range proxies {
+			proxies[index].onEvents.Store(&pruneOldest)
+			defer proxies[index].onEvents.Store(nil)
+		}
+		requireRefusal(t, t.TempDir(), "13", "--first-height", "1")
+	})
+	t.Run("the only gateway is down", func(t *testing.T) {
+		prune(gapEnd)
+		contents, err := os.ReadFile(networkPath)
+		require.NoError(t, err)
+		gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}))
+		defer gateway.Close()
+		require.NoError(t, os.WriteFile(networkPath, append(fmt.Appendf(nil, "gateways = [%q]\n", gateway.URL), contents...), 0o600))
+		requireRefusal(t, t.TempDir(), "13", "--ledger", "kestrel")
+	})
 }
 
 func TestPayoutSearchesTheLatestStoreOfTheOtherLedger(t *testing.T) {

@@ -27,8 +27,8 @@ const (
 	stallMargin    = 10 * time.Second
 )
 
-// prunedHeightTable has, by ID of the other ledger, the first height of the latest search for which every endpoint had
-// reported pruned blocks.
+// prunedHeightTable has, in a cache and by ID of its ledger, the height below which every endpoint has reported the blocks that
+// the cache lacks as pruned.
 const prunedHeightTable store.Table[uint64] = "cli/pruned_height"
 
 // openCheckedStore opens the store and its payer. If it refuses withdrawals, it returns both with the error.
@@ -150,7 +150,10 @@ func (a *application) checkCounterpartyStore(
 		err = a.checkUnusedIDs(ctx, otherStore.path, other, newIDs)
 	}
 	isStoreFailure := err != nil && !errors.Is(err, payout.ErrReusedID) && !errors.Is(err, client.ErrUnavailable)
-	if errors.Is(err, fs.ErrNotExist) || client.IsHistoryMissing(err) || (isStoreFailure && otherStore.isOptional) {
+	_, isMissing := findMissingBlock(err)
+	// With --ledger an outage ends the search, so the cache must read the blocks that remain reachable.
+	isMissing = client.IsHistoryMissing(err) || (isMissing && options.ledgerID != "")
+	if isMissing || errors.Is(err, fs.ErrNotExist) || (isStoreFailure && otherStore.isOptional) {
 		err = a.checkCounterpartyCache(ctx, other, newIDs, options)
 	}
 	if err = cmp.Or(err, outage); errors.Is(err, client.ErrUnavailable) && options.ledgerID != "" {
@@ -166,27 +169,77 @@ func (a *application) checkCounterpartyCache(ctx context.Context, other payout.O
 	// The name depends on the owner, so the cache may outlive the store.
 	owner := protocol.HashBytes([]byte(options.Ledger.Identity().NetworkID.String() + options.formatSender()))
 	path := fmt.Sprintf("%s.%x.cache", options.storePath, owner[:4])
-	missingErr := a.checkUnusedIDs(ctx, path, other, ids)
-	if !client.IsHistoryMissing(missingErr) || (options.FirstHeight == 0 && options.ledgerID == "") {
-		return missingErr
+	// The history can have several gaps, and the endpoints prune during the search.
+	for isComplete := true; ; {
+		searchErr := a.checkUnusedIDs(ctx, path, other, ids)
+		missing, isMissing := findMissingBlock(searchErr)
+		if !isMissing || (options.FirstHeight == 0 && options.ledgerID == "") {
+			return searchErr
+		}
+		height, isPruned, err := findNextRetainedHeight(ctx, other.Ledger, missing)
+		if err != nil {
+			return err
+		}
+		switch {
+		case isPruned && isComplete:
+			_, err = raisePrunedHeight(path, other.Ledger, height)
+		case isPruned:
+		case options.ledgerID != "" || precedesFirstHeight(ctx, height, options):
+			isComplete = false
+		default:
+			// The endpoint that has failed may retain a payment of one of ids.
+			height, err = raisePrunedHeight(path, other.Ledger, 0)
+		}
+		if errors.Is(missing, client.ErrHistoryPruned) {
+			searchErr = fmt.Errorf("%w: an endpoint that may retain blocks above height %d did not answer", client.ErrUnavailable, missing.Height)
+		}
+		if err != nil || height <= max(missing.Height, other.FirstHeight) {
+			return cmp.Or(err, searchErr)
+		}
+		other.FirstHeight = height
 	}
-	var err error
-	if other.FirstHeight, err = other.Ledger.GetEarliestHeight(ctx); err != nil {
-		return err
+}
+
+// findMissingBlock returns the part of err that names a block which no reachable endpoint has served.
+func findMissingBlock(err error) (*payout.UnreadBlockError, bool) {
+	unread, isUnread := errors.AsType[*payout.UnreadBlockError](err)
+	return unread, isUnread && (client.IsHistoryMissing(err) || errors.Is(err, client.ErrUnavailable))
+}
+
+// findNextRetainedHeight returns the end of the gap that starts with missing. isPruned means that every endpoint has reported
+// both its first and its last block as pruned.
+func findNextRetainedHeight(ctx context.Context, ledger *client.Ledger, missing *payout.UnreadBlockError) (height uint64, isPruned bool, err error) {
+	height, err = ledger.FindOldestHeightFrom(ctx, missing.Height+1)
+	if errors.Is(err, client.ErrUnavailable) {
+		// FindOldestHeightFrom needs most gateways, but the validators' blocks can still prove a reuse.
+		height, err = ledger.GetEarliestHeight(ctx)
+		return height, false, err
 	}
-	switch {
-	case errors.Is(missingErr, client.ErrHistoryPruned):
-		err = options.Store.Update(func(tx store.Transaction) error {
-			return prunedHeightTable.Put(tx, other.Ledger.ID(), other.FirstHeight)
-		})
-	case options.ledgerID == "" && !precedesFirstHeight(ctx, other.FirstHeight, options):
-		// The endpoint that has failed may retain a payment of one of ids.
-		other.FirstHeight, err = prunedHeightTable.Read(options.Store, other.Ledger.ID())
+	if err != nil || !errors.Is(missing, client.ErrHistoryPruned) {
+		return height, false, err
 	}
+	// FindOldestHeightFrom omits an endpoint that is slow, or has just failed.
+	for _, err := range ledger.ReadEvents(ctx, height-1, height-1, protocol.EventBlockSummary) {
+		isPruned = errors.Is(err, client.ErrHistoryPruned)
+	}
+	return height, isPruned, nil
+}
+
+// raisePrunedHeight raises prunedHeightTable in the cache at path to at least minHeight, and returns its value.
+func raisePrunedHeight(path string, ledger *client.Ledger, minHeight uint64) (height uint64, _ error) {
+	cache, err := store.OpenFile(path)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return a.checkUnusedIDs(ctx, path, other, ids)
+	defer cache.Close()
+	err = cache.Update(func(tx store.Transaction) (err error) {
+		if height, err = prunedHeightTable.Get(tx, ledger.ID()); err != nil || height >= minHeight {
+			return err
+		}
+		height = minHeight
+		return prunedHeightTable.Put(tx, ledger.ID(), height)
+	})
+	return height, err
 }
 
 // precedesFirstHeight reports whether verified headers show that the other ledger's block at height is not newer than the
