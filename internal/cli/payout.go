@@ -190,6 +190,12 @@ func (a *application) runPayout(ctx context.Context, path string, options *payou
 	if options.Key, err = options.key.loadKey(); err != nil {
 		return err
 	}
+	// The search of the other ledger and the payment share one deadline.
+	if options.wait.timeout != 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, options.wait.timeout)
+		defer cancel()
+	}
 	file, payer, err := a.openCheckedStore(ctx, path, withdrawals, options)
 	if err = addPayoutHint(err); payer == nil {
 		return err

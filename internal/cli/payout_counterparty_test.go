@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -342,4 +343,23 @@ func TestPayoutSearchesTheLatestStoreOfTheOtherLedger(t *testing.T) {
 	require.NoError(t, os.WriteFile(storePath, []byte("damaged"), 0o600))
 	require.Contains(t, runRow("17", "kestrel"), `id "17": is paid as 17 uosp`)
 	require.Contains(t, runRow("19", "kestrel"), "1 of 1 withdrawals are paid")
+}
+
+func TestPayoutWaitTimeoutCoversTheSearchAndThePayment(t *testing.T) {
+	t.Parallel()
+	const timeout, outageDuration = 30 * time.Second, 15 * time.Second
+	network := devnettest.Start(t, func(options *devnet.Options) {
+		options.SetValidatorCount(1)
+		options.Relayers[devnet.HonestGroup] = 0
+	})
+	proxies, networkPath := startOspreyProxies(t, network)
+	proxies[0].isDown.Store(true)
+	row := "17," + protocol.FormatAddress("osprey", protocol.Address{1}) + ",17,uusd\n"
+	command := newPayoutRowsCommand(t, network, t.TempDir(), row, "--network", networkPath, "--wait-timeout", timeout.String())
+	startUntilLine(t, command, "Retrying")
+	start := time.Now()
+	time.Sleep(outageDuration)
+	proxies[0].isDown.Store(false)
+	require.EqualError(t, command.Wait(), "exit status 4")
+	require.Less(t, time.Since(start), timeout+outageDuration)
 }

@@ -1,0 +1,13 @@
+# `payout` could run for twice its `--wait-timeout`
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** With `--wait-timeout 30s`, a 20 s pause of the other ledger and no relayer, the command ended after 50 s.
+
+**Cause.** The search of the other ledger and the payment each started their own timeout.
+
+**Fix.** They share one deadline.
+
+**Test.** `TestPayoutWaitTimeoutCoversTheSearchAndThePayment`.
+
+**Cost.** None.
