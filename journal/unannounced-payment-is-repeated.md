@@ -21,6 +21,8 @@ A payment from just before the activation was not repeated, because signing paus
 `TestRoundOfVersion2IsAwaitedAfterTheActivationOfVersion3` also passes without the fix.
 
 **Cost.** Those waits, and one fee and one block per round on version 2 too. There, two stores that collide both pay that fee and wait for the next window.
+No restart of the exchange on version 2 can skip its wait. Its database equals a backup that was restored after 0.2.0 had run, and 0.2.0 can sign
+in a downtime of any length (`TestShorterWindowDoesNotRepeatAPendingPayment`, "restored before release 0.2.0 ran").
 
 **Still open.** Release 0.2.0 has signed, no payment of that round has executed, and no new record of it is imported. The blocks and the store are then the same as if it
 had never run, so no payer can treat the two cases differently (`TestKnownBugUnannouncedPaymentOfAChangedRowIsRepeated`).
