@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -127,6 +128,35 @@ func TestLostUpstreamKeepsTheCopyIncompleteButDelaysNoAnswer(t *testing.T) {
 		return connect.CodeOf(err) == connect.CodeOutOfRange
 	}))
 	require.Positive(t, sumBackfillBlocks(t, registry))
+}
+
+func TestRefusedBlockDownloadsOfAnArchiveKeepTheCopyIncomplete(t *testing.T) {
+	t.Parallel()
+	ctx := newTestContext(t)
+	network := startFakeNetwork(t, smallBlocks, 40)
+	archive := startGateway(t, Options{Network: network.file})
+	archive.waitForCoverage(ctx, t, hasAllHistory)
+	var isRecovered atomic.Bool
+	upstreams := []string{startFilteringProxy(t, archive.url, func(path string) bool {
+		return strings.HasSuffix(path, proofrelayv1connect.LedgerServiceGetBlockEventsProcedure) && !isRecovered.Load()
+	})}
+	isPruned := func(query *proofrelayv1.GetBlockEventsRequest) bool { return query.GetFirstHeight() < 30 }
+	upstreams = append(upstreams, startPrunedProxy(t, archive.url, isPruned), startPrunedProxy(t, archive.url, isPruned))
+	registry := prometheus.NewRegistry()
+	g := startGateway(t, Options{Network: network.file, Upstreams: upstreams, Registry: registry})
+	g.waitForCoverage(ctx, t, func(ledger *proofrelayv1.LedgerCoverage) bool {
+		return hasAllHistory(ledger) || (ledger.GetLedgerId() == "kestrel" && ledger.GetCurrent())
+	})
+	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool {
+		_, err := g.getKestrelService().GetHeader(ctx, connect.NewRequest(&proofrelayv1.GetHeaderRequest{Height: 1}))
+		return connect.CodeOf(err) == connect.CodeOutOfRange
+	}))
+	require.Positive(t, sumBackfillBlocks(t, registry))
+
+	isRecovered.Store(true)
+	require.NoError(t, poll.WaitUntil(ctx, time.Millisecond, func() bool { return sumBackfillBlocks(t, registry) == 0 }))
+	_, err := g.getKestrelService().GetHeader(ctx, connect.NewRequest(&proofrelayv1.GetHeaderRequest{Height: 1}))
+	require.NoError(t, err)
 }
 
 func TestBackfillCopiesEveryRangeOfAFragmentedUpstream(t *testing.T) {

@@ -55,7 +55,7 @@ type backfill struct {
 	expiredHeight uint64
 	// passHeight is the tip at the start of the current pass over the gaps.
 	passHeight    uint64
-	hasPassFailed bool
+	hasPassFailed atomic.Bool
 }
 
 func (f *Follower) maintainHistory(ctx context.Context) error {
@@ -64,7 +64,7 @@ func (f *Follower) maintainHistory(ctx context.Context) error {
 	for retriedAt := time.Now(); ctx.Err() == nil; {
 		tip := f.GetTip()
 		b.passHeight = tip.Height
-		b.hasPassFailed = false
+		b.hasPassFailed.Store(false)
 		var err error
 		if f.Retention > 0 && tip.Height > 0 && time.Since(sweptAt) > f.Retention/sweepsPerRetention {
 			sweptAt = time.Now()
@@ -80,11 +80,11 @@ func (f *Follower) maintainHistory(ctx context.Context) error {
 				err = b.copyGap(ctx, gap)
 			}
 			if errors.Is(err, errDownloadFailed) {
-				b.hasPassFailed = true
+				b.hasPassFailed.Store(true)
 				err = nil
 			}
 		}
-		if !b.hasPassFailed {
+		if !b.hasPassFailed.Load() {
 			f.hasUnlistedRanges.Store(false)
 		}
 		if err = errors.Join(err, f.Index.Sync()); err != nil && ctx.Err() == nil {
@@ -105,9 +105,7 @@ func (b *backfill) copyGap(ctx context.Context, gap eventlog.HeightRange) error 
 	// An endpoint's history can have gaps of its own.
 	rangeEnds, silentCount := b.Source.ListRangeEnds(ctx)
 	if silentCount > 0 {
-		b.logDownloadFailure(lastMissing, fmt.Errorf("%d upstream gateways did not list their heights", silentCount))
-		b.hasPassFailed = true
-		b.hasUnlistedRanges.Store(true)
+		b.recordUpstreamFailure(lastMissing, fmt.Errorf("%d upstream gateways did not list their heights", silentCount))
 	}
 	if silentCount == len(b.Source.Endpoints()) {
 		return errDownloadFailed
@@ -177,6 +175,9 @@ func (b *backfill) copyWindow(ctx context.Context, window eventlog.HeightRange) 
 		// A block from before the network file's validator set cannot be verified across a gap, or without its signers.
 		// An upstream gateway may have its only copy, so there it stays pending.
 		isUnverifiable := errors.Is(err, lightclient.ErrUntrustedValidators) && (window.First < window.Last || !b.Source.FollowsGateways())
+		if errors.Is(err, client.ErrArchiveUnavailable) && b.Source.FollowsGateways() {
+			b.recordUpstreamFailure(window.First, err)
+		}
 		if client.IsHistoryMissing(err) || isUnverifiable {
 			return b.bisectWindow(ctx, window)
 		}
@@ -226,6 +227,14 @@ func (b *backfill) bisectWindow(ctx context.Context, window eventlog.HeightRange
 		return lastMissing, err
 	}
 	return b.bisectWindow(ctx, eventlog.HeightRange{First: window.First, Last: middle})
+}
+
+// recordUpstreamFailure keeps the copy incomplete, and makes the next pass request every missing height, because an
+// upstream gateway that has failed may have the only copy of height.
+func (b *backfill) recordUpstreamFailure(height uint64, err error) {
+	b.logDownloadFailure(height, err)
+	b.hasPassFailed.Store(true)
+	b.hasUnlistedRanges.Store(true)
 }
 
 func (b *backfill) markUnavailableUpstream(heights eventlog.HeightRange) {
