@@ -7,15 +7,15 @@ unrelated account across that refund gave `out_of_range` (REST: 410), although e
 
 **Cause.** A settlement names no account, so the gateway cannot tell from its blocks whose balance changed.
 
-**Fix.** Partial: the earlier fix covers batches that a gateway copied before their settlement. For the others, an empty statement
-could be false. These other sources were examined by reading, and none was implemented:
+**Fix.** Partial: the earlier fix covers batches that a gateway copied before their settlement. A gateway also takes the packets from the
+destination's `BatchReceived`, if they match the settlement's packets root. That covers a delivered batch, such as a declined one, whose delivery is indexed.
+A batch that was never delivered has no such event, and an empty statement could be false. These other sources were examined by reading:
 
 | Evidence | Why it does not suffice |
 |---|---|
 | The settlement, and the relay message in its block | They hold only the packets' root. The ledger read the packets from its state, and then deleted them. |
 | Balances before and after the refund | Validators prove only their latest state. That and the later blocks give the balance after the refund, but the one before needs the pruned blocks. |
 | A zero balance after the refund | It excludes only accounts that were empty then. |
-| The destination's `BatchReceived`, which has the packets | It exists only for a delivered batch, such as a declined one, and not after a `TimeoutBatch` as in the test. It would narrow the bug. |
 | Senders in the settlement event | That changes a protocol rule, and cannot help with a refund that is already finalized. |
 
-**Test.** `TestKnownBugRefundOfAPrunedBatchBlocksOtherStatements`, an expected failure.
+**Test.** `TestKnownBugRefundOfAPrunedBatchBlocksOtherStatements`, an expected failure, and `TestDeliveryExplainsTheRefundOfAPrunedBatch`.

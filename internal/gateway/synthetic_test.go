@@ -29,6 +29,8 @@ type syntheticShape struct {
 	batchesPerBlock, packetsPerBatch int
 	// isTimedOut makes every packet time out at once, and neither ledger relay it.
 	isTimedOut bool
+	// refundHeight, unless 0, is the block that refunds the first batch of refundedSourceHeight. No other batch is settled.
+	refundHeight, refundedSourceHeight uint64
 }
 
 type syntheticBlock struct {
@@ -116,13 +118,17 @@ func (l *syntheticLedger) buildEvents(height uint64) (events []protocol.Event) {
 			continue
 		}
 		events = append(events, included, sent)
-		if height > 1 && !l.isTimedOut {
+		if height > 1 && !l.isTimedOut && l.refundHeight == 0 {
 			earlier, _, _ := l.buildBatch(batchIndex - batchCount)
 			events = append(
 				events,
 				&protocol.BatchSettled{Batch: earlier.Batch, Acknowledged: all, Refunded: protocol.NewBitmap(l.packetsPerBatch)},
 			)
 		}
+	}
+	if l.isSource && height == l.refundHeight {
+		sent, _, all := l.buildBatch((l.refundedSourceHeight - 1) * batchCount)
+		events = append(events, &protocol.BatchSettled{Batch: sent.Batch, Acknowledged: protocol.NewBitmap(l.packetsPerBatch), Refunded: all})
 	}
 	return append(events, new(protocol.BlockSummary))
 }

@@ -84,6 +84,8 @@ type Follower struct {
 	unavailableUpstream atomic.Pointer[eventlog.Ranges]
 	// hasUnlistedRanges is set while an upstream gateway that does not answer may have some of those.
 	hasUnlistedRanges atomic.Bool
+	// batchFailures holds the last failed download of each unexplained settlement's batch.
+	batchFailures atomic.Pointer[batchFailureMap]
 }
 
 // New returns a Follower whose tip has height 0 until Run hears from the ledger.
@@ -98,6 +100,7 @@ func New(options Options) *Follower {
 	}
 	f.tip.Store(&Tip{Replaced: make(chan struct{})})
 	f.unavailableUpstream.Store(new(eventlog.Ranges))
+	f.batchFailures.Store(new(batchFailureMap))
 	f.metrics = newMetrics(f)
 	return f
 }
@@ -121,6 +124,7 @@ func (f *Follower) Run(ctx context.Context) error {
 		f.copyUnsettledBatches(ctx)
 		return nil
 	})
+	group.Go(func() error { return f.copySettledBatches(ctx) })
 	group.Go(func() error { return f.maintainHistory(ctx) })
 	return group.Wait()
 }

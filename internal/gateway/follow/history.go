@@ -127,9 +127,8 @@ func (b *backfill) copyGap(ctx context.Context, gap eventlog.HeightRange) error 
 			falseClaimCounts[claim.Endpoint]++
 		}
 	}
-	err = b.copyRefundedBatches(ctx)
 	b.markUnavailableUpstream(eventlog.HeightRange{First: gap.First, Last: lastMissing})
-	return err
+	return nil
 }
 
 // copyBackward copies gap from its end, until it reaches lastMissing, which is pruned upstream or expired. lastMissing
@@ -199,21 +198,21 @@ func (b *backfill) copyWindow(ctx context.Context, window eventlog.HeightRange) 
 
 // downloadWindow returns one or more blocks from the start of window. The next indexed block authenticates those from
 // before the network file's validator set.
-func (b *backfill) downloadWindow(ctx context.Context, window eventlog.HeightRange) ([]*index.VerifiedBlock, error) {
+func (f *Follower) downloadWindow(ctx context.Context, window eventlog.HeightRange) ([]*index.VerifiedBlock, error) {
 	blockCount := int(window.Last-window.First) + 1
-	changes := b.GetTip().SetChanges
+	changes := f.GetTip().SetChanges
 	hasUnknownSigners := func(change *upstream.Header) bool {
-		return change.Height() >= window.First && b.Source.GetValidators(change.Header) == nil
+		return change.Height() >= window.First && f.Source.GetValidators(change.Header) == nil
 	}
-	later := b.Index.GetRanges().Intersect(eventlog.HeightRange{First: window.Last + 1, Last: math.MaxUint64})
+	later := f.Index.GetRanges().Intersect(eventlog.HeightRange{First: window.Last + 1, Last: math.MaxUint64})
 	if len(later) == 0 || !slices.ContainsFunc(changes, hasUnknownSigners) {
-		return b.Source.DownloadBlocks(ctx, nil, window.First, blockCount)
+		return f.Source.DownloadBlocks(ctx, nil, window.First, blockCount)
 	}
-	descendant, _, err := b.Index.ReadEvents(later[0].First)
+	descendant, _, err := f.Index.ReadEvents(later[0].First)
 	if err != nil {
 		return nil, err
 	}
-	return b.Source.DownloadAncestors(ctx, descendant, changes, window.First, blockCount)
+	return f.Source.DownloadAncestors(ctx, descendant, changes, window.First, blockCount)
 }
 
 // bisectWindow is copyWindow for a window whose first height is pruned.

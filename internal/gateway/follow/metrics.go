@@ -38,6 +38,9 @@ func newMetrics(f *Follower) metrics {
 		if f.hasUnlistedRanges.Load() {
 			pending = f.Index.GetRanges().Complement(eventlog.HeightRange{First: 1, Last: f.GetTip().Height})
 		}
+		for _, heights := range f.listMissingBatchHeights(f.isUnavailableUpstream) {
+			pending = pending.Union(heights)
+		}
 		return countHeights(pending)
 	})
 	addGauge("proofrelay_gateway_disk_available_bytes", "Free space of the index's file system.", func() float64 {

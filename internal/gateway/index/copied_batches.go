@@ -1,11 +1,10 @@
 package index
 
 import (
-	"cmp"
 	"errors"
-	"slices"
 
 	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/internal/statement"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -37,15 +36,31 @@ func (x *Index) FindSentBatch(height uint64, id protocol.BatchID) (*protocol.Bat
 	return event.(*protocol.BatchSent), nil
 }
 
-// ListUnexplainedRefunds returns the refunds that no statement can span without AddCopiedBatch, oldest first.
-func (x *Index) ListUnexplainedRefunds() (events []*protocol.BatchSettled) {
-	compareHeights := func(left, right settlement) int { return cmp.Compare(left.Height, right.Height) }
-	for _, entry := range slices.SortedStableFunc(slices.Values(x.coverage.Load().unresolved), compareHeights) {
-		if !entry.hasChanges && entry.event.Refunded.Count() > 0 {
+// ListUnexplainedSettlements returns the settlements that some statement cannot span without AddCopiedBatch. A settlement
+// has the same pointer in every call.
+func (x *Index) ListUnexplainedSettlements() (events []*protocol.BatchSettled) {
+	for _, entry := range x.coverage.Load().unresolved {
+		if !entry.hasChanges && statement.NeedsSentBatch(entry.event, true) {
 			events = append(events, entry.event)
 		}
 	}
 	return events
+}
+
+// FindDeliveredBatch returns batch with the packets of the counterparty's BatchReceived, or nil if none is stored.
+func (x *Index) FindDeliveredBatch(batch *protocol.BatchHeader) (*protocol.BatchSent, error) {
+	received, err := x.counterparty.FindDelivery(batch)
+	if errors.Is(err, eventlog.ErrPruned) {
+		return nil, nil
+	}
+	if err != nil || received == nil {
+		return nil, err
+	}
+	// The counterparty's validators do not decide the balance changes of this ledger.
+	if root, err := batch.ComputePacketsRoot(received.Packets); err == nil && root == batch.PacketsRoot {
+		return &protocol.BatchSent{Batch: *batch, Packets: received.Packets}, nil
+	}
+	return nil, nil
 }
 
 func encodeCopiedBatchKey(sourceHeight uint64, id protocol.BatchID) []byte {

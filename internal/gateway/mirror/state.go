@@ -52,7 +52,19 @@ func checkHeight(latestHeight, height uint64) error {
 // CheckBackfill gives a retryable error for heights that are still being copied. Calling them pruned would
 // make a client give up.
 func (l *Ledger) CheckBackfill(heights eventlog.HeightRange) error {
-	if pending := l.Follower.ListPendingHeights().Intersect(heights); len(pending) > 0 {
+	return l.checkPendingHeights(l.Follower.ListPendingHeights().Intersect(heights))
+}
+
+// CheckBatchBackfill is CheckBackfill for a read that also needs the settled batches that heights sent.
+func (l *Ledger) CheckBatchBackfill(heights eventlog.HeightRange) error {
+	if err := l.CheckBackfill(heights); err != nil {
+		return err
+	}
+	return l.checkPendingHeights(l.Follower.ListPendingBatchHeights().Intersect(heights))
+}
+
+func (l *Ledger) checkPendingHeights(pending eventlog.Ranges) error {
+	if len(pending) > 0 {
 		return connect.NewError(
 			connect.CodeUnavailable,
 			fmt.Errorf("the gateway is still copying heights %s of ledger %s", pending, l.ID()),

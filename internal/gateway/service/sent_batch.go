@@ -26,7 +26,7 @@ func (s *Ledger) GetSentBatch(
 	}
 	height := query.GetSourceHeight()
 	// The backfill is checked first, since it may finish during the read.
-	errBackfill := s.ledger.CheckBackfill(eventlog.HeightRange{First: height, Last: height})
+	errBackfill := s.ledger.CheckBatchBackfill(eventlog.HeightRange{First: height, Last: height})
 	sent, err := s.ledger.Index.FindSentBatch(height, protocol.BatchID{StreamID: query.GetStreamId(), BatchIndex: query.GetBatchIndex()})
 	if errors.Is(err, eventlog.ErrPruned) {
 		err = cmp.Or(errBackfill, err)

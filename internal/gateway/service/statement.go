@@ -64,7 +64,7 @@ func (g *Gateway) GetStatement(
 		return nil, err
 	}
 	// The backfill is checked first, since it may finish during the read.
-	errBackfill := ledger.CheckBackfill(eventlog.HeightRange{Last: cmp.Or(query.Heights.Last, math.MaxUint64)})
+	errBackfill := ledger.CheckBatchBackfill(eventlog.HeightRange{Last: cmp.Or(query.Heights.Last, math.MaxUint64)})
 	page, err := ledger.Index.ReadStatement(query)
 	lacksSavingBlock := func(row index.Row) bool { return row.Kind == statement.KindRefund && row.TransactionID.IsZero() }
 	if errors.Is(err, eventlog.ErrPruned) || (err == nil && slices.ContainsFunc(page.Rows, lacksSavingBlock)) {
