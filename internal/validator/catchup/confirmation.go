@@ -25,6 +25,10 @@ type confirmer struct {
 	tracker *trust.Tracker
 	// latestChanges has, for each of Peers, the claim of the last set change that it has listed.
 	latestChanges []trust.Claim
+	// latestChangeHeaders has the unverified header of each such change, or nil.
+	latestChangeHeaders []*lightclient.Header
+	// pendingChain caches the ancestors that leadsToPendingChange has downloaded.
+	pendingChain trustedChain
 }
 
 // newConfirmer starts from the latest validator set that the local store has verified.
@@ -42,10 +46,11 @@ func newConfirmer(options *Options) (*confirmer, error) {
 	}
 	roster := trust.Roster{ValidatorCount: len(options.Peers)}
 	return &confirmer{
-		Options:       options,
-		roster:        roster,
-		tracker:       trust.NewTracker(identity, pinned, roster),
-		latestChanges: slices.Repeat([]trust.Claim{start}, len(options.Peers)),
+		Options:             options,
+		roster:              roster,
+		tracker:             trust.NewTracker(identity, pinned, roster),
+		latestChanges:       slices.Repeat([]trust.Claim{start}, len(options.Peers)),
+		latestChangeHeaders: make([]*lightclient.Header, len(options.Peers)),
 	}, err
 }
 
@@ -111,6 +116,7 @@ func (c *confirmer) requestClaim(ctx context.Context, peerIndex int, height uint
 			return
 		}
 		*latest = trust.NewClaim(change, requestTime)
+		c.latestChangeHeaders[peerIndex] = change
 	}
 }
 

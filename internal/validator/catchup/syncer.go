@@ -203,6 +203,9 @@ func (s *Syncer) confirmDownload(ctx context.Context, attempt syncAttempt, heade
 		// The single member of a set needs no second party.
 	default:
 		err = s.confirmer.confirmHeader(ctx, header, attempt.responses, attempt.height)
+		if err != nil && s.confirmer.leadsToPendingChange(ctx, s.options.getSource(sourceKey), header, attempt.height) {
+			return nil
+		}
 	}
 	// After a crash, only one validator may have the next block. Consensus then completes that height.
 	if err != nil && (header.Height() > attempt.height+1 || s.hasSignedSuccessor(ctx, attempt, header)) {

@@ -1,0 +1,100 @@
+package catchup
+
+import (
+	"context"
+	"crypto/ed25519"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/validator/peer/peertest"
+	"github.com/proofrelay/proofrelay/internal/validator/peersync"
+	"github.com/proofrelay/proofrelay/internal/validator/store"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// Validators 0 to 3 are replaced by 4 to 7. Validator 0 is the source, and 7 is the local one.
+func TestSetChangeThatOnePeerHasStoredIsConfirmed(t *testing.T) {
+	const changeHeight, localIndex = 3, 7
+	pair, history := buildHistory(t, protocol.Version2, 1)
+	forkedPair, forkedHistory := buildHistory(t, protocol.Version2, 2)
+	view, err := pair.Genesis.GetView(pair.Kestrel.ID)
+	require.NoError(t, err)
+	var publicKeys []protocol.PublicKey
+	var meshKeys []ed25519.PrivateKey
+	for index := range localIndex + 1 {
+		publicKeys = append(publicKeys, pair.Kestrel.DeriveValidators(index, 1)[0].PublicKey)
+		seed := pair.Kestrel.GetValidatorKey(publicKeys[index]).Seed()
+		meshKeys = append(meshKeys, ed25519.NewKeyFromSeed(seed[:]))
+	}
+	change := pair.Kestrel.GetBlock(changeHeight).Header
+	parent := pair.Kestrel.GetBlock(changeHeight - 1).Header
+	minorityTemplate := pair.Kestrel.GetHeaderTemplate(changeHeight)
+	minorityTemplate.Height++
+	minorityTemplate.SignerCount = 1
+	minorityChange := pair.Kestrel.SignHeader(minorityTemplate)
+
+	for name, test := range map[string]struct {
+		header *lightclient.Header
+		// heights has the running peers, except the source, validator 0, and the one of listedByValidator1.
+		heights            map[int]uint64
+		listedByValidator1 *lightclient.Header
+		absentPeerCount    int
+		expectConfirmed    bool
+	}{
+		"change":                     {header: change, heights: map[int]uint64{4: 2, 5: 2}, expectConfirmed: true},
+		"ancestor":                   {header: parent, heights: map[int]uint64{4: 1, 5: 1}, expectConfirmed: true},
+		"forged ancestor":            {header: forkedPair.Kestrel.GetBlock(2).Header, heights: map[int]uint64{4: 1, 5: 1}},
+		"descendant":                 {header: pair.Kestrel.GetBlock(4).Header, heights: map[int]uint64{4: 2, 5: 2}},
+		"wiped peers":                {header: pair.Kestrel.GetBlock(1).Header, heights: map[int]uint64{4: 0, 5: 0, 6: 0}},
+		"peers below the local one":  {header: change, heights: map[int]uint64{4: 1, 5: 1, 6: 1}},
+		"no quorum of the next set":  {header: parent, heights: map[int]uint64{2: 1, 3: 1, 4: 1}},
+		"a third of the peers":       {header: change, heights: map[int]uint64{4: 2, 5: 2}, absentPeerCount: 2},
+		"conflicting change":         {header: change, heights: map[int]uint64{4: 2, 5: 2}, listedByValidator1: forkedPair.Kestrel.GetBlock(changeHeight).Header},
+		"change without a quorum":    {header: change, heights: map[int]uint64{4: 2, 5: 2}, listedByValidator1: minorityChange, expectConfirmed: true},
+		"ordinary block as a change": {header: parent, heights: map[int]uint64{4: 1, 5: 1}, listedByValidator1: pair.Kestrel.GetBlock(4).Header, expectConfirmed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stores := map[int]*store.Store{0: copyHistory(t, history, changeHeight)}
+			for index, height := range test.heights {
+				stores[index] = copyHistory(t, history, height)
+			}
+			if listed := test.listedByValidator1; listed != nil {
+				stores[1] = copyHistory(t, forkedHistory, changeHeight-1)
+				require.NoError(t, stores[1].AppendBlock(&store.LoggedBlock{
+					Height: changeHeight, SignedHeader: listed.Encode(), ChangesValidatorSet: true,
+				}))
+				require.NoError(t, stores[1].AppendEvents(changeHeight, nil))
+			}
+			meshes := peertest.StartMeshes(t, len(meshKeys), meshKeys...)
+			options := Options{Genesis: view, Mesh: meshes[localIndex], Peers: slices.Clone(publicKeys[:localIndex]), Store: openTestStore(t)}
+			for range test.absentPeerCount {
+				options.Peers = append(options.Peers, protocol.GeneratePrivateKey().PublicKey())
+			}
+			attempt := syncAttempt{height: min(test.header.Height(), changeHeight) - 1, validators: view.Host.Validators}
+			attempt.source.PublicKey = publicKeys[0]
+			attempt.fetchHeader = func(context.Context, uint64) (*lightclient.Header, error) { return nil, errSourceFailed }
+			for index, storage := range stores {
+				(&peersync.Server{Store: storage}).RegisterHandlers(meshes[index])
+				status := peersync.Status{Height: storage.LatestHeight()}
+				attempt.responses = append(attempt.responses, peersync.StatusResponse{PublicKey: publicKeys[index], Status: status})
+			}
+			syncer := NewSyncer(options)
+			syncer.confirmer, err = newConfirmer(&syncer.options)
+			require.NoError(t, err)
+			// Without confirmationTimeout, so that the result does not depend on the speed of the machine.
+			for index, storage := range stores {
+				syncer.confirmer.requestClaim(t.Context(), index, storage.LatestHeight())
+			}
+
+			err := syncer.confirmDownload(t.Context(), attempt, test.header)
+			if test.expectConfirmed {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, "no quorum of the")
+			}
+		})
+	}
+}
