@@ -10,7 +10,7 @@ equally advanced peers help. Height 0 had neither, because a wiped validator rep
 **Fix.** A validator that confirms height 0 as the tip, by voting power and by more than a third of its `peers`, takes a lease there. On the same
 evidence it already joined consensus, which accepts whatever the genesis set signs. Voting power alone never renews that lease.
 
-Even expired, the lease shows that this validator was not wiped. It then counts peers at height 0 like equally advanced peers at any other
+Even expired, the lease shows that this validator was not wiped. It then counts peers at height 0 that [have such a lease too](wiped-peer-confirms-retired-chain-at-genesis.md), like equally advanced peers at any other
 height, unless one of its peers lists a set change. A wiped or restored validator has no lease, and counts them no more than before.
 
 A peer that starts late could answer the large validator and not yet have confirmed height 0 itself. So the first block waits until more than a

@@ -72,12 +72,14 @@ func TestPeerAtHeightZeroCountsOnlyAfterThatHeightWasTheTip(t *testing.T) {
 	for name, test := range map[string]struct {
 		leaseHeights    []uint64
 		sourceHeight    uint64
+		isPeerWiped     bool
 		expectConfirmed bool
 	}{
-		"missed the first blocks": {[]uint64{0}, changeHeight - 1, true},
-		"wiped":                   {nil, changeHeight - 1, false},
-		"lost its blocks":         {[]uint64{0, 1}, changeHeight - 1, false},
-		"missed a set change":     {[]uint64{0}, changeHeight, false},
+		"missed the first blocks": {[]uint64{0}, changeHeight - 1, false, true},
+		"wiped peer":              {[]uint64{0}, changeHeight - 1, true, false},
+		"wiped":                   {nil, changeHeight - 1, false, false},
+		"lost its blocks":         {[]uint64{0, 1}, changeHeight - 1, false, false},
+		"missed a set change":     {[]uint64{0}, changeHeight, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			pair, history := buildHistory(t, protocol.Version2, 1)
@@ -88,9 +90,14 @@ func TestPeerAtHeightZeroCountsOnlyAfterThatHeightWasTheTip(t *testing.T) {
 			for _, height := range test.leaseHeights {
 				require.NoError(t, options.Lease.renewAt(height, time.Now().Add(-leaseDuration)))
 			}
+			peerLease := openTestLease(t, t.TempDir())
+			if !test.isPeerWiped {
+				require.NoError(t, peerLease.renewAt(0, time.Now().Add(-leaseDuration)))
+			}
 			var responses peersync.StatusResponses
 			for index, height := range []uint64{test.sourceHeight, 0} {
-				(&peersync.Server{Store: copyHistory(t, history, height)}).RegisterHandlers(meshes[index])
+				server := &peersync.Server{Store: copyHistory(t, history, height), HasGenesisLease: peerLease.WasRenewedAtGenesis}
+				server.RegisterHandlers(meshes[index])
 				options.Peers = append(options.Peers, protocol.PublicKey(meshes[index].LocalID()))
 				responses = append(responses, peersync.StatusResponse{PublicKey: options.Peers[index], Status: peersync.Status{Height: height}})
 			}

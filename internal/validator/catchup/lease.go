@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -33,6 +34,8 @@ type SetLease struct {
 	// bootID is empty if the system does not reveal it. No stored record is valid then.
 	bootID string
 	record leaseRecord
+	// isAtGenesis means that record is valid and has height 0. Unlike record, other goroutines read it.
+	isAtGenesis atomic.Bool
 	// ReadClock returns the time since the system's boot. Only tests replace it.
 	ReadClock func() (time.Duration, error)
 }
@@ -55,7 +58,7 @@ func OpenSetLease(path string) (*SetLease, error) {
 	var stored leaseRecord
 	if _, err := binary.Decode(contents, binary.BigEndian, &stored); err == nil && stored.Version == leaseVersion && lease.bootID != "" {
 		if expected, err := lease.encodeRecord(stored); err == nil && bytes.Equal(contents, expected) {
-			lease.record = stored
+			lease.setRecord(stored)
 		}
 	}
 	return lease, nil
@@ -70,9 +73,13 @@ func (l *SetLease) coversHeight(localHeight uint64) bool {
 	return err == nil && now < l.record.Expiry && localHeight >= l.record.Height
 }
 
-// wasRenewedAtGenesis reports whether height 0 was the tip at the latest renewal, even if that has expired.
-func (l *SetLease) wasRenewedAtGenesis() bool {
-	return l != nil && l.record.Version == leaseVersion && l.record.Height == 0
+// WasRenewedAtGenesis reports whether height 0 was the tip at the latest renewal, even if that has expired. It is safe
+// for concurrent use.
+func (l *SetLease) WasRenewedAtGenesis() bool { return l != nil && l.isAtGenesis.Load() }
+
+func (l *SetLease) setRecord(record leaseRecord) {
+	l.record = record
+	l.isAtGenesis.Store(record.Height == 0)
 }
 
 // renewAt records that localHeight was the tip by the answers that were fresh at observedAt.
@@ -81,7 +88,7 @@ func (l *SetLease) renewAt(localHeight uint64, observedAt time.Time) error {
 	if err != nil {
 		return err
 	}
-	l.record = leaseRecord{Version: leaseVersion, Height: localHeight, Expiry: now - time.Since(observedAt) + leaseDuration}
+	l.setRecord(leaseRecord{Version: leaseVersion, Height: localHeight, Expiry: now - time.Since(observedAt) + leaseDuration})
 	return l.SaveRecord()
 }
 

@@ -59,6 +59,9 @@ const (
 	TypeBundleFetch
 )
 
+// TypeGenesisLease requests whether height 0 was the tip at the latest renewal of a validator's set lease.
+const TypeGenesisLease MessageType = 50
+
 // trafficClass identifies one of the connections between two peers. Separate TCP connections keep a small
 // message from waiting behind bulk data, in the send queue and in the kernel's buffers alike.
 type trafficClass uint8
@@ -101,6 +104,7 @@ var typeSpecs = map[MessageType]typeSpec{
 	TypeEventList:         {"event_list", classFetch, kibibyte, 16 * mebibyte},
 	TypeEventBodies:       {"event_bodies", classFetch, kibibyte, 16 * mebibyte},
 	TypeHistoryRanges:     {"history_ranges", classFetch, kibibyte, 64 * kibibyte},
+	TypeGenesisLease:      {"genesis_lease", classFetch, kibibyte, kibibyte},
 	TypeBundleOrder:       {"bundle_order", classBundles, 2 * mebibyte, 0},
 	TypeSnapshotChunk:     {"snapshot_chunk", classFetch, 64 * kibibyte, 16 * mebibyte},
 }

@@ -24,6 +24,8 @@ type Server struct {
 	Clock         *ledgerclock.Clock
 	PeerStates    *signer.PeerStateRegistry
 	IsProgressing func() bool
+	// HasGenesisLease answers peer.TypeGenesisLease.
+	HasGenesisLease func() bool
 }
 
 // RegisterHandlers serves the protocol on mesh.
@@ -35,6 +37,11 @@ func (s *Server) RegisterHandlers(mesh *peer.Mesh) {
 	mesh.HandleRequest(peer.TypeEventBodies, s.serveEventBodies)
 	mesh.HandleRequest(peer.TypeHistoryRanges, s.serveHistoryRanges)
 	mesh.HandleRequest(peer.TypeHeaderFetch, s.serveValidatorSetChange)
+	mesh.HandleRequest(peer.TypeGenesisLease, s.serveGenesisLease)
+}
+
+func (s *Server) serveGenesisLease(context.Context, peer.ID, []byte) ([]byte, error) {
+	return protocol.AppendBool(nil, s.HasGenesisLease()), nil
 }
 
 // serveStatus answers a tip query, whose payload is the ID of the requester's signing state, or zero.
