@@ -1,6 +1,6 @@
 # Small validators that missed the first blocks stayed at height 0
 
-**Found by** an independent tester (a model). **Fixed, except after a reboot.**
+**Found by** an independent tester (a model). **Fixed, except after a reboot or a partition at the genesis.**
 
 **Symptom.** With genesis powers of 100, 1, 1 and 1, the small validators were paused for 5 s across `genesis_time`. A minute later they were still at height 0.
 
@@ -23,4 +23,14 @@ third of `peers` have announced their signing state, for at most 5 s from the va
 
 **Open.** After a reboot the lease is void, and the validator sees what a wiped one sees beside a wiped peer and a host with leaked genesis keys.
 A durable marker was rejected by reasoning: a backup from before `genesis_time` would bring it back. `--trusted-header` ends the stall.
-`test/knownbugs/rebooted-small-validators-stay-at-genesis` is the expected failure.
+
+An independent tester (a model) showed the same stall without a reboot (partitioned-small-validators-stay-at-genesis). If the small validators reach only the large one
+until it has made block 1, none confirms height 0, so none has a lease. They then get the same answers as two wiped validators, at first cut off from each other, beside a host
+with the leaked key. These options were rejected by reasoning:
+
+- Counting peers at height 0 without a lease is the rule that [forked a ledger](wiped-peer-confirms-retired-chain-at-genesis.md), with fewer conditions.
+- A lease on voting power alone is one that the key holder grants, by reporting height 0.
+- Counting a process that started before `genesis_time` makes safety depend on its clock.
+- An unbounded delay of the first block lets small validators that hold under a third of the power halt the ledger.
+
+`test/knownbugs/rebooted-small-validators-stay-at-genesis` is the expected failure, and runs both triggers.
