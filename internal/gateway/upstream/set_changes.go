@@ -26,6 +26,7 @@ func (s *Source) DownloadSetChanges(ctx context.Context, tip *lightclient.Header
 	}
 	endpointsByDigest := make(map[protocol.Hash][]*client.Endpoint)
 	signersByDigest := make(map[protocol.Hash]protocol.ValidatorSet)
+	candidatesByDigest := make(map[protocol.Hash][][]*Header)
 	var lastFailure error
 	for response := range endpoints.AskAll(ctx, s.Endpoints(), send) {
 		var digest, chainHash protocol.Hash
@@ -38,19 +39,40 @@ func (s *Source) DownloadSetChanges(ctx context.Context, tip *lightclient.Header
 			continue
 		}
 		endpointsByDigest[digest] = append(endpointsByDigest[digest], response.Endpoint)
-		if len(response.Value) > 0 {
-			// The member of the quorum that answers last may omit the set.
-			if signersByDigest[digest] == nil {
-				signersByDigest[digest] = response.Value[0].signers
-			}
-			response.Value[0].signers = signersByDigest[digest]
+		candidatesByDigest[digest] = append(candidatesByDigest[digest], response.Value)
+		// Any member of the quorum may omit the set.
+		if len(response.Value) > 0 && signersByDigest[digest] == nil {
+			signersByDigest[digest] = response.Value[0].signers
 		}
-		if s.IsQuorum(endpointsByDigest[digest]) {
-			return response.Value, nil
+		if !s.IsQuorum(endpointsByDigest[digest]) {
+			continue
+		}
+		for _, changes := range candidatesByDigest[digest] {
+			if len(changes) > 0 {
+				changes[0].signers = signersByDigest[digest]
+			}
+			if lastFailure = s.verifyCommits(changes, signersByDigest[digest]); lastFailure == nil {
+				return changes, nil
+			}
 		}
 	}
 	return nil, errors.Join(
 		fmt.Errorf("too few endpoints agree on the validator set changes up to height %d", tip.Height()), lastFailure)
+}
+
+// verifyCommits checks each of changes against the set that precedes it, because a quorum confirms block hashes but no
+// commit. If genesisSigners is nil, it skips the first change.
+func (s *Source) verifyCommits(changes []*Header, genesisSigners protocol.ValidatorSet) error {
+	signers := genesisSigners
+	for index, change := range changes {
+		if index > 0 || signers != nil {
+			if err := change.Verify(s.Identity(), signers); err != nil {
+				return fmt.Errorf("set change of height %d: %w", change.Height(), err)
+			}
+		}
+		signers = change.NextValidators
+	}
+	return nil
 }
 
 func (s *Source) listSetChanges(

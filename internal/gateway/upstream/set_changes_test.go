@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -14,6 +15,7 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -52,9 +54,17 @@ func (v prunedValidator) ListValidatorSetChanges(
 
 // openSource returns a Source of Kestrel, each of whose validators answers as service does.
 func openSource(t *testing.T, pair *ledgertest.Pair, service proofrelayv1connect.LedgerServiceHandler) *Source {
-	_, handler := proofrelayv1connect.NewLedgerServiceHandler(service)
+	return openSourceWithValidators(t, pair, nil, service, service, service, service)
+}
+
+// openSourceWithValidators returns a Source of Kestrel with one endpoint per service. Unless validators is nil,
+// it replaces the genesis set in the network file.
+func openSourceWithValidators(
+	t *testing.T, pair *ledgertest.Pair, validators protocol.ValidatorSet, services ...proofrelayv1connect.LedgerServiceHandler,
+) *Source {
 	var urls []string
-	for range 4 {
+	for _, service := range services {
+		_, handler := proofrelayv1connect.NewLedgerServiceHandler(service)
 		server := httptest.NewUnstartedServer(handler)
 		server.Config.Protocols = new(http.Protocols)
 		server.Config.Protocols.SetHTTP1(true)
@@ -63,7 +73,11 @@ func openSource(t *testing.T, pair *ledgertest.Pair, service proofrelayv1connect
 		t.Cleanup(server.Close)
 		urls = append(urls, server.URL)
 	}
-	sdk, err := client.New(networkfile.Build(pair.Genesis, map[string][]string{"kestrel": urls, "osprey": urls}))
+	network := networkfile.Build(pair.Genesis, map[string][]string{"kestrel": urls, "osprey": urls})
+	if validators != nil {
+		network.Ledgers[0].Validators = validators
+	}
+	sdk, err := client.New(network)
 	require.NoError(t, err)
 	t.Cleanup(sdk.Close)
 	return NewSource(t.Context(), sdk.Ledgers()[0], nil)
@@ -81,4 +95,56 @@ func TestSetChangesOfRetiredSetsNeedNoRetainedBlock(t *testing.T) {
 	changes, err := source.DownloadSetChanges(t.Context(), kestrel.GetBlock(kestrel.Height()).Header)
 	require.NoError(t, err)
 	require.Len(t, changes, 2)
+}
+
+// alteringValidator applies alterPage to each page of set changes.
+type alteringValidator struct {
+	prunedValidator
+	alterPage func(page *proofrelayv1.ListValidatorSetChangesResponse)
+}
+
+func (v alteringValidator) ListValidatorSetChanges(
+	ctx context.Context, request *connect.Request[proofrelayv1.ListValidatorSetChangesRequest],
+) (*connect.Response[proofrelayv1.ListValidatorSetChangesResponse], error) {
+	response, err := v.prunedValidator.ListValidatorSetChanges(ctx, request)
+	v.alterPage(response.Msg)
+	return response, err
+}
+
+func TestSetChangesBeforeTheNetworkFilesSetHaveValidCommits(t *testing.T) {
+	pair := ledgertest.NewPair(t, ledgertest.Options{})
+	kestrel := pair.Kestrel
+	for _, firstIndex := range []int{4, 8} {
+		kestrel.CommitGovernance(protocol.Governance{Action: protocol.ActionUpdateValidators, Validators: kestrel.DeriveValidators(firstIndex, 4)})
+		kestrel.CommitEmptyBlocks(2)
+	}
+	validator := prunedValidator{ledger: kestrel}
+	honest := alteringValidator{validator, func(page *proofrelayv1.ListValidatorSetChangesResponse) {
+		page.GenesisValidators = protocol.AppendValidatorSet(nil, kestrel.DeriveValidators(0, 4))
+	}}
+	for corruptIndex := range 2 {
+		// The lying validator omits the genesis set, and its delay makes it complete the quorum.
+		lying := alteringValidator{validator, func(page *proofrelayv1.ListValidatorSetChangesResponse) {
+			if len(page.Headers) == 0 {
+				return
+			}
+			time.Sleep(100 * time.Millisecond)
+			header, _ := lightclient.DecodeHeader(page.Headers[corruptIndex])
+			for _, vote := range header.Commit.Votes {
+				if vote != nil {
+					vote.Signature[0] ^= 1
+				}
+			}
+			page.Headers[corruptIndex] = header.Encode()
+		}}
+		unimplemented := proofrelayv1connect.UnimplementedLedgerServiceHandler{}
+		source := openSourceWithValidators(t, pair, kestrel.DeriveValidators(8, 4), honest, lying, unimplemented, unimplemented)
+
+		changes, err := source.DownloadSetChanges(t.Context(), kestrel.GetBlock(kestrel.Height()).Header)
+		require.NoError(t, err)
+		require.Len(t, changes, 2)
+		for _, change := range changes {
+			require.Equal(t, kestrel.GetBlock(change.Height()).Header.Encode(), change.Encoded)
+		}
+	}
 }
