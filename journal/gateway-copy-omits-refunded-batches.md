@@ -14,5 +14,4 @@ A statement that waits for such a download gives `unavailable`.
 
 **Test.** `TestBackfillBlocksIsZeroOnlyWhenRefundedBatchesAreCopied`.
 
-**Cost.** A batch that no upstream has costs one request per upstream and minute, and one per 8 s while an upstream fails. The metric does not count
-unsettled batches, which the ledger's state still has.
+**Cost.** A batch that no upstream has costs one request per upstream and minute, and one per 8 s while an upstream fails.

@@ -123,10 +123,7 @@ func TestLostUpstreamKeepsTheCopyIncompleteButDelaysNoAnswer(t *testing.T) {
 	registry := prometheus.NewRegistry()
 	g := startGateway(t, Options{Network: network.file, Upstreams: upstreams, Registry: registry})
 	g.waitForCoverage(ctx, t, hasBothRanges)
-	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool {
-		_, err := g.getKestrelService().GetHeader(ctx, connect.NewRequest(&proofrelayv1.GetHeaderRequest{Height: 100}))
-		return connect.CodeOf(err) == connect.CodeOutOfRange
-	}))
+	g.waitForPrunedHeight(ctx, t, 100)
 	require.Positive(t, sumBackfillBlocks(t, registry))
 }
 
@@ -147,16 +144,69 @@ func TestRefusedBlockDownloadsOfAnArchiveKeepTheCopyIncomplete(t *testing.T) {
 	g.waitForCoverage(ctx, t, func(ledger *proofrelayv1.LedgerCoverage) bool {
 		return hasAllHistory(ledger) || (ledger.GetLedgerId() == "kestrel" && ledger.GetCurrent())
 	})
-	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool {
-		_, err := g.getKestrelService().GetHeader(ctx, connect.NewRequest(&proofrelayv1.GetHeaderRequest{Height: 1}))
-		return connect.CodeOf(err) == connect.CodeOutOfRange
-	}))
+	g.waitForPrunedHeight(ctx, t, 1)
 	require.Positive(t, sumBackfillBlocks(t, registry))
 
 	isRecovered.Store(true)
 	require.NoError(t, poll.WaitUntil(ctx, time.Millisecond, func() bool { return sumBackfillBlocks(t, registry) == 0 }))
 	_, err := g.getKestrelService().GetHeader(ctx, connect.NewRequest(&proofrelayv1.GetHeaderRequest{Height: 1}))
 	require.NoError(t, err)
+}
+
+// waitForPrunedHeight returns once the backfill of Kestrel has given up height.
+func (g *testGateway) waitForPrunedHeight(ctx context.Context, t *testing.T, height uint64) {
+	require.NoError(t, poll.WaitUntil(ctx, 20*time.Millisecond, func() bool {
+		_, err := g.getKestrelService().GetHeader(ctx, connect.NewRequest(&proofrelayv1.GetHeaderRequest{Height: height}))
+		return connect.CodeOf(err) == connect.CodeOutOfRange
+	}))
+}
+
+func TestRefusedBlockDownloadsOfAValidatorKeepTheCopyIncomplete(t *testing.T) {
+	t.Parallel()
+	ctx := newTestContext(t)
+	network := startFakeNetwork(t, smallBlocks, 40)
+	network.setHeights(30, 40)
+	var isRecovered atomic.Bool
+	var refusalCount atomic.Int32
+	urls := network.file.Ledgers[0].Endpoints
+	urls[0] = startFilteringProxy(t, urls[0], func(path string) bool {
+		return path == proofrelayv1connect.LedgerServiceGetBlockEventsProcedure && !isRecovered.Load() && refusalCount.Add(1) > 0
+	})
+	registry := prometheus.NewRegistry()
+	g := startGateway(t, Options{Network: network.file, Registry: registry})
+	g.waitForCoverage(ctx, t, isCurrentWith(eventlog.HeightRange{First: 30, Last: 40}))
+	g.waitForPrunedHeight(ctx, t, 1)
+	lastCount := refusalCount.Load() + 2
+	require.NoError(t, poll.WaitUntil(ctx, time.Millisecond, func() bool {
+		require.Positive(t, sumBackfillBlocks(t, registry), "the validator may have older blocks")
+		return refusalCount.Load() >= lastCount
+	}))
+
+	isRecovered.Store(true)
+	waitForBackfill(ctx, t, registry)
+}
+
+func TestUncopiedUnsettledBatchesKeepTheCopyIncomplete(t *testing.T) {
+	t.Parallel()
+	ctx := newTestContext(t)
+	old, network, hasBothRanges := startGatewayWithGap(ctx, t)
+	var isRecovered atomic.Bool
+	var refusalCount atomic.Int32
+	upstreamURL := startFilteringProxy(t, old.url, func(path string) bool {
+		return path == "/kestrel"+proofrelayv1connect.RelayServiceListOutgoingBatchesProcedure && !isRecovered.Load() && refusalCount.Add(1) > 0
+	})
+	registry := prometheus.NewRegistry()
+	g := startGateway(t, Options{Network: network.file, Upstreams: []string{upstreamURL}, Registry: registry})
+	g.waitForCoverage(ctx, t, hasBothRanges)
+	g.waitForPrunedHeight(ctx, t, 100)
+	lastCount := refusalCount.Load() + 1
+	require.NoError(t, poll.WaitUntil(ctx, time.Millisecond, func() bool {
+		require.Positive(t, sumBackfillBlocks(t, registry), "the upstream has not listed its unsettled batches")
+		return refusalCount.Load() >= lastCount
+	}))
+
+	isRecovered.Store(true)
+	waitForBackfill(ctx, t, registry)
 }
 
 func TestBackfillCopiesEveryRangeOfAFragmentedUpstream(t *testing.T) {

@@ -210,8 +210,14 @@ func (v *fakeValidator) serveAPI(ctx context.Context, listener net.Listener) err
 	if err != nil {
 		return err
 	}
+	relay := http.NewServeMux()
+	const listingPath = proofrelayv1connect.RelayServiceListOutgoingBatchesProcedure
+	relay.Handle(listingPath, connect.NewUnaryHandlerSimple(listingPath,
+		func(context.Context, *proofrelayv1.ListOutgoingBatchesRequest) (*proofrelayv1.ListOutgoingBatchesResponse, error) {
+			return new(proofrelayv1.ListOutgoingBatchesResponse), nil
+		}))
 	router := server.NewLedgerRouter(apiserver.LedgerRoutes{
-		Ledger: fakeService{Service: historyapi.New(v)}, Relay: http.NotFoundHandler(), CheckReady: func() error { return nil },
+		Ledger: fakeService{Service: historyapi.New(v)}, Relay: relay, CheckReady: func() error { return nil },
 	})
 	return server.Serve(ctx, listener, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if poll.WaitUntil(request.Context(), 10*time.Millisecond, v.isRunning) == nil {

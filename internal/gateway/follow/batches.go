@@ -25,20 +25,26 @@ const (
 // be pruned, and the ledger's state has a batch only until its settlement, so this cannot wait for the backfill.
 func (f *Follower) copyUnsettledBatches(ctx context.Context) {
 	retryInterval := batchRetryInterval
-	for copiedHeight := uint64(0); ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		tip := f.GetTip()
-		lastMissing := f.Index.GetLatestRange().First - 1
-		if tip.Height == 0 || lastMissing <= copiedHeight {
+		if lastMissing, isPending := f.findPendingBatchCopy(); tip.Height == 0 || !isPending {
 			waitForReplacement(ctx, tip, prunedRetryInterval)
 		} else if err := f.Source.CopyOutgoingBatches(ctx, lastMissing, f.Index); err != nil && ctx.Err() == nil {
 			f.logDownloadFailure(lastMissing, err)
 			_ = poll.Sleep(ctx, retryInterval)
 			retryInterval = min(2*retryInterval, maxBatchRetryInterval)
 		} else {
-			copiedHeight = lastMissing
+			f.batchCopyHeight.Store(lastMissing)
 			retryInterval = batchRetryInterval
 		}
 	}
+}
+
+// findPendingBatchCopy returns the highest missing height, and whether its unsettled batches and those below are still to
+// be copied. The result is valid only if there is a tip.
+func (f *Follower) findPendingBatchCopy() (lastMissing uint64, isPending bool) {
+	lastMissing = f.Index.GetLatestRange().First - 1
+	return lastMissing, lastMissing > f.batchCopyHeight.Load()
 }
 
 // batchFailure is a failed download of a settled batch. The zero value means that none was attempted.
@@ -68,10 +74,8 @@ func (f *Follower) listMissingBatchHeights(isExcluded func(error) bool) (heights
 	return heights
 }
 
-// isUnavailableUpstream reports whether err shows that the data is pruned, and that no failed upstream gateway may have it.
-func (f *Follower) isUnavailableUpstream(err error) bool {
-	return errors.Is(err, client.ErrHistoryPruned) || (client.IsHistoryMissing(err) && !f.Source.FollowsGateways())
-}
+// isUnavailableUpstream reports whether err shows that the data is pruned, and that no failed endpoint may have it.
+func isUnavailableUpstream(err error) bool { return errors.Is(err, client.ErrHistoryPruned) }
 
 // copySettledBatches copies the batches of pruned or expired blocks that were settled before copyUnsettledBatches could
 // see them. It returns an error only if the index fails.
@@ -139,8 +143,11 @@ func (f *Follower) copySettledBatch(
 	if err == nil {
 		return batchFailure{}, f.Index.AddCopiedBatch(sent)
 	}
+	if errors.Is(err, client.ErrArchiveUnavailable) && isUnavailableUpstream(previous.err) && !f.Source.FollowsGateways() {
+		err = previous.err // The failed validator has already reported the block as pruned.
+	}
 	failure := batchFailure{err: err, failedAt: time.Now(), retryInterval: prunedRetryInterval}
-	if !f.isUnavailableUpstream(err) {
+	if !isUnavailableUpstream(err) {
 		f.logDownloadFailure(settled.Batch.SourceHeight, err)
 		failure.retryInterval = min(max(2*previous.retryInterval, batchRetryInterval), maxBatchRetryInterval)
 	}

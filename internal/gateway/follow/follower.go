@@ -82,8 +82,10 @@ type Follower struct {
 	downloadCount atomic.Int32
 	// unavailableUpstream holds the heights that the backfill has given up for now.
 	unavailableUpstream atomic.Pointer[eventlog.Ranges]
-	// hasUnlistedRanges is set while an upstream gateway that does not answer may have some of those.
+	// hasUnlistedRanges is set while an endpoint that does not answer may have some of those.
 	hasUnlistedRanges atomic.Bool
+	// batchCopyHeight is the height up to which the unsettled batches of missing blocks are copied.
+	batchCopyHeight atomic.Uint64
 	// batchFailures holds the last failed download of each unexplained settlement's batch.
 	batchFailures atomic.Pointer[batchFailureMap]
 }

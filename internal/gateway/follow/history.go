@@ -49,8 +49,10 @@ func (f *Follower) ListPendingHeights() eventlog.Ranges {
 // never deletes keys of a block that is being added.
 type backfill struct {
 	*Follower
-	// mutex guards expiredHeight and the writers of Follower.unavailableUpstream.
+	// mutex guards expiredHeight, prunedHeights and the writers of Follower.unavailableUpstream.
 	mutex sync.Mutex
+	// prunedHeights holds the requested heights that every validator has reported as pruned.
+	prunedHeights eventlog.Ranges
 	// expiredHeight is the highest height that is known to be older than the retention period.
 	expiredHeight uint64
 	// passHeight is the tip at the start of the current pass over the gaps.
@@ -174,9 +176,7 @@ func (b *backfill) copyWindow(ctx context.Context, window eventlog.HeightRange) 
 		// A block from before the network file's validator set cannot be verified across a gap, or without its signers.
 		// An upstream gateway may have its only copy, so there it stays pending.
 		isUnverifiable := errors.Is(err, lightclient.ErrUntrustedValidators) && (window.First < window.Last || !b.Source.FollowsGateways())
-		if errors.Is(err, client.ErrArchiveUnavailable) && b.Source.FollowsGateways() {
-			b.recordUpstreamFailure(window.First, err)
-		}
+		b.recordMissingHeight(window.First, err)
 		if client.IsHistoryMissing(err) || isUnverifiable {
 			return b.bisectWindow(ctx, window)
 		}
@@ -228,8 +228,21 @@ func (b *backfill) bisectWindow(ctx context.Context, window eventlog.HeightRange
 	return b.bisectWindow(ctx, eventlog.HeightRange{First: window.First, Last: middle})
 }
 
+// recordMissingHeight records a download of height that has failed with err. A validator that fails after it has reported
+// height as pruned does not make the copy incomplete again.
+func (b *backfill) recordMissingHeight(height uint64, err error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if errors.Is(err, client.ErrHistoryPruned) && !b.Source.FollowsGateways() {
+		b.prunedHeights = b.prunedHeights.Union(eventlog.HeightRange{First: height, Last: height})
+	}
+	if errors.Is(err, client.ErrArchiveUnavailable) && !b.prunedHeights.Contains(height) {
+		b.recordUpstreamFailure(height, err)
+	}
+}
+
 // recordUpstreamFailure keeps the copy incomplete, and makes the next pass request every missing height, because an
-// upstream gateway that has failed may have the only copy of height.
+// endpoint that has failed may have the only copy of height.
 func (b *backfill) recordUpstreamFailure(height uint64, err error) {
 	b.logDownloadFailure(height, err)
 	b.hasPassFailed.Store(true)

@@ -38,8 +38,11 @@ func newMetrics(f *Follower) metrics {
 		if f.hasUnlistedRanges.Load() {
 			pending = f.Index.GetRanges().Complement(eventlog.HeightRange{First: 1, Last: f.GetTip().Height})
 		}
-		for _, heights := range f.listMissingBatchHeights(f.isUnavailableUpstream) {
+		for _, heights := range f.listMissingBatchHeights(isUnavailableUpstream) {
 			pending = pending.Union(heights)
+		}
+		if lastMissing, isPending := f.findPendingBatchCopy(); isPending {
+			pending = pending.Union(eventlog.HeightRange{First: lastMissing, Last: lastMissing})
 		}
 		return countHeights(pending)
 	})
