@@ -2,6 +2,7 @@ package relayer_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/relayer"
 	"github.com/proofrelay/proofrelay/internal/relayer/relayertest"
+	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 func answerKnown(_ context.Context, response proto.Message) {
@@ -171,4 +174,66 @@ func TestListingsOlderThanTheRetainedHeightsStillLeadToDeliveries(t *testing.T) 
 		require.Equal(t, 1, network.Kestrel.CountCredited())
 		network.RequireDrained()
 	})
+}
+
+func TestRelayerWithALaterSetRefusesAnInvalidOlderSetChange(t *testing.T) {
+	for corruptIndex := range 2 {
+		simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
+			kestrel := network.Kestrel
+			for _, firstIndex := range []int{4, 8} {
+				kestrel.CommitGovernance(protocol.Governance{Action: protocol.ActionUpdateValidators, Validators: kestrel.DeriveValidators(firstIndex, 4)})
+				kestrel.CommitEmptyBlocks(2)
+			}
+			kestrel.SubmitTransfers(0, distantHeight)
+			network.RunUntil(12 * time.Second)
+			genesisSet, laterSet := kestrel.DeriveValidators(0, 4), kestrel.DeriveValidators(8, 4)
+			// The first validator to serve relay messages is from then on the fastest. It corrupts a commit, and omits the
+			// genesis set.
+			var lying atomic.Pointer[relayertest.Validator]
+			for _, validator := range kestrel.Validators {
+				validator.SetInterceptor(func(ctx context.Context, response proto.Message) {
+					if _, isDownload := response.(*proofrelayv1.GetRelayMessagesResponse); isDownload {
+						lying.CompareAndSwap(nil, validator)
+					}
+					isHonest := lying.Load() != validator
+					if isHonest {
+						_ = poll.Sleep(ctx, 20*time.Millisecond)
+					}
+					page, ok := response.(*proofrelayv1.ListValidatorSetChangesResponse)
+					if !ok || len(page.GetHeaders()) < 2 {
+						return
+					}
+					if isHonest {
+						page.GenesisValidators = protocol.AppendValidatorSet(nil, genesisSet)
+						return
+					}
+					header, _ := lightclient.DecodeHeader(page.Headers[corruptIndex])
+					for _, vote := range header.Commit.Votes {
+						if vote != nil {
+							vote.Signature[0] ^= 1
+						}
+					}
+					page.Headers[corruptIndex] = header.Encode()
+				})
+			}
+			var invalidCount atomic.Int32
+			for _, validator := range network.Osprey.Validators {
+				validator.SetInterceptor(func(_ context.Context, response proto.Message) {
+					upload, _ := response.(*proofrelayv1.SubmitRelayResponse)
+					for _, result := range upload.GetHeaderResults() {
+						if result.GetReason() == "invalid_header" {
+							invalidCount.Add(1)
+						}
+					}
+				})
+			}
+			network.StartRelayer(func(ctx context.Context, options relayer.Options) error {
+				options.Network.Ledgers[0].Validators = laterSet
+				return relayer.Run(ctx, options)
+			})
+			network.RunUntil(24 * time.Second)
+			require.Equal(t, 1, kestrel.CountCredited())
+			require.Zero(t, invalidCount.Load(), "uploads of the corrupt set change %d", corruptIndex)
+		})
+	}
 }

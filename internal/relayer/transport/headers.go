@@ -4,14 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/relayer/upstream"
 	"github.com/proofrelay/proofrelay/lightclient"
+	"github.com/proofrelay/proofrelay/protocol"
 )
+
+// signersTimeout bounds the delay that a silent endpoint adds if no other one serves the signers of a set change.
+const signersTimeout = 500 * time.Millisecond
 
 type verifiedHeader struct {
 	*lightclient.Header
@@ -43,6 +49,7 @@ func (d *Downloader) downloadSetChanges(ctx context.Context, endpoint *upstream.
 		return nil, err
 	}
 	trustedHash := lightClient.GetValidatorsHash()
+	var signers protocol.ValidatorSet
 	for _, encoded := range response.Msg.GetHeaders() {
 		change, err := lightclient.DecodeHeader(encoded)
 		if err != nil {
@@ -52,14 +59,66 @@ func (d *Downloader) downloadSetChanges(ctx context.Context, endpoint *upstream.
 		if len(changes) == apilimits.MaxRelayHeaders || change.Height() >= target.Height() || change.ValidatorsHash().String() != trustedHash {
 			break
 		}
-		// Only the host can check the signatures of a set that precedes the one in network.toml.
-		if _, err := d.pool.Ledger.VerifyHeaderForRelay(ctx, endpoint.Endpoint, encoded); err != nil && !errors.Is(err, lightclient.ErrUntrustedValidators) {
+		if _, err = d.pool.Ledger.VerifyHeaderForRelay(ctx, endpoint.Endpoint, encoded); errors.Is(err, lightclient.ErrUntrustedValidators) {
+			err = d.verifyOlderChange(ctx, change, signers)
+		}
+		if err != nil {
 			return nil, err
 		}
 		changes = append(changes, encoded)
-		trustedHash = change.NextValidatorsHash().String()
+		trustedHash, signers = change.NextValidatorsHash().String(), change.NextValidators
 	}
 	return changes, nil
+}
+
+// verifyOlderChange checks the commit of a change from before the set in network.toml. If signers is nil, it asks every
+// endpoint for them. Release 0.2.0 does not serve the genesis set, and then only the host can check the first change.
+func (d *Downloader) verifyOlderChange(ctx context.Context, change *lightclient.Header, signers protocol.ValidatorSet) error {
+	if signers != nil {
+		return change.Verify(d.pool.Ledger.Identity(), signers)
+	}
+	ctx, cancel := context.WithTimeout(ctx, signersTimeout)
+	defer cancel()
+	send := func(ctx context.Context, endpoint *upstream.Endpoint) (protocol.ValidatorSet, error) {
+		return downloadSigners(ctx, endpoint, change)
+	}
+	for response := range endpoints.AskAll(ctx, d.pool.Endpoints, send) {
+		if response.Err == nil {
+			return change.Verify(d.pool.Ledger.Identity(), response.Value)
+		}
+	}
+	return nil
+}
+
+// downloadSigners returns the set that has the validators_hash of change.
+func downloadSigners(ctx context.Context, endpoint *upstream.Endpoint, change *lightclient.Header) (protocol.ValidatorSet, error) {
+	isSigners := func(set protocol.ValidatorSet) bool {
+		return set.Validate() == nil && lightclient.HashValidators(set) == change.ValidatorsHash()
+	}
+	for afterHeight := uint64(0); afterHeight < change.Height(); {
+		page, err := endpoint.Service.ListValidatorSetChanges(ctx, connect.NewRequest(&proofrelayv1.ListValidatorSetChangesRequest{AfterHeight: afterHeight}))
+		if err != nil {
+			return nil, err
+		}
+		if set := protocol.NewReader(page.Msg.GetGenesisValidators()).ReadValidatorSet("genesis_validators"); isSigners(set) {
+			return set, nil
+		}
+		previousHeight := afterHeight
+		for _, encoded := range page.Msg.GetHeaders() {
+			earlier, err := lightclient.DecodeHeader(encoded)
+			if err != nil {
+				return nil, err
+			}
+			if isSigners(earlier.NextValidators) {
+				return earlier.NextValidators, nil
+			}
+			afterHeight = earlier.Height()
+		}
+		if afterHeight <= previousHeight {
+			break
+		}
+	}
+	return nil, fmt.Errorf("no listed validator set has hash %s", change.ValidatorsHash())
 }
 
 // DownloadHeader returns validator's header at height. It does not verify the signatures.
