@@ -6,6 +6,6 @@
 
 **Cause.** The flag parser turns an empty value into an empty list, which is the default.
 
-**Fix.** `checkEmptyFlags` covers the flag. A host with a delimiter or an empty label, and a port above 65535, are refused.
+**Fix.** The flag refuses an empty value. A host with a delimiter or an empty label, and a port above 65535, are refused.
 
 **Test.** `payment_exit_codes.txtar`, `TestOriginIsNormalizedOrRefused`.

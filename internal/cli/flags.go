@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/keyfile"
@@ -98,20 +100,36 @@ func checkAbsent(flagName, path string) error {
 	return nil
 }
 
-// checkEmptyFlags refuses an empty value, such as that of an unset shell variable, for the flags whose absence
-// selects another action.
-func checkEmptyFlags(command *cobra.Command) error {
-	for _, name := range []string{"sign-only", "sequence", "proof", "store", "output", "cors-origin"} {
-		if flag := command.Flags().Lookup(name); flag != nil && flag.Changed && isEmptyValue(flag.Value) {
-			return fmt.Errorf("--%s is empty", name)
+// emptiableFlags lists the flags whose empty value scripts and the systemd units may rely on: none, or the default.
+var emptiableFlags = []string{"memo", "symbol", "fee", "fee-denom", "cursor", "metrics-address"}
+
+// refuseEmptyFlags makes the text flags of command and its subcommands refuse an empty value, such as that of an unset
+// shell variable. It would otherwise select a default or another action, or be dropped from a list.
+func refuseEmptyFlags(command *cobra.Command) {
+	wrapFlag := func(flag *pflag.Flag) {
+		if !strings.HasPrefix(flag.Value.Type(), "string") || slices.Contains(emptiableFlags, flag.Name) {
+			return
+		}
+		flag.Value = nonEmptyValue{flag.Value, flag.Name}
+		if flag.DefValue == "[]" {
+			flag.DefValue = "" // The form in which the help omits the default of an unknown type.
 		}
 	}
-	return nil
+	command.Flags().VisitAll(wrapFlag)
+	command.PersistentFlags().VisitAll(wrapFlag)
+	for _, subcommand := range command.Commands() {
+		refuseEmptyFlags(subcommand)
+	}
 }
 
-func isEmptyValue(value fmt.Stringer) bool {
-	if list, isList := value.(interface{ GetSlice() []string }); isList {
-		return len(list.GetSlice()) == 0
+type nonEmptyValue struct {
+	pflag.Value
+	flagName string
+}
+
+func (v nonEmptyValue) Set(text string) error {
+	if text == "" {
+		return fmt.Errorf("--%s is empty", v.flagName)
 	}
-	return value.String() == ""
+	return v.Value.Set(text)
 }

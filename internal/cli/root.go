@@ -113,12 +113,13 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newGovernanceCommand(), lightClient, a.newVerifyCommand(), a.newAuditCommand(),
 	)
 	UseDecimalFlags(root)
+	refuseEmptyFlags(root)
 	return root
 }
 
 // validateFlags runs cobra's last syntax checks early, so that their errors count as usage errors.
 func (a *application) validateFlags(command *cobra.Command, _ []string) error {
-	err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups(), checkEmptyFlags(command))
+	err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
 	a.commandStarted = err == nil
 	if slices.Contains([]string{"validator", "relayer", "gateway", "explorer"}, command.Name()) {
 		telemetry.IgnoreHangupSignals()

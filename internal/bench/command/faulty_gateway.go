@@ -72,7 +72,10 @@ func (f *faultyGatewayFlags) runGateway() error {
 	}
 	go func() {
 		arguments := []string{"gateway", "--network", f.networkPath, "--dir", f.directory, "--listen", upstreamAddress}
-		if exitCode := cli.Run(append(arguments, "--trusted-proxy", "127.0.0.1/32", "--operator-key", f.operatorKeyPath)); exitCode != 0 {
+		if f.operatorKeyPath != "" {
+			arguments = append(arguments, "--operator-key", f.operatorKeyPath)
+		}
+		if exitCode := cli.Run(append(arguments, "--trusted-proxy", "127.0.0.1/32")); exitCode != 0 {
 			ended <- fmt.Errorf("the gateway ended with exit code %d", exitCode)
 			return
 		}
