@@ -8,4 +8,4 @@
 
 **Fix.** That error gets the repair too.
 
-**Test.** `TestErrorOfAMissingDatabaseFileNamesTheRepair` in `internal/gateway/index`.
+**Test.** `TestErrorOfADamagedDatabaseFileNamesTheRepair` in `internal/gateway/index`.

@@ -9,11 +9,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -68,6 +68,7 @@ const (
 // Index is safe for concurrent use.
 type Index struct {
 	disk         *disk.Disk
+	path         string
 	ledgerID     string
 	counterparty *Index
 
@@ -100,25 +101,33 @@ func OpenPair(filesystem vfs.FS, directory string, route protocol.Route, logger 
 func openIndex(filesystem vfs.FS, directory string, route protocol.Route, logger *slog.Logger) (*Index, error) {
 	directory = filesystem.PathJoin(directory, route.SourceID)
 	database, err := disk.Open(filesystem, directory, logger, tuneDatabase)
-	// Pebble does not report a missing table or manifest as corruption.
-	if errors.Is(err, disk.ErrCorrupt) || pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w; move %s aside, restore its backup if there is one, and start again: "+
-			"the gateway then copies the blocks that its upstreams retain", err, directory)
-	}
 	if err != nil {
-		return nil, err
+		return nil, addRepairStep(err, directory)
 	}
-	x := &Index{disk: database, ledgerID: route.SourceID, directories: newDirectoryCache()}
+	x := &Index{disk: database, path: directory, ledgerID: route.SourceID, directories: newDirectoryCache()}
 	// lru.New fails only for a size that is not positive.
 	x.events, _ = lru.New[eventlog.EventPosition, func() (*provableEvent, error)](maxCachedEvents)
 	x.outcomes, _ = lru.New[outcomeQuery, []eventlog.EventPosition](maxCachedOutcomes)
 	if err = x.checkFormat(route.NetworkID); err == nil {
 		err = x.loadCoverage()
 	}
+	if errors.Is(err, disk.ErrCorrupt) {
+		err = addRepairStep(err, directory)
+	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("index in %s: %w", directory, err), database.Close())
+		return nil, errors.Join(fmt.Errorf("index in %s: %w", directory, err), x.Close())
 	}
 	return x, nil
+}
+
+// addRepairStep names the repair unless err, a failure of the database in directory, is nil or a system error such as a
+// full disk. Pebble marks only some damage as corruption: not a missing or truncated table, for example.
+func addRepairStep(err error, directory string) error {
+	if errno, isSystemError := errors.AsType[syscall.Errno](err); err == nil || (isSystemError && errno != syscall.ENOENT) {
+		return err
+	}
+	return fmt.Errorf("%w; move %s aside, restore its backup if there is one, and start again: "+
+		"the gateway then copies the blocks that its upstreams retain", err, directory)
 }
 
 // tuneDatabase suits billions of small keys that arrive in random order.
@@ -163,8 +172,8 @@ func (x *Index) checkFormat(networkID protocol.Hash) error {
 	}
 }
 
-// Close closes the database. No other method may be running.
-func (x *Index) Close() error { return x.disk.Close() }
+// Close closes the database, and returns its first failure. No other method may be running.
+func (x *Index) Close() error { return addRepairStep(x.disk.Close(), x.path) }
 
 // GetAvailableBytes returns the free space of the file system, or 0 if it is unknown.
 func (x *Index) GetAvailableBytes() uint64 { return x.disk.GetAvailableBytes() }
