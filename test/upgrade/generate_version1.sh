@@ -73,7 +73,7 @@ submit_payment reverse saved transfer "$carol_kestrel" 10 uosp --timeout 24h "${
 truncate --size 0 exchange.log
 request_withdrawal open 10
 wait_for_log 'saved:1'
-until "$proofrelay" status "$(jq -r .id ordered_expired.json)" --json | jq -e .packet.refundable >/dev/null; do sleep 0.2; done
+until [[ $("$proofrelay" status "$(jq -r .id ordered_expired.json)" --json | jq .packet.refundable) == true ]]; do sleep 0.2; done
 "$proofrelay" send "$carol_kestrel" 7 uusd "${alice[@]}" --validity 5m --sign-only unsubmitted.tx >/dev/null
 
 kill -KILL $exchange_pid
