@@ -10,7 +10,8 @@
 and up to 160 s for a source that has failed before.
 
 A source that is lost for longer still means a new download. Validators write checkpoints at random heights, so another rarely has the same
-snapshot, and chunks cannot be verified singly.
+snapshot, and chunks cannot be verified singly. So does a failure of the first chunk, which discards at most the three prefetched ones, 12 MiB.
+A retry there would spend 20 s on each source that is down. `TestKnownBugSnapshotDownloadStartsOver` shows both.
 
 **Test.** `TestSnapshotContinuesAtAFailedChunk`, `TestSnapshotContinuesAfterATemporaryFailure` and `TestSnapshotDownloadEndsIfItsSourceKeepsFailing`.
 
