@@ -62,7 +62,7 @@ func runExchange(ctx context.Context, o options) error {
 	}
 	defer db.Close()
 	if o.printsReport {
-		contents, err := buildReport[json.RawMessage](db)
+		contents, err := buildReport[reportedWithdrawal](db)
 		if err != nil {
 			return err
 		}
