@@ -176,6 +176,58 @@ func TestListingsOlderThanTheRetainedHeightsStillLeadToDeliveries(t *testing.T) 
 	})
 }
 
+func corruptCommit(encoded []byte) []byte {
+	header, _ := lightclient.DecodeHeader(encoded)
+	for _, vote := range header.Commit.Votes {
+		if vote != nil {
+			vote.Signature[0] ^= 1
+		}
+	}
+	return header.Encode()
+}
+
+// injectInvalidSetChange makes the first validator that serves relay messages the fastest. It corrupts the commit of the
+// change at corruptIndex, and omits the genesis set.
+func injectInvalidSetChange(ledger *relayertest.Ledger, corruptIndex int) {
+	genesisSet := ledger.DeriveValidators(0, 4)
+	var lying atomic.Pointer[relayertest.Validator]
+	for _, validator := range ledger.Validators {
+		validator.SetInterceptor(func(ctx context.Context, response proto.Message) {
+			if _, isDownload := response.(*proofrelayv1.GetRelayMessagesResponse); isDownload {
+				lying.CompareAndSwap(nil, validator)
+			}
+			isHonest := lying.Load() != validator
+			if isHonest {
+				_ = poll.Sleep(ctx, 20*time.Millisecond)
+			}
+			page, ok := response.(*proofrelayv1.ListValidatorSetChangesResponse)
+			if !ok || len(page.GetHeaders()) < 2 {
+				return
+			}
+			if isHonest {
+				page.GenesisValidators = protocol.AppendValidatorSet(nil, genesisSet)
+				return
+			}
+			page.Headers[corruptIndex] = corruptCommit(page.GetHeaders()[corruptIndex])
+		})
+	}
+}
+
+func countInvalidUploads(host *relayertest.Ledger) *atomic.Int32 {
+	var invalidCount atomic.Int32
+	for _, validator := range host.Validators {
+		validator.SetInterceptor(func(_ context.Context, response proto.Message) {
+			upload, _ := response.(*proofrelayv1.SubmitRelayResponse)
+			for _, result := range upload.GetHeaderResults() {
+				if result.GetReason() == "invalid_header" {
+					invalidCount.Add(1)
+				}
+			}
+		})
+	}
+	return &invalidCount
+}
+
 func TestRelayerWithALaterSetRefusesAnInvalidOlderSetChange(t *testing.T) {
 	for corruptIndex := range 2 {
 		simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
@@ -186,47 +238,9 @@ func TestRelayerWithALaterSetRefusesAnInvalidOlderSetChange(t *testing.T) {
 			}
 			kestrel.SubmitTransfers(0, distantHeight)
 			network.RunUntil(12 * time.Second)
-			genesisSet, laterSet := kestrel.DeriveValidators(0, 4), kestrel.DeriveValidators(8, 4)
-			// The first validator to serve relay messages is from then on the fastest. It corrupts a commit, and omits the
-			// genesis set.
-			var lying atomic.Pointer[relayertest.Validator]
-			for _, validator := range kestrel.Validators {
-				validator.SetInterceptor(func(ctx context.Context, response proto.Message) {
-					if _, isDownload := response.(*proofrelayv1.GetRelayMessagesResponse); isDownload {
-						lying.CompareAndSwap(nil, validator)
-					}
-					isHonest := lying.Load() != validator
-					if isHonest {
-						_ = poll.Sleep(ctx, 20*time.Millisecond)
-					}
-					page, ok := response.(*proofrelayv1.ListValidatorSetChangesResponse)
-					if !ok || len(page.GetHeaders()) < 2 {
-						return
-					}
-					if isHonest {
-						page.GenesisValidators = protocol.AppendValidatorSet(nil, genesisSet)
-						return
-					}
-					header, _ := lightclient.DecodeHeader(page.Headers[corruptIndex])
-					for _, vote := range header.Commit.Votes {
-						if vote != nil {
-							vote.Signature[0] ^= 1
-						}
-					}
-					page.Headers[corruptIndex] = header.Encode()
-				})
-			}
-			var invalidCount atomic.Int32
-			for _, validator := range network.Osprey.Validators {
-				validator.SetInterceptor(func(_ context.Context, response proto.Message) {
-					upload, _ := response.(*proofrelayv1.SubmitRelayResponse)
-					for _, result := range upload.GetHeaderResults() {
-						if result.GetReason() == "invalid_header" {
-							invalidCount.Add(1)
-						}
-					}
-				})
-			}
+			laterSet := kestrel.DeriveValidators(8, 4)
+			injectInvalidSetChange(kestrel, corruptIndex)
+			invalidCount := countInvalidUploads(network.Osprey)
 			network.StartRelayer(func(ctx context.Context, options relayer.Options) error {
 				options.Network.Ledgers[0].Validators = laterSet
 				return relayer.Run(ctx, options)
