@@ -28,6 +28,7 @@ func (l *Ledger) GetAncestorBlocks(ctx context.Context, ancestry Ancestry, first
 		maxBlocks:   min(maxBlocks, apilimits.MaxBlocksPerPage),
 		kinds:       protocol.ListEventKinds(),
 		ancestry:    &ancestry,
+		isCopying:   true,
 	})
 }
 

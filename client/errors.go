@@ -170,19 +170,28 @@ func (e *unavailableError) selectError(ctx context.Context) error {
 // detectPruning turns err into the result of newPruningError if no endpoint served height, and most gateways and most
 // validators said that they have pruned it. Each kind counts by itself, because gateways retain more.
 func (l *Ledger) detectPruning(err error, height uint64) error {
+	return l.detectMissingBlock(err, height, isOutOfRange)
+}
+
+// detectMissingBlock is detectPruning, where isMissing selects the failures that count as an answer. If one of them is
+// lightclient.ErrUntrustedValidators, an ErrHistoryPruned matches that too.
+func (l *Ledger) detectMissingBlock(err error, height uint64, isMissing func(failure error) bool) error {
 	unavailable, ok := errors.AsType[*unavailableError](err)
 	if !ok {
 		return err
 	}
-	pruned, _ := unavailable.countFailures(isOutOfRange)
+	pruned, _ := unavailable.countFailures(isMissing)
 	isMajority := func(count, totalCount int) bool { return totalCount == 0 || 2*count > totalCount }
 	if isMajority(pruned.OperatorCount, l.roster.OperatorCount) && isMajority(pruned.ValidatorCount, l.roster.ValidatorCount) {
 		answered := make(endpointSet)
 		for _, failure := range unavailable.failures {
-			answered[failure.endpoint] = isOutOfRange(failure.err)
+			answered[failure.endpoint] = isMissing(failure.err)
 		}
 		err = l.newPruningError(answered, fmt.Sprintf("no endpoint of ledger %s serves height %d", l.ID(), height))
 		if errors.Is(err, ErrHistoryPruned) {
+			if _, untrusted := unavailable.countFailures(isUntrusted); untrusted != nil {
+				err = fmt.Errorf("%w, except with a header that needs an earlier network file: %w", err, lightclient.ErrUntrustedValidators)
+			}
 			return &prunedBlockError{error: err, ledger: l, height: height}
 		}
 	}
@@ -226,6 +235,11 @@ func IsHistoryMissing(err error) bool {
 }
 
 func isOutOfRange(failure error) bool { return connect.CodeOf(failure) == connect.CodeOutOfRange }
+
+func isUntrusted(failure error) bool { return errors.Is(failure, lightclient.ErrUntrustedValidators) }
+
+// isUnprovable reports whether an endpoint has pruned a block, or has one from before the validator set in the network file.
+func isUnprovable(failure error) bool { return isOutOfRange(failure) || isUntrusted(failure) }
 
 // isOversized reports whether err is ErrUnavailable because the response exceeds a size limit at a quorum.
 func (l *Ledger) isOversized(err error) bool {

@@ -35,6 +35,8 @@ type pageQuery struct {
 	isFollowing bool
 	// maxHedgeDelay is 0 for maxPageHedgeDelay.
 	maxHedgeDelay time.Duration
+	// isCopying means that a block which fails verification is not missing, because the caller may verify it with an Ancestry.
+	isCopying bool
 	// responseTimeout, if set, bounds each endpoint's response, but not its verification.
 	responseTimeout time.Duration
 	// ancestry, if set, authenticates the page instead of the network file's validator set.
@@ -48,6 +50,7 @@ func (l *Ledger) GetEncodedBlocks(
 	ctx context.Context, preferred *Endpoint, firstHeight uint64, maxBlocks int,
 ) ([]*EncodedBlock, error) {
 	return l.downloadEncodedBlocks(ctx, pageQuery{
+		isCopying:   true,
 		firstHeight: firstHeight,
 		maxBlocks:   min(maxBlocks, apilimits.MaxBlocksPerPage),
 		kinds:       protocol.ListEventKinds(),
@@ -79,8 +82,11 @@ func (l *Ledger) downloadPage(ctx context.Context, query pageQuery, send request
 		}
 		err = l.downloadMissingBodies(ctx, answer.Value[len(answer.Value)-1])
 	}
-	if err != nil {
+	switch {
+	case err != nil && query.isCopying:
 		return nil, l.detectPruning(err, query.firstHeight)
+	case err != nil:
+		return nil, l.detectMissingBlock(err, query.firstHeight, isUnprovable)
 	}
 	return answer.Value, nil
 }

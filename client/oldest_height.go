@@ -1,7 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -11,33 +14,50 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// reachabilityTimeout is how long FindOldestHeight waits for each response of an endpoint.
+// reachabilityTimeout is how long FindOldestHeightFrom waits for each response of an endpoint.
 const reachabilityTimeout = 5 * time.Second
 
-// FindOldestHeight returns the oldest block that a reachable endpoint proves, where a new follower can start. It needs
-// most gateways and most validators to have pruned the block before. It does not wait for the others, since newer
-// blocks would be pruned meanwhile. The history can have gaps after that block.
-func (l *Ledger) FindOldestHeight(ctx context.Context) (uint64, error) {
-	return l.FindOldestHeightFrom(ctx, 1)
+// maxProbedRanges bounds the requests that the false claims of one endpoint can cause in a search.
+const maxProbedRanges = 8
+
+// Gap is a range of blocks, possibly empty, of which no endpoint can prove any.
+type Gap struct {
+	// NextHeight follows the gap. The endpoints may prune that block too before it is read.
+	NextHeight uint64
+	// HasUnverifiableBlocks means that some of the blocks are retained, but precede the validator set in the network file.
+	HasUnverifiableBlocks bool
 }
 
-// FindOldestHeightFrom is FindOldestHeight for the blocks from minHeight on. It finds the end of a gap.
+// FindOldestHeight returns the end of the result of FindGap for height 1, where a new follower can start. The history can
+// have gaps after that block.
+func (l *Ledger) FindOldestHeight(ctx context.Context) (uint64, error) {
+	gap, err := l.FindGap(ctx, 1)
+	return gap.NextHeight, err
+}
+
+// FindGap returns the gap that starts at firstHeight. It fails with ErrUnavailable if an endpoint that may have one of its
+// blocks fails or times out, so a caller may skip the gap permanently.
+func (l *Ledger) FindGap(ctx context.Context, firstHeight uint64) (Gap, error) {
+	search := heightSearch{ledger: l, needsAllAnswers: true}
+	height, err := search.findNextHeight(ctx, max(firstHeight, 1))
+	return Gap{NextHeight: height, HasUnverifiableBlocks: search.hasUnverifiableBlocks}, err
+}
+
+// FindOldestHeightFrom returns the oldest block from minHeight on that an endpoint proves within 5 s. Most gateways and most
+// validators must lack the block before, but a slow or failing endpoint may have it. Only FindGap shows that none has.
 func (l *Ledger) FindOldestHeightFrom(ctx context.Context, minHeight uint64) (uint64, error) {
-	minHeight = max(minHeight, 1)
 	search := heightSearch{ledger: l}
-	if err := search.probeBlock(ctx, minHeight); !IsHistoryMissing(err) {
-		return minHeight, err
-	}
-	height, err := search.findRangeStart(ctx, minHeight)
-	if err == nil {
-		height, err = findGapEnd(ctx, minHeight, height, search.probeBlock, IsHistoryMissing)
+	height, err := search.findNextHeight(ctx, max(minHeight, 1))
+	if height <= max(minHeight, 1) {
+		return height, err
 	}
 	// The endpoints prune during the search. A doubling step overtakes them, however slow a probe is.
 	for step := uint64(1); err == nil; step *= 2 {
-		if err = search.probeBlock(ctx, height); !IsHistoryMissing(err) {
+		if err = search.probeBlock(ctx, height); !search.isMissing(err) {
 			break
 		}
 		height, err = height+step, nil
@@ -60,16 +80,51 @@ func (l *Ledger) ListClaimedRanges(ctx context.Context, endpoint *Endpoint) ([]*
 	return nil, err
 }
 
-// heightSearch sends the requests of one FindOldestHeightFrom.
+// heightSearch sends the requests of one FindGap or FindOldestHeightFrom.
 type heightSearch struct {
 	ledger *Ledger
+	// needsAllAnswers makes the search wait for every endpoint, and fail if one does.
+	needsAllAnswers       bool
+	hasUnverifiableBlocks bool
 	// silent has the endpoints that have timed out, and are not asked again. Attempts may outlive their query, so the
 	// set is replaced and never modified.
 	silent endpointSet
 }
 
+// findNextHeight returns the lowest height from minHeight on that is not missing.
+func (s *heightSearch) findNextHeight(ctx context.Context, minHeight uint64) (uint64, error) {
+	if err := s.probeBlock(ctx, minHeight); !s.isMissing(err) {
+		return minHeight, err
+	}
+	height, err := s.findRangeStart(ctx, minHeight)
+	if err != nil {
+		return 0, err
+	}
+	if err := s.probeBlock(ctx, height); errors.Is(err, lightclient.ErrUntrustedValidators) {
+		// This fails if the network file matches no block.
+		tip, err := s.ledger.GetTip(ctx)
+		if err != nil {
+			return 0, err
+		}
+		height = max(height, tip.Height())
+	}
+	return findGapEnd(ctx, minHeight, height, s.probeBlock, s.isMissing)
+}
+
+// isMissing reports whether the search may pass the block for which probeBlock returned err.
+func (s *heightSearch) isMissing(err error) bool {
+	if errors.Is(err, lightclient.ErrUntrustedValidators) {
+		s.hasUnverifiableBlocks = true
+		return true
+	}
+	return errors.Is(err, ErrHistoryPruned) || (!s.needsAllAnswers && errors.Is(err, ErrArchiveUnavailable))
+}
+
 // probeBlock returns nil if an endpoint proves the block at height.
 func (s *heightSearch) probeBlock(ctx context.Context, height uint64) error {
+	if s.needsAllAnswers {
+		return s.ledger.probeBlock(ctx, height)
+	}
 	var timedOut sync.Map
 	query := newProbeQuery(height)
 	query.responseTimeout = reachabilityTimeout
@@ -97,19 +152,32 @@ func (s *heightSearch) addSilent(endpoint *Endpoint) {
 	s.silent = silent
 }
 
-// findRangeStart returns a height above prunedHeight that is or was just retained. It tries the next range that each
-// endpoint claims, because a bisection can miss a range between two gaps.
+// findRangeStart returns a height above prunedHeight that is or was just retained. It tries both ends of the ranges that each
+// endpoint claims, because a bisection can miss a range between two gaps, and the first block may be missing.
 func (s *heightSearch) findRangeStart(ctx context.Context, prunedHeight uint64) (uint64, error) {
 	all := s.ledger.listAllEndpoints()
 	timing := endpoints.Timing{InitialCount: len(all), Timeout: reachabilityTimeout}
+	if s.needsAllAnswers {
+		timing.Timeout = 4 * requestTimeout
+	}
 	var starts []uint64
+	answered := make(endpointSet)
 	for answer := range endpoints.Ask(ctx, all, timing, skipEndpoints(s.silent, s.ledger.ListClaimedRanges)) {
+		answered[answer.Endpoint] = answer.Err == nil
 		if connect.CodeOf(answer.Err) == connect.CodeDeadlineExceeded {
 			s.addSilent(answer.Endpoint)
 		}
 		isLater := func(heights *proofrelayv1.HeightRange) bool { return heights.GetLastHeight() > prunedHeight }
 		if index := slices.IndexFunc(answer.Value, isLater); index >= 0 {
-			starts = append(starts, max(answer.Value[index].GetFirstHeight(), prunedHeight+1))
+			for _, heights := range answer.Value[index:min(index+maxProbedRanges, len(answer.Value))] {
+				starts = append(starts, max(heights.GetFirstHeight(), prunedHeight+1), max(heights.GetLastHeight(), prunedHeight+1))
+			}
+		}
+	}
+	if s.needsAllAnswers {
+		reason := fmt.Sprintf("no endpoint of ledger %s serves height %d", s.ledger.ID(), prunedHeight)
+		if err := cmp.Or(ctx.Err(), s.ledger.requireAllAnswers(answered, reason)); err != nil {
+			return 0, err
 		}
 	}
 	quorumHeight, err := s.ledger.queryEarliestHeight(ctx, awaitAll, skipEndpoints(s.silent, requestHeightClaim))
@@ -121,7 +189,7 @@ func (s *heightSearch) findRangeStart(ctx context.Context, prunedHeight uint64) 
 		if height >= quorumHeight {
 			break
 		}
-		if err := s.probeBlock(ctx, height); !IsHistoryMissing(err) {
+		if err := s.probeBlock(ctx, height); !s.isMissing(err) {
 			return height, err
 		}
 	}

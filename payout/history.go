@@ -85,7 +85,7 @@ func (p *Payer) readHistory(ctx context.Context, minHeight uint64) error {
 	}
 	err = p.readBlocks(ctx, announcementHeight, firstHeight, lastHeight)
 	switch unread, isUnread := errors.AsType[*UnreadBlockError](err); {
-	case isUnread && unread.Height < firstHeight && client.IsHistoryMissing(err):
+	case isUnread && unread.Height < firstHeight && (client.IsHistoryMissing(err) || isUnprovable(err)):
 		return fmt.Errorf("%w: signing on %s resumes with the next window, because the endpoints lack block %d, so %w",
 			client.ErrUnavailable, p.options.Ledger.ID(), unread.Height, ErrPendingRound)
 	case errors.Is(err, client.ErrHistoryPruned):

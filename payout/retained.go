@@ -3,16 +3,20 @@ package payout
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // ReadRetainedBlocks completes an Import that may lack payments from firstHeight to below Options.FirstHeight. It reads
-// each of those blocks once. For any that every endpoint has pruned, the imported payments count as complete.
+// each of those blocks once. For any that every endpoint has pruned, the imported payments count as complete. So they do for
+// blocks from before the validator set in the network file, but a later call with an earlier file reads those.
+// It fails with client.ErrUnavailable while an endpoint that may retain one of the blocks does not answer.
 func (p *Payer) ReadRetainedBlocks(ctx context.Context, firstHeight uint64) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -31,11 +35,11 @@ func (p *Payer) ReadRetainedBlocks(ctx context.Context, firstHeight uint64) erro
 		case err != nil || !found:
 			return err
 		case hasGap:
-			err = p.readToGapEnd(ctx, skipped)
+			firstHeight, err = p.readToGapEnd(ctx, skipped)
 		default:
 			err = p.readSkippedRange(ctx, skipped, skipped.FirstHeight)
 		}
-		if hasGap = errors.Is(err, client.ErrHistoryPruned); err != nil && !hasGap {
+		if hasGap = isUnprovable(err); err != nil && !hasGap {
 			return err
 		}
 	}
@@ -64,28 +68,38 @@ func (p *Payer) splitSkippedRange(firstHeight, lastHeight uint64) (part skippedR
 	return part, found, err
 }
 
-// readToGapEnd reads skipped up to its first pruned block. If it starts with pruned blocks, it removes those instead.
-func (p *Payer) readToGapEnd(ctx context.Context, skipped skippedRange) error {
+// isUnprovable reports whether err is about a block that is pruned, or precedes the validator set in the network file.
+func isUnprovable(err error) bool {
+	return errors.Is(err, client.ErrHistoryPruned) || errors.Is(err, lightclient.ErrUntrustedValidators)
+}
+
+// readToGapEnd reads skipped up to its first unprovable block. If it starts with pruned blocks, it removes those instead.
+// It returns the height from which to continue.
+func (p *Payer) readToGapEnd(ctx context.Context, skipped skippedRange) (uint64, error) {
 	gapHeight := skipped.FirstHeight
 	for _, err := range p.options.Ledger.ReadEvents(ctx, skipped.FirstHeight, skipped.LastHeight, protocol.EventBlockSummary) {
 		if err == nil {
 			gapHeight++
-		} else if !errors.Is(err, client.ErrHistoryPruned) {
-			return err
+		} else if !isUnprovable(err) {
+			return skipped.FirstHeight, err
 		}
 	}
 	if gapHeight > skipped.FirstHeight {
 		retained, found, err := p.splitSkippedRange(skipped.FirstHeight, gapHeight-1)
-		if err != nil || !found {
-			return err
+		if err == nil && found {
+			err = p.readSkippedRange(ctx, retained, retained.FirstHeight)
 		}
-		return p.readSkippedRange(ctx, retained, retained.FirstHeight)
+		return skipped.FirstHeight, err
 	}
-	nextHeight, err := p.options.Ledger.FindOldestHeightFrom(ctx, gapHeight)
-	if err != nil {
-		return err
+	gap, err := p.options.Ledger.FindGap(ctx, gapHeight)
+	if isUnprovable(err) {
+		// The caller would repeat the search if the result matched isUnprovable.
+		err = fmt.Errorf("%w: search for the end of the gap at height %d: %s", client.ErrUnavailable, gapHeight, err.Error())
 	}
-	return p.updateStore(0, func(tx store.Transaction) error {
-		return errors.Join(skippedRangesTable.Delete(tx, skipped.buildKey()), putSkippedRange(tx, skippedRange{nextHeight, skipped.LastHeight}))
+	if err != nil || gap.HasUnverifiableBlocks {
+		return gap.NextHeight, err
+	}
+	return gap.NextHeight, p.updateStore(0, func(tx store.Transaction) error {
+		return errors.Join(skippedRangesTable.Delete(tx, skipped.buildKey()), putSkippedRange(tx, skippedRange{gap.NextHeight, skipped.LastHeight}))
 	})
 }

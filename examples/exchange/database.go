@@ -20,6 +20,8 @@ const (
 	closedWithdrawals store.Table[*withdrawal]     = "v1/closed_withdrawals"
 	// gaps maps the first height of each range of pruned blocks after the start to its last height.
 	gaps store.Table[uint64] = "v1/gaps"
+	// pendingRanges is like gaps, for unread blocks below the deposit cursor that an endpoint may still retain.
+	pendingRanges store.Table[uint64] = "v1/pending_ranges"
 
 	depositCursorKey = "deposits"
 	// startCursorKey is set if the database began on a network that had already pruned its first blocks.
@@ -43,9 +45,10 @@ func openDatabase(location string) (database, error) {
 
 // report has withdrawals of type W. json.RawMessage keeps the fields of those that an earlier release closed.
 type report[W any] struct {
-	// Start is set if deposits before it were never seen. Neither were those in Gaps.
+	// Start is set if deposits before it were never seen. Neither were those in Gaps. Those in Pending are still searched.
 	Start   client.Cursor              `json:"start,omitzero"`
 	Gaps    map[string]uint64          `json:"gaps,omitempty"`
+	Pending map[string]uint64          `json:"pending_ranges,omitempty"`
 	Cursor  client.Cursor              `json:"cursor"`
 	Credits map[string]protocol.Amount `json:"credits"`
 	Open    map[string]W               `json:"open_withdrawals"`
@@ -54,13 +57,14 @@ type report[W any] struct {
 
 func buildReport[W any](db store.Store) (r report[W], err error) {
 	err = db.View(func(tx store.Transaction) error {
-		var failures [6]error
+		var failures [7]error
 		r.Start, failures[0] = cursors.Get(tx, startCursorKey)
 		r.Cursor, failures[1] = cursors.Get(tx, depositCursorKey)
 		r.Credits, failures[2] = credits.Scan(tx, "")
 		r.Open, failures[3] = store.Table[W](openWithdrawals).Scan(tx, "")
 		r.Closed, failures[4] = store.Table[W](closedWithdrawals).Scan(tx, "")
 		r.Gaps, failures[5] = gaps.Scan(tx, "")
+		r.Pending, failures[6] = pendingRanges.Scan(tx, "")
 		return errors.Join(failures[:]...)
 	})
 	return r, err

@@ -7,8 +7,9 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
-	"strconv"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/payout/store"
@@ -23,6 +24,15 @@ const outageRetryInterval = time.Second
 // creditDeposits returns when ctx ends, or with client.ErrHistoryPruned if the process was stopped for
 // longer than the validators retain blocks.
 func creditDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return advanceDepositCursor(ctx, db, ledger, address) })
+	group.Go(func() error { return creditPendingRanges(ctx, db, ledger, address) })
+	return group.Wait()
+}
+
+// advanceDepositCursor does not wait for a slow or failing endpoint among the blocks that are older than the database, since
+// newer ones would be pruned meanwhile. It leaves the blocks that it passes to creditPendingRanges.
+func advanceDepositCursor(ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address) error {
 	for {
 		var positions map[string]client.Cursor
 		err := db.View(func(tx store.Transaction) (err error) {
@@ -61,42 +71,43 @@ func startDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, a
 	if err := db.Update(func(tx store.Transaction) error { return cursors.Put(tx, creationCursorKey, creation) }); err != nil {
 		return err
 	}
-	height, err := ledger.FindOldestHeight(ctx)
+	height, err := findNextHeight(ctx, ledger, 1)
 	if err != nil {
 		return err
 	}
 	return storeUntilGap(db, 0, ledger.ReadDeposits(ctx, address, client.Cursor{Height: height}, tip.Height()))
 }
 
-// creditEarlierDeposits continues with the blocks that are older than the database. Only among those does it skip a gap
-// that every endpoint has.
+// creditEarlierDeposits continues with the blocks that are older than the database. Only among those does it pass a gap.
 func creditEarlierDeposits(
 	ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address, cursor client.Cursor, creationHeight uint64,
 ) error {
-	probeErr := probeBlock(ctx, ledger, cursor.Height)
-	if !errors.Is(probeErr, client.ErrHistoryPruned) {
-		if probeErr != nil {
-			return probeErr
-		}
-		return storeUntilGap(db, cursor.Height, ledger.ReadDeposits(ctx, address, cursor, creationHeight-1))
-	}
-	nextHeight, err := ledger.FindOldestHeightFrom(ctx, cursor.Height)
-	if err != nil || nextHeight == cursor.Height {
+	nextHeight, err := findNextHeight(ctx, ledger, cursor.Height)
+	if err != nil {
 		return err
 	}
-	if nextHeight > creationHeight {
-		return probeErr
+	if nextHeight == cursor.Height {
+		return storeUntilGap(db, cursor.Height, ledger.ReadDeposits(ctx, address, cursor, creationHeight-1))
 	}
+	nextHeight = min(nextHeight, creationHeight)
 	return db.Update(func(tx store.Transaction) error {
 		if stored, err := cursors.Get(tx, depositCursorKey); err != nil || stored != cursor {
 			return err
 		}
-		slog.Warn("blocks are pruned, so any deposits in them are not credited", "first_height", cursor.Height, "last_height", nextHeight-1)
 		return errors.Join(
-			gaps.Put(tx, strconv.FormatUint(cursor.Height, 10), nextHeight-1),
+			putRange(tx, pendingRanges, heightRange{cursor.Height, nextHeight - 1}),
 			cursors.Put(tx, depositCursorKey, client.Cursor{Height: nextHeight}),
 		)
 	})
+}
+
+// findNextHeight returns a retained height from minHeight on. It waits for slow endpoints only if the others are too few.
+func findNextHeight(ctx context.Context, ledger *client.Ledger, minHeight uint64) (uint64, error) {
+	if height, err := ledger.FindOldestHeightFrom(ctx, minHeight); !errors.Is(err, client.ErrUnavailable) {
+		return height, err
+	}
+	gap, err := ledger.FindGap(ctx, minHeight)
+	return gap.NextHeight, err
 }
 
 // storeUntilGap is storePages, for which a pruned block is no error.
@@ -145,6 +156,15 @@ func probeBlock(ctx context.Context, ledger *client.Ledger, height uint64) (err 
 // storePages takes the pages that follow a stored cursor at cursorHeight, which is 0 for a new database.
 // It stores the cursor of the last page, also before an error.
 func storePages(db store.Store, cursorHeight uint64, pages iter.Seq2[client.DepositPage, error]) error {
+	return commitPages(pages, func(page client.DepositPage) error {
+		err := db.Update(func(tx store.Transaction) error { return storePage(tx, cursorHeight, page) })
+		cursorHeight = page.Cursor.Height
+		return err
+	})
+}
+
+// commitPages passes commit each page with deposits, the last page, and one page per idleCursorInterval.
+func commitPages(pages iter.Seq2[client.DepositPage, error], commit func(client.DepositPage) error) error {
 	var storeTime time.Time
 	var unstored *client.DepositPage
 	flushPage := func() error {
@@ -152,8 +172,8 @@ func storePages(db store.Store, cursorHeight uint64, pages iter.Seq2[client.Depo
 		if page == nil {
 			return nil
 		}
-		err := db.Update(func(tx store.Transaction) error { return storePage(tx, cursorHeight, *page) })
-		cursorHeight, storeTime, unstored = page.Cursor.Height, time.Now(), nil
+		err := commit(*page)
+		storeTime, unstored = time.Now(), nil
 		return err
 	}
 	for page, err := range pages {
@@ -184,11 +204,22 @@ func storePage(tx store.Transaction, minHeight uint64, page client.DepositPage) 
 		return fmt.Errorf("%w: its deposit cursor has height %d, expected at least %d", store.ErrRolledBack, cursor.Height, minHeight)
 	}
 	if cursor == (client.Cursor{}) && page.Height > 1 {
-		slog.Warn("earlier blocks are pruned, so any deposits in them are not credited", "first_height", page.Height)
-		if err := cursors.Put(tx, startCursorKey, client.Cursor{Height: page.Height}); err != nil {
+		err := errors.Join(
+			putRange(tx, pendingRanges, heightRange{1, page.Height - 1}),
+			cursors.Put(tx, startCursorKey, client.Cursor{Height: page.Height}),
+		)
+		if err != nil {
 			return err
 		}
 	}
+	if err := addCredits(tx, page); err != nil {
+		return err
+	}
+	// The cursor needs no Origin, because payout.Open has bound the database to the network and the ledger.
+	return cursors.Put(tx, depositCursorKey, client.Cursor{Height: page.Cursor.Height})
+}
+
+func addCredits(tx store.Transaction, page client.DepositPage) error {
 	accounts := make([]string, len(page.Deposits))
 	for index, deposit := range page.Deposits {
 		accounts[index] = deposit.Denom + " " + deposit.Memo
@@ -203,9 +234,5 @@ func storePage(tx store.Transaction, minHeight uint64, page client.DepositPage) 
 			return fmt.Errorf("deposit %s overflows account %q", page.Deposits[index].Cursor, account)
 		}
 	}
-	if err := credits.PutAll(tx, totals); err != nil {
-		return err
-	}
-	// The cursor needs no Origin, because payout.Open has bound the database to the network and the ledger.
-	return cursors.Put(tx, depositCursorKey, client.Cursor{Height: page.Cursor.Height})
+	return credits.PutAll(tx, totals)
 }

@@ -191,7 +191,8 @@ func (a *application) checkCounterpartyCache(ctx context.Context, other payout.O
 			height, err = raisePrunedHeight(path, other.Ledger, 0)
 		}
 		if errors.Is(missing, client.ErrHistoryPruned) {
-			searchErr = fmt.Errorf("%w: an endpoint that may retain blocks above height %d did not answer", client.ErrUnavailable, missing.Height)
+			searchErr = fmt.Errorf("%w: an endpoint that may retain blocks above height %d did not answer, or they need an earlier network file",
+				client.ErrUnavailable, missing.Height)
 		}
 		if err != nil || height <= max(missing.Height, other.FirstHeight) {
 			return cmp.Or(err, searchErr)
@@ -206,23 +207,20 @@ func findMissingBlock(err error) (*payout.UnreadBlockError, bool) {
 	return unread, isUnread && (client.IsHistoryMissing(err) || errors.Is(err, client.ErrUnavailable))
 }
 
-// findNextRetainedHeight returns the end of the gap that starts with missing. isPruned means that every endpoint has reported
-// both its first and its last block as pruned.
+// findNextRetainedHeight returns the end of the gap that starts with missing. isPruned means that no endpoint retains one of
+// its blocks. Otherwise the gap may include blocks of an endpoint that is slow or has failed.
 func findNextRetainedHeight(ctx context.Context, ledger *client.Ledger, missing *payout.UnreadBlockError) (height uint64, isPruned bool, err error) {
+	if errors.Is(missing, client.ErrHistoryPruned) {
+		if gap, err := ledger.FindGap(ctx, missing.Height); !errors.Is(err, client.ErrUnavailable) {
+			return gap.NextHeight, !gap.HasUnverifiableBlocks, err
+		}
+	}
 	height, err = ledger.FindOldestHeightFrom(ctx, missing.Height+1)
 	if errors.Is(err, client.ErrUnavailable) {
 		// FindOldestHeightFrom needs most gateways, but the validators' blocks can still prove a reuse.
 		height, err = ledger.GetEarliestHeight(ctx)
-		return height, false, err
 	}
-	if err != nil || !errors.Is(missing, client.ErrHistoryPruned) {
-		return height, false, err
-	}
-	// FindOldestHeightFrom omits an endpoint that is slow, or has just failed.
-	for _, err := range ledger.ReadEvents(ctx, height-1, height-1, protocol.EventBlockSummary) {
-		isPruned = errors.Is(err, client.ErrHistoryPruned)
-	}
-	return height, isPruned, nil
+	return height, false, err
 }
 
 // raisePrunedHeight raises prunedHeightTable in the cache at path to at least minHeight, and returns its value.
