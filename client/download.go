@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
@@ -44,25 +46,26 @@ func downloadInTurn[T any](
 }
 
 // queryWithConcurrentRetries is queryInTurn, but asks the endpoints that have failed again after each requestTimeout
-// for which another one holds the query. It ends when an attempt succeeds, or the first query fails.
+// for which another one holds the query, once the delay that they asked for has passed. It ends when an attempt succeeds, or the first query fails.
 func queryWithConcurrentRetries[T any](
 	ctx context.Context, l *Ledger, query endpoints.Request[*Endpoint, T],
 ) endpoints.Response[*Endpoint, T] {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// failed has no endpoint with a running attempt, so a slow one holds at most one retry.
+	// failed has the earliest time of each retry. It has no endpoint with a running attempt, so a slow one holds at most one retry.
 	var failed sync.Map
 	first, retry := query, query
 	first.Send = func(ctx context.Context, endpoint *Endpoint) (T, error) {
 		failed.Delete(endpoint)
 		value, err := query.Send(ctx, endpoint)
 		if err != nil {
-			failed.Store(endpoint, true)
+			failed.Store(endpoint, getRetryTime(err))
 		}
 		return value, err
 	}
 	retry.Send = func(ctx context.Context, endpoint *Endpoint) (value T, _ error) {
-		if _, hasFailed := failed.LoadAndDelete(endpoint); !hasFailed {
+		if retryTime, hasFailed := failed.Load(endpoint); !hasFailed ||
+			time.Now().Before(retryTime.(time.Time)) || !failed.CompareAndDelete(endpoint, retryTime) {
 			return value, endpoints.ErrSkipped
 		}
 		return first.Send(ctx, endpoint)
@@ -89,6 +92,20 @@ func queryWithConcurrentRetries[T any](
 			}()
 		}
 	}
+}
+
+// getRetryTime returns when the endpoint that has just failed with err accepts a retry, by its RetryDelay and Retry-After.
+func getRetryTime(err error) time.Time {
+	delay, _ := GetRetryDelay(err)
+	if connectErr, ok := errors.AsType[*connect.Error](err); ok {
+		header := connectErr.Meta().Get("Retry-After")
+		if seconds, err := strconv.ParseUint(header, 10, 32); err == nil {
+			delay = max(delay, time.Duration(seconds)*time.Second)
+		} else if date, err := http.ParseTime(header); err == nil {
+			delay = max(delay, time.Until(date))
+		}
+	}
+	return time.Now().Add(delay)
 }
 
 // waitUntilIdle returns when ctx ends, or once idleTimeout has passed since both the call and lastDownloadTime.

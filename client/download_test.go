@@ -106,3 +106,26 @@ func TestSlowResponsesDoNotDelayTheRetryOfAFailedEndpoint(t *testing.T) {
 		require.EqualValues(t, 2, slowRequestCount.Load())
 	})
 }
+
+func TestConcurrentRetryWaitsForRetryAfter(t *testing.T) {
+	d := newDownloadTest(t, "http://slow.invalid", "http://overloaded.invalid")
+	synctest.Test(t, func(t *testing.T) {
+		var refusalCount atomic.Int64
+		duration, err := d.downloadBody(t, func(request *http.Request) (*http.Response, error) {
+			if request.URL.Hostname() == "slow.invalid" {
+				return d.respondSlowly(request, 2*time.Second)
+			}
+			if refusalCount.Add(1) > 1 {
+				return newResponse(request, io.NopCloser(bytes.NewReader(d.encoded))), nil
+			}
+			response := newResponse(request, io.NopCloser(bytes.NewBufferString(`{"code": "resource_exhausted"}`)))
+			response.StatusCode = http.StatusTooManyRequests
+			response.Header.Set("Content-Type", "application/json")
+			response.Header.Set("Retry-After", "60")
+			return response, nil
+		})
+		require.NoError(t, err)
+		require.Greater(t, duration, time.Minute)
+		require.Less(t, duration, 75*time.Second)
+	})
+}

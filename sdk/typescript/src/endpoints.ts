@@ -110,7 +110,9 @@ export class EndpointPool {
     const inFlight = new Map<Endpoint, AbortController>();
     const answers: Answer<Value>[] = [];
     const failures: Error[] = [];
-    const failedEndpoints: Endpoint[] = [];
+    const retryTimes = new Map<Endpoint, number>();
+    const scheduleRetry = (endpoint: Endpoint, error: unknown) =>
+      retryTimes.set(endpoint, error instanceof OverloadError ? Date.now() + error.retryDelayMs : 0);
     // In an overload, further dials only pass a faulty minority.
     let remainingDials = this.#overloadBackoff.isFailing ? 1 : query.initialCount + computeQuorumSize(this.roster.operatorCount) - 1;
     let wakeLoop: () => void = () => undefined;
@@ -126,7 +128,7 @@ export class EndpointPool {
       } catch (error) {
         if (controller.signal.aborted) return;
         failures.push(new Error(`${endpoint.url}: ${toError(error).message}`, { cause: error }));
-        failedEndpoints.push(endpoint);
+        scheduleRetry(endpoint, error);
         endpoint.demote();
         if (error instanceof OverloadError && remainingDials <= 0) unasked = unasked.filter(({ needsDial }) => !needsDial);
         void askNext(isHedge);
@@ -146,12 +148,16 @@ export class EndpointPool {
       try {
         answers.push({ endpoint, value: await query.send(endpoint, retryController.signal) });
         wakeLoop();
-      } catch {
-        failedEndpoints.push(endpoint);
+      } catch (error) {
+        scheduleRetry(endpoint, error);
       }
     };
     const retryFailedEndpoints = () => {
-      for (const endpoint of failedEndpoints.splice(0)) void retryEndpoint(endpoint);
+      for (const [endpoint, retryTime] of [...retryTimes]) {
+        if (retryTime > Date.now()) continue;
+        retryTimes.delete(endpoint);
+        void retryEndpoint(endpoint);
+      }
       retryTimer = setTimeout(retryFailedEndpoints, CONCURRENT_RETRY_INTERVAL_MS);
     };
     let retryTimer = setTimeout(retryFailedEndpoints, CONCURRENT_RETRY_INTERVAL_MS);

@@ -22,7 +22,10 @@ export function isOutOfRange(error: unknown): boolean {
 export class LagError extends Error {}
 
 /** An endpoint refuses work, closes the connection or is silent. fetch cannot tell a closed connection from a missing server. */
-export class OverloadError extends Error {}
+export class OverloadError extends Error {
+  /** The delay that the endpoint asked for with Retry-After. */
+  retryDelayMs = 0;
+}
 
 function listCauses(error: unknown): Error[] {
   if (error instanceof UnavailableError) return error.errors.flatMap(listCauses);

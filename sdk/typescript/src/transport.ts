@@ -114,7 +114,12 @@ class Exchange {
   #describeStatus(): Error {
     const status = this.#response?.status ?? 0;
     const message = `HTTP status ${status}: ${sanitizeText(new TextDecoder().decode(this.buffered))}`;
-    if (OVERLOAD_STATUSES.includes(status) || this.#response?.headers.has("Retry-After")) return new OverloadError(message);
+    const retryAfter = this.#response?.headers.get("Retry-After");
+    if (typeof retryAfter === "string") {
+      const retryDelayMs = /^\d+$/.test(retryAfter) ? 1000 * Number(retryAfter) : Date.parse(retryAfter) - Date.now() || 0;
+      return Object.assign(new OverloadError(message), { retryDelayMs });
+    }
+    if (OVERLOAD_STATUSES.includes(status)) return new OverloadError(message);
     return status === STATUS_UNAVAILABLE ? new LagError(message) : new Error(message);
   }
 

@@ -137,3 +137,18 @@ await test("a slow response does not delay the retry of an endpoint that has fai
   });
   assert.deepEqual(requestCounts, [1, 3]);
 });
+
+await test("a retry beside a slow response waits for the delay that the endpoint asked for", async (context) => {
+  const validators = [0, 1].map((index) => new Endpoint(`http://${index}.invalid`, { isOperator: false, index }, { fetch }));
+  const pool = new EndpointPool("kestrel", [], validators, { operatorCount: 0, validatorCount: 2 });
+  let requestCount = 0;
+  const send = async ({ party }: Endpoint, signal: AbortSignal) => {
+    if (party.index === 0) await sleep(OUTAGE_DURATION_MS, signal);
+    else if (++requestCount === 1) throw Object.assign(new OverloadError("HTTP status 429"), { retryDelayMs: 60_000 });
+    return party.index;
+  };
+  await runOnMockClock(context, {}, async () => {
+    assert.equal(await pool.runQuery({ goal: "answered", initialCount: 1, send, selectResult: ([{ value }]) => value }), 1);
+    assert.ok(Date.now() >= 60_000 && Date.now() < 75_000, `${Date.now()} ms`);
+  });
+});
