@@ -7,7 +7,7 @@
 **Cause.** The example assumed a history without gaps after the result of `FindOldestHeight`.
 
 **Fix.** The database stores the height at which it began. Below that height it skips blocks that every endpoint has pruned, with a warning, and `-report` lists them as `gaps`.
-`FindOldestHeightFrom` finds a gap's end. It tries the ranges that the endpoints list, since a bisection can miss one between two gaps.
+`FindGap` finds a gap's end. It tries the ranges that the endpoints list, since a bisection can miss one between two gaps.
 A start after the last gap would have been simpler, but loses the deposits before it.
 
 **Test.** `TestNewDatabaseReadsEveryRangeOfAHistoryWithGaps`. The tester's case passes.

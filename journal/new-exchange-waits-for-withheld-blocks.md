@@ -10,7 +10,7 @@
 
 **Test.** `TestNewDatabaseDoesNotWaitForAValidatorThatWithholdsBlocks`. In one run of the tester's case, the deposit was credited after 3 s.
 
-**Cost.** Older blocks that only such a minority retains are not read. The database records where it started.
+**Cost.** Older blocks that only such a minority retains were not read, which [lost deposits](slow-archive-taken-for-pruned.md). They now stay pending.
 
 **Open.** A new database still waits for an endpoint that has proven an older block and then fails, and for half or more of the listed gateway operators.
 Either looks like an honest archive that restarts, and skipping its blocks would lose their deposits for good. The log names the cause, and after that endpoint's

@@ -1,0 +1,143 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/payout/store"
+)
+
+// connectWithArchive returns a ledger of four validators that retain retained. One of them also retains archived, and fails
+// the requests that shouldFail selects.
+func (c *crashTest) connectWithArchive(shouldFail func(*http.Request) bool, retained, archived []*proofrelayv1.HeightRange) *client.Ledger {
+	validator := c.Kestrel.ValidatorEndpoints()[0]
+	target, err := url.Parse(startProxyWithRanges(c.t, validator, archived...))
+	require.NoError(c.t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	archive := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if shouldFail(request) {
+			writer.WriteHeader(http.StatusInternalServerError)
+		} else {
+			proxy.ServeHTTP(writer, request)
+		}
+	}))
+	c.t.Cleanup(archive.Close)
+	network, err := client.LoadNetwork(c.NetworkPath())
+	require.NoError(c.t, err)
+	network.Gateways, network.Ledgers[0].Endpoints = nil, []string{archive.URL}
+	for range 3 {
+		network.Ledgers[0].Endpoints = append(network.Ledgers[0].Endpoints, startProxyWithRanges(c.t, validator, retained...))
+	}
+	sdk, err := client.New(network, client.WithHTTPClient(http.DefaultClient))
+	require.NoError(c.t, err)
+	return sdk.Ledgers()[0]
+}
+
+func TestNewDatabaseReadsTheBlocksOfAFailedArchiveLater(t *testing.T) {
+	for name, firstRanges := range map[string][]*proofrelayv1.HeightRange{"before the start": nil, "in a gap": {{FirstHeight: 1, LastHeight: 2}}} {
+		t.Run(name, func(t *testing.T) {
+			c := startPayerTest(t)
+			archiveHeight := c.waitForBlocks(c.Kestrel, time.Second) + 1
+			c.waitForBlocks(c.Kestrel, 0)
+			c.addDeposits(c.Kestrel)
+			recentHeight := c.waitForDeposits() + 1
+			c.waitForBlocks(c.Kestrel, time.Second)
+			c.addDeposits(c.Kestrel)
+			lastDepositHeight := c.waitForDeposits()
+			var isHealthy atomic.Bool
+			ledger := c.connectWithArchive(func(*http.Request) bool { return !isHealthy.Load() },
+				append(firstRanges, &proofrelayv1.HeightRange{FirstHeight: recentHeight, LastHeight: math.MaxUint64}),
+				[]*proofrelayv1.HeightRange{{FirstHeight: archiveHeight, LastHeight: math.MaxUint64}})
+			db := c.createDatabase(nil).db
+			creditUntil := func(check func(*assert.CollectT, report[*withdrawal])) {
+				ctx, cancel := context.WithCancel(c.ctx)
+				defer cancel()
+				results := make(chan error, 1)
+				go func() { results <- creditDeposits(ctx, db, ledger, c.hotWallet) }()
+				require.EventuallyWithT(t, func(t *assert.CollectT) {
+					contents, err := buildReport[*withdrawal](db)
+					require.NoError(t, err)
+					check(t, contents)
+				}, time.Minute, 100*time.Millisecond)
+				cancel()
+				require.ErrorIs(t, <-results, context.Canceled)
+			}
+
+			creditUntil(func(t *assert.CollectT, contents report[*withdrawal]) {
+				require.Greater(t, contents.Cursor.Height, lastDepositHeight)
+				require.NotEqual(t, c.expectedCredits, contents.Credits)
+				require.Empty(t, contents.Gaps)
+			})
+			isHealthy.Store(true)
+			creditUntil(func(t *assert.CollectT, contents report[*withdrawal]) {
+				require.Empty(t, contents.Pending)
+				require.Equal(t, c.expectedCredits, contents.Credits)
+				if firstRanges == nil {
+					require.Equal(t, archiveHeight, contents.Start.Height)
+				} else {
+					require.Equal(t, map[string]uint64{"3": archiveHeight - 1}, contents.Gaps)
+				}
+			})
+		})
+	}
+}
+
+func TestUpgradeDoesNotSkipTheBlocksOfAFailedArchive(t *testing.T) {
+	c := startPayerTest(t)
+	c.payerOptions.Window.Validity = withdrawalValidity
+	archiveHeight := c.waitForBlocks(c.Kestrel, time.Second)
+	recentHeight := c.waitForBlocks(c.Kestrel, time.Second)
+	e := c.createDatabase(nil)
+	cursor := client.Cursor{Height: c.waitForBlocks(c.Kestrel, withdrawalValidity)}
+	require.NoError(t, e.db.Update(func(tx store.Transaction) error { return cursors.Put(tx, legacyCursorKey, cursor) }))
+
+	// The archive reports height 1 as pruned, and fails every request for one of its own blocks.
+	var isHealthy atomic.Bool
+	var archivedRequestCount atomic.Int64
+	c.payerOptions.Ledger = c.connectWithArchive(func(request *http.Request) bool {
+		if !strings.HasSuffix(request.URL.Path, "/GetBlockEvents") {
+			return false
+		}
+		height := readFirstHeight(t, request)
+		if height < archiveHeight || height >= recentHeight {
+			return false
+		}
+		archivedRequestCount.Add(1)
+		return !isHealthy.Load()
+	}, []*proofrelayv1.HeightRange{{FirstHeight: recentHeight, LastHeight: math.MaxUint64}},
+		[]*proofrelayv1.HeightRange{{FirstHeight: archiveHeight, LastHeight: math.MaxUint64}})
+	e = c.restartExchange(e)
+	require.ErrorIs(t, e.payer.ReadRetainedBlocks(c.ctx, 1), client.ErrArchiveUnavailable)
+
+	isHealthy.Store(true)
+	archivedRequestCount.Store(0)
+	require.NoError(t, retryOutages(c.ctx, func() error { return e.payer.ReadRetainedBlocks(c.ctx, 1) }))
+	require.Positive(t, archivedRequestCount.Load())
+}
+
+// readFirstHeight decodes a GetBlockEvents request, and leaves its body readable.
+func readFirstHeight(t *testing.T, request *http.Request) uint64 {
+	body, err := io.ReadAll(request.Body)
+	request.Body = io.NopCloser(bytes.NewReader(body))
+	var message proofrelayv1.GetBlockEventsRequest
+	if err == nil {
+		assert.NoError(t, proto.Unmarshal(body, &message))
+	}
+	return message.GetFirstHeight()
+}
