@@ -85,14 +85,15 @@ func listPendingRanges(db store.Store) (ranges []heightRange, isFinal bool, err 
 // the later blocks that an endpoint proves.
 func resolvePendingRange(ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address, pending heightRange) error {
 	gap, gapErr := ledger.FindGap(ctx, pending.firstHeight)
-	if errors.Is(gapErr, client.ErrUnavailable) {
+	switch {
+	case errors.Is(gapErr, client.ErrUnavailable):
 		var err error
 		if gap.NextHeight, err = ledger.FindOldestHeightFrom(ctx, pending.firstHeight); err != nil {
 			return err
 		}
-	} else if gapErr != nil {
+	case gapErr != nil:
 		return gapErr
-	} else if gap.HasUnverifiableBlocks {
+	case gap.HasUnverifiableBlocks:
 		gapErr = errRangeUnverifiable
 	}
 	missing := heightRange{pending.firstHeight, min(gap.NextHeight-1, pending.lastHeight)}
