@@ -12,7 +12,7 @@
 
 **Cost.** Older blocks that only such a minority retains were not read, which [lost deposits](slow-archive-taken-for-pruned.md). They now stay pending.
 
-**Open.** A new database still waits for an endpoint that has proven an older block and then fails, and for half or more of the listed gateway operators.
-Either looks like an honest archive that restarts, and skipping its blocks would lose their deposits for good. The log names the cause, and after that endpoint's
-removal the database continues at the next retained block. A second cursor for recent blocks would avoid the wait. It was not tried, because the reported `cursor` would
-no longer mean that all earlier deposits are credited. `TestKnownBugNewDatabaseWaitsForTheOnlyEndpointWithOlderBlocks` is an expected failure.
+Pending ranges also end the wait for an endpoint that proves an older block and then fails (`TestNewDatabaseDoesNotWaitForTheOnlyEndpointWithOlderBlocks`).
+
+**Open.** A new database still waits for half or more of the listed gateway operators, because the search for its start needs most of them. The log names the cause.
+Starting at the validators' oldest block with a pending range was not tried. `TestKnownBugNewDatabaseWaitsForTheOnlyGateway` is an expected failure.
