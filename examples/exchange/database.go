@@ -43,7 +43,7 @@ func openDatabase(location string) (database, error) {
 	return store.OpenFile(location)
 }
 
-// report has withdrawals of type W. json.RawMessage keeps the fields of those that an earlier release closed.
+// report has withdrawals of type W.
 type report[W any] struct {
 	// Start is set if deposits before it were never seen. Neither were those in Gaps. Those in Pending are still searched.
 	Start   client.Cursor              `json:"start,omitzero"`
