@@ -180,6 +180,7 @@ func (l *Ledger) addSourceState(ctx context.Context, batch batchStatuses, minHei
 				ErrUnavailable, l.ID(), commitment.Height, l.counterparty.ID(), minHeight))
 		} else if status.Refundable && !isHistoryComplete {
 			status.setUndetermined(l.newPrunedSettlementError(status, answered))
+			status.isBatchUnsettled = true
 		}
 	}
 	return nil

@@ -78,6 +78,22 @@ func TestPrunedRefundOfAPartlySettledBatchIsNotSaved(t *testing.T) {
 	require.Equal(t, client.StateSaved, n.getStatus(references[1]).State, "state alone proves it")
 }
 
+func TestWaitOutlastsPruningUntilTheBatchIsSettled(t *testing.T) {
+	n := startNetwork(t)
+	reference := n.commitTransfer(7, setTimeoutHeight(1))
+	n.Osprey.CommitEmptyBlocks(1)
+	n.Kestrel.CommitEmptyBlocks(2)
+	archive := n.pruneAllButOneValidator()
+
+	n.requireUndetermined(reference, client.ErrHistoryPruned)
+	require.NoError(t, n.kestrel.sdk.QueryWait(n.ctx, reference), "the refund is still to come")
+
+	n.RelayUntilIdle()
+	n.pruneAllButOneValidator()
+	injectFault(archive, hideBatchEvents)
+	require.ErrorIs(t, n.kestrel.sdk.QueryWait(n.ctx, reference), client.ErrHistoryPruned)
+}
+
 func TestReceiptFromTheLosingSideOfAForkIsNoCredit(t *testing.T) {
 	n := startNetwork(t)
 	n.commitTransfer(7)

@@ -73,6 +73,9 @@ type Status struct {
 	// Cause says why one of those states is all that is known, or is nil. It matches ErrUnavailable or
 	// ErrHistoryPruned.
 	Cause error
+	// isBatchUnsettled is set with HistoryIncomplete if the source still has the commitment of the transfer's batch.
+	// The settlement may then be in a future block.
+	isBatchUnsettled bool
 	// LastFailure is one validator's unverified reason for not executing the transaction, or nil.
 	LastFailure error
 
@@ -143,6 +146,7 @@ func (s *Status) setState(state State) {
 	s.State = state
 	s.HistoryIncomplete = false
 	s.Cause = nil
+	s.isBatchUnsettled = false
 	s.DestinationHeight = 0
 	s.Declined = false
 	s.Refundable = false

@@ -58,7 +58,7 @@ func (w *waiter) queryStatus(ctx context.Context) (*Status, error) {
 	switch {
 	case err != nil:
 		return known, err
-	case status.State == StateUndetermined && status.HistoryIncomplete:
+	case status.State == StateUndetermined && status.HistoryIncomplete && !status.isBatchUnsettled:
 		return status, status.Cause
 	case w.getStage(status) != wait.AwaitingInclusion || protocol.GetRejectionCode(submitErr) == protocol.CodeExpired:
 		return status, nil
