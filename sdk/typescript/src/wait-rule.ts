@@ -3,7 +3,7 @@
 
 import { hasCause, OverloadError, toError, UnavailableError } from "./errors.ts";
 import { onAbort, runWithTimeout, sleep } from "./timers.ts";
-import { computeCopyDelay, computePingDelay, Deadline, type Stage, type Timing } from "./wait-deadline.ts";
+import { computeCopyDelay, computePingDelay, Deadline, OVERDUE_DELAY_MS, type Stage, type Timing } from "./wait-deadline.ts";
 
 const OVERLAP_DURATION_MS = 3000;
 const PING_TIMEOUT_MS = 3000;
@@ -84,6 +84,18 @@ export class WaitRunner<Endpoint, Status> {
     removeListener();
     if (error) throw error;
     if (this.#deadline.stage !== "done") signal?.throwIfAborted();
+  }
+
+  /** Starts a query, unless a watch shows the inclusion first, as it does for a transaction of the latest block. */
+  scheduleInclusionQuery(): void {
+    if (this.#controllers.size === 0) return; // The wait has ended.
+    const controller = this.#createController();
+    sleep(OVERDUE_DELAY_MS, controller.signal)
+      .then(() => {
+        if (!controller.signal.aborted && this.#deadline.stage === "inclusion") this.#startQuery();
+      })
+      .catch(() => undefined)
+      .finally(() => controller.abort());
   }
 
   async #sendCopy(signal: AbortSignal): Promise<void> {

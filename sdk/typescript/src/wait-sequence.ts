@@ -14,6 +14,8 @@ export interface SequencedTransaction {
   number: bigint;
   /** The signed bytes in base64. */
   encoded: string;
+  /** Called when another transaction's removal leaves this one without a predecessor. */
+  onPredecessorRemoved: () => void;
 }
 
 /** The sequenced transactions of one ledger that running waits submit, until they are included. */
@@ -37,7 +39,11 @@ export class SequencedWaits {
   removeTransaction(transaction: SequencedTransaction, isRejected = false): void {
     const transactions = this.#senders.get(transaction.sender)?.transactions;
     if (!transactions?.delete(transaction)) return;
-    if (isRejected) for (const other of transactions) if (other.number > transaction.number) transactions.delete(other);
+    for (const other of transactions) {
+      const isBehindGap = isRejected && other.number > transaction.number;
+      if (isBehindGap) transactions.delete(other);
+      if (isBehindGap || other.number === transaction.number + 1n) other.onPredecessorRemoved();
+    }
     if (transactions.size === 0) this.#senders.delete(transaction.sender);
   }
 

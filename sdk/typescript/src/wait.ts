@@ -37,6 +37,9 @@ export class Waiter implements Transaction<Endpoint, Status> {
   #copyReceiver?: Endpoint;
   #hasUnprovenClaim = false;
   #hasUsedValidators = false;
+  #runner?: WaitRunner<Endpoint, Status>;
+  /** A query was skipped because of a predecessor. The next scheduled one can be minutes away. */
+  #hasDeferredQuery = false;
   /** The number of consecutive replacement watches at gateways that have not answered their probes. */
   #unansweredProbeCount = 0;
 
@@ -47,7 +50,7 @@ export class Waiter implements Transaction<Endpoint, Status> {
     this.#lookup = lookup;
     this.#options = options;
     this.#transaction = encoded && base64.encode(encoded);
-    if (this.#transaction && lookup.sequence) this.#sequenced = { ...lookup.sequence, encoded: this.#transaction };
+    if (this.#transaction && lookup.sequence) this.#sequenced = { ...lookup.sequence, encoded: this.#transaction, onPredecessorRemoved: () => this.#resumeQuery() };
     this.#status = { id: lookup.id, state: "unknown" };
   }
 
@@ -58,7 +61,8 @@ export class Waiter implements Transaction<Endpoint, Status> {
     const timing = { source: source.config, destination: destination.config, resendDurationMs: this.#transaction ? MAX_VALIDITY_MS : 0 };
     if (this.#sequenced) source.sequencedWaits.addTransaction(this.#sequenced);
     try {
-      await new WaitRunner(this, timing).run(this.#options.signal);
+      this.#runner = new WaitRunner(this, timing);
+      await this.#runner.run(this.#options.signal);
     } catch (error) {
       this.#removeSequenced(error instanceof RejectionError);
       throw error;
@@ -70,6 +74,10 @@ export class Waiter implements Transaction<Endpoint, Status> {
   /** Reports whether another wait submits the previous account sequence. Its result comes first, so this one needs no query. */
   #hasPredecessor(): boolean {
     return !!this.#sequenced && this.#lookup.source.sequencedWaits.hasPredecessor(this.#sequenced);
+  }
+
+  #resumeQuery(): void {
+    if (this.#hasDeferredQuery) this.#runner?.scheduleInclusionQuery();
   }
 
   #removeSequenced(isRejected = false): void {
@@ -181,9 +189,11 @@ export class Waiter implements Transaction<Endpoint, Status> {
   async queryStatus(signal: AbortSignal): Promise<Status> {
     try {
       if (this.#sequenced && this.#hasPredecessor()) {
+        this.#hasDeferredQuery = true;
         await this.#lookup.source.sequencedWaits.submitTransactions(this.#sequenced.sender, signal);
-        return this.#status;
+        if (this.#hasPredecessor()) return this.#status;
       }
+      this.#hasDeferredQuery = false;
       const rejection = this.#transaction && (this.#hasUnprovenClaim || this.#hasUsedValidators) && !this.#status.included ? await this.#submitToQuorum(signal) : null;
       // Validators refuse some transactions because they have executed them.
       const status = await this.#lookup.getStatus(signal);

@@ -50,6 +50,21 @@ await test("validators replace the only gateway", { timeout: 180_000 }, async (c
     assert.equal((await isolated.submitAndWait(signed, { signal: subtest.signal })).state, "acknowledged");
   });
 
+  await context.test("waits behind a rejected sequence end without gateways", { timeout: 60_000 }, async (subtest) => {
+    const bob = sdk.parseKeyFile(readFile("devnet/keys/bob.key").toString());
+    const request = { receiver: sdk.getAddress("kestrel", bob.publicKey), denom: "ukes" };
+    const sequences = Array.from({ length: 20 }, (_, index) => BigInt(index));
+    const transactions = await Promise.all(sequences.map((sequence) => wallet.signSend(bob, { ...request, sequence, amount: sequence === 10n ? 10n ** 40n : 1n })));
+    const isolated = new sdk.Client(
+      { ...network, gateways: ["http://first.invalid", "http://second.invalid", "http://third.invalid"] },
+      { fetch: (url, options) => ((url as string).includes(".invalid/") ? Promise.reject(new TypeError("fetch failed")) : fetch(url, options)) },
+    );
+    const getResult = (signed: { encoded: Uint8Array }) =>
+      isolated.submitAndWait(signed, { signal: subtest.signal }).then(({ state }) => state, (error: unknown) => (error as sdk.RejectionError).code);
+    const expected = [...Array<string>(10).fill("executed"), "insufficient_funds", ...Array<string>(9).fill("wrong_sequence")];
+    assert.deepEqual(await Promise.all(transactions.map(getResult)), expected);
+  });
+
   await context.test("one reachable endpoint suffices to sign, but not for a result or in an overload", async () => {
     const createIsolatedWallet = (respond: () => Promise<Response>, file = network) =>
       new sdk.Client(
