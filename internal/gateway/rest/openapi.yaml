@@ -76,7 +76,10 @@ paths:
               properties: {transaction: {$ref: "#/components/schemas/Bytes"}}
       responses:
         "202":
-          description: A validator has accepted it, and the gateway resubmits it until it is included or expired. An executed one has its current state.
+          description: >
+            A validator has accepted it, and the gateway resubmits it until it is included or expired. An executed one has
+            its current state, or `undetermined` if it is a saved transfer whose outcome may be in a block that the gateway
+            lacks. Then do not pay again, and ask another gateway.
           content: {application/json: {schema: {$ref: "#/components/schemas/Transaction"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/transactions/{id}:
@@ -257,7 +260,7 @@ components:
       properties:
         id: {$ref: "#/components/schemas/Hash"}
         ledger_id: {type: string}
-        state: {type: string, enum: [unknown, pending, not_included, executed, saved, credited, acknowledged, refunded]}
+        state: {type: string, enum: [unknown, pending, not_included, executed, saved, undetermined, credited, acknowledged, refunded]}
         rejection: {$ref: "#/components/schemas/Error"}
         searched_ranges: {type: object, description: Keyed by ledger ID., additionalProperties: {$ref: "#/components/schemas/Ranges"}}
         operation: {type: string, enum: [transfer, send, open_channel, close_channel, governance]}

@@ -60,14 +60,19 @@ func (a *API) submitTransaction(request *http.Request) (*transactionBody, error)
 	return &transactionBody{ID: result.ID, LedgerID: ledger.ID(), State: "pending"}, result.Rejection
 }
 
-// describeExecuted returns the latest known state of an executed transaction, even if the index lacks later blocks.
-// An error status would pass for a rejection.
+// describeExecuted returns the state of an executed transaction. That of a saved transfer is `undetermined` if the
+// index lacks blocks that may have changed it, because an error status would pass for a rejection.
 func (a *API) describeExecuted(ctx context.Context, ledger *mirror.Ledger, id protocol.Hash) (*transactionBody, error) {
 	update, _, err := a.Service.FindTransaction(ctx, &proofrelayv1.GetTransferProofRequest{Id: id.String(), LedgerId: ledger.ID()})
 	if update.Transaction == nil && err != nil {
 		return nil, err
 	}
-	return describeUpdate(id, update)
+	isUndetermined := err != nil && update.GetState() == proofrelayv1.TransactionState_TRANSACTION_STATE_SAVED
+	body, err := describeUpdate(id, update)
+	if err == nil && isUndetermined {
+		body.State = "undetermined"
+	}
+	return body, err
 }
 
 func (a *API) getTransaction(request *http.Request) (*transactionBody, error) {
