@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -94,7 +96,8 @@ func (l *Ledger) addAttestations(
 	if !isComplete {
 		answer.transferProof = forwarded.GetStatus().GetProof()
 	}
-	if !isExpired {
+	// A gateway gives `unavailable` for a transfer in flight whose current state it cannot tell.
+	if !isExpired && connect.CodeOf(err) != connect.CodeUnavailable {
 		return nil // The answer to query stands without a proof.
 	}
 	if answer.hasPrunedValidators = isOutOfRange(err); answer.hasPrunedValidators {

@@ -2,11 +2,14 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"net/http"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
@@ -15,6 +18,54 @@ import (
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/protocol"
 )
+
+// startExpiredGateway returns a gateway that has indexed each ledger up to its entry in heights, and then pruned that.
+func (d *gatewayDevnet) startExpiredGateway(t *testing.T, heights map[string]uint64) *testGateway {
+	ctx := newTestContext(t)
+	options := Options{Network: d.file, Directory: t.TempDir(), Upstreams: []string{d.gateway.url}}
+	g := startGateway(t, options)
+	g.waitForCoverage(ctx, t, func(ledger *proofrelayv1.LedgerCoverage) bool {
+		return hasAllHistory(ledger) && ledger.GetRanges()[0].GetLastHeight() >= heights[ledger.GetLedgerId()]
+	})
+	g.stop()
+	options.Retention = time.Second
+	g = startGateway(t, options)
+	g.waitForCoverage(ctx, t, func(ledger *proofrelayv1.LedgerCoverage) bool {
+		return ledger.GetCurrent() && ledger.GetRanges()[0].GetFirstHeight() > heights[ledger.GetLedgerId()]
+	})
+	return g
+}
+
+// pinDeclinedTransfer returns an unsettled transfer, and a gateway that has pruned the block that declined it.
+func (d *gatewayDevnet) pinDeclinedTransfer(t *testing.T) (protocol.SignedTransaction, *testGateway) {
+	ctx := newTestContext(t)
+	d.limitInflow(t, 1500)
+	d.completeTransfer(ctx, t, d.wallet)
+	signed, _ := d.signTransfer(t, client.TransferRequest{})
+	waitCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	status, _ := d.wallet.SubmitAndWait(waitCtx, signed, client.WaitOptions{OnProgress: func(status *client.Status) {
+		if status.Decline != nil {
+			cancel()
+		}
+	}})
+	require.NotNil(t, status.Decline)
+	return signed, d.startExpiredGateway(t, map[string]uint64{"kestrel": status.Included.Height, "osprey": status.Decline.Height})
+}
+
+func TestPinnedTransferOfUnknownStateIsNeitherSavedNorPruned(t *testing.T) {
+	d := startGatewayDevnet(t, protocol.LatestVersion)
+	ctx := newTestContext(t)
+	signed, g := d.pinDeclinedTransfer(t)
+	rest := newRESTClient(t, g.url)
+
+	rest.getObject(http.StatusServiceUnavailable, "/v1/transactions/%s", signed.ID())
+	assert.Equal(t, "undetermined", rest.submitTransaction(http.StatusAccepted, signed)["state"])
+	stream := g.openStream(ctx, t, &proofrelayv1.WatchTransactionRequest{Id: signed.ID().String()})
+	assert.Equal(t, connect.CodeUnavailable, connect.CodeOf(readStreamEnd(t, stream)))
+	_, err := d.openWallet(t, g.url).GetInclusion(ctx, client.Reference{ID: signed.ID()})
+	assert.ErrorIs(t, err, client.ErrUnavailable)
+}
 
 func (d *gatewayDevnet) testResubmissionOfAPinnedTransfer(t *testing.T) {
 	ctx := newTestContext(t)
@@ -30,15 +81,7 @@ func (d *gatewayDevnet) testResubmissionOfAPinnedTransfer(t *testing.T) {
 	signed, _ := d.signTransfer(t, client.TransferRequest{})
 	saved, err := d.wallet.SubmitAndWait(ctx, signed, client.WaitOptions{Until: client.StateSaved})
 	require.NoError(t, err)
-	options := Options{Network: d.file, Directory: t.TempDir(), Upstreams: []string{d.gateway.url}}
-	g := startGateway(t, options)
-	g.waitForCoverage(ctx, t, hasKestrelHeights(1, saved.Included.Height))
-	g.stop()
-	options.Retention = time.Second
-	g = startGateway(t, options)
-	g.waitForCoverage(ctx, t, func(ledger *proofrelayv1.LedgerCoverage) bool {
-		return ledger.GetLedgerId() != "kestrel" || ledger.GetRanges()[0].GetFirstHeight() > saved.Included.Height
-	})
+	g := d.startExpiredGateway(t, map[string]uint64{"kestrel": saved.Included.Height})
 
 	body, err := json.Marshal(map[string][]byte{"transaction": signed})
 	require.NoError(t, err)
@@ -54,7 +97,7 @@ func (d *gatewayDevnet) testResubmissionOfAPinnedTransfer(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, json.NewDecoder(response.Body).Decode(&answer))
 		require.NoError(t, response.Body.Close())
-		return response.StatusCode != http.StatusServiceUnavailable
+		return response.StatusCode != http.StatusServiceUnavailable && answer.State != "undetermined"
 	}))
 	require.Equal(t, "saved", answer.State)
 	require.Equal(t, signed.ID(), verifyTransferProof(t, d.file, answer.Proof).Transaction.ID)
@@ -77,8 +120,11 @@ func (d *gatewayDevnet) testResubmissionOfAPinnedTransfer(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, client.StateSaved, status.State)
 	}
-	// The timeout of an earlier packet could have refunded an ordered transfer in a pruned block.
-	newRESTClient(t, g.url).getObject(http.StatusServiceUnavailable, "/v1/transactions/%s", ordered.ID())
+	// The channel is open, so no timeout of an earlier packet has refunded the ordered transfer in a pruned block.
+	rest := newRESTClient(t, g.url)
+	require.Equal(t, "saved", rest.getObject(http.StatusOK, "/v1/transactions/%s", ordered.ID())["state"])
+	stream := g.openStream(ctx, t, &proofrelayv1.WatchTransactionRequest{Id: ordered.ID().String()})
+	requireNextState(t, stream, "SAVED")
 
 	require.NoError(t, relayer.Start())
 	for _, transfer := range []protocol.SignedTransaction{signed, ordered} {

@@ -58,6 +58,8 @@ type tracker struct {
 	transaction *index.Transaction
 	// From firstIndexedHeight to lastIndexedHeight, the search for the transaction's outcome had no gap.
 	firstIndexedHeight, lastIndexedHeight uint64
+	// openChannelHeight is a source height at which the channel of an ordered transfer had not closed before it, or 0.
+	openChannelHeight uint64
 	// declined is set from the index, and decline once its cause is looked up.
 	declined *index.DeclinedPacket
 	decline  *mirror.Decline
@@ -119,11 +121,12 @@ func (t *tracker) isPinned() bool {
 
 // isUnsettledBelowLatestRange reports whether the light clients' heights rule out that a block below the source's
 // latest range settled the transfer: the source had verified neither its delivery nor its timeout by then.
+// An ordered transfer also needs openChannelHeight, since the timeout of an earlier packet refunds it too.
 func (t *tracker) isUnsettledBelowLatestRange() bool {
 	destination := t.ledger.Counterparty
 	firstUnverifiedHeight := t.ledger.GetFirstDeliverableHeight()
 	packet, isOrdered, err := t.transaction.ReadPacket()
-	if err != nil || isOrdered || firstUnverifiedHeight > packet.TimeoutHeight ||
+	if err != nil || (isOrdered && t.openChannelHeight+1 < t.firstIndexedHeight) || firstUnverifiedHeight > packet.TimeoutHeight ||
 		firstUnverifiedHeight-1 > destination.Index.GetLatestRange().Last {
 		return false
 	}
@@ -132,11 +135,37 @@ func (t *tracker) isUnsettledBelowLatestRange() bool {
 	return err == nil && !isDelivered && t.transaction.Height() >= destination.GetFirstDeliverableHeight()
 }
 
-// checkPinnedTransfer replaces gapErr, a result of checkStillSaved, by a temporary error while the batch of a
-// pinned transfer is unsettled, because the gateway will see the settlement.
+// needsStateProof reports whether checkPinnedTransfer asks the upstreams about gapErr.
+func (t *tracker) needsStateProof(gapErr error) bool {
+	return connect.CodeOf(gapErr) == connect.CodeOutOfRange && t.isPinned()
+}
+
+// proveChannelOpen sets openChannelHeight if the transfer is ordered, and the source's state shows its channel open.
+func (t *tracker) proveChannelOpen(ctx context.Context) error {
+	packet, isOrdered, err := t.transaction.ReadPacket()
+	if err != nil || !isOrdered {
+		return err
+	}
+	entry, err := t.ledger.Source.ProveState(ctx, protocol.BuildChannelKey(packet.ChannelID), t.ledger.Source.GetTipHeight())
+	if err != nil || entry.Value == nil {
+		return err
+	}
+	channel, err := protocol.DecodeChannelState(entry.Value)
+	if err == nil && packet.Sequence < channel.ClosedAt {
+		t.openChannelHeight = entry.Header.Height()
+	}
+	return err
+}
+
+// checkPinnedTransfer replaces gapErr, a result of checkSettlementVisible, by nil if the state of a pinned transfer's
+// channel rules out a settlement in the gap. Otherwise it is a temporary error while the batch is unsettled, because
+// the gateway will see the settlement.
 func (t *tracker) checkPinnedTransfer(ctx context.Context, gapErr error) error {
-	if connect.CodeOf(gapErr) != connect.CodeOutOfRange || !t.isPinned() {
+	if !t.needsStateProof(gapErr) {
 		return gapErr
+	}
+	if err := t.proveChannelOpen(ctx); err != nil || t.isUnsettledBelowLatestRange() {
+		return err
 	}
 	key := protocol.BuildCommitmentKey(t.transaction.BatchID())
 	commitment, err := t.ledger.Source.ProveState(ctx, key, t.ledger.Source.GetTipHeight())

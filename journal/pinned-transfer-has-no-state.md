@@ -1,0 +1,20 @@
+# A transfer in flight beyond a gateway's retention had no state, or a final error
+
+**Found by** the developer (a model) of [the fix for unordered transfers](rest-calls-pinned-transfer-unknown.md).
+
+**Symptom.** An ordered transfer, and one that was declined in a pruned block, gave 503 until they were settled. A watch of either ended
+with `out_of_range`, and a Go lookup by the bare ID reported pruned history.
+
+**Cause.** The timeout of an earlier packet can refund an ordered transfer, which the light clients' heights do not rule out. Watches
+skipped the check of the batch's commitment. The Go SDK ignored a gateway's `unavailable` for the transfer proof.
+
+**Fix.** Partial. A state proof that the channel is open rules out that refund, so an ordered transfer is `saved`. A watch makes
+the same checks as a lookup, outside its mutex. The Go SDK counts that gateway as unavailable.
+
+**Tests.** `testResubmissionOfAPinnedTransfer` and `TestPinnedTransferOfUnknownStateIsNeitherSavedNorPruned`.
+
+**Cost.** Up to two state proofs for such a lookup or watch, which concurrent requests share.
+
+**Open.** A transfer that was declined or credited in a pruned block gives 503 until its settlement, as does an ordered one of protocol
+version 1 (`TestKnownBugTransferDeclinedInAPrunedBlockHasNoState`). The gateway has no proof of such a credit. The destination's
+receipt could show a decline, which was not tried.
