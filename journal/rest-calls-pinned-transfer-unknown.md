@@ -14,5 +14,4 @@ which reported pruned history, asks a gateway that has not searched the whole wi
 
 **Test.** `testResubmissionOfAPinnedTransfer` in `TestGatewayOnRealValidators`.
 
-**Limit.** An ordered transfer, and one that was declined in a pruned block, get that 503 instead of `saved`.
-A Go lookup of such a transfer by its bare ID, or before its expiry, still reports pruned history.
+**Limit.** [Some transfers](pinned-transfer-has-no-state.md) get that 503 although they are `saved`.
