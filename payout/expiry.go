@@ -26,7 +26,8 @@ func (p *Payer) resolveExpired(ctx context.Context, entries []*Entry, statuses [
 		if err != nil {
 			return err
 		}
-		if tipHeight > transaction.ValidUntilHeight+attestationBlockCount {
+		// Validators that have pruned the window never attest it.
+		if tipHeight > transaction.ValidUntilHeight+attestationBlockCount || (statuses[index].HistoryIncomplete && tipHeight > transaction.ValidUntilHeight) {
 			heights := validityRange{transaction.GetFirstValidHeight(p.options.Ledger.Schedule().BlockInterval), transaction.ValidUntilHeight}
 			indexesByRange[heights] = append(indexesByRange[heights], index)
 		}

@@ -59,6 +59,23 @@ func TestBlocksDecideAnExpiredTransactionWithoutAttestations(t *testing.T) {
 	}
 }
 
+func TestBlocksDecideATransactionWithAPrunedWindowRightAfterItsExpiry(t *testing.T) {
+	network := startNetwork(t)
+	p := newPayoutTest(t, network, network.Kestrel)
+	p.Window.Validity = shortValidity
+	entry := &Entry{Withdrawal: p.withdrawals[0], State: StateSigned, Transaction: p.signWithoutSubmitting()}
+	reference, err := entry.buildReference()
+	require.NoError(t, err)
+	entry.TransactionID = reference.ID
+	_, err = p.Ledger.WaitForBlock(p.ctx, reference.ValidUntilHeight)
+	require.NoError(t, err)
+	statuses := []*client.Status{{State: client.StateUnknown, HistoryIncomplete: true}}
+	p.usePayer(func(payer *Payer) {
+		require.NoError(t, payer.resolveExpired(p.ctx, []*Entry{entry}, statuses, reference.ValidUntilHeight+1))
+	})
+	require.Equal(t, client.StateNotIncluded, statuses[0].State)
+}
+
 func TestShorterWindowWaitsForAPendingRoundOfALostStore(t *testing.T) {
 	network := startNetwork(t)
 	p := newPayoutTest(t, network, network.Kestrel)
