@@ -51,6 +51,8 @@ type reportTable struct {
 	tipHeight   uint64
 	// combined is read by every waiting wallet every second, and so needs no lock.
 	combined atomic.Pointer[endpointReport]
+	// tipRecordedAt is nil until the first tip.
+	tipRecordedAt atomic.Pointer[time.Time]
 }
 
 func newReportTable(endpointCount int) *reportTable {
@@ -76,6 +78,7 @@ func (t *reportTable) recordTip(tipHeight uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.tipHeight = tipHeight
+	t.tipRecordedAt.Store(new(time.Now()))
 	for endpoint, report := range t.reports {
 		if report.pendingHeight != 0 && report.pendingHeight <= tipHeight {
 			report.recordHeight(report.pendingHeight, tipHeight, report.pendingAt)
@@ -107,9 +110,13 @@ func (t *reportTable) combineReports(answeredAt time.Time) {
 // GetRecoveryHeight returns the median of the endpoints' unproven LightClientState.recovery_height.
 func (f *Follower) GetRecoveryHeight() uint64 { return f.reports.combined.Load().recoveryHeight }
 
-// isOverdue reports whether the schedule may expect a block above tip by now.
+// isOverdue reports whether the schedule expects a block above tip by now. A tip that is dated in the future ages from its arrival.
 func (f *Follower) isOverdue(tip *Tip) bool {
-	return blocktime.IsAhead(tip.commitTime) || time.Since(f.Source.Schedule().GetNextSlotTime(tip.commitTime)) > blockGracePeriod
+	if blocktime.IsAhead(tip.commitTime) {
+		recordedAt := f.reports.tipRecordedAt.Load()
+		return recordedAt == nil || time.Since(*recordedAt) > f.Source.Schedule().BlockInterval+blockGracePeriod
+	}
+	return time.Since(f.Source.Schedule().GetNextSlotTime(tip.commitTime)) > blockGracePeriod
 }
 
 // CheckCurrent returns nil if the tip is the ledger's latest block: the schedule expects no later one, or

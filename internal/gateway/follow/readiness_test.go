@@ -52,7 +52,7 @@ func TestReachingAnAnnouncedHeightConfirmsTheTip(t *testing.T) {
 	require.Equal(t, getBlockTime(100), table.combined.Load().confirmedAt, "a tip that stops advancing gets no later confirmation")
 }
 
-func TestTipDatedInTheFutureIsCurrentOnlyWithAConfirmation(t *testing.T) {
+func TestTipDatedInTheFutureAgesFromItsArrival(t *testing.T) {
 	urls := []string{"http://127.0.0.1:1"}
 	sdk, err := client.New(networkfile.Build(ledgertest.NewPair(t, ledgertest.Options{}).Genesis, map[string][]string{"kestrel": urls, "osprey": urls}))
 	require.NoError(t, err)
@@ -60,6 +60,11 @@ func TestTipDatedInTheFutureIsCurrentOnlyWithAConfirmation(t *testing.T) {
 	f := &Follower{Options: Options{Source: &upstream.Source{Ledger: sdk.Ledgers()[0]}}, reports: newReportTable(1)}
 	synctest.Test(t, func(t *testing.T) {
 		f.tip.Store(&Tip{Height: 5, commitTime: time.Now().Add(48 * time.Hour)})
+		f.reports.addReport(nil, &proofrelayv1.WaitForBlockResponse{Height: 5}, time.Now())
+		f.reports.recordTip(5)
+		f.reports.combined.Store(&endpointReport{answeredAt: time.Now()})
+		require.NoError(t, f.CheckCurrent(), "a block that has just arrived needs no confirmation")
+		time.Sleep(4 * time.Second)
 		f.reports.combined.Store(&endpointReport{answeredAt: time.Now()})
 		require.ErrorContains(t, f.CheckCurrent(), "catching up")
 		f.reports.combined.Store(&endpointReport{answeredAt: time.Now(), confirmedAt: time.Now()})
