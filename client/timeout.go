@@ -63,8 +63,12 @@ func (l *Ledger) estimateHeight(ctx context.Context) (uint64, error) {
 			return 0, err
 		}
 	}
-	slot := l.schedule.GetSlot(time.Now())
-	return min(slot, known.Height+slot-min(slot, l.schedule.GetSlot(known.Time))), nil
+	slot := max(l.schedule.GetSlot(time.Now()), l.schedule.GetSlot(known.Time))
+	// A clock that is behind would shorten the timeout.
+	if sourceTip, err := l.counterparty.getCachedTip(ctx); err == nil {
+		slot = max(slot, l.schedule.GetSlot(sourceTip.header.CommitTime()))
+	}
+	return min(slot, known.Height+slot-l.schedule.GetSlot(known.Time)), nil
 }
 
 // queryClientHeight returns a recent block of this ledger, and the height of its light client after that block.

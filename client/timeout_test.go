@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -49,4 +50,19 @@ func TestTimeoutOmitsTheSkippedSlotsOfAnUnreachableDestination(t *testing.T) {
 	_, transfer := signDefaultTransfer(n)
 	require.GreaterOrEqual(t, transfer.TimeoutHeight, minHeight)
 	require.LessOrEqual(t, transfer.TimeoutHeight, getExpectedHeight())
+}
+
+func TestTimeoutInAnOutageIgnoresAClockThatIsBehind(t *testing.T) {
+	t.Parallel()
+	n := startNetworkWith(t, ledgertest.Options{GenesisDelay: ledgertest.FutureGenesisDelay})
+	// Kestrel verifies Osprey's block 1 in Osprey's slot 10, and has its tip in slot 14.
+	n.Osprey.CommitEmptyBlocks(1)
+	n.Kestrel.CommitEmptyBlocks(119)
+	n.Kestrel.CommitLatestHeader()
+	n.Kestrel.CommitEmptyBlocks(50)
+	n.publishBlocks()
+	injectFault(n.osprey.validators, failWithCode(connect.CodeUnavailable))
+
+	_, transfer := signDefaultTransfer(n)
+	require.Equal(t, 5+1+n.osprey.sdk.Schedule().CountBlocks(client.DefaultTimeout), transfer.TimeoutHeight)
 }

@@ -82,7 +82,7 @@ func (l *Ledger) WaitForBlock(ctx context.Context, afterHeight uint64) (*lightcl
 // getNextBlockTiming hedges a long poll only once the block of the next slot is overdue.
 func (l *Ledger) getNextBlockTiming() endpoints.Timing {
 	return endpoints.Timing{
-		PollDuration: time.Until(l.schedule.GetNextSlotTime(time.Now())),
+		PollDuration: time.Until(wait.GetNextSlotTime(l.schedule, time.Now())),
 		HedgeDelay:   wait.OverdueDelay,
 		Timeout:      longPollDuration + 4*requestTimeout,
 	}

@@ -31,10 +31,18 @@ type Timing struct {
 	DrawJitter func() float64
 }
 
+// GetNextSlotTime is at most one block interval after instant, even if a wrong clock puts that before the genesis.
+func GetNextSlotTime(schedule protocol.Schedule, instant time.Time) time.Time {
+	if instant.Before(schedule.GenesisTime) {
+		return instant.Add(schedule.BlockInterval)
+	}
+	return schedule.GetNextSlotTime(instant)
+}
+
 // computeCopyDelay lets the copy reach the same block as the first submission. That may have been accepted and
 // dropped, which nothing reveals before the slot is lost.
 func (t Timing) computeCopyDelay() time.Duration {
-	return min(submissionLeadTime, time.Until(t.Source.GetNextSlotTime(time.Now()))-submissionLeadTime)
+	return min(submissionLeadTime, time.Until(GetNextSlotTime(t.Source, time.Now()))-submissionLeadTime)
 }
 
 // deadline says when a wait starts its next watch.
@@ -74,16 +82,16 @@ func (d *deadline) getDelay() time.Duration {
 
 // awaitBlockAfter sets the deadlines for the result of the first block after start.
 func (d *deadline) awaitBlockAfter(start time.Time) {
-	slotTime := d.Source.GetNextSlotTime(start)
+	slotTime := GetNextSlotTime(d.Source, start)
 	// slack is by how much this wallet is younger than the oldest of that slot.
 	var slack time.Duration
 	switch d.stage {
 	case AwaitingInclusion:
-		slotTime = d.Source.GetNextSlotTime(start.Add(submissionLeadTime))
+		slotTime = GetNextSlotTime(d.Source, start.Add(submissionLeadTime))
 		// There is none on the faster ledger, where a second submission needs all of the time until the next slot.
 		slack = d.startTime.Add(d.Source.BlockInterval - d.Destination.BlockInterval).Sub(slotTime)
 	case AwaitingCredit:
-		slotTime = d.Destination.GetNextSlotTime(start)
+		slotTime = GetNextSlotTime(d.Destination, start)
 		slack = d.startTime.Add(d.Source.BlockInterval + d.Destination.BlockInterval).Sub(slotTime)
 	default:
 	}
@@ -99,7 +107,7 @@ func (d *deadline) computePingDelay() time.Duration {
 	if d.Destination.BlockInterval > slower.BlockInterval {
 		slower = d.Destination
 	}
-	return time.Until(slower.GetNextSlotTime(time.Now())) + d.backoff.ApplyJitter(OverdueDelay)
+	return time.Until(GetNextSlotTime(slower, time.Now())) + d.backoff.ApplyJitter(OverdueDelay)
 }
 
 // recordStage starts a stage. isWatched means that a running watch proved it.

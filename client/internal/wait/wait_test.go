@@ -155,3 +155,13 @@ func TestSharedCases(t *testing.T) {
 		})
 	}
 }
+
+func TestClockBeforeTheGenesisReplacesASilentWatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		schedule := protocol.Schedule{GenesisTime: time.Now().Add(time.Hour), BlockInterval: 2 * time.Second}
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		transaction := &scriptedTransaction{testCase: testCase{Watches: [][]string{{}, {"0 answer", "0 credited"}}}, source: schedule}
+		require.NoError(t, wait.Run(ctx, transaction, wait.AwaitingInclusion, wait.Timing{Source: schedule, Destination: schedule}))
+	})
+}

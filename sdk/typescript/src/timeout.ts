@@ -36,7 +36,8 @@ export async function estimateTip(source: Ledger, destination: Ledger, signal?: 
   if (!update) return destination.getSigningTip(undefined, signal);
   const { genesisTimeMs, blockIntervalMs } = destination.config;
   const getSlot = (timeMs: number) => BigInt(Math.max(0, Math.floor((timeMs - genesisTimeMs) / blockIntervalMs)));
-  const slot = getSlot(Date.now());
+  // A clock that is behind would shorten the timeout.
+  const slot = getSlot(Math.max(Date.now(), update.tipTimeMs));
   return { height: selectMin(slot, update.clientHeight + slot - selectMin(slot, getSlot(update.timeMs))) };
 }
 
@@ -65,8 +66,9 @@ function queryClientState(ledger: Ledger, height: bigint, signal?: AbortSignal):
 }
 
 /** Returns the first retained block that had the light client's latest height. No state has the time of that header. */
-async function findLatestClientUpdate(ledger: Ledger, signal?: AbortSignal): Promise<ClientState> {
-  let first = await queryClientState(ledger, (await ledger.getTip({ signal, hasFallback: true })).height, signal);
+async function findLatestClientUpdate(ledger: Ledger, signal?: AbortSignal): Promise<ClientState & { tipTimeMs: number }> {
+  const tip = await queryClientState(ledger, (await ledger.getTip({ signal, hasFallback: true })).height, signal);
+  let first = tip;
   // The steps double until one passes the update, and then bisect.
   for (let earlierHeight = 0n, step = 1n; first.height - earlierHeight > 1n; step *= 2n) {
     step = selectMin(step, (first.height - earlierHeight) / 2n);
@@ -76,5 +78,5 @@ async function findLatestClientUpdate(ledger: Ledger, signal?: AbortSignal): Pro
     if (state?.clientHeight === first.clientHeight) first = state;
     else earlierHeight = first.height - step;
   }
-  return first;
+  return { ...first, tipTimeMs: tip.timeMs };
 }

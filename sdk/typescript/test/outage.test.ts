@@ -34,6 +34,17 @@ await test("waits and timeouts despite missing answers", { timeout: 300_000 }, a
     assert.ok(saved?.timeoutHeight && saved.timeoutHeight > 1200n && saved.timeoutHeight < 2400n, `timeoutHeight is ${saved?.timeoutHeight}`);
   });
 
+  await context.test("a timeout in an outage ignores a clock that is behind", async (subtest) => {
+    const getTime = Date.now;
+    const wallet = createWallet((url) => (url.startsWith(`${network.ledgers[0].endpoints[0]}/`) ? undefined : Promise.reject(new TypeError("fetch failed"))));
+    const clock = subtest.mock.method(Date, "now", () => getTime() - DAY_MS);
+    const signed = await wallet.signTransfer(alice, payment);
+    clock.mock.restore();
+    const { payment: saved } = await client.submitAndWait(signed, { signal });
+    // An estimate of height 0 gives 1,201, and the earlier transfers have verified a higher one.
+    assert.ok(saved?.timeoutHeight && saved.timeoutHeight > 1201n && saved.timeoutHeight < 2400n, `timeoutHeight is ${saved?.timeoutHeight}`);
+  });
+
   await context.test("validators reveal a state that the only gateway withholds", { timeout: 120_000 }, async (subtest) => {
     const wallet = createWallet((url, requestSignal) => {
       if (url.endsWith("/GetTransferProof")) return Response.json({});
