@@ -4,7 +4,7 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { hex } from "@scure/base";
 import { ADDRESS_SIZE, computeHash, Reader, requireEqual, requireValid } from "./codec.ts";
 import type { Endpoint } from "./endpoint.ts";
-import { RejectionError, UnavailableError } from "./errors.ts";
+import { isOutOfRange, RejectionError, UnavailableError } from "./errors.ts";
 import { MAX_EVENTS_SIZE, verifyBlockEvents } from "./events.ts";
 import { getCommitTime, type TrustedHeader } from "./header.ts";
 import { formatAddress } from "./keys.ts";
@@ -126,7 +126,11 @@ export class DepositFollower {
   /** Ends the page before a block whose rows are cut off or lack a proof. If that is the first, it reads the whole block. */
   async #readIndex(gateway: Endpoint, { firstHeight, lastHeight }: HeightRange, signal: AbortSignal): Promise<PageContents> {
     const request = { address: this.#addressText, firstHeight: String(firstHeight), lastHeight: String(lastHeight), limit: ROWS_PER_PAGE, includeProofs: true };
-    const response = await gateway.callGateway("GetStatement", request, signal, MAX_EVENTS_SIZE);
+    const response = await gateway.callGateway("GetStatement", request, signal, MAX_EVENTS_SIZE).catch((error: unknown) => {
+      if (!isOutOfRange(error)) throw error;
+    });
+    // An index can refuse a range whose blocks the gateway has.
+    if (!response) return this.#readBlocks(gateway, { firstHeight, lastHeight }, signal);
     const rows = parseList(response.rows, ROWS_PER_PAGE).map((row) => parseFields(row));
     const endRow = rows.find((row) => row.kind === "deposit" && !row.proof) ?? (response.nextCursor ? rows.at(-1) : undefined);
     const nextHeight = endRow ? parseUint(endRow.height) : lastHeight + 1n;

@@ -75,6 +75,14 @@ await test("deposits on a devnet", { timeout: 300_000 }, async (context) => {
     assert.deepEqual(await listDeposits({}, omitBodies), complete);
   });
 
+  await context.test("the blocks replace an index that refuses the range", async () => {
+    const refuseStatements: typeof fetch = (url, options) =>
+      (url as string).endsWith("/GetStatement") ? Promise.resolve(Response.json({ code: "out_of_range" }, { status: 400 })) : fetch(url, options);
+    const follower = new sdk.Client(network, { fetch: refuseStatements, useValidators: false });
+    const pages = follower.followDeposits(receiver, { trustIndex: true, firstHeight: lastHeight, signal: AbortSignal.timeout(60_000) });
+    assert.deepEqual((await pages.next()).value.deposits, complete.deposits.filter(({ height }) => height === lastHeight));
+  });
+
   await context.test("a first height of another ledger is rejected", async () => {
     const pages = client.followDeposits(receiver, { firstHeight: lastHeight + 100_000n, signal: AbortSignal.timeout(60_000) });
     await assert.rejects(pages.next(), /may belong to another ledger or network/);
