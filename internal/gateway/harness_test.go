@@ -63,6 +63,10 @@ type testGateway struct {
 
 func startGateway(t testing.TB, options Options) *testGateway {
 	options.Directory = cmp.Or(options.Directory, t.TempDir())
+	// Parallel tests share the process's run queue, so one test's load would saturate the others' gateways.
+	if options.getRunQueueLength == nil {
+		options.getRunQueueLength = func() int { return 0 }
+	}
 	url, stop := startServer(t, func(ctx context.Context, listener net.Listener) error { return Serve(ctx, listener, options) })
 	var tlsConfig *tls.Config
 	if options.TLSCertificateFile != "" {
