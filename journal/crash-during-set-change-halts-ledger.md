@@ -22,7 +22,8 @@ its signers, which were at most a third of `peers`, because that list has both s
   lists the genuine change still prevents a forgery, by 1. Without one, the key holder could already list no change, have the same peers confirm
   the local set, and serve forged ordinary blocks. If the local state schedules a change for the next block, it could report the local
   height and decide that block in consensus, which needs the incoming quorum of 3. So the rule gives it nothing new.
-- *Wiped validators* never count as peers, nor does any peer below the local height.
+- *Wiped validators* do not count as peers while they are below the local height. One that has downloaded that far does, and
+  then misleads a restored validator no more than it did before this rule, as an independent tester (a model) measured.
 - *Byzantine power under a third* cannot sign a change, so it can neither forge one nor dispute one. Listing an ordinary block has no effect.
 
 **Test.** `TestSetChangeThatOnePeerHasStoredIsConfirmed`. Both variants of the tester's script pass.
