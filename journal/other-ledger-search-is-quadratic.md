@@ -11,5 +11,5 @@ the right answer, because its cursor tells what it lacks.
 
 **Test.** `TestPayoutSearchesTheLatestStoreOfTheOtherLedger`. The script that showed the bug took 2.1 s of CPU time for its last file.
 
-**Cost.** A run locks and advances the other ledger's store. If that is locked or unusable, or the state directory is not permanent, the run uses the cache and hashes every pair:
+**Cost.** A run locks and advances the other ledger's store, and [also advances the cache](payout-falls-back-to-stale-cache.md). If the store is locked or unusable, or the state directory is not permanent, the run uses the cache and hashes every pair:
 no event shows a nonce, so only a store knows a payment's ID.

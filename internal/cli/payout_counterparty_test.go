@@ -134,6 +134,8 @@ type pruningProxy struct {
 	archiveStart, archiveEnd atomic.Uint64
 	// onEvents, if set, is called before each request for events is answered.
 	onEvents atomic.Pointer[func(*proofrelayv1.GetBlockEventsRequest)]
+	// onRequest, if set, is called before each request is answered.
+	onRequest atomic.Pointer[func()]
 }
 
 // start returns the URL that replaces that of validator.
@@ -171,6 +173,9 @@ func (p *pruningProxy) start(t *testing.T, validator *client.Endpoint) string {
 			return connect.NewResponse(status), nil
 		}))
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if onRequest := p.onRequest.Load(); onRequest != nil {
+			(*onRequest)()
+		}
 		if p.isDown.Load() {
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		} else {

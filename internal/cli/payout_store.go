@@ -41,8 +41,7 @@ func (a *application) openCheckedStore(
 	}
 	err = options.wait.runWithTimeout(ctx, func(ctx context.Context) (err error) {
 		for {
-			other := findCounterpartyStore(options, isDefault)
-			if file, err = openSharedStore(ctx, options.storePath, other.path); err != nil {
+			if file, err = openSharedStore(ctx, options); err != nil {
 				return err
 			}
 			options.Store = file
@@ -52,7 +51,7 @@ func (a *application) openCheckedStore(
 			if err == nil {
 				// Without this record, the other ledger's runs only search more slowly.
 				_ = recordStorePath(options)
-				err = a.checkCounterpartyStore(ctx, payer, withdrawals, other, options)
+				err = a.checkCounterpartyStore(ctx, payer, withdrawals, isDefault, options)
 			}
 			switch {
 			case !errors.Is(err, store.ErrLocked) && !errors.Is(err, client.ErrUnavailable):
@@ -93,7 +92,7 @@ func recordStorePath(options *payoutFlags) error {
 type counterpartyStore struct {
 	// path is empty if no store is known.
 	path string
-	// isOptional means that the cache replaces a store that is locked or unusable.
+	// isOptional means that the store only spares the cache its comparisons, and may be locked or unusable.
 	isOptional bool
 }
 
@@ -114,27 +113,38 @@ func findCounterpartyStore(options *payoutFlags, isDefault bool) counterpartySto
 	return counterpartyStore{path: string(path), isOptional: true}
 }
 
-// openSharedStore opens the store at path. It waits for its lock while the store at otherPath, which may be empty,
+// openSharedStore opens the store at options.storePath. It waits for its lock while the other ledger's default or latest store
 // is locked too, because the run on the other ledger locks both for checkCounterpartyStore.
-func openSharedStore(ctx context.Context, path, otherPath string) (*store.File, error) {
+func openSharedStore(ctx context.Context, options *payoutFlags) (*store.File, error) {
 	for {
-		file, err := store.OpenFile(path)
-		if _, statErr := os.Stat(otherPath); !errors.Is(err, store.ErrLocked) || statErr != nil || ctx.Err() != nil {
+		// OpenFile waits for a lock before it fails, which paces this loop.
+		file, err := store.OpenFile(options.storePath)
+		if !errors.Is(err, store.ErrLocked) || ctx.Err() != nil {
 			return file, err
 		}
-		// OpenFile waits for a lock before it fails, which paces this loop.
-		if other, otherErr := store.OpenFile(otherPath); otherErr == nil {
-			return nil, errors.Join(err, other.Close())
-		} else if !errors.Is(otherErr, store.ErrLocked) {
-			return nil, err
+		if !isStoreLocked(findCounterpartyStore(options, true).path) && !isStoreLocked(findCounterpartyStore(options, false).path) {
+			// The run on the other ledger may have released both stores since the first attempt.
+			return store.OpenFile(options.storePath)
 		}
 	}
+}
+
+// isStoreLocked reports whether a store exists at path, which may be empty, and another process holds its lock.
+func isStoreLocked(path string) bool {
+	if _, err := os.Stat(path); err != nil {
+		return false
+	}
+	file, err := store.OpenFile(path)
+	if err == nil {
+		_ = file.Close()
+	}
+	return errors.Is(err, store.ErrLocked)
 }
 
 // checkCounterpartyStore refuses an ID that payer may still pay, and that has a transaction on the other ledger. An edited denom
 // suffices to change the paying ledger.
 func (a *application) checkCounterpartyStore(
-	ctx context.Context, payer *payout.Payer, withdrawals []payout.Withdrawal, otherStore counterpartyStore, options *payoutFlags,
+	ctx context.Context, payer *payout.Payer, withdrawals []payout.Withdrawal, isDefault bool, options *payoutFlags,
 ) error {
 	newIDs, err := payer.ListUnexecutedIDs(ctx, withdrawals)
 	if err != nil || len(newIDs) == 0 {
@@ -146,14 +156,21 @@ func (a *application) checkCounterpartyStore(
 	if other.CounterpartyExpiry, outage = payer.RecordCounterpartyExpiry(ctx); outage != nil && !errors.Is(outage, client.ErrUnavailable) {
 		return outage
 	}
+	// The run's own store exists and is locked by now, so at least one of two concurrent runs finds the store of the other.
+	otherStore := findCounterpartyStore(options, isDefault)
+	var cacheErr error
+	if otherStore.isOptional {
+		// A later run may lack this store, so the cache must read each block before it is pruned.
+		cacheErr = a.checkCounterpartyCache(ctx, other, nil, options)
+	}
 	if _, err = os.Stat(otherStore.path); err == nil {
 		err = a.checkUnusedIDs(ctx, otherStore.path, other, newIDs)
 	}
-	isStoreFailure := err != nil && !errors.Is(err, payout.ErrReusedID) && !errors.Is(err, client.ErrUnavailable)
+	isIncomplete := cmp.Or(cacheErr, err) != nil && !errors.Is(err, payout.ErrReusedID)
 	_, isMissing := findMissingBlock(err)
 	// With --ledger an outage ends the search, so the cache must read the blocks that remain reachable.
 	isMissing = client.IsHistoryMissing(err) || (isMissing && options.ledgerID != "")
-	if isMissing || errors.Is(err, fs.ErrNotExist) || (isStoreFailure && otherStore.isOptional) {
+	if isMissing || errors.Is(err, fs.ErrNotExist) || (isIncomplete && otherStore.isOptional) {
 		err = a.checkCounterpartyCache(ctx, other, newIDs, options)
 	}
 	if err = cmp.Or(err, outage); errors.Is(err, client.ErrUnavailable) && options.ledgerID != "" {
@@ -249,7 +266,7 @@ func precedesFirstHeight(ctx context.Context, height uint64, options *payoutFlag
 }
 
 // checkUnusedIDs calls payout.Payer.CheckUnusedIDs on the store at path. While the ledger finalizes blocks, it waits for
-// the payments that may be pending at the first call.
+// the payments that may be pending at the first call. With empty ids it only reads blocks.
 func (a *application) checkUnusedIDs(ctx context.Context, path string, options payout.Options, ids []string) error {
 	file, err := store.OpenFile(path)
 	if err != nil {
@@ -264,6 +281,8 @@ func (a *application) checkUnusedIDs(ctx context.Context, path string, options p
 	err = payer.CheckUnusedIDs(ctx, ids)
 	if !errors.Is(err, payout.ErrUnannouncedPayments) && !errors.Is(err, payout.ErrPendingRound) {
 		return err
+	} else if len(ids) == 0 {
+		return nil
 	}
 	a.printProgress("Waiting for the other ledger: %v", err)
 	interval := options.Ledger.Schedule().BlockInterval
