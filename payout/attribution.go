@@ -112,6 +112,12 @@ func (p *Payer) CheckUnusedIDs(ctx context.Context, ids []string) error {
 	if protocol.GetRejectionCode(historyErr) == protocol.CodeUpgradePending {
 		return nil // Nothing is signed for protocol version 1.
 	}
+	if errors.Is(historyErr, ErrPendingRound) {
+		// The endpoints may prune more blocks before the next window. An outage leaves the round pending.
+		if err := p.readRetainedPayments(ctx); err != nil && (client.IsHistoryMissing(err) || !errors.Is(err, client.ErrUnavailable)) {
+			historyErr = err
+		}
+	}
 	if _, isUnread := errors.AsType[*UnreadBlockError](historyErr); isUnread || historyErr == nil {
 		historyErr = cmp.Or(p.readSkippedBlocks(ctx), historyErr)
 	}

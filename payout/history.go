@@ -151,6 +151,42 @@ func (p *Payer) readBlocks(ctx context.Context, firstHeight, firstPaymentHeight,
 	})
 }
 
+// readRetainedPayments stores the payments from Options.FirstHeight to the tip, or to an UnreadBlockError. It leaves the cursor,
+// because earlier blocks of the window, which the store lacks, may have announced a pending round.
+func (p *Payer) readRetainedPayments(ctx context.Context) error {
+	tip, err := p.options.Ledger.GetTip(ctx)
+	if err != nil {
+		return err
+	}
+	var paymentsByBlock [][]*Payment
+	var readErr error
+	height := p.getFirstPaymentHeight(tip)
+	for block, err := range p.options.Ledger.ReadEvents(ctx, height, tip.Height(), paymentEventKinds...) {
+		if err != nil {
+			readErr = &UnreadBlockError{Height: height, err: err}
+			break
+		}
+		payments, err := p.appendPayments(nil, block)
+		if err != nil {
+			return err
+		}
+		paymentsByBlock, height = append(paymentsByBlock, payments), block.Height()+1
+	}
+	return cmp.Or(p.updateStore(0, func(tx store.Transaction) error {
+		// One call per block gives a payment the same key in each search.
+		for _, payments := range paymentsByBlock {
+			isAttributed, err := getAttributedIDs(tx, payments)
+			if err == nil {
+				err = p.putUnattributedPayments(tx, payments, isAttributed, 0)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}), readErr, ctx.Err())
+}
+
 // readPayments periodically calls put with the sender's payments up to height, and raises the cursor above height in the same transaction.
 // It stores the blocks before an UnreadBlockError too.
 func (p *Payer) readPayments(

@@ -99,3 +99,18 @@ func TestPayoutWaitsWhileARunWithAnotherStoreLocksItsStore(t *testing.T) {
 	require.NoError(t, kestrelStore.Close())
 	require.NoError(t, command.Wait())
 }
+
+func TestPayoutSearchesRetainedBlocksBeforeItWaitsForTheNextWindow(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, func(options *devnet.Options) { options.SetValidatorCount(1) })
+	proxies, networkPath := startOspreyProxies(t, network)
+	tip, err := network.Osprey.WaitForBlock(t.Context(), 3)
+	require.NoError(t, err)
+	output, err := runPayoutRows(t, network, t.TempDir(), formatPayoutRow("17", "osprey"))
+	require.NoError(t, err, output)
+	proxies[0].firstHeight.Store(tip.Height())
+
+	output, err = runPayoutRows(t, network, t.TempDir(), formatPayoutRow("17", "kestrel"), "--network", networkPath, "--first-height", "1")
+	require.EqualError(t, err, "exit status 3", output)
+	require.NotContains(t, output, "Waiting for the other ledger", "the payment may be pruned during a wait")
+}
