@@ -21,6 +21,8 @@ const idleCursorInterval = time.Second
 
 const outageRetryInterval = time.Second
 
+var errStartedElsewhere = errors.New("another process has started the database at a lower height")
+
 // creditDeposits returns when ctx ends, or with client.ErrHistoryPruned if the process was stopped for
 // longer than the validators retain blocks.
 func creditDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address) error {
@@ -110,9 +112,9 @@ func findNextHeight(ctx context.Context, ledger *client.Ledger, minHeight uint64
 	return gap.NextHeight, err
 }
 
-// storeUntilGap is storePages, for which a pruned block is no error.
+// storeUntilGap is storePages, for which a pruned block or another process's start is no error.
 func storeUntilGap(db store.Store, cursorHeight uint64, pages iter.Seq2[client.DepositPage, error]) error {
-	if err := storePages(db, cursorHeight, pages); !errors.Is(err, client.ErrHistoryPruned) {
+	if err := storePages(db, cursorHeight, pages); !errors.Is(err, client.ErrHistoryPruned) && !errors.Is(err, errStartedElsewhere) {
 		return err
 	}
 	return nil
@@ -202,6 +204,9 @@ func storePage(tx store.Transaction, minHeight uint64, page client.DepositPage) 
 	}
 	if cursor.Height < minHeight {
 		return fmt.Errorf("%w: its deposit cursor has height %d, expected at least %d", store.ErrRolledBack, cursor.Height, minHeight)
+	}
+	if minHeight == 0 && cursor != (client.Cursor{}) && cursor.Height < page.Height {
+		return errStartedElsewhere
 	}
 	if cursor == (client.Cursor{}) && page.Height > 1 {
 		err := errors.Join(

@@ -197,3 +197,17 @@ func TestCursorOfAnOlderCopyDoesNotSkipDeposits(t *testing.T) {
 		}
 	}
 }
+
+func TestLaterStartOfASecondProcessSkipsNoBlocks(t *testing.T) {
+	db, err := openDatabase(filepath.Join(t.TempDir(), "exchange.db"))
+	require.NoError(t, err)
+	defer db.Close()
+	for _, startHeight := range []uint64{3, 20} {
+		require.NoError(t, storeUntilGap(db, 0, func(yield func(client.DepositPage, error) bool) {
+			yield(client.DepositPage{Height: startHeight, Cursor: client.Cursor{Height: startHeight + 1}}, nil)
+		}))
+	}
+	cursor, err := cursors.Read(db, depositCursorKey)
+	require.NoError(t, err)
+	require.Equal(t, client.Cursor{Height: 4}, cursor)
+}
