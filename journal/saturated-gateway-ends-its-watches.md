@@ -15,3 +15,4 @@ Heartbeats come every second, which is within the promised 15 s.
 **Cost.** A wallet that this rule refuses has already cost a TLS handshake. With 1,500 wallets/s at two one-core gateways for 36 s, on an overloaded machine,
 simultaneous runs served 17,851 wallets with the rule and 18,295 without it, at a p99 of 15 and 16 s. Two consecutive runs served 26,540 and 35,117, at 29 and 22 s, under
 different load from other processes. No wallet failed. Refusing before the handshake served 18,463, but gives no `resource_exhausted`.
+On an idle machine, [the rule cost nothing measurable](cost-of-bug-fixes.md).
