@@ -144,14 +144,14 @@ export class Lookup {
     if (!ranges.some(coversWindow)) this.#incompleteEndpoints.add(endpoint);
   }
 
-  /** Returns the status that validators prove. It never has `declined`. */
-  async queryValidators(signal?: AbortSignal): Promise<Status> {
+  /** Returns the status that validators prove. It never has `declined`. With until `saved`, the destination is not queried. */
+  async queryValidators(signal?: AbortSignal, until?: State): Promise<Status> {
     const absence = this.#inclusion ? "unknown" : await this.#queryInclusion(signal);
     if (!this.#inclusion) return { id: this.id, state: absence };
     const { status, location } = this.#inclusion;
     if (!location) return status;
     const settlement = await queryOutcome(this.source, location, false, signal);
-    return { ...status, ...(settlement.state ? settlement : await queryOutcome(this.destination, location, true, signal)) };
+    return { ...status, ...(settlement.state || until === "saved" ? settlement : await queryOutcome(this.destination, location, true, signal)) };
   }
 
   /** Sets #inclusion, or else returns the state of a transaction that no validator has shown in a block. */

@@ -138,7 +138,7 @@ export class Waiter implements Transaction<Endpoint, Status> {
     this.#hasUsedValidators = true;
     reportAnswer(this.#getStage() === "inclusion");
     for (;;) {
-      reportStatus(await this.#lookup.queryValidators(signal));
+      reportStatus(await this.#lookup.queryValidators(signal, this.#options.until));
       await sleep(VALIDATOR_POLL_INTERVAL_MS, signal);
     }
   }
@@ -148,7 +148,7 @@ export class Waiter implements Transaction<Endpoint, Status> {
     try {
       if (isReplacement) reportAnswer(await this.#probeGateway(gateway, signal));
       // The only operator may answer probes, and still withhold a state. After a failure, the next replacement asks again.
-      if (isReplacement && this.#dependsOnValidators()) this.#lookup.queryValidators(signal).then(reportStatus, () => undefined);
+      if (isReplacement && this.#dependsOnValidators()) this.#lookup.queryValidators(signal, until).then(reportStatus, () => undefined);
       const { included, state } = this.#status;
       const request = {
         ...this.#lookup.buildRequest(),

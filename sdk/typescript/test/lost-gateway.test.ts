@@ -4,7 +4,7 @@ import * as sdk from "../src/index.ts";
 import { startDevnet } from "./harness.ts";
 
 await test("validators replace the only gateway", { timeout: 180_000 }, async (context) => {
-  const { readFile } = await startDevnet(context, "--validators 4 --relayers 1 --gateways 1 --block-intervals 300ms,500ms");
+  const { readFile, processes } = await startDevnet(context, "--validators 4 --relayers 1 --gateways 1 --block-intervals 300ms,500ms");
   const { signal } = context;
   const network = sdk.parseNetwork(readFile("devnet/network.toml").toString());
   const alice = sdk.parseKeyFile(readFile("devnet/keys/alice.key").toString());
@@ -63,6 +63,19 @@ await test("validators replace the only gateway", { timeout: 180_000 }, async (c
       isolated.submitAndWait(signed, { signal: subtest.signal }).then(({ state }) => state, (error: unknown) => (error as sdk.RejectionError).code);
     const expected = [...Array<string>(10).fill("executed"), "insufficient_funds", ...Array<string>(9).fill("wrong_sequence")];
     assert.deepEqual(await Promise.all(transactions.map(getResult)), expected);
+  });
+
+  await context.test("a wait until saved needs no endpoint of the destination", { timeout: 40_000 }, async (subtest) => {
+    const lostUrls = [...network.gateways, ...network.ledgers[1].endpoints];
+    const isolated = new sdk.Client(network, {
+      fetch: (url, options) => (lostUrls.some((lostUrl) => (url as string).startsWith(`${lostUrl}/`)) ? Promise.reject(new TypeError("fetch failed")) : fetch(url, options)),
+    });
+    // The source cannot settle the transfer while the relayer is stopped.
+    const relayerPid = processes.find(({ name }) => name.startsWith("relayer"))?.pid ?? assert.fail("the devnet has no relayer");
+    const signed = await wallet.signTransfer(alice, { ...payment, amount: 11n });
+    process.kill(relayerPid, "SIGSTOP");
+    subtest.after(() => process.kill(relayerPid, "SIGCONT"));
+    assert.equal((await isolated.submitAndWait(signed, { until: "saved", signal: subtest.signal })).state, "saved");
   });
 
   await context.test("one reachable endpoint suffices to sign, but not for a result or in an overload", async () => {
