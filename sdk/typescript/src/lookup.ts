@@ -32,6 +32,8 @@ export class Lookup {
   readonly id: string;
   /** The time of the block that included the transaction, once that is proven. */
   includedTime = Infinity;
+  /** The sender's next account sequence, once that is proven to be above the transaction's. */
+  accountSequence = 0n;
   /** The heights that can execute the transaction. They are known only from bytes that hash to id. */
   #window?: { firstHeight: bigint; lastHeight: bigint };
   /** The account sequence of the transaction, until it is known to be used. */
@@ -107,6 +109,7 @@ export class Lookup {
     const { height, value } = await this.source.getAccountSequence(parseAddress(sender).address, signal);
     if (value <= number) return undefined;
     this.#sequence = undefined;
+    this.accountSequence = value;
     this.#window = { firstHeight: height < firstHeight ? height : firstHeight, lastHeight: height < lastHeight ? height : lastHeight };
     return this.#window.lastHeight;
   }

@@ -35,14 +35,17 @@ export class SequencedWaits {
     this.#senders.set(transaction.sender, waits);
   }
 
-  /** With isRejected, the higher numbers are behind a gap. They are removed too, and get their own rejections at once. */
-  removeTransaction(transaction: SequencedTransaction, isRejected = false): void {
+  /**
+   * With isRejected, the higher numbers are behind a gap. They are removed too, and get their own rejections at once.
+   * So are the numbers below the proven accountSequence, which no later block can execute.
+   */
+  removeTransaction(transaction: SequencedTransaction, isRejected = false, accountSequence = 0n): void {
     const transactions = this.#senders.get(transaction.sender)?.transactions;
     if (!transactions?.delete(transaction)) return;
     for (const other of transactions) {
       const isBehindGap = isRejected && other.number > transaction.number;
-      if (isBehindGap) transactions.delete(other);
-      if (isBehindGap || other.number === transaction.number + 1n) other.onPredecessorRemoved();
+      if (isBehindGap || other.number < accountSequence) transactions.delete(other);
+      if (isBehindGap || (accountSequence > 0n && other.number <= accountSequence) || other.number === transaction.number + 1n) other.onPredecessorRemoved();
     }
     if (transactions.size === 0) this.#senders.delete(transaction.sender);
   }

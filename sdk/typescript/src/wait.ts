@@ -81,7 +81,7 @@ export class Waiter implements Transaction<Endpoint, Status> {
   }
 
   #removeSequenced(isRejected = false): void {
-    if (this.#sequenced) this.#lookup.source.sequencedWaits.removeTransaction(this.#sequenced, isRejected);
+    if (this.#sequenced) this.#lookup.source.sequencedWaits.removeTransaction(this.#sequenced, isRejected, this.#lookup.accountSequence);
   }
 
   selectEndpoint(previous?: Endpoint): Endpoint {
