@@ -18,7 +18,7 @@ import (
 // it is settled, and gateways as long as its settlements. If most endpoints lack it, the error is ErrHistoryPruned.
 //
 // A close marker may stand for a packet that is already settled, unless settlement, which may be nil, has that packet.
-// The result either matches settlement's PacketsRoot, or is the answer of a quorum.
+// The result either matches the PacketsRoot of settlement or of a quorum, or is the answer of a quorum.
 func (l *Ledger) GetSentBatch(
 	ctx context.Context, sourceHeight uint64, id protocol.BatchID, settlement *protocol.BatchSettled,
 ) (*protocol.BatchSent, error) {
@@ -37,6 +37,8 @@ func (l *Ledger) GetSentBatch(
 		}
 	}
 	agreement := trust.Agreement[protocol.Hash]{Roster: l.roster}
+	headerAgreement := trust.Agreement[protocol.BatchHeader]{Roster: l.roster}
+	completeCopies := make(map[protocol.BatchHeader]*protocol.BatchSent)
 	unavailable := &unavailableError{ledger: l}
 	for answer := range endpoints.Ask(ctx, l.pool.ListInOrder(nil), defaultTiming, send) {
 		if answer.Err != nil {
@@ -44,8 +46,17 @@ func (l *Ledger) GetSentBatch(
 			continue
 		}
 		hasQuorum := agreement.AddVote(answer.Endpoint.party, protocol.HashBytes(protocol.EncodeEvent(answer.Value).Body))
-		if hasQuorum || (settlement != nil && matchesPacketsRoot(answer.Value)) {
+		if hasQuorum {
 			return answer.Value, nil
+		}
+		// Copies from before and after a partial settlement have the same header, but different packets.
+		header := answer.Value.Batch
+		if matchesPacketsRoot(answer.Value) {
+			completeCopies[header] = answer.Value
+		}
+		isHeaderConfirmed := settlement != nil || headerAgreement.AddVote(answer.Endpoint.party, header)
+		if isHeaderConfirmed && completeCopies[header] != nil {
+			return completeCopies[header], nil
 		}
 		err := errors.New("no quorum confirms the batch")
 		if settlement != nil {

@@ -1,0 +1,9 @@
+# Differing copies of an unsettled batch stalled a gateway's backfill
+
+- **Found by:** an independent tester (a model).
+- **Symptom:** `proofrelay_gateway_backfill_blocks` stayed at 1 with two healthy upstreams. One had copied a batch before its partial settlement, and one after it.
+- **Cause:** Without a settlement, `GetSentBatch` needed a quorum of equal bytes. A gateway never updates its copy, so the two never agreed.
+- **Fix:** Partial. `GetSentBatch` also accepts a copy that matches the `PacketsRoot` of a header that a quorum has served. The root alone is not enough, because its endpoint may have invented it.
+- **Test:** `TestCompleteBatchCopyNeedsAQuorumOnlyForItsHeader`.
+- **Cost:** A call holds up to one copy per endpoint in memory.
+- **Remaining:** If every copy has close markers and no quorum has the same ones, none matches the root (`TestKnownBugDifferentlyCompactedBatchCopiesAreRefused`). Keeping only the packets that a quorum serves would let one faulty endpoint erase an unsettled packet. A fix must prove which packets are settled; that was not tried.
