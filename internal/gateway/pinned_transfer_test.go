@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,9 +22,9 @@ import (
 )
 
 // startExpiredGateway returns a gateway that has indexed each ledger up to its entry in heights, and then pruned that.
-func (d *gatewayDevnet) startExpiredGateway(t *testing.T, heights map[string]uint64) *testGateway {
+func (d *gatewayDevnet) startExpiredGateway(t *testing.T, upstreamURL string, heights map[string]uint64) *testGateway {
 	ctx := newTestContext(t)
-	options := Options{Network: d.file, Directory: t.TempDir(), Upstreams: []string{d.gateway.url}}
+	options := Options{Network: d.file, Directory: t.TempDir(), Upstreams: []string{upstreamURL}}
 	g := startGateway(t, options)
 	g.waitForCoverage(ctx, t, func(ledger *proofrelayv1.LedgerCoverage) bool {
 		return hasAllHistory(ledger) && ledger.GetRanges()[0].GetLastHeight() >= heights[ledger.GetLedgerId()]
@@ -50,7 +52,7 @@ func (d *gatewayDevnet) pinDeclinedTransfer(t *testing.T) (protocol.SignedTransa
 		}
 	}})
 	require.NotNil(t, status.Decline)
-	return signed, d.startExpiredGateway(t, map[string]uint64{"kestrel": status.Included.Height, "osprey": status.Decline.Height})
+	return signed, d.startExpiredGateway(t, d.gateway.url, map[string]uint64{"kestrel": status.Included.Height, "osprey": status.Decline.Height})
 }
 
 func TestPinnedTransferOfUnknownStateIsNeitherSavedNorPruned(t *testing.T) {
@@ -81,7 +83,11 @@ func (d *gatewayDevnet) testResubmissionOfAPinnedTransfer(t *testing.T) {
 	signed, _ := d.signTransfer(t, client.TransferRequest{})
 	saved, err := d.wallet.SubmitAndWait(ctx, signed, client.WaitOptions{Until: client.StateSaved})
 	require.NoError(t, err)
-	g := d.startExpiredGateway(t, map[string]uint64{"kestrel": saved.Included.Height})
+	var refusesStateProofs atomic.Bool
+	upstreamURL := startFilteringProxy(t, d.gateway.url, func(path string) bool {
+		return refusesStateProofs.Load() && strings.HasSuffix(path, "/GetStateProof")
+	})
+	g := d.startExpiredGateway(t, upstreamURL, map[string]uint64{"kestrel": saved.Included.Height})
 
 	body, err := json.Marshal(map[string][]byte{"transaction": signed})
 	require.NoError(t, err)
@@ -120,8 +126,15 @@ func (d *gatewayDevnet) testResubmissionOfAPinnedTransfer(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, client.StateSaved, status.State)
 	}
-	// The channel is open, so no timeout of an earlier packet has refunded the ordered transfer in a pruned block.
+	// Only a proof that the channel is open rules out that an earlier packet's timeout refunded the ordered transfer in a pruned block.
 	rest := newRESTClient(t, g.url)
+	refusesStateProofs.Store(true)
+	rest.getObject(http.StatusServiceUnavailable, "/v1/transactions/%s", ordered.ID())
+	refusesStateProofs.Store(false)
+	require.NoError(t, poll.WaitUntil(ctx, 100*time.Millisecond, func() bool {
+		_, err := d.openWallet(t, g.url).GetInclusion(ctx, client.Reference{ID: ordered.ID()})
+		return err == nil
+	}))
 	require.Equal(t, "saved", rest.getObject(http.StatusOK, "/v1/transactions/%s", ordered.ID())["state"])
 	stream := g.openStream(ctx, t, &proofrelayv1.WatchTransactionRequest{Id: ordered.ID().String()})
 	requireNextState(t, stream, "SAVED")
