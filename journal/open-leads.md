@@ -15,3 +15,6 @@ Independent testers and developers (models) noted these from reading, or from on
 | Gateway | One address's flood made a one-core gateway refuse 9 of 66 WebSockets of another, in one of eight runs. While a validator that may have older blocks is paused, statements from height 1 stay `unavailable`. An unreadable write-ahead log is reported as damaged. |
 | Relayer | With only endpoints of 0.2.0, a relayer with a later network file cannot verify the first set change. |
 | Upgrade | `status` advises activating protocol version 3, which is unreleased. |
+| Exchange | An archive that answers probes of one block but fails full pages may keep `creditEarlierDeposits` looping. With only gateways listed, blocks that they have not copied yet may be recorded as pruned. |
+| REST | With a `--retention` shorter than a transaction's validity, `POST` of a settled, pruned transfer gave `pending`, and then so did `GET`. |
+| Sequences | Sequenced transactions that expire unused may end one per second in TypeScript. |
