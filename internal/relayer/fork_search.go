@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -32,6 +33,8 @@ const (
 	rootComparisonCount = 2
 	concurrentRequests  = 16
 	confirmationTimeout = 5 * time.Second
+	// slotReleaseDelay is how long a root counts toward concurrentRequests after an endpoint has answered out_of_range.
+	slotReleaseDelay = time.Second
 	// searchInterval separates searches of the whole history, which a lying endpoint can make fail.
 	searchInterval = 10 * time.Minute
 )
@@ -77,7 +80,16 @@ func (f *forkDetector) compareRoots(ctx context.Context, view observer.View) err
 	})
 	preferred := f.counterpartyRotation.SelectNext()
 	results := make([]error, len(pending))
-	runConcurrently(len(pending), func(index int) { results[index] = f.compareRoot(ctx, preferred, pending[index]) })
+	var comparisons sync.WaitGroup
+	runConcurrently(len(pending), func(index int) {
+		slot, releaseSlot := context.WithCancel(ctx)
+		comparisons.Go(func() {
+			defer releaseSlot()
+			results[index] = f.compareRoot(ctx, preferred, pending[index], releaseSlot)
+		})
+		<-slot.Done()
+	})
+	comparisons.Wait()
 	var conflict error
 	for index, root := range pending {
 		switch err := results[index]; {
@@ -93,13 +105,18 @@ func (f *forkDetector) compareRoots(ctx context.Context, view observer.View) err
 	return conflict
 }
 
-func (f *forkDetector) compareRoot(ctx context.Context, preferred *upstream.Endpoint, accepted verifiedRoot) error {
+// compareRoot calls releaseSlot if an endpoint has pruned the header. It still awaits a silent endpoint, which may
+// have the header, but the timeouts of all roots then overlap.
+func (f *forkDetector) compareRoot(ctx context.Context, preferred *upstream.Endpoint, accepted verifiedRoot, releaseSlot func()) error {
 	counterparty := f.host.Counterparty().Pool
 	root, _, err := upstream.Call(ctx, counterparty, upstream.Request[protocol.Hash]{
 		Timing:    endpoints.Timing{Latency: &f.latency},
 		Preferred: preferred,
 		Send: func(ctx context.Context, endpoint *upstream.Endpoint) (protocol.Hash, error) {
 			served, err := transport.DownloadHeader(ctx, endpoint, accepted.height)
+			if connect.CodeOf(err) == connect.CodeOutOfRange {
+				time.AfterFunc(slotReleaseDelay, releaseSlot)
+			}
 			if err != nil {
 				return protocol.Hash{}, err
 			}

@@ -3,12 +3,19 @@ package relayer_test
 import (
 	"bytes"
 	"context"
+	"io"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"path"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -63,6 +70,61 @@ func TestDisplacedForgedHeaderWithoutAReceiptIsFound(t *testing.T) {
 		network.RunUntil(360 * time.Second)
 		require.True(t, network.Kestrel.State().Client().IsFrozen())
 		require.Positive(t, alarms.Load())
+	})
+}
+
+// prunedTransport makes Osprey's validators refuse the headers up to lastPrunedHeight. Validator 0 never answers.
+type prunedTransport struct {
+	network          *relayertest.Network
+	lastPrunedHeight uint64
+	// unansweredHeights has a key for each pruned height that was requested from validator 0.
+	unansweredHeights sync.Map
+}
+
+func (p *prunedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	query := new(proofrelayv1.GetHeaderRequest)
+	if strings.HasPrefix(request.URL.Host, "osprey-") && path.Base(request.URL.Path) == "GetHeader" {
+		body, _ := io.ReadAll(request.Body) // The client has just encoded it in memory.
+		_ = proto.Unmarshal(body, query)
+		request.Body = io.NopCloser(bytes.NewReader(body))
+	}
+	isPruned := query.GetHeight() > 0 && query.GetHeight() <= p.lastPrunedHeight
+	switch {
+	case request.URL.Host == "osprey-0.invalid":
+		if isPruned {
+			p.unansweredHeights.Store(query.GetHeight(), true)
+		}
+		<-request.Context().Done()
+		return nil, request.Context().Err()
+	case isPruned:
+		recorder := httptest.NewRecorder()
+		err := connect.NewErrorWriter().Write(recorder, request, connect.NewError(connect.CodeOutOfRange, nil))
+		return recorder.Result(), err
+	default:
+		return p.network.RoundTrip(request)
+	}
+}
+
+func TestOnceAwaitsASilentValidatorForAllPrunedRootsConcurrently(t *testing.T) {
+	const rootCount = 256
+	simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
+		for range rootCount {
+			network.Osprey.CommitEmptyBlocks(1)
+			network.Kestrel.CommitLatestHeader()
+		}
+		transport := &prunedTransport{network: network, lastPrunedHeight: network.Osprey.Height()}
+		network.RunUntil(240 * time.Second)
+		options := network.BuildOptions()
+		options.Once, options.Transport = true, transport
+		result := make(chan error, 1)
+		go func() { result <- relayer.Run(t.Context(), options) }()
+		network.RunUntil(360 * time.Second)
+		require.Len(t, result, 1, "one 30 s timeout per 16 roots takes 480 s")
+		require.NoError(t, <-result)
+		for index := range uint64(rootCount) {
+			_, wasRequested := transport.unansweredHeights.Load(transport.lastPrunedHeight - index)
+			require.True(t, wasRequested, "only validator 0 may have header %d", transport.lastPrunedHeight-index)
+		}
 	})
 }
 
