@@ -32,6 +32,9 @@ func (e *Explorer) getTransaction(request *http.Request) (*transactionResponse, 
 	if err != nil {
 		return nil, err
 	}
+	for _, l := range e.ledgers {
+		l.RemovePendingIfExecuted(request.Context(), id)
+	}
 	if err := admission.BeginRead(request.Context()); err != nil {
 		return nil, err
 	}

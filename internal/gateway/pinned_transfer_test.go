@@ -22,9 +22,9 @@ import (
 )
 
 // startExpiredGateway returns a gateway that has indexed each ledger up to its entry in heights, and then pruned that.
-func (d *gatewayDevnet) startExpiredGateway(t *testing.T, upstreamURL string, heights map[string]uint64) *testGateway {
+func (d *gatewayDevnet) startExpiredGateway(t *testing.T, heights map[string]uint64, upstreamURLs ...string) *testGateway {
 	ctx := newTestContext(t)
-	options := Options{Network: d.file, Directory: t.TempDir(), Upstreams: []string{upstreamURL}}
+	options := Options{Network: d.file, Directory: t.TempDir(), Upstreams: upstreamURLs}
 	g := startGateway(t, options)
 	g.waitForCoverage(ctx, t, func(ledger *proofrelayv1.LedgerCoverage) bool {
 		return hasAllHistory(ledger) && ledger.GetRanges()[0].GetLastHeight() >= heights[ledger.GetLedgerId()]
@@ -52,7 +52,7 @@ func (d *gatewayDevnet) pinDeclinedTransfer(t *testing.T) (protocol.SignedTransa
 		}
 	}})
 	require.NotNil(t, status.Decline)
-	return signed, d.startExpiredGateway(t, d.gateway.url, map[string]uint64{"kestrel": status.Included.Height, "osprey": status.Decline.Height})
+	return signed, d.startExpiredGateway(t, map[string]uint64{"kestrel": status.Included.Height, "osprey": status.Decline.Height}, d.gateway.url)
 }
 
 func TestPinnedTransferOfUnknownStateIsNeitherSavedNorPruned(t *testing.T) {
@@ -87,7 +87,7 @@ func (d *gatewayDevnet) testResubmissionOfAPinnedTransfer(t *testing.T) {
 	upstreamURL := startFilteringProxy(t, d.gateway.url, func(path string) bool {
 		return refusesStateProofs.Load() && strings.HasSuffix(path, "/GetStateProof")
 	})
-	g := d.startExpiredGateway(t, upstreamURL, map[string]uint64{"kestrel": saved.Included.Height})
+	g := d.startExpiredGateway(t, map[string]uint64{"kestrel": saved.Included.Height}, upstreamURL)
 
 	body, err := json.Marshal(map[string][]byte{"transaction": signed})
 	require.NoError(t, err)

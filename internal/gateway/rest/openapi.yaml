@@ -78,8 +78,8 @@ paths:
         "202":
           description: >
             A validator has accepted it, and the gateway resubmits it until it is included or expired. An executed one has
-            its current state, or `undetermined` if it is a saved transfer whose outcome may be in a block that the gateway
-            lacks. Then do not pay again, and ask another gateway.
+            its current state, or `undetermined` if the gateway lacks its block, or one that may have the outcome of a saved
+            transfer. Then do not pay again, and ask another gateway.
           content: {application/json: {schema: {$ref: "#/components/schemas/Transaction"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/transactions/{id}:

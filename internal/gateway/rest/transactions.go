@@ -54,18 +54,18 @@ func (a *API) submitTransaction(request *http.Request) (*transactionBody, error)
 	if result.RetryDelay > 0 {
 		return nil, admission.NewRetryError(result.Rejection, result.RetryDelay)
 	}
-	if ledger.HasTransaction(result.ID) && result.Rejection == nil {
+	if result.Rejection == nil && (ledger.HasTransaction(result.ID) || ledger.DetectUnindexedExecution(request.Context(), body.Transaction)) {
 		return a.describeExecuted(request.Context(), ledger, result.ID)
 	}
 	return &transactionBody{ID: result.ID, LedgerID: ledger.ID(), State: "pending"}, result.Rejection
 }
 
-// describeExecuted returns the state of an executed transaction. That of a saved transfer is `undetermined` if the
-// index lacks blocks that may have changed it, because an error status would pass for a rejection.
+// describeExecuted returns the state of an executed transaction. That is `undetermined` if the index lacks its block, or
+// blocks that may have changed a saved transfer, because an error status would pass for a rejection.
 func (a *API) describeExecuted(ctx context.Context, ledger *mirror.Ledger, id protocol.Hash) (*transactionBody, error) {
 	update, _, err := a.Service.FindTransaction(ctx, &proofrelayv1.GetTransferProofRequest{Id: id.String(), LedgerId: ledger.ID()})
-	if update.Transaction == nil && err != nil {
-		return nil, err
+	if update.Transaction == nil {
+		return &transactionBody{ID: id, LedgerID: ledger.ID(), State: "undetermined"}, err
 	}
 	isUndetermined := err != nil && update.GetState() == proofrelayv1.TransactionState_TRANSACTION_STATE_SAVED
 	body, err := describeUpdate(id, update)

@@ -151,6 +151,7 @@ func (g *Gateway) FindTransaction(
 	// The coverage comes first, so that it never includes a block that the search did not see.
 	coverage = describeCoverage(searched)
 	for _, ledger := range searched {
+		ledger.RemovePendingIfExecuted(ctx, reference.ID)
 		tracker := &tracker{ledger: ledger, reference: reference}
 		if err := admission.BeginRead(ctx); err != nil {
 			return update, nil, err

@@ -1,0 +1,43 @@
+package upstream
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// executionQueryTimeout bounds the delay that silent endpoints add to FindExecutionHeight.
+const executionQueryTimeout = 2 * time.Second
+
+// FindExecutionHeight returns the height at which a quorum reports the transaction id as executed, or 0 if none does.
+func (s *Source) FindExecutionHeight(ctx context.Context, id protocol.Hash) (uint64, error) {
+	query := &proofrelayv1.GetTransactionRequest{Id: id.String()}
+	send := func(ctx context.Context, endpoint *client.Endpoint) (nonInclusionAnswer, error) {
+		return s.requestAttestations(ctx, endpoint, query)
+	}
+	key := buildQueryKey("GetTransaction", query, s.GetTipHeight())
+	return shareAnswer(ctx, s, key, func(ctx context.Context) (height uint64, byteCount int, _ error) {
+		s.requestCounts.WithLabelValues(key.method).Inc()
+		ctx, cancel := context.WithTimeout(ctx, executionQueryTimeout)
+		defer cancel()
+		// candidates holds the endpoints that have reported an execution, or still may.
+		candidates := slices.Clone(s.Endpoints())
+		endpointsByHeight := make(map[uint64][]*client.Endpoint)
+		for response := range endpoints.AskAll(ctx, s.Endpoints(), send) {
+			if height = response.Value.executedHeight; height == 0 {
+				candidates = slices.DeleteFunc(candidates, func(endpoint *client.Endpoint) bool { return endpoint == response.Endpoint })
+			} else if endpointsByHeight[height] = append(endpointsByHeight[height], response.Endpoint); s.IsQuorum(endpointsByHeight[height]) {
+				return height, 0, nil
+			}
+			if !s.IsQuorum(candidates) {
+				break
+			}
+		}
+		return 0, 0, ctx.Err()
+	})
+}
