@@ -16,7 +16,6 @@ Independent testers and developers (models) noted these from reading, or from on
 | Relayer | With only endpoints of 0.2.0, a relayer with a later network file cannot verify the first set change. |
 | Upgrade | `status` advises activating protocol version 3, which is unreleased. |
 | Exchange | An archive that answers probes of one block but fails full pages may keep `creditEarlierDeposits` looping. With only gateways listed, blocks that they have not copied yet may be recorded as pruned. |
-| REST | With a `--retention` shorter than a transaction's validity, `POST` of a settled, pruned transfer gave `pending`, and then so did `GET`. |
 | Sequences | Sequenced transactions that expire unused may end one per second in TypeScript. |
 | Payouts | A truncated cache blocks new ids, and the error does not say to delete it. Of three concurrent runs with separate stores, two reached their 120 s timeout, once. A latest store that began at `--first-height` probably leaves the search quadratic. |
 | Sequences | In TypeScript, waits for used sequences often end with `wrong_sequence` instead of `not_included`. By reading, that also removes the sender's later waits from the ordered resubmission. |
