@@ -1,10 +1,14 @@
-# A third `payout` run hides the holder of a store's lock
+# A third `payout` run hid the holder of a store's lock
 
-**Found by** an independent tester (a model). **Open.** [The fix for two runs](payout-search-locks-out-other-run.md) does not cover it.
+**Found by** an independent tester (a model). [The fix for two runs](payout-search-locks-out-other-run.md) did not cover it.
 
 **Symptom.** A `--store` run on Kestrel held Osprey's store for its search, and another Kestrel run ended meanwhile. The only run on Osprey exited with code 1,
-"locked by another process". Nothing was paid, and a rerun is safe.
+"locked by another process". Nothing was paid, and a rerun was safe.
 
-**Cause.** `openSharedStore` infers the holder from the other ledger's default and latest stores, and every run replaces the `.latest` file.
+**Cause.** `openSharedStore` inferred the holder from the other ledger's default and latest stores, and every run replaces the `.latest` file.
 
-**Test.** `test/knownbugs/payout-third-run-hides-lock-holder` is the expected failure.
+**Fix.** Nothing is inferred. A search holds a `.lock` file beside the store, and a paying run waits for that file before it opens the store.
+
+**Test.** `TestPayoutWaitsWhileARunWithAnotherStoreLocksItsStore`, which now starts the three runs instead of taking their locks itself.
+
+**Cost.** One more file beside each store.

@@ -93,7 +93,7 @@ func (p *Payer) ListUnexecutedIDs(ctx context.Context, withdrawals []Withdrawal)
 func (p *Payer) CheckUnusedIDs(ctx context.Context, ids []string) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	entries, err := p.GetEntries(ids)
+	entries, err := p.loadRefreshedEntries(ctx, ids)
 	if err != nil {
 		return err
 	}
@@ -132,6 +132,26 @@ func (p *Payer) CheckUnusedIDs(ctx context.Context, ids []string) error {
 		return err
 	}
 	return p.checkUnannouncedRounds(upgrade)
+}
+
+// loadRefreshedEntries is GetEntries after the outcomes of expired transactions are stored. One whose outcome is unknown stays signed.
+func (p *Payer) loadRefreshedEntries(ctx context.Context, ids []string) ([]*Entry, error) {
+	entries, err := p.GetEntries(ids)
+	if err != nil {
+		return nil, err
+	}
+	var stored []*Entry
+	for index, entry := range entries {
+		// Two spellings of an ID share one entry, which must get its status once.
+		if entry != nil && entry.key == "" {
+			entry.key = p.options.NormalizeID(ids[index])
+			stored = append(stored, entry)
+		}
+	}
+	if err := p.refreshSigned(ctx, stored, true); err != nil && !errors.Is(err, client.ErrUnavailable) {
+		return nil, err
+	}
+	return entries, nil
 }
 
 // loadUnattributedPayments returns the payments of each of prefixes by key. It deletes those that an entry has by now.

@@ -1,6 +1,7 @@
 package payout
 
 import (
+	"errors"
 	"os"
 	"testing"
 
@@ -43,4 +44,33 @@ func (p *payoutTest) requireWaitForExpiry(id string, reference client.Reference)
 			require.NoError(t, err)
 		}
 	})
+}
+
+func TestCheckUnusedIDsAcceptsOnlyAnIDWhoseTransactionExpired(t *testing.T) {
+	network := startNetwork(t)
+	for name, isSubmitted := range map[string]bool{"expired": false, "executed": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newPayoutTest(t, network, network.Kestrel)
+			p.Window.Validity = 2 * shortValidity
+			signed := p.signWithoutSubmitting()
+			isExecuted := isSubmitted && p.executeTransaction(signed)
+			reference, err := client.NewReference(signed)
+			require.NoError(t, err)
+			_, err = p.Ledger.WaitForBlock(p.ctx, reference.ValidUntilHeight+attestationBlockCount)
+			require.NoError(t, err)
+
+			p.usePayer(func(payer *Payer) {
+				for err = client.ErrUnavailable; errors.Is(err, client.ErrUnavailable) && p.ctx.Err() == nil; {
+					err = payer.CheckUnusedIDs(p.ctx, []string{"1", "1"})
+				}
+			})
+			if isExecuted {
+				require.ErrorContains(t, err, "is paid on ledger kestrel")
+				return
+			}
+			require.NoError(t, err)
+			require.Equal(t, 1, p.runToState(StatePaid).ExpiredCount)
+		})
+	}
 }

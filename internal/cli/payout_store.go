@@ -41,7 +41,7 @@ func (a *application) openCheckedStore(
 	}
 	err = options.wait.runWithTimeout(ctx, func(ctx context.Context) (err error) {
 		for {
-			if file, err = openSharedStore(ctx, options); err != nil {
+			if file, err = a.openSharedStore(ctx, options.storePath); err != nil {
 				return err
 			}
 			options.Store = file
@@ -113,32 +113,43 @@ func findCounterpartyStore(options *payoutFlags, isDefault bool) counterpartySto
 	return counterpartyStore{path: string(path), isOptional: true}
 }
 
-// openSharedStore opens the store at options.storePath. It waits for its lock while the other ledger's default or latest store
-// is locked too, because the run on the other ledger locks both for checkCounterpartyStore.
-func openSharedStore(ctx context.Context, options *payoutFlags) (*store.File, error) {
-	for {
-		// OpenFile waits for a lock before it fails, which paces this loop.
-		file, err := store.OpenFile(options.storePath)
-		if !errors.Is(err, store.ErrLocked) || ctx.Err() != nil {
-			return file, err
-		}
-		if !isStoreLocked(findCounterpartyStore(options, true).path) && !isStoreLocked(findCounterpartyStore(options, false).path) {
-			// The run on the other ledger may have released both stores since the first attempt.
-			return store.OpenFile(options.storePath)
-		}
+// lockStoreAccess locks a file beside the store at path. A run holds it while it opens its own store, and during its whole search of
+// another. A store that its holder finds locked is therefore in use by a paying run. The only error is store.ErrLocked: the
+// store's own lock protects the data, so a file that cannot be opened locks nothing.
+func lockStoreAccess(path string) (unlock func(), _ error) {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
 	}
+	file, err := store.OpenFile(path + ".lock")
+	if errors.Is(err, store.ErrLocked) {
+		return func() {}, fmt.Errorf("%s is %w", path, store.ErrLocked)
+	} else if err != nil {
+		return func() {}, nil
+	}
+	return func() { _ = file.Close() }, nil
 }
 
-// isStoreLocked reports whether a store exists at path, which may be empty, and another process holds its lock.
-func isStoreLocked(path string) bool {
-	if _, err := os.Stat(path); err != nil {
-		return false
+// openSharedStore opens the store at path. It waits while a run on the other ledger searches that store.
+func (a *application) openSharedStore(ctx context.Context, path string) (*store.File, error) {
+	unlock, err := lockStoreAccess(path)
+	if err != nil {
+		a.printProgress("Waiting for the key's run on the other ledger: %v", err)
 	}
-	file, err := store.OpenFile(path)
-	if err == nil {
-		_ = file.Close()
+	// lockStoreAccess waits for the lock before it fails, which paces this loop.
+	for err != nil && ctx.Err() == nil {
+		unlock, err = lockStoreAccess(path)
 	}
-	return errors.Is(err, store.ErrLocked)
+	defer unlock()
+	return store.OpenFile(path)
+}
+
+// counterpartyWait is shared by a run's searches of the other ledger's store and cache.
+type counterpartyWait struct {
+	// hasStalled means that a search has waited in vain for a block above stalledHeight.
+	hasStalled    bool
+	stalledHeight uint64
+	// onBlock, if set, is called after a search has read the blocks that followed a wait.
+	onBlock func()
 }
 
 // checkCounterpartyStore refuses an ID that payer may still pay, and that has a transaction on the other ledger. An edited denom
@@ -158,20 +169,23 @@ func (a *application) checkCounterpartyStore(
 	}
 	// The run's own store exists and is locked by now, so at least one of two concurrent runs finds the store of the other.
 	otherStore := findCounterpartyStore(options, isDefault)
+	wait := new(counterpartyWait)
 	var cacheErr error
 	if otherStore.isOptional {
 		// A later run may lack this store, so the cache must read each block before it is pruned.
-		cacheErr = a.checkCounterpartyCache(ctx, other, nil, options)
+		wait.onBlock = func() { cacheErr = a.checkCounterpartyCache(ctx, other, nil, wait, options) }
+		wait.onBlock()
 	}
 	if _, err = os.Stat(otherStore.path); err == nil {
-		err = a.checkUnusedIDs(ctx, otherStore.path, other, newIDs)
+		err = a.searchCounterpartyStore(ctx, otherStore.path, other, newIDs, wait)
 	}
+	wait.onBlock = nil
 	isIncomplete := cmp.Or(cacheErr, err) != nil && !errors.Is(err, payout.ErrReusedID)
 	_, isMissing := findMissingBlock(err)
 	// With --ledger an outage ends the search, so the cache must read the blocks that remain reachable.
 	isMissing = client.IsHistoryMissing(err) || (isMissing && options.ledgerID != "")
 	if isMissing || errors.Is(err, fs.ErrNotExist) || (isIncomplete && otherStore.isOptional) {
-		err = a.checkCounterpartyCache(ctx, other, newIDs, options)
+		err = a.checkCounterpartyCache(ctx, other, newIDs, wait, options)
 	}
 	if err = cmp.Or(err, outage); errors.Is(err, client.ErrUnavailable) && options.ledgerID != "" {
 		a.printProgress("Ledger %s was not searched for the new ids: %v", other.Ledger.ID(), err)
@@ -181,14 +195,44 @@ func (a *application) checkCounterpartyStore(
 	return nil
 }
 
+// searchCounterpartyStore is checkUnusedIDs on the store at path, from which the other ledger's runs pay.
+func (a *application) searchCounterpartyStore(ctx context.Context, path string, other payout.Options, ids []string, wait *counterpartyWait) error {
+	unlock, err := lockStoreAccess(path)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	file, err := store.OpenFile(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	other.Store = file
+	return a.checkUnusedIDs(ctx, path, other, ids, wait)
+}
+
+// searchCache is checkUnusedIDs on the cache at path.
+func (a *application) searchCache(ctx context.Context, path string, other payout.Options, ids []string, wait *counterpartyWait) error {
+	file, err := store.OpenFile(path)
+	if err != nil {
+		// A new cache would lack the pruned blocks, so the operator decides whether to replace this one.
+		return fmt.Errorf("%w; if that cache is damaged, delete it, and the next run reads the retained blocks again", err)
+	}
+	defer file.Close()
+	other.Store = file
+	return a.checkUnusedIDs(ctx, path, other, ids, wait)
+}
+
 // checkCounterpartyCache is checkUnusedIDs on a store that no run pays from, which may therefore skip pruned blocks.
-func (a *application) checkCounterpartyCache(ctx context.Context, other payout.Options, ids []string, options *payoutFlags) error {
+func (a *application) checkCounterpartyCache(
+	ctx context.Context, other payout.Options, ids []string, wait *counterpartyWait, options *payoutFlags,
+) error {
 	// The name depends on the owner, so the cache may outlive the store.
 	owner := protocol.HashBytes([]byte(options.Ledger.Identity().NetworkID.String() + options.formatSender()))
 	path := fmt.Sprintf("%s.%x.cache", options.storePath, owner[:4])
 	// The history can have several gaps, and the endpoints prune during the search.
 	for isComplete := true; ; {
-		searchErr := a.checkUnusedIDs(ctx, path, other, ids)
+		searchErr := a.searchCache(ctx, path, other, ids, wait)
 		missing, isMissing := findMissingBlock(searchErr)
 		if !isMissing || (options.FirstHeight == 0 && options.ledgerID == "") {
 			return searchErr
@@ -265,15 +309,9 @@ func precedesFirstHeight(ctx context.Context, height uint64, options *payoutFlag
 	return cmp.Or(firstErr, err) == nil && !header.Time().After(first.Time())
 }
 
-// checkUnusedIDs calls payout.Payer.CheckUnusedIDs on the store at path. While the ledger finalizes blocks, it waits for
+// checkUnusedIDs calls payout.Payer.CheckUnusedIDs on options.Store, which is at path. While the ledger finalizes blocks, it waits for
 // the payments that may be pending at the first call. With empty ids it only reads blocks.
-func (a *application) checkUnusedIDs(ctx context.Context, path string, options payout.Options, ids []string) error {
-	file, err := store.OpenFile(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	options.Store = file
+func (a *application) checkUnusedIDs(ctx context.Context, path string, options payout.Options, ids []string, wait *counterpartyWait) error {
 	payer, _, err := a.openStorePayer(path, options)
 	if err != nil {
 		return err
@@ -288,17 +326,23 @@ func (a *application) checkUnusedIDs(ctx context.Context, path string, options p
 	interval := options.Ledger.Schedule().BlockInterval
 	var height, lastHeight uint64
 	for errors.Is(err, client.ErrUnavailable) && !client.IsHistoryMissing(err) && height <= lastHeight {
+		if wait.hasStalled && wait.stalledHeight == height {
+			return fmt.Errorf("the ledger has stalled: %w", err)
+		}
 		blockCtx, cancel := context.WithTimeout(ctx, stallSlotCount*interval+stallMargin)
 		tip, blockErr := options.Ledger.WaitForBlock(blockCtx, height)
 		cancel()
 		if errors.Is(blockErr, context.DeadlineExceeded) && ctx.Err() == nil {
-			return fmt.Errorf("the ledger has stalled: %w", err)
+			wait.hasStalled, wait.stalledHeight = true, height
+			continue
 		} else if blockErr != nil {
 			return blockErr
 		}
 		height = tip.Height()
 		lastHeight = cmp.Or(lastHeight, height+2*protocol.GetMaxValidityBlocks(interval))
-		err = payer.CheckUnusedIDs(ctx, ids)
+		if err = payer.CheckUnusedIDs(ctx, ids); wait.onBlock != nil {
+			wait.onBlock()
+		}
 	}
 	return err
 }
