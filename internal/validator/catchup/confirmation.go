@@ -27,8 +27,8 @@ type confirmer struct {
 	latestChanges []trust.Claim
 	// latestChangeHeaders has the unverified header of each such change, or nil.
 	latestChangeHeaders []*lightclient.Header
-	// pendingChain caches the ancestors that leadsToPendingChange has downloaded.
-	pendingChain trustedChain
+	// pendingChains caches, by the hash of a change, the ancestors that leadsToPendingChange has downloaded.
+	pendingChains map[protocol.Hash]*trustedChain
 }
 
 // newConfirmer starts from the latest validator set that the local store has verified.
@@ -51,6 +51,7 @@ func newConfirmer(options *Options) (*confirmer, error) {
 		tracker:             trust.NewTracker(identity, pinned, roster),
 		latestChanges:       slices.Repeat([]trust.Claim{start}, len(options.Peers)),
 		latestChangeHeaders: make([]*lightclient.Header, len(options.Peers)),
+		pendingChains:       make(map[protocol.Hash]*trustedChain),
 	}, err
 }
 

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/trust"
@@ -14,36 +15,46 @@ import (
 // peers have stored, or one of its ancestors at source. Such a change voids the claims of the peers that lack it, so
 // without this rule none of them could download it after a crash.
 //
-// If the change is forged, no honest peer has listed a change above localHeight. Its forger could then have named the
-// local set as current instead, and the same peers would have confirmed that.
+// header must lead to the last change of every peer that lists one above localHeight. So if it is forged, no honest peer
+// has listed such a change. Its forger could then have named the local set as current instead, and the same peers would
+// have confirmed that.
 func (c *confirmer) leadsToPendingChange(
 	ctx context.Context, source peersync.Source, header *lightclient.Header, localHeight uint64,
 ) bool {
-	change := c.findUndisputedChange(localHeight)
-	if change == nil || header.Height() > change.Height() || !c.hasQuorumsForChange(change, localHeight) {
+	changes := c.collectLastChanges(localHeight)
+	maps.DeleteFunc(c.pendingChains, func(hash protocol.Hash, _ *trustedChain) bool { return changes[hash] == nil })
+	var hasQuorums bool
+	for _, change := range changes {
+		if header.Height() > change.Height() {
+			return false
+		}
+		hasQuorums = hasQuorums || c.hasQuorumsForChange(change, localHeight)
+	}
+	if !hasQuorums {
 		return false
 	}
-	if c.pendingChain.height != change.Height() || c.pendingChain.hashes[0] != change.Hash() {
-		c.pendingChain = trustedChain{height: change.Height(), hashes: []protocol.Hash{change.Hash()}}
-	}
-	return c.pendingChain.checkAncestor(ctx, source, header) == nil
-}
-
-// findUndisputedChange returns the last change of every peer that has listed a validly signed one above localHeight. It
-// returns nil if there is no such peer, or if two of them differ.
-func (c *confirmer) findUndisputedChange(localHeight uint64) (change *lightclient.Header) {
-	for _, listed := range c.latestChangeHeaders {
-		switch {
-		case listed == nil || listed.Height() <= localHeight || !listed.ChangesValidators():
-		case change != nil && listed.Hash() == change.Hash():
-		case c.tracker.VerifyKnownSigners(listed) != nil:
-		case change != nil:
-			return nil
-		default:
-			change = listed
+	for hash, change := range changes {
+		if c.pendingChains[hash] == nil {
+			// With the parent's hash, source need not have stored the change itself.
+			c.pendingChains[hash] = &trustedChain{height: change.Height(), hashes: []protocol.Hash{hash, getParentHash(change)}}
+		}
+		if c.pendingChains[hash].checkAncestor(ctx, source, header) != nil {
+			return false
 		}
 	}
-	return change
+	return true
+}
+
+// collectLastChanges returns, by hash, the last change of each peer, if it is validly signed and above localHeight.
+func (c *confirmer) collectLastChanges(localHeight uint64) map[protocol.Hash]*lightclient.Header {
+	changes := make(map[protocol.Hash]*lightclient.Header)
+	for _, listed := range c.latestChangeHeaders {
+		if listed != nil && listed.Height() > localHeight && listed.ChangesValidators() &&
+			changes[listed.Hash()] == nil && c.tracker.VerifyKnownSigners(listed) == nil {
+			changes[listed.Hash()] = listed
+		}
+	}
+	return changes
 }
 
 // hasQuorumsForChange reports whether the peers that have recently listed all of their changes, at localHeight or

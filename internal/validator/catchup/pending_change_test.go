@@ -98,3 +98,82 @@ func TestSetChangeThatOnePeerHasStoredIsConfirmed(t *testing.T) {
 		})
 	}
 }
+
+// Validators 4 to 7 replace 0 to 3, and are replaced by them again. The local validator 2 has missed both changes, like
+// validators 0 and 1. Validator 4 is the source. Four more peers have retired or are not yet started.
+func TestHeaderMustLeadToTheLastChangeOfEveryPeer(t *testing.T) {
+	const localIndex, sourceIndex, absentPeerCount = 2, 4, 4
+	pair, history := buildHistory(t, protocol.Version2, 1)
+	forkedPair, forkedHistory := buildHistory(t, protocol.Version2, 2)
+	changes, err := history.ListValidatorSetChanges(0, 0)
+	require.NoError(t, err)
+	require.Len(t, changes, 2)
+	first, second := changes[0].Height, changes[1].Height
+	view, err := pair.Genesis.GetView(pair.Kestrel.ID)
+	require.NoError(t, err)
+	var publicKeys []protocol.PublicKey
+	var meshKeys []ed25519.PrivateKey
+	for index := range 8 {
+		publicKeys = append(publicKeys, pair.Kestrel.DeriveValidators(index, 1)[0].PublicKey)
+		seed := pair.Kestrel.GetValidatorKey(publicKeys[index]).Seed()
+		meshKeys = append(meshKeys, ed25519.NewKeyFromSeed(seed[:]))
+	}
+	change, forgedChange := pair.Kestrel.GetBlock(first).Header, forkedPair.Kestrel.GetBlock(first).Header
+
+	for name, test := range map[string]struct {
+		header *lightclient.Header
+		// heights has the running peers, except validators 0 and 1. forkedHeights has those on the chain of leaked keys.
+		heights, forkedHeights map[int]uint64
+		expectConfirmed        bool
+	}{
+		"same last change":                   {header: change, heights: map[int]uint64{4: first + 1, 5: first + 1, 6: first + 1}, expectConfirmed: true},
+		"source has both changes":            {header: change, heights: map[int]uint64{4: second, 5: second - 1, 6: second - 1}, expectConfirmed: true},
+		"source lacks the second change":     {header: change, heights: map[int]uint64{4: second - 1, 5: second, 6: first + 1}, expectConfirmed: true},
+		"no quorum of the intermediate set":  {header: change, heights: map[int]uint64{4: second, 5: first + 1}, expectConfirmed: true},
+		"ancestor":                           {header: pair.Kestrel.GetBlock(first - 1).Header, heights: map[int]uint64{4: second, 5: first + 1}, expectConfirmed: true},
+		"a third of the peers":               {header: change, heights: map[int]uint64{4: second}},
+		"forged, a peer has the first":       {header: forgedChange, heights: map[int]uint64{5: first}, forkedHeights: map[int]uint64{4: second, 6: first + 1}},
+		"forged, a peer has both":            {header: forgedChange, heights: map[int]uint64{5: second}, forkedHeights: map[int]uint64{4: second, 6: first + 1}},
+		"forged, only a peer has the second": {header: forgedChange, heights: map[int]uint64{5: second}, forkedHeights: map[int]uint64{4: first + 1, 6: first + 1}},
+		"forged, from an honest source":      {header: forgedChange, heights: map[int]uint64{4: second}, forkedHeights: map[int]uint64{5: first + 1, 6: first + 1}},
+		"forged, above a peer's last change": {header: forkedPair.Kestrel.GetBlock(second).Header, heights: map[int]uint64{5: first}, forkedHeights: map[int]uint64{4: second}},
+		"above a peer's last change":         {header: pair.Kestrel.GetBlock(first + 1).Header, heights: map[int]uint64{4: second, 5: first}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			localHeight := min(test.header.Height(), first) - 1
+			stores := map[int]*store.Store{0: copyHistory(t, history, localHeight), 1: copyHistory(t, history, localHeight)}
+			for index, height := range test.heights {
+				stores[index] = copyHistory(t, history, height)
+			}
+			for index, height := range test.forkedHeights {
+				stores[index] = copyHistory(t, forkedHistory, height)
+			}
+			meshes := peertest.StartMeshes(t, len(meshKeys), meshKeys...)
+			options := Options{Genesis: view, Mesh: meshes[localIndex], Store: openTestStore(t)}
+			options.Peers = slices.Delete(slices.Clone(publicKeys), localIndex, localIndex+1)
+			for range absentPeerCount {
+				options.Peers = append(options.Peers, protocol.GeneratePrivateKey().PublicKey())
+			}
+			attempt := syncAttempt{height: localHeight, validators: view.Host.Validators}
+			attempt.source.PublicKey = publicKeys[sourceIndex]
+			attempt.fetchHeader = func(context.Context, uint64) (*lightclient.Header, error) { return nil, errSourceFailed }
+			syncer := NewSyncer(options)
+			syncer.confirmer, err = newConfirmer(&syncer.options)
+			require.NoError(t, err)
+			for index, storage := range stores {
+				(&peersync.Server{Store: storage}).RegisterHandlers(meshes[index])
+				status := peersync.Status{Height: storage.LatestHeight()}
+				attempt.responses = append(attempt.responses, peersync.StatusResponse{PublicKey: publicKeys[index], Status: status})
+				// Without confirmationTimeout, so that the result does not depend on the speed of the machine.
+				syncer.confirmer.requestClaim(t.Context(), slices.Index(options.Peers, publicKeys[index]), status.Height)
+			}
+
+			err := syncer.confirmDownload(t.Context(), attempt, test.header)
+			if test.expectConfirmed {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, "no quorum of the")
+			}
+		})
+	}
+}
