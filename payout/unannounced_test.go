@@ -168,8 +168,11 @@ func TestNewLedgerWaitsAfterEvidenceOfRelease020(t *testing.T) {
 			transactions := p.signUnannounced()
 			if test.isImported {
 				p.importPaidRecord()
-			} else if !p.executeTransaction(transactions[1]) {
-				t.Skip("the window ended before the first payment executed")
+			} else {
+				// If the window ends first, both transactions are expired and neither has executed.
+				for !p.executeTransaction(transactions[1]) {
+					transactions = p.signUnannounced()
+				}
 			}
 
 			if test.isMemoID {
