@@ -19,6 +19,9 @@ type paymentState struct {
 // markSubmitted must be called before signed bytes leave the process, and when a command starts on bytes that an
 // earlier process may have submitted.
 func (s *paymentState) markSubmitted() {
+	if s.mayBeSubmitted {
+		return
+	}
 	s.mayBeSubmitted = true
 	// By default a panic, a fatal error or SIGQUIT exits with the status of exitUsage. This raises SIGABRT instead,
 	// without a core file, which would hold the private key. Lowering a limit cannot fail.
@@ -26,6 +29,8 @@ func (s *paymentState) markSubmitted() {
 	debug.SetTraceback("crash")
 	if os.Getpid() == 1 {
 		exitOnFatalSignals()
+		// On a kernel without seccomp filters, the payment must still proceed.
+		_ = forbidUsageExit()
 	}
 }
 
