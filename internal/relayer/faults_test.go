@@ -187,9 +187,12 @@ func corruptCommit(encoded []byte) []byte {
 }
 
 // injectInvalidSetChange makes the first validator that serves relay messages the fastest. It corrupts the commit of the
-// change at corruptIndex, and omits the genesis set.
-func injectInvalidSetChange(ledger *relayertest.Ledger, corruptIndex int) {
-	genesisSet := ledger.DeriveValidators(0, 4)
+// change at corruptIndex, and omits the genesis set. The others omit it too unless servesGenesisSet.
+func injectInvalidSetChange(ledger *relayertest.Ledger, corruptIndex int, servesGenesisSet bool) {
+	var genesisValidators []byte
+	if servesGenesisSet {
+		genesisValidators = protocol.AppendValidatorSet(nil, ledger.DeriveValidators(0, 4))
+	}
 	var lying atomic.Pointer[relayertest.Validator]
 	for _, validator := range ledger.Validators {
 		validator.SetInterceptor(func(ctx context.Context, response proto.Message) {
@@ -205,7 +208,7 @@ func injectInvalidSetChange(ledger *relayertest.Ledger, corruptIndex int) {
 				return
 			}
 			if isHonest {
-				page.GenesisValidators = protocol.AppendValidatorSet(nil, genesisSet)
+				page.GenesisValidators = genesisValidators
 				return
 			}
 			page.Headers[corruptIndex] = corruptCommit(page.GetHeaders()[corruptIndex])
@@ -228,26 +231,38 @@ func countInvalidUploads(host *relayertest.Ledger) *atomic.Int32 {
 	return &invalidCount
 }
 
+// relayWithInvalidSetChange requires that a relayer with the third set in its network file delivers a transfer in the
+// first Osprey block after its start. It returns the number of headers that Osprey rejected as invalid.
+func relayWithInvalidSetChange(t *testing.T, corruptIndex int, servesGenesisSet bool) (invalidUploadCount int32) {
+	simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
+		kestrel := network.Kestrel
+		for _, firstIndex := range []int{4, 8} {
+			kestrel.CommitGovernance(protocol.Governance{Action: protocol.ActionUpdateValidators, Validators: kestrel.DeriveValidators(firstIndex, 4)})
+			kestrel.CommitEmptyBlocks(2)
+		}
+		kestrel.SubmitTransfers(0, distantHeight)
+		network.RunUntil(12 * time.Second)
+		laterSet := kestrel.DeriveValidators(8, 4)
+		injectInvalidSetChange(kestrel, corruptIndex, servesGenesisSet)
+		invalidCount := countInvalidUploads(network.Osprey)
+		network.StartRelayer(func(ctx context.Context, options relayer.Options) error {
+			options.Network.Ledgers[0].Validators = laterSet
+			return relayer.Run(ctx, options)
+		})
+		network.RunUntil(24 * time.Second)
+		require.Equal(t, 1, kestrel.CountCredited())
+		invalidUploadCount = invalidCount.Load()
+	})
+	return invalidUploadCount
+}
+
 func TestRelayerWithALaterSetRefusesAnInvalidOlderSetChange(t *testing.T) {
 	for corruptIndex := range 2 {
-		simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
-			kestrel := network.Kestrel
-			for _, firstIndex := range []int{4, 8} {
-				kestrel.CommitGovernance(protocol.Governance{Action: protocol.ActionUpdateValidators, Validators: kestrel.DeriveValidators(firstIndex, 4)})
-				kestrel.CommitEmptyBlocks(2)
-			}
-			kestrel.SubmitTransfers(0, distantHeight)
-			network.RunUntil(12 * time.Second)
-			laterSet := kestrel.DeriveValidators(8, 4)
-			injectInvalidSetChange(kestrel, corruptIndex)
-			invalidCount := countInvalidUploads(network.Osprey)
-			network.StartRelayer(func(ctx context.Context, options relayer.Options) error {
-				options.Network.Ledgers[0].Validators = laterSet
-				return relayer.Run(ctx, options)
-			})
-			network.RunUntil(24 * time.Second)
-			require.Equal(t, 1, kestrel.CountCredited())
-			require.Zero(t, invalidCount.Load(), "uploads of the corrupt set change %d", corruptIndex)
-		})
+		require.Zero(t, relayWithInvalidSetChange(t, corruptIndex, true), "uploads of the corrupt set change %d", corruptIndex)
 	}
+}
+
+// Release 0.2.0 does not serve the genesis set.
+func TestInvalidFirstSetChangeDelaysNoTransferWithoutTheGenesisSet(t *testing.T) {
+	relayWithInvalidSetChange(t, 0, false)
 }
