@@ -30,5 +30,5 @@ its signers, which were at most a third of `peers`, because that list has both s
 
 **Cost.** One download of each header between the local height and the change, only if no quorum serves them.
 
-**Limit.** If peers list different last changes above the local height, as when a validator has missed two, it still needs a quorum that
-serves each header. So it does while [a third of `peers` or less](sync-quorum-ignores-voting-power.md) run. The runbook's "Stalled ledger" table covers both.
+**Limit.** The rule does not apply while [a third of `peers` or less](sync-quorum-ignores-voting-power.md) run. The runbook's "Stalled ledger" table
+covers that. [A later fix](missed-set-changes-stall-validator.md) extends it to peers that list different last changes.

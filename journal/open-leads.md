@@ -4,7 +4,6 @@ Independent testers and developers (models) noted these from reading, or from on
 
 | Area | Lead |
 |---|---|
-| Exit codes | Code 2 is still possible from a panic of a container's first process. |
 | Waits | Two channel commands took over 120 s beside a lying validator. Retired keys may prolong `repeatWhileLinking`, but by reading only for a query that no endpoint answers. |
 | API | [The review of all methods](one-caller-review.md) lists what one caller may still hold. By reading, a flood of stalled upload bodies on over 600 connections can refuse a relayer of the same address, and one of relay queries can do so until that relayer has delivered. |
 | Submission | One validator that falsely accepted invalid transactions kept 9 of 12 commands waiting for over 30 s. By reading, `confirmRejections` lets any acceptance overrule a quorum's rejection, so such a wait can last until the expiry. That may explain the slow channel commands. Not tried. |
@@ -12,7 +11,6 @@ Independent testers and developers (models) noted these from reading, or from on
 | Sequences | 2,000 concurrent sequenced payments took 98 s in TypeScript on a busy machine, so a larger burst may outlast its validity. |
 | Exchange | A wrong `-first-withdrawal-height` given to 0.2.0 still stands for blocks that are pruned everywhere, or older than the network file's validator set. |
 | Gateway | One address's flood made a one-core gateway refuse 9 of 66 WebSockets of another, in one of eight runs. While a validator that may have older blocks is paused, statements from height 1 stay `unavailable`. An unreadable write-ahead log is reported as damaged. |
-| Relayer | With only endpoints of 0.2.0, a relayer with a later network file cannot verify the first set change. |
 | Upgrade | `status` advises activating protocol version 3, which is unreleased. |
 | Exchange | An archive that answers probes of one block but fails full pages may keep `creditEarlierDeposits` looping. With only gateways listed, blocks that they have not copied yet may be recorded as pruned. |
 | Sequences | Sequenced transactions that expire unused may end one per second in TypeScript. |
