@@ -71,8 +71,10 @@ func checkContinuity(filesystem vfs.FS, directory string) error {
 		start.maxSequence = 0
 	}
 	for _, log := range logs {
-		if start.maxSequence, err = checkLog(log, start.maxSequence); err != nil {
+		if start.maxSequence, err = checkLog(log, start.maxSequence); errors.Is(err, ErrCorrupt) {
 			return fmt.Errorf("%w: %s or an earlier log is damaged or missing", err, description.ManifestFilename)
+		} else if err != nil {
+			return err
 		}
 	}
 	return nil

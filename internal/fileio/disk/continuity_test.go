@@ -127,6 +127,29 @@ func TestCrashIsNeverReportedAsLostWrites(t *testing.T) {
 	}
 }
 
+func TestUnreadableLogIsNotReportedAsDamaged(t *testing.T) {
+	for _, kind := range []errorfs.OpKind{errorfs.OpOpen, errorfs.OpFileRead} {
+		memory := vfs.NewMem()
+		writeKeys(t, memory, 1)
+		_, err := openWithoutCompactions(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == kind && strings.HasSuffix(operation.Path, ".log") {
+				return syscall.EACCES
+			}
+			return nil
+		})))
+		require.ErrorIs(t, err, syscall.EACCES)
+		require.NotErrorIs(t, err, ErrCorrupt)
+		require.NotContains(t, err.Error(), "damaged")
+
+		d, err := openWithoutCompactions(memory)
+		require.NoError(t, err)
+		_, lastKey, err := d.GetKeyRange(TableBlock)
+		require.NoError(t, err)
+		require.EqualValues(t, 2, lastKey)
+		require.NoError(t, d.Close())
+	}
+}
+
 func TestFailedDirectoryListingIsReturnedByOpen(t *testing.T) {
 	for failingCall := int64(1); ; failingCall++ {
 		memory := vfs.NewMem()
