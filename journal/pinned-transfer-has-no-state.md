@@ -8,13 +8,15 @@ with `out_of_range`, and a Go lookup by the bare ID reported pruned history.
 **Cause.** The timeout of an earlier packet can refund an ordered transfer, which the light clients' heights do not rule out. Watches
 skipped the check of the batch's commitment. The Go SDK ignored a gateway's `unavailable` for the transfer proof.
 
-**Fix.** Partial. A state proof that the channel is open rules out that refund, so an ordered transfer is `saved`. A watch makes
+**Fix.** Partial. A state proof that the channel is open rules out that refund, so an ordered transfer is `saved`. So is one
+that the destination's proven receipt does not credit, without the `declined` field, whose proof needs the block. A watch makes
 the same checks as a lookup, outside its mutex. The Go SDK counts that gateway as unavailable.
 
-**Tests.** `testResubmissionOfAPinnedTransfer` and `TestPinnedTransferOfUnknownStateIsNeitherSavedNorPruned`.
+**Tests.** `testResubmissionOfAPinnedTransfer`, `TestTransferDeclinedInAPrunedBlockIsSaved` and `TestPinnedTransferOfUnknownStateIsNeitherSavedNorPruned`.
 
-**Cost.** Up to two state proofs for such a lookup or watch, which concurrent requests share.
+**Cost.** Up to three state proofs for such a lookup or watch, which concurrent requests share.
 
-**Open.** A transfer that was declined or credited in a pruned block gives 503 until its settlement, as does an ordered one of protocol
-version 1 (`TestKnownBugTransferDeclinedInAPrunedBlockHasNoState`). The gateway has no proof of such a credit. The destination's
-receipt could show a decline, which was not tried.
+**Open.** A transfer that was credited in a pruned block gives 503 until its settlement
+(`TestKnownBugTransferCreditedInAPrunedBlockHasNoState`). The receipt shows that credit too, but the state `credited` carries a transfer
+proof, which needs the block, and the gateway keeps only the source's blocks for unsettled transfers. The 503 also stays for an ordered
+transfer of protocol version 1, and for one whose timeout the source had verified in a pruned block.

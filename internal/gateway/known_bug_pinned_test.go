@@ -12,11 +12,11 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-func TestKnownBugTransferDeclinedInAPrunedBlockHasNoState(t *testing.T) {
+func TestKnownBugTransferCreditedInAPrunedBlockHasNoState(t *testing.T) {
 	d := startGatewayDevnet(t, protocol.LatestVersion)
-	signed, g := d.pinDeclinedTransfer(t)
+	signed, g := d.pinCreditedTransfer(t)
 	response, err := g.GetTransferProof(newTestContext(t), connect.NewRequest(&proofrelayv1.GetTransferProofRequest{Id: signed.ID().String()}))
-	require.NotEqual(t, connect.CodeUnavailable, connect.CodeOf(err), "BUG: a declined transfer has no state until its refund: %v", err)
+	require.NotEqual(t, connect.CodeUnavailable, connect.CodeOf(err), "BUG: a credited transfer has no state until its acknowledgement: %v", err)
 	require.NoError(t, err)
-	require.Equal(t, proofrelayv1.TransactionState_TRANSACTION_STATE_SAVED, response.Msg.GetStatus().GetState())
+	require.Equal(t, proofrelayv1.TransactionState_TRANSACTION_STATE_CREDITED, response.Msg.GetStatus().GetState())
 }

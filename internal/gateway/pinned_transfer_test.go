@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/internal/relayer"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -38,8 +40,41 @@ func (d *gatewayDevnet) startExpiredGateway(t *testing.T, heights map[string]uin
 	return g
 }
 
-// pinDeclinedTransfer returns an unsettled transfer, and a gateway that has pruned the block that declined it.
-func (d *gatewayDevnet) pinDeclinedTransfer(t *testing.T) (protocol.SignedTransaction, *testGateway) {
+// pinCreditedTransfer returns an unsettled transfer, and a gateway that has pruned the block that credited it.
+func (d *gatewayDevnet) pinCreditedTransfer(t *testing.T) (protocol.SignedTransaction, *testGateway) {
+	ctx := newTestContext(t)
+	require.NoError(t, d.ListProcesses(devnet.RoleRelayer)[0].Stop())
+	signed, _ := d.signTransfer(t, client.TransferRequest{})
+	stopRelayer := d.startRelayerToOsprey(t)
+	status, err := d.wallet.SubmitAndWait(ctx, signed, client.WaitOptions{Until: client.StateCredited})
+	require.NoError(t, err)
+	require.Equal(t, client.StateCredited, status.State)
+	stopRelayer()
+	return signed, d.startExpiredGateway(t, map[string]uint64{"kestrel": status.Included.Height, "osprey": status.Credited.Height}, d.gateway.url)
+}
+
+// startRelayerToOsprey runs a relayer whose uploads to Kestrel fail, until stop is called or the test ends.
+func (d *gatewayDevnet) startRelayerToOsprey(t *testing.T) (stop func()) {
+	network, err := client.LoadNetwork(d.NetworkPath())
+	require.NoError(t, err)
+	require.NoError(t, relayer.SelectEndpoints(network, []string{"validators"}))
+	for index, url := range network.Ledgers[0].Endpoints {
+		network.Ledgers[0].Endpoints[index] = startFilteringProxy(t, url, func(path string) bool { return strings.HasSuffix(path, "/SubmitRelay") })
+	}
+	feeReceivers := map[string]protocol.Address{"kestrel": deriveAddress(1), "osprey": deriveAddress(1)}
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan error, 1)
+	go func() { stopped <- relayer.Run(ctx, relayer.Options{Network: network, FeeReceivers: feeReceivers}) }()
+	stop = sync.OnceFunc(func() {
+		cancel()
+		require.NoError(t, <-stopped)
+	})
+	t.Cleanup(stop)
+	return stop
+}
+
+func TestTransferDeclinedInAPrunedBlockIsSaved(t *testing.T) {
+	d := startGatewayDevnet(t, protocol.LatestVersion)
 	ctx := newTestContext(t)
 	d.limitInflow(t, 1500)
 	d.completeTransfer(ctx, t, d.wallet)
@@ -52,13 +87,18 @@ func (d *gatewayDevnet) pinDeclinedTransfer(t *testing.T) (protocol.SignedTransa
 		}
 	}})
 	require.NotNil(t, status.Decline)
-	return signed, d.startExpiredGateway(t, map[string]uint64{"kestrel": status.Included.Height, "osprey": status.Decline.Height}, d.gateway.url)
+	g := d.startExpiredGateway(t, map[string]uint64{"kestrel": status.Included.Height, "osprey": status.Decline.Height}, d.gateway.url)
+	rest := newRESTClient(t, g.url)
+
+	assert.Equal(t, "saved", rest.getObject(http.StatusOK, "/v1/transactions/%s", signed.ID())["state"])
+	assert.Equal(t, "saved", rest.submitTransaction(http.StatusAccepted, signed)["state"])
+	requireNextState(t, g.openStream(ctx, t, &proofrelayv1.WatchTransactionRequest{Id: signed.ID().String()}), "SAVED")
 }
 
 func TestPinnedTransferOfUnknownStateIsNeitherSavedNorPruned(t *testing.T) {
 	d := startGatewayDevnet(t, protocol.LatestVersion)
 	ctx := newTestContext(t)
-	signed, g := d.pinDeclinedTransfer(t)
+	signed, g := d.pinCreditedTransfer(t)
 	rest := newRESTClient(t, g.url)
 
 	rest.getObject(http.StatusServiceUnavailable, "/v1/transactions/%s", signed.ID())

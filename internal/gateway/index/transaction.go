@@ -111,6 +111,9 @@ func (t *Transaction) Height() uint64 { return t.location.height }
 // BatchID returns the batch of a transfer.
 func (t *Transaction) BatchID() protocol.BatchID { return t.payment.batch.BatchID }
 
+// PacketIndex returns the position of a transfer in its batch.
+func (t *Transaction) PacketIndex() int { return t.location.payment.entryIndex }
+
 // IsFinal reports whether Outcome can no longer change.
 func (t *Transaction) IsFinal() bool {
 	return t.Kind != protocol.OperationTransfer || t.Outcome > lightclient.OutcomeCredited

@@ -60,6 +60,9 @@ type tracker struct {
 	firstIndexedHeight, lastIndexedHeight uint64
 	// openChannelHeight is a source height at which the channel of an ordered transfer had not closed before it, or 0.
 	openChannelHeight uint64
+	// declinedTimeoutHeight is 0 until the destination's receipt shows that it can never credit the transfer. It is then
+	// the bound of protocol.Schedule.GetMaxDeclinedTimeoutHeight.
+	declinedTimeoutHeight uint64
 	// declined is set from the index, and decline once its cause is looked up.
 	declined *index.DeclinedPacket
 	decline  *mirror.Decline
@@ -122,6 +125,7 @@ func (t *tracker) isPinned() bool {
 // isUnsettledBelowLatestRange reports whether the light clients' heights rule out that a block below the source's
 // latest range settled the transfer: the source had verified neither its delivery nor its timeout by then.
 // An ordered transfer also needs openChannelHeight, since the timeout of an earlier packet refunds it too.
+// A delivery that declined the transfer settles nothing.
 func (t *tracker) isUnsettledBelowLatestRange() bool {
 	destination := t.ledger.Counterparty
 	firstUnverifiedHeight := t.ledger.GetFirstDeliverableHeight()
@@ -129,6 +133,9 @@ func (t *tracker) isUnsettledBelowLatestRange() bool {
 	if err != nil || (isOrdered && t.openChannelHeight+1 < t.firstIndexedHeight) || firstUnverifiedHeight > packet.TimeoutHeight ||
 		firstUnverifiedHeight-1 > destination.Index.GetLatestRange().Last {
 		return false
+	}
+	if t.declinedTimeoutHeight != 0 {
+		return firstUnverifiedHeight <= t.declinedTimeoutHeight
 	}
 	// The delivery is searched after the indexed height is read, and before the first one is, which pruning raises.
 	isDelivered, err := t.transaction.IsDeliveredBelow(firstUnverifiedHeight)
@@ -157,9 +164,24 @@ func (t *tracker) proveChannelOpen(ctx context.Context) error {
 	return err
 }
 
+// proveNoCredit sets declinedTimeoutHeight if the destination has a receipt without the transfer's credit. A receipt
+// never changes, and one for another commitment credits nothing of this batch.
+func (t *tracker) proveNoCredit(ctx context.Context) error {
+	destination, batchID := t.ledger.Counterparty.Source, t.transaction.BatchID()
+	entry, err := destination.ProveState(ctx, protocol.BuildReceiptKey(batchID), destination.GetTipHeight())
+	if err != nil || entry.Value == nil {
+		return err
+	}
+	receipt, err := protocol.DecodeReceipt(batchID.StreamID, entry.Value)
+	if err == nil && !receipt.Credited.IsSet(t.transaction.PacketIndex()) {
+		t.declinedTimeoutHeight = destination.Schedule().GetMaxDeclinedTimeoutHeight(batchID.StreamID, entry.Header.Trailer.ActivationHeight)
+	}
+	return err
+}
+
 // checkPinnedTransfer replaces gapErr, a result of checkSettlementVisible, by nil if the state of a pinned transfer's
-// channel rules out a settlement in the gap. Otherwise it is a temporary error while the batch is unsettled, because
-// the gateway will see the settlement.
+// channel and receipt rule out a credit, and a settlement in the gap. Otherwise it is a temporary error while the
+// batch is unsettled, because the gateway will see the settlement.
 func (t *tracker) checkPinnedTransfer(ctx context.Context, gapErr error) error {
 	if !t.needsStateProof(gapErr) {
 		return gapErr
@@ -175,6 +197,9 @@ func (t *tracker) checkPinnedTransfer(ctx context.Context, gapErr error) error {
 	// The block that deleted the commitment may still have to be indexed.
 	if commitment.Value == nil && commitment.Header.Height() <= t.lastIndexedHeight {
 		return gapErr
+	}
+	if err := t.proveNoCredit(ctx); err != nil || t.isUnsettledBelowLatestRange() {
+		return err
 	}
 	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the transfer was saved at height %d of ledger %s, and the gateway "+
 		"lacks the blocks that show its state until its batch is settled", t.transaction.Height(), t.ledger.ID()))

@@ -260,6 +260,7 @@ func (w *Watch) awaitGapProof(proving tracker, gapErr error) {
 	w.applyStep(func() error {
 		w.isProvingGap = false
 		w.openChannelHeight = proving.openChannelHeight
+		w.declinedTimeoutHeight = proving.declinedTimeoutHeight
 		// The index may have the settlement before the watch's task has run.
 		if refreshErr := w.refreshState(); refreshErr != nil || w.isFinal() {
 			return refreshErr
