@@ -93,25 +93,27 @@ export class Lookup {
 
   /** Returns the most advanced status that several endpoints prove. */
   async getStatus(signal?: AbortSignal): Promise<Status> {
+    const queriedWindow = this.#window;
     const status = await this.#queryEndpoints(signal);
-    const lastHeight = this.#inclusion || hasReached(status.state, "saved") ? undefined : await this.checkSequence(signal);
-    return lastHeight === undefined ? status : this.#queryEndpoints(signal, lastHeight);
+    if (this.#inclusion || hasReached(status.state, "saved")) return status;
+    await this.checkSequence(signal);
+    // A concurrent checkSequence can also have ended the window.
+    return this.#window === queriedWindow ? status : this.#queryEndpoints(signal, this.#window?.lastHeight);
   }
 
   /**
    * Ends the window once the account has used the transaction's sequence, since no later block can execute it. An
-   * earlier one may have, so those still need attestations. It returns the new last height if this call ended it.
+   * earlier one may have, so those still need attestations.
    */
-  async checkSequence(signal?: AbortSignal): Promise<bigint | undefined> {
-    if (!this.#sequence || !this.#window) return undefined;
+  async checkSequence(signal?: AbortSignal): Promise<void> {
+    if (!this.#sequence || !this.#window) return;
     const { sender, number } = this.#sequence;
     const { firstHeight, lastHeight } = this.#window;
     const { height, value } = await this.source.getAccountSequence(parseAddress(sender).address, signal);
-    if (value <= number) return undefined;
+    if (value <= number) return;
     this.#sequence = undefined;
     this.accountSequence = value;
     this.#window = { firstHeight: height < firstHeight ? height : firstHeight, lastHeight: height < lastHeight ? height : lastHeight };
-    return this.#window.lastHeight;
   }
 
   async #queryEndpoints(signal?: AbortSignal, minHeight?: bigint): Promise<Status> {

@@ -36,14 +36,14 @@ export class SequencedWaits {
   }
 
   /**
-   * With isRejected, the higher numbers are behind a gap. They are removed too, and get their own rejections at once.
-   * So are the numbers below the proven accountSequence, which no later block can execute.
+   * With isRejected, the higher numbers are behind a gap, unless the number of transaction is used. They are removed too, and get
+   * their own rejections at once. So are the numbers below the proven accountSequence, which no later block can execute.
    */
   removeTransaction(transaction: SequencedTransaction, isRejected = false, accountSequence = 0n): void {
     const transactions = this.#senders.get(transaction.sender)?.transactions;
     if (!transactions?.delete(transaction)) return;
     for (const other of transactions) {
-      const isBehindGap = isRejected && other.number > transaction.number;
+      const isBehindGap = isRejected && transaction.number >= accountSequence && other.number > transaction.number;
       if (isBehindGap || other.number < accountSequence) transactions.delete(other);
       if (isBehindGap || (accountSequence > 0n && other.number <= accountSequence) || other.number === transaction.number + 1n) other.onPredecessorRemoved();
     }

@@ -38,6 +38,29 @@ await test("protocol version 3 on a devnet", { timeout: 600_000 }, async (contex
     assert.equal((await waiting).state, "not_included");
   });
 
+  await context.test("a query is repeated if a concurrent probe finds the sequence used", async () => {
+    const replaced = await client.signTransfer(alice, { ...payment, sequence: 0n, validityMs: 3_600_000 });
+    let hasQueryStarted = false;
+    let resumeQuery: () => void = () => undefined;
+    const windowEnd = new Promise<void>((resolve) => (resumeQuery = resolve));
+    const overlapRequests: typeof fetch = async (url, options) => {
+      const method = (url as string).split("/").at(-1);
+      const hasFullWindow = Buffer.from(options?.body as Uint8Array).includes(`"validUntilHeight":"${replaced.validUntilHeight}"`);
+      if (method === "GetStateProof" && !hasQueryStarted) return Response.json({});
+      if (method === "GetTransferProof" && hasFullWindow) {
+        hasQueryStarted = true;
+        await windowEnd;
+      }
+      if (method === "WatchTransaction" && !hasFullWindow) {
+        resumeQuery();
+        throw new TypeError("fetch failed");
+      }
+      return fetch(url, options);
+    };
+    const wallet = new Client(network, { fetch: overlapRequests, useValidators: false });
+    assert.equal((await wallet.submitAndWait(replaced, { signal })).state, "not_included");
+  });
+
   await context.test("concurrent waits for consecutive sequences execute up to a gap", async () => {
     const bob = parseKeyFile(readFile("devnet/keys/bob.key").toString());
     const send = { receiver: getAddress("kestrel", bob.publicKey), denom: "ukes", amount: 1n };
