@@ -1,0 +1,25 @@
+# One address's flood refuses its own relayer, or another address's WebSockets
+
+**Found by** a developer (a model) in [the review of all methods](one-caller-review.md), and an independent tester (a model) for WebSockets.
+
+**Symptom.** Each row is one run of real processes on a busy machine. Every refusal was retryable.
+
+| Flood | Probe | Refused |
+|---|---|---|
+| 4 stalled uploads on each of 1,000 connections to a validator, repeated 100 ms after their end | An offer and an upload on a new connection of that address | 6 of 20 |
+| The same, repeated after 1 s | The same | 0 of 20 |
+| 8 distinct listings on each of 1,000 connections to a gateway | A listing on a new connection of that address | 16 and 19 of 20 |
+| 100 `GetTips` on each of 50 connections to a gateway on one core | A WebSocket of another address | 8 of 22 |
+| None | The same | 0 of 66 |
+
+**Cause.** Each connection may exceed [its address's limit](throttled-uploads-delay-other-ledger.md) by a few requests, so enough
+connections fill the address's share of the memory. A saturated gateway refuses every new WebSocket, whoever causes the load.
+
+**Fix.** None was built.
+
+- The server cannot tell a relayer's new connection from a flooding one of its address. Without the exemption, one connection could
+  refuse that relayer.
+- A saturated gateway could admit the addresses that use little. But in an ordinary [overload](gateway-overload.md) every wallet is one,
+  so it would shed nothing. That needs a scheduler of CPU time by address.
+
+**Tests.** `TestKnownBugFloodOnManyConnectionsRefusesARelayerOfItsAddress` and `TestKnownBugFloodOfOneAddressRefusesWebSocketsOfAnother`.
