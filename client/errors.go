@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/proofrelay/proofrelay/client/internal/transport"
+	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/lightclient"
@@ -183,11 +184,16 @@ func (l *Ledger) detectMissingBlock(err error, height uint64, isMissing func(fai
 	pruned, _ := unavailable.countFailures(isMissing)
 	isMajority := func(count, totalCount int) bool { return totalCount == 0 || 2*count > totalCount }
 	if isMajority(pruned.OperatorCount, l.roster.OperatorCount) && isMajority(pruned.ValidatorCount, l.roster.ValidatorCount) {
+		reason := fmt.Sprintf("no endpoint of ledger %s serves height %d", l.ID(), height)
 		answered := make(endpointSet)
 		for _, failure := range unavailable.failures {
+			if hasFailedUpstream(failure.err) {
+				return fmt.Errorf("%w: %s, and an upstream endpoint of gateway %s, which may retain more blocks, has failed",
+					ErrArchiveUnavailable, reason, failure.endpoint.URL)
+			}
 			answered[failure.endpoint] = isMissing(failure.err)
 		}
-		err = l.newPruningError(answered, fmt.Sprintf("no endpoint of ledger %s serves height %d", l.ID(), height))
+		err = l.newPruningError(answered, reason)
 		if errors.Is(err, ErrHistoryPruned) {
 			if _, untrusted := unavailable.countFailures(isUntrusted); untrusted != nil {
 				err = fmt.Errorf("%w, except with a header that needs an earlier network file: %w", err, lightclient.ErrUntrustedValidators)
@@ -235,6 +241,12 @@ func IsHistoryMissing(err error) bool {
 }
 
 func isOutOfRange(failure error) bool { return connect.CodeOf(failure) == connect.CodeOutOfRange }
+
+// hasFailedUpstream reports whether a gateway lacks a block that it may copy later.
+func hasFailedUpstream(failure error) bool {
+	connectErr, ok := errors.AsType[*connect.Error](failure)
+	return ok && connectErr.Meta().Get(apilimits.UpstreamFailedHeader) != ""
+}
 
 func isUntrusted(failure error) bool { return errors.Is(failure, lightclient.ErrUntrustedValidators) }
 

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -18,6 +19,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
+	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/poll"
 )
@@ -184,6 +186,40 @@ func TestRefusedBlockDownloadsOfAValidatorKeepTheCopyIncomplete(t *testing.T) {
 
 	isRecovered.Store(true)
 	waitForBackfill(ctx, t, registry)
+}
+
+func TestBlocksOfAFailedUpstreamAreNoGapForAClient(t *testing.T) {
+	t.Parallel()
+	ctx := newTestContext(t)
+	network := startFakeNetwork(t, smallBlocks, 40)
+	network.setHeights(30, 40)
+	var isRecovered atomic.Bool
+	urls := network.file.Ledgers[0].Endpoints
+	urls[0] = startFilteringProxy(t, urls[0], func(path string) bool {
+		return path == proofrelayv1connect.LedgerServiceGetBlockEventsProcedure && !isRecovered.Load()
+	})
+	registry := prometheus.NewRegistry()
+	g := startGateway(t, Options{Network: network.file, Registry: registry})
+	g.waitForCoverage(ctx, t, isCurrentWith(eventlog.HeightRange{First: 30, Last: 40}))
+	g.waitForPrunedHeight(ctx, t, 1)
+	file := *network.file
+	file.Gateways, file.Ledgers = []string{g.url}, slices.Clone(file.Ledgers)
+	for index := range file.Ledgers {
+		file.Ledgers[index].Endpoints = nil
+	}
+	sdk, err := client.New(&file)
+	require.NoError(t, err)
+	defer sdk.Close()
+
+	_, err = sdk.Ledgers()[0].GetEncodedBlocks(ctx, nil, 1, 1)
+	require.ErrorIs(t, err, client.ErrArchiveUnavailable, "the validator may have older blocks")
+	_, err = sdk.Ledgers()[0].FindGap(ctx, 1)
+	require.ErrorIs(t, err, client.ErrArchiveUnavailable)
+
+	isRecovered.Store(true)
+	waitForBackfill(ctx, t, registry)
+	_, err = sdk.Ledgers()[0].GetEncodedBlocks(ctx, nil, 1, 1)
+	require.ErrorIs(t, err, client.ErrHistoryPruned)
 }
 
 func TestUncopiedUnsettledBatchesKeepTheCopyIncomplete(t *testing.T) {

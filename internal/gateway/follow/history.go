@@ -45,6 +45,9 @@ func (f *Follower) ListPendingHeights() eventlog.Ranges {
 	return pending
 }
 
+// HasFailedUpstream reports whether an endpoint that has failed may have missing heights that are not pending.
+func (f *Follower) HasFailedUpstream() bool { return f.hasUnlistedRanges.Load() }
+
 // backfill copies missing heights and removes expired ones. One goroutine does both in turn, so that a sweep
 // never deletes keys of a block that is being added.
 type backfill struct {

@@ -3,6 +3,7 @@ package service
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -14,6 +15,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
+	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/apiserver/historyapi"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
@@ -46,17 +48,26 @@ func (s historySource) WatchHeight() (uint64, <-chan struct{}) {
 }
 
 func (s historySource) GetSignedHeader(height uint64) ([]byte, error) {
-	if err := s.ledger.CheckBackfill(eventlog.HeightRange{First: height, Last: height}); err != nil {
-		return nil, err
-	}
-	return s.Index.GetSignedHeader(height)
+	return readIndexedBlock(s.ledger, height, s.Index.GetSignedHeader)
 }
 
 func (s historySource) ListEvents(height uint64) ([]eventlog.EventInfo, error) {
-	if err := s.ledger.CheckBackfill(eventlog.HeightRange{First: height, Last: height}); err != nil {
-		return nil, err
+	return readIndexedBlock(s.ledger, height, s.Index.ListEvents)
+}
+
+// readIndexedBlock returns the result of read for height. Its error tells a pruned block from one that may still be copied.
+func readIndexedBlock[T any](ledger *mirror.Ledger, height uint64, read func(height uint64) (T, error)) (value T, err error) {
+	if err := ledger.CheckBackfill(eventlog.HeightRange{First: height, Last: height}); err != nil {
+		return value, err
 	}
-	return s.Index.ListEvents(height)
+	// The backfill sets this before height stops being pending, and clears it only after it has copied the block.
+	hasFailedUpstream := ledger.Follower.HasFailedUpstream()
+	if value, err = read(height); hasFailedUpstream && errors.Is(err, eventlog.ErrPruned) {
+		missing := connect.NewError(connect.CodeOutOfRange, err)
+		missing.Meta().Set(apilimits.UpstreamFailedHeader, "true")
+		return value, missing
+	}
+	return value, err
 }
 
 func (s historySource) ListSetChangeHeaders(fromHeight uint64, limit int) (headers [][]byte, _ error) {
