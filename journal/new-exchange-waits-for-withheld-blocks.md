@@ -14,5 +14,5 @@
 
 Pending ranges also end the wait for an endpoint that proves an older block and then fails (`TestNewDatabaseDoesNotWaitForTheOnlyEndpointWithOlderBlocks`).
 
-**Open.** A new database still waits for half or more of the listed gateway operators, because the search for its start needs most of them. The log names the cause.
-Starting at the validators' oldest block with a pending range was not tried. `TestKnownBugNewDatabaseWaitsForTheOnlyGateway` is an expected failure.
+The search for the start needs most gateway operators. Without them the database [starts at the tip](archive-failing-pages-stalls-new-exchange.md), and reads the
+validators' blocks as pending ranges (`TestNewDatabaseDoesNotWaitForTheOnlyGateway`).

@@ -63,7 +63,7 @@ func advanceDepositCursor(ctx context.Context, db store.Store, ledger *client.Le
 	}
 }
 
-// startDeposits starts a new database at the oldest retained block.
+// startDeposits starts a new database at the oldest retained block or, if that cannot be found or read, at the tip.
 func startDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address) error {
 	tip, err := ledger.GetTip(ctx)
 	if err != nil {
@@ -73,23 +73,34 @@ func startDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, a
 	if err := db.Update(func(tx store.Transaction) error { return cursors.Put(tx, creationCursorKey, creation) }); err != nil {
 		return err
 	}
-	height, err := findNextHeight(ctx, ledger, 1)
-	if err != nil {
+	height, err := ledger.FindOldestHeightFrom(ctx, 1)
+	if err == nil {
+		err = storeUntilGap(db, 0, ledger.ReadDeposits(ctx, address, client.Cursor{Height: height}, tip.Height()))
+	}
+	if err != nil && !errors.Is(err, client.ErrUnavailable) {
 		return err
 	}
-	return storeUntilGap(db, 0, ledger.ReadDeposits(ctx, address, client.Cursor{Height: height}, tip.Height()))
+	if cursor, err := cursors.Read(db, depositCursorKey); err != nil || cursor != (client.Cursor{}) {
+		return err
+	}
+	return storeUntilGap(db, 0, ledger.ReadDeposits(ctx, address, client.Cursor{Height: tip.Height()}, tip.Height()))
 }
 
 // creditEarlierDeposits continues with the blocks that are older than the database. Only among those does it pass a gap.
+// If the next block cannot be found or read, all of them become a pending range.
 func creditEarlierDeposits(
 	ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address, cursor client.Cursor, creationHeight uint64,
 ) error {
-	nextHeight, err := findNextHeight(ctx, ledger, cursor.Height)
-	if err != nil {
+	nextHeight, err := ledger.FindOldestHeightFrom(ctx, cursor.Height)
+	if err == nil && nextHeight == cursor.Height {
+		err = storeUntilGap(db, cursor.Height, ledger.ReadDeposits(ctx, address, cursor, creationHeight-1))
+	}
+	if err != nil && !errors.Is(err, client.ErrUnavailable) {
 		return err
 	}
-	if nextHeight == cursor.Height {
-		return storeUntilGap(db, cursor.Height, ledger.ReadDeposits(ctx, address, cursor, creationHeight-1))
+	if err != nil || nextHeight == cursor.Height {
+		// The update has no effect if a page has moved the stored cursor.
+		nextHeight = creationHeight
 	}
 	nextHeight = min(nextHeight, creationHeight)
 	return db.Update(func(tx store.Transaction) error {
@@ -101,15 +112,6 @@ func creditEarlierDeposits(
 			cursors.Put(tx, depositCursorKey, client.Cursor{Height: nextHeight}),
 		)
 	})
-}
-
-// findNextHeight returns a retained height from minHeight on. It waits for slow endpoints only if the others are too few.
-func findNextHeight(ctx context.Context, ledger *client.Ledger, minHeight uint64) (uint64, error) {
-	if height, err := ledger.FindOldestHeightFrom(ctx, minHeight); !errors.Is(err, client.ErrUnavailable) {
-		return height, err
-	}
-	gap, err := ledger.FindGap(ctx, minHeight)
-	return gap.NextHeight, err
 }
 
 // storeUntilGap is storePages, for which a pruned block or another process's start is no error.

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"strconv"
 	"time"
 
@@ -89,7 +91,7 @@ func resolvePendingRange(ctx context.Context, db store.Store, ledger *client.Led
 	case errors.Is(gapErr, client.ErrUnavailable):
 		var err error
 		if gap.NextHeight, err = ledger.FindOldestHeightFrom(ctx, pending.firstHeight); err != nil {
-			return err
+			return cmp.Or(splitPendingRange(ctx, db, ledger, address, pending), err)
 		}
 	case gapErr != nil:
 		return gapErr
@@ -116,7 +118,8 @@ func resolvePendingRange(ctx context.Context, db store.Store, ledger *client.Led
 
 // readPendingRange credits the deposits of pending up to its first missing block.
 func readPendingRange(ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address, pending heightRange) error {
-	pages := ledger.ReadDeposits(ctx, address, client.Cursor{Height: pending.firstHeight}, pending.lastHeight)
+	firstHeight := pending.firstHeight
+	pages := ledger.ReadDeposits(ctx, address, client.Cursor{Height: firstHeight}, pending.lastHeight)
 	err := commitPages(pages, func(page client.DepositPage) error {
 		err := shortenPendingRange(db, pending, page.Height+1, func(tx store.Transaction) error {
 			return errors.Join(lowerStart(tx, pending.firstHeight), addCredits(tx, page))
@@ -125,9 +128,37 @@ func readPendingRange(ctx context.Context, db store.Store, ledger *client.Ledger
 		return err
 	})
 	if errors.Is(err, client.ErrHistoryPruned) || errors.Is(err, lightclient.ErrUntrustedValidators) {
-		return nil
+		err = nil
+	}
+	if pending.firstHeight == firstHeight {
+		// An endpoint may answer the probe of a block, and still fail the request for its deposits.
+		return cmp.Or(splitPendingRange(ctx, db, ledger, address, pending), err)
 	}
 	return err
+}
+
+// splitPendingRange splits off later blocks of pending that are readable, although its first block is not. It takes at most
+// the upper half, because the oldest readable block may be pruned before it is read. Repeated calls approach that block.
+func splitPendingRange(ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address, pending heightRange) error {
+	if pending.firstHeight == pending.lastHeight || !canReadPage(ctx, ledger, address, pending.lastHeight) {
+		return nil
+	}
+	height := (pending.firstHeight + pending.lastHeight + 1) / 2
+	for height < pending.lastHeight && !canReadPage(ctx, ledger, address, height) {
+		height = (height + pending.lastHeight + 1) / 2
+	}
+	return shortenPendingRange(db, pending, height, func(tx store.Transaction) error {
+		return putRange(tx, pendingRanges, heightRange{pending.firstHeight, height - 1})
+	})
+}
+
+// canReadPage reports whether an endpoint answers a request for as many blocks from height on as fit a response.
+func canReadPage(ctx context.Context, ledger *client.Ledger, address protocol.Address, height uint64) (isReadable bool) {
+	for _, err := range ledger.ReadDeposits(ctx, address, client.Cursor{Height: height}, math.MaxUint64) {
+		isReadable = err == nil
+		break
+	}
+	return isReadable
 }
 
 // shortenPendingRange removes the blocks below nextHeight from pending, in one transaction with record.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"maps"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -49,6 +50,60 @@ func (c *crashTest) connectWithArchive(shouldFail func(*http.Request) bool, reta
 	return sdk.Ledgers()[0]
 }
 
+// creditUntil runs creditDeposits until the report of db passes check.
+func (c *crashTest) creditUntil(db store.Store, ledger *client.Ledger, check func(*assert.CollectT, report[*withdrawal])) {
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	results := make(chan error, 1)
+	go func() { results <- creditDeposits(ctx, db, ledger, c.hotWallet) }()
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
+		contents, err := buildReport[*withdrawal](db)
+		require.NoError(t, err)
+		check(t, contents)
+	}, time.Minute, 100*time.Millisecond)
+	cancel()
+	require.ErrorIs(c.t, <-results, context.Canceled)
+}
+
+func TestArchiveThatAnswersOnlyProbesDelaysOnlyItsOwnBlocks(t *testing.T) {
+	t.Parallel()
+	for name, firstRanges := range map[string][]*proofrelayv1.HeightRange{"before the start": nil, "in a gap": {{FirstHeight: 1, LastHeight: 2}}} {
+		t.Run(name, func(t *testing.T) {
+			c := startPayerTest(t)
+			c.waitForBlocks(c.Kestrel, time.Second)
+			c.waitForBlocks(c.Kestrel, 0)
+			c.addDeposits(c.Kestrel)
+			recentHeight := c.waitForDeposits() + 1
+			archivedCredits := maps.Clone(c.expectedCredits)
+			c.waitForBlocks(c.Kestrel, time.Second)
+			c.addDeposits(c.Kestrel)
+			c.waitForDeposits()
+			var isHealthy atomic.Bool
+			ledger := c.connectWithArchive(func(request *http.Request) bool {
+				return !isHealthy.Load() && strings.HasSuffix(request.URL.Path, "/GetBlockEvents") && readPageRequest(t, request).GetMaxBlocks() > 1
+			}, append(firstRanges, &proofrelayv1.HeightRange{FirstHeight: recentHeight, LastHeight: math.MaxUint64}),
+				[]*proofrelayv1.HeightRange{{FirstHeight: 1, LastHeight: math.MaxUint64}})
+			db := c.createDatabase(nil).db
+
+			c.creditUntil(db, ledger, func(t *assert.CollectT, contents report[*withdrawal]) {
+				for account, expected := range c.expectedCredits {
+					total, _ := contents.Credits[account].Add(archivedCredits[account])
+					require.Equal(t, expected, total, account)
+				}
+				require.Len(t, contents.Pending, 1)
+				require.Empty(t, contents.Gaps)
+			})
+			isHealthy.Store(true)
+			c.creditUntil(db, ledger, func(t *assert.CollectT, contents report[*withdrawal]) {
+				require.Empty(t, contents.Pending)
+				require.Empty(t, contents.Gaps)
+				require.Zero(t, contents.Start)
+				require.Equal(t, c.expectedCredits, contents.Credits)
+			})
+		})
+	}
+}
+
 func TestNewDatabaseReadsTheBlocksOfAFailedArchiveLater(t *testing.T) {
 	for name, firstRanges := range map[string][]*proofrelayv1.HeightRange{"before the start": nil, "in a gap": {{FirstHeight: 1, LastHeight: 2}}} {
 		t.Run(name, func(t *testing.T) {
@@ -65,27 +120,14 @@ func TestNewDatabaseReadsTheBlocksOfAFailedArchiveLater(t *testing.T) {
 				append(firstRanges, &proofrelayv1.HeightRange{FirstHeight: recentHeight, LastHeight: math.MaxUint64}),
 				[]*proofrelayv1.HeightRange{{FirstHeight: archiveHeight, LastHeight: math.MaxUint64}})
 			db := c.createDatabase(nil).db
-			creditUntil := func(check func(*assert.CollectT, report[*withdrawal])) {
-				ctx, cancel := context.WithCancel(c.ctx)
-				defer cancel()
-				results := make(chan error, 1)
-				go func() { results <- creditDeposits(ctx, db, ledger, c.hotWallet) }()
-				require.EventuallyWithT(t, func(t *assert.CollectT) {
-					contents, err := buildReport[*withdrawal](db)
-					require.NoError(t, err)
-					check(t, contents)
-				}, time.Minute, 100*time.Millisecond)
-				cancel()
-				require.ErrorIs(t, <-results, context.Canceled)
-			}
 
-			creditUntil(func(t *assert.CollectT, contents report[*withdrawal]) {
+			c.creditUntil(db, ledger, func(t *assert.CollectT, contents report[*withdrawal]) {
 				require.Greater(t, contents.Cursor.Height, lastDepositHeight)
 				require.NotEqual(t, c.expectedCredits, contents.Credits)
 				require.Empty(t, contents.Gaps)
 			})
 			isHealthy.Store(true)
-			creditUntil(func(t *assert.CollectT, contents report[*withdrawal]) {
+			c.creditUntil(db, ledger, func(t *assert.CollectT, contents report[*withdrawal]) {
 				require.Empty(t, contents.Pending)
 				require.Equal(t, c.expectedCredits, contents.Credits)
 				if firstRanges == nil {
@@ -114,7 +156,7 @@ func TestUpgradeDoesNotSkipTheBlocksOfAFailedArchive(t *testing.T) {
 		if !strings.HasSuffix(request.URL.Path, "/GetBlockEvents") {
 			return false
 		}
-		height := readFirstHeight(t, request)
+		height := readPageRequest(t, request).GetFirstHeight()
 		if height < archiveHeight || height >= recentHeight {
 			return false
 		}
@@ -131,13 +173,13 @@ func TestUpgradeDoesNotSkipTheBlocksOfAFailedArchive(t *testing.T) {
 	require.Positive(t, archivedRequestCount.Load())
 }
 
-// readFirstHeight decodes a GetBlockEvents request, and leaves its body readable.
-func readFirstHeight(t *testing.T, request *http.Request) uint64 {
+// readPageRequest decodes a GetBlockEvents request, and leaves its body readable.
+func readPageRequest(t *testing.T, request *http.Request) *proofrelayv1.GetBlockEventsRequest {
 	body, err := io.ReadAll(request.Body)
 	request.Body = io.NopCloser(bytes.NewReader(body))
 	var message proofrelayv1.GetBlockEventsRequest
 	if err == nil {
 		assert.NoError(t, proto.Unmarshal(body, &message))
 	}
-	return message.GetFirstHeight()
+	return &message
 }

@@ -72,6 +72,22 @@ func TestNewDatabaseDoesNotWaitForTheOnlyEndpointWithOlderBlocks(t *testing.T) {
 	require.NoError(t, c.waitForFirstCredit(network))
 }
 
+func TestNewDatabaseDoesNotWaitForTheOnlyGateway(t *testing.T) {
+	c := startPayerTest(t)
+	firstHeight := c.waitForBlocks(c.Kestrel, time.Second)
+	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusInternalServerError)
+	}))
+	defer gateway.Close()
+	network, err := client.LoadNetwork(c.NetworkPath())
+	require.NoError(t, err)
+	network.Gateways, network.Ledgers[0].Endpoints = []string{gateway.URL}, nil
+	for range 4 {
+		network.Ledgers[0].Endpoints = append(network.Ledgers[0].Endpoints, startPrunedProxy(t, c.Kestrel.ValidatorEndpoints()[0], firstHeight))
+	}
+	require.NoError(t, c.waitForFirstCredit(network), "a deposit that every validator serves is not credited")
+}
+
 // waitForFirstCredit fails unless a new database that uses network credits a new deposit within 30 s.
 func (c *crashTest) waitForFirstCredit(network *client.Network) error {
 	t := c.t
