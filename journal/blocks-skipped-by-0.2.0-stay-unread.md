@@ -13,3 +13,7 @@
 **Cost.** The first withdrawals after the upgrade wait for that read, and for an endpoint that is down and may have pruned blocks. Deposits do not wait.
 For blocks that every endpoint has pruned, the declaration given to 0.2.0 stands. Nothing shows whether it read or skipped them, and a refusal would stop every
 upgraded exchange without an archive until its operator repeated that declaration.
+
+A later lead was about that case. With the paying blocks removed from every endpoint, the test above pays twice. That needs a false `-first-withdrawal-height`, which is the operator's
+declaration that those blocks paid nothing, and has the same effect in every release. It is therefore not listed as a bug. The same holds for blocks from before the network file's
+validator set, which a start with an earlier file reads (`TestGapBeforeALaterSetIsSearchedOnce`).

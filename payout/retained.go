@@ -16,6 +16,7 @@ import (
 // ReadRetainedBlocks completes an Import that may lack payments from firstHeight to below Options.FirstHeight. It reads
 // each of those blocks once. For any that every endpoint has pruned, the imported payments count as complete. So they do for
 // blocks from before the validator set in the network file, but a later call with an earlier file reads those.
+// A later call with the same set does not search them again.
 // It fails with client.ErrUnavailable while an endpoint that may retain one of the blocks does not answer.
 func (p *Payer) ReadRetainedBlocks(ctx context.Context, firstHeight uint64) error {
 	p.mutex.Lock()
@@ -31,18 +32,43 @@ func (p *Payer) ReadRetainedBlocks(ctx context.Context, firstHeight uint64) erro
 	}
 	for hasGap := false; ; {
 		skipped, found, err := p.splitSkippedRange(firstHeight, p.options.FirstHeight-1)
-		switch {
-		case err != nil || !found:
+		if err != nil || !found {
 			return err
-		case hasGap:
+		}
+		switch gap, err := p.findUnverifiableGap(skipped.FirstHeight); {
+		case err != nil:
+			return err
+		case gap != skippedRange{}:
+			firstHeight, hasGap = gap.LastHeight+1, false
+			continue
+		}
+		if hasGap {
 			firstHeight, err = p.readToGapEnd(ctx, skipped)
-		default:
+		} else {
 			err = p.readSkippedRange(ctx, skipped, skipped.FirstHeight)
 		}
 		if hasGap = isUnprovable(err); err != nil && !hasGap {
 			return err
 		}
 	}
+}
+
+// findUnverifiableGap returns the recorded gap that includes height for the validator set in the network file, or the zero value.
+func (p *Payer) findUnverifiableGap(height uint64) (found skippedRange, err error) {
+	err = p.options.Store.View(func(tx store.Transaction) error {
+		gaps, err := unverifiableGapsTable.Scan(tx, p.buildValidatorSetPrefix())
+		for _, gap := range gaps {
+			if gap.FirstHeight <= height && height <= gap.LastHeight {
+				found = gap
+			}
+		}
+		return err
+	})
+	return found, err
+}
+
+func (p *Payer) buildValidatorSetPrefix() string {
+	return lightclient.HashValidators(p.options.Ledger.Config().Validators).String() + "/"
 }
 
 // splitSkippedRange returns the lowest skipped range from firstHeight to lastHeight. It splits one that extends beyond those.
@@ -96,10 +122,14 @@ func (p *Payer) readToGapEnd(ctx context.Context, skipped skippedRange) (uint64,
 		// The caller would repeat the search if the result matched isUnprovable.
 		err = fmt.Errorf("%w: search for the end of the gap at height %d: %s", client.ErrUnavailable, gapHeight, err.Error())
 	}
-	if err != nil || gap.HasUnverifiableBlocks {
+	if err != nil {
 		return gap.NextHeight, err
 	}
 	return gap.NextHeight, p.updateStore(0, func(tx store.Transaction) error {
+		if gap.HasUnverifiableBlocks {
+			unverifiable := skippedRange{gapHeight, gap.NextHeight - 1}
+			return unverifiableGapsTable.Put(tx, p.buildValidatorSetPrefix()+unverifiable.buildKey(), unverifiable)
+		}
 		return errors.Join(skippedRangesTable.Delete(tx, skipped.buildKey()), putSkippedRange(tx, skippedRange{gap.NextHeight, skipped.LastHeight}))
 	})
 }

@@ -25,6 +25,9 @@ const (
 	paymentsTable store.Table[*Payment] = "payout/payments"
 	// skippedRangesTable has the heights that paymentsTable omits, in disjoint ranges.
 	skippedRangesTable store.Table[skippedRange] = "payout/skipped_ranges"
+	// unverifiableGapsTable has the gaps of skipped heights that a complete search found, and that a network file could not verify.
+	// A key is the hash of that file's validator set, followed by the result of buildKey.
+	unverifiableGapsTable store.Table[skippedRange] = "payout/unverifiable_gaps"
 	// announcedTable has, by binary ID, whether an announcement of this store is known to have executed before any competing one.
 	announcedTable store.Table[bool] = "payout/announced"
 	// endedTransfersTable is the set of the binary IDs of unlisted transfers that can no longer reduce a quota. It is no proof of an outcome.
