@@ -9,7 +9,9 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/payout"
 	"github.com/proofrelay/proofrelay/payout/store"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 func TestBlocksThatRelease020SkippedAreRead(t *testing.T) {
@@ -44,4 +46,29 @@ func TestBlocksThatRelease020SkippedAreRead(t *testing.T) {
 	require.ErrorIs(t, <-results, context.Canceled)
 	require.NoError(t, c.ctx.Err())
 	require.Len(t, c.collectPayments()["17"], 1)
+}
+
+// The ledger began with protocol version 3, so only the closed record shows that release 0.2.0 has run.
+func TestBackupOfRelease020WithoutOpenWithdrawalsWaitsForPendingPayments(t *testing.T) {
+	c := startPayerTest(t)
+	c.payerOptions.Window.Validity = withdrawalValidity
+	payment := client.PaymentRequest{Receiver: receiverText, Denom: "uusd", Amount: protocol.NewAmount(5), Memo: "16"}
+	signed, err := c.Kestrel.SignTransfer(c.ctx, c.payerOptions.Key, client.TransferRequest{PaymentRequest: payment})
+	require.NoError(t, err)
+	e := c.createDatabase(nil)
+	require.NoError(t, e.db.Update(func(tx store.Transaction) error {
+		request := withdrawalRequest{ID: payment.Memo, Receiver: payment.Receiver, Denom: payment.Denom, Amount: payment.Amount}
+		record := legacyWithdrawal{withdrawalRequest: request, Transaction: signed, Outcome: outcomePaid}
+		return store.Table[legacyWithdrawal](closedWithdrawals).Put(tx, request.ID, record)
+	}))
+	e = c.restartExchange(e)
+
+	withdrawals := []payout.Withdrawal{withdrawalRequest{ID: "17", Receiver: receiverText, Denom: "uusd", Amount: payment.Amount}.convertToPayout()}
+	for range 2 {
+		entries, err := e.payer.RunRound(c.ctx, withdrawals)
+		require.ErrorIs(t, err, payout.ErrUnannouncedPayments)
+		require.Equal(t, payout.StateUnsigned, entries[0].State)
+		// Release 0.2.0 may have used a longer -validity.
+		c.waitForBlocks(c.Kestrel, withdrawalValidity)
+	}
 }

@@ -167,6 +167,10 @@ func migrateWithdrawals(db store.Store, payer *payout.Payer) error {
 			entries = append(entries, entry)
 			converted = append(converted, convertEntry(record.withdrawalRequest, &entry))
 		}
+		if entry, found := findNetworkPayment(closed); found {
+			// Its import makes the payer wait for pending transactions, which an old copy of the database lacks.
+			entries = append(entries, entry)
+		}
 		for memo, executed := range transfers {
 			for _, payment := range executed {
 				payment.Memo = memo
@@ -185,6 +189,19 @@ func migrateWithdrawals(db store.Store, payer *payout.Payer) error {
 	return db.Update(func(tx store.Transaction) error {
 		return errors.Join(putWithdrawals(tx, converted), versions.Put(tx, versionKey, databaseVersion))
 	})
+}
+
+// findNetworkPayment returns any paid record whose transaction names a network, and so shows that release 0.2.0 has run.
+func findNetworkPayment(closed map[string]legacyWithdrawal) (_ payout.Entry, found bool) {
+	for _, record := range closed {
+		signed, err := protocol.DecodeTransaction(record.Transaction)
+		if err == nil && !signed.NetworkID.IsZero() && record.Outcome == string(payout.StatePaid) {
+			entry := record.convertToEntry()
+			entry.State = payout.StatePaid
+			return entry, true
+		}
+	}
+	return payout.Entry{}, false
 }
 
 func (w legacyWithdrawal) convertToEntry() payout.Entry {
