@@ -28,8 +28,10 @@ func newFlowHistory(entries protocol.FlowHistory) flowHistory {
 // blockFlow is the flow of one block in one direction. A block's lanes put added before offset.
 type blockFlow struct {
 	height uint64
-	added  protocol.Amount
-	offset protocol.Amount
+	// earlierBlockCount is the number of blocks below height whose flow is included: those of the last fixed window.
+	earlierBlockCount uint64
+	added             protocol.Amount
+	offset            protocol.Amount
 }
 
 // applyBlock returns the history that the block after block sees.
@@ -51,7 +53,7 @@ func pushEntry(entries protocol.FlowHistory, block blockFlow, bucketBlocks uint6
 	// Only a change of the window, and so of bucketBlocks, can fill the stack.
 	count := len(entries)
 	if count == 0 || (count < protocol.MaxFlowEntries && entries[count-1].LastHeight/bucketBlocks != block.height/bucketBlocks) {
-		entries = append(entries, protocol.FlowEntry{FirstHeight: block.height})
+		entries = append(entries, protocol.FlowEntry{FirstHeight: block.height - block.earlierBlockCount})
 	}
 	newest := &entries[len(entries)-1]
 	newest.LastHeight = block.height
@@ -116,7 +118,7 @@ func (e *execution) advanceFlowHistories() {
 			*current = flow{}
 			continue
 		}
-		outflow := blockFlow{height: e.height, added: current.sent, offset: current.credited}
+		outflow := blockFlow{height: e.height, earlierBlockCount: e.height - current.startHeight, added: current.sent, offset: current.credited}
 		inflow := blockFlow{height: e.height, added: current.credited, offset: current.acknowledged}
 		*current = flow{
 			startHeight: e.height + 1,

@@ -209,3 +209,19 @@ func TestUpgradeToVersion3KeepsTheUsedQuota(t *testing.T) {
 	f.Kestrel.Upgrade()
 	requireOutflowIsRefused(t, f.Kestrel)
 }
+
+func TestRefundAfterTheUpgradeReturnsOnlyTheQuotaOfTheLastWindow(t *testing.T) {
+	f := newFixtureAt(t, protocol.Version2)
+	setFlowLimit(f.Kestrel, nativeDenom, transferFlow, 0)
+	ofEarlierWindow := f.sendBatch(0, f.Osprey.Height()+2)
+	f.Kestrel.CommitEmptyBlocks(kestrelWindowBlocks)
+	ofLastWindow := f.sendBatch(0, f.Osprey.Height()+2)
+	f.Kestrel.Upgrade()
+	f.Osprey.CommitEmptyBlocks(2)
+
+	require.Equal(t, 1, f.Kestrel.CommitRelays(f.fetchTimeout(ofEarlierWindow)).Counts.RefundedPackets)
+	requireOutflowIsRefused(t, f.Kestrel)
+	require.Equal(t, 1, f.Kestrel.CommitRelays(f.fetchTimeout(ofLastWindow)).Counts.RefundedPackets)
+	require.Equal(t, protocol.NewAmount(transferFlow), *f.Kestrel.State().DescribeDenoms()[0].RemainingOutflow)
+	requireEverySnapshotContinues(t, f.Kestrel)
+}
