@@ -7,4 +7,3 @@ Independent testers and developers (models) noted these from reading, or from on
 | Sequences | 2,000 concurrent sequenced payments took 98 s in TypeScript on a busy machine, so a larger burst may outlast its validity. |
 | Gateway | While a validator that may have older blocks is paused, statements from height 1 stay `unavailable`. |
 | Upgrade | `status` advises activating protocol version 3, which is unreleased. |
-| Payouts | Of three concurrent runs with separate stores, two reached their 120 s timeout, once. A latest store that began at `--first-height` probably leaves the search quadratic. |

@@ -12,25 +12,34 @@ stores on version 2, and after a withheld payment of release 0.2.0 on version 3.
 - Rounds are announced on every version. An account sequence is not needed: a store submits only if the blocks show its announcement before any other store's.
 - On a ledger that began before version 3, a store that is new, or has imported a new record, waits once until earlier transactions have expired.
 - Until version 3 is active, 0.2.0 may still be in use, so every run signs only from the next window on. With `IsMemoID` that is any window, so five minutes.
+- 0.2.0 also pays on version 3, and neither a store nor a block shows that it has signed. So every `payout` run, and every `Payer` without `IsMemoID`, waits for
+  the next window there too, on both ledgers. No store can skip it, since 0.2.0 may have run since its last wait. A run makes its own ledger's checks first, so a
+  refused or paid file needs no wait. Its searches share one wait, during which it keeps reading both ledgers.
 - On every ledger, an import of new records causes the wait. So does a listed row that was paid without an announcement, until that transaction's expiry.
 
 A payment from just before the activation was not repeated, because signing pauses until the next window after it.
 
 **Test.** `TestVersion2LedgerDoesNotRepeatAWithheldPaymentOfAChangedRow`, `TestConcurrentStoresPayOneVersionOfARowOnVersion2`,
 `TestUpgradedLedgerDoesNotRepeatAnUnannouncedPaymentOfAChangedRow`, `TestNewLedgerWaitsAfterEvidenceOfRelease020`, `TestShorterWindowDoesNotRepeatAPendingPayment`.
+`TestEachPayerOutlastsAnUnannouncedPayment`, `TestSearchesOfTheOtherLedgerShareOneWait`, `TestPayoutWaitsOnlyIfItMaySign`, `TestPayoutWaitsForAPendingPaymentOnTheOtherLedger`.
 `TestRoundOfVersion2IsAwaitedAfterTheActivationOfVersion3` also passes without the fix.
 
-**Cost.** Those waits, and one fee and one block per round on version 2 too. There, two stores that collide both pay that fee and wait for the next window.
+The command's tests sign in windows of 6 s. A killed run's transactions now expire during the next run's wait, so `TestPayoutPaysEachRowOnceAcrossKills` runs
+a second time with `--history ignore`, which submits them again. The package's other tests on version 3 remove the wait, which would hide faults of the announcements.
+
+**Cost.** A run of one send on a new network took 121 s instead of 1 s. A shorter `--wait-timeout` ends a run unpaid, so the scripts of most earlier finds need a longer one.
+A halted other ledger now always stops a run without `--ledger`, and delays one with it until the halt is detected. A run on the other ledger waits for its store meanwhile.
+The other waits, and one fee and one block per round on version 2 too. There, two stores that collide both pay that fee and wait for the next window.
 No restart of the exchange on version 2 can skip its wait. Its database equals a backup that was restored after 0.2.0 had run, and 0.2.0 can sign
 in a downtime of any length (`TestShorterWindowDoesNotRepeatAPendingPayment`, "restored before release 0.2.0 ran").
 
 **Still open.** Release 0.2.0 has signed, no payment of that round has executed, and no new record of it is imported. The blocks and the store are then the same as if it
-had never run, so no payer can treat the two cases differently (`TestKnownBugUnannouncedPaymentOfAChangedRowIsRepeated`).
+had never run, so no payer can treat the two cases differently.
 
 | Case | Why it remains |
 |---|---|
-| 0.2.0 runs concurrently | No payer can prevent it. 0.2.0 can sign after any wait, and ignores announcements. |
-| On version 3, after the store's first run, or on a ledger that began with version 3 | Only a wait in every run, on every network and for ever, covers it. That was tried: the expected failure passed after 122 s. It adds up to two minutes to each run of 4 s, and five to each start of the exchange, for users who never had 0.2.0. `TestPayoutPaysEachRowOnceAcrossKills` failed, since its runs began with that wait. It was not kept. |
+| 0.2.0 runs concurrently | No payer can prevent it. 0.2.0 can sign after any wait, and ignores announcements (`TestKnownBugUnannouncedPaymentOfAChangedRowIsRepeated`). |
+| The exchange on version 3, after its database's first start, or on a ledger that began with version 3 | Only a pause of five minutes at each start covers it, because 0.2.0 may have used any `-validity`. It was not added (`TestKnownBugMemoIDPayerRepeatsAnUnannouncedPayment`). |
 | The exchange on version 3, with a restored backup that has only version 1 transactions open, after 0.2.0 ran with a longer `-validity` | That backup equals the database of a direct upgrade from 0.1.0. Only a pause of five minutes in each such upgrade covers it, which exceeds the limit of `TestOperatorsUpgradeWithTransfersInFlight`. Not run. |
 
 A ledger that executes one transaction per sender and nonce would cover these, except for a denom that is edited to one of the other ledger. It changes the replay set and the checkpoints, and was not built.

@@ -3,21 +3,40 @@
 package payout
 
 import (
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// The first run signs without an executed announcement, as release 0.2.0 does, on a ledger that began with version 3.
-// See journal/unannounced-payment-is-repeated.md.
+// Release 0.2.0 signs, without an announcement, after the wait of a Payer has ended. See journal/unannounced-payment-is-repeated.md.
 func TestKnownBugUnannouncedPaymentOfAChangedRowIsRepeated(t *testing.T) {
 	network := startNetwork(t)
 	p := newPayoutTest(t, network, network.Kestrel)
-	withheld, _ := p.signRound()
-	require.NoError(t, os.Remove(p.storePath))
+	p.skipsFirstWindow, p.Window.Validity = false, 10*shortValidity
+	p.usePayer(func(payer *Payer) {
+		require.ErrorIs(t, payer.CheckUnusedIDs(p.ctx, nil), client.ErrUnavailable)
+		withheld := p.signUnannounced()[0]
 
-	p.withdrawals[0].Memo = "changed"
+		p.withdrawals[0].Memo = "changed"
+		entries, err := payer.Pay(p.ctx, p.withdrawals, nil)
+		require.NoError(t, err)
+		require.Equal(t, StatePaid, entries[0].State)
+		require.False(t, p.executeTransaction(withheld), "BUG: an unannounced pending payment executed after its edited row was paid")
+	})
+}
+
+// Release 0.2.0 has signed before the start of a Payer with IsMemoID, on a ledger that began with version 3.
+func TestKnownBugMemoIDPayerRepeatsAnUnannouncedPayment(t *testing.T) {
+	network := startNetwork(t)
+	p := newPayoutTest(t, network, network.Kestrel)
+	p.IsMemoID, p.Window.Validity = true, 10*shortValidity
+	p.withdrawals[0].Memo = p.withdrawals[0].ID
+	withheld := p.signUnannounced()[0]
+
+	p.withdrawals[0].Amount = protocol.NewAmount(8)
 	p.runToState(StatePaid)
-	require.False(t, p.executeTransaction(withheld), "BUG: an unannounced pending payment executed after its edited row was paid")
+	require.False(t, p.executeTransaction(withheld), "BUG: an unannounced pending payment executed after its edited withdrawal was paid")
 }

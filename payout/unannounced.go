@@ -31,23 +31,26 @@ type unannouncedExpiry struct {
 type CounterpartyExpiry struct {
 	height    uint64
 	hasImport bool
+	// firstWindowEnd replaces that of the other Payer, so that successive ones wait once. It is 0 if unknown.
+	firstWindowEnd uint64
 }
 
-// RecordCounterpartyExpiry returns Options.CounterpartyExpiry for a Payer of the other ledger. That wait begins with the first call after
-// the store was created, or last imported a record.
+// RecordCounterpartyExpiry returns Options.CounterpartyExpiry for a Payer of the other ledger. That wait begins with the first call on p,
+// and again with the first after the store has imported a record.
 func (p *Payer) RecordCounterpartyExpiry(ctx context.Context) (CounterpartyExpiry, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	expiry, err := unannouncedExpiryTable.Read(p.options.Store, latestKey)
-	if err == nil && expiry.CounterpartyHeight == 0 && !p.options.SkipHistory {
+	if err == nil && (expiry.CounterpartyHeight == 0 || p.counterpartyWindowEnd == 0) && !p.options.SkipHistory {
 		counterparty := p.options.Ledger.Counterparty()
 		var tip *lightclient.Header
 		if tip, err = counterparty.GetTip(ctx); err == nil {
-			expiry.CounterpartyHeight = counterparty.ComputeWindowEnd(tip.Height()+1, p.options.Window)
+			p.counterpartyWindowEnd = counterparty.ComputeWindowEnd(tip.Height()+1, p.options.Window)
+			expiry.CounterpartyHeight = cmp.Or(expiry.CounterpartyHeight, p.counterpartyWindowEnd)
 			err = p.updateStore(0, func(tx store.Transaction) error { return unannouncedExpiryTable.Put(tx, latestKey, expiry) })
 		}
 	}
-	return CounterpartyExpiry{height: expiry.CounterpartyHeight, hasImport: expiry.HasImport}, err
+	return CounterpartyExpiry{height: expiry.CounterpartyHeight, hasImport: expiry.HasImport, firstWindowEnd: p.counterpartyWindowEnd}, err
 }
 
 // resetUnannouncedExpiry takes imported records, of which the store lacked at least one. They may be an old copy.
@@ -74,6 +77,9 @@ func (p *Payer) recordUnannouncedExpiry(tip *lightclient.Header) error {
 	if p.options.IsMemoID {
 		// The earlier program may have used any Options.Window.
 		maxExpiryHeight = tip.Height() + 1 + protocol.GetMaxValidityBlocks(p.options.Ledger.Schedule().BlockInterval)
+	}
+	if !p.options.IsMemoID {
+		p.firstWindowEnd = cmp.Or(p.firstWindowEnd, p.options.CounterpartyExpiry.firstWindowEnd)
 	}
 	p.firstWindowEnd = cmp.Or(p.firstWindowEnd, maxExpiryHeight)
 	expiry, err := unannouncedExpiryTable.Read(p.options.Store, latestKey)
@@ -113,12 +119,12 @@ func (p *Payer) checkUnannouncedRounds(upgrade protocol.Upgrade) error {
 	}
 	expiry.Height = max(expiry.Height, p.options.CounterpartyExpiry.height)
 	if upgrade.ActivationHeight == 1 && !expiry.HasImport && !p.options.CounterpartyExpiry.hasImport {
-		// A ledger that began with version 3 is newer than that release.
+		// A ledger that began with version 3 is newer than that release, so a new store adds no wait.
 		expiry.Height = 0
 	}
 	expiry.Height = max(expiry.Height, expiry.ObservedHeight)
-	if upgrade.Version < protocol.Version3 {
-		// The network's upgrade is incomplete, so that release may also have run since the store was created.
+	if upgrade.Version < protocol.Version3 || !p.options.IsMemoID {
+		// That release can pay on any ledger, and neither the store nor a block shows whether it has signed since the previous Payer.
 		expiry.Height = max(expiry.Height, p.firstWindowEnd)
 	}
 	stored, err := metadataTable.Read(p.options.Store, metadataKey)

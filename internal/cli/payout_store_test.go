@@ -47,3 +47,20 @@ func TestPayoutSearchesTheOtherLedgerForASignedRow(t *testing.T) {
 		require.Contains(t, output, `id "17": is paid on ledger osprey as 7 uosp`)
 	}
 }
+
+func TestPayoutWaitsOnlyIfItMaySign(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, func(options *devnet.Options) { options.SetValidatorCount(1) })
+	row := formatPayoutRow("17", "kestrel")
+	output, err := runPayoutRows(t, network, t.TempDir(), row)
+	require.NoError(t, err, output)
+
+	for rows, expected := range map[string]string{
+		row: "1 of them by earlier runs",
+		formatPayoutRow("999999999999990", "kestrel"): "total of the unpaid rows",
+	} {
+		output, _ := runPayoutRows(t, network, t.TempDir(), rows)
+		require.Contains(t, output, expected)
+		require.NotContains(t, output, "may be pending")
+	}
+}
