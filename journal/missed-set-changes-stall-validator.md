@@ -16,7 +16,8 @@ had both changes, as soon as one of the three had downloaded the first.
 
 With one last change, that is the earlier rule. With several, the validator advances to the lowest, and then applies the rule again.
 
-**Safety.** The rule accepts blocks only. Joining consensus and signing have the same conditions as before.
+**Safety.** The rule accepts blocks only. Joining consensus and signing have the same conditions as before. The first case needs
+[a later fix](evicted-set-hides-honest-change.md), which excludes from 2 and 3 a peer whose last change is unverifiable or may come from a snapshot.
 
 - *An honest peer lists a change above the local height.* That change is genuine. By 1 its parent hashes lead to the header, so the header is genuine
   too, whatever keys have leaked and whatever the others list. A forged change can only add a condition to 1, or satisfy 3 for a genuine header.

@@ -27,6 +27,8 @@ type confirmer struct {
 	latestChanges []trust.Claim
 	// latestChangeHeaders has the unverified header of each such change, or nil.
 	latestChangeHeaders []*lightclient.Header
+	// isChangeVerified marks the elements of latestChangeHeaders that verifyLastChange has accepted.
+	isChangeVerified []bool
 	// pendingChains caches, by the hash of a change, the ancestors that leadsToPendingChange has downloaded.
 	pendingChains map[protocol.Hash]*trustedChain
 }
@@ -51,6 +53,7 @@ func newConfirmer(options *Options) (*confirmer, error) {
 		tracker:             trust.NewTracker(identity, pinned, roster),
 		latestChanges:       slices.Repeat([]trust.Claim{start}, len(options.Peers)),
 		latestChangeHeaders: make([]*lightclient.Header, len(options.Peers)),
+		isChangeVerified:    make([]bool, len(options.Peers)),
 		pendingChains:       make(map[protocol.Hash]*trustedChain),
 	}, err
 }
@@ -114,6 +117,7 @@ func (c *confirmer) requestClaim(ctx context.Context, peerIndex int, height uint
 			return
 		}
 		if len(encoded) == 0 {
+			c.verifyLastChange(peerIndex) // Before the changes of other peers can evict its signers from c.tracker.
 			claim := trust.Claim{SigningState: latest.SigningState, Height: height, RequestTime: requestTime}
 			c.tracker.RecordClaim(trust.Party{Index: peerIndex}, claim)
 			return
@@ -123,7 +127,7 @@ func (c *confirmer) requestClaim(ctx context.Context, peerIndex int, height uint
 			return
 		}
 		*latest = trust.NewClaim(change, requestTime)
-		c.latestChangeHeaders[peerIndex] = change
+		c.latestChangeHeaders[peerIndex], c.isChangeVerified[peerIndex] = change, false
 	}
 }
 

@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/trust"
@@ -12,27 +13,26 @@ import (
 )
 
 // leadsToPendingChange reports whether header, for which confirmHeader has just failed, is a set change that too few
-// peers have stored, or one of its ancestors at source. Such a change voids the claims of the peers that lack it, so
+// peers have stored, or one of its ancestors at the source. Such a change voids the claims of the peers that lack it, so
 // without this rule none of them could download it after a crash.
 //
-// header must lead to the last change of every peer that lists one above localHeight. So if it is forged, no honest peer
-// has listed such a change. Its forger could then have named the local set as current instead, and the same peers would
-// have confirmed that.
-func (c *confirmer) leadsToPendingChange(
-	ctx context.Context, source peersync.Source, header *lightclient.Header, localHeight uint64,
-) bool {
-	changes := c.collectLastChanges(localHeight)
+// header must lead to the last change of every peer that lists one above attempt.height. So if it is forged, no honest
+// peer that counts has listed such a change. Its forger could then have named the local set as current instead, and the
+// same peers would have confirmed that.
+func (c *confirmer) leadsToPendingChange(ctx context.Context, attempt syncAttempt, header *lightclient.Header) bool {
+	changes, countedPeers := c.collectLastChanges(attempt)
 	maps.DeleteFunc(c.pendingChains, func(hash protocol.Hash, _ *trustedChain) bool { return changes[hash] == nil })
 	var hasQuorums bool
 	for _, change := range changes {
 		if header.Height() > change.Height() {
 			return false
 		}
-		hasQuorums = hasQuorums || c.hasQuorumsForChange(change, localHeight)
+		hasQuorums = hasQuorums || c.hasQuorumsForChange(change, countedPeers)
 	}
 	if !hasQuorums {
 		return false
 	}
+	source := c.getSource(attempt.source.PublicKey)
 	for hash, change := range changes {
 		if c.pendingChains[hash] == nil {
 			// With the parent's hash, source need not have stored the change itself.
@@ -45,30 +45,55 @@ func (c *confirmer) leadsToPendingChange(
 	return true
 }
 
-// collectLastChanges returns, by hash, the last change of each peer, if it is validly signed and above localHeight.
-func (c *confirmer) collectLastChanges(localHeight uint64) map[protocol.Hash]*lightclient.Header {
-	changes := make(map[protocol.Hash]*lightclient.Header)
-	for _, listed := range c.latestChangeHeaders {
-		if listed != nil && listed.Height() > localHeight && listed.ChangesValidators() &&
-			changes[listed.Hash()] == nil && c.tracker.VerifyKnownSigners(listed) == nil {
-			changes[listed.Hash()] = listed
-		}
+// verifyLastChange reports whether the last header that the peer has listed is a validly signed set change. It keeps a
+// positive result, because c.tracker can evict the signers.
+func (c *confirmer) verifyLastChange(peerIndex int) bool {
+	if listed := c.latestChangeHeaders[peerIndex]; listed != nil && !c.isChangeVerified[peerIndex] {
+		c.isChangeVerified[peerIndex] = listed.ChangesValidators() && c.tracker.VerifyKnownSigners(listed) == nil
 	}
-	return changes
+	return c.isChangeVerified[peerIndex]
 }
 
-// hasQuorumsForChange reports whether the peers that have recently listed all of their changes, at localHeight or
-// above, are a quorum of the configured peers and, with the local validator, of the set that change installs.
-func (c *confirmer) hasQuorumsForChange(change *lightclient.Header, localHeight uint64) bool {
+// collectLastChanges returns, by hash, the last change of each peer, if it is validly signed and above attempt.height.
+// It also returns the indexes of the peers that count toward a quorum: those that have recently listed all of their
+// changes, at attempt.height or above, and whose last change, if they are honest, rules out a forged header.
+func (c *confirmer) collectLastChanges(attempt syncAttempt) (changes map[protocol.Hash]*lightclient.Header, countedPeers []int) {
+	changes = make(map[protocol.Hash]*lightclient.Header)
 	cutoff := time.Now().Add(-trust.ConfirmationLifetime)
+	for peerIndex, listed := range c.latestChangeHeaders {
+		if listed != nil && !c.verifyLastChange(peerIndex) {
+			continue
+		}
+		if listed != nil && listed.Height() > attempt.height {
+			changes[listed.Hash()] = listed
+			// A peer without that block may have the header from a snapshot's source, which can replace its parent hash.
+			if !reportsBlock(attempt.responses, c.Peers[peerIndex], listed.Height()) {
+				continue
+			}
+		}
+		claim, _ := c.tracker.FindClaim(trust.Party{Index: peerIndex}, cutoff)
+		if claim.Height >= max(attempt.height, 1) && !claim.RequestTime.Before(cutoff) {
+			countedPeers = append(countedPeers, peerIndex)
+		}
+	}
+	return changes, countedPeers
+}
+
+// reportsBlock reports whether the status of peerKey in responses includes the block at height.
+func reportsBlock(responses peersync.StatusResponses, peerKey protocol.PublicKey, height uint64) bool {
+	return slices.ContainsFunc(responses, func(response peersync.StatusResponse) bool {
+		return response.PublicKey == peerKey && response.FirstHeight <= height && height <= response.Height
+	})
+}
+
+// hasQuorumsForChange reports whether countedPeers are a quorum of the configured peers and, with the local validator,
+// of the set that change installs.
+func (c *confirmer) hasQuorumsForChange(change *lightclient.Header, countedPeers []int) bool {
 	incomingPower := change.NextValidators.GetPower(protocol.PublicKey(c.Mesh.LocalID()))
 	var answering trust.Tally
-	for peerIndex, peerKey := range c.Peers {
-		party := trust.Party{Index: peerIndex}
-		if claim, _ := c.tracker.FindClaim(party, cutoff); claim.Height >= max(localHeight, 1) && !claim.RequestTime.Before(cutoff) {
-			answering.Add(party)
-			incomingPower += change.NextValidators.GetPower(peerKey)
-		}
+	for _, peerIndex := range countedPeers {
+		answering.Add(trust.Party{Index: peerIndex})
+		incomingPower += change.NextValidators.GetPower(c.Peers[peerIndex])
 	}
 	return c.roster.IsQuorum(answering) && change.NextValidators.ExceedsTwoThirds(incomingPower)
 }

@@ -5,9 +5,11 @@ import (
 	"crypto/ed25519"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/internal/validator/peer/peertest"
 	"github.com/proofrelay/proofrelay/internal/validator/peersync"
 	"github.com/proofrelay/proofrelay/internal/validator/store"
@@ -124,20 +126,28 @@ func TestHeaderMustLeadToTheLastChangeOfEveryPeer(t *testing.T) {
 		header *lightclient.Header
 		// heights has the running peers, except validators 0 and 1. forkedHeights has those on the chain of leaked keys.
 		heights, forkedHeights map[int]uint64
-		expectConfirmed        bool
+		// restoredPeer, unless 0, has only its latest block. The signers of the last change of unverifiablePeer are unknown.
+		restoredPeer, unverifiablePeer int
+		// evictsSets removes all sets but the pinned one from the tracker after the peers have listed their changes.
+		evictsSets      bool
+		expectConfirmed bool
 	}{
-		"same last change":                   {header: change, heights: map[int]uint64{4: first + 1, 5: first + 1, 6: first + 1}, expectConfirmed: true},
-		"source has both changes":            {header: change, heights: map[int]uint64{4: second, 5: second - 1, 6: second - 1}, expectConfirmed: true},
-		"source lacks the second change":     {header: change, heights: map[int]uint64{4: second - 1, 5: second, 6: first + 1}, expectConfirmed: true},
-		"no quorum of the intermediate set":  {header: change, heights: map[int]uint64{4: second, 5: first + 1}, expectConfirmed: true},
-		"ancestor":                           {header: pair.Kestrel.GetBlock(first - 1).Header, heights: map[int]uint64{4: second, 5: first + 1}, expectConfirmed: true},
-		"a third of the peers":               {header: change, heights: map[int]uint64{4: second}},
-		"forged, a peer has the first":       {header: forgedChange, heights: map[int]uint64{5: first}, forkedHeights: map[int]uint64{4: second, 6: first + 1}},
-		"forged, a peer has both":            {header: forgedChange, heights: map[int]uint64{5: second}, forkedHeights: map[int]uint64{4: second, 6: first + 1}},
-		"forged, only a peer has the second": {header: forgedChange, heights: map[int]uint64{5: second}, forkedHeights: map[int]uint64{4: first + 1, 6: first + 1}},
-		"forged, from an honest source":      {header: forgedChange, heights: map[int]uint64{4: second}, forkedHeights: map[int]uint64{5: first + 1, 6: first + 1}},
-		"forged, above a peer's last change": {header: forkedPair.Kestrel.GetBlock(second).Header, heights: map[int]uint64{5: first}, forkedHeights: map[int]uint64{4: second}},
-		"above a peer's last change":         {header: pair.Kestrel.GetBlock(first + 1).Header, heights: map[int]uint64{4: second, 5: first}},
+		"same last change":                       {header: change, heights: map[int]uint64{4: first + 1, 5: first + 1, 6: first + 1}, expectConfirmed: true},
+		"source has both changes":                {header: change, heights: map[int]uint64{4: second, 5: second - 1, 6: second - 1}, expectConfirmed: true},
+		"source lacks the second change":         {header: change, heights: map[int]uint64{4: second - 1, 5: second, 6: first + 1}, expectConfirmed: true},
+		"no quorum of the intermediate set":      {header: change, heights: map[int]uint64{4: second, 5: first + 1}, expectConfirmed: true},
+		"ancestor":                               {header: pair.Kestrel.GetBlock(first - 1).Header, heights: map[int]uint64{4: second, 5: first + 1}, expectConfirmed: true},
+		"a third of the peers":                   {header: change, heights: map[int]uint64{4: second}},
+		"forged, a peer has the first":           {header: forgedChange, heights: map[int]uint64{5: first}, forkedHeights: map[int]uint64{4: second, 6: first + 1}},
+		"forged, a peer has both":                {header: forgedChange, heights: map[int]uint64{5: second}, forkedHeights: map[int]uint64{4: second, 6: first + 1}},
+		"forged, only a peer has the second":     {header: forgedChange, heights: map[int]uint64{5: second}, forkedHeights: map[int]uint64{4: first + 1, 6: first + 1}},
+		"forged, from an honest source":          {header: forgedChange, heights: map[int]uint64{4: second}, forkedHeights: map[int]uint64{5: first + 1, 6: first + 1}},
+		"forged, above a peer's last change":     {header: forkedPair.Kestrel.GetBlock(second).Header, heights: map[int]uint64{5: first}, forkedHeights: map[int]uint64{4: second}},
+		"forged, the peer's signers are evicted": {header: forkedPair.Kestrel.GetBlock(first - 1).Header, heights: map[int]uint64{3: second}, forkedHeights: map[int]uint64{4: first + 1, 6: first + 1, 7: first + 1}, evictsSets: true},
+		"forged, the peer's signers are unknown": {header: forgedChange, heights: map[int]uint64{5: second}, forkedHeights: map[int]uint64{4: second}, unverifiablePeer: 5},
+		"forged, in the snapshot of a peer":      {header: forgedChange, forkedHeights: map[int]uint64{4: second, 5: first + 1}, restoredPeer: 5},
+		"signers are evicted":                    {header: pair.Kestrel.GetBlock(first - 1).Header, heights: map[int]uint64{3: second, 4: second - 1}, evictsSets: true, expectConfirmed: true},
+		"above a peer's last change":             {header: pair.Kestrel.GetBlock(first + 1).Header, heights: map[int]uint64{4: second, 5: first}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			localHeight := min(test.header.Height(), first) - 1
@@ -160,12 +170,27 @@ func TestHeaderMustLeadToTheLastChangeOfEveryPeer(t *testing.T) {
 			syncer := NewSyncer(options)
 			syncer.confirmer, err = newConfirmer(&syncer.options)
 			require.NoError(t, err)
+			if test.unverifiablePeer != 0 {
+				template := pair.Kestrel.GetHeaderTemplate(second)
+				template.Height++
+				template.Validators = pair.Kestrel.DeriveValidators(8, 4)
+				require.NoError(t, stores[test.unverifiablePeer].AppendBlock(&store.LoggedBlock{
+					Height: template.Height, SignedHeader: pair.Kestrel.SignHeader(template).Encode(), ChangesValidatorSet: true,
+				}))
+				require.NoError(t, stores[test.unverifiablePeer].AppendEvents(template.Height, nil))
+			}
 			for index, storage := range stores {
 				(&peersync.Server{Store: storage}).RegisterHandlers(meshes[index])
 				status := peersync.Status{Height: storage.LatestHeight()}
+				if index != 0 && index == test.restoredPeer {
+					status.FirstHeight = status.Height
+				}
 				attempt.responses = append(attempt.responses, peersync.StatusResponse{PublicKey: publicKeys[index], Status: status})
 				// Without confirmationTimeout, so that the result does not depend on the speed of the machine.
 				syncer.confirmer.requestClaim(t.Context(), slices.Index(options.Peers, publicKeys[index]), status.Height)
+			}
+			if test.evictsSets {
+				evictLaterSets(syncer.confirmer)
 			}
 
 			err := syncer.confirmDownload(t.Context(), attempt, test.header)
@@ -176,4 +201,14 @@ func TestHeaderMustLeadToTheLastChangeOfEveryPeer(t *testing.T) {
 			}
 		})
 	}
+}
+
+// evictLaterSets replaces c.tracker by one that has the same claims, but knows only the genesis set.
+func evictLaterSets(c *confirmer) {
+	tracker := trust.NewTracker(c.Genesis.HostIdentity(), c.Genesis.Host.Validators, c.roster)
+	for peerIndex := range c.Peers {
+		claim, _ := c.tracker.FindClaim(trust.Party{Index: peerIndex}, time.Time{})
+		tracker.RecordClaim(trust.Party{Index: peerIndex}, claim)
+	}
+	c.tracker = tracker
 }

@@ -203,7 +203,7 @@ func (s *Syncer) confirmDownload(ctx context.Context, attempt syncAttempt, heade
 		// The single member of a set needs no second party.
 	default:
 		err = s.confirmer.confirmHeader(ctx, header, attempt.responses, attempt.height)
-		if err != nil && s.confirmer.leadsToPendingChange(ctx, s.options.getSource(sourceKey), header, attempt.height) {
+		if err != nil && s.confirmer.leadsToPendingChange(ctx, attempt, header) {
 			return nil
 		}
 	}
