@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
@@ -15,16 +17,22 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
+// minChangeCheckInterval is the initial value of snapshotDownload.changeCheckInterval.
+const minChangeCheckInterval = 10 * time.Second
+
 // snapshotDownload verifies a snapshot along a chain of trust: genesis, each validator set change,
 // the commit of the snapshot's block, that block's confirmation, its trailer, and the roots of the state.
 type snapshotDownload struct {
 	chain         *consensus.Chain
-	tracker       *trust.Tracker
+	confirmer     *confirmer
 	source        peersync.Source
 	height        uint64
 	byteCount     uint64
 	parameters    *ledger.Parameters
 	maxBlockBytes int
+	// changeCheckInterval is how long source may list changes that no quorum of peers lists. It grows with the failed
+	// attempts, so that a slow source also works without a quorum, as with Options.TrustedHeader.
+	changeCheckInterval time.Duration
 
 	// trusted signs the heights from trustedHeight up to the next change.
 	trusted       protocol.ValidatorSet
@@ -67,7 +75,7 @@ func (s *Syncer) restoreSnapshot(ctx context.Context, attempt syncAttempt) error
 func (s *Syncer) newSnapshotDownload(response peersync.StatusResponse) (*snapshotDownload, error) {
 	download := &snapshotDownload{
 		chain:         s.options.Chain,
-		tracker:       s.confirmer.tracker,
+		confirmer:     s.confirmer,
 		source:        s.getDownloadSource(response.PublicKey),
 		height:        response.SnapshotHeight,
 		byteCount:     response.SnapshotBytes,
@@ -75,6 +83,8 @@ func (s *Syncer) newSnapshotDownload(response peersync.StatusResponse) (*snapsho
 		maxBlockBytes: s.options.Replica.GetMaxBlockBytes(),
 		trusted:       s.options.Genesis.Host.Validators,
 		trustedHeight: 1,
+
+		changeCheckInterval: max(minChangeCheckInterval, 2*s.failures[response.PublicKey].maxElapsed),
 	}
 	latest, err := loadLatestChange(s.options.Store)
 	if latest != nil {
@@ -112,7 +122,9 @@ func (d *snapshotDownload) checkSetChain(verified *lightclient.Header) error {
 	return nil
 }
 
+// fetchChanges bounds the time and the memory that a source with retired keys, which can sign any number of changes, takes.
 func (d *snapshotDownload) fetchChanges(ctx context.Context) error {
+	checkedAt := time.Now()
 	for {
 		encoded, err := d.source.FetchValidatorSetChange(ctx, d.trustedHeight)
 		if err != nil || len(encoded) == 0 {
@@ -128,11 +140,45 @@ func (d *snapshotDownload) fetchChanges(ctx context.Context) error {
 		if err := header.Verify(d.parameters.Identity(), d.trusted); err != nil {
 			return err
 		}
-		if err := errors.Join(d.checkSetChain(header), d.tracker.LearnChange(header)); err != nil {
+		if err := errors.Join(d.checkSetChain(header), d.confirmer.tracker.LearnChange(header)); err != nil {
 			return err
+		}
+		if len(d.changes) >= trust.MaxSetChanges {
+			return fmt.Errorf("peer lists more than %d validator set changes", trust.MaxSetChanges)
+		}
+		if time.Since(checkedAt) >= d.changeCheckInterval {
+			if !d.isListedByQuorum(ctx, header) {
+				return fmt.Errorf("no quorum of the %d configured peers lists the validator set change at height %d",
+					len(d.confirmer.Peers), header.Height())
+			}
+			checkedAt = time.Now()
 		}
 		d.followChange(header)
 	}
+}
+
+// isListedByQuorum compares only the fields that the set chain covers. It does not replace the confirmation of the anchor.
+func (d *snapshotDownload) isListedByQuorum(ctx context.Context, change *lightclient.Header) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	fetchChange := func(ctx context.Context, peerKey protocol.PublicKey) (*lightclient.Header, error) {
+		encoded, err := d.confirmer.getSource(peerKey).FetchValidatorSetChange(ctx, change.Height())
+		if err != nil {
+			return nil, err
+		}
+		return lightclient.DecodeHeader(encoded)
+	}
+	var listing trust.Tally
+	for answer := range endpoints.AskAll(ctx, d.confirmer.Peers, fetchChange) {
+		if listed := answer.Value; answer.Err == nil && listed.Height() == change.Height() &&
+			listed.NextValidatorsHash() == change.NextValidatorsHash() && listed.Trailer.SetChainHash == change.Trailer.SetChainHash {
+			listing.Add(trust.Party{Index: slices.Index(d.confirmer.Peers, answer.Endpoint)})
+		}
+		if d.confirmer.roster.IsQuorum(listing) {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *snapshotDownload) fetchAnchor(ctx context.Context) (err error) {

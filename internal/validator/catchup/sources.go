@@ -22,10 +22,17 @@ const (
 type sourceFailures struct {
 	count   int
 	retryAt time.Time
+	// maxElapsed is the duration of the longest failed attempt.
+	maxElapsed time.Duration
 }
 
 func (s *Syncer) recordFailure(source protocol.PublicKey, elapsed time.Duration) {
-	s.failures[source] = sourceFailures{s.failures[source].count + 1, time.Now().Add(minBackoff + backoffFactor*elapsed)}
+	previous := s.failures[source]
+	s.failures[source] = sourceFailures{
+		count:      previous.count + 1,
+		retryAt:    time.Now().Add(minBackoff + backoffFactor*elapsed),
+		maxElapsed: max(previous.maxElapsed, elapsed),
+	}
 }
 
 // getDownloadSource returns the source of blocks or a snapshot, whose timeouts follow its failures.
