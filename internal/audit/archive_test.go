@@ -90,6 +90,8 @@ func TestOtherLedgerFollowsARangeThatValidatorsHavePruned(t *testing.T) {
 		_, err = runAudit(validatorsOnly, firstHeight)
 		require.ErrorIs(t, err, client.ErrHistoryPruned)
 	}
+	_, err := RunRange(ctx, validatorsOnly, Range{LastHeights: map[string]uint64{"kestrel": status.Settled.Height}})
+	require.ErrorIs(t, err, client.ErrHistoryPruned, "with default starts")
 
 	// A later transfer extends the range into blocks that Osprey's validator retains.
 	restartWithRetention(t, network.ListValidators("osprey")[0], "1h")

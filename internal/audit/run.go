@@ -177,8 +177,8 @@ func (r Range) selectStartHeight(ctx context.Context, ledger *client.Ledger, str
 	}
 	lastHeight, hasLastHeight := r.LastHeights[ledger.ID()]
 	if otherFirstHeight, isGiven := r.FirstHeights[ledger.Counterparty().ID()]; isGiven {
-		clientHeight, err := readClientHeightBefore(ctx, ledger.Counterparty(), otherFirstHeight)
-		if err != nil {
+		var clientHeight uint64
+		if clientHeight, err = readClientHeightBefore(ctx, ledger.Counterparty(), otherFirstHeight); err != nil {
 			return err
 		}
 		if clientHeight <= stream.tipHeight && (!hasLastHeight || clientHeight < lastHeight) {
@@ -191,10 +191,10 @@ func (r Range) selectStartHeight(ctx context.Context, ledger *client.Ledger, str
 			}
 			stream.isMatchingStartMissing, stream.matchingHeight = true, clientHeight
 		}
-		if earliestHeight > 1 {
-			stream.emptyRangeError = fmt.Errorf("no block of ledger %s was checked, because its default start %d is above the range: %w",
-				ledger.ID(), earliestHeight+1, cmp.Or(err, client.ErrHistoryPruned))
-		}
+	}
+	if earliestHeight > 1 && len(r.FirstHeights)+len(r.LastHeights) > 0 {
+		stream.emptyRangeError = fmt.Errorf("no block of ledger %s was checked, because its default start %d is above the range: %w",
+			ledger.ID(), earliestHeight+1, cmp.Or(err, client.ErrHistoryPruned))
 	}
 	stream.Height = earliestHeight
 	if hasLastHeight && earliestHeight > 1 && earliestHeight >= lastHeight {
@@ -241,7 +241,7 @@ type blockStream struct {
 	// readHeight and readTime are those of the last block read.
 	readHeight uint64
 	readTime   time.Time
-	// emptyRangeError is nil unless Start could not follow the other ledger's given start.
+	// emptyRangeError is nil unless a range is given, and pruning has decided Start.
 	emptyRangeError error
 	// isMatchingStartMissing means that no endpoint has matchingHeight, the Height that follows the other ledger's given start.
 	isMatchingStartMissing bool
