@@ -181,7 +181,7 @@ func (b *backfill) copyWindow(ctx context.Context, window eventlog.HeightRange) 
 		isUnverifiable := errors.Is(err, lightclient.ErrUntrustedValidators) && (window.First < window.Last || !b.Source.FollowsGateways())
 		b.recordMissingHeight(window.First, err)
 		if client.IsHistoryMissing(err) || isUnverifiable {
-			return b.bisectWindow(ctx, window)
+			return b.copyWindowBackward(ctx, window)
 		}
 		if err != nil {
 			b.logDownloadFailure(window.First, err)
@@ -218,17 +218,16 @@ func (f *Follower) downloadWindow(ctx context.Context, window eventlog.HeightRan
 	return f.Source.DownloadAncestors(ctx, descendant, changes, window.First, blockCount)
 }
 
-// bisectWindow is copyWindow for a window whose first height is pruned.
-func (b *backfill) bisectWindow(ctx context.Context, window eventlog.HeightRange) (lastMissing uint64, err error) {
+// copyWindowBackward is copyWindow for a window whose first height is pruned. Unlike a bisection, it requests only one
+// more pruned height. Each such request waits for the timeout of a silent endpoint, which may have the block.
+func (b *backfill) copyWindowBackward(ctx context.Context, window eventlog.HeightRange) (lastMissing uint64, err error) {
 	if window.First == window.Last {
 		return window.Last, nil
 	}
-	middle := (window.First + window.Last) / 2
-	lastMissing, err = b.copyWindow(ctx, eventlog.HeightRange{First: middle + 1, Last: window.Last})
-	if lastMissing > 0 || err != nil {
-		return lastMissing, err
+	for height := window.Last; height >= window.First && lastMissing == 0 && err == nil; height-- {
+		lastMissing, err = b.copyWindow(ctx, eventlog.HeightRange{First: height, Last: height})
 	}
-	return b.bisectWindow(ctx, eventlog.HeightRange{First: window.First, Last: middle})
+	return lastMissing, err
 }
 
 // recordMissingHeight records a download of height that has failed with err. A validator that fails after it has reported
