@@ -4,4 +4,3 @@ Independent testers and developers (models) noted these from reading, or from on
 
 | Area | Lead |
 |---|---|
-| Gateway | While a validator that may have older blocks is paused, statements from height 1 stay `unavailable`. |
