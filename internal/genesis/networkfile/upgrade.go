@@ -2,6 +2,7 @@ package networkfile
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -29,7 +30,15 @@ func Upgrade(path string, addID func(network *client.Network) error) (networkID 
 	if path, err = filepath.EvalSymlinks(path); err != nil {
 		return networkID, err
 	}
-	return network.NetworkID, network.Save(path)
+	info, err := os.Stat(path)
+	if err != nil {
+		return networkID, err
+	}
+	if err := network.Save(path); err != nil {
+		return networkID, err
+	}
+	// The umask applies to the new file, which services of other users may have to read.
+	return network.NetworkID, os.Chmod(path, info.Mode().Perm())
 }
 
 // AddGenesisID gives network the ID of document, unless document is the genesis of another network. It

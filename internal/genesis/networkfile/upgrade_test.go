@@ -1,6 +1,8 @@
 package networkfile_test
 
 import (
+	"io/fs"
+	"os"
 	"testing"
 	"time"
 
@@ -30,6 +32,9 @@ func TestUpgradeAddsOnlyTheIDOfTheMatchingGenesis(t *testing.T) {
 	old.NetworkID = protocol.Hash{}
 	old.GenesisVersion = 0
 	require.NoError(t, old.Save(created.NetworkPath()))
+	// No usual umask gives a new file this mode.
+	const mode fs.FileMode = 0o604
+	require.NoError(t, os.Chmod(created.NetworkPath(), mode))
 	upgradeWith := func(document genesis.Genesis) error {
 		_, err := networkfile.Upgrade(created.NetworkPath(), func(network *client.Network) error {
 			return networkfile.AddGenesisID(network, &document)
@@ -45,5 +50,8 @@ func TestUpgradeAddsOnlyTheIDOfTheMatchingGenesis(t *testing.T) {
 		var actual client.Network
 		require.NoError(t, tomlfile.Load(created.NetworkPath(), &actual))
 		require.Equal(t, *expected, actual)
+		info, err := os.Stat(created.NetworkPath())
+		require.NoError(t, err)
+		require.Equal(t, mode, info.Mode())
 	}
 }
