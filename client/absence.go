@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -41,6 +42,9 @@ type absenceTally struct {
 	waitDuration time.Duration
 
 	answers map[*Endpoint]transactionAnswer
+	// untrustedEndpoints has a key for each *Endpoint that served a header from before the network file's validator
+	// set. Requests write it concurrently.
+	untrustedEndpoints sync.Map
 	// confirmationErr is why the set whose attestations count could not be confirmed.
 	confirmationErr error
 }
@@ -166,9 +170,7 @@ func (t *absenceTally) buildStatus() (*Status, error) {
 		return nil, t.confirmationErr
 	}
 	status := &Status{ID: t.attestations.Required.TransactionID, State: StateUnknown}
-	answered := make(endpointSet)
-	for endpoint, answer := range t.answers {
-		answered[endpoint] = true
+	for _, answer := range t.answers {
 		message := answer.message
 		if message.GetPooled() {
 			status.State = StatePending
@@ -180,9 +182,26 @@ func (t *absenceTally) buildStatus() (*Status, error) {
 	if t.attestations.IsComplete() {
 		status.State = StateNotIncluded
 	} else if complete, pruned := t.countHistories(); t.ledger.isQuorum(pruned) && !t.ledger.isQuorum(complete) {
-		status.Cause = t.ledger.newPruningError(answered,
-			fmt.Sprintf("the endpoints of %s lack blocks from height %d on", t.ledger.ID(), t.attestations.Required.FirstHeight))
+		status.Cause = t.buildPruningError()
 		status.HistoryIncomplete = errors.Is(status.Cause, ErrHistoryPruned)
 	}
 	return status, nil
+}
+
+// buildPruningError counts an endpoint of untrustedEndpoints as one that has answered, since no retry changes its header.
+func (t *absenceTally) buildPruningError() error {
+	answered := make(endpointSet)
+	hasUntrustedHeader := false
+	for _, endpoint := range t.ledger.listAllEndpoints() {
+		_, hasAnswer := t.answers[endpoint]
+		_, isUntrusted := t.untrustedEndpoints.Load(endpoint)
+		answered[endpoint] = hasAnswer || isUntrusted
+		hasUntrustedHeader = hasUntrustedHeader || isUntrusted
+	}
+	err := t.ledger.newPruningError(answered,
+		fmt.Sprintf("the endpoints of %s lack blocks from height %d on", t.ledger.ID(), t.attestations.Required.FirstHeight))
+	if hasUntrustedHeader && errors.Is(err, ErrHistoryPruned) {
+		return addUntrustedCause(err)
+	}
+	return err
 }

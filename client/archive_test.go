@@ -13,6 +13,7 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/lightclient"
 )
 
 func (n *testNetwork) requireOutageOfArchive(reference client.Reference, archive []*testValidator) {
@@ -57,6 +58,31 @@ func TestOnlyArchiveIsUsableAfterSetTurnover(t *testing.T) {
 	status, err := n.kestrel.sdk.GetInclusion(n.ctx, reference)
 	require.NoError(t, err)
 	require.Equal(t, client.StateSaved, status.State)
+}
+
+func TestWaitEndsIfTheOnlyArchiveHasABlockBeforeThePinnedSet(t *testing.T) {
+	n := startNetwork(t)
+	reference := n.commitTransfer(7)
+	pruneHistory(n.kestrel.validators[:3], 1)
+	n.replaceValidators(4)
+	n.config.Ledgers[0].Validators = n.Kestrel.State().Validators()
+	n.Kestrel.CommitEmptyBlocks(int(reference.ValidUntilHeight))
+	n.publishBlocks()
+	n.openClient()
+
+	status := n.getStatus(reference)
+	require.Equal(t, client.StateUnknown, status.State)
+	require.ErrorIs(t, status.Cause, lightclient.ErrUntrustedValidators)
+	_, err := n.kestrel.sdk.Wait(n.ctx, reference, client.WaitOptions{})
+	require.ErrorIs(t, err, lightclient.ErrUntrustedValidators)
+
+	// An endpoint that has failed may retain a block that the network file can verify.
+	injectFault(n.kestrel.validators[:1], failWithCode(connect.CodeUnavailable))
+	n.openClient()
+	status = n.getStatus(reference)
+	require.ErrorIs(t, status.Cause, client.ErrArchiveUnavailable)
+	require.ErrorContains(t, status.Cause, n.kestrel.validators[0].address)
+	require.False(t, status.HistoryIncomplete)
 }
 
 func TestLinkingContinuesAfterTheTimeoutOfItsQuery(t *testing.T) {

@@ -196,12 +196,17 @@ func (l *Ledger) detectMissingBlock(err error, height uint64, isMissing func(fai
 		err = l.newPruningError(answered, reason)
 		if errors.Is(err, ErrHistoryPruned) {
 			if _, untrusted := unavailable.countFailures(isUntrusted); untrusted != nil {
-				err = fmt.Errorf("%w, except with a header that needs an earlier network file: %w", err, lightclient.ErrUntrustedValidators)
+				err = addUntrustedCause(err)
 			}
 			return &prunedBlockError{error: err, ledger: l, height: height}
 		}
 	}
 	return err
+}
+
+// addUntrustedCause makes pruningErr, an ErrHistoryPruned, match lightclient.ErrUntrustedValidators too.
+func addUntrustedCause(pruningErr error) error {
+	return fmt.Errorf("%w, except with a header that needs an earlier network file: %w", pruningErr, lightclient.ErrUntrustedValidators)
 }
 
 // prunedBlockError is ErrHistoryPruned for a known block.

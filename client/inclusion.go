@@ -92,7 +92,15 @@ func (s inclusionSearch) findTransaction(ctx context.Context, reference Referenc
 
 func (s inclusionSearch) searchEndpoints(ctx context.Context, id protocol.Hash, absences *absenceTally) (*Status, error) {
 	proven := s.proven[id]
-	err := searchProof(ctx, s.ledger, s.newRequest(id, absences.buildQuery()), func(answer transactionAnswer) quorumAction {
+	requestTransaction := s.newRequest(id, absences.buildQuery())
+	send := func(ctx context.Context, endpoint *Endpoint) (transactionAnswer, error) {
+		answer, err := requestTransaction(ctx, endpoint)
+		if isUntrusted(err) {
+			absences.untrustedEndpoints.Store(endpoint, true)
+		}
+		return answer, err
+	}
+	err := searchProof(ctx, s.ledger, send, func(answer transactionAnswer) quorumAction {
 		if proven.Load() != nil {
 			return stopWaiting
 		}

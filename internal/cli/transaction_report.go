@@ -3,12 +3,14 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"time"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/statusreport"
+	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -98,6 +100,8 @@ func checkOutcome(status *client.Status) error {
 		return &exitError{exitNotIncluded, fmt.Errorf("transaction %s was not included, and can no longer execute", status.ID)}
 	case status.State == client.StateUndetermined:
 		return &exitError{exitUndetermined, fmt.Errorf("the outcome of transfer %s cannot be determined: %w", status.ID, status.Cause)}
+	case status.State == client.StateUnknown && errors.Is(status.Cause, lightclient.ErrUntrustedValidators):
+		return &exitError{exitHistoryPruned, fmt.Errorf("whether transaction %s was executed cannot be determined: %w", status.ID, status.Cause)}
 	case status.State == client.StateUnknown && status.HistoryIncomplete:
 		return &exitError{exitHistoryPruned, fmt.Errorf("transaction %s is not in the retained history, and older blocks are pruned", status.ID)}
 	case status.State == client.StateUnknown && status.Cause != nil:

@@ -4,7 +4,7 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { hex } from "@scure/base";
 import { ADDRESS_SIZE, computeHash, Reader, requireEqual, requireValid } from "./codec.ts";
 import type { Endpoint } from "./endpoint.ts";
-import { isOutOfRange, RejectionError, UnavailableError } from "./errors.ts";
+import { isOutOfRange, RejectionError, UnavailableError, UNTRUSTED_SET_HINT, UntrustedSetError } from "./errors.ts";
 import { MAX_EVENTS_SIZE, verifyBlockEvents } from "./events.ts";
 import { getCommitTime, type TrustedHeader } from "./header.ts";
 import { formatAddress } from "./keys.ts";
@@ -102,6 +102,7 @@ export class DepositFollower {
         }
       } catch (error) {
         if (!(error instanceof UnavailableError) || isHistoryMissing(error)) throw error;
+        if (needsEarlierSet(error, pool.listEndpoints().length)) throw new UnavailableError(error.errors, error.message + UNTRUSTED_SET_HINT);
         onFailure?.(error);
       }
       await sleep(Math.min(MAX_POLL_INTERVAL_MS, config.blockIntervalMs), signal);
@@ -241,5 +242,14 @@ interface HeightRange {
 
 /** Reports whether every endpoint has pruned a block, or has it without a trailer. No retry changes that. */
 function isHistoryMissing({ errors }: UnavailableError): boolean {
-  return errors.length > 0 && errors.every((error) => /out_of_range|version 1/.test(String(error)));
+  return errors.length > 0 && errors.every(isMissingBlock);
+}
+
+function isMissingBlock(failure: unknown): boolean {
+  return /out_of_range|version 1/.test(String(failure));
+}
+
+/** Reports whether each of endpointCount endpoints lacks a block, or has it from before the network file's validator set. */
+function needsEarlierSet({ errors }: UnavailableError, endpointCount: number): boolean {
+  return errors.length === endpointCount && errors.every((failure: Error) => isMissingBlock(failure) || failure.cause instanceof UntrustedSetError);
 }

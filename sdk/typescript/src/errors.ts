@@ -3,6 +3,12 @@ export class InvalidProofError extends Error {
   override name = "InvalidProofError";
 }
 
+/** A header's validator set does not follow from the network file's, which may pin a later one. */
+export class UntrustedSetError extends InvalidProofError {}
+
+/** Completes the message of an error that has an UntrustedSetError among its causes. */
+export const UNTRUSTED_SET_HINT = "; one endpoint has a header that needs an earlier network file";
+
 /** Too few endpoints gave a valid answer. `errors` has the failure of each. A retry is always safe. */
 export class UnavailableError extends AggregateError {
   override name = "UnavailableError";

@@ -5,7 +5,7 @@ import { hex } from "@scure/base";
 import { encodeString, encodeUint, requireValid } from "./codec.ts";
 import type { Endpoint } from "./endpoint.ts";
 import type { Answer } from "./endpoints.ts";
-import { isOutOfRange, LagError, UnavailableError } from "./errors.ts";
+import { isOutOfRange, LagError, UnavailableError, UntrustedSetError } from "./errors.ts";
 import { MAX_EVENTS_SIZE, verifyBlockEvents } from "./events.ts";
 import { decodeHeader, getCommitTime, requireVersion2 } from "./header.ts";
 import { isValidSignature, parseAddress } from "./keys.ts";
@@ -34,6 +34,8 @@ export class Lookup {
   includedTime = Infinity;
   /** The sender's next account sequence, once that is proven to be above the transaction's. */
   accountSequence = 0n;
+  /** Whether an endpoint has reported on the transaction with a header from before the network file's validator set. */
+  hasUntrustedHeader = false;
   /** The heights that can execute the transaction. They are known only from bytes that hash to id. */
   #window?: { firstHeight: bigint; lastHeight: bigint };
   /** The account sequence of the transaction, until it is known to be used. */
@@ -172,7 +174,7 @@ export class Lookup {
       const lacksWindow = window && parseUint(response.firstHeight) > window.firstHeight && parseUint(response.lastHeight) >= window.lastHeight;
       this.#pruningClaims.set(validator, !response.block && !!lacksWindow);
       if (response.block) {
-        const { header, events } = await verifyBlockEvents(source, validator, parseFields(response.block), requestSignal);
+        const { header, events } = await verifyBlockEvents(source, validator, parseFields(response.block), requestSignal).catch(this.#recordFailure);
         const { location, ...details } = findInclusion(events, id, { sourceId: source.id, destinationId: destination.id });
         const status: Status = { id, state: location ? "saved" : "executed", included: { ledgerId: source.id, height: header.height }, ...details };
         this.#inclusion = { status, location };
@@ -193,6 +195,12 @@ export class Lookup {
     return source.pool.runQuery({ goal: `reported on transaction ${id}`, initialCount: 1, send, selectResult, signal }, source.pool.listValidators());
   }
 
+  /** Rethrows the failure of a verification. */
+  readonly #recordFailure = (error: unknown): never => {
+    this.hasUntrustedHeader ||= error instanceof UntrustedSetError;
+    throw error;
+  };
+
   #isUnprunedQuorum(answers: Answer<unknown>[]): boolean {
     return this.source.pool.isQuorum(answers.filter(({ endpoint }) => !this.#pruningClaims.get(endpoint) && !this.#incompleteEndpoints.has(endpoint)));
   }
@@ -207,7 +215,7 @@ export class Lookup {
         if (!isOutOfRange(error)) throw error;
       });
       this.#pruningClaims.set(gateway, !response);
-      const status = await this.verifyUpdate(gateway, parseFields(response?.status), requestSignal);
+      const status = await this.verifyUpdate(gateway, parseFields(response?.status), requestSignal).catch(this.#recordFailure);
       if (!hasReached(status.state, "saved")) this.#recordSearch(gateway, parseFields(parseList(response?.coverage, 1).at(0)).ranges, verifiedHeight);
       return status;
     };

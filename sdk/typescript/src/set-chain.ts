@@ -2,6 +2,7 @@
 
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { computeHash, encodeUint, HASH_SIZE, requireEqual, requireValid } from "./codec.ts";
+import { UntrustedSetError } from "./errors.ts";
 import { type Header, verifyHeader } from "./header.ts";
 import type { LedgerConfig } from "./network.ts";
 import { ValidatorSet } from "./validators.ts";
@@ -31,7 +32,7 @@ export class KnownSets {
 
   getSet(hash: string): ValidatorSet {
     const set = this.findSet(hash);
-    requireValid(set, `validator set ${hash} of ${this.ledger.id} does not follow from the one in the network file`);
+    if (!set) throw new UntrustedSetError(`validator set ${hash} of ${this.ledger.id} does not follow from the one in the network file`);
     return set;
   }
 

@@ -2,7 +2,7 @@
 
 import { base64 } from "@scure/base";
 import type { Endpoint } from "./endpoint.ts";
-import { HistoryPrunedError, isCertainOverload, LagError, RejectionError, sanitizeText, toError, UnavailableError } from "./errors.ts";
+import { HistoryPrunedError, isCertainOverload, LagError, RejectionError, sanitizeText, toError, UnavailableError, UNTRUSTED_SET_HINT } from "./errors.ts";
 import { formatState, type Lookup } from "./lookup.ts";
 import { type Rejection, selectRejection } from "./rejections.ts";
 import { hasReached, isNewer, type Status } from "./status.ts";
@@ -219,7 +219,8 @@ export class Waiter implements Transaction<Endpoint, Status> {
   }
 
   #createPruningError(): Error {
-    return new HistoryPrunedError(`the endpoints have pruned the blocks that decide transaction ${this.#lookup.id}`);
+    const { id, hasUntrustedHeader } = this.#lookup;
+    return new HistoryPrunedError(`the endpoints have pruned the blocks that decide transaction ${id}${hasUntrustedHeader ? UNTRUSTED_SET_HINT : ""}`);
   }
 
   #submitToQuorum(signal: AbortSignal): Promise<RejectionError | null> {

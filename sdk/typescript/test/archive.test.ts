@@ -3,6 +3,7 @@ import { test } from "node:test";
 import { setTimeout as delay } from "node:timers/promises";
 import * as sdk from "../src/index.ts";
 import { Ledger } from "../src/ledger.ts";
+import { KnownSets } from "../src/set-chain.ts";
 import { callUnary } from "../src/transport.ts";
 import { startDevnet } from "./harness.ts";
 
@@ -15,17 +16,17 @@ await test("history that few endpoints retain", { timeout: 300_000 }, async (con
   const client = new sdk.Client(network);
   const signed = await client.signTransfer(alice, { receiver: sdk.getAddress("osprey", alice.publicKey), denom: "uusd", amount: 5n });
   const settledHeight = (await client.submitAndWait(signed, { signal: context.signal })).outcome?.height ?? 0n;
+  const waitForBlockAfter = (height: bigint) =>
+    Promise.all(
+      network.ledgers[0].endpoints.map((url) => callUnary(`${url}/proofrelay.v1.LedgerService/WaitForBlock`, { afterHeight: String(height), waitMs: 3000 }, { fetch })),
+    );
 
   await context.test("the only archive serves blocks of a retired set", async (subtest) => {
     // This is the result for every block whose signers have retired.
     subtest.mock.method(Ledger.prototype, "includesHonestValidator", function (this: Ledger) {
       return Promise.resolve(this.id !== "kestrel");
     });
-    await Promise.all(
-      network.ledgers[0].endpoints.map((url) =>
-        callUnary(`${url}/proofrelay.v1.LedgerService/WaitForBlock`, { afterHeight: String(settledHeight), waitMs: 3000 }, { fetch }),
-      ),
-    );
+    await waitForBlockAfter(settledHeight);
     let waitingRequestCount = 0;
     let linksDuringSilence = false;
     const getStatus = (pageOverrides = {}, silentUrl?: string) => {
@@ -49,6 +50,34 @@ await test("history that few endpoints retain", { timeout: 300_000 }, async (con
     await assert.rejects(getStatus({ firstHeight: "1" }), sdk.UnavailableError, "the headers do not lead to the confirmed one");
     assert.equal((await getStatus({}, network.ledgers[0].endpoints[0])).state, "acknowledged");
     assert.ok(linksDuringSilence, "parent hashes were followed only after the timeout of the silent validator");
+  });
+
+  await context.test("the follower and a wait end if the only archive has blocks before the pinned set", { timeout: 60_000 }, async (subtest) => {
+    const { signal } = subtest;
+    // eslint-disable-next-line @typescript-eslint/unbound-method -- It is called with its receiver.
+    const { authenticateHeader } = Ledger.prototype;
+    subtest.mock.method(Ledger.prototype, "authenticateHeader", async function (this: Ledger, ...args: Parameters<Ledger["authenticateHeader"]>) {
+      if (this.id === "kestrel" && args[1].height <= settledHeight) new KnownSets(this.config).getSet("earlier");
+      await authenticateHeader.apply(this, args);
+    });
+    await waitForBlockAfter(settledHeight);
+    const createWallet = (failedUrl = "none") => {
+      const pruneValidators: typeof fetch = async (url, options) => {
+        const isValidator = !(url as string).startsWith(`${network.gateways[0]}/`);
+        if ((url as string).startsWith(`${failedUrl}/`)) return new Response(null, { status: 500 });
+        if (isValidator && (url as string).endsWith("/GetBlockEvents")) return createPruningResponse();
+        if (isValidator && (url as string).endsWith("/GetTransaction")) return Response.json({ firstHeight: "999999", lastHeight: "1000000" });
+        return fetch(url, options);
+      };
+      return new sdk.Client(network, { fetch: pruneValidators });
+    };
+    const onFailure = () => {
+      throw new Error("the follower retries");
+    };
+    const readPage = (wallet: sdk.Client) => wallet.followDeposits(sdk.getAddress("kestrel", alice.publicKey), { firstHeight: 1n, onFailure, signal }).next();
+    await assert.rejects(readPage(createWallet()), { name: "UnavailableError", message: /earlier network file/ });
+    await assert.rejects(readPage(createWallet(network.ledgers[0].endpoints[0])), /the follower retries/);
+    await assert.rejects(createWallet().wait(signed, { signal }), { name: "HistoryPrunedError", message: /earlier network file/ });
   });
 
   /** Returns a client with the devnet's gateway as archive.invalid, and two others that answer unknown after searching range. */
