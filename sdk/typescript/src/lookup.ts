@@ -151,13 +151,21 @@ export class Lookup {
     if (!ranges.some(coversWindow)) this.#incompleteEndpoints.add(endpoint);
   }
 
-  /** Returns the status that validators prove. It never has `declined`. With until `saved`, the destination is not queried. */
+  /**
+   * Returns the status that validators prove. It never has `declined`. With until `saved`, the destination is not queried.
+   * With until `credited`, a proven credit stands while the source is unreachable.
+   */
   async queryValidators(signal?: AbortSignal, until?: State): Promise<Status> {
     const absence = this.#inclusion ? "unknown" : await this.#queryInclusion(signal);
     if (!this.#inclusion) return { id: this.id, state: absence };
     const { status, location } = this.#inclusion;
     if (!location) return status;
-    const settlement = await queryOutcome(this.source, location, false, signal);
+    const settlement = await queryOutcome(this.source, location, false, signal).catch(async (error: unknown) => {
+      if (until !== "credited" || !(error instanceof UnavailableError)) throw error;
+      const credit = await queryOutcome(this.destination, location, true, signal);
+      if (!credit.state) throw error;
+      return credit;
+    });
     return { ...status, ...(settlement.state || until === "saved" ? settlement : await queryOutcome(this.destination, location, true, signal)) };
   }
 

@@ -78,6 +78,20 @@ await test("validators replace the only gateway", { timeout: 180_000 }, async (c
     assert.equal((await isolated.submitAndWait(signed, { until: "saved", signal: subtest.signal })).state, "saved");
   });
 
+  await context.test("a wait until credited needs no endpoint of the source after the inclusion", { timeout: 60_000 }, async (subtest) => {
+    let lostUrls = network.gateways;
+    const isolated = new sdk.Client(network, {
+      fetch: (url, options) => {
+        // The first query for the settlement follows the proof of inclusion.
+        if ((url as string).endsWith("/GetBatchEvents")) lostUrls = [...network.gateways, ...network.ledgers[0].endpoints];
+        return lostUrls.some((lostUrl) => (url as string).startsWith(`${lostUrl}/`)) ? Promise.reject(new TypeError("fetch failed")) : fetch(url, options);
+      },
+    });
+    const signed = await wallet.signTransfer(alice, { ...payment, amount: 12n });
+    await wallet.submitAndWait(signed, { until: "credited", signal: subtest.signal });
+    assert.equal((await isolated.wait(signed, { until: "credited", signal: subtest.signal })).state, "credited");
+  });
+
   await context.test("one reachable endpoint suffices to sign, but not for a result or in an overload", async () => {
     const createIsolatedWallet = (respond: () => Promise<Response>, file = network) =>
       new sdk.Client(
