@@ -25,6 +25,8 @@ export class BlockHashes {
   readonly #pool: EndpointPool;
   /** One hash per page that has been passed, so that later calls continue there. */
   readonly #links = new Map<bigint, string>();
+  /** The confirmed hashes of the last downloaded page, because a follower needs each of them in turn. */
+  #pageHashes = new Map<bigint, string>();
 
   constructor(ledgerId: string, pool: EndpointPool) {
     this.#ledgerId = ledgerId;
@@ -33,6 +35,8 @@ export class BlockHashes {
 
   /** archive has supplied the block at height. A quorum has recently claimed confirmedHeight. */
   async confirmHash(archive: Endpoint, height: bigint, confirmedHeight: bigint, signal?: AbortSignal): Promise<string> {
+    const pageHash = this.#pageHashes.get(height);
+    if (pageHash) return pageHash;
     const controller = new AbortController();
     const removeListener = onAbort(signal, (reason) => controller.abort(reason));
     const queried = this.#queryLink(height, controller.signal);
@@ -99,9 +103,13 @@ export class BlockHashes {
       blocks.push(...headers.map((header) => ({ hash: hex.encode(computeBlockHash(header)), parentHash: hex.encode(getParentHash(header)) })));
       maxBlocks -= headers.length;
     }
-    return blocks.reduceRight((expected, { hash, parentHash }) => {
+    const pageHashes = new Map<bigint, string>();
+    const lowerLink = blocks.reduceRight((expected, { hash, parentHash }) => {
       requireValid(hash === expected.hash, `block ${expected.height} has hash ${hash}, expected ${expected.hash}`);
+      pageHashes.set(expected.height, hash);
       return { height: expected.height - 1n, hash: parentHash };
     }, link);
+    this.#pageHashes = pageHashes;
+    return lowerLink;
   }
 }

@@ -52,6 +52,29 @@ await test("history that few endpoints retain", { timeout: 300_000 }, async (con
     assert.ok(linksDuringSilence, "parent hashes were followed only after the timeout of the silent validator");
   });
 
+  await context.test("the follower confirms a page of a retired set's blocks with one link", async (subtest) => {
+    subtest.mock.method(Ledger.prototype, "includesHonestValidator", function (this: Ledger) {
+      return Promise.resolve(this.id !== "kestrel");
+    });
+    await waitForBlockAfter(settledHeight);
+    const queriedHeights = new Set<bigint>();
+    const pruneValidators: typeof fetch = async (url, options) => {
+      const method = (url as string).split("/").at(-1);
+      const request = JSON.parse(Buffer.from(options?.body as Uint8Array).toString()) as { height?: string };
+      const height = BigInt(request.height ?? 0);
+      const isPruned = method === "GetHeader" && height > 0n && height < settledHeight;
+      if (isPruned) queriedHeights.add(height);
+      if ((url as string).startsWith(`${network.gateways[0]}/`)) return fetch(url, options);
+      if (method === "GetStatus") return Response.json({ earliestHeight: String(settledHeight) });
+      return isPruned || method === "GetBlockEvents" ? createPruningResponse() : fetch(url, options);
+    };
+    const follower = new sdk.Client(network, { fetch: pruneValidators });
+    for await (const page of follower.followDeposits(sdk.getAddress("kestrel", alice.publicKey), { firstHeight: 1n, signal: subtest.signal })) {
+      if (page.nextHeight >= settledHeight) break;
+    }
+    assert.deepEqual([...queriedHeights], [1n]);
+  });
+
   await context.test("the follower and a wait end if the only archive has blocks before the pinned set", { timeout: 60_000 }, async (subtest) => {
     const { signal } = subtest;
     // eslint-disable-next-line @typescript-eslint/unbound-method -- It is called with its receiver.
