@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -83,6 +84,25 @@ func TestWaitEndsIfTheOnlyArchiveHasABlockBeforeThePinnedSet(t *testing.T) {
 	require.ErrorIs(t, status.Cause, client.ErrArchiveUnavailable)
 	require.ErrorContains(t, status.Cause, n.kestrel.validators[0].address)
 	require.False(t, status.HistoryIncomplete)
+}
+
+func TestBlockOfTheOnlyArchiveIsVerifiedAfterTheGracePeriod(t *testing.T) {
+	n := startNetwork(t)
+	reference := n.commitTransfer(7)
+	pruneHistory(n.kestrel.validators[:3], 1)
+	n.replaceValidators(4)
+	n.publishBlocks()
+	injectFault(n.kestrel.validators[3:], func(ctx context.Context, response proto.Message) error {
+		if _, isPage := response.(*proofrelayv1.GetBlockEventsResponse); isPage {
+			return delayResponses(3500*time.Millisecond)(ctx, response)
+		}
+		return nil
+	})
+
+	status, err := n.kestrel.sdk.GetInclusion(n.ctx, reference)
+	require.NoError(t, err)
+	require.NoError(t, status.Cause)
+	require.Equal(t, client.StateSaved, status.State)
 }
 
 func TestLinkingContinuesAfterTheTimeoutOfItsQuery(t *testing.T) {

@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -92,9 +94,14 @@ func (s inclusionSearch) findTransaction(ctx context.Context, reference Referenc
 
 func (s inclusionSearch) searchEndpoints(ctx context.Context, id protocol.Hash, absences *absenceTally) (*Status, error) {
 	proven := s.proven[id]
-	requestTransaction := s.newRequest(id, absences.buildQuery())
+	// unverifiedEndpoints has a key for each *Endpoint that served a proof whose verification has not finished.
+	var unverifiedEndpoints sync.Map
+	requestTransaction := s.newRequest(id, absences.buildQuery(), func(endpoint *Endpoint) { unverifiedEndpoints.Store(endpoint, true) })
 	send := func(ctx context.Context, endpoint *Endpoint) (transactionAnswer, error) {
 		answer, err := requestTransaction(ctx, endpoint)
+		if !errors.Is(ctx.Err(), context.Canceled) {
+			unverifiedEndpoints.Delete(endpoint)
+		}
 		if isUntrusted(err) {
 			absences.untrustedEndpoints.Store(endpoint, true)
 		}
@@ -116,7 +123,23 @@ func (s inclusionSearch) searchEndpoints(ctx context.Context, id protocol.Hash, 
 	if err != nil {
 		return nil, err
 	}
-	return absences.buildStatus()
+	status, err := absences.buildStatus()
+	if err != nil || !errors.Is(status.Cause, ErrArchiveUnavailable) {
+		return status, err
+	}
+	// Confirming a retired set's block can outlast the grace period that follows a quorum of pruned endpoints.
+	for endpoint := range unverifiedEndpoints.Range {
+		repeatWhileLinking(ctx, func(ctx context.Context) bool {
+			ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+			defer cancel()
+			_, err := send(ctx, endpoint.(*Endpoint))
+			return err == nil
+		})
+		if status := proven.Load(); status != nil {
+			return new(*status), nil
+		}
+	}
+	return status, ctx.Err()
 }
 
 type transactionAnswer struct {
@@ -129,9 +152,9 @@ type transactionAnswer struct {
 	transferProof []byte
 }
 
-// newRequest returns a request that records what its answer proves in s.proven.
+// newRequest returns a request that records what its answer proves in s.proven. It calls onProof before it verifies one.
 func (s inclusionSearch) newRequest(
-	id protocol.Hash, query *proofrelayv1.GetTransactionRequest,
+	id protocol.Hash, query *proofrelayv1.GetTransactionRequest, onProof func(*Endpoint),
 ) request[transactionAnswer] {
 	return func(ctx context.Context, endpoint *Endpoint) (transactionAnswer, error) {
 		response, err := getTransactionMethod.callAt(ctx, endpoint, query)
@@ -141,10 +164,12 @@ func (s inclusionSearch) newRequest(
 		answer := transactionAnswer{endpoint: endpoint, message: response}
 		if response.GetBlock() == nil {
 			if err = s.ledger.addAttestations(ctx, query, &answer); len(answer.transferProof) > 0 {
+				onProof(endpoint)
 				err = s.recordTransferProof(ctx, endpoint, id, answer.transferProof)
 			}
 			return answer, err
 		}
+		onProof(endpoint)
 		block, err := s.ledger.verifyBlock(ctx, endpoint, response.GetBlock())
 		if err == nil {
 			err = s.recordInclusions(block)
