@@ -5,7 +5,7 @@ import { hex } from "@scure/base";
 import { encodeString, encodeUint, requireValid } from "./codec.ts";
 import type { Endpoint } from "./endpoint.ts";
 import type { Answer } from "./endpoints.ts";
-import { isOutOfRange, LagError, UnavailableError, UntrustedSetError } from "./errors.ts";
+import { InvalidProofError, isOutOfRange, LagError, UnavailableError, UntrustedSetError } from "./errors.ts";
 import { MAX_EVENTS_SIZE, verifyBlockEvents } from "./events.ts";
 import { decodeHeader, getCommitTime, requireVersion2 } from "./header.ts";
 import { isValidSignature, parseAddress } from "./keys.ts";
@@ -182,7 +182,9 @@ export class Lookup {
       const lacksWindow = window && parseUint(response.firstHeight) > window.firstHeight && parseUint(response.lastHeight) >= window.lastHeight;
       this.#pruningClaims.set(validator, !response.block && !!lacksWindow);
       if (response.block) {
-        const { header, events } = await verifyBlockEvents(source, validator, parseFields(response.block), requestSignal).catch(this.#recordFailure);
+        const { header, events } = await verifyBlockEvents(source, validator, parseFields(response.block), requestSignal).catch((error: unknown) =>
+          this.#recordFailure(validator, error),
+        );
         const { location, ...details } = findInclusion(events, id, { sourceId: source.id, destinationId: destination.id });
         const status: Status = { id, state: location ? "saved" : "executed", included: { ledgerId: source.id, height: header.height }, ...details };
         this.#inclusion = { status, location };
@@ -203,11 +205,12 @@ export class Lookup {
     return source.pool.runQuery({ goal: `reported on transaction ${id}`, initialCount: 1, send, selectResult, signal }, source.pool.listValidators());
   }
 
-  /** Rethrows the failure of a verification. */
-  readonly #recordFailure = (error: unknown): never => {
+  /** Rethrows the failure to verify the answer of endpoint. Unless that answer is invalid, a retry may verify it. */
+  #recordFailure(endpoint: Endpoint, error: unknown): never {
     this.hasUntrustedHeader ||= error instanceof UntrustedSetError;
+    if (!(error instanceof InvalidProofError)) this.#pruningClaims.delete(endpoint);
     throw error;
-  };
+  }
 
   #isUnprunedQuorum(answers: Answer<unknown>[]): boolean {
     return this.source.pool.isQuorum(answers.filter(({ endpoint }) => !this.#pruningClaims.get(endpoint) && !this.#incompleteEndpoints.has(endpoint)));
@@ -223,7 +226,7 @@ export class Lookup {
         if (!isOutOfRange(error)) throw error;
       });
       this.#pruningClaims.set(gateway, !response);
-      const status = await this.verifyUpdate(gateway, parseFields(response?.status), requestSignal).catch(this.#recordFailure);
+      const status = await this.verifyUpdate(gateway, parseFields(response?.status), requestSignal).catch((error: unknown) => this.#recordFailure(gateway, error));
       if (!hasReached(status.state, "saved")) this.#recordSearch(gateway, parseFields(parseList(response?.coverage, 1).at(0)).ranges, verifiedHeight);
       return status;
     };

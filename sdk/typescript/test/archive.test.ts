@@ -142,6 +142,28 @@ await test("history that few endpoints retain", { timeout: 300_000 }, async (con
     assert.equal((await wallet.wait(signed, { signal })).state, "acknowledged");
   });
 
+  await context.test("a wait outlasts a failure to confirm the only archive's proof", { timeout: 120_000 }, async (subtest) => {
+    let hasQueried = false;
+    let hasFailed = false;
+    // eslint-disable-next-line @typescript-eslint/unbound-method -- It is called with its receiver.
+    const { authenticateHeader } = Ledger.prototype;
+    subtest.mock.method(Ledger.prototype, "authenticateHeader", async function (this: Ledger, ...args: Parameters<Ledger["authenticateHeader"]>) {
+      if (!hasFailed) {
+        hasFailed = hasQueried;
+        throw new sdk.UnavailableError([], "no quorum confirms the header");
+      }
+      await authenticateHeader.apply(this, args);
+    });
+    const respond: typeof fetch = async (url, options) => {
+      const method = (url as string).split("/").at(-1);
+      if (method === "GetTransaction") return Response.json({ firstHeight: "999999", lastHeight: "1000000" });
+      if (method === "WatchTransaction" && !hasFailed) return createPruningResponse();
+      hasQueried ||= method === "GetTransferProof";
+      return fetch(url, options);
+    };
+    assert.equal((await new sdk.Client(network, { fetch: respond }).wait(signed, { signal: subtest.signal })).state, "acknowledged");
+  });
+
   await context.test("a wait ends if the acknowledgement is pruned", { timeout: 60_000 }, async ({ signal }) => {
     const respond = (url: string) => {
       const isSource = network.ledgers[0].endpoints.some((endpoint) => url.startsWith(`${endpoint}/`));
