@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	ics23 "github.com/cosmos/ics23/go"
+
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -20,6 +22,8 @@ type StateEntry struct {
 // provenValue is a value with its membership proof. Both are nil for an absent key.
 type provenValue struct {
 	encoded, proof []byte
+	// absenceProof is set only by queryStateEntry, for an absent key.
+	absenceProof []byte
 }
 
 // GetStateEntry returns the verified value of key at the highest height that a quorum reports. The
@@ -30,6 +34,28 @@ func (l *Ledger) GetStateEntry(ctx context.Context, key []byte) (StateEntry, err
 		return StateEntry{}, err
 	}
 	return StateEntry{Height: latest.header.Height(), Value: latest.value.encoded}, nil
+}
+
+// FindStateEntry returns the first key from startKey on, or nil if there is none, and its verified entry at the highest
+// height that a quorum reports. The proof shows that no key lies between the two.
+func (l *Ledger) FindStateEntry(ctx context.Context, startKey []byte) ([]byte, StateEntry, error) {
+	latest, err := l.queryStateEntry(ctx, startKey)
+	if err != nil {
+		return nil, StateEntry{}, err
+	}
+	entry := lightclient.Entry{Key: startKey, Value: latest.value.encoded}
+	if entry.Value == nil {
+		var proof ics23.CommitmentProof
+		if proof.Unmarshal(latest.value.absenceProof) != nil || proof.GetNonexist() == nil {
+			return nil, StateEntry{}, fmt.Errorf("the proof of the absent key %x is no non-existence proof", startKey)
+		}
+		if next := proof.GetNonexist().Right; next != nil {
+			entry = lightclient.Entry{Key: next.Key, Value: next.Value}
+		} else {
+			entry.Key = nil
+		}
+	}
+	return entry.Key, StateEntry{Height: latest.header.Height(), Value: entry.Value}, nil
 }
 
 func (l *Ledger) queryStateEntry(ctx context.Context, key []byte) (latestAnswer[provenValue], error) {
@@ -44,6 +70,8 @@ func (l *Ledger) queryStateEntry(ctx context.Context, key []byte) (latestAnswer[
 		}
 		if len(response.GetValue()) > 0 {
 			answer.value = provenValue{encoded: response.GetValue(), proof: response.GetProof()}
+		} else {
+			answer.value.absenceProof = response.GetProof()
 		}
 		entry := lightclient.Entry{Key: key, Value: answer.value.encoded}
 		return answer, lightclient.VerifyEntry(answer.header.Trailer.ProtocolRoot, entry, response.GetProof())

@@ -10,7 +10,6 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/relayer/observer"
 	"github.com/proofrelay/proofrelay/internal/relayer/plan"
@@ -25,6 +24,10 @@ var ErrFrozen = errors.New("light client is frozen")
 var ErrUnsettled = errors.New("a transfer is unsettled: it is declined and not yet refundable, or a pause or limit holds its version 1 batch")
 
 const completionPollInterval = 250 * time.Millisecond
+
+// settlementDelayBlockCount is the number of source blocks between the two confirmations of ErrUnsettled. No proof shows
+// that a delivered batch cannot advance, so the pipeline gets this time to settle one that a listing misdescribes.
+const settlementDelayBlockCount = 3
 
 // condition asks one validator whether something holds. It may keep state between calls.
 type condition func(ctx context.Context, endpoint *upstream.Endpoint) bool
@@ -49,6 +52,13 @@ func waitForCompletion(ctx context.Context, pools [2]*upstream.Pool, detectors [
 			cancel(fmt.Errorf("ledger %s: %w", pool.Ledger.ID(), ErrFrozen))
 		}()
 	}
+	var endIndexes [2]map[uint64]uint64
+	for index, pool := range pools {
+		var err error
+		if endIndexes[index], err = listEndIndexes(ctx, pool.Ledger); err != nil {
+			return err
+		}
+	}
 	for index, detector := range detectors {
 		if err := poll.WaitUntil(ctx, completionPollInterval, func() bool { return detector.conflict.Load() != nil }); err != nil {
 			return err
@@ -59,30 +69,41 @@ func waitForCompletion(ctx context.Context, pools [2]*upstream.Pool, detectors [
 	}
 	var unsettledErr error
 	for index, pool := range pools {
-		if waitForSettlement(ctx, pool, func(expectsUnsettled bool) condition {
-			return newSettledCondition(startHeights[index], startHeights[1-index], detectors[1-index].sender, expectsUnsettled)
-		}) {
+		if waitForSettlement(ctx, pool, detectors[1-index].sender, endIndexes[index], startHeights[1-index]) {
 			unsettledErr = fmt.Errorf("ledger %s: %w", pool.Ledger.ID(), ErrUnsettled)
 		}
 	}
 	for _, pool := range pools {
-		waitForOneThird(ctx, pool, func() condition { return newPrunedCondition(pool.Ledger.Counterparty()) })
+		if err := waitForPruning(ctx, pool.Ledger); err != nil {
+			return err
+		}
 	}
 	return cmp.Or(context.Cause(ctx), unsettledErr)
 }
 
-// waitForSettlement returns the first value of expectsUnsettled whose condition more than a third of the endpoints
-// confirm, so that a minority decides neither result.
-func waitForSettlement(ctx context.Context, pool *upstream.Pool, newCondition func(expectsUnsettled bool) condition) (hasUnsettled bool) {
+// waitForSettlement returns false once source proves that no batch below endIndexes is left, and true once some are
+// left that cannot advance. A listing never suffices, because any number of gateways can forward one validator's.
+func waitForSettlement(
+	ctx context.Context, source *upstream.Pool, destination *chunkSender, endIndexes map[uint64]uint64, destinationHeight uint64,
+) (hasUnsettled bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan bool, 2)
-	for _, expectsUnsettled := range []bool{false, true} {
-		go func() {
-			waitForOneThird(ctx, pool, func() condition { return newCondition(expectsUnsettled) })
-			results <- expectsUnsettled
-		}()
+	go func() {
+		_ = waitForDeletion(ctx, source.Ledger, protocol.KeyPrefixCommitment, endIndexes) // The caller checks ctx.
+		results <- false
+	}()
+	confirmUnsettled := func() bool {
+		waitForOneThird(ctx, source, func() condition { return newUnsettledCondition(endIndexes, destinationHeight, destination) })
+		return verifyUnsettled(ctx, source.Ledger, destination, endIndexes)
 	}
+	go func() {
+		delay := settlementDelayBlockCount * source.Ledger.Schedule().BlockInterval
+		_ = poll.WaitUntil(ctx, completionPollInterval, func() bool {
+			return confirmUnsettled() && poll.Sleep(ctx, delay) == nil && confirmUnsettled()
+		})
+		results <- true
+	}()
 	return <-results
 }
 
@@ -100,33 +121,33 @@ func isFrozen(ctx context.Context, endpoint *upstream.Endpoint) bool {
 	return err == nil && response.Msg.GetLightClient().GetFrozen()
 }
 
-// newSettledCondition holds once no batch from startHeight or earlier is left. With expectsUnsettled it holds instead
-// once some are left, and no relay message can advance any of them. destination sends to their destination, which had
-// destinationHeight at the start. Each call checks one page, and moves to the next when that does not refute the condition.
-func newSettledCondition(startHeight, destinationHeight uint64, destination *chunkSender, expectsUnsettled bool) condition {
+// newUnsettledCondition holds once some batches below endIndexes are listed, and no relay message can advance any of
+// them. destination sends to their destination, which had destinationHeight at the start. Each call checks one page, and
+// moves to the next when that does not refute the condition.
+func newUnsettledCondition(endIndexes map[uint64]uint64, destinationHeight uint64, destination *chunkSender) condition {
 	request := new(proofrelayv1.ListOutgoingBatchesRequest)
 	// previous is the last old batch of the finished pages.
 	var previous *plan.Batch
 	return func(ctx context.Context, endpoint *upstream.Endpoint) bool {
 		response, err := endpoint.Relay.ListOutgoingBatches(ctx, connect.NewRequest(request))
-		if err != nil || response.Msg.GetHeight() < startHeight {
+		if err != nil {
 			return false
 		}
 		streams := observer.IndexStreams(response.Msg.GetStreams())
 		last := previous
 		for _, listed := range response.Msg.GetBatches() {
-			if listed.GetSourceHeight() > startHeight {
+			if listed.GetBatchIndex() >= endIndexes[listed.GetStreamId()] {
 				continue
 			}
 			batch, err := plan.NewBatch(listed, streams[listed.GetStreamId()])
-			if err != nil || !expectsUnsettled || (!batch.AwaitsTimeout(destinationHeight) && canAdvance(ctx, destination, &batch, last)) {
+			if err != nil || (!batch.AwaitsTimeout(destinationHeight) && canAdvance(ctx, destination, &batch, last)) {
 				return false
 			}
 			last = &batch
 		}
 		previous = last
 		request.Start = response.Msg.GetNext()
-		return request.Start == nil && expectsUnsettled == (last != nil)
+		return request.Start == nil && last != nil
 	}
 }
 
@@ -150,49 +171,4 @@ func canAdvance(ctx context.Context, destination *chunkSender, batch, previous *
 	}
 	awaitsPrevious := batch.Ordered && previous != nil && previous.StreamID == batch.StreamID
 	return !awaitsPrevious && !destination.blocked.isConfirmed(ctx, destination.host, batch.BatchID)
-}
-
-// newPrunedCondition holds once, for each page, the receipts that it had when first read are gone.
-func newPrunedCondition(source *client.Ledger) condition {
-	request := new(proofrelayv1.ListReceiptsRequest)
-	var awaited map[protocol.BatchID]bool
-	return func(ctx context.Context, endpoint *upstream.Endpoint) bool {
-		response, err := endpoint.Relay.ListReceipts(ctx, connect.NewRequest(request))
-		if err != nil {
-			return false
-		}
-		remaining := make(map[protocol.BatchID]bool)
-		for _, receipt := range response.Msg.GetReceipts() {
-			if id := (protocol.BatchID{StreamID: receipt.GetStreamId(), BatchIndex: receipt.GetBatchIndex()}); len(awaited) == 0 || awaited[id] {
-				remaining[id] = true
-			}
-		}
-		if len(awaited) == 0 && removeUnprunable(ctx, source, remaining) != nil {
-			return false
-		}
-		if awaited = remaining; len(awaited) > 0 {
-			return false
-		}
-		request.Start = response.Msg.GetNext()
-		return request.Start == nil
-	}
-}
-
-// removeUnprunable removes from receipts those that the watermark of source has not passed. A declined packet holds
-// it back until its timeout, and it never passes a receipt that a fork left.
-func removeUnprunable(ctx context.Context, source *client.Ledger, receipts map[protocol.BatchID]bool) error {
-	states := make(map[uint64]protocol.SendState)
-	for id := range receipts {
-		if _, found := states[id.StreamID]; !found {
-			entry, err := source.GetStateEntry(ctx, protocol.BuildSendStateKey(id.StreamID))
-			if err != nil {
-				return err
-			}
-			states[id.StreamID], _ = protocol.DecodeSendState(entry.Value) // An absent stream has sent no batch.
-		}
-		if id.BatchIndex >= states[id.StreamID].SettledBelow {
-			delete(receipts, id)
-		}
-	}
-	return nil
 }

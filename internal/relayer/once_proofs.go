@@ -1,0 +1,141 @@
+package relayer
+
+import (
+	"context"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// The functions of this file read proven state. They repeat a failed query, and so fail only when ctx ends.
+
+// findBatchKey returns the first batch from start on that has a key with prefix, or nil.
+func findBatchKey(ctx context.Context, ledger *client.Ledger, prefix byte, start protocol.BatchID) (id *protocol.BatchID, err error) {
+	startKey := protocol.BuildStateKey(prefix, start.StreamID, start.BatchIndex)
+	err = poll.WaitUntil(ctx, completionPollInterval, func() bool {
+		key, _, err := ledger.FindStateEntry(ctx, startKey)
+		if len(key) == len(startKey) && key[0] == prefix {
+			id = &protocol.BatchID{StreamID: binary.BigEndian.Uint64(key[1:]), BatchIndex: binary.BigEndian.Uint64(key[9:])}
+		}
+		return err == nil
+	})
+	return id, err
+}
+
+// getSendState returns the zero state for an absent stream, which has sent no batch.
+func getSendState(ctx context.Context, source *client.Ledger, streamID uint64) (state protocol.SendState, err error) {
+	err = poll.WaitUntil(ctx, completionPollInterval, func() bool {
+		entry, err := source.GetStateEntry(ctx, protocol.BuildSendStateKey(streamID))
+		state, _ = protocol.DecodeSendState(entry.Value)
+		return err == nil
+	})
+	return state, err
+}
+
+// listSendStates returns, by stream ID, the source's state of each stream that has a batch key with prefix on ledger.
+func listSendStates(ctx context.Context, ledger *client.Ledger, prefix byte, source *client.Ledger) (map[uint64]protocol.SendState, error) {
+	states := make(map[uint64]protocol.SendState)
+	for streamID := uint64(0); ; streamID++ {
+		id, err := findBatchKey(ctx, ledger, prefix, protocol.BatchID{StreamID: streamID})
+		if id == nil {
+			return states, err
+		}
+		streamID = id.StreamID
+		if states[streamID], err = getSendState(ctx, source, streamID); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// listEndIndexes returns, by stream ID, the next batch index of each stream of source that has a batch in flight.
+func listEndIndexes(ctx context.Context, source *client.Ledger) (map[uint64]uint64, error) {
+	states, err := listSendStates(ctx, source, protocol.KeyPrefixCommitment, source)
+	endIndexes := make(map[uint64]uint64, len(states))
+	for streamID, state := range states {
+		endIndexes[streamID] = state.NextBatchIndex
+	}
+	return endIndexes, err
+}
+
+// waitForDeletion returns once ledger has no batch key with prefix below the endIndexes of its stream.
+func waitForDeletion(ctx context.Context, ledger *client.Ledger, prefix byte, endIndexes map[uint64]uint64) error {
+	var start protocol.BatchID
+	return poll.RepeatStep(ctx, completionPollInterval, func() (bool, error) {
+		for {
+			id, err := findBatchKey(ctx, ledger, prefix, start)
+			if id == nil {
+				return true, err
+			}
+			if id.BatchIndex < endIndexes[id.StreamID] {
+				return false, nil
+			}
+			start.StreamID = id.StreamID + 1
+		}
+	})
+}
+
+// waitForPruning returns once destination has no receipt that the source's settled_below has passed by now. A declined
+// packet holds that watermark back until its timeout, and it never passes a receipt that a fork left.
+func waitForPruning(ctx context.Context, destination *client.Ledger) error {
+	states, err := listSendStates(ctx, destination, protocol.KeyPrefixReceipt, destination.Counterparty())
+	if err != nil {
+		return err
+	}
+	endIndexes := make(map[uint64]uint64, len(states))
+	for streamID, state := range states {
+		endIndexes[streamID] = state.SettledBelow
+	}
+	return waitForDeletion(ctx, destination, protocol.KeyPrefixReceipt, endIndexes)
+}
+
+// verifyUnsettled reports whether source has a batch below endIndexes, and none of them waits for its delivery or, from
+// version 3, for the acknowledgement of a shared stream. The state proves neither timeouts nor settled packets.
+func verifyUnsettled(ctx context.Context, source *client.Ledger, destination *chunkSender, endIndexes map[uint64]uint64) bool {
+	tip, err := source.GetTip(ctx)
+	if err != nil {
+		return false
+	}
+	hasUnsettled := false
+	for _, streamID := range slices.Sorted(maps.Keys(endIndexes)) {
+		state, err := getSendState(ctx, source, streamID)
+		switch endIndex := endIndexes[streamID]; {
+		case err != nil:
+			return false
+		case state.SettledBelow >= endIndex:
+			continue
+		case protocol.IsSharedStream(streamID) && tip.Trailer.Version() >= protocol.Version3:
+			if state.GetReceivedBelow(streamID) < endIndex {
+				return false
+			}
+		case !verifyDelivered(ctx, source, destination, streamID, endIndex):
+			return false
+		}
+		hasUnsettled = true
+	}
+	return hasUnsettled
+}
+
+// verifyDelivered reports whether each batch of a shared stream below endIndex has a receipt. In a version 1 stream, the
+// first batch must have one or be blocked: on an ordered channel, the others wait for it.
+func verifyDelivered(ctx context.Context, source *client.Ledger, destination *chunkSender, streamID, endIndex uint64) bool {
+	for start := (protocol.BatchID{StreamID: streamID}); ; {
+		id, err := findBatchKey(ctx, source, protocol.KeyPrefixCommitment, start)
+		if id == nil || id.StreamID != streamID || id.BatchIndex >= endIndex {
+			return err == nil && start.BatchIndex > 0
+		}
+		receipt, err := destination.host.Ledger.GetStateEntry(ctx, protocol.BuildReceiptKey(*id))
+		switch {
+		case err != nil:
+			return false
+		case !protocol.IsSharedStream(streamID):
+			return receipt.Value != nil || destination.blocked.isConfirmed(ctx, destination.host, *id)
+		case receipt.Value == nil:
+			return false
+		}
+		start.BatchIndex = id.BatchIndex + 1
+	}
+}
