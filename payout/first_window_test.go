@@ -7,11 +7,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
+	"github.com/proofrelay/proofrelay/payout/store"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// The ledger began with version 3, and nothing shows that release 0.2.0 has signed.
+// Nothing shows that release 0.2.0 has signed since the previous Payer.
 func TestEachPayerOutlastsAnUnannouncedPayment(t *testing.T) {
-	network := startNetwork(t)
+	t.Parallel()
+	t.Run("upgraded ledger", func(t *testing.T) {
+		network := startNetwork(t, func(options *devnet.Options) { options.GenesisVersion = protocol.Version2 })
+		network.ExecuteProposal(t, "kestrel", "upgrade")
+		testUnannouncedPayment(t, network, false)
+	})
+	t.Run("new ledger after an import", func(t *testing.T) { testUnannouncedPayment(t, startNetwork(t), true) })
+}
+
+func testUnannouncedPayment(t *testing.T, network *devnettest.Network, isImported bool) {
 	for name, test := range map[string]struct{ isStoreLost, isOtherLedger bool }{
 		"new store":                 {isStoreLost: true},
 		"store that has waited":     {},
@@ -20,7 +33,10 @@ func TestEachPayerOutlastsAnUnannouncedPayment(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			p := newPayoutTest(t, network, network.Kestrel)
-			p.skipsFirstWindow, p.Window.Validity = false, 2*shortValidity
+			p.Window.Validity = 2 * shortValidity
+			if isImported {
+				p.importPaidRecord()
+			}
 			p.runToState(StatePaid)
 			p.withdrawals = append(p.withdrawals, p.withdrawals[0])
 			p.withdrawals[0].ID = "2"
@@ -33,6 +49,9 @@ func TestEachPayerOutlastsAnUnannouncedPayment(t *testing.T) {
 			}
 			if test.isStoreLost {
 				require.NoError(t, os.Remove(p.storePath))
+				if isImported {
+					p.importPaidRecord()
+				}
 			}
 			p.withdrawals[0].Memo = "changed"
 			p.runToState(StatePaid)
@@ -42,17 +61,61 @@ func TestEachPayerOutlastsAnUnannouncedPayment(t *testing.T) {
 	}
 }
 
+// Only the paying ledger's store has an import, and both stores have waited before.
 func TestSearchesOfTheOtherLedgerShareOneWait(t *testing.T) {
 	network := startNetwork(t)
 	p := newPayoutTest(t, network, network.Kestrel)
-	p.skipsFirstWindow, p.Window.Validity = false, shortValidity
+	p.Window.Validity = 2 * shortValidity
 	paying := *p
 	paying.Ledger, paying.storePath = network.Osprey, p.storePath+".osprey"
-	paying.usePayer(func(payer *Payer) {
+	paying.importPaidRecord()
+	recordExpiry := func(payer *Payer) {
 		var err error
 		p.CounterpartyExpiry, err = payer.RecordCounterpartyExpiry(p.ctx)
 		require.NoError(t, err)
-	})
+	}
+	requireNoWait := func(payer *Payer) { require.NoError(t, payer.CheckUnusedIDs(p.ctx, []string{"1"})) }
+	p.usePayer(requireNoWait)
+	paying.usePayer(recordExpiry)
 	p.waitForNextWindow()
-	p.usePayer(func(payer *Payer) { require.NoError(t, payer.CheckUnusedIDs(p.ctx, []string{"1"})) })
+	p.usePayer(requireNoWait)
+
+	reference, err := client.NewReference(p.signUnannounced()[0])
+	require.NoError(t, err)
+	paying.usePayer(recordExpiry)
+	p.requireWaitForExpiry("1", reference)
+}
+
+func TestPaymentWhoseAnnouncementIsSkippedIsNoEvidenceOfRelease020(t *testing.T) {
+	network := startNetwork(t)
+	p := newPayoutTest(t, network, network.Kestrel)
+	p.Window.Validity = 2 * shortValidity
+	id := p.runToState(StatePaid).TransactionID
+	p.waitForNextWindow()
+	requireNoWait := func(payer *Payer) { require.NoError(t, payer.CheckUnusedIDs(p.ctx, []string{"2"})) }
+
+	require.NoError(t, os.Remove(p.storePath))
+	var paymentHeight uint64
+	p.usePayer(func(payer *Payer) {
+		requireNoWait(payer)
+		require.NoError(t, p.Store.View(func(tx store.Transaction) error {
+			payments, err := paymentsTable.Scan(tx, "")
+			for _, payment := range payments {
+				if payment.TransactionID == id {
+					paymentHeight = payment.Height
+				}
+			}
+			return err
+		}))
+	})
+
+	require.NoError(t, os.Remove(p.storePath))
+	p.FirstHeight = paymentHeight
+	p.runToState(StatePaid)
+	p.usePayer(func(payer *Payer) {
+		expiry, err := unannouncedExpiryTable.Read(p.Store, latestKey)
+		require.NoError(t, err)
+		require.NotZero(t, expiry.ObservedHeight)
+		requireNoWait(payer)
+	})
 }

@@ -15,7 +15,8 @@ import (
 func TestKnownBugUnannouncedPaymentOfAChangedRowIsRepeated(t *testing.T) {
 	network := startNetwork(t)
 	p := newPayoutTest(t, network, network.Kestrel)
-	p.skipsFirstWindow, p.Window.Validity = false, 10*shortValidity
+	p.Window.Validity = 10 * shortValidity
+	p.importPaidRecord()
 	p.usePayer(func(payer *Payer) {
 		require.ErrorIs(t, payer.CheckUnusedIDs(p.ctx, nil), client.ErrUnavailable)
 		withheld := p.signUnannounced()[0]
@@ -26,6 +27,18 @@ func TestKnownBugUnannouncedPaymentOfAChangedRowIsRepeated(t *testing.T) {
 		require.Equal(t, StatePaid, entries[0].State)
 		require.False(t, p.executeTransaction(withheld), "BUG: an unannounced pending payment executed after its edited row was paid")
 	})
+}
+
+// Release 0.2.0 has signed on a ledger that began with version 3, and the store has imported none of its records.
+func TestKnownBugNewLedgerRepeatsAnUnannouncedPayment(t *testing.T) {
+	network := startNetwork(t)
+	p := newPayoutTest(t, network, network.Kestrel)
+	p.Window.Validity = 10 * shortValidity
+	withheld := p.signUnannounced()[0]
+
+	p.withdrawals[0].Memo = "changed"
+	p.runToState(StatePaid)
+	require.False(t, p.executeTransaction(withheld), "BUG: an unannounced pending payment executed after its edited row was paid on a new ledger")
 }
 
 // Release 0.2.0 has signed before the start of a Payer with IsMemoID, on a ledger that began with version 3.

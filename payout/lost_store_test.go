@@ -37,8 +37,6 @@ type payoutTest struct {
 	destination *client.Ledger
 	receiver    protocol.Address
 	withdrawals []Withdrawal
-	// skipsFirstWindow removes each new Payer's wait for ErrUnannouncedPayments, which would hide the faults of the other checks.
-	skipsFirstWindow bool
 }
 
 func startNetwork(t *testing.T, edits ...func(*devnet.Options)) *devnettest.Network {
@@ -57,9 +55,6 @@ func newPayoutTest(t *testing.T, network *devnettest.Network, destination *clien
 	p.Options = Options{Ledger: network.Kestrel, Key: protocol.GeneratePrivateKey()}
 	p.storePath = filepath.Join(t.TempDir(), "store")
 	p.fundSender(network, initialBalance)
-	upgrade, err := (&Payer{options: p.Options}).getUpgrade(ctx)
-	require.NoError(t, err)
-	p.skipsFirstWindow = upgrade.Version >= protocol.Version3
 	return p
 }
 
@@ -78,9 +73,6 @@ func (p *payoutTest) usePayer(use func(*Payer)) {
 	p.Store = file
 	payer, err := Open(p.Options)
 	require.NoError(p.t, err)
-	if p.skipsFirstWindow && !p.IsMemoID {
-		payer.firstWindowEnd = 1
-	}
 	use(payer)
 }
 

@@ -102,8 +102,8 @@ type Payer struct {
 	loadUnlistedTransfers func() ([]*Entry, error)
 }
 
-// Open makes the result the only Payer of options.Store. Without IsMemoID, each Payer signs only after the end of the window in which
-// it first reads the tip: see ErrUnannouncedPayments.
+// Open makes the result the only Payer of options.Store. On a ledger that began before protocol version 3, or after an Import, each Payer
+// without IsMemoID signs only after the end of the window in which it first reads the tip: see ErrUnannouncedPayments.
 func Open(options Options) (*Payer, error) {
 	if options.Ledger.Identity().NetworkID.IsZero() {
 		return nil, client.ErrNetworkFileOutdated

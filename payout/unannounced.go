@@ -118,13 +118,15 @@ func (p *Payer) checkUnannouncedRounds(upgrade protocol.Upgrade) error {
 		return err
 	}
 	expiry.Height = max(expiry.Height, p.options.CounterpartyExpiry.height)
-	if upgrade.ActivationHeight == 1 && !expiry.HasImport && !p.options.CounterpartyExpiry.hasImport {
-		// A ledger that began with version 3 is newer than that release, so a new store adds no wait.
+	// A ledger that began with version 3 is newer than that release, so only an import shows its use there.
+	// ObservedHeight does not: Options.FirstHeight can skip the announcement of a payment.
+	hasEarlierRelease := upgrade.ActivationHeight != 1 || expiry.HasImport || p.options.CounterpartyExpiry.hasImport
+	if !hasEarlierRelease {
 		expiry.Height = 0
 	}
 	expiry.Height = max(expiry.Height, expiry.ObservedHeight)
-	if upgrade.Version < protocol.Version3 || !p.options.IsMemoID {
-		// That release can pay on any ledger, and neither the store nor a block shows whether it has signed since the previous Payer.
+	if upgrade.Version < protocol.Version3 || (hasEarlierRelease && !p.options.IsMemoID) {
+		// Neither the store nor a block shows whether that release has signed since the previous Payer.
 		expiry.Height = max(expiry.Height, p.firstWindowEnd)
 	}
 	stored, err := metadataTable.Read(p.options.Store, metadataKey)

@@ -19,9 +19,6 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// payoutWindow must equal that of release 0.2.0. Only tests set it, to shorten each run's wait for the next window.
-var payoutWindow client.WindowOptions
-
 type payoutFlags struct {
 	payout.Options
 	key          keyFlags
@@ -33,7 +30,7 @@ type payoutFlags struct {
 }
 
 func (a *application) newPayoutCommand() *cobra.Command {
-	options := payoutFlags{Options: payout.Options{Window: payoutWindow}}
+	var options payoutFlags
 	command := &cobra.Command{
 		Use:   "payout FILE --key FILE",
 		Short: "Pay each row of a CSV file exactly once; after a crash, run it again",

@@ -40,7 +40,7 @@ func TestPayoutWaitsForAStoreThatIsCreatedAfterItsOwn(t *testing.T) {
 	}
 	proxies[0].onRequest.Store(&onRequest)
 
-	command := useDefaultWindow(network, newPayoutRowsCommand(t, network, directory, formatPayoutRow("17", "kestrel"), "--network", networkPath))
+	command := newPayoutRowsCommand(t, network, directory, formatPayoutRow("17", "kestrel"), "--network", networkPath)
 	startUntilLine(t, command, "Waiting for the key's run on the other ledger")
 	window, err := network.Osprey.GetSigningWindow(t.Context(), client.WindowOptions{})
 	require.NoError(t, err)
@@ -131,15 +131,11 @@ func TestPayoutCachesAPaymentThatExecutesDuringItsWait(t *testing.T) {
 	proxies, networkPath := startOspreyProxies(t, network)
 	directory := t.TempDir()
 	ospreyPath, kestrelPath := filepath.Join(directory, "osprey.db"), filepath.Join(directory, "kestrel.db")
-	runRow := func(id, ledgerID string, flags ...string) (string, error) {
-		output, err := useDefaultWindow(network, newPayoutRowsCommand(t, network, directory, formatPayoutRow(id, ledgerID), flags...)).CombinedOutput()
-		return string(output), err
-	}
-	output, err := runRow("11", "osprey", "--store", ospreyPath, "--history", "ignore")
+	output, err := runPayoutRows(t, network, directory, formatPayoutRow("11", "osprey"), "--store", ospreyPath, "--history", "ignore")
 	require.NoError(t, err, output)
 	announceOspreyRound(t, network)
 	flags := []string{"--network", networkPath, "--store", kestrelPath, "--ledger", "kestrel", "--wait-timeout", "2m"}
-	command := useDefaultWindow(network, newPayoutRowsCommand(t, network, directory, formatPayoutRow("17", "kestrel"), flags...))
+	command := newPayoutRowsCommand(t, network, directory, formatPayoutRow("17", "kestrel"), flags...)
 	startUntilLine(t, command, "Waiting for the other ledger")
 	executeOspreySend(t, network, getOspreyWindow(t, network), "17", protocol.Address{1}, "")
 	require.EqualError(t, command.Wait(), "exit status 3")
@@ -150,14 +146,14 @@ func TestPayoutCachesAPaymentThatExecutesDuringItsWait(t *testing.T) {
 	require.NoError(t, err)
 	proxies[0].firstHeight.Store(tip.Height() + 1)
 	require.NoError(t, os.Remove(ospreyPath))
-	output, _ = runRow("17", "kestrel", flags...)
+	output, _ = runPayoutRows(t, network, directory, formatPayoutRow("17", "kestrel"), flags...)
 	require.Contains(t, output, `id "17": is paid as 17 uosp`)
 
 	cachePaths, err := filepath.Glob(kestrelPath + ".*.cache")
 	require.NoError(t, err)
 	require.Len(t, cachePaths, 1)
 	require.NoError(t, os.Truncate(cachePaths[0], 10_000))
-	output, err = runRow("17", "kestrel", flags...)
+	output, err = runPayoutRows(t, network, directory, formatPayoutRow("17", "kestrel"), flags...)
 	require.EqualError(t, err, "exit status 1", output)
 	require.Contains(t, output, "if that cache is damaged, delete it")
 }
@@ -202,13 +198,11 @@ func TestPayoutSearchesRetainedBlocksBeforeItWaitsForTheNextWindow(t *testing.T)
 	proxies, networkPath := startOspreyProxies(t, network)
 	tip, err := network.Osprey.WaitForBlock(t.Context(), 3)
 	require.NoError(t, err)
-	// Without a wait, the payment is in the window of the next run.
-	output, err := useDefaultWindow(network, newPayoutRowsCommand(t, network, t.TempDir(), formatPayoutRow("17", "osprey"), "--history", "ignore")).CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	output, err := runPayoutRows(t, network, t.TempDir(), formatPayoutRow("17", "osprey"))
+	require.NoError(t, err, output)
 	proxies[0].firstHeight.Store(tip.Height())
 
-	command := newPayoutRowsCommand(t, network, t.TempDir(), formatPayoutRow("17", "kestrel"), "--network", networkPath, "--first-height", "1")
-	output, err = useDefaultWindow(network, command).CombinedOutput()
-	require.EqualError(t, err, "exit status 3", "%s", output)
-	require.NotContains(t, string(output), "Waiting for the other ledger", "the payment may be pruned during a wait")
+	output, err = runPayoutRows(t, network, t.TempDir(), formatPayoutRow("17", "kestrel"), "--network", networkPath, "--first-height", "1")
+	require.EqualError(t, err, "exit status 3", output)
+	require.NotContains(t, output, "Waiting for the other ledger", "the payment may be pruned during a wait")
 }

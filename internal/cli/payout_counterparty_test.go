@@ -63,11 +63,11 @@ func executeOspreySend(t *testing.T, network *devnettest.Network, window *client
 func TestPayoutWaitsForAPendingPaymentOnTheOtherLedger(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		version                 protocol.Version
-		hasJournal, isAnnounced bool
-		flags                   []string
+		version                             protocol.Version
+		isUpgraded, hasJournal, isAnnounced bool
+		flags                               []string
 	}{
-		"no sign of release 0.2.0":      {version: protocol.Version3},
+		"upgraded ledger":               {version: protocol.Version2, isUpgraded: true},
 		"journal import":                {version: protocol.Version3, hasJournal: true},
 		"--ledger on version 2":         {version: protocol.Version2, flags: []string{"--ledger", "kestrel"}},
 		"--ledger with an announcement": {version: protocol.Version3, isAnnounced: true, flags: []string{"--ledger", "kestrel"}},
@@ -81,6 +81,9 @@ func TestPayoutWaitsForAPendingPaymentOnTheOtherLedger(t *testing.T) {
 			key, directory := network.LoadAccount(t, "alice"), t.TempDir()
 			window, err := network.Osprey.GetSigningWindow(t.Context(), client.WindowOptions{})
 			require.NoError(t, err)
+			if test.isUpgraded {
+				network.ExecuteProposal(t, "osprey", "upgrade")
+			}
 			if test.isAnnounced {
 				executeOspreySend(t, network, window, "announcement", key.Address(), fmt.Sprintf("proofrelay/payout/v1/%016x/%d", 1, window.ValidUntilHeight))
 			}
@@ -93,7 +96,7 @@ func TestPayoutWaitsForAPendingPaymentOnTheOtherLedger(t *testing.T) {
 				})
 			}
 
-			command := useDefaultWindow(network, newPayoutRowsCommand(t, network, directory, formatPayoutRow("17", "kestrel"), test.flags...))
+			command := newPayoutRowsCommand(t, network, directory, formatPayoutRow("17", "kestrel"), test.flags...)
 			startUntilLine(t, command, "Waiting for the other ledger")
 			executeOspreySend(t, network, window, "17", protocol.Address{1}, "")
 			require.EqualError(t, command.Wait(), "exit status 3")
@@ -117,15 +120,11 @@ func TestPayoutWithLedgerFlagSearchesAHaltedLedger(t *testing.T) {
 	for _, validator := range network.ListProcesses(devnet.RoleValidator)[3:] {
 		require.NoError(t, validator.Kill())
 	}
-	newCommand := func(id string) *exec.Cmd {
-		return useDefaultWindow(network,
-			newPayoutRowsCommand(t, network, t.TempDir(), formatPayoutRow(id, "kestrel"), "--ledger", "kestrel", "--wait-timeout", "3m"))
-	}
-	output, err := newCommand("17").CombinedOutput()
-	require.EqualError(t, err, "exit status 3", "%s", output)
-	require.Contains(t, string(output), `id "17": is paid as 17 uosp`)
+	output, err := runPayoutRows(t, network, t.TempDir(), formatPayoutRow("17", "kestrel"), "--ledger", "kestrel", "--wait-timeout", "3m")
+	require.EqualError(t, err, "exit status 3", output)
+	require.Contains(t, output, `id "17": is paid as 17 uosp`)
 
-	command := newCommand("18")
+	command := newPayoutRowsCommand(t, network, t.TempDir(), formatPayoutRow("18", "kestrel"), "--ledger", "kestrel", "--wait-timeout", "3m")
 	startUntilLine(t, command, "0 of 1 paid")
 	require.NoError(t, command.Process.Kill())
 	_ = command.Wait()
@@ -223,7 +222,7 @@ func TestPayoutSearchesAPrunedLedgerWithOneEndpointDown(t *testing.T) {
 	require.Contains(t, runRow(t.TempDir(), "11", "osprey"), paidText)
 	tip, err := network.Osprey.GetTip(t.Context())
 	require.NoError(t, err)
-	_, err = network.Osprey.WaitForBlock(t.Context(), network.Osprey.ComputeWindowEnd(tip.Height(), shortWindow))
+	_, err = network.Osprey.WaitForBlock(t.Context(), network.Osprey.ComputeWindowEnd(tip.Height(), client.WindowOptions{}))
 	require.NoError(t, err)
 	require.Contains(t, runRow(t.TempDir(), "12", "osprey"), paidText)
 	archive := &proxies[0]
@@ -285,7 +284,7 @@ func TestPayoutSearchesEveryRetainedBlockOfTheOtherLedger(t *testing.T) {
 	gapEnd := pay("12")
 	lastHeight := pay("13")
 	// The announcements of the current window are always read, so only an earlier window can be pruned.
-	waitForHeight(network.Osprey.ComputeWindowEnd(lastHeight, shortWindow) + 1)
+	waitForHeight(network.Osprey.ComputeWindowEnd(lastHeight, client.WindowOptions{}) + 1)
 
 	t.Run("one endpoint retains more", func(t *testing.T) {
 		prune(lastHeight)

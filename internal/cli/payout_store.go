@@ -161,7 +161,7 @@ func (a *application) checkCounterpartyStore(
 	if err != nil || len(newIDs) == 0 {
 		return err
 	}
-	other := payout.Options{Ledger: options.Ledger.Counterparty(), Key: options.Key, Window: options.Window, SkipHistory: options.SkipHistory}
+	other := payout.Options{Ledger: options.Ledger.Counterparty(), Key: options.Key, SkipHistory: options.SkipHistory}
 	// The stores of an unreachable ledger can still prove a reuse.
 	var outage error
 	if other.CounterpartyExpiry, outage = payer.RecordCounterpartyExpiry(ctx); outage != nil && !errors.Is(outage, client.ErrUnavailable) {

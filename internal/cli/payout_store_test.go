@@ -48,6 +48,17 @@ func TestPayoutSearchesTheOtherLedgerForASignedRow(t *testing.T) {
 	}
 }
 
+func TestPayoutDoesNotWaitOnANewNetwork(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, func(options *devnet.Options) { options.SetValidatorCount(1) })
+	directory := t.TempDir()
+	for _, row := range []string{formatPayoutRow("17", "kestrel"), formatPayoutRow("18", "kestrel"), formatPayoutRow("19", "osprey")} {
+		output, err := runPayoutRows(t, network, directory, row)
+		require.NoError(t, err, output)
+		require.NotContains(t, output, payout.ErrUnannouncedPayments.Error())
+	}
+}
+
 func TestPayoutWaitsOnlyIfItMaySign(t *testing.T) {
 	t.Parallel()
 	network := devnettest.Start(t, func(options *devnet.Options) { options.SetValidatorCount(1) })
@@ -55,12 +66,29 @@ func TestPayoutWaitsOnlyIfItMaySign(t *testing.T) {
 	output, err := runPayoutRows(t, network, t.TempDir(), row)
 	require.NoError(t, err, output)
 
+	// On this network, only a run after an import waits.
+	createJournalDirectory := func() string {
+		directory := t.TempDir()
+		receiver, coin := protocol.FormatAddress("kestrel", protocol.Address{2}), protocol.Coin{Denom: "uusd", Amount: protocol.NewAmount(1)}
+		signed, err := network.Kestrel.SignSend(t.Context(), network.LoadAccount(t, "alice"),
+			client.PaymentRequest{Receiver: receiver, Denom: coin.Denom, Amount: coin.Amount})
+		require.NoError(t, err)
+		writeJournal(t, network, filepath.Join(directory, "rows.csv.journal"), map[string]payout.Entry{
+			"16": {Withdrawal: payout.Withdrawal{ID: "16", Receiver: receiver, Coin: coin}, State: payout.StateSigned, Transaction: signed},
+		})
+		return directory
+	}
 	for rows, expected := range map[string]string{
 		row: "1 of them by earlier runs",
 		formatPayoutRow("999999999999990", "kestrel"): "total of the unpaid rows",
 	} {
-		output, _ := runPayoutRows(t, network, t.TempDir(), rows)
+		output, _ := runPayoutRows(t, network, createJournalDirectory(), rows)
 		require.Contains(t, output, expected)
 		require.NotContains(t, output, "may be pending")
 	}
+
+	command := newPayoutRowsCommand(t, network, createJournalDirectory(), formatPayoutRow("18", "kestrel"))
+	startUntilLine(t, command, "may be pending")
+	require.NoError(t, command.Process.Kill())
+	_ = command.Wait()
 }

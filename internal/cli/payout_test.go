@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"os"
@@ -31,13 +32,6 @@ func TestRefundedRowIsListedAndSetsTheExitCode(t *testing.T) {
 }
 
 func TestPayoutPaysEachRowOnceAcrossKills(t *testing.T) {
-	// The transactions of a killed run expire during the next run's wait.
-	t.Run("replaced transactions", func(t *testing.T) { testPayoutKills(t, true) })
-	// A run with --history ignore does not wait, and so submits them again.
-	t.Run("resubmitted transactions", func(t *testing.T) { testPayoutKills(t, false) })
-}
-
-func testPayoutKills(t *testing.T, waitsForWindow bool) {
 	const rowCount = 20_000
 	const killCount = 8
 	network := devnettest.Start(t, func(options *devnet.Options) {
@@ -61,17 +55,19 @@ func testPayoutKills(t *testing.T, waitsForWindow bool) {
 	t.Setenv("XDG_STATE_HOME", t.TempDir())
 	newCommand := func() *exec.Cmd {
 		arguments := []string{"payout", path, "--network", network.NetworkPath(), "--key", network.GetAccountKeyPath("alice")}
-		if waitsForWindow {
-			return exec.CommandContext(t.Context(), "proofrelay", arguments...)
-		}
-		return exec.CommandContext(t.Context(), network.Executable, append(arguments, "--history", "ignore")...)
+		return exec.CommandContext(t.Context(), network.Executable, arguments...)
 	}
 
 	// The growing delay after the first progress line spreads the kills over signing, storing, submitting and
 	// querying. The result must not depend on where they land.
 	for index := range killCount {
 		command := newCommand()
-		startUntilLine(t, command, "of 20000 paid")
+		progress, err := command.StderrPipe()
+		require.NoError(t, err)
+		require.NoError(t, command.Start())
+		line, _ := bufio.NewReader(progress).ReadString('\n')
+		require.Contains(t, line, "of 20000 paid")
+		t.Log(strings.TrimSpace(line))
 		time.Sleep(time.Duration(index*index) * 25 * time.Millisecond)
 		require.NoError(t, command.Process.Kill())
 		_ = command.Wait()
@@ -140,18 +136,11 @@ func runPayoutRows(t *testing.T, network *devnettest.Network, directory, rows st
 	return string(output), err
 }
 
-// useDefaultWindow makes command run the unchanged program.
-func useDefaultWindow(network *devnettest.Network, command *exec.Cmd) *exec.Cmd {
-	command.Path = network.Executable
-	return command
-}
-
-// newPayoutRowsCommand returns a run that signs in shortWindow.
 func newPayoutRowsCommand(t *testing.T, network *devnettest.Network, directory, rows string, flags ...string) *exec.Cmd {
 	path := filepath.Join(directory, "rows.csv")
 	require.NoError(t, os.WriteFile(path, []byte("id,receiver,amount,denom\n"+rows), 0o600))
 	arguments := []string{"payout", path, "--network", network.NetworkPath(), "--key", network.GetAccountKeyPath("alice")}
-	command := exec.CommandContext(t.Context(), "proofrelay", append(arguments, flags...)...)
+	command := exec.CommandContext(t.Context(), network.Executable, append(arguments, flags...)...)
 	command.Env = append(os.Environ(), "XDG_STATE_HOME="+directory)
 	return command
 }

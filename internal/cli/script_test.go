@@ -13,7 +13,6 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 )
 
@@ -23,11 +22,7 @@ const (
 	retryInterval   = 100 * time.Millisecond
 )
 
-// shortWindow is the signing window of payout in the "proofrelay" that TestMain puts on PATH.
-var shortWindow = client.WindowOptions{Validity: 6 * time.Second}
-
 func TestMain(m *testing.M) {
-	payoutWindow = shortWindow
 	testscript.Main(m, map[string]func(){"proofrelay": func() { os.Exit(Run(os.Args[1:])) }})
 }
 
