@@ -202,16 +202,9 @@ func TestBlocksOfAFailedUpstreamAreNoGapForAClient(t *testing.T) {
 	g := startGateway(t, Options{Network: network.file, Registry: registry})
 	g.waitForCoverage(ctx, t, isCurrentWith(eventlog.HeightRange{First: 30, Last: 40}))
 	g.waitForPrunedHeight(ctx, t, 1)
-	file := *network.file
-	file.Gateways, file.Ledgers = []string{g.url}, slices.Clone(file.Ledgers)
-	for index := range file.Ledgers {
-		file.Ledgers[index].Endpoints = nil
-	}
-	sdk, err := client.New(&file)
-	require.NoError(t, err)
-	defer sdk.Close()
+	sdk := network.openGatewayClient(t, g)
 
-	_, err = sdk.Ledgers()[0].GetEncodedBlocks(ctx, nil, 1, 1)
+	_, err := sdk.Ledgers()[0].GetEncodedBlocks(ctx, nil, 1, 1)
 	require.ErrorIs(t, err, client.ErrArchiveUnavailable, "the validator may have older blocks")
 	_, err = sdk.Ledgers()[0].FindGap(ctx, 1)
 	require.ErrorIs(t, err, client.ErrArchiveUnavailable)
@@ -219,6 +212,49 @@ func TestBlocksOfAFailedUpstreamAreNoGapForAClient(t *testing.T) {
 	isRecovered.Store(true)
 	waitForBackfill(ctx, t, registry)
 	_, err = sdk.Ledgers()[0].GetEncodedBlocks(ctx, nil, 1, 1)
+	require.ErrorIs(t, err, client.ErrHistoryPruned)
+}
+
+// openGatewayClient returns a client whose only endpoint is g.
+func (n *fakeNetwork) openGatewayClient(t *testing.T, g *testGateway) *client.Client {
+	file := *n.file
+	file.Gateways, file.Ledgers = []string{g.url}, slices.Clone(file.Ledgers)
+	for index := range file.Ledgers {
+		file.Ledgers[index].Endpoints = nil
+	}
+	sdk, err := client.New(&file)
+	require.NoError(t, err)
+	t.Cleanup(func() { sdk.Close() })
+	return sdk
+}
+
+func TestUnlistedRangeOfAValidatorIsNoGapForAClient(t *testing.T) {
+	t.Parallel()
+	ctx := newTestContext(t)
+	network := startFakeNetwork(t, smallBlocks, 300)
+	network.setHeights(290, 300)
+	network.faults[0].lastArchivedHeight.Store(10)
+	var isRecovered atomic.Bool
+	urls := network.file.Ledgers[0].Endpoints
+	urls[0] = startInterceptingProxy(t, urls[0], func(_ http.ResponseWriter, request *http.Request) bool {
+		return request.URL.Path == proofrelayv1connect.LedgerServiceGetStatusProcedure &&
+			poll.WaitUntil(request.Context(), 10*time.Millisecond, func() bool { return isRecovered.Load() || ctx.Err() != nil }) != nil
+	})
+	registry := prometheus.NewRegistry()
+	g := startGateway(t, Options{Network: network.file, Registry: registry})
+	g.waitForCoverage(ctx, t, (*proofrelayv1.LedgerCoverage).GetCurrent)
+	g.waitForPrunedHeight(ctx, t, 1)
+	kestrel := network.openGatewayClient(t, g).Ledgers()[0]
+
+	_, err := kestrel.GetEncodedBlocks(ctx, nil, 1, 1)
+	require.ErrorIs(t, err, client.ErrArchiveUnavailable, "the validator has heights 1 to 10")
+	require.Positive(t, sumBackfillBlocks(t, registry))
+
+	isRecovered.Store(true)
+	waitForBackfill(ctx, t, registry)
+	_, err = kestrel.GetEncodedBlocks(ctx, nil, 1, 1)
+	require.NoError(t, err)
+	_, err = kestrel.GetEncodedBlocks(ctx, nil, 11, 1)
 	require.ErrorIs(t, err, client.ErrHistoryPruned)
 }
 

@@ -127,7 +127,11 @@ type retainedHeights struct {
 	changed chan struct{}
 }
 
-type validatorFaults struct{ isPaused, corruptsEvents atomic.Bool }
+type validatorFaults struct {
+	isPaused, corruptsEvents atomic.Bool
+	// lastArchivedHeight ends an additional retained range that starts at height 1.
+	lastArchivedHeight atomic.Uint64
+}
 
 func startFakeNetwork(t testing.TB, shape syntheticShape, lastHeight uint64) *fakeNetwork {
 	pair := ledgertest.NewPair(t, ledgertest.Options{})
@@ -137,7 +141,7 @@ func startFakeNetwork(t testing.TB, shape syntheticShape, lastHeight uint64) *fa
 	for _, signer := range []*ledgertest.Ledger{pair.Kestrel, pair.Osprey} {
 		ledger := newSyntheticLedger(t, signer, shape)
 		for index := range n.faults {
-			url, _ := startServer(t, (&fakeValidator{network: n, ledger: ledger, faults: &n.faults[index]}).serveAPI)
+			url, _ := startServer(t, (&fakeValidator{network: n, ledgerID: signer.ID, ledger: ledger, faults: &n.faults[index]}).serveAPI)
 			urls[signer.ID] = append(urls[signer.ID], url)
 		}
 	}
@@ -155,9 +159,10 @@ func (n *fakeNetwork) setHeights(first, last uint64) {
 // fakeValidator has the part of historyapi.Source that a follower uses.
 type fakeValidator struct {
 	historyapi.Source
-	network *fakeNetwork
-	ledger  *syntheticLedger
-	faults  *validatorFaults
+	network  *fakeNetwork
+	ledgerID string
+	ledger   *syntheticLedger
+	faults   *validatorFaults
 }
 
 func (v *fakeValidator) WatchHeight() (uint64, <-chan struct{}) {
@@ -166,7 +171,7 @@ func (v *fakeValidator) WatchHeight() (uint64, <-chan struct{}) {
 }
 
 func (v *fakeValidator) GetSignedHeader(height uint64) ([]byte, error) {
-	if !v.network.retained.Load().Contains(height) {
+	if !v.network.retained.Load().Contains(height) && height > v.faults.lastArchivedHeight.Load() {
 		return nil, eventlog.ErrPruned
 	}
 	return v.ledger.getBlock(height).header, nil
@@ -200,6 +205,20 @@ type unimplementedService struct {
 type fakeService struct {
 	*historyapi.Service
 	unimplementedService
+	validator *fakeValidator
+}
+
+func (s fakeService) GetStatus(context.Context, *connect.Request[proofrelayv1.GetStatusRequest]) (*connect.Response[proofrelayv1.GetStatusResponse], error) {
+	var ranges []*proofrelayv1.HeightRange
+	if height := s.validator.faults.lastArchivedHeight.Load(); height > 0 {
+		ranges = append(ranges, &proofrelayv1.HeightRange{FirstHeight: 1, LastHeight: height})
+	}
+	retained := s.validator.network.retained.Load()
+	ranges = append(ranges, &proofrelayv1.HeightRange{FirstHeight: retained.First, LastHeight: retained.Last})
+	return connect.NewResponse(&proofrelayv1.GetStatusResponse{
+		LedgerId: s.validator.ledgerID, NetworkId: s.validator.network.file.NetworkID.String(),
+		Height: retained.Last, EarliestHeight: retained.First, RetainedRanges: ranges,
+	}), nil
 }
 
 func (s fakeService) WaitForBlock(
@@ -221,7 +240,7 @@ func (v *fakeValidator) serveAPI(ctx context.Context, listener net.Listener) err
 			return new(proofrelayv1.ListOutgoingBatchesResponse), nil
 		}))
 	router := server.NewLedgerRouter(apiserver.LedgerRoutes{
-		Ledger: fakeService{Service: historyapi.New(v)}, Relay: relay, CheckReady: func() error { return nil },
+		Ledger: fakeService{Service: historyapi.New(v), validator: v}, Relay: relay, CheckReady: func() error { return nil },
 	})
 	return server.Serve(ctx, listener, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if poll.WaitUntil(request.Context(), 10*time.Millisecond, v.isRunning) == nil {

@@ -56,6 +56,9 @@ type backfill struct {
 	mutex sync.Mutex
 	// prunedHeights holds the requested heights that every validator has reported as pruned.
 	prunedHeights eventlog.Ranges
+	// listedHeights holds the gaps that were searched with the ranges of every validator. A validator that fails later
+	// does not make their copy incomplete again. Only copyGap uses it.
+	listedHeights eventlog.Ranges
 	// expiredHeight is the highest height that is known to be older than the retention period.
 	expiredHeight uint64
 	// passHeight is the tip at the start of the current pass over the gaps.
@@ -109,8 +112,8 @@ func (b *backfill) copyGap(ctx context.Context, gap eventlog.HeightRange) error 
 	}
 	// An endpoint's history can have gaps of its own.
 	rangeEnds, silentCount := b.Source.ListRangeEnds(ctx)
-	if silentCount > 0 {
-		b.recordUpstreamFailure(lastMissing, fmt.Errorf("%d upstream gateways did not list their heights", silentCount))
+	if silentCount > 0 && !b.listedHeights.Contains(lastMissing) {
+		b.recordUpstreamFailure(lastMissing, fmt.Errorf("%d upstream endpoints did not list their heights", silentCount))
 	}
 	if silentCount == len(b.Source.Endpoints()) {
 		return errDownloadFailed
@@ -125,14 +128,22 @@ func (b *backfill) copyGap(ctx context.Context, gap eventlog.HeightRange) error 
 			continue
 		}
 		b.markUnavailableUpstream(eventlog.HeightRange{First: last + 1, Last: lastMissing})
-		if lastMissing, err = b.copyBackward(ctx, eventlog.HeightRange{First: gap.First, Last: last}); err != nil || lastMissing == 0 {
+		if lastMissing, err = b.copyBackward(ctx, eventlog.HeightRange{First: gap.First, Last: last}); err != nil {
 			return err
+		}
+		if lastMissing == 0 {
+			break
 		}
 		if lastMissing == claim.Height {
 			falseClaimCounts[claim.Endpoint]++
 		}
 	}
-	b.markUnavailableUpstream(eventlog.HeightRange{First: gap.First, Last: lastMissing})
+	if silentCount == 0 && !b.Source.FollowsGateways() {
+		b.listedHeights = b.listedHeights.Union(gap)
+	}
+	if lastMissing > 0 {
+		b.markUnavailableUpstream(eventlog.HeightRange{First: gap.First, Last: lastMissing})
+	}
 	return nil
 }
 

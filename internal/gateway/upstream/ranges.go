@@ -15,9 +15,8 @@ import (
 )
 
 const (
-	maxGatewayResponseBytes  = 2 * lightclient.MaxTransferProofSize
-	rangeQueryTimeout        = time.Second
-	gatewayRangeQueryTimeout = 5 * time.Second
+	maxGatewayResponseBytes = 2 * lightclient.MaxTransferProofSize
+	rangeQueryTimeout       = 5 * time.Second
 )
 
 func (s *Source) newGatewayClient(endpoint *client.Endpoint) proofrelayv1connect.GatewayServiceClient {
@@ -39,14 +38,10 @@ type RangeEnd struct {
 }
 
 // ListRangeEnds returns, in ascending order, the end of each range of each endpoint.
-// Below a pruned height, only those can start more history. silentCount is the number of gateways that did not answer,
+// Below a pruned height, only those can start more history. silentCount is the number of endpoints that did not answer,
 // each of which may have the only copy of a range.
 func (s *Source) ListRangeEnds(ctx context.Context) (ends []RangeEnd, silentCount int) {
-	timeout := rangeQueryTimeout
-	if s.FollowsGateways() {
-		timeout = gatewayRangeQueryTimeout
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, rangeQueryTimeout)
 	defer cancel()
 	answerCount := 0
 	for response := range endpoints.AskAll(ctx, s.Endpoints(), s.ListClaimedRanges) {
@@ -57,9 +52,6 @@ func (s *Source) ListRangeEnds(ctx context.Context) (ends []RangeEnd, silentCoun
 			ends = append(ends, RangeEnd{Height: claimed.GetLastHeight(), Endpoint: response.Endpoint})
 		}
 	}
-	if s.FollowsGateways() {
-		silentCount = len(s.Endpoints()) - answerCount
-	}
 	slices.SortFunc(ends, func(left, right RangeEnd) int { return cmp.Compare(left.Height, right.Height) })
-	return ends, silentCount
+	return ends, len(s.Endpoints()) - answerCount
 }
