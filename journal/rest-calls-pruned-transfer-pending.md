@@ -19,3 +19,7 @@ window of up to 5 days counts.
 
 **Limit.** `pending` stays unproven: it is also the answer if the upstreams are silent or have pruned the block too. A watch that submits,
 and `pooled` of `GetTransaction`, still report the acceptance without that query, which would multiply the load of waiting wallets.
+
+That is no wrong answer. The API defines `PENDING` as accepted by a validator and resubmitted, an acceptance as pooled or already executed,
+and only `not_included` or `refunded` allows a new payment. On a devnet, such a watch reported `PENDING` until the transaction expired, and
+then ended with `out_of_range`, which named the executing block. REST then gave 410. Neither reported `not_included`.
