@@ -137,4 +137,10 @@ func TestPreflightAllowsTheConfiguredOrigins(t *testing.T) {
 	restricted := startGateway(t, Options{Network: network.file, CORSOrigins: []string{origin}})
 	require.Equal(t, origin, getAllowedOrigin(restricted, origin))
 	require.Empty(t, getAllowedOrigin(restricted, "https://other.example"))
+
+	request := connect.NewRequest(new(proofrelayv1.GetCoverageRequest))
+	request.Header().Set("Origin", origin)
+	response, err := restricted.GetCoverage(t.Context(), request)
+	require.NoError(t, err)
+	require.Contains(t, response.Header().Get("Access-Control-Expose-Headers"), "Proofrelay-Upstream-Failed")
 }

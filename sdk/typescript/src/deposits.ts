@@ -4,7 +4,7 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { hex } from "@scure/base";
 import { ADDRESS_SIZE, computeHash, Reader, requireEqual, requireValid } from "./codec.ts";
 import type { Endpoint } from "./endpoint.ts";
-import { isOutOfRange, RejectionError, UnavailableError, UNTRUSTED_SET_HINT, UntrustedSetError } from "./errors.ts";
+import { hasCause, isOutOfRange, RejectionError, UnavailableError, UNTRUSTED_SET_HINT, UntrustedSetError, UpstreamFailedError } from "./errors.ts";
 import { MAX_EVENTS_SIZE, verifyBlockEvents } from "./events.ts";
 import { getCommitTime, type TrustedHeader } from "./header.ts";
 import { formatAddress } from "./keys.ts";
@@ -246,7 +246,7 @@ function isHistoryMissing({ errors }: UnavailableError): boolean {
 }
 
 function isMissingBlock(failure: unknown): boolean {
-  return /out_of_range|version 1/.test(String(failure));
+  return /out_of_range|version 1/.test(String(failure)) && !hasCause(failure, UpstreamFailedError);
 }
 
 /** Reports whether each of endpointCount endpoints lacks a block, or has it from before the network file's validator set. */

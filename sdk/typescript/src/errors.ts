@@ -24,6 +24,9 @@ export function isOutOfRange(error: unknown): boolean {
   return String(error).includes("out_of_range");
 }
 
+/** A gateway lacks a block that it may still copy, because one of its upstream endpoints has failed. */
+export class UpstreamFailedError extends Error {}
+
 /** An endpoint answers, but lacks a block that it normally gets within moments. */
 export class LagError extends Error {}
 

@@ -3,7 +3,7 @@
 import { concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { base64 } from "@scure/base";
 import { requireValid } from "./codec.ts";
-import { LagError, OverloadError, sanitizeText } from "./errors.ts";
+import { LagError, OverloadError, sanitizeText, UpstreamFailedError } from "./errors.ts";
 import { onAbort, runWithTimeout } from "./timers.ts";
 
 export const REQUEST_TIMEOUT_MS = 5000;
@@ -120,6 +120,7 @@ class Exchange {
       return Object.assign(new OverloadError(message), { retryDelayMs });
     }
     if (OVERLOAD_STATUSES.includes(status)) return new OverloadError(message);
+    if (this.#response?.headers.has("Proofrelay-Upstream-Failed")) return new UpstreamFailedError(`${message}; an upstream endpoint has failed`);
     return status === STATUS_UNAVAILABLE ? new LagError(message) : new Error(message);
   }
 

@@ -83,6 +83,19 @@ await test("deposits on a devnet", { timeout: 300_000 }, async (context) => {
     assert.deepEqual((await pages.next()).value.deposits, complete.deposits.filter(({ height }) => height === lastHeight));
   });
 
+  await context.test("a follower waits for a block that the gateway may still copy, but not for a pruned one", async () => {
+    const readPage = (headers: Record<string, string>) => {
+      let hasBlocks = false;
+      const refuseBlocks: typeof fetch = (url, options) =>
+        !hasBlocks && (url as string).endsWith("/GetBlockEvents") ? Promise.resolve(Response.json({ code: "out_of_range" }, { status: 400, headers })) : fetch(url, options);
+      const follower = new sdk.Client(network, { fetch: refuseBlocks, useValidators: false });
+      const onFailure = (error: Error) => (hasBlocks ||= error.message.includes("out_of_range"));
+      return follower.followDeposits(receiver, { firstHeight: lastHeight, onFailure, signal: context.signal }).next();
+    };
+    assert.deepEqual((await readPage({ "Proofrelay-Upstream-Failed": "true" })).value.deposits, complete.deposits.filter(({ height }) => height === lastHeight));
+    await assert.rejects(readPage({}), /out_of_range/);
+  });
+
   await context.test("a first height of another ledger is rejected", async () => {
     const pages = client.followDeposits(receiver, { firstHeight: lastHeight + 100_000n, signal: AbortSignal.timeout(60_000) });
     await assert.rejects(pages.next(), /may belong to another ledger or network/);

@@ -1,0 +1,53 @@
+//go:build knownbugs
+
+package gateway
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func TestKnownBugLookupCallsBlocksOfAFailedUpstreamPruned(t *testing.T) {
+	d := startGatewayDevnet(t, protocol.LatestVersion)
+	ctx := newTestContext(t)
+	signed, _ := d.signTransfer(t, client.TransferRequest{PaymentRequest: client.PaymentRequest{Validity: 5 * time.Second}})
+	status, err := d.wallet.SubmitAndWait(ctx, signed, client.WaitOptions{})
+	require.NoError(t, err)
+	require.Equal(t, client.StateAcknowledged, status.State)
+	decoded, err := protocol.DecodeTransaction(signed)
+	require.NoError(t, err)
+	firstHeight := max(decoded.ValidUntilHeight, status.Settled.Height) + 1
+	d.gateway.waitForCoverage(ctx, t, func(ledger *proofrelayv1.LedgerCoverage) bool {
+		return hasAllHistory(ledger) && (ledger.GetLedgerId() != "kestrel" || ledger.GetRanges()[0].GetLastHeight() > firstHeight)
+	})
+	archiveURL := startFilteringProxy(t, d.gateway.url, func(path string) bool { return strings.HasSuffix(path, "/GetBlockEvents") })
+	isPruned := func(query *proofrelayv1.GetBlockEventsRequest) bool { return query.GetFirstHeight() < firstHeight }
+	upstreams := []string{archiveURL, startPrunedProxy(t, d.gateway.url, isPruned), startPrunedProxy(t, d.gateway.url, isPruned)}
+	g := startGateway(t, Options{Network: d.file, Upstreams: upstreams})
+	g.waitForCoverage(ctx, t, (*proofrelayv1.LedgerCoverage).GetCurrent)
+	g.waitForPrunedHeight(ctx, t, 1)
+
+	reference, err := client.NewReference(signed)
+	require.NoError(t, err)
+	for _, path := range []string{"/v1/ledgers/kestrel/blocks/1", "/v1/transactions/" + reference.String()} {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, g.url+path, nil)
+		require.NoError(t, err)
+		response, err := g.httpClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		assert.NotEqual(t, http.StatusGone, response.StatusCode, "BUG: %s is called pruned, although the failed archive has its blocks", path)
+	}
+	if status, err = d.openWallet(t, g.url).GetInclusion(ctx, reference); err == nil {
+		err = status.Cause
+	}
+	assert.NotErrorIs(t, err, client.ErrHistoryPruned, "BUG: the outcome is called pruned, although the failed archive has its blocks")
+}
