@@ -20,7 +20,7 @@ await test("deposits on a devnet", { timeout: 300_000 }, async (context) => {
   // The first block of deposits exceeds a page of the index.
   const rows = Array.from({ length: 300 }, (_, index) => `${index},${index % 2 ? receiver : otherReceiver},1,uusd`);
   writeFile("rows.csv", ["id,receiver,amount,denom", ...rows].join("\n"));
-  await runCommand("payout rows.csv --store payout.db --history ignore --key devnet/keys/alice.key");
+  await runCommand("payout rows.csv --store payout.db --key devnet/keys/alice.key");
   const transfer = await client.submitAndWait(await client.signTransfer(alice, { ...payment, denom: "uusd" }), { until: "credited" });
   await client.submitAndWait(await client.signSend(bob, payment));
   await client.submitAndWait(await client.signSend(bob, { ...payment, receiver: otherReceiver }));
