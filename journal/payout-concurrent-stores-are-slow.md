@@ -3,7 +3,7 @@
 **Found by** independent testers (models). Neither lead is a bug.
 
 **Two of three concurrent runs reached a timeout of 120 s.** Three runs of one key, each with its own store and row and no timeout, ended after 1, 120 and 240 s.
-With the [wait for release 0.2.0](unannounced-payment-is-repeated.md) they ended after 121, 240 and 361 s. Each row was paid once.
+Each row was paid once.
 Only the first [announcement](payout-announcements.md) may submit. The other stores have signed, and replace a transaction only once it has expired.
 That rule prevents double payments, so the delay stays, and [Payouts](../docs/payout.md#announcements) states it.
 

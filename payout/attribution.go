@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/proofrelay/proofrelay/client"
@@ -63,22 +62,17 @@ func (p *Payer) reconcileWithHistory(ctx context.Context, unsigned []*Entry, min
 }
 
 // ListUnexecutedIDs returns the IDs of those withdrawals for which Pay may sign or submit a transaction. It also starts
-// the wait of p for ErrUnannouncedPayments, which then overlaps that of CheckUnusedIDs on the other ledger. It makes the
-// checks of Pay, so that a list that is refused, or that the blocks show as paid, needs neither wait.
+// the wait of p for ErrUnannouncedPayments, which then overlaps that of CheckUnusedIDs on the other ledger.
 func (p *Payer) ListUnexecutedIDs(ctx context.Context, withdrawals []Withdrawal) (ids []string, _ error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	entries, err := p.loadEntries(withdrawals)
-	if len(selectEntries(entries, StateUnsigned, StateSigned)) == 0 {
+	if entries = selectEntries(entries, StateUnsigned, StateSigned); len(entries) == 0 {
 		return nil, err
-	}
-	for _, entry := range entries {
-		// This leaves markReusedIDs, which takes quadratic time, to Pay.
-		entry.nextSearchHeight = math.MaxUint64
 	}
 	tip, err := p.options.Ledger.GetTip(ctx)
 	if err == nil {
-		err = cmp.Or(p.recordUnannouncedExpiry(tip), p.checkEntries(ctx, entries))
+		err = cmp.Or(p.recordUnannouncedExpiry(tip), p.refreshSigned(ctx, entries, true))
 	}
 	// After an outage the result only has more IDs than necessary.
 	if err != nil && !errors.Is(err, client.ErrUnavailable) {

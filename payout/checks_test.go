@@ -51,7 +51,7 @@ func TestBalanceCheckCountsExpiredRows(t *testing.T) {
 
 func TestFlowLimitCheckCountsTransfersInFlightOnce(t *testing.T) {
 	network := startNetwork(t)
-	network.ExecuteProposal(t, "osprey", "flow-limit --denom kestrel/uusd --max-inflow 100")
+	executeProposal(t, network, "osprey", "flow-limit --denom kestrel/uusd --max-inflow 100")
 	relayer := network.ListProcesses(devnet.RoleRelayer)[0]
 	require.NoError(t, relayer.Kill())
 	p := newPayoutTest(t, network, network.Osprey)

@@ -96,14 +96,11 @@ type Payer struct {
 	lastPaymentHeight uint64
 	// firstWindowEnd is the last height of any signing window that was open when this Payer first read the tip, or 0 before.
 	firstWindowEnd uint64
-	// counterpartyWindowEnd is the end of the other ledger's window when RecordCounterpartyExpiry read its tip, or 0 before.
-	counterpartyWindowEnd uint64
 	// loadUnlistedTransfers is set during Pay. It returns the stored transfers without an outcome that the call does not list.
 	loadUnlistedTransfers func() ([]*Entry, error)
 }
 
-// Open makes the result the only Payer of options.Store. On a ledger that began before protocol version 3, or after an Import, each Payer
-// without IsMemoID signs only after the end of the window in which it first reads the tip: see ErrUnannouncedPayments.
+// Open makes the result the only Payer of options.Store.
 func Open(options Options) (*Payer, error) {
 	if options.Ledger.Identity().NetworkID.IsZero() {
 		return nil, client.ErrNetworkFileOutdated

@@ -31,26 +31,23 @@ type unannouncedExpiry struct {
 type CounterpartyExpiry struct {
 	height    uint64
 	hasImport bool
-	// firstWindowEnd replaces that of the other Payer, so that successive ones wait once. It is 0 if unknown.
-	firstWindowEnd uint64
 }
 
-// RecordCounterpartyExpiry returns Options.CounterpartyExpiry for a Payer of the other ledger. That wait begins with the first call on p,
-// and again with the first after the store has imported a record.
+// RecordCounterpartyExpiry returns Options.CounterpartyExpiry for a Payer of the other ledger. That wait begins with the first call after
+// the store was created, or last imported a record.
 func (p *Payer) RecordCounterpartyExpiry(ctx context.Context) (CounterpartyExpiry, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	expiry, err := unannouncedExpiryTable.Read(p.options.Store, latestKey)
-	if err == nil && (expiry.CounterpartyHeight == 0 || p.counterpartyWindowEnd == 0) && !p.options.SkipHistory {
+	if err == nil && expiry.CounterpartyHeight == 0 && !p.options.SkipHistory {
 		counterparty := p.options.Ledger.Counterparty()
 		var tip *lightclient.Header
 		if tip, err = counterparty.GetTip(ctx); err == nil {
-			p.counterpartyWindowEnd = counterparty.ComputeWindowEnd(tip.Height()+1, p.options.Window)
-			expiry.CounterpartyHeight = cmp.Or(expiry.CounterpartyHeight, p.counterpartyWindowEnd)
+			expiry.CounterpartyHeight = counterparty.ComputeWindowEnd(tip.Height()+1, p.options.Window)
 			err = p.updateStore(0, func(tx store.Transaction) error { return unannouncedExpiryTable.Put(tx, latestKey, expiry) })
 		}
 	}
-	return CounterpartyExpiry{height: expiry.CounterpartyHeight, hasImport: expiry.HasImport, firstWindowEnd: p.counterpartyWindowEnd}, err
+	return CounterpartyExpiry{height: expiry.CounterpartyHeight, hasImport: expiry.HasImport}, err
 }
 
 // resetUnannouncedExpiry takes imported records, of which the store lacked at least one. They may be an old copy.
@@ -77,9 +74,6 @@ func (p *Payer) recordUnannouncedExpiry(tip *lightclient.Header) error {
 	if p.options.IsMemoID {
 		// The earlier program may have used any Options.Window.
 		maxExpiryHeight = tip.Height() + 1 + protocol.GetMaxValidityBlocks(p.options.Ledger.Schedule().BlockInterval)
-	}
-	if !p.options.IsMemoID {
-		p.firstWindowEnd = cmp.Or(p.firstWindowEnd, p.options.CounterpartyExpiry.firstWindowEnd)
 	}
 	p.firstWindowEnd = cmp.Or(p.firstWindowEnd, maxExpiryHeight)
 	expiry, err := unannouncedExpiryTable.Read(p.options.Store, latestKey)
@@ -118,15 +112,13 @@ func (p *Payer) checkUnannouncedRounds(upgrade protocol.Upgrade) error {
 		return err
 	}
 	expiry.Height = max(expiry.Height, p.options.CounterpartyExpiry.height)
-	// A ledger that began with version 3 is newer than that release, so only an import shows its use there.
-	// ObservedHeight does not: Options.FirstHeight can skip the announcement of a payment.
-	hasEarlierRelease := upgrade.ActivationHeight != 1 || expiry.HasImport || p.options.CounterpartyExpiry.hasImport
-	if !hasEarlierRelease {
+	if upgrade.ActivationHeight == 1 && !expiry.HasImport && !p.options.CounterpartyExpiry.hasImport {
+		// A ledger that began with version 3 is newer than that release.
 		expiry.Height = 0
 	}
 	expiry.Height = max(expiry.Height, expiry.ObservedHeight)
-	if upgrade.Version < protocol.Version3 || (hasEarlierRelease && !p.options.IsMemoID) {
-		// Neither the store nor a block shows whether that release has signed since the previous Payer.
+	if upgrade.Version < protocol.Version3 {
+		// The network's upgrade is incomplete, so that release may also have run since the store was created.
 		expiry.Height = max(expiry.Height, p.firstWindowEnd)
 	}
 	stored, err := metadataTable.Read(p.options.Store, metadataKey)

@@ -2,16 +2,33 @@ package payout
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
 	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
+
+// executeProposal runs a governance action on a ledger that has one validator.
+func executeProposal(t *testing.T, network *devnettest.Network, ledgerID, action string) {
+	for _, arguments := range []string{
+		"governance propose " + action + " --ledger " + ledgerID + " --output proposal.toml",
+		"governance approve proposal.toml --key " + ledgerID + "/validator/0/validator.key --output proposal.approval",
+		"governance submit proposal.toml proposal.approval",
+	} {
+		command := exec.CommandContext(t.Context(), network.Executable, append(strings.Fields(arguments), "--network", network.NetworkPath())...)
+		command.Dir = filepath.Dir(network.NetworkPath())
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+}
 
 func TestShorterWindowDoesNotRepeatAPendingPayment(t *testing.T) {
 	t.Parallel()
@@ -68,7 +85,7 @@ func TestShorterWindowDoesNotRepeatAPendingPayment(t *testing.T) {
 
 func TestUpgradedLedgerDoesNotRepeatAnUnannouncedPaymentOfAChangedRow(t *testing.T) {
 	network := startNetwork(t, func(options *devnet.Options) { options.GenesisVersion = protocol.Version2 })
-	network.ExecuteProposal(t, "kestrel", "upgrade")
+	executeProposal(t, network, "kestrel", "upgrade")
 	for name, isImported := range map[string]bool{"new store": false, "old copy of a journal": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -104,7 +121,7 @@ func TestRoundOfVersion2IsAwaitedAfterTheActivationOfVersion3(t *testing.T) {
 	p.SkipHistory, p.Window.Validity = true, 4*shortValidity
 	withheld := p.signWithoutSubmitting()
 	require.NoError(t, os.Remove(p.storePath))
-	network.ExecuteProposal(t, "kestrel", "upgrade")
+	executeProposal(t, network, "kestrel", "upgrade")
 
 	p.SkipHistory = false
 	p.withdrawals[0].Memo = "changed"
@@ -172,7 +189,7 @@ func TestNewLedgerWaitsAfterEvidenceOfRelease020(t *testing.T) {
 
 func TestImportRepeatsTheWaitOnTheOtherLedger(t *testing.T) {
 	network := startNetwork(t, func(options *devnet.Options) { options.GenesisVersion = protocol.Version2 })
-	network.ExecuteProposal(t, "kestrel", "upgrade")
+	executeProposal(t, network, "kestrel", "upgrade")
 	other := newPayoutTest(t, network, network.Kestrel)
 	other.Window.Validity = 2 * shortValidity
 	other.runToState(StatePaid)

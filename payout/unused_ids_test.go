@@ -70,13 +70,7 @@ func TestCheckUnusedIDsAcceptsOnlyAnIDWhoseTransactionExpired(t *testing.T) {
 				return
 			}
 			require.NoError(t, err)
-			p.usePayer(func(payer *Payer) {
-				entries, err := payer.GetEntries([]string{"1"})
-				require.NoError(t, err)
-				require.Equal(t, 1, entries[0].ExpiredCount)
-			})
-			p.runToState(StatePaid)
-			p.requirePaymentCount(1)
+			require.Equal(t, 1, p.runToState(StatePaid).ExpiredCount)
 		})
 	}
 }

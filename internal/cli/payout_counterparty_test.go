@@ -63,11 +63,10 @@ func executeOspreySend(t *testing.T, network *devnettest.Network, window *client
 func TestPayoutWaitsForAPendingPaymentOnTheOtherLedger(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		version                             protocol.Version
-		isUpgraded, hasJournal, isAnnounced bool
-		flags                               []string
+		version                 protocol.Version
+		hasJournal, isAnnounced bool
+		flags                   []string
 	}{
-		"upgraded ledger":               {version: protocol.Version2, isUpgraded: true},
 		"journal import":                {version: protocol.Version3, hasJournal: true},
 		"--ledger on version 2":         {version: protocol.Version2, flags: []string{"--ledger", "kestrel"}},
 		"--ledger with an announcement": {version: protocol.Version3, isAnnounced: true, flags: []string{"--ledger", "kestrel"}},
@@ -81,9 +80,6 @@ func TestPayoutWaitsForAPendingPaymentOnTheOtherLedger(t *testing.T) {
 			key, directory := network.LoadAccount(t, "alice"), t.TempDir()
 			window, err := network.Osprey.GetSigningWindow(t.Context(), client.WindowOptions{})
 			require.NoError(t, err)
-			if test.isUpgraded {
-				network.ExecuteProposal(t, "osprey", "upgrade")
-			}
 			if test.isAnnounced {
 				executeOspreySend(t, network, window, "announcement", key.Address(), fmt.Sprintf("proofrelay/payout/v1/%016x/%d", 1, window.ValidUntilHeight))
 			}

@@ -148,7 +148,7 @@ type counterpartyWait struct {
 	// hasStalled means that a search has waited in vain for a block above stalledHeight.
 	hasStalled    bool
 	stalledHeight uint64
-	// onBlock is called after a search has read the blocks that followed a wait.
+	// onBlock, if set, is called after a search has read the blocks that followed a wait.
 	onBlock func()
 }
 
@@ -169,23 +169,17 @@ func (a *application) checkCounterpartyStore(
 	}
 	// The run's own store exists and is locked by now, so at least one of two concurrent runs finds the store of the other.
 	otherStore := findCounterpartyStore(options, isDefault)
-	// The paying ledger's blocks may be pruned during a wait. Pay reports a failure to read them.
-	advanceStore := func() { _, _ = payer.RunRound(ctx, nil) }
-	wait := &counterpartyWait{onBlock: advanceStore}
+	wait := new(counterpartyWait)
 	var cacheErr error
 	if otherStore.isOptional {
 		// A later run may lack this store, so the cache must read each block before it is pruned.
-		advanceCache := func() { cacheErr = a.checkCounterpartyCache(ctx, other, nil, wait, options) }
-		advanceCache()
-		wait.onBlock = func() {
-			advanceCache()
-			advanceStore()
-		}
+		wait.onBlock = func() { cacheErr = a.checkCounterpartyCache(ctx, other, nil, wait, options) }
+		wait.onBlock()
 	}
 	if _, err = os.Stat(otherStore.path); err == nil {
 		err = a.searchCounterpartyStore(ctx, otherStore.path, other, newIDs, wait)
 	}
-	wait.onBlock = advanceStore
+	wait.onBlock = nil
 	isIncomplete := cmp.Or(cacheErr, err) != nil && !errors.Is(err, payout.ErrReusedID)
 	_, isMissing := findMissingBlock(err)
 	// With --ledger an outage ends the search, so the cache must read the blocks that remain reachable.
@@ -346,8 +340,9 @@ func (a *application) checkUnusedIDs(ctx context.Context, path string, options p
 		}
 		height = tip.Height()
 		lastHeight = cmp.Or(lastHeight, height+2*protocol.GetMaxValidityBlocks(interval))
-		err = payer.CheckUnusedIDs(ctx, ids)
-		wait.onBlock()
+		if err = payer.CheckUnusedIDs(ctx, ids); wait.onBlock != nil {
+			wait.onBlock()
+		}
 	}
 	return err
 }
