@@ -6,6 +6,6 @@
 
 **Cause.** [The check for an empty range](audit-range-skips-other-ledger.md) ran only with `--from`.
 
-**Fix.** It runs whenever a range is given, so the exit code is 8.
+**Fix.** It also runs with only `--to`, so the exit code is 8. A first version also refused a range without any unchecked packet, which another tester found.
 
 **Test.** `TestOtherLedgerFollowsARangeThatValidatorsHavePruned` in `internal/audit`.

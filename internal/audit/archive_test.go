@@ -53,7 +53,7 @@ func TestOtherLedgerFollowsARangeThatValidatorsHavePruned(t *testing.T) {
 		require.NoError(t, err)
 		return status
 	}
-	sendTransfer()
+	first := sendTransfer()
 	status := sendTransfer()
 	runAudit := func(sdk *client.Client, firstHeight uint64) (*Report, error) {
 		return RunRange(ctx, sdk, Range{
@@ -92,6 +92,8 @@ func TestOtherLedgerFollowsARangeThatValidatorsHavePruned(t *testing.T) {
 	}
 	_, err := RunRange(ctx, validatorsOnly, Range{LastHeights: map[string]uint64{"kestrel": status.Settled.Height}})
 	require.ErrorIs(t, err, client.ErrHistoryPruned, "with default starts")
+	_, err = RunRange(ctx, validatorsOnly, Range{LastHeights: map[string]uint64{"kestrel": first.Included.Height - 1}})
+	require.NoError(t, err, "a range without packets needs no block of osprey")
 
 	// A later transfer extends the range into blocks that Osprey's validator retains.
 	restartWithRetention(t, network.ListValidators("osprey")[0], "1h")

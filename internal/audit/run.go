@@ -55,7 +55,7 @@ func RunRange(ctx context.Context, network *client.Client, selected Range) (*Rep
 		previousStarts = starts
 		// A default start is at the edge of the retention, and is selected again if a pruning step passes it.
 		if report, checkErr = followStreams(ctx, network, streams); checkErr == nil {
-			return report, checkEmptyRanges(streams, report)
+			return report, selected.checkEmptyRanges(streams, report)
 		}
 		if !client.IsHistoryMissing(checkErr) || report.ViolationCount > 0 || selectStream(streams, report) == nil {
 			return report, checkErr
@@ -63,8 +63,12 @@ func RunRange(ctx context.Context, network *client.Client, selected Range) (*Rep
 	}
 }
 
-// checkEmptyRanges fails if missing history has left a ledger of report without a checked block.
-func checkEmptyRanges(streams [2]*blockStream, report *Report) error {
+// checkEmptyRanges fails if missing history has left a ledger of report without a checked block. With default starts, that
+// matters only to a packet of the other ledger's range.
+func (r Range) checkEmptyRanges(streams [2]*blockStream, report *Report) error {
+	if len(r.FirstHeights) == 0 && report.Ledgers[0].UncheckedPackets+report.Ledgers[1].UncheckedPackets == 0 {
+		return nil
+	}
 	for index, checked := range report.Ledgers {
 		if err := streams[index].emptyRangeError; err != nil && checked.FirstHeight > checked.LastHeight {
 			return err
