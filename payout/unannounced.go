@@ -105,8 +105,34 @@ func (p *Payer) recordUnannouncedPayment(tx store.Transaction, payment *Payment,
 	return unannouncedExpiryTable.Put(tx, latestKey, expiry)
 }
 
+// CheckUnannouncedWait returns ErrUnannouncedPayments until the tip has reached the height from which p signs. It reads no blocks.
+// A sender that pays from both ledgers repeats CheckUnusedIDs on the other one until then.
+func (p *Payer) CheckUnannouncedWait(ctx context.Context) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	tip, err := p.options.Ledger.GetTip(ctx)
+	// Without IsMemoID, Pay refuses protocol version 1 instead of waiting.
+	if err != nil || (!p.options.IsMemoID && tip.Trailer.Version() == protocol.Version1) {
+		return err
+	}
+	upgrade, err := p.getUpgrade(ctx)
+	if err := cmp.Or(err, p.recordUnannouncedExpiry(tip)); err != nil {
+		return err
+	}
+	return p.checkUnannouncedRoundsFrom(tip.Height()+1, upgrade)
+}
+
 // checkUnannouncedRounds fails while a transaction of release 0.2.0 that the store lacks may execute in a block that it has not read.
 func (p *Payer) checkUnannouncedRounds(upgrade protocol.Upgrade) error {
+	stored, err := metadataTable.Read(p.options.Store, metadataKey)
+	if err != nil {
+		return err
+	}
+	return p.checkUnannouncedRoundsFrom(max(stored.NextHeight, 1), upgrade)
+}
+
+// checkUnannouncedRoundsFrom fails if such a transaction may execute at firstHeight or above.
+func (p *Payer) checkUnannouncedRoundsFrom(firstHeight uint64, upgrade protocol.Upgrade) error {
 	expiry, err := unannouncedExpiryTable.Read(p.options.Store, latestKey)
 	if err != nil || p.options.SkipHistory {
 		return err
@@ -121,9 +147,8 @@ func (p *Payer) checkUnannouncedRounds(upgrade protocol.Upgrade) error {
 		// The network's upgrade is incomplete, so that release may also have run since the store was created.
 		expiry.Height = max(expiry.Height, p.firstWindowEnd)
 	}
-	stored, err := metadataTable.Read(p.options.Store, metadataKey)
-	if err != nil || expiry.Height < max(stored.NextHeight, 1) {
-		return err
+	if expiry.Height < firstHeight {
+		return nil
 	}
 	return fmt.Errorf("%w: signing on %s starts at height %d, because %w",
 		client.ErrUnavailable, p.options.Ledger.ID(), expiry.Height, ErrUnannouncedPayments)

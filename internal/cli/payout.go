@@ -27,6 +27,9 @@ type payoutFlags struct {
 	storePath    string
 	journalPaths []string
 	isVerbatim   bool
+	// hasWaited means that the run has waited for release 0.2.0, or for a search of its store. A run on the other ledger can end its
+	// wait at the same moment, and neither would find the other's announcement. Such a run therefore needs the latest store unlocked.
+	hasWaited bool
 }
 
 func (a *application) newPayoutCommand() *cobra.Command {

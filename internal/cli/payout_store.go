@@ -41,7 +41,7 @@ func (a *application) openCheckedStore(
 	}
 	err = options.wait.runWithTimeout(ctx, func(ctx context.Context) (err error) {
 		for {
-			if file, err = a.openSharedStore(ctx, options.storePath); err != nil {
+			if file, err = a.openSharedStore(ctx, options); err != nil {
 				return err
 			}
 			options.Store = file
@@ -92,7 +92,8 @@ func recordStorePath(options *payoutFlags) error {
 type counterpartyStore struct {
 	// path is empty if no store is known.
 	path string
-	// isOptional means that the store only spares the cache its comparisons, and may be locked or unusable.
+	// isOptional means that the store only spares the cache its comparisons, and may be unusable. Unless payoutFlags.hasWaited
+	// is set, it may also be locked.
 	isOptional bool
 }
 
@@ -107,7 +108,12 @@ func findCounterpartyStore(options *payoutFlags, isDefault bool) counterpartySto
 	}
 	// An unreadable file gives an empty path.
 	path, _ := os.ReadFile(other.storePath + latestStoreSuffix)
-	if info, err := os.Stat(string(path)); err != nil || info.Size() == 0 {
+	info, err := os.Stat(string(path))
+	if err != nil || info.Size() == 0 {
+		return counterpartyStore{}
+	}
+	// The run's own store may have replaced the latest one, and the run must not wait for its own lock.
+	if ownInfo, err := os.Stat(options.storePath); err == nil && os.SameFile(info, ownInfo) {
 		return counterpartyStore{}
 	}
 	return counterpartyStore{path: string(path), isOptional: true}
@@ -129,10 +135,28 @@ func lockStoreAccess(path string) (unlock func(), _ error) {
 	return func() { _ = file.Close() }, nil
 }
 
-// openSharedStore opens the store at path. It waits while a run on the other ledger searches that store.
-func (a *application) openSharedStore(ctx context.Context, path string) (*store.File, error) {
+// checkStoreUnlocked returns store.ErrLocked if another run has the store at path, and otherwise nil.
+func checkStoreUnlocked(path string) error {
 	unlock, err := lockStoreAccess(path)
 	if err != nil {
+		return err
+	}
+	defer unlock()
+	file, err := store.OpenFile(path)
+	if errors.Is(err, store.ErrLocked) {
+		return err
+	} else if err == nil {
+		_ = file.Close()
+	}
+	return nil
+}
+
+// openSharedStore opens the store at options.storePath. It waits while a run on the other ledger searches that store.
+func (a *application) openSharedStore(ctx context.Context, options *payoutFlags) (*store.File, error) {
+	path := options.storePath
+	unlock, err := lockStoreAccess(path)
+	if err != nil {
+		options.hasWaited = true
 		a.printProgress("Waiting for the key's run on the other ledger: %v", err)
 	}
 	// lockStoreAccess waits for the lock before it fails, which paces this loop.
@@ -150,6 +174,37 @@ type counterpartyWait struct {
 	stalledHeight uint64
 	// onBlock, if set, is called after a search has read the blocks that followed a wait.
 	onBlock func()
+	// payer and options are those of the paying ledger.
+	payer   *payout.Payer
+	options *payoutFlags
+	// payingErr is payout.ErrUnannouncedPayments while payer waits to sign, and otherwise nil.
+	payingErr error
+	// lockErr is store.ErrLocked if another run has the searched store or the latest one.
+	lockErr error
+}
+
+// searchIDs calls CheckUnusedIDs on other. It returns nil only if that search began after the paying ledger's wait had ended.
+// It returns lockErr instead of payout.ErrUnannouncedPayments, so that only one of two runs waits for the next window.
+func (w *counterpartyWait) searchIDs(ctx context.Context, other *payout.Payer, ids []string) error {
+	if len(ids) == 0 {
+		return other.CheckUnusedIDs(ctx, nil)
+	}
+	if w.payingErr != nil {
+		// The paying ledger's blocks may be pruned during the wait. Pay reports a failure to read them.
+		_, _ = w.payer.RunRound(ctx, nil)
+	}
+	// An outage does not end a wait. Pay reports any other failure.
+	if err := w.payer.CheckUnannouncedWait(ctx); errors.Is(err, payout.ErrUnannouncedPayments) {
+		w.payingErr = err
+	} else if !errors.Is(err, client.ErrUnavailable) {
+		w.payingErr = nil
+	}
+	err := cmp.Or(other.CheckUnusedIDs(ctx, ids), w.payingErr)
+	if errors.Is(err, payout.ErrUnannouncedPayments) || (errors.Is(err, payout.ErrPendingRound) && w.payingErr != nil) {
+		w.options.hasWaited = true
+		return cmp.Or(w.lockErr, err)
+	}
+	return err
 }
 
 // checkCounterpartyStore refuses an ID that payer may still pay, and that has a transaction on the other ledger. An edited denom
@@ -169,7 +224,11 @@ func (a *application) checkCounterpartyStore(
 	}
 	// The run's own store exists and is locked by now, so at least one of two concurrent runs finds the store of the other.
 	otherStore := findCounterpartyStore(options, isDefault)
-	wait := new(counterpartyWait)
+	wait := &counterpartyWait{payer: payer, options: options}
+	if latest := findCounterpartyStore(options, false); !otherStore.isOptional && latest.path != "" && latest.path != otherStore.path {
+		// The default store is searched, but a run with --store may be about to sign.
+		wait.lockErr = checkStoreUnlocked(latest.path)
+	}
 	var cacheErr error
 	if otherStore.isOptional {
 		// A later run may lack this store, so the cache must read each block before it is pruned.
@@ -180,6 +239,12 @@ func (a *application) checkCounterpartyStore(
 		err = a.searchCounterpartyStore(ctx, otherStore.path, other, newIDs, wait)
 	}
 	wait.onBlock = nil
+	if errors.Is(err, store.ErrLocked) {
+		wait.lockErr = err
+	}
+	if wait.lockErr != nil && options.hasWaited && !errors.Is(err, payout.ErrReusedID) {
+		return fmt.Errorf("search ledger %s for the new ids: %w", other.Ledger.ID(), wait.lockErr)
+	}
 	isIncomplete := cmp.Or(cacheErr, err) != nil && !errors.Is(err, payout.ErrReusedID)
 	_, isMissing := findMissingBlock(err)
 	// With --ledger an outage ends the search, so the cache must read the blocks that remain reachable.
@@ -310,13 +375,13 @@ func precedesFirstHeight(ctx context.Context, height uint64, options *payoutFlag
 }
 
 // checkUnusedIDs calls payout.Payer.CheckUnusedIDs on options.Store, which is at path. While the ledger finalizes blocks, it waits for
-// the payments that may be pending at the first call. With empty ids it only reads blocks.
+// the payments that may be pending at the first call, and for the paying ledger's wait. With empty ids it only reads blocks.
 func (a *application) checkUnusedIDs(ctx context.Context, path string, options payout.Options, ids []string, wait *counterpartyWait) error {
 	payer, _, err := a.openStorePayer(path, options)
 	if err != nil {
 		return err
 	}
-	err = payer.CheckUnusedIDs(ctx, ids)
+	err = wait.searchIDs(ctx, payer, ids)
 	if !errors.Is(err, payout.ErrUnannouncedPayments) && !errors.Is(err, payout.ErrPendingRound) {
 		return err
 	} else if len(ids) == 0 {
@@ -340,7 +405,7 @@ func (a *application) checkUnusedIDs(ctx context.Context, path string, options p
 		}
 		height = tip.Height()
 		lastHeight = cmp.Or(lastHeight, height+2*protocol.GetMaxValidityBlocks(interval))
-		if err = payer.CheckUnusedIDs(ctx, ids); wait.onBlock != nil {
+		if err = wait.searchIDs(ctx, payer, ids); wait.onBlock != nil {
 			wait.onBlock()
 		}
 	}
