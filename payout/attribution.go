@@ -74,6 +74,10 @@ func (p *Payer) ListUnexecutedIDs(ctx context.Context, withdrawals []Withdrawal)
 	if err == nil {
 		err = cmp.Or(p.recordUnannouncedExpiry(tip), p.refreshSigned(ctx, entries, true))
 	}
+	// A request per unexpired transaction can spare the whole wait.
+	if err == nil && len(selectEntries(entries, StateSigned)) > 0 && errors.Is(p.checkUnannouncedWait(ctx), ErrUnannouncedPayments) {
+		err = p.refreshSigned(ctx, entries, false)
+	}
 	// After an outage the result only has more IDs than necessary.
 	if err != nil && !errors.Is(err, client.ErrUnavailable) {
 		return nil, err
@@ -122,9 +126,15 @@ func (p *Payer) CheckUnusedIDs(ctx context.Context, ids []string) error {
 		historyErr = cmp.Or(p.readSkippedBlocks(ctx), historyErr)
 	}
 	// The stored payments can prove a reuse even if other blocks are pruned or unreachable.
-	err = p.options.Store.View(func(tx store.Transaction) error { return p.markReusedIDs(ctx, tx, entries) })
-	stored, readErr := metadataTable.Read(p.options.Store, metadataKey)
-	if err := cmp.Or(err, readErr, summarizeFailures(entries), historyErr, p.checkForeignRounds(stored.NextHeight-1)); err != nil {
+	if !slices.Equal(ids, p.unusedIDs) {
+		err = p.options.Store.View(func(tx store.Transaction) error { return p.markReusedIDs(ctx, tx, entries) })
+		if err := cmp.Or(err, summarizeFailures(entries)); err != nil {
+			return err
+		}
+		p.unusedIDs = slices.Clone(ids)
+	}
+	stored, err := metadataTable.Read(p.options.Store, metadataKey)
+	if err := cmp.Or(err, historyErr, p.checkForeignRounds(stored.NextHeight-1)); err != nil {
 		return err
 	}
 	upgrade, err := p.getUpgrade(ctx)

@@ -299,7 +299,7 @@ func (p *Payer) putUnattributedPayments(tx store.Transaction, payments []*Paymen
 		if isAnnouncement || payment.Height < firstHeight || isAttributed[string(payment.TransactionID[:])] {
 			continue
 		}
-		p.lastPaymentHeight = max(p.lastPaymentHeight, payment.Height)
+		p.lastPaymentHeight, p.unusedIDs = max(p.lastPaymentHeight, payment.Height), nil
 		prefix := p.buildSearchPrefix(payment.Withdrawal)
 		paymentsByKey[fmt.Sprintf("%s%016x%08x%x", prefix, payment.Height, index, payment.TransactionID[:8])] = payment
 	}

@@ -94,6 +94,8 @@ type Payer struct {
 	mutex    sync.Mutex
 	// lastPaymentHeight is the highest height of a payment that this Payer has added to paymentsTable.
 	lastPaymentHeight uint64
+	// unusedIDs are those for which CheckUnusedIDs last found no payment in paymentsTable. Each addition to that table resets it.
+	unusedIDs []string
 	// firstWindowEnd is the last height of any signing window that was open when this Payer first read the tip, or 0 before.
 	firstWindowEnd uint64
 	// loadUnlistedTransfers is set during Pay. It returns the stored transfers without an outcome that the call does not list.

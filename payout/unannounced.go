@@ -110,6 +110,10 @@ func (p *Payer) recordUnannouncedPayment(tx store.Transaction, payment *Payment,
 func (p *Payer) CheckUnannouncedWait(ctx context.Context) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	return p.checkUnannouncedWait(ctx)
+}
+
+func (p *Payer) checkUnannouncedWait(ctx context.Context) error {
 	tip, err := p.options.Ledger.GetTip(ctx)
 	// Without IsMemoID, Pay refuses protocol version 1 instead of waiting.
 	if err != nil || (!p.options.IsMemoID && tip.Trailer.Version() == protocol.Version1) {

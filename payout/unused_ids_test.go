@@ -74,3 +74,48 @@ func TestCheckUnusedIDsAcceptsOnlyAnIDWhoseTransactionExpired(t *testing.T) {
 		})
 	}
 }
+
+func TestCheckUnusedIDsComparesAgainOnlyAfterANewPayment(t *testing.T) {
+	network := startNetwork(t)
+	p := newPayoutTest(t, network, network.Kestrel)
+	other := *p
+	other.storePath += ".other"
+	other.runToState(StatePaid)
+	comparisonCount := 0
+	p.ListPaymentIDs = func(id string) []string {
+		comparisonCount++
+		return []string{id}
+	}
+	p.usePayer(func(payer *Payer) {
+		for range 3 {
+			require.NoError(t, payer.CheckUnusedIDs(p.ctx, []string{"2"}))
+		}
+		require.Equal(t, 1, comparisonCount)
+		require.ErrorIs(t, payer.CheckUnusedIDs(p.ctx, []string{"1"}), ErrReusedID)
+
+		other.withdrawals[0].ID = "2"
+		other.runToState(StatePaid)
+		for range 2 {
+			require.ErrorIs(t, payer.CheckUnusedIDs(p.ctx, []string{"2"}), ErrReusedID)
+		}
+	})
+}
+
+func TestListUnexecutedIDsOmitsAnExecutedRowBeforeAWait(t *testing.T) {
+	network := startNetwork(t, func(options *devnet.Options) { options.GenesisVersion = protocol.Version2 })
+	p := newPayoutTest(t, network, network.Kestrel)
+	p.SkipHistory = true
+	signed := p.signWithoutSubmitting()
+	p.SkipHistory = false
+	listIDs := func() (ids []string) {
+		p.usePayer(func(payer *Payer) {
+			var err error
+			ids, err = payer.ListUnexecutedIDs(p.ctx, p.withdrawals)
+			require.NoError(t, err)
+		})
+		return ids
+	}
+	require.Equal(t, []string{"1"}, listIDs())
+	require.True(t, p.executeTransaction(signed))
+	require.Empty(t, listIDs())
+}
