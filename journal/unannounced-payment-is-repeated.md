@@ -49,3 +49,4 @@ before version 3 or with a store that had imported a record. That covered the se
 | 8,000 new ids were compared with 8,000 payments 16 times, in 245 s of CPU time. | Once, in 18 s. |
 
 The wait makes concurrent runs sign at the same moment, and that double payment needs no old release. The old bug was not worse, so the wait was undone.
+The remaining waits had the same faults: see [the double payment](payout-signs-after-stale-search.md).
