@@ -16,7 +16,8 @@ had signed. The validator then stored and served the other one's forged chain.
 local height, the peer counts only if its status includes that block, which it has then executed. A verified change constrains the header whether or
 not its peer counts. It is verified when the peer ends its list, and the result is kept, so a later eviction has no effect.
 
-**Test.** The cases of `TestHeaderMustLeadToTheLastChangeOfEveryPeer` with `evictsSets`, `unverifiablePeer` and `restoredPeer`, and the tester's script.
+**Test.** The cases of `TestHeaderMustLeadToTheLastChangeOfEveryPeer` with `evictsSets`, `unverifiablePeer` and `restoredPeers`, and the tester's script.
 
 **Cost.** One more verification per peer's last change. Peers that have pruned or skipped the block of their last change do not complete this rule's
-quorum for a validator below it. That validator needs a quorum that serves the header or names the current set, or `--trusted-header`.
+quorum for a validator below it. That caused [a halt](snapshot-at-set-change-halts-ledger.md) and [a stall](pruned-peer-stalls-lagging-validator.md),
+which later fixes removed.

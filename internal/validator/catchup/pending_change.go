@@ -18,7 +18,7 @@ import (
 //
 // header must lead to the last change of every peer that lists one above attempt.height. So if it is forged, no honest
 // peer that counts has listed such a change. Its forger could then have named the local set as current instead, and the
-// same peers would have confirmed that.
+// same peers would have confirmed that. A change with a confirmed successor is genuine, and needs no such peers.
 func (c *confirmer) leadsToPendingChange(ctx context.Context, attempt syncAttempt, header *lightclient.Header) bool {
 	changes, countedPeers := c.collectLastChanges(attempt)
 	maps.DeleteFunc(c.pendingChains, func(hash protocol.Hash, _ *trustedChain) bool { return changes[hash] == nil })
@@ -29,10 +29,10 @@ func (c *confirmer) leadsToPendingChange(ctx context.Context, attempt syncAttemp
 		}
 		hasQuorums = hasQuorums || c.hasQuorumsForChange(change, countedPeers)
 	}
-	if !hasQuorums {
+	source := c.getSource(attempt.source.PublicKey)
+	if !hasQuorums && !c.hasConfirmedSuccessor(ctx, source, changes) {
 		return false
 	}
-	source := c.getSource(attempt.source.PublicKey)
 	for hash, change := range changes {
 		if c.pendingChains[hash] == nil {
 			// With the parent's hash, source need not have stored the change itself.
@@ -43,6 +43,26 @@ func (c *confirmer) leadsToPendingChange(ctx context.Context, attempt syncAttemp
 		}
 	}
 	return true
+}
+
+// hasConfirmedSuccessor reports whether source has a header that the current set signed, and whose parent is one of
+// changes. Unlike the quorums, that does not depend on which peers have pruned the block of the change.
+func (c *confirmer) hasConfirmedSuccessor(ctx context.Context, source peersync.Source, changes map[protocol.Hash]*lightclient.Header) bool {
+	current, found := c.tracker.FindConfirmed(time.Now().Add(-trust.ConfirmationLifetime))
+	for hash, change := range changes {
+		if !found || change.NextValidatorsHash() != current.ValidatorsHash {
+			continue
+		}
+		successor, _, err := fetchEventList(ctx, source, change.Height()+1)
+		if err != nil {
+			return false
+		}
+		if getParentHash(successor) == hash && successor.ValidatorsHash() == current.ValidatorsHash &&
+			c.tracker.VerifyKnownSigners(successor) == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // verifyLastChange reports whether the last header that the peer has listed is a validly signed set change. It keeps a
@@ -79,10 +99,11 @@ func (c *confirmer) collectLastChanges(attempt syncAttempt) (changes map[protoco
 	return changes, countedPeers
 }
 
-// reportsBlock reports whether the status of peerKey in responses includes the block at height.
+// reportsBlock reports whether the status of peerKey in responses includes the block at height. That holds for
+// FirstHeight-1 too, which the peer has executed, or has confirmed as the block of its snapshot.
 func reportsBlock(responses peersync.StatusResponses, peerKey protocol.PublicKey, height uint64) bool {
 	return slices.ContainsFunc(responses, func(response peersync.StatusResponse) bool {
-		return response.PublicKey == peerKey && response.FirstHeight <= height && height <= response.Height
+		return response.PublicKey == peerKey && response.FirstHeight <= height+1 && height <= response.Height
 	})
 }
 

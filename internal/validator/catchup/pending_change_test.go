@@ -120,14 +120,28 @@ func TestHeaderMustLeadToTheLastChangeOfEveryPeer(t *testing.T) {
 		seed := pair.Kestrel.GetValidatorKey(publicKeys[index]).Seed()
 		meshKeys = append(meshKeys, ed25519.NewKeyFromSeed(seed[:]))
 	}
+	var absentKeys []protocol.PublicKey
+	for range absentPeerCount {
+		absentKeys = append(absentKeys, protocol.GeneratePrivateKey().PublicKey())
+	}
 	change, forgedChange := pair.Kestrel.GetBlock(first).Header, forkedPair.Kestrel.GetBlock(first).Header
+	currentPeers := map[int]uint64{4: first + 1, 5: first + 1, 6: first + 1, 7: first + 1}
+	retiredTemplate, minorityTemplate := forkedPair.Kestrel.GetHeaderTemplate(first+1), forkedPair.Kestrel.GetHeaderTemplate(first+1)
+	retiredTemplate.Validators, retiredTemplate.NextValidators = view.Host.Validators, view.Host.Validators
+	minorityTemplate.SignerCount = 1
+	retiredSuccessor, minoritySuccessor := forkedPair.Kestrel.SignHeader(retiredTemplate), forkedPair.Kestrel.SignHeader(minorityTemplate)
+	require.Equal(t, forgedChange.Hash(), getParentHash(retiredSuccessor))
+	require.Equal(t, forgedChange.Hash(), getParentHash(minoritySuccessor))
 
 	for name, test := range map[string]struct {
 		header *lightclient.Header
 		// heights has the running peers, except validators 0 and 1. forkedHeights has those on the chain of leaked keys.
 		heights, forkedHeights map[int]uint64
-		// restoredPeer, unless 0, has only its latest block. The signers of the last change of unverifiablePeer are unknown.
-		restoredPeer, unverifiablePeer int
+		// restoredPeers have only their latest block. The signers of the last change of unverifiablePeer are unknown.
+		restoredPeers    []int
+		unverifiablePeer int
+		// successor replaces the source's header above its last change.
+		successor *lightclient.Header
 		// evictsSets removes all sets but the pinned one from the tracker after the peers have listed their changes.
 		evictsSets      bool
 		expectConfirmed bool
@@ -145,7 +159,14 @@ func TestHeaderMustLeadToTheLastChangeOfEveryPeer(t *testing.T) {
 		"forged, above a peer's last change":     {header: forkedPair.Kestrel.GetBlock(second).Header, heights: map[int]uint64{5: first}, forkedHeights: map[int]uint64{4: second}},
 		"forged, the peer's signers are evicted": {header: forkedPair.Kestrel.GetBlock(first - 1).Header, heights: map[int]uint64{3: second}, forkedHeights: map[int]uint64{4: first + 1, 6: first + 1, 7: first + 1}, evictsSets: true},
 		"forged, the peer's signers are unknown": {header: forgedChange, heights: map[int]uint64{5: second}, forkedHeights: map[int]uint64{4: second}, unverifiablePeer: 5},
-		"forged, in the snapshot of a peer":      {header: forgedChange, forkedHeights: map[int]uint64{4: second, 5: first + 1}, restoredPeer: 5},
+		"forged, in the snapshot of a peer":      {header: forgedChange, forkedHeights: map[int]uint64{4: second, 5: first + 1}, restoredPeers: []int{5}},
+		"snapshot at the change":                 {header: change, heights: map[int]uint64{4: first, 5: first, 6: first - 1}, restoredPeers: []int{5}, expectConfirmed: true},
+		"pruned change":                          {header: change, heights: currentPeers, restoredPeers: []int{5, 6, 7}, expectConfirmed: true},
+		"ancestor of a pruned change":            {header: pair.Kestrel.GetBlock(first - 1).Header, heights: currentPeers, restoredPeers: []int{5, 6, 7}, expectConfirmed: true},
+		"forged, no quorum names the next set":   {header: forgedChange, forkedHeights: map[int]uint64{4: first + 1, 5: first + 1}, restoredPeers: []int{5}},
+		"forged, successor has another parent":   {header: forgedChange, forkedHeights: currentPeers, restoredPeers: []int{5, 6, 7}, successor: pair.Kestrel.GetBlock(first + 1).Header},
+		"forged, retired set signed successor":   {header: forgedChange, forkedHeights: currentPeers, restoredPeers: []int{5, 6, 7}, successor: retiredSuccessor},
+		"forged, minority signed successor":      {header: forgedChange, forkedHeights: currentPeers, restoredPeers: []int{5, 6, 7}, successor: minoritySuccessor},
 		"signers are evicted":                    {header: pair.Kestrel.GetBlock(first - 1).Header, heights: map[int]uint64{3: second, 4: second - 1}, evictsSets: true, expectConfirmed: true},
 		"above a peer's last change":             {header: pair.Kestrel.GetBlock(first + 1).Header, heights: map[int]uint64{4: second, 5: first}},
 	} {
@@ -158,12 +179,15 @@ func TestHeaderMustLeadToTheLastChangeOfEveryPeer(t *testing.T) {
 			for index, height := range test.forkedHeights {
 				stores[index] = copyHistory(t, forkedHistory, height)
 			}
+			for _, index := range test.restoredPeers {
+				listed, err := stores[index].ListValidatorSetChanges(0, 0)
+				require.NoError(t, err)
+				stores[index] = importLatestBlock(t, pair, stores[index], listed, nil).Store
+			}
+			stores[sourceIndex] = replaceLatestHeader(t, stores[sourceIndex], test.successor)
 			meshes := peertest.StartMeshes(t, len(meshKeys), meshKeys...)
 			options := Options{Genesis: view, Mesh: meshes[localIndex], Store: openTestStore(t)}
-			options.Peers = slices.Delete(slices.Clone(publicKeys), localIndex, localIndex+1)
-			for range absentPeerCount {
-				options.Peers = append(options.Peers, protocol.GeneratePrivateKey().PublicKey())
-			}
+			options.Peers = slices.Concat(publicKeys[:localIndex], publicKeys[localIndex+1:], absentKeys)
 			attempt := syncAttempt{height: localHeight, validators: view.Host.Validators}
 			attempt.source.PublicKey = publicKeys[sourceIndex]
 			attempt.fetchHeader = func(context.Context, uint64) (*lightclient.Header, error) { return nil, errSourceFailed }
@@ -182,8 +206,8 @@ func TestHeaderMustLeadToTheLastChangeOfEveryPeer(t *testing.T) {
 			for index, storage := range stores {
 				(&peersync.Server{Store: storage}).RegisterHandlers(meshes[index])
 				status := peersync.Status{Height: storage.LatestHeight()}
-				if index != 0 && index == test.restoredPeer {
-					status.FirstHeight = status.Height
+				if slices.Contains(test.restoredPeers, index) {
+					status.FirstHeight = status.Height + 1 // As in peersync.Server.serveStatus.
 				}
 				attempt.responses = append(attempt.responses, peersync.StatusResponse{PublicKey: publicKeys[index], Status: status})
 				// Without confirmationTimeout, so that the result does not depend on the speed of the machine.
@@ -201,6 +225,17 @@ func TestHeaderMustLeadToTheLastChangeOfEveryPeer(t *testing.T) {
 			}
 		})
 	}
+}
+
+// replaceLatestHeader returns a copy of source that ends with header, or source if header is nil.
+func replaceLatestHeader(t *testing.T, source *store.Store, header *lightclient.Header) *store.Store {
+	if header == nil {
+		return source
+	}
+	storage := copyHistory(t, source, header.Height()-1)
+	require.NoError(t, storage.AppendBlock(&store.LoggedBlock{Height: header.Height(), SignedHeader: header.Encode()}))
+	require.NoError(t, storage.AppendEvents(header.Height(), nil))
+	return storage
 }
 
 // evictLaterSets replaces c.tracker by one that has the same claims, but knows only the genesis set.
