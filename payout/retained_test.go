@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
 	"github.com/proofrelay/proofrelay/payout/store"
 )
 
@@ -27,8 +28,9 @@ func (s stoppedGatewayTransport) RoundTrip(request *http.Request) (*http.Respons
 	return s.RoundTripper.RoundTrip(request)
 }
 
-func TestGapBeforeALaterSetIsSearchedOnce(t *testing.T) {
-	network := startNetwork(t)
+// pinLaterSet changes the validator set of Kestrel, and returns a network file that pins the new one. The payer's first
+// height follows the change.
+func pinLaterSet(t *testing.T, network *devnettest.Network) (*payoutTest, *client.Network) {
 	p := newPayoutTest(t, network, network.Kestrel)
 	p.Window.Validity = shortValidity
 	config, err := client.LoadNetwork(network.NetworkPath())
@@ -50,6 +52,12 @@ func TestGapBeforeALaterSetIsSearchedOnce(t *testing.T) {
 	tip, err := p.Ledger.GetTip(p.ctx)
 	require.NoError(t, err)
 	p.FirstHeight = tip.Height()
+	return p, config
+}
+
+func TestGapBeforeALaterSetIsSearchedOnce(t *testing.T) {
+	network := startNetwork(t)
+	p, config := pinLaterSet(t, network)
 	readRetainedBlocks := func(ledger *client.Ledger) (unread map[string]skippedRange, err error) {
 		p.Ledger = ledger
 		p.usePayer(func(payer *Payer) {
@@ -66,7 +74,7 @@ func TestGapBeforeALaterSetIsSearchedOnce(t *testing.T) {
 		return stoppedGatewayTransport{transport, config.Gateways[0]}
 	})
 
-	_, err = readRetainedBlocks(degraded)
+	_, err := readRetainedBlocks(degraded)
 	require.ErrorIs(t, err, client.ErrUnavailable, "the first search needs every endpoint")
 	_, err = readRetainedBlocks(healthy)
 	require.NoError(t, err)
