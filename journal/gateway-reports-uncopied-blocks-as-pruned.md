@@ -13,4 +13,5 @@ chained gateway's copy stays incomplete. `unavailable` was not used, because cli
 **Test.** `TestBlocksOfAFailedUpstreamAreNoGapForAClient`.
 
 **Cost.** If a gateway with missing heights starts while an upstream endpoint is down, Go clients wait instead of reporting those heights as pruned, until that endpoint answers or
-leaves the gateway's network file. Gateways of 0.2.0 send no header. REST and the lookups of transactions [do not use it](clients-ignore-failed-upstream.md).
+leaves the gateway's network file. An independent tester (a model) measured two cases while an upstream validator was dead: `statement` without `--from` exits with
+code 4 instead of 10, and `payout` with an old `--first-height` waits. Gateways of 0.2.0 send no header. REST and the lookups of transactions [do not use it](clients-ignore-failed-upstream.md).
