@@ -105,6 +105,35 @@ func TestBlockOfTheOnlyArchiveIsVerifiedAfterTheGracePeriod(t *testing.T) {
 	require.Equal(t, client.StateSaved, status.State)
 }
 
+func TestSlowArchiveIsAwaitedAfterTheGracePeriod(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		prunedCount   int
+		expectedState client.State
+		expectedCause error
+	}{
+		"retained": {3, client.StateSaved, nil},
+		"pruned":   {4, client.StateUnknown, client.ErrHistoryPruned},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t)
+			reference := n.commitTransfer(7)
+			pruneHistory(n.kestrel.validators[:testCase.prunedCount], n.Kestrel.Height())
+			n.publishFirstBlocks()
+			injectFault(n.kestrel.validators[3:], func(ctx context.Context, response proto.Message) error {
+				if _, isLookup := response.(*proofrelayv1.GetTransactionResponse); isLookup {
+					return delayResponses(4*time.Second)(ctx, response)
+				}
+				return nil
+			})
+
+			status, err := n.kestrel.sdk.GetInclusion(n.ctx, reference)
+			require.NoError(t, err)
+			require.ErrorIs(t, status.Cause, testCase.expectedCause)
+			require.Equal(t, testCase.expectedState, status.State)
+		})
+	}
+}
+
 func TestLinkingContinuesAfterTheTimeoutOfItsQuery(t *testing.T) {
 	n := startNetwork(t)
 	reference := n.commitTransfer(7)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -94,13 +96,14 @@ func (s inclusionSearch) findTransaction(ctx context.Context, reference Referenc
 
 func (s inclusionSearch) searchEndpoints(ctx context.Context, id protocol.Hash, absences *absenceTally) (*Status, error) {
 	proven := s.proven[id]
-	// unverifiedEndpoints has a key for each *Endpoint that served a proof whose verification has not finished.
-	var unverifiedEndpoints sync.Map
-	requestTransaction := s.newRequest(id, absences.buildQuery(), func(endpoint *Endpoint) { unverifiedEndpoints.Store(endpoint, true) })
+	// unfinishedEndpoints has a key for each *Endpoint whose request is running or was canceled.
+	var unfinishedEndpoints sync.Map
+	requestTransaction := s.newRequest(id, absences.buildQuery())
 	send := func(ctx context.Context, endpoint *Endpoint) (transactionAnswer, error) {
+		unfinishedEndpoints.Store(endpoint, true)
 		answer, err := requestTransaction(ctx, endpoint)
 		if !errors.Is(ctx.Err(), context.Canceled) {
-			unverifiedEndpoints.Delete(endpoint)
+			unfinishedEndpoints.Delete(endpoint)
 		}
 		if isUntrusted(err) {
 			absences.untrustedEndpoints.Store(endpoint, true)
@@ -127,19 +130,38 @@ func (s inclusionSearch) searchEndpoints(ctx context.Context, id protocol.Hash, 
 	if err != nil || !errors.Is(status.Cause, ErrArchiveUnavailable) {
 		return status, err
 	}
-	// Confirming a retired set's block can outlast the grace period that follows a quorum of pruned endpoints.
-	for endpoint := range unverifiedEndpoints.Range {
-		repeatWhileLinking(ctx, func(ctx context.Context) bool {
-			ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-			defer cancel()
-			_, err := send(ctx, endpoint.(*Endpoint))
-			return err == nil
-		})
+	// A slow archive, or the confirmation of a retired set's block, can outlast the grace period that follows a quorum
+	// of pruned endpoints.
+	unfinished := slices.DeleteFunc(s.ledger.listAllEndpoints(), func(endpoint *Endpoint) bool {
+		_, isUnfinished := unfinishedEndpoints.Load(endpoint)
+		return !isUnfinished
+	})
+	timing := endpoints.Timing{InitialCount: len(unfinished), Timeout: math.MaxInt64}
+	for answer := range endpoints.Ask(ctx, unfinished, timing, withLinkingTimeout(send)) {
 		if status := proven.Load(); status != nil {
 			return new(*status), nil
 		}
+		if answer.Err == nil {
+			absences.addAnswer(ctx, answer.Value, s.startTime)
+		}
 	}
-	return status, ctx.Err()
+	if err := ctx.Err(); err != nil {
+		return status, err
+	}
+	return absences.buildStatus()
+}
+
+// withLinkingTimeout gives each call of send requestTimeout, and repeats it while it links blocks.
+func withLinkingTimeout[T any](send request[T]) request[T] {
+	return func(ctx context.Context, endpoint *Endpoint) (value T, err error) {
+		repeatWhileLinking(ctx, func(ctx context.Context) bool {
+			ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+			defer cancel()
+			value, err = send(ctx, endpoint)
+			return err == nil
+		})
+		return value, err
+	}
 }
 
 type transactionAnswer struct {
@@ -152,10 +174,8 @@ type transactionAnswer struct {
 	transferProof []byte
 }
 
-// newRequest returns a request that records what its answer proves in s.proven. It calls onProof before it verifies one.
-func (s inclusionSearch) newRequest(
-	id protocol.Hash, query *proofrelayv1.GetTransactionRequest, onProof func(*Endpoint),
-) request[transactionAnswer] {
+// newRequest returns a request that records what its answer proves in s.proven.
+func (s inclusionSearch) newRequest(id protocol.Hash, query *proofrelayv1.GetTransactionRequest) request[transactionAnswer] {
 	return func(ctx context.Context, endpoint *Endpoint) (transactionAnswer, error) {
 		response, err := getTransactionMethod.callAt(ctx, endpoint, query)
 		if err != nil {
@@ -164,12 +184,10 @@ func (s inclusionSearch) newRequest(
 		answer := transactionAnswer{endpoint: endpoint, message: response}
 		if response.GetBlock() == nil {
 			if err = s.ledger.addAttestations(ctx, query, &answer); len(answer.transferProof) > 0 {
-				onProof(endpoint)
 				err = s.recordTransferProof(ctx, endpoint, id, answer.transferProof)
 			}
 			return answer, err
 		}
-		onProof(endpoint)
 		block, err := s.ledger.verifyBlock(ctx, endpoint, response.GetBlock())
 		if err == nil {
 			err = s.recordInclusions(block)

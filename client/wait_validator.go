@@ -89,7 +89,7 @@ func (w *waiter) pollInclusion(ctx context.Context, validator *Endpoint, known *
 	search := newInclusionSearch(w.ledger, []Reference{w.reference})
 	query := newAbsenceTally(w.ledger, w.reference).buildQuery()
 	query.WaitMs = uint32(longPollDuration.Milliseconds())
-	_, err := callValidator(ctx, w.ledger, validator, search.newRequest(w.reference.ID, query, func(*Endpoint) {}))
+	_, err := callValidator(ctx, w.ledger, validator, search.newRequest(w.reference.ID, query))
 	switch status := search.proven[w.reference.ID].Load(); {
 	case status == nil:
 		return known, err
