@@ -14,4 +14,4 @@ The wait rule is unchanged, and waits took 24 to 58 s. Keeping a replaced watch 
 
 **Test.** `TestBlockOfTheOnlyArchiveIsVerifiedAfterTheGracePeriod`. The expected failure `silent-retired-hosts-hide-archived-transfer` shows the rest.
 
-**Cost.** If a quorum has pruned the transaction's blocks, an endpoint that stalls the verification of its proof delays the lookup by 10 s more.
+**Cost.** That of [the retry for slow archives](slow-archive-stalls-payout.md), which now includes this one.
