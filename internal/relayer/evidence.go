@@ -54,10 +54,14 @@ type forkDetector struct {
 	hostRotation         *upstream.Rotation
 	counterpartyRotation *upstream.Rotation
 	// rootComparisons counts the endpoints that have served each root of the light client.
-	rootComparisons map[verifiedRoot]int
+	rootComparisons map[upstream.VerifiedRoot]int
 	nextSearchTime  time.Time
+	// needsAgreedRoots is set until the check that decides Options.Once has had a listing of more than a third of the endpoints.
+	needsAgreedRoots bool
 	// conflict is the result of the latest findStateConflict, and nil before the first has finished.
 	conflict atomic.Pointer[error]
+	// hasCheckedRoots means that conflict is from that check, or from a later one.
+	hasCheckedRoots atomic.Bool
 }
 
 func newForkDetector(host *observer.Observer, sender *chunkSender) *forkDetector {
@@ -67,7 +71,7 @@ func newForkDetector(host *observer.Observer, sender *chunkSender) *forkDetector
 		historyConflicts:     make(chan *watchedHeader),
 		hostRotation:         host.Pool.NewRotation(),
 		counterpartyRotation: host.Counterparty().Pool.NewRotation(),
-		rootComparisons:      make(map[verifiedRoot]int),
+		rootComparisons:      make(map[upstream.VerifiedRoot]int),
 	}
 }
 
@@ -101,6 +105,7 @@ func (f *forkDetector) run(ctx context.Context) {
 			}
 			f.compareHeaders(ctx, view)
 			f.checkState(ctx, view)
+			f.hasCheckedRoots.Store(!f.needsAgreedRoots)
 		}
 	}
 }
@@ -189,7 +194,7 @@ func (f *forkDetector) compareHeaders(ctx context.Context, view observer.View) {
 		conflicting, err := f.findConflict(ctx, header.Header)
 		header.isCompared = err == nil && conflicting == nil
 		if header.isCompared {
-			f.rootComparisons[verifiedRoot{height: header.Height(), root: header.Trailer.ProtocolRoot}] = rootComparisonCount
+			f.rootComparisons[upstream.VerifiedRoot{Height: header.Height(), Root: header.Trailer.ProtocolRoot}] = rootComparisonCount
 		}
 		if conflicting != nil {
 			header.isReported = true

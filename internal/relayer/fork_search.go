@@ -1,6 +1,7 @@
 package relayer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -13,7 +14,6 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
-	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/relayer/observer"
 	"github.com/proofrelay/proofrelay/internal/relayer/plan"
@@ -39,11 +39,6 @@ const (
 	searchInterval = 10 * time.Minute
 )
 
-type verifiedRoot struct {
-	height uint64
-	root   protocol.Hash
-}
-
 // findStateConflict returns an ErrForked that names a proven conflict, or nil.
 func (f *forkDetector) findStateConflict(ctx context.Context, view observer.View) error {
 	if err := f.compareRoots(ctx, view); err != nil {
@@ -52,31 +47,29 @@ func (f *forkDetector) findStateConflict(ctx context.Context, view observer.View
 	return f.compareReceipts(ctx, view)
 }
 
-func listRoots(ctx context.Context, endpoint *upstream.Endpoint) (roots []verifiedRoot, err error) {
-	response, err := endpoint.Relay.ListVerifiedRoots(ctx, connect.NewRequest(new(proofrelayv1.ListVerifiedRootsRequest)))
-	if err != nil {
-		return nil, err
-	}
-	for _, listed := range response.Msg.GetRoots() {
-		if len(roots) == maxWatchedHeaders || len(listed.GetProtocolRoot()) != protocol.HashSize {
-			return nil, fmt.Errorf("expected at most %d roots of %d bytes", maxWatchedHeaders, protocol.HashSize)
-		}
-		roots = append(roots, verifiedRoot{height: listed.GetHeight(), root: protocol.Hash(listed.GetProtocolRoot())})
-	}
-	return roots, nil
-}
-
-// compareRoots compares every root that the light client retains with the counterparty's header.
+// compareRoots compares every root that the light client retains with the counterparty's header. A conflict, and its
+// end, follow only from a listing that more than a third of the endpoints give.
 func (f *forkDetector) compareRoots(ctx context.Context, view observer.View) error {
-	roots, _, err := upstream.Call(ctx, f.host.Pool, upstream.Request[[]verifiedRoot]{Preferred: f.hostRotation.SelectNext(), Send: listRoots})
-	if err != nil {
+	if !f.needsAgreedRoots && f.getConflict() == nil {
+		request := upstream.Request[[]upstream.VerifiedRoot]{Preferred: f.hostRotation.SelectNext(), Send: upstream.ListClaimedRoots}
+		if roots, _, err := upstream.Call(ctx, f.host.Pool, request); err != nil || f.compareListedRoots(ctx, view, roots) == nil {
+			return nil // The next check asks another endpoint.
+		}
+	}
+	roots, err := f.host.Pool.ListVerifiedRoots(ctx, 0)
+	if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented {
 		return f.getConflict()
 	}
-	maps.DeleteFunc(f.rootComparisons, func(root verifiedRoot, _ int) bool {
+	f.needsAgreedRoots = false
+	return f.compareListedRoots(ctx, view, roots)
+}
+
+func (f *forkDetector) compareListedRoots(ctx context.Context, view observer.View, roots []upstream.VerifiedRoot) error {
+	maps.DeleteFunc(f.rootComparisons, func(root upstream.VerifiedRoot, _ int) bool {
 		return len(f.rootComparisons) > 2*maxWatchedHeaders && !slices.Contains(roots, root)
 	})
-	pending := slices.DeleteFunc(roots, func(root verifiedRoot) bool {
-		return f.rootComparisons[root] >= rootComparisonCount || root.height == 0 || root.height > view.Counterparty.Height
+	pending := slices.DeleteFunc(roots, func(root upstream.VerifiedRoot) bool {
+		return f.rootComparisons[root] >= rootComparisonCount || root.Height == 0 || root.Height > view.Counterparty.Height
 	})
 	preferred := f.counterpartyRotation.SelectNext()
 	results := make([]error, len(pending))
@@ -95,11 +88,8 @@ func (f *forkDetector) compareRoots(ctx context.Context, view observer.View) err
 		switch err := results[index]; {
 		case err == nil, connect.CodeOf(err) == connect.CodeOutOfRange: // Nobody has a pruned header.
 			f.rootComparisons[root]++
-		case !errors.Is(err, ErrForked) || conflict != nil:
-		case f.isRootRetained(ctx, root):
-			conflict = err
-		default:
-			return nil // The endpoint invented the root. The next check asks another.
+		case errors.Is(err, ErrForked):
+			conflict = cmp.Or(conflict, err)
 		}
 	}
 	return conflict
@@ -107,37 +97,30 @@ func (f *forkDetector) compareRoots(ctx context.Context, view observer.View) err
 
 // compareRoot calls releaseSlot if an endpoint has pruned the header. It still awaits a silent endpoint, which may
 // have the header, but the timeouts of all roots then overlap.
-func (f *forkDetector) compareRoot(ctx context.Context, preferred *upstream.Endpoint, accepted verifiedRoot, releaseSlot func()) error {
+func (f *forkDetector) compareRoot(ctx context.Context, preferred *upstream.Endpoint, accepted upstream.VerifiedRoot, releaseSlot func()) error {
 	counterparty := f.host.Counterparty().Pool
 	root, _, err := upstream.Call(ctx, counterparty, upstream.Request[protocol.Hash]{
 		Timing:    endpoints.Timing{Latency: &f.latency},
 		Preferred: preferred,
 		Send: func(ctx context.Context, endpoint *upstream.Endpoint) (protocol.Hash, error) {
-			served, err := transport.DownloadHeader(ctx, endpoint, accepted.height)
+			served, err := transport.DownloadHeader(ctx, endpoint, accepted.Height)
 			if connect.CodeOf(err) == connect.CodeOutOfRange {
 				time.AfterFunc(slotReleaseDelay, releaseSlot)
 			}
 			if err != nil {
 				return protocol.Hash{}, err
 			}
-			if served.Trailer.ProtocolRoot != accepted.root {
+			if served.Trailer.ProtocolRoot != accepted.Root {
 				_, err = counterparty.Ledger.VerifyHeaderForRelay(ctx, endpoint.Endpoint, served.Encode())
 			}
 			return served.Trailer.ProtocolRoot, err
 		},
 	})
-	if err != nil || root == accepted.root {
+	if err != nil || root == accepted.Root {
 		return err
 	}
 	return fmt.Errorf("%w: the light client has protocol_root %s at height %d, but its header has %s",
-		ErrForked, accepted.root, accepted.height, root)
-}
-
-func (f *forkDetector) isRootRetained(ctx context.Context, root verifiedRoot) bool {
-	return confirmCondition(ctx, f.host.Pool, func(ctx context.Context, endpoint *upstream.Endpoint) bool {
-		roots, _ := listRoots(ctx, endpoint)
-		return slices.Contains(roots, root)
-	})
+		ErrForked, accepted.Root, accepted.Height, root)
 }
 
 // compareReceipts finds the receipt of a batch that the counterparty never sent. It outlives the forged root.
@@ -149,12 +132,12 @@ func (f *forkDetector) compareReceipts(ctx context.Context, view observer.View) 
 	if view.Counterparty.Height < view.Host.LightClient.GetLatestHeight() {
 		return f.getConflict() // The listing of batches is older than a receipt's proof.
 	}
-	if view.Host.LightClient.GetRecoveryHeight() > 0 {
+	epoch, isRecovered, err := f.getInboundEpoch(ctx)
+	if err != nil {
+		return f.getConflict()
+	}
+	if isRecovered {
 		// The receipts of the fork that led to the recovery stay forever, in earlier epochs.
-		epoch, err := f.getInboundEpoch(ctx)
-		if err != nil {
-			return f.getConflict()
-		}
 		conflicts = slices.DeleteFunc(conflicts, func(receipt plan.Receipt) bool {
 			return receipt.StreamID != protocol.BuildStreamID(epoch, protocol.IsOrderedSharedStream(receipt.StreamID))
 		})
@@ -166,42 +149,43 @@ func (f *forkDetector) compareReceipts(ctx context.Context, view observer.View) 
 		ErrForked, conflicts[0].BatchIndex, conflicts[0].StreamID, conflicts[0].Commitment)
 }
 
-func (f *forkDetector) getInboundEpoch(ctx context.Context) (uint64, error) {
+// getInboundEpoch also reports whether the host has recovered its light client.
+func (f *forkDetector) getInboundEpoch(ctx context.Context) (epoch uint64, isRecovered bool, err error) {
 	destination, err := f.host.Pool.Ledger.GetTip(ctx)
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	source, err := f.host.Pool.Ledger.Counterparty().GetTip(ctx)
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
-	return protocol.ComputeEpoch(source.Trailer.RecoveryID, destination.Trailer.RecoveryID), nil
+	return protocol.ComputeEpoch(source.Trailer.RecoveryID, destination.Trailer.RecoveryID), !destination.Trailer.RecoveryID.IsZero(), nil
 }
 
-// isReceiptContradicted asks both ledgers. The receipt's batch was proven at or below proofHeight.
+// isReceiptContradicted reports whether the proven states of both ledgers confirm the conflict of a listed receipt. The
+// receipt's batch was proven at or below proofHeight.
 func (f *forkDetector) isReceiptContradicted(ctx context.Context, receipt *plan.Receipt, proofHeight uint64) bool {
-	hasReceipt := func(ctx context.Context, endpoint *upstream.Endpoint) bool {
-		start := &proofrelayv1.BatchPosition{StreamId: receipt.StreamID, BatchIndex: receipt.BatchIndex}
-		page, err := endpoint.Relay.ListReceipts(ctx, connect.NewRequest(&proofrelayv1.ListReceiptsRequest{Start: start, Limit: 1}))
-		if err != nil || len(page.Msg.GetReceipts()) == 0 {
-			return false
-		}
-		listed, err := plan.NewReceipt(page.Msg.GetReceipts()[0], nil)
-		return err == nil && listed.BatchID == receipt.BatchID && listed.Commitment == receipt.Commitment
+	entry, err := f.host.Pool.Ledger.GetStateEntry(ctx, protocol.BuildReceiptKey(receipt.BatchID))
+	if err != nil || entry.Value == nil {
+		return false
 	}
-	lacksBatch := func(ctx context.Context, endpoint *upstream.Endpoint) bool {
-		notice, err := endpoint.Service.WaitForBlock(ctx, connect.NewRequest(new(proofrelayv1.WaitForBlockRequest)))
-		if err != nil || notice.Msg.GetHeight() < proofHeight {
-			return false
-		}
-		batches, err := observer.ListLatestBatches(ctx, endpoint, receipt.BatchID)
-		return err == nil && batches.Contradicts(receipt)
+	if proven, err := protocol.DecodeReceipt(receipt.StreamID, entry.Value); err != nil || proven.Commitment != receipt.Commitment {
+		return false
 	}
-	return confirmCondition(ctx, f.host.Pool, hasReceipt) && confirmCondition(ctx, f.host.Counterparty().Pool, lacksBatch)
+	source := f.host.Pool.Ledger.Counterparty()
+	if entry, err = source.GetStateEntry(ctx, protocol.BuildSendStateKey(receipt.StreamID)); err != nil || entry.Height < proofHeight {
+		return false
+	}
+	state, _ := protocol.DecodeSendState(entry.Value) // An absent stream has sent no batch.
+	if receipt.BatchIndex >= state.NextBatchIndex {
+		return true
+	}
+	entry, err = source.GetStateEntry(ctx, protocol.BuildCommitmentKey(receipt.BatchID))
+	return err == nil && entry.Value != nil && !bytes.Equal(entry.Value, receipt.Commitment[:])
 }
 
 // confirmCondition reports whether holds is true for more than a third of the endpoints, so that a faulty
-// one can neither raise an alarm nor start a search.
+// one cannot decide it.
 func confirmCondition(ctx context.Context, pool *upstream.Pool, holds condition) bool {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()

@@ -33,3 +33,24 @@ func TestKnownBugOnceReportsADelayedSettlementAsDeclined(t *testing.T) {
 		require.Empty(t, result, "BUG: the relayer returned although the credited transfer only waits for its acknowledgement")
 	})
 }
+
+func TestKnownBugOnceMissesAForkWhoseReceiptIsHidden(t *testing.T) {
+	const retainedRootCount = 256
+	simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
+		deliverForkedBatch(network)
+		network.Osprey.CommitEmptyBlocks(1)
+		for range retainedRootCount {
+			network.Osprey.CommitEmptyBlocks(1)
+			network.Kestrel.CommitLatestHeader()
+		}
+		// The first check uses one validator's listing. This makes it a faulty one's, whichever the relayer selects.
+		for _, validator := range network.Kestrel.Validators {
+			validator.SetInterceptor(hideEntries)
+		}
+		network.RunUntil(240 * time.Second)
+		result := startOnce(t, network)
+		network.RunUntil(300 * time.Second)
+		require.Len(t, result, 1)
+		require.Error(t, <-result, "BUG: the relayer succeeded although a state proof shows the receipt of a batch that was never sent")
+	})
+}

@@ -33,8 +33,8 @@ const settlementDelayBlockCount = 3
 type condition func(ctx context.Context, endpoint *upstream.Endpoint) bool
 
 // waitForCompletion returns once every transfer that was saved before the call is settled, and the receipts are pruned.
-// It returns ErrUnsettled if the rest wait for their timeout or for governance, and fails if the first check of either
-// ledger finds a fork.
+// It returns ErrUnsettled if the rest wait for their timeout or for governance, and fails if the first complete check
+// of either ledger finds a fork.
 func waitForCompletion(ctx context.Context, pools [2]*upstream.Pool, detectors [2]*forkDetector) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -60,7 +60,7 @@ func waitForCompletion(ctx context.Context, pools [2]*upstream.Pool, detectors [
 		}
 	}
 	for index, detector := range detectors {
-		if err := poll.WaitUntil(ctx, completionPollInterval, func() bool { return detector.conflict.Load() != nil }); err != nil {
+		if err := poll.WaitUntil(ctx, completionPollInterval, detector.hasCheckedRoots.Load); err != nil {
 			return err
 		}
 		if conflict := detector.getConflict(); conflict != nil {

@@ -9,6 +9,7 @@
 //
 // Listings and validators' answers to uploads carry no proof. Each is therefore believed for
 // refreshInterval only, and then asked of the next validator, so a false one costs a relayer one round.
+// A false list of roots would cause or hide a fork alarm, so several validators must agree on that one.
 package relayproxy
 
 import (

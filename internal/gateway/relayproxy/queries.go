@@ -35,11 +35,27 @@ func (p *Proxy) resolveHeight(height *uint64) error {
 	return nil
 }
 
-// shareQuery answers request, whose field height it resolves, with the upstream answer to an equal one
-// that is at most lifetime old.
+// shareQuery is shareAnswer with the answer of the next validator.
 func shareQuery[Request, Response any](
 	ctx context.Context, p *Proxy, request *Request, height *uint64, lifetime time.Duration,
 	method func(relayClient, context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
+) (*connect.Response[Response], error) {
+	return shareAnswer(ctx, p, request, height, lifetime, func(methodName string) (*connect.Response[Response], error) {
+		return callUpstream(p, upstream.Request[*connect.Response[Response]]{
+			Timing:    endpoints.Timing{Latency: &p.queryLatency},
+			Preferred: p.targets.selectNext(methodName),
+			Send: func(ctx context.Context, endpoint *upstream.Endpoint) (*connect.Response[Response], error) {
+				return method(endpoint.Relay, ctx, connect.NewRequest(request))
+			},
+		})
+	})
+}
+
+// shareAnswer answers request, whose field height it resolves, with the result of fetchAnswer for an equal one
+// that is at most lifetime old.
+func shareAnswer[Request, Response any](
+	ctx context.Context, p *Proxy, request *Request, height *uint64, lifetime time.Duration,
+	fetchAnswer func(methodName string) (*connect.Response[Response], error),
 ) (*connect.Response[Response], error) {
 	if err := p.resolveHeight(height); err != nil {
 		return nil, err
@@ -57,13 +73,7 @@ func shareQuery[Request, Response any](
 	shared, isNew := p.answers.joinAnswer(key)
 	if isNew {
 		expiryTime := time.Now().Add(lifetime)
-		response, err := callUpstream(p, upstream.Request[*connect.Response[Response]]{
-			Timing:    endpoints.Timing{Latency: &p.queryLatency},
-			Preferred: p.targets.selectNext(key.method),
-			Send: func(ctx context.Context, endpoint *upstream.Endpoint) (*connect.Response[Response], error) {
-				return method(endpoint.Relay, ctx, connect.NewRequest(request))
-			},
-		})
+		response, err := fetchAnswer(key.method)
 		byteCount := 0
 		if shared.err = err; err == nil {
 			const memoryPerWireByte = 4
@@ -118,11 +128,21 @@ func (p *Proxy) ListReceipts(ctx context.Context, request *connect.Request[proof
 	return shareQuery(ctx, p, request.Msg, &request.Msg.Height, p.refreshInterval, relayClient.ListReceipts)
 }
 
-// ListVerifiedRoots implements RelayService.
+// ListVerifiedRoots implements RelayService. A relayer cannot verify the roots, and counts each gateway as an independent
+// endpoint, so the answer is that of more than a third of the validators.
 func (p *Proxy) ListVerifiedRoots(ctx context.Context, request *connect.Request[proofrelayv1.ListVerifiedRootsRequest]) (*connect.Response[proofrelayv1.ListVerifiedRootsResponse], error) {
 	// A false list of roots cannot cost a slot, so it is refreshed less often.
 	const lifetimeFactor = 8
-	return shareQuery(ctx, p, request.Msg, &request.Msg.Height, lifetimeFactor*p.refreshInterval, relayClient.ListVerifiedRoots)
+	fetchAnswer := func(string) (*connect.Response[proofrelayv1.ListVerifiedRootsResponse], error) {
+		p.upstreamRequests.Add(float64(len(p.pool.Endpoints)))
+		roots, err := p.pool.ListVerifiedRoots(p.lifetime, request.Msg.Height)
+		response := &proofrelayv1.ListVerifiedRootsResponse{Height: request.Msg.Height}
+		for _, root := range roots {
+			response.Roots = append(response.Roots, &proofrelayv1.VerifiedRoot{Height: root.Height, ProtocolRoot: root.Root[:]})
+		}
+		return connect.NewResponse(response), err
+	}
+	return shareAnswer(ctx, p, request.Msg, &request.Msg.Height, lifetimeFactor*p.refreshInterval, fetchAnswer)
 }
 
 // GetWatermarks implements RelayService.

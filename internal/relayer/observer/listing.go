@@ -108,11 +108,6 @@ func listBatches(ctx context.Context, endpoint *upstream.Endpoint, query batchQu
 	return listing, err
 }
 
-// ListLatestBatches returns endpoint's batches from start on, at its latest height.
-func ListLatestBatches(ctx context.Context, endpoint *upstream.Endpoint, start protocol.BatchID) (plan.BatchListing, error) {
-	return listBatches(ctx, endpoint, batchQuery{start: start})
-}
-
 // listReceipts lists the receipts at height that belong to the counterparty's listing sent. After the
 // first page it skips those of deleted batches: one of them suffices to plan a pruning.
 func listReceipts(

@@ -1,0 +1,86 @@
+package upstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/poll"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const (
+	// maxRootCount equals the number of heights that a light client retains.
+	maxRootCount = 256
+	rootsTimeout = 30 * time.Second
+	// An endpoint gets several attempts, because it may finalize the requested height after the others.
+	maxRootsAttemptCount = 4
+	rootsRetryDelay      = 250 * time.Millisecond
+)
+
+// VerifiedRoot is a protocol root of the counterparty in a ledger's light client.
+type VerifiedRoot struct {
+	Height uint64
+	Root   protocol.Hash
+}
+
+// rootListing is a comparable answer to ListVerifiedRoots.
+type rootListing struct {
+	roots [maxRootCount]VerifiedRoot
+	count int
+	// isUnimplemented is the answer of release 0.1.0.
+	isUnimplemented bool
+}
+
+// ListVerifiedRoots returns the roots that the ledger's light client retains at height, or at the latest one if height
+// is 0. No state proof covers them, so more than a third of the endpoints must give the same answer.
+func (p *Pool) ListVerifiedRoots(ctx context.Context, height uint64) ([]VerifiedRoot, error) {
+	ctx, cancel := context.WithTimeout(ctx, rootsTimeout)
+	defer cancel()
+	send := func(ctx context.Context, endpoint *Endpoint) (rootListing, error) {
+		for attemptCount := 1; ; attemptCount++ {
+			listing, err := listRoots(ctx, endpoint, height)
+			if connect.CodeOf(err) == connect.CodeUnimplemented {
+				return rootListing{isUnimplemented: true}, nil
+			}
+			if err == nil || attemptCount == maxRootsAttemptCount || poll.Sleep(ctx, rootsRetryDelay) != nil {
+				return listing, err
+			}
+		}
+	}
+	switch listing, isAgreed := endpoints.FindAgreement(ctx, p.Endpoints, refuseMismatched(send)); {
+	case !isAgreed:
+		return nil, connect.NewError(connect.CodeUnavailable,
+			fmt.Errorf("ledger %s: at most a third of the endpoints list the same verified roots", p.Ledger.ID()))
+	case listing.isUnimplemented:
+		return nil, connect.NewError(connect.CodeUnimplemented, errors.New("the endpoints do not implement ListVerifiedRoots"))
+	default:
+		return listing.roots[:listing.count], nil
+	}
+}
+
+// ListClaimedRoots returns the unconfirmed roots of one endpoint, at its latest height.
+func ListClaimedRoots(ctx context.Context, endpoint *Endpoint) ([]VerifiedRoot, error) {
+	listing, err := listRoots(ctx, endpoint, 0)
+	return listing.roots[:listing.count], err
+}
+
+func listRoots(ctx context.Context, endpoint *Endpoint, height uint64) (listing rootListing, err error) {
+	response, err := endpoint.Relay.ListVerifiedRoots(ctx, connect.NewRequest(&proofrelayv1.ListVerifiedRootsRequest{Height: height}))
+	if err != nil {
+		return listing, err
+	}
+	for _, listed := range response.Msg.GetRoots() {
+		if listing.count == maxRootCount || len(listed.GetProtocolRoot()) != protocol.HashSize {
+			return listing, fmt.Errorf("expected at most %d roots of %d bytes", maxRootCount, protocol.HashSize)
+		}
+		listing.roots[listing.count] = VerifiedRoot{Height: listed.GetHeight(), Root: protocol.Hash(listed.GetProtocolRoot())}
+		listing.count++
+	}
+	return listing, nil
+}
