@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/poll"
@@ -38,17 +39,27 @@ func getSendState(ctx context.Context, source *client.Ledger, streamID uint64) (
 
 // listSendStates returns, by stream ID, the source's state of each stream that has a batch key with prefix on ledger.
 func listSendStates(ctx context.Context, ledger *client.Ledger, prefix byte, source *client.Ledger) (map[uint64]protocol.SendState, error) {
-	states := make(map[uint64]protocol.SendState)
-	for streamID := uint64(0); ; streamID++ {
+	var streamIDs []uint64
+	for streamID := uint64(0); ; {
 		id, err := findBatchKey(ctx, ledger, prefix, protocol.BatchID{StreamID: streamID})
-		if id == nil {
-			return states, err
-		}
-		streamID = id.StreamID
-		if states[streamID], err = getSendState(ctx, source, streamID); err != nil {
+		if err != nil {
 			return nil, err
 		}
+		if id == nil {
+			break
+		}
+		streamIDs = append(streamIDs, id.StreamID)
+		streamID = id.StreamID + 1
 	}
+	results := make([]protocol.SendState, len(streamIDs))
+	runConcurrently(len(streamIDs), func(index int) {
+		results[index], _ = getSendState(ctx, source, streamIDs[index]) // It fails only when ctx ends.
+	})
+	states := make(map[uint64]protocol.SendState, len(streamIDs))
+	for index, streamID := range streamIDs {
+		states[streamID] = results[index]
+	}
+	return states, context.Cause(ctx)
 }
 
 // listEndIndexes returns, by stream ID, the next batch index of each stream of source that has a batch in flight.
@@ -99,24 +110,31 @@ func verifyUnsettled(ctx context.Context, source *client.Ledger, destination *ch
 	if err != nil {
 		return false
 	}
-	hasUnsettled := false
-	for _, streamID := range slices.Sorted(maps.Keys(endIndexes)) {
+	streamIDs := slices.Sorted(maps.Keys(endIndexes))
+	var hasUnsettled, isRefuted atomic.Bool
+	runConcurrently(len(streamIDs), func(index int) {
+		if isRefuted.Load() {
+			return
+		}
+		streamID := streamIDs[index]
 		state, err := getSendState(ctx, source, streamID)
+		isConfirmed := false
 		switch endIndex := endIndexes[streamID]; {
 		case err != nil:
-			return false
 		case state.SettledBelow >= endIndex:
-			continue
+			return
 		case protocol.IsSharedStream(streamID) && tip.Trailer.Version() >= protocol.Version3:
-			if state.GetReceivedBelow(streamID) < endIndex {
-				return false
-			}
-		case !verifyDelivered(ctx, source, destination, streamID, endIndex):
-			return false
+			isConfirmed = state.GetReceivedBelow(streamID) >= endIndex
+		default:
+			isConfirmed = verifyDelivered(ctx, source, destination, streamID, endIndex)
 		}
-		hasUnsettled = true
-	}
-	return hasUnsettled
+		if isConfirmed {
+			hasUnsettled.Store(true)
+		} else {
+			isRefuted.Store(true)
+		}
+	})
+	return hasUnsettled.Load() && !isRefuted.Load()
 }
 
 // verifyDelivered reports whether each batch of a shared stream below endIndex has a receipt. In a version 1 stream, the

@@ -14,6 +14,7 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/gateway/relayproxy"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/relayer"
 	"github.com/proofrelay/proofrelay/internal/relayer/relayertest"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -92,4 +93,31 @@ func TestOnceReportsADeclinedPacketThatOneValidatorHidesBehindAGateway(t *testin
 			require.False(t, isInFlight, "the batch behind the declined one")
 		})
 	}
+}
+
+func TestOnceVerifiesManyHeldStreamsConcurrently(t *testing.T) {
+	const channelCount = 32
+	simulateVersion1Network(t, func(t *testing.T, network *relayertest.Network) {
+		for range channelCount {
+			network.Kestrel.SubmitOperations(newOpenChannel(false))
+		}
+		network.RunUntil(2 * time.Second)
+		for index := range uint64(channelCount) {
+			network.Kestrel.SubmitTransfers(index+1, distantHeight)
+		}
+		network.RunUntil(6 * time.Second)
+		network.Kestrel.Upgrade()
+		network.Osprey.Upgrade()
+		setVoucherPaused(network, true)
+		network.SetInterceptor(func(ctx context.Context, response proto.Message) {
+			if _, isProof := response.(*proofrelayv1.GetStateProofResponse); isProof {
+				_ = poll.Sleep(ctx, 400*time.Millisecond)
+			}
+		})
+		network.RunUntil(12 * time.Second)
+		result := startOnce(t, network)
+		network.RunUntil(132 * time.Second)
+		require.Len(t, result, 1, "with sequential proofs the run ends at 192 s")
+		require.ErrorIs(t, <-result, relayer.ErrUnsettled)
+	})
 }
