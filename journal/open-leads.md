@@ -4,4 +4,3 @@ Independent testers and developers (models) noted these from reading, or from on
 
 | Area | Lead |
 |---|---|
-| Relayer | The fork check confirms unproven listings of roots and receipts by endpoint. Behind gateways, one lying validator may hide a fork from the single check of `--once`, or cause a false alarm. |
