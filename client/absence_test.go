@@ -214,19 +214,20 @@ func TestResubmissionOfAPrunedTransactionIsNotReportedAsRejected(t *testing.T) {
 	}
 }
 
+func (n *testNetwork) signSequencedTransfer(sequence uint64) protocol.SignedTransaction {
+	request := newTransferRequest()
+	request.Sequence = &sequence
+	signed, err := n.kestrel.sdk.SignTransfer(n.ctx, senderKey, request)
+	require.NoError(n.t, err)
+	return signed
+}
+
 func TestTransactionWhoseSequenceAnotherHasUsedIsNotIncluded(t *testing.T) {
 	n := startNetwork(t)
 	n.publishFirstBlocks()
-	signWithSequence := func(sequence uint64) protocol.SignedTransaction {
-		request := newTransferRequest()
-		request.Sequence = &sequence
-		signed, err := n.kestrel.sdk.SignTransfer(n.ctx, senderKey, request)
-		require.NoError(t, err)
-		return signed
-	}
-	executed := signWithSequence(0)
-	replaced := n.newReference(signWithSequence(0))
-	next := n.newReference(signWithSequence(1))
+	executed := n.signSequencedTransfer(0)
+	replaced := n.newReference(n.signSequencedTransfer(0))
+	next := n.newReference(n.signSequencedTransfer(1))
 	require.Equal(t, client.StateUnknown, n.getStatus(replaced).State)
 
 	n.commitTogether(executed)
@@ -237,4 +238,20 @@ func TestTransactionWhoseSequenceAnotherHasUsedIsNotIncluded(t *testing.T) {
 	// A used sequence does not show which transaction used it.
 	injectFault(n.kestrel.validators, editResponses(func(response *proofrelayv1.GetTransactionResponse) { response.Block = nil }))
 	require.Equal(t, client.StateUnknown, n.getStatus(n.newReference(executed)).State)
+}
+
+func TestRejectionOfAnUnusedSequenceSurvivesPruning(t *testing.T) {
+	n := startNetwork(t)
+	n.publishFirstBlocks()
+	executed, premature := n.signSequencedTransfer(0), n.signSequencedTransfer(2)
+	n.commitTogether(executed)
+	n.Kestrel.CommitEmptyBlocks(10)
+	pruneHistory(n.kestrel.validators, 10)
+	n.publishBlocks()
+	injectFault(n.kestrel.validators, rejectSubmissions(protocol.CodeWrongSequence, "the account's next is 1"))
+
+	_, err := n.kestrel.sdk.SubmitAndWait(n.ctx, executed, client.WaitOptions{})
+	require.ErrorIs(t, err, client.ErrHistoryPruned)
+	_, err = n.kestrel.sdk.SubmitAndWait(n.ctx, premature, client.WaitOptions{})
+	require.Equal(t, protocol.CodeWrongSequence, protocol.GetRejectionCode(err), err)
 }

@@ -62,7 +62,7 @@ func (w *waiter) queryStatus(ctx context.Context) (*Status, error) {
 		return status, status.Cause
 	case w.getStage(status) != wait.AwaitingInclusion || protocol.GetRejectionCode(submitErr) == protocol.CodeExpired:
 		return status, nil
-	case status.Cause != nil && mayFollowExecution(submitErr):
+	case status.Cause != nil && mayFollowExecution(submitErr) && !w.hasUnusedSequence(ctx):
 		return status, status.Cause
 	default:
 		return status, submitErr
@@ -87,6 +87,16 @@ func (w *waiter) confirmRejection(ctx context.Context) error {
 func mayFollowExecution(rejection error) bool {
 	code := protocol.GetRejectionCode(rejection)
 	return code == protocol.CodeWrongSequence || code == protocol.CodeObsoleteVersion
+}
+
+// hasUnusedSequence reports whether the account's proven sequence rules out that a block has executed the transaction.
+func (w *waiter) hasUnusedSequence(ctx context.Context) bool {
+	transaction := w.reference.decodeTransaction()
+	if transaction == nil || transaction.Sequence == nil {
+		return false
+	}
+	nextSequence, err := w.ledger.GetAccountSequence(ctx, transaction.Sender())
+	return err == nil && nextSequence <= transaction.Sequence.Number
 }
 
 // checkExpiry fails if the transaction has expired and no later query can give StateNotIncluded.

@@ -79,7 +79,8 @@ paths:
           description: >
             A validator has accepted it, and the gateway resubmits it until it is included or expired. An executed one has
             its current state, or `undetermined` if the gateway lacks its block, or one that may have the outcome of a saved
-            transfer. Then do not pay again, and ask another gateway.
+            transfer. So does one that can no longer execute, if the gateway and its upstreams lack blocks that may have
+            executed it. Then do not pay again, and ask another gateway.
           content: {application/json: {schema: {$ref: "#/components/schemas/Transaction"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/transactions/{id}:

@@ -61,14 +61,13 @@ func (q *transactionQuery) checkSequence(ctx context.Context) (hasEndedWindow bo
 	if q.sequenced == nil {
 		return false, nil
 	}
-	source := q.ledger.Source
-	entry, err := source.ProveState(ctx, protocol.BuildAccountSequenceKey(q.sequenced.Sender()), source.GetTipHeight())
-	if err != nil || entry.Value == nil || protocol.NewReader(entry.Value).ReadUvarint("sequence") <= q.sequenced.Sequence.Number {
+	nextSequence, height, err := q.ledger.ProveAccountSequence(ctx, q.sequenced.Sender())
+	if err != nil || nextSequence <= q.sequenced.Sequence.Number {
 		return false, err
 	}
 	q.sequenced = nil
-	q.firstValidHeight = min(q.firstValidHeight, entry.Header.Height())
-	q.validUntilHeight = min(q.validUntilHeight, entry.Header.Height())
+	q.firstValidHeight = min(q.firstValidHeight, height)
+	q.validUntilHeight = min(q.validUntilHeight, height)
 	return true, q.ledger.WaitForIndex(ctx, q.validUntilHeight)
 }
 

@@ -54,14 +54,24 @@ func (a *API) submitTransaction(request *http.Request) (*transactionBody, error)
 	if result.RetryDelay > 0 {
 		return nil, admission.NewRetryError(result.Rejection, result.RetryDelay)
 	}
-	if result.Rejection == nil && (ledger.HasTransaction(result.ID) || ledger.DetectUnindexedExecution(request.Context(), body.Transaction)) {
+	mayHaveExecuted := false
+	switch protocol.GetRejectionCode(result.Rejection) {
+	case protocol.CodeExpired, protocol.CodeWrongSequence, protocol.CodeObsoleteVersion:
+		if mayHaveExecuted, err = ledger.MayHaveExecuted(request.Context(), result.ID, &decoded); err != nil {
+			return nil, err
+		}
+	default:
+		mayHaveExecuted = result.Rejection == nil &&
+			(ledger.HasTransaction(result.ID) || ledger.DetectUnindexedExecution(request.Context(), body.Transaction))
+	}
+	if mayHaveExecuted {
 		return a.describeExecuted(request.Context(), ledger, result.ID)
 	}
 	return &transactionBody{ID: result.ID, LedgerID: ledger.ID(), State: "pending"}, result.Rejection
 }
 
-// describeExecuted returns the state of an executed transaction. That is `undetermined` if the index lacks its block, or
-// blocks that may have changed a saved transfer, because an error status would pass for a rejection.
+// describeExecuted returns the state of a transaction that may be executed. That is `undetermined` if the index lacks its block,
+// or blocks that may have changed a saved transfer, because an error status would pass for a rejection.
 func (a *API) describeExecuted(ctx context.Context, ledger *mirror.Ledger, id protocol.Hash) (*transactionBody, error) {
 	update, _, err := a.Service.FindTransaction(ctx, &proofrelayv1.GetTransferProofRequest{Id: id.String(), LedgerId: ledger.ID()})
 	if update.Transaction == nil {

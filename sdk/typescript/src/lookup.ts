@@ -65,6 +65,11 @@ export class Lookup {
     return hasQuorum(true) && !hasQuorum(false) && claims.length === this.source.pool.listEndpoints().length;
   }
 
+  /** Whether the transaction's account sequence, if any, is used, and no quorum has searched every block that can have executed it. */
+  get mayHaveExecuted(): boolean {
+    return !this.#sequence && !this.#isUnprunedQuorum([...this.#pruningClaims].map(([endpoint, value]) => ({ endpoint, value })));
+  }
+
   /**
    * Reports whether the transfer of includedHeight is proven to be settled, and every endpoint says that it lacks blocks
    * that may have settled it. Each endpoint is then past the settlement, so a later query finds that if it is retained.

@@ -15,6 +15,8 @@ import type { SequencedTransaction } from "./wait-sequence.ts";
 
 /** These do not end a wait. An expired transaction is still proven to be executed or not included. */
 const NONFINAL_CODES = ["overloaded", "upgrade_pending", "expired"];
+/** Validators also give these for an unexpired transaction that they have executed. */
+const POST_EXECUTION_CODES = ["wrong_sequence", "obsolete_version"];
 const VALIDATOR_POLL_INTERVAL_MS = 500;
 
 export interface WaitOptions {
@@ -197,7 +199,8 @@ export class Waiter implements Transaction<Endpoint, Status> {
       const rejection = this.#transaction && (this.#hasUnprovenClaim || this.#hasUsedValidators) && !this.#status.included ? await this.#submitToQuorum(signal) : null;
       // Validators refuse some transactions because they have executed them.
       const status = await this.#lookup.getStatus(signal);
-      if (rejection && !NONFINAL_CODES.includes(rejection.code) && !hasReached(status.state, "saved")) throw rejection;
+      const mayFollowExecution = !!rejection && POST_EXECUTION_CODES.includes(rejection.code) && this.#lookup.mayHaveExecuted;
+      if (rejection && !NONFINAL_CODES.includes(rejection.code) && !mayFollowExecution && !hasReached(status.state, "saved")) throw rejection;
       if (!this.#status.included && !hasReached(status.state, "saved") && this.#lookup.isHistoryPruned) throw this.#createPruningError();
       return isNewer(status, this.#status) ? status : await this.#checkSettlementRetained(signal);
     } catch (error) {

@@ -164,6 +164,25 @@ await test("history that few endpoints retain", { timeout: 300_000 }, async (con
     assert.equal((await new sdk.Client(network, { fetch: respond }).wait(signed, { signal: subtest.signal })).state, "acknowledged");
   });
 
+  await context.test("a resubmission of a pruned transaction is rejected only if its sequence is unused", { timeout: 60_000 }, async ({ signal }) => {
+    const payment = { receiver: sdk.getAddress("kestrel", alice.publicKey), denom: "uusd", amount: 1n, validityMs: 3_600_000 };
+    const [executed, premature] = await Promise.all([0n, 2n].map((sequence) => client.signSend(alice, { ...payment, sequence })));
+    const { included } = await client.submitAndWait(executed, { signal });
+    await waitForBlockAfter(included?.height ?? 0n);
+    const rejection = { code: "wrong_sequence", field: "sequence" };
+    const update = Buffer.from(JSON.stringify({ state: "TRANSACTION_STATE_REJECTED", rejection }));
+    const envelope = Buffer.concat([Buffer.of(0, 0, 0, 0, update.length), update]);
+    const respond = (url: string) => {
+      if (url.endsWith("/GetTransaction")) return Response.json({ firstHeight: "999999", lastHeight: "1000000" });
+      if (url.endsWith("/SubmitTransactions")) return Response.json({ results: [{ rejection }] });
+      if (url.endsWith("/WatchTransaction")) return new Response(envelope, { headers: { "content-type": "application/connect+json" } });
+      return url.endsWith("/GetTransferProof") ? createPruningResponse() : undefined;
+    };
+    const wallet = new sdk.Client(network, { fetch: async (url, options) => respond(url as string) ?? fetch(url, options) });
+    await assert.rejects(wallet.submitAndWait(executed, { signal }), { name: "HistoryPrunedError" });
+    await assert.rejects(wallet.submitAndWait(premature, { signal }), { code: "wrong_sequence" });
+  });
+
   await context.test("a wait ends if the acknowledgement is pruned", { timeout: 60_000 }, async ({ signal }) => {
     const respond = (url: string) => {
       const isSource = network.ledgers[0].endpoints.some((endpoint) => url.startsWith(`${endpoint}/`));
