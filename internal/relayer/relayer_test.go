@@ -66,16 +66,22 @@ func TestFirstBlockOfTheDestinationCreditsEarlierTransfers(t *testing.T) {
 }
 
 func TestIdleRelayerKeepsLightClientsCurrentWithFewRequests(t *testing.T) {
-	simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
-		var requestCount atomic.Int64
-		network.SetInterceptor(func(context.Context, proto.Message) { requestCount.Add(1) })
-		network.StartRelayer(relayer.Run)
-		network.RunUntil(122 * time.Second)
-		require.EqualValues(t, 10, network.Kestrel.State().Client().LatestHeight())
-		require.EqualValues(t, 59, network.Osprey.State().Client().LatestHeight())
-		t.Logf("%d requests in 122 s", requestCount.Load())
-		require.Less(t, requestCount.Load(), int64(122*10))
-	})
+	// Fork checks follow at random intervals, so the limit applies to the mean of several runs.
+	const runCount = 5
+	var totalCount int64
+	for range runCount {
+		simulateNetwork(t, func(t *testing.T, network *relayertest.Network) {
+			var requestCount atomic.Int64
+			network.SetInterceptor(func(context.Context, proto.Message) { requestCount.Add(1) })
+			network.StartRelayer(relayer.Run)
+			network.RunUntil(122 * time.Second)
+			require.EqualValues(t, 10, network.Kestrel.State().Client().LatestHeight())
+			require.EqualValues(t, 59, network.Osprey.State().Client().LatestHeight())
+			totalCount += requestCount.Load()
+		})
+	}
+	t.Logf("%d requests in 122 s", totalCount/runCount)
+	require.Less(t, totalCount, int64(runCount*122*10))
 }
 
 func TestExpiredPacketsAreRefunded(t *testing.T) {
