@@ -21,7 +21,14 @@ const idleCursorInterval = time.Second
 
 const outageRetryInterval = time.Second
 
-var errStartedElsewhere = errors.New("another process has started the database at a lower height")
+// pageTimeout bounds the wait of the deposit cursor for each block that is older than the database. It exceeds the 5 s for
+// which the SDK may look up the source of a deposit.
+const pageTimeout = 8 * time.Second
+
+var (
+	errStartedElsewhere = errors.New("another process has started the database at a lower height")
+	errPageTimeout      = fmt.Errorf("%w: no page within %s", client.ErrUnavailable, pageTimeout)
+)
 
 // creditDeposits returns when ctx ends, or with client.ErrHistoryPruned if the process was stopped for
 // longer than the validators retain blocks.
@@ -29,6 +36,7 @@ func creditDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return advanceDepositCursor(ctx, db, ledger, address) })
 	group.Go(func() error { return creditPendingRanges(ctx, db, ledger, address) })
+	group.Go(func() error { return creditReadableRanges(ctx, db, ledger, address) })
 	return group.Wait()
 }
 
@@ -75,7 +83,7 @@ func startDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, a
 	}
 	height, err := ledger.FindOldestHeightFrom(ctx, 1)
 	if err == nil {
-		err = storeUntilGap(db, 0, ledger.ReadDeposits(ctx, address, client.Cursor{Height: height}, tip.Height()))
+		err = storeUntilGap(db, 0, readWithTimeout(ctx, ledger, address, client.Cursor{Height: height}, tip.Height()))
 	}
 	if err != nil && !errors.Is(err, client.ErrUnavailable) {
 		return err
@@ -93,7 +101,7 @@ func creditEarlierDeposits(
 ) error {
 	nextHeight, err := ledger.FindOldestHeightFrom(ctx, cursor.Height)
 	if err == nil && nextHeight == cursor.Height {
-		err = storeUntilGap(db, cursor.Height, ledger.ReadDeposits(ctx, address, cursor, creationHeight-1))
+		err = storeUntilGap(db, cursor.Height, readWithTimeout(ctx, ledger, address, cursor, creationHeight-1))
 	}
 	if err != nil && !errors.Is(err, client.ErrUnavailable) {
 		return err
@@ -112,6 +120,28 @@ func creditEarlierDeposits(
 			cursors.Put(tx, depositCursorKey, client.Cursor{Height: nextHeight}),
 		)
 	})
+}
+
+// readWithTimeout is Ledger.ReadDeposits, but ends with errPageTimeout if a page takes longer than pageTimeout.
+func readWithTimeout(
+	ctx context.Context, ledger *client.Ledger, address protocol.Address, cursor client.Cursor, lastHeight uint64,
+) iter.Seq2[client.DepositPage, error] {
+	return func(yield func(client.DepositPage, error) bool) {
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		timer := time.AfterFunc(pageTimeout, func() { cancel(errPageTimeout) })
+		defer timer.Stop()
+		for page, err := range ledger.ReadDeposits(ctx, address, cursor, lastHeight) {
+			timer.Stop()
+			if err != nil && errors.Is(context.Cause(ctx), errPageTimeout) {
+				err = errPageTimeout
+			}
+			if !yield(page, err) {
+				return
+			}
+			timer.Reset(pageTimeout)
+		}
+	}
 }
 
 // storeUntilGap is storePages, for which a pruned block or another process's start is no error.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -17,6 +18,10 @@ import (
 
 // pendingRetryInterval is the delay before a pending range is tried again after an outage.
 const pendingRetryInterval = 5 * time.Second
+
+// pageProbeTimeout bounds each step of the bisection in creditReadableBlocks, together with the block interval for which the
+// SDK may wait before it asks a second endpoint.
+const pageProbeTimeout = 5 * time.Second
 
 var (
 	errRangeChanged      = errors.New("the pending range has changed in the database")
@@ -64,6 +69,62 @@ func creditPendingRanges(ctx context.Context, db store.Store, ledger *client.Led
 		}
 	}
 	return ctx.Err()
+}
+
+// creditReadableRanges passes each pending range to creditReadableBlocks, once advanceDepositCursor has added the last one.
+// creditPendingRanges may wait minutes for a silent endpoint, while the others prune. Only that function records gaps, and
+// it reads every block that this one leaves.
+func creditReadableRanges(ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address) error {
+	for ; ctx.Err() == nil; time.Sleep(roundInterval) {
+		ranges, isDone, err := listPendingRanges(db)
+		if err != nil {
+			return err
+		}
+		if !isDone {
+			continue
+		}
+		slices.SortFunc(ranges, func(left, right heightRange) int { return cmp.Compare(right.firstHeight, left.firstHeight) })
+		for _, pending := range ranges {
+			switch err := creditReadableBlocks(ctx, db, ledger, address, pending); {
+			case errors.Is(err, errRangeChanged):
+				isDone = false
+			case err != nil && !errors.Is(err, client.ErrUnavailable):
+				return err
+			}
+		}
+		if isDone {
+			return nil
+		}
+	}
+	return ctx.Err()
+}
+
+// creditReadableBlocks credits the last blocks of pending that an endpoint serves promptly. It bisects for the
+// first of those, and reads each readable half before the next probe.
+func creditReadableBlocks(ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address, pending heightRange) error {
+	isReadable := func(height uint64) bool {
+		ctx, cancel := context.WithTimeout(ctx, ledger.Config().BlockInterval.Duration+pageProbeTimeout)
+		defer cancel()
+		return canReadPage(ctx, ledger, address, height)
+	}
+	if !isReadable(pending.lastHeight) {
+		return nil
+	}
+	for minHeight := pending.firstHeight; minHeight <= pending.lastHeight; {
+		height := (minHeight + pending.lastHeight) / 2
+		if !isReadable(height) {
+			minHeight = height + 1
+			continue
+		}
+		if err := splitRangeAt(db, pending, height); err != nil {
+			return err
+		}
+		if err := readPendingRange(ctx, db, ledger, address, heightRange{height, pending.lastHeight}); err != nil {
+			return err
+		}
+		pending.lastHeight = height - 1
+	}
+	return nil
 }
 
 // listPendingRanges sets isFinal if advanceDepositCursor will add no range.
@@ -147,6 +208,11 @@ func splitPendingRange(ctx context.Context, db store.Store, ledger *client.Ledge
 	for height < pending.lastHeight && !canReadPage(ctx, ledger, address, height) {
 		height = (height + pending.lastHeight + 1) / 2
 	}
+	return splitRangeAt(db, pending, height)
+}
+
+// splitRangeAt replaces pending by the blocks below height, and those from height on.
+func splitRangeAt(db store.Store, pending heightRange, height uint64) error {
 	return shortenPendingRange(db, pending, height, func(tx store.Transaction) error {
 		return putRange(tx, pendingRanges, heightRange{pending.firstHeight, height - 1})
 	})

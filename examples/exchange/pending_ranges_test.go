@@ -104,6 +104,56 @@ func TestArchiveThatAnswersOnlyProbesDelaysOnlyItsOwnBlocks(t *testing.T) {
 	}
 }
 
+// The SDK waits 40 s for the archive's page, so each step must end without that wait.
+func TestHangingArchiveDelaysOnlyItsOwnBlocks(t *testing.T) {
+	t.Parallel()
+	for name, firstRanges := range map[string][]*proofrelayv1.HeightRange{"before the start": nil, "in a gap": {{FirstHeight: 1, LastHeight: 2}}} {
+		t.Run(name, func(t *testing.T) {
+			c := startPayerTest(t)
+			c.waitForBlocks(c.Kestrel, time.Second)
+			c.waitForBlocks(c.Kestrel, 0)
+			c.addDeposits(c.Kestrel)
+			recentHeight := c.waitForDeposits() + 1
+			archivedCredits := maps.Clone(c.expectedCredits)
+			c.waitForBlocks(c.Kestrel, time.Second)
+			c.addDeposits(c.Kestrel)
+			lastDepositHeight := c.waitForDeposits()
+			var isHealthy atomic.Bool
+			ledger := c.connectWithArchive(func(request *http.Request) bool {
+				if isHealthy.Load() || !strings.HasSuffix(request.URL.Path, "/GetBlockEvents") || readPageRequest(t, request).GetMaxBlocks() == 1 {
+					return false
+				}
+				<-request.Context().Done()
+				return true
+			}, append(firstRanges, &proofrelayv1.HeightRange{FirstHeight: recentHeight, LastHeight: math.MaxUint64}),
+				[]*proofrelayv1.HeightRange{{FirstHeight: 1, LastHeight: math.MaxUint64}})
+			db := c.createDatabase(nil).db
+
+			start := time.Now()
+			c.creditUntil(db, ledger, func(t *assert.CollectT, contents report[*withdrawal]) {
+				require.Greater(t, contents.Cursor.Height, lastDepositHeight)
+			})
+			require.Less(t, time.Since(start), 40*time.Second, "the cursor waited for the archive")
+			start = time.Now()
+			c.creditUntil(db, ledger, func(t *assert.CollectT, contents report[*withdrawal]) {
+				for account, expected := range c.expectedCredits {
+					total, _ := contents.Credits[account].Add(archivedCredits[account])
+					require.Equal(t, expected, total, account)
+				}
+				require.Empty(t, contents.Gaps)
+			})
+			require.Less(t, time.Since(start), 40*time.Second, "the validators' blocks waited for the archive")
+			isHealthy.Store(true)
+			c.creditUntil(db, ledger, func(t *assert.CollectT, contents report[*withdrawal]) {
+				require.Empty(t, contents.Pending)
+				require.Empty(t, contents.Gaps)
+				require.Zero(t, contents.Start)
+				require.Equal(t, c.expectedCredits, contents.Credits)
+			})
+		})
+	}
+}
+
 func TestNewDatabaseReadsTheBlocksOfAFailedArchiveLater(t *testing.T) {
 	for name, firstRanges := range map[string][]*proofrelayv1.HeightRange{"before the start": nil, "in a gap": {{FirstHeight: 1, LastHeight: 2}}} {
 		t.Run(name, func(t *testing.T) {
