@@ -9,6 +9,9 @@
 **Fix.** Both wait at most 8 s for each page. The unread blocks then become a pending range, as after any other outage, and the validators' part of it
 [is read at once](paused-gateway-loses-retained-deposit.md). A newer tip was not used, because blocks that follow the database's creation could then be recorded as a gap.
 
+Ranges were also still pending 75 s after the archive had healed. By the code, the SDK keeps a request that hangs for up to 10 minutes while its endpoint serves other downloads.
+`creditReadableRanges` therefore repeats, and reads the range with new requests.
+
 **Test.** `TestHangingArchiveDelaysOnlyItsOwnBlocks`. The tester's case passes.
 
 **Cost.** If a page takes over 8 s, as on a slow link, `cursor` passes blocks that are still in `pending_ranges`. The first search and that timeout still have to fit in the validators' retention.

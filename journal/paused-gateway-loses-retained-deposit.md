@@ -6,10 +6,11 @@
 
 **Cause.** `resolvePendingRange` waited for the gateway in `FindGap` and in each probe of a pruned height, before it split off one half. Ranges are resolved in turn, so that half waited too.
 
-**Fix.** At each start, `creditReadableRanges` runs beside that loop. It bisects each pending range with a timeout per probe, and reads each readable half at once.
+**Fix.** `creditReadableRanges` runs beside that loop. It probes each pending range from its end, in doubling steps and then by bisection, with a timeout per probe. It reads each readable part at once.
+A first version bisected from the start. With a retention of 20 s, its timeouts outlasted the retained blocks.
 A timeout removes no block from the pending ranges, and records no gap. Both readers credit a page in the transaction that shortens its range, which fails if the other has changed it.
 
 **Test.** `TestHangingArchiveDelaysOnlyItsOwnBlocks`. The tester's case passes.
 
-**Cost.** With a silent endpoint, each probe of a pruned height takes 5 s and a block interval, and the oldest blocks are read last. Blocks that the validators prune during that bisection stay pending
-until an archive answers. The two readers may download a page twice. Blocks that are unreadable during the bisection, and a range whose last block is, are left to the slower loop.
+**Cost.** With a silent endpoint, each probe of a pruned height takes 5 s and a block interval, and the oldest blocks are read last. Blocks that the validators prune during that search stay pending
+until an archive answers. The two readers may download a page twice. While a range is pending, even an unverifiable one, its last block is probed every 5 s or more. A range whose last block is unreadable is left to the slower loop.

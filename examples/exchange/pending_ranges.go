@@ -19,7 +19,7 @@ import (
 // pendingRetryInterval is the delay before a pending range is tried again after an outage.
 const pendingRetryInterval = 5 * time.Second
 
-// pageProbeTimeout bounds each step of the bisection in creditReadableBlocks, together with the block interval for which the
+// pageProbeTimeout bounds each probe of creditReadableBlocks, together with the block interval for which the
 // SDK may wait before it asks a second endpoint.
 const pageProbeTimeout = 5 * time.Second
 
@@ -71,36 +71,34 @@ func creditPendingRanges(ctx context.Context, db store.Store, ledger *client.Led
 	return ctx.Err()
 }
 
-// creditReadableRanges passes each pending range to creditReadableBlocks, once advanceDepositCursor has added the last one.
-// creditPendingRanges may wait minutes for a silent endpoint, while the others prune. Only that function records gaps, and
-// it reads every block that this one leaves.
+// creditReadableRanges passes each pending range to creditReadableBlocks, from when advanceDepositCursor has added the last one
+// until none remains. creditPendingRanges may wait minutes for a silent endpoint while the others prune, but only it records gaps.
 func creditReadableRanges(ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address) error {
-	for ; ctx.Err() == nil; time.Sleep(roundInterval) {
-		ranges, isDone, err := listPendingRanges(db)
-		if err != nil {
+	for retryTime := time.Now(); ctx.Err() == nil; time.Sleep(roundInterval) {
+		if time.Now().Before(retryTime) {
+			continue
+		}
+		ranges, isFinal, err := listPendingRanges(db)
+		if err != nil || (isFinal && len(ranges) == 0) {
 			return err
 		}
-		if !isDone {
+		if !isFinal {
 			continue
 		}
 		slices.SortFunc(ranges, func(left, right heightRange) int { return cmp.Compare(right.firstHeight, left.firstHeight) })
 		for _, pending := range ranges {
-			switch err := creditReadableBlocks(ctx, db, ledger, address, pending); {
-			case errors.Is(err, errRangeChanged):
-				isDone = false
-			case err != nil && !errors.Is(err, client.ErrUnavailable):
+			err := creditReadableBlocks(ctx, db, ledger, address, pending)
+			if err != nil && !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, errRangeChanged) {
 				return err
 			}
 		}
-		if isDone {
-			return nil
-		}
+		retryTime = time.Now().Add(pendingRetryInterval)
 	}
 	return ctx.Err()
 }
 
-// creditReadableBlocks credits the last blocks of pending that an endpoint serves promptly. It bisects for the
-// first of those, and reads each readable half before the next probe.
+// creditReadableBlocks credits the last blocks of pending that an endpoint serves promptly. It moves down in
+// doubling steps, since only an unreadable block costs a timeout, and then bisects. It reads each part before the next probe.
 func creditReadableBlocks(ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address, pending heightRange) error {
 	isReadable := func(height uint64) bool {
 		ctx, cancel := context.WithTimeout(ctx, ledger.Config().BlockInterval.Duration+pageProbeTimeout)
@@ -110,8 +108,9 @@ func creditReadableBlocks(ctx context.Context, db store.Store, ledger *client.Le
 	if !isReadable(pending.lastHeight) {
 		return nil
 	}
-	for minHeight := pending.firstHeight; minHeight <= pending.lastHeight; {
-		height := (minHeight + pending.lastHeight) / 2
+	for minHeight, step := pending.firstHeight, uint64(1); minHeight <= pending.lastHeight; {
+		step = min(2*step, (pending.lastHeight-minHeight)/2+1)
+		height := pending.lastHeight + 1 - step
 		if !isReadable(height) {
 			minHeight = height + 1
 			continue

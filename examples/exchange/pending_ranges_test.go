@@ -104,7 +104,7 @@ func TestArchiveThatAnswersOnlyProbesDelaysOnlyItsOwnBlocks(t *testing.T) {
 	}
 }
 
-// The SDK waits 40 s for the archive's page, so each step must end without that wait.
+// The SDK waits at least 40 s for the archive's page, so each step must end without that wait.
 func TestHangingArchiveDelaysOnlyItsOwnBlocks(t *testing.T) {
 	t.Parallel()
 	for name, firstRanges := range map[string][]*proofrelayv1.HeightRange{"before the start": nil, "in a gap": {{FirstHeight: 1, LastHeight: 2}}} {
