@@ -25,4 +25,11 @@ even with `--store` and `--ledger`, and each turn has its own wait. One ledger's
 | Case | Why it remains |
 |---|---|
 | The runs have separate state directories, or a third run has replaced the `.latest` file, and their waits end together | No lock connects them. A second search after the own announcement would show each run the other's round. Both would then wait for the next window and collide again, so it needs a priority between the ledgers. It was not built. |
-| The run waits after its search: for a pending round, after a governance operation, through an outage, or between rounds (`TestKnownBugPayoutSignsAfterAStaleSearch`) | `Pay` has no way to search again. A search before each round would reopen the other store while rows are signed, and on version 2 start a new wait. It was not tried. |
+| The run waits after its search: for a pending round, after a governance operation, through an outage, or between rounds (`TestKnownBugPayoutSignsAfterAStaleSearch`) | `Pay` has no way to search again. The attempt below is not merged. |
+
+**Attempt.** A hook in `payout.Options` ran before each round was signed. If the last search had ended over 5 s ago, the command read the other ledger's newer blocks
+into its own cache, and compared the new IDs with those payments only. In its test it refused an `id` that was paid during a wait for a pending round, paid another `id`,
+and paid through an outage with `--ledger`. No test failed, but most of the existing `payout` tests and scripts were not run on it.
+
+It has two costs. Without `--ledger`, an outage of the other ledger delays the later rounds of a large file. Blocks that are pruned during the wait end the run with exit code 8.
+A payment between the last search and the run's announcement still goes unnoticed.
