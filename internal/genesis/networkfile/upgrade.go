@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
@@ -37,8 +38,11 @@ func Upgrade(path string, addID func(network *client.Network) error) (networkID 
 	if err := network.Save(path); err != nil {
 		return networkID, err
 	}
-	// The umask applies to the new file, which services of other users may have to read.
-	return network.NetworkID, os.Chmod(path, info.Mode().Perm())
+	// Services of other users may have to read the new file. Under another owner, the old mode could exclude them.
+	if owner, ok := info.Sys().(*syscall.Stat_t); ok && os.Chown(path, int(owner.Uid), int(owner.Gid)) == nil {
+		err = os.Chmod(path, info.Mode().Perm())
+	}
+	return network.NetworkID, err
 }
 
 // AddGenesisID gives network the ID of document, unless document is the genesis of another network. It

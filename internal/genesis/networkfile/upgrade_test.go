@@ -3,6 +3,7 @@ package networkfile_test
 import (
 	"io/fs"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -35,6 +36,11 @@ func TestUpgradeAddsOnlyTheIDOfTheMatchingGenesis(t *testing.T) {
 	// No usual umask gives a new file this mode.
 	const mode fs.FileMode = 0o604
 	require.NoError(t, os.Chmod(created.NetworkPath(), mode))
+	groupID := os.Getegid()
+	if os.Geteuid() == 0 {
+		groupID = 54321
+		require.NoError(t, os.Chown(created.NetworkPath(), -1, groupID))
+	}
 	upgradeWith := func(document genesis.Genesis) error {
 		_, err := networkfile.Upgrade(created.NetworkPath(), func(network *client.Network) error {
 			return networkfile.AddGenesisID(network, &document)
@@ -53,5 +59,6 @@ func TestUpgradeAddsOnlyTheIDOfTheMatchingGenesis(t *testing.T) {
 		info, err := os.Stat(created.NetworkPath())
 		require.NoError(t, err)
 		require.Equal(t, mode, info.Mode())
+		require.EqualValues(t, groupID, info.Sys().(*syscall.Stat_t).Gid)
 	}
 }
