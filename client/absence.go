@@ -101,7 +101,8 @@ func (l *Ledger) addAttestations(
 		answer.transferProof = forwarded.GetStatus().GetProof()
 	}
 	// A gateway gives `unavailable` for a transfer in flight whose current state it cannot tell.
-	if !isExpired && connect.CodeOf(err) != connect.CodeUnavailable {
+	isTimeout := connect.CodeOf(err) == connect.CodeDeadlineExceeded || ctx.Err() != nil
+	if !isExpired && !isTimeout && connect.CodeOf(err) != connect.CodeUnavailable {
 		return nil // The answer to query stands without a proof.
 	}
 	if answer.hasPrunedValidators = isOutOfRange(err); answer.hasPrunedValidators {

@@ -134,6 +134,23 @@ func TestSlowArchiveIsAwaitedAfterTheGracePeriod(t *testing.T) {
 	}
 }
 
+func TestGatewayWhoseProofTimesOutHasNotPruned(t *testing.T) {
+	n := startNetwork(t)
+	reference := n.commitTransfer(7)
+	gateway := n.startMockGateway()
+	gateway.transferProofErr = context.DeadlineExceeded
+	pruneHistory(append([]*testValidator{gateway.kestrel}, n.kestrel.validators...), n.Kestrel.Height())
+	n.publishFirstBlocks()
+	publishBlocksTo(gateway.listServers())
+	n.openGatewayClient(gateway)
+
+	status, err := n.kestrel.sdk.GetInclusion(n.ctx, reference)
+	if err == nil {
+		err = status.Cause
+	}
+	require.ErrorIs(t, err, client.ErrArchiveUnavailable)
+}
+
 func TestLinkingContinuesAfterTheTimeoutOfItsQuery(t *testing.T) {
 	n := startNetwork(t)
 	reference := n.commitTransfer(7)

@@ -26,6 +26,8 @@ type mockGateway struct {
 	statement *proofrelayv1.GetStatementResponse
 	// firstIndexedHeight is the lowest first_height that GetStatement accepts, apart from 0.
 	firstIndexedHeight uint64
+	// transferProofErr, if set, is the failure of GetTransferProof.
+	transferProofErr error
 }
 
 func (n *testNetwork) startMockGateway() *mockGateway {
@@ -57,6 +59,9 @@ func (g *mockGateway) routeRequest(request *http.Request, transport http.RoundTr
 	case "GetTips":
 		message = g.buildTips()
 	case "GetTransferProof":
+		if g.transferProofErr != nil {
+			return nil, g.transferProofErr
+		}
 		message = &proofrelayv1.GetTransferProofResponse{Status: &proofrelayv1.WatchTransactionResponse{Statements: g.attestations}}
 	case "GetStatement":
 		if g.statement == nil {

@@ -13,3 +13,4 @@ That extends [the retry of unfinished verifications](silent-retired-hosts-hide-a
 **Test.** `TestSlowArchiveIsAwaitedAfterTheGracePeriod` in `client`.
 
 **Cost.** If a quorum has pruned the first block of a transaction's validity, and no answer has a proof, a silent endpoint delays the lookup by 10 s more.
+With one paused validator on a pruned network, `status` of an Osprey ID took 13 s instead of 3 s, and of an unknown ID 27 s instead of 7 s.

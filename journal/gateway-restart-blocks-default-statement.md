@@ -1,0 +1,13 @@
+# After a gateway's restart, one failed validator stops statements without a start
+
+**Found by** an independent tester (a model). A regression of [the header for failed upstreams](gateway-reports-uncopied-blocks-as-pruned.md).
+
+**Symptom.** A gateway had started after the validators had pruned. One of four failed, and the gateway restarted. `statement ADDRESS` then printed no
+row and exited with code 4, instead of the retained rows and code 10.
+
+**Cause.** The gateway remembers only in memory which heights every validator has reported as pruned. After a restart the failed one may have them, and
+`skipUnknownRows` skips only blocks that are certainly pruned.
+
+**Fix.** Not tried. The header stays, because it prevents a missed deposit. An explicit `--from` works.
+
+**Test.** The expected failure `gateway-restart-blocks-default-statement`.

@@ -1,0 +1,40 @@
+#!/usr/bin/env bash
+# docs/cli.md, "Statements": without --from, a statement lists the retained rows, and has exit code 10 if the first blocks are pruned.
+# The gateway's copy is complete when one validator of four fails. The gateway then restarts. CONTROL=1 does not restart it.
+# shellcheck disable=SC2317 # common.sh calls functions by name.
+# shellcheck source=test/knownbugs/common.sh
+. "$(dirname "$0")/../common.sh"
+is_pruned() {
+  for offset in 0 4 8 12; do
+    curl -sf -H "Content-Type: application/json" -d {} "127.0.0.1:$((BASE_PORT + offset))/proofrelay.v1.LedgerService/GetStatus" |
+      jq -e '(.earliestHeight | tonumber) > 1' || return 1
+  done
+}
+start_gateway() {
+  proofrelay gateway --dir gateway --listen "127.0.0.1:$((BASE_PORT + 60))" 2>>gateway.log &
+  gateway_pid=$!
+  sleep 8
+}
+has_row() {
+  proofrelay statement "$address" --network client.toml >statement.log 2>&1
+  exit_code=$?
+  ((exit_code == 10)) && grep -q '+5000 uusd' statement.log
+}
+start_devnet --gateways 0 --relayers 0 --explorer=false --block-intervals 250ms,1s
+# 10s stands for the default retention of 7 days.
+sed -i "s/^history_retention.*/history_retention = '10s'/" devnet/kestrel/validator/*/validator.toml
+{ proofrelay devnet down --dir devnet && proofrelay devnet up --dir devnet; } >devnet.log 2>&1 || fail_setup "devnet restart"
+wait_until 90 is_pruned || fail_setup "the validators did not prune"
+{ echo "gateways = ['http://127.0.0.1:$((BASE_PORT + 60))']" && sed '/^gateways/d; /^endpoints = \[/,/\]/d' devnet/network.toml; } >client.toml
+start_gateway
+proofrelay keys new hot.key --unencrypted >/dev/null
+address=$(proofrelay keys address hot.key --ledger kestrel)
+proofrelay send "$address" 5000 uusd --key devnet/keys/alice.key --wait >/dev/null 2>&1 || fail_setup "send"
+wait_until 20 has_row || fail_setup "the first statement: $(tail -n 1 statement.log)"
+kill -KILL "$(get_pid kestrel/validator/3)"
+if [ "$CONTROL" != 1 ]; then
+  kill "$gateway_pid" && wait "$gateway_pid"
+  start_gateway
+fi
+wait_until 20 has_row || report_bug "exit code $exit_code and no row: $(tail -n 1 statement.log)"
+report_pass "the statement lists the row"
