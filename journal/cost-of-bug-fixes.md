@@ -12,8 +12,10 @@ Each pair of commits alternated three times on an otherwise idle 32-core AMD EPY
 | | 9612133 | 14.18, 14.12, 14.18 | 0 | 0 |
 | `wallets` | c984147 | 20.66, 14.43, 14.46 | 0 | not recorded |
 | | 5bace15 | 14.51, 14.42, **49.95** | 0 | not recorded |
+| `gateway_overload` | 5bace15 | 14.33, 14.23, 14.35 | 0 | 0 |
+| | e7f283d | 14.20, 14.19, 14.16 | 0 | 0 |
 
-No cost was measurable. The virtual machine's processors waited longer for the host in the runs of b713ad3, and in two of c984147 under overload, so their
+No cost was measurable. The virtual machine's processors waited longer for the host in the runs of b713ad3, and in two each of c984147 and 5bace15 under overload, so their
 differences are no gain. The first run of 0.2.0 shows its collapse at the peak.
 
 In the runs of 20.66 and 49.95 s, the processors waited 541 and 2,540 s for the host, against 7 to 94 s in the other four. The slower one
