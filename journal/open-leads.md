@@ -11,3 +11,5 @@ Independent testers and developers (models) noted these from reading, or from on
 | Payouts | By reading, on protocol version 2 a run waits for the other ledger if that halts between the ends of their windows. |
 | Gateway | With a retention of 10 s and one paused validator, a new gateway had copied no older block after 90 s. |
 | Command line | `status` of a missing file reports an invalid ID. |
+| Relayer | With one current, one lagging and one dead gateway, `relayer --once` had not ended after 30 s, once. Each gateway lists the light client's roots at its own height, so [no two agree](one-validator-hides-fork-from-relayer-once.md). |
+| Sequences | By reading, both SDKs may take a sequence proof that is older than a rejection as proof that the sequence is unused. Beside a Byzantine validator, 46 of 2,388 waits gave `not_included` 30 to 91 s late. |

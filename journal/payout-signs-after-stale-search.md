@@ -29,7 +29,10 @@ even with `--store` and `--ledger`, and each turn has its own wait. One ledger's
 
 **Attempt.** A hook in `payout.Options` ran before each round was signed. If the last search had ended over 5 s ago, the command read the other ledger's newer blocks
 into its own cache, and compared the new IDs with those payments only. In its test it refused an `id` that was paid during a wait for a pending round, paid another `id`,
-and paid through an outage with `--ledger`. No test failed, but most of the existing `payout` tests and scripts were not run on it.
+and paid through an outage with `--ledger`. The tests of `payout` and `internal/cli` passed.
 
-It has two costs. Without `--ledger`, an outage of the other ledger delays the later rounds of a large file. Blocks that are pruned during the wait end the run with exit code 8.
+An independent tester (a model) then found two regressions, and it was not merged. With a retention of 40 s, one run of 60,000 rows ended with exit code 8
+after its first round. While the key also paid on the other ledger, each round repeated the quadratic comparison: 187 s of CPU time instead of 14 s.
+
+It also has two costs. Without `--ledger`, an outage of the other ledger delays the later rounds of a large file. Blocks that are pruned during the wait end the run with exit code 8.
 A payment between the last search and the run's announcement still goes unnoticed.

@@ -45,7 +45,9 @@ func (l *Ledger) MayHaveExecuted(ctx context.Context, id protocol.Hash, rejected
 	tip := l.Follower.GetTip()
 	if rejected.ValidUntilHeight > tip.Height {
 		// The upstreams may have rejected it because of a block above tip.
-		if height, _ := l.Source.FindExecutionHeight(ctx, id); height != 0 {
+		if height, err := l.Source.FindCurrentExecutionHeight(ctx, id); err != nil {
+			return false, err
+		} else if height != 0 {
 			return true, l.WaitForIndex(ctx, height)
 		}
 	}
