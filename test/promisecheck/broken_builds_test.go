@@ -21,6 +21,8 @@ type defect struct {
 	name                        string
 	expectedRule                rules.Rule
 	path, original, replacement string
+	// extraEdits remove other checks of the product, which would hide the defect in some runs.
+	extraEdits []overlay.Edit
 	// mayBreakSupply is set if the defect moves or counts funds that do not exist, so that validators can exit on their supply
 	// invariant.
 	mayBreakSupply bool
@@ -84,7 +86,9 @@ var defects = []defect{
 		original:            ".GetSignedBytes())", replacement: ".GetSignedBytes()[1:])"},
 	{name: "sequence_gap", expectedRule: rules.SequenceOrder, path: "internal/ledger/check_transaction.go",
 		mayLeaveWorkPending: true,
-		original:            "case sequence.Number == expected:", replacement: "case sequence.Number >= expected:"},
+		original:            "case sequence.Number == expected:", replacement: "case sequence.Number >= expected:",
+		extraEdits: []overlay.Edit{{Path: "../../internal/validator/mempool/reservations.go",
+			Original: "sequence.Number != expected", Replacement: "sequence.Number < expected"}}},
 	// Only a resubmitted transaction, or one that competes for a number, shows this defect.
 	{name: "reused_sequence", expectedRule: rules.SequenceOrder, path: "internal/ledger/check_transaction.go",
 		mayLeaveWorkPending: true,
@@ -100,9 +104,9 @@ var defects = []defect{
 func TestCheckerFailsOnBrokenBuilds(t *testing.T) {
 	for _, defect := range defects {
 		t.Run(defect.name, func(t *testing.T) {
-			overlayPath, err := overlay.Write(t.TempDir(), overlay.Edit{
+			overlayPath, err := overlay.Write(t.TempDir(), append([]overlay.Edit{{
 				Path: filepath.Join("..", "..", defect.path), Original: defect.original, Replacement: defect.replacement,
-			})
+			}}, defect.extraEdits...)...)
 			requireNoError(t, err)
 			if !*runBrokenBuilds {
 				t.Skip("pass -broken-builds to run it")
