@@ -14,6 +14,8 @@ Each pair of commits alternated three times on an otherwise idle 32-core AMD EPY
 | | 5bace15 | 14.51, 14.42, **49.95** | 0 | not recorded |
 | `gateway_overload` | 5bace15 | 14.33, 14.23, 14.35 | 0 | 0 |
 | | e7f283d | 14.20, 14.19, 14.16 | 0 | 0 |
+| `wallets` | 62c73d3 (0.2.0) | no result within 480 s, 14.70, 14.59 | unknown, 0, 0 | not recorded |
+| | e926092 | 14.46, 14.47, 14.41 | 0 | 254, 287, 17 |
 
 No cost was measurable. The virtual machine's processors waited longer for the host in the runs of b713ad3, and in two each of c984147 and 5bace15 under overload, so their
 differences are no gain. The first run of 0.2.0 shows its collapse at the peak.
