@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -114,7 +115,7 @@ func (l *Ledger) addAttestations(
 
 // addAnswer asks for every endpoint's answer if a slow one could decide the result, by its voting
 // power or by its longer history.
-func (t *absenceTally) addAnswer(ctx context.Context, answer transactionAnswer, cutoff time.Time) quorumAction {
+func (t *absenceTally) addAnswer(ctx context.Context, answer transactionAnswer, cutoff bootclock.Time) quorumAction {
 	t.answers[answer.endpoint] = answer
 	if t.isWindowKnown && len(answer.attestations) > 0 && t.attestations.Validators == nil && t.confirmationErr == nil {
 		t.confirmationErr = t.confirmValidators(ctx, answer.endpoint, cutoff)
@@ -135,7 +136,7 @@ func (t *absenceTally) addAnswer(ctx context.Context, answer transactionAnswer, 
 // confirmValidators sets the validators whose attestations count, once a confirmed header has reached the end of
 // the window. A third of a retired set's keys can sign attestations but no such header, so stale claims about the
 // current set do not suffice for a forgery.
-func (t *absenceTally) confirmValidators(ctx context.Context, endpoint *Endpoint, cutoff time.Time) error {
+func (t *absenceTally) confirmValidators(ctx context.Context, endpoint *Endpoint, cutoff bootclock.Time) error {
 	tracker := t.ledger.tracker
 	if lastHeight := t.attestations.Required.LastHeight; tracker.GetVerifiedHeight() < lastHeight {
 		if tip, err := t.ledger.GetTip(ctx); err != nil || tip.Height() < lastHeight {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -56,7 +57,7 @@ func (l *Ledger) requestParametersProof(
 	ctx context.Context, endpoint *Endpoint,
 ) (answer latestAnswer[*proofrelayv1.GetStateProofResponse], err error) {
 	key := protocol.BuildParametersKey()
-	requestTime := time.Now()
+	requestTime := bootclock.Now()
 	response, err := getStateProofMethod.callAt(ctx, endpoint, &proofrelayv1.GetStateProofRequest{Key: key})
 	if err == nil {
 		answer, err = newLatestAnswer[*proofrelayv1.GetStateProofResponse](ctx, l, endpoint, requestTime, response.GetHeader())

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -51,7 +52,7 @@ func (l *Ledger) GetBalances(ctx context.Context, address protocol.Address) (_ B
 		MinHeight: l.tracker.GetVerifiedHeight(),
 	}
 	send := func(ctx context.Context, endpoint *Endpoint) (answer provenBalances, err error) {
-		requestTime := time.Now()
+		requestTime := bootclock.Now()
 		response, err := endpoint.getBalances(ctx, query)
 		if err == nil {
 			answer, err = newLatestAnswer[[]lightclient.Balance](ctx, l, endpoint, requestTime, response.GetHeader())

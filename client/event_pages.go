@@ -15,6 +15,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -119,7 +120,7 @@ func (l *Ledger) newPageRequest(query pageQuery) request[[]*EncodedBlock] {
 		}
 		cutoff := getReuseCutoff()
 		if query.isFollowing {
-			cutoff = time.Now()
+			cutoff = bootclock.Now()
 		}
 		blocks, err := l.verifyPage(ctx, endpoint, response.GetBlocks(), query)
 		if err != nil {
@@ -175,7 +176,7 @@ func (l *Ledger) verifyPage(
 
 // confirmPage confirms consecutive blocks from the last one down. A confirmed block vouches for its parent,
 // so a page of a retired set needs one confirmation and not one per block.
-func (l *Ledger) confirmPage(ctx context.Context, endpoint *Endpoint, blocks []*EncodedBlock, cutoff time.Time) error {
+func (l *Ledger) confirmPage(ctx context.Context, endpoint *Endpoint, blocks []*EncodedBlock, cutoff bootclock.Time) error {
 	var parentHash []byte
 	for _, block := range slices.Backward(blocks) {
 		if hash := block.Header.Hash(); !bytes.Equal(hash[:], parentHash) {

@@ -8,11 +8,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/lightclient"
@@ -37,13 +37,13 @@ func (l *Ledger) GetInclusion(ctx context.Context, reference Reference) (*Status
 type inclusionSearch struct {
 	ledger *Ledger
 	// startTime is the cutoff of claims, so that one new confirmation serves all attestations.
-	startTime time.Time
+	startTime bootclock.Time
 	// proven has a fixed key per transaction. Its value is set once a proof lists that transaction.
 	proven map[protocol.Hash]*atomic.Pointer[Status]
 }
 
 func newInclusionSearch(ledger *Ledger, references []Reference) inclusionSearch {
-	search := inclusionSearch{ledger: ledger, startTime: time.Now()}
+	search := inclusionSearch{ledger: ledger, startTime: bootclock.Now()}
 	search.proven = make(map[protocol.Hash]*atomic.Pointer[Status], len(references))
 	for _, reference := range references {
 		search.proven[reference.ID] = new(atomic.Pointer[Status])

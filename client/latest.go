@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/proofrelay/proofrelay/client/internal/wait"
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/lightclient"
@@ -27,7 +28,7 @@ type latestAnswer[T any] struct {
 // requestTime. The header also is the endpoint's claim about the current set, so the answers of a quorum
 // usually confirm each other without another request.
 func newLatestAnswer[T any](
-	ctx context.Context, l *Ledger, endpoint *Endpoint, requestTime time.Time, encoded []byte,
+	ctx context.Context, l *Ledger, endpoint *Endpoint, requestTime bootclock.Time, encoded []byte,
 ) (latestAnswer[T], error) {
 	header, err := l.verifySignatures(ctx, endpoint, encoded)
 	if err == nil {

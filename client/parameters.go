@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -58,10 +59,10 @@ type cachedTip struct {
 	// purpose is forSigning if the tip has only relayed confirmations.
 	purpose tipPurpose
 	// queryTime is when the query of tip began.
-	queryTime time.Time
-	expiry    time.Time
+	queryTime bootclock.Time
+	expiry    bootclock.Time
 	// retryTime replaces expiry for a caller that has no fallback for err.
-	retryTime time.Time
+	retryTime bootclock.Time
 }
 
 func (l *Ledger) getMaxTipAge() time.Duration { return min(maxTipAge, l.schedule.BlockInterval/4) }
@@ -74,11 +75,11 @@ func withCallStart(ctx context.Context) context.Context {
 	return context.WithValue(ctx, callStartKey{}, getCallStart(ctx))
 }
 
-func getCallStart(ctx context.Context) time.Time {
-	if start, ok := ctx.Value(callStartKey{}).(time.Time); ok {
+func getCallStart(ctx context.Context) bootclock.Time {
+	if start, ok := ctx.Value(callStartKey{}).(bootclock.Time); ok {
 		return start
 	}
-	return time.Now()
+	return bootclock.Now()
 }
 
 // getRecentTip returns a tip that was at most maxTipAge old when the call began, and is not below any verified
@@ -131,7 +132,7 @@ func (l *Ledger) getUsableTip(
 		(cached.err != nil || cached.tip.header.Height() >= minimumHeight) {
 		return cached.tip, cached.err
 	}
-	callTime := time.Now()
+	callTime := bootclock.Now()
 	for {
 		// Concurrent callers share the query, so it must outlive the context of any one of them.
 		refreshed := l.tipCache.queries.DoChan(string(purpose), func() (any, error) {
@@ -161,7 +162,7 @@ func (l *Ledger) hasKnownOutage() bool {
 func (l *Ledger) queryCacheEntry(ctx context.Context, purpose tipPurpose) *cachedTip {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	start := time.Now()
+	start := bootclock.Now()
 	tip, purpose, err := l.querySigningTip(ctx, purpose)
 	if errors.Is(err, context.DeadlineExceeded) {
 		cause := ErrUnavailable
@@ -173,13 +174,13 @@ func (l *Ledger) queryCacheEntry(ctx context.Context, purpose tipPurpose) *cache
 	if err != nil {
 		// A failure that took a timeout to detect is cached for as long again.
 		return &cachedTip{
-			tip: tip, err: err, expiry: time.Now().Add(max(time.Since(start), maxTipAge)), retryTime: time.Now().Add(maxTipAge),
+			tip: tip, err: err, expiry: bootclock.Now().Add(max(bootclock.Since(start), maxTipAge)), retryTime: bootclock.Now().Add(maxTipAge),
 		}
 	}
 	if purpose == forResult && tip.header.Trailer.Version() != protocol.Version1 {
 		l.tipCache.provenParameters.Store(tip.value)
 	}
-	return &cachedTip{tip: tip, purpose: purpose, queryTime: start, expiry: time.Now().Add(l.getMaxTipAge())}
+	return &cachedTip{tip: tip, purpose: purpose, queryTime: start, expiry: bootclock.Now().Add(l.getMaxTipAge())}
 }
 
 // querySigningTip gives the result of queryLatest with one proof instead of a quorum's. The rest of the quorum
@@ -235,7 +236,7 @@ func (l *Ledger) querySigningTip(ctx context.Context, purpose tipPurpose) (tip s
 	return tip, forResult, err
 }
 
-func (l *Ledger) newSigningTipRequest(cutoff time.Time) request[signingTip] {
+func (l *Ledger) newSigningTipRequest(cutoff bootclock.Time) request[signingTip] {
 	return func(ctx context.Context, endpoint *Endpoint) (signingTip, error) {
 		answer, err := l.downloadTip(ctx, endpoint, cutoff)
 		if err != nil {
@@ -261,16 +262,16 @@ func (l *Ledger) newSigningTipRequest(cutoff time.Time) request[signingTip] {
 // tipAnswer is an endpoint's unverified tip.
 type tipAnswer struct {
 	*proofrelayv1.LedgerTip
-	requestTime time.Time
+	requestTime bootclock.Time
 	// confirmations have valid signatures, and any age.
 	confirmations operatorConfirmations
 }
 
-func (l *Ledger) downloadTip(ctx context.Context, endpoint *Endpoint, cutoff time.Time) (*tipAnswer, error) {
+func (l *Ledger) downloadTip(ctx context.Context, endpoint *Endpoint, cutoff bootclock.Time) (*tipAnswer, error) {
 	if endpoint.IsGateway() {
 		return l.downloadGatewayTip(ctx, endpoint, cutoff, false)
 	}
-	requestTime := time.Now()
+	requestTime := bootclock.Now()
 	answer, err := getStateProofMethod.callAt(ctx, endpoint, &proofrelayv1.GetStateProofRequest{Key: protocol.BuildParametersKey()})
 	tip := &proofrelayv1.LedgerTip{Header: answer.GetHeader(), Parameters: answer.GetValue(), ParametersProof: answer.GetProof()}
 	return &tipAnswer{LedgerTip: tip, requestTime: requestTime}, err
@@ -278,13 +279,13 @@ func (l *Ledger) downloadTip(ctx context.Context, endpoint *Endpoint, cutoff tim
 
 // downloadGatewayTip returns a tip that was requested since cutoff. One request serves both ledgers.
 func (l *Ledger) downloadGatewayTip(
-	ctx context.Context, gateway *Endpoint, cutoff time.Time, omitProofs bool,
+	ctx context.Context, gateway *Endpoint, cutoff bootclock.Time, omitProofs bool,
 ) (*tipAnswer, error) {
 	prefetched := gateway.prefetchedTip.Swap(nil)
 	if prefetched != nil && !prefetched.requestTime.Before(cutoff) && (omitProofs || len(prefetched.GetHeader()) > 0) {
 		return prefetched, nil
 	}
-	requestTime := time.Now()
+	requestTime := bootclock.Now()
 	answer, err := gateway.getTips(ctx, &proofrelayv1.GetTipsRequest{OmitProofs: omitProofs})
 	if err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -35,7 +36,7 @@ func (l *Ledger) hasRelayedQuorum(gateway *Endpoint, tip *lightclient.Header, co
 	var supporters trust.Tally
 	supporters.Add(gateway.party)
 	for signer, confirmation := range confirmations {
-		if trust.SupportsClaim(confirmation, l.ID(), trust.NewClaim(tip, time.Now())) {
+		if trust.SupportsClaim(confirmation, l.ID(), trust.NewClaim(tip, bootclock.Time{}), time.Now()) {
 			supporters.Add(signer)
 		}
 	}

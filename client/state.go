@@ -3,11 +3,11 @@ package client
 import (
 	"context"
 	"fmt"
-	"time"
 
 	ics23 "github.com/cosmos/ics23/go"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -60,7 +60,7 @@ func (l *Ledger) FindStateEntry(ctx context.Context, startKey []byte) ([]byte, S
 
 func (l *Ledger) queryStateEntry(ctx context.Context, key []byte) (latestAnswer[provenValue], error) {
 	return queryLatest(ctx, l, func(ctx context.Context, endpoint *Endpoint) (answer latestAnswer[provenValue], err error) {
-		requestTime := time.Now()
+		requestTime := bootclock.Now()
 		response, err := getStateProofMethod.callAt(ctx, endpoint, &proofrelayv1.GetStateProofRequest{Key: key})
 		if err == nil {
 			answer, err = newLatestAnswer[provenValue](ctx, l, endpoint, requestTime, response.GetHeader())

@@ -10,6 +10,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client/internal/wait"
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/lightclient"
@@ -25,7 +26,7 @@ func (l *Ledger) GetTip(ctx context.Context) (*lightclient.Header, error) {
 }
 
 func (l *Ledger) requestTip(ctx context.Context, endpoint *Endpoint) (latestAnswer[struct{}], error) {
-	requestTime := time.Now()
+	requestTime := bootclock.Now()
 	response, err := getHeaderMethod.callAt(ctx, endpoint, new(proofrelayv1.GetHeaderRequest))
 	if err != nil {
 		return latestAnswer[struct{}]{}, err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -26,7 +27,7 @@ type HeaderCache = trust.HeaderCache
 func NewHeaderCache() *HeaderCache { return trust.NewHeaderCache() }
 
 // getReuseCutoff returns the time of the oldest claim that still counts.
-func getReuseCutoff() time.Time { return time.Now().Add(-ConfirmationLifetime) }
+func getReuseCutoff() bootclock.Time { return bootclock.Now().Add(-ConfirmationLifetime) }
 
 // VerifyHeader decodes and verifies a header of this ledger, which the caller must not modify. If its
 // validator set is not yet known, the set changes are downloaded from endpoint, which supplied the header.
@@ -59,7 +60,7 @@ func (l *Ledger) VerifyHeaderForRelay(
 		}()
 	}
 	// The change to a successor voids the confirmation, so a later header of another set is probably forged.
-	current, found := l.tracker.FindConfirmed(time.Time{})
+	current, found := l.tracker.FindConfirmed(bootclock.Time{})
 	if found && header.Height() > current.Height && header.ValidatorsHash() != current.ValidatorsHash {
 		return l.VerifyHeader(ctx, endpoint, encoded)
 	}
@@ -93,7 +94,7 @@ func (l *Ledger) verifySignatures(ctx context.Context, endpoint *Endpoint, encod
 
 // confirmHeader is step 2. It checks a result of verifySignatures against what a quorum has claimed since cutoff.
 func (l *Ledger) confirmHeader(
-	ctx context.Context, endpoint *Endpoint, header *lightclient.Header, cutoff time.Time,
+	ctx context.Context, endpoint *Endpoint, header *lightclient.Header, cutoff bootclock.Time,
 ) error {
 	current, err := l.confirmSigningState(ctx, cutoff)
 	switch {
@@ -127,7 +128,11 @@ func (l *Ledger) confirmCurrentSet(ctx context.Context) error {
 }
 
 // confirmSigningState returns what a quorum has claimed since cutoff, and asks for claims if necessary.
-func (l *Ledger) confirmSigningState(ctx context.Context, cutoff time.Time) (trust.Claim, error) {
+func (l *Ledger) confirmSigningState(ctx context.Context, cutoff bootclock.Time) (trust.Claim, error) {
+	// The caller may have chosen cutoff before a suspension, and downloaded its header afterwards.
+	if reuseCutoff := getReuseCutoff(); cutoff.Before(reuseCutoff) {
+		cutoff = reuseCutoff
+	}
 	confirmed, found := l.tracker.FindConfirmed(cutoff)
 	if found {
 		return confirmed, nil
@@ -148,14 +153,14 @@ func (l *Ledger) confirmSigningState(ctx context.Context, cutoff time.Time) (tru
 		if err != nil || found {
 			return err
 		}
-		cutoff = time.Now()
+		cutoff = bootclock.Now()
 		return fmt.Errorf("%w: the endpoints of %s disagree about its current validator set", errLagging, l.ID())
 	})
 	return confirmed, err
 }
 
 // newClaimRequest returns a request that asks for a claim, unless one of its endpoint's party counts since cutoff.
-func (l *Ledger) newClaimRequest(cutoff time.Time) request[struct{}] {
+func (l *Ledger) newClaimRequest(cutoff bootclock.Time) request[struct{}] {
 	return func(ctx context.Context, endpoint *Endpoint) (_ struct{}, err error) {
 		switch _, isCounted := l.tracker.FindClaim(endpoint.party, cutoff); {
 		case isCounted:
@@ -165,7 +170,7 @@ func (l *Ledger) newClaimRequest(cutoff time.Time) request[struct{}] {
 				l.tracker.RecordClaim(endpoint.party, trust.ConvertTip(answer.LedgerTip, answer.requestTime))
 			}
 		default:
-			requestTime := time.Now()
+			requestTime := bootclock.Now()
 			var tip *lightclient.Header
 			if tip, err = downloadHeader(ctx, endpoint, 0); err == nil {
 				l.tracker.RecordClaim(endpoint.party, trust.NewClaim(tip, requestTime))
@@ -177,7 +182,7 @@ func (l *Ledger) newClaimRequest(cutoff time.Time) request[struct{}] {
 
 // findHighestClaim returns an endpoint of the party with the highest claim since cutoff, or nil, and the higher of
 // its height and the verified one.
-func (l *Ledger) findHighestClaim(cutoff time.Time) (height uint64, claimant *Endpoint) {
+func (l *Ledger) findHighestClaim(cutoff bootclock.Time) (height uint64, claimant *Endpoint) {
 	for _, endpoint := range l.pool.ListInOrder(nil) {
 		if claim, isCounted := l.tracker.FindClaim(endpoint.party, cutoff); isCounted && claim.Height > height {
 			height = claim.Height

@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client/internal/wait"
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 )
 
 var errWatchEnded = errors.New("the watch ended before the awaited state")
@@ -64,7 +64,7 @@ func (w *waiter) probeGateway(ctx context.Context, gateway *Endpoint) (needsQuer
 	defer cancel()
 	ledger := w.selectNextLedger(status)
 	verifiedHeight := ledger.tracker.GetVerifiedHeight()
-	tip, err := ledger.downloadGatewayTip(ctx, gateway, time.Now(), true)
+	tip, err := ledger.downloadGatewayTip(ctx, gateway, bootclock.Now(), true)
 	if err == nil && tip.GetHeight() < verifiedHeight {
 		// The answer of a stale gateway must not end the watch at one that is merely late.
 		err = fmt.Errorf("height is %d, expected at least the verified %d", tip.GetHeight(), verifiedHeight)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -53,17 +54,17 @@ func (w *waiter) waitUntilCopyIsDue(ctx context.Context, watched *Endpoint) bool
 }
 
 // addChallenge asks for a receipt if request submits. It returns a time at which nobody knew the challenge.
-func (w *waiter) addChallenge(request *proofrelayv1.WatchTransactionRequest) time.Time {
+func (w *waiter) addChallenge(request *proofrelayv1.WatchTransactionRequest) bootclock.Time {
 	if w.receipts != nil && len(request.GetTransaction()) > 0 {
 		request.Challenge = make([]byte, trust.ChallengeSize)
 		_, _ = rand.Read(request.GetChallenge()) // crypto/rand.Read never returns an error.
 	}
-	return time.Now()
+	return bootclock.Now()
 }
 
 // recordReceipt counts the valid confirmations of receipt, also after the deadline. An invalid one is like none.
 func (w *waiter) recordReceipt(
-	ctx context.Context, gateway *Endpoint, request *proofrelayv1.WatchTransactionRequest, challengeTime time.Time,
+	ctx context.Context, gateway *Endpoint, request *proofrelayv1.WatchTransactionRequest, challengeTime bootclock.Time,
 	receipt *proofrelayv1.SubmissionReceipt,
 ) {
 	path, err := protocol.DecodeMerklePath(receipt.GetPath())

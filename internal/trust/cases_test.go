@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -66,7 +67,7 @@ func TestConfirmation(t *testing.T) {
 	for _, test := range loadCases(t).Confirmations {
 		tracker := NewTracker(protocol.LedgerIdentity{}, nil, test.Roster)
 		for index, step := range test.Steps {
-			now := time.Unix(step.Seconds, 0)
+			now := bootclock.Time{}.Add(time.Duration(step.Seconds) * time.Second)
 			if step.IsChange {
 				tracker.recordChangeHeight(newSigningState(step.Set), step.Height)
 			} else {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -83,7 +84,7 @@ func (b BatchIdentity) VerifyConfirmation(
 }
 
 // ConvertTip returns the claim of a gateway whose answer to a request at requestTime has tip, which may be nil.
-func ConvertTip(tip *proofrelayv1.LedgerTip, requestTime time.Time) Claim {
+func ConvertTip(tip *proofrelayv1.LedgerTip, requestTime bootclock.Time) Claim {
 	claim := Claim{Height: tip.GetHeight(), RequestTime: requestTime}
 	claim.ActivationHeight = tip.GetActivationHeight()
 	copy(claim.ValidatorsHash[:], tip.GetNextValidatorsHash())
@@ -100,10 +101,10 @@ func FindTip(tips []*proofrelayv1.LedgerTip, ledgerID string) *proofrelayv1.Ledg
 	return nil
 }
 
-// SupportsClaim reports whether confirmation is from about claim.RequestTime, and names the signing state of claim
+// SupportsClaim reports whether confirmation is from about the wall clock time now, and names the signing state of claim
 // for ledgerID at a height that is at most one block above it.
-func SupportsClaim(confirmation *Confirmation, ledgerID string, claim Claim) bool {
-	signed := ConvertTip(FindTip(confirmation.GetTips(), ledgerID), time.UnixMilli(int64(confirmation.GetTimeMs())))
+func SupportsClaim(confirmation *Confirmation, ledgerID string, claim Claim, now time.Time) bool {
+	signed := ConvertTip(FindTip(confirmation.GetTips(), ledgerID), bootclock.Time{})
 	return signed.SigningState == claim.SigningState && signed.Height <= claim.Height+1 &&
-		claim.RequestTime.Sub(signed.RequestTime).Abs() <= maxSigningAge
+		now.Sub(time.UnixMilli(int64(confirmation.GetTimeMs()))).Abs() <= maxSigningAge
 }

@@ -20,11 +20,13 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// ConfirmationLifetime is how long a claim counts. Keys must stay secret for that long after they retire.
+// ConfirmationLifetime is how long a claim counts. Keys must stay secret for that long after they retire. The age of
+// a claim includes the time for which the host was suspended, since the ledger may change its set meanwhile.
 const ConfirmationLifetime = 30 * time.Second
 
 // SigningState is what decides which headers a ledger can produce next.
@@ -39,11 +41,11 @@ type Claim struct {
 	SigningState
 	Height uint64
 	// RequestTime is when the party was asked. The claim is about that time or a later one.
-	RequestTime time.Time
+	RequestTime bootclock.Time
 }
 
 // NewClaim returns the claim of a party whose latest header is tip.
-func NewClaim(tip *lightclient.Header, requestTime time.Time) Claim {
+func NewClaim(tip *lightclient.Header, requestTime bootclock.Time) Claim {
 	state := SigningState{ValidatorsHash: tip.NextValidatorsHash(), ActivationHeight: tip.Trailer.ActivationHeight}
 	return Claim{SigningState: state, Height: tip.Height(), RequestTime: requestTime}
 }
@@ -91,13 +93,13 @@ func (t *Tracker) RecordClaim(party Party, claim Claim) {
 }
 
 // FindClaim returns the claim of party, and whether it counts toward a confirmation since cutoff.
-func (t *Tracker) FindClaim(party Party, cutoff time.Time) (claim Claim, isCounted bool) {
+func (t *Tracker) FindClaim(party Party, cutoff bootclock.Time) (claim Claim, isCounted bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.claims[party], t.isCounted(t.claims[party], cutoff)
 }
 
-func (t *Tracker) isCounted(claim Claim, cutoff time.Time) bool {
+func (t *Tracker) isCounted(claim Claim, cutoff bootclock.Time) bool {
 	// An honest party that lags must not help a dishonest one to bring a retired set back.
 	isSuperseded := claim.Height < t.confirmed.Height && claim.SigningState != t.confirmed.SigningState
 	// A set that signed a later change has retired, even if that change is forged: only retired keys leak.
@@ -115,7 +117,7 @@ func (t *Tracker) recordChangeHeight(signers SigningState, height uint64) {
 
 // FindConfirmed returns the newest signing state that a quorum has claimed since cutoff, with a height that an
 // honest party has reached.
-func (t *Tracker) FindConfirmed(cutoff time.Time) (confirmed Claim, found bool) {
+func (t *Tracker) FindConfirmed(cutoff bootclock.Time) (confirmed Claim, found bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	byDescendingHeight := func(left, right Party) int { return cmp.Compare(t.claims[right].Height, t.claims[left].Height) }

@@ -24,6 +24,7 @@ import (
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apicodec"
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/trust"
@@ -184,7 +185,7 @@ func (o *Operator) collectConfirmations(
 		}
 		confirmation := response.Msg.GetConfirmation()
 		isUnsupported := func(tip *proofrelayv1.LedgerTip) bool {
-			return !trust.SupportsClaim(confirmation, tip.GetLedgerId(), trust.ConvertTip(tip, time.Now()))
+			return !trust.SupportsClaim(confirmation, tip.GetLedgerId(), trust.ConvertTip(tip, bootclock.Time{}), time.Now())
 		}
 		signer, isValid := trust.BatchIdentity{NetworkID: o.networkID, Root: root}.VerifyConfirmation(confirmation, o.operatorIndexes)
 		if !isValid || signer.Index != receiver.operatorIndex || slices.ContainsFunc(listTips(), isUnsupported) {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/internal/validator/peersync"
@@ -44,7 +45,7 @@ func newConfirmer(options *Options) (*confirmer, error) {
 	change, err := loadLatestChange(options.Store)
 	if change != nil {
 		pinned = change.NextValidators
-		start = trust.NewClaim(change, time.Time{})
+		start = trust.NewClaim(change, bootclock.Time{})
 	}
 	roster := trust.Roster{ValidatorCount: len(options.Peers)}
 	return &confirmer{
@@ -63,7 +64,7 @@ func newConfirmer(options *Options) (*confirmer, error) {
 func (c *confirmer) confirmCurrentSet(
 	ctx context.Context, responses peersync.StatusResponses, localHeight uint64,
 ) (current trust.Claim, found bool) {
-	cutoff := time.Now().Add(-trust.ConfirmationLifetime)
+	cutoff := bootclock.Now().Add(-trust.ConfirmationLifetime)
 	if current, found = c.tracker.FindConfirmed(cutoff); found {
 		return current, true
 	}
@@ -72,7 +73,7 @@ func (c *confirmer) confirmCurrentSet(
 	// Every peer is heard, because a single one with a later change voids the claims of those that are catching up too.
 	var requests sync.WaitGroup
 	hasGenesisLease := make([]bool, len(c.Peers))
-	requestTime := time.Now()
+	requestTime := bootclock.Now()
 	for _, response := range responses {
 		switch peerIndex := slices.Index(c.Peers, response.PublicKey); {
 		case peerIndex < 0 || response.Height < localHeight:
@@ -93,7 +94,7 @@ func (c *confirmer) confirmCurrentSet(
 // recordGenesisClaims counts peers at height 0 like equally advanced peers at any other height, unless a set change is
 // known. The tracker ignores height 0, which a wiped peer reports too, so both the local validator and the peer must
 // have confirmed that height as the tip: they are then at height 0 because they missed the first blocks.
-func (c *confirmer) recordGenesisClaims(hasGenesisLease []bool, requestTime time.Time) {
+func (c *confirmer) recordGenesisClaims(hasGenesisLease []bool, requestTime bootclock.Time) {
 	if slices.ContainsFunc(c.latestChanges, func(change trust.Claim) bool { return change.Height > 0 }) {
 		return
 	}
@@ -109,7 +110,7 @@ func (c *confirmer) recordGenesisClaims(hasGenesisLease []bool, requestTime time
 // requestClaim records the set after the peer's last change as its claim at height. A failure records no claim, and
 // the next call continues after the changes that this one has read.
 func (c *confirmer) requestClaim(ctx context.Context, peerIndex int, height uint64) {
-	requestTime := time.Now()
+	requestTime := bootclock.Now()
 	latest := &c.latestChanges[peerIndex]
 	for {
 		encoded, err := c.getSource(c.Peers[peerIndex]).FetchValidatorSetChange(ctx, latest.Height+1)

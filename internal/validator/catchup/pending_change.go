@@ -4,8 +4,8 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/internal/validator/peersync"
 	"github.com/proofrelay/proofrelay/lightclient"
@@ -48,7 +48,7 @@ func (c *confirmer) leadsToPendingChange(ctx context.Context, attempt syncAttemp
 // hasConfirmedSuccessor reports whether source has a header that the current set signed, and whose parent is one of
 // changes. Unlike the quorums, that does not depend on which peers have pruned the block of the change.
 func (c *confirmer) hasConfirmedSuccessor(ctx context.Context, source peersync.Source, changes map[protocol.Hash]*lightclient.Header) bool {
-	current, found := c.tracker.FindConfirmed(time.Now().Add(-trust.ConfirmationLifetime))
+	current, found := c.tracker.FindConfirmed(bootclock.Now().Add(-trust.ConfirmationLifetime))
 	for hash, change := range changes {
 		if !found || change.NextValidatorsHash() != current.ValidatorsHash {
 			continue
@@ -79,7 +79,7 @@ func (c *confirmer) verifyLastChange(peerIndex int) bool {
 // changes, at attempt.height or above, and whose last change, if they are honest, rules out a forged header.
 func (c *confirmer) collectLastChanges(attempt syncAttempt) (changes map[protocol.Hash]*lightclient.Header, countedPeers []int) {
 	changes = make(map[protocol.Hash]*lightclient.Header)
-	cutoff := time.Now().Add(-trust.ConfirmationLifetime)
+	cutoff := bootclock.Now().Add(-trust.ConfirmationLifetime)
 	for peerIndex, listed := range c.latestChangeHeaders {
 		if listed != nil && !c.verifyLastChange(peerIndex) {
 			continue

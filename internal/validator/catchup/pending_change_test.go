@@ -5,10 +5,10 @@ import (
 	"crypto/ed25519"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/internal/validator/peer/peertest"
 	"github.com/proofrelay/proofrelay/internal/validator/peersync"
@@ -242,7 +242,7 @@ func replaceLatestHeader(t *testing.T, source *store.Store, header *lightclient.
 func evictLaterSets(c *confirmer) {
 	tracker := trust.NewTracker(c.Genesis.HostIdentity(), c.Genesis.Host.Validators, c.roster)
 	for peerIndex := range c.Peers {
-		claim, _ := c.tracker.FindClaim(trust.Party{Index: peerIndex}, time.Time{})
+		claim, _ := c.tracker.FindClaim(trust.Party{Index: peerIndex}, bootclock.Time{})
 		tracker.RecordClaim(trust.Party{Index: peerIndex}, claim)
 	}
 	c.tracker = tracker
