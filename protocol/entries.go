@@ -5,7 +5,7 @@ package protocol
 //
 //	entries_root = MerkleRoot(kind || MerkleRoot(entries of the event), for each event)
 //
-// The entries of a TransactionsIncluded or a SendsExecuted are its list elements. A BatchSent or a
+// The entries of a TransactionsIncluded, a SendsExecuted or a PaymentsRecorded are its list elements. A BatchSent or a
 // BatchReceived has one entry, its body without the packets, which PacketsRoot binds. Any other event
 // has one entry, its body.
 
@@ -150,6 +150,8 @@ func (p EntryProof) Verify(entriesRoot Hash) (Event, error) {
 		event = &TransactionsIncluded{Detailed: true, Transactions: []IncludedTransaction{reader.readDetailedInclusion()}}
 	case EventSendsExecuted:
 		event = &SendsExecuted{Sends: []ExecutedSend{reader.readExecutedSend()}}
+	case EventPaymentsRecorded:
+		event = &PaymentsRecorded{Payments: []RecordedPayment{reader.readRecordedPayment()}}
 	case EventBatchSent:
 		event = &BatchSent{Batch: reader.ReadBatchHeader()}
 	case EventBatchReceived:

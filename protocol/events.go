@@ -15,16 +15,18 @@ const (
 	EventChannelsChanged
 	EventValidatorFeesPaid
 	EventDenomListed
+	EventPaymentsRecorded
 )
 
 func (k EventKind) String() string {
 	return formatKind(k, "transactions_included", "batch_sent", "batch_received", "batch_settled",
-		"receipts_pruned", "sends_executed", "block_summary", "channels_changed", "validator_fees_paid", "denom_listed")
+		"receipts_pruned", "sends_executed", "block_summary", "channels_changed", "validator_fees_paid", "denom_listed",
+		"payments_recorded")
 }
 
 // ListEventKinds returns every event kind.
 func ListEventKinds() (kinds []EventKind) {
-	for kind := EventTransactionsIncluded; kind <= EventDenomListed; kind++ {
+	for kind := EventTransactionsIncluded; kind <= EventPaymentsRecorded; kind++ {
 		kinds = append(kinds, kind)
 	}
 	return kinds
@@ -34,8 +36,8 @@ func ListEventKinds() (kinds []EventKind) {
 const MaxEventEntries = 1024
 
 // Event is one effect of a finalized block: a *TransactionsIncluded, *BatchSent, *BatchReceived,
-// *BatchSettled, *ReceiptsPruned, *SendsExecuted, *BlockSummary, *ChannelsChanged, *ValidatorFeesPaid
-// or *DenomListed.
+// *BatchSettled, *ReceiptsPruned, *SendsExecuted, *BlockSummary, *ChannelsChanged, *ValidatorFeesPaid,
+// *DenomListed or *PaymentsRecorded.
 type Event interface {
 	Kind() EventKind
 	encodeBody() []byte
@@ -81,6 +83,8 @@ func DecodeEvent(kind EventKind, body []byte) (Event, error) {
 		event = new(ValidatorFeesPaid)
 	case EventDenomListed:
 		event = new(DenomListed)
+	case EventPaymentsRecorded:
+		event = new(PaymentsRecorded)
 	default:
 		return nil, Rejectf(CodeMalformed, "event_kind", uint8(kind), "unknown event kind")
 	}

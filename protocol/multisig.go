@@ -63,8 +63,9 @@ func (a *MultisigAccount) appendFields(buffer []byte) []byte {
 	return buffer
 }
 
-func (r *Reader) readMultisigAccount() *MultisigAccount {
-	account := &MultisigAccount{Threshold: int(r.ReadUint8("threshold"))}
+// readMultisigAccount reads the fields that follow threshold.
+func (r *Reader) readMultisigAccount(threshold uint8) *MultisigAccount {
+	account := &MultisigAccount{Threshold: int(threshold)}
 	for range r.ReadCount("public_keys", MaxMultisigKeys) {
 		account.PublicKeys = append(account.PublicKeys, r.ReadPublicKey("public_keys"))
 	}

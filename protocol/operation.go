@@ -18,10 +18,11 @@ const (
 	OperationOpenChannel
 	OperationGovernance
 	OperationCloseChannel
+	OperationCancelPayment
 )
 
 func (k OperationKind) String() string {
-	return formatKind(k, "transfer", "send", "open_channel", "governance", "close_channel")
+	return formatKind(k, "transfer", "send", "open_channel", "governance", "close_channel", "cancel_payment")
 }
 
 // formatKind returns the name of a kind whose values start at 1.
@@ -67,6 +68,8 @@ func (d *TransactionDecoder) readOperation(reader *Reader, networkID Hash) Opera
 			FeeDenom:  reader.ReadString("fee_denom", MaxDenomLength),
 			Fee:       reader.ReadAmount("fee"),
 		}
+	case OperationCancelPayment:
+		return new(reader.readCancelPayment())
 	default:
 		reader.Failf("operation", "unknown kind %d", kind)
 		return nil

@@ -39,6 +39,10 @@ const (
 	CodeDenomPaused Code = "denom_paused"
 	// CodeFlowLimitExceeded means that the transfer would exceed the denom's FlowLimit.MaxOutflow.
 	CodeFlowLimitExceeded Code = "flow_limit_exceeded"
+	// CodePaymentIDUsed means that another transaction of the sender has used the payment ID. It is a hint without proof.
+	CodePaymentIDUsed Code = "payment_id_used"
+	// CodePaymentIDPending means that another transaction of the sender with the payment ID is pooled. It is not final.
+	CodePaymentIDPending Code = "payment_id_pending"
 	// CodeOverloaded means that a server had no capacity for the transaction. The same bytes may be
 	// submitted again.
 	CodeOverloaded Code = "overloaded"

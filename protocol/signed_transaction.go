@@ -8,12 +8,21 @@ type SignedTransaction []byte
 // keysOffset is where the keys of a k-of-n account start, after the threshold and the key count.
 const keysOffset = 2
 
-func (s SignedTransaction) isMultisig() bool { return string(s[:domainSize]) == multisigDomain }
+func (s SignedTransaction) hasPaymentID() bool { return string(s[:domainSize]) == paymentDomain }
+
+// getSenderOffset returns the offset of the field after the ledger ID.
+func (s SignedTransaction) getSenderOffset() int { return domainSize + 1 + int(s[domainSize]) }
+
+func (s SignedTransaction) isMultisig() bool {
+	return string(s[:domainSize]) == multisigDomain || (s.hasPaymentID() && s[s.getSenderOffset()] != singleKeyTag)
+}
 
 // getAccountField returns the bytes from the signer's key, or from the k-of-n account, on.
 func (s SignedTransaction) getAccountField() []byte {
-	ledgerIDLength := int(s[domainSize])
-	return s[domainSize+1+ledgerIDLength:]
+	if s.hasPaymentID() && !s.isMultisig() {
+		return s[s.getSenderOffset()+1:]
+	}
+	return s[s.getSenderOffset():]
 }
 
 // SignatureCount returns the number of signatures, all of which must be valid.
@@ -66,10 +75,17 @@ func (s SignedTransaction) GetReceiverAndMemo() (receiver Address, memo []byte) 
 	account := s.getAccountField()
 	reader := NewReader(account)
 	switch string(s[:domainSize]) {
-	case multisigDomain:
-		reader.ReadFixed("account", keysOffset+int(account[1])*PublicKeySize+HashSize)
+	case multisigDomain, paymentDomain:
+		accountSize := PublicKeySize
+		if s.isMultisig() {
+			accountSize = keysOffset + int(account[1])*PublicKeySize
+		}
+		reader.ReadFixed("account", accountSize+HashSize)
 		if reader.ReadBool("has_sequence") {
 			reader.readAccountSequence()
+		}
+		if s.hasPaymentID() {
+			reader.ReadFixed("payment_id", PaymentIDSize)
 		}
 	case sequencedDomain:
 		reader.ReadFixed("signer", PublicKeySize+HashSize)

@@ -37,6 +37,9 @@ const (
 	KeyPrefixInboundHistory
 	// KeyPrefixRetainedReceipt keys mark, on the destination, the receipts that may have a declined packet.
 	KeyPrefixRetainedReceipt
+	// KeyPrefixPaymentLog alone holds the record count and the running hash of the payment log, unless that is empty.
+	// It and the later ones need version 4.
+	KeyPrefixPaymentLog
 )
 
 // Size limits of an entry of the protocol tree. The largest values describe all denoms, and an ICS-23 proof embeds its
@@ -89,6 +92,9 @@ func BuildFlowUsageKey(denomIndex int) []byte {
 
 // BuildInboundHistoryKey returns the key of the InboundHistory.
 func BuildInboundHistoryKey() []byte { return BuildStateKey(KeyPrefixInboundHistory) }
+
+// BuildPaymentLogKey returns the key of the head of the payment log.
+func BuildPaymentLogKey() []byte { return BuildStateKey(KeyPrefixPaymentLog) }
 
 // BuildChannelKey returns the key of an outgoing channel's ChannelState.
 func BuildChannelKey(channelID uint64) []byte { return BuildStateKey(KeyPrefixChannel, channelID) }

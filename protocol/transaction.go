@@ -13,7 +13,11 @@ const (
 	multisigDomain = "PRM2"
 	// sequencedDomain is for a single key with an account sequence.
 	sequencedDomain = "PRT3"
-	domainSize      = len(version2Domain)
+	// paymentDomain is for a transaction with a payment ID. singleKeyTag precedes its signer, at the offset where a
+	// k-of-n account has its threshold.
+	paymentDomain = "PRT4"
+	singleKeyTag  = 0
+	domainSize    = len(version2Domain)
 )
 
 const (
@@ -63,15 +67,20 @@ type Transaction struct {
 	// Multisig is the sending k-of-n account, or nil. It requires a NetworkID.
 	Multisig *MultisigAccount
 	// Sequence may be nil. It requires a NetworkID and, without Multisig, version 3.
-	Sequence         *AccountSequence
+	Sequence *AccountSequence
+	// PaymentID may be zero, except for a *CancelPayment. It requires a NetworkID, version 4, and an operation that AcceptsPaymentID.
+	PaymentID        PaymentID
 	Nonce            Nonce
 	ValidUntilHeight uint64
-	// Operation is a *Transfer, *Send, *OpenChannel, *CloseChannel or *Governance.
+	// Operation is a *Transfer, *Send, *OpenChannel, *CloseChannel, *CancelPayment or *Governance.
 	Operation Operation
 }
 
 // Version returns the protocol version that introduced t's encoding.
 func (t *Transaction) Version() Version {
+	if !t.PaymentID.IsZero() {
+		return Version4
+	}
 	if governance, ok := t.Operation.(*Governance); (ok && governance.ValidUntilHeight != 0) || (t.Sequence != nil && t.Multisig == nil) {
 		return Version3
 	}
@@ -121,7 +130,11 @@ func (t *Transaction) SignWith(signer crypto.Signer) (signed SignedTransaction, 
 
 // AppendSignedBytes appends the bytes that the sender must sign.
 func (t *Transaction) AppendSignedBytes(buffer []byte) []byte {
+	hasPaymentID := !t.PaymentID.IsZero()
 	switch {
+	case hasPaymentID:
+		buffer = t.appendTaggedSender(AppendBytes(append(buffer, paymentDomain...), t.LedgerID))
+		buffer = AppendBool(append(buffer, t.NetworkID[:]...), t.Sequence != nil)
 	case t.Multisig != nil:
 		buffer = t.Multisig.appendFields(AppendBytes(append(buffer, multisigDomain...), t.LedgerID))
 		buffer = AppendBool(append(buffer, t.NetworkID[:]...), t.Sequence != nil)
@@ -137,10 +150,20 @@ func (t *Transaction) AppendSignedBytes(buffer []byte) []byte {
 	if t.Sequence != nil {
 		buffer = AppendUvarint(AppendUvarint(buffer, t.Sequence.Number), t.Sequence.ValidFromHeight)
 	}
+	if hasPaymentID {
+		buffer = append(buffer, t.PaymentID[:]...)
+	}
 	buffer = append(buffer, t.Nonce[:]...)
 	buffer = AppendUvarint(buffer, t.ValidUntilHeight)
 	buffer = append(buffer, byte(t.Operation.Kind()))
 	return t.Operation.appendFields(buffer)
+}
+
+func (t *Transaction) appendTaggedSender(buffer []byte) []byte {
+	if t.Multisig != nil {
+		return t.Multisig.appendFields(buffer)
+	}
+	return append(append(buffer, singleKeyTag), t.Signer[:]...)
 }
 
 // DecodeTransaction parses a signed transaction. It verifies neither the signatures nor the rules
@@ -189,26 +212,46 @@ func (r *Reader) readSignedBytes(decoder *TransactionDecoder) Transaction {
 	isVersion1 := string(domain) == version1Domain
 	isMultisig := string(domain) == multisigDomain
 	isSequenced := string(domain) == sequencedDomain
-	if !isVersion1 && !isMultisig && !isSequenced && string(domain) != version2Domain {
-		r.Failf("format", "transaction starts with %q, expected %q, %q or %q", domain, version2Domain, sequencedDomain, multisigDomain)
+	hasPaymentID := string(domain) == paymentDomain
+	if !isVersion1 && !isMultisig && !isSequenced && !hasPaymentID && string(domain) != version2Domain {
+		r.Failf("format", "transaction starts with %q, expected %q, %q, %q or %q",
+			domain, version2Domain, sequencedDomain, paymentDomain, multisigDomain)
 	}
 	r.updateString(&decoder.ledgerID, "ledger_id", MaxLedgerIDLength)
 	transaction := Transaction{LedgerID: decoder.ledgerID}
-	if isMultisig {
-		transaction.Multisig = r.readMultisigAccount()
+	var threshold uint8
+	if isMultisig || hasPaymentID {
+		threshold = r.ReadUint8("threshold")
+	}
+	if isMultisig || threshold != singleKeyTag {
+		transaction.Multisig = r.readMultisigAccount(threshold)
 	} else {
 		transaction.Signer = r.ReadPublicKey("signer")
 	}
 	if !isVersion1 {
 		transaction.NetworkID = r.readNetworkID()
 	}
-	if isSequenced || (isMultisig && r.ReadBool("has_sequence")) {
+	if isSequenced || ((isMultisig || hasPaymentID) && r.ReadBool("has_sequence")) {
 		transaction.Sequence = new(r.readAccountSequence())
+	}
+	if hasPaymentID {
+		transaction.PaymentID = r.readPaymentID()
 	}
 	copy(transaction.Nonce[:], r.ReadFixed("nonce", NonceSize))
 	transaction.ValidUntilHeight = r.ReadUvarint("valid_until_height")
 	transaction.Operation = decoder.readOperation(r, transaction.NetworkID)
+	if r.Err() == nil {
+		r.checkOperationForm(transaction.Operation.Kind(), hasPaymentID)
+	}
 	return transaction
+}
+
+func (r *Reader) checkOperationForm(kind OperationKind, hasPaymentID bool) {
+	if hasPaymentID && !kind.AcceptsPaymentID() {
+		r.Failf("operation", "%s cannot have a payment_id", kind)
+	} else if !hasPaymentID && kind == OperationCancelPayment {
+		r.Failf("operation", "%s needs a payment_id", kind)
+	}
 }
 
 func (r *Reader) readAccountSequence() AccountSequence {

@@ -1,6 +1,9 @@
 package protocol
 
-import "encoding/base64"
+import (
+	"encoding/base64"
+	"time"
+)
 
 // Version is a protocol version.
 type Version uint64
@@ -14,8 +17,11 @@ const (
 	// Version3 adds expiring governance proposals, sliding flow limits and account sequences for single keys. Every
 	// other value, headers included, keeps its version 2 form.
 	Version3 Version = 3
+	// Version4 adds payment IDs, an accumulator of block hashes, provable light client roots, and events that explain
+	// every balance change. Headers, packets and relay messages keep their form.
+	Version4 Version = 4
 	// LatestVersion is the highest version that this build implements.
-	LatestVersion = Version3
+	LatestVersion = Version4
 )
 
 // HeaderVersion returns the Trailer.Version of a block of version v.
@@ -26,6 +32,15 @@ func (v Version) HeaderVersion() Version { return min(v, Version2) }
 type Upgrade struct {
 	Version          Version
 	ActivationHeight uint64
+}
+
+// GetFirstPaymentIDHeight returns the first height that accepts payment IDs on a ledger whose active upgrade is version 4.
+// An upgraded ledger waits for MaxValidity, so every payment that an earlier release announced executes below that height.
+func GetFirstPaymentIDHeight(active Upgrade, blockInterval time.Duration) uint64 {
+	if active.ActivationHeight == 1 {
+		return 1
+	}
+	return active.ActivationHeight + GetMaxValidityBlocks(blockInterval)
 }
 
 // AppendUpgrade appends the encoding of upgrade.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/proofrelay/proofrelay/internal/ledger/paymentlog"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -92,6 +93,8 @@ type Result struct {
 	Trailer protocol.Trailer
 	// Events are the leaves of Trailer.EventsRoot, with their bodies.
 	Events []protocol.EncodedEvent
+	// PaymentRecords are what the block appends to the payment log.
+	PaymentRecords []paymentlog.Record
 	// Skipped is in block order. It is not part of consensus.
 	Skipped []SkippedTransaction
 	Counts  Counts

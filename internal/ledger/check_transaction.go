@@ -111,8 +111,8 @@ func checkAccountSequence(sequence *protocol.AccountSequence, expected uint64) e
 	}
 }
 
-// checkUnexecuted requires that no block up to s executed the transaction, and that the next block has its
-// version and is in its validity window.
+// checkUnexecuted requires that no block up to s executed the transaction or used its payment ID, and that the next
+// block has its version and is in its validity window.
 func (s *State) checkUnexecuted(transaction *Transaction) error {
 	// This comes first, because any other rejection of a resubmission would read as "not executed".
 	if s.HasExecuted(transaction.ID, transaction.ValidUntilHeight) {
@@ -133,9 +133,11 @@ func (s *State) checkUnexecuted(transaction *Transaction) error {
 		return protocol.Rejectf(protocol.CodeValidityTooLong, "valid_until_height", validUntilHeight,
 			"the transaction is valid from height %d, which is above block height %d",
 			transaction.details.firstValidHeight, blockHeight)
-	default:
-		return nil
 	}
+	if key := transaction.PaymentKey(); key != nil {
+		return s.checkPaymentID(transaction, key)
+	}
+	return nil
 }
 
 // checkOperation checks a transaction that pays a fee in denom. outgoing is its channel, if it uses one.
@@ -166,10 +168,9 @@ func (m *metadata) checkFee(transaction *Transaction, denom bank.DenomIndex) err
 			"ledger %s has no such denom", m.parameters.LedgerID)
 	}
 	parameters := &m.table.Denoms[denom]
-	if signatureCount := transaction.SignatureCount(); signatureCount > 1 {
-		if perSignature, _ := transaction.fee.DivMod(uint64(signatureCount)); perSignature.Cmp(parameters.MinimumFee) < 0 {
-			return protocol.Rejectf(protocol.CodeFeeTooLow, "fee", transaction.fee,
-				"is below the minimum of %s %s for each of %d signatures", parameters.MinimumFee, parameters.Name, signatureCount)
+	if transaction.details != nil {
+		if err := checkMultipleFee(transaction, parameters); err != nil {
+			return err
 		}
 	}
 	if transaction.fee.Cmp(parameters.MinimumFee) < 0 {
@@ -177,6 +178,22 @@ func (m *metadata) checkFee(transaction *Transaction, denom bank.DenomIndex) err
 			"is below the minimum of %s %s", parameters.MinimumFee, parameters.Name)
 	}
 	return nil
+}
+
+// checkMultipleFee requires one minimum fee for each signature, and one for a payment ID.
+func checkMultipleFee(transaction *Transaction, parameters *protocol.DenomParameters) error {
+	signatureCount := transaction.SignatureCount()
+	hasPaymentID := transaction.PaymentKey() != nil
+	multiple := protocol.CountMinimumFees(signatureCount, hasPaymentID)
+	if share, _ := transaction.fee.DivMod(multiple); multiple == 1 || share.Cmp(parameters.MinimumFee) >= 0 {
+		return nil
+	}
+	if hasPaymentID {
+		return protocol.Rejectf(protocol.CodeFeeTooLow, "fee", transaction.fee,
+			"is below %d times the minimum of %s %s: once per signature, and once for the payment ID", multiple, parameters.MinimumFee, parameters.Name)
+	}
+	return protocol.Rejectf(protocol.CodeFeeTooLow, "fee", transaction.fee,
+		"is below the minimum of %s %s for each of %d signatures", parameters.MinimumFee, parameters.Name, signatureCount)
 }
 
 func (m *metadata) checkTransfer(transaction *Transaction, denom bank.DenomIndex, outgoing *channel.Channel) error {

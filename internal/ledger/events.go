@@ -18,6 +18,7 @@ type eventLog struct {
 	channelChanges []protocol.ChannelChange
 	feePayments    []protocol.FeePayment
 	listings       []protocol.Event
+	payments       []*protocol.PaymentsRecorded
 
 	batchEvents map[*channel.Batch]protocol.Event
 	hashed      map[protocol.Event]hashedEvent
@@ -58,6 +59,16 @@ func (l *eventLog) addSend(transaction *Transaction) {
 	last.Sends = append(last.Sends, send)
 }
 
+func (l *eventLog) addPayment(payment protocol.RecordedPayment) {
+	if len(l.payments) == 0 || len(l.payments[len(l.payments)-1].Payments) == protocol.MaxEventEntries {
+		l.payments = append(l.payments, &protocol.PaymentsRecorded{
+			Payments: make([]protocol.RecordedPayment, 0, min(len(l.payments), 1)*protocol.MaxEventEntries),
+		})
+	}
+	last := l.payments[len(l.payments)-1]
+	last.Payments = append(last.Payments, payment)
+}
+
 func (l *eventLog) appendBatchEvents(events []protocol.Event, batches []*channel.Batch) []protocol.Event {
 	for _, batch := range batches {
 		if l.batchEvents[batch] == nil {
@@ -73,6 +84,7 @@ func (l *eventLog) hashFullEvents(fullBatches []*channel.Batch) {
 	events := l.appendBatchEvents(nil, fullBatches)
 	events = appendEvents(events, l.inclusions[:max(1, len(l.inclusions))-1])
 	events = appendEvents(events, l.sends[:max(1, len(l.sends))-1])
+	events = appendEvents(events, l.payments[:max(1, len(l.payments))-1])
 	for index, hashed := range l.hashEvents(events) {
 		l.hashed[events[index]] = hashed
 	}
@@ -94,7 +106,7 @@ func (l *eventLog) listEvents(batches []*channel.Batch) []protocol.Event {
 	for payments := range slices.Chunk(l.feePayments, protocol.MaxEventEntries) {
 		events = append(events, &protocol.ValidatorFeesPaid{Payments: payments})
 	}
-	return append(events, l.listings...)
+	return appendEvents(append(events, l.listings...), l.payments)
 }
 
 func (l *eventLog) hashEvents(events []protocol.Event) []hashedEvent {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/internal/ledger/bank"
 	"github.com/proofrelay/proofrelay/internal/ledger/channel"
+	"github.com/proofrelay/proofrelay/internal/ledger/paymentlog"
 	"github.com/proofrelay/proofrelay/internal/ledger/replayset"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -34,6 +35,8 @@ type execution struct {
 	closingTransactions    []*Transaction
 	governanceTransactions []*Transaction
 	nextGoverned           governanceView
+
+	paymentRecords []paymentlog.Record
 
 	events  eventLog
 	skipped []SkippedTransaction
@@ -124,6 +127,7 @@ func (e *execution) finishBlock(proposer protocol.Address) *Result {
 	state.balances = e.hashState(func() {
 		events = e.events.hashEvents(e.events.listEvents(e.channels.SealBatches(e.parameters.Outbound(), e.height)))
 	})
+	state.payments = e.commitPayments()
 	e.activateUpgrade()
 	state.metadata = e.metadata
 	state.replayIDs = e.replayIDs
@@ -141,11 +145,12 @@ func (e *execution) finishBlock(proposer protocol.Address) *Result {
 	trailer.BalancesRoot = state.BalancesRoot()
 	encodedEvents := e.events.commitEvents(events, &trailer)
 	return &Result{
-		State:   state,
-		Trailer: trailer,
-		Events:  encodedEvents,
-		Skipped: e.skipped,
-		Counts:  e.counts,
+		State:          state,
+		Trailer:        trailer,
+		Events:         encodedEvents,
+		PaymentRecords: e.paymentRecords,
+		Skipped:        e.skipped,
+		Counts:         e.counts,
 	}
 }
 

@@ -18,6 +18,12 @@ func (e *execution) chargeTransaction(shard *shard, transaction *Transaction) er
 	if _, found := shard.chargedIDs.Find(idPrefix); found {
 		return rejectDuplicate(transaction)
 	}
+	paymentKey := transaction.PaymentKey()
+	if paymentKey != nil {
+		if _, found := shard.paymentKeys.Find(*paymentKey); found {
+			return rejectUsedPaymentID(transaction, e.height)
+		}
+	}
 	sequence := transaction.AccountSequence()
 	if sequence != nil {
 		expected := max(shard.accountSequences[transaction.Sender], e.base.GetAccountSequence(transaction.Sender))
@@ -45,6 +51,9 @@ func (e *execution) chargeTransaction(shard *shard, transaction *Transaction) er
 		return e.CheckFunds(transaction, e.balances.GetBalance(key))
 	}
 	shard.chargedIDs.Insert(idPrefix)
+	if paymentKey != nil {
+		shard.paymentKeys.Insert(*paymentKey)
+	}
 	if isClose {
 		shard.closedChannelIDs.Insert(transaction.channelID)
 	}
@@ -91,6 +100,9 @@ func (e *execution) recordTransaction(transaction *Transaction) error {
 	}
 	if sequence := transaction.AccountSequence(); sequence != nil {
 		e.channels.SetEntry(protocol.BuildAccountSequenceKey(transaction.Sender), protocol.AppendUvarint(nil, sequence.Number+1))
+	}
+	if key := transaction.PaymentKey(); key != nil {
+		e.recordPayment(transaction, key)
 	}
 	e.counts.Transactions++
 	included := e.events.addInclusion(transaction)

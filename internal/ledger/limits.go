@@ -12,9 +12,10 @@ const (
 	// plainTransactionSize covers a payment with a memo of about 50 bytes. Larger transactions
 	// share a further N * plainTransactionSize / 2 bytes.
 	plainTransactionSize = 256
-	// A block may have N/4 signatures beyond the first of each transaction, and N/16 new tree entries.
+	// A block may have N/4 signatures beyond the first of each transaction, N/16 new tree entries, and N/2 payment IDs.
 	transactionsPerExtraSignature = 4
 	transactionsPerNewEntry       = 16
+	transactionsPerPaymentID      = 2
 	// Skipped transactions pay no fee. They may add 1/8 to the executed ones, and a constant that covers the
 	// largest transaction.
 	executedPerSkipped    = 8
@@ -40,11 +41,13 @@ const (
 	// resourceNewEntries counts channels and account sequences. The other new state (an account, a replay ID, a
 	// packet in flight) is bounded by the transactions and their bytes, on both ledgers.
 	resourceNewEntries
+	resourcePaymentIDs
 	resourceCount
 )
 
 var resourceNames = [resourceCount]string{
 	"transactions", "bytes beyond 256 per transaction", "signatures beyond one per transaction", "new channels and account sequences",
+	"payment IDs",
 }
 
 // load is what transactions count toward the limits of a block.
@@ -71,6 +74,9 @@ func (t *Transaction) getLoad() load {
 	}
 	if sequence := t.AccountSequence(); sequence != nil && sequence.Number == 0 {
 		weighed.quota[resourceNewEntries]++
+	}
+	if t.PaymentKey() != nil {
+		weighed.quota[resourcePaymentIDs] = 1
 	}
 	return weighed
 }
@@ -124,6 +130,7 @@ func (s *State) Limits() BlockLimits {
 			resourceExtraBytes:      max(count*plainTransactionSize/2, protocol.MaxTransactionSize),
 			resourceExtraSignatures: max(count/transactionsPerExtraSignature, protocol.MaxMultisigKeys),
 			resourceNewEntries:      max(count/transactionsPerNewEntry, 2),
+			resourcePaymentIDs:      max(count/transactionsPerPaymentID, 1),
 		},
 		freeSkippedBytes:      freeSkippedBytes,
 		freeSkippedSignatures: freeSkippedSignatures,

@@ -65,9 +65,15 @@ func (s *State) CountOmittedTransactions(block *Block, child *State, candidates 
 			if isOutflowContended && s.hasOutflowLimit(transaction) {
 				continue
 			}
-			if !isCounted[transaction.ID] && child.CheckTransactionRules(transaction) == nil &&
+			// Of the transactions with one payment ID, only one could have executed.
+			id := transaction.ID
+			if key := transaction.PaymentKey(); key != nil {
+				id = protocol.Hash{}
+				copy(id[:], key[:])
+			}
+			if !isCounted[id] && child.CheckTransactionRules(transaction) == nil &&
 				s.CheckTransactionRules(transaction) == nil && s.debitBalance(balances, transaction) {
-				isCounted[transaction.ID] = true
+				isCounted[id] = true
 			}
 		}
 	}

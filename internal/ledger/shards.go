@@ -7,6 +7,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/hashindex"
 	"github.com/proofrelay/proofrelay/internal/ledger/bank"
 	"github.com/proofrelay/proofrelay/internal/ledger/channel"
+	"github.com/proofrelay/proofrelay/internal/ledger/paymentlog"
 	"github.com/proofrelay/proofrelay/internal/parallel"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -34,6 +35,8 @@ type shard struct {
 
 	// chargedIDs detects a transaction that is repeated within the block: it has the same sender.
 	chargedIDs hashindex.Index[[idPrefixSize]byte]
+	// paymentKeys has the payment IDs that the block has used.
+	paymentKeys hashindex.Index[paymentlog.Key]
 	// closedChannelIDs detects a second close of a channel, which only its opener can send.
 	closedChannelIDs hashindex.Index[uint64]
 	lastChannel      channel.Channel

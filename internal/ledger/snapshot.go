@@ -90,7 +90,7 @@ func restoreState(parameters *Parameters, reader io.Reader, trailer protocol.Tra
 		return nil, err
 	}
 	state.version2Height = trailer.ActivationHeight
-	return state, state.loadFlowHistories()
+	return state, errors.Join(state.loadFlowHistories(), state.loadPaymentLog())
 }
 
 func readSnapshot(parameters *Parameters, reader *bufio.Reader, readChannels channelReader) (*State, error) {

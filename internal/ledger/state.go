@@ -8,6 +8,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/ledger/bank"
 	"github.com/proofrelay/proofrelay/internal/ledger/channel"
 	"github.com/proofrelay/proofrelay/internal/ledger/counterparty"
+	"github.com/proofrelay/proofrelay/internal/ledger/paymentlog"
 	"github.com/proofrelay/proofrelay/internal/ledger/replayset"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -18,6 +19,8 @@ type State struct {
 	balances  bank.State
 	replayIDs replayset.Set
 	channels  *channel.State
+	// payments has the head that the protocol tree stores.
+	payments paymentlog.Log
 }
 
 // NewGenesisState returns the state at height 0. scanAccounts, such as genesis.Ledger.ScanAccounts,

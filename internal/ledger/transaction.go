@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"unique"
 
+	"github.com/proofrelay/proofrelay/internal/ledger/paymentlog"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -18,6 +19,7 @@ type Transaction struct {
 	Sender           protocol.Address
 	Kind             protocol.OperationKind
 	version          uint8 // a protocol.Version, in the padding after Kind
+	isAnnouncement   bool  // see protocol.Send.IsAnnouncement
 	// Cost is the amount plus the fee, and zero for a governance operation. See also State.GetCost.
 	Cost protocol.Amount
 
@@ -28,7 +30,7 @@ type Transaction struct {
 	details       *transactionDetails
 }
 
-// transactionDetails is kept for an OpenChannel, a Governance, a k-of-n account and an account sequence.
+// transactionDetails is kept for an OpenChannel, a Governance, a k-of-n account, an account sequence and a payment ID.
 type transactionDetails struct {
 	// operation is nil for a Transfer, whose memory the decoder reuses.
 	operation        protocol.Operation
@@ -36,7 +38,10 @@ type transactionDetails struct {
 	firstValidHeight uint64
 	// senderSignatureCount does not include approvals.
 	senderSignatureCount int
-	approvalCheck        atomic.Pointer[approvalCheck]
+	// paymentKey is zero if paymentID is.
+	paymentID     protocol.PaymentID
+	paymentKey    paymentlog.Key
+	approvalCheck atomic.Pointer[approvalCheck]
 }
 
 // PrepareTransaction parses and validates a signed transaction. The result aliases encoded. A
@@ -79,7 +84,7 @@ func (p *Parameters) prepareTransaction(parser *transactionParser, encoded []byt
 		Kind:             decoded.Operation.Kind(),
 		version:          uint8(decoded.Version()),
 	}
-	needsDetails := decoded.Multisig != nil || decoded.Sequence != nil
+	needsDetails := decoded.Multisig != nil || decoded.Sequence != nil || !decoded.PaymentID.IsZero()
 	switch operation := decoded.Operation.(type) {
 	case *protocol.Transfer:
 		transaction.setCost(parser.internDenom(operation.Denom), operation.Amount, operation.Fee)
@@ -87,6 +92,9 @@ func (p *Parameters) prepareTransaction(parser *transactionParser, encoded []byt
 		transaction.timeoutHeight = operation.TimeoutHeight
 	case *protocol.Send:
 		transaction.setCost(parser.internDenom(operation.Denom), operation.Amount, operation.Fee)
+		transaction.isAnnouncement = operation.IsAnnouncement(transaction.Sender)
+	case *protocol.CancelPayment:
+		transaction.setCost(parser.internDenom(operation.FeeDenom), protocol.Amount{}, operation.Fee)
 	case *protocol.CloseChannel:
 		transaction.setCost(parser.internDenom(operation.FeeDenom), protocol.Amount{}, operation.Fee)
 		transaction.channelID = operation.ChannelID
@@ -101,6 +109,10 @@ func (p *Parameters) prepareTransaction(parser *transactionParser, encoded []byt
 			sequence:             decoded.Sequence,
 			firstValidHeight:     decoded.GetFirstValidHeight(p.view.Schedule.BlockInterval),
 			senderSignatureCount: transaction.Encoded.SignatureCount(),
+			paymentID:            decoded.PaymentID,
+		}
+		if !decoded.PaymentID.IsZero() {
+			transaction.details.paymentKey = paymentlog.ComputeKey(transaction.Sender, decoded.PaymentID)
 		}
 		if transaction.Kind != protocol.OperationTransfer {
 			transaction.details.operation = decoded.Operation

@@ -53,10 +53,15 @@ func (e *execution) storeVersion() {
 	}
 }
 
-// checkTransactionVersion requires that the next block accepts the encoding of transaction. Version 3 accepts
-// those of version 2, except a governance proposal, which would never expire.
+// checkTransactionVersion requires that the next block accepts the encoding of transaction. Each version from 3 on
+// accepts those from version 2 on, except a governance proposal that would never expire. Version 4 refuses an announcement.
 func (m *metadata) checkTransactionVersion(transaction *Transaction) error {
 	switch version := transaction.getVersion(); {
+	case transaction.isAnnouncement && m.active.Version >= protocol.Version4:
+		// Release 0.3.0 would retry protocol.CodeObsoleteVersion forever.
+		return protocol.Rejectf(protocol.CodeUnauthorized, "memo", protocol.AnnouncementMemoPrefix,
+			"announces payments without payment IDs, which ledger %s refuses from protocol version 4 on; install release 0.4.0 or later",
+			m.parameters.LedgerID)
 	case version == m.active.Version:
 		return nil
 	case version > m.active.Version:
@@ -66,7 +71,7 @@ func (m *metadata) checkTransactionVersion(transaction *Transaction) error {
 		return protocol.Rejectf(protocol.CodeObsoleteVersion, "version", version,
 			"ledger %s runs protocol version %d; rebuild with the new SDK, run `proofrelay network upgrade`, and sign again",
 			m.parameters.LedgerID, m.active.Version)
-	case transaction.Kind == protocol.OperationGovernance:
+	case transaction.Kind == protocol.OperationGovernance && version < protocol.Version3:
 		return protocol.Rejectf(protocol.CodeObsoleteVersion, "version", version,
 			"ledger %s runs protocol version %d, in which a proposal needs valid_until_height; propose and approve again",
 			m.parameters.LedgerID, m.active.Version)

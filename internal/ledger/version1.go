@@ -31,7 +31,7 @@ var version1Limits = BlockLimits{
 
 	maxListedTransactions: MaxBlockTransactions,
 	maxEnvelopeBytes:      MaxLaneBytes,
-	maxExecuted:           quota{math.MaxInt32, math.MaxInt32, math.MaxInt32, math.MaxInt32},
+	maxExecuted:           quota{math.MaxInt32, math.MaxInt32, math.MaxInt32, math.MaxInt32, math.MaxInt32},
 	freeSkippedBytes:      math.MaxInt32,
 	freeSkippedSignatures: math.MaxInt32,
 }

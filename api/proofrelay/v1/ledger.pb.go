@@ -2641,6 +2641,353 @@ func (x *GetSentBatchResponse) GetEventBody() []byte {
 	return nil
 }
 
+type GetPaymentsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The address in its binary encoding.
+	Sender []byte `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	// 1 to 4,096 payment IDs of 16 bytes each.
+	PaymentIds [][]byte `protobuf:"bytes,2,rep,name=payment_ids,json=paymentIds,proto3" json:"payment_ids,omitempty"`
+	// The answer waits up to wait_ms, at most 30,000, for min_height to be finalized, and is then about the latest height.
+	MinHeight     uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	WaitMs        uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetPaymentsRequest) Reset() {
+	*x = GetPaymentsRequest{}
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPaymentsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPaymentsRequest) ProtoMessage() {}
+
+func (x *GetPaymentsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPaymentsRequest.ProtoReflect.Descriptor instead.
+func (*GetPaymentsRequest) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *GetPaymentsRequest) GetSender() []byte {
+	if x != nil {
+		return x.Sender
+	}
+	return nil
+}
+
+func (x *GetPaymentsRequest) GetPaymentIds() [][]byte {
+	if x != nil {
+		return x.PaymentIds
+	}
+	return nil
+}
+
+func (x *GetPaymentsRequest) GetMinHeight() uint64 {
+	if x != nil {
+		return x.MinHeight
+	}
+	return 0
+}
+
+func (x *GetPaymentsRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+type GetPaymentsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lookups       []*PaymentLookup       `protobuf:"bytes,1,rep,name=lookups,proto3" json:"lookups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetPaymentsResponse) Reset() {
+	*x = GetPaymentsResponse{}
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPaymentsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPaymentsResponse) ProtoMessage() {}
+
+func (x *GetPaymentsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPaymentsResponse.ProtoReflect.Descriptor instead.
+func (*GetPaymentsResponse) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *GetPaymentsResponse) GetLookups() []*PaymentLookup {
+	if x != nil {
+		return x.Lookups
+	}
+	return nil
+}
+
+// PaymentLookup is one validator's answer about the finalized blocks up to height.
+type PaymentLookup struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Height uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	// One element per requested ID, in order.
+	Uses      []*PaymentUse `protobuf:"bytes,2,rep,name=uses,proto3" json:"uses,omitempty"`
+	PublicKey string        `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// The signature of the payment attestation, which covers height and each PaymentUse.used.
+	Signature     []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PaymentLookup) Reset() {
+	*x = PaymentLookup{}
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PaymentLookup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PaymentLookup) ProtoMessage() {}
+
+func (x *PaymentLookup) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PaymentLookup.ProtoReflect.Descriptor instead.
+func (*PaymentLookup) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *PaymentLookup) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *PaymentLookup) GetUses() []*PaymentUse {
+	if x != nil {
+		return x.Uses
+	}
+	return nil
+}
+
+func (x *PaymentLookup) GetPublicKey() string {
+	if x != nil {
+		return x.PublicKey
+	}
+	return ""
+}
+
+func (x *PaymentLookup) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+type PaymentUse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Used  bool                   `protobuf:"varint,1,opt,name=used,proto3" json:"used,omitempty"`
+	// The block that used the ID, or 0 if the genesis did. It is a hint for GetPaymentEvents.
+	Height        uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PaymentUse) Reset() {
+	*x = PaymentUse{}
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PaymentUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PaymentUse) ProtoMessage() {}
+
+func (x *PaymentUse) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PaymentUse.ProtoReflect.Descriptor instead.
+func (*PaymentUse) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *PaymentUse) GetUsed() bool {
+	if x != nil {
+		return x.Used
+	}
+	return false
+}
+
+func (x *PaymentUse) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+type GetPaymentEventsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The address in its binary encoding.
+	Sender []byte `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	// 1 to 4,096 payment IDs of 16 bytes each, and for each the height at which to look.
+	PaymentIds    [][]byte `protobuf:"bytes,2,rep,name=payment_ids,json=paymentIds,proto3" json:"payment_ids,omitempty"`
+	Heights       []uint64 `protobuf:"varint,3,rep,packed,name=heights,proto3" json:"heights,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetPaymentEventsRequest) Reset() {
+	*x = GetPaymentEventsRequest{}
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPaymentEventsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPaymentEventsRequest) ProtoMessage() {}
+
+func (x *GetPaymentEventsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPaymentEventsRequest.ProtoReflect.Descriptor instead.
+func (*GetPaymentEventsRequest) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *GetPaymentEventsRequest) GetSender() []byte {
+	if x != nil {
+		return x.Sender
+	}
+	return nil
+}
+
+func (x *GetPaymentEventsRequest) GetPaymentIds() [][]byte {
+	if x != nil {
+		return x.PaymentIds
+	}
+	return nil
+}
+
+func (x *GetPaymentEventsRequest) GetHeights() []uint64 {
+	if x != nil {
+		return x.Heights
+	}
+	return nil
+}
+
+type GetPaymentEventsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The requested blocks that this endpoint has, in ascending order: at most 256, and none after the one that passes 8 MiB.
+	// Each has the bodies of its payments_recorded events that hold a requested payment.
+	Blocks        []*BlockEvents `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetPaymentEventsResponse) Reset() {
+	*x = GetPaymentEventsResponse{}
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPaymentEventsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPaymentEventsResponse) ProtoMessage() {}
+
+func (x *GetPaymentEventsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proofrelay_v1_ledger_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPaymentEventsResponse.ProtoReflect.Descriptor instead.
+func (*GetPaymentEventsResponse) Descriptor() ([]byte, []int) {
+	return file_proofrelay_v1_ledger_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *GetPaymentEventsResponse) GetBlocks() []*BlockEvents {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
 var File_proofrelay_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_proofrelay_v1_ledger_proto_rawDesc = "" +
@@ -2845,8 +3192,33 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"batchIndex\"5\n" +
 	"\x14GetSentBatchResponse\x12\x1d\n" +
 	"\n" +
-	"event_body\x18\x01 \x01(\fR\teventBody2\xff\n" +
+	"event_body\x18\x01 \x01(\fR\teventBody\"\x85\x01\n" +
+	"\x12GetPaymentsRequest\x12\x16\n" +
+	"\x06sender\x18\x01 \x01(\fR\x06sender\x12\x1f\n" +
+	"\vpayment_ids\x18\x02 \x03(\fR\n" +
+	"paymentIds\x12\x1d\n" +
 	"\n" +
+	"min_height\x18\x03 \x01(\x04R\tminHeight\x12\x17\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"M\n" +
+	"\x13GetPaymentsResponse\x126\n" +
+	"\alookups\x18\x01 \x03(\v2\x1c.proofrelay.v1.PaymentLookupR\alookups\"\x93\x01\n" +
+	"\rPaymentLookup\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12-\n" +
+	"\x04uses\x18\x02 \x03(\v2\x19.proofrelay.v1.PaymentUseR\x04uses\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x03 \x01(\tR\tpublicKey\x12\x1c\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"8\n" +
+	"\n" +
+	"PaymentUse\x12\x12\n" +
+	"\x04used\x18\x01 \x01(\bR\x04used\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"l\n" +
+	"\x17GetPaymentEventsRequest\x12\x16\n" +
+	"\x06sender\x18\x01 \x01(\fR\x06sender\x12\x1f\n" +
+	"\vpayment_ids\x18\x02 \x03(\fR\n" +
+	"paymentIds\x12\x18\n" +
+	"\aheights\x18\x03 \x03(\x04R\aheights\"N\n" +
+	"\x18GetPaymentEventsResponse\x122\n" +
+	"\x06blocks\x18\x01 \x03(\v2\x1a.proofrelay.v1.BlockEventsR\x06blocks2\xba\f\n" +
 	"\rLedgerService\x12N\n" +
 	"\tGetStatus\x12\x1f.proofrelay.v1.GetStatusRequest\x1a .proofrelay.v1.GetStatusResponse\x12W\n" +
 	"\fWaitForBlock\x12\".proofrelay.v1.WaitForBlockRequest\x1a#.proofrelay.v1.WaitForBlockResponse\x12i\n" +
@@ -2862,7 +3234,9 @@ const file_proofrelay_v1_ledger_proto_rawDesc = "" +
 	"\x10GetBalanceProofs\x12&.proofrelay.v1.GetBalanceProofsRequest\x1a'.proofrelay.v1.GetBalanceProofsResponse\x12Z\n" +
 	"\rGetStateProof\x12#.proofrelay.v1.GetStateProofRequest\x1a$.proofrelay.v1.GetStateProofResponse\x12W\n" +
 	"\fListChannels\x12\".proofrelay.v1.ListChannelsRequest\x1a#.proofrelay.v1.ListChannelsResponse\x12W\n" +
-	"\fGetSentBatch\x12\".proofrelay.v1.GetSentBatchRequest\x1a#.proofrelay.v1.GetSentBatchResponseBAZ?github.com/proofrelay/proofrelay/api/proofrelay/v1;proofrelayv1b\x06proto3"
+	"\fGetSentBatch\x12\".proofrelay.v1.GetSentBatchRequest\x1a#.proofrelay.v1.GetSentBatchResponse\x12T\n" +
+	"\vGetPayments\x12!.proofrelay.v1.GetPaymentsRequest\x1a\".proofrelay.v1.GetPaymentsResponse\x12c\n" +
+	"\x10GetPaymentEvents\x12&.proofrelay.v1.GetPaymentEventsRequest\x1a'.proofrelay.v1.GetPaymentEventsResponseBAZ?github.com/proofrelay/proofrelay/api/proofrelay/v1;proofrelayv1b\x06proto3"
 
 var (
 	file_proofrelay_v1_ledger_proto_rawDescOnce sync.Once
@@ -2876,7 +3250,7 @@ func file_proofrelay_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_proofrelay_v1_ledger_proto_rawDescData
 }
 
-var file_proofrelay_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_proofrelay_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_proofrelay_v1_ledger_proto_goTypes = []any{
 	(*RetryDelay)(nil),                      // 0: proofrelay.v1.RetryDelay
 	(*Rejection)(nil),                       // 1: proofrelay.v1.Rejection
@@ -2919,6 +3293,12 @@ var file_proofrelay_v1_ledger_proto_goTypes = []any{
 	(*Channel)(nil),                         // 38: proofrelay.v1.Channel
 	(*GetSentBatchRequest)(nil),             // 39: proofrelay.v1.GetSentBatchRequest
 	(*GetSentBatchResponse)(nil),            // 40: proofrelay.v1.GetSentBatchResponse
+	(*GetPaymentsRequest)(nil),              // 41: proofrelay.v1.GetPaymentsRequest
+	(*GetPaymentsResponse)(nil),             // 42: proofrelay.v1.GetPaymentsResponse
+	(*PaymentLookup)(nil),                   // 43: proofrelay.v1.PaymentLookup
+	(*PaymentUse)(nil),                      // 44: proofrelay.v1.PaymentUse
+	(*GetPaymentEventsRequest)(nil),         // 45: proofrelay.v1.GetPaymentEventsRequest
+	(*GetPaymentEventsResponse)(nil),        // 46: proofrelay.v1.GetPaymentEventsResponse
 }
 var file_proofrelay_v1_ledger_proto_depIdxs = []int32{
 	2,  // 0: proofrelay.v1.BlockEvents.events:type_name -> proofrelay.v1.Event
@@ -2939,41 +3319,48 @@ var file_proofrelay_v1_ledger_proto_depIdxs = []int32{
 	5,  // 15: proofrelay.v1.GetBalancesResponse.balances:type_name -> proofrelay.v1.Coin
 	38, // 16: proofrelay.v1.ListChannelsResponse.channels:type_name -> proofrelay.v1.Channel
 	5,  // 17: proofrelay.v1.Channel.deposit:type_name -> proofrelay.v1.Coin
-	8,  // 18: proofrelay.v1.LedgerService.GetStatus:input_type -> proofrelay.v1.GetStatusRequest
-	10, // 19: proofrelay.v1.LedgerService.WaitForBlock:input_type -> proofrelay.v1.WaitForBlockRequest
-	12, // 20: proofrelay.v1.LedgerService.SubmitTransactions:input_type -> proofrelay.v1.SubmitTransactionsRequest
-	15, // 21: proofrelay.v1.LedgerService.GetTransaction:input_type -> proofrelay.v1.GetTransactionRequest
-	18, // 22: proofrelay.v1.LedgerService.GetBatchEvents:input_type -> proofrelay.v1.GetBatchEventsRequest
-	20, // 23: proofrelay.v1.LedgerService.GetBlockEvents:input_type -> proofrelay.v1.GetBlockEventsRequest
-	22, // 24: proofrelay.v1.LedgerService.GetEventBodies:input_type -> proofrelay.v1.GetEventBodiesRequest
-	24, // 25: proofrelay.v1.LedgerService.GetBlock:input_type -> proofrelay.v1.GetBlockRequest
-	26, // 26: proofrelay.v1.LedgerService.GetHeader:input_type -> proofrelay.v1.GetHeaderRequest
-	28, // 27: proofrelay.v1.LedgerService.ListValidatorSetChanges:input_type -> proofrelay.v1.ListValidatorSetChangesRequest
-	30, // 28: proofrelay.v1.LedgerService.GetBalances:input_type -> proofrelay.v1.GetBalancesRequest
-	32, // 29: proofrelay.v1.LedgerService.GetBalanceProofs:input_type -> proofrelay.v1.GetBalanceProofsRequest
-	34, // 30: proofrelay.v1.LedgerService.GetStateProof:input_type -> proofrelay.v1.GetStateProofRequest
-	36, // 31: proofrelay.v1.LedgerService.ListChannels:input_type -> proofrelay.v1.ListChannelsRequest
-	39, // 32: proofrelay.v1.LedgerService.GetSentBatch:input_type -> proofrelay.v1.GetSentBatchRequest
-	9,  // 33: proofrelay.v1.LedgerService.GetStatus:output_type -> proofrelay.v1.GetStatusResponse
-	11, // 34: proofrelay.v1.LedgerService.WaitForBlock:output_type -> proofrelay.v1.WaitForBlockResponse
-	13, // 35: proofrelay.v1.LedgerService.SubmitTransactions:output_type -> proofrelay.v1.SubmitTransactionsResponse
-	16, // 36: proofrelay.v1.LedgerService.GetTransaction:output_type -> proofrelay.v1.GetTransactionResponse
-	19, // 37: proofrelay.v1.LedgerService.GetBatchEvents:output_type -> proofrelay.v1.GetBatchEventsResponse
-	21, // 38: proofrelay.v1.LedgerService.GetBlockEvents:output_type -> proofrelay.v1.GetBlockEventsResponse
-	23, // 39: proofrelay.v1.LedgerService.GetEventBodies:output_type -> proofrelay.v1.GetEventBodiesResponse
-	25, // 40: proofrelay.v1.LedgerService.GetBlock:output_type -> proofrelay.v1.GetBlockResponse
-	27, // 41: proofrelay.v1.LedgerService.GetHeader:output_type -> proofrelay.v1.GetHeaderResponse
-	29, // 42: proofrelay.v1.LedgerService.ListValidatorSetChanges:output_type -> proofrelay.v1.ListValidatorSetChangesResponse
-	31, // 43: proofrelay.v1.LedgerService.GetBalances:output_type -> proofrelay.v1.GetBalancesResponse
-	33, // 44: proofrelay.v1.LedgerService.GetBalanceProofs:output_type -> proofrelay.v1.GetBalanceProofsResponse
-	35, // 45: proofrelay.v1.LedgerService.GetStateProof:output_type -> proofrelay.v1.GetStateProofResponse
-	37, // 46: proofrelay.v1.LedgerService.ListChannels:output_type -> proofrelay.v1.ListChannelsResponse
-	40, // 47: proofrelay.v1.LedgerService.GetSentBatch:output_type -> proofrelay.v1.GetSentBatchResponse
-	33, // [33:48] is the sub-list for method output_type
-	18, // [18:33] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	43, // 18: proofrelay.v1.GetPaymentsResponse.lookups:type_name -> proofrelay.v1.PaymentLookup
+	44, // 19: proofrelay.v1.PaymentLookup.uses:type_name -> proofrelay.v1.PaymentUse
+	3,  // 20: proofrelay.v1.GetPaymentEventsResponse.blocks:type_name -> proofrelay.v1.BlockEvents
+	8,  // 21: proofrelay.v1.LedgerService.GetStatus:input_type -> proofrelay.v1.GetStatusRequest
+	10, // 22: proofrelay.v1.LedgerService.WaitForBlock:input_type -> proofrelay.v1.WaitForBlockRequest
+	12, // 23: proofrelay.v1.LedgerService.SubmitTransactions:input_type -> proofrelay.v1.SubmitTransactionsRequest
+	15, // 24: proofrelay.v1.LedgerService.GetTransaction:input_type -> proofrelay.v1.GetTransactionRequest
+	18, // 25: proofrelay.v1.LedgerService.GetBatchEvents:input_type -> proofrelay.v1.GetBatchEventsRequest
+	20, // 26: proofrelay.v1.LedgerService.GetBlockEvents:input_type -> proofrelay.v1.GetBlockEventsRequest
+	22, // 27: proofrelay.v1.LedgerService.GetEventBodies:input_type -> proofrelay.v1.GetEventBodiesRequest
+	24, // 28: proofrelay.v1.LedgerService.GetBlock:input_type -> proofrelay.v1.GetBlockRequest
+	26, // 29: proofrelay.v1.LedgerService.GetHeader:input_type -> proofrelay.v1.GetHeaderRequest
+	28, // 30: proofrelay.v1.LedgerService.ListValidatorSetChanges:input_type -> proofrelay.v1.ListValidatorSetChangesRequest
+	30, // 31: proofrelay.v1.LedgerService.GetBalances:input_type -> proofrelay.v1.GetBalancesRequest
+	32, // 32: proofrelay.v1.LedgerService.GetBalanceProofs:input_type -> proofrelay.v1.GetBalanceProofsRequest
+	34, // 33: proofrelay.v1.LedgerService.GetStateProof:input_type -> proofrelay.v1.GetStateProofRequest
+	36, // 34: proofrelay.v1.LedgerService.ListChannels:input_type -> proofrelay.v1.ListChannelsRequest
+	39, // 35: proofrelay.v1.LedgerService.GetSentBatch:input_type -> proofrelay.v1.GetSentBatchRequest
+	41, // 36: proofrelay.v1.LedgerService.GetPayments:input_type -> proofrelay.v1.GetPaymentsRequest
+	45, // 37: proofrelay.v1.LedgerService.GetPaymentEvents:input_type -> proofrelay.v1.GetPaymentEventsRequest
+	9,  // 38: proofrelay.v1.LedgerService.GetStatus:output_type -> proofrelay.v1.GetStatusResponse
+	11, // 39: proofrelay.v1.LedgerService.WaitForBlock:output_type -> proofrelay.v1.WaitForBlockResponse
+	13, // 40: proofrelay.v1.LedgerService.SubmitTransactions:output_type -> proofrelay.v1.SubmitTransactionsResponse
+	16, // 41: proofrelay.v1.LedgerService.GetTransaction:output_type -> proofrelay.v1.GetTransactionResponse
+	19, // 42: proofrelay.v1.LedgerService.GetBatchEvents:output_type -> proofrelay.v1.GetBatchEventsResponse
+	21, // 43: proofrelay.v1.LedgerService.GetBlockEvents:output_type -> proofrelay.v1.GetBlockEventsResponse
+	23, // 44: proofrelay.v1.LedgerService.GetEventBodies:output_type -> proofrelay.v1.GetEventBodiesResponse
+	25, // 45: proofrelay.v1.LedgerService.GetBlock:output_type -> proofrelay.v1.GetBlockResponse
+	27, // 46: proofrelay.v1.LedgerService.GetHeader:output_type -> proofrelay.v1.GetHeaderResponse
+	29, // 47: proofrelay.v1.LedgerService.ListValidatorSetChanges:output_type -> proofrelay.v1.ListValidatorSetChangesResponse
+	31, // 48: proofrelay.v1.LedgerService.GetBalances:output_type -> proofrelay.v1.GetBalancesResponse
+	33, // 49: proofrelay.v1.LedgerService.GetBalanceProofs:output_type -> proofrelay.v1.GetBalanceProofsResponse
+	35, // 50: proofrelay.v1.LedgerService.GetStateProof:output_type -> proofrelay.v1.GetStateProofResponse
+	37, // 51: proofrelay.v1.LedgerService.ListChannels:output_type -> proofrelay.v1.ListChannelsResponse
+	40, // 52: proofrelay.v1.LedgerService.GetSentBatch:output_type -> proofrelay.v1.GetSentBatchResponse
+	42, // 53: proofrelay.v1.LedgerService.GetPayments:output_type -> proofrelay.v1.GetPaymentsResponse
+	46, // 54: proofrelay.v1.LedgerService.GetPaymentEvents:output_type -> proofrelay.v1.GetPaymentEventsResponse
+	38, // [38:55] is the sub-list for method output_type
+	21, // [21:38] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_proofrelay_v1_ledger_proto_init() }
@@ -2990,7 +3377,7 @@ func file_proofrelay_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proofrelay_v1_ledger_proto_rawDesc), len(file_proofrelay_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   41,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

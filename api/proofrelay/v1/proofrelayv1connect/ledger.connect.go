@@ -75,6 +75,12 @@ const (
 	// LedgerServiceGetSentBatchProcedure is the fully-qualified name of the LedgerService's
 	// GetSentBatch RPC.
 	LedgerServiceGetSentBatchProcedure = "/proofrelay.v1.LedgerService/GetSentBatch"
+	// LedgerServiceGetPaymentsProcedure is the fully-qualified name of the LedgerService's GetPayments
+	// RPC.
+	LedgerServiceGetPaymentsProcedure = "/proofrelay.v1.LedgerService/GetPayments"
+	// LedgerServiceGetPaymentEventsProcedure is the fully-qualified name of the LedgerService's
+	// GetPaymentEvents RPC.
+	LedgerServiceGetPaymentEventsProcedure = "/proofrelay.v1.LedgerService/GetPaymentEvents"
 )
 
 // LedgerServiceClient is a client for the proofrelay.v1.LedgerService service.
@@ -113,6 +119,11 @@ type LedgerServiceClient interface {
 	// GetSentBatch returns an outgoing batch, even if its block is pruned. A validator has it while it is in flight,
 	// and a gateway as long as its settlements. Otherwise it fails with `out_of_range`. Release 0.2.0 lacks it.
 	GetSentBatch(context.Context, *connect.Request[v1.GetSentBatchRequest]) (*connect.Response[v1.GetSentBatchResponse], error)
+	// GetPayments tells which payment IDs of one sender are used, and in which blocks. A validator gives its own signed
+	// answer, and a gateway those of several validators. It fails with `failed_precondition` before protocol version 4.
+	GetPayments(context.Context, *connect.Request[v1.GetPaymentsRequest]) (*connect.Response[v1.GetPaymentsResponse], error)
+	// GetPaymentEvents proves which transactions used payment IDs, given the heights from GetPayments.
+	GetPaymentEvents(context.Context, *connect.Request[v1.GetPaymentEventsRequest]) (*connect.Response[v1.GetPaymentEventsResponse], error)
 }
 
 // NewLedgerServiceClient constructs a client for the proofrelay.v1.LedgerService service. By
@@ -216,6 +227,18 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("GetSentBatch")),
 			connect.WithClientOptions(opts...),
 		),
+		getPayments: connect.NewClient[v1.GetPaymentsRequest, v1.GetPaymentsResponse](
+			httpClient,
+			baseURL+LedgerServiceGetPaymentsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetPayments")),
+			connect.WithClientOptions(opts...),
+		),
+		getPaymentEvents: connect.NewClient[v1.GetPaymentEventsRequest, v1.GetPaymentEventsResponse](
+			httpClient,
+			baseURL+LedgerServiceGetPaymentEventsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetPaymentEvents")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -236,6 +259,8 @@ type ledgerServiceClient struct {
 	getStateProof           *connect.Client[v1.GetStateProofRequest, v1.GetStateProofResponse]
 	listChannels            *connect.Client[v1.ListChannelsRequest, v1.ListChannelsResponse]
 	getSentBatch            *connect.Client[v1.GetSentBatchRequest, v1.GetSentBatchResponse]
+	getPayments             *connect.Client[v1.GetPaymentsRequest, v1.GetPaymentsResponse]
+	getPaymentEvents        *connect.Client[v1.GetPaymentEventsRequest, v1.GetPaymentEventsResponse]
 }
 
 // GetStatus calls proofrelay.v1.LedgerService.GetStatus.
@@ -313,6 +338,16 @@ func (c *ledgerServiceClient) GetSentBatch(ctx context.Context, req *connect.Req
 	return c.getSentBatch.CallUnary(ctx, req)
 }
 
+// GetPayments calls proofrelay.v1.LedgerService.GetPayments.
+func (c *ledgerServiceClient) GetPayments(ctx context.Context, req *connect.Request[v1.GetPaymentsRequest]) (*connect.Response[v1.GetPaymentsResponse], error) {
+	return c.getPayments.CallUnary(ctx, req)
+}
+
+// GetPaymentEvents calls proofrelay.v1.LedgerService.GetPaymentEvents.
+func (c *ledgerServiceClient) GetPaymentEvents(ctx context.Context, req *connect.Request[v1.GetPaymentEventsRequest]) (*connect.Response[v1.GetPaymentEventsResponse], error) {
+	return c.getPaymentEvents.CallUnary(ctx, req)
+}
+
 // LedgerServiceHandler is an implementation of the proofrelay.v1.LedgerService service.
 type LedgerServiceHandler interface {
 	// GetStatus describes the validator and its ledger, without proof. It answers during catch-up
@@ -349,6 +384,11 @@ type LedgerServiceHandler interface {
 	// GetSentBatch returns an outgoing batch, even if its block is pruned. A validator has it while it is in flight,
 	// and a gateway as long as its settlements. Otherwise it fails with `out_of_range`. Release 0.2.0 lacks it.
 	GetSentBatch(context.Context, *connect.Request[v1.GetSentBatchRequest]) (*connect.Response[v1.GetSentBatchResponse], error)
+	// GetPayments tells which payment IDs of one sender are used, and in which blocks. A validator gives its own signed
+	// answer, and a gateway those of several validators. It fails with `failed_precondition` before protocol version 4.
+	GetPayments(context.Context, *connect.Request[v1.GetPaymentsRequest]) (*connect.Response[v1.GetPaymentsResponse], error)
+	// GetPaymentEvents proves which transactions used payment IDs, given the heights from GetPayments.
+	GetPaymentEvents(context.Context, *connect.Request[v1.GetPaymentEventsRequest]) (*connect.Response[v1.GetPaymentEventsResponse], error)
 }
 
 // NewLedgerServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -448,6 +488,18 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("GetSentBatch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceGetPaymentsHandler := connect.NewUnaryHandler(
+		LedgerServiceGetPaymentsProcedure,
+		svc.GetPayments,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetPayments")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetPaymentEventsHandler := connect.NewUnaryHandler(
+		LedgerServiceGetPaymentEventsProcedure,
+		svc.GetPaymentEvents,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetPaymentEvents")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/proofrelay.v1.LedgerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case LedgerServiceGetStatusProcedure:
@@ -480,6 +532,10 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceListChannelsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetSentBatchProcedure:
 			ledgerServiceGetSentBatchHandler.ServeHTTP(w, r)
+		case LedgerServiceGetPaymentsProcedure:
+			ledgerServiceGetPaymentsHandler.ServeHTTP(w, r)
+		case LedgerServiceGetPaymentEventsProcedure:
+			ledgerServiceGetPaymentEventsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -547,4 +603,12 @@ func (UnimplementedLedgerServiceHandler) ListChannels(context.Context, *connect.
 
 func (UnimplementedLedgerServiceHandler) GetSentBatch(context.Context, *connect.Request[v1.GetSentBatchRequest]) (*connect.Response[v1.GetSentBatchResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("proofrelay.v1.LedgerService.GetSentBatch is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetPayments(context.Context, *connect.Request[v1.GetPaymentsRequest]) (*connect.Response[v1.GetPaymentsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("proofrelay.v1.LedgerService.GetPayments is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetPaymentEvents(context.Context, *connect.Request[v1.GetPaymentEventsRequest]) (*connect.Response[v1.GetPaymentEventsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("proofrelay.v1.LedgerService.GetPaymentEvents is not implemented"))
 }
