@@ -42,6 +42,7 @@ func buildLargeState(b *testing.B) bank.State {
 func measureHeapBytes() float64 {
 	var statistics runtime.MemStats
 	runtime.GC()
+	runtime.GC() // The second collection empties the pools.
 	runtime.ReadMemStats(&statistics)
 	return float64(statistics.HeapAlloc)
 }

@@ -78,7 +78,7 @@ func (b *Builder) finishShard() {
 	b.accountCount = 0
 	b.workers.Go(func() error {
 		*subtree = buildSubtree(records, accountCount, shardDepth)
-		hashNewNodes(subtree)
+		hashNewNodes(subtree, shardDepth)
 		return nil
 	})
 }
@@ -87,16 +87,16 @@ func (b *Builder) finishShard() {
 func (b *Builder) Build() State {
 	b.finishShard()
 	_ = b.workers.Wait() // the workers return no error
-	root := joinLevel(b.subtrees[:])
-	hashNewNodes(&root)
+	root := joinLevel(b.subtrees[:], 0)
+	hashNewNodes(&root, 0)
 	return State{root: &root, directory: buildDirectory(&root, new(directory)), totals: make([]Totals, b.denomCount)}
 }
 
-// joinLevel returns the common ancestor of all subtrees of one level.
-func joinLevel(subtrees []node) node {
+// joinLevel returns the common ancestor, at depth, of all subtrees of one level.
+func joinLevel(subtrees []node, depth int) node {
 	if len(subtrees) == 1 {
 		return subtrees[0]
 	}
 	half := len(subtrees) / 2
-	return joinSubtrees(joinLevel(subtrees[:half]), joinLevel(subtrees[half:]))
+	return joinSubtrees(joinLevel(subtrees[:half], depth+1), joinLevel(subtrees[half:], depth+1), depth)
 }

@@ -6,6 +6,9 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
+// directoryDepth is the depth of the nodes that the directory points to.
+const directoryDepth = 2 * shardDepth
+
 // page holds the subtrees that are 8 levels below one node, by address byte. A leaf above that level
 // fills all entries below it.
 type page [256]*node
@@ -48,7 +51,7 @@ type pageRange struct {
 }
 
 func (r pageRange) hasSameChildren(inner *node) bool {
-	return r.subtree != nil && r.subtree.children == inner.children
+	return r.subtree != nil && r.subtree.content == inner.content
 }
 
 func (r pageRange) selectHalf(side int) pageRange {
@@ -56,7 +59,7 @@ func (r pageRange) selectHalf(side int) pageRange {
 		return pageRange{}
 	}
 	half := len(r.entries) / 2
-	return pageRange{&r.subtree.children[side], r.entries[side*half:][:half]}
+	return pageRange{&r.subtree.children()[side], r.entries[side*half:][:half]}
 }
 
 // fillEntries sets the entries of target, copying those of unchanged subtrees from old.
@@ -74,7 +77,7 @@ func fillEntries(target, old pageRange) {
 	}
 }
 
-// findSubtree returns the node of address at depth 2*shardDepth, or its leaf above that.
+// findSubtree returns the node of address at directoryDepth, or its leaf above that.
 func (d *directory) findSubtree(address *protocol.Address) *node {
 	if page := d.pages[address[0]]; page != nil {
 		return page[address[1]]
@@ -85,9 +88,9 @@ func (d *directory) findSubtree(address *protocol.Address) *node {
 // findRecord returns nil for an unknown address.
 func (d *directory) findRecord(address *protocol.Address) balanceleaf.Record {
 	current := d.findSubtree(address)
-	for depth := 2 * shardDepth; !current.isLeaf(); depth++ {
-		current = &current.children[balanceleaf.SelectSide(address, depth)]
+	for !current.isLeaf() {
+		current = current.selectChild(address)
 	}
-	_, record, _ := current.records.SplitAt(address)
+	_, record, _ := current.records().SplitAt(address)
 	return record
 }

@@ -66,7 +66,7 @@ func (e *Editor) AddDenom() { e.totals = append(e.totals, Totals{}) }
 // Editor stays usable, and later writes do not affect the returned State.
 func (e *Editor) Commit() State {
 	root := new(merger).mergeSubtree(e.base.root, e.sortUpdates(), 0)
-	hashNewNodes(&root)
+	hashNewNodes(&root, 0)
 	return State{root: &root, directory: buildDirectory(&root, e.base.directory), totals: slices.Clone(e.totals)}
 }
 

@@ -39,15 +39,17 @@ func (m *merger) mergeSubtree(subtree *node, updates []update, depth int) node {
 	if !m.isPrefetched && len(updates) <= PrefetchCount {
 		return m.mergeWithPrefetch(subtree, updates, depth)
 	}
+	children, branchDepth := subtree.findBranch(depth, &updates[0].key.Address, &updates[len(updates)-1].key.Address)
 	split := sort.Search(len(updates), func(index int) bool {
-		return balanceleaf.SelectSide(&updates[index].key.Address, depth) == 1
+		return balanceleaf.SelectSide(&updates[index].key.Address, branchDepth) == 1
 	})
 	if min(split, len(updates)-split) >= minUpdatesPerWorker {
-		return m.mergeConcurrently(subtree, updates[:split], updates[split:], depth)
+		return m.mergeConcurrently(children, updates[:split], updates[split:], branchDepth)
 	}
 	return joinSubtrees(
-		m.mergeSubtree(&subtree.children[0], updates[:split], depth+1),
-		m.mergeSubtree(&subtree.children[1], updates[split:], depth+1),
+		m.mergeSubtree(&children[0], updates[:split], branchDepth+1),
+		m.mergeSubtree(&children[1], updates[split:], branchDepth+1),
+		branchDepth,
 	)
 }
 
@@ -55,33 +57,33 @@ func (m *merger) mergeAndHash(subtree *node, updates []update, depth int) node {
 	m.isHashedLater = true
 	merged := m.mergeSubtree(subtree, updates, depth)
 	m.isHashedLater = false
-	hashNewNodes(&merged)
+	hashNewNodes(&merged, depth)
 	return merged
 }
 
 func (m *merger) mergeWithPrefetch(subtree *node, updates []update, depth int) node {
-	prefetchUpdates(subtree, updates, depth)
+	prefetchUpdates(subtree, updates)
 	m.isPrefetched = true
 	merged := m.mergeSubtree(subtree, updates, depth)
 	m.isPrefetched = false
 	return merged
 }
 
-func (m *merger) mergeConcurrently(parent *node, leftUpdates, rightUpdates []update, depth int) node {
+func (m *merger) mergeConcurrently(children *[2]node, leftUpdates, rightUpdates []update, branchDepth int) node {
 	var left node
 	var worker sync.WaitGroup
-	worker.Go(func() { left = new(merger).mergeSubtree(&parent.children[0], leftUpdates, depth+1) })
-	right := m.mergeSubtree(&parent.children[1], rightUpdates, depth+1)
+	worker.Go(func() { left = new(merger).mergeSubtree(&children[0], leftUpdates, branchDepth+1) })
+	right := m.mergeSubtree(&children[1], rightUpdates, branchDepth+1)
 	worker.Wait()
-	return joinSubtrees(left, right)
+	return joinSubtrees(left, right, branchDepth)
 }
 
 // mergeLeaf re-encodes the updated accounts and copies the others as bytes. The
 // result is an inner node if the leaf overflows.
 func (m *merger) mergeLeaf(leaf *node, updates []update, depth int) node {
 	m.records = m.records[:0]
-	remaining := leaf.records
-	accountCount := leaf.accountCount
+	remaining := leaf.records()
+	accountCount := leaf.accountCount()
 	for len(updates) > 0 {
 		address := &updates[0].key.Address
 		below, record, above := remaining.SplitAt(address)

@@ -3,7 +3,6 @@ package bank
 import (
 	"runtime"
 
-	"github.com/proofrelay/proofrelay/internal/balanceleaf"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -20,35 +19,36 @@ func (s State) PrefetchBalances(addresses []*protocol.Address) {
 	for index, address := range addresses {
 		nodes[index] = s.directory.findSubtree(address)
 	}
-	prefetchPaths(nodes[:len(addresses)], addresses, 2*shardDepth)
+	prefetchPaths(nodes[:len(addresses)], addresses)
 }
 
-// prefetchUpdates loads what merging at most PrefetchCount updates into subtree, which is at depth, reads.
-func prefetchUpdates(subtree *node, updates []update, depth int) {
+// prefetchUpdates loads what merging at most PrefetchCount updates into subtree reads.
+func prefetchUpdates(subtree *node, updates []update) {
 	var nodes [PrefetchCount]*node
 	var addresses [PrefetchCount]*protocol.Address
 	for index := range updates {
 		nodes[index] = subtree
 		addresses[index] = &updates[index].key.Address
 	}
-	prefetchPaths(nodes[:len(updates)], addresses[:len(updates)], depth)
+	prefetchPaths(nodes[:len(updates)], addresses[:len(updates)])
 }
 
-// prefetchPaths descends from nodes[i], which is at depth, to the leaf of addresses[i]. It overwrites nodes.
-func prefetchPaths(nodes []*node, addresses []*protocol.Address, depth int) {
-	for hasInnerNode := true; hasInnerNode; depth++ {
+// prefetchPaths descends from nodes[i] to the leaf of addresses[i]. It overwrites nodes.
+func prefetchPaths(nodes []*node, addresses []*protocol.Address) {
+	for hasInnerNode := true; hasInnerNode; {
 		hasInnerNode = false
 		for index, address := range addresses {
 			if !nodes[index].isLeaf() {
-				nodes[index] = &nodes[index].children[balanceleaf.SelectSide(address, depth)]
+				nodes[index] = nodes[index].selectChild(address)
 				hasInnerNode = true
 			}
 		}
 	}
 	var sum byte
 	for _, leaf := range nodes {
-		for offset := 0; offset < len(leaf.records); offset += cacheLineSize {
-			sum += leaf.records[offset]
+		records := leaf.records()
+		for offset := 0; offset < len(records); offset += cacheLineSize {
+			sum += records[offset]
 		}
 	}
 	runtime.KeepAlive(sum)

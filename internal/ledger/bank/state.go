@@ -6,6 +6,7 @@
 // collector sees a few objects per ten accounts. Invariants:
 //
 //   - The trie's shape and root depend only on the current nonzero balances.
+//   - A balance costs at most 150 bytes of memory, whichever addresses hold balances (see trie.go).
 //   - A State is immutable and safe for concurrent use. A block writes to an
 //     Editor, whose Commit returns a new State that shares unchanged subtrees.
 //   - The caller keeps each denom's total supply within 256 bits, so a credit
@@ -56,7 +57,7 @@ type State struct {
 func (s State) Root() protocol.Hash { return s.root.hash }
 
 // AccountCount returns the number of accounts with a nonzero balance.
-func (s State) AccountCount() int { return s.root.accountCount }
+func (s State) AccountCount() int { return s.root.accountCount() }
 
 // GetBalance returns the amount under key.
 func (s State) GetBalance(key Key) protocol.Amount {
@@ -107,11 +108,20 @@ func (s State) ProveBalances(address protocol.Address) []byte {
 	proof := make([]byte, 1, 2048)
 	current := s.root
 	depth := 0
-	for ; !current.isLeaf(); depth++ {
-		side := balanceleaf.SelectSide(&address, depth)
-		proof = append(proof, current.children[1-side].hash[:]...)
-		current = &current.children[side]
+	for !current.isLeaf() {
+		children, branchDepth := current.findBranch(depth, &address, &address)
+		for ; depth < branchDepth; depth++ {
+			proof = append(proof, emptyLeaf.hash[:]...)
+		}
+		depth++
+		side := balanceleaf.SelectSide(&address, branchDepth)
+		sibling := &children[1-side]
+		if sibling.hash.IsZero() { // address leaves a chain, and sibling is a private copy of the rest.
+			hashNewNodes(sibling, depth)
+		}
+		proof = append(proof, sibling.hash[:]...)
+		current = &children[side]
 	}
 	proof[0] = byte(depth)
-	return append(proof, current.records...)
+	return append(proof, current.records()...)
 }
