@@ -5,43 +5,12 @@
 #   generate_version2.sh OLD_PROOFRELAY
 #
 # Every amount is a distinct power of ten, so a balance shows which payments it contains.
-set -euo pipefail
-
-proofrelay=$(realpath "${1:?usage: $0 OLD_PROOFRELAY}")
-archive=$(realpath "$(dirname "$0")")/testdata/version2.tar.gz
-work_directory=$(mktemp -d)
-cd "$work_directory"
-trap '"$proofrelay" devnet down >/dev/null; rm -rf "$work_directory"' EXIT
-export PROOFRELAY_NETWORK=devnet/network.toml
-
-# submit_payment NAME STATE ARGUMENT... stores the signed bytes as NAME.tx and the last status as NAME.json.
-submit_payment() {
-  "$proofrelay" "${@:3}" --memo "$1" --key devnet/keys/alice.key --sign-only "$1.tx" >/dev/null
-  "$proofrelay" submit "$1.tx" --wait="$2" --json >"$1.json"
-}
-
-# approve_proposal LEDGER NAME writes three approvals of NAME.toml.
-approve_proposal() {
-  for index in 0 1 2; do
-    "$proofrelay" governance approve "$2.toml" --key "devnet/$1/validator/$index/validator.key" --output "$2-$index.approval" >/dev/null
-  done
-}
-
-# kill_processes DIRECTORY... sends SIGKILL, so that nothing is flushed or closed.
-kill_processes() {
-  for directory in "$@"; do flock --nonblock "$directory/process.pid" true || kill -KILL "$(cat "$directory/process.pid")"; done
-  for directory in "$@"; do flock "$directory/process.pid" true; done
-}
-
-set_retention() {
-  "$proofrelay" devnet down >/dev/null
-  sed -i "s/^history_retention.*/history_retention = '$1'/" devnet/*/validator/*/validator.toml
-  "$proofrelay" devnet up >/dev/null
-}
+archive_name=version2.tar.gz
+source "$(dirname "$0")/generate_common.sh"
 
 "$proofrelay" devnet up --validators 4 --relayers 1 --gateways 1 --base-port 0 --block-intervals 500ms,1s --explorer=false >/dev/null
 # A validator writes a checkpoint within half of its retention, and so before it prunes.
-set_retention 60s
+restart_with_retention 60s
 "$proofrelay" keys new carol.key --unencrypted >/dev/null
 carol_kestrel=$("$proofrelay" keys address carol.key --ledger kestrel)
 carol_osprey=$("$proofrelay" keys address carol.key --ledger osprey)
@@ -72,7 +41,7 @@ for ledger in kestrel osprey; do
   until compgen -G "devnet/$ledger/validator/*/data/ledger/checkpoints/*.checkpoint" >/dev/null; do sleep 0.5; done
 done
 # Without a retention the history stays complete however old the archive is.
-set_retention 0s
+restart_with_retention 0s
 
 # In flight.
 submit_payment declined saved transfer "$carol_osprey" 10000 ukes --timeout 20s
@@ -93,5 +62,4 @@ grep -q 'install a newer release' devnet/osprey/validator/*/process.log
 
 kill_processes devnet/*/validator/* devnet/gateway/*
 rm ./*.approval limit.toml upgrade.toml
-find devnet -name 'process.*' -delete
-tar --create --sort=name --owner=0 --group=0 --numeric-owner . | gzip -9 --no-name >"$archive"
+write_archive
