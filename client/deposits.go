@@ -5,91 +5,22 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"math"
-	"strconv"
-	"strings"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/statement"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// Cursor is a position in the deposits of one address, or of any AddressSet, on one ledger: the next deposit is
-// number Index of block Height, counted from 0. The zero Cursor is the start of the ledger. The text form
-// is "HEIGHT:INDEX", followed by "@ORIGIN" if it has an Origin.
-// Within a block, the Index of an AddressSet starts at 1,000,000,000.
-type Cursor struct {
-	Height uint64
-	Index  uint64
-	// Origin is the ledger's ID, then "/" and the start of the network ID unless the network file has none. Followers
-	// of other ledgers reject the cursor. They cannot check one with an empty Origin.
-	Origin string
-}
-
-// originNetworkIDSize is the number of bytes of the network ID in an Origin.
-const originNetworkIDSize = 8
-
-// NewCursor returns the start of the block at height, with this ledger as its Origin.
-func (l *Ledger) NewCursor(height uint64) Cursor {
-	cursor := Cursor{Height: height, Origin: l.ID()}
-	if networkID := l.identity.NetworkID; networkID != (protocol.Hash{}) {
-		cursor.Origin += fmt.Sprintf("/%x", networkID[:originNetworkIDSize])
-	}
-	return cursor
-}
-
-// checkCursorOrigin compares network IDs only if both exist, so cursors outlast the upgrade of a network file of 0.1.0.
-func (l *Ledger) checkCursorOrigin(cursor Cursor) error {
-	origin := l.NewCursor(0).Origin
-	if cursor.Origin == "" || cursor.Origin == origin || cursor.Origin == l.ID() || strings.HasPrefix(cursor.Origin, origin+"/") {
-		return nil
-	}
-	return protocol.Rejectf(protocol.CodeInvalidField, "cursor", cursor.String(),
-		"belongs to another ledger or network; expected origin %s", origin)
-}
-
-// firstSetIndex exceeds the deposits of any block, so an Index shows how its follower counted. Resuming with
-// the other count would repeat or skip deposits.
-const firstSetIndex = 1_000_000_000
-
-// ParseCursor parses "HEIGHT:INDEX", or "HEIGHT" for the start of that block. "@ORIGIN" may follow.
-func ParseCursor(text string) (Cursor, error) {
-	position, origin, hasOrigin := strings.Cut(strings.TrimSpace(text), "@")
-	heightText, indexText, hasIndex := strings.Cut(position, ":")
-	if !hasIndex {
-		indexText = "0"
-	}
-	height, heightErr := strconv.ParseUint(heightText, 10, 64)
-	index, indexErr := strconv.ParseUint(indexText, 10, 64)
-	if heightErr != nil || indexErr != nil || (hasOrigin && origin == "") {
-		return Cursor{}, protocol.Rejectf(protocol.CodeInvalidField, "cursor", text, "expected HEIGHT:INDEX or HEIGHT:INDEX@ORIGIN")
-	}
-	return Cursor{Height: height, Index: index, Origin: strings.ToLower(origin)}, nil
-}
-
-func (c Cursor) String() string {
-	if c.Origin == "" {
-		return fmt.Sprintf("%d:%d", c.Height, c.Index)
-	}
-	return fmt.Sprintf("%d:%d@%s", c.Height, c.Index, c.Origin)
-}
-
-// MarshalText implements encoding.TextMarshaler.
-func (c Cursor) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (c *Cursor) UnmarshalText(text []byte) (err error) {
-	*c, err = ParseCursor(string(text))
-	return err
-}
-
 // Deposit is a finalized payment to an address: a credited transfer from the other ledger, or a send
 // from another account of the same ledger. Refunds and fee income are not deposits.
 type Deposit struct {
-	// Cursor resumes after this deposit. No other deposit of the address has the same one. It has no Origin, because
-	// it is the deposit's key in every release. Copy that of the page's cursor before you store it to resume.
+	// ID is the deposit's permanent key. It names the ledger, no other deposit of the network has it, and it is the same
+	// in every query, statement and SDK.
+	ID string
+	// Cursor resumes after this deposit.
 	Cursor Cursor
 	// Kind is protocol.OperationTransfer or protocol.OperationSend.
 	Kind protocol.OperationKind
@@ -108,7 +39,7 @@ type Deposit struct {
 	ChannelID uint64
 	Sequence  uint64
 	// TransactionID is a transaction of SourceLedgerID. That of a transfer is zero if the source is unreachable
-	// or has pruned its block, so use Cursor, and not this field, to tell deposits apart.
+	// or has pruned its block, so use ID, and not this field, to tell deposits apart.
 	TransactionID protocol.Hash
 }
 
@@ -123,7 +54,7 @@ type DepositPage struct {
 
 // FollowDeposits yields one page per finalized block from cursor on, verified to hold every deposit
 // to receiver. It ends as FollowEvents does: a cursor older than the retained history is
-// ErrHistoryPruned, never a gap. A cursor that has another Origin or fails CheckStartHeight is rejected.
+// ErrHistoryPruned, never a gap. A cursor that lacks this ledger's Origin or fails CheckStartHeight is rejected.
 func (l *Ledger) FollowDeposits(
 	ctx context.Context, receiver protocol.Address, cursor Cursor,
 ) iter.Seq2[DepositPage, error] {
@@ -294,7 +225,7 @@ func (b *depositPageBuilder) addPayment(sender protocol.Address, payment *protoc
 		return nil
 	}
 	b.page.Deposits = append(b.page.Deposits, Deposit{
-		Cursor:   Cursor{Height: b.page.Height, Index: b.depositCount},
+		Cursor:   Cursor{Height: b.page.Height, Index: b.depositCount, Origin: b.page.Cursor.Origin},
 		Time:     b.blockTime,
 		Sender:   sender,
 		Receiver: payment.Receiver,
@@ -311,11 +242,13 @@ func (b *depositPageBuilder) addTransfers(event *protocol.BatchReceived) error {
 	}
 	inbound := b.ledger.counterparty.Route()
 	batch := depositBatch{event: event, depositIndexes: make(map[int]int)}
+	batchDigest := statement.ComputeBatchDigest(&event.Batch)
 	err := event.Batch.ScanPackets(event.Packets, func(index int, packet protocol.Packet, _ []byte) {
 		if !event.Credited.IsSet(index) || packet.IsCloseMarker() {
 			return
 		}
 		if deposit := b.addPayment(packet.Sender, &packet.Payment); deposit != nil {
+			deposit.ID = statement.FormatTransferDepositID(b.ledger.ID(), batchDigest, index)
 			deposit.Kind = protocol.OperationTransfer
 			deposit.SourceLedgerID = inbound.SourceID
 			deposit.Denom = inbound.ConvertDenom(packet.Denom)
@@ -337,6 +270,7 @@ func (b *depositPageBuilder) addSends(event *protocol.SendsExecuted) {
 			continue
 		}
 		if deposit := b.addPayment(send.Sender, &send.Payment); deposit != nil {
+			deposit.ID = statement.FormatSendDepositID(b.ledger.ID(), send.ID)
 			deposit.Kind = protocol.OperationSend
 			deposit.SourceLedgerID = b.ledger.ID()
 			deposit.TransactionID = send.ID

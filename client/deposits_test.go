@@ -2,8 +2,10 @@ package client_test
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -50,20 +52,56 @@ func (n *testNetwork) commitDeposits() []client.Deposit {
 	n.Kestrel.CommitTransactions(fromReceiver, unfunded, fromOther)
 	n.Kestrel.CommitEmptyBlocks(1)
 
+	origin := n.kestrel.sdk.NewCursor(0).Origin
 	first := client.Deposit{
-		Cursor: client.Cursor{Height: 1, Index: 1}, Kind: protocol.OperationTransfer, SourceLedgerID: "osprey",
+		ID: n.formatTransferDepositID(0), Cursor: client.Cursor{Height: 1, Index: 1, Origin: origin},
+		Kind: protocol.OperationTransfer, SourceLedgerID: "osprey",
 		Sender: senderKey.Address(), Denom: "osprey/uosp", Amount: credited.Amount, Memo: credited.Memo,
 		Receiver: receiver, Time: n.Kestrel.GetBlock(1).Header.CommitTime(), TransactionID: transfers[0].ID(),
 	}
 	second := first
+	second.ID = n.formatTransferDepositID(3)
 	second.Cursor.Index = 2
 	second.Sequence = 3
 	second.TransactionID = transfers[3].ID()
 	return []client.Deposit{first, second, {
-		Cursor: client.Cursor{Height: 2, Index: 1}, Kind: protocol.OperationSend, SourceLedgerID: "kestrel",
+		ID: "kestrel:" + fromOther.ID().String(), Cursor: client.Cursor{Height: 2, Index: 1, Origin: origin},
+		Kind: protocol.OperationSend, SourceLedgerID: "kestrel",
 		Sender: senderKey.Address(), Denom: "ukes", Amount: send.Amount, TransactionID: fromOther.ID(),
 		Receiver: receiver, Time: n.Kestrel.GetBlock(2).Header.CommitTime(),
 	}}
+}
+
+// formatTransferDepositID returns the documented ID of a packet of the batch that Kestrel's first block received.
+func (n *testNetwork) formatTransferDepositID(packetIndex int) string {
+	for _, encoded := range n.Kestrel.GetBlock(1).Events {
+		event, _ := protocol.DecodeEvent(encoded.Kind, encoded.Body)
+		if received, ok := event.(*protocol.BatchReceived); ok {
+			digest := sha256.Sum256(protocol.AppendBatchHeader(nil, &received.Batch))
+			return fmt.Sprintf("kestrel:%x:%d", digest[:20], packetIndex)
+		}
+	}
+	panic("block 1 received no batch")
+}
+
+func TestDepositIDIsUniqueAndIndependentOfTheQuery(t *testing.T) {
+	n := startNetwork(t)
+	expected := n.commitDeposits()
+	n.publishBlocks()
+	receiverByID := make(map[string]protocol.Address)
+	depositCount := 0
+	for page, err := range n.kestrel.sdk.ReadDepositsToSet(n.ctx, client.NewAddressSet(receiver, senderKey.Address()), client.Cursor{}, 3) {
+		require.NoError(t, err)
+		for _, deposit := range page.Deposits {
+			receiverByID[deposit.ID] = deposit.Receiver
+			depositCount++
+		}
+	}
+	require.Equal(t, len(expected)+1, depositCount)
+	require.Len(t, receiverByID, depositCount)
+	for _, deposit := range expected {
+		require.Equal(t, receiver, receiverByID[deposit.ID])
+	}
 }
 
 func TestEachCursorResumesAfterItsDeposit(t *testing.T) {
@@ -196,7 +234,7 @@ func TestCursorOfAnAddressSetSurvivesAChangeOfTheSet(t *testing.T) {
 			for _, deposit := range page.Deposits {
 				require.True(t, receivers.Contains(deposit.Receiver))
 				require.NotZero(t, deposit.TransactionID)
-				positions = append(positions, fmt.Sprint(deposit.Cursor, " sequence ", deposit.Sequence))
+				positions = append(positions, fmt.Sprintf("%d:%d sequence %d", deposit.Cursor.Height, deposit.Cursor.Index, deposit.Sequence))
 			}
 			break
 		}
@@ -205,7 +243,8 @@ func TestCursorOfAnAddressSetSurvivesAChangeOfTheSet(t *testing.T) {
 	receivers := client.NewAddressSet(senderKey.Address())
 	require.Equal(t, []string{"1:1000000002 sequence 2"}, listFirstPage(receivers, client.Cursor{}))
 	receivers.Add(receiver)
-	cursor := client.Cursor{Height: 1, Index: 1_000_000_002}
+	cursor := n.kestrel.sdk.NewCursor(1)
+	cursor.Index = 1_000_000_002
 	require.Equal(t, []string{"1:1000000003 sequence 3"}, listFirstPage(receivers, cursor))
 }
 
@@ -263,7 +302,7 @@ func TestFollowerOutlastsAnOutageOfTheOnlyArchive(t *testing.T) {
 func TestCursorFarAboveTheTipIsRejected(t *testing.T) {
 	n := startNetwork(t)
 	n.publishFirstBlocks()
-	_, err := collectDeposits(n.ctx, n.kestrel, client.Cursor{Height: 1 << 40})
+	_, err := collectDeposits(n.ctx, n.kestrel, n.kestrel.sdk.NewCursor(1<<40))
 	require.ErrorContains(t, err, "is above height 1, the latest of ledger kestrel")
 }
 
@@ -308,10 +347,45 @@ func TestCursorOfAnotherLedgerOrNetworkIsRejected(t *testing.T) {
 		_, err := collectDeposits(n.ctx, n.kestrel, cursor)
 		require.ErrorContains(t, err, "belongs to another ledger or network", cursor)
 	}
-	// The last two are of release 0.2.0, and of a network file without a network ID.
-	for _, cursor := range []client.Cursor{getStoredCursor(n.kestrel), {Height: 2}, {Height: 2, Origin: "kestrel"}} {
+	deposits, err := collectDeposits(n.ctx, n.kestrel, getStoredCursor(n.kestrel))
+	require.NoError(t, err)
+	require.Equal(t, expected[2:], deposits)
+}
+
+func TestCursorWithoutOriginIsRejectedWithItsReplacement(t *testing.T) {
+	n := startNetwork(t)
+	expected := n.commitDeposits()
+	n.publishBlocks()
+	// Releases 0.2.0 and 0.3.0 printed these.
+	for text, skippedCount := range map[string]int{"2:0": 2, "1:1": 1, "2:0@kestrel": 2} {
+		cursor, err := client.ParseCursor(text)
+		require.NoError(t, err)
+		_, err = collectDeposits(n.ctx, n.kestrel, cursor)
+		require.ErrorContains(t, err, "does not name its ledger and network", text)
+
+		_, replacement, _ := strings.Cut(err.Error(), "replace it with ")
+		require.NoError(t, cursor.UnmarshalText([]byte(replacement)))
 		deposits, err := collectDeposits(n.ctx, n.kestrel, cursor)
 		require.NoError(t, err)
-		require.Equal(t, expected[2:], deposits)
+		require.Equal(t, expected[skippedCount:], deposits)
 	}
+}
+
+func TestCursorOfANetworkFileWithoutIDNamesItsNetwork(t *testing.T) {
+	n := startNetwork(t)
+	expected := n.commitDeposits()
+	n.publishBlocks()
+	newVersion1Cursor := func(genesisTime time.Time) client.Cursor {
+		network := *n.config
+		network.Version, network.NetworkID, network.GenesisVersion, network.GenesisTime = 1, protocol.Hash{}, 0, genesisTime
+		sdk, err := client.New(&network)
+		require.NoError(t, err)
+		defer sdk.Close()
+		return sdk.Ledgers()[0].NewCursor(2)
+	}
+	deposits, err := collectDeposits(n.ctx, n.kestrel, newVersion1Cursor(n.config.GenesisTime))
+	require.NoError(t, err, "the cursor stays valid when the file gains its network ID")
+	require.Equal(t, expected[2:], deposits)
+	_, err = collectDeposits(n.ctx, n.kestrel, newVersion1Cursor(n.config.GenesisTime.Add(time.Second)))
+	require.ErrorContains(t, err, "belongs to another ledger or network")
 }

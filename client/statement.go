@@ -101,6 +101,8 @@ type StatementRow struct {
 	Counterparty string
 	// Memo is the sender's text. Escape it before display.
 	Memo string
+	// DepositID is the Deposit.ID of a row whose Kind is deposit.
+	DepositID string
 }
 
 // GetStatement returns the statement of address. It needs a gateway. An open start selects the first height

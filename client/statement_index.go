@@ -140,7 +140,11 @@ func (d *rowDeriver) deriveProvenRows(ctx context.Context, gateway *Endpoint, cl
 	}
 	switch proven.Outcome {
 	case lightclient.OutcomeCredited:
-		addChange(source.counterparty, proven.OutcomeHeader, statement.NewDeposit(&proven.Packet, source.Route()))
+		deposit := statement.NewDeposit(&proven.Packet, source.Route())
+		deposit.Origin = statement.PacketOrigin{
+			SourceHeight: proven.Batch.SourceHeight, Batch: statement.ComputeBatchDigest(&proven.Batch), PacketIndex: proven.Transaction.PacketIndex,
+		}
+		addChange(source.counterparty, proven.OutcomeHeader, deposit)
 	case lightclient.OutcomeRefunded:
 		addChange(source, proven.OutcomeHeader, statement.NewRefund(&proven.Packet, id))
 	}

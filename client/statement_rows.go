@@ -199,6 +199,7 @@ func (d *rowDeriver) convertChange(change *statement.Change, height uint64, comm
 		Address: change.Address, Height: height, Time: commitTime.Truncate(time.Millisecond).UTC(),
 		Kind: change.Kind.String(), Denom: change.Denom, TransactionID: change.TransactionID, Memo: change.Memo,
 		Counterparty: change.FormatCounterparty(d.ledger.ID(), d.ledger.counterparty.ID()),
+		DepositID:    change.FormatDepositID(d.ledger.ID()),
 	}
 	row.Change, _ = new(big.Int).SetString(change.FormatSignedAmount(), 10)
 	if !row.TransactionID.IsZero() {

@@ -174,7 +174,7 @@ func TestRetiredKeysForgeNoDeposit(t *testing.T) {
 			n.publishBlocks()
 			for _, prepareClient := range []func(){n.kestrel.sdk.UseFileOrder, n.openClient} {
 				prepareClient()
-				deposits, err := collectDeposits(n.ctx, n.kestrel, client.Cursor{Height: 2})
+				deposits, err := collectDeposits(n.ctx, n.kestrel, n.kestrel.sdk.NewCursor(2))
 				require.NoError(t, err)
 				require.Empty(t, deposits)
 			}

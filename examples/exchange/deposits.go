@@ -83,7 +83,7 @@ func startDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, a
 	}
 	height, err := ledger.FindOldestHeightFrom(ctx, 1)
 	if err == nil {
-		err = storeUntilGap(db, 0, readWithTimeout(ctx, ledger, address, client.Cursor{Height: height}, tip.Height()))
+		err = storeUntilGap(db, 0, readWithTimeout(ctx, ledger, address, ledger.NewCursor(height), tip.Height()))
 	}
 	if err != nil && !errors.Is(err, client.ErrUnavailable) {
 		return err
@@ -91,7 +91,7 @@ func startDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, a
 	if cursor, err := cursors.Read(db, depositCursorKey); err != nil || cursor != (client.Cursor{}) {
 		return err
 	}
-	return storeUntilGap(db, 0, ledger.ReadDeposits(ctx, address, client.Cursor{Height: tip.Height()}, tip.Height()))
+	return storeUntilGap(db, 0, ledger.ReadDeposits(ctx, address, ledger.NewCursor(tip.Height()), tip.Height()))
 }
 
 // creditEarlierDeposits continues with the blocks that are older than the database. Only among those does it pass a gap.
@@ -101,7 +101,7 @@ func creditEarlierDeposits(
 ) error {
 	nextHeight, err := ledger.FindOldestHeightFrom(ctx, cursor.Height)
 	if err == nil && nextHeight == cursor.Height {
-		err = storeUntilGap(db, cursor.Height, readWithTimeout(ctx, ledger, address, cursor, creationHeight-1))
+		err = storeUntilGap(db, cursor.Height, readWithTimeout(ctx, ledger, address, bindCursor(ledger, cursor), creationHeight-1))
 	}
 	if err != nil && !errors.Is(err, client.ErrUnavailable) {
 		return err
@@ -164,7 +164,13 @@ func followDeposits(ctx context.Context, db store.Store, ledger *client.Ledger, 
 	if err != nil {
 		return err
 	}
-	return storePages(db, cursor.Height, ledger.FollowDeposits(ctx, address, cursor))
+	return storePages(db, cursor.Height, ledger.FollowDeposits(ctx, address, bindCursor(ledger, cursor)))
+}
+
+// bindCursor gives a stored cursor the Origin of ledger, to which the database is bound.
+func bindCursor(ledger *client.Ledger, stored client.Cursor) client.Cursor {
+	stored.Origin = ledger.NewCursor(stored.Height).Origin
+	return stored
 }
 
 // retryOutages repeats query while it fails with client.ErrUnavailable.
@@ -268,7 +274,7 @@ func addCredits(tx store.Transaction, page client.DepositPage) error {
 	for index, account := range accounts {
 		var ok bool
 		if totals[account], ok = totals[account].Add(page.Deposits[index].Amount); !ok {
-			return fmt.Errorf("deposit %s overflows account %q", page.Deposits[index].Cursor, account)
+			return fmt.Errorf("deposit %s overflows account %q", page.Deposits[index].ID, account)
 		}
 	}
 	return credits.PutAll(tx, totals)

@@ -179,7 +179,7 @@ func resolvePendingRange(ctx context.Context, db store.Store, ledger *client.Led
 // readPendingRange credits the deposits of pending up to its first missing block.
 func readPendingRange(ctx context.Context, db store.Store, ledger *client.Ledger, address protocol.Address, pending heightRange) error {
 	firstHeight := pending.firstHeight
-	pages := ledger.ReadDeposits(ctx, address, client.Cursor{Height: firstHeight}, pending.lastHeight)
+	pages := ledger.ReadDeposits(ctx, address, ledger.NewCursor(firstHeight), pending.lastHeight)
 	err := commitPages(pages, func(page client.DepositPage) error {
 		err := shortenPendingRange(db, pending, page.Height+1, func(tx store.Transaction) error {
 			return errors.Join(lowerStart(tx, pending.firstHeight), addCredits(tx, page))
@@ -219,7 +219,7 @@ func splitRangeAt(db store.Store, pending heightRange, height uint64) error {
 
 // canReadPage reports whether an endpoint answers a request for as many blocks from height on as fit a response.
 func canReadPage(ctx context.Context, ledger *client.Ledger, address protocol.Address, height uint64) (isReadable bool) {
-	for _, err := range ledger.ReadDeposits(ctx, address, client.Cursor{Height: height}, math.MaxUint64) {
+	for _, err := range ledger.ReadDeposits(ctx, address, ledger.NewCursor(height), math.MaxUint64) {
 		isReadable = err == nil
 		break
 	}

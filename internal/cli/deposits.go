@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,13 +22,14 @@ const latestCursor = "latest"
 // deposit only advances the cursor.
 type depositRecord struct {
 	Cursor client.Cursor `json:"cursor"`
-	// ResumeCursor is the Cursor of a deposit with its origin.
+	// ResumeCursor repeats the Cursor of a deposit under the name that release 0.3.0 documents.
 	ResumeCursor client.Cursor  `json:"resume_cursor,omitzero"`
 	Deposit      *depositReport `json:"deposit,omitempty"`
 	denoms       denomTable
 }
 
 type depositReport struct {
+	ID       string    `json:"id"`
 	Height   uint64    `json:"height"`
 	Time     time.Time `json:"time"`
 	Kind     string    `json:"kind"`
@@ -42,24 +44,24 @@ type depositReport struct {
 
 func newDepositRecord(ledgerID string, deposit client.Deposit, denoms denomTable) depositRecord {
 	result := &depositReport{
-		Height: deposit.Cursor.Height, Kind: deposit.Kind.String(), Sender: protocol.FormatAddress(deposit.SourceLedgerID,
-			deposit.Sender),
-		Time: deposit.Time.UTC(), Receiver: protocol.FormatAddress(ledgerID, deposit.Receiver),
+		ID: deposit.ID, Height: deposit.Cursor.Height, Kind: deposit.Kind.String(),
+		Sender: protocol.FormatAddress(deposit.SourceLedgerID, deposit.Sender),
+		Time:   deposit.Time.UTC(), Receiver: protocol.FormatAddress(ledgerID, deposit.Receiver),
 		Coin: protocol.Coin{Denom: deposit.Denom, Amount: deposit.Amount}, Memo: deposit.Memo, TransactionID: deposit.TransactionID,
 	}
 	if deposit.Kind == protocol.OperationTransfer {
 		result.ChannelID = &deposit.ChannelID
 		result.Sequence = &deposit.Sequence
 	}
-	return depositRecord{Cursor: deposit.Cursor, Deposit: result, denoms: denoms}
+	return depositRecord{Cursor: deposit.Cursor, ResumeCursor: deposit.Cursor, Deposit: result, denoms: denoms}
 }
 
 func (r depositRecord) writeText(output io.Writer) {
 	if deposit := r.Deposit; deposit != nil {
-		fmt.Fprintf(output, "%s  %s  from %s  memo %s  to %s  at %s  id %s\n",
+		fmt.Fprintf(output, "%s  %s  from %s  memo %s  to %s  at %s  id %s  deposit %s\n",
 			r.Cursor, r.denoms.formatCoin(deposit.Amount, deposit.Denom),
 			deposit.Sender, protocol.QuoteText(deposit.Memo), deposit.Receiver,
-			deposit.Time.Format(time.RFC3339), formatCell(deposit.TransactionID))
+			deposit.Time.Format(time.RFC3339), formatCell(deposit.TransactionID), deposit.ID)
 	} else {
 		fmt.Fprintf(output, "Resume with --cursor %s\n", r.Cursor)
 	}
@@ -82,7 +84,7 @@ func (a *application) newDepositsCommand() *cobra.Command {
 		},
 	}
 	addAddressesFlag(command, &addressesPath)
-	command.Flags().StringVar(&cursorText, "cursor", "1:0",
+	command.Flags().StringVar(&cursorText, "cursor", "1",
 		"start at `CURSOR`: one from earlier output, a height, or "+latestCursor)
 	command.Flags().BoolVarP(&follow, "follow", "f", false, "continue with new blocks instead of stopping at the tip")
 	return command
@@ -147,7 +149,12 @@ func resolveDepositRange(
 ) (cursor client.Cursor, lastHeight uint64, err error) {
 	isLatest := normalizeName(cursorText) == latestCursor
 	if !isLatest {
-		if cursor, err = client.ParseCursor(cursorText); err != nil || follow {
+		cursor, err = client.ParseCursor(cursorText)
+		// No release prints a bare height as a cursor, so it is the user's own choice of a start on this ledger.
+		if !strings.ContainsAny(cursorText, ":@") {
+			cursor = ledger.NewCursor(cursor.Height)
+		}
+		if err != nil || follow {
 			return cursor, math.MaxUint64, err
 		}
 	}
@@ -156,7 +163,7 @@ func resolveDepositRange(
 		return cursor, 0, err
 	}
 	if isLatest {
-		cursor = client.Cursor{Height: tip.Height() + 1}
+		cursor = ledger.NewCursor(tip.Height() + 1)
 	}
 	if follow {
 		return cursor, math.MaxUint64, nil
@@ -168,10 +175,7 @@ func resolveDepositRange(
 // address stays within the retained history.
 func (a *application) printDepositPage(ledgerID string, page client.DepositPage, denoms denomTable, isLast bool) error {
 	for _, deposit := range page.Deposits {
-		record := newDepositRecord(ledgerID, deposit, denoms)
-		record.ResumeCursor = deposit.Cursor
-		record.ResumeCursor.Origin = page.Cursor.Origin
-		if err := a.printReport(record); err != nil {
+		if err := a.printReport(newDepositRecord(ledgerID, deposit, denoms)); err != nil {
 			return err
 		}
 	}

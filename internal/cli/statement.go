@@ -65,13 +65,14 @@ type statementRow struct {
 	Counterparty  string `json:"counterparty,omitempty"`
 	Memo          string `json:"memo,omitempty"`
 	// Address is set with --addresses.
-	Address string `json:"address,omitempty"`
+	Address   string `json:"address,omitempty"`
+	DepositID string `json:"deposit_id,omitempty"`
 }
 
 func newStatementRow(row client.StatementRow) statementRow {
 	result := statementRow{
 		Time: row.Time.UTC(), Height: row.Height, Kind: row.Kind, Denom: row.Denom, Change: row.Change.String(),
-		Counterparty: row.Counterparty, Memo: row.Memo,
+		Counterparty: row.Counterparty, Memo: row.Memo, DepositID: row.DepositID,
 	}
 	if !row.TransactionID.IsZero() {
 		result.TransactionID = row.TransactionID.String()
@@ -88,7 +89,7 @@ func (r statementRow) listCells() []string {
 	if r.Address != "" {
 		cells = append(cells, r.Address)
 	}
-	return cells
+	return append(cells, r.DepositID)
 }
 
 func (r statementRow) formatLine(denoms denomTable) string {
@@ -108,6 +109,9 @@ func (r statementRow) formatLine(denoms denomTable) string {
 	}
 	if r.Memo != "" {
 		line += "  memo " + protocol.QuoteText(r.Memo)
+	}
+	if r.DepositID != "" {
+		line += "  deposit " + r.DepositID
 	}
 	return strings.TrimSpace(r.Address + "  " + line)
 }
@@ -238,11 +242,11 @@ func writeStatementRows(ctx context.Context, statement statementReport, writeRow
 func writeStatementCSV(ctx context.Context, output io.Writer, statement statementReport) error {
 	writer := csv.NewWriter(output)
 	defer writer.Flush()
-	columns := statementColumns
+	columns := slices.Clone(statementColumns)
 	if statement.showsAddresses {
-		columns = append(slices.Clone(columns), "address")
+		columns = append(columns, "address")
 	}
-	if err := writer.Write(columns); err != nil {
+	if err := writer.Write(append(columns, "deposit_id")); err != nil {
 		return err
 	}
 	return writeStatementRows(ctx, statement, func(row statementRow) error { return writer.Write(row.listCells()) })

@@ -167,9 +167,12 @@ func (d *gatewayDevnet) testREST(t *testing.T) {
 	deposit := rest.getObject(http.StatusOK, "/v1/accounts/%s/statement?include_proofs=true", receiver)["rows"].([]any)[0].(jsonObject)
 	require.Subset(t, deposit, jsonObject{"kind": "deposit", "change": "1000", "transaction_id": id, "time": credit["time"]})
 	require.Equal(t, lightclient.OutcomeCredited, verifyProofField(deposit))
+	require.Regexp(t, `^osprey:[0-9a-f]{40}:\d+$`, deposit["deposit_id"])
 	const pagePath = "/v1/accounts/%s/statement?order=descending&limit=1&start_time=2020-01-01T00:00:00Z&memo=%s&cursor=%s"
 	page := rest.getObject(http.StatusOK, pagePath, deposit["counterparty"], url.QueryEscape(memo), "")
 	require.Subset(t, page["rows"].([]any)[0], jsonObject{"kind": "fee", "change": "-1001"})
+	require.Equal(t, "cursor", rest.getObject(http.StatusBadRequest, pagePath, receiver, "", page["next_cursor"])["field"],
+		"the cursor of another statement would skip rows")
 	page = rest.getObject(http.StatusOK, pagePath, deposit["counterparty"], url.QueryEscape(memo), page["next_cursor"])
 	require.Subset(t, page["rows"].([]any)[0], jsonObject{"kind": "withdrawal", "change": "-1000", "counterparty": receiver})
 

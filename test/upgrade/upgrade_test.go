@@ -142,7 +142,10 @@ func (n *oldNetwork) requireCompleteUpgrade() {
 	_, stderr = n.runWithExitCode(exitRejected, transfer+"2")
 	require.Contains(t, stderr, `"code":"channel_closed"`)
 
-	deposits := n.runCommand("deposits " + carol + " --cursor " + n.readFile("deposit_cursor"))
+	// The stored cursor names no ledger, so the rejection gives the text that binds it.
+	_, stderr = n.runWithExitCode(exitRejected, "deposits "+carol+" --cursor "+n.readFile("deposit_cursor"))
+	boundCursor := regexp.MustCompile(`\d+:\d+@osprey/\w+`).FindString(stderr)
+	deposits := n.runCommand("deposits " + carol + " --cursor " + boundCursor)
 	require.ElementsMatch(t, []string{"10 kestrel/uusd", "100 kestrel/uusd", "1000 kestrel/uusd", "10000000 kestrel/uusd"},
 		regexp.MustCompile(`\d+ kestrel/uusd`).FindAllString(deposits, -1))
 	require.Contains(t, n.runCommand("audit --json"), `"violation_count":0`)

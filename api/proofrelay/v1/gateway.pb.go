@@ -1378,7 +1378,9 @@ type StatementRow struct {
 	Counterparty string `protobuf:"bytes,8,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
 	Memo         string `protobuf:"bytes,9,opt,name=memo,proto3" json:"memo,omitempty"`
 	// The transfer proof of transaction_id. That of a cross-ledger deposit shows the credit.
-	Proof         []byte `protobuf:"bytes,10,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof []byte `protobuf:"bytes,10,opt,name=proof,proto3" json:"proof,omitempty"`
+	// The permanent key of a row of kind deposit. It is the same in every interface.
+	DepositId     string `protobuf:"bytes,11,opt,name=deposit_id,json=depositId,proto3" json:"deposit_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1481,6 +1483,13 @@ func (x *StatementRow) GetProof() []byte {
 		return x.Proof
 	}
 	return nil
+}
+
+func (x *StatementRow) GetDepositId() string {
+	if x != nil {
+		return x.DepositId
+	}
+	return ""
 }
 
 var File_proofrelay_v1_gateway_proto protoreflect.FileDescriptor
@@ -1591,7 +1600,7 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\ffirst_height\x18\x03 \x01(\x04R\vfirstHeight\x12\x1f\n" +
 	"\vlast_height\x18\x04 \x01(\x04R\n" +
 	"lastHeight\x12.\n" +
-	"\x13omits_version1_fees\x18\x05 \x01(\bR\x11omitsVersion1Fees\"\xaa\x02\n" +
+	"\x13omits_version1_fees\x18\x05 \x01(\bR\x11omitsVersion1Fees\"\xc9\x02\n" +
 	"\fStatementRow\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x12\n" +
@@ -1603,7 +1612,9 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\fcounterparty\x18\b \x01(\tR\fcounterparty\x12\x12\n" +
 	"\x04memo\x18\t \x01(\tR\x04memo\x12\x14\n" +
 	"\x05proof\x18\n" +
-	" \x01(\fR\x05proof*\xd8\x02\n" +
+	" \x01(\fR\x05proof\x12\x1d\n" +
+	"\n" +
+	"deposit_id\x18\v \x01(\tR\tdepositId*\xd8\x02\n" +
 	"\x10TransactionState\x12!\n" +
 	"\x1dTRANSACTION_STATE_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19TRANSACTION_STATE_UNKNOWN\x10\x01\x12\x1d\n" +

@@ -70,6 +70,7 @@ type Index struct {
 	disk         *disk.Disk
 	path         string
 	ledgerID     string
+	networkID    protocol.Hash
 	counterparty *Index
 
 	// coverageMutex serializes the writers of coverage.
@@ -104,7 +105,7 @@ func openIndex(filesystem vfs.FS, directory string, route protocol.Route, logger
 	if err != nil {
 		return nil, addRepairStep(err, directory)
 	}
-	x := &Index{disk: database, path: directory, ledgerID: route.SourceID, directories: newDirectoryCache()}
+	x := &Index{disk: database, path: directory, ledgerID: route.SourceID, networkID: route.NetworkID, directories: newDirectoryCache()}
 	// lru.New fails only for a size that is not positive.
 	x.events, _ = lru.New[eventlog.EventPosition, func() (*provableEvent, error)](maxCachedEvents)
 	x.outcomes, _ = lru.New[outcomeQuery, []eventlog.EventPosition](maxCachedOutcomes)

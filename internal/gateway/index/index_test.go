@@ -196,7 +196,7 @@ func FuzzStatementCursor(f *testing.F) {
 	f.Add(first.NextCursor, true)
 	f.Add("not a cursor", false)
 	f.Fuzz(func(t *testing.T, cursor string, isDescending bool) {
-		alloctest.RequireBounded(t, len(cursor), func() { _, _ = decodeStatementCursor(cursor) })
+		alloctest.RequireBounded(t, len(cursor), func() { _, _ = decodeStatementCursor(cursor, x.computeCursorOrigin(getAddress(0))) })
 		page, err := x.ReadStatement(StatementQuery{Address: getAddress(0), Limit: 3, Cursor: cursor, Descending: isDescending})
 		if err != nil {
 			require.NoError(t, x.disk.Err())

@@ -57,10 +57,20 @@ type StatementPage struct {
 
 // statementCursor is the first row of a page. Its fields are exported for encoding/binary.
 type statementCursor struct {
+	// Origin is the result of computeCursorOrigin. In any other statement, the cursor would skip rows.
+	Origin   cursorOrigin
 	Heights  eventlog.HeightRange
 	Position [changePositionSize]byte
 	// SkippedRows is the number of rows of the change at Position that earlier pages have.
 	SkippedRows uint8
+}
+
+type cursorOrigin [8]byte
+
+// computeCursorOrigin returns a digest of the network, the ledger and address.
+func (x *Index) computeCursorOrigin(address protocol.Address) cursorOrigin {
+	digest := protocol.HashBytes(slices.Concat(x.networkID[:], address[:], []byte(x.ledgerID)))
+	return cursorOrigin(digest[:])
 }
 
 func (c *statementCursor) encode() string {
@@ -68,16 +78,17 @@ func (c *statementCursor) encode() string {
 	return base64.RawURLEncoding.EncodeToString(encoded)
 }
 
-func decodeStatementCursor(text string) (*statementCursor, error) {
+func decodeStatementCursor(text string, origin cursorOrigin) (*statementCursor, error) {
 	cursor := new(statementCursor)
 	encoded, err := base64.RawURLEncoding.DecodeString(text)
 	if err == nil && len(encoded) == binary.Size(cursor) {
 		_, err = binary.Decode(encoded, binary.BigEndian, cursor)
-		if err == nil && cursor.Heights.First > 0 && cursor.Heights.Contains(binary.BigEndian.Uint64(cursor.Position[:])) {
+		height := binary.BigEndian.Uint64(cursor.Position[:])
+		if err == nil && cursor.Origin == origin && cursor.Heights.First > 0 && cursor.Heights.Contains(height) {
 			return cursor, nil
 		}
 	}
-	return nil, protocol.Rejectf(protocol.CodeInvalidField, "cursor", text, "expected the next_cursor of a page")
+	return nil, protocol.Rejectf(protocol.CodeInvalidField, "cursor", text, "expected the next_cursor of a page of this address")
 }
 
 // ReadStatement returns one page. It fails with eventlog.ErrPruned unless the index has every change of
@@ -87,7 +98,7 @@ func (x *Index) ReadStatement(query StatementQuery) (page *StatementPage, err er
 	page = new(StatementPage)
 	if query.Cursor == "" {
 		page.Heights, err = x.resolveHeights(query)
-	} else if cursor, err = decodeStatementCursor(query.Cursor); err == nil {
+	} else if cursor, err = decodeStatementCursor(query.Cursor, x.computeCursorOrigin(query.Address)); err == nil {
 		page.Heights, err = x.resolveHeights(StatementQuery{Address: query.Address, Heights: cursor.Heights})
 	}
 	if err != nil || page.Heights.IsEmpty() {
@@ -214,8 +225,11 @@ func (x *Index) scanRows(query StatementQuery, cursor *statementCursor, page *St
 	scannedCount := 0
 	return scan(start, end, func(key, value []byte) (bool, error) {
 		endPage := func(skippedRows int) (bool, error) {
-			position := [changePositionSize]byte(key[changePrefixSize:])
-			page.NextCursor = (&statementCursor{Heights: page.Heights, Position: position, SkippedRows: uint8(skippedRows)}).encode()
+			next := statementCursor{
+				Origin: x.computeCursorOrigin(query.Address), Heights: page.Heights,
+				Position: [changePositionSize]byte(key[changePrefixSize:]), SkippedRows: uint8(skippedRows),
+			}
+			page.NextCursor = next.encode()
 			return false, nil
 		}
 		if scannedCount++; scannedCount > maxScannedChanges {

@@ -56,6 +56,7 @@ type rowBody struct {
 	TransactionLedgerID string    `json:"transaction_ledger_id,omitempty"`
 	Counterparty        string    `json:"counterparty,omitempty"`
 	Memo                string    `json:"memo,omitempty"`
+	DepositID           string    `json:"deposit_id,omitempty"`
 	Proof               []byte    `json:"proof,omitempty"`
 }
 
@@ -92,7 +93,7 @@ func (a *API) getStatement(request *http.Request) (*statementBody, error) {
 			Height: row.GetHeight(), Time: time.UnixMilli(row.GetTimeMs()).UTC(), Kind: row.GetKind(),
 			Denom: row.GetDenom(), Change: row.GetChange(),
 			TransactionID: row.GetTransactionId(), TransactionLedgerID: row.GetTransactionLedgerId(),
-			Counterparty: row.GetCounterparty(), Memo: row.GetMemo(), Proof: row.GetProof(),
+			Counterparty: row.GetCounterparty(), Memo: row.GetMemo(), DepositID: row.GetDepositId(), Proof: row.GetProof(),
 		}
 	}
 	return body, nil

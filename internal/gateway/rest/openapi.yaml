@@ -55,7 +55,7 @@ paths:
         - {name: memo, in: query, description: Selects exactly this memo. A page may then be short or empty., schema: {type: string}}
         - {name: order, in: query, schema: {type: string, enum: [ascending, descending], default: ascending}}
         - {name: limit, in: query, description: At most 100 with proofs., schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
-        - {name: cursor, in: query, description: The `next_cursor` of the previous page., schema: {type: string}}
+        - {name: cursor, in: query, description: The `next_cursor` of the previous page of this address., schema: {type: string}}
         - {name: include_proofs, in: query, schema: {type: boolean, default: false}}
       responses:
         "200":
@@ -248,6 +248,9 @@ components:
         transaction_ledger_id: {type: string}
         counterparty: {type: string}
         memo: {type: string}
+        deposit_id:
+          type: string
+          description: The permanent key of a row of kind `deposit`. It equals the deposit's `id` in the SDKs and the command line.
         proof: {$ref: "#/components/schemas/Bytes"}
     Milestone:
       type: object

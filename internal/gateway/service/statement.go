@@ -25,7 +25,7 @@ const (
 	maxStatementRows     = 1000
 	maxProvenRows        = 100
 	// These bound the encoding of a row without a proof, and of a typical proof.
-	rowBytes   = 640
+	rowBytes   = 768
 	proofBytes = 10 << 10
 )
 
@@ -168,6 +168,7 @@ func convertRow(own *index.Index, row *index.Row, includesProof bool) (converted
 		Height: row.Height, TimeMs: row.Time.UnixMilli(), Kind: row.Kind.String(),
 		Denom: row.Denom, Change: row.FormatSignedAmount(), Memo: row.Memo,
 		Counterparty: row.FormatCounterparty(own.LedgerID(), own.Counterparty().LedgerID()),
+		DepositId:    row.FormatDepositID(own.LedgerID()),
 	}
 	if row.TransactionID.IsZero() {
 		return converted, nil

@@ -22,10 +22,14 @@ const MAX_POLL_INTERVAL_MS = 1000;
 const MAX_TIP_LAG_BLOCKS = 2;
 /** The number of hexadecimal digits of the network ID in a cursor. */
 const ORIGIN_NETWORK_ID_LENGTH = 16;
+/** The number of bytes of a batch header's hash in a deposit's id. */
+const BATCH_DIGEST_SIZE = 20;
 const DEPOSIT_EVENT_KINDS = [EVENT.batchReceived, EVENT.sendsExecuted];
 
 /** A proven credit of a transfer, or a proven send from another account. */
 export interface Deposit {
+  /** The permanent key. It names the ledger, and is the same with and without trustIndex, and in every other interface. */
+  id: string;
   height: bigint;
   sender: string;
   /** The token's name on the receiver's ledger. */
@@ -34,7 +38,7 @@ export interface Deposit {
   /** The sender's text. Escape it before display. */
   memo: string;
   /** The transaction. A transfer lacks it in a page that is proven complete, since only its source ledger records it. */
-  id?: string;
+  transactionId?: string;
   /** These two identify a transfer. */
   channelId?: bigint;
   sequence?: bigint;
@@ -144,7 +148,7 @@ export class DepositFollower {
       const isSend = row.transactionLedgerId === this.#ledger.id;
       const [source, destination] = isSend ? [this.#ledger, this.#counterparty] : [this.#counterparty, this.#ledger];
       const route = { sourceId: source.id, destinationId: destination.id, destinationIntervalMs: destination.config.blockIntervalMs };
-      const { status, headers } = readTransferProof(parseBytes(row.proof), route);
+      const { status, headers, location } = readTransferProof(parseBytes(row.proof), route);
       const { payment, state, id } = status;
       const height = (status.outcome ?? status.included)?.height ?? 0n;
       const isDeposit = payment?.receiver === this.#addressText && state === (isSend ? "executed" : "credited");
@@ -155,7 +159,8 @@ export class DepositFollower {
         if (!authenticated.has(key)) await (ledgerId === source.id ? source : destination).authenticateHeader(gateway, header, signal);
         authenticated.add(key);
       }
-      if (payment.sender !== this.#addressText) deposits.set(id, { ...this.#convertPayment(payment, height), id });
+      const depositId = location ? this.#formatTransferId(location.batchHeader, location.packetIndex) : this.#formatSendId(id);
+      if (payment.sender !== this.#addressText) deposits.set(depositId, { ...this.#convertPayment(depositId, payment, height), transactionId: id });
     }
     return { deposits: [...deposits.values()].sort((first, second) => Number(first.height - second.height)), nextHeight, isProvenComplete: false };
   }
@@ -195,14 +200,16 @@ export class DepositFollower {
 
   *#readSends(reader: Reader, height: bigint): Generator<Deposit> {
     for (let remainingCount = reader.readUint(); remainingCount > 0n; remainingCount--) {
-      const id = reader.readHash();
+      const transactionId = hex.encode(reader.readHash());
       const payment = this.#readOwnPayment(reader, this.#ledger.id);
-      if (payment && payment.sender !== this.#addressText) yield { ...this.#convertPayment(payment, height), id: hex.encode(id) };
+      if (payment && payment.sender !== this.#addressText) {
+        yield { ...this.#convertPayment(this.#formatSendId(transactionId), payment, height), transactionId };
+      }
     }
   }
 
   *#readCredits(reader: Reader, height: bigint): Generator<Deposit> {
-    const { streamId, firstSequence, packetCount } = readBatchHeader(reader);
+    const { streamId, firstSequence, packetCount, encoded } = readBatchHeader(reader);
     reader.readUint(); // proof_height
     reader.readFixed(ADDRESS_SIZE); // fee_receiver
     const credited = reader.readBytes();
@@ -213,7 +220,9 @@ export class DepositFollower {
       const position = packets.readUint() === 0n
         ? { timeoutHeight: packets.readUint(), channelId: packets.readUint(), sequence: packets.readUint() }
         : { channelId: streamId, sequence: firstSequence + BigInt(index) };
-      if (payment?.amount && (credited[index >> 3] >> index % 8) & 1) yield this.#convertPayment({ ...payment, ...position }, height);
+      if (payment?.amount && (credited[index >> 3] >> index % 8) & 1) {
+        yield this.#convertPayment(this.#formatTransferId(encoded, index), { ...payment, ...position }, height);
+      }
     }
   }
 
@@ -226,11 +235,19 @@ export class DepositFollower {
     return undefined;
   }
 
-  #convertPayment({ sender, denom, amount, memo, channelId, sequence }: ProvenPayment, height: bigint): Deposit {
-    if (channelId === undefined) return { height, sender, denom, amount, memo };
+  #formatSendId(transactionId: string): string {
+    return `${this.#ledger.id}:${transactionId}`;
+  }
+
+  #formatTransferId(batchHeader: Uint8Array, packetIndex: number): string {
+    return `${this.#ledger.id}:${hex.encode(computeHash(batchHeader).subarray(0, BATCH_DIGEST_SIZE))}:${packetIndex}`;
+  }
+
+  #convertPayment(id: string, { sender, denom, amount, memo, channelId, sequence }: ProvenPayment, height: bigint): Deposit {
+    if (channelId === undefined) return { id, height, sender, denom, amount, memo };
     const ownPrefix = `${this.#ledger.id}/`;
     const localDenom = denom.startsWith(ownPrefix) ? denom.slice(ownPrefix.length) : `${this.#counterparty.id}/${denom}`;
-    return { height, sender, denom: localDenom, amount, memo, channelId, sequence };
+    return { id, height, sender, denom: localDenom, amount, memo, channelId, sequence };
   }
 }
 

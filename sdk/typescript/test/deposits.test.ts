@@ -47,7 +47,7 @@ await test("deposits on a devnet", { timeout: 300_000 }, async (context) => {
     }
     return result;
   };
-  const omitIds = (deposits: sdk.Deposit[]) => deposits.map((deposit) => ({ ...deposit, id: undefined }));
+  const omitTransactionIds = (deposits: sdk.Deposit[]) => deposits.map((deposit) => ({ ...deposit, transactionId: undefined }));
   const complete = await listDeposits({});
   const listEvents = (message: Message) => message.blocks?.flatMap(({ events }) => events).filter(({ body }) => body) ?? [];
 
@@ -55,15 +55,24 @@ await test("deposits on a devnet", { timeout: 300_000 }, async (context) => {
     const indexed = await listDeposits({ trustIndex: true });
     assert.deepEqual([complete.isProvenComplete, indexed.isProvenComplete], [true, false]);
     assert.equal(complete.deposits.length, 152);
-    assert.deepEqual(omitIds(indexed.deposits), omitIds(complete.deposits));
-    assert.deepEqual(complete.deposits.at(-1), { height: lastHeight, sender: otherReceiver, denom: "uosp", amount: 5n, memo: "order 7", id: send.id });
+    assert.deepEqual(omitTransactionIds(indexed.deposits), omitTransactionIds(complete.deposits));
+    assert.deepEqual(complete.deposits.at(-1), {
+      id: `osprey:${send.id}`, height: lastHeight, sender: otherReceiver, denom: "uosp", amount: 5n, memo: "order 7", transactionId: send.id,
+    });
     const credit = indexed.deposits.at(-2);
-    assert.deepEqual(credit, { ...credit, sender: transfer.payment?.sender, denom: "kestrel/uusd", sequence: transfer.payment?.sequence, id: transfer.id });
+    assert.deepEqual(credit, { ...credit, sender: transfer.payment?.sender, denom: "kestrel/uusd", sequence: transfer.payment?.sequence, transactionId: transfer.id });
+  });
+
+  await context.test("each deposit has the unique id that the command line prints", async () => {
+    const ids = complete.deposits.map(({ id }) => id);
+    assert.equal(new Set(ids).size, ids.length);
+    const output = await runCommand(`deposits ${receiver}`);
+    assert.deepEqual([...output.matchAll(/ deposit (\S+)$/gm)].map(([, id]) => id), ids);
   });
 
   await context.test("repeated rows, missing proofs and omitted bodies change nothing", async () => {
     const repeated = await listDeposits({ trustIndex: true }, ({ rows: page }) => page && page.length < 50 && page.push(...page));
-    assert.deepEqual(omitIds(repeated.deposits), omitIds(complete.deposits));
+    assert.deepEqual(omitTransactionIds(repeated.deposits), omitTransactionIds(complete.deposits));
     const unproven = await listDeposits({ trustIndex: true }, (message) => message.rows?.forEach((row) => delete row.proof));
     assert.deepEqual(unproven.deposits, complete.deposits);
     const omitBodies = async (message: Message) => {
