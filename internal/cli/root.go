@@ -97,7 +97,7 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newDevnetCommand(),
 		a.newGenesisCommand(),
 		a.newNetworkCommand(),
-		newValidatorCommand(),
+		a.newValidatorCommand(),
 		a.newRelayerCommand(),
 		a.newGatewayCommand(),
 		a.newExplorerCommand(),

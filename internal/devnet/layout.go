@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strconv"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
 	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/internal/genesis"
@@ -18,6 +20,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/keyfile"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/internal/validator/config"
+	"github.com/proofrelay/proofrelay/internal/validator/signer"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -41,7 +44,7 @@ func Create(options Options) (*Devnet, error) {
 	}
 	l := &layout{options: options, devnet: devnet, nextPort: options.BasePort}
 	for _, step := range []func() error{
-		l.createDirectory, l.addValidators, l.addRelayers, l.addExplorer, l.addGateways,
+		l.createDirectory, l.addValidators, l.initializeValidators, l.addRelayers, l.addExplorer, l.addGateways,
 		l.writeSharedFiles, l.writeProcessNetworkFiles, devnet.Save,
 	} {
 		if err := step(); err != nil {
@@ -114,6 +117,16 @@ func (l *layout) addValidators() error {
 		}
 	}
 	return nil
+}
+
+// initializeValidators does what `validator init` does. No start repeats it, so a deleted data directory is a lost disk.
+// Older releases, which lack that command, read the resulting file too.
+func (l *layout) initializeValidators() error {
+	var group errgroup.Group
+	for _, process := range l.devnet.ListProcesses(RoleValidator) {
+		group.Go(func() error { return signer.Initialize(process.DataDirectory()) })
+	}
+	return group.Wait()
 }
 
 func (l *layout) writeSharedFiles() error {

@@ -1,25 +1,25 @@
 package validator
 
 import (
+	"cmp"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/proofrelay/proofrelay/internal/validator/catchup"
 	"github.com/proofrelay/proofrelay/internal/validator/signer"
 )
 
-// maxFirstBlockDelay covers a peer's connections to the others and a tip query.
-const maxFirstBlockDelay = 5 * time.Second
-
 // signerAdmission is the state of admitSigner.
 type signerAdmission struct {
 	policy *signer.SigningPolicy
-	// firstTipTime is when this process first confirmed a tip.
-	firstTipTime time.Time
 	// decision has held at height since decidedAt.
 	decision  signer.SigningDecision
 	height    uint64
 	decidedAt time.Time
 	logged    signer.SigningDecision
+
+	missingStateWarning rate.Sometimes
 }
 
 // admitSigner consults the signing policy until it allows signing. From then on the signing state is
@@ -29,15 +29,12 @@ func (n *node) admitSigner(quorum catchup.QuorumStatus) (bool, error) {
 	if admission.decision.AllowsSigning() {
 		return true, nil
 	}
-	if admission.firstTipTime.IsZero() {
-		admission.firstTipTime = time.Now()
-	}
 	if quorum.Height == 0 && n.clock.Now().Before(n.genesis.Schedule.GenesisTime) {
 		return false, nil
 	}
 	// The announcement is this late so that a data directory that never met a quorum may be discarded.
 	n.monitor.AnnounceSigningState(n.signer.StateID())
-	if !quorum.IsKeyRecorded() || n.mustDelayFirstBlock(quorum) {
+	if !quorum.IsKeyRecorded() {
 		return false, nil
 	}
 	// Peers that were wiped too know no vote of this key, but the downloaded blocks may have one.
@@ -59,13 +56,28 @@ func (n *node) admitSigner(quorum catchup.QuorumStatus) (bool, error) {
 	return decision.AllowsSigning(), nil
 }
 
-// mustDelayFirstBlock gives peers that have just started the time to confirm height 0 as the tip. Without that, they
-// could not download blocks that at most a third of their peers have. A peer that has confirmed it announces its state.
-func (n *node) mustDelayFirstBlock(quorum catchup.QuorumStatus) bool {
-	if quorum.Height > 0 || len(quorum.Peers) == 0 || time.Since(n.admission.firstTipTime) >= maxFirstBlockDelay {
-		return false
+// isAtGenesis reports whether the validator has no block because it has never received one, and not because it has lost
+// its data. Only its signing state, or the operator's override for the first height, can show that. It is safe for
+// concurrent use.
+func (n *node) isAtGenesis() bool {
+	return n.signer.IsAtGenesis() || n.options.ResumeSigningHeight == 1
+}
+
+// isHeightKnown is false while the validator has no block and may have lost its data. It then neither reports height 0
+// to its peers nor accepts that height as the tip, because retired genesis keys could start a second chain there.
+func (n *node) isHeightKnown() bool { return n.chain.LatestHeight() > 0 || n.isAtGenesis() }
+
+// warnOfMissingState names the operator's step while the validator has neither a block nor a signing state. It waits
+// for a peer's blocks, which do not come if the ledger needs its vote for the first one.
+func (n *node) warnOfMissingState() {
+	if !n.signer.IsMissing() || n.isHeightKnown() {
+		return
 	}
-	return 3*n.peerStates.CountRecordedKeys(quorum.Peers) <= len(quorum.Peers)
+	n.admission.missingStateWarning.Do(func() {
+		n.logger.Warn("no signing state: this validator follows its peers, and votes only after their blocks pass its fence; "+
+			"if its key has never signed, as in a new network, stop it, run init_command as its user, and start it again",
+			"init_command", "proofrelay validator init --config "+cmp.Or(n.config.Path, "FILE"))
+	})
 }
 
 // logSigningDecision logs each change. DecisionUnusable invites an unsafe override, and also holds for

@@ -23,6 +23,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 	"github.com/proofrelay/proofrelay/internal/validator"
 	"github.com/proofrelay/proofrelay/internal/validator/config"
+	"github.com/proofrelay/proofrelay/internal/validator/signer"
 	"github.com/proofrelay/proofrelay/internal/validator/validatortest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -233,6 +234,8 @@ func (n *testNode) waitForExit() error {
 }
 
 func (n *testNode) wipeData() { require.NoError(n.t, os.RemoveAll(n.config.DataDirectory)) }
+
+func (n *testNode) initializeState() { require.NoError(n.t, signer.Initialize(n.config.DataDirectory)) }
 
 // metricsClient requests no compression, which is most of the cost of a scrape.
 var metricsClient = &http.Client{Transport: &http.Transport{DisableCompression: true}}

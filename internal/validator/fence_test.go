@@ -38,8 +38,8 @@ func TestRestoredCopyFromBeforeTheFirstVoteDoesNotResume(t *testing.T) {
 	require.False(t, node.log.containsText(string(signer.DecisionResumed)), "resumed from a stale signing state")
 }
 
-// Three validators are wiped, and the fourth fails after one of them has downloaded its blocks. No running peer has a
-// record or a vote of that one's key.
+// Three validators are wiped, and the fourth fails after one of them has downloaded its blocks. Their operators repeat
+// `validator init`. No running peer has a record or a vote of that one's key.
 func TestValidatorIsNotNewIfItsOwnBlocksHaveItsVote(t *testing.T) {
 	t.Parallel()
 	c := createCluster(t, defaultCluster)
@@ -51,6 +51,9 @@ func TestValidatorIsNotNewIfItsOwnBlocksHaveItsVote(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(node.config.DataDirectory, "signing-state")))
 	running[1].wipeData()
 	running[2].wipeData()
+	for _, wiped := range running {
+		wiped.initializeState()
+	}
 
 	startNodes(running...)
 	require.Eventually(t, func() bool {

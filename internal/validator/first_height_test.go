@@ -45,17 +45,29 @@ func (n *testNode) waitForVote(height uint64) {
 	}, waitTimeout, pollInterval)
 }
 
-// requireRefusalAfterWipe restarts n with an empty disk, and checks the signer's decision.
+// requireRefusalAfterWipe restarts n with an empty disk on which the operator has repeated `validator init`, and checks the signer's decision.
 func (n *testNode) requireRefusalAfterWipe() {
 	n.t.Helper()
 	stopNodes(n)
 	n.wipeData()
+	n.initializeState()
 	startNodes(n)
 	require.Eventually(n.t, func() bool {
 		return n.log.containsText(string(signer.DecisionUnusable)) || n.log.containsText(string(signer.DecisionResumed))
 	}, waitTimeout, pollInterval)
 	stopNodes(n)
 	require.False(n.t, n.log.containsText(string(signer.DecisionResumed)), "resumed from an empty signing state")
+}
+
+// setGenesisPower changes the power of node in a genesis set of the first four nodes.
+func (c *cluster) setGenesisPower(node *testNode, power uint64) {
+	validators := buildValidatorSet(c.t, c.nodes[:4])
+	for index := range validators {
+		if validators[index].PublicKey == node.key.PublicKey() {
+			validators[index].Power = power
+		}
+	}
+	c.connectClient(node.config.GenesisFile, validators)
 }
 
 func TestLedgerStartsWithAValidatorAbsent(t *testing.T) {
@@ -68,6 +80,7 @@ func TestLedgerStartsWithAValidatorAbsent(t *testing.T) {
 	require.False(t, c.nodes[0].isReady(), "two of four validators are not a quorum")
 	stopNodes(c.nodes[0])
 	c.nodes[0].wipeData()
+	c.nodes[0].initializeState()
 	startNodes(c.nodes[0], c.nodes[2])
 	waitForHeight(3, c.nodes[:3]...)
 }
@@ -80,13 +93,7 @@ func TestSmallValidatorsDownloadTheFirstBlocksFromOnePeer(t *testing.T) {
 	c := createCluster(t, options)
 	large := c.nodes[0]
 	small := c.nodes[1:4]
-	validators := buildValidatorSet(t, c.nodes[:4])
-	for index := range validators {
-		if validators[index].PublicKey == large.key.PublicKey() {
-			validators[index].Power = 1000
-		}
-	}
-	c.connectClient(large.config.GenesisFile, validators)
+	c.setGenesisPower(large, 1000)
 	c.isolateVotes(large, c.nodes[4])
 	smallAreSynced := make(chan struct{})
 	large.hooks.OnEngineStart = func(func() *ledger.State, func(*ledger.Bundle), *peer.Mesh) {
@@ -105,17 +112,59 @@ func TestSmallValidatorsDownloadTheFirstBlocksFromOnePeer(t *testing.T) {
 	}
 }
 
-// The follower answers the founder, but reaches too few of its own peers to confirm height 0.
-func TestFirstBlockIsDelayedForPeersThatHaveNotConfirmedHeightZero(t *testing.T) {
+// Of the two witnesses of the first signing state, one is down and one has lost its record.
+func TestWipedValidatorIsNotNewAlthoughNoPeerContradictsIt(t *testing.T) {
 	t.Parallel()
-	c := createCluster(t, clusterOptions{validatorCount: 1, spareCount: 3, blockInterval: 300 * time.Millisecond})
-	founder := c.nodes[0]
-	follower := c.nodes[1]
-	founder.config.Peers = selectPeers(founder.config.Peers, follower)
-	startTime := time.Now()
-	startNodes(founder, follower)
-	waitForHeight(1, founder)
-	require.GreaterOrEqual(t, time.Since(startTime), 5*time.Second)
+	options := defaultCluster
+	options.spareCount = 1
+	c := createCluster(t, options)
+	node := c.nodes[0]
+	restoreVotes := c.isolateVotes(node, c.nodes[4])
+	startNodes(c.nodes[:3]...)
+	node.waitForVote(1)
+	stopNodes(c.nodes[:3]...)
+	restoreVotes()
+	node.wipeData()
+	require.NoError(t, os.Remove(filepath.Join(c.nodes[2].config.DataDirectory, "peer-signing-states")))
+
+	startNodes(node, c.nodes[2], c.nodes[3])
+	require.Eventually(t, func() bool { return node.getMetric("proofrelay_peers_connected") == 2 }, waitTimeout, pollInterval)
+	node.waitForTipEvaluations()
+	require.False(t, node.log.containsText("signer: "))
+	require.Zero(t, c.nodes[3].getMetric("proofrelay_synced"), "the wiped validator has confirmed height 0 to a peer")
+
+	startNodes(c.nodes[1])
+	waitForLog(node, signer.DecisionFencePassed)
+}
+
+func TestNewNetworkWithoutSigningStatesNamesTheStep(t *testing.T) {
+	t.Parallel()
+	c := createCluster(t, clusterOptions{validatorCount: 1, blockInterval: 300 * time.Millisecond})
+	node := c.nodes[0]
+	node.wipeData()
+	startNodes(node)
+	waitForLog(node, "proofrelay validator init --config "+node.config.Path)
+	node.waitForTipEvaluations()
+	require.Zero(t, node.getHeight())
+	require.ErrorContains(t, signer.Initialize(node.config.DataDirectory), "stop the validator first")
+
+	stopNodes(node)
+	node.initializeState()
+	startNodes(node)
+	waitForHeight(1, node)
+}
+
+// The small validators have initialized their signing states, but first start after the large one has made blocks.
+func TestSmallValidatorsThatMissedTheGenesisCatchUp(t *testing.T) {
+	t.Parallel()
+	c := createCluster(t, defaultCluster)
+	large := c.nodes[0]
+	c.setGenesisPower(large, 1000)
+	large.config.Peers = nil
+	startNodes(large)
+	waitForHeight(3, large)
+	startNodes(c.nodes[1:]...)
+	waitForHeight(3, c.nodes...)
 }
 
 func TestValidatorWipedAtHeightOneDoesNotSignAgain(t *testing.T) {

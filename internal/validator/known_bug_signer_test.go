@@ -16,26 +16,6 @@ import (
 	"github.com/proofrelay/proofrelay/internal/validator/signer"
 )
 
-// Of the two witnesses of the first signing state, one is down and one has lost its record.
-// See journal/undetectable-second-signer.md.
-func TestKnownBugWipedValidatorPassesAsNew(t *testing.T) {
-	options := defaultCluster
-	options.spareCount = 1
-	c := createCluster(t, options)
-	node := c.nodes[0]
-	c.isolateVotes(node, c.nodes[4])
-	startNodes(c.nodes[:3]...)
-	node.waitForVote(1)
-	stopNodes(c.nodes[:3]...)
-	node.wipeData()
-	require.NoError(t, os.Remove(filepath.Join(c.nodes[2].config.DataDirectory, "peer-signing-states")))
-
-	startNodes(node, c.nodes[2], c.nodes[3])
-	hasResumed := func() bool { return node.log.containsText(string(signer.DecisionResumed)) }
-	require.Eventually(t, func() bool { return hasResumed() || node.log.containsText(string(signer.DecisionUnusable)) }, waitTimeout, pollInterval)
-	require.False(t, hasResumed(), "BUG: a wiped validator resumed signing at a height at which it had already voted")
-}
-
 // No peer has received the vote that the copy lacks. See journal/restored-copy-signs-twice.md.
 func TestKnownBugRestoredCopyResumesAfterAnUnseenVote(t *testing.T) {
 	options := defaultCluster

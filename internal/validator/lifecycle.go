@@ -34,7 +34,7 @@ func (n *node) followLedger(ctx context.Context) error {
 	}
 	syncer := catchup.NewSyncer(catchup.Options{
 		Genesis: n.genesis, Mesh: n.mesh, Peers: n.listPeerKeys(), TrustedHeader: n.options.TrustedHeader,
-		Lease: n.lease, Chain: n.chain, Store: n.store, Replica: n.replica, Logger: n.logger,
+		IsAtGenesis: n.isAtGenesis, Lease: n.lease, Chain: n.chain, Store: n.store, Replica: n.replica, Logger: n.logger,
 	})
 	for {
 		if err := n.catchUp(ctx, syncer); err != nil {
@@ -72,6 +72,7 @@ func (n *node) catchUp(ctx context.Context, syncer *catchup.Syncer) error {
 	})
 	n.tip.SetReady(false)
 	return poll.RepeatStep(ctx, catchUpInterval, func() (bool, error) {
+		n.warnOfMissingState()
 		n.monitor.QueryPeers(ctx, catchUpInterval)
 		if _, err := n.evaluateQuorum(); err != nil {
 			return false, err
@@ -84,7 +85,7 @@ func (n *node) catchUp(ctx context.Context, syncer *catchup.Syncer) error {
 		}
 		quorum, err := n.evaluateQuorum()
 		if err != nil || quorum.Height != n.replica.Height() || quorum.Height != n.chain.LatestHeight() ||
-			!syncer.ConfirmTip(ctx, quorum) {
+			!n.isHeightKnown() || !syncer.ConfirmTip(ctx, quorum) {
 			return false, err
 		}
 		if err := syncer.RenewLease(quorum); err != nil {

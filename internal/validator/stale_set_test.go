@@ -24,6 +24,7 @@ func TestWipedQuorumOfTheGenesisSetStartsNoSecondChain(t *testing.T) {
 	stopNodes(c.nodes...)
 
 	founder.wipeData()
+	founder.initializeState() // Even this mistake must not suffice.
 	startNodes(founder)
 	founder.waitForTipEvaluations()
 	require.Zero(t, founder.getMetric("proofrelay_synced"))

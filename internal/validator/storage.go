@@ -17,7 +17,6 @@ const (
 	storeDirectory       = "ledger"
 	consensusDirectory   = "consensus"
 	lockedBlockDirectory = "locked-blocks"
-	signingStateFile     = "signing-state"
 	peerStatesFile       = "peer-signing-states"
 	setLeaseFile         = "set-lease"
 )
@@ -75,18 +74,24 @@ func (n *node) openChain() (err error) {
 	return nil
 }
 
-func (n *node) openSigner() (err error) {
+func (n *node) openSigner() error {
+	lock, err := signer.LockDirectory(n.config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, lock)
 	n.peerStates, err = signer.OpenPeerStateRegistry(filepath.Join(n.config.DataDirectory, peerStatesFile), n.stop)
 	if err != nil {
 		return err
 	}
 	// This also syncs the data directory, in which a killed process can leave entries that are not durable.
-	n.signer, err = signer.Open(filepath.Join(n.config.DataDirectory, signingStateFile), n.getStandardKey(), n.stop)
+	n.signer, err = signer.Open(filepath.Join(n.config.DataDirectory, signer.StateFileName), n.getStandardKey(), n.stop)
 	if err != nil {
 		return err
 	}
 	n.closers = append(n.closers, n.signer)
 	n.admission.policy = signer.NewSigningPolicy(n.signer, int64(n.options.ResumeSigningHeight))
+	n.admission.missingStateWarning.Interval = warningInterval
 	return n.lease.SaveRecord() // signer.Open has replaced its file.
 }
 

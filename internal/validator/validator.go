@@ -4,7 +4,7 @@
 //	recover from disk -> catch up through peers <-> take part in consensus
 //
 // Invariants:
-//   - Peers' tip queries are answered in every phase.
+//   - Peers' tip queries are answered in every phase, unless the validator has lost all of its blocks.
 //   - Clients' queries are answered only after a quorum has confirmed the validator's height.
 //   - Nothing is signed until the signer's policy has admitted the key in this process.
 //   - The first I/O error stops the process, and leaves its data as a crash would.

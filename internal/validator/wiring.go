@@ -54,7 +54,7 @@ func (n *node) openMesh() error {
 	}
 	server := &peersync.Server{
 		Chain: n.chain, Store: n.store, Clock: n.clock, PeerStates: n.peerStates, IsProgressing: n.isProgressing,
-		HasGenesisLease: n.lease.WasRenewedAtGenesis,
+		IsHeightKnown: n.isHeightKnown,
 	}
 	server.RegisterHandlers(n.mesh)
 	n.monitor = peersync.NewMonitor(n.mesh, n.clock)

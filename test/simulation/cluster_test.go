@@ -11,6 +11,7 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/genesis"
+	"github.com/proofrelay/proofrelay/internal/validator/signer"
 	"github.com/proofrelay/proofrelay/protocol"
 	"github.com/proofrelay/proofrelay/test/simulation/virtual"
 )
@@ -92,7 +93,11 @@ func (c *cluster) executePlan() {
 	defer cancel()
 	for _, process := range c.devnet.Processes {
 		c.servers[process.Name].Process = process
-		c.servers[process.Name].startProcess(c.createDisk())
+		disk := c.createDisk()
+		if process.Role == devnet.RoleValidator {
+			panicOnError(signer.Initialize(disk))
+		}
+		c.servers[process.Name].startProcess(disk)
 	}
 	var group sync.WaitGroup
 	for ledgerIndex := range ledgerIDs {

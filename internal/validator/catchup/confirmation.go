@@ -72,36 +72,30 @@ func (c *confirmer) confirmCurrentSet(
 	defer cancel()
 	// Every peer is heard, because a single one with a later change voids the claims of those that are catching up too.
 	var requests sync.WaitGroup
-	hasGenesisLease := make([]bool, len(c.Peers))
+	var genesisPeers []int
 	requestTime := bootclock.Now()
 	for _, response := range responses {
 		switch peerIndex := slices.Index(c.Peers, response.PublicKey); {
 		case peerIndex < 0 || response.Height < localHeight:
-		case response.Height == 0 && c.Lease.WasRenewedAtGenesis():
-			requests.Go(func() {
-				hasLease, err := c.getSource(response.PublicKey).HasGenesisLease(ctx)
-				hasGenesisLease[peerIndex] = hasLease && err == nil
-			})
+		case response.Height == 0 && c.IsAtGenesis != nil && c.IsAtGenesis():
+			genesisPeers = append(genesisPeers, peerIndex)
 		default:
 			requests.Go(func() { c.requestClaim(ctx, peerIndex, response.Height) })
 		}
 	}
 	requests.Wait()
-	c.recordGenesisClaims(hasGenesisLease, requestTime.Add(-peersync.ResponseLifetime))
+	c.recordGenesisClaims(genesisPeers, requestTime.Add(-peersync.ResponseLifetime))
 	return c.tracker.FindConfirmed(cutoff)
 }
 
 // recordGenesisClaims counts peers at height 0 like equally advanced peers at any other height, unless a set change is
-// known. The tracker ignores height 0, which a wiped peer reports too, so both the local validator and the peer must
-// have confirmed that height as the tip: they are then at height 0 because they missed the first blocks.
-func (c *confirmer) recordGenesisClaims(hasGenesisLease []bool, requestTime bootclock.Time) {
+// known. The tracker ignores that height. Here neither side has lost its blocks: a validator reports height 0, and
+// counts it, only if its signing state shows that it has missed the first ones.
+func (c *confirmer) recordGenesisClaims(peerIndexes []int, requestTime bootclock.Time) {
 	if slices.ContainsFunc(c.latestChanges, func(change trust.Claim) bool { return change.Height > 0 }) {
 		return
 	}
-	for peerIndex, hasLease := range hasGenesisLease {
-		if !hasLease {
-			continue
-		}
+	for _, peerIndex := range peerIndexes {
 		claim := trust.Claim{SigningState: c.latestChanges[peerIndex].SigningState, Height: 1, RequestTime: requestTime}
 		c.tracker.RecordClaim(trust.Party{Index: peerIndex}, claim)
 	}

@@ -3,7 +3,6 @@ package catchup
 import (
 	"crypto/ed25519"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -67,36 +66,26 @@ func TestSignerOfAPeersLatestBlockConfirmsItFromTheHeightBelow(t *testing.T) {
 }
 
 // Of three configured peers, one has blocks, the second is at height 0, and the third is down.
-func TestPeerAtHeightZeroCountsOnlyAfterThatHeightWasTheTip(t *testing.T) {
+func TestPeerAtHeightZeroCountsOnlyForAValidatorThatNeverHadABlock(t *testing.T) {
 	const changeHeight = 3
 	for name, test := range map[string]struct {
-		leaseHeights    []uint64
+		isAtGenesis     bool
 		sourceHeight    uint64
-		isPeerWiped     bool
 		expectConfirmed bool
 	}{
-		"missed the first blocks": {[]uint64{0}, changeHeight - 1, false, true},
-		"wiped peer":              {[]uint64{0}, changeHeight - 1, true, false},
-		"wiped":                   {nil, changeHeight - 1, false, false},
-		"lost its blocks":         {[]uint64{0, 1}, changeHeight - 1, false, false},
-		"missed a set change":     {[]uint64{0}, changeHeight, false, false},
+		"missed the first blocks": {true, changeHeight - 1, true},
+		"lost its blocks":         {false, changeHeight - 1, false},
+		"missed a set change":     {true, changeHeight, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			pair, history := buildHistory(t, protocol.Version2, 1)
 			view, err := pair.Genesis.GetView(pair.Kestrel.ID)
 			require.NoError(t, err)
 			meshes := peertest.StartMeshes(t, 3)
-			options := &Options{Genesis: view, Mesh: meshes[2], Store: openTestStore(t), Lease: openTestLease(t, t.TempDir())}
-			for _, height := range test.leaseHeights {
-				require.NoError(t, options.Lease.renewAt(height, time.Now().Add(-leaseDuration)))
-			}
-			peerLease := openTestLease(t, t.TempDir())
-			if !test.isPeerWiped {
-				require.NoError(t, peerLease.renewAt(0, time.Now().Add(-leaseDuration)))
-			}
+			options := &Options{Genesis: view, Mesh: meshes[2], Store: openTestStore(t), IsAtGenesis: func() bool { return test.isAtGenesis }}
 			var responses peersync.StatusResponses
 			for index, height := range []uint64{test.sourceHeight, 0} {
-				server := &peersync.Server{Store: copyHistory(t, history, height), HasGenesisLease: peerLease.WasRenewedAtGenesis}
+				server := &peersync.Server{Store: copyHistory(t, history, height)}
 				server.RegisterHandlers(meshes[index])
 				options.Peers = append(options.Peers, protocol.PublicKey(meshes[index].LocalID()))
 				responses = append(responses, peersync.StatusResponse{PublicKey: options.Peers[index], Status: peersync.Status{Height: height}})

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -34,8 +33,6 @@ type SetLease struct {
 	// bootID is empty if the system does not reveal it. No stored record is valid then.
 	bootID string
 	record leaseRecord
-	// isAtGenesis means that record is valid and has height 0. Unlike record, other goroutines read it.
-	isAtGenesis atomic.Bool
 	// ReadClock returns the time since the system's boot. Only tests replace it.
 	ReadClock func() (time.Duration, error)
 }
@@ -58,7 +55,7 @@ func OpenSetLease(path string) (*SetLease, error) {
 	var stored leaseRecord
 	if _, err := binary.Decode(contents, binary.BigEndian, &stored); err == nil && stored.Version == leaseVersion && lease.bootID != "" {
 		if expected, err := lease.encodeRecord(stored); err == nil && bytes.Equal(contents, expected) {
-			lease.setRecord(stored)
+			lease.record = stored
 		}
 	}
 	return lease, nil
@@ -73,22 +70,13 @@ func (l *SetLease) coversHeight(localHeight uint64) bool {
 	return err == nil && now < l.record.Expiry && localHeight >= l.record.Height
 }
 
-// WasRenewedAtGenesis reports whether height 0 was the tip at the latest renewal, even if that has expired. It is safe
-// for concurrent use.
-func (l *SetLease) WasRenewedAtGenesis() bool { return l != nil && l.isAtGenesis.Load() }
-
-func (l *SetLease) setRecord(record leaseRecord) {
-	l.record = record
-	l.isAtGenesis.Store(record.Height == 0)
-}
-
 // renewAt records that localHeight was the tip by the answers that were fresh at observedAt.
 func (l *SetLease) renewAt(localHeight uint64, observedAt time.Time) error {
 	now, err := l.ReadClock()
 	if err != nil {
 		return err
 	}
-	l.setRecord(leaseRecord{Version: leaseVersion, Height: localHeight, Expiry: now - time.Since(observedAt) + leaseDuration})
+	l.record = leaseRecord{Version: leaseVersion, Height: localHeight, Expiry: now - time.Since(observedAt) + leaseDuration}
 	return l.SaveRecord()
 }
 

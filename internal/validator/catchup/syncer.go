@@ -42,11 +42,13 @@ type Options struct {
 	Peers []protocol.PublicKey
 	// TrustedHeader, unless zero, needs no confirmation. Nor do its ancestors.
 	TrustedHeader HeaderID
-	Lease         *SetLease
-	Chain         *consensus.Chain
-	Store         *store.Store
-	Replica       *replica.Replica
-	Logger        *slog.Logger
+	// IsAtGenesis, unless nil, reports whether an empty chain means that the validator has never had a block.
+	IsAtGenesis func() bool
+	Lease       *SetLease
+	Chain       *consensus.Chain
+	Store       *store.Store
+	Replica     *replica.Replica
+	Logger      *slog.Logger
 }
 
 // Syncer advances the chain while the consensus engine is stopped.

@@ -19,6 +19,9 @@ const FormatVersion = 1
 // Validator is the contents of validator.toml. LoadValidator resolves its paths against the
 // directory of that file.
 type Validator struct {
+	// Path is the file that LoadValidator has read.
+	Path string `toml:"-"`
+
 	Version     int    `toml:"version"`
 	LedgerID    string `toml:"ledger_id"`
 	GenesisFile string `toml:"genesis_file"`
@@ -79,6 +82,7 @@ func LoadValidator(path string) (*Validator, error) {
 	if err := tomlfile.Load(path, validator); err != nil {
 		return nil, err
 	}
+	validator.Path = path
 	for _, field := range []*string{
 		&validator.GenesisFile, &validator.KeyFile, &validator.PassphraseFile,
 		&validator.DataDirectory, &validator.TLSCertificateFile, &validator.TLSKeyFile,

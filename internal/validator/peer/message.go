@@ -59,7 +59,7 @@ const (
 	TypeBundleFetch
 )
 
-// TypeGenesisLease requests whether height 0 was the tip at the latest renewal of a validator's set lease.
+// TypeGenesisLease has no handler. Validators of release 0.3.0 request it during a rolling upgrade, and accept an error.
 const TypeGenesisLease MessageType = 50
 
 // trafficClass identifies one of the connections between two peers. Separate TCP connections keep a small

@@ -2,6 +2,7 @@ package peersync
 
 import (
 	"context"
+	"errors"
 	"io"
 	"math"
 
@@ -24,8 +25,8 @@ type Server struct {
 	Clock         *ledgerclock.Clock
 	PeerStates    *signer.PeerStateRegistry
 	IsProgressing func() bool
-	// HasGenesisLease answers peer.TypeGenesisLease.
-	HasGenesisLease func() bool
+	// IsHeightKnown is false while the chain is empty because of a possible loss of data. Tip queries then fail.
+	IsHeightKnown func() bool
 }
 
 // RegisterHandlers serves the protocol on mesh.
@@ -37,15 +38,13 @@ func (s *Server) RegisterHandlers(mesh *peer.Mesh) {
 	mesh.HandleRequest(peer.TypeEventBodies, s.serveEventBodies)
 	mesh.HandleRequest(peer.TypeHistoryRanges, s.serveHistoryRanges)
 	mesh.HandleRequest(peer.TypeHeaderFetch, s.serveValidatorSetChange)
-	mesh.HandleRequest(peer.TypeGenesisLease, s.serveGenesisLease)
-}
-
-func (s *Server) serveGenesisLease(context.Context, peer.ID, []byte) ([]byte, error) {
-	return protocol.AppendBool(nil, s.HasGenesisLease()), nil
 }
 
 // serveStatus answers a tip query, whose payload is the ID of the requester's signing state, or zero.
 func (s *Server) serveStatus(_ context.Context, from peer.ID, payload []byte) ([]byte, error) {
+	if !s.IsHeightKnown() {
+		return nil, errors.New("validator has no block, and may have lost its data")
+	}
 	reader := protocol.NewReader(payload)
 	announcedID := reader.ReadHash("state_id")
 	if err := reader.Finish(); err != nil {

@@ -10,7 +10,6 @@ import (
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
-	"github.com/proofrelay/proofrelay/protocol"
 )
 
 const (
@@ -111,17 +110,6 @@ func (s Source) FetchBlocks(
 // above fromHeight. It is empty if the peer reports none.
 func (s Source) FetchValidatorSetChange(ctx context.Context, fromHeight uint64) ([]byte, error) {
 	return s.fetchChunk(ctx, peer.TypeHeaderFetch, chunkRequest{height: fromHeight})
-}
-
-// HasGenesisLease reports whether the peer claims that height 0 was the tip at the latest renewal of its set lease.
-func (s Source) HasGenesisLease(ctx context.Context) (bool, error) {
-	response, err := s.sendRequest(ctx, peer.TypeGenesisLease, chunkRequest{})
-	if err != nil {
-		return false, err
-	}
-	reader := protocol.NewReader(response)
-	hasLease := reader.ReadBool("has_genesis_lease")
-	return hasLease, reader.Finish()
 }
 
 // OpenSnapshot streams the snapshot at height, whose advertised size is byteCount. After a failure it continues at the

@@ -17,7 +17,7 @@ import (
 const peerStatesVersion = 2
 
 // PeerStateRegistry durably records the ID of the first signing state that each peer has announced. A peer
-// with an empty signing state learns from it whether its key had another one before. It holds one
+// with a newly initialized signing state learns from it whether its key had another one before. It holds one
 // entry per key that the peer mesh has accepted, and is safe for concurrent use.
 type PeerStateRegistry struct {
 	path      string
@@ -86,16 +86,4 @@ func (r *PeerStateRegistry) RecordFirstStateID(
 		return protocol.Hash{}, err
 	}
 	return announcedID, nil
-}
-
-// CountRecordedKeys returns how many of publicKeys have announced a signing state.
-func (r *PeerStateRegistry) CountRecordedKeys(publicKeys []protocol.PublicKey) (keyCount int) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, publicKey := range publicKeys {
-		if _, isRecorded := r.document.FirstStateIDs[publicKey.String()]; isRecorded {
-			keyCount++
-		}
-	}
-	return keyCount
 }

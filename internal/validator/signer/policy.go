@@ -85,10 +85,11 @@ func (p *SigningPolicy) EvaluateObservation(observation Observation) (SigningDec
 
 func (p *SigningPolicy) selectDecision(observation Observation) SigningDecision {
 	local := p.signer.Position()
+	// Peers' records veto a state that the operator has initialized by mistake, after the loss of an earlier one.
 	// After its first height the key has had more occasions to sign, and its peers more to lose their records, so a
 	// single contradiction counts. At the first height that would let one Byzantine peer prevent a ledger's start.
-	isNewKey := observation.IsFirstState && (observation.IsFirstHeight || !p.hasOtherState)
-	isUsable := (local != Position{} || isNewKey) && !p.latestVote.IsAfter(local)
+	isFirstState := observation.IsFirstState && (observation.IsFirstHeight || !p.hasOtherState)
+	isUsable := !p.signer.IsMissing() && (local != Position{} || isFirstState) && !p.latestVote.IsAfter(local)
 	switch {
 	case observation.Height >= p.fenceHeight:
 		return DecisionFencePassed

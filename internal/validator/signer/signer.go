@@ -8,6 +8,7 @@
 //   - The file also holds the latest precommit for a block, so the lock survives the loss of any other file.
 //   - The file alone is not trusted after a start, because it may be an old copy. The caller runs
 //     the consensus engine only after SigningPolicy has admitted the signer.
+//   - A missing file never means that the key is new. Only Initialize states that.
 package signer
 
 import (
@@ -18,6 +19,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cometbft/cometbft/crypto"
 	cmted25519 "github.com/cometbft/cometbft/crypto/ed25519"
@@ -68,17 +70,30 @@ type Signer struct {
 	privateKey cmted25519.PrivKey
 	file       *stateFile
 	onFailure  func(error)
+	// isAtGenesis is the only field that other goroutines read.
+	isAtGenesis atomic.Bool
 }
 
-// Open loads the signing state at path, or starts an empty one. onFailure receives write errors,
+// Open loads the signing state at path, or starts an empty one that is not initialized. onFailure receives write errors,
 // which the consensus engine would only log.
 func Open(path string, privateKey ed25519.PrivateKey, onFailure func(error)) (*Signer, error) {
 	file, err := openStateFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("open signing state %s: %w", path, err)
 	}
-	return &Signer{privateKey: cmted25519.PrivKey(privateKey), file: file, onFailure: onFailure}, nil
+	s := &Signer{privateKey: cmted25519.PrivKey(privateKey), file: file, onFailure: onFailure}
+	s.updateIsAtGenesis()
+	return s, nil
 }
+
+// IsMissing reports whether the state says nothing about the key's past: it is neither initialized, nor has a
+// SigningPolicy admitted it.
+func (s *Signer) IsMissing() bool { return !s.file.latest.isUnusedKey && s.Position() == Position{} }
+
+// IsAtGenesis reports whether the state is not missing, and has no position after height 1. It is safe for concurrent use.
+func (s *Signer) IsAtGenesis() bool { return s.isAtGenesis.Load() }
+
+func (s *Signer) updateIsAtGenesis() { s.isAtGenesis.Store(!s.IsMissing() && s.Position().Height <= 1) }
 
 // Close closes the state file.
 func (s *Signer) Close() error { return s.file.handle.Close() }
@@ -181,5 +196,6 @@ func (s *Signer) writeRecord(next record) error {
 		err = fmt.Errorf("write signing state: %w", err)
 		s.onFailure(err)
 	}
+	s.updateIsAtGenesis()
 	return err
 }

@@ -18,10 +18,17 @@ const ledgerID = "kestrel"
 
 func openSigner(t *testing.T, directory string) *Signer {
 	t.Helper()
-	signer, err := Open(filepath.Join(directory, "state"), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), func(err error) { t.Error(err) })
+	signer, err := Open(filepath.Join(directory, StateFileName), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), func(err error) { t.Error(err) })
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = signer.Close() })
 	return signer
+}
+
+func openInitializedSigner(t *testing.T) *Signer {
+	t.Helper()
+	directory := t.TempDir()
+	require.NoError(t, Initialize(directory))
+	return openSigner(t, directory)
 }
 
 func newBlockID(seed byte) cmtproto.BlockID {
@@ -69,7 +76,7 @@ func TestTornWriteLeavesThePreviousState(t *testing.T) {
 	for height := range int64(4) {
 		require.NoError(t, signer.SignVote(ledgerID, newPrevote(height+1, 0, 1)))
 	}
-	require.NoError(t, os.Truncate(filepath.Join(directory, "state"), slotBytes+20))
+	require.NoError(t, os.Truncate(filepath.Join(directory, StateFileName), slotBytes+20))
 	require.Equal(t, Position{3, 0, StepPrevote}, openSigner(t, directory).Position())
 }
 
@@ -105,19 +112,19 @@ func TestPolicyResumesOnlyANeededSignerWithUsableState(t *testing.T) {
 		overrideHeight int64
 		expected       SigningDecision
 	}{
-		"not needed":                       {prevote, Observation{LatestVote: prevote}, 11, DecisionFenced},
-		"current state":                    {precommit, Observation{IsNeeded: true, LatestVote: prevote}, 0, DecisionResumed},
-		"state older than a vote":          {prevote, Observation{IsNeeded: true, LatestVote: precommit}, 0, DecisionUnusable},
-		"no state":                         {Position{}, Observation{IsNeeded: true}, 0, DecisionUnusable},
-		"no state at the first height":     {Position{}, Observation{IsNeeded: true, IsFirstHeight: true, IsFirstState: true}, 0, DecisionResumed},
-		"second state at the first height": {Position{}, Observation{IsNeeded: true, IsFirstHeight: true}, 0, DecisionUnusable},
-		"first state at a later height":    {Position{}, Observation{IsNeeded: true, IsFirstState: true}, 0, DecisionUnusable},
-		"wiped at the first height":        {Position{}, Observation{IsNeeded: true, IsFirstHeight: true, IsFirstState: true, LatestVote: prevote}, 0, DecisionUnusable},
-		"override of another height":       {Position{}, Observation{IsNeeded: true}, 10, DecisionUnusable},
-		"override":                         {Position{}, Observation{IsNeeded: true, LatestVote: prevote}, 11, DecisionOverridden},
+		"not needed":                        {prevote, Observation{LatestVote: prevote}, 11, DecisionFenced},
+		"current state":                     {precommit, Observation{IsNeeded: true, LatestVote: prevote}, 0, DecisionResumed},
+		"state older than a vote":           {prevote, Observation{IsNeeded: true, LatestVote: precommit}, 0, DecisionUnusable},
+		"new state that no quorum recorded": {Position{}, Observation{IsNeeded: true}, 0, DecisionUnusable},
+		"new state at the first height":     {Position{}, Observation{IsNeeded: true, IsFirstHeight: true, IsFirstState: true}, 0, DecisionResumed},
+		"second state at the first height":  {Position{}, Observation{IsNeeded: true, IsFirstHeight: true}, 0, DecisionUnusable},
+		"first state at a later height":     {Position{}, Observation{IsNeeded: true, IsFirstState: true}, 0, DecisionUnusable},
+		"initialized again after a vote":    {Position{}, Observation{IsNeeded: true, IsFirstHeight: true, IsFirstState: true, LatestVote: prevote}, 0, DecisionUnusable},
+		"override of another height":        {Position{}, Observation{IsNeeded: true}, 10, DecisionUnusable},
+		"override":                          {Position{}, Observation{IsNeeded: true, LatestVote: prevote}, 11, DecisionOverridden},
 	} {
 		t.Run(name, func(t *testing.T) {
-			signer := openSigner(t, t.TempDir())
+			signer := openInitializedSigner(t)
 			require.NoError(t, signer.excludeThrough(test.local))
 			test.observation.Height = 10
 			decision, err := NewSigningPolicy(signer, test.overrideHeight).EvaluateObservation(test.observation)
@@ -153,7 +160,7 @@ func TestLockOutlivesLaterMessagesAndIsDerivedFromVersion1(t *testing.T) {
 	require.NoError(t, err)
 	copy(slot[messageStart:], message)
 	binary.BigEndian.PutUint32(slot[checksumStart:], crc32.ChecksumIEEE(slot[:checksumStart]))
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "state"), slot, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, StateFileName), slot, 0o600))
 
 	signer := openSigner(t, directory)
 	require.Equal(t, precommit, signer.LatestVote())
@@ -168,7 +175,7 @@ func TestPolicyResumesALateFirstStateUnlessAnyPeerHasContradictedIt(t *testing.T
 		DecisionResumed:  {Height: 10, IsOnlyState: true},
 		DecisionUnusable: {Height: 10},
 	} {
-		policy := NewSigningPolicy(openSigner(t, t.TempDir()), 0)
+		policy := NewSigningPolicy(openInitializedSigner(t), 0)
 		_, err := policy.EvaluateObservation(earlier)
 		require.NoError(t, err)
 		decision, err := policy.EvaluateObservation(late)

@@ -19,7 +19,7 @@ import (
 
 const (
 	// formatVersion 2 adds the lock. Version 1 has zeros there, which read as an empty lock. The earlier votes
-	// after the lock are optional in the same way, and release 0.2.0 ignores them.
+	// after the lock, and the byte of isUnusedKey after those, are optional in the same way. Older releases ignore them.
 	formatVersion = 2
 	slotBytes     = 4096
 	slotCount     = 2
@@ -38,6 +38,8 @@ type record struct {
 	lock []byte
 	// earlierVotes has the signed votes before message, newest first. Unused entries are empty.
 	earlierVotes [maxEarlierVotes][]byte
+	// isUnusedKey is set only in the record that Initialize writes, whose position is zero.
+	isUnusedKey bool
 }
 
 func (r *record) decodeVote() *cmtproto.Vote {
@@ -61,8 +63,8 @@ func (r *record) updateLock() {
 	}
 }
 
-// slotHeader starts a slot. The message, the length-prefixed lock and the length-prefixed earlier votes follow it,
-// and a CRC-32 ends the slot.
+// slotHeader starts a slot. The message, the length-prefixed lock, the length-prefixed earlier votes and one byte for
+// isUnusedKey follow it, and a CRC-32 ends the slot.
 type slotHeader struct {
 	Version       uint8
 	StateID       protocol.Hash
@@ -90,8 +92,9 @@ func openStateFile(path string) (*stateFile, error) {
 	}
 	file := &stateFile{handle: handle}
 	if err = file.loadLatestRecord(); err == nil && file.id == (protocol.Hash{}) {
-		_, _ = rand.Read(file.id[:])   // It never fails.
-		file.nextIndex = slotCount - 1 // The file gets its final size at once.
+		_, _ = rand.Read(file.id[:]) // It never fails.
+		// The file gets its final size at once. Slot 0, which wins a tie of positions, stays free for Initialize.
+		file.nextIndex = slotCount - 1
 		err = file.writeRecord(record{})
 	}
 	if err := errors.Join(err, handle.Sync(), durablefile.SyncParent(path)); err != nil {
@@ -143,6 +146,7 @@ func (f *stateFile) loadLatestRecord() error {
 			for voteIndex := range f.latest.earlierVotes {
 				f.latest.earlierVotes[voteIndex] = reader.ReadBytes("earlier_vote", slotBytes)
 			}
+			f.latest.isUnusedKey = reader.ReadBool("is_unused_key")
 			f.latest.updateLock()
 			f.nextIndex = (index + 1) % slotCount
 		}
@@ -161,6 +165,7 @@ func (f *stateFile) writeRecord(next record) error {
 	for _, vote := range next.earlierVotes {
 		contents = protocol.AppendBytes(contents, vote)
 	}
+	contents = protocol.AppendBool(contents, next.isUnusedKey)
 	if copy(slot[messageStart:checksumStart], contents) < len(contents) {
 		return fmt.Errorf("record of %d bytes exceeds the slot size %d", len(contents), slotBytes)
 	}

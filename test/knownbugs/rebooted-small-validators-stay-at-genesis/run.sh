@@ -31,6 +31,7 @@ create_genesis() {
   rm -rf network devnet/*/validator/*/data
   proofrelay genesis spec.toml --output network >setup.log 2>&1 || fail_setup "$(tail -n 2 setup.log)"
   cp network/{genesis.toml,network.toml,*.accounts} devnet/
+  for file in devnet/*/validator/*/validator.toml; do proofrelay validator init --config "$file" >setup.log 2>&1 || fail_setup "$(cat setup.log)"; done
 }
 start_validators() {
   local index

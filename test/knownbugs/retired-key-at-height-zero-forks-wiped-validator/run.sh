@@ -27,6 +27,7 @@ printf 'version = 1\ngenesis_time = %s\n%s\n' "$(date -u -d "@$genesis_seconds" 
 proofrelay genesis spec.toml --output network >setup.log 2>&1 || fail_setup "$(tail -n 2 setup.log)"
 rm -r devnet/*/validator/*/data
 cp network/{genesis.toml,network.toml,*.accounts} devnet/
+for file in devnet/*/validator/*/validator.toml; do proofrelay validator init --config "$file" >setup.log 2>&1 || fail_setup "$(cat setup.log)"; done
 pids=()
 start_validator() {
   proofrelay validator --config "devnet/kestrel/validator/$1/validator.toml" >>"$1.log" 2>&1 &
@@ -63,6 +64,7 @@ stop_validator 2
 kill -STOP "${pids[3]}"
 # The holder of the leaked key runs the unchanged program, with an empty directory, so it reports height 0.
 rm -r $directory/0/data
+proofrelay validator init --config $directory/0/validator.toml
 start_validator 0
 start_validator 2
 start_validator 1

@@ -118,8 +118,8 @@ func (c *Cluster) writeAccounts(ledger *record.Genesis) error {
 	return os.WriteFile(filepath.Join(c.Directory, ledger.ID+".csv"), rows, 0o600)
 }
 
-// WriteConfiguration installs the validator's key file, sets its history_retention, and routes its connections to
-// peers through links that last until ctx ends.
+// WriteConfiguration installs the validator's key file and signing state, sets its retention, and routes its connections
+// to peers through links that last until ctx ends.
 func (e *Endpoint) WriteConfiguration(ctx context.Context, historyRetention time.Duration, peers []*Endpoint) error {
 	path := e.cluster.getNetworkPath(e.name)
 	configuration, err := os.ReadFile(path + ".toml")
@@ -131,5 +131,10 @@ func (e *Endpoint) WriteConfiguration(ctx context.Context, historyRetention time
 	}
 	configuration = regexp.MustCompile(`history_retention = .*`).ReplaceAll(configuration, fmt.Appendf(nil, "history_retention = %q", historyRetention))
 	keyFile := fmt.Appendf(nil, `{"version": 1, "public_key": "%x", "seed": "%x"}`, e.Key.Public, e.Key.Private.Seed())
-	return errors.Join(os.WriteFile(path+".toml", configuration, 0o600), os.WriteFile(path+".key", keyFile, 0o600))
+	if err := errors.Join(os.WriteFile(path+".toml", configuration, 0o600), os.WriteFile(path+".key", keyFile, 0o600)); err != nil {
+		return err
+	}
+	// PreviousBinary may lack this command, but it reads the resulting file.
+	_, err = e.cluster.runBinary(ctx, e.cluster.Binary, "validator", "init", "--config", path+".toml")
+	return err
 }
