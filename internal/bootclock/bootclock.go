@@ -33,6 +33,10 @@ func Now() Time {
 	return Time{offset + readSystemClock()}
 }
 
+// ReadSystemClock returns the underlying clock, which neither a bubble nor SimulateSuspension affects. On Linux and
+// macOS it is the time since the host's boot, so its readings are comparable between the processes of one boot.
+func ReadSystemClock() time.Duration { return readSystemClock() }
+
 // Since returns the time that has elapsed since start.
 func Since(start Time) time.Duration { return Now().Sub(start) }
 

@@ -44,6 +44,7 @@ func TestWipedValidatorRestoresNoForgedSnapshot(t *testing.T) {
 	waitForHeight(c.updateValidators(c.nodes[:1], c.nodes[1:2])+100, byzantine)
 	stopNodes(retired, byzantine)
 	retired.wipeData()
+	retired.initializeState()
 	retired.config.Peers = retiredPeers
 	byzantine.config.HistoryRetention.Duration = 0
 

@@ -154,6 +154,38 @@ func TestNewNetworkWithoutSigningStatesNamesTheStep(t *testing.T) {
 	waitForHeight(1, node)
 }
 
+// The holder of a retired key with a quorum of the genesis power starts a second chain. It reaches one validator that
+// has never had a block and one that has lost its disk. The only peer with the real chain is down.
+func TestRetiredGenesisKeyDoesNotForkAWipedValidator(t *testing.T) {
+	t.Parallel()
+	c := createCluster(t, defaultCluster)
+	retired := c.nodes[0]
+	honest := c.nodes[1:3]
+	c.setGenesisPower(retired, 1000)
+	retired.config.Peers = nil
+	honest[1].wipeData()
+	startFork := make(chan struct{})
+	retired.hooks.OnEngineStart = func(func() *ledger.State, func(*ledger.Bundle), *peer.Mesh) {
+		select {
+		case <-startFork:
+		case <-t.Context().Done():
+		}
+	}
+	requireEmptyChains := func() {
+		for _, node := range honest {
+			require.Eventually(t, func() bool { return node.getMetric("proofrelay_peers_connected") == 2 }, waitTimeout, pollInterval)
+			node.waitForTipEvaluations()
+			require.Zero(t, node.getMetric("proofrelay_synced"))
+			require.Zero(t, node.getHeight())
+		}
+	}
+	startNodes(c.nodes[:3]...)
+	requireEmptyChains()
+	close(startFork)
+	waitForHeight(3, retired)
+	requireEmptyChains()
+}
+
 // The small validators have initialized their signing states, but first start after the large one has made blocks.
 func TestSmallValidatorsThatMissedTheGenesisCatchUp(t *testing.T) {
 	t.Parallel()

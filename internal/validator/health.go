@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/peersync"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -26,22 +27,22 @@ type healthTracker struct {
 
 	latest healthSample
 	// advancedAt is when latest.height was first observed, or the genesis time if that is later.
-	advancedAt time.Time
+	advancedAt bootclock.Time
 	// quorumAt is the last time at which a quorum was not ahead.
-	quorumAt time.Time
+	quorumAt bootclock.Time
 	// blockingSetAt is the last time at which the validators that might be ahead were no quorum.
-	blockingSetAt time.Time
+	blockingSetAt bootclock.Time
 	// votingAt is the last time at which the validator could exchange votes with a quorum, or was not yet due to.
-	votingAt time.Time
+	votingAt bootclock.Time
 	// decidedAt is the last time at which the engine, and not block sync, was seen to have advanced the height.
-	decidedAt time.Time
+	decidedAt bootclock.Time
 	// warnAt is when the next warning is due. It is zero while the validator is healthy.
-	warnAt time.Time
+	warnAt bootclock.Time
 }
 
 // healthSample summarizes one round of tip queries.
 type healthSample struct {
-	time       time.Time
+	time       bootclock.Time
 	height     uint64
 	validators protocol.ValidatorSet
 	// confirmingPower is the voting power, the local one included, that is not far ahead of height.
@@ -104,7 +105,7 @@ func (n *node) updateHealth(progress consensus.Progress, answers peersync.Status
 	// An answer may be newer than progress by a few blocks.
 	isConfirming := func(answer peersync.StatusResponse) bool { return answer.Height <= progress.Height+3 }
 	n.health.addSample(healthSample{
-		time:       time.Now(),
+		time:       bootclock.Now(),
 		height:     progress.Height,
 		validators: progress.Validators,
 		confirmingPower: progress.Validators.GetPower(n.key.PublicKey()) +
@@ -121,11 +122,11 @@ func (n *node) updateHealth(progress consensus.Progress, answers peersync.Status
 	}
 	switch failure := n.tip.CheckHealth(); {
 	case failure == nil:
-		n.health.warnAt = time.Time{}
+		n.health.warnAt = bootclock.Time{}
 	case n.health.warnAt.IsZero():
-		n.health.warnAt = time.Now().Add(firstWarningDelay)
-	case time.Now().After(n.health.warnAt):
-		n.health.warnAt = time.Now().Add(warningInterval)
+		n.health.warnAt = bootclock.Now().Add(firstWarningDelay)
+	case bootclock.Now().After(n.health.warnAt):
+		n.health.warnAt = bootclock.Now().Add(warningInterval)
 		n.logger.Warn("validator is not ready", "reason", failure, "height", progress.Height,
 			"answering_peers", len(answers))
 	}

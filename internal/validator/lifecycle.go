@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/validator/bodies"
 	"github.com/proofrelay/proofrelay/internal/validator/catchup"
@@ -16,15 +17,18 @@ import (
 )
 
 const (
-	// Peers are queried every catchUpInterval while the engine is stopped or its votes are delayed, and
-	// otherwise every heartbeatInterval.
+	// Peers are queried every catchUpInterval while the engine is stopped, and otherwise every
+	// heartbeatInterval.
 	catchUpInterval   = 100 * time.Millisecond
 	heartbeatInterval = 750 * time.Millisecond
 	// stallGracePeriod is how long a block may be overdue before the validator reports a stall.
 	stallGracePeriod = 5 * time.Second
 )
 
-var errBehind = errors.New("peers are several heights ahead")
+var (
+	errBehind         = errors.New("peers are several heights ahead")
+	errSetUnconfirmed = errors.New("too few peers confirm that the validator set is still current")
+)
 
 // followLedger alternates between catching up and taking part in consensus, until ctx ends or an
 // error requires the process to stop.
@@ -37,11 +41,13 @@ func (n *node) followLedger(ctx context.Context) error {
 		IsAtGenesis: n.isAtGenesis, Lease: n.lease, Chain: n.chain, Store: n.store, Replica: n.replica, Logger: n.logger,
 	})
 	for {
-		if err := n.catchUp(ctx, syncer); err != nil {
+		confirmed, err := n.catchUp(ctx, syncer)
+		if err != nil {
 			return err
 		}
-		err := n.runConsensus(ctx, syncer)
-		if ctx.Err() != nil || (!errors.Is(err, errBehind) && !errors.Is(err, bodies.ErrUnavailable)) {
+		err = n.runConsensus(ctx, syncer, catchup.NewVoteGate(confirmed))
+		canCatchUp := errors.Is(err, errBehind) || errors.Is(err, errSetUnconfirmed) || errors.Is(err, bodies.ErrUnavailable)
+		if ctx.Err() != nil || !canCatchUp {
 			return err
 		}
 		n.logger.Warn("left consensus to catch up", "reason", err)
@@ -58,8 +64,9 @@ func (n *node) listPeerKeys() (peerKeys []protocol.PublicKey) {
 	return peerKeys
 }
 
-// catchUp follows the ledger through peers until the validator is at the tip and may sign.
-func (n *node) catchUp(ctx context.Context, syncer *catchup.Syncer) error {
+// catchUp follows the ledger through peers until the validator is at the tip and may sign. It returns the answers
+// that confirmed the tip.
+func (n *node) catchUp(ctx context.Context, syncer *catchup.Syncer) (confirmed catchup.QuorumStatus, err error) {
 	// A step can wait for a body for longer than an answer stays fresh.
 	var queries sync.WaitGroup
 	defer queries.Wait()
@@ -71,7 +78,7 @@ func (n *node) catchUp(ctx context.Context, syncer *catchup.Syncer) error {
 		}
 	})
 	n.tip.SetReady(false)
-	return poll.RepeatStep(ctx, catchUpInterval, func() (bool, error) {
+	err = poll.RepeatStep(ctx, catchUpInterval, func() (bool, error) {
 		n.warnOfMissingState()
 		n.monitor.QueryPeers(ctx, catchUpInterval)
 		if _, err := n.evaluateQuorum(); err != nil {
@@ -92,8 +99,10 @@ func (n *node) catchUp(ctx context.Context, syncer *catchup.Syncer) error {
 			return false, err
 		}
 		n.tip.SetReady(true)
+		confirmed = quorum
 		return n.admitSigner(quorum)
 	})
+	return confirmed, err
 }
 
 // evaluateQuorum evaluates the latest answers. It updates the clock and the keys that the mesh accepts,
@@ -108,7 +117,7 @@ func (n *node) evaluateQuorum() (catchup.QuorumStatus, error) {
 		members = append(members, peer.ID(member.PublicKey))
 	}
 	n.mesh.SetValidators(members)
-	observedAt := time.Now()
+	observedAt := bootclock.Now()
 	answers := n.monitor.ListResponses()
 	quorum := catchup.NewQuorumStatus(n.genesis.HostIdentity().ChainID(), n.key.PublicKey(), n.signer.StateID(),
 		progress, answers)
@@ -123,12 +132,11 @@ func (n *node) evaluateQuorum() (catchup.QuorumStatus, error) {
 	return quorum, n.checkKeyIsUnique(progress.Validators)
 }
 
-// runConsensus runs the engine until it fails or the validator falls behind.
-func (n *node) runConsensus(ctx context.Context, syncer *catchup.Syncer) error {
+// runConsensus runs the engine until it fails, the validator falls behind, or gate stays closed.
+func (n *node) runConsensus(ctx context.Context, syncer *catchup.Syncer, gate *catchup.VoteGate) error {
 	n.recordProgress()
 	defer n.progress.Store(nil)
 	group, ctx := errgroup.WithContext(ctx)
-	gate := catchup.NewVoteGate()
 	group.Go(func() error { return n.chain.RunEngine(ctx, n.buildEngineOptions(gate)) })
 	group.Go(func() error {
 		for height := n.chain.LatestHeight(); ; {
@@ -145,16 +153,16 @@ func (n *node) runConsensus(ctx context.Context, syncer *catchup.Syncer) error {
 				height = quorum.Height
 				n.recordProgress()
 			}
-			interval := heartbeatInterval
 			if !gate.IsOpen() {
-				interval = catchUpInterval
-			} else if quorum.IsAtTip() {
+				return errSetUnconfirmed
+			}
+			if quorum.IsAtTip() {
 				n.tip.SetReady(true)
 				if err := syncer.RenewLease(quorum); err != nil {
 					return err
 				}
 			}
-			if err := poll.Sleep(ctx, interval); err != nil {
+			if err := poll.Sleep(ctx, heartbeatInterval); err != nil {
 				return err
 			}
 		}

@@ -37,7 +37,7 @@ func TestWipedQuorumOfTheGenesisSetStartsNoSecondChain(t *testing.T) {
 
 // freezeLeaseClock makes every later restart of n a quick one, however slow the machine is.
 func (n *testNode) freezeLeaseClock() {
-	n.options.ReadLeaseClock = func() (time.Duration, error) { return time.Hour, nil }
+	n.options.ReadLeaseClock = func() time.Duration { return time.Hour }
 }
 
 func TestRestartedValidatorCatchesUpWithMostListedPeersAbsent(t *testing.T) {

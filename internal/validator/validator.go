@@ -48,7 +48,7 @@ type Options struct {
 	// TrustedHeader is a block that the operator vouches for, if too few peers have data to confirm a download.
 	TrustedHeader catchup.HeaderID
 	// ReadLeaseClock, if set, replaces catchup.SetLease.ReadClock. No flag or configuration key sets it.
-	ReadLeaseClock func() (time.Duration, error)
+	ReadLeaseClock func() time.Duration
 	// Decorator is optional. No flag or configuration key sets it.
 	Decorator Decorator
 }

@@ -2,8 +2,6 @@ package catchup
 
 import "golang.org/x/sys/unix"
 
-const bootClockID = unix.CLOCK_MONOTONIC_RAW
-
 // readBootID returns a value that differs for each boot of each host, or "" if it is unavailable.
 func readBootID() string {
 	id, _ := unix.Sysctl("kern.bootsessionuuid")

@@ -1,12 +1,6 @@
 package catchup
 
-import (
-	"os"
-
-	"golang.org/x/sys/unix"
-)
-
-const bootClockID = unix.CLOCK_BOOTTIME
+import "os"
 
 // readBootID returns a value that differs for each boot of each host, or "" if it is unavailable.
 func readBootID() string {

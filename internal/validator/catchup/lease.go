@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/internal/validator/peersync"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -33,8 +34,8 @@ type SetLease struct {
 	// bootID is empty if the system does not reveal it. No stored record is valid then.
 	bootID string
 	record leaseRecord
-	// ReadClock returns the time since the system's boot. Only tests replace it.
-	ReadClock func() (time.Duration, error)
+	// ReadClock returns the time since the system's boot, suspensions included. Only tests replace it.
+	ReadClock func() time.Duration
 }
 
 // leaseRecord starts the file. A hash of it, the boot ID and the directory's identity follows.
@@ -47,7 +48,7 @@ type leaseRecord struct {
 
 // OpenSetLease loads the lease at path. A missing or invalid file is an expired lease.
 func OpenSetLease(path string) (*SetLease, error) {
-	lease := &SetLease{path: path, bootID: readBootID(), ReadClock: readBootClock}
+	lease := &SetLease{path: path, bootID: readBootID(), ReadClock: bootclock.ReadSystemClock}
 	contents, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w; if the file is damaged, delete %s and start again", err, path)
@@ -63,20 +64,13 @@ func OpenSetLease(path string) (*SetLease, error) {
 
 // coversHeight reports whether the keys that sign the blocks above localHeight are still secret.
 func (l *SetLease) coversHeight(localHeight uint64) bool {
-	if l == nil {
-		return false
-	}
-	now, err := l.ReadClock()
-	return err == nil && now < l.record.Expiry && localHeight >= l.record.Height
+	return l != nil && l.ReadClock() < l.record.Expiry && localHeight >= l.record.Height
 }
 
 // renewAt records that localHeight was the tip by the answers that were fresh at observedAt.
-func (l *SetLease) renewAt(localHeight uint64, observedAt time.Time) error {
-	now, err := l.ReadClock()
-	if err != nil {
-		return err
-	}
-	l.record = leaseRecord{Version: leaseVersion, Height: localHeight, Expiry: now - time.Since(observedAt) + leaseDuration}
+func (l *SetLease) renewAt(localHeight uint64, observedAt bootclock.Time) error {
+	now := l.ReadClock() // A suspension before the next reading must shorten the lease, not extend it.
+	l.record = leaseRecord{Version: leaseVersion, Height: localHeight, Expiry: now - bootclock.Since(observedAt) + leaseDuration}
 	return l.SaveRecord()
 }
 
@@ -109,11 +103,4 @@ func (l *SetLease) encodeRecord(record leaseRecord) ([]byte, error) {
 	encoded, err := binary.Append(nil, binary.BigEndian, record)
 	hash := protocol.HashBytes(fmt.Appendf(nil, "%x %q %d %d", encoded, l.bootID, directory.Ino, directory.Ctim.Nano()))
 	return append(encoded, hash[:]...), err
-}
-
-// readBootClock returns the time since the system's boot, suspensions included.
-func readBootClock() (time.Duration, error) {
-	var now unix.Timespec
-	err := unix.ClockGettime(bootClockID, &now)
-	return time.Duration(now.Nano()), os.NewSyscallError("clock_gettime", err)
 }

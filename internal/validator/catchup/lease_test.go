@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/validator/peersync"
 )
 
@@ -21,7 +22,7 @@ func TestLeaseSurvivesOnlyARestartOfTheProcess(t *testing.T) {
 	directory := t.TempDir()
 	lease := openTestLease(t, directory)
 	require.False(t, lease.coversHeight(localHeight), "missing file")
-	require.NoError(t, lease.renewAt(localHeight, time.Now()))
+	require.NoError(t, lease.renewAt(localHeight, bootclock.Now()))
 	require.True(t, openTestLease(t, directory).coversHeight(localHeight))
 	require.False(t, openTestLease(t, directory).coversHeight(localHeight-1), "lost blocks")
 
@@ -38,23 +39,23 @@ func TestLeaseSurvivesOnlyARestartOfTheProcess(t *testing.T) {
 		contents[index] ^= 1
 	}
 
-	require.NoError(t, lease.renewAt(localHeight, time.Now().Add(-leaseDuration)))
+	require.NoError(t, lease.renewAt(localHeight, bootclock.Now().Add(-leaseDuration)))
 	require.False(t, openTestLease(t, directory).coversHeight(localHeight), "expired")
 
 	lease.bootID = "earlier boot"
-	require.NoError(t, lease.renewAt(localHeight, time.Now()))
+	require.NoError(t, lease.renewAt(localHeight, bootclock.Now()))
 	require.False(t, openTestLease(t, directory).coversHeight(localHeight), "reboot")
 }
 
 func TestLeaseAtHeightZeroNeedsTheConfiguredPeers(t *testing.T) {
 	for peerCount, expectRenewal := range map[int]bool{11: true, 12: false} {
 		lease := openTestLease(t, t.TempDir())
-		require.NoError(t, lease.renewAt(0, time.Now().Add(-time.Second)))
+		require.NoError(t, lease.renewAt(0, bootclock.Now().Add(-time.Second)))
 		previousExpiry := lease.record.Expiry
 		quorum := buildQuorumStatus(make([]peersync.Status, 4)...)
 		quorum.Height = 0
 		quorum.responses[0].Height = 0
-		quorum.ObservedAt = time.Now()
+		quorum.ObservedAt = bootclock.Now()
 		for index := range peerCount {
 			quorum.Peers = append(quorum.Peers, getKey(index+1).PublicKey())
 		}
@@ -66,10 +67,10 @@ func TestLeaseAtHeightZeroNeedsTheConfiguredPeers(t *testing.T) {
 func TestLeaseLastsForItsWholeDuration(t *testing.T) {
 	lease := openTestLease(t, t.TempDir())
 	now := time.Hour
-	lease.ReadClock = func() (time.Duration, error) { return now, nil }
-	observedAt := time.Now()
+	lease.ReadClock = func() time.Duration { return now }
+	observedAt := bootclock.Now()
 	require.NoError(t, lease.renewAt(localHeight, observedAt))
-	renewalDuration := time.Since(observedAt)
+	renewalDuration := bootclock.Since(observedAt)
 	now = time.Hour + 27*time.Second - renewalDuration
 	require.True(t, lease.coversHeight(localHeight))
 	now = time.Hour + 27500*time.Millisecond
@@ -80,7 +81,7 @@ func TestLeaseLastsForItsWholeDuration(t *testing.T) {
 func TestLeaseSurvivesADirectoryChangeBeforeItsClose(t *testing.T) {
 	directory := t.TempDir()
 	lease := openTestLease(t, directory)
-	require.NoError(t, lease.renewAt(localHeight, time.Now()))
+	require.NoError(t, lease.renewAt(localHeight, bootclock.Now()))
 	// The change time advances in steps of a clock tick.
 	require.Eventually(t, func() bool {
 		_, err := os.MkdirTemp(directory, "entry")
@@ -107,10 +108,10 @@ func TestVotingPowerAloneRenewsOnlyAnUnexpiredLease(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			lease := openTestLease(t, t.TempDir())
-			require.NoError(t, lease.renewAt(localHeight, time.Now().Add(-test.leaseAge)))
+			require.NoError(t, lease.renewAt(localHeight, bootclock.Now().Add(-test.leaseAge)))
 			previousExpiry := lease.record.Expiry
 			quorum := buildQuorumStatus(test.status, test.status, test.status, test.status)
-			quorum.ObservedAt = time.Now()
+			quorum.ObservedAt = bootclock.Now()
 			for index := range test.peerCount {
 				quorum.Peers = append(quorum.Peers, getKey(index+1).PublicKey())
 			}
@@ -120,4 +121,13 @@ func TestVotingPowerAloneRenewsOnlyAnUnexpiredLease(t *testing.T) {
 			require.Equal(t, test.expectRenewal, lease.record.Expiry > previousExpiry)
 		})
 	}
+}
+
+func TestAnswersFromBeforeASuspensionRenewNothing(t *testing.T) {
+	syncer, gate, quorum := buildResumedSyncer(t, 0, idle)
+	bootclock.SimulateSuspension(leaseDuration)
+	require.NoError(t, syncer.RenewLease(quorum))
+	syncer.UpdateGate(gate, quorum, true)
+	require.False(t, syncer.options.Lease.coversHeight(localHeight))
+	require.False(t, gate.IsOpen())
 }

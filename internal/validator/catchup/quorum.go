@@ -2,10 +2,10 @@ package catchup
 
 import (
 	"slices"
-	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
 	"github.com/proofrelay/proofrelay/internal/validator/peersync"
@@ -28,7 +28,7 @@ type QuorumStatus struct {
 	stateID   protocol.Hash
 	responses peersync.StatusResponses
 	// ObservedAt is a time at which all answers were fresh, or an earlier one.
-	ObservedAt time.Time
+	ObservedAt bootclock.Time
 }
 
 // NewQuorumStatus returns the status of peerResponses and of the local validator, which counts as having

@@ -5,53 +5,36 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
-const (
-	// reconfirmationTimeout covers a new connection and a tip query. It is below the pong timeout of the consensus
-	// connections, which a waiting vote blocks.
-	reconfirmationTimeout = 4 * time.Second
-	gatePollInterval      = 10 * time.Millisecond
-)
+const gatePollInterval = 10 * time.Millisecond
 
-// VoteGate delays received votes after a pause or a partition in which the local validator set may have retired and
-// leaked its keys, so that the configured peers can report a higher tip first.
-//
-// The delay is bounded, because an honest quorum can be a third of the configured peers or less.
+// VoteGate holds back received votes after a pause, a suspension or a partition in which the local validator set may
+// have retired and leaked its keys. Only the answers of the configured peers open it again, never the passing of time.
+// Without those answers the validator leaves consensus, and must confirm the tip as after a start.
 type VoteGate struct {
-	// expiry is a value of readBootClock.
-	expiry atomic.Int64
+	expiry atomic.Pointer[bootclock.Time]
 }
 
-// NewVoteGate returns an open gate. Syncer.ConfirmTip must have just succeeded.
-func NewVoteGate() *VoteGate {
+// NewVoteGate returns a gate that is open by the evidence of confirmed, which Syncer.ConfirmTip has accepted.
+func NewVoteGate(confirmed QuorumStatus) *VoteGate {
 	gate := new(VoteGate)
-	gate.renewAt(time.Now())
+	gate.renewAt(confirmed.ObservedAt)
 	return gate
 }
 
-func (g *VoteGate) renewAt(observedAt time.Time) {
-	if now, err := readBootClock(); err == nil {
-		g.expiry.Store(int64(now - time.Since(observedAt) + leaseDuration))
-	}
+func (g *VoteGate) renewAt(observedAt bootclock.Time) {
+	g.expiry.Store(new(observedAt.Add(leaseDuration)))
 }
 
 // IsOpen reports whether votes pass without a delay.
-func (g *VoteGate) IsOpen() bool {
-	now, err := readBootClock()
-	return err == nil && int64(now) < g.expiry.Load()
-}
+func (g *VoteGate) IsOpen() bool { return bootclock.Now().Before(*g.expiry.Load()) }
 
-// WaitUntilOpen fails only if ctx ends. It opens the gate itself after reconfirmationTimeout, and is safe for
-// concurrent use.
+// WaitUntilOpen fails only if ctx ends. It is safe for concurrent use.
 func (g *VoteGate) WaitUntilOpen(ctx context.Context) error {
-	// Unlike a timer, this sum excludes a pause of the process.
-	for waited := time.Duration(0); !g.IsOpen(); waited += gatePollInterval {
-		if waited >= reconfirmationTimeout {
-			g.renewAt(time.Now())
-			break
-		}
+	for !g.IsOpen() {
 		if err := poll.Sleep(ctx, gatePollInterval); err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/validator/peersync"
 )
 
@@ -15,12 +16,12 @@ import (
 // report its height, and are a quorum of its set with it. others are the answers of further peers.
 func buildResumedSyncer(t *testing.T, contactAge time.Duration, others ...peersync.Status) (*Syncer, *VoteGate, QuorumStatus) {
 	lease, gate := openTestLease(t, t.TempDir()), new(VoteGate)
-	require.NoError(t, lease.renewAt(localHeight, time.Now().Add(-contactAge)))
-	gate.renewAt(time.Now().Add(-contactAge))
+	require.NoError(t, lease.renewAt(localHeight, bootclock.Now().Add(-contactAge)))
+	gate.renewAt(bootclock.Now().Add(-contactAge))
 	syncer := NewSyncer(Options{Lease: lease})
 	syncer.confirmer = new(confirmer)
 	quorum := buildQuorumStatus(append([]peersync.Status{idle, idle, idle, idle}, others...)...)
-	quorum.ObservedAt = time.Now()
+	quorum.ObservedAt = bootclock.Now()
 	for index := range 12 {
 		quorum.Peers = append(quorum.Peers, getKey(index+1).PublicKey())
 	}
@@ -47,17 +48,13 @@ func TestVotingPowerAloneDoesNotReopenTheVoteGate(t *testing.T) {
 	require.True(t, gate.IsOpen(), "more than a third of the peers")
 }
 
-func TestClosedVoteGateDelaysVotesOnceForABoundedTime(t *testing.T) {
+// Only the holders of a retired quorum's keys reach the validator.
+func TestClosedVoteGateStaysClosedWithoutTheConfiguredPeers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := new(VoteGate)
-		ctx, cancel := context.WithTimeout(t.Context(), reconfirmationTimeout/2)
+		syncer, gate, quorum := buildResumedSyncer(t, leaseDuration)
+		syncer.UpdateGate(gate, quorum, false)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		require.ErrorIs(t, gate.WaitUntilOpen(ctx), context.DeadlineExceeded)
-
-		startedAt := time.Now()
-		for range 2 {
-			require.NoError(t, gate.WaitUntilOpen(t.Context()))
-			require.Equal(t, reconfirmationTimeout, time.Since(startedAt))
-		}
 	})
 }

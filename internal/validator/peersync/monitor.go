@@ -5,12 +5,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/validator/ledgerclock"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// ResponseLifetime is how long after its request an answer counts as fresh.
+// ResponseLifetime is how long after its request an answer counts as fresh. A suspension of the host counts.
 const ResponseLifetime = 2500 * time.Millisecond
 
 // StatusResponse is a peer's Status.
@@ -20,7 +21,7 @@ type StatusResponse struct {
 	// ClockOffset is the peer's clock minus the local clock.
 	ClockOffset time.Duration
 
-	requestedAt time.Time
+	requestedAt bootclock.Time
 }
 
 // StatusResponses holds at most one StatusResponse per peer.
@@ -102,7 +103,7 @@ func (m *Monitor) queryPeer(ctx context.Context, id peer.ID) {
 func (m *Monitor) requestStatus(ctx context.Context, id peer.ID, stateID protocol.Hash) (StatusResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, ResponseLifetime)
 	defer cancel()
-	response := StatusResponse{PublicKey: protocol.PublicKey(id), requestedAt: time.Now()}
+	response := StatusResponse{PublicKey: protocol.PublicKey(id), requestedAt: bootclock.Now()}
 	sentAt := m.clock.LocalTime()
 	encoded, err := m.mesh.Request(ctx, id, peer.TypeTipQuery, stateID[:])
 	if err != nil {
@@ -119,7 +120,7 @@ func (m *Monitor) ListResponses() StatusResponses {
 	defer m.mutex.Unlock()
 	var fresh StatusResponses
 	for id, response := range m.responses {
-		if time.Since(response.requestedAt) < ResponseLifetime {
+		if bootclock.Since(response.requestedAt) < ResponseLifetime {
 			fresh = append(fresh, response)
 		} else {
 			delete(m.responses, id)
@@ -132,5 +133,5 @@ func (m *Monitor) ListResponses() StatusResponses {
 func (m *Monitor) IsResponsive(id peer.ID) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return time.Since(m.responses[id].requestedAt) < ResponseLifetime
+	return bootclock.Since(m.responses[id].requestedAt) < ResponseLifetime
 }

@@ -24,7 +24,7 @@ func TestStateIDLastsAsLongAsTheFile(t *testing.T) {
 func TestTornCreationStartsANewState(t *testing.T) {
 	directory := t.TempDir()
 	openSigner(t, directory)
-	require.NoError(t, os.Truncate(filepath.Join(directory, "state"), slotBytes/2))
+	require.NoError(t, os.Truncate(filepath.Join(directory, StateFileName), slotBytes/2))
 	stateID := openSigner(t, directory).StateID()
 	require.NotZero(t, stateID)
 	require.Equal(t, stateID, openSigner(t, directory).StateID())

@@ -37,7 +37,7 @@ func TestOpenDoesNotOverwriteTheOnlyCopy(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, openSigner(t, directory).SignVote(ledgerID, newPrevote(1, 0, 1)))
 	originalPath := filepath.Join(directory, "original")
-	require.NoError(t, os.Link(filepath.Join(directory, "state"), originalPath))
+	require.NoError(t, os.Link(filepath.Join(directory, StateFileName), originalPath))
 	oldTime := time.Unix(1, 0)
 	require.NoError(t, os.Chtimes(originalPath, oldTime, oldTime))
 
@@ -51,7 +51,7 @@ func TestOpenRemovesTheTemporaryFilesOfAKilledProcess(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, openSigner(t, directory).SignVote(ledgerID, newPrevote(1, 0, 1)))
 	suffix := "." + rand.Text() + ".tmp"
-	isKept := map[string]bool{"state" + suffix: false, "peers" + suffix: false, "state.1" + suffix: true, "state.backup.tmp": true}
+	isKept := map[string]bool{StateFileName + suffix: false, "peers" + suffix: false, StateFileName + ".1" + suffix: true, StateFileName + ".backup.tmp": true}
 	for name := range isKept {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
 	}
