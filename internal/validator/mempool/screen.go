@@ -80,15 +80,19 @@ func (p *Pool) setBacklogWeight(request *submission, weight int) {
 	request.backlogWeight = weight
 }
 
-// screenTransactions removes from request the transactions that are already pooled, and those that
-// a limit refuses. Neither kind costs a signature check.
+// screenTransactions removes from request the transactions that are already pooled, those whose payment ID is, and those
+// that a limit refuses. None of them costs a signature check.
 func (p *Pool) screenTransactions(request *submission) {
 	p.lockAtTip()
 	defer p.mutex.Unlock()
 	p.setBacklogWeight(request, 0)
 	p.reservations.prefetchSlots(request.transactions)
-	request.filterTransactions(func(transaction *ledger.Transaction, _ *Result) bool {
-		return p.reservations.findHolder(transaction.ID) == nil
+	request.filterTransactions(func(transaction *ledger.Transaction, result *Result) bool {
+		if p.reservations.findHolder(transaction.ID) != nil {
+			return false
+		}
+		result.Rejection = p.reservations.findPayment(transaction).checkReplacement(transaction)
+		return result.Rejection == nil
 	})
 	now := p.limits.now()
 	meter := p.limits.shares.MeterRequest(now, request.clientAddress)
