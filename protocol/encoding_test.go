@@ -74,6 +74,10 @@ var (
 			{Receiver: protocol.Address{1}, Coin: protocol.Coin{Denom: "ukes", Amount: protocol.NewAmount(2)}},
 		}},
 		&protocol.DenomListed{TransactionID: protocol.Hash{1}, Denom: "ueur", Supply: protocol.NewAmount(2), Receiver: protocol.Address{3}},
+		&protocol.PaymentsRecorded{Payments: []protocol.RecordedPayment{
+			{Sender: protocol.Address{1}, PaymentID: examplePaymentID, TransactionID: protocol.Hash{2}, Kind: protocol.OperationSend},
+			{PaymentID: examplePaymentID, Kind: protocol.OperationCancelPayment, Cancel: protocol.CancelPayment{FeeDenom: "ukes", Fee: protocol.NewAmount(6)}},
+		}},
 		&protocol.BlockSummary{
 			Proposer: protocol.Address{1}, ClientHeight: 2, ClientFrozen: true, ClientValidatorsHash: protocol.Hash{3}, GovernanceSequence: 4,
 			Supplies: []protocol.DenomSupply{{Denom: "ukes", Total: protocol.NewAmount(7), Escrowed: protocol.NewAmount(6), HeldFees: protocol.NewAmount(1)}},
@@ -87,7 +91,7 @@ func buildTransaction(operation protocol.Operation) *protocol.Transaction {
 
 // signExamples returns every operation in every transaction format.
 func signExamples(t testing.TB) map[*protocol.Transaction]protocol.SignedTransaction {
-	examples := map[*protocol.Transaction]protocol.SignedTransaction{}
+	examples := signPaymentExamples(t)
 	for _, operation := range exampleOperations {
 		version1 := buildTransaction(operation)
 		examples[version1] = version1.Sign(exampleKey)

@@ -46,6 +46,7 @@ func TestEachResourceIsBoundedAndItsFloodDisplacesNoPlainTransfer(t *testing.T) 
 	}{
 		"more than 12 new channels": {12, func() protocol.SignedTransaction { return host.SignOperation(2, buildOpenChannel(host)) }},
 		"more than 25600 bytes":     {25_600 / (dustSize + 3 - 256), func() protocol.SignedTransaction { return host.SignOperation(2, dust) }},
+		"more than 100 payment IDs": {100, func() protocol.SignedTransaction { return signNewPayment(host) }},
 		"more than 50 signatures":   {50, func() protocol.SignedTransaction { return account.signOperation(account.buildTransfer(), nil) }},
 	} {
 		flood := signRepeatedly(3*testCase.maxCount, testCase.sign)

@@ -25,16 +25,19 @@ func TestOnlyTransactionsThatCouldNotHaveFailedCountAsOmitted(t *testing.T) {
 	overHalf := host.GetBalance(refill.Receiver, refill.Denom) / 3 * 2
 	refill.Amount = protocol.NewAmount(overHalf)
 	small := signTransfers(3, 1)
+	rivals := transactions{host.SignPayment(0, "17", host.BuildPayment(1)), host.SignPayment(0, "17", host.BuildPayment(1))}
 	for name, testCase := range map[string]struct {
 		included, candidates transactions
 		expectedCount        int
 	}{
-		"included":         {small, small, 0},
-		"included in part": {small[:1], small, 2},
-		"omitted":          {signTransfers(5, 1), small, 3},
-		"pooled twice":     {small[:1], transactions{small[1], small[1]}, 1},
-		"over half full":   {signTransfers(6, 1), small, 0},
-		"funds for one":    {small, signTransfers(3, overHalf), 1},
+		"included":            {small, small, 0},
+		"included in part":    {small[:1], small, 2},
+		"omitted":             {signTransfers(5, 1), small, 3},
+		"pooled twice":        {small[:1], transactions{small[1], small[1]}, 1},
+		"lost its payment ID": {rivals[:1], rivals[1:], 0},
+		"one payment ID":      {small[:1], rivals, 1},
+		"over half full":      {signTransfers(6, 1), small, 0},
+		"funds for one":       {small, signTransfers(3, overHalf), 1},
 		"spent and refilled": {
 			append(signTransfers(1, overHalf), host.SignOperation(1, refill)), signTransfers(1, overHalf), 0,
 		},

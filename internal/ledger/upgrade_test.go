@@ -116,7 +116,7 @@ func TestExecutionStopsBeforeAnUnknownVersion(t *testing.T) {
 	require.NoError(t, host.CommitGovernance(*host.BuildUpgrade()).State.CheckVersion())
 	host.CommitEmptyBlocks(1)
 	restored := restoreState(t, host, host.Height())
-	require.ErrorContains(t, restored.CheckVersion(), "runs version 4 from height 3")
+	require.ErrorContains(t, restored.CheckVersion(), fmt.Sprintf("runs version %d from height 3", protocol.LatestVersion+1))
 	_, err := restored.Execute(new(ledger.Block))
 	require.ErrorIs(t, err, ledger.ErrUnsupportedVersion)
 }

@@ -144,12 +144,13 @@ func TestPublishedVectorsMatchImplementation(t *testing.T) {
 	proofs["acknowledged"] = hex.EncodeToString(proof.Encode())
 	vectors["transfer_proofs"] = proofs
 	vectors["sequence_proofs"] = describeSequenceProofs(t)
+	vectors["payments"] = describePayments(t)
 	requireVectors(t, vectorsPath, vectors)
 }
 
 // describeSequenceProofs proves an account's sequence, and the absence of a lower and of a higher address.
 func describeSequenceProofs(t *testing.T) (proofs []jsonObject) {
-	host := newFixture(t).Kestrel
+	host := newFixtureAt(t, protocol.Version3).Kestrel
 	block := host.CommitTransactions(signSequenced(host, 0))
 	for _, address := range []protocol.Address{senderAddress, {}, {0xff, 0xff}} {
 		proofs = append(proofs, describeProof(t, block, protocol.BuildAccountSequenceKey(address)))
