@@ -138,13 +138,29 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is behind, cut off or on a halted ledger"
       - alert: ProofrelayDiskSpaceLow
-        expr: proofrelay_store_available_bytes < 10e9
+        expr: proofrelay_store_available_bytes < 10e9 or proofrelay_store_available_bytes < 2 * proofrelay_disk_reserve_bytes
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanize }}B of free disk space"
+      - alert: ProofrelayDiskFilling
+        expr: predict_linear(proofrelay_store_available_bytes[1d], 14 * 86400) < proofrelay_disk_reserve_bytes
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will reach its reserve within 14 days"
+      - alert: ProofrelayPaymentsRefused
+        expr: proofrelay_disk_refuses_payments == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses payments, because its disk or those of a third of {{ $labels.ledger }} are nearly full"
+      # A gap that all validators share, such as what they pruned under an earlier retention, cannot be filled.
       - alert: ProofrelayHistoryGap
-        expr: proofrelay_store_missing_heights > 0
+        expr: |
+          proofrelay_store_missing_heights > 0 unless (
+            proofrelay_store_missing_heights == on (ledger) group_left min by (ledger) (proofrelay_store_missing_heights)
+            and on (ledger) count by (ledger) (proofrelay_store_missing_heights) > 1)
         for: 1h
         labels: {severity: warning}
         annotations:

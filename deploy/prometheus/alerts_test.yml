@@ -240,6 +240,34 @@ tests:
           - exp_labels: {severity: warning, ledger: kestrel, instance: k0}
             exp_annotations: {summary: "The clock of k0 differs from its ledger's by 3s"}
 
+  - name: a filling disk fires two weeks before its reserve, and again when payments are refused
+    interval: 1m
+    input_series:
+      # Both disks lose 1.44 GB a day, which leaves 20 GB less after 14 days.
+      - {series: 'proofrelay_store_available_bytes{ledger="kestrel", instance="k0"}', values: 26000000000-1000000x70}
+      - {series: 'proofrelay_store_available_bytes{ledger="kestrel", instance="k1"}', values: 26000000000-1000000x70}
+      - {series: 'proofrelay_disk_reserve_bytes{ledger="kestrel", instance="k0"}', values: 14000000000x70}
+      - {series: 'proofrelay_disk_reserve_bytes{ledger="kestrel", instance="k1"}', values: 2000000000x70}
+      - {series: 'proofrelay_disk_refuses_payments{ledger="kestrel", instance="k0"}', values: 0x60 1x9}
+      - {series: 'proofrelay_disk_refuses_payments{ledger="kestrel", instance="k1"}', values: 0x70}
+    alert_rule_test:
+      - alertname: ProofrelayDiskFilling
+        eval_time: 70m
+        exp_alerts:
+          - exp_labels: {severity: warning, ledger: kestrel, instance: k0}
+            exp_annotations: {summary: "The disk of k0 will reach its reserve within 14 days"}
+      - alertname: ProofrelayDiskSpaceLow
+        eval_time: 70m
+        exp_alerts:
+          - exp_labels: {severity: warning, ledger: kestrel, instance: k0}
+            exp_annotations: {summary: "k0 has 25.93GB of free disk space"}
+      - {alertname: ProofrelayPaymentsRefused, eval_time: 60m, exp_alerts: []}
+      - alertname: ProofrelayPaymentsRefused
+        eval_time: 70m
+        exp_alerts:
+          - exp_labels: {severity: critical, ledger: kestrel, instance: k0}
+            exp_annotations: {summary: "k0 refuses payments, because its disk or those of a third of kestrel are nearly full"}
+
   - name: an upgrade is due until it is scheduled, and an unknown version names its height
     interval: 1m
     input_series:
@@ -266,11 +294,13 @@ tests:
   - name: a gap in the history fires only if peers do not fill it
     interval: 1m
     input_series:
-      - {series: 'proofrelay_store_missing_heights{ledger="kestrel", instance="k0"}', values: 300x70}
-      - {series: 'proofrelay_store_missing_heights{ledger="kestrel", instance="k1"}', values: 300x10 0x60}
+      - {series: 'proofrelay_store_missing_heights{ledger="kestrel", instance="k0"}', values: 300x80}
+      - {series: 'proofrelay_store_missing_heights{ledger="kestrel", instance="k1"}', values: 300x10 0x70}
+      - {series: 'proofrelay_store_missing_heights{ledger="osprey", instance="o0"}', values: 500x80}
+      - {series: 'proofrelay_store_missing_heights{ledger="osprey", instance="o1"}', values: 500x80}
     alert_rule_test:
       - alertname: ProofrelayHistoryGap
-        eval_time: 65m
+        eval_time: 75m
         exp_alerts:
           - exp_labels: {severity: warning, ledger: kestrel, instance: k0}
             exp_annotations: {summary: "k0 lacks 300 heights of its history"}

@@ -32,7 +32,8 @@ func restartWithRetention(t *testing.T, validator *devnet.Process, retention str
 	path := filepath.Join(validator.Directory(), "validator.toml")
 	text, err := os.ReadFile(path)
 	require.NoError(t, err)
-	text = regexp.MustCompile(`(?m)^history_retention.*`).ReplaceAll(text, []byte("history_retention = '"+retention+"'"))
+	text = regexp.MustCompile(`(?m)^history_retention.*(\nallow_history_loss.*)?`).
+		ReplaceAll(text, []byte("history_retention = '"+retention+"'\nallow_history_loss = true"))
 	require.NoError(t, os.WriteFile(path, text, 0o600))
 	require.NoError(t, validator.Start())
 }

@@ -85,6 +85,7 @@ func TestRangeThatEndsInPrunedHistoryFails(t *testing.T) {
 		options.GatewayCount = 0
 		options.EditConfig = func(_ *devnet.Process, validator *config.Validator) {
 			validator.HistoryRetention.Duration = 5 * time.Second
+			validator.AllowHistoryLoss = true
 		}
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)

@@ -48,7 +48,7 @@ func (a *application) newGatewayCommand() *cobra.Command {
 	flags.IntVar(&options.MaxWatches, "max-watches", 0, "refuse new wallets while `COUNT` are waiting (default: 10,000 per core)")
 	flags.StringVar(&options.MetricsAddress, "metrics-address", "", "serve metrics and health checks on `HOST:PORT`")
 	flags.StringSliceVar(&options.Upstreams, "upstream", nil, "follow the gateway at `URL` instead of the validators; repeatable")
-	flags.DurationVar(&options.Retention, "retention", 0, "remove blocks older than `DURATION` (default: keep all)")
+	flags.DurationVar(&options.Retention, "retention", 0, "delete blocks older than `DURATION`, even if this is their last copy (default: keep all)")
 	flags.StringSliceVar(&trustedProxies, "trusted-proxy", nil, "believe X-Forwarded-For from this IP address or `CIDR`; repeatable")
 	flags.StringVar(&options.TLSCertificateFile, "tls-certificate", "", "serve TLS with the PEM certificate chain in `FILE`")
 	flags.StringVar(&options.TLSKeyFile, "tls-key", "", "`FILE` with the PEM key of --tls-certificate")

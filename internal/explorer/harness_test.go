@@ -225,6 +225,7 @@ func configureShortHistory(options *devnet.Options) {
 	options.Ledgers[0].BlockInterval = 100 * time.Millisecond
 	options.EditConfig = func(_ *devnet.Process, validator *config.Validator) {
 		validator.HistoryRetention.Duration = 2 * time.Second
+		validator.AllowHistoryLoss = true
 	}
 }
 

@@ -90,6 +90,7 @@ func createCluster(t *testing.T, options clusterOptions) *cluster {
 		node.config, err = config.LoadValidator(process.ConfigPath())
 		require.NoError(t, err)
 		node.config.HistoryRetention.Duration = options.retention
+		node.config.AllowHistoryLoss = true
 		node.options.Logger = telemetry.NewLogger(&node.log, slog.LevelInfo)
 		c.nodes = append(c.nodes, node)
 	}

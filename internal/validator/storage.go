@@ -5,11 +5,15 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
 	"github.com/proofrelay/proofrelay/internal/validator/catchup"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
+	"github.com/proofrelay/proofrelay/internal/validator/diskreserve"
 	"github.com/proofrelay/proofrelay/internal/validator/signer"
 	"github.com/proofrelay/proofrelay/internal/validator/store"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // Entries of the data directory.
@@ -27,10 +31,15 @@ func (n *node) openStore() (err error) {
 		return fmt.Errorf("data_directory %q: %w", n.config.DataDirectory, err)
 	}
 	n.logger.Info("opening data directory", "data_directory", n.config.DataDirectory)
+	if n.config.HistoryRetention.Duration != n.config.GetRetention() {
+		n.logger.Warn("history_retention has no effect without allow_history_loss = true, so all history is kept and the "+
+			"data directory grows; remove the key, or add that one if another copy exists or the loss is acceptable",
+			"history_retention", n.config.HistoryRetention.String())
+	}
 	n.store, err = store.Open(store.Options{
 		Directory:     filepath.Join(n.config.DataDirectory, storeDirectory),
 		BlockInterval: n.genesis.Schedule.BlockInterval,
-		Retention:     n.config.HistoryRetention.Duration,
+		Retention:     n.config.GetRetention(),
 		Logger:        n.logger,
 		Registerer:    n.registry,
 	})
@@ -93,6 +102,38 @@ func (n *node) openSigner() error {
 	n.admission.policy = signer.NewSigningPolicy(n.signer, int64(n.options.ResumeSigningHeight))
 	n.admission.missingStateWarning.Interval = warningInterval
 	return n.lease.SaveRecord() // signer.Open has replaced its file.
+}
+
+func (n *node) newDiskGuard() *diskreserve.Guard {
+	options := diskreserve.Options{
+		Mesh: n.mesh, ReadAvailableBytes: n.options.ReadAvailableBytes, GetReserveBytes: n.computeDiskReserve,
+		GetValidators: func() protocol.ValidatorSet {
+			if latest := n.tip.Latest(); latest != nil {
+				return latest.State.Validators()
+			}
+			return nil
+		},
+		Logger: n.logger, Registerer: n.registry,
+	}
+	if options.ReadAvailableBytes == nil {
+		options.ReadAvailableBytes = func() (uint64, error) {
+			usage, err := vfs.Default.GetDiskUsage(n.config.DataDirectory)
+			return usage.AvailBytes, err
+		}
+	}
+	return diskreserve.NewGuard(options)
+}
+
+// computeDiskReserve includes room for the next checkpoint, which is written before the oldest one is deleted.
+func (n *node) computeDiskReserve() uint64 {
+	byteCount := n.config.GetDiskReserveBytes()
+	if heights := n.store.ListCheckpoints(); len(heights) > 0 {
+		if checkpoint, err := n.store.OpenCheckpoint(heights[0]); err == nil {
+			defer checkpoint.Close()
+			byteCount += uint64(checkpoint.Size())
+		}
+	}
+	return byteCount
 }
 
 func (n *node) watchStore(ctx context.Context) error {

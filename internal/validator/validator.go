@@ -49,6 +49,8 @@ type Options struct {
 	TrustedHeader catchup.HeaderID
 	// ReadLeaseClock, if set, replaces catchup.SetLease.ReadClock. No flag or configuration key sets it.
 	ReadLeaseClock func() time.Duration
+	// ReadAvailableBytes, if set, replaces the free space of the file system. No flag or configuration key sets it.
+	ReadAvailableBytes func() (uint64, error)
 	// Decorator is optional. No flag or configuration key sets it.
 	Decorator Decorator
 }

@@ -28,6 +28,7 @@ func TestLateRelayerFinishesTransfersAfterSetReplacementAndPruning(t *testing.T)
 		options.Ledgers[1].BlockInterval = options.Ledgers[0].BlockInterval
 		options.EditConfig = func(_ *devnet.Process, validator *config.Validator) {
 			validator.HistoryRetention.Duration = 5 * time.Second
+			validator.AllowHistoryLoss = true
 		}
 	})
 	const setSize = 2

@@ -2,6 +2,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,6 +16,9 @@ import (
 
 // FormatVersion is the version of validator.toml.
 const FormatVersion = 1
+
+// defaultDiskReserveMegabytes lasts for over two days of empty 2 s blocks with 21 validators.
+const defaultDiskReserveMegabytes = 2000
 
 // Validator is the contents of validator.toml. LoadValidator resolves its paths against the
 // directory of that file.
@@ -40,8 +44,14 @@ type Validator struct {
 	TLSCertificateFile string `toml:"tls_certificate_file,omitempty"`
 	TLSKeyFile         string `toml:"tls_key_file,omitempty"`
 
-	// HistoryRetention is how long blocks, events and indexes are kept. 0 keeps everything.
+	// HistoryRetention is how long blocks, events and indexes are kept if AllowHistoryLoss is set. 0 keeps everything.
 	HistoryRetention tomlfile.Duration `toml:"history_retention"`
+	// AllowHistoryLoss is the operator's consent to the deletion of history of which no other copy may exist. It is a
+	// separate key because the files that releases up to 0.3.0 generated have a HistoryRetention that nobody chose.
+	AllowHistoryLoss bool `toml:"allow_history_loss,omitempty"`
+	// DiskReserveMegabytes, plus the size of a checkpoint, is the free space below which new payments are refused.
+	// 0 selects defaultDiskReserveMegabytes.
+	DiskReserveMegabytes uint32 `toml:"disk_reserve_megabytes,omitempty"`
 	// BlockBodies has no effect. Files that release 0.1.0 generated have the key.
 	BlockBodies string     `toml:"block_bodies,omitempty"`
 	LogLevel    slog.Level `toml:"log_level"`
@@ -72,7 +82,6 @@ func NewValidator() *Validator {
 		ConsensusAddress: "127.0.0.1:7101",
 		PeerAddress:      "127.0.0.1:7102",
 		MetricsAddress:   "127.0.0.1:7103",
-		HistoryRetention: tomlfile.Duration{Duration: 7 * 24 * time.Hour},
 	}
 }
 
@@ -90,6 +99,19 @@ func LoadValidator(path string) (*Validator, error) {
 		*field = tomlfile.ResolvePath(path, *field)
 	}
 	return validator, nil
+}
+
+// GetRetention returns the age at which history is deleted, or 0 if none is.
+func (v *Validator) GetRetention() time.Duration {
+	if !v.AllowHistoryLoss {
+		return 0
+	}
+	return v.HistoryRetention.Duration
+}
+
+// GetDiskReserveBytes returns the configured part of the disk reserve.
+func (v *Validator) GetDiskReserveBytes() uint64 {
+	return uint64(cmp.Or(v.DiskReserveMegabytes, defaultDiskReserveMegabytes)) * 1_000_000
 }
 
 // Save validates v and writes it to path.

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,6 +34,7 @@ func TestErrorNamesTheInvalidKey(t *testing.T) {
 		"data_directory":              "data_directory = ''",
 		"tls_key_file":                "tls_certificate_file = 'certificate.pem'",
 		"history_retention":           "history_retention = '-1h'",
+		"disk_reserve_megabytes":      "disk_reserve_megabytes = -1",
 		"log_level":                   "log_level = 'verbose'",
 		"max_transactions_per_second": "max_transactions_per_second = -1",
 		"peers[0].public_key":         "[[peers]]\nconsensus_address = '127.0.0.1:1'\npeer_address = '127.0.0.1:2'",
@@ -46,5 +48,18 @@ func TestBlockBodiesKeyOfTheFirstReleaseStillLoads(t *testing.T) {
 	for _, value := range []string{"compact", "inline"} {
 		_, err := config.LoadValidator(writeConfig(t, "ledger_id = 'kestrel'\nblock_bodies = '"+value+"'"))
 		require.NoError(t, err)
+	}
+}
+
+func TestHistoryIsDeletedOnlyWithTheOperatorsConsent(t *testing.T) {
+	for lines, expected := range map[string]time.Duration{
+		"":                               0,
+		"history_retention = '168h0m0s'": 0, // Release 0.3.0 generated this line.
+		"allow_history_loss = true":      0,
+		"history_retention = '7d'\nallow_history_loss = true": 168 * time.Hour,
+	} {
+		loaded, err := config.LoadValidator(writeConfig(t, "ledger_id = 'kestrel'\n"+lines))
+		require.NoError(t, err)
+		require.Equal(t, expected, loaded.GetRetention(), lines)
 	}
 }

@@ -26,6 +26,8 @@ const (
 	maxOriginBundles = 8192
 	// minRetryDelay is the least OverloadError.RetryAfter.
 	minRetryDelay = 250 * time.Millisecond
+	// diskSpaceRetryDelay is long, because only an operator can end that limit.
+	diskSpaceRetryDelay = 5 * time.Second
 	// A failed transaction pays no fee. A sender with more than maxSenderFailures in about failureWindow is
 	// therefore admitted only while it is not heavy.
 	maxSenderFailures = 1024
@@ -34,7 +36,7 @@ const (
 
 // OverloadError refuses a whole request, or the transactions of one sender in it.
 type OverloadError struct {
-	// Limit names the exhausted resource: "capacity", "rate", "disk", "network", "block_delay",
+	// Limit names the exhausted resource: "capacity", "rate", "disk", "disk_space", "network", "block_delay",
 	// "signature_backlog", "dissemination", "sender_share", "sender_failures", "invalid_signatures" or "approvals".
 	Limit      string
 	RetryAfter time.Duration
@@ -135,6 +137,9 @@ func (l *limits) lowerRate(name string, rate float64) {
 // p.mutex.
 func (p *Pool) checkOverload(request *submission, meter *shedding.Meter, level shedding.Level) *OverloadError {
 	l := &p.limits
+	if guard := p.options.DiskGuard; guard != nil && guard.RefusesSubmissions() {
+		return newOverloadError("disk_space", diskSpaceRetryDelay)
+	}
 	if delay := meter.GetRetryDelay(level); delay > 0 {
 		l.recordRefusal()
 		return newOverloadError(l.rateName, delay)

@@ -62,6 +62,9 @@ const (
 // TypeGenesisLease has no handler. Validators of release 0.3.0 request it during a rolling upgrade, and accept an error.
 const TypeGenesisLease MessageType = 50
 
+// TypeDiskSpace is a one-way message that says whether the sender's free disk space is below its reserve.
+const TypeDiskSpace MessageType = 70
+
 // trafficClass identifies one of the connections between two peers. Separate TCP connections keep a small
 // message from waiting behind bulk data, in the send queue and in the kernel's buffers alike.
 type trafficClass uint8
@@ -105,6 +108,7 @@ var typeSpecs = map[MessageType]typeSpec{
 	TypeEventBodies:       {"event_bodies", classFetch, kibibyte, 16 * mebibyte},
 	TypeHistoryRanges:     {"history_ranges", classFetch, kibibyte, 64 * kibibyte},
 	TypeGenesisLease:      {"genesis_lease", classFetch, kibibyte, kibibyte},
+	TypeDiskSpace:         {"disk_space", classControl, kibibyte, 0},
 	TypeBundleOrder:       {"bundle_order", classBundles, 2 * mebibyte, 0},
 	TypeSnapshotChunk:     {"snapshot_chunk", classFetch, 64 * kibibyte, 16 * mebibyte},
 }
@@ -120,6 +124,9 @@ func (t MessageType) String() string {
 // getMinVersion returns the handshake version of the first release that knows the type. An older
 // release would close the connection on it.
 func (t MessageType) getMinVersion() protocol.Version {
+	if t > TypeGenesisLease {
+		return protocol.Version4
+	}
 	if t >= TypeInventory {
 		return protocol.Version3
 	}

@@ -21,8 +21,8 @@ has_row() {
   ((exit_code == 10)) && grep -q '+5000 uusd' statement.log
 }
 start_devnet --gateways 0 --relayers 0 --explorer=false --block-intervals 250ms,1s
-# 10s stands for the default retention of 7 days.
-sed -i "s/^history_retention.*/history_retention = '10s'/" devnet/kestrel/validator/*/validator.toml
+# 10s stands for a retention of days.
+sed -i "s/^history_retention.*/history_retention = '10s'\nallow_history_loss = true/" devnet/kestrel/validator/*/validator.toml
 { proofrelay devnet down --dir devnet && proofrelay devnet up --dir devnet; } >devnet.log 2>&1 || fail_setup "devnet restart"
 wait_until 90 is_pruned || fail_setup "the validators did not prune"
 { echo "gateways = ['http://127.0.0.1:$((BASE_PORT + 60))']" && sed '/^gateways/d; /^endpoints = \[/,/\]/d' devnet/network.toml; } >client.toml

@@ -25,8 +25,8 @@ change_set() {
 }
 start_devnet --validators 7 --relayers 1 --explorer=false --block-intervals 250ms,1s
 proofrelay devnet down --dir devnet >/dev/null 2>&1
-# 15s stands for the default retention of 7 days.
-sed -i "s/^history_retention.*/history_retention = '15s'/" devnet/kestrel/validator/*/validator.toml
+# 15s stands for a retention of days.
+sed -i "s/^history_retention.*/history_retention = '15s'\nallow_history_loss = true/" devnet/kestrel/validator/*/validator.toml
 proofrelay devnet up --dir devnet >devnet.log 2>&1 || fail_setup "devnet restart"
 address=$(proofrelay keys address devnet/keys/alice.key --ledger kestrel)
 # Validators 0 to 2 sign the blocks from here on, and are then replaced by 3 to 6.

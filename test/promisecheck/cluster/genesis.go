@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -134,7 +135,31 @@ func (e *Endpoint) WriteConfiguration(ctx context.Context, historyRetention time
 	if err := errors.Join(os.WriteFile(path+".toml", configuration, 0o600), os.WriteFile(path+".key", keyFile, 0o600)); err != nil {
 		return err
 	}
+	if e.cluster.PreviousBinary == "" {
+		if err := e.allowHistoryLoss(); err != nil {
+			return err
+		}
+	}
 	// PreviousBinary may lack this command, but it reads the resulting file.
 	_, err = e.cluster.runBinary(ctx, e.cluster.Binary, "validator", "init", "--config", path+".toml")
+	return err
+}
+
+// allowHistoryLoss adds the key without which history_retention has no effect. PreviousBinary does not know it.
+func (e *Endpoint) allowHistoryLoss() error {
+	path := e.cluster.getNetworkPath(e.name + ".toml")
+	configuration, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append([]byte("allow_history_loss = true\n"), configuration...), 0o600)
+}
+
+// ReplacePreviousBinary makes every later start use Binary, with the same retention.
+func (c *Cluster) ReplacePreviousBinary() (err error) {
+	c.PreviousBinary = ""
+	for _, validator := range slices.Concat(c.Validators[:]...) {
+		err = errors.Join(err, validator.allowHistoryLoss())
+	}
 	return err
 }

@@ -90,7 +90,9 @@ func (l *ledger) submitInvalidProposals(ctx context.Context, next wire.Proposal)
 // upgradeNetwork replaces the binary of one process at a time, and activates version 3 on both ledgers.
 func (r *run) upgradeNetwork(ctx context.Context) error {
 	r.Logger.Info("replacing the binaries")
-	r.cluster.PreviousBinary = ""
+	if err := r.cluster.ReplacePreviousBinary(); err != nil {
+		return err
+	}
 	killProcesses(r.relayers[1:])
 	if err := startProcesses(r.relayers[1:]); err != nil {
 		return err
