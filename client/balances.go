@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// balancePageLength keeps a page of the largest proofs within maxResponseSize.
+	// balancePageLength keeps a page of proofs of up to 16 KB within maxResponseSize.
 	balancePageLength = 1024
 	// balanceDownloadCount is the number of pages that GetManyBalances requests and verifies at a time.
 	balanceDownloadCount = 4
@@ -170,7 +170,8 @@ func (l *Ledger) downloadBalances(
 	return snapshot, errors.Join(group.Wait(), ctx.Err())
 }
 
-// downloadBalanceProofs returns one unverified proof per address. It waits whenever a quota asks for that.
+// downloadBalanceProofs returns one unverified proof per address. It waits whenever a quota asks for that, and halves
+// a page that is too large. height may be 0 only for a single address.
 func downloadBalanceProofs(
 	ctx context.Context, endpoint *Endpoint, height uint64, addresses []protocol.Address,
 ) (*proofrelayv1.GetBalanceProofsResponse, error) {
@@ -182,6 +183,14 @@ func downloadBalanceProofs(
 		response, err := getBalanceProofsMethod.callAt(ctx, endpoint, query)
 		if delay, ok := GetRetryDelay(err); ok && sleepFor(ctx, max(delay, endpoints.MinBackoff)) == nil {
 			continue
+		}
+		if half := len(addresses) / 2; half > 0 && exceedsSizeLimit(err) {
+			if response, err = downloadBalanceProofs(ctx, endpoint, height, addresses[:half]); err != nil {
+				return nil, err
+			}
+			rest, err := downloadBalanceProofs(ctx, endpoint, height, addresses[half:])
+			response.Proofs = append(response.Proofs, rest.GetProofs()...)
+			return response, err
 		}
 		if err == nil && len(response.GetProofs()) != len(addresses) {
 			err = fmt.Errorf("response has %d proofs, expected %d", len(response.GetProofs()), len(addresses))

@@ -264,11 +264,14 @@ func (l *Ledger) isOversized(err error) bool {
 	if !ok {
 		return false
 	}
-	oversized, _ := unavailable.countFailures(func(failure error) bool {
-		_, isOverloaded := GetRetryDelay(failure)
-		return connect.CodeOf(failure) == connect.CodeResourceExhausted && !isOverloaded
-	})
+	oversized, _ := unavailable.countFailures(exceedsSizeLimit)
 	return l.isQuorum(oversized)
+}
+
+// exceedsSizeLimit reports whether one endpoint's response is too large for it or for the client.
+func exceedsSizeLimit(failure error) bool {
+	_, isOverloaded := GetRetryDelay(failure)
+	return connect.CodeOf(failure) == connect.CodeResourceExhausted && !isOverloaded
 }
 
 // getRequestedDelay returns the shortest delay that the endpoints in err ask for, if they are a quorum. No dishonest

@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
@@ -124,4 +125,23 @@ func TestManyBalancesShareOneHeightWhileBlocksArrive(t *testing.T) {
 	injectFault(n.kestrel.validators, editResponses(func(response *proofrelayv1.GetBalanceProofsResponse) { slices.Reverse(response.Proofs) }))
 	_, err = n.kestrel.sdk.GetManyBalances(n.ctx, addresses)
 	require.ErrorContains(t, err, "invalid balance proof")
+}
+
+// Anyone can enlarge a proof, by paying many denoms to addresses next to the proven one.
+func TestManyBalancesArriveWhenAPageOfProofsExceedsTheResponseLimit(t *testing.T) {
+	t.Parallel()
+	addresses := generateAddresses(1024)
+	n := startNetworkWith(t, ledgertest.Options{ExtraAddresses: addresses})
+	n.publishFirstBlocks()
+	injectFault(n.kestrel.validators, editResponses(func(response *proofrelayv1.GetBalanceProofsResponse) {
+		const unknownField, paddingPerProof = 100, 17 << 10
+		tag := protowire.AppendTag(nil, unknownField, protowire.BytesType)
+		response.ProtoReflect().SetUnknown(protowire.AppendBytes(tag, make([]byte, paddingPerProof*len(response.GetProofs()))))
+	}))
+
+	balances, err := n.kestrel.sdk.GetManyBalances(n.ctx, addresses)
+	require.NoError(t, err)
+	for index, address := range addresses {
+		require.Equal(t, n.Kestrel.GetBlock(1).State.GetBalances(address), balances[index].Coins)
+	}
 }

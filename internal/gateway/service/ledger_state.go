@@ -118,12 +118,18 @@ func (s *Ledger) GetBalanceProofs(
 	}
 	// The reservation precedes the download, so that concurrent requests cannot exceed the memory budget.
 	const typicalProofBytes = 1536
-	if err := admission.ReserveResponseBytes(ctx, int64(len(request.Msg.GetAddresses()))*typicalProofBytes); err != nil {
+	reservedBytes := int64(len(request.Msg.GetAddresses())) * typicalProofBytes
+	if err := admission.ReserveResponseBytes(ctx, reservedBytes); err != nil {
 		return nil, err
 	}
 	page, err := s.ledger.Source.ProveBalancePage(ctx, request.Msg, tipHeight)
 	if err != nil {
 		return nil, err
+	}
+	if excessBytes := int64(page.CountBytes()) - reservedBytes; excessBytes > 0 {
+		if err := admission.ReserveResponseBytes(ctx, excessBytes); err != nil {
+			return nil, err
+		}
 	}
 	response := &proofrelayv1.GetBalanceProofsResponse{
 		Height: page.Header.Height(),

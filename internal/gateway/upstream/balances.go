@@ -132,7 +132,8 @@ func (s *Source) newBalancesRequest(
 	query *proofrelayv1.GetBalanceProofsRequest, minHeight uint64,
 ) endpoints.SendFunc[*client.Endpoint, *BalancePage] {
 	return func(ctx context.Context, endpoint *client.Endpoint) (*BalancePage, error) {
-		answer, err := unwrapResponse(endpoint.Service.GetBalanceProofs(ctx, connect.NewRequest(query)))
+		// Anyone can enlarge proofs by payments, so only the validators' own size limit applies.
+		answer, err := unwrapResponse(endpoint.BlockService.GetBalanceProofs(ctx, connect.NewRequest(query)))
 		if err != nil {
 			return nil, err
 		}
