@@ -3,6 +3,8 @@ package bank
 import (
 	"fmt"
 	"runtime"
+	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +17,10 @@ const (
 	shardDepth = 8
 	shardCount = 1 << shardDepth
 )
+
+// minAccountsPerBuildWorker is the size from which the halves of a subtree are built concurrently, so that
+// addresses that were chosen to share a shard use all cores too.
+const minAccountsPerBuildWorker = 1 << 15
 
 // Builder builds a State from accounts in ascending address order. It hashes
 // each finished shard in the background, so it needs little more memory than
@@ -77,8 +83,7 @@ func (b *Builder) finishShard() {
 	b.records = make(balanceleaf.Bucket, 0, len(records)+len(records)/16)
 	b.accountCount = 0
 	b.workers.Go(func() error {
-		*subtree = buildSubtree(records, accountCount, shardDepth)
-		hashNewNodes(subtree, shardDepth)
+		*subtree = buildHashedSubtree(records, accountCount, shardDepth)
 		return nil
 	})
 }
@@ -99,4 +104,47 @@ func joinLevel(subtrees []node, depth int) node {
 	}
 	half := len(subtrees) / 2
 	return joinSubtrees(joinLevel(subtrees[:half], depth+1), joinLevel(subtrees[half:], depth+1), depth)
+}
+
+// buildSubtree returns the subtree at depth for a copy of records, which holds
+// accountCount addresses that agree on their first depth bits.
+func buildSubtree(records balanceleaf.Bucket, accountCount, depth int) node {
+	if accountCount <= balanceleaf.MaxAccounts {
+		return newLeaf(slices.Clone(records), accountCount)
+	}
+	leftSize := 0
+	leftCount := 0
+	for record := range records.Records() {
+		if balanceleaf.SelectSide(record.Address(), depth) == 1 {
+			break
+		}
+		leftSize += len(record)
+		leftCount++
+	}
+	if depth >= directoryDepth && (leftCount == 0 || leftCount == accountCount) {
+		var last balanceleaf.Record
+		for record := range records.Records() {
+			last = record
+		}
+		return buildSubtree(records, accountCount, countCommonBits(balanceleaf.Record(records).Address(), last.Address()))
+	}
+	if accountCount < minAccountsPerBuildWorker {
+		return joinSubtrees(
+			buildSubtree(records[:leftSize], leftCount, depth+1),
+			buildSubtree(records[leftSize:], accountCount-leftCount, depth+1),
+			depth,
+		)
+	}
+	var left node
+	var worker sync.WaitGroup
+	worker.Go(func() { left = buildHashedSubtree(records[:leftSize], leftCount, depth+1) })
+	right := buildHashedSubtree(records[leftSize:], accountCount-leftCount, depth+1)
+	worker.Wait()
+	return joinSubtrees(left, right, depth)
+}
+
+func buildHashedSubtree(records balanceleaf.Bucket, accountCount, depth int) node {
+	subtree := buildSubtree(records, accountCount, depth)
+	hashNewNodes(&subtree, depth)
+	return subtree
 }

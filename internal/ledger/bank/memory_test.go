@@ -32,17 +32,19 @@ var addressPatterns = []addressPattern{
 	{"random", deriveAddress, 45},
 	{"clusters", deriveClusterMember, 60},
 	{"combs", deriveCombMember, 128},
-	{"clusters_in_one_shard", func(index int) protocol.Address {
-		address := deriveClusterMember(index)
-		address[0] = 0
-		return address
-	}, 60},
+	{"clusters_in_one_shard", deriveOneShardMember, 60},
 }
 
 // deriveClusterMember returns groups of clusterSize addresses that differ in their last byte.
 func deriveClusterMember(index int) protocol.Address {
 	address := deriveAddress(index / clusterSize)
 	address[protocol.AddressSize-1] = byte(index % clusterSize)
+	return address
+}
+
+func deriveOneShardMember(index int) protocol.Address {
+	address := deriveClusterMember(index)
+	address[0] = 0
 	return address
 }
 

@@ -159,3 +159,13 @@ func TestParallelCommitMatchesTheUncompressedTrie(t *testing.T) {
 		checkNestedGroups(t, rand.New(rand.NewPCG(seed, 0)), 500)
 	}
 }
+
+func TestConcurrentBuildOfOneShardMatchesTheUncompressedTrie(t *testing.T) {
+	const accountCount = 70_000
+	expected := model{}
+	for index := range accountCount {
+		expected[bank.Key{Address: deriveOneShardMember(index)}] = 1
+	}
+	state := creditAccounts(accountCount, accountCount, deriveOneShardMember, protocol.NewAmount(1))
+	expected.requireReferenceMatch(t, state, []protocol.Address{deriveOneShardMember(0), deriveOneShardMember(accountCount)})
+}

@@ -144,32 +144,3 @@ func (n *node) visitBuckets(visit func(balanceleaf.Bucket) bool) bool {
 	}
 	return n.children()[0].visitBuckets(visit) && n.children()[1].visitBuckets(visit)
 }
-
-// buildSubtree returns the subtree at depth for a copy of records, which holds
-// accountCount addresses that agree on their first depth bits.
-func buildSubtree(records balanceleaf.Bucket, accountCount, depth int) node {
-	if accountCount <= balanceleaf.MaxAccounts {
-		return newLeaf(slices.Clone(records), accountCount)
-	}
-	leftSize := 0
-	leftCount := 0
-	for record := range records.Records() {
-		if balanceleaf.SelectSide(record.Address(), depth) == 1 {
-			break
-		}
-		leftSize += len(record)
-		leftCount++
-	}
-	if depth >= directoryDepth && (leftCount == 0 || leftCount == accountCount) {
-		var last balanceleaf.Record
-		for record := range records.Records() {
-			last = record
-		}
-		return buildSubtree(records, accountCount, countCommonBits(balanceleaf.Record(records).Address(), last.Address()))
-	}
-	return joinSubtrees(
-		buildSubtree(records[:leftSize], leftCount, depth+1),
-		buildSubtree(records[leftSize:], accountCount-leftCount, depth+1),
-		depth,
-	)
-}
