@@ -1,4 +1,4 @@
-// Package upgrade tests this release on data that releases 0.1.0 and 0.2.0 wrote. The generate scripts describe it.
+// Package upgrade tests this release on data that earlier releases wrote. The generate scripts describe it.
 package upgrade
 
 import (

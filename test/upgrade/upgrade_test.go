@@ -15,6 +15,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
 	"github.com/proofrelay/proofrelay/internal/statusreport"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // Exit codes of proofrelay.
@@ -25,7 +26,7 @@ const (
 	exitUndetermined = 10
 )
 
-// No relayer runs until both ledgers have upgraded, so version 3 must settle every packet of version 1.
+// No relayer runs until both ledgers have upgraded, so the latest version must settle every packet of version 1.
 func TestOperatorsUpgradeWithTransfersInFlight(t *testing.T) {
 	n := unpackNetwork(t)
 	n.writeFile("customer.toml", n.readFile("devnet/network.toml"))
@@ -35,15 +36,15 @@ func TestOperatorsUpgradeWithTransfersInFlight(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), commandTimeout)
 	defer cancel()
 	require.NoError(t, n.WaitUntilReady(ctx))
-	require.Contains(t, n.runCommand("status"), "The upgrade to protocol version 3 is due")
+	require.Contains(t, n.runCommand("status"), fmt.Sprintf("The upgrade to protocol version %d is due", protocol.LatestVersion))
 	n.requireVersionCount(1, 2)
 
 	n.runCommand("network upgrade --genesis devnet/genesis.toml")
 	for upgradedCount, ledgerID := range []string{"kestrel", "osprey"} {
 		n.upgradeLedger(ledgerID)
 		n.requireVersionCount(2, 1)
-		n.upgradeLedger(ledgerID)
-		n.requireVersionCount(3, upgradedCount+1)
+		n.upgradeLedgerFrom(ledgerID, protocol.Version2)
+		n.requireVersionCount(protocol.LatestVersion, upgradedCount+1)
 		require.Contains(t, n.runCommand("status ordered.tx --json"), `"state":"saved"`)
 	}
 
@@ -64,7 +65,7 @@ func TestDevnetUpUpgradesAcrossCrashes(t *testing.T) {
 	for _, crashPoint := range []struct{ commandLine, pattern string }{
 		{"devnet status --json", `"running":true`},
 		{"governance show --ledger kestrel --json", `"governance_sequence":[1-9]`},
-		{"status --ledger kestrel --json", `"protocol_version":[23]`},
+		{"status --ledger kestrel --json", `"protocol_version":[2-9]`},
 		{"governance show --ledger osprey --json", `"governance_sequence":[1-9]`},
 	} {
 		command := n.newCommand(n.Executable, "devnet", "up")
@@ -88,6 +89,13 @@ func TestDevnetUpUpgradesAcrossCrashes(t *testing.T) {
 	require.Regexp(t, `Closing balance at height \d+: 10001111 kestrel/uusd`, n.runCommand(statement+suggestedFlag))
 }
 
+// upgradeLedgerFrom activates each version after version.
+func (n *oldNetwork) upgradeLedgerFrom(ledgerID string, version protocol.Version) {
+	for range protocol.LatestVersion - version {
+		n.upgradeLedger(ledgerID)
+	}
+}
+
 // upgradeLedger activates the next version as operators do.
 func (n *oldNetwork) upgradeLedger(ledgerID string) {
 	directory := n.t.TempDir()
@@ -103,7 +111,7 @@ func (n *oldNetwork) upgradeLedger(ledgerID string) {
 	n.runCommand(submission)
 }
 
-func (n *oldNetwork) requireVersionCount(version, expectedCount int) {
+func (n *oldNetwork) requireVersionCount(version protocol.Version, expectedCount int) {
 	n.t.Helper()
 	output := n.runCommand("status --json")
 	require.Equal(n.t, expectedCount, strings.Count(output, fmt.Sprintf(`"protocol_version":%d`, version)), output)
@@ -111,7 +119,7 @@ func (n *oldNetwork) requireVersionCount(version, expectedCount int) {
 
 func (n *oldNetwork) requireCompleteUpgrade() {
 	t := n.t
-	n.requireVersionCount(3, 2)
+	n.requireVersionCount(protocol.LatestVersion, 2)
 	for _, name := range []string{"acknowledged", "ordered_acknowledged", "credited", "unordered", "ordered", "reverse"} {
 		n.requireOutcome(name, 0, "acknowledged")
 	}
@@ -151,7 +159,7 @@ func (n *oldNetwork) requireCompleteUpgrade() {
 	require.Contains(t, n.runCommand("audit --json"), `"violation_count":0`)
 }
 
-// requireOutcome compares the status of the payment called name with what release 0.1.0 reported. Its stored
+// requireOutcome compares the status of the payment called name with what the old release reported. Its stored
 // bytes must give the same answer.
 func (n *oldNetwork) requireOutcome(name string, exitCode int, state string) {
 	t := n.t

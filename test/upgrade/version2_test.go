@@ -6,17 +6,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// No relayer runs until both ledgers have upgraded, so version 3 must settle every packet of version 2.
+// No relayer runs until both ledgers have upgraded, so the latest version must settle every packet of version 2.
 func TestVersion2DataUpgradesWithTransfersInFlight(t *testing.T) {
 	n := unpackArchive(t, "testdata/version2.tar.gz")
 	for _, validator := range n.ListProcesses(devnet.RoleValidator) {
 		require.NoError(t, validator.Start())
 	}
 	n.waitForOutput("status --json", `"protocol_version":2.*"protocol_version":3`)
-	n.upgradeLedger("kestrel")
-	n.requireVersionCount(3, 2)
+	n.upgradeLedgerFrom("kestrel", protocol.Version2)
+	n.upgradeLedgerFrom("osprey", protocol.Version3)
+	n.requireVersionCount(protocol.LatestVersion, 2)
 	n.runCommand("submit unsubmitted.tx")
 	n.runCommand("submit sequence1.tx")
 	n.runCommand("devnet up")
