@@ -5,9 +5,9 @@ package protocol
 //
 //	entries_root = MerkleRoot(kind || MerkleRoot(entries of the event), for each event)
 //
-// The entries of a TransactionsIncluded, a SendsExecuted or a PaymentsRecorded are its list elements. A BatchSent or a
-// BatchReceived has one entry, its body without the packets, which PacketsRoot binds. Any other event
-// has one entry, its body.
+// The entries of a TransactionsIncluded, a SendsExecuted, a PaymentsRecorded, a SettlementsPaid or a RootsVerified
+// are its list elements. A BatchSent or a BatchReceived has one entry, its body without the packets, which PacketsRoot
+// binds. Any other event has one entry, its body.
 
 // MaxEntrySize bounds the entries that an EntryProof can hold.
 const MaxEntrySize = 1024
@@ -23,6 +23,24 @@ func scanEntries(event Event, visit func(entry []byte)) {
 		scanner.scanEntries(visit)
 	} else {
 		visit(event.encodeBody())
+	}
+}
+
+// encodeList returns the count of elements, followed by each.
+func encodeList[E any](elements []E, minElementSize int, appendElement func([]byte, *E) []byte) []byte {
+	buffer := AppendUvarint(make([]byte, 0, 2+minElementSize*len(elements)), uint64(len(elements)))
+	for index := range elements {
+		buffer = appendElement(buffer, &elements[index])
+	}
+	return buffer
+}
+
+// scanList visits the encoding of each of elements.
+func scanList[E any](elements []E, appendElement func([]byte, *E) []byte, visit func(entry []byte)) {
+	var entry []byte
+	for index := range elements {
+		entry = appendElement(entry[:0], &elements[index])
+		visit(entry)
 	}
 }
 
@@ -152,6 +170,10 @@ func (p EntryProof) Verify(entriesRoot Hash) (Event, error) {
 		event = &SendsExecuted{Sends: []ExecutedSend{reader.readExecutedSend()}}
 	case EventPaymentsRecorded:
 		event = &PaymentsRecorded{Payments: []RecordedPayment{reader.readRecordedPayment()}}
+	case EventSettlementsPaid:
+		event = &SettlementsPaid{Payments: []SettlementPayment{reader.readSettlementPayment()}}
+	case EventRootsVerified:
+		event = &RootsVerified{Roots: []VerifiedRoot{reader.readVerifiedRoot()}}
 	case EventBatchSent:
 		event = &BatchSent{Batch: reader.ReadBatchHeader()}
 	case EventBatchReceived:

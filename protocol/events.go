@@ -16,17 +16,19 @@ const (
 	EventValidatorFeesPaid
 	EventDenomListed
 	EventPaymentsRecorded
+	EventSettlementsPaid
+	EventRootsVerified
 )
 
 func (k EventKind) String() string {
 	return formatKind(k, "transactions_included", "batch_sent", "batch_received", "batch_settled",
 		"receipts_pruned", "sends_executed", "block_summary", "channels_changed", "validator_fees_paid", "denom_listed",
-		"payments_recorded")
+		"payments_recorded", "settlements_paid", "roots_verified")
 }
 
 // ListEventKinds returns every event kind.
 func ListEventKinds() (kinds []EventKind) {
-	for kind := EventTransactionsIncluded; kind <= EventPaymentsRecorded; kind++ {
+	for kind := EventTransactionsIncluded; kind <= EventRootsVerified; kind++ {
 		kinds = append(kinds, kind)
 	}
 	return kinds
@@ -37,7 +39,7 @@ const MaxEventEntries = 1024
 
 // Event is one effect of a finalized block: a *TransactionsIncluded, *BatchSent, *BatchReceived,
 // *BatchSettled, *ReceiptsPruned, *SendsExecuted, *BlockSummary, *ChannelsChanged, *ValidatorFeesPaid,
-// *DenomListed or *PaymentsRecorded.
+// *DenomListed, *PaymentsRecorded, *SettlementsPaid or *RootsVerified.
 type Event interface {
 	Kind() EventKind
 	encodeBody() []byte
@@ -85,6 +87,10 @@ func DecodeEvent(kind EventKind, body []byte) (Event, error) {
 		event = new(DenomListed)
 	case EventPaymentsRecorded:
 		event = new(PaymentsRecorded)
+	case EventSettlementsPaid:
+		event = new(SettlementsPaid)
+	case EventRootsVerified:
+		event = new(RootsVerified)
 	default:
 		return nil, Rejectf(CodeMalformed, "event_kind", uint8(kind), "unknown event kind")
 	}

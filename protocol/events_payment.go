@@ -47,19 +47,11 @@ type PaymentsRecorded struct {
 func (*PaymentsRecorded) Kind() EventKind { return EventPaymentsRecorded }
 
 func (e *PaymentsRecorded) encodeBody() []byte {
-	buffer := AppendUvarint(make([]byte, 0, 2+minRecordedPaymentSize*len(e.Payments)), uint64(len(e.Payments)))
-	for index := range e.Payments {
-		buffer = appendRecordedPayment(buffer, &e.Payments[index])
-	}
-	return buffer
+	return encodeList(e.Payments, minRecordedPaymentSize, appendRecordedPayment)
 }
 
 func (e *PaymentsRecorded) scanEntries(visit func(entry []byte)) {
-	var entry []byte
-	for index := range e.Payments {
-		entry = appendRecordedPayment(entry[:0], &e.Payments[index])
-		visit(entry)
-	}
+	scanList(e.Payments, appendRecordedPayment, visit)
 }
 
 func (e *PaymentsRecorded) readBody(reader *Reader) {

@@ -32,11 +32,13 @@ const (
 	ActionUpdateLimits
 	// ActionFreezeClient freezes the host's light client until an ActionRecoverClient.
 	ActionFreezeClient
+	// ActionSealHistory replaces the HistorySeal. It needs version 4.
+	ActionSealHistory
 )
 
 func (a GovernanceAction) String() string {
 	return formatKind(a, "update_validators", "recover_client", "upgrade", "list_denom", "update_denom",
-		"update_limits", "freeze_client")
+		"update_limits", "freeze_client", "seal_history")
 }
 
 // Approval is one key's signature: a host validator's of Governance.GetApprovalBytes, or an account
@@ -76,6 +78,8 @@ type Governance struct {
 	SupplyReceiver Address
 	// Limits are those of ActionUpdateLimits.
 	Limits LedgerLimits
+	// Seal is that of ActionSealHistory.
+	Seal HistorySeal
 
 	Approvals []Approval
 }
@@ -106,6 +110,8 @@ func (g *Governance) Validate() error {
 		return g.Denom.Validate()
 	case ActionUpdateLimits:
 		return g.Limits.Validate()
+	case ActionSealHistory:
+		return g.Seal.validate()
 	case ActionFreezeClient:
 		return nil
 	default:
@@ -186,6 +192,8 @@ func (g *Governance) AppendProposal(buffer []byte) []byte {
 		return AppendDenomParameters(buffer, &g.Denom)
 	case ActionUpdateLimits:
 		return AppendLedgerLimits(buffer, g.Limits)
+	case ActionSealHistory:
+		return AppendHistorySeal(buffer, g.Seal)
 	default:
 		return buffer
 	}
@@ -217,6 +225,8 @@ func (r *Reader) ReadProposal() *Governance {
 		governance.Denom = r.readDenomParameters()
 	case ActionUpdateLimits:
 		governance.Limits = r.readLedgerLimits()
+	case ActionSealHistory:
+		governance.Seal = r.readHistorySeal()
 	}
 	return governance
 }

@@ -130,8 +130,12 @@ func (d *DenomParameters) FormatAmount(amount Amount) string {
 func AppendDenomParameters(buffer []byte, denom *DenomParameters) []byte {
 	buffer = AppendAmount(AppendBytes(buffer, denom.Name), denom.MinimumFee)
 	buffer = AppendBool(append(AppendBytes(buffer, denom.Symbol), denom.Decimals), denom.Paused)
-	buffer = AppendUvarint(buffer, denom.FlowLimit.WindowSeconds)
-	return AppendAmount(AppendAmount(buffer, denom.FlowLimit.MaxOutflow), denom.FlowLimit.MaxInflow)
+	return AppendFlowLimit(buffer, denom.FlowLimit)
+}
+
+// AppendFlowLimit appends the encoding of limit.
+func AppendFlowLimit(buffer []byte, limit FlowLimit) []byte {
+	return AppendAmount(AppendAmount(AppendUvarint(buffer, limit.WindowSeconds), limit.MaxOutflow), limit.MaxInflow)
 }
 
 func (r *Reader) readDenomParameters() DenomParameters {

@@ -40,6 +40,12 @@ const (
 	// KeyPrefixPaymentLog alone holds the record count and the running hash of the payment log, unless that is empty.
 	// It and the later ones need version 4.
 	KeyPrefixPaymentLog
+	// KeyPrefixLightClient alone holds the LightClientState.
+	KeyPrefixLightClient
+	// KeyPrefixBlockAccumulator alone holds the BlockAccumulator, unless that is empty.
+	KeyPrefixBlockAccumulator
+	// KeyPrefixHistorySeal alone holds the latest HistorySeal, if there is one.
+	KeyPrefixHistorySeal
 )
 
 // Size limits of an entry of the protocol tree. The largest values describe all denoms, and an ICS-23 proof embeds its
@@ -95,6 +101,15 @@ func BuildInboundHistoryKey() []byte { return BuildStateKey(KeyPrefixInboundHist
 
 // BuildPaymentLogKey returns the key of the head of the payment log.
 func BuildPaymentLogKey() []byte { return BuildStateKey(KeyPrefixPaymentLog) }
+
+// BuildLightClientKey returns the key of the LightClientState.
+func BuildLightClientKey() []byte { return BuildStateKey(KeyPrefixLightClient) }
+
+// BuildBlockAccumulatorKey returns the key of the BlockAccumulator.
+func BuildBlockAccumulatorKey() []byte { return BuildStateKey(KeyPrefixBlockAccumulator) }
+
+// BuildHistorySealKey returns the key of the HistorySeal.
+func BuildHistorySealKey() []byte { return BuildStateKey(KeyPrefixHistorySeal) }
 
 // BuildChannelKey returns the key of an outgoing channel's ChannelState.
 func BuildChannelKey(channelID uint64) []byte { return BuildStateKey(KeyPrefixChannel, channelID) }

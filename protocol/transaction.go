@@ -78,10 +78,11 @@ type Transaction struct {
 
 // Version returns the protocol version that introduced t's encoding.
 func (t *Transaction) Version() Version {
-	if !t.PaymentID.IsZero() {
+	governance, isGovernance := t.Operation.(*Governance)
+	if !t.PaymentID.IsZero() || (isGovernance && governance.Action == ActionSealHistory) {
 		return Version4
 	}
-	if governance, ok := t.Operation.(*Governance); (ok && governance.ValidUntilHeight != 0) || (t.Sequence != nil && t.Multisig == nil) {
+	if (isGovernance && governance.ValidUntilHeight != 0) || (t.Sequence != nil && t.Multisig == nil) {
 		return Version3
 	}
 	return selectVersion(t.NetworkID)

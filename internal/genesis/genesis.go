@@ -13,7 +13,7 @@ import (
 
 // FormatVersion is the version of a new genesis.toml. A file's version is also the protocol version at
 // which its network starts.
-const FormatVersion = 3
+const FormatVersion = 4
 
 // Bounds of a block interval.
 const (
@@ -43,6 +43,8 @@ type Ledger struct {
 	Validators protocol.ValidatorSet `toml:"validators"`
 	// Limits is nil for the defaults. It needs version 2.
 	Limits *protocol.LedgerLimits `toml:"parameters,omitempty"`
+	// FlowLimits are in force from block 1. They need version 4.
+	FlowLimits []FlowLimit `toml:"flow_limits,omitempty"`
 }
 
 // Denom is a token and its minimum fee. A voucher has the minimum fee of its native denom.
@@ -106,6 +108,12 @@ func (g *Genesis) Validate() error {
 	}
 	for index := range g.Ledgers {
 		if err := g.Ledgers[index].validate(protocol.Version(g.Version)); err != nil {
+			return fmt.Errorf("ledgers[%d]: %w", index, err)
+		}
+	}
+	for index := range g.Ledgers {
+		view := View{Version: protocol.Version(g.Version), Host: &g.Ledgers[index], Counterparty: &g.Ledgers[1-index]}
+		if err := view.validateFlowLimits(); err != nil {
 			return fmt.Errorf("ledgers[%d]: %w", index, err)
 		}
 	}

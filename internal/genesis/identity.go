@@ -23,6 +23,11 @@ func (g *Genesis) ComputeNetworkID() protocol.Hash {
 			buffer = append(protocol.AppendBytes(buffer, denom.Symbol), denom.Decimals)
 		}
 	}
+	if protocol.Version(g.Version) >= protocol.Version4 {
+		for index, ledger := range ledgers {
+			buffer = View{Host: ledger, Counterparty: ledgers[1-index]}.appendFlowLimits(buffer)
+		}
+	}
 	return protocol.HashBytes(buffer)
 }
 

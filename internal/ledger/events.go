@@ -12,13 +12,15 @@ import (
 type eventLog struct {
 	version protocol.Version
 
-	relays         []protocol.Event
-	inclusions     []*protocol.TransactionsIncluded
-	sends          []*protocol.SendsExecuted
-	channelChanges []protocol.ChannelChange
-	feePayments    []protocol.FeePayment
-	listings       []protocol.Event
-	payments       []*protocol.PaymentsRecorded
+	relays             []protocol.Event
+	inclusions         []*protocol.TransactionsIncluded
+	sends              []*protocol.SendsExecuted
+	channelChanges     []protocol.ChannelChange
+	feePayments        []protocol.FeePayment
+	listings           []protocol.Event
+	payments           []*protocol.PaymentsRecorded
+	settlementPayments []protocol.SettlementPayment
+	verifiedRoots      []protocol.VerifiedRoot
 
 	batchEvents map[*channel.Batch]protocol.Event
 	hashed      map[protocol.Event]hashedEvent
@@ -106,7 +108,14 @@ func (l *eventLog) listEvents(batches []*channel.Batch) []protocol.Event {
 	for payments := range slices.Chunk(l.feePayments, protocol.MaxEventEntries) {
 		events = append(events, &protocol.ValidatorFeesPaid{Payments: payments})
 	}
-	return appendEvents(append(events, l.listings...), l.payments)
+	events = appendEvents(append(events, l.listings...), l.payments)
+	for payments := range slices.Chunk(l.settlementPayments, protocol.MaxEventEntries) {
+		events = append(events, &protocol.SettlementsPaid{Payments: payments})
+	}
+	for roots := range slices.Chunk(l.verifiedRoots, protocol.MaxEventEntries) {
+		events = append(events, &protocol.RootsVerified{Roots: roots})
+	}
+	return events
 }
 
 func (l *eventLog) hashEvents(events []protocol.Event) []hashedEvent {

@@ -81,7 +81,7 @@ func (x *Execution) Finish(proposer protocol.Address, relays []*Relay) (*Result,
 	if err := x.applyRelays(relays); err != nil {
 		return nil, err
 	}
-	return x.block.finishBlock(proposer), nil
+	return x.block.finishBlock(proposer, relays), nil
 }
 
 func (x *Execution) applyRelays(relays []*Relay) error {

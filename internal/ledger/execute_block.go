@@ -109,7 +109,7 @@ func (e *execution) hashChanges() {
 }
 
 // finishBlock ends a block whose transactions and relay messages are finished.
-func (e *execution) finishBlock(proposer protocol.Address) *Result {
+func (e *execution) finishBlock(proposer protocol.Address, relays []*Relay) *Result {
 	e.runShards()
 	e.client = e.client.PruneHeights()
 	e.finishGovernance()
@@ -117,6 +117,8 @@ func (e *execution) finishBlock(proposer protocol.Address) *Result {
 	if !e.isVersion1() {
 		e.storeVersion()
 		e.storeInboundHistory()
+		e.storeLightClient(relays)
+		e.accumulateParentHash()
 		e.advanceFlows()
 		e.finishChannels()
 		trailer = e.startTrailer()

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/proofrelay/proofrelay/internal/ledger/bank"
@@ -151,13 +152,31 @@ func (e *execution) settleBatch(message *protocol.RelayMessage) error {
 		Acknowledged: settlement.Acknowledged,
 		Refunded:     settlement.Refunded,
 	})
+	if e.active.Version >= protocol.Version4 {
+		e.recordSettlementPayments(message, &tally)
+	}
 	return nil
+}
+
+func (e *execution) recordSettlementPayments(message *protocol.RelayMessage, tally *settlementTally) {
+	payments := append(e.events.settlementPayments, tally.refundPayments...)
+	slices.SortFunc(tally.fees, func(left, right denomSum) int { return cmp.Compare(left.denom, right.denom) })
+	for _, fee := range tally.fees {
+		if !fee.amount.IsZero() {
+			payments = append(payments, protocol.SettlementPayment{
+				BatchID: message.Batch.BatchID, Account: message.FeeReceiver, Denom: e.table.Denoms[fee.denom].Name, Fee: fee.amount,
+			})
+		}
+	}
+	e.events.settlementPayments = payments
 }
 
 // settlementTally is what a settlement does to tokens.
 type settlementTally struct {
 	// refunds are each of the amount and the delivery share.
 	refunds []payout
+	// refundPayments describe the refunds for the block's events.
+	refundPayments []protocol.SettlementPayment
 	// fees are the settlement shares that the message earns.
 	fees denomSums
 	// acknowledged is the outflow that became final. Without flow limits it may be missing.
@@ -174,6 +193,7 @@ func (t *parameterTable) tallySettlement(settlement *channel.Settlement) (tally 
 		return tally
 	}
 	tally.refunds = make([]payout, 0, settlement.Refunded.Count())
+	tally.refundPayments = make([]protocol.SettlementPayment, 0, cap(tally.refunds))
 	amounts := make([]protocol.Amount, cap(tally.refunds))
 	var denom bank.DenomIndex
 	// This ledger locked these tokens, so the sums fit.
@@ -186,13 +206,18 @@ func (t *parameterTable) tallySettlement(settlement *channel.Settlement) (tally 
 			denom = t.getDenomIndex(packet.Denom)
 		}
 		tally.fees.addAmount(denom, packet.Fee)
-		addTo(&packet.Amount, packet.Fee)
+		outflow := packet.Amount
+		addTo(&outflow, packet.Fee)
 		if !isRefunded {
-			tally.acknowledged.addAmount(denom, packet.Amount)
+			tally.acknowledged.addAmount(denom, outflow)
 			return
 		}
+		tally.refundPayments = append(tally.refundPayments, protocol.SettlementPayment{
+			BatchID: batch.BatchID, IsRefund: true, PacketIndex: index,
+			Account: packet.Sender, Denom: t.Denoms[denom].Name, Amount: packet.Amount, Fee: packet.Fee,
+		})
 		amount := &amounts[len(tally.refunds)]
-		*amount = packet.Amount
+		*amount = outflow
 		tally.refunds = append(tally.refunds, payout{key: bank.Key{Address: packet.Sender, Denom: denom}, amount: amount})
 	})
 	return tally

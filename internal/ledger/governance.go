@@ -43,7 +43,7 @@ func (s *State) checkProposal(view *governanceView, governance *protocol.Governa
 		return protocol.Rejectf(protocol.CodeInvalidField, "sequence", governance.Sequence,
 			"expected governance sequence %d", view.governanceSequence)
 	}
-	return cmp.Or(s.checkProposalExpiry(governance.ValidUntilHeight), view.checkAction(s.parameters, s.active.Version, governance))
+	return cmp.Or(s.checkProposalExpiry(governance.ValidUntilHeight), view.checkAction(s, governance))
 }
 
 // checkGovernance checks a governance operation of the next block.
@@ -79,7 +79,9 @@ func (s *State) checkProposalExpiry(validUntilHeight uint64) error {
 	}
 }
 
-func (g *governanceView) checkAction(parameters *Parameters, version protocol.Version, governance *protocol.Governance) error {
+func (g *governanceView) checkAction(parent *State, governance *protocol.Governance) error {
+	parameters := parent.parameters
+	version := parent.active.Version
 	name := governance.Denom.Name
 	switch governance.Action {
 	case protocol.ActionRecoverClient:
@@ -93,6 +95,8 @@ func (g *governanceView) checkAction(parameters *Parameters, version protocol.Ve
 			return protocol.Rejectf(protocol.CodeInvalidField, "version", governance.Version,
 				"ledger %s runs protocol version %d, so the next is %d", parameters.LedgerID, version, version+1)
 		}
+	case protocol.ActionSealHistory:
+		return parent.checkSeal(governance.Seal)
 	case protocol.ActionUpdateDenom:
 		if g.table.FindDenom(name) == nil {
 			return protocol.Rejectf(protocol.CodeUnknownDenom, "denom", name, "ledger %s has no such denom", parameters.LedgerID)
@@ -167,6 +171,8 @@ func (e *execution) finishGovernance() {
 			e.client = e.client.Freeze()
 		case protocol.ActionListDenom:
 			e.issueDenom(transaction.ID, governance)
+		case protocol.ActionSealHistory:
+			e.channels.SetEntry(protocol.BuildHistorySealKey(), protocol.AppendHistorySeal(nil, governance.Seal))
 		}
 	}
 }

@@ -97,7 +97,7 @@ func (b *ProposalBuilder) Finish(proposer protocol.Address, relays []*Relay) *Pr
 	}
 	return &Proposal{
 		Block:           &Block{Proposer: proposer, Relays: b.relays, Bundles: b.bundles},
-		Result:          b.block.finishBlock(proposer),
+		Result:          b.block.finishBlock(proposer, b.relays),
 		RepackedBundles: b.repackedBundles,
 	}
 }

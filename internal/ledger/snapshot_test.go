@@ -44,7 +44,7 @@ func requireEverySnapshotContinues(t *testing.T, host *ledgertest.Ledger) {
 		require.Equal(t, original.Channels().LiveCounts(), restored.Channels().LiveCounts())
 		require.Error(t, restored.VerifyTrailer(next.Trailer))
 
-		result, err := restored.Execute(next.Block)
+		result, err := restored.WithBlockHash(getBlockHash(host.GetBlock(height))).Execute(next.Block)
 		require.NoError(t, err)
 		require.Equal(t, next.Trailer, result.Trailer)
 		require.Equal(t, encodeSnapshot(t, next.State), encodeSnapshot(t, result.State))
@@ -141,4 +141,12 @@ func TestWriteSnapshotReportsWriteError(t *testing.T) {
 	reader, writer := io.Pipe()
 	require.NoError(t, reader.Close())
 	require.ErrorIs(t, newFixture(t).Kestrel.State().WriteSnapshot(writer), io.ErrClosedPipe)
+}
+
+// getBlockHash returns zero at height 0.
+func getBlockHash(block *ledgertest.FinalizedBlock) protocol.Hash {
+	if block.Header == nil {
+		return protocol.Hash{}
+	}
+	return block.Header.Hash()
 }

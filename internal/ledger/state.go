@@ -21,6 +21,8 @@ type State struct {
 	channels  *channel.State
 	// payments has the head that the protocol tree stores.
 	payments paymentlog.Log
+	// blockHash is zero until WithBlockHash. No root or snapshot has it.
+	blockHash protocol.Hash
 }
 
 // NewGenesisState returns the state at height 0. scanAccounts, such as genesis.Ledger.ScanAccounts,
@@ -49,9 +51,12 @@ func NewGenesisState(parameters *Parameters, scanAccounts func(visit func(genesi
 // newGenesisMetadata returns the metadata at height 0, without the supplies.
 func newGenesisMetadata(parameters *Parameters) metadata {
 	view := parameters.view
-	initial := protocol.LedgerParameters{Limits: view.Host.GetLimits()}
-	for _, denom := range parameters.Denoms {
-		initial.Denoms = append(initial.Denoms, denom.BuildParameters())
+	initial := view.BuildLedgerParameters()
+	denomStates := make([]denomState, len(initial.Denoms))
+	for index, denom := range initial.Denoms {
+		if denom.FlowLimit.WindowSeconds != 0 {
+			denomStates[index].flow.startHeight = 1
+		}
 	}
 	client := counterparty.NewClient(view.Counterparty.Validators)
 	if view.Version >= protocol.Version2 {
@@ -62,7 +67,7 @@ func newGenesisMetadata(parameters *Parameters) metadata {
 		active:      Upgrade{Version: view.Version, ActivationHeight: 1},
 		governed:    governed{validators: view.Host.Validators, table: newParameterTable(parameters.Outbound(), initial)},
 		client:      client,
-		denomStates: make([]denomState, len(initial.Denoms)),
+		denomStates: denomStates,
 	}
 }
 

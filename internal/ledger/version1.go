@@ -137,7 +137,7 @@ func (x *Execution) finishVersion1(proposer protocol.Address, relays []*Relay) (
 		return nil, fmt.Errorf("block %d: %w", x.block.height, err)
 	}
 	x.block.finishVersion1Transactions(proposer)
-	return x.block.finishBlock(proposer), nil
+	return x.block.finishBlock(proposer, relays), nil
 }
 
 // finishVersion1 builds a block whose relay messages precede its transactions.

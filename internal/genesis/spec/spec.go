@@ -36,10 +36,11 @@ type Ledger struct {
 	ID            string            `toml:"id"`
 	BlockInterval tomlfile.Duration `toml:"block_interval"`
 	// AccountsCSV is relative to the specification file. Load resolves it.
-	AccountsCSV string          `toml:"accounts_csv"`
-	Denoms      []genesis.Denom `toml:"denoms"`
-	Validators  []Validator     `toml:"validators"`
-	Parameters  Parameters      `toml:"parameters,omitempty"`
+	AccountsCSV string              `toml:"accounts_csv"`
+	Denoms      []genesis.Denom     `toml:"denoms"`
+	Validators  []Validator         `toml:"validators"`
+	Parameters  Parameters          `toml:"parameters,omitempty"`
+	FlowLimits  []genesis.FlowLimit `toml:"flow_limits,omitempty"`
 }
 
 // Parameters holds those fields of protocol.LedgerLimits that differ from their defaults.
@@ -115,6 +116,9 @@ func (n *Network) normalizeNames() {
 		for index, denom := range ledger.Denoms {
 			ledger.Denoms[index].Name = strings.ToLower(denom.Name)
 		}
+		for index, limit := range ledger.FlowLimits {
+			ledger.FlowLimits[index].Denom = strings.ToLower(limit.Denom)
+		}
 	}
 }
 
@@ -134,6 +138,7 @@ func (n *Network) describeLaunch() (*launch.Network, error) {
 	for ledgerIndex, ledger := range n.Ledgers {
 		entry := launch.Ledger{Genesis: genesis.Ledger{
 			ID: ledger.ID, BlockInterval: ledger.BlockInterval, Denoms: ledger.Denoms, Limits: ledger.Parameters.buildLimits(),
+			FlowLimits: ledger.FlowLimits,
 		}}
 		for index, validator := range ledger.Validators {
 			// Distinct names let several validators run from one directory.

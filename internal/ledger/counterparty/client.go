@@ -22,7 +22,7 @@ import (
 )
 
 // RetainedHeightCount is the number of verified heights that a client keeps between blocks.
-const RetainedHeightCount = 256
+const RetainedHeightCount = protocol.MaxRetainedRoots
 
 // Reasons why a client refuses a height.
 var (
@@ -146,6 +146,16 @@ func (c *Client) Roots() iter.Seq2[uint64, protocol.Hash] {
 			}
 		}
 	}
+}
+
+// BuildProvableState returns the part of a pruned client that version 4 stores in the protocol tree.
+func (c *Client) BuildProvableState() *protocol.LightClientState {
+	state := &protocol.LightClientState{Frozen: c.frozen, RecoveryHeight: c.startHeight, ValidatorsHash: c.validatorsHash}
+	state.Roots = make([]protocol.VerifiedRoot, len(c.roots))
+	for index, entry := range c.roots {
+		state.Roots[index] = protocol.VerifiedRoot{Height: entry.height, ProtocolRoot: entry.root}
+	}
+	return state
 }
 
 // CheckHeaderHeight fails unless a valid header at height would be added.

@@ -73,6 +73,7 @@ func (l *Ledger) CommitBlock(block *ledger.Block) *FinalizedBlock {
 	finalized := &FinalizedBlock{Result: result, Block: block, Items: block.EncodeItems(result.Trailer)}
 	l.blocks = append(l.blocks, finalized)
 	finalized.Header = l.SignHeader(l.GetHeaderTemplate(l.Height()))
+	result.State = result.State.WithBlockHash(finalized.Header.Hash())
 	return finalized
 }
 

@@ -51,6 +51,8 @@ type Options struct {
 	Version protocol.Version
 	// Limits are those of both ledgers. They need version 2.
 	Limits *protocol.LedgerLimits
+	// FlowLimits are those of the genesis, by ledger ID. They need version 4.
+	FlowLimits map[string][]genesis.FlowLimit
 	// GenesisDelay moves the genesis time, which gives another network with the same ledger IDs and keys.
 	GenesisDelay time.Duration
 	// ValidatorCount is per ledger. The default is 4.
@@ -89,6 +91,7 @@ func NewPair(t T, options Options) *Pair {
 	osprey.genesisTime = pair.Genesis.Time
 	for index := range pair.Genesis.Ledgers {
 		pair.Genesis.Ledgers[index].Limits = options.Limits
+		pair.Genesis.Ledgers[index].FlowLimits = options.FlowLimits[pair.Genesis.Ledgers[index].ID]
 	}
 	require.NoError(t, pair.Genesis.Validate())
 

@@ -77,19 +77,23 @@ func (r *Replica) loadCheckpoint(height uint64) error {
 	defer checkpoint.Close()
 	state, err := ledger.ReadSnapshot(r.options.Parameters, checkpoint, header.Trailer)
 	if err == nil {
-		r.publishBaseState(logged, state)
+		r.publishBaseState(logged, header, state)
 	}
 	return err
 }
 
 // publishBaseState publishes the state of a checkpoint or snapshot, whose blocks this process has not executed.
-func (r *Replica) publishBaseState(logged *store.LoggedBlock, state *ledger.State) {
+func (r *Replica) publishBaseState(logged *store.LoggedBlock, header *lightclient.Header, state *ledger.State) {
 	r.dateClientHeader(logged, state.Client().LatestHeight())
-	r.publishState(logged, state)
+	r.publishState(logged, state.WithBlockHash(header.Hash()))
 }
 
 func (r *Replica) replayBlock(ctx context.Context, height uint64) error {
 	logged, err := r.options.Store.GetBlock(height)
+	if err != nil {
+		return err
+	}
+	header, err := lightclient.DecodeHeader(logged.SignedHeader)
 	if err != nil {
 		return err
 	}
@@ -102,7 +106,7 @@ func (r *Replica) replayBlock(ctx context.Context, height uint64) error {
 	if err != nil {
 		return err
 	}
-	return r.publishBlock(logged, executed)
+	return r.publishBlock(logged, header, executed)
 }
 
 // executeLoggedBlock gives up on a lost body only after an attempt with two thirds of the other validators connected.
@@ -127,7 +131,7 @@ func (r *Replica) InstallSnapshot(
 		return r.options.Store.ImportSnapshot(logged, changes, state.WriteSnapshot)
 	})
 	if err == nil {
-		r.publishBaseState(logged, state)
+		r.publishBaseState(logged, header, state)
 	}
 	return err
 }

@@ -35,6 +35,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
 	"github.com/proofrelay/proofrelay/internal/validator/store"
+	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -186,11 +187,12 @@ func (r *Replica) commitBlock(decision consensus.Decision, executed *execution) 
 	}
 	r.options.Logger.Debug("published block", "height", decision.Height, "relays", len(executed.block.Relays),
 		"counts", executed.result.Counts)
-	return r.publishBlock(logged, executed)
+	return r.publishBlock(logged, header, executed)
 }
 
 // publishBlock advances to a block that is durable in the log.
-func (r *Replica) publishBlock(logged *store.LoggedBlock, executed *execution) error {
+func (r *Replica) publishBlock(logged *store.LoggedBlock, header *lightclient.Header, executed *execution) error {
+	executed.result.State = executed.result.State.WithBlockHash(header.Hash())
 	if err := r.options.Store.AppendEvents(logged.Height, executed.result.Events); err != nil {
 		return err
 	}
