@@ -94,7 +94,7 @@ func restoreState(t require.TestingT, host *ledgertest.Ledger, height uint64) *l
 	block := host.GetBlock(height)
 	restored, err := ledger.ReadSnapshot(host.Parameters, bytes.NewReader(encodeSnapshot(t, block.State)), getStateTrailer(block))
 	require.NoError(t, err)
-	return restored
+	return restored.WithBlockHash(getBlockHash(block))
 }
 
 // getStateTrailer also serves the genesis, which has no trailer.
