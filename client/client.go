@@ -61,6 +61,8 @@ type Ledger struct {
 	// watchedGateway is where the latest wait ended, until GetBalances has used its connection.
 	watchedGateway atomic.Pointer[Endpoint]
 	sequencedWaits sequencedWaits
+	// acceptsPaymentIDs caches a success of CheckPaymentIDs, and canSignPaymentIDs one of checkSigningWithIDs.
+	acceptsPaymentIDs, canSignPaymentIDs atomic.Bool
 }
 
 // New returns a client of network. It opens connections on first use.

@@ -45,6 +45,8 @@ type Endpoint struct {
 	prefetchedTip atomic.Pointer[tipAnswer]
 	// lastDownloadTime is when bytes of a response with isDownload last arrived, or nil.
 	lastDownloadTime atomic.Pointer[time.Time]
+	// requestSizeLimit is 0 until a proxy has refused a request as too large. See sendInParts.
+	requestSizeLimit atomic.Int64
 	// onRequest may be nil.
 	onRequest func(method string)
 }
@@ -92,6 +94,10 @@ var (
 		name: "GetEventBodies", maxSize: maxResponseSize, isDownload: true}
 	getHeaderMethod = method[proofrelayv1.GetHeaderRequest, proofrelayv1.GetHeaderResponse]{
 		name: "GetHeader", maxSize: maxProofResponseSize}
+	getPaymentEventsMethod = method[proofrelayv1.GetPaymentEventsRequest, proofrelayv1.GetPaymentEventsResponse]{
+		name: "GetPaymentEvents", maxSize: maxBlockResponseSize, isDownload: true}
+	getPaymentsMethod = method[proofrelayv1.GetPaymentsRequest, proofrelayv1.GetPaymentsResponse]{
+		name: "GetPayments", maxSize: maxResponseSize}
 	getSentBatchMethod = method[proofrelayv1.GetSentBatchRequest, proofrelayv1.GetSentBatchResponse]{
 		name: "GetSentBatch", maxSize: maxResponseSize}
 	getStateProofMethod = method[proofrelayv1.GetStateProofRequest, proofrelayv1.GetStateProofResponse]{
@@ -126,7 +132,7 @@ func (m method[Request, Response]) newClient(endpoint *Endpoint) *connect.Client
 		url = endpoint.gatewayURL + "/" + proofrelayv1connect.GatewayServiceName + "/" + m.name
 	}
 	endpoint.reportRequest(m.name)
-	httpClient := apicodec.LimitErrors(endpoint.HTTPClient)
+	httpClient := apicodec.LimitErrors(sizeRefusalClient{endpoint.HTTPClient})
 	if m.isDownload {
 		httpClient = downloadClient{HTTPClient: httpClient, endpoint: endpoint}
 	}

@@ -59,18 +59,21 @@ func (l *Ledger) getInclusions(ctx context.Context, references []Reference) ([]*
 	}
 	search := newInclusionSearch(l, references)
 	statuses := make([]*Status, len(references))
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupCtx := errgroup.WithContext(ctx)
 	// Each goroutine takes a contiguous range, because neighbors tend to share a proof.
 	rangeLength := len(references)/maxConcurrentLookups + 1
 	for start := 0; start < len(references); start += rangeLength {
 		group.Go(func() (err error) {
 			for index := start; index < min(start+rangeLength, len(references)) && err == nil; index++ {
-				statuses[index], err = search.findTransaction(ctx, references[index])
+				statuses[index], err = search.findTransaction(groupCtx, references[index])
 			}
 			return err
 		})
 	}
-	return statuses, group.Wait()
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return statuses, l.addWinners(ctx, references, statuses)
 }
 
 // findTransaction returns a status that the caller may modify.

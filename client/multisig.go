@@ -23,10 +23,12 @@ type MultisigOptions struct {
 	Sequenced bool
 	// SequenceNumber, if set, is used instead, for example to prepare several transactions at once.
 	SequenceNumber *uint64
+	// ID is PaymentRequest.ID, for a *protocol.Transfer, a *protocol.Send or a *protocol.CancelPayment.
+	ID string
 }
 
 // BuildMultisigTransaction returns an unsigned transaction of a k-of-n account. Such an account pays the
-// minimum fee once per signature, so it first raises a lower fee of operation to that. A transfer must pass CheckTransfer.
+// minimum fee once per signature and once for an ID, so it first raises a lower fee of operation to that. A transfer must pass CheckTransfer.
 //
 // The remaining steps need no network: pass AppendSignedBytes of the result to each signer, who calls
 // protocol.DecodeUnsignedTransaction and SignPartial, and then call CombineSignatures.
@@ -43,7 +45,11 @@ func (l *Ledger) BuildMultisigTransaction(
 	if tip.header.Trailer.Version() == protocol.Version1 {
 		return nil, l.newUpgradeRequiredError("a k-of-n account")
 	}
-	if err := l.raiseFee(tip.value, operation, account.Threshold); err != nil {
+	paymentID, err := l.preparePaymentID(ctx, options.ID)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.raiseFee(tip.value, operation, protocol.CountMinimumFees(account.Threshold, options.ID != "")); err != nil {
 		return nil, err
 	}
 	if transfer, isTransfer := operation.(*protocol.Transfer); isTransfer {
@@ -51,18 +57,18 @@ func (l *Ledger) BuildMultisigTransaction(
 			return nil, err
 		}
 	}
-	validity := validityWindow{duration: options.Validity, sequence: options.SequenceNumber}
-	if options.Sequenced && validity.sequence == nil {
+	fields := envelope{duration: options.Validity, sequence: options.SequenceNumber, paymentID: paymentID}
+	if options.Sequenced && fields.sequence == nil {
 		next, err := l.GetAccountSequence(ctx, account.Address())
 		if err != nil {
 			return nil, err
 		}
-		validity.sequence = &next
+		fields.sequence = &next
 	}
-	if validity.sequence != nil {
-		validity.duration = cmp.Or(options.Validity, DefaultSequencedValidity)
+	if fields.sequence != nil {
+		fields.duration = cmp.Or(options.Validity, DefaultSequencedValidity)
 	}
-	transaction, err := l.buildTransaction(ctx, operation, validity)
+	transaction, err := l.buildTransaction(ctx, operation, fields)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +77,7 @@ func (l *Ledger) BuildMultisigTransaction(
 }
 
 func (l *Ledger) raiseFee(
-	parameters *protocol.LedgerParameters, operation protocol.Operation, signatureCount int,
+	parameters *protocol.LedgerParameters, operation protocol.Operation, feeCount uint64,
 ) error {
 	denom, fee := locateFee(operation)
 	if fee == nil {
@@ -81,18 +87,11 @@ func (l *Ledger) raiseFee(
 	if err != nil {
 		return err
 	}
-	var requiredFee protocol.Amount
-	for range signatureCount {
-		var ok bool
-		if requiredFee, ok = requiredFee.Add(minimumFee); !ok {
-			return protocol.Rejectf(protocol.CodeFeeTooLow, "denom", denom, "%d times its minimum fee overflows",
-				signatureCount)
-		}
-	}
-	if fee.Cmp(requiredFee) < 0 {
+	requiredFee, err := multiplyFee(denom, minimumFee, feeCount)
+	if err == nil && fee.Cmp(requiredFee) < 0 {
 		*fee = requiredFee
 	}
-	return nil
+	return err
 }
 
 // locateFee returns a nil fee for an operation that pays none.
@@ -105,6 +104,8 @@ func locateFee(operation protocol.Operation) (denom string, fee *protocol.Amount
 	case *protocol.OpenChannel:
 		return operation.FeeDenom, &operation.Fee
 	case *protocol.CloseChannel:
+		return operation.FeeDenom, &operation.Fee
+	case *protocol.CancelPayment:
 		return operation.FeeDenom, &operation.Fee
 	default:
 		return "", nil

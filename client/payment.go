@@ -7,10 +7,85 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
+// BuildPayment returns the unsigned transaction of request, for Sign or SignWith: a send if the receiver is an address
+// of this ledger, and otherwise a transfer.
+func (l *Ledger) BuildPayment(ctx context.Context, request TransferRequest) (*protocol.Transaction, error) {
+	content, err := l.describeRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	return l.buildPaymentTransaction(ctx, content.kind, request)
+}
+
+func (l *Ledger) buildPaymentTransaction(
+	ctx context.Context, kind protocol.OperationKind, request TransferRequest,
+) (*protocol.Transaction, error) {
+	ctx = withCallStart(ctx)
+	id, err := l.preparePaymentID(ctx, request.ID)
+	if err != nil {
+		return nil, err
+	}
+	var operation protocol.Operation
+	if kind == protocol.OperationSend {
+		operation, err = l.buildSend(ctx, request.PaymentRequest)
+	} else {
+		operation, err = l.buildTransfer(ctx, request)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return l.buildTransaction(ctx, operation, envelope{duration: request.Validity, sequence: request.Sequence, paymentID: id})
+}
+
+// BuildCancel returns the unsigned transaction of request, for Sign or SignWith.
+func (l *Ledger) BuildCancel(ctx context.Context, request CancelRequest) (*protocol.Transaction, error) {
+	ctx = withCallStart(ctx)
+	id, err := DerivePaymentID(request.ID)
+	if err == nil {
+		err = l.checkSigningWithIDs(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	fee, err := l.selectFee(ctx, &PaymentRequest{ID: request.ID, Denom: request.FeeDenom, Fee: request.Fee})
+	if err != nil {
+		return nil, err
+	}
+	return l.buildTransaction(ctx, &protocol.CancelPayment{FeeDenom: request.FeeDenom, Fee: fee}, envelope{paymentID: id})
+}
+
+// preparePaymentID returns zero for an empty identifier. For any other, it fails unless the ledger accepts payment IDs.
+func (l *Ledger) preparePaymentID(ctx context.Context, identifier string) (protocol.PaymentID, error) {
+	if identifier == "" {
+		return protocol.PaymentID{}, nil
+	}
+	id, err := DerivePaymentID(identifier)
+	if err != nil {
+		return id, err
+	}
+	return id, l.checkSigningWithIDs(ctx)
+}
+
+// refuseID keeps a caller from signing an operation in the belief that it carries the ID of r.
+func (r *PaymentRequest) refuseID() error {
+	if r.ID == "" {
+		return nil
+	}
+	return protocol.Rejectf(protocol.CodeInvalidField, "id", r.ID,
+		"is part of a transaction and not of its operation; use BuildPayment, or MultisigOptions.ID")
+}
+
 // BuildTransfer checks request against both ledgers' parameters and returns its operation. It refuses a transfer
 // that the destination's parameters would decline, which could only wait for its refund. See also CheckTransfer.
+// An operation cannot hold request.ID, so that needs BuildPayment.
 func (l *Ledger) BuildTransfer(ctx context.Context, request TransferRequest) (*protocol.Transfer, error) {
-	ctx = withCallStart(ctx)
+	if err := request.refuseID(); err != nil {
+		return nil, err
+	}
+	return l.buildTransfer(withCallStart(ctx), request)
+}
+
+func (l *Ledger) buildTransfer(ctx context.Context, request TransferRequest) (*protocol.Transfer, error) {
 	payment, err := l.buildPayment(ctx, request.PaymentRequest, l.counterparty.ID())
 	if err != nil {
 		return nil, err
@@ -28,8 +103,15 @@ func (l *Ledger) BuildTransfer(ctx context.Context, request TransferRequest) (*p
 	return transfer, nil
 }
 
-// BuildSend checks request against the ledger's parameters and returns its operation.
+// BuildSend checks request against the ledger's parameters and returns its operation. request.ID needs BuildPayment.
 func (l *Ledger) BuildSend(ctx context.Context, request PaymentRequest) (*protocol.Send, error) {
+	if err := request.refuseID(); err != nil {
+		return nil, err
+	}
+	return l.buildSend(ctx, request)
+}
+
+func (l *Ledger) buildSend(ctx context.Context, request PaymentRequest) (*protocol.Send, error) {
 	payment, err := l.buildPayment(ctx, request, l.ID())
 	if err != nil {
 		return nil, err
@@ -40,21 +122,57 @@ func (l *Ledger) BuildSend(ctx context.Context, request PaymentRequest) (*protoc
 func (l *Ledger) buildPayment(
 	ctx context.Context, request PaymentRequest, receiverLedgerID string,
 ) (protocol.Payment, error) {
-	receiver, err := protocol.ParseAddress("receiver", receiverLedgerID, request.Receiver)
-	payment := protocol.Payment{Receiver: receiver, Denom: request.Denom, Amount: request.Amount, Fee: request.Fee, Memo: request.Memo}
-	if err := cmp.Or(err, payment.Validate(), payment.ValidateMemoCharacters()); err != nil {
-		return payment, err
+	payment, err := request.parsePayment(receiverLedgerID)
+	if err == nil {
+		payment.Fee, err = l.selectFee(ctx, &request)
 	}
-	minimumFee, err := l.getSigningFee(ctx, &request)
 	if err != nil {
 		return payment, err
 	}
-	payment.Fee = cmp.Or(request.Fee, minimumFee)
-	if payment.Fee.Cmp(minimumFee) < 0 {
-		return payment, protocol.Rejectf(protocol.CodeFeeTooLow, "fee", payment.Fee,
-			"the minimum fee of denom %s is %s", request.Denom, minimumFee)
-	}
 	return payment, payment.Validate()
+}
+
+// parsePayment applies the rules that need no request.
+func (r *PaymentRequest) parsePayment(receiverLedgerID string) (protocol.Payment, error) {
+	receiver, err := protocol.ParseAddress("receiver", receiverLedgerID, r.Receiver)
+	payment := protocol.Payment{Receiver: receiver, Denom: r.Denom, Amount: r.Amount, Fee: r.Fee, Memo: r.Memo}
+	return payment, cmp.Or(err, payment.Validate(), payment.ValidateMemoCharacters())
+}
+
+// selectFee returns request.Fee, or its default for a single key.
+func (l *Ledger) selectFee(ctx context.Context, request *PaymentRequest) (protocol.Amount, error) {
+	minimumFee, err := l.getSigningFee(ctx, request)
+	if err != nil {
+		return protocol.Amount{}, err
+	}
+	requiredFee, err := multiplyFee(request.Denom, minimumFee, protocol.CountMinimumFees(1, request.ID != ""))
+	fee := cmp.Or(request.Fee, requiredFee)
+	switch {
+	case err != nil || fee.Cmp(requiredFee) >= 0:
+		return fee, err
+	case request.ID != "":
+		return fee, protocol.Rejectf(protocol.CodeFeeTooLow, "fee", fee,
+			"a transaction with an ID pays twice the minimum fee of denom %s, which is %s in all", request.Denom, requiredFee)
+	default:
+		return fee, protocol.Rejectf(protocol.CodeFeeTooLow, "fee", fee, "the minimum fee of denom %s is %s", request.Denom, minimumFee)
+	}
+}
+
+func multiplyFee(denom string, minimumFee protocol.Amount, feeCount uint64) (protocol.Amount, error) {
+	fee, ok := minimumFee.Mul(feeCount)
+	if !ok {
+		return fee, protocol.Rejectf(protocol.CodeFeeTooLow, "denom", denom, "%d times its minimum fee overflows", feeCount)
+	}
+	return fee, nil
+}
+
+// GetPaymentFee returns the lowest fee of a single key's payment with an ID, or of its cancel. That is the default fee.
+func (l *Ledger) GetPaymentFee(ctx context.Context, denom string) (protocol.Amount, error) {
+	minimumFee, err := l.GetMinimumFee(ctx, denom)
+	if err != nil {
+		return protocol.Amount{}, err
+	}
+	return multiplyFee(denom, minimumFee, protocol.CountMinimumFees(1, true))
 }
 
 // GetMinimumFee returns the minimum fee of denom in GetParameters, or an error if the ledger has no such denom.

@@ -19,12 +19,16 @@ const (
 
 // PaymentRequest describes a payment.
 type PaymentRequest struct {
+	// ID, if set, is the caller's own name for the payment, such as the number of a withdrawal. The ledger executes at
+	// most one transaction per sender and ID, ever. It is compared exactly, and only its hash is public. It needs protocol
+	// version 4.
+	ID string
 	// Receiver is an address in text form, of the ledger that credits the payment.
 	Receiver string
 	// Denom is the token's name on the paying ledger.
 	Denom  string
 	Amount protocol.Amount
-	// Fee is paid on top of Amount. Zero selects the denom's minimum fee.
+	// Fee is paid on top of Amount. Zero selects the denom's minimum fee, or twice that with an ID.
 	Fee  protocol.Amount
 	Memo string
 	// Validity is at most protocol.MaxValidity, or protocol.MaxSequencedValidity with a Sequence. Zero selects
@@ -36,15 +40,12 @@ type PaymentRequest struct {
 	Sequence *uint64
 }
 
-// validityWindow says when a transaction can execute.
-type validityWindow struct {
-	// duration is zero for DefaultValidity.
-	duration time.Duration
-	sequence *uint64
-}
-
-func (r *PaymentRequest) getValidity() validityWindow {
-	return validityWindow{duration: r.Validity, sequence: r.Sequence}
+// envelope holds the fields of a transaction besides its operation.
+type envelope struct {
+	// duration is the validity, or zero for DefaultValidity.
+	duration  time.Duration
+	sequence  *uint64
+	paymentID protocol.PaymentID
 }
 
 // TransferRequest describes a payment to the other ledger.
@@ -62,48 +63,38 @@ type TransferRequest struct {
 func (l *Ledger) SignTransfer(
 	ctx context.Context, key protocol.PrivateKey, request TransferRequest,
 ) (protocol.SignedTransaction, error) {
-	ctx = withCallStart(ctx)
-	transfer, err := l.BuildTransfer(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	return l.signWithKey(ctx, key, transfer, request.getValidity())
+	return l.SignTransferWith(ctx, key.Signer(), request)
 }
 
 // SignTransferWith is SignTransfer for any Ed25519 signer, such as a key in a hardware security module.
 func (l *Ledger) SignTransferWith(
 	ctx context.Context, signer crypto.Signer, request TransferRequest,
 ) (protocol.SignedTransaction, error) {
-	ctx = withCallStart(ctx)
-	transfer, err := l.BuildTransfer(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	return l.signWithSigner(ctx, signer, transfer, request.getValidity())
+	return l.signPayment(ctx, signer, protocol.OperationTransfer, request)
 }
 
 // SignSend signs a payment within this ledger. It submits nothing.
 func (l *Ledger) SignSend(
 	ctx context.Context, key protocol.PrivateKey, request PaymentRequest,
 ) (protocol.SignedTransaction, error) {
-	ctx = withCallStart(ctx)
-	send, err := l.BuildSend(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	return l.signWithKey(ctx, key, send, request.getValidity())
+	return l.SignSendWith(ctx, key.Signer(), request)
 }
 
 // SignSendWith is SignSend for any Ed25519 signer.
 func (l *Ledger) SignSendWith(
 	ctx context.Context, signer crypto.Signer, request PaymentRequest,
 ) (protocol.SignedTransaction, error) {
-	ctx = withCallStart(ctx)
-	send, err := l.BuildSend(ctx, request)
+	return l.signPayment(ctx, signer, protocol.OperationSend, TransferRequest{PaymentRequest: request})
+}
+
+func (l *Ledger) signPayment(
+	ctx context.Context, signer crypto.Signer, kind protocol.OperationKind, request TransferRequest,
+) (protocol.SignedTransaction, error) {
+	transaction, err := l.buildPaymentTransaction(ctx, kind, request)
 	if err != nil {
 		return nil, err
 	}
-	return l.signWithSigner(ctx, signer, send, request.getValidity())
+	return transaction.SignWith(signer)
 }
 
 // SignOperation signs any operation with a random nonce, for the protocol version of the verified tip. A zero
@@ -111,30 +102,14 @@ func (l *Ledger) SignSendWith(
 func (l *Ledger) SignOperation(
 	ctx context.Context, key protocol.PrivateKey, operation protocol.Operation, validity time.Duration,
 ) (protocol.SignedTransaction, error) {
-	return l.signWithKey(ctx, key, operation, validityWindow{duration: validity})
-}
-
-func (l *Ledger) signWithKey(
-	ctx context.Context, key protocol.PrivateKey, operation protocol.Operation, validity validityWindow,
-) (protocol.SignedTransaction, error) {
-	transaction, err := l.buildTransaction(ctx, operation, validity)
-	if err != nil {
-		return nil, err
-	}
-	return transaction.Sign(key), nil
+	return l.SignOperationWith(ctx, key.Signer(), operation, validity)
 }
 
 // SignOperationWith is SignOperation for any Ed25519 signer.
 func (l *Ledger) SignOperationWith(
 	ctx context.Context, signer crypto.Signer, operation protocol.Operation, validity time.Duration,
 ) (protocol.SignedTransaction, error) {
-	return l.signWithSigner(ctx, signer, operation, validityWindow{duration: validity})
-}
-
-func (l *Ledger) signWithSigner(
-	ctx context.Context, signer crypto.Signer, operation protocol.Operation, validity validityWindow,
-) (protocol.SignedTransaction, error) {
-	transaction, err := l.buildTransaction(ctx, operation, validity)
+	transaction, err := l.buildTransaction(ctx, operation, envelope{duration: validity})
 	if err != nil {
 		return nil, err
 	}
@@ -152,34 +127,40 @@ func (l *Ledger) GetSigningNetworkID(ctx context.Context) (protocol.Hash, error)
 }
 
 func (l *Ledger) buildTransaction(
-	ctx context.Context, operation protocol.Operation, validity validityWindow,
+	ctx context.Context, operation protocol.Operation, fields envelope,
 ) (*protocol.Transaction, error) {
-	duration := cmp.Or(validity.duration, DefaultValidity)
+	duration := cmp.Or(fields.duration, DefaultValidity)
 	maxDuration := protocol.MaxValidity
-	if validity.sequence != nil {
+	if fields.sequence != nil {
 		maxDuration = protocol.MaxSequencedValidity
 	}
 	blockCount, err := l.countValidityBlocks(duration, maxDuration)
 	if err := cmp.Or(err, operation.Validate()); err != nil {
 		return nil, err
 	}
+	if hasID := !fields.paymentID.IsZero(); hasID && !operation.Kind().AcceptsPaymentID() {
+		return nil, protocol.Rejectf(protocol.CodeInvalidField, "id", "", "operation %s cannot have one", operation.Kind())
+	} else if !hasID && operation.Kind() == protocol.OperationCancelPayment {
+		return nil, protocol.Rejectf(protocol.CodeInvalidField, "id", "", "a cancel needs one")
+	}
 	tip, err := l.getSigningTip(ctx)
 	if err != nil {
 		return nil, err
 	}
 	isVersion1 := tip.header.Trailer.Version() == protocol.Version1
-	if isVersion1 && (operation.Kind() == protocol.OperationCloseChannel || validity.sequence != nil) {
+	if isVersion1 && (operation.Kind() == protocol.OperationCloseChannel || fields.sequence != nil) {
 		return nil, l.newUpgradeRequiredError("closing a channel or using an account sequence")
 	}
 	transaction := &protocol.Transaction{
 		NetworkID:        tip.header.Trailer.NetworkID,
 		LedgerID:         l.ID(),
+		PaymentID:        fields.paymentID,
 		Nonce:            protocol.GenerateNonce(),
 		ValidUntilHeight: tip.header.Height() + blockCount,
 		Operation:        operation,
 	}
-	if validity.sequence != nil {
-		transaction.Sequence = &protocol.AccountSequence{Number: *validity.sequence, ValidFromHeight: tip.header.Height()}
+	if fields.sequence != nil {
+		transaction.Sequence = &protocol.AccountSequence{Number: *fields.sequence, ValidFromHeight: tip.header.Height()}
 	}
 	return transaction, nil
 }

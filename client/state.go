@@ -59,7 +59,11 @@ func (l *Ledger) FindStateEntry(ctx context.Context, startKey []byte) ([]byte, S
 }
 
 func (l *Ledger) queryStateEntry(ctx context.Context, key []byte) (latestAnswer[provenValue], error) {
-	return queryLatest(ctx, l, func(ctx context.Context, endpoint *Endpoint) (answer latestAnswer[provenValue], err error) {
+	return queryLatest(ctx, l, l.newStateEntryRequest(key))
+}
+
+func (l *Ledger) newStateEntryRequest(key []byte) request[latestAnswer[provenValue]] {
+	return func(ctx context.Context, endpoint *Endpoint) (answer latestAnswer[provenValue], err error) {
 		requestTime := bootclock.Now()
 		response, err := getStateProofMethod.callAt(ctx, endpoint, &proofrelayv1.GetStateProofRequest{Key: key})
 		if err == nil {
@@ -75,7 +79,7 @@ func (l *Ledger) queryStateEntry(ctx context.Context, key []byte) (latestAnswer[
 		}
 		entry := lightclient.Entry{Key: key, Value: answer.value.encoded}
 		return answer, lightclient.VerifyEntry(answer.header.Trailer.ProtocolRoot, entry, response.GetProof())
-	})
+	}
 }
 
 // GetChannelState returns the proven state of one of this ledger's outgoing channels. exists is false if the

@@ -37,11 +37,16 @@ const (
 	StateAcknowledged State = "acknowledged"
 	// StateRefunded means that the sender has the funds again, and the receiver never will.
 	StateRefunded State = "refunded"
+	// StateCancelled means that a cancel has used the payment ID, so no payment with that ID was or will be executed.
+	StateCancelled State = "cancelled"
+	// StateConflict means that a different payment, Status.Winner, has used the transaction's payment ID.
+	StateConflict State = "conflict"
 )
 
 // IsFinal reports whether the state can no longer change.
 func (s State) IsFinal() bool {
-	return s == StateNotIncluded || s == StateExecuted || s == StateAcknowledged || s == StateRefunded
+	return s == StateNotIncluded || s == StateExecuted || s == StateAcknowledged || s == StateRefunded ||
+		s == StateCancelled || s == StateConflict
 }
 
 // HasReached reports whether s is target, comes after it, or is final.
@@ -66,6 +71,12 @@ func newMilestone(header *lightclient.Header) Milestone {
 type Status struct {
 	ID    protocol.Hash
 	State State
+	// PaymentID is set if the query named it, or had the signed bytes of a transaction that has one.
+	PaymentID protocol.PaymentID
+	// UnusedHeight, if not 0, is a height up to which a quorum attests that no transaction has used PaymentID.
+	UnusedHeight uint64
+	// Winner is set in StateConflict.
+	Winner *Status
 
 	// HistoryIncomplete is set in StateUnknown, StatePending or StateUndetermined if the transaction or its
 	// outcome could be in a block that the endpoints have pruned.
@@ -119,9 +130,13 @@ type Status struct {
 }
 
 func newIncludedStatus(entry protocol.IncludedTransaction, included Milestone) *Status {
+	state := StateExecuted
+	if entry.Kind == protocol.OperationCancelPayment {
+		state = StateCancelled
+	}
 	return &Status{
 		ID:          entry.ID,
-		State:       StateExecuted,
+		State:       state,
 		Kind:        entry.Kind,
 		Included:    included,
 		Fee:         entry.Fee,
@@ -158,7 +173,13 @@ func (s *Status) setUndetermined(cause error) {
 	s.HistoryIncomplete = errors.Is(cause, ErrHistoryPruned)
 }
 
-// GetStatus returns the verified status of a transaction of this ledger.
+// isOutcomeLost reports whether no later query can determine the outcome of a transfer.
+func (s *Status) isOutcomeLost() bool {
+	return s.State == StateUndetermined && s.HistoryIncomplete && !s.isBatchUnsettled
+}
+
+// GetStatus returns the verified status of a transaction of this ledger. If another transaction has used its payment
+// ID, and reference has more than an ID, the result is the status of that one, or StateConflict if it pays something else.
 func (l *Ledger) GetStatus(ctx context.Context, reference Reference) (*Status, error) {
 	statuses, err := l.GetStatuses(ctx, []Reference{reference})
 	if err != nil {
@@ -175,15 +196,20 @@ func (l *Ledger) GetStatuses(ctx context.Context, references []Reference) ([]*St
 		return nil, err
 	}
 	transfers := slices.DeleteFunc(slices.Clone(statuses), func(status *Status) bool { return status.State != StateSaved })
+	if err := l.refreshTransfers(ctx, transfers); err != nil {
+		return nil, err
+	}
+	return statuses, nil
+}
+
+// refreshTransfers advances included transfers in place.
+func (l *Ledger) refreshTransfers(ctx context.Context, transfers []*Status) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentLookups)
 	for _, batch := range groupByBatch(transfers) {
 		group.Go(func() error { return l.refreshBatch(ctx, batch) })
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	return statuses, nil
+	return group.Wait()
 }
 
 // FindStatus returns the status of a transaction whose ledger is not known, and that ledger. The

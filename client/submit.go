@@ -112,9 +112,22 @@ func newSubmitRequest(transactions [][]byte) request[[]error] {
 	}
 }
 
-// Submit sends one request to this validator alone, and returns its unconfirmed rejections: one
-// entry per transaction, nil if it was accepted.
+// Submit sends transactions to this endpoint alone, and returns its unconfirmed rejections: one
+// entry per transaction, nil if it was accepted. It sends one request, unless a proxy refuses that size.
 func (e *Endpoint) Submit(ctx context.Context, transactions [][]byte) (rejections []error, err error) {
+	getSize := func(index int) int { return len(transactions[index]) }
+	err = sendInParts(e, len(transactions), getSize, func(start, end int) error {
+		results, err := e.submitPart(ctx, transactions[start:end])
+		rejections = append(rejections, results...)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return rejections, nil
+}
+
+func (e *Endpoint) submitPart(ctx context.Context, transactions [][]byte) (rejections []error, err error) {
 	answer, err := submitMethod.callAt(ctx, e, &proofrelayv1.SubmitTransactionsRequest{Transactions: transactions})
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +29,9 @@ type WaitOptions struct {
 //
 // If the validators reject a transaction that has not expired, it returns the *protocol.Rejection.
 // That is not final (see Submit): call Wait to get StateNotIncluded before signing a replacement.
+//
+// If another transaction uses the payment ID of signed, the wait continues with that one. If it pays something else, or
+// if signed is a cancel that came too late, the result is its status with ErrPaymentConflict.
 func (l *Ledger) SubmitAndWait(
 	ctx context.Context, signed protocol.SignedTransaction, options WaitOptions,
 ) (*Status, error) {
@@ -35,14 +39,14 @@ func (l *Ledger) SubmitAndWait(
 	if err != nil {
 		return nil, err
 	}
-	return (&waiter{ledger: l, reference: reference, options: options, signed: signed}).run(ctx)
+	return (&waiter{ledger: l, reference: reference, options: options, signed: signed}).runWait(ctx)
 }
 
 // Wait returns once the transaction has reached options.Until or a final state, which the caller
 // must check. It waits through stalls and outages. It returns the last known status with an error if
 // ctx ends, or with ErrHistoryPruned if the transaction's outcome is no longer retained.
 func (l *Ledger) Wait(ctx context.Context, reference Reference, options WaitOptions) (*Status, error) {
-	return (&waiter{ledger: l, reference: reference, options: options}).run(ctx)
+	return (&waiter{ledger: l, reference: reference, options: options}).runWait(ctx)
 }
 
 // waiter implements wait.Transaction: it makes and verifies the requests that package wait schedules.
@@ -66,12 +70,18 @@ type waiter struct {
 	hasUnprovenClaim atomic.Bool
 	// senderWaits is nil unless signed has an account sequence.
 	senderWaits *senderWaits
+	// payment is the transaction if it has a payment ID, and otherwise nil. startLookups then starts waitForWinner, once.
+	payment      *protocol.Transaction
+	startLookups func()
+	lookupsOnce  sync.Once
+	// known, if not nil, is a status that was just proven. It replaces the first query.
+	known *Status
 }
 
 type watchObserver = wait.Observer[*Status]
 
 func (w *waiter) run(ctx context.Context) (*Status, error) {
-	initial := &Status{ID: w.reference.ID, State: StateUnknown}
+	initial := cmp.Or(w.known, &Status{ID: w.reference.ID, State: StateUnknown})
 	w.status.Store(initial)
 	removeWait := w.ledger.sequencedWaits.addWait(w)
 	w.expectReceipt()
@@ -79,8 +89,10 @@ func (w *waiter) run(ctx context.Context) (*Status, error) {
 	w.initialHeight = w.ledger.tracker.GetVerifiedHeight()
 	w.ledger.client.connections.waitCount.Add(1)
 	err := w.ledger.checkReference(w.reference)
-	if err == nil && w.signed == nil {
-		initial, err = w.queryOwnLedger(ctx)
+	if err == nil && w.signed == nil && w.known == nil {
+		if initial, err = w.queryOwnLedger(ctx); err == nil && w.payment != nil && w.getStage(initial) == wait.AwaitingInclusion {
+			w.startLookups()
+		}
 	}
 	if stage, _ := w.RecordStatus(initial, nil); stage != wait.Done && err == nil {
 		timing := wait.Timing{Source: w.ledger.schedule, Destination: w.ledger.counterparty.schedule}

@@ -36,6 +36,7 @@ func (w *waiter) watchGateway(ctx context.Context, gateway *Endpoint, isReplacem
 			hasReceipt = true
 			w.recordReceipt(ctx, gateway, request, challengeTime, receipt)
 		}
+		w.recordClaim(convertRejection(update.GetRejection()))
 		status, err := w.verifyUpdate(ctx, gateway, update)
 		if status == nil {
 			return err

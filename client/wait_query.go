@@ -58,7 +58,9 @@ func (w *waiter) queryStatus(ctx context.Context) (*Status, error) {
 	switch {
 	case err != nil:
 		return known, err
-	case status.State == StateUndetermined && status.HistoryIncomplete && !status.isBatchUnsettled:
+	case status.ID != w.reference.ID || status.State == StateConflict:
+		return known, &replacedError{status}
+	case status.isOutcomeLost():
 		return status, status.Cause
 	case w.getStage(status) != wait.AwaitingInclusion || protocol.GetRejectionCode(submitErr) == protocol.CodeExpired:
 		return status, nil
@@ -78,6 +80,9 @@ func (w *waiter) confirmRejection(ctx context.Context) error {
 	rejections, err := w.ledger.Submit(ctx, w.signed)
 	if err != nil {
 		return err
+	}
+	if w.recordClaim(rejections[0]); isPaymentIDClaim(protocol.GetRejectionCode(rejections[0])) {
+		return nil // Only the proof of the winner ends the wait.
 	}
 	return rejections[0]
 }

@@ -18,6 +18,7 @@ func (w *waiter) watchValidator(ctx context.Context, validator *Endpoint, isRepl
 		known = &Status{ID: w.reference.ID, State: StatePending}
 		var rejections []error
 		if rejections, err = callValidator(ctx, w.ledger, validator, newSubmitRequest([][]byte{w.signed})); err == nil && rejections[0] != nil {
+			w.recordClaim(rejections[0])
 			err = wait.ErrUnproven
 		}
 	} else if isReplacement {

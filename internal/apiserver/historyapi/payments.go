@@ -3,10 +3,16 @@ package historyapi
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
+	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
+	"github.com/proofrelay/proofrelay/protocol"
 )
 
 // GetPayments is not implemented yet.
@@ -14,7 +20,120 @@ func (s *Service) GetPayments(context.Context, *connect.Request[proofrelayv1.Get
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.ErrUnsupported)
 }
 
-// GetPaymentEvents is not implemented yet.
-func (s *Service) GetPaymentEvents(context.Context, *connect.Request[proofrelayv1.GetPaymentEventsRequest]) (*connect.Response[proofrelayv1.GetPaymentEventsResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.ErrUnsupported)
+// PaymentsRequest is a request that names payment IDs of one sender.
+type PaymentsRequest interface {
+	GetSender() []byte
+	GetPaymentIds() [][]byte
+}
+
+// ParsePaymentIDs returns the sender and the payment IDs of request.
+func ParsePaymentIDs(request PaymentsRequest) (sender protocol.Address, ids []protocol.PaymentID, _ error) {
+	if length := len(request.GetSender()); length != protocol.AddressSize {
+		return sender, nil, protocol.Rejectf(protocol.CodeInvalidField, "sender", "", "has %d bytes, expected %d", length, protocol.AddressSize)
+	}
+	if count := len(request.GetPaymentIds()); count == 0 || count > protocol.MaxPaymentLookups {
+		return sender, nil, protocol.Rejectf(protocol.CodeInvalidField, "payment_ids", "",
+			"has %d elements, expected 1 to %d", count, protocol.MaxPaymentLookups)
+	}
+	ids = make([]protocol.PaymentID, len(request.GetPaymentIds()))
+	for index, encoded := range request.GetPaymentIds() {
+		if copy(ids[index][:], encoded); len(encoded) != protocol.PaymentIDSize || ids[index].IsZero() {
+			return sender, nil, protocol.Rejectf(protocol.CodeInvalidField, "payment_ids", "",
+				"element %d must have %d bytes that are not all zero", index, protocol.PaymentIDSize)
+		}
+	}
+	return protocol.Address(request.GetSender()), ids, nil
+}
+
+// GetPaymentEvents implements LedgerService.
+func (s *Service) GetPaymentEvents(ctx context.Context, request *connect.Request[proofrelayv1.GetPaymentEventsRequest]) (*connect.Response[proofrelayv1.GetPaymentEventsResponse], error) {
+	sender, ids, err := ParsePaymentIDs(request.Msg)
+	if err != nil {
+		return nil, err
+	}
+	heights := request.Msg.GetHeights()
+	if len(heights) != len(ids) {
+		return nil, protocol.Rejectf(protocol.CodeInvalidField, "heights", "", "has %d elements, expected %d", len(heights), len(ids))
+	}
+	latestHeight, _ := s.source.WatchHeight()
+	idsByHeight := make(map[uint64]map[protocol.PaymentID]bool)
+	for index, height := range heights {
+		if height == 0 || height > latestHeight {
+			continue
+		}
+		if idsByHeight[height] == nil {
+			idsByHeight[height] = make(map[protocol.PaymentID]bool)
+		}
+		idsByHeight[height][ids[index]] = true
+	}
+	response := new(proofrelayv1.GetPaymentEventsResponse)
+	var pageBytes int64
+	for _, height := range slices.Sorted(maps.Keys(idsByHeight)) {
+		if len(response.GetBlocks()) == apilimits.MaxBlocksPerPage || pageBytes >= apilimits.EventPageBytes {
+			break
+		}
+		events, byteCount, err := s.loadPaymentEvents(ctx, height, sender, idsByHeight[height])
+		if errors.Is(err, eventlog.ErrPruned) || connect.CodeOf(err) == connect.CodeUnavailable {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		response.Blocks = append(response.Blocks, events)
+		pageBytes += byteCount
+	}
+	return connect.NewResponse(response), nil
+}
+
+// loadPaymentEvents returns the block at height with the bodies of the events that hold ids. byteCount includes the
+// bodies that it searched in vain.
+func (s *Service) loadPaymentEvents(
+	ctx context.Context, height uint64, sender protocol.Address, ids map[protocol.PaymentID]bool,
+) (events *proofrelayv1.BlockEvents, byteCount int64, err error) {
+	if err := admission.BeginRead(ctx); err != nil {
+		return nil, 0, err
+	}
+	block, err := s.loadBlock(ctx, height)
+	if err != nil {
+		return nil, 0, err
+	}
+	eventIndexes, searchedBytes, err := FindPaymentEvents(s.source, height, block.infos, sender, ids)
+	admission.ChargeReadBytes(ctx, searchedBytes)
+	if err != nil {
+		return nil, 0, err
+	}
+	events, err = s.buildBlockEvents(ctx, block, eventIndexes)
+	return events, max(block.estimateSize(eventIndexes), searchedBytes), err
+}
+
+// FindPaymentEvents returns the indexes of the PaymentsRecorded events of the block at height that hold one of the ids
+// of sender, and the bytes that it read. infos describes that block's events.
+func FindPaymentEvents(
+	source Source, height uint64, infos []eventlog.EventInfo, sender protocol.Address, ids map[protocol.PaymentID]bool,
+) (eventIndexes []int, searchedBytes int64, _ error) {
+	foundCount := 0
+	for eventIndex := 0; eventIndex < len(infos) && foundCount < len(ids); eventIndex++ {
+		if infos[eventIndex].Kind != protocol.EventPaymentsRecorded {
+			continue
+		}
+		bodies, err := source.ReadEventBodies(height, []int{eventIndex})
+		if err != nil {
+			return nil, searchedBytes, err
+		}
+		searchedBytes += int64(len(bodies[0]))
+		event, err := protocol.DecodeEvent(protocol.EventPaymentsRecorded, bodies[0])
+		if err != nil {
+			return nil, searchedBytes, err
+		}
+		previousCount := foundCount
+		for _, record := range event.(*protocol.PaymentsRecorded).Payments {
+			if record.Sender == sender && ids[record.PaymentID] {
+				foundCount++
+			}
+		}
+		if foundCount > previousCount {
+			eventIndexes = append(eventIndexes, eventIndex)
+		}
+	}
+	return eventIndexes, searchedBytes, nil
 }

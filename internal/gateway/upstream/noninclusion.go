@@ -62,13 +62,10 @@ func (s *Source) CollectNonInclusion(
 	key := buildQueryKey("GetTransaction", query, tip.Height())
 	answer, err := shareAnswer(ctx, s, key, func(ctx context.Context) (_ nonInclusionAnswer, byteCount int, err error) {
 		s.requestCounts.WithLabelValues(key.method).Inc()
-		tally := trust.AttestationTally{Validators: s.GetValidators(tip), Required: protocol.NonInclusion{
+		tally := trust.AttestationTally{Validators: s.getNextValidators(tip), Required: protocol.NonInclusion{
 			NetworkID: tip.Trailer.NetworkID, LedgerID: s.ID(), TransactionID: reference.ID,
 			FirstHeight: reference.FirstValidHeight, LastHeight: reference.ValidUntilHeight,
 		}}
-		if tip.ChangesValidators() {
-			tally.Validators = tip.NextValidators
-		}
 		var pruned []*client.Endpoint
 		endpointsByHeight := make(map[uint64][]*client.Endpoint)
 		for response := range endpoints.Ask(ctx, s.pool.ListInOrder(nil), timing, send) {

@@ -1,0 +1,360 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto"
+	"crypto/ed25519"
+	"errors"
+	"slices"
+
+	"github.com/proofrelay/proofrelay/client/internal/wait"
+	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/parallel"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// The payment loop runs rounds. In each, decideStep says what a payment needs, and the loop does that for all of them
+// together: it signs, submits, waits for a block, looks up the IDs and queries the outcomes. A single payment replaces
+// the last four by SubmitAndWait, so that a gateway pushes its result. The loop stores nothing, because the ledger
+// refuses a second transaction with one ID.
+
+const (
+	// paymentsPerRequest is how many transactions are signed and then submitted together.
+	paymentsPerRequest = 2048
+	// maxBlindPayments is how many new payments are submitted without a lookup. More are often a repeated file, and
+	// endpoints throttle the sender of many rejected transactions.
+	maxBlindPayments = 64
+)
+
+// PaymentLoop is PayAll in steps, for a service whose payments arrive continuously. It is not safe for concurrent use.
+type PaymentLoop struct {
+	// OnSigned is that of PayAllOptions.
+	OnSigned func(indexes []int, transactions []protocol.SignedTransaction) error
+
+	ledger *Ledger
+	signer crypto.Signer
+	// unfinished has the payments of the previous RunRound that were not done.
+	unfinished map[TransferRequest]*payment
+}
+
+// NewPaymentLoop returns a loop that pays from the account of signer.
+func (l *Ledger) NewPaymentLoop(signer crypto.Signer) *PaymentLoop {
+	return &PaymentLoop{ledger: l, signer: signer}
+}
+
+// RunRound advances requests for about one block, and returns one result for each, also with an error. Pass a request
+// again until it IsDone. An error that matches ErrUnavailable is an outage.
+func (loop *PaymentLoop) RunRound(ctx context.Context, requests []TransferRequest, until State) ([]PaymentResult, error) {
+	payments := make([]*payment, len(requests))
+	for index, request := range requests {
+		if payments[index] = loop.unfinished[request]; payments[index] == nil {
+			payments[index] = loop.ledger.newPayment(request)
+		}
+	}
+	err := loop.runRound(ctx, payments, until)
+	results := listResults(payments, until)
+	loop.unfinished = make(map[TransferRequest]*payment)
+	for index, result := range results {
+		if !result.IsDone {
+			loop.unfinished[requests[index]] = payments[index]
+		}
+	}
+	return results, err
+}
+
+func (loop *PaymentLoop) completeOne(ctx context.Context, single *payment, options WaitOptions) (*Status, error) {
+	payments := []*payment{single}
+	var lastOutage error
+	recordOutage := func(_ []PaymentResult, outage error) { lastOutage = outage }
+	err := loop.completeAll(ctx, payments, PayAllOptions{Until: options.Until, OnProgress: recordOutage}, options)
+	result := listResults(payments, options.Until)[0]
+	if result.IsDone {
+		return result.Status, result.Err
+	}
+	result.Status.Cause = cmp.Or(result.Status.Cause, lastOutage)
+	return result.Status, err
+}
+
+// completeAll runs rounds until all payments are done. waitOptions apply if there is only one.
+func (loop *PaymentLoop) completeAll(ctx context.Context, payments []*payment, options PayAllOptions, waitOptions WaitOptions) error {
+	var backoff endpoints.Backoff
+	for len(loop.selectPayments(payments, options.Until, stepFinish)) < len(payments) {
+		var err error
+		if len(payments) == 1 && len(loop.selectPayments(payments, options.Until, stepSign, stepSubmit)) == 1 {
+			err = loop.runPushedRound(ctx, payments, waitOptions)
+		} else {
+			err = loop.runRound(ctx, payments, options.Until)
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if err != nil && (!errors.Is(err, ErrUnavailable) || protocol.GetRejectionCode(err) == protocol.CodeUpgradePending) {
+			return err
+		}
+		if options.OnProgress != nil {
+			options.OnProgress(listResults(payments, options.Until), err)
+		}
+		if err == nil {
+			backoff.RecordSuccess()
+		} else if err := sleepFor(ctx, backoff.RecordFailure(endpoints.MaxOutageBackoff)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// selectPayments returns the indexes of the payments whose next step is one of steps.
+func (loop *PaymentLoop) selectPayments(payments []*payment, until State, steps ...paymentStep) (indexes []int) {
+	height := loop.getTipHeight()
+	for index, p := range payments {
+		if step, _ := p.decideStep(height, until); slices.Contains(steps, step) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// getTipHeight returns the highest height that the client has verified or signed for, and at least 1.
+func (loop *PaymentLoop) getTipHeight() uint64 {
+	height := max(loop.ledger.tracker.GetVerifiedHeight(), 1)
+	if cached := loop.ledger.tipCache.latest.Load(); cached != nil && cached.err == nil {
+		height = max(height, cached.tip.header.Height())
+	}
+	return height
+}
+
+// runPushedRound follows one transaction of the only payment to its end.
+func (loop *PaymentLoop) runPushedRound(ctx context.Context, payments []*payment, options WaitOptions) error {
+	single := payments[0]
+	if err := loop.signPayments(ctx, payments, loop.selectPayments(payments, options.Until, stepSign)); err != nil || single.signed == nil {
+		return err
+	}
+	if report := options.OnProgress; report != nil {
+		options.OnProgress = func(status *Status) {
+			if status.State != StateNotIncluded { // The payment continues with another transaction.
+				report(status)
+			}
+		}
+	}
+	status, err := loop.ledger.SubmitAndWait(ctx, single.signed, options)
+	switch {
+	case status.State == StateNotIncluded:
+		single.discardTransaction()
+	case protocol.GetRejectionCode(err) != "" && status.Included.Height == 0:
+		loop.recordSubmission(single, err)
+	default:
+		single.status = status
+		if IsHistoryMissing(err) && !single.isUsed() {
+			single.discardTransaction() // Its fate is unknown, and irrelevant to the next one.
+			return nil
+		}
+		if !errors.Is(err, ErrPaymentConflict) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *payment) discardTransaction() {
+	p.signed = nil
+	p.validUntilHeight, p.submitHeight = 0, 0
+	p.rejection = nil
+}
+
+// runRound continues after an outage of the submissions, since an overloaded ledger still answers about earlier ones.
+func (loop *PaymentLoop) runRound(ctx context.Context, payments []*payment, until State) error {
+	isNew := func(p *payment) bool {
+		return p.signed == nil && !p.isUsed() && p.status.UnusedHeight == 0 && p.failure == nil
+	}
+	needsEarlyLookup := func(p *payment) bool { return isNew(p) && p.rejection != nil }
+	if unchecked := filterPayments(payments, isNew); len(unchecked) > maxBlindPayments || slices.ContainsFunc(unchecked, needsEarlyLookup) {
+		// An ID that this lookup leaves undetermined is submitted.
+		if err := loop.findPayments(ctx, unchecked); err != nil && !errors.Is(err, ErrUnavailable) {
+			return err
+		}
+	}
+	outage := loop.submitPayments(ctx, payments, until)
+	if outage != nil && (!errors.Is(outage, ErrUnavailable) || protocol.GetRejectionCode(outage) == protocol.CodeUpgradePending) {
+		return outage
+	}
+	unfinished := loop.selectPayments(payments, until, stepSign, stepSubmit, stepFind)
+	transfers := loop.selectPayments(payments, until, stepRefresh)
+	if len(unfinished)+len(transfers) == 0 {
+		return outage
+	}
+	awaited := loop.ledger
+	if len(unfinished) == 0 && until == StateCredited {
+		awaited = awaited.counterparty
+	}
+	blockErr := awaited.waitForNextBlock(ctx)
+	findErr := loop.findPayments(ctx, pickPayments(payments, unfinished))
+	refreshErr := loop.refreshPayments(ctx, pickPayments(payments, transfers))
+	for _, err := range []error{blockErr, findErr, refreshErr} {
+		if err != nil && !errors.Is(err, ErrUnavailable) {
+			return err
+		}
+	}
+	return cmp.Or(outage, blockErr, findErr, refreshErr)
+}
+
+func filterPayments(payments []*payment, isSelected func(*payment) bool) []*payment {
+	return slices.DeleteFunc(slices.Clone(payments), func(p *payment) bool { return !isSelected(p) })
+}
+
+func pickPayments(payments []*payment, indexes []int) []*payment {
+	picked := make([]*payment, len(indexes))
+	for position, index := range indexes {
+		picked[position] = payments[index]
+	}
+	return picked
+}
+
+// waitForNextBlock also returns nil if the block is overdue, so that a stalled ledger gets its transactions again.
+func (l *Ledger) waitForNextBlock(ctx context.Context) error {
+	tip, err := l.GetTip(ctx)
+	if err != nil {
+		return err
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, 2*l.schedule.BlockInterval+wait.OverdueDelay)
+	defer cancel()
+	if _, err = l.WaitForBlock(waitCtx, tip.Height()); waitCtx.Err() != nil {
+		return ctx.Err()
+	}
+	return err
+}
+
+// submitPayments signs and submits what is due, in order. It stops after a request of which the ledger refuses most as
+// overloaded, so the ledger's capacity paces a long list.
+func (loop *PaymentLoop) submitPayments(ctx context.Context, payments []*payment, until State) error {
+	unsigned := loop.selectPayments(payments, until, stepSign)
+	isUnsigned := func(index int) bool {
+		_, isFound := slices.BinarySearch(unsigned, index)
+		return isFound
+	}
+	for indexes := range slices.Chunk(loop.selectPayments(payments, until, stepSign, stepSubmit), paymentsPerRequest) {
+		signErr := loop.signPayments(ctx, payments, slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return !isUnsigned(index) }))
+		if signErr != nil && !errors.Is(signErr, ErrUnavailable) {
+			return signErr
+		}
+		submitted := filterPayments(pickPayments(payments, indexes), func(p *payment) bool { return p.signed != nil })
+		transactions := make([]protocol.SignedTransaction, len(submitted))
+		for index, p := range submitted {
+			transactions[index] = p.signed
+		}
+		rejections, err := loop.ledger.Submit(ctx, transactions...)
+		overloadCount := 0
+		for index, rejection := range rejections {
+			loop.recordSubmission(submitted[index], rejection)
+			if errors.Is(rejection, ErrUnavailable) {
+				overloadCount++
+			}
+		}
+		if err = cmp.Or(err, signErr); err != nil || 2*overloadCount > len(rejections) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (loop *PaymentLoop) recordSubmission(p *payment, rejection error) {
+	p.submitHeight = loop.getTipHeight()
+	p.rejection = rejection
+	// The cause of a rejection may be a pooled transaction with the same ID, which the next block executes.
+	p.rejectionHeight = p.submitHeight + 1
+	if rejection == nil {
+		p.status = &Status{ID: p.signed.ID(), State: StatePending, PaymentID: p.id, UnusedHeight: p.status.UnusedHeight}
+	}
+}
+
+// signPayments replaces the transactions of the payments at indexes. A payment that cannot be signed is left without one.
+func (loop *PaymentLoop) signPayments(ctx context.Context, payments []*payment, indexes []int) error {
+	if len(indexes) == 0 {
+		return nil
+	}
+	ctx = withCallStart(ctx)
+	var outage error
+	var builtIndexes []int
+	var built []*protocol.Transaction
+	for _, index := range indexes {
+		p := payments[index]
+		p.discardTransaction()
+		if outage != nil {
+			continue
+		}
+		switch transaction, err := p.build(ctx); {
+		case err == nil:
+			builtIndexes, built = append(builtIndexes, index), append(built, transaction)
+		case protocol.GetRejectionCode(err) == "" || errors.Is(err, ErrUnavailable):
+			outage = err
+		default:
+			p.rejection, p.rejectionHeight = err, loop.getTipHeight()
+		}
+	}
+	signed, err := signAll(loop.signer, built)
+	if err == nil && loop.OnSigned != nil && len(signed) > 0 {
+		err = loop.OnSigned(builtIndexes, signed)
+	}
+	if err != nil {
+		return err
+	}
+	for position, index := range builtIndexes {
+		payments[index].signed, payments[index].validUntilHeight = signed[position], built[position].ValidUntilHeight
+	}
+	return outage
+}
+
+// signAll uses several cores only for a key in memory, because another signer need not be safe for concurrent use.
+func signAll(signer crypto.Signer, transactions []*protocol.Transaction) ([]protocol.SignedTransaction, error) {
+	signed := make([]protocol.SignedTransaction, len(transactions))
+	failures := make([]error, len(transactions))
+	sign := func(index int) { signed[index], failures[index] = transactions[index].SignWith(signer) }
+	if _, isInMemory := signer.(ed25519.PrivateKey); isInMemory {
+		parallel.ForEach(len(transactions), sign)
+		return signed, cmp.Or(failures...)
+	}
+	for index := range transactions {
+		if sign(index); failures[index] != nil {
+			return nil, failures[index]
+		}
+	}
+	return signed, nil
+}
+
+func (loop *PaymentLoop) findPayments(ctx context.Context, payments []*payment) error {
+	publicKey, err := protocol.GetSignerKey(loop.signer)
+	if err != nil {
+		return err
+	}
+	ids := make([]protocol.PaymentID, len(payments))
+	for index, p := range payments {
+		ids[index] = p.id
+	}
+	findings, err := loop.ledger.searchPayments(ctx, publicKey.Address(), ids)
+	for _, p := range payments {
+		switch finding := findings[p.id]; {
+		case finding.isUsedInGenesis:
+			p.failure = ErrUsedInGenesis
+		case finding.status == nil:
+		case finding.status.Included.Height != 0:
+			p.status = new(*finding.status)
+		default:
+			p.status.UnusedHeight = finding.status.UnusedHeight
+		}
+	}
+	return err
+}
+
+func (loop *PaymentLoop) refreshPayments(ctx context.Context, payments []*payment) error {
+	transfers := make([]*Status, len(payments))
+	for index, p := range payments {
+		transfers[index] = p.status
+	}
+	err := loop.ledger.refreshTransfers(ctx, transfers)
+	for _, p := range payments {
+		if p.status.isOutcomeLost() {
+			p.failure = p.status.Cause
+		}
+	}
+	return err
+}
