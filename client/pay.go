@@ -45,8 +45,9 @@ type PaymentResult struct {
 type PayAllOptions struct {
 	// Until is StateSaved or StateCredited to return before each transfer's state is final.
 	Until State
-	// OnSigned gets new transactions, and the indexes of their requests, before they are submitted. Its error ends PayAll.
-	OnSigned func(indexes []int, transactions []protocol.SignedTransaction) error
+	// OnSigned gets new transactions, and the indexes of their requests, before they are submitted. With an error they are
+	// discarded, and PayAll ends unless it matches ErrUnavailable.
+	OnSigned func(ctx context.Context, indexes []int, transactions []protocol.SignedTransaction) error
 	// OnProgress is called about once per block, with the outage that interrupted that round, if any.
 	OnProgress func(results []PaymentResult, outage error)
 }

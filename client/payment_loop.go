@@ -30,7 +30,7 @@ const (
 // PaymentLoop is PayAll in steps, for a service whose payments arrive continuously. It is not safe for concurrent use.
 type PaymentLoop struct {
 	// OnSigned is that of PayAllOptions.
-	OnSigned func(indexes []int, transactions []protocol.SignedTransaction) error
+	OnSigned func(ctx context.Context, indexes []int, transactions []protocol.SignedTransaction) error
 
 	ledger *Ledger
 	signer crypto.Signer
@@ -44,7 +44,7 @@ func (l *Ledger) NewPaymentLoop(signer crypto.Signer) *PaymentLoop {
 }
 
 // RunRound advances requests for about one block, and returns one result for each, also with an error. Pass a request
-// again until it IsDone. An error that matches ErrUnavailable is an outage.
+// again until it IsDone. An error that matches ErrUnavailable is an outage. ctx may interrupt a round at any time.
 func (loop *PaymentLoop) RunRound(ctx context.Context, requests []TransferRequest, until State) ([]PaymentResult, error) {
 	payments := make([]*payment, len(requests))
 	for index, request := range requests {
@@ -183,11 +183,7 @@ func (loop *PaymentLoop) runRound(ctx context.Context, payments []*payment, unti
 	if len(unfinished)+len(transfers) == 0 {
 		return outage
 	}
-	awaited := loop.ledger
-	if len(unfinished) == 0 && until == StateCredited {
-		awaited = awaited.counterparty
-	}
-	blockErr := awaited.waitForNextBlock(ctx)
+	blockErr := loop.waitForNextBlock(ctx, pickPayments(payments, slices.Concat(unfinished, transfers)))
 	findErr := loop.findPayments(ctx, pickPayments(payments, unfinished))
 	refreshErr := loop.refreshPayments(ctx, pickPayments(payments, transfers))
 	for _, err := range []error{blockErr, findErr, refreshErr} {
@@ -210,18 +206,36 @@ func pickPayments(payments []*payment, indexes []int) []*payment {
 	return picked
 }
 
-// waitForNextBlock also returns nil if the block is overdue, so that a stalled ledger gets its transactions again.
-func (l *Ledger) waitForNextBlock(ctx context.Context) error {
-	tip, err := l.GetTip(ctx)
-	if err != nil {
+// waitForNextBlock waits until either ledger has a block that can change the status of one of payments. It also returns
+// nil if that is overdue, since a wait for the destination would not notice a refund.
+func (loop *PaymentLoop) waitForNextBlock(ctx context.Context, payments []*payment) error {
+	source, destination := loop.ledger, loop.ledger.counterparty
+	knownHeights := make(map[*Ledger]uint64)
+	for _, p := range payments {
+		awaited, height := source, max(p.submitHeight, p.status.UnusedHeight)
+		if p.status.State == StateSaved && !p.status.Refundable {
+			awaited, height = destination, p.status.DestinationHeight
+		}
+		if height == 0 || (p.isUsed() && awaited == source) {
+			height = awaited.tracker.GetVerifiedHeight()
+		}
+		if lowest, isAwaited := knownHeights[awaited]; !isAwaited || height < lowest {
+			knownHeights[awaited] = height
+		}
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, 2*max(source.schedule.BlockInterval, destination.schedule.BlockInterval)+wait.OverdueDelay)
+	defer cancel()
+	results := make(chan error, len(knownHeights))
+	for awaited, height := range knownHeights {
+		go func() {
+			_, err := awaited.WaitForBlock(waitCtx, height)
+			results <- err
+		}()
+	}
+	if err := <-results; waitCtx.Err() == nil {
 		return err
 	}
-	waitCtx, cancel := context.WithTimeout(ctx, 2*l.schedule.BlockInterval+wait.OverdueDelay)
-	defer cancel()
-	if _, err = l.WaitForBlock(waitCtx, tip.Height()); waitCtx.Err() != nil {
-		return ctx.Err()
-	}
-	return err
+	return ctx.Err()
 }
 
 // submitPayments signs and submits what is due, in order. It stops after a request of which the ledger refuses most as
@@ -293,7 +307,7 @@ func (loop *PaymentLoop) signPayments(ctx context.Context, payments []*payment, 
 	}
 	signed, err := signAll(loop.signer, built)
 	if err == nil && loop.OnSigned != nil && len(signed) > 0 {
-		err = loop.OnSigned(builtIndexes, signed)
+		err = loop.OnSigned(ctx, builtIndexes, signed)
 	}
 	if err != nil {
 		return err

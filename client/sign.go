@@ -63,38 +63,28 @@ type TransferRequest struct {
 func (l *Ledger) SignTransfer(
 	ctx context.Context, key protocol.PrivateKey, request TransferRequest,
 ) (protocol.SignedTransaction, error) {
-	return l.SignTransferWith(ctx, key.Signer(), request)
+	return newKeySigner(key)(l.buildPaymentTransaction(ctx, protocol.OperationTransfer, request))
 }
 
 // SignTransferWith is SignTransfer for any Ed25519 signer, such as a key in a hardware security module.
 func (l *Ledger) SignTransferWith(
 	ctx context.Context, signer crypto.Signer, request TransferRequest,
 ) (protocol.SignedTransaction, error) {
-	return l.signPayment(ctx, signer, protocol.OperationTransfer, request)
+	return newExternalSigner(signer)(l.buildPaymentTransaction(ctx, protocol.OperationTransfer, request))
 }
 
 // SignSend signs a payment within this ledger. It submits nothing.
 func (l *Ledger) SignSend(
 	ctx context.Context, key protocol.PrivateKey, request PaymentRequest,
 ) (protocol.SignedTransaction, error) {
-	return l.SignSendWith(ctx, key.Signer(), request)
+	return newKeySigner(key)(l.buildPaymentTransaction(ctx, protocol.OperationSend, TransferRequest{PaymentRequest: request}))
 }
 
 // SignSendWith is SignSend for any Ed25519 signer.
 func (l *Ledger) SignSendWith(
 	ctx context.Context, signer crypto.Signer, request PaymentRequest,
 ) (protocol.SignedTransaction, error) {
-	return l.signPayment(ctx, signer, protocol.OperationSend, TransferRequest{PaymentRequest: request})
-}
-
-func (l *Ledger) signPayment(
-	ctx context.Context, signer crypto.Signer, kind protocol.OperationKind, request TransferRequest,
-) (protocol.SignedTransaction, error) {
-	transaction, err := l.buildPaymentTransaction(ctx, kind, request)
-	if err != nil {
-		return nil, err
-	}
-	return transaction.SignWith(signer)
+	return newExternalSigner(signer)(l.buildPaymentTransaction(ctx, protocol.OperationSend, TransferRequest{PaymentRequest: request}))
 }
 
 // SignOperation signs any operation with a random nonce, for the protocol version of the verified tip. A zero
@@ -102,18 +92,36 @@ func (l *Ledger) signPayment(
 func (l *Ledger) SignOperation(
 	ctx context.Context, key protocol.PrivateKey, operation protocol.Operation, validity time.Duration,
 ) (protocol.SignedTransaction, error) {
-	return l.SignOperationWith(ctx, key.Signer(), operation, validity)
+	return newKeySigner(key)(l.buildTransaction(ctx, operation, envelope{duration: validity}))
 }
 
 // SignOperationWith is SignOperation for any Ed25519 signer.
 func (l *Ledger) SignOperationWith(
 	ctx context.Context, signer crypto.Signer, operation protocol.Operation, validity time.Duration,
 ) (protocol.SignedTransaction, error) {
-	transaction, err := l.buildTransaction(ctx, operation, envelope{duration: validity})
-	if err != nil {
-		return nil, err
+	return newExternalSigner(signer)(l.buildTransaction(ctx, operation, envelope{duration: validity}))
+}
+
+// signFunc takes both results of a function that builds a transaction.
+type signFunc func(transaction *protocol.Transaction, buildErr error) (protocol.SignedTransaction, error)
+
+func newKeySigner(key protocol.PrivateKey) signFunc {
+	return func(transaction *protocol.Transaction, buildErr error) (protocol.SignedTransaction, error) {
+		if buildErr != nil {
+			return nil, buildErr
+		}
+		return transaction.Sign(key), nil
 	}
-	return transaction.SignWith(signer)
+}
+
+// newExternalSigner also verifies each signature, which newKeySigner need not.
+func newExternalSigner(signer crypto.Signer) signFunc {
+	return func(transaction *protocol.Transaction, buildErr error) (protocol.SignedTransaction, error) {
+		if buildErr != nil {
+			return nil, buildErr
+		}
+		return transaction.SignWith(signer)
+	}
 }
 
 // GetSigningNetworkID returns the network ID that a transaction or a governance approval must name now. It is

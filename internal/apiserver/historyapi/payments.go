@@ -9,45 +9,16 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/apilimits"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// GetPayments is not implemented yet.
-func (s *Service) GetPayments(context.Context, *connect.Request[proofrelayv1.GetPaymentsRequest]) (*connect.Response[proofrelayv1.GetPaymentsResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.ErrUnsupported)
-}
-
-// PaymentsRequest is a request that names payment IDs of one sender.
-type PaymentsRequest interface {
-	GetSender() []byte
-	GetPaymentIds() [][]byte
-}
-
-// ParsePaymentIDs returns the sender and the payment IDs of request.
-func ParsePaymentIDs(request PaymentsRequest) (sender protocol.Address, ids []protocol.PaymentID, _ error) {
-	if length := len(request.GetSender()); length != protocol.AddressSize {
-		return sender, nil, protocol.Rejectf(protocol.CodeInvalidField, "sender", "", "has %d bytes, expected %d", length, protocol.AddressSize)
-	}
-	if count := len(request.GetPaymentIds()); count == 0 || count > protocol.MaxPaymentLookups {
-		return sender, nil, protocol.Rejectf(protocol.CodeInvalidField, "payment_ids", "",
-			"has %d elements, expected 1 to %d", count, protocol.MaxPaymentLookups)
-	}
-	ids = make([]protocol.PaymentID, len(request.GetPaymentIds()))
-	for index, encoded := range request.GetPaymentIds() {
-		if copy(ids[index][:], encoded); len(encoded) != protocol.PaymentIDSize || ids[index].IsZero() {
-			return sender, nil, protocol.Rejectf(protocol.CodeInvalidField, "payment_ids", "",
-				"element %d must have %d bytes that are not all zero", index, protocol.PaymentIDSize)
-		}
-	}
-	return protocol.Address(request.GetSender()), ids, nil
-}
-
 // GetPaymentEvents implements LedgerService.
 func (s *Service) GetPaymentEvents(ctx context.Context, request *connect.Request[proofrelayv1.GetPaymentEventsRequest]) (*connect.Response[proofrelayv1.GetPaymentEventsResponse], error) {
-	sender, ids, err := ParsePaymentIDs(request.Msg)
+	sender, ids, err := apiserver.ParsePaymentQuery(request.Msg.GetSender(), request.Msg.GetPaymentIds())
 	if err != nil {
 		return nil, err
 	}

@@ -133,9 +133,12 @@ func (l *Ledger) announceOutcomes(block *index.VerifiedBlock) {
 
 func (l *Ledger) announceExecutions(block *index.VerifiedBlock) {
 	for _, event := range block.Events {
-		if included, ok := event.(*protocol.TransactionsIncluded); ok {
-			l.Submitter.RemoveExecuted(included)
-			l.Hub.NotifyExecutions(included)
+		switch event := event.(type) {
+		case *protocol.TransactionsIncluded:
+			l.Submitter.RemoveExecuted(event)
+			l.Hub.NotifyExecutions(event)
+		case *protocol.PaymentsRecorded:
+			l.Hub.NotifyLosers(l.Submitter.RejectLosers(event))
 		}
 	}
 }

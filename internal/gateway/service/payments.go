@@ -7,8 +7,8 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
-	"github.com/proofrelay/proofrelay/internal/apiserver/historyapi"
 	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
 )
 
@@ -16,7 +16,7 @@ import (
 func (s *Ledger) GetPayments(
 	ctx context.Context, request *connect.Request[proofrelayv1.GetPaymentsRequest],
 ) (*connect.Response[proofrelayv1.GetPaymentsResponse], error) {
-	sender, ids, err := historyapi.ParsePaymentIDs(request.Msg)
+	sender, ids, err := apiserver.ParsePaymentQuery(request.Msg.GetSender(), request.Msg.GetPaymentIds())
 	if err != nil {
 		return nil, err
 	}

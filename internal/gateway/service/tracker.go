@@ -105,6 +105,9 @@ func (t *tracker) refreshPoolState() {
 	if isPending, lastFailure := t.ledger.Submitter.GetStatus(t.reference.ID); isPending && t.state <= statePending {
 		t.state = statePending
 		t.rejection = lastFailure
+		if protocol.GetRejectionCode(lastFailure) == protocol.CodePaymentIDUsed {
+			t.state = stateRejected
+		}
 	}
 }
 

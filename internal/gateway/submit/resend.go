@@ -62,7 +62,7 @@ func (s *Submitter) listDue() []*transaction {
 	s.mutex.Lock()
 	s.accepted = slices.DeleteFunc(s.accepted, (*transaction).isFinished)
 	now := time.Now()
-	due := s.limitRejected(slices.Clone(s.accepted), now)
+	due := s.limitRejected(s.removeLosers(slices.Clone(s.accepted), now), now)
 	s.mutex.Unlock()
 	due = slices.DeleteFunc(due, func(candidate *transaction) bool {
 		if candidate.validUntilHeight > height && (candidate.checkedHeight == height || !s.options.Chain.HasTransaction(candidate.id)) {
@@ -166,8 +166,15 @@ func (s *Submitter) resendTransactions(transactions []*transaction, firstIndex i
 			isOutage = decided.rejection == nil
 			continue
 		}
+		if !sent.lossTime.IsZero() {
+			continue
+		}
 		sent.lastFailure = decided.rejection
-		if decided.rejection == nil {
+		if protocol.GetRejectionCode(decided.rejection) == protocol.CodePaymentIDUsed {
+			sent.lossTime = now
+		}
+		// The client submitted once, so it does not pay for a race that the gateway's own resubmission loses.
+		if decided.rejection == nil || !sent.lossTime.IsZero() {
 			continue
 		}
 		s.quotas.chargeRefusal(sent, decided, now)

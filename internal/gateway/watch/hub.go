@@ -87,3 +87,10 @@ func (h *Hub) NotifyExecutions(included *protocol.TransactionsIncluded) {
 		h.Executions.notifySubscribers(included.Transactions[index].ID)
 	}
 }
+
+// NotifyLosers wakes the subscribers of transactions whose payment ID another transaction has used.
+func (h *Hub) NotifyLosers(ids []protocol.Hash) {
+	for _, id := range ids {
+		h.Executions.notifySubscribers(id)
+	}
+}
