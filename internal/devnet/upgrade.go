@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,6 +28,9 @@ import (
 // maxUpgradeRejections outlasts the rejections that an interrupted run's upgrade causes when it executes or
 // activates first.
 const maxUpgradeRejections = 10
+
+// upgradeValidity is how long the proposal of an upgrade can execute.
+const upgradeValidity = time.Hour
 
 // upgradeMarkerName is an empty file that UpgradeFiles writes last. The clients' network.toml cannot show that, because
 // users may upgrade it themselves.
@@ -145,7 +149,7 @@ func (d *Devnet) advanceUpgrade(ctx context.Context, ledger *client.Ledger) (isA
 	if err != nil {
 		return false, err
 	}
-	operation, err := d.approveUpgrade(ledger, tip, summary.GovernanceSequence, version+1)
+	operation, err := d.approveUpgrade(ctx, ledger, tip, summary.GovernanceSequence, version+1)
 	if err != nil {
 		return false, err
 	}
@@ -164,12 +168,17 @@ func (d *Devnet) advanceUpgrade(ctx context.Context, ledger *client.Ledger) (isA
 }
 
 func (d *Devnet) approveUpgrade(
-	ledger *client.Ledger, tip *lightclient.Header, sequence uint64, version protocol.Version,
+	ctx context.Context, ledger *client.Ledger, tip *lightclient.Header, sequence uint64, version protocol.Version,
 ) (*protocol.Governance, error) {
+	validUntilHeight, err := ledger.GetProposalExpiry(ctx, upgradeValidity)
+	if err != nil {
+		return nil, err
+	}
 	operation := &protocol.Governance{
 		NetworkID:        tip.Trailer.NetworkID,
 		Sequence:         sequence,
 		Action:           protocol.ActionUpgrade,
+		ValidUntilHeight: validUntilHeight,
 		Version:          version,
 		UpgradeNetworkID: ledger.Identity().NetworkID,
 	}
