@@ -14,3 +14,5 @@ Waiting for every peer would stop a new ledger with one failed validator. Refusi
 [the stall after a late first start](late-first-start-leaves-ledger-stalled.md), and rest safety on clocks. Neither was implemented.
 
 **Test.** `test/knownbugs/retired-key-at-height-zero-forks-wiped-validator` is the expected failure.
+
+**Later.** [`validator init`](validator-init.md) fixed it, and an ordinary test replaced the script.

@@ -34,3 +34,5 @@ with the leaked key. These options were rejected by reasoning:
 - An unbounded delay of the first block lets small validators that hold under a third of the power halt the ledger.
 
 `test/knownbugs/rebooted-small-validators-stay-at-genesis` is the expected failure, and runs both triggers.
+
+**Later.** [`validator init`](validator-init.md) replaced the lease at height 0 and the delay of the first block, and fixed both open triggers.

@@ -15,3 +15,5 @@
 | A tag of the network in the timestamp's last 20 bits | Not built. CometBFT would still accept an untagged vote inside a commit. Peers that refuse that vote could then never complete the height. |
 
 **Test.** `TestKnownBugUpgradedVoteIsValidOnAnotherNetwork`.
+
+**With protocol version 4.** Nothing was built. That version keeps headers valid as they are, so the signed bytes of a precommit stay, and the first two options fail as before.

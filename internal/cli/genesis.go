@@ -10,6 +10,7 @@ import (
 )
 
 const genesisHelp = `Build the files of a new network from public keys, addresses and initial balances.
+Each operator then runs "proofrelay validator init --config FILE" once, before the validator's first start.
 
 SPEC is a TOML file with two [[ledgers]] tables like this one:
 
