@@ -100,6 +100,8 @@ func (s *Server) NewLedgerRouter(routes LedgerRoutes) http.Handler {
 		proofrelayv1connect.LedgerServiceGetBlockEventsProcedure,
 		proofrelayv1connect.LedgerServiceGetEventBodiesProcedure,
 		proofrelayv1connect.LedgerServiceGetBlockProcedure,
+		proofrelayv1connect.LedgerServiceGetPaymentsProcedure,
+		proofrelayv1connect.LedgerServiceGetPaymentEventsProcedure,
 		proofrelayv1connect.LedgerServiceGetBalanceProofsProcedure)
 	mountClass(classes.RelayQuery, routes.Relay, "/"+proofrelayv1connect.RelayServiceName+"/")
 	mountClass(classes.RelayUpload, routes.Relay, proofrelayv1connect.RelayServiceSubmitRelayProcedure)

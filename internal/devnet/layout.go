@@ -162,7 +162,8 @@ func (l *layout) describeLedger(options LedgerOptions, demoAddresses []protocol.
 			BlockInterval: tomlfile.Duration{Duration: options.BlockInterval},
 			Limits:        options.Limits,
 		},
-		Accounts: slices.Clip(options.Accounts),
+		Accounts:    slices.Clip(options.Accounts),
+		PaymentKeys: options.PaymentKeys,
 	}
 	for _, name := range options.Denoms {
 		denom := genesis.Denom{Name: name, MinimumFee: l.options.MinimumFee}

@@ -3,11 +3,13 @@ package devnet
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"regexp"
 	"time"
 
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/genesis/launch"
+	"github.com/proofrelay/proofrelay/internal/ledger/paymentlog"
 	"github.com/proofrelay/proofrelay/internal/validator/config"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -96,6 +98,8 @@ type LedgerOptions struct {
 	Limits *protocol.LedgerLimits
 	// Accounts are funded in addition to the demo accounts. Create may reorder the slice.
 	Accounts []genesis.Account
+	// PaymentKeys is launch.Ledger.PaymentKeys.
+	PaymentKeys iter.Seq[paymentlog.Key]
 	// Hosts are assigned to the validators round-robin, which then listen on every interface.
 	// Empty means this machine's loopback interface.
 	Hosts []string

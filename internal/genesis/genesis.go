@@ -45,6 +45,8 @@ type Ledger struct {
 	Limits *protocol.LedgerLimits `toml:"parameters,omitempty"`
 	// FlowLimits are in force from block 1. They need version 4.
 	FlowLimits []FlowLimit `toml:"flow_limits,omitempty"`
+	// PaymentLog is nil if no payment ID is used.
+	PaymentLog *PaymentLog `toml:"payment_log,omitempty"`
 }
 
 // Denom is a token and its minimum fee. A voucher has the minimum fee of its native denom.
@@ -88,6 +90,9 @@ func Load(path string) (*Genesis, error) {
 	}
 	for index := range genesis.Ledgers {
 		genesis.Ledgers[index].AccountsFile = tomlfile.ResolvePath(path, genesis.Ledgers[index].AccountsFile)
+		if log := genesis.Ledgers[index].PaymentLog; log != nil {
+			log.File = tomlfile.ResolvePath(path, log.File)
+		}
 	}
 	return genesis, nil
 }
@@ -130,7 +135,7 @@ func (l *Ledger) validate(version protocol.Version) (err error) {
 	if len(l.Denoms) == 0 || len(l.Denoms) > protocol.MaxNativeDenoms {
 		return fmt.Errorf("denoms has %d entries, expected 1 to %d", len(l.Denoms), protocol.MaxNativeDenoms)
 	}
-	if err = l.GetLimits().Validate(); err != nil {
+	if err = errors.Join(l.GetLimits().Validate(), l.PaymentLog.validate(version)); err != nil {
 		return err
 	}
 	if version == protocol.Version1 && l.Limits != nil {

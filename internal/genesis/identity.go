@@ -26,6 +26,7 @@ func (g *Genesis) ComputeNetworkID() protocol.Hash {
 	if protocol.Version(g.Version) >= protocol.Version4 {
 		for index, ledger := range ledgers {
 			buffer = View{Host: ledger, Counterparty: ledgers[1-index]}.appendFlowLimits(buffer)
+			buffer = append(buffer, ledger.GetPaymentLogHead().Encode()...)
 		}
 	}
 	return protocol.HashBytes(buffer)

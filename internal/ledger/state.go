@@ -44,6 +44,10 @@ func NewGenesisState(parameters *Parameters, scanAccounts func(visit func(genesi
 	if !state.isVersion1() {
 		initial.migrateToVersion2()
 	}
+	state.payments = paymentlog.NewLog(parameters.view.Host.GetPaymentLogHead())
+	if head := state.payments.Head(); head.Count > 0 {
+		initial.channels.SetEntry(protocol.BuildPaymentLogKey(), head.Encode())
+	}
 	state.channels = initial.channels.Commit(state.computeHostDigest())
 	return state, nil
 }

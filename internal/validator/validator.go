@@ -12,6 +12,7 @@
 // Besides the current state, the pools and the API's budgets, memory holds at most: the 3 latest states, one
 // for a checkpoint and 8 for GetBalanceProofs, which all share unchanged nodes; 6 blocks of unwritten events,
 // after which a slow disk delays the next block; and 16 MiB each of database cache and unwritten index entries.
+// The index of payment IDs takes up to 300 MB.
 package validator
 
 import (
@@ -99,13 +100,40 @@ func Run(ctx context.Context, configuration *config.Validator, options Options) 
 			}
 		})
 	}
-	group.Wait()
+	if !n.waitForServices(ctx, runCtx, &group) {
+		return fmt.Errorf("validator stopped while a damaged payment log or index held up a lookup: %w",
+			cmp.Or(context.Cause(runCtx), errStopRequested))
+	}
 	closeErr := n.closeComponents()
 	if cause := context.Cause(runCtx); !errors.Is(cause, errStopRequested) {
 		return fmt.Errorf("validator stopped: %w", cause)
 	}
 	n.logger.Info("stopped validator")
 	return closeErr
+}
+
+// waitForServices reports whether the services of group have returned. It gives up once a context has ended and a
+// lookup of a payment ID stays blocked. Such a lookup must not return without its answer, so its caller cannot stop.
+func (n *node) waitForServices(ctx, runCtx context.Context, group *sync.WaitGroup) bool {
+	finished := make(chan struct{})
+	go func() {
+		group.Wait()
+		close(finished)
+	}()
+	select {
+	case <-ctx.Done():
+	case <-runCtx.Done():
+	}
+	for {
+		select {
+		case <-finished:
+			return true
+		case <-time.After(2 * handOverTimeout):
+			if n.store.GetPaymentLog().IsLookupBlocked() {
+				return false
+			}
+		}
+	}
 }
 
 // handOverTransactions gives peers every transaction that this validator has accepted, so that none

@@ -135,7 +135,9 @@ func (f *PageFile) ReadAt(output []byte, offset int64) (int, error) {
 	firstPage := offset / PagePayloadSize
 	endPage := (end + PagePayloadSize - 1) / PagePayloadSize
 	pages := make([]byte, min(endPage*pageSize, f.pagesSize)-firstPage*pageSize)
-	if _, err := f.file.ReadAt(pages, firstPage*pageSize); err != nil {
+	if _, err := f.file.ReadAt(pages, firstPage*pageSize); errors.Is(err, io.EOF) {
+		return 0, fmt.Errorf("%w: %s was truncated after it was opened", ErrCorrupt, f.name)
+	} else if err != nil {
 		return 0, f.disk.RecordFailure(err)
 	}
 	copied := 0

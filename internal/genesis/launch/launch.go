@@ -5,6 +5,7 @@ package launch
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"path/filepath"
 	"strings"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
+	"github.com/proofrelay/proofrelay/internal/ledger/paymentlog"
 	"github.com/proofrelay/proofrelay/internal/validator/config"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -54,6 +56,8 @@ type Ledger struct {
 	Genesis    genesis.Ledger
 	Accounts   []genesis.Account
 	Validators []Validator
+	// PaymentKeys, unless nil, yields in ascending order the keys of the payment IDs that are used before block 1.
+	PaymentKeys iter.Seq[paymentlog.Key]
 }
 
 // Server is a process that serves the API.
@@ -108,6 +112,16 @@ func (n *Network) WriteFiles(directory string) (*Files, error) {
 		entry := &files.Genesis.Ledgers[index]
 		path := addPath(entry.AccountsFile)
 		group.Go(func() error { return entry.WriteAccounts(path, ledger.Accounts) })
+		if ledger.PaymentKeys != nil {
+			name := entry.ID + ".payments"
+			logPath := addPath(name)
+			group.Go(func() (err error) {
+				if entry.PaymentLog, err = genesis.WritePaymentLog(logPath, ledger.PaymentKeys); err == nil {
+					entry.PaymentLog.File = name
+				}
+				return err
+			})
+		}
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err

@@ -57,6 +57,9 @@ func (s *Syncer) restoreSnapshot(ctx context.Context, attempt syncAttempt) error
 			return fmt.Errorf("%w: snapshot at height %d: %w", errSourceFailed, download.height, err)
 		}
 	}
+	if download.state, err = s.options.Replica.RestorePaymentLog(ctx, download.state); err != nil {
+		return s.options.Store.AddRecoveryStep(err)
+	}
 	// In this order, a crash between the two writes leaves a ledger state that any snapshot at or
 	// above this height can replace.
 	if err := s.options.Chain.ResetToAnchor(download.anchor, download.state.Validators()); err != nil {

@@ -50,6 +50,9 @@ func newCertificate(privateKey ed25519.PrivateKey) (tls.Certificate, error) {
 	return tls.Certificate{Certificate: [][]byte{encoded}, PrivateKey: privateKey}, nil
 }
 
+// handshakeVersions are in order of preference.
+var handshakeVersions = []protocol.Version{protocol.Version4, protocol.Version3, protocol.Version2}
+
 // formatProtocolName returns an ALPN name, which binds the ledger and the network. version is the latest protocol
 // version that a build implements, active or not, and selects the message types that its peers may send.
 func (m *Mesh) formatProtocolName(version protocol.Version) string {
@@ -58,7 +61,10 @@ func (m *Mesh) formatProtocolName(version protocol.Version) string {
 
 // newTLSConfig returns the configuration for either end. The remote key must satisfy isAccepted.
 func (m *Mesh) newTLSConfig(isAccepted func(ID) bool) *tls.Config {
-	protocolNames := []string{m.formatProtocolName(protocol.Version3), m.formatProtocolName(protocol.Version2)}
+	var protocolNames []string
+	for _, version := range handshakeVersions {
+		protocolNames = append(protocolNames, m.formatProtocolName(version))
+	}
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{m.certificate},
@@ -114,9 +120,10 @@ func runHandshake(ctx context.Context, transport net.Conn, exchange func() error
 // readNegotiatedValues sets what the completed TLS handshake has established.
 func (m *Mesh) readNegotiatedValues(s *session) (err error) {
 	state := s.conn.ConnectionState()
-	s.version = protocol.Version2
-	if state.NegotiatedProtocol == m.formatProtocolName(protocol.Version3) {
-		s.version = protocol.Version3
+	for _, version := range handshakeVersions {
+		if state.NegotiatedProtocol == m.formatProtocolName(version) {
+			s.version = version
+		}
 	}
 	s.remoteID, err = parseRemoteID(state)
 	return err

@@ -56,7 +56,7 @@ func TestHandshakeSelectsTheHighestCommonVersionOfTheSameNetwork(t *testing.T) {
 	require.ErrorContains(t, err, "no application protocol")
 
 	var names []string
-	for _, version := range []protocol.Version{protocol.Version2, protocol.Version3} {
+	for _, version := range []protocol.Version{protocol.Version2, protocol.Version3, protocol.Version4} {
 		names = append(names, formatProtocolName(version, dialer.NetworkID))
 		_, err = dialWithProtocols(t, dialer, names...)
 		require.NoError(t, err)

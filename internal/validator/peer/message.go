@@ -62,6 +62,9 @@ const (
 // TypeGenesisLease has no handler. Validators of release 0.3.0 request it during a rolling upgrade, and accept an error.
 const TypeGenesisLease MessageType = 50
 
+// TypePaymentChunk requests consecutive records of the payment log.
+const TypePaymentChunk MessageType = 60
+
 // TypeDiskSpace is a one-way message that says whether the sender's free disk space is below its reserve.
 const TypeDiskSpace MessageType = 70
 
@@ -110,6 +113,7 @@ var typeSpecs = map[MessageType]typeSpec{
 	TypeGenesisLease:      {"genesis_lease", classFetch, kibibyte, kibibyte},
 	TypeDiskSpace:         {"disk_space", classControl, kibibyte, 0},
 	TypeBundleOrder:       {"bundle_order", classBundles, 2 * mebibyte, 0},
+	TypePaymentChunk:      {"payment_chunk", classFetch, kibibyte, 4 * mebibyte},
 	TypeSnapshotChunk:     {"snapshot_chunk", classFetch, 64 * kibibyte, 16 * mebibyte},
 }
 

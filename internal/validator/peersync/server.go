@@ -34,6 +34,7 @@ func (s *Server) RegisterHandlers(mesh *peer.Mesh) {
 	mesh.HandleRequest(peer.TypeTipQuery, s.serveStatus)
 	mesh.HandleRequest(peer.TypeBlockChunk, s.serveBlockChunk)
 	mesh.HandleRequest(peer.TypeSnapshotChunk, s.serveSnapshotChunk)
+	mesh.HandleRequest(peer.TypePaymentChunk, s.servePaymentChunk)
 	mesh.HandleRequest(peer.TypeEventList, s.serveEventList)
 	mesh.HandleRequest(peer.TypeEventBodies, s.serveEventBodies)
 	mesh.HandleRequest(peer.TypeHistoryRanges, s.serveHistoryRanges)

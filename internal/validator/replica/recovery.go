@@ -20,7 +20,7 @@ import (
 // state is compared with the trailer of its block.
 func (r *Replica) RecoverState(ctx context.Context) error {
 	startedAt := time.Now()
-	if err := r.loadBaseState(); err != nil {
+	if err := r.loadBaseState(ctx); err != nil {
 		return err
 	}
 	baseHeight := r.Height()
@@ -41,12 +41,15 @@ func (r *Replica) RecoverState(ctx context.Context) error {
 }
 
 // loadBaseState falls back to an older checkpoint, and then to the genesis, if the log reaches it.
-func (r *Replica) loadBaseState() error {
+func (r *Replica) loadBaseState(ctx context.Context) error {
 	var failures []error
 	for _, height := range r.options.Store.ListCheckpoints() {
-		err := r.loadCheckpoint(height)
+		logged, header, state, err := r.loadCheckpoint(height)
 		if err == nil {
-			return nil
+			if state, err = r.restorePaymentLog(ctx, state, r.paymentPeers.FetchChunks); err == nil {
+				r.publishBaseState(logged, header, state)
+			}
+			return err
 		}
 		r.options.Logger.Error("checkpoint is unusable", "height", height, "error", err)
 		failures = append(failures, fmt.Errorf("load checkpoint %d: %w", height, err))
@@ -56,30 +59,30 @@ func (r *Replica) loadBaseState() error {
 	}
 	state, err := ledger.NewGenesisState(r.options.Parameters, r.options.Genesis.Host.ScanAccounts)
 	if err == nil {
+		state, err = r.restorePaymentLog(ctx, state, r.readGenesisPayments)
+	}
+	if err == nil {
 		r.publishState(&store.LoggedBlock{Time: r.options.Genesis.Schedule.GenesisTime}, state)
 	}
 	return err
 }
 
-func (r *Replica) loadCheckpoint(height uint64) error {
+func (r *Replica) loadCheckpoint(height uint64) (*store.LoggedBlock, *lightclient.Header, *ledger.State, error) {
 	logged, err := r.options.Store.GetBlock(height)
 	if err != nil {
-		return err
+		return nil, nil, nil, err
 	}
 	header, err := lightclient.DecodeHeader(logged.SignedHeader)
 	if err != nil {
-		return err
+		return nil, nil, nil, err
 	}
 	checkpoint, err := r.options.Store.OpenCheckpoint(height)
 	if err != nil {
-		return err
+		return nil, nil, nil, err
 	}
 	defer checkpoint.Close()
 	state, err := ledger.ReadSnapshot(r.options.Parameters, checkpoint, header.Trailer)
-	if err == nil {
-		r.publishBaseState(logged, header, state)
-	}
-	return err
+	return logged, header, state, err
 }
 
 // publishBaseState publishes the state of a checkpoint or snapshot, whose blocks this process has not executed.
@@ -122,7 +125,8 @@ func (r *Replica) executeLoggedBlock(ctx context.Context, proposal consensus.Pro
 	}
 }
 
-// InstallSnapshot replaces the log and the state with a state that is verified against header.
+// InstallSnapshot replaces the log and the state with a state that is verified against header, and that
+// RestorePaymentLog has returned.
 func (r *Replica) InstallSnapshot(
 	state *ledger.State, header *lightclient.Header, changes []store.ValidatorSetChange,
 ) error {

@@ -14,6 +14,7 @@
 //     the result of its own execution.
 //   - A height is published only after its synced write to the block log.
 //   - The published state equals the newest checkpoint plus the log after it.
+//   - A state is published only with a payment log that matches its head and is indexed (payment_log.go).
 package replica
 
 import (
@@ -34,6 +35,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/validator/chain"
 	"github.com/proofrelay/proofrelay/internal/validator/consensus"
 	"github.com/proofrelay/proofrelay/internal/validator/peer"
+	"github.com/proofrelay/proofrelay/internal/validator/peersync"
 	"github.com/proofrelay/proofrelay/internal/validator/store"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -76,11 +78,12 @@ type Options struct {
 // Replica implements consensus.Application. Only Run, GetMaxBlockBytes and GetEarlyExecutionTime may be
 // concurrent with its other methods, and RecoverState must precede those.
 type Replica struct {
-	options     Options
-	metrics     *metrics
-	checkpoints *checkpointer
-	previews    previewSlot
-	drafts      draftSlot
+	options      Options
+	metrics      *metrics
+	checkpoints  *checkpointer
+	paymentPeers *peersync.PaymentDownloader
+	previews     previewSlot
+	drafts       draftSlot
 	// prefix is the latest accepted bundle order, or nil. prefixUpdates wakes executeBundleOrders.
 	prefix        atomic.Pointer[prefixExecution]
 	prefixUpdates chan struct{}
@@ -103,6 +106,7 @@ type Replica struct {
 func New(options Options) *Replica {
 	r := &Replica{options: options, metrics: newMetrics(options), checkpoints: newCheckpointer(options)}
 	r.maxUnexpectedBytes = bodies.UnexpectedBytesPerCore * runtime.GOMAXPROCS(0)
+	r.paymentPeers = peersync.NewPaymentDownloader(options.Mesh, options.Logger)
 	r.previews.requests = make(chan *preview)
 	r.drafts.options = ledger.ProposalOptions{MaxBytes: maxItemBytes, OnPlan: r.broadcastPreview}
 	r.prefixUpdates = make(chan struct{}, 1)
@@ -117,7 +121,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, runTask := range []func(context.Context) error{
 		r.writeCheckpoints, r.executePreviews, r.draftProposals, r.executeBundleOrders, r.trackDueWork,
-		r.repeatHeaderSearches, r.refetchLostBodies,
+		r.repeatHeaderSearches, r.refetchLostBodies, r.maintainPaymentLog,
 	} {
 		group.Go(func() error { return runTask(ctx) })
 	}
@@ -196,6 +200,7 @@ func (r *Replica) publishBlock(logged *store.LoggedBlock, header *lightclient.He
 	if err := r.options.Store.AppendEvents(logged.Height, executed.result.Events); err != nil {
 		return err
 	}
+	r.options.Store.GetPaymentLog().Append(executed.result.PaymentRecords, executed.result.State.GetPaymentLogHead())
 	r.options.Mempool.RemoveFinalized(executed.block, executed.result)
 	r.publishState(logged, executed.result.State)
 	r.metrics.recordBlock(executed.block, executed.result, logged.Time)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -26,8 +27,8 @@ type Checkpoint struct {
 
 func formatCheckpointName(height uint64) string { return fmt.Sprintf(checkpointNameFormat, height) }
 
-// WriteCheckpoint atomically stores the output of write as the state at height, whose events must
-// have been appended. Retention never passes the newest checkpoint, so an idle validator writes them
+// WriteCheckpoint atomically stores the output of write as the state at height, whose events and payment
+// records must have been appended. Retention never passes the newest checkpoint, so an idle validator writes them
 // too. The caller writes one checkpoint at a time.
 func (s *Store) WriteCheckpoint(height uint64, write func(io.Writer) error) error {
 	defer s.metrics.checkpointWrite.ObserveSince(time.Now())
@@ -35,7 +36,7 @@ func (s *Store) WriteCheckpoint(height uint64, write func(io.Writer) error) erro
 		if _, lastHeight := s.history.GetRanges(); height > lastHeight {
 			return fmt.Errorf("checkpoint has height %d, but the history ends at %d", height, lastHeight)
 		}
-		if err := s.history.Sync(); err != nil {
+		if err := cmp.Or(s.history.Sync(), s.payments.Sync()); err != nil {
 			return err
 		}
 		if err := s.disk.WritePageFile(formatCheckpointName(height), write); err != nil {

@@ -1,12 +1,12 @@
-// Package store is a validator's durable storage: block bodies, the block log, state checkpoints
-// and the event history.
+// Package store is a validator's durable storage: block bodies, the block log, state checkpoints,
+// the payment log and the event history.
 //
 // The validator recovers by loading the newest checkpoint and executing the block log after it.
 // These invariants make that possible after a crash at any point:
 //
 //   - A block is in the log only if all its bodies are durable.
 //   - The log is contiguous from EarliestHeight, and includes the height of the newest checkpoint.
-//   - The history is durable through the newest checkpoint, so the replay recomputes the rest.
+//   - The history and the payment log are durable through the newest checkpoint, so the replay recomputes the rest.
 //
 // Only the retention deletes history. A snapshot leaves a gap in it, which FillHistoryGap closes.
 //
@@ -31,6 +31,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/fileio/disk"
 	"github.com/proofrelay/proofrelay/internal/validator/store/bodystore"
 	"github.com/proofrelay/proofrelay/internal/validator/store/history"
+	"github.com/proofrelay/proofrelay/internal/validator/store/payments"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -70,9 +71,10 @@ type Store struct {
 	metrics         metrics
 	retentionBlocks uint64
 
-	disk    *disk.Disk
-	bodies  *bodystore.Store
-	history *history.History
+	disk     *disk.Disk
+	bodies   *bodystore.Store
+	history  *history.History
+	payments *payments.Log
 
 	// Locks are acquired in this order: closeMutex, maintenanceMutex, appendMutex, checkpointMutex.
 
@@ -120,6 +122,9 @@ func Open(options Options) (*Store, error) {
 	if err = s.checkFormatVersion(hasDataFiles); err == nil {
 		err = s.recoverComponents(max(schedule.CountBlocks(unfinalizedBodyLifetime), 2))
 	}
+	if err == nil {
+		s.payments, err = payments.Open(s.disk, payments.Options{Logger: s.logger, Registerer: options.Registerer})
+	}
 	if err != nil {
 		_ = s.disk.Close()
 		return nil, s.AddRecoveryStep(fmt.Errorf("open store in %s: %w", options.Directory, err))
@@ -153,6 +158,9 @@ func (s *Store) recoverComponents(bodyGraceBlocks uint64) error {
 	s.history, err = history.Open(s.disk, s.getCheckpointHeight())
 	return err
 }
+
+// GetPaymentLog returns the payment log, which is empty until its Restore.
+func (s *Store) GetPaymentLog() *payments.Log { return s.payments }
 
 // Failed returns a channel that the first I/O error closes. The node must then stop.
 func (s *Store) Failed() <-chan struct{} { return s.disk.Failed() }
@@ -188,5 +196,6 @@ func (s *Store) Close() error {
 	s.closed = true
 	close(s.maintenanceStop)
 	s.maintenanceGroup.Wait()
+	s.payments.Close()
 	return cmp.Or(s.history.Close(), s.bodies.Close(), s.disk.Close())
 }
