@@ -100,6 +100,7 @@ func (l *Ledger) addAttestations(
 	})
 	if !isComplete {
 		answer.transferProof = forwarded.GetStatus().GetProof()
+		answer.mayCopyGaps = slices.ContainsFunc(forwarded.GetCoverage(), (*proofrelayv1.LedgerCoverage).GetMayCopyGaps)
 	}
 	// A gateway gives `unavailable` for a transfer in flight whose current state it cannot tell.
 	isTimeout := connect.CodeOf(err) == connect.CodeDeadlineExceeded || ctx.Err() != nil
@@ -195,7 +196,11 @@ func (t *absenceTally) buildPruningError() error {
 	answered := make(endpointSet)
 	hasUntrustedHeader := false
 	for _, endpoint := range t.ledger.listAllEndpoints() {
-		_, hasAnswer := t.answers[endpoint]
+		answer, hasAnswer := t.answers[endpoint]
+		if answer.mayCopyGaps {
+			return fmt.Errorf("%w: the endpoints of ledger %s lack blocks that may have the transaction, and gateway %s may still copy them",
+				ErrArchiveUnavailable, t.ledger.ID(), endpoint.URL)
+		}
 		_, isUntrusted := t.untrustedEndpoints.Load(endpoint)
 		answered[endpoint] = hasAnswer || isUntrusted
 		hasUntrustedHeader = hasUntrustedHeader || isUntrusted

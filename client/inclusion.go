@@ -173,6 +173,8 @@ type transactionAnswer struct {
 	attestations []*trust.Attestation
 	// hasPrunedValidators is a gateway's claim that it can never get attestations, whatever blocks it has itself.
 	hasPrunedValidators bool
+	// mayCopyGaps is a gateway's claim that an upstream may have the blocks that it lacks.
+	mayCopyGaps bool
 	// transferProof is unverified. A gateway keeps that of a transfer in flight beyond its retention.
 	transferProof []byte
 }

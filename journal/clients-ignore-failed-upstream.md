@@ -7,12 +7,22 @@ REST gave 410 for such a block and for an expired transaction in it, and the Go 
 
 **Cause.** The TypeScript client did not read `Proofrelay-Upstream-Failed`, and CORS did not expose it. Only the answers with a block's header or events have it.
 
-**Fix.** Partial. CORS exposes the header, and `followDeposits` treats it as an outage.
+**First fix.** CORS exposes the header, and `followDeposits` treats it as an outage.
 
 **Tests.** `a follower waits for a block that the gateway may still copy, but not for a pruned one`, and `TestPreflightAllowsTheConfiguredOrigins`.
 
 **Cost.** The follower waits until that upstream answers or leaves the gateway's network file, even if the block turns out to be pruned.
 
-**Open.** REST and the lookups of transactions are unchanged (`TestKnownBugLookupCallsBlocksOfAFailedUpstreamPruned`), and no fix was tried. Neither
-answer allows a second payment. A plain `unavailable` would not do: `out_of_range` also starts the state proofs of a
+## REST and lookups
+
+**Options.** Turning every `out_of_range` into `unavailable` was rejected by reading: that code also starts the state proofs of a
 [transfer in flight](pinned-transfer-has-no-state.md), and [one lost upstream must not block statements](one-upstream-down-blocks-statements.md).
+The header does not cross a wallet's socket. Failing a lookup of an unknown ID was rejected too, because a new gateway would then refuse it for as long as one validator is down.
+
+**Fix.** `CheckFinalGap` is the one test for evidence of pruning: no missing height of the range is pending, and no upstream has failed. REST's blocks and statements, lookups and
+watches apply it only where they were about to say "pruned", after any state proof. A lookup that finds nothing still succeeds, and sets `may_copy_gaps`,
+for which the Go SDK gives `ErrArchiveUnavailable`.
+
+**Test.** `TestBlocksOfAFailedUpstreamAreUnavailableAndNotPruned`.
+
+**Cost.** The gateway does not record which heights the failed upstream may have, so blocks that its own retention removed also give 503 meanwhile.

@@ -1095,8 +1095,10 @@ type LedgerCoverage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	LedgerId string                 `protobuf:"bytes,1,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
 	// Whether the gateway has the ledger's latest block.
-	Current       bool           `protobuf:"varint,2,opt,name=current,proto3" json:"current,omitempty"`
-	Ranges        []*HeightRange `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	Current bool           `protobuf:"varint,2,opt,name=current,proto3" json:"current,omitempty"`
+	Ranges  []*HeightRange `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// Set while the gateway may still copy heights that ranges lack, so that those are not known to be pruned.
+	MayCopyGaps   bool `protobuf:"varint,4,opt,name=may_copy_gaps,json=mayCopyGaps,proto3" json:"may_copy_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1150,6 +1152,13 @@ func (x *LedgerCoverage) GetRanges() []*HeightRange {
 		return x.Ranges
 	}
 	return nil
+}
+
+func (x *LedgerCoverage) GetMayCopyGaps() bool {
+	if x != nil {
+		return x.MayCopyGaps
+	}
+	return false
 }
 
 type GetStatementRequest struct {
@@ -1572,11 +1581,12 @@ const file_proofrelay_v1_gateway_proto_rawDesc = "" +
 	"\bcoverage\x18\x03 \x03(\v2\x1d.proofrelay.v1.LedgerCoverageR\bcoverage\"\x14\n" +
 	"\x12GetCoverageRequest\"N\n" +
 	"\x13GetCoverageResponse\x127\n" +
-	"\aledgers\x18\x01 \x03(\v2\x1d.proofrelay.v1.LedgerCoverageR\aledgers\"{\n" +
+	"\aledgers\x18\x01 \x03(\v2\x1d.proofrelay.v1.LedgerCoverageR\aledgers\"\x9f\x01\n" +
 	"\x0eLedgerCoverage\x12\x1b\n" +
 	"\tledger_id\x18\x01 \x01(\tR\bledgerId\x12\x18\n" +
 	"\acurrent\x18\x02 \x01(\bR\acurrent\x122\n" +
-	"\x06ranges\x18\x03 \x03(\v2\x1a.proofrelay.v1.HeightRangeR\x06ranges\"\xce\x02\n" +
+	"\x06ranges\x18\x03 \x03(\v2\x1a.proofrelay.v1.HeightRangeR\x06ranges\x12\"\n" +
+	"\rmay_copy_gaps\x18\x04 \x01(\bR\vmayCopyGaps\"\xce\x02\n" +
 	"\x13GetStatementRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
 	"\ffirst_height\x18\x02 \x01(\x04R\vfirstHeight\x12\x1f\n" +

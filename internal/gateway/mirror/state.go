@@ -55,6 +55,21 @@ func (l *Ledger) CheckBackfill(heights eventlog.HeightRange) error {
 	return l.checkPendingHeights(l.Follower.ListPendingHeights().Intersect(heights))
 }
 
+// CheckFinalGap is CheckBackfill, but also fails while an upstream that may have a missing block of heights is down.
+// Only a nil result is evidence that such a block is pruned.
+func (l *Ledger) CheckFinalGap(heights eventlog.HeightRange) error {
+	// The backfill records a failure before a height stops being pending, and clears it after it has copied the block.
+	if err := l.CheckBackfill(heights); err != nil || !l.Follower.HasFailedUpstream() {
+		return err
+	}
+	heights = eventlog.HeightRange{First: max(heights.First, 1), Last: min(heights.Last, l.Follower.GetIndexedHeight())}
+	if missing := l.Index.GetRanges().Complement(heights); !heights.IsEmpty() && len(missing) > 0 {
+		return connect.NewError(connect.CodeUnavailable,
+			fmt.Errorf("the gateway lacks heights %s of ledger %s, and an upstream endpoint that may have them has failed", missing, l.ID()))
+	}
+	return nil
+}
+
 // CheckBatchBackfill is CheckBackfill for a read that also needs the settled batches that heights sent.
 func (l *Ledger) CheckBatchBackfill(heights eventlog.HeightRange) error {
 	if err := l.CheckBackfill(heights); err != nil {

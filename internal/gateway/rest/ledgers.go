@@ -79,7 +79,7 @@ func (a *API) getBlock(request *http.Request) (*blockBody, error) {
 	if err := ledger.WaitForIndex(request.Context(), height); err != nil {
 		return nil, err
 	}
-	if err := ledger.CheckBackfill(eventlog.HeightRange{First: height, Last: height}); err != nil {
+	if err := ledger.CheckFinalGap(eventlog.HeightRange{First: height, Last: height}); err != nil {
 		return nil, err
 	}
 	upgrade, upgradeErr := ledger.GetUpgrade(request.Context(), height)

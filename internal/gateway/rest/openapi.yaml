@@ -45,7 +45,7 @@ paths:
       summary: One page of an account's balance changes.
       description: >
         The balance after `first_height` - 1 plus the rows of all pages equals the balance after `last_height`.
-        A range that is not completely indexed gives status 410, or 503 while the gateway is copying it.
+        A range that is not completely indexed gives status 410, or 503 while the gateway may still copy it.
       parameters:
         - $ref: "#/components/parameters/Address"
         - {name: first_height, in: query, description: By default the start of the complete history., schema: {$ref: "#/components/schemas/Height"}}
@@ -291,7 +291,10 @@ components:
           properties:
             cause: {type: string, enum: [paused, unlisted, over_limit, out_of_order, unknown]}
             height: {$ref: "#/components/schemas/Height"}
-            refund_time: {$ref: "#/components/schemas/Time"}
+            refund_time:
+              type: string
+              format: date-time
+              description: When the transfer's own timeout is expected. On an ordered channel, an earlier transfer's can refund it sooner.
         proof: {$ref: "#/components/schemas/Bytes"}
         statements:
           type: array

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"runtime"
 
 	"connectrpc.com/connect"
@@ -14,6 +15,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/historyapi"
+	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/gateway/capacity"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/gateway/operator"
@@ -113,9 +115,12 @@ func (g *Gateway) GetCoverage(
 
 func describeCoverage(ledgers []*mirror.Ledger) (coverage []*proofrelayv1.LedgerCoverage) {
 	for _, ledger := range ledgers {
+		mayCopyGaps := ledger.CheckFinalGap(eventlog.HeightRange{Last: math.MaxUint64}) != nil
 		ranges, _ := historyapi.ConvertRanges(ledger.Index.GetRanges(), 0)
 		isCurrent := ledger.Follower.CheckCurrent() == nil
-		coverage = append(coverage, &proofrelayv1.LedgerCoverage{LedgerId: ledger.ID(), Current: isCurrent, Ranges: ranges})
+		coverage = append(coverage, &proofrelayv1.LedgerCoverage{
+			LedgerId: ledger.ID(), Current: isCurrent, Ranges: ranges, MayCopyGaps: mayCopyGaps,
+		})
 	}
 	return coverage
 }

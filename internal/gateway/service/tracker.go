@@ -113,11 +113,20 @@ func (t *tracker) refreshPoolState() {
 
 // checkSettlementVisible fails if the settlement of an unsettled transfer may be in a block that the index lacks.
 func (t *tracker) checkSettlementVisible() error {
-	gap := eventlog.HeightRange{First: t.transaction.Height() + 1, Last: t.firstIndexedHeight - 1}
+	gap := t.getGap()
 	if t.isFinal() || t.firstIndexedHeight <= gap.First || (t.isPinned() && t.isUnsettledBelowLatestRange()) {
 		return nil
 	}
-	return cmp.Or(t.ledger.CheckBackfill(gap), t.describeGap(gap))
+	if t.isPinned() {
+		// State proofs can replace the blocks, so checkPinnedTransfer tries those before it reports a failed upstream.
+		return cmp.Or(t.ledger.CheckBackfill(gap), t.describeGap(gap))
+	}
+	return cmp.Or(t.ledger.CheckFinalGap(gap), t.describeGap(gap))
+}
+
+// getGap returns the heights between the transaction's block and the index's latest range.
+func (t *tracker) getGap() eventlog.HeightRange {
+	return eventlog.HeightRange{First: t.transaction.Height() + 1, Last: t.firstIndexedHeight - 1}
 }
 
 // isPinned reports whether the transaction's block has expired, and is only stored for a later settlement.
@@ -199,7 +208,7 @@ func (t *tracker) checkPinnedTransfer(ctx context.Context, gapErr error) error {
 	}
 	// The block that deleted the commitment may still have to be indexed.
 	if commitment.Value == nil && commitment.Header.Height() <= t.lastIndexedHeight {
-		return gapErr
+		return cmp.Or(t.ledger.CheckFinalGap(t.getGap()), gapErr)
 	}
 	if err := t.proveNoCredit(ctx); err != nil || t.isUnsettledBelowLatestRange() {
 		return err
@@ -253,7 +262,7 @@ func (t *tracker) proveNonInclusion(ctx context.Context) (err error) {
 	}
 	if connect.CodeOf(err) == connect.CodeOutOfRange {
 		// The backfill may still find the transaction at an archive.
-		return cmp.Or(t.ledger.CheckBackfill(eventlog.HeightRange{First: t.reference.FirstValidHeight, Last: t.reference.ValidUntilHeight}), err)
+		return cmp.Or(t.ledger.CheckFinalGap(eventlog.HeightRange{First: t.reference.FirstValidHeight, Last: t.reference.ValidUntilHeight}), err)
 	}
 	return err
 }

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package gateway
 
 import (
@@ -16,7 +14,7 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-func TestKnownBugLookupCallsBlocksOfAFailedUpstreamPruned(t *testing.T) {
+func TestBlocksOfAFailedUpstreamAreUnavailableAndNotPruned(t *testing.T) {
 	d := startGatewayDevnet(t, protocol.LatestVersion)
 	ctx := newTestContext(t)
 	signed, _ := d.signTransfer(t, client.TransferRequest{PaymentRequest: client.PaymentRequest{Validity: 5 * time.Second}})
@@ -38,16 +36,21 @@ func TestKnownBugLookupCallsBlocksOfAFailedUpstreamPruned(t *testing.T) {
 
 	reference, err := client.NewReference(signed)
 	require.NoError(t, err)
-	for _, path := range []string{"/v1/ledgers/kestrel/blocks/1", "/v1/transactions/" + reference.String()} {
+	statementPath := "/v1/accounts/" + protocol.FormatAddress("kestrel", decoded.Sender()) + "/statement?first_height=1"
+	for _, path := range []string{"/v1/ledgers/kestrel/blocks/1", "/v1/transactions/" + reference.String(), statementPath} {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, g.url+path, nil)
 		require.NoError(t, err)
 		response, err := g.httpClient.Do(request)
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
-		assert.NotEqual(t, http.StatusGone, response.StatusCode, "BUG: %s is called pruned, although the failed archive has its blocks", path)
+		assert.Equal(t, http.StatusServiceUnavailable, response.StatusCode, path)
 	}
-	if status, err = d.openWallet(t, g.url).GetInclusion(ctx, reference); err == nil {
-		err = status.Cause
+	wallet := d.openWallet(t, g.url)
+	for _, queried := range []client.Reference{reference, {ID: reference.ID}} {
+		if status, err = wallet.GetInclusion(ctx, queried); err == nil {
+			err = status.Cause
+		}
+		assert.ErrorIs(t, err, client.ErrUnavailable, queried)
+		assert.NotErrorIs(t, err, client.ErrHistoryPruned, queried)
 	}
-	assert.NotErrorIs(t, err, client.ErrHistoryPruned, "BUG: the outcome is called pruned, although the failed archive has its blocks")
 }
