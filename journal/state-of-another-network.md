@@ -27,6 +27,4 @@ checked form beside it, as `resume_cursor`.
 **Cost.** A program that parses a page's cursor itself must allow for the suffix, and 0.2.0 cannot read it.
 
 **Limit.** A cursor without a suffix is only a position. `42:0` from 0.2.0 is the same text on every ledger, so no check can tell a
-right one from a wrong one. The first stored page replaces it.
-Refusing such cursors would stop every follower that 0.2.0 left. An index above the block's deposits could reveal a few wrong ones, but a page's cursor has index 0.
-`TestKnownBugCursorWithoutOriginSkipsDepositsOfAnotherLedger` is an expected failure.
+right one from a wrong one. The first stored page replaces it. [deposit-ids.md](deposit-ids.md) ended this limit by refusing such cursors.

@@ -28,7 +28,8 @@ type Decline struct {
 	// Height is the destination's block that declined the packet.
 	Height uint64 `json:"height"`
 	// RefundTime is when the destination reaches the packet's timeout height, unless it misses slots. A relayer then
-	// proves the refund. It is zero if it is more than MaxTimeout ahead.
+	// proves the refund. It is zero if it is more than MaxTimeout ahead. On an ordered channel, the timeout of an earlier
+	// packet can refund this one sooner.
 	RefundTime time.Time `json:"refund_time,omitzero"`
 }
 

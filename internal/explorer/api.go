@@ -132,7 +132,7 @@ func (e *Explorer) describeError(request *http.Request, err error) (statusCode i
 		return http.StatusBadRequest, err.Error()
 	case errors.Is(err, eventlog.ErrPruned):
 		return http.StatusGone, err.Error()
-	case connect.CodeOf(err) == connect.CodeResourceExhausted || request.Context().Err() != nil:
+	case connect.CodeOf(err) == connect.CodeResourceExhausted || errors.Is(err, context.DeadlineExceeded) || request.Context().Err() != nil:
 		return http.StatusTooManyRequests, "this server is overloaded"
 	default:
 		e.logger.Error("explorer request failed", "pattern", request.Pattern, "error", err.Error())

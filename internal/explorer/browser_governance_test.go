@@ -45,7 +45,7 @@ func TestBrowserShowsPausesQuotasAndTheCauseOfADecline(t *testing.T) {
 	tab.waitForText(".detail", `returned to the sender .* exceeded the denom's inflow limit\.$`)
 	tab.waitForText(".timeline .complete strong", "^Saved Declined Refunded$")
 	tab.submitQuery(n.receiver)
-	tab.waitForText("td .badge", "^refunded saved acknowledged acknowledged$")
+	tab.waitForText("td .badge", "^refunded declined acknowledged acknowledged$")
 }
 
 func TestBrowserWarnsOfUnbackedVouchers(t *testing.T) {

@@ -108,6 +108,15 @@ func TestBrowserShowsFrozenStalledAndHungLedgers(t *testing.T) {
 	tab.waitForText("td .badge", "^undetermined$")
 }
 
+func TestBrowserLooksUpAPastedReference(t *testing.T) {
+	t.Parallel()
+	tab := openTab(t)
+	n := startWithoutRelayers(t)
+	tab.openPage(n.url, 1280)
+	tab.submitQuery(fmt.Sprintf(`{"reference":"%s"}`, n.signUnsentTransfer()))
+	tab.waitForText(".badge", "^not_included$")
+}
+
 func TestBrowserNamesTheExpiredPacketThatClosedAnOrderedChannel(t *testing.T) {
 	t.Parallel()
 	tab := openTab(t)

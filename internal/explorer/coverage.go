@@ -3,6 +3,9 @@ package explorer
 import (
 	"errors"
 	"fmt"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/statusreport"
 )
 
 // coverage is the newest heights of a ledger that the index has without a gap. It is empty if FirstHeight
@@ -26,23 +29,30 @@ func (e *Explorer) describeCoverage() (described [2]coverage) {
 func (l *ledger) isCopying() bool { return len(l.Follower.ListPendingHeights()) > 0 }
 
 func (l *ledger) describeMissingHistory() error {
-	if l.isCopying() {
-		return fmt.Errorf("this server is still copying blocks of %s below height %d", l.ID(), l.Index.GetLatestRange().First)
+	switch firstHeight := l.Index.GetLatestRange().First; {
+	case l.isCopying():
+		return fmt.Errorf("this server is still copying blocks of %s below height %d", l.ID(), firstHeight)
+	case l.Follower.HasFailedUpstream():
+		return fmt.Errorf("this server cannot reach an endpoint that may have the blocks of %s below height %d", l.ID(), firstHeight)
+	default:
+		return fmt.Errorf("blocks of %s below height %d are pruned", l.ID(), firstHeight)
 	}
-	return fmt.Errorf("blocks of %s below height %d are pruned", l.ID(), l.Index.GetLatestRange().First)
 }
 
-// checkOutcomeVisible returns nil if the indexes would have any credit or refund of a transfer that this ledger
-// saved at height. Otherwise the lack of one says nothing.
-func (l *ledger) checkOutcomeVisible(height uint64) error {
-	switch unreachable := l.counterparty.checkReachable(); {
-	case unreachable != nil:
-		return errors.New(unreachable.Message)
-	case height < l.Index.GetLatestRange().First:
+// describeGap names the missing blocks that may have the outcome of a transfer that this ledger saved at height.
+func (l *ledger) describeGap(height uint64) error {
+	if height < l.Index.GetLatestRange().First {
 		return l.describeMissingHistory()
-	case height < l.counterparty.GetFirstDeliverableHeight():
-		return l.counterparty.describeMissingHistory()
-	default:
-		return nil
+	}
+	return l.counterparty.describeMissingHistory()
+}
+
+// markHiddenCredit makes a saved transfer undetermined while its destination is unreachable, as the SDKs do, unless the
+// indexed blocks already rule out a credit. scan may be nil.
+func (l *ledger) markHiddenCredit(status *client.Status, scan *statusreport.ChannelScan) {
+	mayBeCredited := status.State == client.StateSaved && !status.Declined && !status.Refundable && (scan == nil || !scan.IsBlocked)
+	if unreachable := l.counterparty.checkReachable(); mayBeCredited && unreachable != nil {
+		status.State = client.StateUndetermined
+		status.Cause = errors.New(unreachable.Message)
 	}
 }

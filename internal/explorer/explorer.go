@@ -1,8 +1,9 @@
 // Package explorer is a gateway's read-only web page, and the JSON documents behind it.
 //
 // Transactions and addresses are read from the gateway's index, so they stay available while a ledger is not.
-// Only balances, denoms, the cause of a decline and the state of a channel need an upstream query, each with a short
-// timeout. The gateway's server applies all limits.
+// Only balances, denoms, non-inclusion, the cause of a decline and the state of a channel need an upstream query, each with
+// a short timeout. A transaction's state comes from the lookup that serves REST and the SDKs, and this package only adds what
+// the transaction waits for. The gateway's server applies all limits.
 package explorer
 
 import (
@@ -17,10 +18,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/explorer/overview"
 	"github.com/proofrelay/proofrelay/internal/explorer/web"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
+	"github.com/proofrelay/proofrelay/internal/gateway/service"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/statusreport"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -35,11 +38,15 @@ const (
 	upstreamTimeout = 3 * time.Second
 )
 
+// ReferenceFinder returns the state of a transaction. An update that comes with an error is what is known so far.
+type ReferenceFinder func(ctx context.Context, reference client.Reference) (service.Update, error)
+
 // Explorer serves the page of one gateway.
 type Explorer struct {
-	pair    mirror.Pair
-	ledgers [2]*ledger
-	logger  *slog.Logger
+	findReference ReferenceFinder
+	pair          mirror.Pair
+	ledgers       [2]*ledger
+	logger        *slog.Logger
 
 	overviewMutex  sync.Mutex
 	cachedOverview *overviewResponse
@@ -56,8 +63,8 @@ type ledger struct {
 }
 
 // New returns the explorer of pair. It keeps one file of totals per ledger in directory.
-func New(pair mirror.Pair, directory string, logger *slog.Logger) *Explorer {
-	e := &Explorer{pair: pair, logger: logger}
+func New(pair mirror.Pair, findReference ReferenceFinder, directory string, logger *slog.Logger) *Explorer {
+	e := &Explorer{pair: pair, findReference: findReference, logger: logger}
 	for index, mirrored := range pair {
 		l := &ledger{
 			Ledger:     mirrored,

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -155,7 +156,33 @@ func TestWaitingTransferNamesItsCause(t *testing.T) {
 	n.startProcesses(devnet.RoleRelayer)
 	n.waitForDetail(declinedID, `osprey declined it at height \d+, because its denom was paused there; refundable from osprey height 60000`)
 	n.waitForDetail(behindDeclinedID, "osprey declined an earlier transfer of its ordered channel; refundable from osprey height 60000")
+	waitForDocument(n, "/api/transactions/"+behindDeclinedID, func(t *assert.CollectT, behindDeclined transactionResponse) {
+		require.NotNil(t, behindDeclined.Declined)
+		require.NotZero(t, behindDeclined.Declined.RefundTime)
+		assert.Contains(t, behindDeclined.Detail, "height 60000, about "+behindDeclined.Declined.RefundTime.Format(time.RFC3339))
+	})
 	assert.Equal(t, protocol.NewAmount(1_500_010), n.waitForDetail(behindExpiredID, "returned to the sender").Returned)
+
+	n.killProcesses(n.ListValidators("osprey")...)
+	assert.Equal(t, client.StateSaved, n.waitForDetail(declinedID, `osprey declined it at height \d+.* after it resumes`).State)
+	undeliveredID := n.executeOperations(n.newTransfer("undelivered"))
+	n.waitForDetail(undeliveredID, "may have been credited: this server cannot get the latest blocks of osprey")
+	assert.Equal(t, client.StateSaved, n.waitForDetail(declinedID, "osprey declined it").State)
+	var declinedIDs []string
+	for _, listed := range n.listAllPayments(n.sender, "") {
+		if listed.IsDeclined {
+			declinedIDs = append(declinedIDs, listed.ID.String())
+		}
+	}
+	assert.Equal(t, []string{behindDeclinedID, declinedID}, declinedIDs)
+}
+
+func TestReferenceOfAnExpiredTransactionIsNotIncluded(t *testing.T) {
+	t.Parallel()
+	n := startWithoutRelayers(t, useExplorerCommand)
+	reference := n.signUnsentTransfer()
+	assert.Equal(t, client.StateNotIncluded, n.waitForDetail(reference.String(), "^never executed").State)
+	assert.Equal(t, client.StateUnknown, n.waitForDetail(reference.ID.String(), "does not prove that it failed").State)
 }
 
 func TestPrunedOutcomeIsNotReportedAsUnpaid(t *testing.T) {

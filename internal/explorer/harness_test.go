@@ -176,6 +176,16 @@ func (n *testNetwork) waitUntilSaved(ledger *client.Ledger, signed protocol.Sign
 	return status
 }
 
+// signUnsentTransfer returns the reference of a transaction that expires within seconds.
+func (n *testNetwork) signUnsentTransfer() client.Reference {
+	n.t.Helper()
+	signed, err := n.Kestrel.SignOperation(n.newContext(), n.LoadAccount(n.t, "alice"), n.newTransfer("unsent"), time.Second)
+	require.NoError(n.t, err)
+	reference, err := client.NewReference(signed)
+	require.NoError(n.t, err)
+	return reference
+}
+
 func (n *testNetwork) saveExpiredTransfer() string {
 	n.t.Helper()
 	transfer := n.newTransfer("expired")

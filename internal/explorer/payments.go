@@ -9,6 +9,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/eventlog"
 	"github.com/proofrelay/proofrelay/internal/explorer/overview"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
+	"github.com/proofrelay/proofrelay/internal/gateway/service"
 	"github.com/proofrelay/proofrelay/internal/statement"
 	"github.com/proofrelay/proofrelay/internal/statusreport"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -19,6 +20,8 @@ import (
 type payment struct {
 	ID    protocol.Hash `json:"id,omitzero"`
 	State client.State  `json:"state"`
+	// IsDeclined is set for an unsettled transfer that the destination has declined.
+	IsDeclined bool `json:"declined,omitempty"`
 	statusreport.Milestone
 	statusreport.Payment
 	DisplayMemo string `json:"display_memo,omitempty"`
@@ -86,19 +89,37 @@ func (l *ledger) listLastPayments(height uint64, limit int) (payments []payment,
 			} else if transaction.Kind != protocol.OperationSend {
 				continue
 			}
-			status, _, err := l.readStatus(transaction.ID)
+			status, err := l.readStatus(transaction.ID)
 			if status == nil {
 				return payments, err
 			}
 			described, err := l.newPayment(height, destination, &status.Packet)
 			described.ID = status.ID
 			described.State = status.State
+			described.IsDeclined = status.Declined
 			if payments = append(payments, described); err != nil || len(payments) == limit {
 				return payments, err
 			}
 		}
 	}
 	return payments, err
+}
+
+// readStatus returns nil if no indexed block of this ledger executed the transaction id.
+func (l *ledger) readStatus(id protocol.Hash) (*client.Status, error) {
+	// The height is read first, so the transfer is known to have no credit at that height.
+	destinationHeight := l.counterparty.Follower.GetTip().Height
+	indexed, err := service.ReadIndexedState(l.Ledger, id)
+	if indexed.Transaction == nil {
+		return nil, err
+	}
+	status, _, err := l.convertTransaction(id, indexed)
+	if err != nil {
+		return nil, err
+	}
+	status.Refundable = destinationHeight >= status.Packet.TimeoutHeight
+	l.markHiddenCredit(status, nil)
+	return status, nil
 }
 
 // describeTransfer returns the payment of the transfer id, which this ledger saved at height.
@@ -112,11 +133,12 @@ func (l *ledger) describeTransfer(id protocol.Hash, height uint64, packet *proto
 	if described.State = transferStates[outcome]; described.State != "" || err != nil {
 		return described, err
 	}
-	status, _, err := l.readStatus(id)
+	status, err := l.readStatus(id)
 	if status == nil {
 		return described, cmp.Or(err, eventlog.ErrPruned)
 	}
 	described.State = status.State
+	described.IsDeclined = status.Declined
 	return described, nil
 }
 

@@ -4,10 +4,14 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 
+	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
+	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
+	"github.com/proofrelay/proofrelay/internal/gateway/service"
 	"github.com/proofrelay/proofrelay/internal/statusreport"
 	"github.com/proofrelay/proofrelay/lightclient"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -28,32 +32,57 @@ type transactionResponse struct {
 }
 
 func (e *Explorer) getTransaction(request *http.Request) (*transactionResponse, error) {
-	id, err := protocol.ParseHash("id", request.PathValue("id"))
+	ctx := request.Context()
+	reference, err := client.ParseReference(request.PathValue("id"))
 	if err != nil {
-		return nil, err
-	}
-	for _, l := range e.ledgers {
-		l.RemovePendingIfExecuted(request.Context(), id)
-	}
-	if err := admission.BeginRead(request.Context()); err != nil {
 		return nil, err
 	}
 	// The caveats come first, so that they name every block that the search did not see.
 	detail := "no block on this server has it, which does not prove that it failed" + e.describeSearchCaveats()
-	for _, l := range e.ledgers {
-		isPending, lastFailure := l.Submitter.GetStatus(id)
-		status, batch, err := l.readStatus(id)
-		switch {
-		case err != nil:
-			return nil, err
-		case status != nil:
-			return l.describeTransaction(request.Context(), status, batch)
-		case isPending:
-			pending := &client.Status{ID: id, State: client.StatePending, LastFailure: lastFailure}
-			return l.newResponse(pending, statusreport.Conditions{}), nil
-		}
+	update, hasGap, err := e.findTransaction(ctx, reference)
+	if err != nil {
+		return nil, err
 	}
-	return &transactionResponse{Transaction: statusreport.Transaction{ID: id, State: client.StateUnknown, Detail: detail}}, nil
+	status := &client.Status{ID: reference.ID}
+	switch state := update.GetState(); {
+	case update.Transaction != nil:
+		return e.getLedger(update.Ledger).describeTransaction(ctx, reference.ID, update, hasGap)
+	case state == proofrelayv1.TransactionState_TRANSACTION_STATE_NOT_INCLUDED:
+		status.State = client.StateNotIncluded
+	case state == proofrelayv1.TransactionState_TRANSACTION_STATE_PENDING:
+		status.State = client.StatePending
+		_, status.LastFailure = update.Ledger.Submitter.GetStatus(reference.ID)
+	default:
+		return &transactionResponse{Transaction: statusreport.Transaction{ID: reference.ID, State: client.StateUnknown, Detail: detail}}, nil
+	}
+	return e.getLedger(update.Ledger).newResponse(status, statusreport.Conditions{}), nil
+}
+
+func (e *Explorer) getLedger(mirrored *mirror.Ledger) *ledger {
+	return e.ledgers[slices.Index(e.pair[:], mirrored)]
+}
+
+// findTransaction answers from the index where the lookup fails for lack of blocks or of an upstream's answer, and
+// then sets hasGap. It drops that error, which can name private addresses.
+func (e *Explorer) findTransaction(ctx context.Context, reference client.Reference) (update service.Update, hasGap bool, err error) {
+	lookupCtx, cancel := context.WithTimeout(ctx, upstreamTimeout)
+	defer cancel()
+	if update, err = e.findReference(lookupCtx, reference); err == nil || protocol.GetRejectionCode(err) != "" {
+		return update, false, err
+	}
+	if update.Transaction == nil && reference.LedgerID() != "" {
+		return e.findTransaction(ctx, client.Reference{ID: reference.ID})
+	}
+	if update.Transaction == nil {
+		return update, false, err
+	}
+	if err := admission.BeginRead(ctx); err != nil {
+		return update, false, err
+	}
+	// An error of the index itself repeats here.
+	indexed, err := service.ReadIndexedState(update.Ledger, reference.ID)
+	update.Transaction = indexed.Transaction
+	return update, indexed.HasGap, err
 }
 
 func (e *Explorer) describeSearchCaveats() (caveats string) {
@@ -68,21 +97,13 @@ func (e *Explorer) describeSearchCaveats() (caveats string) {
 	return caveats
 }
 
-// readStatus returns what the indexes have of the transaction id, and the batch of a transfer. status is nil if
-// no indexed block of this ledger executed it.
-func (l *ledger) readStatus(id protocol.Hash) (status *client.Status, batch *protocol.BatchHeader, err error) {
-	transaction, err := l.Index.GetInclusion(id)
-	if transaction == nil {
-		return nil, nil, err
-	}
-	if err := transaction.RefreshOutcome(); err != nil {
-		return nil, nil, err
-	}
-	details, err := transaction.ReadDetails()
+// convertTransaction returns the status of an executed transaction of this ledger, and the batch of a transfer.
+func (l *ledger) convertTransaction(id protocol.Hash, indexed service.IndexedState) (*client.Status, *protocol.BatchHeader, error) {
+	details, err := indexed.Transaction.ReadDetails()
 	if err != nil {
 		return nil, nil, err
 	}
-	status = &client.Status{
+	status := &client.Status{
 		ID:          id,
 		State:       client.StateExecuted,
 		Kind:        details.Kind,
@@ -98,10 +119,12 @@ func (l *ledger) readStatus(id protocol.Hash) (status *client.Status, batch *pro
 		Settled:     convertMilestone(details.Settled),
 	}
 	if status.Kind == protocol.OperationTransfer {
-		status.State = transferStates[transaction.Outcome]
+		status.State = transferStates[indexed.Transaction.Outcome]
 	}
 	if status.State == client.StateSaved {
-		if status.Cause = l.checkOutcomeVisible(status.Included.Height); status.Cause != nil {
+		status.Declined = indexed.IsDeclined
+		if indexed.HasGap {
+			status.Cause = l.describeGap(status.Included.Height)
 			status.State = client.StateUndetermined
 		}
 	}
@@ -123,19 +146,24 @@ func (l *ledger) newResponse(status *client.Status, conditions statusreport.Cond
 
 // describeTransaction replaces "waiting for a relayer" wherever a relayer could not help.
 func (l *ledger) describeTransaction(
-	ctx context.Context, status *client.Status, batch *protocol.BatchHeader,
-) (_ *transactionResponse, err error) {
+	ctx context.Context, id protocol.Hash, update service.Update, hasGap bool,
+) (*transactionResponse, error) {
+	if err := admission.BeginRead(ctx); err != nil {
+		return nil, err
+	}
+	indexed := service.IndexedState{Transaction: update.Transaction, IsDeclined: update.Decline != nil, HasGap: hasGap}
+	status, batch, err := l.convertTransaction(id, indexed)
+	if err != nil {
+		return nil, err
+	}
+	status.Decline = update.Decline
 	var scan *statusreport.ChannelScan
 	if status.State == client.StateSaved {
 		if scan, err = l.inspectSavedTransfer(ctx, status, batch); err != nil {
 			return nil, err
 		}
 	}
-	if status.Declined || status.State == client.StateRefunded {
-		if status.Decline, err = l.findDecline(ctx, status.ID); err != nil {
-			return nil, err
-		}
-	}
+	l.markHiddenCredit(status, scan)
 	health := statusreport.RouteHealth{Source: l.getHealth(), Destination: l.counterparty.getHealth()}
 	if statusreport.MayBeBlocked(status) && health.Destination == (statusreport.Health{}) {
 		if parameters, err := l.counterparty.GetRecentParameters(ctx); err == nil {
@@ -143,21 +171,4 @@ func (l *ledger) describeTransaction(
 		}
 	}
 	return l.newResponse(status, statusreport.Conditions{RouteHealth: health, Channel: scan}), nil
-}
-
-// findDecline returns nil unless the destination declined the transfer id before its timeout.
-func (l *ledger) findDecline(ctx context.Context, id protocol.Hash) (*protocol.Decline, error) {
-	transaction, err := l.Index.GetTransaction(id)
-	if transaction == nil {
-		return nil, err
-	}
-	if err := transaction.RefreshOutcome(); err != nil {
-		return nil, err
-	}
-	declined, err := transaction.FindDecline()
-	if declined == nil {
-		return nil, err
-	}
-	admission.EndRead(ctx)
-	return l.ProveDecline(ctx, declined).Decline, nil
 }

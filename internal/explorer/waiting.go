@@ -43,7 +43,7 @@ func (l *ledger) inspectSavedTransfer(
 		status.State = client.StateCredited
 		return nil, nil
 	}
-	status.Declined = delivery != nil
+	status.Declined = status.Declined || delivery != nil
 	var declinedTimeoutHeight uint64
 	if header := destination.Follower.GetTip().Header; header != nil {
 		declinedTimeoutHeight = destination.Source.Schedule().GetMaxDeclinedTimeoutHeight(status.StreamID, header.Trailer.ActivationHeight)

@@ -63,20 +63,21 @@ func (r *routes) startRelayProxy(ledger *mirror.Ledger) http.Handler {
 
 // buildHandlers returns the handlers of both listeners. That of relayServer has no watches, REST or web page.
 func (r *routes) buildHandlers(walletServer, relayServer *apiserver.Server, limiter *capacity.Limiter) (walletHandler, relayHandler http.Handler) {
-	page := explorer.New(r.ledgers, r.options.Directory, r.options.Logger)
+	gatewayService := service.NewGateway(r.ledgers, walletServer, limiter, r.options.Registry)
+	restAPI := &rest.API{Ledgers: r.ledgers, Service: gatewayService, Server: walletServer}
+	page := explorer.New(r.ledgers, restAPI.FindReference, r.options.Directory, r.options.Logger)
 	r.startTask(page.Run)
 	classes := buildMemoryClasses(runtime.GOMAXPROCS(0))
 	if r.options.ServesOnlyExplorer {
 		return walletServer.Admission.WrapHandler(classes.lookup, page.NewHandler()), http.NotFoundHandler()
 	}
-	gatewayService := service.NewGateway(r.ledgers, walletServer, limiter, r.options.Registry)
 	r.startTask(gatewayService.Run)
 	origins := apiserver.NewCORSPolicy(r.options.CORSOrigins)
 
 	// handlers knows what each path does, and a router which paths a listener has, and their memory budgets.
 	handlers := http.NewServeMux()
 	handlers.Handle(proofrelayv1connect.NewGatewayServiceHandler(gatewayService, walletServer.BuildHandlerOptions(maxRequestBytes, 1)))
-	(&rest.API{Ledgers: r.ledgers, Service: gatewayService, Server: walletServer}).RegisterRoutes(handlers)
+	restAPI.RegisterRoutes(handlers)
 	handlers.Handle(walletsocket.Pattern, walletsocket.NewHandler(r.ctx, walletsocket.Options{
 		Ledgers:         r.ledgers,
 		Service:         gatewayService,

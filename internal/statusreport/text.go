@@ -21,6 +21,10 @@ func DescribeStatus(ledger *client.Ledger, status *client.Status, conditions Con
 		waiting := waitingTransfer{Conditions: conditions, destination: ledger.Counterparty(), status: status}
 		return fmt.Sprintf("finalized at %s height %d; %s", ledger.ID(), status.Included.Height, waiting.describeWait())
 	case client.StateUndetermined:
+		if status.Decline != nil {
+			return fmt.Sprintf("finalized at %s height %d; %s; whether it is refunded cannot be determined: %v",
+				ledger.ID(), status.Included.Height, describeDecline(ledger.Counterparty(), status.Decline), status.Cause)
+		}
 		return fmt.Sprintf("finalized at %s height %d; its outcome cannot be determined, and it may have been credited: %v",
 			ledger.ID(), status.Included.Height, status.Cause)
 	case client.StateCredited:

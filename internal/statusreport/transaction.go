@@ -67,13 +67,13 @@ func NewTransaction(ledger *client.Ledger, status *client.Status, conditions Con
 	result.Kind = status.Kind.String()
 	result.Included = newMilestone(ledger, status.Included)
 	result.Credited = newMilestone(ledger.Counterparty(), status.Credited)
-	result.Declined = status.Decline
 	result.Settled = newMilestone(ledger, status.Settled)
 	switch status.Kind {
 	case protocol.OperationTransfer:
 		result.ChannelID = &status.ChannelID
 		result.Payment = newPayment(ledger, ledger.Counterparty(), status)
 		waiting := waitingTransfer{Conditions: conditions, destination: ledger.Counterparty(), status: status}
+		result.Declined = waiting.reportDecline()
 		result.Packet = &Packet{
 			Sequence:         status.Sequence,
 			StreamID:         status.StreamID,

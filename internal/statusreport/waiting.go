@@ -133,7 +133,8 @@ func (w waitingTransfer) isDecidedByEarlierPacket() bool {
 	return w.Channel != nil && w.Channel.Deciding.Sequence != w.status.Sequence
 }
 
-func (w waitingTransfer) describeRefundTime() string {
+// getDecidingStatus returns the status with the packet whose timeout first makes the transfer refundable.
+func (w waitingTransfer) getDecidingStatus() *client.Status {
 	deciding := *w.status
 	if w.Channel != nil {
 		deciding.Packet = w.Channel.Deciding
@@ -142,11 +143,34 @@ func (w waitingTransfer) describeRefundTime() string {
 		deciding.Declined = true
 		deciding.DeclinedTimeoutHeight = w.Channel.DeclinedTimeoutHeight
 	}
-	timeoutHeight := getTimeoutHeight(&deciding)
+	return &deciding
+}
+
+// estimateRefundTime is the only source of a report's refund times. It returns the zero time if none can be predicted.
+func (w waitingTransfer) estimateRefundTime() time.Time {
+	if w.Destination.Stall != "" || w.status.State != client.StateSaved {
+		return time.Time{}
+	}
+	return estimateTimeout(w.destination, w.getDecidingStatus())
+}
+
+// reportDecline replaces the decline's refund time, which considers neither a stall nor an earlier packet of the channel.
+func (w waitingTransfer) reportDecline() *protocol.Decline {
+	if w.status.Decline == nil {
+		return nil
+	}
+	decline := *w.status.Decline
+	decline.RefundTime = w.estimateRefundTime()
+	return &decline
+}
+
+func (w waitingTransfer) describeRefundTime() string {
+	deciding := w.getDecidingStatus()
+	timeoutHeight := getTimeoutHeight(deciding)
 	text := fmt.Sprintf("refundable from %s height %d", w.destination.ID(), timeoutHeight)
 	if w.Destination.Stall != "" {
 		text += fmt.Sprintf(", which is %d blocks after it resumes", timeoutHeight-min(timeoutHeight, w.status.DestinationHeight))
-	} else if estimate := estimateTimeout(w.destination, &deciding); !estimate.IsZero() {
+	} else if estimate := w.estimateRefundTime(); !estimate.IsZero() {
 		text += ", about " + estimate.Format(time.RFC3339)
 	}
 	if timeoutHeight < deciding.Packet.TimeoutHeight {
@@ -165,8 +189,8 @@ func (w waitingTransfer) describeRefundTime() string {
 
 // estimateOwnTimeout returns the zero time if the transfer's own timeout height does not predict its refund.
 func (w waitingTransfer) estimateOwnTimeout() time.Time {
-	if w.Destination.Stall != "" || w.isDecidedByEarlierPacket() {
+	if w.isDecidedByEarlierPacket() {
 		return time.Time{}
 	}
-	return estimateTimeout(w.destination, w.status)
+	return w.estimateRefundTime()
 }

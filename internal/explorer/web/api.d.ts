@@ -25,7 +25,7 @@ export interface Milestone {
 }
 
 export interface Timeline {
-  payments: (Payment & Milestone & { id?: string; state: State; display_memo?: string })[];
+  payments: (Payment & Milestone & { id?: string; state: State; declined?: boolean; display_memo?: string })[];
   truncated: boolean;
   coverage: { ledger: string; first_height: number; last_height: number; copying: boolean }[];
 }

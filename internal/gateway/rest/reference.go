@@ -31,19 +31,44 @@ func (a *API) readTransactionQuery(request *http.Request, parameters *queryReade
 	query.ledgerID = parameters.readText("ledger_id")
 	query.firstValidHeight = parameters.readNumber("first_valid_height")
 	query.validUntilHeight = parameters.readNumber("valid_until_height")
-	if err := parameters.finishReading(); err != nil || query.reference.LedgerID() == "" {
+	if err := parameters.finishReading(); err != nil {
 		return query, err
+	}
+	err = a.resolveWindow(request.Context(), &query)
+	return query, err
+}
+
+// FindReference returns what GET /v1/transactions/REFERENCE reports.
+func (a *API) FindReference(ctx context.Context, reference client.Reference) (service.Update, error) {
+	query := transactionQuery{reference: reference}
+	if err := a.resolveWindow(ctx, &query); err != nil {
+		return service.Update{}, err
+	}
+	update, _, err := a.Service.FindTransaction(ctx, query.buildRequest())
+	return update, err
+}
+
+func (q *transactionQuery) buildRequest() *proofrelayv1.GetTransferProofRequest {
+	return &proofrelayv1.GetTransferProofRequest{
+		Id: q.reference.ID.String(), LedgerId: q.ledgerID, FirstValidHeight: q.firstValidHeight, ValidUntilHeight: q.validUntilHeight,
+	}
+}
+
+// resolveWindow sets the ledger and the heights of query from the signed bytes of its reference, if it has those.
+func (a *API) resolveWindow(ctx context.Context, query *transactionQuery) error {
+	if query.reference.LedgerID() == "" {
+		return nil
 	}
 	if query.ledgerID == "" {
 		query.ledgerID = query.reference.LedgerID()
 	}
 	ledger, err := a.Ledgers.GetLedger(query.ledgerID)
 	if err != nil {
-		return query, err
+		return err
 	}
 	transaction, err := ledger.Source.DecodeReference(query.reference)
 	if err != nil {
-		return query, err
+		return err
 	}
 	query.firstValidHeight = transaction.GetFirstValidHeight(ledger.Source.Schedule().BlockInterval)
 	query.validUntilHeight = transaction.ValidUntilHeight
@@ -51,8 +76,8 @@ func (a *API) readTransactionQuery(request *http.Request, parameters *queryReade
 		query.ledger = ledger
 		query.sequenced = transaction
 	}
-	_, err = query.checkSequence(request.Context())
-	return query, err
+	_, err = query.checkSequence(ctx)
+	return err
 }
 
 // checkSequence ends the window of q once the account has used the transaction's sequence, since no later block can

@@ -90,12 +90,7 @@ func (a *API) getTransaction(request *http.Request) (*transactionBody, error) {
 	if err != nil {
 		return nil, err
 	}
-	update, coverage, err := a.Service.FindTransaction(request.Context(), &proofrelayv1.GetTransferProofRequest{
-		Id:               query.reference.ID.String(),
-		LedgerId:         query.ledgerID,
-		FirstValidHeight: query.firstValidHeight,
-		ValidUntilHeight: query.validUntilHeight,
-	})
+	update, coverage, err := a.Service.FindTransaction(request.Context(), query.buildRequest())
 	if err != nil {
 		return nil, err
 	}

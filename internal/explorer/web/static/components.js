@@ -106,6 +106,6 @@ export function renderPayments({ payments }, currentAddress) {
     { title: "Receiver", renderCell: (payment) => renderParty(payment.receiver) },
     { title: "Amount", isNumeric: true, renderCell: (payment) => renderCoin(payment, payment.ledger) },
     { title: "Memo", renderCell: (payment) => renderMemo(payment.display_memo) },
-    { title: "State", renderCell: (payment) => renderBadge(payment.state) },
+    { title: "State", renderCell: (payment) => renderBadge(payment.declined ? "declined" : payment.state) },
   ]);
 }

@@ -78,7 +78,7 @@ async function loadView(parameters, signal) {
     return renderOverview(await fetchDocument("api/overview", signal));
   }
   const { kind, identifier } = parseQuery(text);
-  document.title = `${kind === "transactions" ? "Transaction" : "Address"} ${abbreviateIdentifier(identifier)} · ${SITE_TITLE}`;
+  document.title = `${kind === "transactions" ? "Transaction" : "Address"} ${abbreviateIdentifier(identifier.split(".")[0])} · ${SITE_TITLE}`;
   return kind === "transactions"
     ? renderTransaction(await fetchDocument(`api/transactions/${identifier}`, signal))
     : renderAccount(await fetchAccount(identifier, parameters, signal), parameters);
