@@ -1,6 +1,6 @@
 # Leaked genesis keys fork validators that have no block
 
-**Found by** an independent tester (a model). **Open, with no known fix.**
+**Found by** an independent tester (a model). **Open in release 0.3.0, and fixed since.**
 
 **Symptom.** The genesis powers were 100, 1, 1 and 1. The large validator retired and stayed in `peers`. One small validator had stopped before the genesis,
 one lost its disk, and the third was paused. The holder of the retired key started with an empty directory. The two honest validators finalized a second chain
@@ -13,6 +13,6 @@ with it, and `send --wait` printed `included`. Both exited when the third return
 Waiting for every peer would stop a new ledger with one failed validator. Refusing height 0 long after `genesis_time` would bring back
 [the stall after a late first start](late-first-start-leaves-ledger-stalled.md), and rest safety on clocks. Neither was implemented.
 
-**Test.** `test/knownbugs/retired-key-at-height-zero-forks-wiped-validator` is the expected failure.
+**Test.** `TestRetiredGenesisKeyDoesNotForkAWipedValidator`.
 
 **Later.** [`validator init`](validator-init.md) fixed it, and an ordinary test replaced the script.

@@ -16,8 +16,8 @@ height, unless one of its peers lists a set change. A wiped or restored validato
 A peer that starts late could answer the large validator and not yet have confirmed height 0 itself. So the first block waits until more than a
 third of `peers` have announced their signing state, for at most 5 s from the validator's own confirmation.
 
-**Test.** `TestSmallValidatorsDownloadTheFirstBlocksFromOnePeer`, `TestPeerAtHeightZeroCountsOnlyAfterThatHeightWasTheTip`,
-`TestLeaseAtHeightZeroNeedsTheConfiguredPeers` and `TestFirstBlockIsDelayedForPeersThatHaveNotConfirmedHeightZero`. The original script passed with pauses of 5 s and 40 s.
+**Test.** `TestSmallValidatorsDownloadTheFirstBlocksFromOnePeer`, `TestPeerAtHeightZeroCountsOnlyForAValidatorThatNeverHadABlock` and
+`TestLeaseAtHeightZeroNeedsTheConfiguredPeers`. The original script passed with pauses of 5 s and 40 s.
 
 **Cost.** Up to 5 s before the first block, if most peers cannot confirm height 0.
 
@@ -33,6 +33,6 @@ with the leaked key. These options were rejected by reasoning:
 - Counting a process that started before `genesis_time` makes safety depend on its clock.
 - An unbounded delay of the first block lets small validators that hold under a third of the power halt the ledger.
 
-`test/knownbugs/rebooted-small-validators-stay-at-genesis` is the expected failure, and runs both triggers.
+A script ran both triggers as an expected failure. `TestSmallValidatorsThatMissedTheGenesisCatchUp` has replaced it.
 
 **Later.** [`validator init`](validator-init.md) replaced the lease at height 0 and the delay of the first block, and fixed both open triggers.

@@ -10,7 +10,7 @@ validator's key votes, if a partition hides the first.
 
 **Open.** No rule of the validator can tell the cases apart. That needs signing state that lives with the key, as in a remote signer.
 
-**Tests.** `TestKnownBugWipedValidatorPassesAsNew`, `TestKnownBugSecondProcessSignsAcrossAPartition`.
+**Tests.** `TestWipedValidatorIsNotNewAlthoughNoPeerContradictsIt`, `TestKnownBugSecondProcessSignsAcrossAPartition`.
 
 **Later.** [`validator init`](validator-init.md) fixed the wiped validator. It cannot fix the second process: one without a signing state must vote
 after its fence, or no lost disk could be replaced.

@@ -18,6 +18,6 @@ replace that: a peer that stopped before `genesis_time` has announced none.
 - *Leaked keys and Byzantine peers* can claim a lease, but each is one party, as with any other claim. They need honest peers that really missed every block
   and no peer that lists a change, as at any other height.
 
-**Test.** The case "wiped peer" of `TestPeerAtHeightZeroCountsOnlyAfterThatHeightWasTheTip`. The tester's script passes.
+**Test.** `TestRetiredGenesisKeyDoesNotForkAWipedValidator`, since [`validator init`](validator-init.md) replaced this request. The tester's script passes.
 
 **Cost.** One request per peer at height 0. A peer there that has rebooted, or runs release 0.2.0, no longer counts.
