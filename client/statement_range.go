@@ -55,14 +55,14 @@ func (s *Statement) resolveRange(ctx context.Context, selected statement.Range) 
 	// waitForRangeEnd has shown that a block without a successor is past LastHeight or past both times.
 	lastHeight := min(s.LastHeight+1, s.ProvenHeight-1)
 	if !selected.EndTime.IsZero() {
-		endHeight, err := s.ledger.findHeightByTime(ctx, selected.EndTime, lastHeight)
+		endHeight, err := s.findHeightByTime(ctx, selected.EndTime, lastHeight)
 		if err != nil {
 			return err
 		}
 		s.LastHeight = min(s.LastHeight, endHeight-1)
 	}
 	if !selected.StartTime.IsZero() {
-		startHeight, err := s.ledger.findHeightByTime(ctx, selected.StartTime, lastHeight)
+		startHeight, err := s.findHeightByTime(ctx, selected.StartTime, lastHeight)
 		if err != nil {
 			return err
 		}
@@ -75,12 +75,15 @@ func (s *Statement) resolveRange(ctx context.Context, selected statement.Range) 
 }
 
 // findHeightByTime returns the lowest height up to lastHeight that is not before instant, or lastHeight+1.
-func (l *Ledger) findHeightByTime(ctx context.Context, instant time.Time, lastHeight uint64) (uint64, error) {
+func (s *Statement) findHeightByTime(ctx context.Context, instant time.Time, lastHeight uint64) (uint64, error) {
 	// A pruned block is searched as if it were before instant, which matters only if it precedes the result.
 	prunedErrors := make(map[uint64]error)
 	blockTimes := make(map[uint64]time.Time)
-	height, err := statement.FindHeightByTime(instant, lastHeight, l.schedule.BlockInterval, func(height uint64) (time.Time, error) {
-		header, err := l.GetHeader(ctx, height+1)
+	getTime := func(height uint64) (time.Time, error) {
+		if blockTime, isKnown := blockTimes[height]; isKnown {
+			return blockTime, nil
+		}
+		header, err := s.ledger.GetHeader(ctx, height+1)
 		switch {
 		case IsHistoryMissing(err):
 			prunedErrors[height] = err
@@ -91,8 +94,13 @@ func (l *Ledger) findHeightByTime(ctx context.Context, instant time.Time, lastHe
 			blockTimes[height] = header.Time()
 			return header.Time(), nil
 		}
-	})
-	return height, cmp.Or(err, prunedErrors[height-1], statement.CheckBoundary(instant, blockTimes[height]))
+	}
+	height, err := statement.FindHeightByTime(instant, lastHeight, s.ledger.schedule.BlockInterval, getTime)
+	if err = cmp.Or(err, prunedErrors[height-1]); err != nil || height > lastHeight {
+		return height, err
+	}
+	timeline := statement.Timeline{Schedule: s.ledger.schedule, FirstHeight: 1, LastHeight: s.ProvenHeight - 1, GetTime: getTime}
+	return height, timeline.CheckBoundary(instant, height)
 }
 
 // skipUnknownRows moves FirstHeight past the settlement or the pruned blocks that caused failure. It returns any other failure.

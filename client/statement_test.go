@@ -364,3 +364,17 @@ func TestTimeBoundSelectsNoBlockThatIsDatedInTheFuture(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 3, statement.RowCount)
 }
+
+func TestPeriodOfBlocksDatedByWrongClocksIsRejectedAfterThatDate(t *testing.T) {
+	n := startNetwork(t)
+	correctedTime := n.Kestrel.CommitBlocksAfterClockJump(48 * time.Hour)
+	commitDeposit(n.Kestrel)
+	n.publishFirstBlocks()
+	gateway := n.startMockGateway()
+	publishBlocksTo(gateway.listServers())
+	n.openGatewayClient(gateway)
+	for _, period := range []client.StatementRequest{{StartTime: correctedTime}, {FirstHeight: 1, EndTime: correctedTime}} {
+		_, err := n.kestrel.sdk.GetStatement(n.ctx, receiver, period)
+		require.ErrorContains(t, err, "clocks were wrong")
+	}
+}

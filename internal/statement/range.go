@@ -3,7 +3,6 @@ package statement
 import (
 	"time"
 
-	"github.com/proofrelay/proofrelay/internal/blocktime"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -54,17 +53,6 @@ func (r Range) IsDetermined(tipHeight uint64, tipTime time.Time) bool {
 
 func isBefore(instant, bound time.Time) bool {
 	return !bound.IsZero() && instant.UnixMilli() < bound.UnixMilli()
-}
-
-// CheckBoundary rejects instant, a time bound, if the first block that is not before it has a blockTime in the future.
-// That block and later ones may have been finalized before instant.
-func CheckBoundary(instant, blockTime time.Time) error {
-	if !blocktime.IsAhead(blockTime) {
-		return nil
-	}
-	return protocol.Rejectf(protocol.CodeInvalidField, "time", instant.UTC().Format(time.RFC3339Nano),
-		"selects no certain height, because the next block is dated in the future, at %s; select the range by heights",
-		blockTime.UTC().Format(time.RFC3339))
 }
 
 // GetRangeTimeout returns the time within which a running ledger determines a valid range. That takes a block after

@@ -27,6 +27,8 @@ type StatementQuery struct {
 	Heights eventlog.HeightRange
 	// StartTime is inclusive and EndTime exclusive. A zero time is no bound.
 	StartTime, EndTime time.Time
+	// Schedule is the ledger's. A query with a time bound needs it.
+	Schedule protocol.Schedule
 	// Memo, unless nil, selects the payments with exactly this memo, and their fees.
 	Memo       *string
 	Descending bool
@@ -139,14 +141,14 @@ func (x *Index) resolveHeights(query StatementQuery) (heights eventlog.HeightRan
 	hasMissingPast := query.Heights.First == 0 && complete.First > 1
 	searched := heights
 	if !query.EndTime.IsZero() {
-		endHeight, err := x.findBoundary(searched, query.EndTime)
+		endHeight, err := x.findBoundary(query.Schedule, searched, query.EndTime)
 		if err != nil || (hasMissingPast && endHeight == complete.First) {
 			return heights, cmp.Or(err, errIncomplete)
 		}
 		heights.Last = min(heights.Last, endHeight-1)
 	}
 	if !query.StartTime.IsZero() {
-		heights.First, err = x.findBoundary(searched, query.StartTime)
+		heights.First, err = x.findBoundary(query.Schedule, searched, query.StartTime)
 		if err != nil || (hasMissingPast && heights.First == complete.First) {
 			return heights, cmp.Or(err, errIncomplete)
 		}
@@ -155,13 +157,14 @@ func (x *Index) resolveHeights(query StatementQuery) (heights eventlog.HeightRan
 }
 
 // findBoundary returns the first of heights that is not before instant, a statement's time bound, or heights.Last + 1.
-func (x *Index) findBoundary(heights eventlog.HeightRange, instant time.Time) (uint64, error) {
+func (x *Index) findBoundary(schedule protocol.Schedule, heights eventlog.HeightRange, instant time.Time) (uint64, error) {
 	height, err := x.FindHeightByConsensusTime(heights, instant)
 	if err != nil || height > heights.Last {
 		return height, err
 	}
-	blockTime, err := x.readStatementTime(height)
-	return height, cmp.Or(err, statement.CheckBoundary(instant, blockTime))
+	indexed, _ := x.GetRanges().FindRange(height) // Without it, reading the block's time fails.
+	timeline := statement.Timeline{Schedule: schedule, FirstHeight: indexed.First, LastHeight: indexed.Last, GetTime: x.readStatementTime}
+	return height, timeline.CheckBoundary(instant, height)
 }
 
 // findLastHeight returns query.Heights.Last, or the last height before query.EndTime if that is lower and indexed.
@@ -174,7 +177,7 @@ func (x *Index) findLastHeight(query StatementQuery) (uint64, error) {
 	for _, indexed := range x.GetRanges().Intersect(selected) {
 		// A block's time is in the next header, which the last block of a range may lack.
 		indexed.Last--
-		endHeight, err := x.findBoundary(indexed, query.EndTime)
+		endHeight, err := x.findBoundary(query.Schedule, indexed, query.EndTime)
 		if err != nil || (endHeight > indexed.First && endHeight <= indexed.Last) {
 			return endHeight - 1, err
 		}

@@ -43,6 +43,7 @@ func (g *Gateway) GetStatement(
 		Heights:    eventlog.HeightRange{First: message.GetFirstHeight(), Last: message.GetLastHeight()},
 		StartTime:  convertTime(message.GetStartTimeMs()),
 		EndTime:    convertTime(message.GetEndTimeMs()),
+		Schedule:   ledger.Source.Schedule(),
 		Memo:       message.Memo,
 		Descending: message.GetDescending(),
 		Limit:      int(cmp.Or(message.GetLimit(), defaultStatementRows)),

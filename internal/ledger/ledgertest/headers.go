@@ -75,6 +75,9 @@ func (l *Ledger) SignHeader(template HeaderTemplate) *lightclient.Header {
 		NextValidatorsHash: cometconvert.BuildConsensusValidators(template.NextValidators).Hash(),
 		ProposerAddress:    ProposerAddress[:],
 	}
+	if !l.frozenTime.IsZero() {
+		consensusHeader.Time = l.frozenTime.Add(time.Duration(template.Height) * time.Millisecond)
+	}
 	if parentHeight := template.Height - 1; parentHeight >= 1 && parentHeight <= l.Height() {
 		parentHash := l.blocks[parentHeight].Header.Hash()
 		consensusHeader.LastBlockID.Hash = parentHash[:]

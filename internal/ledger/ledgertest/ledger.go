@@ -22,6 +22,8 @@ type Ledger struct {
 	validatorKeys map[protocol.PublicKey]protocol.PrivateKey
 	nonceCount    uint64
 	genesisTime   time.Time
+	// frozenTime, if set, dates the headers a millisecond apart, and not a second.
+	frozenTime time.Time
 }
 
 // FinalizedBlock is a committed block. At height 0 it has only Result.State.
@@ -133,4 +135,15 @@ func EncodeInlineItems(block *ledger.Block, trailer protocol.Trailer) (items [][
 		items = append(items, (&protocol.BlockItem{Kind: protocol.ItemBundle, Body: bundle.Body}).Encode())
 	}
 	return append(items, trailer.Encode())
+}
+
+// CommitBlocksAfterClockJump commits empty blocks as after the validators' clocks were briefly ahead by clockError. It
+// returns a time at which some of them were finalized.
+func (l *Ledger) CommitBlocksAfterClockJump(clockError time.Duration) time.Time {
+	l.t.Helper()
+	l.CommitEmptyBlocks(2)
+	jumpTime := l.blocks[l.Height()].Header.Time()
+	l.frozenTime = jumpTime.Add(clockError)
+	l.CommitEmptyBlocks(40)
+	return jumpTime.Add(time.Minute)
 }
