@@ -52,6 +52,9 @@ func (e *Explorer) getTransaction(request *http.Request) (*transactionResponse, 
 	case state == proofrelayv1.TransactionState_TRANSACTION_STATE_PENDING:
 		status.State = client.StatePending
 		_, status.LastFailure = update.Ledger.Submitter.GetStatus(reference.ID)
+	case state == proofrelayv1.TransactionState_TRANSACTION_STATE_REJECTED:
+		detail = "a validator reports that no block can execute it: " + update.GetRejection().GetReason()
+		return &transactionResponse{Transaction: statusreport.Transaction{ID: reference.ID, State: "rejected", Detail: detail}}, nil
 	default:
 		return &transactionResponse{Transaction: statusreport.Transaction{ID: reference.ID, State: client.StateUnknown, Detail: detail}}, nil
 	}

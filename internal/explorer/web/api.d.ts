@@ -3,7 +3,7 @@
 /** A Unix time in milliseconds and a value. */
 export type Point = [number, number];
 
-export type State = "unknown" | "pending" | "not_included" | "executed" | "saved" | "undetermined" | "credited" | "acknowledged" | "refunded";
+export type State = "unknown" | "pending" | "rejected" | "not_included" | "executed" | "saved" | "undetermined" | "credited" | "acknowledged" | "refunded";
 
 export interface Coin {
   denom: string;
