@@ -10,6 +10,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/poll"
 )
 
@@ -64,15 +65,20 @@ func (f *Follower) pollEndpoint(ctx context.Context, endpoint *client.Endpoint) 
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	query := &proofrelayv1.WaitForBlockRequest{AfterHeight: f.GetTip().Height, WaitMs: uint32(pollDuration.Milliseconds())}
+	requestTime := bootclock.Now()
 	answer, err := endpoint.Service.WaitForBlock(ctx, connect.NewRequest(query))
 	if err != nil {
 		return 0, err
+	}
+	// The timer of ctx stops while the host is suspended, so the answer may have waited in a buffer for any time.
+	if bootclock.Since(requestTime) > pollTimeout {
+		return 0, context.DeadlineExceeded
 	}
 	height := answer.Msg.GetHeight()
 	if height < query.GetAfterHeight() {
 		return 0, errLagging
 	}
-	f.reports.addReport(endpoint, answer.Msg, time.Now())
+	f.reports.addReport(endpoint, answer.Msg, bootclock.Now())
 	return height, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/blocktime"
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 )
 
 const (
@@ -23,16 +24,16 @@ const (
 
 // endpointReport is what one endpoint's answers to WaitForBlock have shown.
 type endpointReport struct {
-	answeredAt time.Time
+	answeredAt bootclock.Time
 	// confirmedAt is the time of a recent answer whose height the gateway's tip has reached.
-	confirmedAt time.Time
+	confirmedAt bootclock.Time
 	// pendingHeight and pendingAt are of the oldest later answer. pendingHeight is 0 if there is none.
 	pendingHeight  uint64
-	pendingAt      time.Time
+	pendingAt      bootclock.Time
 	recoveryHeight uint64
 }
 
-func (r *endpointReport) recordHeight(height, tipHeight uint64, now time.Time) {
+func (r *endpointReport) recordHeight(height, tipHeight uint64, now bootclock.Time) {
 	if height <= tipHeight {
 		r.confirmedAt = now
 		r.pendingHeight = 0
@@ -52,7 +53,7 @@ type reportTable struct {
 	// combined is read by every waiting wallet every second, and so needs no lock.
 	combined atomic.Pointer[endpointReport]
 	// tipRecordedAt is nil until the first tip.
-	tipRecordedAt atomic.Pointer[time.Time]
+	tipRecordedAt atomic.Pointer[bootclock.Time]
 }
 
 func newReportTable(endpointCount int) *reportTable {
@@ -61,7 +62,7 @@ func newReportTable(endpointCount int) *reportTable {
 	return table
 }
 
-func (t *reportTable) addReport(endpoint *client.Endpoint, answer *proofrelayv1.WaitForBlockResponse, now time.Time) {
+func (t *reportTable) addReport(endpoint *client.Endpoint, answer *proofrelayv1.WaitForBlockResponse, now bootclock.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	added := t.reports[endpoint]
@@ -78,7 +79,7 @@ func (t *reportTable) recordTip(tipHeight uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.tipHeight = tipHeight
-	t.tipRecordedAt.Store(new(time.Now()))
+	t.tipRecordedAt.Store(new(bootclock.Now()))
 	for endpoint, report := range t.reports {
 		if report.pendingHeight != 0 && report.pendingHeight <= tipHeight {
 			report.recordHeight(report.pendingHeight, tipHeight, report.pendingAt)
@@ -89,8 +90,8 @@ func (t *reportTable) recordTip(tipHeight uint64) {
 }
 
 // combineReports requires t.mutex, and a report of answeredAt.
-func (t *reportTable) combineReports(answeredAt time.Time) {
-	var confirmations []time.Time
+func (t *reportTable) combineReports(answeredAt bootclock.Time) {
+	var confirmations []bootclock.Time
 	var recoveryHeights []uint64
 	for _, report := range t.reports {
 		confirmations = append(confirmations, report.confirmedAt)
@@ -98,7 +99,7 @@ func (t *reportTable) combineReports(answeredAt time.Time) {
 			recoveryHeights = append(recoveryHeights, report.recoveryHeight)
 		}
 	}
-	slices.SortFunc(confirmations, time.Time.Compare)
+	slices.SortFunc(confirmations, bootclock.Time.Compare)
 	slices.Sort(recoveryHeights)
 	combined := &endpointReport{answeredAt: answeredAt, recoveryHeight: recoveryHeights[(len(recoveryHeights)-1)/2]}
 	if len(confirmations) >= t.quorumCount {
@@ -114,7 +115,7 @@ func (f *Follower) GetRecoveryHeight() uint64 { return f.reports.combined.Load()
 func (f *Follower) isOverdue(tip *Tip) bool {
 	if blocktime.IsAhead(tip.commitTime) {
 		recordedAt := f.reports.tipRecordedAt.Load()
-		return recordedAt == nil || time.Since(*recordedAt) > f.Source.Schedule().BlockInterval+blockGracePeriod
+		return recordedAt == nil || bootclock.Since(*recordedAt) > f.Source.Schedule().BlockInterval+blockGracePeriod
 	}
 	return time.Since(f.Source.Schedule().GetNextSlotTime(tip.commitTime)) > blockGracePeriod
 }
@@ -125,12 +126,12 @@ func (f *Follower) CheckCurrent() error {
 	combined := f.reports.combined.Load()
 	tip := f.GetTip()
 	switch {
-	case time.Since(combined.answeredAt) > contactTimeout:
+	case bootclock.Since(combined.answeredAt) > contactTimeout:
 		return fmt.Errorf("the gateway has had no answer from ledger %s within %s", f.Source.ID(), contactTimeout)
 	case tip.Height == 0:
 		// Every answer about state needs a header, also while the ledger itself has no block.
 		return fmt.Errorf("the gateway has no block of ledger %s yet", f.Source.ID())
-	case time.Since(combined.confirmedAt) > confirmationTimeout && f.isOverdue(tip):
+	case bootclock.Since(combined.confirmedAt) > confirmationTimeout && f.isOverdue(tip):
 		return fmt.Errorf("the gateway is catching up with ledger %s from height %d", f.Source.ID(), tip.Height)
 	default:
 		return nil

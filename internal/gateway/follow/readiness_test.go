@@ -9,6 +9,7 @@ import (
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/gateway/upstream"
 	"github.com/proofrelay/proofrelay/internal/genesis/networkfile"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
@@ -17,7 +18,7 @@ import (
 func TestOneEndpointNeitherConfirmsATipNorSetsTheRecoveryHeight(t *testing.T) {
 	table := newReportTable(4)
 	var all [3]client.Endpoint
-	now := time.Now()
+	now := bootclock.Now()
 	addReport := func(endpointIndex int, height, recoveryHeight uint64) *endpointReport {
 		answer := &proofrelayv1.WaitForBlockResponse{
 			Height:      height,
@@ -38,8 +39,8 @@ func TestOneEndpointNeitherConfirmsATipNorSetsTheRecoveryHeight(t *testing.T) {
 
 func TestReachingAnAnnouncedHeightConfirmsTheTip(t *testing.T) {
 	const blockInterval = 200 * time.Millisecond
-	start := time.Now()
-	getBlockTime := func(height uint64) time.Time { return start.Add(time.Duration(height) * blockInterval) }
+	start := bootclock.Now()
+	getBlockTime := func(height uint64) bootclock.Time { return start.Add(time.Duration(height) * blockInterval) }
 	table := newReportTable(1)
 	for height := uint64(2); height <= 100; height++ {
 		table.addReport(nil, &proofrelayv1.WaitForBlockResponse{Height: height}, getBlockTime(height))
@@ -60,14 +61,16 @@ func TestTipDatedInTheFutureAgesFromItsArrival(t *testing.T) {
 	f := &Follower{Options: Options{Source: &upstream.Source{Ledger: sdk.Ledgers()[0]}}, reports: newReportTable(1)}
 	synctest.Test(t, func(t *testing.T) {
 		f.tip.Store(&Tip{Height: 5, commitTime: time.Now().Add(48 * time.Hour)})
-		f.reports.addReport(nil, &proofrelayv1.WaitForBlockResponse{Height: 5}, time.Now())
+		f.reports.addReport(nil, &proofrelayv1.WaitForBlockResponse{Height: 5}, bootclock.Now())
 		f.reports.recordTip(5)
-		f.reports.combined.Store(&endpointReport{answeredAt: time.Now()})
+		f.reports.combined.Store(&endpointReport{answeredAt: bootclock.Now()})
 		require.NoError(t, f.CheckCurrent(), "a block that has just arrived needs no confirmation")
 		time.Sleep(4 * time.Second)
-		f.reports.combined.Store(&endpointReport{answeredAt: time.Now()})
+		f.reports.combined.Store(&endpointReport{answeredAt: bootclock.Now()})
 		require.ErrorContains(t, f.CheckCurrent(), "catching up")
-		f.reports.combined.Store(&endpointReport{answeredAt: time.Now(), confirmedAt: time.Now()})
+		f.reports.combined.Store(&endpointReport{answeredAt: bootclock.Now(), confirmedAt: bootclock.Now()})
 		require.NoError(t, f.CheckCurrent())
+		bootclock.SimulateSuspension(time.Hour)
+		require.ErrorContains(t, f.CheckCurrent(), "no answer", "answers from before a suspension do not count")
 	})
 }
