@@ -3,6 +3,8 @@ package client_test
 import (
 	"bufio"
 	"context"
+	"crypto/sha1"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"net"
@@ -223,7 +225,9 @@ func (s *fakeSocket) serveConnection() {
 	if err != nil || upgrade.URL.Path != "/v1/wallet" || s.getBehavior(s.index).refusesConnections {
 		return
 	}
-	_, _ = io.WriteString(s.connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n")
+	accept := sha1.Sum([]byte(upgrade.Header.Get("Sec-WebSocket-Key") + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11"))
+	fmt.Fprintf(s.connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Accept: %s\r\n\r\n",
+		base64.StdEncoding.EncodeToString(accept[:]))
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	if behavior := s.behaviors[s.index]; behavior.isKilled {

@@ -5,25 +5,33 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/sha1"
 	"encoding/base64"
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
+	"golang.org/x/net/http/httpguts"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/proofrelay/proofrelay/internal/apiserver/apicodec"
+	"github.com/proofrelay/proofrelay/internal/apiserver/wsclose"
 )
 
 // MaxProofResponseSize fits two headers of the largest validator set, with their proofs. It bounds what a lying
 // gateway can make the client buffer for one message of a socket.
 const MaxProofResponseSize = 256 << 10
 
+// acceptSuffix is the constant from which RFC 6455 derives the header Sec-WebSocket-Accept.
+const acceptSuffix = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11"
+
 // messageBuffers holds the encoded form of a message only until Unmarshal has copied its fields.
-var messageBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var messageBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // webSocket exchanges protobuf messages. One goroutine reads, and any may write.
 type webSocket struct {
@@ -41,19 +49,20 @@ func dialWebSocket(ctx context.Context, httpClient *http.Client, url string) (*w
 	if err != nil {
 		return nil, err
 	}
-	var key [16]byte
-	_, _ = rand.Read(key[:]) // It never fails.
+	var nonce [16]byte
+	_, _ = rand.Read(nonce[:]) // It never fails.
+	key := base64.StdEncoding.EncodeToString(nonce[:])
 	request.Header = http.Header{
 		"Connection":            {"Upgrade"},
 		"Upgrade":               {"websocket"},
 		"Sec-Websocket-Version": {"13"},
-		"Sec-Websocket-Key":     {base64.StdEncoding.EncodeToString(key[:])},
+		"Sec-Websocket-Key":     {key},
 	}
 	response, err := httpClient.Do(request)
 	if err != nil {
 		return nil, err
 	}
-	if stream, ok := response.Body.(io.ReadWriteCloser); ok && response.StatusCode == http.StatusSwitchingProtocols {
+	if stream, ok := response.Body.(io.ReadWriteCloser); ok && isUpgradeAccepted(response, key) {
 		if own, ok := stream.(*upgradedConnection); ok {
 			return &webSocket{stream: stream, reader: own.Reader}, nil
 		}
@@ -66,6 +75,17 @@ func dialWebSocket(ctx context.Context, httpClient *http.Client, url string) (*w
 	return nil, ErrNoSocket
 }
 
+// isUpgradeAccepted checks response as section 4.1 of RFC 6455 requires, for a request without extensions or subprotocols.
+func isUpgradeAccepted(response *http.Response, key string) bool {
+	digest := sha1.Sum([]byte(key + acceptSuffix))
+	header := response.Header
+	return response.StatusCode == http.StatusSwitchingProtocols &&
+		strings.EqualFold(header.Get("Upgrade"), "websocket") &&
+		httpguts.HeaderValuesContainsToken(header["Connection"], "upgrade") &&
+		header.Get("Sec-Websocket-Accept") == base64.StdEncoding.EncodeToString(digest[:]) &&
+		header.Get("Sec-Websocket-Extensions") == "" && header.Get("Sec-Websocket-Protocol") == ""
+}
+
 func (s *webSocket) writeMessage(message proto.Message) error {
 	encoded, err := proto.Marshal(message)
 	if err != nil {
@@ -74,7 +94,7 @@ func (s *webSocket) writeMessage(message proto.Message) error {
 	return s.writeFrame(ws.NewBinaryFrame(encoded))
 }
 
-// writeFrame closes the stream on a failure, because a partial frame corrupts it.
+// writeFrame closes the stream after a Close frame, and on a failure, because a partial frame corrupts it.
 func (s *webSocket) writeFrame(frame ws.Frame) error {
 	encoded := bytes.NewBuffer(make([]byte, 0, ws.MaxHeaderSize+len(frame.Payload)))
 	_ = ws.WriteFrame(encoded, ws.MaskFrameInPlace(frame)) // A buffer accepts every write.
@@ -82,50 +102,61 @@ func (s *webSocket) writeFrame(frame ws.Frame) error {
 	defer s.writeMutex.Unlock()
 	defer time.AfterFunc(connectionTimeout, s.close).Stop()
 	_, err := s.stream.Write(encoded.Bytes())
-	if err != nil {
+	if err != nil || frame.Header.OpCode == ws.OpClose {
 		s.close()
 	}
 	return err
 }
 
-// readMessage also joins fragments and answers pings, both of which a proxy may introduce.
+// readMessage also joins fragments and answers pings, both of which a proxy may introduce. It answers the gateway's
+// Close frame or invalid input with a Close frame.
 func (s *webSocket) readMessage(message proto.Message) error {
-	// A waiting wallet must not hold a buffer.
-	if _, err := s.reader.Peek(1); err != nil {
+	reader := &wsutil.Reader{
+		Source: s.reader, State: ws.StateClientSide, MaxMessageSize: MaxProofResponseSize, OnIntermediate: s.answerControlFrame,
+	}
+	err := wsclose.DescribeSizeLimit(s.decodeMessage(reader, message), MaxProofResponseSize)
+	if body, needsFrame := wsclose.BuildFrameBody(err); needsFrame {
+		_ = s.writeFrame(ws.NewCloseFrame(body)) // err ends the session in any case.
+	}
+	return err
+}
+
+func (s *webSocket) decodeMessage(reader *wsutil.Reader, message proto.Message) error {
+	header, err := reader.NextFrame()
+	for err == nil && header.OpCode.IsControl() {
+		if err = s.answerControlFrame(header, reader); err == nil {
+			header, err = reader.NextFrame()
+		}
+	}
+	if err != nil {
 		return err
 	}
-	buffer := messageBuffers.Get().(*[]byte)
-	defer messageBuffers.Put(buffer)
-	encoded := (*buffer)[:0]
-	for {
-		header, err := ws.ReadHeader(s.reader)
-		if err != nil {
-			return err
-		}
-		if header.Length > int64(MaxProofResponseSize-len(encoded)) {
-			return fmt.Errorf("a message of the socket exceeds %d bytes", MaxProofResponseSize)
-		}
-		offset := len(encoded)
-		encoded = append(encoded, make([]byte, header.Length)...)
-		if _, err := io.ReadFull(s.reader, encoded[offset:]); err != nil {
-			return err
-		}
-		switch {
-		case header.OpCode == ws.OpClose:
-			return io.EOF
-		case header.OpCode.IsControl():
-			switch header.OpCode {
-			case ws.OpPing:
-				_ = s.writeFrame(ws.NewPongFrame(encoded[offset:])) // The next read reports a failure.
-			case ws.OpPong:
-				s.ping.recordPong()
-			}
-			encoded = encoded[:offset]
-		case header.Fin:
-			*buffer = encoded
-			return apicodec.Unmarshal(encoded, message)
-		}
+	if header.OpCode != ws.OpBinary {
+		return &wsclose.Failure{Status: ws.StatusUnsupportedData, Reason: "the message is text, expected binary"}
 	}
+	// A wallet holds no buffer while it waits for a message.
+	buffer := messageBuffers.Get().(*bytes.Buffer)
+	defer messageBuffers.Put(buffer)
+	buffer.Reset()
+	if _, err := buffer.ReadFrom(reader); err != nil {
+		return err
+	}
+	if err := apicodec.Unmarshal(buffer.Bytes(), message); err != nil {
+		return fmt.Errorf("%w: %w", &wsclose.Failure{Status: ws.StatusInvalidFramePayloadData, Reason: "the message is invalid"}, err)
+	}
+	return nil
+}
+
+func (s *webSocket) answerControlFrame(header ws.Header, reader io.Reader) error {
+	payload, err := wsclose.ReadControlPayload(header, reader)
+	switch {
+	case err != nil:
+	case header.OpCode == ws.OpPing:
+		_ = s.writeFrame(ws.NewPongFrame(payload)) // The next read reports a failure.
+	default:
+		s.ping.recordPong()
+	}
+	return err
 }
 
 func (s *webSocket) close() { _ = s.stream.Close() }

@@ -36,6 +36,8 @@ type outbox struct {
 	// unwrittenBytes includes the write in progress.
 	unwrittenBytes int
 	hasWriter      bool
+	// isClosed is set once a Close frame is queued. RFC 6455 allows no message after it.
+	isClosed bool
 }
 
 // newOutbox returns an outbox that only queues until the caller runs writeQueued.
@@ -51,10 +53,13 @@ func (o *outbox) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// sendFrame queues one message. lease may be nil.
+// sendFrame queues one frame, or drops it after a Close frame. lease may be nil.
 func (o *outbox) sendFrame(opCode ws.OpCode, payload []byte, lease *capacity.Lease) {
 	o.appendOutput(func(queued *bytes.Buffer) {
-		_ = ws.WriteFrame(queued, ws.NewFrame(opCode, true, payload)) // A bytes.Buffer does not fail.
+		if !o.isClosed {
+			_ = ws.WriteFrame(queued, ws.NewFrame(opCode, true, payload)) // A bytes.Buffer does not fail.
+			o.isClosed = opCode == ws.OpClose
+		}
 		if lease != nil {
 			o.leases = append(o.leases, lease)
 		}

@@ -22,6 +22,7 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
+	"github.com/proofrelay/proofrelay/internal/apiserver/wsclose"
 	"github.com/proofrelay/proofrelay/internal/gateway/capacity"
 	"github.com/proofrelay/proofrelay/internal/gateway/service"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -37,6 +38,9 @@ const (
 	// maxUnwrittenBytes stops the reading of requests from a client that does not read the responses.
 	maxUnwrittenBytes = 16 << 10
 	idleTimeout       = 5 * time.Minute
+	// drainTimeout and maxDrainedBytes bound the input that is discarded after the gateway has failed a socket.
+	drainTimeout    = 500 * time.Millisecond
+	maxDrainedBytes = 1 << 20
 )
 
 // socket is one wallet's connection.
@@ -57,26 +61,44 @@ func (s *socket) serveRequests() {
 	defer s.recoverPanic()
 	defer s.outbox.closeConnection()
 	defer context.AfterFunc(s.ctx, s.outbox.closeConnection)()
-	defer s.outbox.waitForQueue(0)
-	defer s.cancelAllWatches()
-	source := bufio.NewReaderSize(s.outbox.connection, readBufferBytes)
-	reader := &wsutil.Reader{Source: source, State: ws.StateServerSide, MaxMessageSize: maxMessageBytes, OnIntermediate: s.answerControlFrame}
-	// MaxMessageSize does not bound the number of empty fragments.
-	reader.OnContinuation = func(ws.Header, io.Reader) error { return admission.AdmitMessage(s.ctx) }
+	defer s.cancelAllWatches() // Also after a panic.
+	err := s.readRequests()
+	s.cancelAllWatches()
+	body, needsFrame := wsclose.BuildFrameBody(err)
+	if needsFrame {
+		s.outbox.sendFrame(ws.OpClose, body, nil)
+	}
+	s.outbox.waitForQueue(0)
+	if _, hasClosed := errors.AsType[*wsclose.ClosedError](err); needsFrame && !hasClosed {
+		// Closing with unread input would reset the connection, which can discard the Close frame at the client.
+		_ = s.outbox.connection.SetReadDeadline(time.Now().Add(drainTimeout))
+		_, _ = io.CopyN(io.Discard, s.outbox.connection, maxDrainedBytes)
+	}
+}
+
+// readRequests starts each request, and returns the error that ends the socket.
+func (s *socket) readRequests() error {
+	reader := &wsutil.Reader{
+		Source:         bufio.NewReaderSize(s.outbox.connection, readBufferBytes),
+		State:          ws.StateServerSide,
+		CheckUTF8:      true,
+		MaxMessageSize: maxMessageBytes,
+		OnIntermediate: s.answerControlFrame,
+		// MaxMessageSize does not bound the number of empty fragments.
+		OnContinuation: func(ws.Header, io.Reader) error { return admission.AdmitMessage(s.ctx) },
+	}
 	for {
 		s.outbox.waitForQueue(maxUnwrittenBytes)
 		_ = s.outbox.connection.SetReadDeadline(time.Now().Add(idleTimeout))
 		encoded, err := s.readMessage(reader)
-		if errors.Is(err, wsutil.ErrMessageTooLarge) {
-			s.sendClose(ws.StatusMessageTooBig, fmt.Sprintf("the message exceeds the limit of %d bytes", maxMessageBytes))
-		}
 		if err != nil {
-			return
+			return wsclose.DescribeSizeLimit(err, maxMessageBytes)
 		}
 		request, err := s.decodeRequest(encoded)
 		if err != nil {
-			s.sendClose(ws.StatusInvalidFramePayloadData, "the message is not a WalletRequest in the socket's encoding")
-			return
+			return &wsclose.Failure{
+				Status: ws.StatusInvalidFramePayloadData, Reason: "the message is not a WalletRequest in the socket's encoding",
+			}
 		}
 		if err := s.startRequest(request); err != nil {
 			s.sendResult(request.GetRequestId(), nil, err)
@@ -123,24 +145,15 @@ func (s *socket) readPayload(header ws.Header, reader io.Reader) ([]byte, error)
 
 // answerControlFrame fails after a close frame, and if control frames exceed the request rate.
 func (s *socket) answerControlFrame(header ws.Header, reader io.Reader) error {
-	payload, err := io.ReadAll(reader)
+	payload, err := wsclose.ReadControlPayload(header, reader)
 	if err != nil {
 		return err
-	}
-	if header.OpCode == ws.OpClose {
-		s.sendClose(ws.StatusNormalClosure, "")
-		return io.EOF
 	}
 	if header.OpCode == ws.OpPing {
 		s.outbox.waitForQueue(maxUnwrittenBytes)
 		s.outbox.sendFrame(ws.OpPong, payload, nil)
 	}
 	return admission.AdmitMessage(s.ctx)
-}
-
-func (s *socket) sendClose(status ws.StatusCode, reason string) {
-	s.cancelAllWatches()
-	s.outbox.sendFrame(ws.OpClose, ws.NewCloseFrameBody(status, reason), nil)
 }
 
 // decodeRequest needs no bound besides maxMessageBytes, because a WalletRequest has no list.
