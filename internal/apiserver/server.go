@@ -29,7 +29,7 @@ type Options struct {
 	// ListenerName is the label of the metrics, by default "api".
 	ListenerName string
 	Limits       admission.Limits
-	// TLSCertificateFile and TLSKeyFile, if set, enable TLS.
+	// TLSCertificateFile and TLSKeyFile, if set, enable TLS. Serve loads them again when they change.
 	TLSCertificateFile string
 	TLSKeyFile         string
 	// HasIdleStreams tunes HTTP/2 for connections whose streams mostly wait.
@@ -47,8 +47,9 @@ type Server struct {
 	logger     *slog.Logger
 	logLimiter rate.Sometimes
 	httpServer *http.Server
-	usesTLS    bool
-	traffic    telemetry.Traffic
+	// certificate is nil without TLS.
+	certificate *certificateFiles
+	traffic     telemetry.Traffic
 }
 
 // NewServer returns a Server. It fails only if the TLS files cannot be loaded.
@@ -60,14 +61,15 @@ func NewServer(options Options) (*Server, error) {
 	httpServer := controller.NewServer(nil)
 	// Any client can cause these messages, so they stay below the default log level.
 	httpServer.ErrorLog = slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug)
+	var certificate *certificateFiles
 	if options.TLSCertificateFile != "" {
-		certificate, err := tls.LoadX509KeyPair(options.TLSCertificateFile, options.TLSKeyFile)
-		if err != nil {
-			return nil, fmt.Errorf("load tls_certificate_file %s and tls_key_file %s: %w", options.TLSCertificateFile, options.TLSKeyFile, err)
+		certificate = &certificateFiles{certificatePath: options.TLSCertificateFile, keyPath: options.TLSKeyFile}
+		if _, err := certificate.loadIfChanged(); err != nil {
+			return nil, err
 		}
 		httpServer.TLSConfig = &tls.Config{
-			Certificates: []tls.Certificate{certificate},
-			MinVersion:   tls.VersionTLS12,
+			GetCertificate: certificate.getCertificate,
+			MinVersion:     tls.VersionTLS12,
 			// Each record is a system call, and a client can use no proof before it has all of it.
 			DynamicRecordSizingDisabled: true,
 		}
@@ -81,12 +83,12 @@ func NewServer(options Options) (*Server, error) {
 		}
 	}
 	return &Server{
-		Admission:  controller,
-		logger:     options.Logger,
-		logLimiter: rate.Sometimes{Interval: 10 * time.Second},
-		httpServer: httpServer,
-		usesTLS:    options.TLSCertificateFile != "",
-		traffic:    telemetry.NewTraffic(options.Registerer, listenerName),
+		Admission:   controller,
+		logger:      options.Logger,
+		logLimiter:  rate.Sometimes{Interval: 10 * time.Second},
+		httpServer:  httpServer,
+		certificate: certificate,
+		traffic:     telemetry.NewTraffic(options.Registerer, listenerName),
 	}, nil
 }
 
@@ -98,7 +100,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.
 	s.httpServer.BaseContext = func(net.Listener) context.Context { return ctx }
 	stopped := make(chan error, 1)
 	go func() {
-		if s.usesTLS {
+		if s.certificate != nil {
+			renewalCtx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			go s.certificate.followRenewals(renewalCtx, s.logger)
 			stopped <- s.httpServer.ServeTLS(listener, "", "")
 		} else {
 			stopped <- s.httpServer.Serve(listener)
