@@ -10,11 +10,11 @@ package client
 
 import (
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/endpoints/baseurl"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -113,22 +113,21 @@ func (c *Client) newLedger(network *Network, config LedgerConfig) *Ledger {
 		ValidatorCount: len(config.Endpoints), OperatorCount: len(network.Gateways), HasSingleMember: len(config.Validators) == 1,
 	}
 	ledger.tracker = trust.NewTracker(identity, config.Validators, ledger.roster)
-	newEndpoint := func(url, gatewayURL string, partyIndex int) *Endpoint {
-		return &Endpoint{
-			URL: url, HTTPClient: c.connections.httpClient, onRequest: c.onRequest, gatewayURL: gatewayURL,
-			party: trust.Party{IsOperator: gatewayURL != "", Index: partyIndex},
-		}
+	newEndpoint := func(listedURL string, party trust.Party) *Endpoint {
+		base, _ := baseurl.Parse(listedURL) // New has validated it.
+		return &Endpoint{URL: base.Text, HTTPClient: base.Authenticate(c.connections.httpClient), onRequest: c.onRequest, party: party}
 	}
 	for operatorIndex, urls := range network.ListGatewayOperators() {
 		for _, url := range urls {
-			url = strings.TrimRight(url, "/")
-			gateway := newEndpoint(url+"/"+config.ID, url, operatorIndex)
-			gateway.socket = c.connections.addSocket(url)
+			gateway := newEndpoint(url, trust.Party{IsOperator: true, Index: operatorIndex})
+			gateway.gatewayURL = gateway.URL
+			gateway.URL += "/" + config.ID
+			gateway.socket = c.connections.addSocket(gateway.gatewayURL, gateway.HTTPClient)
 			ledger.gateways = append(ledger.gateways, gateway)
 		}
 	}
 	for validatorIndex, url := range config.Endpoints {
-		ledger.validators = append(ledger.validators, newEndpoint(strings.TrimRight(url, "/"), "", validatorIndex))
+		ledger.validators = append(ledger.validators, newEndpoint(url, trust.Party{Index: validatorIndex}))
 	}
 	ledger.retryBudget = endpoints.NewRetryBudget(ledger.roster.CountParties())
 	ledger.pool = endpoints.NewPool(slices.Concat(ledger.gateways, ledger.validators), endpoints.Options[*Endpoint]{

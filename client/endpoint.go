@@ -28,6 +28,7 @@ const (
 
 // Endpoint is one ledger's API at a validator or a gateway. Its answers are not verified.
 type Endpoint struct {
+	// URL has no credentials. HTTPClient adds those of the network file to each request.
 	URL        string
 	HTTPClient *http.Client
 	Service    proofrelayv1connect.LedgerServiceClient

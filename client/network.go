@@ -5,11 +5,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/proofrelay/proofrelay/internal/endpoints/baseurl"
 	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -161,17 +161,19 @@ func (c *LedgerConfig) validate(hasGateways bool) error {
 
 func validateURLs(key string, urls []string) error {
 	isListed := make(map[string]bool)
-	for _, text := range urls {
-		parsed, err := url.Parse(text)
-		if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-			return fmt.Errorf("%s has %q, expected http://HOST:PORT or https://HOST:PORT", key, text)
+	for index, text := range urls {
+		base, err := baseurl.Parse(text)
+		switch {
+		case err != nil && strings.Contains(strings.Join(urls, ""), "@"):
+			// A comma or a space in a password splits the URL, so any element can be a part of the password.
+			return fmt.Errorf("URL %d of %s is invalid, %w", index+1, key, err)
+		case err != nil:
+			return fmt.Errorf("%s has %q, %w", key, text, err)
+		case isListed[base.Identity]:
+			// A repeated endpoint would count twice toward a quorum.
+			return fmt.Errorf("%s has %q more than once", key, base.Text)
 		}
-		// A repeated endpoint would count twice toward a quorum.
-		normalized := strings.ToLower(parsed.Host) + strings.TrimRight(parsed.Path, "/")
-		if isListed[normalized] {
-			return fmt.Errorf("%s has %q more than once", key, text)
-		}
-		isListed[normalized] = true
+		isListed[base.Identity] = true
 	}
 	return nil
 }

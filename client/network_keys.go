@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/proofrelay/proofrelay/internal/endpoints/baseurl"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -17,10 +18,12 @@ type GatewayKey struct {
 	PublicKey protocol.PublicKey `toml:"public_key" required:"true"`
 }
 
-// FindGatewayOperator returns the index of the entry of n.Gateways that lists url, or -1.
+// FindGatewayOperator returns the index of the entry of n.Gateways that lists url with any credentials, or -1.
 func (n *Network) FindGatewayOperator(url string) int {
+	sought, err := baseurl.Parse(url)
 	isSameURL := func(listed string) bool {
-		return strings.EqualFold(strings.TrimRight(listed, "/"), strings.TrimRight(url, "/"))
+		base, _ := baseurl.Parse(listed)
+		return err == nil && strings.EqualFold(base.Text, sought.Text)
 	}
 	return slices.IndexFunc(n.ListGatewayOperators(), func(urls []string) bool { return slices.ContainsFunc(urls, isSameURL) })
 }

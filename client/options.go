@@ -22,7 +22,8 @@ type options struct {
 	onRequest     func(method string)
 }
 
-// WithDialer opens the client's connections with dial, for example from a chosen source address.
+// WithDialer opens the client's connections with dial, for example from a chosen source address. The client
+// then ignores HTTP_PROXY and HTTPS_PROXY.
 func WithDialer(dial DialFunc) Option {
 	return func(o *options) { o.dial = dial }
 }

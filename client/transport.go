@@ -20,9 +20,9 @@ func NewHTTPClient(network *Network) (*http.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(network.Gateways) == 0 {
+	if only := opened.transport.GetHTTP2Transport(); only != nil {
 		// Callers can configure this one as an *http.Transport.
-		opened.httpClient.Transport = opened.transport.GetHTTP2Transport()
+		opened.httpClient.Transport = only
 	}
 	return opened.httpClient, nil
 }
@@ -68,9 +68,9 @@ func newConnections(network *Network, settings options) (*connections, error) {
 func refuseRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 
 // addSocket returns the socket that both ledgers share. Only New calls it.
-func (c *connections) addSocket(gatewayURL string) *transport.Socket {
+func (c *connections) addSocket(gatewayURL string, httpClient *http.Client) *transport.Socket {
 	if c.sockets[gatewayURL] == nil {
-		c.sockets[gatewayURL] = &transport.Socket{GatewayURL: gatewayURL, HTTPClient: c.httpClient}
+		c.sockets[gatewayURL] = &transport.Socket{GatewayURL: gatewayURL, HTTPClient: httpClient}
 	}
 	return c.sockets[gatewayURL]
 }

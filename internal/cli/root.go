@@ -25,6 +25,7 @@ import (
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/internal/endpoints/baseurl"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 )
 
@@ -55,6 +56,10 @@ func Run(arguments []string) int {
 		return exitSuccess
 	case !app.commandStarted:
 		app.useJSON = app.useJSON || hasJSONFlag(arguments)
+		// The parser of flags repeats an invalid argument, which can be a URL with a password.
+		if redacted := baseurl.Redact(err.Error()); redacted != err.Error() {
+			err = errors.New(redacted)
+		}
 		err = newUsageError("%w\nRun '%s --help' for usage.", err, command.CommandPath())
 	case ctx.Err() != nil:
 		err = &exitError{exitInterrupted, fmt.Errorf("interrupted: %w", err)}

@@ -33,6 +33,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/batchverify"
+	"github.com/proofrelay/proofrelay/internal/endpoints/baseurl"
 	"github.com/proofrelay/proofrelay/internal/gateway/capacity"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
@@ -138,7 +139,7 @@ func newOperator(options Options) (*operator.Operator, error) {
 	for _, key := range network.GatewayKeys {
 		if key.PublicKey == options.OperatorKey.PublicKey() && len(groupByOperator(network, options.Upstreams)) == 1 &&
 			len(groupByOperator(network, append([]string{key.URL}, options.Upstreams...))) > 1 {
-			return nil, fmt.Errorf("operator-key needs upstreams of several operators, or those in the gateways entry of %s", key.URL)
+			return nil, fmt.Errorf("operator-key needs upstreams of several operators, or those in the gateways entry of %s", baseurl.Redact(key.URL))
 		}
 	}
 	return operator.New(network, *options.OperatorKey)
@@ -174,6 +175,7 @@ func selectUpstreams(network *client.Network, gatewayURLs []string) *client.Netw
 func groupByOperator(network *client.Network, gatewayURLs []string) (entries []string) {
 	entryIndexes := make(map[int]int)
 	for _, url := range gatewayURLs {
+		url = baseurl.InheritCredentials(url, network.ListGatewayURLs())
 		operatorIndex := network.FindGatewayOperator(url)
 		if entryIndex, hasEntry := entryIndexes[operatorIndex]; hasEntry && operatorIndex >= 0 {
 			entries[entryIndex] += " " + url

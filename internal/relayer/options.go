@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/endpoints/baseurl"
 	"github.com/proofrelay/proofrelay/internal/relayer/observer"
 	"github.com/proofrelay/proofrelay/internal/telemetry"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -53,12 +54,16 @@ func SelectEndpoints(network *client.Network, selection []string) error {
 	if len(selection) == 0 {
 		return nil
 	}
-	network.Gateways = selection
+	listed := network.ListGatewayURLs()
+	network.Gateways = nil
+	for _, url := range selection {
+		network.Gateways = append(network.Gateways, baseurl.InheritCredentials(url, listed))
+	}
 	if len(selection) == 1 && strings.EqualFold(selection[0], "validators") {
 		network.Gateways = nil
 	}
 	if err := network.Validate(); err != nil {
-		return protocol.Rejectf(protocol.CodeInvalidField, "endpoints", strings.Join(selection, ","),
+		return protocol.Rejectf(protocol.CodeInvalidField, "endpoints", baseurl.Redact(strings.Join(selection, ",")),
 			"expected gateway URLs, or \"validators\" with a network file that lists their endpoints: %v", err)
 	}
 	return nil

@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/url"
 	"sync"
 	"time"
+
+	"golang.org/x/net/http/httpproxy"
 )
 
 const (
@@ -37,6 +40,8 @@ type HTTP struct {
 	tlsConfig   *tls.Config
 	hasGateways bool
 	connections connectionSet
+	// findProxy is nil if the caller has supplied a DialFunc.
+	findProxy func(*url.URL) (*url.URL, error)
 
 	// detectedVersions maps an unencrypted host to the httpVersion in which it first answered.
 	detectedVersions sync.Map
@@ -45,12 +50,15 @@ type HTTP struct {
 	transports [versionCount]*http.Transport
 }
 
-// NewHTTP returns a transport with its own connections. dial and tlsConfig may be nil.
+// NewHTTP returns a transport with its own connections. dial and tlsConfig may be nil. Without dial, it uses the
+// forward proxies of the environment.
 func NewHTTP(dial DialFunc, tlsConfig *tls.Config, hasGateways bool) *HTTP {
+	t := &HTTP{tlsConfig: tlsConfig, hasGateways: hasGateways, connections: connectionSet{dial: dial}}
 	if dial == nil {
-		dial = (&net.Dialer{Timeout: connectionTimeout}).DialContext
+		t.connections.dial = (&net.Dialer{Timeout: connectionTimeout}).DialContext
+		t.findProxy = httpproxy.FromEnvironment().ProxyFunc()
 	}
-	return &HTTP{tlsConfig: tlsConfig, hasGateways: hasGateways, connections: connectionSet{dial: dial}}
+	return t
 }
 
 // RoundTrip implements http.RoundTripper.
@@ -58,6 +66,9 @@ func (t *HTTP) RoundTrip(request *http.Request) (*http.Response, error) {
 	send := t.sendRequest
 	if request.Header.Get("Upgrade") != "" {
 		send = t.sendUpgrade
+		if t.usesProxy(request) {
+			send = t.getTransport(versionHTTP1).RoundTrip
+		}
 	}
 	response, err := send(request)
 	if isClosedByServer(request.Context(), err) {
@@ -84,6 +95,9 @@ func (t *HTTP) sendRequest(request *http.Request) (*http.Response, error) {
 // selectVersion returns the version for request. isTentative means that the server may not support it.
 func (t *HTTP) selectVersion(request *http.Request) (version httpVersion, isTentative bool) {
 	switch {
+	case request.URL.Scheme == "http" && t.usesProxy(request):
+		// A proxy forwards such a request itself, instead of opening a tunnel.
+		return versionHTTP1, false
 	case !t.hasGateways:
 		return versionHTTP2, false
 	case request.URL.Scheme == "https":
@@ -103,8 +117,13 @@ func resendRequest(transport *http.Transport, request *http.Request) (_ *http.Re
 	return transport.RoundTrip(repeated)
 }
 
-// GetHTTP2Transport returns the transport that carries every request if there are no gateways.
-func (t *HTTP) GetHTTP2Transport() *http.Transport { return t.getTransport(versionHTTP2) }
+// GetHTTP2Transport returns the transport that carries every request, or nil if some need HTTP/1.1.
+func (t *HTTP) GetHTTP2Transport() *http.Transport {
+	if t.hasGateways || httpproxy.FromEnvironment().HTTPProxy != "" {
+		return nil
+	}
+	return t.getTransport(versionHTTP2)
+}
 
 func (t *HTTP) getTransport(version httpVersion) *http.Transport {
 	t.mutex.Lock()
@@ -117,6 +136,8 @@ func (t *HTTP) getTransport(version httpVersion) *http.Transport {
 
 func (t *HTTP) newTransport(version httpVersion) *http.Transport {
 	transport := &http.Transport{
+		Proxy:                  t.selectProxy,
+		OnProxyConnectResponse: checkTunnelResponse,
 		DialContext:            t.connections.openConnection,
 		TLSClientConfig:        t.tlsConfig.Clone(),
 		TLSHandshakeTimeout:    connectionTimeout,

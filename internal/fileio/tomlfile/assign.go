@@ -15,6 +15,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/proofrelay/proofrelay/internal/decimal"
+	"github.com/proofrelay/proofrelay/internal/endpoints/baseurl"
 )
 
 // The library's own assignment to a struct cannot report a missing key, lets a second spelling of a key replace the
@@ -129,7 +130,7 @@ func assignScalar(target reflect.Value, value any) error {
 		return nil
 	default:
 		expected := map[reflect.Kind]string{reflect.String: "a string", reflect.Bool: "true or false", reflect.Slice: "an array"}
-		return fmt.Errorf("value is %.100q, expected %s", text, cmp.Or(expected[target.Kind()], "a table"))
+		return fmt.Errorf("value is %.100q, expected %s", baseurl.Redact(text), cmp.Or(expected[target.Kind()], "a table"))
 	}
 }
 

@@ -9,12 +9,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/proofrelay/proofrelay/internal/endpoints/baseurl"
 	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
 	"github.com/proofrelay/proofrelay/internal/fileio/textfile"
 )
@@ -73,7 +76,7 @@ func describeSyntaxError(err error) error {
 		return err
 	}
 	line, _ := invalid.Position()
-	return fmt.Errorf("line %d: %w\n%s", line, err, invalid.String())
+	return fmt.Errorf("line %d: %w\n%s", line, err, baseurl.Redact(invalid.String()))
 }
 
 // Save validates document and writes it to path, atomically and durably.
@@ -85,7 +88,11 @@ func Save(path string, document Document) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	return durablefile.Replace(path, text, 0o644)
+	mode := fs.FileMode(0o644)
+	if replaced, err := os.Stat(path); err == nil {
+		mode &= replaced.Mode().Perm() // The file may be private because it holds credentials.
+	}
+	return durablefile.Replace(path, text, mode)
 }
 
 // ResolvePath interprets a relative path in the file at documentPath as relative to that file's

@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +25,7 @@ import (
 	"github.com/proofrelay/proofrelay/internal/apiserver/apicodec"
 	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/endpoints"
+	"github.com/proofrelay/proofrelay/internal/endpoints/baseurl"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/internal/trust"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -108,8 +108,9 @@ func (o *Operator) listPeers(network *client.Network) (peers []*peer) {
 			continue
 		}
 		for _, url := range operators[index] {
+			base, _ := baseurl.Parse(url) // Loading network has validated it.
 			service := proofrelayv1connect.NewGatewayServiceClient(
-				apicodec.LimitErrors(o.httpClient), strings.TrimRight(url, "/"), apicodec.WithClientCodec(maxResponseBytes))
+				apicodec.LimitErrors(base.Authenticate(o.httpClient)), base.Text, apicodec.WithClientCodec(maxResponseBytes))
 			peers = append(peers, &peer{operatorIndex: index, service: service})
 		}
 	}

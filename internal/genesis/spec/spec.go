@@ -7,10 +7,12 @@ import (
 	"cmp"
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/endpoints/baseurl"
 	"github.com/proofrelay/proofrelay/internal/fileio/tomlfile"
 	"github.com/proofrelay/proofrelay/internal/genesis"
 	"github.com/proofrelay/proofrelay/internal/genesis/launch"
@@ -125,6 +127,10 @@ func (n *Network) normalizeNames() {
 // describeLaunch returns the network without its accounts.
 func (n *Network) describeLaunch() (*launch.Network, error) {
 	network := &launch.Network{GenesisTime: n.GenesisTime}
+	// Every client gets these URLs. The check precedes the split of an entry, which could divide a password.
+	if index := slices.IndexFunc(n.Gateways, func(entry string) bool { return strings.Contains(entry, "@") }); index >= 0 {
+		return nil, fmt.Errorf("gateways[%d] has credentials, expected none; add them to a private copy of the network file", index)
+	}
 	network.Gateways = make([][]launch.Server, len(n.Gateways))
 	for index, urls := range (&client.Network{Gateways: n.Gateways}).ListGatewayOperators() {
 		for _, gatewayURL := range urls {
@@ -180,7 +186,7 @@ func (v Validator) describeLaunch(name string) (launch.Validator, error) {
 func parseServer(key, text string) (launch.Server, error) {
 	parsed, err := url.Parse(text)
 	if err != nil || parsed.Host == "" || len(parsed.Path) > 1 || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-		return launch.Server{}, fmt.Errorf("%s is %q, expected http://HOST:PORT or https://HOST:PORT", key, text)
+		return launch.Server{}, fmt.Errorf("%s is %q, expected http://HOST:PORT or https://HOST:PORT", key, baseurl.Redact(text))
 	}
 	return launch.Server{Scheme: parsed.Scheme, APIAddress: parsed.Host}, nil
 }

@@ -1,5 +1,6 @@
 // The unverified requests to one gateway or validator.
 
+import { separateCredentials } from "./credentials.ts";
 import { base64 } from "@scure/base";
 import { LagError } from "./errors.ts";
 import { NoSocketError, WalletSocket, type WebSocketClass } from "./socket.ts";
@@ -23,6 +24,7 @@ let demotionCount = 0;
 
 /** A gateway, which serves both ledgers, or a validator of one. */
 export class Endpoint {
+  /** Has no credentials, so that no message can repeat them. */
   readonly url: string;
   readonly isGateway: boolean;
   /** What its answers count as in a quorum. The processes of one gateway operator share it. */
@@ -30,16 +32,22 @@ export class Endpoint {
   /** The endpoints of one kind are asked by ascending rank. A random start spreads the wallets over them. */
   rank = Math.random();
   readonly #fetch: typeof fetch;
+  /** The WebSocket API takes credentials only in its URL. */
+  readonly #socketUrl: string;
   readonly #WebSocket?: WebSocketClass;
   #socket?: WalletSocket;
   #noSocketUntil = -Infinity;
   #tips?: { requestTime: number; response: Promise<Fields> };
 
   constructor(url: string, party: Party, transports: Transports) {
-    this.url = url;
+    const { baseUrl, authorization } = separateCredentials(url);
+    this.url = baseUrl;
+    this.#socketUrl = url;
     this.party = party;
     this.isGateway = party.isOperator;
-    this.#fetch = transports.fetch;
+    const { fetch: send } = transports;
+    // Every request of this client has its headers in a plain object.
+    this.#fetch = authorization ? (input, init) => send(input, { ...init, headers: { ...(init?.headers as Record<string, string>), Authorization: authorization } }) : send;
     this.#WebSocket = this.isGateway ? transports.WebSocket : undefined;
   }
 
@@ -107,7 +115,7 @@ export class Endpoint {
 
   #getSocket(): WalletSocket {
     if (!this.#WebSocket || Date.now() < this.#noSocketUntil) throw new NoSocketError();
-    if (!this.#socket || this.#socket.isClosed) this.#socket = new WalletSocket(this.url, this.#WebSocket);
+    if (!this.#socket || this.#socket.isClosed) this.#socket = new WalletSocket(this.#socketUrl, this.#WebSocket);
     return this.#socket;
   }
 

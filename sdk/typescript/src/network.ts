@@ -2,8 +2,9 @@
 
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { base64urlnopad, hex } from "@scure/base";
-import { parse } from "smol-toml";
+import { parse, TomlError } from "smol-toml";
 import { computeHash, encodeString } from "./codec.ts";
+import { separateCredentials } from "./credentials.ts";
 import { RejectionError, sanitizeText } from "./errors.ts";
 import { isValidSet, type Validator } from "./validators.ts";
 
@@ -36,7 +37,7 @@ type Table = Record<string, unknown>;
 
 /** Parses the contents of network.toml. */
 export function parseNetwork(text: string): Network {
-  const file: Table = parse(text.replace(/^\uFEFF/, ""));
+  const file = parseToml(text.replace(/^\uFEFF/, ""));
   requireKey(file.version !== 1, "version", "2; run `proofrelay network upgrade` to add the network ID");
   requireKey(file.version === 2, "version", "2");
   requireKey(file.genesis_version === 1 || file.genesis_version === 2, "genesis_version", "1 or 2");
@@ -49,6 +50,16 @@ export function parseNetwork(text: string): Network {
   const ledgers = parseList<Table>("ledgers", file.ledgers).map((table) => ({ ...identity, ...parseLedger(table) }));
   requireKey(ledgers.length === 2 && ledgers[0].id !== ledgers[1].id, "ledgers", "2 entries with different IDs");
   return { gateways: parseGatewayOperators(file.gateways).map((urls) => urls.join(" ")), ledgers: [ledgers[0], ledgers[1]] };
+}
+
+function parseToml(text: string): Table {
+  try {
+    return parse(text);
+  } catch (error) {
+    // The library's message quotes the lines around the error, and these can hold a password.
+    if (!(error instanceof TomlError) || !text.includes("@")) throw error;
+    throw new RejectionError("invalid_field", `line ${error.line} of the network file: expected valid TOML at column ${error.column}`);
+  }
 }
 
 function requireKey(isValid: boolean, key: string, expectation: string): asserts isValid {
@@ -88,9 +99,11 @@ function parseLedger(table: Table) {
 export function parseUrls(key: string, value: unknown): string[] {
   const urls = parseList<string>(key, value).map((text) => {
     requireKey(/^https?:\/\//i.test(text) && URL.canParse(text), key, "http:// or https:// URLs");
+    // With an unencoded /, ? or # in a password, its parts would be taken for the port and for what follows that.
+    requireKey(!/[?#]/.test(text) && !new URL(text).pathname.includes("@"), key, "URLs without a query, and with any USER:PASSWORD@ percent-encoded");
     return new URL(text).href.replace(/\/+$/, "");
   });
-  requireKey(new Set(urls.map((url) => url.replace(/^https?/, ""))).size === urls.length, key, "each URL only once");
+  requireKey(new Set(urls.map((url) => separateCredentials(url).baseUrl.replace(/^https?/, ""))).size === urls.length, key, "each URL only once");
   return urls;
 }
 

@@ -43,8 +43,9 @@ export class WalletSocket {
   constructor(gatewayUrl: string, WebSocket: WebSocketClass) {
     try {
       this.#socket = new WebSocket(`${gatewayUrl.replace(/^http/i, "ws")}/v1/wallet?encoding=json`);
-    } catch (cause) {
-      throw new NoSocketError("the page may not open the socket", { cause });
+    } catch {
+      // The cause can repeat the URL with its credentials.
+      throw new NoSocketError("the page may not open the socket");
     }
     this.#socket.addEventListener("open", () => {
       this.#unsent?.forEach((message) => this.#socket.send(message));
