@@ -30,6 +30,18 @@ func (c *cluster) isolateVotes(node, absent *testNode) (restore func()) {
 	}
 }
 
+// startWithUnseenFirstVote starts three of four validators, and returns once the first has cast a vote at height 1 that
+// no peer receives.
+func startWithUnseenFirstVote(t *testing.T) (c *cluster, restoreVotes func()) {
+	options := defaultCluster
+	options.spareCount = 1
+	c = createCluster(t, options)
+	restoreVotes = c.isolateVotes(c.nodes[0], c.nodes[4])
+	startNodes(c.nodes[:3]...)
+	c.nodes[0].waitForVote(1)
+	return c, restoreVotes
+}
+
 // waitForVote waits until the signing state of n holds a vote at height.
 func (n *testNode) waitForVote(height uint64) {
 	n.t.Helper()
@@ -115,13 +127,8 @@ func TestSmallValidatorsDownloadTheFirstBlocksFromOnePeer(t *testing.T) {
 // Of the two witnesses of the first signing state, one is down and one has lost its record.
 func TestWipedValidatorIsNotNewAlthoughNoPeerContradictsIt(t *testing.T) {
 	t.Parallel()
-	options := defaultCluster
-	options.spareCount = 1
-	c := createCluster(t, options)
+	c, restoreVotes := startWithUnseenFirstVote(t)
 	node := c.nodes[0]
-	restoreVotes := c.isolateVotes(node, c.nodes[4])
-	startNodes(c.nodes[:3]...)
-	node.waitForVote(1)
 	stopNodes(c.nodes[:3]...)
 	restoreVotes()
 	node.wipeData()
@@ -201,13 +208,8 @@ func TestSmallValidatorsThatMissedTheGenesisCatchUp(t *testing.T) {
 
 func TestValidatorWipedAtHeightOneDoesNotSignAgain(t *testing.T) {
 	t.Parallel()
-	options := defaultCluster
-	options.spareCount = 1
-	c := createCluster(t, options)
+	c, restoreVotes := startWithUnseenFirstVote(t)
 	node := c.nodes[0]
-	restoreVotes := c.isolateVotes(node, c.nodes[4])
-	startNodes(c.nodes[:3]...)
-	node.waitForVote(1)
 	// The peers' records must survive a restart.
 	stopNodes(c.nodes[:3]...)
 	startNodes(c.nodes[1:3]...)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/proofrelay/proofrelay/internal/bootclock"
 	"github.com/proofrelay/proofrelay/internal/validator/signer"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -33,6 +34,20 @@ func TestWipedQuorumOfTheGenesisSetStartsNoSecondChain(t *testing.T) {
 	startNodes(c.nodes[1:]...)
 	waitForLog(founder, signer.DecisionFencePassed)
 	c.requireVoting(founder, c.nodes[1])
+}
+
+// The simulated suspension affects the whole process, so this test does not run in parallel.
+func TestSuspendedValidatorLeavesConsensusUntilItsPeersConfirmTheSet(t *testing.T) {
+	c := startCluster(t, defaultCluster)
+	node := c.nodes[0]
+	c.requireVoting(node, c.nodes[3])
+	stopNodes(c.nodes[1:]...)
+	bootclock.SimulateSuspension(time.Minute)
+	waitForLog(node, "too few peers confirm that the validator set is still current")
+	require.Zero(t, node.getMetric("proofrelay_synced"))
+
+	startNodes(c.nodes[1:3]...)
+	waitForHeight(node.getHeight()+3, c.nodes[:3]...)
 }
 
 // freezeLeaseClock makes every later restart of n a quick one, however slow the machine is.

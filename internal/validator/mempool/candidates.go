@@ -32,8 +32,7 @@ func (p *Pool) sortFairly() []*entry {
 	for _, pooled := range p.queue {
 		pooled.round = roundCounts[pooled.origin]
 		roundCounts[pooled.origin]++
-		if len(pooled.transactions) == 1 && pooled.transactions[0].Kind == protocol.OperationGovernance &&
-			p.reservations.findHolder(pooled.transactions[0].ID) == pooled {
+		if isGovernanceBundle(pooled.transactions) && p.reservations.findHolder(pooled.transactions[0].ID) == pooled {
 			pooled.round = -1
 		}
 		for predecessor := range pooled.predecessors {
