@@ -165,6 +165,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} lacks {{ $value }} heights of its history"
+      - alert: ProofrelayPaymentLogDamaged
+        expr: increase(proofrelay_payment_log_repairs_total[1h]) > 0 or proofrelay_payment_log_blocked_lookups > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found a damaged file in its payment log or index"
       - alert: ProofrelayUpgradeDue
         expr: |
           max by (ledger) (proofrelay_supported_protocol_version > proofrelay_protocol_version

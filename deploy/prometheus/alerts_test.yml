@@ -305,6 +305,22 @@ tests:
           - exp_labels: {severity: warning, ledger: kestrel, instance: k0}
             exp_annotations: {summary: "k0 lacks 300 heights of its history"}
 
+  - name: a repair of the payment log fires, and so does a lookup that waits for one
+    interval: 1m
+    input_series:
+      - {series: 'proofrelay_payment_log_repairs_total{instance="k0"}', values: 0x5 1x5}
+      - {series: 'proofrelay_payment_log_repairs_total{instance="k1"}', values: 0x11}
+      - {series: 'proofrelay_payment_log_blocked_lookups{instance="k1"}', values: 0x11}
+      - {series: 'proofrelay_payment_log_blocked_lookups{instance="k2"}', values: 0x5 3x5}
+    alert_rule_test:
+      - alertname: ProofrelayPaymentLogDamaged
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: k0}
+            exp_annotations: {summary: "k0 has found a damaged file in its payment log or index"}
+          - exp_labels: {severity: warning, instance: k2}
+            exp_annotations: {summary: "k2 has found a damaged file in its payment log or index"}
+
   - name: one relayer's report of a fork fires at once
     interval: 1m
     input_series:
