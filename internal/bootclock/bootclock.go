@@ -27,7 +27,7 @@ type Time struct{ sinceOrigin time.Duration }
 func Now() Time {
 	offset := originOffset + time.Duration(simulatedSuspension.Load())
 	// time.Now has no monotonic reading, which Round(0) strips, only inside a synctest bubble.
-	if now := time.Now(); now == now.Round(0) {
+	if now := time.Now(); now == now.Round(0) { //nolint:staticcheck // Equal ignores whether there is such a reading.
 		return Time{offset + time.Duration(now.UnixNano())}
 	}
 	return Time{offset + readSystemClock()}

@@ -32,12 +32,10 @@ func TestSocketEndsWithOneCloseFrame(t *testing.T) {
 		require.NoError(t, err, name)
 	}
 	for name, socket := range sockets {
-		frame, err := ws.ReadFrame(socket)
+		status, err := wsclosetest.ReadCloseStatus(socket)
 		require.NoError(t, err, name)
-		require.Equal(t, ws.OpClose, frame.Header.OpCode, name)
-		status, _ := ws.ParseCloseFrameData(frame.Payload)
 		require.Equal(t, cases[name].ExpectedStatus, status, name)
-		_, err = ws.ReadFrame(socket)
+		_, err = ws.ReadHeader(socket)
 		require.ErrorIs(t, err, io.EOF, name)
 	}
 }

@@ -24,18 +24,15 @@ func TestSocketEndsWithACloseFrame(t *testing.T) {
 	cases["invalid protobuf"] = wsclosetest.Case{Input: ws.MustCompileFrame(ws.NewBinaryFrame([]byte{0xff})), ExpectedStatus: 1007}
 	for name, testCase := range cases {
 		t.Run(name, func(t *testing.T) {
-			answers := make(chan ws.Frame, 1)
+			answers := make(chan ws.StatusCode, 1)
 			socket := startGateway(t, upgradeWith(func(connection net.Conn) {
 				_, _ = connection.Write(testCase.Input)
-				frame, err := ws.ReadFrame(connection)
+				status, err := wsclosetest.ReadCloseStatus(connection)
 				assert.NoError(t, err)
-				answers <- frame
+				answers <- status
 			}))
 			require.Error(t, requestTips(t.Context(), socket))
-			answer := ws.UnmaskFrame(<-answers)
-			require.Equal(t, ws.OpClose, answer.Header.OpCode)
-			status, _ := ws.ParseCloseFrameData(answer.Payload)
-			require.Equal(t, testCase.ExpectedStatus, status)
+			require.Equal(t, testCase.ExpectedStatus, <-answers)
 		})
 	}
 }

@@ -11,10 +11,10 @@ import (
 func TestSpellingsOfOneEndpointHaveOneIdentity(t *testing.T) {
 	for text, expectedText := range map[string]string{
 		"https://gateway.example/api":               "https://gateway.example/api",
-		" HTTPS://Gateway.example:443/api// ":       "https://Gateway.example:443/api",
+		"HTTPS://Gateway.example:443/api//":         "https://Gateway.example:443/api",
 		"https://user:p@ss%2F@gateway.example/api/": "https://gateway.example/api",
 	} {
-		parsed, err := Parse(text)
+		parsed, err := Parse(" " + text + " ")
 		require.NoError(t, err, text)
 		require.Equal(t, expectedText, parsed.Text)
 		require.Equal(t, "gateway.example/api", parsed.Identity)

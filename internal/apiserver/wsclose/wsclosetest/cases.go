@@ -3,6 +3,8 @@ package wsclosetest
 
 import (
 	"bytes"
+	"fmt"
+	"io"
 
 	"github.com/gobwas/ws"
 )
@@ -12,6 +14,22 @@ type Case struct {
 	Input []byte
 	// ExpectedStatus is 0 for a Close frame without a payload.
 	ExpectedStatus ws.StatusCode
+}
+
+// ReadCloseStatus returns the status of the next frame, or an error unless that is a Close frame.
+func ReadCloseStatus(reader io.Reader) (ws.StatusCode, error) {
+	header, err := ws.ReadHeader(reader)
+	if err != nil {
+		return 0, err
+	}
+	if header.OpCode != ws.OpClose || header.Length > ws.MaxControlFramePayloadSize {
+		return 0, fmt.Errorf("the frame has the header %+v, expected a Close frame", header)
+	}
+	payload := make([]byte, header.Length)
+	_, err = io.ReadFull(reader, payload)
+	ws.Cipher(payload, header.Mask, 0) // The mask of an unmasked frame is zero.
+	status, _ := ws.ParseCloseFrameData(payload)
+	return status, err
 }
 
 // ListCases returns the cases by name. message is a valid binary message, which must have no effect in any of them.
