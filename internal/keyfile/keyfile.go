@@ -11,9 +11,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"filippo.io/age"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
 	"github.com/proofrelay/proofrelay/internal/fileio/textfile"
@@ -141,11 +143,21 @@ func decryptSeed(ciphertext []byte, getPassphrase func() (string, error)) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	identity, err := age.NewScryptIdentity(passphrase)
-	if err != nil {
-		return nil, err
+	// Keyboards and editors differ in whether an accented letter is one code point or two. The file was encrypted with
+	// the form that was typed then, so the other forms are tried if this one fails.
+	var identities []age.Identity
+	forms := []string{passphrase, norm.NFC.String(passphrase), norm.NFD.String(passphrase)}
+	for index, form := range forms {
+		if slices.Contains(forms[:index], form) {
+			continue
+		}
+		identity, err := age.NewScryptIdentity(form)
+		if err != nil {
+			return nil, err
+		}
+		identities = append(identities, identity)
 	}
-	reader, err := age.Decrypt(bytes.NewReader(ciphertext), identity)
+	reader, err := age.Decrypt(bytes.NewReader(ciphertext), identities...)
 	if errors.Is(err, age.ErrIncorrectIdentity) {
 		if strings.TrimSpace(passphrase) != passphrase {
 			return nil, fmt.Errorf("%w; it starts or ends with white space, which is significant", ErrWrongPassphrase)

@@ -50,6 +50,12 @@ func TestEncryptedKeyNeedsItsPassphrase(t *testing.T) {
 	require.Equal(t, key.Seed(), decrypted.Seed())
 }
 
+func TestPassphraseOpensTheKeyInAnotherUnicodeForm(t *testing.T) {
+	_, path, _ := writeKey(t, "cafe\u0301")
+	_, err := keyfile.Read(path, supplyPassphrase("caf\u00e9"))
+	require.NoError(t, err)
+}
+
 func TestKeyFileIsPrivateAndNeverOverwritten(t *testing.T) {
 	key, path, _ := writeKey(t, "")
 	info, err := os.Stat(path)
