@@ -13,6 +13,7 @@ import (
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
 	"github.com/proofrelay/proofrelay/api/proofrelay/v1/proofrelayv1connect"
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -35,8 +36,10 @@ func (c copiedBatchTransport) RoundTrip(request *http.Request) (*http.Response, 
 	return recorder.Result(), nil
 }
 
-func TestStatementReportsARefundThatOnlyAQuorumConfirms(t *testing.T) {
-	n := startNetwork(t)
+// startNetworkWithPrunedRefund refunds a transfer of Kestrel's block 1, which no validator has.
+func startNetworkWithPrunedRefund(t *testing.T, version protocol.Version) *testNetwork {
+	t.Parallel()
+	n := startNetworkWith(t, ledgertest.Options{Version: version})
 	expiring := n.Kestrel.BuildTransfer(8)
 	expiring.TimeoutHeight = 1
 	n.Kestrel.CommitTransactions(n.Kestrel.SignOperation(0, expiring))
@@ -45,6 +48,25 @@ func TestStatementReportsARefundThatOnlyAQuorumConfirms(t *testing.T) {
 	n.Osprey.CommitEmptyBlocks(2)
 	n.RelayUntilIdle()
 	n.publishFirstBlocks()
+	return n
+}
+
+func TestStatementProvesARefundOfVersion4WithoutItsBatch(t *testing.T) {
+	n := startNetworkWithPrunedRefund(t, protocol.Version4)
+	addresses := []protocol.Address{senderKey.Address(), ledgertest.RelayerAddress}
+	statement, err := n.kestrel.sdk.GetCombinedStatement(n.ctx, addresses, client.StatementRequest{FirstHeight: 3})
+	require.NoError(t, err)
+	var rows [][]string
+	for row, err := range statement.Rows(n.ctx) {
+		require.NoError(t, err)
+		rows = append(rows, []string{row.Kind, row.Change.String(), row.Counterparty})
+	}
+	require.Equal(t, [][]string{{"refund", "9", ""}, {"settlement_fee_income", "1", ""}}, rows)
+	require.False(t, statement.HasUnprovenBatch())
+}
+
+func TestStatementReportsARefundThatOnlyAQuorumConfirms(t *testing.T) {
+	n := startNetworkWithPrunedRefund(t, protocol.Version3)
 	var whole *protocol.BatchSent
 	for _, encoded := range n.Kestrel.GetBlock(1).Events {
 		if encoded.Kind == protocol.EventBatchSent {

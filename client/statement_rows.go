@@ -141,10 +141,11 @@ func (d *rowDeriver) appendRows(ctx context.Context, rows []StatementRow, encode
 		return nil, err
 	}
 	transfers := statement.JoinTransfers(block.Events)
+	settlements := statement.JoinSettlements(block.Events)
 	commitTime := block.Header.CommitTime()
 	var batches []depositBatch
 	for _, event := range block.Events {
-		changes, err := d.scanner.ListChanges(ctx, event, transfers)
+		changes, err := d.scanner.ListChanges(ctx, event, transfers, settlements)
 		if errors.Is(err, ErrHistoryPruned) {
 			err = &prunedBatchError{error: err, settlementHeight: block.Height()}
 		}

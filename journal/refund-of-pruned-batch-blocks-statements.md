@@ -1,6 +1,6 @@
 # The refund of a batch that no endpoint has blocks every statement across it
 
-**Found by** a developer (a model), as the remainder of [an earlier fix](one-refund-hides-all-statements.md). **Open.**
+**Found by** a developer (a model), as the remainder of [an earlier fix](one-refund-hides-all-statements.md). **Open for blocks before protocol version 4.**
 
 **Symptom.** A batch was refunded before a gateway ran, and no upstream had the batch or its saving block. The statement of an
 unrelated account across that refund gave `out_of_range` (REST: 410), although every block of the range was indexed.
@@ -18,4 +18,9 @@ A batch that was never delivered has no such event, and an empty statement could
 | A zero balance after the refund | It excludes only accounts that were empty then. |
 | Senders in the settlement event | That changes a protocol rule, and cannot help with a refund that is already finalized. |
 
-**Test.** `TestKnownBugRefundOfAPrunedBatchBlocksOtherStatements`, an expected failure, and `TestDeliveryExplainsTheRefundOfAPrunedBatch`.
+**From version 4** the block's `settlements_paid` event has the account and amount of each credit, so the gateway and the SDK
+derive the rows from that block alone. The saving block, where it exists, only adds a refund's transaction ID, counterparty and memo.
+Dropping those fields altogether was rejected: accounting matches a refund by them, and `--trust-index` proves a row by its ID. A memo filter
+across a refund whose memo is unknown is refused, because omitting the row would be a wrong answer.
+
+**Test.** `TestSettlementOfVersion4NeedsNoEarlierBlock`, `TestStatementProvesARefundOfVersion4WithoutItsBatch`, `TestKnownBugRefundOfAPrunedBatchBlocksOtherStatements`, an expected failure, and `TestDeliveryExplainsTheRefundOfAPrunedBatch`.

@@ -55,6 +55,12 @@ type ledgerAudit struct {
 	batches  map[protocol.BatchID]*batchAudit
 	denoms   map[string]*denomAudit
 	heldFees heldFeeChanges
+	credits  settlementCredits
+	// paymentKeys has every payment ID of the checked blocks.
+	paymentKeys map[paymentKey]struct{}
+	rootHistory rootHistory
+	// hasVersion4Event means that a checked block had an event of protocol version 4. No header shows that version.
+	hasVersion4Event bool
 	// initialClientHeight is that of the Start block. maxInitialClientHeight is 0 unless a recovery may have lowered it.
 	initialClientHeight, maxInitialClientHeight uint64
 	// startVerifyingHeight is the first checked block that had verified the other ledger's Start block, or 0.
@@ -98,6 +104,7 @@ func NewChecker(first, second Start) *Checker {
 			batches:       make(map[protocol.BatchID]*batchAudit),
 			prunedBatches: make(map[protocol.BatchID]batchAudit),
 			denoms:        make(map[string]*denomAudit),
+			paymentKeys:   make(map[paymentKey]struct{}),
 		}
 	}
 	checker.ledgers[0].counterparty = checker.ledgers[1]
@@ -195,7 +202,9 @@ func (l *ledgerAudit) checkBlock(block queuedBlock) {
 	}
 	isRecomputable := true
 	l.heldFees = heldFeeChanges{isComplete: true}
+	l.credits = newSettlementCredits()
 	for _, event := range block.events {
+		l.hasVersion4Event = l.hasVersion4Event || event.Kind() >= protocol.EventPaymentsRecorded
 		switch event := event.(type) {
 		case *protocol.BatchSent:
 			l.checkSent(event)
@@ -207,10 +216,16 @@ func (l *ledgerAudit) checkBlock(block queuedBlock) {
 			l.checkChannelChanges(event)
 		case *protocol.DenomListed:
 			l.recordListing(event)
+		case *protocol.SettlementsPaid:
+			l.addListedCredits(event)
+		case *protocol.RootsVerified:
+			l.checkRoots(event)
 		default:
 			l.heldFees.addEvent(event)
 		}
 	}
+	l.checkPayments(block.events)
+	l.checkCredits()
 	l.checkHeldFees(block.summary)
 	l.checkSupplies(block, isRecomputable)
 }

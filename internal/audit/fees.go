@@ -49,6 +49,12 @@ func (h *heldFeeChanges) addEvent(event protocol.Event) {
 		for index := range event.Sends {
 			h.addCollected(event.Sends[index].Denom, event.Sends[index].Fee)
 		}
+	case *protocol.PaymentsRecorded:
+		for index := range event.Payments {
+			if payment := &event.Payments[index]; payment.Kind == protocol.OperationCancelPayment {
+				h.addCollected(payment.Cancel.FeeDenom, payment.Cancel.Fee)
+			}
+		}
 	case *protocol.ValidatorFeesPaid:
 		for _, payment := range event.Payments {
 			h.addPaid(payment.Denom, payment.Amount)

@@ -283,6 +283,7 @@ func checkStreams(streams [2]*blockStream) (*Report, error) {
 		}
 		if err == nil {
 			checker.recordSchedule(index, stream.schedule, block.Header.Trailer.ActivationHeight)
+			checker.recordRoot(index, block.Height(), block.Header.Trailer.ProtocolRoot)
 			err = checker.addBlock(stream.LedgerID, block.Height(), block.Events, other.tipHeight)
 		}
 		if err != nil {

@@ -8,12 +8,14 @@ func (l *ledgerAudit) checkSettled(event *protocol.BatchSettled) (isRecomputable
 	l.RefundedPackets += event.Refunded.Count()
 	batch := l.batches[event.Batch.BatchID]
 	if batch == nil {
+		l.credits.isUnknown[event.Batch.BatchID] = true
 		l.checkSettledWithoutBatch(event)
 		return event.Refunded.Count() == 0
 	}
 	l.scanPackets(&batch.Batch, batch.Packets, func(index int, packet protocol.Packet) {
 		if event.Acknowledged.IsSet(index) || event.Refunded.IsSet(index) {
 			l.checkOutcome(event, batch, index, &packet)
+			l.credits.expectPacket(event, index, &packet)
 		}
 		if event.Refunded.IsSet(index) {
 			l.checkRefund(event, &packet)

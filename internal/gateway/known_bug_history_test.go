@@ -19,7 +19,7 @@ import (
 )
 
 func TestKnownBugRefundOfAPrunedBatchBlocksOtherStatements(t *testing.T) {
-	d := startGatewayDevnet(t, protocol.LatestVersion)
+	d := startGatewayDevnet(t, protocol.Version3)
 	ctx := newTestContext(t)
 	relayer := d.ListProcesses(devnet.RoleRelayer)[0]
 	require.NoError(t, relayer.Stop())

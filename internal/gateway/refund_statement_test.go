@@ -94,6 +94,7 @@ func (d *gatewayDevnet) testRefundOfAPrunedBlock(t *testing.T) {
 		})
 		require.NoError(t, err)
 		require.Len(t, page.Msg.GetRows(), 1)
+		require.Equal(t, receiver, page.Msg.GetRows()[0].GetCounterparty())
 
 		g.waitForCoverage(ctx, t, (*proofrelayv1.LedgerCoverage).GetCurrent)
 		statement, err := d.openWallet(t, g.url).GetStatement(ctx, d.alice.Address(), request)
@@ -101,7 +102,7 @@ func (d *gatewayDevnet) testRefundOfAPrunedBlock(t *testing.T) {
 		require.Equal(t, 1, statement.RowCount)
 		for row, err := range statement.Rows(ctx) {
 			require.NoError(t, err)
-			require.Equal(t, []string{"refund", receiver, page.Msg.GetRows()[0].GetChange()}, []string{row.Kind, row.Counterparty, row.Change.String()})
+			require.Equal(t, []string{"refund", page.Msg.GetRows()[0].GetChange()}, []string{row.Kind, row.Change.String()})
 		}
 	}
 	requireRefundRow(late)

@@ -10,7 +10,7 @@ import (
 )
 
 // blockChecker applies the events of one block to a promiseModel. Balances follow from the events alone in version
-// 2; the signed transactions only cross-check them.
+// 2; the signed transactions only cross-check them. From version 4 they follow from the block's own events.
 type blockChecker struct {
 	*promiseModel
 	host   *ledgertest.Ledger
@@ -18,6 +18,12 @@ type blockChecker struct {
 
 	transactions map[protocol.Hash]protocol.Transaction
 	isFreezeDue  bool
+	isVersion4   bool
+	// expectedPayments are those of the signed transactions that the block executed.
+	expectedPayments []protocol.RecordedPayment
+	// expectedRefunds are those of the packets that the model knows.
+	expectedRefunds []protocol.SettlementPayment
+	expectedShares  map[balanceKey]int64
 }
 
 func (c *blockChecker) checkBlock() {
@@ -30,6 +36,8 @@ func (c *blockChecker) checkBlock() {
 			c.transactions[transaction.ID] = decoded
 		}
 	}
+	c.isVersion4 = c.host.GetBlock(c.height-1).State.Version() >= protocol.Version4
+	c.expectedShares = map[balanceKey]int64{}
 	events := ledgertest.DecodeEvents[protocol.Event](c.t, block)
 	for _, event := range events {
 		c.applyEvent(event)
@@ -40,6 +48,7 @@ func (c *blockChecker) checkBlock() {
 	wasFrozen := c.host.GetBlock(c.height - 1).State.Client().IsFrozen()
 	require.True(c.t, !block.State.Client().IsFrozen() || wasFrozen || c.isFreezeDue || c.allowsFreezing,
 		"P3 is broken: a proven packet exceeded the escrow")
+	c.checkVersion4(block, events)
 	c.checkBalances(c.host, block)
 }
 
@@ -90,6 +99,7 @@ func (c *blockChecker) recordTransaction(included protocol.IncludedTransaction, 
 	require.False(c.t, c.executedIDs[included.ID], "transaction %s is executed twice", included.ID)
 	c.executedIDs[included.ID] = true
 	transaction := c.transactions[included.ID]
+	c.recordPaymentID(included.ID, &transaction)
 	var proposerFee protocol.Coin
 	switch operation := transaction.Operation.(type) {
 	case *protocol.Governance:
@@ -198,10 +208,14 @@ func (c *blockChecker) recordSettlement(event *protocol.BatchSettled) {
 			"P2 is broken: packet %v has credited=%t, acknowledged=%t, refunded=%t", key, packet.credited, acknowledged, refunded)
 		packet.acknowledged = acknowledged
 		packet.refunded = refunded
+		require.True(c.t, !refunded || event.ProofHeight >= packet.TimeoutHeight || c.followsGap(packet),
+			"P2 is broken: packet %v is refunded without a proven timeout", key)
+		if c.isVersion4 {
+			c.expectCredits(event, index, &packet.Packet)
+			continue
+		}
 		c.credit(event.FeeReceiver, packet.Denom, packet.Fee)
 		if refunded {
-			require.True(c.t, event.ProofHeight >= packet.TimeoutHeight || c.followsGap(packet),
-				"P2 is broken: packet %v is refunded without a proven timeout", key)
 			c.credit(packet.Sender, packet.Denom, packet.Amount, packet.Fee)
 		}
 	}

@@ -40,6 +40,12 @@ type packetRecord struct {
 
 func (p *packetRecord) isSettled() bool { return p.acknowledged || p.refunded }
 
+type paymentKey struct {
+	ledgerID string
+	sender   protocol.Address
+	id       protocol.PaymentID
+}
+
 type balanceKey struct {
 	address protocol.Address
 	denom   string
@@ -56,6 +62,7 @@ type promiseModel struct {
 	checkedHeights map[string]uint64               // by ledger ID
 	balances       map[string]map[balanceKey]int64 // by ledger ID
 	executedIDs    map[protocol.Hash]bool
+	paymentHeights map[paymentKey]uint64
 	channels       map[channelKey]*channelRecord
 	packets        map[packetKey]*packetRecord
 	// forkedBatches have a receipt from the losing side of a fork. The key has index 0.
@@ -69,6 +76,7 @@ func newPromiseModel(t ledgertest.T, pair *ledgertest.Pair) *promiseModel {
 		checkedHeights: map[string]uint64{},
 		balances:       map[string]map[balanceKey]int64{},
 		executedIDs:    map[protocol.Hash]bool{},
+		paymentHeights: map[paymentKey]uint64{},
 		channels:       map[channelKey]*channelRecord{},
 		packets:        map[packetKey]*packetRecord{},
 		forkedBatches:  map[packetKey]bool{},

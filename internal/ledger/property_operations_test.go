@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"strconv"
+
 	"github.com/proofrelay/proofrelay/internal/ledger"
 	"github.com/proofrelay/proofrelay/internal/ledger/ledgertest"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -11,6 +13,19 @@ var forkedRelayerAddress = protocol.Address{0xcc}
 
 func (s *simulation) drawAmount(limit uint64) protocol.Amount {
 	return protocol.NewAmount(1 + s.random.Uint64N(limit))
+}
+
+// drawTransaction gives a third of the payments of version 4 one of a few IDs, so that many find theirs used.
+func (s *simulation) drawTransaction(host *ledgertest.Ledger) protocol.SignedTransaction {
+	accountIndex := s.random.IntN(simulationAccountCount)
+	operation := s.drawOperation(host)
+	if host.State().Version() < protocol.Version4 || !operation.Kind().AcceptsPaymentID() || !s.drawChance(3) {
+		return host.SignOperation(accountIndex, operation)
+	}
+	if s.drawChance(4) {
+		operation = host.BuildCancel()
+	}
+	return host.SignPayment(accountIndex, strconv.Itoa(s.random.IntN(6)), operation)
 }
 
 func (s *simulation) drawOperation(host *ledgertest.Ledger) protocol.Operation {

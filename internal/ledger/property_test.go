@@ -35,11 +35,13 @@ type scenario struct {
 
 var scenarios = []scenario{
 	{name: "version1", version: protocol.Version1},
-	{name: "version3", version: protocol.Version3},
+	{name: "version3", version: protocol.Version3, governsDenoms: true},
+	{name: "version4", version: protocol.Version4},
+	{name: "version3 upgrade", version: protocol.Version3, upgrades: true, governsDenoms: true, recovers: true},
 	{name: "upgrade", version: protocol.Version1, upgrades: true},
 	{name: "version2 upgrade", version: protocol.Version2, upgrades: true, governsDenoms: true, recovers: true},
-	{name: "governance", version: protocol.Version3, governsDenoms: true},
-	{name: "recovery", version: protocol.Version3, recovers: true},
+	{name: "governance", version: protocol.Version4, governsDenoms: true},
+	{name: "recovery", version: protocol.Version4, recovers: true},
 	{name: "combined", version: protocol.Version1, upgrades: true, governsDenoms: true, recovers: true},
 }
 
@@ -124,7 +126,7 @@ func (s *simulation) commitRandomBlock(host *ledgertest.Ledger) {
 	for range s.random.IntN(3) {
 		transactions := make([]protocol.SignedTransaction, 1+s.random.IntN(4))
 		for index := range transactions {
-			transactions[index] = host.SignOperation(s.random.IntN(simulationAccountCount), s.drawOperation(host))
+			transactions[index] = s.drawTransaction(host)
 		}
 		candidates.Bundles = append(candidates.Bundles, host.BuildBundle(transactions...))
 	}
@@ -139,7 +141,7 @@ func (s *simulation) commitRandomBlock(host *ledgertest.Ledger) {
 
 // checkRestoredExecution executes block in steps, on a copy of its parent from a snapshot.
 func (s *simulation) checkRestoredExecution(host *ledgertest.Ledger, block *ledgertest.FinalizedBlock) {
-	restored := restoreState(s.t, host, block.State.Height()-1)
+	restored := restoreState(s.t, host, block.State.Height()-1).WithPaymentIndex(host.BuildPaymentIndex())
 	require.Equal(s.t, block.Trailer, executeInSteps(s.t, restored, block.Block).Trailer)
 }
 

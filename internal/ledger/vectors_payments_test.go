@@ -36,8 +36,12 @@ func describePayments(t *testing.T) jsonObject {
 			"record":      hex.EncodeToString(new(paymentlog.NewRecord(*transaction.PaymentKey(), host.Height()))[:]),
 		})
 	}
+	f.Osprey.CommitEmptyBlocks(1)
+	f.sendBatch(0, 1)
+	f.Osprey.CommitRelays(f.Osprey.ListPendingRelays()...)
+	settlement := host.CommitRelays(host.ListPendingRelays()...)
 	attestation := protocol.PaymentAttestation{
-		NetworkID: host.Parameters.NetworkID, LedgerID: host.ID, Sender: senderAddress, Height: host.Height(),
+		NetworkID: host.Parameters.NetworkID, LedgerID: host.ID, Sender: senderAddress, Height: block.State.Height(),
 		PaymentIDs: []protocol.PaymentID{protocol.DerivePaymentID("17"), protocol.DerivePaymentID("18")}, IsUsed: []bool{true, false},
 	}
 	return jsonObject{
@@ -49,6 +53,12 @@ func describePayments(t *testing.T) jsonObject {
 		"transactions": transactions,
 		"block":        describeBlock(block),
 		"log_proof":    describeProof(t, block, protocol.BuildPaymentLogKey()),
+		"settlement": jsonObject{
+			"block":              describeBlock(settlement),
+			"light_client_proof": describeProof(t, settlement, protocol.BuildLightClientKey()),
+			"accumulator_proof":  describeProof(t, settlement, protocol.BuildBlockAccumulatorKey()),
+			"block_hashes":       []protocol.Hash{host.GetBlock(1).Header.Hash(), host.GetBlock(2).Header.Hash(), host.GetBlock(3).Header.Hash()},
+		},
 		"attestation": jsonObject{
 			"sender":       protocol.FormatAddress(host.ID, senderAddress),
 			"height":       attestation.Height,

@@ -81,6 +81,9 @@ func (c *Change) IsPayment() bool {
 	return c.Kind == KindWithdrawal || c.Kind == KindDeposit || c.Kind == KindRefund
 }
 
+// LacksTransfer reports whether c is a refund whose batch is not stored, so that its counterparty and memo are unknown.
+func (c *Change) LacksTransfer() bool { return c.Kind == KindRefund && !c.IsCrossLedger }
+
 // HasOrigin reports whether a transaction of the other ledger caused c.
 func (c *Change) HasOrigin() bool { return c.Kind == KindDeposit && c.IsCrossLedger }
 
@@ -97,7 +100,7 @@ func (c *Change) FormatCounterparty(ledgerID, otherLedgerID string) string {
 	switch {
 	case c.IsCrossLedger:
 		return protocol.FormatAddress(otherLedgerID, c.Counterparty)
-	case c.IsPayment():
+	case c.IsPayment() && !c.LacksTransfer():
 		return protocol.FormatAddress(ledgerID, c.Counterparty)
 	default:
 		return ""

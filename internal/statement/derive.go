@@ -1,7 +1,6 @@
 package statement
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/proofrelay/proofrelay/protocol"
@@ -69,48 +68,6 @@ func VisitReceived(received *protocol.BatchReceived, inbound protocol.Route, vis
 	return err
 }
 
-// NeedsSentBatch reports whether settled can change the balance of an account, which only VisitSettled then tells.
-func NeedsSentBatch(settled *protocol.BatchSettled, isFeeReceiver bool) bool {
-	return settled.Refunded.Count() > 0 || (isFeeReceiver && settled.Acknowledged.Count() > 0)
-}
-
-// HasSettledPackets reports whether sent is the batch of settled, with each of its packets. In a copy from the ledger's
-// state, a close marker stands for a packet that was settled earlier.
-func HasSettledPackets(settled *protocol.BatchSettled, sent *protocol.BatchSent) bool {
-	hasAll := sent.Batch == settled.Batch
-	err := sent.Batch.ScanPackets(sent.Packets, func(index int, packet protocol.Packet, _ []byte) {
-		if packet.IsCloseMarker() && (settled.Refunded.IsSet(index) || settled.Acknowledged.IsSet(index)) {
-			hasAll = false
-		}
-	})
-	return hasAll && err == nil
-}
-
-// VisitSettled visits the refunds of a settlement of the batch sent, and the relayer's income.
-// transactionIDs holds the concatenated ID of each packet's transfer, or is nil if those are unknown.
-func VisitSettled(settled *protocol.BatchSettled, sent *protocol.BatchSent, transactionIDs []byte, visit Visitor) error {
-	if transactionIDs == nil {
-		transactionIDs = make([]byte, sent.Batch.PacketCount*protocol.HashSize)
-	}
-	if sent.Batch != settled.Batch || len(transactionIDs) != sent.Batch.PacketCount*protocol.HashSize {
-		return fmt.Errorf("the settlement of batch %v does not match the stored batch", settled.Batch.BatchID)
-	}
-	var fees feeSums
-	err := sent.Batch.ScanPackets(sent.Packets, func(index int, packet protocol.Packet, _ []byte) {
-		isRefunded := settled.Refunded.IsSet(index)
-		if isRefunded || settled.Acknowledged.IsSet(index) {
-			fees.addFee(packet.Denom, packet.Fee)
-		}
-		if isRefunded {
-			change := NewRefund(&packet, protocol.Hash(transactionIDs[index*protocol.HashSize:]))
-			change.EntryIndex = index
-			visit(&change)
-		}
-	})
-	fees.visitIncome(settled.FeeReceiver, KindSettlementFeeIncome, visit)
-	return err
-}
-
 // VisitLocal visits the changes of an event that is not about a batch.
 func VisitLocal(event protocol.Event, visit Visitor) {
 	switch event := event.(type) {
@@ -128,6 +85,15 @@ func VisitLocal(event protocol.Event, visit Visitor) {
 				Address: event.Receiver, Kind: KindListedSupply,
 				Denom: event.Denom, Amount: event.Supply, TransactionID: event.TransactionID,
 			})
+		}
+	case *protocol.PaymentsRecorded:
+		for index, payment := range event.Payments {
+			if cancel := payment.Cancel; !cancel.Fee.IsZero() {
+				visit(&Change{
+					Address: payment.Sender, EntryIndex: index, Kind: KindFee,
+					Denom: cancel.FeeDenom, Amount: cancel.Fee, TransactionID: payment.TransactionID,
+				})
+			}
 		}
 	case *protocol.ValidatorFeesPaid:
 		for index, payment := range event.Payments {

@@ -15,7 +15,7 @@ type Scanner struct {
 	IncomingRoute protocol.Route
 	IsListed      map[protocol.Address]bool
 	// LoadSentEvents returns the TransactionsIncluded and BatchSent events of a block of the scanned ledger, or none if
-	// it is pruned. LoadSentBatch then returns the batch of settled.
+	// it is pruned. LoadSentBatch then returns the batch of settled, if its block does not list its credits.
 	LoadSentEvents func(ctx context.Context, height uint64) ([]protocol.Event, error)
 	LoadSentBatch  func(ctx context.Context, settled *protocol.BatchSettled) (*protocol.BatchSent, error)
 
@@ -25,9 +25,9 @@ type Scanner struct {
 	sentTransfers map[protocol.BatchID]Transfers
 }
 
-// ListChanges returns the changes by one event, in the order of a gateway's index. transfers are those of its block.
+// ListChanges returns the changes by one event, in the order of a gateway's index. transfers and settlements are those of its block.
 func (s *Scanner) ListChanges(
-	ctx context.Context, event protocol.Event, transfers map[protocol.BatchID]Transfers,
+	ctx context.Context, event protocol.Event, transfers map[protocol.BatchID]Transfers, settlements map[*protocol.BatchSettled]Settlement,
 ) (changes []Change, err error) {
 	addChange := func(change *Change) {
 		if s.IsListed[change.Address] {
@@ -40,7 +40,7 @@ func (s *Scanner) ListChanges(
 	case *protocol.BatchReceived:
 		err = VisitReceived(event, s.IncomingRoute, addChange)
 	case *protocol.BatchSettled:
-		err = s.visitSettlement(ctx, event, addChange)
+		err = s.visitSettlement(ctx, settlements[event], addChange)
 	default:
 		VisitLocal(event, addChange)
 	}
@@ -50,8 +50,12 @@ func (s *Scanner) ListChanges(
 	return changes, err
 }
 
-// visitSettlement loads the settled batch if it can matter, because a settlement names no sender or amount.
-func (s *Scanner) visitSettlement(ctx context.Context, settled *protocol.BatchSettled, visit Visitor) error {
+// visitSettlement loads the settled batch only if it can matter.
+func (s *Scanner) visitSettlement(ctx context.Context, settlement Settlement, visit Visitor) error {
+	settled := settlement.Event
+	if settlement.HasPayments && !settlement.HasRefund(func(address protocol.Address) bool { return s.IsListed[address] }) {
+		return settlement.VisitChanges(nil, nil, visit)
+	}
 	if !NeedsSentBatch(settled, s.IsListed[settled.FeeReceiver]) {
 		return nil
 	}
@@ -64,16 +68,19 @@ func (s *Scanner) visitSettlement(ctx context.Context, settled *protocol.BatchSe
 		s.sentEvents = events
 		s.sentTransfers = JoinTransfers(events)
 	}
+	if len(s.sentEvents) == 0 && settlement.HasPayments {
+		return settlement.VisitChanges(nil, nil, visit)
+	}
 	if len(s.sentEvents) == 0 {
 		sent, err := s.LoadSentBatch(ctx, settled)
 		if err != nil {
 			return err
 		}
-		return VisitSettled(settled, sent, nil, visit)
+		return settlement.VisitChanges(sent, nil, visit)
 	}
 	for _, event := range s.sentEvents {
 		if sent, ok := event.(*protocol.BatchSent); ok && sent.Batch == settled.Batch {
-			return VisitSettled(settled, sent, s.sentTransfers[sent.Batch.BatchID].ConcatenateIDs(), visit)
+			return settlement.VisitChanges(sent, s.sentTransfers[sent.Batch.BatchID].ConcatenateIDs(), visit)
 		}
 	}
 	return fmt.Errorf("height %d did not send the settled batch %v", settled.Batch.SourceHeight, settled.Batch.BatchID)

@@ -40,8 +40,8 @@ func (x *Index) FindSentBatch(height uint64, id protocol.BatchID) (*protocol.Bat
 // has the same pointer in every call.
 func (x *Index) ListUnexplainedSettlements() (events []*protocol.BatchSettled) {
 	for _, entry := range x.coverage.Load().unresolved {
-		if !entry.hasChanges && statement.NeedsSentBatch(entry.event, true) {
-			events = append(events, entry.event)
+		if !entry.hasChanges && statement.NeedsSentBatch(entry.Event, true) {
+			events = append(events, entry.Event)
 		}
 	}
 	return events

@@ -24,7 +24,7 @@ type settlement struct {
 	sourceHeight uint64
 
 	// The other fields are not stored.
-	event *protocol.BatchSettled
+	statement.Settlement
 	// hasChanges means that the balance changes are written. Only the sending block has their transaction IDs.
 	hasChanges, hasTransactionIDs bool
 }
@@ -67,14 +67,47 @@ func (x *Index) loadCoverage() error {
 	if err != nil && !errors.Is(err, disk.ErrNotFound) {
 		return fmt.Errorf("read the coverage record: %w", err)
 	}
+	var joined map[int]statement.Settlement
+	var joinedHeight uint64
 	for index := range loaded.unresolved {
 		entry := &loaded.unresolved[index]
-		if entry.event, err = readTypedEvent[*protocol.BatchSettled](x, entry.EventPosition); err != nil {
-			return err
+		if entry.Height != joinedHeight {
+			if joined, err = x.readSettlements(entry.Height); err != nil {
+				return err
+			}
+			joinedHeight = entry.Height
+		}
+		if entry.Settlement = joined[entry.EventIndex]; entry.Event == nil {
+			return fmt.Errorf("%w: event %d of height %d is not a settlement", disk.ErrCorrupt, entry.EventIndex, entry.Height)
 		}
 	}
 	x.coverage.Store(loaded)
 	return x.retrySettlements()
+}
+
+// readSettlements returns the settlements of a stored block by event index.
+func (x *Index) readSettlements(height uint64) (map[int]statement.Settlement, error) {
+	block, err := x.loadDirectory(height)
+	if err != nil {
+		return nil, err
+	}
+	events := make([]protocol.Event, len(block.events))
+	for eventIndex, info := range block.events {
+		if info.Kind != protocol.EventBatchSettled && info.Kind != protocol.EventSettlementsPaid {
+			continue
+		}
+		if events[eventIndex], err = x.readEvent(eventlog.EventPosition{Height: height, EventIndex: eventIndex}, info.Kind); err != nil {
+			return nil, err
+		}
+	}
+	joined := statement.JoinSettlements(events)
+	settlements := make(map[int]statement.Settlement, len(joined))
+	for eventIndex, event := range events {
+		if settled, ok := event.(*protocol.BatchSettled); ok {
+			settlements[eventIndex] = joined[settled]
+		}
+	}
+	return settlements, nil
 }
 
 // storeCoverage writes and publishes next. The caller holds x.coverageMutex.
@@ -148,22 +181,31 @@ func (x *Index) resolveSettlements(ranges eventlog.Ranges, settlements []settlem
 	return x.storeCoverage(&coverage{ranges: ranges, unresolved: slices.DeleteFunc(settlements, isResolved)})
 }
 
-// writeSettlement writes the balance changes of entry if its batch is stored, and records that in entry.
+// writeSettlement writes the balance changes of entry if its block or its batch has them, and records that in entry.
 func (x *Index) writeSettlement(batch disk.Batch, entry *settlement) error {
+	writeChange := newChangeWriter(batch, entry.EventPosition)
+	if entry.HasPayments && entry.Event.Refunded.Count() == 0 {
+		entry.hasChanges = true
+		entry.hasTransactionIDs = true // No change has one.
+		return entry.VisitChanges(nil, nil, writeChange)
+	}
 	// These IDs are written after the block's events, so with them FindSentBatch returns no partial copy.
-	transactionIDs, err := x.disk.Get(encodeBatchKey(entry.sourceHeight, statement.ComputeBatchDigest(&entry.event.Batch)))
+	transactionIDs, err := x.disk.Get(encodeBatchKey(entry.sourceHeight, statement.ComputeBatchDigest(&entry.Event.Batch)))
 	if err != nil && !errors.Is(err, disk.ErrNotFound) {
 		return err
 	}
 	hasBlock := err == nil
-	sent, err := x.FindSentBatch(entry.sourceHeight, entry.event.Batch.BatchID)
-	if errors.Is(err, eventlog.ErrPruned) {
-		return nil
-	}
-	if err != nil || (!hasBlock && !statement.HasSettledPackets(entry.event, sent)) {
+	sent, err := x.FindSentBatch(entry.sourceHeight, entry.Event.Batch.BatchID)
+	if err != nil && !errors.Is(err, eventlog.ErrPruned) {
 		return err
 	}
+	if err != nil || (!hasBlock && !statement.HasSettledPackets(entry.Event, sent)) {
+		if !entry.HasPayments {
+			return nil
+		}
+		sent = nil
+	}
 	entry.hasChanges = true
-	entry.hasTransactionIDs = hasBlock
-	return statement.VisitSettled(entry.event, sent, transactionIDs, newChangeWriter(batch, entry.EventPosition))
+	entry.hasTransactionIDs = hasBlock && sent != nil
+	return entry.VisitChanges(sent, transactionIDs, writeChange)
 }

@@ -33,8 +33,10 @@ func commitOperations(t testing.TB, ledger *ledgertest.Ledger, operations ...pro
 	return ids
 }
 
-func buildHistory(t testing.TB) *history {
-	h := &history{Pair: ledgertest.NewPair(t, ledgertest.Options{})}
+func buildHistory(t testing.TB) *history { return buildHistoryAt(t, protocol.LatestVersion) }
+
+func buildHistoryAt(t testing.TB, version protocol.Version) *history {
+	h := &history{Pair: ledgertest.NewPair(t, ledgertest.Options{Version: version})}
 	buildTransfer := func(memo string, fee uint64) *protocol.Transfer {
 		transfer := h.Kestrel.BuildTransfer(1000)
 		transfer.Memo = memo

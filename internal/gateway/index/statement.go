@@ -201,7 +201,7 @@ func (x *Index) findCompleteRange(address protocol.Address, lastHeight uint64) (
 	}
 	complete.Last = lastHeight
 	for _, entry := range covered.unresolved {
-		if complete.Contains(entry.Height) && !entry.hasChanges && statement.NeedsSentBatch(entry.event, entry.event.FeeReceiver == address) {
+		if complete.Contains(entry.Height) && !entry.hasChanges && statement.NeedsSentBatch(entry.Event, entry.Event.FeeReceiver == address) {
 			complete.First = entry.Height + 1
 		}
 	}
@@ -257,6 +257,10 @@ func (q *StatementQuery) selectChanges(key, value []byte) ([]statement.Change, e
 	change := statement.Change{Address: q.Address, Kind: statement.Kind(key[len(key)-1])}
 	if err := change.DecodeDetails(value); err != nil {
 		return nil, fmt.Errorf("%w: balance change %x: %s", disk.ErrCorrupt, key, err.Error())
+	}
+	if q.Memo != nil && change.LacksTransfer() {
+		return nil, fmt.Errorf("the memo of the refund at height %d is unknown, because the block that saved its transfer is %w",
+			getChangeHeight(key), eventlog.ErrPruned)
 	}
 	if q.Memo != nil && (!change.IsPayment() || change.Memo != *q.Memo) {
 		return nil, nil

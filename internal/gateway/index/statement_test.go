@@ -66,8 +66,9 @@ func TestOpeningBalancePlusRowsIsTheClosingBalanceOfEveryRange(t *testing.T) {
 }
 
 func TestStatementIsCompleteOrRefusedWhateverTheOrderOfBlocks(t *testing.T) {
-	h := buildHistory(t)
+	histories := []*history{buildHistoryAt(t, protocol.Version3), buildHistoryAt(t, protocol.Version4)}
 	rapid.Check(t, func(t *rapid.T) {
+		h := histories[rapid.IntRange(0, 1).Draw(t, "history")]
 		indexes, closeIndexes := openIndexes(t, vfs.NewMem())
 		defer closeIndexes()
 		x := indexes[0]
@@ -156,7 +157,7 @@ func TestDepositGetsItsTransactionIDOnceTheSourceBlockIsIndexed(t *testing.T) {
 }
 
 func TestAcknowledgementOfAMissingBatchAffectsOnlyItsFeeReceiver(t *testing.T) {
-	h := buildHistory(t)
+	h := buildHistoryAt(t, protocol.Version3)
 	firstHeight := h.Kestrel.Height() + 1
 	h.RelayUntilIdle()
 	indexes, closeIndexes := openIndexes(t, vfs.NewMem())
@@ -171,7 +172,7 @@ func TestAcknowledgementOfAMissingBatchAffectsOnlyItsFeeReceiver(t *testing.T) {
 }
 
 func TestCopiedBatchCompletesAStatementUntilItsBlockAddsTheTransactionID(t *testing.T) {
-	h := buildHistory(t)
+	h := buildHistoryAt(t, protocol.Version3)
 	complete := indexPair(t, h.Pair)
 	savingHeight := getRefreshedTransaction(t, complete, h.refundedID).Height()
 	filesystem := vfs.NewMem()
@@ -191,6 +192,32 @@ func TestCopiedBatchCompletesAStatementUntilItsBlockAddsTheTransactionID(t *test
 	indexes, closeIndexes = openIndexes(t, filesystem)
 	defer closeIndexes()
 	requireReconciled(t, indexes[0], h.Kestrel, query.Heights)
+
+	addHeights(t, indexes[0], h.Kestrel, savingHeight)
+	require.Equal(t, readAllRows(t, complete, query), readAllRows(t, indexes[0], query))
+}
+
+func TestSettlementOfVersion4NeedsNoEarlierBlock(t *testing.T) {
+	h := buildHistory(t)
+	require.Empty(t, h.Kestrel.CommitTransactions(h.Kestrel.SignPayment(0, "cancelled", h.Kestrel.BuildCancel())).Skipped)
+	complete := indexPair(t, h.Pair)
+	savingHeight := getRefreshedTransaction(t, complete, h.refundedID).Height()
+	filesystem := vfs.NewMem()
+	indexes, closeIndexes := openIndexes(t, filesystem)
+	addHeights(t, indexes[0], h.Kestrel, listHeights(h.Kestrel)[savingHeight:]...)
+	query := StatementQuery{Address: getAddress(0), Heights: eventlog.HeightRange{First: savingHeight + 1, Last: h.Kestrel.Height()}, Limit: 100}
+	require.Contains(t, requireReconciled(t, indexes[0], h.Kestrel, query.Heights), statement.KindSettlementFeeIncome)
+	closeIndexes()
+	indexes, closeIndexes = openIndexes(t, filesystem)
+	defer closeIndexes()
+	requireReconciled(t, indexes[0], h.Kestrel, query.Heights)
+	require.Empty(t, indexes[0].ListUnexplainedSettlements())
+
+	rows := readAllRows(t, indexes[0], query)
+	refund := rows[slices.IndexFunc(rows, func(row Row) bool { return row.Kind == statement.KindRefund })]
+	require.Empty(t, refund.FormatCounterparty("kestrel", "osprey"))
+	_, err := indexes[0].ReadStatement(StatementQuery{Address: query.Address, Heights: query.Heights, Memo: new("late"), Limit: 100})
+	require.ErrorIs(t, err, eventlog.ErrPruned, "the refund may have this memo")
 
 	addHeights(t, indexes[0], h.Kestrel, savingHeight)
 	require.Equal(t, readAllRows(t, complete, query), readAllRows(t, indexes[0], query))

@@ -66,10 +66,11 @@ func (x *Index) AddBlocks(blocks []*VerifiedBlock, onOutcomesStored func()) erro
 	inbound := protocol.Route{SourceID: x.counterparty.ledgerID, DestinationID: x.ledgerID}
 	for _, block := range blocks {
 		payments := joinPayments(block)
+		joined := statement.JoinSettlements(block.Events)
 		for eventIndex, event := range block.Events {
 			position := eventlog.EventPosition{Height: block.Height(), EventIndex: eventIndex}
 			if settled, ok := event.(*protocol.BatchSettled); ok {
-				settlements = append(settlements, settlement{EventPosition: position, sourceHeight: settled.Batch.SourceHeight, event: settled})
+				settlements = append(settlements, settlement{EventPosition: position, sourceHeight: settled.Batch.SourceHeight, Settlement: joined[settled]})
 				continue
 			}
 			writers = append(
