@@ -95,7 +95,7 @@ func (l *Ledger) PayAll(
 // MatchPayment reports whether status, the proven result of a payment ID, is a cancel or the payment that request describes.
 func (l *Ledger) MatchPayment(status *Status, request TransferRequest) bool {
 	content, err := l.describeRequest(request)
-	return err == nil && !content.conflictsWith(status)
+	return err == nil && !content.ConflictsWith(status.getContent())
 }
 
 // payment is one request of the payment loop.
@@ -124,7 +124,7 @@ func (l *Ledger) newCancel(request CancelRequest) *payment {
 	id, err := DerivePaymentID(request.ID)
 	return &payment{
 		paymentProgress: paymentProgress{
-			content: describeOperation(new(protocol.CancelPayment)), hasFixedFee: !request.Fee.IsZero(),
+			content: protocol.GetPaymentContent(new(protocol.CancelPayment)), hasFixedFee: !request.Fee.IsZero(),
 			status: &Status{State: StateUnknown, PaymentID: id}, failure: err,
 		},
 		id:    id,
@@ -133,16 +133,16 @@ func (l *Ledger) newCancel(request CancelRequest) *payment {
 }
 
 // describeRequest fails if request is invalid whatever the state of the ledgers.
-func (l *Ledger) describeRequest(request TransferRequest) (paymentContent, error) {
+func (l *Ledger) describeRequest(request TransferRequest) (protocol.PaymentContent, error) {
 	if !l.isOwnAddress(request.Receiver) {
 		parsed, err := request.parsePayment(l.counterparty.ID())
-		return newPaymentContent(protocol.OperationTransfer, request.ChannelID, &parsed), err
+		return protocol.NewPaymentContent(protocol.OperationTransfer, request.ChannelID, &parsed), err
 	}
 	parsed, err := request.parsePayment(l.ID())
 	if err == nil && request.ChannelID != 0 {
 		err = protocol.Rejectf(protocol.CodeInvalidField, "channel_id", request.ChannelID, "a payment within ledger %s has no channel", l.ID())
 	}
-	return newPaymentContent(protocol.OperationSend, 0, &parsed), err
+	return protocol.NewPaymentContent(protocol.OperationSend, 0, &parsed), err
 }
 
 func (l *Ledger) isOwnAddress(text string) bool {

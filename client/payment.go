@@ -14,7 +14,7 @@ func (l *Ledger) BuildPayment(ctx context.Context, request TransferRequest) (*pr
 	if err != nil {
 		return nil, err
 	}
-	return l.buildPaymentTransaction(ctx, content.kind, request)
+	return l.buildPaymentTransaction(ctx, content.Kind, request)
 }
 
 func (l *Ledger) buildPaymentTransaction(

@@ -31,8 +31,10 @@ import (
 // one failed request to each endpoint, and never decides a result.
 
 const (
-	// maxConcurrentSearches bounds the lists of protocol.MaxPaymentLookups that one call looks up at a time.
+	// maxConcurrentSearches bounds the lists of IDs that one call looks up at a time.
 	maxConcurrentSearches = 4
+	// maxAnswerUses keeps a gateway's answer with the lookups of all validators within apicodec.FixedOverheadBytes.
+	maxAnswerUses = 48 << 10
 	// paymentLookupWaitMs lets an endpoint reach a tip that may be only moments old.
 	paymentLookupWaitMs = 2000
 	// paymentIDRequestSize bounds the bytes of one ID and its height in a request.
@@ -86,7 +88,8 @@ func (l *Ledger) searchPayments(
 	// One list that stays undetermined must not cancel the others.
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentSearches)
-	for list := range slices.Chunk(search.ids, protocol.MaxPaymentLookups) {
+	listLength := min(protocol.MaxPaymentLookups, maxAnswerUses/len(search.attesters))
+	for list := range slices.Chunk(search.ids, listLength) {
 		group.Go(func() error { return search.searchList(ctx, list) })
 	}
 	err = group.Wait()
@@ -336,10 +339,7 @@ func (l *Ledger) addStatuses(ctx context.Context, findings map[protocol.PaymentI
 				ErrUnavailable, status.ID, record.PaymentID, finding.height)
 			continue
 		}
-		status.PaymentID = record.PaymentID
-		if status.Kind == protocol.OperationCancelPayment {
-			status.Packet.Sender, status.Packet.Denom, status.Fee = record.Sender, record.Cancel.FeeDenom, record.Cancel.Fee
-		}
+		status.setRecord(record)
 		finding.status = status
 		findings[record.PaymentID] = finding
 	}

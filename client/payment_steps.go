@@ -31,41 +31,14 @@ const (
 	stepFinish
 )
 
-// paymentContent holds the fields in which two payments with one ID must agree. The fee is not among them.
-type paymentContent struct {
-	kind      protocol.OperationKind
-	channelID uint64
-	receiver  protocol.Address
-	denom     string
-	amount    protocol.Amount
-	memo      string
-}
-
-func newPaymentContent(kind protocol.OperationKind, channelID uint64, payment *protocol.Payment) paymentContent {
-	return paymentContent{
-		kind: kind, channelID: channelID, receiver: payment.Receiver, denom: payment.Denom, amount: payment.Amount, memo: payment.Memo,
-	}
-}
-
-func describeOperation(operation protocol.Operation) paymentContent {
-	switch operation := operation.(type) {
-	case *protocol.Transfer:
-		return newPaymentContent(operation.Kind(), operation.ChannelID, &operation.Payment)
-	case *protocol.Send:
-		return newPaymentContent(operation.Kind(), 0, &operation.Payment)
-	default:
-		return paymentContent{kind: operation.Kind()}
-	}
-}
-
-// conflictsWith reports whether winner, which used the ID of c, pays something else. A cancel pays nothing.
-func (c paymentContent) conflictsWith(winner *Status) bool {
-	return winner.Kind != protocol.OperationCancelPayment && c != newPaymentContent(winner.Kind, winner.ChannelID, &winner.Packet.Payment)
+// getContent returns what an included transaction pays.
+func (s *Status) getContent() protocol.PaymentContent {
+	return protocol.NewPaymentContent(s.Kind, s.ChannelID, &s.Packet.Payment)
 }
 
 // paymentProgress is what is known of one payment.
 type paymentProgress struct {
-	content paymentContent
+	content protocol.PaymentContent
 	// hasFixedFee and hasFixedTimeout mean that the caller chose the value, so that signing again does not change it.
 	hasFixedFee, hasFixedTimeout bool
 
@@ -90,7 +63,7 @@ func (p *paymentProgress) decideStep(tipHeight uint64, until State) (paymentStep
 	switch {
 	case p.failure != nil:
 		return stepFinish, p.failure
-	case p.isUsed() && p.content.conflictsWith(p.status):
+	case p.isUsed() && p.content.ConflictsWith(p.status.getContent()):
 		return stepFinish, newConflictError(p.status)
 	case p.isUsed() && p.status.State.HasReached(until):
 		return stepFinish, nil

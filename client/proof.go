@@ -9,8 +9,12 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// proofFileFormat starts an encoded Proof and versions it.
-const proofFileFormat = "PRF1"
+// A format starts an encoded Proof and versions it.
+const (
+	proofFileFormat = "PRF1"
+	// paymentProofFileFormat adds Proof.Record at the end.
+	paymentProofFileFormat = "PRF2"
+)
 
 // MaxProofFileSize bounds an encoded Proof. Without set changes, one has less than 10 kB with 21 validators.
 const MaxProofFileSize = 128 << 20
@@ -20,6 +24,8 @@ type Proof struct {
 	// LedgerID is the ledger that executed the transaction.
 	LedgerID string
 	Transfer *lightclient.TransferProof
+	// Record, if not nil, shows under Transfer.Header which payment ID the transaction used.
+	Record *protocol.EntryProof
 	// SourceChanges and DestinationChanges are the encoded headers of all validator set changes of each ledger,
 	// up to its last header in Transfer.
 	SourceChanges      [][]byte
@@ -28,12 +34,19 @@ type Proof struct {
 
 // Encode returns the contents of a proof file.
 func (p *Proof) Encode() []byte {
-	buffer := protocol.AppendBytes(protocol.AppendBytes([]byte(proofFileFormat), p.LedgerID), p.Transfer.Encode())
+	format := proofFileFormat
+	if p.Record != nil {
+		format = paymentProofFileFormat
+	}
+	buffer := protocol.AppendBytes(protocol.AppendBytes([]byte(format), p.LedgerID), p.Transfer.Encode())
 	for _, changes := range [][][]byte{p.SourceChanges, p.DestinationChanges} {
 		buffer = protocol.AppendUvarint(buffer, uint64(len(changes)))
 		for _, change := range changes {
 			buffer = protocol.AppendBytes(buffer, change)
 		}
+	}
+	if p.Record != nil {
+		buffer = protocol.AppendEntryProof(buffer, *p.Record)
 	}
 	return buffer
 }
@@ -41,8 +54,9 @@ func (p *Proof) Encode() []byte {
 // DecodeProof parses the encoding of Proof.Encode, which the result aliases. It verifies nothing.
 func DecodeProof(encoded []byte) (*Proof, error) {
 	reader := protocol.NewReader(encoded)
-	if format := reader.ReadFixed("format", len(proofFileFormat)); string(format) != proofFileFormat {
-		reader.Failf("format", "proof file starts with %q, expected %q", format, proofFileFormat)
+	format := string(reader.ReadFixed("format", len(proofFileFormat)))
+	if format != proofFileFormat && format != paymentProofFileFormat {
+		reader.Failf("format", "proof file starts with %q, expected %q or %q", format, proofFileFormat, paymentProofFileFormat)
 	}
 	if len(encoded) > MaxProofFileSize {
 		reader.Failf("proof", "%d bytes exceed the limit of %d", len(encoded), MaxProofFileSize)
@@ -51,6 +65,9 @@ func DecodeProof(encoded []byte) (*Proof, error) {
 	transfer := reader.ReadBytes("transfer_proof", lightclient.MaxTransferProofSize)
 	proof.SourceChanges = readSetChanges(reader, "source_changes")
 	proof.DestinationChanges = readSetChanges(reader, "destination_changes")
+	if format == paymentProofFileFormat {
+		proof.Record = new(reader.ReadEntryProof("record"))
+	}
 	err := reader.Finish()
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", lightclient.ErrInvalidProof, err)
@@ -101,6 +118,18 @@ func (p *Proof) Verify(network *Network) (*VerifiedProof, error) {
 		return nil, err
 	}
 	verified.Status = source.newProvenStatus(proven)
+	if p.Record == nil {
+		return verified, nil
+	}
+	event, err := p.Record.Verify(proven.Header.Trailer.EntriesRoot)
+	if err != nil {
+		return nil, fmt.Errorf("%w: record: %w", lightclient.ErrInvalidProof, err)
+	}
+	recorded, isRecord := event.(*protocol.PaymentsRecorded)
+	if !isRecord || recorded.Payments[0].TransactionID != proven.Transaction.ID {
+		return nil, fmt.Errorf("%w: record is not the payment of transaction %s", lightclient.ErrInvalidProof, proven.Transaction.ID)
+	}
+	verified.Status.setRecord(&recorded.Payments[0])
 	return verified, nil
 }
 

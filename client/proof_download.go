@@ -24,6 +24,45 @@ func (l *Ledger) GetProof(ctx context.Context, reference Reference) (*Proof, err
 	if status.Included.Height == 0 {
 		return nil, fmt.Errorf("%w: transaction %s is in state %s", ErrNoProof, status.ID, status.State)
 	}
+	proof, err := l.proveStatus(ctx, status)
+	// Nothing else says what a cancel has cancelled, or ties another transaction to the one that it replaced.
+	if err != nil || (status.State != StateCancelled && status.ID == reference.ID) {
+		return proof, err
+	}
+	return l.addRecord(ctx, proof, status)
+}
+
+// GetPaymentProof is GetProof for the transaction that used the payment id of sender. The proof also shows that use.
+func (l *Ledger) GetPaymentProof(ctx context.Context, sender protocol.Address, id protocol.PaymentID) (*Proof, error) {
+	found, err := l.FindPayments(ctx, sender, []protocol.PaymentID{id})
+	if err != nil {
+		return nil, err
+	}
+	if found[0].Included.Height == 0 {
+		return nil, fmt.Errorf("%w: payment ID %s is unused", ErrNoProof, id)
+	}
+	proof, err := l.proveStatus(ctx, found[0])
+	if err != nil {
+		return nil, err
+	}
+	return l.addRecord(ctx, proof, found[0])
+}
+
+func (l *Ledger) addRecord(ctx context.Context, proof *Proof, status *Status) (*Proof, error) {
+	block, err := l.downloadProvableBlock(ctx, status.Included.Height)
+	if err != nil {
+		return nil, err
+	}
+	record, err := block.findLeaf(status, protocol.EventPaymentsRecorded)
+	if err != nil || record.Trees == nil {
+		return nil, cmp.Or(err, fmt.Errorf("the validators of %s signed two different blocks at height %d", l.ID(), block.Height()))
+	}
+	proof.Record = record.Trees.ProveEntry(record.Index)
+	return proof, nil
+}
+
+// proveStatus returns the proof of an included transaction, without a Record.
+func (l *Ledger) proveStatus(ctx context.Context, status *Status) (_ *Proof, err error) {
 	proof := &Proof{LedgerID: l.ID(), Transfer: l.downloadTransferProof(ctx, status)}
 	if proof.Transfer == nil {
 		if proof.Transfer, err = l.buildTransferProof(ctx, status); err != nil {
@@ -217,6 +256,8 @@ func findLeafIndex(event protocol.Event, status *Status) int {
 		return slices.IndexFunc(event.Transactions, func(entry protocol.IncludedTransaction) bool { return entry.ID == status.ID })
 	case *protocol.SendsExecuted:
 		return slices.IndexFunc(event.Sends, func(send protocol.ExecutedSend) bool { return send.ID == status.ID })
+	case *protocol.PaymentsRecorded:
+		return slices.IndexFunc(event.Payments, func(record protocol.RecordedPayment) bool { return record.TransactionID == status.ID })
 	case *protocol.BatchSent:
 		if event.Batch == status.batch {
 			return status.PacketIndex

@@ -93,7 +93,8 @@ type Status struct {
 	// Kind and the fields below are set once the transaction is included.
 	Kind     protocol.OperationKind
 	Included Milestone
-	// Packet holds the payment of a transfer or a send. The Fee of a transfer is its delivery share.
+	// Packet holds the payment of a transfer or a send. The Fee of a transfer is its delivery share. For a cancel
+	// that was found by its payment ID, it has the Sender and the fee's Denom.
 	Packet protocol.Packet
 	// Fee is the whole fee of a send or a transfer. A version 1 block does not record that of a transfer.
 	Fee protocol.Amount
@@ -154,6 +155,16 @@ func (s *Status) setPacket(batch protocol.BatchHeader, packet protocol.Packet) {
 	s.Packet = packet
 	s.ChannelID = packet.ChannelID
 	s.Sequence = packet.Sequence
+}
+
+// setRecord completes the status of a transaction that used a payment ID.
+func (s *Status) setRecord(record *protocol.RecordedPayment) {
+	s.PaymentID = record.PaymentID
+	if record.Kind == protocol.OperationCancelPayment {
+		s.Packet.Sender = record.Sender
+		s.Packet.Denom = record.Cancel.FeeDenom
+		s.Fee = record.Cancel.Fee
+	}
 }
 
 // setState also clears the fields that describe only the previous state.

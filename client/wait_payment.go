@@ -21,7 +21,7 @@ func (e *replacedError) Error() string { return "another transaction has used th
 
 // describeLoser returns the status of loser, whose payment ID winner has used.
 func describeLoser(id protocol.Hash, loser *protocol.Transaction, winner *Status) *Status {
-	if describeOperation(loser.Operation).conflictsWith(winner) {
+	if protocol.GetPaymentContent(loser.Operation).ConflictsWith(winner.getContent()) {
 		return &Status{ID: id, State: StateConflict, PaymentID: loser.PaymentID, Winner: winner}
 	}
 	return winner

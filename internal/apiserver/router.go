@@ -66,6 +66,7 @@ var pastProofProcedures = []string{
 	proofrelayv1connect.LedgerServiceGetEventBodiesProcedure,
 	proofrelayv1connect.LedgerServiceGetTransactionProcedure,
 	proofrelayv1connect.LedgerServiceGetBatchEventsProcedure,
+	proofrelayv1connect.LedgerServiceGetPaymentEventsProcedure,
 }
 
 // NewLedgerRouter returns the handler of one ledger's services, with health checks and reflection.

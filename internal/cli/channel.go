@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,7 +84,7 @@ func (a *application) newChannelOperationCommand(
 	var fee protocol.Coin
 	wait := waitFlags{until: client.StateExecuted}
 	command := a.newLedgerCommand(name, summary, func(ctx context.Context, ledger *client.Ledger) (err error) {
-		fee.Denom = cmp.Or(normalizeName(fee.Denom), ledger.Config().Denoms[0].Name)
+		fee.Denom = selectFeeDenom(ledger, fee.Denom)
 		if fee.Amount, err = ledger.GetMinimumFee(ctx, fee.Denom); err != nil {
 			return err
 		}

@@ -24,6 +24,9 @@ const (
 	exitViolation     = 9
 	exitUndetermined  = 10
 	exitInvalidProof  = 11
+	exitConflict      = 12
+	exitCancelled     = 13
+	exitTooLate       = 14
 	exitInterrupted   = 130
 )
 
@@ -40,6 +43,9 @@ const exitCodeHelp = `Exit codes:
   9    the audit found a violation, or a light client is frozen
   10   the outcome cannot be determined; the error names the cause
   11   a proof does not verify
+  12   a different payment has used the ID
+  13   the ID was cancelled, so the payment was not made
+  14   the cancel came too late: the payment was made
   130  interrupted`
 
 // exitError is an error with an explicit exit code.
@@ -61,6 +67,8 @@ func getExitCode(err error) int {
 	switch {
 	case errors.Is(err, relayer.ErrFrozen), errors.Is(err, relayer.ErrForked):
 		return exitViolation
+	case errors.Is(err, client.ErrPaymentConflict), errors.Is(err, client.ErrUsedInGenesis):
+		return exitConflict
 	case errors.Is(err, client.ErrHistoryPruned):
 		return exitHistoryPruned
 	case errors.Is(err, client.ErrUnavailable), errors.Is(err, context.DeadlineExceeded), errors.Is(err, relayer.ErrUnsettled):

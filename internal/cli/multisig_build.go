@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -27,39 +28,66 @@ func (a *application) newMultisigBuildCommand() *cobra.Command {
 	return newParentCommand("build", "Write an unsigned transaction",
 		a.newBuildPaymentCommand(protocol.OperationTransfer, "Write an unsigned payment to the other ledger"),
 		a.newBuildPaymentCommand(protocol.OperationSend, "Write an unsigned payment within one ledger"),
+		a.newBuildCancelCommand(),
 	)
 }
 
 func (a *application) newBuildPaymentCommand(kind protocol.OperationKind, summary string) *cobra.Command {
-	options := multisigBuildFlags{kind: kind}
-	command := a.newPaymentArgumentsCommand(kind.String(), summary, &options.paymentArguments,
-		func(command *cobra.Command) error {
-			options.hasSequence = command.Flags().Changed("sequence")
-			if err := options.validate(); err != nil {
-				return err
-			}
-			return a.buildMultisigPayment(command.Context(), &options)
-		})
-	command.Use += " --account FILE --output FILE"
-	addAccountFlag(command, &options.accountPath)
-	addOutputFlag(command, &options.outputPath, "new `FILE` for the unsigned transaction")
-	flags := command.Flags()
-	flags.DurationVar(&options.request.Validity, "validity", client.DefaultSequencedValidity,
-		"time to sign and submit the transaction, at most 5d")
-	flags.Uint64Var(&options.position.Sequence, "sequence", 0, "the account's sequence `NUMBER` (default: its next)")
-	flags.Uint64Var(&options.position.Height, "height", 0,
-		"recent `HEIGHT` of the paying ledger; with it, no network is used")
-	flags.Uint64Var(&options.position.DestinationHeight, "destination-height", 0,
-		"recent `HEIGHT` of the other ledger, with --height")
-	if kind == protocol.OperationTransfer {
-		addChannelFlag(command, &options.channelID)
-		flags.DurationVar(&options.timeout, "timeout", client.DefaultTimeout,
-			"time after --validity at which an uncredited transfer is refundable")
-	}
+	options := &multisigBuildFlags{kind: kind}
+	command := a.newPaymentArgumentsCommand(kind.String(), summary, &options.paymentArguments, func(command *cobra.Command) error {
+		if err := options.validate(command); err != nil {
+			return err
+		}
+		ledger, err := a.openPayingLedger(command.Context(), options.ledgerID, options.request.Denom)
+		if err != nil {
+			return err
+		}
+		return a.buildMultisigTransaction(command.Context(), ledger, options)
+	})
+	options.addFlags(command)
 	return command
 }
 
-func (f *multisigBuildFlags) validate() error {
+func (a *application) newBuildCancelCommand() *cobra.Command {
+	options := &multisigBuildFlags{kind: protocol.OperationCancelPayment}
+	var command *cobra.Command
+	command = a.newLedgerCommand("cancel", "Write an unsigned cancel of a payment ID", func(ctx context.Context, ledger *client.Ledger) (err error) {
+		options.request.Denom = selectFeeDenom(ledger, options.request.Denom)
+		if options.fee != "" {
+			options.request.Fee, err = parseAmount("fee", options.fee)
+		}
+		if err = cmp.Or(options.validate(command), err); err != nil {
+			return err
+		}
+		return a.buildMultisigTransaction(ctx, ledger, options)
+	})
+	command.Use += " --id ID"
+	addCancelFlags(command, &options.request.ID, &options.request.Denom, &options.fee)
+	options.addFlags(command)
+	return command
+}
+
+func (f *multisigBuildFlags) addFlags(command *cobra.Command) {
+	command.Use += " --account FILE --output FILE"
+	addAccountFlag(command, &f.accountPath)
+	addOutputFlag(command, &f.outputPath, "new `FILE` for the unsigned transaction")
+	flags := command.Flags()
+	flags.DurationVar(&f.request.Validity, "validity", client.DefaultSequencedValidity,
+		"time to sign and submit the transaction, at most 5d")
+	flags.Uint64Var(&f.position.Sequence, "sequence", 0, "the account's sequence `NUMBER` (default: its next)")
+	flags.Uint64Var(&f.position.Height, "height", 0,
+		"recent `HEIGHT` of the paying ledger; with it, no network is used")
+	flags.Uint64Var(&f.position.DestinationHeight, "destination-height", 0,
+		"recent `HEIGHT` of the other ledger, with --height")
+	if f.kind == protocol.OperationTransfer {
+		addChannelFlag(command, &f.channelID)
+		flags.DurationVar(&f.timeout, "timeout", client.DefaultTimeout,
+			"time after --validity at which an uncredited transfer is refundable")
+	}
+}
+
+func (f *multisigBuildFlags) validate(command *cobra.Command) error {
+	f.hasSequence = command.Flags().Changed("sequence")
 	isTransfer := f.kind == protocol.OperationTransfer
 	switch validity := f.request.Validity; {
 	case validity <= 0 || validity > protocol.MaxSequencedValidity:
@@ -76,12 +104,8 @@ func (f *multisigBuildFlags) validate() error {
 	return nil
 }
 
-func (a *application) buildMultisigPayment(ctx context.Context, options *multisigBuildFlags) error {
+func (a *application) buildMultisigTransaction(ctx context.Context, ledger *client.Ledger, options *multisigBuildFlags) error {
 	account, err := loadMultisigAccount(options.accountPath)
-	if err != nil {
-		return err
-	}
-	ledger, err := a.openPayingLedger(ctx, options.ledgerID, options.request.Denom)
 	if err != nil {
 		return err
 	}
@@ -92,6 +116,10 @@ func (a *application) buildMultisigPayment(ctx context.Context, options *multisi
 		return err
 	}
 	isOffline := options.position.Height != 0
+	paymentID, err := a.resolvePaymentID(ctx, ledger, account, options)
+	if err != nil {
+		return err
+	}
 	if err := options.resolvePosition(ctx, ledger, account); err != nil {
 		return err
 	}
@@ -111,6 +139,7 @@ func (a *application) buildMultisigPayment(ctx context.Context, options *multisi
 		LedgerID:         ledger.ID(),
 		Multisig:         account,
 		Sequence:         &protocol.AccountSequence{Number: position.Sequence, ValidFromHeight: position.Height + 1},
+		PaymentID:        paymentID,
 		Nonce:            protocol.GenerateNonce(),
 		ValidUntilHeight: position.Height + max(1, uint64(options.request.Validity/ledger.Schedule().BlockInterval)),
 		Operation:        operation,
@@ -126,7 +155,26 @@ func (a *application) buildMultisigPayment(ctx context.Context, options *multisi
 	return a.printReport(written.contents)
 }
 
-// resolveFee selects the minimum fee once per signature. Offline, only the network file can supply it.
+// resolvePaymentID returns zero without --id. Offline, nothing checks whether the ledger accepts IDs yet.
+func (a *application) resolvePaymentID(
+	ctx context.Context, ledger *client.Ledger, account *protocol.MultisigAccount, options *multisigBuildFlags,
+) (protocol.PaymentID, error) {
+	identifier := options.request.ID
+	if identifier == "" {
+		return protocol.PaymentID{}, nil
+	}
+	id, err := client.DerivePaymentID(identifier)
+	a.printSpellingNotice(identifier)
+	if isOffline := options.position.Height != 0; err != nil || isOffline {
+		return id, err
+	}
+	if err := ledger.CheckPaymentIDs(ctx); err != nil || options.kind == protocol.OperationCancelPayment {
+		return id, err
+	}
+	return id, checkPayoutSpelling(ctx, ledger, account.Address(), identifier)
+}
+
+// resolveFee selects the minimum fee once per signature, and once for an ID. Offline, only the network file can supply it.
 func (f *multisigBuildFlags) resolveFee(
 	ctx context.Context, ledger *client.Ledger, account *protocol.MultisigAccount,
 ) error {
@@ -141,10 +189,8 @@ func (f *multisigBuildFlags) resolveFee(
 	if err != nil {
 		return err
 	}
-	var minimumFee protocol.Amount
-	for range account.Threshold {
-		minimumFee, _ = minimumFee.Add(signatureFee) // The ledger refuses a fee that has wrapped around.
-	}
+	// The ledger refuses a fee that has wrapped around.
+	minimumFee, _ := signatureFee.Mul(protocol.CountMinimumFees(account.Threshold, f.request.ID != ""))
 	if f.fee == "" {
 		f.request.Fee = minimumFee
 	}
@@ -166,10 +212,10 @@ func (f *multisigBuildFlags) resolvePosition(
 }
 
 func (f *multisigBuildFlags) buildOperation(ledger *client.Ledger) (protocol.Operation, error) {
-	destination := ledger
-	if f.kind == protocol.OperationTransfer {
-		destination = ledger.Counterparty()
+	if f.kind == protocol.OperationCancelPayment {
+		return &protocol.CancelPayment{FeeDenom: f.request.Denom, Fee: f.request.Fee}, nil
 	}
+	destination := selectDestination(ledger, f.kind)
 	receiver, err := protocol.ParseAddress("receiver", destination.ID(), f.request.Receiver)
 	payment := protocol.Payment{Receiver: receiver, Denom: f.request.Denom, Amount: f.request.Amount, Fee: f.request.Fee, Memo: f.request.Memo}
 	if err = errors.Join(err, payment.Validate()); f.kind == protocol.OperationSend {

@@ -14,11 +14,12 @@ import (
 // contentsReport shows every field of a k-of-n transaction that has an effect. It is decoded from the bytes
 // that a member signs, and from nothing else.
 type contentsReport struct {
-	ID        protocol.Hash `json:"id"`
-	NetworkID protocol.Hash `json:"network_id"`
-	Kind      string        `json:"kind"`
-	Sender    string        `json:"sender"`
-	Receiver  string        `json:"receiver,omitempty"`
+	ID        protocol.Hash      `json:"id"`
+	NetworkID protocol.Hash      `json:"network_id"`
+	Kind      string             `json:"kind"`
+	Sender    string             `json:"sender"`
+	PaymentID protocol.PaymentID `json:"payment_id,omitzero"`
+	Receiver  string             `json:"receiver,omitempty"`
 	protocol.Coin
 	Fee              protocol.Amount           `json:"fee"`
 	Memo             string                    `json:"memo"`
@@ -39,6 +40,7 @@ func newContentsReport(transaction *protocol.Transaction, approvals []protocol.A
 		NetworkID:        transaction.NetworkID,
 		Kind:             transaction.Operation.Kind().String(),
 		Sender:           protocol.FormatAddress(transaction.LedgerID, transaction.Sender()),
+		PaymentID:        transaction.PaymentID,
 		ValidUntilHeight: transaction.ValidUntilHeight,
 		Account:          transaction.Multisig,
 		Signers:          listSigners(approvals),
@@ -63,6 +65,9 @@ func (r *contentsReport) setOperation(operation protocol.Operation, route protoc
 		r.Fee = operation.Fee
 		r.Ordered = operation.Ordered
 		r.Shared = operation.Shared
+	case *protocol.CancelPayment:
+		r.Denom = operation.FeeDenom
+		r.Fee = operation.Fee
 	case *protocol.CloseChannel:
 		r.Denom = operation.FeeDenom
 		r.Fee = operation.Fee
@@ -82,6 +87,9 @@ func (r *contentsReport) setPayment(receiverLedgerID string, payment protocol.Pa
 
 func (r *contentsReport) writeText(output io.Writer) {
 	fmt.Fprintf(output, "id\t%s\nnetwork ID\t%s\nkind\t%s\nsender\t%s\n", r.ID, r.NetworkID, r.Kind, r.Sender)
+	if !r.PaymentID.IsZero() {
+		fmt.Fprintf(output, "payment ID\t%s\n", r.PaymentID)
+	}
 	if r.Receiver != "" {
 		fmt.Fprintf(output, "receiver\t%s\namount\t%s %s\nmemo\t%s\n", r.Receiver, r.Amount, r.Denom, protocol.QuoteText(r.Memo))
 	}

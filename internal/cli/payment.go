@@ -16,9 +16,6 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// paymentSigner has the signature of the method expression (*client.Ledger).SignSend.
-type paymentSigner func(*client.Ledger, context.Context, protocol.PrivateKey, client.PaymentRequest) (protocol.SignedTransaction, error)
-
 // paymentArguments describes a payment, whoever signs it.
 type paymentArguments struct {
 	request  client.PaymentRequest
@@ -30,6 +27,9 @@ type paymentArguments struct {
 // paymentFlags holds the flags that transfer and send share.
 type paymentFlags struct {
 	paymentArguments
+	kind protocol.OperationKind
+	// transfer has the fields that only a transfer has.
+	transfer     client.TransferRequest
 	key          keyFlags
 	wait         waitFlags
 	signOnlyPath string
@@ -51,20 +51,14 @@ func addValidityFlag(command *cobra.Command, validity *time.Duration) {
 		"time within which a block can include a transaction, at most 5m")
 }
 
+func addSignOnlyFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "sign-only", "", "write the signed transaction to a new `FILE` instead of submitting it")
+}
+
 func (a *application) newTransferCommand() *cobra.Command {
-	var request client.TransferRequest
-	command := a.newPaymentCommand("transfer", "Pay an account of the other ledger",
-		func(ledger *client.Ledger, ctx context.Context, key protocol.PrivateKey, payment client.PaymentRequest) (protocol.SignedTransaction, error) {
-			request.PaymentRequest = payment
-			transfer, err := ledger.BuildTransfer(ctx, request)
-			if err == nil {
-				err = ledger.CheckTransfer(ctx, transfer.Payment)
-			}
-			if err != nil {
-				return nil, err
-			}
-			return ledger.SignTransfer(ctx, key, request)
-		})
+	options := &paymentFlags{kind: protocol.OperationTransfer}
+	request := &options.transfer
+	command := a.newPaymentCommand("Pay an account of the other ledger", options)
 	command.Example = `  proofrelay transfer osprey1... 1000 uusd --key alice.key --wait
   proofrelay transfer kestrel1... 400 kestrel/uusd --key bob.key --wait=credited`
 	addChannelFlag(command, &request.ChannelID)
@@ -76,7 +70,7 @@ func (a *application) newTransferCommand() *cobra.Command {
 }
 
 func (a *application) newSendCommand() *cobra.Command {
-	return a.newPaymentCommand("send", "Pay an account of the same ledger", (*client.Ledger).SignSend)
+	return a.newPaymentCommand("Pay an account of the same ledger", &paymentFlags{kind: protocol.OperationSend})
 }
 
 // newPaymentArgumentsCommand returns a command that fills payment and then calls run.
@@ -97,22 +91,21 @@ func (a *application) newPaymentArgumentsCommand(
 		},
 	}
 	a.addLedgerFlag(command, &payment.ledgerID, "`ID` of the paying ledger (default: the ledger that has DENOM)")
-	command.Flags().StringVar(&payment.fee, "fee", "", "`AMOUNT` of DENOM paid on top (default: the minimum fee)")
-	command.Flags().StringVar(&payment.request.Memo, "memo", "", "`TEXT` for the receiver, at most 256 bytes")
+	command.Flags().StringVar(&payment.fee, "fee", "", "`AMOUNT` of DENOM paid on top (default: the lowest that the ledger accepts)")
+	command.Flags().StringVar(&payment.request.Memo, "memo", "", "`TEXT` for the receiver, at most 256 bytes; anyone can read it")
+	addIDFlag(command, &payment.request.ID, "your own `ID` of the payment: the ledger pays it at most once, so repeating the command is safe")
 	return command
 }
 
-func (a *application) newPaymentCommand(name, summary string, sign paymentSigner) *cobra.Command {
-	var options paymentFlags
-	command := a.newPaymentArgumentsCommand(name, summary, &options.paymentArguments, func(command *cobra.Command) error {
-		return a.runPayment(command.Context(), &options, sign)
+func (a *application) newPaymentCommand(summary string, options *paymentFlags) *cobra.Command {
+	command := a.newPaymentArgumentsCommand(options.kind.String(), summary, &options.paymentArguments, func(command *cobra.Command) error {
+		return a.runPayment(command.Context(), options)
 	})
 	command.Use += " --key FILE"
 	options.key.addFlags(command)
 	options.wait.addFlags(command)
 	addValidityFlag(command, &options.request.Validity)
-	command.Flags().StringVar(&options.signOnlyPath, "sign-only", "",
-		"write the signed transaction to a new `FILE` instead of submitting it")
+	addSignOnlyFlag(command, &options.signOnlyPath)
 	command.Flags().StringVar(&options.sequence, "sequence", "",
 		"account sequence `NUMBER`, or next, which implies --wait=saved: the payment executes only after the sender's lower numbers")
 	command.MarkFlagsMutuallyExclusive("sign-only", "wait")
@@ -139,7 +132,7 @@ func (f *paymentArguments) parseArguments(arguments []string) error {
 	return errors.Join(amountErr, feeErr)
 }
 
-func (a *application) runPayment(ctx context.Context, options *paymentFlags, sign paymentSigner) error {
+func (a *application) runPayment(ctx context.Context, options *paymentFlags) error {
 	ledger, err := a.openPayingLedger(ctx, options.ledgerID, options.request.Denom)
 	if err != nil {
 		return err
@@ -163,7 +156,16 @@ func (a *application) runPayment(ctx context.Context, options *paymentFlags, sig
 		// Until the inclusion, another command would get the same number, and servers might accept both payments.
 		options.wait.until = cmp.Or(options.wait.until, client.StateSaved)
 	}
-	signed, err := sign(ledger, ctx, key, options.request)
+	request := options.transfer
+	request.PaymentRequest = options.request
+	// The SDK would take an address of the wrong ledger for the other kind of payment.
+	if _, err := protocol.ParseAddress("receiver", selectDestination(ledger, options.kind).ID(), request.Receiver); err != nil {
+		return err
+	}
+	if request.ID != "" && options.signOnlyPath == "" {
+		return a.payOnce(ctx, ledger, key, request, options.wait)
+	}
+	signed, err := signPayment(ctx, ledger, key, request)
 	if err != nil {
 		return err
 	}
@@ -171,6 +173,31 @@ func (a *application) runPayment(ctx context.Context, options *paymentFlags, sig
 		return a.saveTransaction(options.signOnlyPath, ledger, signed)
 	}
 	return a.submitTransaction(ctx, ledger, signed, options.wait)
+}
+
+func selectDestination(source *client.Ledger, kind protocol.OperationKind) *client.Ledger {
+	if kind == protocol.OperationTransfer {
+		return source.Counterparty()
+	}
+	return source
+}
+
+func signPayment(
+	ctx context.Context, ledger *client.Ledger, key protocol.PrivateKey, request client.TransferRequest,
+) (protocol.SignedTransaction, error) {
+	if err := checkPayoutSpelling(ctx, ledger, key.Address(), request.ID); err != nil {
+		return nil, err
+	}
+	transaction, err := ledger.BuildPayment(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if transfer, isTransfer := transaction.Operation.(*protocol.Transfer); isTransfer {
+		if err := ledger.CheckTransfer(ctx, transfer.Payment); err != nil {
+			return nil, err
+		}
+	}
+	return transaction.Sign(key), nil
 }
 
 func resolveSequence(ctx context.Context, ledger *client.Ledger, sender protocol.Address, text string) (uint64, error) {
@@ -190,7 +217,11 @@ func (f *paymentArguments) checkZeroFee(ctx context.Context, ledger *client.Ledg
 	if f.fee == "" || !f.request.Fee.IsZero() {
 		return nil
 	}
-	minimumFee, err := ledger.GetMinimumFee(ctx, f.request.Denom)
+	getMinimumFee := ledger.GetMinimumFee
+	if f.request.ID != "" {
+		getMinimumFee = ledger.GetPaymentFee
+	}
+	minimumFee, err := getMinimumFee(ctx, f.request.Denom)
 	return cmp.Or(err, f.checkFee(minimumFee))
 }
 

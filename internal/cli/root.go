@@ -108,7 +108,7 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newExplorerCommand(),
 	)
 	addHelpGroup(root, "Move and track tokens:",
-		a.newKeysCommand(), a.newTransferCommand(), a.newSendCommand(), a.newSubmitCommand(),
+		a.newKeysCommand(), a.newTransferCommand(), a.newSendCommand(), a.newSubmitCommand(), a.newCancelCommand(),
 		a.newPayoutCommand(), a.newMultisigCommand(),
 		a.newStatusCommand(), a.newBalanceCommand(), a.newDepositsCommand(), a.newStatementCommand(), a.newChannelCommand(),
 	)

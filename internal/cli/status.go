@@ -20,6 +20,7 @@ const disseminationDelay = time.Second
 type statusFlags struct {
 	wait      waitFlags
 	proofPath string
+	payment   paymentSelector
 	// ledgerID and validUntilHeight may be mistyped, so they only choose where the search starts and when a
 	// wait ends. No conclusion rests on them.
 	ledgerID         string
@@ -32,9 +33,13 @@ func (a *application) newStatusCommand() *cobra.Command {
 		Use:   "status [ID | REFERENCE | FILE]",
 		Short: "Show where a transaction is or, without an argument, the state of both ledgers",
 		Long: "Show where a transaction is or, without an argument, the state of both ledgers.\n\n" +
-			"The answer not_included needs the REFERENCE that the signing command printed, or the FILE of --sign-only.",
+			"The answer not_included needs the REFERENCE that the signing command printed, or the FILE of --sign-only.\n" +
+			"A payment that was made with --id is also found by that ID and its sender.",
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if options.payment.isSet() {
+				return a.showPayment(command.Context(), arguments, &options)
+			}
 			if len(arguments) == 0 {
 				if options.wait.until != "" || options.validUntilHeight != 0 || options.proofPath != "" {
 					return newUsageError("--wait, --valid-until and --proof need a transaction ID")
@@ -52,6 +57,7 @@ func (a *application) newStatusCommand() *cobra.Command {
 		},
 	}
 	options.wait.addFlags(command)
+	options.payment.addFlags(command)
 	a.addLedgerFlag(command, &options.ledgerID, "`ID` of the ledger to show, or to search first (default: both)")
 	command.Flags().Uint64Var(&options.validUntilHeight, "valid-until", 0,
 		"`HEIGHT` of --ledger after which --wait gives up on an unknown ID")
@@ -163,9 +169,11 @@ func (a *application) showTransaction(ctx context.Context, reference client.Refe
 	if err == nil && options.proofPath != "" && status.Included.Height != 0 {
 		err = a.saveProof(ctx, search.ledger, reference, options.proofPath)
 	}
-	if err == nil {
-		err = checkOutcome(status)
+	var transaction *protocol.Transaction
+	if search.ledger != nil {
+		transaction, _ = search.ledger.DecodeReference(reference) // The query has reported a wrong network.
 	}
+	err = checkResult(transaction, status, err)
 	if err == nil && options.proofPath != "" && status.Included.Height == 0 {
 		err = &exitError{exitUnavailable, errors.New("a pending transaction has no proof yet; add --wait")}
 	}

@@ -38,6 +38,12 @@ func (a *application) newSubmitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if !transaction.PaymentID.IsZero() {
+				// A file that was built offline may be too early. After any other failure, the submission is still safe.
+				if err := ledger.CheckPaymentIDs(command.Context()); protocol.GetRejectionCode(err) == protocol.CodeUpgradePending {
+					return errors.Join(err, a.printTransaction(command.Context(), ledger, newSignedReport(arguments[0], &transaction, signed)))
+				}
+			}
 			return a.submitTransaction(command.Context(), ledger, signed, wait)
 		},
 	}
@@ -85,11 +91,18 @@ func (a *application) saveTransaction(path string, ledger *client.Ledger, signed
 	if err := writeTransactionFile(path, signed); err != nil {
 		return err
 	}
-	result := &transactionReport{Transaction: &statusreport.Transaction{
-		ID: reference.ID, Ledger: ledger.ID(), State: "signed", Detail: "not submitted; run: proofrelay submit " + path,
-	}}
+	transaction, _ := ledger.DecodeReference(reference) // The signer has checked the ledger and the network.
+	result := newSignedReport(path, transaction, signed)
 	result.setReference(reference)
 	return a.printReport(result)
+}
+
+// newSignedReport describes the transaction file at path before its submission.
+func newSignedReport(path string, transaction *protocol.Transaction, signed protocol.SignedTransaction) *transactionReport {
+	return &transactionReport{Transaction: &statusreport.Transaction{
+		ID: signed.ID(), Ledger: transaction.LedgerID, PaymentID: transaction.PaymentID,
+		State: "signed", Detail: "not submitted; run: proofrelay submit " + path,
+	}}
 }
 
 // submitTransaction submits signed, waits as requested, and prints the last known status. It prints
@@ -121,9 +134,8 @@ func (a *application) submitTransaction(
 	defer cancel()
 	result := queryTransactionReport(ctx, ledger, cmp.Or(status, &client.Status{ID: reference.ID, State: client.StateUnknown}))
 	result.setReference(reference)
-	if err == nil {
-		err = checkOutcome(status)
-	} else if getExitCode(err) == exitRejected {
+	transaction, _ := ledger.DecodeReference(reference) // The submission has reported a wrong ledger or network.
+	if err = checkResult(transaction, status, err); getExitCode(err) == exitRejected {
 		result.State = "rejected"
 		result.Detail = "the validators refused it; a refusal is not final before valid_until_height"
 	}

@@ -19,7 +19,9 @@ type transactionReport struct {
 	*statusreport.Transaction
 	// Reference is set by a command that has the signed bytes.
 	Reference string `json:"reference,omitempty"`
-	denoms    denomTable
+	// Identifier is the text from which PaymentID derives, if the command has it.
+	Identifier string `json:"identifier,omitempty"`
+	denoms     denomTable
 }
 
 func newTransactionReport(ledger *client.Ledger, status *client.Status) *transactionReport {
@@ -59,7 +61,18 @@ func (p *printer) printReference(reference client.Reference) (err error) {
 }
 
 func (r *transactionReport) writeText(output io.Writer) {
-	fmt.Fprintf(output, "id\t%s\nstate\t%s: %s\n", r.ID, r.State, escapeMultiline(r.Detail))
+	if !r.ID.IsZero() {
+		fmt.Fprintf(output, "id\t%s\n", r.ID)
+	}
+	fmt.Fprintf(output, "state\t%s: %s\n", r.State, escapeMultiline(r.Detail))
+	if r.Identifier != "" {
+		fmt.Fprintf(output, "payment ID\t%s, from %s\n", r.PaymentID, protocol.QuoteText(r.Identifier))
+	} else if !r.PaymentID.IsZero() {
+		fmt.Fprintf(output, "payment ID\t%s\n", r.PaymentID)
+	}
+	if cancel := r.Cancel; cancel != nil {
+		fmt.Fprintf(output, "sender\t%s\nfee\t%s\n", cancel.Sender, r.denoms.formatCoin(cancel.Fee.Amount, cancel.Fee.Denom))
+	}
 	if r.Included == nil && r.ValidUntilHeight != 0 {
 		fmt.Fprintf(output, "valid until\t%s height %d\nreference\t%s\n", r.Ledger, r.ValidUntilHeight, r.Reference)
 	}
@@ -96,6 +109,12 @@ func checkOutcome(status *client.Status) error {
 	switch {
 	case status.State == client.StateRefunded:
 		return &exitError{exitRefunded, fmt.Errorf("transfer %s was refunded", status.ID)}
+	case status.State == client.StateCancelled:
+		return &exitError{exitCancelled, fmt.Errorf("transaction %s cancelled the payment ID", status.ID)}
+	case status.State == client.StateConflict:
+		return fmt.Errorf("%w: %s %s", client.ErrPaymentConflict, status.Winner.Kind, status.Winner.ID)
+	case status.State == client.StateUnknown && status.ID.IsZero():
+		return &exitError{exitNotFound, fmt.Errorf("payment ID %s is not used yet; only a cancel rules out a later payment", status.PaymentID)}
 	case status.State == client.StateNotIncluded:
 		return &exitError{exitNotIncluded, fmt.Errorf("transaction %s was not included, and can no longer execute", status.ID)}
 	case status.State == client.StateUndetermined:

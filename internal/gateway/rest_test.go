@@ -177,6 +177,7 @@ func (d *gatewayDevnet) testREST(t *testing.T) {
 	require.Subset(t, page["rows"].([]any)[0], jsonObject{"kind": "withdrawal", "change": "-1000", "counterparty": receiver})
 
 	d.testRESTReferences(t, rest)
+	d.testRESTPayments(t, rest)
 	require.Equal(t, d.file.NetworkID.String(), rest.getObject(http.StatusOK, "/v1/ledgers")["network_id"])
 	require.Len(t, rest.calledPaths, rest.description.Paths.Len(), "every described path must be tested")
 }

@@ -31,7 +31,8 @@ func BuildEventTrees(event protocol.Event, eventPath protocol.MerklePath, encode
 	return trees, err
 }
 
-func (t *EventTrees) proveEntry(entryIndex int) *protocol.EntryProof {
+// ProveEntry returns the proof of the entry at entryIndex.
+func (t *EventTrees) ProveEntry(entryIndex int) *protocol.EntryProof {
 	return &protocol.EntryProof{Kind: t.kind, Entry: t.Entries.ProveLeaf(entryIndex), EventPath: t.eventPath}
 }
 
@@ -47,18 +48,18 @@ type Leaf struct {
 func BuildTransferProof(inclusion, payment Leaf, outcome *EventTrees) *lightclient.TransferProof {
 	proof := &lightclient.TransferProof{
 		Header:    inclusion.Trees.encodedHeader,
-		Inclusion: *inclusion.Trees.proveEntry(inclusion.Index),
+		Inclusion: *inclusion.Trees.ProveEntry(inclusion.Index),
 	}
 	switch {
 	case payment.Trees == nil:
 	case payment.Trees.kind == protocol.EventBatchSent:
-		proof.Payment = payment.Trees.proveEntry(0)
+		proof.Payment = payment.Trees.ProveEntry(0)
 		proof.Packet = payment.Trees.Packets.ProveLeaf(payment.Index)
 	default:
-		proof.Payment = payment.Trees.proveEntry(payment.Index)
+		proof.Payment = payment.Trees.ProveEntry(payment.Index)
 	}
 	if outcome != nil {
-		proof.Outcome = outcome.proveEntry(0)
+		proof.Outcome = outcome.ProveEntry(0)
 		proof.OutcomeHeader = outcome.encodedHeader
 	}
 	return proof
@@ -66,5 +67,5 @@ func BuildTransferProof(inclusion, payment Leaf, outcome *EventTrees) *lightclie
 
 // BuildDeclineProof returns the proof, without a history, for the packets that the BatchReceived of delivery declined.
 func BuildDeclineProof(delivery *EventTrees) *lightclient.DeclineProof {
-	return &lightclient.DeclineProof{Header: delivery.encodedHeader, Delivery: *delivery.proveEntry(0)}
+	return &lightclient.DeclineProof{Header: delivery.encodedHeader, Delivery: *delivery.ProveEntry(0)}
 }

@@ -13,7 +13,16 @@ func DescribeStatus(ledger *client.Ledger, status *client.Status, conditions Con
 	switch status.State {
 	case client.StatePending:
 		return fmt.Sprintf("in a validator's pool, waiting for a block of %s", ledger.ID()) + describeCaveats(status)
+	case client.StateCancelled:
+		return fmt.Sprintf("a cancel used the payment ID at %s height %d, so no payment with that ID was or will be made",
+			ledger.ID(), status.Included.Height)
+	case client.StateConflict:
+		return fmt.Sprintf("never executed, because %s %s used its payment ID at %s height %d",
+			status.Winner.Kind, status.Winner.ID, ledger.ID(), status.Winner.Included.Height)
 	case client.StateNotIncluded:
+		if !status.PaymentID.IsZero() {
+			return "never executed, and expired or its sequence is used; sign a replacement with the same payment ID, or cancel that ID"
+		}
 		return "never executed, and expired or its sequence is used; signing a replacement is safe"
 	case client.StateExecuted:
 		return fmt.Sprintf("finalized at %s height %d", ledger.ID(), status.Included.Height)
@@ -44,6 +53,10 @@ func DescribeStatus(ledger *client.Ledger, status *client.Status, conditions Con
 	default:
 		if status.Cause != nil && !status.HistoryIncomplete {
 			return fmt.Sprint("whether it was executed cannot be determined: ", status.Cause)
+		}
+		if status.ID.IsZero() && status.UnusedHeight != 0 {
+			return fmt.Sprintf("the payment ID is unused up to %s height %d; a transaction that is already signed can still use it",
+				ledger.ID(), status.UnusedHeight)
 		}
 		return "no validator showed it, but it can be executed until it expires" + describeCaveats(status)
 	}

@@ -12,19 +12,29 @@ import (
 
 // Transaction describes a transaction of any kind.
 type Transaction struct {
-	ID               protocol.Hash     `json:"id"`
-	Ledger           string            `json:"ledger,omitempty"`
-	State            client.State      `json:"state"`
-	Detail           string            `json:"detail"`
-	ValidUntilHeight uint64            `json:"valid_until_height,omitempty"`
-	Kind             string            `json:"kind,omitempty"`
-	ChannelID        *uint64           `json:"channel_id,omitempty"`
-	Payment          *Payment          `json:"payment,omitempty"`
-	Packet           *Packet           `json:"packet,omitempty"`
-	Included         *Milestone        `json:"included,omitempty"`
-	Declined         *protocol.Decline `json:"declined,omitempty"`
-	Credited         *Milestone        `json:"credited,omitempty"`
-	Settled          *Milestone        `json:"settled,omitempty"`
+	ID               protocol.Hash      `json:"id,omitzero"`
+	Ledger           string             `json:"ledger,omitempty"`
+	State            client.State       `json:"state"`
+	Detail           string             `json:"detail"`
+	PaymentID        protocol.PaymentID `json:"payment_id,omitzero"`
+	ValidUntilHeight uint64             `json:"valid_until_height,omitempty"`
+	Kind             string             `json:"kind,omitempty"`
+	ChannelID        *uint64            `json:"channel_id,omitempty"`
+	Payment          *Payment           `json:"payment,omitempty"`
+	Packet           *Packet            `json:"packet,omitempty"`
+	Included         *Milestone         `json:"included,omitempty"`
+	Declined         *protocol.Decline  `json:"declined,omitempty"`
+	Credited         *Milestone         `json:"credited,omitempty"`
+	Settled          *Milestone         `json:"settled,omitempty"`
+	Cancel           *Cancel            `json:"cancel,omitempty"`
+	// Winner is the different payment that used PaymentID, in client.StateConflict.
+	Winner *Transaction `json:"winner,omitempty"`
+}
+
+// Cancel describes the cancel of a payment ID.
+type Cancel struct {
+	Sender string        `json:"sender"`
+	Fee    protocol.Coin `json:"fee"`
 }
 
 // Payment describes a transfer or a send.
@@ -57,9 +67,12 @@ type Milestone struct {
 
 // NewTransaction accepts a nil ledger for a transaction that neither ledger knows.
 func NewTransaction(ledger *client.Ledger, status *client.Status, conditions Conditions) *Transaction {
-	result := &Transaction{ID: status.ID, State: status.State, Detail: DescribeStatus(ledger, status, conditions)}
+	result := &Transaction{ID: status.ID, State: status.State, PaymentID: status.PaymentID, Detail: DescribeStatus(ledger, status, conditions)}
 	if ledger != nil {
 		result.Ledger = ledger.ID()
+	}
+	if status.Winner != nil {
+		result.Winner = NewTransaction(ledger, status.Winner, Conditions{})
 	}
 	if status.Included.Height == 0 {
 		return result
@@ -84,6 +97,10 @@ func NewTransaction(ledger *client.Ledger, status *client.Status, conditions Con
 		}
 	case protocol.OperationSend:
 		result.Payment = newPayment(ledger, ledger, status)
+	case protocol.OperationCancelPayment:
+		if packet := &status.Packet; packet.Denom != "" {
+			result.Cancel = &Cancel{Sender: protocol.FormatAddress(ledger.ID(), packet.Sender), Fee: protocol.Coin{Denom: packet.Denom, Amount: status.Fee}}
+		}
 	case protocol.OperationOpenChannel, protocol.OperationCloseChannel:
 		result.ChannelID = &status.ChannelID
 	}

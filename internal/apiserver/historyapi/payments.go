@@ -68,7 +68,7 @@ func (s *Service) loadPaymentEvents(
 	if err != nil {
 		return nil, 0, err
 	}
-	eventIndexes, searchedBytes, err := FindPaymentEvents(s.source, height, block.infos, sender, ids)
+	eventIndexes, searchedBytes, err := s.findPaymentEvents(block, sender, ids)
 	admission.ChargeReadBytes(ctx, searchedBytes)
 	if err != nil {
 		return nil, 0, err
@@ -77,17 +77,17 @@ func (s *Service) loadPaymentEvents(
 	return events, max(block.estimateSize(eventIndexes), searchedBytes), err
 }
 
-// FindPaymentEvents returns the indexes of the PaymentsRecorded events of the block at height that hold one of the ids
-// of sender, and the bytes that it read. infos describes that block's events.
-func FindPaymentEvents(
-	source Source, height uint64, infos []eventlog.EventInfo, sender protocol.Address, ids map[protocol.PaymentID]bool,
+// findPaymentEvents returns the indexes of the PaymentsRecorded events of block that hold one of the ids of sender, and
+// the bytes that it read.
+func (s *Service) findPaymentEvents(
+	block *sharedBlock, sender protocol.Address, ids map[protocol.PaymentID]bool,
 ) (eventIndexes []int, searchedBytes int64, _ error) {
 	foundCount := 0
-	for eventIndex := 0; eventIndex < len(infos) && foundCount < len(ids); eventIndex++ {
-		if infos[eventIndex].Kind != protocol.EventPaymentsRecorded {
+	for eventIndex := 0; eventIndex < len(block.infos) && foundCount < len(ids); eventIndex++ {
+		if block.infos[eventIndex].Kind != protocol.EventPaymentsRecorded {
 			continue
 		}
-		bodies, err := source.ReadEventBodies(height, []int{eventIndex})
+		bodies, err := s.source.ReadEventBodies(block.height, []int{eventIndex})
 		if err != nil {
 			return nil, searchedBytes, err
 		}

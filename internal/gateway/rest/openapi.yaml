@@ -62,6 +62,24 @@ paths:
           description: The page.
           content: {application/json: {schema: {$ref: "#/components/schemas/Statement"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{address}/payment:
+    get:
+      operationId: getPayment
+      summary: The one transaction of this sender that used a payment ID.
+      description: >
+        Pass either `id` or `payment_id`. An ID that is used, but whose block the gateway lacks, gives status 410 or 503.
+        No error shows that a payment was not made.
+      parameters:
+        - $ref: "#/components/parameters/Address"
+        - {name: id, in: query, description: "The sender's own identifier, exactly as it was signed.", schema: {type: string}}
+        - {name: payment_id, in: query, description: The hash of that identifier., schema: {$ref: "#/components/schemas/PaymentID"}}
+      responses:
+        "200":
+          description: >
+            The transaction, with `payment_proof`, or the state `unused`, with `lookups`. That state is not final, because
+            a transaction that is already signed may still use the ID.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Transaction"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/transactions:
     post:
       operationId: submitTransaction
@@ -80,7 +98,8 @@ paths:
             A validator has accepted it, and the gateway resubmits it until it is included or expired. An executed one has
             its current state, or `undetermined` if the gateway lacks its block, or one that may have the outcome of a saved
             transfer. So does one that can no longer execute, if the gateway and its upstreams lack blocks that may have
-            executed it. Then do not pay again, and ask another gateway.
+            executed it. Then do not pay again, and ask another gateway. If another transaction has used its payment ID,
+            the answer is that transaction, or `conflict`.
           content: {application/json: {schema: {$ref: "#/components/schemas/Transaction"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/transactions/{id}:
@@ -123,18 +142,20 @@ components:
       required: true
       description: >
         The ID, or the reference: the ID, a period and the signed bytes in base64url. Only a reference gives
-        `not_included`, because it proves the ledger and both heights.
+        `not_included`, because it proves the ledger and both heights. If another transaction has used the payment ID
+        of a reference, the answer is that transaction, or `conflict`.
       schema: {type: string}
     ValidUntilHeight: {name: valid_until_height, in: query, description: "Once it has passed, an ID that is in no block gives an error.", schema: {$ref: "#/components/schemas/Height"}}
     FirstValidHeight: {name: first_valid_height, in: query, description: Only for a transaction with an account sequence., schema: {$ref: "#/components/schemas/Height"}}
   responses:
     Error:
-      description: 400 is an invalid request or transaction, 410 pruned history, 429 an exceeded quota, and 503 a reason to ask another gateway.
+      description: 400 is an invalid request or transaction, 409 a payment ID that a pooled transaction reserves, 410 pruned history, 429 an exceeded quota, and 503 a reason to ask another gateway.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   schemas:
     Amount: {type: string, pattern: "^[0-9]+$"}
     Bytes: {type: string, format: byte}
     Hash: {type: string, pattern: "^[0-9a-fA-F]{64}$"}
+    PaymentID: {type: string, pattern: "^[0-9a-fA-F]{32}$"}
     Height: {type: integer, format: int64, minimum: 0}
     Time: {type: string, format: date-time}
     Error:
@@ -260,14 +281,16 @@ components:
         time: {$ref: "#/components/schemas/Time"}
     Transaction:
       type: object
-      required: [id, state]
+      description: Only the state `unused` has no `id`.
+      required: [state]
       properties:
         id: {$ref: "#/components/schemas/Hash"}
         ledger_id: {type: string}
-        state: {type: string, enum: [unknown, pending, not_included, executed, saved, undetermined, credited, acknowledged, refunded]}
+        state: {type: string, enum: [unknown, pending, not_included, executed, saved, undetermined, credited, acknowledged, refunded,
+          cancelled, conflict, unused]}
         rejection: {$ref: "#/components/schemas/Error"}
         searched_ranges: {type: object, description: Keyed by ledger ID., additionalProperties: {$ref: "#/components/schemas/Ranges"}}
-        operation: {type: string, enum: [transfer, send, open_channel, close_channel, governance]}
+        operation: {type: string, enum: [transfer, send, open_channel, close_channel, governance, cancel_payment]}
         payment:
           type: object
           required: [sender, receiver, denom, amount, memo]
@@ -296,6 +319,24 @@ components:
               format: date-time
               description: When the transfer's own timeout is expected. On an ordered channel, an earlier transfer's can refund it sooner.
         proof: {$ref: "#/components/schemas/Bytes"}
+        payment_id: {$ref: "#/components/schemas/PaymentID"}
+        payment_proof:
+          type: string
+          format: byte
+          description: The entry proof, under the first header of `proof`, that this transaction used `payment_id`.
+        winner:
+          description: For `conflict`, the different payment that used `payment_id`.
+          allOf: [{$ref: "#/components/schemas/Transaction"}]
+        lookups:
+          type: array
+          description: For `unused`, payment attestations of more than a third of the set that follows `header`, at its height or later.
+          items:
+            type: object
+            required: [height, public_key, signature]
+            properties:
+              height: {$ref: "#/components/schemas/Height"}
+              public_key: {$ref: "#/components/schemas/Hash"}
+              signature: {$ref: "#/components/schemas/Bytes"}
         statements:
           type: array
           description: For `not_included`, attestations of more than a third of the set that follows `header`.

@@ -18,9 +18,13 @@ type transactionQuery struct {
 	ledgerID         string
 	firstValidHeight uint64
 	validUntilHeight uint64
-	// sequenced is the transaction of ledger, while it has an account sequence that is not known to be used.
+	// transaction and ledger are nil without a reference.
+	transaction *protocol.Transaction
+	ledger      *mirror.Ledger
+	// sequenced is transaction, while that has an account sequence that is not known to be used.
 	sequenced *protocol.Transaction
-	ledger    *mirror.Ledger
+	// winningUse is set once the query follows the transaction that used the payment ID instead.
+	winningUse *mirror.PaymentUse
 }
 
 // readTransactionQuery finishes reading parameters.
@@ -72,8 +76,9 @@ func (a *API) resolveWindow(ctx context.Context, query *transactionQuery) error 
 	}
 	query.firstValidHeight = transaction.GetFirstValidHeight(ledger.Source.Schedule().BlockInterval)
 	query.validUntilHeight = transaction.ValidUntilHeight
+	query.transaction = transaction
+	query.ledger = ledger
 	if transaction.Sequence != nil {
-		query.ledger = ledger
 		query.sequenced = transaction
 	}
 	_, err = query.checkSequence(ctx)
@@ -103,5 +108,21 @@ func (q *transactionQuery) describeAnswer(update service.Update) (*transactionBo
 		return nil, protocol.Rejectf(protocol.CodeInvalidField, "id", q.reference.ID,
 			"is in no block of the given ledger and heights, but only its signed bytes prove those right; pass its reference")
 	}
-	return describeUpdate(q.reference.ID, update)
+	body, err := describeUpdate(q.reference.ID, update)
+	switch {
+	case err != nil:
+		return nil, err
+	case q.winningUse != nil:
+		body.setUse(q.winningUse)
+	case q.transaction != nil:
+		body.PaymentID = q.transaction.PaymentID
+	}
+	return body, nil
+}
+
+// mayHaveLost reports whether another transaction may have used the payment ID of the one that update describes. The
+// gateway rejects a pending transaction as soon as that happens.
+func mayHaveLost(update service.Update) bool {
+	return update.Transaction == nil &&
+		(update.GetState() != proofrelayv1.TransactionState_TRANSACTION_STATE_PENDING || update.GetRejection() != nil)
 }

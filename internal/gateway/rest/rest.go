@@ -43,6 +43,7 @@ func (a *API) RegisterRoutes(mux *http.ServeMux) {
 	mux.Handle("GET /v1/ledgers/{ledger}/blocks/{height}", serveJSON(a, http.StatusOK, a.getBlock))
 	mux.Handle(BalancesPattern, serveJSON(a, http.StatusOK, a.getBalances))
 	mux.Handle("GET /v1/accounts/{address}/statement", serveJSON(a, http.StatusOK, a.getStatement))
+	mux.Handle("GET /v1/accounts/{address}/payment", serveJSON(a, http.StatusOK, a.getPayment))
 	mux.Handle(SubmitPattern, serveJSON(a, http.StatusAccepted, a.submitTransaction))
 	mux.Handle("GET /v1/transactions/{id}", serveJSON(a, http.StatusOK, a.getTransaction))
 	mux.HandleFunc(EventsPattern, a.streamTransaction)
@@ -91,6 +92,9 @@ func (a *API) describeError(request *http.Request, err error) (errorBody, int) {
 	if rejection, ok := errors.AsType[*protocol.Rejection](err); ok {
 		body.Code = string(rejection.Code)
 		body.Field = rejection.Field
+		if rejection.Code == protocol.CodePaymentIDPending {
+			return body, http.StatusConflict
+		}
 	}
 	return body, cmp.Or(httpStatuses[converted.Code()], http.StatusInternalServerError)
 }

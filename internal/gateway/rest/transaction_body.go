@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/gateway/index"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
 	"github.com/proofrelay/proofrelay/internal/gateway/service"
@@ -14,7 +15,7 @@ import (
 const stateNamePrefix = "TRANSACTION_STATE_"
 
 type transactionBody struct {
-	ID        protocol.Hash `json:"id"`
+	ID        protocol.Hash `json:"id,omitzero"`
 	LedgerID  string        `json:"ledger_id,omitempty"`
 	State     string        `json:"state"`
 	Rejection *errorBody    `json:"rejection,omitempty"`
@@ -32,6 +33,13 @@ type transactionBody struct {
 
 	Attestations []attestationBody `json:"statements,omitempty"`
 	Header       []byte            `json:"header,omitempty"`
+
+	PaymentID    protocol.PaymentID `json:"payment_id,omitzero"`
+	PaymentProof []byte             `json:"payment_proof,omitempty"`
+	Lookups      []lookupBody       `json:"lookups,omitempty"`
+	Winner       *transactionBody   `json:"winner,omitempty"`
+	// content is set with Included.
+	content protocol.PaymentContent
 }
 
 type paymentBody struct {
@@ -97,7 +105,10 @@ func (b *transactionBody) setDetails(ledger *mirror.Ledger, details *index.Detai
 	b.Included = convertMilestone(details.Included)
 	b.Credited = convertMilestone(details.Credited)
 	b.Settled = convertMilestone(details.Settled)
+	b.content = protocol.NewPaymentContent(details.Kind, details.Packet.ChannelID, &details.Packet.Payment)
 	switch details.Kind {
+	case protocol.OperationCancelPayment:
+		b.State = string(client.StateCancelled)
 	case protocol.OperationSend:
 		b.Payment = convertPayment(details, ledger, ledger)
 	case protocol.OperationTransfer:

@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	proofrelayv1 "github.com/proofrelay/proofrelay/api/proofrelay/v1"
+	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/apiserver/admission"
 	"github.com/proofrelay/proofrelay/internal/apiserver/caller"
 	"github.com/proofrelay/proofrelay/internal/gateway/mirror"
@@ -54,6 +56,9 @@ func (a *API) submitTransaction(request *http.Request) (*transactionBody, error)
 	if result.RetryDelay > 0 {
 		return nil, admission.NewRetryError(result.Rejection, result.RetryDelay)
 	}
+	if result.Rejection != nil && !decoded.PaymentID.IsZero() {
+		return a.describeRejectedPayment(request.Context(), ledger, &decoded, result)
+	}
 	mayHaveExecuted := false
 	switch protocol.GetRejectionCode(result.Rejection) {
 	case protocol.CodeExpired, protocol.CodeWrongSequence, protocol.CodeObsoleteVersion:
@@ -67,7 +72,7 @@ func (a *API) submitTransaction(request *http.Request) (*transactionBody, error)
 	if mayHaveExecuted {
 		return a.describeExecuted(request.Context(), ledger, result.ID)
 	}
-	return &transactionBody{ID: result.ID, LedgerID: ledger.ID(), State: "pending"}, result.Rejection
+	return &transactionBody{ID: result.ID, LedgerID: ledger.ID(), State: "pending", PaymentID: decoded.PaymentID}, result.Rejection
 }
 
 // describeExecuted returns the state of a transaction that may be executed. That is `undetermined` if the index lacks its block,
@@ -91,6 +96,13 @@ func (a *API) getTransaction(request *http.Request) (*transactionBody, error) {
 		return nil, err
 	}
 	update, coverage, err := a.Service.FindTransaction(request.Context(), query.buildRequest())
+	if mayHaveLost(update) {
+		if found, err := a.findWinner(request.Context(), query.ledger, query.reference.ID, query.transaction); err != nil {
+			return nil, err
+		} else if found != nil {
+			return found.body, nil
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -125,8 +137,13 @@ func (a *API) streamTransaction(writer http.ResponseWriter, request *http.Reques
 	}
 }
 
-// errWindowEnded restarts a watch with the shorter window of a transaction whose sequence is used.
-var errWindowEnded = errors.New("the account sequence is used")
+var (
+	// errQueryChanged restarts a watch: with the shorter window of a transaction whose sequence is used, or for the
+	// transaction that used its payment ID.
+	errQueryChanged = errors.New("the watch needs another query")
+	// errStreamComplete ends a watch after the stream's last state.
+	errStreamComplete = errors.New("the stream is complete")
+)
 
 func (a *API) sendEvents(events *eventWriter, request *http.Request) error {
 	parameters := newQueryReader(request)
@@ -137,10 +154,27 @@ func (a *API) sendEvents(events *eventWriter, request *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := a.watchTransaction(request.Context(), events, &query, until); !errors.Is(err, errWindowEnded) {
-		return err
+	for err = errQueryChanged; errors.Is(err, errQueryChanged); {
+		err = a.watchTransaction(request.Context(), events, &query, until)
 	}
-	return a.watchTransaction(request.Context(), events, &query, until)
+	if errors.Is(err, errStreamComplete) {
+		return nil
+	}
+	return err
+}
+
+// followWinner makes the stream continue with the transaction that used the payment ID of query, if there is one.
+func (a *API) followWinner(ctx context.Context, events *eventWriter, query *transactionQuery) error {
+	found, err := a.findWinner(ctx, query.ledger, query.reference.ID, query.transaction)
+	switch {
+	case found == nil || found.use.Record.TransactionID == query.reference.ID:
+		return err
+	case found.body.Winner != nil:
+		return cmp.Or(events.writeEvent("state", found.body), errStreamComplete)
+	default:
+		*query = transactionQuery{reference: client.Reference{ID: found.body.ID}, ledgerID: query.ledgerID, winningUse: found.use}
+		return errQueryChanged
+	}
 }
 
 func (a *API) watchTransaction(
@@ -153,14 +187,25 @@ func (a *API) watchTransaction(
 		ValidUntilHeight: query.validUntilHeight,
 		Until:            until,
 	}
+	needsLookup := true
 	return a.Service.StreamUpdates(ctx, message, func(update service.Update) error {
 		if update.Transaction != nil {
 			query.sequenced = nil
 		}
-		if update.GetState() == proofrelayv1.TransactionState_TRANSACTION_STATE_UNSPECIFIED {
+		isHeartbeat := update.GetState() == proofrelayv1.TransactionState_TRANSACTION_STATE_UNSPECIFIED
+		if !isHeartbeat {
+			needsLookup = mayHaveLost(update)
+		}
+		if needsLookup {
+			err := a.followWinner(ctx, events, query)
+			if err != nil && (!isHeartbeat || errors.Is(err, errQueryChanged) || errors.Is(err, errStreamComplete)) {
+				return err
+			}
+		}
+		if isHeartbeat {
 			// After a failure, the next heartbeat checks again.
 			if hasEndedWindow, _ := query.checkSequence(ctx); hasEndedWindow {
-				return errWindowEnded
+				return errQueryChanged
 			}
 			heights := map[string]uint64{
 				"source_height":      update.GetSourceHeight(),

@@ -32,11 +32,11 @@ func (s *Ledger) GetPayments(
 	if err := admission.ReserveResponseBytes(ctx, int64(len(ids)*upstream.PaymentLookupBytes)); err != nil {
 		return nil, err
 	}
-	lookups, err := s.ledger.Source.CollectPaymentLookups(ctx, sender, ids, tip.Header)
+	answer, err := s.ledger.Source.CollectPaymentLookups(ctx, sender, ids, tip.Header)
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(&proofrelayv1.GetPaymentsResponse{Lookups: lookups}), nil
+	return connect.NewResponse(&proofrelayv1.GetPaymentsResponse{Lookups: answer.Lookups}), nil
 }
 
 // GetPaymentEvents implements LedgerService.

@@ -1,0 +1,233 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/payoutfile"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+// The value of --id is exact, whereas payout pays a row under the normalized spelling of its id. So that a row which
+// is retyped here cannot be paid twice, the commands look up both spellings, and cancel uses both.
+
+func addIDFlag(command *cobra.Command, identifier *string, usage string) {
+	command.Flags().StringVar(identifier, "id", "", usage)
+}
+
+// listSpellings returns identifier and then, if that differs, its spelling in a payout file.
+func listSpellings(identifier string) []string {
+	return slices.Compact([]string{identifier, cmp.Or(payoutfile.NormalizeID(identifier), identifier)})
+}
+
+// paymentResult is the status of one payment ID.
+type paymentResult struct {
+	ledger     *client.Ledger
+	identifier string
+	status     *client.Status
+}
+
+func (r paymentResult) isUsed() bool { return r.status.Included.Height != 0 }
+
+// newUnknownResult returns the result for an identifier about which no endpoint has answered.
+func newUnknownResult(ledger *client.Ledger, identifier string, cause error) paymentResult {
+	status := &client.Status{State: client.StateUnknown, PaymentID: protocol.DerivePaymentID(identifier), Cause: cause}
+	return paymentResult{ledger: ledger, identifier: identifier, status: status}
+}
+
+// findSpellings returns the results of the spellings of identifier, in the order of listSpellings.
+func findSpellings(ctx context.Context, ledger *client.Ledger, sender protocol.Address, identifier string) ([]paymentResult, error) {
+	var results []paymentResult
+	for _, spelling := range listSpellings(identifier) {
+		status, err := ledger.FindPayment(ctx, sender, spelling)
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, paymentResult{ledger: ledger, identifier: spelling, status: status})
+	}
+	return results, nil
+}
+
+// printPayment prints result, also after err. It returns err with the exit code of the outcome.
+func (a *application) printPayment(ctx context.Context, result paymentResult, wait waitFlags, err error) error {
+	ctx, cancel := wait.newReportContext(ctx)
+	defer cancel()
+	report := queryTransactionReport(ctx, result.ledger, result.status)
+	report.Identifier = result.identifier
+	if getExitCode(err) == exitRejected && !result.isUsed() {
+		report.State = "rejected"
+		report.Detail = "it is refused for now; repeat the command with the same --id, or cancel that ID"
+	}
+	return errors.Join(err, a.printTransaction(ctx, result.ledger, report))
+}
+
+// payOnce makes the payment request.ID, or reports the transaction that has used that ID.
+func (a *application) payOnce(
+	ctx context.Context, ledger *client.Ledger, key protocol.PrivateKey, request client.TransferRequest, wait waitFlags,
+) error {
+	result := newUnknownResult(ledger, request.ID, nil)
+	a.payment.markSubmitted()
+	err := wait.runWithTimeout(ctx, func(ctx context.Context) (err error) {
+		if request.ID, err = selectSpelling(ctx, ledger, key.Address(), request); err != nil {
+			result.status.Cause = err
+			return err
+		}
+		result.identifier = request.ID
+		// Only the inclusion shows which transaction has the ID.
+		result.status, err = ledger.Pay(ctx, key.Signer(), request, a.newWaitOptions(ledger, cmp.Or(wait.until, client.StateSaved)))
+		return err
+	})
+	if err == nil {
+		err = checkOutcome(result.status)
+	}
+	return a.printPayment(ctx, result, wait, err)
+}
+
+// selectSpelling returns the spelling of request.ID that is used, and otherwise the exact one. It refuses a new transfer
+// that the destination would decline. A payment that passes that check and has one spelling needs no lookup.
+func selectSpelling(ctx context.Context, ledger *client.Ledger, sender protocol.Address, request client.TransferRequest) (string, error) {
+	var refusal error
+	if transaction, err := ledger.BuildPayment(ctx, request); err == nil { // Pay reports a failure.
+		if transfer, isTransfer := transaction.Operation.(*protocol.Transfer); isTransfer {
+			refusal = ledger.CheckTransfer(ctx, transfer.Payment)
+		}
+	}
+	if refusal == nil && len(listSpellings(request.ID)) == 1 {
+		return request.ID, nil
+	}
+	results, err := findSpellings(ctx, ledger, sender, request.ID)
+	if index := slices.IndexFunc(results, paymentResult.isUsed); index >= 0 {
+		return results[index].identifier, nil
+	}
+	return request.ID, cmp.Or(err, refusal)
+}
+
+// checkPayoutSpelling refuses to sign for a later submission if the spelling of identifier in a payout file is used.
+func checkPayoutSpelling(ctx context.Context, ledger *client.Ledger, sender protocol.Address, identifier string) error {
+	for _, spelling := range listSpellings(identifier)[1:] {
+		status, err := ledger.FindPayment(ctx, sender, spelling)
+		if err != nil {
+			return err
+		}
+		if status.Included.Height != 0 {
+			return &exitError{exitConflict, fmt.Errorf("payout spells --id %q as %q, which transaction %s has used", identifier, spelling, status.ID)}
+		}
+	}
+	return nil
+}
+
+type cancelFlags struct {
+	request      client.CancelRequest
+	fee          string
+	key          keyFlags
+	wait         waitFlags
+	signOnlyPath string
+}
+
+func addCancelFlags(command *cobra.Command, identifier, feeDenom, fee *string) {
+	addIDFlag(command, identifier, "the payment's `ID`")
+	RequireFlags(command, "id")
+	command.Flags().StringVar(feeDenom, "fee-denom", "", "`DENOM` of the fee (default: the ledger's first)")
+	command.Flags().StringVar(fee, "fee", "", "`AMOUNT` of the fee (default: the lowest that the ledger accepts)")
+}
+
+func selectFeeDenom(ledger *client.Ledger, text string) string {
+	return cmp.Or(normalizeName(text), ledger.Config().Denoms[0].Name)
+}
+
+func (a *application) newCancelCommand() *cobra.Command {
+	var options cancelFlags
+	const summary = "Use a payment's ID for a transaction that pays nobody, unless the payment was first"
+	command := a.newLedgerCommand("cancel", summary, func(ctx context.Context, ledger *client.Ledger) (err error) {
+		options.request.FeeDenom = selectFeeDenom(ledger, options.request.FeeDenom)
+		if options.fee != "" {
+			if options.request.Fee, err = parseAmount("fee", options.fee); err != nil {
+				return err
+			}
+		}
+		fee := paymentArguments{fee: options.fee}
+		fee.request = client.PaymentRequest{ID: options.request.ID, Denom: options.request.FeeDenom, Fee: options.request.Fee}
+		if err := fee.checkZeroFee(ctx, ledger); err != nil {
+			return err
+		}
+		key, err := options.key.loadKey()
+		if err != nil {
+			return err
+		}
+		if options.signOnlyPath == "" {
+			return a.cancelSpellings(ctx, ledger, key, &options)
+		}
+		transaction, err := ledger.BuildCancel(ctx, options.request)
+		if err != nil {
+			return err
+		}
+		a.printSpellingNotice(options.request.ID)
+		return a.saveTransaction(options.signOnlyPath, ledger, transaction.Sign(key))
+	})
+	command.Use += " --id ID --key FILE"
+	command.Long = summary + ".\n\nAn ID belongs to one account on one ledger, so --ledger must be the paying one."
+	addCancelFlags(command, &options.request.ID, &options.request.FeeDenom, &options.fee)
+	options.key.addFlags(command)
+	options.wait.addTimeoutFlag(command)
+	addSignOnlyFlag(command, &options.signOnlyPath)
+	return command
+}
+
+// printSpellingNotice is for a transaction file, which can hold only one spelling.
+func (a *application) printSpellingNotice(identifier string) {
+	if spellings := listSpellings(identifier); len(spellings) > 1 {
+		a.printProgress("This transaction has the ID %q. A row of a payout file would have the ID %q.", spellings[0], spellings[1])
+	}
+}
+
+// cancelSpellings prints one result per spelling. It succeeds only if all are cancelled.
+func (a *application) cancelSpellings(ctx context.Context, ledger *client.Ledger, key protocol.PrivateKey, options *cancelFlags) error {
+	a.payment.markSubmitted()
+	var results []paymentResult
+	err := options.wait.runWithTimeout(ctx, func(ctx context.Context) error {
+		for _, spelling := range listSpellings(options.request.ID) {
+			request := options.request
+			request.ID = spelling
+			status, err := ledger.CancelPayment(ctx, key.Signer(), request)
+			if results = append(results, paymentResult{ledger: ledger, identifier: spelling, status: status}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	var tooLate error
+	for _, result := range results {
+		if result.isUsed() && result.status.State != client.StateCancelled {
+			tooLate = newTooLateError(result.status)
+		}
+		err = a.printPayment(ctx, result, options.wait, err)
+	}
+	return errors.Join(tooLate, err)
+}
+
+func newTooLateError(payment *client.Status) error {
+	return &exitError{exitTooLate, fmt.Errorf("the cancel came too late: %s %s has used the ID", payment.Kind, payment.ID)}
+}
+
+// checkResult is checkOutcome for the sender of transaction, who may have meant to cancel. err ended the query or the wait.
+func checkResult(transaction *protocol.Transaction, status *client.Status, err error) error {
+	isCancel := transaction != nil && transaction.Operation.Kind() == protocol.OperationCancelPayment
+	switch {
+	case isCancel && errors.Is(err, client.ErrPaymentConflict):
+		return newTooLateError(status)
+	case err != nil:
+		return err
+	case isCancel && status.State == client.StateConflict:
+		return newTooLateError(status.Winner)
+	case isCancel && status.State == client.StateCancelled:
+		return nil
+	default:
+		return checkOutcome(status)
+	}
+}
