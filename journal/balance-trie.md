@@ -56,3 +56,4 @@ A later directory of the first 16 levels shortens that walk; [block-execution.md
 - The trie has no path compression. Paying 17 addresses that differ only in their last bits creates a chain of up to
   about 140 extra nodes (11 KB), and proofs for those addresses grow to about 5 KB. Proofs of other accounts are not
   affected, and the verifier stays one loop.
+  This became an attack on memory; see [balance-trie-path-compression.md](balance-trie-path-compression.md).

@@ -26,3 +26,9 @@ point exposed two faults:
   recorded PID. The child now writes it too.
 - The first loop submitted an upgrade in every block until version 2 was active. A later upgrade replaces the scheduled one, so
   that would postpone the activation. The loop now waits for the activation height.
+
+## Data of release 0.3.0
+
+`generate_version3.sh` stops the gateway until the validators have pruned, so the archive has blocks that only the gateway
+holds, a gap, and unsettled batches that the gateway copied from the state. Upgrading the archives to version 4 showed that `devnet up` proposed
+upgrades without an expiry, which version 3 rejects. No earlier test had upgraded from version 3.
