@@ -97,7 +97,7 @@ var defects = []defect{
 		original: "b.filter.isReceiver(payment.Receiver)", replacement: "b.filter.isReceiver(payment.Receiver) && len(payment.Memo) > 0"},
 	{name: "answers_before_catch_up", expectedRule: rules.NoStaleAnswer, path: "internal/validator/lifecycle.go",
 		mayLeaveWorkPending: true,
-		original:            "n.tip.SetReady(false)\n\treturn poll.RepeatStep(", replacement: "n.tip.SetReady(true)\n\ttime.Sleep(time.Second)\n\treturn poll.RepeatStep("},
+		original:            "n.tip.SetReady(false)\n\terr = poll.RepeatStep(", replacement: "n.tip.SetReady(true)\n\ttime.Sleep(time.Second)\n\terr = poll.RepeatStep("},
 }
 
 // Without -broken-builds, this only checks that each defect still applies to the source.
