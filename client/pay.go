@@ -15,6 +15,9 @@ var (
 	ErrPaymentConflict = errors.New("the payment ID was used by a different payment")
 	// ErrUsedInGenesis means that the network's genesis lists the payment ID as used. No block proves its payment.
 	ErrUsedInGenesis = errors.New("the payment ID was used before this network's first block")
+	// ErrPaymentUnproven is the ErrUnavailable for a payment ID that a quorum attests as used, in a block that no endpoint
+	// serves. The payment may have been made. Retry once an archive with that block is reachable.
+	ErrPaymentUnproven = fmt.Errorf("%w, and the payment may have been made", ErrUnavailable)
 )
 
 func newConflictError(winner *Status) error {
@@ -59,9 +62,9 @@ type PayAllOptions struct {
 // The result is the proven status of the one transaction that used the ID, which may be an earlier call's. The caller
 // must check its State: StateCancelled and StateRefunded are final, and paying again then takes a new ID.
 //
-// The status is never nil. The error is ErrPaymentConflict, ErrUsedInGenesis, that of CheckPaymentIDs or of ctx, or a
-// *protocol.Rejection. Only the first two are final. After any other, a transaction with this ID may still execute, so
-// either repeat the call with the same ID or call CancelPayment.
+// The status is never nil. Of the errors, only ErrPaymentConflict and ErrUsedInGenesis are final. The others are a
+// *protocol.Rejection, ErrPaymentUnproven, ErrHistoryPruned, and those of CheckPaymentIDs and of ctx. After them, a
+// transaction with this ID may have executed or still execute, so repeat the call with the same ID or call CancelPayment.
 func (l *Ledger) Pay(ctx context.Context, signer crypto.Signer, request TransferRequest, options WaitOptions) (*Status, error) {
 	return l.NewPaymentLoop(signer).completeOne(ctx, l.newPayment(request), options)
 }

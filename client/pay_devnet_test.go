@@ -120,6 +120,16 @@ func TestPaymentsOnDevnet(t *testing.T) {
 		require.NotZero(t, status.UnusedHeight)
 	})
 
+	runParallel("a used account sequence ends the payment", func(t *testing.T, w *testWallet) {
+		request := w.newPaymentRequest(t.Name())
+		request.Sequence = new(uint64(0))
+		_, err := w.source.Pay(w.ctx, signer, request, untilCredited)
+		require.NoError(t, err)
+		request.ID += " again"
+		_, err = w.source.Pay(w.ctx, signer, request, untilCredited)
+		require.Equal(t, protocol.CodeWrongSequence, protocol.GetRejectionCode(err))
+	})
+
 	t.Run("two processes pay one list through a proxy that limits requests", func(t *testing.T) {
 		t.Parallel()
 		const paymentCount = 300

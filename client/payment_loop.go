@@ -139,16 +139,16 @@ func (loop *PaymentLoop) runPushedRound(ctx context.Context, payments []*payment
 	}
 	status, err := loop.ledger.SubmitAndWait(ctx, single.signed, options)
 	switch {
-	case status.State == StateNotIncluded:
-		single.discardTransaction()
+	case status.State == StateNotIncluded && loop.getTipHeight() < single.validUntilHeight:
+		loop.recordSubmission(single, protocol.Rejectf(protocol.CodeWrongSequence, "sequence", "", "another transaction has used it"))
+	case status.State == StateNotIncluded, IsHistoryMissing(err) && status.Included.Height == 0:
+		single.discardTransaction() // Whatever became of it, the next one is safe.
+	case isUnprovenUse(err), status.isOutcomeLost():
+		single.status, single.failure = status, err
 	case protocol.GetRejectionCode(err) != "" && status.Included.Height == 0:
 		loop.recordSubmission(single, err)
 	default:
 		single.status = status
-		if IsHistoryMissing(err) && !single.isUsed() {
-			single.discardTransaction() // Its fate is unknown, and irrelevant to the next one.
-			return nil
-		}
 		if !errors.Is(err, ErrPaymentConflict) {
 			return err
 		}
@@ -347,8 +347,8 @@ func (loop *PaymentLoop) findPayments(ctx context.Context, payments []*payment) 
 	findings, err := loop.ledger.searchPayments(ctx, publicKey.Address(), ids)
 	for _, p := range payments {
 		switch finding := findings[p.id]; {
-		case finding.isUsedInGenesis:
-			p.failure = ErrUsedInGenesis
+		case finding.failure != nil:
+			p.failure = finding.failure
 		case finding.status == nil:
 		case finding.status.Included.Height != 0:
 			p.status = new(*finding.status)

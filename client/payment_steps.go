@@ -52,7 +52,7 @@ type paymentProgress struct {
 	// the ID is unused at rejectionHeight, since the transaction that used the ID may be its cause.
 	rejection       error
 	rejectionHeight uint64
-	// failure is set if the request is invalid, or its result can never be proven.
+	// failure is set if the request is invalid, or the blocks that would prove its result are missing.
 	failure error
 }
 

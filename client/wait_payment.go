@@ -115,7 +115,7 @@ func (w *waiter) waitForWinner(ctx context.Context) error {
 	for ctx.Err() == nil && w.status.Load().Included.Height == 0 {
 		found, err := w.ledger.FindPayments(ctx, w.payment.Sender(), []protocol.PaymentID{w.payment.PaymentID})
 		switch status := found[0]; {
-		case errors.Is(err, ErrUsedInGenesis):
+		case isUnprovenUse(err):
 			return err
 		case err != nil:
 			_ = sleepFor(ctx, backoff.RecordFailure(endpoints.MaxOutageBackoff)) // The loop ends with ctx.
@@ -129,6 +129,11 @@ func (w *waiter) waitForWinner(ctx context.Context) error {
 	}
 	<-ctx.Done()
 	return ctx.Err()
+}
+
+// isUnprovenUse reports whether err says that a quorum attests an ID as used, and that no block proves its payment.
+func isUnprovenUse(err error) bool {
+	return errors.Is(err, ErrUsedInGenesis) || errors.Is(err, ErrPaymentUnproven)
 }
 
 // recordClaim starts the lookups if an endpoint's rejection of the transaction names its payment ID.

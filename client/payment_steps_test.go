@@ -1,0 +1,60 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+func TestDecideStep(t *testing.T) {
+	const tipHeight = 10
+	reject := func(code protocol.Code) func(*paymentProgress) {
+		return func(p *paymentProgress) {
+			p.rejection, p.rejectionHeight = markRetryable(&protocol.Rejection{Code: code}), p.submitHeight+1
+		}
+	}
+	attestUnused := func(p *paymentProgress) { p.status.UnusedHeight = tipHeight }
+	useID := func(state State, kind protocol.OperationKind) func(*paymentProgress) {
+		return func(p *paymentProgress) { p.status = &Status{State: state, Kind: kind, Included: Milestone{Height: 3}} }
+	}
+	type edits = []func(*paymentProgress)
+	// Each case edits a transfer that was accepted one block ago.
+	for name, c := range map[string]struct {
+		edits    edits
+		expected paymentStep
+		fails    bool
+	}{
+		"accepted":                 {nil, stepFind, false},
+		"unsigned":                 {edits{func(p *paymentProgress) { p.validUntilHeight = 0 }}, stepSign, false},
+		"expired":                  {edits{func(p *paymentProgress) { p.validUntilHeight = tipHeight }}, stepSign, false},
+		"submission unanswered":    {edits{func(p *paymentProgress) { p.submitHeight = 0 }}, stepSubmit, false},
+		"absent from two blocks":   {edits{func(p *paymentProgress) { p.submitHeight-- }}, stepSubmit, false},
+		"overloaded":               {edits{reject(protocol.CodeOverloaded), attestUnused}, stepSubmit, false},
+		"claimed to be used":       {edits{reject(protocol.CodePaymentIDUsed), attestUnused}, stepFind, false},
+		"claimed to be pending":    {edits{reject(protocol.CodePaymentIDPending), attestUnused}, stepFind, false},
+		"default fee too low":      {edits{reject(protocol.CodeFeeTooLow), attestUnused}, stepSign, false},
+		"chosen fee too low":       {edits{reject(protocol.CodeFeeTooLow), attestUnused, func(p *paymentProgress) { p.hasFixedFee = true }}, stepFinish, true},
+		"unfunded before a lookup": {edits{reject(protocol.CodeInsufficientFunds)}, stepFind, false},
+		"unfunded and unused":      {edits{reject(protocol.CodeInsufficientFunds), attestUnused}, stepFinish, true},
+		"unfunded because paid":    {edits{reject(protocol.CodeInsufficientFunds), useID(StateCredited, protocol.OperationTransfer)}, stepFinish, false},
+		"saved":                    {edits{useID(StateSaved, protocol.OperationTransfer)}, stepRefresh, false},
+		"refunded":                 {edits{useID(StateRefunded, protocol.OperationTransfer)}, stepFinish, false},
+		"cancelled":                {edits{useID(StateCancelled, protocol.OperationCancelPayment)}, stepFinish, false},
+		"used by a send":           {edits{useID(StateExecuted, protocol.OperationSend)}, stepFinish, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			progress := &paymentProgress{
+				content: protocol.PaymentContent{Kind: protocol.OperationTransfer}, status: &Status{State: StatePending},
+				validUntilHeight: tipHeight + 1, submitHeight: tipHeight - 1,
+			}
+			for _, edit := range c.edits {
+				edit(progress)
+			}
+			step, err := progress.decideStep(tipHeight, StateCredited)
+			require.Equal(t, c.expected, step)
+			require.Equal(t, c.fails, err != nil, err)
+		})
+	}
+}
