@@ -36,11 +36,6 @@ func (l *Ledger) ListStatementRows(
 	return (&Statement{ledger: l, addresses: []protocol.Address{address}}).listRows(ctx, firstHeight, lastHeight)
 }
 
-// AddConfirmedDenom makes the window's parameters list a denom that the signing tip lacks.
-func (w *SigningWindow) AddConfirmedDenom(name string) {
-	w.parameters = &protocol.LedgerParameters{Denoms: append(slices.Clone(w.parameters.Denoms), protocol.DenomParameters{Name: name})}
-}
-
 // QueryWait returns the error with which the periodic query of a wait for reference would end that wait.
 func (l *Ledger) QueryWait(ctx context.Context, reference Reference) error {
 	w := &waiter{ledger: l, reference: reference}

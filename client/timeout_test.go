@@ -20,11 +20,7 @@ func TestLongestTimeoutIsAccepted(t *testing.T) {
 	request.Timeout = protocol.MaxTimeout
 	signed, err := n.kestrel.sdk.SignTransfer(n.ctx, senderKey, request)
 	require.NoError(t, err)
-	window, err := n.kestrel.sdk.GetSigningWindow(n.ctx, client.WindowOptions{Timeout: protocol.MaxTimeout})
-	require.NoError(t, err)
-	inWindow, err := window.BuildTransfer(n.ctx, "17", request.PaymentRequest)
-	require.NoError(t, err)
-	require.Empty(t, n.Kestrel.CommitTransactions(signed, inWindow.Sign(senderKey)).Skipped)
+	require.Empty(t, n.Kestrel.CommitTransactions(signed).Skipped)
 
 	request.Timeout += time.Second
 	_, err = n.kestrel.sdk.SignTransfer(n.ctx, senderKey, request)

@@ -3,12 +3,12 @@ package payout
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
-	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,146 +17,72 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-func TestBalanceCheckCountsSignedRowsOnce(t *testing.T) {
-	network := startNetwork(t)
-	p := newPayoutTest(t, network, network.Kestrel)
-	p.Window.Validity = 4 * shortValidity
-	p.withdrawals[0].Amount = protocol.NewAmount(600)
-	signed := p.signWithoutSubmitting()
-	p.withdrawals = append(p.withdrawals, p.withdrawals[0])
-	p.withdrawals[1].ID = "2"
-	_, err := p.payWithdrawals()
-	require.Equal(t, protocol.CodeInsufficientFunds, protocol.GetRejectionCode(err))
-
-	// The store does not know that the balance already lacks the first row.
-	p.executeTransaction(signed)
-	p.withdrawals[1].Amount = protocol.NewAmount(300)
-	entries, err := p.payWithdrawals()
-	require.NoError(t, err)
-	require.Len(t, selectEntries(entries, StatePaid), 2)
+// checkList ends Pay after its checks, and returns the code of their refusal.
+func (p *payoutTest) checkList(payer *Payer, withdrawals ...Withdrawal) protocol.Code {
+	ctx, cancel := context.WithCancel(p.ctx)
+	defer cancel()
+	_, err := payer.Pay(ctx, withdrawals, func(entries []*Entry, _ error) {
+		if entries != nil {
+			cancel()
+		}
+	})
+	code := protocol.GetRejectionCode(err)
+	if code == "" {
+		require.ErrorIs(p.t, err, context.Canceled)
+	}
+	return code
 }
 
-func TestBalanceCheckCountsExpiredRows(t *testing.T) {
-	network := startNetwork(t)
-	p := newPayoutTest(t, network, network.Kestrel)
-	p.Window.Validity = shortValidity
-	p.withdrawals[0].Amount = protocol.NewAmount(600)
-	p.withdrawals = append(p.withdrawals, p.withdrawals[0])
-	p.withdrawals[1].ID = "2"
-	p.signRound()
-	p.waitForNextWindow()
-	_, err := p.payWithdrawals()
-	require.Equal(t, protocol.CodeInsufficientFunds, protocol.GetRejectionCode(err))
+func TestBalanceCheckCountsEachWithdrawalOnce(t *testing.T) {
+	p := startPayoutTest(t)
+	first, second := newWithdrawal("1", "kestrel", 600), newWithdrawal("2", "kestrel", initialBalance-600-2*paymentFee)
+	require.Equal(t, protocol.CodeInsufficientFunds, p.checkList(p.openPayer(), first, newWithdrawal("2", "kestrel", initialBalance-600-2*paymentFee+1)))
+
+	// Another payer pays the first withdrawal between this one's lookup and its query of the balance.
+	other := p.openPayer()
+	p.CheckUnpaid = func(context.Context, []*Entry) error {
+		p.requireState(other, StatePaid, first)
+		return nil
+	}
+	p.requireState(p.openPayer(), StatePaid, first, second)
+	p.requireSpent(initialBalance)
 }
 
 func TestFlowLimitCheckCountsTransfersInFlightOnce(t *testing.T) {
-	network := startNetwork(t)
-	executeProposal(t, network, "osprey", "flow-limit --denom kestrel/uusd --max-inflow 100")
-	relayer := network.ListProcesses(devnet.RoleRelayer)[0]
+	p := startPayoutTest(t)
+	p.executeProposal("osprey", "flow-limit --denom kestrel/uusd --max-inflow 100")
+	relayer := p.network.ListProcesses(devnet.RoleRelayer)[0]
 	require.NoError(t, relayer.Kill())
-	p := newPayoutTest(t, network, network.Osprey)
-	p.withdrawals[0].Amount = protocol.NewAmount(60)
-	inFlight := new(Entry)
-	for inFlight.State != StateSaved {
-		inFlight, _ = p.runRound()
-		require.NoError(t, inFlight.Failure)
-	}
-	p.withdrawals = append(p.withdrawals, p.withdrawals[0])
-	p.withdrawals[0].ID, p.withdrawals[0].Amount = "2", protocol.NewAmount(39)
-	require.ErrorContains(t, p.runCompleteRound().Failure, "only 39 uusd of the inflow quota")
-	p.requireFlowLimitRefusal()
-	// Another file does not list the first row.
-	other := *p
-	other.withdrawals = p.withdrawals[:1]
-	other.requireFlowLimitRefusal()
+	payer, inFlight := p.openPayer(), newWithdrawal("1", "osprey", 60)
+	saved := p.runToState(payer, StateSaved, inFlight)[0]
+	// Each transfer also brings a delivery share of 2.
+	excessive, permitted := newWithdrawal("2", "osprey", 37), newWithdrawal("2", "osprey", 36)
+	require.ErrorContains(t, p.runToState(payer, StateSaved, inFlight, excessive)[1].Failure, "only 38 uusd of the inflow quota")
+	require.Equal(t, protocol.CodeFlowLimitExceeded, p.checkList(payer, inFlight, excessive))
+	require.Equal(t, protocol.CodeFlowLimitExceeded, p.checkList(payer, excessive), "the store has the unlisted transfer")
 
-	// The store does not know that the quota already lacks the first row.
+	// The store does not know that the quota already lacks the first transfer.
 	require.NoError(t, relayer.Start())
-	_, err := p.Ledger.Wait(p.ctx, client.Reference{ID: inFlight.TransactionID}, client.WaitOptions{})
+	_, err := p.Ledger.Wait(p.ctx, client.Reference{ID: saved.TransactionID}, client.WaitOptions{})
 	require.NoError(t, err)
-	p.withdrawals[0].Amount = protocol.NewAmount(38)
-	other.usePayer(func(payer *Payer) {
-		// No endpoint knows this transfer, as after pruning.
-		pruned := Entry{Withdrawal: inFlight.Withdrawal, State: StateSaved, TransactionID: protocol.Hash{1}, key: "pruned"}
-		pruned.ID, pruned.Amount = pruned.key, protocol.NewAmount(20)
-		require.NoError(t, payer.storeEntries([]*Entry{&pruned}))
-	})
-	require.NoError(t, other.checkWithdrawals())
-	other.usePayer(func(payer *Payer) {
-		unlisted, err := payer.scanUnlistedTransfers(other.withdrawals)
-		require.NoError(t, err)
-		require.Empty(t, unlisted, "a later run would query these again")
-	})
-	p.runToState(StatePaid)
-}
-
-// checkWithdrawals ends Pay after its checks, so a list that they accept needs no relayer.
-func (p *payoutTest) checkWithdrawals() (err error) {
-	ctx, cancel := context.WithCancel(p.ctx)
-	defer cancel()
-	p.usePayer(func(payer *Payer) {
-		_, err = payer.Pay(ctx, p.withdrawals, func(entries []*Entry, _ error) {
-			if entries != nil {
-				cancel()
-			}
-		})
-	})
-	if errors.Is(err, context.Canceled) {
-		return nil
-	}
-	return err
-}
-
-func (p *payoutTest) requireFlowLimitRefusal() {
-	require.Equal(p.t, protocol.CodeFlowLimitExceeded, protocol.GetRejectionCode(p.checkWithdrawals()))
-}
-
-func TestFirstHeightAboveTheTipIsRefused(t *testing.T) {
-	network := startNetwork(t)
-	p := newPayoutTest(t, network, network.Kestrel)
-	p.Window.Validity = shortValidity
-	p.runToState(StatePaid)
-	require.NoError(t, os.Remove(p.storePath))
-	p.waitForNextWindow()
-	p.FirstHeight = 1_000_000
-	_, err := p.payWithdrawals()
-	p.requirePaymentCount(1)
-	require.ErrorContains(t, err, "may belong to another ledger")
-}
-
-func TestUnpayableBacklogDoesNotBlockOtherWithdrawals(t *testing.T) {
-	network := startNetwork(t)
-	for name, denom := range map[string]string{"unfunded": "ukes", "unlisted": "ueur"} {
-		t.Run(name, func(t *testing.T) {
-			p := newPayoutTest(t, network, network.Kestrel)
-			p.usePayer(func(payer *Payer) {
-				backlog := make([]Withdrawal, payer.getRoundSize()+2*maxUnfundedCount)
-				for index := range backlog {
-					backlog[index] = p.withdrawals[0]
-					backlog[index].ID, backlog[index].Denom = fmt.Sprint("backlog ", index), denom
-				}
-				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-				defer cancel()
-				for isPaid := false; !isPaid; {
-					entries, err := payer.RunRound(ctx, append(backlog, p.withdrawals...))
-					require.NotEmpty(t, entries, err)
-					require.Zero(t, len(selectEntries(entries[:len(backlog)], StateSigned)))
-					isPaid = entries[len(backlog)].State == StatePaid
-				}
-			})
-		})
-	}
-}
-
-func TestAnnouncementUsesAFundedDenom(t *testing.T) {
-	network := startNetwork(t)
-	p := newPayoutTest(t, network, network.Kestrel)
-	p.withdrawals = append(p.withdrawals, p.withdrawals[0])
-	p.withdrawals[0].ID, p.withdrawals[0].Denom = "0", "ukes"
-	_, pending := p.signRound()
-	announced, err := protocol.DecodeTransaction(pending)
+	p.requireState(payer, StatePaid, permitted)
+	unlisted, err := payer.scanUnlistedTransfers(nil)
 	require.NoError(t, err)
-	require.Equal(t, testCoin.Denom, announced.Operation.(*protocol.Send).Denom)
+	require.Empty(t, unlisted, "a later run would look these up again")
+}
+
+func (p *payoutTest) executeProposal(ledgerID, arguments string) {
+	proposal, approval := filepath.Join(p.t.TempDir(), "proposal.toml"), filepath.Join(p.t.TempDir(), "approval")
+	keyPath := filepath.Join(p.network.Directory, ledgerID, "validator", "0", "validator.key")
+	for _, command := range [][]string{
+		append(strings.Fields("propose "+arguments), "--ledger", ledgerID, "--output", proposal),
+		{"approve", proposal, "--key", keyPath, "--output", approval},
+		{"submit", proposal, approval},
+	} {
+		command = append([]string{"--network", p.network.NetworkPath(), "governance"}, command...)
+		output, err := exec.CommandContext(p.ctx, p.network.Executable, command...).CombinedOutput()
+		require.NoError(p.t, err, "%s", output)
+	}
 }
 
 type outageTransport struct {
@@ -172,15 +98,17 @@ func (o outageTransport) RoundTrip(request *http.Request) (*http.Response, error
 }
 
 func TestCheckWaitsThroughAnOutage(t *testing.T) {
-	network := startNetwork(t)
-	p := newPayoutTest(t, network, network.Kestrel)
-	config, err := client.LoadNetwork(network.NetworkPath())
+	p := startPayoutTest(t)
+	config, err := client.LoadNetwork(p.network.NetworkPath())
 	require.NoError(t, err)
 	var isRestored atomic.Bool
-	p.Ledger = openKestrel(t, config, func(honest http.RoundTripper) http.RoundTripper { return outageTransport{honest, &isRestored} })
-	p.usePayer(func(payer *Payer) {
-		_, err := payer.Pay(t.Context(), p.withdrawals, func([]*Entry, error) { isRestored.Store(true) })
-		require.NoError(t, err)
-	})
-	p.requirePaymentCount(1)
+	opened, err := client.New(config, client.WithTransportWrapper(func(honest http.RoundTripper) http.RoundTripper {
+		return outageTransport{honest, &isRestored}
+	}))
+	require.NoError(t, err)
+	defer opened.Close()
+	p.Ledger = opened.Ledgers()[0]
+	_, err = p.openPayer().Pay(p.ctx, []Withdrawal{newWithdrawal("1", "kestrel", 1)}, func([]*Entry, error) { isRestored.Store(true) })
+	require.NoError(t, err)
+	p.requireSpent(1 + paymentFee)
 }

@@ -1,15 +1,14 @@
 package payout
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/migrate"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -25,75 +24,65 @@ type Withdrawal struct {
 
 // HasSamePayment reports whether w and other differ at most in their IDs and in the spelling of a value.
 func (w Withdrawal) HasSamePayment(other Withdrawal) bool {
-	return w.Coin == other.Coin && norm.NFC.String(w.Memo) == norm.NFC.String(other.Memo) &&
-		(w.Receiver == other.Receiver || normalizeAddress(w.Receiver) == normalizeAddress(other.Receiver))
-}
-
-// normalizeAddress returns the form of protocol.FormatAddress for a valid address, and any other text unchanged.
-func normalizeAddress(text string) string {
-	if normalized := strings.ToLower(strings.TrimSpace(text)); normalized != text {
-		if _, _, err := protocol.ParseAnyAddress("receiver", text); err == nil {
-			return normalized
-		}
-	}
-	return text
-}
-
-// checkUnchanged returns ErrReusedID unless w pays the same as known, which has its ID and is in state.
-func (w Withdrawal) checkUnchanged(known Withdrawal, state State) error {
-	if w.HasSamePayment(known) {
-		return nil
-	}
-	return fmt.Errorf("%w; %w", protocol.Rejectf(protocol.CodeDuplicate, "id", w.ID, "is %s as %s %s to %s with memo %s",
-		state, known.Amount, known.Denom, known.Receiver, protocol.QuoteText(known.Memo)), ErrReusedID)
+	return w.Coin == other.Coin && (w.Memo == other.Memo || norm.NFC.String(w.Memo) == norm.NFC.String(other.Memo)) &&
+		(w.Receiver == other.Receiver || migrate.NormalizeAddress(w.Receiver) == migrate.NormalizeAddress(other.Receiver))
 }
 
 // State is the progress of a withdrawal.
 type State string
 
-// States of an Entry.
+// States of an Entry. The last three are final.
 const (
-	// StateUnsigned means that the store has no transaction that could pay the withdrawal.
+	// StateUnsigned means that the store knows no transaction that could pay the withdrawal.
 	StateUnsigned State = "unsigned"
-	// StateSigned means that Entry.Transaction may have been submitted.
+	// StateSigned means that a transaction may have been submitted.
 	StateSigned State = "signed"
 	// StateSaved means that a finalized block has the transfer.
 	StateSaved State = "saved"
-	// StatePaid is final.
+	// StatePaid means that the receiver has the funds.
 	StatePaid State = "paid"
-	// StateRefunded is final: every attempt that Options.MaxRefundRetries allows was refunded.
+	// StateRefunded means that the sender has the funds again. Paying the receiver takes a new ID.
 	StateRefunded State = "refunded"
+	// StateCancelled means that a cancellation has used the ID. Paying the receiver takes a new ID.
+	StateCancelled State = "cancelled"
 )
+
+// IsFinal reports whether the state can no longer change.
+func (s State) IsFinal() bool { return s == StatePaid || s == StateRefunded || s == StateCancelled }
+
+// isUsed reports whether an executed transaction has used the withdrawal's ID.
+func (s State) isUsed() bool { return s == StateSaved || s.IsFinal() }
 
 // Entry is a withdrawal and its progress.
 type Entry struct {
 	Withdrawal
 	State State `json:"state"`
-	// TransactionID names the only transaction, besides OtherAttempts, that can pay the withdrawal. It is zero in StateUnsigned.
+	// TransactionID names the transaction that used the ID or, in StateSigned, the latest that this store has signed for it.
 	TransactionID protocol.Hash `json:"transaction_id,omitzero"`
-	// Transaction is set in StateSigned.
-	Transaction protocol.SignedTransaction `json:"transaction,omitempty"`
-	// AnnouncementID, unless it is zero, names the transaction that must execute before Transaction is submitted.
-	AnnouncementID protocol.Hash `json:"announcement_id,omitzero"`
-	// OtherAttempts has the imported transactions that may pay the withdrawal too. Each takes the place of
-	// TransactionID after a proof that the previous one never pays.
-	OtherAttempts []Attempt `json:"other_attempts,omitempty"`
-	// RefundedIDs lists the transfers that were executed and did not pay the withdrawal.
-	RefundedIDs []protocol.Hash `json:"refunded_ids,omitempty"`
-	// ExpiredCount counts the transactions that no block included.
-	ExpiredCount int `json:"expired_count,omitempty"`
+	// ValidUntilHeight is, in StateSigned, the last height that can execute that transaction. It is 0 if an earlier release signed it.
+	ValidUntilHeight uint64 `json:"valid_until_height,omitempty"`
 	// Failure is why the call stopped working on the entry. It is not stored, and is no outcome: the withdrawal may
 	// have been paid, or may still be.
 	Failure error `json:"-"`
 
-	// key is the normalized ID.
+	// key is the normalized ID, which is the identifier of the payment ID.
 	key string
-	// nextSearchHeight is the lowest height whose payments markReusedIDs has not compared with the entry.
-	nextSearchHeight uint64
+	progress
+	// isChanged means that the store lacks the current state.
+	isChanged bool
+	// isDeclined is set in StateSaved if the transfer can no longer be credited.
+	isDeclined bool
 }
 
-// isEditable reports whether no transaction binds the ID to its contents.
-func (e *Entry) isEditable() bool { return e.State == StateUnsigned && len(e.RefundedIDs) == 0 }
+// progress is what a Payer remembers about an unpaid withdrawal between rounds.
+type progress struct {
+	// searched equals the withdrawal once it is proven that no earlier release has paid it or ever will.
+	searched Withdrawal
+	// admitted equals the withdrawal once it has passed every check, and for as long as the payment loop has it.
+	admitted Withdrawal
+}
+
+func (e *Entry) isAdmitted() bool { return e.admitted == e.Withdrawal }
 
 // selectEntries returns the entries in one of states that have no Failure.
 func selectEntries(entries []*Entry, states ...State) (selected []*Entry) {
@@ -105,34 +94,76 @@ func selectEntries(entries []*Entry, states ...State) (selected []*Entry) {
 	return selected
 }
 
-func (e *Entry) setState(state State, transactionID protocol.Hash) {
-	e.State = state
-	e.TransactionID = transactionID
-	e.Transaction = nil
-	e.AnnouncementID = protocol.Hash{}
+func selectOpenEntries(entries []*Entry) []*Entry {
+	return selectEntries(entries, StateUnsigned, StateSigned, StateSaved)
 }
 
-// applyStatus changes State only on a proof. An endpoint's claim to lack blocks is a Failure.
-func (e *Entry) applyStatus(status *client.Status, hasExpired bool, rejection error) {
-	switch status.State {
-	case client.StateCredited, client.StateAcknowledged, client.StateExecuted:
-		e.setState(StatePaid, status.ID)
-	case client.StateRefunded:
-		// This is not final yet, because a block may have a replacement that the store lacks.
-		e.selectNextAttempt()
-		e.RefundedIDs = append(e.RefundedIDs, status.ID)
-	case client.StateNotIncluded:
-		e.selectNextAttempt()
-		e.ExpiredCount++
-	case client.StateSaved, client.StateUndetermined:
-		e.setState(StateSaved, status.ID)
-		if errors.Is(status.Cause, client.ErrHistoryPruned) {
-			e.Failure = status.Cause
-		}
-	case client.StateUnknown:
-		e.Failure = rejection
-		if status.HistoryIncomplete && hasExpired {
-			e.Failure = cmp.Or(status.Cause, client.ErrHistoryPruned)
+func selectUnpaidEntries(entries []*Entry) []*Entry {
+	return selectEntries(entries, StateUnsigned, StateSigned)
+}
+
+// partitionAdmitted separates the entries that the payment loop has from the others.
+func partitionAdmitted(entries []*Entry) (admitted, others []*Entry) {
+	for _, entry := range entries {
+		if entry.isAdmitted() {
+			admitted = append(admitted, entry)
+		} else {
+			others = append(others, entry)
 		}
 	}
+	return admitted, others
+}
+
+// applyPayment takes the executed transaction that has the ID of e. If that paid something else, e gets a Failure and keeps its state.
+func (e *Entry) applyPayment(payment Withdrawal, state State, transactionID protocol.Hash) {
+	if state != StateCancelled && !e.HasSamePayment(payment) {
+		e.Failure = fmt.Errorf("%w; %w", protocol.Rejectf(protocol.CodeDuplicate, "id", e.ID, "is %s as %s %s to %s with memo %s by transaction %s",
+			state, payment.Amount, payment.Denom, payment.Receiver, protocol.QuoteText(payment.Memo), transactionID), ErrReusedID)
+		return
+	}
+	e.isChanged = e.isChanged || e.State != state || e.TransactionID != transactionID
+	e.State, e.TransactionID, e.ValidUntilHeight = state, transactionID, 0
+}
+
+// applyStatus takes the status of a payment ID of e on ledger. Only a proven transaction changes e.
+func (e *Entry) applyStatus(ledger *client.Ledger, status *client.Status) {
+	switch {
+	case status.Included.Height == 0:
+		return
+	case status.State == client.StateCancelled:
+		e.applyPayment(Withdrawal{}, StateCancelled, status.ID)
+		return
+	case status.ChannelID != 0:
+		e.Failure = fmt.Errorf("%w; %w", protocol.Rejectf(protocol.CodeDuplicate, "id", e.ID,
+			"was used by transaction %s on channel %d", status.ID, status.ChannelID), ErrReusedID)
+		return
+	case status.Kind == protocol.OperationTransfer:
+		ledger = ledger.Counterparty()
+	}
+	payment := Withdrawal{
+		Receiver: protocol.FormatAddress(ledger.ID(), status.Packet.Receiver),
+		Coin:     protocol.Coin{Denom: status.Packet.Denom, Amount: status.Packet.Amount},
+		Memo:     status.Packet.Memo,
+	}
+	e.applyPayment(payment, State(migrate.ConvertState(status.State)), status.ID)
+	e.isDeclined = status.Declined || status.Refundable
+	if e.Failure == nil && e.State == StateSaved && errors.Is(status.Cause, client.ErrHistoryPruned) {
+		e.Failure = status.Cause
+	}
+}
+
+// summarizeFailures returns the first Failure of entries with the number of others, or nil.
+func summarizeFailures(entries []*Entry) (first error) {
+	otherCount := 0
+	for _, entry := range entries {
+		if first == nil {
+			first = entry.Failure
+		} else if entry.Failure != nil {
+			otherCount++
+		}
+	}
+	if otherCount > 0 {
+		return fmt.Errorf("%d withdrawals are refused, the first with %w", otherCount+1, first)
+	}
+	return first
 }

@@ -1,7 +1,6 @@
 package payout
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,25 +9,16 @@ import (
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-func TestOnlyAProofEndsATransaction(t *testing.T) {
-	for _, status := range []client.Status{
-		{State: client.StateUnknown},
-		{State: client.StateUnknown, HistoryIncomplete: true},
-		{State: client.StatePending},
-		{State: client.StateSaved, Refundable: true},
-		{State: client.StateUndetermined, Cause: client.ErrHistoryPruned},
-		{State: client.StateUndetermined, Cause: client.ErrUnavailable},
-	} {
-		status.ID = protocol.Hash{1}
-		entry := &Entry{State: StateSigned, TransactionID: status.ID}
-		entry.applyStatus(&status, true, errors.New("rejected"))
-		require.Contains(t, []State{StateSigned, StateSaved}, entry.State, status.State)
-		require.Equal(t, status.ID, entry.TransactionID, status.State)
+func TestOnlyAProofChangesAnEntry(t *testing.T) {
+	for _, state := range []client.State{client.StateUnknown, client.StatePending, client.StateNotIncluded} {
+		entry := &Entry{State: StateSigned, TransactionID: protocol.Hash{1}}
+		entry.applyStatus(nil, &client.Status{ID: protocol.Hash{2}, State: state})
+		require.Equal(t, &Entry{State: StateSigned, TransactionID: protocol.Hash{1}}, entry, state)
 	}
 }
 
 func TestUnicodeFormsOfAMemoAreEqual(t *testing.T) {
 	known := Withdrawal{Memo: "caf\u00e9"}
-	require.NoError(t, Withdrawal{Memo: "cafe\u0301"}.checkUnchanged(known, StatePaid))
-	require.ErrorIs(t, Withdrawal{Memo: "cafe"}.checkUnchanged(known, StatePaid), ErrReusedID)
+	require.True(t, Withdrawal{Memo: "cafe\u0301"}.HasSamePayment(known))
+	require.False(t, Withdrawal{Memo: "cafe"}.HasSamePayment(known))
 }

@@ -1,16 +1,12 @@
-// Package payout pays each withdrawal exactly once, although the process can be killed at any instruction and its
-// store can be lost or restored from an old copy.
+// Package payout pays each withdrawal exactly once, although the process can be killed at any instruction, its store
+// can be lost or restored from an old copy, and other processes can pay the same withdrawals at the same time.
 //
-// Four rules give that.
+// Each withdrawal is signed with a payment ID that derives from its own ID, and the ledger executes at most one
+// transaction per sender and payment ID. A payer therefore never needs to prove that it has not paid. It signs and submits
+// with client.PaymentLoop until it has the proof of the one transaction that used the ID. The store only caches those outcomes.
 //
-//   - A signed transaction is stored before it is submitted, and replaced only after a proof that it never pays.
-//     A rejection, a timeout and an unknown status are no such proof.
-//   - The store has a cursor, below which it knows every payment of the sender from verified blocks. Any copy of
-//     the store therefore knows which blocks it lacks, and a withdrawal is signed only after those are read.
-//   - Transactions are signed in a client.SigningWindow, so a lost one that is still pending has the same bytes
-//     as its replacement.
-//   - A changed withdrawal has other bytes. Each round is therefore announced on the ledger
-//     before it is submitted, for one minimum fee. A store that lacks a round signs nothing while it is pending.
+// This package adds three things to the SDK's loop: the cache, the checks that refuse a list before part of it is paid, and,
+// on a network that began before protocol version 4, a search for the payments that earlier releases made without payment IDs.
 //
 // Pay handles a fixed list. A service that receives withdrawals continuously keeps its own queue of them, and
 // passes it to RunRound in a loop.
@@ -18,13 +14,13 @@ package payout
 
 import (
 	"context"
-	"crypto/rand"
+	"crypto"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/migrate"
 	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -35,45 +31,46 @@ const retryInterval = time.Second
 var (
 	// ErrReusedID means that an ID is known with another receiver, denom, amount or memo.
 	ErrReusedID = errors.New("an id cannot be reused")
-	// ErrUnattributedPayment means that a block has a payment with a withdrawal's receiver, denom and amount, and
-	// that the store does not know its ID. See Options.AllowRepeats.
-	ErrUnattributedPayment = errors.New("it may already be paid")
-	// ErrUnannouncedPayments accompanies client.ErrUnavailable. Retry with the same Payer, because a new one may wait anew.
-	ErrUnannouncedPayments = errors.New("payments that release 0.2.0 signed may be pending")
-	// ErrPendingRound accompanies client.ErrUnavailable until a round that another store announced has executed or expired.
-	ErrPendingRound = errors.New("payments that this store lacks may be pending")
-	// ErrSuperseded means that another Payer has opened the store. This one can no longer write to it.
-	ErrSuperseded = errors.New("another payer has opened the store")
+	// ErrUnattributedPayment means that a block from before payment IDs has a payment with a withdrawal's receiver, denom
+	// and amount, and that the store does not know its ID. See Options.AllowRepeats.
+	ErrUnattributedPayment = migrate.ErrUnattributedPayment
+	// ErrUpgradeRequired accompanies client.ErrUnavailable while a ledger runs a protocol version below 4. Pay does not wait for that.
+	ErrUpgradeRequired = errors.New("withdrawals need protocol version 4 on both ledgers")
 )
 
-// Options configures a Payer. Ledger, Key and Store are required.
+// Options configures a Payer. Ledger, Store and either Key or Signer are required.
 type Options struct {
 	Ledger *client.Ledger
 	Key    protocol.PrivateKey
-	// Store belongs to one network, ledger and sender.
+	// Signer replaces Key by any Ed25519 signer, such as a key in a hardware security module.
+	Signer crypto.Signer
+	// Store belongs to one network, ledger and sender. Several payers may share it.
 	Store store.Store
 
-	// IsMemoID, NormalizeID and ListPaymentIDs must never change for a sender. Window may only with IsMemoID.
+	// Window has the validity of each transaction and the timeout of each transfer. On an upgraded network without IsMemoID,
+	// its Validity must be the one that release 0.3.0 used.
 	Window client.WindowOptions
-	// IsMemoID declares that each withdrawal's memo is its ID. Payments in blocks are then found by their memo, so
-	// ErrUnattributedPayment occurs only for another program's payment that has the same memo too.
-	IsMemoID bool
-	// NormalizeID, if set, maps the spellings of an ID to one.
+	// NormalizeID, if set, maps the spellings of an ID to one, from which the payment ID derives. It must never change for a sender.
 	NormalizeID func(id string) string
-	// ListPaymentIDs, if set, returns at least one text from which the nonce of an ID may derive. Signing uses the
-	// first, and a search in blocks tries all. The default is the normalized ID.
-	ListPaymentIDs func(id string) []string
-
 	// RefuseSends makes a receiver on the paying ledger invalid.
 	RefuseSends bool
-	// MaxRefundRetries is how often a refunded withdrawal is signed again. Each attempt costs a fee.
-	MaxRefundRetries int
+	// CheckUnpaid, if set, can refuse withdrawals. Pay calls it with all unpaid entries before it signs any. Pay and RunRound
+	// also call it with newly signed entries, and submit those only if it returns nil. After client.ErrUnavailable they try again.
+	CheckUnpaid func(ctx context.Context, entries []*Entry) error
+
+	// The remaining fields concern only the search for payments of releases up to 0.3.0. A network that began at
+	// protocol version 4 has none.
+
+	// IsMemoID declares that each withdrawal's memo is its ID. Earlier payments are then found by their memo, so
+	// ErrUnattributedPayment occurs only for another program's payment that has the same memo too.
+	IsMemoID bool
+	// ListPaymentIDs, if set, returns at least one text from which an earlier release may have derived the nonce of an ID.
+	// The default is the normalized ID.
+	ListPaymentIDs func(id string) []string
 	// FirstHeight declares that no lower block paid a withdrawal that this Payer gets and the store lacks. It skips those
 	// blocks. A later Payer with a lower value reads them before it signs, or fails with client.ErrHistoryPruned.
 	FirstHeight uint64
-	// CounterpartyExpiry is for CheckUnusedIDs. It is the result of RecordCounterpartyExpiry on the Payer of the other ledger.
-	CounterpartyExpiry CounterpartyExpiry
-	// SkipHistory reads no blocks, and so pays again what the store lacks.
+	// SkipHistory reads no blocks, and so pays again what an earlier release paid and the store lacks.
 	SkipHistory bool
 	// AllowRepeats records the payments that would cause ErrUnattributedPayment as belonging to other IDs.
 	AllowRepeats bool
@@ -84,28 +81,25 @@ type Options struct {
 	OnLongSearch func(withdrawalCount, paymentCount int)
 }
 
-// Payer pays from one account. It keeps no entry in memory between calls, which it serializes.
+// Payer pays from one account. It serializes its calls.
 type Payer struct {
-	options Options
-	// token fences the writes of earlier Payers, for which a lock does not suffice behind a connection pool.
-	token string
-	// revision is metadata.Revision after the latest write of this Payer.
-	revision atomic.Uint64
-	mutex    sync.Mutex
-	// lastPaymentHeight is the highest height of a payment that this Payer has added to paymentsTable.
-	lastPaymentHeight uint64
-	// unusedIDs are those for which CheckUnusedIDs last found no payment in paymentsTable. Each addition to that table resets it.
-	unusedIDs []string
-	// firstWindowEnd is the last height of any signing window that was open when this Payer first read the tip, or 0 before.
-	firstWindowEnd uint64
-	// loadUnlistedTransfers is set during Pay. It returns the stored transfers without an outcome that the call does not list.
-	loadUnlistedTransfers func() ([]*Entry, error)
+	options   Options
+	publicKey protocol.PublicKey
+	mutex     sync.Mutex
+	loop      *client.PaymentLoop
+	// progress has, by normalized ID, what the previous round has established about its unpaid withdrawals.
+	progress map[string]progress
+	// firstPaymentIDHeight is the ledger's first height that accepts payment IDs, or 0 before it is known.
+	firstPaymentIDHeight uint64
 }
 
-// Open makes the result the only Payer of options.Store.
+// Open returns a payer. It refuses the store of another sender or network, and makes no request.
 func Open(options Options) (*Payer, error) {
 	if options.Ledger.Identity().NetworkID.IsZero() {
 		return nil, client.ErrNetworkFileOutdated
+	}
+	if options.Signer == nil {
+		options.Signer = options.Key.Signer()
 	}
 	if options.NormalizeID == nil {
 		options.NormalizeID = func(id string) string { return id }
@@ -113,8 +107,12 @@ func Open(options Options) (*Payer, error) {
 	if options.ListPaymentIDs == nil {
 		options.ListPaymentIDs = func(id string) []string { return []string{options.NormalizeID(id)} }
 	}
-	p := &Payer{options: options, token: rand.Text()}
-	if err := options.Store.Update(p.acquireStore); err != nil {
+	publicKey, err := protocol.GetSignerKey(options.Signer)
+	if err != nil {
+		return nil, err
+	}
+	p := &Payer{options: options, publicKey: publicKey, loop: options.Ledger.NewPaymentLoop(options.Signer)}
+	if err := p.bindStore(); err != nil {
 		return nil, err
 	}
 	return p, nil
@@ -131,17 +129,15 @@ func (p *Payer) Pay(
 ) ([]*Entry, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.loadUnlistedTransfers = sync.OnceValues(func() ([]*Entry, error) { return p.scanUnlistedTransfers(withdrawals) })
-	defer func() { p.loadUnlistedTransfers = nil }()
+	if onProgress == nil {
+		onProgress = func([]*Entry, error) {}
+	}
 	entries, err := p.loadCheckedEntries(ctx, withdrawals, onProgress)
 	if err != nil {
 		return nil, err
 	}
 	for {
-		if onProgress != nil {
-			onProgress(entries, err)
-		}
-		if len(selectEntries(entries, StateUnsigned, StateSigned, StateSaved)) == 0 {
+		if onProgress(entries, err); len(selectOpenEntries(entries)) == 0 {
 			return entries, nil
 		}
 		if err != nil && poll.Sleep(ctx, retryInterval) != nil {
@@ -153,22 +149,20 @@ func (p *Payer) Pay(
 	}
 }
 
-// loadCheckedEntries repeats checkEntries through outages.
+// loadCheckedEntries repeats checkList through outages.
 func (p *Payer) loadCheckedEntries(
 	ctx context.Context, withdrawals []Withdrawal, onProgress func(entries []*Entry, outage error),
 ) ([]*Entry, error) {
-	for {
+	for p.progress = nil; ; {
 		entries, err := p.loadEntries(withdrawals)
 		if err == nil {
-			err = p.checkEntries(ctx, entries)
+			err = p.checkList(ctx, entries)
 		}
-		if !errors.Is(err, client.ErrUnavailable) {
+		if !errors.Is(err, client.ErrUnavailable) || errors.Is(err, ErrUpgradeRequired) {
 			return entries, err
 		}
-		if onProgress != nil {
-			onProgress(nil, err)
-		}
-		if poll.Sleep(ctx, retryInterval) != nil {
+		p.saveProgress(entries)
+		if onProgress(nil, err); poll.Sleep(ctx, retryInterval) != nil {
 			return nil, ctx.Err()
 		}
 	}
@@ -176,15 +170,16 @@ func (p *Payer) loadCheckedEntries(
 
 // RunRound signs, submits and queries withdrawals for one block, and returns one entry for each. Pass a withdrawal
 // again until its state is final. The entries are also valid with client.ErrUnavailable, and are nil with any other
-// error. An idle service calls it without withdrawals, which keeps the cursor within the retained history.
+// error. A service may cancel ctx to start the next round early, which loses nothing.
 func (p *Payer) RunRound(ctx context.Context, withdrawals []Withdrawal) ([]*Entry, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	entries, err := p.loadEntries(withdrawals)
-	if err == nil {
-		err = p.advanceEntries(ctx, entries)
+	if err != nil {
+		return nil, err
 	}
-	if err != nil && !errors.Is(err, client.ErrUnavailable) {
+	err = p.advanceEntries(ctx, entries)
+	if p.saveProgress(entries); err != nil && !errors.Is(err, client.ErrUnavailable) {
 		return nil, err
 	}
 	return entries, err

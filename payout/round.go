@@ -4,150 +4,130 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/proofrelay/proofrelay/client"
-	"github.com/proofrelay/proofrelay/internal/parallel"
+	"github.com/proofrelay/proofrelay/internal/poll"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
-// transientCodes are the rejections that time resolves, by inclusion or by expiry and a replacement.
-var transientCodes = []protocol.Code{
-	protocol.CodeDuplicate, protocol.CodeExpired, protocol.CodeTimeoutPassed, protocol.CodeFeeTooLow,
-	protocol.CodeOverloaded, protocol.CodeUpgradePending, protocol.CodeObsoleteVersion, protocol.CodeWrongSequence,
-}
-
-// advanceEntries is one round. Unless it fails with an error other than client.ErrUnavailable, entries equal the
-// store afterwards, so the first round after a crash is like any other.
+// advanceEntries is one round. An open entry is either admitted, and then the payment loop signs, submits and follows it, or
+// it is looked up. An entry that a lookup finds paid is never admitted, because its payment may have no payment ID, or another.
 func (p *Payer) advanceEntries(ctx context.Context, entries []*Entry) error {
-	var outage error
-	if len(entries) > 0 {
-		rejections := make(map[protocol.Hash]error)
-		// An overloaded ledger refuses submissions, but still answers about the earlier ones.
-		if outage = p.signAndSubmit(ctx, entries, rejections); outage != nil && !errors.Is(outage, client.ErrUnavailable) {
-			return outage
-		}
-		if err := p.queryAfterNextBlock(ctx, entries, rejections); err != nil {
-			return err
-		}
+	open := selectOpenEntries(entries)
+	if len(entries) == 0 {
+		return nil
 	}
-	// A later run then need not download this round's blocks. Pruned blocks matter only before a signature.
-	if err := p.readHistory(ctx, 0); err != nil && !errors.Is(err, client.ErrHistoryPruned) {
-		return err
+	admitted, others := partitionAdmitted(open)
+	_, outage := p.refreshEntries(ctx, others)
+	if candidates := selectUnpaidEntries(others); outage == nil && len(candidates) > 0 {
+		outage = p.admitEntries(ctx, candidates, open)
+		admitted, _ = partitionAdmitted(selectOpenEntries(open))
 	}
-	return outage
+	switch {
+	case outage != nil && !errors.Is(outage, client.ErrUnavailable):
+		return outage
+	case len(admitted) > 0:
+		return cmp.Or(p.runLoopRound(ctx, admitted), outage)
+	case !slices.ContainsFunc(entries, func(entry *Entry) bool { return !entry.State.IsFinal() }):
+		return nil
+	default:
+		// Nothing can change before the next block of either ledger.
+		ledger := p.options.Ledger
+		interval := min(ledger.Schedule().BlockInterval, ledger.Counterparty().Schedule().BlockInterval, retryInterval)
+		return cmp.Or(poll.Sleep(ctx, interval), outage)
+	}
 }
 
-// signAndSubmit submits before it signs, because signing can wait for the end of the window.
-func (p *Payer) signAndSubmit(ctx context.Context, entries []*Entry, rejections map[protocol.Hash]error) error {
-	pending, err := p.resolveAnnouncement(ctx)
+// admitEntries admits those of candidates that pass every check, and gives each other one a Failure. open has all entries of
+// the round, whose transactions in flight count against the balance and the flow limits.
+func (p *Payer) admitEntries(ctx context.Context, candidates, open []*Entry) error {
+	err := p.checkOtherLedger(ctx)
 	if err == nil {
-		err = p.submitEntries(ctx, entries, pending, rejections)
+		err = p.markForeseeableDeclines(ctx, open, nil)
 	}
-	canSign := pending == nil
-	if err == nil && !canSign && rejections[pending.ID()] != nil {
-		canSign, err = p.canReplaceAnnouncement(ctx, pending)
+	if err == nil {
+		err = p.markInvalidEntries(ctx, selectUnpaidEntries(candidates))
 	}
-	if err != nil || !canSign {
-		return err
+	if err == nil {
+		err = p.markUnfunded(ctx, selectUnpaidEntries(open))
 	}
-	round, pending, err := p.signAndStore(ctx, entries)
-	if err != nil && !errors.Is(err, client.ErrUnavailable) {
-		return err
-	}
-	return cmp.Or(p.submitEntries(ctx, round, pending, rejections), err)
-}
-
-// submitEntries submits those of entries that are announced, and the pending announcement unless it is nil. It adds
-// the rejections that waiting does not resolve, by transaction ID.
-func (p *Payer) submitEntries(
-	ctx context.Context, entries []*Entry, pending protocol.SignedTransaction, rejections map[protocol.Hash]error,
-) error {
-	announced, _, err := p.partitionSigned(entries)
-	if err != nil {
-		return err
-	}
-	var transactions []protocol.SignedTransaction
-	if pending != nil {
-		transactions = append(transactions, pending)
-	}
-	for _, entry := range announced {
-		transactions = append(transactions, entry.Transaction)
-	}
-	results, err := p.options.Ledger.Submit(ctx, transactions...)
-	for index, result := range results {
-		if result != nil && !slices.Contains(transientCodes, protocol.GetRejectionCode(result)) {
-			rejections[transactions[index].ID()] = result
-		}
+	if err == nil {
+		markAdmitted(candidates)
 	}
 	return err
 }
 
-func (p *Payer) queryAfterNextBlock(ctx context.Context, entries []*Entry, rejections map[protocol.Hash]error) error {
-	tip, err := p.options.Ledger.GetTip(ctx)
-	if err == nil {
-		tip, err = p.options.Ledger.WaitForBlock(ctx, tip.Height())
+func markAdmitted(entries []*Entry) {
+	for _, entry := range selectUnpaidEntries(entries) {
+		entry.admitted = entry.Withdrawal
 	}
-	if err != nil {
-		return err
+}
+
+// runLoopRound passes admitted to the payment loop for one block, and stores the results.
+func (p *Payer) runLoopRound(ctx context.Context, admitted []*Entry) error {
+	requests := make([]client.TransferRequest, len(admitted))
+	for index, entry := range admitted {
+		requests[index] = p.buildRequest(entry)
 	}
-	queried, unannounced, err := p.partitionSigned(entries)
-	if err != nil {
-		return err
+	p.loop.OnSigned = func(ctx context.Context, indexes []int, signed []protocol.SignedTransaction) error {
+		entries := make([]*Entry, len(indexes))
+		for position, index := range indexes {
+			entries[position] = admitted[index]
+		}
+		return p.recordSigned(ctx, entries, signed)
 	}
-	// These were not submitted, so each would cost a request without a result until it expires.
-	for _, entry := range unannounced {
-		reference, err := entry.buildReference()
+	results, err := p.loop.RunRound(ctx, requests, client.StateCredited)
+	for index, result := range results {
+		entry := admitted[index]
+		if entry.applyStatus(p.options.Ledger, result.Status); result.Err == nil {
+			continue
+		}
+		// The SDK compares memos exactly, so its conflict may be none here. Lookups then follow that payment.
+		if entry.admitted = (Withdrawal{}); entry.Failure == nil && !errors.Is(result.Err, client.ErrPaymentConflict) {
+			entry.Failure = result.Err
+		}
+	}
+	return cmp.Or(p.storeChanges(admitted), err)
+}
+
+// recordSigned runs before signed is submitted. The store then lets a later run report those transactions.
+func (p *Payer) recordSigned(ctx context.Context, entries []*Entry, signed []protocol.SignedTransaction) error {
+	updated := make([]*Entry, len(entries))
+	for index, entry := range entries {
+		transaction, err := protocol.DecodeTransaction(signed[index])
 		if err != nil {
 			return err
 		}
-		if tip.Height() >= reference.ValidUntilHeight {
-			queried = append(queried, entry)
-		} else {
-			entry.Failure = rejections[entry.AnnouncementID]
+		copied := *entry
+		if !entry.State.isUsed() {
+			copied.State, copied.TransactionID, copied.isChanged = StateSigned, signed[index].ID(), true
+		}
+		copied.ValidUntilHeight, updated[index] = transaction.ValidUntilHeight, &copied
+	}
+	if p.options.CheckUnpaid != nil {
+		if err := p.options.CheckUnpaid(ctx, updated); err != nil {
+			return err
 		}
 	}
-	return p.storeStatuses(ctx, append(selectEntries(entries, StateSaved), queried...), tip.Height(), rejections)
-}
-
-func (p *Payer) storeStatuses(ctx context.Context, entries []*Entry, tipHeight uint64, rejections map[protocol.Hash]error) error {
-	references, err := buildReferences(entries)
-	if err != nil {
+	if err := p.storeChanges(updated); err != nil {
 		return err
 	}
-	statuses, err := p.options.Ledger.GetStatuses(ctx, references)
-	if err == nil {
-		err = p.resolveExpired(ctx, entries, statuses, tipHeight)
-	}
-	if err != nil {
-		return err
-	}
-	var changed []*Entry
 	for index, entry := range entries {
-		previousState, previousID := entry.State, entry.TransactionID
-		entry.applyStatus(statuses[index], tipHeight > references[index].ValidUntilHeight, rejections[entry.TransactionID])
-		if entry.State != previousState || entry.TransactionID != previousID {
-			changed = append(changed, entry)
-		}
+		*entry = *updated[index]
 	}
-	return p.storeEntries(changed)
+	return nil
 }
 
-func buildReferences(entries []*Entry) ([]client.Reference, error) {
-	references := make([]client.Reference, len(entries))
-	failures := make([]error, len(entries))
-	parallel.ForEach(len(entries), func(index int) { references[index], failures[index] = entries[index].buildReference() })
-	return references, cmp.Or(failures...)
+// isSend reports whether the receiver is on the paying ledger.
+func (p *Payer) isSend(withdrawal Withdrawal) bool {
+	_, err := protocol.ParseAddress("receiver", p.options.Ledger.ID(), withdrawal.Receiver)
+	return err == nil
 }
 
-func (e *Entry) buildReference() (client.Reference, error) {
-	if e.State != StateSigned {
-		return client.Reference{ID: e.TransactionID}, nil
+func (p *Payer) buildRequest(entry *Entry) client.TransferRequest {
+	payment := client.PaymentRequest{
+		ID: entry.key, Receiver: entry.Receiver, Denom: entry.Denom, Amount: entry.Amount, Memo: entry.Memo, Validity: p.options.Window.Validity,
 	}
-	reference, err := client.NewReference(e.Transaction)
-	if err != nil {
-		return reference, fmt.Errorf("transaction of id %q: %w", e.ID, err)
-	}
-	return reference, nil
+	return client.TransferRequest{PaymentRequest: payment, Timeout: p.options.Window.Timeout}
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -70,9 +69,11 @@ func testRandomKills(t *testing.T, databasePath string) {
 	relayer := c.ListProcesses(devnet.RoleRelayer)[0]
 	require.NoError(t, relayer.Kill())
 
-	// The hot wallet is empty, so withdrawals are rejected and expire.
+	// The hot wallet is empty, so withdrawals stay open.
 	c.addWithdrawals()
-	c.killUntil(func(contents report[*withdrawal]) bool { return countFailures(contents.Open).ExpiredCount > 0 })
+	c.killUntil(func(contents report[*withdrawal]) bool {
+		return contents.Open["withdrawal 1"] != nil && contents.Open["withdrawal 1"].Failure != ""
+	})
 
 	// It now has funds, but with no relayer the withdrawals time out.
 	c.addDeposits(c.Kestrel)
@@ -95,18 +96,19 @@ func testRandomKills(t *testing.T, databasePath string) {
 	})
 	require.Equal(t, c.expectedCredits, contents.Credits)
 
-	// A new database must tell the refunded transfers from their replacements.
-	c.payerOptions.Key = devnettest.LoadKey(t, c.keyPath)
-	c.payerOptions.Window = client.WindowOptions{Validity: withdrawalValidity, Timeout: withdrawalTimeout}
-	require.Equal(t, map[string]int{outcomePaid: len(c.expectedPayments)}, c.closeWithdrawals(c.openExchange(nil)))
-	require.Equal(t, c.expectedPayments, c.collectPayments())
+	// A new database reaches the same outcomes. Each withdrawal is credited once, unless it is refunded.
+	outcomeCounts := make(map[string]int)
 	for id, closed := range contents.Closed {
-		require.Equal(t, outcomePaid, closed.Outcome, id)
+		if outcomeCounts[closed.Outcome]++; closed.Outcome != outcomePaid {
+			require.Equal(t, "refunded", closed.Outcome, id)
+			delete(c.expectedPayments, id)
+		}
 	}
-	refundCount := countFailures(contents.Closed).RefundCount
-	require.Positive(t, refundCount)
-	t.Logf("%d kills, %d deposits, %d withdrawals, %d refunded and %d expired transactions replaced", c.killCount,
-		len(c.deposits[c.Kestrel])+len(c.deposits[c.Osprey]), len(contents.Closed), refundCount, countFailures(contents.Closed).ExpiredCount)
+	require.Len(t, outcomeCounts, 2, "expected paid and refunded withdrawals")
+	c.payerOptions.Key = devnettest.LoadKey(t, c.keyPath)
+	require.Equal(t, outcomeCounts, c.closeWithdrawals(c.openExchange(nil)))
+	require.Equal(t, c.expectedPayments, c.collectPayments())
+	t.Logf("%d kills, %d deposits, outcomes %v", c.killCount, len(c.deposits[c.Kestrel])+len(c.deposits[c.Osprey]), outcomeCounts)
 }
 
 func startCrashTest(t *testing.T, databasePath string, edits ...func(*devnet.Options)) *crashTest {
@@ -120,17 +122,9 @@ func startCrashTest(t *testing.T, databasePath string, edits ...func(*devnet.Opt
 		expectedPayments: map[string][]protocol.Amount{}, expectedCredits: map[string]protocol.Amount{},
 		deposits: map[*client.Ledger][]client.Reference{},
 	}
-	c.payerOptions = payout.Options{Ledger: c.Kestrel, Key: c.LoadAccount(t, "alice"), MaxRefundRetries: math.MaxInt}
+	c.payerOptions = payout.Options{Ledger: c.Kestrel, Key: c.LoadAccount(t, "alice")}
 	require.NoError(t, keyfile.Write(c.keyPath, key, ""))
 	return c
-}
-
-func countFailures(withdrawals map[string]*withdrawal) (total withdrawal) {
-	for _, w := range withdrawals {
-		total.RefundCount += w.RefundCount
-		total.ExpiredCount += w.ExpiredCount
-	}
-	return total
 }
 
 func (c *crashTest) waitForTimeout(saved *withdrawal) {
@@ -147,7 +141,7 @@ func (c *crashTest) runAndKill() {
 	ctx, kill := context.WithCancel(c.ctx)
 	defer kill()
 	command := exec.CommandContext(ctx, os.Args[0], "-network", c.NetworkPath(), "-key", c.keyPath, "-database", c.databasePath,
-		"-validity", withdrawalValidity.String(), "-timeout", withdrawalTimeout.String(), "-refund-retries", fmt.Sprint(math.MaxInt))
+		"-validity", withdrawalValidity.String(), "-timeout", withdrawalTimeout.String())
 	command.Env, command.Stdin = append(os.Environ(), runMainVariable+"=1"), bytes.NewReader(c.requests.Bytes())
 	stderr, err := command.StderrPipe()
 	require.NoError(c.t, err)
@@ -170,7 +164,7 @@ func (c *crashTest) runAndKill() {
 func (c *crashTest) killUntil(condition func(report[*withdrawal]) bool) report[*withdrawal] {
 	for {
 		c.runAndKill()
-		db, err := openDatabase(c.databasePath)
+		db, err := openDatabase(c.databasePath, false)
 		require.NoError(c.t, err)
 		contents, err := buildReport[*withdrawal](db)
 		require.NoError(c.t, err)

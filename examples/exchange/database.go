@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"io"
+	"regexp"
 	"strings"
 
 	"github.com/proofrelay/proofrelay/client"
@@ -15,13 +16,22 @@ const (
 	// cursors has the keys depositCursorKey, startCursorKey and creationCursorKey.
 	cursors store.Table[client.Cursor] = "v1/cursors"
 	// credits holds the sum of the deposits for each "DENOM MEMO". The memo names the customer.
-	credits           store.Table[protocol.Amount] = "v1/credits"
-	openWithdrawals   store.Table[*withdrawal]     = "v1/open_withdrawals"
-	closedWithdrawals store.Table[*withdrawal]     = "v1/closed_withdrawals"
+	credits store.Table[protocol.Amount] = "v1/credits"
+	// deposits has each credited deposit by its ID, which is what a backend must key deposits by.
+	deposits          store.Table[*deposit]    = "v1/deposits"
+	openWithdrawals   store.Table[*withdrawal] = "v1/open_withdrawals"
+	closedWithdrawals store.Table[*withdrawal] = "v1/closed_withdrawals"
 	// gaps maps the first height of each range of pruned blocks after the start to its last height.
 	gaps store.Table[uint64] = "v1/gaps"
 	// pendingRanges is like gaps, for unread blocks below the deposit cursor that an endpoint may still retain.
 	pendingRanges store.Table[uint64] = "v1/pending_ranges"
+
+	// versions has only versionKey. Releases 0.1.0 and 0.2.0 wrote no version, and release 0.3.0 wrote 2.
+	versions store.Table[int] = "versions"
+
+	versionKey        = "database"
+	firstPayerVersion = 2
+	databaseVersion   = 3
 
 	depositCursorKey = "deposits"
 	// startCursorKey is set if the database began on a network that had already pruned its first blocks.
@@ -30,15 +40,25 @@ const (
 	creationCursorKey = "creation"
 )
 
+// passwordPattern matches a password before the host of a URL, even one with unescaped delimiters, and in a parameter.
+var passwordPattern = regexp.MustCompile(`(?is)://[^/?@]*:.*@|password\s*=`)
+
 type database interface {
 	store.Store
 	io.Closer
 }
 
-// openDatabase opens a PostgreSQL URL or a file.
-func openDatabase(location string) (database, error) {
-	if strings.HasPrefix(location, "postgres://") || strings.HasPrefix(location, "postgresql://") {
-		return openPostgresDatabase(location)
+// openDatabase opens a PostgreSQL URL or a file. With isReadOnly it needs no privilege to write to PostgreSQL.
+func openDatabase(location string, isReadOnly bool) (database, error) {
+	// Other users can read a command line, so a password is refused. No error quotes a location that may have one.
+	if passwordPattern.MatchString(location) {
+		return nil, errors.New("-database contains a password, which other users can see; set $PGPASSWORD or write it to ~/.pgpass instead")
+	}
+	if scheme, rest, isURL := strings.Cut(location, "://"); isURL {
+		if scheme = strings.ToLower(scheme); scheme != "postgres" && scheme != "postgresql" {
+			return nil, errors.New("-database is a URL, expected its scheme to be postgres")
+		}
+		return openPostgresDatabase(scheme+"://"+rest, isReadOnly)
 	}
 	return store.OpenFile(location)
 }

@@ -5,7 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"net/url"
+	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,7 +26,7 @@ const (
 	postgresBatchSize = 1000
 )
 
-// postgresBegin serializes the transactions of all processes. A pool such as PgBouncer runs each transaction on
+// postgresBegin serializes the writing transactions of all processes. A pool such as PgBouncer runs each transaction on
 // another session, so no lock, setting or prepared statement may outlast one. A stricter isolation level would
 // take its snapshot before it has the lock.
 //
@@ -54,11 +58,43 @@ type postgresDatabase struct {
 	connection     *pgx.Conn
 }
 
-func openPostgresDatabase(url string) (database, error) {
-	config, err := pgx.ParseConfig(url)
+// postgresBeginReadOnly takes a snapshot and no lock, so a long read delays no writer.
+const postgresBeginReadOnly = `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY`
+
+// parsePostgresURL verifies the certificate and the name of a remote server, unless the URL or $PGSSLMODE selects an sslmode.
+// PostgreSQL's own default, "prefer", accepts any certificate, and also none.
+func parsePostgresURL(text string) (*pgx.ConnConfig, error) {
+	location, err := url.Parse(text)
+	if err != nil {
+		return nil, errors.New("-database is not a valid URL")
+	}
+	config, err := pgx.ParseConfig(text)
 	if err != nil {
 		return nil, err
 	}
+	isRemote := isRemoteHost(config.Host)
+	for _, fallback := range config.Fallbacks {
+		isRemote = isRemote || isRemoteHost(fallback.Host)
+	}
+	if isRemote && !location.Query().Has("sslmode") && os.Getenv("PGSSLMODE") == "" {
+		location.RawQuery = strings.TrimPrefix(location.RawQuery+"&sslmode=verify-full", "&")
+		return pgx.ParseConfig(location.String())
+	}
+	return config, nil
+}
+
+// isRemoteHost is false for the directory of a Unix socket and for a loopback address.
+func isRemoteHost(host string) bool {
+	return !strings.HasPrefix(host, "/") && !strings.EqualFold(host, "localhost") && !net.ParseIP(host).IsLoopback()
+}
+
+func openPostgresDatabase(location string, isReadOnly bool) (database, error) {
+	config, err := parsePostgresURL(location)
+	if err != nil {
+		return nil, err
+	}
+	// JSON values are UTF-8. The server then converts them if the database has another encoding.
+	config.RuntimeParams["client_encoding"] = "UTF8"
 	config.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
 	ctx, cancel := context.WithTimeout(context.Background(), postgresRequestTimeout)
 	defer cancel()
@@ -66,7 +102,10 @@ func openPostgresDatabase(url string) (database, error) {
 	if db.connection, err = pgx.ConnectConfig(ctx, config); err != nil {
 		return nil, err
 	}
-	err = db.runTransaction(func(tx *postgresTransaction) error { return tx.queueWrite(postgresSchema) })
+	if isReadOnly {
+		return db, nil
+	}
+	err = db.runTransaction(postgresBegin, func(tx *postgresTransaction) error { return tx.queueWrite(postgresSchema) })
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open and lock database %s: %w", config.Database, err), db.Close())
 	}
@@ -75,16 +114,18 @@ func openPostgresDatabase(url string) (database, error) {
 
 func (db *postgresDatabase) Close() error { return db.connection.Close(context.Background()) }
 
-func (db *postgresDatabase) View(read func(store.Transaction) error) error { return db.Update(read) }
-
-func (db *postgresDatabase) Update(update func(store.Transaction) error) error {
-	return db.runTransaction(func(tx *postgresTransaction) error { return update(tx) })
+func (db *postgresDatabase) View(read func(store.Transaction) error) error {
+	return db.runTransaction(postgresBeginReadOnly, func(tx *postgresTransaction) error { return read(tx) })
 }
 
-func (db *postgresDatabase) runTransaction(update func(*postgresTransaction) error) error {
+func (db *postgresDatabase) Update(update func(store.Transaction) error) error {
+	return db.runTransaction(postgresBegin, func(tx *postgresTransaction) error { return update(tx) })
+}
+
+func (db *postgresDatabase) runTransaction(beginCommand string, update func(*postgresTransaction) error) error {
 	db.mutex.Lock()
 	defer db.mutex.Unlock()
-	if err := db.executeCommand(postgresBegin); err != nil {
+	if err := db.executeCommand(beginCommand); err != nil {
 		return err
 	}
 	tx := &postgresTransaction{connection: db.connection, requestTimeout: cmp.Or(db.requestTimeout, postgresRequestTimeout)}

@@ -46,7 +46,7 @@ func TestNoDepositOrWithdrawalCostsItsOwnRoundTrip(t *testing.T) {
 
 	page := client.DepositPage{Height: 1, Cursor: client.Cursor{Height: 2}}
 	for index := range paymentCount {
-		page.Deposits = append(page.Deposits, client.Deposit{Denom: "uusd", Amount: protocol.NewAmount(1), Memo: fmt.Sprint(index / 2)})
+		page.Deposits = append(page.Deposits, client.Deposit{ID: fmt.Sprint(index), Denom: "uusd", Amount: protocol.NewAmount(1), Memo: fmt.Sprint(index / 2)})
 		c.requests.WriteString(formatRequest(fmt.Sprint(index), receiverText, "uusd"))
 	}
 	require.NoError(t, db.Update(func(tx store.Transaction) error { return storePage(tx, 0, page) }))
@@ -65,11 +65,11 @@ func TestSilentClientLosesItsLock(t *testing.T) {
 	}
 	t.Parallel()
 	url := startPostgres(t).url
-	silent, err := openDatabase(url)
+	silent, err := openDatabase(url, false)
 	require.NoError(t, err)
 	defer silent.Close()
 	require.Error(t, silent.Update(func(tx store.Transaction) error {
-		restarted, err := openDatabase(url)
+		restarted, err := openDatabase(url, false)
 		require.NoError(t, err)
 		require.NoError(t, restarted.Close())
 		return versions.Put(tx, versionKey, 1)
@@ -78,7 +78,7 @@ func TestSilentClientLosesItsLock(t *testing.T) {
 
 func TestOversizedIDIsClosedAsInvalid(t *testing.T) {
 	runOnEachDatabase(t, func(t *testing.T, location string) {
-		db, err := openDatabase(location)
+		db, err := openDatabase(location, false)
 		require.NoError(t, err)
 		defer db.Close()
 		// PostgreSQL compresses a key before it applies the size limit of its index.
@@ -87,7 +87,7 @@ func TestOversizedIDIsClosedAsInvalid(t *testing.T) {
 			id.WriteString(rand.Text())
 		}
 		oversized := formatRequest(id.String(), receiverText, "uusd")
-		require.NoError(t, acceptRequests(t.Context(), db, strings.NewReader(oversized+oversized+formatRequest("17", receiverText, "uusd"))))
+		require.NoError(t, acceptRequests(t.Context(), db, strings.NewReader(oversized+oversized+formatRequest("17", receiverText, "uusd")), nil))
 		contents, err := buildReport[*withdrawal](db)
 		require.NoError(t, err)
 		require.Len(t, contents.Open, 1)
@@ -101,7 +101,7 @@ func TestOversizedIDIsClosedAsInvalid(t *testing.T) {
 func TestPostgresScanMayOutlastTheRequestTimeout(t *testing.T) {
 	t.Parallel()
 	const rowCount, requestTimeout = 120, 5 * time.Second
-	db, err := openDatabase(startPostgres(t).url)
+	db, err := openDatabase(startPostgres(t).url, false)
 	require.NoError(t, err)
 	defer db.Close()
 	require.NoError(t, db.Update(func(tx store.Transaction) error {

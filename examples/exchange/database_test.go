@@ -33,7 +33,7 @@ func TestInterruptedCreationLeavesNoDamagedDatabase(t *testing.T) {
 
 func TestScanSelectsAPrefixAndSeesEarlierWrites(t *testing.T) {
 	runOnEachDatabase(t, func(t *testing.T, location string) {
-		db, err := openDatabase(location)
+		db, err := openDatabase(location, false)
 		require.NoError(t, err)
 		defer db.Close()
 		const table store.Table[int] = "test"

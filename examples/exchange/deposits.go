@@ -262,20 +262,35 @@ func storePage(tx store.Transaction, minHeight uint64, page client.DepositPage) 
 	return cursors.Put(tx, depositCursorKey, client.Cursor{Height: page.Cursor.Height})
 }
 
+// deposit is a credited client.Deposit.
+type deposit struct {
+	protocol.Coin
+	Memo string `json:"memo,omitempty"`
+}
+
+// addCredits credits each deposit of page whose ID is new, so no way of reading a block again can credit one twice.
 func addCredits(tx store.Transaction, page client.DepositPage) error {
+	ids := make([]string, len(page.Deposits))
 	accounts := make([]string, len(page.Deposits))
-	for index, deposit := range page.Deposits {
-		accounts[index] = deposit.Denom + " " + deposit.Memo
+	for index, credit := range page.Deposits {
+		ids[index], accounts[index] = credit.ID, credit.Denom+" "+credit.Memo
 	}
-	totals, err := credits.GetAll(tx, accounts)
-	if err != nil {
+	known, knownErr := deposits.GetAll(tx, ids)
+	totals, totalsErr := credits.GetAll(tx, accounts)
+	if err := cmp.Or(knownErr, totalsErr); err != nil {
 		return err
 	}
-	for index, account := range accounts {
-		var ok bool
-		if totals[account], ok = totals[account].Add(page.Deposits[index].Amount); !ok {
-			return fmt.Errorf("deposit %s overflows account %q", page.Deposits[index].ID, account)
+	added := make(map[string]*deposit)
+	for index, credit := range page.Deposits {
+		if known[credit.ID] != nil {
+			continue
 		}
+		account := accounts[index]
+		var ok bool
+		if totals[account], ok = totals[account].Add(credit.Amount); !ok {
+			return fmt.Errorf("deposit %s overflows account %q", credit.ID, account)
+		}
+		added[credit.ID] = &deposit{Coin: protocol.Coin{Denom: credit.Denom, Amount: credit.Amount}, Memo: credit.Memo}
 	}
-	return credits.PutAll(tx, totals)
+	return errors.Join(deposits.PutAll(tx, added), credits.PutAll(tx, totals))
 }

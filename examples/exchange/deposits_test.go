@@ -84,7 +84,7 @@ func TestOnlyANewDatabaseSkipsPrunedBlocks(t *testing.T) {
 	firstHeight := c.waitForBlocks(c.Kestrel, time.Second)
 	c.addDeposits(c.Kestrel)
 	pruned := c.connectToPrunedKestrel(firstHeight)
-	db, err := openDatabase(c.databasePath)
+	db, err := openDatabase(c.databasePath, false)
 	require.NoError(t, err)
 	defer db.Close()
 
@@ -142,8 +142,8 @@ func TestNewDatabaseReadsEveryRangeOfAHistoryWithGaps(t *testing.T) {
 func TestProcessesBehindAConnectionPoolCreditEachDepositOnce(t *testing.T) {
 	const pageCount = 50
 	pages := func(yield func(client.DepositPage, error) bool) {
-		deposits := []client.Deposit{{Denom: "uusd", Amount: protocol.NewAmount(5000), Memo: "customer 7"}}
 		for height := uint64(1); height <= pageCount; height++ {
+			deposits := []client.Deposit{{ID: fmt.Sprint(height), Denom: "uusd", Amount: protocol.NewAmount(5000), Memo: "customer 7"}}
 			if !yield(client.DepositPage{Height: height, Deposits: deposits, Cursor: client.Cursor{Height: height + 1}}, nil) {
 				return
 			}
@@ -153,7 +153,7 @@ func TestProcessesBehindAConnectionPoolCreditEachDepositOnce(t *testing.T) {
 	databases := make([]database, 3)
 	for index := range databases {
 		var err error
-		databases[index], err = openDatabase(location)
+		databases[index], err = openDatabase(location, false)
 		require.NoError(t, err)
 		defer databases[index].Close()
 	}
@@ -172,14 +172,14 @@ func TestProcessesBehindAConnectionPoolCreditEachDepositOnce(t *testing.T) {
 func TestCursorOfAnOlderCopyDoesNotSkipDeposits(t *testing.T) {
 	for _, copyCursor := range []client.Cursor{{}, {Height: 4}} {
 		for _, failoverHeight := range []uint64{5, 6} {
-			db, err := openDatabase(filepath.Join(t.TempDir(), "exchange.db"))
+			db, err := openDatabase(filepath.Join(t.TempDir(), "exchange.db"), false)
 			require.NoError(t, err)
 			defer db.Close()
 			putCursor := func(cursor client.Cursor) {
 				require.NoError(t, db.Update(func(tx store.Transaction) error { return cursors.Put(tx, depositCursorKey, cursor) }))
 			}
 			putCursor(client.Cursor{Height: 5})
-			deposits := []client.Deposit{{Denom: "uusd", Amount: protocol.NewAmount(5000)}}
+			deposits := []client.Deposit{{ID: "kestrel:1", Denom: "uusd", Amount: protocol.NewAmount(5000)}}
 			err = storePages(db, 5, func(yield func(client.DepositPage, error) bool) {
 				for height := uint64(5); height <= 6; height++ {
 					if height == failoverHeight {
@@ -199,7 +199,7 @@ func TestCursorOfAnOlderCopyDoesNotSkipDeposits(t *testing.T) {
 }
 
 func TestLaterStartOfASecondProcessSkipsNoBlocks(t *testing.T) {
-	db, err := openDatabase(filepath.Join(t.TempDir(), "exchange.db"))
+	db, err := openDatabase(filepath.Join(t.TempDir(), "exchange.db"), false)
 	require.NoError(t, err)
 	defer db.Close()
 	for _, startHeight := range []uint64{3, 20} {

@@ -2,7 +2,7 @@
 // process can be killed at any instruction. docs/exchange.md explains it.
 //
 // A deposit and its cursor are checked and stored in one database transaction. Withdrawals wait in a table until
-// package payout, which shares the database, reports a final state.
+// package payout reports a final state. Each has a payment ID, so the ledger pays it once even if the database is lost.
 //
 // Standard input carries approved withdrawals as JSON objects. A repeated request is ignored, and a known id
 // with another payment is an error.
@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/migrate"
 	"github.com/proofrelay/proofrelay/payout"
 )
 
@@ -37,12 +38,12 @@ func main() {
 	flag.StringVar(&o.networkPath, "network", "network.toml", "the network `file`")
 	flag.StringVar(&o.ledgerID, "ledger", "kestrel", "the `ID` of the ledger that holds the hot wallet")
 	flag.StringVar(&o.keyPath, "key", "hot.key", "the hot wallet's key `file`; its passphrase is $PROOFRELAY_PASSPHRASE")
-	flag.StringVar(&o.databasePath, "database", "exchange.db", "the database: a file or a postgres:// `URL`")
+	flag.StringVar(&o.databasePath, "database", "exchange.db",
+		"the database: a file, or a postgres:// `URL` whose password is $PGPASSWORD or in ~/.pgpass")
 	flag.DurationVar(&o.payer.Window.Validity, "validity", client.DefaultValidity, "how long a block can include a withdrawal, at most")
 	flag.DurationVar(&o.payer.Window.Timeout, "timeout", client.DefaultTimeout, "when an uncredited withdrawal becomes refundable")
 	flag.Uint64Var(&o.payer.FirstHeight, "first-withdrawal-height", 1,
-		"a `height` below which the hot wallet paid no withdrawal that the database lacks")
-	flag.IntVar(&o.payer.MaxRefundRetries, "refund-retries", 2, "how often a refunded withdrawal is signed again")
+		"on an upgraded network, a `height` below which no earlier release paid a withdrawal that the database lacks")
 	flag.BoolVar(&o.printsReport, "report", false, "print the database as JSON and exit")
 	flag.Parse()
 
@@ -56,13 +57,13 @@ func main() {
 }
 
 func runExchange(ctx context.Context, o options) error {
-	db, err := openDatabase(o.databasePath)
+	db, err := openDatabase(o.databasePath, o.printsReport)
 	if err != nil {
 		return err
 	}
 	defer db.Close()
 	if o.printsReport {
-		contents, err := buildReport[reportedWithdrawal](db)
+		contents, err := buildReport[migrate.ReportedWithdrawal](db)
 		if err != nil {
 			return err
 		}
@@ -92,7 +93,8 @@ func runExchange(ctx context.Context, o options) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return creditDeposits(ctx, db, ledger, key.Address()) })
-	group.Go(func() error { return acceptRequests(ctx, db, os.Stdin) })
-	group.Go(func() error { return runPayer(ctx, db, payer, o.payer.FirstHeight) })
+	arrivals := make(chan struct{}, 1)
+	group.Go(func() error { return acceptRequests(ctx, db, os.Stdin, arrivals) })
+	group.Go(func() error { return payWithdrawals(ctx, db, payer, arrivals) })
 	return group.Wait()
 }

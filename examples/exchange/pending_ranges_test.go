@@ -190,39 +190,6 @@ func TestNewDatabaseReadsTheBlocksOfAFailedArchiveLater(t *testing.T) {
 	}
 }
 
-func TestUpgradeDoesNotSkipTheBlocksOfAFailedArchive(t *testing.T) {
-	c := startPayerTest(t)
-	c.payerOptions.Window.Validity = withdrawalValidity
-	archiveHeight := c.waitForBlocks(c.Kestrel, time.Second)
-	recentHeight := c.waitForBlocks(c.Kestrel, time.Second)
-	e := c.createDatabase(nil)
-	cursor := client.Cursor{Height: c.waitForBlocks(c.Kestrel, withdrawalValidity)}
-	require.NoError(t, e.db.Update(func(tx store.Transaction) error { return cursors.Put(tx, legacyCursorKey, cursor) }))
-
-	// The archive reports height 1 as pruned, and fails every request for one of its own blocks.
-	var isHealthy atomic.Bool
-	var archivedRequestCount atomic.Int64
-	c.payerOptions.Ledger = c.connectWithArchive(func(request *http.Request) bool {
-		if !strings.HasSuffix(request.URL.Path, "/GetBlockEvents") {
-			return false
-		}
-		height := readPageRequest(t, request).GetFirstHeight()
-		if height < archiveHeight || height >= recentHeight {
-			return false
-		}
-		archivedRequestCount.Add(1)
-		return !isHealthy.Load()
-	}, []*proofrelayv1.HeightRange{{FirstHeight: recentHeight, LastHeight: math.MaxUint64}},
-		[]*proofrelayv1.HeightRange{{FirstHeight: archiveHeight, LastHeight: math.MaxUint64}})
-	e = c.restartExchange(e)
-	require.ErrorIs(t, e.payer.ReadRetainedBlocks(c.ctx, 1), client.ErrArchiveUnavailable)
-
-	isHealthy.Store(true)
-	archivedRequestCount.Store(0)
-	require.NoError(t, retryOutages(c.ctx, func() error { return e.payer.ReadRetainedBlocks(c.ctx, 1) }))
-	require.Positive(t, archivedRequestCount.Load())
-}
-
 // readPageRequest decodes a GetBlockEvents request, and leaves its body readable.
 func readPageRequest(t *testing.T, request *http.Request) *proofrelayv1.GetBlockEventsRequest {
 	body, err := io.ReadAll(request.Body)

@@ -65,7 +65,7 @@ func (s *postgresServer) startListener(server *exec.Cmd, port int, stopSignal os
 	})
 	url := fmt.Sprintf("postgres://exchange@/postgres?host=%s&port=%d", s.directory, port)
 	require.EventuallyWithT(s.t, func(t *assert.CollectT) {
-		db, err := openDatabase(url)
+		db, err := openDatabase(url, false)
 		require.NoError(t, err)
 		require.NoError(t, db.Close())
 	}, time.Minute, 50*time.Millisecond)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/client"
+	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/payout"
 	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -52,28 +54,8 @@ func TestLostDatabaseFindsThePaymentOfAReceiverWithSpaces(t *testing.T) {
 	require.Equal(t, map[string]int{outcomePaid: 1}, c.closeWithdrawals(c.openExchange(nil)))
 	e := c.openExchange(nil)
 	require.Equal(t, map[string]int{outcomePaid: 1}, c.closeWithdrawals(e))
-	require.NoError(t, acceptRequests(c.ctx, e.db, strings.NewReader(formatRequest("17", strings.ToUpper(receiverText), "uusd"))))
+	require.NoError(t, acceptRequests(c.ctx, e.db, strings.NewReader(formatRequest("17", strings.ToUpper(receiverText), "uusd")), nil))
 	require.Len(t, c.collectPayments()["17"], 1)
-}
-
-func TestMemoOfAnotherProgramIsNoWithdrawalID(t *testing.T) {
-	c := startPayerTest(t)
-	for memo, amount := range map[string]uint64{"18": 5, "19": 1000} {
-		payment := client.PaymentRequest{Receiver: receiverText, Denom: "uusd", Amount: protocol.NewAmount(amount), Memo: memo}
-		signed, err := c.Kestrel.SignTransfer(c.ctx, c.payerOptions.Key, client.TransferRequest{PaymentRequest: payment})
-		require.NoError(t, err)
-		_, err = c.Kestrel.SubmitAndWait(c.ctx, signed, client.WaitOptions{Until: client.StateSaved})
-		require.NoError(t, err)
-	}
-	c.requests.WriteString(formatRequest("18", receiverText, "uusd"))
-	e := c.openExchange(nil)
-	require.Equal(t, map[string]int{outcomePaid: 1}, c.closeWithdrawals(e))
-
-	// An equal payment may be this withdrawal, paid by an operator, or a coincidence.
-	c.requests.WriteString(formatRequest("19", receiverText, "uusd"))
-	require.ErrorIs(t, c.runUntilError(c.restartExchange(e)), payout.ErrUnattributedPayment)
-	expected := map[string][]protocol.Amount{"18": {protocol.NewAmount(5), protocol.NewAmount(1000)}, "19": {protocol.NewAmount(1000)}}
-	require.Equal(t, expected, c.collectPayments())
 }
 
 func TestDatabaseRefusesAnotherLedger(t *testing.T) {
@@ -89,7 +71,7 @@ func TestDatabaseRefusesAnotherLedger(t *testing.T) {
 		},
 		`deposits of denom "uosp"`: func(tx store.Transaction) error { return credits.Put(tx, "uosp 7", protocol.NewAmount(1)) },
 		"was signed by osprey1": func(tx store.Transaction) error {
-			return store.Table[legacyWithdrawal](closedWithdrawals).Put(tx, "17", legacyWithdrawal{Transaction: signed})
+			return store.Table[any](closedWithdrawals).Put(tx, "17", map[string]any{"transaction": signed})
 		},
 	} {
 		options.Store = c.createDatabase(nil).db
@@ -106,18 +88,17 @@ func TestDatabaseRefusesAnotherLedger(t *testing.T) {
 	require.ErrorContains(t, err, "store belongs to sender kestrel1")
 }
 
-func TestFutureSearchCursorOfRelease020PaysOnce(t *testing.T) {
-	c := startPayerTest(t)
-	c.payerOptions.Window.Validity = withdrawalValidity
-	c.requests.WriteString(formatRequest("17", receiverText, "uusd"))
-	require.Equal(t, map[string]int{outcomePaid: 1}, c.closeWithdrawals(c.openExchange(nil)))
-	c.waitForBlocks(c.Kestrel, withdrawalValidity)
-	backup := c.createDatabase(nil)
-	require.NoError(t, backup.db.Update(func(tx store.Transaction) error {
-		return cursors.Put(tx, legacyCursorKey, client.Cursor{Height: 1_000_000})
-	}))
-	require.Equal(t, map[string]int{outcomePaid: 1}, c.closeWithdrawals(c.restartExchange(backup)))
-	require.Len(t, c.collectPayments()["17"], 1)
+func TestDatabaseIsUnchangedBeforeVersion4(t *testing.T) {
+	c := startPayerTest(t, func(options *devnet.Options) { options.GenesisVersion = protocol.Version3 })
+	e := c.createDatabase(nil)
+	original, err := os.ReadFile(e.path)
+	require.NoError(t, err)
+	c.payerOptions.Store = e.db
+	_, err = openPayer(c.ctx, c.payerOptions)
+	require.ErrorIs(t, err, payout.ErrUpgradeRequired)
+	current, err := os.ReadFile(e.path)
+	require.NoError(t, err)
+	require.Equal(t, original, current)
 }
 
 func TestNewDatabaseStartsAtTheOldestBlockOfAnyEndpoint(t *testing.T) { requireStartAtOldestBlock(t) }

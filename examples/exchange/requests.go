@@ -36,8 +36,9 @@ func (r withdrawalRequest) describePayment() string {
 	return fmt.Sprintf("%s %q to %q", r.Amount, r.Denom, r.Receiver)
 }
 
-// acceptRequests stores the requests in input until it or ctx ends, or one is malformed or reuses an ID.
-func acceptRequests(ctx context.Context, db store.Store, input io.Reader) error {
+// acceptRequests stores the requests in input until it or ctx ends, or one is malformed or reuses an ID. After each
+// write it sends to arrivals, unless that would block.
+func acceptRequests(ctx context.Context, db store.Store, input io.Reader, arrivals chan<- struct{}) error {
 	queue := make(chan withdrawalRequest, requestQueueLength)
 	var decodeErr error
 	go func() {
@@ -67,6 +68,10 @@ func acceptRequests(ctx context.Context, db store.Store, input io.Reader) error 
 			})
 			if err := cmp.Or(err, conflict); err != nil {
 				return err
+			}
+			select {
+			case arrivals <- struct{}{}:
+			default:
 			}
 		}
 	}

@@ -13,14 +13,14 @@ import (
 
 func TestReusedIDWithAnotherPaymentIsAnError(t *testing.T) {
 	runOnEachDatabase(t, func(t *testing.T, location string) {
-		db, err := openDatabase(location)
+		db, err := openDatabase(location, false)
 		require.NoError(t, err)
 		defer db.Close()
 		const request = `{"id": "17", "receiver": "osprey1a", "denom": "uusd", "amount": "1000"}`
-		require.NoError(t, acceptRequests(t.Context(), db, strings.NewReader(request+request)))
+		require.NoError(t, acceptRequests(t.Context(), db, strings.NewReader(request+request), nil))
 		for original, replacement := range map[string]string{"1000": "2000", "uusd": "ukes", "osprey1a": "osprey1b"} {
 			input := strings.Replace(request, "17", "18", 1) + strings.Replace(request, original, replacement, 1)
-			err := acceptRequests(t.Context(), db, strings.NewReader(input))
+			err := acceptRequests(t.Context(), db, strings.NewReader(input), nil)
 			require.ErrorIs(t, err, payout.ErrReusedID)
 			require.ErrorContains(t, err, replacement)
 		}
@@ -42,7 +42,7 @@ func TestUndecodableIDOrAmountIsClosedAsInvalid(t *testing.T) {
 		fmt.Fprintf(&input, `{%s, "denom": "uusd", "receiver": %q}`, fields, protocol.FormatAddress("osprey", protocol.Address{1}))
 	}
 	for range 2 {
-		require.NoError(t, acceptRequests(t.Context(), e.db, strings.NewReader(input.String())))
+		require.NoError(t, acceptRequests(t.Context(), e.db, strings.NewReader(input.String()), nil))
 		c.closeWithdrawals(e)
 	}
 	contents, err := buildReport[*withdrawal](e.db)

@@ -39,7 +39,7 @@ func (c *crashTest) createDatabase(backup []byte) (e testExchange) {
 	e.path = filepath.Join(c.t.TempDir(), "exchange.db")
 	require.NoError(c.t, os.WriteFile(e.path, backup, 0o600))
 	var err error
-	e.db, err = openDatabase(e.path)
+	e.db, err = openDatabase(e.path, false)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { require.NoError(c.t, e.db.Close()) })
 	return e
@@ -51,7 +51,7 @@ func (c *crashTest) restartExchange(e testExchange) testExchange {
 	var err error
 	e.payer, err = openPayer(c.ctx, c.payerOptions)
 	require.NoError(c.t, err)
-	require.NoError(c.t, acceptRequests(c.ctx, e.db, bytes.NewReader(c.requests.Bytes())))
+	require.NoError(c.t, acceptRequests(c.ctx, e.db, bytes.NewReader(c.requests.Bytes()), nil))
 	return e
 }
 
@@ -89,17 +89,15 @@ func TestLostOrRestoredDatabaseRepeatsNoWithdrawal(t *testing.T) {
 	c.payerOptions.Key = devnettest.LoadKey(t, c.keyPath)
 	c.addWithdrawals()
 	original := c.openExchange(nil)
-	c.runRoundsUntil(original, func(open map[string]*withdrawal) bool { return open["withdrawal 1"].State == payout.StateSigned })
+	c.runRoundsUntil(original, func(open map[string]*withdrawal) bool { return open["withdrawal 1"].Failure != "" })
 	backup, err := os.ReadFile(original.path)
 	require.NoError(t, err)
 
-	// The backup lacks the replacements of its unfunded transactions, and the later requests.
-	c.waitForBlocks(c.Kestrel, withdrawalValidity)
+	// The backup lacks the payments of its unfunded withdrawals, and the later requests.
 	c.addDeposits(c.Kestrel)
 	c.addWithdrawals()
 	expectedOutcomes := map[string]int{outcomePaid: 2 * paymentsPerRun}
 	require.Equal(t, expectedOutcomes, c.closeWithdrawals(c.restartExchange(original)))
-	c.waitForBlocks(c.Kestrel, withdrawalValidity)
 	require.Equal(t, expectedOutcomes, c.closeWithdrawals(c.openExchange(backup)))
 	require.Equal(t, expectedOutcomes, c.closeWithdrawals(c.openExchange(nil)))
 
@@ -113,21 +111,30 @@ func TestLostOrRestoredDatabaseRepeatsNoWithdrawal(t *testing.T) {
 	require.Equal(t, c.expectedPayments, c.collectPayments())
 }
 
-func TestNewDatabaseSignsNothingWithoutTheEarlierBlocks(t *testing.T) {
+func TestNewDatabaseNeedsNoEarlierBlocks(t *testing.T) {
 	c := startPayerTest(t)
-	firstHeight := c.waitForBlocks(c.Kestrel, time.Second)
-	c.payerOptions.Ledger = c.connectToPrunedKestrel(firstHeight)
-	c.payerOptions.Window.Validity = withdrawalValidity
-	c.waitForBlocks(c.Kestrel, withdrawalValidity)
+	c.payerOptions.Ledger = c.connectToPrunedKestrel(c.waitForBlocks(c.Kestrel, time.Second))
 	c.addWithdrawals()
+	require.Equal(t, map[string]int{outcomePaid: paymentsPerRun}, c.closeWithdrawals(c.openExchange(nil)))
+}
 
+func TestNewWithdrawalInterruptsARound(t *testing.T) {
+	c := startPayerTest(t)
+	// Without a relayer, the rounds continue until one is interrupted.
+	require.NoError(t, c.ListProcesses(devnet.RoleRelayer)[0].Kill())
+	c.addWithdrawals()
 	e := c.openExchange(nil)
-	err := payWithdrawals(c.ctx, e.db, e.payer)
-	require.ErrorIs(t, err, client.ErrHistoryPruned)
-	require.ErrorContains(t, err, "cannot be determined")
-
-	c.payerOptions.FirstHeight = firstHeight
-	require.Equal(t, map[string]int{outcomePaid: paymentsPerRun}, c.closeWithdrawals(c.restartExchange(e)))
+	open, err := loadOpenWithdrawals(e.db)
+	require.NoError(t, err)
+	arrivals := make(chan struct{})
+	close(arrivals)
+	for isInterrupted := false; !isInterrupted; {
+		isInterrupted, err = runInterruptibleRound(c.ctx, e.db, e.payer, open, arrivals)
+		require.NoError(t, err)
+	}
+	require.NoError(t, c.ListProcesses(devnet.RoleRelayer)[0].Start())
+	c.closeWithdrawals(e)
+	require.Equal(t, c.expectedPayments, c.collectPayments())
 }
 
 // historyDenyingTransport makes one gateway claim that it searched no block for a batch's events.
@@ -181,8 +188,7 @@ func TestOneOfTwoGatewaysCannotCloseAWithdrawal(t *testing.T) {
 
 	require.NoError(t, relayer.Start())
 	c.payerOptions.Ledger = c.Kestrel
-	c.payerOptions.MaxRefundRetries = 0
 	require.Equal(t, map[string]int{"refunded": paymentsPerRun}, c.closeWithdrawals(c.openExchange(nil)))
-	c.payerOptions.MaxRefundRetries = math.MaxInt
-	require.Equal(t, map[string]int{outcomePaid: paymentsPerRun}, c.closeWithdrawals(c.restartExchange(e)))
+	require.Equal(t, map[string]int{"refunded": paymentsPerRun}, c.closeWithdrawals(c.restartExchange(e)))
+	require.Empty(t, c.collectPayments())
 }

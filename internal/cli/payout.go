@@ -14,8 +14,10 @@ import (
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/fileio/durablefile"
+	"github.com/proofrelay/proofrelay/internal/migrate"
 	"github.com/proofrelay/proofrelay/internal/payoutfile"
 	"github.com/proofrelay/proofrelay/payout"
+	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
 )
 
@@ -27,9 +29,8 @@ type payoutFlags struct {
 	storePath    string
 	journalPaths []string
 	isVerbatim   bool
-	// hasWaited means that the run has waited for release 0.2.0, or for a search of its store. A run on the other ledger can end its
-	// wait at the same moment, and neither would find the other's announcement. Such a run therefore needs the latest store unlocked.
-	hasWaited bool
+	// stateDirectory has the default stores of the network. It is empty if it cannot be created.
+	stateDirectory string
 }
 
 func (a *application) newPayoutCommand() *cobra.Command {
@@ -39,7 +40,7 @@ func (a *application) newPayoutCommand() *cobra.Command {
 		Short: "Pay each row of a CSV file exactly once; after a crash, run it again",
 		Long: "Pay each row of a CSV file exactly once. After a crash, run the same command again.\n\n" +
 			"The columns are id, receiver, amount, denom and, optionally, memo. A receiver may be on either ledger.\n" +
-			"An id names one payment among all files of the sender.",
+			"An id names one payment among all files of the sender, and the ledger executes it at most once.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return a.runPayout(command.Context(), arguments[0], &options)
@@ -48,17 +49,18 @@ func (a *application) newPayoutCommand() *cobra.Command {
 	options.key.addFlags(command)
 	options.wait.addTimeoutFlag(command)
 	a.addLedgerFlag(command, &options.ledgerID,
-		"`ID` of the paying ledger (default: the ledger that has the first row's denom)")
+		"`ID` of the paying ledger (default: the ledger that has the first row's denom; a key with funds on both needs it to pay from the second)")
 	flags := command.Flags()
 	flags.StringVar(&options.storePath, "store", "",
-		"`FILE` that records the sender's ids (default: one per sender in $XDG_STATE_HOME/proofrelay/payout)")
+		"`FILE` that caches the states of the sender's ids (default: one per sender in $XDG_STATE_HOME/proofrelay/payout)")
 	flags.StringArrayVar(&options.journalPaths, "journal", nil,
 		"journal `FILE` of release 0.2.0 to import, besides the one beside the CSV file; repeatable")
 	flags.BoolVar(&options.isVerbatim, "verbatim", false, "accept an id or a memo that looks rewritten by a spreadsheet")
 	flags.BoolVar(&options.AllowRepeats, "allow-repeats", false,
 		"pay a new id although a payment with an unknown id has its receiver, denom and amount")
-	flags.Uint64Var(&options.FirstHeight, "first-height", 0, "`HEIGHT` below which no block paid an id of this file that the store lacks")
-	flags.Func("history", "`MODE`: recover (the default) reads the blocks that the store lacks; ignore does not, and may pay again",
+	flags.Uint64Var(&options.FirstHeight, "first-height", 0,
+		"on an upgraded network, `HEIGHT` below which no earlier release paid an id of this file that the store lacks")
+	flags.Func("history", "`MODE`: recover (the default) searches an upgraded network for payments of earlier releases; ignore may pay those again",
 		func(text string) error {
 			mode := normalizeName(text)
 			if !slices.Contains([]string{"check", "recover", "ignore"}, mode) {
@@ -70,59 +72,64 @@ func (a *application) newPayoutCommand() *cobra.Command {
 	return command
 }
 
-// resolveStorePath creates the directory of the default store, whose name does not depend on the CSV file.
-func (f *payoutFlags) resolveStorePath() error {
-	if f.storePath != "" {
-		return nil
-	}
+// createStateDirectory returns the directory of the default stores of a network.
+func createStateDirectory(networkID protocol.Hash) (string, error) {
 	directory := os.Getenv("XDG_STATE_HOME")
 	if !filepath.IsAbs(directory) {
 		home, err := os.UserHomeDir()
 		if err != nil {
-			return err
+			return "", err
 		}
 		directory = filepath.Join(home, ".local", "state")
 	}
-	directory = filepath.Join(directory, "proofrelay", "payout", f.Ledger.Identity().NetworkID.String())
-	f.storePath = filepath.Join(directory, f.formatSender()+".db")
-	return durablefile.CreateDirectory(directory, 0o700)
+	directory = filepath.Join(directory, "proofrelay", "payout", networkID.String())
+	return directory, durablefile.CreateDirectory(directory, 0o700)
+}
+
+// openStore opens the file of --store or the default one, whose name does not depend on the CSV file.
+func (a *application) openStore(options *payoutFlags) (*store.File, error) {
+	directory, err := createStateDirectory(options.Ledger.Identity().NetworkID)
+	switch {
+	case err == nil:
+		options.stateDirectory = directory
+		options.storePath = cmp.Or(options.storePath, filepath.Join(directory, options.formatSender()+".db"))
+	case options.storePath == "":
+		return nil, fmt.Errorf("create the default store: %w; pass --store", err)
+	default:
+		a.printProgress("Without a state directory, this run does not see what the key's other runs have signed: %v", err)
+	}
+	return store.OpenFile(options.storePath)
 }
 
 func (f *payoutFlags) formatSender() string {
 	return protocol.FormatAddress(f.Ledger.ID(), f.Key.Address())
 }
 
-// openStorePayer opens the payer of options.Store, which is the file at storePath.
-func (a *application) openStorePayer(storePath string, options payout.Options) (*payout.Payer, payoutfile.DistinctIDs, error) {
-	distinctIDs, err := payoutfile.LoadDistinctIDs(options.Store)
-	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", storePath, err)
+func (a *application) newHistoryPrinter(ledger *client.Ledger) func(height, lastHeight uint64) {
+	return func(height, lastHeight uint64) {
+		a.printProgress("Searching for payments of earlier releases: block %d of %d on %s", height, lastHeight, ledger.ID())
 	}
-	options.NormalizeID = distinctIDs.NormalizeID
-	options.ListPaymentIDs = distinctIDs.ListPaymentIDs
-	options.OnHistory = func(height, lastHeight uint64) {
-		a.printProgress("Searching for earlier payments: block %d of %d on %s", height, lastHeight, options.Ledger.ID())
-	}
-	options.OnLongSearch = func(rowCount, paymentCount int) {
-		a.printProgress("Comparing %d new ids with %d payments that the store lacks. To avoid this, first run their files again, "+
-			"or pass --first-height.", rowCount, paymentCount)
-	}
-	payer, err := payout.Open(options)
-	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", storePath, err)
-	}
-	return payer, distinctIDs, nil
 }
 
-// openPayer imports the journals, and records the rows of the file at path. If it refuses those, it returns the payer too.
-func (a *application) openPayer(path string, withdrawals []payout.Withdrawal, options *payoutFlags) (*payout.Payer, error) {
-	payer, distinctIDs, err := a.openStorePayer(options.storePath, options.Options)
+// openPayer imports the journals, and records the rows of listing. If it refuses those, it returns the payer too.
+func (a *application) openPayer(listing payoutfile.Listing, firstLedgerID string, options *payoutFlags) (*payout.Payer, error) {
+	ids, err := migrate.LoadDistinctIDs(options.Store, payoutfile.NormalizeID)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%s: %w", options.storePath, err)
 	}
-	listing := payoutfile.Listing{Path: path, Withdrawals: withdrawals, DistinctIDs: distinctIDs, AllowRepeats: options.AllowRepeats}
-	for index, journalPath := range append([]string{path + ".journal"}, options.journalPaths...) {
-		entries, err := payoutfile.ReadJournal(journalPath, options.Ledger.Identity().NetworkID, options.formatSender())
+	options.NormalizeID, options.ListPaymentIDs, listing.NormalizeID = ids.NormalizeID, ids.ListPaymentIDs, ids.NormalizeID
+	options.OnHistory = a.newHistoryPrinter(options.Ledger)
+	options.OnLongSearch = func(rowCount, paymentCount int) {
+		a.printProgress("Comparing %d new ids with %d payments of earlier releases that the store lacks. To avoid this, first run "+
+			"their files again, or pass --first-height.", rowCount, paymentCount)
+	}
+	options.CheckUnpaid = a.newOtherLedgerGuard(options, firstLedgerID, listing.Withdrawals[0].Denom).checkEntries
+	payer, err := payout.Open(options.Options)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", options.storePath, err)
+	}
+	for index, journalPath := range append([]string{listing.Path + ".journal"}, options.journalPaths...) {
+		entries, err := migrate.ReadJournal(journalPath, options.Ledger.Identity().NetworkID, options.formatSender())
 		if errors.Is(err, fs.ErrNotExist) {
 			// A script for release 0.2.0 names the journal that it expects the run to create.
 			if index > 0 {
@@ -131,14 +138,9 @@ func (a *application) openPayer(path string, withdrawals []payout.Withdrawal, op
 			continue
 		}
 		if err == nil {
-			err = distinctIDs.AddJournal(payer, options.Store, entries)
+			err = migrate.ImportJournal(options.Store, ids, entries)
 		}
-		if err == nil {
-			err = payer.Import(entries, nil)
-		}
-		if errors.Is(err, payout.ErrReusedID) {
-			return nil, fmt.Errorf("journal %s: %w; to finish its file, pass a new --store", journalPath, err)
-		} else if err != nil {
+		if err != nil {
 			return nil, fmt.Errorf("journal %s: %w", journalPath, err)
 		}
 		a.printProgress("The store has the %d ids of %s, which is no longer needed.", len(entries), journalPath)
@@ -193,17 +195,17 @@ func (a *application) runPayout(ctx context.Context, path string, options *payou
 	if options.Key, err = options.key.loadKey(); err != nil {
 		return err
 	}
-	// The search of the other ledger and the payment share one deadline.
-	if options.wait.timeout != 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, options.wait.timeout)
-		defer cancel()
-	}
-	file, payer, err := a.openCheckedStore(ctx, path, withdrawals, options)
-	if err = addPayoutHint(err); payer == nil {
+	file, err := a.openStore(options)
+	if err != nil {
 		return err
 	}
 	defer file.Close()
+	options.Store = file
+	listing := payoutfile.Listing{Path: path, Withdrawals: withdrawals, AllowRepeats: options.AllowRepeats}
+	payer, err := a.openPayer(listing, network.Ledgers[0].ID, options)
+	if err = addPayoutHint(err); payer == nil {
+		return err
+	}
 	progress := &payoutProgress{printer: &a.printer}
 	var entries []*payout.Entry
 	if err == nil {
@@ -235,7 +237,7 @@ func (a *application) runPayout(ctx context.Context, path string, options *payou
 		listsPaid:        err != nil && getExitCode(err) != exitRefunded,
 	}
 	for _, entry := range entries {
-		result.Withdrawals = append(result.Withdrawals, newWithdrawalReport(entry))
+		result.Withdrawals = append(result.Withdrawals, newWithdrawalReport(entry, options.NormalizeID(entry.ID)))
 	}
 	printErr := a.printReport(result)
 	a.payment.hasPrintedID = printErr == nil

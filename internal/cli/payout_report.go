@@ -14,6 +14,8 @@ import (
 
 type withdrawalReport struct {
 	payout.Withdrawal
+	// Identifier is the normalized id, from which the payment ID derives.
+	Identifier    string        `json:"identifier"`
 	State         payout.State  `json:"state"`
 	TransactionID protocol.Hash `json:"transaction_id,omitzero"`
 	Failure       string        `json:"failure,omitempty"`
@@ -33,7 +35,11 @@ func (r payoutReport) writeText(output io.Writer) {
 	writeRows := func(isPaid bool) {
 		for _, row := range r.Withdrawals {
 			if (row.State == payout.StatePaid) == isPaid {
-				fmt.Fprintf(output, "id %q\t%s\t%s\t%s\n", row.ID, row.State, formatCell(row.TransactionID), escapeMultiline(row.Failure))
+				details := escapeMultiline(row.Failure)
+				if row.Identifier != row.ID {
+					details = fmt.Sprintf("identifier %q %s", row.Identifier, details)
+				}
+				fmt.Fprintf(output, "id %q\t%s\t%s\t%s\n", row.ID, row.State, formatCell(row.TransactionID), details)
 			}
 		}
 	}
@@ -45,8 +51,8 @@ func (r payoutReport) writeText(output io.Writer) {
 		r.PaidCount, len(r.Withdrawals), r.PaidEarlierCount, r.Store)
 }
 
-func newWithdrawalReport(entry *payout.Entry) withdrawalReport {
-	result := withdrawalReport{Withdrawal: entry.Withdrawal, State: entry.State, TransactionID: entry.TransactionID}
+func newWithdrawalReport(entry *payout.Entry, identifier string) withdrawalReport {
+	result := withdrawalReport{Withdrawal: entry.Withdrawal, Identifier: identifier, State: entry.State, TransactionID: entry.TransactionID}
 	if entry.Failure != nil {
 		result.Failure = entry.Failure.Error()
 	}
@@ -59,8 +65,9 @@ func checkPayoutOutcome(entries []*payout.Entry) error {
 			return fmt.Errorf("withdrawal %q has no final outcome, so do not pay it another way: %w", entry.ID, entry.Failure)
 		}
 	}
-	if refundedCount := countEntries(entries)[payout.StateRefunded]; refundedCount > 0 {
-		return &exitError{exitRefunded, fmt.Errorf("%d withdrawals were refunded; to pay one again, give it a new id", refundedCount)}
+	if counts := countEntries(entries); counts[payout.StateRefunded]+counts[payout.StateCancelled] > 0 {
+		return &exitError{exitRefunded, fmt.Errorf("%d withdrawals were refunded and %d cancelled; to pay one again, give it a new id",
+			counts[payout.StateRefunded], counts[payout.StateCancelled])}
 	}
 	return nil
 }
@@ -103,7 +110,7 @@ func (p *payoutProgress) showEntries(entries []*payout.Entry, outage error) {
 	case p.bar != nil:
 		p.bar.Describe(text)
 		// A failed write to stderr cannot be reported.
-		_ = p.bar.Set(counts[payout.StateSaved] + 2*(counts[payout.StatePaid]+counts[payout.StateRefunded]))
+		_ = p.bar.Set(counts[payout.StateSaved] + 2*(counts[payout.StatePaid]+counts[payout.StateRefunded]+counts[payout.StateCancelled]))
 	case text != p.previousText:
 		p.printProgress("%s", text)
 	}

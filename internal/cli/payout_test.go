@@ -16,6 +16,7 @@ import (
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/devnet"
 	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
+	"github.com/proofrelay/proofrelay/internal/migrate"
 	"github.com/proofrelay/proofrelay/payout"
 	"github.com/proofrelay/proofrelay/payout/store"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -27,7 +28,7 @@ func TestRefundedRowIsListedAndSetsTheExitCode(t *testing.T) {
 	require.ErrorAs(t, checkPayoutOutcome([]*payout.Entry{{State: payout.StatePaid}, entry}), &failure)
 	require.EqualValues(t, 5, failure.code)
 	var output strings.Builder
-	payoutReport{Withdrawals: []withdrawalReport{newWithdrawalReport(entry)}}.writeText(&output)
+	payoutReport{Withdrawals: []withdrawalReport{newWithdrawalReport(entry, "9")}}.writeText(&output)
 	require.Contains(t, output.String(), "id \"9\"\trefunded")
 }
 
@@ -81,10 +82,7 @@ func TestPayoutPaysEachRowOnceAcrossKills(t *testing.T) {
 	// The sender's balance also shows a second payment that is still in flight.
 	sender, err := network.Kestrel.GetBalances(t.Context(), network.LoadAccount(t, "alice").Address())
 	require.NoError(t, err)
-	announcementCount, err := network.Kestrel.GetAccountSequence(t.Context(), network.LoadAccount(t, "alice").Address())
-	require.NoError(t, err)
-	require.Equal(t, protocol.NewAmount(devnet.DemoBalance-7*rowCount-(rowCount+announcementCount)*devnet.DefaultMinimumFee),
-		sender.GetAmount("uusd"))
+	require.Equal(t, protocol.NewAmount(devnet.DemoBalance-(7+2*devnet.DefaultMinimumFee)*rowCount), sender.GetAmount("uusd"))
 	for ledger, addresses := range receivers {
 		balances, err := ledger.GetManyBalances(t.Context(), addresses)
 		require.NoError(t, err)
@@ -92,41 +90,6 @@ func TestPayoutPaysEachRowOnceAcrossKills(t *testing.T) {
 			require.Len(t, balance.Coins, 1)
 			require.Equal(t, protocol.NewAmount(7), balance.Coins[0].Amount)
 		}
-	}
-}
-
-func TestPayoutImportsAJournalOfRelease020(t *testing.T) {
-	t.Parallel()
-	network := devnettest.Start(t, func(options *devnet.Options) { options.SetValidatorCount(1) })
-	key := network.LoadAccount(t, "alice")
-	receiver := protocol.FormatAddress(network.Kestrel.ID(), protocol.Address{1})
-	// The nonce is random, so only the journal relates this transaction to its row. It must outlast the wait after the import.
-	signed, err := network.Kestrel.SignSend(t.Context(), key,
-		client.PaymentRequest{Receiver: receiver, Denom: "uusd", Amount: protocol.NewAmount(7), Validity: protocol.MaxValidity})
-	require.NoError(t, err)
-	directory := t.TempDir()
-	journal, err := store.OpenFile(filepath.Join(directory, "first.csv.journal"))
-	require.NoError(t, err)
-	require.NoError(t, journal.Update(func(tx store.Transaction) error {
-		owner := fmt.Appendf(nil, "format 1, network %s, sender %s",
-			network.Kestrel.Identity().NetworkID, protocol.FormatAddress(network.Kestrel.ID(), key.Address()))
-		entry := map[string]any{"id": "007", "receiver": receiver, "denom": "uusd", "amount": "7", "state": "signed", "transaction": signed}
-		return errors.Join(tx.Put("metadata", "owner", owner), store.Table[any]("entries").Put(tx, "7", entry))
-	}))
-	require.NoError(t, journal.Close())
-
-	runPayout := func(name, account string) string {
-		path := filepath.Join(directory, name)
-		require.NoError(t, os.WriteFile(path, []byte("id,receiver,amount,denom\n007,"+receiver+",7,uusd\n"), 0o600))
-		command := exec.CommandContext(t.Context(), network.Executable,
-			"payout", path, "--json", "--network", network.NetworkPath(), "--key", network.GetAccountKeyPath(account))
-		command.Env = append(os.Environ(), "XDG_STATE_HOME="+directory)
-		output, _ := command.CombinedOutput()
-		return string(output)
-	}
-	require.Contains(t, runPayout("first.csv", "bob"), "but this run has")
-	for _, name := range []string{"first.csv", "first.csv", "renamed.csv"} {
-		require.Contains(t, runPayout(name, "alice"), fmt.Sprintf(`"state":"paid","transaction_id":"%s"`, signed.ID()))
 	}
 }
 
@@ -145,57 +108,22 @@ func newPayoutRowsCommand(t *testing.T, network *devnettest.Network, directory, 
 	return command
 }
 
-func TestPayoutFindsAnIDInTheBlocksOfTheOtherLedger(t *testing.T) {
-	network := devnettest.Start(t, func(options *devnet.Options) { options.SetValidatorCount(1) })
-	formatRow := func(id, ledgerID, denom string) string {
-		return fmt.Sprintf("%s,%s,%s,%s\n", id, protocol.FormatAddress(ledgerID, protocol.Address{1}), id, denom)
-	}
-	directory, backup := t.TempDir(), t.TempDir()
-	requirePaid := func(row string, flags ...string) {
-		output, err := runPayoutRows(t, network, directory, row, flags...)
-		require.NoError(t, err, output)
-	}
-	requirePaid(formatRow("15", "kestrel", "uusd"))
-	requirePaid(formatRow("16", "osprey", "uosp"))
-	require.NoError(t, os.CopyFS(backup, os.DirFS(directory)))
-	requirePaid(formatRow("17", "kestrel", "uusd"))
-
-	for directory, flags := range map[string][]string{backup: nil, t.TempDir(): nil, t.TempDir(): {"--store", filepath.Join(backup, "new.db")}} {
-		for range 2 {
-			output, err := runPayoutRows(t, network, directory, formatRow("17", "osprey", "uosp"), flags...)
-			require.EqualError(t, err, "exit status 3", output)
-			require.Contains(t, output, `id "17": is paid as 17 uusd`)
-		}
-	}
-
-	// Only --ledger lets a run continue without the other ledger.
-	for _, process := range append(network.ListProcesses(devnet.RoleGateway), network.ListProcesses(devnet.RoleValidator)[1]) {
-		require.NoError(t, process.Kill())
-	}
-	output, err := runPayoutRows(t, network, directory, formatRow("18", "kestrel", "uusd"), "--wait-timeout", "2s")
-	require.EqualError(t, err, "exit status 4", output)
-	requirePaid(formatRow("18", "kestrel", "uusd"), "--ledger", "kestrel")
-}
-
 func TestPayoutImportsJournalIDsThatDifferOnlyInCaseFolding(t *testing.T) {
 	t.Parallel()
 	network := devnettest.Start(t, func(options *devnet.Options) { options.SetValidatorCount(1) })
-	key := network.LoadAccount(t, "alice")
 	receiver := protocol.FormatAddress(network.Kestrel.ID(), protocol.Address{1})
 	directory := t.TempDir()
 	journalPath := filepath.Join(directory, "rows.csv.journal")
 	rows := "Braun," + receiver + ",1000,uusd\n"
-	records := make(map[string]payout.Entry)
+	records := make(map[string]migrate.Record)
 	for id, amount := range map[string]uint64{"Weiß": 1, "Weiss": 10, "Maß": 100, "Mass": 100} {
-		coin := protocol.Coin{Denom: "uusd", Amount: protocol.NewAmount(amount)}
-		signed, err := network.Kestrel.SignSend(t.Context(), key, client.PaymentRequest{Receiver: receiver, Denom: coin.Denom, Amount: coin.Amount})
-		require.NoError(t, err)
-		records[strings.ToLower(id)] = payout.Entry{
-			Withdrawal: payout.Withdrawal{ID: id, Receiver: receiver, Coin: coin}, State: payout.StateSigned, Transaction: signed,
-		}
+		withdrawal := migrate.Withdrawal{ID: id, Receiver: receiver, Coin: protocol.Coin{Denom: "uusd", Amount: protocol.NewAmount(amount)}}
+		records[strings.ToLower(id)] = migrate.Record{Withdrawal: withdrawal, State: migrate.StatePaid, TransactionID: protocol.HashBytes([]byte(id))}
 		rows += fmt.Sprintf("%s,%s,%d,uusd\n", id, receiver, amount)
 	}
 	writeJournal(t, network, journalPath, records)
+	output, _ := runPayoutRows(t, network, directory, rows, "--key", network.GetAccountKeyPath("bob"))
+	require.Contains(t, output, "but this run has")
 
 	for range 2 {
 		output, err := runPayoutRows(t, network, directory, rows)
@@ -212,17 +140,17 @@ func TestPayoutImportsJournalIDsThatDifferOnlyInCaseFolding(t *testing.T) {
 	}
 	balances, err := network.Kestrel.GetBalances(t.Context(), protocol.Address{1})
 	require.NoError(t, err)
-	require.Equal(t, protocol.NewAmount(1211), balances.GetAmount("uusd"))
+	require.Equal(t, protocol.NewAmount(1000), balances.GetAmount("uusd"))
 }
 
 // writeJournal creates a journal of release 0.2.0 for alice on Kestrel.
-func writeJournal(t *testing.T, network *devnettest.Network, path string, records map[string]payout.Entry) {
+func writeJournal(t *testing.T, network *devnettest.Network, path string, records map[string]migrate.Record) {
 	journal, err := store.OpenFile(path)
 	require.NoError(t, err)
 	require.NoError(t, journal.Update(func(tx store.Transaction) error {
 		owner := fmt.Appendf(nil, "format 1, network %s, sender %s",
 			network.Kestrel.Identity().NetworkID, protocol.FormatAddress(network.Kestrel.ID(), network.LoadAccount(t, "alice").Address()))
-		return errors.Join(tx.Put("metadata", "owner", owner), store.Table[payout.Entry]("entries").PutAll(tx, records))
+		return errors.Join(tx.Put("metadata", "owner", owner), store.Table[migrate.Record]("entries").PutAll(tx, records))
 	}))
 	require.NoError(t, journal.Close())
 }

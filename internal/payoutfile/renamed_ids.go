@@ -19,7 +19,7 @@ type Listing struct {
 	Withdrawals []payout.Withdrawal
 	// JournalIDs are those of the file's own journal of release 0.2.0.
 	JournalIDs   []string
-	DistinctIDs  DistinctIDs
+	NormalizeID  func(id string) string
 	AllowRepeats bool
 }
 
@@ -37,14 +37,14 @@ func RecordListing(payer *payout.Payer, database store.Store, listing Listing) e
 	ids := ListIDs(listing.Withdrawals)
 	idsByKey := make(map[string]string, len(ids))
 	for _, id := range ids {
-		key := listing.DistinctIDs.NormalizeID(id)
+		key := listing.NormalizeID(id)
 		if other, isListed := idsByKey[key]; isListed {
 			return protocol.Rejectf(protocol.CodeDuplicate, "id", id, "is also listed as %q; give each withdrawal its own", other)
 		}
 		idsByKey[key] = id
 	}
 	removedIDs := slices.DeleteFunc(append(previousIDs, listing.JournalIDs...), func(id string) bool {
-		return idsByKey[listing.DistinctIDs.NormalizeID(id)] != ""
+		return idsByKey[listing.NormalizeID(id)] != ""
 	})
 	if len(removedIDs) > 0 && !listing.AllowRepeats {
 		entries, err := payer.GetEntries(slices.Concat(ids, removedIDs))
@@ -82,7 +82,7 @@ func ListIDs(withdrawals []payout.Withdrawal) []string {
 func checkRenamedIDs(withdrawals []payout.Withdrawal, stored, removed []*payout.Entry) error {
 	removedByPayment := make(map[payout.Withdrawal]*payout.Entry)
 	for _, entry := range removed {
-		if entry != nil && entry.State != payout.StateUnsigned && entry.State != payout.StateRefunded {
+		if entry != nil && entry.State != payout.StateRefunded && entry.State != payout.StateCancelled {
 			removedByPayment[payout.Withdrawal{Receiver: entry.Receiver, Coin: entry.Coin}] = entry
 		}
 	}

@@ -6,16 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"golang.org/x/text/cases"
-	"golang.org/x/text/language"
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/internal/fileio/csvfile"
+	"github.com/proofrelay/proofrelay/internal/migrate"
 	"github.com/proofrelay/proofrelay/payout"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -28,44 +28,22 @@ var withdrawalsSchema = csvfile.Schema{Required: []string{"receiver", "id", "amo
 var dottedIPattern = regexp.MustCompile(`i\x{307}+`)
 
 // NormalizeID returns a key that survives a change of letter case or Unicode composition, and a tool that rewrites 007
-// as 7 or 7.0. Stores are keyed by it, so it must never change.
+// as 7 or 7.0. Payment IDs derive from it, so it must never change.
 func NormalizeID(id string) string {
 	if isASCII(id) {
-		return derivePaymentID(id)
+		return migrate.SimplifyID(id)
 	}
 	// Folding alone keeps U+0131 apart from its capital, I.
 	folded := cases.Fold().String(strings.ToUpper(norm.NFD.String(id)))
 	return norm.NFC.String(dottedIPattern.ReplaceAllString(folded, "i"))
 }
 
-// ListPaymentIDs implements payout.Options.ListPaymentIDs. The first result is that of id, so an unchanged row has the
-// nonce that release 0.2.0 gave it. The others are those of its common spellings.
-func ListPaymentIDs(id string) []string {
-	paymentIDs := []string{derivePaymentID(id)}
-	if isASCII(id) {
-		return paymentIDs
-	}
-	for _, spelling := range []string{id, cases.Lower(language.Und).String(id), cases.Upper(language.Und).String(id)} {
-		for _, form := range []norm.Form{norm.NFC, norm.NFD} {
-			if paymentID := derivePaymentID(form.String(spelling)); !slices.Contains(paymentIDs, paymentID) {
-				paymentIDs = append(paymentIDs, paymentID)
-			}
-		}
-	}
-	return paymentIDs
-}
-
 // isASCII takes valid UTF-8.
 func isASCII(text string) bool { return utf8.RuneCountInString(text) == len(text) }
 
-// derivePaymentID is the normalization of release 0.2.0. Nonces derive from it, so it must never change.
-func derivePaymentID(id string) string {
-	digits, fraction, hasFraction := strings.Cut(id, ".")
-	if isDigits(digits) && (!hasFraction || (fraction != "" && strings.Trim(fraction, "0") == "")) {
-		return cmp.Or(strings.TrimLeft(digits, "0"), "0")
-	}
-	return strings.ToLower(id)
-}
+// isUnassigned reports whether Unicode has given character no meaning yet. A later version may give it a case folding or
+// a composition, which would change the payment ID of an id that contains it.
+func isUnassigned(character rune) bool { return unicode.Is(unicode.Cn, character) }
 
 // ReadWithdrawals validates the whole CSV file at path. Unless isVerbatim, it refuses an ID or a memo that a
 // spreadsheet appears to have rewritten.
@@ -76,7 +54,7 @@ func ReadWithdrawals(path string, network *client.Network, isVerbatim bool) (wit
 	err = csvfile.ScanFile(path, withdrawalsSchema, func(row csvfile.Row) error {
 		withdrawal, err := parseWithdrawal(row, network)
 		// RecordListing compares the remaining spellings, whose equality depends on the store.
-		key := derivePaymentID(withdrawal.ID)
+		key := migrate.SimplifyID(withdrawal.ID)
 		if err == nil && !isVerbatim {
 			err = cmp.Or(ids.checkCell(row), memos.checkCell(row))
 		}
@@ -108,6 +86,10 @@ func parseWithdrawal(row csvfile.Row, network *client.Network) (payout.Withdrawa
 	if len(id) > maxIDLength || !utf8.ValidString(id) {
 		return payout.Withdrawal{}, protocol.Rejectf(protocol.CodeInvalidField, "id", id, "expected at most %d bytes of UTF-8",
 			maxIDLength)
+	}
+	if strings.ContainsFunc(id, isUnassigned) {
+		return payout.Withdrawal{}, protocol.Rejectf(protocol.CodeInvalidField, "id", id, "has a code point that Unicode %s has not assigned",
+			unicode.Version)
 	}
 	ledgerID, receiver, receiverErr := protocol.ParseAnyAddress("receiver", row.GetText("receiver"))
 	amount, amountErr := row.ParseAmount("amount")

@@ -5,8 +5,11 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"unicode"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/proofrelay/proofrelay/client"
 	"github.com/proofrelay/proofrelay/protocol"
@@ -68,8 +71,12 @@ func TestLetterCasesOfAnIDAreEqual(t *testing.T) {
 	require.NotEqual(t, NormalizeID("jose"), NormalizeID("josé"))
 }
 
-func TestPaymentIDIsThatOfRelease020(t *testing.T) {
-	require.Equal(t, []string{"jose\u0301", "jos\u00e9"}, ListPaymentIDs("Jose\u0301"))
-	require.Equal(t, []string{"ος", "οσ"}, ListPaymentIDs("Ος"))
-	require.Equal(t, []string{"7"}, ListPaymentIDs("007.0"))
+func TestUnassignedCodePointInAnIDIsRefused(t *testing.T) {
+	require.ErrorContains(t, readCells(t, true, "a\u0378", ""), "has not assigned")
+}
+
+// The normalization must not change when these libraries adopt different versions of Unicode.
+func TestUnicodeTablesHaveOneVersion(t *testing.T) {
+	require.Equal(t, unicode.Version, norm.Version)
+	require.Equal(t, unicode.Version, cases.UnicodeVersion)
 }

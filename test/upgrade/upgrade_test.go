@@ -3,17 +3,13 @@ package upgrade
 import (
 	"context"
 	"fmt"
-	"maps"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/proofrelay/proofrelay/internal/devnet"
-	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
 	"github.com/proofrelay/proofrelay/internal/statusreport"
 	"github.com/proofrelay/proofrelay/protocol"
 )
@@ -29,6 +25,7 @@ const (
 // No relayer runs until both ledgers have upgraded, so the latest version must settle every packet of version 1.
 func TestOperatorsUpgradeWithTransfersInFlight(t *testing.T) {
 	n := unpackNetwork(t)
+	n.shortenPaymentIDDelay()
 	n.writeFile("customer.toml", n.readFile("devnet/network.toml"))
 	for _, validator := range n.ListProcesses(devnet.RoleValidator) {
 		require.NoError(t, validator.Start())
@@ -102,7 +99,8 @@ func (n *oldNetwork) upgradeLedger(ledgerID string) {
 	proposal := directory + "/upgrade.toml"
 	n.runCommand("governance propose upgrade --ledger " + ledgerID + " --output " + proposal)
 	submission := "governance submit " + proposal
-	for index := range 3 {
+	// Both ledgers have equally many validators, and all but one of four approve.
+	for index := range min(3, len(n.ListProcesses(devnet.RoleValidator))/2) {
 		approval := fmt.Sprintf("%s/%d.approval", directory, index)
 		n.runCommand(fmt.Sprintf("governance approve %s --key devnet/%s/validator/%d/validator.key -o %s",
 			proposal, ledgerID, index, approval))
@@ -181,41 +179,9 @@ func (n *oldNetwork) requireOutcome(name string, exitCode int, state string) {
 // requireExchangeResumes repeats the paid and the open withdrawal of the old database, and adds a deposit and
 // a withdrawal.
 func (n *oldNetwork) requireExchangeResumes() {
-	t := n.t
-	executable := *exchangePath
-	if executable == "" {
-		executable = devnettest.BuildCommand(t, "../examples/exchange", n.buildFlags...)
+	n.runCommand("send " + n.getAddress("hot.key", "kestrel") + " 70 ukes --memo customer --key devnet/keys/alice.key --wait")
+	for _, database := range []string{"exchange.db", "lost.db"} {
+		n.runExchange(database, map[string]int{"paid": 1, "open": 10, "new": 100}, "ukes customer", "5070")
+		require.Equal(n.t, "111 kestrel/ukes", n.runCommand("balance "+n.getAddress("dave.key", "osprey")))
 	}
-	n.runCommand("send " + n.getAddress("hot.key",
-		"kestrel") + " 70 ukes --memo customer --key devnet/keys/alice.key --wait")
-	dave := n.getAddress("dave.key", "osprey")
-	var requests strings.Builder
-	for id, amount := range map[string]int{"paid": 1, "open": 10, "new": 100} {
-		fmt.Fprintf(&requests, `{"id":%q,"receiver":%q,"denom":"ukes","amount":"%d"}`+"\n", id, dave, amount)
-	}
-	type exchangeReport struct {
-		Credits map[string]string                   `json:"credits"`
-		Closed  map[string]struct{ Outcome string } `json:"closed_withdrawals"`
-	}
-	// The report needs the database's lock, so the exchange runs for longer and longer until it has finished.
-	var report exchangeReport
-	for duration := time.Second; len(report.Closed) < 3 || slices.Contains(slices.Collect(maps.Values(report.Credits)), "5000"); duration *= 2 {
-		require.Less(t, duration, commandTimeout, "%+v", report)
-		// The upgrade has closed the current signing window, whose length is -validity.
-		command := n.newCommand(executable, "-network", n.NetworkPath(), "-validity", "10s")
-		command.Stdin = strings.NewReader(requests.String())
-		command.Stderr = t.Output()
-		require.NoError(t, command.Start())
-		time.Sleep(duration)
-		require.NoError(t, command.Process.Kill())
-		_ = command.Wait()
-		output, err := n.newCommand(executable, "-report").Output()
-		require.NoError(t, err)
-		report = decodeJSON[exchangeReport](t, string(output))
-	}
-	require.Equal(t, []string{"5070"}, slices.Collect(maps.Values(report.Credits)))
-	for id, withdrawal := range report.Closed {
-		require.Equal(t, "paid", withdrawal.Outcome, id)
-	}
-	require.Equal(t, "111 kestrel/ukes", n.runCommand("balance "+dave))
 }

@@ -34,6 +34,8 @@ func TestVersion2DataUpgradesWithTransfersInFlight(t *testing.T) {
 	// The old journal has paid the only row.
 	carol := n.getAddress("carol.key", "osprey")
 	n.runCommand("payout payout.csv --key devnet/keys/bob.key")
+	n.writeFile("without_journal.csv", n.readFile("payout.csv"))
+	require.Contains(t, n.runCommand("payout without_journal.csv --store lost.db --key devnet/keys/bob.key"), "1 of them by earlier runs")
 	require.Contains(t, n.runCommand("balance "+carol+" kestrel/uusd kestrel/ukes --json"),
 		`[{"denom":"kestrel/uusd","amount":"1011111"},{"denom":"kestrel/ukes","amount":"1000"}]`)
 	require.Contains(t, n.runCommand("balance "+n.getAddress("carol.key", "kestrel")+" ukes osprey/uosp --json"),

@@ -1,0 +1,137 @@
+package upgrade
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/proofrelay/proofrelay/internal/devnet"
+	"github.com/proofrelay/proofrelay/internal/devnet/devnettest"
+	"github.com/proofrelay/proofrelay/protocol"
+)
+
+const exitUnavailable = 4
+
+// generate_payments3.sh describes the rows and withdrawals. Each amount is a distinct power of ten.
+func TestPaymentsOfRelease030AreNotRepeated(t *testing.T) {
+	n := unpackArchive(t, "testdata/payments3.tar.gz")
+	n.shortenPaymentIDDelay()
+	for _, role := range []devnet.Role{devnet.RoleValidator, devnet.RoleGateway} {
+		for _, process := range n.ListProcesses(role) {
+			require.NoError(t, process.Start())
+		}
+	}
+	n.waitForOutput("status --json", `"protocol_version":3.*"protocol_version":3`)
+	carol := n.getAddress("carol.key", "kestrel")
+	writeRow := func(name, id string, amount int) {
+		n.writeFile(name+".csv", fmt.Sprintf("id,receiver,amount,denom\n%s,%s,%d,uusd\n", id, carol, amount))
+	}
+	runPayout := func(exitCode int, expected, arguments string) {
+		t.Helper()
+		stdout, stderr := n.runWithExitCode(exitCode, "payout --key devnet/keys/bob.key "+arguments)
+		require.Contains(t, stdout+stderr, expected)
+	}
+	writeRow("new", "new", 1_000_000)
+	runPayout(exitUnavailable, "need protocol version 4 on both ledgers, but ledger kestrel", "new.csv")
+	n.upgradeLedger("kestrel")
+	runPayout(exitUnavailable, "but ledger osprey", "new.csv --ledger kestrel")
+	n.runCommand("devnet up")
+	n.requireVersionCount(protocol.LatestVersion, 2)
+
+	// Each file runs with the old stores, and without any store.
+	for _, isLost := range []bool{false, true} {
+		runCase := func(exitCode int, expected, arguments string) {
+			t.Helper()
+			if isLost {
+				require.NoError(t, os.RemoveAll(filepath.Join(n.workDirectory, "proofrelay")))
+			}
+			runPayout(exitCode, expected, arguments)
+		}
+		runCase(0, "2 of 2 withdrawals are paid, 2 of them by earlier runs", "paid.csv")
+		for _, name := range []string{"osprey", "executed", "saved", "signed", "new"} {
+			runCase(0, "1 of 1 withdrawals are paid", name+".csv")
+		}
+		for id, paid := range map[string]string{"7": "1 uusd", "STRAßE": "10 uusd", "executed": "1000 uusd", "from-osprey": "1 uosp"} {
+			writeRow("changed", id, 5)
+			runCase(exitRejected, "is paid as "+paid, "changed.csv")
+		}
+		writeRow("repeated", "repeated", 100)
+		runCase(exitRejected, "--allow-repeats", "repeated.csv")
+	}
+	require.Regexp(t, `^1101101 uusd`, n.runCommand("balance "+carol+" uusd"))
+	require.Contains(t, n.runCommand("balance --json "+n.getAddress("carol.key", "osprey")+" uosp kestrel/uusd"),
+		`[{"denom":"uosp","amount":"1"},{"denom":"kestrel/uusd","amount":"10010"}]`)
+
+	for _, database := range []string{"exchange.db", "lost.db"} {
+		n.runExchange(database, map[string]int{"paid": 1, "saved": 10, "signed": 100, "new": 1000}, "ukes customer", "5000")
+		require.Regexp(t, `^1111 kestrel/ukes`, n.runCommand("balance "+n.getAddress("dave.key", "osprey")))
+	}
+}
+
+// shortenPaymentIDDelay builds programs whose upgraded ledgers accept payment IDs after three blocks instead of five
+// minutes, unless -full-delay is set. No archive has a transaction that is submitted in the remaining time.
+func (n *oldNetwork) shortenPaymentIDDelay() {
+	if *keepsPaymentIDDelay {
+		return
+	}
+	sourcePath, err := filepath.Abs("../../protocol/version.go")
+	require.NoError(n.t, err)
+	source, err := os.ReadFile(sourcePath)
+	require.NoError(n.t, err)
+	const delay = "active.ActivationHeight + GetMaxValidityBlocks(blockInterval)"
+	require.Contains(n.t, string(source), delay)
+	overlay := struct{ Replace map[string]string }{make(map[string]string)}
+	if n.buildFlags != nil {
+		require.NoError(n.t, json.Unmarshal([]byte(n.readFile("overlay.json")), &overlay))
+	}
+	overlay.Replace[sourcePath] = n.writeFile("version.go", strings.Replace(string(source), delay, "active.ActivationHeight + 3", 1))
+	encoded, err := json.Marshal(overlay)
+	require.NoError(n.t, err)
+	n.buildFlags = []string{"-overlay", n.writeFile("overlay.json", string(encoded))}
+	n.Executable = devnettest.BuildCommand(n.t, "proofrelay", n.buildFlags...)
+}
+
+// runExchange requests withdrawals of ukes to dave, by ID and amount. It runs the example exchange until they are paid
+// and account has the expected credit.
+func (n *oldNetwork) runExchange(database string, amounts map[string]int, account, expectedCredit string) {
+	t := n.t
+	if n.exchangeExecutable == "" {
+		if n.exchangeExecutable = *exchangePath; n.exchangeExecutable == "" {
+			n.exchangeExecutable = devnettest.BuildCommand(t, "../examples/exchange", n.buildFlags...)
+		}
+	}
+	dave := n.getAddress("dave.key", "osprey")
+	var requests strings.Builder
+	for id, amount := range amounts {
+		fmt.Fprintf(&requests, `{"id":%q,"receiver":%q,"denom":"ukes","amount":"%d"}`+"\n", id, dave, amount)
+	}
+	type exchangeReport struct {
+		Credits map[string]string                   `json:"credits"`
+		Closed  map[string]struct{ Outcome string } `json:"closed_withdrawals"`
+	}
+	// The report needs the database's lock, so the exchange runs for longer and longer until it has finished.
+	var report exchangeReport
+	for duration := time.Second; len(report.Closed) < len(amounts) || report.Credits[account] != expectedCredit; duration *= 2 {
+		require.Less(t, duration, commandTimeout, "%+v", report)
+		command := n.newCommand(n.exchangeExecutable, "-network", n.NetworkPath(), "-database", database)
+		command.Stdin = strings.NewReader(requests.String())
+		command.Stderr = t.Output()
+		require.NoError(t, command.Start())
+		time.Sleep(duration)
+		require.NoError(t, command.Process.Kill())
+		_ = command.Wait()
+		output, err := n.newCommand(n.exchangeExecutable, "-report", "-database", database).Output()
+		require.NoError(t, err)
+		report = decodeJSON[exchangeReport](t, string(output))
+	}
+	require.Len(t, report.Closed, len(amounts))
+	for id, withdrawal := range report.Closed {
+		require.Equal(t, "paid", withdrawal.Outcome, id)
+	}
+}
